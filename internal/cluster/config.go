@@ -1,0 +1,236 @@
+package cluster
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// NodeID is a node's position in the cluster file, from 1. Zero means no node.
+// Nodes are only ever appended to the file, so an ID is never reused.
+type NodeID uint16
+
+// GroupID numbers a consensus group, from 0.
+type GroupID uint16
+
+// Limits and defaults of the cluster file.
+const (
+	MaxNodes    = 4096
+	MaxReplicas = 7
+
+	DefaultReplicas        = 5
+	DefaultElectionTimeout = 300 * time.Millisecond
+	DefaultIDRetention     = 10 * time.Minute
+)
+
+// Node is one [[node]] of the cluster file.
+type Node struct {
+	ID     NodeID `toml:"-" json:"id"`
+	Name   string `toml:"name" json:"name"`
+	Zone   string `toml:"zone" json:"zone"`
+	Peer   string `toml:"peer" json:"peer"`
+	Client string `toml:"client" json:"client"`
+	HTTP   string `toml:"http" json:"http"`
+	// Added marks a node that joined after the cluster's birth. It takes no
+	// part in the first placement.
+	Added bool `toml:"added,omitempty" json:"added,omitempty"`
+}
+
+// Config is a checked cluster file. It is never changed once built.
+type Config struct {
+	Groups          int
+	Replicas        int
+	ElectionTimeout time.Duration
+	IDRetention     time.Duration
+	Relay           bool
+	Nodes           []Node
+}
+
+// file is the TOML form of Config.
+type file struct {
+	Groups          int    `toml:"groups"`
+	Replicas        int    `toml:"replicas"`
+	ElectionTimeout string `toml:"election_timeout"`
+	IDRetention     string `toml:"id_retention"`
+	Relay           bool   `toml:"relay"`
+	Nodes           []Node `toml:"node"`
+}
+
+// Load reads and checks the cluster file at path.
+func Load(path string) (*Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster file: %w", err)
+	}
+	c, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("cluster file %s: %w", path, err)
+	}
+	return c, nil
+}
+
+// Parse checks the text of a cluster file.
+func Parse(text []byte) (*Config, error) {
+	f := file{
+		Replicas:        DefaultReplicas,
+		ElectionTimeout: DefaultElectionTimeout.String(),
+		IDRetention:     DefaultIDRetention.String(),
+		Relay:           true,
+	}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f); err != nil {
+		if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+			return nil, fmt.Errorf("unknown setting:\n%s", unknown.String())
+		}
+		return nil, err
+	}
+	timeout, errTimeout := parseDuration("election_timeout", f.ElectionTimeout, 50*time.Millisecond, 10*time.Second)
+	retention, errRetention := parseDuration("id_retention", f.IDRetention, 10*time.Second, 7*24*time.Hour)
+	c := &Config{
+		Groups: f.Groups, Replicas: f.Replicas, Relay: f.Relay, Nodes: f.Nodes,
+		ElectionTimeout: timeout, IDRetention: retention,
+	}
+	if err := errors.Join(errTimeout, errRetention, c.checkSizes(), c.checkNodes()); err != nil {
+		return nil, err
+	}
+	for i := range c.Nodes {
+		c.Nodes[i].ID = NodeID(i + 1)
+	}
+	return c, nil
+}
+
+func parseDuration(name, text string, least, most time.Duration) (time.Duration, error) {
+	d, err := time.ParseDuration(text)
+	if err != nil || d < least || d > most {
+		return 0, fmt.Errorf("%s is %q; give a duration from %s to %s", name, text, least, most)
+	}
+	return d, nil
+}
+
+func (c *Config) checkSizes() error {
+	switch founders := len(c.founders()); {
+	case c.Groups < 1 || c.Groups > Slots:
+		return fmt.Errorf("groups is %d; give a number from 1 to %d", c.Groups, Slots)
+	case c.Replicas < 1 || c.Replicas > MaxReplicas:
+		return fmt.Errorf("replicas is %d; give a number from 1 to %d", c.Replicas, MaxReplicas)
+	case len(c.Nodes) > MaxNodes:
+		return fmt.Errorf("there are %d nodes; the most is %d", len(c.Nodes), MaxNodes)
+	case founders < c.Replicas:
+		return fmt.Errorf("%d replicas need as many founding nodes, and there are %d; add a [[node]] or lower replicas", c.Replicas, founders)
+	}
+	return nil
+}
+
+var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+func (c *Config) checkNodes() error {
+	taken := map[string]bool{}
+	for i, n := range c.Nodes {
+		if !plainName.MatchString(n.Name) || !plainName.MatchString(n.Zone) {
+			return fmt.Errorf("node %d has name %q and zone %q; use 1 to 63 letters, digits, dots, dashes or underscores for each", i+1, n.Name, n.Zone)
+		}
+		if i > 0 && c.Nodes[i-1].Added && !n.Added {
+			return fmt.Errorf("node %s follows an added node; mark it added = true too", n.Name)
+		}
+		for _, address := range []string{n.Peer, n.Client, n.HTTP} {
+			if !validAddress(address) {
+				return fmt.Errorf("node %s has the address %q; give peer, client and http as host:port", n.Name, address)
+			}
+		}
+		for _, claim := range []string{"name " + n.Name, "UDP address " + n.Peer, "TCP address " + n.Client, "TCP address " + n.HTTP} {
+			if taken[claim] {
+				return fmt.Errorf("the %s is used twice; give node %s its own", claim, n.Name)
+			}
+			taken[claim] = true
+		}
+	}
+	return nil
+}
+
+func validAddress(address string) bool {
+	host, port, err := net.SplitHostPort(address)
+	number, errPort := strconv.ParseUint(port, 10, 16)
+	return err == nil && errPort == nil && host != "" && number != 0
+}
+
+// Marshal returns a cluster file that parses back to c.
+func (c *Config) Marshal() []byte {
+	text, err := toml.Marshal(file{
+		Groups: c.Groups, Replicas: c.Replicas, Relay: c.Relay, Nodes: c.Nodes,
+		ElectionTimeout: c.ElectionTimeout.String(), IDRetention: c.IDRetention.String(),
+	})
+	if err != nil {
+		panic(err) // file holds only strings, numbers and booleans
+	}
+	return text
+}
+
+// Node returns the node with the given ID, if the file has it.
+func (c *Config) Node(id NodeID) (Node, bool) {
+	if id == 0 || int(id) > len(c.Nodes) {
+		return Node{}, false
+	}
+	return c.Nodes[id-1], true
+}
+
+// Name returns a node's name: "" for no node, and "#7" for one the file lacks.
+func (c *Config) Name(id NodeID) string {
+	if n, ok := c.Node(id); ok || id == 0 {
+		return n.Name
+	}
+	return fmt.Sprintf("#%d", id)
+}
+
+// Named returns the node with the given name.
+func (c *Config) Named(name string) (Node, error) {
+	for _, n := range c.Nodes {
+		if n.Name == name {
+			return n, nil
+		}
+	}
+	return Node{}, fmt.Errorf("the cluster file has no node named %q", name)
+}
+
+func (c *Config) founders() []Node {
+	for i, n := range c.Nodes {
+		if n.Added {
+			return c.Nodes[:i]
+		}
+	}
+	return c.Nodes
+}
+
+// Identity is a digest of the settings that all nodes must agree on for their
+// answers to be right. Addresses, the relay switch and added nodes are left
+// out: they may change while the cluster runs.
+type Identity [16]byte
+
+// Identity returns the cluster's identity.
+func (c *Config) Identity() Identity {
+	h := sha256.New()
+	fmt.Fprintf(h, "%d %d %d %d\n", c.Groups, c.Replicas, c.ElectionTimeout, c.IDRetention)
+	for _, n := range c.founders() {
+		fmt.Fprintf(h, "%s %s\n", n.Name, n.Zone)
+	}
+	return Identity(h.Sum(nil))
+}
+
+// Extends reports why c cannot replace old on a running node, if it cannot.
+func (c *Config) Extends(old *Config) error {
+	if c.Identity() != old.Identity() {
+		return errors.New("groups, replicas, election_timeout, id_retention and the founding nodes' names and zones cannot change")
+	}
+	for _, was := range old.Nodes {
+		if now, _ := c.Node(was.ID); now.Name != was.Name || now.Zone != was.Zone {
+			return fmt.Errorf("node %s was removed, moved or renamed; nodes may only be appended", was.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Members lists a group's replicas. Values are shared, so never change one in
+// place.
+type Members struct {
+	// Index is the log index of the change that produced this list, so the
+	// list with the higher Index is the newer. It is FoundingIndex at birth.
+	Index uint64
+	// Voters are in order of preference as leader.
+	Voters   []NodeID
+	Learners []NodeID
+}
+
+// FoundingIndex is the log index, and the term, at which every group is born.
+// A replica that has lost its disk is at index 0.
+const FoundingIndex = 1
+
+// Quorum is the size of a majority of the voters.
+func (m Members) Quorum() int { return len(m.Voters)/2 + 1 }
+
+// IsVoter reports whether id votes.
+func (m Members) IsVoter(id NodeID) bool { return slices.Contains(m.Voters, id) }
+
+// Has reports whether id holds a replica.
+func (m Members) Has(id NodeID) bool { return m.IsVoter(id) || slices.Contains(m.Learners, id) }
+
+// All returns the voters, then the learners.
+func (m Members) All() []NodeID { return slices.Concat(m.Voters, m.Learners) }
+
+// ZoneLimit is the most voters, of the given number, that one zone may hold: a
+// minority if the cluster's nodes allow it, and otherwise as few as they do.
+func (c *Config) ZoneLimit(voters int) int { return zoneLimit(c.Nodes, voters) }
+
+func zoneLimit(nodes []Node, voters int) int {
+	sizes := map[string]int{}
+	for _, n := range nodes {
+		sizes[n.Zone]++
+	}
+	for limit := max(1, voters/2); ; limit++ {
+		room := 0
+		for _, size := range sizes {
+			room += min(size, limit)
+		}
+		if room >= voters || limit >= voters {
+			return limit
+		}
+	}
+}
+
+// FirstPlacement returns each group's members at the cluster's birth.
+//
+// It deals the nodes out like cards, from a ring that alternates zones. When
+// the node count is a multiple of the replica count the same hands come round
+// again, so a node shares all its groups with the same few peers: its traffic
+// batches well, and few combinations of failures can cost a majority.
+func (c *Config) FirstPlacement() []Members {
+	ring := interleaveZones(c.founders())
+	limit := zoneLimit(ring, c.Replicas)
+	held, led := map[NodeID]int{}, map[NodeID]int{}
+	placement := make([]Members, c.Groups)
+	for g := range placement {
+		var voters []NodeID
+		inZone := map[string]int{}
+		for range c.Replicas {
+			best := -1
+			for i, n := range ring {
+				fits := inZone[n.Zone] < limit && !slices.Contains(voters, n.ID)
+				if fits && (best < 0 || held[n.ID] < held[ring[best].ID]) {
+					best = i
+				}
+				if best >= 0 && held[ring[best].ID] <= g*c.Replicas/len(ring) {
+					break // it holds no more than its share so far
+				}
+			}
+			n := ring[best]
+			ring = append(slices.Delete(ring, best, best+1), n)
+			voters = append(voters, n.ID)
+			held[n.ID]++
+			inZone[n.Zone]++
+		}
+		// Shifting the heirs by group spreads a lost leader's groups among them.
+		slices.SortStableFunc(voters, func(a, b NodeID) int { return cmp.Compare(led[a], led[b]) })
+		if heirs := voters[1:]; len(heirs) > 0 {
+			shift := led[voters[0]] % len(heirs)
+			copy(heirs, slices.Concat(heirs[shift:], heirs[:shift]))
+		}
+		led[voters[0]]++
+		placement[g] = Members{Index: FoundingIndex, Voters: voters}
+	}
+	return placement
+}
+
+// interleaveZones orders nodes as the first of each zone, then the second of
+// each, and so on.
+func interleaveZones(nodes []Node) []Node {
+	zoneRank, seen, round := map[string]int{}, map[string]int{}, map[NodeID]int{}
+	for _, n := range nodes {
+		if seen[n.Zone] == 0 {
+			zoneRank[n.Zone] = len(zoneRank)
+		}
+		round[n.ID] = seen[n.Zone]
+		seen[n.Zone]++
+	}
+	return slices.SortedFunc(slices.Values(nodes), func(a, b Node) int {
+		return cmp.Or(cmp.Compare(round[a.ID], round[b.ID]), cmp.Compare(zoneRank[a.Zone], zoneRank[b.Zone]))
+	})
+}

@@ -1,0 +1,45 @@
+package cluster
+
+import "bytes"
+
+// Slots is the number of hash slots, as in Redis Cluster.
+const Slots = 16384
+
+// Slot returns a key's slot: the CRC16 of its {hash tag}, or of the whole key
+// if it has none.
+func Slot(key []byte) int {
+	if _, rest, opened := bytes.Cut(key, []byte{'{'}); opened {
+		if end := bytes.IndexByte(rest, '}'); end > 0 {
+			key = rest[:end]
+		}
+	}
+	var crc uint16
+	for _, b := range key {
+		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
+	}
+	return int(crc % Slots)
+}
+
+// crcTable is for CRC-16/XMODEM.
+var crcTable = func() (table [256]uint16) {
+	const polynomial = 0x1021
+	for i := range table {
+		crc := uint16(i) << 8
+		for range 8 {
+			crc = crc<<1 ^ crc>>15*polynomial
+		}
+		table[i] = crc
+	}
+	return table
+}()
+
+// GroupOf returns the group that owns a slot.
+func (c *Config) GroupOf(slot int) GroupID {
+	return GroupID(slot * c.Groups / Slots)
+}
+
+// SlotRange returns the first and last slot that a group owns.
+func (c *Config) SlotRange(g GroupID) (first, last int) {
+	start := func(g int) int { return (g*Slots + c.Groups - 1) / c.Groups }
+	return start(int(g)), start(int(g)+1) - 1
+}

@@ -1,0 +1,74 @@
+package host
+
+import "time"
+
+// GroupStatus describes one replica. Its JSON form is part of GET /status.
+type GroupStatus struct {
+	ID int `json:"id"`
+	// Role is leader, follower, candidate, learner or recovering.
+	Role     string   `json:"role"`
+	Leader   string   `json:"leader"`
+	Term     uint64   `json:"term"`
+	Commit   uint64   `json:"commit"`
+	Applied  uint64   `json:"applied"`
+	Voters   []string `json:"voters"`
+	Learners []string `json:"learners,omitempty"`
+	// MembersIndex is the log index of the last change of members.
+	MembersIndex uint64 `json:"members_index"`
+	// Ready means that the replica may vote, or is a learner, and knows a leader.
+	Ready bool `json:"ready"`
+	// Waiting says in plain words what a replica that is not ready waits for,
+	// and what an operator can do.
+	Waiting string `json:"waiting,omitempty"`
+	// Followers is set on the leader.
+	Followers []FollowerStatus `json:"followers,omitempty"`
+}
+
+// FollowerStatus is a leader's view of another replica.
+type FollowerStatus struct {
+	Node string `json:"node"`
+	// Lag is how many committed entries it has yet to acknowledge.
+	Lag        uint64 `json:"lag"`
+	Supporting bool   `json:"supporting"`
+	Recovering bool   `json:"recovering,omitempty"`
+	Snapshot   bool   `json:"snapshot,omitempty"`
+}
+
+// PeerStatus is a node's view of another with which it shares a group.
+type PeerStatus struct {
+	Node string `json:"node"`
+	// Silence is the time since its last heartbeat arrived, by any path.
+	Silence time.Duration `json:"silence_ns"`
+	// TwoWay means that each has heard the other within a promise.
+	TwoWay    bool          `json:"two_way"`
+	RoundTrip time.Duration `json:"round_trip_ns"`
+	// ClockOffset is how far its wall clock is ahead of this node's.
+	ClockOffset time.Duration `json:"clock_offset_ns"`
+	DiskOK      bool          `json:"disk_ok"`
+}
+
+// LeaderEvent records that a replica won or gave up the lead, or lost its leader.
+type LeaderEvent struct {
+	Time  time.Time `json:"time"`
+	Group int       `json:"group"`
+	Term  uint64    `json:"term"`
+	// Kind is elected, resigned or lost.
+	Kind     string `json:"kind"`
+	Leader   string `json:"leader"`
+	Previous string `json:"previous,omitempty"`
+	// Reason is one of a few fixed words, fit for a metric's label.
+	Reason string `json:"reason"`
+	// Evidence says who lost whom, and for how long.
+	Evidence string `json:"evidence"`
+}
+
+// Counters count what a node has done since it started.
+type Counters struct {
+	Forwarded   uint64 `json:"forwarded"`
+	Resent      uint64 `json:"resent"`
+	Joined      uint64 `json:"joined"`
+	Shed        uint64 `json:"shed"`
+	LeaseReads  uint64 `json:"lease_reads"`
+	QuorumReads uint64 `json:"quorum_reads"`
+	Elections   uint64 `json:"elections"`
+}

@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// Position names a log entry. The zero Position is that of an empty replica.
+type Position struct {
+	Term, Index uint64
+}
+
+// Ballot is what a replica must remember about elections.
+type Ballot struct {
+	Term uint64
+	Vote cluster.NodeID
+	// Suspect is set from the moment the replica's disk is in doubt until it
+	// has caught up.
+	Suspect bool
+}
+
+// Write is one replica's request to the log. It is atomic, and writes become
+// durable in the order they were made.
+type Write struct {
+	Group cluster.GroupID
+	// Ballot and Commit replace those of any earlier write.
+	Ballot Ballot
+	Commit uint64
+	// Entries, if there are any, follow Prev and replace whatever followed it.
+	// If the log does not hold Prev, because a snapshot came between, they
+	// replace the whole log.
+	Prev    Position
+	Entries []*raftpb.Entry
+}
+
+// Saved is a replica as found on disk.
+type Saved struct {
+	Group  cluster.GroupID
+	Ballot Ballot
+	Commit uint64
+	// Applied and Members describe the data. They may be ahead of the log,
+	// since committed entries are applied without waiting for the local sync.
+	Applied Position
+	Members cluster.Members
+	// Entries follow Prev without a gap. The replica itself discards them if
+	// they do not pass through Applied.
+	Prev    Position
+	Entries []*raftpb.Entry
+}
+
+// Change is one step in changing a group's members.
+type Change struct {
+	Kind ChangeKind
+	Node cluster.NodeID
+}
+
+// ChangeKind says what a Change does.
+type ChangeKind uint8
+
+// The kinds of Change.
+const (
+	AddLearner ChangeKind = iota + 1
+	Promote
+	Remove
+)
