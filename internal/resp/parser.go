@@ -1,0 +1,247 @@
+package resp
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// Limits bounds the commands that a Parser keeps.
+type Limits struct {
+	Arguments int
+	Bytes     int // of all arguments together
+}
+
+// These errors spoil one command. The stream is still in step afterwards.
+var (
+	ErrTooLarge  = errors.New("the command is too large")
+	ErrDiscarded = errors.New("the command was discarded")
+)
+
+// ProtocolError means that the stream is not RESP, so no later command can be
+// found in it.
+type ProtocolError string
+
+func (e ProtocolError) Error() string { return "Protocol error: " + string(e) }
+
+const (
+	// Beyond Redis's own limits a length is taken for garbage, not for an
+	// honest command that is worth skipping.
+	maxDeclaredBytes = 512 << 20
+	maxDeclaredCount = math.MaxInt32
+	maxInline        = 64 << 10
+	maxLengthLine    = 32
+
+	// An idle Parser keeps at most this much for its next command.
+	keptBytes     = 512
+	keptArguments = 16
+	// argumentOverhead is the size of one element of ends plus one of args.
+	argumentOverhead = 32
+)
+
+type parserState uint8
+
+const (
+	betweenCommands parserState = iota
+	inInline
+	inCount
+	inLength
+	inBulk
+	inTerminator
+)
+
+// Parser finds commands in a stream that it is given piece by piece. It does
+// no I/O, so a connection needs no read buffer of its own.
+type Parser struct {
+	// Limits may be changed between commands.
+	Limits Limits
+
+	state         parserState
+	line          []byte // the start of a line whose end has not arrived
+	argumentsLeft int
+	bytesLeft     int   // of the current argument, or of the CRLF after it
+	skipping      error // why the current command is not being kept
+
+	data []byte // the arguments so far, end to end
+	ends []int
+	args [][]byte
+}
+
+// Next consumes input up to the end of the next command, and returns that
+// command with the rest of the input. When the input runs out first it returns
+// no arguments. They are valid until the next call.
+func (p *Parser) Next(input []byte) (args [][]byte, rest []byte, err error) {
+	if p.state == betweenCommands {
+		p.reset()
+	}
+	for len(input) > 0 {
+		if input, err = p.step(input); err != nil {
+			return nil, nil, err
+		}
+		if p.state != betweenCommands {
+			continue
+		}
+		if p.skipping != nil {
+			return nil, input, p.skipping
+		}
+		if len(p.ends) > 0 {
+			return p.arguments(), input, nil
+		}
+	}
+	return nil, nil, nil
+}
+
+// Partial reports whether a command has begun and not ended.
+func (p *Parser) Partial() bool { return p.state != betweenCommands }
+
+// Held is the memory, in bytes, that the Parser holds.
+func (p *Parser) Held() int { return cap(p.line) + cap(p.data) + cap(p.ends)*argumentOverhead }
+
+// Discard frees what has arrived of the current command and skips the rest of
+// it. Next reports ErrDiscarded when the command ends.
+func (p *Parser) Discard() {
+	if p.state == inInline {
+		p.line = nil
+	}
+	p.skip(ErrDiscarded)
+}
+
+func (p *Parser) skip(why error) {
+	p.data, p.ends, p.args = nil, nil, nil
+	if p.skipping == nil {
+		p.skipping = why
+	}
+}
+
+func (p *Parser) reset() {
+	if cap(p.line) > maxLengthLine {
+		p.line = nil
+	}
+	if cap(p.data) > keptBytes || cap(p.ends) > keptArguments {
+		p.data, p.ends, p.args = nil, nil, nil
+	}
+	p.data, p.ends, p.skipping = p.data[:0], p.ends[:0], nil
+}
+
+func (p *Parser) arguments() [][]byte {
+	clear(p.args)
+	p.args = p.args[:0]
+	start := 0
+	for _, end := range p.ends {
+		p.args = append(p.args, p.data[start:end:end])
+		start = end
+	}
+	return p.args
+}
+
+// step advances by at most one state. The input is not empty.
+func (p *Parser) step(input []byte) (rest []byte, err error) {
+	switch p.state {
+	case betweenCommands:
+		p.state = inInline
+		if input[0] == '*' {
+			p.state = inCount
+		}
+		return input, nil
+	case inInline:
+		return p.readLine(input, min(maxInline, p.Limits.Bytes), p.parseInline)
+	case inCount:
+		return p.readLine(input, maxLengthLine, p.parseCount)
+	case inLength:
+		return p.readLine(input, maxLengthLine, p.parseLength)
+	case inBulk:
+		return p.readBulk(input), nil
+	default:
+		return p.readTerminator(input)
+	}
+}
+
+// readLine calls parse, without the line ending, once a whole line has arrived.
+func (p *Parser) readLine(input []byte, limit int, parse func(line []byte) error) ([]byte, error) {
+	line, rest, whole := bytes.Cut(input, []byte{'\n'})
+	if len(p.line)+len(line) > limit {
+		return nil, ProtocolError("line too long")
+	}
+	if !whole || len(p.line) > 0 {
+		p.line = append(p.line, line...)
+		line = p.line
+	}
+	if !whole {
+		return nil, nil
+	}
+	p.line = p.line[:0]
+	return rest, parse(bytes.TrimSuffix(line, []byte{'\r'}))
+}
+
+func (p *Parser) parseCount(line []byte) error {
+	count, valid := parseNumber(line[1:], maxDeclaredCount)
+	switch {
+	case count == 0 && (valid || string(line) == "*-1"):
+		p.state = betweenCommands
+		return nil
+	case !valid:
+		return ProtocolError("invalid multibulk length")
+	case count > p.Limits.Arguments:
+		p.skip(ErrTooLarge)
+	}
+	p.argumentsLeft, p.state = count, inLength
+	return nil
+}
+
+func (p *Parser) parseLength(line []byte) error {
+	if len(line) == 0 || line[0] != '$' {
+		return ProtocolError(fmt.Sprintf("expected '$', got %q", line[:min(len(line), 1)]))
+	}
+	length, valid := parseNumber(line[1:], maxDeclaredBytes)
+	if !valid {
+		return ProtocolError("invalid bulk length")
+	}
+	if len(p.data)+length > p.Limits.Bytes {
+		p.skip(ErrTooLarge)
+	}
+	p.bytesLeft, p.state = length, inBulk
+	return nil
+}
+
+func (p *Parser) readBulk(input []byte) []byte {
+	taken := min(len(input), p.bytesLeft)
+	if p.skipping == nil {
+		p.data = append(p.data, input[:taken]...)
+	}
+	if p.bytesLeft -= taken; p.bytesLeft == 0 {
+		p.bytesLeft, p.state = len("\r\n"), inTerminator
+	}
+	return input[taken:]
+}
+
+func (p *Parser) readTerminator(input []byte) ([]byte, error) {
+	for ; p.bytesLeft > 0; p.bytesLeft-- {
+		if len(input) == 0 {
+			return nil, nil
+		}
+		if input[0] != "\r\n"[2-p.bytesLeft] {
+			return nil, ProtocolError("an argument is longer than its declared length")
+		}
+		input = input[1:]
+	}
+	if p.skipping == nil {
+		p.ends = append(p.ends, len(p.data))
+	}
+	p.state = inLength
+	if p.argumentsLeft--; p.argumentsLeft == 0 {
+		p.state = betweenCommands
+	}
+	return input, nil
+}
+
+// parseNumber reads a decimal number from 0 to most.
+func parseNumber(digits []byte, most int64) (number int, valid bool) {
+	var n int64
+	for _, digit := range digits {
+		if n = n*10 + int64(digit-'0'); digit < '0' || digit > '9' || n > most {
+			return 0, false
+		}
+	}
+	return int(n), len(digits) > 0
+}
