@@ -1,0 +1,4 @@
+package main
+
+// labCommand holds the subcommands that run and harm a local cluster.
+type labCommand struct{}

@@ -1,0 +1,94 @@
+package labtest
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/lab"
+)
+
+// Start starts a cluster that lasts as long as the test. If the test fails, the
+// ends of the first few nodes' logs are shown.
+func Start(t testing.TB, o lab.Options) *lab.Cluster {
+	t.Helper()
+	c, err := lab.Start(t.Context(), Options(t, o))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		defer c.Close()
+		if err := c.Crashes(); err != nil {
+			t.Error(err)
+		} else if nodes := c.Nodes(); t.Failed() {
+			for _, n := range nodes[:min(len(nodes), 7)] {
+				t.Logf("%s's log ends:\n%s", n.Name, n.LogTail())
+			}
+		}
+	})
+	return c
+}
+
+// Options completes o for a test that starts its cluster some other way.
+func Options(t testing.TB, o lab.Options) lab.Options {
+	t.Helper()
+	o.Binary = Binary(t)
+	o.Env = append(slices.Clone(o.Env), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+	return o
+}
+
+// Binary returns the path of the holdfast program, built from this tree.
+func Binary(t testing.TB) string {
+	t.Helper()
+	dir, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return filepath.Join(dir.Path, "holdfast")
+}
+
+// FullOnly skips a heavy test unless HOLDFAST_FULL=1.
+func FullOnly(t testing.TB) {
+	t.Helper()
+	if os.Getenv("HOLDFAST_FULL") != "1" {
+		t.Skip("heavy; set HOLDFAST_FULL=1 to run it")
+	}
+}
+
+var build = sync.OnceValues(func() (*lab.TempDir, error) {
+	module, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		return nil, fmt.Errorf("find the module: %w", err)
+	}
+	root := strings.TrimSpace(string(module))
+	dir, err := lab.NewTempDir("")
+	if err != nil {
+		return nil, err
+	}
+	compile := exec.Command("go", "build", fmt.Sprint("-race=", racing()), "-buildvcs=false", "-o", dir.Path, "./cmd/holdfast")
+	compile.Dir = root
+	if output, err := compile.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("build holdfast: %w\n%s", err, output)
+	}
+	return dir, visitSources(root)
+})
+
+func racing() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// visitSources lists the program's directories. The go command notes what a
+// test reads, so a change to the program then voids the test's cached result.
+func visitSources(root string) error {
+	visit := func(_ string, _ fs.DirEntry, err error) error { return err }
+	return cmp.Or(filepath.WalkDir(filepath.Join(root, "cmd"), visit), filepath.WalkDir(filepath.Join(root, "internal"), visit))
+}
