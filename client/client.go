@@ -1,0 +1,127 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// ErrUnknown marks a failed Write that may or may not have been applied. Read
+// the keys to find out. After any other error the write was not applied.
+var ErrUnknown = errors.New("the write may or may not have been applied")
+
+// Options configures a Client. Only Addrs is required.
+type Options struct {
+	// Addrs names one or more nodes in the application's own zone. The zone's
+	// other nodes are learnt from them.
+	Addrs     []string
+	Password  string
+	TLSConfig *tls.Config
+	// Timeout bounds one Read or Write with all its retries. The default is 10 s.
+	Timeout time.Duration
+	// AttemptTimeout is how long a silent node is waited for. The default is a
+	// little over the 3 s in which a live node always answers. A shorter one is
+	// safe: it leaves a frozen node sooner, at the price of more retries.
+	AttemptTimeout time.Duration
+	// PoolSize is the most connections to each node. The default is go-redis's.
+	PoolSize int
+}
+
+// Client is safe for concurrent use. Share one in a process, so that its
+// callers share one retry budget.
+type Client struct {
+	timeout time.Duration
+	router  *router
+	budget  *budget
+}
+
+// New returns a Client. It does not wait for a connection.
+func New(o Options) (*Client, error) {
+	if len(o.Addrs) == 0 {
+		return nil, errors.New("holdfast: Options.Addrs is empty; name a node in this zone")
+	}
+	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, 3500*time.Millisecond)
+	return &Client{timeout: cmp.Or(o.Timeout, 10*time.Second), router: newRouter(o), budget: newBudget(time.Now())}, nil
+}
+
+// Close closes every connection.
+func (c *Client) Close() error { return c.router.close() }
+
+// Read runs a command that changes nothing, such as GET, MGET or HGETALL.
+func (c *Client) Read(ctx context.Context, command, key string, args ...any) *redis.Cmd {
+	cmd, _ := c.run(ctx, key, append([]any{command, key}, args...))
+	return cmd
+}
+
+// Write runs a command, such as SET, INCR or MCAS, at most once.
+func (c *Client) Write(ctx context.Context, command, key string, args ...any) *redis.Cmd {
+	id := uuid.Must(uuid.NewV7()) // fails only if crypto/rand does, which never returns an error
+	cmd, inDoubt := c.run(ctx, key, append([]any{"ONCE", id.String(), command, key}, args...))
+	// An error speaks only of its own attempt, so it cannot settle a doubt that
+	// an earlier attempt left.
+	if inDoubt && !answered(cmd.Err()) {
+		cmd.SetErr(fmt.Errorf("%w: %w", ErrUnknown, cmd.Err()))
+	}
+	return cmd
+}
+
+// run sends a command until an attempt is final or time runs out. inDoubt says
+// that some attempt may have taken effect without our hearing of it.
+func (c *Client) run(ctx context.Context, key string, args []any) (cmd *redis.Cmd, inDoubt bool) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	slot := cluster.Slot([]byte(key))
+	for attempt := 0; ; attempt++ {
+		node := c.router.pick(slot)
+		cmd = node.redis.Do(ctx, args...)
+		outcome := classify(cmd.Err())
+		inDoubt = inDoubt || outcome.inDoubt
+		if !outcome.retry {
+			c.budget.earn()
+			return cmd, inDoubt
+		}
+		if outcome.elsewhere && ctx.Err() == nil {
+			c.router.avoid(node)
+		}
+		if err := c.budget.wait(ctx, attempt); err != nil {
+			cmd.SetErr(fmt.Errorf("holdfast: %w; attempt %d ended with: %w", err, attempt+1, cmd.Err()))
+			return cmd, inDoubt
+		}
+	}
+}
+
+// outcome is what one attempt's error tells the client to do.
+type outcome struct{ retry, elsewhere, inDoubt bool }
+
+func answered(err error) bool { return err == nil || errors.Is(err, redis.Nil) }
+
+func classify(err error) outcome {
+	if answered(err) {
+		return outcome{}
+	}
+	if reply, fromNode := errors.AsType[redis.Error](err); fromNode {
+		switch word, _, _ := strings.Cut(reply.Error(), " "); {
+		case word == "TRYAGAIN":
+			return outcome{retry: true}
+		case word == "UNKNOWN":
+			return outcome{retry: true, inDoubt: true}
+		case word == "CLUSTERDOWN", word == "MOVED", redis.IsMaxClientsError(err):
+			return outcome{retry: true, elsewhere: true}
+		}
+		return outcome{}
+	}
+	if network, found := errors.AsType[*net.OpError](err); found && network.Op == "dial" {
+		return outcome{retry: true, elsewhere: true}
+	}
+	return outcome{retry: true, elsewhere: true, inDoubt: true}
+}

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/maintnotifications"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+const (
+	avoidFor     = 2 * time.Second
+	refreshEvery = 5 * time.Second
+	dialTimeout  = time.Second
+)
+
+// router chooses a node for each attempt. Any node serves any key, so the slot
+// map only saves a hop, and a stale one does no harm. go-redis's cluster client
+// cannot use that freedom: it insists on a slot's owner, even a frozen one.
+type router struct {
+	options Options
+	stop    context.CancelFunc
+	stopped chan struct{}
+
+	mu     sync.RWMutex
+	nodes  []*node
+	ranges []slotRange // in order
+}
+
+type node struct {
+	redis      *redis.Client
+	avoidUntil time.Time // guarded by router.mu
+}
+
+type slotRange struct {
+	last  int
+	owner *node
+}
+
+func newRouter(o Options) *router {
+	ctx, stop := context.WithCancel(context.Background())
+	r := &router{options: o, stop: stop, stopped: make(chan struct{})}
+	for _, address := range o.Addrs {
+		r.nodeAt(address)
+	}
+	go r.followSlotMap(ctx)
+	return r
+}
+
+func (r *router) close() (err error) {
+	r.stop()
+	<-r.stopped
+	for _, n := range r.nodes {
+		err = errors.Join(err, n.redis.Close())
+	}
+	return err
+}
+
+// pick returns the slot's owner if it is not being avoided, and otherwise a
+// random node, one that is not being avoided if possible.
+func (r *router) pick(slot int) *node {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	now := time.Now()
+	i, _ := slices.BinarySearchFunc(r.ranges, slot, func(s slotRange, slot int) int { return cmp.Compare(s.last, slot) })
+	if i < len(r.ranges) && now.After(r.ranges[i].owner.avoidUntil) {
+		return r.ranges[i].owner
+	}
+	choices := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return now.Before(n.avoidUntil) })
+	if len(choices) == 0 {
+		choices = r.nodes
+	}
+	return choices[rand.N(len(choices))]
+}
+
+func (r *router) avoid(n *node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n.avoidUntil = time.Now().Add(avoidFor)
+}
+
+func (r *router) followSlotMap(ctx context.Context) {
+	defer close(r.stopped)
+	for ctx.Err() == nil {
+		pause := refreshEvery
+		asked := r.pick(rand.N(cluster.Slots))
+		if slots, err := asked.redis.ClusterSlots(ctx).Result(); err == nil {
+			r.adopt(slots)
+		} else {
+			pause = maxBackoff
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause/2 + rand.N(pause)):
+		}
+	}
+}
+
+func (r *router) adopt(slots []redis.ClusterSlot) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ranges = r.ranges[:0]
+	for _, s := range slots {
+		if len(s.Nodes) > 0 {
+			r.ranges = append(r.ranges, slotRange{last: s.End, owner: r.nodeAt(s.Nodes[0].Addr)})
+		}
+	}
+	slices.SortFunc(r.ranges, func(a, b slotRange) int { return cmp.Compare(a.last, b.last) })
+}
+
+// nodeAt returns the node with the given address, adding it if it is new.
+func (r *router) nodeAt(address string) *node {
+	for _, n := range r.nodes {
+		if n.redis.Options().Addr == address {
+			return n
+		}
+	}
+	n := &node{redis: redis.NewClient(&redis.Options{
+		Addr: address, Password: r.options.Password, TLSConfig: r.options.TLSConfig, PoolSize: r.options.PoolSize,
+		ReadTimeout: r.options.AttemptTimeout, DialTimeout: min(dialTimeout, r.options.AttemptTimeout), ContextTimeoutEnabled: true,
+		// Retries are ours alone: go-redis's would escape the budget and hide doubtful attempts.
+		MaxRetries: -1, DialerRetries: 1,
+		DisableIdentity: true, MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
+	})}
+	r.nodes = append(r.nodes, n)
+	return n
+}
