@@ -1,0 +1,62 @@
+package kv
+
+// matches reports whether text matches a Redis pattern, made of *, ?, [sets] and
+// \escapes. path.Match will not do: it stops at slashes and wants UTF-8.
+//
+// Only the latest star is ever retried, since it can stand in for any earlier
+// one. So the time is at most the product of the two lengths.
+func matches(pattern, text []byte) bool {
+	var afterStar, retry []byte
+	starred := false
+	for len(text) > 0 {
+		if len(pattern) > 0 && pattern[0] == '*' {
+			pattern = pattern[1:]
+			starred, afterStar, retry = true, pattern, text
+		} else if rest, ok := matchByte(pattern, text[0]); ok {
+			pattern, text = rest, text[1:]
+		} else if starred {
+			retry = retry[1:]
+			pattern, text = afterStar, retry
+		} else {
+			return false
+		}
+	}
+	for len(pattern) > 0 && pattern[0] == '*' {
+		pattern = pattern[1:]
+	}
+	return len(pattern) == 0
+}
+
+// matchByte matches c against the pattern's first element, and returns the others.
+func matchByte(pattern []byte, c byte) (rest []byte, ok bool) {
+	switch {
+	case len(pattern) == 0:
+		return nil, false
+	case pattern[0] == '?':
+		return pattern[1:], true
+	case pattern[0] == '[':
+		return matchSet(pattern[1:], c)
+	case pattern[0] == '\\' && len(pattern) > 1:
+		return pattern[2:], pattern[1] == c
+	default:
+		return pattern[1:], pattern[0] == c
+	}
+}
+
+// matchSet is matchByte for what follows a [. A set left open runs to the end.
+func matchSet(set []byte, c byte) (rest []byte, ok bool) {
+	negated := len(set) > 0 && set[0] == '^'
+	if negated {
+		set = set[1:]
+	}
+	for len(set) > 0 && set[0] != ']' {
+		low, high, width := set[0], set[0], 1
+		if set[0] == '\\' && len(set) > 1 {
+			low, high, width = set[1], set[1], 2
+		} else if len(set) > 2 && set[1] == '-' {
+			low, high, width = min(set[0], set[2]), max(set[0], set[2]), 3
+		}
+		ok, set = ok || low <= c && c <= high, set[width:]
+	}
+	return set[min(1, len(set)):], ok != negated
+}

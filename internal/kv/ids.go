@@ -1,0 +1,190 @@
+package kv
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/google/uuid"
+
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// ID names a write. It starts with its date: 48 bits of Unix milliseconds.
+type ID [16]byte
+
+const (
+	internalRetention = time.Minute
+	maxAhead          = int64(time.Minute / time.Millisecond)
+)
+
+// InternalID makes the ID of a write that came without one. The ticket must
+// differ among a node's writes of the same millisecond, across restarts too.
+// The write is refused unless unixMilli is within a minute of the log's clock.
+//
+// It is never a UUIDv7, because node IDs stay far below 0x7000.
+func InternalID(unixMilli int64, node uint16, ticket uint64) ID {
+	var id ID
+	binary.BigEndian.PutUint64(id[:], uint64(unixMilli)<<16|uint64(node))
+	binary.BigEndian.PutUint64(id[8:], ticket)
+	return id
+}
+
+func (id ID) date() int64 { return int64(binary.BigEndian.Uint64(id[:]) >> 16) }
+
+func parseID(text []byte) (_ ID, ok bool) {
+	const usualLength = 36 // the library takes other forms too
+	id, err := uuid.ParseBytes(text)
+	return ID(id), err == nil && len(text) == usualLength && id.Version() == 7 && id.Variant() == uuid.RFC4122
+}
+
+// span bounds the dates of a ledger's stored IDs: from start, and before end.
+// IDs dated before start may have been forgotten.
+type span struct{ start, end int64 }
+
+func (s *span) empty() bool { return s.end <= s.start }
+
+// ledger remembers the reply to each write of one ID space. Its records are in
+// order of date, so one range delete forgets all the old ones.
+type ledger struct {
+	space     byte
+	retention int64 // milliseconds
+	span      *span
+	latest    latestDates
+}
+
+func newLedger(space byte, retention time.Duration, s *span) ledger {
+	return ledger{space: space, retention: retention.Milliseconds(), span: s, latest: newLatestDates(s.end)}
+}
+
+// oldest returns the first date that is honoured. It never falls, even if a
+// backup is restored into a cluster with a longer retention.
+func (l *ledger) oldest(clock int64) int64 { return max(l.span.start, clock-l.retention) }
+
+func (l *ledger) checkDate(id ID, clock int64) error {
+	switch {
+	case id.date() < l.oldest(clock):
+		return errIDExpired
+	case id.date()-maxAhead > clock:
+		return errIDAhead
+	}
+	return nil
+}
+
+func (l *ledger) key(x *execution, req *Request) []byte {
+	x.key = binary.BigEndian.AppendUint16(append(append(x.key[:0], l.space), req.ID[:]...), req.Slot)
+	return x.key
+}
+
+const digestSize = 8
+
+// digest stands for a request's arguments. It leaves out a transaction's
+// watches: a client that retries has had to WATCH again, and sees new versions
+// precisely when its first attempt was applied.
+func digest(x *execution, req *Request) uint64 {
+	body := req.Body
+	if x.isTransaction() {
+		for range 2 {
+			size, n := binary.Uvarint(body)
+			body = body[n+int(size):]
+		}
+	}
+	return xxhash.Sum64(body)
+}
+
+// recall reports whether req's ID has been used, and if so leaves the reply in x.
+func (l *ledger) recall(x *execution, req *Request) bool {
+	if !l.latest.mayHold(req.ID) {
+		return false
+	}
+	stored, found, err := x.store.Get(l.key(x, req))
+	switch {
+	case err != nil:
+		x.fail(err)
+	case !found:
+		l.latest.noteMiss()
+		return false
+	case len(stored) < digestSize:
+		x.fail(errCorrupt)
+	case binary.BigEndian.Uint64(stored) != digest(x, req):
+		x.reply = resp.AppendError(x.reply, errIDReused.Error())
+	default:
+		x.reply = append(x.reply, stored[digestSize:]...)
+	}
+	return true
+}
+
+// record stores x's reply under req's ID.
+func (l *ledger) record(x *execution, req *Request) {
+	x.value = append(binary.BigEndian.AppendUint64(x.value[:0], digest(x, req)), x.reply...)
+	x.store.Set(l.key(x, req), x.value)
+	if l.span.empty() {
+		l.span.start = l.oldest(x.now)
+	}
+	l.span.end = max(l.span.end, req.ID.date()+1)
+	l.latest.add(req.ID)
+}
+
+// sweepDue lets half a window's worth of IDs go stale first, because every range
+// delete slows the store's reads a little until it is compacted away.
+func (l *ledger) sweepDue() int64 {
+	if l.span.empty() {
+		return never
+	}
+	return l.span.start + l.retention + l.retention/2 + 1
+}
+
+func (l *ledger) sweep(store Store, clock int64) {
+	if clock < l.sweepDue() {
+		return
+	}
+	position := func(date int64) []byte {
+		return binary.BigEndian.AppendUint64([]byte{l.space}, uint64(date)<<16)
+	}
+	oldest := l.oldest(clock)
+	store.DeleteRange(position(l.span.start), position(oldest))
+	if l.span.start = oldest; l.span.empty() {
+		l.latest = newLatestDates(l.span.end)
+	}
+}
+
+// latestDates proves that an ID is new without asking the store. IDs are hashed
+// into cells, and each cell is kept above the date of every stored ID in it. An
+// ID dated at or after its cell therefore is not stored. Any other may be, and
+// the store decides; so the cells affect speed, and never a reply.
+type latestDates struct {
+	cells         []int64 // a power of two of them
+	added, misses int     // in this round
+}
+
+// The cells double whenever a round of new IDs sent too many to the store.
+const (
+	roundLength = 256
+	roundMisses = 8
+	maxCells    = 1 << 14
+)
+
+// newLatestDates needs a date after that of every stored ID.
+func newLatestDates(end int64) latestDates { return latestDates{cells: []int64{end}} }
+
+func (d *latestDates) cell(id ID) *int64 {
+	return &d.cells[xxhash.Sum64(id[:])&uint64(len(d.cells)-1)]
+}
+
+func (d *latestDates) mayHold(id ID) bool { return id.date() < *d.cell(id) }
+
+func (d *latestDates) noteMiss() { d.misses++ }
+
+func (d *latestDates) add(id ID) {
+	cell := d.cell(id)
+	*cell = max(*cell, id.date()+1)
+	if d.added++; d.added < roundLength {
+		return
+	}
+	if d.misses > roundMisses && len(d.cells) < maxCells {
+		// An ID of cell i moves to i or to i+len, and both inherit i's date.
+		d.cells = slices.Repeat(d.cells, 2)
+	}
+	d.added, d.misses = 0, 0
+}

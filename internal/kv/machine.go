@@ -1,0 +1,165 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+)
+
+const never = math.MaxInt64
+
+// Machine is one replica's copy of a group's data. One goroutine uses it at a
+// time. After any method returns an error, the store's unsaved writes must be
+// thrown away, along with the Machine.
+type Machine struct {
+	store       Store
+	state       state
+	clientIDs   ledger
+	internalIDs ledger
+}
+
+// state is what Save writes. Nothing else in a Machine's memory may affect a
+// reply or a write to the store. Times are Unix milliseconds on the log's clock.
+type state struct {
+	clock   int64
+	keys    int64 // records in the store, expired or not
+	version int64 // counts changes to keys
+	flushed int64 // the version of the last FLUSHALL
+
+	sweep                  sweepState
+	clientIDs, internalIDs span
+}
+
+const stateFormat = 1
+
+func (s *state) fields() [12]*int64 {
+	return [...]*int64{
+		&s.clock, &s.keys, &s.version, &s.flushed,
+		&s.sweep.next, &s.sweep.nextHash, &s.sweep.restUntil, &s.sweep.added,
+		&s.clientIDs.start, &s.clientIDs.end, &s.internalIDs.start, &s.internalIDs.end,
+	}
+}
+
+var stateKey = []byte{spaceState}
+
+// Result is the outcome of a request.
+type Result struct {
+	// Reply is RESP3. The caller may keep it, but must not change it.
+	Reply []byte
+	// Refused says that the ID was outside its window, so this copy of the write
+	// changed nothing and left no record. It says nothing about other copies.
+	Refused bool
+	// NeedsLog, from Read only, says that there is no reply yet: a key's deadline
+	// has passed, but not on the log's clock. The request must go through the log.
+	NeedsLog bool
+}
+
+// Open returns the machine that was last saved in store, or an empty one.
+// idRetention is how long a client's request ID is honoured.
+func Open(store Store, idRetention time.Duration) (*Machine, error) {
+	m := &Machine{store: store, state: state{sweep: sweepState{next: never}}}
+	saved, found, err := store.Get(stateKey)
+	if err == nil && found {
+		err = m.state.decode(saved)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("kv: read the group's state: %w", err)
+	}
+	m.clientIDs = newLedger(spaceClientID, idRetention, &m.state.clientIDs)
+	m.internalIDs = newLedger(spaceInternalID, internalRetention, &m.state.internalIDs)
+	return m, nil
+}
+
+var errCorrupt = errors.New("stored data is malformed, or from a newer version of Holdfast")
+
+func (s *state) decode(b []byte) error {
+	fields := s.fields()
+	if len(b) != 1+8*len(fields) || b[0] != stateFormat {
+		return errCorrupt
+	}
+	for i, field := range fields {
+		*field = int64(binary.BigEndian.Uint64(b[1+8*i:]))
+	}
+	return nil
+}
+
+// Save writes the machine's state to the store. Call it between log entries,
+// before the store commits.
+func (m *Machine) Save() {
+	x := m.begin(m.state.clock)
+	defer x.end()
+	x.value = append(x.value[:0], stateFormat)
+	for _, field := range m.state.fields() {
+		x.value = binary.BigEndian.AppendUint64(x.value, uint64(*field))
+	}
+	m.store.Set(stateKey, x.value)
+}
+
+// Clock returns the log's clock, in Unix milliseconds.
+func (m *Machine) Clock() int64 { return m.state.clock }
+
+// Advance starts a log entry. It moves the log's clock up to the entry's time,
+// and sweeps away a bounded amount of what has expired.
+func (m *Machine) Advance(unixMilli int64) error {
+	m.state.clock = max(m.state.clock, unixMilli)
+	m.clientIDs.sweep(m.store, m.state.clock)
+	m.internalIDs.sweep(m.store, m.state.clock)
+	// Sweeping at least as many keys as the last entry added keeps up with any load.
+	budget := sweepBatch + int(m.state.sweep.added)
+	m.state.sweep.added = 0
+	if m.state.clock < m.state.sweep.due() {
+		return nil
+	}
+	x := m.begin(m.state.clock)
+	defer x.end()
+	x.sweep(budget)
+	return x.storeErr
+}
+
+// SweepDue returns the time, in Unix milliseconds, from which Advance has
+// something to sweep, or math.MaxInt64. An idle leader then proposes an empty
+// entry. A time that has passed means that there is more to do at once.
+func (m *Machine) SweepDue() int64 {
+	return min(m.state.sweep.due(), m.clientIDs.sweepDue(), m.internalIDs.sweepDue())
+}
+
+// Apply runs a request of the log entry that Advance last started: a write, or
+// a read that needed the log. Its errors are the store's.
+func (m *Machine) Apply(req *Request) (Result, error) {
+	if !req.Write {
+		return m.Read(m.state.clock, req)
+	}
+	ids := &m.internalIDs
+	if req.Once {
+		ids = &m.clientIDs
+	}
+	if err := ids.checkDate(req.ID, m.state.clock); err != nil {
+		if !req.Once {
+			err = errInternalID
+		}
+		return Result{Reply: errorReply(err), Refused: true}, nil
+	}
+	x := m.begin(m.state.clock)
+	defer x.end()
+	x.writable = true
+	x.decode(req.Body)
+	if !ids.recall(x, req) {
+		x.run()
+		// Errors are recorded too. The client takes one to mean "not applied",
+		// so a second copy in the log must not get another chance.
+		ids.record(x, req)
+	}
+	return x.result()
+}
+
+// Read runs a read outside the log, and changes nothing. unixMilli is the time
+// that a log entry would be given now.
+func (m *Machine) Read(unixMilli int64, req *Request) (Result, error) {
+	x := m.begin(max(unixMilli, m.state.clock))
+	defer x.end()
+	x.decode(req.Body)
+	x.run()
+	return x.result()
+}

@@ -1,0 +1,119 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Limits. Sizes are in bytes.
+const (
+	MaxKey       = 4 << 10
+	MaxValue     = 1 << 20 // a string, or any other argument
+	MaxHash      = 2 << 20 // all of a hash's fields and values
+	MaxRequest   = 8 << 20 // a command or transaction, as Request.Append encodes it
+	MaxReply     = 8 << 20
+	MaxArguments = 1 << 16 // of a command; also the most commands in a transaction
+)
+
+// Request is a command or a transaction, ready to travel to its group.
+type Request struct {
+	// Slot is the slot of all its keys. It is 0 if the request has none.
+	Slot uint16
+	// Write says that the request must go through the log.
+	Write bool
+	// Once says that the client chose ID. Every other write must be given an
+	// InternalID before it is applied, which makes the cluster's own resends safe.
+	Once bool
+	// ID is zero for reads.
+	ID ID
+	// Keys has a hash of each key that the request may read or change, perhaps
+	// repeated. Empty means the whole group.
+	Keys []uint32
+	// Body is opaque outside this package.
+	Body []byte
+}
+
+const (
+	flagWrite = 1 << iota
+	flagOnce
+
+	maxRequestHeader = 3 + len(ID{}) + binary.MaxVarintLen32
+)
+
+// Append appends the encoded request to b.
+func (r *Request) Append(b []byte) []byte {
+	var flags byte
+	if r.Write {
+		flags |= flagWrite
+	}
+	if r.Once {
+		flags |= flagOnce
+	}
+	b = binary.BigEndian.AppendUint16(append(b, flags), r.Slot)
+	if r.Write {
+		b = append(b, r.ID[:]...)
+	}
+	b = binary.AppendUvarint(b, uint64(len(r.Keys)))
+	for _, hash := range r.Keys {
+		b = binary.BigEndian.AppendUint32(b, hash)
+	}
+	return append(b, r.Body...)
+}
+
+var errBadRequest = errors.New("kv: malformed request")
+
+// DecodeRequest decodes the whole of b. The request's Body aliases b.
+func DecodeRequest(b []byte) (Request, error) {
+	if len(b) < 3 || len(b) > MaxRequest || b[0] > flagWrite|flagOnce {
+		return Request{}, errBadRequest
+	}
+	r := Request{Write: b[0]&flagWrite != 0, Once: b[0]&flagOnce != 0, Slot: binary.BigEndian.Uint16(b[1:])}
+	b = b[3:]
+	if r.Write {
+		b = b[copy(r.ID[:], b):]
+	}
+	count, n := binary.Uvarint(b)
+	if n <= 0 || count > uint64(len(b)-n)/4 {
+		return Request{}, errBadRequest
+	}
+	b = b[n:]
+	if count > 0 {
+		r.Keys = make([]uint32, count)
+	}
+	for i := range r.Keys {
+		r.Keys[i] = binary.BigEndian.Uint32(b[4*i:])
+	}
+	r.Body = b[4*count:]
+	return r, nil
+}
+
+// fits reports whether a request with so many body bytes and keys is within MaxRequest.
+func fits(body, keys int) bool { return maxRequestHeader+4*keys+body <= MaxRequest }
+
+// keyHash is part of the stored format and of SCAN's cursor: it can never change.
+func keyHash(key []byte) uint32 { return uint32(xxhash.Sum64(key)) }
+
+// appendItem adds to a list of byte strings, each led by its length. A
+// request's body is such a list (the command's name, then its arguments), and
+// so is a stored hash.
+func appendItem[T string | []byte](list []byte, item T) []byte {
+	return append(binary.AppendUvarint(list, uint64(len(item))), item...)
+}
+
+// itemOverhead is the most that appendItem adds to an item under 256 MiB.
+const itemOverhead = 4
+
+// splitItems appends the items of list to items. They alias list.
+func splitItems(items [][]byte, list []byte) (_ [][]byte, ok bool) {
+	for len(list) > 0 {
+		size, n := binary.Uvarint(list)
+		if n <= 0 || size > uint64(len(list)-n) {
+			return items, false
+		}
+		end := n + int(size)
+		items, list = append(items, list[n:end:end]), list[end:]
+	}
+	return items, true
+}
