@@ -89,6 +89,10 @@ func Parse(text []byte) (*Config, error) {
 		if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 			return nil, fmt.Errorf("unknown setting:\n%s", unknown.String())
 		}
+		if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+			line, _ := syntax.Position()
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
 		return nil, err
 	}
 	timeout, errTimeout := parseDuration("election_timeout", f.ElectionTimeout, 50*time.Millisecond, 10*time.Second)
