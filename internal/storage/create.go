@@ -1,0 +1,99 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// Init creates a sealed data directory with an empty replica of each group. It
+// refuses a directory that holds data, except that of an interrupted Init.
+func Init(o Options, groups map[cluster.GroupID]cluster.Members) error {
+	return create(o, groups, func(s *Store, group cluster.GroupID) (uint64, error) {
+		birth := replica.Position{Term: cluster.FoundingIndex, Index: cluster.FoundingIndex}
+		return birth.Index, s.Group(group).Commit(birth, groups[group])
+	})
+}
+
+// Restore is Init with each group's data read from a stream that
+// Snapshot.WriteTo wrote. The log starts in the founding term, at the backup's
+// index, so every replica of a group must be restored from the same backup.
+func Restore(o Options, groups map[cluster.GroupID]cluster.Members, open func(cluster.GroupID) (io.ReadCloser, error)) error {
+	return create(o, groups, func(s *Store, group cluster.GroupID) (uint64, error) {
+		backup, err := open(group)
+		if err != nil {
+			return 0, err
+		}
+		defer backup.Close()
+		stream, err := newSnapshotReader(backup)
+		if err != nil {
+			return 0, err
+		}
+		if stream.group != group {
+			return 0, fmt.Errorf("the backup is of group %d", stream.group)
+		}
+		stream.applied.Term, stream.members = cluster.FoundingIndex, groups[group]
+		staged, err := s.stage(stream)
+		if err != nil {
+			return 0, err
+		}
+		return staged.Applied.Index, s.replaceData(group, staged.tables)
+	})
+}
+
+// fillGroup gives a new replica its data, and returns the index of that.
+type fillGroup func(*Store, cluster.GroupID) (uint64, error)
+
+func create(o Options, groups map[cluster.GroupID]cluster.Members, fill fillGroup) error {
+	s, err := newStore(o, func(s *Store) error {
+		if err := s.beginCreation(); err != nil {
+			return err
+		}
+		logs := groupLogs{}
+		for _, group := range slices.Sorted(maps.Keys(groups)) {
+			index, err := fill(s, group)
+			if err != nil {
+				return fmt.Errorf("group %d: %w", group, err)
+			}
+			birth := replica.Position{Term: cluster.FoundingIndex, Index: index}
+			logs[group] = &groupLog{tail: tail{prev: birth}, ballot: replica.Ballot{Term: birth.Term}, commit: index, installed: birth}
+		}
+		if err := s.flush(); err != nil {
+			return err
+		}
+		// The sequence starts from nothing. If this node was wiped and then given
+		// to init by mistake, its peers have seen it further along, and will say so.
+		if err := s.log.start(1, mark{epoch: newEpoch()}, logs); err != nil {
+			return err
+		}
+		if err := s.disk.replaceFile(s.path(identityFile), s.options.identity().encode()); err != nil {
+			return err
+		}
+		return s.removeMarker(unfinishedFile)
+	})
+	if err != nil {
+		return err
+	}
+	return s.Close()
+}
+
+func (s *Store) beginCreation() error {
+	if !s.has(unfinishedFile) && s.has(identityFile, logDir, dataDir) {
+		return errors.New("it already holds data; serve it as it is, or give an empty directory")
+	}
+	if err := s.disk.replaceFile(s.path(unfinishedFile), nil); err != nil {
+		return err
+	}
+	if err := errors.Join(s.disk.RemoveAll(s.path(logDir)), s.disk.RemoveAll(s.path(dataDir))); err != nil {
+		return err
+	}
+	if _, err := s.openData(true); err != nil {
+		return err
+	}
+	return s.prepareLog()
+}

@@ -1,0 +1,155 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"time"
+)
+
+// format numbers the layout of a data directory and of everything in it.
+const format = 1
+
+// The names in a data directory.
+const (
+	lockFile     = "LOCK"
+	identityFile = "IDENTITY"
+	logDir       = "log"
+	dataDir      = "data"
+	stagingDir   = "staging"
+	// unfinishedFile exists from the start of Init or Restore to its end.
+	unfinishedFile = "UNFINISHED"
+	// damagedFile exists, and holds the reason, from when damage is found until
+	// the data has been set aside.
+	damagedFile = "DAMAGED"
+)
+
+// identity is the first line of the identity file. The second is its checksum.
+type identity struct {
+	Format    int    `json:"format"`
+	Cluster   string `json:"cluster"`
+	Node      string `json:"node"`
+	KeyDigest string `json:"key_digest,omitempty"`
+}
+
+func (o *Options) identity() identity {
+	id := identity{Format: format, Cluster: hex.EncodeToString(o.Cluster[:]), Node: o.Node}
+	if o.KeyDigest != [16]byte{} {
+		id.KeyDigest = hex.EncodeToString(o.KeyDigest[:])
+	}
+	return id
+}
+
+func (id identity) encode() []byte {
+	line, err := json.Marshal(id)
+	if err != nil {
+		panic(err) // identity holds only strings and a number
+	}
+	return fmt.Appendf(line, "\n%08x\n", crc32.Checksum(line, castagnoli))
+}
+
+// admits says why a directory of this identity cannot be used by want.
+func (id identity) admits(want identity) error {
+	switch {
+	case id.Cluster != want.Cluster:
+		return errors.New("it belongs to another cluster, or the cluster file's groups, replicas, timings or founding nodes were changed; use the original file, or an empty directory")
+	case id.Node != want.Node:
+		return fmt.Errorf("it belongs to node %s, not %s; check --name and --data", id.Node, want.Node)
+	case id.KeyDigest != "" && want.KeyDigest != "" && id.KeyDigest != want.KeyDigest:
+		return errors.New("it belongs to a cluster with another key; check --key-file and --data")
+	}
+	return nil
+}
+
+func (s *Store) path(name string) string { return s.disk.PathJoin(s.options.Dir, name) }
+
+// has reports whether the data directory holds any of the names. In doubt it
+// does, so that the error comes out when the file is used.
+func (s *Store) has(names ...string) bool {
+	for _, name := range names {
+		if _, err := s.disk.Stat(s.path(name)); !errors.Is(err, os.ErrNotExist) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Store) removeMarker(name string) error {
+	if err := s.disk.Remove(s.path(name)); err != nil {
+		return err
+	}
+	return s.disk.syncDir(s.options.Dir)
+}
+
+func (s *Store) lockDirectory() (err error) {
+	if err := s.disk.makeDir(s.options.Dir); err != nil {
+		return err
+	}
+	s.lock, err = s.disk.Lock(s.path(lockFile))
+	if _, unopenable := errors.AsType[*os.PathError](err); err != nil && !unopenable {
+		return fmt.Errorf("it is already in use (%w); stop the other process, or give this node its own directory", err)
+	}
+	return err
+}
+
+// claimDirectory checks that the directory is this node's, or makes it so if it
+// holds nothing.
+func (s *Store) claimDirectory() error {
+	want := s.options.identity()
+	if s.has(unfinishedFile) {
+		return errors.New("an init or restore of it was interrupted; run that command again")
+	}
+	content, err := s.disk.readFile(s.path(identityFile))
+	if errors.Is(err, os.ErrNotExist) {
+		if s.has(logDir, dataDir) {
+			return fmt.Errorf("it has no %s file, so nothing says whose its contents are; check --data, or empty it to rebuild the node from its peers", identityFile)
+		}
+		return s.disk.replaceFile(s.path(identityFile), want.encode())
+	} else if err != nil {
+		return err
+	}
+	var found identity
+	line, _, _ := bytes.Cut(content, []byte("\n"))
+	switch err := json.Unmarshal(line, &found); {
+	case found.Format > format:
+		return fmt.Errorf("it has format %d, and this version reads format %d; run a newer holdfast", found.Format, format)
+	case err != nil || !bytes.Equal(content, found.encode()):
+		if err := s.markDamaged("its identity file is damaged"); err != nil {
+			return err
+		}
+	default:
+		if err := found.admits(want); err != nil || found.KeyDigest != "" || want.KeyDigest == "" {
+			return err
+		}
+	}
+	return s.disk.replaceFile(s.path(identityFile), want.encode())
+}
+
+func (s *Store) markDamaged(reason string) error {
+	return s.disk.replaceFile(s.path(damagedFile), []byte(reason))
+}
+
+// setAside moves those of the paths that exist into a new directory.
+func (s *Store) setAside(reason string, paths ...string) error {
+	aside := s.path("damaged-" + time.Now().UTC().Format("20060102T150405.000000"))
+	for _, path := range paths {
+		if _, err := s.disk.Stat(path); errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		if err := s.disk.makeDir(aside); err != nil {
+			return err
+		}
+		if err := s.disk.Rename(path, s.disk.PathJoin(aside, s.disk.PathBase(path))); err != nil {
+			return err
+		}
+		if err := errors.Join(s.disk.syncDir(aside), s.disk.syncDir(s.disk.PathDir(path))); err != nil {
+			return err
+		}
+		s.options.Logger.Error("set damaged files aside; delete them once the node has caught up", "reason", reason, "from", path, "to", aside)
+	}
+	return nil
+}

@@ -1,0 +1,209 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// retryPause is the wait between attempts to write to a full or broken disk.
+const retryPause = 100 * time.Millisecond
+
+// disk gives the log and Pebble one policy for write errors. Out of space, a
+// write waits, so neither has to undo half a step. Any other error, and every
+// error from a sync, breaks the disk for good: after a failed sync the kernel
+// has dropped the data, and would report success to a second attempt.
+type disk struct {
+	vfs.FS
+	logger  *slog.Logger
+	closing <-chan struct{}
+	report  func(error)
+
+	waiters atomic.Int32
+	broken  atomic.Pointer[error]
+	warn    sync.Once
+}
+
+// write runs an operation that needs space until it has some.
+func (d *disk) write(operation func() error) error {
+	for {
+		if broken := d.broken.Load(); broken != nil {
+			time.Sleep(retryPause) // Pebble retries a failed flush in a tight loop
+			return *broken
+		}
+		err := operation()
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return d.breakOn(err)
+		}
+		d.warn.Do(func() { d.logger.Warn("the disk is full; writes wait until space is freed", "error", err) })
+		if !d.awaitSpace() {
+			return d.breakOn(err)
+		}
+	}
+}
+
+func (d *disk) awaitSpace() (open bool) {
+	d.waiters.Add(1)
+	defer d.waiters.Add(-1)
+	select {
+	case <-time.After(retryPause):
+		return true
+	case <-d.closing:
+		return false
+	}
+}
+
+func (d *disk) sync(operation func() error) error {
+	if broken := d.broken.Load(); broken != nil {
+		return *broken
+	}
+	return d.breakOn(operation())
+}
+
+func (d *disk) breakOn(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	err := fmt.Errorf("the disk failed: %w; check it, then restart the node", cause)
+	d.broken.CompareAndSwap(nil, &err)
+	d.report(err)
+	return err
+}
+
+func (d *disk) open(open func() (vfs.File, error)) (vfs.File, error) {
+	file := &diskFile{disk: d}
+	err := d.write(func() (err error) {
+		file.File, err = open()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.open(func() (vfs.File, error) { return d.FS.Create(name, category) })
+}
+
+func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return d.open(func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (d *disk) OpenDir(name string) (vfs.File, error) {
+	dir, err := d.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &diskFile{File: dir, disk: d}, nil
+}
+
+func (d *disk) MkdirAll(name string, mode os.FileMode) error {
+	return d.write(func() error { return d.FS.MkdirAll(name, mode) })
+}
+
+func (d *disk) Rename(old, name string) error {
+	return d.write(func() error { return d.FS.Rename(old, name) })
+}
+
+func (d *disk) Link(old, name string) error {
+	return d.write(func() error { return d.FS.Link(old, name) })
+}
+
+func (d *disk) Unwrap() vfs.FS { return d.FS }
+
+func (d *disk) syncDir(name string) error {
+	dir, err := d.OpenDir(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// makeDir creates a directory, and any missing parents, durably.
+func (d *disk) makeDir(name string) error {
+	if _, err := d.Stat(name); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := d.PathDir(name)
+	if err := d.makeDir(parent); err != nil {
+		return err
+	}
+	if err := d.MkdirAll(name, 0o700); err != nil {
+		return err
+	}
+	return d.syncDir(parent)
+}
+
+// replaceFile gives a small file its content atomically and durably.
+func (d *disk) replaceFile(name string, content []byte) error {
+	file, err := d.Create(name+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := d.Rename(name+".new", name); err != nil {
+		return err
+	}
+	return d.syncDir(d.PathDir(name))
+}
+
+func (d *disk) readFile(name string) ([]byte, error) {
+	file, err := d.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, info.Size())
+	_, err = io.ReadFull(file, content)
+	return content, err
+}
+
+// diskFile is a file under its disk's policy.
+type diskFile struct {
+	vfs.File
+	disk *disk
+}
+
+func (f *diskFile) Write(data []byte) (written int, err error) {
+	err = f.disk.write(func() error {
+		n, err := f.File.Write(data[written:])
+		written += n
+		return err
+	})
+	return written, err
+}
+
+func (f *diskFile) WriteAt(data []byte, offset int64) (written int, err error) {
+	err = f.disk.write(func() (err error) {
+		written, err = f.File.WriteAt(data, offset)
+		return err
+	})
+	return written, err
+}
+
+func (f *diskFile) Sync() error     { return f.disk.sync(f.File.Sync) }
+func (f *diskFile) SyncData() error { return f.disk.sync(f.File.SyncData) }
+
+func (f *diskFile) SyncTo(length int64) (full bool, err error) {
+	err = f.disk.sync(func() (err error) {
+		full, err = f.File.SyncTo(length)
+		return err
+	})
+	return full, err
+}

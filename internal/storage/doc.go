@@ -1,0 +1,28 @@
+// Package storage is a node's disk: one log that all its groups share, one
+// Pebble database for their data, the seal, and snapshots.
+//
+// A data directory holds:
+//
+//	IDENTITY   the format, cluster and node that it belongs to
+//	LOCK       held by the process that has it open
+//	log/       numbered segments of checksummed frames, one frame for each sync
+//	data/      Pebble, without its own write-ahead log
+//	staging/   snapshots on their way in
+//	damaged-*  what failed a check, kept for the operator
+//
+// It guarantees that:
+//
+//   - What Append has returned from survives a power cut. So do Install and Drop.
+//   - Commit is atomic but not durable. After a crash the data is at some earlier
+//     Commit, and the log still holds every synced entry from there on.
+//   - A replica comes back from Open without Suspect only if the seal proves that
+//     the log has lost nothing, and the data reaches the start of the log.
+//   - Nothing that fails a checksum is returned, and nothing damaged is deleted.
+//   - A full disk makes writes wait. A failed sync ends all writing for good.
+//
+// It assumes that a completed sync is durable, and that a power cut leaves each
+// sector that was being written either old or new.
+//
+// It imports cluster, and replica for its types. Every file of the data
+// directory is reached through a vfs.FS, which is where faults are injected.
+package storage

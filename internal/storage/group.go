@@ -1,0 +1,159 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// Group is one group's data, for one goroutine at a time. Changes are buffered
+// until Commit, and reads see them.
+type Group struct {
+	store *Store
+	id    cluster.GroupID
+	batch *pebble.Batch
+	// unflushed is set if Pebble's write buffers may hold keys of this group.
+	unflushed  bool
+	key, value []byte
+}
+
+// Group returns a group's data, which is empty if the node has none.
+func (s *Store) Group(id cluster.GroupID) *Group {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.groups[id] == nil {
+		s.groups[id] = &Group{store: s, id: id, batch: s.db.NewIndexedBatch()}
+	}
+	return s.groups[id]
+}
+
+// dataKey is valid until the next call.
+func (g *Group) dataKey(key []byte) []byte {
+	g.key = appendKey(g.key[:0], g.id, sectionData, key)
+	return g.key
+}
+
+// dataRange takes a nil end to mean the end of the group.
+func (g *Group) dataRange(start, end []byte) (lower, upper []byte) {
+	if end == nil {
+		return appendKey(nil, g.id, sectionData, start), keysOf(g.id).End
+	}
+	return appendKey(nil, g.id, sectionData, start), appendKey(nil, g.id, sectionData, end)
+}
+
+// Get returns a value that is read-only, and valid until the next call.
+func (g *Group) Get(key []byte) (value []byte, found bool, err error) {
+	err = g.store.use(func() error {
+		stored, closer, err := g.batch.Get(g.dataKey(key))
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		g.value = append(g.value[:0], stored...)
+		value, found = g.value, true
+		return closer.Close()
+	})
+	return value, found, err
+}
+
+// Set copies key and value.
+func (g *Group) Set(key, value []byte) { g.check(g.batch.Set(g.dataKey(key), value, nil)) }
+
+// Delete removes a key.
+func (g *Group) Delete(key []byte) { g.check(g.batch.Delete(g.dataKey(key), nil)) }
+
+// DeleteRange removes the keys from start up to, but not including, end.
+func (g *Group) DeleteRange(start, end []byte) {
+	lower, upper := g.dataRange(start, end)
+	g.check(g.batch.DeleteRange(lower, upper, nil))
+}
+
+// check fails the store, so that the next Commit returns the error.
+func (g *Group) check(err error) {
+	if err != nil {
+		g.store.fail(err)
+	}
+}
+
+// Scan visits the keys from start up to, but not including, end, in order,
+// until visit returns false. Visit must not write, nor keep its arguments.
+func (g *Group) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return g.store.use(func() error {
+		lower, upper := g.dataRange(start, end)
+		keys, err := g.batch.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		if err != nil {
+			return err
+		}
+		for keys.First(); keys.Valid(); keys.Next() {
+			if value, err := keys.ValueAndErr(); err != nil || !visit(keys.Key()[keyPrefixBytes:], value) {
+				break
+			}
+		}
+		return keys.Close() // returns the iterator's error, if any
+	})
+}
+
+// Commit applies the buffered changes and the group's progress, atomically. It
+// does not sync: the log is kept until Pebble has flushed them.
+func (g *Group) Commit(applied replica.Position, members cluster.Members) error {
+	g.check(g.batch.Set(keysOf(g.id).Start, progress{applied, members}.append(nil), nil))
+	return g.store.use(func() error {
+		if err := g.batch.Commit(pebble.NoSync); err != nil {
+			return err
+		}
+		g.batch.Reset()
+		g.unflushed = true
+		g.store.log.applied[g.id].Store(applied.Index)
+		return nil
+	})
+}
+
+// Install atomically and durably replaces the group's data, buffered changes
+// included, with a snapshot. It uses staged up.
+func (g *Group) Install(staged *Staged) error {
+	defer staged.Discard()
+	if staged.Group != g.id {
+		return fmt.Errorf("a snapshot of group %d cannot be installed in group %d", staged.Group, g.id)
+	}
+	if err := g.replace(staged.tables, staged.Applied); err != nil {
+		return err
+	}
+	// The replica is about to acknowledge the snapshot. This record moves the
+	// seal, so that a rollback to before it will be noticed.
+	return g.store.log.append(record{recordInstalled, replica.Write{Group: g.id, Prev: staged.Applied}})
+}
+
+// Drop durably forgets the group's data, ballot and log. No Write for the group
+// may be in flight. The group can be used again afterwards, as a new replica.
+func (g *Group) Drop() error {
+	if err := g.store.log.append(record{recordDropping, replica.Write{Group: g.id}}); err != nil {
+		return err
+	}
+	if err := g.replace(nil, replica.Position{}); err != nil {
+		return err
+	}
+	return g.store.log.append(record{recordDropped, replica.Write{Group: g.id}})
+}
+
+func (g *Group) replace(tables []string, applied replica.Position) error {
+	g.batch.Reset()
+	return g.store.use(func() error {
+		// Pebble would flush by itself, but holds up every group's commits meanwhile.
+		if g.unflushed {
+			if err := g.store.flush(); err != nil {
+				return err
+			}
+			g.unflushed = false
+		}
+		if err := g.store.replaceData(g.id, tables); err != nil {
+			return err
+		}
+		g.store.log.applied[g.id].Store(applied.Index)
+		return nil
+	})
+}

@@ -1,0 +1,99 @@
+package storage
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// tail is an unbroken run of a group's latest entries.
+type tail struct {
+	prev    replica.Position
+	entries []*raftpb.Entry
+}
+
+func (t *tail) holds(p replica.Position) bool {
+	if p.Index <= t.prev.Index {
+		return p == t.prev
+	}
+	offset := p.Index - t.prev.Index - 1
+	return offset < uint64(len(t.entries)) && t.entries[offset].GetTerm() == p.Term
+}
+
+// splice puts entries after prev, or in place of everything if it lacks prev.
+func (t *tail) splice(prev replica.Position, entries []*raftpb.Entry) {
+	if !t.holds(prev) {
+		*t = tail{prev: prev}
+	}
+	t.entries = append(t.entries[:prev.Index-t.prev.Index], entries...)
+}
+
+// trim forgets the entries up to an index.
+func (t *tail) trim(index uint64) {
+	if index <= t.prev.Index || len(t.entries) == 0 {
+		return
+	}
+	count := min(index-t.prev.Index, uint64(len(t.entries)))
+	t.prev = replica.Position{Term: t.entries[count-1].GetTerm(), Index: t.prev.Index + count}
+	clear(t.entries[:count])
+	t.entries = t.entries[count:]
+}
+
+// groupLog is what one group's records add up to.
+type groupLog struct {
+	tail
+	ballot    replica.Ballot
+	commit    uint64
+	installed replica.Position
+	dropping  bool
+	// gap is set while a replay is skipping entries that join neither the
+	// entries before them nor the data.
+	gap bool
+}
+
+// groupLogs is what the whole log adds up to. Appending and replaying update it
+// by the same rules.
+type groupLogs map[cluster.GroupID]*groupLog
+
+// of returns a group's log. One that has recorded no ballot may have lost it.
+func (logs groupLogs) of(group cluster.GroupID) *groupLog {
+	if logs[group] == nil {
+		logs[group] = &groupLog{ballot: replica.Ballot{Suspect: true}}
+	}
+	return logs[group]
+}
+
+func (logs groupLogs) apply(r *record) {
+	switch log := logs.of(r.Group); r.kind {
+	case recordEntries:
+		log.splice(r.Prev, r.Entries)
+		fallthrough
+	case recordBallot:
+		log.ballot, log.commit = r.Ballot, r.Commit
+	case recordInstalled:
+		log.installed = r.Prev
+	case recordDropping:
+		*log = groupLog{dropping: true}
+	case recordDropped:
+		delete(logs, r.Group)
+	}
+}
+
+// appendCheckpoint appends the records that rebuild logs from nothing.
+func (logs groupLogs) appendCheckpoint(b []byte) []byte {
+	for _, group := range slices.Sorted(maps.Keys(logs)) {
+		log := logs[group]
+		if log.dropping {
+			b = (&record{recordDropping, replica.Write{Group: group}}).append(b)
+			continue
+		}
+		state := replica.Write{Group: group, Ballot: log.ballot, Commit: log.commit, Prev: log.prev, Entries: log.entries}
+		b = (&record{recordEntries, state}).append(b)
+		b = (&record{recordInstalled, replica.Write{Group: group, Prev: log.installed}}).append(b)
+	}
+	return b
+}

@@ -1,0 +1,202 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// defaultSegmentBytes is about how much log a restart may have to apply again.
+// A node keeps two segments.
+const defaultSegmentBytes = 32 << 20
+
+// sharedLog is the log of all a node's groups.
+//
+// Every segment opens with a checkpoint: each group's ballot, and the entries
+// that it had not yet applied. Once Pebble has flushed after that moment, the
+// older segments hold nothing that is needed, whatever any group is doing.
+type sharedLog struct {
+	disk         *disk
+	dir          string
+	seal         *seal
+	segmentBytes int64
+	// halfway tells the truncator that the next segment will soon be wanted.
+	halfway chan struct{}
+	// applied is each group's last index given to Pebble, flushed or not.
+	applied [cluster.Slots]atomic.Uint64
+
+	sequence    atomic.Uint64
+	syncs       atomic.Uint64
+	syncTime    atomic.Int64
+	syncedBytes atomic.Uint64
+
+	mu            sync.Mutex
+	epoch         uint64
+	groups        groupLogs
+	current, next *segment
+	// checkpointEnd is not counted toward a segment's size, or a large
+	// checkpoint would call for another at once.
+	checkpointEnd int64
+	nextAsked     bool
+	payload       []byte
+	err           error
+}
+
+func (l *sharedLog) path(number uint64) string {
+	return l.disk.PathJoin(l.dir, fmt.Sprintf("%010d.log", number))
+}
+
+// segments returns the numbers of the segments on disk, in order.
+func (l *sharedLog) segments() ([]uint64, error) {
+	names, err := l.disk.List(l.dir)
+	var numbers []uint64
+	for _, name := range names {
+		digits, isSegment := strings.CutSuffix(name, ".log")
+		if number, err := strconv.ParseUint(digits, 10, 64); isSegment && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// start begins a segment of the given number with a checkpoint of groups. A
+// segment that an earlier process wrote is never added to, since its tail may
+// be torn, or may have reached only the page cache.
+func (l *sharedLog) start(number uint64, from mark, groups groupLogs) (err error) {
+	l.epoch, l.groups = from.epoch, groups
+	l.sequence.Store(from.sequence)
+	if l.next, err = openSegment(l.disk, l.path(number), number); err != nil {
+		return err
+	}
+	return l.append()
+}
+
+// append makes records durable, as one frame, and then moves the seal.
+func (l *sharedLog) append(records ...record) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err == nil {
+		l.err = l.appendFrame(records)
+	}
+	return l.err
+}
+
+func (l *sharedLog) appendFrame(records []record) error {
+	payload := l.payload[:0]
+	if l.next != nil && (l.current == nil || l.filled() >= l.segmentBytes) {
+		payload = l.roll(payload)
+	}
+	for i := range records {
+		r := &records[i]
+		payload = r.append(payload)
+		l.groups.apply(r)
+		if log := l.groups[r.Group]; log != nil {
+			log.trim(l.applied[r.Group].Load())
+		}
+	}
+	if cap(payload) <= keptBufferBytes {
+		l.payload = payload
+	}
+	if err := l.sync(payload); err != nil {
+		return err
+	}
+	if !l.nextAsked && l.filled() >= l.segmentBytes/2 {
+		l.nextAsked = true
+		l.halfway <- struct{}{} // has room: the last request was served before the last roll
+	}
+	return nil
+}
+
+func (l *sharedLog) filled() int64 { return l.current.used - l.checkpointEnd }
+
+// roll moves to the next segment, which is already open, and returns its
+// checkpoint. That shares a frame with the next records, so it costs no sync.
+func (l *sharedLog) roll(payload []byte) []byte {
+	if l.current != nil {
+		_ = l.current.file.Close() // everything in it is synced
+	}
+	l.current, l.next, l.nextAsked = l.next, nil, false
+	for group, log := range l.groups {
+		log.trim(l.applied[group].Load())
+	}
+	payload = l.groups.appendCheckpoint(payload)
+	l.checkpointEnd = int64(len(payload))
+	return payload
+}
+
+func (l *sharedLog) sync(payload []byte) error {
+	began := time.Now()
+	reached := mark{epoch: l.epoch, sequence: l.sequence.Load() + 1}
+	if err := l.current.write(frame{reached, payload}); err != nil {
+		return err
+	}
+	if err := l.seal.set(reached); err != nil {
+		return l.disk.breakOn(err)
+	}
+	l.sequence.Store(reached.sequence)
+	l.syncs.Add(1)
+	l.syncTime.Add(int64(time.Since(began)))
+	l.syncedBytes.Add(uint64(len(payload)))
+	return nil
+}
+
+// truncate removes the segments before the current one, and recycles the last
+// of them as the next. Pebble must have flushed since the current one began.
+func (l *sharedLog) truncate() error {
+	older, err := l.keepNewest(2)
+	if err != nil {
+		return err
+	}
+	number := older[len(older)-1] + 1
+	if len(older) > 1 {
+		if err := l.disk.Rename(l.path(older[0]), l.path(number)); err != nil {
+			return err
+		}
+	}
+	next, err := openSegment(l.disk, l.path(number), number)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.next = next
+	return err
+}
+
+// keepNewest removes all but the newest segments, and returns those.
+func (l *sharedLog) keepNewest(count int) ([]uint64, error) {
+	numbers, err := l.segments()
+	for ; err == nil && len(numbers) > count; numbers = numbers[1:] {
+		err = l.disk.Remove(l.path(numbers[0]))
+	}
+	return numbers, err
+}
+
+// diskBytes is the size of the log's files.
+func (l *sharedLog) diskBytes() (total uint64) {
+	numbers, _ := l.segments()
+	for _, number := range numbers {
+		if info, err := l.disk.Stat(l.path(number)); err == nil {
+			total += uint64(info.Size())
+		}
+	}
+	return total
+}
+
+func (l *sharedLog) close() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.err = ErrClosed
+	err := l.seal.close()
+	for _, s := range []*segment{l.current, l.next} {
+		if s != nil {
+			err = errors.Join(err, s.file.Close())
+		}
+	}
+	return err
+}

@@ -1,0 +1,75 @@
+package storage
+
+import (
+	"bytes"
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+type recordKind uint64
+
+const (
+	// recordBallot is a Write without entries.
+	recordBallot recordKind = iota
+	// recordEntries is a Write whose entries replace whatever followed Prev. In a
+	// checkpoint there may be none, and the log then ends at Prev.
+	recordEntries
+	// recordInstalled says that the group's data has durably reached Prev.
+	recordInstalled
+	// recordDropping and recordDropped bracket the removal of a group's data,
+	// so that Open can finish one that a crash interrupted.
+	recordDropping
+	recordDropped
+)
+
+// record is one step of one group in the log. A frame holds any number of them.
+type record struct {
+	kind recordKind
+	replica.Write
+}
+
+func recordOf(write replica.Write) record {
+	if len(write.Entries) == 0 {
+		return record{recordBallot, write}
+	}
+	return record{recordEntries, write}
+}
+
+func (r *record) append(b []byte) []byte {
+	var suspect uint64
+	if r.Ballot.Suspect {
+		suspect = 1
+	}
+	b = appendNumbers(b, uint64(r.kind), uint64(r.Group), r.Ballot.Term, uint64(r.Ballot.Vote), suspect,
+		r.Commit, r.Prev.Term, r.Prev.Index, uint64(len(r.Entries)))
+	for _, entry := range r.Entries {
+		b = appendBytes(appendNumbers(b, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
+	}
+	return b
+}
+
+// decodeRecords reads a frame's payload. The result does not alias it.
+func decodeRecords(payload []byte) ([]record, error) {
+	var records []record
+	d := decoder{rest: payload}
+	for d.more() {
+		r := record{kind: recordKind(d.upTo(uint64(recordDropped)))}
+		r.Group = d.group()
+		r.Ballot = replica.Ballot{Term: d.number(), Vote: d.node(), Suspect: d.upTo(1) == 1}
+		r.Commit = d.number()
+		r.Prev = replica.Position{Term: d.number(), Index: d.upTo(math.MaxInt64)}
+		for i := range d.count() {
+			entry := &raftpb.Entry{Index: new(r.Prev.Index + 1 + uint64(i)), Term: new(d.number())}
+			entry.Type = new(raftpb.EntryType(d.upTo(math.MaxInt32)))
+			if data := d.bytes(); len(data) > 0 {
+				entry.Data = bytes.Clone(data)
+			}
+			r.Entries = append(r.Entries, entry)
+		}
+		records = append(records, r)
+	}
+	return records, d.err
+}

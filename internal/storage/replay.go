@@ -1,0 +1,114 @@
+package storage
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// replay rebuilds the groups' logs from segments, oldest first.
+//
+// Segments need not follow one another without a break, because each checkpoint
+// restates everything except entries that were already applied. Whether those
+// are missed is judged at the end, against the data.
+type replay struct {
+	data   map[cluster.GroupID]progress
+	groups groupLogs
+	// last is the mark of the last frame, or zero if there was none.
+	last    mark
+	damaged []uint64
+}
+
+func newReplay(data map[cluster.GroupID]progress) *replay {
+	return &replay{data: data, groups: groupLogs{}}
+}
+
+func (p *replay) segment(number uint64, content []byte) {
+	frames, damaged := parseSegment(content, number, p.last.epoch)
+	for i, f := range frames {
+		records, err := decodeRecords(f.payload)
+		if err != nil {
+			damaged = true
+			break
+		}
+		if i == 0 {
+			p.beginCheckpoint(records)
+		}
+		for i := range records {
+			p.record(&records[i])
+		}
+		p.last = f.mark
+	}
+	if damaged {
+		p.damaged = append(p.damaged, number)
+	}
+}
+
+// beginCheckpoint forgets the groups that a checkpoint does not carry forward.
+func (p *replay) beginCheckpoint(records []record) {
+	carried := groupLogs{}
+	for _, r := range records {
+		if log := p.groups[r.Group]; log != nil && !log.dropping {
+			carried[r.Group] = log
+		}
+	}
+	p.groups = carried
+}
+
+func (p *replay) record(r *record) {
+	log := p.groups.of(r.Group)
+	if r.kind == recordEntries {
+		log.gap = !log.holds(r.Prev) && r.Prev.Index > p.data[r.Group].applied.Index
+	}
+	if log.gap && (r.kind == recordEntries || r.kind == recordBallot) {
+		// The entries before the gap are kept, but some may since have been
+		// replaced, so a later commit index must not be taken to cover them.
+		log.ballot = r.Ballot
+		return
+	}
+	p.groups.apply(r)
+}
+
+// loss says what the replay shows to be missing, if anything.
+func (p *replay) loss() string {
+	if len(p.damaged) > 0 {
+		return fmt.Sprintf("segment %d of the log is damaged", p.damaged[0])
+	}
+	if p.last.epoch == 0 {
+		return "the log is missing"
+	}
+	for _, group := range slices.Sorted(maps.Keys(p.groups)) {
+		log := p.groups[group]
+		if applied := p.data[group].applied; log.gap || applied.Index < log.installed.Index {
+			return fmt.Sprintf("the data of group %d is older than the start of its log", group)
+		}
+	}
+	return ""
+}
+
+// replicas joins the logs to the data, and marks every replica if suspect.
+func (p *replay) replicas(suspect bool) []replica.Saved {
+	for group, data := range p.data {
+		if p.groups[group] == nil {
+			p.groups.of(group).ballot.Term = data.applied.Term
+		}
+	}
+	var replicas []replica.Saved
+	for _, group := range slices.Sorted(maps.Keys(p.groups)) {
+		log, data := p.groups[group], p.data[group]
+		log.ballot.Suspect = log.ballot.Suspect || suspect
+		log.installed = data.applied
+		if len(log.entries) == 0 {
+			log.prev = data.applied
+		}
+		replicas = append(replicas, replica.Saved{
+			Group: group, Ballot: log.ballot, Commit: log.commit,
+			Applied: data.applied, Members: data.members,
+			Prev: log.prev, Entries: slices.Clone(log.entries),
+		})
+	}
+	return replicas
+}

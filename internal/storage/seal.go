@@ -1,0 +1,178 @@
+package storage
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	sealBytes = int(unsafe.Sizeof(sealWords{}))
+	// orphanAge spares the seals of directories that are still being created.
+	orphanAge = 10 * time.Minute
+)
+
+// seal records how far the log was synced, outside the data directory, where a
+// rollback of that directory cannot reach. A nil seal records nothing.
+//
+// Its file holds sealWords, then the path of the data directory. It is mapped,
+// so on tmpfs an update is a store to memory that outlives the process.
+type seal struct {
+	mapped []byte
+	words  *sealWords
+	// durable is set if the file is on a real volume. It must then be synced, or
+	// a power cut would leave a stale seal that vouches for a stale disk.
+	durable bool
+}
+
+type sealWords struct {
+	epoch, sequence atomic.Uint64
+}
+
+// openSeal opens or creates a node's seal. If the default place is unusable the
+// node runs without one, which is safe: it is then suspect after each restart.
+func openSeal(o Options) (*seal, error) {
+	if o.SealDir != "" {
+		s, err := mapSeal(o.SealDir, o)
+		if err != nil {
+			return nil, fmt.Errorf("open the seal in %s: %w", o.SealDir, err)
+		}
+		return s, nil
+	}
+	dir, err := defaultSealDir()
+	if err == nil {
+		var s *seal
+		if s, err = mapSeal(dir, o); err == nil {
+			return s, nil
+		}
+	}
+	o.Logger.Warn("there is no place for the seal, so this node will wait for its peers after every restart; give --seal-dir", "reason", err)
+	return nil, nil
+}
+
+func defaultSealDir() (string, error) {
+	if !inMemory(memoryDir) {
+		return "", errors.New("the system has no tmpfs at /dev/shm")
+	}
+	dir := filepath.Join(memoryDir, fmt.Sprintf("holdfast-%d", os.Getuid()))
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", err
+	}
+	// Anyone may create names in memoryDir, and whoever can write a seal can
+	// vouch for a disk.
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return "", err
+	}
+	if !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return "", fmt.Errorf("%s belongs to another user", dir)
+	}
+	return dir, nil
+}
+
+func mapSeal(dir string, o Options) (*seal, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	digest := sha256.Sum256([]byte(o.Dir))
+	file, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("%s-%x.seal", o.Node, digest[:12])), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() < int64(sealBytes) {
+		if o.SealDir == "" {
+			removeOrphanSeals(dir)
+		}
+		// Writing reserves the page. A store to an unreserved one could raise SIGBUS.
+		if _, err := file.Write(append(make([]byte, sealBytes), o.Dir...)); err != nil {
+			return nil, err
+		}
+		if err := errors.Join(file.Sync(), syncSystemDir(dir)); err != nil {
+			return nil, err
+		}
+	}
+	mapped, err := unix.Mmap(int(file.Fd()), 0, sealBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	return &seal{mapped: mapped, words: (*sealWords)(unsafe.Pointer(&mapped[0])), durable: !inMemory(dir)}, nil
+}
+
+func syncSystemDir(name string) error {
+	dir, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// removeOrphanSeals removes the seals of data directories that are gone. A
+// mistake here, either way, costs no safety, so errors are ignored.
+func removeOrphanSeals(dir string) {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.seal"))
+	for _, path := range paths {
+		if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()) < orphanAge {
+			continue
+		}
+		content, _ := os.ReadFile(path)
+		if _, err := os.Stat(string(content[min(sealBytes, len(content)):])); errors.Is(err, os.ErrNotExist) {
+			_ = os.Remove(path)
+		}
+	}
+}
+
+func (s *seal) get() mark {
+	if s == nil {
+		return mark{}
+	}
+	return mark{epoch: s.words.epoch.Load(), sequence: s.words.sequence.Load()}
+}
+
+func (s *seal) set(m mark) error {
+	if s == nil {
+		return nil
+	}
+	if s.words.epoch.Load() != m.epoch {
+		s.words.epoch.Store(0) // a crash must not pair the old epoch with the new sequence
+	}
+	s.words.sequence.Store(m.sequence)
+	s.words.epoch.Store(m.epoch)
+	if s.durable {
+		return os.NewSyscallError("sync the seal", unix.Msync(s.mapped, unix.MS_SYNC))
+	}
+	return nil
+}
+
+// doubt says why the seal does not vouch for a log that ends at last. The log
+// may be ahead, by a frame that was written but never acknowledged.
+func (s *seal) doubt(last mark) string {
+	switch sealed := s.get(); {
+	case sealed.epoch == 0:
+		return "there is no seal, as after a reboot"
+	case sealed.epoch != last.epoch:
+		return "the seal belongs to another history of this directory"
+	case sealed.sequence > last.sequence:
+		return fmt.Sprintf("the log is %d syncs behind its seal: it was rolled back or cut short", sealed.sequence-last.sequence)
+	}
+	return ""
+}
+
+func (s *seal) close() error {
+	if s == nil {
+		return nil
+	}
+	return unix.Munmap(s.mapped)
+}

@@ -1,0 +1,98 @@
+package storage
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// Snapshot is a group's data as of one Commit. It may be handed to another
+// goroutine. It pins files and write buffers until it is closed.
+type Snapshot struct {
+	Group   cluster.GroupID
+	Applied replica.Position
+	Members cluster.Members
+
+	store *Store
+	// keys is an iterator because a pebble.Snapshot would silently lose its keys
+	// to an Install or Drop.
+	keys *pebble.Iterator
+}
+
+// Snapshot returns the group's data as of its last Commit or Install.
+func (g *Group) Snapshot() (*Snapshot, error) {
+	snapshot := &Snapshot{Group: g.id, store: g.store}
+	err := g.store.use(func() error {
+		span := keysOf(g.id)
+		keys, err := g.store.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+		if err != nil {
+			return err
+		}
+		if !keys.First() {
+			return keys.Close()
+		}
+		_, found, err := readProgress(keys)
+		snapshot.keys, snapshot.Applied, snapshot.Members = keys, found.applied, found.members
+		g.store.mu.Lock()
+		defer g.store.mu.Unlock()
+		g.store.snapshots[snapshot] = struct{}{}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if snapshot.keys == nil {
+		return nil, fmt.Errorf("this node holds no data of group %d", g.id)
+	}
+	return snapshot, nil
+}
+
+// WriteTo writes the snapshot as a checksummed stream, which Restore can read.
+func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
+	stream := chunkWriter{w: w}
+	chunk := appendSnapshotHeader(nil, s.Group, progress{s.Applied, s.Members})
+	step := func() bool { return s.keys.SeekGE(appendKey(nil, s.Group, sectionData, nil)) }
+	for {
+		if err := stream.write(chunk); err != nil || len(chunk) == 0 {
+			return stream.written, err
+		}
+		var err error
+		if chunk, err = s.fill(chunk[:0], step); err != nil {
+			return stream.written, err
+		}
+		step = s.keys.Next
+	}
+}
+
+// fill adds keys to a chunk, starting with the one that step moves to.
+func (s *Snapshot) fill(chunk []byte, step func() bool) ([]byte, error) {
+	err := s.store.use(func() error {
+		for ; len(chunk) < chunkBytes && step(); step = s.keys.Next {
+			value, err := s.keys.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			chunk = appendBytes(appendBytes(chunk, s.keys.Key()[keyPrefixBytes:]), value)
+		}
+		return s.keys.Error()
+	})
+	return chunk, err
+}
+
+// Close releases the snapshot. Closing the store does so too.
+func (s *Snapshot) Close() {
+	_ = s.store.use(func() error { // a failure is reported by the store
+		s.store.mu.Lock()
+		_, open := s.store.snapshots[s]
+		delete(s.store.snapshots, s)
+		s.store.mu.Unlock()
+		if !open {
+			return nil
+		}
+		return s.keys.Close()
+	})
+}

@@ -1,0 +1,248 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+var (
+	// ErrDamaged means that the data failed a check. Close the store and Open
+	// it again: it sets the data aside and comes back blank.
+	ErrDamaged = errors.New("the data is damaged")
+	// ErrClosed is returned by calls that Close has overtaken.
+	ErrClosed = errors.New("the store is closed")
+)
+
+const (
+	// reserveBytes of free space, or a twentieth of a small disk, are left for
+	// the flushes and log writes that are under way when writes are refused.
+	reserveBytes    = 256 << 20
+	spaceCheckEvery = 500 * time.Millisecond
+	closePatience   = 5 * time.Second
+)
+
+// Options say where a node's data is, and whose it must be.
+type Options struct {
+	Dir string
+	// SealDir holds the seal. The default is on tmpfs.
+	SealDir string
+	Cluster cluster.Identity
+	Node    string
+	// KeyDigest is a digest of the cluster key, or zero if that is not at hand.
+	// The first is recorded, and another then means another cluster.
+	KeyDigest [16]byte
+	// FS is the filesystem of Dir. The default is the real one.
+	FS vfs.FS
+	// CacheBytes bounds the memory for data: Pebble's blocks and write buffers.
+	CacheBytes int64
+	Logger     *slog.Logger
+
+	segmentBytes int64
+}
+
+// Store is an open data directory.
+type Store struct {
+	options Options
+	disk    *disk
+	lock    io.Closer
+	log     *sharedLog
+	db      *pebble.DB
+
+	// inUse is read-locked by whoever is inside Pebble, which panics if it is
+	// closed under them.
+	inUse     sync.RWMutex
+	closing   chan struct{}
+	closeOnce sync.Once
+	failure   atomic.Pointer[error]
+	failing   chan struct{}
+	failed    chan error
+
+	spaceIsFresh atomic.Bool
+	lowOnSpace   atomic.Bool
+	stagedTables atomic.Uint64
+
+	mu        sync.Mutex
+	groups    map[cluster.GroupID]*Group
+	snapshots map[*Snapshot]struct{}
+}
+
+// newStore locks the directory, runs prepare, and starts truncating the log.
+func newStore(o Options, prepare func(*Store) error) (*Store, error) {
+	dir, err := filepath.Abs(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	o.Dir, o.FS, o.Logger = dir, cmp.Or(o.FS, vfs.Default), cmp.Or(o.Logger, slog.Default())
+	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	s := &Store{
+		options: o, closing: make(chan struct{}), failing: make(chan struct{}), failed: make(chan error, 1),
+		groups: map[cluster.GroupID]*Group{}, snapshots: map[*Snapshot]struct{}{},
+	}
+	s.disk = &disk{FS: o.FS, logger: o.Logger, closing: s.closing, report: s.fail}
+	s.log = &sharedLog{
+		disk: s.disk, dir: s.path(logDir), halfway: make(chan struct{}, 1),
+		segmentBytes: cmp.Or(o.segmentBytes, defaultSegmentBytes),
+	}
+	if err = s.lockDirectory(); err == nil {
+		err = prepare(s)
+	}
+	if err != nil {
+		_ = s.Close() // the first error is the one that explains
+		return nil, fmt.Errorf("data directory %s: %w", dir, err)
+	}
+	s.checkSpace()
+	go s.truncateLog()
+	return s, nil
+}
+
+// Append returns once the writes are synced, all at once, and the seal says so.
+// It waits while the disk is full. Any error is final. The entries must never
+// be changed afterwards, though the slices that list them may be reused.
+func (s *Store) Append(writes []replica.Write) error {
+	records := make([]record, len(writes))
+	for i, write := range writes {
+		records[i] = recordOf(write)
+	}
+	return s.log.append(records...)
+}
+
+// Sequence counts the log's syncs, across restarts. After a blank or doubted
+// start it jumps above any value that the node has had before.
+func (s *Store) Sequence() uint64 { return s.log.sequence.Load() }
+
+// truncateLog keeps flushes and file operations off the path of Append.
+func (s *Store) truncateLog() {
+	for {
+		select {
+		case <-s.closing:
+			return
+		case <-s.log.halfway:
+		}
+		err := s.use(func() error {
+			if err := s.flush(); err != nil {
+				return err
+			}
+			return s.log.truncate()
+		})
+		if err != nil {
+			return
+		}
+	}
+}
+
+// use runs an operation on Pebble unless the store has failed or is closing.
+// An error from it fails the store.
+func (s *Store) use(operation func() error) error {
+	if !s.inUse.TryRLock() {
+		return ErrClosed
+	}
+	defer s.inUse.RUnlock()
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	err := operation()
+	if err != nil && !errors.Is(err, ErrClosed) {
+		s.fail(err)
+		return *s.failure.Load()
+	}
+	return err
+}
+
+func (s *Store) fail(err error) {
+	if pebble.IsCorruptionError(err) {
+		err = fmt.Errorf("%w: %v", ErrDamaged, err)
+	}
+	if s.failure.CompareAndSwap(nil, &err) {
+		close(s.failing)
+		s.failed <- err
+	}
+}
+
+// Failed delivers the first failure, after which the store can only be closed.
+func (s *Store) Failed() <-chan error { return s.failed }
+
+// Full reports whether the disk is out of space, or nearly. It never blocks: an
+// answer that has grown stale is refreshed in the background, for a later call.
+func (s *Store) Full() bool {
+	if !s.spaceIsFresh.Load() && !s.spaceIsFresh.Swap(true) {
+		go func() {
+			s.checkSpace()
+			time.AfterFunc(spaceCheckEvery, func() { s.spaceIsFresh.Store(false) })
+		}()
+	}
+	return s.lowOnSpace.Load() || s.disk.waiters.Load() > 0
+}
+
+func (s *Store) checkSpace() {
+	usage, err := s.disk.GetDiskUsage(s.options.Dir)
+	s.lowOnSpace.Store(err == nil && usage.AvailBytes < min(reserveBytes, usage.TotalBytes/20))
+}
+
+// Stats describe a store. Counts are since Open.
+type Stats struct {
+	Syncs       uint64        `json:"syncs"`
+	SyncTime    time.Duration `json:"sync_time"`
+	SyncedBytes uint64        `json:"synced_bytes"`
+	LogBytes    uint64        `json:"log_bytes"`
+	DataBytes   uint64        `json:"data_bytes"`
+	FreeBytes   uint64        `json:"free_bytes"`
+	// CompactionDebt is the bytes that Pebble has yet to rewrite.
+	CompactionDebt uint64 `json:"compaction_debt"`
+}
+
+// Stats asks the filesystem for sizes, so it is for status pages, not hot paths.
+func (s *Store) Stats() Stats {
+	usage, _ := s.disk.GetDiskUsage(s.options.Dir)
+	stats := Stats{
+		Syncs: s.log.syncs.Load(), SyncTime: time.Duration(s.log.syncTime.Load()), SyncedBytes: s.log.syncedBytes.Load(),
+		LogBytes: s.log.diskBytes(), FreeBytes: usage.AvailBytes,
+	}
+	_ = s.use(func() error {
+		metrics := s.db.Metrics()
+		stats.DataBytes, stats.CompactionDebt = metrics.DiskSpaceUsage(), metrics.Compact.EstimatedDebt
+		return nil
+	})
+	return stats
+}
+
+// Close may be called while other calls are under way, and ends those that are
+// waiting for space. It need not flush: the log holds what Pebble has not saved.
+// If the disk hangs it gives up, and the directory stays locked.
+func (s *Store) Close() (err error) {
+	s.closeOnce.Do(func() {
+		close(s.closing)
+		released := make(chan error, 1)
+		go func() { released <- s.release() }()
+		select {
+		case err = <-released:
+		case <-time.After(closePatience):
+			err = fmt.Errorf("data directory %s: the disk is not answering; end the process to release it", s.options.Dir)
+		}
+	})
+	return err
+}
+
+func (s *Store) release() error {
+	s.inUse.Lock() // for good
+	err := errors.Join(s.log.close(), s.closeData())
+	if failure := s.failure.Load(); failure != nil && errors.Is(*failure, ErrDamaged) {
+		err = s.markDamaged((*failure).Error())
+	}
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
+	}
+	return err
+}

@@ -1,0 +1,130 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// A snapshot stream is a run of chunks:
+//
+//	payload length (4) | checksum (4) | payload
+//
+// Each checksum continues from the one before, so a chunk that is lost, repeated
+// or moved fails the next. The first chunk is the header, the last is empty, and
+// those between hold keys and values in order.
+const (
+	snapshotMagic    = "holdfast snapshot"
+	chunkHeaderBytes = 8
+	chunkBytes       = 256 << 10
+	// maxChunkBytes leaves room for a last value larger than any that a peer
+	// message can carry.
+	maxChunkBytes = 64 << 20
+)
+
+var errBadSnapshot = errors.New("the snapshot is damaged or incomplete")
+
+func appendSnapshotHeader(b []byte, group cluster.GroupID, at progress) []byte {
+	return at.append(appendNumbers(appendBytes(b, []byte(snapshotMagic)), format, uint64(group)))
+}
+
+type chunkWriter struct {
+	w        io.Writer
+	checksum uint32
+	written  int64
+}
+
+func (c *chunkWriter) write(payload []byte) error {
+	header := binary.LittleEndian.AppendUint32(nil, uint32(len(payload)))
+	c.checksum = chunkChecksum(c.checksum, header, payload)
+	for _, part := range [][]byte{binary.LittleEndian.AppendUint32(header, c.checksum), payload} {
+		if len(part) == 0 {
+			continue // on a pipe, even an empty write waits for a reader
+		}
+		n, err := c.w.Write(part)
+		c.written += int64(n)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func chunkChecksum(previous uint32, length, payload []byte) uint32 {
+	return crc32.Update(crc32.Update(previous, castagnoli, length), castagnoli, payload)
+}
+
+// snapshotReader reads a stream, and nothing beyond its end.
+type snapshotReader struct {
+	group cluster.GroupID
+	progress
+
+	r        io.Reader
+	checksum uint32
+	chunk    bytes.Buffer
+}
+
+func newSnapshotReader(r io.Reader) (*snapshotReader, error) {
+	s := &snapshotReader{r: r}
+	d, err := s.nextChunk()
+	if err != nil {
+		return nil, err
+	}
+	if string(d.bytes()) != snapshotMagic {
+		return nil, errBadSnapshot
+	}
+	if found := d.number(); found != format {
+		return nil, fmt.Errorf("the snapshot has format %d, and this version reads format %d; run the version that wrote it", found, format)
+	}
+	if s.group, s.progress = d.group(), d.progress(); d.err != nil {
+		return nil, errBadSnapshot
+	}
+	return s, nil
+}
+
+func (s *snapshotReader) nextChunk() (decoder, error) {
+	var header [chunkHeaderBytes]byte
+	if _, err := io.ReadFull(s.r, header[:]); err != nil {
+		return decoder{}, fmt.Errorf("%w: %w", errBadSnapshot, err)
+	}
+	length := binary.LittleEndian.Uint32(header[:])
+	if length > maxChunkBytes {
+		return decoder{}, errBadSnapshot
+	}
+	s.chunk.Reset() // it grows with the bytes that arrive, not with the length claimed
+	if _, err := io.CopyN(&s.chunk, s.r, int64(length)); err != nil {
+		return decoder{}, fmt.Errorf("%w: %w", errBadSnapshot, err)
+	}
+	s.checksum = chunkChecksum(s.checksum, header[:4], s.chunk.Bytes())
+	if s.checksum != binary.LittleEndian.Uint32(header[4:]) {
+		return decoder{}, errBadSnapshot
+	}
+	return decoder{rest: s.chunk.Bytes()}, nil
+}
+
+// each visits every key, in strictly rising order, and returns nil only if the
+// stream was whole. Visit must not keep its arguments.
+func (s *snapshotReader) each(visit func(key, value []byte) error) error {
+	var last []byte
+	for first := true; ; {
+		d, err := s.nextChunk()
+		if err != nil || !d.more() {
+			return err
+		}
+		for ; d.more(); first = false {
+			key, value := d.bytes(), d.bytes()
+			if d.err != nil || !first && bytes.Compare(key, last) <= 0 {
+				return errBadSnapshot
+			}
+			if err := visit(key, value); err != nil {
+				return err
+			}
+			last = append(last[:0], key...)
+		}
+	}
+}
