@@ -1,0 +1,124 @@
+package link
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// arrivals records which packet numbers have come from a peer. It is both the
+// replay window (a ring of words, as in RFC 6479) and the source of
+// acknowledgements, which quote its words. A word says as much about 64
+// scattered losses as about none, so loss and reordering do not swell them.
+type arrivals struct {
+	words   [windowWords]uint64
+	quotes  [windowWords]uint8 // how many more acknowledgements should quote each word
+	top     uint64             // the newest word
+	bottom  uint64             // no word below it needs quoting
+	timings [maxTimings]timing
+	timed   int
+
+	unreported int // packets since the last acknowledgement
+	dueAt      time.Duration
+	scatter    bool // the next acknowledgement goes by several paths
+}
+
+// timing is when one packet arrived.
+type timing struct {
+	number uint64
+	at     time.Duration
+}
+
+const (
+	windowWords = 256 // 16,384 packets
+	maxTimings  = 6
+	// timesQuoted repeats each word, so that a lost acknowledgement does not
+	// pass for lost data.
+	timesQuoted = 4
+	ackEvery    = 16
+	ackDelay    = 2 * time.Millisecond
+	// wordsRequoted is how far back a peer that hears nothing is told again.
+	wordsRequoted = 8
+)
+
+// admit records a number, unless it was seen before or is too old to tell.
+func (a *arrivals) admit(now time.Duration, number uint64) bool {
+	word, bit := number/64, uint64(1)<<(number%64)
+	for w := a.top + 1; w <= min(word, a.top+windowWords); w++ {
+		a.words[w%windowWords], a.quotes[w%windowWords] = 0, 0
+	}
+	a.top = max(a.top, word)
+	if word < a.oldest(windowWords) || a.words[word%windowWords]&bit != 0 {
+		return false
+	}
+	a.words[word%windowWords] |= bit
+	a.quotes[word%windowWords] = timesQuoted
+	a.bottom = max(min(a.bottom, word), a.oldest(windowWords))
+	if a.timed < maxTimings {
+		a.timings[a.timed] = timing{number, now}
+		a.timed++
+	}
+	if a.unreported++; a.unreported >= ackEvery {
+		a.ackBy(now)
+	}
+	return true
+}
+
+// oldest returns the first of the newest count words.
+func (a *arrivals) oldest(count uint64) uint64 { return a.top - min(a.top, count-1) }
+
+func (a *arrivals) ackBy(deadline time.Duration) { a.dueAt = min(a.dueAt, deadline) }
+
+// answerProbe prepares for a peer that may have missed the last acknowledgements.
+func (a *arrivals) answerProbe() {
+	a.scatter = true
+	a.bottom = min(a.bottom, a.oldest(wordsRequoted))
+	for w := a.oldest(wordsRequoted); w <= a.top; w++ {
+		a.quotes[w%windowWords] = max(a.quotes[w%windowWords], 1)
+	}
+}
+
+// worthQuoting says whether a packet that is leaving anyway should carry an
+// acknowledgement.
+func (a *arrivals) worthQuoting() bool { return a.dueAt != never || a.quotes[a.top%windowWords] > 0 }
+
+// appendAck appends an acknowledgement that quotes at most maxWords words:
+//
+//	clock top count (age-of-number age-in-time)... count (age-of-word word:8)...
+//
+// If that leaves news untold, the next one is due at once.
+func (a *arrivals) appendAck(b []byte, now, clock time.Duration, maxWords int) []byte {
+	b = binary.AppendUvarint(appendDuration(append(b, frameAck), clock), a.top)
+	b = append(b, byte(a.timed))
+	for _, t := range a.timings[:a.timed] {
+		b = appendDuration(binary.AppendUvarint(b, a.top*64+63-t.number), now-t.at)
+	}
+	a.timed, a.unreported, a.dueAt, a.scatter = 0, 0, never, false
+
+	news := 0
+	for w := a.bottom; w <= a.top; w++ {
+		if a.quotes[w%windowWords] == timesQuoted {
+			news++
+		}
+	}
+	if news > maxWords {
+		a.dueAt = now
+	}
+	countAt, repeats := len(b), maxWords-news
+	b = append(b, 0)
+	for w := a.bottom; w <= a.top && int(b[countAt]) < maxWords; w++ {
+		left := &a.quotes[w%windowWords]
+		if *left == 0 || *left < timesQuoted && repeats <= 0 {
+			continue
+		}
+		if *left < timesQuoted {
+			repeats--
+		}
+		*left--
+		b[countAt]++
+		b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, a.top-w), a.words[w%windowWords])
+	}
+	for a.bottom < a.top && a.quotes[a.bottom%windowWords] == 0 {
+		a.bottom++
+	}
+	return b
+}

@@ -1,0 +1,190 @@
+package link
+
+import (
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"io"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// The handshake is Noise NNpsk0: a hello, a welcome, and then any sealed packet
+// from the caller. The welcome proves the callee alive, and the sealed packet
+// the caller, because each depends on a key that the other side has just made.
+//
+// A MAC under the cluster key ends both messages. It lets a relay pass them on
+// before it has a session with anyone, which a ring of one-way links needs.
+
+// processID tells one run of a node from the next.
+type processID [16]byte
+
+func newProcessID(random io.Reader) (id processID) {
+	must(io.ReadFull(random, id[:]))
+	id[0] |= 1 // zero means no process
+	return id
+}
+
+// call is a hello that awaits its welcome.
+type call struct {
+	handshake *noise.HandshakeState
+	attempt   uint32
+	holding   uint32 // see greet
+	hello     []byte
+	began     time.Duration
+}
+
+const (
+	handshakeHeaderSize = 9
+	macSize             = 16
+	helloPayloadSize    = len(processID{}) + 4
+	// answerGap spaces the answers to one peer, whose hello comes by several paths.
+	answerGap = 4 * time.Millisecond
+)
+
+var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+
+func deriveKey(cfg Config, purpose string) []byte {
+	return must(hkdf.Key(sha256.New, cfg.Key[:], cfg.Cluster[:], "holdfast link "+purpose, len(cfg.Key)))
+}
+
+func newHandshakeMAC(cfg Config) hash.Hash { return hmac.New(sha256.New, deriveKey(cfg, "mac")) }
+
+func (m *Mesh) macOf(message []byte) []byte {
+	m.mac.Reset()
+	m.mac.Write(message)
+	return m.mac.Sum(m.sealed[:0])[:macSize]
+}
+
+func (m *Mesh) newHandshake(caller, callee cluster.NodeID) *noise.HandshakeState {
+	return must(noise.NewHandshakeState(noise.Config{
+		CipherSuite: suite, Pattern: noise.HandshakeNN, Random: m.cfg.Rand,
+		Initiator:    caller == m.cfg.Self,
+		Prologue:     appendNode(appendNode(m.cfg.Cluster[:], caller), callee),
+		PresharedKey: deriveKey(m.cfg, "noise"),
+	}))
+}
+
+func (p *peer) handshakePacket(kind byte, attempt uint32, message []byte) []byte {
+	packet := appendNode(appendNode([]byte{kind}, p.mesh.cfg.Self), p.id)
+	packet = append(binary.BigEndian.AppendUint32(packet, attempt), message...)
+	return append(packet, p.mesh.macOf(packet)...)
+}
+
+// postHandshake sends a packet directly and through a few relays, since nothing
+// is known of the paths yet.
+func (p *peer) postHandshake(packet []byte) {
+	p.mesh.post(p.id, packet)
+	for range min(scatterWidth, len(p.routes.relayed)) {
+		p.mesh.post(p.routes.nextRelayed().relay.id, packet)
+	}
+}
+
+// greet sends a hello if the peer needs new keys, or may have restarted. In the
+// second case the hello names the session that this node is holding, and a peer
+// that holds it too ignores the hello: a bad link does not cost a handshake.
+func (p *peer) greet(now time.Duration) (next time.Duration) {
+	k, beat := &p.keys, p.mesh.cfg.Beat
+	var holding uint32
+	if s := k.current(); s != nil && s.packets < rekeyAfter {
+		if !p.silent(now) {
+			return never
+		}
+		holding = s.id
+	}
+	interval := min(max(beat/2, p.silence(now)/8), 4*beat)
+	if now-k.calledAt >= interval {
+		if k.call == nil || k.call.holding != holding {
+			k.call = p.newCall(now, holding)
+		}
+		k.calledAt = now
+		p.postHandshake(k.call.hello)
+	}
+	if p.neighbour && interval >= beat {
+		return now + 2*interval // a heartbeat will bring us here sooner
+	}
+	return k.calledAt + interval
+}
+
+func (p *peer) newCall(now time.Duration, holding uint32) *call {
+	m := p.mesh
+	handshake := m.newHandshake(m.cfg.Self, p.id)
+	message, _, _, err := handshake.WriteMessage(nil, binary.BigEndian.AppendUint32(m.process[:], holding))
+	attempt := binary.BigEndian.Uint32(must(message, err)) // the start of a fresh public key
+	return &call{handshake, attempt, holding, p.handshakePacket(kindHello, attempt, message), now}
+}
+
+// receiveHandshake reports whether the packet was made with the cluster key.
+func (m *Mesh) receiveHandshake(now time.Duration, packet []byte) bool {
+	signed := packet[:len(packet)-macSize]
+	from, to := nodeAt(packet[1:]), nodeAt(packet[3:])
+	if !hmac.Equal(packet[len(signed):], m.macOf(signed)) || !m.isOther(from) {
+		return false
+	}
+	attempt, message := binary.BigEndian.Uint32(packet[5:]), signed[handshakeHeaderSize:]
+	switch {
+	case to != m.cfg.Self:
+		if m.passedHandshakes.take(now) {
+			m.passOn(to, packet)
+		}
+	case packet[0] == kindHello:
+		m.peer(now, from).receiveHello(now, attempt, message)
+	default:
+		m.peer(now, from).receiveWelcome(now, attempt, message)
+	}
+	return true
+}
+
+func (p *peer) receiveHello(now time.Duration, attempt uint32, message []byte) {
+	k, m := &p.keys, p.mesh
+	if s := k.find(func(s *session) bool { return s.attempt == attempt }); s != nil {
+		if s.welcome != nil && now-s.welcomeRepeated >= answerGap {
+			s.welcomeRepeated = now
+			p.postHandshake(s.welcome)
+		}
+		return
+	}
+	// When both call at once, one handshake is enough. The lower ID's gets a
+	// head start, not a monopoly: on one-way links only the other may work.
+	crossed := k.call != nil && m.cfg.Self < p.id && now-k.call.began < m.cfg.Beat/2
+	if crossed || now-k.offeredAt < answerGap {
+		return
+	}
+	k.offeredAt = now
+	handshake := m.newHandshake(p.id, m.cfg.Self)
+	payload, _, _, err := handshake.ReadMessage(nil, message)
+	if err != nil || len(payload) != helloPayloadSize {
+		return
+	}
+	holding := binary.BigEndian.Uint32(payload[len(processID{}):])
+	if k.withID(holding) != nil || !m.handshakes.take(now) {
+		return
+	}
+	answer, receive, send, err := handshake.WriteMessage(nil, m.process[:])
+	if err != nil {
+		return
+	}
+	s := newSession(handshake, send, receive, processID(payload), attempt)
+	s.welcome, s.welcomeRepeated = p.handshakePacket(kindWelcome, attempt, answer), now
+	k.offered = prepend(k.offered, s)
+	p.postHandshake(s.welcome)
+}
+
+func (p *peer) receiveWelcome(now time.Duration, attempt uint32, message []byte) {
+	c := p.keys.call
+	if c == nil || c.attempt != attempt {
+		return
+	}
+	p.keys.call = nil // a handshake state is good for one try
+	payload, send, receive, err := c.handshake.ReadMessage(nil, message)
+	if err != nil || len(payload) != len(processID{}) {
+		return
+	}
+	p.confirm(now, newSession(c.handshake, send, receive, processID(payload), attempt))
+	p.outbox.add(now, classPing, nil) // the peer waits for a sealed packet
+}

@@ -1,0 +1,99 @@
+package link
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+// inbox reassembles a peer's messages, and lets each through once.
+//
+// The sender gives each message its own stretch of one endless line of bytes.
+// Remembering which stretches have arrived finds duplicates of whole messages
+// and of fragments alike, however a resend was cut up.
+type inbox struct {
+	seen         []stretch // in order, neither touching nor overlapping
+	partial      []assembly
+	partialBytes int
+}
+
+type stretch struct{ from, to uint64 }
+
+// assembly is a message of which some fragments have arrived.
+type assembly struct {
+	start   uint64
+	data    []byte
+	missing uint64
+	fedAt   time.Duration
+}
+
+// Only messages that the sender gave up on leave gaps and assemblies for good.
+// At these bounds the oldest is written off, which can lose a message but never
+// repeat one.
+const (
+	maxStretches    = 1 << 15
+	maxAssemblies   = 1 << 14
+	maxPartialBytes = 8 * MaxMessage
+	assemblyLife    = 15 * time.Second
+)
+
+// mark records a stretch, and returns how many of its bytes are new.
+func (in *inbox) mark(from, to uint64) (fresh uint64) {
+	first := sort.Search(len(in.seen), func(i int) bool { return in.seen[i].to >= from })
+	merged, last := stretch{from, to}, first
+	fresh = to - from
+	for ; last < len(in.seen) && in.seen[last].from <= to; last++ {
+		s := in.seen[last]
+		fresh -= min(to, s.to) - max(from, s.from)
+		merged = stretch{min(merged.from, s.from), max(merged.to, s.to)}
+	}
+	in.seen = slices.Replace(in.seen, first, last, merged)
+	if len(in.seen) > maxStretches {
+		in.seen[1].from = in.seen[0].from
+		in.seen = in.seen[1:]
+	}
+	return fresh
+}
+
+// add takes in a piece. It reports whether any of it was new, and whether msg
+// is a message that it completed.
+func (in *inbox) add(now time.Duration, p piece) (msg []byte, fresh, complete bool) {
+	from := p.start + uint64(p.offset)
+	added := in.mark(from, from+extent(p.data))
+	if added == 0 {
+		return nil, false, false
+	}
+	i := sort.Search(len(in.partial), func(i int) bool { return in.partial[i].start >= p.start })
+	if i == len(in.partial) || in.partial[i].start != p.start {
+		if p.whole() {
+			return p.data, true, true
+		}
+		in.partial = slices.Insert(in.partial, i, assembly{start: p.start, data: make([]byte, p.total), missing: uint64(p.total)})
+		in.partialBytes += int(p.total)
+	}
+	a := &in.partial[i]
+	if len(a.data) != int(p.total) {
+		return nil, false, false
+	}
+	copy(a.data[p.offset:], p.data)
+	a.fedAt = now
+	if a.missing -= added; a.missing > 0 {
+		return nil, true, false
+	}
+	msg = a.data
+	in.discard(i)
+	return msg, true, true
+}
+
+func (in *inbox) discard(i int) {
+	in.partialBytes -= len(in.partial[i].data)
+	in.partial = slices.Delete(in.partial, i, i+1)
+}
+
+// trim writes off assemblies that are abandoned or beyond the bounds.
+func (in *inbox) trim(now time.Duration) {
+	for len(in.partial) > maxAssemblies || in.partialBytes > maxPartialBytes ||
+		len(in.partial) > 0 && now-in.partial[0].fedAt > assemblyLife {
+		in.discard(0)
+	}
+}

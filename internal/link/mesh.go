@@ -1,0 +1,232 @@
+package link
+
+import (
+	"hash"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// Class says how a message is to be treated.
+type Class uint8
+
+const (
+	// Beat is a heartbeat of at most MaxBeat bytes. It is never queued, held
+	// back or resent, and the latest wins. The link's own probes ride with it.
+	Beat Class = iota
+	// Control is small and urgent. It is sent at once, even to a silent peer.
+	Control
+	// Data is everything that clients wait for. Small messages pass large ones.
+	Data
+	// Bulk gets what capacity is left, and no extra copies.
+	Bulk
+)
+
+// The largest messages that Send accepts.
+const (
+	MaxBeat    = 120
+	MaxMessage = 16 << 20
+)
+
+const (
+	never   = time.Duration(math.MaxInt64)
+	longAgo = -never / 2
+)
+
+// Config describes this node's end of every link.
+type Config struct {
+	Self    cluster.NodeID
+	Key     Key
+	Cluster cluster.Identity
+	// Relay allows sending through other nodes, and passing packets on for them.
+	Relay bool
+	// Beat is how often the caller sends each neighbour a heartbeat.
+	Beat time.Duration
+	// Rand is the source of session keys. It must not fail.
+	Rand io.Reader
+}
+
+// Handler receives what arrives. Its methods may call Send.
+type Handler interface {
+	// Met says that a process of this peer that was not known before has proved
+	// itself alive. It comes before that process's first message. After it,
+	// nothing from the earlier process is delivered, and nothing queued for the
+	// earlier one is sent.
+	Met(now time.Duration, peer cluster.NodeID)
+	// Deliver hands over a message, at most once for each Send, in any order.
+	// The handler may keep msg.
+	Deliver(now time.Duration, from cluster.NodeID, class Class, msg []byte)
+}
+
+// Mesh is one node's links to all others. It is used by one goroutine.
+type Mesh struct {
+	cfg     Config
+	handler Handler
+	born    time.Duration
+	process processID
+	mac     hash.Hash
+
+	peers      map[cluster.NodeID]*peer // never ranged over, for its order is random
+	neighbours []*peer                  // in order of ID
+	active     []*peer                  // those with work to do or a timer running
+	ready      []readyPacket
+
+	// What recorded handshakes can make this node do, and how many extra
+	// packets it sends to all peers together.
+	handshakes, passedHandshakes, copies budget
+	rejected                             uint64
+
+	emit                  func(to cluster.NodeID, packet []byte) // set during Flush
+	plain, sealed, parcel []byte                                 // scratch space
+}
+
+// readyPacket is a handshake or a relayed packet that waits for the next Flush.
+type readyPacket struct {
+	to     cluster.NodeID
+	packet []byte
+}
+
+const maxReady = 16384
+
+// New returns a Mesh with no neighbours. Times given to it must never go back.
+func New(cfg Config, h Handler, now time.Duration) *Mesh {
+	return &Mesh{
+		cfg: cfg, handler: h, born: now,
+		process:          newProcessID(cfg.Rand),
+		mac:              newHandshakeMAC(cfg),
+		peers:            map[cluster.NodeID]*peer{},
+		handshakes:       newBudget(now, 1000, 200),
+		passedHandshakes: newBudget(now, 5000, 1000),
+		copies:           newBudget(now, 60_000, 3000),
+		plain:            make([]byte, 0, maxPacket),
+		sealed:           make([]byte, 0, maxPacket),
+		parcel:           make([]byte, 0, maxPacket),
+	}
+}
+
+// SetNeighbours names the peers that share a group with this node, each with the
+// nodes through which it may be reached. Any other node may still be sent to, or
+// may call: directly, and at no cost once idle.
+func (m *Mesh) SetNeighbours(now time.Duration, relays map[cluster.NodeID][]cluster.NodeID) {
+	for _, p := range m.neighbours {
+		if _, stays := relays[p.id]; !stays {
+			p.neighbour = false
+			p.routes.setRelays(nil)
+		}
+	}
+	m.neighbours = nil
+	for _, id := range slices.Sorted(maps.Keys(relays)) {
+		if m.isOther(id) {
+			p := m.peer(now, id)
+			p.neighbour = true
+			p.routes.setRelays(m.relaysAmong(now, relays[id], id))
+			p.rouse()
+			m.neighbours = append(m.neighbours, p)
+		}
+	}
+}
+
+func (m *Mesh) relaysAmong(now time.Duration, ids []cluster.NodeID, target cluster.NodeID) (relays []*peer) {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		if m.cfg.Relay && id != target && m.isOther(id) {
+			relays = append(relays, m.peer(now, id))
+		}
+	}
+	return relays
+}
+
+func (m *Mesh) isOther(id cluster.NodeID) bool {
+	return id != 0 && id != m.cfg.Self && id <= cluster.MaxNodes
+}
+
+func (m *Mesh) peer(now time.Duration, id cluster.NodeID) *peer {
+	p := m.peers[id]
+	if p == nil {
+		p = newPeer(now, m, id)
+		m.peers[id] = p
+	}
+	return p
+}
+
+// Send queues msg for the next Flush, and never changes it; nor may the caller.
+// It returns false if the message is too large or the peer's queue is full, and
+// then the message is certainly never sent.
+func (m *Mesh) Send(now time.Duration, to cluster.NodeID, class Class, msg []byte) bool {
+	if !m.isOther(to) || len(msg) > MaxMessage || class == Beat && len(msg) > MaxBeat {
+		return false
+	}
+	p := m.peer(now, to)
+	p.rouse()
+	if class == Beat {
+		p.beat, p.beatWaiting = msg, true
+		return true
+	}
+	return p.outbox.add(now, class, msg)
+}
+
+// Receive takes a packet from the network, and keeps it. Who sent it is judged
+// by its contents alone.
+func (m *Mesh) Receive(now time.Duration, packet []byte) {
+	if len(packet) < sealOverhead || len(packet) > maxPacket {
+		m.rejected++
+		return
+	}
+	p := m.peers[nodeAt(packet[1:])]
+	genuine := false
+	switch packet[0] {
+	case kindHello, kindWelcome:
+		genuine = m.receiveHandshake(now, packet)
+	case kindSealed, kindEnvelope:
+		genuine = p != nil && p.receive(now, packet)
+	}
+	if !genuine {
+		m.rejected++
+		if p != nil {
+			p.counters.Rejected++
+		}
+	}
+}
+
+// passOn relays a packet. It goes straight to its destination, so it cannot
+// loop, and only to a neighbour, so the relay is no use against anyone else.
+func (m *Mesh) passOn(to cluster.NodeID, packet []byte) {
+	if p := m.peers[to]; m.cfg.Relay && p != nil && p.neighbour {
+		p.counters.PassedOn++
+		m.post(to, packet)
+	}
+}
+
+func (m *Mesh) post(to cluster.NodeID, packet []byte) {
+	if len(m.ready) < maxReady {
+		m.ready = append(m.ready, readyPacket{to, packet})
+	}
+}
+
+// Flush packs what is due into packets, each valid only during its call of emit.
+// Call it after any batch of other calls, and again by the time that it returns,
+// which is at most a minute away.
+func (m *Mesh) Flush(now time.Duration, emit func(to cluster.NodeID, packet []byte)) (next time.Duration) {
+	m.emit, next = emit, now+time.Minute
+	m.copies.refill(now)
+	stillActive := m.active[:0]
+	for _, p := range m.active {
+		if p.wakeAt <= now {
+			p.wakeAt = p.flush(now)
+		}
+		if p.wakeAt != never {
+			stillActive = append(stillActive, p)
+			next = min(next, p.wakeAt)
+		}
+	}
+	m.active = stillActive
+	for _, r := range m.ready {
+		emit(r.to, r.packet)
+	}
+	clear(m.ready)
+	m.ready, m.emit = m.ready[:0], nil
+	return max(next, now)
+}

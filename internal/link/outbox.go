@@ -1,0 +1,197 @@
+package link
+
+import "time"
+
+// outbox holds what is yet to be sent to a peer, or to be acknowledged by it.
+type outbox struct {
+	lanes    [laneCount]lane
+	flying   queue[*bundle] // in the order sent; the first is never settled
+	inFlight int            // bytes
+	line     uint64         // where the next message starts
+	turn     bool           // whether large messages go before small ones
+}
+
+// lane is a queue of pieces of like urgency.
+type lane struct {
+	pieces queue[piece]
+	bytes  int
+}
+
+const (
+	laneControl = iota
+	laneResend
+	laneSmall
+	laneLarge
+	laneBulkResend
+	laneBulk
+	laneCount
+)
+
+const (
+	largeMessage = 32 << 10
+	pieceWeight  = 64 // the memory that a piece takes beyond its data
+	// maxUnsettled bounds what was sent once, and Send's limits what was not.
+	maxUnsettled = 4 * maxWindow
+	// maxSends ends the resending of a piece that cannot pass, although smaller
+	// packets are being acknowledged.
+	maxSends = 200
+)
+
+// laneLimits are the bytes that may wait in each lane, plus one message.
+var laneLimits = [laneCount]int{laneControl: 4 << 20, laneSmall: 32 << 20, laneLarge: 64 << 20, laneBulk: 16 << 20}
+
+// bundle is the pieces that went in one packet, and in its copies.
+type bundle struct {
+	pieces []piece // nil once settled: acknowledged, queued again or dropped
+	first  [2]piece
+	sentAt time.Duration
+	number uint64 // of the first copy
+	size   int
+	acked  bool
+}
+
+func (l *lane) push(p piece) {
+	l.pieces.push(p)
+	l.bytes += len(p.data) + pieceWeight
+}
+
+func (l *lane) pop() {
+	l.bytes -= len(l.pieces.at(0).data) + pieceWeight
+	l.pieces.pop()
+}
+
+func (o *outbox) add(now time.Duration, class Class, msg []byte) bool {
+	index := laneControl
+	switch {
+	case class == Bulk:
+		index = laneBulk
+	case len(msg) > largeMessage:
+		index = laneLarge
+	case class == Data:
+		index = laneSmall
+	}
+	if o.lanes[index].bytes > laneLimits[index] || o.inFlight+o.lanes[laneResend].bytes > maxUnsettled {
+		return false
+	}
+	o.lanes[index].push(piece{data: msg, start: o.line, total: uint32(len(msg)), queuedAt: now, class: class})
+	o.line += extent(msg)
+	return true
+}
+
+func (o *outbox) waiting(lanes ...int) bool {
+	for _, index := range lanes {
+		if o.lanes[index].bytes > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *outbox) dataWaiting() bool { return o.waiting(laneResend, laneSmall, laneLarge) }
+func (o *outbox) bulkWaiting() bool { return o.waiting(laneBulkResend, laneBulk) }
+
+func (o *outbox) empty() bool {
+	return o.flying.size == 0 && !o.waiting(laneControl) && !o.dataWaiting() && !o.bulkWaiting()
+}
+
+// dataLanes returns the order in which to fill a packet. Large and small
+// messages take turns, so that neither can hold up the other.
+func (o *outbox) dataLanes() [4]int {
+	if o.turn = !o.turn; o.turn {
+		return [...]int{laneControl, laneResend, laneLarge, laneSmall}
+	}
+	return [...]int{laneControl, laneResend, laneSmall, laneLarge}
+}
+
+// fill moves pieces from the lanes into a packet of at most room bytes, and puts
+// them in flight. The bundle is nil if nothing fitted.
+func (o *outbox) fill(now time.Duration, packet []byte, room int, lanes ...int) ([]byte, *bundle) {
+	var b *bundle
+	for _, index := range lanes {
+		l := &o.lanes[index]
+		for l.bytes > 0 && room-len(packet) >= maxPieceHeader+minFragment {
+			if b == nil {
+				b = &bundle{sentAt: now}
+				b.pieces = b.first[:0]
+			}
+			p := *l.pieces.at(0)
+			if fits := room - len(packet) - maxPieceHeader; len(p.data) > fits {
+				p = l.pieces.at(0).cut(fits)
+				l.bytes -= fits
+			} else {
+				l.pop()
+			}
+			b.pieces = append(b.pieces, p)
+			packet = p.append(packet)
+		}
+	}
+	if b == nil {
+		return packet, nil
+	}
+	// The kernel sends a run of packets of one size far more cheaply.
+	if room-len(packet) < maxPieceHeader+minFragment {
+		packet = pad(packet, room)
+	}
+	b.size = len(packet) + sealOverhead
+	o.flying.push(b)
+	o.inFlight += b.size
+	return packet, b
+}
+
+// oldest returns the bundle that has been in flight longest, if any.
+func (o *outbox) oldest() *bundle {
+	if o.flying.size == 0 {
+		return nil
+	}
+	return *o.flying.at(0)
+}
+
+// settle takes a bundle out of flight.
+func (o *outbox) settle(b *bundle) {
+	if b.pieces == nil {
+		return
+	}
+	b.pieces, b.first = nil, [2]piece{}
+	o.inFlight -= b.size
+	for o.flying.size > 0 && o.oldest().pieces == nil {
+		o.flying.pop()
+	}
+}
+
+// requeue queues a bundle's pieces again, to be cut to whatever size then passes.
+func (o *outbox) requeue(b *bundle) {
+	for _, p := range b.pieces {
+		p.sends++
+		switch {
+		case p.sends >= maxSends:
+		case p.class == Bulk:
+			o.lanes[laneBulkResend].push(p)
+		default:
+			o.lanes[laneResend].push(p)
+		}
+	}
+	o.settle(b)
+}
+
+// dropOlderThan gives up on the messages queued before cutoff.
+func (o *outbox) dropOlderThan(cutoff time.Duration) {
+	for index := range o.lanes {
+		l := &o.lanes[index]
+		for l.bytes > 0 && l.pieces.at(0).queuedAt < cutoff {
+			l.pop()
+		}
+	}
+	var stale []*bundle
+	for i := range o.flying.size {
+		b, newest := *o.flying.at(i), longAgo
+		for _, p := range b.pieces {
+			newest = max(newest, p.queuedAt)
+		}
+		if newest < cutoff {
+			stale = append(stale, b)
+		}
+	}
+	for _, b := range stale {
+		o.settle(b)
+	}
+}

@@ -1,0 +1,120 @@
+package link
+
+import (
+	"math"
+	"math/bits"
+	"time"
+)
+
+// path is one way to a peer, in one direction, measured from end to end.
+type path struct {
+	relay *peer // nil for the direct link
+	loss  lossMeter
+	size  sizeMeter
+
+	// delay is arrival by the peer's clock less departure by ours. The offset
+	// between the clocks is the same for every path, so paths can be compared
+	// without knowing it, and whatever the way back is doing.
+	delay, jitter time.Duration
+	front         timing // its highest-numbered packet with a known arrival
+
+	timedAt, arrivedAt time.Duration
+	// When a packet on this path was last passed by a later one: on any path,
+	// and on this one.
+	overtakenAt, reorderedAt time.Duration
+}
+
+const (
+	// memory is how long a measurement of delay or order counts.
+	memory = 2 * time.Second
+	// overtakeMargin ignores packets that merely arrive together.
+	overtakeMargin = time.Millisecond
+)
+
+func newPath(relay *peer) *path {
+	return &path{
+		relay: relay, size: newSizeMeter(), loss: lossMeter{agedAt: longAgo},
+		timedAt: longAgo, arrivedAt: longAgo, overtakenAt: longAgo, reorderedAt: longAgo,
+	}
+}
+
+// open says whether packets can be put on the path.
+func (p *path) open() bool { return p.relay == nil || p.relay.keys.current() != nil }
+
+func (p *path) measured(now time.Duration) bool { return now-p.timedAt < memory }
+func (p *path) reorders(now time.Duration) bool { return now-p.reorderedAt < memory }
+
+func (p *path) noteDelay(now time.Duration, arrival timing, delay time.Duration) {
+	if !p.measured(now) {
+		p.delay, p.jitter = delay, 0
+	}
+	p.timedAt = now
+	p.jitter += ((delay - p.delay).Abs() - p.jitter) / 8
+	p.delay += (delay - p.delay) / 8
+	if arrival.number > p.front.number {
+		p.front = arrival
+	} else if arrival.at-p.front.at > overtakeMargin {
+		p.reorderedAt = now
+	}
+}
+
+// lossMeter estimates a path's loss from the verdicts on its packets. The last
+// few show a sudden fault at once; fading totals show a slight one.
+type lossMeter struct {
+	recent   uint64 // a bit for each verdict, newest lowest, set if lost
+	verdicts uint16 // wraps
+	// relapses counts the losses that directly followed a loss.
+	sent, lost, relapses float64
+	agedAt               time.Duration
+}
+
+const (
+	lossHalfLife = time.Second
+	lossSample   = 1024 // the totals cover no more packets than about this
+	suddenSample = 16
+)
+
+// note records a verdict, and returns its place for overturn.
+func (m *lossMeter) note(now time.Duration, lost bool) uint16 {
+	if age := now - m.agedAt; age >= lossHalfLife/4 || m.sent > lossSample {
+		keep := min(math.Exp2(-float64(age)/float64(lossHalfLife)), 7.0/8)
+		m.sent, m.lost, m.relapses, m.agedAt = m.sent*keep, m.lost*keep, m.relapses*keep, now
+		if age > memory {
+			m.recent = 0
+		}
+	}
+	m.sent++
+	m.recent <<= 1
+	if lost {
+		m.lost++
+		m.relapses += float64(m.recent >> 1 & 1)
+		m.recent |= 1
+	}
+	m.verdicts++
+	return m.verdicts
+}
+
+// overturn takes back the verdict on a packet that was only late.
+func (m *lossMeter) overturn(place uint16) {
+	m.recent &^= 1 << (m.verdicts - place)
+	if m.lost > 1 {
+		m.relapses *= (m.lost - 1) / m.lost
+		m.lost--
+	} else {
+		m.lost, m.relapses = 0, 0
+	}
+}
+
+// share is the chance that a packet is lost.
+func (m *lossMeter) share() float64 {
+	steady := m.lost / max(m.sent, 1)
+	sudden := float64(bits.OnesCount16(uint16(m.recent))-1) / suddenSample
+	// The small sample counts only when it is too far off to be chance.
+	if sudden > 2*steady+1.0/suddenSample {
+		return sudden
+	}
+	return steady
+}
+
+// relapse is the chance that a packet is lost when the one before it was.
+func (m *lossMeter) relapse() float64 { return max(m.share(), m.relapses/(m.lost+1)) }

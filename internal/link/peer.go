@@ -1,0 +1,113 @@
+package link
+
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// peer is all that a node knows of one other.
+type peer struct {
+	mesh      *Mesh
+	id        cluster.NodeID
+	neighbour bool
+	wakeAt    time.Duration // never, unless it is in mesh.active
+	counters  Counters
+	keys      keyring
+
+	// Sending.
+	outbox      outbox
+	ledger      ledger
+	routes      routes
+	window      window
+	allowance   budget
+	beat        []byte
+	beatWaiting bool
+	beatsSent   uint64
+	surveys     uint64
+	surveyedAt  time.Duration
+	probedAt    time.Duration
+	sweptAt     time.Duration
+	// waitingSince is when the first packet that needs an answer left after the
+	// last acknowledgement, or never.
+	waitingSince time.Duration
+
+	// Receiving.
+	arrivals   arrivals
+	inbox      inbox
+	beatsHeard uint64
+	heardAt    time.Duration
+	report     report
+}
+
+// allowanceRate is the traffic that any link is assumed to carry: 36 Mbit/s.
+// Below it Data never waits for the window, and what Data leaves of it pays for
+// extra copies.
+const (
+	allowanceRate  = 4.5e6
+	allowanceBurst = 96 << 10
+)
+
+func newPeer(now time.Duration, m *Mesh, id cluster.NodeID) *peer {
+	p := &peer{
+		mesh: m, id: id, wakeAt: never, keys: newKeyring(),
+		allowance:  newBudget(now, allowanceRate, allowanceBurst),
+		surveyedAt: longAgo, probedAt: longAgo, sweptAt: longAgo, heardAt: longAgo,
+	}
+	p.routes.reset()
+	p.forgetProcess(now)
+	return p
+}
+
+// forgetProcess drops all that belongs to one process of the peer. That includes
+// measured delays, which are relative to its clock.
+func (p *peer) forgetProcess(now time.Duration) {
+	p.outbox = outbox{}
+	p.ledger = newLedger(p.ledger.next())
+	p.window = newWindow(now)
+	p.routes.reset()
+	p.beat, p.beatWaiting, p.waitingSince = nil, false, never
+	p.arrivals = arrivals{dueAt: never}
+	p.inbox = inbox{}
+	p.beatsHeard, p.report = 0, report{}
+}
+
+// rouse makes the next Flush attend to the peer.
+func (p *peer) rouse() {
+	if p.wakeAt == never {
+		p.mesh.active = append(p.mesh.active, p)
+	}
+	p.wakeAt = longAgo
+}
+
+// silence is how long the peer has left this node waiting for an acknowledgement.
+func (p *peer) silence(now time.Duration) time.Duration { return now - min(now, p.waitingSince) }
+
+// silent says that even the peer's heartbeat is overdue with an acknowledgement.
+func (p *peer) silent(now time.Duration) bool { return p.silence(now) > p.mesh.cfg.Beat*3/2 }
+
+func (p *peer) await(now time.Duration) { p.waitingSince = min(p.waitingSince, now) }
+
+const (
+	giveUpAfter   = 2 * time.Second
+	sweepInterval = giveUpAfter / 16
+)
+
+// flush does all that is due, and returns when there will be more.
+func (p *peer) flush(now time.Duration) (next time.Duration) {
+	if p.silence(now) >= giveUpAfter && now-p.sweptAt >= sweepInterval {
+		p.sweptAt = now
+		p.outbox.dropOlderThan(now - giveUpAfter)
+	}
+	next = never
+	if p.keys.current() != nil {
+		next = p.transmit(now)
+	} else {
+		p.await(now)
+	}
+	if !p.neighbour && p.outbox.empty() {
+		p.waitingSince = never
+		return next
+	}
+	return min(next, p.greet(now))
+}

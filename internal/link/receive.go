@@ -1,0 +1,92 @@
+package link
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// receive takes a sealed packet or an envelope, and reports whether it was genuine.
+func (p *peer) receive(now time.Duration, packet []byte) bool {
+	s := p.keys.withID(binary.BigEndian.Uint32(packet[3:]))
+	if s == nil {
+		return false
+	}
+	number, plain, ok := s.open(packet)
+	if !ok {
+		return false
+	}
+	if s.welcome != nil {
+		p.confirm(now, s)
+	}
+	if !p.arrivals.admit(now, number) {
+		p.counters.Duplicates++
+		return true
+	}
+	p.counters.PacketsReceived++
+	p.counters.BytesReceived += uint64(len(packet))
+	p.heardAt = now
+	p.rouse()
+	if packet[0] == kindSealed {
+		return len(plain) > 0 && p.receiveFrames(now, plain[0], &reader{rest: plain[1:]})
+	}
+	// A peer may have only its own packets passed on.
+	if len(plain) < 2+sealOverhead || plain[2] != kindSealed || nodeAt(plain[3:]) != p.id {
+		return false
+	}
+	p.mesh.passOn(nodeAt(plain), plain[2:])
+	return true
+}
+
+func (p *peer) receiveFrames(now time.Duration, flags byte, r *reader) bool {
+	news := flags&flagResent != 0
+	for len(r.rest) > 0 && r.rest[0] != framePadding {
+		switch frame := r.bytes(1)[0]; {
+		case frame == frameAck:
+			p.receiveAck(now, r)
+		case frame == frameBeat:
+			p.receiveBeat(now, r)
+		case frame == frameReport:
+			p.report = readReport(r)
+		case frame&^classMask == frameWhole, frame&^classMask == frameFragment:
+			news = p.receivePiece(now, r, frame) || news
+		default:
+			r.fail()
+		}
+	}
+	p.inbox.trim(now)
+	// An extra copy needs no acknowledgement of its own: the first one got it.
+	switch {
+	case news && flags&flagUrgent != 0:
+		p.arrivals.ackBy(now)
+	case news:
+		p.arrivals.ackBy(now + ackDelay)
+	}
+	if flags&flagProbe != 0 {
+		p.arrivals.answerProbe()
+	}
+	return !r.broken
+}
+
+func (p *peer) receiveBeat(now time.Duration, r *reader) {
+	sequence := r.number()
+	beat := r.bytes(r.number())
+	if r.broken || sequence <= p.beatsHeard {
+		return
+	}
+	p.beatsHeard = sequence
+	// Our own next heartbeat should come first, and carry the acknowledgement.
+	p.arrivals.ackBy(now + p.mesh.cfg.Beat*5/4)
+	p.mesh.handler.Deliver(now, p.id, Beat, beat)
+}
+
+func (p *peer) receivePiece(now time.Duration, r *reader, frame byte) (fresh bool) {
+	arrived := readPiece(r, frame)
+	if r.broken {
+		return false
+	}
+	msg, fresh, complete := p.inbox.add(now, arrived)
+	if complete && arrived.class != classPing {
+		p.mesh.handler.Deliver(now, p.id, arrived.class, msg)
+	}
+	return fresh
+}

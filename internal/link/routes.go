@@ -1,0 +1,217 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+// routes chooses among the paths to one peer.
+type routes struct {
+	direct  *path
+	relayed []*path
+	turn    int // where nextRelayed stands
+
+	// calm means that the direct link neither loses packets nor is outrun.
+	calm bool
+	best *path
+	// plan has an entry for each copy of a packet, most useful first.
+	plan      []*path
+	plannedAt time.Duration
+	stale     bool
+
+	// The peer's clock less ours, taken from the quickest recent round trip.
+	offset, offsetError, offsetAt time.Duration
+}
+
+const (
+	// scatterWidth is how many relays are tried at once.
+	scatterWidth = 3
+	maxCopies    = 16
+	// A plan adds copies until a packet is this unlikely to be lost or late. A
+	// write needs up to four packets, and should be quick 99 times in 100.
+	acceptableRisk = 0.0005
+	// tolerance is how much later than the quickest path still counts as on time.
+	tolerance    = 2 * time.Millisecond
+	calmLoss     = 0.002
+	hopelessLoss = 0.9
+	planInterval = 500 * time.Microsecond
+)
+
+// reset forgets every measurement.
+func (r *routes) reset() {
+	*r = routes{direct: newPath(nil), relayed: r.relayed, calm: true, plannedAt: longAgo, offsetAt: longAgo}
+	r.best, r.plan = r.direct, []*path{r.direct}
+	for i, old := range r.relayed {
+		r.relayed[i] = newPath(old.relay)
+	}
+}
+
+func (r *routes) setRelays(relays []*peer) {
+	known := r.relayed
+	r.relayed = nil
+	for _, relay := range relays {
+		if i := slices.IndexFunc(known, func(p *path) bool { return p.relay == relay }); i >= 0 {
+			r.relayed = append(r.relayed, known[i])
+		} else {
+			r.relayed = append(r.relayed, newPath(relay))
+		}
+	}
+	if !slices.Contains(r.relayed, r.best) {
+		r.best = r.direct
+	}
+	r.plan, r.stale, r.plannedAt = append(r.plan[:0], r.best), true, longAgo
+}
+
+// nextRelayed returns each relayed path in turn.
+func (r *routes) nextRelayed() *path {
+	r.turn = (r.turn + 1) % len(r.relayed)
+	return r.relayed[r.turn]
+}
+
+// widen adds to paths the direct link and the next few relays.
+func (r *routes) widen(paths []*path) []*path {
+	if !slices.Contains(paths, r.direct) {
+		paths = append(paths, r.direct)
+	}
+	for tried, added := 0, 0; tried < len(r.relayed) && added < scatterWidth; tried++ {
+		if p := r.nextRelayed(); !slices.Contains(paths, p) && p.open() {
+			paths = append(paths, p)
+			added++
+		}
+	}
+	return paths
+}
+
+func (r *routes) noteClock(now, delay, roundTrip time.Duration) {
+	const drift = 5000 // clocks are taken to agree to one part in this many
+	if roundTrip/2 <= r.offsetError+(now-r.offsetAt)/drift {
+		r.offset, r.offsetError, r.offsetAt = delay-roundTrip/2, roundTrip/2, now
+	}
+}
+
+// patience is the delay, in the terms of path.delay, after which a packet on p
+// is overdue.
+func (r *routes) patience(now time.Duration, p *path) time.Duration {
+	if !p.measured(now) {
+		return r.offset + 2*r.offsetError + tolerance
+	}
+	return p.delay + 3*p.jitter + tolerance/2
+}
+
+// update plans afresh, if there is news.
+func (r *routes) update(now, roundTrip time.Duration) {
+	if !r.stale || now-r.plannedAt < planInterval {
+		return
+	}
+	r.stale, r.plannedAt = false, now
+	// Delay alone never ends the calm. A busy host delays every path alike, and
+	// relaying would only make it busier; a relay has to win a real race.
+	r.calm = r.direct.loss.share() < calmLoss && now-r.direct.overtakenAt > memory && r.direct.size.rung == topRung
+	if r.calm {
+		r.best, r.plan = r.direct, append(r.plan[:0], r.direct)
+		return
+	}
+	var space [8]option
+	options := space[:0]
+	for _, p := range r.relayed {
+		options = appendOption(options, now, p)
+	}
+	options = appendOption(options, now, r.direct)
+	r.chooseBest(options, roundTrip)
+	r.planCopies(options)
+}
+
+// option is a working path, as the planner sees it.
+type option struct {
+	*path
+	lost, lostAgain float64       // the chances for a first copy, and for each further one
+	spread          time.Duration // how far a copy's delay may differ from the last one's
+	used            bool
+}
+
+func appendOption(options []option, now time.Duration, p *path) []option {
+	if !p.measured(now) || !p.open() || p.loss.share() > hopelessLoss {
+		return options
+	}
+	// A path that has carried few packets has yet to earn full trust.
+	unproven := 0.1 / (1 + p.loss.sent)
+	o := option{path: p, lost: p.loss.share() + unproven, lostAgain: max(p.loss.relapse(), 0.1)}
+	if p.reorders(now) {
+		o.spread = 2 * p.jitter
+	}
+	return append(options, o)
+}
+
+// cost ranks paths by the delay that a lone packet should be feared to meet.
+func (o option) cost(roundTrip time.Duration) time.Duration {
+	const perRung = 400 * time.Microsecond
+	resends := time.Duration(o.lost * float64(40*time.Millisecond+4*roundTrip))
+	return o.delay + o.spread + resends + time.Duration(topRung-o.size.rung)*perRung
+}
+
+func (r *routes) chooseBest(options []option, roundTrip time.Duration) {
+	margin := 500*time.Microsecond + roundTrip/8
+	best, least := r.best, never
+	for _, o := range options {
+		cost := o.cost(roundTrip)
+		// The path in use keeps its place against a small gain, and the direct
+		// link, which burdens no third node, wins it back even at a small loss.
+		if o.path == r.best {
+			cost -= margin + time.Duration(o.lost*float64(10*time.Millisecond))
+		}
+		if o.path == r.direct {
+			cost -= margin + margin/2
+		}
+		if cost < least {
+			best, least = o.path, cost
+		}
+	}
+	r.best = best
+}
+
+// risk is the chance that one more copy on this path misses the deadline.
+func (o option) risk(deadline time.Duration) float64 {
+	lost, late := o.lost, 0.0
+	if o.used {
+		lost = o.lostAgain
+	}
+	if o.spread > 0 {
+		late = min(1, max(0, float64(o.delay+o.spread-deadline)/float64(2*o.spread)))
+	} else if o.delay > deadline {
+		late = 1
+	}
+	return 1 - (1-lost)*(1-late)
+}
+
+// planCopies starts with the best path, and keeps adding the copy that does most
+// to get a packet there on time.
+func (r *routes) planCopies(options []option) {
+	r.plan = append(r.plan[:0], r.best)
+	deadline := never
+	for _, o := range options {
+		deadline = min(deadline, o.delay-o.spread/2+tolerance)
+	}
+	risk := 1.0
+	for i, o := range options {
+		if o.path == r.best {
+			// Even a clean path gets a second: this network has just shown a
+			// fault, and those tend to come back.
+			risk, options[i].used = max(o.risk(deadline), 2*acceptableRisk), true
+		}
+	}
+	for risk > acceptableRisk && len(r.plan) < maxCopies {
+		var pick *option
+		least := hopelessLoss + 0.05
+		for i, o := range options {
+			if chance := o.risk(deadline); chance < least {
+				pick, least = &options[i], chance
+			}
+		}
+		if pick == nil {
+			return
+		}
+		pick.used = true
+		r.plan = append(r.plan, pick.path)
+		risk *= least
+	}
+}

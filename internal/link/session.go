@@ -1,0 +1,135 @@
+package link
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// session is the pair of keys that one handshake made. Packet numbers run on
+// from one session to the next, so a change of keys disturbs nothing else.
+type session struct {
+	id              uint32
+	process         processID // the peer's
+	sealer, opener  cipher.AEAD
+	nonce           [12]byte
+	packets         uint64 // sealed so far
+	attempt         uint32 // the hello that began it
+	welcome         []byte // the answer to that hello, until the session is confirmed
+	welcomeRepeated time.Duration
+}
+
+// RFC 9001, appendix B.1, allows AES-GCM 2^28 packets of this size under one key.
+const (
+	rekeyAfter  = 1 << 24
+	retireAfter = 1 << 28
+)
+
+func newSession(handshake *noise.HandshakeState, send, receive *noise.CipherState, process processID, attempt uint32) *session {
+	return &session{
+		id:      binary.BigEndian.Uint32(handshake.ChannelBinding()) | 1, // zero means no session
+		process: process, attempt: attempt,
+		sealer: newAEAD(send), opener: newAEAD(receive),
+	}
+}
+
+// newAEAD returns the cipher that Noise would use. Its own wrapper allocates for
+// each packet.
+func newAEAD(state *noise.CipherState) cipher.AEAD {
+	key := state.UnsafeKey()
+	return must(cipher.NewGCM(must(aes.NewCipher(key[:]))))
+}
+
+// must is for steps that fail only on a wrong key size or broken randomness.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// seal builds a packet in buffer. A number must never be used twice.
+func (s *session) seal(buffer []byte, kind byte, from cluster.NodeID, number uint64, plain []byte) []byte {
+	s.packets++
+	binary.BigEndian.PutUint64(s.nonce[4:], number)
+	header := appendNode(append(buffer[:0], kind), from)
+	header = binary.BigEndian.AppendUint32(header, s.id)
+	header = append(header, s.nonce[6:]...)
+	return s.sealer.Seal(header, s.nonce[:], plain, header)
+}
+
+// open decrypts a packet in place.
+func (s *session) open(packet []byte) (number uint64, plain []byte, ok bool) {
+	header, body := packet[:headerSize], packet[headerSize:]
+	copy(s.nonce[6:], header[7:])
+	plain, err := s.opener.Open(body[:0], s.nonce[:], body, header)
+	return binary.BigEndian.Uint64(s.nonce[4:]), plain, err == nil
+}
+
+// keyring holds a peer's sessions, and the handshakes under way with it.
+type keyring struct {
+	process processID // zero until the peer is first met
+	// Both lists are newest first. An offered session answers a hello, which
+	// may have been a recording, so it counts for nothing until the peer uses it.
+	confirmed, offered []*session
+	call               *call
+	calledAt           time.Duration
+	offeredAt          time.Duration
+}
+
+const maxSessions = 4
+
+func newKeyring() keyring { return keyring{calledAt: longAgo, offeredAt: longAgo} }
+
+// current returns the session to send with, if there is one.
+func (k *keyring) current() *session {
+	if len(k.confirmed) == 0 || k.confirmed[0].packets >= retireAfter {
+		return nil
+	}
+	return k.confirmed[0]
+}
+
+func (k *keyring) find(match func(*session) bool) *session {
+	for _, list := range [...][]*session{k.confirmed, k.offered} {
+		if i := slices.IndexFunc(list, match); i >= 0 {
+			return list[i]
+		}
+	}
+	return nil
+}
+
+func (k *keyring) withID(id uint32) *session {
+	return k.find(func(s *session) bool { return s.id == id })
+}
+
+func prepend(list []*session, s *session) []*session {
+	return slices.Insert(list[:min(len(list), maxSessions-1)], 0, s)
+}
+
+// confirm adopts a session whose far end has proved itself alive.
+func (p *peer) confirm(now time.Duration, s *session) {
+	k := &p.keys
+	s.welcome = nil
+	// Every challenge made before now is withdrawn, unless this same process
+	// took it up. A dead process cannot answer a later one, so no delayed packet
+	// can bring it back.
+	k.call = nil
+	k.offered = slices.DeleteFunc(k.offered, func(o *session) bool { return o == s || o.process != s.process })
+	p.waitingSince = never
+	p.rouse()
+	if s.process == k.process {
+		k.confirmed = prepend(k.confirmed, s)
+		return
+	}
+	if k.process != (processID{}) {
+		p.forgetProcess(now)
+	}
+	k.process, k.confirmed = s.process, []*session{s}
+	p.mesh.handler.Met(now, p.id)
+}

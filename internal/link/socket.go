@@ -1,0 +1,95 @@
+package link
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+)
+
+// Socket sends and receives packets in batches. One goroutine may Read while
+// another calls Queue and Flush.
+type Socket struct {
+	conn *net.UDPConn
+	wire *wire
+	runs []run // beyond its length lie spent runs, whose buffers are used again
+}
+
+// run is packets for one address, end to end. All have one size, save that the
+// last may be shorter, so Linux can take them as one.
+type run struct {
+	to   netip.AddrPort
+	size int
+	data []byte
+}
+
+const (
+	socketBuffer  = 8 << 20
+	maxRunPackets = 44 // of maxPacket bytes, within the 64 KiB of one send
+	maxRuns       = 64
+)
+
+// Listen opens a UDP socket on a host:port.
+func Listen(address string) (*Socket, error) {
+	conn, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	s := &Socket{conn: conn.(*net.UDPConn)}
+	// Small buffers only cost resends, so take what the system allows.
+	for size := socketBuffer; size >= 128<<10; size /= 2 {
+		if s.conn.SetReadBuffer(size) == nil && s.conn.SetWriteBuffer(size) == nil {
+			break
+		}
+	}
+	if s.wire, err = newWire(s.conn); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("listen for peers on %s: %w", address, err)
+	}
+	return s, nil
+}
+
+// Addr returns the address on which the socket listens.
+func (s *Socket) Addr() netip.AddrPort { return s.conn.LocalAddr().(*net.UDPAddr).AddrPort() }
+
+// Read waits for packets, which are the caller's to keep, as is the slice. After
+// Close it returns an error that wraps net.ErrClosed.
+func (s *Socket) Read() ([][]byte, error) { return s.wire.read() }
+
+// Queue copies a packet, to be sent by the next Flush at the latest. Packets
+// for one address keep their order.
+func (s *Socket) Queue(to netip.AddrPort, packet []byte) {
+	if len(packet) == 0 {
+		return
+	}
+	for i := len(s.runs) - 1; i >= 0; i-- {
+		if r := &s.runs[i]; r.to == to {
+			if len(packet) > r.size || len(r.data)%r.size != 0 || len(r.data) == maxRunPackets*r.size {
+				break
+			}
+			r.data = append(r.data, packet...)
+			return
+		}
+	}
+	if len(s.runs) == maxRuns {
+		s.Flush()
+	}
+	if len(s.runs) == cap(s.runs) {
+		s.runs = append(s.runs, run{})
+	} else {
+		s.runs = s.runs[:len(s.runs)+1]
+	}
+	r := &s.runs[len(s.runs)-1]
+	*r = run{to, len(packet), append(r.data[:0], packet...)}
+}
+
+// Flush sends what is queued. A packet that the system refuses is dropped, as
+// the network might have dropped it.
+func (s *Socket) Flush() {
+	if len(s.runs) > 0 {
+		s.wire.write(s.runs)
+		s.runs = s.runs[:0]
+	}
+}
+
+// Close ends any Read.
+func (s *Socket) Close() error { return s.conn.Close() }

@@ -1,0 +1,129 @@
+package link
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// Status describes the links between this node and one neighbour.
+type Status struct {
+	Peer cluster.NodeID `json:"peer"`
+	// Connected means that the two have agreed on keys.
+	Connected bool `json:"connected"`
+	// Out and In describe the direct link, whether or not it is in use.
+	Out Direction `json:"out"`
+	In  Direction `json:"in"`
+	// Relay is the node through which messages now go, or zero.
+	Relay cluster.NodeID `json:"relay"`
+	// CopiesPlanned is how many times each packet is sent, budget permitting.
+	CopiesPlanned int `json:"copies_planned"`
+	// PacketSize is the largest UDP payload on the path in use.
+	PacketSize int           `json:"packet_size"`
+	RoundTrip  time.Duration `json:"round_trip_ns"`
+	Window     int           `json:"window_bytes"`
+	Counters
+}
+
+// Direction describes one direction of a direct link.
+type Direction struct {
+	// Cut means that nothing is known to have crossed it for a second.
+	Cut bool `json:"cut"`
+	// Loss is the share of packets lost, from 0 to 1.
+	Loss float64 `json:"loss"`
+	// Delay assumes that the quickest recent round trip was symmetric.
+	Delay  time.Duration `json:"delay_ns"`
+	Jitter time.Duration `json:"jitter_ns"`
+	// DropsLarge means that it loses large packets and passes small ones.
+	DropsLarge bool `json:"drops_large"`
+}
+
+// Counters count the traffic with one peer, by any path, since the node started.
+type Counters struct {
+	PacketsSent     uint64 `json:"packets_sent"`
+	BytesSent       uint64 `json:"bytes_sent"`
+	PacketsReceived uint64 `json:"packets_received"`
+	BytesReceived   uint64 `json:"bytes_received"`
+	// Resends, Copies and Relayed count among the packets sent.
+	Resends uint64 `json:"resends"`
+	Copies  uint64 `json:"copies"`
+	Relayed uint64 `json:"relayed"`
+	// PassedOn counts the packets relayed to the peer for other nodes.
+	PassedOn uint64 `json:"passed_on"`
+	// Duplicates were genuine but had arrived before. Rejected packets claimed
+	// to come from the peer and could not prove it.
+	Duplicates uint64 `json:"duplicates"`
+	Rejected   uint64 `json:"rejected"`
+}
+
+const cutAfter = time.Second
+
+// Status describes the links to every neighbour, in order of ID.
+func (m *Mesh) Status(now time.Duration) []Status {
+	all := make([]Status, len(m.neighbours))
+	for i, p := range m.neighbours {
+		all[i] = Status{
+			Peer: p.id, Connected: p.keys.current() != nil,
+			Out: p.directReport(now).Direction, In: p.report.Direction,
+			CopiesPlanned: len(p.routes.plan), PacketSize: packetSizes[p.routes.best.size.rung],
+			RoundTrip: p.window.roundTrip, Window: p.window.size, Counters: p.counters,
+		}
+		if relay := p.routes.best.relay; relay != nil {
+			all[i].Relay = relay.id
+		}
+		if now-p.heardAt > cutAfter {
+			all[i].In = Direction{Cut: true, Loss: 1}
+		} else if p.report.Cut && p.silence(now) > cutAfter {
+			// The peer cannot know: it is our acknowledgements that are lost.
+			all[i].In = Direction{}
+		}
+	}
+	return all
+}
+
+// Rejected counts all packets that could not prove their sender, whoever they named.
+func (m *Mesh) Rejected() uint64 { return m.rejected }
+
+// report is what a sender has measured of its direct link. Only the sender can
+// tell, so it tells the receiver, for the sake of its status alone.
+type report struct{ Direction }
+
+const maxReportSize = 24
+
+func (p *peer) directReport(now time.Duration) report {
+	direct := p.routes.direct
+	if now-direct.arrivedAt > cutAfter {
+		return report{Direction{Cut: true, Loss: 1}}
+	}
+	return report{Direction{
+		Loss: direct.loss.share(), Delay: max(0, direct.delay-p.routes.offset), Jitter: direct.jitter,
+		DropsLarge: direct.size.rung < topRung,
+	}}
+}
+
+const (
+	reportCut = 1 << iota
+	reportDropsLarge
+	lossScale = 1000
+)
+
+func (r report) append(b []byte) []byte {
+	var flags byte
+	if r.Cut {
+		flags |= reportCut
+	}
+	if r.DropsLarge {
+		flags |= reportDropsLarge
+	}
+	b = binary.AppendUvarint(append(b, frameReport, flags), uint64(r.Loss*lossScale))
+	return appendDuration(appendDuration(b, r.Delay), r.Jitter)
+}
+
+func readReport(r *reader) report {
+	flags := r.number()
+	return report{Direction{
+		Cut: flags&reportCut != 0, DropsLarge: flags&reportDropsLarge != 0,
+		Loss: float64(r.number()) / lossScale, Delay: r.duration(), Jitter: r.duration(),
+	}}
+}

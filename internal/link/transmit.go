@@ -1,0 +1,281 @@
+package link
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+)
+
+const (
+	// maxBurst is the packets made for one peer before the caller gets a turn.
+	maxBurst = 128
+	// A probe resends this many of the oldest packets.
+	probePackets     = 2
+	maxProbeInterval = 200 * time.Millisecond
+	// benefitOfDoubt is how long a silent peer may only have become distant.
+	// Until then new Data still flows from the allowance.
+	benefitOfDoubt = 750 * time.Millisecond
+	maxAckCopies   = 4
+	// packetCost is charged for each packet on top of its bytes: its IP header,
+	// and something for the work of sending it.
+	packetCost = 100
+	// Every so many heartbeats, one is padded to full size, and a slow link is
+	// raced against the relays.
+	padEvery  = 8
+	raceEvery = 32
+	slowLink  = 4 * time.Millisecond
+)
+
+// transmit sends what is due, and returns when there will be more.
+func (p *peer) transmit(now time.Duration) (next time.Duration) {
+	p.allowance.refill(now)
+	p.window.advance(now)
+	p.routes.update(now, p.window.roundTrip)
+	probes := p.resendOverdue(now)
+	for range maxBurst {
+		if !p.sendPacket(now, probes > 0) {
+			p.sendLadders(now)
+			return min(p.arrivals.dueAt, p.resendAt(now), p.allowanceAt(now))
+		}
+		probes--
+	}
+	return now
+}
+
+// resendOverdue queues again what has timed out, and returns how many packets
+// to send as probes.
+//
+// A packet is resent freely only once a later one has been acknowledged. Until
+// then the peer may be slow or gone, and only the oldest are, as probes.
+func (p *peer) resendOverdue(now time.Duration) (probes int) {
+	for p.resendAt(now) <= now {
+		b := p.outbox.oldest()
+		if b.number >= p.ledger.passed {
+			probes++
+			p.routes.best.size.doubted = p.routes.best.size.doubted || b.size > packetSizes[0]
+		}
+		p.counters.Resends++
+		p.outbox.requeue(b)
+		if probes == probePackets {
+			break
+		}
+	}
+	if probes > 0 {
+		p.probedAt = now
+	}
+	return probes
+}
+
+func (p *peer) resendAt(now time.Duration) time.Duration {
+	b := p.outbox.oldest()
+	if b == nil {
+		return never
+	}
+	timeout := p.window.timeout()
+	if b.number < p.ledger.passed {
+		return b.sentAt + timeout
+	}
+	if p.routes.calm {
+		timeout += ackDelay + time.Millisecond // timers fire up to a millisecond late
+	}
+	backoff := min(p.silence(p.probedAt)/4, maxProbeInterval)
+	return max(b.sentAt+timeout, p.probedAt+max(timeout, backoff))
+}
+
+// allowanceAt returns when Data that the window holds back can go all the same.
+func (p *peer) allowanceAt(now time.Duration) time.Duration {
+	if !p.outbox.dataWaiting() || p.silence(now) > benefitOfDoubt {
+		return never
+	}
+	return now + time.Millisecond + time.Duration(-p.allowance.level/allowanceRate*float64(time.Second))
+}
+
+// mayCarry says what the window lets the next packet hold. Bulk stops short of
+// the limit, so that Data finds room.
+func (p *peer) mayCarry(now time.Duration, probe bool) (data, bulk bool) {
+	o, limit := &p.outbox, p.window.limit()
+	if o.dataWaiting() {
+		p.window.pressed = p.window.pressed || o.inFlight >= limit
+		return probe || o.inFlight < limit || p.allowance.level > 0 && p.silence(now) <= benefitOfDoubt, false
+	}
+	if !o.bulkWaiting() {
+		return false, false
+	}
+	full := o.inFlight >= limit*3/4
+	p.window.pressed = p.window.pressed || full
+	return false, probe || !full
+}
+
+// outgoing is a packet before it is sealed and copied.
+type outgoing struct {
+	plain  []byte
+	bundle *bundle
+	copies int  // the most that are worth sending
+	wide   bool // it also goes by paths outside the plan
+	bulk   bool
+}
+
+// sendPacket sends one packet with its copies, if there is reason to.
+func (p *peer) sendPacket(now time.Duration, probe bool) bool {
+	data, bulk := p.mayCarry(now, probe)
+	control := p.outbox.waiting(laneControl)
+	if !data && !bulk && !control && !p.beatWaiting && p.arrivals.dueAt > now {
+		return false
+	}
+	out := outgoing{plain: append(p.mesh.plain[:0], 0), copies: maxAckCopies, wide: p.arrivals.scatter}
+	space := room(p.routes.best.size.rung)
+	if p.arrivals.worthQuoting() {
+		out.plain = p.arrivals.appendAck(out.plain, now, now-p.mesh.born, space/100+2)
+	}
+	switch {
+	case p.beatWaiting:
+		// A heartbeat travels without messages, so that it stays small enough
+		// for a link that has just begun to drop large packets.
+		p.addBeat(now, &out, space)
+	case data:
+		lanes := p.outbox.dataLanes()
+		out.plain, out.bundle = p.outbox.fill(now, out.plain, space, lanes[:]...)
+	case control:
+		out.plain, out.bundle = p.outbox.fill(now, out.plain, space, laneControl)
+	case bulk:
+		out.plain, out.bundle = p.outbox.fill(now, out.plain, space, laneBulkResend, laneBulk)
+		out.bulk = true
+	}
+	if out.bundle != nil {
+		p.prepareBundle(now, &out, probe)
+		out.wide = out.wide || control && p.silent(now) && p.allowance.level > 0
+	}
+	p.sendCopies(now, &out)
+	return true
+}
+
+func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
+	p.await(now)
+	out.bundle.number, out.copies = p.ledger.next(), maxCopies
+	if out.bulk {
+		out.copies = 1
+	}
+	if !p.routes.calm || p.outbox.inFlight > p.window.limit()/2 {
+		out.plain[0] |= flagUrgent
+	}
+	if slices.ContainsFunc(out.bundle.pieces, func(piece piece) bool { return piece.sends > 0 }) {
+		out.plain[0] |= flagUrgent | flagResent
+	}
+	if probe {
+		out.plain[0] |= flagUrgent | flagResent | flagProbe
+		out.wide = true
+	}
+}
+
+// addBeat adds the waiting heartbeat if it fits. Once in each period, however
+// many more the caller sends, a heartbeat also surveys the paths.
+func (p *peer) addBeat(now time.Duration, out *outgoing, space int) {
+	if len(out.plain)+maxPieceHeader+len(p.beat) > space {
+		return
+	}
+	p.beatsSent++
+	out.plain = binary.AppendUvarint(append(out.plain, frameBeat), p.beatsSent)
+	out.plain = append(binary.AppendUvarint(out.plain, uint64(len(p.beat))), p.beat...)
+	out.copies = maxCopies
+	p.beat, p.beatWaiting = nil, false
+	p.await(now)
+	if now-p.surveyedAt < p.mesh.cfg.Beat*3/4 {
+		return
+	}
+	p.surveyedAt = now
+	p.surveys++
+	troubled := !p.routes.calm || p.silent(now)
+	out.wide = out.wide || troubled || p.surveys%raceEvery == 1 && p.window.sampled && p.window.base() > slowLink
+	if p.surveys%padEvery == 0 && len(out.plain)+maxReportSize <= space {
+		out.plain = p.directReport(now).append(out.plain)
+		if !troubled {
+			out.plain = pad(out.plain, space)
+		}
+	}
+}
+
+// affordable returns how many copies of a packet the budgets allow. The number
+// falls with their levels, so that under load all packets get fewer, rather
+// than some all and the rest none.
+func (p *peer) affordable(now time.Duration, cost int) int {
+	if p.silence(now) > benefitOfDoubt {
+		return 1
+	}
+	return 1 + int(max(0, min(p.allowance.level/float64(4*cost), p.mesh.copies.level/64)))
+}
+
+func (p *peer) sendCopies(now time.Duration, out *outgoing) {
+	rung, cost := rungFor(len(out.plain)), len(out.plain)+sealOverhead+packetCost
+	var space [maxCopies + scatterWidth + 1]*path
+	paths := space[:0]
+	for _, way := range p.routes.plan[:min(len(p.routes.plan), out.copies, p.affordable(now, cost))] {
+		if way.size.rung >= rung || way == p.routes.best {
+			paths = append(paths, way)
+		}
+	}
+	if out.wide {
+		paths = p.routes.widen(paths)
+	}
+	// The direct copies leave first, so that a relayed one which arrives before
+	// them has truly outrun them.
+	for _, direct := range [...]bool{true, false} {
+		for _, way := range paths {
+			if direct == (way == p.routes.direct) {
+				p.emit(out.plain, record{sentAt: now, path: way, bundle: out.bundle, rung: rung})
+			}
+		}
+	}
+	p.counters.Copies += uint64(len(paths) - 1)
+	p.mesh.copies.spend(len(paths) - 1)
+	if !out.bulk {
+		p.allowance.spend(len(paths) * cost)
+	}
+}
+
+// sendLadders probes the packet size of the paths in use, where it is in doubt.
+func (p *peer) sendLadders(now time.Duration) {
+	if p.silent(now) {
+		return
+	}
+	p.sendLadder(now, p.routes.direct)
+	for _, way := range p.routes.plan {
+		p.sendLadder(now, way)
+	}
+}
+
+func (p *peer) sendLadder(now time.Duration, way *path) {
+	from, due := way.size.ladderDue(now, p.window.roundTrip+time.Millisecond)
+	if !due || now-way.arrivedAt > ladderRest+2*p.mesh.cfg.Beat {
+		return
+	}
+	way.size.ladderAt, way.size.doubted = now, false
+	for rung := from; rung >= 0; rung-- {
+		plain := append(p.mesh.plain[:0], 0)
+		if rung > 0 {
+			plain = pad(plain, room(rung))
+		} else {
+			plain[0] = flagUrgent | flagResent
+		}
+		p.emit(plain, record{sentAt: now, path: way, rung: rung, ladder: true})
+		p.allowance.spend(len(plain) + packetCost)
+	}
+}
+
+// emit seals one packet and puts it on the record's path.
+func (p *peer) emit(plain []byte, r record) {
+	m, hop := p.mesh, p
+	if !r.path.open() {
+		return
+	}
+	packet := p.keys.confirmed[0].seal(m.sealed, kindSealed, m.cfg.Self, p.ledger.add(r), plain)
+	if r.path.relay != nil {
+		hop = r.path.relay
+		parcel := append(appendNode(m.parcel[:0], p.id), packet...)
+		number := hop.ledger.add(record{sentAt: r.sentAt, path: hop.routes.direct, envelope: true})
+		packet = hop.keys.confirmed[0].seal(m.sealed, kindEnvelope, m.cfg.Self, number, parcel)
+		p.counters.Relayed++
+	}
+	p.counters.PacketsSent++
+	p.counters.BytesSent += uint64(len(packet))
+	m.emit(hop.id, packet)
+}

@@ -1,0 +1,106 @@
+package link
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// A packet starts with its kind and its sender:
+//
+//	hello, welcome   kind from:2 to:2 attempt:4 noise-message mac:16
+//	sealed           kind from:2 session:4 number:6 {flags frame...} tag:16
+//	envelope         kind from:2 session:4 number:6 {to:2 sealed-packet} tag:16
+//
+// Braces mark what is encrypted. An envelope asks its receiver to pass the
+// sealed packet on, which that relay can neither read nor change.
+const (
+	kindHello byte = 0xB1 + iota // the high bits are the protocol's version
+	kindWelcome
+	kindSealed
+	kindEnvelope
+)
+
+const (
+	headerSize       = 13
+	tagSize          = 16
+	sealOverhead     = headerSize + tagSize
+	envelopeOverhead = sealOverhead + 2
+	// maxPacket is the largest UDP payload. It fits a 1,500-byte MTU with room
+	// for IPv6 and a tunnel.
+	maxPacket = 1400
+)
+
+// Flags tell the receiver how to acknowledge a sealed packet.
+const (
+	flagUrgent byte = 1 << iota // without delay
+	flagResent                  // even if it brings nothing new
+	flagProbe                   // by several paths: the sender hears nothing
+)
+
+// A frame starts with its type. The two that carry messages add the class.
+const (
+	framePadding  byte = iota // fills the rest of the packet
+	frameAck                  // see arrivals.appendAck
+	frameBeat                 // sequence length bytes
+	frameReport               // see report.append
+	frameWhole    byte = 0x10 // start length bytes
+	frameFragment byte = 0x20 // start total offset length bytes
+	classMask     byte = 0x03
+)
+
+func appendNode(b []byte, id cluster.NodeID) []byte {
+	return binary.BigEndian.AppendUint16(b, uint16(id))
+}
+
+func nodeAt(b []byte) cluster.NodeID { return cluster.NodeID(binary.BigEndian.Uint16(b)) }
+
+func appendDuration(b []byte, d time.Duration) []byte {
+	return binary.AppendUvarint(b, uint64(max(0, d)/time.Microsecond))
+}
+
+// pad fills b with zeros, which read as framePadding, up to size.
+func pad(b []byte, size int) []byte { return append(b, make([]byte, max(0, size-len(b)))...) }
+
+// reader takes fields off a frame. After the first bad field it is empty and
+// returns zeros, so callers check broken once.
+type reader struct {
+	rest   []byte
+	broken bool
+}
+
+// largestField keeps sums of fields, and microseconds as a Duration, from overflowing.
+const largestField = 1 << 52
+
+func (r *reader) fail() { *r = reader{broken: true} }
+
+func (r *reader) number() uint64 {
+	value, size := binary.Uvarint(r.rest)
+	if size <= 0 || value > largestField {
+		r.fail()
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return value
+}
+
+func (r *reader) duration() time.Duration { return time.Duration(r.number()) * time.Microsecond }
+
+// bytes caps its result, so that appending to it cannot reach the next frame.
+func (r *reader) bytes(size uint64) []byte {
+	if size > uint64(len(r.rest)) {
+		r.fail()
+		return nil
+	}
+	taken := r.rest[:size:size]
+	r.rest = r.rest[size:]
+	return taken
+}
+
+func (r *reader) word() uint64 {
+	if b := r.bytes(8); b != nil {
+		return binary.LittleEndian.Uint64(b)
+	}
+	return 0
+}
