@@ -4,12 +4,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
 )
 
-// Position names a log entry. The zero Position is that of an empty replica.
-type Position struct {
-	Term, Index uint64
-}
+// Position names a log entry.
+type Position = guard.Position
 
 // Ballot is what a replica must remember about elections.
 type Ballot struct {

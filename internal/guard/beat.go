@@ -1,0 +1,51 @@
+package guard
+
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// Beat is what one node tells another every Timing.Beat.
+type Beat struct {
+	// Stamp is the sender's clock. It never repeats, so it also orders beats.
+	Stamp time.Duration
+	// Echo is the newest Stamp from the receiver, and Held how long ago it came.
+	Echo, Held time.Duration
+	// Ask is the length of the promise that the sender wants. It is zero if the
+	// sender does not hear the receiver, whose promise would then be of no use.
+	Ask time.Duration
+
+	// Epoch names the sender's present run of promises to the receiver, or is
+	// zero. The latest was for Length, and made on the beat stamped Granted.
+	Epoch           uint64
+	Granted, Length time.Duration
+
+	// Wall is the sender's wall clock, in Unix milliseconds.
+	Wall int64
+	// Synced is how far the sender's log has been synced. Witnessed is how far
+	// the sender saw the receiver's get before the receiver last restarted.
+	Synced, Witnessed uint64
+
+	DiskOK bool
+	// Hurry asks for a beat in return at once.
+	Hurry bool
+}
+
+// Append appends the beat's wire form.
+func (b Beat) Append(to []byte) []byte {
+	return wire.Append(to,
+		uint64(b.Stamp), uint64(b.Echo), uint64(b.Held), uint64(b.Ask),
+		b.Epoch, uint64(b.Granted), uint64(b.Length),
+		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.Hurry))
+}
+
+// ReadBeat reads what Append wrote.
+func ReadBeat(r *wire.Reader) (b Beat) {
+	duration := func() time.Duration { return time.Duration(r.UpTo(uint64(-never))) }
+	b.Stamp, b.Echo, b.Held, b.Ask = duration(), duration(), duration(), duration()
+	b.Epoch, b.Granted, b.Length = r.Uint(), duration(), duration()
+	b.Wall, b.Synced, b.Witnessed = int64(r.Uint()), r.Uint(), r.Uint()
+	r.Flags(&b.DiskOK, &b.Hurry)
+	return b
+}

@@ -1,0 +1,211 @@
+package guard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// campaign is this replica's own attempt to be elected.
+type campaign struct {
+	id       uint64 // zero when there is none; votes for any other are ignored
+	deadline time.Duration
+}
+
+// turn is what decides when this replica may next campaign.
+type turn struct {
+	waiting   bool
+	since     time.Duration // since when a majority has been free to elect it
+	notBefore time.Duration
+	failures  int // campaigns lost in a row
+
+	votedFor   cluster.NodeID
+	votedUntil time.Duration
+}
+
+// settle ends the wait, because the group has a leader.
+func (t *turn) settle() { *t = turn{notBefore: t.notBefore} }
+
+// open reports whether this replica may vote at all.
+func (g *Group) open() bool {
+	// An earlier life of this node may have made promises, the longest of which
+	// can outlast it by the cap.
+	quarantined := g.node.Age() < g.node.Timing.Cap && len(g.members.Voters) != 1
+	bound := g.Leads() || g.backs.Leader != 0
+	return !quarantined && !bound && g.Trust() != Suspect && !g.raft.Installing()
+}
+
+// MayVote reports whether this replica may consider a request for a vote, or
+// for a pre-vote, in the given term. Raft's own rules come after.
+func (g *Group) MayVote(candidate cluster.NodeID, term uint64, last Position) bool {
+	return g.open() && g.abovePast(term, last) && (!g.awaitingWinner() || candidate == g.turn.votedFor)
+}
+
+// awaitingWinner gives the candidate that this replica voted for the time to
+// win and to say so.
+func (g *Group) awaitingWinner() bool {
+	m := g.member(g.turn.votedFor)
+	if m == nil {
+		return false
+	}
+	if m.Term == g.raft.Term() && m.TwoWay() {
+		return m.Campaigning
+	}
+	return g.node.awake < g.turn.votedUntil
+}
+
+// Voted records a vote, or a pre-vote, granted to another member.
+func (g *Group) Voted(candidate cluster.NodeID, binding bool) {
+	if binding {
+		g.BallotChanged()
+		g.campaign = campaign{}
+		g.turn.votedFor, g.turn.votedUntil = candidate, g.node.awake+g.node.Timing.Promise
+	} else if m := g.member(candidate); m != nil && g.campaign.id != 0 && g.outranks(m) {
+		g.campaign = campaign{}
+	}
+}
+
+// able reports whether this replica is fit to be a candidate.
+func (g *Group) able() bool {
+	willing := !g.node.Retiring && g.node.awake >= g.lead.sitOutUntil
+	return willing && g.members.IsVoter(g.node.Self) && g.Trust() != Suspect
+}
+
+// steady reports whether this replica would make a good leader.
+func (g *Group) steady() bool {
+	return g.node.DiskOK() && g.majority(func(m *member) bool {
+		return m.Sound() && g.node.awake-m.soundSince >= 2*g.node.Timing.Cap
+	})
+}
+
+// electable reports whether a majority that this replica talks with both ways
+// has no leader and could vote for it.
+func (g *Group) electable() bool {
+	last := g.raft.Last()
+	return g.able() && g.open() && g.aboveLogFloor(last) && !g.awaitingWinner() &&
+		g.majority(func(m *member) bool { return m.TwoWay() && m.Open && m.Last.Compare(last) <= 0 })
+}
+
+// outranks reports whether m should campaign before this replica. Every member
+// works out the same order from the same standings, so votes are rarely split.
+func (g *Group) outranks(m *member) bool {
+	heir := g.namedHeir()
+	mine, theirs := rank{g.node.Self == heir, g.steady()}, rank{m.ID == heir, m.Steady}
+	return cmp.Or(
+		cmp.Compare(theirs.weight(), mine.weight()),
+		m.Last.Compare(g.raft.Last()),
+		cmp.Compare(slices.Index(g.members.Voters, g.node.Self), slices.Index(g.members.Voters, m.ID)),
+	) > 0
+}
+
+type rank struct{ heir, steady bool }
+
+func (r rank) weight() int {
+	switch {
+	case r.heir:
+		return 2
+	case r.steady:
+		return 1
+	}
+	return 0
+}
+
+// namedHeir is the member that the last leader chose, if it chose one.
+func (g *Group) namedHeir() cluster.NodeID {
+	for _, m := range g.others {
+		if m.Heir != 0 && m.Term >= g.raft.Term() {
+			return m.Heir
+		}
+	}
+	return g.heir
+}
+
+// wait is how long this replica leaves the election to better candidates.
+func (g *Group) wait() time.Duration {
+	timing := g.node.Timing
+	if g.namedHeir() == g.node.Self {
+		return 0
+	}
+	ahead := g.countVoters(func(m *member) bool {
+		// One that still backs a leader may be about to find it gone too.
+		return m.TwoWay() && m.Able && (m.Backs.Leader != 0 || g.outranks(m))
+	})
+	wait := time.Duration(ahead) * (g.slowestRoundTrip() + timing.Beat)
+	if g.raft.Term() == cluster.FoundingIndex && g.members.Voters[0] != g.node.Self {
+		wait += 2 * timing.Cap // at birth, let the placement spread the leaders evenly
+	}
+	return wait
+}
+
+func (g *Group) awaitTurn() {
+	awake := g.node.awake
+	if !g.electable() {
+		g.turn.waiting = false
+		return
+	}
+	if !g.turn.waiting {
+		g.turn.waiting, g.turn.since = true, awake
+	}
+	rivals := g.countVoters(func(m *member) bool { return m.Sound() && m.Campaigning })
+	if rivals > 0 || awake < max(g.turn.notBefore, g.turn.since+g.wait()) {
+		return
+	}
+	above := max(g.raft.Term(), g.termFloor)
+	for _, m := range g.others {
+		if m.TwoWay() {
+			above = max(above, m.Term, m.Floor)
+		}
+	}
+	g.turn.waiting, g.campaign.id = false, g.node.unique()
+	g.Advanced()
+	g.raft.Campaign(above)
+}
+
+// Campaign identifies the campaign under way, or is zero.
+func (g *Group) Campaign() uint64 { return g.campaign.id }
+
+// Advanced allows the campaign the time for one more round of messages. The
+// allowance doubles with each failure, so slow disks delay an election but
+// cannot prevent it.
+func (g *Group) Advanced() {
+	patience := 2*g.slowestRoundTrip() + g.node.Timing.Timeout/2<<min(g.turn.failures, 4)
+	g.campaign.deadline = g.node.awake + patience
+}
+
+func (g *Group) tickCampaign() {
+	if g.node.awake >= g.campaign.deadline || !g.open() {
+		g.Defeated()
+	}
+}
+
+// Defeated ends the campaign, and leaves the next to someone else.
+func (g *Group) Defeated() {
+	if g.campaign.id == 0 {
+		return
+	}
+	slot := g.slowestRoundTrip() + g.node.Timing.Beat
+	g.campaign = campaign{}
+	g.turn.failures++
+	g.turn.notBefore = g.node.awake + slot + time.Duration(g.node.random.Int64N(int64(2*slot)))
+}
+
+// Elected records that Raft has made this replica the leader.
+func (g *Group) Elected() {
+	term, awake := g.raft.Term(), g.node.awake
+	g.lead.begin(term, awake)
+	g.campaign, g.heir = campaign{}, 0
+	g.turn.settle()
+	g.sawLeader(term)
+	for _, m := range g.others {
+		m.supportAt, m.proving, m.proved = awake+g.slowestRoundTrip(), Proof{}, false
+	}
+	event := g.loss
+	if event.Reason == "" {
+		event.Reason, event.Evidence = "start", fmt.Sprintf("%s has known no leader since it started", g.node.Name(g.node.Self))
+	}
+	event.Kind, event.Term, event.Leader = "elected", term, g.node.Self
+	g.report(event)
+}

@@ -1,0 +1,208 @@
+package guard
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// leadership is the state of a leader, and the record of its past failures.
+type leadership struct {
+	term     uint64 // zero when not leading
+	tickedAt time.Duration
+	strain   time.Duration // recent time without sound paths to a majority
+	handover handover
+
+	strikes     int
+	sitOutUntil time.Duration
+}
+
+// handover is a resignation that waits for the heir to hold the whole log.
+type handover struct {
+	heir             cluster.NodeID
+	deadline         time.Duration
+	reason, evidence string
+}
+
+// ReasonOperator is the reason for a handover that nothing but an operator
+// calls for. Unlike the others, it is called off if the heir cannot catch up.
+const ReasonOperator = "operator"
+
+func (l *leadership) begin(term uint64, awake time.Duration) {
+	*l = leadership{term: term, tickedAt: awake, strikes: l.strikes, sitOutUntil: l.sitOutUntil}
+}
+
+// Leads reports whether this replica is the leader.
+func (g *Group) Leads() bool { return g.lead.term != 0 }
+
+// HandingOver reports whether the leader has stopped taking writes.
+func (g *Group) HandingOver() bool { return g.lead.handover.heir != 0 }
+
+func (g *Group) tickLeader() {
+	awake, timing := g.node.awake, g.node.Timing
+	for _, m := range g.others {
+		if g.supports(m) && m.heard.Ask > 0 {
+			m.supportAt = max(m.supportAt, m.heardAt)
+		}
+	}
+	// Support need only keep arriving. Its age matters to the lease alone, so a
+	// jump in delay costs some quorum reads, and not the leader.
+	supporting := func(m *member) bool { return awake-m.supportAt < timing.Promise }
+	switch {
+	case !g.majority(supporting):
+		g.fail("no-majority", "no support from "+g.describe(supporting, func(m *member) time.Duration { return awake - m.supportAt }))
+	case g.raft.Commit() < g.raft.Last().Index && !g.majority(g.takingEntries):
+		g.fail("stuck", "entries do not reach "+g.describe(g.takingEntries, func(m *member) time.Duration { return g.raft.Stuck(m.ID) }))
+	case g.HandingOver():
+		g.tickHandover()
+	default:
+		g.makeProofs()
+		g.checkDisk()
+		g.checkPaths()
+	}
+}
+
+// takingEntries excuses a follower whose own disk is at fault: another leader
+// would do no better with it.
+func (g *Group) takingEntries(m *member) bool {
+	patience := g.node.Timing.Cap + 4*min(m.roundTrip, g.node.Timing.Slow)
+	return m.Heard() && (g.raft.Stuck(m.ID) < patience || !g.diskSound(m))
+}
+
+// diskSound reports whether m's disk has worked for about as long as it takes
+// a leader to give up on its own.
+func (g *Group) diskSound(m *member) bool {
+	return m.DiskOK() && g.node.awake-m.diskOKSince >= g.node.Timing.Slow
+}
+
+func (g *Group) checkDisk() {
+	n := g.node
+	if !n.diskFull && n.diskStall < n.Timing.Cap {
+		return
+	}
+	if g.countVoters(func(m *member) bool { return m.TwoWay() && g.diskSound(m) }) < g.members.Quorum() {
+		return
+	}
+	if n.diskFull {
+		g.HandOver(0, "disk", "the disk of "+n.Name(n.Self)+" is full")
+	} else {
+		g.HandOver(0, "disk", fmt.Sprintf("the disk of %s has stalled for %s", n.Name(n.Self), rounded(n.diskStall)))
+	}
+}
+
+// checkPaths hands over when paths to a majority have been beyond the timeout
+// for a good share of the recent past. One blip drains away before it counts.
+func (g *Group) checkPaths() {
+	l, timing := &g.lead, g.node.Timing
+	elapsed := g.node.awake - l.tickedAt
+	l.tickedAt = g.node.awake
+	if g.majority((*member).Sound) {
+		l.strain = max(0, l.strain-elapsed/4)
+		return
+	}
+	l.strain = min(l.strain+elapsed, timing.Cap)
+	if heir := g.bestHeir(); l.strain == timing.Cap && heir != nil && heir.Steady {
+		g.HandOver(heir.ID, "poor-paths", "round trips or gaps keep passing the timeout: "+
+			g.describe((*member).Sound, func(m *member) time.Duration { return max(m.roundTrip, m.Silence()) }))
+	}
+}
+
+// bestHeir returns the voter that should lead next, or nil if none could.
+func (g *Group) bestHeir() (best *member) {
+	score := func(m *member) (score int) {
+		for _, merit := range []bool{m.DiskOK(), m.Steady, g.raft.Stuck(m.ID) < g.node.Timing.Promise} {
+			score *= 2
+			if merit {
+				score++
+			}
+		}
+		return score
+	}
+	for _, m := range g.others {
+		if g.mayInherit(m) && (best == nil || score(m) > score(best)) {
+			best = m
+		}
+	}
+	return best
+}
+
+func (g *Group) mayInherit(m *member) bool {
+	return g.members.IsVoter(m.ID) && m.TwoWay() && m.Able && m.Trust == Proven
+}
+
+// HandOver begins to pass the lead to heir, or to the best voter if heir is
+// zero. It reports whether there is such a voter.
+func (g *Group) HandOver(heir cluster.NodeID, reason, evidence string) bool {
+	m := g.member(heir)
+	if heir == 0 {
+		m = g.bestHeir()
+	}
+	if !g.Leads() || m == nil || !g.mayInherit(m) {
+		return false
+	}
+	if !g.HandingOver() {
+		deadline := g.node.awake + 2*min(m.roundTrip, g.node.Timing.Timeout) + g.node.Timing.Timeout/2
+		g.lead.handover = handover{heir: m.ID, deadline: deadline, reason: reason, evidence: evidence}
+	}
+	return true
+}
+
+func (g *Group) tickHandover() {
+	h, last := g.lead.handover, g.raft.Last().Index
+	ready := g.raft.Match(h.heir) == last && g.raft.Commit() == last
+	switch {
+	case !ready && g.node.awake < h.deadline:
+	case !ready && h.reason == ReasonOperator:
+		g.lead.handover = handover{}
+	case h.reason == ReasonOperator:
+		g.heir = h.heir
+		g.resign(h.reason, h.evidence)
+	default:
+		g.heir = h.heir
+		g.fail(h.reason, h.evidence)
+	}
+}
+
+// fail resigns, and sits out for long enough that someone else is elected. The
+// penalty doubles for a replica that keeps winning and failing.
+func (g *Group) fail(reason, evidence string) {
+	l, awake, timing := &g.lead, g.node.awake, g.node.Timing
+	if awake > l.sitOutUntil+30*timing.Cap {
+		l.strikes = 0
+	}
+	l.sitOutUntil = awake + timing.Cap<<min(l.strikes, 2)
+	l.strikes++
+	g.resign(reason, evidence)
+}
+
+// resign gives up the lease before any note can release a follower.
+func (g *Group) resign(reason, evidence string) {
+	g.loss = Event{Kind: "resigned", Term: g.lead.term, Previous: g.node.Self, Reason: reason, Evidence: evidence}
+	g.lead.begin(0, g.node.awake)
+	g.raft.StepDown()
+	g.report(g.loss)
+}
+
+// Deposed records that Raft itself has ended this replica's lead.
+func (g *Group) Deposed() {
+	switch {
+	case !g.Leads():
+	case g.raft.Term() > g.lead.term:
+		g.resign("superseded", fmt.Sprintf("another member leads term %d", g.raft.Term()))
+	default:
+		g.resign("removed", g.node.Name(g.node.Self)+" was removed from the group")
+	}
+}
+
+// describe lists the voters that fail a test, each with a duration.
+func (g *Group) describe(test func(*member) bool, measure func(*member) time.Duration) string {
+	var parts []string
+	for _, m := range g.others {
+		if g.members.IsVoter(m.ID) && !test(m) {
+			parts = append(parts, fmt.Sprintf("%s (%s)", g.node.Name(m.ID), rounded(min(measure(m), g.node.Age()))))
+		}
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,169 @@
+package guard
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// Node is the part of the guard that all of a node's groups share: its clocks,
+// its disk's health and its peers.
+//
+// It keeps two clocks. Leases run on real time. Everything that judges others
+// runs on awake time, which stands still while this process does: a node that
+// was paused has not listened, so it must not conclude that its peers fell
+// silent. Awake time is never faster than real time, so it can only lengthen a
+// promise.
+type Node struct {
+	Self   cluster.NodeID
+	Timing Timing
+	// Name names a node in evidence.
+	Name func(cluster.NodeID) string
+	// Retiring is set on a node that is shutting down, which must not campaign.
+	Retiring bool
+
+	random           *rand.Rand
+	now, awake, born time.Duration
+	wallOffset       time.Duration // Unix time less real time
+	stamp            time.Duration // of the newest beat sent
+	nextBeat         time.Duration
+	counter          uint64
+
+	diskStall             time.Duration
+	diskFull              bool
+	synced, syncedAtBirth uint64
+	rolledBack            bool // a peer saw this node's log further along than it is
+
+	peers []*Peer // sorted by ID
+}
+
+// NewNode returns the guard of a process that starts at now, which must be
+// positive, with its log synced up to the given sequence number.
+func NewNode(self cluster.NodeID, timing Timing, name func(cluster.NodeID) string, random *rand.Rand, now time.Duration, synced uint64) *Node {
+	return &Node{
+		Self: self, Timing: timing, Name: name, random: random,
+		now: now, awake: now, born: now, nextBeat: now,
+		synced: synced, syncedAtBirth: synced,
+	}
+}
+
+// Advance sets the clocks. The caller must read now after collecting the inputs
+// that it is about to present: a promise then starts no earlier than its
+// request arrived, and a lease is checked no earlier than the read arrived.
+func (n *Node) Advance(now time.Duration, wall time.Time) {
+	n.awake += min(max(now-n.now, 0), 3*n.Timing.Beat)
+	n.now = max(n.now, now)
+	n.wallOffset = time.Duration(wall.UnixNano()) - n.now
+}
+
+// Now is real time.
+func (n *Node) Now() time.Duration { return n.now }
+
+// Awake is awake time.
+func (n *Node) Awake() time.Duration { return n.awake }
+
+// Age is how long the node has been awake.
+func (n *Node) Age() time.Duration { return n.awake - n.born }
+
+// Wall is the node's own wall clock, which may be wrong.
+func (n *Node) Wall() time.Time { return time.Unix(0, int64(n.now+n.wallOffset)).UTC() }
+
+// unique returns a number greater than any it returned before.
+func (n *Node) unique() uint64 {
+	n.counter++
+	return n.counter
+}
+
+// SetDisk reports how long the disk has made no progress, and whether it is full.
+func (n *Node) SetDisk(stall time.Duration, full bool) { n.diskStall, n.diskFull = stall, full }
+
+// SetSynced reports how far the log has been synced.
+func (n *Node) SetSynced(sequence uint64) { n.synced = sequence }
+
+// DiskOK reports whether this node's disk is working.
+func (n *Node) DiskOK() bool { return !n.diskFull && n.diskStall < n.Timing.Promise/2 }
+
+// Peers returns the nodes that share a group with this one.
+func (n *Node) Peers() []*Peer { return n.peers }
+
+// Peer returns the peer with the given ID, or nil if there is none.
+func (n *Node) Peer(id cluster.NodeID) *Peer {
+	if i, found := n.search(id); found {
+		return n.peers[i]
+	}
+	return nil
+}
+
+func (n *Node) search(id cluster.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(n.peers, id, func(p *Peer, id cluster.NodeID) int { return cmp.Compare(p.ID, id) })
+}
+
+func (n *Node) ensurePeer(id cluster.NodeID) *Peer {
+	i, found := n.search(id)
+	if !found {
+		n.peers = slices.Insert(n.peers, i, &Peer{ID: id, node: n, heardAt: never})
+	}
+	return n.peers[i]
+}
+
+// KeepPeers forgets every peer that no group needs any more.
+func (n *Node) KeepPeers(needed func(cluster.NodeID) bool) {
+	n.peers = slices.DeleteFunc(n.peers, func(p *Peer) bool { return !needed(p.ID) })
+}
+
+// Tick withdraws the promises that have run out. It reports whether the groups
+// should now be ticked: once a beat, and whenever a promise ends.
+func (n *Node) Tick() (due bool) {
+	for _, p := range n.peers {
+		if s := &p.supportFor; s.epoch != 0 && n.awake >= s.until {
+			s.epoch, due = 0, true
+		}
+	}
+	if n.now < n.nextBeat {
+		return due
+	}
+	n.nextBeat = max(n.nextBeat, n.now-n.Timing.Beat/2) + n.Timing.Beat
+	for _, p := range n.peers {
+		p.owed = true
+	}
+	return true
+}
+
+// Beats emits the beats that are due.
+func (n *Node) Beats(send func(to cluster.NodeID, b Beat)) {
+	n.stamp = n.nextStamp()
+	for _, p := range n.peers {
+		if p.owed {
+			send(p.ID, p.beat())
+		}
+	}
+}
+
+// nextStamp is above the stamp of every beat sent so far, even if the clock
+// has frozen, and no higher than that of any beat to come.
+func (n *Node) nextStamp() time.Duration { return max(n.now, n.stamp+1) }
+
+// NextTick is the real time by which Tick must be called again.
+func (n *Node) NextTick() time.Duration {
+	next := n.nextBeat
+	for _, p := range n.peers {
+		if p.supportFor.epoch != 0 {
+			next = min(next, n.now+p.supportFor.until-n.awake)
+		}
+	}
+	return next
+}
+
+// Deaf reports whether every peer at once has missed several beats. The fault
+// is then almost surely this node's, long before any one peer is given up.
+func (n *Node) Deaf() bool {
+	for _, p := range n.peers {
+		if p.Silence() < 3*n.Timing.Beat+p.roundTrip {
+			return false
+		}
+	}
+	return len(n.peers) > 0 && n.Age() > n.Timing.Promise
+}

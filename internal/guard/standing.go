@@ -1,0 +1,130 @@
+package guard
+
+import (
+	"cmp"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// Position names a log entry. The zero Position is that of an empty replica.
+type Position struct {
+	Term, Index uint64
+}
+
+// Compare orders logs by their last entries, as Raft's elections do.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// Backing ties a replica to the leader of one term, for one epoch of its node's
+// promises to that leader's node.
+type Backing struct {
+	Leader cluster.NodeID
+	Term   uint64
+	Epoch  uint64
+}
+
+// Standing is what a replica tells the other members about itself.
+type Standing struct {
+	Term  uint64
+	Last  Position
+	Backs Backing
+
+	Trust Trust
+	// Floor is the highest term in which the replica may have cast a vote that
+	// it has forgotten.
+	Floor uint64
+	// Serial changes whenever an earlier Proof would no longer be one.
+	Serial uint64
+
+	Leads       bool
+	Campaigning bool
+	Open        bool // it would consider a request for its vote
+	Able        bool // it would campaign, if it had the votes
+	Steady      bool // its disk, and its paths to a majority, have been sound for a while
+	// Heir is the member that it named when it resigned.
+	Heir cluster.NodeID
+}
+
+// Note carries a Standing to one member. Notes are sent until acknowledged.
+type Note struct {
+	Standing
+	Version uint64
+	// Ack is the newest version that the sender has of the receiver's standing.
+	Ack uint64
+	// Settled means that the sender needs no acknowledgement.
+	Settled bool
+	Proof   Proof
+}
+
+// Append appends the note's wire form.
+func (n Note) Append(b []byte) []byte {
+	return wire.Append(b,
+		n.Term, n.Last.Term, n.Last.Index, uint64(n.Backs.Leader), n.Backs.Term, n.Backs.Epoch,
+		uint64(n.Trust), n.Floor, n.Serial, uint64(n.Heir),
+		n.Version, n.Ack, n.Proof.Serial, n.Proof.Index,
+		wire.Flags(n.Leads, n.Campaigning, n.Open, n.Able, n.Steady, n.Settled))
+}
+
+// ReadNote reads what Append wrote.
+func ReadNote(r *wire.Reader) (n Note) {
+	n.Term, n.Last = r.Uint(), Position{Term: r.Uint(), Index: r.Uint()}
+	n.Backs = Backing{Leader: r.Node(), Term: r.Uint(), Epoch: r.Uint()}
+	n.Trust, n.Floor, n.Serial, n.Heir = Trust(r.UpTo(uint64(Proven))), r.Uint(), r.Uint(), r.Node()
+	n.Version, n.Ack, n.Proof = r.Uint(), r.Uint(), Proof{Serial: r.Uint(), Index: r.Uint()}
+	r.Flags(&n.Leads, &n.Campaigning, &n.Open, &n.Able, &n.Steady, &n.Settled)
+	return n
+}
+
+// currentStanding describes this replica.
+func (g *Group) currentStanding() Standing {
+	return Standing{
+		Term: g.raft.Term(), Last: g.raft.Last(), Backs: g.backs,
+		Trust: g.Trust(), Floor: g.termFloor, Serial: g.serial,
+		Leads: g.Leads(), Campaigning: g.campaign.id != 0,
+		Open: g.open(), Able: g.able(), Steady: g.steady(), Heir: g.heir,
+	}
+}
+
+// Notes emits a note for each member that may lack this replica's standing.
+func (g *Group) Notes(send func(to cluster.NodeID, n Note)) {
+	standing := g.currentStanding()
+	if standing.Leads || standing.Backs.Leader != 0 {
+		g.published.Last = standing.Last // a log that grows under a leader is no news
+	}
+	if standing != g.published {
+		g.published, g.version = standing, g.node.unique()
+	}
+	awake, timing := g.node.awake, g.node.Timing
+	for _, m := range g.others {
+		settled := m.acked == g.version
+		if !m.owed && (settled || m.sent == g.version && awake < m.resendAt) {
+			continue
+		}
+		// The link resends too, so this matters only after it has given up.
+		m.resendAt = awake + timing.Cap
+		if m.TwoWay() {
+			m.resendAt = awake + 2*m.roundTrip + 3*timing.Beat
+		}
+		m.owed, m.sent = false, g.version
+		send(m.ID, Note{Standing: standing, Version: g.version, Ack: m.version, Settled: settled, Proof: m.proof()})
+	}
+}
+
+// Receive takes a note from another member.
+func (g *Group) Receive(from cluster.NodeID, n Note) {
+	m := g.member(from)
+	if m == nil || n.Version < m.version {
+		return
+	}
+	if m.version == 0 && g.trust != Proven {
+		g.termFloor = max(g.termFloor, n.Term)
+	}
+	m.Standing, m.version, m.acked = n.Standing, n.Version, n.Ack
+	m.owed = m.owed || !n.Settled
+	if n.Leads {
+		g.sawLeader(n.Term)
+		g.takeProof(m, n.Proof)
+	}
+}

@@ -1,0 +1,256 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// follower is what a leader tracks about a member, beyond Raft's own progress.
+type follower struct {
+	id cluster.NodeID
+
+	match   uint64 // the highest acknowledgement that Raft has been given
+	acked   uint64 // the highest that the member's present life has sent
+	doubted uint64 // match when its disk came into doubt
+
+	commitSent, commitAcked uint64
+	pokeWanted              bool
+
+	progressAt time.Duration // when it last took entries, or had none to take
+	nudgeAt    time.Duration
+	cutOff     bool
+
+	shipping  bool
+	shipAfter time.Duration
+	pin       uint64 // the log after this index is kept while it catches up
+}
+
+// doubt allows that the member may have lost entries that it acknowledged.
+func (f *follower) doubt() {
+	f.doubted, f.acked, f.commitAcked, f.nudgeAt = f.match, 0, 0, 0
+	f.cutOff = true
+}
+
+func (r *Replica) follower(id cluster.NodeID) *follower {
+	for _, f := range r.followers {
+		if f.id == id {
+			return f
+		}
+	}
+	return nil
+}
+
+// trackFollowers brings the list of followers into line with the members.
+func (r *Replica) trackFollowers() {
+	r.followers = slices.DeleteFunc(r.followers, func(f *follower) bool { return !r.members.Has(f.id) })
+	for _, id := range r.members.All() {
+		if id != r.node.Self && r.follower(id) == nil {
+			f := &follower{id: id}
+			r.followers = append(r.followers, f)
+			r.progressed(f)
+		}
+	}
+}
+
+// Writable reports whether this replica takes proposals.
+func (r *Replica) Writable() bool { return r.Guard.Leads() && !r.Guard.HandingOver() }
+
+// Propose appends an entry to a leader's log, and returns its index.
+func (r *Replica) Propose(data []byte) uint64 {
+	r.drain()
+	if err := r.raft.Propose(data); err != nil {
+		panic("a proposal needs a leader: " + err.Error())
+	}
+	index := r.log.last().Index + 1
+	r.drain()
+	return index
+}
+
+// ReadFloor is the index that a leader must have released before it serves any
+// read. Until its own first entry commits, it does not know what else has.
+func (r *Replica) ReadFloor() uint64 { return r.firstOwn }
+
+func (g *guarded) Mark() uint64 { return (*Replica)(g).Propose(nil) }
+
+// StepDown uses the only way that Raft offers to stay in the term: the first
+// check forgets who was active, and so the second finds no quorum.
+func (g *guarded) StepDown() {
+	r := (*Replica)(g)
+	r.inject(raftpb.MsgCheckQuorum, raft.LocalAppendThread, 0)
+	r.inject(raftpb.MsgCheckQuorum, raft.LocalAppendThread, 0)
+	r.followers = nil
+}
+
+func (g *guarded) Match(id cluster.NodeID) uint64 {
+	if f := (*Replica)(g).follower(id); f != nil {
+		return f.match
+	}
+	return 0
+}
+
+func (g *guarded) Stuck(id cluster.NodeID) time.Duration {
+	if f := (*Replica)(g).follower(id); f != nil {
+		return g.node.Awake() - f.progressAt
+	}
+	return 0
+}
+
+// Progress reports how far a follower has got, and whether by snapshot.
+func (r *Replica) Progress(id cluster.NodeID) (acked uint64, snapshot bool) {
+	if f := r.follower(id); f != nil {
+		return f.acked, f.shipping
+	}
+	return 0, false
+}
+
+func (r *Replica) sendAppend(m *raftpb.Message) {
+	f := r.follower(cluster.NodeID(m.GetTo()))
+	switch {
+	case f == nil || f.shipping:
+	case !r.node.Peer(f.id).TwoWay():
+		f.cutOff = true // entries would only pile up in the link
+	case len(m.Entries) == 0:
+		// Raft sends one of these to every follower at every commit. The next
+		// entry will carry the news, or else the next tick.
+		f.pokeWanted = true
+	default:
+		f.commitSent, f.pokeWanted = m.GetCommit(), false
+		r.env.Send(f.id, Message{Raft: m})
+	}
+}
+
+func (r *Replica) receiveAck(from cluster.NodeID, m *raftpb.Message) {
+	f := r.follower(from)
+	if f == nil || m.GetTerm() != r.ballot.Term || m.GetIndex() > r.log.last().Index {
+		return
+	}
+	if m.GetReject() {
+		r.receiveRejection(f, m)
+		return
+	}
+	f.commitAcked = max(f.commitAcked, m.GetCommit())
+	if m.GetIndex() > f.acked {
+		f.acked = m.GetIndex()
+		r.progressed(f)
+	}
+	r.credit(f)
+}
+
+func (r *Replica) receiveRejection(f *follower, m *raftpb.Message) {
+	switch lost := m.GetIndex() <= f.doubted && f.acked < f.doubted; {
+	case !lost:
+		r.step(m)
+	case r.released.Index >= f.match:
+		// Raft never lowers what it believes a follower holds. A snapshot that
+		// reaches as far makes the belief true again.
+		r.ship(f)
+	}
+}
+
+// credit passes a follower's acknowledgement to Raft. One that does not count
+// is credited only with what is committed already, so that it can catch up but
+// cannot help to commit.
+func (r *Replica) credit(f *follower) {
+	index := f.acked
+	if !r.Guard.Counts(f.id) {
+		index = min(index, r.commit)
+	}
+	f.match = max(f.match, index)
+	r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(f.id)), Term: new(r.ballot.Term), Index: new(index)})
+}
+
+func (r *Replica) creditHeldAcks() {
+	for _, f := range r.followers {
+		if f.acked > f.match {
+			r.credit(f)
+		}
+	}
+}
+
+func (r *Replica) progressed(f *follower) {
+	f.progressAt = r.node.Awake()
+	r.postponeNudge(f)
+}
+
+func (r *Replica) postponeNudge(f *follower) {
+	f.nudgeAt = r.node.Awake() + 2*r.node.Peer(f.id).RoundTrip() + 4*r.node.Timing.Beat
+}
+
+// tickFollowers does the job of Raft's heartbeats, for only those followers that
+// lack something.
+func (r *Replica) tickFollowers() {
+	r.creditHeldAcks()
+	for _, f := range r.followers {
+		holdsAll := f.acked >= r.log.last().Index
+		if holdsAll || f.shipping {
+			f.progressAt = r.node.Awake()
+		}
+		if f.acked >= r.commit && !f.shipping {
+			f.pin = 0
+		}
+		switch reachable := r.node.Peer(f.id).TwoWay(); {
+		case !reachable:
+			f.cutOff = true
+			r.raft.ReportUnreachable(uint64(f.id))
+		case f.shipping:
+		case holdsAll && f.commitAcked >= r.commit && !f.cutOff:
+			r.postponeNudge(f)
+		case f.cutOff || r.node.Awake() >= f.nudgeAt:
+			r.nudge(f)
+		case f.pokeWanted || f.commitSent < r.commit:
+			r.poke(f)
+		}
+	}
+}
+
+// nudge makes Raft try a follower again, as it would on a heartbeat's reply.
+func (r *Replica) nudge(f *follower) {
+	if f.cutOff {
+		r.raft.ReportUnreachable(uint64(f.id)) // what was sent meanwhile is lost
+	}
+	f.cutOff, f.pokeWanted = false, true
+	r.postponeNudge(f)
+	r.inject(raftpb.MsgHeartbeatResp, uint64(f.id), r.ballot.Term)
+	r.drain()
+	if f.pokeWanted && !f.shipping {
+		r.poke(f)
+	}
+}
+
+// poke sends an append with no entries. It carries the commit index, and is
+// rejected if the follower lacks anything sent so far. Unlike a heartbeat, it is
+// checked against the follower's log, so it is safe even if that log has shrunk.
+func (r *Replica) poke(f *follower) {
+	var index uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(f.id) {
+			index = p.Next - 1
+		}
+	})
+	f.commitSent, f.pokeWanted = r.commit, false
+	if term, err := r.log.Term(index); err == nil {
+		r.env.Send(f.id, Message{Raft: &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), Term: new(r.ballot.Term), Index: new(index), LogTerm: new(term), Commit: new(r.commit),
+		}})
+	} else if r.released.Index >= f.match {
+		r.ship(f)
+	}
+}
+
+// pinned is the last index that no follower catching up by snapshot needs.
+func (r *Replica) pinned() uint64 {
+	pinned := uint64(math.MaxUint64)
+	for _, f := range r.followers {
+		if f.pin != 0 {
+			pinned = min(pinned, max(f.pin, f.acked))
+		}
+	}
+	return pinned
+}

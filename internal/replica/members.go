@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// Errors of ProposeChange that pass with time or at another node.
+var (
+	ErrNotLeader = errors.New("this node does not lead the group; ask its leader")
+	ErrBusy      = errors.New("the group is still completing an earlier change; try again")
+)
+
+// Members are the members that this replica's Raft counts.
+func (r *Replica) Members() cluster.Members { return r.members }
+
+// LearnMembers takes a list of members that some replica has applied.
+func (r *Replica) LearnMembers(members cluster.Members) {
+	if members.Index > r.newest.Index {
+		r.newest = members
+	}
+	r.Guard.SetMembers(r.members, r.newest)
+}
+
+// Removed reports whether the group has no more use for this replica. A later
+// change in its own log may be what brings it back, so that must be applied first.
+func (r *Replica) Removed() bool {
+	return !r.newest.Has(r.node.Self) && r.log.lastChange <= r.newest.Index
+}
+
+// Done reports whether the change is already in effect.
+func (c Change) Done(m cluster.Members) bool {
+	switch c.Kind {
+	case AddLearner:
+		return m.Has(c.Node)
+	case Promote:
+		return m.IsVoter(c.Node)
+	}
+	return !m.Has(c.Node)
+}
+
+func (c Change) applyTo(m cluster.Members, index uint64) cluster.Members {
+	without := func(ids []cluster.NodeID) []cluster.NodeID {
+		return slices.DeleteFunc(slices.Clone(ids), func(id cluster.NodeID) bool { return id == c.Node })
+	}
+	next := cluster.Members{Index: index, Voters: without(m.Voters), Learners: without(m.Learners)}
+	switch c.Kind {
+	case AddLearner:
+		next.Learners = append(next.Learners, c.Node)
+	case Promote:
+		next.Voters = append(next.Voters, c.Node)
+	}
+	return next
+}
+
+var confChangeTypes = []raftpb.ConfChangeType{
+	AddLearner: raftpb.ConfChangeAddLearnerNode,
+	Promote:    raftpb.ConfChangeAddNode,
+	Remove:     raftpb.ConfChangeRemoveNode,
+}
+
+// ProposeChange starts one change of members, unless it is in effect already.
+// Changes go one at a time, so that any majority before overlaps any after.
+func (r *Replica) ProposeChange(c Change) error {
+	r.drain()
+	switch {
+	case !r.Writable():
+		return ErrNotLeader
+	case r.released.Index < max(r.firstOwn, r.log.lastChange):
+		return ErrBusy
+	case c.Done(r.members):
+		return nil
+	}
+	if err := r.checkChange(c); err != nil {
+		return err
+	}
+	return r.raft.ProposeConfChange(&raftpb.ConfChange{Type: confChangeTypes[c.Kind].Enum(), NodeId: new(uint64(c.Node))})
+}
+
+func (r *Replica) checkChange(c Change) error {
+	name := r.node.Name(c.Node)
+	switch {
+	case c.Kind < AddLearner || c.Kind > Remove:
+		return fmt.Errorf("change of unknown kind %d", c.Kind)
+	case c.Kind == Remove && c.Node == r.node.Self:
+		return fmt.Errorf("%s leads group %d; move the leader first", name, r.group)
+	case c.Kind == AddLearner && len(r.members.All()) >= 2*cluster.MaxReplicas:
+		return fmt.Errorf("group %d has too many members; remove one first", r.group)
+	case c.Kind == Promote && !r.members.Has(c.Node):
+		return fmt.Errorf("%s is not a learner of group %d; add it as one first", name, r.group)
+	case c.Kind == Promote && !r.keepsUp(c.Node):
+		return fmt.Errorf("%s has not caught up with group %d; wait, then try again", name, r.group)
+	}
+	next, sound := c.applyTo(r.members, 0), 0
+	for _, id := range next.Voters {
+		if id == r.node.Self || r.keepsUp(id) {
+			sound++
+		}
+	}
+	if sound < next.Quorum() {
+		return fmt.Errorf("group %d would have %d working voters of %d, which is no majority; repair the others first", r.group, sound, len(next.Voters))
+	}
+	return nil
+}
+
+// keepsUp reports whether a follower would do its share as a voter.
+func (r *Replica) keepsUp(id cluster.NodeID) bool {
+	f := r.follower(id)
+	current := f.acked >= r.members.Index && f.pin == 0 && r.node.Awake()-f.progressAt < r.node.Timing.Cap
+	return current && r.Guard.Supporting(id)
+}
+
+func (r *Replica) applyChange(e *raftpb.Entry) {
+	var change raftpb.ConfChange
+	if err := proto.Unmarshal(e.Data, &change); err != nil {
+		panic(fmt.Sprintf("group %d: entry %d is not the change of members that it claims to be: %v", r.group, e.GetIndex(), err))
+	}
+	r.raft.ApplyConfChange(&change)
+	kind := AddLearner + ChangeKind(slices.Index(confChangeTypes[AddLearner:], change.GetType()))
+	r.members = Change{Kind: kind, Node: cluster.NodeID(change.GetNodeId())}.applyTo(r.members, e.GetIndex())
+	r.LearnMembers(r.members)
+	if r.state == raft.StateLeader && r.Guard.Leads() {
+		r.trackFollowers()
+	}
+}
+
+func confState(m cluster.Members) *raftpb.ConfState {
+	widen := func(ids []cluster.NodeID) (wide []uint64) {
+		for _, id := range ids {
+			wide = append(wide, uint64(id))
+		}
+		return wide
+	}
+	return &raftpb.ConfState{Voters: widen(m.Voters), Learners: widen(m.Learners), AutoLeave: new(false)}
+}

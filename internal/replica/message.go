@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// Message is what one replica of a group sends another. It has a Note, a Raft
+// message, or else Holds.
+type Message struct {
+	Note *guard.Note
+	Raft *raftpb.Message
+	// Campaign ties a vote to the request that it answers.
+	Campaign uint64
+	// Holds says that the sender has synced the log of the leader of Holds.Term
+	// up to Holds.Index.
+	Holds Position
+}
+
+// The first number of a message's wire form is one of these, or else the type
+// of its Raft message.
+const (
+	wireNote = 100 + iota
+	wireHolds
+)
+
+// Size is about the length of the wire form.
+func (m Message) Size() int {
+	size := 64
+	for _, e := range m.Raft.GetEntries() {
+		size += len(e.Data) + 16
+	}
+	return size
+}
+
+// Append appends the message's wire form. Sender and receiver are left to the link.
+func (m Message) Append(b []byte) []byte {
+	switch {
+	case m.Note != nil:
+		return m.Note.Append(wire.Append(b, wireNote))
+	case m.Raft == nil:
+		return wire.Append(b, wireHolds, m.Holds.Term, m.Holds.Index)
+	}
+	raft := m.Raft
+	b = wire.Append(b, uint64(raft.GetType()), raft.GetTerm(), raft.GetLogTerm(), raft.GetIndex(), raft.GetCommit(),
+		wire.Flags(raft.GetReject()), raft.GetRejectHint(), m.Campaign, uint64(len(raft.Entries)))
+	for _, e := range raft.Entries {
+		b = wire.AppendBytes(wire.Append(b, e.GetTerm(), uint64(e.GetType())), e.Data)
+	}
+	return b
+}
+
+// ReadMessage reads what Append wrote. Entries alias the reader's bytes.
+func ReadMessage(r *wire.Reader) Message {
+	kind := r.UpTo(wireHolds)
+	switch kind {
+	case wireNote:
+		return Message{Note: new(guard.ReadNote(r))}
+	case wireHolds:
+		return Message{Holds: Position{Term: r.Uint(), Index: r.Uint()}}
+	}
+	// Raft's fields are all pointers; this makes them with one allocation.
+	f := &struct {
+		message                            raftpb.Message
+		kind                               raftpb.MessageType
+		term, logTerm, index, commit, hint uint64
+		reject                             bool
+	}{kind: raftpb.MessageType(kind), term: r.Uint(), logTerm: r.Uint(), index: r.Uint(), commit: r.Uint()}
+	r.Flags(&f.reject)
+	f.hint = r.Uint()
+	campaign, m := r.Uint(), &f.message
+	m.Type, m.Term, m.LogTerm, m.Index, m.Commit = &f.kind, &f.term, &f.logTerm, &f.index, &f.commit
+	m.Reject, m.RejectHint = &f.reject, &f.hint
+	for i := range r.Count() {
+		if !r.More() {
+			r.Uint() // the count was a lie; let the reader record that
+			break
+		}
+		m.Entries = append(m.Entries, readEntry(r, f.index+uint64(i)+1))
+	}
+	return Message{Raft: m, Campaign: campaign}
+}
+
+func readEntry(r *wire.Reader, index uint64) *raftpb.Entry {
+	f := &struct {
+		entry       raftpb.Entry
+		term, index uint64
+		kind        raftpb.EntryType
+	}{index: index, term: r.Uint(), kind: raftpb.EntryType(r.UpTo(uint64(raftpb.EntryConfChange)))}
+	e := &f.entry
+	e.Term, e.Index, e.Type = &f.term, &f.index, &f.kind
+	// A copy, because the log outlives the packets, and must not pin their buffers.
+	e.Data = append([]byte(nil), r.Bytes()...)
+	return e
+}

@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// gate holds back messages until the writes that they rest on are durable.
+type gate struct {
+	ticket  uint64 // of the latest write
+	durable uint64
+	waiting []gated
+}
+
+type gated struct {
+	ticket uint64
+	Message
+}
+
+// drain carries out all the work that Raft has for us.
+//
+// Raft is told at once that entries are stored and applied, so that it never
+// waits for either. What must wait, the messages that tell others (and Raft's
+// own tally) what this disk holds, waits at the gate.
+func (r *Replica) drain() {
+	for r.raft.HasReady() {
+		ready := r.raft.Ready()
+		r.persist(&ready)
+		if ready.SoftState != nil && ready.RaftState != r.state {
+			r.becomes(ready.RaftState)
+		}
+		for _, m := range ready.Messages {
+			r.dispatch(m)
+		}
+		r.openGate()
+	}
+}
+
+func (r *Replica) persist(ready *raft.Ready) {
+	changed := false
+	if state := ready.HardState; !raft.IsEmptyHardState(state) {
+		ballot := Ballot{Term: state.GetTerm(), Vote: cluster.NodeID(state.GetVote()), Suspect: r.ballot.Suspect}
+		changed, r.ballot, r.commit = ballot != r.ballot, ballot, state.GetCommit()
+	}
+	if changed {
+		r.Guard.BallotChanged()
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		r.installing = true
+		if changed {
+			// Until the snapshot is in, the commit index refers to another log.
+			r.gate.ticket = r.env.Save(Write{Group: r.group, Ballot: r.ballot})
+		}
+		return
+	}
+	if len(ready.Entries) > 0 {
+		r.save(Write{Prev: r.log.append(ready.Entries), Entries: ready.Entries})
+		r.holders.watch(ready.Entries, r.node.Self)
+	} else if changed {
+		r.save(Write{})
+	}
+}
+
+// save writes the commit index whenever it writes anything else. That is enough
+// to keep a restarted replica within one change of the group's members.
+func (r *Replica) save(w Write) {
+	w.Group, w.Ballot = r.group, r.ballot
+	if !r.installing {
+		w.Commit = r.commit
+	}
+	r.gate.ticket = r.env.Save(w)
+}
+
+func (r *Replica) becomes(state raft.StateType) {
+	r.state, r.followers = state, nil
+	switch state {
+	case raft.StateLeader:
+		r.firstOwn = r.log.last().Index
+		r.trackFollowers()
+		r.Guard.Elected()
+	case raft.StateFollower:
+		r.Guard.Deposed()
+	}
+}
+
+func (r *Replica) dispatch(m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgStorageAppend:
+		for _, response := range m.Responses {
+			if response.GetType() == raftpb.MsgStorageAppendResp {
+				r.step(response)
+			} else {
+				r.hold(response)
+			}
+		}
+	case raftpb.MsgStorageApply:
+		r.release(m.Entries)
+		r.step(m.Responses[0])
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		// Raft would send these at once. A candidate that then crashed before
+		// its term was on disk could win the same term twice.
+		r.hold(m)
+	case raftpb.MsgApp:
+		r.sendAppend(m)
+	case raftpb.MsgSnap:
+		r.ship(r.follower(cluster.NodeID(m.GetTo())))
+	}
+}
+
+// release hands committed entries to the state machine.
+func (r *Replica) release(entries []*raftpb.Entry) {
+	for _, e := range entries {
+		r.backlog += sizeOf(e)
+		if e.GetType() == raftpb.EntryConfChange {
+			r.applyChange(e)
+		}
+	}
+	r.released = positionOf(entries[len(entries)-1])
+	r.env.Apply(entries, r.members)
+	r.creditHeldAcks()
+}
+
+func (r *Replica) hold(m *raftpb.Message) {
+	campaign := r.Guard.Campaign()
+	if r.votes.answering != 0 {
+		campaign = r.votes.answering
+	}
+	r.gate.waiting = append(r.gate.waiting, gated{r.gate.ticket, Message{Raft: m, Campaign: campaign}})
+}
+
+// Durable records that every write up to the given ticket is on disk.
+func (r *Replica) Durable(ticket uint64) {
+	r.gate.durable = ticket
+	r.openGate()
+}
+
+func (r *Replica) openGate() {
+	for len(r.gate.waiting) > 0 && r.gate.waiting[0].ticket <= r.gate.durable && !r.installing {
+		next := r.gate.waiting[0].Message
+		r.gate.waiting[0], r.gate.waiting = gated{}, r.gate.waiting[1:]
+		if !r.superseded(next.Raft) {
+			r.deliver(next)
+		}
+	}
+}
+
+// superseded reports whether the next message to pass makes this one needless.
+func (r *Replica) superseded(m *raftpb.Message) bool {
+	if len(r.gate.waiting) == 0 || r.gate.waiting[0].ticket > r.gate.durable {
+		return false
+	}
+	next := r.gate.waiting[0].Raft
+	return isAck(m) && isAck(next) && next.GetTerm() == m.GetTerm() && next.GetIndex() >= m.GetIndex()
+}
+
+func isAck(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
+
+func (r *Replica) deliver(m Message) {
+	to := cluster.NodeID(m.Raft.GetTo())
+	switch kind := m.Raft.GetType(); {
+	case kind == raftpb.MsgVote || kind == raftpb.MsgPreVote:
+		r.requestVote(m)
+	case kind == raftpb.MsgAppResp && to == r.node.Self:
+		r.step(m.Raft)
+	case kind == raftpb.MsgAppResp:
+		m.Raft.Commit = new(r.commit)
+		r.env.Send(to, m)
+	case to == r.node.Self:
+		r.countVote(m)
+	default:
+		r.env.Send(to, m)
+	}
+	if isAck(m.Raft) {
+		r.announceHolds(Position{Term: m.Raft.GetTerm(), Index: m.Raft.GetIndex()})
+	}
+}

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+func describeSnapshot(at Position, members cluster.Members) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Term: new(at.Term), Index: new(at.Index), ConfState: confState(members),
+	}}
+}
+
+// ship starts a snapshot for a follower, unless one is under way or has only
+// just ended.
+func (r *Replica) ship(f *follower) {
+	switch {
+	case f == nil || f.shipping:
+	case r.node.Awake() < f.shipAfter:
+		r.raft.ReportSnapshot(uint64(f.id), raft.SnapshotFailure)
+	default:
+		f.shipping, f.pin = true, r.released.Index
+		r.env.Ship(f.id, r.ballot.Term)
+	}
+}
+
+// Shipping reports whether a snapshot started in the given term is still wanted.
+func (r *Replica) Shipping(to cluster.NodeID, term uint64) bool {
+	f := r.follower(to)
+	return f != nil && f.shipping && term == r.ballot.Term
+}
+
+// Shipped records the end of a transfer.
+func (r *Replica) Shipped(to cluster.NodeID, term uint64, arrived bool) {
+	if !r.Shipping(to, term) {
+		return
+	}
+	f := r.follower(to)
+	f.shipping, f.cutOff = false, true
+	f.shipAfter = r.node.Awake() + r.node.Timing.Cap
+	if arrived {
+		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFinish)
+	} else {
+		f.pin = 0
+		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
+	}
+}
+
+// Offer presents a snapshot that has arrived whole from the leader of a term.
+// If it returns true the caller must install it, after any entries given to
+// Apply, and then call Installed.
+func (r *Replica) Offer(leader cluster.NodeID, term uint64, at Position, members cluster.Members) bool {
+	r.drain()
+	if r.installing || term < r.ballot.Term || r.Guard.Leads() && term == r.ballot.Term {
+		return false
+	}
+	r.follow(leader, term)
+	r.step(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: new(uint64(leader)), Term: new(term), Snapshot: describeSnapshot(at, members),
+	})
+	r.drain()
+	if r.installing {
+		r.log, r.released, r.members = tail{base: at}, at, members
+		r.stream = stream{leader: leader, term: term}
+		r.LearnMembers(members)
+	}
+	return r.installing
+}
+
+// Installed records that the snapshot last accepted is durable.
+func (r *Replica) Installed() {
+	r.installing, r.applied = false, r.released.Index
+	r.openGate()
+}

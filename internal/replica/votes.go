@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// voteRequests are the requests of the present round of a campaign, which Raft
+// itself would never send again.
+type voteRequests struct {
+	round    []Message
+	resendAt time.Duration
+	// answering is the campaign of the request that Raft is considering.
+	answering uint64
+}
+
+func (g *guarded) Campaign(above uint64) {
+	r := (*Replica)(g)
+	r.raiseTerm(above)
+	_ = r.raft.Campaign() // it declines only while a change of members is unapplied
+}
+
+// raiseTerm makes Raft a follower of nobody in the given term, if that is higher.
+func (r *Replica) raiseTerm(term uint64) {
+	if term > r.ballot.Term {
+		r.inject(raftpb.MsgHeartbeatResp, raft.LocalAppendThread, term)
+	}
+}
+
+func (g *guarded) Rewind(term uint64, leader cluster.NodeID) {
+	r := (*Replica)(g)
+	r.ballot.Term, r.ballot.Vote = term, leader
+	r.Guard.BallotChanged()
+	r.save(Write{})
+	r.startRaft()
+}
+
+func (r *Replica) requestVote(m Message) {
+	if m.Campaign == 0 || m.Campaign != r.Guard.Campaign() {
+		return
+	}
+	v := &r.votes
+	if len(v.round) == 0 || v.round[0].Campaign != m.Campaign || v.round[0].Raft.GetType() != m.Raft.GetType() {
+		v.round = nil
+		r.Guard.Advanced()
+	}
+	v.round, v.resendAt = append(v.round, m), r.node.Awake()+r.node.Timing.Beat
+	r.env.Send(cluster.NodeID(m.Raft.GetTo()), m)
+}
+
+// resendVoteRequests asks again, since a voter drops a request that comes just
+// before its own promise runs out.
+func (r *Replica) resendVoteRequests() {
+	v := &r.votes
+	if len(v.round) == 0 || v.round[0].Campaign != r.Guard.Campaign() {
+		v.round = nil
+		return
+	}
+	if r.node.Awake() >= v.resendAt {
+		v.resendAt = r.node.Awake() + 2*r.node.Timing.Beat
+		for _, m := range v.round {
+			r.env.Send(cluster.NodeID(m.Raft.GetTo()), m)
+		}
+	}
+}
+
+func (r *Replica) receiveVoteRequest(from cluster.NodeID, m Message) {
+	r.drain()
+	term, last := m.Raft.GetTerm(), Position{Term: m.Raft.GetLogTerm(), Index: m.Raft.GetIndex()}
+	if term < r.ballot.Term || !r.Guard.MayVote(from, term, last) {
+		return // silence, where Raft's refusal would carry a term to disturb the asker
+	}
+	_ = r.raft.ForgetLeader() // it cannot fail
+	r.votes.answering = m.Campaign
+	r.step(m.Raft)
+	r.drain()
+	r.votes.answering = 0
+
+	switch {
+	case m.Raft.GetType() == raftpb.MsgVote && r.ballot.Vote == from:
+		r.Guard.Voted(from, true)
+	case m.Raft.GetType() == raftpb.MsgPreVote && last.Compare(r.log.last()) >= 0:
+		r.Guard.Voted(from, false)
+	}
+}
+
+func (r *Replica) receiveVote(m Message) {
+	r.drain()
+	r.countVote(m)
+	r.drain()
+}
+
+// countVote ignores votes for a campaign that was given up: the replica may
+// have promised itself to a leader since, or rewound its term.
+func (r *Replica) countVote(m Message) {
+	if m.Campaign == 0 || m.Campaign != r.Guard.Campaign() {
+		return
+	}
+	r.step(m.Raft)
+	if r.raft.BasicStatus().RaftState == raft.StateFollower {
+		r.Guard.Defeated()
+	}
+}

@@ -1,0 +1,128 @@
+// Package wire packs the integers and byte strings that peer messages and log
+// entries are made of. A Reader never panics and never allocates, whatever its
+// input: after the first fault it returns zeros, and Close reports the fault.
+//
+// It imports only package cluster.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// ErrMalformed reports bytes that are not what their reader expected.
+var ErrMalformed = errors.New("malformed message")
+
+// Append appends each number as a varint.
+func Append(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+// AppendBytes appends v with its length.
+func AppendBytes(b, v []byte) []byte {
+	return append(Append(b, uint64(len(v))), v...)
+}
+
+// AppendNodes appends a list of nodes with its length.
+func AppendNodes(b []byte, ids []cluster.NodeID) []byte {
+	b = Append(b, uint64(len(ids)))
+	for _, id := range ids {
+		b = Append(b, uint64(id))
+	}
+	return b
+}
+
+// Flags packs booleans into one number, the first into the lowest bit.
+func Flags(flags ...bool) (packed uint64) {
+	for i, set := range flags {
+		if set {
+			packed |= 1 << i
+		}
+	}
+	return packed
+}
+
+// Reader unpacks what the Append functions packed.
+type Reader struct {
+	rest   []byte
+	broken bool
+}
+
+// NewReader returns a Reader whose byte strings alias b.
+func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+
+// Uint reads a number.
+func (r *Reader) Uint() uint64 { return r.UpTo(math.MaxUint64) }
+
+// UpTo reads a number that must not exceed limit.
+func (r *Reader) UpTo(limit uint64) uint64 {
+	n, size := binary.Uvarint(r.rest)
+	if size <= 0 || n > limit {
+		r.rest, r.broken = nil, true
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return n
+}
+
+// Count reads the length of a list. It cannot exceed the bytes that are left,
+// so it is safe to allocate by.
+func (r *Reader) Count() int {
+	n := r.Uint()
+	if n > uint64(len(r.rest)) {
+		r.rest, r.broken = nil, true
+		return 0
+	}
+	return int(n)
+}
+
+// Bytes reads a byte string.
+func (r *Reader) Bytes() []byte {
+	n := r.Count()
+	v := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return v
+}
+
+// Node reads a node's ID.
+func (r *Reader) Node() cluster.NodeID { return cluster.NodeID(r.UpTo(cluster.MaxNodes)) }
+
+// Nodes reads a list of nodes and appends it to ids.
+func (r *Reader) Nodes(ids []cluster.NodeID) []cluster.NodeID {
+	for range r.Count() {
+		ids = append(ids, r.Node())
+	}
+	return ids
+}
+
+// Flags unpacks what the function Flags packed.
+func (r *Reader) Flags(flags ...*bool) {
+	packed := r.Uint()
+	for i, flag := range flags {
+		*flag = packed>>i&1 == 1
+	}
+}
+
+// Rest reads all that is left.
+func (r *Reader) Rest() []byte {
+	rest := r.rest
+	r.rest = nil
+	return rest
+}
+
+// More reports whether anything is left.
+func (r *Reader) More() bool { return len(r.rest) > 0 }
+
+// Close reports whether the input was read whole and without a fault.
+func (r *Reader) Close() error {
+	if r.broken || r.More() {
+		return ErrMalformed
+	}
+	return nil
+}
