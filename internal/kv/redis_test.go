@@ -1,0 +1,221 @@
+package kv
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// conditionalModel is a second implementation, in Lua, of the commands that
+// redis-server 7 lacks.
+const conditionalModel = `
+local function kind(key) return redis.call('TYPE', key).ok end
+local function value(key) return kind(key) == 'string' and redis.call('GET', key) end
+local name, key = ARGV[1], ARGV[2]
+if name == 'MCAS' then
+  for i = 2, #ARGV, 3 do
+    if ARGV[i+1] == '' then
+      if kind(ARGV[i]) ~= 'none' then return 0 end
+    elseif value(ARGV[i]) ~= ARGV[i+1] then return 0 end
+  end
+  for i = 2, #ARGV, 3 do
+    if ARGV[i+2] == '' then redis.call('DEL', ARGV[i]) else redis.call('SET', ARGV[i], ARGV[i+2]) end
+  end
+  return 1
+end
+if #ARGV == 2 then return redis.call('DEL', key) end
+if kind(key) == 'hash' then return redis.pcall('GET', key) end
+local old = value(key)
+if name == 'SET' then
+  local reply = (old == ARGV[5]) == (ARGV[4] == 'IFEQ') and redis.call('SET', key, ARGV[3])
+  if ARGV[6] then return old else return reply end
+end
+if (old == ARGV[#ARGV]) == (name == 'DELIFEQ' or ARGV[3] == 'IFEQ') then return redis.call('DEL', key) end
+return 0`
+
+// startRedis returns a way to connect to a new redis-server.
+func startRedis(t *testing.T) (dial func() func(words []string) resp.Reply) {
+	if _, err := exec.LookPath("redis-server"); err != nil && os.Getenv("HOLDFAST_FULL") != "1" {
+		t.Skip("redis-server is not installed")
+	}
+	socket := filepath.Join(t.TempDir(), "s")
+	server := exec.CommandContext(t.Context(), "redis-server", "--port", "0", "--unixsocket", socket, "--save", "",
+		"--hash-max-listpack-value", "100000") // or a long value makes it shuffle a hash's fields
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = server.Wait() }) // the context has killed it
+	return func() func(words []string) resp.Reply {
+		conn, err := net.Dial("unix", socket)
+		for deadline := time.Now().Add(30 * time.Second); err != nil; conn, err = net.Dial("unix", socket) {
+			if time.Now().After(deadline) {
+				t.Fatal(err)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		t.Cleanup(func() { conn.Close() })
+		replies := bufio.NewReader(conn)
+		do := func(words []string) resp.Reply {
+			_, errWrite := conn.Write(resp.AppendCommand(nil, words...))
+			reply, err := resp.ReadReply(replies)
+			if errWrite != nil || err != nil {
+				t.Fatal(errWrite, err)
+			}
+			return reply
+		}
+		if hello := format(do([]string{"HELLO", "3"})); !strings.Contains(hello, `"version", "7.0.`) && os.Getenv("HOLDFAST_FULL") != "1" {
+			t.Skip("redis-server is not version 7.0, whose replies are the reference")
+		}
+		return do
+	}
+}
+
+// twin is a connection to Holdfast and one to Redis.
+type twin struct {
+	*group
+	ours    *connection
+	theirs  func(words []string) resp.Reply
+	history *[]string
+}
+
+func (c twin) ask(words ...string) (ours, theirs resp.Reply) {
+	ours = decodeReply(c.t, c.ours.do(words))
+	*c.history = append(*c.history, fmt.Sprintf("%q => %s", words, format(ours)))
+	if slices.Contains([]string{"MCAS", "DELEX", "DELIFEQ"}, words[0]) || slices.Contains(words, "IFEQ") || slices.Contains(words, "IFNE") {
+		words = append([]string{"EVAL", conditionalModel, "0"}, words...)
+	}
+	return ours, c.theirs(words)
+}
+
+func (c twin) differ(ours, theirs any) {
+	recent := (*c.history)[max(0, len(*c.history)-25):]
+	c.t.Fatalf("after\n%s\nHoldfast has %.300v\nRedis has    %.300v", strings.Join(recent, "\n"), ours, theirs)
+}
+
+func (c twin) same(words ...string) {
+	if strings.HasSuffix(words[0], "FLOAT") && runtime.GOARCH != "amd64" {
+		return // Redis's own sums depend on the processor
+	}
+	if ours, theirs := c.ask(words...); format(ours) != format(theirs) {
+		c.differ(format(ours), format(theirs))
+	}
+}
+
+// sameTime allows for the two clocks, which differ by less than an hour.
+func (c twin) sameTime(words ...string) {
+	slack := int64(time.Hour / time.Second)
+	if words[0][0] == 'P' {
+		slack *= 1000
+	}
+	ours, theirs := c.ask(words...)
+	if ours.Kind != resp.Integer || max(ours.Int-theirs.Int, theirs.Int-ours.Int) > slack || min(ours.Int, theirs.Int) < 0 && ours.Int != theirs.Int {
+		c.differ(format(ours), format(theirs))
+	}
+}
+
+func (c twin) sameScan(options []string) {
+	all := func(do func(words []string) resp.Reply) (keys []string) {
+		for cursor := "0"; ; {
+			page := do(append([]string{"SCAN", cursor, "COUNT", "2"}, options...))
+			for _, key := range page.Elements[1].Elements {
+				keys = append(keys, key.Text)
+			}
+			if cursor = page.Elements[0].Text; cursor == "0" {
+				return slices.Compact(slices.Sorted(slices.Values(keys)))
+			}
+		}
+	}
+	ours, theirs := all(func(words []string) resp.Reply { return decodeReply(c.t, c.ours.do(words)) }), all(c.theirs)
+	if !slices.Equal(ours, theirs) {
+		c.differ(append(options, ours...), theirs)
+	}
+}
+
+// expireNow lets a key really expire on both sides, and has both forget it.
+func (c twin) expireNow(key string) {
+	c.same("PEXPIRE", key, "1")
+	time.Sleep(3 * time.Millisecond)
+	c.now += sweepRest
+	c.same("EXISTS", key)
+	c.settle()
+}
+
+func (c twin) transaction(w *workload, other twin) {
+	for range w.IntN(3) {
+		c.same(w.expand("WATCH key key?")...)
+	}
+	for range w.IntN(4) {
+		other.same(w.command()...)
+	}
+	if w.IntN(20) == 0 {
+		other.expireNow(w.pick(workloadKeys))
+	}
+	c.same("MULTI")
+	for range w.IntN(5) {
+		c.same(w.command()...)
+	}
+	if w.IntN(10) == 0 {
+		c.same(w.pick([]string{"PING", "GET"}))
+	}
+	c.same(w.pick([]string{"EXEC", "EXEC", "EXEC", "DISCARD"}))
+}
+
+func TestSameRepliesAsRedis(t *testing.T) {
+	dial, g, history := startRedis(t), newGroup(t), new([]string)
+	g.now = time.Now().UnixMilli()
+	c := twin{g, &connection{submit: g.submit}, dial(), history}
+	other := twin{g, &connection{submit: g.submit}, dial(), history}
+	w := newWorkload(1, g)
+	steps := 20_000
+	if os.Getenv("HOLDFAST_FULL") == "1" {
+		steps = 200_000
+	}
+	for step := range int64(steps) {
+		// Lifetimes are hours apart, so that both clocks put them in the same order.
+		w.lifetime = func() int64 { return (1 + step + int64(steps)*w.Int64N(1e6)) * 4 * time.Hour.Milliseconds() }
+		switch n := w.IntN(100); {
+		case n < 80:
+			c.same(w.command()...)
+		case n < 90:
+			c.transaction(w, other)
+		case n < 96:
+			c.sameTime(w.expand(w.pick(timeTemplates))...)
+		case n < 98:
+			c.sameScan(w.expand("match? " + w.pick([]string{"", "TYPE string", "TYPE HASH", "TYPE list"})))
+		default:
+			c.same(w.expand(w.pick([]string{"DBSIZE", "DBSIZE", "FLUSHALL option?", "SCAN x", "SCAN 0 COUNT 0"}))...)
+		}
+	}
+	g.checkInvariants()
+}
+
+func TestSameSpecsAsRedis(t *testing.T) {
+	redis := startRedis(t)()
+	for _, spec := range Specs() {
+		// Redis answers COMMAND with sets, which ReadReply does not take; Lua flattens them.
+		const script = `local c = redis.call('COMMAND', 'INFO', ARGV[1])[1]
+			return c and {c[2], c[4], c[5], c[6], c[3][1].ok == 'write' and 1 or 0}`
+		theirs := redis([]string{"EVAL", script, "0", spec.Name}).Elements
+		if len(theirs) == 0 {
+			if !slices.Contains([]string{"once", "mcas", "delex", "delifeq"}, spec.Name) {
+				t.Errorf("Redis has no %s", spec.Name)
+			}
+			continue
+		}
+		for i, ours := range []int{spec.Arity, spec.FirstKey, spec.LastKey, spec.Step} {
+			if int64(ours) != theirs[i].Int || spec.Write != (theirs[4].Int == 1) {
+				t.Errorf("we have %+v, and Redis has %v", spec, theirs)
+			}
+		}
+	}
+}
