@@ -1,0 +1,213 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+var (
+	// A stranger needs room for HELLO with AUTH and SETNAME, and no more.
+	strangerLimits = resp.Limits{Arguments: 10, Bytes: 2 << 10}
+	clientLimits   = resp.Limits{Arguments: kv.MaxArguments, Bytes: kv.MaxRequest}
+)
+
+// abandonAfter is how long requests outlive the end of their client's input.
+// That end usually means the client has given up, but a script may close its
+// side and still wait for the replies.
+const abandonAfter = 500 * time.Millisecond
+
+var (
+	errStopped = errors.New("the gateway stopped reading")
+	errQuit    = errors.New("the connection was told to close")
+)
+
+// connection is one client.
+type connection struct {
+	gateway *Gateway
+	socket  net.Conn
+	id      uint64
+
+	// For patrol.
+	inputOwed     moment // since when we have waited for AUTH, or for the end of something held in memory
+	writeBegun    moment
+	lastShortRead moment
+
+	// These belong to the reading goroutine.
+	parser     resp.Parser
+	parserHeld int
+	arrived    time.Duration // when the command being run was read
+	session
+
+	// mu guards the rest. The node's loop takes it, so it is never held across
+	// I/O, a large copy or a call to the Backend.
+	mu       sync.Mutex
+	progress sync.Cond // wakes the reader when replies have left, or it must stop
+	memory   account
+	stopped  bool // read no more
+	pipeline
+	outbox
+}
+
+// session is what commands can change about their connection.
+type session struct {
+	authenticated bool
+	protocol      int
+	name          string
+	ownShare      bool // set by READONLY; see dispatchAcrossGroups
+	quitting      bool
+	transaction   *transaction
+}
+
+func newConnection(g *Gateway, socket net.Conn, id uint64) *connection {
+	c := &connection{gateway: g, socket: socket, id: id, memory: account{shared: &g.memory}}
+	c.progress.L, c.writer = &c.mu, c.writeReplies
+	c.resetSession()
+	return c
+}
+
+func (c *connection) resetSession() {
+	c.dropTransaction()
+	c.session = session{protocol: 2}
+	c.parser.Limits = strangerLimits
+	if c.gateway.options.Password == "" {
+		c.authenticate()
+	} else {
+		c.inputOwed.setIfUnset(c.gateway.now())
+	}
+}
+
+func (c *connection) authenticate() {
+	c.authenticated, c.parser.Limits = true, clientLimits
+	c.inputOwed.set(0)
+}
+
+// serve returns once the connection is closed and holds no memory.
+func (c *connection) serve() {
+	defer c.socket.Close()
+	switch err := c.read(); {
+	case errors.Is(err, io.EOF):
+		defer time.AfterFunc(abandonAfter, c.abandon).Stop()
+	case !errors.Is(err, errStopped) && !errors.Is(err, errQuit):
+		c.abort()
+	}
+	c.inputOwed.set(0)
+	c.lastShortRead.set(0)
+	c.dropTransaction()
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.memory.add(-c.parserHeld)
+	for c.first != nil || c.writing {
+		c.progress.Wait()
+	}
+}
+
+// stopReading lets the commands already read be answered, and then closes.
+func (c *connection) stopReading() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stopped = true
+	c.socket.SetReadDeadline(longAgo)
+	c.progress.Signal()
+}
+
+// abort closes without waiting for any reply. It only interrupts: serve does
+// the closing, which over TLS can block.
+func (c *connection) abort() {
+	c.socket.SetWriteDeadline(longAgo)
+	c.stopReading()
+	c.abandon()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.giveUp(func(*request) bool { return true })
+}
+
+// consume runs the commands in input, which was read at the given time.
+func (c *connection) consume(input []byte, now time.Duration) error {
+	defer c.advance()
+	c.arrived = now
+	for !c.quitting {
+		args, rest, err := c.parser.Next(input)
+		if args == nil && err == nil {
+			c.holdUnfinished()
+			return nil
+		}
+		if input = rest; c.authenticated {
+			c.inputOwed.set(0)
+		}
+		if err != nil {
+			c.refuseUnparsed(err)
+		} else {
+			c.dispatch(args)
+		}
+		if !c.waitForRoom() {
+			return errStopped
+		}
+	}
+	return errQuit
+}
+
+func (c *connection) refuseUnparsed(err error) {
+	_, outOfStep := errors.AsType[resp.ProtocolError](err)
+	switch {
+	case outOfStep:
+		c.quitting = true
+		c.reply(errorf("ERR %v", err))
+	case !c.authenticated:
+		c.reply(replyNoAuth)
+	case errors.Is(err, resp.ErrTooLarge):
+		c.refuse(replyTooLarge)
+	default:
+		c.refuse(replyNoMemory)
+	}
+}
+
+// holdUnfinished accounts for a command or transaction that the client has
+// begun, and starts the time it has to finish it.
+func (c *connection) holdUnfinished() {
+	if c.parser.Partial() || c.transaction != nil && c.transaction.held > allowance {
+		c.inputOwed.setIfUnset(c.gateway.now())
+	}
+	if c.parser.Held() == c.parserHeld {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	growth := c.parser.Held() - c.parserHeld
+	if growth > 0 && c.parser.Held() > allowance/2 && !c.memory.hasRoom(growth) {
+		c.parser.Discard()
+	}
+	c.memory.add(c.parser.Held() - c.parserHeld)
+	c.parserHeld = c.parser.Held()
+}
+
+// waitForRoom holds the reader while the connection has too much under way, so
+// that TCP slows the client down. It returns false if reading must stop.
+func (c *connection) waitForRoom() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.isFull() {
+		c.mu.Unlock()
+		c.advance()
+		c.mu.Lock()
+	}
+	for c.isFull() && !c.stopped {
+		c.progress.Wait()
+	}
+	return !c.stopped
+}
+
+// isFull is never true of an empty pipeline, since then nothing would make room.
+func (c *connection) isFull() bool {
+	limit := maxBacklog
+	if !c.authenticated {
+		limit = allowance
+	}
+	return c.first != nil && (c.unanswered >= maxUnanswered || c.memory.held > limit || !c.memory.hasRoom(0))
+}

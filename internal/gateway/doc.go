@@ -1,0 +1,19 @@
+// Package gateway serves client connections. It answers the commands that are
+// about the connection or the cluster, and hands data commands to a Backend.
+//
+// It guarantees, for each connection:
+//
+//   - Every command gets exactly one reply, in order, within three seconds of
+//     being read (pipeline.go, replies.go).
+//   - Commands take effect in order within a slot. The Backend does not order
+//     concurrent calls, so each slot has one call in flight at a time.
+//   - A write is refused with TRYAGAIN only if the Backend never saw it, or
+//     said so itself.
+//   - Memory is bounded whatever clients send or fail to read (memory.go).
+//
+// A connection has one goroutine, which only reads. Replies are written by a
+// goroutine that lives while there is something to write, so a lone request
+// costs one read, one write and no timer, and an idle connection has no buffer.
+//
+// It imports node, kv, resp and cluster.
+package gateway

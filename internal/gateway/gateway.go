@@ -1,0 +1,211 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/node"
+)
+
+// Backend carries requests to the cluster. It is a *node.Node.
+type Backend interface {
+	Submit(*node.Call)
+	Topology() *node.Topology
+}
+
+// Options configures a Gateway.
+type Options struct {
+	Password      string // "" lets anyone in
+	AllowFlushAll bool
+	// MaxClients is DefaultMaxClients if zero, and is lowered to fit the
+	// process's limit on open files.
+	MaxClients int
+	// BufferBytes bounds the commands and replies held for all connections
+	// together. It is DefaultBufferBytes if zero.
+	BufferBytes int64
+	Version     string
+	Logger      *slog.Logger
+}
+
+// Defaults of Options.
+const (
+	DefaultMaxClients  = 65536
+	DefaultBufferBytes = 256 << 20
+)
+
+const (
+	// reservedFiles is kept from clients, so that a flood of connections cannot
+	// stop the disk from opening a file.
+	reservedFiles = 2048
+	acceptPause   = 50 * time.Millisecond
+	rejectWithin  = 100 * time.Millisecond
+
+	patrolEvery = 500 * time.Millisecond
+	// A client may dawdle over authenticating, ending a command or taking a
+	// reply for this long; less while others need its memory or its place.
+	patience              = 30 * time.Second
+	patienceUnderPressure = time.Second
+)
+
+// Gateway serves any number of listeners.
+type Gateway struct {
+	backend Backend
+	options Options
+	born    time.Time
+	memory  memory
+	counts  counters
+	slotMap atomic.Pointer[slotMap]
+
+	mu          sync.Mutex
+	listeners   []net.Listener
+	connections map[*connection]struct{}
+	stopping    bool
+	stopPatrol  context.CancelFunc
+	served      sync.WaitGroup
+}
+
+// New returns a Gateway. Shutdown must be called to release it.
+func New(b Backend, o Options) *Gateway {
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.MaxClients = cmp.Or(o.MaxClients, DefaultMaxClients)
+	if room := roomForClients(); room < uint64(o.MaxClients) {
+		o.MaxClients = int(room)
+		o.Logger.Info("the limit on open files caps client connections; raise it (ulimit -n) to allow more", "max_clients", room)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	g := &Gateway{backend: b, options: o, born: time.Now(), connections: map[*connection]struct{}{}, stopPatrol: stop}
+	g.memory.limit = cmp.Or(o.BufferBytes, DefaultBufferBytes)
+	go g.patrol(ctx)
+	return g
+}
+
+func roomForClients() uint64 {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return DefaultMaxClients
+	}
+	return files.Cur - min(reservedFiles, files.Cur/2)
+}
+
+// now reads the monotonic clock. It is never zero, which stands for "not set".
+func (g *Gateway) now() time.Duration { return time.Since(g.born) + 1 }
+
+// Serve accepts connections until the listener is closed. It returns nil if
+// Shutdown closed it.
+func (g *Gateway) Serve(l net.Listener) error {
+	g.mu.Lock()
+	g.listeners = append(g.listeners, l)
+	if g.stopping {
+		l.Close()
+	}
+	g.mu.Unlock()
+	for {
+		socket, err := l.Accept()
+		switch {
+		case err == nil:
+			g.admit(socket)
+		case errors.Is(err, net.ErrClosed):
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			if g.stopping {
+				return nil
+			}
+			return err
+		default:
+			g.options.Logger.Warn("cannot accept a client; trying again", "error", err)
+			time.Sleep(acceptPause)
+		}
+	}
+}
+
+func (g *Gateway) admit(socket net.Conn) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.stopping || len(g.connections) >= g.options.MaxClients {
+		g.counts.rejected.Add(1)
+		reject(socket)
+		return
+	}
+	c := newConnection(g, socket, g.counts.accepted.Add(1))
+	g.connections[c] = struct{}{}
+	g.served.Go(func() {
+		c.serve()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.connections, c)
+	})
+}
+
+// reject closes a connection without waiting for it. Over TLS it cannot say
+// why, because that would take a handshake.
+func reject(socket net.Conn) {
+	if _, plain := socket.(syscall.Conn); plain {
+		socket.SetWriteDeadline(time.Now().Add(rejectWithin))
+		socket.Write([]byte("-ERR max number of clients reached\r\n"))
+	}
+	socket.Close()
+}
+
+func (g *Gateway) openConnections() []*connection {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.AppendSeq(make([]*connection, 0, len(g.connections)), maps.Keys(g.connections))
+}
+
+// patrol closes connections that have stalled. One sweep over them all is far
+// cheaper than setting a deadline for every read and write.
+func (g *Gateway) patrol(ctx context.Context) {
+	for ticks := time.Tick(patrolEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		connections, now, limit := g.openConnections(), g.now(), patience
+		if g.memory.wasShort() || len(connections) >= g.options.MaxClients {
+			limit = patienceUnderPressure
+		}
+		for _, c := range connections {
+			if max(c.inputOwed.age(now), c.writeBegun.age(now)) > limit {
+				g.counts.evicted.Add(1)
+				c.abort()
+			}
+			c.recheckIfQuiet(now)
+		}
+	}
+}
+
+// Shutdown stops reading commands, answers those already read, and closes every
+// connection. If ctx ends first it closes them at once.
+func (g *Gateway) Shutdown(ctx context.Context) error {
+	defer g.stopPatrol()
+	g.mu.Lock()
+	g.stopping = true
+	for _, l := range g.listeners {
+		l.Close()
+	}
+	g.mu.Unlock()
+	connections := g.openConnections()
+	for _, c := range connections {
+		c.stopReading()
+	}
+	notNeeded := context.AfterFunc(ctx, func() {
+		for _, c := range connections {
+			c.abort()
+		}
+	})
+	g.served.Wait()
+	if notNeeded() {
+		return nil
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/node"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// maxGroupsAsked bounds the calls that one command has in flight.
+const maxGroupsAsked = 256
+
+// ask submits a request, and returns where its reply will appear.
+func (g *Gateway) ask(group cluster.GroupID, data kv.Request) <-chan []byte {
+	replies := make(chan []byte, 1)
+	g.backend.Submit(&node.Call{Group: group, Request: data, Done: func(reply []byte) { replies <- reply }})
+	return replies
+}
+
+func (g *Gateway) askSlot(data kv.Request) []byte {
+	return <-g.ask(g.backend.Topology().Cluster.GroupOf(int(data.Slot)), data)
+}
+
+// askAll returns each group's reply to a command that arrived at the given time.
+func (g *Gateway) askAll(groups []cluster.GroupID, data kv.Request, arrived time.Duration) (replies [][]byte) {
+	for some := range slices.Chunk(groups, maxGroupsAsked) {
+		if g.now()-arrived > startWithin {
+			return append(replies, replyNotStarted)
+		}
+		var pending []<-chan []byte
+		for _, group := range some {
+			own := data
+			own.Body = bytes.Clone(data.Body)
+			pending = append(pending, g.ask(group, own))
+		}
+		for _, reply := range pending {
+			replies = append(replies, <-reply)
+		}
+	}
+	return replies
+}
+
+// dispatchAcrossGroups starts SCAN, DBSIZE or FLUSHALL. They cover the whole
+// cluster from any node, as a plain client expects. A cluster client sends them
+// to every node it knows, which is harmless for FLUSHALL, and allowed for SCAN,
+// which may always repeat a key. A node's own share would be worse: a scan would
+// miss keys whenever the slot map changed.
+//
+// Only DBSIZE would come out wrong, since cluster clients add up the answers. So
+// after READONLY, which only they send, it counts the node's share of the map.
+func (c *connection) dispatchAcrossGroups(spec *kv.Spec, args [][]byte) {
+	g, arrived := c.gateway, c.arrived
+	if spec.Name == "scan" {
+		group, data, refusal := kv.PrepareScan(args, g.backend.Topology().Cluster.Groups)
+		c.submitUnless(refusal, data, func() []byte { return <-g.ask(group, data) })
+		return
+	}
+	data, refusal := kv.Prepare(args)
+	if spec.Write && !g.options.AllowFlushAll {
+		refusal = errorf("ERR FLUSHALL is turned off; start the node with --allow-flushall to turn it on")
+	}
+	groups, combine := g.currentSlotMap().groups(c.ownShare && !spec.Write), sumCounts
+	if spec.Write {
+		combine = allFlushed
+	}
+	c.submitUnless(refusal, data, func() []byte { return combine(g.askAll(groups, data, arrived)) })
+}
+
+func (c *connection) submitUnless(refusal []byte, data kv.Request, task func() []byte) {
+	if refusal != nil {
+		c.reply(refusal)
+	} else {
+		c.submit(&request{data: data, task: task})
+	}
+}
+
+// groups lists every group, or only those that the map gives to this node.
+func (m *slotMap) groups(onlyOwn bool) (groups []cluster.GroupID) {
+	for group, owner := range m.owners {
+		if !onlyOwn || owner.ID == m.topology.Self {
+			groups = append(groups, cluster.GroupID(group))
+		}
+	}
+	return groups
+}
+
+func sumCounts(replies [][]byte) []byte {
+	var sum int64
+	for _, reply := range replies {
+		count, err := strconv.ParseInt(string(bytes.Trim(reply, ":\r\n")), 10, 64)
+		if err != nil {
+			return reply
+		}
+		sum += count
+	}
+	return resp.AppendInt(nil, sum)
+}
+
+// allFlushed passes a refusal on only if it holds for every group.
+func allFlushed(replies [][]byte) []byte {
+	flushed, refused := 0, 0
+	for _, reply := range replies {
+		if word := errorWord(reply); word == nil {
+			flushed++
+		} else if string(word) != "UNKNOWN" {
+			refused++
+		}
+	}
+	if flushed == len(replies) || refused == len(replies) {
+		return replies[0]
+	}
+	return errorf("UNKNOWN only %d groups are known to have been flushed; send FLUSHALL again", flushed)
+}

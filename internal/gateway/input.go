@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	sharedReadBytes  = 32 << 10
+	privateReadBytes = 4 << 10
+	recheckAfter     = 2 * time.Second
+)
+
+var readBuffers = sync.Pool{New: func() any { return new([sharedReadBytes]byte) }}
+
+// longAgo is a deadline that interrupts a socket's reads or writes at once.
+var longAgo = time.Unix(1, 0)
+
+// moment is a time on the Gateway's clock that patrol may read. Zero is unset.
+type moment struct{ atomic.Int64 }
+
+func (m *moment) set(now time.Duration) { m.Store(int64(now)) }
+
+func (m *moment) setIfUnset(now time.Duration) { m.CompareAndSwap(0, int64(now)) }
+
+func (m *moment) age(now time.Duration) time.Duration {
+	if then := m.Load(); then != 0 {
+		return now - time.Duration(then)
+	}
+	return 0
+}
+
+// read passes the client's bytes to consume, until it or the socket fails.
+func (c *connection) read() error {
+	plain, isPlain := c.socket.(syscall.Conn)
+	if !isPlain {
+		return c.readStream()
+	}
+	raw, err := plain.SyscallConn()
+	for err == nil {
+		var ended error
+		err = raw.Read(func(fd uintptr) bool {
+			ended = c.readReady(int(fd))
+			return ended != nil
+		})
+		if ended != nil {
+			return ended
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			err = c.resumeReading()
+		}
+	}
+	return err
+}
+
+// readStream serves TLS, which needs a buffer for as long as it waits.
+func (c *connection) readStream() error {
+	buffer := make([]byte, privateReadBytes)
+	for {
+		n, err := c.socket.Read(buffer)
+		if n > 0 {
+			err = errors.Join(c.consume(buffer[:n], c.gateway.now()), err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// readReady empties a socket that the poller has woken us for. A read that
+// does not fill the buffer has emptied it, and later bytes will wake us again,
+// so the usual last read, which only finds nothing, is left out.
+func (c *connection) readReady(fd int) error {
+	buffer := readBuffers.Get().(*[sharedReadBytes]byte)
+	defer readBuffers.Put(buffer)
+	for {
+		n, err := syscall.Read(fd, buffer[:])
+		switch {
+		case err == syscall.EINTR:
+			continue
+		case err == syscall.EAGAIN:
+			c.lastShortRead.set(0)
+			return nil
+		case err != nil:
+			return err
+		case n == 0:
+			return io.EOF
+		}
+		now := c.gateway.now()
+		c.lastShortRead.set(now)
+		if err := c.consume(buffer[:n], now); err != nil || n < len(buffer) {
+			return err
+		}
+	}
+}
+
+// recheckIfQuiet makes a connection that has fallen quiet do the read that
+// readReady left out. If the client closed its side right behind its last
+// bytes, one wake-up served for both, and only another read will reveal it.
+func (c *connection) recheckIfQuiet(now time.Duration) {
+	if c.lastShortRead.age(now) > recheckAfter {
+		c.socket.SetReadDeadline(longAgo)
+	}
+}
+
+// resumeReading undoes recheckIfQuiet's interruption, but not stopReading's.
+func (c *connection) resumeReading() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stopped {
+		return errStopped
+	}
+	return c.socket.SetReadDeadline(time.Time{})
+}

@@ -1,0 +1,267 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/node"
+)
+
+const (
+	maxUnanswered = 4096
+	maxFlights    = 256
+
+	// answerWithin leaves a little of the promised three seconds for the reply
+	// to reach the client.
+	answerWithin = 2800 * time.Millisecond
+	// startWithin refuses a request that has too little time left. A certain
+	// TRYAGAIN is worth more to the client than a likely UNKNOWN.
+	startWithin = 2 * time.Second
+	// A request that starts within promptly of its arrival needs no timer: the
+	// Backend's own deadline serves.
+	promptly = 50 * time.Millisecond
+)
+
+type requestState uint8
+
+const (
+	waiting requestState = iota
+	started
+	answered
+)
+
+// request is one command, from being read until its reply is written.
+type request struct {
+	arrived  time.Duration
+	protocol int
+	state    requestState
+	held     int // bytes charged to the connection
+
+	data kv.Request
+	args [][]byte // kept only if it may join a batch
+	// task, if set, does the work in place of data's trip to a slot. It runs on
+	// a goroutine of its own, after all earlier requests and before all later.
+	task  func() (reply []byte)
+	reply []byte
+
+	next   *request // in the outbox
+	behind *request // in a queue
+}
+
+// queue is a list of requests in order of arrival. A request is in at most one.
+type queue struct{ head, tail *request }
+
+func (q *queue) push(r *request) {
+	if q.head == nil {
+		q.head = r
+	} else {
+		q.tail.behind = r
+	}
+	q.tail = r
+}
+
+func (q *queue) pop() *request {
+	r := q.head
+	if q.head, r.behind = r.behind, nil; q.head == nil {
+		q.tail = nil
+	}
+	return r
+}
+
+// pipeline decides when each of a connection's requests starts.
+type pipeline struct {
+	unanswered  int
+	unsorted    queue     // not yet behind the flight of their slot
+	flights     []*flight // at most one for each slot
+	resumed     []*flight // those of flights that have not been submitted
+	taskRunning bool
+	abandoned   bool
+	deadline    *time.Timer // set while any request may need it
+}
+
+// flight is one slot's call to the Backend.
+type flight struct {
+	call     node.Call
+	slot     uint16
+	aboard   queue      // more than one request makes a batch
+	commands [][][]byte // of the batch
+	waiting  queue
+}
+
+// submit adds a request that needs the Backend.
+func (c *connection) submit(r *request) {
+	r.arrived, r.protocol = c.arrived, c.protocol
+	size := len(r.data.Body) + len(r.data.Keys)*4 + sizeOf(r.args)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	fits := size < allowance/2 || c.memory.hasRoom(size-c.parserHeld)
+	c.enqueue(r, size)
+	if fits {
+		c.unsorted.push(r)
+	} else {
+		c.answer(r, replyNoMemory)
+	}
+}
+
+// advance starts every request that may start, and sends what replies it can.
+func (c *connection) advance() {
+	var room [4]*flight
+	now := c.gateway.now()
+	c.mu.Lock()
+	ready := c.takeReady(room[:0], now)
+	if c.deadline == nil && c.unanswered > 0 && c.needsDeadline(ready, now) {
+		c.deadline = time.AfterFunc(c.first.arrived+answerWithin-now, c.enforceDeadlines)
+	}
+	c.wakeWriter()
+	c.mu.Unlock()
+	for _, f := range ready {
+		c.launch(f)
+	}
+}
+
+// needsDeadline is false on the hot path, where all unanswered requests are
+// with the Backend and went there promptly.
+func (c *connection) needsDeadline(ready []*flight, now time.Duration) bool {
+	late := func(f *flight) bool { return now-f.aboard.head.arrived > promptly }
+	crowded := func(f *flight) bool { return f.waiting.head != nil }
+	return c.unsorted.head != nil || c.taskRunning || slices.ContainsFunc(ready, late) || slices.ContainsFunc(c.flights, crowded)
+}
+
+// takeReady appends the flights that must now be launched.
+func (c *connection) takeReady(ready []*flight, now time.Duration) []*flight {
+	if c.writing && c.memory.held > maxBacklog {
+		return ready // more replies would only pile up; the writer calls again
+	}
+	for c.sortNext(now) {
+	}
+	for _, f := range c.resumed {
+		if c.board(f, now); f.aboard.head != nil {
+			ready = append(ready, f)
+		} else {
+			c.removeFlight(f)
+		}
+	}
+	someEmpty := len(ready) < len(c.resumed)
+	clear(c.resumed)
+	if c.resumed = c.resumed[:0]; someEmpty && c.unsorted.head != nil {
+		go c.advance() // the places they leave may be wanted
+	}
+	return ready
+}
+
+// sortNext moves the oldest unsorted request on, and reports whether it could.
+func (c *connection) sortNext(now time.Duration) bool {
+	r := c.unsorted.head
+	switch {
+	case r == nil || c.taskRunning:
+		return false
+	case !c.mayStart(r, now):
+		c.unsorted.pop()
+		return true
+	case r.task != nil:
+		if len(c.flights) == 0 {
+			r.state, c.taskRunning = started, true
+			go c.runTask(c.unsorted.pop(), r.task)
+		}
+		return false
+	}
+	i := slices.IndexFunc(c.flights, func(f *flight) bool { return f.slot == r.data.Slot })
+	if i < 0 {
+		if i = len(c.flights); i == maxFlights {
+			return false
+		}
+		c.addFlight(&flight{slot: r.data.Slot})
+	}
+	c.flights[i].waiting.push(c.unsorted.pop())
+	return true
+}
+
+// mayStart refuses a request that has waited too long.
+func (c *connection) mayStart(r *request, now time.Duration) bool {
+	if c.abandoned || now-r.arrived > startWithin {
+		c.answer(r, replyNotStarted)
+	}
+	return r.state == waiting
+}
+
+func (c *connection) addFlight(f *flight) {
+	c.flights, c.resumed = append(c.flights, f), append(c.resumed, f)
+}
+
+func (c *connection) removeFlight(f *flight) {
+	i := slices.Index(c.flights, f)
+	c.flights = slices.Delete(c.flights, i, i+1)
+}
+
+// landed takes the Backend's reply. It runs on the node's loop, so it leaves
+// all real work to other goroutines.
+func (c *connection) landed(f *flight, reply []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.removeFlight(f)
+	if f.aboard.head.behind == nil {
+		c.answer(f.aboard.pop(), reply)
+	} else {
+		c.answerBatch(f, reply)
+	}
+	if f.waiting.head != nil {
+		c.addFlight(&flight{slot: f.slot, waiting: f.waiting})
+		f.waiting = queue{}
+	}
+	if len(c.resumed) > 0 || c.unsorted.head != nil {
+		go c.advance()
+	}
+	c.wakeWriter()
+}
+
+func (c *connection) runTask(r *request, task func() []byte) {
+	reply := task()
+	c.mu.Lock()
+	c.taskRunning = false
+	c.answer(r, reply)
+	c.mu.Unlock()
+	c.advance()
+}
+
+// enforceDeadlines answers the requests whose time is up. A late flight keeps
+// its slot until it lands, so nothing can overtake it.
+func (c *connection) enforceDeadlines() {
+	now := c.gateway.now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.deadline = nil
+	if next := c.giveUp(func(r *request) bool { return now-r.arrived >= answerWithin }); next != nil {
+		c.deadline = time.AfterFunc(next.arrived+answerWithin-now, c.enforceDeadlines)
+	}
+}
+
+// giveUp answers requests, oldest first, until one is not overdue, and returns
+// that one.
+func (c *connection) giveUp(overdue func(*request) bool) *request {
+	defer c.wakeWriter()
+	for r := c.first; r != nil; r = r.next {
+		switch {
+		case r.state == answered:
+		case !overdue(r):
+			return r
+		case r.state == waiting:
+			c.answer(r, replyNotStarted)
+		case r.data.Write:
+			c.answer(r, replyWriteLate)
+		default:
+			c.answer(r, replyReadLate)
+		}
+	}
+	return nil
+}
+
+// abandon spares the cluster the work of a client that has gone.
+func (c *connection) abandon() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.abandoned = true
+	for _, f := range c.flights {
+		f.call.Abandon()
+	}
+}

@@ -1,0 +1,202 @@
+package gateway
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+func errorf(format string, args ...any) []byte {
+	return resp.AppendError(nil, fmt.Sprintf(format, args...))
+}
+
+var (
+	replyOK         = resp.AppendSimple(nil, "OK")
+	replySyntax     = errorf("ERR syntax error")
+	replyNoAuth     = errorf("NOAUTH Authentication required.")
+	replyTooLarge   = errorf("ERR command is larger than 8 MiB or has over 65536 parts; a value may be up to 1 MiB")
+	replyNoMemory   = errorf("TRYAGAIN this node has no memory to spare for large commands or replies; back off and retry")
+	replyNotStarted = errorf("TRYAGAIN the command waited too long behind earlier ones on this connection; back off and retry")
+	replyReadLate   = errorf("TRYAGAIN the read was not answered in time; back off and retry")
+	replyWriteLate  = errorf("UNKNOWN the write was not answered in time, and may be applied; retry only under the same ONCE id")
+	replyWriteLost  = errorf("UNKNOWN this node had no memory to spare for the write's reply; retry only under the same ONCE id")
+)
+
+const (
+	writeBytes = 64 << 10
+	// smallReply is always kept: it is no larger than the error that would replace it.
+	smallReply = 256
+
+	// Refusals in a row are held back for twice as long each time, so that a
+	// client that retries at once cannot eat the node or guess passwords quickly.
+	firstRefusalDelay = time.Millisecond
+	maxRefusalDelay   = 128 * time.Millisecond
+)
+
+var writeBuffers = sync.Pool{New: func() any { return new([writeBytes]byte) }}
+
+// outbox holds every request of a connection, in order, until its reply leaves.
+type outbox struct {
+	first, last *request
+	writing     bool
+	writer      func() // writeReplies, bound once so that starting it allocates nothing
+	// refusalDelay belongs to the writer.
+	refusalDelay time.Duration
+}
+
+// reply adds a command that the connection has answered by itself.
+func (c *connection) reply(reply []byte) {
+	r := &request{arrived: c.arrived, protocol: c.protocol}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.enqueue(r, 0)
+	c.answer(r, reply)
+}
+
+func (c *connection) enqueue(r *request, size int) {
+	if c.first == nil {
+		c.first = r
+	} else {
+		c.last.next = r
+	}
+	c.last = r
+	c.unanswered++
+	r.held += requestOverhead + size
+	c.memory.add(requestOverhead + size)
+}
+
+// answer sets a request's reply, unless it has one.
+func (c *connection) answer(r *request, reply []byte) {
+	if r.state == answered {
+		return
+	}
+	if r.data.Write {
+		c.gateway.counts.writes.observe(c.gateway.now() - r.arrived)
+	} else if r.data.Body != nil {
+		c.gateway.counts.reads.observe(c.gateway.now() - r.arrived)
+	}
+	c.memory.add(-r.held)
+	if len(reply) > smallReply && !c.memory.hasRoom(len(reply)) {
+		if reply = replyNoMemory; r.data.Write {
+			reply = replyWriteLost
+		}
+	}
+	r.state, r.reply, r.held = answered, reply, requestOverhead+len(reply)
+	r.data.Body, r.data.Keys, r.args, r.task = nil, nil, nil, nil
+	c.memory.add(r.held)
+	if c.unanswered--; c.unanswered == maxUnanswered/2 {
+		c.progress.Signal()
+	}
+}
+
+func (c *connection) wakeWriter() {
+	if !c.writing && c.first != nil && c.first.state == answered {
+		c.writing = true
+		go c.writer()
+	}
+}
+
+// writeReplies sends replies until the oldest request has none yet.
+func (c *connection) writeReplies() {
+	c.mu.Lock()
+	for c.first != nil && c.first.state == answered {
+		replies, held := c.takeReplies()
+		c.mu.Unlock()
+		if err := c.send(replies); err != nil {
+			c.abort()
+		}
+		c.mu.Lock()
+		c.memory.add(-held)
+		c.progress.Signal()
+	}
+	c.writing = false
+	heldBack := len(c.resumed) > 0 || c.unsorted.head != nil
+	c.mu.Unlock()
+	if heldBack {
+		c.advance()
+	}
+}
+
+// takeReplies cuts about one buffer's worth of replies off the outbox.
+func (c *connection) takeReplies() (replies *request, held int) {
+	replies, size := c.first, 0
+	for {
+		r := c.first
+		size, held, c.first = size+len(r.reply), held+r.held, r.next
+		if c.first == nil {
+			c.last = nil
+		}
+		if c.first == nil || c.first.state != answered || size+len(c.first.reply) > writeBytes {
+			r.next = nil
+			return replies, held
+		}
+	}
+}
+
+func (c *connection) send(replies *request) error {
+	buffer := writeBuffers.Get().(*[writeBytes]byte)
+	defer writeBuffers.Put(buffer)
+	output, allRefused := buffer[:0], true
+	for r := replies; r != nil; r = r.next {
+		word := errorWord(r.reply)
+		c.gateway.counts.countReply(word)
+		allRefused = allRefused && isRefusal(word)
+		output = resp.Convert(output, r.reply, r.protocol)
+	}
+	if allRefused {
+		// The jitter takes clients that were refused together out of step.
+		delay := c.refusalDelay - rand.N(c.refusalDelay/2+1)
+		time.Sleep(min(delay, replies.arrived+answerWithin-c.gateway.now()))
+		c.refusalDelay = min(max(2*c.refusalDelay, firstRefusalDelay), maxRefusalDelay)
+	} else {
+		// Halving, not clearing, so that an odd success does not buy a fresh burst.
+		if c.refusalDelay /= 2; c.refusalDelay < firstRefusalDelay {
+			c.refusalDelay = 0
+		}
+	}
+	c.writeBegun.set(c.gateway.now())
+	defer c.writeBegun.set(0)
+	_, err := c.socket.Write(output)
+	return err
+}
+
+func isRefusal(word []byte) bool {
+	switch string(word) {
+	case "TRYAGAIN", "CLUSTERDOWN", "NOAUTH", "WRONGPASS":
+		return true
+	}
+	return false
+}
+
+// fields is a map for appendValue: a key, its value, the next key, and so on.
+type fields []any
+
+// status is a simple string for appendValue.
+type status string
+
+// appendValue encodes the nested replies that describe the server.
+func appendValue(b []byte, value any) []byte {
+	var elements []any
+	switch value := value.(type) {
+	case nil:
+		return resp.AppendNull(b)
+	case int:
+		return resp.AppendInt(b, int64(value))
+	case string:
+		return resp.AppendBulkString(b, value)
+	case status:
+		return resp.AppendSimple(b, string(value))
+	case fields:
+		b, elements = resp.AppendMap(b, len(value)/2), value
+	default:
+		elements = value.([]any)
+		b = resp.AppendArray(b, len(elements))
+	}
+	for _, element := range elements {
+		b = appendValue(b, element)
+	}
+	return b
+}

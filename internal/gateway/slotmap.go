@@ -1,0 +1,160 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/node"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// slotMap is the cluster as this zone's clients are told it is: a Redis Cluster
+// of masters, all in the zone. Naming any other zone's node, even as a replica,
+// would draw clients over there for good.
+type slotMap struct {
+	topology *node.Topology
+	selfID   string
+	// entries are the nodes that clients may use.
+	entries []*entry
+	// owners is indexed by group.
+	owners []*entry
+	// The replies to CLUSTER, ready made: every client asks for them.
+	slots, shards, nodes, info []byte
+}
+
+// entry is one node of a slotMap.
+type entry struct {
+	cluster.Node
+	redisID, host string
+	port          int
+	groups        int
+	ranges        [][2]int
+}
+
+// currentSlotMap returns the slot map of the Backend's present topology.
+func (g *Gateway) currentSlotMap() *slotMap {
+	topology, m := g.backend.Topology(), g.slotMap.Load()
+	if m == nil || m.topology != topology {
+		m = newSlotMap(topology)
+		g.slotMap.Store(m)
+	}
+	return m
+}
+
+func newSlotMap(t *node.Topology) *slotMap {
+	m := &slotMap{topology: t, owners: make([]*entry, t.Cluster.Groups)}
+	self, _ := t.Cluster.Node(t.Self)
+	identity := t.Cluster.Identity()
+	m.selfID = redisID(identity, self.Name)
+	for _, n := range t.Cluster.Nodes {
+		if n.Zone == self.Zone && !t.Down[n.ID] {
+			m.entries = append(m.entries, newEntry(identity, n))
+		}
+	}
+	if len(m.entries) == 0 {
+		// Clients reject a map with gaps. This way they reach us and hear why.
+		m.entries = append(m.entries, newEntry(identity, self))
+	}
+	m.chooseOwners()
+	m.slots, m.shards, m.nodes, m.info = m.encodeSlots(), m.encodeShards(), m.encodeNodes(), m.encodeInfo()
+	return m
+}
+
+func newEntry(identity cluster.Identity, n cluster.Node) *entry {
+	// The cluster file's addresses were checked when it was read.
+	host, port, _ := net.SplitHostPort(n.Client)
+	number, _ := strconv.Atoi(port)
+	return &entry{Node: n, redisID: redisID(identity, n.Name), host: host, port: number}
+}
+
+// redisID gives a node the 40 hex digits by which Redis clients know it.
+func redisID(identity cluster.Identity, name string) string {
+	digest := sha256.Sum256(append(identity[:], name...))
+	return fmt.Sprintf("%x", digest[:20])
+}
+
+// chooseOwners gives each group to its preferred leader, which saves a hop; or
+// else to the least loaded of its voters; or else of all nodes. It looks at
+// nothing but members and health, so the nodes of a zone agree.
+func (m *slotMap) chooseOwners() {
+	for _, suits := range []func(cluster.Members, cluster.NodeID) bool{
+		func(members cluster.Members, id cluster.NodeID) bool { return slices.Index(members.Voters, id) == 0 },
+		cluster.Members.IsVoter,
+		cluster.Members.Has,
+		func(cluster.Members, cluster.NodeID) bool { return true },
+	} {
+		for group, owner := range m.owners {
+			if owner != nil {
+				continue
+			}
+			for _, e := range m.entries {
+				if suits(m.topology.Members[group], e.ID) && (owner == nil || e.groups < owner.groups) {
+					owner = e
+				}
+			}
+			if m.owners[group] = owner; owner != nil {
+				owner.groups++
+			}
+		}
+	}
+	for group, owner := range m.owners {
+		first, last := m.topology.Cluster.SlotRange(cluster.GroupID(group))
+		owner.ranges = append(owner.ranges, [2]int{first, last})
+	}
+}
+
+func (m *slotMap) encodeSlots() []byte {
+	b := resp.AppendArray(nil, len(m.owners))
+	for group, owner := range m.owners {
+		first, last := m.topology.Cluster.SlotRange(cluster.GroupID(group))
+		b = appendValue(b, []any{first, last, []any{owner.host, owner.port, owner.redisID, fields{}}})
+	}
+	return b
+}
+
+// encodeShards makes one shard of each node, not of each group: some clients
+// index shards by their master, and would lose all but a node's last.
+func (m *slotMap) encodeShards() []byte {
+	var shards []any
+	for _, e := range m.entries {
+		var bounds []any
+		for _, r := range e.ranges {
+			bounds = append(bounds, r[0], r[1])
+		}
+		if len(bounds) > 0 {
+			shards = append(shards, fields{"slots", bounds, "nodes", []any{fields{
+				"id", e.redisID, "port", e.port, "ip", e.host, "endpoint", e.host,
+				"role", "master", "replication-offset", 0, "health", "online",
+			}}})
+		}
+	}
+	return appendValue(nil, shards)
+}
+
+func (m *slotMap) encodeNodes() []byte {
+	var text []byte
+	for _, e := range m.entries {
+		flags := "master"
+		if e.ID == m.topology.Self {
+			flags = "myself,master"
+		}
+		text = fmt.Appendf(text, "%s %s:%d@0 %s - 0 0 %d connected", e.redisID, e.host, e.port, flags, e.ID)
+		for _, r := range e.ranges {
+			text = fmt.Appendf(text, " %d-%d", r[0], r[1])
+		}
+		text = append(text, '\n')
+	}
+	return resp.AppendBulk(nil, text)
+}
+
+// encodeInfo always says "ok". Clients that read anything else refuse to start,
+// although most groups, or the zone's other nodes, may be serving.
+func (m *slotMap) encodeInfo() []byte {
+	return resp.AppendBulk(nil, fmt.Appendf(nil, "cluster_state:ok\r\n"+
+		"cluster_slots_assigned:%[1]d\r\ncluster_slots_ok:%[1]d\r\ncluster_slots_pfail:0\r\ncluster_slots_fail:0\r\n"+
+		"cluster_known_nodes:%[2]d\r\ncluster_size:%[2]d\r\n", cluster.Slots, len(m.entries)))
+}
