@@ -78,7 +78,8 @@ func (s *Store) openData(create bool) (map[cluster.GroupID]progress, error) {
 	s.db = db
 	data, err := s.listGroups()
 	if err != nil {
-		return nil, errors.Join(err, s.closeData())
+		s.db = nil
+		return nil, errors.Join(err, db.Close())
 	}
 	return data, nil
 }
@@ -143,9 +144,7 @@ func (s *Store) closeData() error {
 	for snapshot := range s.snapshots {
 		_ = snapshot.keys.Close() // its reader has seen any error
 	}
-	db := s.db
-	s.db = nil
-	return db.Close()
+	return s.db.Close()
 }
 
 type pebbleLogger struct{ store *Store }
