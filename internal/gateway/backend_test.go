@@ -121,8 +121,10 @@ func (s server) dial() *client {
 	}
 	s.t.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(time.Minute))
-	return &client{conn, s.t, bufio.NewReader(conn)}
+	return newClient(s.t, conn)
 }
+
+func newClient(t testing.TB, conn net.Conn) *client { return &client{conn, t, bufio.NewReader(conn)} }
 
 // send writes commands, split at spaces, as one pipeline.
 func (c *client) send(commands ...string) *client {

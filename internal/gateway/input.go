@@ -63,6 +63,9 @@ func (c *connection) readStream() error {
 	buffer := make([]byte, privateReadBytes)
 	for {
 		n, err := c.socket.Read(buffer)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			err = c.resumeReading()
+		}
 		if n > 0 {
 			err = errors.Join(c.consume(buffer[:n], c.gateway.now()), err)
 		}

@@ -1,0 +1,151 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/node"
+)
+
+// onFakeClock runs a test with one client, on a pipe and synctest's clock, so
+// that the times it sees are exact.
+func onFakeClock(t *testing.T, o Options, test func(*testing.T, *backend, *Gateway, *client)) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBackend()
+		g := New(b, o)
+		ours, theirs := net.Pipe()
+		g.admit(theirs)
+		test(t, b, g, newClient(t, ours))
+		ours.Close()
+		g.Shutdown(context.Background())
+		time.Sleep(time.Minute) // lets late calls land
+	})
+}
+
+func TestSlotsKeepTheirOrderUnderRandomDelays(t *testing.T) {
+	t.Parallel()
+	b := newBackend()
+	b.intercept = func(call *node.Call) { time.AfterFunc(rand.N(2*time.Millisecond), func() { b.run(call) }) }
+	s := serve(t, b, Options{})
+	for _, keys := range []int{1, 5, 2 * maxFlights} {
+		var commands, replies []string
+		counts := map[string]int{}
+		for range 3 * maxUnanswered {
+			key := fmt.Sprint(keys, ":", rand.N(keys))
+			command := "INCR " + key
+			if counts[key] > 0 && rand.N(3) == 0 {
+				command = "GET " + key
+			} else {
+				counts[key]++
+			}
+			commands, replies = append(commands, command), append(replies, fmt.Sprint(counts[key]))
+		}
+		s.dial().send(commands...).expect(replies...)
+	}
+}
+
+func TestALongPipelineOnOneKeyFitsInTheDeadline(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		b.intercept = func(call *node.Call) { time.AfterFunc(20*time.Millisecond, func() { b.run(call) }) }
+		c.send(slices.Repeat([]string{"INCR n"}, 1000)...)
+		for i := range 1000 {
+			c.expect(fmt.Sprint(i + 1))
+		}
+	})
+}
+
+func TestRequestsBehindAStuckOneAreAnsweredInTime(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		delays  []time.Duration // of each call for slot {a}, in turn
+		replies []string
+	}{
+		{"never submitted", []time.Duration{2500 * time.Millisecond}, []string{"1", "TRYAGAIN...", "TRYAGAIN...", "OK", "TRYAGAIN..."}},
+		{"submitted late", []time.Duration{time.Second, 2500 * time.Millisecond}, []string{"1", "UNKNOWN...", "TRYAGAIN...", "OK", "TRYAGAIN..."}},
+	} {
+		onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, client *client) {
+			const slotOfA = 15495
+			var calls atomic.Int32
+			b.intercept = func(call *node.Call) {
+				var delay time.Duration
+				if call.Request.Slot == slotOfA {
+					delay = c.delays[calls.Add(1)-1] // a call beyond the list was refused and yet sent
+				}
+				time.AfterFunc(delay, func() { b.run(call) })
+			}
+			began := time.Now()
+			client.send("INCR a", "INCR a", "GET a", "SET b 1", "DBSIZE").expect(c.replies...)
+			if took := time.Since(began); took >= 3*time.Second {
+				t.Errorf("%s: the last reply took %v", c.name, took)
+			}
+		})
+	}
+}
+
+func TestABatchThatIsTooLargeIsRunSingly(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		b.intercept = func(call *node.Call) { time.AfterFunc(time.Millisecond, func() { b.run(call) }) }
+		value := strings.Repeat("v", 1<<20)
+		c.send("SET big " + value).expect("OK")
+		c.send(slices.Repeat([]string{"INCR {big}n", "GET big"}, 10)...)
+		for i := range 10 {
+			c.expect(fmt.Sprint(i+1), value)
+		}
+	})
+}
+
+func TestRepeatedRefusalsAreSlowedAndSuccessesAreNot(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		b.intercept = func(call *node.Call) { call.Done(errorf("CLUSTERDOWN no majority")) }
+		began, tries := time.Now(), 0
+		if c.send("GET k").expect("CLUSTERDOWN..."); time.Since(began) > 0 {
+			t.Error("the first refusal was held back")
+		}
+		for ; time.Since(began) < time.Second && tries < 100; tries++ {
+			c.send("GET k").expect("CLUSTERDOWN...")
+		}
+		if tries > 25 {
+			t.Errorf("a client was refused %d times in a second", tries)
+		}
+		began = time.Now()
+		if c.send("PING").expect("PONG"); time.Since(began) > 0 {
+			t.Error("a success was held back")
+		}
+	})
+}
+
+func TestWorkOfAClosedConnectionIsNotStarted(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		b.intercept = func(call *node.Call) { time.AfterFunc(time.Second, func() { b.run(call) }) }
+		c.send("INCR n", "INCR n").Close()
+		time.Sleep(5 * time.Second)
+		synctest.Wait()
+		if b.calls != 1 {
+			t.Errorf("the backend ran %d calls; want only the first", b.calls)
+		}
+	})
+}
+
+func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, c *client) {
+		b.intercept = func(call *node.Call) { time.AfterFunc(time.Second, func() { b.run(call) }) }
+		c.send("INCR n", "INCR n")
+		synctest.Wait()
+		var stopping sync.WaitGroup
+		stopping.Go(func() { g.Shutdown(context.Background()) })
+		c.expect("1", "2").expectClosed()
+		stopping.Wait()
+		if stats := g.Stats(); stats.Replies["OK"] != 2 || stats.Writes.Sum != 3*time.Second {
+			t.Errorf("the counters are %+v", stats)
+		}
+	})
+}

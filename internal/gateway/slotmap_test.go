@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+func TestSlotMapStaysInTheZoneAndFollowsHealth(t *testing.T) {
+	zone := []cluster.NodeID{1, 4, 7, 10, 13}
+	for _, down := range [][]cluster.NodeID{nil, {4}, {1, 7}, {1, 4, 7, 10}} {
+		topology := topologyOf(15, 120, 1, down...)
+		m := newSlotMap(topology)
+		up := slices.DeleteFunc(slices.Clone(zone), func(id cluster.NodeID) bool { return topology.Down[id] })
+		for group, owner := range m.owners {
+			members := topology.Members[group]
+			if !slices.Contains(up, owner.ID) || !members.Has(owner.ID) && slices.ContainsFunc(up, members.Has) {
+				t.Fatalf("with %v down, group %d of %v goes to node %d", down, group, members.Voters, owner.ID)
+			}
+		}
+		for _, self := range zone {
+			if other := newSlotMap(topologyOf(15, 120, self, down...)); !bytes.Equal(other.slots, m.slots) || !bytes.Equal(other.shards, m.shards) {
+				t.Errorf("with %v down, nodes 1 and %d have different maps", down, self)
+			}
+		}
+	}
+}
+
+func TestSlotMapIsEven(t *testing.T) {
+	for _, e := range newSlotMap(topologyOf(6, 120, 1)).entries {
+		if e.groups < 59 || e.groups > 61 {
+			t.Errorf("node %s has %d of 120 groups, in a zone of two", e.Name, e.groups)
+		}
+	}
+}
+
+func TestSlotMapOfAZoneThatIsAllDownNamesTheAskedNode(t *testing.T) {
+	for group, owner := range newSlotMap(topologyOf(6, 4, 4, 1, 4)).owners {
+		if owner.ID != 4 {
+			t.Errorf("group %d goes to node %d", group, owner.ID)
+		}
+	}
+}
