@@ -131,8 +131,38 @@ func TestSweepKeepsUpWithLargeEntries(t *testing.T) {
 			_, err := g.machine.Apply(&req)
 			g.check(err)
 		}
+		g.open(g.snapshot())
 	}
 	g.want(fmt.Sprint(perEntry), "DBSIZE")
+}
+
+func TestSweepFindsKeysAddedAtTheTimeItWaitsFor(t *testing.T) {
+	g := newGroup(t)
+	deadline := fmt.Sprint(testStart + 60_000)
+	g.do("SET", "first", "v", "PXAT", deadline)
+	g.do("SET", "brief", "v", "PX", "1")
+	g.now += 1000
+	g.settle() // which stops at the first key's alarm
+	for i := range 100 {
+		g.do("SET", fmt.Sprint(i), "v", "PXAT", deadline)
+	}
+	g.now += 60_000
+	g.settle()
+	g.want("0", "DBSIZE")
+}
+
+func TestSweepingOneKeyDoesNotHideTheRemovalOfAnother(t *testing.T) {
+	g, keys := newGroup(t), collidingKeys()
+	g.do("SET", keys[0], "v", "PX", "10")
+	c := &connection{submit: g.submit}
+	c.do([]string{"WATCH", keys[1]})
+	g.do("SET", keys[1], "v")
+	g.do("DEL", keys[1])
+	g.now += 10
+	g.settle()
+	if got := format(decodeReply(t, c.do([]string{"EXEC"}))); got != "nil" {
+		t.Errorf("EXEC gave %s, and should have aborted", got)
+	}
 }
 
 // collidingKeys returns two keys with one hash, which a cursor cannot part.
@@ -215,46 +245,5 @@ func TestStoreCallsOfCommonWrites(t *testing.T) {
 		if g.do(strings.Fields(c.command)...); g.store.calls != c.want {
 			t.Errorf("%s made %+v, want %+v", c.command, g.store.calls, c.want)
 		}
-	}
-}
-
-// overwritingStore keeps only records, without allocating, so that a benchmark
-// measures the machine alone.
-type overwritingStore struct {
-	Store
-	records map[string]*[]byte
-}
-
-func (s overwritingStore) Get(key []byte) ([]byte, bool, error) {
-	if value := s.records[string(key)]; value != nil {
-		return *value, true, nil
-	}
-	return nil, false, nil
-}
-
-func (s overwritingStore) Set(key, value []byte) {
-	if stored := s.records[string(key)]; stored != nil {
-		*stored = append((*stored)[:0], value...)
-	} else if key[0] == spaceRecord {
-		s.records[string(key)] = new(slices.Clone(value))
-	}
-}
-
-func BenchmarkApply(b *testing.B) {
-	for _, command := range []string{"GET {t}a", "SET k v", "SET k v EX 100", "INCR n", "MCAS {t}a 1 1 {t}b 1 1", "HSET h lat 1 lon 2"} {
-		b.Run(command, func(b *testing.B) {
-			g := newGroup(b)
-			g.machine.store = overwritingStore{g.store, map[string]*[]byte{}}
-			g.do("MSET", "{t}a", "1", "{t}b", "1")
-			req := mustPrepare(b, strings.Fields(command)...)
-			b.ReportAllocs()
-			for b.Loop() {
-				g.stamp(&req)
-				_, err := g.machine.Apply(&req)
-				if err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
 	}
 }
