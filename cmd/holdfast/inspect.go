@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/admin/doctor"
+	"github.com/tarrow/holdfast/internal/admin/overview"
+)
+
+type statusCommand struct {
+	clusterFlags
+	Groups bool `help:"List every group, and not only those that need attention."`
+	JSON   bool `name:"json" help:"Print JSON, with every node and group."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	config, client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	survey := client.Survey(ctx, config)
+	if summary := overview.New(survey); c.JSON {
+		err = printJSON(summary)
+	} else {
+		err = summary.Print(os.Stdout, c.Groups)
+	}
+	if err == nil && len(survey.Statuses) == 0 {
+		err = errors.New("no node answered")
+	}
+	return err
+}
+
+type doctorCommand struct {
+	clusterFlags
+	JSON bool `name:"json" help:"Print the findings as JSON."`
+}
+
+func (*doctorCommand) Help() string {
+	return "Looks at every node's links, disk, clock and groups for a few seconds. It prints nothing and " +
+		"exits 0 if all is well; otherwise it prints a line for each finding and exits 1."
+}
+
+func (c *doctorCommand) Run(ctx context.Context) error {
+	config, client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	findings := doctor.Examine(ctx, client, config)
+	if ctx.Err() != nil {
+		return errors.New("interrupted")
+	}
+	if c.JSON {
+		err = printJSON(findings)
+	} else {
+		for _, finding := range findings {
+			fmt.Println(finding.Text)
+		}
+	}
+	if err == nil && len(findings) > 0 {
+		os.Exit(1)
+	}
+	return err
+}
+
+type historyCommand struct {
+	clusterFlags
+	Since time.Duration `default:"1h" placeholder:"DURATION" help:"How far to look back (default ${default})."`
+	Group *int          `placeholder:"N" help:"Show only this group."`
+	JSON  bool          `name:"json" help:"Print JSON."`
+}
+
+func (*historyCommand) Help() string {
+	return "Each node keeps its last few thousand events in memory, and writes every one to its log."
+}
+
+func (c *historyCommand) Run(ctx context.Context) error {
+	config, client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	events, unreachable := client.History(ctx, config.Nodes, c.Since)
+	for _, n := range config.Nodes {
+		if reason, failed := unreachable[n.Name]; failed {
+			fmt.Fprintf(os.Stderr, "%s does not answer (%s), so its events are missing\n", n.Name, reason)
+		}
+	}
+	if c.Group != nil {
+		events = slices.DeleteFunc(events, func(e api.Event) bool { return e.Group != *c.Group })
+	}
+	if c.JSON {
+		return printJSON(events)
+	}
+	return overview.PrintHistory(os.Stdout, events)
+}
+
+func printJSON(value any) error {
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

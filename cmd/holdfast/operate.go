@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/admin/operate"
+)
+
+// operationFlags are shared by the commands that move replicas or leaders.
+type operationFlags struct {
+	privilegedFlags
+	Parallel int           `default:"8" placeholder:"N" help:"How many groups to change at once (default ${default})."`
+	Patience time.Duration `default:"1m" placeholder:"DURATION" help:"Give up after this long with no step taken and no data being copied (default ${default})."`
+}
+
+// reach drives the cluster to a goal that concerns the named nodes.
+func (f operationFlags) reach(ctx context.Context, goal operate.Goal, done string, names ...string) error {
+	config, client, err := f.connect()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if _, err := config.Named(name); err != nil {
+			return err
+		}
+	}
+	if f.Parallel < 1 {
+		return errors.New("give --parallel as 1 or more")
+	}
+	operator := operate.Operator{Nodes: client, Cluster: config, Parallel: f.Parallel, Patience: f.Patience, Progress: os.Stdout}
+	if err := operator.Run(ctx, goal); err != nil {
+		return err
+	}
+	_, err = fmt.Println("done:", done)
+	return err
+}
+
+const (
+	newNodeHelp = "First append the new node to the cluster file with `added = true`, copy that file to every " +
+		"node (they read it again by themselves), and start the new node with `serve` on an empty directory. "
+	resumeHelp = "Each replica joins as a learner and catches up before the old one is removed. It is safe to " +
+		"interrupt this command: run it again to resume."
+)
+
+type addCommand struct {
+	Node string `arg:"" help:"The node that is to take replicas."`
+	operationFlags
+}
+
+func (*addCommand) Help() string { return newNodeHelp + resumeHelp }
+
+func (c *addCommand) Run(ctx context.Context) error {
+	return c.reach(ctx, operate.Add(c.Node), c.Node+" holds its share of replicas; `holdfast balance` gives it groups to lead", c.Node)
+}
+
+type replaceCommand struct {
+	Old string `arg:"" help:"The node to retire. It may be dead."`
+	New string `arg:"" help:"The node that takes its replicas, usually in the same zone."`
+	operationFlags
+}
+
+func (*replaceCommand) Help() string { return newNodeHelp + resumeHelp }
+
+func (c *replaceCommand) Run(ctx context.Context) error {
+	return c.reach(ctx, operate.Replace(c.Old, c.New), retired(c.Old), c.Old, c.New)
+}
+
+type drainCommand struct {
+	Node string `arg:"" help:"The node to empty. It may be dead."`
+	operationFlags
+}
+
+func (*drainCommand) Help() string {
+	return "Replicas go to the least loaded nodes that the zone rule allows, but never to an empty one. " + resumeHelp
+}
+
+func (c *drainCommand) Run(ctx context.Context) error {
+	return c.reach(ctx, operate.Drain(c.Node), retired(c.Node), c.Node)
+}
+
+func retired(name string) string {
+	return name + " holds no replica and may be switched off; leave it in the cluster file"
+}
+
+type moveLeaderCommand struct {
+	Group int    `arg:"" help:"The group's number."`
+	To    string `arg:"" help:"The voter that is to lead it."`
+	operationFlags
+}
+
+func (c *moveLeaderCommand) Run(ctx context.Context) error {
+	return c.reach(ctx, operate.MoveLeader(c.Group, c.To), fmt.Sprintf("%s leads group %d", c.To, c.Group), c.To)
+}
+
+type balanceCommand struct {
+	operationFlags
+}
+
+func (*balanceCommand) Help() string {
+	return "A leader that keeps its majority never moves by itself, so restarts and failures leave some nodes " +
+		"leading more than their share."
+}
+
+func (c *balanceCommand) Run(ctx context.Context) error {
+	return c.reach(ctx, operate.BalanceLeaders, "the leaders are spread evenly")
+}

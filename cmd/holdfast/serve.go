@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/node"
+	"github.com/tarrow/holdfast/internal/server"
+)
+
+type keygenCommand struct {
+	Out string `required:"" placeholder:"FILE" help:"Where to write the key. An existing file is never overwritten."`
+}
+
+func (c *keygenCommand) Run() error { return link.WriteKeyFile(c.Out) }
+
+// directoryFlags name a node and its data directory.
+type directoryFlags struct {
+	Cluster string `required:"" placeholder:"FILE" help:"The cluster file."`
+	Name    string `required:"" placeholder:"NAME" help:"This node's name in the cluster file."`
+	Data    string `required:"" placeholder:"DIR" help:"This node's data directory."`
+	SealDir string `placeholder:"DIR" help:"Where to keep the seal that vouches for the data directory. The default is memory that lasts until a reboot. Never name a place that is restored or rolled back together with the data."`
+}
+
+func (f directoryFlags) nodeOptions() node.Options {
+	return node.Options{
+		ClusterFile: f.Cluster, Name: f.Name, DataDir: f.Data, SealDir: f.SealDir,
+		Clock: node.SystemClock(), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+	}
+}
+
+type initCommand struct {
+	directoryFlags
+}
+
+func (*initCommand) Help() string {
+	return "Creates the directory if need be, and refuses one that holds data. Never run it again for a node " +
+		"that lost its disk, nor for an added node: `serve` on an empty directory rebuilds from the peers."
+}
+
+func (c *initCommand) Run() error { return node.Init(c.nodeOptions()) }
+
+type vouchCommand struct {
+	directoryFlags
+}
+
+func (*vouchCommand) Help() string {
+	return "After a reboot a node does not vote until its peers have proved it up to date. If too few peers " +
+		"will ever return, vouch for its disk and start it again. Vouching for a disk that was restored, " +
+		"rolled back or copied can lose acknowledged writes."
+}
+
+func (c *vouchCommand) Run() error { return node.Vouch(c.nodeOptions()) }
+
+type serveCommand struct {
+	directoryFlags
+	KeyFile      string `required:"" placeholder:"FILE" help:"The cluster key, from keygen."`
+	PasswordFile string `placeholder:"FILE" help:"Holds the password for clients and for operations over HTTP."`
+
+	ListenPeer   string `group:"Network" placeholder:"ADDRESS" help:"Bind this UDP address instead of the cluster file's, as behind NAT."`
+	ListenClient string `group:"Network" placeholder:"ADDRESS" help:"Bind this address for clients instead of the cluster file's."`
+	ListenHTTP   string `group:"Network" name:"listen-http" placeholder:"ADDRESS" help:"Bind this address for HTTP instead of the cluster file's."`
+
+	TLSCert         string `group:"Security" name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve clients and HTTP over TLS with this PEM certificate chain."`
+	TLSKey          string `group:"Security" name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's private key."`
+	TLSCA           string `group:"Security" name:"tls-ca" placeholder:"FILE" help:"The authority by which the dashboard trusts other nodes' certificates. The default is the system's."`
+	AllowNoPassword bool   `group:"Security" help:"Listen beyond loopback even without a password."`
+	AllowFlushAll   bool   `group:"Security" name:"allow-flushall" help:"Let clients run FLUSHALL."`
+
+	QuorumReads  bool  `group:"Tuning" help:"Confirm every read with a majority, for hosts whose clocks can freeze."`
+	SnapshotRate int64 `group:"Tuning" default:"64" placeholder:"MIB" help:"The most MiB a second to send when rebuilding other replicas (default ${default})."`
+	CacheSize    int64 `group:"Tuning" placeholder:"MIB" help:"MiB of memory for caching data, instead of the default."`
+
+	LogLevel  slog.Level `group:"Logging" default:"info" placeholder:"LEVEL" help:"debug, info (default), warn or error."`
+	LogFormat string     `group:"Logging" default:"text" enum:"text,json" placeholder:"FORMAT" help:"text (default) or json, on standard error."`
+}
+
+func (*serveCommand) Help() string {
+	return "A missing or empty data directory means that the node lost its disk, and it rebuilds from its " +
+		"peers. SIGTERM hands every lead to a peer, answers the requests in flight, and exits 0."
+}
+
+func (c *serveCommand) Run(ctx context.Context) error {
+	options, err := c.options()
+	if err != nil {
+		return err
+	}
+	return server.Run(ctx, options)
+}
+
+func (c *serveCommand) options() (server.Options, error) {
+	const mebibyte, most = 1 << 20, 1 << 30
+	if c.SnapshotRate < 1 || c.SnapshotRate > most || c.CacheSize < 0 || c.CacheSize > most {
+		return server.Options{}, fmt.Errorf("give --snapshot-rate and --cache-size in MiB, from 1 to %d", most)
+	}
+	key, err := link.ReadKeyFile(c.KeyFile)
+	if err != nil {
+		return server.Options{}, err
+	}
+	options := c.nodeOptions()
+	options.Key = key
+	options.ListenPeer = c.ListenPeer
+	options.QuorumReads = c.QuorumReads
+	options.SnapshotBytesPerSecond = c.SnapshotRate * mebibyte
+	options.CacheBytes = c.CacheSize * mebibyte
+	options.Logger = c.logger()
+	return server.Options{
+		Options: options, PasswordFile: c.PasswordFile,
+		ListenClient: c.ListenClient, ListenHTTP: c.ListenHTTP,
+		TLSCert: c.TLSCert, TLSKey: c.TLSKey, TLSCA: c.TLSCA,
+		AllowNoPassword: c.AllowNoPassword, AllowFlushAll: c.AllowFlushAll,
+	}, nil
+}
+
+func (c *serveCommand) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if c.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	return slog.New(handler).With("node", c.Name)
+}

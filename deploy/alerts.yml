@@ -1,0 +1,104 @@
+# Prometheus alert rules for nodes scraped under the job "holdfast".
+# Test them with: promtool test rules deploy/alerts_test.yml
+#
+# "page" means that clients are hurt, or would be by one more failure.
+# "ticket" means that Holdfast is hiding a fault from them.
+groups:
+  - name: holdfast
+    rules:
+      - alert: HoldfastNoLeader
+        expr: holdfast_replicas_without_leader > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} knows no leader for {{ $value }} groups; run holdfast doctor"
+
+      - alert: HoldfastBareMajority
+        expr: sum(holdfast_groups_at_bare_majority) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} groups cannot lose another voter; restart nothing"
+
+      - alert: HoldfastRequestsFailing
+        expr: |
+          sum(rate(holdfast_replies_total{result=~"TRYAGAIN|CLUSTERDOWN|UNKNOWN|OOM"}[2m]))
+            / sum(rate(holdfast_replies_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests fail"
+
+      - alert: HoldfastDiskFull
+        expr: holdfast_disk_full == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has a full disk"
+
+      - alert: HoldfastNodeDown
+        expr: up{job="holdfast"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      # A node that is down is left out: its links all look cut.
+      - alert: HoldfastLinksLossy
+        expr: |
+          avg by (from_zone, to_zone) (holdfast_link_loss_ratio and on (instance, peer) holdfast_peer_up == 1) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "zone {{ $labels.from_zone }} to zone {{ $labels.to_zone }} loses {{ $value | humanizePercentage }}"
+
+      - alert: HoldfastLinksRelayed
+        expr: |
+          sum by (from_zone, to_zone) (holdfast_link_relayed and on (instance, peer) holdfast_peer_up == 1) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} links from zone {{ $labels.from_zone }} to zone {{ $labels.to_zone }} are being routed around"
+
+      - alert: HoldfastPeerSilent
+        expr: count by (peer) (holdfast_peer_up == 0)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes cannot talk with {{ $labels.peer }} by any path"
+
+      - alert: HoldfastWritesSlow
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(holdfast_request_duration_seconds_bucket{kind="write"}[5m]))) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "the 99th percentile of writes takes {{ $value | humanizeDuration }}"
+
+      - alert: HoldfastDiskStalled
+        expr: holdfast_disk_stall_seconds > 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has a stalled disk"
+
+      - alert: HoldfastDiskFilling
+        expr: predict_linear(holdfast_disk_free_bytes[1h], 12 * 3600) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} will fill its disk within 12 hours"
+
+      - alert: HoldfastStillRecovering
+        expr: holdfast_replicas{role="recovering"} > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} replicas that still cannot vote"
+
+      - alert: HoldfastClockWrong
+        expr: abs(quantile by (peer) (0.5, holdfast_peer_clock_offset_seconds)) > 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "the clock of {{ $labels.peer }} is off by {{ $value | humanizeDuration }}"

@@ -1,0 +1,140 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
+)
+
+// ErrDenied means that a node refused the password, so a retry cannot help.
+var ErrDenied = errors.New("access denied")
+
+const (
+	// StepLimit is the longest that a leader works on one Step.
+	StepLimit = 8 * time.Second
+	// reportLimit is how long a node may take over its status or history. It
+	// leaves room for TCP to resend a few times on a link that loses packets.
+	reportLimit = 1500 * time.Millisecond
+
+	maxReportBytes = 32 << 20
+	maxErrorBytes  = 1 << 10
+)
+
+// Client calls the HTTP interface of any node. It is safe for concurrent use.
+type Client struct {
+	http     *http.Client
+	trust    *tls.Config
+	password string
+}
+
+// NewClient returns a client that uses TLS unless trust is nil. The password
+// may be empty, and is sent only with the requests that need it.
+func NewClient(password string, trust *tls.Config) *Client {
+	transport := &http.Transport{
+		TLSClientConfig: trust, TLSHandshakeTimeout: StepLimit, IdleConnTimeout: 10 * time.Second, DisableCompression: true,
+	}
+	return &Client{http: &http.Client{Transport: transport}, trust: trust, password: password}
+}
+
+// Status returns a node's status.
+func (c *Client) Status(ctx context.Context, n cluster.Node) (*Status, error) {
+	var status Status
+	if err := c.report(ctx, n, "/status", &status); err != nil {
+		return nil, err
+	}
+	if status.Node != n.Name {
+		return nil, fmt.Errorf("node %q answers at its address", status.Node)
+	}
+	return &status, nil
+}
+
+// NodeHistory returns the leader events that a node has seen within the last age.
+func (c *Client) NodeHistory(ctx context.Context, n cluster.Node, age time.Duration) ([]host.LeaderEvent, error) {
+	var events []host.LeaderEvent
+	err := c.report(ctx, n, "/history?age="+url.QueryEscape(age.String()), &events)
+	return events, err
+}
+
+func (c *Client) report(ctx context.Context, n cluster.Node, path string, into any) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, reportLimit, fmt.Errorf("no answer in %s", reportLimit))
+	defer cancel()
+	body, err := c.call(ctx, n, http.MethodGet, path, nil, "")
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	text, err := io.ReadAll(io.LimitReader(body, maxReportBytes))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, into)
+}
+
+// Take asks a group's leader to take one step, and returns once it has.
+func (c *Client) Take(ctx context.Context, leader cluster.Node, step Step) error {
+	ctx, cancel := context.WithTimeout(ctx, StepLimit+reportLimit)
+	defer cancel()
+	text, err := json.Marshal(step)
+	if err != nil {
+		return err
+	}
+	body, err := c.call(ctx, leader, http.MethodPost, "/steps", text, c.password)
+	if err != nil {
+		return err
+	}
+	return body.Close()
+}
+
+// Backup streams a group's data from its leader. A stream that the leader
+// could not finish ends in an error, never in io.EOF.
+func (c *Client) Backup(ctx context.Context, leader cluster.Node, group int) (io.ReadCloser, error) {
+	return c.call(ctx, leader, http.MethodGet, fmt.Sprintf("/backup/%d", group), nil, c.password)
+}
+
+func (c *Client) call(ctx context.Context, n cluster.Node, method, path string, body []byte, password string) (io.ReadCloser, error) {
+	scheme := "http://"
+	if c.trust != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, method, scheme+n.HTTP+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if password != "" {
+		request.SetBasicAuth("default", password)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, rootCause(err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // a part of the reason is better than none
+	reason := strings.TrimSpace(string(text))
+	if response.StatusCode == http.StatusUnauthorized {
+		return nil, fmt.Errorf("%w by %s: %s", ErrDenied, n.Name, reason)
+	}
+	return nil, errors.New(reason)
+}
+
+// rootCause drops the URL and addresses that wrap a network error, so that
+// nodes which fail in the same way can be reported together.
+func rootCause(err error) error {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err
+}

@@ -1,0 +1,66 @@
+package api
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/gateway"
+	"github.com/tarrow/holdfast/internal/node"
+)
+
+// Status is the reply to GET /status. It holds no keys, values or secrets.
+type Status struct {
+	node.Status
+	Version string `json:"version"`
+	// Roster is the Roster of the cluster file that the node now uses.
+	Roster  string        `json:"roster"`
+	Clients gateway.Stats `json:"clients"`
+}
+
+// Roster is a digest of a cluster file's settings and of all its nodes' names
+// and zones. Two files with one roster mean the same node by each node ID.
+func Roster(config *cluster.Config) string {
+	digest := sha256.New()
+	identity := config.Identity()
+	digest.Write(identity[:])
+	for _, n := range config.Nodes {
+		fmt.Fprintln(digest, n.Name, n.Zone)
+	}
+	return hex.EncodeToString(digest.Sum(nil)[:8])
+}
+
+// Action is what a Step does.
+type Action string
+
+// The actions of a Step.
+const (
+	AddLearner Action = "add-learner"
+	Promote    Action = "promote"
+	Remove     Action = "remove"
+	MoveLeader Action = "move-leader"
+)
+
+// Step is the body of POST /steps: one change to one group, made by its leader.
+type Step struct {
+	Group  int    `json:"group"`
+	Action Action `json:"action"`
+	// Node may be empty for MoveLeader, and then the leader picks its heir.
+	Node string `json:"node"`
+	// MembersIndex names the list of members that the step was planned for.
+	// The leader refuses the step if the list has changed since.
+	MembersIndex uint64 `json:"members_index"`
+}
+
+func (s Step) String() string {
+	switch {
+	case s.Action == AddLearner:
+		return fmt.Sprintf("group %d: add %s as a learner", s.Group, s.Node)
+	case s.Action == MoveLeader && s.Node == "":
+		return fmt.Sprintf("group %d: hand the lead over", s.Group)
+	case s.Action == MoveLeader:
+		return fmt.Sprintf("group %d: move the lead to %s", s.Group, s.Node)
+	}
+	return fmt.Sprintf("group %d: %s %s", s.Group, s.Action, s.Node)
+}

@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const (
+	manifestName = "manifest.json"
+	format       = 1
+)
+
+type manifest struct {
+	Format int `json:"format"`
+	// Begun is when the backup began: it holds every write acknowledged by then.
+	Begun time.Time `json:"begun"`
+	// Groups is indexed by group.
+	Groups []contents `json:"groups"`
+}
+
+// contents describes one group's file.
+type contents struct {
+	Bytes  int64  `json:"bytes"`
+	SHA256 string `json:"sha256"`
+}
+
+func groupPath(dir string, group int) string {
+	return filepath.Join(dir, fmt.Sprintf("group-%05d.snapshot", group))
+}
+
+func readManifest(dir string) (*manifest, error) {
+	text, err := os.ReadFile(filepath.Join(dir, manifestName))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a finished backup: %w", dir, err)
+	}
+	var m manifest
+	if err := json.Unmarshal(text, &m); err != nil {
+		return nil, fmt.Errorf("the manifest in %s is damaged; use another copy of the backup: %w", dir, err)
+	}
+	if m.Format != format {
+		return nil, fmt.Errorf("the backup in %s has format %d and this binary reads %d; use the version that made it", dir, m.Format, format)
+	}
+	return &m, nil
+}
+
+// measure copies a stream and describes what it held.
+func measure(to io.Writer, from io.Reader) (contents, error) {
+	digest := sha256.New()
+	size, err := io.Copy(io.MultiWriter(to, digest), from)
+	return contents{Bytes: size, SHA256: hex.EncodeToString(digest.Sum(nil))}, err
+}
+
+// save writes a stream to a file, so that the file is either whole and durable
+// or absent.
+func save(path string, from io.Reader) (contents, error) {
+	partial := path + ".partial"
+	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return contents{}, err
+	}
+	saved, err := measure(file, from)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return contents{}, errors.Join(err, os.Remove(partial))
+	}
+	if err := os.Rename(partial, path); err != nil {
+		return contents{}, err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return contents{}, err
+	}
+	return saved, errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+const (
+	// attempts and retryPause let one group ride out an election or two.
+	attempts   = 10
+	retryPause = 500 * time.Millisecond
+	// stallLimit ends a transfer from a leader that has frozen.
+	stallLimit = 30 * time.Second
+)
+
+// Take copies every group from its leader into dir, which must be empty or
+// missing. It copies one group at a time, to stay out of the clients' way.
+func Take(ctx context.Context, client *api.Client, config *cluster.Config, dir string, progress io.Writer) error {
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 { // any other trouble shows in MkdirAll or save
+		return fmt.Errorf("%s is not empty; give each backup a directory of its own", dir)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	m := manifest{Format: format, Begun: time.Now().UTC()}
+	source := &source{client: client, survey: client.Survey(ctx, config)}
+	for group := range config.Groups {
+		saved, err := source.copyGroup(ctx, group, groupPath(dir, group))
+		if err != nil {
+			return fmt.Errorf("back up group %d: %w; the backup in %s is unfinished", group, err, dir)
+		}
+		m.Groups = append(m.Groups, saved)
+		fmt.Fprintf(progress, "[%d/%d] group %d: saved %d bytes\n", group+1, config.Groups, group, saved.Bytes)
+	}
+	text, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	_, err = save(filepath.Join(dir, manifestName), bytes.NewReader(text))
+	return err
+}
+
+// source is the cluster being copied, and where its leaders were last seen.
+type source struct {
+	client *api.Client
+	survey *api.Survey
+}
+
+func (s *source) copyGroup(ctx context.Context, group int, path string) (contents, error) {
+	for attempt := 1; ; attempt++ {
+		saved, err := s.copyOnce(ctx, group, path)
+		_, local := errors.AsType[*fs.PathError](err)
+		if err == nil || local || errors.Is(err, api.ErrDenied) || ctx.Err() != nil || attempt == attempts {
+			return saved, err
+		}
+		time.Sleep(retryPause)
+		s.survey = s.client.Survey(ctx, s.survey.Cluster)
+	}
+}
+
+func (s *source) copyOnce(ctx context.Context, group int, path string) (contents, error) {
+	g := s.survey.Groups[group]
+	leader, err := s.survey.Cluster.Named(g.Leader)
+	if !g.Led || err != nil {
+		return contents{}, errors.New("no leader answers (see `holdfast doctor`)")
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(stallLimit, func() { cancel(fmt.Errorf("%s sent nothing for %s", leader.Name, stallLimit)) })
+	defer watchdog.Stop()
+	stream, err := s.client.Backup(ctx, leader, group)
+	if err != nil {
+		return contents{}, err
+	}
+	defer stream.Close()
+	return save(path, watched{stream, watchdog})
+}
+
+// watched puts a watchdog off for as long as a stream keeps moving.
+type watched struct {
+	stream   io.Reader
+	watchdog *time.Timer
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	w.watchdog.Reset(stallLimit)
+	return w.stream.Read(p)
+}

@@ -1,0 +1,84 @@
+// Polls the view while the page is visible, and draws it.
+
+import { drawLeaders, drawTraffic } from "./charts.js";
+import { byId, count, duration, html, unique } from "./dom.js";
+import { drawLinks } from "./links.js";
+
+const periodMs = 1000;
+const mostNodesNamed = 45;
+const nodeTones = { "ready": "good", "not ready": "warn", "unreachable": "bad", "retired": "idle" };
+
+function setVerdict(tone, text) {
+  byId("verdict").className = `pill ${tone}`;
+  byId("verdict").textContent = text;
+}
+
+function drawSummary(view) {
+  const led = view.groups.filter((group) => group.leader).length;
+  if (led < view.groups.length) setVerdict("bad", "some groups cannot serve");
+  else if (view.findings.length > 0) setVerdict("warn", "serving, with faults");
+  else setVerdict("good", "healthy");
+  byId("findings").replaceChildren(...view.findings.map((finding) =>
+    html("li", { class: finding.kind === "leaderless" ? "bad" : "warn" }, finding.text)));
+
+  const nodes = view.nodes.filter((node) => node.state !== "retired");
+  const now = view.traffic.at(-1);
+  byId("totals").replaceChildren(...Object.entries({
+    "nodes ready": `${nodes.filter((node) => node.state === "ready").length} of ${nodes.length}`,
+    "groups with a leader": `${led} of ${view.groups.length}`,
+    "requests a second": now ? count(now.reads.per_second + now.writes.per_second) : "–",
+    "failed a second": now ? count(now.failures) : "–",
+    "write p99": now?.writes.per_second ? duration(now.writes.p99_ns) : "–",
+  }).map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value))));
+}
+
+function drawNodes(view) {
+  const chip = (node) => html("span",
+    { class: `node ${nodeTones[node.state]}`, title: `${node.name}: ${node.state}; leads ${node.leads} of its ${node.replicas} groups. ${node.reason ?? ""}` },
+    view.nodes.length <= mostNodesNamed && [node.name, html("b", {}, String(node.leads))]);
+  byId("nodes").replaceChildren(...view.zones.map((zone) => html("div", {},
+    html("small", {}, `zone ${zone}`),
+    html("div", {}, view.nodes.filter((node) => node.zone === zone).map(chip)))));
+}
+
+// drawFaults offers the lab's faults. Outside the lab there are none.
+async function drawFaults() {
+  const faults = await (await fetch("dashboard/faults")).json();
+  byId("lab").hidden = faults.length === 0;
+  byId("faults").replaceChildren(...faults.map((fault, number) => {
+    const button = html("button", { "aria-pressed": fault.on }, fault.name);
+    button.onclick = async () => {
+      button.disabled = true;
+      const response = await fetch(`dashboard/faults/${number}`, {
+        method: fault.on ? "DELETE" : "PUT",
+        headers: { Authorization: `Basic ${btoa(`default:${location.hash.slice(1)}`)}` },
+      });
+      if (!response.ok) alert(await response.text());
+      drawFaults();
+    };
+    return button;
+  }));
+}
+
+async function refresh() {
+  const response = await fetch("dashboard/view.json", { signal: AbortSignal.timeout(10 * periodMs) });
+  const view = await response.json();
+  for (const list of ["findings", "links", "elections", "traffic"]) view[list] ??= [];
+  view.zones = unique(view.nodes.map((node) => node.zone)).sort();
+  view.zoneOf = new Map(view.nodes.map((node) => [node.name, node.zone]));
+  for (const draw of [drawSummary, drawLinks, drawNodes, drawTraffic, drawLeaders]) draw(view);
+}
+
+drawFaults();
+for (;;) {
+  const period = new Promise((resolve) => setTimeout(resolve, periodMs));
+  try {
+    if (!document.hidden) await refresh();
+    document.body.classList.remove("stale");
+  } catch (error) {
+    console.error(error);
+    document.body.classList.add("stale");
+    setVerdict("idle", "no answer from the node behind this page; try another");
+  }
+  await period;
+}

@@ -1,0 +1,131 @@
+package dashboard
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/admin/doctor"
+	"github.com/tarrow/holdfast/internal/admin/overview"
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+const (
+	// freshFor is a little under the page's own period, so one viewer always
+	// gets news and many share it.
+	freshFor = 900 * time.Millisecond
+	// unwatchedAfter is the gap between surveys that means nobody was looking.
+	unwatchedAfter = 10 * time.Second
+
+	maxPoints    = 150
+	maxElections = 2000
+	electionAge  = time.Hour
+)
+
+// view is all that the page shows.
+type view struct {
+	Time time.Time `json:"time"`
+	*overview.Overview
+	Findings  []doctor.Finding `json:"findings"`
+	Links     []direction      `json:"links"`
+	Elections []api.Event      `json:"elections"`
+	Traffic   []point          `json:"traffic"`
+}
+
+type direction struct {
+	api.Direction
+	Faulty bool `json:"faulty"`
+}
+
+func directions(survey *api.Survey) []direction {
+	var all []direction
+	for _, d := range survey.Directions() {
+		all = append(all, direction{d, doctor.Faulty(survey.Cluster, d)})
+	}
+	return all
+}
+
+// watcher gathers views, and remembers what the next one builds on.
+type watcher struct {
+	client  *api.Client
+	cluster func() *cluster.Config
+
+	mu      sync.Mutex
+	survey  *api.Survey
+	view    view
+	encoded []byte
+	// terms holds, by node, the sum of the terms that it led when its history
+	// was last fetched. Only a node whose sum has changed can have won since.
+	terms map[string]uint64
+}
+
+// current returns a view, as JSON, that is at most about a second old.
+func (w *watcher) current(ctx context.Context) (encoded []byte, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(w.view.Time) < freshFor {
+		return w.encoded, nil
+	}
+	// Other viewers share this survey, so it must outlive this one's request.
+	ctx = context.WithoutCancel(ctx)
+	// Nodes that answer at all do so at once, so the start is the survey's time.
+	now := time.Now()
+	survey := w.client.Survey(ctx, w.cluster())
+	traffic := w.view.Traffic
+	if elapsed := now.Sub(w.view.Time); elapsed < unwatchedAfter {
+		traffic = last(append(traffic, trafficBetween(w.survey, survey, now, elapsed)), maxPoints)
+	} else {
+		traffic = nil
+	}
+	w.survey, w.view = survey, view{
+		Time: now, Overview: overview.New(survey), Findings: doctor.Diagnose(survey),
+		Links: directions(survey), Elections: w.elections(ctx, survey), Traffic: traffic,
+	}
+	w.encoded, err = json.Marshal(w.view)
+	return w.encoded, err
+}
+
+// elections adds the newly won elections to those already known.
+func (w *watcher) elections(ctx context.Context, survey *api.Survey) []api.Event {
+	var winners []cluster.Node
+	for _, n := range survey.Cluster.Nodes {
+		if status := survey.Statuses[n.Name]; status != nil {
+			if sum, known := w.terms[n.Name]; !known || sum != termsLed(status) {
+				winners, w.terms[n.Name] = append(winners, n), termsLed(status)
+			}
+		}
+	}
+	events, unreachable := w.client.History(ctx, winners, electionAge)
+	for name := range unreachable {
+		delete(w.terms, name)
+	}
+	type election struct {
+		group int
+		term  uint64
+	}
+	seen := map[election]bool{}
+	events = slices.DeleteFunc(slices.Concat(w.view.Elections, events), func(e api.Event) bool {
+		key := election{e.Group, e.Term}
+		if e.Kind != "elected" || seen[key] || time.Since(e.Time) > electionAge {
+			return true
+		}
+		seen[key] = true
+		return false
+	})
+	slices.SortStableFunc(events, func(a, b api.Event) int { return a.Time.Compare(b.Time) })
+	return last(events, maxElections)
+}
+
+func termsLed(status *api.Status) (sum uint64) {
+	for _, g := range status.Groups {
+		if g.Role == "leader" {
+			sum += g.Term
+		}
+	}
+	return sum
+}
+
+func last[T any](items []T, most int) []T { return items[max(0, len(items)-most):] }

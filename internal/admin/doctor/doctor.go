@@ -1,0 +1,96 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// Finding is one thing that is wrong.
+type Finding struct {
+	// Kind is one of a few fixed words, for programs to match.
+	Kind string `json:"kind"`
+	Text string `json:"text"`
+}
+
+const (
+	looks   = 3
+	lookGap = time.Second
+)
+
+// Examine looks at a cluster a few times, and returns the latest findings of
+// each kind that it saw more than once. It takes about two seconds, and under
+// seven when nodes do not answer.
+func Examine(ctx context.Context, client *api.Client, config *cluster.Config) []Finding {
+	pace := time.NewTicker(lookGap)
+	defer pace.Stop()
+	surveys := []*api.Survey{client.Survey(ctx, config)}
+	for len(surveys) < looks {
+		<-pace.C
+		surveys = append(surveys, client.Survey(ctx, config))
+	}
+	first, latest := surveys[0], surveys[looks-1]
+	r := &report{Survey: latest, findings: lasting(surveys)}
+	r.overload(first)
+	r.clientPorts(client.PingClientPorts(ctx, latest))
+	return r.findings
+}
+
+// lasting returns, newest survey first, the findings of each kind that shows in
+// two surveys or more. Wording may differ between surveys, but the kind does not.
+func lasting(surveys []*api.Survey) []Finding {
+	sightings, newest := map[string]int{}, map[string]int{}
+	diagnoses := make([][]Finding, len(surveys))
+	for i, survey := range surveys {
+		diagnoses[i] = Diagnose(survey)
+		for _, finding := range diagnoses[i] {
+			if at, seen := newest[finding.Kind]; !seen || at != i {
+				sightings[finding.Kind]++
+				newest[finding.Kind] = i
+			}
+		}
+	}
+	kept := []Finding{}
+	for i, findings := range slices.Backward(diagnoses) {
+		for _, finding := range findings {
+			if sightings[finding.Kind] > 1 && newest[finding.Kind] == i {
+				kept = append(kept, finding)
+			}
+		}
+	}
+	return kept
+}
+
+// Diagnose returns what one survey shows to be wrong, the most urgent first.
+func Diagnose(s *api.Survey) []Finding {
+	r := &report{Survey: s}
+	if len(s.Statuses) == 0 {
+		r.unreachable() // and nothing else can be known
+		return r.findings
+	}
+	r.leaderless()
+	r.unreachable()
+	r.links()
+	r.disks()
+	r.clocks()
+	r.recovering()
+	r.margins()
+	r.lag()
+	r.membership()
+	r.rosters()
+	return r.findings
+}
+
+// report collects the findings about one survey.
+type report struct {
+	*api.Survey
+	findings []Finding
+}
+
+func (r *report) add(kind, format string, args ...any) {
+	r.findings = append(r.findings, Finding{Kind: kind, Text: fmt.Sprintf(format, args...)})
+}

@@ -1,0 +1,78 @@
+package doctor
+
+import (
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+)
+
+// lagLimit is several seconds of a busy group's entries.
+const lagLimit = 5000
+
+// groupsWhere returns the groups for which test is true.
+func (r *report) groupsWhere(test func(api.Group) bool) []int {
+	var ids []int
+	for _, g := range r.Groups {
+		if test(g) {
+			ids = append(ids, g.ID)
+		}
+	}
+	return ids
+}
+
+func (r *report) leaderless() {
+	ids := r.groupsWhere(func(g api.Group) bool { return g.Leader == "" })
+	if len(ids) == 0 {
+		return
+	}
+	first, cause := r.Groups[ids[0]], "none of its replicas answers"
+	if len(first.Replicas) > 0 {
+		cause = first.Waiting
+	}
+	r.add("leaderless", "%s no leader and cannot serve; group %d: %s", groupsThat(ids, "has", "have"), first.ID, cause)
+}
+
+func (r *report) recovering() {
+	waiting := ""
+	names := r.where(func(s *api.Status) bool {
+		for _, g := range s.Groups {
+			if g.Role == "recovering" {
+				waiting = g.Waiting
+				return true
+			}
+		}
+		return false
+	})
+	if len(names) > 0 {
+		r.add("recovering", "%s replicas that are recovering and cannot vote yet: %s", r.nodesThat(names, "has", "have"), waiting)
+	}
+}
+
+// margins names the groups that have lost every voter they can spare.
+func (r *report) margins() {
+	ids := r.groupsWhere(func(g api.Group) bool { return api.HasBareMajority(g.GroupStatus) })
+	if len(ids) > 0 {
+		r.add("no-margin", "%s down to a bare majority; restart nothing until that is mended", groupsThat(ids, "is", "are"))
+	}
+}
+
+func (r *report) lag() {
+	lag := map[string]uint64{}
+	for _, g := range r.Groups {
+		for _, follower := range g.Followers {
+			if !follower.Recovering && slices.Contains(g.Voters, follower.Node) {
+				lag[follower.Node] = max(lag[follower.Node], follower.Lag)
+			}
+		}
+	}
+	if names := r.where(func(s *api.Status) bool { return lag[s.Node] > lagLimit }); len(names) > 0 {
+		r.add("lag", "%s more than %d entries behind a leader", r.nodesThat(names, "is", "are"), lagLimit)
+	}
+}
+
+func (r *report) membership() {
+	ids := r.groupsWhere(func(g api.Group) bool { return len(g.Learners) > 0 || len(g.Voters) > r.Cluster.Replicas })
+	if len(ids) > 0 {
+		r.add("moving", "%s moving a replica; if no add, drain or replace is running, run it again to finish", groupsThat(ids, "is", "are"))
+	}
+}

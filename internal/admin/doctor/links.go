@@ -1,0 +1,192 @@
+package doctor
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+const (
+	lossLimit = 0.05
+	// A cause is named if this share of its links shows the symptom. Loss is
+	// estimated from samples, so a few links always look better than they are.
+	explainedShare = 0.75
+)
+
+// A symptom is one way for a direction of a link to be bad.
+type symptom struct {
+	kind  string
+	shows func(api.Direction) bool
+	// says finishes a sentence about the directions that show it.
+	says func([]api.Direction) string
+}
+
+func symptoms(config *cluster.Config) []symptom {
+	// A commit takes two such delays, and so a third of the timeout.
+	delayLimit := config.ElectionTimeout / 6
+	return []symptom{{
+		"link-cut",
+		func(d api.Direction) bool { return d.Cut },
+		func([]api.Direction) string { return "is cut" },
+	}, {
+		"link-large-loss",
+		func(d api.Direction) bool { return !d.Cut && d.DropsLarge },
+		func([]api.Direction) string { return "loses large packets but not small ones (check the MTU)" },
+	}, {
+		"link-loss",
+		func(d api.Direction) bool { return !d.Cut && d.Loss >= lossLimit },
+		func(bad []api.Direction) string {
+			return fmt.Sprintf("loses %.0f%%", 100*mean(bad, func(d api.Direction) float64 { return d.Loss }))
+		},
+	}, {
+		"link-delay",
+		func(d api.Direction) bool { return !d.Cut && d.Delay >= delayLimit },
+		func(bad []api.Direction) string {
+			delay := mean(bad, func(d api.Direction) float64 { return float64(d.Delay) })
+			return fmt.Sprint("delays packets by ", roughly(time.Duration(delay)))
+		},
+	}}
+}
+
+// Faulty reports whether a direction is bad enough to be part of a finding.
+func Faulty(config *cluster.Config, d api.Direction) bool {
+	return slices.ContainsFunc(symptoms(config), func(s symptom) bool { return s.shows(d) })
+}
+
+func mean(directions []api.Direction, of func(api.Direction) float64) float64 {
+	var sum float64
+	for _, d := range directions {
+		sum += of(d)
+	}
+	return sum / float64(len(directions))
+}
+
+func (r *report) links() {
+	heard := r.heard()
+	down := func(name string) bool { return r.Statuses[name] == nil && !heard[name] }
+	// A node that is down is a finding of its own, and says nothing of the network.
+	measured := slices.DeleteFunc(r.Directions(), func(d api.Direction) bool { return down(d.From) || down(d.To) })
+	for _, symptom := range symptoms(r.Cluster) {
+		for _, c := range r.explain(measured, symptom.shows) {
+			r.add(symptom.kind, "%s %s%s", c.name, symptom.says(c.directions), r.detours(c.directions))
+		}
+	}
+}
+
+// A cause is a part of the network, with the bad directions that it explains.
+type cause struct {
+	name       string
+	directions []api.Direction
+}
+
+// suspects names the parts of the network that a direction belongs to. The
+// earlier is blamed when two explain as much.
+func (r *report) suspects(d api.Direction) []string {
+	names := []string{r.zonePair(d), "everything sent to " + d.To, "everything sent by " + d.From, "every link"}
+	if r.Zones[d.From] != r.Zones[d.To] {
+		names = slices.Insert(names, 3, "every link between zones")
+	}
+	return names
+}
+
+func (r *report) zonePair(d api.Direction) string {
+	if r.Zones[d.From] == r.Zones[d.To] {
+		return "traffic inside zone " + r.Zones[d.From]
+	}
+	return fmt.Sprintf("zone %s to zone %s", r.Zones[d.From], r.Zones[d.To])
+}
+
+// explain covers the bad directions with as few causes as it can, greedily.
+func (r *report) explain(measured []api.Direction, bad func(api.Direction) bool) []cause {
+	size, badSize := map[string]float64{}, map[string]float64{}
+	var left []api.Direction
+	for _, d := range measured {
+		for _, suspect := range r.suspects(d) {
+			if size[suspect]++; bad(d) {
+				badSize[suspect]++
+			}
+		}
+		if bad(d) {
+			left = append(left, d)
+		}
+	}
+	guilty := func(suspect string) bool { return badSize[suspect] >= explainedShare*size[suspect] }
+	var causes []cause
+	for {
+		widest := r.widest(left, guilty)
+		if len(widest.directions) < 2 {
+			return append(causes, r.scattered(left)...)
+		}
+		causes = append(causes, widest)
+		left = slices.DeleteFunc(left, func(d api.Direction) bool { return slices.Contains(r.suspects(d), widest.name) })
+	}
+}
+
+// widest returns the guilty suspect that explains the most directions.
+func (r *report) widest(directions []api.Direction, guilty func(string) bool) cause {
+	explained := map[string][]api.Direction{}
+	var order []string
+	for _, d := range directions {
+		for _, suspect := range r.suspects(d) {
+			if guilty(suspect) {
+				order = append(order, suspect)
+				explained[suspect] = append(explained[suspect], d)
+			}
+		}
+	}
+	var best cause
+	for _, suspect := range order {
+		if len(explained[suspect]) > len(best.directions) {
+			best = cause{suspect, explained[suspect]}
+		}
+	}
+	return best
+}
+
+// scattered reports the directions with no common cause, by pair of zones.
+func (r *report) scattered(directions []api.Direction) []cause {
+	byZones := map[string][]api.Direction{}
+	for _, d := range directions {
+		byZones[r.zonePair(d)] = append(byZones[r.zonePair(d)], d)
+	}
+	var causes []cause
+	for _, zones := range slices.Sorted(maps.Keys(byZones)) {
+		var names []string
+		for _, d := range byZones[zones] {
+			names = append(names, d.From+" to "+d.To)
+		}
+		name := agree(len(names), "the link from ", "each of the links from ") + list(names) + " (" + zones + ")"
+		causes = append(causes, cause{name, byZones[zones]})
+	}
+	return causes
+}
+
+// detours says how many groups' traffic avoids the given directions, and how.
+func (r *report) detours(directions []api.Direction) string {
+	relays := map[[2]string]string{}
+	for _, d := range directions {
+		if d.Via != "" {
+			relays[[2]string{d.From, d.To}] = d.Via
+		}
+	}
+	zones := map[string]bool{}
+	routed := r.groupsWhere(func(g api.Group) (detoured bool) {
+		for _, voter := range g.Voters {
+			for _, relay := range []string{relays[[2]string{g.Leader, voter}], relays[[2]string{voter, g.Leader}]} {
+				if relay != "" {
+					zones[r.Zones[relay]], detoured = true, true
+				}
+			}
+		}
+		return detoured
+	})
+	if len(routed) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d %s routed through %s %s", len(routed), agree(len(routed), "group is", "groups are"),
+		agree(len(zones), "zone", "zones"), list(slices.Sorted(maps.Keys(zones))))
+}

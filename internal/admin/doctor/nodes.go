@@ -1,0 +1,130 @@
+package doctor
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+)
+
+const (
+	// heardWithin is many heartbeats, so a peer silent for longer is not just unlucky.
+	heardWithin = time.Second
+	stallLimit  = 500 * time.Millisecond
+	// clockLimit is far more than NTP leaves, and more than any link's delay explains.
+	clockLimit = 2 * time.Second
+)
+
+func (r *report) unreachable() {
+	heard := r.heard()
+	silent, hidden := map[string]string{}, map[string]string{}
+	for name, reason := range r.Unreachable {
+		if heard[name] {
+			hidden[name] = reason
+		} else if !r.Retired(name) {
+			silent[name] = reason
+		}
+	}
+	r.eachReason(silent, func(names []string, reason string) {
+		r.add("unreachable", "%s not answer (%s); start what is down, or use `holdfast replace`", r.nodesThat(names, "does", "do"), reason)
+	})
+	r.eachReason(hidden, func(names []string, reason string) {
+		r.add("unreachable", "%s not answer over HTTP (%s), though still heard by peers", r.nodesThat(names, "does", "do"), reason)
+	})
+}
+
+// heard returns the nodes whose heartbeats reach some node that answered.
+func (r *report) heard() map[string]bool {
+	heard := map[string]bool{}
+	for _, status := range r.Statuses {
+		for _, peer := range status.Peers {
+			heard[peer.Node] = heard[peer.Node] || peer.Silence < heardWithin
+		}
+	}
+	return heard
+}
+
+// eachReason visits together the nodes that share a reason.
+func (r *report) eachReason(reasons map[string]string, visit func(names []string, reason string)) {
+	names := map[string][]string{}
+	for _, n := range r.Cluster.Nodes {
+		if reason, has := reasons[n.Name]; has {
+			names[reason] = append(names[reason], n.Name)
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(names)) {
+		visit(names[reason], reason)
+	}
+}
+
+func (r *report) clientPorts(failures map[string]string) {
+	r.eachReason(failures, func(names []string, reason string) {
+		r.add("client-port", "%s not answer on the client port (%s)", r.nodesThat(names, "does", "do"), reason)
+	})
+}
+
+// where returns the answering nodes for which test is true.
+func (r *report) where(test func(*api.Status) bool) []string {
+	var names []string
+	for _, status := range r.Answers() {
+		if test(status) {
+			names = append(names, status.Node)
+		}
+	}
+	return names
+}
+
+func (r *report) disks() {
+	if full := r.where(func(s *api.Status) bool { return s.Disk.Full }); len(full) > 0 {
+		r.add("disk-full", "%s a full disk; free some space, and writing resumes by itself", r.nodesThat(full, "has", "have"))
+	}
+	var longest time.Duration
+	stalled := r.where(func(s *api.Status) bool {
+		longest = max(longest, s.Disk.Stall)
+		return s.Disk.Stall > stallLimit && !s.Disk.Full
+	})
+	if len(stalled) > 0 {
+		r.add("disk-stall", "%s a stalled disk: a write has waited %s to be synced", r.nodesThat(stalled, "has", "have"), roughly(longest))
+	}
+}
+
+// clocks compares each node with the median of its own clock and its peers', so
+// that only the odd ones out are named.
+func (r *report) clocks() {
+	errors := map[string]string{}
+	for name, status := range r.Statuses {
+		offsets := []time.Duration{0}
+		for _, peer := range status.Peers {
+			if peer.Silence < heardWithin {
+				offsets = append(offsets, peer.ClockOffset)
+			}
+		}
+		slices.Sort(offsets)
+		if median := offsets[len(offsets)/2]; median > clockLimit {
+			errors[name] = median.Round(time.Second).String() + " behind"
+		} else if median = offsets[(len(offsets)-1)/2]; median < -clockLimit {
+			errors[name] = (-median).Round(time.Second).String() + " ahead of"
+		}
+	}
+	r.eachReason(errors, func(names []string, reason string) {
+		r.add("clock", "%s a clock %s the others; check time synchronisation there", r.nodesThat(names, "has", "have"), reason)
+	})
+}
+
+func (r *report) rosters() {
+	roster := api.Roster(r.Cluster)
+	if others := r.where(func(s *api.Status) bool { return s.Roster != roster }); len(others) > 0 {
+		r.add("cluster-file", "%s a different cluster file from this one; copy the newest to every node", r.nodesThat(others, "has", "have"))
+	}
+}
+
+func (r *report) overload(earlier *api.Survey) {
+	shedding := r.where(func(s *api.Status) bool {
+		before := earlier.Statuses[s.Node]
+		return before != nil && s.Counters.Shed > before.Counters.Shed
+	})
+	if len(shedding) > 0 {
+		r.add("overload", "%s overloaded, and answering some requests with TRYAGAIN", r.nodesThat(shedding, "is", "are"))
+	}
+}

@@ -1,0 +1,68 @@
+package admin
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/admin/dashboard"
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/gateway"
+	"github.com/tarrow/holdfast/internal/host"
+	"github.com/tarrow/holdfast/internal/node"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// Node is what the interface needs of a *node.Node.
+type Node interface {
+	Status() node.Status
+	Topology() *node.Topology
+	LeaderEvents() []host.LeaderEvent
+	Change(context.Context, cluster.GroupID, replica.Change) error
+	MoveLeader(context.Context, cluster.GroupID, cluster.NodeID) error
+	Backup(context.Context, cluster.GroupID, io.Writer) error
+}
+
+// Options configure a node's HTTP interface.
+type Options struct {
+	Node        Node
+	ClientStats func() gateway.Stats
+	// Peers is how the dashboard reaches the other nodes.
+	Peers    *api.Client
+	Password string
+	Version  string
+	Logger   *slog.Logger
+}
+
+type handler struct {
+	Options
+	sampling sync.Mutex
+	latest   *sample
+}
+
+// NewHandler returns the HTTP interface of a node.
+func NewHandler(o Options) http.Handler {
+	h := &handler{Options: o, latest: &sample{}}
+	board := dashboard.NewHandler(dashboard.Options{
+		Client:  o.Peers,
+		Cluster: func() *cluster.Config { return o.Node.Topology().Cluster },
+	})
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /status", h.status)
+	mux.HandleFunc("GET /readyz", h.ready)
+	mux.HandleFunc("GET /history", h.history)
+	mux.Handle("GET /metrics", h.metrics())
+	mux.Handle("GET /{$}", board)
+	mux.Handle("GET /dashboard/", board)
+	mux.HandleFunc("POST /steps", api.Guard(o.Password, h.step))
+	mux.HandleFunc("GET /backup/{group}", api.Guard(o.Password, h.backup))
+	mux.HandleFunc("GET /debug/pprof/", api.Guard(o.Password, pprof.Index))
+	mux.HandleFunc("GET /debug/pprof/profile", api.Guard(o.Password, pprof.Profile))
+	mux.HandleFunc("GET /debug/pprof/trace", api.Guard(o.Password, pprof.Trace))
+	// A browser that remembers the password must not lend it to another site.
+	return http.NewCrossOriginProtection().Handler(mux)
+}

@@ -1,0 +1,159 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/gateway"
+	"github.com/tarrow/holdfast/internal/link"
+)
+
+const maxScrapes = 4
+
+func (h *handler) metrics() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{h}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
+}
+
+// collector derives every metric from the node's status at the time of a
+// scrape. No label names a group or a key: each takes a few fixed values, or
+// one for each peer that shares a group with this node.
+type collector struct{ *handler }
+
+// Describe sends nothing, which lets Collect define each metric where it reads it.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	status, config := c.sample().status, c.Node.Topology().Cluster
+	s := scrape{out: out}
+	s.with("name", status.Node).with("zone", status.Zone).with("version", status.Version).gauge("node_info", "Always 1; the labels describe the node.", 1)
+	s.replicas(status)
+	s.clients(status)
+	s.disk(status)
+	for _, peer := range status.Peers {
+		of := s.with("peer", peer.Node)
+		of.gauge("peer_up", "1 if this node and the peer hear each other, by any path.", oneIf(peer.TwoWay))
+		of.gauge("peer_clock_offset_seconds", "How far the peer's wall clock is ahead of this node's.", peer.ClockOffset.Seconds())
+	}
+	for _, l := range status.Links {
+		s.link(config, status.Zone, l)
+	}
+}
+
+func (s scrape) replicas(status *api.Status) {
+	roles := map[string]float64{"leader": 0, "follower": 0, "candidate": 0, "learner": 0, "recovering": 0}
+	var leaderless, bare, unapplied float64
+	var lag uint64
+	for _, g := range status.Groups {
+		roles[g.Role]++
+		leaderless += oneIf(g.Leader == "")
+		bare += oneIf(api.HasBareMajority(g))
+		unapplied += max(0, float64(g.Commit)-float64(g.Applied))
+		for _, follower := range g.Followers {
+			lag = max(lag, follower.Lag)
+		}
+	}
+	for role, count := range roles {
+		s.with("role", role).gauge("replicas", "Replicas on this node.", count)
+	}
+	s.gauge("replicas_without_leader", "Replicas on this node that know no leader.", leaderless)
+	s.gauge("groups_at_bare_majority", "Groups led by this node that cannot lose another voter.", bare)
+	s.gauge("follower_lag_entries", "The most committed entries that any follower of this node lacks.", float64(lag))
+	s.gauge("unapplied_entries", "Committed entries that this node has yet to apply.", unapplied)
+	s.counter("elections_total", "Elections that this node has won.", status.Counters.Elections)
+}
+
+func (s scrape) clients(status *api.Status) {
+	clients, counters := status.Clients, status.Counters
+	s.gauge("client_connections", "Open client connections.", float64(clients.Connections))
+	s.counter("client_connections_rejected_total", "Connections refused for being too many.", clients.Rejected)
+	s.counter("client_connections_evicted_total", "Connections closed for stalling.", clients.Evicted)
+	for word, count := range clients.Replies {
+		s.with("result", word).counter("replies_total", "Replies to clients, by an error's first word, or OK.", count)
+	}
+	s.with("kind", "read").latencies(clients.Reads)
+	s.with("kind", "write").latencies(clients.Writes)
+	s.counter("requests_forwarded_total", "Requests passed to another node.", counters.Forwarded)
+	s.counter("requests_resent_total", "Requests passed on again, as after an election.", counters.Resent)
+	s.counter("requests_joined_total", "Duplicates that joined a request in flight.", counters.Joined)
+	s.counter("requests_shed_total", "Requests refused because of overload.", counters.Shed)
+	const readsHelp = "Reads served as leader, by what proved them fresh."
+	s.with("proof", "lease").counter("reads_total", readsHelp, counters.LeaseReads)
+	s.with("proof", "quorum").counter("reads_total", readsHelp, counters.QuorumReads)
+}
+
+func (s scrape) disk(status *api.Status) {
+	disk := status.Disk
+	s.gauge("disk_full", "1 while free space is under the reserve.", oneIf(disk.Full))
+	s.gauge("disk_stall_seconds", "The age of the oldest write that is not yet synced.", disk.Stall.Seconds())
+	s.gauge("disk_free_bytes", "Free space on the data directory's volume.", float64(disk.FreeBytes))
+	s.gauge("disk_log_bytes", "The size of the log.", float64(disk.LogBytes))
+	s.gauge("disk_data_bytes", "The size of the data.", float64(disk.DataBytes))
+	s.gauge("disk_compaction_debt_bytes", "Data that has yet to be compacted.", float64(disk.CompactionDebt))
+	s.counter("disk_synced_bytes_total", "Bytes synced to the log.", disk.SyncedBytes)
+	syncs := s.describe("disk_sync_duration_seconds", "Time spent syncing the log.")
+	s.out <- prometheus.MustNewConstSummary(syncs, disk.Syncs, disk.SyncTime.Seconds(), nil, s.values...)
+}
+
+// link reports only the direction away from this node. The peer reports the other.
+func (s scrape) link(config *cluster.Config, zone string, l link.Status) {
+	peer, _ := config.Node(l.Peer) // a peer that the file lacks is in no zone
+	s = s.with("peer", config.Name(l.Peer)).with("from_zone", zone).with("to_zone", peer.Zone)
+	s.gauge("link_loss_ratio", "The share of packets lost on the direct link to the peer; 1 if it is cut.", l.Out.Loss)
+	s.gauge("link_delay_seconds", "The one-way delay of the direct link to the peer.", l.Out.Delay.Seconds())
+	s.gauge("link_drops_large", "1 if the direct link to the peer loses large packets and passes small ones.", oneIf(l.Out.DropsLarge))
+	s.gauge("link_relayed", "1 if messages to the peer go through a third node.", oneIf(l.Relay != 0))
+	s.counter("link_sent_bytes_total", "Bytes sent to the peer.", l.BytesSent)
+	s.counter("link_sent_packets_total", "Packets sent to the peer.", l.PacketsSent)
+	s.counter("link_resent_packets_total", "Packets sent again after a loss.", l.Resends)
+	s.counter("link_copied_packets_total", "Extra copies sent in advance of a loss.", l.Copies)
+	s.counter("link_rejected_packets_total", "Packets that claimed to be from the peer and could not prove it.", l.Rejected)
+}
+
+// scrape emits metrics that share some labels.
+type scrape struct {
+	out            chan<- prometheus.Metric
+	labels, values []string
+}
+
+func (s scrape) with(label, value string) scrape {
+	return scrape{s.out, append(slices.Clip(s.labels), label), append(slices.Clip(s.values), value)}
+}
+
+func (s scrape) describe(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("holdfast_"+name, help, s.labels, nil)
+}
+
+func (s scrape) gauge(name, help string, value float64) {
+	s.out <- prometheus.MustNewConstMetric(s.describe(name, help), prometheus.GaugeValue, value, s.values...)
+}
+
+func (s scrape) counter(name, help string, value uint64) {
+	s.out <- prometheus.MustNewConstMetric(s.describe(name, help), prometheus.CounterValue, float64(value), s.values...)
+}
+
+func (s scrape) latencies(h gateway.Histogram) {
+	var total uint64
+	buckets := map[float64]uint64{}
+	for i, count := range h.Counts {
+		if total += count; i < len(h.Bounds) {
+			buckets[h.Bounds[i].Seconds()] = total
+		}
+	}
+	description := s.describe("request_duration_seconds", "Time from a data command's arrival to its answer.")
+	s.out <- prometheus.MustNewConstHistogram(description, total, h.Sum.Seconds(), buckets, s.values...)
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

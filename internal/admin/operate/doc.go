@@ -1,0 +1,14 @@
+// Package operate changes where replicas and leaders are while a cluster
+// serves: it adds, drains and replaces nodes, and moves leaders.
+//
+// It keeps no state. Each round surveys the cluster, works out from that alone
+// the next step for a few groups, and asks their leaders to take it. So an
+// interrupted operation is resumed by running it again, from any machine.
+//
+// A replica always moves in three steps: the new node joins as a learner, is
+// promoted once it has caught up, and only then is the old one removed. A
+// group thus never has fewer copies than it should. This package keeps the
+// zone rule; each leader refuses any step that would cost it its majority.
+//
+// It imports api and cluster.
+package operate

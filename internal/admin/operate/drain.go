@@ -1,0 +1,91 @@
+package operate
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+)
+
+// Drain is met when a node, live or dead, holds no replica. Each goes to the
+// least loaded node that the zone rule allows.
+func Drain(name string) Goal {
+	return vacate(name, func(s *api.Survey, g api.Group, held map[string]int) (string, error) {
+		best := ""
+		for _, status := range s.Answers() {
+			to := status.Node
+			// A node that holds nothing has been drained, perhaps to be switched off.
+			fits := held[to] > 0 && !g.Has(to) && keepsZoneRule(s, g, name, to)
+			if fits && (best == "" || held[to] < held[best]) {
+				best = to
+			}
+		}
+		for _, learner := range g.Learners {
+			if keepsZoneRule(s, g, name, learner) {
+				return learner, nil // the choice of an earlier round
+			}
+		}
+		if best == "" {
+			return "", fmt.Errorf("no serving node can take group %d from %s and keep the zone rule; start a new node in zone %s and use `holdfast replace`", g.ID, name, s.Zones[name])
+		}
+		return best, nil
+	})
+}
+
+// Replace is met when every replica of one node, live or dead, is on another.
+func Replace(from, to string) Goal {
+	return vacate(from, func(s *api.Survey, g api.Group, _ map[string]int) (string, error) {
+		if slices.Contains(g.Voters, to) {
+			return "", fmt.Errorf("%s votes in group %d already, so it cannot also stand in for %s; name a new node, or use `holdfast drain`", to, g.ID, from)
+		}
+		if !keepsZoneRule(s, g, from, to) {
+			return "", fmt.Errorf("%s in the place of %s would give zone %s too many of group %d's votes; use a node in zone %s", to, from, s.Zones[to], g.ID, s.Zones[from])
+		}
+		return to, nil
+	})
+}
+
+// vacate moves every replica off a node, each to the node that choose names.
+func vacate(name string, choose func(s *api.Survey, g api.Group, held map[string]int) (string, error)) Goal {
+	return func(s *api.Survey) ([]Task, error) {
+		held, _ := s.Load()
+		var tasks []Task
+		for _, g := range s.Groups {
+			switch {
+			case !g.Led:
+				// Only a leader can say for sure that the node is no member.
+				tasks = append(tasks, leaderless(g))
+			case !g.Has(name):
+			case slices.Contains(g.Learners, name):
+				tasks = append(tasks, remove(g, name))
+			case len(g.Voters) > s.Cluster.Replicas:
+				if !isSurplus(s, g, name) {
+					return nil, fmt.Errorf("group %d is part of the way through another change; run that command again to finish it first", g.ID)
+				}
+				tasks = append(tasks, remove(g, name))
+			default:
+				to, err := choose(s, g, held)
+				if err != nil {
+					return nil, err
+				}
+				if !g.Has(to) {
+					held[to]++
+				}
+				tasks = append(tasks, moveReplica(s, g, name, to))
+			}
+		}
+		return tasks, nil
+	}
+}
+
+// isSurplus reports whether a group with too many voters may lose this one:
+// no other zone may be left over the limit, unless this one is as full.
+func isSurplus(s *api.Survey, g api.Group, name string) bool {
+	counts := votersByZone(s, g.Voters)
+	for _, count := range counts {
+		if count > max(counts[s.Zones[name]], s.Cluster.ZoneLimit(len(g.Voters)-1)) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,54 @@
+package operate
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+)
+
+// MoveLeader is met when the named node leads a group.
+func MoveLeader(group int, to string) Goal {
+	return func(s *api.Survey) ([]Task, error) {
+		if group < 0 || group >= len(s.Groups) {
+			return nil, fmt.Errorf("there is no group %d; give a number from 0 to %d", group, len(s.Groups)-1)
+		}
+		switch g := s.Groups[group]; {
+		case g.Led && g.Leader == to:
+			return nil, nil
+		case g.Led && !slices.Contains(g.Voters, to):
+			return nil, fmt.Errorf("%s does not vote in group %d; choose one of %v", to, group, g.Voters)
+		default:
+			return []Task{step(g, api.MoveLeader, to)}, nil
+		}
+	}
+}
+
+// BalanceLeaders is met when no leader has a healthy follower that leads at
+// least two groups fewer than it does. Every move lowers the sum of the squares
+// of the counts, so the moves come to an end.
+func BalanceLeaders(s *api.Survey) ([]Task, error) {
+	_, led := s.Load()
+	var tasks []Task
+	for _, g := range s.Groups {
+		if !g.Led {
+			tasks = append(tasks, leaderless(g))
+			continue
+		}
+		heir := g.Leader
+		for _, follower := range g.Followers {
+			healthy := follower.Supporting && g.Replicas[follower.Node].Ready && slices.Contains(g.Voters, follower.Node)
+			if healthy && led[follower.Node] < led[heir] {
+				heir = follower.Node
+			}
+		}
+		if led[g.Leader] >= led[heir]+2 {
+			led[g.Leader]--
+			led[heir]++
+			task := step(g, api.MoveLeader, heir)
+			task.Begun = false // so that only a few groups pause at a time
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks, nil
+}

@@ -1,0 +1,105 @@
+package operate
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+)
+
+// A Goal works out what is left to do in a cluster. It is a pure function. An
+// error means that the goal cannot be met, however long one waits.
+type Goal func(*api.Survey) ([]Task, error)
+
+// Task is the next thing to happen in a group that has yet to meet a goal.
+type Task struct {
+	Group int
+	// Step is set if there is one to take. Otherwise Wait says why not.
+	Step api.Step
+	Wait string
+	// Begun means that the group is part of the way through moving a replica.
+	Begun bool
+	// Copying means that the wait is for a snapshot, which may take hours.
+	Copying bool
+}
+
+func step(g api.Group, action api.Action, name string) Task {
+	if !g.Led {
+		return leaderless(g)
+	}
+	return Task{
+		Group: g.ID, Begun: action != api.AddLearner,
+		Step: api.Step{Group: g.ID, Action: action, Node: name, MembersIndex: g.MembersIndex},
+	}
+}
+
+func leaderless(g api.Group) Task {
+	return Task{Group: g.ID, Wait: "no leader answers, and only a leader with a majority can change a group"}
+}
+
+// moveReplica returns the next step in moving a group's replica from one node
+// to another.
+func moveReplica(s *api.Survey, g api.Group, from, to string) Task {
+	switch {
+	case !g.Led:
+		return leaderless(g)
+	case slices.Contains(g.Voters, to):
+		return remove(g, from)
+	case s.Statuses[to] == nil:
+		return Task{Group: g.ID, Begun: g.Has(to), Wait: fmt.Sprintf("%s does not answer (%s); start it", to, s.Unreachable[to])}
+	case !g.Has(to):
+		return addLearner(s, g, to)
+	}
+	for _, follower := range g.Followers {
+		if follower.Node == to && follower.Snapshot {
+			return Task{Group: g.ID, Begun: true, Copying: true, Wait: "copying its data to " + to}
+		}
+	}
+	if own := g.Replicas[to]; !own.Ready || own.Applied == 0 {
+		return Task{Group: g.ID, Begun: true, Wait: to + " is catching up"}
+	}
+	return step(g, api.Promote, to)
+}
+
+// addLearner first checks that every node means the same machine by the new
+// member's ID. A node that did not know it could not reach it, and clients of
+// that node would be sent astray.
+func addLearner(s *api.Survey, g api.Group, name string) Task {
+	roster := api.Roster(s.Cluster)
+	for _, status := range s.Answers() {
+		if status.Roster != roster {
+			return Task{Group: g.ID, Wait: status.Node + " has a different cluster file; copy this one to every node"}
+		}
+	}
+	return step(g, api.AddLearner, name)
+}
+
+func remove(g api.Group, name string) Task {
+	if g.Leader == name {
+		return step(g, api.MoveLeader, "")
+	}
+	return step(g, api.Remove, name)
+}
+
+// keepsZoneRule reports whether a group may have to in the place of from,
+// whether or not to is a voter yet. A swap within a zone is always allowed,
+// since it makes nothing worse.
+func keepsZoneRule(s *api.Survey, g api.Group, from, to string) bool {
+	if s.Zones[from] == s.Zones[to] {
+		return true
+	}
+	others := without(without(g.Voters, from), to)
+	return votersByZone(s, others)[s.Zones[to]] < s.Cluster.ZoneLimit(len(others)+1)
+}
+
+func votersByZone(s *api.Survey, voters []string) map[string]int {
+	counts := map[string]int{}
+	for _, name := range voters {
+		counts[s.Zones[name]]++
+	}
+	return counts
+}
+
+func without(names []string, name string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name })
+}

@@ -1,0 +1,104 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+const (
+	maxStepBytes = 1 << 10
+	// backupStall is how long a backup waits for its reader. The snapshot pins
+	// disk space, so a reader that has gone must not hold it for ever.
+	backupStall = 30 * time.Second
+)
+
+var changeKinds = map[api.Action]replica.ChangeKind{
+	api.AddLearner: replica.AddLearner,
+	api.Promote:    replica.Promote,
+	api.Remove:     replica.Remove,
+}
+
+func (h *handler) step(w http.ResponseWriter, r *http.Request) {
+	var step api.Step
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxStepBytes)).Decode(&step); err != nil {
+		http.Error(w, "read the step: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), api.StepLimit)
+	defer cancel()
+	if err := h.take(ctx, step); err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
+	h.Logger.Info("took an operator's step", "group", step.Group, "action", step.Action, "subject", step.Node, "from", r.RemoteAddr)
+}
+
+func (h *handler) take(ctx context.Context, step api.Step) error {
+	topology := h.Node.Topology()
+	if step.Group < 0 || step.Group >= topology.Cluster.Groups {
+		return fmt.Errorf("there is no group %d", step.Group)
+	}
+	group := cluster.GroupID(step.Group)
+	if topology.Members[group].Index != step.MembersIndex {
+		return errors.New("the members have changed since the step was planned")
+	}
+	if step.Action == api.MoveLeader && step.Node == "" {
+		return h.Node.MoveLeader(ctx, group, 0)
+	}
+	subject, err := topology.Cluster.Named(step.Node)
+	if err != nil {
+		return err
+	}
+	if step.Action == api.MoveLeader {
+		return h.Node.MoveLeader(ctx, group, subject.ID)
+	}
+	kind, known := changeKinds[step.Action]
+	if !known {
+		return fmt.Errorf("there is no action %q", step.Action)
+	}
+	return h.Node.Change(ctx, group, replica.Change{Kind: kind, Node: subject.ID})
+}
+
+func (h *handler) backup(w http.ResponseWriter, r *http.Request) {
+	group, err := strconv.Atoi(r.PathValue("group"))
+	if err != nil || group < 0 || group >= h.Node.Topology().Cluster.Groups {
+		http.Error(w, "there is no such group", http.StatusNotFound)
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	out := &stream{response: w}
+	switch err := h.Node.Backup(r.Context(), cluster.GroupID(group), out); {
+	case err == nil:
+		h.Logger.Info("sent a backup", "group", group, "to", r.RemoteAddr)
+	case !out.begun:
+		http.Error(w, err.Error(), http.StatusConflict)
+	default:
+		h.Logger.Warn("a backup broke off", "group", group, "to", r.RemoteAddr, "error", err)
+		// The 200 is already sent. Breaking the connection keeps the reader
+		// from taking a part for the whole.
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// stream is a response that may take any time, so long as it keeps moving.
+type stream struct {
+	response http.ResponseWriter
+	begun    bool
+}
+
+func (s *stream) Write(p []byte) (int, error) {
+	s.begun = true
+	if err := http.NewResponseController(s.response).SetWriteDeadline(time.Now().Add(backupStall)); err != nil {
+		return 0, err
+	}
+	return s.response.Write(p)
+}

@@ -1,0 +1,93 @@
+package overview
+
+import (
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+)
+
+// Overview is a cluster at a glance.
+type Overview struct {
+	Nodes  []Node  `json:"nodes"`
+	Groups []Group `json:"groups"`
+}
+
+// The states of a Node.
+const (
+	Ready       = "ready"
+	NotReady    = "not ready"
+	Unreachable = "unreachable"
+	// Retired is a node that does not answer and is in no group.
+	Retired = "retired"
+)
+
+// Node is one node's row.
+type Node struct {
+	Name  string `json:"name"`
+	Zone  string `json:"zone"`
+	State string `json:"state"`
+	// Reason says why the node is not ready or is unreachable.
+	Reason   string `json:"reason,omitempty"`
+	Replicas int    `json:"replicas"`
+	Leads    int    `json:"leads"`
+	// Lag is the most committed entries that any of its replicas lacks.
+	Lag     uint64 `json:"lag"`
+	Version string `json:"version,omitempty"`
+}
+
+// Group is one group's row.
+type Group struct {
+	ID       int      `json:"id"`
+	Leader   string   `json:"leader"`
+	Term     uint64   `json:"term"`
+	Commit   uint64   `json:"commit"`
+	Voters   []string `json:"voters"`
+	Learners []string `json:"learners,omitempty"`
+	// Lag is the most committed entries that any follower lacks.
+	Lag uint64 `json:"lag"`
+	// Absent lists the voters that do not support the leader.
+	Absent []string `json:"absent,omitempty"`
+}
+
+// New sums up a survey.
+func New(s *api.Survey) *Overview {
+	o := &Overview{}
+	lag := map[string]uint64{}
+	for _, g := range s.Groups {
+		row := Group{ID: g.ID, Leader: g.Leader, Term: g.Term, Commit: g.Commit, Voters: g.Voters, Learners: g.Learners}
+		for _, follower := range g.Followers {
+			row.Lag = max(row.Lag, follower.Lag)
+			lag[follower.Node] = max(lag[follower.Node], follower.Lag)
+			if !follower.Supporting && slices.Contains(g.Voters, follower.Node) {
+				row.Absent = append(row.Absent, follower.Node)
+			}
+		}
+		o.Groups = append(o.Groups, row)
+	}
+	held, led := s.Load()
+	for _, n := range s.Cluster.Nodes {
+		row := Node{Name: n.Name, Zone: n.Zone, Replicas: held[n.Name], Leads: led[n.Name], Lag: lag[n.Name]}
+		row.State, row.Reason = stateOf(s, n.Name)
+		if status := s.Statuses[n.Name]; status != nil {
+			row.Version = status.Version
+		}
+		o.Nodes = append(o.Nodes, row)
+	}
+	return o
+}
+
+func stateOf(s *api.Survey, name string) (state, reason string) {
+	status := s.Statuses[name]
+	switch {
+	case s.Retired(name):
+		return Retired, ""
+	case status == nil:
+		return Unreachable, s.Unreachable[name]
+	}
+	for _, g := range status.Groups {
+		if !g.Ready {
+			return NotReady, g.Waiting
+		}
+	}
+	return Ready, ""
+}

@@ -1,0 +1,9 @@
+// Package server assembles one running Holdfast node from a node, a gateway
+// for its clients and its HTTP interface, and stops them in the right order.
+//
+// It refuses to listen beyond loopback without a password unless told to. On a
+// clean stop it hands over every lead while clients are still served, then
+// answers the requests in flight, and only then closes the disk.
+//
+// It imports admin, gateway, node and the packages below them.
+package server

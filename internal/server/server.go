@@ -1,0 +1,128 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/tarrow/holdfast/internal/admin"
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/gateway"
+	"github.com/tarrow/holdfast/internal/node"
+	"github.com/tarrow/holdfast/internal/storage"
+)
+
+// Options configure a server. The listen addresses default to the cluster
+// file's.
+type Options struct {
+	node.Options
+	PasswordFile             string
+	ListenClient, ListenHTTP string
+	TLSCert, TLSKey, TLSCA   string
+	AllowNoPassword          bool
+	AllowFlushAll            bool
+}
+
+const (
+	handOverLimit = 3 * time.Second
+	// drainLimit covers the three seconds within which every request is answered.
+	drainLimit = 4 * time.Second
+	// A disk that is damaged twice within damageInterval is failing, and
+	// rebuilding on it again would only load the peers.
+	damageInterval = time.Minute
+
+	maxHTTPConnections = 512
+)
+
+// Run serves until ctx ends, and then returns nil, or until the node fails.
+// A node that finds its data damaged starts over and rebuilds from its peers.
+func Run(ctx context.Context, o Options) error {
+	if o.Logger == nil {
+		o.Logger = slog.Default()
+	}
+	access, err := loadAccess(o)
+	if err != nil {
+		return err
+	}
+	var lastDamage time.Time
+	for {
+		err := runNode(ctx, o, access)
+		if !errors.Is(err, storage.ErrDamaged) || ctx.Err() != nil {
+			return err
+		}
+		if time.Since(lastDamage) < damageInterval {
+			return fmt.Errorf("the data was damaged twice within %s; replace the disk: %w", damageInterval, err)
+		}
+		lastDamage = time.Now()
+		o.Logger.Error("the data is damaged; rebuilding from peers", "error", err)
+	}
+}
+
+func runNode(ctx context.Context, o Options, access *access) error {
+	n, err := node.Start(o.Options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(serve(ctx, o, access, n), n.Close())
+}
+
+// serve puts a started node on the network until ctx ends or something fails.
+func serve(ctx context.Context, o Options, access *access, n *node.Node) error {
+	clientListener, err := net.ListenTCP("tcp", access.client)
+	if err != nil {
+		return fmt.Errorf("listen for clients: %w", err)
+	}
+	defer clientListener.Close()
+	httpListener, err := net.ListenTCP("tcp", access.http)
+	if err != nil {
+		return fmt.Errorf("listen for HTTP: %w", err)
+	}
+	clients := gateway.New(n, gateway.Options{
+		Password: access.password, AllowFlushAll: o.AllowFlushAll, Version: Version(), Logger: o.Logger,
+	})
+	web := newHTTPServer(o.Logger, admin.NewHandler(admin.Options{
+		Node: n, ClientStats: clients.Stats, Password: access.password, Version: Version(),
+		Peers: api.NewClient("", access.clientTLS), Logger: o.Logger,
+	}))
+	defer web.Close()
+
+	stopped := make(chan error, 2)
+	go func() { stopped <- clients.Serve(access.secure(clientListener)) }()
+	go func() { stopped <- web.Serve(access.secure(netutil.LimitListener(httpListener, maxHTTPConnections))) }()
+	o.Logger.Info("serving", "client", clientListener.Addr(), "http", httpListener.Addr(), "tls", access.serverTLS != nil, "version", Version())
+
+	select {
+	case err = <-n.Failed():
+	case err = <-stopped:
+	case <-ctx.Done():
+		o.Logger.Info("stopping; handing over every lead")
+		handOver, cancel := context.WithTimeout(context.Background(), handOverLimit)
+		defer cancel()
+		n.HandOver(handOver)
+	}
+	drain, cancel := context.WithTimeout(context.Background(), drainLimit)
+	defer cancel()
+	if err := clients.Shutdown(drain); err != nil {
+		o.Logger.Warn("closed clients that had not read their replies", "error", err)
+	}
+	return err
+}
+
+// newHTTPServer bounds what a stranger can make the node hold. Handlers that
+// need longer, which are all behind the password, extend their own deadlines.
+func newHTTPServer(logger *slog.Logger, handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:        handler,
+		ReadTimeout:    5 * time.Second,
+		WriteTimeout:   10 * time.Second,
+		IdleTimeout:    30 * time.Second,
+		MaxHeaderBytes: 16 << 10,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+}
