@@ -17,7 +17,9 @@ type Group struct {
 	id    cluster.GroupID
 	batch *pebble.Batch
 	// unflushed is set if Pebble's write buffers may hold keys of this group.
-	unflushed  bool
+	unflushed bool
+	// generation is raised to disown all of the group's hot keys at once.
+	generation uint64
 	key, value []byte
 }
 
@@ -47,6 +49,9 @@ func (g *Group) dataRange(start, end []byte) (lower, upper []byte) {
 
 // Get returns a value that is read-only, and valid until the next call.
 func (g *Group) Get(key []byte) (value []byte, found bool, err error) {
+	if value, found, known := g.store.hot.get(g, key); known {
+		return value, found, nil
+	}
 	err = g.store.use(func() error {
 		stored, closer, err := g.batch.Get(g.dataKey(key))
 		if errors.Is(err, pebble.ErrNotFound) {
@@ -58,19 +63,29 @@ func (g *Group) Get(key []byte) (value []byte, found bool, err error) {
 		value, found = g.value, true
 		return closer.Close()
 	})
+	if err == nil {
+		g.store.hot.admit(g, key, value, found)
+	}
 	return value, found, err
 }
 
 // Set copies key and value.
-func (g *Group) Set(key, value []byte) { g.check(g.batch.Set(g.dataKey(key), value, nil)) }
+func (g *Group) Set(key, value []byte) {
+	g.check(g.batch.Set(g.dataKey(key), value, nil))
+	g.store.hot.update(g, key, value, true)
+}
 
 // Delete removes a key.
-func (g *Group) Delete(key []byte) { g.check(g.batch.Delete(g.dataKey(key), nil)) }
+func (g *Group) Delete(key []byte) {
+	g.check(g.batch.Delete(g.dataKey(key), nil))
+	g.store.hot.update(g, key, nil, false)
+}
 
 // DeleteRange removes the keys from start up to, but not including, end.
 func (g *Group) DeleteRange(start, end []byte) {
 	lower, upper := g.dataRange(start, end)
 	g.check(g.batch.DeleteRange(lower, upper, nil))
+	g.generation++
 }
 
 // check fails the store, so that the next Commit returns the error.
@@ -142,6 +157,7 @@ func (g *Group) Drop() error {
 
 func (g *Group) replace(tables []string, applied replica.Position) error {
 	g.batch.Reset()
+	g.generation++
 	return g.store.use(func() error {
 		// Pebble would flush by itself, but holds up every group's commits meanwhile.
 		if g.unflushed {

@@ -46,7 +46,8 @@ type Options struct {
 	KeyDigest [16]byte
 	// FS is the filesystem of Dir. The default is the real one.
 	FS vfs.FS
-	// CacheBytes bounds the memory for data: Pebble's blocks and write buffers.
+	// CacheBytes bounds Pebble's blocks and write buffers. Hot keys may take a
+	// quarter as much again.
 	CacheBytes int64
 	Logger     *slog.Logger
 
@@ -60,6 +61,7 @@ type Store struct {
 	lock    io.Closer
 	log     *sharedLog
 	db      *pebble.DB
+	hot     hotKeys
 
 	// inUse is read-locked by whoever is inside Pebble, which panics if it is
 	// closed under them.
@@ -89,7 +91,7 @@ func newStore(o Options, prepare func(*Store) error) (*Store, error) {
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
 	s := &Store{
 		options: o, closing: make(chan struct{}), failing: make(chan struct{}), failed: make(chan error, 1),
-		groups: map[cluster.GroupID]*Group{}, snapshots: map[*Snapshot]struct{}{},
+		groups: map[cluster.GroupID]*Group{}, snapshots: map[*Snapshot]struct{}{}, hot: newHotKeys(o.CacheBytes),
 	}
 	s.disk = &disk{FS: o.FS, logger: o.Logger, closing: s.closing, report: s.fail}
 	s.log = &sharedLog{
@@ -238,8 +240,11 @@ func (s *Store) Close() (err error) {
 func (s *Store) release() error {
 	s.inUse.Lock() // for good
 	err := errors.Join(s.log.close(), s.closeData())
-	if failure := s.failure.Load(); failure != nil && errors.Is(*failure, ErrDamaged) {
-		err = s.markDamaged((*failure).Error())
+	if failure := s.failure.Load(); failure != nil {
+		err = nil // it could only repeat what Failed has said
+		if errors.Is(*failure, ErrDamaged) {
+			err = s.markDamaged((*failure).Error())
+		}
 	}
 	if s.lock != nil {
 		err = errors.Join(err, s.lock.Close())

@@ -1,0 +1,175 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/storage/faultfs"
+)
+
+// transfer joins node 1, which has data, to node 2, over a network in fake time.
+type transfer struct {
+	t              *testing.T
+	source, target *Store
+	data           map[string]string
+	couriers       [3]atomic.Pointer[Courier]
+	ended          chan error
+	arrivals       atomic.Int32
+	sentBytes      atomic.Int64
+	cut            atomic.Bool
+
+	mu     sync.Mutex
+	random *rand.Rand
+	loss   float64
+}
+
+const (
+	transferBytes = 8 << 20
+	transferRate  = 4 << 20
+)
+
+func withTransfer(t *testing.T, name string, test func(*testing.T, *transfer)) {
+	t.Run(name, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			x := &transfer{t: t, ended: make(chan error, 8), random: rand.New(rand.NewPCG(1, 1))}
+			t.Cleanup(func() { time.Sleep(time.Second) }) // for messages in flight
+			for _, store := range []**Store{&x.source, &x.target} {
+				o := newOptions(t)
+				o.FS = vfs.NewMem()
+				*store, _ = open(t, o)
+			}
+			x.data = fillRandomly(t, x.source.Group(1), transferBytes>>12, 1<<12)
+			x.start(1, x.source)
+			x.start(2, x.target)
+			test(t, x)
+		})
+	})
+}
+
+func (x *transfer) start(self cluster.NodeID, s *Store) {
+	c := NewCourier(s, CourierOptions{
+		BytesPerSecond: transferRate,
+		Send:           func(to cluster.NodeID, msg []byte) { x.send(self, to, msg) },
+		Ended:          func(_ cluster.GroupID, _ cluster.NodeID, _ uint64, err error) { x.ended <- err },
+		Arrived: func(from cluster.NodeID, term uint64, staged *Staged) {
+			if from != 1 || term != 7 || staged.Applied != filledAt {
+				x.t.Errorf("%+v arrived from %d in term %d", staged, from, term)
+			}
+			x.arrivals.Add(1)
+			if err := s.Group(staged.Group).Install(staged); err != nil {
+				x.t.Error(err)
+			}
+		},
+	})
+	x.couriers[self].Store(c)
+	x.t.Cleanup(c.Close)
+}
+
+func (x *transfer) send(from, to cluster.NodeID, msg []byte) {
+	x.sentBytes.Add(int64(len(msg)))
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for range 1 + x.random.IntN(20)/19 { // now and then twice
+		if !x.cut.Load() && x.random.Float64() >= x.loss {
+			time.AfterFunc(time.Duration(x.random.IntN(40))*time.Millisecond, func() { x.couriers[to].Load().Handle(from, msg) })
+		}
+	}
+}
+
+func (x *transfer) ship() { x.couriers[1].Load().Ship(2, 7, must(x.source.Group(1).Snapshot())) }
+
+func (x *transfer) expectArrival() {
+	x.t.Helper()
+	check(x.t, <-x.ended)
+	expectData(x.t, x.target.Group(1), x.data)
+	x.expectQuiet(1)
+}
+
+func (x *transfer) expectFailure(reason string) {
+	x.t.Helper()
+	if err := <-x.ended; err == nil || !strings.Contains(err.Error(), reason) {
+		x.t.Fatalf("the shipment ended with %v, want %q", err, reason)
+	}
+	x.expectQuiet(0)
+}
+
+func (x *transfer) expectQuiet(arrivals int32) {
+	x.t.Helper()
+	time.Sleep(2 * outagePatience)
+	left := must(x.target.disk.List(x.target.path(stagingDir)))
+	if x.arrivals.Load() != arrivals || len(x.ended) > 0 || len(left) > 0 || len(x.source.snapshots) > 0 {
+		x.t.Fatalf("%d arrivals, %d more endings, staged files %v, %d open snapshots", x.arrivals.Load(), len(x.ended), left, len(x.source.snapshots))
+	}
+}
+
+func TestCourier(t *testing.T) {
+	withTransfer(t, "keeps to its rate", func(t *testing.T, x *transfer) {
+		began := time.Now()
+		x.ship()
+		check(t, <-x.ended)
+		if took := time.Since(began); took < transferBytes/transferRate*time.Second*9/10 {
+			t.Fatalf("it took %s", took)
+		}
+	})
+	withTransfer(t, "gets through loss", func(t *testing.T, x *transfer) {
+		x.loss = 0.3
+		x.ship()
+		x.expectArrival()
+	})
+	withTransfer(t, "resumes after an outage", func(t *testing.T, x *transfer) {
+		x.ship()
+		time.Sleep(1500 * time.Millisecond)
+		x.cut.Store(true)
+		time.Sleep(time.Minute)
+		x.cut.Store(false)
+		x.expectArrival()
+		if sent := x.sentBytes.Load(); sent > transferBytes*3/2 {
+			t.Fatalf("sent %d bytes for %d", sent, transferBytes)
+		}
+	})
+	withTransfer(t, "gives up on a dead peer", func(t *testing.T, x *transfer) {
+		x.ship()
+		time.Sleep(time.Second)
+		x.cut.Store(true)
+		x.expectFailure("silent")
+	})
+	withTransfer(t, "notices a restart", func(t *testing.T, x *transfer) {
+		x.ship()
+		time.Sleep(time.Second)
+		x.cut.Store(true)
+		x.couriers[2].Load().Close()
+		x.start(2, x.target)
+		x.cut.Store(false)
+		x.expectFailure("restarted")
+		x.ship()
+		x.expectArrival()
+	})
+	withTransfer(t, "is refused by a full disk", func(t *testing.T, x *transfer) {
+		o, disk := newOptions(t), faultfs.New()
+		o.FS = disk
+		x.target, _ = open(t, o)
+		disk.SetFull(true)
+		eventually(t, "the disk is full", x.target.Full)
+		x.start(2, x.target)
+		x.ship()
+		x.expectFailure("too full")
+	})
+	withTransfer(t, "replaces and cancels", func(t *testing.T, x *transfer) {
+		x.ship()
+		time.Sleep(time.Second)
+		x.couriers[1].Load().Cancel(1, 2)
+		x.expectQuiet(0)
+		x.ship()
+		time.Sleep(time.Second)
+		x.ship()
+		x.expectArrival()
+	})
+}
