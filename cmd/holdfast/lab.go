@@ -1,4 +1,99 @@
 package main
 
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/lab"
+	"github.com/tarrow/holdfast/internal/lab/faulty"
+)
+
 // labCommand holds the subcommands that run and harm a local cluster.
-type labCommand struct{}
+type labCommand struct {
+	Demo  labDemoCommand  `cmd:"" help:"Assign trips through packet loss, a partition and a crash, and check every answer."`
+	Up    labUpCommand    `cmd:"" help:"Run a local cluster until Ctrl-C."`
+	Fault labFaultCommand `cmd:"" help:"Harm the cluster that lab up runs, or heal it."`
+	Load  labLoadCommand  `cmd:"" help:"Send the dispatch load to a running cluster, and check every answer."`
+	Check labCheckCommand `cmd:"" help:"Judge a load that ran as one process for each zone."`
+	List  labListCommand  `cmd:"" help:"List the named scenarios."`
+	Run   labRunCommand   `cmd:"" help:"Run a scenario on a fresh cluster, and judge it by its pass marks."`
+	Soak  labSoakCommand  `cmd:"" help:"Mix every fault at random under load, for 30 minutes unless told otherwise."`
+	Node  labNodeCommand  `cmd:"" hidden:"" help:"Serve with a disk and a clock that the lab can break."`
+}
+
+// labName says which running lab a command means.
+type labName struct {
+	Lab string `default:"default" placeholder:"NAME" help:"The lab's name, if you run several."`
+}
+
+type labUpCommand struct {
+	labName
+	Nodes       int           `default:"5" help:"Nodes, dealt over zones a, b and c."`
+	Groups      int           `default:"3" help:"Consensus groups."`
+	Replicas    int           `help:"Replicas of each group; the default is 5, or every node if there are fewer."`
+	NoRelay     bool          `help:"Never reach a peer through a third node."`
+	ZoneDelay   time.Duration `default:"1ms" help:"One-way delay between zones."`
+	Direct      bool          `help:"Leave out the link proxy, and with it link faults."`
+	ClientProxy bool          `help:"Put a proxy before the client ports too, for client faults."`
+	Faulty      bool          `help:"Give nodes disks and clocks that can be broken."`
+	Binary      string        `type:"existingfile" placeholder:"FILE" help:"Run this holdfast program as the nodes."`
+	Dir         string        `type:"existingdir" placeholder:"DIR" help:"Keep the cluster's files under this directory while it runs."`
+	Flags       []string      `arg:"" optional:"" name:"serve-flags" help:"More flags for every node, after --."`
+}
+
+func (c *labUpCommand) Run(ctx context.Context) error {
+	if _, err := lab.FindCard(ctx, c.Lab); err == nil {
+		return fmt.Errorf("a lab named %q is running already; stop it, or name this one with --lab", c.Lab)
+	}
+	cluster, err := lab.Start(ctx, lab.Options{
+		Nodes: c.Nodes, Groups: c.Groups, Replicas: c.Replicas, NoRelay: c.NoRelay, ZoneDelay: c.ZoneDelay,
+		Direct: c.Direct, ClientProxy: c.ClientProxy, Faulty: c.Faulty, Binary: c.Binary, Dir: c.Dir, Flags: c.Flags,
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	stop, err := lab.NewConsole(cluster).Publish(c.Lab)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	c.greet(cluster)
+	<-ctx.Done()
+	return cluster.Crashes()
+}
+
+func (c *labUpCommand) greet(cluster *lab.Cluster) {
+	nodes := cluster.Nodes()
+	fmt.Printf("%d nodes with %d groups are ready. Ctrl-C ends them and removes their files.\n\n", len(nodes), c.Groups)
+	for _, n := range nodes[:min(len(nodes), 15)] {
+		fmt.Printf("  %-4s zone %s   clients %s   http://%s/status\n", n.Name, n.Zone, n.Client, n.HTTP)
+	}
+	_, port, _ := net.SplitHostPort(nodes[0].Client)
+	command := os.Args[0] + " lab"
+	var which string
+	if c.Lab != "default" {
+		which = " --lab " + c.Lab
+	}
+	fmt.Printf("\nThe cluster file, the password and the logs are in %s. In another terminal, try:\n\n", cluster.Dir)
+	fmt.Printf("  REDISCLI_AUTH=$(cat %s) redis-cli -p %s\n", cluster.PasswordFile, port)
+	fmt.Printf("  %s load%s\n", command, which)
+	fmt.Printf("  %s fault%s link --from zone:a --to zone:b --drop 0.3\n", command, which)
+	fmt.Printf("  %s fault%s kill leader --for 10s\n", command, which)
+	fmt.Printf("  %s fault%s heal\n", command, which)
+}
+
+type labNodeCommand struct {
+	Serve serveCommand `embed:""`
+}
+
+func (c *labNodeCommand) Run(ctx context.Context) error {
+	options, err := c.Serve.options()
+	if err != nil {
+		return err
+	}
+	return faulty.Run(ctx, options, os.Stdin)
+}

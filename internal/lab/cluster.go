@@ -31,16 +31,18 @@ type Options struct {
 	Dir    string // where to make the cluster's temporary directory
 	Logs   string // a directory for node logs that outlive the cluster
 
-	Nodes, Groups, Replicas      int
-	ElectionTimeout, IDRetention time.Duration
-	NoRelay                      bool
+	Nodes, Groups, Replicas int
+	ElectionTimeout         time.Duration `yaml:"election-timeout"`
+	IDRetention             time.Duration `yaml:"id-retention"`
+	NoRelay                 bool          `yaml:"no-relay"`
 
-	Direct                bool          // no link proxy, and so no link faults
-	ZoneDelay, LocalDelay time.Duration // one way, between zones and inside one
-	ProxyThreads          int
-	Seed                  uint64
-	ClientProxy           bool // needed for client faults
-	Faulty                bool // needed for disk and clock faults: runs `lab node` instead of `serve`
+	Direct       bool          // no link proxy, and so no link faults
+	ZoneDelay    time.Duration `yaml:"zone-delay"`  // one way, between zones
+	LocalDelay   time.Duration `yaml:"local-delay"` // one way, inside a zone
+	ProxyThreads int           `yaml:"proxy-threads"`
+	Seed         uint64
+	ClientProxy  bool `yaml:"client-proxy"` // needed for client faults
+	Faulty       bool // needed for disk and clock faults: runs `lab node` instead of `serve`
 
 	Flags []string // more flags for serve
 	Env   []string // more environment for every node

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -48,6 +49,32 @@ type Fault struct {
 	Jump            time.Duration `json:"jump,omitempty"`
 }
 
+// String describes the fault in a line.
+func (f Fault) String() string {
+	brief := func(names []string) string {
+		if len(names) > 6 {
+			return fmt.Sprintf("%s and %d more", strings.Join(names[:3], ","), len(names)-3)
+		}
+		return strings.Join(names, ",")
+	}
+	switch f.Kind {
+	case Link:
+		arrow := "->"
+		if f.Both {
+			arrow = "<->"
+		}
+		return fmt.Sprintf("link %s %s %s: %s", brief(f.From), arrow, brief(f.To), f.Condition)
+	case Client:
+		return fmt.Sprintf("clients of %s: %s", brief(f.Nodes), f.Condition)
+	case Clock:
+		return fmt.Sprintf("clock of %s: moved by %s", brief(f.Nodes), f.Jump)
+	}
+	return fmt.Sprint(f.Kind, " ", brief(f.Nodes))
+}
+
+// DestroysDisk reports whether the fault costs a node data that it had synced.
+func (k Kind) DestroysDisk() bool { return k == Wipe || k == Rollback || k == Corrupt }
+
 // Injury is a fault in force. Its selectors have been replaced by node names.
 type Injury struct {
 	Fault
@@ -64,7 +91,7 @@ func (c *Cluster) Inject(ctx context.Context, f Fault) (*Injury, error) {
 	if err := cmp.Or(errNodes, errFrom, errTo, f.Check()); err != nil {
 		return nil, err
 	}
-	f.Nodes, f.From, f.To = names(nodes), names(from), names(to)
+	f.Nodes, f.From, f.To = Names(nodes), Names(from), Names(to)
 	var heal func() error
 	var err error
 	switch {

@@ -57,6 +57,9 @@ func NewTempDir(parent string) (*TempDir, error) {
 	return &TempDir{path, j}, nil
 }
 
+// Keep lets the directory outlive this process after all.
+func (d *TempDir) Keep() { d.janitor.dismiss() }
+
 // Remove removes the directory now.
 func (d *TempDir) Remove() {
 	os.RemoveAll(d.Path)

@@ -8,6 +8,11 @@ import (
 	"strings"
 )
 
+// Select returns the nodes that some selectors name. [Fault] lists their forms.
+func (c *Cluster) Select(ctx context.Context, group int, selectors ...string) ([]*Node, error) {
+	return (&selection{cluster: c, group: group}).nodes(ctx, selectors)
+}
+
 // selection resolves the selectors of one fault. It asks for the group's leader
 // at most once, so that they all agree on who that is.
 type selection struct {
@@ -71,7 +76,8 @@ func nthOther(names []string, skipped, position string) string {
 	return ""
 }
 
-func names(nodes []*Node) []string {
+// Names returns the nodes' names.
+func Names(nodes []*Node) []string {
 	var list []string
 	for _, n := range nodes {
 		list = append(list, n.Name)

@@ -2,7 +2,10 @@ package proxy
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"reflect"
+	"strings"
 	"time"
 )
 
@@ -35,6 +38,17 @@ func (c Condition) Check() error {
 		return errors.New("delay, jitter, flap, burst and mbits cannot be negative")
 	}
 	return nil
+}
+
+// String lists the settings that are not zero.
+func (c Condition) String() string {
+	var settings []string
+	for field, value := range reflect.ValueOf(c).Fields() {
+		if !value.IsZero() {
+			settings = append(settings, fmt.Sprintf("%s=%v", strings.ToLower(field.Name), value))
+		}
+	}
+	return strings.Join(settings, " ")
 }
 
 // stage is one condition at work on one direction of one link.

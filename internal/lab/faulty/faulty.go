@@ -1,0 +1,60 @@
+package faulty
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/lab"
+	"github.com/tarrow/holdfast/internal/node"
+	"github.com/tarrow/holdfast/internal/server"
+	"github.com/tarrow/holdfast/internal/storage/faultfs"
+)
+
+// skewedClock moves only the wall clock, as a bad time server or operator would.
+type skewedClock struct {
+	node.Clock
+	offset atomic.Int64
+}
+
+func (c *skewedClock) Wall() time.Time {
+	return c.Clock.Wall().Round(0).Add(time.Duration(c.offset.Load()))
+}
+
+// Run runs a node that obeys the [lab.Hooks] arriving on orders. When they end
+// or cut the power it returns at once, and the process must exit.
+func Run(ctx context.Context, o server.Options, orders io.Reader) error {
+	disk, clock, decoder := faultfs.New(), &skewedClock{Clock: o.Clock}, json.NewDecoder(orders)
+	o.FS, o.Clock = disk, clock
+	obey := func() error {
+		var hooks lab.Hooks
+		if err := decoder.Decode(&hooks); err != nil {
+			return fmt.Errorf("read the lab's orders: %w", err)
+		}
+		if hooks.PowerCut {
+			disk.PowerCut()
+			return errors.New("the lab cut the power")
+		}
+		disk.Stall(hooks.Stalled)
+		disk.SetFull(hooks.Full)
+		clock.offset.Store(int64(hooks.ClockOffset))
+		return nil
+	}
+	if err := obey(); err != nil { // faults that began in an earlier life hold from the start
+		return err
+	}
+	ended := make(chan error, 2)
+	go func() { ended <- server.Run(ctx, o) }()
+	go func() {
+		err := obey()
+		for err == nil {
+			err = obey()
+		}
+		ended <- err
+	}()
+	return <-ended
+}

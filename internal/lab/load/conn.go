@@ -1,0 +1,207 @@
+package load
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tarrow/holdfast/internal/lab/check"
+	"github.com/tarrow/holdfast/internal/lab/poll"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// pool holds one thread's connections to one node.
+type pool struct {
+	name  string // the node's client address, as CLUSTER SLOTS gives it
+	ip    netip.Addr
+	port  uint16
+	local bool
+
+	open         int
+	idle         []*conn    // longest idle first, so that all get used
+	waiting      []*request // for a connection, oldest first
+	shunnedUntil time.Duration
+}
+
+// conn is a connection with at most one request in flight.
+type conn struct {
+	fd       int
+	pool     *pool
+	greeted  bool
+	request  *request
+	awaiting int // replies
+	deadline time.Duration
+	// These are empty unless a message had to be split.
+	unsent, unread []byte
+}
+
+func (c *conn) busy() bool { return c.awaiting > 0 }
+
+// shift takes the first element off a queue.
+func shift[T any](queue *[]T) T {
+	first := (*queue)[0]
+	*queue = (*queue)[1:]
+	return first
+}
+
+// dispatch sends r to p's node, at once if it can get a connection. Lost
+// connections come back as clients need them, as they would in a real fleet.
+func (t *thread) dispatch(r *request, p *pool) {
+	fairShare := t.maxOpen / t.local
+	replenish := p.local && p.open < fairShare && len(t.conns) < t.maxOpen
+	switch {
+	case len(p.idle) > 0 && !replenish:
+		t.send(shift(&p.idle), r)
+	case len(t.conns) < t.maxOpen || t.makeRoom(p, fairShare):
+		if _, err := t.dial(p, r); err != nil {
+			t.retry(r, p, unreachable)
+		}
+	default:
+		p.waiting = append(p.waiting, r)
+	}
+}
+
+// makeRoom closes an idle connection for the sake of a busier node. It leaves
+// each node half its share, so that one hung node cannot take every connection.
+func (t *thread) makeRoom(needy *pool, fairShare int) bool {
+	richest := slices.MaxFunc(t.pools, func(a, b *pool) int { return cmp.Compare(len(a.idle), len(b.idle)) })
+	if len(richest.idle) == 0 || len(richest.idle) <= fairShare/2 && needy.open > 0 {
+		return false
+	}
+	t.hangUp(shift(&richest.idle))
+	return true
+}
+
+// dial opens a connection, which will send r, if there is one, once it is greeted.
+func (t *thread) dial(p *pool, r *request) (*conn, error) {
+	fd, err := poll.Socket(p.ip, unix.SOCK_STREAM)
+	if err != nil {
+		return nil, err
+	}
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+	// Closing with a reset leaves no TIME_WAIT, which a storm would fill the ports with.
+	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	if err = unix.Connect(fd, poll.Sockaddr(netip.AddrPortFrom(p.ip, p.port))); err == nil || err == unix.EINPROGRESS {
+		err = t.poller.Watch(fd, true)
+	}
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	c := &conn{fd: fd, pool: p, request: r, awaiting: 1, unsent: t.greeting, deadline: t.now() + t.workload.Timeout}
+	if r == nil {
+		c.deadline += patience
+	}
+	t.conns[fd] = c
+	p.open++
+	return c, nil
+}
+
+func (t *thread) send(c *conn, r *request) {
+	now := t.now()
+	if r.Outcome != check.Unknown {
+		r.Call = now
+	}
+	commands, replies := t.codec.encode(r)
+	c.request, c.awaiting, c.deadline = r, replies, now+t.workload.Timeout
+	// A broken connection shows itself when it is next attended to.
+	if sent, _ := unix.Write(c.fd, commands); sent < len(commands) {
+		c.unsent = slices.Clone(commands[max(sent, 0):])
+		_ = t.poller.Watch(c.fd, true)
+	}
+}
+
+// attend writes and reads what it can, on a connection that the poller named.
+func (t *thread) attend(c *conn) {
+	if len(c.unsent) > 0 {
+		if sent, _ := unix.Write(c.fd, c.unsent); sent == len(c.unsent) {
+			c.unsent = nil
+			_ = t.poller.Watch(c.fd, false)
+		} else {
+			c.unsent = c.unsent[max(sent, 0):]
+		}
+	}
+	switch size, err := unix.Read(c.fd, t.buffer); {
+	case err == unix.EAGAIN || err == unix.EINTR:
+	case size <= 0 || !c.busy():
+		t.drop(c, disconnected)
+	case c.unread == nil:
+		t.consume(c, t.buffer[:size])
+	default:
+		t.consume(c, append(c.unread, t.buffer[:size]...))
+	}
+}
+
+func (t *thread) consume(c *conn, input []byte) {
+	var last reply
+	for ; c.busy(); c.awaiting-- {
+		next, rest, whole := cutReply(input)
+		if !whole {
+			c.unread = slices.Clone(input)
+			return
+		}
+		last, input = next, rest
+	}
+	c.unread = nil
+	if !c.greeted && last.kind == resp.Error {
+		t.drop(c, unreachable)
+		return
+	}
+	r := c.request
+	if !c.greeted && r != nil {
+		c.greeted = true
+		t.send(c, r)
+		return
+	}
+	c.greeted, c.request = true, nil
+	if r != nil {
+		t.answer(r, c.pool, last, t.now())
+	}
+	if p := c.pool; len(p.waiting) > 0 {
+		t.send(c, shift(&p.waiting))
+	} else {
+		p.idle = append(p.idle, c)
+	}
+}
+
+// drop closes a connection that has failed, and deals with what it was doing.
+func (t *thread) drop(c *conn, s setback) {
+	p := c.pool
+	if c.greeted && !c.busy() {
+		p.idle = slices.DeleteFunc(p.idle, func(other *conn) bool { return other == c })
+	}
+	t.hangUp(c)
+	if !c.greeted {
+		s = unreachable // the request never left
+	}
+	if c.request != nil {
+		t.retry(c.request, p, s)
+	}
+	if len(p.waiting) > 0 {
+		t.attempt(shift(&p.waiting))
+	}
+}
+
+func (t *thread) hangUp(c *conn) {
+	unix.Close(c.fd)
+	delete(t.conns, c.fd)
+	c.pool.open--
+	c.awaiting = 0
+}
+
+// expire ends the attempts whose time is up.
+func (t *thread) expire(now time.Duration) {
+	for _, p := range t.pools {
+		for len(p.waiting) > 0 && p.waiting[0].attemptEnds <= now {
+			t.retry(shift(&p.waiting), p, noConnection)
+		}
+	}
+	for _, c := range t.conns {
+		if c.busy() && c.deadline <= now {
+			t.drop(c, timedOut)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package load
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sort"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/lab/check"
+)
+
+// Workload says who the clients are and what they ask. Start from Dispatch.
+type Workload struct {
+	Clients int           `help:"Connections, over all zones."`
+	Threads int           `help:"Event loops for each zone; 0 chooses by the rate."`
+	Eager   bool          `name:"retry-at-once" yaml:"retry-at-once" help:"Retry at once, without backing off or shunning a failed node."`
+	Timeout time.Duration `help:"How long a client waits for one attempt."`
+	Seed    uint64        `help:"Fixes the requests, though not their timing."`
+
+	Cities   int     `help:"Cities; all the keys of one share a slot."`
+	CityZipf float64 `yaml:"city-zipf" help:"Skew among cities; 0 is uniform."`
+	Drivers  int     `help:"Drivers in each city."`
+	KeyZipf  float64 `yaml:"key-zipf" help:"Skew among drivers; 0 is uniform."`
+	MinValue int     `yaml:"min-value" help:"The least bytes in a put."`
+	MaxValue int     `yaml:"max-value" help:"The most bytes in a put."`
+
+	Reads        float64 `help:"Weight of reads, which go where the writes go."`
+	Puts         float64 `help:"Weight of ONCE SET."`
+	Assignments  float64 `help:"Weight of ONCE MCAS on a driver and a trip."`
+	Increments   float64 `help:"Weight of ONCE INCR."`
+	Hashes       float64 `help:"Weight of ONCE HSET."`
+	Transactions float64 `help:"Weight of two SETs in MULTI and EXEC."`
+}
+
+// Dispatch is the usual workload: 79% reads, and skewed cities and drivers.
+func Dispatch() Workload {
+	return Workload{
+		Clients: 600, Timeout: 500 * time.Millisecond, Seed: 1,
+		Cities: 600, CityZipf: 0.9, Drivers: 1000, KeyZipf: 0.99, MinValue: 64, MaxValue: 1024,
+		Reads: 79, Puts: 15, Assignments: 4, Increments: 2,
+	}
+}
+
+// Pace says how fast requests come, and for how long.
+type Pace struct {
+	Rate     float64       `help:"Requests a second, over all zones."`
+	Closed   int           `help:"Instead of a rate, keep this many requests in flight."`
+	Duration time.Duration `help:"How long the load runs."`
+	Surges   []Surge       `kong:"-"`
+}
+
+// Check reports whether p makes sense.
+func (p Pace) Check() error {
+	if p.Duration <= 0 || p.Rate < 0 || p.Closed < 0 {
+		return errors.New("give a duration above zero, and no negative rate")
+	}
+	return nil
+}
+
+// Surge is extra load for a while. Its time counts as a fault window.
+type Surge struct {
+	At, For time.Duration
+	Rate    float64
+	Hot     bool // all of it goes to city 0
+}
+
+const (
+	maxKeys    = 1 << 26
+	maxValue   = 1 << 20
+	decoyShare = 0.05
+)
+
+func (w Workload) check() error {
+	switch {
+	case w.Cities < 1 || w.Cities > math.MaxUint16 || w.Drivers < 1 || w.Drivers > maxKeys/w.Cities:
+		return errors.New("give 1 to 65,535 cities, and 1 to 67 million drivers in all")
+	case w.MinValue < 0 || w.MinValue > w.MaxValue || w.MaxValue > maxValue:
+		return errors.New("give value sizes from 0 to 1 MiB, the least first")
+	case w.Timeout <= 0 || w.Clients < 1 || w.Threads < 0:
+		return errors.New("give a timeout and a number of clients above zero")
+	case w.Reads+w.writes() <= 0 || min(w.Reads, w.Puts, w.Assignments, w.Increments, w.Hashes, w.Transactions) < 0:
+		return errors.New("give some kind of request a weight, and none a negative one")
+	}
+	return nil
+}
+
+func (w Workload) writes() float64 {
+	return w.Puts + w.Assignments + w.Increments + w.Hashes + w.Transactions
+}
+
+// deck draws requests. It is never changed, so threads share it.
+type deck struct {
+	cities, drivers, spaces weights
+	readShare               float64
+}
+
+func newDeck(w Workload) *deck {
+	return &deck{
+		cities: zipf(w.Cities, w.CityZipf), drivers: zipf(w.Drivers, w.KeyZipf),
+		spaces: cumulate([]float64{
+			check.Register: w.Puts, check.Pair: w.Assignments, check.Counter: w.Increments,
+			check.Hash: w.Hashes, check.Twin: w.Transactions,
+		}),
+		readShare: w.Reads / (w.Reads + w.writes()),
+	}
+}
+
+func (d *deck) draw(random *rand.Rand, hot bool) check.Op {
+	op := check.Op{Write: random.Float64() >= d.readShare}
+	op.Key = check.Key{Space: check.Space(d.spaces.draw(random)), Index: uint32(d.drivers.draw(random))}
+	if !hot {
+		op.Key.City = uint16(d.cities.draw(random))
+	}
+	op.Second = op.Key.Space.TwoNames() && random.IntN(2) == 1
+	op.Decoy = op.Write && op.Key.Space == check.Pair && random.Float64() < decoyShare
+	return op
+}
+
+// weights is a cumulative distribution. If all are zero it always draws 0.
+type weights []float64
+
+func cumulate(w []float64) weights {
+	for i := 1; i < len(w); i++ {
+		w[i] += w[i-1]
+	}
+	return w
+}
+
+// zipf takes any exponent from 0 up, where the standard library's needs one above 1.
+func zipf(count int, exponent float64) weights {
+	w := make([]float64, count)
+	for i := range w {
+		w[i] = math.Pow(float64(i+1), -exponent)
+	}
+	return cumulate(w)
+}
+
+func (w weights) draw(random *rand.Rand) int {
+	return sort.SearchFloat64s(w, (1-random.Float64())*w[len(w)-1])
+}

@@ -1,0 +1,5 @@
+why: 30% of packets from the leader's zone to both others are lost, so every quorum crosses a bad link.
+like: healthy
+faults:
+  - {at: 3s, for: 15s, kind: link, from: [leader-zone], to: [other-zone:0, other-zone:1], drop: 0.3}
+pass: {headline: 25ms, freeze: 150ms}

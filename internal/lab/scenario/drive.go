@@ -1,0 +1,87 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/lab"
+	"github.com/tarrow/holdfast/internal/lab/check"
+	"github.com/tarrow/holdfast/internal/lab/load"
+)
+
+const tallyFile = "tally.json"
+
+// Drive is a load on a cluster that someone else runs.
+type Drive struct {
+	Target   load.Target
+	Workload load.Workload
+	Pace     load.Pace
+	// Start is when to begin, so that several machines can begin together.
+	Start time.Time
+}
+
+// Run leaves the history and the raw figures in dir. One zone's history makes
+// no sense without the others', so it is left for Merge to judge.
+func (d Drive) Run(ctx context.Context, dir string, out *Printer) (*Report, error) {
+	recorder, err := check.NewRecorder(dir)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{Scenario: "load", Seed: d.Workload.Seed}
+	err = d.play(ctx, recorder, report, dir, out)
+	if err := cmp.Or(ctx.Err(), err, recorder.Close()); err != nil {
+		return nil, err
+	}
+	if d.Target.Zone != "" {
+		return report, nil
+	}
+	return report, report.check(ctx, out, 0, dir)
+}
+
+func (d Drive) play(ctx context.Context, recorder *check.Recorder, report *Report, dir string, out *Printer) error {
+	clients, err := load.Connect(ctx, d.Target, d.Workload, d.Pace, recorder)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	lab.Sleep(ctx, time.Until(d.Start))
+	tally := report.measure(ctx, clients, d.Pace, out, func(context.Context) {})
+	out.Say("reading every key back")
+	clients.ReadBack(ctx)
+	return writeJSON(filepath.Join(dir, tallyFile), tally)
+}
+
+// Merge judges, as one run, the directories that the zones' drives left.
+func Merge(ctx context.Context, clockError time.Duration, dirs []string, out *Printer) (*Report, error) {
+	var total *load.Tally
+	for _, dir := range dirs {
+		tally := new(load.Tally)
+		text, err := os.ReadFile(filepath.Join(dir, tallyFile))
+		if err := cmp.Or(err, json.Unmarshal(text, tally)); err != nil {
+			return nil, fmt.Errorf("%s holds no finished load: %w", dir, err)
+		}
+		switch {
+		case total == nil:
+			total = tally
+		case tally.Duration != total.Duration:
+			return nil, fmt.Errorf("the load in %s ran for %s and the first for %s; name the parts of one run", dir, tally.Duration, total.Duration)
+		default:
+			total.Merge(tally)
+		}
+	}
+	report := &Report{Scenario: "load", Load: total.Summarize()}
+	return report, report.check(ctx, out, clockError, dirs...)
+}
+
+func writeJSON(path string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}

@@ -1,0 +1,106 @@
+package scenario
+
+import (
+	"bytes"
+	"embed"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/tarrow/holdfast/internal/lab"
+	"github.com/tarrow/holdfast/internal/lab/load"
+)
+
+// Scenario is one experiment.
+type Scenario struct {
+	Name string `yaml:"-"`
+	Why  string
+	// Like names the scenario that this one starts from. Its own settings
+	// replace that one's field by field, and its lists replace whole lists.
+	Like string
+
+	Cluster  lab.Options
+	Workload load.Workload
+	Pace     load.Pace
+	// Relative means that rates are multiples of the cluster's capacity, which a
+	// closed loop measures first.
+	Relative bool
+	Faults   []Timed
+	// Chaos adds faults of every kind, drawn at random from the workload's seed.
+	Chaos bool
+	Pass  Marks
+}
+
+// Timed is a fault and when it happens. A zero For lasts until the load ends.
+type Timed struct {
+	At, For   time.Duration
+	lab.Fault `yaml:",inline"`
+}
+
+//go:embed catalog/*.yaml
+var catalog embed.FS
+
+// Names lists the scenarios of the catalog.
+func Names() []string {
+	files, _ := fs.Glob(catalog, "catalog/*.yaml") // fails only for a bad pattern
+	for i, file := range files {
+		files[i] = strings.TrimSuffix(path.Base(file), ".yaml")
+	}
+	slices.Sort(files)
+	return files
+}
+
+// Find returns the scenario with the given name, or the one in a .yaml file.
+func Find(name string) (*Scenario, error) {
+	text, err := catalog.ReadFile("catalog/" + name + ".yaml")
+	if strings.HasSuffix(name, ".yaml") {
+		text, err = os.ReadFile(name)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("no scenario %q: %w; holdfast lab list names them", name, err)
+	}
+	var head struct{ Like string }
+	s := &Scenario{Workload: load.Dispatch()}
+	if yaml.Unmarshal(text, &head) == nil && head.Like != "" {
+		if !slices.Contains(Names(), head.Like) {
+			return nil, fmt.Errorf("scenario %s is like %q, which holdfast lab list does not name", name, head.Like)
+		}
+		if s, err = Find(head.Like); err != nil {
+			return nil, err
+		}
+	}
+	s.Name = name
+	return s, s.Amend(text)
+}
+
+// Amend replaces the settings that some YAML gives.
+func (s *Scenario) Amend(text []byte) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(s); err != nil {
+		return fmt.Errorf("scenario %s: %w", s.Name, err)
+	}
+	return nil
+}
+
+// Stretch gives the scenario a new duration, and moves its faults and surges in
+// proportion.
+func (s *Scenario) Stretch(duration time.Duration) {
+	factor := float64(duration) / float64(s.Pace.Duration)
+	scale := func(at, length *time.Duration) {
+		*at, *length = time.Duration(float64(*at)*factor), time.Duration(float64(*length)*factor)
+	}
+	for i := range s.Faults {
+		scale(&s.Faults[i].At, &s.Faults[i].For)
+	}
+	for i := range s.Pace.Surges {
+		scale(&s.Pace.Surges[i].At, &s.Pace.Surges[i].For)
+	}
+	s.Pace.Duration = duration
+}
