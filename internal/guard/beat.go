@@ -27,7 +27,7 @@ type Beat struct {
 	// the sender saw the receiver's get before the receiver last restarted.
 	Synced, Witnessed uint64
 
-	DiskOK bool
+	DiskOK, DiskFull bool
 	// Hurry asks for a beat in return at once.
 	Hurry bool
 }
@@ -37,7 +37,7 @@ func (b Beat) Append(to []byte) []byte {
 	return wire.Append(to,
 		uint64(b.Stamp), uint64(b.Echo), uint64(b.Held), uint64(b.Ask),
 		b.Epoch, uint64(b.Granted), uint64(b.Length),
-		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.Hurry))
+		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.DiskFull, b.Hurry))
 }
 
 // ReadBeat reads what Append wrote.
@@ -46,6 +46,6 @@ func ReadBeat(r *wire.Reader) (b Beat) {
 	b.Stamp, b.Echo, b.Held, b.Ask = duration(), duration(), duration(), duration()
 	b.Epoch, b.Granted, b.Length = r.Uint(), duration(), duration()
 	b.Wall, b.Synced, b.Witnessed = int64(r.Uint()), r.Uint(), r.Uint()
-	r.Flags(&b.DiskOK, &b.Hurry)
+	r.Flags(&b.DiskOK, &b.DiskFull, &b.Hurry)
 	return b
 }

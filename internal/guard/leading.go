@@ -92,6 +92,11 @@ func (g *Group) checkDisk() {
 	}
 }
 
+// OutOfSpace reports whether this disk, or too many others, are too full to write.
+func (g *Group) OutOfSpace() bool {
+	return g.node.diskFull || !g.majority(func(m *member) bool { return !m.heard.DiskFull })
+}
+
 // checkPaths hands over when paths to a majority have been beyond the timeout
 // for a good share of the recent past. One blip drains away before it counts.
 func (g *Group) checkPaths() {

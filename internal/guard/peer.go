@@ -104,7 +104,7 @@ func (p *Peer) beat() Beat {
 		Stamp: n.stamp, Echo: p.heard.Stamp,
 		Epoch: p.supportFor.epoch, Granted: p.supportFor.granted, Length: p.supportFor.length,
 		Wall: (n.now + n.wallOffset).Milliseconds(), Synced: n.synced, Witnessed: p.witnessed,
-		DiskOK: n.DiskOK(), Hurry: p.hurry,
+		DiskOK: n.DiskOK(), DiskFull: n.diskFull, Hurry: p.hurry,
 	}
 	if b.Echo != 0 {
 		b.Held = n.now - p.heardReal

@@ -1,6 +1,12 @@
 package host
 
-import "time"
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/link"
+)
 
 // GroupStatus describes one replica. Its JSON form is part of GET /status.
 type GroupStatus struct {
@@ -72,3 +78,72 @@ type Counters struct {
 	QuorumReads uint64 `json:"quorum_reads"`
 	Elections   uint64 `json:"elections"`
 }
+
+// Groups describes every replica on this node.
+func (h *Host) Groups() []GroupStatus {
+	groups := make([]GroupStatus, len(h.held))
+	for i, g := range h.held {
+		groups[i] = g.status()
+	}
+	return groups
+}
+
+func (g *group) status() GroupStatus {
+	h := g.host
+	members, waiting := h.directory.members[g.id], g.Guard.Waiting()
+	s := GroupStatus{
+		ID: int(g.id), Role: g.role(members), Leader: h.name(g.Guard.Leader()),
+		Term: g.Term(), Commit: g.Commit(), Applied: g.AppliedIndex(),
+		Voters: h.names(members.Voters), Learners: h.names(members.Learners), MembersIndex: members.Index,
+		Ready: waiting == "", Waiting: waiting,
+	}
+	for _, id := range members.All() {
+		if g.Guard.Leads() && id != h.config.Self {
+			acked, snapshot := g.Progress(id)
+			s.Followers = append(s.Followers, FollowerStatus{
+				Node: h.name(id), Lag: s.Commit - min(acked, s.Commit), Snapshot: snapshot,
+				Supporting: g.Guard.Supporting(id), Recovering: !g.Guard.Counts(id),
+			})
+		}
+	}
+	return s
+}
+
+func (g *group) role(members cluster.Members) string {
+	switch {
+	case g.Guard.Leads():
+		return "leader"
+	case !members.IsVoter(g.host.config.Self):
+		return "learner"
+	case g.Guard.Campaign() != 0:
+		return "candidate"
+	case g.Guard.Trust() < guard.Sealed:
+		return "recovering"
+	}
+	return "follower"
+}
+
+func (h *Host) names(ids []cluster.NodeID) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = h.name(id)
+	}
+	return names
+}
+
+// Peers describes every node that shares a group with this one.
+func (h *Host) Peers() (peers []PeerStatus) {
+	for _, p := range h.node.Peers() {
+		peers = append(peers, PeerStatus{
+			Node: h.name(p.ID), Silence: p.Silence(), TwoWay: p.TwoWay(),
+			RoundTrip: p.RoundTrip(), ClockOffset: p.ClockOffset(), DiskOK: p.DiskOK(),
+		})
+	}
+	return peers
+}
+
+// Links describes the link to each peer.
+func (h *Host) Links() []link.Status { return h.mesh.Status(h.node.Now()) }
+
+// Counters returns what the node has done since it started.
+func (h *Host) Counters() Counters { return h.counters }

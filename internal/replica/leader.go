@@ -79,13 +79,11 @@ func (r *Replica) ReadFloor() uint64 { return r.firstOwn }
 
 func (g *guarded) Mark() uint64 { return (*Replica)(g).Propose(nil) }
 
-// StepDown uses the only way that Raft offers to stay in the term: the first
-// check forgets who was active, and so the second finds no quorum.
+// StepDown restarts Raft, which has no call for resigning within a term.
 func (g *guarded) StepDown() {
-	r := (*Replica)(g)
-	r.inject(raftpb.MsgCheckQuorum, raft.LocalAppendThread, 0)
-	r.inject(raftpb.MsgCheckQuorum, raft.LocalAppendThread, 0)
-	r.followers = nil
+	if r := (*Replica)(g); r.state == raft.StateLeader {
+		r.startRaft()
+	}
 }
 
 func (g *guarded) Match(id cluster.NodeID) uint64 {

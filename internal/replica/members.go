@@ -126,7 +126,7 @@ func (r *Replica) applyChange(e *raftpb.Entry) {
 	kind := AddLearner + ChangeKind(slices.Index(confChangeTypes[AddLearner:], change.GetType()))
 	r.members = Change{Kind: kind, Node: cluster.NodeID(change.GetNodeId())}.applyTo(r.members, e.GetIndex())
 	r.LearnMembers(r.members)
-	if r.state == raft.StateLeader && r.Guard.Leads() {
+	if r.state == raft.StateLeader {
 		r.trackFollowers()
 	}
 }

@@ -119,7 +119,7 @@ func (r *Replica) startRaft() {
 	if err != nil {
 		panic(fmt.Sprintf("group %d: %v", r.group, err)) // the configuration is constant
 	}
-	r.raft, r.state = node, raft.StateFollower
+	r.raft, r.state, r.followers = node, raft.StateFollower, nil
 }
 
 // step gives Raft a message. Raft refuses only those from nodes that are no

@@ -1,0 +1,188 @@
+package host
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// gossipEvery is how often a node compares directories with one other, in case
+// it missed an announcement.
+const gossipEvery = 5 * time.Second
+
+// directory is what a node knows of where every group lives. It starts from the
+// cluster file. Each group is the authority on its own members, and its leader
+// announces each change to every node.
+type directory struct {
+	members  []cluster.Members // by group
+	digest   uint64            // grows with every change learned
+	version  uint64            // grows whenever Placement would give something new
+	stale    bool              // the node's neighbours may have changed
+	dropping map[cluster.GroupID]bool
+	gossipAt time.Duration
+
+	health
+}
+
+func newDirectory(c *cluster.Config) directory {
+	return directory{members: c.FirstPlacement(), version: 1, dropping: map[cluster.GroupID]bool{}, health: newHealth()}
+}
+
+func (d *directory) record(g cluster.GroupID, members cluster.Members) (news bool) {
+	if members.Index <= d.members[g].Index || len(members.Voters) == 0 {
+		return false
+	}
+	d.digest += (members.Index - d.members[g].Index) * (2*uint64(g) + 1)
+	d.members[g] = members
+	d.version++
+	return true
+}
+
+func (h *Host) learn(id cluster.GroupID, members cluster.Members) {
+	if !h.directory.record(id, members) {
+		return
+	}
+	if g := h.groups[id]; g != nil {
+		g.touch().LearnMembers(members)
+		h.directory.stale = true
+	}
+	h.startIfMember(id)
+}
+
+// changedMembers follows a change that this node's own replica has committed.
+func (h *Host) changedMembers(g *group, members cluster.Members) {
+	h.directory.record(g.id, members)
+	h.directory.stale = true
+	if g.Guard.Leads() {
+		for _, n := range h.config.Cluster.Nodes {
+			if n.ID != h.config.Self {
+				h.sendPlacement(n.ID, g.id)
+			}
+		}
+	}
+}
+
+func (h *Host) tickDirectory() {
+	d, nodes := &h.directory, h.config.Cluster.Nodes
+	if awake := h.node.Awake(); awake >= d.gossipAt {
+		d.gossipAt = awake + gossipEvery
+		if other := nodes[h.random.IntN(len(nodes))].ID; other != h.config.Self {
+			h.send(other, link.Data, wire.Append(nil, kindDigest, d.digest))
+		}
+	}
+	h.tickHealth()
+}
+
+// settleDirectory drops the replicas that their groups have removed, and tells
+// the links who the node's neighbours now are.
+func (h *Host) settleDirectory() {
+	if !h.directory.stale {
+		return
+	}
+	waiting := false
+	h.held = slices.DeleteFunc(h.held, func(g *group) bool {
+		if h.directory.members[g.id].Has(h.config.Self) {
+			return false
+		}
+		if !g.Removed() || !g.Quiet() || g.touched || len(g.executing) > 0 || g.Guard.Leads() {
+			waiting = true
+			return false
+		}
+		h.groups[g.id], h.directory.dropping[g.id] = nil, true
+		h.world.Drop(g.id)
+		return true
+	})
+	h.meetNeighbours()
+	h.directory.stale = waiting
+}
+
+// Dropped records that World.Drop is done.
+func (h *Host) Dropped(g cluster.GroupID) {
+	delete(h.directory.dropping, g)
+	h.startIfMember(g)
+}
+
+func (h *Host) meetNeighbours() {
+	relays := map[cluster.NodeID][]cluster.NodeID{}
+	for _, g := range h.held {
+		g.TailBytes = h.config.TailBytes / len(h.held)
+		others := g.Guard.Others()
+		for _, peer := range others {
+			through := relays[peer]
+			for _, relay := range others {
+				if relay != peer && !slices.Contains(through, relay) {
+					through = append(through, relay)
+				}
+			}
+			relays[peer] = through
+		}
+	}
+	h.node.KeepPeers(func(id cluster.NodeID) bool { _, needed := relays[id]; return needed })
+	h.mesh.SetNeighbours(h.node.Now(), relays)
+}
+
+// membersByNearness returns a group's voters, those in this node's zone first.
+func (h *Host) membersByNearness(g cluster.GroupID) []cluster.NodeID {
+	distance := func(id cluster.NodeID) int {
+		if h.zone(id) == h.zone(h.config.Self) {
+			return 0
+		}
+		return 1
+	}
+	voters := slices.DeleteFunc(slices.Clone(h.directory.members[g].Voters), func(id cluster.NodeID) bool { return id == h.config.Self })
+	slices.SortStableFunc(voters, func(a, b cluster.NodeID) int { return cmp.Compare(distance(a), distance(b)) })
+	return voters
+}
+
+func (h *Host) zone(id cluster.NodeID) string {
+	n, _ := h.config.Cluster.Node(id)
+	return n.Zone
+}
+
+// PlacementVersion changes whenever Placement would return something new.
+func (h *Host) PlacementVersion() uint64 { return h.directory.version }
+
+// Placement returns each group's members, and the nodes known to be down.
+func (h *Host) Placement() ([]cluster.Members, map[cluster.NodeID]bool) {
+	return slices.Clone(h.directory.members), maps.Clone(h.directory.down)
+}
+
+func (h *Host) sendPlacement(to cluster.NodeID, groups ...cluster.GroupID) {
+	b := wire.Append(nil, kindPlacement)
+	for _, g := range groups {
+		b = appendMembers(wire.Append(b, uint64(g)), h.directory.members[g])
+	}
+	h.send(to, link.Data, b)
+}
+
+func (h *Host) sendChangedPlacements(to cluster.NodeID) {
+	var changed []cluster.GroupID
+	for g, members := range h.directory.members {
+		if members.Index > cluster.FoundingIndex {
+			changed = append(changed, cluster.GroupID(g))
+		}
+	}
+	h.sendPlacement(to, changed...)
+}
+
+func (h *Host) receivePlacement(r *wire.Reader) {
+	for r.More() {
+		// A fault leaves the voters empty or the reader broken; neither is learned.
+		if g, members := h.readGroup(r), readMembers(r); r.More() || r.Close() == nil {
+			h.learn(g, members)
+		}
+	}
+}
+
+func appendMembers(b []byte, m cluster.Members) []byte {
+	return wire.AppendNodes(wire.AppendNodes(wire.Append(b, m.Index), m.Voters), m.Learners)
+}
+
+func readMembers(r *wire.Reader) cluster.Members {
+	return cluster.Members{Index: r.Uint(), Voters: r.Nodes(nil), Learners: r.Nodes(nil)}
+}

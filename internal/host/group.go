@@ -1,0 +1,183 @@
+package host
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+const (
+	noSweep = math.MaxInt64
+	// maxWorkBytes keeps each piece of work short, so that a long replay is not
+	// taken for a stalled disk.
+	maxWorkBytes = 1 << 20
+)
+
+// group is a replica, with what the host keeps about it.
+type group struct {
+	*replica.Replica
+	host *Host
+	id   cluster.GroupID
+
+	touched bool
+	savedIn uint64    // the last ticket that it had a write in
+	way     guard.Way // the best way to the leader, as held requests last saw it
+
+	work       Work // gathered in this turn
+	workBytes  int
+	executing  []time.Duration // when each unfinished piece of work was handed over
+	executedAt time.Duration
+	sweepDue   int64
+
+	desk desk
+}
+
+// touch has the group flushed at the end of the turn.
+func (g *group) touch() *group {
+	if !g.touched {
+		g.touched, g.host.touched = true, append(g.host.touched, g)
+	}
+	return g
+}
+
+func (g *group) tick() {
+	g.Tick()
+	idle := g.Released() == g.Last().Index && len(g.executing) == 0
+	if idle && g.Writable() && g.Guard.Time() >= g.sweepDue && !g.Guard.OutOfSpace() {
+		g.sweepDue = noSweep
+		g.propose()
+	}
+}
+
+func (g *group) flush() {
+	g.flushWrites()
+	g.Flush()
+	g.flushReads()
+	g.execute()
+	if way := g.Guard.Way(0); way != g.way {
+		g.way, g.host.origin.review = way, true
+	}
+	g.touched = false
+	if len(g.desk.unconfirmed) > 0 {
+		g.touch() // any beat may confirm them
+	}
+}
+
+func (g *group) execute() {
+	if len(g.work.Entries) == 0 && len(g.work.Reads) == 0 {
+		return
+	}
+	g.work.Leading, g.work.Time = g.Guard.Leads(), g.Guard.Time()
+	g.executing = append(g.executing, g.host.node.Awake())
+	g.host.world.Execute(g.id, g.work)
+	g.work, g.workBytes = Work{}, 0
+}
+
+// Executed takes the outcome of a group's oldest unfinished work.
+func (h *Host) Executed(id cluster.GroupID, outcome Outcome) {
+	g := h.groups[id]
+	g.executing, g.executedAt, g.sweepDue = g.executing[1:], h.node.Awake(), outcome.SweepDue
+	g.Applied(outcome.Entries)
+	g.Guard.SawTime(outcome.Clock)
+	for _, a := range outcome.Answers {
+		h.reply(a.route, a.verdict, a.reply)
+	}
+	for _, read := range outcome.NeedLog {
+		g.touch().serveWrite(read.route, &read.request, read.request.Append(nil))
+	}
+}
+
+// Arrived offers a snapshot that has come whole from the leader of a term. If it
+// is wanted, it is passed to World.Install.
+func (h *Host) Arrived(id cluster.GroupID, from cluster.NodeID, term uint64, at replica.Position, members cluster.Members, snapshot any) (wanted bool) {
+	g := h.group(id)
+	if g == nil || !g.touch().Offer(from, term, at, members) {
+		return false
+	}
+	g.execute()
+	h.world.Install(id, snapshot)
+	h.learn(id, members)
+	h.directory.stale = true
+	return true
+}
+
+// Installed records that World.Install is done.
+func (h *Host) Installed(id cluster.GroupID) { h.groups[id].touch().Installed() }
+
+// Shipped records that a transfer begun by World.Ship has ended.
+func (h *Host) Shipped(id cluster.GroupID, to cluster.NodeID, term uint64, arrived bool) {
+	if g := h.group(id); g != nil {
+		g.touch().Shipped(to, term, arrived)
+	}
+}
+
+// Shipping reports whether a transfer begun by World.Ship is still of use.
+func (h *Host) Shipping(id cluster.GroupID, to cluster.NodeID, term uint64) bool {
+	g := h.group(id)
+	return g != nil && g.Shipping(to, term)
+}
+
+func (h *Host) group(id cluster.GroupID) *group {
+	if int(id) >= len(h.groups) {
+		return nil
+	}
+	return h.groups[id]
+}
+
+// env is a group as its replica sees it.
+type env group
+
+func (e *env) Send(to cluster.NodeID, m replica.Message) {
+	b, class := make([]byte, 0, m.Size()), link.Control
+	if m.Note != nil {
+		b = appendMembers(wire.Append(b, kindNote, uint64(e.id)), e.host.directory.members[e.id])
+	} else {
+		b = wire.Append(b, kindReplica, uint64(e.id))
+	}
+	if m.Raft.GetType() == raftpb.MsgApp {
+		class = link.Data
+	}
+	e.host.send(to, class, m.Append(b))
+}
+
+func (e *env) Save(w replica.Write) uint64 {
+	d := &e.host.disk
+	d.writes = append(d.writes, w)
+	return d.ticket
+}
+
+func (e *env) Apply(entries []*raftpb.Entry, members cluster.Members) {
+	e.work.Entries, e.work.Members = append(e.work.Entries, entries...), members
+	for _, entry := range entries {
+		e.workBytes += len(entry.Data)
+	}
+	if e.workBytes >= maxWorkBytes {
+		(*group)(e).execute()
+	}
+	if members.Index >= entries[0].GetIndex() {
+		e.host.changedMembers((*group)(e), members)
+	}
+}
+
+func (e *env) Ship(to cluster.NodeID, term uint64) {
+	(*group)(e).execute()
+	e.host.world.Ship(e.id, to, term)
+}
+
+func (e *env) Report(event guard.Event) {
+	h := e.host
+	if event.Kind == "elected" {
+		h.counters.Elections++
+	}
+	h.world.Report(LeaderEvent{
+		Time: h.node.Wall(), Group: int(e.id), Term: event.Term, Kind: event.Kind,
+		Leader: h.name(event.Leader), Previous: h.name(event.Previous), Reason: event.Reason, Evidence: event.Evidence,
+	})
+}

@@ -1,0 +1,235 @@
+package host
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// World is what a Host acts on. No method may block or call back. The jobs of
+// one group (Execute, Ship, Install, Drop) must be done in the order given.
+type World interface {
+	// Save writes to the log. Host.Saved reports the last ticket that is durable.
+	Save(ticket uint64, writes []replica.Write)
+	// Execute gives work to the group's Executor. Host.Executed reports back.
+	Execute(g cluster.GroupID, w Work)
+	// Ship sends a snapshot of the group's data. Host.Shipped reports back.
+	Ship(g cluster.GroupID, to cluster.NodeID, term uint64)
+	// Install replaces the group's data. Host.Installed reports back.
+	Install(g cluster.GroupID, snapshot any)
+	// Drop erases a replica. Host.Dropped reports back.
+	Drop(g cluster.GroupID)
+	// Bulk delivers what another node gave to SendBulk.
+	Bulk(from cluster.NodeID, message []byte)
+	// Report records a change of leader.
+	Report(LeaderEvent)
+}
+
+// Config describes a node as it starts.
+type Config struct {
+	Cluster *cluster.Config
+	Self    cluster.NodeID
+	Key     link.Key
+	// Seed is the source of all randomness, keys included. It must be secret,
+	// and new for each start.
+	Seed [32]byte
+	// QuorumReads makes every read ask a majority, so that none trusts a clock.
+	QuorumReads bool
+	// TailBytes is how much applied log the node keeps in memory, over all groups.
+	TailBytes int
+
+	// Replicas is what the disk holds, and Synced how far its log was synced.
+	Replicas []replica.Saved
+	Synced   uint64
+}
+
+// Host is one node's core.
+type Host struct {
+	config Config
+	world  World
+	random *rand.Rand
+	node   *guard.Node
+	mesh   *link.Mesh
+
+	groups   []*group // by ID; nil where this node has no replica
+	held     []*group
+	touched  []*group // to be flushed
+	flushing []*group
+
+	directory directory
+	origin    origin
+	disk      disk
+	counters  Counters
+}
+
+// disk is the state of the node's log.
+type disk struct {
+	writes   []replica.Write // of this turn
+	ticket   uint64          // that they will get
+	unsynced []unsynced
+	full     bool
+}
+
+type unsynced struct {
+	ticket uint64
+	since  time.Duration
+	groups []*group
+}
+
+// New returns a host whose first turn has begun. Now must be positive.
+func New(config Config, world World, now time.Duration, wall time.Time) *Host {
+	secret := rand.NewChaCha8(config.Seed)
+	h := &Host{
+		config: config, world: world, groups: make([]*group, config.Cluster.Groups),
+		random: rand.New(rand.NewPCG(secret.Uint64(), secret.Uint64())),
+		disk:   disk{ticket: 1},
+	}
+	timing := guard.TimingFor(config.Cluster.ElectionTimeout)
+	h.node = guard.NewNode(config.Self, timing, h.name, h.random, now, config.Synced)
+	h.node.Advance(now, wall)
+	h.mesh = link.New(link.Config{
+		Self: config.Self, Key: config.Key, Cluster: config.Cluster.Identity(),
+		Relay: config.Cluster.Relay, Beat: timing.Beat, Rand: secret,
+	}, (*handler)(h), now)
+	h.origin = newOrigin(h.random)
+	h.directory = newDirectory(config.Cluster)
+
+	for _, saved := range config.Replicas {
+		h.directory.record(saved.Group, saved.Members)
+		h.start(saved)
+	}
+	h.config.Replicas = nil
+	for g := range h.groups {
+		h.startIfMember(cluster.GroupID(g))
+	}
+	h.meetNeighbours()
+	return h
+}
+
+func (h *Host) name(id cluster.NodeID) string { return h.config.Cluster.Name(id) }
+
+// SetCluster takes a cluster file that extends the one in use.
+func (h *Host) SetCluster(c *cluster.Config) {
+	h.config.Cluster = c
+	h.directory.version++
+}
+
+// Begin starts a turn. Read the clock after collecting the turn's inputs.
+func (h *Host) Begin(now time.Duration, wall time.Time) { h.node.Advance(now, wall) }
+
+// Receive takes a packet from the network, and keeps it.
+func (h *Host) Receive(packet []byte) { h.mesh.Receive(h.node.Now(), packet) }
+
+// SendBulk sends part of a snapshot. It may be lost.
+func (h *Host) SendBulk(to cluster.NodeID, message []byte) { h.send(to, link.Bulk, message) }
+
+func (h *Host) send(to cluster.NodeID, class link.Class, message []byte) bool {
+	return h.mesh.Send(h.node.Now(), to, class, message)
+}
+
+// Saved records that the log is durable up to a ticket, and how far that has
+// taken the count of its syncs.
+func (h *Host) Saved(ticket, synced uint64) {
+	h.node.SetSynced(synced)
+	for len(h.disk.unsynced) > 0 && h.disk.unsynced[0].ticket <= ticket {
+		for _, g := range h.disk.unsynced[0].groups {
+			g.touch().Durable(ticket)
+		}
+		h.disk.unsynced[0], h.disk.unsynced = unsynced{}, h.disk.unsynced[1:]
+	}
+}
+
+// SetDiskFull says whether the disk is too full to take clients' writes.
+func (h *Host) SetDiskFull(full bool) {
+	if full != h.disk.full {
+		h.disk.full = full
+		h.tick() // a leader hands over before it has refused anything
+	}
+}
+
+// DiskStall is how long the log, or any state machine, has made no progress.
+func (h *Host) DiskStall() time.Duration {
+	oldest := h.node.Awake()
+	if len(h.disk.unsynced) > 0 {
+		oldest = h.disk.unsynced[0].since
+	}
+	for _, g := range h.held {
+		if len(g.executing) > 0 {
+			oldest = min(oldest, max(g.executing[0], g.executedAt))
+		}
+	}
+	return h.node.Awake() - oldest
+}
+
+func (h *Host) tick() {
+	h.node.SetDisk(h.DiskStall(), h.disk.full)
+	for _, g := range h.held {
+		g.touch().tick()
+	}
+	h.tickDirectory()
+	h.origin.review = true
+}
+
+// Flush ends a turn. It emits the packets to send, each valid only during the
+// call, and returns the time by which the next turn must begin.
+func (h *Host) Flush(emit func(to cluster.NodeID, packet []byte)) (next time.Duration) {
+	if h.node.Tick() {
+		h.tick()
+	}
+	// Flushing a group can find held requests a leader, which may be this node.
+	for h.flushGroups(); h.origin.review; h.flushGroups() {
+		h.reviewRequests()
+	}
+	h.settleDirectory()
+	h.saveWrites()
+	h.node.Beats(func(to cluster.NodeID, b guard.Beat) {
+		h.send(to, link.Beat, b.Append(make([]byte, 0, 80)))
+	})
+	return min(h.node.NextTick(), h.mesh.Flush(h.node.Now(), emit))
+}
+
+func (h *Host) flushGroups() {
+	h.touched, h.flushing = h.flushing[:0], h.touched
+	for _, g := range h.flushing {
+		g.flush()
+	}
+}
+
+func (h *Host) saveWrites() {
+	d := &h.disk
+	if len(d.writes) == 0 {
+		return
+	}
+	batch := unsynced{ticket: d.ticket, since: h.node.Awake()}
+	for _, w := range d.writes {
+		if g := h.groups[w.Group]; g.savedIn != d.ticket {
+			g.savedIn, batch.groups = d.ticket, append(batch.groups, g)
+		}
+	}
+	h.world.Save(d.ticket, d.writes)
+	d.writes, d.ticket, d.unsynced = nil, d.ticket+1, append(d.unsynced, batch)
+}
+
+func (h *Host) start(saved replica.Saved) {
+	g := &group{host: h, id: saved.Group, sweepDue: noSweep}
+	g.Replica = replica.New(h.node, (*env)(g), saved, h.directory.members[g.id])
+	h.groups[g.id] = g
+	at, _ := slices.BinarySearchFunc(h.held, g, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+	h.held = slices.Insert(h.held, at, g)
+	h.directory.stale = true
+	g.touch()
+}
+
+// startIfMember starts an empty replica of a group that names this node. It
+// never founds a group: it is suspect, and waits to be filled by a leader.
+func (h *Host) startIfMember(g cluster.GroupID) {
+	if h.groups[g] == nil && !h.directory.dropping[g] && h.directory.members[g].Has(h.config.Self) {
+		h.start(replica.Saved{Group: g, Ballot: replica.Ballot{Suspect: true}})
+	}
+}

@@ -1,0 +1,98 @@
+package host
+
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// The first number of every message other than a beat or a snapshot's.
+const (
+	kindReplica   = iota // group, replica.Message
+	kindNote             // group, members, replica.Message
+	kindRequest          // group, route, kv.Request
+	kindReply            // route, verdict, RESP
+	kindPlacement        // any number of: group, members
+	kindDigest           // a digest of the sender's directory
+	kindDown             // node, whether it is down
+)
+
+// handler is a host as its links see it.
+type handler Host
+
+func (hh *handler) Met(_ time.Duration, id cluster.NodeID) {
+	h := (*Host)(hh)
+	if peer := h.node.Peer(id); peer != nil {
+		peer.Restarted()
+		for _, g := range h.held {
+			g.touch().Restarted(id)
+		}
+	}
+}
+
+// Deliver ignores what it cannot read: the sender holds the cluster's key, so it
+// can only be a newer version of Holdfast.
+func (hh *handler) Deliver(_ time.Duration, from cluster.NodeID, class link.Class, message []byte) {
+	h, r := (*Host)(hh), wire.NewReader(message)
+	switch class {
+	case link.Bulk:
+		h.world.Bulk(from, message)
+	case link.Beat:
+		if beat, peer := guard.ReadBeat(r), h.node.Peer(from); r.Close() == nil && peer != nil {
+			peer.Receive(beat)
+		}
+	default:
+		h.receive(from, r)
+	}
+}
+
+func (h *Host) receive(from cluster.NodeID, r *wire.Reader) {
+	switch r.Uint() {
+	case kindReplica:
+		g, m := h.groups[h.readGroup(r)], replica.ReadMessage(r)
+		if r.Close() == nil && g != nil {
+			g.touch().Receive(from, m)
+		}
+	case kindNote:
+		id, members, m := h.readGroup(r), readMembers(r), replica.ReadMessage(r)
+		if r.Close() == nil {
+			h.receiveNote(from, id, members, m)
+		}
+	case kindRequest:
+		id, route, request := h.readGroup(r), readRoute(r), r.Rest()
+		if r.Close() == nil {
+			h.receiveRequest(from, id, route, request)
+		}
+	case kindReply:
+		route, verdict, reply := readRoute(r), verdict(r.UpTo(uint64(noMajority))), r.Rest()
+		if r.Close() == nil {
+			h.reply(route, verdict, reply)
+		}
+	case kindPlacement:
+		h.receivePlacement(r)
+	case kindDigest:
+		if r.Uint() != h.directory.digest {
+			h.sendChangedPlacements(from)
+		}
+	case kindDown:
+		h.receiveDown(r.Node(), r.Uint() != 0)
+	}
+}
+
+func (h *Host) readGroup(r *wire.Reader) cluster.GroupID {
+	return cluster.GroupID(r.UpTo(uint64(len(h.groups) - 1)))
+}
+
+func (h *Host) receiveNote(from cluster.NodeID, id cluster.GroupID, members cluster.Members, m replica.Message) {
+	h.learn(id, members)
+	if members.Index < h.directory.members[id].Index {
+		h.sendPlacement(from, id) // it may have been removed while it was away
+	}
+	if g := h.groups[id]; g != nil {
+		g.touch().Receive(from, m)
+	}
+}

@@ -1,0 +1,219 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// Bounds on what a leader takes on for one group.
+const (
+	maxEntryBytes       = 128 << 10 // unless one request is larger
+	maxUncommittedBytes = 32 << 20
+	maxWaitingReads     = 1 << 16
+	// maxExecuteDelay is how far the state machine may fall behind before new
+	// requests are shed. They would only wait longer, and be sent again.
+	maxExecuteDelay = 150 * time.Millisecond
+)
+
+// desk is where a leader keeps the requests that it has taken. It is cleared
+// when the term changes.
+type desk struct {
+	term uint64
+	next draft
+
+	uncommitted      []proposed
+	uncommittedBytes int
+	// writing maps the hash of a key to the last uncommitted entry that may
+	// change it. writingAll is the last that may change any key.
+	writing    map[uint32]uint64
+	writingAll uint64
+
+	unconfirmed []waitingRead // in order of mark
+	blocked     []waitingRead
+	released    uint64 // as of the last look at blocked
+}
+
+// draft is the next entry: the writes that have arrived in this turn.
+type draft struct {
+	routes   []route
+	watchers []cluster.NodeID
+	requests []byte
+	keys     []uint32
+	allKeys  bool
+}
+
+type proposed struct {
+	index uint64
+	bytes int
+	keys  []uint32
+}
+
+type waitingRead struct {
+	Read
+	index uint64        // it may run once this is released
+	mark  time.Duration // and once the guard has confirmed this
+}
+
+// serve takes a request at the leader.
+func (g *group) serve(r route, req *kv.Request, encoded []byte) {
+	g.touch().checkTerm()
+	switch {
+	case g.overloaded():
+		g.host.counters.Shed++
+		g.host.reply(r, refused, ReplyBusy)
+	case !req.Write:
+		g.serveRead(Read{route: r, request: *req})
+	case g.Writable() && g.Guard.OutOfSpace():
+		g.host.reply(r, refused, replyFull)
+	default:
+		g.serveWrite(r, req, encoded)
+	}
+}
+
+func (g *group) overloaded() bool {
+	d := &g.desk
+	behind := len(g.executing) > 0 && g.host.node.Awake()-g.executing[0] > maxExecuteDelay
+	// A state machine that is not moving at all is the guard's business: the
+	// lead will pass, and the requests with it.
+	moving := g.host.node.Awake()-g.executedAt < maxExecuteDelay
+	return behind && moving || d.uncommittedBytes > maxUncommittedBytes || len(d.unconfirmed)+len(d.blocked) > maxWaitingReads
+}
+
+// checkTerm turns away whatever was taken in a term that this replica no longer
+// leads. Entries already proposed are answered by whoever applies them.
+func (g *group) checkTerm() {
+	term := uint64(0)
+	if g.Guard.Leads() {
+		term = g.Term()
+	}
+	if term == g.desk.term {
+		return
+	}
+	old := g.desk
+	g.desk = desk{term: term}
+	for _, r := range old.next.routes {
+		g.host.reply(r, noLeader, nil)
+	}
+	for _, read := range slices.Concat(old.unconfirmed, old.blocked) {
+		g.host.reply(read.route, noLeader, nil)
+	}
+}
+
+func (g *group) serveWrite(r route, req *kv.Request, encoded []byte) {
+	if g.checkTerm(); !g.Writable() {
+		g.host.reply(r, noLeader, nil)
+		return
+	}
+	d := &g.desk.next
+	d.routes, d.requests = append(d.routes, r), wire.AppendBytes(r.append(d.requests), encoded)
+	d.keys, d.allKeys = append(d.keys, req.Keys...), d.allKeys || len(req.Keys) == 0
+	if r.origin != g.host.config.Self && g.Members().Has(r.origin) && !slices.Contains(d.watchers, r.origin) {
+		d.watchers = append(d.watchers, r.origin)
+	}
+	if len(d.requests) >= maxEntryBytes {
+		g.propose()
+	}
+}
+
+func (g *group) flushWrites() {
+	if g.checkTerm(); len(g.desk.next.routes) > 0 {
+		g.propose()
+	}
+}
+
+// propose puts the draft in the log. An empty one just moves the group's clock.
+func (g *group) propose() {
+	g.checkTerm()
+	d, next := &g.desk, g.desk.next
+	data := replica.AppendWatchers(make([]byte, 0, len(next.requests)+headerBytes), next.watchers)
+	data = append(wire.Append(data, uint64(g.Guard.Time())), next.requests...)
+	d.next = draft{routes: next.routes[:0], watchers: next.watchers[:0]}
+	if cap(next.requests) <= 2*maxEntryBytes {
+		d.next.requests = next.requests[:0]
+	}
+	index := g.Propose(data)
+
+	d.uncommitted = append(d.uncommitted, proposed{index: index, bytes: len(data), keys: next.keys})
+	d.uncommittedBytes += len(data)
+	if d.writing == nil {
+		d.writing = map[uint32]uint64{}
+	}
+	for _, key := range next.keys {
+		d.writing[key] = index
+	}
+	if next.allKeys {
+		d.writingAll = index
+	}
+}
+
+// serveRead orders a read after every write that may have been answered.
+//
+// Under a lease no other leader exists, so those writes are all in this log.
+// Followers can answer them before this replica sees them commit, so the read
+// waits for the last one that touches its keys. Any later state is as good, so
+// nothing is lost if the process pauses between here and the read itself.
+func (g *group) serveRead(read Read) {
+	d := &g.desk
+	w := waitingRead{Read: read, index: max(g.ReadFloor(), d.writingAll)}
+	for _, key := range read.request.Keys {
+		w.index = max(w.index, d.writing[key])
+	}
+	if len(read.request.Keys) == 0 {
+		w.index = g.Last().Index
+	}
+	if g.leased() {
+		g.host.counters.LeaseReads++
+		g.admitRead(w)
+		return
+	}
+	g.host.counters.QuorumReads++
+	w.mark = g.Guard.Poll()
+	d.unconfirmed = append(d.unconfirmed, w)
+}
+
+func (g *group) leased() bool { return !g.host.config.QuorumReads && g.Guard.Leased() }
+
+func (g *group) admitRead(w waitingRead) {
+	if g.Released() >= w.index {
+		g.work.Reads = append(g.work.Reads, w.Read)
+	} else {
+		g.desk.blocked = append(g.desk.blocked, w)
+	}
+}
+
+func (g *group) flushReads() {
+	g.checkTerm()
+	d := &g.desk
+	for len(d.unconfirmed) > 0 && (g.Guard.Confirmed(d.unconfirmed[0].mark) || g.leased()) {
+		g.admitRead(d.unconfirmed[0])
+		d.unconfirmed[0], d.unconfirmed = waitingRead{}, d.unconfirmed[1:]
+	}
+	if d.released == g.Released() {
+		return
+	}
+	d.released = g.Released()
+	d.forgetCommitted()
+	blocked := d.blocked
+	d.blocked = blocked[:0]
+	for _, w := range blocked {
+		g.admitRead(w)
+	}
+	clear(blocked[len(d.blocked):])
+}
+
+func (d *desk) forgetCommitted() {
+	for len(d.uncommitted) > 0 && d.uncommitted[0].index <= d.released {
+		entry := d.uncommitted[0]
+		for _, key := range entry.keys {
+			if d.writing[key] == entry.index {
+				delete(d.writing, key)
+			}
+		}
+		d.uncommitted, d.uncommittedBytes = d.uncommitted[1:], d.uncommittedBytes-entry.bytes
+	}
+}

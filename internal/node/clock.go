@@ -1,0 +1,33 @@
+package node
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Clock is a node's source of time.
+type Clock interface {
+	// Monotonic is positive, never goes back, and runs on while the machine is
+	// suspended. Leases rest on it.
+	Monotonic() time.Duration
+	// Wall may be wrong, and may jump.
+	Wall() time.Time
+}
+
+// SystemClock returns the machine's clocks.
+func SystemClock() Clock { return systemClock{} }
+
+type systemClock struct{}
+
+// Monotonic asks the kernel, because Go's own monotonic clock stops during a
+// suspend, and a lease would then outlive the promises behind it.
+func (systemClock) Monotonic() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(suspendAwareClock, &now); err != nil {
+		panic("read the monotonic clock: " + err.Error())
+	}
+	return time.Duration(now.Nano())
+}
+
+func (systemClock) Wall() time.Time { return time.Now() }

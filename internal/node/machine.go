@@ -1,0 +1,98 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
+	"github.com/tarrow/holdfast/internal/storage"
+)
+
+// machine is the goroutine that owns one group's data. It does its jobs in
+// order, so a read or a snapshot sees every entry that was queued before it.
+// The host bounds the jobs, by shedding requests and declining appends.
+type machine struct {
+	node      *Node
+	group     cluster.GroupID
+	retention time.Duration
+	jobs      *queue[job]
+
+	data     *storage.Group
+	executor *host.Executor // nil until the data is next needed
+}
+
+// job is either work or some other task.
+type job struct {
+	work host.Work
+	task func() error
+}
+
+// machine runs on the loop.
+func (n *Node) machine(g cluster.GroupID) *machine {
+	m := n.machines[g]
+	if m == nil {
+		m = &machine{node: n, group: g, retention: n.config.IDRetention, jobs: newQueue[job]()}
+		n.machines[g] = m
+		n.spawn(func() error {
+			m.data = n.store.Group(g)
+			return m.jobs.drain(n.stop, m.run)
+		})
+	}
+	return m
+}
+
+func (m *machine) run(jobs []job) error {
+	for i := range jobs {
+		var err error
+		if j := &jobs[i]; j.task != nil {
+			err = j.task()
+		} else {
+			err = m.execute(&j.work)
+		}
+		if err != nil {
+			return fmt.Errorf("group %d: %w", m.group, err)
+		}
+	}
+	return nil
+}
+
+func (m *machine) execute(work *host.Work) (err error) {
+	if m.executor == nil {
+		if m.executor, err = host.NewExecutor(m.node.self.ID, m.data, m.retention); err != nil {
+			return err
+		}
+	}
+	result, err := m.executor.Run(work)
+	if err != nil {
+		return err
+	}
+	m.node.inbox.add(func(next *inputs) { next.outcomes = append(next.outcomes, outcome{m.group, result}) })
+	if applied, changed := work.Applied(); changed {
+		return m.data.Commit(applied, work.Members)
+	}
+	return nil
+}
+
+// replace queues a change of the whole of the data, and then runs done on the loop.
+func (m *machine) replace(change func(*storage.Group) error, done func()) {
+	m.jobs.put(job{task: func() error {
+		m.executor = nil
+		err := change(m.data)
+		if err == nil {
+			m.node.post(done)
+		}
+		return err
+	}})
+}
+
+// snapshot queues the taking of a snapshot, which use must see closed.
+func (m *machine) snapshot(use func(*storage.Snapshot)) {
+	m.jobs.put(job{task: func() error {
+		snapshot, err := m.data.Snapshot()
+		if err == nil {
+			use(snapshot)
+		}
+		return err
+	}})
+}

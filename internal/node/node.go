@@ -1,0 +1,135 @@
+package node
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
+	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/storage"
+)
+
+// tailBytes is the applied log that a node keeps in memory. A follower that
+// falls further behind than its group's share is sent a snapshot.
+const tailBytes = 64 << 20
+
+var errStopped = errors.New("the node has stopped")
+
+// Node is a running node, less its client and HTTP ports.
+type Node struct {
+	options Options
+	self    cluster.Node
+	doubt   string
+
+	store   *storage.Store
+	courier *storage.Courier
+	socket  *link.Socket
+	inbox   inbox
+	log     *queue[logBatch]
+
+	addresses atomic.Pointer[addressBook]
+	topology  atomic.Pointer[Topology]
+	events    eventLog
+
+	// Only the loop uses these.
+	host      *host.Host
+	config    *cluster.Config
+	machines  map[cluster.GroupID]*machine
+	shipments []shipment
+	published uint64 // the placement version of topology
+
+	failed     chan error
+	stop       chan struct{}
+	loopDone   chan struct{}
+	goroutines sync.WaitGroup
+}
+
+// Start opens the data directory and joins the cluster.
+func Start(o Options) (*Node, error) {
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.Clock == nil {
+		o.Clock = SystemClock()
+	}
+	config, self, disk, err := o.load()
+	if err != nil {
+		return nil, err
+	}
+	store, found, err := storage.Open(disk)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := link.Listen(cmp.Or(o.ListenPeer, self.Peer))
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), store.Close())
+	}
+	n := &Node{
+		options: o, self: self, doubt: found.Doubt, config: config, store: store, socket: socket,
+		log: newQueue[logBatch](), machines: map[cluster.GroupID]*machine{},
+		failed: make(chan error, 1), stop: make(chan struct{}), loopDone: make(chan struct{}),
+	}
+	n.inbox.ready = make(chan struct{}, 1)
+	n.addresses.Store(resolve(config, nil, o.Logger))
+	n.courier = n.newCourier()
+	n.startHost(found)
+
+	n.spawn(n.readSocket)
+	n.spawn(func() error { return n.log.drain(n.stop, n.writeLog) })
+	n.spawn(n.watch)
+	go n.loop()
+	return n, nil
+}
+
+func (n *Node) startHost(found storage.Found) {
+	config := host.Config{
+		Cluster: n.config, Self: n.self.ID, Key: n.options.Key, QuorumReads: n.options.QuorumReads,
+		TailBytes: tailBytes, Replicas: found.Replicas, Synced: n.store.Sequence(),
+	}
+	rand.Read(config.Seed[:])
+	n.host = host.New(config, (*world)(n), n.options.Clock.Monotonic(), n.options.Clock.Wall())
+	n.publishTopology()
+}
+
+// spawn runs a goroutine whose failure is the node's.
+func (n *Node) spawn(run func() error) {
+	n.goroutines.Go(func() {
+		if err := run(); err != nil {
+			select {
+			case n.failed <- err:
+			default:
+			}
+		}
+	})
+}
+
+// Failed delivers the first failure, after which the node must be closed.
+func (n *Node) Failed() <-chan error { return n.failed }
+
+// Close answers the requests in hand and stops the node. Call it once.
+func (n *Node) Close() error {
+	close(n.stop)
+	<-n.loopDone
+	// The store goes first, since that is what ends a wait for disk space.
+	err := errors.Join(n.socket.Close(), n.store.Close())
+	n.courier.Close()
+	if err == nil {
+		n.goroutines.Wait() // otherwise the disk may have hung, and them with it
+	}
+	return err
+}
+
+// Topology returns the node's present view of where groups live.
+func (n *Node) Topology() *Topology { return n.topology.Load() }
+
+func (n *Node) publishTopology() {
+	if version := n.host.PlacementVersion(); version != n.published {
+		members, down := n.host.Placement()
+		n.topology.Store(&Topology{Cluster: n.config, Self: n.self.ID, Members: members, Down: down})
+		n.published = version
+	}
+}

@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage"
+)
+
+// ErrNotLeader refuses an operation that only a group's leader can do.
+var ErrNotLeader = replica.ErrNotLeader
+
+// until runs a step on the loop every few milliseconds, until it is done or fails.
+func (n *Node) until(ctx context.Context, step func() (done bool, err error)) error {
+	for {
+		var done bool
+		err := n.ask(func() (err error) {
+			done, err = step()
+			return err
+		})
+		if done || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(5 * time.Millisecond):
+		}
+	}
+}
+
+// Change takes one step in changing the members of a group that this node
+// leads, and returns once the step is in effect. It may safely be repeated.
+func (n *Node) Change(ctx context.Context, g cluster.GroupID, c replica.Change) error {
+	return n.until(ctx, func() (bool, error) {
+		done, err := n.host.Change(g, c)
+		if errors.Is(err, replica.ErrBusy) {
+			return false, nil
+		}
+		return done, err
+	})
+}
+
+// MoveLeader hands a group that this node leads to a voter, or to the best one
+// if to is zero. It returns once this node has resigned.
+func (n *Node) MoveLeader(ctx context.Context, g cluster.GroupID, to cluster.NodeID) error {
+	started := false
+	return n.until(ctx, func() (bool, error) {
+		if leads := n.host.Leads(g) != 0; started && !leads || leads && to == n.self.ID {
+			return true, nil
+		}
+		started = true
+		return false, n.host.MoveLeader(g, to)
+	})
+}
+
+// HandOver gives up every lead, and takes no new one. It stays to vote for the
+// heirs, until they are elected or ctx ends.
+func (n *Node) HandOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 10*n.Topology().Cluster.ElectionTimeout)
+	defer cancel()
+	_ = n.until(ctx, func() (bool, error) { return n.host.Retire() == 0 && n.host.Leaderless() == 0, nil })
+}
+
+// Backup writes a snapshot of a group that this node leads. It holds every write
+// that was acknowledged before the call.
+func (n *Node) Backup(ctx context.Context, g cluster.GroupID, w io.Writer) error {
+	taken, err := n.snapshotAfterRead(g)
+	if err != nil {
+		return err
+	}
+	select {
+	case snapshot := <-taken:
+		defer snapshot.Close()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		_, err = snapshot.WriteTo(w)
+		return err
+	case <-n.loopDone:
+		return errStopped
+	}
+}
+
+// snapshotAfterRead borrows the guarantee of a read of the whole group: if this
+// node served it, the next snapshot of its data is at least as new.
+func (n *Node) snapshotAfterRead(g cluster.GroupID) (<-chan *storage.Snapshot, error) {
+	var term uint64
+	stillLeads := func() error {
+		if now := n.host.Leads(g); now == 0 || term != 0 && now != term {
+			return ErrNotLeader
+		}
+		term = n.host.Leads(g)
+		return nil
+	}
+	if err := n.ask(stillLeads); err != nil {
+		return nil, err
+	}
+	read, _ := kv.Prepare([][]byte{[]byte("DBSIZE")})
+	replies := make(chan []byte, 1)
+	n.Submit(&Call{Group: g, Request: read, Done: func(reply []byte) { replies <- reply }})
+	if reply := <-replies; reply[0] == '-' {
+		return nil, fmt.Errorf("group %d cannot confirm that it is current: %s", g, reply[1:len(reply)-2])
+	}
+	taken := make(chan *storage.Snapshot, 1)
+	return taken, n.ask(func() error {
+		err := stillLeads()
+		if err == nil {
+			n.machine(g).snapshot(func(s *storage.Snapshot) { taken <- s })
+		}
+		return err
+	})
+}

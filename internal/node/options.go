@@ -1,0 +1,99 @@
+package node
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/storage"
+)
+
+// Options describe one node.
+type Options struct {
+	// ClusterFile is read again whenever it changes, for added nodes and new
+	// addresses.
+	ClusterFile string
+	Name        string
+	DataDir     string
+	// SealDir holds the seal. The default is on tmpfs.
+	SealDir string
+	Key     link.Key
+	// ListenPeer overrides the cluster file's peer address for listening.
+	ListenPeer string
+	// QuorumReads makes every read ask a majority, for hosts whose clocks can freeze.
+	QuorumReads            bool
+	SnapshotBytesPerSecond int64
+	CacheBytes             int64
+
+	// FS, Clock and Logger default to the real ones.
+	FS     vfs.FS
+	Clock  Clock
+	Logger *slog.Logger
+}
+
+func (o Options) load() (*cluster.Config, cluster.Node, storage.Options, error) {
+	config, err := cluster.Load(o.ClusterFile)
+	if err != nil {
+		return nil, cluster.Node{}, storage.Options{}, err
+	}
+	self, err := config.Named(o.Name)
+	disk := storage.Options{
+		Dir: o.DataDir, SealDir: o.SealDir, Cluster: config.Identity(), Node: o.Name,
+		FS: o.FS, CacheBytes: o.CacheBytes, Logger: o.Logger,
+	}
+	if o.Key != (link.Key{}) {
+		digest := sha256.Sum256(append([]byte("holdfast data directory\n"), o.Key[:]...))
+		disk.KeyDigest = [16]byte(digest[:])
+	}
+	return config, self, disk, err
+}
+
+// founding returns the groups that the node is born with.
+func (o Options) founding() (storage.Options, map[cluster.GroupID]cluster.Members, error) {
+	config, self, disk, err := o.load()
+	if err != nil {
+		return disk, nil, err
+	}
+	if self.Added {
+		return disk, nil, fmt.Errorf("%s was added after the cluster's birth; serve it on an empty directory instead", o.Name)
+	}
+	groups := map[cluster.GroupID]cluster.Members{}
+	for g, members := range config.FirstPlacement() {
+		if members.Has(self.ID) {
+			groups[cluster.GroupID(g)] = members
+		}
+	}
+	return disk, groups, nil
+}
+
+// Init creates the data directory of a founding node.
+func Init(o Options) error {
+	disk, groups, err := o.founding()
+	if err != nil {
+		return err
+	}
+	return storage.Init(disk, groups)
+}
+
+// Restore is Init with each group's data read from a backup.
+func Restore(o Options, open func(cluster.GroupID) (io.ReadCloser, error)) error {
+	disk, groups, err := o.founding()
+	if err != nil {
+		return err
+	}
+	return storage.Restore(disk, groups, open)
+}
+
+// Vouch gives the operator's word that a stopped node's disk has lost nothing.
+func Vouch(o Options) error {
+	_, _, disk, err := o.load()
+	if err != nil {
+		return err
+	}
+	return storage.Vouch(disk)
+}

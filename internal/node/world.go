@@ -1,0 +1,105 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage"
+)
+
+// world is a node as its host sees it. Its methods run on the loop.
+type world Node
+
+type logBatch struct {
+	ticket uint64
+	writes []replica.Write
+}
+
+func (w *world) Save(ticket uint64, writes []replica.Write) { w.log.put(logBatch{ticket, writes}) }
+
+// writeLog makes everything that queued during the last sync durable with one more.
+func (n *Node) writeLog(batches []logBatch) error {
+	writes := batches[0].writes
+	for _, batch := range batches[1:] {
+		writes = append(writes, batch.writes...)
+	}
+	if err := n.store.Append(writes); err != nil {
+		return err
+	}
+	ticket, synced := batches[len(batches)-1].ticket, n.store.Sequence()
+	n.post(func() { n.host.Saved(ticket, synced) })
+	return nil
+}
+
+func (w *world) Execute(g cluster.GroupID, work host.Work) {
+	(*Node)(w).machine(g).jobs.put(job{work: work})
+}
+
+func (w *world) Install(g cluster.GroupID, snapshot any) {
+	n := (*Node)(w)
+	n.machine(g).replace(func(data *storage.Group) error { return data.Install(snapshot.(*storage.Staged)) },
+		func() { n.host.Installed(g) })
+}
+
+func (w *world) Drop(g cluster.GroupID) {
+	n := (*Node)(w)
+	n.options.Logger.Info("dropping a replica that its group has removed", "group", g)
+	n.machine(g).replace((*storage.Group).Drop, func() { n.host.Dropped(g) })
+}
+
+// shipment is a snapshot that the courier is sending.
+type shipment struct {
+	group cluster.GroupID
+	to    cluster.NodeID
+	term  uint64
+}
+
+func (w *world) Ship(g cluster.GroupID, to cluster.NodeID, term uint64) {
+	n := (*Node)(w)
+	n.options.Logger.Info("sending a snapshot", "group", g, "to", n.config.Name(to))
+	n.machine(g).snapshot(func(snapshot *storage.Snapshot) {
+		n.post(func() {
+			n.cancelNeedlessShipments()
+			n.shipments = append(n.shipments, shipment{g, to, term})
+			n.courier.Ship(to, term, snapshot)
+		})
+	})
+}
+
+func (n *Node) cancelNeedlessShipments() {
+	n.shipments = slices.DeleteFunc(n.shipments, func(s shipment) bool {
+		needless := !n.host.Shipping(s.group, s.to, s.term)
+		if needless {
+			n.courier.Cancel(s.group, s.to)
+		}
+		return needless
+	})
+}
+
+func (w *world) Bulk(from cluster.NodeID, message []byte) { w.courier.Handle(from, message) }
+
+func (n *Node) newCourier() *storage.Courier {
+	return storage.NewCourier(n.store, storage.CourierOptions{
+		BytesPerSecond: n.options.SnapshotBytesPerSecond,
+		Send: func(to cluster.NodeID, message []byte) {
+			n.post(func() { n.host.SendBulk(to, message) })
+		},
+		Arrived: func(from cluster.NodeID, term uint64, s *storage.Staged) {
+			n.post(func() {
+				if !n.host.Arrived(s.Group, from, term, s.Applied, s.Members, s) {
+					n.goroutines.Go(s.Discard)
+				}
+			})
+		},
+		Ended: func(g cluster.GroupID, to cluster.NodeID, term uint64, err error) {
+			n.post(func() {
+				if err != nil {
+					n.options.Logger.Warn("a snapshot did not arrive, and will be sent again", "group", g, "to", n.config.Name(to), "error", err)
+				}
+				n.host.Shipped(g, to, term, err == nil)
+			})
+		},
+	})
+}
