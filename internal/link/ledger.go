@@ -94,7 +94,7 @@ func (p *peer) noteTiming(now time.Duration, t timing, held time.Duration) {
 	}
 	r.timed = true
 	r.path.noteDelay(now, t, t.at-r.sentAt)
-	if t.number > l.front.number {
+	if t.number >= l.front.number {
 		l.front = t
 	} else if t.at-l.front.at > overtakeMargin {
 		r.path.overtakenAt = now
@@ -126,7 +126,7 @@ func (p *peer) noteArrival(now time.Duration, number uint64) {
 	}
 	if b := r.bundle; b != nil && !b.acked {
 		b.acked = true
-		p.window.delivered += b.size
+		p.window.round.delivered += b.size
 		p.outbox.settle(b)
 	}
 }

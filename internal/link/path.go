@@ -42,7 +42,15 @@ func newPath(relay *peer) *path {
 func (p *path) open() bool { return p.relay == nil || p.relay.keys.current() != nil }
 
 func (p *path) measured(now time.Duration) bool { return now-p.timedAt < memory }
-func (p *path) reorders(now time.Duration) bool { return now-p.reorderedAt < memory }
+
+// spread is how far a packet's delay may lie from the mean, by a chance of its
+// own. Delay that varies without reordering is shared by every copy.
+func (p *path) spread(now time.Duration) time.Duration {
+	if now-p.reorderedAt < memory {
+		return 2 * p.jitter
+	}
+	return 0
+}
 
 func (p *path) noteDelay(now time.Duration, arrival timing, delay time.Duration) {
 	if !p.measured(now) {
@@ -51,7 +59,7 @@ func (p *path) noteDelay(now time.Duration, arrival timing, delay time.Duration)
 	p.timedAt = now
 	p.jitter += ((delay - p.delay).Abs() - p.jitter) / 8
 	p.delay += (delay - p.delay) / 8
-	if arrival.number > p.front.number {
+	if arrival.number >= p.front.number {
 		p.front = arrival
 	} else if arrival.at-p.front.at > overtakeMargin {
 		p.reorderedAt = now
@@ -115,6 +123,9 @@ func (m *lossMeter) share() float64 {
 	}
 	return steady
 }
+
+// negligible says that the loss is too rare, or too long ago, to guard against.
+func (m *lossMeter) negligible() bool { return m.share() < 0.002 || m.lost < 0.25 }
 
 // relapse is the chance that a packet is lost when the one before it was.
 func (m *lossMeter) relapse() float64 { return max(m.share(), m.relapses/(m.lost+1)) }

@@ -41,11 +41,11 @@ type peer struct {
 }
 
 // allowanceRate is the traffic that any link is assumed to carry: 36 Mbit/s.
-// Below it Data never waits for the window, and what Data leaves of it pays for
-// extra copies.
+// Below it Data never waits for the window, so no misjudged delay can hold up
+// an ordinary load.
 const (
 	allowanceRate  = 4.5e6
-	allowanceBurst = 96 << 10
+	allowanceBurst = 48 << 10
 )
 
 func newPeer(now time.Duration, m *Mesh, id cluster.NodeID) *peer {

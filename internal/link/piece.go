@@ -30,7 +30,9 @@ const (
 // too, or its duplicates could not be told.
 func extent(data []byte) uint64 { return uint64(max(1, len(data))) }
 
-func (p *piece) whole() bool { return len(p.data) == int(p.total) }
+func (p piece) whole() bool { return len(p.data) == int(p.total) }
+
+func (p piece) hurried() bool { return p.total <= largeMessage || p.sends > 0 }
 
 // cut removes the first size bytes and returns them as a piece of their own.
 func (p *piece) cut(size int) piece {
@@ -40,7 +42,7 @@ func (p *piece) cut(size int) piece {
 	return front
 }
 
-func (p *piece) append(b []byte) []byte {
+func (p piece) append(b []byte) []byte {
 	if p.whole() {
 		b = binary.AppendUvarint(append(b, frameWhole|byte(p.class)), p.start)
 	} else {

@@ -32,7 +32,6 @@ const (
 	acceptableRisk = 0.0005
 	// tolerance is how much later than the quickest path still counts as on time.
 	tolerance    = 2 * time.Millisecond
-	calmLoss     = 0.002
 	hopelessLoss = 0.9
 	planInterval = 500 * time.Microsecond
 )
@@ -106,7 +105,7 @@ func (r *routes) update(now, roundTrip time.Duration) {
 	r.stale, r.plannedAt = false, now
 	// Delay alone never ends the calm. A busy host delays every path alike, and
 	// relaying would only make it busier; a relay has to win a real race.
-	r.calm = r.direct.loss.share() < calmLoss && now-r.direct.overtakenAt > memory && r.direct.size.rung == topRung
+	r.calm = r.direct.loss.negligible() && now-r.direct.overtakenAt > memory && r.direct.size.rung == topRung
 	if r.calm {
 		r.best, r.plan = r.direct, append(r.plan[:0], r.direct)
 		return
@@ -124,8 +123,8 @@ func (r *routes) update(now, roundTrip time.Duration) {
 // option is a working path, as the planner sees it.
 type option struct {
 	*path
-	lost, lostAgain float64       // the chances for a first copy, and for each further one
-	spread          time.Duration // how far a copy's delay may differ from the last one's
+	lost, lostAgain float64 // the chances for a first copy, and for each further one
+	spread          time.Duration
 	used            bool
 }
 
@@ -135,18 +134,15 @@ func appendOption(options []option, now time.Duration, p *path) []option {
 	}
 	// A path that has carried few packets has yet to earn full trust.
 	unproven := 0.1 / (1 + p.loss.sent)
-	o := option{path: p, lost: p.loss.share() + unproven, lostAgain: max(p.loss.relapse(), 0.1)}
-	if p.reorders(now) {
-		o.spread = 2 * p.jitter
-	}
-	return append(options, o)
+	return append(options, option{path: p, lost: p.loss.share() + unproven, lostAgain: max(p.loss.relapse(), 0.1), spread: p.spread(now)})
 }
 
 // cost ranks paths by the delay that a lone packet should be feared to meet.
 func (o option) cost(roundTrip time.Duration) time.Duration {
-	const perRung = 400 * time.Microsecond
+	const perFragment = 800 * time.Microsecond
+	fragments := perFragment * time.Duration(maxPacket) / time.Duration(packetSizes[o.size.rung])
 	resends := time.Duration(o.lost * float64(40*time.Millisecond+4*roundTrip))
-	return o.delay + o.spread + resends + time.Duration(topRung-o.size.rung)*perRung
+	return o.delay + o.spread + resends + fragments
 }
 
 func (r *routes) chooseBest(options []option, roundTrip time.Duration) {

@@ -19,6 +19,10 @@ const (
 	// packetCost is charged for each packet on top of its bytes: its IP header,
 	// and something for the work of sending it.
 	packetCost = 100
+	// A tiny packet gets a few copies even from an empty budget. They weigh
+	// little beside the traffic that emptied it.
+	tinyCost   = 256
+	tinyCopies = 5
 	// Every so many heartbeats, one is padded to full size, and a slow link is
 	// raced against the relays.
 	padEvery  = 8
@@ -29,7 +33,7 @@ const (
 // transmit sends what is due, and returns when there will be more.
 func (p *peer) transmit(now time.Duration) (next time.Duration) {
 	p.allowance.refill(now)
-	p.window.advance(now)
+	p.window.advance(now, p.routes.best.spread(now))
 	p.routes.update(now, p.window.roundTrip)
 	probes := p.resendOverdue(now)
 	for range maxBurst {
@@ -90,20 +94,22 @@ func (p *peer) allowanceAt(now time.Duration) time.Duration {
 	return now + time.Millisecond + time.Duration(-p.allowance.level/allowanceRate*float64(time.Second))
 }
 
-// mayCarry says what the window lets the next packet hold. Bulk stops short of
-// the limit, so that Data finds room.
+// mayCarry says what the window lets the next packet hold. Bulk never spends
+// the allowance, so Data can pass a window that Bulk has filled.
 func (p *peer) mayCarry(now time.Duration, probe bool) (data, bulk bool) {
-	o, limit := &p.outbox, p.window.limit()
-	if o.dataWaiting() {
-		p.window.pressed = p.window.pressed || o.inFlight >= limit
-		return probe || o.inFlight < limit || p.allowance.level > 0 && p.silence(now) <= benefitOfDoubt, false
+	data, bulk = p.outbox.dataWaiting(), p.outbox.bulkWaiting()
+	if probe || !data && !bulk {
+		return data, bulk
 	}
-	if !o.bulkWaiting() {
-		return false, false
+	if p.silence(now) > benefitOfDoubt {
+		open := p.outbox.inFlight < minWindow
+		return data && open, bulk && open
 	}
-	full := o.inFlight >= limit*3/4
-	p.window.pressed = p.window.pressed || full
-	return false, probe || !full
+	if p.outbox.inFlight < p.window.limit() {
+		return data, bulk
+	}
+	p.window.round.pressed = true
+	return data && p.allowance.level > 0, false
 }
 
 // outgoing is a packet before it is sealed and copied.
@@ -143,7 +149,7 @@ func (p *peer) sendPacket(now time.Duration, probe bool) bool {
 	}
 	if out.bundle != nil {
 		p.prepareBundle(now, &out, probe)
-		out.wide = out.wide || control && p.silent(now) && p.allowance.level > 0
+		out.wide = out.wide || control && p.silent(now) && p.window.spare.level > 0
 	}
 	p.sendCopies(now, &out)
 	return true
@@ -152,7 +158,9 @@ func (p *peer) sendPacket(now time.Duration, probe bool) bool {
 func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 	p.await(now)
 	out.bundle.number, out.copies = p.ledger.next(), maxCopies
-	if out.bulk {
+	// A large message waits for its last packet, which copies of the others
+	// would only put off. Its resends are few enough to be worth copying.
+	if out.bulk || !slices.ContainsFunc(out.bundle.pieces, piece.hurried) {
 		out.copies = 1
 	}
 	if !p.routes.calm || p.outbox.inFlight > p.window.limit()/2 {
@@ -197,18 +205,23 @@ func (p *peer) addBeat(now time.Duration, out *outgoing, space int) {
 // affordable returns how many copies of a packet the budgets allow. The number
 // falls with their levels, so that under load all packets get fewer, rather
 // than some all and the rest none.
-func (p *peer) affordable(now time.Duration, cost int) int {
+func (p *peer) affordable(now time.Duration, wanted, cost int) int {
 	if p.silence(now) > benefitOfDoubt {
 		return 1
 	}
-	return 1 + int(max(0, min(p.allowance.level/float64(4*cost), p.mesh.copies.level/64)))
+	covered := 1 + int(max(0, p.window.spare.level/float64(4*cost)))
+	p.window.round.wanting = p.window.round.wanting || covered < wanted
+	if cost <= tinyCost {
+		covered = max(covered, tinyCopies)
+	}
+	return min(wanted, covered, 1+int(max(0, p.mesh.copies.level/64)))
 }
 
 func (p *peer) sendCopies(now time.Duration, out *outgoing) {
 	rung, cost := rungFor(len(out.plain)), len(out.plain)+sealOverhead+packetCost
 	var space [maxCopies + scatterWidth + 1]*path
 	paths := space[:0]
-	for _, way := range p.routes.plan[:min(len(p.routes.plan), out.copies, p.affordable(now, cost))] {
+	for _, way := range p.routes.plan[:p.affordable(now, min(len(p.routes.plan), out.copies), cost)] {
 		if way.size.rung >= rung || way == p.routes.best {
 			paths = append(paths, way)
 		}
@@ -228,7 +241,8 @@ func (p *peer) sendCopies(now time.Duration, out *outgoing) {
 	p.counters.Copies += uint64(len(paths) - 1)
 	p.mesh.copies.spend(len(paths) - 1)
 	if !out.bulk {
-		p.allowance.spend(len(paths) * cost)
+		p.allowance.spend(cost)
+		p.window.spend(len(paths) * cost)
 	}
 }
 
@@ -257,7 +271,7 @@ func (p *peer) sendLadder(now time.Duration, way *path) {
 			plain[0] = flagUrgent | flagResent
 		}
 		p.emit(plain, record{sentAt: now, path: way, rung: rung, ladder: true})
-		p.allowance.spend(len(plain) + packetCost)
+		p.window.spend(len(plain) + packetCost)
 	}
 }
 

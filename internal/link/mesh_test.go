@@ -1,0 +1,244 @@
+package link
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// settled returns a network whose nodes have all met.
+func settled(seed uint64, size int) *network {
+	n := newNetwork(seed, size, true)
+	n.run(200 * ms)
+	return n
+}
+
+// collect keeps the messages that a node gets from now on.
+func (t *testNode) collect() *[]string {
+	got := new([]string)
+	t.deliver = func(_ cluster.NodeID, _ Class, msg []byte) { *got = append(*got, string(msg)) }
+	return got
+}
+
+func only(from, to cluster.NodeID) func(_, _ cluster.NodeID) bool {
+	return func(a, b cluster.NodeID) bool { return a == from && b == to }
+}
+
+func (n *network) randomHarm() harm {
+	h := harm{loss: 0.5 * n.random.Float64(), duplicate: 0.3, jitter: n.upTo(40 * ms), inOrder: n.random.IntN(2) == 0}
+	h.burst = []float64{0, 6}[n.random.IntN(2)]
+	h.maxSize = []int{0, 0, 1200, 600, 300}[n.random.IntN(5)]
+	h.flap = []time.Duration{0, 170 * ms}[n.random.IntN(2)]
+	return h
+}
+
+// runChaos sends messages of every class and many sizes over random bad links.
+// It returns how often each was sent less how often it arrived, and a digest of
+// every packet.
+func runChaos(seed uint64) (balance map[string]int, digest []byte) {
+	n, balance, packets := newNetwork(seed, 4, seed%4 != 0), map[string]int{}, sha256.New()
+	n.tap = func(_, _ cluster.NodeID, packet []byte) { packets.Write(packet) }
+	for _, to := range n.ids() {
+		n.nodes[to].deliver = func(from cluster.NodeID, class Class, msg []byte) {
+			balance[fmt.Sprint(from, to, class, sha256.Sum256(msg))]--
+		}
+	}
+	n.arrivals(4, 2*time.Second, func() {
+		for _, from := range n.ids() {
+			n.harm(n.randomHarm(), only(from, cluster.NodeID(1+n.random.IntN(4))))
+		}
+	})
+	n.arrivals(300, 2*time.Second, func() {
+		pair, class := n.random.Perm(4), Control+Class(n.random.IntN(3))
+		from, to := cluster.NodeID(1+pair[0]), cluster.NodeID(1+pair[1])
+		msg := make([]byte, n.random.IntN(1<<n.random.IntN(17)))
+		for i := range msg {
+			msg[i] = byte(n.random.Uint32())
+		}
+		if n.nodes[from].send(to, class, msg) {
+			balance[fmt.Sprint(from, to, class, sha256.Sum256(msg))]++
+		}
+	})
+	n.run(8 * time.Second)
+	return balance, packets.Sum(nil)
+}
+
+func TestEveryMessageArrivesIntactAndOnce(t *testing.T) {
+	for seed := range uint64(12) {
+		balance, _ := runChaos(seed)
+		for message, missing := range balance {
+			if missing != 0 {
+				t.Fatalf("seed %d: sent less delivered is %d for %s", seed, missing, message)
+			}
+		}
+	}
+}
+
+func TestASeedReplaysEveryPacket(t *testing.T) {
+	_, first := runChaos(7)
+	if _, second := runChaos(7); !bytes.Equal(first, second) {
+		t.Error("two runs with one seed sent different packets")
+	}
+}
+
+func TestSmallMessagesPassTheLargest(t *testing.T) {
+	n := settled(1, 2)
+	got, large := n.nodes[2].collect(), bytes.Repeat([]byte("0123456789abcdef"), MaxMessage/16)
+	n.nodes[1].send(2, Data, large)
+	n.run(5 * ms)
+	n.nodes[1].send(2, Data, []byte("small"))
+	n.run(5 * ms)
+	if !slices.Equal(*got, []string{"small"}) {
+		t.Fatalf("%d messages arrived within 5 ms, want the small one alone", len(*got))
+	}
+	n.run(time.Second)
+	if len(*got) != 2 || (*got)[1] != string(large) {
+		t.Error("the large message did not arrive intact")
+	}
+}
+
+func TestSendRefusesWhatItCannotHold(t *testing.T) {
+	n := settled(1, 2)
+	node := n.nodes[1]
+	if node.send(2, Data, make([]byte, MaxMessage+1)) || node.send(2, Beat, make([]byte, MaxBeat+1)) || node.send(1, Data, nil) {
+		t.Error("an oversized or self-addressed message was accepted")
+	}
+	for accepted, msg := 0, make([]byte, 1<<20); node.send(2, Bulk, msg); accepted++ {
+		if accepted > 100 {
+			t.Fatal("the queue has no bound")
+		}
+	}
+	if !node.send(2, Data, nil) {
+		t.Error("a full Bulk queue shut out Data")
+	}
+}
+
+func TestAnIdlePairCostsOnePacketEachWayPerBeat(t *testing.T) {
+	n := settled(1, 5)
+	n.packets = 0
+	n.run(100 * testBeat)
+	if want := 100 * 5 * 4; n.packets != want {
+		t.Errorf("%d packets, want %d", n.packets, want)
+	}
+	node := n.nodes[1]
+	node.beat()
+	if next := node.mesh.Flush(node.clock(), func(cluster.NodeID, []byte) {}); next < node.clock()+testBeat {
+		t.Errorf("Flush asks to be called %v from now, before the next beat", next-node.clock())
+	}
+}
+
+func TestAStrangerIsReachedOnDemandAndThenCostsNothing(t *testing.T) {
+	n := newNetwork(1, 2, true)
+	for _, node := range n.nodes[1:] {
+		node.mesh.SetNeighbours(node.clock(), nil)
+	}
+	for life := range 2 {
+		got := n.nodes[2].collect()
+		// The first message after a restart was meant for the earlier process.
+		for range life + 1 {
+			n.nodes[1].send(2, Data, []byte("hello"))
+			n.run(100 * ms)
+		}
+		before := n.packets
+		n.run(time.Minute)
+		if len(*got) != 1 || n.packets != before {
+			t.Fatalf("life %d: %d messages arrived, and then %d packets were sent; want 1 and 0", life, len(*got), n.packets-before)
+		}
+		n.boot(2, Key{1}).mesh.SetNeighbours(n.nodes[2].clock(), nil)
+	}
+}
+
+func TestTrafficGoesRoundABadLinkAndComesBack(t *testing.T) {
+	for name, h := range map[string]harm{"cut": cut, "lossy": {loss: 0.3}, "slow": {delay: 20 * ms}, "small": {maxSize: 300}} {
+		t.Run(name, func(t *testing.T) {
+			n := settled(1, 3)
+			n.harm(h, only(1, 2))
+			n.run(4 * time.Second)
+			out, back := n.nodes[1].status(2), n.nodes[2].status(1)
+			if out.Relay != 3 || back.Relay != 0 {
+				t.Errorf("the relays are %d out and %d back, want 3 and none", out.Relay, back.Relay)
+			}
+			for _, d := range []Direction{out.Out, back.In} {
+				if d.Cut != (name == "cut") || d.DropsLarge != (name == "small") ||
+					name == "lossy" && (d.Loss < 0.1 || d.Loss > 0.5) || name == "slow" && (d.Delay < 15*ms || d.Loss > 0.05) {
+					t.Errorf("the bad direction is described as %+v", d)
+				}
+			}
+			if d := out.In; d.Cut || d.DropsLarge || d.Loss > 0 || d.Delay > 2*ms {
+				t.Errorf("the good direction is described as %+v", d)
+			}
+			n.harm(harm{}, everyLink)
+			n.run(15 * time.Second)
+			if s := n.nodes[1].status(2); s.Relay != 0 || s.CopiesPlanned != 1 || s.PacketSize != maxPacket {
+				t.Errorf("after healing: %+v", s)
+			}
+		})
+	}
+}
+
+func TestHeartbeatsSurviveASuddenFault(t *testing.T) {
+	for _, f := range faults {
+		if f.harm.delay+f.harm.jitter > 20*ms || f.harm.loss > 0.3 && f.harm.loss < 1 {
+			continue
+		}
+		n := settled(1, 5)
+		n.harm(f.harm, f.links)
+		n.run(3 * time.Second)
+		for _, node := range n.nodes[1:] {
+			for _, last := range node.lastBeat {
+				if gap := max(node.beatGap, n.now-last); gap > 5*testBeat {
+					t.Errorf("%s: node %d waited %v for a heartbeat", f.name, node.id, gap)
+				}
+			}
+		}
+	}
+}
+
+func TestAJumpInDelayIsNotLoss(t *testing.T) {
+	n := settled(1, 3)
+	n.harm(harm{delay: 289 * ms}, everyLink)
+	n.arrivals(500, 2*time.Second, func() { n.nodes[1].send(2, Data, make([]byte, 400)) })
+	n.run(2 * time.Second)
+	if s := n.nodes[1].status(2); s.Out.Loss > 0.01 || s.Resends > 100 || s.Relay != 0 {
+		t.Errorf("after the jump: %+v", s)
+	}
+}
+
+func TestASilentPeerIsProbedAndThenGivenUp(t *testing.T) {
+	n := settled(1, 2)
+	got := n.nodes[2].collect()
+	n.harm(cut, everyLink)
+	n.arrivals(20_000, 4*time.Second, func() {
+		n.nodes[1].send(2, Data, pad(binary.BigEndian.AppendUint64(nil, uint64(n.now)), 1000))
+	})
+	n.run(4 * time.Second)
+	if sent := n.link(1, 2).bytes; sent > 5e6 {
+		t.Errorf("%d bytes went to a silent peer, of 80 MB offered", sent)
+	}
+	healed := n.now
+	n.harm(harm{}, everyLink)
+	n.run(time.Second)
+	oldest := time.Duration(binary.BigEndian.Uint64([]byte(slices.Min(*got))))
+	if age := healed - oldest; age < giveUpAfter*3/4 || age > giveUpAfter*5/4 {
+		t.Errorf("the oldest message to arrive had waited %v, want about %v", age, giveUpAfter)
+	}
+}
+
+func TestControlReachesAPeerThatCannotAnswer(t *testing.T) {
+	n := settled(1, 3)
+	got := n.nodes[2].collect()
+	n.harm(cut, func(from, to cluster.NodeID) bool { return from == 2 || from == 1 && to == 2 })
+	n.arrivals(5000, 3*time.Second, func() { n.nodes[1].send(2, Data, make([]byte, 1000)) })
+	n.run(3 * time.Second)
+	n.nodes[1].send(2, Control, []byte("vote"))
+	n.run(3 * ms)
+	if !slices.Contains(*got, "vote") {
+		t.Error("the message was held back")
+	}
+}

@@ -1,0 +1,296 @@
+package link
+
+import (
+	"bytes"
+	"container/heap"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+const (
+	ms       = time.Millisecond
+	testBeat = 30 * ms
+	ipHeader = 28
+)
+
+// network is a seeded cluster of meshes in virtual time. Node i is in zone i%3,
+// and zones are a millisecond apart.
+type network struct {
+	now     time.Duration
+	random  *rand.Rand
+	events  eventHeap
+	made    int
+	nodes   []*testNode // by ID; the first is nil
+	links   map[[2]cluster.NodeID]*testLink
+	relay   bool
+	tap     func(from, to cluster.NodeID, packet []byte)
+	packets int
+	bytes   int
+}
+
+// harm is what a link does to packets.
+type harm struct {
+	loss, burst, duplicate float64 // burst is the mean length of a run of losses
+	delay, jitter          time.Duration
+	inOrder                bool
+	maxSize                int           // of the IP packet
+	bytesPerSecond         float64       // behind a queue of 64 KiB
+	flap                   time.Duration // on for this long, then off
+}
+
+var cut = harm{loss: 1}
+
+type testLink struct {
+	harm
+	inBurst                 bool
+	busyUntil, lastDue      time.Duration
+	packets, bytes, spilled int
+}
+
+type testNode struct {
+	net      *network
+	id       cluster.NodeID
+	mesh     *Mesh
+	skew     time.Duration // its clock less the network's
+	wakeAt   time.Duration
+	dead     bool
+	met      []cluster.NodeID
+	lastBeat map[cluster.NodeID]time.Duration
+	beatGap  time.Duration // the longest wait for any peer's heartbeat
+	deliver  func(from cluster.NodeID, class Class, msg []byte)
+}
+
+type event struct {
+	at    time.Duration
+	order int
+	do    func()
+}
+
+type eventHeap []event
+
+func (h eventHeap) Len() int      { return len(h) }
+func (h eventHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h eventHeap) Less(i, j int) bool {
+	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].order < h[j].order
+}
+func (h *eventHeap) Push(e any) { *h = append(*h, e.(event)) }
+func (h *eventHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+func newNetwork(seed uint64, size int, relay bool) *network {
+	n := &network{random: rand.New(rand.NewPCG(seed, 0)), relay: relay, nodes: make([]*testNode, size+1), links: map[[2]cluster.NodeID]*testLink{}}
+	for _, id := range n.ids() {
+		n.boot(id, Key{1})
+	}
+	return n
+}
+
+func (n *network) ids() (ids []cluster.NodeID) {
+	for id := 1; id < len(n.nodes); id++ {
+		ids = append(ids, cluster.NodeID(id))
+	}
+	return ids
+}
+
+// boot starts a new process, in place of any earlier one.
+func (n *network) boot(id cluster.NodeID, key Key) *testNode {
+	if old := n.nodes[id]; old != nil {
+		old.dead = true
+	}
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], n.random.Uint64())
+	node := &testNode{net: n, id: id, skew: n.upTo(time.Hour), wakeAt: never, lastBeat: map[cluster.NodeID]time.Duration{}}
+	node.mesh = New(Config{Self: id, Key: key, Relay: n.relay, Beat: testBeat, Rand: rand.NewChaCha8(seed)}, node, node.clock())
+	relays := map[cluster.NodeID][]cluster.NodeID{}
+	for _, peer := range n.ids() {
+		relays[peer] = n.ids()
+	}
+	node.mesh.SetNeighbours(node.clock(), relays)
+	n.nodes[id] = node
+	n.after(n.upTo(testBeat), node.beat)
+	return node
+}
+
+func (n *network) upTo(most time.Duration) time.Duration {
+	return time.Duration(n.random.Float64() * float64(most))
+}
+
+func (n *network) after(wait time.Duration, do func()) {
+	n.made++
+	heap.Push(&n.events, event{n.now + wait, n.made, do})
+}
+
+func (n *network) run(d time.Duration) {
+	end := n.now + d
+	for len(n.events) > 0 && n.events[0].at <= end {
+		e := heap.Pop(&n.events).(event)
+		n.now = e.at
+		e.do()
+	}
+	n.now = end
+}
+
+// arrivals calls do at random moments, perSecond times a second, for a while.
+func (n *network) arrivals(perSecond float64, lasting time.Duration, do func()) {
+	end := n.now + lasting
+	var next func()
+	next = func() {
+		if n.now < end {
+			do()
+			n.after(time.Duration(n.random.ExpFloat64()/perSecond*float64(time.Second)), next)
+		}
+	}
+	n.after(0, next)
+}
+
+func (n *network) link(from, to cluster.NodeID) *testLink {
+	key := [2]cluster.NodeID{from, to}
+	if n.links[key] == nil {
+		n.links[key] = &testLink{}
+	}
+	return n.links[key]
+}
+
+// harm applies h to every link that selected picks.
+func (n *network) harm(h harm, selected func(from, to cluster.NodeID) bool) {
+	for _, from := range n.ids() {
+		for _, to := range n.ids() {
+			if selected(from, to) {
+				n.link(from, to).harm = h
+			}
+		}
+	}
+}
+
+func everyLink(_, _ cluster.NodeID) bool        { return true }
+func betweenZones(from, to cluster.NodeID) bool { return from%3 != to%3 }
+
+func (l *testLink) loses(random *rand.Rand) bool {
+	switch {
+	case l.burst == 0:
+		return random.Float64() < l.loss
+	case l.inBurst:
+		l.inBurst = random.Float64() >= 1/l.burst
+	default:
+		l.inBurst = random.Float64() < l.loss/(l.burst*(1-l.loss))
+	}
+	return l.inBurst
+}
+
+// transit returns when a packet arrives, if it does.
+func (l *testLink) transit(n *network, size int, base time.Duration) (at time.Duration, arrives bool) {
+	at = n.now + base
+	if l.flap > 0 && n.now/l.flap%2 == 1 {
+		return at, true
+	}
+	if l.maxSize > 0 && size > l.maxSize || l.loses(n.random) {
+		return 0, false
+	}
+	if l.bytesPerSecond > 0 {
+		if (l.busyUntil-n.now).Seconds()*l.bytesPerSecond > 64<<10 {
+			l.spilled += size
+			return 0, false
+		}
+		l.busyUntil = max(l.busyUntil, n.now) + time.Duration(float64(size)/l.bytesPerSecond*float64(time.Second))
+		at = l.busyUntil + base
+	}
+	at += l.delay + n.upTo(l.jitter)
+	if l.inOrder {
+		at = max(at, l.lastDue)
+		l.lastDue = at
+	}
+	return at, true
+}
+
+func (n *network) carry(from, to cluster.NodeID, packet []byte) {
+	if len(packet) > maxPacket {
+		panic("a packet is larger than maxPacket")
+	}
+	if n.tap != nil {
+		n.tap(from, to, packet)
+	}
+	l, size, base := n.link(from, to), len(packet)+ipHeader, ms/10
+	l.packets, l.bytes, n.packets, n.bytes = l.packets+1, l.bytes+size, n.packets+1, n.bytes+size
+	if betweenZones(from, to) {
+		base = ms
+	}
+	at, arrives := l.transit(n, size, base)
+	for copies := 0; arrives && copies < 2; copies++ {
+		kept := bytes.Clone(packet)
+		n.after(at-n.now, func() { n.nodes[to].receive(kept) })
+		arrives = l.duplicate > 0 && n.random.Float64() < l.duplicate
+	}
+}
+
+func (t *testNode) clock() time.Duration { return t.net.now + t.skew }
+
+func (t *testNode) Met(_ time.Duration, peer cluster.NodeID) { t.met = append(t.met, peer) }
+
+func (t *testNode) Deliver(_ time.Duration, from cluster.NodeID, class Class, msg []byte) {
+	if class == Beat {
+		if last, heard := t.lastBeat[from]; heard {
+			t.beatGap = max(t.beatGap, t.net.now-last)
+		}
+		t.lastBeat[from] = t.net.now
+	} else if t.deliver != nil {
+		t.deliver(from, class, msg)
+	}
+}
+
+func (t *testNode) beat() {
+	if !t.dead {
+		for _, p := range t.mesh.neighbours {
+			t.send(p.id, Beat, make([]byte, 60))
+		}
+		t.net.after(testBeat, t.beat)
+	}
+}
+
+// turn is how long a node's loop takes to get from its inputs to Flush.
+const turn = 30 * time.Microsecond
+
+func (t *testNode) send(to cluster.NodeID, class Class, msg []byte) bool {
+	t.wakeIn(turn)
+	return t.mesh.Send(t.clock(), to, class, msg)
+}
+
+func (t *testNode) receive(packet []byte) {
+	if !t.dead {
+		t.mesh.Receive(t.clock(), packet)
+		t.wakeIn(turn)
+	}
+}
+
+func (t *testNode) wakeIn(wait time.Duration) {
+	at := t.net.now + wait
+	if at >= t.wakeAt {
+		return
+	}
+	t.wakeAt = at
+	t.net.after(wait, func() {
+		if t.wakeAt != at || t.dead {
+			return
+		}
+		t.wakeAt = never
+		wait := t.mesh.Flush(t.clock(), func(to cluster.NodeID, packet []byte) { t.net.carry(t.id, to, packet) }) - t.clock()
+		if wait > 0 {
+			wait += t.net.upTo(ms) // as late as a real timer
+		}
+		t.wakeIn(wait + turn)
+	})
+}
+
+func (t *testNode) status(peer cluster.NodeID) Status {
+	for _, s := range t.mesh.Status(t.clock()) {
+		if s.Peer == peer {
+			return s
+		}
+	}
+	panic("not a neighbour")
+}

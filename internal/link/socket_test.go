@@ -1,0 +1,73 @@
+package link
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+func listen(t testing.TB, address string) *Socket {
+	s, err := Listen(address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	if err := s.conn.SetReadDeadline(time.Now().Add(time.Minute)); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func loopback(s *Socket) netip.AddrPort {
+	return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), s.Addr().Port())
+}
+
+// exchangePackets sends runs of equal and unequal packets to two sockets in turn.
+func exchangePackets(t *testing.T, sender *Socket) {
+	receivers := []*Socket{listen(t, "127.0.0.1:0"), listen(t, ":0")}
+	var want [][]byte
+	for i := range 150 {
+		size := 100 + 7*(i%5)
+		if i < 50 {
+			size = maxPacket
+		}
+		want = append(want, bytes.Repeat([]byte{byte(i)}, size))
+		for _, r := range receivers {
+			sender.Queue(loopback(r), want[i])
+		}
+		if i == 100 {
+			sender.Queue(netip.AddrPortFrom(loopback(sender).Addr(), 0), want[i]) // is refused
+		}
+	}
+	sender.Flush()
+	for _, r := range receivers {
+		for i := 0; i < len(want); {
+			packets, err := r.Read()
+			if err != nil {
+				t.Fatalf("after %d packets: %v", i, err)
+			}
+			for _, packet := range packets {
+				if !bytes.Equal(packet, want[i]) {
+					t.Fatalf("packet %d has %d bytes of %d, want %d", i, len(packet), packet[0], len(want[i]))
+				}
+				i++
+			}
+		}
+	}
+}
+
+func TestSocketKeepsPacketsWholeAndInOrder(t *testing.T) {
+	exchangePackets(t, listen(t, "127.0.0.1:0"))
+	exchangePackets(t, listen(t, ":0"))
+}
+
+func TestCloseEndsRead(t *testing.T) {
+	s := listen(t, "127.0.0.1:0")
+	time.AfterFunc(ms, func() { s.Close() })
+	if _, err := s.Read(); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("Read returned %v", err)
+	}
+}
