@@ -74,7 +74,7 @@ type pipeline struct {
 	unanswered  int
 	unsorted    queue     // not yet behind the flight of their slot
 	flights     []*flight // at most one for each slot
-	resumed     []*flight // those of flights that have not been submitted
+	boarding    []*flight // those of flights that have not been submitted
 	taskRunning bool
 	abandoned   bool
 	deadline    *time.Timer // set while any request may need it
@@ -106,48 +106,48 @@ func (c *connection) submit(r *request) {
 
 // advance starts every request that may start, and sends what replies it can.
 func (c *connection) advance() {
-	var room [4]*flight
 	now := c.gateway.now()
-	c.mu.Lock()
-	ready := c.takeReady(room[:0], now)
-	if c.deadline == nil && c.unanswered > 0 && c.needsDeadline(ready, now) {
-		c.deadline = time.AfterFunc(c.first.arrived+answerWithin-now, c.enforceDeadlines)
-	}
-	c.wakeWriter()
-	c.mu.Unlock()
-	for _, f := range ready {
+	for f := c.nextToLaunch(now); f != nil; f = c.nextToLaunch(now) {
 		c.launch(f)
 	}
 }
 
-// needsDeadline is false on the hot path, where all unanswered requests are
-// with the Backend and went there promptly.
-func (c *connection) needsDeadline(ready []*flight, now time.Duration) bool {
-	late := func(f *flight) bool { return now-f.aboard.head.arrived > promptly }
+func (c *connection) nextToLaunch(now time.Duration) *flight {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// While the client is not taking its replies, more would only pile up. The
+	// writer calls advance when it has caught up.
+	for !c.writing || c.memory.held <= maxBacklog {
+		for c.sortNext(now) {
+		}
+		if len(c.boarding) == 0 {
+			break
+		}
+		f := c.boarding[0]
+		c.boarding = slices.Delete(c.boarding, 0, 1)
+		if c.board(f, now); f.aboard.head == nil {
+			c.removeFlight(f)
+			continue
+		}
+		if now-f.aboard.head.arrived > promptly {
+			c.watchDeadlines(now)
+		}
+		return f
+	}
 	crowded := func(f *flight) bool { return f.waiting.head != nil }
-	return c.unsorted.head != nil || c.taskRunning || slices.ContainsFunc(ready, late) || slices.ContainsFunc(c.flights, crowded)
+	if c.unsorted.head != nil || c.taskRunning || slices.ContainsFunc(c.flights, crowded) {
+		c.watchDeadlines(now)
+	}
+	c.wakeWriter()
+	return nil
 }
 
-// takeReady appends the flights that must now be launched.
-func (c *connection) takeReady(ready []*flight, now time.Duration) []*flight {
-	if c.writing && c.memory.held > maxBacklog {
-		return ready // more replies would only pile up; the writer calls again
+// watchDeadlines is never needed on the hot path, where every unanswered
+// request is with the Backend and went there promptly.
+func (c *connection) watchDeadlines(now time.Duration) {
+	if c.deadline == nil && c.unanswered > 0 {
+		c.deadline = time.AfterFunc(c.first.arrived+answerWithin-now, c.enforceDeadlines)
 	}
-	for c.sortNext(now) {
-	}
-	for _, f := range c.resumed {
-		if c.board(f, now); f.aboard.head != nil {
-			ready = append(ready, f)
-		} else {
-			c.removeFlight(f)
-		}
-	}
-	someEmpty := len(ready) < len(c.resumed)
-	clear(c.resumed)
-	if c.resumed = c.resumed[:0]; someEmpty && c.unsorted.head != nil {
-		go c.advance() // the places they leave may be wanted
-	}
-	return ready
 }
 
 // sortNext moves the oldest unsorted request on, and reports whether it could.
@@ -186,7 +186,7 @@ func (c *connection) mayStart(r *request, now time.Duration) bool {
 }
 
 func (c *connection) addFlight(f *flight) {
-	c.flights, c.resumed = append(c.flights, f), append(c.resumed, f)
+	c.flights, c.boarding = append(c.flights, f), append(c.boarding, f)
 }
 
 func (c *connection) removeFlight(f *flight) {
@@ -209,7 +209,7 @@ func (c *connection) landed(f *flight, reply []byte) {
 		c.addFlight(&flight{slot: f.slot, waiting: f.waiting})
 		f.waiting = queue{}
 	}
-	if len(c.resumed) > 0 || c.unsorted.head != nil {
+	if len(c.boarding) > 0 || c.unsorted.head != nil {
 		go c.advance()
 	}
 	c.wakeWriter()

@@ -113,7 +113,7 @@ func (c *connection) writeReplies() {
 		c.progress.Signal()
 	}
 	c.writing = false
-	heldBack := len(c.resumed) > 0 || c.unsorted.head != nil
+	heldBack := len(c.boarding) > 0 || c.unsorted.head != nil
 	c.mu.Unlock()
 	if heldBack {
 		c.advance()
