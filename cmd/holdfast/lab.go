@@ -56,12 +56,20 @@ func (c *labUpCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	stop, err := lab.NewConsole(cluster).Publish(c.Lab)
+	console := lab.NewConsole(cluster)
+	stop, err := console.Publish(c.Lab)
 	if err != nil {
 		return err
 	}
 	defer stop()
+	address, stopDashboard, err := serveDashboard(cluster, console)
+	if err != nil {
+		return err
+	}
+	defer stopDashboard()
 	c.greet(cluster)
+	fmt.Printf("  %s doctor --cluster %s\n", os.Args[0], cluster.ClusterFile)
+	fmt.Printf("\nWatch it, and break it, at %s\n", address)
 	<-ctx.Done()
 	return cluster.Crashes()
 }

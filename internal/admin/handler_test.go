@@ -43,7 +43,7 @@ func (n *fakeNode) Status() node.Status {
 
 func (n *fakeNode) Topology() *node.Topology {
 	config := &cluster.Config{Groups: 1, Nodes: []cluster.Node{{ID: 1, Name: "n0"}, {ID: 2, Name: "n1"}}}
-	return &node.Topology{Cluster: config, Members: []cluster.Members{{Index: 7}}}
+	return &node.Topology{Cluster: config, Self: 1, Members: []cluster.Members{{Index: 7, Voters: []cluster.NodeID{1, 2}}}}
 }
 
 func (n *fakeNode) Change(_ context.Context, _ cluster.GroupID, change replica.Change) error {
@@ -59,7 +59,7 @@ func (n *fakeNode) Backup(_ context.Context, _ cluster.GroupID, w io.Writer) err
 func handlerFor(n *fakeNode, password string) http.Handler {
 	return NewHandler(Options{
 		Node: n, Password: password, Logger: slog.New(slog.DiscardHandler),
-		ClientStats: gateway.New(nil, gateway.Options{}).Stats,
+		ClientStats: gateway.New(nil, gateway.Options{MaxClients: 1}).Stats,
 	})
 }
 
@@ -121,6 +121,10 @@ func TestReadyOnlyWhenEveryReplicaIs(t *testing.T) {
 	n.groups[1].Ready = true
 	if response := ask(h, "GET", "/readyz", "", ""); response.Code != http.StatusOK {
 		t.Errorf("got %d %s", response.Code, response.Body)
+	}
+	n.groups = nil // as once the node has failed
+	if response := ask(h, "GET", "/readyz", "", ""); response.Code != http.StatusServiceUnavailable {
+		t.Errorf("with no replica running, got %d %s", response.Code, response.Body)
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,19 +59,25 @@ func (h *handler) status(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (h *handler) ready(w http.ResponseWriter, _ *http.Request) {
-	groups := h.sample().status.Groups
-	var unready []host.GroupStatus
-	for _, g := range groups {
-		if !g.Ready {
-			unready = append(unready, g)
+	// A replica that ought to be here and is not, is not ready either.
+	waiting := map[int]string{}
+	topology := h.Node.Topology()
+	for group, members := range topology.Members {
+		if members.Has(topology.Self) {
+			waiting[group] = "its replica is not running"
 		}
 	}
-	if len(unready) == 0 {
+	for _, g := range h.sample().status.Groups {
+		if waiting[g.ID] = g.Waiting; g.Ready {
+			delete(waiting, g.ID)
+		}
+	}
+	if len(waiting) == 0 {
 		fmt.Fprintln(w, "ready")
 		return
 	}
-	reason := fmt.Sprintf("%d of %d replicas are not ready; group %d: %s", len(unready), len(groups), unready[0].ID, unready[0].Waiting)
-	http.Error(w, reason, http.StatusServiceUnavailable)
+	first := slices.Min(slices.Collect(maps.Keys(waiting)))
+	http.Error(w, fmt.Sprintf("replicas not ready: %d; group %d: %s", len(waiting), first, waiting[first]), http.StatusServiceUnavailable)
 }
 
 // history takes an age and not a date, because the caller's clock may differ
