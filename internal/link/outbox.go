@@ -1,14 +1,17 @@
 package link
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // outbox holds what is yet to be sent to a peer, or to be acknowledged by it.
 type outbox struct {
-	lanes    [laneCount]lane
-	flying   queue[*bundle] // in the order sent; the first is never settled
-	inFlight int            // bytes
-	line     uint64         // where the next message starts
-	turn     bool           // whether large messages go before small ones
+	lanes     [laneCount]lane
+	flying    queue[*bundle] // in the order sent; the first is never settled
+	inFlight  int            // bytes
+	line      uint64         // where the next message starts
+	largeWent bool           // the last packet was for a large message
 }
 
 // lane is a queue of pieces of like urgency.
@@ -19,8 +22,9 @@ type lane struct {
 
 const (
 	laneControl = iota
-	laneResend
+	laneSmallResend
 	laneSmall
+	laneLargeResend
 	laneLarge
 	laneBulkResend
 	laneBulk
@@ -70,7 +74,7 @@ func (o *outbox) add(now time.Duration, class Class, msg []byte) bool {
 	case class == Data:
 		index = laneSmall
 	}
-	if o.lanes[index].bytes > laneLimits[index] || o.inFlight+o.lanes[laneResend].bytes > maxUnsettled {
+	if o.lanes[index].bytes > laneLimits[index] || o.inFlight+o.lanes[laneSmallResend].bytes+o.lanes[laneLargeResend].bytes > maxUnsettled {
 		return false
 	}
 	o.lanes[index].push(piece{data: msg, start: o.line, total: uint32(len(msg)), queuedAt: now, class: class})
@@ -78,34 +82,43 @@ func (o *outbox) add(now time.Duration, class Class, msg []byte) bool {
 	return true
 }
 
-func (o *outbox) waiting(lanes ...int) bool {
-	for _, index := range lanes {
-		if o.lanes[index].bytes > 0 {
-			return true
-		}
-	}
-	return false
+// The lanes that may share a packet, in the order in which they fill it. Small
+// messages keep to small packets, which are cheap to copy.
+var (
+	controlLanes = []int{laneControl}
+	smallLanes   = []int{laneControl, laneSmallResend, laneSmall}
+	largeLanes   = []int{laneLargeResend, laneLarge}
+	bulkLanes    = []int{laneBulkResend, laneBulk}
+)
+
+func (o *outbox) waiting(lanes []int) bool {
+	return slices.ContainsFunc(lanes, func(index int) bool { return o.lanes[index].bytes > 0 })
 }
 
-func (o *outbox) dataWaiting() bool { return o.waiting(laneResend, laneSmall, laneLarge) }
-func (o *outbox) bulkWaiting() bool { return o.waiting(laneBulkResend, laneBulk) }
-
-func (o *outbox) empty() bool {
-	return o.flying.size == 0 && !o.waiting(laneControl) && !o.dataWaiting() && !o.bulkWaiting()
+func (o *outbox) queued() bool {
+	return o.waiting(smallLanes) || o.waiting(largeLanes) || o.waiting(bulkLanes)
 }
 
-// dataLanes returns the order in which to fill a packet. Large and small
-// messages take turns, so that neither can hold up the other.
-func (o *outbox) dataLanes() [4]int {
-	if o.turn = !o.turn; o.turn {
-		return [...]int{laneControl, laneResend, laneLarge, laneSmall}
+func (o *outbox) empty() bool { return o.flying.size == 0 && !o.queued() }
+
+// nextLanes chooses what goes next when anything may. Large and small messages
+// take turns, so that neither can hold up the other.
+func (o *outbox) nextLanes() []int {
+	small, large := o.waiting(smallLanes), o.waiting(largeLanes)
+	o.largeWent = large && !(small && o.largeWent) && !o.waiting(controlLanes)
+	switch {
+	case o.largeWent:
+		return largeLanes
+	case small:
+		return smallLanes
+	default:
+		return bulkLanes
 	}
-	return [...]int{laneControl, laneResend, laneSmall, laneLarge}
 }
 
 // fill moves pieces from the lanes into a packet of at most room bytes, and puts
 // them in flight. The bundle is nil if nothing fitted.
-func (o *outbox) fill(now time.Duration, packet []byte, room int, lanes ...int) ([]byte, *bundle) {
+func (o *outbox) fill(now time.Duration, packet []byte, room int, lanes []int) ([]byte, *bundle) {
 	var b *bundle
 	for _, index := range lanes {
 		l := &o.lanes[index]
@@ -166,8 +179,10 @@ func (o *outbox) requeue(b *bundle) {
 		case p.sends >= maxSends:
 		case p.class == Bulk:
 			o.lanes[laneBulkResend].push(p)
+		case p.total > largeMessage:
+			o.lanes[laneLargeResend].push(p)
 		default:
-			o.lanes[laneResend].push(p)
+			o.lanes[laneSmallResend].push(p)
 		}
 	}
 	o.settle(b)

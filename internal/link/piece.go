@@ -32,8 +32,6 @@ func extent(data []byte) uint64 { return uint64(max(1, len(data))) }
 
 func (p piece) whole() bool { return len(p.data) == int(p.total) }
 
-func (p piece) hurried() bool { return p.total <= largeMessage || p.sends > 0 }
-
 // cut removes the first size bytes and returns them as a piece of their own.
 func (p *piece) cut(size int) piece {
 	front := *p

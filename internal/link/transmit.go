@@ -88,28 +88,31 @@ func (p *peer) resendAt(now time.Duration) time.Duration {
 
 // allowanceAt returns when Data that the window holds back can go all the same.
 func (p *peer) allowanceAt(now time.Duration) time.Duration {
-	if !p.outbox.dataWaiting() || p.silence(now) > benefitOfDoubt {
+	if !p.outbox.waiting(smallLanes) || p.silence(now) > benefitOfDoubt {
 		return never
 	}
 	return now + time.Millisecond + time.Duration(-p.allowance.level/allowanceRate*float64(time.Second))
 }
 
-// mayCarry says what the window lets the next packet hold. Bulk never spends
-// the allowance, so Data can pass a window that Bulk has filled.
-func (p *peer) mayCarry(now time.Duration, probe bool) (data, bulk bool) {
-	data, bulk = p.outbox.dataWaiting(), p.outbox.bulkWaiting()
-	if probe || !data && !bulk {
-		return data, bulk
-	}
-	if p.silence(now) > benefitOfDoubt {
-		open := p.outbox.inFlight < minWindow
-		return data && open, bulk && open
-	}
-	if p.outbox.inFlight < p.window.limit() {
-		return data, bulk
+// openLanes returns the lanes from which the next packet may be filled, if
+// anything waits in them. Small messages may pass a full window on the
+// allowance, and Control always may.
+func (p *peer) openLanes(now time.Duration, probe bool) []int {
+	o, lanes := &p.outbox, controlLanes
+	doubted := p.silence(now) > benefitOfDoubt
+	switch {
+	case !o.queued():
+		return nil
+	case probe, o.inFlight < minWindow, !doubted && o.inFlight < p.window.limit():
+		return o.nextLanes()
+	case !doubted && p.allowance.level > 0:
+		lanes = smallLanes
 	}
 	p.window.round.pressed = true
-	return data && p.allowance.level > 0, false
+	if !o.waiting(lanes) {
+		return nil
+	}
+	return lanes
 }
 
 // outgoing is a packet before it is sealed and copied.
@@ -123,9 +126,8 @@ type outgoing struct {
 
 // sendPacket sends one packet with its copies, if there is reason to.
 func (p *peer) sendPacket(now time.Duration, probe bool) bool {
-	data, bulk := p.mayCarry(now, probe)
-	control := p.outbox.waiting(laneControl)
-	if !data && !bulk && !control && !p.beatWaiting && p.arrivals.dueAt > now {
+	lanes := p.openLanes(now, probe)
+	if lanes == nil && !p.beatWaiting && p.arrivals.dueAt > now {
 		return false
 	}
 	out := outgoing{plain: append(p.mesh.plain[:0], 0), copies: maxAckCopies, wide: p.arrivals.scatter}
@@ -133,23 +135,12 @@ func (p *peer) sendPacket(now time.Duration, probe bool) bool {
 	if p.arrivals.worthQuoting() {
 		out.plain = p.arrivals.appendAck(out.plain, now, now-p.mesh.born, space/100+2)
 	}
-	switch {
-	case p.beatWaiting:
+	if p.beatWaiting {
 		// A heartbeat travels without messages, so that it stays small enough
 		// for a link that has just begun to drop large packets.
 		p.addBeat(now, &out, space)
-	case data:
-		lanes := p.outbox.dataLanes()
-		out.plain, out.bundle = p.outbox.fill(now, out.plain, space, lanes[:]...)
-	case control:
-		out.plain, out.bundle = p.outbox.fill(now, out.plain, space, laneControl)
-	case bulk:
-		out.plain, out.bundle = p.outbox.fill(now, out.plain, space, laneBulkResend, laneBulk)
-		out.bulk = true
-	}
-	if out.bundle != nil {
+	} else if out.plain, out.bundle = p.outbox.fill(now, out.plain, space, lanes); out.bundle != nil {
 		p.prepareBundle(now, &out, probe)
-		out.wide = out.wide || control && p.silent(now) && p.window.spare.level > 0
 	}
 	p.sendCopies(now, &out)
 	return true
@@ -157,10 +148,13 @@ func (p *peer) sendPacket(now time.Duration, probe bool) bool {
 
 func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 	p.await(now)
-	out.bundle.number, out.copies = p.ledger.next(), maxCopies
+	first := out.bundle.pieces[0]
+	out.bundle.number, out.copies, out.bulk = p.ledger.next(), maxCopies, first.class == Bulk
+	// A peer that cannot answer may still hear, by a path that we cannot know.
+	out.wide = out.wide || first.class == Control && p.silent(now) && p.window.spare.level > 0
 	// A large message waits for its last packet, which copies of the others
 	// would only put off. Its resends are few enough to be worth copying.
-	if out.bulk || !slices.ContainsFunc(out.bundle.pieces, piece.hurried) {
+	if out.bulk || first.total > largeMessage && first.sends == 0 {
 		out.copies = 1
 	}
 	if !p.routes.calm || p.outbox.inFlight > p.window.limit()/2 {

@@ -17,8 +17,9 @@ type window struct {
 	roundTrip, variation time.Duration
 	sampled              bool
 
-	round   round
-	retreat retreat
+	round    round
+	retreat  retreat
+	draining int // rounds left
 	// The quickest round trip and the highest rate of this era and the last.
 	eraBegan time.Duration
 	bases    [2]time.Duration
@@ -32,7 +33,6 @@ type round struct {
 	delivered, spent int  // bytes
 	pressed          bool // the window held a message back
 	wanting          bool // the budget held a copy back
-	draining         bool
 }
 
 // retreat is a run of rounds in which the limits fell and the round trip did not.
@@ -52,6 +52,7 @@ const (
 	maxSpare   = 100e6
 	spareBurst = 10 * time.Millisecond
 
+	drainRounds   = 3
 	shortestRound = 4 * time.Millisecond
 	shortestEra   = 400 * time.Millisecond
 	// queueTarget is the standing queue that a busy sender may cause.
@@ -86,11 +87,14 @@ func (w *window) timeout() time.Duration {
 // base is the round trip without queues.
 func (w *window) base() time.Duration { return min(w.bases[0], w.bases[1], w.round.quickest) }
 
+// limit is size, except while draining. It comes back in steps, since all at
+// once would be a burst.
 func (w *window) limit() int {
-	if w.round.draining {
-		return max(minWindow, min(w.size, w.bytesIn(w.base()))*3/4)
+	if w.draining == 0 {
+		return w.size
 	}
-	return w.size
+	drained := min(w.size, w.bytesIn(w.base())) * 3 / 4
+	return w.size - (w.size-drained)*w.draining/drainRounds
 }
 
 func (w *window) rate() float64 { return max(w.rates[0], w.rates[1], 1) }
@@ -116,12 +120,15 @@ func (w *window) advance(now, spread time.Duration) {
 	}
 	// A busy era closes with a round well under the window. That empties any
 	// queue of our own making, which would come to pass for the path's delay.
-	eraOver := now-w.eraBegan >= max(shortestEra, 8*w.base())
-	if eraOver {
+	w.draining = max(0, w.draining-1)
+	if now-w.eraBegan >= max(shortestEra, 16*w.base()) {
+		if r.pressed {
+			w.draining = drainRounds
+		}
 		w.eraBegan = now
 		w.bases, w.rates = [2]time.Duration{never, w.bases[0]}, [2]float64{0, w.rates[0]}
 	}
-	*r = round{began: now, quickest: never, draining: eraOver && r.pressed}
+	*r = round{began: now, quickest: never}
 }
 
 // grow raises whichever limit was in the way, by a share of the room that is left.
@@ -129,9 +136,9 @@ func (w *window) grow(target time.Duration) {
 	r := &w.round
 	w.retreat = retreat{}
 	room := 1 - float64(r.quickest)/float64(target)
-	if r.pressed && !r.draining {
+	if r.pressed && w.draining == 0 {
 		// The ceiling holds a link that drops its excess without queueing it.
-		w.setSize(min(int(float64(w.size)*(1+room/2)), max(w.size*7/8, w.bytesIn(4*target))))
+		w.setSize(min(int(float64(w.size)*(1+room/2)), max(w.size*7/8, w.bytesIn(target*5/2))))
 	}
 	if r.wanting || w.spare.perSecond < firstSpare {
 		w.setSpare(w.spare.perSecond * (1 + max(room/8, 0.02)))
