@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -110,7 +111,11 @@ func (n *Node) readSocket() error {
 func (n *Node) loop() {
 	defer close(n.loopDone)
 	var in inputs
-	timer := time.AfterFunc(0, func() { signal(n.inbox.ready) })
+	var fired atomic.Bool
+	timer := time.AfterFunc(0, func() {
+		fired.Store(true)
+		signal(n.inbox.ready)
+	})
 	defer timer.Stop()
 	var armedFor time.Duration
 	for {
@@ -124,7 +129,7 @@ func (n *Node) loop() {
 		now := n.options.Clock.Monotonic()
 		// A timer that is armed too early costs one empty turn, which is less
 		// than moving it in every turn.
-		if next := n.turn(now, &in); next < armedFor || armedFor <= now || len(in.packets) == 0 {
+		if next := n.turn(now, &in); fired.Swap(false) || next < armedFor {
 			armedFor = next
 			timer.Reset(next - now)
 		}
