@@ -13,8 +13,9 @@ const (
 	maxFlights    = 256
 
 	// answerWithin leaves a little of the promised three seconds for the reply
-	// to reach the client.
-	answerWithin = 2800 * time.Millisecond
+	// to reach the client. The Backend gives up a little sooner, and knows better
+	// whether a write can still be applied.
+	answerWithin = 2900 * time.Millisecond
 	// startWithin refuses a request that has too little time left. A certain
 	// TRYAGAIN is worth more to the client than a likely UNKNOWN.
 	startWithin = 2 * time.Second

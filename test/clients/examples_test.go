@@ -1,0 +1,57 @@
+package clients
+
+import (
+	"bufio"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/lab"
+	"github.com/tarrow/holdfast/internal/lab/labtest"
+)
+
+func TestGoExampleThroughALeaderCrash(t *testing.T) {
+	binary := filepath.Join(t.TempDir(), "example")
+	output(t, exec.Command("go", "build", "-o", binary, "../../examples/go"))
+	runThroughLeaderCrash(t, binary)
+}
+
+func TestPythonExampleThroughALeaderCrash(t *testing.T) {
+	needRedisPy(t)
+	runThroughLeaderCrash(t, debianPython, "../../examples/python/assign.py")
+}
+
+func TestNodeExampleThroughALeaderCrash(t *testing.T) {
+	needIORedis(t)
+	runThroughLeaderCrash(t, "node", "../../examples/node/assign.js")
+}
+
+// runThroughLeaderCrash kills the leader while the example is talking to it.
+// The example counts its assignments with INCR, so its last line is right only
+// if no write was lost or applied twice.
+func runThroughLeaderCrash(t *testing.T, args ...string) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true})
+	leader, _, err := c.Leader(t.Context(), 0)
+	must(t, err)
+	others := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *lab.Node) bool { return n == leader })
+
+	example := program(t, c, append([]*lab.Node{leader}, others...), args...)
+	stdout, err := example.StdoutPipe()
+	must(t, err)
+	example.Stderr = t.Output()
+	must(t, example.Start())
+	var lines []string
+	for scanner := bufio.NewScanner(stdout); scanner.Scan(); {
+		if lines = append(lines, scanner.Text()); len(lines) == 10 {
+			must(t, leader.Kill())
+		}
+	}
+	must(t, example.Wait())
+	text := strings.Join(lines, "\n")
+	if strings.Count(text, "goes to") != 60 || strings.Count(text, "must wait") != 40 || !strings.HasSuffix(text, "\n60 trips assigned to 60 drivers") {
+		t.Errorf("the example printed\n%s", text)
+	}
+}
