@@ -87,7 +87,7 @@ func (m *misses) leaders(pass Marks, r *Report) {
 	var restless []int
 	for group, l := range r.Leaders {
 		allowed := pass.LeaderChanges
-		if len(r.victims) > 0 && !slices.Contains(r.victims, l.First) {
+		if len(pass.OnlyLedBy) > 0 && !slices.Contains(r.victims, l.First) {
 			allowed = 0
 		}
 		if allowed >= 0 && l.Changes > allowed || allowed == 0 && l.TermGrowth > 0 {
