@@ -88,6 +88,7 @@ var (
 	controlLanes = []int{laneControl}
 	smallLanes   = []int{laneControl, laneSmallResend, laneSmall}
 	largeLanes   = []int{laneLargeResend, laneLarge}
+	resendLanes  = []int{laneSmallResend, laneLargeResend}
 	bulkLanes    = []int{laneBulkResend, laneBulk}
 )
 

@@ -56,6 +56,15 @@ func (m *sizeMeter) noteOrdinary(rung int8, arrived bool) {
 	}
 }
 
+// safeRung is the largest size that no ladder has lately missed.
+func (m *sizeMeter) safeRung() int8 {
+	rung := m.rung
+	for m.misses[rung] > 0 {
+		rung--
+	}
+	return rung
+}
+
 // passes notes that a probe arrived, however late.
 func (m *sizeMeter) passes(rung int8) {
 	m.rung = max(m.rung, rung)

@@ -115,6 +115,15 @@ func (p *peer) openLanes(now time.Duration, probe bool) []int {
 	return lanes
 }
 
+// nextRung is the size of the next packet. A resend does not wait for proof that
+// its size was to blame.
+func (p *peer) nextRung() int8 {
+	if p.outbox.waiting(resendLanes) {
+		return min(p.routes.best.size.safeRung(), p.routes.direct.size.safeRung())
+	}
+	return p.routes.best.size.rung
+}
+
 // outgoing is a packet before it is sealed and copied.
 type outgoing struct {
 	plain  []byte
@@ -131,7 +140,7 @@ func (p *peer) sendPacket(now time.Duration, probe bool) bool {
 		return false
 	}
 	out := outgoing{plain: append(p.mesh.plain[:0], 0), copies: maxAckCopies, wide: p.arrivals.scatter}
-	space := room(p.routes.best.size.rung)
+	space := room(p.nextRung())
 	if p.arrivals.worthQuoting() {
 		out.plain = p.arrivals.appendAck(out.plain, now, now-p.mesh.born, space/100+2)
 	}
@@ -203,7 +212,7 @@ func (p *peer) affordable(now time.Duration, wanted, cost int) int {
 	if p.silence(now) > benefitOfDoubt {
 		return 1
 	}
-	covered := 1 + int(max(0, p.window.spare.level/float64(4*cost)))
+	covered := 1 + int(max(0, p.window.spare.level/float64(2*cost)))
 	p.window.round.wanting = p.window.round.wanting || covered < wanted
 	if cost <= tinyCost {
 		covered = max(covered, tinyCopies)

@@ -118,6 +118,9 @@ func (w *window) advance(now, spread time.Duration) {
 	} else {
 		w.shrink(target, elapsed)
 	}
+	if spread > 0 { // a queue keeps order, so this delay is not one
+		w.setSpare(max(w.spare.perSecond, firstSpare))
+	}
 	// A busy era closes with a round well under the window. That empties any
 	// queue of our own making, which would come to pass for the path's delay.
 	w.draining = max(0, w.draining-1)
@@ -140,8 +143,10 @@ func (w *window) grow(target time.Duration) {
 		// The ceiling holds a link that drops its excess without queueing it.
 		w.setSize(min(int(float64(w.size)*(1+room/2)), max(w.size*7/8, w.bytesIn(target*5/2))))
 	}
-	if r.wanting || w.spare.perSecond < firstSpare {
-		w.setSpare(w.spare.perSecond * (1 + max(room/8, 0.02)))
+	if w.spare.perSecond < firstSpare {
+		w.setSpare(w.spare.perSecond * (1 + room/2))
+	} else if r.wanting {
+		w.setSpare(w.spare.perSecond * (1 + room/8))
 	}
 }
 
@@ -165,6 +170,9 @@ func (w *window) shrink(target, elapsed time.Duration) {
 	back.left *= factor
 	if smaller := int(factor * float64(w.size)); r.pressed || smaller > w.bytesIn(target) {
 		w.setSize(smaller)
+	}
+	if !r.wanting && w.spare.perSecond <= firstSpare {
+		return // the copies are too few to be the cause
 	}
 	// A rate far above what was spent would take many rounds to bite.
 	w.setSpare(factor * min(w.spare.perSecond, max(w.spare.perSecond/2, float64(r.spent)/elapsed.Seconds())))
