@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -37,14 +38,24 @@ func BenchmarkAppend(b *testing.B) {
 	}
 }
 
-// BenchmarkMachine runs the real state machine on one group of a million keys.
+// cpuTime includes that of flushes, compactions and the garbage collector.
+func cpuTime(b *testing.B) int64 {
+	var usage syscall.Rusage
+	check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage.Utime.Nano() + usage.Stime.Nano()
+}
+
+// BenchmarkMachine runs the real state machine on one group.
 func BenchmarkMachine(b *testing.B) {
-	const keys, requestsPerEntry = 1_000_000, 64
+	const requestsPerEntry = 64
+	noise := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	for _, load := range []struct {
 		name         string
+		keys         uint64
 		writePercent int
 		skewed       bool
-	}{{"skewed-writes", 100, true}, {"skewed-mix", 21, true}, {"uniform-writes", 100, false}, {"uniform-mix", 21, false}} {
+	}{{"city-writes", 25_000, 100, true}, {"city-mix", 25_000, 21, true}, {"uniform-writes", 1_000_000, 100, false}} {
 		b.Run(load.name, func(b *testing.B) {
 			s, _ := open(b, initialized(b))
 			g, random := s.Group(0), rand.New(rand.NewPCG(1, 1))
@@ -59,22 +70,24 @@ func BenchmarkMachine(b *testing.B) {
 				}
 				args := [][]byte{[]byte("GET"), fmt.Append(nil, "driver:", key)}
 				if write {
-					args = [][]byte{[]byte("SET"), args[1], fmt.Appendf(nil, "%0100x", random.Uint64())}
+					args = [][]byte{[]byte("SET"), args[1], noise[random.IntN(len(noise)/2):][:256]}
 				}
 				request, _ := kv.Prepare(args)
 				request.ID = kv.InternalID(now, 1, count)
 				must(machine.Apply(&request))
 			}
-			for key := range uint64(keys) {
+			for key := range load.keys {
 				run(key, true)
 			}
-			pick := func() uint64 { return random.Uint64N(keys) }
+			pick := func() uint64 { return random.Uint64N(load.keys) }
 			if load.skewed {
-				pick = rand.NewZipf(random, 1.1, 1, keys-1).Uint64
+				pick = rand.NewZipf(random, 1.01, 1, load.keys-1).Uint64
 			}
+			before := cpuTime(b)
 			for b.Loop() {
 				run(pick(), random.IntN(100) < load.writePercent)
 			}
+			b.ReportMetric(float64(cpuTime(b)-before)/float64(b.N), "cpu-ns/op")
 		})
 	}
 }

@@ -104,6 +104,8 @@ func (x *transfer) expectFailure(reason string) {
 func (x *transfer) expectQuiet(arrivals int32) {
 	x.t.Helper()
 	time.Sleep(2 * outagePatience)
+	x.source.mu.Lock()
+	defer x.source.mu.Unlock()
 	left := must(x.target.disk.List(x.target.path(stagingDir)))
 	if x.arrivals.Load() != arrivals || len(x.ended) > 0 || len(left) > 0 || len(x.source.snapshots) > 0 {
 		x.t.Fatalf("%d arrivals, %d more endings, staged files %v, %d open snapshots", x.arrivals.Load(), len(x.ended), left, len(x.source.snapshots))

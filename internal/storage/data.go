@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	defaultCacheBytes = 256 << 20
+	defaultCacheBytes = 192 << 20
 	// writeBackBytes is how often a large file is pushed to the disk as it is
 	// written, so that the log's syncs never queue behind all of it.
 	writeBackBytes = 512 << 10

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -91,6 +92,13 @@ func (d *disk) open(open func() (vfs.File, error)) (vfs.File, error) {
 }
 
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble creates a manifest, then a marker that names it, and only then syncs
+	// the directory. A power cut could keep the marker and lose the manifest.
+	if strings.HasPrefix(d.PathBase(name), "marker.manifest.") {
+		if err := d.syncDir(d.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
 	return d.open(func() (vfs.File, error) { return d.FS.Create(name, category) })
 }
 

@@ -3,14 +3,16 @@ package storage
 import (
 	"bytes"
 	"hash/maphash"
+	"slices"
 	"sync/atomic"
 )
 
 const (
-	// maxHotBytes bounds the key and value of a hot key. With a slot for every
-	// cacheBytesPerSlot, hot keys take at most a quarter as much as the cache.
-	maxHotBytes       = 512
-	cacheBytesPerSlot = 4 * maxHotBytes
+	// maxHotBytes bounds the key and value of a hot key.
+	maxHotBytes = 4 << 10
+	// hotBytesPerSlot is the size of key and value at which slots and memory run
+	// out together.
+	hotBytesPerSlot = 256
 )
 
 // hotKeys remembers the answers to recent Gets, which is several times cheaper
@@ -20,22 +22,26 @@ const (
 type hotKeys struct {
 	seed  maphash.Seed
 	slots []atomic.Pointer[hotKey]
+	room  atomic.Int64
 }
 
 type hotKey struct {
-	owner *Group
+	owner    *Group
+	pair     []byte
+	keyBytes int
 	// wanted spares the key one eviction, so that a stream of keys that are each
 	// read once does not push out those that are read all the time.
 	wanted atomic.Bool
 
 	generation uint64
 	found      bool
-	keyBytes   int
-	pair       []byte
+	valueBytes int
 }
 
-func newHotKeys(cacheBytes int64) hotKeys {
-	return hotKeys{seed: maphash.MakeSeed(), slots: make([]atomic.Pointer[hotKey], max(1, cacheBytes/cacheBytesPerSlot))}
+func newHotKeys(maxBytes int64) *hotKeys {
+	h := &hotKeys{seed: maphash.MakeSeed(), slots: make([]atomic.Pointer[hotKey], max(1, maxBytes/hotBytesPerSlot))}
+	h.room.Store(maxBytes)
+	return h
 }
 
 // find returns a key's slot, and the key if it is there.
@@ -55,17 +61,15 @@ func (h *hotKeys) get(g *Group, key []byte) (value []byte, found, known bool) {
 	if !k.wanted.Load() {
 		k.wanted.Store(true)
 	}
-	return k.pair[k.keyBytes:], k.found, true
+	return k.pair[k.keyBytes:][:k.valueBytes:k.valueBytes], k.found, true
 }
 
 // admit offers Pebble's answer about a key that get did not know.
 func (h *hotKeys) admit(g *Group, key, value []byte, found bool) {
 	slot, _ := h.find(g, key)
-	if occupant := slot.Load(); len(key)+len(value) > maxHotBytes || occupant != nil && occupant.wanted.Swap(false) {
-		return
+	if occupant := slot.Load(); occupant == nil || !occupant.wanted.Swap(false) {
+		h.replace(slot, g, key, value, found)
 	}
-	pair := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-	slot.Store(&hotKey{owner: g, generation: g.generation, found: found, keyBytes: len(key), pair: pair})
 }
 
 // update follows a write. It admits nothing, since most of what is written,
@@ -73,9 +77,24 @@ func (h *hotKeys) admit(g *Group, key, value []byte, found bool) {
 func (h *hotKeys) update(g *Group, key, value []byte, found bool) {
 	switch slot, k := h.find(g, key); {
 	case k == nil:
-	case len(key)+len(value) > maxHotBytes:
-		slot.Store(nil)
+	case len(key)+len(value) > len(k.pair):
+		h.replace(slot, g, key, value, found)
 	default:
-		k.pair, k.found = append(k.pair[:k.keyBytes], value...), found
+		k.valueBytes, k.found = copy(k.pair[k.keyBytes:], value), found
+	}
+}
+
+// replace empties a slot, and fills it again if there is room.
+func (h *hotKeys) replace(slot *atomic.Pointer[hotKey], g *Group, key, value []byte, found bool) {
+	var k *hotKey
+	if size := int64(len(key) + len(value)); size <= min(maxHotBytes, h.room.Load()) {
+		k = &hotKey{
+			owner: g, pair: slices.Concat(key, value), keyBytes: len(key),
+			generation: g.generation, found: found, valueBytes: len(value),
+		}
+		h.room.Add(-size)
+	}
+	if evicted := slot.Swap(k); evicted != nil {
+		h.room.Add(int64(len(evicted.pair)))
 	}
 }

@@ -61,7 +61,7 @@ type Store struct {
 	lock    io.Closer
 	log     *sharedLog
 	db      *pebble.DB
-	hot     hotKeys
+	hot     *hotKeys
 
 	// inUse is read-locked by whoever is inside Pebble, which panics if it is
 	// closed under them.
@@ -91,7 +91,7 @@ func newStore(o Options, prepare func(*Store) error) (*Store, error) {
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
 	s := &Store{
 		options: o, closing: make(chan struct{}), failing: make(chan struct{}), failed: make(chan error, 1),
-		groups: map[cluster.GroupID]*Group{}, snapshots: map[*Snapshot]struct{}{}, hot: newHotKeys(o.CacheBytes),
+		groups: map[cluster.GroupID]*Group{}, snapshots: map[*Snapshot]struct{}{}, hot: newHotKeys(o.CacheBytes / 4),
 	}
 	s.disk = &disk{FS: o.FS, logger: o.Logger, closing: s.closing, report: s.fail}
 	s.log = &sharedLog{
