@@ -242,3 +242,38 @@ func TestControlReachesAPeerThatCannotAnswer(t *testing.T) {
 		t.Error("the message was held back")
 	}
 }
+
+func TestBusyHostsAreNotTakenForBadLinks(t *testing.T) {
+	w := measure(design{relay: true, copies: true, busyHosts: true}, faults[0], 1, 1000, 2*time.Second)
+	for _, s := range w.net.nodes[leader].mesh.Status(w.net.nodes[leader].clock()) {
+		if s.Copies > s.PacketsSent/20 {
+			t.Errorf("on healthy links: %+v", s)
+		}
+	}
+}
+
+// BenchmarkExchange is the processor time for both ends to pass messages, or
+// heartbeats, without a network.
+func BenchmarkExchange(b *testing.B) {
+	for _, c := range []struct {
+		class       Class
+		size, batch int
+		gap         time.Duration
+	}{{Beat, 60, 1, testBeat}, {Data, 400, 1, ms}, {Data, 400, 64, ms}, {Bulk, 64 << 10, 1, ms}} {
+		b.Run(fmt.Sprintf("class-%d/%dx%d", c.class, c.batch, c.size), func(b *testing.B) {
+			n, msg := settled(1, 2), make([]byte, c.size)
+			b.SetBytes(int64(2 * c.size * c.batch))
+			b.ReportAllocs()
+			for b.Loop() {
+				for _, node := range n.nodes[1:] {
+					n.now += c.gap / 2
+					other := n.nodes[3-node.id]
+					for range c.batch {
+						node.mesh.Send(node.clock(), other.id, c.class, msg)
+					}
+					node.mesh.Flush(node.clock(), func(_ cluster.NodeID, packet []byte) { other.mesh.Receive(other.clock(), bytes.Clone(packet)) })
+				}
+			}
+		})
+	}
+}

@@ -51,16 +51,17 @@ type testLink struct {
 }
 
 type testNode struct {
-	net      *network
-	id       cluster.NodeID
-	mesh     *Mesh
-	skew     time.Duration // its clock less the network's
-	wakeAt   time.Duration
-	dead     bool
-	met      []cluster.NodeID
-	lastBeat map[cluster.NodeID]time.Duration
-	beatGap  time.Duration // the longest wait for any peer's heartbeat
-	deliver  func(from cluster.NodeID, class Class, msg []byte)
+	net          *network
+	id           cluster.NodeID
+	mesh         *Mesh
+	skew         time.Duration // its clock less the network's
+	wakeAt       time.Duration
+	dead         bool
+	stalledUntil time.Duration
+	met          []cluster.NodeID
+	lastBeat     map[cluster.NodeID]time.Duration
+	beatGap      time.Duration // the longest wait for any peer's heartbeat
+	deliver      func(from cluster.NodeID, class Class, msg []byte)
 }
 
 type event struct {
@@ -147,6 +148,13 @@ func (n *network) arrivals(perSecond float64, lasting time.Duration, do func()) 
 		}
 	}
 	n.after(0, next)
+}
+
+// overloadHosts makes each node stall for up to 4 ms, 40 times a second.
+func (n *network) overloadHosts(lasting time.Duration) {
+	for _, node := range n.nodes[1:] {
+		n.arrivals(40, lasting, func() { node.stalledUntil = max(node.stalledUntil, n.now+n.upTo(4*ms)) })
+	}
 }
 
 func (n *network) link(from, to cluster.NodeID) *testLink {
@@ -261,7 +269,9 @@ func (t *testNode) send(to cluster.NodeID, class Class, msg []byte) bool {
 }
 
 func (t *testNode) receive(packet []byte) {
-	if !t.dead {
+	if wait := t.stalledUntil - t.net.now; wait > 0 {
+		t.net.after(wait, func() { t.receive(packet) })
+	} else if !t.dead {
 		t.mesh.Receive(t.clock(), packet)
 		t.wakeIn(turn)
 	}
@@ -278,6 +288,10 @@ func (t *testNode) wakeIn(wait time.Duration) {
 			return
 		}
 		t.wakeAt = never
+		if wait := t.stalledUntil - t.net.now; wait > 0 {
+			t.wakeIn(wait + turn)
+			return
+		}
 		wait := t.mesh.Flush(t.clock(), func(to cluster.NodeID, packet []byte) { t.net.carry(t.id, to, packet) }) - t.clock()
 		if wait > 0 {
 			wait += t.net.upTo(ms) // as late as a real timer

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -103,9 +104,10 @@ func (r *routes) update(now, roundTrip time.Duration) {
 		return
 	}
 	r.stale, r.plannedAt = false, now
-	// Delay alone never ends the calm. A busy host delays every path alike, and
-	// relaying would only make it busier; a relay has to win a real race.
-	r.calm = r.direct.loss.negligible() && now-r.direct.overtakenAt > memory && r.direct.size.rung == topRung
+	// The direct link counts as slow only once it has lost a real race. A busy
+	// host delays every path alike, and relaying would only make it busier.
+	outrun := now-r.direct.overtakenAt < memory
+	r.calm = r.direct.loss.negligible() && !outrun && r.direct.size.rung == topRung
 	if r.calm {
 		r.best, r.plan = r.direct, append(r.plan[:0], r.direct)
 		return
@@ -116,6 +118,9 @@ func (r *routes) update(now, roundTrip time.Duration) {
 		options = appendOption(options, now, p)
 	}
 	options = appendOption(options, now, r.direct)
+	if last := len(options) - 1; last >= 0 && options[last].path == r.direct && !outrun {
+		options[last].delay = slices.MinFunc(options, func(a, b option) int { return cmp.Compare(a.delay, b.delay) }).delay
+	}
 	r.chooseBest(options, roundTrip)
 	r.planCopies(options)
 }
@@ -123,6 +128,7 @@ func (r *routes) update(now, roundTrip time.Duration) {
 // option is a working path, as the planner sees it.
 type option struct {
 	*path
+	delay           time.Duration
 	lost, lostAgain float64 // the chances for a first copy, and for each further one
 	spread          time.Duration
 	used            bool
@@ -134,7 +140,7 @@ func appendOption(options []option, now time.Duration, p *path) []option {
 	}
 	// A path that has carried few packets has yet to earn full trust.
 	unproven := 0.1 / (1 + p.loss.sent)
-	return append(options, option{path: p, lost: p.loss.share() + unproven, lostAgain: max(p.loss.relapse(), 0.1), spread: p.spread(now)})
+	return append(options, option{path: p, delay: p.delay, lost: p.loss.share() + unproven, lostAgain: max(p.loss.relapse(), 0.1), spread: p.spread(now)})
 }
 
 // cost ranks paths by the delay that a lone packet should be feared to meet.

@@ -139,13 +139,14 @@ func (w *writeLoad) worstZone(share float64) time.Duration {
 	return max(percentile(w.writes[0], share), percentile(w.writes[1], share), percentile(w.writes[2], share))
 }
 
-// design is the mesh with one of its ideas taken out, or none.
+// design is the mesh with or without its two ideas, on quiet or busy hosts.
 type design struct {
 	name          string
 	relay, copies bool
+	busyHosts     bool
 }
 
-var shipped = design{"shipped", true, true}
+var shipped = design{"shipped", true, true, false}
 
 // measure runs writes from the first instant of a fault to its end.
 func measure(d design, f fault, seed uint64, perSecond float64, lasting time.Duration) *writeLoad {
@@ -154,6 +155,9 @@ func measure(d design, f fault, seed uint64, perSecond float64, lasting time.Dur
 		if !d.copies {
 			node.mesh.copies = budget{}
 		}
+	}
+	if d.busyHosts {
+		n.overloadHosts(time.Second + lasting)
 	}
 	n.run(100 * ms)
 	n.arrivals(perSecond, 400*ms, newWriteLoad(n).begin)
@@ -187,7 +191,7 @@ func TestWritesStayQuickFromTheFirstInstantOfAFault(t *testing.T) {
 // BenchmarkFaults prints the tables in the journal. Times are virtual, so one
 // iteration is enough: go test -run '^$' -bench Faults/shipped/350 -benchtime 1x
 func BenchmarkFaults(b *testing.B) {
-	for _, d := range []design{shipped, {"no-relay", false, true}, {"no-copies", true, false}, {"neither", false, false}} {
+	for _, d := range []design{shipped, {name: "no-relay", copies: true}, {name: "no-copies", relay: true}, {name: "neither"}, {"busy-hosts", true, true, true}} {
 		for _, rate := range []float64{50, 350, 5000, 30000} {
 			for _, f := range faults {
 				b.Run(fmt.Sprintf("%s/%.0f/%s", d.name, rate, f.name), func(b *testing.B) {
@@ -200,6 +204,7 @@ func BenchmarkFaults(b *testing.B) {
 					}
 					b.ReportMetric(float64(w.net.bytes)/float64(len(w.began)), "bytes/write")
 					b.ReportMetric(float64(w.net.packets)/float64(len(w.began)), "packets/write")
+					b.ReportMetric(100*float64(w.net.link(1, 2).spilled)/float64(w.net.link(1, 2).bytes), "%spilled")
 					b.ReportMetric(float64(w.sent-len(w.messages)), "undelivered")
 				})
 			}

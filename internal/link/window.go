@@ -146,7 +146,7 @@ func (w *window) grow(target time.Duration) {
 	if w.spare.perSecond < firstSpare {
 		w.setSpare(w.spare.perSecond * (1 + room/2))
 	} else if r.wanting {
-		w.setSpare(w.spare.perSecond * (1 + room/8))
+		w.setSpare(w.spare.perSecond * (1 + room/24))
 	}
 }
 
