@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9/logging"
+
 	"github.com/tarrow/holdfast/client"
 	"github.com/tarrow/holdfast/internal/admin/overview"
 	"github.com/tarrow/holdfast/internal/lab"
@@ -17,6 +19,9 @@ import (
 
 // patience ends a wait that would otherwise hang. It is no measure of speed.
 const patience = time.Minute
+
+// go-redis logs every failed dial, and these tests cause many.
+func init() { logging.Disable() }
 
 func must(t *testing.T, err error) {
 	t.Helper()

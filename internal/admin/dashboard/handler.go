@@ -24,7 +24,7 @@ type Options struct {
 
 // NewHandler serves the page at /, and all that it needs under /dashboard/.
 func NewHandler(o Options) http.Handler {
-	views := &watcher{client: o.Client, cluster: o.Cluster, terms: map[string]uint64{}}
+	views := &watcher{client: o.Client, cluster: o.Cluster, records: map[string]record{}}
 	faults := &switches{faults: o.Faults, heals: map[int]func() error{}}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {

@@ -57,9 +57,22 @@ type watcher struct {
 	survey  *api.Survey
 	view    view
 	encoded []byte
-	// terms holds, by node, the sum of the terms that it led when its history
-	// was last fetched. Only a node whose sum has changed can have won since.
-	terms map[string]uint64
+	// records holds each node's record as of when its history was last fetched.
+	records map[string]record
+}
+
+// record changes whenever a node wins a lead or gives one up, so that history
+// is fetched only from nodes with news.
+type record struct{ elections, termsLed uint64 }
+
+func recordOf(status *api.Status) record {
+	r := record{elections: status.Counters.Elections}
+	for _, g := range status.Groups {
+		if g.Role == "leader" {
+			r.termsLed += g.Term
+		}
+	}
+	return r
 }
 
 // current returns a view, as JSON, that is at most about a second old.
@@ -88,28 +101,29 @@ func (w *watcher) current(ctx context.Context) (encoded []byte, err error) {
 	return w.encoded, err
 }
 
-// elections adds the newly won elections to those already known.
+// elections adds the leads newly won or given up to those already known.
 func (w *watcher) elections(ctx context.Context, survey *api.Survey) []api.Event {
-	var winners []cluster.Node
+	var changed []cluster.Node
 	for _, n := range survey.Cluster.Nodes {
 		if status := survey.Statuses[n.Name]; status != nil {
-			if sum, known := w.terms[n.Name]; !known || sum != termsLed(status) {
-				winners, w.terms[n.Name] = append(winners, n), termsLed(status)
+			if old, known := w.records[n.Name]; !known || old != recordOf(status) {
+				changed, w.records[n.Name] = append(changed, n), recordOf(status)
 			}
 		}
 	}
-	events, unreachable := w.client.History(ctx, winners, electionAge)
+	events, unreachable := w.client.History(ctx, changed, electionAge)
 	for name := range unreachable {
-		delete(w.terms, name)
+		delete(w.records, name)
 	}
 	type election struct {
 		group int
 		term  uint64
+		kind  string
 	}
 	seen := map[election]bool{}
 	events = slices.DeleteFunc(slices.Concat(w.view.Elections, events), func(e api.Event) bool {
-		key := election{e.Group, e.Term}
-		if e.Kind != "elected" || seen[key] || time.Since(e.Time) > electionAge {
+		key := election{e.Group, e.Term, e.Kind}
+		if e.Kind == "lost" || seen[key] || time.Since(e.Time) > electionAge {
 			return true
 		}
 		seen[key] = true
@@ -117,15 +131,6 @@ func (w *watcher) elections(ctx context.Context, survey *api.Survey) []api.Event
 	})
 	slices.SortStableFunc(events, func(a, b api.Event) int { return a.Time.Compare(b.Time) })
 	return last(events, maxElections)
-}
-
-func termsLed(status *api.Status) (sum uint64) {
-	for _, g := range status.Groups {
-		if g.Role == "leader" {
-			sum += g.Term
-		}
-	}
-	return sum
 }
 
 func last[T any](items []T, most int) []T { return items[max(0, len(items)-most):] }

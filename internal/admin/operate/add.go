@@ -11,69 +11,91 @@ import (
 // rule lets it take a replica holds two more than it does.
 func Add(name string) Goal {
 	return func(s *api.Survey) ([]Task, error) {
-		held, _ := s.Load()
-		var tasks []Task
-		offers := map[string][]api.Group{} // by the node that could give the replica up
+		m := &matching{offers: map[string][]int{}, donorOf: map[int]string{}}
+		m.held, _ = s.Load()
+		// Moves that have begun must be finished, so they get their donors first.
 		for _, g := range s.Groups {
-			donors := donorsTo(s, g, name)
-			moving := slices.Contains(g.Learners, name) || g.Has(name) && len(g.Voters) > s.Cluster.Replicas
-			switch {
-			case !g.Led:
-				tasks = append(tasks, leaderless(g))
-			case moving && len(donors) == 0:
+			begun := slices.Contains(g.Learners, name) || g.Has(name) && len(g.Voters) > s.Cluster.Replicas
+			if begun && !m.offer(s, g, name) {
 				return nil, fmt.Errorf("group %d cannot take %s and keep the zone rule; undo its joining with `holdfast drain %s`", g.ID, name, name)
-			case moving:
-				donor := mostLoaded(donors, held)
-				held[donor]--
-				tasks = append(tasks, moveReplica(s, g, donor, name))
-			case !g.Has(name):
-				for _, donor := range donors {
-					offers[donor] = append(offers[donor], g)
-				}
 			}
 		}
-		return append(tasks, takeShare(s, name, held, offers)...), nil
+		m.match(s, func(string) bool { return true })
+		for _, g := range s.Groups {
+			if !g.Has(name) {
+				m.offer(s, g, name)
+			}
+		}
+		begun := len(m.donorOf)
+		m.match(s, func(donor string) bool {
+			share := m.held[name] + len(m.donorOf) - begun
+			return m.held[donor] >= share+2
+		})
+
+		var tasks []Task
+		for _, g := range s.Groups {
+			if donor, moves := m.donorOf[g.ID]; moves || !g.Led {
+				tasks = append(tasks, moveReplica(s, g, donor, name))
+			}
+		}
+		return tasks, nil
 	}
 }
 
-// takeShare plans new moves, each from the most loaded node with an offer left.
-func takeShare(s *api.Survey, name string, held map[string]int, offers map[string][]api.Group) []Task {
+// matching chooses, for some groups, the donor: the voter whose place the new
+// node takes. A group can give up only one replica, so donors compete for them.
+type matching struct {
+	// held counts each node's replicas, less those that it is to give up.
+	held map[string]int
+	// offers lists the groups in which each node could be the donor.
+	offers  map[string][]int
+	donorOf map[int]string
+}
+
+// offer notes the voters whose place a node may take, and reports whether
+// there is any.
+func (m *matching) offer(s *api.Survey, g api.Group, name string) (possible bool) {
+	for _, donor := range without(g.Voters, name) {
+		if keepsZoneRule(s, g, donor, name) {
+			m.offers[donor], possible = append(m.offers[donor], g.ID), true
+		}
+	}
+	return possible
+}
+
+// match gives one more group to the most loaded donor that can have one, for as
+// long as that donor should give.
+func (m *matching) match(s *api.Survey, shouldGive func(donor string) bool) {
 	var donors []string
 	for _, n := range s.Cluster.Nodes {
-		if len(offers[n.Name]) > 0 {
+		if len(m.offers[n.Name]) > 0 {
 			donors = append(donors, n.Name)
 		}
 	}
-	var tasks []Task
-	taken := map[int]bool{}
 	for len(donors) > 0 {
-		donor := mostLoaded(donors, held)
-		if held[donor] < held[name]+2 {
-			break
-		}
-		g := offers[donor][0]
-		if offers[donor] = offers[donor][1:]; len(offers[donor]) == 0 {
+		donor := slices.MaxFunc(donors, func(a, b string) int { return m.held[a] - m.held[b] })
+		switch {
+		case !shouldGive(donor):
+			return
+		case m.findGroup(donor, map[string]bool{}):
+			m.held[donor]--
+		default:
 			donors = without(donors, donor)
 		}
-		if !taken[g.ID] {
-			taken[g.ID] = true
-			held[donor]--
-			held[name]++
-			tasks = append(tasks, moveReplica(s, g, donor, name))
-		}
 	}
-	return tasks
 }
 
-// donorsTo lists the voters whose place a node may take. The leader is last,
-// so that it loses ties and keeps its lead.
-func donorsTo(s *api.Survey, g api.Group, name string) []string {
-	return slices.DeleteFunc(append(without(g.Voters, g.Leader), g.Leader), func(donor string) bool {
-		return donor == name || !keepsZoneRule(s, g, donor, name)
-	})
-}
-
-// mostLoaded returns the first of the nodes that hold the most.
-func mostLoaded(names []string, held map[string]int) string {
-	return slices.MaxFunc(names, func(a, b string) int { return held[a] - held[b] })
+// findGroup gives a donor a free group, or else one whose donor can be given
+// another in its place. This is an augmenting path, as in bipartite matching.
+func (m *matching) findGroup(donor string, tried map[string]bool) bool {
+	tried[donor] = true
+	offers := m.offers[donor]
+	i := slices.IndexFunc(offers, func(group int) bool { return m.donorOf[group] == "" })
+	if i < 0 {
+		i = slices.IndexFunc(offers, func(group int) bool { return !tried[m.donorOf[group]] && m.findGroup(m.donorOf[group], tried) })
+	}
+	if i >= 0 {
+		m.donorOf[offers[i]] = donor
+	}
+	return i >= 0
 }

@@ -42,7 +42,8 @@ func TestAddTakesAFairShare(t *testing.T) {
 		zone, name       string
 		want             int
 	}{
-		{5, 12, "c", "n5", 10}, {5, 12, "a", "n5", 8}, {15, 120, "b", "n15", 36}, {6, 60, "d", "n6", 42}, {15, 3, "a", "n15", 0},
+		{5, 12, "c", "n5", 10}, {5, 12, "a", "n5", 8}, {15, 120, "b", "n15", 36}, {6, 60, "d", "n6", 42},
+		{15, 3, "a", "n15", 0}, {9, 18, "c", "n9", 9},
 	} {
 		f := newFakeCluster(t, test.founders, test.groups, test.zone)
 		reach(t, f, Add(test.name))

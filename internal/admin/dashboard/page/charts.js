@@ -64,10 +64,19 @@ function reigns(group, elections, f) {
   return all.filter((reign, i) => (all[i + 1]?.x ?? Infinity) > f.left);
 }
 
+// explained returns the elections won, each with why the last leader resigned, if it did.
+function explained(events) {
+  const resignations = new Map();
+  for (const e of events) if (e.kind === "resigned") resignations.set(`${e.group} ${e.term + 1}`, e.evidence);
+  return events.filter((e) => e.kind === "elected").map((e) =>
+    ({ ...e, evidence: [e.evidence, resignations.get(`${e.group} ${e.term}`)].filter(Boolean).join(": ") }));
+}
+
 export function drawLeaders(view) {
+  const elections = explained(view.elections);
   const f = frame(byId("leaders"), view);
   const colourOf = (zone) => zoneColours[view.zones.indexOf(zone) % zoneColours.length] ?? "var(--line)";
-  const electionsOf = Map.groupBy(view.elections, (election) => election.group);
+  const electionsOf = Map.groupBy(elections, (election) => election.group);
   const rows = view.groups.map((group) => ({ group, reigns: reigns(group, electionsOf.get(group.id) ?? [], f) }));
   // Rows that start in one zone lie together, so a thousand groups read as three bands.
   const order = (row) => `${view.zoneOf.get(row.reigns[0].leader ?? row.group.leader)} ${row.reigns[0].leader}`;
@@ -88,14 +97,14 @@ export function drawLeaders(view) {
     ...view.zones.map((zone) => ({ name: `zone ${zone}`, colour: colourOf(zone) })),
     { name: "election", colour: "var(--text)" },
   ]);
-  drawElections(view);
+  drawElections(elections);
 }
 
 // drawElections lists the latest changes, counting as one those that a node
 // made for one reason within a second.
-function drawElections(view) {
+function drawElections(elections) {
   const clock = (election) => new Date(election.time).toLocaleTimeString("en-GB");
-  const changes = view.elections.filter((election) => election.previous).reverse();
+  const changes = elections.filter((election) => election.previous).reverse();
   const batches = [...Map.groupBy(changes, (e) => `${clock(e)} ${e.previous} ${e.leader} ${e.reason}`).values()];
   const rows = batches.slice(0, electionsListed).map(([e, ...others]) => [
     clock(e), others.length ? `${others.length + 1} groups` : `group ${e.group}`, `${e.previous} → ${e.leader}`, e.evidence,
