@@ -26,6 +26,8 @@ type GroupStatus struct {
 	// Waiting says in plain words what a replica that is not ready waits for,
 	// and what an operator can do.
 	Waiting string `json:"waiting,omitempty"`
+	// Leased means that the replica leads, and a majority's promises are in force.
+	Leased bool `json:"leased,omitempty"`
 	// Followers is set on the leader.
 	Followers []FollowerStatus `json:"followers,omitempty"`
 }
@@ -95,7 +97,7 @@ func (g *group) status() GroupStatus {
 		ID: int(g.id), Role: g.role(members), Leader: h.name(g.Guard.Leader()),
 		Term: g.Term(), Commit: g.Commit(), Applied: g.AppliedIndex(),
 		Voters: h.names(members.Voters), Learners: h.names(members.Learners), MembersIndex: members.Index,
-		Ready: waiting == "", Waiting: waiting,
+		Ready: waiting == "", Waiting: waiting, Leased: g.Guard.Leased(),
 	}
 	for _, id := range members.All() {
 		if g.Guard.Leads() && id != h.config.Self {

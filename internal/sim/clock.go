@@ -1,0 +1,50 @@
+package sim
+
+import "time"
+
+// birth is what a true wall clock shows when a cluster starts.
+var birth = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// clock is one machine's clocks.
+type clock struct {
+	reading time.Duration // of the monotonic clock
+	since   time.Duration // the true time of that reading
+	rate    float64
+	wrongBy time.Duration // the wall clock's error
+}
+
+func (k *clock) monotonic(now time.Duration) time.Duration {
+	return k.reading + time.Duration(float64(now-k.since)*k.rate)
+}
+
+// when returns the true time by which the monotonic clock reaches a reading.
+func (k *clock) when(reading time.Duration) time.Duration {
+	if k.rate == 0 {
+		return never
+	}
+	return k.since + time.Duration(float64(reading-k.reading)/k.rate) + time.Microsecond
+}
+
+// Wall is the true wall time.
+func (c *Cluster) Wall() time.Time { return birth.Add(c.now) }
+
+func (n *Node) readClocks() (time.Duration, time.Time) {
+	return n.clock.monotonic(n.cluster.now), n.cluster.Wall().Add(n.clock.wrongBy)
+}
+
+// SetClockRate sets how fast the monotonic clock runs. One is right, and zero
+// freezes it.
+func (n *Node) SetClockRate(rate float64) {
+	now := n.cluster.now
+	n.clock.reading, n.clock.since, n.clock.rate = n.clock.monotonic(now), now, rate
+	n.tracef("clock runs at %.3f", rate)
+	if n.process != nil {
+		n.process.wake(now)
+	}
+}
+
+// SetWallError makes the wall clock jump to the true time plus an error.
+func (n *Node) SetWallError(wrongBy time.Duration) {
+	n.clock.wrongBy = wrongBy
+	n.tracef("wall clock is off by %v", wrongBy)
+}

@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// Options describe a cluster. The zero value is one group on five nodes.
+type Options struct {
+	Seed uint64
+	// Replicas is the number of voters that each group is founded with.
+	Replicas, Groups int
+	// Nodes is the number of founders, and Spares the number of nodes after them
+	// that start with nothing.
+	Nodes, Spares int
+
+	NoRelay, QuorumReads bool
+	// TailBytes is how much applied log each node keeps. A small value makes a
+	// follower that lags need a snapshot.
+	TailBytes int
+	// Grain is how long a node lets inputs gather before it takes a turn.
+	Grain time.Duration
+	// Trace receives a line for everything of note. It does not affect the run.
+	Trace io.Writer
+}
+
+// Cluster is a simulated cluster. Its nodes are named n1, n2 and so on.
+type Cluster struct {
+	Config *cluster.Config
+	// Events holds every change of leader that any node has reported.
+	Events []Event
+
+	options Options
+	random  *rand.Rand
+	now     time.Duration
+	agenda  agenda
+	err     error
+
+	nodes     []*Node
+	wires     []wire // by sender, then receiver
+	records   []record
+	shipments []*shipment
+}
+
+// Event is a change of leader, with the node that saw it and the true time.
+type Event struct {
+	host.LeaderEvent
+	Node cluster.NodeID
+	At   time.Duration
+}
+
+// New starts a cluster whose links and disks are healthy. Each group's first
+// voter is elected just after one second.
+func New(o Options) *Cluster {
+	o.Replicas, o.Groups = cmp.Or(o.Replicas, cluster.DefaultReplicas), cmp.Or(o.Groups, 1)
+	o.Nodes, o.TailBytes = cmp.Or(o.Nodes, o.Replicas), cmp.Or(o.TailBytes, 64<<20)
+	o.Grain = cmp.Or(o.Grain, 100*time.Microsecond)
+	c := &Cluster{options: o, random: rand.New(rand.NewPCG(o.Seed, 0)), Config: o.config()}
+	c.wires = make([]wire, len(c.Config.Nodes)*len(c.Config.Nodes))
+	for i := range c.wires {
+		c.wires[i].Link = Healthy
+	}
+	placement := c.Config.FirstPlacement()
+	for _, members := range placement {
+		c.records = append(c.records, newRecord(members))
+	}
+	for _, n := range c.Config.Nodes {
+		c.nodes = append(c.nodes, newNode(c, n, placement))
+	}
+	for _, n := range c.nodes {
+		n.start()
+	}
+	return c
+}
+
+func (o Options) config() *cluster.Config {
+	config := &cluster.Config{
+		Groups: o.Groups, Replicas: o.Replicas, Relay: !o.NoRelay,
+		ElectionTimeout: cluster.DefaultElectionTimeout, IDRetention: cluster.DefaultIDRetention,
+	}
+	for i := range o.Nodes + o.Spares {
+		config.Nodes = append(config.Nodes, cluster.Node{
+			ID: cluster.NodeID(i + 1), Name: fmt.Sprint("n", i+1), Zone: fmt.Sprint("z", i%o.Replicas+1), Added: i >= o.Nodes,
+		})
+	}
+	return config
+}
+
+// Node returns the node with the given ID, from 1.
+func (c *Cluster) Node(id cluster.NodeID) *Node { return c.nodes[id-1] }
+
+// Nodes returns every node, running or not.
+func (c *Cluster) Nodes() []*Node { return c.nodes }
+
+// Leader returns the running node that leads a group in the latest term that has
+// had a leader, or nil.
+func (c *Cluster) Leader(g cluster.GroupID) *Node {
+	r := &c.records[g]
+	if n := r.leaders[r.term]; n != nil && n.Leads(g) == r.term {
+		return n
+	}
+	return nil
+}
+
+// Members returns a group's members as of the last entry applied anywhere.
+func (c *Cluster) Members(g cluster.GroupID) cluster.Members { return c.records[g].members }
+
+// Now is the true time since the cluster started.
+func (c *Cluster) Now() time.Duration { return c.now }
+
+// Err is the first violation. Time stands still from then on.
+func (c *Cluster) Err() error { return c.err }
+
+// Failf records a violation.
+func (c *Cluster) Failf(format string, args ...any) {
+	if c.err == nil {
+		c.err = fmt.Errorf("at %.4f s: %s", c.now.Seconds(), fmt.Sprintf(format, args...))
+		c.Tracef("VIOLATION "+format, args...)
+	}
+}
+
+// Tracef adds a line to the trace.
+func (c *Cluster) Tracef(format string, args ...any) {
+	if c.options.Trace != nil {
+		fmt.Fprintf(c.options.Trace, "%8.4f %s\n", c.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// After calls run once the given time has passed.
+func (c *Cluster) After(delay time.Duration, run func()) {
+	c.agenda.add(happening{at: c.now + delay, run: run})
+}
+
+// Run lets time pass.
+func (c *Cluster) Run(d time.Duration) { c.RunUntil(d, func() bool { return false }) }
+
+// RunUntil lets time pass until done holds, which it asks after every step, and
+// reports whether that happened within the limit.
+func (c *Cluster) RunUntil(limit time.Duration, done func() bool) bool {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.Failf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	for end := c.now + limit; c.err == nil; {
+		if done() {
+			return true
+		}
+		if !c.step(end) {
+			c.now = end
+			break
+		}
+	}
+	return false
+}
+
+// step does the next thing that is due by end, if there is one.
+func (c *Cluster) step(end time.Duration) bool {
+	at := c.agenda.next()
+	var waking *process
+	for _, n := range c.nodes {
+		if p := n.process; p != nil && !p.paused && p.wakeAt < at {
+			at, waking = p.wakeAt, p
+		}
+	}
+	if at > end {
+		return false
+	}
+	c.now = max(c.now, at)
+	if waking != nil {
+		waking.turn()
+	} else if h := c.agenda.take(); h.run != nil {
+		h.run()
+	} else {
+		h.to.receive(h.packet)
+	}
+	return true
+}
+
+func (c *Cluster) chance(p float64) bool { return p > 0 && c.random.Float64() < p }
+
+// upTo returns a random duration that is at most d.
+func (c *Cluster) upTo(d time.Duration) time.Duration {
+	return time.Duration(c.random.Int64N(int64(d) + 1))
+}
+
+// about returns a random duration whose mean is d.
+func (c *Cluster) about(d time.Duration) time.Duration { return d/2 + c.upTo(d) }

@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// Disk is how a node's disk behaves.
+type Disk struct {
+	// Sync is the mean time to sync the log, and Apply that of one job on the data.
+	Sync, Apply time.Duration
+	// Flush is the chance that a change to the data becomes durable at once. That
+	// may put the data ahead of the log.
+	Flush float64
+
+	LogStalled, DataStalled bool
+	// Full means that only the reserve is left. With LogStalled, not even that.
+	Full bool
+}
+
+// HealthyDisk is the disk that every node starts with.
+var HealthyDisk = Disk{Sync: time.Millisecond, Apply: 50 * time.Microsecond, Flush: 0.05}
+
+// Disk returns how the node's disk behaves.
+func (n *Node) Disk() Disk { return n.disk }
+
+// SetDisk changes how the node's disk behaves.
+func (n *Node) SetDisk(d Disk) {
+	if d == n.disk {
+		return
+	}
+	n.disk = d
+	n.tracef("disk: %+v", d)
+	if p := n.process; p != nil {
+		p.wake(n.cluster.now)
+		p.syncSoon()
+		for _, m := range p.machines {
+			m.runSoon()
+		}
+	}
+}
+
+// worker stands for a goroutine that waits on the disk.
+type worker struct{ busy bool }
+
+// begin runs finish after about the given time, unless the worker is busy or by
+// then is dead or stalled. SetDisk begins a stalled one again.
+func (w *worker) begin(p *process, mean time.Duration, stalled *bool, finish func()) {
+	if w.busy {
+		return
+	}
+	w.busy = true
+	p.cluster.After(p.cluster.about(mean), func() {
+		if w.busy = false; p.alive() && !*stalled {
+			finish()
+		}
+	})
+}
+
+type batch struct {
+	ticket uint64
+	writes []replica.Write
+}
+
+// Save implements host.World.
+func (p *process) Save(ticket uint64, writes []replica.Write) {
+	p.unsynced = append(p.unsynced, batch{ticket, writes})
+	p.syncSoon()
+}
+
+// syncSoon makes all that has queued so far durable with one sync.
+func (p *process) syncSoon() {
+	count := len(p.unsynced)
+	if count == 0 {
+		return
+	}
+	p.log.begin(p, p.disk.Sync, &p.disk.LogStalled, func() {
+		for _, b := range p.unsynced[:count] {
+			p.persist(b.writes)
+		}
+		ticket, synced := p.unsynced[count-1].ticket, p.moveSeal()
+		p.unsynced = p.unsynced[count:]
+		p.post(func() { p.host.Saved(ticket, synced) })
+		p.syncSoon()
+	})
+}
+
+func (p *process) persist(writes []replica.Write) {
+	for _, w := range writes {
+		stored := &p.image.groups[w.Group]
+		stored.write(w)
+		p.cluster.records[w.Group].synced(p.ID, w.Entries)
+		if p.cluster.options.Trace != nil {
+			p.tracef("g%d syncs %+v, log to %v", w.Group, w.Ballot, stored.last())
+		}
+	}
+}
+
+func (p *process) moveSeal() (sequence uint64) {
+	p.image.sequence++
+	p.seal = p.image.mark
+	return p.image.sequence
+}
+
+// keepSomeUnsynced lets the first few of a dying process's unsynced writes reach
+// the disk. The seal does not follow them.
+func (p *process) keepSomeUnsynced() {
+	var writes []replica.Write
+	for _, b := range p.unsynced {
+		writes = append(writes, b.writes...)
+	}
+	if kept := p.cluster.random.IntN(len(writes) + 1); kept > 0 && !p.disk.LogStalled {
+		p.persist(writes[:kept])
+		p.image.sequence++
+	}
+}
+
+// machine does one group's jobs in order, on data that is not yet durable.
+type machine struct {
+	*process
+	group cluster.GroupID
+	worker
+	jobs []func()
+
+	data     data
+	executor *host.Executor // nil until the data is next needed
+}
+
+func (m *machine) queue(job func()) {
+	m.jobs = append(m.jobs, job)
+	m.runSoon()
+}
+
+func (m *machine) runSoon() {
+	if len(m.jobs) == 0 {
+		return
+	}
+	m.begin(m.process, m.disk.Apply, &m.disk.DataStalled, func() {
+		job := m.jobs[0]
+		m.jobs = m.jobs[1:]
+		job()
+		m.runSoon()
+	})
+}
+
+// Execute implements host.World.
+func (p *process) Execute(g cluster.GroupID, work host.Work) {
+	p.checkEntries(g, &work)
+	m := p.machines[g]
+	m.queue(func() {
+		if err := m.execute(&work); err != nil {
+			p.cluster.Failf("%s, group %d: %v", p.Name, g, err)
+		}
+	})
+}
+
+func (m *machine) execute(work *host.Work) (err error) {
+	if m.executor == nil {
+		if m.executor, err = host.NewExecutor(m.ID, m.data.store, m.cluster.Config.IDRetention); err != nil {
+			return err
+		}
+	}
+	outcome, err := m.executor.Run(work)
+	if err != nil {
+		return err
+	}
+	m.post(func() { m.host.Executed(m.group, outcome) })
+	if applied, changed := work.Applied(); changed {
+		m.checkOrder(work)
+		m.data.applied, m.data.members = applied, work.Members
+		if m.cluster.chance(m.disk.Flush) {
+			m.image.groups[m.group].flush(m.data.clone())
+		}
+	}
+	return nil
+}
+
+// Install implements host.World.
+func (p *process) Install(g cluster.GroupID, snapshot any) {
+	m := p.machines[g]
+	m.queue(func() {
+		m.data, m.executor = snapshot.(data).clone(), nil
+		p.tracef("g%d installs a snapshot at %v", g, m.data.applied)
+		p.image.groups[g].data = m.data.clone()
+		p.moveSeal()
+		p.post(func() { p.host.Installed(g) })
+	})
+}
+
+// Drop implements host.World.
+func (p *process) Drop(g cluster.GroupID) {
+	m := p.machines[g]
+	m.queue(func() {
+		p.tracef("g%d is dropped", g)
+		m.data, m.executor, p.image.groups[g] = data{}.clone(), nil, stored{}
+		p.moveSeal()
+		p.post(func() { p.host.Dropped(g) })
+	})
+}

@@ -1,0 +1,19 @@
+// Package sim runs whole clusters of the code that ships (host, replica, guard,
+// link and kv) in one goroutine, on a network, disks and clocks that all draw
+// from one seed. The same seed and the same calls give the same run.
+//
+// A [Cluster] is driven by hand: set a [Link], crash a [Node], [Node.Submit] a
+// command, [Cluster.Run] for a while. Whatever is done to it, it checks that:
+//
+//   - Replicas apply the same entries in the same order, and none before a
+//     majority has synced it.
+//   - A term has at most one leader, and no lease outlives a later election.
+//   - Every request is answered exactly once, within three seconds.
+//   - Nothing panics.
+//
+// The tests add clients whose history is checked, every link graph of five
+// nodes, and random schedules of faults.
+//
+// It does not model bandwidth, CPU time or the bytes on a disk. Packages link
+// and storage test those themselves.
+package sim

@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// Image is all that is durable on a disk. It keeps to package storage's rules.
+type Image struct {
+	mark
+	groups  []stored
+	damaged bool // a checksum will fail
+}
+
+// mark says how far a log has been synced, and in which history of the disk.
+type mark struct{ epoch, sequence uint64 }
+
+// stored is one replica on disk.
+type stored struct {
+	logged  bool // the log has a record of it
+	ballot  replica.Ballot
+	commit  uint64
+	prev    replica.Position
+	entries []*raftpb.Entry
+	data    data
+}
+
+// data is a group's keys as of one entry.
+type data struct {
+	store   *kv.MemoryStore // may be nil on disk
+	applied replica.Position
+	members cluster.Members
+}
+
+func (d data) clone() data {
+	if d.store == nil {
+		d.store = kv.NewMemoryStore()
+	} else {
+		d.store = d.store.Clone()
+	}
+	return d
+}
+
+func foundingImage(id cluster.NodeID, placement []cluster.Members) Image {
+	image := Image{mark: mark{epoch: 1, sequence: 1}, groups: make([]stored, len(placement))}
+	founding := replica.Position{Term: cluster.FoundingIndex, Index: cluster.FoundingIndex}
+	for g, members := range placement {
+		if members.Has(id) {
+			image.groups[g] = stored{logged: true, ballot: replica.Ballot{Term: founding.Term}, data: data{applied: founding, members: members}}
+		}
+	}
+	return image
+}
+
+func (image Image) clone() Image {
+	image.groups = slices.Clone(image.groups)
+	for g := range image.groups {
+		image.groups[g].entries = slices.Clone(image.groups[g].entries)
+	}
+	return image
+}
+
+func (s *stored) at(index uint64) replica.Position {
+	if index == s.prev.Index {
+		return s.prev
+	}
+	return replica.Position{Term: s.entries[index-s.prev.Index-1].GetTerm(), Index: index}
+}
+
+func (s *stored) last() replica.Position { return s.at(s.prev.Index + uint64(len(s.entries))) }
+
+func (s *stored) write(w replica.Write) {
+	s.logged, s.ballot, s.commit = true, w.Ballot, w.Commit
+	if len(w.Entries) == 0 {
+		return
+	}
+	if w.Prev.Index < s.prev.Index || w.Prev.Index > s.last().Index || s.at(w.Prev.Index) != w.Prev {
+		s.prev = w.Prev
+	}
+	s.entries = append(s.entries[:w.Prev.Index-s.prev.Index], w.Entries...)
+}
+
+// flush makes data durable, and drops the log that the flush before made needless.
+func (s *stored) flush(d data) {
+	if index := min(s.data.applied.Index, s.last().Index); index > s.prev.Index {
+		s.prev, s.entries = s.at(index), s.entries[index-s.prev.Index:]
+	}
+	s.data = d
+}
+
+// recover reads the disk as a process starts. Unless the seal vouches for it,
+// every replica comes back suspect.
+func (n *Node) recover() (replicas []replica.Saved) {
+	image := &n.image
+	doubted := image.damaged || n.seal.epoch != image.epoch || n.seal.sequence > image.sequence
+	if doubted {
+		image.mark = mark{epoch: n.cluster.random.Uint64() | 1, sequence: uint64(n.cluster.Wall().UnixMicro())}
+	}
+	n.seal, image.damaged = image.mark, false
+	for g := range image.groups {
+		s := &image.groups[g]
+		if !s.logged && s.data.applied.Index == 0 {
+			continue
+		}
+		if !s.logged {
+			s.logged, s.ballot = true, replica.Ballot{Term: s.data.applied.Term, Suspect: true}
+		}
+		if len(s.entries) == 0 {
+			s.prev = s.data.applied
+		}
+		s.ballot.Suspect = s.ballot.Suspect || doubted
+		replicas = append(replicas, replica.Saved{
+			Group: cluster.GroupID(g), Ballot: s.ballot, Commit: s.commit,
+			Applied: s.data.applied, Members: s.data.members, Prev: s.prev, Entries: slices.Clone(s.entries),
+		})
+	}
+	return replicas
+}
+
+// Image copies what is durable on the node's disk now.
+func (n *Node) Image() Image { return n.image.clone() }
+
+// RollBack crashes the node and silently puts an earlier image on its disk. The
+// seal stays, unless the node also loses power.
+func (n *Node) RollBack(earlier Image) {
+	n.Crash()
+	n.tracef("disk is rolled back")
+	n.image = earlier.clone()
+}
+
+// Wipe crashes the node and empties its disk.
+func (n *Node) Wipe() {
+	n.Crash()
+	n.tracef("disk is wiped")
+	n.image = Image{groups: make([]stored, len(n.image.groups)), damaged: true}
+}
+
+// Damage crashes the node and destroys its log from a random point, or all of it
+// with the ballots. The data survives, and checksums reveal the loss.
+func (n *Node) Damage() {
+	n.Crash()
+	n.tracef("log is damaged")
+	n.image.damaged = true
+	for g := range n.image.groups {
+		s := &n.image.groups[g]
+		if n.cluster.chance(0.5) {
+			*s = stored{data: s.data}
+		} else {
+			s.entries = s.entries[:n.cluster.random.IntN(len(s.entries)+1)]
+		}
+	}
+}
+
+// Vouch gives an operator's word that a stopped node's disk has lost nothing.
+func (n *Node) Vouch() {
+	n.tracef("is vouched for")
+	n.seal = mark{}
+	n.recover()
+	for g := range n.image.groups {
+		s := &n.image.groups[g]
+		s.ballot.Suspect = s.data.applied.Index == 0
+	}
+}

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
+)
+
+// Node is a machine: a disk, clocks, and perhaps a running process.
+type Node struct {
+	ID   cluster.NodeID
+	Name string
+
+	cluster *Cluster
+	clock   clock
+	disk    Disk
+	image   Image
+	seal    mark // in memory, so it outlives a process but not a boot
+	process *process
+}
+
+func newNode(c *Cluster, config cluster.Node, placement []cluster.Members) *Node {
+	n := &Node{ID: config.ID, Name: config.Name, cluster: c, disk: HealthyDisk}
+	n.clock = clock{reading: time.Second + c.upTo(time.Hour), rate: 1}
+	n.image = foundingImage(n.ID, placement)
+	n.seal = n.image.mark
+	return n
+}
+
+func (n *Node) tracef(format string, args ...any) {
+	if n.cluster.options.Trace != nil {
+		n.cluster.Tracef("%s %s", n.Name, fmt.Sprintf(format, args...))
+	}
+}
+
+// Running reports whether the node has a process, paused or not.
+func (n *Node) Running() bool { return n.process != nil }
+
+// Paused reports whether the node's process is paused.
+func (n *Node) Paused() bool { return n.process != nil && n.process.paused }
+
+// Start starts a process, unless one is running.
+func (n *Node) Start() {
+	if n.process == nil {
+		n.tracef("starts")
+		n.start()
+	}
+}
+
+// Crash kills the process. Some of what it had not synced may survive, and so
+// does the seal.
+func (n *Node) Crash() {
+	p := n.process
+	if p == nil {
+		return
+	}
+	n.tracef("crashes")
+	p.keepSomeUnsynced()
+	n.process = nil
+	for _, call := range p.calls {
+		call.end(nil)
+	}
+}
+
+// PowerOff is Crash, and also loses the seal and restarts the monotonic clock.
+func (n *Node) PowerOff() {
+	n.Crash()
+	n.tracef("loses power")
+	n.seal = mark{}
+	n.clock.reading, n.clock.since = time.Second, n.cluster.now
+}
+
+// Pause stops the process from taking turns. Its inputs queue up.
+func (n *Node) Pause() { n.setPaused(true, "pauses") }
+
+// Resume ends a pause.
+func (n *Node) Resume() { n.setPaused(false, "resumes") }
+
+func (n *Node) setPaused(paused bool, verb string) {
+	if p := n.process; p != nil && p.paused != paused {
+		n.tracef("%s", verb)
+		p.paused, p.pausedUntil = paused, n.cluster.now
+	}
+}
+
+// Do runs an operation, such as Host.MoveLeader, in a turn of its own. It does
+// nothing, and returns false, if the node is down or paused. It must not be
+// called from within a turn, as by a Call's Done.
+func (n *Node) Do(operation func(*host.Host)) bool {
+	p := n.process
+	if p == nil || p.paused {
+		return false
+	}
+	p.post(func() { operation(p.host) })
+	p.turn()
+	return true
+}
+
+// Leads returns the term in which the node believes that it leads a group, or zero.
+func (n *Node) Leads(g cluster.GroupID) uint64 {
+	if n.process == nil {
+		return 0
+	}
+	return n.process.host.Leads(g)
+}
+
+// Status describes the node's replica of a group, if it is running one.
+func (n *Node) Status(g cluster.GroupID) (status host.GroupStatus, found bool) {
+	if n.process == nil {
+		return status, false
+	}
+	for _, s := range n.process.host.Groups() {
+		if s.ID == int(g) {
+			return s, true
+		}
+	}
+	return status, false
+}

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
+	"github.com/tarrow/holdfast/internal/link"
+)
+
+// socketBuffer is how many packets wait for a paused process.
+const socketBuffer = 512
+
+// process is one life of a node. It is the host's World.
+type process struct {
+	*Node
+	host *host.Host
+	emit func(to cluster.NodeID, packet []byte)
+
+	wakeAt      time.Duration
+	paused      bool
+	pausedUntil time.Duration // the end of the last pause
+	packets     [][]byte
+	tasks       []func()
+
+	log      worker
+	unsynced []batch
+	machines []*machine // by group
+	calls    []*Call    // in order of arrival, with some that have ended
+
+	traced map[int]string // each replica's state, as last traced
+}
+
+func (n *Node) start() {
+	c := n.cluster
+	p := &process{Node: n, traced: map[int]string{}}
+	p.emit = func(to cluster.NodeID, packet []byte) { c.transmit(n.ID, to, packet) }
+	config := host.Config{
+		Cluster: c.Config, Self: n.ID, Key: link.Key{1},
+		QuorumReads: c.options.QuorumReads, TailBytes: c.options.TailBytes,
+	}
+	binary.BigEndian.PutUint64(config.Seed[:], c.random.Uint64())
+	config.Replicas = n.recover()
+	config.Synced = n.image.sequence
+	for g, stored := range n.image.groups {
+		p.machines = append(p.machines, &machine{process: p, group: cluster.GroupID(g), data: stored.data.clone()})
+	}
+	now, wall := n.readClocks()
+	n.process, p.host = p, host.New(config, p, now, wall)
+	p.wakeAt = c.now
+}
+
+func (p *process) alive() bool { return p.Node.process == p }
+
+// wake asks for a turn at the first multiple of the grain from the given time.
+func (p *process) wake(at time.Duration) {
+	if grain := p.cluster.options.Grain; at < p.wakeAt {
+		p.wakeAt = min(p.wakeAt, (at+grain-1)/grain*grain)
+	}
+}
+
+func (p *process) post(task func()) {
+	p.tasks = append(p.tasks, task)
+	p.wake(p.cluster.now)
+}
+
+func (n *Node) receive(packet []byte) {
+	if p := n.process; p != nil && len(p.packets) < socketBuffer {
+		p.packets = append(p.packets, packet)
+		p.wake(n.cluster.now)
+	}
+}
+
+// turn does what a real node's loop does.
+func (p *process) turn() {
+	h, tasks := p.host, p.tasks
+	p.tasks, p.wakeAt = nil, never
+	h.Begin(p.readClocks())
+	p.checkLeases()
+	for _, packet := range p.packets {
+		h.Receive(packet)
+	}
+	p.packets = p.packets[:0]
+	h.SetDiskFull(p.disk.Full)
+	for _, task := range tasks {
+		task()
+	}
+	p.wake(max(p.clock.when(h.Flush(p.emit)), p.cluster.now+1))
+	p.checkLeases()
+	if p.cluster.options.Trace != nil {
+		p.traceReplicas()
+	}
+}
+
+func (p *process) traceReplicas() {
+	for _, s := range p.host.Groups() {
+		state := fmt.Sprintf("%s in term %d, leader %q, voters %v, learners %v", s.Role, s.Term, s.Leader, s.Voters, s.Learners)
+		if s.Waiting != "" {
+			state += fmt.Sprintf(": %.22s", s.Waiting) // the rest changes by the millisecond
+		}
+		if state != p.traced[s.ID] {
+			p.traced[s.ID] = state
+			p.tracef("g%d is %s", s.ID, state)
+		}
+	}
+}
+
+// Report implements host.World.
+func (p *process) Report(event host.LeaderEvent) {
+	c := p.cluster
+	p.tracef("g%d %s, term %d (%s): %s", event.Group, event.Kind, event.Term, event.Reason, event.Evidence)
+	c.Events = append(c.Events, Event{LeaderEvent: event, Node: p.ID, At: c.now})
+	if event.Kind == "elected" {
+		p.checkElection(cluster.GroupID(event.Group), event.Term)
+	}
+}

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// record is the truth about one group, which no node can see.
+type record struct {
+	leaders map[uint64]*Node // by term
+	term    uint64           // the latest that has had a leader
+
+	applied []*raftpb.Entry // by any replica, from the first after founding
+	members cluster.Members
+	// holders lists the nodes that have ever synced each entry not yet applied.
+	holders map[replica.Position][]cluster.NodeID
+}
+
+func newRecord(members cluster.Members) record {
+	return record{leaders: map[uint64]*Node{}, members: members, holders: map[replica.Position][]cluster.NodeID{}}
+}
+
+func positionOf(e *raftpb.Entry) replica.Position {
+	return replica.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+}
+
+func (r *record) lastApplied() uint64 { return cluster.FoundingIndex + uint64(len(r.applied)) }
+
+func (r *record) synced(id cluster.NodeID, entries []*raftpb.Entry) {
+	for _, e := range entries {
+		if at := positionOf(e); at.Index > r.lastApplied() && !slices.Contains(r.holders[at], id) {
+			r.holders[at] = append(r.holders[at], id)
+		}
+	}
+}
+
+// checkEntries runs as a replica declares entries committed.
+func (p *process) checkEntries(g cluster.GroupID, work *host.Work) {
+	r := &p.cluster.records[g]
+	for _, e := range work.Entries {
+		at := positionOf(e)
+		if at.Index > r.lastApplied() {
+			p.checkDurable(g, at, work.Members)
+			r.applied = append(r.applied, e)
+		} else if first := r.applied[at.Index-cluster.FoundingIndex-1]; positionOf(first) != at || !bytes.Equal(first.Data, e.Data) {
+			p.cluster.Failf("group %d diverged: %s applies entry %v where another replica applied %v", g, p.Name, at, positionOf(first))
+		}
+	}
+	if work.Members.Index > r.members.Index {
+		r.members = work.Members
+	}
+}
+
+// checkDurable allows a majority from before or after a change of members, since
+// the entries after one may commit along with it.
+func (p *process) checkDurable(g cluster.GroupID, at replica.Position, after cluster.Members) {
+	r := &p.cluster.records[g]
+	majority := func(m cluster.Members) bool {
+		outsider := func(id cluster.NodeID) bool { return !m.IsVoter(id) }
+		return len(slices.DeleteFunc(slices.Clone(r.holders[at]), outsider)) >= m.Quorum()
+	}
+	if !majority(r.members) && !majority(after) {
+		p.cluster.Failf("group %d: %s applies entry %v, which only nodes %v have synced", g, p.Name, at, r.holders[at])
+	}
+	delete(r.holders, at)
+}
+
+func (m *machine) checkOrder(work *host.Work) {
+	for i, e := range work.Entries {
+		if want := m.data.applied.Index + uint64(i) + 1; e.GetIndex() != want {
+			m.cluster.Failf("group %d: %s applies entry %d in place of %d", m.group, m.Name, e.GetIndex(), want)
+		}
+	}
+}
+
+func (p *process) checkElection(g cluster.GroupID, term uint64) {
+	c := p.cluster
+	r := &c.records[g]
+	if first := r.leaders[term]; first != nil {
+		c.Failf("group %d: %s is elected in term %d, which %s has already led", g, p.Name, term, first.Name)
+	}
+	r.leaders[term], r.term = p.Node, max(r.term, term)
+	for _, n := range c.nodes {
+		if n.Leads(g) != 0 && n != p.Node {
+			n.process.wakeAt = c.now // to have its lease checked at this instant
+		}
+	}
+}
+
+// checkLeases runs at both ends of every turn. A cluster that uses quorum reads
+// may hold false leases, since it never relies on them.
+func (p *process) checkLeases() {
+	c := p.cluster
+	for i := range c.records {
+		g, latest := cluster.GroupID(i), c.records[i].term
+		if term := p.host.Leads(g); term != 0 && term < latest && !c.options.QuorumReads {
+			if status, _ := p.Status(g); status.Leased {
+				c.Failf("group %d: %s holds a lease in term %d after the election of term %d", g, p.Name, term, latest)
+			}
+		}
+	}
+}
