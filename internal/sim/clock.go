@@ -10,19 +10,24 @@ type clock struct {
 	reading time.Duration // of the monotonic clock
 	since   time.Duration // the true time of that reading
 	rate    float64
+	frozen  bool
 	wrongBy time.Duration // the wall clock's error
 }
 
 func (k *clock) monotonic(now time.Duration) time.Duration {
+	if k.frozen {
+		return k.reading
+	}
 	return k.reading + time.Duration(float64(now-k.since)*k.rate)
 }
 
 // when returns the true time by which the monotonic clock reaches a reading.
 func (k *clock) when(reading time.Duration) time.Duration {
-	if k.rate == 0 {
-		return never
-	}
 	return k.since + time.Duration(float64(reading-k.reading)/k.rate) + time.Microsecond
+}
+
+func (k *clock) set(now time.Duration, rate float64, frozen bool) {
+	k.reading, k.since, k.rate, k.frozen = k.monotonic(now), now, rate, frozen
 }
 
 // Wall is the true wall time.
@@ -32,11 +37,10 @@ func (n *Node) readClocks() (time.Duration, time.Time) {
 	return n.clock.monotonic(n.cluster.now), n.cluster.Wall().Add(n.clock.wrongBy)
 }
 
-// SetClockRate sets how fast the monotonic clock runs. One is right, and zero
-// freezes it.
+// SetClockRate sets how fast the monotonic clock runs. One is right.
 func (n *Node) SetClockRate(rate float64) {
 	now := n.cluster.now
-	n.clock.reading, n.clock.since, n.clock.rate = n.clock.monotonic(now), now, rate
+	n.clock.set(now, rate, n.clock.frozen)
 	n.tracef("clock runs at %.3f", rate)
 	if n.process != nil {
 		n.process.wake(now)

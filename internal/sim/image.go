@@ -93,11 +93,14 @@ func (s *stored) flush(d data) {
 	s.data = d
 }
 
+func (n *Node) doubted() bool {
+	return n.image.damaged || n.seal.epoch != n.image.epoch || n.seal.sequence > n.image.sequence
+}
+
 // recover reads the disk as a process starts. Unless the seal vouches for it,
 // every replica comes back suspect.
 func (n *Node) recover() (replicas []replica.Saved) {
-	image := &n.image
-	doubted := image.damaged || n.seal.epoch != image.epoch || n.seal.sequence > image.sequence
+	image, doubted := &n.image, n.doubted()
 	if doubted {
 		image.mark = mark{epoch: n.cluster.random.Uint64() | 1, sequence: uint64(n.cluster.Wall().UnixMicro())}
 	}

@@ -59,6 +59,7 @@ func (n *Node) Crash() {
 	n.tracef("crashes")
 	p.keepSomeUnsynced()
 	n.process = nil
+	n.clock.set(n.cluster.now, n.clock.rate, false)
 	for _, call := range p.calls {
 		call.end(nil)
 	}
@@ -75,6 +76,13 @@ func (n *Node) PowerOff() {
 // Pause stops the process from taking turns. Its inputs queue up.
 func (n *Node) Pause() { n.setPaused(true, "pauses") }
 
+// Freeze is Pause, and also stops the monotonic clock, as the suspension of a
+// virtual machine may.
+func (n *Node) Freeze() {
+	n.setPaused(true, "freezes")
+	n.clock.set(n.cluster.now, n.clock.rate, n.Running())
+}
+
 // Resume ends a pause.
 func (n *Node) Resume() { n.setPaused(false, "resumes") }
 
@@ -82,6 +90,7 @@ func (n *Node) setPaused(paused bool, verb string) {
 	if p := n.process; p != nil && p.paused != paused {
 		n.tracef("%s", verb)
 		p.paused, p.pausedUntil = paused, n.cluster.now
+		n.clock.set(n.cluster.now, n.clock.rate, false)
 	}
 }
 

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// SettleWithin is how long a connected majority may take to have a leader.
+const SettleWithin = 10 * time.Second
+
+// ExpectWrites sends a write of the given size to each of the nodes, and makes it
+// a violation unless all are committed and answered.
+func (c *Cluster) ExpectWrites(g cluster.GroupID, nodes []*Node, size int) {
+	for _, n := range nodes {
+		call := n.Submit("SET", c.Tag(g)+"probe", strings.Repeat("x", size))
+		call.Done = func() {
+			if !call.Served() {
+				c.Failf("group %d has a connected majority, yet a write at %s got %q\n%s", g, n.Name, call.Reply, c.Describe(g))
+			}
+		}
+	}
+}
+
+// ExpectToLead makes it a violation unless a node that led a group in the given
+// term still does, and nobody has been elected since.
+func (c *Cluster) ExpectToLead(g cluster.GroupID, n *Node, term uint64) {
+	if c.Leader(g) == n && n.Leads(g) == term {
+		return
+	}
+	i := slices.IndexFunc(c.Events, func(e Event) bool {
+		return e.Group == int(g) && (e.Kind == "resigned" && e.Term == term || e.Term > term)
+	})
+	e := c.Events[i]
+	c.Failf("group %d: %s kept its majority, yet at %.4f s n%d %s (%s): %s", g, n.Name, e.At.Seconds(), e.Node, e.Kind, e.Reason, e.Evidence)
+}
+
+// ExpectRecovery runs until every member of every group is ready and has applied
+// all that was committed, and no other node holds a replica. It is a violation
+// if that takes longer than the limit.
+func (c *Cluster) ExpectRecovery(limit time.Duration) {
+	end := c.now + limit
+	for i := range c.records {
+		g := cluster.GroupID(i)
+		for c.err == nil {
+			target := c.records[g].lastApplied()
+			if c.Run(100 * time.Millisecond); c.recovered(g, target) {
+				break
+			}
+			if c.now > end {
+				c.Failf("group %d has not recovered within %v\n%s", g, limit, c.Describe(g))
+			}
+		}
+	}
+}
+
+func (c *Cluster) recovered(g cluster.GroupID, target uint64) bool {
+	return c.Leader(g) != nil && !slices.ContainsFunc(c.nodes, func(n *Node) bool {
+		s, held := n.Status(g)
+		return held != c.Members(g).Has(n.ID) || held && (!s.Ready || s.Applied < target)
+	})
+}
+
+// Describe gives the state of every running replica of a group, one a line.
+func (c *Cluster) Describe(g cluster.GroupID) string {
+	lines := []string{fmt.Sprintf("  members: %+v", c.Members(g))}
+	for _, n := range c.nodes {
+		if s, held := n.Status(g); held {
+			lines = append(lines, fmt.Sprintf("  %s: %s in term %d, leader %q, applied %d, voters %v %s",
+				n.Name, s.Role, s.Term, s.Leader, s.Applied, s.Voters, s.Waiting))
+		}
+	}
+	return strings.Join(lines, "\n")
+}
