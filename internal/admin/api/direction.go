@@ -1,6 +1,9 @@
 package api
 
 import (
+	"slices"
+	"time"
+
 	"github.com/tarrow/holdfast/internal/link"
 )
 
@@ -13,7 +16,23 @@ type Direction struct {
 	Via string `json:"via,omitempty"`
 }
 
-// Directions returns every direction that either of its ends has measured.
+// HeardWithin is many heartbeats, so a peer that is silent for longer is not
+// just unlucky.
+const HeardWithin = time.Second
+
+// Heard returns the nodes whose heartbeats reach some node that answered.
+func (s *Survey) Heard() map[string]bool {
+	heard := map[string]bool{}
+	for _, status := range s.Statuses {
+		for _, peer := range status.Peers {
+			heard[peer.Node] = heard[peer.Node] || peer.Silence < HeardWithin
+		}
+	}
+	return heard
+}
+
+// Directions returns every direction that either of its ends has measured. It
+// leaves out those of a node that is down, which say nothing of the network.
 func (s *Survey) Directions() []Direction {
 	directions := []Direction{}
 	index := map[[2]string]int{}
@@ -37,5 +56,7 @@ func (s *Survey) Directions() []Direction {
 			}
 		}
 	}
-	return directions
+	heard := s.Heard()
+	down := func(name string) bool { return s.Statuses[name] == nil && !heard[name] }
+	return slices.DeleteFunc(directions, func(d Direction) bool { return down(d.From) || down(d.To) })
 }

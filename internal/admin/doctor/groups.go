@@ -60,7 +60,8 @@ func (r *report) lag() {
 	lag := map[string]uint64{}
 	for _, g := range r.Groups {
 		for _, follower := range g.Followers {
-			if !follower.Recovering && slices.Contains(g.Voters, follower.Node) {
+			// A new leader knows nothing of the log of a follower that it has not heard.
+			if follower.Supporting && !follower.Recovering && slices.Contains(g.Voters, follower.Node) {
 				lag[follower.Node] = max(lag[follower.Node], follower.Lag)
 			}
 		}

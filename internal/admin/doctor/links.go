@@ -66,10 +66,7 @@ func mean(directions []api.Direction, of func(api.Direction) float64) float64 {
 }
 
 func (r *report) links() {
-	heard := r.heard()
-	down := func(name string) bool { return r.Statuses[name] == nil && !heard[name] }
-	// A node that is down is a finding of its own, and says nothing of the network.
-	measured := slices.DeleteFunc(r.Directions(), func(d api.Direction) bool { return down(d.From) || down(d.To) })
+	measured := r.Directions()
 	for _, symptom := range symptoms(r.Cluster) {
 		for _, c := range r.explain(measured, symptom.shows) {
 			r.add(symptom.kind, "%s %s%s", c.name, symptom.says(c.directions), r.detours(c.directions))

@@ -9,15 +9,13 @@ import (
 )
 
 const (
-	// heardWithin is many heartbeats, so a peer silent for longer is not just unlucky.
-	heardWithin = time.Second
-	stallLimit  = 500 * time.Millisecond
+	stallLimit = 500 * time.Millisecond
 	// clockLimit is far more than NTP leaves, and more than any link's delay explains.
 	clockLimit = 2 * time.Second
 )
 
 func (r *report) unreachable() {
-	heard := r.heard()
+	heard := r.Heard()
 	silent, hidden := map[string]string{}, map[string]string{}
 	for name, reason := range r.Unreachable {
 		if heard[name] {
@@ -32,17 +30,6 @@ func (r *report) unreachable() {
 	r.eachReason(hidden, func(names []string, reason string) {
 		r.add("unreachable", "%s not answer over HTTP (%s), though still heard by peers", r.nodesThat(names, "does", "do"), reason)
 	})
-}
-
-// heard returns the nodes whose heartbeats reach some node that answered.
-func (r *report) heard() map[string]bool {
-	heard := map[string]bool{}
-	for _, status := range r.Statuses {
-		for _, peer := range status.Peers {
-			heard[peer.Node] = heard[peer.Node] || peer.Silence < heardWithin
-		}
-	}
-	return heard
 }
 
 // eachReason visits together the nodes that share a reason.
@@ -92,22 +79,22 @@ func (r *report) disks() {
 // clocks compares each node with the median of its own clock and its peers', so
 // that only the odd ones out are named.
 func (r *report) clocks() {
-	errors := map[string]string{}
+	wrong := map[string]string{}
 	for name, status := range r.Statuses {
 		offsets := []time.Duration{0}
 		for _, peer := range status.Peers {
-			if peer.Silence < heardWithin {
+			if peer.Silence < api.HeardWithin {
 				offsets = append(offsets, peer.ClockOffset)
 			}
 		}
 		slices.Sort(offsets)
 		if median := offsets[len(offsets)/2]; median > clockLimit {
-			errors[name] = median.Round(time.Second).String() + " behind"
+			wrong[name] = median.Round(time.Second).String() + " behind"
 		} else if median = offsets[(len(offsets)-1)/2]; median < -clockLimit {
-			errors[name] = (-median).Round(time.Second).String() + " ahead of"
+			wrong[name] = (-median).Round(time.Second).String() + " ahead of"
 		}
 	}
-	r.eachReason(errors, func(names []string, reason string) {
+	r.eachReason(wrong, func(names []string, reason string) {
 		r.add("clock", "%s a clock %s the others; check time synchronisation there", r.nodesThat(names, "has", "have"), reason)
 	})
 }

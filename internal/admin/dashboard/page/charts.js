@@ -3,7 +3,7 @@
 import { byId, count, duration, html, svg } from "./dom.js";
 
 const spanSeconds = 90;
-const margin = { left: 52, right: 12, top: 6, bottom: 18 };
+const margin = { left: 52, right: 12, top: 6, bottom: 20 };
 const zoneColours = ["#4a8fd0", "#3fa796", "#a583d6", "#b9995a", "#c9779f", "#7c9a4f"];
 const electionsListed = 5;
 
@@ -14,7 +14,8 @@ function frame(chart, view) {
   const atAge = (seconds) => right - (right - left) * Math.min(Math.max(seconds / spanSeconds, 0), 1);
   const age = (time) => (Date.parse(view.time) - Date.parse(time)) / 1000;
   const axis = [90, 60, 30, 0].map((seconds) =>
-    svg("text", { x: atAge(seconds), y: height - 3, "text-anchor": "middle" }, seconds ? `${seconds} s ago` : "now"));
+    svg("text", { x: atAge(seconds), y: height - 3, "text-anchor": { [spanSeconds]: "start", 0: "end" }[seconds] ?? "middle" },
+      seconds ? `${seconds} s ago` : "now"));
   return { left, right, top, bottom, age, x: (time) => atAge(age(time)), axis };
 }
 
@@ -25,19 +26,29 @@ function drawLegend(id, entries) {
     html("span", {}, html("i", { style: { background: colour, opacity } }), name)));
 }
 
-function roundUp(value) {
-  const unit = 10 ** Math.floor(Math.log10(value));
-  return unit * [1, 2, 4, 6, 8, 10].find((step) => step * unit >= value);
+// A scale has ticks to label, and gives each value a height from 0 to 1.
+function linearScale(values) {
+  const most = Math.max(10, ...values);
+  const unit = 10 ** Math.floor(Math.log10(most));
+  const top = unit * [1, 2, 4, 6, 8, 10].find((step) => step * unit >= most);
+  return { ticks: [0, top / 2, top], format: count, height: (value) => value / top };
 }
 
-function drawLines(id, view, format, leastTop, lines) {
+// Latency is drawn by its logarithm, so that one election does not flatten the rest.
+const latencyScale = () => ({
+  ticks: [1e5, 1e6, 1e7, 1e8, 1e9],
+  format: duration,
+  height: (nanoseconds) => Math.min(Math.max(Math.log10(nanoseconds / 1e5) / 4, 0), 1),
+});
+
+function drawLines(id, view, scaleFor, lines) {
   const f = frame(byId(id), view);
   const points = view.traffic.filter((point) => f.age(point.time) <= spanSeconds);
-  const highest = roundUp(Math.max(leastTop, ...lines.flatMap((line) => points.map(line.of))));
-  const y = (value) => f.bottom - (f.bottom - f.top) * value / highest;
+  const scale = scaleFor(lines.flatMap((line) => points.map(line.of)));
+  const y = (value) => f.bottom - (f.bottom - f.top) * scale.height(value);
   byId(id).replaceChildren(...f.axis,
-    ...[0, highest / 2, highest].flatMap((value) =>
-      [svg("line", { x1: f.left, x2: f.right, y1: y(value), y2: y(value) }), label(f, y(value), format(value))]),
+    ...scale.ticks.flatMap((value) =>
+      [svg("line", { x1: f.left, x2: f.right, y1: y(value), y2: y(value) }), label(f, y(value), scale.format(value))]),
     ...lines.map((line) => svg("polyline", {
       points: points.map((point) => `${f.x(point.time)},${y(line.of(point))}`).join(" "),
       style: { stroke: line.colour, opacity: line.opacity ?? 1 },
@@ -46,12 +57,12 @@ function drawLines(id, view, format, leastTop, lines) {
 }
 
 export function drawTraffic(view) {
-  drawLines("rate", view, count, 10, [
+  drawLines("rate", view, linearScale, [
     { name: "reads", colour: "var(--reads)", of: (point) => point.reads.per_second },
     { name: "writes", colour: "var(--writes)", of: (point) => point.writes.per_second },
     { name: "failed", colour: "var(--bad)", of: (point) => point.failures },
   ]);
-  drawLines("latency", view, duration, 2e6, ["reads", "writes"].flatMap((kind) => [
+  drawLines("latency", view, latencyScale, ["reads", "writes"].flatMap((kind) => [
     { name: `${kind} p50`, colour: `var(--${kind})`, opacity: 0.45, of: (point) => point[kind].p50_ns },
     { name: "p99", colour: `var(--${kind})`, of: (point) => point[kind].p99_ns },
   ]));
@@ -79,7 +90,7 @@ export function drawLeaders(view) {
   const electionsOf = Map.groupBy(elections, (election) => election.group);
   const rows = view.groups.map((group) => ({ group, reigns: reigns(group, electionsOf.get(group.id) ?? [], f) }));
   // Rows that start in one zone lie together, so a thousand groups read as three bands.
-  const order = (row) => `${view.zoneOf.get(row.reigns[0].leader ?? row.group.leader)} ${row.reigns[0].leader}`;
+  const order = (row) => row.reigns.filter((r) => r.leader).map((r) => `${view.zoneOf.get(r.leader)} ${r.leader}`).join();
   rows.sort((a, b) => order(a).localeCompare(order(b)));
   const height = (f.bottom - f.top) / rows.length;
   const bars = rows.flatMap(({ group, reigns }, i) => {

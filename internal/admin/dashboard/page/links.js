@@ -13,7 +13,8 @@ const severity = (link) => link.faulty + link.cut;
 const badness = (link) => severity(link) + link.loss;
 
 function headline(links) {
-  if (links.every((link) => link.cut)) return "cut";
+  const cut = links.filter((link) => link.cut).length;
+  if (cut > 0) return cut === links.length ? "cut" : `${cut} of ${links.length} cut`;
   if (mean(links, (link) => link.drops_large) >= 0.5) return "drops large";
   return `${Math.round(100 * mean(links, (link) => link.loss))}% loss`;
 }
@@ -25,10 +26,11 @@ function cell(tag, links, nameRelay, attributes = {}) {
   const relayed = links.filter((link) => link.via);
   const share = relayed.length < links.length ? `${relayed.length} of ${links.length} ` : "";
   const worst = links.reduce((a, b) => (badness(b) > badness(a) ? b : a));
+  const delay = open.length ? duration(mean(open, (link) => link.delay_ns)) : "";
+  const path = relayed.length && `${share}via ${unique(relayed.map(nameRelay)).sort().join(", ")}`;
   return html(tag, { class: `cell ${tones[severity(worst)]}`, ...attributes },
     html("b", {}, headline(links)),
-    open.length && html("small", {}, duration(mean(open, (link) => link.delay_ns))),
-    relayed.length && html("small", { class: "via" }, `${share}via ${unique(relayed.map(nameRelay)).sort().join(", ")}`));
+    html("small", {}, `${delay} `, path && html("span", { class: "via" }, path)));
 }
 
 function matrix(rows, columns, label, cellAt) {
@@ -62,6 +64,7 @@ function drawPair(view, pair, links) {
 }
 
 export function drawLinks(view) {
+  byId("links").hidden = view.links.length === 0;
   if (view.links.length === 0) return;
   const pairOf = (link) => `${view.zoneOf.get(link.from)} ${view.zoneOf.get(link.to)}`;
   const byPair = Map.groupBy(view.links, pairOf);

@@ -33,9 +33,11 @@ function drawSummary(view) {
 }
 
 function drawNodes(view) {
+  const named = view.nodes.length <= mostNodesNamed;
+  byId("nodes-note").textContent = named ? "and how many groups each leads" : "point at one for its name and state";
   const chip = (node) => html("span",
     { class: `node ${nodeTones[node.state]}`, title: `${node.name}: ${node.state}; leads ${node.leads} of its ${node.replicas} groups. ${node.reason ?? ""}` },
-    view.nodes.length <= mostNodesNamed && [node.name, html("b", {}, String(node.leads))]);
+    named && [node.name, html("b", {}, String(node.leads))]);
   byId("nodes").replaceChildren(...view.zones.map((zone) => html("div", {},
     html("small", {}, `zone ${zone}`),
     html("div", {}, view.nodes.filter((node) => node.zone === zone).map(chip)))));
