@@ -92,7 +92,8 @@ func (p *peer) greet(now time.Duration) (next time.Duration) {
 	k, beat := &p.keys, p.mesh.cfg.Beat
 	var holding uint32
 	if s := k.current(); s != nil && s.packets < rekeyAfter {
-		if !p.silent(now) {
+		// A neighbour that restarts will call by itself.
+		if !p.silent(now) || p.neighbour && p.silence(now) < 8*beat {
 			return never
 		}
 		holding = s.id

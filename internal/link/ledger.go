@@ -33,7 +33,7 @@ type record struct {
 
 const (
 	maxRecords = 1 << 16
-	recordLife = 1500 * time.Millisecond
+	recordLife = giveUpAfter
 )
 
 func newLedger(first uint64) ledger { return ledger{first: first, judged: first} }

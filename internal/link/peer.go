@@ -62,7 +62,7 @@ func newPeer(now time.Duration, m *Mesh, id cluster.NodeID) *peer {
 // forgetProcess drops all that belongs to one process of the peer. That includes
 // measured delays, which are relative to its clock.
 func (p *peer) forgetProcess(now time.Duration) {
-	p.outbox = outbox{}
+	p.outbox = outbox{line: p.outbox.line}
 	p.ledger = newLedger(p.ledger.next())
 	p.window = newWindow(now)
 	p.routes.reset()

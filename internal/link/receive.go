@@ -53,7 +53,6 @@ func (p *peer) receiveFrames(now time.Duration, flags byte, r *reader) bool {
 			r.fail()
 		}
 	}
-	p.inbox.trim(now)
 	// An extra copy needs no acknowledgement of its own: the first one got it.
 	switch {
 	case news && flags&flagUrgent != 0:
@@ -85,6 +84,7 @@ func (p *peer) receivePiece(now time.Duration, r *reader, frame byte) (fresh boo
 		return false
 	}
 	msg, fresh, complete := p.inbox.add(now, arrived)
+	p.inbox.trim(now)
 	if complete && arrived.class != classPing {
 		p.mesh.handler.Deliver(now, p.id, arrived.class, msg)
 	}

@@ -33,15 +33,18 @@ const (
 // transmit sends what is due, and returns when there will be more.
 func (p *peer) transmit(now time.Duration) (next time.Duration) {
 	p.allowance.refill(now)
-	p.window.advance(now, p.routes.best.spread(now))
+	p.window.advance(now, p.routes.best.spread(now), p.routes.calm)
 	p.routes.update(now, p.window.roundTrip)
 	probes := p.resendOverdue(now)
 	for range maxBurst {
-		if !p.sendPacket(now, probes > 0) {
+		lanes := p.openLanes(now, probes > 0)
+		if lanes == nil && !p.beatWaiting && p.arrivals.dueAt > now {
 			p.sendLadders(now)
-			return min(p.arrivals.dueAt, p.resendAt(now), p.allowanceAt(now))
+			return min(p.arrivals.dueAt, p.resendAt(), p.allowanceAt(now))
 		}
-		probes--
+		if p.sendPacket(now, lanes, probes > 0) != nil {
+			probes--
+		}
 	}
 	return now
 }
@@ -52,7 +55,7 @@ func (p *peer) transmit(now time.Duration) (next time.Duration) {
 // A packet is resent freely only once a later one has been acknowledged. Until
 // then the peer may be slow or gone, and only the oldest are, as probes.
 func (p *peer) resendOverdue(now time.Duration) (probes int) {
-	for p.resendAt(now) <= now {
+	for p.resendAt() <= now {
 		b := p.outbox.oldest()
 		if b.number >= p.ledger.passed {
 			probes++
@@ -70,7 +73,7 @@ func (p *peer) resendOverdue(now time.Duration) (probes int) {
 	return probes
 }
 
-func (p *peer) resendAt(now time.Duration) time.Duration {
+func (p *peer) resendAt() time.Duration {
 	b := p.outbox.oldest()
 	if b == nil {
 		return never
@@ -133,12 +136,8 @@ type outgoing struct {
 	bulk   bool
 }
 
-// sendPacket sends one packet with its copies, if there is reason to.
-func (p *peer) sendPacket(now time.Duration, probe bool) bool {
-	lanes := p.openLanes(now, probe)
-	if lanes == nil && !p.beatWaiting && p.arrivals.dueAt > now {
-		return false
-	}
+// sendPacket sends one packet with its copies, and returns the messages in it.
+func (p *peer) sendPacket(now time.Duration, lanes []int, probe bool) *bundle {
 	out := outgoing{plain: append(p.mesh.plain[:0], 0), copies: maxAckCopies, wide: p.arrivals.scatter}
 	space := room(p.nextRung())
 	if p.arrivals.worthQuoting() {
@@ -152,7 +151,7 @@ func (p *peer) sendPacket(now time.Duration, probe bool) bool {
 		p.prepareBundle(now, &out, probe)
 	}
 	p.sendCopies(now, &out)
-	return true
+	return out.bundle
 }
 
 func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {

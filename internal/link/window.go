@@ -5,21 +5,24 @@ import "time"
 // window limits the traffic to a peer, and times its resends.
 //
 // Loss says nothing about congestion on a gray link, so the window looks at
-// delay instead. It grows while no queue stands on the path, and otherwise falls
-// to what the path delivers in a round trip without that queue.
+// delay instead. Its limits grow while no queue stands on the path, and fall
+// while one does. The hard part is that a slower path, a stalled host and
+// jitter all look like a queue at first.
 type window struct {
 	size int // bytes in flight
 	// spare pays for extra copies. Messages spend from it too, but never wait
-	// for it, so copies get only what they leave. Its rate follows the same
-	// signal as size.
-	spare budget
+	// for it, so copies get only what they leave.
+	spare     budget
+	overspent bool // spare has caused a queue since the link was last calm
 
 	roundTrip, variation time.Duration
 	sampled              bool
 
-	round    round
-	retreat  retreat
-	draining int // rounds left
+	round        round
+	lastQuickest time.Duration
+	retreat      retreat
+	draining     int // rounds left
+
 	// The quickest round trip and the highest rate of this era and the last.
 	eraBegan time.Duration
 	bases    [2]time.Duration
@@ -28,11 +31,12 @@ type window struct {
 
 // round is what happened during about one round trip.
 type round struct {
-	began            time.Duration
-	quickest         time.Duration
+	began, length    time.Duration
+	quickest, target time.Duration
 	delivered, spent int  // bytes
-	pressed          bool // the window held a message back
-	wanting          bool // the budget held a copy back
+	pressed          bool // size held a message back
+	wanting          bool // spare held a copy back
+	calm             bool
 }
 
 // retreat is a run of rounds in which the limits fell and the round trip did not.
@@ -52,9 +56,9 @@ const (
 	maxSpare   = 100e6
 	spareBurst = 10 * time.Millisecond
 
-	drainRounds   = 3
 	shortestRound = 4 * time.Millisecond
 	shortestEra   = 400 * time.Millisecond
+	drainRounds   = 3
 	// queueTarget is the standing queue that a busy sender may cause.
 	queueTarget = 2 * time.Millisecond
 	// longestQueue is more than a network would queue. Beyond it a delay is
@@ -79,6 +83,12 @@ func (w *window) noteRoundTrip(sample time.Duration) {
 	w.round.quickest = min(w.round.quickest, sample)
 }
 
+// spend charges packets to the spare budget.
+func (w *window) spend(bytes int) {
+	w.spare.spend(bytes)
+	w.round.spent += bytes
+}
+
 // timeout is how long a prompt acknowledgement may take.
 func (w *window) timeout() time.Duration {
 	return w.roundTrip + max(4*w.variation, 750*time.Microsecond)
@@ -86,6 +96,9 @@ func (w *window) timeout() time.Duration {
 
 // base is the round trip without queues.
 func (w *window) base() time.Duration { return min(w.bases[0], w.bases[1], w.round.quickest) }
+
+// bytesIn returns what the path has lately been able to deliver in a given time.
+func (w *window) bytesIn(d time.Duration) int { return int(max(w.rates[0], w.rates[1]) * d.Seconds()) }
 
 // limit is size, except while draining. It comes back in steps, since all at
 // once would be a burst.
@@ -97,97 +110,120 @@ func (w *window) limit() int {
 	return w.size - (w.size-drained)*w.draining/drainRounds
 }
 
-func (w *window) rate() float64 { return max(w.rates[0], w.rates[1], 1) }
-
-// bytesIn returns what the path has lately been able to deliver in a given time.
-func (w *window) bytesIn(d time.Duration) int { return int(w.rate() * d.Seconds()) }
-
-// advance ends the round if it is over. Spread is how far the path scatters the
-// delays of packets, which is not to be taken for a queue.
-func (w *window) advance(now, spread time.Duration) {
+// advance ends the round if it is over. Spread is that of the path in use.
+func (w *window) advance(now, spread time.Duration, calm bool) {
 	w.spare.refill(now)
 	r := &w.round
-	elapsed := now - r.began
-	if r.quickest == never || elapsed < max(shortestRound, w.roundTrip) {
+	if r.length = now - r.began; r.quickest == never || r.length < max(shortestRound, w.roundTrip) {
 		return
 	}
-	w.rates[0] = max(w.rates[0], float64(r.delivered)/elapsed.Seconds())
+	w.rates[0] = max(w.rates[0], float64(r.delivered)/r.length.Seconds())
 	w.bases[0] = min(w.bases[0], r.quickest)
-	if target := w.base() + w.base()/8 + queueTarget + 2*spread; r.quickest <= target {
-		w.grow(target)
-	} else {
-		w.shrink(target, elapsed)
+	r.target, r.calm = w.base()+w.base()/8+queueTarget+2*spread, calm
+	w.overspent = !calm && (w.overspent || r.wanting && w.roundTrip > r.target)
+	switch {
+	case r.quickest <= r.target:
+		w.grow()
+	case w.pathIsSlower():
+		w.acceptDelay()
+	case w.lastQuickest > r.target:
+		w.shrink()
+	case w.spare.perSecond > firstSpare:
+		// One slow round is more often a stalled host than a queue, so only
+		// the copies beyond the allowance give way.
+		w.setSpare(max(firstSpare, w.spare.perSecond*0.8))
 	}
 	if spread > 0 { // a queue keeps order, so this delay is not one
+		w.setSize(max(w.size, w.bytesIn(2*w.roundTrip+2*spread)))
 		w.setSpare(max(w.spare.perSecond, firstSpare))
 	}
-	// A busy era closes with a round well under the window. That empties any
-	// queue of our own making, which would come to pass for the path's delay.
-	w.draining = max(0, w.draining-1)
-	if now-w.eraBegan >= max(shortestEra, 16*w.base()) {
-		if r.pressed {
-			w.draining = drainRounds
-		}
-		w.eraBegan = now
-		w.bases, w.rates = [2]time.Duration{never, w.bases[0]}, [2]float64{0, w.rates[0]}
-	}
+	w.advanceEra(now)
+	w.lastQuickest = r.quickest
 	*r = round{began: now, quickest: never}
 }
 
-// grow raises whichever limit was in the way, by a share of the room that is left.
-func (w *window) grow(target time.Duration) {
+// advanceEra lets old measurements lapse. A busy sender opens each era well under
+// its window. That empties any queue of its own making, which would otherwise
+// come to pass for the path's delay.
+func (w *window) advanceEra(now time.Duration) {
+	w.draining = max(0, w.draining-1)
+	if now-w.eraBegan < max(shortestEra, 16*w.base()) {
+		return
+	}
+	if w.round.pressed {
+		w.draining = drainRounds
+	}
+	w.eraBegan = now
+	w.bases, w.rates = [2]time.Duration{never, w.bases[0]}, [2]float64{0, w.rates[0]}
+}
+
+// grow raises whichever limit was in the way, the less the nearer the target is.
+func (w *window) grow() {
 	r := &w.round
 	w.retreat = retreat{}
-	room := 1 - float64(r.quickest)/float64(target)
+	headroom := 1 - float64(r.quickest)/float64(r.target)
 	if r.pressed && w.draining == 0 {
 		// The ceiling holds a link that drops its excess without queueing it.
-		w.setSize(min(int(float64(w.size)*(1+room/2)), max(w.size*7/8, w.bytesIn(target*5/2))))
+		// Where nothing is dropped, it leaves room to ride out a stalled host.
+		ceiling := w.bytesIn(r.target * 5 / 2)
+		if r.calm {
+			ceiling *= 4
+		}
+		w.setSize(min(int(float64(w.size)*(1+headroom/2)), max(w.size*7/8, ceiling)))
 	}
-	if w.spare.perSecond < firstSpare {
-		w.setSpare(w.spare.perSecond * (1 + room/2))
-	} else if r.wanting {
-		w.setSpare(w.spare.perSecond * (1 + room/24))
+	switch rate := w.spare.perSecond; {
+	case rate < firstSpare:
+		w.setSpare(rate * (1 + headroom/2))
+	case w.roundTrip > r.target:
+		// Copies take several paths, and the quickest hides the others' queues.
+		w.setSpare(max(firstSpare, rate*0.9))
+	case r.wanting && w.overspent:
+		w.setSpare(rate * (1 + headroom/24))
+	case r.wanting:
+		w.setSpare(rate * 1.12)
 	}
 }
 
-// shrink answers a round trip above the target. If that stays as long although
-// the limits have fallen to a fraction, the queue is not ours: the path has
-// become slower, and the limits are restored to suit it.
-func (w *window) shrink(target, elapsed time.Duration) {
+// pathIsSlower says whether a round trip above the target cannot be our doing.
+func (w *window) pathIsSlower() bool {
+	r, back := &w.round, &w.retreat
+	excess := r.quickest - r.target
+	retreatWasVain := back.left > 0 && back.left < 0.2 && r.quickest >= back.longest*7/8
+	// Without copies, a queue of ours holds one window at most.
+	tooLong := r.calm && w.bytesIn(excess) > w.size
+	return retreatWasVain || tooLong || excess > longestQueue
+}
+
+// acceptDelay takes the new round trip for the base, and sets the limits to suit.
+func (w *window) acceptDelay() {
+	quickest := w.round.quickest
+	w.bases = [2]time.Duration{quickest, quickest}
+	w.setSize(max(w.size, w.bytesIn(2*quickest)))
+	w.setSpare(max(w.spare.perSecond, w.retreat.spare))
+	w.retreat, w.overspent = retreat{}, false
+}
+
+// shrink lowers the limits that may have caused a queue.
+func (w *window) shrink() {
 	r, back := &w.round, &w.retreat
 	if back.left == 0 || r.quickest < back.longest*7/8 {
 		*back = retreat{left: 1, spare: w.spare.perSecond}
 	}
-	back.longest = max(back.longest, r.quickest)
-	if back.left < 0.2 || r.quickest > target+longestQueue {
-		w.bases = [2]time.Duration{r.quickest, r.quickest}
-		w.setSize(max(w.size, w.bytesIn(2*r.quickest)))
-		w.setSpare(back.spare)
-		*back = retreat{}
-		return
-	}
-	factor := min(max(float64(target)/float64(r.quickest), 0.5), 0.9)
-	back.left *= factor
-	if smaller := int(factor * float64(w.size)); r.pressed || smaller > w.bytesIn(target) {
+	factor := min(max(float64(r.target)/float64(r.quickest), 0.5), 0.9)
+	back.left, back.longest = back.left*factor, max(back.longest, r.quickest)
+	if smaller := int(factor * float64(w.size)); r.pressed || !r.calm && smaller > w.bytesIn(r.target) {
 		w.setSize(smaller)
 	}
-	if !r.wanting && w.spare.perSecond <= firstSpare {
-		return // the copies are too few to be the cause
+	if rate := w.spare.perSecond; r.wanting || rate > firstSpare {
+		// A rate far above what was spent would take many rounds to bite.
+		w.setSpare(factor * min(rate, max(rate/2, float64(r.spent)/r.length.Seconds())))
 	}
-	// A rate far above what was spent would take many rounds to bite.
-	w.setSpare(factor * min(w.spare.perSecond, max(w.spare.perSecond/2, float64(r.spent)/elapsed.Seconds())))
 }
 
 func (w *window) setSize(size int) { w.size = min(max(size, minWindow), maxWindow) }
 
 // setSpare takes no more on trust than a few times what the messages need.
 func (w *window) setSpare(rate float64) {
-	rate = max(minSpare, min(rate, firstSpare+8*w.rate(), maxSpare))
+	rate = max(minSpare, min(rate, firstSpare+float64(8*w.bytesIn(time.Second)), maxSpare))
 	w.spare.perSecond, w.spare.most = rate, rate*spareBurst.Seconds()
-}
-
-// spend charges packets to the spare budget.
-func (w *window) spend(bytes int) {
-	w.spare.spend(bytes)
-	w.round.spent += bytes
 }

@@ -71,3 +71,15 @@ func TestCopiesDoNotFloodANarrowLink(t *testing.T) {
 		t.Errorf("%d of %d bytes overflowed the queue, and %d of %d messages arrived", l.spilled, l.bytes, len(w.messages), w.sent)
 	}
 }
+
+func TestBusyHostsDoNotWearDownTheWindow(t *testing.T) {
+	n := settled(1, 2)
+	n.overloadHosts(10 * time.Second)
+	stream(n, Data, 0.01, 5*time.Second)
+	if size := n.nodes[1].status(2).Window; size < firstWindow {
+		t.Errorf("a trickle left a window of %d bytes", size)
+	}
+	if rate, _ := stream(n, Data, 200, 500*ms); rate < 150 {
+		t.Errorf("a flood then passed at %.0f MB/s", rate)
+	}
+}
