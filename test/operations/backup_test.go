@@ -61,6 +61,7 @@ func restore(t *testing.T, c *lab.Cluster, n *lab.Node, from string) error {
 }
 
 func TestBackupUnderLoadRestoresEveryKeyIntoAnotherCluster(t *testing.T) {
+	t.Parallel()
 	old := labtest.Start(t, lab.Options{Groups: 4, Direct: true})
 	fill(t, old)
 	want := contents(t, old)

@@ -25,6 +25,7 @@ func (b *browser) finish() {
 }
 
 func TestANodesDashboardShowsAFaultAndALeaderChange(t *testing.T) {
+	t.Parallel()
 	b := startBrowser(t)
 	c := labtest.Start(t, lab.Options{Groups: 5})
 	startCounters(t, c, "a", "c")
@@ -71,6 +72,7 @@ func startLab(t *testing.T, flags ...string) string {
 
 func TestTheLabsDashboardInjectsAndHealsFaults(t *testing.T) {
 	labtest.FullOnly(t)
+	t.Parallel()
 	b := startBrowser(t)
 	b.open(startLab(t, "--nodes", "30", "--groups", "6"))
 	const cut = "#faults button:nth-child(2)"

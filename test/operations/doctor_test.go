@@ -54,6 +54,7 @@ var complaints = []struct {
 // TestDoctorNamesEachFault runs the doctor once for each fault, begun when the
 // fault is five seconds old. It must be silent before and after.
 func TestDoctorNamesEachFault(t *testing.T) {
+	t.Parallel()
 	for i, test := range complaints {
 		t.Run(test.name, func(t *testing.T) {
 			if i > 0 {
@@ -90,6 +91,7 @@ func startWrites(t *testing.T, c *lab.Cluster) {
 
 func TestDoctorSaysWhatARebootedMajorityWaitsFor(t *testing.T) {
 	labtest.FullOnly(t)
+	t.Parallel()
 	c := labtest.Start(t, lab.Options{Groups: 2, Direct: true})
 	_, err := connect(t, c, "a").Write(t.Context(), "SET", "kept", "yes").Result()
 	must(t, err)
@@ -124,6 +126,7 @@ func TestDoctorSaysWhatARebootedMajorityWaitsFor(t *testing.T) {
 }
 
 func TestHistoryAndStatusExplainALostLeader(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, lab.Options{Direct: true})
 	lost, _, err := c.Leader(t.Context(), 0)
 	must(t, err)

@@ -2,6 +2,8 @@ package operations
 
 import (
 	"bufio"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
@@ -58,6 +61,7 @@ func awaitNamedToClients(t *testing.T, c *lab.Cluster, asked, named *lab.Node) {
 }
 
 func TestReplaceADeadNodeThroughInterruptions(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, lab.Options{Groups: 6, Direct: true})
 	load := startCounters(t, c, "a", "b")
 	must(t, c.Node("n1").Wipe())
@@ -79,8 +83,69 @@ func TestReplaceADeadNodeThroughInterruptions(t *testing.T) {
 	load.stop()
 }
 
+// TestReplaceSurvivesFaultsInMidCopy replaces a frozen node over a lossy link.
+// While its data is being copied, a leader dies and the new node restarts.
+func TestReplaceSurvivesFaultsInMidCopy(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Groups: 4, Flags: []string{"--snapshot-rate", "1"}})
+	writer := connect(t, c, "c")
+	for i := range 256 {
+		must(t, writer.Write(t.Context(), "SET", fmt.Sprint("ballast:", i), rand.Text()+strings.Repeat("x", 64<<10)).Err())
+	}
+	load := startCounters(t, c, "c")
+	_, err := c.Inject(t.Context(), lossyZones)
+	must(t, err)
+	old, fresh := c.Node("n1"), addNode(t, c, "b")
+	must(t, old.Pause())
+	replace := []string{"replace", old.Name, fresh.Name}
+	killAfter(t, c, "as a learner", replace...)
+	copying := func(f host.FollowerStatus) bool { return f.Snapshot }
+	eventually(t, func() error {
+		sender, err := api.NewClient("", nil).Status(t.Context(), c.Node("n0").Node)
+		if err == nil && !slices.ContainsFunc(sender.Groups, func(g host.GroupStatus) bool { return slices.ContainsFunc(g.Followers, copying) }) {
+			err = errors.New("n0 sends no snapshot")
+		}
+		return err
+	})
+	must(t, errors.Join(c.Node("n0").Kill(), fresh.Kill(), fresh.Start()))
+	operate(t, c, replace...)
+
+	// Both return knowing only the old members. The replaced one must let go.
+	must(t, errors.Join(old.Resume(), c.Node("n0").Start()))
+	if held := settled(t, c); held[old.Name] != 0 || held[fresh.Name] != 4 {
+		t.Errorf("the nodes hold %v", held)
+	}
+	load.stop()
+}
+
+// An empty disk leaves a node with only the first placement to go by, which is
+// wrong both for a node that was added and for one that was replaced.
+func TestWipedNodesLearnThePresentPlacement(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Groups: 6, Direct: true})
+	load := startCounters(t, c, "a", "c")
+	old, fresh := c.Node("n1"), addNode(t, c, "b")
+	operate(t, c, "replace", old.Name, fresh.Name)
+	for _, n := range []*lab.Node{old, fresh} {
+		must(t, errors.Join(n.Wipe(), n.Start(), n.WaitReady(t.Context())))
+	}
+	// A rolling restart would now go on to the next node.
+	replicas, err := lab.Replicas(t.Context(), fresh.HTTP)
+	if must(t, err); len(replicas) != 6 || slices.ContainsFunc(replicas, func(r lab.Replica) bool { return r.Role == "recovering" || r.Applied == 0 }) {
+		t.Errorf("%s said that it was ready while it held %+v", fresh.Name, replicas)
+	}
+	if held := settled(t, c); held[old.Name] != 0 || held[fresh.Name] != 6 {
+		t.Errorf("the nodes hold %v", held)
+	}
+	awaitSilentDoctor(t, c)
+	load.stop()
+}
+
 func TestAddBalanceAndDrain(t *testing.T) {
 	labtest.FullOnly(t)
+	t.Parallel()
 	c := labtest.Start(t, lab.Options{Nodes: 9, Groups: 18})
 	load := startCounters(t, c, lab.Zones...)
 	fresh := addNode(t, c, "c")
@@ -116,6 +181,7 @@ func TestAddBalanceAndDrain(t *testing.T) {
 
 func TestAStepThatWouldCostTheMajorityIsRefused(t *testing.T) {
 	labtest.FullOnly(t)
+	t.Parallel()
 	c := labtest.Start(t, lab.Options{Direct: true})
 	load := startCounters(t, c, "a")
 	operate(t, c, "move-leader", "0", "n0")
@@ -140,6 +206,7 @@ func TestAStepThatWouldCostTheMajorityIsRefused(t *testing.T) {
 }
 
 func TestARollingRestartFailsNoRequest(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, lab.Options{Groups: 10, Direct: true})
 	load := startCounters(t, c, lab.Zones...)
 	for _, n := range c.Nodes() {

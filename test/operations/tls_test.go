@@ -62,6 +62,7 @@ func restartWithTLS(t *testing.T, c *lab.Cluster) (authority string) {
 }
 
 func TestTLSCoversClientsAndHTTP(t *testing.T) {
+	t.Parallel()
 	c := labtest.Start(t, lab.Options{Nodes: 3, Direct: true})
 	authority := restartWithTLS(t, c)
 	eventually(t, func() error {

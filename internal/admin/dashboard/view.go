@@ -53,10 +53,11 @@ type watcher struct {
 	client  *api.Client
 	cluster func() *cluster.Config
 
-	mu      sync.Mutex
-	survey  *api.Survey
-	view    view
-	encoded []byte
+	mu       sync.Mutex
+	survey   *api.Survey
+	view     view
+	encoded  []byte
+	finished time.Time
 	// records holds each node's record as of when its history was last fetched.
 	records map[string]record
 }
@@ -75,11 +76,13 @@ func recordOf(status *api.Status) record {
 	return r
 }
 
-// current returns a view, as JSON, that is at most about a second old.
+// current returns a recent view, as JSON.
 func (w *watcher) current(ctx context.Context) (encoded []byte, err error) {
+	asked := time.Now()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if time.Since(w.view.Time) < freshFor {
+	// A silent node makes a survey outlast freshFor. Those who waited share it.
+	if time.Since(w.view.Time) < freshFor || w.finished.After(asked) {
 		return w.encoded, nil
 	}
 	// Other viewers share this survey, so it must outlive this one's request.
@@ -98,6 +101,7 @@ func (w *watcher) current(ctx context.Context) (encoded []byte, err error) {
 		Links: directions(survey), Elections: w.elections(ctx, survey), Traffic: traffic,
 	}
 	w.encoded, err = json.Marshal(w.view)
+	w.finished = time.Now()
 	return w.encoded, err
 }
 
