@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"time"
@@ -123,5 +124,10 @@ func classify(err error) outcome {
 	if network, found := errors.AsType[*net.OpError](err); found && network.Op == "dial" {
 		return outcome{retry: true, elsewhere: true}
 	}
-	return outcome{retry: true, elsewhere: true, inDoubt: true}
+	_, broken := errors.AsType[net.Error](err)
+	if broken || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, redis.ErrPoolTimeout) {
+		return outcome{retry: true, elsewhere: true, inDoubt: true}
+	}
+	// Such as a cancelled context, a closed Client or an argument of the wrong type.
+	return outcome{inDoubt: true}
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -91,8 +93,8 @@ func (r *router) followSlotMap(ctx context.Context) {
 	for ctx.Err() == nil {
 		pause := refreshEvery
 		asked := r.pick(rand.N(cluster.Slots))
-		if slots, err := asked.redis.ClusterSlots(ctx).Result(); err == nil {
-			r.adopt(slots)
+		if shards, err := asked.redis.ClusterShards(ctx).Result(); err == nil {
+			r.adopt(shards)
 		} else {
 			pause = maxBackoff
 		}
@@ -103,13 +105,16 @@ func (r *router) followSlotMap(ctx context.Context) {
 	}
 }
 
-func (r *router) adopt(slots []redis.ClusterSlot) {
+func (r *router) adopt(shards []redis.ClusterShard) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.ranges = r.ranges[:0]
-	for _, s := range slots {
-		if len(s.Nodes) > 0 {
-			r.ranges = append(r.ranges, slotRange{last: s.End, owner: r.nodeAt(s.Nodes[0].Addr)})
+	for _, shard := range shards {
+		for _, master := range shard.Nodes { // Holdfast names just one
+			owner := r.nodeAt(net.JoinHostPort(master.Endpoint, fmt.Sprint(master.Port)))
+			for _, slots := range shard.Slots {
+				r.ranges = append(r.ranges, slotRange{last: int(slots.End), owner: owner})
+			}
 		}
 	}
 	slices.SortFunc(r.ranges, func(a, b slotRange) int { return cmp.Compare(a.last, b.last) })

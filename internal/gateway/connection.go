@@ -42,6 +42,7 @@ type connection struct {
 	parser     resp.Parser
 	parserHeld int
 	arrived    time.Duration // when the command being run was read
+	hasTurn    bool
 	session
 
 	// mu guards the rest. The node's loop takes it, so it is never held across
@@ -130,6 +131,10 @@ func (c *connection) abort() {
 
 // consume runs the commands in input, which was read at the given time.
 func (c *connection) consume(input []byte, now time.Duration) error {
+	if len(input) >= heavyInput {
+		c.takeTurn()
+		defer c.endTurn()
+	}
 	defer c.advance()
 	c.arrived = now
 	for !c.quitting {
@@ -191,12 +196,18 @@ func (c *connection) holdUnfinished() {
 // that TCP slows the client down. It returns false if reading must stop.
 func (c *connection) waitForRoom() bool {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.isFull() {
-		c.mu.Unlock()
-		c.advance()
-		c.mu.Lock()
+	full, stopped := c.isFull(), c.stopped
+	c.mu.Unlock()
+	if !full {
+		return !stopped
 	}
+	c.advance()
+	if c.hasTurn {
+		c.endTurn()
+		defer c.takeTurn()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for c.isFull() && !c.stopped {
 		c.progress.Wait()
 	}

@@ -10,6 +10,7 @@
 //   - A write is refused with TRYAGAIN only if the Backend never saw it, or
 //     said so itself.
 //   - Memory is bounded whatever clients send or fail to read (memory.go).
+//   - Clients with much to send get at most half the processors (input.go).
 //
 // A connection has one goroutine, which only reads. Replies are written by a
 // goroutine that lives while there is something to write, so a lone request

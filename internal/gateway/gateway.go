@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,6 +55,9 @@ const (
 	// reply for this long; less while others need its memory or its place.
 	patience              = 30 * time.Second
 	patienceUnderPressure = time.Second
+	// Pressure outlasts a shortage, since those who caused it have only just
+	// begun to stall.
+	pressureLasts = 5 * time.Second
 )
 
 // Gateway serves any number of listeners.
@@ -64,6 +68,7 @@ type Gateway struct {
 	memory  memory
 	counts  counters
 	slotMap atomic.Pointer[slotMap]
+	turns   chan struct{} // see takeTurn
 
 	mu          sync.Mutex
 	listeners   []net.Listener
@@ -84,6 +89,7 @@ func New(b Backend, o Options) *Gateway {
 	ctx, stop := context.WithCancel(context.Background())
 	g := &Gateway{backend: b, options: o, born: time.Now(), connections: map[*connection]struct{}{}, stopPatrol: stop}
 	g.memory.limit = cmp.Or(o.BufferBytes, DefaultBufferBytes)
+	g.turns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	go g.patrol(ctx)
 	return g
 }
@@ -164,6 +170,7 @@ func (g *Gateway) openConnections() []*connection {
 // patrol closes connections that have stalled. One sweep over them all is far
 // cheaper than setting a deadline for every read and write.
 func (g *Gateway) patrol(ctx context.Context) {
+	var pressureEnds time.Duration
 	for ticks := time.Tick(patrolEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -172,6 +179,9 @@ func (g *Gateway) patrol(ctx context.Context) {
 		}
 		connections, now, limit := g.openConnections(), g.now(), patience
 		if g.memory.wasShort() || len(connections) >= g.options.MaxClients {
+			pressureEnds = now + pressureLasts
+		}
+		if now < pressureEnds {
 			limit = patienceUnderPressure
 		}
 		for _, c := range connections {

@@ -13,6 +13,7 @@ import (
 const (
 	sharedReadBytes  = 32 << 10
 	privateReadBytes = 4 << 10
+	heavyInput       = 2 << 10
 	recheckAfter     = 2 * time.Second
 )
 
@@ -119,4 +120,18 @@ func (c *connection) resumeReading() error {
 		return errStopped
 	}
 	return c.socket.SetReadDeadline(time.Time{})
+}
+
+// takeTurn admits a connection with much input to the processors. Go shares
+// them equally among running goroutines, so hundreds of busy readers would keep
+// the node's loop from its heartbeats for long enough to cause an election.
+// Here they wait in line instead, asleep, and half the processors stay free.
+func (c *connection) takeTurn() {
+	c.gateway.turns <- struct{}{}
+	c.hasTurn = true
+}
+
+func (c *connection) endTurn() {
+	<-c.gateway.turns
+	c.hasTurn = false
 }

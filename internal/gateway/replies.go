@@ -144,7 +144,11 @@ func (c *connection) send(replies *request) error {
 		word := errorWord(r.reply)
 		c.gateway.counts.countReply(word)
 		allRefused = allRefused && isRefusal(word)
-		output = resp.Convert(output, r.reply, r.protocol)
+		if len(r.reply) > writeBytes && resp.Kind(r.reply[0]) == resp.Bulk {
+			output = r.reply // it is alone, and the same in both protocols
+		} else {
+			output = resp.Convert(output, r.reply, r.protocol)
+		}
 	}
 	if allRefused {
 		// The jitter takes clients that were refused together out of step.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // Limits bounds the commands that a Parser keeps.
@@ -207,6 +208,10 @@ func (p *Parser) parseLength(line []byte) error {
 func (p *Parser) readBulk(input []byte) []byte {
 	taken := min(len(input), p.bytesLeft)
 	if p.skipping == nil {
+		if len(p.data)+taken > cap(p.data) {
+			// Doubling leaves far less garbage behind a large value than append's growth.
+			p.data = slices.Grow(p.data, max(taken, min(len(p.data), p.Limits.Bytes-len(p.data))))
+		}
 		p.data = append(p.data, input[:taken]...)
 	}
 	if p.bytesLeft -= taken; p.bytesLeft == 0 {

@@ -17,8 +17,8 @@ import (
 const patience = 2 * time.Minute
 
 // start gives each zone two nodes, so that a cluster client has some routing to do.
-func start(t *testing.T) *lab.Cluster {
-	return labtest.Start(t, lab.Options{Nodes: 6, Groups: 4, Direct: true})
+func start(t *testing.T, environment ...string) *lab.Cluster {
+	return labtest.Start(t, lab.Options{Nodes: 6, Groups: 4, Direct: true, Env: environment})
 }
 
 func must(t *testing.T, err error) {

@@ -2,15 +2,49 @@ package clients
 
 import (
 	"bufio"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tarrow/holdfast/client"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
+
+// The companion is given one node, and must learn of the zone's other by itself.
+func TestCompanionOutlivesItsOnlySeed(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	seed, neighbour := c.Nodes()[0], c.Nodes()[3]
+	companion, err := client.New(client.Options{Addrs: []string{seed.Client}, Password: c.Password})
+	must(t, err)
+	defer companion.Close()
+	observer := redis.NewClient(&redis.Options{Addr: neighbour.Client, Password: c.Password, PoolSize: 1})
+	defer observer.Close()
+
+	var round int64
+	write := func() {
+		round++
+		for key := range 16 {
+			if got, err := companion.Write(t.Context(), "INCR", fmt.Sprint(key)).Int64(); err != nil || got != round {
+				t.Fatalf("INCR gave %d, %v; want %d", got, err, round)
+			}
+		}
+	}
+	for deadline := time.Now().Add(patience); observer.InfoMap(t.Context(), "clients").Item("Clients", "connected_clients") != "2"; write() {
+		if time.Now().After(deadline) {
+			t.Fatal("the companion never went to the other node")
+		}
+	}
+	must(t, seed.Kill())
+	write()
+}
 
 func TestGoExampleThroughALeaderCrash(t *testing.T) {
 	binary := filepath.Join(t.TempDir(), "example")

@@ -66,7 +66,11 @@ func attacks(password string) []attack {
 // an ordinary client of that node must get every answer right.
 func TestHostileClients(t *testing.T) {
 	labtest.FullOnly(t)
-	c := start(t)
+	t.Run("on all processors", func(t *testing.T) { testHostileClients(t, start(t)) })
+	t.Run("on two", func(t *testing.T) { testHostileClients(t, start(t, "GOMAXPROCS=2")) })
+}
+
+func testHostileClients(t *testing.T, c *lab.Cluster) {
 	victim, _, err := c.Leader(t.Context(), 0)
 	must(t, err)
 	ordinary := redis.NewClient(&redis.Options{Addr: victim.Client, Password: c.Password, MaxRetries: -1})

@@ -89,6 +89,7 @@ func testSlotMap(t *testing.T, c *lab.Cluster) {
 	for _, asked := range c.Nodes() {
 		plain := redis.NewClient(&redis.Options{Addr: asked.Client, Password: c.Password})
 		defer plain.Close()
+		//lint:ignore SA1019 most clients still route by CLUSTER SLOTS
 		ranges, err := plain.ClusterSlots(t.Context()).Result()
 		must(t, err)
 		next := 0
