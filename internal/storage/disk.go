@@ -92,12 +92,8 @@ func (d *disk) open(open func() (vfs.File, error)) (vfs.File, error) {
 }
 
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	// Pebble creates a manifest, then a marker that names it, and only then syncs
-	// the directory. A power cut could keep the marker and lose the manifest.
-	if strings.HasPrefix(d.PathBase(name), "marker.manifest.") {
-		if err := d.syncDir(d.PathDir(name)); err != nil {
-			return nil, err
-		}
+	if err := d.orderMarker(name); err != nil {
+		return nil, err
 	}
 	return d.open(func() (vfs.File, error) { return d.FS.Create(name, category) })
 }
@@ -122,8 +118,21 @@ func (d *disk) Rename(old, name string) error {
 	return d.write(func() error { return d.FS.Rename(old, name) })
 }
 
-func (d *disk) Link(old, name string) error {
-	return d.write(func() error { return d.FS.Link(old, name) })
+func (d *disk) Remove(name string) error {
+	if err := d.orderMarker(name); err != nil {
+		return err
+	}
+	return d.FS.Remove(name)
+}
+
+// orderMarker comes before a change to the marker that names Pebble's manifest.
+// Pebble creates a manifest, creates its marker and removes the old marker, and
+// only then syncs the directory. A power cut could keep a step and lose the one before.
+func (d *disk) orderMarker(name string) error {
+	if !strings.HasPrefix(d.PathBase(name), "marker.manifest.") {
+		return nil
+	}
+	return d.syncDir(d.PathDir(name))
 }
 
 func (d *disk) Unwrap() vfs.FS { return d.FS }

@@ -35,6 +35,14 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+// scaled picks a number of rounds: many in the full suite, and otherwise few.
+func scaled(few, many uint64) uint64 {
+	if os.Getenv("HOLDFAST_FULL") == "1" {
+		return many
+	}
+	return few
+}
+
 func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(time.Millisecond) {

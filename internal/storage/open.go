@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -27,10 +28,14 @@ type Found struct {
 // seal vouches for it, every replica comes back suspect.
 func Open(o Options) (*Store, Found, error) {
 	var found Found
-	s, err := newStore(o, func(s *Store) (err error) {
+	prepare := func(s *Store) (err error) {
 		found, err = s.recover("")
 		return err
-	})
+	}
+	s, err := newStore(o, prepare)
+	if errors.Is(err, ErrDamaged) {
+		s, err = newStore(o, prepare) // the first attempt has left its mark
+	}
 	return s, found, err
 }
 
@@ -107,8 +112,8 @@ func (s *Store) recover(doubt string) (Found, error) {
 
 func newEpoch() uint64 { return rand.Uint64() | 1 }
 
-// recoverData opens Pebble. If it is missing or damaged, the log is no use
-// either: both are set aside, and lost says why.
+// recoverData opens Pebble. If it is missing, or marked as damaged, the log is no
+// use either: both are set aside, and lost says why.
 func (s *Store) recoverData() (data map[cluster.GroupID]progress, lost string, err error) {
 	reason, err := s.disk.readFile(s.path(damagedFile))
 	switch {
@@ -119,10 +124,11 @@ func (s *Store) recoverData() (data map[cluster.GroupID]progress, lost string, e
 	case !s.has(dataDir):
 		lost = "the directory holds no data"
 	default:
-		if data, err = s.openData(false); err == nil || !s.meansDamage(err) {
-			return data, "", err
+		if data, err = s.openData(false); err != nil && s.meansDamage(err) {
+			err = fmt.Errorf("%w: %v", ErrDamaged, err)
+			s.fail(err)
 		}
-		lost = ErrDamaged.Error() + ": " + err.Error()
+		return data, "", err
 	}
 	// The marker stays until the new database is whole, so a crash starts over.
 	if err := s.markDamaged(lost); err != nil {

@@ -166,6 +166,7 @@ func TestLostDataComesBackBlank(t *testing.T) {
 			if !found.Blank || len(found.Replicas) > 0 || found.Doubt == "" || s.Sequence() < before+1000 {
 				t.Fatalf("found %+v, at sequence %d after %d", found, s.Sequence(), before)
 			}
+			expectData(t, s.Group(0), nil)
 			if kept := files(o, "damaged-*/log/*.log"); len(kept) == 0 && name != "no directory" {
 				t.Fatal("the log was not set aside")
 			}

@@ -24,11 +24,7 @@ import (
 // random workload, recovery included. The seal survives, as one on another
 // volume would, so that any loss shows as doubt, too.
 func TestPowerLossKeepsWhatWasAcknowledged(t *testing.T) {
-	seeds := uint64(40)
-	if os.Getenv("HOLDFAST_FULL") == "1" {
-		seeds = 1000
-	}
-	for seed := range seeds {
+	for seed := range scaled(40, 1000) {
 		if err := survivePowerCuts(t, seed, ""); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
@@ -64,6 +60,31 @@ func TestPowerLossDuringInit(t *testing.T) {
 		}
 		if found := inspect(t, o); len(found.Replicas) != 2 || found.Doubt != "" || found.Replicas[1].Applied != at(1, 1) {
 			t.Fatalf("cut at operation %d: found %+v", cutAt, found)
+		}
+	}
+}
+
+// Opening Pebble replaces its manifest. The files and names of that step may
+// reach the disk in any order, so each cut is tried with many.
+func TestPowerLossDuringOpen(t *testing.T) {
+	o, memory, random := newOptions(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	o.FS = memory
+	check(t, Init(o, twoGroups))
+	var mu sync.Mutex
+	var survivors []*vfs.MemFS
+	o.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for i := 0; i < 20 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite; i++ {
+			survivors = append(survivors, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+		}
+		return nil
+	}))
+	inspect(t, o)
+	for _, survivor := range survivors {
+		o.FS = survivor
+		if found := inspect(t, o); len(found.Replicas) != 2 || found.Replicas[1].Applied != at(1, 1) {
+			t.Fatalf("found %+v", found)
 		}
 	}
 }

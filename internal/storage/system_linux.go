@@ -14,9 +14,9 @@ func inMemory(dir string) bool {
 }
 
 // bypassPageCache asks for direct writes. They are only faster, so a filesystem
-// that refuses loses nothing else.
+// that refuses loses nothing else. Some want them aligned to larger pages.
 func bypassPageCache(file vfs.File) {
-	if fd := file.Fd(); fd != vfs.InvalidFd {
+	if fd := file.Fd(); fd != vfs.InvalidFd && unix.Getpagesize() == blockBytes {
 		_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
 	}
 }
