@@ -76,7 +76,9 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	o.Nodes = cmp.Or(o.Nodes, cluster.DefaultReplicas)
+	if o.Nodes = cmp.Or(o.Nodes, cluster.DefaultReplicas); o.Nodes < 0 || o.Nodes > cluster.MaxNodes {
+		return nil, fmt.Errorf("give a number of nodes from 1 to %d", cluster.MaxNodes)
+	}
 	c := &Cluster{options: o, config: &cluster.Config{
 		Groups:          cmp.Or(o.Groups, 1),
 		Replicas:        cmp.Or(o.Replicas, min(o.Nodes, cluster.DefaultReplicas)),

@@ -230,3 +230,17 @@ func TestSearchRefutesByItself(t *testing.T) {
 		t.Error("Porcupine accepted a stale read")
 	}
 }
+
+func TestALargePartIsReadInPasses(t *testing.T) {
+	var ops []Op
+	for key := (Key{}); len(ops)*recordBytes <= passBytes; key.Index++ {
+		for i := time.Duration(0); i < 5000 && key.spread()%parts == 0; i++ {
+			ops = append(ops, read(Absent, i, i))
+			ops[len(ops)-1].Key = key
+		}
+	}
+	ops[0].Result, ops[len(ops)-1].Result = Garbage, Garbage
+	if r := judge(t, t.Context(), 0, record(t, Register, ops)); r.Ops != len(ops) || r.Wrong[GarbageRead] != 2 {
+		t.Errorf("of %d ops: %+v", len(ops), r)
+	}
+}
