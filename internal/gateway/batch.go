@@ -14,6 +14,8 @@ import (
 const (
 	maxBatch          = 256
 	maxBatchableBytes = 4 << 10
+	// batchReplyBytes keeps a batch from holding up the group's other clients.
+	batchReplyBytes = 256 << 10
 )
 
 // keepForBatch copies a command if it may come to travel in a batch. ONCE may
@@ -48,7 +50,9 @@ func (c *connection) board(f *flight, now time.Duration) {
 		if f.aboard.push(f.waiting.pop()); r.args == nil {
 			break
 		}
-		commands = append(commands, r.args)
+		if commands = append(commands, r.args); (len(commands)+1)*f.replySize > batchReplyBytes {
+			break
+		}
 	}
 	f.commands = commands
 }

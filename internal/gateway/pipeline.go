@@ -88,6 +88,8 @@ type flight struct {
 	aboard   queue      // more than one request makes a batch
 	commands [][][]byte // of the batch
 	waiting  queue
+	// replySize is the mean for the slot's last flight, and a guess for this one.
+	replySize int
 }
 
 // submit adds a request that needs the Backend.
@@ -116,9 +118,7 @@ func (c *connection) advance() {
 func (c *connection) nextToLaunch(now time.Duration) *flight {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// While the client is not taking its replies, more would only pile up. The
-	// writer calls advance when it has caught up.
-	for !c.writing || c.memory.held <= maxBacklog {
+	for !c.backedUp() {
 		for c.sortNext(now) {
 		}
 		if len(c.boarding) == 0 {
@@ -141,6 +141,13 @@ func (c *connection) nextToLaunch(now time.Duration) *flight {
 	}
 	c.wakeWriter()
 	return nil
+}
+
+// backedUp reports that the client has yet to take its replies, and that more
+// would be fetched, at the cost of other clients, only to pile up. The writer
+// calls advance when it has caught up.
+func (c *connection) backedUp() bool {
+	return c.writing && (c.largeReplies > maxLargeReplies || c.memory.held > maxBacklog || !c.memory.hasRoom(kv.MaxValue))
 }
 
 // watchDeadlines is never needed on the hot path, where every unanswered
@@ -207,7 +214,7 @@ func (c *connection) landed(f *flight, reply []byte) {
 		c.answerBatch(f, reply)
 	}
 	if f.waiting.head != nil {
-		c.addFlight(&flight{slot: f.slot, waiting: f.waiting})
+		c.addFlight(&flight{slot: f.slot, waiting: f.waiting, replySize: len(reply) / max(1, len(f.commands))})
 		f.waiting = queue{}
 	}
 	if len(c.boarding) > 0 || c.unsorted.head != nil {

@@ -103,6 +103,27 @@ func TestABatchThatIsTooLargeIsRunSingly(t *testing.T) {
 	})
 }
 
+func TestABatchInDoubtLeavesOnlyItsWritesInDoubt(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		b.intercept = func(call *node.Call) { call.Done(errorf("UNKNOWN lost")) }
+		c.send("INCR n", "GET n", "INCR n").expect("UNKNOWN lost", "TRYAGAIN...", "UNKNOWN lost")
+	})
+}
+
+func TestLargeValuesAreNotFetchedForAClientThatDoesNotRead(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		value := strings.Repeat("v", 1<<20)
+		c.send("SET big " + value).expect("OK")
+		b.intercept = func(call *node.Call) { time.AfterFunc(time.Millisecond, func() { b.run(call) }) }
+		c.send(slices.Repeat([]string{"GET big"}, 20)...)
+		time.Sleep(time.Second)
+		if synctest.Wait(); b.calls > 4 {
+			t.Errorf("the backend ran %d calls", b.calls)
+		}
+		c.expect(slices.Repeat([]string{value}, 20)...)
+	})
+}
+
 func TestRepeatedRefusalsAreSlowedAndSuccessesAreNot(t *testing.T) {
 	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
 		b.intercept = func(call *node.Call) { call.Done(errorf("CLUSTERDOWN no majority")) }

@@ -27,6 +27,9 @@ var (
 
 const (
 	writeBytes = 64 << 10
+	// maxLargeReplies is how many unsent replies over writeBytes are enough to
+	// keep the writer busy.
+	maxLargeReplies = 1
 	// smallReply is always kept: it is no larger than the error that would replace it.
 	smallReply = 256
 
@@ -40,9 +43,10 @@ var writeBuffers = sync.Pool{New: func() any { return new([writeBytes]byte) }}
 
 // outbox holds every request of a connection, in order, until its reply leaves.
 type outbox struct {
-	first, last *request
-	writing     bool
-	writer      func() // writeReplies, bound once so that starting it allocates nothing
+	first, last  *request
+	largeReplies int
+	writing      bool
+	writer       func() // writeReplies, bound once so that starting it allocates nothing
 	// refusalDelay belongs to the writer.
 	refusalDelay time.Duration
 }
@@ -86,7 +90,9 @@ func (c *connection) answer(r *request, reply []byte) {
 	}
 	r.state, r.reply, r.held = answered, reply, requestOverhead+len(reply)
 	r.data.Body, r.data.Keys, r.args, r.task = nil, nil, nil, nil
-	c.memory.add(r.held)
+	if c.memory.add(r.held); len(reply) > writeBytes {
+		c.largeReplies++
+	}
 	if c.unanswered--; c.unanswered == maxUnanswered/2 {
 		c.progress.Signal()
 	}
@@ -109,7 +115,9 @@ func (c *connection) writeReplies() {
 			c.abort()
 		}
 		c.mu.Lock()
-		c.memory.add(-held)
+		if c.memory.add(-held); len(replies.reply) > writeBytes {
+			c.largeReplies--
+		}
 		c.progress.Signal()
 	}
 	c.writing = false
