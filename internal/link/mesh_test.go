@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -17,6 +18,14 @@ func settled(seed uint64, size int) *network {
 	n := newNetwork(seed, size, true)
 	n.run(200 * ms)
 	return n
+}
+
+// seeds returns how many seeds to try: few, unless HOLDFAST_FULL=1.
+func seeds(few, many uint64) uint64 {
+	if os.Getenv("HOLDFAST_FULL") == "1" {
+		return many
+	}
+	return few
 }
 
 // collect keeps the messages that a node gets from now on.
@@ -70,7 +79,7 @@ func runChaos(seed uint64) (balance map[string]int, digest []byte) {
 }
 
 func TestEveryMessageArrivesIntactAndOnce(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range seeds(12, 300) {
 		balance, _ := runChaos(seed)
 		for message, missing := range balance {
 			if missing != 0 {

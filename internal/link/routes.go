@@ -118,11 +118,17 @@ func (r *routes) update(now, roundTrip time.Duration) {
 		options = appendOption(options, now, p)
 	}
 	options = appendOption(options, now, r.direct)
-	if last := len(options) - 1; last >= 0 && options[last].path == r.direct && !outrun {
+	last := len(options) - 1
+	direct := last >= 0 && options[last].path == r.direct
+	if direct && !outrun {
 		options[last].delay = slices.MinFunc(options, func(a, b option) int { return cmp.Compare(a.delay, b.delay) }).delay
 	}
 	r.chooseBest(options, roundTrip)
 	r.planCopies(options)
+	// A direct copy burdens no one else, and wins the moment the link recovers.
+	if direct && !slices.Contains(r.plan, r.direct) {
+		r.plan = slices.Insert(r.plan[:min(len(r.plan), maxCopies-1)], min(len(r.plan), 2), r.direct)
+	}
 }
 
 // option is a working path, as the planner sees it.

@@ -47,7 +47,7 @@ func TestNodesMeetOnceFromAColdStart(t *testing.T) {
 		{"loss", 5, harm{loss: 0.6, duplicate: 0.3}, everyLink, 600 * ms},
 		{"distant", 5, harm{delay: 200 * ms, jitter: 90 * ms}, everyLink, 900 * ms},
 	} {
-		for seed := range uint64(5) {
+		for seed := range seeds(5, 100) {
 			n := newNetwork(seed, c.size, true)
 			n.harm(c.harm, c.links)
 			for _, node := range n.nodes[1:] {
@@ -97,6 +97,41 @@ func TestADelayedHandshakeCannotBringBackADeadProcess(t *testing.T) {
 	n.run(time.Second)
 	if node := n.nodes[1]; len(node.met) != 2 || node.mesh.peers[2].keys.process != third.mesh.process {
 		t.Errorf("node 1 has met %v, want the first and third processes only", node.met)
+	}
+}
+
+func TestRestartsOnBadLinksKeepProcessesApart(t *testing.T) {
+	for seed := range seeds(5, 200) {
+		n, lives := newNetwork(seed, 3, true), map[processID]byte{}
+		watch := func(node *testNode) {
+			lives[node.mesh.process] = byte(len(lives))
+			seen, newest := map[string]bool{}, map[cluster.NodeID]byte{}
+			node.deliver = func(from cluster.NodeID, _ Class, msg []byte) {
+				met := lives[node.mesh.peers[from].keys.process]
+				if seen[string(msg)] || msg[0] != met || met < newest[from] {
+					t.Fatalf("seed %d: node %d got %v, having met life %d after life %d", seed, node.id, msg, met, newest[from])
+				}
+				seen[string(msg)], newest[from] = true, met
+			}
+		}
+		for _, node := range n.nodes[1:] {
+			watch(node)
+		}
+		pick := func() cluster.NodeID { return cluster.NodeID(1 + n.random.IntN(3)) }
+		n.harm(harm{loss: 0.2, duplicate: 0.2, jitter: 100 * ms}, everyLink)
+		n.arrivals(8, 2*time.Second, func() { watch(n.boot(pick(), Key{1})) })
+		n.arrivals(200, 2*time.Second, func() {
+			sender := n.nodes[pick()]
+			sender.send(pick(), Data, fmt.Append([]byte{lives[sender.mesh.process]}, n.now))
+		})
+		n.run(3500 * ms)
+		for _, node := range n.nodes[1:] {
+			for _, p := range node.mesh.neighbours {
+				if p.keys.process != n.nodes[p.id].mesh.process || n.now-node.lastBeat[p.id] > 200*ms {
+					t.Fatalf("seed %d: node %d does not hear the living process of node %d", seed, node.id, p.id)
+				}
+			}
+		}
 	}
 }
 

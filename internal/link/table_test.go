@@ -48,6 +48,8 @@ var faults = []fault{
 	{"jitter-124-one-pair", harm{jitter: 124 * ms}, zonesAAndB, 12 * ms},
 	{"jitter-124-in-order", harm{jitter: 124 * ms, inOrder: true}, betweenZones, 500 * ms},
 	{"jump-to-290", harm{delay: 289 * ms}, betweenZones, 1200 * ms},
+	{"jump-and-loss-30", harm{delay: 289 * ms, loss: 0.3}, betweenZones, 2000 * ms},
+	{"flapping-delay", harm{delay: 20 * ms, flap: 500 * ms}, betweenZones, 90 * ms},
 	{"duplicates", harm{duplicate: 0.5}, everyLink, 5 * ms},
 	{"over-1200-dropped", harm{maxSize: 1200}, fromLeader, 15 * ms},
 	{"over-600-dropped", harm{maxSize: 600}, fromLeader, 15 * ms},

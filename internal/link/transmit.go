@@ -15,6 +15,7 @@ const (
 	// benefitOfDoubt is how long a silent peer may only have become distant.
 	// Until then new Data still flows from the allowance.
 	benefitOfDoubt = 750 * time.Millisecond
+	blindCopies    = 4
 	maxAckCopies   = 4
 	// packetCost is charged for each packet on top of its bytes: its IP header,
 	// and something for the work of sending it.
@@ -194,7 +195,7 @@ func (p *peer) addBeat(now time.Duration, out *outgoing, space int) {
 	}
 	p.surveyedAt = now
 	p.surveys++
-	troubled := !p.routes.calm || p.silent(now)
+	troubled := !p.routes.calm || p.silent(now) || p.probedAt > p.waitingSince
 	out.wide = out.wide || troubled || p.surveys%raceEvery == 1 && p.window.sampled && p.window.base() > slowLink
 	if p.surveys%padEvery == 0 && len(out.plain)+maxReportSize <= space {
 		out.plain = p.directReport(now).append(out.plain)
@@ -226,6 +227,12 @@ func (p *peer) sendCopies(now time.Duration, out *outgoing) {
 	for _, way := range p.routes.plan[:p.affordable(now, min(len(p.routes.plan), out.copies), cost)] {
 		if way.size.rung >= rung || way == p.routes.best {
 			paths = append(paths, way)
+		}
+	}
+	// A silence may hide loss as well as delay, and leaves nothing to plan by.
+	if p.silent(now) {
+		for copies := p.affordable(now, min(blindCopies, out.copies), cost); len(paths) < copies; {
+			paths = append(paths, p.routes.direct)
 		}
 	}
 	if out.wide {
