@@ -34,12 +34,12 @@ func fill(t *testing.T, c *lab.Cluster) {
 	must(t, err)
 }
 
-// contents returns every key that fill could have written, with its value and deadline.
+// contents returns every key but the counters, with its value and deadline.
 func contents(t *testing.T, c *lab.Cluster) map[string]string {
 	connection, all := plainClient(t, c), map[string]string{}
 	keys := connection.Scan(t.Context(), 0, "", 1000).Iterator()
-	for keys.Next(t.Context()) {
-		key, read := keys.Val(), "GET"
+	for key := range keys.Vals(t.Context()) {
+		read := "GET"
 		if strings.HasPrefix(key, "counter:") {
 			continue
 		} else if strings.HasPrefix(key, "driver:") {

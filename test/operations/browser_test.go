@@ -30,10 +30,7 @@ func findChromium(t *testing.T) string {
 			return path
 		}
 	}
-	if os.Getenv("HOLDFAST_FULL") == "1" {
-		t.Fatal("this test needs chromium")
-	}
-	t.Skip("this test needs chromium")
+	t.Fatal("this test needs chromium")
 	return ""
 }
 

@@ -25,6 +25,7 @@ func (b *browser) finish() {
 }
 
 func TestANodesDashboardShowsAFaultAndALeaderChange(t *testing.T) {
+	labtest.FullOnly(t)
 	t.Parallel()
 	b := startBrowser(t)
 	c := labtest.Start(t, lab.Options{Groups: 5})

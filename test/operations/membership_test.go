@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -52,8 +53,9 @@ func awaitNamedToClients(t *testing.T, c *lab.Cluster, asked, named *lab.Node) {
 	connection := redis.NewClient(&redis.Options{Addr: asked.Client, Password: c.Password})
 	defer connection.Close()
 	eventually(t, func() error {
-		ranges, err := connection.ClusterSlots(t.Context()).Result()
-		if slices.ContainsFunc(ranges, func(r redis.ClusterSlot) bool { return r.Nodes[0].Addr == named.Client }) {
+		ranges, err := connection.Do(t.Context(), "CLUSTER", "SLOTS").Result()
+		// Each range prints as [first last [host port ...] ...], the preferred node first.
+		if regexp.MustCompile(`\[\d+ \d+ \[` + strings.Replace(named.Client, ":", " ", 1) + `\b`).MatchString(fmt.Sprint(ranges)) {
 			return nil
 		}
 		return fmt.Errorf("%s never names %s: %v, %v", asked.Name, named.Name, ranges, err)
@@ -206,6 +208,7 @@ func TestAStepThatWouldCostTheMajorityIsRefused(t *testing.T) {
 }
 
 func TestARollingRestartFailsNoRequest(t *testing.T) {
+	labtest.FullOnly(t)
 	t.Parallel()
 	c := labtest.Start(t, lab.Options{Groups: 10, Direct: true})
 	load := startCounters(t, c, lab.Zones...)
