@@ -68,7 +68,7 @@ func (g *Group) tickLeader() {
 // would do no better with it.
 func (g *Group) takingEntries(m *member) bool {
 	patience := g.node.Timing.Cap + 4*min(m.roundTrip, g.node.Timing.Slow)
-	return m.Heard() && (g.raft.Stuck(m.ID) < patience || !g.diskSound(m))
+	return g.raft.Stuck(m.ID) < patience || m.Heard() && !g.diskSound(m)
 }
 
 // diskSound reports whether m's disk has worked for about as long as it takes

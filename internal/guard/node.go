@@ -31,6 +31,7 @@ type Node struct {
 	stamp            time.Duration // of the newest beat sent
 	nextBeat         time.Duration
 	counter          uint64
+	promised         bool // a run of promises has begun since the last Tick
 
 	diskStall             time.Duration
 	diskFull              bool
@@ -56,7 +57,13 @@ func NewNode(self cluster.NodeID, timing Timing, name func(cluster.NodeID) strin
 func (n *Node) Advance(now time.Duration, wall time.Time) {
 	n.awake += min(max(now-n.now, 0), 3*n.Timing.Beat)
 	n.now = max(n.now, now)
-	n.wallOffset = time.Duration(wall.UnixNano()) - n.now
+	wallOffset := time.Duration(wall.UnixNano()) - n.now
+	if wallOffset-n.wallOffset > n.Timing.Beat {
+		// The monotonic clock may have been frozen. Groups must catch their
+		// clocks up before they date anything.
+		n.nextBeat = n.now
+	}
+	n.wallOffset = wallOffset
 }
 
 // Now is real time.
@@ -115,8 +122,9 @@ func (n *Node) KeepPeers(needed func(cluster.NodeID) bool) {
 }
 
 // Tick withdraws the promises that have run out. It reports whether the groups
-// should now be ticked: once a beat, and whenever a promise ends.
+// should now be ticked: once a beat, and whenever a run of promises begins or ends.
 func (n *Node) Tick() (due bool) {
+	due, n.promised = n.promised, false
 	for _, p := range n.peers {
 		if s := &p.supportFor; s.epoch != 0 && n.awake >= s.until {
 			s.epoch, due = 0, true

@@ -14,6 +14,7 @@ type Peer struct {
 	heard     Beat          // the newest beat of its present life
 	heardAt   time.Duration // awake time
 	heardReal time.Duration // real time
+	flight    time.Duration // the longest that it can have been on its way
 	roundTrip time.Duration
 	witnessed uint64 // how far its log had been synced in its previous life
 
@@ -49,8 +50,11 @@ func (p *Peer) Receive(b Beat) {
 	if b.Stamp <= p.heard.Stamp || max(b.Echo, b.Granted) > n.stamp {
 		return
 	}
+	if b.Echo != 0 {
+		p.flight = n.now - b.Echo - b.Held
+	}
 	if b.Echo > p.heard.Echo {
-		p.measure(n.now - b.Echo - b.Held)
+		p.measure(p.flight)
 	}
 	if b.Epoch != p.heard.Epoch {
 		p.leaseEnd = 0
@@ -90,7 +94,7 @@ func (p *Peer) measure(sample time.Duration) {
 func (p *Peer) promise(stamp, length time.Duration) {
 	s := &p.supportFor
 	if s.epoch == 0 {
-		s.epoch, p.owed = p.node.unique(), true
+		s.epoch, p.owed, p.node.promised = p.node.unique(), true, true
 	}
 	// A new promise never shortens an old one, on which a lease may still rest.
 	s.until = max(s.until, p.node.awake+length)
@@ -138,10 +142,15 @@ func (p *Peer) RoundTrip() time.Duration { return p.roundTrip }
 func (p *Peer) DiskOK() bool { return p.heard.DiskOK }
 
 // ClockOffset estimates how far the peer's wall clock is ahead of this node's.
-// It errs low, by the time that a beat takes to arrive.
+// It is zero if the time that a beat took to arrive could explain the difference,
+// so that slow links do not make right clocks look late. Otherwise it errs low.
 func (p *Peer) ClockOffset() time.Duration {
 	if p.heard.Stamp == 0 {
 		return 0
 	}
-	return time.Duration(p.heard.Wall)*time.Millisecond - p.heardReal - p.node.wallOffset
+	least := time.Duration(p.heard.Wall)*time.Millisecond - p.heardReal - p.node.wallOffset
+	if least < 0 && -least <= min(p.flight, 2*p.node.Timing.Cap)+p.node.Timing.Beat {
+		return 0
+	}
+	return least
 }

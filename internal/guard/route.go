@@ -15,7 +15,7 @@ func (g *Group) Way(choice int) Way {
 	if g.Leads() {
 		return Way{Hop: g.node.Self, Term: g.lead.term}
 	}
-	if m := g.member(g.backs.Leader); choice == 0 && m != nil && m.Sound() {
+	if m := g.member(g.backs.Leader); choice == 0 && m != nil && m.Sound() && g.leadsTo(m) != 0 {
 		return Way{Hop: m.ID, Term: g.backs.Term}
 	}
 	ways := make([]Way, 0, 2*cluster.MaxReplicas)

@@ -59,8 +59,13 @@ func (r *Replica) trackFollowers() {
 	}
 }
 
-// Writable reports whether this replica takes proposals.
-func (r *Replica) Writable() bool { return r.Guard.Leads() && !r.Guard.HandingOver() }
+// Writable reports whether this replica takes proposals. One that has inherited a
+// change of members waits for it: it may be this replica's own removal, which
+// any acknowledgement could commit between this call and Propose.
+func (r *Replica) Writable() bool {
+	inherited := r.released.Index < r.log.lastChange && r.log.lastChange < r.firstOwn
+	return r.Guard.Leads() && !r.Guard.HandingOver() && !inherited
+}
 
 // Propose appends an entry to a leader's log, and returns its index.
 func (r *Replica) Propose(data []byte) uint64 {
@@ -114,7 +119,7 @@ func (r *Replica) sendAppend(m *raftpb.Message) {
 	case f == nil || f.shipping:
 	case !r.node.Peer(f.id).TwoWay():
 		f.cutOff = true // entries would only pile up in the link
-	case len(m.Entries) == 0:
+	case len(m.Entries) == 0 && !r.log.commitsChange(f.commitSent, m.GetCommit()):
 		// Raft sends one of these to every follower at every commit. The next
 		// entry will carry the news, or else the next tick.
 		f.pokeWanted = true
@@ -142,6 +147,12 @@ func (r *Replica) receiveAck(from cluster.NodeID, m *raftpb.Message) {
 }
 
 func (r *Replica) receiveRejection(f *follower, m *raftpb.Message) {
+	stuck := r.node.Awake()-f.progressAt > r.node.Timing.Cap
+	if stuck && m.GetIndex() <= f.match && !r.Guard.Counts(f.id) {
+		// A replica that was removed and added again is empty, but an
+		// acknowledgement from before may have arrived since.
+		f.doubt()
+	}
 	switch lost := m.GetIndex() <= f.doubted && f.acked < f.doubted; {
 	case !lost:
 		r.step(m)
@@ -185,6 +196,7 @@ func (r *Replica) postponeNudge(f *follower) {
 // lack something.
 func (r *Replica) tickFollowers() {
 	r.creditHeldAcks()
+	r.drain() // that may commit a change to the list of followers
 	for _, f := range r.followers {
 		holdsAll := f.acked >= r.log.last().Index
 		if holdsAll || f.shipping {

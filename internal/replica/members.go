@@ -71,7 +71,7 @@ var confChangeTypes = []raftpb.ConfChangeType{
 func (r *Replica) ProposeChange(c Change) error {
 	r.drain()
 	switch {
-	case !r.Writable():
+	case !r.Guard.Leads() || r.Guard.HandingOver():
 		return ErrNotLeader
 	case r.released.Index < max(r.firstOwn, r.log.lastChange):
 		return ErrBusy
@@ -126,6 +126,8 @@ func (r *Replica) applyChange(e *raftpb.Entry) {
 	kind := AddLearner + ChangeKind(slices.Index(confChangeTypes[AddLearner:], change.GetType()))
 	r.members = Change{Kind: kind, Node: cluster.NodeID(change.GetNodeId())}.applyTo(r.members, e.GetIndex())
 	r.LearnMembers(r.members)
+	// A restart must not undo this: a member that it removed may be gone by then.
+	r.save(Write{})
 	if r.state == raft.StateLeader {
 		r.trackFollowers()
 	}
