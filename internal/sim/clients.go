@@ -70,7 +70,7 @@ func (cs *Clients) operate(g cluster.GroupID) {
 	case roll < 14:
 		cs.getBoth(cs.anyNode(), p, func(a, b string) { cs.swap(p, a, b) })
 	case roll < 15:
-		cs.setExpiring(p.tag + cs.token())
+		cs.setExpiring(g, p.tag+cs.token())
 	default:
 		cs.send(cs.anyNode(), func(*Call) {}, "SET", p.tag+"large", strings.Repeat("x", random.IntN(5000)))
 	}
@@ -121,7 +121,9 @@ func (cs *Clients) append(g cluster.GroupID, l *list, once []string) {
 			}
 		}, append(once, "APPEND", l.key, w.token)...)
 	}
-	attempt()
+	if attempt(); once != nil && c.chance(0.2) {
+		attempt() // an impatient client
+	}
 }
 
 func (cs *Clients) askLeaders(g cluster.GroupID, l *list) {
@@ -169,39 +171,6 @@ func (cs *Clients) swap(p pair, a, b string) {
 			p.b.wrote(second, len(b+token))
 		}
 	}, "MCAS", p.a.key, a, a+token, p.b.key, b, b+token)
-}
-
-// expiryTolerance is how far a group's clock may lag when it dates a write. It
-// errs low by the age of a heartbeat, which on the worst links is about this.
-const expiryTolerance = time.Second
-
-// setExpiring sets a key that lives for a few seconds, and watches it go.
-func (cs *Clients) setExpiring(key string) {
-	c := cs.cluster
-	life := (2*expiryTolerance + c.upTo(3*time.Second)).Truncate(time.Millisecond)
-	safeUntil, seenGone := c.now+life-expiryTolerance, 0
-	var watch func()
-	watch = func() {
-		cs.send(cs.anyNode(), func(call *Call) {
-			switch {
-			case !call.Served():
-			case integer(call.Reply) == 1 && seenGone > 0:
-				c.Failf("%s came back after it expired", key)
-			case integer(call.Reply) == 0 && c.now < safeUntil:
-				c.Failf("%s expired %v early", key, safeUntil+expiryTolerance-c.now)
-			case integer(call.Reply) == 0:
-				seenGone++
-			}
-			if seenGone < 3 && !cs.stopped {
-				c.After(c.upTo(time.Second), watch)
-			}
-		}, "EXISTS", key)
-	}
-	cs.send(cs.anyNode(), func(call *Call) {
-		if call.Served() {
-			watch()
-		}
-	}, "SET", key, "v", "PX", strconv.FormatInt(life.Milliseconds(), 10))
 }
 
 // Audit stops the clients, reads every list from its leader, and checks it

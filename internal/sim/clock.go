@@ -11,7 +11,9 @@ type clock struct {
 	since   time.Duration // the true time of that reading
 	rate    float64
 	frozen  bool
-	wrongBy time.Duration // the wall clock's error
+
+	wrongBy             time.Duration // the wall clock's error
+	wasWrong, wasBehind bool
 }
 
 func (k *clock) monotonic(now time.Duration) time.Duration {
@@ -49,6 +51,7 @@ func (n *Node) SetClockRate(rate float64) {
 
 // SetWallError makes the wall clock jump to the true time plus an error.
 func (n *Node) SetWallError(wrongBy time.Duration) {
-	n.clock.wrongBy = wrongBy
+	k := &n.clock
+	k.wrongBy, k.wasWrong, k.wasBehind = wrongBy, k.wasWrong || wrongBy != 0, k.wasBehind || wrongBy < 0
 	n.tracef("wall clock is off by %v", wrongBy)
 }

@@ -17,9 +17,10 @@ const maxGoodDelay = 290 * time.Millisecond
 // pace, which finds more than a blend of all kinds in every run would.
 type faults struct {
 	*Cluster
-	kinds []func(*faults, *Node)
-	gap   time.Duration
-	act   int // changes when the faults of one act end
+	kinds     []func(*faults, *Node)
+	gap       time.Duration
+	stranding bool
+	act       int // changes when the faults of one act end
 
 	// spared nodes stay up, and connected to each other below the timeout.
 	spared []*Node
@@ -34,7 +35,7 @@ var faultKinds = []func(*faults, *Node){
 	(*faults).spoilLink, (*faults).spoilNodeLinks, (*faults).spoilAllLinks, (*faults).partition, (*faults).isolate,
 	(*faults).pause, (*faults).crash, (*faults).powerOff, (*faults).crashMany, (*faults).retire,
 	(*faults).loseData, (*faults).spoilDisk, (*faults).drift, (*faults).jumpWall,
-	(*faults).changeMembers, (*faults).moveLeader, (*faults).hitCandidate,
+	(*faults).changeMembers, (*faults).moveLeader, (*faults).changeMembers, (*faults).strand, (*faults).strand, (*faults).deafen,
 }
 
 func newFaults(c *Cluster) *faults {
@@ -62,7 +63,9 @@ func (f *faults) begin(spared []*Node) {
 		f.Tracef("%s is spared", n.Name)
 		f.repair(n)
 	}
-	f.resetSparedLinks()
+	if f.resetSparedLinks(); spared != nil && f.chance(0.6) {
+		f.scramble()
+	}
 	act := f.act
 	var next func()
 	next = func() {
@@ -220,26 +223,72 @@ func (f *faults) isolate(n *Node) {
 	f.spoil(func(from, to *Node) Link { return linkIf(from == n || to == n, Cut) })
 }
 
-// hitCandidate strikes the next node to ask for real votes, which is how a
-// replica gets stranded in a term that never has a leader.
-func (f *faults) hitCandidate(*Node) {
+// scramble gives every link a state of its own until the act ends, so that only
+// the spared majority is sure to work.
+func (f *faults) scramble() {
+	share := pick(f.random, 0.3, 0.6, 1)
+	f.SetLinks(func(from, to cluster.NodeID) Link {
+		if f.isSpared(f.Node(from)) && f.isSpared(f.Node(to)) {
+			return f.Link(from, to)
+		}
+		return linkIf(f.chance(share), f.badLink())
+	})
+}
+
+// strand mutes a leader until someone asks for real votes, then strikes that
+// candidate and lets the leader be heard again. It leaves replicas in a term that
+// has no leader, and late requests for votes on the wire.
+func (f *faults) strand(*Node) {
 	g, act, deadline := f.anyGroup(), f.act, f.Now()+2*time.Second
-	terms := func(n *Node) uint64 { return n.image.groups[g].ballot.Term }
-	var watch func()
-	watch = func() {
-		i := slices.IndexFunc(f.nodes, func(n *Node) bool { return terms(n) > f.records[g].term && !f.isSpared(n) })
-		switch {
-		case f.act != act || f.Now() > deadline:
-		case i < 0:
-			f.After(time.Millisecond, watch)
-		default:
-			pick(f.random, (*faults).isolate, (*faults).pause, (*faults).crash, (*faults).loseData)(f, f.nodes[i])
+	leader := f.Leader(g)
+	if leader == nil || f.isSpared(leader) || f.stranding {
+		return
+	}
+	setVoice := func(l Link) {
+		for _, to := range f.nodes {
+			f.SetLink(leader.ID, to.ID, l)
 		}
 	}
-	watch()
-	if leader := f.Leader(g); leader != nil && !f.isSpared(leader) {
-		f.spoilNodeLinks(leader)
+	var watch func()
+	watch = func() {
+		i := slices.IndexFunc(f.nodes, func(n *Node) bool { return standsForElection(n, g) && !f.isSpared(n) })
+		if f.stranding = f.act == act && i < 0 && f.Now() < deadline; f.stranding {
+			f.After(250*time.Microsecond, watch)
+			return
+		}
+		if f.act == act {
+			setVoice(Healthy)
+		}
+		if f.act == act && i >= 0 {
+			pick(f.random, f.muffle, f.muffle, f.muffle, f.isolate, f.crash, f.loseData)(f.nodes[i])
+		}
 	}
+	setVoice(Cut)
+	watch()
+}
+
+// standsForElection reports whether a node is syncing its vote for itself.
+func standsForElection(n *Node, g cluster.GroupID) bool {
+	return n.Running() && slices.ContainsFunc(n.process.unsynced, func(b batch) bool {
+		return slices.ContainsFunc(b.writes, func(w replica.Write) bool {
+			return w.Group == g && w.Ballot.Vote == n.ID && w.Ballot.Term > n.cluster.records[g].term
+		})
+	})
+}
+
+// muffle makes what a node sends arrive late or never, at all but one other.
+func (f *faults) muffle(n *Node) {
+	listener := pick(f.random, f.nodes...)
+	f.spoil(func(from, to *Node) Link {
+		return linkIf(from == n && to != listener, pick(f.random, Cut, Link{Delay: f.upTo(2 * time.Second)}))
+	})
+}
+
+// deafen makes a node hear late. On a leader, its followers then see commits
+// long before it does.
+func (f *faults) deafen(n *Node) {
+	late := Link{Delay: f.upTo(maxGoodDelay)}
+	f.spoil(func(_, to *Node) Link { return linkIf(to == n, late) })
 }
 
 // pause also freezes the clock, as a suspended virtual machine's may, if the
@@ -328,6 +377,9 @@ func (f *faults) jumpWall(*Node) {
 // voters, without the waiting that an operator's tools do.
 func (f *faults) changeMembers(n *Node) {
 	g := f.anyGroup()
+	if leader := f.Leader(g); leader != nil {
+		leader.Do(func(*host.Host) {}) // what it has yet to read may commit a change
+	}
 	members, leader := f.Members(g), f.Leader(g)
 	change := replica.Change{Kind: replica.Remove, Node: pick(f.random, f.nodes...).ID}
 	switch {
@@ -340,16 +392,18 @@ func (f *faults) changeMembers(n *Node) {
 	case !members.Has(change.Node):
 		change.Kind = replica.AddLearner
 	case members.IsVoter(change.Node) && len(members.Voters) == f.Config.Replicas:
-		return
+		change.Kind = replica.Promote // which changes nothing
 	}
 	leader.Do(func(h *host.Host) {
-		if s, _ := leader.Status(g); s.MembersIndex == members.Index && s.Applied >= members.Index {
 			_, err := h.Change(g, change)
 			leader.tracef("g%d is asked for change %+v: error %v", g, change, err)
-		}
 	})
-	if f.chance(0.7) {
-		f.later(func() { f.changeMembers(n) })
+	if act := f.act; f.chance(0.9) {
+		f.After(f.upTo(pick(f.random, 5*time.Millisecond, 300*time.Millisecond)), func() {
+			if f.act == act {
+				f.changeMembers(n)
+			}
+		})
 	}
 }
 

@@ -17,13 +17,14 @@ type record struct {
 	term    uint64           // the latest that has had a leader
 
 	applied []*raftpb.Entry // by any replica, from the first after founding
-	members cluster.Members
+	// members is the latest list applied anywhere, and previous the one before.
+	members, previous cluster.Members
 	// holders lists the nodes that have ever synced each entry not yet applied.
 	holders map[replica.Position][]cluster.NodeID
 }
 
 func newRecord(members cluster.Members) record {
-	return record{leaders: map[uint64]*Node{}, members: members, holders: map[replica.Position][]cluster.NodeID{}}
+	return record{leaders: map[uint64]*Node{}, members: members, previous: members, holders: map[replica.Position][]cluster.NodeID{}}
 }
 
 func positionOf(e *raftpb.Entry) replica.Position {
@@ -53,19 +54,20 @@ func (p *process) checkEntries(g cluster.GroupID, work *host.Work) {
 		}
 	}
 	if work.Members.Index > r.members.Index {
-		r.members = work.Members
+		r.members, r.previous = work.Members, r.members
 	}
 }
 
-// checkDurable allows a majority from before or after a change of members, since
-// the entries after one may commit along with it.
+// checkDurable allows for Raft's leeway around a change of members: a new leader
+// may not yet know that the last has committed, and the entries after the next
+// may commit along with it.
 func (p *process) checkDurable(g cluster.GroupID, at replica.Position, after cluster.Members) {
 	r := &p.cluster.records[g]
 	majority := func(m cluster.Members) bool {
 		outsider := func(id cluster.NodeID) bool { return !m.IsVoter(id) }
 		return len(slices.DeleteFunc(slices.Clone(r.holders[at]), outsider)) >= m.Quorum()
 	}
-	if !majority(r.members) && !majority(after) {
+	if !majority(r.previous) && !majority(r.members) && !majority(after) {
 		p.cluster.Failf("group %d: %s applies entry %v, which only nodes %v have synced", g, p.Name, at, r.holders[at])
 	}
 	delete(r.holders, at)

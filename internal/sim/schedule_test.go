@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +51,8 @@ func runSchedule(seed int, trace io.Writer) error {
 	clients := c.StartClients(pick(c.random, 20*time.Millisecond, 100*time.Millisecond))
 	if c.chance(0.3) {
 		keepLeader(c, faults)
+	} else if c.chance(0.9) {
+		c.ExpectRecovery(SettleWithin)
 	}
 
 	c.Tracef("anything may fail")
@@ -109,6 +112,28 @@ func keepLeader(c *Cluster, faults *faults) {
 	c.ExpectToLead(0, leader, term)
 }
 
+// settle gives a majority its ten seconds. They do not run while a restarted
+// replica waits for a longer log that is outside the majority, since there safety
+// comes first. It returns false if that wait does not end.
+func settle(c *Cluster, g cluster.GroupID, spared []*Node) bool {
+	waitsForOutsider := func(n *Node) bool {
+		s, _ := n.Status(g)
+		return slices.ContainsFunc(c.nodes, func(other *Node) bool {
+			return !slices.Contains(spared, other) && strings.HasPrefix(s.Waiting, "waits for "+other.Name+", which has the longest log")
+		})
+	}
+	giveUp := c.Now() + 2*SettleWithin
+	for end := c.Now() + SettleWithin; c.Now() < end && c.Err() == nil; c.Run(100 * time.Millisecond) {
+		if slices.ContainsFunc(spared, waitsForOutsider) {
+			end = c.Now() + SettleWithin
+		}
+		if end > giveUp {
+			return false
+		}
+	}
+	return true
+}
+
 // keepMajority checks promise 5 for one group.
 func keepMajority(c *Cluster, faults *faults) {
 	g := cluster.GroupID(c.random.IntN(c.Config.Groups))
@@ -118,7 +143,9 @@ func keepMajority(c *Cluster, faults *faults) {
 	}
 	members := c.Members(g)
 	faults.begin(spared)
-	c.Run(SettleWithin)
+	if !settle(c, g, spared) {
+		return
+	}
 	if c.Members(g).Index != members.Index {
 		return // a change that was under way has made them some other set's majority
 	}

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// clockLag is how far a group's clock may be behind true time just now, and so
+// how early a key that is set now may expire.
+//
+// A leader that hears a majority of right clocks is not misled by the others. If
+// it hears only a bare majority and one of them is behind, it cannot tell which
+// is wrong, and must not run ahead: there is then no bound.
+func (c *Cluster) clockLag(g cluster.GroupID) time.Duration {
+	if !slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.clock.wasWrong }) {
+		return 50 * time.Millisecond
+	}
+	leader, members, right := c.Leader(g), c.Members(g), 0
+	for _, id := range members.Voters {
+		if n := c.Node(id); leader != nil && !n.clock.wasBehind && leader.hears(n) {
+			right++
+		}
+	}
+	if right < members.Quorum() && slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.clock.wasBehind }) {
+		return c.now
+	}
+	return time.Second // a leader whose own clock is wrong goes by heartbeats, which may be old
+}
+
+func (n *Node) hears(other *Node) bool {
+	for _, p := range n.process.host.Peers() {
+		if p.Node == other.Name {
+			return p.TwoWay
+		}
+	}
+	return n == other
+}
+
+// setExpiring sets a key that lives for a few seconds, and watches it go.
+func (cs *Clients) setExpiring(g cluster.GroupID, key string) {
+	c := cs.cluster
+	life, lag := (time.Second + c.upTo(3*time.Second)).Truncate(time.Millisecond), c.clockLag(g)
+	cs.send(cs.anyNode(), func(call *Call) {
+		if call.Served() {
+			cs.watchExpiring(key, call.BeganAt+life, max(lag, c.clockLag(g)), 0)
+		}
+	}, "SET", key, "v", "PX", strconv.FormatInt(life.Milliseconds(), 10))
+}
+
+func (cs *Clients) watchExpiring(key string, due, lag time.Duration, seenGone int) {
+	c := cs.cluster
+	cs.send(cs.anyNode(), func(call *Call) {
+		switch {
+		case !call.Served():
+		case integer(call.Reply) == 1 && seenGone > 0:
+			c.Failf("%s came back after it expired", key)
+		case integer(call.Reply) == 0 && c.now < due-lag:
+			c.Failf("%s expired %v early", key, due-c.now)
+		case integer(call.Reply) == 0:
+			seenGone++
+		}
+		if seenGone < 3 && !cs.stopped {
+			c.After(c.upTo(time.Second), func() { cs.watchExpiring(key, due, lag, seenGone) })
+		}
+	}, "EXISTS", key)
+}
