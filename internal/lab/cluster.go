@@ -24,6 +24,9 @@ import (
 // Zones are the lab's zones. Node i, named "n<i>", is in Zones[i%3].
 var Zones = []string{"a", "b", "c"}
 
+// crowd is the number of nodes from which a cluster far outnumbers any machine's cores.
+const crowd = 50
+
 // Options describe a cluster. Zero values mean five nodes, one group, the
 // cluster file's defaults, and a link proxy that adds no delay.
 type Options struct {
@@ -132,7 +135,7 @@ func (c *Cluster) startProxy(context.Context) (err error) {
 	if o.Direct {
 		return nil
 	}
-	threads := cmp.Or(o.ProxyThreads, max(1, min(o.Nodes/4, runtime.GOMAXPROCS(0)/6)))
+	threads := cmp.Or(o.ProxyThreads, max(1, min(o.Nodes/4, runtime.GOMAXPROCS(0)/4)))
 	if c.links, err = proxy.NewLinks(threads, o.Seed); err != nil {
 		return err
 	}
@@ -167,7 +170,18 @@ func (c *Cluster) found(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return each(nodes, (*Node).Start)
+	// Nodes that are looking for their peers send many times their usual packets,
+	// and here all of those cross one proxy.
+	const waveNodes, waveGap = 30, 500 * time.Millisecond
+	for wave := range slices.Chunk(nodes, waveNodes) {
+		if wave[0] != nodes[0] && !Sleep(ctx, waveGap) {
+			return ctx.Err()
+		}
+		if err := each(wave, (*Node).Start); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // AddNode appends a node to the cluster file, and starts it on an empty
@@ -279,14 +293,15 @@ func (c *Cluster) Close() {
 }
 
 func (c *Cluster) command(ctx context.Context, args []string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, c.options.Binary, args...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: c.group}
-	cmd.Env = os.Environ()
-	if c.options.Nodes > runtime.NumCPU() {
-		// Each node stands for a small machine, and would otherwise keep a thread
-		// and its caches for every core of this one.
-		cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
+	cmd, env := exec.CommandContext(ctx, c.options.Binary, args...), os.Environ()
+	if c.options.Nodes >= crowd {
+		// The proxy is the network of all these nodes, so it must not wait its turn
+		// among them. And each stands for a small machine, which would not keep a
+		// thread and its caches for every core of this one.
+		cmd = exec.CommandContext(ctx, "nice", slices.Concat([]string{"-n", "19", c.options.Binary}, args)...)
+		env = append(env, "GOMAXPROCS=2")
 	}
-	cmd.Env = append(cmd.Env, c.options.Env...)
+	cmd.Env = append(env, c.options.Env...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: c.group}
 	return cmd
 }
