@@ -43,7 +43,7 @@ const (
 	handshakeHeaderSize = 9
 	macSize             = 16
 	helloPayloadSize    = len(processID{}) + 4
-	// answerGap spaces the answers to one peer, whose hello comes by several paths.
+	// answerGap spaces the new hellos that are read from one peer.
 	answerGap = 4 * time.Millisecond
 )
 
@@ -76,12 +76,14 @@ func (p *peer) handshakePacket(kind byte, attempt uint32, message []byte) []byte
 	return append(packet, p.mesh.macOf(packet)...)
 }
 
-// postHandshake sends a packet directly and through a few relays, since nothing
-// is known of the paths yet.
-func (p *peer) postHandshake(packet []byte) {
+// repeatHandshake sends a packet that may have been lost: directly, and through
+// a few relays, since nothing is known of the paths yet.
+func (p *peer) repeatHandshake(packet []byte) {
+	paths := []*path{p.routes.direct}
+	paths = p.routes.widen(paths, func(*path) bool { return true })
 	p.mesh.post(p.id, packet)
-	for range min(scatterWidth, len(p.routes.relayed)) {
-		p.mesh.post(p.routes.nextRelayed().relay.id, packet)
+	for _, way := range p.mesh.purse.buy(paths, false)[1:] {
+		p.mesh.post(way.relay.id, packet)
 	}
 }
 
@@ -98,13 +100,15 @@ func (p *peer) greet(now time.Duration) (next time.Duration) {
 		}
 		holding = s.id
 	}
-	interval := min(max(beat/2, p.silence(now)/8), 4*beat)
+	interval := min(max(beat/2, p.silence(now)/8), 16*beat)
 	if now-k.calledAt >= interval {
 		if k.call == nil || k.call.holding != holding {
 			k.call = p.newCall(now, holding)
+			p.mesh.post(p.id, k.call.hello)
+		} else {
+			p.repeatHandshake(k.call.hello)
 		}
 		k.calledAt = now
-		p.postHandshake(k.call.hello)
 	}
 	if p.neighbour && interval >= beat {
 		return now + 2*interval // a heartbeat will bring us here sooner
@@ -144,9 +148,9 @@ func (m *Mesh) receiveHandshake(now time.Duration, packet []byte) bool {
 func (p *peer) receiveHello(now time.Duration, attempt uint32, message []byte) {
 	k, m := &p.keys, p.mesh
 	if s := k.find(func(s *session) bool { return s.attempt == attempt }); s != nil {
-		if s.welcome != nil && now-s.welcomeRepeated >= answerGap {
+		if s.welcome != nil && now-s.welcomeRepeated >= m.cfg.Beat/3 {
 			s.welcomeRepeated = now
-			p.postHandshake(s.welcome)
+			p.repeatHandshake(s.welcome)
 		}
 		return
 	}
@@ -173,7 +177,7 @@ func (p *peer) receiveHello(now time.Duration, attempt uint32, message []byte) {
 	s := newSession(handshake, send, receive, processID(payload), attempt)
 	s.welcome, s.welcomeRepeated = p.handshakePacket(kindWelcome, attempt, answer), now
 	k.offered = prepend(k.offered, s)
-	p.postHandshake(s.welcome)
+	p.mesh.post(p.id, s.welcome)
 }
 
 func (p *peer) receiveWelcome(now time.Duration, attempt uint32, message []byte) {

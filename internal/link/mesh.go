@@ -75,10 +75,10 @@ type Mesh struct {
 	active     []*peer                  // those with work to do or a timer running
 	ready      []readyPacket
 
-	// What recorded handshakes can make this node do, and how many extra
-	// packets it sends to all peers together.
-	handshakes, passedHandshakes, copies budget
-	rejected                             uint64
+	purse purse
+	// These bound what recorded handshakes can make this node do.
+	handshakes, passedHandshakes budget
+	rejected                     uint64
 
 	emit                  func(to cluster.NodeID, packet []byte) // set during Flush
 	plain, sealed, parcel []byte                                 // scratch space
@@ -101,7 +101,7 @@ func New(cfg Config, h Handler, now time.Duration) *Mesh {
 		peers:            map[cluster.NodeID]*peer{},
 		handshakes:       newBudget(now, 1000, 200),
 		passedHandshakes: newBudget(now, 5000, 1000),
-		copies:           newBudget(now, 60_000, 3000),
+		purse:            newPurse(now),
 		plain:            make([]byte, 0, maxPacket),
 		sealed:           make([]byte, 0, maxPacket),
 		parcel:           make([]byte, 0, maxPacket),
@@ -128,6 +128,7 @@ func (m *Mesh) SetNeighbours(now time.Duration, relays map[cluster.NodeID][]clus
 			m.neighbours = append(m.neighbours, p)
 		}
 	}
+	m.purse.setNeighbours(len(m.neighbours), m.cfg.Beat)
 }
 
 func (m *Mesh) relaysAmong(now time.Duration, ids []cluster.NodeID, target cluster.NodeID) (relays []*peer) {
@@ -211,7 +212,7 @@ func (m *Mesh) post(to cluster.NodeID, packet []byte) {
 // which is at most a minute away.
 func (m *Mesh) Flush(now time.Duration, emit func(to cluster.NodeID, packet []byte)) (next time.Duration) {
 	m.emit, next = emit, now+time.Minute
-	m.copies.refill(now)
+	m.purse.refill(now)
 	stillActive := m.active[:0]
 	for _, p := range m.active {
 		if p.wakeAt <= now {

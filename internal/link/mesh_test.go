@@ -286,3 +286,19 @@ func BenchmarkExchange(b *testing.B) {
 		})
 	}
 }
+
+// Loss and delay may come from a switch or host that all links share. If they
+// multiplied the traffic of an idle cluster, they would keep themselves going.
+func TestTroubleDoesNotMultiplyIdleTraffic(t *testing.T) {
+	for _, h := range []harm{{loss: 0.004, jitter: 3 * ms}, {loss: 0.5, delay: 100 * ms, jitter: 100 * ms}, cut} {
+		for _, n := range []*network{settled(1, 5), newNetwork(1, 5, true)} {
+			n.harm(h, everyLink)
+			n.run(3 * time.Second)
+			n.packets = 0
+			n.run(100 * testBeat)
+			if beats := 100 * 5 * 4; n.packets > beats*7/2 {
+				t.Errorf("%+v: %d packets for %d heartbeats", h, n.packets, beats)
+			}
+		}
+	}
+}

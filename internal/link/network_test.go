@@ -19,16 +19,17 @@ const (
 // network is a seeded cluster of meshes in virtual time. Node i is in zone i%3,
 // and zones are a millisecond apart.
 type network struct {
-	now     time.Duration
-	random  *rand.Rand
-	events  eventHeap
-	made    int
-	nodes   []*testNode // by ID; the first is nil
-	links   map[[2]cluster.NodeID]*testLink
-	relay   bool
-	tap     func(from, to cluster.NodeID, packet []byte)
-	packets int
-	bytes   int
+	now         time.Duration
+	random      *rand.Rand
+	events      eventHeap
+	made        int
+	nodes       []*testNode // by ID; the first is nil
+	links       map[[2]cluster.NodeID]*testLink
+	relay       bool
+	tap         func(from, to cluster.NodeID, packet []byte)
+	beforeFlush func(*testNode)
+	packets     int
+	bytes       int
 }
 
 // harm is what a link does to packets.
@@ -291,6 +292,9 @@ func (t *testNode) wakeIn(wait time.Duration) {
 		if wait := t.stalledUntil - t.net.now; wait > 0 {
 			t.wakeIn(wait + turn)
 			return
+		}
+		if t.net.beforeFlush != nil {
+			t.net.beforeFlush(t)
 		}
 		wait := t.mesh.Flush(t.clock(), func(to cluster.NodeID, packet []byte) { t.net.carry(t.id, to, packet) }) - t.clock()
 		if wait > 0 {

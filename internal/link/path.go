@@ -16,7 +16,9 @@ type path struct {
 	// between the clocks is the same for every path, so paths can be compared
 	// without knowing it, and whatever the way back is doing.
 	delay, jitter time.Duration
-	front         timing // its highest-numbered packet with a known arrival
+	disorder      time.Duration // how much slower a packet is than one that passes it
+	front         timing        // its highest-numbered packet with a known arrival
+	frontDelay    time.Duration
 
 	timedAt, arrivedAt time.Duration
 	// When a packet on this path was last passed by a later one: on any path,
@@ -41,13 +43,20 @@ func newPath(relay *peer) *path {
 // open says whether packets can be put on the path.
 func (p *path) open() bool { return p.relay == nil || p.relay.keys.current() != nil }
 
+func (p *path) hops() int {
+	if p.relay == nil {
+		return 1
+	}
+	return 2
+}
+
 func (p *path) measured(now time.Duration) bool { return now-p.timedAt < memory }
 
 // spread is how far a packet's delay may lie from the mean, by a chance of its
 // own. Delay that varies without reordering is shared by every copy.
 func (p *path) spread(now time.Duration) time.Duration {
 	if now-p.reorderedAt < memory {
-		return 2 * p.jitter
+		return min(2*p.jitter, p.disorder)
 	}
 	return 0
 }
@@ -60,9 +69,10 @@ func (p *path) noteDelay(now time.Duration, arrival timing, delay time.Duration)
 	p.jitter += ((delay - p.delay).Abs() - p.jitter) / 8
 	p.delay += (delay - p.delay) / 8
 	if arrival.number >= p.front.number {
-		p.front = arrival
+		p.front, p.frontDelay = arrival, delay
 	} else if arrival.at-p.front.at > overtakeMargin {
 		p.reorderedAt = now
+		p.disorder += (delay - p.frontDelay - p.disorder) / 4
 	}
 }
 

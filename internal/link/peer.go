@@ -26,6 +26,7 @@ type peer struct {
 	beatsSent   uint64
 	surveys     uint64
 	surveyedAt  time.Duration
+	busyAt      time.Duration // when a message last left
 	probedAt    time.Duration
 	sweptAt     time.Duration
 	// waitingSince is when the first packet that needs an answer left after the
@@ -52,7 +53,7 @@ func newPeer(now time.Duration, m *Mesh, id cluster.NodeID) *peer {
 	p := &peer{
 		mesh: m, id: id, wakeAt: never, keys: newKeyring(),
 		allowance:  newBudget(now, allowanceRate, allowanceBurst),
-		surveyedAt: longAgo, probedAt: longAgo, sweptAt: longAgo, heardAt: longAgo,
+		surveyedAt: longAgo, busyAt: longAgo, probedAt: longAgo, sweptAt: longAgo, heardAt: longAgo,
 	}
 	p.routes.reset()
 	p.forgetProcess(now)

@@ -10,13 +10,16 @@ import (
 type routes struct {
 	direct  *path
 	relayed []*path
-	turn    int // where nextRelayed stands
+	turn    int // where widen starts
 
 	// calm means that the direct link neither loses packets nor is outrun.
 	calm bool
 	best *path
 	// plan has an entry for each copy of a packet, most useful first.
-	plan      []*path
+	plan []*path
+	// modest is the length of plan that suits heartbeats and acknowledgements,
+	// for which the next one soon makes up.
+	modest    int
 	plannedAt time.Duration
 	stale     bool
 
@@ -27,11 +30,16 @@ type routes struct {
 const (
 	// scatterWidth is how many relays are tried at once.
 	scatterWidth = 3
-	maxCopies    = 16
+	// turnStep is a prime above any number of relays, so each comes first in turn.
+	turnStep  = 7919
+	maxCopies = 16
 	// A plan adds copies until a packet is this unlikely to be lost or late. A
 	// write needs up to four packets, and should be quick 99 times in 100.
 	acceptableRisk = 0.0005
-	// tolerance is how much later than the quickest path still counts as on time.
+	maxModest      = 4
+	modestRisk     = 0.03
+	// tolerance is how much later than the quickest path still counts as on
+	// time. On a long link it is an eighth of the round trip.
 	tolerance    = 2 * time.Millisecond
 	hopelessLoss = 0.9
 	planInterval = 500 * time.Microsecond
@@ -39,7 +47,7 @@ const (
 
 // reset forgets every measurement.
 func (r *routes) reset() {
-	*r = routes{direct: newPath(nil), relayed: r.relayed, calm: true, plannedAt: longAgo, offsetAt: longAgo}
+	*r = routes{direct: newPath(nil), relayed: r.relayed, calm: true, modest: 1, plannedAt: longAgo, offsetAt: longAgo}
 	r.best, r.plan = r.direct, []*path{r.direct}
 	for i, old := range r.relayed {
 		r.relayed[i] = newPath(old.relay)
@@ -62,23 +70,15 @@ func (r *routes) setRelays(relays []*peer) {
 	r.plan, r.stale, r.plannedAt = append(r.plan[:0], r.best), true, longAgo
 }
 
-// nextRelayed returns each relayed path in turn.
-func (r *routes) nextRelayed() *path {
-	r.turn = (r.turn + 1) % len(r.relayed)
-	return r.relayed[r.turn]
-}
-
-// widen adds to paths the direct link and the next few relays.
-func (r *routes) widen(paths []*path) []*path {
-	if !slices.Contains(paths, r.direct) {
-		paths = append(paths, r.direct)
-	}
-	for tried, added := 0, 0; tried < len(r.relayed) && added < scatterWidth; tried++ {
-		if p := r.nextRelayed(); !slices.Contains(paths, p) && p.open() {
+// widen adds a few usable relays to paths, starting further on each time.
+func (r *routes) widen(paths []*path, usable func(*path) bool) []*path {
+	most := len(paths) + scatterWidth
+	for i := 0; i < len(r.relayed) && len(paths) < most; i++ {
+		if p := r.relayed[(r.turn+i)%len(r.relayed)]; usable(p) && !slices.Contains(paths, p) {
 			paths = append(paths, p)
-			added++
 		}
 	}
+	r.turn += turnStep
 	return paths
 }
 
@@ -99,7 +99,7 @@ func (r *routes) patience(now time.Duration, p *path) time.Duration {
 }
 
 // update plans afresh, if there is news.
-func (r *routes) update(now, roundTrip time.Duration) {
+func (r *routes) update(now, roundTrip, base time.Duration) {
 	if !r.stale || now-r.plannedAt < planInterval {
 		return
 	}
@@ -124,7 +124,7 @@ func (r *routes) update(now, roundTrip time.Duration) {
 		options[last].delay = slices.MinFunc(options, func(a, b option) int { return cmp.Compare(a.delay, b.delay) }).delay
 	}
 	r.chooseBest(options, roundTrip)
-	r.planCopies(options)
+	r.planCopies(options, max(tolerance, base/8))
 	// A direct copy burdens no one else, and wins the moment the link recovers.
 	if direct && !slices.Contains(r.plan, r.direct) {
 		r.plan = slices.Insert(r.plan[:min(len(r.plan), maxCopies-1)], min(len(r.plan), 2), r.direct)
@@ -193,11 +193,11 @@ func (o option) risk(deadline time.Duration) float64 {
 
 // planCopies starts with the best path, and keeps adding the copy that does most
 // to get a packet there on time.
-func (r *routes) planCopies(options []option) {
-	r.plan = append(r.plan[:0], r.best)
+func (r *routes) planCopies(options []option, slack time.Duration) {
+	r.plan, r.modest = append(r.plan[:0], r.best), 1
 	deadline := never
 	for _, o := range options {
-		deadline = min(deadline, o.delay-o.spread/2+tolerance)
+		deadline = min(deadline, o.delay-o.spread/2+slack)
 	}
 	risk := 1.0
 	for i, o := range options {
@@ -220,6 +220,9 @@ func (r *routes) planCopies(options []option) {
 		}
 		pick.used = true
 		r.plan = append(r.plan, pick.path)
+		if risk > modestRisk && len(r.plan) <= maxModest {
+			r.modest = len(r.plan)
+		}
 		risk *= least
 	}
 }

@@ -153,9 +153,12 @@ var shipped = design{"shipped", true, true, false}
 // measure runs writes from the first instant of a fault to its end.
 func measure(d design, f fault, seed uint64, perSecond float64, lasting time.Duration) *writeLoad {
 	n := newNetwork(seed, 5, d.relay)
-	for _, node := range n.nodes[1:] {
-		if !d.copies {
-			node.mesh.copies = budget{}
+	if !d.copies {
+		n.beforeFlush = func(node *testNode) {
+			for _, p := range node.mesh.neighbours {
+				p.routes.update(node.clock(), p.window.roundTrip, p.window.roundTrip)
+				p.routes.plan = p.routes.plan[:1]
+			}
 		}
 	}
 	if d.busyHosts {

@@ -15,18 +15,10 @@ const (
 	// benefitOfDoubt is how long a silent peer may only have become distant.
 	// Until then new Data still flows from the allowance.
 	benefitOfDoubt = 750 * time.Millisecond
-	blindCopies    = 4
-	maxAckCopies   = 4
-	// packetCost is charged for each packet on top of its bytes: its IP header,
-	// and something for the work of sending it.
-	packetCost = 100
-	// A tiny packet gets a few copies even from an empty budget. They weigh
-	// little beside the traffic that emptied it.
-	tinyCost   = 256
-	tinyCopies = 5
-	// Every so many heartbeats, one is padded to full size, and a slow link is
-	// raced against the relays.
+	// Once in so many periods a heartbeat is padded to full size, an idle pair
+	// in trouble tries the relays, and a slow link is raced against them.
 	padEvery  = 8
+	idleEvery = 8
 	raceEvery = 32
 	slowLink  = 4 * time.Millisecond
 )
@@ -35,7 +27,7 @@ const (
 func (p *peer) transmit(now time.Duration) (next time.Duration) {
 	p.allowance.refill(now)
 	p.window.advance(now, p.routes.best.spread(now), p.routes.calm)
-	p.routes.update(now, p.window.roundTrip)
+	p.routes.update(now, p.window.roundTrip, min(p.window.base(), p.window.roundTrip))
 	probes := p.resendOverdue(now)
 	for range maxBurst {
 		lanes := p.openLanes(now, probes > 0)
@@ -128,18 +120,9 @@ func (p *peer) nextRung() int8 {
 	return p.routes.best.size.rung
 }
 
-// outgoing is a packet before it is sealed and copied.
-type outgoing struct {
-	plain  []byte
-	bundle *bundle
-	copies int  // the most that are worth sending
-	wide   bool // it also goes by paths outside the plan
-	bulk   bool
-}
-
 // sendPacket sends one packet with its copies, and returns the messages in it.
 func (p *peer) sendPacket(now time.Duration, lanes []int, probe bool) *bundle {
-	out := outgoing{plain: append(p.mesh.plain[:0], 0), copies: maxAckCopies, wide: p.arrivals.scatter}
+	out := outgoing{plain: append(p.mesh.plain[:0], 0), copies: p.routes.modest, wide: p.arrivals.scatter}
 	space := room(p.nextRung())
 	if p.arrivals.worthQuoting() {
 		out.plain = p.arrivals.appendAck(out.plain, now, now-p.mesh.born, space/100+2)
@@ -158,13 +141,19 @@ func (p *peer) sendPacket(now time.Duration, lanes []int, probe bool) *bundle {
 func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 	p.await(now)
 	first := out.bundle.pieces[0]
+	if first.sends == 0 {
+		p.busyAt = now
+		p.mesh.purse.earn()
+	}
 	out.bundle.number, out.copies, out.bulk = p.ledger.next(), maxCopies, first.class == Bulk
 	// A peer that cannot answer may still hear, by a path that we cannot know.
 	out.wide = out.wide || first.class == Control && p.silent(now) && p.window.spare.level > 0
 	// A large message waits for its last packet, which copies of the others
-	// would only put off. Its resends are few enough to be worth copying.
-	if out.bulk || first.total > largeMessage && first.sends == 0 {
+	// would only put off. Its resends are few enough to be worth some.
+	if large := first.total > largeMessage; out.bulk || large && first.sends == 0 {
 		out.copies = 1
+	} else if large {
+		out.copies = p.routes.modest
 	}
 	if !p.routes.calm || p.outbox.inFlight > p.window.limit()/2 {
 		out.plain[0] |= flagUrgent
@@ -178,8 +167,7 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 	}
 }
 
-// addBeat adds the waiting heartbeat if it fits. Once in each period, however
-// many more the caller sends, a heartbeat also surveys the paths.
+// addBeat adds the waiting heartbeat if it fits.
 func (p *peer) addBeat(now time.Duration, out *outgoing, space int) {
 	if len(out.plain)+maxPieceHeader+len(p.beat) > space {
 		return
@@ -187,71 +175,35 @@ func (p *peer) addBeat(now time.Duration, out *outgoing, space int) {
 	p.beatsSent++
 	out.plain = binary.AppendUvarint(append(out.plain, frameBeat), p.beatsSent)
 	out.plain = append(binary.AppendUvarint(out.plain, uint64(len(p.beat))), p.beat...)
-	out.copies = maxCopies
 	p.beat, p.beatWaiting = nil, false
 	p.await(now)
-	if now-p.surveyedAt < p.mesh.cfg.Beat*3/4 {
-		return
+	if now-p.surveyedAt >= p.mesh.cfg.Beat*3/4 {
+		p.survey(now, out, space)
+	} else {
+		out.copies = maxCopies // one between the regular ones has a reader waiting
+		p.mesh.purse.earn()
 	}
+}
+
+// survey makes a heartbeat measure what the messages leave unmeasured.
+func (p *peer) survey(now time.Duration, out *outgoing, space int) {
 	p.surveyedAt = now
 	p.surveys++
-	troubled := !p.routes.calm || p.silent(now) || p.probedAt > p.waitingSince
-	out.wide = out.wide || troubled || p.surveys%raceEvery == 1 && p.window.sampled && p.window.base() > slowLink
+	unanswered := p.silent(now) || p.probedAt > p.waitingSince
+	switch {
+	case unanswered:
+		out.wide = true
+	case !p.routes.calm:
+		out.direct = true
+		out.wide = out.wide || now-p.busyAt < memory || p.surveys%idleEvery == 1
+	case p.surveys%raceEvery == 1 && p.window.sampled && p.window.base() > slowLink:
+		out.wide = true
+	}
 	if p.surveys%padEvery == 0 && len(out.plain)+maxReportSize <= space {
 		out.plain = p.directReport(now).append(out.plain)
-		if !troubled {
+		if p.routes.calm && !unanswered {
 			out.plain = pad(out.plain, space)
 		}
-	}
-}
-
-// affordable returns how many copies of a packet the budgets allow. The number
-// falls with their levels, so that under load all packets get fewer, rather
-// than some all and the rest none.
-func (p *peer) affordable(now time.Duration, wanted, cost int) int {
-	if p.silence(now) > benefitOfDoubt {
-		return 1
-	}
-	covered := 1 + int(max(0, p.window.spare.level/float64(2*cost)))
-	p.window.round.wanting = p.window.round.wanting || covered < wanted
-	if cost <= tinyCost {
-		covered = max(covered, tinyCopies)
-	}
-	return min(wanted, covered, 1+int(max(0, p.mesh.copies.level/64)))
-}
-
-func (p *peer) sendCopies(now time.Duration, out *outgoing) {
-	rung, cost := rungFor(len(out.plain)), len(out.plain)+sealOverhead+packetCost
-	var space [maxCopies + scatterWidth + 1]*path
-	paths := space[:0]
-	for _, way := range p.routes.plan[:p.affordable(now, min(len(p.routes.plan), out.copies), cost)] {
-		if way.size.rung >= rung || way == p.routes.best {
-			paths = append(paths, way)
-		}
-	}
-	// A silence may hide loss as well as delay, and leaves nothing to plan by.
-	if p.silent(now) {
-		for copies := p.affordable(now, min(blindCopies, out.copies), cost); len(paths) < copies; {
-			paths = append(paths, p.routes.direct)
-		}
-	}
-	if out.wide {
-		paths = p.routes.widen(paths)
-	}
-	// The direct copies leave first, so that a relayed one which arrives before
-	// them has truly outrun them.
-	for _, direct := range [...]bool{true, false} {
-		for _, way := range paths {
-			if direct == (way == p.routes.direct) {
-				p.emit(out.plain, record{sentAt: now, path: way, bundle: out.bundle, rung: rung})
-			}
-		}
-	}
-	p.counters.Copies += uint64(len(paths) - 1)
-	p.mesh.copies.spend(len(paths) - 1)
-	if !out.bulk {
-		p.allowance.spend(cost)
-		p.window.spend(len(paths) * cost)
 	}
 }
 
@@ -281,6 +233,7 @@ func (p *peer) sendLadder(now time.Duration, way *path) {
 		}
 		p.emit(plain, record{sentAt: now, path: way, rung: rung, ladder: true})
 		p.window.spend(len(plain) + packetCost)
+		p.mesh.purse.spend(way.hops())
 	}
 }
 

@@ -198,7 +198,7 @@ func (w *window) pathIsSlower() bool {
 func (w *window) acceptDelay() {
 	quickest := w.round.quickest
 	w.bases = [2]time.Duration{quickest, quickest}
-	w.setSize(max(w.size, w.bytesIn(2*quickest)))
+	w.setSize(max(w.size, w.bytesIn(3*quickest)))
 	w.setSpare(max(w.spare.perSecond, w.retreat.spare))
 	w.retreat, w.overspent = retreat{}, false
 }
