@@ -71,7 +71,7 @@ type member struct {
 
 	acked, sent uint64 // versions of this replica's standing
 	owed        bool
-	resendAt    time.Duration
+	sentAt      time.Duration
 
 	supportAt time.Duration // on a leader: when its support last arrived
 	proving   Proof         // on a leader: the proof being made for it
@@ -126,6 +126,9 @@ func (g *Group) member(id cluster.NodeID) *member {
 // Restarted forgets what an earlier life of a member said.
 func (g *Group) Restarted(id cluster.NodeID) {
 	if m := g.member(id); m != nil {
+		if m.version != 0 && g.trust == Suspect {
+			g.askAgain()
+		}
 		*m = member{Peer: m.Peer, supportAt: m.supportAt}
 	}
 }

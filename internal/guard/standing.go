@@ -99,15 +99,15 @@ func (g *Group) Notes(send func(to cluster.NodeID, n Note)) {
 	awake, timing := g.node.awake, g.node.Timing
 	for _, m := range g.others {
 		settled := m.acked == g.version
-		if !m.owed && (settled || m.sent == g.version && awake < m.resendAt) {
+		// The link resends too, so this matters only after it has given up.
+		patience := timing.Cap
+		if m.TwoWay() {
+			patience = 2*m.roundTrip + 3*timing.Beat
+		}
+		if !m.owed && (settled || m.sent == g.version && awake < m.sentAt+patience) {
 			continue
 		}
-		// The link resends too, so this matters only after it has given up.
-		m.resendAt = awake + timing.Cap
-		if m.TwoWay() {
-			m.resendAt = awake + 2*m.roundTrip + 3*timing.Beat
-		}
-		m.owed, m.sent = false, g.version
+		m.owed, m.sent, m.sentAt = false, g.version, awake
 		send(m.ID, Note{Standing: standing, Version: g.version, Ack: m.version, Settled: settled, Proof: m.proof()})
 	}
 }
@@ -118,7 +118,7 @@ func (g *Group) Receive(from cluster.NodeID, n Note) {
 	if m == nil || n.Version < m.version {
 		return
 	}
-	if m.version == 0 && g.trust != Proven {
+	if !g.heardFrom(m) && g.trust != Proven {
 		g.termFloor = max(g.termFloor, n.Term)
 	}
 	m.Standing, m.version, m.acked = n.Standing, n.Version, n.Ack

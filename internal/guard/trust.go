@@ -51,6 +51,7 @@ type recovery struct {
 	termFloor uint64
 	serial    uint64
 	provenAt  uint64 // the index whose commit will prove this replica
+	asked     uint64 // only a member that has seen this version counts as heard
 }
 
 // Trust returns how far this replica's disk can be believed.
@@ -65,11 +66,21 @@ func (g *Group) Trust() Trust {
 
 func (g *Group) unheardVoters() (ids []cluster.NodeID) {
 	for _, m := range g.others {
-		if m.version == 0 && g.newest.IsVoter(m.ID) {
+		if !g.heardFrom(m) && g.newest.IsVoter(m.ID) {
 			ids = append(ids, m.ID)
 		}
 	}
 	return ids
+}
+
+func (g *Group) heardFrom(m *member) bool { return m.version != 0 && m.acked >= g.asked }
+
+// askAgain takes the fence down until every voter has spoken again, because one
+// of them has restarted. It may have used an acknowledgement or a vote from this
+// replica's earlier life after the others last spoke, and have forgotten that.
+func (g *Group) askAgain() {
+	g.version = g.node.unique()
+	g.asked = g.version
 }
 
 // counts reports whether m's acknowledgements and support count in a term.

@@ -74,7 +74,7 @@ func (g *group) execute() {
 	if len(g.work.Entries) == 0 && len(g.work.Reads) == 0 {
 		return
 	}
-	g.work.Leading, g.work.Time = g.Guard.Leads(), g.Guard.Time()
+	g.work.Time = g.Guard.Time()
 	g.executing = append(g.executing, g.host.node.Awake())
 	g.host.world.Execute(g.id, g.work)
 	g.work, g.workBytes = Work{}, 0
@@ -155,6 +155,7 @@ func (e *env) Save(w replica.Write) uint64 {
 
 func (e *env) Apply(entries []*raftpb.Entry, members cluster.Members) {
 	e.work.Entries, e.work.Members = append(e.work.Entries, entries...), members
+	e.work.Leading = e.work.Leading || e.Guard.Leads() // it may hand over before the turn ends
 	for _, entry := range entries {
 		e.workBytes += len(entry.Data)
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,6 +19,12 @@ type gate struct {
 type gated struct {
 	ticket uint64
 	Message
+}
+
+// forget drops what was meant for an earlier life of a node. The next life
+// numbers its campaigns afresh, and could take an old vote for a new one.
+func (g *gate) forget(id cluster.NodeID) {
+	g.waiting = slices.DeleteFunc(g.waiting, func(m gated) bool { return m.Raft.GetTo() == uint64(id) })
 }
 
 // drain carries out all the work that Raft has for us.
@@ -49,27 +57,22 @@ func (r *Replica) persist(ready *raft.Ready) {
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		r.installing = true
-		if changed {
-			// Until the snapshot is in, the commit index refers to another log.
-			r.gate.ticket = r.env.Save(Write{Group: r.group, Ballot: r.ballot})
-		}
-		return
 	}
 	if len(ready.Entries) > 0 {
 		r.save(Write{Prev: r.log.append(ready.Entries), Entries: ready.Entries})
 		r.holders.watch(ready.Entries, r.node.Self)
-	} else if changed {
+	} else if changed || r.log.commitsChange(r.savedCommit, r.commit) {
 		r.save(Write{})
 	}
 }
 
-// save writes the commit index whenever it writes anything else. That is enough
-// to keep a restarted replica within one change of the group's members.
+// save writes the commit index whenever it writes anything else. That keeps a
+// restarted replica within one change of the group's members.
 func (r *Replica) save(w Write) {
-	w.Group, w.Ballot = r.group, r.ballot
-	if !r.installing {
-		w.Commit = r.commit
+	if !r.installing { // until a snapshot is in, the commit index refers to another log
+		r.savedCommit = r.commit
 	}
+	w.Group, w.Ballot, w.Commit = r.group, r.ballot, r.savedCommit
 	r.gate.ticket = r.env.Save(w)
 }
 

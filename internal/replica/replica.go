@@ -51,6 +51,7 @@ type Replica struct {
 	ballot          Ballot
 	state           raft.StateType
 	commit          uint64
+	savedCommit     uint64
 	released        Position // the last entry given to Env.Apply
 	applied         uint64
 	backlog         int // bytes released and not yet applied
@@ -75,6 +76,7 @@ func New(node *guard.Node, env Env, saved Saved, newest cluster.Members) *Replic
 		members: saved.Members, newest: newest,
 	}
 	r.restoreLog(saved)
+	r.savedCommit = r.commit
 	r.Guard = guard.NewGroup(node, (*guarded)(r), r.ballot.Suspect, env.Report)
 	r.LearnMembers(saved.Members)
 	r.startRaft()
@@ -171,6 +173,7 @@ func (r *Replica) Restarted(id cluster.NodeID) {
 	r.drain()
 	r.Guard.Restarted(id)
 	r.holders.forget(id)
+	r.gate.forget(id)
 	if f := r.follower(id); f != nil {
 		f.doubt()
 	}

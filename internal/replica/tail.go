@@ -35,6 +35,11 @@ func (t *tail) holds(p Position) bool {
 	return err == nil && term == p.Term
 }
 
+// commitsChange reports whether a move of the commit index passes a change of
+// members. That is news which cannot wait: a replica that lacks it still needs a
+// majority of the old members, and a removed one may be gone at any moment.
+func (t *tail) commitsChange(from, to uint64) bool { return from < t.lastChange && t.lastChange <= to }
+
 // append adds entries in place of any at the same or later indexes, and returns
 // the position that they follow.
 func (t *tail) append(entries []*raftpb.Entry) (prev Position) {

@@ -1,0 +1,212 @@
+package host_test
+
+import (
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/sim"
+	"github.com/tarrow/holdfast/internal/sim/script"
+)
+
+// TestScripts runs the golden scripts on the simulator, whose invariants hold
+// throughout. Package script explains the language. "start" takes nodes=5,
+// spares=0, no-relay and quorum-reads; n1 to n5 hold the one group.
+func TestScripts(t *testing.T) { script.Walk(t, "testdata/scripts", start) }
+
+type stage struct {
+	*sim.Cluster
+	out      *strings.Builder
+	born     time.Time
+	reported int
+	calls    map[string]*sim.Call
+}
+
+type verbs = map[string]func(*script.Line)
+
+func start(t *testing.T, d *datadriven.TestData, out *strings.Builder) *script.Stage {
+	options := sim.Options{Seed: 1, NoRelay: d.HasArg("no-relay"), QuorumReads: d.HasArg("quorum-reads")}
+	d.MaybeScanArgs(t, "nodes", &options.Nodes)
+	d.MaybeScanArgs(t, "spares", &options.Spares)
+	s := &stage{Cluster: sim.New(options), out: out, calls: map[string]*sim.Call{}}
+	s.born = s.Wall()
+	all := s.machineVerbs()
+	maps.Copy(all, s.linkVerbs())
+	maps.Copy(all, s.clientVerbs())
+	return &script.Stage{Nodes: len(s.Nodes()), Verbs: all, Facts: s.facts(), Step: s.step, Describe: s.describe}
+}
+
+func (s *stage) step() error {
+	s.Run(time.Millisecond)
+	for _, event := range s.Events[s.reported:] {
+		if event.Kind == "elected" {
+			fmt.Fprintf(s.out, "%s is elected in term %d\n", event.Leader, event.Term)
+		}
+	}
+	s.reported = len(s.Events)
+	return s.Err()
+}
+
+func (s *stage) describe() string {
+	text := fmt.Sprintf("at %v:\n%s", s.Now(), s.out)
+	for _, n := range s.Nodes() {
+		if status, found := n.Status(0); found {
+			text += fmt.Sprintf("%s: %s, term %d, leader %s; %s\n", n.Name, status.Role, status.Term, status.Leader, status.Waiting)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.calls)) {
+		text += fmt.Sprintf("%s: %v => %q\n", name, s.calls[name], s.calls[name].Reply)
+	}
+	return text
+}
+
+func (s *stage) eachNode(act func(*sim.Node, *script.Line)) func(*script.Line) {
+	return script.EachNode(func(id cluster.NodeID, l *script.Line) { act(s.Node(id), l) })
+}
+
+// machineVerbs take the form "kill NODES".
+func (s *stage) machineVerbs() verbs {
+	plain := func(act func(*sim.Node)) func(*script.Line) {
+		return s.eachNode(func(n *sim.Node, _ *script.Line) { act(n) })
+	}
+	disk := func(change func(*sim.Disk, *script.Line)) func(*script.Line) {
+		return s.eachNode(func(n *sim.Node, l *script.Line) {
+			d := n.Disk()
+			change(&d, l)
+			n.SetDisk(d)
+		})
+	}
+	return verbs{
+		"start": plain((*sim.Node).Start), "kill": plain((*sim.Node).Crash),
+		"pause": plain((*sim.Node).Pause), "resume": plain((*sim.Node).Resume),
+		"wipe": plain((*sim.Node).Wipe), "power-off": plain((*sim.Node).PowerOff),
+		"stop":       plain(func(n *sim.Node) { n.Do((*host.Host).Stop); n.Crash() }),
+		"stall":      disk(func(d *sim.Disk, _ *script.Line) { d.LogStalled = true }),
+		"stall-data": disk(func(d *sim.Disk, _ *script.Line) { d.DataStalled = true }),
+		"fill":       disk(func(d *sim.Disk, _ *script.Line) { d.Full = true }),
+		"sync-takes": disk(func(d *sim.Disk, l *script.Line) { d.Sync = l.Duration() }),
+		"mend":       disk(func(d *sim.Disk, _ *script.Line) { *d = sim.HealthyDisk }),
+		"clock-rate": s.eachNode(func(n *sim.Node, l *script.Line) { n.SetClockRate(l.Number()) }),
+		"wall-error": s.eachNode(func(n *sim.Node, l *script.Line) { n.SetWallError(l.Duration()) }),
+	}
+}
+
+// linkVerbs take the form "drop SENDERS RECEIVERS". Cut and heal go both ways.
+func (s *stage) linkVerbs() verbs {
+	oneWay := func(read func(*script.Line) sim.Link) func(*script.Line) {
+		return script.EachLink(func(from, to cluster.NodeID, l *script.Line) { s.SetLink(from, to, read(l)) })
+	}
+	bothWays := func(link sim.Link) func(*script.Line) {
+		return script.EachLink(func(a, b cluster.NodeID, _ *script.Line) {
+			s.SetLink(a, b, link)
+			s.SetLink(b, a, link)
+		})
+	}
+	return verbs{
+		"cut": bothWays(sim.Cut), "heal": bothWays(sim.Healthy),
+		"drop":  oneWay(func(*script.Line) sim.Link { return sim.Cut }),
+		"delay": oneWay(func(l *script.Line) sim.Link { return sim.Link{Delay: l.Duration()} }),
+		"mtu":   oneWay(func(l *script.Line) sim.Link { return sim.Link{Delay: sim.Healthy.Delay, MTU: int(l.Number())} }),
+	}
+}
+
+// clientVerbs are what clients and operators do.
+func (s *stage) clientVerbs() verbs {
+	operate := func(operation func(*host.Host, cluster.NodeID) error) func(*script.Line) {
+		return s.eachNode(func(n *sim.Node, l *script.Line) {
+			n.Do(func(h *host.Host) {
+				if err := operation(h, l.Node()); err != nil {
+					l.Failf("%v", err)
+				}
+			})
+		})
+	}
+	change := func(kind replica.ChangeKind) func(*script.Line) {
+		return operate(func(h *host.Host, id cluster.NodeID) error {
+			_, err := h.Change(0, replica.Change{Kind: kind, Node: id})
+			return err
+		})
+	}
+	return verbs{
+		// "ask NODES COMMAND... => REPLY" waits for each answer in turn.
+		"ask": s.eachNode(s.ask),
+		// "send NODE NAME COMMAND..." does not wait; the fact "answered" tells.
+		"send": s.eachNode(func(n *sim.Node, l *script.Line) {
+			name := l.Word()
+			s.calls[name] = s.submit(n, l.Rest())
+		}),
+		"hand-over": operate(func(h *host.Host, heir cluster.NodeID) error { return h.MoveLeader(0, heir) }),
+		"add":       change(replica.AddLearner), "promote": change(replica.Promote), "remove": change(replica.Remove),
+	}
+}
+
+func (s *stage) ask(n *sim.Node, l *script.Line) {
+	command, want, _ := strings.Cut(strings.Join(l.Rest(), " "), " => ")
+	call := s.submit(n, strings.Fields(command))
+	for !call.Ended {
+		if err := s.step(); err != nil {
+			l.Failf("%v", err)
+		}
+	}
+	if gist(call.Reply) != want {
+		l.Failf("%s answered %q", n.Name, call.Reply)
+	}
+}
+
+// submit turns id:NAME into a request ID dated at the cluster's birth, and
+// bytes:N into a value of that size.
+func (s *stage) submit(n *sim.Node, command []string) *sim.Call {
+	command = slices.Clone(command)
+	for i, word := range command {
+		if size := 0; strings.HasPrefix(word, "id:") {
+			date := s.born.UnixMilli()
+			command[i] = fmt.Sprintf("%08x-%04x-7000-8000-%012x", date>>16, date&0xffff, crc32.ChecksumIEEE([]byte(word)))
+		} else if _, err := fmt.Sscanf(word, "bytes:%d", &size); err == nil {
+			command[i] = strings.Repeat("x", size)
+		}
+	}
+	return n.Submit(command...)
+}
+
+// gist is a reply's value, or an error's first word.
+func gist(reply string) string {
+	words := strings.Fields(reply)
+	switch {
+	case reply == "":
+		return ""
+	case reply[0] == '_':
+		return "nil"
+	case reply[0] == '$':
+		return words[1]
+	}
+	return words[0][1:]
+}
+
+func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
+	status := func(fact func(host.GroupStatus, *script.Line) bool) func(cluster.NodeID, *script.Line) bool {
+		return func(id cluster.NodeID, l *script.Line) bool {
+			status, found := s.Node(id).Status(0)
+			return found && fact(status, l)
+		}
+	}
+	return map[string]func(cluster.NodeID, *script.Line) bool{
+		"member": status(func(host.GroupStatus, *script.Line) bool { return true }),
+		"ready":  status(func(g host.GroupStatus, _ *script.Line) bool { return g.Ready }),
+		"leads":  status(func(g host.GroupStatus, _ *script.Line) bool { return g.Role == "leader" }),
+		"is":     status(func(g host.GroupStatus, l *script.Line) bool { return g.Role == l.Word() }),
+		// "answered NAME [REPLY]"
+		"answered": func(id cluster.NodeID, l *script.Line) bool {
+			call := s.calls[l.Word()]
+			return call.Node.ID == id && call.Ended && (!l.More() || gist(call.Reply) == l.Word())
+		},
+	}
+}

@@ -1,0 +1,59 @@
+package replicatest
+
+import (
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/sim/script"
+)
+
+var trustNames = map[guard.Trust]string{
+	guard.Suspect: "suspect", guard.Fenced: "fenced", guard.Sealed: "sealed", guard.Proven: "proven",
+}
+
+// processFacts are false of a node that is down.
+var processFacts = map[string]func(*process, *script.Line) bool{
+	"leads":      func(p *process, _ *script.Line) bool { return p.replica.Guard.Leads() },
+	"leased":     func(p *process, _ *script.Line) bool { return p.replica.Guard.Leased() },
+	"confirmed":  func(p *process, _ *script.Line) bool { return p.replica.Guard.Confirmed(p.mark) }, // since "poll"
+	"campaigns":  func(p *process, _ *script.Line) bool { return p.replica.Guard.Campaign() != 0 },
+	"isolated":   func(p *process, _ *script.Line) bool { return p.replica.Guard.Isolated() },
+	"removed":    func(p *process, _ *script.Line) bool { return p.replica.Removed() },
+	"installing": func(p *process, _ *script.Line) bool { return p.installing != nil },
+	"follows":    func(p *process, l *script.Line) bool { return p.replica.Guard.Leader() == l.Node() },
+	"term":       func(p *process, l *script.Line) bool { return p.replica.Term() == uint64(l.Number()) },
+	"is":         func(p *process, l *script.Line) bool { return p.replica.Guard.Trust() == readTrust(l) },
+	"applied":    func(p *process, l *script.Line) bool { return slices.Contains(p.data.values, l.Word()) },
+	"voters":     func(p *process, l *script.Line) bool { return slices.Equal(p.replica.Members().Voters, l.Nodes()) },
+}
+
+func readTrust(l *script.Line) guard.Trust {
+	word := l.Word()
+	for trust, name := range trustNames {
+		if name == word {
+			return trust
+		}
+	}
+	l.Failf("%q is no level of trust", word)
+	return 0
+}
+
+func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
+	facts := map[string]func(cluster.NodeID, *script.Line) bool{
+		"synced": func(id cluster.NodeID, l *script.Line) bool { return s.node(id).disk.has(l.Word()) },
+		"voted":  func(id cluster.NodeID, l *script.Line) bool { return s.node(id).disk.log.Ballot.Vote == l.Node() },
+		// "sent RECEIVER KIND [COUNT]" means at least so many since "recount".
+		"sent": func(id cluster.NodeID, l *script.Line) bool {
+			sent := s.node(id).links[l.Node()-1].sent[l.Word()]
+			return sent > 0 && (!l.More() || sent >= int(l.Number()))
+		},
+	}
+	for word, fact := range processFacts {
+		facts[word] = func(id cluster.NodeID, l *script.Line) bool {
+			p := s.node(id).process
+			return p != nil && fact(p, l)
+		}
+	}
+	return facts
+}

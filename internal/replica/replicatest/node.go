@@ -1,0 +1,204 @@
+package replicatest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// node is a machine.
+type node struct {
+	*process // nil while it is down
+
+	stage *stage
+	id    cluster.NodeID
+	lives int
+	links []link // to each node
+
+	disk, backup            disk
+	sealed                  bool
+	stalled, installStalled bool
+	clock                   time.Duration
+	rate                    float64
+}
+
+// process is one life of a node. It is the replica's Env.
+type process struct {
+	node    *node
+	life    int
+	met     map[cluster.NodeID]int // the life of each peer
+	paused  bool
+	guard   *guard.Node
+	replica *replica.Replica
+	newest  cluster.Members
+
+	data       data
+	executing  []*raftpb.Entry
+	unsynced   []replica.Write
+	ticket     uint64
+	syncedAt   time.Duration // awake time
+	installing *data
+	tasks      []func() // for the next turn
+	mark       time.Duration
+}
+
+func newNode(s *stage, id cluster.NodeID, nodes int) *node {
+	n := &node{stage: s, id: id, clock: time.Duration(id) * time.Hour, rate: 1}
+	for range nodes {
+		n.links = append(n.links, link{fates: map[string]fate{}, delay: time.Millisecond, sent: map[string]int{}})
+	}
+	if s.founders.Has(id) {
+		n.disk, n.sealed = foundingDisk(s.founders), true
+	}
+	n.start()
+	return n
+}
+
+func (n *node) running() bool { return n.process != nil && !n.paused }
+
+func (n *node) start() {
+	if !n.sealed {
+		n.disk.log.Ballot.Suspect, n.disk.synced = true, uint64(n.stage.now)
+	}
+	n.lives, n.sealed = n.lives+1, true
+	p := &process{node: n, life: n.lives, met: map[cluster.NodeID]int{}, data: n.disk.data, newest: n.stage.founders}
+	random := rand.New(rand.NewPCG(uint64(n.id), uint64(n.lives)))
+	p.guard = guard.NewNode(n.id, guard.TimingFor(cluster.DefaultElectionTimeout), name, random, n.clock, n.disk.synced)
+	p.replica = replica.New(p.guard, p, n.disk.saved(), p.newest)
+	p.replica.TailBytes = n.stage.tailBytes
+	p.learn(p.data.members)
+	n.process = p
+}
+
+// turn does for one replica what a host does.
+func (p *process) turn() {
+	n := p.node
+	p.guard.Advance(n.clock, time.Unix(0, 0).Add(n.stage.now))
+	p.finishDiskWork()
+	for _, from := range n.stage.nodes {
+		p.receive(from)
+	}
+	tasks := p.tasks
+	p.tasks = nil
+	for _, task := range tasks {
+		task()
+	}
+	if p.guard.Tick() {
+		p.guard.SetDisk(p.guard.Awake()-p.syncedAt, false)
+		p.replica.Tick()
+	}
+	p.replica.Flush()
+	p.guard.Beats(func(to cluster.NodeID, b guard.Beat) {
+		p.send(to, "beat", func(receiver *process) {
+			if peer := receiver.guard.Peer(n.id); peer != nil {
+				peer.Receive(guard.ReadBeat(wire.NewReader(b.Append(nil))))
+			}
+		})
+	})
+}
+
+func (p *process) finishDiskWork() {
+	n := p.node
+	p.replica.Applied(p.executing)
+	p.executing = nil
+	if !n.stalled || len(p.unsynced) == 0 {
+		p.syncedAt = p.guard.Awake()
+	}
+	if !n.stalled && len(p.unsynced) > 0 {
+		for _, w := range p.unsynced {
+			n.disk.write(w)
+			for _, e := range w.Entries {
+				n.stage.holders[positionOf(e)] = append(n.stage.holders[positionOf(e)], n.id)
+			}
+		}
+		p.unsynced, n.disk.synced = nil, n.disk.synced+1
+		p.guard.SetSynced(n.disk.synced)
+		p.replica.Durable(p.ticket)
+	}
+	if p.installing != nil && !n.installStalled {
+		p.data, n.disk.data, p.installing = *p.installing, *p.installing, nil
+		p.replica.Installed()
+	}
+}
+
+func (p *process) learn(members cluster.Members) {
+	if members.Index > p.newest.Index {
+		p.newest = members
+	}
+}
+
+func (p *process) hear(members cluster.Members) {
+	p.learn(members)
+	p.replica.LearnMembers(members)
+}
+
+// Send implements replica.Env. Notes carry the members, as a host's do.
+func (p *process) Send(to cluster.NodeID, m replica.Message) {
+	encoded, newest := m.Append(nil), p.newest
+	p.send(to, kindOf(m), func(receiver *process) {
+		if m.Note != nil {
+			receiver.hear(newest)
+		}
+		receiver.replica.Receive(p.node.id, replica.ReadMessage(wire.NewReader(encoded)))
+	})
+}
+
+// Save implements replica.Env.
+func (p *process) Save(w replica.Write) uint64 {
+	p.unsynced, p.ticket = append(p.unsynced, w), p.ticket+1
+	return p.ticket
+}
+
+// Apply implements replica.Env. A leader announces each change of members.
+func (p *process) Apply(entries []*raftpb.Entry, members cluster.Members) {
+	for _, e := range entries {
+		p.node.stage.checkApplied(p.node.id, e, p.data.members, members)
+		if value := replica.Payload(e); len(value) > 0 {
+			p.data.values = append(slices.Clip(p.data.values), string(value))
+		}
+		p.data.applied = positionOf(e)
+	}
+	if members.Index > p.newest.Index && p.replica.Guard.Leads() {
+		for _, n := range p.node.stage.nodes {
+			p.send(n.id, "note", func(receiver *process) { receiver.hear(members) })
+		}
+	}
+	p.data.members, p.executing = members, append(p.executing, entries...)
+	p.learn(members)
+}
+
+// Ship implements replica.Env.
+func (p *process) Ship(to cluster.NodeID, term uint64) {
+	snapshot := p.data
+	ended := func(arrived bool) { p.tasks = append(p.tasks, func() { p.replica.Shipped(to, term, arrived) }) }
+	if !p.send(to, "snapshot", func(receiver *process) {
+		if receiver.replica.Offer(p.node.id, term, snapshot.applied, snapshot.members) {
+			fmt.Fprintf(p.node.stage.out, "%s takes a snapshot from %s\n", name(to), name(p.node.id))
+			receiver.installing = &snapshot
+			receiver.learn(snapshot.members)
+		}
+		ended(true)
+	}) {
+		ended(false)
+	}
+}
+
+// Report implements replica.Env.
+func (p *process) Report(event guard.Event) {
+	s := p.node.stage
+	switch event.Kind {
+	case "elected":
+		s.checkElection(p.node.id, event.Term)
+		fmt.Fprintf(s.out, "%s is elected in term %d\n", name(p.node.id), event.Term)
+	case "resigned":
+		fmt.Fprintf(s.out, "%s resigns: %s\n", name(p.node.id), event.Reason)
+	}
+}

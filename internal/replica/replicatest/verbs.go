@@ -1,0 +1,152 @@
+package replicatest
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/sim/script"
+)
+
+type verbs = map[string]func(*script.Line)
+
+func (s *stage) verbs() verbs {
+	all := s.machineVerbs()
+	maps.Copy(all, s.linkVerbs())
+	maps.Copy(all, s.replicaVerbs())
+	return all
+}
+
+func (s *stage) eachNode(act func(*node, *script.Line)) func(*script.Line) {
+	return script.EachNode(func(id cluster.NodeID, l *script.Line) { act(s.node(id), l) })
+}
+
+// machineVerbs take the form "kill NODES".
+func (s *stage) machineVerbs() verbs {
+	plain := func(act func(*node)) func(*script.Line) {
+		return s.eachNode(func(n *node, _ *script.Line) { act(n) })
+	}
+	return verbs{
+		"start":  plain((*node).start),
+		"pause":  plain(func(n *node) { n.paused = true }),
+		"resume": plain(func(n *node) { n.paused = false }),
+		// These lose the process and what it had not synced. All but the first
+		// lose the seal too.
+		"kill":      plain(func(n *node) { n.process = nil }),
+		"power-off": plain(func(n *node) { n.process, n.sealed = nil, false }),
+		"wipe":      plain(func(n *node) { n.process, n.sealed, n.disk = nil, false, disk{} }),
+		"roll-back": plain(func(n *node) { n.process, n.sealed, n.disk = nil, false, n.backup }),
+		"lose-data": plain(func(n *node) { n.process, n.disk.data = nil, n.backup.data }),
+		"back-up":   plain(func(n *node) { n.backup = n.disk }),
+		// An operator's word, or a seal that was rolled back along with the disk.
+		"vouch": plain(func(n *node) { n.sealed, n.disk.log.Ballot.Suspect = true, false }),
+		// The data becomes durable only when a script says so.
+		"flush":         plain(func(n *node) { n.disk.data = n.data }),
+		"stall":         plain(func(n *node) { n.stalled = true }),
+		"stall-install": plain(func(n *node) { n.installStalled = true }),
+		"unstall":       plain(func(n *node) { n.stalled, n.installStalled = false, false }),
+		"clock-rate":    s.eachNode(func(n *node, l *script.Line) { n.rate = l.Number() }),
+	}
+}
+
+// linkVerbs take the form "drop SENDERS RECEIVERS [KIND...]". No kind means all.
+func (s *stage) linkVerbs() verbs {
+	eachLink := func(act func(*link, *script.Line)) func(*script.Line) {
+		return script.EachLink(func(from, to cluster.NodeID, l *script.Line) { act(&s.node(from).links[to-1], l) })
+	}
+	doom := func(f fate) func(*script.Line) {
+		return eachLink(func(link *link, l *script.Line) { link.doom(f, readKinds(l)) })
+	}
+	bothWays := func(f fate) func(*script.Line) {
+		return script.EachLink(func(a, b cluster.NodeID, _ *script.Line) {
+			s.node(a).links[b-1].doom(f, kinds)
+			s.node(b).links[a-1].doom(f, kinds)
+		})
+	}
+	return verbs{
+		"drop": doom(dropped), "hold": doom(held), "pass": doom(passed),
+		"cut": bothWays(dropped), "heal": bothWays(passed),
+		"delay": eachLink(func(link *link, l *script.Line) { link.delay = l.Duration() }),
+		// "release SENDERS RECEIVERS [reversed]" delivers what has been held so far.
+		"release": eachLink(func(link *link, l *script.Line) {
+			if l.Accept("reversed") {
+				slices.Reverse(link.holding)
+			}
+			link.flying, link.holding = append(link.flying, link.holding...), nil
+		}),
+		// "recount SENDERS RECEIVERS" forgets what has been sent.
+		"recount": eachLink(func(link *link, _ *script.Line) { clear(link.sent) }),
+	}
+}
+
+func (l *link) doom(f fate, kinds []string) {
+	for _, kind := range kinds {
+		l.fates[kind] = f
+	}
+}
+
+func readKinds(l *script.Line) []string {
+	if !l.More() {
+		return kinds
+	}
+	named := l.Rest()
+	for _, kind := range named {
+		if !slices.Contains(kinds, kind) {
+			l.Failf("there is no kind of message %q", kind)
+		}
+	}
+	return named
+}
+
+// replicaVerbs take the form "write NODE ...". Each happens in the node's next turn.
+func (s *stage) replicaVerbs() verbs {
+	inTurn := func(act func(*process, *script.Line) func()) func(*script.Line) {
+		return s.eachNode(func(n *node, l *script.Line) { n.tasks = append(n.tasks, act(n.process, l)) })
+	}
+	change := func(kind replica.ChangeKind) func(*script.Line) {
+		return inTurn(func(p *process, l *script.Line) func() {
+			c := replica.Change{Kind: kind, Node: l.Node()}
+			return func() { p.refusal(p.replica.ProposeChange(c)) }
+		})
+	}
+	return verbs{
+		"write": inTurn((*process).write),
+		"add":   change(replica.AddLearner), "promote": change(replica.Promote), "remove": change(replica.Remove),
+		"hand-over": inTurn(func(p *process, l *script.Line) func() {
+			heir := l.Node()
+			return func() {
+				if !p.replica.Guard.HandOver(heir, guard.ReasonOperator, "") {
+					p.refusal(fmt.Errorf("%s cannot inherit", name(heir)))
+				}
+			}
+		}),
+		"poll": s.eachNode(func(n *node, _ *script.Line) { n.mark = n.replica.Guard.Poll() }),
+		"status": s.eachNode(func(n *node, _ *script.Line) {
+			fmt.Fprintf(s.out, "%s %s\n", name(n.id), n.replica.Guard.Waiting())
+		}),
+	}
+}
+
+// write reads "VALUE [for WATCHERS]".
+func (p *process) write(l *script.Line) func() {
+	value, watchers := l.Word(), []cluster.NodeID(nil)
+	if l.Accept("for") {
+		watchers = l.Nodes()
+	}
+	return func() {
+		if p.replica.Writable() {
+			p.replica.Propose(append(replica.AppendWatchers(nil, watchers), value...))
+		} else {
+			p.refusal(fmt.Errorf("%s is not written", value))
+		}
+	}
+}
+
+func (p *process) refusal(err error) {
+	if err != nil {
+		fmt.Fprintf(p.node.stage.out, "%s refuses: %v\n", name(p.node.id), err)
+	}
+}
