@@ -14,6 +14,7 @@
 //   - Nothing crosses a restart: see [Handler].
 //   - Heartbeats keep arriving while the direct link, or any path through one
 //     relay, works.
+//   - Bad links at most triple the packets of an idle node.
 //   - Every queue is bounded, and a packet from a stranger costs one MAC check.
 //
 // # How it works
@@ -23,9 +24,9 @@
 // signal the sender learns what to resend (outbox.go), each path's loss and
 // delay (ledger.go, path.go), the largest packet that passes (size.go) and how
 // much may be in flight (window.go). It then chooses the paths, and the number
-// of copies, that make a message unlikely to be late (routes.go). The two
-// directions choose independently. A resend does not wait for any of this: it
-// tries several paths at once (transmit.go).
+// of copies, that make a message unlikely to be late (routes.go), as far as its
+// budgets allow (copies.go). The two directions choose independently. A resend
+// does not wait for any of this: it tries several paths at once (transmit.go).
 //
 // The package imports only cluster.
 package link

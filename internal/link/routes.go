@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -41,6 +42,7 @@ const (
 	// tolerance is how much later than the quickest path still counts as on
 	// time. On a long link it is an eighth of the round trip.
 	tolerance    = 2 * time.Millisecond
+	uselessRisk  = 0.95
 	hopelessLoss = 0.9
 	planInterval = 500 * time.Microsecond
 )
@@ -78,7 +80,7 @@ func (r *routes) widen(paths []*path, usable func(*path) bool) []*path {
 			paths = append(paths, p)
 		}
 	}
-	r.turn += turnStep
+	r.turn = (r.turn + turnStep) % max(1, len(r.relayed))
 	return paths
 }
 
@@ -191,6 +193,22 @@ func (o option) risk(deadline time.Duration) float64 {
 	return 1 - (1-lost)*(1-late)
 }
 
+// mostUseful returns the option that lowers the risk most for each hop it takes,
+// or nil if none is worth a packet.
+func mostUseful(options []option, deadline time.Duration) (pick *option) {
+	least := uselessRisk
+	for i, o := range options {
+		risk := o.risk(deadline)
+		if o.hops() == 2 {
+			risk = math.Sqrt(risk)
+		}
+		if risk < least {
+			pick, least = &options[i], risk
+		}
+	}
+	return pick
+}
+
 // planCopies starts with the best path, and keeps adding the copy that does most
 // to get a packet there on time.
 func (r *routes) planCopies(options []option, slack time.Duration) {
@@ -208,21 +226,15 @@ func (r *routes) planCopies(options []option, slack time.Duration) {
 		}
 	}
 	for risk > acceptableRisk && len(r.plan) < maxCopies {
-		var pick *option
-		least := hopelessLoss + 0.05
-		for i, o := range options {
-			if chance := o.risk(deadline); chance < least {
-				pick, least = &options[i], chance
-			}
-		}
+		pick := mostUseful(options, deadline)
 		if pick == nil {
 			return
 		}
-		pick.used = true
 		r.plan = append(r.plan, pick.path)
 		if risk > modestRisk && len(r.plan) <= maxModest {
 			r.modest = len(r.plan)
 		}
-		risk *= least
+		risk *= pick.risk(deadline)
+		pick.used = true
 	}
 }
