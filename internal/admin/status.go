@@ -59,9 +59,13 @@ func (h *handler) status(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (h *handler) ready(w http.ResponseWriter, _ *http.Request) {
+	topology := h.Node.Topology()
+	if topology.Unplaced {
+		http.Error(w, "no peer has yet said which replicas belong here; check that every node has the new cluster file", http.StatusServiceUnavailable)
+		return
+	}
 	// A replica that ought to be here and is not, is not ready either.
 	waiting := map[int]string{}
-	topology := h.Node.Topology()
 	for group, members := range topology.Members {
 		if members.Has(topology.Self) {
 			waiting[group] = "its replica is not running"

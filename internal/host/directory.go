@@ -25,6 +25,7 @@ type directory struct {
 	stale    bool              // the node's neighbours may have changed
 	dropping map[cluster.GroupID]bool
 	gossipAt time.Duration
+	copied   bool // from another node's, in full, since this process started
 
 	health
 }
@@ -70,9 +71,12 @@ func (h *Host) changedMembers(g *group, members cluster.Members) {
 func (h *Host) tickDirectory() {
 	d, nodes := &h.directory, h.config.Cluster.Nodes
 	if awake := h.node.Awake(); awake >= d.gossipAt {
-		d.gossipAt = awake + gossipEvery
+		message := wire.Append(nil, kindDigest, d.digest)
+		if d.gossipAt = awake + gossipEvery; h.Unplaced() {
+			d.gossipAt, message = awake+h.config.Cluster.ElectionTimeout, wire.Append(nil, kindAskDirectory)
+		}
 		if other := nodes[h.random.IntN(len(nodes))].ID; other != h.config.Self {
-			h.send(other, link.Data, wire.Append(nil, kindDigest, d.digest))
+			h.send(other, link.Data, message)
 		}
 	}
 	h.tickHealth()
@@ -152,22 +156,33 @@ func (h *Host) Placement() ([]cluster.Members, map[cluster.NodeID]bool) {
 	return slices.Clone(h.directory.members), maps.Clone(h.directory.down)
 }
 
-func (h *Host) sendPlacement(to cluster.NodeID, groups ...cluster.GroupID) {
-	b := wire.Append(nil, kindPlacement)
+// Unplaced reports that this node cannot yet tell which replicas it should hold.
+// The cluster file does not say so for an added node, and its disk may be lost.
+func (h *Host) Unplaced() bool {
+	self, _ := h.config.Cluster.Node(h.config.Self)
+	return self.Added && !h.directory.copied
+}
+
+func (h *Host) sendPlacement(to cluster.NodeID, group cluster.GroupID) {
+	h.sendMembers(to, kindPlacement, group)
+}
+
+func (h *Host) sendMembers(to cluster.NodeID, kind uint64, groups ...cluster.GroupID) {
+	b := wire.Append(nil, kind)
 	for _, g := range groups {
 		b = appendMembers(wire.Append(b, uint64(g)), h.directory.members[g])
 	}
 	h.send(to, link.Data, b)
 }
 
-func (h *Host) sendChangedPlacements(to cluster.NodeID) {
+func (h *Host) sendChangedPlacements(to cluster.NodeID, kind uint64) {
 	var changed []cluster.GroupID
 	for g, members := range h.directory.members {
 		if members.Index > cluster.FoundingIndex {
 			changed = append(changed, cluster.GroupID(g))
 		}
 	}
-	h.sendPlacement(to, changed...)
+	h.sendMembers(to, kind, changed...)
 }
 
 func (h *Host) receivePlacement(r *wire.Reader) {

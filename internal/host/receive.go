@@ -12,13 +12,15 @@ import (
 
 // The first number of every message other than a beat or a snapshot's.
 const (
-	kindReplica   = iota // group, replica.Message
-	kindNote             // group, members, replica.Message
-	kindRequest          // group, route, kv.Request
-	kindReply            // route, verdict, RESP
-	kindPlacement        // any number of: group, members
-	kindDigest           // a digest of the sender's directory
-	kindDown             // node, whether it is down
+	kindReplica      = iota // group, replica.Message
+	kindNote                // group, members, replica.Message
+	kindRequest             // group, route, kv.Request
+	kindReply               // route, verdict, RESP
+	kindPlacement           // any number of: group, members
+	kindDigest              // a digest of the sender's directory
+	kindDown                // node, whether it is down
+	kindAskDirectory        // nothing
+	kindDirectory           // the answer: as kindPlacement, with every change that the sender knows
 )
 
 // handler is a host as its links see it.
@@ -76,8 +78,16 @@ func (h *Host) receive(from cluster.NodeID, r *wire.Reader) {
 		h.receivePlacement(r)
 	case kindDigest:
 		if r.Uint() != h.directory.digest {
-			h.sendChangedPlacements(from)
+			h.sendChangedPlacements(from, kindPlacement)
 		}
+	case kindAskDirectory:
+		if !h.Unplaced() || len(h.held) > 0 {
+			h.sendChangedPlacements(from, kindDirectory)
+		}
+	case kindDirectory:
+		h.receivePlacement(r)
+		h.directory.copied = true
+		h.directory.version++
 	case kindDown:
 		h.receiveDown(r.Node(), r.Uint() != 0)
 	}

@@ -33,4 +33,6 @@ type Topology struct {
 	Members []cluster.Members
 	// Down holds the nodes known to be unable to serve, which may include Self.
 	Down map[cluster.NodeID]bool
+	// Unplaced means that Members may lack groups that this node belongs to.
+	Unplaced bool
 }

@@ -129,7 +129,7 @@ func (n *Node) Topology() *Topology { return n.topology.Load() }
 func (n *Node) publishTopology() {
 	if version := n.host.PlacementVersion(); version != n.published {
 		members, down := n.host.Placement()
-		n.topology.Store(&Topology{Cluster: n.config, Self: n.self.ID, Members: members, Down: down})
+		n.topology.Store(&Topology{Cluster: n.config, Self: n.self.ID, Members: members, Down: down, Unplaced: n.host.Unplaced()})
 		n.published = version
 	}
 }

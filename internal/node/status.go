@@ -19,8 +19,6 @@ type Status struct {
 	Links    []link.Status      `json:"links"`
 	Disk     DiskStatus         `json:"disk"`
 	Counters host.Counters      `json:"counters"`
-	// KnownNodes is the number of nodes in this node's cluster file.
-	KnownNodes int `json:"known_nodes"`
 }
 
 // DiskStatus describes a node's disk.
@@ -36,7 +34,7 @@ type DiskStatus struct {
 // Status describes the node. Once it has stopped, it has no groups.
 func (n *Node) Status() Status {
 	s := Status{
-		Node: n.self.Name, Zone: n.self.Zone, KnownNodes: len(n.Topology().Cluster.Nodes),
+		Node: n.self.Name, Zone: n.self.Zone,
 		Disk: DiskStatus{Full: n.store.Full(), Doubt: n.doubt, Stats: n.store.Stats()},
 	}
 	_ = n.ask(func() error {

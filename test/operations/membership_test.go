@@ -19,6 +19,7 @@ import (
 	"github.com/tarrow/holdfast/internal/host"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
+	"github.com/tarrow/holdfast/internal/lab/proxy"
 )
 
 func addNode(t *testing.T, c *lab.Cluster, zone string) *lab.Node {
@@ -143,6 +144,24 @@ func TestWipedNodesLearnThePresentPlacement(t *testing.T) {
 	}
 	awaitSilentDoctor(t, c)
 	load.stop()
+}
+
+func TestAnAddedNodeIsNotReadyUntilAPeerHasPlacedIt(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{})
+	fresh := addNode(t, c, "b")
+	operate(t, c, "replace", "n1", fresh.Name)
+	deafness, err := c.Inject(t.Context(), linkFault("all", fresh.Name, proxy.Condition{Block: true}))
+	must(t, errors.Join(err, fresh.Wipe(), fresh.Start()))
+	eventually(t, func() error {
+		_, err := fresh.Get(t.Context(), "/status")
+		return err
+	})
+	if _, err := fresh.Get(t.Context(), "/readyz"); err == nil {
+		t.Error("it is ready, with its replica lost")
+	}
+	must(t, errors.Join(deafness.Heal(), fresh.WaitReady(t.Context())))
 }
 
 func TestAddBalanceAndDrain(t *testing.T) {
