@@ -12,7 +12,7 @@ import (
 //
 // Loss and delay may come from an overloaded host or switch, which extra packets
 // would keep overloaded. So they must be earned by useful ones: an idle node
-// sends at most three times its heartbeats, whatever the network does.
+// sends about three times its heartbeats at most, whatever the network does.
 type purse struct {
 	earned, ceiling budget
 }

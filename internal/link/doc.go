@@ -14,7 +14,7 @@
 //   - Nothing crosses a restart: see [Handler].
 //   - Heartbeats keep arriving while the direct link, or any path through one
 //     relay, works.
-//   - Bad links at most triple the packets of an idle node.
+//   - After a first burst, bad links only about triple an idle node's packets.
 //   - Every queue is bounded, and a packet from a stranger costs one MAC check.
 //
 // # How it works

@@ -1,0 +1,73 @@
+# Extra copies against plain resends
+
+A resend costs a round trip and a timer. A write needs several packets in a row, and appends are useful only in
+order, so at 30% loss most writes would wait for one. Sending each packet several times avoids the wait, but
+fixed copies drown a narrow link ([research/transport.md](research/transport.md): p99 304 ms against 26).
+
+## With and without
+
+The worst zone's write p99 in ms, and wire bytes for each write, in virtual time ([transport.md](transport.md)
+has the method). "Resends only" is `-bench Faults/no-copies`; it keeps relays, probes and the copies sent into
+a silence.
+
+| Fault | Copies, 350/s | Resends only | Copies, 5,000/s | Resends only |
+| --- | --- | --- | --- | --- |
+| healthy | 4.1 (5 kB) | 4.1 (5 kB) | 4.1 (4 kB) | 4.1 (4 kB) |
+| loss-5-all | 4.1 (14 kB) | 7.9 (9 kB) | 4.1 (11 kB) | 8.9 (5 kB) |
+| loss-30-from-leader | 4.1 (22 kB) | 13.2 (11 kB) | 4.1 (15 kB) | 17.9 (5 kB) |
+| loss-30-all | 4.1 (27 kB) | 16.6 (18 kB) | 6.9 (19 kB) | 21.9 (6 kB) |
+| loss-60-all | 4.1 (53 kB) | 40.2 (24 kB) | 13.3 (23 kB) | 55.8 (9 kB) |
+| bursts-30-all | 10.7 (76 kB) | 20.4 (18 kB) | 11.2 (26 kB) | 23.0 (9 kB) |
+| slow-and-loss-30 | 40.1 (26 kB) | 156 (11 kB) | 116 (17 kB) | 203 (6 kB) |
+| jitter-20 | 13.4 (59 kB) | 61.7 (6 kB) | 39.1 (23 kB) | 63.6 (4 kB) |
+| jitter-124 | 80.4 (71 kB) | 375 (6 kB) | 316 (19 kB) | 370 (5 kB) |
+| jitter-124-in-order | 426 (11 kB) | 448 (6 kB) | 470 (5 kB) | 477 (4 kB) |
+| 50-mbit-and-loss-30 | 5.7 (29 kB) | 16.8 (18 kB) | 23.6 (13 kB) | 24.3 (6 kB) |
+| bridge | 6.2 (11 kB) | 6.2 (7 kB) | 6.2 (10 kB) | 6.2 (6 kB) |
+
+Copies also tame jitter that reorders, since the quickest of sixteen draws is far quicker than one. They do little
+for jitter that keeps order, and nothing for a link that is already full.
+
+## Decisions
+
+**Plan by risk.** On a calm link there is one copy. Otherwise the sender adds the copy that most lowers the chance
+of being lost or late, until that is under 0.05% or there are sixteen. A second copy on the same path is judged
+by how often a loss follows a loss there, so bursts push copies on to other paths. Heartbeats and acknowledgements
+stop at 3%, or four. Large messages get copies only of their resends, and Bulk none.
+
+**Not erasure codes.** They use fewer bytes, but must wait for a block to fill, and most pairs carry a few hundred
+messages a second. In the research, KCP with 10+3 parity had a p99 of 78 ms where plain copies had 8.
+
+**Not spaced in time.** Timers fire up to a millisecond late, and on a 2 ms round trip the resend follows within
+3 or 4 ms anyway. Spacing was not tried; it might help bursts on long links.
+
+**A budget of bytes for each peer, which follows the queue.** At 5,000 writes/s:
+
+| Budget | 30% loss: write p99 | 50 Mbit/s and 30% loss: p99 | Dropped at that queue |
+| --- | --- | --- | --- |
+| Fixed at 36 Mbit/s | 21.0 | 24.8 | not recorded |
+| Grows 6% a round, cut when the quickest round trip is slow | 7.3 | 58.6 | 18% |
+| Grows 2% a round | 8.8 | 43.7 | 2.1% |
+| Quick until it first causes a queue; also cut when the *mean* round trip is slow | 7.2 | 24.1 | 0.7% |
+
+The quickest round trip hid the queue because copies take several paths, and one of them was usually empty.
+
+**A purse of packets for the whole node, filled by useful work.** See below.
+
+## What went wrong
+
+- *The copies fed on themselves.* With 300 idle nodes behind the lab's one proxy, a little queueing looked like loss
+  and jitter, which called for copies, which made more queueing: 800,000 packets/s where heartbeats need 40,000.
+  600 nodes never elected a leader. No test had a bottleneck shared by all links. Now extra packets are earned, 2 by
+  a heartbeat and 32 by a packet of messages, and hellos pay too. In the test written for it, trouble had multiplied
+  idle traffic by up to 20; the limit is now 3.5. The 300 nodes send 33 packets/s on each link, and 600 were ready
+  in 19 s. The price: bursts at 350 writes/s went from 7.1 to 10.7 ms.
+- *Copies for a gain that did not matter.* At 109 to 124 ms of delay, 8 s of load took 784,000 packets. With the
+  purse, and "late" now meaning an eighth of the round trip, it takes 193,000.
+- *The start of jitter looked like a queue*, and cut the budget to its floor just when it was needed; it took over
+  a second to recover. A queue keeps order, so reordering now restores the budget at once.
+
+## Limits
+
+A loaded node may still multiply its packets many times over, up to 80,000 extra a second. Where loss comes from a
+shared switch that the load has overrun, that makes it worse, and a node cannot tell that case from a slow, lossy link.

@@ -1,0 +1,62 @@
+# Relaying round a bad link
+
+A leader that is cut from some followers usually still reaches someone who reaches them. A spike showed
+that one relay hop keeps such a leader in place, but needed 150 ms to notice the cut
+([research/three-bets.md](research/three-bets.md), bet 2). A client should not wait that long.
+
+## With and without
+
+The worst zone's write p99 in ms, from the first instant of the fault, and wire bytes for each write, at 350
+writes/s in virtual time ([transport.md](transport.md) has the method; the designs are `-bench Faults/no-relay`,
+`no-copies` and `neither`). "Never" means that the zone's writes did not complete. The real system without
+relays forwards requests through other members, which this model leaves out.
+
+| Fault | Shipped | No relay | Relay, no copies | Neither |
+| --- | --- | --- | --- | --- |
+| healthy | 4.1 (5 kB) | 4.1 (5 kB) | 4.1 (5 kB) | 4.1 (5 kB) |
+| one-way | 5.2 (9 kB) | never | 5.2 (6 kB) | never |
+| bridge | 6.2 (11 kB) | never | 6.2 (7 kB) | never |
+| star | 8.2 (15 kB) | never | 8.2 (9 kB) | never |
+| flap-300ms | 6.2 (11 kB) | 306 (8 kB) | 6.2 (7 kB) | 303 (8 kB) |
+| slow-one-pair | 6.2 (13 kB) | 22.1 (5 kB) | 6.2 (7 kB) | 22.1 (5 kB) |
+| jitter-124-one-pair | 6.2 (14 kB) | 55.2 (40 kB) | 6.2 (8 kB) | 231 (5 kB) |
+| loss-30-one-zone | 5.2 (9 kB) | 4.1 (14 kB) | 5.2 (6 kB) | 14.7 (6 kB) |
+| loss-30-all | 4.1 (27 kB) | 4.1 (25 kB) | 16.6 (18 kB) | 21.2 (8 kB) |
+| bursts-30-all | 10.7 (76 kB) | 9.9 (56 kB) | 20.4 (18 kB) | 59.2 (8 kB) |
+| jitter-124 | 80.4 (71 kB) | 66.4 (59 kB) | 375 (6 kB) | 369 (5 kB) |
+
+Relays win wherever *some* links are bad. Where all are equally bad they win nothing and cost a little.
+
+## Decisions
+
+**Do not wait for detection.** A packet that is unanswered after about 6 ms is resent directly and through three
+relays at once, and asks for its acknowledgement to come back the same way. That both delivers the message
+and measures the paths. An idle pair has only its heartbeats: the longest gap after a sudden cut was 121 ms
+over six seeds.
+
+**Measure paths end to end.** The alternative was to gossip each link's state and add up hops. That needs fresh
+news from a third node, and misses a relay that is itself overloaded. A path's delay is arrival by the peer's
+clock less departure by ours. The clocks' offset is the same for all paths, so they compare without it.
+
+**A relay must win a real race.** A busy host makes the direct link *look* slow next to an old measurement of a
+relay, and relaying would make it busier. So the direct link counts as slow only when a packet sent after one
+of its own, by another path, arrives first. A link with a round trip over 4 ms is raced once a second.
+
+**After a fault, keep two paths** until the direct link has been clean for some seconds. That is why flapping
+costs no more than a steady cut. The price is up to 70% more bytes during a cut (copies against none, above).
+
+**Always send one copy directly**, if that link works at all. With delay flapping every 500 ms, both copies
+would sometimes follow relays measured in the quick phase: 105 ms at p99, against 84 ms, the best possible.
+
+**Count a relay's two hops.** Choosing copies by risk alone sent many through relays that were as lossy as the
+direct link: 110 packets a write at 30% loss everywhere, against 78 now, for no better latency.
+
+**Security.** A relay gets the end-to-end sealed packet inside an envelope sealed for itself. It passes on only the
+sender's own packets, once, and only to a neighbour. Handshakes cannot use envelopes: in a ring of one-way links
+every session would wait for another. They carry a MAC under the cluster key, and are passed on at a bounded rate.
+
+## Limits
+
+One hop only. A node with many possible relays tries three at a time, in turn, so finding the only one that works
+can take several resends. A sender that hears nothing cannot tell which direction is cut, and its status says so
+of both.

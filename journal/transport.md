@@ -1,0 +1,109 @@
+# The transport between nodes
+
+TCP was most of the pain on a lossy link: an echo's p99 was 1,404 ms at 30% loss, against 8.5 ms for
+UDP with resends ([research/transport.md](research/transport.md)). So `internal/link` is a message layer of our
+own over UDP. This page covers its base; [relay.md](relay.md), [extra-copies.md](extra-copies.md) and
+[packet-size.md](packet-size.md) cover what it does about faults.
+
+## How it is measured
+
+    go test ./internal/link -run '^$' -bench Faults/shipped/350 -benchtime 1x
+
+Five real `Mesh` values run in virtual time, in three zones 1 ms apart, with timers up to 1 ms late.
+A model write goes to the leader, to all followers, back from two of them in log order, and back to its
+origin: four crossings, and no disk. Writes of 100 to 1,100 bytes arrive at random, and count **from the
+first instant of the fault**, for 15 s (6 s at 5,000/s). Write figures are the worst zone's. Bytes are
+all IP bytes of all nodes, heartbeats included. Times are in ms, at 350 writes/s unless stated, from one seed.
+
+| Fault | Message p50 / p99 / p99.9 | Write p50 / p99 / p99.9 | kB and packets a write | Write p99 at 50/s | at 5,000/s |
+| --- | --- | --- | --- | --- | --- |
+| healthy | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 4.1 | 4.6, 13 | 4.1 | 4.1 |
+| loss-30-one-zone | 1.0 / 2.1 / 2.1 | 4.1 / 5.2 / 5.2 | 8.5, 21 | 5.2 | 5.2 |
+| loss-30-from-leader | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 4.1 | 21.9, 46 | 4.1 | 4.1 |
+| loss-5-all | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 4.2 | 14.0, 43 | 4.1 | 4.1 |
+| loss-30-all | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 8.6 | 27.1, 78 | 4.1 | 6.9 |
+| loss-60-all | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 8.2 | 52.6, 145 | 4.1 | 13.3 |
+| bursts-30-all | 1.0 / 4.1 / 9.2 | 5.2 / 10.7 / 14.3 | 75.6, 199 | 14.5 | 11.2 |
+| one-way | 1.0 / 2.1 / 2.1 | 5.2 / 5.2 / 5.2 | 9.3, 22 | 5.2 | 5.2 |
+| bridge | 1.0 / 2.1 / 2.1 | 6.2 / 6.2 / 6.2 | 11.4, 34 | 6.2 | 6.2 |
+| star | 2.1 / 2.1 / 2.1 | 8.2 / 8.2 / 8.2 | 14.8, 44 | 8.2 | 8.2 |
+| flap-300ms | 1.0 / 2.1 / 2.1 | 6.1 / 6.2 / 6.2 | 10.5, 32 | 6.2 | 6.2 |
+| slow-one-pair | 1.0 / 2.1 / 2.1 | 6.2 / 6.2 / 6.2 | 13.4, 39 | 6.2 | 6.2 |
+| slow-all | 10.0 / 10.0 / 10.0 | 40.1 / 40.1 / 40.1 | 4.7, 13 | 40.1 | 40.1 |
+| slow-and-loss-30 | 10.0 / 10.0 / 10.0 | 40.1 / 40.1 / 61.3 | 25.8, 76 | 40.1 | 116 |
+| jitter-20 | 1.5 / 5.8 / 9.3 | 7.5 / 13.4 / 23.4 | 59.5, 160 | 13.9 | 39.1 |
+| jitter-124 | 3.4 / 32.2 / 56.4 | 30.2 / 80.4 / 126 | 71.1, 145 | 62.2 | 316 |
+| jitter-124-one-pair | 1.0 / 2.1 / 2.1 | 6.2 / 6.2 / 6.2 | 13.8, 39 | 6.2 | 6.2 |
+| jitter-124-in-order | 93.7 / 120 / 123 | 382 / 426 / 442 | 11.2, 23 | 410 | 470 |
+| jump-to-290 | 290 / 290 / 290 | 1,160 / 1,160 / 1,160 | 5.2, 14 | 1,160 | 1,160 |
+| jump-and-loss-30 | 290 / 290 / 326 | 1,160 / 1,638 / 1,782 | 25.1, 72 | 1,160 | 5,690 |
+| flapping-delay | 1.0 / 21.0 / 21.0 | 43.4 / 84.1 / 84.1 | 16.7, 48 | 84.1 | 84.1 |
+| duplicates | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 4.1 | 4.6, 13 | 4.1 | 4.1 |
+| over-1200-dropped | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 4.1 | 11.0, 26 | 4.1 | 4.1 |
+| over-600-dropped | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 6.2 | 12.6, 37 | 4.1 | 4.1 |
+| over-300-dropped | 1.0 / 1.0 / 4.1 | 4.1 / 4.1 / 29.1 | 17.8, 86 | 7.1 | 4.2 |
+| over-600-and-loss-30 | 1.0 / 1.0 / 4.2 | 4.1 / 4.1 / 16.4 | 30.2, 106 | 4.1 | 9.8 |
+| 50-mbit-and-loss-30 | 1.1 / 1.8 / 2.5 | 4.4 / 5.7 / 7.9 | 29.4, 86 | 4.9 | 23.6 |
+
+Real processes agree. These are single runs of 15 s faults at 1,600 requests/s, in network namespaces on a
+shared, busy machine, as the worst zone's write p99 with the disk included. None had a failed request or
+an election. (The real follower answers its own client, which saves crossings.)
+
+| Healthy | 30% loss from the leader's zone | 60% loss, all | 30% bursts | One-way | Star | Flap | Over 300 B dropped | 10 ms and 30% loss | 124 ms jitter |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 11.3 | 7.6 | 5.7 | 7.4 | 8.8 | 7.2 | 6.8 | 7.8 | 24.6 | 85.6 |
+
+## Decisions
+
+**Noise, not DTLS.** The research favoured pion/dtls, but it brings goroutines and timers, and the simulator
+needs a pure core. `NNpsk0` from flynn/noise makes the keys; packets are AES-GCM with an explicit number.
+A process counts as met only when it answers a challenge made after the last one was met, so neither a
+recording nor a delayed packet can bring back a dead process. Numbers run on across a change of keys.
+
+**One signal.** The receiver quotes 64-bit words of its replay window, with a few arrival times. Resends,
+loss, delay, packet size and the window are all worked out from that by the sender. A packet is lost only
+once a later one has arrived and it is overdue by the *receiver's* clock, and a late arrival overturns the
+verdict. So a jump in delay is not loss, and a bad way back does not spoil the measurement of the way out.
+
+**Messages are stretches of one line of bytes.** One set of intervals at the receiver then finds every
+duplicate, however a resend was cut up.
+
+**Resend freely only on evidence.** Until a later packet is acknowledged, only the two oldest are resent, as
+probes. New messages keep flowing at up to 36 Mbit/s for 750 ms, since the peer may only have become distant.
+
+**Acknowledgements wait 2 ms** for a ride, and not at all on a troubled link. Waiting 4 or 8 ms saved only
+5% or 7% of the packets at 350 writes/s, and delays the first resend of every fault by as much.
+
+**The window follows delay, never loss** (`go test ./internal/link -run WindowFits -v`, virtual time):
+
+| Link | Offered, MB/s | Delivered | p99 of small messages beside it | Dropped at the queue |
+| --- | --- | --- | --- | --- |
+| Clean | 200 | 186 | 1.0 ms | |
+| 30% loss, Bulk | 50 | all | 1.0 ms | |
+| 290 ms each way | 10 | all | 290 ms | |
+| 50 Mbit/s, 64 KiB queue | 20 | 5.8 | 3.9 ms | 0.0% |
+| The same at 10 ms, Bulk | 20 | 5.7 | 18 ms | 0.0% |
+| 50 Mbit/s and 30% loss | 2 | all | 8.3 ms | 0.0% |
+
+Both ends together spend about 1 µs on a heartbeat, and 0.75 µs on a 400-byte message in a batch,
+before system calls (`-bench Exchange`). Five nodes meet in 7.5 ms of processor time.
+
+## What went wrong
+
+- *Believing any long round trip to be a slower path* dropped 55% of packets at the queue of a narrow, distant
+  link: our own queue passed for its delay. *Never believing it* held a star at 30,000 writes/s to a p99 of
+  365 ms. Now a longer delay is believed if it outlasts a retreat, or is more than our window could cause.
+- *Shrinking after one slow round* looked fine in virtual time. On real, busy hosts the status page showed
+  healthy links worn down to 8 KiB. The test network now has stalling hosts, and it takes two slow rounds.
+- *Small messages shared packets with large ones*, and so lost their cheap copies: 21 ms at p99 on the narrow
+  lossy link, and 9 ms once they had packets of their own.
+- *A peer that had been given up on still got 1 MB/s*, because dropping old messages reopened the window.
+- *Packet 0 was "overtaken" by the zero value of the record.* Every link began its life in trouble, and sent 4.7
+  times the packets. The test that counts an idle pair's packets caught it.
+
+## Limits
+
+- Small messages assume that any link carries 36 Mbit/s, and pass the window up to that rate.
+- Each peer's window is its own. Fairness to TCP, or among peers behind one bottleneck, was not measured.
+- Someone who can record and inject packets cannot be believed, but can delay a handshake by replaying old ones.
+- 290 ms with 30% loss at 5,000 writes/s is too much for the copy budget, and each resend takes 580 ms.
