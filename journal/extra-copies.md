@@ -60,8 +60,8 @@ The quickest round trip hid the queue because copies take several paths, and one
   and jitter, which called for copies, which made more queueing: 800,000 packets/s where heartbeats need 40,000.
   600 nodes never elected a leader. No test had a bottleneck shared by all links. Now extra packets are earned, 2 by
   a heartbeat and 32 by a packet of messages, and hellos pay too. In the test written for it, trouble had multiplied
-  idle traffic by up to 20; the limit is now 3.5. The 300 nodes send 33 packets/s on each link, and 600 were ready
-  in 19 s. The price: bursts at 350 writes/s went from 7.1 to 10.7 ms.
+  idle traffic by up to 20; the limit is now 3.5. The 300 nodes send 33 packets/s on each link, and 600 start
+  (the lab also began to start them in waves; see [lab.md](lab.md)). The price: bursts at 350 writes/s went from 7.1 to 10.7 ms.
 - *Copies for a gain that did not matter.* At 109 to 124 ms of delay, 8 s of load took 784,000 packets. With the
   purse, and "late" now meaning an eighth of the round trip, it takes 193,000.
 - *The start of jitter looked like a queue*, and cut the budget to its floor just when it was needed; it took over

@@ -25,7 +25,8 @@ relays forwards requests through other members, which this model leaves out.
 | bursts-30-all | 10.7 (76 kB) | 9.9 (56 kB) | 20.4 (18 kB) | 59.2 (8 kB) |
 | jitter-124 | 80.4 (71 kB) | 66.4 (59 kB) | 375 (6 kB) | 369 (5 kB) |
 
-Relays win wherever *some* links are bad. Where all are equally bad they win nothing and cost a little.
+Relays win where some links are cut, slow or jittery. Against plain loss copies do as well, and where all links
+are equally bad relays win nothing and cost a little.
 
 ## Decisions
 
@@ -43,7 +44,7 @@ relay, and relaying would make it busier. So the direct link counts as slow only
 of its own, by another path, arrives first. A link with a round trip over 4 ms is raced once a second.
 
 **After a fault, keep two paths** until the direct link has been clean for some seconds. That is why flapping
-costs no more than a steady cut. The price is up to 70% more bytes during a cut (copies against none, above).
+costs no more than a steady cut. The price is up to 80% more bytes during a cut (copies against none, above).
 
 **Always send one copy directly**, if that link works at all. With delay flapping every 500 ms, both copies
 would sometimes follow relays measured in the quick phase: 105 ms at p99, against 84 ms, the best possible.

@@ -90,9 +90,9 @@ before system calls (`-bench Exchange`). Five nodes meet in 7.5 ms of processor 
 
 ## What went wrong
 
-- *Believing any long round trip to be a slower path* dropped 55% of packets at the queue of a narrow, distant
-  link: our own queue passed for its delay. *Never believing it* held a star at 30,000 writes/s to a p99 of
-  365 ms. Now a longer delay is believed if it outlasts a retreat, or is more than our window could cause.
+- *Telling a slower path from a queue.* Believing only a fourfold rise held a star at 30,000 writes/s to a p99 of
+  365 ms. Believing more readily, and growing faster, dropped 55% of packets at the queue of a narrow, distant
+  link. Now a longer delay is believed if it outlasts a retreat, or is more than our window could cause.
 - *Shrinking after one slow round* looked fine in virtual time. On real, busy hosts the status page showed
   healthy links worn down to 8 KiB. The test network now has stalling hosts, and it takes two slow rounds.
 - *Small messages shared packets with large ones*, and so lost their cheap copies: 21 ms at p99 on the narrow
