@@ -1,0 +1,70 @@
+#!/usr/bin/env bash
+# Peak throughput of one five-node group, Holdfast against etcd 3.7, taking turns on
+# this machine. Every run has fresh data, syncs its writes, and has its answers checked.
+# etcd is spared request IDs, which Holdfast's writes all carry.
+#
+#   [RUNS=3] [IN_FLIGHT=512] bench/against-etcd.sh [WORKLOAD.json...]
+#
+# It needs Linux and Go, and no root. Leave the machine otherwise idle, and point TMPDIR
+# at a real disk if /tmp is in memory. Reports are kept in results/against-etcd.
+set -euo pipefail
+root=$(cd "$(dirname "$0")/.." && pwd)
+bin=$root/bench/referee/bin out=$root/results/against-etcd
+(($#)) || set -- "$root"/bench/referee/scenarios/peak/*.json
+
+go -C "$root" build -o "$bin/" ./cmd/holdfast
+go -C "$root/bench/referee" build -o "$bin/" ./cmd/referee ./cmd/etcdnode
+mkdir -p "$out"
+: >"$out/summary"
+
+for workload; do
+  for run in $(seq "${RUNS:-3}"); do
+    for system in holdfast etcd; do
+      "$bin/referee" --system "$system" --direct --closed "${IN_FLIGHT:-512}" --etcd-once=false --seed "$run" \
+        --out "$out/$(basename "$workload" .json).$system.$run.json" "$workload" | tee -a "$out/summary" >&2
+    done
+  done
+done
+
+echo
+echo "$(nproc) cores. Median (least-most) of ${RUNS:-3} runs. CPU is that of all five nodes."
+echo
+awk '
+  # median adds one figure to the line, with its range.
+  function median(row, name, format,    n, i, j, swap, middle) {
+    n = runs[row]
+    for (i = 2; i <= n; i++)
+      for (j = i; j > 1 && sample[row, name, j] < sample[row, name, j - 1]; j--) {
+        swap = sample[row, name, j]; sample[row, name, j] = sample[row, name, j - 1]; sample[row, name, j - 1] = swap
+      }
+    middle = (sample[row, name, int((n + 1) / 2)] + sample[row, name, int(n / 2) + 1]) / 2
+    line = line sprintf(" " format " (" format "-" format ") |", middle, sample[row, name, 1], sample[row, name, n])
+    return middle
+  }
+  function show(workload, server,    row) {
+    row = workload SUBSEP server
+    line = "| " workload " | " server " |"
+    rate[server] = median(row, "ok_per_s", "%.0f")
+    cost[server] = median(row, "cpu_us", "%.0f")
+    median(row, "write_p99_ms", "%.1f")
+    median(row, "failed", "%.4f")
+    print line
+  }
+  /^verdict=/ {
+    for (i = 1; i <= NF; i++) { split($i, pair, "="); field[pair[1]] = pair[2] }
+    field["cpu_us"] = 1000 * field["cpu_s_per_1000"]
+    if (!seen[field["workload"]]++) order[++workloads] = field["workload"]
+    row = field["workload"] SUBSEP field["system"]
+    runs[row]++
+    for (name in field) sample[row, name, runs[row]] = field[name] + 0
+  }
+  END {
+    print "| workload | server | ops/s | CPU us per op | write p99 ms | failed share |"
+    print "| --- | --- | --- | --- | --- | --- |"
+    for (w = 1; w <= workloads; w++) {
+      show(order[w], "holdfast")
+      show(order[w], "etcd")
+      printf "| %s | ratio | %.2f | %.2f | | |\n", order[w], rate["holdfast"] / rate["etcd"], cost["holdfast"] / cost["etcd"]
+    }
+  }
+' "$out/summary"

@@ -1,0 +1,6 @@
+// Package layout holds the source to the shape that docs/design.md describes:
+// imports point down, and the core is pure, so that the simulator can run the
+// code that ships and replay any failure from its seed.
+//
+// It holds only tests.
+package layout
