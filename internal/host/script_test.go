@@ -28,6 +28,7 @@ type stage struct {
 	out      *strings.Builder
 	born     time.Time
 	reported int
+	backup   sim.Image
 	calls    map[string]*sim.Call
 }
 
@@ -89,6 +90,9 @@ func (s *stage) machineVerbs() verbs {
 		"start": plain((*sim.Node).Start), "kill": plain((*sim.Node).Crash),
 		"pause": plain((*sim.Node).Pause), "resume": plain((*sim.Node).Resume),
 		"wipe": plain((*sim.Node).Wipe), "power-off": plain((*sim.Node).PowerOff),
+		"back-up":    plain(func(n *sim.Node) { s.backup = n.Image() }),
+		"roll-back":  plain(func(n *sim.Node) { n.RollBack(s.backup); n.RollBackSeal() }),
+		"retire":     plain(func(n *sim.Node) { n.Do(func(h *host.Host) { h.Retire() }) }),
 		"stop":       plain(func(n *sim.Node) { n.Do((*host.Host).Stop); n.Crash() }),
 		"stall":      disk(func(d *sim.Disk, _ *script.Line) { d.LogStalled = true }),
 		"stall-data": disk(func(d *sim.Disk, _ *script.Line) { d.DataStalled = true }),
@@ -168,13 +172,16 @@ func (s *stage) submit(n *sim.Node, command []string) *sim.Call {
 	command = slices.Clone(command)
 	for i, word := range command {
 		if size := 0; strings.HasPrefix(word, "id:") {
-			date := s.born.UnixMilli()
-			command[i] = fmt.Sprintf("%08x-%04x-7000-8000-%012x", date>>16, date&0xffff, crc32.ChecksumIEEE([]byte(word)))
+			command[i] = requestID(s.born, word)
 		} else if _, err := fmt.Sscanf(word, "bytes:%d", &size); err == nil {
 			command[i] = strings.Repeat("x", size)
 		}
 	}
 	return n.Submit(command...)
+}
+
+func requestID(date time.Time, name string) string {
+	return fmt.Sprintf("%08x-%04x-7000-8000-%012x", date.UnixMilli()>>16, date.UnixMilli()&0xffff, crc32.ChecksumIEEE([]byte(name)))
 }
 
 // gist is a reply's value, or an error's first word.

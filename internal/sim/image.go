@@ -136,6 +136,10 @@ func (n *Node) RollBack(earlier Image) {
 	n.image = earlier.clone()
 }
 
+// RollBackSeal makes a stopped node's seal match its disk, as when the seal is
+// kept on a volume that was rolled back too.
+func (n *Node) RollBackSeal() { n.seal = n.image.mark }
+
 // Wipe crashes the node and empties its disk.
 func (n *Node) Wipe() {
 	n.Crash()

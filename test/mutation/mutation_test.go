@@ -1,0 +1,113 @@
+package mutation
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/lab/mutant"
+)
+
+// packages are those whose tests may catch a mutant.
+var packages = []string{"internal/guard", "internal/replica", "internal/host"}
+
+type rule struct {
+	statement string
+	edits     []mutant.Edit
+}
+
+func readRules(t *testing.T) (root string, rules []rule) {
+	root, err := mutant.Root()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, pkg := range packages {
+		text, err := os.ReadFile(filepath.Join("testdata", path.Base(pkg)+".rules"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for paragraph := range strings.SplitSeq(strings.TrimSpace(string(text)), "\n\n") {
+			if !strings.HasPrefix(paragraph, "#") {
+				rules = append(rules, parseRule(t, strings.Split(paragraph, "\n")))
+			}
+		}
+	}
+	return root, rules
+}
+
+func parseRule(t *testing.T, lines []string) rule {
+	r := rule{statement: lines[0]}
+	for edit := range slices.Chunk(lines[1:], 3) {
+		if len(edit) != 3 || !strings.HasPrefix(edit[1], "- ") || !strings.HasPrefix(edit[2], "+") {
+			t.Fatalf("%q: an edit is a file, a line after -, and a line after +", r.statement)
+		}
+		r.edits = append(r.edits, mutant.Edit{File: "internal/" + edit[0], Old: edit[1][2:], New: strings.TrimSpace(edit[2][1:])})
+	}
+	return r
+}
+
+func TestEveryEditApplies(t *testing.T) {
+	root, rules := readRules(t)
+	for _, r := range rules {
+		if _, err := mutant.Apply(root, r.edits); err != nil {
+			t.Errorf("%s\n%v", r.statement, err)
+		}
+	}
+}
+
+func TestEveryRuleIsMissed(t *testing.T) {
+	if os.Getenv("HOLDFAST_FULL") != "1" {
+		t.Skip("compiles every mutant; set HOLDFAST_FULL=1")
+	}
+	root, rules := readRules(t)
+	if failed := failures(t, root, nil); failed != nil {
+		t.Fatalf("with no edit at all these fail, so a failure would prove nothing: %v", failed)
+	}
+	for _, r := range rules {
+		t.Run(r.statement, func(t *testing.T) {
+			t.Parallel()
+			if failed := failures(t, root, r.edits); failed == nil {
+				t.Error("no test fails without this rule; stage a case that needs it")
+			} else {
+				t.Log("caught by", strings.Join(failed, ", "))
+			}
+		})
+	}
+}
+
+var failedTest = regexp.MustCompile(`--- FAIL: (\S+)`)
+
+// failures returns the tests that fail in the first package that has any. It
+// starts with the edited package, which is the likeliest.
+func failures(t *testing.T, root string, edits []mutant.Edit) (failed []string) {
+	first := 0
+	if len(edits) > 0 {
+		first = slices.Index(packages, path.Dir(edits[0].File))
+	}
+	for _, pkg := range slices.Concat(packages[first:], packages[:first]) {
+		binary := filepath.Join(t.TempDir(), "mutant.test")
+		if err := mutant.BuildTest(t.Context(), root, edits, "./"+pkg, binary); err != nil {
+			t.Fatal(err)
+		}
+		command := exec.CommandContext(t.Context(), binary, "-test.timeout=2m")
+		command.Dir = filepath.Join(root, pkg)
+		out, err := command.CombinedOutput()
+		for _, match := range failedTest.FindAllSubmatch(out, -1) {
+			failed = append(failed, string(match[1]))
+		}
+		switch {
+		case failed != nil:
+			return failed
+		case err != nil:
+			// A time-out or a lack of memory says nothing about the rule.
+			t.Fatal(errors.Join(err, errors.New(string(out))))
+		}
+	}
+	return nil
+}
