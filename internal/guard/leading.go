@@ -13,6 +13,7 @@ type leadership struct {
 	term     uint64 // zero when not leading
 	tickedAt time.Duration
 	strain   time.Duration // recent time without sound paths to a majority
+	strained bool
 	handover handover
 
 	strikes     int
@@ -29,6 +30,9 @@ type handover struct {
 // ReasonOperator is the reason for a handover that nothing but an operator
 // calls for. Unlike the others, it is called off if the heir cannot catch up.
 const ReasonOperator = "operator"
+
+// maxStrikes is how often the penalty for failing as leader may double.
+const maxStrikes = 2
 
 func (l *leadership) begin(term uint64, awake time.Duration) {
 	*l = leadership{term: term, tickedAt: awake, strikes: l.strikes, sitOutUntil: l.sitOutUntil}
@@ -97,21 +101,34 @@ func (g *Group) OutOfSpace() bool {
 	return g.node.diskFull || !g.majority(func(m *member) bool { return !m.heard.DiskFull })
 }
 
-// checkPaths hands over when paths to a majority have been beyond the timeout
-// for a good share of the recent past. One blip drains away before it counts.
+// checkPaths hands over when paths to a majority are beyond the timeout for long,
+// or again and again. A leader whose majority is connected is never strained, and
+// one blip drains away before it counts.
 func (g *Group) checkPaths() {
 	l, timing := &g.lead, g.node.Timing
-	elapsed := g.node.awake - l.tickedAt
-	l.tickedAt = g.node.awake
-	if g.majority((*member).Sound) {
-		l.strain = max(0, l.strain-elapsed/4)
+	elapsed, wasStrained := g.node.awake-l.tickedAt, l.strained
+	l.tickedAt, l.strained = g.node.awake, !g.majority(g.keepsPace)
+	switch {
+	case !l.strained:
+		l.strain = max(0, l.strain-elapsed/16)
+	case !wasStrained:
+		l.strain += timing.Cap / 2
+	default:
+		l.strain = min(l.strain+elapsed, 2*timing.Cap)
+	}
+	if l.strain < timing.Cap {
 		return
 	}
-	l.strain = min(l.strain+elapsed, timing.Cap)
-	if heir := g.bestHeir(); l.strain == timing.Cap && heir != nil && heir.Steady {
-		g.HandOver(heir.ID, "poor-paths", "round trips or gaps keep passing the timeout: "+
-			g.describe((*member).Sound, func(m *member) time.Duration { return max(m.roundTrip, m.Silence()) }))
+	if heir := g.bestHeir(); heir != nil && heir.Steady {
+		l.strikes, l.sitOutUntil = maxStrikes, g.node.awake // the heir's election may be slow
+		g.HandOver(heir.ID, "poor-paths", "round trips or gaps keep passing the timeout: "+g.describe(g.keepsPace,
+			func(m *member) time.Duration { return max(m.roundTrip, m.Silence(), g.raft.Stuck(m.ID)) }))
 	}
+}
+
+// keepsPace reports whether both beats and entries reach m within the timeout.
+func (g *Group) keepsPace(m *member) bool {
+	return m.Sound() && (g.raft.Stuck(m.ID) < g.node.Timing.Slow || !g.diskSound(m))
 }
 
 // bestHeir returns the voter that should lead next, or nil if none could.
@@ -177,7 +194,7 @@ func (g *Group) fail(reason, evidence string) {
 	if awake > l.sitOutUntil+30*timing.Cap {
 		l.strikes = 0
 	}
-	l.sitOutUntil = awake + timing.Cap<<min(l.strikes, 2)
+	l.sitOutUntil = awake + timing.Cap<<min(l.strikes, maxStrikes)
 	l.strikes++
 	g.resign(reason, evidence)
 }

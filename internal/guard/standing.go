@@ -112,6 +112,9 @@ func (g *Group) Notes(send func(to cluster.NodeID, n Note)) {
 	}
 }
 
+// LastOf is the end of a member's log, as of its latest standing.
+func (g *Group) LastOf(id cluster.NodeID) Position { return g.member(id).Last }
+
 // Receive takes a note from another member.
 func (g *Group) Receive(from cluster.NodeID, n Note) {
 	m := g.member(from)

@@ -173,7 +173,7 @@ func (h *Host) tick() {
 		g.touch().tick()
 	}
 	h.tickDirectory()
-	h.origin.review = true
+	h.origin.review, h.origin.hedges = true, maxHedges
 }
 
 // Flush ends a turn. It emits the packets to send, each valid only during the

@@ -21,7 +21,8 @@ const Deadline = 2850 * time.Millisecond
 const (
 	maxHeld      = 1 << 15
 	maxHeldBytes = 128 << 20
-	maxCopies    = 8  // unanswered, of one request
+	maxHedges    = 16 // extra copies of overdue requests, in one beat
+	maxCopies    = 12 // unanswered, of one request
 	maxWaiters   = 16 // attempts joined to one request
 )
 
@@ -55,6 +56,7 @@ type origin struct {
 	byID       map[onceKey]*request
 	queue      []*request // in order of arrival, with some that are done
 	bytes      int
+	hedges     int  // extra copies that may yet be sent in this beat
 	review     bool // something has changed that held requests may be waiting for
 
 	shunned map[cluster.NodeID]time.Duration // nodes of other groups that did not answer, and until when
@@ -167,8 +169,20 @@ func (h *Host) pursueInside(r *request, g *group) {
 	}
 	// Links resend for themselves, so this is for a path that has died, and
 	// must be slow enough not to add to an overload.
-	hop := g.Guard.Way(r.choice).Hop
-	h.sendCopy(r, hop, min(timing.Timeout+3*h.node.Peer(hop).RoundTrip(), timing.Cap))
+	first := g.Guard.Way(r.choice).Hop
+	patience := min(timing.Timeout+3*h.node.Peer(first).RoundTrip(), timing.Cap)
+	overdue := r.choice > 0 && len(r.open) > 0
+	h.sendCopy(r, first, patience)
+	// Heartbeats do not show which way passes requests, and on slow links there is
+	// no time to try them in turn. So a few overdue requests take all at once.
+	for choice := r.choice + 1; overdue && r.waiter != nil && h.origin.hedges > 0; choice++ {
+		hop := g.Guard.Way(choice).Hop
+		if hop == first {
+			break
+		}
+		h.origin.hedges--
+		h.sendCopy(r, hop, patience)
+	}
 }
 
 // pursueOutside hands a request to a member of its group, in this zone if it can.

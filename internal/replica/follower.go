@@ -67,6 +67,11 @@ func (r *Replica) follow(leader cluster.NodeID, term uint64) {
 }
 
 func (r *Replica) takeAppend(m *raftpb.Message) {
+	// Raft ignores the whole of an append that begins below its commit index, so
+	// a resent one would leave a gap where its new entries should be.
+	for m.GetIndex() < r.commit && len(m.Entries) > 0 {
+		m.Index, m.LogTerm, m.Entries = m.Entries[0].Index, m.Entries[0].Term, m.Entries[1:]
+	}
 	r.stream.joined = r.stream.joined || r.log.holds(Position{Term: m.GetLogTerm(), Index: m.GetIndex()})
 	r.step(m)
 	r.drain()

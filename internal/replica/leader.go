@@ -12,6 +12,9 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 )
 
+// progressBytes is the least that a follower that lags must take to show progress.
+const progressBytes = 64 << 10
+
 // follower is what a leader tracks about a member, beyond Raft's own progress.
 type follower struct {
 	id cluster.NodeID
@@ -24,6 +27,8 @@ type follower struct {
 	pokeWanted              bool
 
 	progressAt time.Duration // when it last took entries, or had none to take
+	goal       uint64        // the end of the log at its last progress
+	taken      int           // bytes acknowledged since
 	nudgeAt    time.Duration
 	cutOff     bool
 
@@ -55,6 +60,17 @@ func (r *Replica) trackFollowers() {
 			f := &follower{id: id}
 			r.followers = append(r.followers, f)
 			r.progressed(f)
+		}
+	}
+}
+
+// skipProbes saves a new leader the round trip in which Raft would find where
+// each follower's log ends, if the follower has said so already. It credits only
+// what is committed, which no leader will replace and no count depends on.
+func (r *Replica) skipProbes() {
+	for _, f := range r.followers {
+		if last := r.Guard.LastOf(f.id); last.Index > 0 && r.log.holds(last) {
+			r.creditUpTo(f, min(last.Index, r.commit))
 		}
 	}
 }
@@ -140,8 +156,7 @@ func (r *Replica) receiveAck(from cluster.NodeID, m *raftpb.Message) {
 	}
 	f.commitAcked = max(f.commitAcked, m.GetCommit())
 	if m.GetIndex() > f.acked {
-		f.acked = m.GetIndex()
-		r.progressed(f)
+		r.advance(f, m.GetIndex())
 	}
 	r.credit(f)
 }
@@ -171,6 +186,10 @@ func (r *Replica) credit(f *follower) {
 	if !r.Guard.Counts(f.id) {
 		index = min(index, r.commit)
 	}
+	r.creditUpTo(f, index)
+}
+
+func (r *Replica) creditUpTo(f *follower, index uint64) {
 	f.match = max(f.match, index)
 	r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(f.id)), Term: new(r.ballot.Term), Index: new(index)})
 }
@@ -183,8 +202,22 @@ func (r *Replica) creditHeldAcks() {
 	}
 }
 
+// advance takes a higher acknowledgement. A trickle is not progress: a follower
+// must take all that it lacked the last time, or else as much as only a link that
+// is busy, and not broken, would carry.
+func (r *Replica) advance(f *follower, index uint64) {
+	for i := max(f.acked, r.log.base.Index); i < index && index < f.goal && f.taken < progressBytes; i++ {
+		f.taken += sizeOf(r.log.entries[i-r.log.base.Index])
+	}
+	f.acked = index
+	r.postponeNudge(f)
+	if index >= f.goal || f.taken >= progressBytes {
+		r.progressed(f)
+	}
+}
+
 func (r *Replica) progressed(f *follower) {
-	f.progressAt = r.node.Awake()
+	f.progressAt, f.goal, f.taken = r.node.Awake(), r.log.last().Index, 0
 	r.postponeNudge(f)
 }
 

@@ -61,7 +61,7 @@ func (r *Replica) persist(ready *raft.Ready) {
 	if len(ready.Entries) > 0 {
 		r.save(Write{Prev: r.log.append(ready.Entries), Entries: ready.Entries})
 		r.holders.watch(ready.Entries, r.node.Self)
-	} else if changed || r.log.commitsChange(r.savedCommit, r.commit) {
+	} else if changed {
 		r.save(Write{})
 	}
 }
@@ -83,6 +83,7 @@ func (r *Replica) becomes(state raft.StateType) {
 		r.firstOwn = r.log.last().Index
 		r.trackFollowers()
 		r.Guard.Elected()
+		r.skipProbes()
 	case raft.StateFollower:
 		r.Guard.Deposed()
 	}
