@@ -71,3 +71,7 @@ The quickest round trip hid the queue because copies take several paths, and one
 
 A loaded node may still multiply its packets many times over, up to 80,000 extra a second. Where loss comes from a
 shared switch that the load has overrun, that makes it worse, and a node cannot tell that case from a slow, lossy link.
+
+One 30 s run of `holdfast lab run full-layout` (600 processes, 40,000 requests/s, one proxy), on a machine busy with
+other work, collapsed: 939 requests/s, 158 leader changes, and 91% of packets late at the proxy, though no wrong
+answer. The machine was far short of processors, and the run does not show how much the copies added.
