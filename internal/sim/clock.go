@@ -7,10 +7,11 @@ var birth = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // clock is one machine's clocks.
 type clock struct {
-	reading time.Duration // of the monotonic clock
-	since   time.Duration // the true time of that reading
-	rate    float64
-	frozen  bool
+	reading  time.Duration // of the monotonic clock
+	since    time.Duration // the true time of that reading
+	rate     float64
+	frozen   bool
+	thawedAt time.Duration
 
 	wrongBy             time.Duration // the wall clock's error
 	wasWrong, wasBehind bool
@@ -29,6 +30,9 @@ func (k *clock) when(reading time.Duration) time.Duration {
 }
 
 func (k *clock) set(now time.Duration, rate float64, frozen bool) {
+	if k.frozen {
+		k.thawedAt = now
+	}
 	k.reading, k.since, k.rate, k.frozen = k.monotonic(now), now, rate, frozen
 }
 

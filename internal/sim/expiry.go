@@ -11,29 +11,32 @@ import (
 // clockLag is how far a group's clock may be behind true time just now, and so
 // how early a key that is set now may expire.
 //
-// A leader that hears a majority of right clocks is not misled by the others. If
-// it hears only a bare majority and one of them is behind, it cannot tell which
-// is wrong, and must not run ahead: there is then no bound.
+// A leader that hears a majority of right clocks is not misled by the others.
+// Without them it cannot tell a clock that is behind, or its own that has just
+// thawed, from one that is ahead. It must not run ahead, so there is no bound.
 func (c *Cluster) clockLag(g cluster.GroupID) time.Duration {
-	if !slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.clock.wasWrong }) {
-		return 50 * time.Millisecond
-	}
+	misleading := slices.ContainsFunc(c.nodes, func(n *Node) bool {
+		return n.clock.wasBehind || n.clock.frozen || c.now < n.clock.thawedAt+time.Second
+	})
 	leader, members, right := c.Leader(g), c.Members(g), 0
 	for _, id := range members.Voters {
-		if n := c.Node(id); leader != nil && !n.clock.wasBehind && leader.hears(n) {
+		if n := c.Node(id); leader != nil && !n.clock.wasBehind && leader.hearsWell(n) {
 			right++
 		}
 	}
-	if right < members.Quorum() && slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.clock.wasBehind }) {
+	switch {
+	case misleading && right < members.Quorum():
 		return c.now
+	case slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.clock.wasWrong }):
+		return time.Second // a leader whose own clock is wrong goes by heartbeats, which may be old
 	}
-	return time.Second // a leader whose own clock is wrong goes by heartbeats, which may be old
+	return 50 * time.Millisecond
 }
 
-func (n *Node) hears(other *Node) bool {
+func (n *Node) hearsWell(other *Node) bool {
 	for _, p := range n.process.host.Peers() {
 		if p.Node == other.Name {
-			return p.TwoWay
+			return p.TwoWay && other.Running() && !other.Paused() && n.cluster.Link(other.ID, n.ID) == Healthy
 		}
 	}
 	return n == other

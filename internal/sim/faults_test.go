@@ -395,8 +395,8 @@ func (f *faults) changeMembers(n *Node) {
 		change.Kind = replica.Promote // which changes nothing
 	}
 	leader.Do(func(h *host.Host) {
-			_, err := h.Change(g, change)
-			leader.tracef("g%d is asked for change %+v: error %v", g, change, err)
+		_, err := h.Change(g, change)
+		leader.tracef("g%d is asked for change %+v: error %v", g, change, err)
 	})
 	if act := f.act; f.chance(0.9) {
 		f.After(f.upTo(pick(f.random, 5*time.Millisecond, 300*time.Millisecond)), func() {

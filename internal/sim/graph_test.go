@@ -119,7 +119,7 @@ func runGraph(c *Cluster, g graph) {
 	})
 	if connected := g.inMajorities(c); connected != nil {
 		c.Run(SettleWithin)
-		expectService(c, 0, connected, time.Second)
+		c.ExpectServed(0, watchMajority(c, 0, connected, time.Second))
 	} else {
 		c.Run(AnswerWithin)
 	}
@@ -131,21 +131,5 @@ func runGraph(c *Cluster, g graph) {
 	clients.Audit()
 	if g.leaderKeepsMajority() {
 		c.ExpectToLead(0, leader, term)
-	}
-}
-
-// expectService checks promise 5 from its tenth second, for the given time: a
-// write at any of the nodes commits, and a leader among them does not change.
-func expectService(c *Cluster, g cluster.GroupID, nodes []*Node, span time.Duration) {
-	var leader *Node
-	var term uint64
-	for end := c.Now() + span; c.Now() < end && c.Err() == nil; c.Run(c.about(400 * time.Millisecond)) {
-		if n := c.Leader(g); leader == nil && slices.Contains(nodes, n) {
-			leader, term = n, n.Leads(g)
-		}
-		c.ExpectWrites(g, nodes, c.random.IntN(3000))
-	}
-	if leader != nil {
-		c.ExpectToLead(g, leader, term)
 	}
 }

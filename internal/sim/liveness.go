@@ -12,15 +12,21 @@ import (
 // SettleWithin is how long a connected majority may take to have a leader.
 const SettleWithin = 10 * time.Second
 
-// ExpectWrites sends a write of the given size to each of the nodes, and makes it
-// a violation unless all are committed and answered.
-func (c *Cluster) ExpectWrites(g cluster.GroupID, nodes []*Node, size int) {
+// Probe sends each of the nodes a write, which may be larger than a packet.
+func (c *Cluster) Probe(g cluster.GroupID, nodes []*Node) (calls []*Call) {
 	for _, n := range nodes {
-		call := n.Submit("SET", c.Tag(g)+"probe", strings.Repeat("x", size))
-		call.Done = func() {
-			if !call.Served() {
-				c.Failf("group %d has a connected majority, yet a write at %s got %q\n%s", g, n.Name, call.Reply, c.Describe(g))
-			}
+		calls = append(calls, n.Submit("SET", c.Tag(g)+"probe", strings.Repeat("x", c.random.IntN(3000))))
+	}
+	return calls
+}
+
+// ExpectServed runs until the calls have ended, and makes it a violation unless
+// all were served.
+func (c *Cluster) ExpectServed(g cluster.GroupID, calls []*Call) {
+	for _, call := range calls {
+		if c.RunUntil(AnswerWithin, func() bool { return call.Ended }); !call.Served() {
+			c.Failf("group %d has a connected majority, yet a write at %s at %.4f s got %q\n%s",
+				g, call.Node.Name, call.BeganAt.Seconds(), call.Reply, c.Describe(g))
 		}
 	}
 }

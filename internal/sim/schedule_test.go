@@ -5,19 +5,22 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 )
 
-func TestSchedules(t *testing.T) { sweep(t, 10_000, 40, runSchedule) }
+func TestSchedules(t *testing.T) {
+	var late lateFalls
+	sweep(t, 10_000, 40, func(seed int, trace io.Writer) error { return runSchedule(seed, trace, &late) })
+	late.check(t)
+}
 
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range 3 {
 		var first, second bytes.Buffer
-		_, _ = runSchedule(seed, &first), runSchedule(seed, &second)
+		_, _ = runSchedule(seed, &first, new(lateFalls)), runSchedule(seed, &second, new(lateFalls))
 		if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) {
 			t.Errorf("seed %d gave two different traces, of %d and %d bytes", seed, first.Len(), second.Len())
 		}
@@ -42,7 +45,7 @@ func scheduleOptions(seed uint64) Options {
 // runSchedule has four acts, all under load: faults that spare a leader's
 // majority (in some runs), faults that spare nothing, faults that spare some
 // majority, and none.
-func runSchedule(seed int, trace io.Writer) error {
+func runSchedule(seed int, trace io.Writer, late *lateFalls) error {
 	o := scheduleOptions(uint64(seed))
 	o.Trace = trace
 	c := New(o)
@@ -58,23 +61,24 @@ func runSchedule(seed int, trace io.Writer) error {
 	c.Tracef("anything may fail")
 	faults.begin(nil)
 	c.Run(c.about(10 * time.Second))
-	if c.chance(0.7) {
-		keepMajority(c, faults)
+	g := faults.anyGroup()
+	if spared := chooseMajority(c, g); spared != nil && c.chance(0.7) {
+		faults.begin(spared)
+		late.expectPromise(c, g, spared, 2*time.Second)
 	}
 
 	c.Tracef("everything heals")
 	faults.end()
 	c.ExpectRecovery(SettleWithin)
-	for g := range o.Groups {
-		c.ExpectWrites(cluster.GroupID(g), votersAmong(c, cluster.GroupID(g), c.nodes), 1)
+	for g := range cluster.GroupID(o.Groups) {
+		c.ExpectServed(g, c.Probe(g, voters(c, g)))
 	}
-	c.Run(100 * time.Millisecond)
 	clients.Audit()
 	return c.Err()
 }
 
-func votersAmong(c *Cluster, g cluster.GroupID, nodes []*Node) []*Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !c.Members(g).IsVoter(n.ID) })
+func voters(c *Cluster, g cluster.GroupID) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *Node) bool { return !c.Members(g).IsVoter(n.ID) })
 }
 
 // chooseMajority adds random voters that can be trusted to the given nodes, until
@@ -110,45 +114,4 @@ func keepLeader(c *Cluster, faults *faults) {
 	faults.begin(chooseMajority(c, 0, leader))
 	c.Run(c.about(6 * time.Second))
 	c.ExpectToLead(0, leader, term)
-}
-
-// settle gives a majority its ten seconds. They do not run while a restarted
-// replica waits for a longer log that is outside the majority, since there safety
-// comes first. It returns false if that wait does not end.
-func settle(c *Cluster, g cluster.GroupID, spared []*Node) bool {
-	waitsForOutsider := func(n *Node) bool {
-		s, _ := n.Status(g)
-		return slices.ContainsFunc(c.nodes, func(other *Node) bool {
-			return !slices.Contains(spared, other) && strings.HasPrefix(s.Waiting, "waits for "+other.Name+", which has the longest log")
-		})
-	}
-	giveUp := c.Now() + 2*SettleWithin
-	for end := c.Now() + SettleWithin; c.Now() < end && c.Err() == nil; c.Run(100 * time.Millisecond) {
-		if slices.ContainsFunc(spared, waitsForOutsider) {
-			end = c.Now() + SettleWithin
-		}
-		if end > giveUp {
-			return false
-		}
-	}
-	return true
-}
-
-// keepMajority checks promise 5 for one group.
-func keepMajority(c *Cluster, faults *faults) {
-	g := cluster.GroupID(c.random.IntN(c.Config.Groups))
-	spared := chooseMajority(c, g)
-	if spared == nil {
-		return
-	}
-	members := c.Members(g)
-	faults.begin(spared)
-	if !settle(c, g, spared) {
-		return
-	}
-	if c.Members(g).Index != members.Index {
-		return // a change that was under way has made them some other set's majority
-	}
-	expectService(c, g, spared, 2*time.Second)
-	c.Run(AnswerWithin)
 }
