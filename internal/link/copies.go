@@ -91,7 +91,7 @@ const (
 
 // affordable returns how many copies of a packet the spare budget allows.
 func (p *peer) affordable(now time.Duration, wanted, cost int) int {
-	if p.silence(now) > benefitOfDoubt {
+	if p.silence(now) > benefitOfDoubt || p.mesh.strain.high() {
 		return 1
 	}
 	covered := 1 + int(max(0, p.window.spare.level/float64(2*cost)))
@@ -113,7 +113,8 @@ func (p *peer) choosePaths(now time.Duration, paths []*path, out *outgoing, cost
 	if (out.direct || out.wide) && !slices.Contains(paths, r.direct) {
 		paths = append(paths, r.direct)
 	}
-	if out.wide {
+	// A strained node looks for other paths only when it has none.
+	if out.wide && (!p.mesh.strain.high() || p.silent(now) || r.best.loss.share() > 0.5) {
 		paths = r.widen(paths, (*path).open)
 	}
 	if p.silent(now) && !out.bulk {
@@ -121,13 +122,28 @@ func (p *peer) choosePaths(now time.Duration, paths []*path, out *outgoing, cost
 			paths = append(paths, r.direct)
 		}
 	}
-	return p.mesh.purse.buy(paths, out.bundle == nil && out.copies < maxCopies && !p.silent(now))
+	paths = p.mesh.purse.buy(paths, out.bundle == nil && out.copies < maxCopies && !p.silent(now))
+	// This copy goes even on credit: a leader must be safe on a slow direct link,
+	// whatever becomes of the quicker relay that has been outrunning it.
+	if out.direct && !slices.Contains(paths, r.direct) {
+		p.mesh.purse.spend(1)
+		paths = append(paths, r.direct)
+	}
+	return paths
 }
 
 func (p *peer) sendCopies(now time.Duration, out *outgoing) {
 	var space [maxCopies + scatterWidth + 1]*path
 	cost := len(out.plain) + sealOverhead + packetCost
 	paths := p.choosePaths(now, space[:0], out, cost)
+	if out.bundle != nil {
+		// A packet that may well be lost needs a quick verdict. One with all
+		// its copies can leave its acknowledgement to wait for a ride.
+		if exposed := len(paths) < len(p.routes.plan) || len(paths) >= maxCopies; exposed && !p.mesh.strain.high() {
+			out.plain[0] |= flagUrgent
+		}
+		out.bundle.urgent = out.plain[0]&flagUrgent != 0
+	}
 	// The direct copies leave first, so that a relayed one which arrives before
 	// them has truly outrun them.
 	for _, direct := range [...]bool{true, false} {

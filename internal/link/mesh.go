@@ -75,7 +75,8 @@ type Mesh struct {
 	active     []*peer                  // those with work to do or a timer running
 	ready      []readyPacket
 
-	purse purse
+	purse  purse
+	strain strain
 	// These bound what recorded handshakes can make this node do.
 	handshakes, passedHandshakes budget
 	rejected                     uint64
@@ -101,6 +102,7 @@ func New(cfg Config, h Handler, now time.Duration) *Mesh {
 		peers:            map[cluster.NodeID]*peer{},
 		handshakes:       newBudget(now, 1000, 200),
 		passedHandshakes: newBudget(now, 5000, 1000),
+		strain:           strain{lastAt: now, dueAt: never},
 		purse:            newPurse(now),
 		plain:            make([]byte, 0, maxPacket),
 		sealed:           make([]byte, 0, maxPacket),
@@ -213,6 +215,7 @@ func (m *Mesh) post(to cluster.NodeID, packet []byte) {
 func (m *Mesh) Flush(now time.Duration, emit func(to cluster.NodeID, packet []byte)) (next time.Duration) {
 	m.emit, next = emit, now+time.Minute
 	m.purse.refill(now)
+	m.strain.noteTurn(now)
 	stillActive := m.active[:0]
 	for _, p := range m.active {
 		if p.wakeAt <= now {
@@ -229,5 +232,6 @@ func (m *Mesh) Flush(now time.Duration, emit func(to cluster.NodeID, packet []by
 	}
 	clear(m.ready)
 	m.ready, m.emit = m.ready[:0], nil
-	return max(next, now)
+	m.strain.dueAt = max(next, now)
+	return m.strain.dueAt
 }

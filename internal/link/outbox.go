@@ -51,6 +51,7 @@ type bundle struct {
 	sentAt time.Duration
 	number uint64 // of the first copy
 	size   int
+	urgent bool // its acknowledgement will not be delayed
 	acked  bool
 }
 

@@ -15,9 +15,10 @@ const (
 	// benefitOfDoubt is how long a silent peer may only have become distant.
 	// Until then new Data still flows from the allowance.
 	benefitOfDoubt = 750 * time.Millisecond
-	// Once in so many periods a heartbeat is padded to full size, an idle pair
-	// in trouble tries the relays, and a slow link is raced against them.
+	// Once in so many periods a heartbeat is padded to full size, a busy or idle
+	// pair in trouble tries the relays, and a slow link is raced against them.
 	padEvery  = 8
+	busyEvery = 4
 	idleEvery = 8
 	raceEvery = 32
 	slowLink  = 4 * time.Millisecond
@@ -75,7 +76,7 @@ func (p *peer) resendAt() time.Duration {
 	if b.number < p.ledger.passed {
 		return b.sentAt + timeout
 	}
-	if p.routes.calm {
+	if !b.urgent {
 		timeout += ackDelay + time.Millisecond // timers fire up to a millisecond late
 	}
 	backoff := min(p.silence(p.probedAt)/4, maxProbeInterval)
@@ -155,7 +156,7 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 	} else if large {
 		out.copies = p.routes.modest
 	}
-	if !p.routes.calm || p.outbox.inFlight > p.window.limit()/2 {
+	if p.outbox.inFlight > p.window.limit()/2 {
 		out.plain[0] |= flagUrgent
 	}
 	if slices.ContainsFunc(out.bundle.pieces, func(piece piece) bool { return piece.sends > 0 }) {
@@ -163,7 +164,7 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 	}
 	if probe {
 		out.plain[0] |= flagUrgent | flagResent | flagProbe
-		out.wide = true
+		out.direct, out.wide = true, true
 	}
 }
 
@@ -189,13 +190,13 @@ func (p *peer) addBeat(now time.Duration, out *outgoing, space int) {
 func (p *peer) survey(now time.Duration, out *outgoing, space int) {
 	p.surveyedAt = now
 	p.surveys++
+	out.direct = true
 	unanswered := p.silent(now) || p.probedAt > p.waitingSince
 	switch {
 	case unanswered:
 		out.wide = true
 	case !p.routes.calm:
-		out.direct = true
-		out.wide = out.wide || now-p.busyAt < memory || p.surveys%idleEvery == 1
+		out.wide = out.wide || p.surveys%idleEvery == 1 || p.surveys%busyEvery == 1 && now-p.busyAt < memory
 	case p.surveys%raceEvery == 1 && p.window.sampled && p.window.base() > slowLink:
 		out.wide = true
 	}
