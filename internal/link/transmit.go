@@ -161,6 +161,7 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 	}
 	if slices.ContainsFunc(out.bundle.pieces, func(piece piece) bool { return piece.sends > 0 }) {
 		out.plain[0] |= flagUrgent | flagResent
+		out.direct = !out.bulk && !p.mesh.strain.high() // the relay may be what lost it
 	}
 	if probe {
 		out.plain[0] |= flagUrgent | flagResent | flagProbe
