@@ -162,14 +162,3 @@ func (n *Node) Damage() {
 		}
 	}
 }
-
-// Vouch gives an operator's word that a stopped node's disk has lost nothing.
-func (n *Node) Vouch() {
-	n.tracef("is vouched for")
-	n.seal = mark{}
-	n.recover()
-	for g := range n.image.groups {
-		s := &n.image.groups[g]
-		s.ballot.Suspect = s.data.applied.Index == 0
-	}
-}

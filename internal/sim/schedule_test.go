@@ -51,7 +51,7 @@ func runSchedule(seed int, trace io.Writer, late *lateFalls) error {
 	c := New(o)
 	c.Tracef("%+v", scheduleOptions(uint64(seed)))
 	faults := newFaults(c)
-	clients := c.StartClients(pick(c.random, 20*time.Millisecond, 100*time.Millisecond))
+	clients := c.StartClients(clientGap(c))
 	if c.chance(0.3) {
 		keepLeader(c, faults)
 	} else if c.chance(0.9) {
@@ -114,4 +114,22 @@ func keepLeader(c *Cluster, faults *faults) {
 	faults.begin(chooseMajority(c, 0, leader))
 	c.Run(c.about(6 * time.Second))
 	c.ExpectToLead(0, leader, term)
+}
+
+func clientGap(c *Cluster) time.Duration {
+	return pick(c.random, 20*time.Millisecond, 100*time.Millisecond)
+}
+
+// TestLeaderKeepsItsMajority is the first act of TestSchedules alone, where many
+// more runs are affordable.
+func TestLeaderKeepsItsMajority(t *testing.T) {
+	sweep(t, 4000, 30, func(seed int, trace io.Writer) error {
+		o := scheduleOptions(uint64(seed))
+		o.Trace = trace
+		c := New(o)
+		faults := newFaults(c)
+		c.StartClients(clientGap(c))
+		keepLeader(c, faults)
+		return c.Err()
+	})
 }
