@@ -4,14 +4,15 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"time"
 )
 
-// Socket sends and receives packets in batches. One goroutine may Read while
-// another calls Queue and Flush.
+// Socket sends and receives packets in batches. It belongs to one goroutine,
+// except that any may call Wake.
 type Socket struct {
-	conn *net.UDPConn
-	wire *wire
-	runs []run // beyond its length lie spent runs, whose buffers are used again
+	address netip.AddrPort
+	wire    *wire
+	runs    []run // beyond its length lie spent runs, whose buffers are used again
 }
 
 // run is packets for one address, end to end. All have one size, save that the
@@ -26,34 +27,46 @@ const (
 	socketBuffer  = 8 << 20
 	maxRunPackets = 44 // of maxPacket bytes, within the 64 KiB of one send
 	maxRuns       = 64
+	maxRead       = 2048 // packets, so that a flood cannot make one turn long
 )
 
 // Listen opens a UDP socket on a host:port.
 func Listen(address string) (*Socket, error) {
-	conn, err := net.ListenPacket("udp", address)
+	listener, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
-	s := &Socket{conn: conn.(*net.UDPConn)}
+	conn := listener.(*net.UDPConn)
+	s := &Socket{address: conn.LocalAddr().(*net.UDPAddr).AddrPort()}
 	// Small buffers only cost resends, so take what the system allows.
 	for size := socketBuffer; size >= 128<<10; size /= 2 {
-		if s.conn.SetReadBuffer(size) == nil && s.conn.SetWriteBuffer(size) == nil {
+		if conn.SetReadBuffer(size) == nil && conn.SetWriteBuffer(size) == nil {
 			break
 		}
 	}
-	if s.wire, err = newWire(s.conn); err != nil {
-		conn.Close()
+	if s.wire, err = newWire(conn); err != nil {
 		return nil, fmt.Errorf("listen for peers on %s: %w", address, err)
 	}
 	return s, nil
 }
 
 // Addr returns the address on which the socket listens.
-func (s *Socket) Addr() netip.AddrPort { return s.conn.LocalAddr().(*net.UDPAddr).AddrPort() }
+func (s *Socket) Addr() netip.AddrPort { return s.address }
 
-// Read waits for packets, which are the caller's to keep, as is the slice. After
-// Close it returns an error that wraps net.ErrClosed.
-func (s *Socket) Read() ([][]byte, error) { return s.wire.read() }
+// Read appends the packets that have arrived, which are the caller's to keep. It
+// does not wait.
+func (s *Socket) Read(packets [][]byte) [][]byte { return s.wire.read(packets) }
+
+// Wait returns when a packet has arrived, Wake has been called or the limit has
+// passed. It may return sooner.
+func (s *Socket) Wait(limit time.Duration) { s.wire.wait(limit) }
+
+// Sleep is like Wait, but lets packets gather, and keeps time to well under a
+// millisecond.
+func (s *Socket) Sleep(d time.Duration) { s.wire.sleep(d) }
+
+// Wake ends the present Wait, or else the next.
+func (s *Socket) Wake() { s.wire.wake() }
 
 // Queue copies a packet, to be sent by the next Flush at the latest. Packets
 // for one address keep their order.
@@ -91,5 +104,5 @@ func (s *Socket) Flush() {
 	}
 }
 
-// Close ends any Read.
-func (s *Socket) Close() error { return s.conn.Close() }
+// Close releases the socket.
+func (s *Socket) Close() error { return s.wire.close() }

@@ -3,9 +3,9 @@ package link
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"syscall"
 	"unsafe"
@@ -16,19 +16,15 @@ import (
 // wire moves many packets with each system call (recvmmsg and sendmmsg), and
 // lets the kernel treat a run of them as one (UDP_GRO and UDP_SEGMENT).
 type wire struct {
-	raw  syscall.RawConn
+	*bell
 	ipv6 bool
 
-	in       batch
-	buffers  []byte
-	received int
-	failure  syscall.Errno
+	in      batch
+	buffers []byte
 
-	out         batch
-	filled      int
-	canSegment  bool
-	receiveOnce func(fd uintptr) bool // made once, to spare an allocation each call
-	sendAll     func(fd uintptr)
+	out        batch
+	filled     int
+	canSegment bool
 }
 
 // batch is the kernel's array of messages, and what they point to.
@@ -66,57 +62,64 @@ func newBatch(size int) batch {
 	return b
 }
 
+// newWire takes the socket away from conn, and so from Go's poller.
 func newWire(conn *net.UDPConn) (*wire, error) {
+	defer conn.Close()
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	w := &wire{raw: raw, in: newBatch(readBatch), out: newBatch(maxRuns), buffers: make([]byte, readBatch*readBuffer)}
-	w.receiveOnce, w.sendAll = w.receive, w.send
+	var fd int
+	if failure := raw.Control(func(handle uintptr) { fd, err = unix.FcntlInt(handle, unix.F_DUPFD_CLOEXEC, 0) }); failure != nil || err != nil {
+		return nil, errors.Join(failure, err)
+	}
+	w := &wire{in: newBatch(readBatch), out: newBatch(maxRuns), buffers: make([]byte, readBatch*readBuffer)}
+	if w.bell, err = newBell(fd); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
 	for i := range readBatch {
 		w.in.parts[i].data.Base = &w.buffers[i*readBuffer]
 		w.in.parts[i].data.SetLen(readBuffer)
 	}
-	return w, raw.Control(func(handle uintptr) {
-		fd := int(handle)
-		domain, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
-		w.ipv6 = domain == unix.AF_INET6
-		w.canSegment = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil
-		// These only add speed, and an old kernel or a plain user may be refused.
-		_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1)
-		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer)
-		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBuffer)
-	})
+	domain, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	w.ipv6 = domain == unix.AF_INET6
+	w.canSegment = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil
+	// These only add speed, and an old kernel or a plain user may be refused.
+	_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBuffer)
+	return w, nil
 }
+
+func (w *wire) close() error { return errors.Join(w.bell.close(), unix.Close(w.socket)) }
 
 // exchange makes one of the two system calls. The socket never blocks, so the
 // scheduler need not be told, which saves waking its monitor thread.
-func exchange(call, fd uintptr, messages []message) (int, syscall.Errno) {
+func (w *wire) exchange(call uintptr, messages []message) (int, syscall.Errno) {
 	for {
-		count, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
+		count, _, errno := unix.RawSyscall6(call, uintptr(w.socket), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
 		if errno != unix.EINTR {
 			return int(count), errno
 		}
 	}
 }
 
-func (w *wire) receive(fd uintptr) (done bool) {
-	for i := range w.in.messages {
-		w.in.messages[i].SetControllen(unix.CmsgSpace(4))
+func (w *wire) read(packets [][]byte) [][]byte {
+	for count := readBatch; count == readBatch && len(packets) < maxRead; {
+		for i := range w.in.messages {
+			w.in.messages[i].SetControllen(unix.CmsgSpace(4))
+		}
+		var errno syscall.Errno
+		if count, errno = w.exchange(unix.SYS_RECVMMSG, w.in.messages); errno != 0 {
+			break
+		}
+		packets = w.unpack(packets, count)
 	}
-	w.received, w.failure = exchange(unix.SYS_RECVMMSG, fd, w.in.messages)
-	return w.failure != unix.EAGAIN
+	return packets
 }
 
-func (w *wire) read() ([][]byte, error) {
-	if err := w.raw.Read(w.receiveOnce); err != nil {
-		return nil, err
-	}
-	if w.failure != 0 {
-		return nil, os.NewSyscallError("recvmmsg", w.failure)
-	}
-	packets := make([][]byte, 0, w.received)
-	for i, m := range w.in.messages[:w.received] {
+func (w *wire) unpack(packets [][]byte, count int) [][]byte {
+	for i, m := range w.in.messages[:count] {
 		data, parts := w.buffers[i*readBuffer:][:m.size], &w.in.parts[i]
 		size := len(data)
 		if m.Controllen > 0 && parts.control.Level == unix.SOL_UDP && parts.control.Type == unix.UDP_GRO {
@@ -127,7 +130,7 @@ func (w *wire) read() ([][]byte, error) {
 			packets = append(packets, bytes.Clone(packet[:min(len(packet), maxPacket+1)]))
 		}
 	}
-	return packets, nil
+	return packets
 }
 
 func (w *wire) write(runs []run) {
@@ -171,13 +174,8 @@ func (w *wire) add(to netip.AddrPort, data []byte, size int) {
 }
 
 func (w *wire) flush() {
-	_ = w.raw.Control(w.sendAll) // fails only once the socket is closed
-	w.filled = 0
-}
-
-func (w *wire) send(fd uintptr) {
 	for rest := w.out.messages[:w.filled]; len(rest) > 0; {
-		sent, errno := exchange(unix.SYS_SENDMMSG, fd, rest)
+		sent, errno := w.exchange(unix.SYS_SENDMMSG, rest)
 		if errno != 0 {
 			// The first message was refused. Drop it, and if the device could
 			// not cut it into packets, do that ourselves from now on.
@@ -188,4 +186,5 @@ func (w *wire) send(fd uintptr) {
 		}
 		rest = rest[sent:]
 	}
+	w.filled = 0
 }

@@ -4,25 +4,63 @@ package link
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"slices"
+	"time"
 )
 
-// wire moves one packet with each system call.
+// wire moves one packet with each system call, and reads on a goroutine.
 type wire struct {
-	conn   *net.UDPConn
-	buffer [maxPacket + 1]byte // one more, so that an oversized packet stays so
+	conn    *net.UDPConn
+	arrived chan []byte
+	ring    chan struct{}
 }
 
-func newWire(conn *net.UDPConn) (*wire, error) { return &wire{conn: conn}, nil }
+func newWire(conn *net.UDPConn) (*wire, error) {
+	w := &wire{conn: conn, arrived: make(chan []byte, maxRead), ring: make(chan struct{}, 1)}
+	go w.receive()
+	return w, nil
+}
 
-func (w *wire) read() ([][]byte, error) {
-	size, err := w.conn.Read(w.buffer[:])
-	if err != nil {
-		return nil, err
+func (w *wire) receive() {
+	buffer := make([]byte, maxPacket+1) // one more, so that an oversized packet stays so
+	for {
+		size, err := w.conn.Read(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err == nil && len(w.arrived) < maxRead {
+			w.arrived <- bytes.Clone(buffer[:size])
+			w.wake()
+		}
 	}
-	return [][]byte{bytes.Clone(w.buffer[:size])}, nil
 }
+
+func (w *wire) read(packets [][]byte) [][]byte {
+	for range len(w.arrived) {
+		packets = append(packets, <-w.arrived)
+	}
+	return packets
+}
+
+func (w *wire) wait(limit time.Duration) {
+	select {
+	case <-w.ring:
+	case <-time.After(limit):
+	}
+}
+
+func (w *wire) sleep(d time.Duration) { time.Sleep(d) }
+
+func (w *wire) wake() {
+	select {
+	case w.ring <- struct{}{}:
+	default:
+	}
+}
+
+func (w *wire) close() error { return w.conn.Close() }
 
 func (w *wire) write(runs []run) {
 	for _, r := range runs {

@@ -2,8 +2,6 @@ package link
 
 import (
 	"bytes"
-	"errors"
-	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -15,9 +13,6 @@ func listen(t testing.TB, address string) *Socket {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { s.Close() })
-	if err := s.conn.SetReadDeadline(time.Now().Add(time.Minute)); err != nil {
-		t.Fatal(err)
-	}
 	return s
 }
 
@@ -45,11 +40,8 @@ func exchangePackets(t *testing.T, sender *Socket) {
 	sender.Flush()
 	for _, r := range receivers {
 		for i := 0; i < len(want); {
-			packets, err := r.Read()
-			if err != nil {
-				t.Fatalf("after %d packets: %v", i, err)
-			}
-			for _, packet := range packets {
+			r.Wait(time.Hour)
+			for _, packet := range r.Read(nil) {
 				if !bytes.Equal(packet, want[i]) {
 					t.Fatalf("packet %d has %d bytes of %d, want %d", i, len(packet), packet[0], len(want[i]))
 				}
@@ -64,10 +56,14 @@ func TestSocketKeepsPacketsWholeAndInOrder(t *testing.T) {
 	exchangePackets(t, listen(t, ":0"))
 }
 
-func TestCloseEndsRead(t *testing.T) {
+func TestWakeEndsThePresentWaitOrTheNext(t *testing.T) {
 	s := listen(t, "127.0.0.1:0")
-	time.AfterFunc(ms, func() { s.Close() })
-	if _, err := s.Read(); !errors.Is(err, net.ErrClosed) {
-		t.Errorf("Read returned %v", err)
+	for range 100 {
+		s.Wake()
+		s.Wait(time.Hour)
+		go s.Wake()
+		s.Wait(time.Hour)
+		s.Sleep(time.Microsecond)
+		s.Wait(time.Microsecond)
 	}
 }

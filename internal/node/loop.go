@@ -2,7 +2,6 @@ package node
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -11,21 +10,30 @@ import (
 
 // Bounds on the inbox. They also bound a turn, and so the delay of a heartbeat.
 const (
-	maxQueuedPackets = 1 << 14
-	maxQueuedCalls   = 1 << 14
-	maxCallsPerTurn  = 1 << 11
+	maxQueuedCalls  = 1 << 14
+	maxCallsPerTurn = 1 << 11
 )
 
-// inbox gathers the inputs of the loop's next turn.
+// A turn has a fixed cost, in wake-ups, packets and syncs, that is far above a
+// request's. So the loop takes a few turns as fast as they come, which is all
+// that a lone request needs, but keeps up no more than one each turnEvery. What
+// arrives in between shares the next.
+const (
+	turnEvery = 250 * time.Microsecond
+	turnBurst = 8
+)
+
+// inbox gathers the inputs of the loop's next turn, other than packets.
 type inbox struct {
-	mu     sync.Mutex
-	next   inputs
-	closed bool
-	ready  chan struct{}
+	mu      sync.Mutex
+	next    inputs
+	pending bool // next is not empty
+	waiting bool // the loop must be woken
+	closed  bool
+	wake    func()
 }
 
 type inputs struct {
-	packets  [][]byte
 	calls    []*Call
 	outcomes []outcome
 	tasks    []func()
@@ -42,24 +50,35 @@ func (in *inbox) add(change func(*inputs)) {
 	if !in.closed {
 		change(&in.next)
 	}
+	asleep := in.waiting
+	in.pending, in.waiting = true, false
 	in.mu.Unlock()
-	signal(in.ready)
+	if asleep {
+		in.wake()
+	}
+}
+
+// mayWait reports that the inbox is empty, and then has the next add call wake.
+func (in *inbox) mayWait() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.waiting = !in.pending
+	return in.waiting
 }
 
 // take swaps the gathered inputs for those of the turn before.
 func (in *inbox) take(used inputs) inputs {
-	clear(used.packets)
 	clear(used.calls)
 	clear(used.outcomes)
 	clear(used.tasks)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	taken := in.next
-	in.next = inputs{used.packets[:0], used.calls[:0], used.outcomes[:0], used.tasks[:0]}
-	if len(taken.calls) > maxCallsPerTurn {
+	in.next = inputs{used.calls[:0], used.outcomes[:0], used.tasks[:0]}
+	in.pending, in.waiting = len(taken.calls) > maxCallsPerTurn, false
+	if in.pending {
 		in.next.calls = append(in.next.calls, taken.calls[maxCallsPerTurn:]...)
 		taken.calls = taken.calls[:maxCallsPerTurn]
-		signal(in.ready)
 	}
 	return taken
 }
@@ -94,53 +113,45 @@ func (n *Node) ask(task func() error) error {
 	}
 }
 
-func (n *Node) readSocket() error {
-	for {
-		packets, err := n.socket.Read()
-		if err != nil {
-			return err
-		}
-		n.inbox.add(func(next *inputs) {
-			if len(next.packets) < maxQueuedPackets {
-				next.packets = append(next.packets, packets...)
-			}
-		})
-	}
-}
-
 func (n *Node) loop() {
 	defer close(n.loopDone)
-	var in inputs
-	var fired atomic.Bool
-	timer := time.AfterFunc(0, func() {
-		fired.Store(true)
-		signal(n.inbox.ready)
-	})
-	defer timer.Stop()
-	var armedFor time.Duration
-	for {
-		select {
-		case <-n.stop:
-			n.shutInbox()
-			return
-		case <-n.inbox.ready:
+	var (
+		in      inputs
+		packets [][]byte
+		booked  time.Duration // when the turns so far would have ended, at the steady pace
+	)
+	for clock := n.options.Clock; !n.stopping(); {
+		clear(packets)
+		packets, in = n.socket.Read(packets[:0]), n.inbox.take(in)
+		now := clock.Monotonic()
+		next := n.turn(now, packets, &in)
+
+		booked = max(booked, now) + turnEvery
+		now = clock.Monotonic()
+		busy := len(packets)+len(in.calls)+len(in.outcomes)+len(in.tasks) > 0
+		if pause := booked - turnBurst*turnEvery - now; busy && pause > 0 {
+			n.socket.Sleep(pause)
+		} else if next > now && n.inbox.mayWait() {
+			n.socket.Wait(next - now)
 		}
-		in = n.inbox.take(in)
-		now := n.options.Clock.Monotonic()
-		// A timer that is armed too early costs one empty turn, which is less
-		// than moving it in every turn.
-		if next := n.turn(now, &in); fired.Swap(false) || next < armedFor {
-			armedFor = next
-			timer.Reset(next - now)
-		}
+	}
+	n.shutInbox()
+}
+
+func (n *Node) stopping() bool {
+	select {
+	case <-n.stop:
+		return true
+	default:
+		return false
 	}
 }
 
 // turn presents the inputs to the host, and returns when the next turn is due.
-func (n *Node) turn(now time.Duration, in *inputs) time.Duration {
+func (n *Node) turn(now time.Duration, packets [][]byte, in *inputs) time.Duration {
 	h := n.host
 	h.Begin(now, n.options.Clock.Wall())
-	for _, packet := range in.packets {
+	for _, packet := range packets {
 		h.Receive(packet)
 	}
 	for _, o := range in.outcomes {

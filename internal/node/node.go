@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -66,19 +65,18 @@ func Start(o Options) (*Node, error) {
 	}
 	socket, err := link.Listen(cmp.Or(o.ListenPeer, self.Peer))
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), store.Close())
+		return nil, errors.Join(err, store.Close())
 	}
 	n := &Node{
 		options: o, self: self, doubt: found.Doubt, config: config, store: store, socket: socket,
 		log: newQueue[logBatch](), machines: map[cluster.GroupID]*machine{},
 		failed: make(chan error, 1), stop: make(chan struct{}), loopDone: make(chan struct{}),
 	}
-	n.inbox.ready = make(chan struct{}, 1)
+	n.inbox.wake = socket.Wake
 	n.addresses.Store(resolve(config, nil, o.Logger))
 	n.courier = n.newCourier()
 	n.startHost(found)
 
-	n.spawn(n.readSocket)
 	n.spawn(func() error { return n.log.drain(n.stop, n.writeLog) })
 	n.spawn(n.watch)
 	go n.loop()
@@ -113,6 +111,7 @@ func (n *Node) Failed() <-chan error { return n.failed }
 // Close answers the requests in hand and stops the node. Call it once.
 func (n *Node) Close() error {
 	close(n.stop)
+	n.socket.Wake()
 	<-n.loopDone
 	// The store goes first, since that is what ends a wait for disk space.
 	err := errors.Join(n.socket.Close(), n.store.Close())

@@ -16,7 +16,10 @@ func (q *queue[T]) put(item T) {
 	q.mu.Lock()
 	q.items = append(q.items, item)
 	q.mu.Unlock()
-	signal(q.ready)
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
 }
 
 // drain calls handle with each batch, until it fails or stop is closed.
@@ -38,12 +41,5 @@ func (q *queue[T]) drain(stop <-chan struct{}, handle func([]T) error) error {
 			return err
 		}
 		clear(batch)
-	}
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
 	}
 }
