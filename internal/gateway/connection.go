@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/kv"
@@ -31,6 +32,7 @@ var (
 type connection struct {
 	gateway *Gateway
 	socket  net.Conn
+	raw     syscall.RawConn // nil under TLS
 	id      uint64
 
 	// For patrol.
@@ -67,7 +69,10 @@ type session struct {
 
 func newConnection(g *Gateway, socket net.Conn, id uint64) *connection {
 	c := &connection{gateway: g, socket: socket, id: id, memory: account{shared: &g.memory}}
-	c.progress.L, c.writer = &c.mu, c.writeReplies
+	c.progress.L, c.writeOnce = &c.mu, c.writeWhatFits
+	if plain, isPlain := socket.(syscall.Conn); isPlain {
+		c.raw, _ = plain.SyscallConn()
+	}
 	c.resetSession()
 	return c
 }

@@ -67,6 +67,7 @@ type Gateway struct {
 	born    time.Time
 	memory  memory
 	counts  counters
+	senders senders
 	slotMap atomic.Pointer[slotMap]
 	turns   chan struct{} // see takeTurn
 

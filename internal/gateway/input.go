@@ -37,15 +37,13 @@ func (m *moment) age(now time.Duration) time.Duration {
 }
 
 // read passes the client's bytes to consume, until it or the socket fails.
-func (c *connection) read() error {
-	plain, isPlain := c.socket.(syscall.Conn)
-	if !isPlain {
+func (c *connection) read() (err error) {
+	if c.raw == nil {
 		return c.readStream()
 	}
-	raw, err := plain.SyscallConn()
 	for err == nil {
 		var ended error
-		err = raw.Read(func(fd uintptr) bool {
+		err = c.raw.Read(func(fd uintptr) bool {
 			ended = c.readReady(int(fd))
 			return ended != nil
 		})
@@ -83,7 +81,7 @@ func (c *connection) readReady(fd int) error {
 	buffer := readBuffers.Get().(*[sharedReadBytes]byte)
 	defer readBuffers.Put(buffer)
 	for {
-		n, err := syscall.Read(fd, buffer[:])
+		n, err := readNow(fd, buffer[:])
 		switch {
 		case err == syscall.EINTR:
 			continue

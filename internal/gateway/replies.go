@@ -46,9 +46,11 @@ type outbox struct {
 	first, last  *request
 	largeReplies int
 	writing      bool
-	writer       func() // writeReplies, bound once so that starting it allocates nothing
-	// refusalDelay belongs to the writer.
+
+	// These belong to the sender.
 	refusalDelay time.Duration
+	unsent       []byte
+	writeOnce    func(fd uintptr) // bound once, so that using it allocates nothing
 }
 
 // reply adds a command that the connection has answered by itself.
@@ -101,17 +103,20 @@ func (c *connection) answer(r *request, reply []byte) {
 func (c *connection) wakeWriter() {
 	if !c.writing && c.first != nil && c.first.state == answered {
 		c.writing = true
-		go c.writer()
+		c.gateway.senders.add(c)
 	}
 }
 
 // writeReplies sends replies until the oldest request has none yet.
-func (c *connection) writeReplies() {
+func (c *connection) writeReplies(s *sender) {
 	c.mu.Lock()
-	for c.first != nil && c.first.state == answered {
+	for again := false; c.first != nil && c.first.state == answered; again = true {
 		replies, held := c.takeReplies()
 		c.mu.Unlock()
-		if err := c.send(replies); err != nil {
+		if again || held > writeBytes {
+			s.leave()
+		}
+		if err := c.send(s, replies); err != nil {
 			c.abort()
 		}
 		c.mu.Lock()
@@ -124,6 +129,7 @@ func (c *connection) writeReplies() {
 	heldBack := len(c.boarding) > 0 || c.unsorted.head != nil
 	c.mu.Unlock()
 	if heldBack {
+		s.leave()
 		c.advance()
 	}
 }
@@ -144,7 +150,7 @@ func (c *connection) takeReplies() (replies *request, held int) {
 	}
 }
 
-func (c *connection) send(replies *request) error {
+func (c *connection) send(s *sender, replies *request) error {
 	buffer := writeBuffers.Get().(*[writeBytes]byte)
 	defer writeBuffers.Put(buffer)
 	output, allRefused := buffer[:0], true
@@ -161,7 +167,10 @@ func (c *connection) send(replies *request) error {
 	if allRefused {
 		// The jitter takes clients that were refused together out of step.
 		delay := c.refusalDelay - rand.N(c.refusalDelay/2+1)
-		time.Sleep(min(delay, replies.arrived+answerWithin-c.gateway.now()))
+		if delay > 0 {
+			s.leave()
+			time.Sleep(min(delay, replies.arrived+answerWithin-c.gateway.now()))
+		}
 		c.refusalDelay = min(max(2*c.refusalDelay, firstRefusalDelay), maxRefusalDelay)
 	} else {
 		// Halving, not clearing, so that an odd success does not buy a fresh burst.
@@ -169,10 +178,29 @@ func (c *connection) send(replies *request) error {
 			c.refusalDelay = 0
 		}
 	}
+	return c.write(s, output)
+}
+
+// write leaves the pool of senders only if the socket has no room.
+func (c *connection) write(s *sender, output []byte) error {
+	if c.raw != nil {
+		c.unsent = output
+		_ = c.raw.Control(c.writeOnce) // the ordinary write reports any failure
+		if output, c.unsent = c.unsent, nil; len(output) == 0 {
+			return nil
+		}
+	}
+	s.leave()
 	c.writeBegun.set(c.gateway.now())
 	defer c.writeBegun.set(0)
 	_, err := c.socket.Write(output)
 	return err
+}
+
+func (c *connection) writeWhatFits(fd uintptr) {
+	if n, err := writeNow(int(fd), c.unsent); err == nil {
+		c.unsent = c.unsent[n:]
+	}
 }
 
 func isRefusal(word []byte) bool {

@@ -92,6 +92,10 @@ func serve(ctx context.Context, o Options, access *access, n *node.Node) error {
 	}))
 	defer web.Close()
 
+	fitting, stopFitting := context.WithCancel(ctx)
+	defer stopFitting()
+	go fitProcessors(fitting)
+
 	stopped := make(chan error, 2)
 	go func() { stopped <- clients.Serve(access.secure(clientListener)) }()
 	go func() { stopped <- web.Serve(access.secure(netutil.LimitListener(httpListener, maxHTTPConnections))) }()

@@ -1,0 +1,67 @@
+package gateway
+
+import "sync"
+
+// repliesPerSender is how many connections may wait for each sender before
+// another starts: about a third of a millisecond's work.
+const repliesPerSender = 32
+
+// senders write the replies of many connections from a few goroutines. The node
+// answers in batches, and a goroutine for each reply would wake a thread for each.
+type senders struct {
+	mu      sync.Mutex
+	ready   []*connection // each at most once
+	running int
+}
+
+// sender is one of those goroutines.
+type sender struct {
+	pool *senders // nil once it has left
+}
+
+func (s *senders) add(c *connection) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ready = append(s.ready, c)
+	s.startIfShort()
+}
+
+func (s *senders) startIfShort() {
+	if len(s.ready) > s.running*repliesPerSender {
+		s.running++
+		go (&sender{s}).run()
+	}
+}
+
+func (s *senders) next() (c *connection) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.ready) == 0 {
+		s.running--
+		return nil
+	}
+	c, s.ready[0], s.ready = s.ready[0], nil, s.ready[1:]
+	return c
+}
+
+func (s *sender) run() {
+	for s.pool != nil {
+		c := s.pool.next()
+		if c == nil {
+			return
+		}
+		c.writeReplies(s)
+	}
+}
+
+// leave gives this goroutine over to its present connection. It must be called
+// before anything slow, so that one client never holds up another.
+func (s *sender) leave() {
+	if pool := s.pool; pool != nil {
+		s.pool = nil
+		pool.mu.Lock()
+		defer pool.mu.Unlock()
+		pool.running--
+		pool.startIfShort()
+	}
+}

@@ -1,0 +1,73 @@
+package server
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	fitEvery = 200 * time.Millisecond
+	// minProcessors leaves one for the loop while the log syncs and a group applies.
+	minProcessors = 3
+	// shrinkAfter is how many looks in a row must find too many processors.
+	shrinkAfter = 10
+)
+
+// fitProcessors keeps the number of processors that Go may use close to the
+// number that the node needs, until ctx ends.
+//
+// Whenever a goroutine becomes runnable and a processor is idle, Go wakes a
+// thread to look for it. A node hands off small pieces of work all the time, so
+// with many spare processors those wake-ups cost more than the work.
+func fitProcessors(ctx context.Context) {
+	most := runtime.GOMAXPROCS(0)
+	if os.Getenv("GOMAXPROCS") != "" || most <= minProcessors {
+		return
+	}
+	defer runtime.SetDefaultGOMAXPROCS()
+	f := fit{processors: most, most: most, roomy: shrinkAfter}
+	used, at := processorTime(), time.Now()
+	for ticks := time.Tick(fitEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		usedBefore, before := used, at
+		used, at = processorTime(), time.Now()
+		runtime.GOMAXPROCS(f.next(float64(used-usedBefore) / float64(at.Sub(before))))
+	}
+}
+
+type fit struct {
+	processors, most int
+	roomy            int
+}
+
+// next returns the processors to use, given how many were busy just now. It
+// grows at once, and by more than is needed, since a starved node cannot show
+// how much it needs.
+func (f *fit) next(busy float64) int {
+	wanted := min(max(int(math.Ceil(1.5*busy)), minProcessors), f.most)
+	switch {
+	case busy > 0.8*float64(f.processors):
+		f.processors, f.roomy = min(2*f.processors, f.most), 0
+	case wanted >= f.processors:
+		f.processors, f.roomy = wanted, 0
+	case f.roomy >= shrinkAfter:
+		f.processors, f.roomy = wanted, 0
+	default:
+		f.roomy++
+	}
+	return f.processors
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
