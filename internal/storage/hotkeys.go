@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 )
@@ -13,19 +14,25 @@ const (
 	// hotBytesPerSlot is the size of key and value at which slots and memory run
 	// out together.
 	hotBytesPerSlot = 256
+	// hotWays is how many slots a key may choose from.
+	hotWays = 4
 )
 
 // hotKeys remembers the answers to recent Gets, which is several times cheaper
-// than asking Pebble again. Each key has one slot that it may occupy. All groups
-// share the slots, so memory goes to whichever is busy, and they need no lock:
+// than asking Pebble again. Each key has a few slots that it may occupy. All
+// groups share the slots, so memory goes to whichever is busy, and they need no lock:
 // a group can evict another's key, but only its owner reads or changes it.
 type hotKeys struct {
-	seed  maphash.Seed
-	slots []atomic.Pointer[hotKey]
-	room  atomic.Int64
+	seed maphash.Seed
+	sets []hotSet
+	room atomic.Int64
 }
 
+// hotSet is the slots for the keys that hash alike.
+type hotSet [hotWays]atomic.Pointer[hotKey]
+
 type hotKey struct {
+	hash     uint64
 	owner    *Group
 	pair     []byte
 	keyBytes int
@@ -39,18 +46,24 @@ type hotKey struct {
 }
 
 func newHotKeys(maxBytes int64) *hotKeys {
-	h := &hotKeys{seed: maphash.MakeSeed(), slots: make([]atomic.Pointer[hotKey], max(1, maxBytes/hotBytesPerSlot))}
+	h := &hotKeys{seed: maphash.MakeSeed(), sets: make([]hotSet, max(1, maxBytes/hotBytesPerSlot/hotWays))}
 	h.room.Store(maxBytes)
 	return h
 }
 
-// find returns a key's slot, and the key if it is there.
+func (h *hotKeys) hash(g *Group, key []byte) uint64 { return maphash.Bytes(h.seed, key) + uint64(g.id) }
+
+func (h *hotKeys) set(hash uint64) *hotSet { return &h.sets[hash%uint64(len(h.sets))] }
+
+// find returns a key and its slot, if it is there.
 func (h *hotKeys) find(g *Group, key []byte) (*atomic.Pointer[hotKey], *hotKey) {
-	slot := &h.slots[(maphash.Bytes(h.seed, key)+uint64(g.id))%uint64(len(h.slots))]
-	if k := slot.Load(); k != nil && k.owner == g && k.generation == g.generation && bytes.Equal(k.pair[:k.keyBytes], key) {
-		return slot, k
+	hash := h.hash(g, key)
+	for i, set := 0, h.set(hash); i < hotWays; i++ {
+		if k := set[i].Load(); k != nil && k.hash == hash && k.owner == g && k.generation == g.generation && bytes.Equal(k.pair[:k.keyBytes], key) {
+			return &set[i], k
+		}
 	}
-	return slot, nil
+	return nil, nil
 }
 
 func (h *hotKeys) get(g *Group, key []byte) (value []byte, found, known bool) {
@@ -66,7 +79,14 @@ func (h *hotKeys) get(g *Group, key []byte) (value []byte, found, known bool) {
 
 // admit offers Pebble's answer about a key that get did not know.
 func (h *hotKeys) admit(g *Group, key, value []byte, found bool) {
-	slot, _ := h.find(g, key)
+	set := h.set(h.hash(g, key))
+	slot := &set[rand.N(hotWays)]
+	for i := range set {
+		if set[i].Load() == nil && h.room.Load() >= maxHotBytes {
+			slot = &set[i]
+			break
+		}
+	}
 	if occupant := slot.Load(); occupant == nil || !occupant.wanted.Swap(false) {
 		h.replace(slot, g, key, value, found)
 	}
@@ -89,7 +109,7 @@ func (h *hotKeys) replace(slot *atomic.Pointer[hotKey], g *Group, key, value []b
 	var k *hotKey
 	if size := int64(len(key) + len(value)); size <= min(maxHotBytes, h.room.Load()) {
 		k = &hotKey{
-			owner: g, pair: slices.Concat(key, value), keyBytes: len(key),
+			hash: h.hash(g, key), owner: g, pair: slices.Concat(key, value), keyBytes: len(key),
 			generation: g.generation, found: found, valueBytes: len(value),
 		}
 		h.room.Add(-size)
