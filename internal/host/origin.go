@@ -139,7 +139,7 @@ func (h *Host) pursue(r *request) {
 		h.pursueOutside(r)
 	case g.Guard.Isolated():
 		h.fail(r, replyNoMajority)
-	case (r.Once || !r.Write) && !g.Guard.Leads() && h.node.Deaf():
+	case (r.Once || !r.Write) && !g.Guard.Leads() && h.deaf():
 		// The client loses nothing by taking this one elsewhere at once.
 		h.fail(r, replyNoMajority)
 	default:
