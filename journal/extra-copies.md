@@ -13,16 +13,16 @@ a silence.
 | Fault | Copies, 350/s | Resends only | Copies, 5,000/s | Resends only |
 | --- | --- | --- | --- | --- |
 | healthy | 4.1 (5 kB) | 4.1 (5 kB) | 4.1 (4 kB) | 4.1 (4 kB) |
-| loss-5-all | 4.1 (14 kB) | 7.9 (9 kB) | 4.1 (11 kB) | 8.9 (5 kB) |
-| loss-30-from-leader | 4.1 (22 kB) | 13.2 (11 kB) | 4.1 (15 kB) | 17.9 (5 kB) |
-| loss-30-all | 4.1 (27 kB) | 16.6 (18 kB) | 6.9 (19 kB) | 21.9 (6 kB) |
-| loss-60-all | 4.1 (53 kB) | 40.2 (24 kB) | 13.3 (23 kB) | 55.8 (9 kB) |
-| bursts-30-all | 10.7 (76 kB) | 20.4 (18 kB) | 11.2 (26 kB) | 23.0 (9 kB) |
-| slow-and-loss-30 | 40.1 (26 kB) | 156 (11 kB) | 116 (17 kB) | 203 (6 kB) |
-| jitter-20 | 13.4 (59 kB) | 61.7 (6 kB) | 39.1 (23 kB) | 63.6 (4 kB) |
-| jitter-124 | 80.4 (71 kB) | 375 (6 kB) | 316 (19 kB) | 370 (5 kB) |
-| jitter-124-in-order | 426 (11 kB) | 448 (6 kB) | 470 (5 kB) | 477 (4 kB) |
-| 50-mbit-and-loss-30 | 5.7 (29 kB) | 16.8 (18 kB) | 23.6 (13 kB) | 24.3 (6 kB) |
+| loss-5-all | 4.1 (13 kB) | 10.6 (7 kB) | 4.1 (11 kB) | 8.7 (5 kB) |
+| loss-30-from-leader | 4.1 (19 kB) | 15.2 (10 kB) | 4.2 (15 kB) | 17.0 (6 kB) |
+| loss-30-all | 4.1 (27 kB) | 19.5 (14 kB) | 4.2 (20 kB) | 19.4 (7 kB) |
+| loss-60-all | 4.1 (52 kB) | 46.2 (21 kB) | 12.5 (24 kB) | 58.7 (9 kB) |
+| bursts-30-all | 7.3 (73 kB) | 27.2 (15 kB) | 10.9 (26 kB) | 22.8 (7 kB) |
+| slow-and-loss-30 | 40.1 (25 kB) | 158 (10 kB) | 113 (18 kB) | 205 (5 kB) |
+| jitter-20 | 13.5 (57 kB) | 62.4 (5 kB) | 45.0 (22 kB) | 63.8 (4 kB) |
+| jitter-124 | 80.0 (66 kB) | 392 (6 kB) | 307 (18 kB) | 386 (5 kB) |
+| jitter-124-in-order | 422 (11 kB) | 447 (5 kB) | 470 (5 kB) | 476 (4 kB) |
+| 50-mbit-and-loss-30 | 5.3 (28 kB) | 21.1 (15 kB) | 21.8 (12 kB) | 26.1 (6 kB) |
 | bridge | 6.2 (11 kB) | 6.2 (7 kB) | 6.2 (10 kB) | 6.2 (6 kB) |
 
 Copies also tame jitter that reorders, since the quickest of sixteen draws is far quicker than one. They do little
@@ -54,6 +54,12 @@ The quickest round trip hid the queue because copies take several paths, and one
 
 **A purse of packets for the whole node, filled by useful work.** See below.
 
+**None from a host that is short of processor time.** A node whose timers keep running late sends no copies, and
+looks for other paths only when it has none. Unlike loss or delay, that sign cannot come from a bad link. The evidence
+is thin. With 15 nodes and 120 groups under loss and a cut, squeezed on to 6 cores, failures fell from 80% to 33%. On 10
+cores the run *without* the rule had none and the run with it 62%. These were single runs on cores shared with other
+work, so they show only that such a collapse can still happen.
+
 ## What went wrong
 
 - *The copies fed on themselves.* With 300 idle nodes behind the lab's one proxy, a little queueing looked like loss
@@ -61,7 +67,7 @@ The quickest round trip hid the queue because copies take several paths, and one
   600 nodes never elected a leader. No test had a bottleneck shared by all links. Now extra packets are earned, 2 by
   a heartbeat and 32 by a packet of messages, and hellos pay too. In the test written for it, trouble had multiplied
   idle traffic by up to 20; the limit is now 3.5. The 300 nodes send 33 packets/s on each link, and 600 start
-  (the lab also began to start them in waves; see [lab.md](lab.md)). The price: bursts at 350 writes/s went from 7.1 to 10.7 ms.
+  (the lab also began to start them in waves; see [lab.md](lab.md)).
 - *Copies for a gain that did not matter.* At 109 to 124 ms of delay, 8 s of load took 784,000 packets. With the
   purse, and "late" now meaning an eighth of the round trip, it takes 193,000.
 - *The start of jitter looked like a queue*, and cut the budget to its floor just when it was needed; it took over
@@ -73,5 +79,5 @@ A loaded node may still multiply its packets many times over, up to 80,000 extra
 shared switch that the load has overrun, that makes it worse, and a node cannot tell that case from a slow, lossy link.
 
 One 30 s run of `holdfast lab run full-layout` (600 processes, 40,000 requests/s, one proxy), on a machine busy with
-other work, collapsed: 939 requests/s, 158 leader changes, and 91% of packets late at the proxy, though no wrong
+other work and before the rule on strained hosts, collapsed: 939 requests/s, 158 leader changes, and 91% of packets late at the proxy, though no wrong
 answer. The machine was far short of processors, and the run does not show how much the copies added.

@@ -9,10 +9,10 @@ At 350 writes/s in virtual time, in ms, from the first instant of the fault ([tr
 | Fault | Write p99 / p99.9 | Packets a write | Without relays: p99 / p99.9 |
 | --- | --- | --- | --- |
 | healthy | 4.1 / 4.1 | 13 | 4.1 / 4.1 |
-| over-1200-dropped | 4.1 / 4.1 | 26 | 4.1 / 4.1 |
-| over-600-dropped | 4.1 / 6.2 | 37 | 4.1 / 7.1 |
-| over-300-dropped | 4.1 / 29.1 | 86 | 4.1 / 40.1 |
-| over-600-and-loss-30 | 4.1 / 16.4 | 106 | 4.1 / 34.0 |
+| over-1200-dropped | 4.1 / 4.1 | 23 | 4.1 / 4.1 |
+| over-600-dropped | 4.1 / 7.1 | 34 | 4.1 / 4.1 |
+| over-300-dropped | 4.1 / 28.4 | 80 | 4.1 / 43.9 |
+| over-600-and-loss-30 | 4.1 / 14.8 | 94 | 4.1 / 7.9 |
 
 With real processes, dropping the leader's packets over 600 bytes gave a write p99 of 5.5 ms and no election.
 

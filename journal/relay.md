@@ -16,14 +16,14 @@ relays forwards requests through other members, which this model leaves out.
 | healthy | 4.1 (5 kB) | 4.1 (5 kB) | 4.1 (5 kB) | 4.1 (5 kB) |
 | one-way | 5.2 (9 kB) | never | 5.2 (6 kB) | never |
 | bridge | 6.2 (11 kB) | never | 6.2 (7 kB) | never |
-| star | 8.2 (15 kB) | never | 8.2 (9 kB) | never |
-| flap-300ms | 6.2 (11 kB) | 306 (8 kB) | 6.2 (7 kB) | 303 (8 kB) |
-| slow-one-pair | 6.2 (13 kB) | 22.1 (5 kB) | 6.2 (7 kB) | 22.1 (5 kB) |
-| jitter-124-one-pair | 6.2 (14 kB) | 55.2 (40 kB) | 6.2 (8 kB) | 231 (5 kB) |
-| loss-30-one-zone | 5.2 (9 kB) | 4.1 (14 kB) | 5.2 (6 kB) | 14.7 (6 kB) |
-| loss-30-all | 4.1 (27 kB) | 4.1 (25 kB) | 16.6 (18 kB) | 21.2 (8 kB) |
-| bursts-30-all | 10.7 (76 kB) | 9.9 (56 kB) | 20.4 (18 kB) | 59.2 (8 kB) |
-| jitter-124 | 80.4 (71 kB) | 66.4 (59 kB) | 375 (6 kB) | 369 (5 kB) |
+| star | 8.2 (14 kB) | never | 8.2 (8 kB) | never |
+| flap-300ms | 6.2 (10 kB) | 308 (8 kB) | 6.2 (7 kB) | 305 (8 kB) |
+| slow-one-pair | 6.2 (13 kB) | 22.1 (5 kB) | 22.1 (7 kB) | 22.1 (5 kB) |
+| jitter-124-one-pair | 6.2 (13 kB) | 49.6 (39 kB) | 6.2 (7 kB) | 233 (5 kB) |
+| loss-30-one-zone | 5.2 (9 kB) | 4.1 (14 kB) | 5.2 (6 kB) | 18.0 (6 kB) |
+| loss-30-all | 4.1 (27 kB) | 4.1 (24 kB) | 19.5 (14 kB) | 25.9 (7 kB) |
+| bursts-30-all | 7.3 (73 kB) | 10.5 (55 kB) | 27.2 (15 kB) | 60.8 (7 kB) |
+| jitter-124 | 80.0 (66 kB) | 112 (59 kB) | 392 (6 kB) | 370 (4 kB) |
 
 Relays win where some links are cut, slow or jittery. Against plain loss copies do as well, and where all links
 are equally bad relays win nothing and cost a little.
@@ -44,13 +44,13 @@ relay, and relaying would make it busier. So the direct link counts as slow only
 of its own, by another path, arrives first. A link with a round trip over 4 ms is raced once a second.
 
 **After a fault, keep two paths** until the direct link has been clean for some seconds. That is why flapping
-costs no more than a steady cut. The price is up to 80% more bytes during a cut (copies against none, above).
+costs no more than a steady cut. The price is up to twice the bytes during a cut (copies against none, above).
 
 **Always send one copy directly**, if that link works at all. With delay flapping every 500 ms, both copies
 would sometimes follow relays measured in the quick phase: 105 ms at p99, against 84 ms, the best possible.
 
 **Count a relay's two hops.** Choosing copies by risk alone sent many through relays that were as lossy as the
-direct link: 110 packets a write at 30% loss everywhere, against 78 now, for no better latency.
+direct link: 110 packets a write at 30% loss everywhere, against 78 after, for no better latency.
 
 **Security.** A relay gets the end-to-end sealed packet inside an envelope sealed for itself. It passes on only the
 sender's own packets, once, and only to a neighbour. Handshakes cannot use envelopes: in a ring of one-way links

@@ -18,32 +18,32 @@ all IP bytes of all nodes, heartbeats included. Times are in ms, at 350 writes/s
 | Fault | Message p50 / p99 / p99.9 | Write p50 / p99 / p99.9 | kB and packets a write | Write p99 at 50/s | at 5,000/s |
 | --- | --- | --- | --- | --- | --- |
 | healthy | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 4.1 | 4.6, 13 | 4.1 | 4.1 |
-| loss-30-one-zone | 1.0 / 2.1 / 2.1 | 4.1 / 5.2 / 5.2 | 8.5, 21 | 5.2 | 5.2 |
-| loss-30-from-leader | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 4.1 | 21.9, 46 | 4.1 | 4.1 |
-| loss-5-all | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 4.2 | 14.0, 43 | 4.1 | 4.1 |
-| loss-30-all | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 8.6 | 27.1, 78 | 4.1 | 6.9 |
-| loss-60-all | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 8.2 | 52.6, 145 | 4.1 | 13.3 |
-| bursts-30-all | 1.0 / 4.1 / 9.2 | 5.2 / 10.7 / 14.3 | 75.6, 199 | 14.5 | 11.2 |
-| one-way | 1.0 / 2.1 / 2.1 | 5.2 / 5.2 / 5.2 | 9.3, 22 | 5.2 | 5.2 |
-| bridge | 1.0 / 2.1 / 2.1 | 6.2 / 6.2 / 6.2 | 11.4, 34 | 6.2 | 6.2 |
-| star | 2.1 / 2.1 / 2.1 | 8.2 / 8.2 / 8.2 | 14.8, 44 | 8.2 | 8.2 |
-| flap-300ms | 1.0 / 2.1 / 2.1 | 6.1 / 6.2 / 6.2 | 10.5, 32 | 6.2 | 6.2 |
-| slow-one-pair | 1.0 / 2.1 / 2.1 | 6.2 / 6.2 / 6.2 | 13.4, 39 | 6.2 | 6.2 |
+| loss-30-one-zone | 1.0 / 2.1 / 2.1 | 4.1 / 5.2 / 5.2 | 8.9, 21 | 5.2 | 5.2 |
+| loss-30-from-leader | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 5.2 | 19.5, 41 | 4.1 | 4.2 |
+| loss-5-all | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 4.2 | 13.4, 36 | 4.1 | 4.1 |
+| loss-30-all | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 7.9 | 27.3, 72 | 4.1 | 4.2 |
+| loss-60-all | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 10.5 | 51.6, 136 | 4.1 | 12.5 |
+| bursts-30-all | 1.0 / 2.1 / 5.3 | 4.1 / 7.3 / 9.8 | 73.4, 192 | 7.5 | 10.9 |
+| one-way | 1.0 / 2.1 / 2.1 | 5.2 / 5.2 / 5.2 | 9.2, 21 | 5.2 | 5.2 |
+| bridge | 1.0 / 2.1 / 2.1 | 6.2 / 6.2 / 6.2 | 10.9, 30 | 6.2 | 6.2 |
+| star | 2.1 / 2.1 / 2.1 | 8.2 / 8.2 / 8.2 | 14.2, 38 | 8.2 | 8.2 |
+| flap-300ms | 1.0 / 2.1 / 2.1 | 5.2 / 6.2 / 6.2 | 10.1, 28 | 6.2 | 6.2 |
+| slow-one-pair | 1.0 / 2.1 / 2.1 | 6.2 / 6.2 / 14.2 | 12.9, 34 | 6.2 | 6.2 |
 | slow-all | 10.0 / 10.0 / 10.0 | 40.1 / 40.1 / 40.1 | 4.7, 13 | 40.1 | 40.1 |
-| slow-and-loss-30 | 10.0 / 10.0 / 10.0 | 40.1 / 40.1 / 61.3 | 25.8, 76 | 40.1 | 116 |
-| jitter-20 | 1.5 / 5.8 / 9.3 | 7.5 / 13.4 / 23.4 | 59.5, 160 | 13.9 | 39.1 |
-| jitter-124 | 3.4 / 32.2 / 56.4 | 30.2 / 80.4 / 126 | 71.1, 145 | 62.2 | 316 |
-| jitter-124-one-pair | 1.0 / 2.1 / 2.1 | 6.2 / 6.2 / 6.2 | 13.8, 39 | 6.2 | 6.2 |
-| jitter-124-in-order | 93.7 / 120 / 123 | 382 / 426 / 442 | 11.2, 23 | 410 | 470 |
+| slow-and-loss-30 | 10.0 / 10.0 / 10.0 | 40.1 / 40.1 / 66.2 | 25.0, 66 | 40.1 | 113 |
+| jitter-20 | 1.5 / 5.8 / 8.6 | 7.5 / 13.5 / 18.6 | 56.8, 152 | 13.5 | 45.0 |
+| jitter-124 | 3.4 / 34.0 / 71.1 | 30.1 / 80.0 / 141 | 65.7, 134 | 58.0 | 307 |
+| jitter-124-one-pair | 1.0 / 2.1 / 2.1 | 6.2 / 6.2 / 6.2 | 13.1, 34 | 6.2 | 6.2 |
+| jitter-124-in-order | 90.9 / 119 / 123 | 372 / 422 / 436 | 10.6, 20 | 400 | 470 |
 | jump-to-290 | 290 / 290 / 290 | 1,160 / 1,160 / 1,160 | 5.2, 14 | 1,160 | 1,160 |
-| jump-and-loss-30 | 290 / 290 / 326 | 1,160 / 1,638 / 1,782 | 25.1, 72 | 1,160 | 5,690 |
-| flapping-delay | 1.0 / 21.0 / 21.0 | 43.4 / 84.1 / 84.1 | 16.7, 48 | 84.1 | 84.1 |
+| jump-and-loss-30 | 290 / 290 / 872 | 1,160 / 1,613 / 1,744 | 23.3, 62 | 1,160 | 5,328 |
+| flapping-delay | 1.0 / 21.0 / 21.0 | 39.0 / 84.1 / 84.1 | 14.9, 41 | 84.1 | 84.1 |
 | duplicates | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 4.1 | 4.6, 13 | 4.1 | 4.1 |
-| over-1200-dropped | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 4.1 | 11.0, 26 | 4.1 | 4.1 |
-| over-600-dropped | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 6.2 | 12.6, 37 | 4.1 | 4.1 |
-| over-300-dropped | 1.0 / 1.0 / 4.1 | 4.1 / 4.1 / 29.1 | 17.8, 86 | 7.1 | 4.2 |
-| over-600-and-loss-30 | 1.0 / 1.0 / 4.2 | 4.1 / 4.1 / 16.4 | 30.2, 106 | 4.1 | 9.8 |
-| 50-mbit-and-loss-30 | 1.1 / 1.8 / 2.5 | 4.4 / 5.7 / 7.9 | 29.4, 86 | 4.9 | 23.6 |
+| over-1200-dropped | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 4.1 | 10.3, 23 | 4.1 | 4.1 |
+| over-600-dropped | 1.0 / 1.0 / 1.0 | 4.1 / 4.1 / 7.1 | 11.8, 34 | 4.1 | 4.1 |
+| over-300-dropped | 1.0 / 1.0 / 4.4 | 4.1 / 4.1 / 28.4 | 17.1, 80 | 4.1 | 6.9 |
+| over-600-and-loss-30 | 1.0 / 1.0 / 5.3 | 4.1 / 4.1 / 14.8 | 28.3, 94 | 7.3 | 10.0 |
+| 50-mbit-and-loss-30 | 1.1 / 1.7 / 2.5 | 4.4 / 5.3 / 8.1 | 28.3, 73 | 5.1 | 21.8 |
 
 Real processes agree. These are single runs of 15 s faults at 1,600 requests/s, in network namespaces on a
 shared, busy machine, as the worst zone's write p99 with the disk included. None had a failed request or
@@ -71,7 +71,7 @@ duplicate, however a resend was cut up.
 **Resend freely only on evidence.** Until a later packet is acknowledged, only the two oldest are resent, as
 probes. New messages keep flowing at up to 36 Mbit/s for 750 ms, since the peer may only have become distant.
 
-**Acknowledgements wait 2 ms** for a ride, and not at all on a troubled link. Waiting 4 or 8 ms saved only
+**Acknowledgements wait 2 ms** for a ride, unless the packet is a resend or got fewer copies than it needed. Waiting 4 or 8 ms saved only
 5% or 7% of the packets at 350 writes/s, and delays the first resend of every fault by as much.
 
 **The window follows delay, never loss** (`go test ./internal/link -run WindowFits -v`, virtual time):
