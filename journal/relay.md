@@ -26,7 +26,7 @@ relays forwards requests through other members, which this model leaves out.
 | jitter-124 | 80.0 (66 kB) | 112 (59 kB) | 392 (6 kB) | 370 (4 kB) |
 
 Relays win where some links are cut, slow or jittery. Against plain loss copies do as well, and where all links
-are equally bad relays win nothing and cost a little.
+are equally bad the difference is small and changes sign from run to run.
 
 ## Decisions
 
