@@ -65,7 +65,8 @@ type scenarioFlags struct {
 	Nodes    int           `help:"Nodes in the cluster."`
 	Groups   int           `help:"Consensus groups."`
 	Seed     uint64        `help:"Seeds the requests and the random faults."`
-	Binary   string        `type:"existingfile" placeholder:"FILE" help:"Run this holdfast program as the nodes."`
+	Binary   string        `type:"existingfile" xor:"nodes" placeholder:"FILE" help:"Run this holdfast program as the nodes."`
+	Control  bool          `xor:"nodes" help:"Build nodes without the defences that the scenario tests, and expect a missed mark. Needs Go and the source."`
 	Set      []string      `sep:"none" placeholder:"YAML" help:"Change any other setting, as in --set 'cluster: {no-relay: true}'."`
 	evidenceFlags
 }
@@ -84,7 +85,11 @@ func (f scenarioFlags) run(ctx context.Context, name string) error {
 	s.Pace.Rate, s.Workload.Seed = cmp.Or(f.Rate, s.Pace.Rate), cmp.Or(f.Seed, s.Workload.Seed)
 	s.Cluster.Nodes, s.Cluster.Groups = cmp.Or(f.Nodes, s.Cluster.Nodes), cmp.Or(f.Groups, s.Cluster.Groups)
 	s.Cluster.Binary = cmp.Or(f.Binary, s.Cluster.Binary)
-	return f.conduct(ctx, func(dir string) (*scenario.Report, error) { return scenario.Run(ctx, *s, dir, labOutput) })
+	run := scenario.Run
+	if f.Control {
+		run = scenario.RunControl
+	}
+	return f.conduct(ctx, func(dir string) (*scenario.Report, error) { return run(ctx, *s, dir, labOutput) })
 }
 
 type labRunCommand struct {

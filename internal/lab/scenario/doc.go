@@ -6,5 +6,8 @@
 // is one whose faults are drawn from a seed. Whatever its marks, a run passes
 // only if every answer was right, no node crashed and every replica caught up.
 //
-// It imports cluster, lab, lab/load and lab/check.
+// A scenario's control is the same run on nodes built without a defence, by the
+// edits in controls/. It shows that the scenario can be failed.
+//
+// It imports cluster, lab, lab/load, lab/check and lab/mutant.
 package scenario

@@ -21,6 +21,8 @@ type Report struct {
 	Seed     uint64 `json:"seed"`
 	// Missed lists every reason why the run did not pass.
 	Missed []string `json:"missed"`
+	// Shown lists the marks that a control missed, as it should.
+	Shown []string `json:"shown,omitempty"`
 	// Check is nil for one zone's part of a load.
 	Check        *check.Result `json:"check"`
 	Load         load.Summary  `json:"load"`
@@ -84,6 +86,9 @@ func (r *Report) Print(p *Printer) {
 	r.printLeaders(p)
 	r.printCosts(p)
 	r.printVerdict(p)
+	for _, failure := range r.Shown {
+		p.row("the control shows", "%s", failure)
+	}
 }
 
 func (r *Report) printLeaders(p *Printer) {

@@ -21,6 +21,15 @@ var capacityProbe = load.Pace{Closed: 2048, Duration: 5 * time.Second}
 // Run runs a scenario, and leaves the history and the nodes' logs in dir. An
 // error means that the run could not be made; the report says if it passed.
 func Run(ctx context.Context, s Scenario, dir string, out *Printer) (*Report, error) {
+	report, err := s.run(ctx, dir, out)
+	if err == nil {
+		report.Missed = append(report.Missed, s.missed(report)...)
+	}
+	return report, err
+}
+
+// run judges the answers, and leaves the marks to its caller.
+func (s Scenario) run(ctx context.Context, dir string, out *Printer) (*Report, error) {
 	out.Say("%s: %s", s.Name, s.Why)
 	recorder, err := check.NewRecorder(dir)
 	if err != nil {
@@ -35,7 +44,6 @@ func Run(ctx context.Context, s Scenario, dir string, out *Printer) (*Report, er
 	if err := report.check(ctx, out, 0, dir); err != nil {
 		return nil, err
 	}
-	report.Missed = append(report.Missed, s.missed(report)...)
 	return report, nil
 }
 

@@ -1,17 +1,18 @@
 package scenario
 
 import (
+	"context"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
 
 // passes runs a scenario on real processes.
-func passes(t *testing.T, s *Scenario) *Report {
+func passes(t *testing.T, s *Scenario, run func(context.Context, Scenario, string, *Printer) (*Report, error)) *Report {
 	t.Helper()
 	s.Cluster = labtest.Options(t, s.Cluster)
 	out := NewPrinter(t.Output())
-	report, err := Run(t.Context(), *s, t.ArtifactDir(), out)
+	report, err := run(t.Context(), *s, t.ArtifactDir(), out)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,7 +33,7 @@ faults:
   - {at: 1s, for: 1500ms, kind: pause, nodes: [leader]}
   - {at: 4s, for: 200ms, kind: kill, nodes: [all]}
 pass: {may-fail: true}
-`))
+`), Run)
 	if report.Packets.Dropped == 0 || report.Load.Errors["could not connect"] == 0 || report.Leaders[0].Changes == 0 {
 		t.Errorf("the faults did not bite: %+v, %v, %+v", report.Packets, report.Load.Errors, report.Leaders)
 	}
@@ -47,5 +48,5 @@ func TestShortSoak(t *testing.T) {
 cluster: {nodes: 6, groups: 6}
 workload: {clients: 300, cities: 20, drivers: 100}
 pace: {rate: 500, duration: 90s}
-`))
+`), Run)
 }

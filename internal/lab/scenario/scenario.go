@@ -35,6 +35,8 @@ type Scenario struct {
 	// Chaos adds faults of every kind, drawn at random from the workload's seed.
 	Chaos bool
 	Pass  Marks
+	// Control names the files of controls/ whose edits must make the scenario fail.
+	Control []string
 }
 
 // Timed is a fault and when it happens. A zero For lasts until the load ends.

@@ -5,3 +5,4 @@ faults:
   - {at: 3s, for: 15s, kind: link, from: [zone:a], to: [zone:b, zone:c], both: true, delay: 109ms, jitter: 15ms}
   - {at: 3s, for: 15s, kind: link, from: [zone:b], to: [zone:c], both: true, delay: 109ms, jitter: 15ms}
 pass: {headline: 600ms, freeze: 500ms}
+control: [plain-timers]

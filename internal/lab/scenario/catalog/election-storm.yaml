@@ -6,3 +6,4 @@ faults:
   - {at: 3s, for: 5m, kind: link, from: [n0], to: [n3], block: true, flap: 700ms}
   - {at: 3s, for: 5m, kind: link, from: [n1, n2, n4], to: [n3], drop: 0.3}
 pass: {leader-changes: 1, only-led-by: [n3]}
+control: [plain-timers]

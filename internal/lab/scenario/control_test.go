@@ -1,0 +1,42 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/lab/labtest"
+	"github.com/tarrow/holdfast/internal/lab/mutant"
+)
+
+func TestEveryControlStillApplies(t *testing.T) {
+	root, err := mutant.Root()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"election-storm", "collision-delay"} {
+		edits, err := find(t, name).controlEdits()
+		if err == nil {
+			_, err = mutant.Apply(root, edits)
+		}
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// The short runs below assert who leads and what is answered, but no speed.
+
+func TestOnlyPlainTimersCauseElections(t *testing.T) {
+	labtest.FullOnly(t)
+	for name, shorter := range map[string]string{
+		"election-storm":  "{cluster: {groups: 20}, workload: {clients: 300}, pace: {rate: 300}}",
+		"collision-delay": "{workload: {clients: 300}, pace: {rate: 300}}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := find(t, name, shorter, "pass: {may-fail: true, headline: 0s, freeze: 0s}")
+			s.Stretch(10 * time.Second)
+			passes(t, s, Run)
+			passes(t, s, RunControl)
+		})
+	}
+}
