@@ -1,0 +1,150 @@
+package promises
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+var (
+	full       = os.Getenv("HOLDFAST_FULL") == "1"
+	seed       = cmp.Or(os.Getenv("HOLDFAST_SEED"), "1")
+	binaryPath = os.Getenv("HOLDFAST_BINARY")
+)
+
+func TestMain(m *testing.M) {
+	if binaryPath == "" {
+		dir, err := os.MkdirTemp("", "promises-")
+		if err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(dir)
+		binaryPath = filepath.Join(dir, "holdfast")
+		if output, err := exec.Command("go", "build", "-o", binaryPath, "../../cmd/holdfast").CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("building holdfast: %v\n%s", err, output))
+		}
+	}
+	runtime.GOMAXPROCS(min(4, runtime.GOMAXPROCS(0))) // more would only spin, taking processors from the nodes
+	m.Run()
+}
+
+// A scenario is a schedule of faults, run under load. It must leave every node that it needs running.
+type scenario struct {
+	name   string
+	layout layout
+	faults func(*cluster, *rand.Rand)
+	// needs names the checks that the schedule exists for. If one had nothing to judge, the run fails.
+	needs []string
+}
+
+var alwaysNeeded = []string{"no-lost-write", "at-most-once", "same-reply", "ledger-order", "pipeline-order", "linearizable", "answer-in-3s"}
+
+func TestPromises(t *testing.T) {
+	scenarios, perSecond := sample, 150
+	if full {
+		scenarios, perSecond = slices.Concat(everything, sample), 400
+	}
+	turns := make(chan struct{}, 4)
+	var running sync.WaitGroup
+	for _, s := range scenarios {
+		turns <- struct{}{}
+		running.Go(func() {
+			t.Run(s.name, func(t *testing.T) { s.run(t, perSecond) })
+			<-turns
+		})
+	}
+	running.Wait()
+}
+
+func (s scenario) run(t *testing.T, perSecond int) {
+	c := newCluster(t, s.layout)
+	c.found("init")
+	watching, stopWatching := context.WithCancel(t.Context())
+	loading, stopLoad := context.WithCancel(watching)
+	var watchers sync.WaitGroup
+	c.watch(watching, &watchers)
+	l := startLoad(loading, c, perSecond)
+	defer func() { // deferred, so that a run that got stuck is judged too
+		stopWatching()
+		l.running.Wait()
+		watchers.Wait()
+		c.report(slices.Concat(alwaysNeeded, s.needs))
+	}()
+
+	hash := fnv.New64()
+	hash.Write([]byte(seed + s.name))
+	time.Sleep(500 * time.Millisecond)
+	s.faults(c, rand.New(rand.NewPCG(hash.Sum64(), 0)))
+
+	c.heal()
+	living := slices.DeleteFunc(c.everyNode(), func(node int) bool { return c.world().States[node] != up })
+	c.awaitReady(living...)
+	stopLoad()
+	l.running.Wait()
+	l.audit(living)
+}
+
+func (c *cluster) report(needs []string) {
+	v, t := judge(&c.record), c.t
+	words := map[string]int{}
+	for _, o := range c.record.Operations {
+		for _, a := range o.Attempts {
+			words[a.word()]++
+		}
+	}
+	for _, s := range c.record.Stalls {
+		v.measure("stall of the machine", s.Length)
+	}
+	t.Logf("seed %s\nattempts %v\njudged %v\nlongest %v", seed, words, v.judged, v.worst)
+	for _, check := range slices.Sorted(maps.Keys(v.broken)) {
+		t.Errorf("BROKEN %s, %d times, such as:", check, len(v.broken[check]))
+		for _, finding := range v.broken[check][:min(3, len(v.broken[check]))] {
+			t.Logf("  %.2000s", finding)
+		}
+	}
+	for _, check := range needs {
+		if v.judged[check] == 0 {
+			t.Errorf("%s had nothing to judge", check)
+		}
+	}
+	// A starved run proves nothing about time. It is never a pass: the sample skips, the full check fails.
+	for check, findings := range v.starved {
+		t.Logf("STARVED %s, %d times, such as: %s", check, len(findings), findings[0])
+		if full {
+			t.Fail()
+		}
+	}
+	if t.Failed() {
+		c.must(writeLines(c.path("operations.jsonl"), c.record.Operations))
+		c.must(writeLines(c.path("worlds.jsonl"), c.record.Worlds))
+		c.must(writeLines(c.path("sightings.jsonl"), c.record.Sightings))
+		c.must(writeLines(c.path("stalls.jsonl"), c.record.Stalls))
+		c.must(writeLines(c.path("broken.jsonl"), []any{v.broken, v.starved}))
+	} else if len(v.starved) > 0 {
+		t.Skip("the answers were right, but the machine stalled too long to judge their timing")
+	}
+}
+
+func writeLines[T any](path string, values []T) error {
+	var text []byte
+	for _, value := range values {
+		line, err := json.Marshal(value)
+		if err != nil {
+			return err
+		}
+		text = append(append(text, line...), '\n')
+	}
+	return os.WriteFile(path, text, 0o600)
+}

@@ -1,0 +1,130 @@
+package promises
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+func seconds(n float64) time.Duration { return time.Duration(n * float64(time.Second)) }
+
+// A plant is a small sound record, with handles by which a test spoils it. Five nodes are whole
+// until second 20. Then node 0, the leader, is cut off, and node 1 takes over.
+type plant struct {
+	record
+	first, second, refused, doubted, look, final *operation // of a ledger
+	swap, failed, watch, read                    *operation // of a bundle
+	alive, gone                                  *operation // of a key that expires at second 4
+	stranded                                     *operation
+}
+
+func (p *plant) add(o operation, node int, start, end float64, reply string) *operation {
+	o.Key, o.Attempts = string(o.Kind), []attempt{{node, seconds(start), seconds(end), reply}}
+	p.Operations = append(p.Operations, &o)
+	return &o
+}
+
+func newPlant() *plant {
+	p := &plant{}
+	whole := world{States: [maxNodes]state{up, up, up, up, up}, Voters: [][]int{{0, 1, 2, 3, 4}}}
+	split := whole
+	split.At, split.Links = seconds(20), around([]int{0}, cut, cut)
+	p.Worlds = []world{whole, split}
+	p.Sightings = []sighting{{seconds(1), 0, 0, 2, "leader"}, {seconds(12), 0, 0, 3, "leader"}, {seconds(21), 1, 0, 4, "leader"}}
+
+	appending := func(token string) operation { return operation{Kind: ledger, Write: true, Token: token} }
+	p.first = p.add(appending("t0000001"), 0, 1, 2, "8")
+	p.refused = p.add(appending("t0000003"), 1, 2, 3, "-TRYAGAIN later")
+	p.doubted = p.add(appending("t0000004"), 1, 2, 3, "-UNKNOWN perhaps")
+	p.second = p.add(appending("t0000002"), 1, 12, 13, "16")
+	p.look = p.add(operation{Kind: ledger}, 2, 14, 15, "t0000002")
+	p.stranded = p.add(appending("t0000005"), 0, 23, 24, "-CLUSTERDOWN alone")
+	p.final = p.add(operation{Kind: ledger, Final: true}, 2, 30, 31, "t0000001t0000002t0000004")
+
+	p.swap = p.add(operation{Kind: bundle, Write: true, Commands: []command{{"GETSET", "a", "1"}, {"HINCRBY", "h", "n", "1"}}}, 0, 1, 2, "[(nil) 1]")
+	p.failed = p.add(operation{Kind: bundle, Write: true, Commands: []command{{"HSET", "h", "x", "2"}}}, 0, 3, 4, "-CLUSTERDOWN alone")
+	p.watch = p.add(operation{Kind: bundle, Write: true, Watched: "1", Commands: []command{{"GETSET", "b", "3"}}}, 0, 5, 6, "-UNKNOWN perhaps")
+	p.read = p.add(operation{Kind: bundle, Commands: readBundle("")}, 1, 7, 8, "[[1 3] [(nil) (nil) 1]]")
+
+	p.add(operation{Kind: expiring, Write: true, Lifetime: seconds(3)}, 0, 1, 1.1, "OK")
+	p.alive = p.add(operation{Kind: expiring}, 1, 3.9, 4, "alive")
+	p.gone = p.add(operation{Kind: expiring}, 2, 4.1, 4.2, null)
+	return p
+}
+
+func (o *operation) replies(reply string) { o.Attempts[0].Reply = reply }
+func (o *operation) runs(start, end float64) {
+	o.Attempts[0].Start, o.Attempts[0].End = seconds(start), seconds(end)
+}
+
+var spoilers = []struct {
+	name, check string
+	spoil       func(*plant)
+}{
+	{"nothing", "", func(*plant) {}},
+	{"an acknowledged write is lost", "no-lost-write", func(p *plant) { p.final.replies("t0000001") }},
+	{"a read saw a write that is lost", "no-lost-write", func(p *plant) { p.look.replies("t0000003") }},
+	{"a write is applied twice", "at-most-once", func(p *plant) { p.final.replies("t0000001t0000002t0000002") }},
+	{"a refused write is applied", "refused-never-applied", func(p *plant) { p.final.replies("t0000001t0000002t0000003") }},
+	{"a transaction is torn", "whole-writes", func(p *plant) { p.final.replies("t0000001t0000002t000") }},
+	{"a read is stale", "ledger-order", func(p *plant) { p.look.replies("t0000001") }},
+	{"a read sees the future", "ledger-order", func(p *plant) { p.look.runs(5, 6) }},
+	{"a read goes back on an earlier one", "ledger-order", func(p *plant) { p.add(*p.look, 3, 13, 13.5, "t0000004") }},
+	{"a pipeline is reordered", "pipeline-order", func(p *plant) { p.first.After = p.second.Token }},
+	{"the final read fails", "final-read", func(p *plant) { p.final.replies("-CLUSTERDOWN alone") }},
+	{"a retry gets another reply", "same-reply", func(p *plant) {
+		p.first.Attempts = append(p.first.Attempts, attempt{1, seconds(3), seconds(4), "16"})
+	}},
+	{"a sound request is an error", "error-words", func(p *plant) { p.refused.replies("-ERR what") }},
+	{"half a transaction shows", "linearizable", func(p *plant) { p.read.replies("[[1 3] [(nil) (nil) (nil)]]") }},
+	{"a counter counts twice", "linearizable", func(p *plant) { p.read.replies("[[1 3] [(nil) (nil) 2]]") }},
+	{"a refused field shows", "linearizable", func(p *plant) { p.read.replies("[[1 3] [2 (nil) 1]]") }},
+	{"WATCH misses a change", "linearizable", func(p *plant) { p.watch.Watched = null }},
+	{"an expired key returns", "expired-stays-gone", func(p *plant) { p.alive.runs(4.3, 4.4) }},
+	{"a key expires early", "expiry-on-time", func(p *plant) { p.alive.runs(1.5, 1.6); p.gone.runs(2, 2.1) }},
+	{"a key expires late", "expiry-on-time", func(p *plant) { p.alive.runs(6, 6.1); p.gone.runs(7, 7.1) }},
+	{"a reply is late", "answer-in-3s", func(p *plant) { p.refused.runs(2, 5.01) }},
+	{"a reply never comes", "answer-in-3s", func(p *plant) { p.doubted.replies(noReply) }},
+	{"a short stall explains nothing", "answer-in-3s", func(p *plant) {
+		p.refused.runs(2, 6)
+		p.Stalls = []stall{{seconds(5), seconds(0.5), "a timer"}}
+	}},
+	{"a lease lasts too long", "stranded-serves-nothing", func(p *plant) { p.add(*p.look, 0, 21.1, 21.2, "t0000002") }},
+	{"a stranded node is in doubt", "stranded-refuses", func(p *plant) { p.stranded.replies("-UNKNOWN perhaps") }},
+	{"a settled majority refuses", "majority-commits", func(p *plant) { p.refused.runs(25, 26) }},
+	{"it refuses the tail of a pipeline", "majority-commits-pipelined", func(p *plant) { p.refused.runs(25, 26); p.refused.After = p.second.Token }},
+	{"a leader is deposed for nothing", "leader-stays", func(p *plant) { p.Sightings[2].At = seconds(19) }},
+	{"a term has two leaders", "one-leader-a-term", func(p *plant) { p.Sightings[2].Term = 3 }},
+}
+
+func TestEachCheckCanFail(t *testing.T) {
+	for _, s := range spoilers {
+		p := newPlant()
+		s.spoil(p)
+		if broken := slices.Sorted(maps.Keys(judge(&p.record).broken)); !slices.Equal(broken, elementsOf(s.check)) {
+			t.Errorf("%s: the checks that failed are %v, want [%s]", s.name, broken, s.check)
+		}
+	}
+}
+
+func TestAStallIsReportedAsStarvation(t *testing.T) {
+	p := newPlant()
+	p.refused.runs(2, 5.4)
+	p.Stalls = []stall{{seconds(5.4), seconds(0.6), "a timer"}}
+	if v := judge(&p.record); len(v.broken) != 0 || len(v.starved["answer-in-3s"]) != 1 {
+		t.Errorf("broken %v, starved %v; want only one starved answer", v.broken, v.starved)
+	}
+}
+
+func TestASearchThatTimesOutFails(t *testing.T) {
+	p := newPlant()
+	for range 40 { // far too many orders to try
+		p.add(operation{Kind: bundle, Write: true, Commands: []command{{"HINCRBY", "h", "n", "1"}}}, 0, 1, 2, noReply)
+	}
+	p.read.replies("[[1 3] [(nil) (nil) 50]]")
+	v := judge(&record{})
+	if checkBundles(&p.record, v, 50*time.Millisecond); len(v.broken["linearizable"]) != 1 {
+		t.Error("a search that never finished passed")
+	}
+}

@@ -1,0 +1,359 @@
+package promises
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// With one group a node, half of all requests arrive at a node outside their group.
+var (
+	single       = layout{nodes: 10, groups: 2, relay: true}
+	singleDirect = layout{nodes: 10, groups: 2}
+	many         = layout{nodes: 5, groups: 12, relay: true}
+	manyDirect   = layout{nodes: 5, groups: 12}
+	spreadDirect = layout{nodes: 7, groups: 14}
+	manyByQuorum = layout{nodes: 5, groups: 12, relay: true, flags: []string{"--quorum-reads"}}
+
+	promise4 = []string{"stranded-serves-nothing", "stranded-refuses", "refused-never-applied"}
+	promise5 = []string{"majority-commits", "leader-stays"}
+)
+
+var sample = []scenario{
+	{"sample-majority", layout{nodes: 5, groups: 3}, sampleMajority, promise5},
+	{"sample-failures", layout{nodes: 5, groups: 1, relay: true}, sampleFailures, promise4},
+}
+
+// The longest come first, so that the last few finish together.
+var everything = []scenario{
+	{"graphs-many-relay", many, fixedGraphs, promise5},
+	{"graphs-many-direct", manyDirect, fixedGraphs, promise5},
+	{"majority-single-relay", single, steadyMajorities, promise5},
+	{"majority-single-direct", singleDirect, steadyMajorities, promise5},
+	{"majority-many-relay", many, steadyMajorities, promise5},
+	{"majority-many-direct", manyDirect, steadyMajorities, promise5},
+	{"random-single-relay", single, randomFaults, nil},
+	{"random-single-direct", singleDirect, randomFaults, nil},
+	{"random-many-relay", many, randomFaults, nil},
+	{"random-spread-direct", spreadDirect, randomFaults, nil},
+	{"outages-many-relay", many, outages, slices.Concat(promise4, promise5)},
+	{"disks-single-direct", singleDirect, forgetfulDisks, promise4},
+	{"disks-many-relay", many, forgetfulDisks, promise4},
+	{"members-single-relay", single, changeMembers, nil},
+	{"members-many-direct", manyDirect, changeMembers, nil},
+	{"leases-single-relay", single, strandLeaders, promise4},
+	{"leases-many-direct", manyDirect, strandLeaders, promise4},
+	{"leases-quorum-reads", manyByQuorum, strandLeaders, promise4},
+	{"jumps-many-relay", many, delayJumps, promise5},
+	{"contract", many, contract, nil},
+}
+
+const millisecond = time.Millisecond
+
+func hold(seconds float64) { time.Sleep(time.Duration(seconds * float64(time.Second))) }
+
+func choose[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func shuffled(random *rand.Rand, nodes []int) []int {
+	nodes = slices.Clone(nodes)
+	random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+// anyLink draws from every way in which a link can be well or ill.
+func anyLink(random *rand.Rand) link {
+	return choose(random, link{}, link{}, cut, cut, cut, link{Loss: 0.3}, link{Loss: 0.8}, link{DropsLarge: true},
+		link{Delay: 150 * millisecond}, link{Delay: 20 * millisecond, Jitter: 230 * millisecond, Duplicate: 0.2},
+		link{Delay: 400 * millisecond, Jitter: 400 * millisecond})
+}
+
+// timelyLink draws a link that loses nothing and stays below the timeout.
+func timelyLink(random *rand.Rand) link {
+	return choose(random, link{}, link{Delay: 40 * millisecond, Duplicate: 0.3}, link{Delay: 120 * millisecond},
+		link{Delay: 20 * millisecond, Jitter: 230 * millisecond}, link{Delay: 250 * millisecond})
+}
+
+// spare keeps the links inside a set of nodes, and draws all the others anew.
+func spare(random *rand.Rand, set []int, inside links) links {
+	return linksBy(func(from, to int) link {
+		if slices.Contains(set, from) && slices.Contains(set, to) {
+			return inside[from][to]
+		}
+		return anyLink(random)
+	})
+}
+
+// harass spares a majority, and does everything else to the rest for some seconds.
+func harass(c *cluster, random *rand.Rand, majority []int, inside links, seconds int) {
+	others := slices.DeleteFunc(slices.Clone(c.world().Voters[0]), func(node int) bool { return slices.Contains(majority, node) })
+	for range seconds / 2 {
+		c.setLinks(fmt.Sprint("spare ", majority), spare(random, majority, inside))
+		switch victim := choose(random, others...); random.IntN(4) {
+		case 0:
+			c.pause(victim)
+			hold(1)
+			c.resume(victim)
+		case 1:
+			c.kill(victim)
+			hold(1)
+			c.start(victim)
+		default:
+			hold(1)
+		}
+		hold(1)
+	}
+}
+
+func sampleMajority(c *cluster, random *rand.Rand) { harass(c, random, c.members()[:3], links{}, 14) }
+
+func sampleFailures(c *cluster, _ *rand.Rand) {
+	c.setLinks("isolate the leader", around(c.members()[:1], cut, cut))
+	hold(3)
+	c.heal()
+	leader := c.members()[0]
+	c.pause(leader)
+	hold(1.5)
+	c.resume(leader)
+	forgetOnce(c, (*cluster).rollBack)
+}
+
+// steadyMajorities first spares a majority around the leader, whose links turn slow once it has
+// ruled for 10 s. Then it spares only a majority without that leader, on slow and uneven links.
+func steadyMajorities(c *cluster, random *rand.Rand) {
+	timely := func(int, int) link { return timelyLink(random) }
+	members := c.members()
+	harass(c, random, members[:3], links{}, 14)
+	harass(c, random, members[:3], linksBy(timely), 6)
+	harass(c, random, members[:3], linksBy(func(int, int) link { return link{Delay: 250 * millisecond} }), 6)
+	harass(c, random, c.members()[2:], linksBy(timely), 18)
+}
+
+// fixedGraphs leaves each network alone for long enough that a stuck group shows. The groups have
+// their leaders on different nodes, so each network is seen from inside and outside its majority.
+func fixedGraphs(c *cluster, random *rand.Rand) {
+	for range 4 {
+		majority := shuffled(random, c.everyNode())[:3]
+		c.setLinks(fmt.Sprint("spare ", majority), spare(random, majority, linksBy(func(int, int) link { return timelyLink(random) })))
+		hold(13)
+	}
+}
+
+// delayJumps never loses a packet or reaches the timeout, so nothing at all may fail.
+func delayJumps(c *cluster, _ *rand.Rand) {
+	slow := link{Delay: 250 * millisecond}
+	hold(10)
+	for _, all := range []links{around([]int{0}, link{}, slow), around([]int{1}, slow, link{}), around([]int{2, 3}, slow, slow),
+		linksBy(func(int, int) link { return slow })} {
+		c.setLinks("jump", all)
+		hold(1.5)
+		c.heal()
+		hold(1.5)
+	}
+}
+
+// strandLeaders cuts the leader off in each way, from fast links and from slow and uneven ones,
+// where leases are longest and a write is acknowledged at one node long before another hears of it.
+func strandLeaders(c *cluster, random *rand.Rand) {
+	for round := range 6 {
+		var before links
+		if round%2 == 1 {
+			before = linksBy(func(int, int) link { return timelyLink(random) })
+		}
+		c.setLinks("before a cut", before)
+		hold(2.5)
+		members := c.members()
+		if round == 5 {
+			c.pause(members[0])
+			hold(2)
+			c.setLinks("isolate the sleeper", around(members[:1], cut, cut))
+			c.resume(members[0])
+		} else {
+			cuts := []links{around(members[:1], cut, cut), around(members[:2], cut, cut),
+				around(members[:1], link{}, cut), around(members[:1], cut, link{}), around(members[:2], link{}, cut)}[round]
+			c.setLinks(fmt.Sprint("strand leader ", members[0]), linksBy(func(from, to int) link {
+				if cuts[from][to] == cut {
+					return cut
+				}
+				return before[from][to]
+			}))
+		}
+		hold(3)
+	}
+}
+
+// forgetOnce has three nodes acknowledge writes that the other two never see. One of the three then
+// forgets them, and is left alone with those two: a majority that knows nothing of the writes.
+func forgetOnce(c *cluster, forget func(*cluster, int)) {
+	c.awaitReady(c.everyNode()...)
+	members := c.members()
+	witnesses, forgetter := members[:2], members[2]
+	c.kill(forgetter)
+	c.copyDisk(forgetter)
+	c.start(forgetter)
+	c.awaitReady(forgetter)
+	c.setLinks("leave two behind", around(members[3:], cut, cut))
+	hold(2)
+	c.kill(forgetter)
+	forget(c, forgetter)
+	c.setLinks("hide the witnesses", around(witnesses, cut, cut))
+	c.start(forgetter)
+	hold(4)
+	c.heal()
+}
+
+func forgetfulDisks(c *cluster, _ *rand.Rand) {
+	for _, forget := range []func(*cluster, int){(*cluster).rollBack, (*cluster).wipe} {
+		forgetOnce(c, forget)
+		forgetOnce(c, func(c *cluster, node int) {
+			forget(c, node)
+			c.loseSeal(node)
+		})
+	}
+}
+
+// outages follows the runbook's table for a group that has lost its majority.
+func outages(c *cluster, _ *rand.Rand) {
+	all := c.everyNode()
+	c.kill(all...)
+	c.start(all[:2]...)
+	hold(3)
+	c.start(all[2]) // after crashes, any three recover by themselves
+	hold(13)
+	c.start(all[3:]...)
+	c.awaitReady(all...)
+
+	reboot := func() {
+		hold(1)
+		c.kill(all...)
+		for _, node := range all {
+			c.loseSeal(node)
+		}
+	}
+	reboot()
+	c.start(all...) // after reboots, all five do
+	c.awaitReady(all...)
+
+	reboot()
+	for _, node := range all[2:] { // or three that the operator vouches for
+		c.must(c.run(append([]string{"vouch"}, c.identity(node)...)...))
+	}
+	c.start(all[2:]...)
+	c.awaitReady(all[2:]...)
+	c.start(all[:2]...)
+
+	for _, node := range all { // a rolling restart
+		c.awaitReady(all...)
+		c.terminate(node)
+		c.start(node)
+	}
+}
+
+// randomFaults fails links and nodes together. At most two nodes at a time lack a true disk.
+func randomFaults(c *cluster, random *rand.Rand) {
+	var forgetful []int
+	copied := map[int]bool{}
+	for range 11 {
+		members := c.members()
+		order := shuffled(random, members[1:])
+		order = slices.Insert(order, choose(random, 0, 0, 1, 4), members[0])
+		c.setLinks("random links", choose(random, links{}, spare(random, nil, links{}), spare(random, order[2:], links{}),
+			around(order[:1], anyLink(random), anyLink(random)), around(order[:2], cut, anyLink(random)),
+			linksBy(func(int, int) link { return timelyLink(random) })))
+		hold(random.Float64() * 1.5)
+		victims, fault, seconds := order[:choose(random, 1, 1, 2, 2, 3)], random.IntN(7), random.Float64()*2
+		if fault < 2 {
+			c.pause(victims...)
+			hold(seconds)
+			c.resume(victims...)
+			hold(1)
+			continue
+		}
+		forgetful = slices.DeleteFunc(forgetful, c.ready)
+		if fault == 2 {
+			c.terminate(victims[0])
+		}
+		c.kill(victims...)
+		for _, node := range victims {
+			switch mayForget := len(forgetful) < 2; {
+			case fault == 3:
+				c.loseSeal(node)
+			case fault == 4 && mayForget:
+				c.wipe(node)
+				forgetful = append(forgetful, node)
+			case fault >= 5 && mayForget && copied[node]:
+				c.rollBack(node)
+				forgetful = append(forgetful, node)
+			case !copied[node]:
+				c.copyDisk(node)
+				copied[node] = true
+			}
+		}
+		hold(seconds)
+		c.start(victims...)
+		hold(1)
+	}
+}
+
+// operate runs an operator's command during a fault. The runbook says to run an interrupted command
+// again, so it may fail once, but not after the fault is over.
+func operate(c *cluster, fault func(), arguments ...string) {
+	c.change(fmt.Sprint(arguments), func(w *world) { w.Voters = nil })
+	first := make(chan error, 1)
+	go func() { first <- c.run(arguments...) }()
+	fault()
+	c.heal()
+	if err := <-first; err != nil {
+		c.t.Logf("running again after: %v", err)
+		c.must(c.run(arguments...))
+	}
+	c.learnVoters()
+}
+
+// changeMembers replaces a live node while leaders crash, and a dead one on bad links. The first
+// then returns with a disk from before it was removed.
+func changeMembers(c *cluster, random *rand.Rand) {
+	first, second := c.nodes, c.nodes+1 // added in the zones of nodes 0 and 1
+	c.size.Add(2)
+	c.writeFile()
+	c.start(first, second)
+	c.kill(0)
+	c.copyDisk(0)
+	c.start(0)
+	c.awaitReady(0)
+	slow := linksBy(func(int, int) link { return link{Delay: 30 * millisecond, Jitter: 60 * millisecond, Loss: 0.05} })
+	c.setLinks("slow, so that the steps meet the faults", slow)
+	operate(c, func() {
+		for range 3 {
+			hold(0.5 + random.Float64())
+			if members := c.claims()[random.IntN(c.groups)]; members != nil {
+				c.kill(members[0])
+				hold(0.5)
+				c.start(members[0])
+			}
+		}
+	}, "replace", name(0), name(first))
+
+	c.kill(0, 1)
+	c.rollBack(0)
+	c.start(0)
+	operate(c, func() {
+		for range 4 {
+			c.setLinks("random links", spare(random, shuffled(random, []int{2, 3, 4, first, second})[:3], slow))
+			hold(1.5)
+		}
+	}, "replace", name(1), name(second))
+	for group, voters := range c.world().Voters {
+		if len(voters) != 5 || voters[0] <= 1 {
+			c.t.Errorf("after nodes 0 and 1 were replaced, group %d has the voters %v", group, voters)
+		}
+	}
+
+	c.start(1)
+	operate(c, func() {}, "balance")
+	c.kill(first)
+	c.wipe(first)
+	c.start(first)
+	c.setLinks("the old members with one present one", around([]int{0, 1, 2}, cut, cut))
+	hold(4)
+}
