@@ -52,6 +52,7 @@ awk '
   }
   /^verdict=/ {
     for (i = 1; i <= NF; i++) { split($i, pair, "="); field[pair[1]] = pair[2] }
+    sub(/\(.*/, "", field["system"]) # its settings follow in brackets
     field["cpu_us"] = 1000 * field["cpu_s_per_1000"]
     if (!seen[field["workload"]]++) order[++workloads] = field["workload"]
     row = field["workload"] SUBSEP field["system"]

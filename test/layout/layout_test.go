@@ -102,7 +102,7 @@ func TestEachFaultIsNoticed(t *testing.T) {
 func outsideModule(root fs.FS, dir string) bool {
 	_, err := fs.Stat(root, path.Join(dir, "go.mod"))
 	base := path.Base(dir)
-	return err == nil || base[0] == '.' || base == "testdata" || base == "node_modules"
+	return err == nil || base[0] == '.' || slices.Contains([]string{"testdata", "vendor", "node_modules"}, base)
 }
 
 func faults(t *testing.T, name string, source []byte) []string {
