@@ -29,7 +29,7 @@ var layers = []string{
 var (
 	purePackages = []string{"internal/host", "internal/replica", "internal/guard", "internal/kv", "internal/link", "internal/wire"}
 	// shell is the part of package link that touches sockets and key files.
-	shell = []string{"internal/link/socket", "internal/link/key.go"}
+	shell = []string{"internal/link/socket", "internal/link/bell", "internal/link/key.go"}
 )
 
 // pureImports is everything outside the module that pure code may import. Where
