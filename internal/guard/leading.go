@@ -86,7 +86,11 @@ func (g *Group) checkDisk() {
 	if !n.diskFull && n.diskStall < n.Timing.Cap {
 		return
 	}
-	if g.countVoters(func(m *member) bool { return m.TwoWay() && g.diskSound(m) }) < g.members.Quorum() {
+	// A majority that would do better may include voters that only an heir reaches.
+	sound := func(m *member) bool { return m.TwoWay() && g.diskSound(m) }
+	hopeful := g.countVoters(func(m *member) bool { return sound(m) || !m.TwoWay() }) >= g.members.Quorum()
+	vouched := g.countVoters(func(m *member) bool { return sound(m) && m.Steady }) > 0
+	if g.countVoters(sound) < g.members.Quorum() && !(hopeful && vouched) {
 		return
 	}
 	if n.diskFull {

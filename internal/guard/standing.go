@@ -42,7 +42,7 @@ type Standing struct {
 	Campaigning bool
 	Open        bool // it would consider a request for its vote
 	Able        bool // it would campaign, if it had the votes
-	Steady      bool // its disk, and its paths to a majority, have been sound for a while
+	Steady      bool // a majority's disks, and its paths to them, have been sound for a while
 	// Heir is the member that it named when it resigned.
 	Heir cluster.NodeID
 }

@@ -102,18 +102,18 @@ func (g *Group) abovePast(term uint64, last Position) bool {
 
 func (g *Group) aboveLogFloor(last Position) bool { return g.logAhead(last) == nil }
 
-// logAhead returns a member whose log forbids a vote for last, if there is one.
-func (g *Group) logAhead(last Position) *member {
+// logAhead returns the member with the longest log that forbids a vote for last.
+func (g *Group) logAhead(last Position) (longest *member) {
 	if g.trust == Proven {
 		return nil
 	}
 	for _, m := range g.others {
 		witness := g.trust == Suspect || m.Silence() < g.node.Timing.Cap
 		if witness && g.newest.IsVoter(m.ID) && m.Last.Compare(last) > 0 {
-			return m
+			longest, last = m, m.Last
 		}
 	}
-	return nil
+	return longest
 }
 
 // BallotChanged voids any proof in the making, because Raft's term or vote has

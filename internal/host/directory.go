@@ -195,9 +195,9 @@ func (h *Host) receivePlacement(r *wire.Reader) {
 }
 
 func appendMembers(b []byte, m cluster.Members) []byte {
-	return wire.AppendNodes(wire.AppendNodes(wire.Append(b, m.Index), m.Voters), m.Learners)
+	return wire.AppendNodes(wire.AppendNodes(wire.Append(b, m.Index, m.Term), m.Voters), m.Learners)
 }
 
 func readMembers(r *wire.Reader) cluster.Members {
-	return cluster.Members{Index: r.Uint(), Voters: r.Nodes(nil), Learners: r.Nodes(nil)}
+	return cluster.Members{Index: r.Uint(), Term: r.Uint(), Voters: r.Nodes(nil), Learners: r.Nodes(nil)}
 }

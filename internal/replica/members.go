@@ -29,6 +29,19 @@ func (r *Replica) LearnMembers(members cluster.Members) {
 	r.Guard.SetMembers(r.members, r.newest)
 }
 
+// commitNewest commits a change of members that some other replica has applied.
+// The leader may have died before it told this one, and the member that it
+// removed may be gone, so that the old members could never elect another.
+func (r *Replica) commitNewest() {
+	at := Position{Term: r.newest.Term, Index: r.newest.Index}
+	if at.Index > r.commit && r.log.holds(at) && r.state == raft.StateFollower && !r.installing {
+		r.step(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.LocalAppendThread), Term: new(r.ballot.Term), Commit: new(at.Index),
+		})
+		r.drain()
+	}
+}
+
 // Removed reports whether the group has no more use for this replica. A later
 // change in its own log may be what brings it back, so that must be applied first.
 func (r *Replica) Removed() bool {
@@ -46,11 +59,11 @@ func (c Change) Done(m cluster.Members) bool {
 	return !m.Has(c.Node)
 }
 
-func (c Change) applyTo(m cluster.Members, index uint64) cluster.Members {
+func (c Change) applyTo(m cluster.Members, at Position) cluster.Members {
 	without := func(ids []cluster.NodeID) []cluster.NodeID {
 		return slices.DeleteFunc(slices.Clone(ids), func(id cluster.NodeID) bool { return id == c.Node })
 	}
-	next := cluster.Members{Index: index, Voters: without(m.Voters), Learners: without(m.Learners)}
+	next := cluster.Members{Index: at.Index, Term: at.Term, Voters: without(m.Voters), Learners: without(m.Learners)}
 	switch c.Kind {
 	case AddLearner:
 		next.Learners = append(next.Learners, c.Node)
@@ -98,7 +111,7 @@ func (r *Replica) checkChange(c Change) error {
 	case c.Kind == Promote && !r.keepsUp(c.Node):
 		return fmt.Errorf("%s has not caught up with group %d; wait, then try again", name, r.group)
 	}
-	next, sound := c.applyTo(r.members, 0), 0
+	next, sound := c.applyTo(r.members, Position{}), 0
 	for _, id := range next.Voters {
 		if id == r.node.Self || r.keepsUp(id) {
 			sound++
@@ -124,7 +137,7 @@ func (r *Replica) applyChange(e *raftpb.Entry) {
 	}
 	r.raft.ApplyConfChange(&change)
 	kind := AddLearner + ChangeKind(slices.Index(confChangeTypes[AddLearner:], change.GetType()))
-	r.members = Change{Kind: kind, Node: cluster.NodeID(change.GetNodeId())}.applyTo(r.members, e.GetIndex())
+	r.members = Change{Kind: kind, Node: cluster.NodeID(change.GetNodeId())}.applyTo(r.members, positionOf(e))
 	r.LearnMembers(r.members)
 	// A restart must not undo this: a member that it removed may be gone by then.
 	r.save(Write{})

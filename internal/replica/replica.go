@@ -183,6 +183,7 @@ func (r *Replica) Restarted(id cluster.NodeID) {
 // Tick does what time calls for. Call it whenever guard.Node.Tick says so.
 func (r *Replica) Tick() {
 	r.drain()
+	r.commitNewest()
 	r.Guard.Tick()
 	r.resendVoteRequests()
 	r.expireEarlyAppends()
