@@ -95,6 +95,7 @@ func serve(ctx context.Context, o Options, access *access, n *node.Node) error {
 	fitting, stopFitting := context.WithCancel(ctx)
 	defer stopFitting()
 	go fitProcessors(fitting)
+	go fitHeap(fitting)
 
 	stopped := make(chan error, 2)
 	go func() { stopped <- clients.Serve(access.secure(clientListener)) }()

@@ -90,6 +90,7 @@ func (s *Store) recover(doubt string) (Found, error) {
 	found.Replicas = replayed.replicas(found.Doubt != "")
 	found.Blank = len(found.Replicas) == 0
 	if found.Doubt != "" {
+		s.options.Logger.Warn("this node will not vote until its peers have proved it up to date", "reason", found.Doubt)
 		// No disk syncs a million times a second, so the clock is ahead of any
 		// sequence that an earlier jump and the syncs since could have reached.
 		from = mark{epoch: newEpoch(), sequence: max(from.sequence, s.log.seal.get().sequence, uint64(time.Now().UnixMicro()))}

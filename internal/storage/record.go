@@ -2,7 +2,9 @@ package storage
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -45,6 +47,13 @@ func (r *record) append(b []byte) []byte {
 	}
 	b = appendNumbers(b, uint64(r.kind), uint64(r.Group), r.Ballot.Term, uint64(r.Ballot.Vote), suspect,
 		r.Commit, r.Prev.Term, r.Prev.Index, uint64(len(r.Entries)))
+	// A checkpoint can hold a long backlog, which would be copied many times over
+	// if the buffer grew as it went.
+	size := 0
+	for _, entry := range r.Entries {
+		size += 3*binary.MaxVarintLen64 + len(entry.GetData())
+	}
+	b = slices.Grow(b, size)
 	for _, entry := range r.Entries {
 		b = appendBytes(appendNumbers(b, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
 	}

@@ -136,7 +136,7 @@ func (s *segment) write(f frame) error {
 		size = max(size, growthBytes)
 	}
 	if size > cap(s.buffer) || cap(s.buffer) > max(2*size, keptBufferBytes) {
-		s.buffer = append(alignedBuffer(size+size/2), s.buffer...)
+		s.buffer = append(alignedBuffer(size+min(size/2, keptBufferBytes)), s.buffer...)
 	}
 	filled := appendFrame(s.buffer, s.number, f)
 	clear(filled[len(filled):size])
