@@ -22,6 +22,7 @@ type layout struct {
 	nodes, groups int
 	relay         bool
 	flags         []string // more flags for serve
+	slowDisks     int      // how many nodes, from node 0, take slowSync over every sync
 }
 
 // Each node has one port of each kind.
@@ -215,7 +216,11 @@ func (c *cluster) spawn(node int) {
 	defer log.Close()
 	arguments := append([]string{"serve", "--key-file", c.path("key"), "--password-file", c.path("password"),
 		"--listen-peer", c.address(realPort, node)}, append(c.identity(node), c.flags...)...)
-	p := &process{Cmd: exec.Command(binaryPath, arguments...), exited: make(chan struct{})}
+	program := exec.Command(binaryPath, arguments...)
+	if node < c.slowDisks {
+		program = withSlowSyncs(program)
+	}
+	p := &process{Cmd: program, exited: make(chan struct{})}
 	p.Stderr, p.Env = log, append(os.Environ(), "GOMAXPROCS=2")
 	c.must(p.Start())
 	c.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"hash/fnv"
 	"maps"
@@ -22,6 +23,7 @@ var (
 	full       = os.Getenv("HOLDFAST_FULL") == "1"
 	seed       = cmp.Or(os.Getenv("HOLDFAST_SEED"), "1")
 	binaryPath = os.Getenv("HOLDFAST_BINARY")
+	clusters   = flag.Int("clusters", min(4, max(2, runtime.NumCPU()/2)), "how many clusters to run at once; in the full check each keeps about two cores busy")
 )
 
 func TestMain(m *testing.M) {
@@ -56,7 +58,7 @@ func TestPromises(t *testing.T) {
 	if full {
 		scenarios, perSecond = slices.Concat(everything, sample), 400
 	}
-	turns := make(chan struct{}, 4)
+	turns := make(chan struct{}, *clusters)
 	var running sync.WaitGroup
 	for _, s := range scenarios {
 		turns <- struct{}{}

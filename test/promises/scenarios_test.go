@@ -46,6 +46,7 @@ var everything = []scenario{
 	{"leases-many-direct", manyDirect, strandLeaders, promise4},
 	{"leases-quorum-reads", manyByQuorum, strandLeaders, promise4},
 	{"jumps-many-relay", many, delayJumps, promise5},
+	{"sleepers-many-relay", many, sleepingLeaders, nil},
 	{"contract", many, contract, nil},
 }
 
@@ -179,6 +180,21 @@ func strandLeaders(c *cluster, random *rand.Rand) {
 			}))
 		}
 		hold(3)
+	}
+}
+
+// sleepingLeaders cuts a leader off as it is paused, so it wakes to waiting reads and to no word
+// of its successor. Only the end of its lease keeps it from answering them.
+func sleepingLeaders(c *cluster, _ *rand.Rand) {
+	for _, seconds := range []float64{0.7, 1, 1.5, 2} {
+		leader := c.members()[:1]
+		c.setLinks("isolate the sleeper", around(leader, cut, cut))
+		c.pause(leader...)
+		hold(seconds)
+		c.resume(leader...)
+		hold(1)
+		c.heal()
+		hold(1)
 	}
 }
 
