@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -17,11 +18,11 @@ const (
 // A turn has a fixed cost, in wake-ups, packets and syncs, that is far above a
 // request's. So the loop takes a few turns as fast as they come, which is all
 // that a lone request needs, but keeps up no more than one each turnEvery. What
-// arrives in between shares the next.
-const (
-	turnEvery = 250 * time.Microsecond
-	turnBurst = 8
-)
+// arrives in between shares the next. A machine with few cores takes fewer turns,
+// or their fixed cost alone would fill it.
+var turnEvery = max(250*time.Microsecond, time.Millisecond/time.Duration(runtime.NumCPU()))
+
+const turnBurst = 8
 
 // inbox gathers the inputs of the loop's next turn, other than packets.
 type inbox struct {
