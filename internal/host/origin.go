@@ -139,9 +139,6 @@ func (h *Host) pursue(r *request) {
 		h.pursueOutside(r)
 	case g.Guard.Isolated():
 		h.fail(r, replyNoMajority)
-	case (r.Once || !r.Write) && !g.Guard.Leads() && h.deaf():
-		// The client loses nothing by taking this one elsewhere at once.
-		h.fail(r, replyNoMajority)
 	default:
 		h.pursueInside(r, g)
 	}
@@ -170,7 +167,7 @@ func (h *Host) pursueInside(r *request, g *group) {
 	// Links resend for themselves, so this is for a path that has died, and
 	// must be slow enough not to add to an overload.
 	first := g.Guard.Way(r.choice).Hop
-	patience := min(timing.Timeout+3*h.node.Peer(first).RoundTrip(), timing.Cap)
+	patience := min(timing.Timeout+3*h.node.Peer(first).RoundTrip(), timing.Slow)
 	overdue := r.choice > 0 && len(r.open) > 0
 	h.sendCopy(r, first, patience)
 	// Heartbeats do not show which way passes requests, and on slow links there is

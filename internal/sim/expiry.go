@@ -36,7 +36,8 @@ func (c *Cluster) clockLag(g cluster.GroupID) time.Duration {
 func (n *Node) hearsWell(other *Node) bool {
 	for _, p := range n.process.host.Peers() {
 		if p.Node == other.Name {
-			return p.TwoWay && other.Running() && !other.Paused() && n.cluster.Link(other.ID, n.ID) == Healthy
+			current := n.process.overflowedAt == 0 || n.cluster.now > n.process.overflowedAt+time.Second
+			return current && p.TwoWay && other.Running() && !other.Paused() && n.cluster.Link(other.ID, n.ID) == Healthy
 		}
 	}
 	return n == other

@@ -19,11 +19,12 @@ type process struct {
 	host *host.Host
 	emit func(to cluster.NodeID, packet []byte)
 
-	wakeAt      time.Duration
-	paused      bool
-	pausedUntil time.Duration // the end of the last pause
-	packets     [][]byte
-	tasks       []func()
+	wakeAt       time.Duration
+	paused       bool
+	pausedUntil  time.Duration // the end of the last pause
+	packets      [][]byte
+	overflowedAt time.Duration
+	tasks        []func()
 
 	log      worker
 	unsynced []batch
@@ -67,7 +68,11 @@ func (p *process) post(task func()) {
 }
 
 func (n *Node) receive(packet []byte) {
-	if p := n.process; p != nil && len(p.packets) < socketBuffer {
+	switch p := n.process; {
+	case p == nil:
+	case len(p.packets) == socketBuffer:
+		p.overflowedAt = n.cluster.now
+	default:
 		p.packets = append(p.packets, packet)
 		p.wake(n.cluster.now)
 	}
