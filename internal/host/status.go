@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -149,3 +150,19 @@ func (h *Host) Links() []link.Status { return h.mesh.Status(h.node.Now()) }
 
 // Counters returns what the node has done since it started.
 func (h *Host) Counters() Counters { return h.counters }
+
+// RoundTrip is the median round trip to the peers that are in contact, which is
+// about the least that a write can take.
+func (h *Host) RoundTrip() time.Duration {
+	var trips []time.Duration
+	for _, p := range h.node.Peers() {
+		if p.TwoWay() {
+			trips = append(trips, p.RoundTrip())
+		}
+	}
+	if len(trips) == 0 {
+		return 0
+	}
+	slices.Sort(trips)
+	return trips[(len(trips)-1)/2]
+}

@@ -15,15 +15,6 @@ const (
 	maxCallsPerTurn = 1 << 11
 )
 
-// A turn has a fixed cost, in wake-ups, packets and syncs, that is far above a
-// request's. So the loop takes a few turns as fast as they come, which is all
-// that a lone request needs, but keeps up no more than one each turnEvery. What
-// arrives in between shares the next. A machine with few cores takes fewer turns,
-// or their fixed cost alone would fill it.
-var turnEvery = max(250*time.Microsecond, time.Millisecond/time.Duration(runtime.NumCPU()))
-
-const turnBurst = 8
-
 // inbox gathers the inputs of the loop's next turn, other than packets.
 type inbox struct {
 	mu      sync.Mutex
@@ -119,7 +110,7 @@ func (n *Node) loop() {
 	var (
 		in      inputs
 		packets [][]byte
-		booked  time.Duration // when the turns so far would have ended, at the steady pace
+		pace    = newPace(runtime.NumCPU())
 	)
 	for clock := n.options.Clock; !n.stopping(); {
 		clear(packets)
@@ -127,11 +118,9 @@ func (n *Node) loop() {
 		now := clock.Monotonic()
 		next := n.turn(now, packets, &in)
 
-		booked = max(booked, now) + turnEvery
-		now = clock.Monotonic()
-		busy := len(packets)+len(in.calls)+len(in.outcomes)+len(in.tasks) > 0
-		if pause := booked - turnBurst*turnEvery - now; busy && pause > 0 {
-			n.socket.Sleep(pause)
+		earliest := pace.next(now, len(packets)+len(in.calls)+len(in.outcomes)+len(in.tasks), n.host.RoundTrip)
+		if now = clock.Monotonic(); earliest > now {
+			n.socket.Sleep(earliest - now)
 		} else if next > now && n.inbox.mayWait() {
 			n.socket.Wait(next - now)
 		}

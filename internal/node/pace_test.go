@@ -1,0 +1,39 @@
+package node
+
+import (
+	"testing"
+	"time"
+)
+
+// turnsPerSecond runs a loop whose turns take no time against evenly spaced inputs.
+func turnsPerSecond(inputsPerSecond int, roundTrip time.Duration) (turns int) {
+	p := newPace(8)
+	spacing := time.Second / time.Duration(inputsPerSecond)
+	for now, taken := spacing, 0; now < 2*time.Second; {
+		arrived := int(now / spacing)
+		earliest := p.next(now, arrived-taken, func() time.Duration { return roundTrip })
+		if taken = arrived; now >= time.Second {
+			turns++
+		}
+		now = max(earliest, time.Duration(taken+1)*spacing)
+	}
+	return turns
+}
+
+func TestOnlyHeavyTrafficOverLongLinksIsBatched(t *testing.T) {
+	for _, test := range []struct {
+		inputs    int
+		roundTrip time.Duration
+		turns     int
+	}{
+		{1_000, 2 * time.Millisecond, 1_000},
+		{10_000, 2 * time.Millisecond, 2_500},
+		{100_000, 2 * time.Millisecond, 2_000},
+		{100_000, 200 * time.Microsecond, 20_000},
+		{100_000, time.Second, 1_000},
+	} {
+		if got := turnsPerSecond(test.inputs, test.roundTrip); got < test.turns*99/100 || got > test.turns*101/100 {
+			t.Errorf("%d inputs a second over %s: %d turns, want %d", test.inputs, test.roundTrip, got, test.turns)
+		}
+	}
+}
