@@ -165,13 +165,7 @@ func (n *Node) NextTick() time.Duration {
 	return next
 }
 
-// Deaf reports whether every peer at once has missed several beats. The fault
-// is then almost surely this node's, long before any one peer is given up.
+// Deaf reports whether the node has peers, and has heard none for a whole promise.
 func (n *Node) Deaf() bool {
-	for _, p := range n.peers {
-		if p.Silence() < 3*n.Timing.Beat+p.roundTrip {
-			return false
-		}
-	}
-	return len(n.peers) > 0 && n.Age() > n.Timing.Promise
+	return len(n.peers) > 0 && n.Age() > n.Timing.Promise && !slices.ContainsFunc(n.peers, (*Peer).Heard)
 }

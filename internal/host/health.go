@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -38,13 +37,6 @@ func (h *Host) isDown(id cluster.NodeID) bool { return h.directory.down[id] }
 // cutOff reports whether this node has replicas, and none can reach a majority.
 func (h *Host) cutOff() bool {
 	return len(h.held) > 0 && !slices.ContainsFunc(h.held, func(g *group) bool { return !g.Guard.Isolated() }) && h.node.Deaf()
-}
-
-// deaf reports that this node hears nobody, not even in its own zone. Without a
-// peer there, the silence might be only a sudden delay between zones, which no
-// other node could serve the client through any faster.
-func (h *Host) deaf() bool {
-	return h.node.Deaf() && slices.ContainsFunc(h.node.Peers(), func(p *guard.Peer) bool { return h.zone(p.ID) == h.zone(h.config.Self) })
 }
 
 func (h *Host) tickHealth() {
