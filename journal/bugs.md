@@ -30,3 +30,25 @@ next beat, and wrote that down only with the next entry. If the leader died mean
 restarted, three of the five new voters waited for ever for four of the old six. That news is now sent
 and saved at once (`replica/testdata/scripts/members_restart`). A leader that dies within one network
 delay of the commit still leaves the old majority in force.
+
+## Found by the simulator
+
+None was a wrong read or a lost write. The cases are of `TestSchedules` unless named, and replay only on
+the code of the time ([simulator.md](simulator.md)).
+
+| Symptom, and case | Cause | Fix |
+| --- | --- | --- |
+| **Panic** in routing a request (2298) | A follower still backed an old leader while it knew of a later term's. The best way named that leader, and the list of all ways was empty. | Both use one test. |
+| **A key expired 1.07 s early**, with every clock right (787) | A peer's clock was read from its heartbeat, so a slow link made it look late, and the group dated the write in the past. | A difference that the heartbeat's flight can explain is none. |
+| **Keys expired up to 0.6 s early** after a frozen leader thawed (89) | The group's clock ran on the monotonic clock until the next beat. | A forward step of the wall clock ticks the groups at once. |
+| **A group never elected again** after a removal (396, 2014, 8451) | The removed replica dropped its data, and the leader lost its disk, before the others knew of the commit. They waited for a majority of the old members. | The commit is saved at once. A list of members carries its entry's term, so a replica that hears it from anyone commits that entry. |
+| **A learner stayed empty for ever** (3148) | It was removed and added again. We infer that an acknowledgement from before arrived after, so that Raft took its rejections for stale ones. | A suspect that is stuck and rejects what it acknowledged gets a snapshot. |
+| **A leader with its majority was deposed** (969, 3078) | Its heartbeats went by a quick relay, and the budget for copies refused the one on the slow direct link. Then the relay died. | The direct copy of a heartbeat is always sent. |
+| The same, by handover (`TestLeaderKeepsItsMajority` 304) | An append reached a follower 1.3 s or more late over a good link; it seems that its resends took the bad relay too. | A resend also takes the direct link. |
+| **A follower on a good link took nothing for 2.3 s** (`TestGrayGraphs` 2675) | Raft ignores a whole append that begins below its commit index, new entries included. Later appends then waited for a gap that nothing would fill. | The committed part is trimmed first. |
+| **A limping leader stayed**, and writes timed out (`TestGrayGraphs` 1094, 1501) | Heartbeats passed while entries only trickled, and short bad spells drained away too fast to count. | Strain counts spells and entries. A trickle is not progress. |
+| It handed over and was elected again (`TestGrayGraphs` 1178) | It sat out 1 s, and the heir's election on slow links took longer. | It sits out 4 s. |
+| A write missed 3 s under a working leader (`TestGrayGraphs` 1192, 1321) | Ways to the leader were tried in turn, a second each. | An overdue request takes all at once, from a budget. |
+| A leader with a full disk refused writes though a majority had room (3965, 6599) | It could not hear all of that majority, so it thought no successor would do better. | A steady heir's word is enough. |
+| Status named the wrong node as holding the longest log (7954) | It named the first log that was longer. | It names the longest. |
+| "Entries do not reach n2 (12ms)" as a reason to resign (636) | A follower that was silent counted as stuck. | Silence is judged by support alone. |

@@ -77,9 +77,6 @@ func abridge(s string) string {
 	return fmt.Sprintf("%s..(%d)..%s", s[:keep], len(s), s[len(s)-keep:])
 }
 
-// Refused reports whether the reply is an error that rules out any effect.
-func (c *Call) Refused() bool { return strings.HasPrefix(c.Reply, "-") && !c.InDoubt() }
-
 // InDoubt reports whether the call may or may not have taken effect.
 func (c *Call) InDoubt() bool { return c.Reply == "" || strings.HasPrefix(c.Reply, "-UNKNOWN") }
 

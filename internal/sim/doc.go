@@ -11,8 +11,8 @@
 //   - Every request is answered exactly once, within three seconds.
 //   - Nothing panics.
 //
-// The tests add clients whose history is checked, every link graph of five
-// nodes, and random schedules of faults.
+// [Clients] add a load whose history is checked. The tests run it on every link
+// graph of five nodes, and under random schedules of faults.
 //
 // It does not model bandwidth, CPU time or the bytes on a disk. Packages link
 // and storage test those themselves.
