@@ -52,3 +52,26 @@ the code of the time ([simulator.md](simulator.md)).
 | A leader with a full disk refused writes though a majority had room (3965, 6599) | It could not hear all of that majority, so it thought no successor would do better. | A steady heir's word is enough. |
 | Status named the wrong node as holding the longest log (7954) | It named the first log that was longer. | It names the longest. |
 | "Entries do not reach n2 (12ms)" as a reason to resign (636) | A follower that was silent counted as stuck. | Silence is judged by support alone. |
+
+## Pipelined ONCE writes took a round each
+
+The outside check of the promises found it (`HOLDFAST_FULL=1 go test ./test/promises -run
+TestPromises/majority`, in three of its four long scenarios). With 250 ms each way inside a settled
+majority, the last of four pipelined appends to one key got `TRYAGAIN`, against promise 5. The gateway
+batched a slot's commands as a transaction, which has one ID, so each `ONCE` went alone, at up to a second
+a round. So did each `EXEC`, each command over 4 KiB, and the first command of any pipeline.
+
+| Option | Verdict |
+| --- | --- |
+| Except pipelines from the promise | No: it would penalise exactly the clients that retry safely |
+| Several calls in flight for one slot | No: resends and changes of leader reorder them |
+| A batch of whole requests, each with its own ID | Chosen, for all batching |
+
+The batch has an internal ID as well, even if every write in it has its own. Without one, a write refused
+for an ID from the future could run when a second copy of the batch reached the log, after its client
+was told that it never would (`TestASecondCopyOfABatchRunsNothing`).
+
+A batch is not atomic, so the state machine can simply stop when it has done enough, and the gateway
+sends the rest again. That replaced a guess at the size of the replies, a fallback that sent commands
+singly, and a second copy of every command's arguments. The reader also now takes up to 256 KiB from the
+socket before it starts any of it; under TLS it cannot tell what is waiting, and takes 4 KiB.

@@ -53,8 +53,9 @@ A real node with 17,000 idle connections grew from 34 MB to 159 MB resident, abo
 The node does not order concurrent calls, so each slot of a connection has one call in flight. By itself
 that makes a pipeline on one key no faster than no pipeline, and one of a few thousand commands would
 miss the 3 s deadline on a healthy cluster. So commands that wait for the same slot go as one
-transaction, and its reply is cut up again. If the transaction as a whole gets an `ERR`, say for the size
-of its reply, nothing was applied, and they are sent singly.
+request, and its reply is cut up again. At first that request was a transaction, and the table below is
+from then. A transaction has only one ID, which [broke a promise](bugs.md#pipelined-once-writes-took-a-round-each),
+so now it is a `kv.Batch`.
 
 `INCR`s a second on one key over one connection, on six local nodes, one run each:
 
@@ -109,7 +110,7 @@ socket. A test on a fake clock found it, because its pipes take the same path.
 **Large reads crowd out a group's other clients (open).** With the race detector on, the same test
 fails: the ordinary client gets `TRYAGAIN`. A 1 MiB `GET` then takes 15 ms in place of 1.9 ms, so 16 at
 once put a group's state machine past the 150 ms at which its leader sheds requests, small ones included.
-The gateway now sizes a batch by the slot's last replies, and fetches no more large values than a client
+A batch now ends once its replies are large, and the gateway fetches no more large values than a client
 is taking. That did not cure it, because the first 16 are enough. Twice `/metrics` also took over a
 second in those runs, on a machine with three times more work than cores; we did not find out why. A cure
 needs the leader to shed by cost.

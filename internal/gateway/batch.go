@@ -1,72 +1,37 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// Commands that wait for the same slot travel together, as one transaction.
-// One at a time, each would cost a round of consensus, and a long pipeline
-// would run out of time on a healthy cluster.
-const (
-	maxBatch          = 256
-	maxBatchableBytes = 4 << 10
-	// batchReplyBytes keeps a batch from holding up the group's other clients.
-	batchReplyBytes = 256 << 10
-)
-
-// keepForBatch copies a command if it may come to travel in a batch. ONCE may
-// not, because its ID would then stand for the whole batch.
-func (c *connection) keepForBatch(args [][]byte, data *kv.Request) [][]byte {
-	c.mu.Lock()
-	alone := c.unanswered == 0
-	c.mu.Unlock()
-	if alone || data.Once || len(data.Body) > maxBatchableBytes {
-		return nil
-	}
-	kept, all := make([][]byte, len(args)), slices.Concat(args...)
-	for i, arg := range args {
-		kept[i], all = all[:len(arg)], all[len(arg):]
-	}
-	return kept
-}
+// maxBatchBytes bounds the requests that travel together, as one kv.Batch,
+// because they wait for the same slot. One at a time, each would cost a round of
+// consensus, and on slow links a pipeline of four would run out of time.
+const maxBatchBytes = 1 << 20
 
 // board fills a flight from the requests that wait for its slot.
 func (c *connection) board(f *flight, now time.Duration) {
-	var commands [][][]byte
-	for f.waiting.head != nil && len(commands) < maxBatch {
+	for size := 0; f.waiting.head != nil; {
 		r := f.waiting.head
 		if !c.mayStart(r, now) {
 			f.waiting.pop()
 			continue
 		}
-		if r.args == nil && f.aboard.head != nil {
-			break
+		if size += len(r.data.Body); size > maxBatchBytes && f.aboard.head != nil {
+			return
 		}
-		r.state, f.call.Request = started, r.data
-		if f.aboard.push(f.waiting.pop()); r.args == nil {
-			break
-		}
-		if commands = append(commands, r.args); (len(commands)+1)*f.replySize > batchReplyBytes {
-			break
-		}
+		r.state, f.parts = started, append(f.parts, r.data)
+		f.aboard.push(f.waiting.pop())
 	}
-	f.commands = commands
 }
 
 // launch hands a flight to the Backend, which may land it before returning.
 func (c *connection) launch(f *flight) {
-	if len(f.commands) > 1 {
-		// Neither step can fail: each command has passed kv.Prepare, they share a
-		// slot, and together they are far below a transaction's limits.
-		var batch kv.Transaction
-		for _, args := range f.commands {
-			batch.Queue(args)
-		}
-		f.call.Request, _ = batch.Exec()
+	if f.call.Request = f.parts[0]; len(f.parts) > 1 {
+		f.call.Request = kv.Batch(f.parts)
 	}
 	backend := c.gateway.backend
 	f.call.Group = backend.Topology().Cluster.GroupOf(int(f.slot))
@@ -75,31 +40,29 @@ func (c *connection) launch(f *flight) {
 }
 
 // answerBatch gives each request of a batch the reply it would have had alone.
+// Those left without one were certainly not run, and wait again, ahead of the rest.
 func (c *connection) answerBatch(f *flight, reply []byte) {
-	word := errorWord(reply)
-	switch string(word) {
-	case "":
+	word := string(errorWord(reply))
+	if word == "" {
 		for element := range resp.Elements(reply) {
 			c.answer(f.aboard.pop(), element)
 		}
-	case "ERR", "OOM":
-		// Nothing was applied, and the fault need not be every command's.
-		for r := f.aboard.head; r != nil; r = r.behind {
-			if r.state == started {
-				r.state, r.args = waiting, nil
-			}
-		}
-		if f.aboard.tail.behind = f.waiting.head; f.waiting.head != nil {
-			f.aboard.tail = f.waiting.tail
-		}
-		f.waiting, f.aboard = f.aboard, queue{}
-	default:
-		for f.aboard.head != nil {
-			if r := f.aboard.pop(); string(word) == "UNKNOWN" && !r.data.Write {
-				c.answer(r, replyReadLate)
-			} else {
-				c.answer(r, reply)
-			}
+	}
+	var again queue
+	for f.aboard.head != nil {
+		switch r := f.aboard.pop(); {
+		case r.state == answered:
+		case word == "", word == "OOM" && !r.data.Write: // full disks still serve reads
+			r.state = waiting
+			again.push(r)
+		case word == "UNKNOWN" && !r.data.Write:
+			c.answer(r, replyReadLate)
+		default:
+			c.answer(r, reply)
 		}
 	}
+	for f.waiting.head != nil {
+		again.push(f.waiting.pop())
+	}
+	f.waiting = again
 }

@@ -134,13 +134,13 @@ func (c *connection) abort() {
 	c.giveUp(func(*request) bool { return true })
 }
 
-// consume runs the commands in input, which was read at the given time.
+// consume runs the commands in input, which was read at the given time. Those
+// that need the Backend wait for the caller to advance.
 func (c *connection) consume(input []byte, now time.Duration) error {
 	if len(input) >= heavyInput {
 		c.takeTurn()
 		defer c.endTurn()
 	}
-	defer c.advance()
 	c.arrived = now
 	for !c.quitting {
 		args, rest, err := c.parser.Next(input)

@@ -134,7 +134,7 @@ func (c *connection) dispatchData(spec *kv.Spec, args [][]byte) {
 		c.reply(refusal)
 		return
 	}
-	c.submit(&request{data: data, args: c.keepForBatch(args, &data)})
+	c.submit(&request{data: data})
 }
 
 // refuse replies with an error. Inside MULTI that also dooms the transaction,

@@ -6,7 +6,8 @@
 //   - Every command gets exactly one reply, in order, within three seconds of
 //     being read (pipeline.go, replies.go).
 //   - Commands take effect in order within a slot. The Backend does not order
-//     concurrent calls, so each slot has one call in flight at a time.
+//     concurrent calls, so each slot has one call in flight at a time, and the
+//     commands that wait for it share the next (batch.go).
 //   - A write is refused with TRYAGAIN only if the Backend never saw it, or
 //     said so itself.
 //   - Memory is bounded whatever clients send or fail to read (memory.go).

@@ -14,7 +14,10 @@ const (
 	sharedReadBytes  = 32 << 10
 	privateReadBytes = 4 << 10
 	heavyInput       = 2 << 10
-	recheckAfter     = 2 * time.Second
+	// gatherBytes is how much of a pipeline is read before any of it starts, if it
+	// is in the socket already. Starting sooner would cost the rest a second round.
+	gatherBytes  = 256 << 10
+	recheckAfter = 2 * time.Second
 )
 
 var readBuffers = sync.Pool{New: func() any { return new([sharedReadBytes]byte) }}
@@ -67,6 +70,7 @@ func (c *connection) readStream() error {
 		}
 		if n > 0 {
 			err = errors.Join(c.consume(buffer[:n], c.gateway.now()), err)
+			c.advance()
 		}
 		if err != nil {
 			return err
@@ -80,7 +84,8 @@ func (c *connection) readStream() error {
 func (c *connection) readReady(fd int) error {
 	buffer := readBuffers.Get().(*[sharedReadBytes]byte)
 	defer readBuffers.Put(buffer)
-	for {
+	defer c.advance()
+	for gathered := 0; ; {
 		n, err := readNow(fd, buffer[:])
 		switch {
 		case err == syscall.EINTR:
@@ -97,6 +102,9 @@ func (c *connection) readReady(fd int) error {
 		c.lastShortRead.set(now)
 		if err := c.consume(buffer[:n], now); err != nil || n < len(buffer) {
 			return err
+		}
+		if gathered += n; gathered%gatherBytes == 0 {
+			c.advance()
 		}
 	}
 }

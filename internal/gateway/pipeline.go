@@ -40,7 +40,6 @@ type request struct {
 	held     int // bytes charged to the connection
 
 	data kv.Request
-	args [][]byte // kept only if it may join a batch
 	// task, if set, does the work in place of data's trip to a slot. It runs on
 	// a goroutine of its own, after all earlier requests and before all later.
 	task  func() (reply []byte)
@@ -83,19 +82,17 @@ type pipeline struct {
 
 // flight is one slot's call to the Backend.
 type flight struct {
-	call     node.Call
-	slot     uint16
-	aboard   queue      // more than one request makes a batch
-	commands [][][]byte // of the batch
-	waiting  queue
-	// replySize is the mean for the slot's last flight, and a guess for this one.
-	replySize int
+	call    node.Call
+	slot    uint16
+	aboard  queue        // more than one request makes a batch
+	parts   []kv.Request // copies of aboard's, which launch may read without the lock
+	waiting queue
 }
 
 // submit adds a request that needs the Backend.
 func (c *connection) submit(r *request) {
 	r.arrived, r.protocol = c.arrived, c.protocol
-	size := len(r.data.Body) + len(r.data.Keys)*4 + sizeOf(r.args)
+	size := len(r.data.Body) + len(r.data.Keys)*4
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	fits := size < allowance/2 || c.memory.hasRoom(size-c.parserHeld)
@@ -214,7 +211,7 @@ func (c *connection) landed(f *flight, reply []byte) {
 		c.answerBatch(f, reply)
 	}
 	if f.waiting.head != nil {
-		c.addFlight(&flight{slot: f.slot, waiting: f.waiting, replySize: len(reply) / max(1, len(f.commands))})
+		c.addFlight(&flight{slot: f.slot, waiting: f.waiting})
 		f.waiting = queue{}
 	}
 	if len(c.boarding) > 0 || c.unsorted.head != nil {

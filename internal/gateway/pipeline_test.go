@@ -31,6 +31,14 @@ func onFakeClock(t *testing.T, o Options, test func(*testing.T, *backend, *Gatew
 	})
 }
 
+// launch sends commands, and lets them start before any more can join them. It
+// needs the fake clock.
+func (c *client) launch(commands ...string) *client {
+	c.send(commands...)
+	synctest.Wait()
+	return c
+}
+
 func TestSlotsKeepTheirOrderUnderRandomDelays(t *testing.T) {
 	t.Parallel()
 	b := newBackend()
@@ -83,7 +91,7 @@ func TestRequestsBehindAStuckOneAreAnsweredInTime(t *testing.T) {
 				time.AfterFunc(delay, func() { b.run(call) })
 			}
 			began := time.Now()
-			client.send("INCR a", "INCR a", "GET a", "SET b 1", "DBSIZE").expect(c.replies...)
+			client.launch("INCR a").send("INCR a", "GET a", "SET b 1", "DBSIZE").expect(c.replies...)
 			if took := time.Since(began); took >= 3*time.Second {
 				t.Errorf("%s: the last reply took %v", c.name, took)
 			}
@@ -91,7 +99,7 @@ func TestRequestsBehindAStuckOneAreAnsweredInTime(t *testing.T) {
 	}
 }
 
-func TestABatchThatIsTooLargeIsRunSingly(t *testing.T) {
+func TestABatchThatEndsEarlyIsContinuedInOrder(t *testing.T) {
 	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
 		b.intercept = func(call *node.Call) { time.AfterFunc(time.Millisecond, func() { b.run(call) }) }
 		value := strings.Repeat("v", 1<<20)
@@ -147,7 +155,7 @@ func TestRepeatedRefusalsAreSlowedAndSuccessesAreNot(t *testing.T) {
 func TestWorkOfAClosedConnectionIsNotStarted(t *testing.T) {
 	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
 		b.intercept = func(call *node.Call) { time.AfterFunc(time.Second, func() { b.run(call) }) }
-		c.send("INCR n", "INCR n").Close()
+		c.launch("INCR n").send("INCR n").Close()
 		time.Sleep(5 * time.Second)
 		synctest.Wait()
 		if b.calls != 1 {
@@ -159,7 +167,7 @@ func TestWorkOfAClosedConnectionIsNotStarted(t *testing.T) {
 func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
 	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, c *client) {
 		b.intercept = func(call *node.Call) { time.AfterFunc(time.Second, func() { b.run(call) }) }
-		c.send("INCR n", "INCR n")
+		c.launch("INCR n").send("INCR n")
 		synctest.Wait()
 		var stopping sync.WaitGroup
 		stopping.Go(func() { g.Shutdown(context.Background()) })

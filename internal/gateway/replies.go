@@ -91,7 +91,7 @@ func (c *connection) answer(r *request, reply []byte) {
 		}
 	}
 	r.state, r.reply, r.held = answered, reply, requestOverhead+len(reply)
-	r.data.Body, r.data.Keys, r.args, r.task = nil, nil, nil, nil
+	r.data.Body, r.data.Keys, r.task = nil, nil, nil
 	if c.memory.add(r.held); len(reply) > writeBytes {
 		c.largeReplies++
 	}

@@ -1,8 +1,9 @@
 // Package kv is one group's state machine: the commands, request IDs and expiry.
 //
 // The node that a client talks to turns a command into a [Request], with
-// [Prepare], [PrepareScan] or a [Transaction]. Every replica then gives the
-// log's requests to its [Machine], which keeps its data in a [Store].
+// [Prepare], [PrepareScan] or a [Transaction], and may join several in a [Batch].
+// Every replica then gives the log's requests to its [Machine], which keeps its
+// data in a [Store].
 //
 // It guarantees that:
 //   - The same log gives the same replies and the same store, wherever the
@@ -10,7 +11,7 @@
 //   - A write runs at most once for its ID. An ID too old to be remembered is
 //     refused for ever, so bounded storage never means a second run.
 //   - A reply that is an error means that nothing was applied. (As in Redis, an
-//     error inside EXEC's array speaks for that one command.)
+//     error inside EXEC's or a batch's array speaks for that one command.)
 //   - Keys expire by the log's clock, which never goes back, so a key seen
 //     expired never returns.
 //   - Requests, replies and the sweeping done for each log entry are bounded.

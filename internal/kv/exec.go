@@ -64,7 +64,7 @@ func (x *execution) exec(watchList []byte, commands [][]byte) error {
 	changes, before := &draft{Store: x.store}, *x.state
 	x.store = changes
 	err := x.runAll(commands, changes)
-	x.store = changes.Store
+	x.store, x.work = changes.Store, changes.work
 	if err != nil {
 		*x.state = before
 		return err
@@ -104,7 +104,7 @@ func (x *execution) runAll(commands [][]byte, changes *draft) error {
 }
 
 // draft holds Set and Delete back from the Store under it. The commands that a
-// transaction may hold never call Scan or DeleteRange.
+// transaction or a batch may hold never call Scan or DeleteRange.
 type draft struct {
 	Store
 	values map[string][]byte // nil means deleted

@@ -11,10 +11,12 @@ import (
 
 // execution is one request while it runs.
 type execution struct {
+	machine  *Machine
 	store    Store
 	state    *state
 	now      int64 // the log's clock; for a read, perhaps later
 	writable bool
+	work     int // bytes that its transactions have moved
 
 	// These two void the reply. Commands need not check them: they carry on as
 	// if the key were absent, and their work is thrown away.
@@ -39,7 +41,7 @@ var executions = sync.Pool{New: func() any { return new(execution) }}
 
 func (m *Machine) begin(now int64) *execution {
 	x := executions.Get().(*execution)
-	x.store, x.state, x.now, x.reply = m.store, &m.state, now, x.reply[:0]
+	x.machine, x.store, x.state, x.now, x.reply = m, m.store, &m.state, now, x.reply[:0]
 	return x
 }
 
@@ -67,6 +69,8 @@ func (x *execution) run() {
 		err = errMalformed
 	case x.isTransaction():
 		err = x.exec(x.args[1], x.args[2:])
+	case string(x.args[0]) == batchName:
+		x.batch(x.args[1:])
 	case string(x.args[0]) == watchSpec.Name:
 		err = x.call(&watchSpec, x.args)
 	default:

@@ -69,6 +69,7 @@ func FuzzRequest(f *testing.F) {
 			c.do(strings.Split(line, " "))
 		}
 	}
+	c.submit(batchOf(f, "INCR {t}b", "ONCE "+clientID(testStart, 2)+" DEL {t}a", "HGETALL {t}c"))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		req, err := DecodeRequest(encoded)
 		if err != nil {

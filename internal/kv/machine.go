@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/resp"
 )
 
 const never = math.MaxInt64
@@ -135,23 +137,32 @@ func (m *Machine) Apply(req *Request) (Result, error) {
 	if req.Once {
 		ids = &m.clientIDs
 	}
-	if err := ids.checkDate(req.ID, m.state.clock); err != nil {
-		if !req.Once {
-			err = errInternalID
-		}
-		return Result{Reply: errorReply(err), Refused: true}, nil
-	}
 	x := m.begin(m.state.clock)
 	defer x.end()
 	x.writable = true
 	x.decode(req.Body)
+	refused := x.runOnce(ids, req)
+	result, err := x.result()
+	result.Refused = refused
+	return result, err
+}
+
+// runOnce runs a write, unless its ID has been used or is outside its window.
+func (x *execution) runOnce(ids *ledger, req *Request) (refused bool) {
+	if err := ids.checkDate(req.ID, x.now); err != nil {
+		if !req.Once {
+			err = errInternalID
+		}
+		x.reply = resp.AppendError(x.reply, err.Error())
+		return true
+	}
 	if !ids.recall(x, req) {
 		x.run()
 		// Errors are recorded too. The client takes one to mean "not applied",
 		// so a second copy in the log must not get another chance.
 		ids.record(x, req)
 	}
-	return x.result()
+	return false
 }
 
 // Read runs a read outside the log, and changes nothing. unixMilli is the time

@@ -17,7 +17,7 @@ const (
 	MaxArguments = 1 << 16 // of a command; also the most commands in a transaction
 )
 
-// Request is a command or a transaction, ready to travel to its group.
+// Request is a command, a transaction or a batch, ready to travel to its group.
 type Request struct {
 	// Slot is the slot of all its keys. It is 0 if the request has none.
 	Slot uint16
