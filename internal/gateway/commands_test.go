@@ -144,7 +144,7 @@ func TestScanAndSizeCoverEveryGroup(t *testing.T) {
 
 	var here, there int
 	fmt.Sscan(c.send("READONLY", "DBSIZE").expect("OK").next(), &here)
-	neighbour := &backend{topology: topologyOf(6, 4, 4), machines: b.machines}
+	neighbour := &backend{topology: topologyOf(6, 4, 4), intercept: b.run}
 	fmt.Sscan(serve(t, neighbour, Options{}).dial().send("READONLY", "DBSIZE").expect("OK").next(), &there)
 	if here == 0 || here+there != keys {
 		t.Errorf("the zone's two nodes count %d and %d of %d keys", here, there, keys)
