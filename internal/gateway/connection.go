@@ -33,6 +33,7 @@ type connection struct {
 	gateway *Gateway
 	socket  net.Conn
 	raw     syscall.RawConn // nil under TLS
+	fd      int32           // of raw, or else negative
 	id      uint64
 
 	// For patrol.
@@ -68,10 +69,13 @@ type session struct {
 }
 
 func newConnection(g *Gateway, socket net.Conn, id uint64) *connection {
-	c := &connection{gateway: g, socket: socket, id: id, memory: account{shared: &g.memory}}
+	c := &connection{gateway: g, socket: socket, fd: -1, id: id, memory: account{shared: &g.memory}}
 	c.progress.L, c.writeOnce = &c.mu, c.writeWhatFits
 	if plain, isPlain := socket.(syscall.Conn); isPlain {
 		c.raw, _ = plain.SyscallConn()
+	}
+	if c.raw != nil {
+		_ = c.raw.Control(func(fd uintptr) { c.fd = int32(fd) })
 	}
 	c.resetSession()
 	return c

@@ -12,6 +12,8 @@
 //     said so itself.
 //   - Memory is bounded whatever clients send or fail to read (memory.go).
 //   - Clients with much to send get at most half the processors (input.go).
+//   - However many are ready at once, they cannot keep the node's loop waiting
+//     for long (backlog.go).
 //
 // A connection has one goroutine, which only reads. Replies are written by a
 // goroutine that lives while there is something to write, so a lone request

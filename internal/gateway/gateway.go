@@ -70,6 +70,7 @@ type Gateway struct {
 	senders senders
 	slotMap atomic.Pointer[slotMap]
 	turns   chan struct{} // see takeTurn
+	backlog backlog
 
 	mu          sync.Mutex
 	listeners   []net.Listener

@@ -69,6 +69,7 @@ func (c *connection) readStream() error {
 			err = c.resumeReading()
 		}
 		if n > 0 {
+			c.gateway.waitInLine()
 			err = errors.Join(c.consume(buffer[:n], c.gateway.now()), err)
 			c.advance()
 		}
@@ -82,6 +83,7 @@ func (c *connection) readStream() error {
 // does not fill the buffer has emptied it, and later bytes will wake us again,
 // so the usual last read, which only finds nothing, is left out.
 func (c *connection) readReady(fd int) error {
+	c.gateway.waitInLine()
 	buffer := readBuffers.Get().(*[sharedReadBytes]byte)
 	defer readBuffers.Put(buffer)
 	defer c.advance()
@@ -118,7 +120,7 @@ func (c *connection) recheckIfQuiet(now time.Duration) {
 	}
 }
 
-// resumeReading undoes recheckIfQuiet's interruption, but not stopReading's.
+// resumeReading undoes an interruption that was only meant to wake the reader.
 func (c *connection) resumeReading() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

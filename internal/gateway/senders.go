@@ -1,6 +1,9 @@
 package gateway
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
 
 // repliesPerSender is how many connections may wait for each sender before
 // another starts: about a third of a millisecond's work.
@@ -27,7 +30,8 @@ func (s *senders) add(c *connection) {
 }
 
 func (s *senders) startIfShort() {
-	if len(s.ready) > s.running*repliesPerSender {
+	// More than there are processors would only crowd the node's loop out.
+	if len(s.ready) > s.running*repliesPerSender && (s.running == 0 || s.running < runtime.GOMAXPROCS(0)) {
 		s.running++
 		go (&sender{s}).run()
 	}

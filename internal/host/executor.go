@@ -35,6 +35,7 @@ func (w *Work) Applied() (at replica.Position, ok bool) {
 type Read struct {
 	route   route
 	request kv.Request
+	inTurn  bool // it may run even if it is large
 }
 
 // Outcome is the result of Work.
@@ -42,6 +43,8 @@ type Outcome struct {
 	Entries         []*raftpb.Entry
 	Answers         []Answer
 	NeedLog         []Read
+	Large           []Read // not run, because they must wait their turn
+	ReadLarge       bool   // one that had waited was run
 	Clock, SweepDue int64
 }
 
@@ -57,12 +60,14 @@ type Answer struct {
 type Executor struct {
 	self    cluster.NodeID
 	machine *kv.Machine
+	// large holds the hashes of keys whose last read had a large reply.
+	large map[uint32]bool
 }
 
 // NewExecutor opens a group's data. Open it anew after a snapshot replaces it.
 func NewExecutor(self cluster.NodeID, store kv.Store, idRetention time.Duration) (*Executor, error) {
 	machine, err := kv.Open(store, idRetention)
-	return &Executor{self: self, machine: machine}, err
+	return &Executor{self: self, machine: machine, large: map[uint32]bool{}}, err
 }
 
 // Run does the work. If it has entries, the caller must then commit the store
@@ -79,19 +84,41 @@ func (e *Executor) Run(w *Work) (Outcome, error) {
 		e.machine.Save()
 	}
 	for i := range w.Reads {
-		read := &w.Reads[i]
-		result, err := e.machine.Read(w.Time, &read.request)
-		if err != nil {
+		if err := e.read(&w.Reads[i], w.Time, &out); err != nil {
 			return out, fmt.Errorf("read: %w", err)
-		}
-		if result.NeedsLog {
-			out.NeedLog = append(out.NeedLog, *read)
-		} else {
-			out.answer(read.route, result)
 		}
 	}
 	out.Clock, out.SweepDue = e.machine.Clock(), e.machine.SweepDue()
 	return out, nil
+}
+
+func (e *Executor) read(read *Read, unixMilli int64, out *Outcome) error {
+	var key uint32 // zero stands for the whole group
+	if keys := read.request.Keys; len(keys) > 0 {
+		key = keys[0]
+	}
+	if e.large[key] && !read.inTurn {
+		out.Large = append(out.Large, *read)
+		return nil
+	}
+	result, err := e.machine.Read(unixMilli, &read.request)
+	if err != nil {
+		return err
+	}
+	if len(e.large) == maxLargeKeys {
+		clear(e.large)
+	}
+	if len(result.Reply) >= largeReply {
+		e.large[key] = true
+	} else if read.inTurn {
+		delete(e.large, key)
+	}
+	if out.ReadLarge = out.ReadLarge || read.inTurn; result.NeedsLog {
+		out.NeedLog = append(out.NeedLog, *read)
+	} else {
+		out.answer(read.route, result)
+	}
+	return nil
 }
 
 // apply runs one entry: a time, then any number of routes with their requests.

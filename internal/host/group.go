@@ -32,9 +32,12 @@ type group struct {
 
 	work       Work // gathered in this turn
 	workBytes  int
-	executing  []time.Duration // when each unfinished piece of work was handed over
+	executing  []handed
 	executedAt time.Duration
 	sweepDue   int64
+
+	admitted uint64 // requests, ever
+	large    largeReads
 
 	desk desk
 }
@@ -60,13 +63,14 @@ func (g *group) flush() {
 	g.flushWrites()
 	g.Flush()
 	g.flushReads()
+	g.flushLargeReads()
 	g.execute()
 	if way := g.Guard.Way(0); way != g.way {
 		g.way, g.host.origin.review = way, true
 	}
 	g.touched = false
-	if len(g.desk.unconfirmed) > 0 {
-		g.touch() // any beat may confirm them
+	if len(g.desk.unconfirmed) > 0 || len(g.large.waiting) > 0 {
+		g.touch() // any packet may let them run
 	}
 }
 
@@ -75,7 +79,7 @@ func (g *group) execute() {
 		return
 	}
 	g.work.Time = g.Guard.Time()
-	g.executing = append(g.executing, g.host.node.Awake())
+	g.executing = append(g.executing, handed{at: g.host.node.Awake(), admitted: g.admitted})
 	g.host.world.Execute(g.id, g.work)
 	g.work, g.workBytes = Work{}, 0
 }
@@ -88,6 +92,12 @@ func (h *Host) Executed(id cluster.GroupID, outcome Outcome) {
 	g.Guard.SawTime(outcome.Clock)
 	for _, a := range outcome.Answers {
 		h.reply(a.route, a.verdict, a.reply)
+	}
+	if outcome.ReadLarge {
+		g.touch().large.running = false
+	}
+	for _, read := range outcome.Large {
+		g.postpone(read)
 	}
 	for _, read := range outcome.NeedLog {
 		g.touch().serveWrite(read.route, &read.request, read.request.Append(nil))

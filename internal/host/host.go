@@ -161,7 +161,7 @@ func (h *Host) DiskStall() time.Duration {
 	}
 	for _, g := range h.held {
 		if len(g.executing) > 0 {
-			oldest = min(oldest, max(g.executing[0], g.executedAt))
+			oldest = min(oldest, max(g.executing[0].at, g.executedAt))
 		}
 	}
 	return h.node.Awake() - oldest

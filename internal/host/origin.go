@@ -28,7 +28,7 @@ const (
 
 // The errors that the host itself gives.
 var (
-	// ReplyBusy refuses a request that was never sent anywhere.
+	// ReplyBusy refuses a request that there was no room for.
 	ReplyBusy = resp.AppendError(nil, "TRYAGAIN overloaded; back off and retry")
 	// ReplyStopping refuses a request because the node is shutting down.
 	ReplyStopping = resp.AppendError(nil, "CLUSTERDOWN this node is shutting down; try another node")
@@ -82,7 +82,8 @@ type request struct {
 	best     guard.Way // the best way, when the last copy was sent
 	hop      cluster.NodeID
 	retryAt  time.Duration
-	refusals int // by members that had no majority
+	shed     bool // by the leader; it now only waits to be refused
+	refusals int  // by members that had no majority
 }
 
 func newOrigin(random *rand.Rand) origin {
@@ -135,6 +136,10 @@ func (h *Host) pursue(r *request) {
 	switch {
 	case now-r.arrived >= Deadline || r.abandoned():
 		h.fail(r, replyNoLeader)
+	case r.shed:
+		if now-r.arrived >= refuseAfter {
+			h.fail(r, ReplyBusy)
+		}
 	case g == nil:
 		h.pursueOutside(r)
 	case g.Guard.Isolated():
@@ -259,7 +264,9 @@ func (h *Host) settle(route route, v verdict, reply []byte) {
 	switch {
 	case v == refused:
 		h.fail(r, reply)
-	case route.copy != r.copies:
+	case v == busy && len(r.open) == 0:
+		r.shed = true
+	case v == busy, route.copy != r.copies:
 	case v == noMajority:
 		r.retryAt, r.refusals, h.origin.review = h.node.Now()+1, r.refusals+1, true
 	default:

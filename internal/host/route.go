@@ -34,6 +34,7 @@ type verdict uint8
 const (
 	answered   verdict = iota
 	refused            // the reply is an error for the client
+	busy               // the leader has too much to do
 	noLeader           // try again when something changes
 	noMajority         // try another member
 )

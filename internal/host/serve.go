@@ -10,15 +10,8 @@ import (
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// Bounds on what a leader takes on for one group.
-const (
-	maxEntryBytes       = 128 << 10 // unless one request is larger
-	maxUncommittedBytes = 32 << 20
-	maxWaitingReads     = 1 << 16
-	// maxExecuteDelay is how far the state machine may fall behind before new
-	// requests are shed. They would only wait longer, and be sent again.
-	maxExecuteDelay = 150 * time.Millisecond
-)
+// maxEntryBytes bounds an entry, unless one request is larger.
+const maxEntryBytes = 128 << 10
 
 // desk is where a leader keeps the requests that it has taken. It is cleared
 // when the term changes.
@@ -62,10 +55,12 @@ type waitingRead struct {
 // serve takes a request at the leader.
 func (g *group) serve(r route, req *kv.Request, encoded []byte) {
 	g.touch().checkTerm()
+	if g.overloaded(r) {
+		g.shed(r)
+		return
+	}
+	g.admitted++
 	switch {
-	case g.overloaded():
-		g.host.counters.Shed++
-		g.host.reply(r, refused, ReplyBusy)
 	case !req.Write:
 		g.serveRead(Read{route: r, request: *req})
 	case g.Writable() && g.Guard.OutOfSpace():
@@ -73,15 +68,6 @@ func (g *group) serve(r route, req *kv.Request, encoded []byte) {
 	default:
 		g.serveWrite(r, req, encoded)
 	}
-}
-
-func (g *group) overloaded() bool {
-	d := &g.desk
-	behind := len(g.executing) > 0 && g.host.node.Awake()-g.executing[0] > maxExecuteDelay
-	// A state machine that is not moving at all is the guard's business: the
-	// lead will pass, and the requests with it.
-	moving := g.host.node.Awake()-g.executedAt < maxExecuteDelay
-	return behind && moving || d.uncommittedBytes > maxUncommittedBytes || len(d.unconfirmed)+len(d.blocked) > maxWaitingReads
 }
 
 // checkTerm turns away whatever was taken in a term that this replica no longer

@@ -171,6 +171,16 @@ func (m *Mesh) Send(now time.Duration, to cluster.NodeID, class Class, msg []byt
 	return p.outbox.add(now, class, msg)
 }
 
+// Backlog is about how many bytes of Data a peer has yet to acknowledge.
+func (m *Mesh) Backlog(to cluster.NodeID) int {
+	p := m.peers[to]
+	if p == nil {
+		return 0
+	}
+	o := &p.outbox
+	return o.inFlight + o.lanes[laneSmall].bytes + o.lanes[laneLarge].bytes + o.lanes[laneLargeResend].bytes
+}
+
 // Receive takes a packet from the network, and keeps it. Who sent it is judged
 // by its contents alone.
 func (m *Mesh) Receive(now time.Duration, packet []byte) {

@@ -13,7 +13,7 @@ func TestEveryControlStillApplies(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{"election-storm", "collision-delay"} {
+	for _, name := range []string{"election-storm", "collision-delay", "collision-overload", "retry-amplification", "retry-at-once", "overload"} {
 		edits, err := find(t, name).controlEdits()
 		if err == nil {
 			_, err = mutant.Apply(root, edits)

@@ -3,3 +3,4 @@ like: overload
 workload: {reads: 0}
 pace: {surges: [{at: 5s, for: 15s, rate: 1}]}
 pass: {surge-goodput: 0}
+control: [plain-timers, no-admission]

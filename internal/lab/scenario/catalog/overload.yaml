@@ -4,3 +4,4 @@ workload: {clients: 20000, threads: 4}
 relative: true
 pace: {rate: 0.5, duration: 30s, surges: [{at: 5s, for: 15s, rate: 2.5}]}
 pass: {may-fail: true, surge-goodput: 0.8, memory-mb: 1024}
+control: [no-admission]

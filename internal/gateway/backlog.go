@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	probeEvery = 40 * time.Millisecond
+	probeLate  = 20 * time.Millisecond
+
+	// A batch of readers is sized so that it, and whatever else can run, takes
+	// about this long: a tenth of the silence that costs a leader its place.
+	batchTime = 40 * time.Millisecond
+	// Bounds on that size.
+	fewestReaders, mostReaders = 128, 1 << 14
+)
+
+// backlog deals with more ready connections than the processors can serve. With
+// one request on each of thousands of connections, they queue in two places that
+// no limit on requests can see:
+//
+//   - In the kernel. While every processor is busy, Go takes only 128 ready
+//     sockets from it every 10 ms, and the rest wait until their clients give up.
+//   - In Go's run queue, where the node's loop and its log writer wait behind
+//     them for long enough to cause an election.
+//
+// So while there is traffic, a probe now and then passes through both. If it is
+// late, readers form a line, asleep, and are let through a batch at a time;
+// and when the line is empty we ask the kernel ourselves who else is ready.
+type backlog struct {
+	nextProbe atomic.Int64
+	probe     atomic.Pointer[probe] // nil while none is under way
+}
+
+type probe struct {
+	// Readers judge for themselves that it is late, because its own goroutine may
+	// be queued behind them all.
+	due  time.Duration
+	line chan struct{}
+}
+
+// waitInLine is called by a reader that has been woken. It usually costs a look
+// at the clock and two atomic loads.
+func (g *Gateway) waitInLine() {
+	b, now := &g.backlog, g.now()
+	switch p := b.probe.Load(); {
+	case p != nil && now >= p.due:
+		<-p.line
+	case p == nil && int64(now) >= b.nextProbe.Load():
+		if p = (&probe{now + probeLate, make(chan struct{})}); b.probe.CompareAndSwap(nil, p) {
+			b.nextProbe.Store(int64(now + probeEvery))
+			go g.runProbe(p)
+		}
+	}
+}
+
+// runProbe keeps the line moving until a probe is on time.
+func (g *Gateway) runProbe(p *probe) {
+	defer close(p.line)
+	defer g.backlog.probe.Store(nil)
+	batch := fewestReaders
+	for due := p.due; !g.pollerAnswersBy(due); due = g.now() + probeLate {
+		g.wakeReadable()
+		runtime.Gosched() // they join the line
+		for began := g.now(); letThrough(p.line, batch); began = g.now() {
+			runtime.Gosched()
+			fitting := time.Duration(batch) * batchTime / max(g.now()-began, batchTime/2)
+			batch = min(max(int(fitting), fewestReaders), mostReaders)
+		}
+	}
+}
+
+// letThrough wakes some readers, and reports whether that many were waiting.
+func letThrough(line chan<- struct{}, readers int) bool {
+	for range readers {
+		select {
+		case line <- struct{}{}:
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+// pollerAnswersBy times a byte through a pipe. Without a pipe it cannot tell, and
+// leaves Go to do its best.
+func (g *Gateway) pollerAnswersBy(due time.Duration) bool {
+	out, in, err := os.Pipe()
+	if err != nil {
+		return true
+	}
+	defer out.Close()
+	defer in.Close()
+	raw, err := out.SyscallConn()
+	if err != nil || out.SetReadDeadline(g.born.Add(due)) != nil {
+		return true
+	}
+	sent := false
+	_ = raw.Read(func(uintptr) (arrived bool) { // it fails only by being late
+		if arrived, sent = sent, true; !arrived {
+			_, _ = in.Write([]byte{0}) // a new pipe has room
+		}
+		return arrived
+	})
+	return g.now() < due
+}
+
+// wakeReadable wakes the reader of each plain connection that has input. One that
+// has closed meanwhile may be woken for another's input, which does no harm.
+func (g *Gateway) wakeReadable() {
+	connections := g.openConnections()
+	sockets := make([]unix.PollFd, len(connections))
+	for i, c := range connections {
+		sockets[i] = unix.PollFd{Fd: c.fd, Events: unix.POLLIN}
+	}
+	_, _ = unix.Poll(sockets, 0) // a failure finds nobody ready, and the next probe is late too
+	for i, socket := range sockets {
+		if socket.Revents != 0 {
+			connections[i].socket.SetReadDeadline(longAgo)
+		}
+	}
+}

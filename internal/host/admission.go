@@ -1,0 +1,52 @@
+package host
+
+import "time"
+
+// What a leader takes on is judged by how long its state machine keeps work
+// waiting. Slow links and elections do not add to that, so they shed nothing.
+const (
+	// maxExecuteDelay is the wait beyond which every new request is shed.
+	maxExecuteDelay = 250 * time.Millisecond
+	// Other nodes' requests are shed sooner, if a crowd of requests is the cause.
+	// Refusing one costs the leader next to nothing, whereas its own clients cost
+	// it as much to refuse as to serve.
+	crowdedExecuteDelay = 75 * time.Millisecond
+	crowd               = 1024
+
+	maxUncommittedBytes = 32 << 20
+	maxWaitingReads     = 1 << 16
+
+	// refuseAfter is how long its origin keeps a shed request before saying so. A
+	// refusal frees a connection to ask again, so thousands of connections that
+	// were refused at once would leave no time for anything but refusals.
+	refuseAfter = 200 * time.Millisecond
+)
+
+// handed is a piece of work that the state machine has yet to finish.
+type handed struct {
+	at       time.Duration
+	admitted uint64 // the group's count of requests at that time
+}
+
+// overloaded reports whether to shed a request that has come by a route.
+func (g *group) overloaded(r route) bool {
+	d, awake := &g.desk, g.host.node.Awake()
+	if d.uncommittedBytes > maxUncommittedBytes || len(d.unconfirmed)+len(d.blocked) > maxWaitingReads {
+		return true
+	}
+	// A state machine that is not moving at all is the guard's business: the
+	// lead will pass, and the requests with it.
+	if len(g.executing) == 0 || awake-g.executedAt >= maxExecuteDelay {
+		return false
+	}
+	oldest := g.executing[0]
+	if r.origin != g.host.config.Self && g.admitted-oldest.admitted > crowd {
+		return awake-oldest.at > crowdedExecuteDelay
+	}
+	return awake-oldest.at > maxExecuteDelay
+}
+
+func (g *group) shed(r route) {
+	g.host.counters.Shed++
+	g.host.reply(r, busy, nil)
+}
