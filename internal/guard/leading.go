@@ -24,6 +24,7 @@ type leadership struct {
 type handover struct {
 	heir             cluster.NodeID
 	deadline         time.Duration
+	mark             time.Duration // of the poll that it began with
 	reason, evidence string
 }
 
@@ -83,14 +84,7 @@ func (g *Group) diskSound(m *member) bool {
 
 func (g *Group) checkDisk() {
 	n := g.node
-	if !n.diskFull && n.diskStall < n.Timing.Cap {
-		return
-	}
-	// A majority that would do better may include voters that only an heir reaches.
-	sound := func(m *member) bool { return m.TwoWay() && g.diskSound(m) }
-	hopeful := g.countVoters(func(m *member) bool { return sound(m) || !m.TwoWay() }) >= g.members.Quorum()
-	vouched := g.countVoters(func(m *member) bool { return sound(m) && m.Steady }) > 0
-	if g.countVoters(sound) < g.members.Quorum() && !(hopeful && vouched) {
+	if !n.diskFull && n.diskStall < n.Timing.Cap || !g.betterDisks(never) {
 		return
 	}
 	if n.diskFull {
@@ -98,6 +92,16 @@ func (g *Group) checkDisk() {
 	} else {
 		g.HandOver(0, "disk", fmt.Sprintf("the disk of %s has stalled for %s", n.Name(n.Self), rounded(n.diskStall)))
 	}
+}
+
+// betterDisks reports whether another leader could do better, by the beats that
+// answer the poll that returned mark.
+func (g *Group) betterDisks(mark time.Duration) bool {
+	// A majority that would do better may include voters that only an heir reaches.
+	sound := func(m *member) bool { return m.TwoWay() && g.diskSound(m) && m.heard.Echo >= mark }
+	hopeful := g.countVoters(func(m *member) bool { return sound(m) || !m.TwoWay() }) >= g.members.Quorum()
+	vouched := g.countVoters(func(m *member) bool { return sound(m) && m.Steady }) > 0
+	return g.countVoters(sound) >= g.members.Quorum() || hopeful && vouched
 }
 
 // OutOfSpace reports whether this disk, or too many others, are too full to write.
@@ -170,7 +174,7 @@ func (g *Group) HandOver(heir cluster.NodeID, reason, evidence string) bool {
 	}
 	if !g.HandingOver() {
 		deadline := g.node.awake + 2*min(m.roundTrip, g.node.Timing.Timeout) + g.node.Timing.Timeout/2
-		g.lead.handover = handover{heir: m.ID, deadline: deadline, reason: reason, evidence: evidence}
+		g.lead.handover = handover{heir: m.ID, deadline: deadline, mark: g.Poll(), reason: reason, evidence: evidence}
 	}
 	return true
 }
@@ -178,7 +182,11 @@ func (g *Group) HandOver(heir cluster.NodeID, reason, evidence string) bool {
 func (g *Group) tickHandover() {
 	h, last := g.lead.handover, g.raft.Last().Index
 	ready := g.raft.Match(h.heir) == last && g.raft.Commit() == last
+	// Disks often fail together, and a leader hears of its own first.
+	ready = ready && (h.reason != "disk" || g.betterDisks(h.mark))
 	switch {
+	case h.reason == "disk" && !g.betterDisks(never):
+		g.lead.handover = handover{}
 	case !ready && g.node.awake < h.deadline:
 	case !ready && h.reason == ReasonOperator:
 		g.lead.handover = handover{}
