@@ -75,3 +75,14 @@ A batch is not atomic, so the state machine can simply stop when it has done eno
 sends the rest again. That replaced a guess at the size of the replies, a fallback that sent commands
 singly, and a second copy of every command's arguments. The reader also now takes up to 256 KiB from the
 socket before it starts any of it; under TLS it cannot tell what is waiting, and takes 4 KiB.
+
+## Found on real machines
+
+[real-machines.md](real-machines.md) has the measurements.
+
+- **A node with full caches held 0.8 GB, and a lagging follower 2.3 GB.** Found by filling a 17 GB replica,
+  and heap profiles. The collector doubled the caches, and a checkpoint copied its backlog many times.
+  Now 0.9 GB, and 1.4 GB for a follower under a bulk load.
+- **A distrusted disk left no trace in the log.** Found when looking for evidence after a power cut.
+- **Open: a bulk load outruns slow followers**, which then need a snapshot that cannot finish until the
+  writes slow down.
