@@ -23,18 +23,23 @@ type bell struct {
 	rang                func(fd uintptr) bool // made once, to spare an allocation each call
 
 	listening bool // the next packet will ring
-	deadline  time.Time
 	woken     atomic.Bool
+
+	backstop   *time.Timer
+	backstopAt time.Time
 }
 
-// backstop is how late a sleep may end when the timer's ring is queued in the
-// poller behind thousands of clients. Go's own timers do not queue there, but
-// are too coarse to use alone.
-const backstop = 3 * time.Millisecond
+// The timer's ring can be queued in the poller behind thousands of clients. Go's
+// own timers are not, but they are coarse, and moving one wakes a thread. So one
+// is kept as a backstop, up to this long after the ring is due.
+const (
+	sleepSlack = 3 * time.Millisecond
+	waitSlack  = 60 * time.Millisecond
+)
 
 func newBell(socket int) (b *bell, err error) {
 	b = &bell{socket: socket}
-	b.rang = b.collect
+	b.rang, b.backstop = b.collect, time.AfterFunc(time.Hour, b.wake)
 	if b.poll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, err
 	}
@@ -72,27 +77,24 @@ func (b *bell) wait(limit time.Duration) {
 	if !b.listening {
 		b.listening = b.watch(unix.EPOLL_CTL_MOD, b.socket, unix.EPOLLIN|unix.EPOLLONESHOT) == nil
 	}
-	b.park(limit-limit/16, limit)
+	b.park(limit, waitSlack)
 }
 
-func (b *bell) sleep(d time.Duration) {
+func (b *bell) sleep(d time.Duration) { b.park(d, sleepSlack) }
+
+func (b *bell) park(d, slack time.Duration) {
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
 	unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(b.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-	b.park(d, d+backstop)
-}
-
-// park waits for a ring, or else for between least and most. It keeps the last
-// deadline if that will do, since moving one can wake another thread.
-func (b *bell) park(least, most time.Duration) {
-	if left := time.Until(b.deadline); left < least || left > most {
-		b.deadline = time.Now().Add(most)
-		_ = b.file.SetReadDeadline(b.deadline) // like Read, it fails only once closed
+	if now := time.Now(); b.backstopAt.Before(now.Add(d)) || b.backstopAt.After(now.Add(d+slack)) {
+		b.backstopAt = now.Add(d + slack)
+		b.backstop.Reset(d + slack)
 	}
-	if !b.woken.Load() && b.raw.Read(b.rang) == nil && !b.woken.Load() {
-		return
+	if b.woken.Load() || b.raw.Read(b.rang) != nil {
+		// In this order, a wake that comes meanwhile is seen by the caller's next
+		// look at its inputs, or else by the next park.
+		_ = b.file.SetReadDeadline(time.Time{}) // like Read, it fails only once closed
+		b.woken.Store(false)
 	}
-	b.woken.Store(false)
-	b.deadline = time.Time{}
 }
 
 func (b *bell) wake() {
@@ -100,4 +102,7 @@ func (b *bell) wake() {
 	_ = b.file.SetReadDeadline(time.Unix(1, 0))
 }
 
-func (b *bell) close() error { return errors.Join(b.file.Close(), unix.Close(b.timer)) }
+func (b *bell) close() error {
+	b.backstop.Stop()
+	return errors.Join(b.file.Close(), unix.Close(b.timer))
+}

@@ -24,7 +24,7 @@ type systemClock struct{}
 // suspend, and a lease would then outlive the promises behind it.
 func (systemClock) Monotonic() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(suspendAwareClock, &now); err != nil {
+	if err := readClock(&now); err != nil {
 		panic("read the monotonic clock: " + err.Error())
 	}
 	return time.Duration(now.Nano())

@@ -4,4 +4,4 @@ package node
 
 import "golang.org/x/sys/unix"
 
-const suspendAwareClock = unix.CLOCK_MONOTONIC
+func readClock(now *unix.Timespec) error { return unix.ClockGettime(unix.CLOCK_MONOTONIC, now) }
