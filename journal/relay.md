@@ -61,3 +61,35 @@ every session would wait for another. They carry a MAC under the cluster key, an
 One hop only. A node with many possible relays tries three at a time, in turn, so finding the only one that works
 can take several resends. A sender that hears nothing cannot tell which direction is cut, and its status says so
 of both.
+
+## On whole clusters
+
+The table above is of the link alone. Without relays the real system still gets through, because a member passes a request on to the leader.
+`journal/spikes/tradeoffs/run.sh relay` compares whole clusters, with the traffic and the checks of [local-reads.md](local-reads.md). Latencies are
+the worst zone's p99 in ms, over the first 8 s of the fault. Bytes are those between zones, in kB for each request.
+
+| Fault | Reads, relay | none | Writes, relay | none | kB, relay | none |
+| --- | --- | --- | --- | --- | --- | --- |
+| healthy | 4.6 | 4.6 | 5.1 | 5.1 | 1.16 | 1.16 |
+| one-way | 6.0 | 255 | 5.8 | 209 | 2.87 | 1.22 |
+| bridge | 7.3 | 255 | 6.9 | 212 | 3.42 | 1.15 |
+| star | 7.8 | fails | 7.1 | fails | 4.03 | 1.21 |
+| flap-300ms | 6.3 | 303 | 6.8 | 304 | 3.08 | 1.77 |
+| 20 ms between two zones | 7.4 | 43 | 6.9 | 43 | 4.18 | 1.16 |
+| loss-30-one-zone | 5.0 | 4.7 | 5.3 | 5.1 | 2.46 | 4.48 |
+| loss-30-all | 4.7 | 4.8 | 5.0 | 5.0 | 8.18 | 8.00 |
+| jitter-124 | 90 | 100 | 83 | 82 | 21.49 | 21.06 |
+
+Only the star without relays changed its leader, once in each run, as it must: the leader reaches no majority. Meanwhile 2.3% of requests
+failed, since these clients do not retry. In every other row none did.
+
+Under a steady cut, then, a relay buys the first moments. The medians are the same with and without (2.5 ms for reads and 4.3 ms for writes), but
+without it a node must first notice the silence, and a flapping link makes it notice again and again. The price is about three times the bytes
+while a link is cut. Where one zone loses packets, going round is cheaper than sending copies.
+
+On real processes (`holdfast lab run bridge --duration 8s --set 'cluster: {no-relay: true}'`), one run each, with every verdict `ok` and no failed request:
+
+| Scenario | Worst write p99, relay | none | Longest freeze, relay | none | Leader changes, relay | none |
+| --- | --- | --- | --- | --- | --- | --- |
+| bridge | 12.3 | 283 | 11 | 18 | 0 | 0 |
+| star | 11.7 | 401 | 13 | 451 | 0 | 1 |

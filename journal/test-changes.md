@@ -45,3 +45,44 @@ counts are compared. With `MSETNX` made to act as `MSET`, the test fails. It can
 **Redis keeps the order of a hash's fields: accepted.** Redis reorders a hash once a value is long, and
 promises no order. The fix raises Redis's `hash-max-listpack-value` and does not sort the replies, so the
 comparison is still exact. With `HKEYS` and `HVALS` reversed for hashes of over four fields, the test fails.
+
+## guard, replica, host: seven golden scripts
+
+Their first forms were never committed, so we rebuilt each from its author's account and ran it. Four are now
+tighter, and one had hidden a bug.
+
+**`election_birth` begins its quiet period 1 s later: accepted, and tightened.** The first form fails at 2.004 s,
+when each member announces, as designed, that it has been steady for two seconds. But the second that was skipped
+went unchecked. In it the leader must now keep its lease, send no entry, and exchange at most three notes each way.
+The script fails if settled notes are sent again, or if a new node votes early.
+
+**`stranded_dead_vote` waits 1 s for the candidate to catch up: accepted, and tightened.** Without a wait the
+candidate's log is behind, another node rightly wins, and the dead vote is never put to the test. It needs between 100
+and 150 ms. The blind wait is now a claim, that it holds a new write within 200 ms, and it must still be campaigning when
+the vote is released. The script fails if a vote counts in any campaign.
+
+**`refusal_isolated_leader` sends its read 1 ms after the write: accepted, and tightened.** In the same turn the read is
+concurrent with a write not yet proposed, and nil under the lease is a right answer. The wait had added 1 ms to the limit
+of 600 ms, which is now 599. The script fails if the read does not wait for the write, or if an isolated node refuses nothing.
+
+**`refusal_second_copy` fills three disks, not five: rejected as a cure.** The new staging is sound for the rule that it
+names, and fails if a refusal of the second copy is passed to the client. But the first form failed because the product was
+wrong. A leader learns that its own disk is full before it hears the same of the others, so it began a handover, and never
+called it off. With three logs stalled nobody could be elected, and even reads failed. With none stalled, five disks that
+filled together cost four changes of leader. A leader must stay when most disks are as bad as its own. The first form is back as
+the script `disk_all_full`, with a fix: a handover for a disk waits for fresh beats, and is called off if they show no better disks.
+
+**`disk_wrong_seal` rolls the seal back, and does not vouch: accepted.** Vouching moves the log's sequence above any earlier
+value, so it overrules the witnesses by design, and the guarantees list a false word among the things that end them. The script's
+subject is a seal rolled back with its disk, which it now stages. It fails if witnesses are ignored.
+
+**`snapshot_installing`: the second snapshot from a new leader is accepted; the window cut from 3 s to 500 ms is not.** In this
+stage the first leader waits for an acknowledgement and ships no second snapshot, so only a new leader can stage one. The shorter window
+had no need: the script passes with 3 s, which is restored in both parts. It now also claims that for 3 s after the second offer the
+follower is still installing, acknowledges nothing and writes nothing. It fails if a follower acknowledges, takes entries, or takes a
+second snapshot while installing.
+
+**The replica's `members_replace`, whose stage now announces changes of members: accepted.** A real leader's host sends the
+new list to every node as it applies the change (`changedMembers`), so the stage had left out part of the product. The stage's
+announcement can be dropped or held like any note. The script no longer depends on it: with the announcement removed, all the
+replica's `members` scripts still pass.
