@@ -1,0 +1,53 @@
+# Followers see the commit first
+
+## The problem
+
+The number that matters is the wait of the *worst* zone, which is never the leader's. Its write crosses
+zones four times: to the leader, to the followers, back to the leader, and home. When links are ten
+times slower no transport can help, and etcd and a plain Holdfast both pay 40 ms and more.
+
+## Options
+
+| Option | Crossings | Verdict |
+| --- | --- | --- |
+| The leader counts and replies | 4 | Built; the control below |
+| Move the leader to its clients | 2 for one zone, 4 for the rest | No help to the worst zone, and a needless election |
+| Leaderless consensus, or a fast path | 2, when nothing conflicts | Not Raft, and conflicts are common on hot drivers. Not built |
+| Replicas also tell the client's node what they hold | 2, or 3 if a replica in the leader's zone is missing | Chosen |
+
+An entry is committed when a majority has synced it, whoever knows that. With five voters spread two,
+two and one, the client's own zone and the leader's always hold a majority between them. So the
+client's node, which is a replica, can count the majority one local hop after the append reaches it,
+apply the entry and answer. The leader's reply still comes, as a second chance on a lossy link.
+
+## Measured
+
+The referee's worst-zone write p99 in ms, on a quiet 32-core machine, at the `baseline` tag. Three runs
+each, alternately. The control is the same commit with
+[spikes/leader-only-commit.patch](spikes/leader-only-commit.patch).
+
+| Scenario | Leader only | Early commit |
+| --- | --- | --- |
+| slow | 44.9, 44.8, 44.8 | 24.8, 25.1, 25.2 |
+| healthy | 8.7, 8.7, 9.0 | 6.8, 6.8, 7.1 |
+| lossy-all | 9.8, 10.0, 10.3 | 7.3, 7.8, 8.0 |
+| collision | 270, 234, 200 | 211, 165, 218 |
+| fleet/daily | 113, 71, 39 | 107, 65, 60 |
+
+The last two rows show no clear gain: their spread came from the link and from the processors, which
+were fixed later ([extra-copies.md](extra-copies.md), [speed.md](speed.md)).
+
+## What it costs
+
+- **CPU:** 6 to 10% more at 1,600 requests a second (1.33-1.38 against 1.45-1.50 ms a request when
+  healthy), for up to four more small messages an entry. At peak the difference is within the noise.
+- **A rule for reads.** A write can now be answered before the leader knows that it is committed, so a
+  lease read at the leader's commit index would be stale. The leader keeps a hash of each key with a
+  write in flight, and a read of such a key waits for that write. Read p99 went from 4.8-4.9 to
+  4.9-5.1 ms when healthy, and from 24.2-24.4 to 24.4-24.6 ms on slow links. A key that is written all
+  the time would pay up to a round trip.
+
+Our first thought was to track only the entries that name a watcher. That is wrong: committing one
+entry commits all before it, and its reply can depend on them.
+
+It is off while a change of members is in the log, and a suspect replica is never counted.
