@@ -16,13 +16,13 @@ type groupClock struct {
 	updatedAt time.Duration
 }
 
-// slack is the divisor by which the carried time runs slow, so that a fast
+// The carried time runs slow by one part in driftDivisor, so that a fast
 // monotonic clock cannot take it ahead of the majority.
-const slack = 100 / DriftPercent
+const driftDivisor = 100 / DriftPercent
 
 func (g *Group) tickClock() {
 	n := g.node
-	g.clock.offset = max(never, g.clock.offset-(n.now-g.clock.updatedAt)/slack)
+	g.clock.offset = max(never, g.clock.offset-(n.now-g.clock.updatedAt)/driftDivisor)
 	g.clock.updatedAt = n.now
 
 	offsets := make([]time.Duration, 0, 2*cluster.MaxReplicas)

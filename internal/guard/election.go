@@ -57,13 +57,17 @@ func (g *Group) awaitingWinner() bool {
 	return g.node.awake < g.turn.votedUntil
 }
 
-// Voted records a vote, or a pre-vote, granted to another member.
-func (g *Group) Voted(candidate cluster.NodeID, binding bool) {
-	if binding {
-		g.BallotChanged()
-		g.campaign = campaign{}
-		g.turn.votedFor, g.turn.votedUntil = candidate, g.node.awake+g.node.Timing.Promise
-	} else if m := g.member(candidate); m != nil && g.campaign.id != 0 && g.outranks(m) {
+// Voted records a vote granted to another member.
+func (g *Group) Voted(candidate cluster.NodeID) {
+	g.BallotChanged()
+	g.campaign = campaign{}
+	g.turn.votedFor, g.turn.votedUntil = candidate, g.node.awake+g.node.Timing.Promise
+}
+
+// PreVoted records a pre-vote granted to another member. That binds this replica
+// to nothing, but it gives up its own campaign for a better candidate's.
+func (g *Group) PreVoted(candidate cluster.NodeID) {
+	if m := g.member(candidate); m != nil && g.campaign.id != 0 && g.outranks(m) {
 		g.campaign = campaign{}
 	}
 }
@@ -160,17 +164,17 @@ func (g *Group) awaitTurn() {
 		}
 	}
 	g.turn.waiting, g.campaign.id = false, g.node.unique()
-	g.Advanced()
+	g.ExtendCampaign()
 	g.raft.Campaign(above)
 }
 
 // Campaign identifies the campaign under way, or is zero.
 func (g *Group) Campaign() uint64 { return g.campaign.id }
 
-// Advanced allows the campaign the time for one more round of messages. The
-// allowance doubles with each failure, so slow disks delay an election but
+// ExtendCampaign allows the campaign the time for one more round of messages.
+// The allowance doubles with each failure, so slow disks delay an election but
 // cannot prevent it.
-func (g *Group) Advanced() {
+func (g *Group) ExtendCampaign() {
 	patience := 2*g.slowestRoundTrip() + g.node.Timing.Timeout/2<<min(g.turn.failures, 4)
 	g.campaign.deadline = g.node.awake + patience
 }

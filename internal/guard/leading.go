@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-
-	"github.com/tarrow/holdfast/internal/cluster"
 )
 
 // leadership is the state of a leader, and the record of its past failures.
@@ -20,18 +18,6 @@ type leadership struct {
 	sitOutUntil time.Duration
 }
 
-// handover is a resignation that waits for the heir to hold the whole log.
-type handover struct {
-	heir             cluster.NodeID
-	deadline         time.Duration
-	mark             time.Duration // of the poll that it began with
-	reason, evidence string
-}
-
-// ReasonOperator is the reason for a handover that nothing but an operator
-// calls for. Unlike the others, it is called off if the heir cannot catch up.
-const ReasonOperator = "operator"
-
 // maxStrikes is how often the penalty for failing as leader may double.
 const maxStrikes = 2
 
@@ -41,9 +27,6 @@ func (l *leadership) begin(term uint64, awake time.Duration) {
 
 // Leads reports whether this replica is the leader.
 func (g *Group) Leads() bool { return g.lead.term != 0 }
-
-// HandingOver reports whether the leader has stopped taking writes.
-func (g *Group) HandingOver() bool { return g.lead.handover.heir != 0 }
 
 func (g *Group) tickLeader() {
 	awake, timing := g.node.awake, g.node.Timing
@@ -88,9 +71,9 @@ func (g *Group) checkDisk() {
 		return
 	}
 	if n.diskFull {
-		g.HandOver(0, "disk", "the disk of "+n.Name(n.Self)+" is full")
+		g.HandOver(0, reasonDisk, "the disk of "+n.Name(n.Self)+" is full")
 	} else {
-		g.HandOver(0, "disk", fmt.Sprintf("the disk of %s has stalled for %s", n.Name(n.Self), rounded(n.diskStall)))
+		g.HandOver(0, reasonDisk, fmt.Sprintf("the disk of %s has stalled for %s", n.Name(n.Self), rounded(n.diskStall)))
 	}
 }
 
@@ -137,66 +120,6 @@ func (g *Group) checkPaths() {
 // keepsPace reports whether both beats and entries reach m within the timeout.
 func (g *Group) keepsPace(m *member) bool {
 	return m.Sound() && (g.raft.Stuck(m.ID) < g.node.Timing.Slow || !g.diskSound(m))
-}
-
-// bestHeir returns the voter that should lead next, or nil if none could.
-func (g *Group) bestHeir() (best *member) {
-	score := func(m *member) (score int) {
-		for _, merit := range []bool{m.DiskOK(), m.Steady, g.raft.Stuck(m.ID) < g.node.Timing.Promise} {
-			score *= 2
-			if merit {
-				score++
-			}
-		}
-		return score
-	}
-	for _, m := range g.others {
-		if g.mayInherit(m) && (best == nil || score(m) > score(best)) {
-			best = m
-		}
-	}
-	return best
-}
-
-func (g *Group) mayInherit(m *member) bool {
-	return g.members.IsVoter(m.ID) && m.TwoWay() && m.Able && m.Trust == Proven
-}
-
-// HandOver begins to pass the lead to heir, or to the best voter if heir is
-// zero. It reports whether there is such a voter.
-func (g *Group) HandOver(heir cluster.NodeID, reason, evidence string) bool {
-	m := g.member(heir)
-	if heir == 0 {
-		m = g.bestHeir()
-	}
-	if !g.Leads() || m == nil || !g.mayInherit(m) {
-		return false
-	}
-	if !g.HandingOver() {
-		deadline := g.node.awake + 2*min(m.roundTrip, g.node.Timing.Timeout) + g.node.Timing.Timeout/2
-		g.lead.handover = handover{heir: m.ID, deadline: deadline, mark: g.Poll(), reason: reason, evidence: evidence}
-	}
-	return true
-}
-
-func (g *Group) tickHandover() {
-	h, last := g.lead.handover, g.raft.Last().Index
-	ready := g.raft.Match(h.heir) == last && g.raft.Commit() == last
-	// Disks often fail together, and a leader hears of its own first.
-	ready = ready && (h.reason != "disk" || g.betterDisks(h.mark))
-	switch {
-	case h.reason == "disk" && !g.betterDisks(never):
-		g.lead.handover = handover{}
-	case !ready && g.node.awake < h.deadline:
-	case !ready && h.reason == ReasonOperator:
-		g.lead.handover = handover{}
-	case h.reason == ReasonOperator:
-		g.heir = h.heir
-		g.resign(h.reason, h.evidence)
-	default:
-		g.heir = h.heir
-		g.fail(h.reason, h.evidence)
-	}
 }
 
 // fail resigns, and sits out for long enough that someone else is elected. The

@@ -46,7 +46,7 @@ func (r *Replica) requestVote(m Message) {
 	v := &r.votes
 	if len(v.round) == 0 || v.round[0].Campaign != m.Campaign || v.round[0].Raft.GetType() != m.Raft.GetType() {
 		v.round = nil
-		r.Guard.Advanced()
+		r.Guard.ExtendCampaign()
 	}
 	v.round, v.resendAt = append(v.round, m), r.node.Awake()+r.node.Timing.Beat
 	r.env.Send(cluster.NodeID(m.Raft.GetTo()), m)
@@ -82,9 +82,9 @@ func (r *Replica) receiveVoteRequest(from cluster.NodeID, m Message) {
 
 	switch {
 	case m.Raft.GetType() == raftpb.MsgVote && r.ballot.Vote == from:
-		r.Guard.Voted(from, true)
+		r.Guard.Voted(from)
 	case m.Raft.GetType() == raftpb.MsgPreVote && last.Compare(r.log.last()) >= 0:
-		r.Guard.Voted(from, false)
+		r.Guard.PreVoted(from)
 	}
 }
 
