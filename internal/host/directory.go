@@ -187,8 +187,7 @@ func (h *Host) sendChangedPlacements(to cluster.NodeID, kind uint64) {
 
 func (h *Host) receivePlacement(r *wire.Reader) {
 	for r.More() {
-		// A fault leaves the voters empty or the reader broken; neither is learned.
-		if g, members := h.readGroup(r), readMembers(r); r.More() || r.Close() == nil {
+		if g, members := h.readGroup(r), readMembers(r); !r.Failed() {
 			h.learn(g, members)
 		}
 	}
@@ -199,5 +198,5 @@ func appendMembers(b []byte, m cluster.Members) []byte {
 }
 
 func readMembers(r *wire.Reader) cluster.Members {
-	return cluster.Members{Index: r.Uint(), Term: r.Uint(), Voters: r.Nodes(nil), Learners: r.Nodes(nil)}
+	return cluster.Members{Index: r.Uint(), Term: r.Uint(), Voters: r.Nodes(), Learners: r.Nodes()}
 }

@@ -148,7 +148,8 @@ func hashDelete(x *execution, args [][]byte) error {
 			deleted++
 		}
 	}
-	if x.integer(deleted); deleted == 0 {
+	x.integer(deleted)
+	if deleted == 0 {
 		return nil
 	}
 	return x.putHash(&h)

@@ -28,5 +28,5 @@
 // budgets allow (copies.go). The two directions choose independently. A resend
 // does not wait for any of this: it tries several paths at once (transmit.go).
 //
-// The package imports only cluster.
+// The package imports cluster and wire.
 package link

@@ -49,11 +49,11 @@ const (
 
 var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
 
-func deriveKey(cfg Config, purpose string) []byte {
-	return must(hkdf.Key(sha256.New, cfg.Key[:], cfg.Cluster[:], "holdfast link "+purpose, len(cfg.Key)))
+func deriveKey(config Config, purpose string) []byte {
+	return must(hkdf.Key(sha256.New, config.Key[:], config.Cluster[:], "holdfast link "+purpose, len(config.Key)))
 }
 
-func newHandshakeMAC(cfg Config) hash.Hash { return hmac.New(sha256.New, deriveKey(cfg, "mac")) }
+func newHandshakeMAC(config Config) hash.Hash { return hmac.New(sha256.New, deriveKey(config, "mac")) }
 
 func (m *Mesh) macOf(message []byte) []byte {
 	m.mac.Reset()
@@ -63,15 +63,15 @@ func (m *Mesh) macOf(message []byte) []byte {
 
 func (m *Mesh) newHandshake(caller, callee cluster.NodeID) *noise.HandshakeState {
 	return must(noise.NewHandshakeState(noise.Config{
-		CipherSuite: suite, Pattern: noise.HandshakeNN, Random: m.cfg.Rand,
-		Initiator:    caller == m.cfg.Self,
-		Prologue:     appendNode(appendNode(m.cfg.Cluster[:], caller), callee),
-		PresharedKey: deriveKey(m.cfg, "noise"),
+		CipherSuite: suite, Pattern: noise.HandshakeNN, Random: m.config.Rand,
+		Initiator:    caller == m.config.Self,
+		Prologue:     appendNode(appendNode(m.config.Cluster[:], caller), callee),
+		PresharedKey: deriveKey(m.config, "noise"),
 	}))
 }
 
 func (p *peer) handshakePacket(kind byte, attempt uint32, message []byte) []byte {
-	packet := appendNode(appendNode([]byte{kind}, p.mesh.cfg.Self), p.id)
+	packet := appendNode(appendNode([]byte{kind}, p.mesh.config.Self), p.id)
 	packet = append(binary.BigEndian.AppendUint32(packet, attempt), message...)
 	return append(packet, p.mesh.macOf(packet)...)
 }
@@ -91,7 +91,7 @@ func (p *peer) repeatHandshake(packet []byte) {
 // second case the hello names the session that this node is holding, and a peer
 // that holds it too ignores the hello: a bad link does not cost a handshake.
 func (p *peer) greet(now time.Duration) (next time.Duration) {
-	k, beat := &p.keys, p.mesh.cfg.Beat
+	k, beat := &p.keys, p.mesh.config.Beat
 	var holding uint32
 	if s := k.current(); s != nil && s.packets < rekeyAfter {
 		// A neighbour that restarts will call by itself.
@@ -118,7 +118,7 @@ func (p *peer) greet(now time.Duration) (next time.Duration) {
 
 func (p *peer) newCall(now time.Duration, holding uint32) *call {
 	m := p.mesh
-	handshake := m.newHandshake(m.cfg.Self, p.id)
+	handshake := m.newHandshake(m.config.Self, p.id)
 	message, _, _, err := handshake.WriteMessage(nil, binary.BigEndian.AppendUint32(m.process[:], holding))
 	attempt := binary.BigEndian.Uint32(must(message, err)) // the start of a fresh public key
 	return &call{handshake, attempt, holding, p.handshakePacket(kindHello, attempt, message), now}
@@ -133,7 +133,7 @@ func (m *Mesh) receiveHandshake(now time.Duration, packet []byte) bool {
 	}
 	attempt, message := binary.BigEndian.Uint32(packet[5:]), signed[handshakeHeaderSize:]
 	switch {
-	case to != m.cfg.Self:
+	case to != m.config.Self:
 		if m.passedHandshakes.take(now) {
 			m.passOn(to, packet)
 		}
@@ -148,7 +148,7 @@ func (m *Mesh) receiveHandshake(now time.Duration, packet []byte) bool {
 func (p *peer) receiveHello(now time.Duration, attempt uint32, message []byte) {
 	k, m := &p.keys, p.mesh
 	if s := k.find(func(s *session) bool { return s.attempt == attempt }); s != nil {
-		if s.welcome != nil && now-s.welcomeRepeated >= m.cfg.Beat/3 {
+		if s.welcome != nil && now-s.welcomeRepeated >= m.config.Beat/3 {
 			s.welcomeRepeated = now
 			p.repeatHandshake(s.welcome)
 		}
@@ -156,12 +156,12 @@ func (p *peer) receiveHello(now time.Duration, attempt uint32, message []byte) {
 	}
 	// When both call at once, one handshake is enough. The lower ID's gets a
 	// head start, not a monopoly: on one-way links only the other may work.
-	crossed := k.call != nil && m.cfg.Self < p.id && now-k.call.began < m.cfg.Beat/2
+	crossed := k.call != nil && m.config.Self < p.id && now-k.call.began < m.config.Beat/2
 	if crossed || now-k.offeredAt < answerGap {
 		return
 	}
 	k.offeredAt = now
-	handshake := m.newHandshake(p.id, m.cfg.Self)
+	handshake := m.newHandshake(p.id, m.config.Self)
 	payload, _, _, err := handshake.ReadMessage(nil, message)
 	if err != nil || len(payload) != helloPayloadSize {
 		return

@@ -55,9 +55,9 @@ func (in *inbox) mark(from, to uint64) (fresh uint64) {
 	return fresh
 }
 
-// add takes in a piece. It reports whether any of it was new, and whether msg
-// is a message that it completed.
-func (in *inbox) add(now time.Duration, p piece) (msg []byte, fresh, complete bool) {
+// add takes in a piece. It reports whether any of it was new, and returns the
+// message that it completed, if any.
+func (in *inbox) add(now time.Duration, p piece) (message []byte, fresh, complete bool) {
 	from := p.start + uint64(p.offset)
 	added := in.mark(from, from+extent(p.data))
 	if added == 0 {
@@ -80,9 +80,9 @@ func (in *inbox) add(now time.Duration, p piece) (msg []byte, fresh, complete bo
 	if a.missing -= added; a.missing > 0 {
 		return nil, true, false
 	}
-	msg = a.data
+	message = a.data
 	in.discard(i)
-	return msg, true, true
+	return message, true, true
 }
 
 func (in *inbox) discard(i int) {

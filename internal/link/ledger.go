@@ -64,13 +64,13 @@ func (l *ledger) add(r record) uint64 {
 }
 
 // receiveAck reads what arrivals.appendAck wrote.
-func (p *peer) receiveAck(now time.Duration, r *reader) {
+func (p *peer) receiveAck(now time.Duration, r reader) {
 	clock, top := r.duration(), r.number()
-	for count := r.number(); count > 0 && !r.broken; count-- {
+	for count := r.number(); count > 0 && !r.Failed(); count-- {
 		number, held := top*64+63-r.number(), r.duration()
 		p.noteTiming(now, timing{number, clock - held}, held)
 	}
-	for count := r.number(); count > 0 && !r.broken; count-- {
+	for count := r.number(); count > 0 && !r.Failed(); count-- {
 		base := (top - r.number()) * 64
 		word := r.word()
 		if base < p.ledger.first {

@@ -58,13 +58,13 @@ type Handler interface {
 	// earlier one is sent.
 	Met(now time.Duration, peer cluster.NodeID)
 	// Deliver hands over a message, at most once for each Send, in any order.
-	// The handler may keep msg.
-	Deliver(now time.Duration, from cluster.NodeID, class Class, msg []byte)
+	// The handler may keep it.
+	Deliver(now time.Duration, from cluster.NodeID, class Class, message []byte)
 }
 
 // Mesh is one node's links to all others. It is used by one goroutine.
 type Mesh struct {
-	cfg     Config
+	config  Config
 	handler Handler
 	born    time.Duration
 	process processID
@@ -94,11 +94,11 @@ type readyPacket struct {
 const maxReady = 16384
 
 // New returns a Mesh with no neighbours. Times given to it must never go back.
-func New(cfg Config, h Handler, now time.Duration) *Mesh {
+func New(config Config, h Handler, now time.Duration) *Mesh {
 	return &Mesh{
-		cfg: cfg, handler: h, born: now,
-		process:          newProcessID(cfg.Rand),
-		mac:              newHandshakeMAC(cfg),
+		config: config, handler: h, born: now,
+		process:          newProcessID(config.Rand),
+		mac:              newHandshakeMAC(config),
 		peers:            map[cluster.NodeID]*peer{},
 		handshakes:       newBudget(now, 1000, 200),
 		passedHandshakes: newBudget(now, 5000, 1000),
@@ -130,12 +130,12 @@ func (m *Mesh) SetNeighbours(now time.Duration, relays map[cluster.NodeID][]clus
 			m.neighbours = append(m.neighbours, p)
 		}
 	}
-	m.purse.setNeighbours(len(m.neighbours), m.cfg.Beat)
+	m.purse.setNeighbours(len(m.neighbours), m.config.Beat)
 }
 
 func (m *Mesh) relaysAmong(now time.Duration, ids []cluster.NodeID, target cluster.NodeID) (relays []*peer) {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-		if m.cfg.Relay && id != target && m.isOther(id) {
+		if m.config.Relay && id != target && m.isOther(id) {
 			relays = append(relays, m.peer(now, id))
 		}
 	}
@@ -143,7 +143,7 @@ func (m *Mesh) relaysAmong(now time.Duration, ids []cluster.NodeID, target clust
 }
 
 func (m *Mesh) isOther(id cluster.NodeID) bool {
-	return id != 0 && id != m.cfg.Self && id <= cluster.MaxNodes
+	return id != 0 && id != m.config.Self && id <= cluster.MaxNodes
 }
 
 func (m *Mesh) peer(now time.Duration, id cluster.NodeID) *peer {
@@ -155,20 +155,20 @@ func (m *Mesh) peer(now time.Duration, id cluster.NodeID) *peer {
 	return p
 }
 
-// Send queues msg for the next Flush, and never changes it; nor may the caller.
+// Send queues a message for the next Flush. Neither it nor the caller may change it.
 // It returns false if the message is too large or the peer's queue is full, and
 // then the message is certainly never sent.
-func (m *Mesh) Send(now time.Duration, to cluster.NodeID, class Class, msg []byte) bool {
-	if !m.isOther(to) || len(msg) > MaxMessage || class == Beat && len(msg) > MaxBeat {
+func (m *Mesh) Send(now time.Duration, to cluster.NodeID, class Class, message []byte) bool {
+	if !m.isOther(to) || len(message) > MaxMessage || class == Beat && len(message) > MaxBeat {
 		return false
 	}
 	p := m.peer(now, to)
 	p.rouse()
 	if class == Beat {
-		p.beat, p.beatWaiting = msg, true
+		p.beat, p.beatWaiting = message, true
 		return true
 	}
-	return p.outbox.add(now, class, msg)
+	return p.outbox.add(now, class, message)
 }
 
 // Backlog is about how many bytes of Data a peer has yet to acknowledge.
@@ -207,7 +207,7 @@ func (m *Mesh) Receive(now time.Duration, packet []byte) {
 // passOn relays a packet. It goes straight to its destination, so it cannot
 // loop, and only to a neighbour, so the relay is no use against anyone else.
 func (m *Mesh) passOn(to cluster.NodeID, packet []byte) {
-	if p := m.peers[to]; m.cfg.Relay && p != nil && p.neighbour {
+	if p := m.peers[to]; m.config.Relay && p != nil && p.neighbour {
 		p.counters.PassedOn++
 		m.post(to, packet)
 	}

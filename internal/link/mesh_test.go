@@ -31,7 +31,7 @@ func seeds(few, many uint64) uint64 {
 // collect keeps the messages that a node gets from now on.
 func (t *testNode) collect() *[]string {
 	got := new([]string)
-	t.deliver = func(_ cluster.NodeID, _ Class, msg []byte) { *got = append(*got, string(msg)) }
+	t.deliver = func(_ cluster.NodeID, _ Class, message []byte) { *got = append(*got, string(message)) }
 	return got
 }
 
@@ -54,8 +54,8 @@ func runChaos(seed uint64) (balance map[string]int, digest []byte) {
 	n, balance, packets := newNetwork(seed, 4, seed%4 != 0), map[string]int{}, sha256.New()
 	n.tap = func(_, _ cluster.NodeID, packet []byte) { packets.Write(packet) }
 	for _, to := range n.ids() {
-		n.nodes[to].deliver = func(from cluster.NodeID, class Class, msg []byte) {
-			balance[fmt.Sprint(from, to, class, sha256.Sum256(msg))]--
+		n.nodes[to].deliver = func(from cluster.NodeID, class Class, message []byte) {
+			balance[fmt.Sprint(from, to, class, sha256.Sum256(message))]--
 		}
 	}
 	n.arrivals(4, 2*time.Second, func() {
@@ -66,12 +66,12 @@ func runChaos(seed uint64) (balance map[string]int, digest []byte) {
 	n.arrivals(300, 2*time.Second, func() {
 		pair, class := n.random.Perm(4), Control+Class(n.random.IntN(3))
 		from, to := cluster.NodeID(1+pair[0]), cluster.NodeID(1+pair[1])
-		msg := make([]byte, n.random.IntN(1<<n.random.IntN(17)))
-		for i := range msg {
-			msg[i] = byte(n.random.Uint32())
+		message := make([]byte, n.random.IntN(1<<n.random.IntN(17)))
+		for i := range message {
+			message[i] = byte(n.random.Uint32())
 		}
-		if n.nodes[from].send(to, class, msg) {
-			balance[fmt.Sprint(from, to, class, sha256.Sum256(msg))]++
+		if n.nodes[from].send(to, class, message) {
+			balance[fmt.Sprint(from, to, class, sha256.Sum256(message))]++
 		}
 	})
 	n.run(8 * time.Second)
@@ -118,7 +118,7 @@ func TestSendRefusesWhatItCannotHold(t *testing.T) {
 	if node.send(2, Data, make([]byte, MaxMessage+1)) || node.send(2, Beat, make([]byte, MaxBeat+1)) || node.send(1, Data, nil) {
 		t.Error("an oversized or self-addressed message was accepted")
 	}
-	for accepted, msg := 0, make([]byte, 1<<20); node.send(2, Bulk, msg); accepted++ {
+	for accepted, message := 0, make([]byte, 1<<20); node.send(2, Bulk, message); accepted++ {
 		if accepted > 100 {
 			t.Fatal("the queue has no bound")
 		}
@@ -270,7 +270,7 @@ func BenchmarkExchange(b *testing.B) {
 		gap         time.Duration
 	}{{Beat, 60, 1, testBeat}, {Data, 400, 1, ms}, {Data, 400, 64, ms}, {Bulk, 64 << 10, 1, ms}} {
 		b.Run(fmt.Sprintf("class-%d/%dx%d", c.class, c.batch, c.size), func(b *testing.B) {
-			n, msg := settled(1, 2), make([]byte, c.size)
+			n, message := settled(1, 2), make([]byte, c.size)
 			b.SetBytes(int64(2 * c.size * c.batch))
 			b.ReportAllocs()
 			for b.Loop() {
@@ -278,7 +278,7 @@ func BenchmarkExchange(b *testing.B) {
 					n.now += c.gap / 2
 					other := n.nodes[3-node.id]
 					for range c.batch {
-						node.mesh.Send(node.clock(), other.id, c.class, msg)
+						node.mesh.Send(node.clock(), other.id, c.class, message)
 					}
 					node.mesh.Flush(node.clock(), func(_ cluster.NodeID, packet []byte) { other.mesh.Receive(other.clock(), bytes.Clone(packet)) })
 				}

@@ -62,7 +62,7 @@ type testNode struct {
 	met          []cluster.NodeID
 	lastBeat     map[cluster.NodeID]time.Duration
 	beatGap      time.Duration // the longest wait for any peer's heartbeat
-	deliver      func(from cluster.NodeID, class Class, msg []byte)
+	deliver      func(from cluster.NodeID, class Class, message []byte)
 }
 
 type event struct {
@@ -241,14 +241,14 @@ func (t *testNode) clock() time.Duration { return t.net.now + t.skew }
 
 func (t *testNode) Met(_ time.Duration, peer cluster.NodeID) { t.met = append(t.met, peer) }
 
-func (t *testNode) Deliver(_ time.Duration, from cluster.NodeID, class Class, msg []byte) {
+func (t *testNode) Deliver(_ time.Duration, from cluster.NodeID, class Class, message []byte) {
 	if class == Beat {
 		if last, heard := t.lastBeat[from]; heard {
 			t.beatGap = max(t.beatGap, t.net.now-last)
 		}
 		t.lastBeat[from] = t.net.now
 	} else if t.deliver != nil {
-		t.deliver(from, class, msg)
+		t.deliver(from, class, message)
 	}
 }
 
@@ -264,9 +264,9 @@ func (t *testNode) beat() {
 // turn is how long a node's loop takes to get from its inputs to Flush.
 const turn = 30 * time.Microsecond
 
-func (t *testNode) send(to cluster.NodeID, class Class, msg []byte) bool {
+func (t *testNode) send(to cluster.NodeID, class Class, message []byte) bool {
 	t.wakeIn(turn)
-	return t.mesh.Send(t.clock(), to, class, msg)
+	return t.mesh.Send(t.clock(), to, class, message)
 }
 
 func (t *testNode) receive(packet []byte) {

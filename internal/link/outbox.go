@@ -65,12 +65,12 @@ func (l *lane) pop() {
 	l.pieces.pop()
 }
 
-func (o *outbox) add(now time.Duration, class Class, msg []byte) bool {
+func (o *outbox) add(now time.Duration, class Class, message []byte) bool {
 	index := laneControl
 	switch {
 	case class == Bulk:
 		index = laneBulk
-	case len(msg) > largeMessage:
+	case len(message) > largeMessage:
 		index = laneLarge
 	case class == Data:
 		index = laneSmall
@@ -78,8 +78,8 @@ func (o *outbox) add(now time.Duration, class Class, msg []byte) bool {
 	if o.lanes[index].bytes > laneLimits[index] || o.inFlight+o.lanes[laneSmallResend].bytes+o.lanes[laneLargeResend].bytes > maxUnsettled {
 		return false
 	}
-	o.lanes[index].push(piece{data: msg, start: o.line, total: uint32(len(msg)), queuedAt: now, class: class})
-	o.line += extent(msg)
+	o.lanes[index].push(piece{data: message, start: o.line, total: uint32(len(message)), queuedAt: now, class: class})
+	o.line += extent(message)
 	return true
 }
 

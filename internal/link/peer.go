@@ -85,7 +85,7 @@ func (p *peer) rouse() {
 func (p *peer) silence(now time.Duration) time.Duration { return now - min(now, p.waitingSince) }
 
 // silent says that even the peer's heartbeat is overdue with an acknowledgement.
-func (p *peer) silent(now time.Duration) bool { return p.silence(now) > p.mesh.cfg.Beat*3/2 }
+func (p *peer) silent(now time.Duration) bool { return p.silence(now) > p.mesh.config.Beat*3/2 }
 
 func (p *peer) await(now time.Duration) { p.waitingSince = min(p.waitingSince, now) }
 

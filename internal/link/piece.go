@@ -50,17 +50,17 @@ func (p piece) append(b []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(p.data))), p.data...)
 }
 
-func readPiece(r *reader, frame byte) piece {
+func readPiece(r reader, frame byte) piece {
 	p := piece{class: Class(frame & classMask), start: r.number()}
 	if frame&^classMask == frameWhole {
-		p.data = r.bytes(r.number())
+		p.data = r.Bytes()
 		p.total = uint32(len(p.data))
 		return p
 	}
 	total, offset := r.number(), r.number()
-	p.data = r.bytes(r.number())
+	p.data = r.Bytes()
 	if total > MaxMessage || offset+extent(p.data) > total || len(p.data) == 0 {
-		r.fail()
+		r.Fail()
 	}
 	p.total, p.offset = uint32(total), uint32(offset)
 	return p

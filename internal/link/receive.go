@@ -3,6 +3,8 @@ package link
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/wire"
 )
 
 // receive takes a sealed packet or an envelope, and reports whether it was genuine.
@@ -27,7 +29,7 @@ func (p *peer) receive(now time.Duration, packet []byte) bool {
 	p.heardAt = now
 	p.rouse()
 	if packet[0] == kindSealed {
-		return len(plain) > 0 && p.receiveFrames(now, plain[0], &reader{rest: plain[1:]})
+		return len(plain) > 0 && p.receiveFrames(now, plain[0], reader{wire.NewReader(plain[1:])})
 	}
 	// A peer may have only its own packets passed on.
 	if len(plain) < 2+sealOverhead || plain[2] != kindSealed || nodeAt(plain[3:]) != p.id {
@@ -37,10 +39,12 @@ func (p *peer) receive(now time.Duration, packet []byte) bool {
 	return true
 }
 
-func (p *peer) receiveFrames(now time.Duration, flags byte, r *reader) bool {
+func (p *peer) receiveFrames(now time.Duration, flags byte, r reader) bool {
 	news := flags&flagResent != 0
-	for len(r.rest) > 0 && r.rest[0] != framePadding {
-		switch frame := r.bytes(1)[0]; {
+	for r.More() {
+		switch frame := r.Fixed(1)[0]; {
+		case frame == framePadding:
+			r.Rest()
 		case frame == frameAck:
 			p.receiveAck(now, r)
 		case frame == frameBeat:
@@ -50,7 +54,7 @@ func (p *peer) receiveFrames(now time.Duration, flags byte, r *reader) bool {
 		case frame&^classMask == frameWhole, frame&^classMask == frameFragment:
 			news = p.receivePiece(now, r, frame) || news
 		default:
-			r.fail()
+			r.Fail()
 		}
 	}
 	// An extra copy needs no acknowledgement of its own: the first one got it.
@@ -63,30 +67,30 @@ func (p *peer) receiveFrames(now time.Duration, flags byte, r *reader) bool {
 	if flags&flagProbe != 0 {
 		p.arrivals.answerProbe()
 	}
-	return !r.broken
+	return !r.Failed()
 }
 
-func (p *peer) receiveBeat(now time.Duration, r *reader) {
+func (p *peer) receiveBeat(now time.Duration, r reader) {
 	sequence := r.number()
-	beat := r.bytes(r.number())
-	if r.broken || sequence <= p.beatsHeard {
+	beat := r.Bytes()
+	if r.Failed() || sequence <= p.beatsHeard {
 		return
 	}
 	p.beatsHeard = sequence
 	// Our own next heartbeat should come first, and carry the acknowledgement.
-	p.arrivals.ackBy(now + p.mesh.cfg.Beat*5/4)
+	p.arrivals.ackBy(now + p.mesh.config.Beat*5/4)
 	p.mesh.handler.Deliver(now, p.id, Beat, beat)
 }
 
-func (p *peer) receivePiece(now time.Duration, r *reader, frame byte) (fresh bool) {
+func (p *peer) receivePiece(now time.Duration, r reader, frame byte) (fresh bool) {
 	arrived := readPiece(r, frame)
-	if r.broken {
+	if r.Failed() {
 		return false
 	}
-	msg, fresh, complete := p.inbox.add(now, arrived)
+	message, fresh, complete := p.inbox.add(now, arrived)
 	p.inbox.trim(now)
 	if complete && arrived.class != classPing {
-		p.mesh.handler.Deliver(now, p.id, arrived.class, msg)
+		p.mesh.handler.Deliver(now, p.id, arrived.class, message)
 	}
 	return fresh
 }

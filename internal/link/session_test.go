@@ -106,12 +106,12 @@ func TestRestartsOnBadLinksKeepProcessesApart(t *testing.T) {
 		watch := func(node *testNode) {
 			lives[node.mesh.process] = byte(len(lives))
 			seen, newest := map[string]bool{}, map[cluster.NodeID]byte{}
-			node.deliver = func(from cluster.NodeID, _ Class, msg []byte) {
+			node.deliver = func(from cluster.NodeID, _ Class, message []byte) {
 				met := lives[node.mesh.peers[from].keys.process]
-				if seen[string(msg)] || msg[0] != met || met < newest[from] {
-					t.Fatalf("seed %d: node %d got %v, having met life %d after life %d", seed, node.id, msg, met, newest[from])
+				if seen[string(message)] || message[0] != met || met < newest[from] {
+					t.Fatalf("seed %d: node %d got %v, having met life %d after life %d", seed, node.id, message, met, newest[from])
 				}
-				seen[string(msg)], newest[from] = true, met
+				seen[string(message)], newest[from] = true, met
 			}
 		}
 		for _, node := range n.nodes[1:] {
@@ -195,9 +195,9 @@ func TestAnOutsiderIsNeitherAnsweredNorRelayed(t *testing.T) {
 	} {
 		n := newNetwork(1, 3, true)
 		outsider := n.nodes[3]
-		cfg := outsider.mesh.cfg
-		change(&cfg)
-		outsider.mesh = New(cfg, outsider, outsider.clock())
+		config := outsider.mesh.config
+		change(&config)
+		outsider.mesh = New(config, outsider, outsider.clock())
 		outsider.mesh.SetNeighbours(outsider.clock(), map[cluster.NodeID][]cluster.NodeID{1: {2}, 2: {1}})
 		n.tap = func(from, _ cluster.NodeID, packet []byte) {
 			if from != 3 && nodeAt(packet[1:]) == 3 {
@@ -227,7 +227,7 @@ func TestARelayPassesOnOnlyAPeersOwnPacketsAndOnlyOnce(t *testing.T) {
 	if own, others, outward := passes(1, 2), passes(4, 2), passes(1, 9); own != 1 || others != 0 || outward != 0 {
 		t.Errorf("passed on %d of its own, %d of another's and %d to a stranger; want 1, 0 and 0", own, others, outward)
 	}
-	relay.mesh.cfg.Relay = false
+	relay.mesh.config.Relay = false
 	if passes(1, 2) != 0 {
 		t.Error("a packet was passed on with relaying off")
 	}

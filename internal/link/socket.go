@@ -10,9 +10,9 @@ import (
 // Socket sends and receives packets in batches. It belongs to one goroutine,
 // except that any may call Wake.
 type Socket struct {
-	address netip.AddrPort
-	wire    *wire
-	runs    []run // beyond its length lie spent runs, whose buffers are used again
+	address  netip.AddrPort
+	endpoint *endpoint
+	runs     []run // beyond its length lie spent runs, whose buffers are used again
 }
 
 // run is packets for one address, end to end. All have one size, save that the
@@ -44,7 +44,7 @@ func Listen(address string) (*Socket, error) {
 			break
 		}
 	}
-	if s.wire, err = newWire(conn); err != nil {
+	if s.endpoint, err = newEndpoint(conn); err != nil {
 		return nil, fmt.Errorf("listen for peers on %s: %w", address, err)
 	}
 	return s, nil
@@ -55,18 +55,18 @@ func (s *Socket) Addr() netip.AddrPort { return s.address }
 
 // Read appends the packets that have arrived, which are the caller's to keep. It
 // does not wait.
-func (s *Socket) Read(packets [][]byte) [][]byte { return s.wire.read(packets) }
+func (s *Socket) Read(packets [][]byte) [][]byte { return s.endpoint.read(packets) }
 
 // Wait returns when a packet has arrived, Wake has been called or the limit has
 // passed. It may return sooner.
-func (s *Socket) Wait(limit time.Duration) { s.wire.wait(limit) }
+func (s *Socket) Wait(limit time.Duration) { s.endpoint.wait(limit) }
 
 // Sleep is like Wait, but lets packets gather, and keeps time to well under a
 // millisecond.
-func (s *Socket) Sleep(d time.Duration) { s.wire.sleep(d) }
+func (s *Socket) Sleep(d time.Duration) { s.endpoint.sleep(d) }
 
 // Wake ends the present Wait, or else the next.
-func (s *Socket) Wake() { s.wire.wake() }
+func (s *Socket) Wake() { s.endpoint.wake() }
 
 // Queue copies a packet, to be sent by the next Flush at the latest. Packets
 // for one address keep their order.
@@ -99,10 +99,10 @@ func (s *Socket) Queue(to netip.AddrPort, packet []byte) {
 // the network might have dropped it.
 func (s *Socket) Flush() {
 	if len(s.runs) > 0 {
-		s.wire.write(s.runs)
+		s.endpoint.write(s.runs)
 		s.runs = s.runs[:0]
 	}
 }
 
 // Close releases the socket.
-func (s *Socket) Close() error { return s.wire.close() }
+func (s *Socket) Close() error { return s.endpoint.close() }

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// wire moves many packets with each system call (recvmmsg and sendmmsg), and
+// endpoint moves many packets with each system call (recvmmsg and sendmmsg), and
 // lets the kernel treat a run of them as one (UDP_GRO and UDP_SEGMENT).
-type wire struct {
+type endpoint struct {
 	*bell
 	ipv6 bool
 
@@ -62,8 +62,8 @@ func newBatch(size int) batch {
 	return b
 }
 
-// newWire takes the socket away from conn, and so from Go's poller.
-func newWire(conn *net.UDPConn) (*wire, error) {
+// newEndpoint takes the socket away from conn, and so from Go's poller.
+func newEndpoint(conn *net.UDPConn) (*endpoint, error) {
 	defer conn.Close()
 	raw, err := conn.SyscallConn()
 	if err != nil {
@@ -73,54 +73,54 @@ func newWire(conn *net.UDPConn) (*wire, error) {
 	if failure := raw.Control(func(handle uintptr) { fd, err = unix.FcntlInt(handle, unix.F_DUPFD_CLOEXEC, 0) }); failure != nil || err != nil {
 		return nil, errors.Join(failure, err)
 	}
-	w := &wire{in: newBatch(readBatch), out: newBatch(maxRuns), buffers: make([]byte, readBatch*readBuffer)}
-	if w.bell, err = newBell(fd); err != nil {
+	e := &endpoint{in: newBatch(readBatch), out: newBatch(maxRuns), buffers: make([]byte, readBatch*readBuffer)}
+	if e.bell, err = newBell(fd); err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
 	for i := range readBatch {
-		w.in.parts[i].data.Base = &w.buffers[i*readBuffer]
-		w.in.parts[i].data.SetLen(readBuffer)
+		e.in.parts[i].data.Base = &e.buffers[i*readBuffer]
+		e.in.parts[i].data.SetLen(readBuffer)
 	}
 	domain, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
-	w.ipv6 = domain == unix.AF_INET6
-	w.canSegment = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil
+	e.ipv6 = domain == unix.AF_INET6
+	e.canSegment = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil
 	// These only add speed, and an old kernel or a plain user may be refused.
 	_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBuffer)
-	return w, nil
+	return e, nil
 }
 
-func (w *wire) close() error { return errors.Join(w.bell.close(), unix.Close(w.socket)) }
+func (e *endpoint) close() error { return errors.Join(e.bell.close(), unix.Close(e.socket)) }
 
 // exchange makes one of the two system calls. The socket never blocks, so the
 // scheduler need not be told, which saves waking its monitor thread.
-func (w *wire) exchange(call uintptr, messages []message) (int, syscall.Errno) {
+func (e *endpoint) exchange(call uintptr, messages []message) (int, syscall.Errno) {
 	for {
-		count, _, errno := unix.RawSyscall6(call, uintptr(w.socket), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
+		count, _, errno := unix.RawSyscall6(call, uintptr(e.socket), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
 		if errno != unix.EINTR {
 			return int(count), errno
 		}
 	}
 }
 
-func (w *wire) read(packets [][]byte) [][]byte {
+func (e *endpoint) read(packets [][]byte) [][]byte {
 	for count := readBatch; count == readBatch && len(packets) < maxRead; {
-		for i := range w.in.messages {
-			w.in.messages[i].SetControllen(unix.CmsgSpace(4))
+		for i := range e.in.messages {
+			e.in.messages[i].SetControllen(unix.CmsgSpace(4))
 		}
 		var errno syscall.Errno
-		if count, errno = w.exchange(unix.SYS_RECVMMSG, w.in.messages); errno != 0 {
+		if count, errno = e.exchange(unix.SYS_RECVMMSG, e.in.messages); errno != 0 {
 			break
 		}
-		packets = w.unpack(packets, count)
+		packets = e.unpack(packets, count)
 	}
 	return packets
 }
 
-func (w *wire) unpack(packets [][]byte, count int) [][]byte {
-	for i, m := range w.in.messages[:count] {
-		data, parts := w.buffers[i*readBuffer:][:m.size], &w.in.parts[i]
+func (e *endpoint) unpack(packets [][]byte, count int) [][]byte {
+	for i, m := range e.in.messages[:count] {
+		data, parts := e.buffers[i*readBuffer:][:m.size], &e.in.parts[i]
 		size := len(data)
 		if m.Controllen > 0 && parts.control.Level == unix.SOL_UDP && parts.control.Type == unix.UDP_GRO {
 			size = int(binary.NativeEndian.Uint32(parts.segment[:]))
@@ -133,32 +133,32 @@ func (w *wire) unpack(packets [][]byte, count int) [][]byte {
 	return packets
 }
 
-func (w *wire) write(runs []run) {
+func (e *endpoint) write(runs []run) {
 	for _, r := range runs {
-		if w.canSegment {
-			w.add(r.to, r.data, r.size)
+		if e.canSegment {
+			e.add(r.to, r.data, r.size)
 			continue
 		}
 		for packet := range slices.Chunk(r.data, r.size) {
-			w.add(r.to, packet, r.size)
+			e.add(r.to, packet, r.size)
 		}
 	}
-	w.flush()
+	e.flush()
 }
 
-func (w *wire) add(to netip.AddrPort, data []byte, size int) {
-	if w.filled == len(w.out.messages) {
-		w.flush()
+func (e *endpoint) add(to netip.AddrPort, data []byte, size int) {
+	if e.filled == len(e.out.messages) {
+		e.flush()
 	}
-	m, parts := &w.out.messages[w.filled], &w.out.parts[w.filled]
-	if !w.ipv6 && !to.Addr().Unmap().Is4() {
+	m, parts := &e.out.messages[e.filled], &e.out.parts[e.filled]
+	if !e.ipv6 && !to.Addr().Unmap().Is4() {
 		return
 	}
-	w.filled++
+	e.filled++
 	parts.data.Base = &data[0]
 	parts.data.SetLen(len(data))
 	m.Name, m.Namelen = (*byte)(unsafe.Pointer(&parts.address)), unix.SizeofSockaddrInet6
-	if w.ipv6 {
+	if e.ipv6 {
 		parts.address = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: to.Addr().As16()}
 	} else {
 		*(*unix.RawSockaddrInet4)(unsafe.Pointer(&parts.address)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: to.Addr().As4()}
@@ -173,18 +173,18 @@ func (w *wire) add(to netip.AddrPort, data []byte, size int) {
 	}
 }
 
-func (w *wire) flush() {
-	for rest := w.out.messages[:w.filled]; len(rest) > 0; {
-		sent, errno := w.exchange(unix.SYS_SENDMMSG, rest)
+func (e *endpoint) flush() {
+	for rest := e.out.messages[:e.filled]; len(rest) > 0; {
+		sent, errno := e.exchange(unix.SYS_SENDMMSG, rest)
 		if errno != 0 {
 			// The first message was refused. Drop it, and if the device could
 			// not cut it into packets, do that ourselves from now on.
 			sent = 1
 			if rest[0].Controllen > 0 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE) {
-				w.canSegment = false
+				e.canSegment = false
 			}
 		}
 		rest = rest[sent:]
 	}
-	w.filled = 0
+	e.filled = 0
 }

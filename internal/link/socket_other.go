@@ -10,62 +10,62 @@ import (
 	"time"
 )
 
-// wire moves one packet with each system call, and reads on a goroutine.
-type wire struct {
+// endpoint moves one packet with each system call, and reads on a goroutine.
+type endpoint struct {
 	conn    *net.UDPConn
 	arrived chan []byte
 	ring    chan struct{}
 }
 
-func newWire(conn *net.UDPConn) (*wire, error) {
-	w := &wire{conn: conn, arrived: make(chan []byte, maxRead), ring: make(chan struct{}, 1)}
-	go w.receive()
-	return w, nil
+func newEndpoint(conn *net.UDPConn) (*endpoint, error) {
+	e := &endpoint{conn: conn, arrived: make(chan []byte, maxRead), ring: make(chan struct{}, 1)}
+	go e.receive()
+	return e, nil
 }
 
-func (w *wire) receive() {
+func (e *endpoint) receive() {
 	buffer := make([]byte, maxPacket+1) // one more, so that an oversized packet stays so
 	for {
-		size, err := w.conn.Read(buffer)
+		size, err := e.conn.Read(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err == nil && len(w.arrived) < maxRead {
-			w.arrived <- bytes.Clone(buffer[:size])
-			w.wake()
+		if err == nil && len(e.arrived) < maxRead {
+			e.arrived <- bytes.Clone(buffer[:size])
+			e.wake()
 		}
 	}
 }
 
-func (w *wire) read(packets [][]byte) [][]byte {
-	for range len(w.arrived) {
-		packets = append(packets, <-w.arrived)
+func (e *endpoint) read(packets [][]byte) [][]byte {
+	for range len(e.arrived) {
+		packets = append(packets, <-e.arrived)
 	}
 	return packets
 }
 
-func (w *wire) wait(limit time.Duration) {
+func (e *endpoint) wait(limit time.Duration) {
 	select {
-	case <-w.ring:
+	case <-e.ring:
 	case <-time.After(limit):
 	}
 }
 
-func (w *wire) sleep(d time.Duration) { time.Sleep(d) }
+func (e *endpoint) sleep(d time.Duration) { time.Sleep(d) }
 
-func (w *wire) wake() {
+func (e *endpoint) wake() {
 	select {
-	case w.ring <- struct{}{}:
+	case e.ring <- struct{}{}:
 	default:
 	}
 }
 
-func (w *wire) close() error { return w.conn.Close() }
+func (e *endpoint) close() error { return e.conn.Close() }
 
-func (w *wire) write(runs []run) {
+func (e *endpoint) write(runs []run) {
 	for _, r := range runs {
 		for packet := range slices.Chunk(r.data, r.size) {
-			_, _ = w.conn.WriteToUDPAddrPort(packet, r.to) // see Socket.Flush
+			_, _ = e.conn.WriteToUDPAddrPort(packet, r.to) // see Socket.Flush
 		}
 	}
 }

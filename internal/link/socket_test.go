@@ -20,6 +20,16 @@ func loopback(s *Socket) netip.AddrPort {
 	return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), s.Addr().Port())
 }
 
+// expectWoken waits on a socket, and fails if nothing but the limit ends the wait.
+func expectWoken(t *testing.T, s *Socket) {
+	t.Helper()
+	const patience = time.Minute // no measure of speed
+	began := time.Now()
+	if s.Wait(patience); time.Since(began) >= patience {
+		t.Fatal("nothing ended the wait")
+	}
+}
+
 // exchangePackets sends runs of equal and unequal packets to two sockets in turn.
 func exchangePackets(t *testing.T, sender *Socket) {
 	receivers := []*Socket{listen(t, "127.0.0.1:0"), listen(t, ":0")}
@@ -40,7 +50,7 @@ func exchangePackets(t *testing.T, sender *Socket) {
 	sender.Flush()
 	for _, r := range receivers {
 		for i := 0; i < len(want); {
-			r.Wait(time.Hour)
+			expectWoken(t, r)
 			for _, packet := range r.Read(nil) {
 				if !bytes.Equal(packet, want[i]) {
 					t.Fatalf("packet %d has %d bytes of %d, want %d", i, len(packet), packet[0], len(want[i]))
@@ -60,10 +70,22 @@ func TestWakeEndsThePresentWaitOrTheNext(t *testing.T) {
 	s := listen(t, "127.0.0.1:0")
 	for range 100 {
 		s.Wake()
-		s.Wait(time.Hour)
+		expectWoken(t, s)
 		go s.Wake()
-		s.Wait(time.Hour)
+		expectWoken(t, s)
 		s.Sleep(time.Microsecond)
 		s.Wait(time.Microsecond)
 	}
+}
+
+func TestCloseReleasesTheAddress(t *testing.T) {
+	s, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Wait(time.Microsecond)
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	listen(t, s.Addr().String())
 }

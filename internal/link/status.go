@@ -120,7 +120,7 @@ func (r report) append(b []byte) []byte {
 	return appendDuration(appendDuration(b, r.Delay), r.Jitter)
 }
 
-func readReport(r *reader) report {
+func readReport(r reader) report {
 	flags := r.number()
 	return report{Direction{
 		Cut: flags&reportCut != 0, DropsLarge: flags&reportDropsLarge != 0,

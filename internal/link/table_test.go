@@ -85,14 +85,14 @@ func newWriteLoad(n *network) *writeLoad {
 	w := &writeLoad{net: n, holds: map[cluster.NodeID]map[int]bool{}, next: map[cluster.NodeID]int{}}
 	for _, id := range n.ids() {
 		w.holds[id] = map[int]bool{}
-		n.nodes[id].deliver = func(from cluster.NodeID, _ Class, msg []byte) { w.step(from, id, msg) }
+		n.nodes[id].deliver = func(from cluster.NodeID, _ Class, message []byte) { w.step(from, id, message) }
 	}
 	return w
 }
 
 func (w *writeLoad) send(from, to cluster.NodeID, step byte, value, size int) {
-	msg := binary.BigEndian.AppendUint64([]byte{step}, uint64(value))
-	w.net.nodes[from].send(to, Data, pad(binary.BigEndian.AppendUint64(msg, uint64(w.net.now)), size))
+	message := binary.BigEndian.AppendUint64([]byte{step}, uint64(value))
+	w.net.nodes[from].send(to, Data, pad(binary.BigEndian.AppendUint64(message, uint64(w.net.now)), size))
 	w.sent++
 }
 
@@ -102,13 +102,13 @@ func (w *writeLoad) begin() {
 	w.send(origin, leader, stepForward, len(w.began)-1, 100+w.net.random.IntN(1000))
 }
 
-func (w *writeLoad) step(from, at cluster.NodeID, msg []byte) {
-	value := int(binary.BigEndian.Uint64(msg[1:]))
-	w.messages = append(w.messages, w.net.now-time.Duration(binary.BigEndian.Uint64(msg[9:])))
-	switch msg[0] {
+func (w *writeLoad) step(from, at cluster.NodeID, message []byte) {
+	value := int(binary.BigEndian.Uint64(message[1:]))
+	w.messages = append(w.messages, w.net.now-time.Duration(binary.BigEndian.Uint64(message[9:])))
+	switch message[0] {
 	case stepForward:
 		for _, follower := range w.net.ids()[1:] {
-			w.send(leader, follower, stepAppend, len(w.log), len(msg))
+			w.send(leader, follower, stepAppend, len(w.log), len(message))
 		}
 		w.log = append(w.log, value)
 	case stepAppend:

@@ -179,7 +179,7 @@ func (p *peer) addBeat(now time.Duration, out *outgoing, space int) {
 	out.plain = append(binary.AppendUvarint(out.plain, uint64(len(p.beat))), p.beat...)
 	p.beat, p.beatWaiting = nil, false
 	p.await(now)
-	if now-p.surveyedAt >= p.mesh.cfg.Beat*3/4 {
+	if now-p.surveyedAt >= p.mesh.config.Beat*3/4 {
 		p.survey(now, out, space)
 	} else {
 		out.copies = maxCopies // one between the regular ones has a reader waiting
@@ -222,7 +222,7 @@ func (p *peer) sendLadders(now time.Duration) {
 
 func (p *peer) sendLadder(now time.Duration, way *path) {
 	from, due := way.size.ladderDue(now, p.window.roundTrip+time.Millisecond)
-	if !due || now-way.arrivedAt > ladderRest+2*p.mesh.cfg.Beat {
+	if !due || now-way.arrivedAt > ladderRest+2*p.mesh.config.Beat {
 		return
 	}
 	way.size.ladderAt, way.size.doubted = now, false
@@ -245,12 +245,12 @@ func (p *peer) emit(plain []byte, r record) {
 	if !r.path.open() {
 		return
 	}
-	packet := p.keys.confirmed[0].seal(m.sealed, kindSealed, m.cfg.Self, p.ledger.add(r), plain)
+	packet := p.keys.confirmed[0].seal(m.sealed, kindSealed, m.config.Self, p.ledger.add(r), plain)
 	if r.path.relay != nil {
 		hop = r.path.relay
 		parcel := append(appendNode(m.parcel[:0], p.id), packet...)
 		number := hop.ledger.add(record{sentAt: r.sentAt, path: hop.routes.direct, envelope: true})
-		packet = hop.keys.confirmed[0].seal(m.sealed, kindEnvelope, m.cfg.Self, number, parcel)
+		packet = hop.keys.confirmed[0].seal(m.sealed, kindEnvelope, m.config.Self, number, parcel)
 		p.counters.Relayed++
 	}
 	p.counters.PacketsSent++

@@ -13,9 +13,9 @@ import (
 func stream(n *network, class Class, mostPerSecond float64, lasting time.Duration) (rate float64, p99 time.Duration) {
 	chunk, delivered := make([]byte, 64<<10), 0
 	var waits []time.Duration
-	n.nodes[2].deliver = func(_ cluster.NodeID, _ Class, msg []byte) {
-		if delivered += len(msg); len(msg) == 8 {
-			waits = append(waits, n.now-time.Duration(binary.BigEndian.Uint64(msg)))
+	n.nodes[2].deliver = func(_ cluster.NodeID, _ Class, message []byte) {
+		if delivered += len(message); len(message) == 8 {
+			waits = append(waits, n.now-time.Duration(binary.BigEndian.Uint64(message)))
 		}
 	}
 	n.arrivals(mostPerSecond*1e6/float64(len(chunk)), lasting, func() { n.nodes[1].send(2, class, chunk) })

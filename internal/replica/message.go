@@ -52,7 +52,7 @@ func (m Message) Append(b []byte) []byte {
 	return b
 }
 
-// ReadMessage reads what Append wrote. Entries alias the reader's bytes.
+// ReadMessage reads what Append wrote. The result does not alias the reader's bytes.
 func ReadMessage(r *wire.Reader) Message {
 	kind := r.UpTo(wireHolds)
 	switch kind {
@@ -75,7 +75,7 @@ func ReadMessage(r *wire.Reader) Message {
 	m.Reject, m.RejectHint = &f.reject, &f.hint
 	for i := range r.Count() {
 		if !r.More() {
-			r.Uint() // the count was a lie; let the reader record that
+			r.Fail() // the count was a lie
 			break
 		}
 		m.Entries = append(m.Entries, readEntry(r, f.index+uint64(i)+1))

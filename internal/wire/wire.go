@@ -1,6 +1,7 @@
-// Package wire packs the integers and byte strings that peer messages and log
-// entries are made of. A Reader never panics and never allocates, whatever its
-// input: after the first fault it returns zeros, and Close reports the fault.
+// Package wire packs the integers and byte strings that packets, peer messages
+// and log entries are made of. A Reader never panics, and never allocates by a
+// length that its input merely claims. After the first fault it returns zeros, so
+// a caller checks once, at the end.
 //
 // It imports only package cluster.
 package wire
@@ -64,7 +65,7 @@ func (r *Reader) Uint() uint64 { return r.UpTo(math.MaxUint64) }
 func (r *Reader) UpTo(limit uint64) uint64 {
 	n, size := binary.Uvarint(r.rest)
 	if size <= 0 || n > limit {
-		r.rest, r.broken = nil, true
+		r.Fail()
 		return 0
 	}
 	r.rest = r.rest[size:]
@@ -76,15 +77,21 @@ func (r *Reader) UpTo(limit uint64) uint64 {
 func (r *Reader) Count() int {
 	n := r.Uint()
 	if n > uint64(len(r.rest)) {
-		r.rest, r.broken = nil, true
+		r.Fail()
 		return 0
 	}
 	return int(n)
 }
 
 // Bytes reads a byte string.
-func (r *Reader) Bytes() []byte {
-	n := r.Count()
+func (r *Reader) Bytes() []byte { return r.Fixed(r.Count()) }
+
+// Fixed reads n bytes. Appending to them cannot reach those that follow.
+func (r *Reader) Fixed(n int) []byte {
+	if n > len(r.rest) {
+		r.Fail()
+		return nil
+	}
 	v := r.rest[:n:n]
 	r.rest = r.rest[n:]
 	return v
@@ -93,8 +100,8 @@ func (r *Reader) Bytes() []byte {
 // Node reads a node's ID.
 func (r *Reader) Node() cluster.NodeID { return cluster.NodeID(r.UpTo(cluster.MaxNodes)) }
 
-// Nodes reads a list of nodes and appends it to ids.
-func (r *Reader) Nodes(ids []cluster.NodeID) []cluster.NodeID {
+// Nodes reads a list of nodes.
+func (r *Reader) Nodes() (ids []cluster.NodeID) {
 	for range r.Count() {
 		ids = append(ids, r.Node())
 	}
@@ -118,6 +125,12 @@ func (r *Reader) Rest() []byte {
 
 // More reports whether anything is left.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
+
+// Fail records a fault, such as a value that the caller finds impossible.
+func (r *Reader) Fail() { r.rest, r.broken = nil, true }
+
+// Failed reports whether there has been a fault so far.
+func (r *Reader) Failed() bool { return r.broken }
 
 // Close reports whether the input was read whole and without a fault.
 func (r *Reader) Close() error {

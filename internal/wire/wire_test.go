@@ -24,7 +24,7 @@ func (v record) append(b []byte) []byte {
 
 func readRecord(b []byte) (record, error) {
 	r := NewReader(b)
-	v := record{number: r.Uint(), text: r.Bytes(), nodes: r.Nodes(nil)}
+	v := record{number: r.Uint(), text: r.Bytes(), nodes: r.Nodes()}
 	r.Flags(&v.first, &v.last)
 	return v, r.Close()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/wire"
 )
 
 // A packet starts with its kind and its sender:
@@ -63,43 +64,18 @@ func appendDuration(b []byte, d time.Duration) []byte {
 // pad fills b with zeros, which read as framePadding, up to size.
 func pad(b []byte, size int) []byte { return append(b, make([]byte, max(0, size-len(b)))...) }
 
-// reader takes fields off a frame. After the first bad field it is empty and
-// returns zeros, so callers check broken once.
-type reader struct {
-	rest   []byte
-	broken bool
-}
+// reader takes fields off a frame.
+type reader struct{ *wire.Reader }
 
 // largestField keeps sums of fields, and microseconds as a Duration, from overflowing.
 const largestField = 1 << 52
 
-func (r *reader) fail() { *r = reader{broken: true} }
+func (r reader) number() uint64 { return r.UpTo(largestField) }
 
-func (r *reader) number() uint64 {
-	value, size := binary.Uvarint(r.rest)
-	if size <= 0 || value > largestField {
-		r.fail()
-		return 0
-	}
-	r.rest = r.rest[size:]
-	return value
-}
+func (r reader) duration() time.Duration { return time.Duration(r.number()) * time.Microsecond }
 
-func (r *reader) duration() time.Duration { return time.Duration(r.number()) * time.Microsecond }
-
-// bytes caps its result, so that appending to it cannot reach the next frame.
-func (r *reader) bytes(size uint64) []byte {
-	if size > uint64(len(r.rest)) {
-		r.fail()
-		return nil
-	}
-	taken := r.rest[:size:size]
-	r.rest = r.rest[size:]
-	return taken
-}
-
-func (r *reader) word() uint64 {
-	if b := r.bytes(8); b != nil {
+func (r reader) word() uint64 {
+	if b := r.Fixed(8); b != nil {
 		return binary.LittleEndian.Uint64(b)
 	}
 	return 0
