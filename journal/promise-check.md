@@ -28,6 +28,9 @@ the last request that a stranded node served began 466 ms after the cut. Promise
    each way, a write near the end of a pipeline of four gets `TRYAGAIN`. It hit three of the four
    `majority` schedules in one run, and two in the next.
 
+`62d37ef` fixed the first and `e95832b` the second. The unchanged check then passed whole on `6916637`:
+527,952 attempts, and the slowest write in a settled majority took 1.37 s.
+
 ## Broken builds
 
 | The build | Caught by |
