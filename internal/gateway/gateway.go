@@ -121,6 +121,9 @@ func (g *Gateway) Serve(l net.Listener) error {
 		switch {
 		case err == nil:
 			g.admit(socket)
+			// A new connection costs as much as several requests. Clients that time
+			// out and call again could otherwise keep a busy node busy for good.
+			g.waitInLine()
 		case errors.Is(err, net.ErrClosed):
 			g.mu.Lock()
 			defer g.mu.Unlock()
