@@ -72,7 +72,8 @@ func (h *Host) tickDirectory() {
 	d, nodes := &h.directory, h.config.Cluster.Nodes
 	if awake := h.node.Awake(); awake >= d.gossipAt {
 		message := wire.Append(nil, kindDigest, d.digest)
-		if d.gossipAt = awake + gossipEvery; h.Unplaced() {
+		d.gossipAt = awake + gossipEvery
+		if h.Unplaced() {
 			d.gossipAt, message = awake+h.config.Cluster.ElectionTimeout, wire.Append(nil, kindAskDirectory)
 		}
 		if other := nodes[h.random.IntN(len(nodes))].ID; other != h.config.Self {
@@ -80,54 +81,6 @@ func (h *Host) tickDirectory() {
 		}
 	}
 	h.tickHealth()
-}
-
-// settleDirectory drops the replicas that their groups have removed, and tells
-// the links who the node's neighbours now are.
-func (h *Host) settleDirectory() {
-	if !h.directory.stale {
-		return
-	}
-	waiting := false
-	h.held = slices.DeleteFunc(h.held, func(g *group) bool {
-		if h.directory.members[g.id].Has(h.config.Self) {
-			return false
-		}
-		if !g.Removed() || !g.Quiet() || g.touched || len(g.executing) > 0 || g.Guard.Leads() {
-			waiting = true
-			return false
-		}
-		h.groups[g.id], h.directory.dropping[g.id] = nil, true
-		h.world.Drop(g.id)
-		return true
-	})
-	h.meetNeighbours()
-	h.directory.stale = waiting
-}
-
-// Dropped records that World.Drop is done.
-func (h *Host) Dropped(g cluster.GroupID) {
-	delete(h.directory.dropping, g)
-	h.startIfMember(g)
-}
-
-func (h *Host) meetNeighbours() {
-	relays := map[cluster.NodeID][]cluster.NodeID{}
-	for _, g := range h.held {
-		g.TailBytes = h.config.TailBytes / len(h.held)
-		others := g.Guard.Others()
-		for _, peer := range others {
-			through := relays[peer]
-			for _, relay := range others {
-				if relay != peer && !slices.Contains(through, relay) {
-					through = append(through, relay)
-				}
-			}
-			relays[peer] = through
-		}
-	}
-	h.node.KeepPeers(func(id cluster.NodeID) bool { _, needed := relays[id]; return needed })
-	h.mesh.SetNeighbours(h.node.Now(), relays)
 }
 
 // membersByNearness returns a group's voters, those in this node's zone first.

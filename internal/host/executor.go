@@ -113,7 +113,8 @@ func (e *Executor) read(read *Read, unixMilli int64, out *Outcome) error {
 	} else if read.inTurn {
 		delete(e.large, key)
 	}
-	if out.ReadLarge = out.ReadLarge || read.inTurn; result.NeedsLog {
+	out.ReadLarge = out.ReadLarge || read.inTurn
+	if result.NeedsLog {
 		out.NeedLog = append(out.NeedLog, *read)
 	} else {
 		out.answer(read.route, result)

@@ -62,7 +62,7 @@ func (h *Host) tickHealth() {
 		down = map[cluster.NodeID]bool{h.config.Self: true}
 	}
 	if !maps.Equal(down, d.down) {
-		d.down = maps.Clone(down)
+		d.down = down
 		d.version++
 	}
 }

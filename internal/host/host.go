@@ -1,9 +1,7 @@
 package host
 
 import (
-	"cmp"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -68,20 +66,6 @@ type Host struct {
 	counters  Counters
 }
 
-// disk is the state of the node's log.
-type disk struct {
-	writes   []replica.Write // of this turn
-	ticket   uint64          // that they will get
-	unsynced []unsynced
-	full     bool
-}
-
-type unsynced struct {
-	ticket uint64
-	since  time.Duration
-	groups []*group
-}
-
 // New returns a host whose first turn has begun. Now must be positive.
 func New(config Config, world World, now time.Duration, wall time.Time) *Host {
 	secret := rand.NewChaCha8(config.Seed)
@@ -133,40 +117,6 @@ func (h *Host) send(to cluster.NodeID, class link.Class, message []byte) bool {
 	return h.mesh.Send(h.node.Now(), to, class, message)
 }
 
-// Saved records that the log is durable up to a ticket, and how far that has
-// taken the count of its syncs.
-func (h *Host) Saved(ticket, synced uint64) {
-	h.node.SetSynced(synced)
-	for len(h.disk.unsynced) > 0 && h.disk.unsynced[0].ticket <= ticket {
-		for _, g := range h.disk.unsynced[0].groups {
-			g.touch().Durable(ticket)
-		}
-		h.disk.unsynced[0], h.disk.unsynced = unsynced{}, h.disk.unsynced[1:]
-	}
-}
-
-// SetDiskFull says whether the disk is too full to take clients' writes.
-func (h *Host) SetDiskFull(full bool) {
-	if full != h.disk.full {
-		h.disk.full = full
-		h.tick() // a leader hands over before it has refused anything
-	}
-}
-
-// DiskStall is how long the log, or any state machine, has made no progress.
-func (h *Host) DiskStall() time.Duration {
-	oldest := h.node.Awake()
-	if len(h.disk.unsynced) > 0 {
-		oldest = h.disk.unsynced[0].since
-	}
-	for _, g := range h.held {
-		if len(g.executing) > 0 {
-			oldest = min(oldest, max(g.executing[0].at, g.executedAt))
-		}
-	}
-	return h.node.Awake() - oldest
-}
-
 func (h *Host) tick() {
 	h.node.SetDisk(h.DiskStall(), h.disk.full)
 	for _, g := range h.held {
@@ -183,10 +133,12 @@ func (h *Host) Flush(emit func(to cluster.NodeID, packet []byte)) (next time.Dur
 		h.tick()
 	}
 	// Flushing a group can find held requests a leader, which may be this node.
-	for h.flushGroups(); h.origin.review; h.flushGroups() {
+	h.flushGroups()
+	for h.origin.review {
 		h.reviewRequests()
+		h.flushGroups()
 	}
-	h.settleDirectory()
+	h.settleReplicas()
 	h.saveWrites()
 	h.node.Beats(func(to cluster.NodeID, b guard.Beat) {
 		h.send(to, link.Beat, b.Append(make([]byte, 0, 80)))
@@ -198,38 +150,5 @@ func (h *Host) flushGroups() {
 	h.touched, h.flushing = h.flushing[:0], h.touched
 	for _, g := range h.flushing {
 		g.flush()
-	}
-}
-
-func (h *Host) saveWrites() {
-	d := &h.disk
-	if len(d.writes) == 0 {
-		return
-	}
-	batch := unsynced{ticket: d.ticket, since: h.node.Awake()}
-	for _, w := range d.writes {
-		if g := h.groups[w.Group]; g.savedIn != d.ticket {
-			g.savedIn, batch.groups = d.ticket, append(batch.groups, g)
-		}
-	}
-	h.world.Save(d.ticket, d.writes)
-	d.writes, d.ticket, d.unsynced = nil, d.ticket+1, append(d.unsynced, batch)
-}
-
-func (h *Host) start(saved replica.Saved) {
-	g := &group{host: h, id: saved.Group, sweepDue: noSweep}
-	g.Replica = replica.New(h.node, (*env)(g), saved, h.directory.members[g.id])
-	h.groups[g.id] = g
-	at, _ := slices.BinarySearchFunc(h.held, g, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
-	h.held = slices.Insert(h.held, at, g)
-	h.directory.stale = true
-	g.touch()
-}
-
-// startIfMember starts an empty replica of a group that names this node. It
-// never founds a group: it is suspect, and waits to be filled by a leader.
-func (h *Host) startIfMember(g cluster.GroupID) {
-	if h.groups[g] == nil && !h.directory.dropping[g] && h.directory.members[g].Has(h.config.Self) {
-		h.start(replica.Saved{Group: g, Ballot: replica.Ballot{Suspect: true}})
 	}
 }

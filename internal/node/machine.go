@@ -28,7 +28,7 @@ type job struct {
 	task func() error
 }
 
-// machine runs on the loop.
+// machine returns a group's machine, and starts it if need be. It runs on the loop.
 func (n *Node) machine(g cluster.GroupID) *machine {
 	m := n.machines[g]
 	if m == nil {

@@ -52,7 +52,8 @@ func (n *Node) Change(ctx context.Context, g cluster.GroupID, c replica.Change) 
 func (n *Node) MoveLeader(ctx context.Context, g cluster.GroupID, to cluster.NodeID) error {
 	started := false
 	return n.until(ctx, func() (bool, error) {
-		if leads := n.host.Leads(g) != 0; started && !leads || leads && to == n.self.ID {
+		leads := n.host.Leads(g) != 0
+		if resigned, staying := started && !leads, leads && to == n.self.ID; resigned || staying {
 			return true, nil
 		}
 		started = true
@@ -93,10 +94,11 @@ func (n *Node) Backup(ctx context.Context, g cluster.GroupID, w io.Writer) error
 func (n *Node) snapshotAfterRead(g cluster.GroupID) (<-chan *storage.Snapshot, error) {
 	var term uint64
 	stillLeads := func() error {
-		if now := n.host.Leads(g); now == 0 || term != 0 && now != term {
+		led := n.host.Leads(g)
+		if led == 0 || term != 0 && led != term {
 			return ErrNotLeader
 		}
-		term = n.host.Leads(g)
+		term = led
 		return nil
 	}
 	if err := n.ask(stillLeads); err != nil {

@@ -1,0 +1,70 @@
+package host
+
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// disk is the state of the node's log.
+type disk struct {
+	writes   []replica.Write // of this turn
+	ticket   uint64          // that they will get
+	unsynced []unsynced
+	full     bool
+}
+
+type unsynced struct {
+	ticket uint64
+	since  time.Duration
+	groups []*group
+}
+
+func (h *Host) saveWrites() {
+	d := &h.disk
+	if len(d.writes) == 0 {
+		return
+	}
+	batch := unsynced{ticket: d.ticket, since: h.node.Awake()}
+	for _, w := range d.writes {
+		if g := h.groups[w.Group]; g.savedIn != d.ticket {
+			g.savedIn, batch.groups = d.ticket, append(batch.groups, g)
+		}
+	}
+	h.world.Save(d.ticket, d.writes)
+	d.writes, d.ticket, d.unsynced = nil, d.ticket+1, append(d.unsynced, batch)
+}
+
+// Saved records that the log is durable up to a ticket, and how far that has
+// taken the count of its syncs.
+func (h *Host) Saved(ticket, synced uint64) {
+	h.node.SetSynced(synced)
+	for len(h.disk.unsynced) > 0 && h.disk.unsynced[0].ticket <= ticket {
+		for _, g := range h.disk.unsynced[0].groups {
+			g.touch().Durable(ticket)
+		}
+		h.disk.unsynced[0], h.disk.unsynced = unsynced{}, h.disk.unsynced[1:]
+	}
+}
+
+// SetDiskFull says whether the disk is too full to take clients' writes.
+func (h *Host) SetDiskFull(full bool) {
+	if full != h.disk.full {
+		h.disk.full = full
+		h.tick() // a leader hands over before it has refused anything
+	}
+}
+
+// DiskStall is how long the log, or any state machine, has made no progress.
+func (h *Host) DiskStall() time.Duration {
+	oldest := h.node.Awake()
+	if len(h.disk.unsynced) > 0 {
+		oldest = h.disk.unsynced[0].since
+	}
+	for _, g := range h.held {
+		if len(g.executing) > 0 {
+			oldest = min(oldest, max(g.executing[0].at, g.executedAt))
+		}
+	}
+	return h.node.Awake() - oldest
+}
