@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/wire"
 )
 
 const (
@@ -192,16 +193,16 @@ type message struct {
 
 func (c *Courier) send(to cluster.NodeID, m message) {
 	b := make([]byte, 0, 6*binary.MaxVarintLen64+len(m.body))
-	b = appendNumbers(b, uint64(m.kind), m.transfer, m.term, m.piece, m.held, m.receiver)
+	b = wire.Append(b, uint64(m.kind), m.transfer, m.term, m.piece, m.held, m.receiver)
 	c.options.Send(to, append(b, m.body...))
 }
 
 func decodeMessage(b []byte) (m message, valid bool) {
-	d := decoder{rest: b}
+	r := wire.NewReader(b)
 	m = message{
-		kind: messageKind(d.upTo(uint64(messageRefused))), transfer: d.number(), term: d.number(),
-		piece: d.number(), held: d.number(), receiver: d.number(),
+		kind: messageKind(r.UpTo(uint64(messageRefused))), transfer: r.Uint(), term: r.Uint(),
+		piece: r.Uint(), held: r.Uint(), receiver: r.Uint(),
 	}
-	m.body = d.rest
-	return m, d.err == nil && len(m.body) <= pieceBytes
+	m.body = r.Rest()
+	return m, !r.Failed() && len(m.body) <= pieceBytes
 }

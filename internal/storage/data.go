@@ -88,7 +88,7 @@ func (s *Store) listGroups() (map[cluster.GroupID]progress, error) {
 	defer keys.Close()
 	data := map[cluster.GroupID]progress{}
 	for found := keys.First(); found; {
-		group, progress, err := readProgress(keys)
+		group, progress, err := progressAt(keys)
 		if err != nil {
 			return nil, err
 		}

@@ -23,6 +23,6 @@
 // It assumes that a completed sync is durable, and that a power cut leaves each
 // sector that was being written either old or new.
 //
-// It imports cluster, and replica for its types. Every file of the data
+// It imports cluster, wire, and replica for its types. Every file of the data
 // directory is reached through a vfs.FS, which is where faults are injected.
 package storage

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
 )
 
 // A key in Pebble is the group's number, one of these bytes, and for data the
@@ -35,40 +36,29 @@ type progress struct {
 }
 
 func (p progress) append(b []byte) []byte {
-	b = appendNumbers(b, p.applied.Term, p.applied.Index, p.members.Index)
-	for _, nodes := range [][]cluster.NodeID{p.members.Voters, p.members.Learners} {
-		b = appendNumbers(b, uint64(len(nodes)))
-		for _, node := range nodes {
-			b = appendNumbers(b, uint64(node))
-		}
-	}
-	return b
+	b = wire.Append(b, p.applied.Term, p.applied.Index, p.members.Index)
+	return wire.AppendNodes(wire.AppendNodes(b, p.members.Voters), p.members.Learners)
 }
 
-func (d *decoder) progress() progress {
+func readGroup(r *wire.Reader) cluster.GroupID { return cluster.GroupID(r.UpTo(cluster.Slots - 1)) }
+
+func readProgress(r *wire.Reader) progress {
 	return progress{
-		applied: replica.Position{Term: d.number(), Index: d.number()},
-		members: cluster.Members{Index: d.number(), Voters: d.nodes(), Learners: d.nodes()},
+		applied: replica.Position{Term: r.Uint(), Index: r.Uint()},
+		members: cluster.Members{Index: r.Uint(), Voters: r.Nodes(), Learners: r.Nodes()},
 	}
 }
 
-func (d *decoder) nodes() (nodes []cluster.NodeID) {
-	for range d.upTo(cluster.MaxNodes) {
-		nodes = append(nodes, d.node())
-	}
-	return nodes
-}
-
-// readProgress reads the first key of a group, where the iterator must stand.
-func readProgress(at *pebble.Iterator) (cluster.GroupID, progress, error) {
+// progressAt reads the first key of a group, where the iterator must stand.
+func progressAt(at *pebble.Iterator) (cluster.GroupID, progress, error) {
 	key := at.Key()
 	value, err := at.ValueAndErr()
 	if err != nil {
 		return 0, progress{}, err
 	}
-	d := decoder{rest: value}
-	found := d.progress()
-	if len(key) != keyPrefixBytes || key[2] != sectionProgress || binary.BigEndian.Uint16(key) >= cluster.Slots || d.err != nil {
+	r := wire.NewReader(value)
+	found := readProgress(r)
+	if len(key) != keyPrefixBytes || key[2] != sectionProgress || binary.BigEndian.Uint16(key) >= cluster.Slots || r.Failed() {
 		return 0, progress{}, fmt.Errorf("%w: a group has no record of its progress", ErrDamaged)
 	}
 	return cluster.GroupID(binary.BigEndian.Uint16(key)), found, nil

@@ -15,11 +15,9 @@ import (
 
 // Found is what Open found.
 type Found struct {
+	// Replicas is empty if the directory was missing or empty, or its data was
+	// damaged and set aside. A group that is not listed may have been lost.
 	Replicas []replica.Saved
-	// Blank means that there are no replicas: the directory was missing or
-	// empty, its data was damaged and set aside, or every replica was dropped.
-	// Whether or not it is set, a group missing from Replicas may have been lost.
-	Blank bool
 	// Doubt says why the disk is distrusted. It is empty if the seal vouches.
 	Doubt string
 }
@@ -88,7 +86,6 @@ func (s *Store) recover(doubt string) (Found, error) {
 	from := replayed.last
 	found := Found{Doubt: cmp.Or(lost, replayed.loss(), s.log.seal.doubt(from), doubt)}
 	found.Replicas = replayed.replicas(found.Doubt != "")
-	found.Blank = len(found.Replicas) == 0
 	if found.Doubt != "" {
 		s.options.Logger.Warn("this node will not vote until its peers have proved it up to date", "reason", found.Doubt)
 		// No disk syncs a million times a second, so the clock is ahead of any

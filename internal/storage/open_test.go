@@ -48,7 +48,7 @@ func damageEntry(t *testing.T, o Options, index uint64) {
 
 func TestInitGivesTrustedReplicas(t *testing.T) {
 	want := replica.Saved{Group: 1, Ballot: replica.Ballot{Term: 1}, Commit: 1, Applied: at(1, 1), Members: founders, Prev: at(1, 1)}
-	if found := inspect(t, initialized(t)); found.Blank || found.Doubt != "" || !reflect.DeepEqual(found.Replicas[1], want) {
+	if found := inspect(t, initialized(t)); found.Doubt != "" || !reflect.DeepEqual(found.Replicas[1], want) {
 		t.Fatalf("found %+v", found)
 	}
 }
@@ -163,7 +163,7 @@ func TestLostDataComesBackBlank(t *testing.T) {
 			check(t, s.Close())
 			spoil(t, o)
 			s, found := open(t, o)
-			if !found.Blank || len(found.Replicas) > 0 || found.Doubt == "" || s.Sequence() < before+1000 {
+			if len(found.Replicas) > 0 || found.Doubt == "" || s.Sequence() < before+1000 {
 				t.Fatalf("found %+v, at sequence %d after %d", found, s.Sequence(), before)
 			}
 			expectData(t, s.Group(0), nil)
@@ -171,7 +171,7 @@ func TestLostDataComesBackBlank(t *testing.T) {
 				t.Fatal("the log was not set aside")
 			}
 			check(t, s.Close())
-			if !inspect(t, o).Blank || Vouch(o) == nil {
+			if len(inspect(t, o).Replicas) > 0 || Vouch(o) == nil {
 				t.Fatal("a second start, or an operator, made something of nothing")
 			}
 		})
@@ -199,7 +199,7 @@ func TestDamageFoundLaterIsNeverServed(t *testing.T) {
 		t.Fatalf("reading every key gave %v", err)
 	}
 	check(t, s.Close())
-	if found := inspect(t, o); !found.Blank || len(files(o, "damaged-*/data/*.sst")) == 0 {
+	if found := inspect(t, o); len(found.Replicas) > 0 || len(files(o, "damaged-*/data/*.sst")) == 0 {
 		t.Fatalf("found %+v, and kept %v", found, files(o, "damaged-*/*"))
 	}
 }

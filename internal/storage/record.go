@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
 )
 
 type recordKind uint64
@@ -41,11 +42,7 @@ func recordOf(write replica.Write) record {
 }
 
 func (r *record) append(b []byte) []byte {
-	var suspect uint64
-	if r.Ballot.Suspect {
-		suspect = 1
-	}
-	b = appendNumbers(b, uint64(r.kind), uint64(r.Group), r.Ballot.Term, uint64(r.Ballot.Vote), suspect,
+	b = wire.Append(b, uint64(r.kind), uint64(r.Group), r.Ballot.Term, uint64(r.Ballot.Vote), wire.Flags(r.Ballot.Suspect),
 		r.Commit, r.Prev.Term, r.Prev.Index, uint64(len(r.Entries)))
 	// A checkpoint can hold a long backlog, which would be copied many times over
 	// if the buffer grew as it went.
@@ -55,7 +52,7 @@ func (r *record) append(b []byte) []byte {
 	}
 	b = slices.Grow(b, size)
 	for _, entry := range r.Entries {
-		b = appendBytes(appendNumbers(b, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
+		b = wire.AppendBytes(wire.Append(b, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
 	}
 	return b
 }
@@ -63,22 +60,22 @@ func (r *record) append(b []byte) []byte {
 // decodeRecords reads a frame's payload. The result does not alias it.
 func decodeRecords(payload []byte) ([]record, error) {
 	var records []record
-	d := decoder{rest: payload}
-	for d.more() {
-		r := record{kind: recordKind(d.upTo(uint64(recordDropped)))}
-		r.Group = d.group()
-		r.Ballot = replica.Ballot{Term: d.number(), Vote: d.node(), Suspect: d.upTo(1) == 1}
-		r.Commit = d.number()
-		r.Prev = replica.Position{Term: d.number(), Index: d.upTo(math.MaxInt64)}
-		for i := range d.count() {
-			entry := &raftpb.Entry{Index: new(r.Prev.Index + 1 + uint64(i)), Term: new(d.number())}
-			entry.Type = new(raftpb.EntryType(d.upTo(math.MaxInt32)))
-			if data := d.bytes(); len(data) > 0 {
+	r := wire.NewReader(payload)
+	for r.More() {
+		next := record{kind: recordKind(r.UpTo(uint64(recordDropped)))}
+		next.Group = readGroup(r)
+		next.Ballot = replica.Ballot{Term: r.Uint(), Vote: r.Node(), Suspect: r.UpTo(1) == 1}
+		next.Commit = r.Uint()
+		next.Prev = replica.Position{Term: r.Uint(), Index: r.UpTo(math.MaxInt64)}
+		for i := range r.Count() {
+			entry := &raftpb.Entry{Index: new(next.Prev.Index + 1 + uint64(i)), Term: new(r.Uint())}
+			entry.Type = new(raftpb.EntryType(r.UpTo(math.MaxInt32)))
+			if data := r.Bytes(); len(data) > 0 {
 				entry.Data = bytes.Clone(data)
 			}
-			r.Entries = append(r.Entries, entry)
+			next.Entries = append(next.Entries, entry)
 		}
-		records = append(records, r)
+		records = append(records, next)
 	}
-	return records, d.err
+	return records, r.Close()
 }

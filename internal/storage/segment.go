@@ -41,6 +41,8 @@ type frame struct {
 	payload []byte
 }
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 func frameChecksum(segment uint64, rest []byte) uint32 {
 	return crc32.Update(uint32(segment), castagnoli, rest)
 }

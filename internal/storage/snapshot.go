@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
 )
 
 // Snapshot is a group's data as of one Commit. It may be handed to another
@@ -35,7 +36,7 @@ func (g *Group) Snapshot() (*Snapshot, error) {
 		if !keys.First() {
 			return keys.Close()
 		}
-		_, found, err := readProgress(keys)
+		_, found, err := progressAt(keys)
 		snapshot.keys, snapshot.Applied, snapshot.Members = keys, found.applied, found.members
 		g.store.mu.Lock()
 		defer g.store.mu.Unlock()
@@ -76,7 +77,7 @@ func (s *Snapshot) fill(chunk []byte, step func() bool) ([]byte, error) {
 			if err != nil {
 				return err
 			}
-			chunk = appendBytes(appendBytes(chunk, s.keys.Key()[keyPrefixBytes:]), value)
+			chunk = wire.AppendBytes(wire.AppendBytes(chunk, s.keys.Key()[keyPrefixBytes:]), value)
 		}
 		return s.keys.Error()
 	})

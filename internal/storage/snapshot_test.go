@@ -12,6 +12,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
 )
 
 var filledAt = at(3, 40)
@@ -32,7 +33,7 @@ func streamOf(group cluster.GroupID, position replica.Position, data map[string]
 	w := chunkWriter{w: &stream}
 	_ = w.write(appendSnapshotHeader(nil, group, progress{position, founders}))
 	for _, key := range slices.Sorted(maps.Keys(data)) {
-		_ = w.write(appendBytes(appendBytes(nil, []byte(key)), []byte(data[key])))
+		_ = w.write(wire.AppendBytes(wire.AppendBytes(nil, []byte(key)), []byte(data[key])))
 	}
 	_ = w.write(nil)
 	return stream.Bytes()
@@ -108,7 +109,7 @@ func FuzzSnapshotReader(f *testing.F) {
 	header := appendSnapshotHeader(nil, 1, progress{filledAt, founders})
 	f.Add(streamOf(1, filledAt, dataAt(4)))
 	f.Add(header)
-	f.Add(appendBytes(appendBytes(nil, []byte("key")), []byte("value")))
+	f.Add(wire.AppendBytes(wire.AppendBytes(nil, []byte("key")), []byte("value")))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_, _ = decodeMessage(input)
 		_, _ = readStream(input)

@@ -9,6 +9,7 @@ import (
 	"io"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/wire"
 )
 
 // A snapshot stream is a run of chunks:
@@ -30,7 +31,7 @@ const (
 var errBadSnapshot = errors.New("the snapshot is damaged or incomplete")
 
 func appendSnapshotHeader(b []byte, group cluster.GroupID, at progress) []byte {
-	return at.append(appendNumbers(appendBytes(b, []byte(snapshotMagic)), format, uint64(group)))
+	return at.append(wire.Append(wire.AppendBytes(b, []byte(snapshotMagic)), format, uint64(group)))
 }
 
 type chunkWriter struct {
@@ -71,40 +72,40 @@ type snapshotReader struct {
 
 func newSnapshotReader(r io.Reader) (*snapshotReader, error) {
 	s := &snapshotReader{r: r}
-	d, err := s.nextChunk()
+	header, err := s.nextChunk()
 	if err != nil {
 		return nil, err
 	}
-	if string(d.bytes()) != snapshotMagic {
+	if string(header.Bytes()) != snapshotMagic {
 		return nil, errBadSnapshot
 	}
-	if found := d.number(); found != format {
+	if found := header.Uint(); found != format {
 		return nil, fmt.Errorf("the snapshot has format %d, and this version reads format %d; run the version that wrote it", found, format)
 	}
-	if s.group, s.progress = d.group(), d.progress(); d.err != nil {
+	if s.group, s.progress = readGroup(header), readProgress(header); header.Failed() {
 		return nil, errBadSnapshot
 	}
 	return s, nil
 }
 
-func (s *snapshotReader) nextChunk() (decoder, error) {
+func (s *snapshotReader) nextChunk() (*wire.Reader, error) {
 	var header [chunkHeaderBytes]byte
 	if _, err := io.ReadFull(s.r, header[:]); err != nil {
-		return decoder{}, fmt.Errorf("%w: %w", errBadSnapshot, err)
+		return nil, fmt.Errorf("%w: %w", errBadSnapshot, err)
 	}
 	length := binary.LittleEndian.Uint32(header[:])
 	if length > maxChunkBytes {
-		return decoder{}, errBadSnapshot
+		return nil, errBadSnapshot
 	}
 	s.chunk.Reset() // it grows with the bytes that arrive, not with the length claimed
 	if _, err := io.CopyN(&s.chunk, s.r, int64(length)); err != nil {
-		return decoder{}, fmt.Errorf("%w: %w", errBadSnapshot, err)
+		return nil, fmt.Errorf("%w: %w", errBadSnapshot, err)
 	}
 	s.checksum = chunkChecksum(s.checksum, header[:4], s.chunk.Bytes())
 	if s.checksum != binary.LittleEndian.Uint32(header[4:]) {
-		return decoder{}, errBadSnapshot
+		return nil, errBadSnapshot
 	}
-	return decoder{rest: s.chunk.Bytes()}, nil
+	return wire.NewReader(s.chunk.Bytes()), nil
 }
 
 // each visits every key, in strictly rising order, and returns nil only if the
@@ -112,13 +113,13 @@ func (s *snapshotReader) nextChunk() (decoder, error) {
 func (s *snapshotReader) each(visit func(key, value []byte) error) error {
 	var last []byte
 	for first := true; ; {
-		d, err := s.nextChunk()
-		if err != nil || !d.more() {
+		r, err := s.nextChunk()
+		if err != nil || !r.More() {
 			return err
 		}
-		for ; d.more(); first = false {
-			key, value := d.bytes(), d.bytes()
-			if d.err != nil || !first && bytes.Compare(key, last) <= 0 {
+		for ; r.More(); first = false {
+			key, value := r.Bytes(), r.Bytes()
+			if r.Failed() || !first && bytes.Compare(key, last) <= 0 {
 				return errBadSnapshot
 			}
 			if err := visit(key, value); err != nil {

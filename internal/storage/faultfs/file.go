@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -87,7 +86,6 @@ func (f *file) tear() {
 }
 
 func (f *file) sync(real func() error) error {
-	time.Sleep(time.Duration(f.fs.syncDelay.Load()))
 	f.fs.awaitDisk()
 	if f.fs.failSync.Swap(false) {
 		f.take()

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,9 +14,8 @@ import (
 type FS struct {
 	vfs.FS
 
-	full      atomic.Bool
-	failSync  atomic.Bool
-	syncDelay atomic.Int64
+	full     atomic.Bool
+	failSync atomic.Bool
 
 	mu      sync.Mutex
 	resumed sync.Cond
@@ -41,9 +39,6 @@ func (f *FS) Stall(stalled bool) {
 	f.stalled = stalled
 	f.resumed.Broadcast()
 }
-
-// SlowSyncs adds a delay to every sync. Zero removes it.
-func (f *FS) SlowSyncs(delay time.Duration) { f.syncDelay.Store(int64(delay)) }
 
 // SetFull makes the disk report no free space, and fail writes with ENOSPC.
 func (f *FS) SetFull(full bool) { f.full.Store(full) }
