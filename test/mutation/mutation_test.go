@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tarrow/holdfast/internal/lab/labtest"
 	"github.com/tarrow/holdfast/internal/lab/mutant"
 )
 
@@ -62,9 +63,7 @@ func TestEveryEditApplies(t *testing.T) {
 }
 
 func TestEveryRuleIsMissed(t *testing.T) {
-	if os.Getenv("HOLDFAST_FULL") != "1" {
-		t.Skip("compiles every mutant; set HOLDFAST_FULL=1")
-	}
+	labtest.FullOnly(t)
 	root, rules := readRules(t)
 	if failed := failures(t, root, nil); failed != nil {
 		t.Fatalf("with no edit at all these fail, so a failure would prove nothing: %v", failed)

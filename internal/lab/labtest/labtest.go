@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/lab"
+	"github.com/tarrow/holdfast/internal/lab/mutant"
 )
 
 // Start starts a cluster that lasts as long as the test. If the test fails, the
@@ -64,11 +64,10 @@ func FullOnly(t testing.TB) {
 }
 
 var build = sync.OnceValues(func() (*lab.TempDir, error) {
-	module, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	root, err := mutant.Root()
 	if err != nil {
-		return nil, fmt.Errorf("find the module: %w", err)
+		return nil, err
 	}
-	root := strings.TrimSpace(string(module))
 	dir, err := lab.NewTempDir("")
 	if err != nil {
 		return nil, err
