@@ -101,11 +101,13 @@ func (g *Gateway) pollerAnswersBy(due time.Duration) bool {
 		return true
 	}
 	sent := false
-	_ = raw.Read(func(uintptr) (arrived bool) { // it fails only by being late
-		if arrived, sent = sent, true; !arrived {
-			_, _ = in.Write([]byte{0}) // a new pipe has room
+	_ = raw.Read(func(uintptr) bool { // it fails only by being late
+		if sent {
+			return true
 		}
-		return arrived
+		sent = true
+		_, _ = in.Write([]byte{0}) // a new pipe has room
+		return false
 	})
 	return g.now() < due
 }

@@ -30,7 +30,8 @@ func (c *connection) board(f *flight, now time.Duration) {
 
 // launch hands a flight to the Backend, which may land it before returning.
 func (c *connection) launch(f *flight) {
-	if f.call.Request = f.parts[0]; len(f.parts) > 1 {
+	f.call.Request = f.parts[0]
+	if len(f.parts) > 1 {
 		f.call.Request = kv.Batch(f.parts)
 	}
 	backend := c.gateway.backend

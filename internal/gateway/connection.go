@@ -152,7 +152,8 @@ func (c *connection) consume(input []byte, now time.Duration) error {
 			c.holdUnfinished()
 			return nil
 		}
-		if input = rest; c.authenticated {
+		input = rest
+		if c.authenticated {
 			c.inputOwed.set(0)
 		}
 		if err != nil {

@@ -10,14 +10,15 @@
 //     commands that wait for it share the next (batch.go).
 //   - A write is refused with TRYAGAIN only if the Backend never saw it, or
 //     said so itself.
-//   - Memory is bounded whatever clients send or fail to read (memory.go).
+//   - Memory is bounded whatever clients send or fail to read (memory.go),
+//     and a connection that stalls is closed (patrol.go).
 //   - Clients with much to send get at most half the processors (input.go).
 //   - However many are ready at once, they cannot keep the node's loop waiting
 //     for long (backlog.go).
 //
 // A connection has one goroutine, which only reads. Replies are written by a
-// goroutine that lives while there is something to write, so a lone request
-// costs one read, one write and no timer, and an idle connection has no buffer.
+// few senders that all connections share (senders.go), so a lone request costs
+// one read, one write and no timer, and an idle connection has no buffer.
 //
 // It imports node, kv, resp and cluster.
 package gateway

@@ -49,15 +49,6 @@ const (
 	reservedFiles = 2048
 	acceptPause   = 50 * time.Millisecond
 	rejectWithin  = 100 * time.Millisecond
-
-	patrolEvery = 500 * time.Millisecond
-	// A client may dawdle over authenticating, ending a command or taking a
-	// reply for this long; less while others need its memory or its place.
-	patience              = 30 * time.Second
-	patienceUnderPressure = time.Second
-	// Pressure outlasts a shortage, since those who caused it have only just
-	// begun to stall.
-	pressureLasts = 5 * time.Second
 )
 
 // Gateway serves any number of listeners.
@@ -170,33 +161,6 @@ func (g *Gateway) openConnections() []*connection {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return slices.AppendSeq(make([]*connection, 0, len(g.connections)), maps.Keys(g.connections))
-}
-
-// patrol closes connections that have stalled. One sweep over them all is far
-// cheaper than setting a deadline for every read and write.
-func (g *Gateway) patrol(ctx context.Context) {
-	var pressureEnds time.Duration
-	for ticks := time.Tick(patrolEvery); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-		connections, now, limit := g.openConnections(), g.now(), patience
-		if g.memory.wasShort() || len(connections) >= g.options.MaxClients {
-			pressureEnds = now + pressureLasts
-		}
-		if now < pressureEnds {
-			limit = patienceUnderPressure
-		}
-		for _, c := range connections {
-			if max(c.inputOwed.age(now), c.writeBegun.age(now)) > limit {
-				g.counts.evicted.Add(1)
-				c.abort()
-			}
-			c.recheckIfQuiet(now)
-		}
-	}
 }
 
 // Shutdown stops reading commands, answers those already read, and closes every

@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -24,20 +23,6 @@ var readBuffers = sync.Pool{New: func() any { return new([sharedReadBytes]byte) 
 
 // longAgo is a deadline that interrupts a socket's reads or writes at once.
 var longAgo = time.Unix(1, 0)
-
-// moment is a time on the Gateway's clock that patrol may read. Zero is unset.
-type moment struct{ atomic.Int64 }
-
-func (m *moment) set(now time.Duration) { m.Store(int64(now)) }
-
-func (m *moment) setIfUnset(now time.Duration) { m.CompareAndSwap(0, int64(now)) }
-
-func (m *moment) age(now time.Duration) time.Duration {
-	if then := m.Load(); then != 0 {
-		return now - time.Duration(then)
-	}
-	return 0
-}
 
 // read passes the client's bytes to consume, until it or the socket fails.
 func (c *connection) read() (err error) {

@@ -63,7 +63,8 @@ func (q *queue) push(r *request) {
 
 func (q *queue) pop() *request {
 	r := q.head
-	if q.head, r.behind = r.behind, nil; q.head == nil {
+	q.head, r.behind = r.behind, nil
+	if q.head == nil {
 		q.tail = nil
 	}
 	return r
@@ -88,6 +89,9 @@ type flight struct {
 	parts   []kv.Request // copies of aboard's, which launch may read without the lock
 	waiting queue
 }
+
+// hasUnstarted reports whether advance may find a request to start.
+func (p *pipeline) hasUnstarted() bool { return len(p.boarding) > 0 || p.unsorted.head != nil }
 
 // submit adds a request that needs the Backend.
 func (c *connection) submit(r *request) {
@@ -123,7 +127,8 @@ func (c *connection) nextToLaunch(now time.Duration) *flight {
 		}
 		f := c.boarding[0]
 		c.boarding = slices.Delete(c.boarding, 0, 1)
-		if c.board(f, now); f.aboard.head == nil {
+		c.board(f, now)
+		if f.aboard.head == nil {
 			c.removeFlight(f)
 			continue
 		}
@@ -173,9 +178,10 @@ func (c *connection) sortNext(now time.Duration) bool {
 	}
 	i := slices.IndexFunc(c.flights, func(f *flight) bool { return f.slot == r.data.Slot })
 	if i < 0 {
-		if i = len(c.flights); i == maxFlights {
+		if len(c.flights) == maxFlights {
 			return false
 		}
+		i = len(c.flights)
 		c.addFlight(&flight{slot: r.data.Slot})
 	}
 	c.flights[i].waiting.push(c.unsorted.pop())
@@ -214,7 +220,7 @@ func (c *connection) landed(f *flight, reply []byte) {
 		c.addFlight(&flight{slot: f.slot, waiting: f.waiting})
 		f.waiting = queue{}
 	}
-	if len(c.boarding) > 0 || c.unsorted.head != nil {
+	if c.hasUnstarted() {
 		go c.advance()
 	}
 	c.wakeWriter()

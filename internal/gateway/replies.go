@@ -86,13 +86,15 @@ func (c *connection) answer(r *request, reply []byte) {
 	}
 	c.memory.add(-r.held)
 	if len(reply) > smallReply && !c.memory.hasRoom(len(reply)) {
-		if reply = replyNoMemory; r.data.Write {
+		reply = replyNoMemory
+		if r.data.Write {
 			reply = replyWriteLost
 		}
 	}
 	r.state, r.reply, r.held = answered, reply, requestOverhead+len(reply)
 	r.data.Body, r.data.Keys, r.task = nil, nil, nil
-	if c.memory.add(r.held); len(reply) > writeBytes {
+	c.memory.add(r.held)
+	if len(reply) > writeBytes {
 		c.largeReplies++
 	}
 	if c.unanswered--; c.unanswered == maxUnanswered/2 {
@@ -120,13 +122,14 @@ func (c *connection) writeReplies(s *sender) {
 			c.abort()
 		}
 		c.mu.Lock()
-		if c.memory.add(-held); len(replies.reply) > writeBytes {
+		c.memory.add(-held)
+		if len(replies.reply) > writeBytes {
 			c.largeReplies--
 		}
 		c.progress.Signal()
 	}
 	c.writing = false
-	heldBack := len(c.boarding) > 0 || c.unsorted.head != nil
+	heldBack := c.hasUnstarted()
 	c.mu.Unlock()
 	if heldBack {
 		s.leave()
@@ -209,34 +212,4 @@ func isRefusal(word []byte) bool {
 		return true
 	}
 	return false
-}
-
-// fields is a map for appendValue: a key, its value, the next key, and so on.
-type fields []any
-
-// status is a simple string for appendValue.
-type status string
-
-// appendValue encodes the nested replies that describe the server.
-func appendValue(b []byte, value any) []byte {
-	var elements []any
-	switch value := value.(type) {
-	case nil:
-		return resp.AppendNull(b)
-	case int:
-		return resp.AppendInt(b, int64(value))
-	case string:
-		return resp.AppendBulkString(b, value)
-	case status:
-		return resp.AppendSimple(b, string(value))
-	case fields:
-		b, elements = resp.AppendMap(b, len(value)/2), value
-	default:
-		elements = value.([]any)
-		b = resp.AppendArray(b, len(elements))
-	}
-	for _, element := range elements {
-		b = appendValue(b, element)
-	}
-	return b
 }
