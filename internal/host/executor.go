@@ -27,8 +27,7 @@ func (w *Work) Applied() (at replica.Position, ok bool) {
 	if len(w.Entries) == 0 {
 		return at, false
 	}
-	last := w.Entries[len(w.Entries)-1]
-	return replica.Position{Term: last.GetTerm(), Index: last.GetIndex()}, true
+	return replica.PositionOf(w.Entries[len(w.Entries)-1]), true
 }
 
 // Read is a read that the leader has cleared to run.

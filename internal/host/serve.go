@@ -91,7 +91,8 @@ func (g *group) checkTerm() {
 }
 
 func (g *group) serveWrite(r route, req *kv.Request, encoded []byte) {
-	if g.checkTerm(); !g.Writable() {
+	g.checkTerm()
+	if !g.Writable() {
 		g.host.reply(r, noLeader, nil)
 		return
 	}
@@ -107,7 +108,8 @@ func (g *group) serveWrite(r route, req *kv.Request, encoded []byte) {
 }
 
 func (g *group) flushWrites() {
-	if g.checkTerm(); len(g.desk.next.routes) > 0 {
+	g.checkTerm()
+	if len(g.desk.next.routes) > 0 {
 		g.propose()
 	}
 }

@@ -137,7 +137,7 @@ func (r *Replica) applyChange(e *raftpb.Entry) {
 	}
 	r.raft.ApplyConfChange(&change)
 	kind := AddLearner + ChangeKind(slices.Index(confChangeTypes[AddLearner:], change.GetType()))
-	r.members = Change{Kind: kind, Node: cluster.NodeID(change.GetNodeId())}.applyTo(r.members, positionOf(e))
+	r.members = Change{Kind: kind, Node: cluster.NodeID(change.GetNodeId())}.applyTo(r.members, PositionOf(e))
 	r.LearnMembers(r.members)
 	// A restart must not undo this: a member that it removed may be gone by then.
 	r.save(Write{})

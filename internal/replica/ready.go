@@ -121,7 +121,7 @@ func (r *Replica) release(entries []*raftpb.Entry) {
 			r.applyChange(e)
 		}
 	}
-	r.released = positionOf(entries[len(entries)-1])
+	r.released = PositionOf(entries[len(entries)-1])
 	r.env.Apply(entries, r.members)
 	r.creditHeldAcks()
 }

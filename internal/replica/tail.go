@@ -20,13 +20,14 @@ type tail struct {
 
 func sizeOf(e *raftpb.Entry) int { return len(e.Data) + entryOverhead }
 
-func positionOf(e *raftpb.Entry) Position { return Position{Term: e.GetTerm(), Index: e.GetIndex()} }
+// PositionOf names an entry.
+func PositionOf(e *raftpb.Entry) Position { return Position{Term: e.GetTerm(), Index: e.GetIndex()} }
 
 func (t *tail) last() Position {
 	if len(t.entries) == 0 {
 		return t.base
 	}
-	return positionOf(t.entries[len(t.entries)-1])
+	return PositionOf(t.entries[len(t.entries)-1])
 }
 
 // holds reports whether the log passes through p.
@@ -64,7 +65,7 @@ func (t *tail) append(entries []*raftpb.Entry) (prev Position) {
 // trim drops entries up to the given index for as long as it is over budget.
 func (t *tail) trim(upTo uint64, budget int) {
 	for t.bytes > budget && t.base.Index < upTo {
-		t.base, t.bytes = positionOf(t.entries[0]), t.bytes-sizeOf(t.entries[0])
+		t.base, t.bytes = PositionOf(t.entries[0]), t.bytes-sizeOf(t.entries[0])
 		t.entries[0], t.entries = nil, t.entries[1:]
 	}
 }

@@ -38,7 +38,7 @@ func (d *disk) write(w replica.Write) {
 	}
 	keep := 0
 	for i, e := range log.Entries {
-		if positionOf(e) == w.Prev {
+		if replica.PositionOf(e) == w.Prev {
 			keep = i + 1
 		}
 	}

@@ -116,7 +116,7 @@ func (p *process) finishDiskWork() {
 		for _, w := range p.unsynced {
 			n.disk.write(w)
 			for _, e := range w.Entries {
-				n.stage.holders[positionOf(e)] = append(n.stage.holders[positionOf(e)], n.id)
+				n.stage.holders[replica.PositionOf(e)] = append(n.stage.holders[replica.PositionOf(e)], n.id)
 			}
 		}
 		p.unsynced, n.disk.synced = nil, n.disk.synced+1
@@ -164,7 +164,7 @@ func (p *process) Apply(entries []*raftpb.Entry, members cluster.Members) {
 		if value := replica.Payload(e); len(value) > 0 {
 			p.data.values = append(slices.Clip(p.data.values), string(value))
 		}
-		p.data.applied = positionOf(e)
+		p.data.applied = replica.PositionOf(e)
 	}
 	if members.Index > p.newest.Index && p.replica.Guard.Leads() {
 		for _, n := range p.node.stage.nodes {

@@ -104,10 +104,10 @@ func (s *stage) checkElection(leader cluster.NodeID, term uint64) {
 // checkApplied takes the members from before and after a run of entries, since
 // those that follow a change may commit along with it.
 func (s *stage) checkApplied(by cluster.NodeID, e *raftpb.Entry, before, after cluster.Members) {
-	at := positionOf(e)
+	at := replica.PositionOf(e)
 	if first := s.applied[at.Index]; first != nil {
-		if positionOf(first) != at || !bytes.Equal(first.Data, e.Data) {
-			s.failf("%s applies entry %v where another replica applied %v", name(by), at, positionOf(first))
+		if replica.PositionOf(first) != at || !bytes.Equal(first.Data, e.Data) {
+			s.failf("%s applies entry %v where another replica applied %v", name(by), at, replica.PositionOf(first))
 		}
 		return
 	}
@@ -120,10 +120,6 @@ func (s *stage) checkApplied(by cluster.NodeID, e *raftpb.Entry, before, after c
 	if !synced(before) && !synced(after) {
 		s.failf("%s applies entry %v, which only nodes %v have synced", name(by), at, s.holders[at])
 	}
-}
-
-func positionOf(e *raftpb.Entry) replica.Position {
-	return replica.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 }
 
 func (s *stage) describe() string {

@@ -5,7 +5,7 @@
 - file: internal/host/origin.go
   old: "if len(o.byTicket) >= maxHeld || o.bytes+len(req.Body) > maxHeldBytes {"
   new: "if false {"
-- {file: internal/node/loop.go, old: "len(next.calls) < maxQueuedCalls", new: "true"}
+- {file: internal/node/inbox.go, old: "len(next.calls) < maxQueuedCalls", new: "true"}
 - {file: internal/gateway/backlog.go, old: "case p == nil && ", new: "case false && "}
 - {file: internal/gateway/senders.go, old: "s.running < runtime.GOMAXPROCS(0)", new: "runtime.GOMAXPROCS(0) > 0"}
 # The node does not notice that a client has given up, or is asking again.

@@ -1,0 +1,115 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
+)
+
+// Bounds on the inbox. They also bound a turn, and so the delay of a heartbeat.
+const (
+	maxQueuedCalls  = 1 << 14
+	maxCallsPerTurn = 1 << 11
+)
+
+// inbox gathers the inputs of the loop's next turn, other than packets.
+type inbox struct {
+	mu      sync.Mutex
+	next    inputs
+	pending bool // next is not empty
+	waiting bool // the loop must be woken
+	closed  bool
+	wake    func()
+}
+
+type inputs struct {
+	calls    []*Call
+	outcomes []outcome
+	tasks    []func()
+}
+
+type outcome struct {
+	group cluster.GroupID
+	host.Outcome
+}
+
+// add changes the next turn's inputs, unless the loop has ended.
+func (in *inbox) add(change func(*inputs)) {
+	in.mu.Lock()
+	if !in.closed {
+		change(&in.next)
+	}
+	asleep := in.waiting
+	in.pending, in.waiting = true, false
+	in.mu.Unlock()
+	if asleep {
+		in.wake()
+	}
+}
+
+// mayWait reports that the inbox is empty, and then has the next add call wake.
+func (in *inbox) mayWait() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.waiting = !in.pending
+	return in.waiting
+}
+
+// take swaps the gathered inputs for those of the turn before.
+func (in *inbox) take(used inputs) inputs {
+	clear(used.calls)
+	clear(used.outcomes)
+	clear(used.tasks)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	taken := in.next
+	in.next = inputs{used.calls[:0], used.outcomes[:0], used.tasks[:0]}
+	in.pending, in.waiting = len(taken.calls) > maxCallsPerTurn, false
+	if in.pending {
+		in.next.calls = append(in.next.calls, taken.calls[maxCallsPerTurn:]...)
+		taken.calls = taken.calls[:maxCallsPerTurn]
+	}
+	return taken
+}
+
+// Submit takes a client's request. It never blocks.
+func (n *Node) Submit(c *Call) {
+	refusal := host.ReplyStopping
+	n.inbox.add(func(next *inputs) {
+		refusal = host.ReplyBusy
+		if len(next.calls) < maxQueuedCalls {
+			next.calls, refusal = append(next.calls, c), nil
+		}
+	})
+	if refusal != nil {
+		c.Done(refusal)
+	}
+}
+
+// post runs a task on the loop.
+func (n *Node) post(task func()) {
+	n.inbox.add(func(next *inputs) { next.tasks = append(next.tasks, task) })
+}
+
+// ask runs a task on the loop and waits for it.
+func (n *Node) ask(task func() error) error {
+	done := make(chan error, 1)
+	n.post(func() { done <- task() })
+	select {
+	case err := <-done:
+		return err
+	case <-n.loopDone:
+		return errStopped
+	}
+}
+
+func (n *Node) shutInbox() {
+	n.inbox.mu.Lock()
+	n.inbox.closed = true
+	n.inbox.mu.Unlock()
+	for _, c := range n.inbox.next.calls {
+		c.Done(host.ReplyStopping)
+	}
+	n.host.Stop()
+}
