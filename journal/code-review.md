@@ -1,0 +1,40 @@
+# A fresh reading of the code
+
+A reader who had written none of it went through every non-test file of `guard`, `replica`, `host`,
+`node`, `link`, `wire`, `cluster`, `server`, `gateway`, `kv`, `resp` and `storage`, and the commands in
+`cmd/holdfast`. The aim was to remove what is dead or written twice, and to split what has two jobs,
+without changing behaviour or any format. The lab, the simulator, `admin` and the tests were not read.
+
+## Bugs
+
+None was found. These were traced by hand, which is weaker than a test: a lease read against a write that
+a follower commits early; a refusal while another copy of the write is open; whether a batch's work limit
+is the same on every replica; whether a request too large to decode can reach the log; and recycling a
+segment before Pebble has flushed.
+
+## Changed
+
+- **One reader, not three.** `wire`, `link` and `storage` each had a varint reader with a sticky error.
+  All now use `wire.Reader`. The one difference: storage now takes a node number above 4,096, which no
+  cluster file can give, for malformed. Three ways of naming an entry's position became `replica.PositionOf`.
+- **Dead code.** `storage.Found.Blank` only repeated `len(Replicas) == 0`, which its tests now ask
+  directly. Nothing called `faultfs.SlowSyncs`. staticcheck had found nothing.
+- **Files with two jobs.** Out of them came `guard/handover.go`, `host/disk.go`, `host/held.go`,
+  `node/inbox.go`, `node/events.go`, and `gateway/patrol.go`, `commandtable.go` and `values.go`.
+  `Voted(candidate, binding)` was two functions, and is now `Voted` and `PreVoted`.
+- **Cleverness.** Over a dozen conditions hid an unrelated step, as in `if g.checkTerm(); !g.Writable()`.
+  The step now has its own line.
+- **Names.** "Wire" meant a package, a packet format and a socket; the last two are now `packet.go` and
+  `endpoint`. `Group.Advanced` sat beside the unrelated `Node.Advance`, and is `ExtendCampaign`.
+- **Wrong comments.** `ReadMessage` claimed to alias its input, and copies it. `wire` claimed never to
+  allocate. The gateway's doc described a writer for each connection, from before the shared senders.
+
+## Left
+
+- `replica/leader.go` holds both proposing and the tracking of followers, in 300 lines.
+- `route` is a request's way back in `host` and a shipment's destination in `storage`; `ledger` is sent
+  packets in `link` and request IDs in `kv`. Each is private to its package.
+- `gateway` repeats two tiny functions of `kv` (`is`, `accepts`). Exporting them would cost as much.
+- `link.Mesh.Rejected` is read only by a test. It is the only count of packets that name no known peer,
+  so it should become a metric and not be deleted.
+- Package `node` has hardly any tests of its own; it is exercised through whole nodes.
