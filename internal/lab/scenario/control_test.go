@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/tarrow/holdfast/internal/lab/mutant"
 )
 
-func TestEveryControlStillApplies(t *testing.T) {
+func TestEveryControlStillCompiles(t *testing.T) {
 	root, err := mutant.Root()
 	if err != nil {
 		t.Fatal(err)
@@ -16,7 +17,8 @@ func TestEveryControlStillApplies(t *testing.T) {
 	for _, name := range []string{"election-storm", "collision-delay", "collision-overload", "retry-amplification", "retry-at-once", "overload"} {
 		edits, err := find(t, name).controlEdits()
 		if err == nil {
-			_, err = mutant.Apply(root, edits)
+			// The gateway imports every package that is edited, and needs no linking.
+			err = mutant.Build(t.Context(), root, edits, "./internal/gateway", filepath.Join(t.TempDir(), name))
 		}
 		if err != nil {
 			t.Errorf("%s: %v", name, err)

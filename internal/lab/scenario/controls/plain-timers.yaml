@@ -20,7 +20,7 @@
         g.awaitTurn() // the first leaders are placed as usual
       case expired && g.able() && g.open():
         g.campaign.id = n.unique()
-        g.Advanced()
+        g.ExtendCampaign()
         g.raft.Campaign(max(g.raft.Term(), g.termFloor))
       }
     }
