@@ -107,12 +107,12 @@ test for this failed on two cores. The shorter patience now lasts for 5 s after 
 **Shutdown dropped the replies of TLS clients.** Their read path took the interruption for a broken
 socket. A test on a fake clock found it, because its pipes take the same path.
 
-**Large reads crowd out a group's other clients (open).** With the race detector on, the same test
-fails: the ordinary client gets `TRYAGAIN`. A 1 MiB `GET` then takes 15 ms in place of 1.9 ms, so 16 at
-once put a group's state machine past the 150 ms at which its leader sheds requests, small ones included.
+**Large reads crowd out a group's other clients.** With the race detector on, the same test
+failed: the ordinary client got `TRYAGAIN`. A 1 MiB `GET` then takes 15 ms in place of 1.9 ms, so 16 at
+once put a group's state machine past the 150 ms at which its leader then shed requests, small ones included.
 A batch now ends once its replies are large, and the gateway fetches no more large values than a client
 is taking. That did not cure it, because the first 16 are enough. Twice `/metrics` also took over a
-second in those runs, on a machine with three times more work than cores; we did not find out why. A cure
-needs the leader to shed by cost.
+second in those runs, on a machine with three times more work than cores; we did not find out why. The cure
+was to make [large reads take turns](overload.md#large-reads).
 
 Fuzzing found nothing in 2.2 million inputs to the parser and 300,000 to a whole connection.

@@ -14,7 +14,7 @@ const (
 	probeLate  = 20 * time.Millisecond
 
 	// A batch of readers is sized so that it, and whatever else can run, takes
-	// about this long: a tenth of the silence that costs a leader its place.
+	// about this long: a tenth of the usual silence that costs a leader its place.
 	batchTime = 40 * time.Millisecond
 	// Bounds on that size.
 	fewestReaders, mostReaders = 128, 1 << 14
@@ -44,8 +44,8 @@ type probe struct {
 	line chan struct{}
 }
 
-// waitInLine is called by a reader that has been woken. It usually costs a look
-// at the clock and two atomic loads.
+// waitInLine is called by a reader that has been woken, and after each accept. It
+// usually costs a look at the clock and two atomic loads.
 func (g *Gateway) waitInLine() {
 	b, now := &g.backlog, g.now()
 	switch p := b.probe.Load(); {

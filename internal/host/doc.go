@@ -12,6 +12,8 @@
 //   - A read sees every write that was answered before it arrived (serve.go).
 //   - Requests pass through at most two other nodes, which keep no state about
 //     them, so they cannot loop and replies cannot be crossed (route.go).
+//   - A leader sheds what its state machine would keep waiting (admission.go),
+//     and large reads cannot crowd out the rest (large.go).
 //
 // The package has no I/O, clock or goroutine. It imports replica, guard, kv,
 // link, resp, cluster and wire.
