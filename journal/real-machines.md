@@ -47,7 +47,7 @@ the leader's 64 MiB tail, and then needs the whole replica again. Two things mak
 
 - The leader keeps 256 MiB of log for a follower that is taking a snapshot. A transfer of 265 s can
   therefore be followed up only if the group writes under 1 MB/s. This is arithmetic; no transfer was
-  left to run until it failed.
+  left to run until it failed. It has [since been cured](snapshots.md#writes-made-meanwhile).
 - The snapshot is staged beside the old data, and the leader keeps the files that it is reading. On
   these 24 GB disks the receiver refused it for want of room, and the leader kept offering it.
 

@@ -16,17 +16,61 @@ is that a waiting snapshot pins write buffers and files.
 
 ## How it lands
 
-The receiver writes tables of 64 MiB into `staging/`, and one ingest-and-excise swaps them in, with
-the applied index among the keys. A crash leaves the old data or the new. Two traps, both found by
-reading Pebble's source:
+A group's first key, its root, holds its applied index and names the section of keys that holds its
+data. The receiver writes tables of 64 MiB into `staging/` and ingests them into a spare section.
+Install rewrites the root, flushes, and excises the old section. A crash leaves the old root or the
+new, and Open clears every section that no root names. Two traps, both found by reading Pebble's source:
 
 - An ingestion that overlaps a write buffer may be queued behind it, and is then recorded only in
-  the write-ahead log. Ours is off, so Install would have returned before it was durable. That
+  the write-ahead log. Ours is off, so it would have returned before it was durable. That
   feature is disabled.
 - Without it, Pebble flushes while holding up the commits of all groups. We flush first.
 
 Install then logs a record, which moves the seal ([log.md](log.md)). Drop logs one before and one
 after, so that Open can tell an unfinished Drop from lost data.
+
+## Writes made meanwhile
+
+At first a follower went on from the log, of which a leader keeps at most 256 MiB, in memory. Timing
+a rebuild on [real machines](real-machines.md) showed what that means: over 265 s the group could
+write only 1 MB/s, or the snapshot was stale on arrival, and so was the next, for ever.
+
+| Option | Why not |
+| --- | --- |
+| Keep more log in memory | moves the limit, and breaks the bound on memory |
+| Slow the leader's writes | one lost disk would cost clients their throughput |
+| Feed Raft from the log on disk | groups share that log, so one rebuild would pin all their writes; and the pure core would wait for reads |
+| Ingest the changes as further tables | Pebble cannot ingest overlapping tables in one step |
+| Merge or replay the changes once all have come | takes time in proportion to the data or the changes, in which the log overflows again |
+
+None of these was built. Instead, while a snapshot is out, each Commit also appends its changes to a
+spool file. The sender follows the keys with rounds of changes, each holding what was committed during
+the one before, and the receiver applies them to the spare section as they come. That is what sections
+are for: Install is left with one key to write. After each round the sender asks its replica whether
+the log reaches back that far, with half of its 256 MiB to spare, and stops if so. A fixed number of
+bytes would not do: a small group that writes faster than `--snapshot-rate` would chase for ever, though
+its log covers the whole transfer.
+
+The spool is checksummed and never needed after a crash. It is given up when the disk has under twice
+its reserve free, so it goes before clients' writes do. It grows until the transfer ends, since what
+has been sent is not cut from it. A failed transfer waits 1 s, then twice as long each time, up to 64 s.
+
+Raft remembers where a snapshot began, which by now has left the log, so an install that took over a
+second, or a lost acknowledgement, would have started the whole transfer again. The leader instead asks
+the follower whether it holds the index where the snapshot ended, and sends another only if it says no.
+
+`TestRebuildOvertakesWritesThatTheLogCannotHold` scales this down on five real processes: 8 MiB of log,
+64 MiB of data, 8 MiB/s, and 100 writes of 32 KiB a second. Then the new replica leads, and every key is
+checked.
+
+| | Snapshots begun | Outcome |
+| --- | --- | --- |
+| Before | 7 | 6,673 entries behind after a minute |
+| After | 1 | following the log after 13.6 s |
+
+Its first version passed on the old code too. It waited for `/readyz` and `doctor`, and both are content
+with a replica that gets one snapshot after another. It now requires the replica to be within a second
+of the leader. The rebuild of 17 GB has not been repeated with this design.
 
 ## The courier
 
@@ -43,7 +87,8 @@ of space refuses, since waiting would take every freed byte from the log.
 ## Measured
 
 `journal/spikes/storage-size` sends a 17 GB replica between two stores in one process on four
-cores, with no network between them, so this is the ceiling that storage sets:
+cores, with no network between them, so this is the ceiling that storage sets. These runs date from
+when Install was a single ingestion:
 
 | Cache | Time | Rate | Install | Peak memory, both ends together |
 | --- | --- | --- | --- | --- |

@@ -121,6 +121,13 @@ func (h *Host) Arrived(id cluster.GroupID, from cluster.NodeID, term uint64, at 
 // Installed records that World.Install is done.
 func (h *Host) Installed(id cluster.GroupID) { h.groups[id].touch().Installed() }
 
+// ShippedUpTo records that a transfer begun by World.Ship has sent the data as of
+// an index, and reports whether it may end there.
+func (h *Host) ShippedUpTo(id cluster.GroupID, to cluster.NodeID, term, index uint64) (suffices bool) {
+	g := h.group(id)
+	return g == nil || g.ShippedUpTo(to, term, index)
+}
+
 // Shipped records that a transfer begun by World.Ship has ended.
 func (h *Host) Shipped(id cluster.GroupID, to cluster.NodeID, term uint64, arrived bool) {
 	if g := h.group(id); g != nil {

@@ -96,3 +96,14 @@ func (m *machine) snapshot(use func(*storage.Snapshot)) {
 		return err
 	}})
 }
+
+// parcel queues the making of a parcel, which use must see closed.
+func (m *machine) parcel(use func(*storage.Parcel)) {
+	m.jobs.put(job{task: func() error {
+		parcel, err := m.data.Parcel()
+		if err == nil {
+			use(parcel)
+		}
+		return err
+	}})
+}

@@ -59,11 +59,11 @@ type shipment struct {
 func (w *world) Ship(g cluster.GroupID, to cluster.NodeID, term uint64) {
 	n := (*Node)(w)
 	n.options.Logger.Info("sending a snapshot", "group", g, "to", n.config.Name(to))
-	n.machine(g).snapshot(func(snapshot *storage.Snapshot) {
+	n.machine(g).parcel(func(parcel *storage.Parcel) {
 		n.post(func() {
 			n.cancelNeedlessShipments()
 			n.shipments = append(n.shipments, shipment{g, to, term})
-			n.courier.Ship(to, term, snapshot)
+			n.courier.Ship(to, term, parcel)
 		})
 	})
 }
@@ -85,6 +85,14 @@ func (n *Node) newCourier() *storage.Courier {
 		BytesPerSecond: n.options.SnapshotBytesPerSecond,
 		Send: func(to cluster.NodeID, message []byte) {
 			n.post(func() { n.host.SendBulk(to, message) })
+		},
+		Suffices: func(g cluster.GroupID, to cluster.NodeID, term, index uint64) bool {
+			var suffices bool
+			err := n.ask(func() error {
+				suffices = n.host.ShippedUpTo(g, to, term, index)
+				return nil
+			})
+			return err != nil || suffices
 		},
 		Arrived: func(from cluster.NodeID, term uint64, s *storage.Staged) {
 			n.post(func() {

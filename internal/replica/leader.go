@@ -32,9 +32,10 @@ type follower struct {
 	nudgeAt    time.Duration
 	cutOff     bool
 
-	shipping  bool
-	shipAfter time.Duration
-	pin       uint64 // the log after this index is kept while it catches up
+	shipping     bool
+	shipAfter    time.Duration
+	shipFailures int    // in a row
+	pin          uint64 // the log after this index is kept while it catches up
 }
 
 // doubt allows that the member may have lost entries that it acknowledged.
@@ -162,6 +163,9 @@ func (r *Replica) receiveAck(from cluster.NodeID, m *raftpb.Message) {
 }
 
 func (r *Replica) receiveRejection(f *follower, m *raftpb.Message) {
+	if m.GetIndex() == f.pin && !f.shipping {
+		f.pin = 0 // the snapshot arrived, but was not installed
+	}
 	stuck := r.node.Awake()-f.progressAt > r.node.Timing.Cap
 	if stuck && m.GetIndex() <= f.match && !r.Guard.Counts(f.id) {
 		// A replica that was removed and added again is empty, but an
@@ -278,13 +282,20 @@ func (r *Replica) poke(f *follower) {
 		}
 	})
 	f.commitSent, f.pokeWanted = r.commit, false
-	if term, err := r.log.Term(index); err == nil {
+	if !r.probe(f, index) && r.released.Index >= f.match {
+		r.ship(f)
+	}
+}
+
+// probe asks a follower whether it holds an index, unless this log no longer does.
+func (r *Replica) probe(f *follower, index uint64) (sent bool) {
+	term, err := r.log.Term(index)
+	if err == nil {
 		r.env.Send(f.id, Message{Raft: &raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), Term: new(r.ballot.Term), Index: new(index), LogTerm: new(term), Commit: new(r.commit),
 		}})
-	} else if r.released.Index >= f.match {
-		r.ship(f)
 	}
+	return err == nil
 }
 
 // pinned is the last index that no follower catching up by snapshot needs.

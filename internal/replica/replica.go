@@ -18,7 +18,7 @@ const (
 	maxInflight      = 4096      // appends to one follower
 	maxInflightBytes = 16 << 20
 	maxBacklogBytes  = 128 << 20 // committed and not yet applied, before a follower takes no more
-	maxCatchUpBytes  = 256 << 20 // log kept for a follower that is taking a snapshot
+	maxCatchUpBytes  = 256 << 20 // log kept for a follower to go on from after a snapshot
 )
 
 // Env is what a replica needs from its node. No method may block or call back.

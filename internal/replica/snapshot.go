@@ -13,11 +13,18 @@ func describeSnapshot(at Position, members cluster.Members) *raftpb.Snapshot {
 	}}
 }
 
-// ship starts a snapshot for a follower, unless one is under way or has only
-// just ended.
+// maxShipDoublings bounds the wait after failed transfers, at 64 times the first.
+const maxShipDoublings = 6
+
+// ship starts a snapshot for a follower, unless one is under way, is being
+// installed, or has only just ended.
 func (r *Replica) ship(f *follower) {
 	switch {
 	case f == nil || f.shipping:
+	case f.acked < f.pin && r.probe(f, f.pin):
+		// Raft knows only where the last snapshot began, which the log may have
+		// left behind. The follower will either confirm where it ended, or deny it.
+		r.raft.ReportSnapshot(uint64(f.id), raft.SnapshotFailure)
 	case r.node.Awake() < f.shipAfter:
 		r.raft.ReportSnapshot(uint64(f.id), raft.SnapshotFailure)
 	default:
@@ -32,6 +39,18 @@ func (r *Replica) Shipping(to cluster.NodeID, term uint64) bool {
 	return f != nil && f.shipping && term == r.ballot.Term
 }
 
+// ShippedUpTo records that a transfer has sent the data as of an index, and reports
+// whether it may end there. That takes a log that reaches back so far, with half of
+// maxCatchUpBytes to spare for what is written until the follower needs it.
+func (r *Replica) ShippedUpTo(to cluster.NodeID, term, index uint64) (suffices bool) {
+	if !r.Shipping(to, term) {
+		return true
+	}
+	r.follower(to).pin = index
+	meanSize := uint64(r.log.bytes / max(1, len(r.log.entries)))
+	return index >= r.log.base.Index && (r.log.last().Index-index)*meanSize <= maxCatchUpBytes/2
+}
+
 // Shipped records the end of a transfer.
 func (r *Replica) Shipped(to cluster.NodeID, term uint64, arrived bool) {
 	if !r.Shipping(to, term) {
@@ -39,11 +58,12 @@ func (r *Replica) Shipped(to cluster.NodeID, term uint64, arrived bool) {
 	}
 	f := r.follower(to)
 	f.shipping, f.cutOff = false, true
-	f.shipAfter = r.node.Awake() + r.node.Timing.Cap
 	if arrived {
+		f.shipAfter, f.shipFailures = r.node.Awake()+r.node.Timing.Cap, 0
 		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFinish)
 	} else {
-		f.pin = 0
+		f.shipAfter = r.node.Awake() + r.node.Timing.Cap<<min(f.shipFailures, maxShipDoublings)
+		f.pin, f.shipFailures = 0, f.shipFailures+1
 		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
 	}
 }

@@ -93,11 +93,7 @@ func refusal(transfer uint64, reason error) message {
 }
 
 func (a *arrival) run() (outcome message) {
-	stream, err := newSnapshotReader(a)
-	if err != nil {
-		return refusal(a.id, err)
-	}
-	staged, err := a.courier.store.stage(stream)
+	staged, err := a.courier.store.unpack(a)
 	if err != nil {
 		return refusal(a.id, err)
 	}

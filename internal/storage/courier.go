@@ -31,6 +31,9 @@ type CourierOptions struct {
 	BytesPerSecond int64
 	// Send owns msg. It may lose, repeat or reorder messages.
 	Send func(to cluster.NodeID, msg []byte)
+	// Suffices says whether a shipment that has reached an index may end there,
+	// since the receiver can have the rest from the log.
+	Suffices func(group cluster.GroupID, to cluster.NodeID, term, index uint64) bool
 	// Arrived must see that the snapshot is installed or discarded.
 	Arrived func(from cluster.NodeID, term uint64, s *Staged)
 	// Ended reports that a snapshot has arrived, or will not. It is not called
@@ -73,17 +76,17 @@ func NewCourier(s *Store, o CourierOptions) *Courier {
 	return c
 }
 
-// Ship returns at once, sends the snapshot when its turn comes, and closes it.
+// Ship returns at once, sends the parcel when its turn comes, and closes it.
 // It replaces any earlier shipment of the same group to the same node.
-func (c *Courier) Ship(to cluster.NodeID, term uint64, snapshot *Snapshot) {
+func (c *Courier) Ship(to cluster.NodeID, term uint64, parcel *Parcel) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ctx.Err() != nil {
-		snapshot.Close()
+		parcel.Close()
 		return
 	}
 	s := &shipment{
-		courier: c, route: route{snapshot.Group, to}, id: rand.Uint64(), term: term,
+		courier: c, route: route{parcel.snapshot.Group, to}, id: rand.Uint64(), term: term,
 		replies: make(chan message, 2*windowPieces),
 	}
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
@@ -96,8 +99,8 @@ func (c *Courier) Ship(to cluster.NodeID, term uint64, snapshot *Snapshot) {
 	lane := c.lanes[to]
 	c.shipments[s.route], c.sending[s.id] = s, s
 	c.workers.Go(func() {
-		err := s.run(lane, snapshot)
-		snapshot.Close()
+		err := s.run(lane, parcel)
+		parcel.Close()
 		if wanted := c.retire(s); wanted {
 			c.options.Ended(s.group, to, term, err)
 		}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -17,14 +18,15 @@ import (
 
 // transfer joins node 1, which has data, to node 2, over a network in fake time.
 type transfer struct {
-	t              *testing.T
-	source, target *Store
-	data           map[string]string
-	couriers       [3]atomic.Pointer[Courier]
-	ended          chan error
-	arrivals       atomic.Int32
-	sentBytes      atomic.Int64
-	cut            atomic.Bool
+	t                    *testing.T
+	source, target       *Store
+	data                 map[string]string
+	couriers             [3]atomic.Pointer[Courier]
+	ended                chan error
+	arrivals             atomic.Int32
+	committed, arrivedAt atomic.Uint64
+	sentBytes            atomic.Int64
+	cut                  atomic.Bool
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -34,6 +36,8 @@ type transfer struct {
 const (
 	transferBytes = 8 << 20
 	transferRate  = 4 << 20
+	// logReach is how many entries a pretended log goes back.
+	logReach = 20
 )
 
 func withTransfer(t *testing.T, name string, test func(*testing.T, *transfer)) {
@@ -59,11 +63,15 @@ func (x *transfer) start(self cluster.NodeID, s *Store) {
 		BytesPerSecond: transferRate,
 		Send:           func(to cluster.NodeID, msg []byte) { x.send(self, to, msg) },
 		Ended:          func(_ cluster.GroupID, _ cluster.NodeID, _ uint64, err error) { x.ended <- err },
+		Suffices: func(_ cluster.GroupID, _ cluster.NodeID, _, index uint64) bool {
+			return index+logReach >= x.committed.Load()
+		},
 		Arrived: func(from cluster.NodeID, term uint64, staged *Staged) {
-			if from != 1 || term != 7 || staged.Applied != filledAt {
+			if from != 1 || term != 7 || staged.Applied.Term != filledAt.Term || staged.Applied.Index+2*logReach < x.committed.Load() {
 				x.t.Errorf("%+v arrived from %d in term %d", staged, from, term)
 			}
 			x.arrivals.Add(1)
+			x.arrivedAt.Store(staged.Applied.Index)
 			if err := s.Group(staged.Group).Install(staged); err != nil {
 				x.t.Error(err)
 			}
@@ -84,11 +92,14 @@ func (x *transfer) send(from, to cluster.NodeID, msg []byte) {
 	}
 }
 
-func (x *transfer) ship() { x.couriers[1].Load().Ship(2, 7, must(x.source.Group(1).Snapshot())) }
+func (x *transfer) ship() { x.couriers[1].Load().Ship(2, 7, must(x.source.Group(1).Parcel())) }
 
 func (x *transfer) expectArrival() {
 	x.t.Helper()
 	check(x.t, <-x.ended)
+	if index := x.arrivedAt.Load(); index != filledAt.Index {
+		x.t.Fatalf("the snapshot arrived at index %d", index)
+	}
 	expectData(x.t, x.target.Group(1), x.data)
 	x.expectQuiet(1)
 }
@@ -106,7 +117,7 @@ func (x *transfer) expectQuiet(arrivals int32) {
 	time.Sleep(2 * outagePatience)
 	x.source.mu.Lock()
 	defer x.source.mu.Unlock()
-	left := must(x.target.disk.List(x.target.path(stagingDir)))
+	left := append(stagingFiles(x.source), stagingFiles(x.target)...)
 	if x.arrivals.Load() != arrivals || len(x.ended) > 0 || len(left) > 0 || len(x.source.snapshots) > 0 {
 		x.t.Fatalf("%d arrivals, %d more endings, staged files %v, %d open snapshots", x.arrivals.Load(), len(x.ended), left, len(x.source.snapshots))
 	}
@@ -120,6 +131,24 @@ func TestCourier(t *testing.T) {
 		if took := time.Since(began); took < transferBytes/transferRate*time.Second*9/10 {
 			t.Fatalf("it took %s", took)
 		}
+	})
+	withTransfer(t, "overtakes writes that the log does not reach", func(t *testing.T, x *transfer) {
+		const commitBytes = 16 << 10
+		g, value := x.source.Group(1), strings.Repeat("v", commitBytes)
+		x.ship()
+		for index := filledAt.Index + 1; len(x.ended) == 0; index++ {
+			if index > 4*transferBytes/commitBytes {
+				t.Fatal("the shipment does not catch up")
+			}
+			g.Set([]byte("latest"), fmt.Append(nil, index, value))
+			check(t, g.Commit(at(filledAt.Term, index), founders))
+			x.committed.Store(index)
+			time.Sleep(time.Second * commitBytes / (transferRate / 2))
+		}
+		check(t, <-x.ended)
+		x.data["latest"] = fmt.Sprint(x.arrivedAt.Load(), value)
+		expectData(t, x.target.Group(1), x.data)
+		x.expectQuiet(1)
 	})
 	withTransfer(t, "gets through loss", func(t *testing.T, x *transfer) {
 		x.loss = 0.3

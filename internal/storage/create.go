@@ -42,7 +42,7 @@ func Restore(o Options, groups map[cluster.GroupID]cluster.Members, open func(cl
 		if err != nil {
 			return 0, err
 		}
-		return staged.Applied.Index, s.replaceData(group, staged.tables)
+		return staged.Applied.Index, s.Group(group).adopt(staged)
 	})
 }
 

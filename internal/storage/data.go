@@ -77,23 +77,35 @@ func (s *Store) openData(create bool) (map[cluster.GroupID]progress, error) {
 		return nil, err
 	}
 	s.db = db
-	return s.listGroups()
+	return s.loadGroups()
 }
 
-func (s *Store) listGroups() (map[cluster.GroupID]progress, error) {
+// loadGroups reads each root, and clears the sections that none names. A crash
+// leaves those: snapshots not yet installed, and data that one has just replaced.
+func (s *Store) loadGroups() (map[cluster.GroupID]progress, error) {
 	keys, err := s.db.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}
 	defer keys.Close()
 	data := map[cluster.GroupID]progress{}
-	for found := keys.First(); found; {
-		group, progress, err := progressAt(keys)
+	for more := keys.First(); more; {
+		group, section, err := placeOf(keys.Key())
 		if err != nil {
 			return nil, err
 		}
-		data[group] = progress
-		found = keys.SeekGE(keysOf(group).End)
+		if section == sectionRoot {
+			found, err := readRoot(keys)
+			if err != nil {
+				return nil, err
+			}
+			data[group], s.groups[group] = found.progress, s.newGroup(group, found.section)
+		} else if g := s.groups[group]; g == nil || g.section != section {
+			if err := s.excise(keysIn(group, section)); err != nil {
+				return nil, err
+			}
+		}
+		more = keys.SeekGE(keysIn(group, section).End)
 	}
 	return data, keys.Error()
 }
@@ -121,15 +133,9 @@ func (s *Store) flush() error {
 	}
 }
 
-// replaceData swaps all of a group's keys for those in the tables, if any,
-// atomically and durably.
-func (s *Store) replaceData(group cluster.GroupID, tables []string) error {
-	if len(tables) == 0 {
-		return s.db.Excise(context.Background(), keysOf(group))
-	}
-	_, err := s.db.IngestAndExcise(context.Background(), tables, nil, nil, keysOf(group))
-	return err
-}
+// excise removes keys, atomically and durably. If a write buffer holds any of
+// them, flush first: Pebble would, but holds up every group's commits meanwhile.
+func (s *Store) excise(keys pebble.KeyRange) error { return s.db.Excise(context.Background(), keys) }
 
 func (s *Store) closeData() error {
 	if s.db == nil {

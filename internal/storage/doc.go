@@ -7,7 +7,7 @@
 //	LOCK       held by the process that has it open
 //	log/       numbered segments of checksummed frames, one frame for each sync
 //	data/      Pebble, without its own write-ahead log
-//	staging/   snapshots on their way in
+//	staging/   snapshots on their way in, and changes that wait to follow one out
 //	damaged-*  what failed a check, kept for the operator
 //
 // It guarantees that:

@@ -149,6 +149,8 @@ func expectData(t testing.TB, g *Group, want map[string]string) {
 	}
 }
 
+func stagingFiles(s *Store) []string { return must(s.disk.List(s.path(stagingDir))) }
+
 func lastIndex(saved replica.Saved) uint64 { return saved.Prev.Index + uint64(len(saved.Entries)) }
 
 func expectSuspect(t testing.TB, found Found, want bool) {

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,6 +17,12 @@ type Group struct {
 	store *Store
 	id    cluster.GroupID
 	batch *pebble.Batch
+	// section holds the data. Taken marks it and those of staged snapshots, and is
+	// guarded by the store's lock.
+	section byte
+	taken   [sectionEnd]bool
+	// spools record each Commit, for the snapshots that are being sent.
+	spools []*spool
 	// unflushed is set if Pebble's write buffers may hold keys of this group.
 	unflushed bool
 	// generation is raised to disown all of the group's hot keys at once.
@@ -28,23 +35,29 @@ func (s *Store) Group(id cluster.GroupID) *Group {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.groups[id] == nil {
-		s.groups[id] = &Group{store: s, id: id, batch: s.db.NewIndexedBatch()}
+		s.groups[id] = s.newGroup(id, sectionFirst)
 	}
 	return s.groups[id]
 }
 
+func (s *Store) newGroup(id cluster.GroupID, section byte) *Group {
+	g := &Group{store: s, id: id, batch: s.db.NewIndexedBatch(), section: section}
+	g.taken[sectionRoot], g.taken[section] = true, true
+	return g
+}
+
 // dataKey is valid until the next call.
 func (g *Group) dataKey(key []byte) []byte {
-	g.key = appendKey(g.key[:0], g.id, sectionData, key)
+	g.key = appendKey(g.key[:0], g.id, g.section, key)
 	return g.key
 }
 
 // dataRange takes a nil end to mean the end of the group.
 func (g *Group) dataRange(start, end []byte) (lower, upper []byte) {
 	if end == nil {
-		return appendKey(nil, g.id, sectionData, start), keysOf(g.id).End
+		return appendKey(nil, g.id, g.section, start), keysIn(g.id, g.section).End
 	}
-	return appendKey(nil, g.id, sectionData, start), appendKey(nil, g.id, sectionData, end)
+	return appendKey(nil, g.id, g.section, start), appendKey(nil, g.id, g.section, end)
 }
 
 // Get returns a value that is read-only, and valid until the next call.
@@ -116,7 +129,9 @@ func (g *Group) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 // Commit applies the buffered changes and the group's progress, atomically. It
 // does not sync: the log is kept until Pebble has flushed them.
 func (g *Group) Commit(applied replica.Position, members cluster.Members) error {
-	g.check(g.batch.Set(keysOf(g.id).Start, progress{applied, members}.append(nil), nil))
+	at := progress{applied, members}
+	g.spools = slices.DeleteFunc(g.spools, func(s *spool) bool { return !s.record(g.batch, at) })
+	g.check(g.batch.Set(keysOf(g.id).Start, root{at, g.section}.encode(), nil))
 	return g.store.use(func() error {
 		if err := g.batch.Commit(pebble.NoSync); err != nil {
 			return err
@@ -131,11 +146,11 @@ func (g *Group) Commit(applied replica.Position, members cluster.Members) error 
 // Install atomically and durably replaces the group's data, buffered changes
 // included, with a snapshot. It uses staged up.
 func (g *Group) Install(staged *Staged) error {
-	defer staged.Discard()
 	if staged.Group != g.id {
+		staged.Discard()
 		return fmt.Errorf("a snapshot of group %d cannot be installed in group %d", staged.Group, g.id)
 	}
-	if err := g.replace(staged.tables, staged.Applied); err != nil {
+	if err := g.adopt(staged); err != nil {
 		return err
 	}
 	// The replica is about to acknowledge the snapshot. This record moves the
@@ -149,27 +164,54 @@ func (g *Group) Drop() error {
 	if err := g.store.log.append(record{recordDropping, replica.Write{Group: g.id}}); err != nil {
 		return err
 	}
-	if err := g.replace(nil, replica.Position{}); err != nil {
+	g.abandon()
+	if err := g.store.use(g.erase); err != nil {
 		return err
 	}
 	return g.store.log.append(record{recordDropped, replica.Write{Group: g.id}})
 }
 
-func (g *Group) replace(tables []string, applied replica.Position) error {
-	g.batch.Reset()
-	g.generation++
+// adopt points the root at a staged section. Write buffers reach the disk whole
+// and in order, so a root that survives a crash has all of its section with it.
+// After an error nobody knows which root will, so both sections are left to Open.
+func (g *Group) adopt(staged *Staged) error {
+	g.abandon()
 	return g.store.use(func() error {
-		// Pebble would flush by itself, but holds up every group's commits meanwhile.
-		if g.unflushed {
-			if err := g.store.flush(); err != nil {
-				return err
-			}
-			g.unflushed = false
-		}
-		if err := g.store.replaceData(g.id, tables); err != nil {
+		adopted := root{progress{staged.Applied, staged.Members}, staged.section}
+		if err := g.store.db.Set(keysOf(g.id).Start, adopted.encode(), pebble.NoSync); err != nil {
 			return err
 		}
-		g.store.log.applied[g.id].Store(applied.Index)
-		return nil
+		if err := g.store.flush(); err != nil {
+			return err
+		}
+		old := g.section
+		g.section, g.unflushed = staged.section, false
+		g.store.log.applied[g.id].Store(staged.Applied.Index)
+		return g.freeSection(old)
 	})
+}
+
+// erase spares the sections of snapshots that are on their way in.
+func (g *Group) erase() error {
+	if g.unflushed {
+		if err := g.store.flush(); err != nil {
+			return err
+		}
+		g.unflushed = false
+	}
+	if err := g.store.excise(keysIn(g.id, sectionRoot)); err != nil {
+		return err
+	}
+	g.store.log.applied[g.id].Store(0)
+	return g.store.excise(keysIn(g.id, g.section))
+}
+
+// abandon lets go of all that follows from the present data.
+func (g *Group) abandon() {
+	g.batch.Reset()
+	g.generation++
+	for _, s := range g.spools {
+		s.end(errors.New("the sender's own data was replaced"))
+	}
+	g.spools = nil
 }

@@ -11,12 +11,13 @@ import (
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// A key in Pebble is the group's number, one of these bytes, and for data the
-// group's own key. So a group, progress included, is one range of keys.
+// A key in Pebble is the group's number, a section, and for data the group's own
+// key. The root section has one key, which names the section that holds the data.
+// The others are room for snapshots to be put together in, beside it.
 const (
-	sectionProgress byte = iota
-	sectionData
-	sectionEnd
+	sectionRoot  byte = 0
+	sectionFirst byte = 1
+	sectionEnd   byte = 255
 
 	keyPrefixBytes = 3
 )
@@ -26,7 +27,18 @@ func appendKey(b []byte, group cluster.GroupID, section byte, key []byte) []byte
 }
 
 func keysOf(group cluster.GroupID) pebble.KeyRange {
-	return pebble.KeyRange{Start: appendKey(nil, group, sectionProgress, nil), End: appendKey(nil, group, sectionEnd, nil)}
+	return pebble.KeyRange{Start: appendKey(nil, group, sectionRoot, nil), End: appendKey(nil, group, sectionEnd, nil)}
+}
+
+func keysIn(group cluster.GroupID, section byte) pebble.KeyRange {
+	return pebble.KeyRange{Start: appendKey(nil, group, section, nil), End: appendKey(nil, group, section+1, nil)}
+}
+
+func placeOf(key []byte) (group cluster.GroupID, section byte, err error) {
+	if len(key) < keyPrefixBytes || binary.BigEndian.Uint16(key) >= cluster.Slots || key[2] == sectionEnd {
+		return 0, 0, fmt.Errorf("%w: a key belongs to no group", ErrDamaged)
+	}
+	return cluster.GroupID(binary.BigEndian.Uint16(key)), key[2], nil
 }
 
 // progress says which point in a group's history its data stands at.
@@ -49,17 +61,24 @@ func readProgress(r *wire.Reader) progress {
 	}
 }
 
-// progressAt reads the first key of a group, where the iterator must stand.
-func progressAt(at *pebble.Iterator) (cluster.GroupID, progress, error) {
-	key := at.Key()
+// root is the value of a group's first key.
+type root struct {
+	progress
+	section byte
+}
+
+func (r root) encode() []byte { return wire.Append(r.append(nil), uint64(r.section)) }
+
+// readRoot reads the key that the iterator stands at.
+func readRoot(at *pebble.Iterator) (root, error) {
 	value, err := at.ValueAndErr()
 	if err != nil {
-		return 0, progress{}, err
+		return root{}, err
 	}
 	r := wire.NewReader(value)
-	found := readProgress(r)
-	if len(key) != keyPrefixBytes || key[2] != sectionProgress || binary.BigEndian.Uint16(key) >= cluster.Slots || r.Failed() {
-		return 0, progress{}, fmt.Errorf("%w: a group has no record of its progress", ErrDamaged)
+	found := root{readProgress(r), byte(r.UpTo(uint64(sectionEnd - 1)))}
+	if r.Failed() || found.section == sectionRoot {
+		return root{}, fmt.Errorf("%w: a group's record of its progress is unreadable", ErrDamaged)
 	}
-	return cluster.GroupID(binary.BigEndian.Uint16(key)), found, nil
+	return found, nil
 }

@@ -172,7 +172,7 @@ func (s *Store) replayLog(data map[cluster.GroupID]progress) (replayed *replay, 
 	}
 	for group, log := range replayed.groups {
 		if log.dropping {
-			if err := s.replaceData(group, nil); err != nil {
+			if err := s.excise(keysOf(group)); err != nil {
 				return nil, 0, err
 			}
 			delete(replayed.groups, group)

@@ -44,7 +44,7 @@ type piece struct {
 	resent, received bool
 }
 
-func (s *shipment) run(lane chan struct{}, snapshot *Snapshot) error {
+func (s *shipment) run(lane chan struct{}, parcel *Parcel) error {
 	select {
 	case lane <- struct{}{}:
 		defer func() { <-lane }()
@@ -52,7 +52,7 @@ func (s *shipment) run(lane chan struct{}, snapshot *Snapshot) error {
 		return s.ctx.Err()
 	}
 	s.heard, s.ticks = time.Now(), time.Tick(resendTick)
-	_, err := snapshot.WriteTo(s)
+	err := parcel.writeTo(s, func(index uint64) bool { return s.courier.options.Suffices(s.group, s.to, s.term, index) })
 	if err == nil && len(s.filling) > 0 {
 		err = s.launch()
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 
@@ -19,6 +20,7 @@ type Snapshot struct {
 	Members cluster.Members
 
 	store *Store
+	start []byte
 	// keys is an iterator because a pebble.Snapshot would silently lose its keys
 	// to an Install or Drop.
 	keys *pebble.Iterator
@@ -26,17 +28,17 @@ type Snapshot struct {
 
 // Snapshot returns the group's data as of its last Commit or Install.
 func (g *Group) Snapshot() (*Snapshot, error) {
-	snapshot := &Snapshot{Group: g.id, store: g.store}
+	first, data := keysOf(g.id).Start, keysIn(g.id, g.section)
+	snapshot := &Snapshot{Group: g.id, store: g.store, start: data.Start}
 	err := g.store.use(func() error {
-		span := keysOf(g.id)
-		keys, err := g.store.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+		keys, err := g.store.db.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: data.End})
 		if err != nil {
 			return err
 		}
-		if !keys.First() {
+		if !keys.First() || !bytes.Equal(keys.Key(), first) {
 			return keys.Close()
 		}
-		_, found, err := progressAt(keys)
+		found, err := readRoot(keys)
 		snapshot.keys, snapshot.Applied, snapshot.Members = keys, found.applied, found.members
 		g.store.mu.Lock()
 		defer g.store.mu.Unlock()
@@ -54,16 +56,21 @@ func (g *Group) Snapshot() (*Snapshot, error) {
 
 // WriteTo writes the snapshot as a checksummed stream, which Restore can read.
 func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
-	stream := chunkWriter{w: w}
+	stream := &chunkWriter{w: w}
+	err := s.write(stream)
+	return stream.written, err
+}
+
+func (s *Snapshot) write(stream *chunkWriter) error {
 	chunk := appendSnapshotHeader(nil, s.Group, progress{s.Applied, s.Members})
-	step := func() bool { return s.keys.SeekGE(appendKey(nil, s.Group, sectionData, nil)) }
+	step := func() bool { return s.keys.SeekGE(s.start) }
 	for {
 		if err := stream.write(chunk); err != nil || len(chunk) == 0 {
-			return stream.written, err
+			return err
 		}
 		var err error
 		if chunk, err = s.fill(chunk[:0], step); err != nil {
-			return stream.written, err
+			return err
 		}
 		step = s.keys.Next
 	}

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -15,51 +17,116 @@ import (
 // stagedTableBytes of keys and values go into each table of a staged snapshot.
 const stagedTableBytes = 64 << 20
 
-// Staged is a whole, verified snapshot, waiting on disk in Pebble's own format.
-// It must be installed or discarded. A restart discards it.
+// Waiting for space would take it from the log as soon as there was any.
+var errCrowded = errors.New("the disk is too full for a snapshot; free some space")
+
+// Staged is a whole, verified snapshot, waiting in a spare section of its group.
+// It must be installed or discarded, once. A restart discards it.
 type Staged struct {
 	Group   cluster.GroupID
 	Applied replica.Position
 	Members cluster.Members
 
-	store  *Store
-	tables []string
+	owner   *Group
+	section byte
+	// unflushed is set if Pebble's write buffers may hold keys of the section.
+	unflushed bool
 }
 
-// Discard removes the snapshot's files.
+// Discard removes the snapshot.
 func (s *Staged) Discard() {
-	_ = s.store.use(func() error {
-		for _, table := range s.tables {
-			_ = s.store.disk.Remove(table) // Install has taken it, or the next Open will
+	store := s.owner.store
+	_ = store.use(func() error { // a failure is reported by the store
+		if s.unflushed {
+			if err := store.flush(); err != nil {
+				return err
+			}
 		}
-		return nil
+		return s.owner.freeSection(s.section)
 	})
-	s.tables = nil
 }
 
-// stage writes a stream out as tables, in bounded memory.
-func (s *Store) stage(stream *snapshotReader) (*Staged, error) {
-	w := tableWriter{staged: &Staged{Group: stream.group, Applied: stream.applied, Members: stream.members, store: s}}
-	err := w.add(keysOf(stream.group).Start, stream.progress.append(nil))
-	if err == nil {
-		var full []byte
-		err = stream.each(func(key, value []byte) error {
-			full = appendKey(full[:0], stream.group, sectionData, key)
-			return w.add(full, value)
-		})
+// takeSection finds an empty section. Any goroutine may call it.
+func (g *Group) takeSection() (byte, error) {
+	g.store.mu.Lock()
+	defer g.store.mu.Unlock()
+	section := slices.Index(g.taken[:], false)
+	if section < 0 {
+		return 0, fmt.Errorf("too many snapshots of group %d are arriving at once", g.id)
 	}
-	if err := errors.Join(err, w.finishTable()); err != nil {
-		w.staged.Discard()
+	g.taken[section] = true
+	return byte(section), nil
+}
+
+func (g *Group) freeSection(section byte) error {
+	if err := g.store.excise(keysIn(g.id, section)); err != nil {
+		return err
+	}
+	g.returnSection(section)
+	return nil
+}
+
+func (g *Group) returnSection(section byte) {
+	g.store.mu.Lock()
+	defer g.store.mu.Unlock()
+	g.taken[section] = false
+}
+
+// stage writes a stream's keys out as tables, in bounded memory, and hands them
+// to Pebble.
+func (s *Store) stage(stream *snapshotReader) (*Staged, error) {
+	g := s.Group(stream.group)
+	section, err := g.takeSection()
+	if err != nil {
 		return nil, err
 	}
-	return w.staged, nil
+	staged := &Staged{Group: g.id, Applied: stream.applied, Members: stream.members, owner: g, section: section}
+	w := tableWriter{store: s}
+	defer w.removeTables()
+	var full []byte
+	err = stream.each(func(key, value []byte) error {
+		full = appendKey(full[:0], g.id, section, key)
+		return w.add(full, value)
+	})
+	if err = errors.Join(err, w.finishTable()); err == nil && len(w.tables) > 0 {
+		err = s.use(func() error {
+			// The excise splits any table that straddles the section, so that these
+			// can go to the lowest level, and need no compaction.
+			_, err := s.db.IngestAndExcise(context.Background(), w.tables, nil, nil, keysIn(g.id, section))
+			return err
+		})
+	}
+	if err != nil {
+		g.returnSection(section) // it is still empty, and a full disk could not record an excise
+		return nil, err
+	}
+	return staged, nil
 }
 
-// tableWriter spreads sorted keys over the tables of a staged snapshot.
+// stagingPath returns a new name for a file that the next Open will remove.
+func (s *Store) stagingPath(suffix string) string {
+	return s.disk.PathJoin(s.path(stagingDir), fmt.Sprint(s.stagingFiles.Add(1), suffix))
+}
+
+func (s *Store) unstage(path string) {
+	_ = s.use(func() error { // once closed, the directory may be another process's
+		_ = s.disk.Remove(path) // Pebble has taken it, or the next Open will
+		return nil
+	})
+}
+
+// tableWriter spreads sorted keys over tables.
 type tableWriter struct {
-	staged *Staged
+	store  *Store
+	tables []string
 	table  *sstable.Writer
 	filled int
+}
+
+func (w *tableWriter) removeTables() {
+	for _, table := range w.tables {
+		w.store.unstage(table)
+	}
 }
 
 func (w *tableWriter) add(key, value []byte) error {
@@ -78,17 +145,16 @@ func (w *tableWriter) add(key, value []byte) error {
 }
 
 func (w *tableWriter) startTable() error {
-	s := w.staged.store
-	// Waiting for space would take it from the log as soon as there was any.
-	if s.Full() {
-		return errors.New("the disk is too full for a snapshot; free some space")
+	s := w.store
+	if s.crowded() {
+		return errCrowded
 	}
-	path := s.disk.PathJoin(s.path(stagingDir), fmt.Sprintf("%d.sst", s.stagedTables.Add(1)))
+	path := s.stagingPath(".sst")
 	file, err := s.disk.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	w.staged.tables = append(w.staged.tables, path)
+	w.tables = append(w.tables, path)
 	options := s.pebbleOptions()
 	writable := objstorageprovider.NewFileWritable(vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes}))
 	w.table = sstable.NewWriter(writable, options.MakeWriterOptions(len(options.Levels)-1, options.FormatMajorVersion.MaxTableFormat()))

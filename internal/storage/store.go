@@ -74,7 +74,8 @@ type Store struct {
 
 	spaceIsFresh atomic.Bool
 	lowOnSpace   atomic.Bool
-	stagedTables atomic.Uint64
+	shortOfSpace atomic.Bool
+	stagingFiles atomic.Uint64
 
 	mu        sync.Mutex
 	groups    map[cluster.GroupID]*Group
@@ -188,9 +189,14 @@ func (s *Store) Full() bool {
 	return s.lowOnSpace.Load() || s.disk.waiters.Load() > 0
 }
 
+// crowded comes before Full, so that snapshots give way before clients' writes do.
+func (s *Store) crowded() bool { return s.Full() || s.shortOfSpace.Load() }
+
 func (s *Store) checkSpace() {
 	usage, err := s.disk.GetDiskUsage(s.options.Dir)
-	s.lowOnSpace.Store(err == nil && usage.AvailBytes < min(reserveBytes, usage.TotalBytes/20))
+	reserve := min(reserveBytes, usage.TotalBytes/20)
+	s.lowOnSpace.Store(err == nil && usage.AvailBytes < reserve)
+	s.shortOfSpace.Store(err == nil && usage.AvailBytes < 2*reserve)
 }
 
 // Stats describe a store. Counts are since Open.

@@ -18,7 +18,8 @@ import (
 //
 // Each checksum continues from the one before, so a chunk that is lost, repeated
 // or moved fails the next. The first chunk is the header, the last is empty, and
-// those between hold keys and values in order.
+// those between hold keys and values in order. A backup ends there. Between nodes
+// there follow chunks of changes, and a second empty one.
 const (
 	snapshotMagic    = "holdfast snapshot"
 	chunkHeaderBytes = 8
@@ -64,14 +65,11 @@ func chunkChecksum(previous uint32, length, payload []byte) uint32 {
 type snapshotReader struct {
 	group cluster.GroupID
 	progress
-
-	r        io.Reader
-	checksum uint32
-	chunk    bytes.Buffer
+	chunkReader
 }
 
 func newSnapshotReader(r io.Reader) (*snapshotReader, error) {
-	s := &snapshotReader{r: r}
+	s := &snapshotReader{chunkReader: chunkReader{r: r}}
 	header, err := s.nextChunk()
 	if err != nil {
 		return nil, err
@@ -88,7 +86,13 @@ func newSnapshotReader(r io.Reader) (*snapshotReader, error) {
 	return s, nil
 }
 
-func (s *snapshotReader) nextChunk() (*wire.Reader, error) {
+type chunkReader struct {
+	r        io.Reader
+	checksum uint32
+	chunk    bytes.Buffer
+}
+
+func (s *chunkReader) nextChunk() (*wire.Reader, error) {
 	var header [chunkHeaderBytes]byte
 	if _, err := io.ReadFull(s.r, header[:]); err != nil {
 		return nil, fmt.Errorf("%w: %w", errBadSnapshot, err)

@@ -26,6 +26,7 @@ type node struct {
 	disk, backup            disk
 	sealed                  bool
 	stalled, installStalled bool
+	overtakes               bool // its snapshots take in what it applies before they arrive
 	clock                   time.Duration
 	rate                    float64
 }
@@ -177,9 +178,13 @@ func (p *process) Apply(entries []*raftpb.Entry, members cluster.Members) {
 
 // Ship implements replica.Env.
 func (p *process) Ship(to cluster.NodeID, term uint64) {
-	snapshot := p.data
 	ended := func(arrived bool) { p.tasks = append(p.tasks, func() { p.replica.Shipped(to, term, arrived) }) }
+	snapshot := p.data
 	if !p.send(to, "snapshot", func(receiver *process) {
+		if p.node.overtakes {
+			snapshot = p.data
+			p.replica.ShippedUpTo(to, term, snapshot.applied.Index)
+		}
 		if receiver.replica.Offer(p.node.id, term, snapshot.applied, snapshot.members) {
 			fmt.Fprintf(p.node.stage.out, "%s takes a snapshot from %s\n", name(to), name(p.node.id))
 			receiver.installing = &snapshot

@@ -48,6 +48,7 @@ func (s *stage) machineVerbs() verbs {
 		"stall":         plain(func(n *node) { n.stalled = true }),
 		"stall-install": plain(func(n *node) { n.installStalled = true }),
 		"unstall":       plain(func(n *node) { n.stalled, n.installStalled = false, false }),
+		"overtake":      plain(func(n *node) { n.overtakes = true }),
 		"clock-rate":    s.eachNode(func(n *node, l *script.Line) { n.rate = l.Number() }),
 	}
 }

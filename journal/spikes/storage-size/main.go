@@ -113,8 +113,9 @@ func ship(dir string) {
 	for i, dir := range []string{dir, dir + ".copy"} {
 		stores[i], _ = open(dir)
 		couriers[i] = storage.NewCourier(stores[i], storage.CourierOptions{
-			Send:  func(to cluster.NodeID, msg []byte) { couriers[to].Handle(1-to, msg) },
-			Ended: func(_ cluster.GroupID, _ cluster.NodeID, _ uint64, err error) { ended <- err },
+			Send:     func(to cluster.NodeID, msg []byte) { couriers[to].Handle(1-to, msg) },
+			Suffices: func(cluster.GroupID, cluster.NodeID, uint64, uint64) bool { return true },
+			Ended:    func(_ cluster.GroupID, _ cluster.NodeID, _ uint64, err error) { ended <- err },
 			Arrived: func(_ cluster.NodeID, _ uint64, staged *storage.Staged) {
 				began := time.Now()
 				check(stores[i].Group(0).Install(staged))
@@ -122,9 +123,9 @@ func ship(dir string) {
 			},
 		})
 	}
-	snapshot, err := stores[0].Group(0).Snapshot()
+	parcel, err := stores[0].Group(0).Parcel()
 	check(err)
-	couriers[0].Ship(1, 1, snapshot)
+	couriers[0].Ship(1, 1, parcel)
 	check(<-ended)
 }
 

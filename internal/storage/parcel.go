@@ -1,0 +1,166 @@
+package storage
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Parcel is a snapshot, and all that its group commits afterwards. The log in
+// memory cannot cover the minutes that a large snapshot takes, so the changes wait
+// on disk and follow it. It may be handed to another goroutine.
+type Parcel struct {
+	snapshot *Snapshot
+	spool    *spool
+}
+
+// Parcel returns the group's data, for a Courier to ship.
+func (g *Group) Parcel() (*Parcel, error) {
+	snapshot, err := g.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	s := &spool{store: g.store, path: g.store.stagingPath(".spool"), index: snapshot.Applied.Index}
+	g.spools = append(g.spools, s)
+	return &Parcel{snapshot, s}, nil
+}
+
+// Close releases the parcel's memory and files.
+func (p *Parcel) Close() {
+	p.snapshot.Close()
+	p.spool.end(ErrClosed)
+}
+
+// writeTo writes the snapshot, and then rounds of changes until it reaches an
+// index that suffices. Each round holds what was committed during the last, so
+// they shrink if w takes bytes faster than the group makes them.
+func (p *Parcel) writeTo(w io.Writer, suffices func(index uint64) bool) error {
+	stream := &chunkWriter{w: w}
+	if err := p.snapshot.write(stream); err != nil {
+		return err
+	}
+	p.snapshot.Close()
+	for index := p.snapshot.Applied.Index; !suffices(index); {
+		reached, err := p.spool.forward(stream)
+		if err != nil {
+			return err
+		}
+		if reached == index {
+			break
+		}
+		index = reached
+	}
+	return stream.write(nil)
+}
+
+// unpack stages what writeTo wrote.
+func (s *Store) unpack(r io.Reader) (*Staged, error) {
+	stream, err := newSnapshotReader(r)
+	if err != nil {
+		return nil, err
+	}
+	staged, err := s.stage(stream)
+	if err != nil {
+		return nil, err
+	}
+	if err := staged.catchUp(&stream.chunkReader); err != nil {
+		staged.Discard()
+		return nil, err
+	}
+	return staged, nil
+}
+
+// spool is a file of changes, which a group writes and a shipment reads. Nothing
+// needs it after a crash. It bypasses the disk's policy on errors, since it is
+// better lost than waited for.
+type spool struct {
+	store *Store
+	path  string
+
+	mu     sync.Mutex
+	file   vfs.File // nil until the first Commit
+	writer chunkWriter
+	index  uint64
+	ended  error
+
+	// Only the shipment touches these.
+	reader    chunkReader
+	forwarded int64
+}
+
+// record adds a Commit, and reports whether the spool wants the next.
+func (s *spool) record(batch *pebble.Batch, at progress) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ended == nil {
+		s.index = at.applied.Index
+		if err := s.write(batch, at); err != nil {
+			s.endLocked(fmt.Errorf("the sender could not keep the writes made meanwhile: %w", err))
+		}
+	}
+	return s.ended == nil
+}
+
+func (s *spool) write(batch *pebble.Batch, at progress) error {
+	if s.store.crowded() {
+		return errCrowded
+	}
+	if s.file == nil {
+		file, err := s.store.disk.FS.Create(s.path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		s.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes, NoSyncOnClose: true})
+		s.writer.w = s.file
+	}
+	return writeChanges(&s.writer, batch, at)
+}
+
+// forward copies out the Commits that are new since the last call, and returns the
+// index of the latest. It checks them, or damage would travel under good checksums.
+func (s *spool) forward(stream *chunkWriter) (index uint64, err error) {
+	s.mu.Lock()
+	index, size, err := s.index, s.writer.written, s.ended
+	s.mu.Unlock()
+	if err != nil || size == s.forwarded {
+		return index, err
+	}
+	file, err := s.store.disk.FS.Open(s.path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	s.reader.r = bufio.NewReaderSize(io.NewSectionReader(file, s.forwarded, size-s.forwarded), chunkBytes)
+	for s.forwarded < size {
+		chunk, err := s.reader.nextChunk()
+		if err != nil {
+			return 0, err
+		}
+		changes := chunk.Rest()
+		if err := stream.write(changes); err != nil {
+			return 0, err
+		}
+		s.forwarded += int64(chunkHeaderBytes + len(changes))
+	}
+	return index, nil
+}
+
+// end stops the recording, and gives the space back.
+func (s *spool) end(reason error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.endLocked(reason)
+}
+
+func (s *spool) endLocked(reason error) {
+	if s.ended == nil && s.file != nil {
+		_ = s.file.Close() // its content is of no further use
+		s.store.unstage(s.path)
+	}
+	s.ended = cmp.Or(s.ended, reason)
+}
