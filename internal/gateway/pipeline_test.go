@@ -164,6 +164,26 @@ func TestWorkOfAClosedConnectionIsNotStarted(t *testing.T) {
 	})
 }
 
+// A reply that cannot be written also ends a connection's work. Here none is due
+// until later, so only the end of the input shows that the client has gone.
+func TestWorkIsNotStartedOnceTheInputHasEnded(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		var calls atomic.Int32
+		b.intercept = func(call *node.Call) {
+			delay := time.Second
+			if calls.Add(1) == 1 {
+				delay *= 2
+			}
+			time.AfterFunc(delay, func() { b.run(call) })
+		}
+		c.launch("INCR slow").launch("INCR n").send("INCR n").Close()
+		time.Sleep(5 * time.Second)
+		if calls.Load() != 2 {
+			t.Errorf("the backend got %d calls; want only the first two", calls.Load())
+		}
+	})
+}
+
 func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
 	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, c *client) {
 		b.intercept = func(call *node.Call) { time.AfterFunc(time.Second, func() { b.run(call) }) }
