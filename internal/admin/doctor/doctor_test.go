@@ -147,6 +147,9 @@ var diagnoses = []struct {
 	{"a slow follower", 5, 1, func(w *world) {
 		w.eachView("n3", func(*host.PeerStatus) {}, func(f *host.FollowerStatus) { f.Lag = 9000 })
 	}, "n3 is more than 5000 entries behind a leader"},
+	{"a follower beyond the log", 5, 1, func(w *world) {
+		w.eachView("n3", func(*host.PeerStatus) {}, func(f *host.FollowerStatus) { f.Snapshot = true })
+	}, "n3 is too far behind for a leader's log, and being sent a snapshot"},
 	{"an old cluster file", 5, 1, func(w *world) { w.statuses["n1"].Roster = "old" },
 		"n1 has a different cluster file from this one; copy the newest to every node"},
 }
