@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"os"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/lab/labtest"
@@ -12,7 +13,11 @@ func passes(t *testing.T, s *Scenario, run func(context.Context, Scenario, strin
 	t.Helper()
 	s.Cluster = labtest.Options(t, s.Cluster)
 	out := NewPrinter(t.Output())
-	report, err := run(t.Context(), *s, t.ArtifactDir(), out)
+	dir, err := os.MkdirTemp(t.ArtifactDir(), "run")
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := run(t.Context(), *s, dir, out)
 	if err != nil {
 		t.Fatal(err)
 	}
