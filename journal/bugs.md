@@ -47,6 +47,7 @@ the code of the time ([simulator.md](simulator.md)).
 | The same, by handover (`TestLeaderKeepsItsMajority` 304) | An append reached a follower 1.3 s or more late over a good link; it seems that its resends took the bad relay too. | A resend also takes the direct link. |
 | **A follower on a good link took nothing for 2.3 s** (`TestGrayGraphs` 2675) | Raft ignores a whole append that begins below its commit index, new entries included. Later appends then waited for a gap that nothing would fill. | The committed part is trimmed first. |
 | **A limping leader stayed**, and writes timed out (`TestGrayGraphs` 1094, 1501) | Heartbeats passed while entries only trickled, and short bad spells drained away too fast to count. | Strain counts spells and entries. A trickle is not progress. |
+| **A leader stayed 15 s though requests could not reach it** (`TestGrayGraphs` 1526) | Its only follower in reach lost 90% of what it sent. Copies brought heartbeats and acknowledgements through but, we infer, not a write of 2.7 kB. | A heartbeat says when over three quarters of its sender's packets are lost. A second of that counts as strain. |
 | It handed over and was elected again (`TestGrayGraphs` 1178) | It sat out 1 s, and the heir's election on slow links took longer. | It sits out 4 s. |
 | A write missed 3 s under a working leader (`TestGrayGraphs` 1192, 1321) | Ways to the leader were tried in turn, a second each. | An overdue request takes all at once, from a budget. |
 | A leader with a full disk refused writes though a majority had room (3965, 6599) | It could not hear all of that majority, so it thought no successor would do better. | A steady heir's word is enough. |

@@ -30,6 +30,9 @@ type Beat struct {
 	DiskOK, DiskFull bool
 	// Hurry asks for a beat in return at once.
 	Hurry bool
+	// Lossy says that most of what the sender sends to the receiver is lost. Only
+	// the links know, so the host sets it.
+	Lossy bool
 }
 
 // Append appends the beat's wire form.
@@ -37,7 +40,7 @@ func (b Beat) Append(to []byte) []byte {
 	return wire.Append(to,
 		uint64(b.Stamp), uint64(b.Echo), uint64(b.Held), uint64(b.Ask),
 		b.Epoch, uint64(b.Granted), uint64(b.Length),
-		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.DiskFull, b.Hurry))
+		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.DiskFull, b.Hurry, b.Lossy))
 }
 
 // ReadBeat reads what Append wrote.
@@ -46,6 +49,6 @@ func ReadBeat(r *wire.Reader) (b Beat) {
 	b.Stamp, b.Echo, b.Held, b.Ask = duration(), duration(), duration(), duration()
 	b.Epoch, b.Granted, b.Length = r.Uint(), duration(), duration()
 	b.Wall, b.Synced, b.Witnessed = int64(r.Uint()), r.Uint(), r.Uint()
-	r.Flags(&b.DiskOK, &b.DiskFull, &b.Hurry)
+	r.Flags(&b.DiskOK, &b.DiskFull, &b.Hurry, &b.Lossy)
 	return b
 }

@@ -112,14 +112,15 @@ func (g *Group) checkPaths() {
 	}
 	if heir := g.bestHeir(); heir != nil && heir.Steady {
 		l.strikes, l.sitOutUntil = maxStrikes, g.node.awake // the heir's election may be slow
-		g.HandOver(heir.ID, "poor-paths", "round trips or gaps keep passing the timeout: "+g.describe(g.keepsPace,
+		g.HandOver(heir.ID, "poor-paths", "round trips or gaps keep passing the timeout, or most packets are lost: "+g.describe(g.keepsPace,
 			func(m *member) time.Duration { return max(m.roundTrip, m.Silence(), g.raft.Stuck(m.ID)) }))
 	}
 }
 
-// keepsPace reports whether both beats and entries reach m within the timeout.
+// keepsPace reports whether both beats and entries reach m within the timeout, and
+// its requests get back.
 func (g *Group) keepsPace(m *member) bool {
-	return m.Sound() && (g.raft.Stuck(m.ID) < g.node.Timing.Slow || !g.diskSound(m))
+	return m.Sound() && !m.choked() && (g.raft.Stuck(m.ID) < g.node.Timing.Slow || !g.diskSound(m))
 }
 
 // fail resigns, and sits out for long enough that someone else is elected. The

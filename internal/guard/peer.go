@@ -20,6 +20,7 @@ type Peer struct {
 
 	soundSince  time.Duration // since when it has been Sound at every beat
 	diskOKSince time.Duration
+	lossySince  time.Duration
 
 	supportFor promise       // what this node has promised the peer
 	leaseEnd   time.Duration // real time until which its promise of epoch heard.Epoch holds
@@ -66,6 +67,9 @@ func (p *Peer) Receive(b Beat) {
 	}
 	if !b.DiskOK || !p.heard.DiskOK {
 		p.diskOKSince = n.awake
+	}
+	if !b.Lossy || !p.heard.Lossy {
+		p.lossySince = n.awake
 	}
 	if !p.Sound() {
 		p.soundSince = n.awake
@@ -134,6 +138,11 @@ func (p *Peer) Sound() bool {
 	t := p.node.Timing
 	return p.TwoWay() && p.Silence() <= t.Timeout+t.Beat && p.roundTrip <= t.Slow
 }
+
+// choked reports whether the peer has long been losing most of what it sends here.
+// Copies still bring its beats and acknowledgements through, but not its clients'
+// requests. A jump in delay can look like loss, though not for this long.
+func (p *Peer) choked() bool { return p.heardAt-p.lossySince >= p.node.Timing.Cap }
 
 // RoundTrip estimates the time to the peer and back, by the paths in use.
 func (p *Peer) RoundTrip() time.Duration { return p.roundTrip }

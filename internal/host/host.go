@@ -141,6 +141,7 @@ func (h *Host) Flush(emit func(to cluster.NodeID, packet []byte)) (next time.Dur
 	h.settleReplicas()
 	h.saveWrites()
 	h.node.Beats(func(to cluster.NodeID, b guard.Beat) {
+		b.Lossy = h.mesh.Lossy(to)
 		h.send(to, link.Beat, b.Append(make([]byte, 0, 80)))
 	})
 	return min(h.node.NextTick(), h.mesh.Flush(h.node.Now(), emit))

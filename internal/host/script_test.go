@@ -119,7 +119,10 @@ func (s *stage) linkVerbs() verbs {
 		"cut": bothWays(sim.Cut), "heal": bothWays(sim.Healthy),
 		"drop":  oneWay(func(*script.Line) sim.Link { return sim.Cut }),
 		"delay": oneWay(func(l *script.Line) sim.Link { return sim.Link{Delay: l.Duration()} }),
-		"mtu":   oneWay(func(l *script.Line) sim.Link { return sim.Link{Delay: sim.Healthy.Delay, MTU: int(l.Number())} }),
+		"lose": oneWay(func(l *script.Line) sim.Link {
+			return sim.Link{Delay: sim.Healthy.Delay, Loss: float64(l.Number()) / 100}
+		}),
+		"mtu": oneWay(func(l *script.Line) sim.Link { return sim.Link{Delay: sim.Healthy.Delay, MTU: int(l.Number())} }),
 	}
 }
 

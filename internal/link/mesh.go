@@ -181,6 +181,13 @@ func (m *Mesh) Backlog(to cluster.NodeID) int {
 	return o.inFlight + o.lanes[laneSmall].bytes + o.lanes[laneLarge].bytes + o.lanes[laneLargeResend].bytes
 }
 
+// Lossy reports whether over three quarters of the packets to a peer are lost, both
+// on the direct link and on the path in use.
+func (m *Mesh) Lossy(to cluster.NodeID) bool {
+	p := m.peers[to]
+	return p != nil && min(p.routes.direct.loss.share(), p.routes.best.loss.share()) > 0.75
+}
+
 // Receive takes a packet from the network, and keeps it. Who sent it is judged
 // by its contents alone.
 func (m *Mesh) Receive(now time.Duration, packet []byte) {
