@@ -66,7 +66,7 @@ The last three need coincidences that 250 random runs do not supply; they are le
 
 ## Where the tests ask less than the promises say
 
-Each of these began as a stricter check, which failed.
+Each of these began as a stricter check, which failed. [test-changes.md](test-changes.md) judges them.
 
 **A leader outside the majority that falls late.** Promise 5 gives a write 3 s from the tenth second. At
 290 ms each way, we traced 1.86 s from a leader's crash to its successor's election, and forwarding and
@@ -80,19 +80,20 @@ committing take two more round trips. A leader on gray links can also work for t
 | Resent appends are no longer ignored | 10 of 6,000, all during the fall of an outside leader |
 | Tried and dropped: hand over at two spells, and at a round trip of 660 ms | 11 of 6,000 |
 
-So a write is excused if such a leader fell during it or in the 3 s before. The promise must then hold
+So a write is excused if such a leader fell during it or in the 3 s before, no successor in the majority
+had been elected when it began, and that majority has a link of over 200 ms. The promise must then hold
 afresh, and the test fails if more than one run in 300 needs the excuse. `TestGraphs` has no excuse.
 
 **The longest log is outside the majority.** The ten seconds do not run while a restarted replica waits
-for it. The design says so: safety comes first.
+for it, if that log really is longer than all of the majority's. The design says so: safety comes first.
 
 **Expiry without a majority of right clocks.** With right clocks no key may expire over 50 ms early, on
-any links. With a wrong one the allowance is 1 s. But a leader that hears only a bare majority, with one
+any links. While one is wrong, and for 4 s after, the allowance is 1 s. But a leader that hears only a bare majority, with one
 clock in it behind or its own just thawed, cannot tell who is wrong and must not run ahead. Keys set
-then are dated in the past (by 1.8 s in one run, with a clock 3 s behind), and are not checked.
+then are dated in the past (by 1.8 s in one run, with a clock 3 s behind), so they are allowed that clock's error too.
 
 **Majority, around a change of members.** A new leader may commit under the list before the last, as in
-any Raft. The check of disks allows that.
+any Raft. The check of disks allows that, for entries synced before such a leader applied the change.
 
 ## Not modelled
 

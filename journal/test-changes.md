@@ -86,3 +86,64 @@ second snapshot while installing.
 new list to every node as it applies the change (`changedMembers`), so the stage had left out part of the product. The stage's
 announcement can be dropped or held like any note. The script no longer depends on it: with the announcement removed, all the
 replica's `members` scripts still pass.
+
+## sim: four checks that ask less than they first did
+
+None of the four is as strict as the check that it replaced. Two first forms were wrong, and two had found
+real limits, which the [guarantees](../docs/guarantees.md) now state. Every excuse was wider than its reason.
+
+**The 3 s when an outside leader falls late: the first check was right, and the system misses it.** The design
+says that from the tenth second a write commits within 3 s, with no exception. The comment that no design could
+do so claimed too much: the fall cannot be prevented, but the time that it costs is this design's own. We found no
+small cure, since it would take shorter promises or fewer rounds. The excuse now also needs a link of over 200 ms
+in the majority, a term that really had a leader, and a write that began before a member of the majority was
+elected. Nine of 6,000 gray graphs use it, and each has a link of 248 ms or more.
+
+Running them found a failure that not even the wide excuse covered: case 1526, where the majority's links took
+19 ms. That was a bug, and is fixed ([bugs.md](bugs.md)), with the script `route_choked`. Nothing shows that it was
+the last of its kind: a leader on bad links is judged by signs, and not by whether writes commit.
+
+**The 10 s while the longest log is outside: the first check was wrong.** The design makes this very exception.
+But the test took the replica's word for it, so a replica that waited for no reason would have been excused. It now
+reads the disks, and the outsider's log must be longer than every one in the majority. A wait that lasts 10 s still
+ends the check of that run.
+
+**Early expiry: the first check was right about the documents, which were wrong.** They said that two clocks may be
+wrong by any amount and nothing expires early. A key's life counts from the group's time, which can lag. To date it by
+the leader's own clock would let one clock that is ahead keep keys for hours, so the promise is corrected and the
+system is not. The check had no limit at all when the leader could be misled; it now allows the worst clock's error
+and 1 s. A wrong clock had loosened the check for the rest of the run; it now does so until 4 s after it is mended.
+
+**A majority of the previous members: the first check was wrong.** Raft changes members when the change is applied,
+and until then a leader rightly counts the old list, whose majorities overlap every new one. But the old list was
+accepted for ever after. It now serves only for an entry that was synced before a leader of its term, or a later
+one, applied the change.
+
+Three breaks that random schedules [do not notice](simulator.md#does-it-notice) each have a rule in `test/mutation`.
+We ran them: a suspect counted for early commit fails `early_majority`, early commit during a change of members fails
+`early_members_pending`, and rewinding a term that had a leader fails `stranded_term_with_leader`.
+
+## gateway: three tests send their first command alone
+
+**Accepted, with one test added.** Each is about commands that wait behind one in flight. Since `e95832b` a pipeline
+for one slot leaves as one batch, so in the old form nothing waited, and the "failure" was a command served sooner.
+`launch` stages the old state again. The delays, replies and limits are the same.
+
+| Break | The tests |
+| --- | --- |
+| A command starts however long it has waited | `TestRequestsBehindAStuckOneAreAnsweredInTime` fails |
+| A late write is refused as if never sent | it fails |
+| Replies may take 3.6 s | it fails |
+| Shutdown does not wait for replies | `TestShutdownAnswersWhatIsInFlight` fails |
+| A closed connection's commands still start | `TestWorkOfAClosedConnectionIsNotStarted` fails only 2 runs of 50 |
+
+In the last, the reply that cannot be written usually ends the connection first. The new
+`TestWorkIsNotStartedOnceTheInputHasEnded` has no such race, and fails 50 runs of 50.
+
+## link: the socket's tests follow its new interface
+
+**Accepted, and tightened.** In `d51ccd2` a read no longer blocks, so `TestCloseEndsRead` had no subject. What ends a
+wait now is `Wake`, which its replacement tests, and the packets and comparisons of the others are the same. But the
+limit of a minute had become a wait of an hour, and the new test asserted nothing, so both could fail only by hanging.
+The minute is back: with `Wake` made to do nothing, the test fails with "nothing ended the wait". `Close` had been left
+with no test, and has one again.

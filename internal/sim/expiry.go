@@ -13,24 +13,34 @@ import (
 //
 // A leader that hears a majority of right clocks is not misled by the others.
 // Without them it cannot tell a clock that is behind, or its own that has just
-// thawed, from one that is ahead. It must not run ahead, so there is no bound.
+// thawed, from one that is ahead. It must not run ahead, so it may lag as far as
+// the worst clock has.
 func (c *Cluster) clockLag(g cluster.GroupID) time.Duration {
+	const oldestBeat = time.Second
 	misleading := slices.ContainsFunc(c.nodes, func(n *Node) bool {
-		return n.clock.wasBehind || n.clock.frozen || c.now < n.clock.thawedAt+time.Second
+		return n.clock.behind(c.now) || n.clock.frozen || n.clock.lost > 0 && c.now < n.clock.thawedAt+oldestBeat
 	})
+	switch {
+	case misleading && !c.leaderHearsRightClocks(g):
+		var worst time.Duration
+		for _, n := range c.nodes {
+			worst = max(worst, n.clock.worstBehind+n.clock.lost)
+		}
+		return worst + oldestBeat
+	case slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.clock.wrong(c.now) }):
+		return oldestBeat // a leader whose own clock is wrong goes by heartbeats
+	}
+	return 50 * time.Millisecond
+}
+
+func (c *Cluster) leaderHearsRightClocks(g cluster.GroupID) bool {
 	leader, members, right := c.Leader(g), c.Members(g), 0
 	for _, id := range members.Voters {
-		if n := c.Node(id); leader != nil && !n.clock.wasBehind && leader.hearsWell(n) {
+		if n := c.Node(id); leader != nil && !n.clock.behind(c.now) && leader.hearsWell(n) {
 			right++
 		}
 	}
-	switch {
-	case misleading && right < members.Quorum():
-		return c.now
-	case slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.clock.wasWrong }):
-		return time.Second // a leader whose own clock is wrong goes by heartbeats, which may be old
-	}
-	return 50 * time.Millisecond
+	return right >= members.Quorum()
 }
 
 func (n *Node) hearsWell(other *Node) bool {

@@ -20,11 +20,18 @@ type record struct {
 	// members is the latest list applied anywhere, and previous the one before.
 	members, previous cluster.Members
 	// holders lists the nodes that have ever synced each entry not yet applied.
-	holders map[replica.Position][]cluster.NodeID
+	holders    map[replica.Position][]cluster.NodeID
+	lastSynced uint64
+	// switchedAt holds, for each node that has applied the latest list, how far any
+	// log had been synced by then.
+	switchedAt map[*Node]uint64
 }
 
 func newRecord(members cluster.Members) record {
-	return record{leaders: map[uint64]*Node{}, members: members, previous: members, holders: map[replica.Position][]cluster.NodeID{}}
+	return record{
+		leaders: map[uint64]*Node{}, members: members, previous: members,
+		holders: map[replica.Position][]cluster.NodeID{}, switchedAt: map[*Node]uint64{},
+	}
 }
 
 func positionOf(e *raftpb.Entry) replica.Position {
@@ -36,7 +43,7 @@ func (r *record) lastApplied() uint64 { return cluster.FoundingIndex + uint64(le
 func (r *record) synced(id cluster.NodeID, entries []*raftpb.Entry) {
 	for _, e := range entries {
 		if at := positionOf(e); at.Index > r.lastApplied() && !slices.Contains(r.holders[at], id) {
-			r.holders[at] = append(r.holders[at], id)
+			r.holders[at], r.lastSynced = append(r.holders[at], id), max(r.lastSynced, at.Index)
 		}
 	}
 }
@@ -55,7 +62,22 @@ func (p *process) checkEntries(g cluster.GroupID, work *host.Work) {
 	}
 	if work.Members.Index > r.members.Index {
 		r.members, r.previous = work.Members, r.members
+		clear(r.switchedAt)
 	}
+	if work.Members.Index == r.members.Index && r.switchedAt[p.Node] == 0 {
+		r.switchedAt[p.Node] = r.lastSynced
+	}
+}
+
+// underPrevious reports whether some leader could have committed an entry before
+// it applied the latest list of members.
+func (r *record) underPrevious(at replica.Position) bool {
+	for term, leader := range r.leaders {
+		if switched := r.switchedAt[leader]; term >= at.Term && (switched == 0 || at.Index <= switched) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkDurable allows for Raft's leeway around a change of members: a new leader
@@ -67,7 +89,8 @@ func (p *process) checkDurable(g cluster.GroupID, at replica.Position, after clu
 		outsider := func(id cluster.NodeID) bool { return !m.IsVoter(id) }
 		return len(slices.DeleteFunc(slices.Clone(r.holders[at]), outsider)) >= m.Quorum()
 	}
-	if !majority(r.previous) && !majority(r.members) && !majority(after) {
+	next := after.Index > r.members.Index && majority(after)
+	if !majority(r.members) && !next && !(majority(r.previous) && r.underPrevious(at)) {
 		p.cluster.Failf("group %d: %s applies entry %v, which only nodes %v have synced", g, p.Name, at, r.holders[at])
 	}
 	delete(r.holders, at)
