@@ -3,8 +3,9 @@
 # this machine. Every run has fresh data, syncs its writes, and has its answers checked.
 # etcd is spared request IDs, which Holdfast's writes all carry.
 #
-#   [RUNS=3] [IN_FLIGHT=512] bench/against-etcd.sh [WORKLOAD.json...]
+#   [RUNS=3] [IN_FLIGHT=512] [BASELINE=BINARY] bench/against-etcd.sh [WORKLOAD.json...]
 #
+# BASELINE names an earlier build of Holdfast, which then takes a turn too.
 # It needs Linux and Go, and no root. Leave the machine otherwise idle, and point TMPDIR
 # at a real disk if /tmp is in memory. Reports are kept in results/against-etcd.
 set -euo pipefail
@@ -19,9 +20,12 @@ mkdir -p "$out"
 
 for workload; do
   for run in $(seq "${RUNS:-3}"); do
-    for system in holdfast etcd; do
-      "$bin/referee" --system "$system" --direct --closed "${IN_FLIGHT:-512}" --etcd-once=false --seed "$run" \
-        --out "$out/$(basename "$workload" .json).$system.$run.json" "$workload" | tee -a "$out/summary" >&2
+    for system in holdfast ${BASELINE:+baseline} etcd; do
+      server=(--system "$system")
+      [[ $system != baseline ]] || server=(--bin "$BASELINE")
+      "$bin/referee" "${server[@]}" --direct --closed "${IN_FLIGHT:-512}" --etcd-once=false --seed "$run" \
+        --out "$out/$(basename "$workload" .json).$system.$run.json" "$workload" |
+        sed "s/ system=holdfast/ system=$system/" | tee -a "$out/summary" >&2
     done
   done
 done
@@ -64,8 +68,9 @@ awk '
     print "| --- | --- | --- | --- | --- | --- |"
     for (w = 1; w <= workloads; w++) {
       show(order[w], "holdfast")
+      if ((order[w], "baseline") in runs) show(order[w], "baseline")
       show(order[w], "etcd")
-      printf "| %s | ratio | %.2f | %.2f | | |\n", order[w], rate["holdfast"] / rate["etcd"], cost["holdfast"] / cost["etcd"]
+      printf "| %s | holdfast / etcd | %.2f | %.2f | | |\n", order[w], rate["holdfast"] / rate["etcd"], cost["holdfast"] / cost["etcd"]
     }
   }
 ' "$out/summary"
