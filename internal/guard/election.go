@@ -137,7 +137,7 @@ func (g *Group) wait() time.Duration {
 		// One that still backs a leader may be about to find it gone too.
 		return m.TwoWay() && m.Able && (m.Backs.Leader != 0 || g.outranks(m))
 	})
-	wait := time.Duration(ahead) * (g.slowestRoundTrip() + timing.Beat)
+	wait := time.Duration(ahead) * (g.SlowestRoundTrip() + timing.Beat)
 	if g.raft.Term() == cluster.FoundingIndex && g.members.Voters[0] != g.node.Self {
 		wait += 2 * timing.Cap // at birth, let the placement spread the leaders evenly
 	}
@@ -175,7 +175,7 @@ func (g *Group) Campaign() uint64 { return g.campaign.id }
 // The allowance doubles with each failure, so slow disks delay an election but
 // cannot prevent it.
 func (g *Group) ExtendCampaign() {
-	patience := 2*g.slowestRoundTrip() + g.node.Timing.Timeout/2<<min(g.turn.failures, 4)
+	patience := 2*g.SlowestRoundTrip() + g.node.Timing.Timeout/2<<min(g.turn.failures, 4)
 	g.campaign.deadline = g.node.awake + patience
 }
 
@@ -190,7 +190,7 @@ func (g *Group) Defeated() {
 	if g.campaign.id == 0 {
 		return
 	}
-	slot := g.slowestRoundTrip() + g.node.Timing.Beat
+	slot := g.SlowestRoundTrip() + g.node.Timing.Beat
 	g.campaign = campaign{}
 	g.turn.failures++
 	g.turn.notBefore = g.node.awake + slot + time.Duration(g.node.random.Int64N(int64(2*slot)))
@@ -204,7 +204,7 @@ func (g *Group) Elected() {
 	g.turn.settle()
 	g.sawLeader(term)
 	for _, m := range g.others {
-		m.supportAt, m.proving, m.proved = awake+g.slowestRoundTrip(), Proof{}, false
+		m.supportAt, m.proving, m.proved = awake+g.SlowestRoundTrip(), Proof{}, false
 	}
 	event := g.loss
 	if event.Reason == "" {

@@ -153,9 +153,9 @@ func (g *Group) majority(test func(*member) bool) bool {
 	return count >= g.members.Quorum()
 }
 
-// slowestRoundTrip is taken over all members in contact, since the nearest may
+// SlowestRoundTrip is taken over all members in contact, since the nearest may
 // be the ones that refuse.
-func (g *Group) slowestRoundTrip() (slowest time.Duration) {
+func (g *Group) SlowestRoundTrip() (slowest time.Duration) {
 	for _, m := range g.others {
 		if m.TwoWay() {
 			slowest = max(slowest, m.roundTrip)

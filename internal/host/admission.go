@@ -1,9 +1,15 @@
 package host
 
-import "time"
+import (
+	"cmp"
+	"time"
 
-// What a leader takes on is judged by how long its state machine keeps work
-// waiting. Slow links and elections do not add to that, so they shed nothing.
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// What a leader takes on is judged by how long its state machine and its links
+// keep work waiting. Slow links and elections do not add to that, so they shed
+// nothing.
 const (
 	// maxExecuteDelay is the wait beyond which every new request is shed.
 	maxExecuteDelay = 250 * time.Millisecond
@@ -12,6 +18,11 @@ const (
 	// it as much to refuse as to serve.
 	crowdedExecuteDelay = 75 * time.Millisecond
 	crowd               = 1024
+
+	// Writes are shed when this many bytes of them have waited this long beyond a
+	// round trip, and commits have been that late for as long.
+	commitQueueBytes = 512 << 10
+	maxCommitQueue   = 100 * time.Millisecond
 
 	maxUncommittedBytes = 32 << 20
 	maxWaitingReads     = 1 << 16
@@ -44,6 +55,35 @@ func (g *group) overloaded(r route) bool {
 		return awake-oldest.at > crowdedExecuteDelay
 	}
 	return awake-oldest.at > maxExecuteDelay
+}
+
+// congested reports whether a request needs more of the network than is left:
+// a read for its reply, a write for its copies.
+func (g *group) congested(r route, write bool) bool {
+	if !write {
+		return g.host.congested(cmp.Or(r.via[0], r.origin))
+	}
+	// Commits must have gone on being late. After a blip they all come at once,
+	// and during one they do not come at all.
+	d := &g.desk
+	return d.lateFor >= maxCommitQueue && d.uncommittedBytes > commitQueueBytes && g.late(d.uncommitted[0])
+}
+
+func (h *Host) congested(to cluster.NodeID) bool { return h.mesh.Congested(h.node.Now(), to) }
+
+func (g *group) late(entry proposed) bool {
+	return g.host.node.Awake()-entry.at > maxCommitQueue+g.Guard.SlowestRoundTrip()
+}
+
+// noteCommit measures for how long commits have been late without a break.
+func (g *group) noteCommit(entry proposed) {
+	d, awake := &g.desk, g.host.node.Awake()
+	if !g.late(entry) {
+		d.lateSince = 0
+	} else if d.lateSince == 0 {
+		d.lateSince = awake
+	}
+	d.lateFor = awake - cmp.Or(d.lateSince, awake)
 }
 
 func (g *group) shed(r route) {

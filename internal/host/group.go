@@ -164,6 +164,8 @@ func (e *env) Send(to cluster.NodeID, m replica.Message) {
 	e.host.send(to, class, m.Append(b))
 }
 
+func (e *env) Backlog(to cluster.NodeID) int { return e.host.mesh.Backlog(to) }
+
 func (e *env) Save(w replica.Write) uint64 {
 	d := &e.host.disk
 	d.writes = append(d.writes, w)

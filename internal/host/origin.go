@@ -229,6 +229,9 @@ func (h *Host) sendCopy(r *request, hop cluster.NodeID, patience time.Duration) 
 	switch {
 	case hop == h.config.Self:
 		h.groups[r.group].serve(route, &r.Request, r.encoded)
+	case h.congested(hop):
+		h.counters.Shed++
+		h.settle(route, busy, nil)
 	case h.forward(hop, r.group, route, r.encoded):
 		h.counters.Forwarded++
 	default:

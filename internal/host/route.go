@@ -81,5 +81,9 @@ func (h *Host) reply(r route, v verdict, reply []byte) {
 		to, r.via = r.via[0], [2]cluster.NodeID{r.via[1]}
 	}
 	b := r.append(wire.Append(make([]byte, 0, headerBytes+len(reply)), kindReply))
-	h.send(to, link.Data, append(wire.Append(b, uint64(v)), reply...))
+	class := link.Data
+	if v == busy {
+		class = link.Control // it must not join the queue that it is there to shorten
+	}
+	h.send(to, class, append(wire.Append(b, uint64(v)), reply...))
 }

@@ -19,8 +19,9 @@ type desk struct {
 	term uint64
 	next draft
 
-	uncommitted      []proposed
-	uncommittedBytes int
+	uncommitted        []proposed
+	uncommittedBytes   int
+	lateSince, lateFor time.Duration // see noteCommit
 	// writing maps the hash of a key to the last uncommitted entry that may
 	// change it. writingAll is the last that may change any key.
 	writing    map[uint32]uint64
@@ -41,6 +42,7 @@ type draft struct {
 }
 
 type proposed struct {
+	at    time.Duration
 	index uint64
 	bytes int
 	keys  []uint32
@@ -55,7 +57,7 @@ type waitingRead struct {
 // serve takes a request at the leader.
 func (g *group) serve(r route, req *kv.Request, encoded []byte) {
 	g.touch().checkTerm()
-	if g.overloaded(r) {
+	if g.overloaded(r) || g.congested(r, req.Write) {
 		g.shed(r)
 		return
 	}
@@ -126,7 +128,7 @@ func (g *group) propose() {
 	}
 	index := g.Propose(data)
 
-	d.uncommitted = append(d.uncommitted, proposed{index: index, bytes: len(data), keys: next.keys})
+	d.uncommitted = append(d.uncommitted, proposed{at: g.host.node.Awake(), index: index, bytes: len(data), keys: next.keys})
 	d.uncommittedBytes += len(data)
 	if d.writing == nil {
 		d.writing = map[uint32]uint64{}
@@ -185,7 +187,7 @@ func (g *group) flushReads() {
 		return
 	}
 	d.released = g.Released()
-	d.forgetCommitted()
+	g.forgetCommitted()
 	blocked := d.blocked
 	d.blocked = blocked[:0]
 	for _, w := range blocked {
@@ -194,9 +196,11 @@ func (g *group) flushReads() {
 	clear(blocked[len(d.blocked):])
 }
 
-func (d *desk) forgetCommitted() {
+func (g *group) forgetCommitted() {
+	d := &g.desk
 	for len(d.uncommitted) > 0 && d.uncommitted[0].index <= d.released {
 		entry := d.uncommitted[0]
+		g.noteCommit(entry)
 		for _, key := range entry.keys {
 			if d.writing[key] == entry.index {
 				delete(d.writing, key)

@@ -95,21 +95,26 @@ func (p *peer) allowanceAt(now time.Duration) time.Duration {
 // anything waits in them. Small messages may pass a full window on the
 // allowance, and Control always may.
 func (p *peer) openLanes(now time.Duration, probe bool) []int {
-	o, lanes := &p.outbox, controlLanes
+	o := &p.outbox
 	doubted := p.silence(now) > benefitOfDoubt
 	switch {
 	case !o.queued():
 		return nil
 	case probe, o.inFlight < minWindow, !doubted && o.inFlight < p.window.limit():
 		return o.nextLanes()
-	case !doubted && p.allowance.level > 0:
-		lanes = smallLanes
 	}
 	p.window.round.pressed = true
-	if !o.waiting(lanes) {
-		return nil
+	switch allowed := !doubted && p.allowance.level > 0; {
+	case allowed && o.lanes[laneSmall].bytes > allowanceBurst:
+		// Large ones get their turn, or so many small ones would hold the window
+		// full and shut them out for ever.
+		return o.nextLanes()
+	case allowed && o.waiting(smallLanes):
+		return smallLanes
+	case o.waiting(controlLanes):
+		return controlLanes
 	}
-	return lanes
+	return nil
 }
 
 // nextRung is the size of the next packet. A resend does not wait for proof that

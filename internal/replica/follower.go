@@ -20,7 +20,8 @@ type stream struct {
 
 	early      []*raftpb.Message // sorted by index
 	earlyBytes int
-	giveUpAt   time.Duration
+	latest     *raftpb.Message // of those to arrive
+	reportAt   time.Duration
 }
 
 func appendSize(m *raftpb.Message) (size int) {
@@ -46,6 +47,7 @@ func (r *Replica) receiveAppend(m *raftpb.Message) {
 			r.awaitGap()
 		}
 		s.early, s.earlyBytes = slices.Insert(s.early, at, m), s.earlyBytes+appendSize(m)
+		s.latest = m
 		return
 	}
 	before := r.log.last()
@@ -84,22 +86,27 @@ func (s *stream) pop() *raftpb.Message {
 }
 
 func (r *Replica) awaitGap() {
-	r.stream.giveUpAt = r.node.Awake() + 3*r.node.Timing.Beat
+	r.stream.reportAt = r.node.Awake() + 3*r.node.Timing.Beat
 	if leader := r.node.Peer(r.stream.leader); leader != nil {
-		r.stream.giveUpAt += 2 * leader.RoundTrip()
+		r.stream.reportAt += 2 * leader.RoundTrip()
 	}
 }
 
-// expireEarlyAppends lets Raft reject the first append after a gap that the link
-// has evidently given up on.
-func (r *Replica) expireEarlyAppends() {
+// reportGap lets Raft reject an append beyond a gap that has lasted too long.
+// The early appends are kept, since the leader may know the gap to be only late.
+func (r *Replica) reportGap() {
 	s := &r.stream
-	if len(s.early) == 0 || r.node.Awake() < s.giveUpAt || r.installing {
+	if len(s.early) == 0 || r.node.Awake() < s.reportAt || r.installing {
 		return
 	}
-	first := s.pop()
-	s.early, s.earlyBytes = nil, 0
-	if first.GetTerm() == r.ballot.Term {
-		r.takeAppend(first)
+	if s.term != r.ballot.Term {
+		s.early, s.earlyBytes = nil, 0
+		return
 	}
+	r.awaitGap()
+	// A leader that is probing heeds only the answer to its latest append.
+	if s.latest.GetIndex() <= r.log.last().Index {
+		s.latest = s.early[0]
+	}
+	r.takeAppend(s.latest)
 }

@@ -15,6 +15,9 @@ import (
 // progressBytes is the least that a follower that lags must take to show progress.
 const progressBytes = 64 << 10
 
+// busyLinkBytes is a backlog beyond that of an ordinary load.
+const busyLinkBytes = 64 << 10
+
 // follower is what a leader tracks about a member, beyond Raft's own progress.
 type follower struct {
 	id cluster.NodeID
@@ -173,6 +176,7 @@ func (r *Replica) receiveRejection(f *follower, m *raftpb.Message) {
 		f.doubt()
 	}
 	switch lost := m.GetIndex() <= f.doubted && f.acked < f.doubted; {
+	case !lost && r.underWay(f):
 	case !lost:
 		r.step(m)
 	case r.released.Index >= f.match:
@@ -180,6 +184,13 @@ func (r *Replica) receiveRejection(f *follower, m *raftpb.Message) {
 		// reaches as far makes the belief true again.
 		r.ship(f)
 	}
+}
+
+// underWay reports that what a follower lacks is probably still queued on a busy
+// link. Sending it again would only make that link busier.
+func (r *Replica) underWay(f *follower) bool {
+	inStep := f.acked > 0 && r.node.Awake()-f.progressAt < r.node.Timing.Cap
+	return inStep && r.env.Backlog(f.id) > busyLinkBytes
 }
 
 // credit passes a follower's acknowledgement to Raft. One that does not count
@@ -249,7 +260,7 @@ func (r *Replica) tickFollowers() {
 		case f.shipping:
 		case holdsAll && f.commitAcked >= r.commit && !f.cutOff:
 			r.postponeNudge(f)
-		case f.cutOff || r.node.Awake() >= f.nudgeAt:
+		case f.cutOff || r.node.Awake() >= f.nudgeAt && !r.underWay(f):
 			r.nudge(f)
 		case f.pokeWanted || f.commitSent < r.commit:
 			r.poke(f)

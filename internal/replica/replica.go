@@ -25,6 +25,8 @@ const (
 type Env interface {
 	// Send sends a message to this group's replica on another node.
 	Send(to cluster.NodeID, m Message)
+	// Backlog is how many bytes sent to a node are still on their way.
+	Backlog(to cluster.NodeID) int
 	// Save starts a write, and returns a ticket that Durable will reach.
 	Save(w Write) (ticket uint64)
 	// Apply queues committed entries for the state machine. Applied reports back.
@@ -186,7 +188,7 @@ func (r *Replica) Tick() {
 	r.commitNewest()
 	r.Guard.Tick()
 	r.resendVoteRequests()
-	r.expireEarlyAppends()
+	r.reportGap()
 	r.tickFollowers()
 }
 

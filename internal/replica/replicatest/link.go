@@ -42,6 +42,7 @@ const (
 type link struct {
 	fates   map[string]fate // by kind
 	delay   time.Duration
+	backlog int // bytes that it claims to have queued
 	flying  []packet
 	holding []packet
 	sent    map[string]int // by kind

@@ -152,6 +152,9 @@ func (p *process) Send(to cluster.NodeID, m replica.Message) {
 	})
 }
 
+// Backlog implements replica.Env.
+func (p *process) Backlog(to cluster.NodeID) int { return p.node.links[to-1].backlog }
+
 // Save implements replica.Env.
 func (p *process) Save(w replica.Write) uint64 {
 	p.unsynced, p.ticket = append(p.unsynced, w), p.ticket+1
