@@ -64,8 +64,8 @@ Runs of 15 to 18 s; the share is of that run's capacity.
 The last ships ([backlog.go](../internal/gateway/backlog.go), [admission.go](../internal/host/admission.go)),
 with a batch that is sized to take 40 ms, since a reader's cost varies many times over. We did not build a limit
 on requests in flight that adapts to latency: it would take slow links and elections for overload, and it
-could not see a request that has not been read. A probe costs about 190 µs, so it runs at most once for
-every 64 reads and 40 ms.
+could not see a request that has not been read. A probe costs about 190 µs, so it runs at most every
+40 ms, and only on a node with over 128 connections.
 
 Two mistakes on the way:
 
@@ -87,4 +87,6 @@ run queue, but a scheduler trace showed it short. Stack samples found the loop r
 another leader. The link allows 16 MiB in flight and takes a delay over 100 ms for the path's own, so
 heartbeats sat in the socket for a second, and the origin's resends asked for more. Now a large read waits
 while its origin has 3 MiB unacknowledged, and a resend takes the place of the copy that waits. The test is
-unchanged and passes. Large *writes* to a follower that is short of processor time are not paced in this way.
+unchanged. Its two-processor half later lost a leader once more under the race detector, just after probes
+had been made rarer, to one for every 64 reads. We undid that and it passed three times in three, but on a
+quieter machine, so the cause is not proven. Large *writes* to a follower that is short of processor time are not paced in this way.

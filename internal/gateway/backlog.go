@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	// A probe costs as much as several requests, so it takes both this much time
-	// and this many readers to earn one.
-	probeEvery, readersPerProbe = 40 * time.Millisecond, 64
-	probeLate                   = 20 * time.Millisecond
+	probeEvery = 40 * time.Millisecond
+	probeLate  = 20 * time.Millisecond
 
 	// A batch of readers is sized so that it, and whatever else can run, takes
 	// about this long: a tenth of the usual silence that costs a leader its place.
@@ -35,9 +33,9 @@ const (
 // late, readers form a line, asleep, and are let through a batch at a time;
 // and when the line is empty we ask the kernel ourselves who else is ready.
 type backlog struct {
-	readers   atomic.Uint64
-	nextProbe atomic.Int64
-	probe     atomic.Pointer[probe] // nil while none is under way
+	connections atomic.Int64 // too few to fill a batch need no probe
+	nextProbe   atomic.Int64
+	probe       atomic.Pointer[probe] // nil while none is under way
 }
 
 type probe struct {
@@ -48,13 +46,13 @@ type probe struct {
 }
 
 // waitInLine is called by a reader that has been woken, and after each accept. It
-// usually costs a look at the clock and two atomic operations.
+// usually costs a look at the clock and a few atomic loads.
 func (g *Gateway) waitInLine() {
 	b, now := &g.backlog, g.now()
 	switch p := b.probe.Load(); {
 	case p != nil && now >= p.due:
 		<-p.line
-	case p == nil && b.readers.Add(1)%readersPerProbe == 0 && int64(now) >= b.nextProbe.Load():
+	case p == nil && b.connections.Load() > fewestReaders && int64(now) >= b.nextProbe.Load():
 		if p = (&probe{now + probeLate, make(chan struct{})}); b.probe.CompareAndSwap(nil, p) {
 			b.nextProbe.Store(int64(now + probeEvery))
 			go g.runProbe(p)

@@ -14,6 +14,7 @@ func TestACrowdOfReadersLeavesRoomForOthers(t *testing.T) {
 	const crowd, costOfEach = 1000, 500 * time.Microsecond
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	s := serve(t, newBackend(), Options{})
+	s.backlog.connections.Store(crowd)
 	var served atomic.Int64
 	var readers sync.WaitGroup
 	defer readers.Wait()

@@ -140,7 +140,9 @@ func (g *Gateway) admit(socket net.Conn) {
 	c := newConnection(g, socket, g.counts.accepted.Add(1))
 	g.connections[c] = struct{}{}
 	g.served.Go(func() {
+		g.backlog.connections.Add(1)
 		c.serve()
+		g.backlog.connections.Add(-1)
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		delete(g.connections, c)
