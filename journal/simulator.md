@@ -22,7 +22,7 @@ that follows. So the case numbers in [bugs.md](bugs.md) are history, not regress
 | `TestLeaderKeepsItsMajority` | 4,000 | The delay within a leader's majority jumps about while anything happens to the other nodes and links. |
 | `TestSchedules` | 10,000 | Faults of every kind, then faults that spare a majority, then none. Three or five voters, one or three groups, nodes outside the group, changes of members, quorum reads with frozen clocks. |
 
-The whole passed in 112 minutes of processor time, which was 8 min 49 s on 14 cores of a busy machine. In
+The whole once passed (but see [open failures](#open-failures)) in 112 minutes of processor time, which was 8 min 49 s on 14 cores of a busy machine. In
 13 of the gray graphs, and in none of the schedules, a write needed the excuse described below. The fixed
 sample takes 10 s on two cores.
 
@@ -94,6 +94,16 @@ then are dated in the past (by 1.8 s in one run, with a clock 3 s behind), so th
 
 **Majority, around a change of members.** A new leader may commit under the list before the last, as in
 any Raft. The check of disks allows that, for entries synced before such a leader applied the change.
+
+## Open failures
+
+Two of the 10,000 schedules fail promise 5 at commit `80c9c4c`, with or without the rule on lossy paths that
+came just before it. No check excuses them, and their causes are not yet known.
+
+| Case | What happened |
+| --- | --- |
+| 4284 | Three voters, and 4 KiB of kept log. The delay to the only follower in the majority jumped from 19 ms to as much as 238 ms. It took no entries for 1.3 s and needed a snapshot, and the leader handed over. |
+| 4713 | Six voters, of which four were the majority. One of those synced nothing for 3.1 s, so a write ended in `UNKNOWN` under a steady leader. |
 
 ## Not modelled
 
