@@ -1,0 +1,56 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, the choice, and the wrong
+guesses. Figures are as measured at the time, often on a busy machine. The present ones are in
+[../docs/results.md](../docs/results.md).
+
+| Start here | |
+| --- | --- |
+| [main-job](main-job.md) | The job, the target and the measure |
+| [literature](literature.md) | What was known of asymmetric and partial links |
+| [baseline](baseline.md) | The first working version, and its figures |
+
+| Consensus | |
+| --- | --- |
+| [raft-core](raft-core.md) | etcd's Raft behind a guard, with heartbeats shared among groups |
+| [early-commit](early-commit.md) | Two zone crossings for a write, against four |
+| [promise-length](promise-length.md) | Failover time against needless elections |
+| [stranded-terms](stranded-terms.md) | Rewinding a term, against re-electing the leader |
+| [lease-reads](lease-reads.md) | Leases against quorum reads |
+| [local-reads](local-reads.md) | Reads at the leader, against at the local replica |
+| [restart-trust](restart-trust.md) | Whether to believe a restarted node's disk |
+
+| Links | |
+| --- | --- |
+| [transport](transport.md) | Our own messages over UDP |
+| [relay](relay.md) | A relay against none |
+| [extra-copies](extra-copies.md) | Copies against plain resends, and the storm that they caused |
+| [packet-size](packet-size.md) | Links that drop large packets |
+| [saturated-links](saturated-links.md) | When the load does not fit |
+
+| Data, clients and operators | |
+| --- | --- |
+| [log](log.md) | Our own log against the log in Pebble; the seal |
+| [snapshots](snapshots.md) | Rebuilding a replica while it changes |
+| [request-ids](request-ids.md) | At-most-once, expiry and `WATCH` |
+| [client-protocol](client-protocol.md) | The Redis protocol, and the gateway |
+| [operations](operations.md) | Showing what the store hides, and moving replicas |
+
+| Speed | |
+| --- | --- |
+| [speed](speed.md) | The bottleneck, step by step; how much to batch |
+| [overload](overload.md) | Election storms, timeout collisions and retries |
+| [real-machines](real-machines.md) | Power cuts, 17 GB and three zones |
+
+| Checking | |
+| --- | --- |
+| [bugs](bugs.md) | Each bug, and how it was found |
+| [simulator](simulator.md) | The shipped core on a seeded network, disk and clock |
+| [mutation-check](mutation-check.md) | Whether a test fails when a safety rule goes |
+| [lab](lab.md) | Measuring a cluster from its own machine |
+| [promise-check](promise-check.md) | The independent check from outside |
+| [test-changes](test-changes.md) | Every change to a fault test, and who checked it |
+| [code-review](code-review.md) | A fresh reading of the code |
+
+[research/](research) holds the experiments made before the design. [spikes/](spikes) holds their code,
+and the designs that lost, each as its own module or patch.
