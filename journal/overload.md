@@ -13,7 +13,7 @@ within a run and distrust small differences between runs. Each figure is from on
 | `election-storm`, 5 minutes, two runs | no leader or term changed; no request failed; worst write p99 39 and 32 ms | 86 leader changes in 30 s, up to 4 in a group |
 | `collision-delay` | no change; write p99 249 ms; no request failed | no leader for 14.8 s; the term grew by 64; half the requests failed |
 | `collision-overload` | no change; 550 MB | 14 changes; the term grew by 79; goodput fell to nothing and stayed there; 1,263 MB |
-| `overload`, four runs | no change; 95, 96, 121 and 98% of capacity in the surge; under 500 MB; 260,000 to 390,000 `TRYAGAIN` | 1 change; 43%, and falling to nothing after the surge had ended; 878 MB |
+| `overload`, five runs | no change; 95, 96, 121, 98 and 90% of capacity in the surge; at most 522 MB; 260,000 to 410,000 `TRYAGAIN` | 1 change; 43%, and falling to nothing after the surge had ended; 878 MB |
 | `retry-amplification --rate 25000` | 8 elections for the 8 groups that lost their leader; no request failed; every mark met | not run |
 | `retry-at-once --rate 25000` | the same | not run |
 | `retry-amplification --rate 50000` | 8 elections; no request failed; **missed** the goodput mark | 86 changes; 30,000 `TRYAGAIN`, 1,176 `UNKNOWN` |
@@ -29,7 +29,7 @@ What these do not show:
 - The retry controls show needless elections and errors, but no collapse. Plain timers fire on so busy a
   machine with or without a kill.
 - "Capacity" is what 2,048 requests in flight achieve. Against the best single second of the same run,
-  the surge's mean was 77 to 87%.
+  the surge's mean was 76 to 87%.
 - Most of the excess waits inside the clients, for a free connection. Of the attempts that reached for a
   node and failed, 46 to 87% got `TRYAGAIN`; the rest timed out, connecting or waiting.
 - With writes alone, `collision-overload` keeps its leader but only 56% of its capacity. Followers apply

@@ -1,7 +1,7 @@
 # Every request is read as soon as Go gets to it, and queued whatever the wait.
 - file: internal/host/serve.go
-  old: "if g.overloaded("
-  new: "if false && g.overloaded("
+  old: "g.shed(r)\n\t\treturn"
+  new: ""
 - file: internal/host/origin.go
   old: "if len(o.byTicket) >= maxHeld || o.bytes+len(req.Body) > maxHeldBytes {"
   new: "if false {"
