@@ -189,8 +189,9 @@ func (r *Replica) receiveRejection(f *follower, m *raftpb.Message) {
 // underWay reports that what a follower lacks is probably still queued on a busy
 // link. Sending it again would only make that link busier.
 func (r *Replica) underWay(f *follower) bool {
-	inStep := f.acked > 0 && r.node.Awake()-f.progressAt < r.node.Timing.Cap
-	return inStep && r.env.Backlog(f.id) > busyLinkBytes
+	// A link can stay busy with other things, so a follower is not left for ever.
+	patience := r.node.Timing.Cap + 8*r.node.Peer(f.id).RoundTrip()
+	return f.acked > 0 && r.node.Awake()-f.progressAt < patience && r.env.Backlog(f.id) > busyLinkBytes
 }
 
 // credit passes a follower's acknowledgement to Raft. One that does not count
@@ -318,4 +319,23 @@ func (r *Replica) pinned() uint64 {
 		}
 	}
 	return pinned
+}
+
+// The log may grow to moverShare times its usual size for followers that lag but
+// are moving. A snapshot would stop them for longer than it saves.
+const (
+	moverShare    = 3
+	minMoverBytes = 1 << 20
+)
+
+// heldByMovers is the last index that every follower holds, of those that are in
+// contact and have lately taken entries.
+func (r *Replica) heldByMovers() uint64 {
+	held := uint64(math.MaxUint64)
+	for _, f := range r.followers {
+		if f.acked > 0 && r.node.Peer(f.id).TwoWay() && r.node.Awake()-f.progressAt < 2*r.node.Timing.Cap {
+			held = min(held, f.acked)
+		}
+	}
+	return held
 }

@@ -212,7 +212,9 @@ func (r *Replica) Applied(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		r.applied, r.backlog = max(r.applied, e.GetIndex()), r.backlog-sizeOf(e)
 	}
-	r.log.trim(min(r.applied, r.pinned()), r.TailBytes)
+	pinned := min(r.applied, r.pinned())
+	r.log.trim(min(pinned, r.heldByMovers()), r.TailBytes)
+	r.log.trim(pinned, max(moverShare*r.TailBytes, minMoverBytes))
 	r.log.trim(r.applied, max(r.TailBytes, maxCatchUpBytes))
 }
 
