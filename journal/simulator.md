@@ -95,15 +95,16 @@ then are dated in the past (by 1.8 s in one run, with a clock 3 s behind), so th
 **Majority, around a change of members.** A new leader may commit under the list before the last, as in
 any Raft. The check of disks allows that, for entries synced before such a leader applied the change.
 
-## Open failures
+## Two late failures
 
-Two of the 10,000 schedules fail promise 5 at commit `80c9c4c`, with or without the rule on lossy paths that
-came just before it. No check excuses them, and their causes are not yet known.
+At 80c9c4c, 2 of the 10,000 schedules broke promise 5, with no wrong answer. Both passed a few commits
+later, but that could have been a shift in timing, so we found the causes on the old commit, and saw each
+case pass there with its fix alone.
 
-| Case | What happened |
-| --- | --- |
-| 4284 | Three voters, and 4 KiB of kept log. The delay to the only follower in the majority jumped from 19 ms to as much as 238 ms. It took no entries for 1.3 s and needed a snapshot, and the leader handed over. |
-| 4713 | Six voters, of which four were the majority. One of those synced nothing for 3.1 s, so a write ended in `UNKNOWN` under a steady leader. |
+| Case | What happened | Cause | Fix |
+| --- | --- | --- | --- |
+| 4284 | After a jump in delay, the only follower in the majority took no entries for 1.3 s, and the leader handed over. | The leader trimmed entries that were still on their way to it, so it needed a snapshot. | The log is kept for a follower that lags but moves (`append_slow_follower`). |
+| 4713 | A follower on a 290 ms link synced nothing for 3.1 s, and a write ended in `UNKNOWN`. | It rejected appends that were only queued, and each rejection queued them again: 29 MB in ten seconds. | Nothing is sent again while the link is busy ([saturated-links.md](saturated-links.md), `append_busy_link`). |
 
 ## Not modelled
 
