@@ -82,6 +82,10 @@ also pass a check five times as strict as the one that they failed: the measured
 from the recorded times, and a bound of 2 ms. Later runs measured the offsets as each load began, and
 used 3 ms to cover the drift.
 
+## The run that did not happen
+
+The request for 600 servers and 12 load machines failed after 15 minutes, for want of machines.
+
 ## Smaller things
 
 - The first "usual" write p99 of the large replica, 55 ms, was taken just after a cold restart at the
