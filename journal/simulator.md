@@ -22,7 +22,7 @@ that follows. So the case numbers in [bugs.md](bugs.md) are history, not regress
 | `TestLeaderKeepsItsMajority` | 4,000 | The delay within a leader's majority jumps about while anything happens to the other nodes and links. |
 | `TestSchedules` | 10,000 | Faults of every kind, then faults that spare a majority, then none. Three or five voters, one or three groups, nodes outside the group, changes of members, quorum reads with frozen clocks. |
 
-The whole once passed (but see [open failures](#open-failures)) in 112 minutes of processor time, which was 8 min 49 s on 14 cores of a busy machine. In
+The whole passed in 112 minutes of processor time, which was 8 min 49 s on 14 cores of a busy machine. In
 13 of the gray graphs, and in none of the schedules, a write needed the excuse described below. The fixed
 sample takes 10 s on two cores.
 
