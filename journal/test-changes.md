@@ -147,3 +147,42 @@ wait now is `Wake`, which its replacement tests, and the packets and comparisons
 limit of a minute had become a wait of an hour, and the new test asserted nothing, so both could fail only by hanging.
 The minute is back: with `Wake` made to do nothing, the test fails with "nothing ended the wait". `Close` had been left
 with no test, and has one again.
+
+## storage: the tests of a snapshot that carries later writes
+
+**`TestRebuildOvertakesWritesThatTheLogCannotHold`: accepted.** Its first form, never committed, passed on the old
+code, so it proved nothing. It now wants the new replica within a second of the leader while the writes go on, and then
+has that replica answer for every key. With the sender made to forward no later writes, it fails: seven snapshots
+begun, and 7,228 entries behind after a minute. Unbroken, it passes with one. It shrinks two constants, so it says nothing
+of a rebuild at full size.
+
+**The edits to `courier_test.go` in `ecc8b54`: accepted, and tightened.** The check on arrival no longer wants the
+exact index, but `expectArrival` now does, and the sender's staged files are checked as well as the receiver's. No
+limit, loss rate or seed changed.
+
+| Break | `TestCourier` |
+| --- | --- |
+| No later writes are forwarded | fails: the snapshot arrives too old |
+| The spool's file is left behind | fails: "staged files [1.spool]" |
+| The sender chases writes that the log already reaches | passed; fails the new case "leaves to the log the writes that it reaches" |
+
+## lab: `--clock-error` raised after a verdict of wrong
+
+**Raising 10 ms to 19 ms is not as strict, and would not do alone. The check with offsets subtracted is accepted.**
+The first check was wrong: it assumed clocks within 20 ms of each other, and two were 36 ms apart
+([real-machines.md](real-machines.md#a-wrong-verdict-from-a-wrong-bound)). That figure comes from a UDP echo, and was not
+fitted to the verdict. But the bound widens every operation at both ends, so 19 ms hides staleness of up to 38 ms.
+Subtracting the offsets and allowing 2 or 3 ms hides at most 6 ms, where the first check hid 20, and it judged the same
+histories with no new load.
+
+We read the checker, the subtraction, the saved offsets (each ±1 ms) and the eleven saved verdicts, all `ok`. We did not
+judge the histories again. `TestMachinesWithSkewedClocks` shows that a stale read beyond the bound is still caught. The
+subtraction was a script outside the repository; `lab check` has no flag for it.
+
+## ci: the race detector runs the default sample
+
+**Not as strict.** `fd2f2fb` took every test that needs `HOLDFAST_FULL` out of the race stage. They all still run in
+full, with no skip allowed, but without the detector. So CI no longer looks for races in the long tests of membership,
+rebuilding and hostile clients. One of them, `TestHostileClients`, had failed only under the detector, by its slowness
+and not by a race. That was cured in the product ([client-protocol.md](client-protocol.md)), but the stage would no longer
+have noticed the cure being undone.

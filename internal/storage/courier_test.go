@@ -150,6 +150,14 @@ func TestCourier(t *testing.T) {
 		expectData(t, x.target.Group(1), x.data)
 		x.expectQuiet(1)
 	})
+	withTransfer(t, "leaves to the log the writes that it reaches", func(t *testing.T, x *transfer) {
+		x.ship()
+		g := x.source.Group(1)
+		g.Set([]byte("later"), []byte("v"))
+		check(t, g.Commit(at(filledAt.Term, filledAt.Index+1), founders))
+		x.committed.Store(filledAt.Index + 1)
+		x.expectArrival()
+	})
 	withTransfer(t, "gets through loss", func(t *testing.T, x *transfer) {
 		x.loss = 0.3
 		x.ship()
