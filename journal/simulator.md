@@ -106,6 +106,12 @@ case pass there with its fix alone.
 | 4284 | After a jump in delay, the only follower in the majority took no entries for 1.3 s, and the leader handed over. | The leader trimmed entries that were still on their way to it, so it needed a snapshot. | The log is kept for a follower that lags but moves (`append_slow_follower`). |
 | 4713 | A follower on a 290 ms link synced nothing for 3.1 s, and a write ended in `UNKNOWN`. | It rejected appends that were only queued, and each rejection queued them again: 29 MB in ten seconds. | Nothing is sent again while the link is busy ([saturated-links.md](saturated-links.md), `append_busy_link`). |
 
+Those fixes moved every run's timing, and two other cases failed (gray graph 4188, schedule 5256). In both
+a leader with a good majority at 290 ms handed over for poor paths, because its followers took no entries
+for 800 ms. That is less than the two round trips that it takes to find out what a follower lacks. The
+limit now allows for them, and all cases pass. Each change of timing is in effect a fresh sample, and four
+failures in some 30,000 runs say that more of this rarity are likely to remain.
+
 ## Not modelled
 
 Bandwidth, processor time, and the bytes on a disk. A snapshot is one 4 KiB parcel on the real link. At

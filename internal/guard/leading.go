@@ -120,7 +120,9 @@ func (g *Group) checkPaths() {
 // keepsPace reports whether both beats and entries reach m within the timeout, and
 // its requests get back.
 func (g *Group) keepsPace(m *member) bool {
-	return m.Sound() && !m.choked() && (g.raft.Stuck(m.ID) < g.node.Timing.Slow || !g.diskSound(m))
+	// After a change of path or of leader, it takes round trips to find out what m lacks.
+	taking := g.raft.Stuck(m.ID) < g.node.Timing.Slow+2*m.roundTrip
+	return m.Sound() && !m.choked() && (taking || !g.diskSound(m))
 }
 
 // fail resigns, and sits out for long enough that someone else is elected. The
