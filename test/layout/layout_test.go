@@ -18,7 +18,7 @@ const module = "github.com/tarrow/holdfast/"
 // layers runs from the top down. A package belongs to its nearest listed
 // ancestor, and may import its own layer and those below it.
 var layers = []string{
-	"test", "examples", "cmd/holdfast",
+	"test", "examples", "bench", "cmd/holdfast",
 	"internal/lab",
 	"internal/replica/replicatest", "internal/sim",
 	"internal/server", "internal/admin", "internal/gateway", "internal/node", "internal/storage",
