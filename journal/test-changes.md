@@ -181,8 +181,23 @@ subtraction was a script outside the repository; `lab check` has no flag for it.
 
 ## ci: the race detector runs the default sample
 
-**Not as strict.** `fd2f2fb` took every test that needs `HOLDFAST_FULL` out of the race stage. They all still run in
-full, with no skip allowed, but without the detector. So CI no longer looks for races in the long tests of membership,
-rebuilding and hostile clients. One of them, `TestHostileClients`, had failed only under the detector, by its slowness
-and not by a race. That was cured in the product ([client-protocol.md](client-protocol.md)), but the stage would no longer
-have noticed the cure being undone.
+**Not as strict, and not accepted: it hides a test that still fails.** `fd2f2fb` took every test that needs
+`HOLDFAST_FULL` out of the race stage. They still run in full without the detector, with no skip allowed. But CI no
+longer looks for races in the long tests of membership, rebuilding and hostile clients.
+
+`TestHostileClients` had failed under the detector, and the product was changed for it
+([client-protocol.md](client-protocol.md)). We ran it once each way at `d1654ac`, on a shared machine of 32 cores:
+
+| | On all processors | On two |
+| --- | --- | --- |
+| With `-race` | **fails**: one change of leader; 11 ordinary writes in 10 s | passes; 77 writes |
+| Without | passes; 299 writes | passes; 309 writes |
+
+No race was reported, and every answer was right. The attacked leader's round trips reached 1.6 s, and it handed over
+for poor paths. The [guarantees](../docs/guarantees.md) allow that of a node starved of the processor, and the detector
+makes it several times slower, so that one limit may be the wrong one to ask under it. That would be no reason to stop
+looking for races in this test or the others. This is open.
+
+```sh
+HOLDFAST_FULL=1 go test -race -run TestHostileClients ./test/clients
+```
