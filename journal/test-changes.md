@@ -196,7 +196,12 @@ longer looks for races in the long tests of membership, rebuilding and hostile c
 No race was reported, and every answer was right. The attacked leader's round trips reached 1.6 s, and it handed over
 for poor paths. The [guarantees](../docs/guarantees.md) allow that of a node starved of the processor, and the detector
 makes it several times slower, so that one limit may be the wrong one to ask under it. That would be no reason to stop
-looking for races in this test or the others. This is open.
+looking for races in this test or the others.
+
+*Afterwards, from the author of that change:* the fault was the product's. Heavy readers were limited to half of the
+machine's processors, but the server had since learned to use far fewer, so the limit never bit. It is now two. The
+unchanged test then passed 3 runs of 3 under the detector, with 66 to 79 ordinary writes, and CI runs it there again.
+The long membership, rebuild and promise tests still run only without the detector.
 
 ```sh
 HOLDFAST_FULL=1 go test -race -run TestHostileClients ./test/clients

@@ -91,6 +91,9 @@ func (c *historyCommand) Run(ctx context.Context) error {
 			fmt.Fprintf(os.Stderr, "%s does not answer (%s), so its events are missing\n", n.Name, reason)
 		}
 	}
+	if len(unreachable) == len(config.Nodes) {
+		return errors.New("no node answers; check the cluster file and the network")
+	}
 	if c.Group != nil {
 		events = slices.DeleteFunc(events, func(e api.Event) bool { return e.Group != *c.Group })
 	}

@@ -53,7 +53,16 @@ func (*vouchCommand) Help() string {
 		"rolled back or copied can lose acknowledged writes."
 }
 
-func (c *vouchCommand) Run() error { return node.Vouch(c.nodeOptions()) }
+func (c *vouchCommand) Run() error {
+	options := c.nodeOptions()
+	// Opening a doubted disk warns of the very doubt that this is about to lift.
+	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
+	if err := node.Vouch(options); err != nil {
+		return err
+	}
+	fmt.Printf("vouched for %s; start the node before this machine next reboots\n", c.Data)
+	return nil
+}
 
 type serveCommand struct {
 	directoryFlags

@@ -82,7 +82,7 @@ func New(b Backend, o Options) *Gateway {
 	ctx, stop := context.WithCancel(context.Background())
 	g := &Gateway{backend: b, options: o, born: time.Now(), connections: map[*connection]struct{}{}, stopPatrol: stop}
 	g.memory.limit = cmp.Or(o.BufferBytes, DefaultBufferBytes)
-	g.turns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+	g.turns = make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/2), maxTurns))
 	go g.patrol(ctx)
 	return g
 }

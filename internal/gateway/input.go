@@ -115,10 +115,13 @@ func (c *connection) resumeReading() error {
 	return c.socket.SetReadDeadline(time.Time{})
 }
 
+// maxTurns stays below the fewest processors that the server may leave itself.
+const maxTurns = 2
+
 // takeTurn admits a connection with much input to the processors. Go shares
 // them equally among running goroutines, so hundreds of busy readers would keep
 // the node's loop from its heartbeats for long enough to cause an election.
-// Here they wait in line instead, asleep, and half the processors stay free.
+// Here they wait in line instead, asleep, and the other processors stay free.
 func (c *connection) takeTurn() {
 	c.gateway.turns <- struct{}{}
 	c.hasTurn = true
