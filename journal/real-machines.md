@@ -84,7 +84,9 @@ used 3 ms to cover the drift.
 
 ## The run that did not happen
 
-The request for 600 servers and 12 load machines failed after 15 minutes, for want of machines.
+The request for 600 servers and 12 load machines failed after 15 minutes, for want of machines. So did
+one for 150 servers, ten minutes later. The plan was four sets of three load machines, each set with its own
+`--name` and seed and checked by itself, since one machine to a zone seemed too little for twice the rate.
 
 ## Smaller things
 
