@@ -120,6 +120,9 @@ func (t *trial) loadAndHarm(ctx context.Context) (errFaults error) {
 			errFaults = d.play(ctx, loading, t.Faults)
 			t.report.Events = d.events
 		})
+		if t.Reshuffle {
+			running.Go(func() { t.reshuffle(loading) })
+		}
 		t.report.Usage = watchUsage(loading, t.cluster.Nodes())
 	})
 	t.report.Packets = t.cluster.Packets()

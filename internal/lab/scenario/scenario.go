@@ -34,7 +34,9 @@ type Scenario struct {
 	Faults   []Timed
 	// Chaos adds faults of every kind, drawn at random from the workload's seed.
 	Chaos bool
-	Pass  Marks
+	// Reshuffle keeps draining nodes and adding them back.
+	Reshuffle bool
+	Pass      Marks
 	// Control names the files of controls/ whose edits must make the scenario fail.
 	Control []string
 }
