@@ -33,6 +33,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [log](log.md) | Our own log against the log in Pebble; the seal |
 | [snapshots](snapshots.md) | Rebuilding a replica while it changes |
 | [request-ids](request-ids.md) | At-most-once, expiry and `WATCH` |
+| [expiry](expiry.md) | Two bounds on the time, so that no key expires early |
 | [client-protocol](client-protocol.md) | The Redis protocol, and the gateway |
 | [operations](operations.md) | Showing what the store hides, and moving replicas |
 

@@ -87,11 +87,6 @@ afresh, and the test fails if more than one run in 300 needs the excuse. `TestGr
 **The longest log is outside the majority.** The ten seconds do not run while a restarted replica waits
 for it, if that log really is longer than all of the majority's. The design says so: safety comes first.
 
-**Expiry without a majority of right clocks.** With right clocks no key may expire over 50 ms early, on
-any links. While one is wrong, and for 4 s after, the allowance is 1 s. But a leader that hears only a bare majority, with one
-clock in it behind or its own just thawed, cannot tell who is wrong and must not run ahead. Keys set
-then are dated in the past (by 1.8 s in one run, with a clock 3 s behind), so they are allowed that clock's error too.
-
 **Majority, around a change of members.** A new leader may commit under the list before the last, as in
 any Raft. The check of disks allows that, for entries synced before such a leader applied the change.
 

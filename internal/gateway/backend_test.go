@@ -69,7 +69,7 @@ func (b *backend) run(call *node.Call) {
 	if call.Request.Write && !call.Request.Once {
 		call.Request.ID = kv.InternalID(now, 1, b.calls)
 	}
-	machine.Advance(now)
+	machine.Advance(now, 0)
 	result, _ := machine.Apply(&call.Request) // a MemoryStore has no errors
 	b.mu.Unlock()
 	call.Done(result.Reply)

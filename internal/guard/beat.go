@@ -21,7 +21,7 @@ type Beat struct {
 	Epoch           uint64
 	Granted, Length time.Duration
 
-	// Wall is the sender's wall clock, in Unix milliseconds.
+	// Wall is the sender's wall clock, in Unix microseconds.
 	Wall int64
 	// Synced is how far the sender's log has been synced. Witnessed is how far
 	// the sender saw the receiver's get before the receiver last restarted.

@@ -1,51 +1,128 @@
 package guard
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 )
 
-// groupClock is the time by which a group expires keys and request IDs. It is
-// the latest time that a majority of the voters' wall clocks have reached, so a
-// minority that is ahead cannot hasten it. It then runs on by the monotonic
-// clock, so a minority that is behind cannot hold it back either.
-type groupClock struct {
-	offset    time.Duration // Unix time less real time
-	updatedAt time.Duration
-}
+// A group does not know the time, only two bounds on it. A majority of the voters'
+// wall clocks have reached the earliest, and a majority have not passed the latest.
+// Each majority holds a right clock, so a wrong minority cannot break either bound.
+//
+// A key's life begins at the latest, and ends by the earliest. Doubt about the time
+// therefore lengthens a life, and never shortens one.
 
-// The carried time runs slow by one part in driftDivisor, so that a fast
-// monotonic clock cannot take it ahead of the majority.
+// timeBounds holds Unix times.
+type timeBounds struct{ earliest, latest time.Duration }
+
+// noBound is the latest time when nothing limits it.
+const noBound = math.MaxInt64
+
+// driftDivisor is how much time must pass for clocks to drift apart by one part of it.
 const driftDivisor = 100 / DriftPercent
 
-func (g *Group) tickClock() {
-	n := g.node
-	g.clock.offset = max(never, g.clock.offset-(n.now-g.clock.updatedAt)/driftDivisor)
-	g.clock.updatedAt = n.now
+// after carries the bounds on by the monotonic clock, and widens them by its drift.
+func (b timeBounds) after(elapsed time.Duration) timeBounds {
+	drift := elapsed / driftDivisor
+	b.earliest += elapsed - drift
+	if b.latest != noBound {
+		b.latest += elapsed + drift
+	}
+	return b
+}
 
-	offsets := make([]time.Duration, 0, 2*cluster.MaxReplicas)
+// groupClock carries the bounds from beat to beat, so that they stay close while
+// the only majority that is heard includes a wrong clock.
+type groupClock struct {
+	timeBounds
+	at time.Duration // real time
+}
+
+func (g *Group) carryClock() {
+	g.clock = groupClock{g.clock.after(g.node.now - g.clock.at), g.node.now}
+}
+
+func (g *Group) tickClock() {
+	g.carryClock()
+	c, heard := &g.clock, g.heardTime()
+	c.earliest = max(c.earliest, heard.earliest)
+	// A carried bound is only as good as the monotonic clock and the majority that gave it.
+	if g.node.MayFreeze || c.latest < c.earliest {
+		c.latest = noBound
+	}
+	c.latest = min(c.latest, heard.latest)
+}
+
+// heardTime gives the bounds that the voters' newest beats prove.
+func (g *Group) heardTime() timeBounds {
+	n := g.node
+	earliest, latest := make([]time.Duration, 0, 2*cluster.MaxReplicas), make([]time.Duration, 0, 2*cluster.MaxReplicas)
 	if g.newest.IsVoter(n.Self) {
-		offsets = append(offsets, 0)
+		earliest, latest = append(earliest, n.now+n.wallOffset), append(latest, n.now+n.wallOffset)
 	}
 	for _, m := range g.others {
 		if m.Heard() && g.newest.IsVoter(m.ID) {
-			offsets = append(offsets, m.ClockOffset())
+			wall := m.wall()
+			earliest, latest = append(earliest, wall.earliest), append(latest, wall.latest)
 		}
 	}
-	if spare := len(offsets) - g.newest.Quorum(); spare >= 0 {
-		slices.Sort(offsets)
-		g.clock.offset = max(g.clock.offset, n.wallOffset+offsets[spare])
+	quorum := g.newest.Quorum()
+	if len(earliest) < quorum {
+		return timeBounds{never, noBound}
 	}
+	slices.Sort(earliest)
+	slices.Sort(latest)
+	return timeBounds{earliest[len(earliest)-quorum], latest[quorum-1]}
+}
+
+// wall bounds what the peer's wall clock shows now. Its newest beat left before it
+// arrived here, and after the beat that it echoes had left and been held.
+func (p *Peer) wall() timeBounds {
+	n, b := p.node, p.heard
+	sent := time.Duration(b.Wall) * time.Microsecond
+	flight := max(0, p.flight) + (p.heardReal-b.Echo+b.Held)/driftDivisor
+	bounds := timeBounds{sent, sent + time.Microsecond + flight}
+	switch {
+	case b.Echo == 0, n.MayFreeze && b.Echo < n.steppedAt:
+		bounds.latest = noBound
+	case n.MayFreeze:
+		bounds.latest += n.Timing.Beat // a shorter freeze is not seen as a step
+	}
+	return bounds.after(n.now - p.heardReal)
+}
+
+// ClockOffset is the least by which the peer's wall clock is ahead of this node's.
+// It is zero if the time that a beat took to arrive could explain the difference.
+func (p *Peer) ClockOffset() time.Duration {
+	if p.heard.Stamp == 0 {
+		return 0
+	}
+	own, peer := p.node.now+p.node.wallOffset, p.wall()
+	return min(max(own, peer.earliest), peer.latest) - own
 }
 
 // SawTime records a time from the log, which a majority had reached before.
 func (g *Group) SawTime(unixMilli int64) {
-	g.clock.offset = max(g.clock.offset, time.Duration(unixMilli)*time.Millisecond-g.node.now)
+	g.carryClock()
+	g.clock.earliest = max(g.clock.earliest, time.Duration(unixMilli)*time.Millisecond)
 }
 
-// Time is the group's time in Unix milliseconds, or zero if it is not yet known.
+// Time is the earliest that it can be, in Unix milliseconds, or zero if nothing is known.
 func (g *Group) Time() int64 {
-	return max(0, (g.node.now + g.clock.offset).Milliseconds())
+	g.carryClock()
+	return max(0, g.clock.earliest.Milliseconds())
+}
+
+// Date gives the time of an entry that is proposed now: the earliest that it can
+// be, and how many milliseconds later it may be. Known is false if nothing limits that.
+func (g *Group) Date() (unixMilli, doubt int64, known bool) {
+	g.tickClock()
+	if g.clock.latest == noBound {
+		return g.Time(), 0, false
+	}
+	latest := (g.clock.latest + time.Millisecond - 1).Milliseconds()
+	return g.Time(), max(0, latest-g.Time()), true
 }

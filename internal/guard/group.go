@@ -80,7 +80,7 @@ type member struct {
 
 // NewGroup returns the guard of a replica that has just started.
 func NewGroup(node *Node, raft Raft, suspect bool, report func(Event)) *Group {
-	g := &Group{node: node, raft: raft, report: report, clock: groupClock{offset: never}}
+	g := &Group{node: node, raft: raft, report: report, clock: groupClock{timeBounds{never, noBound}, node.now}}
 	g.trust, g.serial = Sealed, node.unique()
 	if suspect {
 		g.trust = Suspect

@@ -24,10 +24,13 @@ type Node struct {
 	Name func(cluster.NodeID) string
 	// Retiring is set on a node that is shutting down, which must not campaign.
 	Retiring bool
+	// MayFreeze says that the monotonic clock may stop while the wall clock runs on.
+	MayFreeze bool
 
 	random           *rand.Rand
 	now, awake, born time.Duration
 	wallOffset       time.Duration // Unix time less real time
+	steppedAt        time.Duration // the first stamp since wallOffset last jumped
 	stamp            time.Duration // of the newest beat sent
 	nextBeat         time.Duration
 	counter          uint64
@@ -58,10 +61,9 @@ func (n *Node) Advance(now time.Duration, wall time.Time) {
 	n.awake += min(max(now-n.now, 0), 3*n.Timing.Beat)
 	n.now = max(n.now, now)
 	wallOffset := time.Duration(wall.UnixNano()) - n.now
-	if wallOffset-n.wallOffset > n.Timing.Beat {
-		// The monotonic clock may have been frozen. Groups must catch their
-		// clocks up before they date anything.
-		n.nextBeat = n.now
+	if (wallOffset - n.wallOffset).Abs() > n.Timing.Beat {
+		// The monotonic clock may have been frozen, so the groups must ask the time anew.
+		n.nextBeat, n.steppedAt = n.now, n.nextStamp()
 	}
 	n.wallOffset = wallOffset
 }

@@ -111,7 +111,7 @@ func (p *Peer) beat() Beat {
 	b := Beat{
 		Stamp: n.stamp, Echo: p.heard.Stamp,
 		Epoch: p.supportFor.epoch, Granted: p.supportFor.granted, Length: p.supportFor.length,
-		Wall: (n.now + n.wallOffset).Milliseconds(), Synced: n.synced, Witnessed: p.witnessed,
+		Wall: (n.now + n.wallOffset).Microseconds(), Synced: n.synced, Witnessed: p.witnessed,
 		DiskOK: n.DiskOK(), DiskFull: n.diskFull, Hurry: p.hurry,
 	}
 	if b.Echo != 0 {
@@ -149,17 +149,3 @@ func (p *Peer) RoundTrip() time.Duration { return p.roundTrip }
 
 // DiskOK reports whether the peer last said that its disk was working.
 func (p *Peer) DiskOK() bool { return p.heard.DiskOK }
-
-// ClockOffset estimates how far the peer's wall clock is ahead of this node's.
-// It is zero if the time that a beat took to arrive could explain the difference,
-// so that slow links do not make right clocks look late. Otherwise it errs low.
-func (p *Peer) ClockOffset() time.Duration {
-	if p.heard.Stamp == 0 {
-		return 0
-	}
-	least := time.Duration(p.heard.Wall)*time.Millisecond - p.heardReal - p.node.wallOffset
-	if least < 0 && -least <= min(p.flight, 2*p.node.Timing.Cap)+p.node.Timing.Beat {
-		return 0
-	}
-	return least
-}

@@ -121,13 +121,13 @@ func (e *Executor) read(read *Read, unixMilli int64, out *Outcome) error {
 	return nil
 }
 
-// apply runs one entry: a time, then any number of routes with their requests.
+// apply runs one entry: a time and its doubt, then any number of routes with their requests.
 func (e *Executor) apply(payload []byte, leading bool, out *Outcome) error {
 	if len(payload) == 0 {
 		return nil
 	}
 	r := wire.NewReader(payload)
-	if err := e.machine.Advance(int64(r.Uint())); err != nil {
+	if err := e.machine.Advance(int64(r.Uint()), int64(r.Uint())); err != nil {
 		return err
 	}
 	for r.More() {

@@ -76,6 +76,7 @@ func New(config Config, world World, now time.Duration, wall time.Time) *Host {
 	}
 	timing := guard.TimingFor(config.Cluster.ElectionTimeout)
 	h.node = guard.NewNode(config.Self, timing, h.name, h.random, now, config.Synced)
+	h.node.MayFreeze = config.QuorumReads
 	h.node.Advance(now, wall)
 	h.mesh = link.New(link.Config{
 		Self: config.Self, Key: config.Key, Cluster: config.Cluster.Identity(),

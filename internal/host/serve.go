@@ -84,11 +84,15 @@ func (g *group) checkTerm() {
 	}
 	old := g.desk
 	g.desk = desk{term: term}
-	for _, r := range old.next.routes {
-		g.host.reply(r, noLeader, nil)
-	}
+	g.turnAway(old.next.routes)
 	for _, read := range slices.Concat(old.unconfirmed, old.blocked) {
 		g.host.reply(read.route, noLeader, nil)
+	}
+}
+
+func (g *group) turnAway(writes []route) {
+	for _, r := range writes {
+		g.host.reply(r, noLeader, nil)
 	}
 }
 
@@ -120,8 +124,14 @@ func (g *group) flushWrites() {
 func (g *group) propose() {
 	g.checkTerm()
 	d, next := &g.desk, g.desk.next
+	unixMilli, doubt, known := g.Guard.Date()
+	if !known && len(next.routes) > 0 {
+		d.next = draft{}
+		g.turnAway(next.routes) // their origins send them again, and beats will have come
+		return
+	}
 	data := replica.AppendWatchers(make([]byte, 0, len(next.requests)+headerBytes), next.watchers)
-	data = append(wire.Append(data, uint64(g.Guard.Time())), next.requests...)
+	data = append(wire.Append(data, uint64(unixMilli), uint64(doubt)), next.requests...)
 	d.next = draft{routes: next.routes[:0], watchers: next.watchers[:0]}
 	if cap(next.requests) <= 2*maxEntryBytes {
 		d.next.requests = next.requests[:0]

@@ -34,7 +34,7 @@ func randomLog(g *group, w *workload, length int) (log []entry) {
 			g.now += w.Int64N(6*60_000) - 60_000
 		}
 		current = &entry{time: g.now}
-		g.check(g.machine.Advance(g.now))
+		g.check(g.machine.Advance(g.now, 0))
 		for range w.IntN(8) {
 			switch n := w.IntN(100); {
 			case n < 20 && len(sent) > 0:
@@ -91,7 +91,7 @@ func TestReplicasAgreeWhereverTheyRestart(t *testing.T) {
 }
 
 func (g *group) replay(e entry) {
-	g.check(g.machine.Advance(e.time))
+	g.check(g.machine.Advance(e.time, 0))
 	for i, req := range e.requests {
 		result, err := g.machine.Apply(&req)
 		g.check(err)

@@ -18,29 +18,31 @@ var (
 	atMillisecond  = timeForm{1, false}
 )
 
-func (f timeForm) origin(now int64) int64 {
+// origin is the time from which a form counts. A life begins at the latest that it
+// may be now, and ends by the log's clock, so doubt never makes it shorter.
+func (f timeForm) origin(x *execution) int64 {
 	if f.relative {
-		return now
+		return x.now + x.state.doubt
 	}
 	return 0
 }
 
 // deadline converts an argument of the named command to Unix milliseconds.
-func (f timeForm) deadline(command, text []byte, now int64) (int64, error) {
+func (f timeForm) deadline(command, text []byte, x *execution) (int64, error) {
 	n, ok := parseInteger(text)
 	if !ok {
 		return 0, errNotInteger
 	}
-	if n > (math.MaxInt64-f.origin(now))/f.unit || n < math.MinInt64/f.unit {
+	if n > (math.MaxInt64-f.origin(x))/f.unit || n < math.MinInt64/f.unit {
 		return 0, errExpireTime(command)
 	}
-	return f.origin(now) + n*f.unit, nil
+	return f.origin(x) + n*f.unit, nil
 }
 
 // positiveDeadline is deadline for the commands that refuse zero and less.
-func (f timeForm) positiveDeadline(command, text []byte, now int64) (int64, error) {
-	deadline, err := f.deadline(command, text, now)
-	if err == nil && deadline <= f.origin(now) {
+func (f timeForm) positiveDeadline(command, text []byte, x *execution) (int64, error) {
+	deadline, err := f.deadline(command, text, x)
+	if err == nil && deadline <= f.origin(x) {
 		return 0, errExpireTime(command)
 	}
 	return deadline, err
@@ -86,7 +88,7 @@ func expire(form timeForm) handler {
 		if err != nil {
 			return err
 		}
-		deadline, err := form.deadline(args[0], args[2], x.now)
+		deadline, err := form.deadline(args[0], args[2], x)
 		if err != nil {
 			return err
 		}
@@ -94,7 +96,7 @@ func expire(form timeForm) handler {
 		if !old.live || !conditions.allow(old.deadline, deadline) {
 			return x.boolean(false)
 		}
-		if deadline <= x.now { // put would take a deadline of 0 as none
+		if deadline <= max(x.now, form.origin(x)) { // a life of no length, or a time that has passed
 			return x.boolean(x.remove(old))
 		}
 		x.put(old, old.kind, old.value, deadline)
@@ -111,7 +113,7 @@ func timeToLive(form timeForm) handler {
 		case r.deadline == 0:
 			return x.integer(persistent)
 		default:
-			left, unit := uint64(r.deadline-form.origin(x.now)), uint64(form.unit)
+			left, unit := uint64(max(0, r.deadline-form.origin(x))), uint64(form.unit)
 			return x.integer(int64((left + unit/2) / unit))
 		}
 	}

@@ -45,7 +45,7 @@ func FuzzCommands(f *testing.F) {
 		c := &connection{submit: g.submit}
 		for line := range strings.SplitSeq(script, ";") {
 			g.now++
-			g.check(g.machine.Advance(g.now))
+			g.check(g.machine.Advance(g.now, 0))
 			before := g.records()
 			reply := decodeReply(t, c.do(strings.Split(line, " ")))
 			if reply.Kind == resp.Error && !reflect.DeepEqual(before, g.records()) || reply.Text == errMalformed.Error() && reply.Kind == resp.Error {

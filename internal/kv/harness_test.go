@@ -115,7 +115,7 @@ func (g *group) snapshot() *MemoryStore {
 // settle proposes empty entries for as long as a sweep is due, and counts them.
 func (g *group) settle() (entries int) {
 	for ; g.machine.SweepDue() <= g.now; entries++ {
-		g.check(g.machine.Advance(g.now))
+		g.check(g.machine.Advance(g.now, 0))
 	}
 	return entries
 }
@@ -142,7 +142,7 @@ func (g *group) submit(req Request) []byte {
 }
 
 func (g *group) apply(req Request) Result {
-	g.check(g.machine.Advance(g.now))
+	g.check(g.machine.Advance(g.now, 0))
 	result, err := g.machine.Apply(&req)
 	g.check(err)
 	return result

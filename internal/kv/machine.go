@@ -26,6 +26,7 @@ type Machine struct {
 // reply or a write to the store. Times are Unix milliseconds on the log's clock.
 type state struct {
 	clock   int64
+	doubt   int64 // how much later than clock it may have been at the last entry
 	keys    int64 // records in the store, expired or not
 	version int64 // counts changes to keys
 	flushed int64 // the version of the last FLUSHALL
@@ -34,13 +35,14 @@ type state struct {
 	clientIDs, internalIDs span
 }
 
-const stateFormat = 1
+const stateFormat = 2
 
-func (s *state) fields() [12]*int64 {
+func (s *state) fields() [13]*int64 {
 	return [...]*int64{
 		&s.clock, &s.keys, &s.version, &s.flushed,
 		&s.sweep.next, &s.sweep.nextHash, &s.sweep.restUntil, &s.sweep.added,
 		&s.clientIDs.start, &s.clientIDs.end, &s.internalIDs.start, &s.internalIDs.end,
+		&s.doubt,
 	}
 }
 
@@ -77,8 +79,12 @@ func Open(store Store, idRetention time.Duration) (*Machine, error) {
 var errCorrupt = errors.New("stored data is malformed, or from a newer version of Holdfast")
 
 func (s *state) decode(b []byte) error {
-	fields := s.fields()
-	if len(b) != 1+8*len(fields) || b[0] != stateFormat {
+	all := s.fields()
+	fields, format := all[:], byte(stateFormat)
+	if len(b) > 0 && b[0] == 1 { // from an old backup, which has no doubt
+		fields, format = all[:len(all)-1], 1
+	}
+	if len(b) != 1+8*len(fields) || b[0] != format {
 		return errCorrupt
 	}
 	for i, field := range fields {
@@ -102,10 +108,12 @@ func (m *Machine) Save() {
 // Clock returns the log's clock, in Unix milliseconds.
 func (m *Machine) Clock() int64 { return m.state.clock }
 
-// Advance starts a log entry. It moves the log's clock up to the entry's time,
-// and sweeps away a bounded amount of what has expired.
-func (m *Machine) Advance(unixMilli int64) error {
+// Advance starts a log entry that was proposed at unixMilli, or at most doubt
+// milliseconds later. It moves the log's clock up to the first, and sweeps away a
+// bounded amount of what has expired.
+func (m *Machine) Advance(unixMilli, doubt int64) error {
 	m.state.clock = max(m.state.clock, unixMilli)
+	m.state.doubt = max(0, unixMilli+doubt-m.state.clock)
 	m.clientIDs.sweep(m.store, m.state.clock)
 	m.internalIDs.sweep(m.store, m.state.clock)
 	// Sweeping at least as many keys as the last entry added keeps up with any load.

@@ -108,7 +108,7 @@ func TestSweepIsBoundedAndFinishes(t *testing.T) {
 	}
 	g.do("SET", "stays", "v")
 	g.now += 1000
-	g.check(g.machine.Advance(g.now))
+	g.check(g.machine.Advance(g.now, 0))
 	g.want(fmt.Sprint(keys-sweepBatch+1), "DBSIZE")
 	g.checkInvariants()
 	g.open(g.snapshot())
@@ -124,7 +124,7 @@ func TestSweepKeepsUpWithLargeEntries(t *testing.T) {
 	g := newGroup(t)
 	for entry := range 30 {
 		g.now += sweepRest
-		g.check(g.machine.Advance(g.now))
+		g.check(g.machine.Advance(g.now, 0))
 		for i := range perEntry {
 			req := mustPrepare(t, "SET", fmt.Sprint(entry, "-", i), "v", "PX", "1")
 			g.stamp(&req)
@@ -219,7 +219,7 @@ func TestStoreErrorIsNeverAReply(t *testing.T) {
 	_, errRead := g.machine.Read(g.now, &read)
 	_, errScan := g.machine.Read(g.now, &scan)
 	_, errWrite := g.machine.Apply(&write)
-	for i, err := range []error{errOpen, errRead, errScan, errWrite, g.machine.Advance(g.now + 5)} {
+	for i, err := range []error{errOpen, errRead, errScan, errWrite, g.machine.Advance(g.now + 5, 0)} {
 		if !errors.Is(err, g.store.err) {
 			t.Errorf("call %d returned %v", i, err)
 		}
@@ -246,4 +246,33 @@ func TestStoreCallsOfCommonWrites(t *testing.T) {
 			t.Errorf("%s made %+v, want %+v", c.command, g.store.calls, c.want)
 		}
 	}
+}
+
+func TestDoubtLengthensALife(t *testing.T) {
+	const doubt = 500
+	g := newGroup(t)
+	g.do("SET", "ended", "v")
+	g.check(g.machine.Advance(g.now, doubt))
+	for _, req := range []Request{mustPrepare(t, "SET", "k", "v", "PX", "1000"), mustPrepare(t, "PEXPIRE", "ended", "0")} {
+		g.stamp(&req)
+		_, err := g.machine.Apply(&req)
+		g.check(err)
+	}
+	g.open(g.snapshot())
+	g.want("0", "EXISTS", "ended")
+	g.want("1000", "PTTL", "k")
+	g.now += 1000 + doubt - 1
+	g.want("0", "PTTL", "k")
+	g.now++
+	g.want("-2", "PTTL", "k")
+}
+
+func TestOpensTheStateOfAnOldBackup(t *testing.T) {
+	g := newGroup(t)
+	g.do("SET", "k", "v")
+	store := g.snapshot()
+	saved, _, _ := store.Get(stateKey)
+	store.Set(stateKey, append([]byte{1}, saved[1:len(saved)-8]...))
+	g.open(store)
+	g.want("1", "DBSIZE")
 }

@@ -107,7 +107,7 @@ func set(x *execution, args [][]byte) error {
 	expiry, wantsOld := chosen[familyExpiry], chosen[familyGet].word != ""
 	var deadline int64
 	if expiry.hasArgument {
-		if deadline, err = expiry.form.positiveDeadline(args[0], expiry.argument, x.now); err != nil {
+		if deadline, err = expiry.form.positiveDeadline(args[0], expiry.argument, x); err != nil {
 			return err
 		}
 	}
@@ -136,7 +136,7 @@ func set(x *execution, args [][]byte) error {
 
 func setExpiring(form timeForm) handler {
 	return func(x *execution, args [][]byte) error {
-		deadline, err := form.positiveDeadline(args[0], args[2], x.now)
+		deadline, err := form.positiveDeadline(args[0], args[2], x)
 		if err != nil {
 			return err
 		}
@@ -175,7 +175,7 @@ func getExpire(x *execution, args [][]byte) error {
 	x.bulkOrNull(old.value, old.live)
 	switch expiry := chosen[familyExpiry]; {
 	case old.live && expiry.hasArgument:
-		deadline, err := expiry.form.positiveDeadline(args[0], expiry.argument, x.now)
+		deadline, err := expiry.form.positiveDeadline(args[0], expiry.argument, x)
 		if err != nil {
 			return err
 		}

@@ -61,11 +61,15 @@ func (m *Mesh) macOf(message []byte) []byte {
 	return m.mac.Sum(m.sealed[:0])[:macSize]
 }
 
+// protocol numbers the meaning of all that nodes tell each other, log entries
+// included. Nodes that differ in it fail the handshake, and so cannot misread each other.
+const protocol = 2
+
 func (m *Mesh) newHandshake(caller, callee cluster.NodeID) *noise.HandshakeState {
 	return must(noise.NewHandshakeState(noise.Config{
 		CipherSuite: suite, Pattern: noise.HandshakeNN, Random: m.config.Rand,
 		Initiator:    caller == m.config.Self,
-		Prologue:     appendNode(appendNode(m.config.Cluster[:], caller), callee),
+		Prologue:     append(appendNode(appendNode(m.config.Cluster[:], caller), callee), protocol),
 		PresharedKey: deriveKey(m.config, "noise"),
 	}))
 }

@@ -70,7 +70,7 @@ func (cs *Clients) operate(g cluster.GroupID) {
 	case roll < 14:
 		cs.getBoth(cs.anyNode(), p, func(a, b string) { cs.swap(p, a, b) })
 	case roll < 15:
-		cs.setExpiring(g, p.tag+cs.token())
+		cs.setExpiring(p.tag + cs.token())
 	default:
 		cs.send(cs.anyNode(), func(*Call) {}, "SET", p.tag+"large", strings.Repeat("x", random.IntN(5000)))
 	}

@@ -7,25 +7,12 @@ var birth = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // clock is one machine's clocks.
 type clock struct {
-	reading  time.Duration // of the monotonic clock
-	since    time.Duration // the true time of that reading
-	rate     float64
-	frozen   bool
-	thawedAt time.Duration
-	lost     time.Duration // while frozen, in all
-
-	wrongBy     time.Duration // the wall clock's error
-	worstBehind time.Duration
-	// An error that has been mended counts until these times.
-	wrongUntil, behindUntil time.Duration
+	reading time.Duration // of the monotonic clock
+	since   time.Duration // the true time of that reading
+	rate    float64
+	frozen  bool
+	wrongBy time.Duration // the wall clock's error
 }
-
-// errorLingers is how long a mended error can matter to a request that ends now:
-// the request's whole life, and the age of a heartbeat that its leader still used.
-const errorLingers = AnswerWithin + time.Second
-
-func (k *clock) wrong(now time.Duration) bool  { return k.wrongBy != 0 || now < k.wrongUntil }
-func (k *clock) behind(now time.Duration) bool { return k.wrongBy < 0 || now < k.behindUntil }
 
 func (k *clock) monotonic(now time.Duration) time.Duration {
 	if k.frozen {
@@ -40,9 +27,6 @@ func (k *clock) when(reading time.Duration) time.Duration {
 }
 
 func (k *clock) set(now time.Duration, rate float64, frozen bool) {
-	if k.frozen {
-		k.thawedAt, k.lost = now, k.lost+now-k.since
-	}
 	k.reading, k.since, k.rate, k.frozen = k.monotonic(now), now, rate, frozen
 }
 
@@ -65,13 +49,6 @@ func (n *Node) SetClockRate(rate float64) {
 
 // SetWallError makes the wall clock jump to the true time plus an error.
 func (n *Node) SetWallError(wrongBy time.Duration) {
-	k := &n.clock
-	if k.wrongBy != 0 {
-		k.wrongUntil = n.cluster.now + errorLingers
-	}
-	if k.wrongBy < 0 {
-		k.behindUntil = k.wrongUntil
-	}
-	k.wrongBy, k.worstBehind = wrongBy, max(k.worstBehind, -wrongBy)
+	n.clock.wrongBy = wrongBy
 	n.tracef("wall clock is off by %v", wrongBy)
 }

@@ -19,12 +19,11 @@ type process struct {
 	host *host.Host
 	emit func(to cluster.NodeID, packet []byte)
 
-	wakeAt       time.Duration
-	paused       bool
-	pausedUntil  time.Duration // the end of the last pause
-	packets      [][]byte
-	overflowedAt time.Duration
-	tasks        []func()
+	wakeAt      time.Duration
+	paused      bool
+	pausedUntil time.Duration // the end of the last pause
+	packets     [][]byte
+	tasks       []func()
 
 	log      worker
 	unsynced []batch
@@ -68,11 +67,7 @@ func (p *process) post(task func()) {
 }
 
 func (n *Node) receive(packet []byte) {
-	switch p := n.process; {
-	case p == nil:
-	case len(p.packets) == socketBuffer:
-		p.overflowedAt = n.cluster.now
-	default:
+	if p := n.process; p != nil && len(p.packets) < socketBuffer {
 		p.packets = append(p.packets, packet)
 		p.wake(n.cluster.now)
 	}

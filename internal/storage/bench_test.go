@@ -66,7 +66,7 @@ func BenchmarkMachine(b *testing.B) {
 				if count++; count%requestsPerEntry == 1 {
 					machine.Save()
 					check(b, g.Commit(at(1, count), founders))
-					check(b, machine.Advance(now))
+					check(b, machine.Advance(now, 0))
 				}
 				args := [][]byte{[]byte("GET"), fmt.Append(nil, "driver:", key)}
 				if write {

@@ -12,7 +12,7 @@ import (
 )
 
 // format numbers the layout of a data directory and of everything in it.
-const format = 1
+const format = 2
 
 // The names in a data directory.
 const (
@@ -121,6 +121,8 @@ func (s *Store) claimDirectory() error {
 		if err := s.markDamaged("its identity file is damaged"); err != nil {
 			return err
 		}
+	case found.Format < format:
+		return fmt.Errorf("it has format %d, and this version reads format %d; take a backup with the holdfast that wrote it, and restore that", found.Format, format)
 	default:
 		if err := found.admits(want); err != nil || found.KeyDigest != "" || want.KeyDigest == "" {
 			return err

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -63,7 +64,12 @@ func TestWrongDirectoriesAreRefused(t *testing.T) {
 		"no IDENTITY":        func(o *Options) { check(t, os.Remove(identity(o))) },
 		"was interrupted":    func(o *Options) { check(t, os.WriteFile(filepath.Join(o.Dir, unfinishedFile), nil, 0o600)) },
 		"run a newer": func(o *Options) {
-			editFile(t, identity(o), func([]byte) []byte { return []byte(`{"format":2}`) })
+			editFile(t, identity(o), func([]byte) []byte { return fmt.Appendf(nil, `{"format":%d}`, format+1) })
+		},
+		"take a backup": func(o *Options) {
+			old := o.identity()
+			old.Format--
+			editFile(t, identity(o), func([]byte) []byte { return old.encode() })
 		},
 	} {
 		o := initialized(t)

@@ -53,7 +53,7 @@ func (s *store) apply(r *kv.Request) []byte {
 	if r.Write && !r.Once {
 		r.ID = kv.InternalID(now, 1, s.calls)
 	}
-	s.machine.Advance(now)
+	s.machine.Advance(now, 0)
 	result, _ := s.machine.Apply(r) // a MemoryStore has no errors
 	return result.Reply
 }
