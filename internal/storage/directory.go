@@ -52,6 +52,13 @@ func (id identity) encode() []byte {
 	return fmt.Appendf(line, "\n%08x\n", crc32.Checksum(line, castagnoli))
 }
 
+// onlyFormatIsDamaged reports whether a file's checksum is right for the present format.
+func (id identity) onlyFormatIsDamaged(content []byte) bool {
+	id.Format = format
+	_, checksum, _ := bytes.Cut(id.encode(), []byte("\n"))
+	return bytes.HasSuffix(content, checksum)
+}
+
 // admits says why a directory of this identity cannot be used by want.
 func (id identity) admits(want identity) error {
 	switch {
@@ -115,7 +122,7 @@ func (s *Store) claimDirectory() error {
 	var found identity
 	line, _, _ := bytes.Cut(content, []byte("\n"))
 	switch err := json.Unmarshal(line, &found); {
-	case found.Format > format:
+	case found.Format > format && !found.onlyFormatIsDamaged(content):
 		return fmt.Errorf("it has format %d, and this version reads format %d; run a newer holdfast", found.Format, format)
 	case err != nil || !bytes.Equal(content, found.encode()):
 		if err := s.markDamaged("its identity file is damaged"); err != nil {
