@@ -42,6 +42,7 @@ type commands struct {
 }
 
 func main() {
+	server.UseOneArena()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a clean end. A second one ends the process.
 	context.AfterFunc(ctx, stop)

@@ -97,6 +97,7 @@ func (s scrape) disk(status *api.Status) {
 	s.gauge("disk_log_bytes", "The size of the log.", float64(disk.LogBytes))
 	s.gauge("disk_data_bytes", "The size of the data.", float64(disk.DataBytes))
 	s.gauge("disk_compaction_debt_bytes", "Data that has yet to be compacted.", float64(disk.CompactionDebt))
+	s.gauge("disk_cache_bytes", "Memory that holds blocks and write buffers of the data.", float64(disk.CacheBytes))
 	s.counter("disk_synced_bytes_total", "Bytes synced to the log.", disk.SyncedBytes)
 	syncs := s.describe("disk_sync_duration_seconds", "Time spent syncing the log.")
 	s.out <- prometheus.MustNewConstSummary(syncs, disk.Syncs, disk.SyncTime.Seconds(), nil, s.values...)

@@ -6,10 +6,13 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/storage"
 )
 
 const (
 	// heapBudget keeps a node under 1 GB, with room for stacks and fragmentation.
+	// It includes Pebble's cache, on the heap or off it.
 	heapBudget = 700 << 20
 	// The collector's usual share of garbage, and the least that it may be left,
 	// as percentages of the live heap.
@@ -28,6 +31,10 @@ func fitHeap(ctx context.Context) {
 		return
 	}
 	defer debug.SetGCPercent(usualGarbage)
+	budget := uint64(heapBudget)
+	if cacheIsOffHeap() {
+		budget -= storage.DefaultCacheBytes // a larger one is an operator's wish for more memory
+	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for inForce, ticks := usualGarbage, time.Tick(time.Second); ; {
 		select {
@@ -36,15 +43,15 @@ func fitHeap(ctx context.Context) {
 		case <-ticks:
 		}
 		metrics.Read(live)
-		if percent := garbagePercent(live[0].Value.Uint64()); percent != inForce {
+		if percent := garbagePercent(live[0].Value.Uint64(), budget); percent != inForce {
 			debug.SetGCPercent(percent) // this stops the world, so it moves in steps
 			inForce = percent
 		}
 	}
 }
 
-func garbagePercent(liveBytes uint64) int {
+func garbagePercent(liveBytes, budget uint64) int {
 	const step = 10
-	room := int(100*heapBudget/max(liveBytes, heapBudget/2)) - 100
+	room := int(100*budget/max(liveBytes, budget/2)) - 100
 	return max(room/step*step, leastGarbage)
 }

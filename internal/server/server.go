@@ -50,6 +50,9 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	fitting, stopFitting := context.WithCancel(ctx)
+	defer stopFitting()
+	go fitHeap(fitting) // from the start, since reading back a long log makes much garbage
 	var lastDamage time.Time
 	for {
 		err := runNode(ctx, o, access)
@@ -95,7 +98,6 @@ func serve(ctx context.Context, o Options, access *access, n *node.Node) error {
 	fitting, stopFitting := context.WithCancel(ctx)
 	defer stopFitting()
 	go fitProcessors(fitting)
-	go fitHeap(fitting)
 
 	stopped := make(chan error, 2)
 	go func() { stopped <- clients.Serve(access.secure(clientListener)) }()

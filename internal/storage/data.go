@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	defaultCacheBytes = 192 << 20
+	// DefaultCacheBytes is the default of Options.CacheBytes.
+	DefaultCacheBytes = 192 << 20
 	// writeBackBytes is how often a large file is pushed to the disk as it is
 	// written, so that the log's syncs never queue behind all of it.
 	writeBackBytes = 512 << 10

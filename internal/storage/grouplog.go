@@ -83,17 +83,25 @@ func (logs groupLogs) apply(r *record) {
 	}
 }
 
-// appendCheckpoint appends the records that rebuild logs from nothing.
-func (logs groupLogs) appendCheckpoint(b []byte) []byte {
+// checkpoint is the pieces of the records that rebuild logs from nothing. It goes
+// an entry at a time, because a follower that lags has a backlog so long that one
+// more copy of it would be a large part of the node's memory.
+func (logs groupLogs) checkpoint(visit func([]byte)) {
+	var piece []byte
+	put := func(r record) {
+		visit(r.appendHead(piece[:0]))
+		for _, entry := range r.Entries {
+			piece = appendEntry(piece[:0], entry)
+			visit(piece)
+		}
+	}
 	for _, group := range slices.Sorted(maps.Keys(logs)) {
 		log := logs[group]
 		if log.dropping {
-			b = (&record{recordDropping, replica.Write{Group: group}}).append(b)
+			put(record{recordDropping, replica.Write{Group: group}})
 			continue
 		}
-		state := replica.Write{Group: group, Ballot: log.ballot, Commit: log.commit, Prev: log.prev, Entries: log.entries}
-		b = (&record{recordEntries, state}).append(b)
-		b = (&record{recordInstalled, replica.Write{Group: group, Prev: log.installed}}).append(b)
+		put(record{recordEntries, replica.Write{Group: group, Ballot: log.ballot, Commit: log.commit, Prev: log.prev, Entries: log.entries}})
+		put(record{recordInstalled, replica.Write{Group: group, Prev: log.installed}})
 	}
-	return b
 }

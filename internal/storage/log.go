@@ -45,7 +45,7 @@ type sharedLog struct {
 	// checkpoint would call for another at once.
 	checkpointEnd int64
 	nextAsked     bool
-	payload       []byte
+	encoded       []byte
 	err           error
 }
 
@@ -90,23 +90,27 @@ func (l *sharedLog) append(records ...record) error {
 }
 
 func (l *sharedLog) appendFrame(records []record) error {
-	payload := l.payload[:0]
+	encoded := l.encoded[:0]
+	for i := range records {
+		encoded = records[i].append(encoded)
+	}
+	if cap(encoded) <= keptBufferBytes {
+		l.encoded = encoded
+	}
+	payload := pieces(func(visit func([]byte)) { visit(encoded) })
 	if l.next != nil && (l.current == nil || l.filled() >= l.segmentBytes) {
 		payload = l.roll(payload)
 	}
+	if err := l.sync(payload); err != nil {
+		return err
+	}
+	// Not before now, since a checkpoint reads the groups while it is written.
 	for i := range records {
 		r := &records[i]
-		payload = r.append(payload)
 		l.groups.apply(r)
 		if log := l.groups[r.Group]; log != nil {
 			log.trim(l.applied[r.Group].Load())
 		}
-	}
-	if cap(payload) <= keptBufferBytes {
-		l.payload = payload
-	}
-	if err := l.sync(payload); err != nil {
-		return err
 	}
 	if !l.nextAsked && l.filled() >= l.segmentBytes/2 {
 		l.nextAsked = true
@@ -117,9 +121,9 @@ func (l *sharedLog) appendFrame(records []record) error {
 
 func (l *sharedLog) filled() int64 { return l.current.used - l.checkpointEnd }
 
-// roll moves to the next segment, which is already open, and returns its
-// checkpoint. That shares a frame with the next records, so it costs no sync.
-func (l *sharedLog) roll(payload []byte) []byte {
+// roll moves to the next segment, which is already open, and puts its checkpoint
+// before some records. They share a frame, so it costs no sync.
+func (l *sharedLog) roll(records pieces) pieces {
 	if l.current != nil {
 		_ = l.current.file.Close() // everything in it is synced
 	}
@@ -127,15 +131,17 @@ func (l *sharedLog) roll(payload []byte) []byte {
 	for group, log := range l.groups {
 		log.trim(l.applied[group].Load())
 	}
-	payload = l.groups.appendCheckpoint(payload)
-	l.checkpointEnd = int64(len(payload))
-	return payload
+	l.checkpointEnd = int64(pieces(l.groups.checkpoint).length())
+	return func(visit func([]byte)) {
+		l.groups.checkpoint(visit)
+		records(visit)
+	}
 }
 
-func (l *sharedLog) sync(payload []byte) error {
-	began := time.Now()
+func (l *sharedLog) sync(payload pieces) error {
+	began, before := time.Now(), l.current.used
 	reached := mark{epoch: l.epoch, sequence: l.sequence.Load() + 1}
-	if err := l.current.write(frame{reached, payload}); err != nil {
+	if err := l.current.write(reached, payload); err != nil {
 		return err
 	}
 	if err := l.seal.set(reached); err != nil {
@@ -144,7 +150,7 @@ func (l *sharedLog) sync(payload []byte) error {
 	l.sequence.Store(reached.sequence)
 	l.syncs.Add(1)
 	l.syncTime.Add(int64(time.Since(began)))
-	l.syncedBytes.Add(uint64(len(payload)))
+	l.syncedBytes.Add(uint64(l.current.used - before - frameHeaderBytes))
 	return nil
 }
 

@@ -1,12 +1,16 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
@@ -32,6 +36,36 @@ func TestStuckGroupDoesNotPinTheLog(t *testing.T) {
 	}
 	if idle := found.Replicas[1]; idle.Ballot != stuck.Ballot || len(idle.Entries) != 3 {
 		t.Errorf("the stuck group has %+v", idle)
+	}
+}
+
+func TestACheckpointMakesNoCopyOfALongBacklog(t *testing.T) {
+	const backlogBytes = 8 * keptBufferBytes
+	o := initialized(t)
+	s, _ := open(t, o)
+	backlog := writeOf(1, at(1, 1), 1, 500)
+	for i, entry := range backlog.Entries {
+		entry.Data = bytes.Repeat([]byte{byte(i)}, backlogBytes/len(backlog.Entries))
+	}
+	check(t, s.Append([]replica.Write{backlog}))
+	eventually(t, "the next segment is open", func() bool {
+		s.log.mu.Lock()
+		defer s.log.mu.Unlock()
+		return s.log.next != nil
+	})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	check(t, extend(s, 0, 2, 2))
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > backlogBytes/2 {
+		t.Errorf("a checkpoint of %d bytes allocated %d", backlogBytes, allocated)
+	}
+	check(t, s.Close())
+	check(t, os.Remove(files(o, "log/*")[0])) // which leaves only the checkpoint
+	found := inspect(t, o)
+	sameData := func(a, b *raftpb.Entry) bool { return bytes.Equal(a.Data, b.Data) }
+	if got := found.Replicas[1].Entries; found.Doubt != "" || !slices.EqualFunc(got, backlog.Entries, sameData) {
+		t.Errorf("%d entries came back, not all as written, or with the doubt %q", len(got), found.Doubt)
 	}
 }
 
@@ -94,6 +128,10 @@ func TestFailedSyncIsFinal(t *testing.T) {
 			}
 		})
 	}
+}
+
+func appendFrame(b []byte, segment uint64, f frame) []byte {
+	return slices.Concat(b, frameHeader(segment, f.mark, func(visit func([]byte)) { visit(f.payload) }), f.payload)
 }
 
 func TestEveryDamagedByteIsTornTailOrDamage(t *testing.T) {

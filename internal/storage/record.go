@@ -2,9 +2,7 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -42,19 +40,21 @@ func recordOf(write replica.Write) record {
 }
 
 func (r *record) append(b []byte) []byte {
-	b = wire.Append(b, uint64(r.kind), uint64(r.Group), r.Ballot.Term, uint64(r.Ballot.Vote), wire.Flags(r.Ballot.Suspect),
-		r.Commit, r.Prev.Term, r.Prev.Index, uint64(len(r.Entries)))
-	// A checkpoint can hold a long backlog, which would be copied many times over
-	// if the buffer grew as it went.
-	size := 0
+	b = r.appendHead(b)
 	for _, entry := range r.Entries {
-		size += 3*binary.MaxVarintLen64 + len(entry.GetData())
-	}
-	b = slices.Grow(b, size)
-	for _, entry := range r.Entries {
-		b = wire.AppendBytes(wire.Append(b, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
+		b = appendEntry(b, entry)
 	}
 	return b
+}
+
+// appendHead appends all of a record that comes before its entries.
+func (r *record) appendHead(b []byte) []byte {
+	return wire.Append(b, uint64(r.kind), uint64(r.Group), r.Ballot.Term, uint64(r.Ballot.Vote), wire.Flags(r.Ballot.Suspect),
+		r.Commit, r.Prev.Term, r.Prev.Index, uint64(len(r.Entries)))
+}
+
+func appendEntry(b []byte, entry *raftpb.Entry) []byte {
+	return wire.AppendBytes(wire.Append(b, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
 }
 
 // decodeRecords reads a frame's payload. The result does not alias it.

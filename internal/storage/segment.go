@@ -47,15 +47,24 @@ func frameChecksum(segment uint64, rest []byte) uint32 {
 	return crc32.Update(uint32(segment), castagnoli, rest)
 }
 
-func appendFrame(b []byte, segment uint64, f frame) []byte {
-	start := len(b)
-	b = binary.LittleEndian.AppendUint32(b, 0)
-	b = binary.LittleEndian.AppendUint32(b, uint32(len(f.payload)))
-	b = binary.LittleEndian.AppendUint64(b, f.epoch)
-	b = binary.LittleEndian.AppendUint64(b, f.sequence)
-	b = append(b, f.payload...)
-	binary.LittleEndian.PutUint32(b[start:], frameChecksum(segment, b[start+4:]))
-	return b
+// pieces is a payload that need not be in memory all at once. Every call shows
+// visit the same bytes, in order, and visit must not keep them.
+type pieces func(visit func([]byte))
+
+func (p pieces) length() (length int) {
+	p(func(piece []byte) { length += len(piece) })
+	return length
+}
+
+func frameHeader(segment uint64, at mark, payload pieces) []byte {
+	header := make([]byte, 4, frameHeaderBytes)
+	header = binary.LittleEndian.AppendUint32(header, uint32(payload.length()))
+	header = binary.LittleEndian.AppendUint64(header, at.epoch)
+	header = binary.LittleEndian.AppendUint64(header, at.sequence)
+	checksum := frameChecksum(segment, header[4:])
+	payload(func(piece []byte) { checksum = crc32.Update(checksum, castagnoli, piece) })
+	binary.LittleEndian.PutUint32(header, checksum)
+	return header
 }
 
 func parseFrame(b []byte, segment uint64) (f frame, valid bool) {
@@ -130,24 +139,54 @@ func openSegment(disk *disk, path string, number uint64) (*segment, error) {
 	return &segment{number: number, file: file, fileBytes: info.Size()}, nil
 }
 
-// write adds a frame and syncs it.
-func (s *segment) write(f frame) error {
-	start := s.used - int64(len(s.buffer))
-	size := roundUp(len(s.buffer)+frameHeaderBytes+len(f.payload), blockBytes)
+// write adds a frame and syncs it. A frame that is larger than the buffer takes
+// several writes, and a crash between them tears it as any other crash might.
+func (s *segment) write(at mark, payload pieces) error {
+	err := s.add(frameHeader(s.number, at, payload))
+	payload(func(piece []byte) {
+		if err == nil {
+			err = s.add(piece)
+		}
+	})
+	if err == nil {
+		err = s.writeBuffer()
+	}
+	if err != nil {
+		return err
+	}
+	return s.file.SyncData()
+}
+
+// add copies bytes to the buffer, and writes that out whenever it can take no more.
+func (s *segment) add(b []byte) error {
+	if wanted := len(s.buffer) + len(b); wanted > cap(s.buffer) && cap(s.buffer) < keptBufferBytes {
+		s.buffer = append(alignedBuffer(min(roundUp(2*wanted, growthBytes), keptBufferBytes)), s.buffer...)
+	}
+	for {
+		fits := min(len(b), cap(s.buffer)-len(s.buffer))
+		s.buffer, s.used, b = append(s.buffer, b[:fits]...), s.used+int64(fits), b[fits:]
+		if len(b) == 0 {
+			return nil
+		}
+		if err := s.writeBuffer(); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *segment) writeBuffer() error {
+	filled := len(s.buffer)
+	start, size := s.used-int64(filled), roundUp(filled, blockBytes)
 	if start+int64(size) > s.fileBytes {
 		size = max(size, growthBytes)
 	}
-	if size > cap(s.buffer) || cap(s.buffer) > max(2*size, keptBufferBytes) {
-		s.buffer = append(alignedBuffer(size+min(size/2, keptBufferBytes)), s.buffer...)
-	}
-	filled := appendFrame(s.buffer, s.number, f)
-	clear(filled[len(filled):size])
-	if _, err := s.file.WriteAt(filled[:size], start); err != nil {
+	clear(s.buffer[filled:size])
+	if _, err := s.file.WriteAt(s.buffer[:size], start); err != nil {
 		return err
 	}
-	s.used, s.fileBytes = start+int64(len(filled)), max(s.fileBytes, start+int64(size))
-	s.buffer = append(filled[:0], filled[len(filled)/blockBytes*blockBytes:]...)
-	return s.file.SyncData()
+	s.fileBytes = max(s.fileBytes, start+int64(size))
+	s.buffer = append(s.buffer[:0], s.buffer[filled/blockBytes*blockBytes:]...)
+	return nil
 }
 
 func roundUp(n, unit int) int { return (n + unit - 1) / unit * unit }
@@ -155,5 +194,5 @@ func roundUp(n, unit int) int { return (n + unit - 1) / unit * unit }
 func alignedBuffer(capacity int) []byte {
 	b := make([]byte, capacity+blockBytes)
 	skip := -uintptr(unsafe.Pointer(unsafe.SliceData(b))) % blockBytes
-	return b[skip:skip]
+	return b[skip : skip : skip+uintptr(capacity)]
 }

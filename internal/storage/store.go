@@ -89,7 +89,7 @@ func newStore(o Options, prepare func(*Store) error) (*Store, error) {
 		return nil, err
 	}
 	o.Dir, o.FS, o.Logger = dir, cmp.Or(o.FS, vfs.Default), cmp.Or(o.Logger, slog.Default())
-	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
 	s := &Store{
 		options: o, closing: make(chan struct{}), failing: make(chan struct{}), failed: make(chan error, 1),
 		groups: map[cluster.GroupID]*Group{}, snapshots: map[*Snapshot]struct{}{}, hot: newHotKeys(o.CacheBytes / 4),
@@ -209,6 +209,8 @@ type Stats struct {
 	FreeBytes   uint64        `json:"free_bytes"`
 	// CompactionDebt is the bytes that Pebble has yet to rewrite.
 	CompactionDebt uint64 `json:"compaction_debt"`
+	// CacheBytes is the memory in Pebble's blocks and write buffers.
+	CacheBytes uint64 `json:"cache_bytes"`
 }
 
 // Stats asks the filesystem for sizes, so it is for status pages, not hot paths.
@@ -221,6 +223,7 @@ func (s *Store) Stats() Stats {
 	_ = s.use(func() error {
 		metrics := s.db.Metrics()
 		stats.DataBytes, stats.CompactionDebt = metrics.DiskSpaceUsage(), metrics.Compact.EstimatedDebt
+		stats.CacheBytes = uint64(metrics.BlockCache.Size) + metrics.MemTable.Size + metrics.MemTable.ZombieSize
 		return nil
 	})
 	return stats
