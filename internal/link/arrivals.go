@@ -40,8 +40,23 @@ const (
 	wordsRequoted = 8
 )
 
-// admit records a number, unless it was seen before or is too old to tell.
+// admit records a packet, unless it was seen before or is too old to tell.
 func (a *arrivals) admit(now time.Duration, number uint64) bool {
+	if !a.mark(number) {
+		return false
+	}
+	if a.timed < maxTimings {
+		a.timings[a.timed] = timing{number, now}
+		a.timed++
+	}
+	if a.unreported++; a.unreported >= ackEvery {
+		a.ackBy(now)
+	}
+	return true
+}
+
+// mark is admit for a number that stands for no packet, and so has no time of arrival.
+func (a *arrivals) mark(number uint64) bool {
 	word, bit := number/64, uint64(1)<<(number%64)
 	for w := a.top + 1; w <= min(word, a.top+windowWords); w++ {
 		a.words[w%windowWords], a.quotes[w%windowWords] = 0, 0
@@ -53,13 +68,6 @@ func (a *arrivals) admit(now time.Duration, number uint64) bool {
 	a.words[word%windowWords] |= bit
 	a.quotes[word%windowWords] = timesQuoted
 	a.bottom = max(min(a.bottom, word), a.oldest(windowWords))
-	if a.timed < maxTimings {
-		a.timings[a.timed] = timing{number, now}
-		a.timed++
-	}
-	if a.unreported++; a.unreported >= ackEvery {
-		a.ackBy(now)
-	}
 	return true
 }
 

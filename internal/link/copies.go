@@ -65,6 +65,14 @@ func (p *purse) buy(paths []*path, routine bool) []*path {
 	return paths
 }
 
+func (p *purse) buyOne(way *path) bool {
+	if min(p.earned.level, p.ceiling.level) <= 0 {
+		return false
+	}
+	p.spend(way.hops())
+	return true
+}
+
 // outgoing is a packet before it is sealed and copied.
 type outgoing struct {
 	plain  []byte
@@ -139,7 +147,7 @@ func (p *peer) sendCopies(now time.Duration, out *outgoing) {
 	if out.bundle != nil {
 		// A packet that may well be lost needs a quick verdict. One with all
 		// its copies can leave its acknowledgement to wait for a ride.
-		if exposed := len(paths) < len(p.routes.plan) || len(paths) >= maxCopies; exposed && !p.mesh.strain.high() {
+		if exposed := len(paths) < len(p.routes.plan) || len(paths) >= maxCopies; exposed && !out.bundle.coded && !p.mesh.strain.high() {
 			out.plain[0] |= flagUrgent
 		}
 		out.bundle.urgent = out.plain[0]&flagUrgent != 0

@@ -25,6 +25,7 @@ type record struct {
 	// envelope marks a packet for the peer to pass on. Its size was chosen for
 	// another path, so its loss is not held against this one.
 	envelope bool
+	receipt  bool // it stands for no packet: see fillSymbol
 	acked    bool
 	timed    bool
 	lost     bool   // by verdict, which a late acknowledgement overturns
@@ -51,7 +52,7 @@ func (l *ledger) find(number uint64) *record {
 func (l *ledger) add(r record) uint64 {
 	for l.records.size > 0 {
 		oldest := l.records.at(0)
-		done := oldest.acked && l.first < l.judged
+		done := (oldest.acked || oldest.receipt && oldest.bundle.acked) && l.first < l.judged
 		if !done && l.records.size < maxRecords && r.sentAt-oldest.sentAt < recordLife {
 			break
 		}
@@ -138,6 +139,9 @@ func (p *peer) judge(now, peerClock time.Duration) {
 	l := &p.ledger
 	for ; l.judged < l.passed; l.judged++ {
 		r := l.find(l.judged)
+		if r.receipt {
+			continue
+		}
 		if !r.acked && peerClock < r.sentAt+p.routes.patience(now, r.path) {
 			return
 		}

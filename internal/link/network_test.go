@@ -26,6 +26,7 @@ type network struct {
 	nodes       []*testNode // by ID; the first is nil
 	links       map[[2]cluster.NodeID]*testLink
 	relay       bool
+	gap         time.Duration // after each turn, as a busy node leaves
 	tap         func(from, to cluster.NodeID, packet []byte)
 	beforeFlush func(*testNode)
 	packets     int
@@ -37,6 +38,7 @@ type harm struct {
 	loss, burst, duplicate float64 // burst is the mean length of a run of losses
 	delay, jitter          time.Duration
 	inOrder                bool
+	besideCut              bool          // two zones are also cut apart
 	maxSize                int           // of the IP packet
 	bytesPerSecond         float64       // behind a queue of 64 KiB
 	flap                   time.Duration // on for this long, then off
@@ -297,6 +299,9 @@ func (t *testNode) wakeIn(wait time.Duration) {
 			t.net.beforeFlush(t)
 		}
 		wait := t.mesh.Flush(t.clock(), func(to cluster.NodeID, packet []byte) { t.net.carry(t.id, to, packet) }) - t.clock()
+		if t.net.gap > 0 {
+			t.stalledUntil = t.net.now + t.net.gap
+		}
 		if wait > 0 {
 			wait += t.net.upTo(ms) // as late as a real timer
 		}

@@ -46,10 +46,15 @@ const (
 	frameAck                  // see arrivals.appendAck
 	frameBeat                 // sequence length bytes
 	frameReport               // see report.append
+	frameCoded                // see code.go; it fills the rest of the packet
 	frameWhole    byte = 0x10 // start length bytes
 	frameFragment byte = 0x20 // start total offset length bytes
 	classMask     byte = 0x03
 )
+
+func carriesPiece(frame byte) bool {
+	return frame&^classMask == frameWhole || frame&^classMask == frameFragment
+}
 
 func appendNode(b []byte, id cluster.NodeID) []byte {
 	return binary.BigEndian.AppendUint16(b, uint16(id))
@@ -66,6 +71,8 @@ func pad(b []byte, size int) []byte { return append(b, make([]byte, max(0, size-
 
 // reader takes fields off a frame.
 type reader struct{ *wire.Reader }
+
+func newReader(b []byte) reader { return reader{wire.NewReader(b)} }
 
 // largestField keeps sums of fields, and microseconds as a Duration, from overflowing.
 const largestField = 1 << 52

@@ -39,6 +39,8 @@ type peer struct {
 	beatsHeard uint64
 	heardAt    time.Duration
 	report     report
+
+	coding coding
 }
 
 // allowanceRate is the traffic that any link is assumed to carry: 36 Mbit/s.
@@ -70,6 +72,7 @@ func (p *peer) forgetProcess(now time.Duration) {
 	p.beat, p.beatWaiting, p.waitingSince = nil, false, never
 	p.arrivals = arrivals{dueAt: never}
 	p.inbox = inbox{}
+	p.coding = coding{interval: tolerance, bundleAt: longAgo}
 	p.beatsHeard, p.report = 0, report{}
 }
 
@@ -100,6 +103,7 @@ func (p *peer) flush(now time.Duration) (next time.Duration) {
 		p.sweptAt = now
 		p.outbox.dropOlderThan(now - giveUpAfter)
 	}
+	p.coding.release(now)
 	next = never
 	if p.keys.current() != nil {
 		next = p.transmit(now)

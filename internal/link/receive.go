@@ -3,8 +3,6 @@ package link
 import (
 	"encoding/binary"
 	"time"
-
-	"github.com/tarrow/holdfast/internal/wire"
 )
 
 // receive takes a sealed packet or an envelope, and reports whether it was genuine.
@@ -29,7 +27,7 @@ func (p *peer) receive(now time.Duration, packet []byte) bool {
 	p.heardAt = now
 	p.rouse()
 	if packet[0] == kindSealed {
-		return len(plain) > 0 && p.receiveFrames(now, plain[0], reader{wire.NewReader(plain[1:])})
+		return len(plain) > 0 && p.receiveFrames(now, plain[0], newReader(plain[1:]))
 	}
 	// A peer may have only its own packets passed on.
 	if len(plain) < 2+sealOverhead || plain[2] != kindSealed || nodeAt(plain[3:]) != p.id {
@@ -51,7 +49,9 @@ func (p *peer) receiveFrames(now time.Duration, flags byte, r reader) bool {
 			p.receiveBeat(now, r)
 		case frame == frameReport:
 			p.report = readReport(r)
-		case frame&^classMask == frameWhole, frame&^classMask == frameFragment:
+		case frame == frameCoded:
+			p.receiveCoded(now, r)
+		case carriesPiece(frame):
 			news = p.receivePiece(now, r, frame) || news
 		default:
 			r.Fail()

@@ -20,9 +20,13 @@ type routes struct {
 	plan []*path
 	// modest is the length of plan that suits heartbeats and acknowledgements,
 	// for which the next one soon makes up.
-	modest    int
-	plannedAt time.Duration
-	stale     bool
+	modest int
+	// risk is the chance that the plan's first copy is lost or late, and riskAgain the
+	// mean for the others. Late is over slack behind the quickest path.
+	risk, riskAgain float64
+	slack           time.Duration
+	plannedAt       time.Duration
+	stale           bool
 
 	// The peer's clock less ours, taken from the quickest recent round trip.
 	offset, offsetError, offsetAt time.Duration
@@ -49,7 +53,7 @@ const (
 
 // reset forgets every measurement.
 func (r *routes) reset() {
-	*r = routes{direct: newPath(nil), relayed: r.relayed, calm: true, modest: 1, plannedAt: longAgo, offsetAt: longAgo}
+	*r = routes{direct: newPath(nil), relayed: r.relayed, calm: true, modest: 1, slack: tolerance, plannedAt: longAgo, offsetAt: longAgo}
 	r.best, r.plan = r.direct, []*path{r.direct}
 	for i, old := range r.relayed {
 		r.relayed[i] = newPath(old.relay)
@@ -105,7 +109,7 @@ func (r *routes) update(now, roundTrip, base time.Duration) {
 	if !r.stale || now-r.plannedAt < planInterval {
 		return
 	}
-	r.stale, r.plannedAt = false, now
+	r.stale, r.plannedAt, r.slack = false, now, max(tolerance, base/8)
 	// The direct link counts as slow only once it has lost a real race. A busy
 	// host delays every path alike, and relaying would only make it busier.
 	outrun := now-r.direct.overtakenAt < memory
@@ -126,7 +130,7 @@ func (r *routes) update(now, roundTrip, base time.Duration) {
 		options[last].delay = slices.MinFunc(options, func(a, b option) int { return cmp.Compare(a.delay, b.delay) }).delay
 	}
 	r.chooseBest(options, roundTrip)
-	r.planCopies(options, max(tolerance, base/8))
+	r.planCopies(options)
 	// A direct copy burdens no one else, and wins the moment the link recovers.
 	if direct && !slices.Contains(r.plan, r.direct) {
 		r.plan = slices.Insert(r.plan[:min(len(r.plan), maxCopies-1)], min(len(r.plan), 2), r.direct)
@@ -211,11 +215,11 @@ func mostUseful(options []option, deadline time.Duration) (pick *option) {
 
 // planCopies starts with the best path, and keeps adding the copy that does most
 // to get a packet there on time.
-func (r *routes) planCopies(options []option, slack time.Duration) {
+func (r *routes) planCopies(options []option) {
 	r.plan, r.modest = append(r.plan[:0], r.best), 1
 	deadline := never
 	for _, o := range options {
-		deadline = min(deadline, o.delay-o.spread/2+slack)
+		deadline = min(deadline, o.delay-o.spread/2+r.slack)
 	}
 	risk := 1.0
 	for i, o := range options {
@@ -225,10 +229,11 @@ func (r *routes) planCopies(options []option, slack time.Duration) {
 			risk, options[i].used = max(o.risk(deadline), 2*acceptableRisk), true
 		}
 	}
+	r.risk = risk
 	for risk > acceptableRisk && len(r.plan) < maxCopies {
 		pick := mostUseful(options, deadline)
 		if pick == nil {
-			return
+			break
 		}
 		r.plan = append(r.plan, pick.path)
 		if risk > modestRisk && len(r.plan) <= maxModest {
@@ -237,4 +242,5 @@ func (r *routes) planCopies(options []option, slack time.Duration) {
 		risk *= pick.risk(deadline)
 		pick.used = true
 	}
+	r.riskAgain = math.Pow(risk/r.risk, 1/float64(max(1, len(r.plan)-1)))
 }

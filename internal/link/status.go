@@ -45,10 +45,13 @@ type Counters struct {
 	BytesSent       uint64 `json:"bytes_sent"`
 	PacketsReceived uint64 `json:"packets_received"`
 	BytesReceived   uint64 `json:"bytes_received"`
-	// Resends, Copies and Relayed count among the packets sent.
+	// Resends, Copies, Repairs and Relayed count among the packets sent.
 	Resends uint64 `json:"resends"`
 	Copies  uint64 `json:"copies"`
+	Repairs uint64 `json:"repairs"`
 	Relayed uint64 `json:"relayed"`
+	// Recovered counts the peer's lost packets that were rebuilt from its repairs.
+	Recovered uint64 `json:"recovered"`
 	// PassedOn counts the packets relayed to the peer for other nodes.
 	PassedOn uint64 `json:"passed_on"`
 	// Duplicates were genuine but had arrived before. Rejected packets claimed

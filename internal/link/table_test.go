@@ -38,6 +38,7 @@ var faults = []fault{
 	{"bursts-30-all", harm{loss: 0.3, burst: 8}, betweenZones, 20 * ms},
 	{"one-way", cut, toZoneB, 7 * ms},
 	{"bridge", cut, zonesAAndB, 10 * ms},
+	{"bridge-and-loss-30", harm{loss: 0.3, besideCut: true}, fromLeaderZone, 12 * ms},
 	{"star", cut, allButHub, 10 * ms},
 	{"flap-300ms", harm{loss: 1, flap: 300 * ms}, zonesAAndB, 10 * ms},
 	{"slow-one-pair", harm{delay: 9 * ms}, zonesAAndB, 10 * ms},
@@ -146,13 +147,18 @@ type design struct {
 	name          string
 	relay, copies bool
 	busyHosts     bool
+	gap           time.Duration
 }
 
-var shipped = design{"shipped", true, true, false}
+var (
+	shipped = design{name: "shipped", relay: true, copies: true}
+	paced   = design{name: "paced", relay: true, copies: true, gap: 800 * time.Microsecond}
+)
 
 // measure runs writes from the first instant of a fault to its end.
 func measure(d design, f fault, seed uint64, perSecond float64, lasting time.Duration) *writeLoad {
 	n := newNetwork(seed, 5, d.relay)
+	n.gap = d.gap
 	if !d.copies {
 		n.beforeFlush = func(node *testNode) {
 			for _, p := range node.mesh.neighbours {
@@ -169,6 +175,9 @@ func measure(d design, f fault, seed uint64, perSecond float64, lasting time.Dur
 	n.run(500 * ms)
 	w := newWriteLoad(n)
 	n.harm(f.harm, f.links)
+	if f.harm.besideCut {
+		n.harm(cut, zonesAAndB)
+	}
 	n.packets, n.bytes = 0, 0
 	n.arrivals(perSecond, lasting, w.begin)
 	n.run(lasting)
@@ -196,7 +205,7 @@ func TestWritesStayQuickFromTheFirstInstantOfAFault(t *testing.T) {
 // BenchmarkFaults prints the tables in the journal. Times are virtual, so one
 // iteration is enough: go test -run '^$' -bench Faults/shipped/350 -benchtime 1x
 func BenchmarkFaults(b *testing.B) {
-	for _, d := range []design{shipped, {name: "no-relay", copies: true}, {name: "no-copies", relay: true}, {name: "neither"}, {"busy-hosts", true, true, true}} {
+	for _, d := range []design{shipped, {name: "no-relay", copies: true}, {name: "no-copies", relay: true}, {name: "neither"}, {"busy-hosts", true, true, true, 0}, paced} {
 		for _, rate := range []float64{50, 350, 5000, 30000} {
 			for _, f := range faults {
 				b.Run(fmt.Sprintf("%s/%.0f/%s", d.name, rate, f.name), func(b *testing.B) {

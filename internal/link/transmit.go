@@ -34,11 +34,12 @@ func (p *peer) transmit(now time.Duration) (next time.Duration) {
 		lanes := p.openLanes(now, probes > 0)
 		if lanes == nil && !p.beatWaiting && p.arrivals.dueAt > now {
 			p.sendLadders(now)
-			return min(p.arrivals.dueAt, p.resendAt(), p.allowanceAt(now))
+			return min(p.sendRepairs(now, true), p.arrivals.dueAt, p.resendAt(), p.allowanceAt(now))
 		}
 		if p.sendPacket(now, lanes, probes > 0) != nil {
 			probes--
 		}
+		p.sendRepairs(now, false)
 	}
 	return now
 }
@@ -73,6 +74,9 @@ func (p *peer) resendAt() time.Duration {
 		return never
 	}
 	timeout := p.window.timeout()
+	if b.coded {
+		timeout += p.routes.slack // its repairs come a little after it
+	}
 	if b.number < p.ledger.passed {
 		return b.sentAt + timeout
 	}
@@ -133,11 +137,17 @@ func (p *peer) sendPacket(now time.Duration, lanes []int, probe bool) *bundle {
 	if p.arrivals.worthQuoting() {
 		out.plain = p.arrivals.appendAck(out.plain, now, now-p.mesh.born, space/100+2)
 	}
-	if p.beatWaiting {
+	switch {
+	case p.beatWaiting:
 		// A heartbeat travels without messages, so that it stays small enough
 		// for a link that has just begun to drop large packets.
 		p.addBeat(now, &out, space)
-	} else if out.plain, out.bundle = p.outbox.fill(now, out.plain, space, lanes); out.bundle != nil {
+	case !probe && slices.Equal(lanes, smallLanes) && p.shouldCode(now):
+		out.plain, out.bundle = p.fillSymbol(now, out.plain, space, lanes)
+	default:
+		out.plain, out.bundle = p.outbox.fill(now, out.plain, space, lanes)
+	}
+	if out.bundle != nil {
 		p.prepareBundle(now, &out, probe)
 	}
 	p.sendCopies(now, &out)
@@ -152,11 +162,14 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 		p.mesh.purse.earn()
 	}
 	out.bundle.number, out.copies, out.bulk = p.ledger.next(), maxCopies, first.class == Bulk
+	if !out.bulk && first.total <= largeMessage {
+		p.noteBundle(now)
+	}
 	// A peer that cannot answer may still hear, by a path that we cannot know.
 	out.wide = out.wide || first.class == Control && p.silent(now) && p.window.spare.level > 0
 	// A large message waits for its last packet, which copies of the others
 	// would only put off. Its resends are few enough to be worth some.
-	if large := first.total > largeMessage; out.bulk || large && first.sends == 0 {
+	if large := first.total > largeMessage; out.bulk || out.bundle.coded || large && first.sends == 0 {
 		out.copies = 1
 	} else if large {
 		out.copies = p.routes.modest
@@ -166,7 +179,7 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 	}
 	if slices.ContainsFunc(out.bundle.pieces, func(piece piece) bool { return piece.sends > 0 }) {
 		out.plain[0] |= flagUrgent | flagResent
-		out.direct = !out.bulk && !p.mesh.strain.high() // the relay may be what lost it
+		out.direct = !out.bulk && !out.bundle.coded && !p.mesh.strain.high() // the relay may be what lost it
 	}
 	if probe {
 		out.plain[0] |= flagUrgent | flagResent | flagProbe

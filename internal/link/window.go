@@ -55,6 +55,9 @@ const (
 	firstSpare = allowanceRate
 	maxSpare   = 100e6
 	spareBurst = 10 * time.Millisecond
+	// A link with no queue is presumed to have room for its repairs. Were that left to be
+	// found out, a fault's first rounds would have too few to recover anything.
+	lossLoads, jitterLoads, mostLoads = 2, 4, 8
 
 	shortestRound = 4 * time.Millisecond
 	shortestEra   = 400 * time.Millisecond
@@ -135,7 +138,7 @@ func (w *window) advance(now, spread time.Duration, calm bool) {
 	}
 	if spread > 0 { // a queue keeps order, so this delay is not one
 		w.setSize(max(w.size, w.bytesIn(2*w.roundTrip+2*spread)))
-		w.setSpare(max(w.spare.perSecond, firstSpare))
+		w.setSpare(max(w.spare.perSecond, w.presumed(jitterLoads)))
 	}
 	w.advanceEra(now)
 	w.lastQuickest = r.quickest
@@ -172,6 +175,8 @@ func (w *window) grow() {
 		w.setSize(min(int(float64(w.size)*(1+headroom/2)), max(w.size*7/8, ceiling)))
 	}
 	switch rate := w.spare.perSecond; {
+	case r.calm && rate < w.presumed(lossLoads):
+		w.setSpare(w.presumed(lossLoads))
 	case rate < firstSpare:
 		w.setSpare(rate * (1 + headroom/2))
 	case w.roundTrip > r.target:
@@ -222,8 +227,11 @@ func (w *window) shrink() {
 
 func (w *window) setSize(size int) { w.size = min(max(size, minWindow), maxWindow) }
 
+// presumed is a spare rate of so many times what the messages need.
+func (w *window) presumed(loads int) float64 { return firstSpare + float64(loads*w.bytesIn(time.Second)) }
+
 // setSpare takes no more on trust than a few times what the messages need.
 func (w *window) setSpare(rate float64) {
-	rate = max(minSpare, min(rate, firstSpare+float64(8*w.bytesIn(time.Second)), maxSpare))
+	rate = max(minSpare, min(rate, w.presumed(mostLoads), maxSpare))
 	w.spare.perSecond, w.spare.most = rate, rate*spareBurst.Seconds()
 }

@@ -123,6 +123,9 @@ func (r *Reader) Rest() []byte {
 	return rest
 }
 
+// Peek returns all that is left, and leaves it to be read.
+func (r *Reader) Peek() []byte { return r.rest }
+
 // More reports whether anything is left.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
 
