@@ -25,6 +25,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [transport](transport.md) | Our own messages over UDP |
 | [relay](relay.md) | A relay against none |
 | [extra-copies](extra-copies.md) | Copies against plain resends, and the storm that they caused |
+| [repairs](repairs.md) | An erasure code against copies on busy links, and two faults in the window |
 | [packet-size](packet-size.md) | Links that drop large packets |
 | [saturated-links](saturated-links.md) | When the load does not fit |
 

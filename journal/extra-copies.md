@@ -36,7 +36,8 @@ by how often a loss follows a loss there, so bursts push copies on to other path
 stop at 3%, or four. Large messages get copies only of their resends, and Bulk none.
 
 **Not erasure codes.** They use fewer bytes, but must wait for a block to fill, and most pairs carry a few hundred
-messages a second. In the research, KCP with 10+3 parity had a p99 of 78 ms where plain copies had 8.
+messages a second. In the research, KCP with 10+3 parity had a p99 of 78 ms where plain copies had 8. That holds for quiet
+links and block codes. Busy links now use a sliding code, which has no blocks: [repairs.md](repairs.md).
 
 **Not spaced in time.** Timers fire up to a millisecond late, and on a 2 ms round trip the resend follows within
 3 or 4 ms anyway. Spacing was not tried; it might help bursts on long links.

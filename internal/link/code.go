@@ -53,8 +53,7 @@ type equation struct {
 
 // newEquation draws the factors that both ends derive from a repair's header.
 func newEquation(first uint64, seed uint16, factors []byte) equation {
-	var random rand.PCG
-	random.Seed(first, uint64(seed))
+	random := rand.NewPCG(first, uint64(seed))
 	for i := range factors {
 		factors[i] = byte(1 + random.Uint64()%255)
 	}

@@ -25,7 +25,8 @@
 // delay (ledger.go, path.go), the largest packet that passes (size.go) and how
 // much may be in flight (window.go). It then chooses the paths, and the number
 // of copies, that make a message unlikely to be late (routes.go), as far as its
-// budgets allow (copies.go). The two directions choose independently. A resend
+// budgets allow (copies.go). A busy link sends erasure-coded repairs in place of
+// copies (repairs.go). The two directions choose independently. A resend
 // does not wait for any of this: it tries several paths at once (transmit.go).
 //
 // The package imports cluster and wire.

@@ -102,6 +102,9 @@ func (p *peer) noteTiming(now time.Duration, t timing, held time.Duration) {
 	}
 	roundTrip := max(0, now-r.sentAt-held)
 	p.routes.noteClock(now, t.at-r.sentAt, roundTrip)
+	if r.path == p.routes.direct {
+		p.window.round.quickestDirect = min(p.window.round.quickestDirect, roundTrip)
+	}
 	// A resend waits for the first copy's acknowledgement, so slower copies and
 	// probes of other paths must not stretch its timer.
 	if r.bundle != nil && !r.bundle.acked || r.bundle == nil && r.path == p.routes.best {
@@ -128,6 +131,9 @@ func (p *peer) noteArrival(now time.Duration, number uint64) {
 	if b := r.bundle; b != nil && !b.acked {
 		b.acked = true
 		p.window.round.delivered += b.size
+		if b.small {
+			p.window.round.small += b.size
+		}
 		p.outbox.settle(b)
 	}
 }

@@ -52,6 +52,7 @@ type bundle struct {
 	number uint64 // of the first copy
 	size   int
 	urgent bool // its acknowledgement will not be delayed
+	small  bool // it holds small messages
 	coded  bool
 	acked  bool
 }

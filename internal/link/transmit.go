@@ -27,7 +27,7 @@ const (
 // transmit sends what is due, and returns when there will be more.
 func (p *peer) transmit(now time.Duration) (next time.Duration) {
 	p.allowance.refill(now)
-	p.window.advance(now, p.routes.best.spread(now), p.routes.calm)
+	p.window.advance(now, &p.routes)
 	p.routes.update(now, p.window.roundTrip, min(p.window.base(), p.window.roundTrip))
 	probes := p.resendOverdue(now)
 	for range maxBurst {
@@ -162,7 +162,7 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 		p.mesh.purse.earn()
 	}
 	out.bundle.number, out.copies, out.bulk = p.ledger.next(), maxCopies, first.class == Bulk
-	if !out.bulk && first.total <= largeMessage {
+	if out.bundle.small = !out.bulk && first.total <= largeMessage; out.bundle.small {
 		p.noteBundle(now)
 	}
 	// A peer that cannot answer may still hear, by a path that we cannot know.

@@ -10,8 +10,8 @@ import "time"
 // jitter all look like a queue at first.
 type window struct {
 	size int // bytes in flight
-	// spare pays for extra copies. Messages spend from it too, but never wait
-	// for it, so copies get only what they leave.
+	// spare pays for copies and repairs (spare.go). Messages spend from it too, but never wait
+	// for it, so they get only what they leave.
 	spare     budget
 	overspent bool // spare has caused a queue since the link was last calm
 
@@ -20,23 +20,34 @@ type window struct {
 
 	round        round
 	lastQuickest time.Duration
-	retreat      retreat
-	draining     int // rounds left
+	// narrowUntil is when the last sign of a narrow link lapses.
+	narrowUntil time.Duration
+	hops        int // of the path to which the base belongs
+	deepRounds  int // in a row
+	retreat     retreat
+	draining    int // rounds left
 
 	// The quickest round trip and the highest rate of this era and the last.
-	eraBegan time.Duration
-	bases    [2]time.Duration
-	rates    [2]float64 // bytes a second
+	eraBegan   time.Duration
+	bases      [2]time.Duration
+	rates      [2]float64 // bytes a second
+	smallRates [2]float64 // of small messages alone
 }
 
 // round is what happened during about one round trip.
 type round struct {
 	began, length    time.Duration
 	quickest, target time.Duration
-	delivered, spent int  // bytes
-	pressed          bool // size held a message back
-	wanting          bool // spare held a copy back
-	calm             bool
+	quickestDirect   time.Duration // of the packets that went directly
+	delivered, spent int           // bytes
+	small            int           // of those delivered
+	pressed          bool          // size held a message back
+	wanting          bool          // spare held a copy back
+	calm, narrow     bool
+}
+
+func newRound(now time.Duration) round {
+	return round{began: now, quickest: never, quickestDirect: never}
 }
 
 // retreat is a run of rounds in which the limits fell and the round trip did not.
@@ -51,18 +62,10 @@ const (
 	firstWindow = 128 << 10
 	maxWindow   = 16 << 20
 
-	minSpare   = 0.25e6 // bytes a second
-	firstSpare = allowanceRate
-	maxSpare   = 100e6
-	spareBurst = 10 * time.Millisecond
-	// A link with no queue is presumed to have room for its repairs. Were that left to be
-	// found out, a fault's first rounds would have too few to recover anything.
-	lossLoads, jitterLoads, mostLoads = 2, 4, 8
-
 	shortestRound = 4 * time.Millisecond
 	shortestEra   = 400 * time.Millisecond
 	drainRounds   = 3
-	// queueTarget is the standing queue that a busy sender may cause.
+	// queueTarget is the standing queue that a busy sender may cause, at each hop.
 	queueTarget = 2 * time.Millisecond
 	// longestQueue is more than a network would queue. Beyond it a delay is
 	// believed at once, for testing it would take several slow rounds.
@@ -73,7 +76,8 @@ func newWindow(now time.Duration) window {
 	return window{
 		size: firstWindow, spare: newBudget(now, firstSpare, firstSpare*spareBurst.Seconds()),
 		roundTrip: 5 * time.Millisecond, variation: time.Millisecond,
-		round: round{began: now, quickest: never}, eraBegan: now, bases: [2]time.Duration{never, never},
+		round: newRound(now), eraBegan: now, bases: [2]time.Duration{never, never},
+		narrowUntil: now, hops: 1,
 	}
 }
 
@@ -113,17 +117,20 @@ func (w *window) limit() int {
 	return w.size - (w.size-drained)*w.draining/drainRounds
 }
 
-// advance ends the round if it is over. Spread is that of the path in use.
-func (w *window) advance(now, spread time.Duration, calm bool) {
+// advance ends the round if it is over.
+func (w *window) advance(now time.Duration, routes *routes) {
 	w.spare.refill(now)
 	r := &w.round
 	if r.length = now - r.began; r.quickest == never || r.length < max(shortestRound, w.roundTrip) {
 		return
 	}
 	w.rates[0] = max(w.rates[0], float64(r.delivered)/r.length.Seconds())
+	w.smallRates[0] = max(w.smallRates[0], float64(r.small)/r.length.Seconds())
 	w.bases[0] = min(w.bases[0], r.quickest)
-	r.target, r.calm = w.base()+w.base()/8+queueTarget+2*spread, calm
-	w.overspent = !calm && (w.overspent || r.wanting && w.roundTrip > r.target)
+	w.changePath(routes.best.hops())
+	r.target, r.calm = w.targetFor(now, routes.best), routes.calm
+	r.narrow = w.isNarrow(now, routes.direct)
+	w.overspent = !r.calm && (w.overspent || r.wanting && w.roundTrip > r.target)
 	switch {
 	case r.quickest <= r.target:
 		w.grow()
@@ -131,18 +138,23 @@ func (w *window) advance(now, spread time.Duration, calm bool) {
 		w.acceptDelay()
 	case w.lastQuickest > r.target:
 		w.shrink()
-	case w.spare.perSecond > firstSpare:
+	case w.spare.perSecond > w.usualSpare(lossLoads):
 		// One slow round is more often a stalled host than a queue, so only
-		// the copies beyond the allowance give way.
-		w.setSpare(max(firstSpare, w.spare.perSecond*0.8))
+		// what is beyond the usual gives way.
+		w.setSpare(max(w.usualSpare(lossLoads), w.spare.perSecond*0.8))
 	}
-	if spread > 0 { // a queue keeps order, so this delay is not one
+	if spread := routes.best.spread(now); spread > 0 { // a queue keeps order, so this delay is not one
 		w.setSize(max(w.size, w.bytesIn(2*w.roundTrip+2*spread)))
-		w.setSpare(max(w.spare.perSecond, w.presumed(jitterLoads)))
+		w.setSpare(max(w.spare.perSecond, w.usualSpare(jitterLoads)))
 	}
 	w.advanceEra(now)
 	w.lastQuickest = r.quickest
-	*r = round{began: now, quickest: never}
+	*r = newRound(now)
+}
+
+// targetFor is the longest round trip by a path that shows no queue.
+func (w *window) targetFor(now time.Duration, way *path) time.Duration {
+	return w.base() + w.base()/8 + queueTarget*time.Duration(way.hops()) + 2*way.spread(now)
 }
 
 // advanceEra lets old measurements lapse. A busy sender opens each era well under
@@ -158,6 +170,7 @@ func (w *window) advanceEra(now time.Duration) {
 	}
 	w.eraBegan = now
 	w.bases, w.rates = [2]time.Duration{never, w.bases[0]}, [2]float64{0, w.rates[0]}
+	w.smallRates = [2]float64{0, w.smallRates[0]}
 }
 
 // grow raises whichever limit was in the way, the less the nearer the target is.
@@ -174,29 +187,32 @@ func (w *window) grow() {
 		}
 		w.setSize(min(int(float64(w.size)*(1+headroom/2)), max(w.size*7/8, ceiling)))
 	}
-	switch rate := w.spare.perSecond; {
-	case r.calm && rate < w.presumed(lossLoads):
-		w.setSpare(w.presumed(lossLoads))
-	case rate < firstSpare:
-		w.setSpare(rate * (1 + headroom/2))
-	case w.roundTrip > r.target:
-		// Copies take several paths, and the quickest hides the others' queues.
-		w.setSpare(max(firstSpare, rate*0.9))
-	case r.wanting && w.overspent:
-		w.setSpare(rate * (1 + headroom/24))
-	case r.wanting:
-		w.setSpare(rate * 1.12)
-	}
+	w.growSpare(headroom)
 }
 
 // pathIsSlower says whether a round trip above the target cannot be our doing.
 func (w *window) pathIsSlower() bool {
 	r, back := &w.round, &w.retreat
 	excess := r.quickest - r.target
-	retreatWasVain := back.left > 0 && back.left < 0.2 && r.quickest >= back.longest*7/8
+	retreatWasVain := back.left > 0 && back.left < 0.2 && !w.retreatHelps()
 	// Without copies, a queue of ours holds one window at most.
 	tooLong := r.calm && w.bytesIn(excess) > w.size
 	return retreatWasVain || tooLong || excess > longestQueue
+}
+
+// retreatHelps asks for more of a fall in the round trip than a busy host's noise.
+func (w *window) retreatHelps() bool {
+	return w.round.quickest-w.base() < (w.retreat.longest-w.base())*2/3
+}
+
+// changePath lets a relay's path be twice as long as the direct link. Held to the old
+// base, it would look like a queue just when the window is needed most.
+func (w *window) changePath(hops int) {
+	if hops > w.hops && w.round.quickestDirect == never {
+		base := min(w.round.quickest, 2*w.base()+queueTarget)
+		w.bases, w.size, w.hops = [2]time.Duration{base, base}, max(w.size, min(2*w.size, w.bytesIn(3*base))), hops
+	}
+	w.hops = min(w.hops, hops)
 }
 
 // acceptDelay takes the new round trip for the base, and sets the limits to suit.
@@ -205,33 +221,21 @@ func (w *window) acceptDelay() {
 	w.bases = [2]time.Duration{quickest, quickest}
 	w.setSize(max(w.size, w.bytesIn(3*quickest)))
 	w.setSpare(max(w.spare.perSecond, w.retreat.spare))
-	w.retreat, w.overspent = retreat{}, false
+	w.retreat, w.overspent, w.narrowUntil, w.deepRounds = retreat{}, false, longAgo, 0
 }
 
 // shrink lowers the limits that may have caused a queue.
 func (w *window) shrink() {
 	r, back := &w.round, &w.retreat
-	if back.left == 0 || r.quickest < back.longest*7/8 {
+	if back.left == 0 || w.retreatHelps() {
 		*back = retreat{left: 1, spare: w.spare.perSecond}
 	}
 	factor := min(max(float64(r.target)/float64(r.quickest), 0.5), 0.9)
 	back.left, back.longest = back.left*factor, max(back.longest, r.quickest)
-	if smaller := int(factor * float64(w.size)); r.pressed || !r.calm && smaller > w.bytesIn(r.target) {
+	if smaller := int(factor * float64(w.size)); r.pressed || !r.calm && smaller > w.bytesIn(2*r.target) {
 		w.setSize(smaller)
 	}
-	if rate := w.spare.perSecond; r.wanting || rate > firstSpare {
-		// A rate far above what was spent would take many rounds to bite.
-		w.setSpare(factor * min(rate, max(rate/2, float64(r.spent)/r.length.Seconds())))
-	}
+	w.shrinkSpare(factor)
 }
 
 func (w *window) setSize(size int) { w.size = min(max(size, minWindow), maxWindow) }
-
-// presumed is a spare rate of so many times what the messages need.
-func (w *window) presumed(loads int) float64 { return firstSpare + float64(loads*w.bytesIn(time.Second)) }
-
-// setSpare takes no more on trust than a few times what the messages need.
-func (w *window) setSpare(rate float64) {
-	rate = max(minSpare, min(rate, w.presumed(mostLoads), maxSpare))
-	w.spare.perSecond, w.spare.most = rate, rate*spareBurst.Seconds()
-}

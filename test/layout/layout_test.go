@@ -36,7 +36,7 @@ var (
 // a package also offers I/O, a clock or randomness of its own, only the listed
 // names may be used.
 var pureImports = map[string][]string{
-	"bytes": nil, "cmp": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "hash": nil,
+	"bytes": nil, "cmp": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "hash": nil, "hash/crc32": nil,
 	"iter": nil, "maps": nil, "math": nil, "math/big": nil, "math/bits": nil, "slices": nil, "sort": nil,
 	"strconv": nil, "strings": nil, "unsafe": nil,
 
@@ -46,13 +46,14 @@ var pureImports = map[string][]string{
 	"go.etcd.io/raft/v3/raftpb": nil, "go.etcd.io/raft/v3/tracker": nil, "go.etcd.io/raft/v3": nil,
 	"google.golang.org/protobuf/proto": nil,
 
-	"fmt":                    {"Append", "Appendf", "Errorf", "Sprint", "Sprintf"},
-	"github.com/google/uuid": {"ParseBytes", "RFC4122"},
-	"io":                     {"Discard", "ReadFull", "Reader"},
-	"log":                    {"New"},
-	"math/rand/v2":           {"New", "NewChaCha8", "NewPCG", "Rand"},
-	"sync":                   {"Pool"},
-	"time":                   {"Duration", "Time", "Unix", "UnixMilli", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
+	"fmt":                              {"Append", "Appendf", "Errorf", "Sprint", "Sprintf"},
+	"github.com/google/uuid":           {"ParseBytes", "RFC4122"},
+	"github.com/klauspost/reedsolomon": {"Inv", "LowLevel"},
+	"io":                               {"Discard", "ReadFull", "Reader"},
+	"log":                              {"New"},
+	"math/rand/v2":                     {"New", "NewChaCha8", "NewPCG", "Rand"},
+	"sync":                             {"Pool"},
+	"time":                             {"Duration", "Time", "Unix", "UnixMilli", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
 }
 
 func TestSourceKeepsItsShape(t *testing.T) {
