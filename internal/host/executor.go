@@ -69,9 +69,9 @@ func NewExecutor(self cluster.NodeID, store kv.Store, idRetention time.Duration)
 	return &Executor{self: self, machine: machine, large: map[uint32]bool{}}, err
 }
 
-// Run does the work. If it has entries, the caller must then commit the store
-// together with their position. The outcome need not wait for that: the log has
-// already made it durable.
+// Run does the work. The caller may commit the store after any Run, together with
+// the position of the last entry so far. The outcome need not wait for that: the log
+// has already made it durable.
 func (e *Executor) Run(w *Work) (Outcome, error) {
 	out := Outcome{Entries: w.Entries, Answers: make([]Answer, 0, len(w.Reads))}
 	for _, entry := range w.Entries {

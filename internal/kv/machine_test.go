@@ -219,7 +219,7 @@ func TestStoreErrorIsNeverAReply(t *testing.T) {
 	_, errRead := g.machine.Read(g.now, &read)
 	_, errScan := g.machine.Read(g.now, &scan)
 	_, errWrite := g.machine.Apply(&write)
-	for i, err := range []error{errOpen, errRead, errScan, errWrite, g.machine.Advance(g.now + 5, 0)} {
+	for i, err := range []error{errOpen, errRead, errScan, errWrite, g.machine.Advance(g.now+5, 0)} {
 		if !errors.Is(err, g.store.err) {
 			t.Errorf("call %d returned %v", i, err)
 		}

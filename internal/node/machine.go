@@ -6,8 +6,14 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/host"
+	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage"
 )
+
+// commitWithin is how long a machine gathers changes, to commit them together.
+// No client waits for that. Until then the log keeps the entries, and a restart
+// would apply them again.
+const commitWithin = 500 * time.Millisecond
 
 // machine is the goroutine that owns one group's data. It does its jobs in
 // order, so a read or a snapshot sees every entry that was queued before it.
@@ -20,9 +26,13 @@ type machine struct {
 
 	data     *storage.Group
 	executor *host.Executor // nil until the data is next needed
+	// uncommitted is the last entry applied, or zero if it has been committed.
+	uncommitted replica.Position
+	members     cluster.Members // as of that entry
+	commitTimer *time.Timer
 }
 
-// job is either work or some other task.
+// job is work, or else a task, which finds all earlier work committed.
 type job struct {
 	work host.Work
 	task func() error
@@ -33,6 +43,7 @@ func (n *Node) machine(g cluster.GroupID) *machine {
 	m := n.machines[g]
 	if m == nil {
 		m = &machine{node: n, group: g, retention: n.config.IDRetention, jobs: newQueue[job]()}
+		m.commitTimer = time.AfterFunc(commitWithin, func() { m.jobs.put(job{task: func() error { return nil }}) })
 		n.machines[g] = m
 		n.spawn(func() error {
 			m.data = n.store.Group(g)
@@ -45,10 +56,10 @@ func (n *Node) machine(g cluster.GroupID) *machine {
 func (m *machine) run(jobs []job) error {
 	for i := range jobs {
 		var err error
-		if j := &jobs[i]; j.task != nil {
-			err = j.task()
-		} else {
+		if j := &jobs[i]; j.task == nil {
 			err = m.execute(&j.work)
+		} else if err = m.commit(); err == nil {
+			err = j.task()
 		}
 		if err != nil {
 			return fmt.Errorf("group %d: %w", m.group, err)
@@ -68,10 +79,28 @@ func (m *machine) execute(work *host.Work) (err error) {
 		return err
 	}
 	m.node.inbox.add(func(next *inputs) { next.outcomes = append(next.outcomes, outcome{m.group, result}) })
-	if applied, changed := work.Applied(); changed {
-		return m.data.Commit(applied, work.Members)
+	applied, changed := work.Applied()
+	if !changed {
+		return nil
+	}
+	first := m.uncommitted.Index == 0
+	m.uncommitted, m.members = applied, work.Members
+	if m.data.CommitDue() {
+		return m.commit()
+	}
+	if first {
+		m.commitTimer.Reset(commitWithin)
 	}
 	return nil
+}
+
+func (m *machine) commit() error {
+	applied := m.uncommitted
+	if applied.Index == 0 {
+		return nil
+	}
+	m.uncommitted = replica.Position{}
+	return m.data.Commit(applied, m.members)
 }
 
 // replace queues a change of the whole of the data, and then runs done on the loop.

@@ -65,7 +65,9 @@ func BenchmarkMachine(b *testing.B) {
 				now := int64(1e12 + count/100)
 				if count++; count%requestsPerEntry == 1 {
 					machine.Save()
-					check(b, g.Commit(at(1, count), founders))
+					if g.CommitDue() {
+						check(b, g.Commit(at(1, count), founders))
+					}
 					check(b, machine.Advance(now, 0))
 				}
 				args := [][]byte{[]byte("GET"), fmt.Append(nil, "driver:", key)}

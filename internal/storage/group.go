@@ -16,7 +16,11 @@ import (
 type Group struct {
 	store *Store
 	id    cluster.GroupID
-	batch *pebble.Batch
+	// Changes go to buffer, and on to batch once they are needed in order. Either
+	// is nil while it is empty.
+	buffer  *buffer
+	batch   *pebble.Batch
+	written int // bytes, since the last Commit
 	// section holds the data. Taken marks it and those of staged snapshots, and is
 	// guarded by the store's lock.
 	section byte
@@ -41,7 +45,7 @@ func (s *Store) Group(id cluster.GroupID) *Group {
 }
 
 func (s *Store) newGroup(id cluster.GroupID, section byte) *Group {
-	g := &Group{store: s, id: id, batch: s.db.NewIndexedBatch(), section: section}
+	g := &Group{store: s, id: id, section: section}
 	g.taken[sectionRoot], g.taken[section] = true, true
 	return g
 }
@@ -65,8 +69,11 @@ func (g *Group) Get(key []byte) (value []byte, found bool, err error) {
 	if value, found, known := g.store.hot.get(g, key); known {
 		return value, found, nil
 	}
+	if value, found, known := g.buffer.get(key); known {
+		return value, found, nil
+	}
 	err = g.store.use(func() error {
-		stored, closer, err := g.batch.Get(g.dataKey(key))
+		stored, closer, err := g.reader().Get(g.dataKey(key))
 		if errors.Is(err, pebble.ErrNotFound) {
 			return nil
 		} else if err != nil {
@@ -82,22 +89,62 @@ func (g *Group) Get(key []byte) (value []byte, found bool, err error) {
 	return value, found, err
 }
 
-// Set copies key and value.
-func (g *Group) Set(key, value []byte) {
-	g.check(g.batch.Set(g.dataKey(key), value, nil))
-	g.store.hot.update(g, key, value, true)
+// reader sees all but the buffer.
+func (g *Group) reader() pebble.Reader {
+	if g.batch != nil {
+		return g.batch
+	}
+	return g.store.db
 }
 
+// Set copies key and value.
+func (g *Group) Set(key, value []byte) { g.change(key, value, true) }
+
 // Delete removes a key.
-func (g *Group) Delete(key []byte) {
-	g.check(g.batch.Delete(g.dataKey(key), nil))
-	g.store.hot.update(g, key, nil, false)
+func (g *Group) Delete(key []byte) { g.change(key, nil, false) }
+
+func (g *Group) change(key, value []byte, found bool) {
+	if g.buffer == nil {
+		g.buffer = buffers.Get().(*buffer)
+	}
+	g.buffer.put(key, value, found)
+	g.store.hot.update(g, key, value, found)
+	g.written += len(key) + len(value)
+}
+
+// ordered returns the batch, with every change so far in it.
+func (g *Group) ordered() *pebble.Batch {
+	if g.batch == nil {
+		g.batch = g.store.db.NewIndexedBatch()
+	}
+	if g.buffer == nil {
+		return g.batch
+	}
+	for _, c := range g.buffer.sorted() {
+		g.key = append(g.dataKey(nil), c.key...)
+		if c.found {
+			g.check(g.batch.Set(g.key, c.value, nil))
+		} else {
+			g.check(g.batch.Delete(g.key, nil))
+		}
+	}
+	g.buffer.release()
+	g.buffer = nil
+	return g.batch
+}
+
+// forgetChanges gives back the memory of all that is buffered.
+func (g *Group) forgetChanges() {
+	if g.batch != nil {
+		g.check(g.batch.Close())
+	}
+	g.buffer, g.batch, g.written = nil, nil, 0
 }
 
 // DeleteRange removes the keys from start up to, but not including, end.
 func (g *Group) DeleteRange(start, end []byte) {
 	lower, upper := g.dataRange(start, end)
-	g.check(g.batch.DeleteRange(lower, upper, nil))
+	g.check(g.ordered().DeleteRange(lower, upper, nil))
 	g.generation++
 }
 
@@ -113,7 +160,7 @@ func (g *Group) check(err error) {
 func (g *Group) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	return g.store.use(func() error {
 		lower, upper := g.dataRange(start, end)
-		keys, err := g.batch.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		keys, err := g.ordered().NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 		if err != nil {
 			return err
 		}
@@ -126,17 +173,22 @@ func (g *Group) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 	})
 }
 
+// CommitDue reports that the next Commit should not be put off: much has been
+// written, or a parcel is following the group's changes.
+func (g *Group) CommitDue() bool { return g.written >= commitBytes || len(g.spools) > 0 }
+
 // Commit applies the buffered changes and the group's progress, atomically. It
-// does not sync: the log is kept until Pebble has flushed them.
+// does not sync: the log is kept until Pebble has flushed them. The more entries
+// that one Commit covers, the less each costs.
 func (g *Group) Commit(applied replica.Position, members cluster.Members) error {
-	at := progress{applied, members}
-	g.spools = slices.DeleteFunc(g.spools, func(s *spool) bool { return !s.record(g.batch, at) })
-	g.check(g.batch.Set(keysOf(g.id).Start, root{at, g.section}.encode(), nil))
+	at, batch := progress{applied, members}, g.ordered()
+	g.spools = slices.DeleteFunc(g.spools, func(s *spool) bool { return !s.record(batch, at) })
+	g.check(batch.Set(keysOf(g.id).Start, root{at, g.section}.encode(), nil))
 	return g.store.use(func() error {
-		if err := g.batch.Commit(pebble.NoSync); err != nil {
+		if err := batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}
-		g.batch.Reset()
+		g.forgetChanges()
 		g.unflushed = true
 		g.store.log.applied[g.id].Store(applied.Index)
 		return nil
@@ -208,7 +260,7 @@ func (g *Group) erase() error {
 
 // abandon lets go of all that follows from the present data.
 func (g *Group) abandon() {
-	g.batch.Reset()
+	g.forgetChanges()
 	g.generation++
 	for _, s := range g.spools {
 		s.end(errors.New("the sender's own data was replaced"))
