@@ -5,14 +5,18 @@ import (
 	"hash/maphash"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"unsafe"
+
+	"github.com/tarrow/holdfast/internal/cluster"
 )
 
 const (
-	// maxHotBytes bounds the key and value of a hot key.
+	// maxHotBytes bounds the memory of a hot key.
 	maxHotBytes = 4 << 10
-	// hotBytesPerSlot is the size of key and value at which slots and memory run
-	// out together.
+	// hotBytesPerSlot is the size of a hot key at which slots and memory run out
+	// together.
 	hotBytesPerSlot = 256
 	// hotWays is how many slots a key may choose from.
 	hotWays = 4
@@ -20,29 +24,54 @@ const (
 
 // hotKeys remembers the answers to recent Gets, which is several times cheaper
 // than asking Pebble again. Each key has a few slots that it may occupy. All
-// groups share the slots, so memory goes to whichever is busy, and they need no lock:
-// a group can evict another's key, but only its owner reads or changes it.
+// groups share the slots, so memory goes to whichever is busy. A group can evict
+// another's key, but only its owner reads or changes it.
 type hotKeys struct {
 	seed maphash.Seed
 	sets []hotSet
 	room atomic.Int64
 }
 
-// hotSet is the slots for the keys that hash alike.
-type hotSet [hotWays]atomic.Pointer[hotKey]
-
-type hotKey struct {
-	hash     uint64
-	owner    *Group
-	pair     []byte
-	keyBytes int
-	// wanted spares the key one eviction, so that a stream of keys that are each
+// hotSet is the slots for the keys that hash alike. It fills one line of the
+// processor's cache, and the search for an absent key rarely needs another.
+type hotSet struct {
+	mu   sync.Mutex
+	keys [hotWays]*hotKey
+	tags [hotWays]uint32 // more bits of each key's hash
+	// wanted spares a key one eviction, so that a stream of keys that are each
 	// read once does not push out those that are read all the time.
-	wanted atomic.Bool
+	wanted [hotWays]bool
+}
 
-	generation uint64
-	found      bool
-	valueBytes int
+// hotKey heads a piece of memory in which its key and value follow. A node has
+// so many that pointers in them would be much of the garbage collector's work.
+type hotKey struct {
+	generation                      uint64
+	owner                           cluster.GroupID
+	pairBytes, keyBytes, valueBytes uint16
+	found                           bool
+}
+
+const hotHeadBytes = int(unsafe.Sizeof(hotKey{}))
+
+func newHotKey(g *Group, key, value []byte, found bool) *hotKey {
+	// Whatever the allocator rounds up is room for a longer value.
+	memory := slices.Grow([]byte(nil), hotHeadBytes+len(key)+len(value))
+	k := (*hotKey)(unsafe.Pointer(unsafe.SliceData(memory)))
+	*k = hotKey{generation: g.generation, owner: g.id, pairBytes: uint16(cap(memory) - hotHeadBytes), keyBytes: uint16(len(key))}
+	copy(k.pair(), key)
+	k.set(value, found)
+	return k
+}
+
+func (k *hotKey) size() int { return hotHeadBytes + int(k.pairBytes) }
+
+func (k *hotKey) pair() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(k)), k.size())[hotHeadBytes:]
+}
+
+func (k *hotKey) set(value []byte, found bool) {
+	k.valueBytes, k.found = uint16(copy(k.pair()[k.keyBytes:], value)), found
 }
 
 func newHotKeys(maxBytes int64) *hotKeys {
@@ -51,70 +80,74 @@ func newHotKeys(maxBytes int64) *hotKeys {
 	return h
 }
 
-func (h *hotKeys) hash(g *Group, key []byte) uint64 { return maphash.Bytes(h.seed, key) + uint64(g.id) }
-
-func (h *hotKeys) set(hash uint64) *hotSet { return &h.sets[hash%uint64(len(h.sets))] }
+// lock returns a key's set, which the caller must unlock, and its tag.
+func (h *hotKeys) lock(g *Group, key []byte) (*hotSet, uint32) {
+	hash := maphash.Bytes(h.seed, key) + uint64(g.id)
+	set := &h.sets[hash%uint64(len(h.sets))]
+	set.mu.Lock()
+	return set, uint32(hash >> 32)
+}
 
 // find returns a key and its slot, if it is there.
-func (h *hotKeys) find(g *Group, key []byte) (*atomic.Pointer[hotKey], *hotKey) {
-	hash := h.hash(g, key)
-	for i, set := 0, h.set(hash); i < hotWays; i++ {
-		if k := set[i].Load(); k != nil && k.hash == hash && k.owner == g && k.generation == g.generation && bytes.Equal(k.pair[:k.keyBytes], key) {
-			return &set[i], k
+func (s *hotSet) find(g *Group, key []byte, tag uint32) (k *hotKey, way int) {
+	for way, k := range s.keys {
+		if k != nil && s.tags[way] == tag && k.owner == g.id && k.generation == g.generation && bytes.Equal(k.pair()[:k.keyBytes], key) {
+			return k, way
 		}
 	}
-	return nil, nil
+	return nil, 0
 }
 
 func (h *hotKeys) get(g *Group, key []byte) (value []byte, found, known bool) {
-	_, k := h.find(g, key)
+	set, tag := h.lock(g, key)
+	defer set.mu.Unlock()
+	k, way := set.find(g, key, tag)
 	if k == nil {
 		return nil, false, false
 	}
-	if !k.wanted.Load() {
-		k.wanted.Store(true)
-	}
-	return k.pair[k.keyBytes:][:k.valueBytes:k.valueBytes], k.found, true
+	set.wanted[way] = true
+	return slices.Clip(k.pair()[k.keyBytes:][:k.valueBytes]), k.found, true
 }
 
 // admit offers Pebble's answer about a key that get did not know.
 func (h *hotKeys) admit(g *Group, key, value []byte, found bool) {
-	set := h.set(h.hash(g, key))
-	slot := &set[rand.N(hotWays)]
-	for i := range set {
-		if set[i].Load() == nil && h.room.Load() >= maxHotBytes {
-			slot = &set[i]
-			break
-		}
+	set, tag := h.lock(g, key)
+	defer set.mu.Unlock()
+	way := slices.Index(set.keys[:], nil)
+	if way < 0 || h.room.Load() < maxHotBytes {
+		way = rand.N(hotWays)
 	}
-	if occupant := slot.Load(); occupant == nil || !occupant.wanted.Swap(false) {
-		h.replace(slot, g, key, value, found)
+	if set.wanted[way] {
+		set.wanted[way] = false
+		return
 	}
+	set.tags[way], set.keys[way] = tag, h.replace(set.keys[way], g, key, value, found)
 }
 
 // update follows a write. It admits nothing, since most of what is written,
 // request IDs above all, is never read.
 func (h *hotKeys) update(g *Group, key, value []byte, found bool) {
-	switch slot, k := h.find(g, key); {
+	set, tag := h.lock(g, key)
+	defer set.mu.Unlock()
+	switch k, way := set.find(g, key, tag); {
 	case k == nil:
-	case len(key)+len(value) > len(k.pair):
-		h.replace(slot, g, key, value, found)
+	case len(key)+len(value) > int(k.pairBytes):
+		set.keys[way], set.wanted[way] = h.replace(k, g, key, value, found), false
 	default:
-		k.valueBytes, k.found = copy(k.pair[k.keyBytes:], value), found
+		k.set(value, found)
 	}
 }
 
-// replace empties a slot, and fills it again if there is room.
-func (h *hotKeys) replace(slot *atomic.Pointer[hotKey], g *Group, key, value []byte, found bool) {
-	var k *hotKey
-	if size := int64(len(key) + len(value)); size <= min(maxHotBytes, h.room.Load()) {
-		k = &hotKey{
-			hash: h.hash(g, key), owner: g, pair: slices.Concat(key, value), keyBytes: len(key),
-			generation: g.generation, found: found, valueBytes: len(value),
-		}
-		h.room.Add(-size)
+// replace gives back the room of an evicted key, which may be nil, and returns a
+// new one if it fits.
+func (h *hotKeys) replace(evicted *hotKey, g *Group, key, value []byte, found bool) *hotKey {
+	if evicted != nil {
+		h.room.Add(int64(evicted.size()))
 	}
-	if evicted := slot.Swap(k); evicted != nil {
-		h.room.Add(int64(len(evicted.pair)))
+	if int64(hotHeadBytes+len(key)+len(value)) > min(maxHotBytes, h.room.Load()) {
+		return nil
 	}
+	k := newHotKey(g, key, value, found)
+	h.room.Add(-int64(k.size()))
+	return k
 }
