@@ -18,6 +18,10 @@ const (
 	// maxWorkBytes keeps each piece of work short, so that a long replay is not
 	// taken for a stalled disk.
 	maxWorkBytes = 1 << 20
+	// maxIdleEntries is how many entries a follower gathers while nobody waits for
+	// them. Waking a state machine costs more than applying one, but a client's own
+	// entry has to follow them all.
+	maxIdleEntries = 8
 )
 
 // group is a replica, with what the host keeps about it.
@@ -30,8 +34,9 @@ type group struct {
 	savedIn uint64    // the last ticket that it had a write in
 	way     guard.Way // the best way to the leader, as held requests last saw it
 
-	work       Work // gathered in this turn
+	work       Work // gathered, and not yet handed over
 	workBytes  int
+	workDue    bool // it must go in this turn
 	executing  []handed
 	executedAt time.Duration
 	sweepDue   int64
@@ -52,6 +57,7 @@ func (g *group) touch() *group {
 
 func (g *group) tick() {
 	g.Tick()
+	g.workDue = len(g.work.Entries) > 0
 	idle := g.Released() == g.Last().Index && len(g.executing) == 0
 	if idle && g.Writable() && g.Guard.Time() >= g.sweepDue && !g.Guard.OutOfSpace() {
 		g.sweepDue = noSweep
@@ -64,7 +70,9 @@ func (g *group) flush() {
 	g.Flush()
 	g.flushReads()
 	g.flushLargeReads()
-	g.execute()
+	if g.workDue || g.Guard.Leads() || len(g.work.Reads) > 0 || len(g.work.Entries) >= maxIdleEntries {
+		g.execute()
+	}
 	if way := g.Guard.Way(0); way != g.way {
 		g.way, g.host.origin.review = way, true
 	}
@@ -81,7 +89,7 @@ func (g *group) execute() {
 	g.work.Time = g.Guard.Time()
 	g.executing = append(g.executing, handed{at: g.host.node.Awake(), admitted: g.admitted})
 	g.host.world.Execute(g.id, g.work)
-	g.work, g.workBytes = Work{}, 0
+	g.work, g.workBytes, g.workDue = Work{}, 0, false
 }
 
 // Executed takes the outcome of a group's oldest unfinished work.
@@ -177,6 +185,7 @@ func (e *env) Apply(entries []*raftpb.Entry, members cluster.Members) {
 	e.work.Leading = e.work.Leading || e.Guard.Leads() // it may hand over before the turn ends
 	for _, entry := range entries {
 		e.workBytes += len(entry.Data)
+		e.workDue = e.workDue || e.work.Leading || replica.Awaited(entry, e.host.config.Self)
 	}
 	if e.workBytes >= maxWorkBytes {
 		(*group)(e).execute()

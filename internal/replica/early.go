@@ -60,6 +60,21 @@ func Payload(e *raftpb.Entry) []byte {
 	return r.Rest()
 }
 
+// Awaited reports whether a node is among an entry's watchers. Every node is
+// taken to wait for Raft's own entries.
+func Awaited(e *raftpb.Entry, by cluster.NodeID) bool {
+	if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
+		return true
+	}
+	r := wire.NewReader(e.Data)
+	for range r.Count() {
+		if r.Node() == by {
+			return true
+		}
+	}
+	return false
+}
+
 func (h *holders) watch(entries []*raftpb.Entry, self cluster.NodeID) {
 	for _, e := range entries {
 		if e.GetType() != raftpb.EntryNormal {
