@@ -1,0 +1,59 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Changes may wait for their Commit while the log goes through many segments and
+// Pebble through many flushes.
+func TestPowerLossKeepsTheEntriesOfUncommittedChanges(t *testing.T) {
+	const committed, last = 5, 400
+	o, memory := newOptions(t), vfs.NewCrashableMem()
+	o.FS = memory
+	check(t, Init(o, twoGroups))
+	s, _ := open(t, o)
+	g := s.Group(0)
+	check(t, extend(s, 0, 2, committed))
+	check(t, applyUpTo(g, at(1, committed)))
+	for index := uint64(committed + 1); index <= last; index++ {
+		check(t, extend(s, 0, index, index))
+		g.Set([]byte("key5"), entryData(1, index))
+		g.Delete([]byte("key4"))
+		if index%100 == 50 {
+			must(contents(g)) // moves them from the buffer to the batch
+			check(t, s.flush())
+		}
+	}
+	eventually(t, "the first segment is gone", func() bool { return must(s.log.segments())[0] > 2 })
+	o.FS = memory.CrashClone(vfs.CrashCloneCfg{})
+	check(t, s.Close())
+
+	s, found := open(t, o)
+	expectSuspect(t, found, false)
+	expectData(t, s.Group(0), dataAt(committed))
+	if saved := found.Replicas[0]; saved.Applied != at(1, committed) || saved.Prev.Index > committed || lastIndex(saved) != last {
+		t.Fatalf("the data is at %v, and the log runs from %v to %d", saved.Applied, saved.Prev, lastIndex(saved))
+	}
+}
+
+func TestACommitIsDueAfterMuchWritingOrWhileAParcelFollows(t *testing.T) {
+	s, _ := open(t, initialized(t))
+	g := s.Group(0)
+	expectDue := func(want bool, when string) {
+		t.Helper()
+		if g.CommitDue() != want {
+			t.Fatalf("%s: due is %v", when, !want)
+		}
+	}
+	for range 2 {
+		expectDue(false, "with room to spare")
+		g.Set([]byte("key"), make([]byte, commitBytes/2))
+	}
+	expectDue(true, "after overwriting one key")
+	check(t, g.Commit(at(1, 2), founders))
+	expectDue(false, "after a Commit")
+	defer must(g.Parcel()).Close()
+	expectDue(true, "with a parcel")
+}
