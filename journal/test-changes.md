@@ -177,7 +177,7 @@ histories with no new load.
 
 We read the checker, the subtraction, the saved offsets (each ±1 ms) and the eleven saved verdicts, all `ok`. We did not
 judge the histories again. `TestMachinesWithSkewedClocks` shows that a stale read beyond the bound is still caught. The
-subtraction was a script outside the repository; `lab check` has no flag for it.
+subtraction was a script outside the repository; `lab check --clock-ahead` has since taken its place.
 
 ## ci: the race detector runs the default sample
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/lab"
+	"github.com/tarrow/holdfast/internal/lab/check"
 	"github.com/tarrow/holdfast/internal/lab/load"
 	"github.com/tarrow/holdfast/internal/lab/scenario"
 )
@@ -176,13 +177,14 @@ func (c *labLoadCommand) target(ctx context.Context) (target load.Target, err er
 }
 
 type labCheckCommand struct {
-	Dirs       []string      `arg:"" type:"existingdir" help:"The --out directory of every zone's lab load."`
-	ClockError time.Duration `default:"1ms" help:"How far any of the machines' clocks may have been from true."`
+	Dirs       []string                 `arg:"" help:"The --out directory of every zone's lab load."`
+	ClockAhead map[string]time.Duration `placeholder:"DIR=OFFSET" help:"How far the clock of a directory's machine was ahead of the others', as in b=36ms or c=-2ms. Repeat it for each."`
+	ClockError time.Duration            `default:"1ms" help:"How far any machine's clock may have been from true, once its offset is taken off."`
 	reportFlags
 }
 
 func (c *labCheckCommand) Run(ctx context.Context) error {
-	report, err := scenario.Merge(ctx, c.ClockError, c.Dirs, labOutput)
+	report, err := scenario.Merge(ctx, check.Clocks{Ahead: c.ClockAhead, Error: c.ClockError}, c.Dirs, labOutput)
 	if err != nil {
 		return err
 	}

@@ -71,17 +71,19 @@ type Result struct {
 	Examples []*Violation   `json:"examples,omitempty"`
 }
 
-// History judges the histories in dirs as one, for as long as ctx allows. If
-// they come from several machines, clockError bounds how far any one's clock was
-// from true; every op is taken to have lasted that much longer at both ends.
-func History(ctx context.Context, clockError time.Duration, dirs ...string) (Result, error) {
-	c := &checker{dirs: dirs, clockError: clockError, result: Result{Verdict: OK, Wrong: map[string]int{}}}
+// History judges the histories in dirs as one, for as long as ctx allows.
+func History(ctx context.Context, clocks Clocks, dirs ...string) (Result, error) {
+	offsets, err := clocks.offsets(dirs)
+	if err != nil {
+		return Result{Verdict: Undecided}, err
+	}
+	c := &checker{dirs: dirs, offsets: offsets, clockError: clocks.Error, result: Result{Verdict: OK, Wrong: map[string]int{}}}
 	var work errgroup.Group
 	work.SetLimit(min(runtime.GOMAXPROCS(0), maxWorkers))
 	for part := range parts {
 		work.Go(func() error { return c.checkPart(ctx, part) })
 	}
-	err := work.Wait()
+	err = work.Wait()
 	r := c.result
 	r.TimedOut = ctx.Err() != nil
 	switch {
@@ -95,6 +97,7 @@ func History(ctx context.Context, clockError time.Duration, dirs ...string) (Res
 
 type checker struct {
 	dirs       []string
+	offsets    []time.Duration // by directory
 	clockError time.Duration
 
 	mu     sync.Mutex
@@ -126,10 +129,10 @@ func (c *checker) checkPart(ctx context.Context, part int) error {
 
 func (c *checker) load(part int, wanted func(Key) bool) (map[Key][]*Op, error) {
 	byKey := map[Key][]*Op{}
-	for _, dir := range c.dirs {
+	for i, dir := range c.dirs {
 		err := readPart(partFile(dir, part), func(op Op) {
 			if wanted(op.Key) {
-				op.Call, op.Return = op.Call-c.clockError, op.Return+c.clockError
+				op.Call, op.Return = op.Call-c.offsets[i]-c.clockError, op.Return-c.offsets[i]+c.clockError
 				byKey[op.Key] = append(byKey[op.Key], new(op))
 			}
 		})

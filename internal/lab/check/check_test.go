@@ -47,7 +47,7 @@ func record(t *testing.T, space Space, ops []Op) string {
 
 func judge(t *testing.T, ctx context.Context, clockError time.Duration, dirs ...string) Result {
 	t.Helper()
-	result, err := History(ctx, clockError, dirs...)
+	result, err := History(ctx, Clocks{Error: clockError}, dirs...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -103,7 +103,7 @@ func TestDoubtIsNeverAPass(t *testing.T) {
 	if err := os.Truncate(partFile(right, 0), recordBytes/2); err != nil {
 		t.Fatal(err)
 	}
-	if r, err := History(t.Context(), 0, right); err == nil || r.Verdict == OK {
+	if r, err := History(t.Context(), Clocks{}, right); err == nil || r.Verdict == OK {
 		t.Errorf("a torn file: got %s, %v", r.Verdict, err)
 	}
 }
@@ -116,6 +116,33 @@ func TestMachinesWithSkewedClocks(t *testing.T) {
 	}
 	if r := judge(t, t.Context(), 3, writer, reader); r.Verdict != OK {
 		t.Errorf("with loose clocks: got %s", r.Verdict)
+	}
+}
+
+func TestAnOffsetExcusesOnlyTheClock(t *testing.T) {
+	const ahead = 1000
+	writer := record(t, Register, []Op{write(1, 10, 20), read(1, 90, 99).final()})
+	for _, c := range []struct {
+		name    string
+		read    Op
+		offset  time.Duration
+		verdict Verdict
+	}{
+		{"a read before the write, on a fast clock", read(Absent, ahead+5, ahead+6), ahead, OK},
+		{"the same with no offset", read(Absent, ahead+5, ahead+6), 0, Wrong},
+		{"a stale read, on a fast clock", read(Absent, ahead+25, ahead+26), ahead, Wrong},
+		{"a read after the write, on a slow clock", read(1, 25-ahead, 26-ahead), -ahead, OK},
+		{"a read of the future, on a fast clock", read(1, ahead+5, ahead+6), ahead, Wrong},
+	} {
+		reader := record(t, Register, []Op{c.read})
+		clocks := Clocks{Ahead: map[string]time.Duration{reader + "/": c.offset}, Error: 1}
+		if r, err := History(t.Context(), clocks, writer, reader); err != nil || r.Verdict != c.verdict {
+			t.Errorf("%s: got %s and %v, want %s", c.name, r.Verdict, err, c.verdict)
+		}
+	}
+	misspelt := Clocks{Ahead: map[string]time.Duration{"elsewhere": ahead}}
+	if r, err := History(t.Context(), misspelt, writer); err == nil || r.Verdict == OK {
+		t.Errorf("an offset for no directory: got %s and %v", r.Verdict, err)
 	}
 }
 

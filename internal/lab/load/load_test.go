@@ -42,7 +42,7 @@ func play(t *testing.T, s *store, zone string, w Workload, pace Pace) (*Tally, s
 }
 
 func judge(t *testing.T, dirs ...string) check.Result {
-	result, err := check.History(t.Context(), time.Microsecond, dirs...)
+	result, err := check.History(t.Context(), check.Clocks{Error: time.Microsecond}, dirs...)
 	if err != nil {
 		t.Fatal(err)
 	}

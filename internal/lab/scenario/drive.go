@@ -40,7 +40,7 @@ func (d Drive) Run(ctx context.Context, dir string, out *Printer) (*Report, erro
 	if d.Target.Zone != "" {
 		return report, nil
 	}
-	return report, report.check(ctx, out, 0, dir)
+	return report, report.check(ctx, out, check.Clocks{}, dir)
 }
 
 func (d Drive) play(ctx context.Context, recorder *check.Recorder, report *Report, dir string, out *Printer) error {
@@ -57,7 +57,7 @@ func (d Drive) play(ctx context.Context, recorder *check.Recorder, report *Repor
 }
 
 // Merge judges, as one run, the directories that the zones' drives left.
-func Merge(ctx context.Context, clockError time.Duration, dirs []string, out *Printer) (*Report, error) {
+func Merge(ctx context.Context, clocks check.Clocks, dirs []string, out *Printer) (*Report, error) {
 	var total *load.Tally
 	for _, dir := range dirs {
 		tally := new(load.Tally)
@@ -75,7 +75,7 @@ func Merge(ctx context.Context, clockError time.Duration, dirs []string, out *Pr
 		}
 	}
 	report := &Report{Scenario: "load", Load: total.Summarize()}
-	return report, report.check(ctx, out, clockError, dirs...)
+	return report, report.check(ctx, out, clocks, dirs...)
 }
 
 func writeJSON(path string, value any) error {

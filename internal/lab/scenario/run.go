@@ -41,7 +41,7 @@ func (s Scenario) run(ctx context.Context, dir string, out *Printer) (*Report, e
 	if err := cmp.Or(ctx.Err(), err, recorder.Close()); err != nil {
 		return nil, err
 	}
-	if err := report.check(ctx, out, 0, dir); err != nil {
+	if err := report.check(ctx, out, check.Clocks{}, dir); err != nil {
 		return nil, err
 	}
 	return report, nil
@@ -161,12 +161,12 @@ func showProgress(ctx context.Context, out *Printer, clients *load.Generator, le
 
 // check judges the histories in dirs. Its time limit is generous, and running
 // into it leaves the verdict undecided.
-func (r *Report) check(ctx context.Context, out *Printer, clockError time.Duration, dirs ...string) (err error) {
+func (r *Report) check(ctx context.Context, out *Printer, clocks check.Clocks, dirs ...string) (err error) {
 	out.Say("checking the history")
 	const perRequest = 50 * time.Microsecond
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute+time.Duration(r.Load.All.Count)*perRequest)
 	defer cancel()
-	result, err := check.History(ctx, clockError, dirs...)
+	result, err := check.History(ctx, clocks, dirs...)
 	if r.Check = &result; result.Verdict != check.OK {
 		r.Missed = append(r.Missed, fmt.Sprint("the history is ", result.Verdict))
 	}
