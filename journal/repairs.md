@@ -35,40 +35,52 @@ go test ./internal/link -run '^$' -bench 'Faults/^paced(-copies)?$/^(5000|30000)
 
 | Fault | Writes a second | Before | Copies | **Repairs** |
 | --- | --- | --- | --- | --- |
-| loss-30-all | 5,000 | 6.6 (20.5) | 6.6 (20.6) | 8.0 (8.9) |
-| | 30,000 | 23 (8.1) | 13 (7.8) | 9.4 (4.7) |
-| bridge-and-loss-30 | 5,000 | 10.7 (20.4) | 10.7 (20.5) | 11.0 (9.4) |
-| | 30,000 | 47 (6.6) | 33 (6.7) | 27 (5.9) |
-| slow-and-loss-30 | 5,000 | 109 (19.5) | 74 (19.9) | 61 (8.4) |
-| | 30,000 | 226 (6.2) | 111 (7.6) | 89 (4.8) |
-| jitter-20 | 5,000 | 45 (28.4) | 25 (30.2) | 23 (19.3) |
-| bursts-30-all | 5,000 | 14 (35.6) | 12 (35.3) | 9.7 (25.5) |
-| | 30,000 | 22 (10.8) | **20** (11.3) | 26 (9.3) |
+| loss-30-all | 5,000 | 6.6 (20.5) | 6.6 (21.1) | 7.9 (8.7) |
+| | 30,000 | 23 (8.1) | 13 (7.9) | 12 (5.2) |
+| bridge-and-loss-30 | 5,000 | 10.7 (20.4) | 10.7 (20.8) | 11.2 (9.4) |
+| | 30,000 | 47 (6.6) | 28 (6.7) | 32 (5.9) |
+| slow-and-loss-30 | 5,000 | 109 (19.5) | 74 (19.8) | 90 (8.4) |
+| | 30,000 | 226 (6.2) | 139 (7.5) | 101 (4.8) |
+| jitter-20 | 5,000 | 45 (28.4) | 24 (30.5) | 22 (19.6) |
+| bursts-30-all | 5,000 | 14 (35.6) | 13 (35.3) | 9.5 (26.6) |
+| | 30,000 | 22 (10.8) | 22 (11.6) | 24 (9.0) |
 
-The runs at 30,000 last one second, so their p99 is mostly the fault's onset. Most of the gain in latency comes from the
-budget. The code's gain is that it needs half the packets, which are what a loaded host and its relay pay for. It costs
-1.4 ms of p99 where copies were affordable. We took it. One case had collapsed outright: 290 ms of delay with 30% loss at
-5,000 writes a second had a p99 of 5.3 s, and now has 1.7 s.
+The runs at 30,000 last one second, so their p99 is mostly the fault's onset. In latency the two designs are about level: the
+gain over "before" comes from the budget. The code's gain is that it needs as few as half the packets, which are what a loaded host
+and its relay pay for, and what this simulation does not charge. It costs 1.3 ms of p99 where copies were affordable. We took it.
+One case had collapsed outright: 290 ms of delay with 30% loss at 5,000 writes a second had a p99 of 5.3 s, and now has 1.7 s.
 
-The cell on real processes, one run a row, on a machine busy with other work:
+## Telling a busy host from a narrow link
 
-| Worst write p99, ms | 30,000 a second | 60,000 |
+Both raise the round trip. Retreating cures the second, and turns the first into a collapse. We tried three ways to tell them apart.
+
+| | The real cell: worst write p99 in ms at 30,000 / 60,000 / 90,000 a second | A lossy link of 50 Mbit/s: dropped at its queue |
 | --- | --- | --- |
-| Before | 66 | 96 |
-| Repairs, and a budget that starts at twice the load | 64 | 145 |
-| A queue must last five rounds | 41 | 90 |
-| Instead, it must be 3 ms deeper than the target for three | 35 | 487 (cause 3) |
-| And a relay's path gets a base of its own | 28 | 51, 43 |
+| Before | 66 / 96 / not run | 0 to 0.9% over 16 seeds |
+| Repairs, and a budget that starts at twice the load | 64 / 145 / not run | passed its test |
+| Only a queue 3 ms deeper than the target, for three rounds, counts (`bbaea3b`) | 28 / 51, 43 / **4,945** | 0.6 to **15%**, with the last row's allowance added |
+| Allow for twice the round trip's variation | simulated only | failed three tests |
+| **Each host says how late it is** | not run / 42 / 161, 72 | 0 to 1.6% |
 
-## What failed on the way
+These are single runs, on a machine busy with other work. Any threshold fails on a host that is busier still, and this one had
+passed the narrow link's test only by the luck of its seed; that test now takes sixteen. Variation fails because our own queue
+varies too. But a host *knows* how long it left its socket unread. Each acknowledgement now carries that, and the target allows twice
+the sum over the path's hosts, the relay included. The design `starved` stages it: at 30% loss and 30,000 writes a second, p99 fell
+from 463 ms to 36. The threshold and its state are gone again.
 
-- **Repairs alone made it worse.** With too few, none is of any use: 600 repairs recovered no packet at all, where 600
-  copies would have saved some. So the budget now starts at twice the load, and only a deep, standing queue cuts it below that.
-- **That flooded narrow links,** as two of the link's tests said. Repairs take several paths, and the quickest hid the queue on
-  the direct one, which is now watched by itself. And only small messages earn the larger budget, since large ones are not coded.
+Two smaller rules remain. A relay's path may have twice the base of the direct link, which ended the stall. And while a link
+loses nothing, small messages may queue 25 ms on it, since they would wait as long at home.
+
+## What else failed on the way
+
+- **Repairs alone made it worse.** With too few, none is of any use: 600 repairs recovered 20 packets, where 600
+  copies would have saved over a hundred. So a calm link's budget now stands at twice its load, ready for a fault.
+- **That flooded a narrow link** that carried large messages. Only small ones now earn the larger budget.
 - **Coding large messages** tripled the wait of small ones beside them on a narrow link. They are resent as before.
-- **Believing any new path's delay** took a real queue for the base. It may now be twice the direct link's, and 2 ms.
+- **Believing any new path's delay** took a real queue for the base.
 - **Dropping the one copy by another path** doubled p99 on a flapping link. That copy is against a cut, not loss, and stays.
+- **A repair is as large as its largest packet,** so on a link that had just begun to drop large ones, none arrived.
+- **A cut link could look better than a lossy relay.** A run of losses counted only at twice the usual rate, which above 44% is never.
 
 ## Safety
 
@@ -79,5 +91,5 @@ the packets' own tags say nothing of our arithmetic.
 ## Left
 
 Long bursts at the highest rates outrun the 32 packets that a repair covers. At 60% loss and 30,000 writes a second the node's
-limit of 80,000 extra packets binds, and p99 is 58 to 109 ms where copies had 49 to 63. A link that suddenly drops packets over
-300 bytes at 5,000 a second takes longer to settle (134 ms against 28).
+limit of 80,000 extra packets binds, and p99 is 65 to 92 ms where copies had 49 to 63. A link that suddenly drops large packets
+at that rate takes 22 ms to settle, where it took 12. On a narrow lossy link p99 is now 23 to 44 ms, where it was 17 to 26.

@@ -108,6 +108,9 @@ func (h *Host) SetCluster(c *cluster.Config) {
 // Begin starts a turn. Read the clock after collecting the turn's inputs.
 func (h *Host) Begin(now time.Duration, wall time.Time) { h.node.Advance(now, wall) }
 
+// Unread reports that packets were left to gather for a while before this turn.
+func (h *Host) Unread(d time.Duration) { h.mesh.Unread(d) }
+
 // Receive takes a packet from the network, and keeps it.
 func (h *Host) Receive(packet []byte) { h.mesh.Receive(h.node.Now(), packet) }
 

@@ -91,11 +91,11 @@ func (a *arrivals) worthQuoting() bool { return a.dueAt != never || a.quotes[a.t
 
 // appendAck appends an acknowledgement that quotes at most maxWords words:
 //
-//	clock top count (age-of-number age-in-time)... count (age-of-word word:8)...
+//	lateness clock top count (age-of-number age-in-time)... count (age-of-word word:8)...
 //
 // If that leaves news untold, the next one is due at once.
-func (a *arrivals) appendAck(b []byte, now, clock time.Duration, maxWords int) []byte {
-	b = binary.AppendUvarint(appendDuration(append(b, frameAck), clock), a.top)
+func (a *arrivals) appendAck(b []byte, now, clock, lateness time.Duration, maxWords int) []byte {
+	b = binary.AppendUvarint(appendDuration(appendDuration(append(b, frameAck), lateness), clock), a.top)
 	b = append(b, byte(a.timed))
 	for _, t := range a.timings[:a.timed] {
 		b = appendDuration(binary.AppendUvarint(b, a.top*64+63-t.number), now-t.at)

@@ -66,6 +66,7 @@ func (l *ledger) add(r record) uint64 {
 
 // receiveAck reads what arrivals.appendAck wrote.
 func (p *peer) receiveAck(now time.Duration, r reader) {
+	p.lateness = min(r.duration(), countedAtMost)
 	clock, top := r.duration(), r.number()
 	for count := r.number(); count > 0 && !r.Failed(); count-- {
 		number, held := top*64+63-r.number(), r.duration()
@@ -103,7 +104,7 @@ func (p *peer) noteTiming(now time.Duration, t timing, held time.Duration) {
 	roundTrip := max(0, now-r.sentAt-held)
 	p.routes.noteClock(now, t.at-r.sentAt, roundTrip)
 	if r.path == p.routes.direct {
-		p.window.round.quickestDirect = min(p.window.round.quickestDirect, roundTrip)
+		p.window.round.direct = true
 	}
 	// A resend waits for the first copy's acknowledgement, so slower copies and
 	// probes of other paths must not stretch its timer.

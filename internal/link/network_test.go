@@ -27,6 +27,7 @@ type network struct {
 	links       map[[2]cluster.NodeID]*testLink
 	relay       bool
 	gap         time.Duration // after each turn, as a busy node leaves
+	starved     time.Duration // the mean of a further, random wait
 	tap         func(from, to cluster.NodeID, packet []byte)
 	beforeFlush func(*testNode)
 	packets     int
@@ -151,6 +152,15 @@ func (n *network) arrivals(perSecond float64, lasting time.Duration, do func()) 
 		}
 	}
 	n.after(0, next)
+}
+
+// starving draws a node's wait for a processor, whose mean is 1. It comes in spells.
+func (n *network) starving(id cluster.NodeID) float64 {
+	if n.starved == 0 {
+		return 0
+	}
+	spell := rand.New(rand.NewPCG(uint64(id), uint64(n.now/(40*ms))))
+	return spell.ExpFloat64() * 2 * n.random.Float64()
 }
 
 // overloadHosts makes each node stall for up to 4 ms, 40 times a second.
@@ -300,7 +310,8 @@ func (t *testNode) wakeIn(wait time.Duration) {
 		}
 		wait := t.mesh.Flush(t.clock(), func(to cluster.NodeID, packet []byte) { t.net.carry(t.id, to, packet) }) - t.clock()
 		if t.net.gap > 0 {
-			t.stalledUntil = t.net.now + t.net.gap
+			t.stalledUntil = t.net.now + t.net.gap + time.Duration(t.net.starving(t.id)*float64(t.net.starved))
+			t.mesh.Unread(t.stalledUntil - t.net.now)
 		}
 		if wait > 0 {
 			wait += t.net.upTo(ms) // as late as a real timer

@@ -127,8 +127,8 @@ func (m *lossMeter) overturn(place uint16) {
 func (m *lossMeter) share() float64 {
 	steady := m.lost / max(m.sent, 1)
 	sudden := float64(bits.OnesCount16(uint16(m.recent))-1) / suddenSample
-	// The small sample counts only when it is too far off to be chance.
-	if sudden > 2*steady+1.0/suddenSample {
+	// The small sample counts only when it is too far off to be chance, or is all loss.
+	if sudden > 2*steady+1.0/suddenSample || sudden > steady && uint16(m.recent) == math.MaxUint16 {
 		return sudden
 	}
 	return steady

@@ -27,6 +27,7 @@ type peer struct {
 	surveys     uint64
 	surveyedAt  time.Duration
 	busyAt      time.Duration // when a message last left
+	lateness    time.Duration // the peer's own, as its last acknowledgement gave it
 	probedAt    time.Duration
 	sweptAt     time.Duration
 	// waitingSince is when the first packet that needs an answer left after the

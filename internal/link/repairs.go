@@ -26,6 +26,7 @@ type encoder struct {
 	symbols [maxSpan]symbol // a ring, by serial number
 	// deficit[i] is the chance that the peer needs i more repairs.
 	deficit    [maxSpan / 2]float64
+	space      int // of the last packet
 	unrepaired int // symbols since repairs were last weighed
 	lastAt     time.Duration
 	finishAt   time.Duration // when to stop hoping for another turn
@@ -91,6 +92,13 @@ func (p *peer) fillSymbol(now time.Duration, packet []byte, space int, lanes []i
 		c.encoder = &encoder{deficit: [maxSpan / 2]float64{1}}
 	}
 	e := c.encoder
+	if space < e.space {
+		// Large packets are in doubt, and a repair is as large as its largest symbol.
+		for i := range e.symbols {
+			e.symbols[i].bundle = nil
+		}
+	}
+	e.space = space
 	s := &e.symbols[c.next%maxSpan]
 	s.data, s.bundle = append(s.data[:0], coded[start:]...), b
 	c.next++

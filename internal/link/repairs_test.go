@@ -143,6 +143,15 @@ func TestBusyLinksStayQuickFromTheFirstInstantOfAFault(t *testing.T) {
 	}
 }
 
+// Before hosts said how late they are, this took 463 ms.
+func TestStarvedHostsAreNotTakenForANarrowLink(t *testing.T) {
+	t.Parallel()
+	w := measure(starved, fault{harm: harm{loss: 0.3}, links: betweenZones}, 1, 30000, time.Second)
+	if p99 := w.worstZone(0.99); p99 > 80*ms {
+		t.Errorf("the worst zone's p99 is %v, in virtual time", p99)
+	}
+}
+
 func TestRecoveredPacketsStillCountAsLost(t *testing.T) {
 	n := settled(1, 2)
 	n.harm(harm{loss: 0.3}, only(1, 2))

@@ -148,12 +148,13 @@ type design struct {
 	relay, copies bool
 	busyHosts     bool
 	noRepairs     bool
-	gap           time.Duration
+	gap, starved  time.Duration
 }
 
 var (
 	shipped     = design{name: "shipped", relay: true, copies: true}
 	paced       = design{name: "paced", relay: true, copies: true, gap: 800 * time.Microsecond}
+	starved     = design{name: "starved", relay: true, copies: true, gap: paced.gap, starved: 2 * ms}
 	busyHosts   = design{name: "busy-hosts", relay: true, copies: true, busyHosts: true}
 	pacedCopies = design{name: "paced-copies", relay: true, copies: true, gap: paced.gap, noRepairs: true}
 )
@@ -161,7 +162,7 @@ var (
 // measure runs writes from the first instant of a fault to its end.
 func measure(d design, f fault, seed uint64, perSecond float64, lasting time.Duration) *writeLoad {
 	n := newNetwork(seed, 5, d.relay)
-	n.gap = d.gap
+	n.gap, n.starved = d.gap, d.starved
 	if !d.copies {
 		n.beforeFlush = func(node *testNode) {
 			for _, p := range node.mesh.neighbours {
@@ -215,7 +216,7 @@ func TestWritesStayQuickFromTheFirstInstantOfAFault(t *testing.T) {
 // BenchmarkFaults prints the tables in the journal. Times are virtual, so one
 // iteration is enough: go test -run '^$' -bench Faults/shipped/350 -benchtime 1x
 func BenchmarkFaults(b *testing.B) {
-	for _, d := range []design{shipped, {name: "no-relay", copies: true}, {name: "no-copies", relay: true}, {name: "neither"}, busyHosts, paced, pacedCopies} {
+	for _, d := range []design{shipped, {name: "no-relay", copies: true}, {name: "no-copies", relay: true}, {name: "neither"}, busyHosts, paced, pacedCopies, starved} {
 		for _, rate := range []float64{50, 350, 5000, 30000} {
 			for _, f := range faults {
 				b.Run(fmt.Sprintf("%s/%.0f/%s", d.name, rate, f.name), func(b *testing.B) {

@@ -27,7 +27,7 @@ const (
 // transmit sends what is due, and returns when there will be more.
 func (p *peer) transmit(now time.Duration) (next time.Duration) {
 	p.allowance.refill(now)
-	p.window.advance(now, &p.routes)
+	p.window.advance(now, &p.routes, p.hostDelay(p.routes.best))
 	p.routes.update(now, p.window.roundTrip, min(p.window.base(), p.window.roundTrip))
 	probes := p.resendOverdue(now)
 	for range maxBurst {
@@ -108,7 +108,7 @@ func (p *peer) openLanes(now time.Duration, probe bool) []int {
 		return o.nextLanes()
 	}
 	p.window.round.pressed = true
-	switch allowed := !doubted && p.allowance.level > 0; {
+	switch allowed := !doubted && (p.allowance.level > 0 || p.routes.calm && o.inFlight < p.window.calmLimit()); {
 	case allowed && o.lanes[laneSmall].bytes > allowanceBurst:
 		// Large ones get their turn, or so many small ones would hold the window
 		// full and shut them out for ever.
@@ -135,7 +135,7 @@ func (p *peer) sendPacket(now time.Duration, lanes []int, probe bool) *bundle {
 	out := outgoing{plain: append(p.mesh.plain[:0], 0), copies: p.routes.modest, wide: p.arrivals.scatter}
 	space := room(p.nextRung())
 	if p.arrivals.worthQuoting() {
-		out.plain = p.arrivals.appendAck(out.plain, now, now-p.mesh.born, space/100+2)
+		out.plain = p.arrivals.appendAck(out.plain, now, now-p.mesh.born, p.mesh.strain.lateness, space/100+2)
 	}
 	switch {
 	case p.beatWaiting:

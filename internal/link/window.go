@@ -10,8 +10,8 @@ import "time"
 // jitter all look like a queue at first.
 type window struct {
 	size int // bytes in flight
-	// spare pays for copies and repairs (spare.go). Messages spend from it too, but never wait
-	// for it, so they get only what they leave.
+	// spare pays for copies and repairs (spare.go). Messages spend from it too,
+	// but never wait for it, so they get only what they leave.
 	spare     budget
 	overspent bool // spare has caused a queue since the link was last calm
 
@@ -20,12 +20,9 @@ type window struct {
 
 	round        round
 	lastQuickest time.Duration
-	// narrowUntil is when the last sign of a narrow link lapses.
-	narrowUntil time.Duration
-	hops        int // of the path to which the base belongs
-	deepRounds  int // in a row
-	retreat     retreat
-	draining    int // rounds left
+	hops         int // of the path to which the base belongs
+	retreat      retreat
+	draining     int // rounds left
 
 	// The quickest round trip and the highest rate of this era and the last.
 	eraBegan   time.Duration
@@ -38,16 +35,13 @@ type window struct {
 type round struct {
 	began, length    time.Duration
 	quickest, target time.Duration
-	quickestDirect   time.Duration // of the packets that went directly
-	delivered, spent int           // bytes
-	small            int           // of those delivered
-	pressed          bool          // size held a message back
-	wanting          bool          // spare held a copy back
-	calm, narrow     bool
-}
-
-func newRound(now time.Duration) round {
-	return round{began: now, quickest: never, quickestDirect: never}
+	hostDelay        time.Duration
+	delivered, spent int  // bytes
+	small            int  // of those delivered
+	direct           bool // a packet that went directly was timed
+	pressed          bool // size held a message back
+	wanting          bool // spare held a copy back
+	calm             bool
 }
 
 // retreat is a run of rounds in which the limits fell and the round trip did not.
@@ -67,6 +61,8 @@ const (
 	drainRounds   = 3
 	// queueTarget is the standing queue that a busy sender may cause, at each hop.
 	queueTarget = 2 * time.Millisecond
+	// calmQueue is the queue that small messages may cause while nothing is lost.
+	calmQueue = 25 * time.Millisecond
 	// longestQueue is more than a network would queue. Beyond it a delay is
 	// believed at once, for testing it would take several slow rounds.
 	longestQueue = 100 * time.Millisecond
@@ -76,8 +72,8 @@ func newWindow(now time.Duration) window {
 	return window{
 		size: firstWindow, spare: newBudget(now, firstSpare, firstSpare*spareBurst.Seconds()),
 		roundTrip: 5 * time.Millisecond, variation: time.Millisecond,
-		round: newRound(now), eraBegan: now, bases: [2]time.Duration{never, never},
-		narrowUntil: now, hops: 1,
+		round: round{began: now, quickest: never}, eraBegan: now, bases: [2]time.Duration{never, never},
+		hops: 1,
 	}
 }
 
@@ -117,8 +113,17 @@ func (w *window) limit() int {
 	return w.size - (w.size-drained)*w.draining/drainRounds
 }
 
+// calmLimit is what small messages may put in flight on a link that loses nothing. If
+// its delay is a queue, they would wait as long here. If not, they would wait for nothing.
+func (w *window) calmLimit() int {
+	if w.draining > 0 || !w.sampled {
+		return 0
+	}
+	return int(max(w.smallRates[0], w.smallRates[1]) * (min(w.base(), w.roundTrip) + calmQueue).Seconds())
+}
+
 // advance ends the round if it is over.
-func (w *window) advance(now time.Duration, routes *routes) {
+func (w *window) advance(now time.Duration, routes *routes, hostDelay time.Duration) {
 	w.spare.refill(now)
 	r := &w.round
 	if r.length = now - r.began; r.quickest == never || r.length < max(shortestRound, w.roundTrip) {
@@ -127,9 +132,9 @@ func (w *window) advance(now time.Duration, routes *routes) {
 	w.rates[0] = max(w.rates[0], float64(r.delivered)/r.length.Seconds())
 	w.smallRates[0] = max(w.smallRates[0], float64(r.small)/r.length.Seconds())
 	w.bases[0] = min(w.bases[0], r.quickest)
+	r.hostDelay = hostDelay
 	w.changePath(routes.best.hops())
 	r.target, r.calm = w.targetFor(now, routes.best), routes.calm
-	r.narrow = w.isNarrow(now, routes.direct)
 	w.overspent = !r.calm && (w.overspent || r.wanting && w.roundTrip > r.target)
 	switch {
 	case r.quickest <= r.target:
@@ -138,23 +143,24 @@ func (w *window) advance(now time.Duration, routes *routes) {
 		w.acceptDelay()
 	case w.lastQuickest > r.target:
 		w.shrink()
-	case w.spare.perSecond > w.usualSpare(lossLoads):
+	case w.spare.perSecond > firstSpare:
 		// One slow round is more often a stalled host than a queue, so only
-		// what is beyond the usual gives way.
-		w.setSpare(max(w.usualSpare(lossLoads), w.spare.perSecond*0.8))
+		// what is beyond the allowance gives way.
+		w.setSpare(max(firstSpare, w.spare.perSecond*0.8))
 	}
 	if spread := routes.best.spread(now); spread > 0 { // a queue keeps order, so this delay is not one
 		w.setSize(max(w.size, w.bytesIn(2*w.roundTrip+2*spread)))
-		w.setSpare(max(w.spare.perSecond, w.usualSpare(jitterLoads)))
+		w.presumeRoom(jitterLoads)
 	}
 	w.advanceEra(now)
 	w.lastQuickest = r.quickest
-	*r = newRound(now)
+	*r = round{began: now, quickest: never}
 }
 
-// targetFor is the longest round trip by a path that shows no queue.
+// targetFor is the longest round trip by a path that shows no queue. A host that is
+// late by some time on average is often late by twice that.
 func (w *window) targetFor(now time.Duration, way *path) time.Duration {
-	return w.base() + w.base()/8 + queueTarget*time.Duration(way.hops()) + 2*way.spread(now)
+	return w.base() + w.base()/8 + queueTarget*time.Duration(way.hops()) + 2*way.spread(now) + 2*w.round.hostDelay
 }
 
 // advanceEra lets old measurements lapse. A busy sender opens each era well under
@@ -208,7 +214,7 @@ func (w *window) retreatHelps() bool {
 // changePath lets a relay's path be twice as long as the direct link. Held to the old
 // base, it would look like a queue just when the window is needed most.
 func (w *window) changePath(hops int) {
-	if hops > w.hops && w.round.quickestDirect == never {
+	if hops > w.hops && !w.round.direct {
 		base := min(w.round.quickest, 2*w.base()+queueTarget)
 		w.bases, w.size, w.hops = [2]time.Duration{base, base}, max(w.size, min(2*w.size, w.bytesIn(3*base))), hops
 	}
@@ -221,7 +227,8 @@ func (w *window) acceptDelay() {
 	w.bases = [2]time.Duration{quickest, quickest}
 	w.setSize(max(w.size, w.bytesIn(3*quickest)))
 	w.setSpare(max(w.spare.perSecond, w.retreat.spare))
-	w.retreat, w.overspent, w.narrowUntil, w.deepRounds = retreat{}, false, longAgo, 0
+	w.presumeRoom(lossLoads)
+	w.retreat, w.overspent = retreat{}, false
 }
 
 // shrink lowers the limits that may have caused a queue.

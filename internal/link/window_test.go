@@ -66,9 +66,11 @@ func TestTheWindowFitsTheLink(t *testing.T) {
 
 func TestCopiesDoNotFloodANarrowLink(t *testing.T) {
 	narrow := fault{harm: harm{bytesPerSecond: 50e6 / 8, loss: 0.3}, links: betweenZones}
-	w := measure(shipped, narrow, 1, 4000, time.Second)
-	if l := w.net.link(1, 2); l.spilled > l.bytes/20 || len(w.messages) != w.sent {
-		t.Errorf("%d of %d bytes overflowed the queue, and %d of %d messages arrived", l.spilled, l.bytes, len(w.messages), w.sent)
+	for seed := range seeds(4, 16) {
+		w := measure(shipped, narrow, seed, 4000, time.Second)
+		if l := w.net.link(1, 2); l.spilled > l.bytes/20 || len(w.messages) != w.sent {
+			t.Errorf("seed %d: %d of %d bytes overflowed the queue, and %d of %d messages arrived", seed, l.spilled, l.bytes, len(w.messages), w.sent)
+		}
 	}
 }
 

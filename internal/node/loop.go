@@ -21,11 +21,14 @@ func (n *Node) loop() {
 		next := n.turn(now, packets, &in)
 
 		earliest := pace.next(now, len(packets)+len(in.calls)+len(in.outcomes)+len(in.tasks), n.host.RoundTrip)
-		if now = clock.Monotonic(); earliest > now {
-			n.socket.Sleep(earliest - now)
-		} else if next > now && n.inbox.mayWait() {
-			n.socket.Wait(next - now)
+		ended := clock.Monotonic()
+		if earliest > ended {
+			n.socket.Sleep(earliest - ended)
+			ended = clock.Monotonic()
+		} else if next > ended && n.inbox.mayWait() {
+			n.socket.Wait(next - ended)
 		}
+		n.host.Unread(ended - now)
 	}
 	n.shutInbox()
 }
