@@ -199,9 +199,15 @@ func (t *thread) expire(now time.Duration) {
 			t.retry(shift(&p.waiting), p, noConnection)
 		}
 	}
+	if now < t.firstDeadline {
+		return
+	}
+	t.firstDeadline = now + t.workload.Timeout // no attempt that begins later can end sooner
 	for _, c := range t.conns {
 		if c.busy() && c.deadline <= now {
 			t.drop(c, timedOut)
+		} else if c.busy() {
+			t.firstDeadline = min(t.firstDeadline, c.deadline)
 		}
 	}
 }

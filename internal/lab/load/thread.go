@@ -38,6 +38,8 @@ type thread struct {
 	maxOpen   int
 	buffer    []byte
 	nextSweep time.Duration
+	// firstDeadline is no later than any connection's, and spares most sweeps a look at them all.
+	firstDeadline time.Duration
 
 	pending int // requests that have fallen due and not ended
 	resting wheel
