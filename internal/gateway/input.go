@@ -10,16 +10,23 @@ import (
 )
 
 const (
+	firstReadBytes   = 2 << 10
 	sharedReadBytes  = 32 << 10
 	privateReadBytes = 4 << 10
-	heavyInput       = 2 << 10
+	heavyInput       = firstReadBytes
 	// gatherBytes is how much of a pipeline is read before any of it starts, if it
 	// is in the socket already. Starting sooner would cost the rest a second round.
 	gatherBytes  = 256 << 10
 	recheckAfter = 2 * time.Second
 )
 
-var readBuffers = sync.Pool{New: func() any { return new([sharedReadBytes]byte) }}
+// A reader's first buffer is small. While the garbage collector runs, a reader may
+// be made to wait for it with a buffer in hand, so the next must allocate one. Were
+// that large, it would have to wait as well, and so on through all who are ready.
+var (
+	firstReadBuffers = sync.Pool{New: func() any { return new(make([]byte, firstReadBytes)) }}
+	readBuffers      = sync.Pool{New: func() any { return new(make([]byte, sharedReadBytes)) }}
+)
 
 // longAgo is a deadline that interrupts a socket's reads or writes at once.
 var longAgo = time.Unix(1, 0)
@@ -69,31 +76,35 @@ func (c *connection) readStream() error {
 // so the usual last read, which only finds nothing, is left out.
 func (c *connection) readReady(fd int) error {
 	c.gateway.waitInLine()
-	buffer := readBuffers.Get().(*[sharedReadBytes]byte)
-	defer readBuffers.Put(buffer)
 	defer c.advance()
-	for gathered := 0; ; {
-		n, err := readNow(fd, buffer[:])
-		switch {
-		case err == syscall.EINTR:
-			continue
-		case err == syscall.EAGAIN:
-			c.lastShortRead.set(0)
-			return nil
-		case err != nil:
-			return err
-		case n == 0:
-			return io.EOF
-		}
-		now := c.gateway.now()
-		c.lastShortRead.set(now)
-		if err := c.consume(buffer[:n], now); err != nil || n < len(buffer) {
-			return err
-		}
-		if gathered += n; gathered%gatherBytes == 0 {
+	more, err := c.readOnce(fd, &firstReadBuffers)
+	for gathered := sharedReadBytes; more; gathered += sharedReadBytes {
+		if more, err = c.readOnce(fd, &readBuffers); more && gathered%gatherBytes == 0 {
 			c.advance()
 		}
 	}
+	return err
+}
+
+func (c *connection) readOnce(fd int, buffers *sync.Pool) (more bool, err error) {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	n, err := readNow(fd, *buffer)
+	switch {
+	case err == syscall.EINTR:
+		return true, nil
+	case err == syscall.EAGAIN:
+		c.lastShortRead.set(0)
+		return false, nil
+	case err != nil:
+		return false, err
+	case n == 0:
+		return false, io.EOF
+	}
+	now := c.gateway.now()
+	c.lastShortRead.set(now)
+	err = c.consume((*buffer)[:n], now)
+	return err == nil && n == len(*buffer), err
 }
 
 // recheckIfQuiet makes a connection that has fallen quiet do the read that

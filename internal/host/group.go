@@ -37,6 +37,7 @@ type group struct {
 	work       Work // gathered, and not yet handed over
 	workBytes  int
 	workDue    bool // it must go in this turn
+	lastReads  int  // in the work before
 	executing  []handed
 	executedAt time.Duration
 	sweepDue   int64
@@ -89,7 +90,7 @@ func (g *group) execute() {
 	g.work.Time = g.Guard.Time()
 	g.executing = append(g.executing, handed{at: g.host.node.Awake(), admitted: g.admitted})
 	g.host.world.Execute(g.id, g.work)
-	g.work, g.workBytes, g.workDue = Work{}, 0, false
+	g.work, g.workBytes, g.workDue, g.lastReads = Work{}, 0, false, len(g.work.Reads)
 }
 
 // Executed takes the outcome of a group's oldest unfinished work.

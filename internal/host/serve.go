@@ -180,6 +180,9 @@ func (g *group) leased() bool { return !g.host.config.QuorumReads && g.Guard.Lea
 
 func (g *group) admitRead(w waitingRead) {
 	if g.Released() >= w.index {
+		if g.work.Reads == nil { // growing step by step would make several times the garbage
+			g.work.Reads = make([]Read, 0, g.lastReads+g.lastReads/4+1)
+		}
 		g.work.Reads = append(g.work.Reads, w.Read)
 	} else {
 		g.desk.blocked = append(g.desk.blocked, w)

@@ -119,8 +119,12 @@ func (p *Parser) reset() {
 	if cap(p.line) > maxLengthLine {
 		p.line = nil
 	}
-	if cap(p.data) > keptBytes || cap(p.ends) > keptArguments {
-		p.data, p.ends, p.args = nil, nil, nil
+	if cap(p.data) > keptBytes {
+		p.data = nil
+		clear(p.args)
+	}
+	if cap(p.ends) > keptArguments {
+		p.ends, p.args = nil, nil
 	}
 	p.data, p.ends, p.skipping = p.data[:0], p.ends[:0], nil
 }
