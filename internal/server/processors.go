@@ -13,6 +13,10 @@ const (
 	fitEvery = 200 * time.Millisecond
 	// minProcessors leaves one for the loop while the log syncs and a group applies.
 	minProcessors = 3
+	// A node that keeps more than one processor busy gets up to maxSpare more. It
+	// collects garbage and flushes often, and each holds a processor for tens of
+	// milliseconds, in which requests would otherwise queue for the rest.
+	maxSpare = 2
 	// shrinkAfter is how many looks in a row must find too many processors.
 	shrinkAfter = 10
 )
@@ -52,7 +56,8 @@ type fit struct {
 // grows at once, and by more than is needed, since a starved node cannot show
 // how much it needs.
 func (f *fit) next(busy float64) int {
-	wanted := min(max(int(math.Ceil(1.5*busy)), minProcessors), f.most)
+	spare := min(max(3*(busy-1), 0), maxSpare)
+	wanted := min(max(int(math.Ceil(1.5*busy+spare)), minProcessors), f.most)
 	switch {
 	case busy > 0.8*float64(f.processors):
 		f.processors, f.roomy = min(2*f.processors, f.most), 0

@@ -13,8 +13,12 @@ func TestProcessorsGrowAtOnceAndShrinkSlowly(t *testing.T) {
 		{5.9, 1, 12},
 		{11.9, 1, 16},
 		{4, shrinkAfter, 16},
-		{4, 1, 6},
-		{4.5, 1, 7},
+		{4, 1, 8},
+		{4.5, 1, 9},
+		{1.5, shrinkAfter, 9},
+		{1.5, 1, 4},
+		{1, shrinkAfter, 4},
+		{1, 1, minProcessors},
 	} {
 		for range step.looks {
 			if got := f.next(step.busy); got != step.want {
