@@ -3,8 +3,6 @@ package sim
 import (
 	"slices"
 	"strings"
-	"sync/atomic"
-	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -28,68 +26,13 @@ func watchMajority(c *Cluster, g cluster.GroupID, nodes []*Node, span time.Durat
 	return probes
 }
 
-// lateFalls counts the runs in which a write missed its three seconds because a
-// leader outside the majority fell after the tenth.
-//
-// That is a miss, which docs/guarantees.md states. Until it fails, such a leader
-// looks like one that must not be deposed; and on the slowest links, to notice,
-// elect, forward and commit takes this design longer than three seconds. So the
-// tests allow it, but only then, and only rarely.
-type lateFalls struct{ runs, missed atomic.Int64 }
-
-func (l *lateFalls) check(t *testing.T) {
-	runs, missed := l.runs.Load(), l.missed.Load()
-	t.Logf("in %d of %d runs, a write missed its deadline while a leader outside the majority fell", missed, runs)
-	if missed > 1+runs/300 {
-		t.Errorf("that is more than one run in 300")
-	}
-}
-
 // expectPromise checks promise 5 for a majority that is connected from now on.
-// After a late fall, the promise starts again.
-func (l *lateFalls) expectPromise(c *Cluster, g cluster.GroupID, nodes []*Node, span time.Duration) {
-	l.runs.Add(1)
+func expectPromise(c *Cluster, g cluster.GroupID, nodes []*Node, span time.Duration) {
 	members := c.Members(g)
 	// A change that was under way may make these nodes no majority.
-	for c.Err() == nil && settle(c, g, nodes) && c.Members(g).Index == members.Index {
-		probes := watchMajority(c, g, nodes, span)
-		c.RunUntil(AnswerWithin, func() bool { return !slices.ContainsFunc(probes, func(p *Call) bool { return !p.Ended }) })
-		failed := slices.DeleteFunc(probes, (*Call).Served)
-		if len(failed) == 0 {
-			return
-		}
-		c.Run(AnswerWithin)
-		c.ExpectServed(g, slices.DeleteFunc(failed, func(p *Call) bool { return slowLinks(c, nodes) && outsiderFell(c, g, nodes, p) }))
-		l.missed.Add(1)
+	if c.Err() == nil && settle(c, g, nodes) && c.Members(g).Index == members.Index {
+		c.ExpectServed(g, watchMajority(c, g, nodes, span))
 	}
-}
-
-// slowLinks reports whether a packet between two of the nodes can take over 200 ms.
-func slowLinks(c *Cluster, nodes []*Node) bool {
-	return slices.ContainsFunc(nodes, func(from *Node) bool {
-		return slices.ContainsFunc(nodes, func(to *Node) bool {
-			l := c.Link(from.ID, to.ID)
-			return l.Delay+l.Jitter > 200*time.Millisecond
-		})
-	})
-}
-
-// outsiderFell reports whether a leader that is not among the nodes was lost
-// during a call or just before it, and leads no more, and whether the call began
-// before any of the nodes had taken its place.
-func outsiderFell(c *Cluster, g cluster.GroupID, nodes []*Node, call *Call) bool {
-	leaders := c.records[g].leaders
-	replaced := func(term uint64) bool {
-		return slices.ContainsFunc(c.Events, func(e Event) bool {
-			return e.Group == int(g) && e.Kind == "elected" && e.Term > term && e.At < call.BeganAt && slices.Contains(nodes, leaders[e.Term])
-		})
-	}
-	return slices.ContainsFunc(c.Events, func(e Event) bool {
-		leader := leaders[e.Term]
-		during := e.Group == int(g) && e.Kind != "elected" && call.BeganAt-AnswerWithin < e.At && e.At <= call.EndedAt
-		gone := leader != nil && (c.Leader(g) != leader || leader.Leads(g) != e.Term)
-		return during && gone && !slices.Contains(nodes, leader) && !replaced(e.Term)
-	})
 }
 
 // settle gives a majority its ten seconds. They do not run while a restarted

@@ -12,15 +12,13 @@ import (
 )
 
 func TestSchedules(t *testing.T) {
-	var late lateFalls
-	sweep(t, 10_000, 40, func(seed int, trace io.Writer) error { return runSchedule(seed, trace, &late) })
-	late.check(t)
+	sweep(t, 10_000, 40, runSchedule)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range 3 {
 		var first, second bytes.Buffer
-		_, _ = runSchedule(seed, &first, new(lateFalls)), runSchedule(seed, &second, new(lateFalls))
+		_, _ = runSchedule(seed, &first), runSchedule(seed, &second)
 		if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) {
 			t.Errorf("seed %d gave two different traces, of %d and %d bytes", seed, first.Len(), second.Len())
 		}
@@ -45,7 +43,7 @@ func scheduleOptions(seed uint64) Options {
 // runSchedule has four acts, all under load: faults that spare a leader's
 // majority (in some runs), faults that spare nothing, faults that spare some
 // majority, and none.
-func runSchedule(seed int, trace io.Writer, late *lateFalls) error {
+func runSchedule(seed int, trace io.Writer) error {
 	o := scheduleOptions(uint64(seed))
 	o.Trace = trace
 	c := New(o)
@@ -64,7 +62,7 @@ func runSchedule(seed int, trace io.Writer, late *lateFalls) error {
 	g := faults.anyGroup()
 	if spared := chooseMajority(c, g); spared != nil && c.chance(0.7) {
 		faults.begin(spared)
-		late.expectPromise(c, g, spared, 2*time.Second)
+		expectPromise(c, g, spared, 2*time.Second)
 	}
 
 	c.Tracef("everything heals")
