@@ -38,6 +38,14 @@ func (g *Group) open() bool {
 	return !quarantined && !bound && g.Trust() != Suspect && !g.raft.Installing()
 }
 
+// lapsing reports whether only the rest of a long promise keeps this replica from
+// being open. Saying so lets the news travel while the promise runs out. It frees
+// nobody: each voter still keeps its own promise to the end.
+func (g *Group) lapsing() bool {
+	leader := g.member(g.backs.Leader)
+	return leader != nil && !leader.TwoWay() && g.trust == Proven && !g.raft.Installing()
+}
+
 // MayVote reports whether this replica may consider a request for a vote, or
 // for a pre-vote, in the given term. Raft's own rules come after.
 func (g *Group) MayVote(candidate cluster.NodeID, term uint64, last Position) bool {
@@ -88,9 +96,30 @@ func (g *Group) steady() bool {
 // electable reports whether a majority that this replica talks with both ways
 // has no leader and could vote for it.
 func (g *Group) electable() bool {
-	last := g.raft.Last()
-	return g.able() && g.open() && g.aboveLogFloor(last) && !g.awaitingWinner() &&
-		g.majority(func(m *member) bool { return m.TwoWay() && m.Open && m.Last.Compare(last) <= 0 })
+	return g.able() && g.open() && g.aboveLogFloor(g.raft.Last()) && !g.awaitingWinner() && g.majority(g.couldElect)
+}
+
+func (g *Group) couldElect(m *member) bool {
+	return m.TwoWay() && (m.Open || m.Lapsing) && m.Last.Compare(g.raft.Last()) <= 0
+}
+
+// standingPreVotes lists the distant members whose standings say all that their
+// pre-votes would: that they have lost the leader, and that this log will do.
+// Asking would cost a round trip, and the answer would be as old when it came.
+//
+// A pre-vote protects no data; it keeps a hopeless candidate from raising its
+// term. Standings can mislead, so they are believed once, in a term that had a
+// leader. A replica that they have misled must win a real pre-vote to go higher.
+func (g *Group) standingPreVotes(term uint64) (granted []cluster.NodeID) {
+	if term != g.leaderTerm || g.SlowestRoundTrip() < g.node.Timing.Beat {
+		return nil
+	}
+	for _, m := range g.others {
+		if g.couldElect(m) && m.Sound() && m.Trust == Proven {
+			granted = append(granted, m.ID)
+		}
+	}
+	return granted
 }
 
 // outranks reports whether m should campaign before this replica. Every member
@@ -135,7 +164,7 @@ func (g *Group) wait() time.Duration {
 	}
 	ahead := g.countVoters(func(m *member) bool {
 		// One that still backs a leader may be about to find it gone too.
-		return m.TwoWay() && m.Able && (m.Backs.Leader != 0 || g.outranks(m))
+		return m.TwoWay() && m.Able && (m.Backs.Leader != 0 && !m.Lapsing || g.outranks(m))
 	})
 	wait := time.Duration(ahead) * (g.SlowestRoundTrip() + timing.Beat)
 	if g.raft.Term() == cluster.FoundingIndex && g.members.Voters[0] != g.node.Self {
@@ -165,7 +194,7 @@ func (g *Group) awaitTurn() {
 	}
 	g.turn.waiting, g.campaign.id = false, g.node.unique()
 	g.ExtendCampaign()
-	g.raft.Campaign(above)
+	g.raft.Campaign(above, g.standingPreVotes(above))
 }
 
 // Campaign identifies the campaign under way, or is zero.

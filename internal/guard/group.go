@@ -15,8 +15,9 @@ type Raft interface {
 	// Installing reports whether a snapshot is replacing the replica's data.
 	Installing() bool
 
-	// Campaign starts a pre-vote for a term above the given one.
-	Campaign(above uint64)
+	// Campaign starts a pre-vote for a term above the given one. The given members
+	// count as having granted it.
+	Campaign(above uint64, granted []cluster.NodeID)
 	// StepDown makes a leader a follower in the same term.
 	StepDown()
 	// Rewind lowers the term to that of the given leader.

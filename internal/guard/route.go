@@ -10,13 +10,18 @@ type Way struct {
 
 // Way returns a way to the leader, or the zero Way if none is known. Choice 0 is
 // the best, and higher choices cycle through the rest: the leader itself, and
-// any member that backs it and so can pass a request on.
+// any member that backs it and so can pass a request on. During an election the
+// way is to the candidate that this replica voted for, so that requests arrive
+// along with the votes.
 func (g *Group) Way(choice int) Way {
 	if g.Leads() {
 		return Way{Hop: g.node.Self, Term: g.lead.term}
 	}
 	if m := g.member(g.backs.Leader); choice == 0 && m != nil && m.Sound() && g.leadsTo(m) != 0 {
 		return Way{Hop: m.ID, Term: g.backs.Term}
+	}
+	if m := g.member(g.turn.votedFor); m != nil && m.TwoWay() && m.Campaigning && m.Term == g.raft.Term() {
+		return Way{Hop: m.ID, Term: m.Term}
 	}
 	ways := make([]Way, 0, 2*cluster.MaxReplicas)
 	for _, sound := range []bool{true, false} {

@@ -41,6 +41,7 @@ type Standing struct {
 	Leads       bool
 	Campaigning bool
 	Open        bool // it would consider a request for its vote
+	Lapsing     bool // it will, once its promise to a leader that has fallen silent runs out
 	Able        bool // it would campaign, if it had the votes
 	Steady      bool // a majority's disks, and its paths to them, have been sound for a while
 	// Heir is the member that it named when it resigned.
@@ -64,7 +65,7 @@ func (n Note) Append(b []byte) []byte {
 		n.Term, n.Last.Term, n.Last.Index, uint64(n.Backs.Leader), n.Backs.Term, n.Backs.Epoch,
 		uint64(n.Trust), n.Floor, n.Serial, uint64(n.Heir),
 		n.Version, n.Ack, n.Proof.Serial, n.Proof.Index,
-		wire.Flags(n.Leads, n.Campaigning, n.Open, n.Able, n.Steady, n.Settled))
+		wire.Flags(n.Leads, n.Campaigning, n.Open, n.Able, n.Steady, n.Settled, n.Lapsing))
 }
 
 // ReadNote reads what Append wrote.
@@ -73,7 +74,7 @@ func ReadNote(r *wire.Reader) (n Note) {
 	n.Backs = Backing{Leader: r.Node(), Term: r.Uint(), Epoch: r.Uint()}
 	n.Trust, n.Floor, n.Serial, n.Heir = Trust(r.UpTo(uint64(Proven))), r.Uint(), r.Uint(), r.Node()
 	n.Version, n.Ack, n.Proof = r.Uint(), r.Uint(), Proof{Serial: r.Uint(), Index: r.Uint()}
-	r.Flags(&n.Leads, &n.Campaigning, &n.Open, &n.Able, &n.Steady, &n.Settled)
+	r.Flags(&n.Leads, &n.Campaigning, &n.Open, &n.Able, &n.Steady, &n.Settled, &n.Lapsing)
 	return n
 }
 
@@ -83,7 +84,7 @@ func (g *Group) currentStanding() Standing {
 		Term: g.raft.Term(), Last: g.raft.Last(), Backs: g.backs,
 		Trust: g.Trust(), Floor: g.termFloor, Serial: g.serial,
 		Leads: g.Leads(), Campaigning: g.campaign.id != 0,
-		Open: g.open(), Able: g.able(), Steady: g.steady(), Heir: g.heir,
+		Open: g.open(), Lapsing: g.lapsing(), Able: g.able(), Steady: g.steady(), Heir: g.heir,
 	}
 }
 

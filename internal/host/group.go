@@ -45,7 +45,8 @@ type group struct {
 	admitted uint64 // requests, ever
 	large    largeReads
 
-	desk desk
+	desk  desk
+	lobby lobby
 }
 
 // touch has the group flushed at the end of the turn.
@@ -67,6 +68,7 @@ func (g *group) tick() {
 }
 
 func (g *group) flush() {
+	g.flushLobby()
 	g.flushWrites()
 	g.Flush()
 	g.flushReads()

@@ -60,6 +60,9 @@ func (h *Host) receiveRequest(from cluster.NodeID, id cluster.GroupID, r route, 
 		}
 		return
 	}
+	if g.Guard.Campaign() != 0 && g.lobby.admit(from, r, encoded) {
+		return
+	}
 	onward := r
 	onward.via = [2]cluster.NodeID{h.config.Self, r.via[0]}
 	switch hop := g.Guard.Way(0).Hop; {

@@ -18,10 +18,13 @@ type voteRequests struct {
 	answering uint64
 }
 
-func (g *guarded) Campaign(above uint64) {
+func (g *guarded) Campaign(above uint64, granted []cluster.NodeID) {
 	r := (*Replica)(g)
 	r.raiseTerm(above)
 	_ = r.raft.Campaign() // it declines only while a change of members is unapplied
+	for _, id := range granted {
+		r.inject(raftpb.MsgPreVoteResp, uint64(id), above+1)
+	}
 }
 
 // raiseTerm makes Raft a follower of nobody in the given term, if that is higher.
