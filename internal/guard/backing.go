@@ -17,6 +17,16 @@ func (g *Group) Leader() cluster.NodeID {
 
 func (g *Group) sawLeader(term uint64) { g.leaderTerm = max(g.leaderTerm, term) }
 
+// noteResignation takes news that every member passes on, because the links of a
+// leader that resigns are often the worst. It is as good second hand: a term has
+// one leader, which gave up its lease before it told anyone, and cannot resume.
+func (g *Group) noteResignation(r Resignation) {
+	if r.Term > g.resigned.Term {
+		g.resigned = r
+		g.sawLeader(r.Term)
+	}
+}
+
 // tickBacking drops a leader that has gone, and takes up one that has come.
 func (g *Group) tickBacking() {
 	if g.backs.Leader != 0 {
@@ -33,7 +43,7 @@ func (g *Group) tickBacking() {
 			g.resign("superseded", fmt.Sprintf("%s leads term %d", g.node.Name(m.ID), m.Term))
 		}
 		g.backs = Backing{Leader: m.ID, Term: m.Term, Epoch: m.supportFor.epoch}
-		g.campaign, g.heir = campaign{}, 0
+		g.campaign = campaign{}
 		g.turn.settle()
 	}
 }
@@ -41,7 +51,7 @@ func (g *Group) tickBacking() {
 func (g *Group) mayBack(m *member) bool {
 	// A replica at a higher term may have voted in it, and so cannot promise
 	// that this leader will have no successor.
-	current := m.Term >= g.raft.Term() && m.Term > g.backs.Term
+	current := m.Term >= g.raft.Term() && m.Term > max(g.backs.Term, g.resigned.Term)
 	return m.Leads && current && m.supportFor.epoch != 0 && g.newest.IsVoter(m.ID)
 }
 
@@ -56,9 +66,9 @@ func (g *Group) checkLeader() {
 		g.loseLeader("silent", fmt.Sprintf("%s has stopped hearing %s", name(leader.ID), name(g.node.Self)))
 	case leader.supportFor.epoch != g.backs.Epoch:
 		g.loseLeader("silent", fmt.Sprintf("%s has not heard %s for %s", name(g.node.Self), name(leader.ID), rounded(leader.Silence())))
-	case leader.Heir != 0 && !leader.Leads:
-		g.loseLeader("handover", fmt.Sprintf("%s handed over to %s", name(leader.ID), name(leader.Heir)))
-	case !leader.Leads || leader.Term != g.backs.Term:
+	case g.resigned.Term == g.backs.Term && g.resigned.Heir != 0:
+		g.loseLeader("handover", fmt.Sprintf("%s handed over to %s", name(leader.ID), name(g.resigned.Heir)))
+	case !leader.Leads || leader.Term != g.backs.Term || g.resigned.Term == g.backs.Term:
 		g.loseLeader("resigned", fmt.Sprintf("%s resigned", name(leader.ID)))
 	}
 }

@@ -15,6 +15,8 @@ type Beat struct {
 	// Ask is the length of the promise that the sender wants. It is zero if the
 	// sender does not hear the receiver, whose promise would then be of no use.
 	Ask time.Duration
+	// Farthest is the sender's longest round trip to a peer.
+	Farthest time.Duration
 
 	// Epoch names the sender's present run of promises to the receiver, or is
 	// zero. The latest was for Length, and made on the beat stamped Granted.
@@ -38,7 +40,7 @@ type Beat struct {
 // Append appends the beat's wire form.
 func (b Beat) Append(to []byte) []byte {
 	return wire.Append(to,
-		uint64(b.Stamp), uint64(b.Echo), uint64(b.Held), uint64(b.Ask),
+		uint64(b.Stamp), uint64(b.Echo), uint64(b.Held), uint64(b.Ask), uint64(b.Farthest),
 		b.Epoch, uint64(b.Granted), uint64(b.Length),
 		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.DiskFull, b.Hurry, b.Lossy))
 }
@@ -46,7 +48,7 @@ func (b Beat) Append(to []byte) []byte {
 // ReadBeat reads what Append wrote.
 func ReadBeat(r *wire.Reader) (b Beat) {
 	duration := func() time.Duration { return time.Duration(r.UpTo(uint64(-never))) }
-	b.Stamp, b.Echo, b.Held, b.Ask = duration(), duration(), duration(), duration()
+	b.Stamp, b.Echo, b.Held, b.Ask, b.Farthest = duration(), duration(), duration(), duration(), duration()
 	b.Epoch, b.Granted, b.Length = r.Uint(), duration(), duration()
 	b.Wall, b.Synced, b.Witnessed = int64(r.Uint()), r.Uint(), r.Uint()
 	r.Flags(&b.DiskOK, &b.DiskFull, &b.Hurry, &b.Lossy)

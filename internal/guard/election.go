@@ -74,8 +74,10 @@ func (g *Group) Voted(candidate cluster.NodeID) {
 
 // PreVoted records a pre-vote granted to another member. That binds this replica
 // to nothing, but it gives up its own campaign for a better candidate's.
+// That must be one that it then waits for, or else it would start again at once,
+// and its voters would be held for it for ever.
 func (g *Group) PreVoted(candidate cluster.NodeID) {
-	if m := g.member(candidate); m != nil && g.campaign.id != 0 && g.outranks(m) {
+	if m := g.member(candidate); m != nil && g.campaign.id != 0 && m.Sound() && g.outranks(m) {
 		g.campaign = campaign{}
 	}
 }
@@ -107,11 +109,13 @@ func (g *Group) couldElect(m *member) bool {
 // pre-votes would: that they have lost the leader, and that this log will do.
 // Asking would cost a round trip, and the answer would be as old when it came.
 //
-// A pre-vote protects no data; it keeps a hopeless candidate from raising its
-// term. Standings can mislead, so they are believed once, in a term that had a
-// leader. A replica that they have misled must win a real pre-vote to go higher.
+// A pre-vote protects no data. It keeps a hopeless candidate from raising its term,
+// and two candidates from splitting the votes. So only the best candidate believes
+// standings, and only in a term that had a leader: if they mislead it, it must win
+// a real pre-vote to go any higher.
 func (g *Group) standingPreVotes(term uint64) (granted []cluster.NodeID) {
-	if term != g.leaderTerm || g.SlowestRoundTrip() < g.node.Timing.Beat {
+	disputed := g.countVoters(func(m *member) bool { return g.ahead(m) && g.outranks(m) }) > 0
+	if disputed || term != g.leaderTerm || g.SlowestRoundTrip() < g.node.Timing.Beat {
 		return nil
 	}
 	for _, m := range g.others {
@@ -148,12 +152,25 @@ func (r rank) weight() int {
 
 // namedHeir is the member that the last leader chose, if it chose one.
 func (g *Group) namedHeir() cluster.NodeID {
-	for _, m := range g.others {
-		if m.Heir != 0 && m.Term >= g.raft.Term() {
-			return m.Heir
-		}
+	if g.resigned.Term < g.leaderTerm {
+		return 0
 	}
-	return g.heir
+	return g.resigned.Heir
+}
+
+// ahead reports whether m is a better candidate.
+func (g *Group) ahead(m *member) bool {
+	if !m.TwoWay() || !m.Able {
+		return false
+	}
+	if m.Backs.Leader != 0 && !m.Lapsing {
+		return true // it may be about to find the leader gone too
+	}
+	refusals := g.countVoters(func(voter *member) bool { return voter.Last.Compare(m.Last) > 0 })
+	if g.raft.Last().Compare(m.Last) > 0 {
+		refusals++
+	}
+	return g.outranks(m) && len(g.members.Voters)-refusals >= g.members.Quorum()
 }
 
 // wait is how long this replica leaves the election to better candidates.
@@ -162,11 +179,8 @@ func (g *Group) wait() time.Duration {
 	if g.namedHeir() == g.node.Self {
 		return 0
 	}
-	ahead := g.countVoters(func(m *member) bool {
-		// One that still backs a leader may be about to find it gone too.
-		return m.TwoWay() && m.Able && (m.Backs.Leader != 0 && !m.Lapsing || g.outranks(m))
-	})
-	wait := time.Duration(ahead) * (g.SlowestRoundTrip() + timing.Beat)
+	slot := max(g.SlowestRoundTrip(), g.node.span) + timing.Beat
+	wait := time.Duration(g.countVoters(g.ahead)) * slot
 	if g.raft.Term() == cluster.FoundingIndex && g.members.Voters[0] != g.node.Self {
 		wait += 2 * timing.Cap // at birth, let the placement spread the leaders evenly
 	}
@@ -229,7 +243,7 @@ func (g *Group) Defeated() {
 func (g *Group) Elected() {
 	term, awake := g.raft.Term(), g.node.awake
 	g.lead.begin(term, awake)
-	g.campaign, g.heir = campaign{}, 0
+	g.campaign = campaign{}
 	g.turn.settle()
 	g.sawLeader(term)
 	for _, m := range g.others {

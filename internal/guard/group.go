@@ -55,7 +55,7 @@ type Group struct {
 	backs      Backing
 	leaderTerm uint64 // the highest term known to have had a leader
 	loss       Event  // how the last leader went, to explain the next election
-	heir       cluster.NodeID
+	resigned   Resignation
 
 	lead     leadership
 	campaign campaign

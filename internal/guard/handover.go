@@ -54,10 +54,10 @@ func (g *Group) tickHandover() {
 	case !ready && h.reason == ReasonOperator:
 		g.lead.handover = handover{}
 	case h.reason == ReasonOperator:
-		g.heir = h.heir
+		g.lead.heir = h.heir
 		g.resign(h.reason, h.evidence)
 	default:
-		g.heir = h.heir
+		g.lead.heir = h.heir
 		g.fail(h.reason, h.evidence)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
 )
 
 // leadership is the state of a leader, and the record of its past failures.
@@ -13,6 +15,7 @@ type leadership struct {
 	strain   time.Duration // recent time without sound paths to a majority
 	strained bool
 	handover handover
+	heir     cluster.NodeID // set as a handover ends
 
 	strikes     int
 	sitOutUntil time.Duration
@@ -132,7 +135,7 @@ func (g *Group) fail(reason, evidence string) {
 	if awake > l.sitOutUntil+30*timing.Cap {
 		l.strikes = 0
 	}
-	l.sitOutUntil = awake + timing.Cap<<min(l.strikes, maxStrikes)
+	l.sitOutUntil = awake + timing.Cap<<min(l.strikes, maxStrikes) + 2*g.node.span
 	l.strikes++
 	g.resign(reason, evidence)
 }
@@ -140,6 +143,7 @@ func (g *Group) fail(reason, evidence string) {
 // resign gives up the lease before any note can release a follower.
 func (g *Group) resign(reason, evidence string) {
 	g.loss = Event{Kind: "resigned", Term: g.lead.term, Previous: g.node.Self, Reason: reason, Evidence: evidence}
+	g.noteResignation(Resignation{Term: g.lead.term, Heir: g.lead.heir})
 	g.lead.begin(0, g.node.awake)
 	g.raft.StepDown()
 	g.report(g.loss)

@@ -41,6 +41,9 @@ type Node struct {
 	synced, syncedAtBirth uint64
 	rolledBack            bool // a peer saw this node's log further along than it is
 
+	// The longest round trip of this node's, and of its own or any peer's.
+	farthest, span time.Duration
+
 	peers []*Peer // sorted by ID
 }
 
@@ -139,7 +142,20 @@ func (n *Node) Tick() (due bool) {
 	for _, p := range n.peers {
 		p.owed = true
 	}
+	n.measureSpan()
 	return true
+}
+
+// measureSpan finds how slow an election could be. A node's own round trips do not
+// show that: it may be close to members that are far from each other.
+func (n *Node) measureSpan() {
+	n.farthest, n.span = 0, 0
+	for _, p := range n.peers {
+		if p.TwoWay() {
+			n.farthest, n.span = max(n.farthest, p.roundTrip), max(n.span, p.roundTrip, p.heard.Farthest)
+		}
+	}
+	n.span = min(n.span, 2*n.Timing.Timeout)
 }
 
 // Beats emits the beats that are due.

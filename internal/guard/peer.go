@@ -21,6 +21,7 @@ type Peer struct {
 	soundSince  time.Duration // since when it has been Sound at every beat
 	diskOKSince time.Duration
 	lossySince  time.Duration
+	gaps        gaps
 
 	supportFor promise       // what this node has promised the peer
 	leaseEnd   time.Duration // real time until which its promise of epoch heard.Epoch holds
@@ -71,6 +72,7 @@ func (p *Peer) Receive(b Beat) {
 	if !b.Lossy || !p.heard.Lossy {
 		p.lossySince = n.awake
 	}
+	p.noteGap(b)
 	if !p.Sound() {
 		p.soundSince = n.awake
 	}
@@ -109,7 +111,7 @@ func (p *Peer) promise(stamp, length time.Duration) {
 func (p *Peer) beat() Beat {
 	n := p.node
 	b := Beat{
-		Stamp: n.stamp, Echo: p.heard.Stamp,
+		Stamp: n.stamp, Echo: p.heard.Stamp, Farthest: n.farthest,
 		Epoch: p.supportFor.epoch, Granted: p.supportFor.granted, Length: p.supportFor.length,
 		Wall: (n.now + n.wallOffset).Microseconds(), Synced: n.synced, Witnessed: p.witnessed,
 		DiskOK: n.DiskOK(), DiskFull: n.diskFull, Hurry: p.hurry,
@@ -133,10 +135,13 @@ func (p *Peer) Heard() bool { return p.node.awake-p.heardAt < p.node.Timing.Prom
 // TwoWay reports whether each node hears the other.
 func (p *Peer) TwoWay() bool { return p.Heard() && p.heard.Ask > 0 }
 
-// Sound reports whether contact with the peer is within the election timeout.
+// Sound reports whether contact with the peer is within the election timeout. The
+// age of the echo adds up the delays and the gaps of both directions, any one of
+// which could pass alone.
 func (p *Peer) Sound() bool {
 	t := p.node.Timing
-	return p.TwoWay() && p.Silence() <= t.Timeout+t.Beat && p.roundTrip <= t.Slow
+	gap := max(p.Silence(), p.heard.Held-t.Beat)
+	return p.TwoWay() && gap <= t.Timeout+t.Beat && p.node.now-p.heard.Echo <= t.Echo && !p.patchy()
 }
 
 // choked reports whether the peer has long been losing most of what it sends here.

@@ -46,7 +46,7 @@ func (g *Group) leadsTo(m *member) uint64 {
 	if m.Leads {
 		term = m.Term
 	}
-	if !m.TwoWay() || term < g.leaderTerm || m.Backs.Leader == g.node.Self {
+	if !m.TwoWay() || term < g.leaderTerm || term == g.resigned.Term || m.Backs.Leader == g.node.Self {
 		return 0
 	}
 	return term

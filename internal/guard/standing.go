@@ -25,6 +25,13 @@ type Backing struct {
 	Epoch  uint64
 }
 
+// Resignation says that the leader of a term has given it up, and whom it named
+// to follow, if anyone.
+type Resignation struct {
+	Term uint64
+	Heir cluster.NodeID
+}
+
 // Standing is what a replica tells the other members about itself.
 type Standing struct {
 	Term  uint64
@@ -44,8 +51,8 @@ type Standing struct {
 	Lapsing     bool // it will, once its promise to a leader that has fallen silent runs out
 	Able        bool // it would campaign, if it had the votes
 	Steady      bool // a majority's disks, and its paths to them, have been sound for a while
-	// Heir is the member that it named when it resigned.
-	Heir cluster.NodeID
+	// Resigned is the latest resignation that it has heard of.
+	Resigned Resignation
 }
 
 // Note carries a Standing to one member. Notes are sent until acknowledged.
@@ -63,7 +70,7 @@ type Note struct {
 func (n Note) Append(b []byte) []byte {
 	return wire.Append(b,
 		n.Term, n.Last.Term, n.Last.Index, uint64(n.Backs.Leader), n.Backs.Term, n.Backs.Epoch,
-		uint64(n.Trust), n.Floor, n.Serial, uint64(n.Heir),
+		uint64(n.Trust), n.Floor, n.Serial, n.Resigned.Term, uint64(n.Resigned.Heir),
 		n.Version, n.Ack, n.Proof.Serial, n.Proof.Index,
 		wire.Flags(n.Leads, n.Campaigning, n.Open, n.Able, n.Steady, n.Settled, n.Lapsing))
 }
@@ -72,7 +79,8 @@ func (n Note) Append(b []byte) []byte {
 func ReadNote(r *wire.Reader) (n Note) {
 	n.Term, n.Last = r.Uint(), Position{Term: r.Uint(), Index: r.Uint()}
 	n.Backs = Backing{Leader: r.Node(), Term: r.Uint(), Epoch: r.Uint()}
-	n.Trust, n.Floor, n.Serial, n.Heir = Trust(r.UpTo(uint64(Proven))), r.Uint(), r.Uint(), r.Node()
+	n.Trust, n.Floor, n.Serial = Trust(r.UpTo(uint64(Proven))), r.Uint(), r.Uint()
+	n.Resigned = Resignation{Term: r.Uint(), Heir: r.Node()}
 	n.Version, n.Ack, n.Proof = r.Uint(), r.Uint(), Proof{Serial: r.Uint(), Index: r.Uint()}
 	r.Flags(&n.Leads, &n.Campaigning, &n.Open, &n.Able, &n.Steady, &n.Settled, &n.Lapsing)
 	return n
@@ -84,7 +92,7 @@ func (g *Group) currentStanding() Standing {
 		Term: g.raft.Term(), Last: g.raft.Last(), Backs: g.backs,
 		Trust: g.Trust(), Floor: g.termFloor, Serial: g.serial,
 		Leads: g.Leads(), Campaigning: g.campaign.id != 0,
-		Open: g.open(), Lapsing: g.lapsing(), Able: g.able(), Steady: g.steady(), Heir: g.heir,
+		Open: g.open(), Lapsing: g.lapsing(), Able: g.able(), Steady: g.steady(), Resigned: g.resigned,
 	}
 }
 
@@ -126,6 +134,7 @@ func (g *Group) Receive(from cluster.NodeID, n Note) {
 		g.termFloor = max(g.termFloor, n.Term)
 	}
 	m.Standing, m.version, m.acked = n.Standing, n.Version, n.Ack
+	g.noteResignation(n.Resigned)
 	m.owed = m.owed || !n.Settled
 	if n.Leads {
 		g.sawLeader(n.Term)

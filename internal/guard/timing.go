@@ -13,6 +13,7 @@ type Timing struct {
 	Beat    time.Duration // 30 ms between beats
 	Promise time.Duration // 400 ms: the shortest promise, and the silence that ends contact
 	Cap     time.Duration // 1 s: the longest promise
+	Echo    time.Duration // 720 ms: the oldest that the newest answer to a beat may be
 	Slow    time.Duration // 800 ms: a round trip beyond any that must be tolerated
 }
 
@@ -25,6 +26,7 @@ func TimingFor(electionTimeout time.Duration) Timing {
 		Beat:    electionTimeout / 10,
 		Promise: electionTimeout * 4 / 3,
 		Cap:     electionTimeout * 10 / 3,
+		Echo:    electionTimeout * 12 / 5,
 		Slow:    electionTimeout * 8 / 3,
 	}
 }

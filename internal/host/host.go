@@ -123,6 +123,11 @@ func (h *Host) send(to cluster.NodeID, class link.Class, message []byte) bool {
 
 func (h *Host) tick() {
 	h.node.SetDisk(h.DiskStall(), h.disk.full)
+	for _, s := range h.mesh.Status(h.node.Now()) {
+		if peer := h.node.Peer(s.Peer); peer != nil {
+			peer.SetLoss(max(s.Out.Loss, s.In.Loss))
+		}
+	}
 	for _, g := range h.held {
 		g.touch().tick()
 	}
