@@ -35,6 +35,8 @@ type Beat struct {
 	// Lossy says that most of what the sender sends to the receiver is lost. Only
 	// the links know, so the host sets it.
 	Lossy bool
+	// Heavy says that the sender has no better path than one with heavy loss.
+	Heavy bool
 }
 
 // Append appends the beat's wire form.
@@ -42,7 +44,7 @@ func (b Beat) Append(to []byte) []byte {
 	return wire.Append(to,
 		uint64(b.Stamp), uint64(b.Echo), uint64(b.Held), uint64(b.Ask), uint64(b.Farthest),
 		b.Epoch, uint64(b.Granted), uint64(b.Length),
-		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.DiskFull, b.Hurry, b.Lossy))
+		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.DiskFull, b.Hurry, b.Lossy, b.Heavy))
 }
 
 // ReadBeat reads what Append wrote.
@@ -51,6 +53,6 @@ func ReadBeat(r *wire.Reader) (b Beat) {
 	b.Stamp, b.Echo, b.Held, b.Ask, b.Farthest = duration(), duration(), duration(), duration(), duration()
 	b.Epoch, b.Granted, b.Length = r.Uint(), duration(), duration()
 	b.Wall, b.Synced, b.Witnessed = int64(r.Uint()), r.Uint(), r.Uint()
-	r.Flags(&b.DiskOK, &b.DiskFull, &b.Hurry, &b.Lossy)
+	r.Flags(&b.DiskOK, &b.DiskFull, &b.Hurry, &b.Lossy, &b.Heavy)
 	return b
 }

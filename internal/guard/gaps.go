@@ -2,8 +2,11 @@ package guard
 
 import "time"
 
-// flawedLoss is the share of its packets that a direct link must lose to be flawed.
-const flawedLoss = 0.05
+// Shares of its packets that a direct link may lose.
+const (
+	flawedLoss = 0.03 // beyond this it is no connected link
+	heavyLoss  = 0.4  // beyond this, copies still bring beats through, but not entries
+)
 
 // gaps is the record of the short breaks in contact with one peer.
 //
@@ -15,21 +18,21 @@ const flawedLoss = 0.05
 // A short gap proves nothing by itself, since a connected link makes one whenever
 // its delay rises. But a connected link does not go on losing packets. So gaps
 // count only against a peer whose direct link does, which is no part of a
-// connected majority. Nor does loss count by itself: a peer is sound for as long
-// as copies or a relay close the gaps.
+// connected majority. Nor does moderate loss count by itself: a peer is sound for
+// as long as copies or a relay close the gaps.
 type gaps struct {
-	flawed         bool
+	flawed, heavy  bool
 	flawedSince    time.Duration
 	latest, before time.Duration // when the last two were noticed
 }
 
-// SetLoss reports the share of packets that the direct link to the peer loses, in
-// its worse direction.
-func (p *Peer) SetLoss(share float64) {
+// SetLoss reports the share of packets that the direct link to the peer loses in
+// each direction, and whether a relay is used in its place.
+func (p *Peer) SetLoss(out, in float64, relayed bool) {
 	if !p.gaps.flawed {
 		p.gaps.flawedSince = p.node.awake
 	}
-	p.gaps.flawed = share > flawedLoss
+	p.gaps.flawed, p.gaps.heavy = max(out, in) > flawedLoss, out > heavyLoss && !relayed
 }
 
 // noteGap looks for a gap before a beat, in either direction.
@@ -43,8 +46,8 @@ func (p *Peer) noteGap(b Beat) {
 // patchy reports whether contact keeps breaking where there is no time for that.
 func (p *Peer) patchy() bool {
 	n, g := p.node, p.gaps
-	// A jump in delay can look like loss, though not for this long.
-	flawed := g.flawed && n.awake-g.flawedSince >= n.Timing.Cap
+	// A run of jumps in delay can look like loss for a second or two.
+	flawed := g.flawed && n.awake-g.flawedSince >= 3*n.Timing.Cap
 	repeated := g.before != 0 && n.awake-g.before < 4*n.Timing.Cap
-	return flawed && repeated && n.span > n.Timing.Timeout/3
+	return flawed && (repeated || g.heavy || p.heard.Heavy) && n.span > n.Timing.Timeout/3
 }

@@ -97,7 +97,8 @@ func (g *Group) OutOfSpace() bool {
 
 // checkPaths hands over when paths to a majority are beyond the timeout for long,
 // or again and again. A leader whose majority is connected is never strained, and
-// one blip drains away before it counts.
+// one blip drains away before it counts. One whose paths have mended stays, however
+// bad they were.
 func (g *Group) checkPaths() {
 	l, timing := &g.lead, g.node.Timing
 	elapsed, wasStrained := g.node.awake-l.tickedAt, l.strained
@@ -110,7 +111,7 @@ func (g *Group) checkPaths() {
 	default:
 		l.strain = min(l.strain+elapsed, 2*timing.Cap)
 	}
-	if l.strain < timing.Cap {
+	if l.strain < timing.Cap || !l.strained {
 		return
 	}
 	if heir := g.bestHeir(); heir != nil && heir.Steady {

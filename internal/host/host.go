@@ -125,7 +125,7 @@ func (h *Host) tick() {
 	h.node.SetDisk(h.DiskStall(), h.disk.full)
 	for _, s := range h.mesh.Status(h.node.Now()) {
 		if peer := h.node.Peer(s.Peer); peer != nil {
-			peer.SetLoss(max(s.Out.Loss, s.In.Loss))
+			peer.SetLoss(s.Out.Loss, s.In.Loss, s.Relay != 0)
 		}
 	}
 	for _, g := range h.held {

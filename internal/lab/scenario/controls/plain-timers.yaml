@@ -21,7 +21,7 @@
       case expired && g.able() && g.open():
         g.campaign.id = n.unique()
         g.ExtendCampaign()
-        g.raft.Campaign(max(g.raft.Term(), g.termFloor))
+        g.raft.Campaign(max(g.raft.Term(), g.termFloor), nil)
       }
     }
 
