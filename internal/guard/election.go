@@ -72,6 +72,14 @@ func (g *Group) Voted(candidate cluster.NodeID) {
 	g.turn.votedFor, g.turn.votedUntil = candidate, g.node.awake+g.node.Timing.Promise
 }
 
+// Contests reports whether this replica is campaigning, and is the better candidate.
+// It then withholds its pre-vote, or the two might both go on and split the votes.
+// Once it has failed, it stands in nobody's way.
+func (g *Group) Contests(candidate cluster.NodeID) bool {
+	m := g.member(candidate)
+	return m != nil && g.campaign.id != 0 && g.turn.failures == 0 && !g.outranks(m)
+}
+
 // PreVoted records a pre-vote granted to another member. That binds this replica
 // to nothing, but it gives up its own campaign for a better candidate's.
 // That must be one that it then waits for, or else it would start again at once,
@@ -119,7 +127,9 @@ func (g *Group) standingPreVotes(term uint64) (granted []cluster.NodeID) {
 		return nil
 	}
 	for _, m := range g.others {
-		if g.couldElect(m) && m.Sound() && m.Trust == Proven {
+		// Over a poor path a standing may be stale, and the leader back. One that
+		// has resigned cannot be.
+		if g.couldElect(m) && m.Trust == Proven && (m.Sound() || g.resigned.Term == term) {
 			granted = append(granted, m.ID)
 		}
 	}

@@ -77,6 +77,9 @@ func (r *Replica) receiveVoteRequest(from cluster.NodeID, m Message) {
 	if term < r.ballot.Term || !r.Guard.MayVote(from, term, last) {
 		return // silence, where Raft's refusal would carry a term to disturb the asker
 	}
+	if m.Raft.GetType() == raftpb.MsgPreVote && r.Guard.Contests(from) {
+		return
+	}
 	_ = r.raft.ForgetLeader() // it cannot fail
 	r.votes.answering = m.Campaign
 	r.step(m.Raft)
