@@ -35,19 +35,29 @@ func (p *Peer) SetLoss(out, in float64, relayed bool) {
 	p.gaps.flawed, p.gaps.heavy = max(out, in) > flawedLoss, out > heavyLoss && !relayed
 }
 
-// noteGap looks for a gap before a beat, in either direction.
+// noteGap looks for a gap before a beat, in either direction. Those made while a
+// way round a new fault is being found do not count.
 func (p *Peer) noteGap(b Beat) {
-	limit := p.node.Timing.Timeout / 3
-	if p.Silence() > limit || b.Held > limit && p.heard.Held <= limit {
-		p.gaps.latest, p.gaps.before = p.node.awake, p.gaps.latest
+	n, g, limit := p.node, &p.gaps, p.node.Timing.Timeout/3
+	gap := p.Silence() > limit || b.Held > limit && p.heard.Held <= limit
+	// One break shows in each direction, up to a network delay apart.
+	if gap && p.flawedFor() >= n.Timing.Cap && n.awake-g.latest > n.Timing.Promise {
+		g.latest, g.before = n.awake, g.latest
 	}
+}
+
+func (p *Peer) flawedFor() time.Duration {
+	if !p.gaps.flawed {
+		return 0
+	}
+	return p.node.awake - p.gaps.flawedSince
 }
 
 // patchy reports whether contact keeps breaking where there is no time for that.
 func (p *Peer) patchy() bool {
 	n, g := p.node, p.gaps
 	// A run of jumps in delay can look like loss for a second or two.
-	flawed := g.flawed && n.awake-g.flawedSince >= 3*n.Timing.Cap
+	flawed := p.flawedFor() >= 3*n.Timing.Cap
 	repeated := g.before != 0 && n.awake-g.before < 4*n.Timing.Cap
 	return flawed && (repeated || g.heavy || p.heard.Heavy) && n.span > n.Timing.Timeout/3
 }

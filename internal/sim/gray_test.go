@@ -2,8 +2,11 @@ package sim
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
 )
 
 // TestGrayGraphs checks promise 5 where it is hardest. A majority is connected,
@@ -20,6 +23,32 @@ func TestGrayGraphs(t *testing.T) {
 		c.HealLinks()
 		c.ExpectRecovery(SettleWithin)
 		clients.Audit()
+		return c.Err()
+	})
+}
+
+// TestSlowestFailover checks the three seconds of promise 5 where they are
+// tightest. Every link is as slow as it may be, so promises are at their longest,
+// and a leader outside the majority dies without warning while writes arrive.
+func TestSlowestFailover(t *testing.T) {
+	sweep(t, 500, 6, func(seed int, trace io.Writer) error {
+		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Replicas: []int{5, 5, 3}[seed%3], Grain: time.Millisecond, Trace: trace})
+		c.ExpectRecovery(SettleWithin)
+		leader := c.Leader(0)
+		others := slices.DeleteFunc(voters(c, 0), func(n *Node) bool { return n == leader })
+		spared := others[len(others)-c.Members(0).Quorum():]
+		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: maxGoodDelay} })
+		c.StartClients(200 * time.Millisecond)
+		c.Run(SettleWithin)
+		bare := c.chance(0.5)
+		c.After(time.Second+c.upTo(time.Second), func() {
+			for _, n := range c.nodes {
+				if n == leader || bare && !slices.Contains(spared, n) {
+					n.Crash()
+				}
+			}
+		})
+		c.ExpectServed(0, watchMajority(c, 0, spared, 3*time.Second))
 		return c.Err()
 	})
 }
