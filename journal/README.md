@@ -15,6 +15,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [raft-core](raft-core.md) | etcd's Raft behind a guard, with heartbeats shared among groups |
 | [early-commit](early-commit.md) | Two zone crossings for a write, against four |
 | [promise-length](promise-length.md) | Failover time against needless elections |
+| [late-falls](late-falls.md) | Three seconds on the slowest links: fewer rounds, and an earlier handover |
 | [stranded-terms](stranded-terms.md) | Rewinding a term, against re-electing the leader |
 | [lease-reads](lease-reads.md) | Leases against quorum reads |
 | [local-reads](local-reads.md) | Reads at the leader, against at the local replica |

@@ -19,11 +19,12 @@ that follows. So the case numbers in [bugs.md](bugs.md) are history, not regress
 | --- | --- | --- |
 | `TestGraphs` | 91,920 | Each of the 45,960 directed graphs of five nodes with a marked leader, relay on and off. Promise 5 wherever a majority is connected; a leader with two-way links to a majority is never deposed, even by the healing. |
 | `TestGrayGraphs` | 6,000 | A majority is connected at up to 290 ms each way. Other links stay lossy, bursty, slow, flapping, narrow or cut. |
+| `TestSlowestFailover` | 500 | Every link takes 290 ms each way, and a leader outside the majority dies. |
 | `TestLeaderKeepsItsMajority` | 4,000 | The delay within a leader's majority jumps about while anything happens to the other nodes and links. |
 | `TestSchedules` | 10,000 | Faults of every kind, then faults that spare a majority, then none. Three or five voters, one or three groups, nodes outside the group, changes of members, quorum reads with frozen clocks. |
 
 The whole passed in 112 minutes of processor time, which was 8 min 49 s on 14 cores of a busy machine. In
-13 of the gray graphs, and in none of the schedules, a write needed the excuse described below. The fixed
+13 of the gray graphs, and in none of the schedules, a write needed an excuse that has since gone. The fixed
 sample takes 10 s on two cores.
 
 ## Choices
@@ -68,7 +69,7 @@ The last three need coincidences that 250 random runs do not supply; they are le
 
 Each of these began as a stricter check, which failed. [test-changes.md](test-changes.md) judges them.
 
-**A leader outside the majority that falls late.** Promise 5 gives a write 3 s from the tenth second. At
+**A leader outside the majority that falls late (no longer).** Promise 5 gives a write 3 s from the tenth second. At
 290 ms each way, we traced 1.86 s from a leader's crash to its successor's election, and forwarding and
 committing take two more round trips. A leader on gray links can also work for ten seconds by luck.
 
@@ -80,9 +81,8 @@ committing take two more round trips. A leader on gray links can also work for t
 | Resent appends are no longer ignored | 10 of 6,000, all during the fall of an outside leader |
 | Tried and dropped: hand over at two spells, and at a round trip of 660 ms | 11 of 6,000 |
 
-So a write is excused if such a leader fell during it or in the 3 s before, no successor in the majority
-had been elected when it began, and that majority has a link of over 200 ms. The promise must then hold
-afresh, and the test fails if more than one run in 300 needs the excuse. `TestGraphs` has no excuse.
+For a time such writes were excused. The system has since been [changed](late-falls.md), and the strict
+check is back.
 
 **The longest log is outside the majority.** The ten seconds do not run while a restarted replica waits
 for it, if that log really is longer than all of the majority's. The design says so: safety comes first.

@@ -99,6 +99,8 @@ small cure, since it would take shorter promises or fewer rounds. The excuse now
 in the majority, a term that really had a leader, and a write that began before a member of the majority was
 elected. Nine of 6,000 gray graphs use it, and each has a link of 248 ms or more.
 
+*Afterwards:* the system was [changed](late-falls.md) and the excuse deleted. Every probe must be served again.
+
 Running them found a failure that not even the wide excuse covered: case 1526, where the majority's links took
 19 ms. That was a bug, and is fixed ([bugs.md](bugs.md)), with the script `route_choked`. Nothing shows that it was
 the last of its kind: a leader on bad links is judged by signs, and not by whether writes commit.

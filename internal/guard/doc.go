@@ -17,8 +17,8 @@
 //     gives the same assurance with no assumption about clocks.
 //   - Check-quorum. A leader resigns when a majority's support stops arriving,
 //     when its entries or its disk stop moving, or when its paths are
-//     repeatedly too poor and a peer's are not (leading.go). If it can, it
-//     first brings an heir up to date (handover.go).
+//     repeatedly too poor and a peer's are not (leading.go, gaps.go). If it
+//     can, it first brings an heir up to date (handover.go).
 //   - No disruption. A replica campaigns only when a majority that it talks
 //     with both ways has lost the leader (election.go), and a replica left at
 //     a higher term rejoins without an election (trust.go).

@@ -1,0 +1,87 @@
+# Three seconds when a leader falls late
+
+Promise 5 gives a write 3 s, on links of up to 300 ms each way. A leader outside the connected majority
+may fall at any time, and when it did, writes missed that bound in 6 of 6,000 gray graphs. The simulator
+excused them, and a [review](test-changes.md) found the excuse wrong. It is gone. There were two causes.
+
+## A failover had too many rounds
+
+We killed the leader with every link at 290 ms. All 200 runs missed the bound; no test had tried that.
+Origins give up at 2.85 s, which is under ten one-way delays (D).
+
+| Step, for a write that reaches the leader as it dies | Before | Now |
+| --- | --- | --- |
+| The write travels, and then the last beat | 2 D | 2 D |
+| The promise runs out | 875 ms | 875 ms |
+| Standings say so | D | meanwhile |
+| Pre-vote | 2 D | none |
+| Vote | 2 D | 2 D |
+| The origin hears of the winner, and sends it the write | 2 D | meanwhile |
+| Append, and word from those who hold it | 2 D | 2 D |
+| Sum | 4.07 s | 2.62 s |
+
+- **Lapsing.** A follower that has not heard its leader for 400 ms says so while a longer promise runs
+  out. It still grants no vote until then, so leases are untouched.
+- **Standings for pre-votes.** A standing says what a pre-vote would, and is no older on arrival. Only the
+  first in line believes them, only in a term that had a leader, and only where a round trip exceeds a
+  beat. So a mistake raises the term once, and a [rewind](stranded-terms.md) undoes that.
+- **The lobby.** A voter sends its held requests to its candidate, which keeps them until it has won.
+
+| Slowest write of a run | Before | With these three |
+| --- | --- | --- |
+| Every link slow | 200 of 200 runs fail | median 2.41 s, worst 2.61 s, of 300 |
+| Only the majority's links slow | median 2.56 s; 24 of 200 fail | median 1.57 s, worst 2.09 s, of 300 |
+
+The first row is now `TestSlowestFailover`. After later changes, ours and the link's, the second row's
+worst was 2.48 s.
+
+## A leader that half works stayed too long
+
+We guessed that this would cure the gray graphs. It did next to nothing. In most of them the write had
+failed *before* the leader fell: it sat on lossy or flapping links, each resend cost a slow round trip, and
+its beats still looked sound. Such a leader has to go within the first ten seconds.
+
+These figures are from the seeds of `TestGrayGraphs`, running only those with a slow majority whose leader
+is still outside it at the tenth second.
+
+| Each row adds to the last that was kept | Seeds that fail |
+| --- | --- |
+| At first | 31 of 20,000 |
+| Fewer rounds | 29 of 20,000 |
+| The newest echo of a beat may be 690 ms old at most (now 720), which sums both directions | 7 of 12,000 |
+| On a slow link that loses packets, a gap of 100 ms is unsound while it lasts | 3 of 30,000 |
+| Not kept: on a slow network, any direct link that loses packets is unsound | 0 of 30,000 |
+| Two such gaps in 4 s are unsound, on any slow network | 0 and 1 of 30,000, in two forms |
+| Loss of over 40% outward, with no relay in use, is too | 3 of 60,000 |
+| The same inward; 3 s of proof, as below | 3 of 90,000 |
+| Cleaner elections, as below; one break counts once | 0 of 40,000 |
+
+The option not kept is simpler, and had the shortest tail. But it moves a leader whose relays or copies
+work perfectly, and we promise to leave that one alone.
+
+Short gaps alone cannot be held against a peer, since a jump in delay makes them on a connected link. So
+they count only where the direct link loses packets. **We took 1 s of measured loss for proof of that, and
+were wrong.** Jumps in delay made the link report up to 93% loss for that long on links that lost nothing,
+and in one schedule a leader inside its majority handed over. Over 5% was reported for 1 s on 22 such links
+in 1,000 runs, for 2 s on one in 2,500, and for 3 s on none. So it takes 3 s.
+
+## What else the traces showed
+
+- **A leader handed over after its paths had mended,** because an heir only then became steady (2 of
+  10,000 schedules). It now does so only while they are poor.
+- **News of a resignation came over the worst links,** the leader's own. Every member now passes it on.
+- **Skipping the pre-vote split votes** when the second in line did it too. Now only the first does.
+- **An election never ended.** A candidate yielded to a better one that it barely heard, and began again at
+  once, so its voters stayed held for it. It now yields only to one that it will wait for.
+- **A poor candidate won pre-votes from a better one,** and they split term after term. The better now withholds
+  its own. At first it always did, and `restart_data_ahead` showed that one whose requests are lost then
+  blocks everyone; so it does only until it has failed.
+- **Turns were too short** for a node close to members that are far from each other. Beats now carry the
+  sender's longest round trip. And nobody waits for an heir whose log cannot win.
+
+## What remains
+
+None of this is a proof. The last failures that we traced were leaders on links that broke rarely, and
+then for long; rates this low are hard to tell from zero, and another seed may find one. The worst
+failover leaves 235 ms, which slow disks would eat: it has three syncs in a row. It could lose another round if the
+first append left with the request for votes, which etcd's Raft does not allow.
