@@ -37,7 +37,7 @@ worst was 2.48 s.
 
 ## A leader that half works stayed too long
 
-We guessed that this would cure the gray graphs. It did next to nothing. In most of them the write had
+Fewer rounds did next to nothing for the gray graphs. In most of them the write had
 failed *before* the leader fell: it sat on lossy or flapping links, each resend cost a slow round trip, and
 its beats still looked sound. Such a leader has to go within the first ten seconds.
 
@@ -83,5 +83,5 @@ in 1,000 runs, for 2 s on one in 2,500, and for 3 s on none. So it takes 3 s.
 
 None of this is a proof. The last failures that we traced were leaders on links that broke rarely, and
 then for long; rates this low are hard to tell from zero, and another seed may find one. The worst
-failover leaves 235 ms, which slow disks would eat: it has three syncs in a row. It could lose another round if the
+failover leaves 235 ms, which slow disks would eat: it has several syncs in a row. It could lose another round if the
 first append left with the request for votes, which etcd's Raft does not allow.

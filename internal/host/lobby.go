@@ -8,8 +8,8 @@ import (
 
 // Bounds on a lobby. Requests beyond them are turned away, and come again.
 const (
-	maxLobby      = 1024
-	maxLobbyBytes = 1 << 20
+	maxLobby      = 1 << 14
+	maxLobbyBytes = 16 << 20
 )
 
 // lobby is where a candidate keeps the requests that its voters send ahead. If it
