@@ -71,6 +71,8 @@ in 1,000 runs, for 2 s on one in 2,500, and for 3 s on none. So it takes 3 s.
   10,000 schedules). It now does so only while they are poor.
 - **News of a resignation came over the worst links,** the leader's own. Every member now passes it on.
 - **Skipping the pre-vote split votes** when the second in line did it too. Now only the first does.
+  Late entries from the old leader can still make several think themselves first (1 of 10,000 schedules). A
+  candidate now gives up as soon as refusals leave it too few, and the true first tries again at once.
 - **An election never ended.** A candidate yielded to a better one that it barely heard, and began again at
   once, so its voters stayed held for it. It now yields only to one that it will wait for.
 - **A poor candidate won pre-votes from a better one,** and they split term after term. The better now withholds

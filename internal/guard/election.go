@@ -20,7 +20,8 @@ type turn struct {
 	waiting   bool
 	since     time.Duration // since when a majority has been free to elect it
 	notBefore time.Duration
-	failures  int // campaigns lost in a row
+	failures  int    // campaigns lost in a row
+	splitIn   uint64 // the term of its first campaign, if that was lost to refusals
 
 	votedFor   cluster.NodeID
 	votedUntil time.Duration
@@ -119,11 +120,10 @@ func (g *Group) couldElect(m *member) bool {
 //
 // A pre-vote protects no data. It keeps a hopeless candidate from raising its term,
 // and two candidates from splitting the votes. So only the best candidate believes
-// standings, and only in a term that had a leader: if they mislead it, it must win
-// a real pre-vote to go any higher.
+// standings, and only in a term that had a leader, or once more after a split: if
+// they mislead it, it must win a real pre-vote to go any higher.
 func (g *Group) standingPreVotes(term uint64) (granted []cluster.NodeID) {
-	disputed := g.countVoters(func(m *member) bool { return g.ahead(m) && g.outranks(m) }) > 0
-	if disputed || term != g.leaderTerm || g.SlowestRoundTrip() < g.node.Timing.Beat {
+	if g.disputed() || term != g.leaderTerm && term != g.turn.splitIn || g.SlowestRoundTrip() < g.node.Timing.Beat {
 		return nil
 	}
 	for _, m := range g.others {
@@ -183,6 +183,11 @@ func (g *Group) ahead(m *member) bool {
 	return g.outranks(m) && len(g.members.Voters)-refusals >= g.members.Quorum()
 }
 
+// disputed reports whether some member is known to be a better candidate.
+func (g *Group) disputed() bool {
+	return g.countVoters(func(m *member) bool { return g.ahead(m) && g.outranks(m) }) > 0
+}
+
 // wait is how long this replica leaves the election to better candidates.
 func (g *Group) wait() time.Duration {
 	timing := g.node.Timing
@@ -235,6 +240,23 @@ func (g *Group) ExtendCampaign() {
 func (g *Group) tickCampaign() {
 	if g.node.awake >= g.campaign.deadline || !g.open() {
 		g.Defeated()
+	}
+}
+
+// Refused records a vote that a member denied, and ends the campaign if those left
+// in contact are too few. Votes split when logs move during an election, so that
+// several think themselves first. By now the standings have caught up, and the one
+// that is first need not leave the next try to anyone else.
+func (g *Group) Refused(voter cluster.NodeID) {
+	if m := g.member(voter); m != nil {
+		m.refused = g.campaign.id
+	}
+	if g.campaign.id == 0 || g.majority(func(m *member) bool { return m.TwoWay() && m.refused != g.campaign.id }) {
+		return
+	}
+	g.Defeated()
+	if g.turn.failures == 1 && !g.disputed() {
+		g.turn.splitIn, g.turn.notBefore = g.raft.Term(), g.node.awake
 	}
 }
 

@@ -74,6 +74,8 @@ type member struct {
 	owed        bool
 	sentAt      time.Duration
 
+	refused uint64 // the last campaign that it refused a vote in
+
 	supportAt time.Duration // on a leader: when its support last arrived
 	proving   Proof         // on a leader: the proof being made for it
 	proved    bool

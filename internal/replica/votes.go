@@ -107,6 +107,9 @@ func (r *Replica) countVote(m Message) {
 		return
 	}
 	r.step(m.Raft)
+	if m.Raft.GetType() == raftpb.MsgVoteResp && m.Raft.GetReject() {
+		r.Guard.Refused(cluster.NodeID(m.Raft.GetFrom()))
+	}
 	if r.raft.BasicStatus().RaftState == raft.StateFollower {
 		r.Guard.Defeated()
 	}
