@@ -20,14 +20,14 @@ the host), and run in under 3 s on two cores. `internal/sim/script` explains the
 Scripts state claims (`within 500ms n2 leads`), and their output is only elections, resignations,
 snapshots and refusals. So `-rewrite` cannot bless a bug.
 
-**Mutants.** `test/mutation/testdata` lists 143 rules, each with the edit that removes it. The edits
+**Mutants.** `test/mutation/testdata` lists over 160 rules, each with the edit that removes it. The edits
 go through the compiler's `-overlay`, so the product has no switch for misbehaving. We passed over
 switches in the code for that reason, and over a general mutation tool because it would mostly change
 timings and messages. An edit that no longer applies, does not compile or times out fails the check.
 
     HOLDFAST_FULL=1 go test -v ./test/mutation
 
-All 143 are caught. That took 57 to 82 s on 8 cores of a busy machine.
+All are caught. With 143 rules that took 57 to 82 s on 8 cores of a busy machine.
 
 ## What it found
 
