@@ -83,7 +83,8 @@ in 1,000 runs, for 2 s on one in 2,500, and for 3 s on none. So it takes 3 s.
 
 ## What remains
 
-None of this is a proof. The last failures that we traced were leaders on links that broke rarely, and
-then for long; rates this low are hard to tell from zero, and another seed may find one. The worst
+The whole simulator passes with the strict check. But **the miss is rarer, not impossible**: on the final
+code, 1 of the first 60,000 seeds of the gray graphs still fails (case 39796 at `c65aaaf`). Its leader had
+flapping and lossy links, handed over only in the twelfth second, and the election took two terms. The worst
 failover leaves 235 ms, which slow disks would eat: it has several syncs in a row. It could lose another round if the
 first append left with the request for votes, which etcd's Raft does not allow.
