@@ -87,3 +87,11 @@ socket before it starts any of it; under TLS it cannot tell what is waiting, and
 - **A distrusted disk left no trace in the log.** Found when looking for evidence after a power cut.
 - **Open: a bulk load outruns slow followers**, which then need a snapshot that cannot finish until the
   writes slow down.
+
+## Found by reading the two bounds on the time
+
+- **A pause between a node's two clock readings was counted twice.** The wall clock then looked ahead by the
+  length of the pause. In a group of one, or beside two clocks that were ahead, the group's time leapt and keys expired
+  early. The clocks are now read again until both fall in one moment (`TestAPauseBetweenTheTwoClocksIsNotCountedTwice`).
+- **`TTL` went by the doubt of the last entry.** If the group's time had caught up since, it was short by that much
+  until the next write: 95 s for 98. A read now brings the present doubt (script `clock_ttl`).

@@ -116,13 +116,18 @@ func (g *Group) Time() int64 {
 	return max(0, g.clock.earliest.Milliseconds())
 }
 
+// Doubt is how many milliseconds later than Time it may be, or zero if nothing limits that.
+func (g *Group) Doubt() int64 {
+	earliest := g.Time()
+	if g.clock.latest == noBound {
+		return 0
+	}
+	return max(0, (g.clock.latest+time.Millisecond-1).Milliseconds()-earliest)
+}
+
 // Date gives the time of an entry that is proposed now: the earliest that it can
 // be, and how many milliseconds later it may be. Known is false if nothing limits that.
 func (g *Group) Date() (unixMilli, doubt int64, known bool) {
 	g.tickClock()
-	if g.clock.latest == noBound {
-		return g.Time(), 0, false
-	}
-	latest := (g.clock.latest + time.Millisecond - 1).Milliseconds()
-	return g.Time(), max(0, latest-g.Time()), true
+	return g.Time(), g.Doubt(), g.clock.latest != noBound
 }

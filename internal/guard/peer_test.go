@@ -61,3 +61,18 @@ func TestPromiseOnUnsentBeatGivesNoLease(t *testing.T) {
 		t.Error("a promise on a beat that was sent gives no lease either")
 	}
 }
+
+func TestClockOffsetIsWhatTheFlightCannotExplain(t *testing.T) {
+	const flight = 100 * time.Millisecond
+	for ahead, want := range map[time.Duration]time.Duration{
+		time.Minute: time.Minute, 0: 0, -flight: 0, -time.Minute: flight - time.Minute,
+	} {
+		p := newPeer()
+		n := p.node
+		n.Advance(n.now+flight, time.Unix(1e9, 0))
+		p.Receive(Beat{Stamp: 1, Echo: n.stamp, Wall: n.Wall().Add(ahead).UnixMicro()})
+		if got := p.ClockOffset(); (got - want).Abs() > want.Abs()/10_000 {
+			t.Errorf("a beat %v ahead gives an offset of %v, want %v", ahead, got, want)
+		}
+	}
+}

@@ -20,6 +20,7 @@ type Work struct {
 	// Leading says to answer every origin, and not only this node's clients.
 	Leading bool
 	Time    int64 // the group's, in Unix milliseconds
+	Doubt   int64 // how much later it may be
 }
 
 // Applied is the position of the last entry, if there are any.
@@ -83,7 +84,7 @@ func (e *Executor) Run(w *Work) (Outcome, error) {
 		e.machine.Save()
 	}
 	for i := range w.Reads {
-		if err := e.read(&w.Reads[i], w.Time, &out); err != nil {
+		if err := e.read(&w.Reads[i], w.Time, w.Doubt, &out); err != nil {
 			return out, fmt.Errorf("read: %w", err)
 		}
 	}
@@ -91,7 +92,7 @@ func (e *Executor) Run(w *Work) (Outcome, error) {
 	return out, nil
 }
 
-func (e *Executor) read(read *Read, unixMilli int64, out *Outcome) error {
+func (e *Executor) read(read *Read, unixMilli, doubt int64, out *Outcome) error {
 	var key uint32 // zero stands for the whole group
 	if keys := read.request.Keys; len(keys) > 0 {
 		key = keys[0]
@@ -100,7 +101,7 @@ func (e *Executor) read(read *Read, unixMilli int64, out *Outcome) error {
 		out.Large = append(out.Large, *read)
 		return nil
 	}
-	result, err := e.machine.Read(unixMilli, &read.request)
+	result, err := e.machine.Read(unixMilli, doubt, &read.request)
 	if err != nil {
 		return err
 	}

@@ -90,6 +90,7 @@ func (g *group) execute() {
 		return
 	}
 	g.work.Time = g.Guard.Time()
+	g.work.Doubt = g.Guard.Doubt()
 	g.executing = append(g.executing, handed{at: g.host.node.Awake(), admitted: g.admitted})
 	g.host.world.Execute(g.id, g.work)
 	g.work, g.workBytes, g.workDue, g.lastReads = Work{}, 0, false, len(g.work.Reads)

@@ -41,7 +41,7 @@ func (x *execution) batch(requests [][]byte) {
 	changes, count := &draft{Store: x.store}, 0
 	for ; count < len(requests) && len(x.reply) < batchReplyBytes && changes.work+x.work < maxWork; count++ {
 		part := x.machine.begin(x.now)
-		part.store = changes
+		part.store, part.latest = changes, x.latest
 		part.runPart(requests[count], x.writable)
 		x.reply, x.work, x.needsLog = append(x.reply, part.reply...), x.work+part.work, x.needsLog || part.needsLog
 		if x.storeErr == nil {

@@ -79,7 +79,7 @@ func TestReplicasAgreeWhereverTheyRestart(t *testing.T) {
 					next = savedNext
 				case n < 20: // reads outside the log must leave no trace
 					req := mustPrepare(t, w.expand("MGET key key")...)
-					_, err := follower.machine.Read(log[next-1].time+w.Int64N(5000), &req)
+					_, err := follower.machine.Read(log[next-1].time+w.Int64N(5000), 0, &req)
 					follower.check(err)
 				}
 			}

@@ -15,6 +15,7 @@ type execution struct {
 	store    Store
 	state    *state
 	now      int64 // the log's clock; for a read, perhaps later
+	latest   int64 // that it may be; never less than now
 	writable bool
 	work     int // bytes that its transactions have moved
 
@@ -42,6 +43,7 @@ var executions = sync.Pool{New: func() any { return new(execution) }}
 func (m *Machine) begin(now int64) *execution {
 	x := executions.Get().(*execution)
 	x.machine, x.store, x.state, x.now, x.reply = m, m.store, &m.state, now, x.reply[:0]
+	x.latest = max(now, m.state.clock+m.state.doubt)
 	return x
 }
 

@@ -22,7 +22,7 @@ var (
 // may be now, and ends by the log's clock, so doubt never makes it shorter.
 func (f timeForm) origin(x *execution) int64 {
 	if f.relative {
-		return x.now + x.state.doubt
+		return x.latest
 	}
 	return 0
 }

@@ -80,7 +80,7 @@ func FuzzRequest(f *testing.F) {
 		}
 		g := seededGroup(t)
 		before := g.records()
-		_, err = g.machine.Read(g.now, &req)
+		_, err = g.machine.Read(g.now, 0, &req)
 		g.check(err)
 		if !reflect.DeepEqual(before, g.records()) {
 			t.Fatal("Read changed the store")

@@ -83,6 +83,7 @@ type group struct {
 	store   *strictStore
 	machine *Machine
 	now     int64
+	doubt   int64 // of reads
 	tickets uint64
 	logged  bool // the last request went through the log
 }
@@ -132,7 +133,7 @@ func (g *group) submit(req Request) []byte {
 	req, err := DecodeRequest(req.Append(nil))
 	g.check(err)
 	if g.logged = req.Write; !req.Write {
-		result, err := g.machine.Read(g.now, &req)
+		result, err := g.machine.Read(g.now, g.doubt, &req)
 		g.check(err)
 		if g.logged = result.NeedsLog; !result.NeedsLog {
 			return result.Reply

@@ -139,7 +139,7 @@ func (m *Machine) SweepDue() int64 {
 // a read that needed the log. Its errors are the store's.
 func (m *Machine) Apply(req *Request) (Result, error) {
 	if !req.Write {
-		return m.Read(m.state.clock, req)
+		return m.Read(m.state.clock, m.state.doubt, req)
 	}
 	ids := &m.internalIDs
 	if req.Once {
@@ -173,11 +173,12 @@ func (x *execution) runOnce(ids *ledger, req *Request) (refused bool) {
 	return false
 }
 
-// Read runs a read outside the log, and changes nothing. unixMilli is the time
-// that a log entry would be given now.
-func (m *Machine) Read(unixMilli int64, req *Request) (Result, error) {
+// Read runs a read outside the log, and changes nothing. It takes the time and the
+// doubt that a log entry would be given now.
+func (m *Machine) Read(unixMilli, doubt int64, req *Request) (Result, error) {
 	x := m.begin(max(unixMilli, m.state.clock))
 	defer x.end()
+	x.latest = max(x.latest, unixMilli+doubt)
 	x.decode(req.Body)
 	x.run()
 	return x.result()

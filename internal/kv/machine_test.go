@@ -216,8 +216,8 @@ func TestStoreErrorIsNeverAReply(t *testing.T) {
 	read, scan, write := mustPrepare(t, "GET", "k"), mustPrepare(t, "SCAN", "0"), mustPrepare(t, "INCR", "n")
 	g.stamp(&write)
 	_, errOpen := Open(g.store, testRetention)
-	_, errRead := g.machine.Read(g.now, &read)
-	_, errScan := g.machine.Read(g.now, &scan)
+	_, errRead := g.machine.Read(g.now, 0, &read)
+	_, errScan := g.machine.Read(g.now, 0, &scan)
 	_, errWrite := g.machine.Apply(&write)
 	for i, err := range []error{errOpen, errRead, errScan, errWrite, g.machine.Advance(g.now+5, 0)} {
 		if !errors.Is(err, g.store.err) {
@@ -252,6 +252,7 @@ func TestDoubtLengthensALife(t *testing.T) {
 	const doubt = 500
 	g := newGroup(t)
 	g.do("SET", "ended", "v")
+	g.doubt = doubt
 	g.check(g.machine.Advance(g.now, doubt))
 	for _, req := range []Request{mustPrepare(t, "SET", "k", "v", "PX", "1000"), mustPrepare(t, "PEXPIRE", "ended", "0")} {
 		g.stamp(&req)

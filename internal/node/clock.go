@@ -15,6 +15,17 @@ type Clock interface {
 	Wall() time.Time
 }
 
+// readTogether reads both clocks at one moment. A pause between the two would make
+// the wall clock look ahead by that much, and a group's time never goes back.
+func readTogether(c Clock) (now time.Duration, wall time.Time) {
+	const moment = 500 * time.Microsecond
+	for {
+		if now, wall = c.Monotonic(), c.Wall(); c.Monotonic()-now < moment {
+			return now, wall
+		}
+	}
+}
+
 // SystemClock returns the machine's clocks.
 func SystemClock() Clock { return systemClock{} }
 

@@ -17,8 +17,8 @@ func (n *Node) loop() {
 	for clock := n.options.Clock; !n.stopping(); {
 		clear(packets)
 		packets, in = n.socket.Read(packets[:0]), n.inbox.take(in)
-		now := clock.Monotonic()
-		next := n.turn(now, packets, &in)
+		now, wall := readTogether(clock)
+		next := n.turn(now, wall, packets, &in)
 
 		earliest := pace.next(now, len(packets)+len(in.calls)+len(in.outcomes)+len(in.tasks), n.host.RoundTrip)
 		ended := clock.Monotonic()
@@ -43,9 +43,9 @@ func (n *Node) stopping() bool {
 }
 
 // turn presents the inputs to the host, and returns when the next turn is due.
-func (n *Node) turn(now time.Duration, packets [][]byte, in *inputs) time.Duration {
+func (n *Node) turn(now time.Duration, wall time.Time, packets [][]byte, in *inputs) time.Duration {
 	h := n.host
-	h.Begin(now, n.options.Clock.Wall())
+	h.Begin(now, wall)
 	for _, packet := range packets {
 		h.Receive(packet)
 	}

@@ -89,7 +89,8 @@ func (n *Node) startHost(found storage.Found) {
 		TailBytes: tailBytes, Replicas: found.Replicas, Synced: n.store.Sequence(),
 	}
 	rand.Read(config.Seed[:])
-	n.host = host.New(config, (*world)(n), n.options.Clock.Monotonic(), n.options.Clock.Wall())
+	now, wall := readTogether(n.options.Clock)
+	n.host = host.New(config, (*world)(n), now, wall)
 	n.publishTopology()
 }
 
