@@ -33,7 +33,7 @@ long turn or wait for a processor, so we suspect the link's window. We did not s
 with the data on tmpfs; syncs of over 3 ms fell from 3,999 to 6. The worst windows came while most of the 15 nodes
 were flushing or compacting, but all 15 logs also stalled for 24 ms when none was.
 
-## What helped
+## What we kept
 
 - **A group gathers its changes** (`storage/buffer.go`) for up to 256 KiB or half a second. A busy key, the machine's
   state and the group's position then reach Pebble once, and all keys arrive in order. This needed no new rule for
@@ -76,7 +76,25 @@ tried a twelfth too. The surge here lasts 15 s; * marks a noisy run.
 The spare processors cut the waits by over a third, in the hot city and on 15 nodes, and we kept them. Alone they did not lower the
 hot group's p99, and they cost it a seventh more CPU. This change left the gap as it was.
 
-## What did not
+## The gain at peak did not repeat
+
+The single runs above promised a fifth more at 79% reads. Three alternating runs each, of `6840b2b` and `18db096`, did
+not bear that out. Median (least-most); half the runs were noisy or nearly. The later commit also has changes to the links.
+
+| Mix | | Requests a second | CPU µs a request | Write p99, ms |
+| --- | --- | --- | --- | --- |
+| 79% reads | before | 130,802 (118,660-142,010) | 88 (82-94) | 12.8 (12.1-14.2) |
+| | after | 128,594 (127,566-139,545) | 86 (83-87) | 12.2 (11.0-12.7) |
+| | etcd | 53,072 (50,157-53,137) | 271 (266-276) | 16.3 (16.1-16.5) |
+| only writes | before | 82,680 (79,497-86,011) | 159 (156-166) | 18.1 (18.0-20.8) |
+| | after | 83,785 (83,382-85,692) | 153 (151-154) | 15.1 (15.0-15.1) |
+
+Only the writes' CPU and p99 lie outside the earlier range. That is 2.42 times etcd, so the mark of 2.5 is still missed. The
+spare processors may have spent some of the saving: we did not separate them. Applying is a small part of this peak, which
+leaves two fifths of the machine idle and is bound by hand-offs. Confined to 10 busy cores, the earlier commit once served
+123,000 a second for 46 µs each, so about half of the CPU on 32 cores seems to be the price of spreading out.
+
+## What did not help
 
 | Idea | With it | Without | |
 | --- | --- | --- | --- |
