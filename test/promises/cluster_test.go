@@ -90,7 +90,7 @@ func (c *cluster) found(prepare ...string) {
 // can steal one while its node is down. The proxy's sockets reserve the block against other clusters.
 func (c *cluster) listen() {
 	for range 50 {
-		c.firstPort = 10000 + portsPerCluster*rand.N(150)
+		c.firstPort = 10000 + portsPerCluster*rand.N(2000/portsPerCluster) // the lab's ports come next
 		var sockets []*net.UDPConn
 		for node := range maxNodes {
 			socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: c.firstPort + proxyPort + node})

@@ -32,6 +32,8 @@ type Report struct {
 	Events       []Event       `json:"events"`
 	StartSeconds float64       `json:"start_s,omitempty"`
 	Capacity     float64       `json:"capacity_per_s,omitempty"`
+	// Reshuffles counts the drains and adds that were finished.
+	Reshuffles int `json:"reshuffles,omitempty"`
 
 	victims []string // the nodes that Marks.OnlyLedBy selected
 }

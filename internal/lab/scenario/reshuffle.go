@@ -19,6 +19,7 @@ func (t *trial) reshuffle(loading context.Context) {
 			if !t.operate(loading, verb, name) {
 				return
 			}
+			t.report.Reshuffles++
 			t.out.Say("        >> finished: %s %s", verb, name)
 		}
 	}

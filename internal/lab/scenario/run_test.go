@@ -47,11 +47,22 @@ pass: {may-fail: true}
 	}
 }
 
-func TestShortSoak(t *testing.T) {
-	labtest.FullOnly(t)
-	passes(t, find(t, "soak", `
+const shortSoak = `
 cluster: {nodes: 6, groups: 6}
 workload: {clients: 300, cities: 20, drivers: 100}
 pace: {rate: 500, duration: 90s}
-`), Run)
+`
+
+func TestShortSoak(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	passes(t, find(t, "soak", shortSoak), Run)
+}
+
+func TestShortSoakWhileMembersChange(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	if report := passes(t, find(t, "soak-members", shortSoak, "cluster: {nodes: 9}"), Run); report.Reshuffles < 2 {
+		t.Errorf("%d drains and adds were finished, which proves too little", report.Reshuffles)
+	}
 }
