@@ -83,7 +83,7 @@ socket before it starts any of it; under TLS it cannot tell what is waiting, and
 
 - **A node with full caches held 0.8 GB, and a lagging follower 2.3 GB.** Found by filling a 17 GB replica,
   and heap profiles. The collector doubled the caches, and a checkpoint copied its backlog many times.
-  Now 0.9 GB, and 1.4 GB for a follower under a bulk load.
+  Now 0.9 GB, and 1.4 GB for a follower under a bulk load, which [a later fix](memory.md#a-bulk-load) brought under 0.9.
 - **A distrusted disk left no trace in the log.** Found when looking for evidence after a power cut.
 - **Open: a bulk load outruns slow followers**, which then need a snapshot that cannot finish until the
   writes slow down.

@@ -37,7 +37,7 @@ That buffer is now sized once, and the collector's share of garbage falls from 1
 heap goes from 350 to 600 MiB. A fixed memory limit was not tried, since it collects without pause once
 the live heap passes it. Afterwards the largest node held 0.90 GB through two rebuilds. Under a bulk
 load the leader peaked at 1.01 GB (1.3 before) and a lagging follower at 1.37 GB (2.3 before). That is
-better, and still over the mark.
+better, and still over the mark. [memory.md](memory.md#a-bulk-load) has the rest.
 
 ## A bulk load outruns followers
 

@@ -208,3 +208,19 @@ The long membership, rebuild and promise tests still run only without the detect
 ```sh
 HOLDFAST_FULL=1 go test -race -run TestHostileClients ./test/clients
 ```
+
+## ci: the long tests are under the race detector again
+
+**From the author of the change; nobody else has checked it yet.** No limit, timing, workload or seed changed.
+
+- All of `test/operations` and `test/clients` runs in full under the detector, with a cluster for every three cores. The
+  rebuild test builds its own nodes, which had never had the detector, and now do.
+- The full promise check runs a second time, on nodes that have the detector. They had never had it either, because the
+  check builds them itself. The first try gave the checker the detector too, on three cores. It found no race and no wrong
+  answer in 12 schedules, but four failed as starved, with answers after up to 3.18 s. The checker is also the nodes'
+  network, so it now runs plain. All 23 schedules then passed on three cores, with answers after up to 2.99 s; the two closest
+  took 2.90 and 2.93 s on six. CI gives each cluster eight, and runs nothing beside them. Its default sample still runs under the detector.
+- A run of `test/operations` at the lowest priority, on three busy cores, found no race either. Three of its tests failed
+  for want of the processor: two clusters did not start in time, and `doctor` saw delays of 60 ms and more.
+- `TestShortSoakWhileMembersChange` is new, and runs at the same time as `TestShortSoak`.
+- The promise check takes its ports from below the lab's, so that the two can run side by side.
