@@ -213,7 +213,7 @@ HOLDFAST_FULL=1 go test -race -run TestHostileClients ./test/clients
 
 **From the author of the change; nobody else has checked it yet.** No limit, timing, workload or seed changed.
 
-- All of `test/operations` and `test/clients` runs in full under the detector, with a cluster for every three cores. The
+- All of `test/operations` and `test/clients` runs in full under the detector. The
   rebuild test builds its own nodes, which had never had the detector, and now do.
 - The full promise check runs a second time, on nodes that have the detector. They had never had it either, because the
   check builds them itself. The first try gave the checker the detector too, on three cores. It found no race and no wrong
@@ -224,3 +224,5 @@ HOLDFAST_FULL=1 go test -race -run TestHostileClients ./test/clients
   for want of the processor: two clusters did not start in time, and `doctor` saw delays of 60 ms and more.
 - `TestShortSoakWhileMembersChange` is new, and runs at the same time as `TestShortSoak`.
 - The promise check takes its ports from below the lab's, so that the two can run side by side.
+- **Open:** under the detector, `TestStockClients` sometimes gets `TRYAGAIN` for part of a pipe of 2,000 writes: in 3 runs of
+  12 on four cores (4 of 12 at `4494010`, so it is not new), and in 1 of 15 on ten. It therefore keeps the whole machine.
