@@ -90,7 +90,8 @@ replica's `members` scripts still pass.
 ## sim: four checks that ask less than they first did
 
 None of the four is as strict as the check that it replaced. Two first forms were wrong, and two had found
-real limits, which the [guarantees](../docs/guarantees.md) now state. Every excuse was wider than its reason.
+real limits. Every excuse was wider than its reason. Both limits have since been removed from the system, and their
+excuses from the tests; what follows is the verdict of the time.
 
 **The 3 s when an outside leader falls late: the first check was right, and the system misses it.** The design
 says that from the tenth second a write commits within 3 s, with no exception. The comment that no design could
@@ -115,6 +116,8 @@ wrong by any amount and nothing expires early. A key's life counts from the grou
 the leader's own clock would let one clock that is ahead keep keys for hours, so the promise is corrected and the
 system is not. The check had no limit at all when the leader could be misled; it now allows the worst clock's error
 and 1 s. A wrong clock had loosened the check for the rest of the run; it now does so until 4 s after it is mended.
+
+*Afterwards:* the system was [changed](expiry.md), the first promise is back, and the check allows no error at all.
 
 **A majority of the previous members: the first check was wrong.** Raft changes members when the change is applied,
 and until then a leader rightly counts the old list, whose majorities overlap every new one. But the old list was
@@ -203,7 +206,7 @@ looking for races in this test or the others.
 *Afterwards, from the author of that change:* the fault was the product's. Heavy readers were limited to half of the
 machine's processors, but the server had since learned to use far fewer, so the limit never bit. It is now two. The
 unchanged test then passed 3 runs of 3 under the detector, with 66 to 79 ordinary writes, and CI runs it there again.
-The long membership, rebuild and promise tests still run only without the detector.
+The long membership, rebuild and promise tests followed later: see the next section.
 
 ```sh
 HOLDFAST_FULL=1 go test -race -run TestHostileClients ./test/clients
@@ -211,7 +214,7 @@ HOLDFAST_FULL=1 go test -race -run TestHostileClients ./test/clients
 
 ## ci: the long tests are under the race detector again
 
-**From the author of the change; nobody else has checked it yet.** No limit, timing, workload or seed changed.
+**Accepted.** No limit, timing, workload or seed changed, and every test that ran before still runs. Its author's account:
 
 - All of `test/operations` and `test/clients` runs in full under the detector. The
   rebuild test builds its own nodes, which had never had the detector, and now do.
@@ -224,5 +227,51 @@ HOLDFAST_FULL=1 go test -race -run TestHostileClients ./test/clients
   for want of the processor: two clusters did not start in time, and `doctor` saw delays of 60 ms and more.
 - `TestShortSoakWhileMembersChange` is new, and runs at the same time as `TestShortSoak`.
 - The promise check takes its ports from below the lab's, so that the two can run side by side.
+
+With a race planted in the state machine's goroutine, the promise check fails: the nodes "exited by themselves". With
+the stages stubbed and one made to fail, `.ci/run` fails, though it is in a background lane. `TestStockClients` has the cores
+that it had before, so it is no weaker, but cores are no cure and that failure stays open. The long tests inside
+`internal/` still run only without the detector. We ran those of `storage` with it once: they pass, in 9 minutes.
 - **Open:** under the detector, `TestStockClients` sometimes gets `TRYAGAIN` for part of a pipe of 2,000 writes: in 3 runs of
   12 on four cores (4 of 12 at `4494010`, so it is not new), and in 1 of 15 on ten. It therefore keeps the whole machine.
+
+## sim, host, guard: expiry by two bounds
+
+**The simulator's check: accepted, and stricter.** Its three tolerances are gone. `PEXPIRETIME` is a read like `EXISTS`, sent
+at the same moments, and both old failures are kept. It adds a third, for a deadline that is too soon.
+
+| Break | `TestSchedules`, default sample |
+| --- | --- |
+| An entry carries no doubt | fails: "given a deadline 48 µs early", which no poll would see |
+| The time follows the fastest clock | fails: "expired 543 ms early" |
+
+**`clock_expiry` wants a key gone 5 ms after its life, not 2: accepted at 4 ms.** This limit is looser, and that is the
+[price](expiry.md) of a promise that changed: a key must now outlive its doubt. But 5 ms was more than it needs, and presence
+was checked only to 96 ms of 100. The key must now be there at 100 ms and gone at 104; the second key fails if given 3 ms. So the
+window is 4 ms, where the first form had 12. It fails if a read goes by the log's clock alone.
+
+**The rule "A peer's clock is taken for right…" was removed: restored.** Expiry no longer rests on `ClockOffset`, but `doctor`
+does, and nothing tested it. `TestClockOffsetIsWhatTheFlightCannotExplain` fails without the rule. The four other rules on the
+time were only reworded for the new source, and six were added.
+
+## sim: promise 5 has no excuse
+
+**Accepted, and stricter.** `lateFalls` is deleted. The seeds, faults, spans and probes are the same, and every probe must be
+served. The new `TestSlowestFailover` fails if a candidate keeps no lobby, and if standings do not pass for pre-votes. Six mutation
+rules and the control `plain-timers` follow the new source and remove what they removed before. The full mutation check passes.
+The samples of the guard's two fuzz tests only gain the new fields.
+
+## Smaller changes made beside those
+
+All are accepted.
+
+| Test | Change | Break that it catches |
+| --- | --- | --- |
+| storage, `TestWrongDirectoriesAreRefused` | "Newer" is the format plus one, since 2 is now the present; an older one is a new case | Either is opened |
+| link, `TestCopiesDoNotFloodANarrowLink` | Seeds 0 to 3, or 0 to 15, in place of seed 1; the same limits | Repairs ignore their budget |
+| lab, the checker | It takes offsets; with none it computes what it did | An offset is taken off one end only |
+| lab, the load | It skips the search for timeouts until one can be due; no deadline moves | Read only |
+| link, the test network | A new fault, new kinds of host and two fuzz seeds; the old cases draw the same numbers | Read only |
+| `test/layout` | Pure packages may use `hash/crc32`, and two names of `reedsolomon`; all are arithmetic | Read only |
+| server, `TestProcessorsGrowAtOnceAndShrinkSlowly` | Exact values for a new policy, and four more steps; it injects no fault | Read only |
+| kv, gateway, lab, server, storage | Calls follow new signatures, with a doubt of zero; a benchmark commits as a node does | Read only |
