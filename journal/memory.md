@@ -54,6 +54,7 @@ a run. Each figure is one run's peak, in MB:
 | before | 1,188 | 1,450 | 681 |
 | after | 861 | 849 | 539 |
 | after, built with `CGO_ENABLED=0` | 884 | 885 | 774 |
+| after, with the later changes to applying and hot keys (110 s, two snapshots) | 840 | 798 | 537 |
 
 There were three causes.
 

@@ -234,6 +234,8 @@ that it had before, so it is no weaker, but cores are no cure and that failure s
 `internal/` still run only without the detector. We ran those of `storage` with it once: they pass, in 9 minutes.
 - **Open:** under the detector, `TestStockClients` sometimes gets `TRYAGAIN` for part of a pipe of 2,000 writes: in 3 runs of
   12 on four cores (4 of 12 at `4494010`, so it is not new), and in 1 of 15 on ten. It therefore keeps the whole machine.
+  The leader sheds as it is meant to: with the detector, about 100 requests kept its state machine busy for over 250 ms.
+  Why it is that slow was not found.
 
 ## sim, host, guard: expiry by two bounds
 
