@@ -123,10 +123,8 @@ func (h *Host) send(to cluster.NodeID, class link.Class, message []byte) bool {
 
 func (h *Host) tick() {
 	h.node.SetDisk(h.DiskStall(), h.disk.full)
-	for _, s := range h.mesh.Status(h.node.Now()) {
-		if peer := h.node.Peer(s.Peer); peer != nil {
-			peer.SetLoss(s.Out.Loss, s.In.Loss, s.Relay != 0)
-		}
+	for _, peer := range h.node.Peers() {
+		peer.SetLoss(h.mesh.Loss(h.node.Now(), peer.ID))
 	}
 	for _, g := range h.held {
 		g.touch().tick()

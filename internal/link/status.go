@@ -68,28 +68,42 @@ func (m *Mesh) Status(now time.Duration) []Status {
 	for i, p := range m.neighbours {
 		all[i] = Status{
 			Peer: p.id, Connected: p.keys.current() != nil,
-			Out: p.directReport(now).Direction, In: p.report.Direction,
+			Out: p.directReport(now).Direction, In: p.inbound(now),
 			CopiesPlanned: len(p.routes.plan), PacketSize: packetSizes[p.routes.best.size.rung],
 			RoundTrip: p.window.roundTrip, Window: p.window.size, Counters: p.counters,
 		}
 		if relay := p.routes.best.relay; relay != nil {
 			all[i].Relay = relay.id
 		}
-		if now-p.heardAt > cutAfter {
-			all[i].In = Direction{Cut: true, Loss: 1}
-		} else if p.report.Cut && p.silence(now) > cutAfter {
-			// The peer cannot know: it is our acknowledgements that are lost.
-			all[i].In = Direction{}
-		}
 	}
 	return all
+}
+
+// Loss gives the shares of packets that the direct link to a peer loses in each
+// direction, and whether a relay is used in its place.
+func (m *Mesh) Loss(now time.Duration, to cluster.NodeID) (out, in float64, relayed bool) {
+	p := m.peers[to]
+	if p == nil {
+		return 0, 0, false
+	}
+	return p.directReport(now).Loss, p.inbound(now).Loss, p.routes.best.relay != nil
+}
+
+func (p *peer) inbound(now time.Duration) Direction {
+	switch {
+	case now-p.heardAt > cutAfter:
+		return Direction{Cut: true, Loss: 1}
+	case p.report.Cut && p.silence(now) > cutAfter:
+		return Direction{} // the peer cannot know: it is our acknowledgements that are lost
+	}
+	return p.report.Direction
 }
 
 // Rejected counts all packets that could not prove their sender, whoever they named.
 func (m *Mesh) Rejected() uint64 { return m.rejected }
 
 // report is what a sender has measured of its direct link. Only the sender can
-// tell, so it tells the receiver, for the sake of its status alone.
+// tell, so it tells the receiver.
 type report struct{ Direction }
 
 const maxReportSize = 24
