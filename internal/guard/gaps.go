@@ -38,7 +38,9 @@ func (p *Peer) SetLoss(out, in float64, relayed bool) {
 // noteGap looks for a gap before a beat, in either direction. Those made while a
 // way round a new fault is being found do not count.
 func (p *Peer) noteGap(b Beat) {
-	n, g, limit := p.node, &p.gaps, p.node.Timing.Timeout/3
+	n, g := p.node, &p.gaps
+	// The longer the round trips, the less time a write has to spare.
+	limit := max(n.Timing.Timeout/3, n.Timing.Timeout*6/5-n.span*2/3)
 	gap := p.Silence() > limit || b.Held > limit && p.heard.Held <= limit
 	// One break shows in each direction, up to a network delay apart.
 	if gap && p.flawedFor() >= n.Timing.Cap && n.awake-g.latest > n.Timing.Promise {
@@ -59,5 +61,6 @@ func (p *Peer) patchy() bool {
 	// A run of jumps in delay can look like loss for a second or two.
 	flawed := p.flawedFor() >= 3*n.Timing.Cap
 	repeated := g.before != 0 && n.awake-g.before < 4*n.Timing.Cap
-	return flawed && (repeated || g.heavy || p.heard.Heavy) && n.span > n.Timing.Timeout/3
+	heavy := (g.heavy || p.heard.Heavy) && n.span > n.Timing.Promise
+	return flawed && (repeated || heavy) && n.span > n.Timing.Timeout/3
 }

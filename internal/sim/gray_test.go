@@ -27,6 +27,30 @@ func TestGrayGraphs(t *testing.T) {
 	})
 }
 
+// TestLossOnSlowLinksMovesNoLeader is the other side of TestGrayGraphs. These links
+// are bad, but copies carry every write over them in good time.
+func TestLossOnSlowLinksMovesNoLeader(t *testing.T) {
+	sweep(t, 120, 4, func(seed int, trace io.Writer) error {
+		c := New(Options{Seed: uint64(seed), Grain: time.Millisecond, Trace: trace})
+		c.ExpectRecovery(SettleWithin)
+		leader := c.Leader(0)
+		term := leader.Leads(0)
+		c.SetLinks(func(from, _ cluster.NodeID) Link {
+			switch {
+			case seed%2 == 0:
+				return Link{Jitter: 250 * time.Millisecond, Loss: 0.15}
+			case from == leader.ID:
+				return Link{Delay: 60 * time.Millisecond, Loss: 0.45}
+			}
+			return Link{Delay: 60 * time.Millisecond}
+		})
+		c.StartClients(20 * time.Millisecond)
+		c.Run(15 * time.Second)
+		c.ExpectToLead(0, leader, term)
+		return c.Err()
+	})
+}
+
 // TestSlowestFailover checks the three seconds of promise 5 where they are
 // tightest. Every link is as slow as it may be, so promises are at their longest,
 // and a leader outside the majority dies without warning while writes arrive.
