@@ -61,6 +61,10 @@ is thin. With 15 nodes and 120 groups under loss and a cut, squeezed on to 6 cor
 cores the run *without* the rule had none and the run with it 62%. These were single runs on cores shared with other
 work, so they show only that such a collapse can still happen.
 
+The rule later cost more than it saved under jitter. We took the processor from every node for 18 ms in each 40, for 0.8 s
+in each 5. The worst write p99 under 124 ms of jitter was 217 and 293 ms, and under 250 ms with 15% loss it was 2.0 and
+2.2 s. So the rule is now waived on a path whose jitter is more than its hosts' lateness explains: 191 and 156 ms, and 0.6 and 1.5 s.
+
 ## What went wrong
 
 - *The copies fed on themselves.* With 300 idle nodes behind the lab's one proxy, a little queueing looked like loss

@@ -65,6 +65,24 @@ were wrong.** Jumps in delay made the link report up to 93% loss for that long o
 and in one schedule a leader inside its majority handed over. Over 5% was reported for 1 s on 22 such links
 in 1,000 runs, for 2 s on one in 2,500, and for 3 s on none. So it takes 3 s.
 
+## That moved leaders that worked
+
+The simulator's graphs ask only that a poor leader goes. Nothing asked that a middling one stays. On real processes at
+1,600 requests a second, the rules above caused needless changes where there had been none:
+
+| Links between zones | Before them | With them | Now |
+| --- | --- | --- | --- |
+| 250 ms of jitter, 15% loss | 0 changes; p99 202, 213 ms | 3 and 0 changes; 946, 615 ms | 0 changes in 11 runs; 163 to 617 ms |
+| 60 ms, and 45% loss out of the leader's zone | 0; 140, 229 ms | 1 and 1; 1,267, 340 ms | 0 in 2 runs; 158, 253 ms |
+
+A gap of 100 ms matters when a write has no time to spare, and not when a round trip takes 120 ms.
+
+| | Gray graphs that fail | `TestLossOnSlowLinksMovesNoLeader` |
+| --- | --- | --- |
+| Both signs count from a round trip of 100 ms | 1 of 60,000 | 36 of 200 fail |
+| Both only from 400 ms | 6 of 30,000 | 0 of 200 |
+| **Loss from 400 ms; gaps from 100 ms, but longer ones the shorter the round trip** | 0 of 30,000 | 0 of 300 |
+
 ## What else the traces showed
 
 - **A leader handed over after its paths had mended,** because an heir only then became steady (2 of
@@ -83,8 +101,8 @@ in 1,000 runs, for 2 s on one in 2,500, and for 3 s on none. So it takes 3 s.
 
 ## What remains
 
-The whole simulator passes with the strict check. But **the miss is rarer, not impossible**: on the final
-code, 1 of the first 60,000 seeds of the gray graphs still fails (case 39796 at `c65aaaf`). Its leader had
+The whole simulator passes with the strict check. But **the miss is rarer, not impossible**: before the
+last change, 1 of the first 60,000 seeds of the gray graphs still fails (case 39796 at `c65aaaf`). Its leader had
 flapping and lossy links, handed over only in the twelfth second, and the election took two terms. The worst
 failover leaves 235 ms, which slow disks would eat: it has several syncs in a row. It could lose another round if the
 first append left with the request for votes, which etcd's Raft does not allow.

@@ -99,7 +99,7 @@ const (
 
 // affordable returns how many copies of a packet the spare budget allows.
 func (p *peer) affordable(now time.Duration, wanted, cost int) int {
-	if p.silence(now) > benefitOfDoubt || p.mesh.strain.high() {
+	if p.silence(now) > benefitOfDoubt || p.strained(now) {
 		return 1
 	}
 	covered := 1 + int(max(0, p.window.spare.level/float64(2*cost)))
@@ -122,7 +122,7 @@ func (p *peer) choosePaths(now time.Duration, paths []*path, out *outgoing, cost
 		paths = append(paths, r.direct)
 	}
 	// A strained node looks for other paths only when it has none.
-	if out.wide && (!p.mesh.strain.high() || p.silent(now) || r.best.loss.share() > 0.5) {
+	if out.wide && (!p.strained(now) || p.silent(now) || r.best.loss.share() > 0.5) {
 		paths = r.widen(paths, (*path).open)
 	}
 	if p.silent(now) && !out.bulk {
@@ -147,7 +147,7 @@ func (p *peer) sendCopies(now time.Duration, out *outgoing) {
 	if out.bundle != nil {
 		// A packet that may well be lost needs a quick verdict. One with all
 		// its copies can leave its acknowledgement to wait for a ride.
-		if exposed := len(paths) < len(p.routes.plan) || len(paths) >= maxCopies; exposed && !out.bundle.coded && !p.mesh.strain.high() {
+		if exposed := len(paths) < len(p.routes.plan) || len(paths) >= maxCopies; exposed && !out.bundle.coded && !p.strained(now) {
 			out.plain[0] |= flagUrgent
 		}
 		out.bundle.urgent = out.plain[0]&flagUrgent != 0

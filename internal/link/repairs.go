@@ -135,7 +135,7 @@ func (p *peer) sendRepairs(now time.Duration, turnEnds bool) (next time.Duration
 	case e.unrepaired == 0, e.unrepaired < repairEvery && !turnEnds:
 		return e.finishAt
 	}
-	if p.mesh.strain.high() {
+	if p.strained(now) {
 		goal = strainedRisk
 	}
 	first := p.oldestToRepair(now)

@@ -52,3 +52,11 @@ func (p *peer) hostDelay(way *path) time.Duration {
 }
 
 func (s *strain) high() bool { return s.level > highStrain }
+
+// strained reports whether to spare this node's processor the extra packets for a peer.
+// Not so if the path's jitter is far more than its hosts explain: without them, every
+// write would then wait a long round trip more, and its client would send it again.
+func (p *peer) strained(now time.Duration) bool {
+	best := p.routes.best
+	return p.mesh.strain.high() && best.spread(now) <= max(countedAtMost, p.hostDelay(best))
+}

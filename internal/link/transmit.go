@@ -179,7 +179,7 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 	}
 	if slices.ContainsFunc(out.bundle.pieces, func(piece piece) bool { return piece.sends > 0 }) {
 		out.plain[0] |= flagUrgent | flagResent
-		out.direct = !out.bulk && !out.bundle.coded && !p.mesh.strain.high() // the relay may be what lost it
+		out.direct = !out.bulk && !out.bundle.coded && !p.strained(now) // the relay may be what lost it
 	}
 	if probe {
 		out.plain[0] |= flagUrgent | flagResent | flagProbe
