@@ -277,3 +277,36 @@ All are accepted.
 | `test/layout` | Pure packages may use `hash/crc32`, and two names of `reedsolomon`; all are arithmetic | Read only |
 | server, `TestProcessorsGrowAtOnceAndShrinkSlowly` | Exact values for a new policy, and four more steps; it injects no fault | Read only |
 | kv, gateway, lab, server, storage | Calls follow new signatures, with a doubt of zero; a benchmark commits as a node does | Read only |
+
+## host: `route_patchy` wants the leader to stay where it wanted a handover
+
+**Accepted: the old demand was wrong.** The leader reaches its majority through one relay, 120 ms each way. A gap of 150 ms
+makes that 270 ms, which is within the timeout. So it keeps its majority, and only an operator may move it; the old rule
+[moved leaders that worked](late-falls.md). The same faults at the same moments now demand that it stays for 5 s. The handover
+is still demanded, after the same gaps and within the same 2 s, once the way takes 210 ms, and so 360 ms with a gap. The last
+stage, on short round trips, is an addition. No simulator test lost a seed or a limit, and `TestLossOnSlowLinksMovesNoLeader` is new.
+
+| Break | `route_patchy` |
+| --- | --- |
+| A gap is 100 ms at any round trip, as before | fails: the leader goes where it must stay |
+| Repeated gaps never count | fails: no handover |
+| Gaps count on short round trips too | fails in the last stage |
+| Heavy loss never counts | **passes**, as does every script of `guard` and `host` |
+
+So the rule on heavy loss, which that change narrowed to round trips over 400 ms, has no script that needs it. The only evidence
+for it is a few seeds in 60,000 of the gray graphs.
+
+## node, kv: the two clock readings, and the present doubt
+
+**Accepted, with two tests added.** `clock_expiry` only got stricter, and the other old tests follow a new signature. But two
+breaks of the new code went unseen. The first stage of `clock_ttl` reads when the doubt has already gone, so it needs none.
+
+| Break | As it was | Now |
+| --- | --- | --- |
+| The clocks are read only once | `TestAPauseBetweenTheTwoClocksIsNotCountedTwice` fails | |
+| `TTL` goes by the last entry's doubt | `clock_ttl` fails | |
+| The host gives reads no doubt | every `clock_` script passes | a second stage of `clock_ttl` fails |
+| A batch's reads lose the doubt | the tests of batches and doubt pass | `TestReadsGoByThePresentDoubt` fails |
+
+`readTogether` still accepts a pause of under 0.5 ms, by which a group of one could run ahead for a moment. It also tries
+without limit, so it would spin on a machine where each reading of a clock took that long.

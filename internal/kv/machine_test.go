@@ -268,6 +268,14 @@ func TestDoubtLengthensALife(t *testing.T) {
 	g.want("-2", "PTTL", "k")
 }
 
+func TestReadsGoByThePresentDoubt(t *testing.T) {
+	g := newGroup(t)
+	g.do("SET", "k", "v", "PX", "1000")
+	g.doubt = 300
+	g.want("700", "PTTL", "k")
+	g.wantBatch("[700]", g.submit(batchOf(t, "PTTL k")))
+}
+
 func TestOpensTheStateOfAnOldBackup(t *testing.T) {
 	g := newGroup(t)
 	g.do("SET", "k", "v")
