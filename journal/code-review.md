@@ -38,3 +38,20 @@ segment before Pebble has flushed.
 - `link.Mesh.Rejected` is read only by a test. It is the only count of packets that name no known peer,
   so it should become a metric and not be deleted.
 - Package `node` has hardly any tests of its own; it is exercised through whole nodes.
+
+## A second reading
+
+Another fresh reader went through what changed after `4494010`, outside the gateway: the bounds on the time, faster
+elections, repairs, and storage's buffer. staticcheck and a search for duplicates found nothing, and the reading found no bug.
+Traced by hand: whether a hot key or a buffered value can outlive its memory, and whether a lobby can take back what it lets go.
+
+- `guard/election.go` also ordered the candidates. That is now `rank.go`.
+- Steps had crept back into conditions, in `link` and `node`. Bare numbers in `link` and `kv`, and the host's reasons to put off
+  work, have names.
+- Stale words: `host` said that nodes on the way keep no request, which a lobby does. The design had heavy loss count from
+  100 ms, not 400. The tour had `turn` read the clock, and knew of no repairs. Four package comments lacked a new job.
+- Two gaps in the tests were [closed, and one is open](test-changes.md).
+
+Six cases of the simulator give the same trace, byte for byte, before and after. Left: `replica` walks an entry's watchers in
+three places, and the gains in `link/spare.go` and the spans in `guard/gaps.go` are tuned numbers that the journal explains
+better than a name would.

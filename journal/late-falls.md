@@ -102,7 +102,7 @@ A gap of 100 ms matters when a write has no time to spare, and not when a round 
 ## What remains
 
 The whole simulator passes with the strict check. But **the miss is rarer, not impossible**: before the
-last change, 1 of the first 60,000 seeds of the gray graphs still fails (case 39796 at `c65aaaf`). Its leader had
+last change, 1 of the first 60,000 seeds of the gray graphs still failed (case 39796 at `c65aaaf`). Its leader had
 flapping and lossy links, handed over only in the twelfth second, and the election took two terms. The worst
 failover leaves 235 ms, which slow disks would eat: it has several syncs in a row. It could lose another round if the
 first append left with the request for votes, which etcd's Raft does not allow.

@@ -21,7 +21,7 @@ type timeBounds struct{ earliest, latest time.Duration }
 // noBound is the latest time when nothing limits it.
 const noBound = math.MaxInt64
 
-// driftDivisor is how much time must pass for clocks to drift apart by one part of it.
+// Clocks drift apart by at most one part in driftDivisor.
 const driftDivisor = 100 / DriftPercent
 
 // after carries the bounds on by the monotonic clock, and widens them by its drift.
@@ -59,9 +59,11 @@ func (g *Group) tickClock() {
 // heardTime gives the bounds that the voters' newest beats prove.
 func (g *Group) heardTime() timeBounds {
 	n := g.node
-	earliest, latest := make([]time.Duration, 0, 2*cluster.MaxReplicas), make([]time.Duration, 0, 2*cluster.MaxReplicas)
+	earliest := make([]time.Duration, 0, 2*cluster.MaxReplicas)
+	latest := make([]time.Duration, 0, 2*cluster.MaxReplicas)
 	if g.newest.IsVoter(n.Self) {
-		earliest, latest = append(earliest, n.now+n.wallOffset), append(latest, n.now+n.wallOffset)
+		own := n.now + n.wallOffset
+		earliest, latest = append(earliest, own), append(latest, own)
 	}
 	for _, m := range g.others {
 		if m.Heard() && g.newest.IsVoter(m.ID) {

@@ -20,10 +20,13 @@
 //     repeatedly too poor and a peer's are not (leading.go, gaps.go). If it
 //     can, it first brings an heir up to date (handover.go).
 //   - No disruption. A replica campaigns only when a majority that it talks
-//     with both ways has lost the leader (election.go), and a replica left at
-//     a higher term rejoins without an election (trust.go).
+//     with both ways has lost the leader (election.go), and then in its turn
+//     (rank.go). A replica left at a higher term rejoins without an election
+//     (trust.go).
 //   - Distrust. A replica whose disk may have forgotten something neither
 //     votes nor counts until its peers have made that harmless (trust.go).
+//   - Time. The true time lies between the bounds that Date gives, whatever a
+//     minority of the wall clocks show (clock.go).
 //
 // The package has no I/O, clock or goroutine. It imports cluster and wire.
 package guard

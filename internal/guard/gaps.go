@@ -21,7 +21,7 @@ const (
 // connected majority. Nor does moderate loss count by itself: a peer is sound for
 // as long as copies or a relay close the gaps.
 type gaps struct {
-	flawed, heavy  bool
+	flawed, heavy  bool // the direct link's loss is beyond flawedLoss, heavyLoss
 	flawedSince    time.Duration
 	latest, before time.Duration // when the last two were noticed
 }
@@ -39,7 +39,8 @@ func (p *Peer) SetLoss(out, in float64, relayed bool) {
 // way round a new fault is being found do not count.
 func (p *Peer) noteGap(b Beat) {
 	n, g := p.node, &p.gaps
-	// The longer the round trips, the less time a write has to spare.
+	// The longer the round trips, the less time a write has to spare: by default a
+	// gap is 280 ms where they take 120 ms, and 100 ms where they take 390 ms or more.
 	limit := max(n.Timing.Timeout/3, n.Timing.Timeout*6/5-n.span*2/3)
 	gap := p.Silence() > limit || b.Held > limit && p.heard.Held <= limit
 	// One break shows in each direction, up to a network delay apart.
@@ -61,6 +62,7 @@ func (p *Peer) patchy() bool {
 	// A run of jumps in delay can look like loss for a second or two.
 	flawed := p.flawedFor() >= 3*n.Timing.Cap
 	repeated := g.before != 0 && n.awake-g.before < 4*n.Timing.Cap
+	// On quicker links, copies and resends carry a write through heavy loss in time.
 	heavy := (g.heavy || p.heard.Heavy) && n.span > n.Timing.Promise
 	return flawed && (repeated || heavy) && n.span > n.Timing.Timeout/3
 }

@@ -41,8 +41,8 @@ type Node struct {
 	synced, syncedAtBirth uint64
 	rolledBack            bool // a peer saw this node's log further along than it is
 
-	// The longest round trip of this node's, and of its own or any peer's.
-	farthest, span time.Duration
+	farthest time.Duration // this node's longest round trip
+	span     time.Duration // the longest of this node's or any peer's, up to twice the timeout
 
 	peers []*Peer // sorted by ID
 }

@@ -11,7 +11,8 @@
 //     its failure is UNKNOWN (origin.go).
 //   - A read sees every write that was answered before it arrived (serve.go).
 //   - Requests pass through at most two other nodes, which keep no state about
-//     them, so they cannot loop and replies cannot be crossed (route.go).
+//     them, so they cannot loop and replies cannot be crossed (route.go). Only
+//     a candidate holds some, until its campaign ends (lobby.go).
 //   - A leader sheds what its state machine would keep waiting (admission.go),
 //     and large reads cannot crowd out the rest (large.go).
 //

@@ -37,7 +37,7 @@ type group struct {
 	work       Work // gathered, and not yet handed over
 	workBytes  int
 	workDue    bool // it must go in this turn
-	lastReads  int  // in the work before
+	lastReads  int  // how many the last work had, to size the next
 	executing  []handed
 	executedAt time.Duration
 	sweepDue   int64
@@ -67,13 +67,18 @@ func (g *group) tick() {
 	}
 }
 
+// mayGatherWork reports whether the work can wait for more, until the next tick at most.
+func (g *group) mayGatherWork() bool {
+	return !g.workDue && !g.Guard.Leads() && len(g.work.Reads) == 0 && len(g.work.Entries) < maxIdleEntries
+}
+
 func (g *group) flush() {
 	g.flushLobby()
 	g.flushWrites()
 	g.Flush()
 	g.flushReads()
 	g.flushLargeReads()
-	if g.workDue || g.Guard.Leads() || len(g.work.Reads) > 0 || len(g.work.Entries) >= maxIdleEntries {
+	if !g.mayGatherWork() {
 		g.execute()
 	}
 	if way := g.Guard.Way(0); way != g.way {

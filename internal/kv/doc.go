@@ -13,7 +13,8 @@
 //   - A reply that is an error means that nothing was applied. (As in Redis, an
 //     error inside EXEC's or a batch's array speaks for that one command.)
 //   - Keys expire by the log's clock, which never goes back, so a key seen
-//     expired never returns.
+//     expired never returns. A life counts from the latest that the time may
+//     be, so doubt about it expires no key early.
 //   - Requests, replies and the sweeping done for each log entry are bounded.
 //
 // It has no I/O, clock or goroutine. It imports cluster and resp.

@@ -15,7 +15,7 @@ type execution struct {
 	store    Store
 	state    *state
 	now      int64 // the log's clock; for a read, perhaps later
-	latest   int64 // that it may be; never less than now
+	latest   int64 // the latest that the true time may be; never less than now
 	writable bool
 	work     int // bytes that its transactions have moved
 

@@ -35,7 +35,11 @@ type state struct {
 	clientIDs, internalIDs span
 }
 
-const stateFormat = 2
+const (
+	stateFormat = 2
+	// formatBeforeDoubt lacks the last field. Old backups have it.
+	formatBeforeDoubt = 1
+)
 
 func (s *state) fields() [13]*int64 {
 	return [...]*int64{
@@ -81,8 +85,8 @@ var errCorrupt = errors.New("stored data is malformed, or from a newer version o
 func (s *state) decode(b []byte) error {
 	all := s.fields()
 	fields, format := all[:], byte(stateFormat)
-	if len(b) > 0 && b[0] == 1 { // from an old backup, which has no doubt
-		fields, format = all[:len(all)-1], 1
+	if len(b) > 0 && b[0] == formatBeforeDoubt {
+		fields, format = all[:len(all)-1], formatBeforeDoubt
 	}
 	if len(b) != 1+8*len(fields) || b[0] != format {
 		return errCorrupt

@@ -25,9 +25,11 @@
 // delay (ledger.go, path.go), the largest packet that passes (size.go) and how
 // much may be in flight (window.go). It then chooses the paths, and the number
 // of copies, that make a message unlikely to be late (routes.go), as far as its
-// budgets allow (copies.go). A busy link sends erasure-coded repairs in place of
-// copies (repairs.go). The two directions choose independently. A resend
-// does not wait for any of this: it tries several paths at once (transmit.go).
+// budgets allow (copies.go, spare.go). A busy link sends erasure-coded repairs in
+// place of copies (repairs.go, code.go). The two directions choose independently.
+// A resend does not wait for any of this: it tries several paths at once
+// (transmit.go). Each host also says how late it runs, so that a busy one is not
+// taken for a queue (strain.go).
 //
 // The package imports cluster and wire.
 package link

@@ -53,7 +53,7 @@ type bundle struct {
 	size   int
 	urgent bool // its acknowledgement will not be delayed
 	small  bool // it holds small messages
-	coded  bool
+	coded  bool // it is a symbol, which repairs may cover
 	acked  bool
 }
 

@@ -19,6 +19,8 @@ const (
 	repairEvery = maxSpan / 4
 	// lossyRisk is the least for which a path's packets are coded, if there is another path.
 	lossyRisk = 0.01
+	// staleSlacks is the age, in slacks, at which a symbol is left to be resent.
+	staleSlacks = 4
 )
 
 // encoder holds the symbols that a repair may yet cover.
@@ -52,6 +54,7 @@ type coding struct {
 // busy reports whether another packet can be expected well before one would be late.
 func (p *peer) busy() bool { return p.coding.interval < p.routes.slack/2 }
 
+// noteBundle limits each interval, so that one pause is soon forgotten.
 func (p *peer) noteBundle(now time.Duration) {
 	c := &p.coding
 	c.interval += (min(now-c.bundleAt, 4*p.routes.slack) - c.interval) / 16
@@ -107,6 +110,7 @@ func (p *peer) fillSymbol(now time.Duration, packet []byte, space int, lanes []i
 	return coded, b
 }
 
+// noteSymbol raises the deficit by one, with the chance that the symbol is lost.
 func (e *encoder) noteSymbol(risk float64) {
 	e.unrepaired++
 	d := &e.deficit
@@ -115,6 +119,7 @@ func (e *encoder) noteSymbol(risk float64) {
 	}
 }
 
+// noteRepair lowers the deficit by one, unless the repair is lost too.
 func (e *encoder) noteRepair(risk float64) {
 	d := &e.deficit
 	for i := 1; i < len(d); i++ {
@@ -145,7 +150,8 @@ func (p *peer) sendRepairs(now time.Duration, turnEnds bool) (next time.Duration
 		}
 		e.noteRepair(p.routes.riskAgain)
 	}
-	if e.unrepaired = 0; e.finishAt == never {
+	e.unrepaired = 0
+	if e.finishAt == never {
 		e.deficit = [len(e.deficit)]float64{1} // what is still lost will be resent
 	}
 	return e.finishAt
@@ -156,7 +162,7 @@ func (p *peer) oldestToRepair(now time.Duration) uint64 {
 	c := &p.coding
 	first := c.next - min(c.next, maxSpan)
 	for ; first < c.next; first++ {
-		if b := c.encoder.symbols[first%maxSpan].bundle; b != nil && !b.acked && now-b.sentAt <= 4*p.routes.slack {
+		if b := c.encoder.symbols[first%maxSpan].bundle; b != nil && !b.acked && now-b.sentAt <= staleSlacks*p.routes.slack {
 			break
 		}
 	}
@@ -200,7 +206,8 @@ func (p *peer) receiveCoded(now time.Duration, r reader) {
 		return
 	}
 	c := &p.coding
-	if c.decoderFedAt = now; c.decoder == nil {
+	c.decoderFedAt = now
+	if c.decoder == nil {
 		c.decoder = new(decoder)
 	}
 	recovered := func(symbol []byte) { p.receiveRecovered(now, symbol) }
@@ -210,7 +217,7 @@ func (p *peer) receiveCoded(now time.Duration, r reader) {
 	}
 	c.decoder.takeSymbol(first, r.Peek(), recovered)
 	r.Fixed(checksumSize)
-	r.number()
+	r.number() // the receipt, which only a recovered symbol needs
 }
 
 func (p *peer) receiveRecovered(now time.Duration, symbol []byte) {

@@ -11,13 +11,16 @@ const (
 	// A link with no queue is presumed to have room for so many times its load. Were that
 	// left to be found out, a fault's first rounds would have too few repairs to recover anything.
 	lossLoads, jitterLoads = 2, 4
+	// mostLoads is the most that is taken on trust, in times what the messages need.
+	mostLoads = 8
 )
 
 // presumeRoom raises the rate to some loads of the small messages, which alone are coded.
 func (w *window) presumeRoom(loads float64) {
-	w.setSpare(max(w.spare.perSecond, firstSpare+loads*max(w.smallRates[0], w.smallRates[1])))
+	w.setSpare(max(w.spare.perSecond, firstSpare+loads*w.smallRate()))
 }
 
+// growSpare follows a round that showed no queue. It is wary once the rate has caused one.
 func (w *window) growSpare(headroom float64) {
 	r := &w.round
 	switch rate := w.spare.perSecond; {
@@ -43,8 +46,7 @@ func (w *window) shrinkSpare(factor float64) {
 	}
 }
 
-// setSpare takes no more on trust than a few times what the messages need.
 func (w *window) setSpare(rate float64) {
-	rate = max(minSpare, min(rate, firstSpare+float64(8*w.bytesIn(time.Second)), maxSpare))
+	rate = max(minSpare, min(rate, firstSpare+float64(mostLoads*w.bytesIn(time.Second)), maxSpare))
 	w.spare.perSecond, w.spare.most = rate, rate*spareBurst.Seconds()
 }

@@ -162,14 +162,16 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 		p.mesh.purse.earn()
 	}
 	out.bundle.number, out.copies, out.bulk = p.ledger.next(), maxCopies, first.class == Bulk
-	if out.bundle.small = !out.bulk && first.total <= largeMessage; out.bundle.small {
+	large := first.total > largeMessage
+	out.bundle.small = !out.bulk && !large
+	if out.bundle.small {
 		p.noteBundle(now)
 	}
 	// A peer that cannot answer may still hear, by a path that we cannot know.
 	out.wide = out.wide || first.class == Control && p.silent(now) && p.window.spare.level > 0
 	// A large message waits for its last packet, which copies of the others
 	// would only put off. Its resends are few enough to be worth some.
-	if large := first.total > largeMessage; out.bulk || out.bundle.coded || large && first.sends == 0 {
+	if out.bulk || out.bundle.coded || large && first.sends == 0 {
 		out.copies = 1
 	} else if large {
 		out.copies = p.routes.modest

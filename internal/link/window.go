@@ -113,13 +113,15 @@ func (w *window) limit() int {
 	return w.size - (w.size-drained)*w.draining/drainRounds
 }
 
+func (w *window) smallRate() float64 { return max(w.smallRates[0], w.smallRates[1]) }
+
 // calmLimit is what small messages may put in flight on a link that loses nothing. If
 // its delay is a queue, they would wait as long here. If not, they would wait for nothing.
 func (w *window) calmLimit() int {
 	if w.draining > 0 || !w.sampled {
 		return 0
 	}
-	return int(max(w.smallRates[0], w.smallRates[1]) * (min(w.base(), w.roundTrip) + calmQueue).Seconds())
+	return int(w.smallRate() * (min(w.base(), w.roundTrip) + calmQueue).Seconds())
 }
 
 // advance ends the round if it is over.

@@ -20,7 +20,8 @@ type Clock interface {
 func readTogether(c Clock) (now time.Duration, wall time.Time) {
 	const moment = 500 * time.Microsecond
 	for {
-		if now, wall = c.Monotonic(), c.Wall(); c.Monotonic()-now < moment {
+		now, wall = c.Monotonic(), c.Wall()
+		if c.Monotonic()-now < moment {
 			return now, wall
 		}
 	}

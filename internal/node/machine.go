@@ -43,6 +43,7 @@ func (n *Node) machine(g cluster.GroupID) *machine {
 	m := n.machines[g]
 	if m == nil {
 		m = &machine{node: n, group: g, retention: n.config.IDRetention, jobs: newQueue[job]()}
+		// An empty task will do, since each is preceded by a commit.
 		m.commitTimer = time.AfterFunc(commitWithin, func() { m.jobs.put(job{task: func() error { return nil }}) })
 		n.machines[g] = m
 		n.spawn(func() error {

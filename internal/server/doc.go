@@ -5,5 +5,8 @@
 // clean stop it hands over every lead while clients are still served, then
 // answers the requests in flight, and only then closes the disk.
 //
+// It also fits the process to its load: how much garbage may gather (heap.go), how
+// many processors it uses (processors.go), and C's allocator (arena.go).
+//
 // It imports admin, gateway, node and the packages below them.
 package server

@@ -66,6 +66,7 @@ func (b *buffer) sorted() []change {
 	return b.changes
 }
 
+// release offers the buffer to other groups, unless a large value has swollen it.
 func (b *buffer) release() {
 	if cap(b.arena) <= 2*commitBytes {
 		clear(b.places)
