@@ -91,3 +91,25 @@ while its origin has 3 MiB unacknowledged, and a resend takes the place of the c
 unchanged. Its two-processor half later lost a leader once more under the race detector, just after probes
 had been made rarer, to one for every 64 reads. We undid that and it passed three times in three, but on a
 quieter machine, so the cause is not proven. Large *writes* to a follower that is short of processor time are not paced in this way.
+
+## A lone bulk load was refused
+
+Under the race detector, `TestStockClients` had some of the 2,000 `SET`s of one `redis-cli --pipe` answered
+`TRYAGAIN overloaded`. We suspected one slow step, and timed every job of every state machine. There was none:
+on all six nodes, 20 to 60 writes commonly took 50 to 150 ms, and up to 226. The cluster shares four cores and
+manages about 2,000 writes a second, so the connection's own 256 calls in flight are over 100 ms of work. Two
+or three such jobs in a row pass the 250 ms at which a leader sheds.
+
+| Option | Verdict |
+| --- | --- |
+| Fewer calls in flight, fixed or adapting to latency | Not built: on slow links a pipeline would need more rounds than fit in 3 s |
+| Submit every shed request again | Not built: under real overload, ordinary clients would wait 2 s for a refusal |
+| Submit again only on a connection that had over 256 commands unanswered in the last 2 s | Ships ([pipeline.go](../internal/gateway/pipeline.go)) |
+
+A shed request was certainly not applied, and its origin has held it for 200 ms, which is the pause. It keeps its
+place in its slot, and among the 256. Nothing changes until something is shed, nor for shorter pipelines.
+
+On four cores the test failed 5 runs of 12 before, and none of 24 after; on three cores, none of 6 after. The
+test is unchanged. We did not run the overload scenarios again. A command that cannot start within 2 s of being
+read is still refused, and the node reads 4,096 ahead, so a long load on a cluster that manages under about 2,000
+a second will still meet `TRYAGAIN`.

@@ -49,17 +49,26 @@ func (c *connection) answerBatch(f *flight, reply []byte) {
 			c.answer(f.aboard.pop(), element)
 		}
 	}
-	var again queue
-	for f.aboard.head != nil {
-		switch r := f.aboard.pop(); {
-		case r.state == answered:
+	for r := f.aboard.head; r != nil; r = r.behind {
+		switch {
 		case word == "", word == "OOM" && !r.data.Write: // full disks still serve reads
-			r.state = waiting
-			again.push(r)
 		case word == "UNKNOWN" && !r.data.Write:
 			c.answer(r, replyReadLate)
 		default:
 			c.answer(r, reply)
+		}
+	}
+	f.waitAgain()
+}
+
+// waitAgain puts the unanswered requests aboard back at the head of their slot's
+// queue. They must certainly not have been run.
+func (f *flight) waitAgain() {
+	var again queue
+	for f.aboard.head != nil {
+		if r := f.aboard.pop(); r.state != answered {
+			r.state = waiting
+			again.push(r)
 		}
 	}
 	for f.waiting.head != nil {

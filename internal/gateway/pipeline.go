@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -78,15 +79,17 @@ type pipeline struct {
 	boarding    []*flight // those of flights that have not been submitted
 	taskRunning bool
 	abandoned   bool
-	deadline    *time.Timer // set while any request may need it
+	bulkUntil   time.Duration // see shouldWaitAgain
+	deadline    *time.Timer   // set while any request may need it
 }
 
 // flight is one slot's call to the Backend.
 type flight struct {
 	call    node.Call
 	slot    uint16
-	aboard  queue        // more than one request makes a batch
-	parts   []kv.Request // copies of aboard's, which launch may read without the lock
+	left    time.Duration // when it was launched
+	aboard  queue         // more than one request makes a batch
+	parts   []kv.Request  // copies of aboard's, which launch may read without the lock
 	waiting queue
 }
 
@@ -101,6 +104,9 @@ func (c *connection) submit(r *request) {
 	defer c.mu.Unlock()
 	fits := size < allowance/2 || c.memory.hasRoom(size-c.parserHeld)
 	c.enqueue(r, size)
+	if c.unanswered > maxFlights {
+		c.bulkUntil = r.arrived + startWithin
+	}
 	if fits {
 		c.unsorted.push(r)
 	} else {
@@ -135,6 +141,7 @@ func (c *connection) nextToLaunch(now time.Duration) *flight {
 		if now-f.aboard.head.arrived > promptly {
 			c.watchDeadlines(now)
 		}
+		f.left = now
 		return f
 	}
 	crowded := func(f *flight) bool { return f.waiting.head != nil }
@@ -211,9 +218,12 @@ func (c *connection) landed(f *flight, reply []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.removeFlight(f)
-	if f.aboard.head.behind == nil {
+	switch {
+	case c.shouldWaitAgain(f, reply):
+		f.waitAgain()
+	case f.aboard.head.behind == nil:
 		c.answer(f.aboard.pop(), reply)
-	} else {
+	default:
 		c.answerBatch(f, reply)
 	}
 	if f.waiting.head != nil {
@@ -224,6 +234,19 @@ func (c *connection) landed(f *flight, reply []byte) {
 		go c.advance()
 	}
 	c.wakeWriter()
+}
+
+// shouldWaitAgain reports whether a flight was shed from a bulk load, which a slow
+// cluster should slow down and not refuse: the load may itself be the cause, and
+// its client sends on regardless. The flight keeps the place that the next would
+// have taken, so the connection's bound on the leader's work holds, and mayStart
+// ends the waiting. A refusal that came at once is passed on, or we would spin.
+func (c *connection) shouldWaitAgain(f *flight, reply []byte) bool {
+	if !bytes.Equal(reply, node.ReplyBusy) {
+		return false
+	}
+	now := c.gateway.now()
+	return now < c.bulkUntil && now-f.left > promptly
 }
 
 func (c *connection) runTask(r *request, task func() []byte) {

@@ -99,6 +99,57 @@ func TestRequestsBehindAStuckOneAreAnsweredInTime(t *testing.T) {
 	}
 }
 
+// shedAfter is how long the node keeps a shed call before it says so.
+const shedAfter = 200 * time.Millisecond
+
+func TestABulkLoadIsSlowedByASpellOfShedding(t *testing.T) {
+	for _, keys := range []int{5, 2 * maxFlights} {
+		onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+			began := time.Now()
+			b.intercept = func(call *node.Call) {
+				if time.Since(began) < 2*shedAfter {
+					time.AfterFunc(shedAfter, func() { call.Done(node.ReplyBusy) })
+				} else {
+					time.AfterFunc(time.Millisecond, func() { b.run(call) })
+				}
+			}
+			var commands, replies []string
+			for i := range 2000 {
+				commands, replies = append(commands, fmt.Sprint("INCR ", i%keys)), append(replies, fmt.Sprint(i/keys+1))
+			}
+			c.send(commands...).expect(replies...)
+		})
+	}
+}
+
+func TestLastingRefusalsReachTheClientInTime(t *testing.T) {
+	const bulk = 2 * maxFlights
+	for _, c := range []struct {
+		name          string
+		commands      int
+		refusal       []byte
+		delay, within time.Duration
+		want          string
+	}{
+		{"a short pipeline", maxFlights, node.ReplyBusy, shedAfter, 2 * shedAfter, "TRYAGAIN overloaded..."},
+		{"a bulk load", bulk, node.ReplyBusy, shedAfter, answerWithin, "TRYAGAIN..."},
+		{"a bulk load refused at once", bulk, node.ReplyBusy, time.Millisecond, shedAfter, "TRYAGAIN overloaded..."},
+		{"a bulk load in doubt", bulk, errorf("UNKNOWN lost"), shedAfter, 3 * shedAfter, "UNKNOWN lost"},
+	} {
+		onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, client *client) {
+			b.intercept = func(call *node.Call) { time.AfterFunc(c.delay, func() { call.Done(c.refusal) }) }
+			began := time.Now()
+			client.send(slices.Repeat([]string{"INCR n"}, c.commands)...).expect(c.want)
+			if took := time.Since(began); took >= c.within {
+				t.Errorf("%s: the refusal took %v", c.name, took)
+			}
+			if client.expect(slices.Repeat([]string{c.want}, c.commands-1)...); time.Since(began) > answerWithin {
+				t.Errorf("%s: the last refusal took %v", c.name, time.Since(began))
+			}
+		})
+	}
+}
+
 func TestABatchThatEndsEarlyIsContinuedInOrder(t *testing.T) {
 	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
 		b.intercept = func(call *node.Call) { time.AfterFunc(time.Millisecond, func() { b.run(call) }) }

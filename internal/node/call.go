@@ -4,8 +4,13 @@ import (
 	"sync/atomic"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/host"
 	"github.com/tarrow/holdfast/internal/kv"
 )
+
+// ReplyBusy answers a Call that was shed for overload. No copy of it can be
+// applied, so the same request may be submitted again.
+var ReplyBusy = host.ReplyBusy
 
 // Call is one client request on its way through the cluster.
 type Call struct {
