@@ -25,6 +25,7 @@ func (n *Node) loop() {
 		if earliest > ended {
 			n.socket.Sleep(earliest - ended)
 			ended = clock.Monotonic()
+			pace.overslept(ended - earliest)
 		} else if next > ended && n.inbox.mayWait() {
 			n.socket.Wait(next - ended)
 		}

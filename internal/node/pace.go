@@ -9,9 +9,11 @@ const (
 	// The gap grows with the traffic, by gapPerInput for each input a second: to
 	// 200 µs at 5,000.
 	gapPerInput = 40 * time.Nanosecond
-	// It stays a small part of the round trip that every request makes anyway.
-	gapsPerRoundTrip = 4
-	maxGap           = time.Millisecond
+	// It stays a small part of the round trip that every request makes anyway: a
+	// twelfth, or up to a quarter if waking late shows that processors are scarce.
+	gapsPerRoundTrip, scarceGapsPerRoundTrip = 12, 4
+	gapPerOversleep                          = 4
+	maxGap                                   = time.Millisecond
 	// turnBurst turns may come without a gap, which is all a lone request needs.
 	turnBurst = 8
 
@@ -22,6 +24,8 @@ const (
 type pace struct {
 	gap, minGap time.Duration
 	booked      time.Duration // when the turns so far would have ended, evenly spaced
+
+	oversleep time.Duration // smoothed
 
 	since  time.Duration
 	inputs int
@@ -36,12 +40,19 @@ func newPace(cores int) pace {
 	return pace{}
 }
 
+// overslept records by how much a gap was longer than was asked.
+func (p *pace) overslept(by time.Duration) {
+	p.oversleep += (min(max(by, 0), maxGap) - p.oversleep) / 64
+}
+
 // next takes a turn's start and its number of inputs, and returns the earliest
 // time for the next.
 func (p *pace) next(now time.Duration, inputs int, roundTrip func() time.Duration) time.Duration {
 	if p.inputs += inputs; now-p.since >= measureEvery {
 		perSecond := time.Duration(p.inputs) * time.Second / (now - p.since)
-		p.gap = max(p.minGap, min(perSecond*gapPerInput, roundTrip()/gapsPerRoundTrip, maxGap))
+		trip := roundTrip()
+		longest := min(max(trip/gapsPerRoundTrip, p.oversleep*gapPerOversleep), trip/scarceGapsPerRoundTrip, maxGap)
+		p.gap = max(p.minGap, min(perSecond*gapPerInput, longest))
 		p.since, p.inputs = now, 0
 	}
 	p.booked = max(p.booked, now) + p.gap
