@@ -6,12 +6,13 @@ import (
 )
 
 // turnsPerSecond runs a loop whose turns take no time against evenly spaced inputs.
-func turnsPerSecond(inputsPerSecond int, roundTrip time.Duration) (turns int) {
+func turnsPerSecond(inputsPerSecond int, roundTrip, oversleep time.Duration) (turns int) {
 	p := newPace(8)
 	spacing := time.Second / time.Duration(inputsPerSecond)
 	for now, taken := spacing, 0; now < 2*time.Second; {
 		arrived := int(now / spacing)
 		earliest := p.next(now, arrived-taken, func() time.Duration { return roundTrip })
+		p.overslept(oversleep)
 		if taken = arrived; now >= time.Second {
 			turns++
 		}
@@ -22,17 +23,19 @@ func turnsPerSecond(inputsPerSecond int, roundTrip time.Duration) (turns int) {
 
 func TestOnlyHeavyTrafficOverLongLinksIsBatched(t *testing.T) {
 	for _, test := range []struct {
-		inputs    int
-		roundTrip time.Duration
-		turns     int
+		inputs               int
+		roundTrip, oversleep time.Duration
+		turns                int
 	}{
-		{1_000, 2 * time.Millisecond, 1_000},
-		{10_000, 2 * time.Millisecond, 2_500},
-		{100_000, 2 * time.Millisecond, 2_000},
-		{100_000, 200 * time.Microsecond, 20_000},
-		{100_000, time.Second, 1_000},
+		{1_000, 2 * time.Millisecond, time.Millisecond, 1_000},
+		{10_000, 2 * time.Millisecond, time.Millisecond, 2_500},
+		{100_000, 2 * time.Millisecond, time.Millisecond, 2_000},
+		{100_000, 200 * time.Microsecond, time.Millisecond, 20_000},
+		{100_000, time.Second, time.Millisecond, 1_000},
+		{100_000, 2400 * time.Microsecond, 0, 5_000},
+		{100_000, 2400 * time.Microsecond, 100 * time.Microsecond, 2_500},
 	} {
-		if got := turnsPerSecond(test.inputs, test.roundTrip); got < test.turns*99/100 || got > test.turns*101/100 {
+		if got := turnsPerSecond(test.inputs, test.roundTrip, test.oversleep); got < test.turns*99/100 || got > test.turns*101/100 {
 			t.Errorf("%d inputs a second over %s: %d turns, want %d", test.inputs, test.roundTrip, got, test.turns)
 		}
 	}
