@@ -191,6 +191,22 @@ func TestTrafficGoesRoundABadLinkAndComesBack(t *testing.T) {
 	}
 }
 
+func TestAQuickerRelayCannotLoseWhatASlowLinkWouldCarry(t *testing.T) {
+	const slow = 290 * ms
+	n := settled(1, 3)
+	n.harm(harm{delay: slow}, only(1, 2))
+	n.harm(harm{loss: 1, flap: 700 * ms}, only(3, 2))
+	n.run(5 * time.Second)
+	var longest time.Duration
+	n.nodes[2].deliver = func(_ cluster.NodeID, _ Class, message []byte) {
+		longest = max(longest, n.now-time.Duration(binary.BigEndian.Uint64(message)))
+	}
+	n.arrivals(1000, 5*time.Second, func() { n.nodes[1].send(2, Data, pad(binary.BigEndian.AppendUint64(nil, uint64(n.now)), 1000)) })
+	if n.run(7 * time.Second); longest > slow+5*ms {
+		t.Errorf("a message took %v, on a link of %v", longest, slow)
+	}
+}
+
 func TestHeartbeatsSurviveASuddenFault(t *testing.T) {
 	for _, f := range faults {
 		if f.harm.delay+f.harm.jitter > 20*ms || f.harm.loss > 0.3 && f.harm.loss < 1 {

@@ -52,6 +52,12 @@ func (p *path) hops() int {
 
 func (p *path) measured(now time.Duration) bool { return now-p.timedAt < memory }
 
+// sound says that the path delivers nearly everything, at whatever delay.
+func (p *path) sound(now time.Duration) bool {
+	const mostLoss = 0.1
+	return now-p.arrivedAt < memory && p.loss.share() < mostLoss
+}
+
 // spread is how far a packet's delay may lie from the mean, by a chance of its
 // own. Delay that varies without reordering is shared by every copy.
 func (p *path) spread(now time.Duration) time.Duration {

@@ -167,6 +167,9 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 	if out.bundle.small {
 		p.noteBundle(now)
 	}
+	// A leader keeps its place while its direct links are sound, however slow. So a
+	// quicker relay may only hasten what they would carry, and never lose it.
+	out.direct = out.bundle.small && p.routes.direct.sound(now)
 	// A peer that cannot answer may still hear, by a path that we cannot know.
 	out.wide = out.wide || first.class == Control && p.silent(now) && p.window.spare.level > 0
 	// A large message waits for its last packet, which copies of the others
@@ -181,7 +184,7 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing, probe bool) {
 	}
 	if slices.ContainsFunc(out.bundle.pieces, func(piece piece) bool { return piece.sends > 0 }) {
 		out.plain[0] |= flagUrgent | flagResent
-		out.direct = !out.bulk && !out.bundle.coded && !p.strained(now) // the relay may be what lost it
+		out.direct = out.direct || !out.bulk && !out.bundle.coded && !p.strained(now) // the relay may be what lost it
 	}
 	if probe {
 		out.plain[0] |= flagUrgent | flagResent | flagProbe
