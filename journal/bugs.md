@@ -53,6 +53,8 @@ the code of the time ([simulator.md](simulator.md)).
 | A leader with a full disk refused writes though a majority had room (3965, 6599) | It could not hear all of that majority, so it thought no successor would do better. | A steady heir's word is enough. |
 | Status named the wrong node as holding the longest log (7954) | It named the first log that was longer. | It names the longest. |
 | "Entries do not reach n2 (12ms)" as a reason to resign (636) | A follower that was silent counted as stuck. | Silence is judged by support alone. |
+| **A leader with its majority handed over** (6861) | An append went only by a quick, lossy relay, since the budget did not reach to the slow direct link's copy. Its resend waited 1 s. | A sound direct link carries every small message, whatever else does (`TestAQuickerRelayCannotLoseWhatASlowLinkWouldCarry`). |
+| **A rolled-back follower never caught up** (8897) | It had taken two entries after a snapshot, and went back to exactly that snapshot. The leader kept asking whether it had the snapshot, in place of sending another. | It asks only if Raft believes no more than that (script `snapshot_rolled_back`). |
 
 ## Pipelined ONCE writes took a round each
 

@@ -21,9 +21,10 @@ const maxShipDoublings = 6
 func (r *Replica) ship(f *follower) {
 	switch {
 	case f == nil || f.shipping:
-	case f.acked < f.pin && r.probe(f, f.pin):
+	case f.acked < f.pin && f.match <= f.pin && r.probe(f, f.pin):
 		// Raft knows only where the last snapshot began, which the log may have
 		// left behind. The follower will either confirm where it ended, or deny it.
+		// That is no use if it went further and then lost that: Raft will not go back.
 		r.raft.ReportSnapshot(uint64(f.id), raft.SnapshotFailure)
 	case r.node.Awake() < f.shipAfter:
 		r.raft.ReportSnapshot(uint64(f.id), raft.SnapshotFailure)
