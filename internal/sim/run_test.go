@@ -55,7 +55,7 @@ func plan(total, sample int) (count, stride int) {
 	case *cases > 0:
 		return *cases, 1
 	case raceDetector():
-		sample /= 20 // a run has one goroutine, so the detector can only slow it
+		sample = max(1, sample/20) // a run has one goroutine, so the detector can only slow it
 	case os.Getenv("HOLDFAST_FULL") == "1":
 		return total, 1
 	}
