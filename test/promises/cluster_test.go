@@ -49,6 +49,7 @@ type cluster struct {
 	epoch      time.Time
 	network    atomic.Pointer[links]
 	size       atomic.Int32 // the founders, and the nodes added since
+	load       *load        // for a schedule that adds work of its own
 
 	mutex     sync.Mutex
 	processes [maxNodes]*process

@@ -48,10 +48,17 @@ func contract(c *cluster, _ *rand.Rand) {
 	c.expect("1", 2, command{"GET", "{c}count"})
 
 	// First replies outlive a change of the key, and every process. An ID about to expire does so for good.
-	aging := once(time.Now().Add(2*time.Second-10*time.Minute), "INCR", "{c}aging")
+	due := time.Now().Add(2 * time.Second).Truncate(millisecond)
+	aging := once(due.Add(-10*time.Minute), "INCR", "{c}aging")
 	c.expect("1", 0, aging)
 	c.expect("1", 0, command{"DEL", "{c}count"})
-	hold(3)
+	for ; time.Now().Before(due); time.Sleep(millisecond) {
+		if reply, left := c.ask(1, aging), time.Until(due); reply != "1" && left > 0 {
+			c.t.Errorf("BROKEN contract: an ID with %v left was answered %q", left, reply)
+			break
+		}
+	}
+	hold(1)
 	c.expect("-EXPIRED", 1, aging)
 	c.kill(c.everyNode()...)
 	c.start(c.everyNode()...)
@@ -69,6 +76,11 @@ func contract(c *cluster, _ *rand.Rand) {
 		c.expect("OK", i%c.nodes, command{"SET", keys[i], keys[i]})
 	}
 	checkBackup(c, keys)
+	for i, key := range keys[:50] { // the scan must see changes that are only moments old
+		keys[i] += "-renamed"
+		c.expect("1", i%c.nodes, command{"DEL", key})
+		c.expect("OK", i%c.nodes, command{"SET", keys[i], key})
+	}
 	checkScan(c, keys)
 }
 

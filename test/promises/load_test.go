@@ -15,6 +15,7 @@ import (
 const (
 	tokenSize   = 8
 	maxInFlight = 3000
+	bulkLength  = 400 // well over the 256 unanswered commands that make a bulk load
 )
 
 // A load starts work at a fixed rate, whatever happens to earlier work. So a node that is cut off or
@@ -99,7 +100,7 @@ func (l *load) doSomething() {
 	case roll < 1:
 		l.expire(group)
 	case roll < 5:
-		l.pipeline(group)
+		l.pipeline(group, 4)
 	case roll < 40:
 		l.appendAndLook(group)
 	case roll < 65:
@@ -166,12 +167,13 @@ func (l *load) look(node, group int, key string) {
 	l.send(node, &operation{Kind: ledger, Key: key, Group: group, Commands: []command{{"GETRANGE", key, strconv.Itoa(-tokenSize), "-1"}}})
 }
 
-func (l *load) pipeline(group int) {
+func (l *load) pipeline(group, length int) {
 	var operations []*operation
 	var commands []command
 	key, previous := l.ledgerKey(group), ""
-	for range 4 {
+	for range length {
 		o := l.newAppend(group, key)
+		o.Bulk = length >= bulkLength
 		if rand.N(4) == 0 {
 			o.Commands[0] = once(time.Now(), o.Commands[0]...)
 		}
@@ -197,6 +199,12 @@ func (l *load) expire(group int) {
 		l.running.Go(func() {
 			time.Sleep(set.end + lifetime - spread/2 + rand.N(spread) - l.now())
 			l.send(l.anyNode(), &operation{Kind: expiring, Key: key, Group: group, Commands: []command{{"GET", key}}})
+		})
+	}
+	for range 6 { // and in the last moments at which it must still be there
+		l.running.Go(func() {
+			time.Sleep(set.start + lifetime - rand.N(12*time.Millisecond) - l.now())
+			l.send(l.anyNode(), &operation{Kind: expiring, Key: key, Group: group, Commands: []command{{"GET", key}, {"PTTL", key}}})
 		})
 	}
 }

@@ -51,7 +51,7 @@ type scenario struct {
 	needs []string
 }
 
-var alwaysNeeded = []string{"no-lost-write", "at-most-once", "same-reply", "ledger-order", "pipeline-order", "linearizable", "answer-in-3s"}
+var alwaysNeeded = []string{"no-lost-write", "at-most-once", "same-reply", "ledger-order", "pipeline-order", "linearizable", "answer-in-3s", "never-expires-early"}
 
 func TestPromises(t *testing.T) {
 	scenarios, perSecond := sample, 150
@@ -78,6 +78,7 @@ func (s scenario) run(t *testing.T, perSecond int) {
 	var watchers sync.WaitGroup
 	c.watch(watching, &watchers)
 	l := startLoad(loading, c, perSecond)
+	c.load = l
 	defer func() { // deferred, so that a run that got stuck is judged too
 		stopWatching()
 		l.running.Wait()

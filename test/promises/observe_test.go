@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -44,6 +46,29 @@ func (c *cluster) ready(node int) bool {
 	}
 	response.Body.Close()
 	return response.StatusCode == http.StatusOK
+}
+
+// requireCounted fails a schedule that never reached the mechanism that it is meant to test.
+func (c *cluster) requireCounted(metric string) {
+	var total float64
+	for _, node := range c.everyNode() {
+		response, err := (&http.Client{Timeout: patience}).Get("http://" + c.address(httpPort, node) + "/metrics")
+		c.must(err)
+		text, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		c.must(err)
+		for line := range strings.Lines(string(text)) {
+			if fields := strings.Fields(line); strings.HasPrefix(line, metric) {
+				count, err := strconv.ParseFloat(fields[len(fields)-1], 64)
+				c.must(err)
+				total += count
+			}
+		}
+	}
+	c.t.Logf("%s is %v", metric, total)
+	if total == 0 {
+		c.t.Errorf("the schedule did not raise %s", metric)
+	}
 }
 
 // await has a limit far beyond any promise: it only keeps a stuck run from hanging.

@@ -82,7 +82,8 @@ var spoilers = []struct {
 	{"a refused field shows", "linearizable", func(p *plant) { p.read.replies("[[1 3] [2 (nil) 1]]") }},
 	{"WATCH misses a change", "linearizable", func(p *plant) { p.watch.Watched = null }},
 	{"an expired key returns", "expired-stays-gone", func(p *plant) { p.alive.runs(4.3, 4.4) }},
-	{"a key expires early", "expiry-on-time", func(p *plant) { p.alive.runs(1.5, 1.6); p.gone.runs(2, 2.1) }},
+	{"a key expires early", "never-expires-early", func(p *plant) { p.alive.runs(3.8, 3.9); p.gone.runs(3.9, 3.999) }},
+	{"PTTL gives more than is left", "ttl-is-left", func(p *plant) { p.alive.replies("[alive 301]") }},
 	{"a key expires late", "expiry-on-time", func(p *plant) { p.alive.runs(6, 6.1); p.gone.runs(7, 7.1) }},
 	{"a reply is late", "answer-in-3s", func(p *plant) { p.refused.runs(2, 5.01) }},
 	{"a reply never comes", "answer-in-3s", func(p *plant) { p.doubted.replies(noReply) }},
@@ -90,7 +91,12 @@ var spoilers = []struct {
 		p.refused.runs(2, 6)
 		p.Stalls = []stall{{seconds(5), seconds(0.5), "a timer"}}
 	}},
-	{"a lease lasts too long", "stranded-serves-nothing", func(p *plant) { p.add(*p.look, 0, 21.1, 21.2, "t0000002") }},
+	{"a bulk load is refused too soon", "bulk-load-waits", func(p *plant) { p.refused.Bulk = true }},
+	{"a lease lasts too long", "stranded-serves-nothing", func(p *plant) {
+		p.Worlds[0].Links[0][1].Delay = seconds(0.25)
+		p.add(*p.look, 0, 21.1, 21.2, "t0000002")
+	}},
+	{"or too long for fast links", "stranded-serves-nothing", func(p *plant) { p.add(*p.look, 0, 20.41, 20.5, "t0000002") }},
 	{"a stranded node is in doubt", "stranded-refuses", func(p *plant) { p.stranded.replies("-UNKNOWN perhaps") }},
 	{"a settled majority refuses", "majority-commits", func(p *plant) { p.refused.runs(25, 26) }},
 	{"it refuses the tail of a pipeline", "majority-commits-pipelined", func(p *plant) { p.refused.runs(25, 26); p.refused.After = p.second.Token }},

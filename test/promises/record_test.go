@@ -67,6 +67,7 @@ type operation struct {
 	Watched  string        `json:",omitempty"` // what GET gave for the bundle's first key, after WATCH
 	Token    string        `json:",omitempty"` // what a write adds to a ledger
 	After    string        `json:",omitempty"` // the token before it in the same pipeline
+	Bulk     bool          `json:",omitempty"` // that pipeline is a bulk load
 	Lifetime time.Duration `json:",omitempty"` // of an expiring key
 	Final    bool          `json:",omitempty"` // reads the whole of the key, after all faults and load
 	Attempts []attempt
@@ -165,6 +166,7 @@ func judge(r *record) *verdict {
 	checkBundles(r, v, 30*time.Second)
 	checkExpiry(r, v)
 	checkAnswerTime(r, v)
+	checkBulkLoads(r, v)
 	checkStranded(r, v)
 	checkMajorities(r, v)
 	return v

@@ -226,29 +226,37 @@ func checkBundles(r *record, v *verdict, limit time.Duration) {
 	}
 }
 
-// expirySlack is how far from real time a group's clock may be. The documents give no figure, so
-// this is the longest lease. That an expired key never returns is checked with no slack at all.
+// expirySlack is how late a key may go. The documents say "about" a round trip, so this is the longest
+// lease. Nothing else has any slack: the nodes share this machine's wall clock, which keeps pace with
+// the record's clock unless it is stepped.
 const expirySlack = time.Second
 
+// checkExpiry reads replies to GET, or to a transaction of GET and PTTL.
 func checkExpiry(r *record, v *verdict) {
 	for _, operations := range r.byKey(expiring) {
 		write := operations[slices.IndexFunc(operations, func(o *operation) bool { return o.Write })]
 		set, seenGone := write.outcome(), forever
 		reads := slices.DeleteFunc(operations, func(o *operation) bool { return o.Write || !o.outcome().answered() })
 		for _, o := range reads {
-			if read := o.outcome(); read.reply == null {
+			if read := o.outcome(); elementsOf(read.reply)[0] == null {
 				seenGone = min(seenGone, read.end)
 				early := set.start + write.Lifetime - read.end
-				v.measure("early expiry", early)
-				v.require("expiry-on-time", early <= expirySlack, "gone %v early: %v after %v", early, o, write)
+				v.require("never-expires-early", early <= 0, "gone %v early: %v after %v", early, o, write)
 			}
 		}
 		for _, o := range reads {
-			if read := o.outcome(); read.reply != null {
-				late := read.start - set.end - write.Lifetime
-				v.measure("late expiry", late)
-				v.require("expiry-on-time", late <= expirySlack, "there %v late: %v after %v", late, o, write)
-				v.require("expired-stays-gone", read.start <= seenGone, "seen gone at %v, then %v", seenGone, o)
+			read := o.outcome()
+			replies := elementsOf(read.reply)
+			if replies[0] == null {
+				continue
+			}
+			late := read.start - set.end - write.Lifetime
+			v.measure("late expiry", late)
+			v.require("expiry-on-time", late <= expirySlack, "there %v late: %v after %v", late, o, write)
+			v.require("expired-stays-gone", read.start <= seenGone, "seen gone at %v, then %v", seenGone, o)
+			if len(replies) > 1 {
+				left, err := time.ParseDuration(replies[1] + "ms")
+				v.require("ttl-is-left", err == nil && left >= 0 && read.start+left <= seenGone, "seen gone at %v, after %v", seenGone, o)
 			}
 		}
 	}

@@ -45,7 +45,11 @@ var everything = []scenario{
 	{"leases-single-relay", single, strandLeaders, promise4},
 	{"leases-many-direct", manyDirect, strandLeaders, promise4},
 	{"leases-quorum-reads", manyByQuorum, strandLeaders, promise4},
-	{"jumps-many-relay", many, delayJumps, promise5},
+	{"failover-single-relay", single, slowFailovers, promise5},
+	{"failover-many-direct", manyDirect, slowFailovers, promise5},
+	{"busy-one-relay", layout{nodes: 5, groups: 1, relay: true}, busyLinks, []string{"bulk-load-waits"}},
+	{"busy-one-direct", layout{nodes: 5, groups: 1}, busyLinks, []string{"bulk-load-waits"}},
+	{"jumps-many-relay", many, delayJumps, slices.Concat(promise5, []string{"ttl-is-left"})},
 	{"sleepers-many-relay", many, sleepingLeaders, nil},
 	{"contract", many, contract, nil},
 }
@@ -151,6 +155,24 @@ func delayJumps(c *cluster, _ *rand.Rand) {
 		c.heal()
 		hold(1.5)
 	}
+}
+
+// slowFailovers loses a leader, and then its successor, while promise 5 already binds the other three.
+// On such slow links the writes that are under way have little more time than an election takes.
+func slowFailovers(c *cluster, _ *rand.Rand) {
+	slow := link{Delay: 250 * millisecond}
+	c.setLinks("slow", linksBy(func(int, int) link { return slow }))
+	hold(11)
+	c.kill(c.members()[0])
+	hold(4)
+	successor := c.members()[0]
+	c.setLinks(fmt.Sprint("isolate ", successor), linksBy(func(from, to int) link {
+		if from == successor || to == successor {
+			return cut
+		}
+		return slow
+	}))
+	hold(4)
 }
 
 // strandLeaders cuts the leader off in each way, from fast links and from slow and uneven ones,

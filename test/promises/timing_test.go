@@ -12,6 +12,8 @@ import (
 const (
 	answerLimit     = 3 * time.Second
 	longestLease    = time.Second
+	shortestLease   = 400 * time.Millisecond // on fast links
+	bulkPatience    = 2 * time.Second
 	electionTimeout = 300 * time.Millisecond
 	settlingTime    = 10 * time.Second
 )
@@ -60,6 +62,16 @@ func checkAnswerTime(r *record, v *verdict) {
 	}
 }
 
+// checkBulkLoads wants a node to keep trying a bulk load for 2 s before it passes on a refusal.
+func checkBulkLoads(r *record, v *verdict) {
+	for _, o := range r.Operations {
+		if o.Bulk {
+			a := o.Attempts[0]
+			v.require("bulk-load-waits", a.word() != "TRYAGAIN" || a.End-a.Start >= bulkPatience, "%v", o)
+		}
+	}
+}
+
 // reach returns the nodes that a node can send to, or hear from, through any chain of other nodes.
 func (w *world) reach(node int, sending bool) []int {
 	reached := []int{node}
@@ -86,10 +98,24 @@ func (w *world) stranded(node, group int) bool {
 	})
 }
 
+// firstSlowed returns the time until which every link was either perfect or cut, so that no node had
+// reason to ask for a longer lease.
+func (r *record) firstSlowed() time.Duration {
+	for _, w := range r.Worlds {
+		for _, from := range w.Links {
+			if slices.ContainsFunc(from[:], func(l link) bool { return l != link{} && l != cut }) {
+				return w.At
+			}
+		}
+	}
+	return forever
+}
+
 // checkStranded looks at the first attempts that began and ended while their node was stranded.
 // None may be served once a lease has passed. After another, a voter has had time to notice, and
 // must refuse outright where before it might have forwarded a write and answered UNKNOWN.
 func checkStranded(r *record, v *verdict) {
+	slowed := r.firstSlowed()
 	for _, o := range r.Operations {
 		if len(o.Attempts) == 0 {
 			continue
@@ -104,7 +130,7 @@ func checkStranded(r *record, v *verdict) {
 		if a.answered() {
 			v.measure("service after a cut", since)
 		}
-		if since > longestLease {
+		if since > longestLease || since > shortestLease && w.At < slowed {
 			v.require("stranded-serves-nothing", !a.answered(), "%v after %q: %v", since, w.Why, o)
 		}
 		if since > 2*longestLease && o.Write && slices.Contains(w.Voters[o.Group], a.Node) {
