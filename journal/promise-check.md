@@ -44,3 +44,34 @@ the last request that a stranded node served began 466 ms after the cut. Promise
 
 The last passed the sample. A paused leader there wakes to packets that name its successor, which is the
 likely reason. `sleepers` was added, and cuts the leader off before pausing it.
+
+## Repeated on `7672604`
+
+The documents had come to promise more, and some new code was reached by no schedule.
+
+| Added | A build that should fail it | Caught by |
+| --- | --- | --- |
+| No early expiry at all, where 1 s was allowed; reads aimed at a life's last 12 ms | begins a life at the lower bound on the time | `never-expires-early` 28 times, one of them 5 ms early |
+| A lease of 400 ms while no link has been slow, where 1 s was allowed | promises support for 600 ms | `stranded-serves-nothing` 3 times |
+| `busy`: repairs, and bulk loads that are shed | passes on a bulk load's refusals at once | `bulk-load-waits` 1,600 times |
+| `failover`: a leader falls while promise 5 binds the rest | the system itself, as below | `majority-commits` |
+
+The three defects were in one build. The checks of `PTTL`, of an ID's last moments and of `SCAN` after recent changes
+were shown no broken build.
+
+A fast link is coded only at rates that nodes with the race detector may not keep up with. But the threshold falls as
+the round trip grows, so `busy` uses 120 ms each way, and the ordinary load. Its two runs rebuilt 13,366 and 12,810
+packets and shed 187 and 167 requests.
+
+The whole check passed at its first run: 648,432 attempts in 27 schedules, in 247 s. The slowest reply took 2.90 s,
+the slowest write in a settled majority 2.55 s, and no key was seen over 117 ms late. Nine schedules, the new ones
+among them, passed on nodes with the race detector too.
+
+### A winner's own writes were a round late
+
+In that pass `failover` took 2.55 s at 250 ms each way, and 2.74 s with the detector. The documents give 2.6 s for
+290 ms, so we tried that. Both layouts broke promise 5: six writes got `UNKNOWN`, with no stall of the machine.
+
+The election was on time. In one run the writes that the voters had sent ahead were answered two one-way delays
+after it, and the winner's own after four. It sends its first append before it looks again at the requests that it
+holds, so they can be left to the second. A trial build that looked first passed four runs of four, in 2.61 s at worst.

@@ -24,6 +24,9 @@ var (
 	seed       = cmp.Or(os.Getenv("HOLDFAST_SEED"), "1")
 	binaryPath = os.Getenv("HOLDFAST_BINARY")
 	clusters   = flag.Int("clusters", min(4, max(2, runtime.NumCPU()/2)), "how many clusters to run at once; in the full check each keeps about two cores busy")
+
+	// The default leaves a busy machine 50 ms before its links stop counting as connected.
+	failoverDelay = flag.Duration("failover-delay", 250*time.Millisecond, "the delay of every link in the failover schedules; under 300ms")
 )
 
 func TestMain(m *testing.M) {

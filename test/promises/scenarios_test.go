@@ -160,7 +160,7 @@ func delayJumps(c *cluster, _ *rand.Rand) {
 // slowFailovers loses a leader, and then its successor, while promise 5 already binds the other three.
 // On such slow links the writes that are under way have little more time than an election takes.
 func slowFailovers(c *cluster, _ *rand.Rand) {
-	slow := link{Delay: 250 * millisecond}
+	slow := link{Delay: *failoverDelay}
 	c.setLinks("slow", linksBy(func(int, int) link { return slow }))
 	hold(11)
 	c.kill(c.members()[0])
