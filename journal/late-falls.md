@@ -99,6 +99,15 @@ A gap of 100 ms matters when a write has no time to spare, and not when a round 
 - **Turns were too short** for a node close to members that are far from each other. Beats now carry the
   sender's longest round trip. And nobody waits for an heir whose log cannot win.
 
+## A second failover, under load
+
+The [independent check](promise-check.md#a-winners-own-writes-were-a-round-late) broke the bound with two failovers at 290 ms. A winner now
+proposes its own held writes before it flushes anything else, which mended that schedule. `TestTwoSlowFailovers` was written to keep
+it mended, and with 100 requests a second it failed in 44 of 92 runs for another reason. The backlog became one entry of over 32 KiB.
+That is a large message, which waits for a window that an idle link has not opened, and so took a round trip more. An entry now ends
+at 16 KiB, not 128, and all 200 runs pass. Busy groups' entries now also get repairs. The first fix has no test of its own in the
+simulator; `-failover-delay 290ms` in the independent check shows it.
+
 ## What remains
 
 The whole simulator passes with the strict check. But **the miss is rarer, not impossible**: before the

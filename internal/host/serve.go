@@ -10,8 +10,9 @@ import (
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// maxEntryBytes bounds an entry, unless one request is larger.
-const maxEntryBytes = 128 << 10
+// maxEntryBytes ends an entry. It keeps a batch of small writes among the links' small
+// messages, which get repairs and do not wait for a window to open.
+const maxEntryBytes = 16 << 10
 
 // desk is where a leader keeps the requests that it has taken. It is cleared
 // when the term changes.

@@ -51,6 +51,30 @@ func TestLossOnSlowLinksMovesNoLeader(t *testing.T) {
 	})
 }
 
+// TestTwoSlowFailovers loses a second leader soon after the first, under load. The
+// third then has a backlog of writes to send at once, on links that were idle.
+func TestTwoSlowFailovers(t *testing.T) {
+	sweep(t, 200, 4, func(seed int, trace io.Writer) error {
+		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Grain: time.Millisecond, Trace: trace})
+		c.ExpectRecovery(SettleWithin)
+		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: maxGoodDelay} })
+		c.StartClients(10 * time.Millisecond)
+		c.Run(SettleWithin)
+		first := c.Leader(0)
+		first.Crash()
+		c.Run(3 * time.Second)
+		second := c.Leader(0)
+		spared := slices.DeleteFunc(voters(c, 0), func(n *Node) bool { return n == first || n == second })
+		if second == nil {
+			c.Failf("no leader followed the first")
+			return c.Err()
+		}
+		c.After(500*time.Millisecond+c.upTo(time.Second), second.Crash)
+		c.ExpectServed(0, watchMajority(c, 0, spared, 3*time.Second))
+		return c.Err()
+	})
+}
+
 // TestSlowestFailover checks the three seconds of promise 5 where they are
 // tightest. Every link is as slow as it may be, so promises are at their longest,
 // and a leader outside the majority dies without warning while writes arrive.
