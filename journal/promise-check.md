@@ -75,3 +75,21 @@ In that pass `failover` took 2.55 s at 250 ms each way, and 2.74 s with the dete
 The election was on time. In one run the writes that the voters had sent ahead were answered two one-way delays
 after it, and the winner's own after four. It sends its first append before it looks again at the requests that it
 holds, so they can be left to the second. A trial build that looked first passed four runs of four, in 2.61 s at worst.
+`7a9758a` made that change.
+
+## Repeated on `7a9758a`
+
+The check was unchanged, and each run was made once, with seed 1. Both passed.
+
+| Run | Attempts | Slowest write in a settled majority | Slowest reply |
+| --- | --- | --- | --- |
+| All 27 schedules, in 255 s | 647,186 | 2.70 s | 2.90 s |
+| `failover` at 290 ms, both layouts | 29,014 | 2.63 s | 2.90 s |
+
+So the break above did not recur. Two things limit what that shows.
+
+- **The margin is thin, and varies.** The 2.70 s was in `failover` at only 250 ms, with no stall of the machine reported.
+  That is slower than either run at 290 ms, and than the 2.6 s that the documents give. We did not find out why.
+- **The fix covers a small backlog.** This is from reading, and no run has shown it. An entry is proposed, and sent, as soon
+  as it reaches 16 KiB, and the requests that voters sent ahead are taken before the winner's own. Beyond that size its own
+  still miss the first append, which costs a round trip at a follower that takes only one.
