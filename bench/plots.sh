@@ -8,8 +8,8 @@ cd "$(dirname "$0")/../docs/results"
 plot() { go run ../../bench/plot "$@"; }
 
 plot -title 'One group, 1,600 requests/s: p99 in ms; fault shaded' -from 1.8 -to 10.8 <one-group.csv >one-group.svg
-plot -title '120 groups, 30% loss and a cut (shaded): p99 in ms' -from 1.2 -to 10.8 <gray.csv >gray.svg
-plot -title '120 groups, a node killed (shaded): p99 in ms' -from 4 -to 12 <kill.csv >kill.svg
+plot -title '190,000 requests/s, 30% loss and a cut (shaded): p99 in ms' -from 1.2 -to 10.8 <gray.csv >gray.svg
+plot -title '190,000 requests/s, a node killed (shaded): p99 in ms' -from 4 -to 12 <kill.csv >kill.svg
 
 costs='CPU µs/op at 10 requests/s a node,CPU µs/op at 5000 requests/s in all,idle packets/s a node,idle millicores a node'
 { echo "nodes,$costs"; awk -F, -v OFS=, '$1 == 5 * $2 { print $1, $7, $8, $5, $4 }' cost.csv; } |

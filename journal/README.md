@@ -43,6 +43,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | --- | --- |
 | [speed](speed.md) | The bottleneck, step by step; how much to batch |
 | [stalls](stalls.md) | What holds up the slowest requests; applying for less |
+| [earlier-results](earlier-results.md) | The figures before the second round of speed work |
 | [overload](overload.md) | Election storms, timeout collisions and retries |
 | [memory](memory.md) | What grows in the soak, and what a bulk load costs |
 | [real-machines](real-machines.md) | Power cuts, 17 GB and three zones |

@@ -87,8 +87,8 @@ socket before it starts any of it; under TLS it cannot tell what is waiting, and
   and heap profiles. The collector doubled the caches, and a checkpoint copied its backlog many times.
   Now 0.9 GB, and 1.4 GB for a follower under a bulk load, which [a later fix](memory.md#a-bulk-load) brought under 0.9.
 - **A distrusted disk left no trace in the log.** Found when looking for evidence after a power cut.
-- **Open: a bulk load outruns slow followers**, which then need a snapshot that cannot finish until the
-  writes slow down.
+- **Open: a bulk load outruns slow followers**, which then need a snapshot. One whose disk cannot hold that beside its
+  old data takes it in for minutes, refuses it, and begins again, until its directory is emptied.
 
 ## Found by reading the two bounds on the time
 

@@ -21,7 +21,7 @@ within a run and distrust small differences between runs. Each figure is from on
 
 What these do not show:
 
-- Both retry scenarios were later run at their own rate on 32 cores: [results](../docs/results.md#the-latest-code).
+- Both retry scenarios were later run at their own rate on 32 cores: [results](earlier-results.md#a-later-commit).
 - **The retry scenarios' own rate, 100,000 a second, does not fit 12 cores.** Tried once, the cluster gave
   about 70,000 and the generator ran 5 s late. There were still just 8 elections.
 - At 50,000, nodes and lab took 10 of the 12 cores. Single quarter seconds fell to 89 to 94% of the offered

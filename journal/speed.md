@@ -62,7 +62,24 @@ was an ordinary system call, which wakes that thread, and moving a read deadline
 call and a kernel timer took a request from 1,500-1,700 µs to 1,100-1,115 µs, in two runs each on a busy
 machine, with no change in latency on `lossy-all` (5.9-6.2 against 6.1-6.4 ms).
 
-## 6. What is left
+## 6. The gap fed on itself
+
+The round trip that limits the gap includes the gaps, so busy nodes sat at 1 ms on a 2 ms path ([stalls.md](stalls.md)).
+A short gap is better while processors are free, and a long one when they are not. A loop can tell which: it wakes late.
+So the gap is now a twelfth of the round trip, or four times that lateness if that is more, up to the old limits. Run in turn on a quiet
+machine (Intel Xeon), the old rule being `16f9c69`:
+
+| | A quarter | A twelfth, unless late |
+| --- | --- | --- |
+| fleet/daily, 12 s: worst write p99, ms; CPU µs a request | 10.5, 10.4; 683, 652 | 9.4, 9.7; 820, 782 |
+| hot city: p99 of all, ms; CPU µs | 15.2; 100 | 11.7; 113 |
+| the full rate: worst write p99, ms | 55, 84, 71 | 172, 47, 169 |
+| the same through loss and a cut | 61 | 72 |
+
+It buys a tenth of the main number for a fifth more CPU, where CPU is spare. The two bad runs at the full rate worried us. Tests ran on four cores
+meanwhile, and five later runs gave 51 to 71 ms, so we kept it; but we did not show that the tests were the cause.
+
+## 7. What was left after the first round
 
 At the full rate the profile is flat: applying entries 28%, of which Pebble's reads are half; clients'
 sockets 25%; the loop 25%. A request costs about 105 µs over five replicas, so 190,000 a second need 20

@@ -76,7 +76,7 @@ func (g *group) flush() {
 	g.flushLobby()
 	if way := g.Guard.Way(0); way != g.way && g.Guard.Leads() {
 		// A follower may take only one append from a new leader until it has answered.
-		// So this node's own held requests must be in the first, and it is flushed after them.
+		// So this node's own held requests should be proposed first, and it is flushed after them.
 		g.way, g.host.origin.review, g.touched = way, true, false
 		g.touch()
 		return
