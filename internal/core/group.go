@@ -30,6 +30,7 @@ type group struct {
 	candidate candidateQueue
 	sweep     sweepState
 	hashes    hashComparison
+	digest    StateHash   // the latest of the stored data
 	level     level.Level // zero until the state machine has reported
 }
 

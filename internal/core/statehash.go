@@ -25,7 +25,17 @@ const (
 )
 
 // StateHash is the hash of a replica's state after an entry.
-type StateHash struct{ Index, Sum uint64 }
+type StateHash struct {
+	Index uint64 `json:"index"`
+	Sum   uint64 `json:"sum"`
+}
+
+// Digested takes the digest of a replica's stored data as of an entry.
+func (rs *Replicas) Digested(g cluster.GroupID, digest StateHash) {
+	if replica := rs.find(g); replica != nil {
+		replica.digest = digest
+	}
+}
 
 // hashComparison is what one replica knows of its own hashes and its peers'.
 type hashComparison struct {

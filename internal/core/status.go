@@ -36,10 +36,24 @@ type GroupStatus struct {
 	Level level.Level `json:"level,omitempty"`
 	// Disagrees names the members whose state hash last differed from this replica's.
 	Disagrees []string `json:"disagrees,omitempty"`
+	// Dispute is set while the replica knows that the group's copies differ.
+	Dispute *DisputeStatus `json:"dispute,omitempty"`
+	// Unchecked names the members that apply entries, and send no state hash.
+	Unchecked []string `json:"unchecked,omitempty"`
+	// Digest is the latest digest of this replica's stored data.
+	Digest *StateHash `json:"digest,omitempty"`
 	// Leased means that the replica leads, and a majority's support is in force.
 	Leased bool `json:"leased,omitempty"`
 	// Followers is set on the leader.
 	Followers []FollowerStatus `json:"followers,omitempty"`
+}
+
+// DisputeStatus says which copies of a group's data differ.
+type DisputeStatus struct {
+	// Index is that of the entry after which they were found to differ.
+	Index uint64 `json:"index"`
+	// Sides holds the names of the nodes whose copies agree with each other, side by side.
+	Sides [][]string `json:"sides"`
 }
 
 // FollowerStatus is a leader's view of another replica.
@@ -121,6 +135,12 @@ func (g *group) status() GroupStatus {
 		Voters: c.names(members.Voters), Learners: c.names(members.Learners), MembersIndex: members.Index,
 		Ready: waiting == "", Waiting: waiting, Leased: g.Guard.Leadership.Leased(), DataLost: g.Guard.Recovery.DataLost,
 		Level: g.level, Disagrees: c.names(g.hashes.disagreeing(members)),
+	}
+	if len(s.Disagrees) > 0 {
+		s.Dispute = &DisputeStatus{Index: s.Applied, Sides: [][]string{{c.name(c.config.Self)}, s.Disagrees}}
+	}
+	if digest := g.digest; digest.Index != 0 {
+		s.Digest = &digest
 	}
 	for _, id := range members.All() {
 		if g.Guard.Leads() && id != c.config.Self {
