@@ -22,10 +22,12 @@ type Level uint8
 const (
 	// First is the level of a group whose data does not name one.
 	First Level = 1
+	// Second adds what docs/upgrades.md lists under that level.
+	Second Level = 2
 	// Oldest and Newest bound the levels that this program can run. A release that raises
 	// Newest must leave Oldest at the Newest of the release before it.
 	Oldest Level = 1
-	Newest Level = 1
+	Newest Level = 2
 )
 
 // ErrNotUnderstood marks whatever a replica must stop at, because skipping it would

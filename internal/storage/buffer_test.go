@@ -12,7 +12,7 @@ func TestPowerLossKeepsTheEntriesOfBufferedChanges(t *testing.T) {
 	const written, atLeast = 5, 400
 	o, memory := newOptions(t), vfs.NewCrashableMem()
 	o.FS = memory
-	check(t, Init(o, twoGroups))
+	check(t, initEmpty(o, twoGroups))
 	s, _ := open(t, o)
 	g := s.Group(0)
 	check(t, extend(s, 0, 2, written))

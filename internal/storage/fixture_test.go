@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -70,9 +71,14 @@ func newOptions(t testing.TB) Options {
 	}
 }
 
+// initEmpty founds groups that hold no key at all, not even the record of their level.
+func initEmpty(o Options, groups map[cluster.GroupID]cluster.Members) error {
+	return initAt(level.First, o, groups)
+}
+
 func initialized(t testing.TB) Options {
 	o := newOptions(t)
-	check(t, Init(o, twoGroups))
+	check(t, initEmpty(o, twoGroups))
 	return o
 }
 

@@ -32,7 +32,7 @@ type threeGroups struct {
 func newThreeGroups(t *testing.T) *threeGroups {
 	d := &threeGroups{Options: newOptions(t)}
 	d.segmentBytes, d.ScrubBytesPerSecond = 1<<20, 1<<30
-	check(t, Init(d.Options, map[cluster.GroupID]cluster.Members{0: founders, 1: founders, 2: founders}))
+	check(t, initEmpty(d.Options, map[cluster.GroupID]cluster.Members{0: founders, 1: founders, 2: founders}))
 	s, _ := open(t, d.Options)
 	random := rand.NewChaCha8([32]byte{})
 	for id := range cluster.GroupID(3) {

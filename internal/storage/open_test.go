@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -64,7 +65,7 @@ func TestWrongDirectoriesAreRefused(t *testing.T) {
 		"no IDENTITY":        func(o *Options) { check(t, os.Remove(identity(o))) },
 		"was interrupted":    func(o *Options) { check(t, os.WriteFile(filepath.Join(o.Dir, unfinishedFile), nil, 0o600)) },
 		"run a newer": func(o *Options) {
-			editFile(t, identity(o), func([]byte) []byte { return fmt.Appendf(nil, `{"format":%d}`, format+1) })
+			editFile(t, identity(o), func([]byte) []byte { return fmt.Appendf(nil, `{"format":%d}`, formatAt(level.Newest+1)) })
 		},
 		"take a backup": func(o *Options) {
 			old := o.identity()

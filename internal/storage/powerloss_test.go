@@ -50,7 +50,7 @@ func TestPowerLossDuringInit(t *testing.T) {
 	for cutAt := 1; ; cutAt++ {
 		o := newOptions(t)
 		machine := newMachine(&o, vfs.NewCrashableMem(), cutAt, rand.New(rand.NewPCG(uint64(cutAt), 0)))
-		check(t, Init(o, twoGroups))
+		check(t, initEmpty(o, twoGroups))
 		if machine.survivor == nil {
 			return
 		}
@@ -69,7 +69,7 @@ func TestPowerLossDuringInit(t *testing.T) {
 func TestPowerLossDuringOpen(t *testing.T) {
 	o, memory, random := newOptions(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
 	o.FS = memory
-	check(t, Init(o, twoGroups))
+	check(t, initEmpty(o, twoGroups))
 	var mu sync.Mutex
 	var survivors []*vfs.MemFS
 	o.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -93,7 +93,7 @@ func survivePowerCuts(t *testing.T, seed uint64, unsynced string) error {
 	random := rand.New(rand.NewPCG(seed, 0))
 	o, memory := newOptions(t), vfs.NewCrashableMem()
 	o.FS = memory
-	check(t, Init(o, twoGroups))
+	check(t, initEmpty(o, twoGroups))
 	born := modelReplica{vote: replica.VoteState{Term: 1}, applied: at(1, 1), saved: 1, base: 1}
 	possible := []model{{0: born, 1: born}}
 	for life := range 6 {

@@ -116,7 +116,7 @@ func TestPowerLossDuringInstallLeavesOldOrNew(t *testing.T) {
 	for cutAt := 1; ; cutAt++ {
 		o, memory := newOptions(t), vfs.NewCrashableMem()
 		o.FS = memory
-		check(t, Init(o, twoGroups))
+		check(t, initEmpty(o, twoGroups))
 		m := newMachine(&o, memory, -1, rand.New(rand.NewPCG(uint64(cutAt), 0)))
 		s, _ := open(t, o)
 		check(t, errors.Join(applyUpTo(s.Group(1), at(1, cluster.FoundingIndex+3)), s.flush()))

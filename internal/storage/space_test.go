@@ -23,7 +23,7 @@ func onSmallDisk(t *testing.T) (*Store, Options) {
 	o, disk := newOptions(t), faultfs.New()
 	disk.SetCapacity(o.Dir, smallDiskBytes)
 	o.FS, o.ScrubBytesPerSecond = disk, 1<<30
-	check(t, Init(o, twoGroups))
+	check(t, initEmpty(o, twoGroups))
 	s, _ := open(t, o)
 	return s, o
 }
