@@ -20,6 +20,8 @@ type World interface {
 	// Working reports whether, since it was last asked, the group's state machine has
 	// done anything but wait for one call to the disk.
 	Working(g cluster.GroupID) bool
+	// Digesting reports whether the node holds a view of any replica's data for a Comparison.
+	Digesting() bool
 	// SendSnapshot sends a snapshot of the group's data. Replicas.SnapshotSent reports back.
 	SendSnapshot(g cluster.GroupID, to cluster.NodeID, term uint64)
 	// Install replaces the group's data. Replicas.Installed reports back.
@@ -47,6 +49,8 @@ type Config struct {
 	QuorumReads bool
 	// TailBytes is how much applied log the node keeps in memory, over all groups.
 	TailBytes int
+	// CompareEvery is how often each group's replicas compare their data unasked.
+	CompareEvery time.Duration
 
 	// Replicas is what the disk holds, and Synced how far its log was synced.
 	Replicas []replica.Saved
@@ -98,6 +102,7 @@ type Core struct {
 	router    router
 	costly    costly
 	sweeper   sweeper
+	comparer  comparer
 	foundings foundings
 }
 
@@ -122,6 +127,7 @@ func New(config Config, world World, now time.Duration, wall time.Time) *Core {
 	c.router = router{shared: s, origin: &c.Origin, replicas: &c.Replicas, directory: &c.Directory, refusals: map[cluster.NodeID][]byte{}}
 	c.costly = costly{shared: s, replicas: &c.Replicas}
 	c.sweeper = sweeper{shared: s, replicas: &c.Replicas}
+	c.comparer = comparer{shared: s, replicas: &c.Replicas}
 	c.foundings = foundings{shared: s, foreign: map[cluster.NodeID]bool{}}
 	c.Replicas.init(c, config.Replicas)
 	return c
@@ -167,6 +173,7 @@ func (c *Core) tick() {
 		g.markDirty().tick()
 	}
 	c.sweeper.tick()
+	c.comparer.tick()
 	c.Directory.gossip()
 	c.Directory.census.tick()
 	c.Replicas.removed.askIfWhole()

@@ -68,6 +68,10 @@ type Result struct {
 	Clock, SweepDue int64
 	Level           level.Level // zero if the work was skipped
 	Hashes          []StateHash
+	ComparedAt      int64 // as kv.Machine.ComparedAt; zero if the work was skipped
+	// Comparison is set if the last of the entries is one. Before the next step the world must take
+	// a view of the data, and should then give its digest to Replicas.Digested.
+	Comparison Comparison
 }
 
 // Applied is the position of the last entry, if there are any.
@@ -119,7 +123,7 @@ func NewExecutor(self cluster.NodeID, store kv.Store, idRetention time.Duration)
 func (e *Executor) Step(w *Work) (out Result, err error) {
 	out.Answers, e.spent, e.inVain = make([]Answer, 0, len(w.Reads)), 0, 0
 	count := 0
-	for ; count < len(w.Entries) && e.spent < stepWork && (count == 0 || !entry.IsCostly(w.Entries[count])); count++ {
+	for ; count < len(w.Entries) && e.spent < stepWork && out.Comparison.Index == 0 && (count == 0 || !entry.IsCostly(w.Entries[count])); count++ {
 		index, period := w.Entries[count].GetIndex(), e.machine.Clock()/hashEveryMilli
 		if err := e.apply(w.Entries[count], w.Leading, &out); err != nil {
 			return out, fmt.Errorf("apply entry %d: %w", index, err)
@@ -138,7 +142,7 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 	}
 	out.MostlyInVain = e.inVain > e.spent/2
 	out.More, out.Clock, out.SweepDue = len(w.Entries)+len(w.Reads) > 0, e.machine.Clock(), e.machine.SweepDue()
-	out.Level = e.machine.Level()
+	out.Level, out.ComparedAt = e.machine.Level(), e.machine.ComparedAt()
 	return out, nil
 }
 
@@ -192,6 +196,8 @@ func (e *Executor) apply(committed *raftpb.Entry, leading bool, out *Result) err
 	switch header.Type {
 	case entry.Raise:
 		return e.machine.Raise(header.Version)
+	case entry.Compare:
+		return e.applyComparison(committed.GetIndex(), header, r, out)
 	case entry.Sweep:
 		advance, out.Swept = e.machine.Advance, true
 	}

@@ -25,13 +25,14 @@ type group struct {
 	savedIn uint64    // the last ticket that it had a write in
 	hop     guard.Hop // the best way to the leader, as the origin last saw it
 
-	apply     applyQueue
-	leader    leaderState // use leading, which checks the term
-	candidate candidateQueue
-	sweep     sweepState
-	hashes    hashComparison
-	digest    StateHash   // the latest of the stored data
-	level     level.Level // zero until the state machine has reported
+	apply      applyQueue
+	leader     leaderState // use leading, which checks the term
+	candidate  candidateQueue
+	sweep      sweepState
+	comparison comparisonState
+	hashes     hashComparison
+	digest     StateHash   // the latest of the stored data
+	level      level.Level // zero until the state machine has reported
 }
 
 func (g *group) markDirty() *group {
@@ -102,7 +103,7 @@ func (g *group) executed(result *Result) {
 	if took := g.apply.stepped(result, g.core.node.Awake()); result.Swept {
 		g.core.sweeper.took = took
 	}
-	g.sweep.due = result.SweepDue
+	g.sweep.due, g.comparison.lastAt = result.SweepDue, result.ComparedAt
 	g.level = max(g.level, result.Level)
 	g.shareHashes(result.Hashes)
 	g.Applied(result.Entries)

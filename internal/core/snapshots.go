@@ -39,6 +39,7 @@ func (rs *Replicas) SnapshotReached(id cluster.GroupID, to cluster.NodeID, term,
 // SnapshotSent records that a transfer begun by World.SendSnapshot has ended.
 func (rs *Replicas) SnapshotSent(id cluster.GroupID, to cluster.NodeID, term uint64, arrived bool) {
 	if g := rs.find(id); g != nil {
+		g.comparison.copied = g.comparison.copied || arrived
 		g.markDirty().Leader.SnapshotSent(to, term, arrived)
 	}
 }

@@ -59,6 +59,8 @@ const (
 	Sweep
 	// Raise raises the group's level to the entry's Version.
 	Raise
+	// Compare makes every replica digest its data as of this entry. It is of the second level.
+	Compare
 )
 
 // Header begins a payload. Its first two numbers, and the watchers before them, can never move.
@@ -79,7 +81,7 @@ func (h Header) Append(b []byte) []byte {
 // ReadHeader reads what Append wrote. A replica must stop at an error.
 func ReadHeader(r *wire.Reader) (Header, error) {
 	kind, version := r.Uint(), r.Uint()
-	if kind > uint64(Raise) || version < uint64(level.First) || version > uint64(level.Newest) {
+	if kind > uint64(Compare) || version < uint64(level.First) || version > uint64(level.Newest) {
 		return Header{}, fmt.Errorf("it has type %d and version %d, and %w; run a newer holdfast", kind, version, level.ErrNotUnderstood)
 	}
 	return Header{Type: Type(kind), Version: level.Level(version), UnixMilli: int64(r.Uint()), Uncertainty: int64(r.Uint())}, nil
@@ -95,3 +97,16 @@ func AppendRequest(b []byte, route Route, encoded []byte) []byte {
 
 // ReadRequest reads what AppendRequest wrote. The result aliases the reader's bytes.
 func ReadRequest(r *wire.Reader) (route Route, encoded []byte) { return ReadRoute(r), r.Bytes() }
+
+// NewComparison returns the data of an entry of the type Compare. In the place of requests, it
+// says whether an operator asked for it.
+func NewComparison(unixMilli int64, requested bool) []byte {
+	data := Header{Type: Compare, Version: level.Second, UnixMilli: unixMilli}.Append(AppendWatchers(nil, nil))
+	if requested {
+		return wire.Append(data, 1)
+	}
+	return wire.Append(data, 0)
+}
+
+// ReadComparison reads what NewComparison wrote after the header.
+func ReadComparison(r *wire.Reader) (requested bool) { return r.UpTo(1) == 1 }

@@ -21,6 +21,7 @@ type Machine struct {
 	clientIDs   idTable
 	internalIDs idTable
 	swept       int
+	comparedAt  int64 // as stored under comparedKey
 	alone       Meter // saves Advance, Apply and Read an allocation
 }
 
@@ -75,6 +76,9 @@ func Open(store Store, idRetention time.Duration) (*Machine, error) {
 	saved, found, err := store.Get(stateKey)
 	if err == nil && found {
 		err = m.state.decode(saved)
+	}
+	if err == nil {
+		m.comparedAt, err = readComparedAt(store)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("kv: read the group's state: %w", err)
@@ -135,6 +139,7 @@ func (m *Machine) AdvanceBriefly(unixMilli, uncertainty int64) error {
 func (m *Machine) advance(unixMilli, uncertainty int64, batch int) error {
 	m.state.clock = max(m.state.clock, unixMilli)
 	m.state.uncertainty = max(0, unixMilli+uncertainty-m.state.clock)
+	m.awaitFirstComparison()
 	m.clientIDs.sweep(m.store, m.state.clock)
 	m.internalIDs.sweep(m.store, m.state.clock)
 	m.alone = Meter{Permitted: true}

@@ -37,6 +37,9 @@ type machine struct {
 	unwritten  replica.Position
 	members    cluster.Members // as of that entry
 	batchTimer *time.Timer
+
+	// These count the calls of replace. The first is the loop's, and the second the machine's own.
+	replacementsQueued, replacementsDone uint64
 }
 
 // job is work, or else a task, which finds the changes of all earlier work written.
@@ -127,7 +130,19 @@ func (m *machine) step(work *core.Work) (more bool, err error) {
 	if applied, changed := result.Applied(); changed {
 		err = m.noteApplied(applied, work.Members)
 	}
+	if err == nil && result.Comparison.Index != 0 {
+		err = m.compareAt(result.Comparison)
+	}
 	return result.More, err
+}
+
+// compareAt follows an entry that is a comparison. A replica may miss one, so only a failure to write is an error.
+func (m *machine) compareAt(c core.Comparison) error {
+	err := m.writeBatch()
+	if err == nil {
+		_ = m.calls.make(func() error { return m.compare(c) })
+	}
+	return err
 }
 
 func (m *machine) report(result core.Result) {
@@ -176,8 +191,10 @@ func (m *machine) discard(reason error) {
 
 // replace queues a change of the whole of the data, and then runs done on the loop.
 func (m *machine) replace(change func(*storage.Group) error, done func()) {
+	m.replacementsQueued++
 	m.jobs.put(job{task: func() error {
-		m.executor = nil
+		m.executor, m.replacementsDone = nil, m.replacementsDone+1
+		m.node.copies.forget(m.group)
 		err := change(m.data)
 		if err == nil {
 			m.node.post(done)

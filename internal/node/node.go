@@ -30,6 +30,7 @@ type Node struct {
 	transfers   *storage.Transfers
 	socket      *link.Socket
 	inbox       inbox
+	copies      copies
 	log         *queue[logBatch]
 	costlySteps chan struct{} // holds a token for each that is under way
 
@@ -75,6 +76,7 @@ func Start(o Options) (*Node, error) {
 		costlySteps: make(chan struct{}, maxCostlySteps),
 		failed:      make(chan error, 1), stop: make(chan struct{}), loopDone: make(chan struct{}),
 	}
+	n.copies.latest = map[cluster.GroupID]*heldCopy{}
 	n.inbox.wake = socket.Wake
 	n.addresses.Store(resolve(config, nil, o.Logger))
 	n.transfers = n.newTransfers()

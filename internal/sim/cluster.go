@@ -33,6 +33,8 @@ type Options struct {
 	TailBytes int
 	// IDRetention is how long request IDs are honoured.
 	IDRetention time.Duration
+	// CompareEvery is how often the replicas of a group at the second level compare their data.
+	CompareEvery time.Duration
 	// Grain is how long a node lets inputs gather before it takes a turn.
 	Grain time.Duration
 	// Trace receives a line for everything of note. It does not affect the run.

@@ -184,6 +184,9 @@ func (m *machine) execute(work *core.Work) error {
 				m.image.groups[m.group].flush(m.data)
 			}
 		}
+		if outcome.Comparison.Index != 0 {
+			m.digest(outcome.Comparison.Index)
+		}
 	}
 	return nil
 }

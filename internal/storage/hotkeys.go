@@ -151,3 +151,20 @@ func (h *hotKeys) replace(evicted *hotKey, g *Group, key, value []byte, found bo
 	h.room.Add(-int64(k.size()))
 	return k
 }
+
+// retired returns the hot keys that remain of a generation which a group has left behind.
+// Those never change again, so the result may point into them.
+func (h *hotKeys) retired(owner cluster.GroupID, generation uint64) (keys []change) {
+	for i := range h.sets {
+		set := &h.sets[i]
+		set.mu.Lock()
+		for _, k := range set.keys {
+			if k != nil && k.owner == owner && k.generation == generation {
+				pair := k.pair()
+				keys = append(keys, change{unsafe.String(unsafe.SliceData(pair), k.keyBytes), pair[k.keyBytes:][:k.valueBytes], k.found})
+			}
+		}
+		set.mu.Unlock()
+	}
+	return keys
+}

@@ -13,6 +13,7 @@ import (
 const (
 	SpaceState      = 'a' // alone: the state machine's counters
 	SpaceLevel      = 'b' // alone: the group's level, and its running hash
+	SpaceCompared   = 'c' // alone, from the second level on: when the replicas were last compared
 	SpaceCleanup    = 'd' // place in the queue: a collection that no key has any more
 	SpaceExpiry     = 'e' // time, key's hash, key: nothing
 	SpaceRemoval    = 'g' // 16 bits of a key's hash: a version

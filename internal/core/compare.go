@@ -1,0 +1,111 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// The running hash covers what a replica writes, and not what it holds afterwards. So a
+// leader also proposes, now and then, an entry at which every replica digests all its data.
+const (
+	// DefaultCompareEvery is the default of Config.CompareEvery.
+	DefaultCompareEvery = 24 * time.Hour
+	// comparisonRest is the least time between two comparisons that a node proposes unasked.
+	// It lets the first begin, so that World.Digesting can hold up the second.
+	comparisonRest = time.Second
+)
+
+// Comparison is an entry at which a replica must digest its data.
+type Comparison struct {
+	Index uint64
+	// Requested means that an operator waits for it, and may want to see the data itself.
+	Requested bool
+}
+
+// comparisonState is one group's need of a comparison.
+type comparisonState struct {
+	lastAt int64 // in Unix milliseconds; zero if it is not known, or there is no data
+	// copied means that this replica has sent a snapshot since it last proposed one. Its
+	// mistakes must be found before they have been copied to a majority.
+	copied bool
+}
+
+// comparer paces the comparisons of all the groups that a node leads.
+type comparer struct {
+	*shared
+	replicas  *Replicas
+	restUntil time.Duration
+}
+
+// tick proposes one comparison at most, and none while the node is still at work on another.
+func (c *comparer) tick() {
+	if c.node.Awake() < c.restUntil {
+		return
+	}
+	var next *group
+	for _, g := range c.replicas.held {
+		if g.needsComparison() && (next == nil || g.comparison.copied && !next.comparison.copied) {
+			next = g
+		}
+	}
+	if next != nil && !c.world.Digesting() {
+		next.proposeComparison(false)
+		c.restUntil = c.node.Awake() + comparisonRest
+	}
+}
+
+func (g *group) needsComparison() bool {
+	if g.level < level.Second || !g.Writable() || g.AppliedIndex() < max(g.leader.comparisonIndex, g.Leader.FirstIndex()) {
+		return false
+	}
+	state := g.comparison
+	overdue := state.lastAt != 0 && g.Guard.Clock.Time() >= state.lastAt+g.comparisonPeriod().Milliseconds()
+	return (overdue || state.copied) && !g.core.Disk.full && !g.Guard.OutOfSpace()
+}
+
+// comparisonPeriod is up to a quarter shorter than Config.CompareEvery. It differs from group
+// to group, so that groups which began together drift apart.
+func (g *group) comparisonPeriod() time.Duration {
+	every := cmp.Or(g.core.config.CompareEvery, DefaultCompareEvery)
+	return every - every/4/time.Duration(g.core.config.Cluster.Groups)*time.Duration(g.id)
+}
+
+// proposeComparison returns the entry's index, or zero if the replica takes no proposals now.
+func (g *group) proposeComparison(requested bool) (index uint64) {
+	if g.markDirty().proposeDraft(); !g.Writable() {
+		return 0
+	}
+	index = g.Propose(entry.NewComparison(g.Guard.Clock.Time(), requested))
+	g.leader.comparisonIndex, g.comparison.copied = index, false
+	return index
+}
+
+// Compare has the replicas of a group that this node leads compare their data, and returns the
+// index at which they will. If that is zero, call it again. The entry may yet fail to commit.
+func (rs *Replicas) Compare(id cluster.GroupID) (index uint64, err error) {
+	if rs.Leads(id) == 0 {
+		return 0, replica.ErrNotLeader
+	}
+	switch g := rs.byID[id]; {
+	case g.level == 0:
+		return 0, nil
+	case g.level < level.Second:
+		return 0, fmt.Errorf("group %d is at level %d, which has no entry for a comparison; run holdfast finalize", id, g.level)
+	default:
+		return g.proposeComparison(true), nil
+	}
+}
+
+// applyComparison ends the step, so that the world finds the data as of this very entry.
+func (e *Executor) applyComparison(index uint64, header entry.Header, body *wire.Reader, out *Result) error {
+	e.machine.NoteComparison(header.UnixMilli)
+	out.Comparison = Comparison{Index: index, Requested: entry.ReadComparison(body)}
+	return body.Close()
+}
