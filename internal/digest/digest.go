@@ -63,6 +63,20 @@ func (d *Digest) Add(key, value []byte) {
 	d.Sum, d.Records, d.Bytes = d.Sum+hash, d.Records+1, d.Bytes+int64(len(key)+len(value))
 }
 
+// Store is an ordered set of records.
+type Store interface {
+	Scan(start, end []byte, visit func(key, value []byte) bool) error
+}
+
+// Of sums up a whole store at once.
+func Of(store Store) (d Digest, err error) {
+	err = store.Scan(nil, nil, func(key, value []byte) bool {
+		d.Add(key, value)
+		return true
+	})
+	return d, err
+}
+
 func hashOf(key, value []byte) uint64 {
 	var hashes [16]byte
 	binary.BigEndian.PutUint64(hashes[:], xxhash.Sum64(key))

@@ -3,7 +3,6 @@ package kv
 import (
 	"encoding/binary"
 
-	"github.com/tarrow/holdfast/internal/digest"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/level"
 )
@@ -43,13 +42,4 @@ func (m *Machine) ComparedAt() int64 {
 		return m.state.clock // it has stood still since the level was raised
 	}
 	return m.comparedAt
-}
-
-// DigestOf sums up all of a store in memory.
-func DigestOf(store *MemoryStore) (d digest.Digest) {
-	_ = store.Scan(nil, nil, func(key, value []byte) bool { // a store in memory has no errors
-		d.Add(key, value)
-		return true
-	})
-	return d
 }

@@ -139,6 +139,9 @@ type machine struct {
 	data      data
 	damageDue bool           // DamageData has queued its job
 	executor  *core.Executor // nil until the data is next needed
+
+	digesting                    *core.StateHash // the result of the comparison under way
+	installsQueued, installsDone int
 }
 
 func (m *machine) queue(job func()) {
@@ -197,7 +200,9 @@ func (p *process) Working(cluster.GroupID) bool { return false }
 // Install implements core.World.
 func (p *process) Install(g cluster.GroupID, snapshot any) {
 	m := p.machines[g]
+	m.installsQueued++
 	m.queue(func() {
+		m.installsDone++
 		m.sample()
 		m.data, m.executor = snapshot.(data).clone(), nil
 		if m.data.diverged {

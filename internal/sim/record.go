@@ -30,12 +30,16 @@ type record struct {
 	// log had been synced by then. A crash may take a node back to the list before.
 	switchedAt map[*process]uint64
 	ledBy      map[uint64]*process // by term
+
+	digests      []Digest
+	rightDigests map[uint64]uint64 // by index
 }
 
 func newRecord(members cluster.Members) record {
 	return record{
 		leaders: map[uint64]*Node{}, lists: []cluster.Members{members}, members: members, previous: members,
 		holders: map[replica.Position][]cluster.NodeID{}, switchedAt: map[*process]uint64{}, ledBy: map[uint64]*process{},
+		rightDigests: map[uint64]uint64{},
 	}
 }
 

@@ -53,6 +53,12 @@ func newSchedule(seed int, trace io.Writer, themes ...theme) (*Cluster, *faults,
 // majority, and none.
 func runSchedule(seed int, trace io.Writer) error {
 	c, faults, clients := newSchedule(seed, trace, anything, anything, changingMembers, lostState)
+	playSchedule(c, faults, clients)
+	reached.addRun(c, clients)
+	return c.Err()
+}
+
+func playSchedule(c *Cluster, faults *faults, clients *Clients) {
 	clients.UseAllCommands()
 	if c.chance(0.3) {
 		keepLeader(c, faults)
@@ -69,8 +75,6 @@ func runSchedule(seed int, trace io.Writer) error {
 		c.ExpectServed(g, c.Probe(g, voters(c, g)))
 	}
 	clients.Audit()
-	reached.addRun(c, clients)
-	return c.Err()
 }
 
 // spareNothing often ends just after a moment of note, so that the next act begins there.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/digest"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
@@ -67,6 +68,10 @@ func (r recording) log() (entries []*raftpb.Entry) {
 			add(header.Append(entry.AppendWatchers(nil, nil)))
 			continue
 		}
+		if strings.HasPrefix(line, "COMPARE") {
+			add(entry.NewComparison(header.UnixMilli, line == "COMPARE REQUESTED"))
+			continue
+		}
 		request := r.prepare(line)
 		if !request.Once {
 			request.ID = kv.InternalID(header.UnixMilli, 2, uint64(i))
@@ -107,6 +112,11 @@ func TestEntriesHaveTheSameBytesAndEffects(t *testing.T) {
 		var lines []string
 		for i, e := range r.log() {
 			lines = append(lines, fmt.Sprintf("%s %x then %016x", strings.Fields(names[i])[0], e.Data, r.apply(store, e)))
+			if strings.HasPrefix(names[i], "COMPARE") {
+				whole, err := digest.Of(store)
+				must(r.T, err)
+				lines = append(lines, fmt.Sprintf("digest %016x", whole.Sum))
+			}
 		}
 		r.expect("log.txt", lines)
 	})

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/digest"
+)
+
+// digestTime is about how long a replica takes to digest its data.
+const digestTime = 200 * time.Millisecond
+
+// Digest is one replica's digest of its data, as it was given to the core.
+type Digest struct {
+	core.StateHash
+	Node cluster.NodeID
+	At   time.Duration
+}
+
+// Digests returns every digest that any replica of a group has finished, oldest first.
+func (c *Cluster) Digests(g cluster.GroupID) []Digest { return c.records[g].digests }
+
+// digest follows an entry that is a comparison. As on a real node, the result comes later, and
+// not at all if the data is given up or another comparison begins first.
+func (m *machine) digest(index uint64) {
+	whole, _ := digest.Of(m.data.store) // a store in memory has no errors
+	hash := &core.StateHash{Index: index, Sum: whole.Sum}
+	if !m.data.diverged {
+		m.checkDigest(*hash)
+	}
+	m.digesting = hash
+	store, installs := m.data.store, m.installsDone
+	m.cluster.After(m.cluster.about(digestTime), func() {
+		if !m.alive() || m.digesting != hash {
+			return
+		}
+		m.digesting = nil
+		m.post(func() {
+			if r := &m.cluster.records[m.group]; m.data.store == store && m.installsQueued == installs {
+				r.digests = append(r.digests, Digest{*hash, m.ID, m.cluster.now})
+				m.core.Replicas.Digested(m.group, *hash)
+			}
+		})
+	})
+}
+
+// checkDigest fails the run on a false alarm: two right replicas whose digests differ.
+func (m *machine) checkDigest(hash core.StateHash) {
+	r := &m.cluster.records[m.group]
+	if earlier, known := r.rightDigests[hash.Index]; known && earlier != hash.Sum {
+		m.cluster.Failf("group %d: at entry %d, the digest of %s differs from that of another right replica", m.group, hash.Index, m.Name)
+	}
+	r.rightDigests[hash.Index] = hash.Sum
+}
+
+// Digesting implements core.World.
+func (p *process) Digesting() bool {
+	return slices.ContainsFunc(p.machines, func(m *machine) bool { return m.digesting != nil })
+}
