@@ -63,6 +63,14 @@ const (
 	Compare
 )
 
+// lastType returns the highest type that entries of a level can have.
+func lastType(l level.Level) Type {
+	if l < level.Second {
+		return Raise
+	}
+	return Compare
+}
+
 // Header begins a payload. Its first two numbers, and the watchers before them, can never move.
 type Header struct {
 	Type Type
@@ -81,7 +89,7 @@ func (h Header) Append(b []byte) []byte {
 // ReadHeader reads what Append wrote. A replica must stop at an error.
 func ReadHeader(r *wire.Reader) (Header, error) {
 	kind, version := r.Uint(), r.Uint()
-	if kind > uint64(Compare) || version < uint64(level.First) || version > uint64(level.Newest) {
+	if kind > uint64(lastType(level.Level(version))) || version < uint64(level.First) || version > uint64(level.Newest) {
 		return Header{}, fmt.Errorf("it has type %d and version %d, and %w; run a newer holdfast", kind, version, level.ErrNotUnderstood)
 	}
 	return Header{Type: Type(kind), Version: level.Level(version), UnixMilli: int64(r.Uint()), Uncertainty: int64(r.Uint())}, nil
