@@ -49,8 +49,9 @@ type vouchCommand struct {
 
 func (*vouchCommand) Help() string {
 	return "After a reboot a node does not vote until its peers have proved it up to date. If too few peers " +
-		"will ever return, vouch for its disk and start it again. Vouching for a disk that was restored, " +
-		"rolled back or copied can lose acknowledged writes."
+		"will ever return, vouch for its disk and start it again, with the same --seal-dir. This stands in for a missing " +
+		"seal and nothing else: it refuses a disk that is damaged, half rebuilt or known to be old. Vouching for one " +
+		"that was restored, rolled back or copied unnoticed can lose acknowledged writes."
 }
 
 func (c *vouchCommand) Run() error {

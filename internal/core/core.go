@@ -56,6 +56,8 @@ type Config struct {
 	Replicas []replica.Saved
 	Synced   uint64
 	Founding cluster.Founding
+	// Skips are the jumps that Synced has made.
+	Skips []guard.Skip
 	// Removals holds the latest replica.Write.Removal of each group that has had one.
 	Removals map[cluster.GroupID]cluster.Members
 }
@@ -114,7 +116,7 @@ func New(config Config, world World, now time.Duration, wall time.Time) *Core {
 	c := &Core{shared: s}
 	timing := guard.TimingFor(config.Cluster.ElectionTimeout)
 	s.node = guard.NewNode(config.Self, timing, s.name, s.random, now, config.Synced)
-	s.node.MayFreeze = config.QuorumReads
+	s.node.MayFreeze, s.node.Skips = config.QuorumReads, config.Skips
 	s.node.Advance(now, wall)
 	s.mesh = link.New(link.Config{
 		Self: config.Self, Key: config.Key, Cluster: config.Cluster.Identity(), Name: s.name,

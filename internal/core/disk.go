@@ -49,6 +49,9 @@ func (d *Disk) save() {
 	d.writes, d.ticket, d.unsynced = nil, d.ticket+1, append(d.unsynced, batch)
 }
 
+// RolledBack reports whether a peer has seen the log further along than it is.
+func (d *Disk) RolledBack() bool { return d.node.RolledBack() }
+
 // Saved records that the log is durable up to a ticket, and how far that has
 // taken the count of its syncs.
 func (d *Disk) Saved(ticket, synced uint64) {

@@ -26,6 +26,8 @@ type Node struct {
 	Retiring bool
 	// MayFreeze says that the monotonic clock may stop while the wall clock runs on.
 	MayFreeze bool
+	// Skips are the jumps that the count of this node's syncs has made.
+	Skips []Skip
 
 	random           *rand.Rand
 	now, awake, born time.Duration
@@ -94,6 +96,20 @@ func (n *Node) SetDisk(stall time.Duration, full bool) { n.diskStall, n.diskFull
 
 // SetSynced reports how far the log has been synced.
 func (n *Node) SetSynced(sequence uint64) { n.synced = sequence }
+
+// Skip is a jump in the count of a log's syncs, made at a start without a seal. The log
+// never had a count above From and up to To, so a peer that saw one saw a newer copy.
+type Skip struct {
+	From, To uint64
+}
+
+// neverReached reports whether no earlier process can have synced this log to a count.
+func (n *Node) neverReached(count uint64) bool {
+	return count > n.syncedAtBirth || slices.ContainsFunc(n.Skips, func(s Skip) bool { return s.From < count && count <= s.To })
+}
+
+// RolledBack reports whether a peer has seen this node's log further along than it is.
+func (n *Node) RolledBack() bool { return n.rolledBack }
 
 // DiskOK reports whether this node's disk is working.
 func (n *Node) DiskOK() bool { return !n.diskFull && n.diskStall < n.Timing.MinSupport/2 }

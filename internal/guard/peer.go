@@ -87,7 +87,7 @@ func (p *Peer) Receive(b Heartbeat) {
 	if b.Ask > 0 {
 		p.grant(b.Stamp, min(b.Ask, n.Timing.MaxSupport))
 	}
-	if b.Witnessed > n.syncedAtBirth {
+	if n.neverReached(b.Witnessed) {
 		n.rolledBack = true
 	}
 }

@@ -37,6 +37,16 @@ func TestSupportEndsWithinItsMaximum(t *testing.T) {
 	}
 }
 
+func TestAWitnessOfASkippedCountShowsARollback(t *testing.T) {
+	for witnessed, want := range map[uint64]bool{0: false, 10: false, 11: true, 500: true, 501: false, 600: false, 601: true} {
+		p := newPeer()
+		p.node.syncedAtBirth, p.node.Skips = 600, []Skip{{From: 10, To: 500}}
+		if p.Receive(Heartbeat{Stamp: 1, Witnessed: witnessed}); p.node.RolledBack() != want {
+			t.Errorf("a witness of %d syncs shows a rollback: %v, want %v", witnessed, !want, want)
+		}
+	}
+}
+
 func TestOldHeartbeatRenewsNothing(t *testing.T) {
 	p := newPeer()
 	p.Receive(Heartbeat{Stamp: 2, Ask: timing.MinSupport})

@@ -50,6 +50,7 @@ func (n *Node) turn(now time.Duration, wall time.Time, packets [][]byte, in *inp
 	for _, packet := range packets {
 		n.core.Receive(packet)
 	}
+	n.recordRollback()
 	for _, o := range in.outcomes {
 		n.core.Replicas.Executed(o.group, o.Result)
 	}
@@ -75,6 +76,15 @@ func (n *Node) turn(now time.Duration, wall time.Time, packets [][]byte, in *inp
 	n.cancelNeedlessTransfers()
 	n.publishTopology()
 	return next
+}
+
+// recordRollback keeps what a peer has shown, since the peer will forget it at this node's next restart.
+func (n *Node) recordRollback() {
+	if n.core.Disk.RolledBack() && !n.rollbackRecorded {
+		n.rollbackRecorded = true
+		n.options.Logger.Warn("a peer saw this node's log further along, so its disk is an old copy; it will not vote until it has caught up")
+		n.spawn(n.store.RecordRollback)
+	}
 }
 
 // waiter is a call as the core sees it.

@@ -40,11 +40,12 @@ type Node struct {
 	events    eventLog
 
 	// Only the loop uses these.
-	core      *core.Core
-	config    *cluster.Config
-	machines  map[cluster.GroupID]*machine
-	sending   []outgoingSnapshot
-	published uint64 // the placement version of topology
+	core             *core.Core
+	config           *cluster.Config
+	machines         map[cluster.GroupID]*machine
+	sending          []outgoingSnapshot
+	published        uint64 // the placement version of topology
+	rollbackRecorded bool
 
 	failed     chan error
 	stop       chan struct{}
@@ -92,7 +93,7 @@ func (n *Node) startCore(found storage.Found) {
 	config := core.Config{
 		Cluster: n.config, Self: n.self.ID, Key: n.options.Keys.Current, QuorumReads: n.options.QuorumReads,
 		TailBytes: tailBytes, Replicas: found.Replicas, Removals: found.Removals, Synced: n.store.Sequence(),
-		Founding: n.store.Founding(),
+		Skips: found.Skips, Founding: n.store.Founding(),
 	}
 	rand.Read(config.Seed[:])
 	now, wall := readTogether(n.options.Clock)

@@ -83,7 +83,7 @@ func create(o Options, founding cluster.Founding, groups map[cluster.GroupID]clu
 		if err := s.beginCreation(); err != nil {
 			return err
 		}
-		logs := groupLogs{}
+		logs, first := groupLogs{}, s.firstStart(slices.Sorted(maps.Keys(groups)))
 		for _, group := range slices.Sorted(maps.Keys(groups)) {
 			index, err := fill(s, group)
 			if err != nil {
@@ -91,14 +91,12 @@ func create(o Options, founding cluster.Founding, groups map[cluster.GroupID]clu
 			}
 			start := replica.Position{Term: cluster.FoundingIndex, Index: index}
 			s.log.reach(group, progress{start, groups[group]})
-			logs[group] = &groupLog{tail: tail{prev: start}, vote: replica.VoteState{Term: start.Term}, commit: index, installed: start}
+			logs[group] = &groupLog{tail: tail{prev: start}, vote: replica.VoteState{Term: start.Term, Suspect: first.doubt != ""}, commit: index, installed: start}
 		}
 		if err := s.flush(); err != nil {
 			return err
 		}
-		// The sequence starts from nothing. If this node was wiped and then given
-		// to init by mistake, its peers have seen it further along, and will say so.
-		if err := s.log.start(1, mark{epoch: newEpoch()}, logs); err != nil {
+		if err := s.startLog(1, logs, first); err != nil {
 			return err
 		}
 		id := s.options.identity()
@@ -112,6 +110,22 @@ func create(o Options, founding cluster.Founding, groups map[cluster.GroupID]clu
 		return err
 	}
 	return s.Close()
+}
+
+// firstStart judges a new directory. If its seal shows that the node has been served from
+// here before, the node may have been wiped and then given to init by mistake. Its replicas
+// then start as after a reboot, which costs a cluster that is really new only a wait for all voters.
+//
+// The count of syncs starts from nothing, so that peers who have seen the node further along
+// will say so. Creation itself takes one sync, and a higher count is what shows an earlier life.
+func (s *Store) firstStart(groups []cluster.GroupID) verdict {
+	v := verdict{next: mark{epoch: newEpoch()}}
+	if s.log.seal.get().sequence > 1 {
+		v.doubt, v.next.sequence = "its seal shows that the node has run from this directory before", 1
+		v.record = doubtRecord{Epochs: [2]uint64{v.next.epoch, v.next.epoch}, Unsealed: groups}
+		s.options.Logger.Warn("this node will not vote until its peers have proved it up to date, or all the voters of its groups are up", "reason", v.doubt)
+	}
+	return v
 }
 
 func (s *Store) beginCreation() error {

@@ -35,6 +35,8 @@ const (
 	// damagedFile exists, and holds the reason, from when nothing in the directory
 	// can be trusted until the log and the data have been set aside.
 	damagedFile = "DAMAGED"
+	// doubtFile holds a doubtRecord.
+	doubtFile = "DOUBT"
 )
 
 // identity is the first line of the identity file. The second is its checksum.
@@ -129,6 +131,9 @@ func (s *Store) removeMarker(name string) error {
 
 func (s *Store) lockDirectory() (err error) {
 	if err := s.disk.makeDir(s.options.Dir); err != nil {
+		return err
+	}
+	if err := checkSealIsOutside(s.options); err != nil {
 		return err
 	}
 	s.lock, err = s.disk.Lock(s.path(lockFile))

@@ -5,6 +5,7 @@
 //
 //	IDENTITY   the format, cluster and node that it belongs to, and every node's number
 //	LOCK       held by the process that has it open
+//	DOUBT      which replicas lack only a seal, and where the seal was last kept
 //	log/       numbered segments of checksummed frames, one frame for each sync
 //	data/      Pebble, without its own write-ahead log
 //	staging/   snapshots on their way in, and changes that wait to follow one out
@@ -27,7 +28,7 @@
 // It assumes that a completed sync is durable, and that a power cut leaves each
 // sector that was being written either old or new.
 //
-// It imports cluster, wire, transfer, and replica for its types.
+// It imports cluster, wire, transfer, and guard and replica for their types.
 // Every file of the data directory is reached through a vfs.FS, which is where
 // faults are injected.
 package storage

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -22,6 +23,8 @@ type Found struct {
 	Removals map[cluster.GroupID]cluster.Members
 	// Doubt says why the disk is distrusted. It is empty if the seal vouches.
 	Doubt string
+	// Skips are the counts of syncs that the log has jumped over for want of a seal.
+	Skips []guard.Skip
 }
 
 // Open opens a data directory, and creates a blank one if need be. Unless the
@@ -29,44 +32,14 @@ type Found struct {
 func Open(o Options) (*Store, Found, error) {
 	var found Found
 	s, err := newStore(o, func(s *Store) (err error) {
-		found, err = s.recover("")
+		found, err = s.recover()
 		return err
 	})
 	return s, found, err
 }
 
-// Vouch gives the operator's word that a stopped node's disk has lost nothing.
-// It seals the disk, and clears Suspect on the replicas that hold data.
-func Vouch(o Options) error {
-	s, err := newStore(o, func(s *Store) error {
-		if !s.has(identityFile) {
-			return errors.New("it holds no data to vouch for; check --data")
-		}
-		found, err := s.recover("an operator is vouching for it")
-		if err != nil {
-			return err
-		}
-		var writes []replica.Write
-		for _, saved := range found.Replicas {
-			if saved.Applied.Index > 0 {
-				saved.VoteState.Suspect, saved.VoteState.Blank = false, false
-				writes = append(writes, replica.Write{Group: saved.Group, VoteState: saved.VoteState, Commit: saved.Commit})
-			}
-		}
-		if len(writes) == 0 {
-			return errors.New("it holds no usable data to vouch for; start the node to rebuild it from its peers")
-		}
-		return s.Append(writes)
-	})
-	if err != nil {
-		return err
-	}
-	return s.Close()
-}
-
-// recover reads the directory and starts the log again. A non-empty doubt
-// distrusts it whatever the seal says.
-func (s *Store) recover(doubt string) (Found, error) {
+// recover reads the directory and starts the log again.
+func (s *Store) recover() (Found, error) {
 	if err := s.claimDirectory(); err != nil {
 		return Found{}, err
 	}
@@ -84,8 +57,11 @@ func (s *Store) recover(doubt string) (Found, error) {
 	if err := s.setAsideLost(replayed); err != nil {
 		return Found{}, err
 	}
-	from := replayed.last
-	found := Found{Doubt: cmp.Or(lost, replayed.loss(), s.log.seal.doubt(from), doubt)}
+	verdict, err := s.judge(replayed, lost)
+	if err != nil {
+		return Found{}, err
+	}
+	found := Found{Doubt: verdict.doubt, Skips: verdict.record.Skips}
 	found.Replicas = replayed.replicas(found.Doubt != "")
 	found.Removals, s.log.removals = maps.Clone(replayed.removals), replayed.removals
 	if !slices.ContainsFunc(found.Replicas, func(saved replica.Saved) bool { return saved.Applied.Index > 0 }) {
@@ -99,13 +75,8 @@ func (s *Store) recover(doubt string) (Found, error) {
 	}
 	if found.Doubt != "" {
 		s.options.Logger.Warn("this node will not vote until its peers have proved it up to date", "reason", found.Doubt)
-		// No disk syncs a million times a second, so the clock is ahead of any
-		// sequence that an earlier jump and the syncs since could have reached.
-		from = mark{epoch: newEpoch(), sequence: max(from.sequence, s.log.seal.get().sequence, uint64(time.Now().UnixMicro()))}
 	}
-	// The checkpoint carries Suspect, and the seal moves only once that is
-	// synced, so no crash can leave a doubted replica looking trusted.
-	if err := s.log.start(nextSegment, from, replayed.groups); err != nil {
+	if err := s.startLog(nextSegment, replayed.groups, verdict); err != nil {
 		return Found{}, err
 	}
 	// All of the data was read from disk, so the checkpoint needs no older
@@ -117,6 +88,57 @@ func (s *Store) recover(doubt string) (Found, error) {
 	}
 	_, err = s.log.keepNewest(3) // the newest but one may be a spare that was never begun
 	return found, err
+}
+
+// verdict is how far a log that has been replayed can be believed.
+type verdict struct {
+	doubt  string
+	next   mark // where the log goes on from
+	record doubtRecord
+	seals  nodeSeals
+}
+
+// judge tells evidence of loss, which stands until peers have proved each replica, from
+// the mere want of a seal, which an operator may make good.
+func (s *Store) judge(replayed *replay, lost string) (verdict, error) {
+	last := replayed.last
+	record, err := s.readDoubt(last.epoch)
+	if err != nil {
+		return verdict{}, err
+	}
+	v := verdict{next: last}
+	if v.seals, err = s.findSeals(last, s.log.seal.place(), record.SealDir); err != nil {
+		return verdict{}, err
+	}
+	loss := cmp.Or(lost, replayed.loss(), v.seals.loss(last))
+	if v.doubt = cmp.Or(loss, v.seals.own.doubt(last)); v.doubt != "" {
+		// No disk syncs a million times a second, so the clock is ahead of any
+		// sequence that an earlier jump and the syncs since could have reached.
+		v.next = mark{epoch: newEpoch(), sequence: max(last.sequence, v.seals.furthest(), uint64(time.Now().UnixMicro()))}
+	}
+	if loss != "" {
+		v.record = record.afterLoss(loss)
+	} else {
+		v.record = record.afterStart(replayed.replicas(false), last, v.next)
+	}
+	return v, nil
+}
+
+// startLog acts on a verdict. The checkpoint carries Suspect, and only once that is synced
+// does the seal move, or another seal go. So no crash can leave a doubted replica looking
+// trusted, or a replica that has lost something looking as if it lacked only a seal.
+func (s *Store) startLog(segment uint64, groups groupLogs, v verdict) error {
+	if err := s.writeDoubt(v.record); err != nil {
+		return err
+	}
+	if err := s.log.start(segment, v.next, groups); err != nil {
+		return err
+	}
+	if err := v.seals.removeOthers(); err != nil {
+		return err
+	}
+	v.record.SealDir = s.log.seal.place()
+	return s.writeDoubt(v.record)
 }
 
 func newEpoch() uint64 { return rand.Uint64() | 1 }
@@ -203,8 +225,8 @@ func (s *Store) prepareLog() (err error) {
 	return err
 }
 
-// replayLog reads every segment, and finishes any Drop that was interrupted.
-func (s *Store) replayLog(data map[cluster.GroupID]progress) (replayed *replay, nextSegment uint64, err error) {
+// readLog reads every segment, and changes nothing.
+func (s *Store) readLog(data map[cluster.GroupID]progress) (replayed *replay, nextSegment uint64, err error) {
 	numbers, err := s.log.segments()
 	if err != nil {
 		return nil, 0, err
@@ -217,6 +239,14 @@ func (s *Store) replayLog(data map[cluster.GroupID]progress) (replayed *replay, 
 		}
 		replayed.segment(number, content)
 	}
+	return replayed, slices.Max(append(numbers, 0)) + 1, nil
+}
+
+// replayLog reads the log, and finishes any Drop that was interrupted.
+func (s *Store) replayLog(data map[cluster.GroupID]progress) (replayed *replay, nextSegment uint64, err error) {
+	if replayed, nextSegment, err = s.readLog(data); err != nil {
+		return nil, 0, err
+	}
 	for group, log := range replayed.groups {
 		if log.dropping {
 			if err := s.excise(keysOf(group)); err != nil {
@@ -226,5 +256,5 @@ func (s *Store) replayLog(data map[cluster.GroupID]progress) (replayed *replay, 
 			delete(data, group)
 		}
 	}
-	return replayed, slices.Max(append(numbers, 0)) + 1, nil
+	return replayed, nextSegment, nil
 }

@@ -119,8 +119,13 @@ func TestDoubtIsDurable(t *testing.T) {
 					t.Fatalf("the log ends at %d with doubt %q; want %d and %q", lastIndex(found.Replicas[0]), found.Doubt, test.last, doubt)
 				}
 			}
-			check(t, Vouch(o))
-			expectSuspect(t, inspect(t, o), false)
+			// Only a disk that has lost nothing can be vouched for. The one from before the wipe
+			// has lost nothing, because the node was never served from its successor.
+			whole := name == "reboot" || name == "rollback across a wipe"
+			if err := Vouch(o); (err == nil) != whole {
+				t.Fatalf("vouching gave %v", err)
+			}
+			expectSuspect(t, inspect(t, o), !whole)
 		})
 	}
 }

@@ -26,6 +26,7 @@ const (
 // Its file holds sealWords, then the path of the data directory. It is mapped,
 // so on tmpfs an update is a store to memory that outlives the process.
 type seal struct {
+	file   *os.File
 	mapped []byte
 	words  *sealWords
 	// durable is set if the file is on a real volume. It must then be synced, or
@@ -40,22 +41,29 @@ type sealWords struct {
 // openSeal opens or creates a node's seal. If the default place is unusable the
 // node runs without one, which is safe: it is then suspect after each restart.
 func openSeal(o Options) (*seal, error) {
-	if o.SealDir != "" {
-		s, err := mapSeal(o.SealDir, o)
-		if err != nil {
-			return nil, fmt.Errorf("open the seal in %s: %w", o.SealDir, err)
-		}
-		return s, nil
-	}
-	dir, err := defaultSealDir()
+	var s *seal
+	dir, err := sealDirOf(o)
 	if err == nil {
-		var s *seal
-		if s, err = mapSeal(dir, o); err == nil {
-			return s, nil
-		}
+		s, err = mapSeal(dir, o)
 	}
-	o.Logger.Warn("there is no place for the seal, so this node will wait for its peers after every restart; give --seal-dir", "reason", err)
-	return nil, nil
+	if err != nil && o.SealDir != "" {
+		return nil, fmt.Errorf("open the seal in %s: %w", o.SealDir, err)
+	} else if err != nil {
+		o.Logger.Warn("there is no place for the seal, so this node will wait for its peers after every restart; give --seal-dir", "reason", err)
+	}
+	return s, nil
+}
+
+func sealDirOf(o Options) (string, error) {
+	if o.SealDir != "" {
+		return o.SealDir, nil
+	}
+	return defaultSealDir()
+}
+
+func sealName(o Options) string {
+	digest := sha256.Sum256([]byte(o.Dir))
+	return fmt.Sprintf("%s-%x.seal", o.Node, digest[:12])
 }
 
 func defaultSealDir() (string, error) {
@@ -78,16 +86,20 @@ func defaultSealDir() (string, error) {
 	return dir, nil
 }
 
-func mapSeal(dir string, o Options) (*seal, error) {
+func mapSeal(dir string, o Options) (_ *seal, err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	digest := sha256.Sum256([]byte(o.Dir))
-	file, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("%s-%x.seal", o.Node, digest[:12])), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(dir, sealName(o)), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
+	defer func() {
+		if err != nil {
+			_ = file.Close() // the first error is the one that explains
+		}
+	}()
+	_ = unix.Flock(int(file.Fd()), unix.LOCK_SH) // only for sealInUse, so a filesystem without locks will do
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -108,7 +120,17 @@ func mapSeal(dir string, o Options) (*seal, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &seal{mapped: mapped, words: (*sealWords)(unsafe.Pointer(&mapped[0])), durable: !inMemory(dir)}, nil
+	return &seal{file: file, mapped: mapped, words: (*sealWords)(unsafe.Pointer(&mapped[0])), durable: !inMemory(dir)}, nil
+}
+
+// sealInUse reports whether a running process keeps a seal.
+func sealInUse(name string) bool {
+	file, err := os.Open(name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
 }
 
 func syncSystemDir(name string) error {
@@ -127,11 +149,18 @@ func removeOrphanSeals(dir string) {
 		if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()) < orphanAge {
 			continue
 		}
-		content, _ := os.ReadFile(path)
-		if _, err := os.Stat(string(content[min(sealBytes, len(content)):])); errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Stat(readSeal(path).dataDir); errors.Is(err, os.ErrNotExist) {
 			_ = os.Remove(path)
 		}
 	}
+}
+
+// place returns the directory that the seal is in, or "" if there is no seal.
+func (s *seal) place() string {
+	if s == nil {
+		return ""
+	}
+	return filepath.Dir(s.file.Name())
 }
 
 func (s *seal) get() mark {
@@ -156,10 +185,10 @@ func (s *seal) set(m mark) error {
 	return nil
 }
 
-// doubt says why the seal does not vouch for a log that ends at last. The log
+// doubt says why a seal at this mark does not vouch for a log that ends at last. The log
 // may be ahead, by a frame that was written but never acknowledged.
-func (s *seal) doubt(last mark) string {
-	switch sealed := s.get(); {
+func (sealed mark) doubt(last mark) string {
+	switch {
 	case sealed.epoch == 0:
 		return "there is no seal, as after a reboot"
 	case sealed.epoch != last.epoch:
@@ -174,5 +203,5 @@ func (s *seal) close() error {
 	if s == nil {
 		return nil
 	}
-	return unix.Munmap(s.mapped)
+	return errors.Join(unix.Munmap(s.mapped), s.file.Close())
 }

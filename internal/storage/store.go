@@ -83,6 +83,8 @@ type Store struct {
 	damageRecurred atomic.Bool
 	stagingFiles   atomic.Uint64
 
+	doubt doubtRecord // as recorded
+
 	identityMu sync.Mutex
 	identity   identity      // as recorded
 	founding   atomic.Uint32 // that of identity, for those that cannot wait for the disk
@@ -100,6 +102,11 @@ func newStore(o Options, prepare func(*Store) error) (*Store, error) {
 		return nil, err
 	}
 	o.Dir, o.FS, o.Logger = dir, cmp.Or(o.FS, vfs.Default), cmp.Or(o.Logger, slog.Default())
+	if o.SealDir != "" {
+		if o.SealDir, err = filepath.Abs(o.SealDir); err != nil {
+			return nil, err
+		}
+	}
 	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
 	s := &Store{
 		options: o, closing: make(chan struct{}), failing: make(chan struct{}), failed: make(chan error, 1),

@@ -1,0 +1,107 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// maxSkips bounds the doubtRecord. A peer is a witness only of the last process that it heard.
+const maxSkips = 16
+
+// doubtRecord is the content of doubtFile. The log says that a replica is suspect, and
+// this says whether a missing seal is the only reason, which is all that Vouch may overrule.
+//
+// It lists what is allowed, and not what is forbidden. So if it is lost or damaged, or a
+// program that does not know it has doubted the log since, Vouch can only do less.
+type doubtRecord struct {
+	// Epochs are those of the log that Unsealed and Skips describe. The record is written
+	// before the checkpoint that changes the epoch, so it names both.
+	Epochs [2]uint64 `json:"epochs"`
+	// Unsealed are the suspect replicas that were trusted until the seal went missing.
+	Unsealed []cluster.GroupID `json:"unsealed,omitempty"`
+	// Skips are where the count of syncs jumped because the seal was missing.
+	Skips []guard.Skip `json:"skips,omitempty"`
+	// Loss is the latest evidence that the log had lost something, for the operator.
+	Loss string `json:"loss,omitempty"`
+	// SealDir is where the seal was last kept.
+	SealDir string `json:"seal_dir,omitempty"`
+}
+
+func (r doubtRecord) encode() []byte {
+	line, err := json.Marshal(r)
+	if err != nil {
+		panic(err) // it holds only strings and numbers
+	}
+	return fmt.Appendf(line, "\n%08x\n", crc32.Checksum(line, castagnoli))
+}
+
+// mayVouchFor reports whether a replica that was found with this vote state lacks at most a seal.
+func (r doubtRecord) mayVouchFor(group cluster.GroupID, vote replica.VoteState) bool {
+	return !vote.Blank && (!vote.Suspect || slices.Contains(r.Unsealed, group))
+}
+
+// afterLoss returns the record of a log that is known to have lost something.
+func (r doubtRecord) afterLoss(evidence string) doubtRecord {
+	return doubtRecord{Loss: evidence, SealDir: r.SealDir}
+}
+
+// afterStart returns the record of a log that shows no loss, ended at last, and goes on
+// from next. The replicas are as they were found, before this start put them in doubt.
+func (r doubtRecord) afterStart(replicas []replica.Saved, last, next mark) doubtRecord {
+	after, unsealed := r, next != last
+	after.Unsealed = nil
+	for _, saved := range replicas {
+		if (unsealed || saved.VoteState.Suspect) && r.mayVouchFor(saved.Group, saved.VoteState) {
+			after.Unsealed = append(after.Unsealed, saved.Group)
+		}
+	}
+	if unsealed {
+		after.Epochs = [2]uint64{last.epoch, next.epoch}
+		after.Skips = append(slices.Clone(r.Skips), guard.Skip{From: last.sequence, To: next.sequence})
+		after.Skips = after.Skips[max(0, len(after.Skips)-maxSkips):]
+	}
+	return after
+}
+
+// readDoubt reads the record, and returns what it says of a log of the given epoch.
+func (s *Store) readDoubt(epoch uint64) (doubtRecord, error) {
+	content, err := s.disk.readFile(s.path(doubtFile))
+	if err != nil && !errors.Is(err, os.ErrNotExist) && !unreadable(err) {
+		return doubtRecord{}, err
+	}
+	var r doubtRecord
+	if line, _, _ := bytes.Cut(content, []byte("\n")); json.Unmarshal(line, &r) != nil || !bytes.Equal(content, r.encode()) {
+		r = doubtRecord{}
+	}
+	s.doubt = r
+	if !slices.Contains(r.Epochs[:], epoch) {
+		r = r.afterLoss(r.Loss)
+	}
+	return r, nil
+}
+
+// writeDoubt replaces the record, if it has changed.
+func (s *Store) writeDoubt(r doubtRecord) error {
+	if bytes.Equal(r.encode(), s.doubt.encode()) {
+		return nil
+	}
+	s.doubt = r
+	return s.disk.replaceFile(s.path(doubtFile), r.encode())
+}
+
+// RecordRollback durably records that a peer has seen the log further along than it is.
+// Vouch then refuses the replicas that are suspect. It may be called once.
+func (s *Store) RecordRollback() error {
+	return s.use(func() error {
+		return s.writeDoubt(s.doubt.afterLoss("a peer saw its log further along, so it is an old copy"))
+	})
+}

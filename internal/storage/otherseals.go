@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// A seal is named after its node and the path of its data directory. A node that has been
+// served from another path, or with another seal directory, has therefore left a seal that
+// matches an old copy of its data. So each start reads all the node's seals that it can
+// find, believes the one that is furthest along, and then removes all but its own.
+
+// foundSeal is a seal's file as it was read.
+type foundSeal struct {
+	mark
+	file, dataDir string
+}
+
+// nodeSeals are the seals of one node.
+type nodeSeals struct {
+	own    mark
+	others []foundSeal
+}
+
+func readSeal(file string) foundSeal {
+	content, _ := os.ReadFile(file)
+	if len(content) < sealBytes {
+		return foundSeal{file: file}
+	}
+	at := mark{epoch: binary.NativeEndian.Uint64(content), sequence: binary.NativeEndian.Uint64(content[8:])}
+	return foundSeal{mark: at, file: file, dataDir: string(content[sealBytes:])}
+}
+
+// findSeals looks in the present seal directory and the former one, for a log that ends at last.
+// It fails if the node is running from another directory, whose seal could not be removed safely.
+func (s *Store) findSeals(last mark, present, former string) (seals nodeSeals, err error) {
+	name := sealName(s.options)
+	var ownFile os.FileInfo
+	if present != "" {
+		seals.own = readSeal(filepath.Join(present, name)).mark
+		ownFile, _ = os.Stat(filepath.Join(present, name))
+	}
+	for _, dir := range slices.Compact([]string{present, former}) {
+		entries, _ := os.ReadDir(dir) // a reboot may have removed it
+		for _, entry := range entries {
+			if n := entry.Name(); len(n) != len(name) || !strings.HasPrefix(n, s.options.Node+"-") || !strings.HasSuffix(n, ".seal") {
+				continue
+			}
+			other := readSeal(filepath.Join(dir, entry.Name()))
+			if info, err := os.Stat(other.file); err != nil || os.SameFile(info, ownFile) {
+				continue
+			}
+			// A seal that may be a namesake's is heeded only by a node that is in doubt anyway.
+			switch running := sealInUse(other.file); {
+			case !s.isThisNode(other.dataDir, !running && seals.own.doubt(last) != ""):
+			case running:
+				return seals, fmt.Errorf("node %s is already running from %s; check --data, or stop that process", s.options.Node, other.dataDir)
+			default:
+				seals.others = append(seals.others, other)
+			}
+		}
+	}
+	return seals, nil
+}
+
+// isThisNode reports whether a data directory is this node's, and not that of a namesake in
+// another cluster on the machine. If the directory is gone, or has yet to record its cluster's
+// key, nothing says which, and the answer is the given one.
+func (s *Store) isThisNode(dir string, ifUnknown bool) bool {
+	theirs, sound := s.identityOf(dir)
+	if sound && theirs.admits(s.identity, s.options.OtherKeyDigests) != nil {
+		return false
+	}
+	return sound && theirs.KeyDigest != "" && s.identity.KeyDigest != "" || ifUnknown
+}
+
+// furthest is the highest count of syncs that any of the seals has.
+func (seals nodeSeals) furthest() uint64 {
+	furthest := seals.own.sequence
+	for _, other := range seals.others {
+		furthest = max(furthest, other.sequence)
+	}
+	return furthest
+}
+
+// loss says which seal shows that the node has gone on beyond a log that ends at last, if
+// any does. A new epoch counts on from above the old one, so a later history is ahead too.
+func (seals nodeSeals) loss(last mark) string {
+	if seals.own.epoch != 0 && seals.own.sequence > last.sequence {
+		return seals.own.doubt(last)
+	}
+	for _, other := range seals.others {
+		if other.sequence > last.sequence {
+			return fmt.Sprintf("the node has since run from %s, with the seal %s, so this is an old copy", other.dataDir, other.file)
+		}
+	}
+	return ""
+}
+
+// removeOthers durably removes every seal but the node's present one.
+func (seals nodeSeals) removeOthers() error {
+	for _, other := range seals.others {
+		err := os.Remove(other.file)
+		if err == nil {
+			err = syncSystemDir(filepath.Dir(other.file))
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("an earlier seal of this node would vouch for an old copy of its data: %w; delete it, and start again", err)
+		}
+	}
+	return nil
+}
+
+// checkSealIsOutside refuses a seal directory that every copy of the data would take along,
+// whatever links or mounts lead to it.
+func checkSealIsOutside(o Options) error {
+	data, err := os.Stat(o.Dir)
+	if err != nil || o.SealDir == "" {
+		return nil
+	}
+	for dir := o.SealDir; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if target, err := filepath.EvalSymlinks(dir); err == nil {
+			dir = target
+		}
+		if info, err := os.Stat(dir); err == nil && os.SameFile(info, data) {
+			return fmt.Errorf("--seal-dir %s is inside it, so an old copy would bring a seal that matches; name a place outside, or leave the flag out", o.SealDir)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// Vouch gives the operator's word in the place of a stopped node's missing seal. It
+// overrules nothing else: it clears Suspect only on the replicas that were trusted until
+// the seal went missing. If the log is known to have lost something, or there are no such
+// replicas, it refuses and changes nothing.
+func Vouch(o Options) error {
+	if _, err := cmp.Or(o.FS, vfs.Default).Stat(filepath.Join(o.Dir, identityFile)); errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("data directory %s: it holds no data to vouch for; check --data", o.Dir)
+	}
+	s, err := newStore(o, func(s *Store) error {
+		if err := s.checkVouchable(); err != nil {
+			return err
+		}
+		found, err := s.recover()
+		if err != nil {
+			return err
+		}
+		var writes []replica.Write
+		var left []cluster.GroupID
+		for _, saved := range found.Replicas {
+			if !s.doubt.mayVouchFor(saved.Group, saved.VoteState) {
+				left = append(left, saved.Group)
+				continue
+			}
+			saved.VoteState.Suspect = false
+			writes = append(writes, replica.Write{Group: saved.Group, VoteState: saved.VoteState, Commit: saved.Commit})
+		}
+		if len(writes) == 0 {
+			return refuseToVouch("its data does not join its log")
+		}
+		if left != nil {
+			s.options.Logger.Error("not vouching for replicas that lack more than a seal; they still wait for their peers", "groups", left)
+		}
+		return s.Append(writes)
+	})
+	if err != nil {
+		return err
+	}
+	return s.Close()
+}
+
+func refuseToVouch(reason string) error {
+	return fmt.Errorf("refusing to vouch for it, since it may lack acknowledged writes: %s; start the node as it is, "+
+		"and vouch for the other disks of its groups or bring their nodes back", reason)
+}
+
+// checkVouchable says why Vouch must refuse, if it must. It only reads, because recovery
+// sets damage aside and moves the seal, which is the evidence.
+func (s *Store) checkVouchable() error {
+	if _, sound := s.identityOf(s.options.Dir); !sound || s.has(damagedFile) {
+		return refuseToVouch("its identity file is damaged")
+	}
+	if err := s.claimDirectory(); err != nil {
+		return err
+	}
+	if !s.has(logDir) {
+		return refuseToVouch("the log is missing")
+	}
+	replayed, _, err := s.readLog(nil)
+	if err != nil {
+		return err
+	}
+	record, err := s.readDoubt(replayed.last.epoch)
+	if err != nil {
+		return err
+	}
+	dir, err := sealDirOf(s.options)
+	if err != nil {
+		return fmt.Errorf("there is no place for its seal (%w); give the same --seal-dir to vouch and to serve", err)
+	}
+	seals, err := s.findSeals(replayed.last, dir, record.SealDir)
+	if err != nil {
+		return err
+	}
+	if loss := cmp.Or(replayed.loss(), seals.loss(replayed.last)); loss != "" {
+		return refuseToVouch(loss)
+	}
+	// A replica that needs no vouching does not make up for those that cannot have it.
+	unsealed, helped, refused := seals.own.doubt(replayed.last) != "", false, len(replayed.groups) == 0
+	for group, log := range replayed.groups {
+		vote := log.vote
+		allowed := record.mayVouchFor(group, vote)
+		helped, refused = helped || allowed && (unsealed || vote.Suspect), refused || !allowed
+	}
+	if refused && !helped {
+		return refuseToVouch("it has not caught up since it was last in doubt (" + cmp.Or(record.Loss, "for a reason that was not recorded") + ")")
+	}
+	return nil
+}
+
+// identityOf reads the identity file of any data directory, and changes nothing.
+func (s *Store) identityOf(dir string) (id identity, sound bool) {
+	content, err := s.disk.readFile(s.disk.PathJoin(dir, identityFile))
+	mendIdentity(content)
+	line, _, _ := bytes.Cut(content, []byte("\n"))
+	if err != nil || json.Unmarshal(line, &id) != nil {
+		return identity{}, false
+	}
+	return id, id.Format > formatAt(level.Newest) || bytes.Equal(content, id.encode())
+}
