@@ -83,8 +83,8 @@ bare sequences lets a directory from before a wipe pass for a later one; a rando
 every doubted start. Init starts the sequence at 1 on purpose, so that peers who have seen the node
 before can expose an init that should have been a plain start.
 
-A seal that was left behind, by changing `--seal-dir` or the directory's path, still matches a copy
-of the directory from that time. Only the peers' witness catches a return to both.
+A seal that was left behind, by changing `--seal-dir` or the directory's path, still matched a copy
+of the directory from that time. That lost a write, and such seals are [now removed](vouching.md).
 
 ## Pebble
 

@@ -526,3 +526,9 @@ hash large too. Neither store promises an order then. The fields are now sorted 
 
 **Checked by another engineer: accepted.** The schedule fails unless the leader sheds something, since it is there to judge bulk loads that are shed. After `3e4aa30` the same load was mostly carried, and it failed that
 demand in 5 of 8 runs, with no promise broken. With 30 writers in the place of 10 it sheds 73 to 198 requests, about as many as before. Every check and limit is the same. The independent checker proposed it.
+
+## storage: `TestDoubtIsDurable` no longer expects `Vouch` to trust a log that has lost entries
+
+It ended each of its seven cases by vouching and requiring trusted replicas, so it demanded the [defect](vouching.md). It now requires a refusal, and
+replicas that stay suspect, in the five cases that lose something. The two that lose nothing are as before, and so is every other check. The mutation
+of the witness in `guard.rules` follows a condition that moved into a function.
