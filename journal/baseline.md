@@ -1,6 +1,6 @@
 # The baseline
 
-The first whole Holdfast is commit `22d91b2`, tagged `baseline`. Later versions are measured against it
+The first whole Holdfast is commit `22d91b2`, which tables call `baseline`. Later versions are measured against it
 in [../docs/results.md](../docs/results.md). Do not run it for anything else: it has the bugs listed in
 [bugs.md](bugs.md).
 

@@ -77,7 +77,7 @@ One group of five, 512 requests in flight, 256-byte values, 10 s. The three serv
 each: median (least-most). etcd is spared request IDs, which all of Holdfast's writes carry.
 
 ```sh
-git worktree add ../baseline baseline && go -C ../baseline build ./cmd/holdfast
+git worktree add ../baseline 22d91b2 && go -C ../baseline build ./cmd/holdfast
 BASELINE=../baseline/holdfast bench/against-etcd.sh
 ```
 
@@ -167,3 +167,29 @@ group's p99 was still 27 ms. Groups on a node share its loop and its log, which 
 a lightly loaded node batches nothing and pays for every wake-up, so 2,000 requests a second already take 22
 cores. The host was also contended, and kept our cores waiting for 314 core-seconds in these 119 s. Without the
 proxy and the faults, the same layout served 5,000 a second for 5 s on 21 cores.
+
+## Builds that were never committed
+
+These figures cannot be tied to one commit, so they are not among the results.
+
+**Peak throughput on the Xeon,** shortly before `3ce9bc4`, while tests ran on four of its cores. That is 2.59 times etcd at 79% reads, and 2.38 times
+with only writes, which missed the aim of 2.5.
+
+| Machine | Mix | Server | Operations a second | CPU µs for each | Write p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Xeon | 79% reads | Holdfast | 182,330 (180,673-202,976) | 60 (56-63) | 8.8 (7.9-8.9) |
+| | | etcd 3.7 | 70,268 (69,129-73,226) | 229 (226-239) | 13.1 (12.8-13.8) |
+| | only writes | Holdfast | 116,535 (115,683-121,991) | 109 (109-114) | 11.5 (11.2-12.0) |
+| | | etcd 3.7 | 49,005 (47,505-49,700) | 363 (360-378) | 26.6 (26.6-27.3) |
+
+**[Narrow lines on 60 machines](../docs/real-machines.md#narrow-lines-on-60-machines),** with builds between `fe333b2` and `ea20cd5`. Figures are the worst group and
+zone's write p99 in ms, as the range over the twelve load machines.
+
+| Condition | `94cc91b` | With the [congestion controller](../docs/congestion.md) | The same without copies |
+| --- | --- | --- | --- |
+| healthy | 98 to 169 | 50 to 172, over four runs | |
+| 30% loss, and 600 Mbit/s on every line | **6% of requests failed**, 1 leader change | no failure or leader change; 105 to 360, over five runs | 127 to 165 |
+| one line at 100 Mbit/s | 254 to 352 | 52 to 64; 376 to 498 before a fix to the choice of relays | |
+
+Under loss the long waits were on the five machines that hold the hottest groups. These lines give each machine its own queue, so
+the others saw none and kept their copies. Up to 0.02% of attempts got `TRYAGAIN`, and succeeded when retried.
