@@ -7,6 +7,7 @@
 //	GET  /                the dashboard
 //	POST /steps           one change of a group's members or leader (right to operate)
 //	GET  /backup/{group}  a group's data (right to back up)
+//	POST /compare         digests and records of this node's replicas (right to back up)
 //	GET  /users           how much each password is used (right to operate)
 //	GET  /debug/pprof/    Go's profiles (right to operate)
 //

@@ -16,6 +16,7 @@ import (
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/digest"
 	"github.com/tarrow/holdfast/internal/gateway"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/node"
@@ -32,6 +33,11 @@ type Node interface {
 	RaiseLevel(ctx context.Context, g cluster.GroupID, to level.Level, force bool) error
 	RaiseDirectoryLevel(level.Level) error
 	Backup(context.Context, cluster.GroupID, io.Writer) error
+	Compare(context.Context, cluster.GroupID) (index uint64, err error)
+	CompareAsItStands(context.Context, cluster.GroupID) (index uint64, err error)
+	Copy(cluster.GroupID) node.Copy
+	CopyRecords(ctx context.Context, g cluster.GroupID, index uint64, keys digest.Range) (node.Page, error)
+	ReleaseCopy(g cluster.GroupID, index uint64)
 }
 
 // Options configure a node's HTTP interface.
@@ -70,6 +76,7 @@ func NewHandler(o Options) http.Handler {
 	mux.Handle("GET /dashboard/", board)
 	mux.HandleFunc("POST /steps", auth.Require(auth.Operate, h.step))
 	mux.HandleFunc("GET /backup/{group}", auth.Require(auth.Backup, h.backup))
+	mux.HandleFunc("POST /compare", auth.Require(auth.Backup, h.compare))
 	mux.HandleFunc("GET /users", auth.Require(auth.Operate, h.users))
 	mux.HandleFunc("GET /debug/pprof/", auth.Require(auth.Operate, pprof.Index))
 	mux.HandleFunc("GET /debug/pprof/profile", auth.Require(auth.Operate, pprof.Profile))

@@ -82,7 +82,7 @@ const removeStep = `{"group": 0, "action": "remove", "node": "n1", "members_inde
 func TestChangesAndDataNeedThePassword(t *testing.T) {
 	for _, test := range []struct{ set, given string }{{"secret", ""}, {"secret", "secreT"}, {"", ""}} {
 		n := &fakeNode{}
-		for _, route := range []string{"POST /steps", "GET /backup/0", "GET /users", "GET /debug/pprof/", "GET /debug/pprof/heap", "GET /debug/pprof/profile", "GET /debug/pprof/trace"} {
+		for _, route := range []string{"POST /steps", "GET /backup/0", "POST /compare", "GET /users", "GET /debug/pprof/", "GET /debug/pprof/heap", "GET /debug/pprof/profile", "GET /debug/pprof/trace"} {
 			method, path, _ := strings.Cut(route, " ")
 			if code := ask(handlerFor(n, test.set), method, path, test.given, removeStep).Code; code != http.StatusUnauthorized || n.changes != nil {
 				t.Errorf("%+v: %s gave %d and made changes %v", test, route, code, n.changes)

@@ -17,7 +17,7 @@ const (
 	Write
 	// Scan allows SCAN. It is apart from Read because the two together can copy all the data.
 	Scan
-	// Backup allows backups.
+	// Backup allows backups, and comparisons of replicas, which show their data.
 	Backup
 	// Operate allows changes of members and leaders, and profiles. FLUSHALL needs it and Write.
 	Operate

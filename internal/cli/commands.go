@@ -24,6 +24,7 @@ type Commands struct {
 	Status  statusCommand  `cmd:"" group:"Look at a cluster" help:"Show nodes, groups, leaders and lag."`
 	Doctor  doctorCommand  `cmd:"" group:"Look at a cluster" help:"Say in plain words what is wrong, if anything is."`
 	History historyCommand `cmd:"" group:"Look at a cluster" help:"List changes of leader, each with its reason and evidence."`
+	Compare compareCommand `cmd:"" group:"Look at a cluster" help:"Compare the data of each group's replicas, and show any differences."`
 
 	Add        addCommand        `cmd:"" group:"Change a cluster" help:"Give a new node its share of replicas."`
 	Replace    replaceCommand    `cmd:"" group:"Change a cluster" help:"Move every replica of one node, live or dead, to another."`

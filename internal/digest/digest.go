@@ -85,7 +85,10 @@ func hashOf(key, value []byte) uint64 {
 }
 
 // Range is the keys from Start, and before End. An empty End means no end.
-type Range struct{ Start, End []byte }
+type Range struct {
+	Start []byte `json:"start,omitempty"`
+	End   []byte `json:"end,omitempty"`
+}
 
 // Within returns the keys that are in both ranges, and reports whether there can be any.
 func (r Range) Within(other Range) (both Range, any bool) {

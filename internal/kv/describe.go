@@ -1,0 +1,42 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+)
+
+// ReadableValue returns the value of a stored pair in the form that tells an operator most.
+// What it cannot decode it leaves as it is.
+func ReadableValue(s keyspace.Stored) []byte {
+	var saved state
+	switch {
+	case s.Kind == keyspace.KindHash && s.Generation != 0:
+		return fmt.Appendf(nil, "%d fields", s.Members)
+	case s.Kind == keyspace.KindHash:
+		return readableFields(s.Value)
+	case s.Space == keyspace.SpaceState && saved.decode(s.Value) == nil:
+		var numbers []int64
+		for _, field := range saved.fields()[3:] {
+			numbers = append(numbers, *field)
+		}
+		return fmt.Appendf(nil, "clock %d, %d keys, version %d, then %v", saved.clock, saved.keys.Keys, saved.keys.Version, numbers)
+	case s.Space == keyspace.SpaceLevel && len(s.Value) == 1+8:
+		return fmt.Appendf(nil, "level %d, hash %016x", s.Value[0], binary.BigEndian.Uint64(s.Value[1:]))
+	case (s.Space == keyspace.SpaceClientID || s.Space == keyspace.SpaceInternalID) && len(s.Value) >= digestSize:
+		return fmt.Appendf(nil, "request %x, reply %s", s.Value[:digestSize], s.Value[digestSize:])
+	}
+	return s.Value
+}
+
+func readableFields(stored []byte) (text []byte) {
+	items, ok := splitItems(nil, stored)
+	if !ok || len(items) == 0 || len(items)%2 != 0 {
+		return stored
+	}
+	for i := 0; i < len(items); i += 2 {
+		text = fmt.Appendf(text, " %s=%s", items[i], items[i+1])
+	}
+	return text[1:]
+}
