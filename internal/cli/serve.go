@@ -84,7 +84,7 @@ type ServeCommand struct {
 
 	QuorumReads  bool  `group:"Tuning" help:"Confirm every read with a majority, for hosts whose clocks can freeze."`
 	SnapshotRate int64 `group:"Tuning" default:"64" placeholder:"MIB" help:"The most MiB a second to send when rebuilding other replicas (default ${default})."`
-	ScrubRate    int64 `group:"Tuning" default:"8" placeholder:"MIB" help:"The most MiB a second to read in search of damage, for an eighth of the time (default ${default})."`
+	ScrubRate    int64 `group:"Tuning" default:"8" placeholder:"MIB" help:"The most MiB a second to read in search of damage, for an eighth of the time, and to compare replicas (default ${default})."`
 	CacheSize    int64 `group:"Tuning" placeholder:"MIB" help:"MiB of memory for caching data, instead of the default."`
 
 	LogLevel  slog.Level `group:"Logging" default:"info" placeholder:"LEVEL" help:"debug, info (default), warn or error."`

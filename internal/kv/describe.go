@@ -30,6 +30,15 @@ func ReadableValue(s keyspace.Stored) []byte {
 	return s.Value
 }
 
+// ReadableField returns the name of the field that a member of a large hash holds. A long
+// name is at the start of the value instead, and its digest stands for it here.
+func ReadableField(s keyspace.Stored) []byte {
+	if len(s.Member) < fieldPrefixSize || s.Member[fieldPrefixSize-1] != shortName {
+		return fmt.Appendf(nil, "%x", s.Member)
+	}
+	return s.Member[fieldPrefixSize:]
+}
+
 func readableFields(stored []byte) (text []byte) {
 	items, ok := splitItems(nil, stored)
 	if !ok || len(items) == 0 || len(items)%2 != 0 {

@@ -58,7 +58,7 @@ func describe(key []byte, records []*digest.Record) Difference {
 	named := keyspace.Inspect(key, nil)
 	d := Difference{
 		What: cmp.Or(purposes[named.Space], "an unknown record"),
-		Key:  excerpt(named.Key, 0), Field: excerpt(named.Member, 0), Holdings: make([]*Holding, len(records)),
+		Key:  excerpt(named.Key, 0), Field: excerpt(kv.ReadableField(named), 0), Holdings: make([]*Holding, len(records)),
 	}
 	if named.Key == nil && named.Member == nil && len(key) > 1 {
 		d.What += fmt.Sprintf(" (%.24x)", key[1:])

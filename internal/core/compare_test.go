@@ -1,0 +1,106 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+// writtenCluster returns a cluster at a level, in each of whose groups something has been written.
+func writtenCluster(o sim.Options, l level.Level) *sim.Cluster {
+	c := sim.New(o)
+	c.ExpectRecovery(sim.SettleWithin)
+	for g := range cluster.GroupID(c.Config.Groups) {
+		c.Leader(g).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(g, l, false) })
+		c.ExpectServed(g, c.Probe(g, c.Nodes()))
+	}
+	return c
+}
+
+// comparisons counts the entries at which all five replicas of a group digested their data.
+func comparisons(c *sim.Cluster, g cluster.GroupID) (count int) {
+	nodes := map[uint64]map[cluster.NodeID]bool{}
+	for _, d := range c.Digests(g) {
+		if nodes[d.Index] == nil {
+			nodes[d.Index] = map[cluster.NodeID]bool{}
+		}
+		if nodes[d.Index][d.Node] = true; len(nodes[d.Index]) == 5 {
+			count++
+		}
+	}
+	return count
+}
+
+func TestIdleGroupsAreComparedOnceInEachPeriod(t *testing.T) {
+	const every, groups = 40 * time.Second, 4
+	c := writtenCluster(sim.Options{Groups: groups, CompareEvery: every}, level.Second)
+	c.Run(2*every + 5*time.Second)
+	for g := range cluster.GroupID(groups) {
+		if count := comparisons(c, g); count != 2 {
+			t.Fatalf("group %d was compared %d times in two periods", g, count)
+		}
+		if g > 0 && (c.Digests(g)[0].At-c.Digests(g - 1)[0].At).Abs() < time.Second {
+			t.Errorf("groups %d and %d were compared together", g-1, g)
+		}
+	}
+	if err := c.Err(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRestartsDoNotPutOffAComparison(t *testing.T) {
+	const every = 40 * time.Second
+	c := writtenCluster(sim.Options{CompareEvery: every}, level.Second)
+	for end := c.Now() + every + every/2; c.Now() < end; c.Run(every / 8) {
+		for _, n := range c.Nodes() {
+			n.Crash()
+			n.Start()
+		}
+	}
+	if comparisons(c, 0) == 0 || c.Err() != nil {
+		t.Fatalf("there were %d comparisons (error: %v)", comparisons(c, 0), c.Err())
+	}
+}
+
+func TestASnapshotIsFollowedByAComparisonFromTheSecondLevelOn(t *testing.T) {
+	for l, want := range map[level.Level]int{level.First: 0, level.Second: 1} {
+		c := writtenCluster(sim.Options{}, l)
+		follower := c.Node(c.Leader(0).ID%5 + 1)
+		follower.Wipe()
+		follower.Start()
+		c.ExpectRecovery(sim.SettleWithin)
+		c.Run(10 * time.Second)
+		if got := comparisons(c, 0); got != want || c.Err() != nil {
+			t.Errorf("at level %d there were %d comparisons, want %d (error: %v)", l, got, want, c.Err())
+		}
+	}
+}
+
+// The programs of the first level would stop at the entry.
+func TestNobodyCanRequestAComparisonAtTheFirstLevel(t *testing.T) {
+	writtenCluster(sim.Options{}, level.First).Leader(0).Do(func(h *core.Core) {
+		if index, err := h.Replicas.Compare(0); index != 0 || err == nil {
+			t.Errorf("the request gave the index %d, and the error %v", index, err)
+		}
+	})
+}
+
+func TestAStepEndsAtAComparison(t *testing.T) {
+	var work core.Work
+	for i, data := range [][]byte{nil, entry.NewComparison(1000, true), nil} {
+		work.Entries = append(work.Entries, &raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(2 + i)), Data: data})
+	}
+	executor, _ := core.NewExecutor(1, kv.NewMemoryStore(), time.Minute)
+	out, err := executor.Step(&work)
+	if at, _ := out.Applied(); err != nil || at.Index != 3 || !out.More || out.Comparison != (core.Comparison{Index: 3, Requested: true}) {
+		t.Fatalf("the step reached %v, with %+v (error: %v)", at, out.Comparison, err)
+	}
+}
