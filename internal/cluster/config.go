@@ -122,7 +122,7 @@ func parseDuration(name, text string, least, most time.Duration) (time.Duration,
 }
 
 func (c *Config) checkSizes() error {
-	switch founders := len(c.founders()); {
+	switch founders := len(c.Founders()); {
 	case c.Groups < 1 || c.Groups > Slots:
 		return fmt.Errorf("groups is %d; give a number from 1 to %d", c.Groups, Slots)
 	case c.Replicas < 1 || c.Replicas > MaxReplicas:
@@ -214,7 +214,8 @@ func (c *Config) Named(name string) (Node, error) {
 	return Node{}, fmt.Errorf("the cluster file has no node named %q", name)
 }
 
-func (c *Config) founders() []Node {
+// Founders returns the nodes that the cluster was born with.
+func (c *Config) Founders() []Node {
 	for i, n := range c.Nodes {
 		if n.Added {
 			return c.Nodes[:i]
@@ -232,7 +233,7 @@ type Identity [16]byte
 func (c *Config) Identity() Identity {
 	h := sha256.New()
 	fmt.Fprintf(h, "%d %d %d %d\n", c.Groups, c.Replicas, c.ElectionTimeout, c.IDRetention)
-	for _, n := range c.founders() {
+	for _, n := range c.Founders() {
 		fmt.Fprintf(h, "%s %s\n", n.Name, n.Zone)
 	}
 	return Identity(h.Sum(nil))

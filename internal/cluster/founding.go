@@ -13,7 +13,7 @@ type Founding uint32
 
 const (
 	// FoundingUnknown is that of a node that started on an empty directory, until it
-	// is first sent data.
+	// takes its peers'.
 	FoundingUnknown Founding = 0
 	// FoundingEmpty is that of a cluster made by init at the first level. See FoundingAt.
 	FoundingEmpty Founding = 1

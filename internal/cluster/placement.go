@@ -61,7 +61,7 @@ func zoneLimit(nodes []Node, voters int) int {
 // again, so a node shares all its groups with the same few peers: its traffic
 // batches well, and few combinations of failures can cost a majority.
 func (c *Config) FirstPlacement() []Members {
-	ring := interleaveZones(c.founders())
+	ring := interleaveZones(c.Founders())
 	limit := zoneLimit(ring, c.Replicas)
 	held, led := map[NodeID]int{}, map[NodeID]int{}
 	placement := make([]Members, c.Groups)

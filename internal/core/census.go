@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -20,6 +21,7 @@ type census struct {
 	*shared
 	directory *Directory
 	replicas  *Replicas
+	foundings *foundings
 
 	round    uint64
 	answered map[cluster.NodeID]bool // in this round
@@ -30,9 +32,13 @@ type census struct {
 // have known of a change, passed that on to nodes that had already answered, and forgotten it.
 func (c *census) met(id cluster.NodeID) {
 	if !c.answered[id] {
-		c.round++
-		clear(c.answered)
+		c.beginRound()
 	}
+}
+
+func (c *census) beginRound() {
+	c.round++
+	clear(c.answered)
 }
 
 func (c *census) question() []byte { return wire.Append(nil, kindAskDirectory, c.round) }
@@ -47,7 +53,7 @@ func (c *census) tick() {
 		return
 	}
 	switch silent := c.yetToAnswer(); {
-	case len(silent) == 0:
+	case len(silent) == 0 && !c.foundings.undecided():
 		for _, g := range c.replicas.held {
 			g.markDirty().Guard.Place()
 		}
@@ -86,20 +92,31 @@ func (c *census) describe() string {
 
 func (c *census) answer(to cluster.NodeID, round uint64) {
 	informed := !c.directory.Incomplete() || len(c.replicas.held) > 0
-	header := wire.Append(nil, kindDirectory, round, uint64(len(c.config.Cluster.Nodes)), wire.Flags(informed))
+	led := c.mesh.Level(to) >= level.Second && slices.ContainsFunc(c.replicas.held, func(g *group) bool { return g.Guard.Leader() != 0 })
+	header := wire.Append(nil, kindDirectory, round, uint64(len(c.config.Cluster.Nodes)), wire.Flags(informed, led))
 	c.send(to, link.Data, c.directory.appendChangedPlacements(header))
 }
 
 func (c *census) receiveAnswer(from cluster.NodeID, r *wire.Reader) {
-	round, nodes, informed := r.Uint(), int(r.UpTo(cluster.MaxNodes)), r.Uint() != 0
-	if c.directory.receivePlacement(r); r.Failed() {
+	var informed, led bool
+	round, nodes := r.Uint(), int(r.UpTo(cluster.MaxNodes))
+	if r.Flags(&informed, &led); led {
+		c.foundings.takeFromLed(from)
+	}
+	believed := c.foundings.believes(from)
+	if believed {
+		c.directory.receivePlacement(r)
+	}
+	// An answer that is not believed counts only if the sender is empty, and so knows nothing, or if
+	// this node is, and so will ask again. A sender that has not named its founding may know of a change.
+	if r.Failed() || !believed && c.foundings.unnamed(from) {
 		return
 	}
 	// If the sender's cluster file is longer, this node would not ask everyone.
 	if round == c.round && nodes <= len(c.config.Cluster.Nodes) {
 		c.answered[from] = true
 	}
-	if informed && !c.directory.copied {
+	if believed && informed && !c.directory.copied {
 		c.directory.copied = true
 		c.directory.version++
 	}

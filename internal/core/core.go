@@ -58,6 +58,8 @@ type Config struct {
 	Founding cluster.Founding
 	// Skips are the jumps that Synced has made.
 	Skips []guard.Skip
+	// Roster is the names that the disk has recorded for the nodes. It may be longer than the cluster file.
+	Roster []string
 	// Removals holds the latest replica.Write.Removal of each group that has had one.
 	Removals map[cluster.GroupID]cluster.Members
 }
@@ -124,14 +126,15 @@ func New(config Config, world World, now time.Duration, wall time.Time) *Core {
 	}, (*handler)(c), now)
 
 	c.Origin.init(s, &c.Replicas, &c.Directory, &c.router)
-	c.Directory.init(s, &c.Replicas)
+	c.Directory.init(s, &c.Replicas, &c.foundings)
 	c.Disk = Disk{shared: s, replicas: &c.Replicas, ticket: 1}
 	c.router = router{shared: s, origin: &c.Origin, replicas: &c.Replicas, directory: &c.Directory, refusals: map[cluster.NodeID][]byte{}}
 	c.costly = costly{shared: s, replicas: &c.Replicas}
 	c.sweeper = sweeper{shared: s, replicas: &c.Replicas}
 	c.comparer = comparer{shared: s, replicas: &c.Replicas}
-	c.foundings = foundings{shared: s, foreign: map[cluster.NodeID]bool{}}
+	c.foundings = foundings{Core: c, named: map[cluster.NodeID]cluster.Founding{}}
 	c.Replicas.init(c, config.Replicas)
+	c.Directory.introduce()
 	return c
 }
 
@@ -139,6 +142,7 @@ func New(config Config, world World, now time.Duration, wall time.Time) *Core {
 func (c *Core) SetCluster(config *cluster.Config) {
 	c.config.Cluster = config
 	c.Directory.version++
+	c.Directory.introduce()
 }
 
 // SetKeys replaces the cluster keys.
@@ -177,6 +181,7 @@ func (c *Core) tick() {
 	c.sweeper.tick()
 	c.comparer.tick()
 	c.Directory.gossip()
+	c.foundings.tick()
 	c.Directory.census.tick()
 	c.Replicas.removed.askIfWhole()
 	c.Directory.health.tick()

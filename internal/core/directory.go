@@ -26,6 +26,7 @@ type Directory struct {
 	members  []cluster.Members // by group
 	digest   uint64            // grows with every change learned
 	version  uint64            // grows whenever Placement would give something new
+	inUse    cluster.NodeID    // the highest ID among the founders, this node, and all the members that it has known
 	gossipAt time.Duration
 	copied   bool // from another node's, in full, since this process started
 
@@ -33,10 +34,11 @@ type Directory struct {
 	census census
 }
 
-func (d *Directory) init(s *shared, replicas *Replicas) {
+func (d *Directory) init(s *shared, replicas *Replicas, foundings *foundings) {
 	*d = Directory{shared: s, replicas: replicas, slots: s.config.Cluster.FirstSlots(), members: s.config.Cluster.FirstPlacement(), version: 1}
 	d.health = newHealth(d)
-	d.census = census{shared: s, directory: d, replicas: replicas, answered: map[cluster.NodeID]bool{}}
+	d.census = census{shared: s, directory: d, replicas: replicas, foundings: foundings, answered: map[cluster.NodeID]bool{}}
+	d.inUse = max(s.config.Self, cluster.NodeID(len(s.config.Cluster.Founders())))
 	for g, members := range s.config.Removals {
 		d.record(g, members)
 	}
@@ -49,7 +51,20 @@ func (d *Directory) record(g cluster.GroupID, members cluster.Members) (news boo
 	d.digest += (members.Index - d.members[g].Index) * (2*uint64(g) + 1)
 	d.members[g] = members
 	d.version++
+	if highest := slices.Max(members.All()); highest > d.inUse {
+		d.inUse = highest
+		d.introduce()
+	}
 	return true
+}
+
+// introduce tells the links what peers must agree with.
+func (d *Directory) introduce() {
+	roster := d.config.Cluster.Names()
+	if len(d.config.Roster) > len(roster) {
+		roster = d.config.Roster
+	}
+	d.mesh.SetIdentity(link.Identity{Founding: d.config.Founding, Roster: roster, InUse: int(d.inUse)})
 }
 
 // learn takes a list of members that another node has sent.

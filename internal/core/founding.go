@@ -1,44 +1,127 @@
 package core
 
 import (
-	"maps"
+	"cmp"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/link"
 )
 
-// Raft takes two logs that agree on a term and an index to have the same past. That is
-// false of nodes that were restored from different backups, which all begin in the
-// founding term. So every message between replicas names its sender's founding, and a
-// replica hears only those that share its own.
+// Raft takes two logs that agree on a term and an index to have the same past, and a directory
+// takes the list of members with the higher index to be the newer. Both are false of nodes
+// whose data began as different things. The handshake keeps those apart, and this file covers
+// the two kinds of link on which it cannot:
+//
+//   - A node that started empty has no founding, so every peer accepts it. It heeds no peer
+//     that has one until it has taken one itself, on evidence that a stray node cannot give.
+//   - A handshake of level 1 names no founding. Only the messages between replicas do.
+
+// Founding returns the founding that this node has or has taken. It must be on disk no later
+// than anything that the core saves.
+func (c *Core) Founding() cluster.Founding { return c.config.Founding }
 
 // SetFounding gives the founding of the data that this node holds.
-func (c *Core) SetFounding(f cluster.Founding) { c.config.Founding = f }
+func (c *Core) SetFounding(f cluster.Founding) {
+	if f != c.config.Founding {
+		c.config.Founding = f
+		c.Directory.introduce()
+		c.Directory.census.beginRound() // the lists in the answers so far were not believed
+	}
+}
 
-// foundings remembers the nodes that were last heard to be of another founding.
+// foundings decides whose messages a node heeds.
 type foundings struct {
-	*shared
-	foreign map[cluster.NodeID]bool
+	*Core
+	named map[cluster.NodeID]cluster.Founding // by the messages of each peer's present process
+	askAt time.Duration
 }
 
-// admit reports whether to heed a node's replicas.
-func (f *foundings) admit(from cluster.NodeID, theirs cluster.Founding) bool {
-	shares := f.config.Founding.Admits(theirs)
-	if !shares {
-		f.foreign[from] = true
-	} else if len(f.foreign) > 0 {
-		delete(f.foreign, from)
-	}
-	return shares
+func (f *foundings) of(peer cluster.NodeID) cluster.Founding {
+	return cmp.Or(f.mesh.Founding(peer), f.named[peer])
 }
 
-// describe explains a group's wait, if it may be due to members of another founding.
-func (f *foundings) describe(g *group) string {
-	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(f.foreign)), func(id cluster.NodeID) bool { return !g.Members().Has(id) })
-	if len(ids) == 0 || g.Guard.Leader() != 0 {
-		return ""
+// foreign reports whether a peer is known to have another founding, so that nothing from it counts.
+func (f *foundings) foreign(peer cluster.NodeID) bool { return !f.config.Founding.Admits(f.of(peer)) }
+
+// hear notes the founding that a message names. It reports whether to heed the sender's replicas.
+func (f *foundings) hear(from cluster.NodeID, theirs cluster.Founding) bool {
+	if theirs != f.of(from) && theirs != cluster.FoundingUnknown {
+		f.named[from] = theirs
 	}
-	return "refuses " + strings.Join(f.names(ids), ", ") + ", whose data is not from the same backup or init as this node's (" +
-		f.config.Founding.String() + "); empty the data directories that are wrong, and start those nodes again"
+	return f.heeds(from)
+}
+
+// heeds reports whether a peer has this node's founding, or has named none.
+func (f *foundings) heeds(peer cluster.NodeID) bool {
+	theirs := f.of(peer)
+	return theirs == f.config.Founding || theirs == cluster.FoundingUnknown
+}
+
+// believes reports whether to take lists of members from a peer.
+func (f *foundings) believes(peer cluster.NodeID) bool {
+	if !f.unnamed(peer) {
+		return f.of(peer) == f.config.Founding
+	}
+	// At level 1, a peer that shares no group with this node never names its founding. It is taken
+	// on trust only while all signs are of a cluster that init made at that level, and none of a restore.
+	named, _ := f.choices()
+	return !slices.ContainsFunc(append(named, f.config.Founding), func(sign cluster.Founding) bool { return sign > cluster.FoundingEmpty })
+}
+
+// unnamed reports whether a peer may have a founding that it has not named.
+func (f *foundings) unnamed(peer cluster.NodeID) bool {
+	return f.of(peer) == cluster.FoundingUnknown && f.mesh.Level(peer) < level.Second
+}
+
+// takeFromLed gives an empty node the founding of a peer that is in a group with a leader.
+// A majority stands behind such a peer, which is not so of a node that was left running.
+func (f *foundings) takeFromLed(peer cluster.NodeID) {
+	if f.config.Founding == cluster.FoundingUnknown {
+		f.SetFounding(f.of(peer))
+	}
+}
+
+// choices returns the foundings among which an empty node has yet to choose, and the nodes
+// that it has yet to meet.
+func (f *foundings) choices() (named []cluster.Founding, unmet []cluster.NodeID) {
+	if f.config.Founding != cluster.FoundingUnknown {
+		return nil, nil
+	}
+	for _, n := range f.config.Cluster.Nodes {
+		switch theirs := f.of(n.ID); {
+		case n.ID == f.config.Self || n.Retired:
+		case f.mesh.Level(n.ID) == 0:
+			unmet = append(unmet, n.ID)
+		case theirs != cluster.FoundingUnknown && !slices.Contains(named, theirs):
+			named = append(named, theirs)
+		}
+	}
+	return named, unmet
+}
+
+func (f *foundings) undecided() bool {
+	named, _ := f.choices()
+	return len(named) > 0
+}
+
+// tick has an empty node look for a peer with a leader. If there is none, the node takes a
+// founding only when it has met every other, and they name no second one.
+func (f *foundings) tick() {
+	if f.node.Age() < f.node.Timing.Timeout || f.node.Awake() < f.askAt {
+		return
+	}
+	f.askAt = f.node.Awake() + f.node.Timing.Timeout
+	switch named, unmet := f.choices(); {
+	case len(named) == 1 && len(unmet) == 0:
+		f.SetFounding(named[0])
+	case len(named) > 0:
+		for _, n := range f.config.Cluster.Nodes {
+			if !n.Retired {
+				f.send(n.ID, link.Data, f.Directory.census.question())
+			}
+		}
+	}
 }

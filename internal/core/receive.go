@@ -21,7 +21,7 @@ const (
 	kindDigest              // a digest of the sender's directory
 	kindDown                // node, whether it is down
 	kindAskDirectory        // the round of the census
-	kindDirectory           // the answer: that round, the sender's count of nodes, whether it knows its own groups, then as kindPlacement
+	kindDirectory           // the answer: that round, the sender's count of nodes, whether it knows its own groups and (from level 2) has a leader, then as kindPlacement
 	kindAskWhole            // group
 	kindWhole               // group, and the members with which it is whole
 	kindHash                // founding, group, index, hash
@@ -33,6 +33,7 @@ type handler Core
 
 func (h *handler) Met(_ time.Duration, id cluster.NodeID) {
 	c := (*Core)(h)
+	delete(c.foundings.named, id)
 	c.Directory.census.met(id)
 	if peer := c.node.Peer(id); peer != nil {
 		peer.Restarted()
@@ -46,10 +47,13 @@ func (h *handler) Met(_ time.Duration, id cluster.NodeID) {
 // cannot read, as if it had been lost. A newer program sends none, since it keeps to the level of the link.
 func (h *handler) Deliver(_ time.Duration, from cluster.NodeID, class link.Class, message []byte) {
 	c, r := (*Core)(h), wire.NewReader(message)
-	switch class {
-	case link.Bulk:
-		c.world.Bulk(from, message)
-	case link.Beat:
+	switch {
+	case c.foundings.foreign(from):
+	case class == link.Bulk:
+		if c.foundings.heeds(from) {
+			c.world.Bulk(from, message)
+		}
+	case class == link.Beat:
 		if heartbeat, peer := guard.ReadHeartbeat(r), c.node.Peer(from); r.Close() == nil && peer != nil {
 			peer.Receive(heartbeat)
 		}
@@ -62,17 +66,18 @@ func (c *Core) receive(from cluster.NodeID, r *wire.Reader) {
 	switch r.Uint() {
 	case kindReplica:
 		founding, g, m := cluster.Founding(r.Uint()), c.Replicas.byID[c.readGroup(r)], replica.ReadMessage(r)
-		if r.Close() == nil && g != nil && c.foundings.admit(from, founding) {
+		if r.Close() == nil && c.foundings.hear(from, founding) && g != nil {
 			g.markDirty().Receive(from, m)
 		}
 	case kindUpdate:
 		founding, id, members, m := cluster.Founding(r.Uint()), c.readGroup(r), r.Members(), replica.ReadMessage(r)
-		if r.Close() == nil && c.foundings.admit(from, founding) {
+		if r.Close() == nil {
+			c.foundings.hear(from, founding)
 			c.receiveUpdate(from, id, members, m)
 		}
 	case kindRequest:
 		id, route, request := c.readGroup(r), entry.ReadRoute(r), r.Rest()
-		if r.Close() == nil {
+		if r.Close() == nil && c.foundings.heeds(from) {
 			c.router.receiveRequest(from, id, route, request)
 		}
 	case kindReply:
@@ -83,7 +88,9 @@ func (c *Core) receive(from cluster.NodeID, r *wire.Reader) {
 	case kindShed:
 		c.router.receiveRefusals(r)
 	case kindPlacement:
-		c.Directory.receivePlacement(r)
+		if c.foundings.believes(from) {
+			c.Directory.receivePlacement(r)
+		}
 	case kindDigest:
 		c.Directory.receiveDigest(from, r.Uint())
 	case kindAskDirectory:
@@ -95,12 +102,12 @@ func (c *Core) receive(from cluster.NodeID, r *wire.Reader) {
 			c.Replicas.byID[id].answerIfWhole(from)
 		}
 	case kindWhole:
-		if id, members := c.readGroup(r), r.Members(); r.Close() == nil {
+		if id, members := c.readGroup(r), r.Members(); r.Close() == nil && c.foundings.believes(from) {
 			c.Replicas.removed.receiveWhole(id, members)
 		}
 	case kindHash:
 		founding, g, hash := cluster.Founding(r.Uint()), c.Replicas.byID[c.readGroup(r)], StateHash{r.Uint(), r.Uint()}
-		if r.Close() == nil && g != nil && c.foundings.admit(from, founding) {
+		if r.Close() == nil && g != nil && c.foundings.hear(from, founding) {
 			g.compareHash(from, hash)
 		}
 	case kindDown:
@@ -113,7 +120,15 @@ func (s *shared) readGroup(r *wire.Reader) cluster.GroupID {
 }
 
 func (c *Core) receiveUpdate(from cluster.NodeID, id cluster.GroupID, members cluster.Members, m replica.Message) {
-	c.Directory.learn(id, members)
+	if m.Update != nil && m.Update.Leads {
+		c.foundings.takeFromLed(from)
+	}
+	if !c.foundings.heeds(from) {
+		return
+	}
+	if c.foundings.believes(from) {
+		c.Directory.learn(id, members)
+	}
 	if members.Index < c.Directory.members[id].Index {
 		c.Directory.sendPlacement(from, id) // it may have been removed while it was away
 	}

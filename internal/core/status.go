@@ -128,7 +128,7 @@ func (g *group) status() GroupStatus {
 	if g.Guard.Recovery.DataLost {
 		waiting = "has lost its data, and waits for a leader to copy it from; if no replica has it, restore a backup"
 	}
-	waiting = cmp.Or(c.foundings.describe(g), waiting)
+	waiting = cmp.Or(g.describeRefusals(), waiting)
 	s := GroupStatus{
 		ID: int(g.id), Role: g.role(members), Leader: c.name(g.Guard.Leader()),
 		Term: g.Term(), Commit: g.Commit(), Applied: g.AppliedIndex(),

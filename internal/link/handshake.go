@@ -17,6 +17,13 @@ import (
 //
 // A MAC under the cluster key ends both messages. It lets a relay pass them on
 // before it has a session with anyone, which a ring of one-way links needs.
+//
+// The payloads are:
+//
+//	hello     process:16 oldest-level:1 newest-level:1 holding:4 [claim]
+//	welcome   process:16 oldest-level:1 newest-level:1 [claim]
+//
+// The claim (identity.go) came with level 2. A program of level 1 ignores it.
 
 // processID tells one run of a node from the next.
 type processID [16]byte
@@ -53,7 +60,7 @@ var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSH
 // each side of a handshake names the levels that it can run, and the link takes the highest of both.
 const protocol = 3
 
-// introduction begins the payload of a hello, and is all of a welcome's.
+// introduction begins the payload of a hello or a welcome.
 func (m *Mesh) introduction() []byte {
 	return append(m.process[:], byte(m.config.Levels.Oldest), byte(m.config.Levels.Newest))
 }
@@ -62,6 +69,25 @@ func (m *Mesh) introduction() []byte {
 func (m *Mesh) agree(introduction []byte) level.Level {
 	levels := introduction[len(processID{}):]
 	return m.config.Levels.Agree(level.Range{Oldest: level.Level(levels[0]), Newest: level.Level(levels[1])})
+}
+
+// remote is what a handshake says of the process at its far end.
+type remote struct {
+	process processID
+	level   level.Level // agreed with that process
+	claim   claim       // empty at level 1
+}
+
+// examine reads a payload whose claim starts at an offset, and says why its sender must be refused, if it must.
+func (m *Mesh) examine(payload []byte, claimAt int) (remote, Refusal) {
+	far, wellFormed := remote{process: processID(payload), level: m.agree(payload)}, true
+	if far.level >= level.Second {
+		far.claim, wellFormed = readClaim(payload[claimAt:])
+	}
+	if far.level == 0 || !wellFormed {
+		return far, Refusal{Cause: NoCommonLevel}
+	}
+	return far, m.identity.objection(far.claim)
 }
 
 // Level returns the level of the link to a peer's present process, or zero if none has been met.
@@ -133,7 +159,11 @@ func (p *peer) greet(now time.Duration) (next time.Duration) {
 func (p *peer) newCall(now time.Duration, holding uint32) *call {
 	m, key := p.mesh, p.mesh.keys.current()
 	handshake := m.newHandshake(key, m.config.Self, p.id)
-	message, _, _, err := handshake.WriteMessage(nil, binary.BigEndian.AppendUint32(m.introduction(), holding))
+	payload := binary.BigEndian.AppendUint32(m.introduction(), holding)
+	if m.config.Levels.Newest >= level.Second {
+		payload = m.identity.claimInHello().append(payload)
+	}
+	message, _, _, err := handshake.WriteMessage(nil, payload)
 	attempt := binary.BigEndian.Uint32(must(message, err)) // the start of a fresh public key
 	return &call{key, handshake, attempt, holding, p.handshakePacket(key, kindHello, attempt, message), now}
 }
@@ -179,19 +209,38 @@ func (p *peer) receiveHello(now time.Duration, key *clusterKey, attempt uint32, 
 	k.offeredAt = now
 	handshake := m.newHandshake(key, p.id, m.config.Self)
 	payload, _, _, err := handshake.ReadMessage(nil, message)
-	if err != nil || len(payload) < helloPayloadSize || m.agree(payload) == 0 {
+	if err != nil || len(payload) < helloPayloadSize {
+		p.refuse(now, Refusal{Cause: OtherNames}) // the MAC was right, so it is the prologue that differs
 		return
 	}
 	holding := binary.BigEndian.Uint32(payload[welcomePayloadSize:])
 	if k.withID(holding) != nil || !m.handshakes.take(now) {
 		return
 	}
-	answer, receive, send, err := handshake.WriteMessage(nil, m.introduction())
+	p.welcome(now, key, attempt, handshake, payload)
+}
+
+// welcome answers a hello, and offers a session unless the caller must be refused. A refused
+// caller is answered all the same, so that it too learns why. A hello may be a recording, so it ends no session.
+func (p *peer) welcome(now time.Duration, key *clusterKey, attempt uint32, handshake *noise.HandshakeState, hello []byte) {
+	k, m := &p.keys, p.mesh
+	far, refusal := m.examine(hello, helloPayloadSize)
+	payload := m.introduction()
+	if far.level >= level.Second {
+		payload = m.identity.claimInWelcome(far.claim).append(payload)
+	}
+	answer, receive, send, err := handshake.WriteMessage(nil, payload)
 	if err != nil {
 		return
 	}
-	s := newSession(key, handshake, send, receive, processID(payload), m.agree(payload), attempt)
-	s.welcome, s.welcomeRepeated = p.handshakePacket(key, kindWelcome, attempt, answer), now
+	packet := p.handshakePacket(key, kindWelcome, attempt, answer)
+	if refusal.Cause != "" {
+		p.refuse(now, refusal)
+		p.repeatHandshake(packet)
+		return
+	}
+	s := newSession(key, handshake, send, receive, far, attempt)
+	s.welcome, s.welcomeRepeated = packet, now
 	k.offered = prepend(k.offered, s)
 	p.mesh.post(p.id, s.welcome)
 }
@@ -203,9 +252,15 @@ func (p *peer) receiveWelcome(now time.Duration, attempt uint32, message []byte)
 	}
 	p.keys.call = nil // a handshake state is good for one try
 	payload, send, receive, err := c.handshake.ReadMessage(nil, message)
-	if err != nil || len(payload) < welcomePayloadSize || p.mesh.agree(payload) == 0 {
+	if err != nil || len(payload) < welcomePayloadSize {
 		return
 	}
-	p.confirm(now, newSession(c.key, c.handshake, send, receive, processID(payload), p.mesh.agree(payload), attempt))
+	far, refusal := p.mesh.examine(payload, welcomePayloadSize)
+	if refusal.Cause != "" {
+		p.refuse(now, refusal)
+		p.keys.endSessions()
+		return
+	}
+	p.confirm(now, newSession(c.key, c.handshake, send, receive, far, attempt))
 	p.outbox.add(now, classPing, nil) // the peer waits for a sealed packet
 }

@@ -71,13 +71,14 @@ type Handler interface {
 
 // Mesh is one node's links to all others. It is used by one goroutine.
 type Mesh struct {
-	config  Config
-	handler Handler
-	born    time.Duration
-	process processID
-	keys    clusterKeys
+	config   Config
+	handler  Handler
+	born     time.Duration
+	process  processID
+	keys     clusterKeys
+	identity identity
 
-	peers      map[cluster.NodeID]*peer // never ranged over, for its order is random
+	peers      map[cluster.NodeID]*peer // its order is random, and must decide nothing
 	neighbours []*peer                  // in order of ID
 	active     []*peer                  // those with work to do or a timer running
 	ready      []readyPacket
@@ -111,6 +112,7 @@ func New(config Config, h Handler, now time.Duration) *Mesh {
 		config: config, handler: h, born: now, queuedAt: longAgo,
 		process:          newProcessID(config.Rand),
 		keys:             clusterKeys{newClusterKey(config, config.Key)},
+		identity:         newIdentity(Identity{}),
 		order:            rand.New(rand.NewPCG(uint64(config.Self), 0)),
 		peers:            map[cluster.NodeID]*peer{},
 		handshakes:       newBudget(now, 1000, 200),

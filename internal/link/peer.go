@@ -15,6 +15,10 @@ type peer struct {
 	counters  Counters
 	keys      keyring
 
+	// The latest handshake that was refused, if none has been accepted since.
+	refusal      Refusal
+	refusedUntil time.Duration
+
 	// Sending.
 	outbox      outbox
 	ledger      ledger

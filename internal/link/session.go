@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
@@ -16,11 +17,10 @@ import (
 // session is the pair of keys that one handshake made. Packet numbers run on
 // from one session to the next, so a change of keys disturbs nothing else.
 type session struct {
-	id              uint32
-	process         processID   // the peer's
-	level           level.Level // agreed with that process
+	id uint32
+	remote
 	key             *clusterKey // under which it was made
-	outdated        bool        // see keepOnly
+	outdated        bool        // see keepOnly and SetIdentity
 	sealer, opener  cipher.AEAD
 	nonce           [12]byte
 	packets         uint64 // sealed so far
@@ -39,10 +39,10 @@ func (s *session) needsReplacing() bool {
 	return s.packets >= rekeyAfter || s.key.previous || s.outdated
 }
 
-func newSession(key *clusterKey, handshake *noise.HandshakeState, send, receive *noise.CipherState, process processID, agreed level.Level, attempt uint32) *session {
+func newSession(key *clusterKey, handshake *noise.HandshakeState, send, receive *noise.CipherState, far remote, attempt uint32) *session {
 	return &session{
-		id:      binary.BigEndian.Uint32(handshake.ChannelBinding()) | 1, // zero means no session
-		process: process, level: agreed, key: key, attempt: attempt,
+		id:     binary.BigEndian.Uint32(handshake.ChannelBinding()) | 1, // zero means no session
+		remote: far, key: key, attempt: attempt,
 		sealer: newAEAD(send), opener: newAEAD(receive),
 	}
 }
@@ -82,8 +82,9 @@ func (s *session) open(packet []byte) (number uint64, plain []byte, ok bool) {
 
 // keyring holds a peer's sessions, and the handshakes under way with it.
 type keyring struct {
-	process processID   // zero until the peer is first met
-	level   level.Level // agreed with that process
+	process  processID        // zero until the peer is first met
+	level    level.Level      // agreed with that process
+	founding cluster.Founding // as that process last claimed it
 	// Both lists are newest first. An offered session answers a hello, which
 	// may have been a recording, so it counts for nothing until the peer uses it.
 	confirmed, offered []*session
@@ -133,6 +134,9 @@ func (k *keyring) keepOnly(keys clusterKeys) {
 	}
 }
 
+// endSessions keeps what is known of the peer's process, and what is queued for it.
+func (k *keyring) endSessions() { k.confirmed, k.offered = nil, nil }
+
 func prepend(list []*session, s *session) []*session {
 	return slices.Insert(list[:min(len(list), maxSessions-1)], 0, s)
 }
@@ -146,15 +150,15 @@ func (p *peer) confirm(now time.Duration, s *session) {
 	// can bring it back.
 	k.call = nil
 	k.offered = slices.DeleteFunc(k.offered, func(o *session) bool { return o == s || o.process != s.process })
-	p.waitingSince = never
+	p.waitingSince, p.refusal = never, Refusal{}
 	p.rouse()
 	if s.process == k.process {
-		k.confirmed = prepend(k.confirmed, s)
+		k.confirmed, k.founding = prepend(k.confirmed, s), cmp.Or(s.claim.founding, k.founding)
 		return
 	}
 	if k.process != (processID{}) {
 		p.forgetProcess(now)
 	}
-	k.process, k.level, k.confirmed = s.process, s.level, []*session{s}
+	k.process, k.level, k.founding, k.confirmed = s.process, s.level, s.claim.founding, []*session{s}
 	p.mesh.handler.Met(now, p.id)
 }

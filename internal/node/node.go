@@ -44,7 +44,8 @@ type Node struct {
 	config           *cluster.Config
 	machines         map[cluster.GroupID]*machine
 	sending          []outgoingSnapshot
-	published        uint64 // the placement version of topology
+	published        uint64         // the placement version of topology
+	refusals         []core.Refusal // as last logged
 	rollbackRecorded bool
 
 	failed     chan error
@@ -93,7 +94,7 @@ func (n *Node) startCore(found storage.Found) {
 	config := core.Config{
 		Cluster: n.config, Self: n.self.ID, Key: n.options.Keys.Current, QuorumReads: n.options.QuorumReads,
 		TailBytes: tailBytes, Replicas: found.Replicas, Removals: found.Removals, Synced: n.store.Sequence(),
-		Skips: found.Skips, Founding: n.store.Founding(),
+		Skips: found.Skips, Founding: n.store.Founding(), Roster: n.store.Roster(),
 	}
 	rand.Read(config.Seed[:])
 	now, wall := readTogether(n.options.Clock)

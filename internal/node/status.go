@@ -21,6 +21,7 @@ type Status struct {
 	Kept     []int             `json:"kept,omitempty"`
 	Peers    []core.PeerStatus `json:"peers"`
 	Links    []link.Status     `json:"links"`
+	Refused  []core.Refusal    `json:"refused,omitempty"`
 	Keys     KeyStatus         `json:"cluster_keys"`
 	Disk     DiskStatus        `json:"disk"`
 	Counters core.Counters     `json:"counters"`
@@ -49,7 +50,7 @@ func (n *Node) Status() Status {
 	_ = n.ask(func() error {
 		s.Groups, s.Peers, s.Links = n.core.Replicas.Status(), n.core.Peers(), n.core.Links()
 		s.Counters, s.Disk.Stall, s.Kept = n.core.Counters(), n.core.Disk.Stall(), n.core.Replicas.Kept()
-		s.Keys = n.keyStatus()
+		s.Keys, s.Refused = n.keyStatus(), n.core.Refusals()
 		return nil
 	})
 	return s

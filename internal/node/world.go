@@ -14,17 +14,23 @@ import (
 type world Node
 
 type logBatch struct {
-	ticket uint64
-	writes []replica.Write
+	ticket   uint64
+	writes   []replica.Write
+	founding cluster.Founding
 }
 
-func (w *world) Save(ticket uint64, writes []replica.Write) { w.log.put(logBatch{ticket, writes}) }
+func (w *world) Save(ticket uint64, writes []replica.Write) {
+	w.log.put(logBatch{ticket, writes, w.core.Founding()})
+}
 
 // writeLog makes everything that queued during the last sync durable with one more.
 func (n *Node) writeLog(batches []logBatch) error {
 	writes := batches[0].writes
 	for _, batch := range batches[1:] {
 		writes = append(writes, batch.writes...)
+	}
+	if err := n.store.AdoptFounding(batches[len(batches)-1].founding); err != nil {
+		return err
 	}
 	if err := n.store.Append(writes); err != nil {
 		return err

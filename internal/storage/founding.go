@@ -9,9 +9,12 @@ import (
 // Founding says what the directory's data began as. It never blocks.
 func (s *Store) Founding() cluster.Founding { return cluster.Founding(s.founding.Load()) }
 
-// adoptFounding checks the founding of a peer's snapshot before that is staged. A directory
-// that began empty takes the founding of its first snapshot. Any other founding is refused.
-func (s *Store) adoptFounding(theirs cluster.Founding) error {
+// AdoptFounding checks the founding of a peer's snapshot or entries before they are written. A
+// directory that began empty takes the first founding that it is given. Any other is refused.
+func (s *Store) AdoptFounding(theirs cluster.Founding) error {
+	if theirs == s.Founding() {
+		return nil
+	}
 	s.identityMu.Lock()
 	defer s.identityMu.Unlock()
 	id := s.identity

@@ -21,6 +21,13 @@ func checkRoster(recorded, next []string) error {
 	return nil
 }
 
+// Roster returns the recorded names of the nodes, in order. The caller must not change them.
+func (s *Store) Roster() []string {
+	s.identityMu.Lock()
+	defer s.identityMu.Unlock()
+	return s.identity.Roster
+}
+
 // ExtendRoster durably records the names of the cluster file's nodes, in order. It
 // refuses a roster that contradicts the recorded one.
 func (s *Store) ExtendRoster(roster []string) error {

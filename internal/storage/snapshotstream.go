@@ -69,7 +69,7 @@ func (s *SnapshotStream) writeTo(w io.Writer, suffices func(index uint64) bool) 
 // receiveSnapshot stages what writeTo wrote. It refuses at once if what the sender
 // offers cannot fit, or is of another founding.
 func (s *Store) receiveSnapshot(r io.Reader, offered transfer.Offer) (*Staged, error) {
-	if err := s.adoptFounding(offered.Founding); err != nil {
+	if err := s.AdoptFounding(offered.Founding); err != nil {
 		return nil, err
 	}
 	stream, err := newSnapshotReader(r)

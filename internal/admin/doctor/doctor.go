@@ -77,6 +77,7 @@ func Diagnose(s *api.Survey) []Finding {
 	}
 	r.divergence()
 	r.foundings()
+	r.refusals()
 	r.programs()
 	r.leaderless()
 	r.secrets() // before the links, which differing keys cut

@@ -114,7 +114,21 @@ func (r *report) foundings() {
 		parts = append(parts, r.nodesThat(names, "has", "have")+" data from "+source)
 	})
 	if len(parts) > 1 {
-		r.add("mixed-restore", "%s, so they refuse each other; stop the cluster, and restore one backup on every node", strings.Join(parts, ", but "))
+		r.add("mixed-restore", "%s, so they refuse each other; stop and empty the nodes that are wrong, or restore one backup on every node", strings.Join(parts, ", but "))
+	}
+}
+
+// refusals reports the nodes that hold the cluster key, and whose handshakes are refused all the same.
+func (r *report) refusals() {
+	refusers := map[string][]string{} // by whom they refuse, and why
+	for _, status := range r.Answers() {
+		for _, refusal := range status.Refused {
+			whom := refusal.Node + ", " + refusal.Reason
+			refusers[whom] = append(refusers[whom], status.Node)
+		}
+	}
+	for _, whom := range slices.Sorted(maps.Keys(refusers)) {
+		r.add("refused", "%s %s", r.nodesThat(refusers[whom], "refuses", "refuse"), whom)
 	}
 }
 
