@@ -254,6 +254,11 @@ func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
 			s.Node(id).Do(func(h *core.Core) { kept = len(h.Replicas.Kept()) > 0 })
 			return kept
 		},
+		"knows-founding": func(id cluster.NodeID, l *script.Line) (knows bool) {
+			founding := cluster.Founding(l.Number())
+			s.Node(id).Do(func(h *core.Core) { knows = h.Founding() == founding })
+			return knows
+		},
 		"data-lost": status(func(g core.GroupStatus, _ *script.Line) bool { return g.DataLost }),
 		"disagrees": status(func(g core.GroupStatus, _ *script.Line) bool { return len(g.Disagrees) > 0 }),
 		"diverged":  func(id cluster.NodeID, _ *script.Line) bool { return s.Node(id).Diverged(0) },
