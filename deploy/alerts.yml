@@ -44,10 +44,16 @@ groups:
           summary: "{{ $labels.instance }} has a full disk"
 
       - alert: HoldfastReplicasDiffer
-        expr: increase(holdfast_replicas_diverged_total[1h]) > 0 or min_over_time(holdfast_replicas_disagreeing[2m]) > 0
+        expr: holdfast_replicas_in_dispute > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} and its peers have made different data of the same log; stop any upgrade"
+          summary: "{{ $labels.instance }} and its peers have made different data of the same log; run holdfast doctor"
+
+      - alert: HoldfastReplicaUnchecked
+        expr: holdfast_members_unchecked > 0
+        labels: {severity: page}
+        annotations:
+          summary: "a peer of {{ $labels.instance }} takes entries and sends no state hash; run holdfast doctor"
 
       - alert: HoldfastDamageFound
         expr: increase(holdfast_disk_damage_found_total[1h]) > 0 or holdfast_replicas_without_data > 0

@@ -101,13 +101,18 @@ tests:
           - {labels: '{alertname="HoldfastDiskStalled"}', value: 1}
           - {labels: '{alertname="HoldfastDiskFilling"}', value: 1}
 
-  - name: a replica that differed from the majority pages, and so does a lasting disagreement
+  - name: a dispute pages for as long as it lasts, and so does a member that sends no hash
     interval: 30s
     input_series:
-      - {series: 'holdfast_replicas_diverged_total{instance="n0"}', values: '0x10 1x20'}
-      - {series: 'holdfast_replicas_disagreeing{instance="n1"}', values: '0x10 1 0x20'}
-      - {series: 'holdfast_replicas_disagreeing{instance="n2"}', values: '0x10 1x20'}
+      - {series: 'holdfast_replicas_in_dispute{instance="n0"}', values: '0x10 1x20'}
+      - {series: 'holdfast_replicas_in_dispute{instance="n1"}', values: '0x10 1 0x20'}
+      - {series: 'holdfast_replicas_in_dispute{instance="n2"}', values: '1x30'}
+      - {series: 'holdfast_members_unchecked{instance="n3"}', values: '0x10 1x20'}
     promql_expr_test:
+      - expr: 'count by (instance) (ALERTS{alertname="HoldfastReplicaUnchecked", alertstate="firing"})'
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{instance="n3"}', value: 1}
       - expr: 'count by (instance) (ALERTS{alertname="HoldfastReplicasDiffer", alertstate="firing"})'
         eval_time: 10m
         exp_samples:

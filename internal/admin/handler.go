@@ -31,6 +31,7 @@ type Node interface {
 	Change(context.Context, cluster.GroupID, replica.Change) error
 	MoveLeader(context.Context, cluster.GroupID, cluster.NodeID) error
 	RaiseLevel(ctx context.Context, g cluster.GroupID, to level.Level, force bool) error
+	Keep(ctx context.Context, g cluster.GroupID, kept cluster.NodeID, dispute uint64) error
 	RaiseDirectoryLevel(level.Level) error
 	Backup(context.Context, cluster.GroupID, io.Writer) error
 	Compare(context.Context, cluster.GroupID) (index uint64, err error)

@@ -74,13 +74,14 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 
 func (s scrape) replicas(status *api.Status, fullSize int) {
 	roles := map[string]float64{"leader": 0, "follower": 0, "candidate": 0, "learner": 0, "recovering": 0}
-	var leaderless, bare, short, lost, disagreeing, unapplied float64
+	var leaderless, bare, short, lost, disputed, unchecked, unapplied float64
 	var lag uint64
 	for _, g := range status.Groups {
 		roles[g.Role]++
 		leaderless += oneIf(g.Leader == "")
 		lost += oneIf(g.DataLost)
-		disagreeing += oneIf(len(g.Disagrees) > 0)
+		disputed += oneIf(g.Dispute != nil)
+		unchecked += float64(len(g.Unchecked))
 		bare += oneIf(api.HasBareMajority(g))
 		short += oneIf(g.Role == "leader" && len(g.Voters) < fullSize)
 		unapplied += max(0, float64(g.Commit)-float64(g.Applied))
@@ -93,8 +94,8 @@ func (s scrape) replicas(status *api.Status, fullSize int) {
 	}
 	s.gauge("replicas_without_leader", "Replicas on this node that know no leader.", leaderless)
 	s.gauge("replicas_without_data", "Replicas on this node that have lost their data and wait for a copy.", lost)
-	s.gauge("replicas_disagreeing", "Replicas on this node whose state hash last differed from a peer's.", disagreeing)
-	s.counter("replicas_diverged_total", "Times that a replica gave up data that differed from a majority's.", status.Counters.Diverged)
+	s.gauge("replicas_in_dispute", "Replicas on this node whose group holds different copies of its data.", disputed)
+	s.gauge("members_unchecked", "Members of this node's groups that take entries and send no state hash.", unchecked)
 	s.gauge("groups_at_bare_majority", "Groups led by this node that cannot lose another voter.", bare)
 	s.gauge("groups_short_of_voters", "Groups led by this node that have fewer voters than the cluster file's replicas.", short)
 	s.gauge("replicas_kept", "Replicas that their groups have removed, and whose data is kept until those are whole.", float64(len(status.Kept)))

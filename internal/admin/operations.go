@@ -51,7 +51,7 @@ func (h *handler) take(ctx context.Context, step api.Step) error {
 		return fmt.Errorf("there is no group %d", step.Group)
 	}
 	group := cluster.GroupID(step.Group)
-	if topology.Members[group].Index != step.MembersIndex {
+	if step.Action != api.Keep && topology.Members[group].Index != step.MembersIndex {
 		return replica.ErrStalePlan // the leader checks again as it proposes a change
 	}
 	if step.Action == api.RaiseLevel {
@@ -66,6 +66,9 @@ func (h *handler) take(ctx context.Context, step api.Step) error {
 	}
 	if step.Action == api.MoveLeader {
 		return h.Node.MoveLeader(ctx, group, subject.ID)
+	}
+	if step.Action == api.Keep {
+		return h.Node.Keep(ctx, group, subject.ID, step.Dispute)
 	}
 	kind, known := changeKinds[step.Action]
 	if !known {

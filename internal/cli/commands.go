@@ -31,6 +31,7 @@ type Commands struct {
 	Drain      drainCommand      `cmd:"" group:"Change a cluster" help:"Spread a node's replicas over the other nodes."`
 	MoveLeader moveLeaderCommand `cmd:"" group:"Change a cluster" help:"Make a given node the leader of a group."`
 	Balance    balanceCommand    `cmd:"" group:"Change a cluster" help:"Spread the leaders evenly over the nodes."`
+	Keep       keepCommand       `cmd:"" group:"Change a cluster" help:"Settle a dispute: name the copy of a group's data that is right."`
 
 	Upgrade  upgradeCommand  `cmd:"" group:"Change the program" help:"Say which nodes may now be restarted with this program."`
 	Finalize finalizeCommand `cmd:"" group:"Change the program" help:"End an upgrade: turn on what is new, and give up the way back."`
@@ -41,6 +42,7 @@ type Commands struct {
 
 	Backup  backupCommand  `cmd:"" group:"Keep a copy" help:"Copy a live cluster's data into a directory."`
 	Restore restoreCommand `cmd:"" group:"Keep a copy" help:"Prepare a node of a new cluster from a backup."`
+	Salvage salvageCommand `cmd:"" group:"Keep a copy" help:"Put a copy that keep gave up into a backup."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`
 }

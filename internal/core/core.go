@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
 // World is what a Core acts on. No method may block or call back. The jobs of
-// one group (Execute, SendSnapshot, Install, Discard, Drop) must be done in the order given.
+// one group (Execute, SendSnapshot, Install, Remember, GiveUp, Drop) must be done in the order given.
 type World interface {
 	// Save writes to the log. Disk.Saved reports the last ticket that is durable.
 	Save(ticket uint64, writes []replica.Write)
@@ -26,9 +27,10 @@ type World interface {
 	SendSnapshot(g cluster.GroupID, to cluster.NodeID, term uint64)
 	// Install replaces the group's data. Replicas.Installed reports back.
 	Install(g cluster.GroupID, snapshot any)
-	// Discard gives up a replica's data, which differs from a majority's after the entry with
-	// the index. Replicas.LostData reports back.
-	Discard(g cluster.GroupID, index uint64)
+	// Remember durably replaces a group's dispute.Record, which is given in its encoded form.
+	Remember(g cluster.GroupID, record []byte)
+	// GiveUp sets aside a replica's data, which an operator has not kept. Replicas.LostData reports back.
+	GiveUp(g cluster.GroupID)
 	// Drop erases a replica, all but the record of its removal. Replicas.Dropped reports back.
 	Drop(g cluster.GroupID)
 	// Bulk delivers what another node gave to SendBulk.
@@ -62,6 +64,8 @@ type Config struct {
 	Roster []string
 	// Removals holds the latest replica.Write.Removal of each group that has had one.
 	Removals map[cluster.GroupID]cluster.Members
+	// Records holds the last that World.Remember was given for each group.
+	Records map[cluster.GroupID]dispute.Record
 }
 
 // shared is what every part of a Core may use.

@@ -106,6 +106,8 @@ type Executor struct {
 	// Finding that out again would take the loading of a large value. Other reads of
 	// the same key, such as of one field of a large hash, may well be cheap.
 	costly map[uint64]bool
+	// date is that of the last entry. Unlike the machine's clock, it cannot carry a fault forward.
+	date   int64
 	meter  kv.Meter // of the entry or the read in hand
 	spent  int      // in this step
 	inVain int      // of that, on reads that turned out to be costly
@@ -124,11 +126,11 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 	out.Answers, e.spent, e.inVain = make([]Answer, 0, len(w.Reads)), 0, 0
 	count := 0
 	for ; count < len(w.Entries) && e.spent < stepWork && out.Comparison.Index == 0 && (count == 0 || !entry.IsCostly(w.Entries[count])); count++ {
-		index, period := w.Entries[count].GetIndex(), e.machine.Clock()/hashEveryMilli
+		index, period := w.Entries[count].GetIndex(), e.date/hashEveryMilli
 		if err := e.apply(w.Entries[count], w.Leading, &out); err != nil {
 			return out, fmt.Errorf("apply entry %d: %w", index, err)
 		}
-		if e.machine.Clock()/hashEveryMilli != period {
+		if e.date/hashEveryMilli != period {
 			out.Hashes = append(out.Hashes, StateHash{index, e.machine.Hash()})
 		}
 	}
@@ -141,7 +143,7 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 		}
 	}
 	out.MostlyInVain = e.inVain > e.spent/2
-	out.More, out.Clock, out.SweepDue = len(w.Entries)+len(w.Reads) > 0, e.machine.Clock(), e.machine.SweepDue()
+	out.More, out.Clock, out.SweepDue = len(w.Entries)+len(w.Reads) > 0, e.date, e.machine.SweepDue()
 	out.Level, out.ComparedAt = e.machine.Level(), e.machine.ComparedAt()
 	return out, nil
 }
@@ -201,6 +203,7 @@ func (e *Executor) apply(committed *raftpb.Entry, leading bool, out *Result) err
 	case entry.Sweep:
 		advance, out.Swept = e.machine.Advance, true
 	}
+	e.date = header.UnixMilli
 	if err := advance(header.UnixMilli, header.Uncertainty); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
@@ -30,8 +31,9 @@ type group struct {
 	candidate  candidateQueue
 	sweep      sweepState
 	comparison comparisonState
-	hashes     hashComparison
-	digest     StateHash   // the latest of the stored data
+	record     dispute.Record
+	evidence   evidence
+	conduct    conduct
 	level      level.Level // zero until the state machine has reported
 }
 
@@ -48,6 +50,7 @@ func (g *group) reply(route entry.Route, outcome outcome, reply []byte) {
 
 func (g *group) tick() {
 	g.Tick()
+	g.tickDispute()
 	if len(g.apply.running) > 0 && g.core.world.Working(g.id) {
 		g.apply.workedAt = g.core.node.Awake()
 	}
@@ -105,9 +108,14 @@ func (g *group) executed(result *Result) {
 	}
 	g.sweep.due, g.comparison.lastAt = result.SweepDue, result.ComparedAt
 	g.level = max(g.level, result.Level)
-	g.shareHashes(result.Hashes)
+	g.share(dispute.Hash, result.Hashes...)
 	g.Applied(result.Entries)
 	g.Guard.Clock.Saw(result.Clock)
+	g.deliverIfUpheld(result)
+}
+
+// deliver acts on the part of a result that depends on the replica's data being right.
+func (g *group) deliver(result *Result) {
 	for _, a := range result.Answers {
 		g.reply(a.route, a.outcome, a.reply)
 	}
@@ -169,6 +177,7 @@ func (e *env) Apply(entries []*raftpb.Entry, members cluster.Members) {
 
 func (e *env) SendSnapshot(to cluster.NodeID, term uint64) {
 	(*group)(e).execute()
+	(*group)(e).report() // it says whose data this is
 	e.core.world.SendSnapshot(e.id, to, term)
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/level"
@@ -71,6 +72,8 @@ func (rs *Replicas) MoveLeader(id cluster.GroupID, to cluster.NodeID) error {
 	switch {
 	case rs.Leads(id) == 0:
 		return replica.ErrNotLeader
+	case to != 0 && rs.byID[id].record.Open() && rs.byID[id].standingOf(to) != dispute.Upheld:
+		return fmt.Errorf("the data of group %d on %s is in dispute, so it may not lead; run holdfast doctor", id, rs.name(to))
 	case !rs.byID[id].markDirty().Guard.Leadership.HandOver(to, guard.ReasonOperator, "an operator asked for it"):
 		return fmt.Errorf("group %d cannot pass to that node: it must be a voter that is in contact and has caught up", id)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/link"
@@ -24,8 +25,9 @@ const (
 	kindDirectory           // the answer: that round, the sender's count of nodes, whether it knows its own groups and (from level 2) has a leader, then as kindPlacement
 	kindAskWhole            // group
 	kindWhole               // group, and the members with which it is whole
-	kindHash                // founding, group, index, hash
+	kindHash                // founding, group, index, hash; only the program of the first level sends it
 	kindShed                // any number of routes, whose attempts were shed
+	kindReport              // since level 2: founding, group, dispute.Record, and the index and sum of the latest hash and digest
 )
 
 // handler is a core as its links see it.
@@ -39,6 +41,7 @@ func (h *handler) Met(_ time.Duration, id cluster.NodeID) {
 		peer.Restarted()
 		for _, g := range c.Replicas.held {
 			g.markDirty().Restarted(id)
+			g.evidence.restarted(id)
 		}
 	}
 }
@@ -108,7 +111,12 @@ func (c *Core) receive(from cluster.NodeID, r *wire.Reader) {
 	case kindHash:
 		founding, g, hash := cluster.Founding(r.Uint()), c.Replicas.byID[c.readGroup(r)], StateHash{r.Uint(), r.Uint()}
 		if r.Close() == nil && g != nil && c.foundings.hear(from, founding) {
-			g.compareHash(from, hash)
+			g.receiveHash(from, hash)
+		}
+	case kindReport:
+		founding, g, record, sums := cluster.Founding(r.Uint()), c.Replicas.byID[c.readGroup(r)], dispute.ReadRecord(r), readSums(r)
+		if r.Close() == nil && g != nil && c.foundings.hear(from, founding) {
+			g.receiveReport(from, record, sums)
 		}
 	case kindDown:
 		c.Directory.health.receiveDown(r.Node(), r.Uint() != 0)

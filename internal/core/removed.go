@@ -63,9 +63,9 @@ func (r *removed) askIfWhole() {
 	}
 }
 
-// answerIfWhole is the leader's part.
+// answerIfWhole is the leader's part. During a dispute, the removed copy may be the right one.
 func (g *group) answerIfWhole(to cluster.NodeID) {
-	if g.Leader.Whole() {
+	if g.Leader.Whole() && !g.record.Unsettled() {
 		g.core.send(to, link.Data, wire.AppendMembers(wire.Append(nil, kindWhole, uint64(g.id)), g.Members()))
 	}
 }

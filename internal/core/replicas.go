@@ -2,9 +2,11 @@ package core
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/invariant"
 	"github.com/tarrow/holdfast/internal/replica"
 )
@@ -21,11 +23,14 @@ type Replicas struct {
 	dirty, flushing []*group
 	membersChanged  bool // since followPlacement last finished
 	removed         removed
+	records         map[cluster.GroupID]dispute.Record // they outlast the replicas
 }
 
 func (rs *Replicas) init(c *Core, found []replica.Saved) {
 	*rs = Replicas{shared: c.shared, core: c, directory: &c.Directory, byID: make([]*group, c.config.Cluster.Groups)}
 	rs.removed = removed{shared: c.shared, directory: &c.Directory, erasing: map[cluster.GroupID]bool{}}
+	rs.records = map[cluster.GroupID]dispute.Record{}
+	maps.Copy(rs.records, c.config.Records)
 	for _, saved := range found {
 		rs.directory.record(saved.Group, saved.Members)
 		rs.start(saved)
@@ -51,6 +56,7 @@ func (rs *Replicas) start(saved replica.Saved) {
 	g.leader.group = g
 	g.Replica = replica.New(rs.node, (*env)(g), saved, rs.directory.members[g.id])
 	g.FullSize = rs.config.Cluster.Replicas
+	g.recall(rs.records[g.id])
 	at, _ := slices.BinarySearchFunc(rs.held, g, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
 	rs.byID[g.id], rs.held, rs.membersChanged = g, slices.Insert(rs.held, at, g), true
 	g.markDirty()

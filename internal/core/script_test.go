@@ -92,12 +92,19 @@ func (s *stage) machineVerbs() verbs {
 		"start": plain((*sim.Node).Start), "kill": plain((*sim.Node).Crash),
 		"pause": plain((*sim.Node).Pause), "resume": plain((*sim.Node).Resume),
 		"wipe": plain((*sim.Node).Wipe), "power-off": plain((*sim.Node).PowerOff),
-		"back-up":        plain(func(n *sim.Node) { s.backups[n.ID] = n.Image() }),
-		"roll-back":      plain(func(n *sim.Node) { n.RollBack(s.backups[n.ID]); n.RollBackSeal() }),
-		"mark-retired":   plain(func(n *sim.Node) { s.Config.Nodes[n.ID-1].Retired = true }), // in every node's cluster file
-		"restore":        plain(func(n *sim.Node) { n.RollBack(s.backups[n.ID]) }),           // a rollback that spares the seal
-		"damage":         plain(func(n *sim.Node) { n.DamageData(0) }),
-		"diverge":        plain(func(n *sim.Node) { n.Diverge(0) }),
+		"back-up":      plain(func(n *sim.Node) { s.backups[n.ID] = n.Image() }),
+		"roll-back":    plain(func(n *sim.Node) { n.RollBack(s.backups[n.ID]); n.RollBackSeal() }),
+		"mark-retired": plain(func(n *sim.Node) { s.Config.Nodes[n.ID-1].Retired = true }), // in every node's cluster file
+		"restore":      plain(func(n *sim.Node) { n.RollBack(s.backups[n.ID]) }),           // a rollback that spares the seal
+		"damage":       plain(func(n *sim.Node) { n.DamageData(0) }),
+		"diverge":      plain(func(n *sim.Node) { n.Diverge(0) }),
+		"spoil-clock":  plain(func(n *sim.Node) { n.SpoilClock(0) }),
+		"diverge-by":   s.eachNode(func(n *sim.Node, l *script.Line) { n.DivergeBy(0, l.Rest()...) }),
+		// "digest NODES INDEX SUM" stands for the end of a comparison of stored data.
+		"digest": s.eachNode(func(n *sim.Node, l *script.Line) {
+			digest := core.StateHash{Index: uint64(l.Number()), Sum: uint64(l.Number())}
+			n.Do(func(c *core.Core) { c.Replicas.Digested(0, digest) })
+		}),
 		"retire":         plain(func(n *sim.Node) { n.Do(func(h *core.Core) { h.Replicas.Retire() }) }),
 		"stop":           plain(func(n *sim.Node) { n.Do(func(c *core.Core) { c.Origin.Stop() }); n.Crash() }),
 		"stall":          disk(func(d *sim.Disk, _ *script.Line) { d.LogStalled = true }),
@@ -160,6 +167,17 @@ func (s *stage) clientVerbs() verbs {
 		"hand-over": operate(func(h *core.Core, heir cluster.NodeID) error { return h.Replicas.MoveLeader(0, heir) }),
 		"add":       s.change(replica.AddLearner), "promote": s.change(replica.Promote), "remove": s.change(replica.Remove),
 		"replace": s.eachNode(s.replace),
+		"keep":    s.eachNode(s.keep),
+	}
+}
+
+// keep reads "NODE DISPUTE [refused]", and gives a node that order.
+func (s *stage) keep(n *sim.Node, l *script.Line) {
+	err := n.Keep(0, l.Node(), uint64(l.Number()))
+	if refused := l.Accept("refused"); refused != (err != nil) {
+		l.Failf("%s answered %v", n.Name, err)
+	} else if refused {
+		fmt.Fprintf(s.out, "%s refuses: %v\n", n.Name, err)
 	}
 }
 
@@ -259,9 +277,13 @@ func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
 			s.Node(id).Do(func(h *core.Core) { knows = h.Founding() == founding })
 			return knows
 		},
-		"data-lost": status(func(g core.GroupStatus, _ *script.Line) bool { return g.DataLost }),
-		"disagrees": status(func(g core.GroupStatus, _ *script.Line) bool { return len(g.Disagrees) > 0 }),
-		"diverged":  func(id cluster.NodeID, _ *script.Line) bool { return s.Node(id).Diverged(0) },
+		"data-lost":         status(func(g core.GroupStatus, _ *script.Line) bool { return g.DataLost }),
+		"disputes":          status(func(g core.GroupStatus, _ *script.Line) bool { return g.Dispute != nil }),
+		"answers":           status(func(g core.GroupStatus, _ *script.Line) bool { return g.Dispute == nil || g.Dispute.Answers }),
+		"has-sent-snapshot": func(id cluster.NodeID, _ *script.Line) bool { return s.Node(id).SentSnapshots() > 0 },
+		"is-copy":           status(func(g core.GroupStatus, _ *script.Line) bool { return g.CopyOf != "" }),
+		"misses-hashes":     status(func(g core.GroupStatus, _ *script.Line) bool { return len(g.Unchecked) > 0 }),
+		"diverged":          func(id cluster.NodeID, _ *script.Line) bool { return s.Node(id).Diverged(0) },
 		// "answered NAME [REPLY]"
 		"answered": func(id cluster.NodeID, l *script.Line) bool {
 			call := s.calls[l.Word()]

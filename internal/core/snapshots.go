@@ -9,12 +9,12 @@ import (
 // is wanted, it is passed to World.Install.
 func (rs *Replicas) SnapshotArrived(id cluster.GroupID, from cluster.NodeID, term uint64, at replica.Position, members cluster.Members, snapshot any) (wanted bool) {
 	g := rs.find(id)
-	if g == nil || !g.markDirty().Offer(from, term, at, members) {
+	if g == nil || !g.acceptsSnapshot(from) || !g.markDirty().Offer(from, term, at, members) {
 		return false
 	}
 	g.execute()
+	g.noteCopy(from)
 	rs.world.Install(id, snapshot)
-	g.hashes = hashComparison{after: at.Index}
 	g.Replay(at)
 	g.execute()
 	rs.directory.learn(id, members)
@@ -27,6 +27,7 @@ func (rs *Replicas) Installed(id cluster.GroupID) {
 	g := rs.byID[id].markDirty()
 	g.apply.steppedAt = rs.node.Awake()
 	g.Installed()
+	g.noteInstalled()
 }
 
 // SnapshotReached records that a transfer begun by World.SendSnapshot has sent the data

@@ -3,104 +3,274 @@ package core
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/dispute"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// Raft gives every replica the same log. It cannot see whether they make the same data
-// of it, which a faulty program or faulty memory can prevent. So replicas tell each other a
-// hash of their state. One that differs from a majority of the voters gives up its data, and
-// is rebuilt like one whose disk was damaged. If no majority agrees, nothing is given up.
+// Raft gives every replica the same log. It cannot see whether they make the same data of it,
+// which a faulty program or faulty memory can prevent. So replicas send each other reports, which
+// hold a running hash of their state, a digest of their stored data, and all that they know of any
+// dispute. This file exchanges and compares them, and dispute.go acts on the outcome.
 //
-// The hash is a running one, so replicas that have once differed always will. Any comparison
-// may therefore be missed, and the replicas that give up their data are never a majority.
+// Each report is whole in itself, and hashes that have once differed always will. So any may be lost.
 const (
-	// A hash is taken after the first entry of each such period of the log's clock. That is
-	// the same entry on every replica, and an idle group sends nothing.
+	// A hash is taken after each entry whose date is in another such period than that of the entry
+	// before. That depends on the log alone, and an idle group sends nothing.
 	hashEveryMilli = 1000
-	// hashesKept is how many periods a replica may lag, and still be compared.
-	hashesKept = 16
+	// roundsKept is how many periods a replica may lag, and still be compared.
+	roundsKept = 16
+	// A report is repeated this often during a dispute, and otherwise if it holds a digest or a verdict.
+	reportInDisputeEvery, reportEvery = time.Second, 10 * time.Second
+	// A member is unchecked once it has sent no hash for so many of this replica's.
+	maxMissedHashes = 5
 )
 
-// StateHash is the hash of a replica's state after an entry.
+// StateHash is a hash of a replica's state after an entry.
 type StateHash struct {
 	Index uint64 `json:"index"`
 	Sum   uint64 `json:"sum"`
 }
 
+// evidence is what one replica has heard of the group's copies since it started.
+type evidence struct {
+	latest   [dispute.Kinds]StateHash                // this replica's own
+	rounds   [dispute.Kinds]map[uint64]dispute.Round // by index
+	peers    map[cluster.NodeID]*peerCopy
+	reportAt time.Duration // when to repeat the report
+	missedAt time.Duration // when missing hashes were last counted
+}
+
+// peerCopy is what another member has reported.
+type peerCopy struct {
+	record    dispute.Record
+	hashIndex uint64
+	missed    int  // this replica's hashes since then
+	owed      bool // it may lack this replica's latest report
+}
+
+func (e *evidence) peer(id cluster.NodeID) *peerCopy {
+	if e.peers == nil {
+		e.peers = map[cluster.NodeID]*peerCopy{}
+	}
+	if e.peers[id] == nil {
+		e.peers[id] = &peerCopy{}
+	}
+	return e.peers[id]
+}
+
+// restarted forgets what an earlier process of a member reported.
+func (e *evidence) restarted(id cluster.NodeID) {
+	if known := e.peers[id]; known != nil {
+		*known = peerCopy{owed: true}
+	}
+}
+
+// forgetSums is for when the data, or the set of copies that count, has changed.
+func (e *evidence) forgetSums() {
+	e.latest, e.rounds = [dispute.Kinds]StateHash{}, [dispute.Kinds]map[uint64]dispute.Round{}
+}
+
+// round returns all the sums that are known for one entry.
+func (e *evidence) round(kind dispute.Kind, index uint64) dispute.Round {
+	if e.rounds[kind] == nil {
+		e.rounds[kind] = map[uint64]dispute.Round{}
+	}
+	rounds := e.rounds[kind]
+	round := rounds[index]
+	if round == nil {
+		round = dispute.Round{}
+		if rounds[index] = round; len(rounds) > roundsKept {
+			delete(rounds, slices.Min(slices.Collect(maps.Keys(rounds))))
+		}
+	}
+	return round
+}
+
 // Digested takes the digest of a replica's stored data as of an entry.
 func (rs *Replicas) Digested(g cluster.GroupID, digest StateHash) {
 	if replica := rs.find(g); replica != nil {
-		replica.digest = digest
+		replica.markDirty().share(dispute.Digest, digest)
 	}
 }
 
-// hashComparison is what one replica knows of its own hashes and its peers'.
-type hashComparison struct {
-	sums      map[uint64]map[cluster.NodeID]uint64 // by index, and then by member
-	differs   map[cluster.NodeID]bool              // at the last comparison with each
-	discarded bool
-	after     uint64 // a snapshot has replaced the data that earlier hashes describe
-}
-
-// shareHashes takes this replica's hashes. Only the last is worth sending.
-func (g *group) shareHashes(own []StateHash) {
-	if len(own) == 0 {
+// share takes this replica's own sums. Only the last is worth sending.
+func (g *group) share(kind dispute.Kind, own ...StateHash) {
+	if len(own) == 0 || g.record.Rejected {
 		return
 	}
-	c, last := g.core, own[len(own)-1]
+	if kind == dispute.Hash {
+		g.countMissedHashes()
+	}
+	for _, sum := range own {
+		if sum.Index > g.record.CopiedAt {
+			g.evidence.latest[kind] = sum
+			g.compare(kind, g.core.config.Self, sum)
+		}
+	}
+	g.judge()
+	g.report()
+}
+
+// copyOn describes a member's copy as far as it is known. The program of the first level does
+// not say where its data came from.
+func (g *group) copyOn(id cluster.NodeID) dispute.Copy {
+	source := g.record.Source
+	if id != g.core.config.Self {
+		source = g.evidence.peer(id).record.Source
+	}
+	if source == 0 {
+		source = id
+	}
+	return dispute.Copy{Node: id, Origin: source}
+}
+
+func (g *group) compare(kind dispute.Kind, from cluster.NodeID, sum StateHash) {
+	if sum.Index <= g.record.Verdict.Index {
+		return
+	}
+	round := g.evidence.round(kind, sum.Index)
+	round[from] = dispute.Sum{Value: sum.Sum, Origin: g.copyOn(from).Origin}
+	g.record.Splits[kind].Compare(sum.Index, round)
+	_, includesOwn := round[g.core.config.Self]
+	if kind == dispute.Digest && includesOwn && !g.record.Unsettled() && round.Confirms(g.Members()) {
+		g.record.Source = 0
+	}
+}
+
+// report sends this replica's report to every other member, now or once it is in contact.
+func (g *group) report() {
 	for _, member := range g.Guard.Others() {
-		if peer := c.node.Peer(member); peer != nil && peer.TwoWay() {
-			c.send(member, link.Data, wire.Append(nil, kindHash, uint64(c.config.Founding), uint64(g.id), last.Index, last.Sum))
-		}
+		g.evidence.peer(member).owed = true
 	}
-	for _, hash := range own {
-		g.compareHash(c.config.Self, hash)
+	g.evidence.reportAt = g.core.node.Awake() + reportEvery
+	if g.record.Unsettled() {
+		g.evidence.reportAt = g.core.node.Awake() + reportInDisputeEvery
+	}
+	g.sendOwedReports()
+}
+
+// sendOwedReports sends nothing to the program of the first level, which gives up its data if a
+// majority's hashes differ from its own. It sends its hashes here, so it is still compared.
+func (g *group) sendOwedReports() {
+	c := g.core
+	for _, member := range g.Guard.Others() {
+		known := g.evidence.peer(member)
+		if peer := c.node.Peer(member); !known.owed || peer == nil || !peer.TwoWay() {
+			continue
+		}
+		if known.owed = false; c.mesh.Level(member) >= level.Second {
+			b := g.record.Append(wire.Append(nil, kindReport, uint64(c.config.Founding), uint64(g.id)))
+			for _, sum := range g.evidence.latest {
+				b = wire.Append(b, sum.Index, sum.Sum)
+			}
+			c.send(member, link.Data, b)
+		}
 	}
 }
 
-func (g *group) compareHash(from cluster.NodeID, hash StateHash) {
-	h, members := &g.hashes, g.Members()
-	if hash.Index <= h.after {
-		return
-	}
-	sums := h.record(from, hash)
-	own, known := sums[g.core.config.Self]
-	if !known || h.discarded {
-		return
-	}
-	voters := map[uint64]int{} // by hash
-	for member, sum := range sums {
-		if h.differs[member] = sum != own; sum != own && members.IsVoter(member) {
-			voters[sum]++
-			h.discarded = h.discarded || voters[sum] >= members.Quorum()
-		}
-	}
-	if h.discarded {
-		g.core.counters.Diverged++
-		g.core.world.Discard(g.id, hash.Index)
+// repeatReport makes up for lost reports, and tells members that were away or are new.
+func (g *group) repeatReport() {
+	switch worthRepeating := g.record.Unsettled() || g.record.Verdict.Number != 0 || g.evidence.latest[dispute.Digest].Index != 0; {
+	case !worthRepeating:
+	case g.core.node.Awake() >= g.evidence.reportAt:
+		g.report()
+	default:
+		g.sendOwedReports()
 	}
 }
 
-// record returns all the hashes that are known for the same entry.
-func (h *hashComparison) record(from cluster.NodeID, hash StateHash) map[cluster.NodeID]uint64 {
-	if h.sums == nil {
-		h.sums, h.differs = map[uint64]map[cluster.NodeID]uint64{}, map[cluster.NodeID]bool{}
+func readSums(r *wire.Reader) (sums [dispute.Kinds]StateHash) {
+	for kind := range sums {
+		sums[kind] = StateHash{r.Uint(), r.Uint()}
 	}
-	sums := h.sums[hash.Index]
-	if sums == nil {
-		sums = map[cluster.NodeID]uint64{}
-		if h.sums[hash.Index] = sums; len(h.sums) > hashesKept {
-			delete(h.sums, slices.Min(slices.Collect(maps.Keys(h.sums))))
-		}
-	}
-	sums[from] = hash.Sum
 	return sums
 }
 
-// disagreeing lists the members whose hash differed when it was last compared.
-func (h *hashComparison) disagreeing(members cluster.Members) []cluster.NodeID {
-	return slices.DeleteFunc(slices.Clone(members.All()), func(id cluster.NodeID) bool { return !h.differs[id] })
+func (g *group) receiveReport(from cluster.NodeID, theirs dispute.Record, sums [dispute.Kinds]StateHash) {
+	if !slices.Contains(g.Guard.Others(), from) {
+		return
+	}
+	peer := g.evidence.peer(from)
+	peer.record = theirs
+	g.accept(theirs.Verdict)
+	if theirs.Verdict.Compare(g.record.Verdict) < 0 {
+		peer.owed = true // its sums may be those of a copy that was not kept
+	} else {
+		for kind, sum := range sums {
+			g.learn(dispute.Kind(kind), theirs.Splits[kind])
+			g.compare(dispute.Kind(kind), from, sum)
+		}
+	}
+	peer.heardHash(sums[dispute.Hash].Index)
+	g.judge()
+}
+
+// receiveHash takes all that the program of the first level reports.
+func (g *group) receiveHash(from cluster.NodeID, hash StateHash) {
+	if slices.Contains(g.Guard.Others(), from) {
+		g.evidence.peer(from).heardHash(hash.Index)
+		g.compare(dispute.Hash, from, hash)
+		g.judge()
+	}
+}
+
+// learn takes another member's word for a difference that this replica may not have seen.
+func (g *group) learn(kind dispute.Kind, theirs dispute.Split) {
+	own := &g.record.Splits[kind]
+	if theirs.Index <= own.Index {
+		return
+	}
+	replaced := cluster.NodeID(0)
+	if g.record.CopiedAt >= theirs.Index || !g.hasData() {
+		replaced = g.core.config.Self
+	}
+	own.Learn(theirs, replaced)
+	rounds := g.evidence.rounds[kind]
+	for _, index := range slices.Sorted(maps.Keys(rounds)) {
+		own.Compare(index, rounds[index])
+	}
+}
+
+func (p *peerCopy) heardHash(index uint64) {
+	if index != p.hashIndex || p.record.Rejected {
+		p.hashIndex, p.missed = index, 0
+	}
+}
+
+// countMissedHashes is called as this replica takes a hash. Hashes that come in a rush, as when it
+// catches up, count as one.
+func (g *group) countMissedHashes() {
+	e, now := &g.evidence, g.core.node.Awake()
+	if now < e.missedAt+hashEveryMilli*time.Millisecond/2 {
+		return
+	}
+	e.missedAt = now
+	for _, member := range g.Guard.Others() {
+		if g.takesEntries(member, e.latest[dispute.Hash].Index) {
+			e.peer(member).missed++
+		}
+	}
+}
+
+// takesEntries reports whether a member is known to have data, and the entry at an index to apply to
+// it. A leader knows that of its followers, and they of their leader.
+func (g *group) takesEntries(member cluster.NodeID, index uint64) bool {
+	if peer := g.core.node.Peer(member); peer == nil || !peer.TwoWay() || g.Guard.StateOf(member).DataLost {
+		return false
+	}
+	if !g.Guard.Leads() || !g.Members().Has(member) {
+		return g.Guard.Leader() == member
+	}
+	acked, inSnapshot := g.Leader.Progress(member)
+	return acked >= index && index != 0 && !inSnapshot
+}
+
+// unchecked lists the members that take entries, and send no hash.
+func (g *group) unchecked() []cluster.NodeID {
+	return slices.DeleteFunc(g.Guard.Others(), func(id cluster.NodeID) bool { return g.evidence.peer(id).missed <= maxMissedHashes })
 }

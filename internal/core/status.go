@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 )
@@ -34,12 +35,14 @@ type GroupStatus struct {
 	// Level is the group's, as far as this replica has applied its log. It is zero until the
 	// process has applied anything.
 	Level level.Level `json:"level,omitempty"`
-	// Disagrees names the members whose state hash last differed from this replica's.
+	// Disagrees is reported only by the program of the first level, in the place of Dispute.
 	Disagrees []string `json:"disagrees,omitempty"`
 	// Dispute is set while the replica knows that the group's copies differ.
 	Dispute *DisputeStatus `json:"dispute,omitempty"`
 	// Unchecked names the members that apply entries, and send no state hash.
 	Unchecked []string `json:"unchecked,omitempty"`
+	// CopyOf names the node whose data this replica's was made from, until a comparison has confirmed it.
+	CopyOf string `json:"copy_of,omitempty"`
 	// Digest is the latest digest of this replica's stored data.
 	Digest *StateHash `json:"digest,omitempty"`
 	// Leased means that the replica leads, and a majority's support is in force.
@@ -50,10 +53,24 @@ type GroupStatus struct {
 
 // DisputeStatus says which copies of a group's data differ.
 type DisputeStatus struct {
+	// Number names the dispute in an order to settle it.
+	Number uint64 `json:"number"`
 	// Index is that of the entry after which they were found to differ.
 	Index uint64 `json:"index"`
 	// Sides holds the names of the nodes whose copies agree with each other, side by side.
 	Sides [][]string `json:"sides"`
+	// Copies lists those among them that were rebuilt from another, and so count with it.
+	Copies []CopyStatus `json:"copies,omitempty"`
+	// Answers means that a majority agrees with this replica, so that it may answer and lead.
+	Answers bool `json:"answers"`
+	// Kept is set if an operator has chosen those copies, and this one has yet to be replaced.
+	Kept []string `json:"kept,omitempty"`
+}
+
+// CopyStatus says whose data a replica's was made from.
+type CopyStatus struct {
+	Node string `json:"node"`
+	Of   string `json:"of"`
 }
 
 // FollowerStatus is a leader's view of another replica.
@@ -106,8 +123,8 @@ type Counters struct {
 	LeaseReads  uint64 `json:"lease_reads"`
 	QuorumReads uint64 `json:"quorum_reads"`
 	Elections   uint64 `json:"elections"`
-	// Diverged counts the replicas whose data was given up for differing from a majority's.
-	Diverged uint64 `json:"diverged"`
+	// Diverged is reported only by the program of the first level, which gives up data by vote.
+	Diverged uint64 `json:"diverged,omitempty"`
 }
 
 // Status describes every replica on this node.
@@ -134,12 +151,12 @@ func (g *group) status() GroupStatus {
 		Term: g.Term(), Commit: g.Commit(), Applied: g.AppliedIndex(),
 		Voters: c.names(members.Voters), Learners: c.names(members.Learners), MembersIndex: members.Index,
 		Ready: waiting == "", Waiting: waiting, Leased: g.Guard.Leadership.Leased(), DataLost: g.Guard.Recovery.DataLost,
-		Level: g.level, Disagrees: c.names(g.hashes.disagreeing(members)),
+		Level: g.level, Dispute: g.disputeStatus(), Unchecked: c.names(g.unchecked()),
 	}
-	if len(s.Disagrees) > 0 {
-		s.Dispute = &DisputeStatus{Index: s.Applied, Sides: [][]string{{c.name(c.config.Self)}, s.Disagrees}}
+	if source := g.record.Source; source != 0 {
+		s.CopyOf = c.name(source)
 	}
-	if digest := g.digest; digest.Index != 0 {
+	if digest := g.evidence.latest[dispute.Digest]; digest.Index != 0 {
 		s.Digest = &digest
 	}
 	for _, id := range members.All() {

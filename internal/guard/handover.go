@@ -84,6 +84,12 @@ func rankBy(merits ...bool) (rank int) {
 	return rank
 }
 
+// MayTakeOver reports whether the lead could be handed to a member.
+func (l *Leadership) MayTakeOver(id cluster.NodeID) bool {
+	m := l.member(id)
+	return m != nil && l.mayTakeOver(m)
+}
+
 func (l *Leadership) mayTakeOver(m *member) bool {
 	return l.members.IsVoter(m.ID) && m.TwoWay() && m.CanCampaign && !m.DataLost && m.Trust == Proven
 }

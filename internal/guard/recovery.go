@@ -48,6 +48,8 @@ type Recovery struct {
 	// the log was applied to. It counts like any other. It leads only if its log is
 	// needed, and then only until another voter has that log.
 	DataLost bool
+	// Doubted says that its data may be wrong. It counts like any other, but is a poor candidate.
+	Doubted bool
 
 	node     *Node
 	trust    Trust

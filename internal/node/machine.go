@@ -37,6 +37,7 @@ type machine struct {
 	unwritten  replica.Position
 	members    cluster.Members // as of that entry
 	batchTimer *time.Timer
+	disputed   bool // as last logged
 
 	// These count the calls of replace. The first is the loop's, and the second the machine's own.
 	replacementsQueued, replacementsDone uint64
@@ -178,14 +179,6 @@ func (m *machine) setAside() {
 		}
 		m.node.post(func() { m.node.core.Replicas.LostData(m.group) })
 		return m.data.SetAside()
-	}})
-}
-
-// discard queues the giving up of the data. The store then reports it as damaged.
-func (m *machine) discard(reason error) {
-	m.jobs.put(job{task: func() error {
-		m.data.Discard(reason)
-		return nil
 	}})
 }
 

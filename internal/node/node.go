@@ -94,7 +94,7 @@ func (n *Node) startCore(found storage.Found) {
 	config := core.Config{
 		Cluster: n.config, Self: n.self.ID, Key: n.options.Keys.Current, QuorumReads: n.options.QuorumReads,
 		TailBytes: tailBytes, Replicas: found.Replicas, Removals: found.Removals, Synced: n.store.Sequence(),
-		Skips: found.Skips, Founding: n.store.Founding(), Roster: n.store.Roster(),
+		Skips: found.Skips, Founding: n.store.Founding(), Roster: n.store.Roster(), Records: found.Records,
 	}
 	rand.Read(config.Seed[:])
 	now, wall := readTogether(n.options.Clock)

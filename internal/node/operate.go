@@ -116,6 +116,9 @@ func (n *Node) snapshotAfterRead(g cluster.GroupID) (<-chan takenSnapshot, error
 		if led == 0 || term != 0 && led != term {
 			return ErrNotLeader
 		}
+		if !n.core.Replicas.Answers(g) {
+			return fmt.Errorf("the data of group %d on its leader is in dispute; run holdfast doctor", g)
+		}
 		term = led
 		return nil
 	}

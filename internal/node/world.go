@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -50,10 +49,6 @@ func (w *world) Install(g cluster.GroupID, snapshot any) {
 	n := (*Node)(w)
 	n.machine(g).replace(func(data *storage.Group) error { return data.Install(snapshot.(*storage.Staged)) },
 		func() { n.core.Replicas.Installed(g) })
-}
-
-func (w *world) Discard(g cluster.GroupID, index uint64) {
-	(*Node)(w).machine(g).discard(fmt.Errorf("its state hash after entry %d differs from that of a majority; suspect this program or this machine's memory", index))
 }
 
 func (w *world) Drop(g cluster.GroupID) {

@@ -268,7 +268,7 @@ func (l *Leader) tick() {
 			f.cutOff, f.deferred = true, nil
 			l.raft.ReportUnreachable(uint64(f.id))
 		case f.paused():
-		case l.Guard.StateOf(f.id).DataLost && !f.inSnapshot && l.node.Awake() >= f.snapshotAfter && !l.Guard.Recovery.DataLost:
+		case l.Guard.StateOf(f.id).DataLost && !f.inSnapshot && l.node.Awake() >= f.snapshotAfter && l.maySendSnapshots():
 			l.startSnapshot(f, true)
 		case holdsAll && l.ackIsOutdated(f):
 			l.sendEmptyAppend(f)

@@ -69,6 +69,7 @@ type state struct {
 	backlog         int // bytes released and not yet applied
 	members, newest cluster.Members
 	installing      bool
+	withholding     bool // see Leader.WithholdSnapshots
 }
 
 // Replica is one node's copy of one group. Its own methods pass messages between Raft

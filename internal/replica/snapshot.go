@@ -28,10 +28,22 @@ func (l *Leader) sendSnapshot(f *follower) {
 		// left behind. The follower will either confirm where it ended, or deny it.
 		// That is no use if it went further and then lost that: Raft will not go back.
 		l.raft.ReportSnapshot(uint64(f.id), raft.SnapshotFailure)
-	case l.node.Awake() < f.snapshotAfter || l.Guard.Recovery.DataLost:
+	case l.node.Awake() < f.snapshotAfter || !l.maySendSnapshots():
 		l.raft.ReportSnapshot(uint64(f.id), raft.SnapshotFailure)
 	default:
 		l.startSnapshot(f, false)
+	}
+}
+
+func (l *Leader) maySendSnapshots() bool { return !l.Guard.Recovery.DataLost && !l.withholding }
+
+// WithholdSnapshots says whether the replica's data must not be copied. If so, transfers that are
+// under way are no longer wanted.
+func (l *Leader) WithholdSnapshots(withhold bool) {
+	if l.withholding = withhold; withhold {
+		for _, f := range l.followers {
+			l.SnapshotSent(f.id, l.vote.Term, false)
+		}
 	}
 }
 
@@ -120,6 +132,9 @@ func (s *state) Replay(after Position) {
 		s.env.Apply(entries[i:i+1], s.members)
 	}
 }
+
+// Installing reports whether a snapshot is replacing the data.
+func (r *Replica) Installing() bool { return r.installing }
 
 // Installed records that the snapshot last accepted is durable.
 func (r *Replica) Installed() {

@@ -205,9 +205,6 @@ func (p *process) Install(g cluster.GroupID, snapshot any) {
 		m.installsDone++
 		m.sample()
 		m.data, m.executor = snapshot.(data).clone(), nil
-		if m.data.diverged {
-			p.cluster.countDiverged(g)
-		}
 		p.tracef("g%d installs a snapshot at %v", g, m.data.applied)
 		p.image.groups[g].install(m.data)
 		p.moveSeal()

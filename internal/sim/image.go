@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/replica"
 )
@@ -15,6 +17,7 @@ import (
 type Image struct {
 	mark
 	groups  []stored
+	records map[cluster.GroupID]dispute.Record
 	damaged bool // a checksum will fail
 }
 
@@ -69,7 +72,7 @@ func foundingImage(id cluster.NodeID, placement []cluster.Members) Image {
 }
 
 func (image Image) clone() Image {
-	image.groups = slices.Clone(image.groups)
+	image.groups, image.records = slices.Clone(image.groups), maps.Clone(image.records)
 	for g := range image.groups {
 		image.groups[g].entries = slices.Clone(image.groups[g].entries)
 	}

@@ -44,6 +44,7 @@ func (n *Node) start() {
 	binary.BigEndian.PutUint64(config.Seed[:], c.random.Uint64())
 	config.Replicas = n.recover()
 	config.Synced, config.Removals = n.image.sequence, n.image.removals()
+	config.Records = n.image.records
 	p := n.newProcess()
 	p.transfers.start(config.Seed)
 	now, wall := n.readClocks()

@@ -16,9 +16,10 @@ type record struct {
 	leaders map[uint64]*Node // by term
 	term    uint64           // the latest that has had a leader
 
-	applied          []*raftpb.Entry // by any replica, from the first after founding
-	samples          []sample
-	majorityDiverged bool
+	applied  []*raftpb.Entry // by any replica, from the first after founding
+	samples  []sample
+	diverged bool // Node.Diverge has been at work
+	settled  bool // and so has Node.Keep
 	// lists holds every list of members that was applied anywhere, oldest first.
 	// Members is the latest, and previous the one before.
 	lists             []cluster.Members

@@ -51,6 +51,7 @@ type transfers struct {
 	endpoint *transfer.Endpoint
 	writers  []*snapshotWriter
 	readers  []*snapshotReader
+	begun    int // snapshots, by this process
 }
 
 type snapshotWriter struct {
@@ -80,6 +81,7 @@ func (t *transfers) start(seed [32]byte) {
 // SendSnapshot implements core.World.
 func (p *process) SendSnapshot(g cluster.GroupID, to cluster.NodeID, term uint64) {
 	m := p.machines[g]
+	p.transfers.begun++
 	m.queue(func() {
 		if m.data.lost {
 			p.post(func() { p.core.Replicas.SnapshotSent(g, to, term, false) })
@@ -94,6 +96,9 @@ func (p *process) SendSnapshot(g cluster.GroupID, to cluster.NodeID, term uint64
 		})
 	})
 }
+
+// SentSnapshots counts the snapshots that a running node's process has begun to send.
+func (n *Node) SentSnapshots() int { return n.process.transfers.begun }
 
 func (c *Cluster) newSnapshot(g cluster.GroupID, to cluster.NodeID, term uint64, d data) *snapshot {
 	var name [32]byte

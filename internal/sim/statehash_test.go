@@ -5,10 +5,13 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
 )
 
-// TestADivergentReplicaIsRebuilt gives one or two replicas a past of their own, among other
-// faults. Only those may give up their data, and in the end all must have the same.
+// TestADivergentReplicaIsRebuilt gives one or two replicas a past of their own, among other faults.
+// Snapshots may spread that, even to a majority. Every replica must raise the alarm, and none may give
+// up its data. An operator then keeps a right copy, and in the end all must have the right data.
 func TestADivergentReplicaIsRebuilt(t *testing.T) {
 	divergence := theme{name: "divergence", replicas: []int{5}, spares: []int{0}, always: []fault{
 		(*faults).pause, (*faults).partition, (*faults).spoilLink, (*faults).moveLeader,
@@ -25,18 +28,42 @@ func TestADivergentReplicaIsRebuilt(t *testing.T) {
 		f.begin()
 		c.Run(c.about(5 * time.Second))
 		f.end()
+		c.settleDispute(g)
 		c.ExpectRecovery(SettleWithin)
 		c.Run(5 * time.Second)
 		for _, n := range c.nodes {
-			status, _ := n.Status(g)
-			switch {
-			case !c.MajorityDiverged(g) && n.Diverged(g):
-				c.Failf("group %d: %s still has its own data", g, n.Name)
-			case n.Diverged(g) != c.nodes[0].Diverged(g) && len(status.Disagrees) == 0:
-				c.Failf("group %d: %s differs from %s, and raises no alarm", g, n.Name, c.nodes[0].Name)
+			if status, _ := n.Status(g); n.Diverged(g) {
+				c.Failf("group %d: %s still has wrong data", g, n.Name)
+			} else if status.Dispute != nil || len(status.Unchecked) > 0 {
+				c.Failf("group %d: %s has the right data, and still raises an alarm: %+v", g, n.Name, status)
 			}
 		}
 		clients.Audit()
 		return c.Err()
 	})
+}
+
+// settleDispute plays an operator who knows which copies are right. Like the keep command, it
+// names only one that has every committed entry.
+func (c *Cluster) settleDispute(g cluster.GroupID) {
+	wrong := func(n *Node) bool { return n.Diverged(g) }
+	unaware := func(n *Node) bool { status, _ := n.Status(g); return status.Dispute == nil }
+	c.RunUntil(SettleWithin, func() bool { return !slices.ContainsFunc(c.nodes, unaware) })
+	if i := slices.IndexFunc(c.nodes, unaware); i >= 0 {
+		// A snapshot may have replaced the wrong copy before it was ever compared.
+		if slices.ContainsFunc(c.nodes, wrong) || slices.ContainsFunc(c.nodes, func(n *Node) bool { return !unaware(n) }) {
+			c.Failf("group %d: its copies have differed, and %s raises no alarm", g, c.nodes[i].Name)
+		}
+		return
+	}
+	committed := c.records[g].lastApplied()
+	current := func(n *Node) bool { status, _ := n.Status(g); return !wrong(n) && status.Applied >= committed }
+	if !c.RunUntil(SettleWithin, func() bool { return slices.ContainsFunc(c.nodes, current) }) {
+		c.Failf("group %d: no right copy has every committed entry\n%s", g, c.Describe(g))
+		return
+	}
+	right := c.nodes[slices.IndexFunc(c.nodes, current)]
+	if err := right.Keep(g, right.ID, 1); err != nil {
+		c.Failf("group %d: %v", g, err)
+	}
 }

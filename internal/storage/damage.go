@@ -78,9 +78,6 @@ func (g *Group) condemn(reason error) bool {
 	return true
 }
 
-// Discard gives up data that passes its checksums, but is wrong. SetAside must follow.
-func (g *Group) Discard(reason error) { g.condemn(reason) }
-
 // noteDamage condemns the group that a damaged table belongs to, given any key of it.
 func (s *Store) noteDamage(key []byte, reason error) {
 	group, _, err := placeOf(key)
@@ -151,14 +148,17 @@ func (g *Group) SetAside() error {
 
 func (g *Group) copyPrefix() string { return fmt.Sprint(damagedGroupPrefix, g.id, "-") }
 
-// keepCopy links the group's tables into a Pebble database of their own. That
-// takes no more space, and most of their keys can still be read.
 func (g *Group) keepCopy() {
-	s, keys := g.store, keysOf(g.id)
-	only := pebble.WithRestrictToSpans([]pebble.CheckpointSpan{{Start: keys.Start, End: keys.End}})
-	if err := s.db.Checkpoint(s.path(g.copyPrefix()+timestamp()), only); err != nil {
-		s.options.Logger.Warn("could not keep a copy of the damaged data", "group", g.id, "error", err)
+	if err := g.linkTables(g.store.path(g.copyPrefix() + timestamp())); err != nil {
+		g.store.options.Logger.Warn("could not keep a copy of the damaged data", "group", g.id, "error", err)
 	}
+}
+
+// linkTables links the group's tables into a Pebble database of their own. That takes no
+// more space, and even if some are damaged, most of their keys can still be read.
+func (g *Group) linkTables(dir string) error {
+	keys := keysOf(g.id)
+	return g.store.db.Checkpoint(dir, pebble.WithRestrictToSpans([]pebble.CheckpointSpan{{Start: keys.Start, End: keys.End}}))
 }
 
 func timestamp() string { return time.Now().UTC().Format("20060102T150405.000000") }

@@ -38,7 +38,7 @@ type Group struct {
 	key, value []byte
 
 	health health
-	// displaced is set if the data was condemned only to make room for a snapshot.
+	// displaced is set if the data was condemned to make room for a snapshot, or by GiveUp. SetAside then keeps no copy.
 	displaced atomic.Bool
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/replica"
 )
@@ -21,6 +22,8 @@ type Found struct {
 	Replicas []replica.Saved
 	// Removals holds the latest replica.Write.Removal of each group that has had one.
 	Removals map[cluster.GroupID]cluster.Members
+	// Records holds the last that Group.Remember was given for each group.
+	Records map[cluster.GroupID]dispute.Record
 	// Doubt says why the disk is distrusted. It is empty if the seal vouches.
 	Doubt string
 	// Skips are the counts of syncs that the log has jumped over for want of a seal.
@@ -68,6 +71,9 @@ func (s *Store) recover() (Found, error) {
 		s.identity.Roster = nil // no data depends on it, so a node that was first given a wrong file can be put right
 	}
 	if err := s.ExtendRoster(s.options.Roster); err != nil {
+		return Found{}, err
+	}
+	if found.Records, err = s.recallRecords(); err != nil {
 		return Found{}, err
 	}
 	for group, log := range replayed.groups {

@@ -55,6 +55,8 @@ const (
 	Remove     Action = "remove"
 	MoveLeader Action = "move-leader"
 	RaiseLevel Action = "raise-level"
+	// Keep settles a dispute. Any member of the group can take it.
+	Keep Action = "keep"
 	// RaiseDirectory is about the node that is asked, and not about a group.
 	RaiseDirectory Action = "raise-directory"
 )
@@ -73,12 +75,16 @@ type Step struct {
 	Force bool `json:"force,omitempty"`
 	// Level is what to raise to.
 	Level level.Level `json:"level,omitempty"`
+	// Dispute is the number of the one that a Keep settles.
+	Dispute uint64 `json:"dispute,omitempty"`
 }
 
 func (s Step) String() string {
 	switch {
 	case s.Action == RaiseLevel:
 		return fmt.Sprintf("group %d: raise to level %d", s.Group, s.Level)
+	case s.Action == Keep:
+		return fmt.Sprintf("group %d: keep the copy of %s", s.Group, s.Node)
 	case s.Action == AddLearner:
 		return fmt.Sprintf("group %d: add %s as a learner", s.Group, s.Node)
 	case s.Action == MoveLeader && s.Node == "":

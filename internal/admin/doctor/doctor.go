@@ -75,7 +75,7 @@ func Diagnose(s *api.Survey) []Finding {
 		r.unreachable() // and nothing else can be known
 		return r.findings
 	}
-	r.divergence()
+	r.disputes()
 	r.foundings()
 	r.refusals()
 	r.programs()

@@ -1,0 +1,91 @@
+package operate
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+// Keep is an order to settle one dispute. It is fixed when the command starts, so that the command
+// cannot settle a dispute which arises while it runs.
+type Keep struct {
+	Group int
+	Node  string
+	// Dispute is the dispute's number, or zero if the group has none.
+	Dispute uint64
+	// commit is how far the named copy must have come, so that keeping it loses no write.
+	commit uint64
+}
+
+// NewKeep returns the order for the dispute with a number, or for the present one if that is zero.
+func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error) {
+	if group < 0 || group >= len(s.Groups) {
+		return Keep{}, fmt.Errorf("there is no group %d; give a number from 0 to %d", group, len(s.Groups)-1)
+	}
+	g, k := s.Groups[group], Keep{Group: group, Node: node}
+	if !slices.Contains(g.Voters, node) {
+		return k, fmt.Errorf("%s is not known to vote in group %d; choose one of %v", node, group, g.Voters)
+	}
+	var kept []string
+	for _, replica := range g.Replicas {
+		k.commit = max(k.commit, replica.Commit)
+		if d := replica.Dispute; d != nil && (d.Number > k.Dispute || d.Number == k.Dispute && d.Kept == nil) {
+			k.Dispute, kept = d.Number, d.Kept
+		}
+	}
+	switch {
+	case number > k.Dispute && k.Dispute != 0:
+		return k, fmt.Errorf("group %d has no dispute %d; the present one is number %d", group, number, k.Dispute)
+	case number != 0 && k.Dispute != 0:
+		k.Dispute = number
+	case slices.Contains(kept, node):
+		k.Dispute-- // the order has been given, and is still being carried out
+	case kept != nil:
+		return k, fmt.Errorf("group %d has been told to keep the copies of %v; if those are lost for good, overrule that with --dispute %d", group, kept, k.Dispute)
+	}
+	return k, nil
+}
+
+// Goal is met when the order has been taken, and every replica that answers has a copy that was kept.
+func (k Keep) Goal(s *api.Survey) ([]Task, error) {
+	g := s.Groups[k.Group]
+	var pending []string
+	copying := false
+	for _, name := range slices.Sorted(maps.Keys(g.Replicas)) {
+		replica := g.Replicas[name]
+		if d := replica.Dispute; d != nil && d.Number > k.Dispute && !slices.Contains(d.Kept, k.Node) {
+			return nil, fmt.Errorf("dispute %d of group %d is over, but %s reports a later one or another choice; run holdfast doctor", k.Dispute, k.Group, name)
+		}
+		if replica.Dispute != nil || replica.DataLost {
+			pending = append(pending, name)
+		}
+		copying = copying || slices.ContainsFunc(replica.Followers, func(f core.FollowerStatus) bool { return f.Snapshot })
+	}
+	taker := k.taker(s)
+	switch named, answers := g.Replicas[k.Node]; {
+	case !answers:
+		return []Task{{Group: k.Group, Wait: k.Node + " does not answer; start it, or name a node that agrees with it"}}, nil
+	case len(pending) == 0:
+		return nil, nil
+	case g.Replicas[taker].Dispute == nil || g.Replicas[taker].Dispute.Number != k.Dispute:
+		return []Task{{Group: k.Group, Copying: copying, Wait: fmt.Sprintf("%v must still take a copy that was kept", pending)}}, nil
+	case named.Applied < k.commit:
+		return []Task{{Group: k.Group, Wait: k.Node + " lacks writes that were acknowledged, and cannot be kept until it has caught up"}}, nil
+	}
+	return []Task{{Group: k.Group, At: taker, Step: api.Step{Group: k.Group, Action: api.Keep, Node: k.Node, Dispute: k.Dispute}}}, nil
+}
+
+// taker is the node to give the order to. The program of the first level cannot take one.
+func (k Keep) taker(s *api.Survey) string {
+	replicas := s.Groups[k.Group].Replicas
+	for _, name := range append([]string{k.Node}, slices.Sorted(maps.Keys(replicas))...) {
+		if _, member := replicas[name]; member && s.Statuses[name].Levels.Newest >= level.Second {
+			return name
+		}
+	}
+	return k.Node
+}

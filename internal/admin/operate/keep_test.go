@@ -1,0 +1,58 @@
+package operate
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+// disputed returns a survey of one group, whose three voters report the given disputes.
+func disputed(disputes ...*core.DisputeStatus) *api.Survey {
+	g := api.Group{GroupStatus: core.GroupStatus{Voters: []string{"a", "b", "c"}}, Replicas: map[string]core.GroupStatus{}}
+	s := &api.Survey{Groups: []api.Group{g}, Statuses: map[string]*api.Status{}}
+	for i, name := range g.Voters {
+		g.Replicas[name], s.Statuses[name] = core.GroupStatus{Commit: 9, Applied: 9, Dispute: disputes[i]}, &api.Status{}
+		s.Statuses[name].Levels = level.Own()
+	}
+	return s
+}
+
+func TestKeep(t *testing.T) {
+	first, second := &core.DisputeStatus{Number: 1}, &core.DisputeStatus{Number: 2}
+	rejected := &core.DisputeStatus{Number: 2, Kept: []string{"a"}}
+	open, behind, old := disputed(first, first, first), disputed(first, first, first), disputed(nil, first, first)
+	behind.Groups[0].Replicas["a"] = core.GroupStatus{Commit: 5, Applied: 5, Dispute: first}
+	old.Statuses["a"].Levels = level.Range{Oldest: level.First, Newest: level.First}
+	for _, c := range []struct {
+		name, node  string
+		began, then *api.Survey
+		want        string
+	}{
+		{"the named node takes the order", "a", open, open, "a takes dispute 1"},
+		{"another does for an old program", "a", old, old, "b takes dispute 1"},
+		{"a copy that is behind must catch up", "a", behind, behind, "lacks writes"},
+		{"a second run only waits", "a", disputed(nil, rejected, nil), disputed(nil, rejected, nil), "[b] must still"},
+		{"a contrary order needs its number", "b", disputed(nil, rejected, nil), nil, "--dispute 2"},
+		{"a later dispute is left alone", "a", open, disputed(second, second, second), "a later one"},
+		{"it ends when all have a kept copy", "a", open, disputed(nil, nil, nil), "done"},
+	} {
+		var tasks []Task
+		order, err := NewKeep(c.began, 0, c.node, 0)
+		if err == nil {
+			tasks, err = order.Goal(c.then)
+		}
+		got := "done"
+		if err != nil {
+			got = err.Error()
+		} else if len(tasks) > 0 {
+			got = fmt.Sprint(tasks[0].Wait, tasks[0].At, " takes dispute ", tasks[0].Step.Dispute)
+		}
+		if !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/tarrow/holdfast/internal/admin/backup"
+	"github.com/tarrow/holdfast/internal/admin/operate"
+)
+
+type keepCommand struct {
+	Group   int    `arg:"" help:"The group whose replicas hold different data."`
+	Node    string `arg:"" help:"A voter whose copy is right."`
+	Dispute uint64 `placeholder:"N" help:"Settle only the dispute with this number, which doctor gives."`
+	operationFlags
+}
+
+func (*keepCommand) Help() string {
+	return "The named copy is kept, with those that agree with it, even if they are a minority. Every other replica moves " +
+		"its data to given-up-group-* in its data directory, and is rebuilt from a kept one. A member that is down does so " +
+		"when it returns. It is safe to interrupt this command: run it again to resume."
+}
+
+func (c *keepCommand) Run(ctx context.Context) error {
+	operator, client, err := c.operator([]string{c.Node})
+	if err != nil {
+		return err
+	}
+	order, err := operate.NewKeep(client.Survey(ctx, operator.Cluster), c.Group, c.Node, c.Dispute)
+	if err != nil {
+		return err
+	}
+	if order.Dispute == 0 {
+		_, err := fmt.Printf("nothing to do: no replica of group %d that answers knows of a dispute\n", c.Group)
+		return err
+	}
+	if err := operator.Run(ctx, order.Goal); err != nil {
+		return err
+	}
+	_, err = fmt.Printf("done: dispute %d of group %d is settled; the copies that were not kept stay in given-up-group-%[2]d-* on their nodes until you delete them\n", order.Dispute, c.Group)
+	return err
+}
+
+type salvageCommand struct {
+	From string `required:"" placeholder:"DIR" help:"A given-up-group-* directory."`
+	Into string `required:"" placeholder:"DIR" help:"A backup of the same cluster, which is changed."`
+}
+
+func (*salvageCommand) Help() string {
+	return "This undoes a mistaken keep. The group's data in the backup is replaced by the copy, which is as old as the " +
+		"moment when it was given up. Restore the backup to read it."
+}
+
+func (c *salvageCommand) Run() error { return backup.Salvage(c.From, c.Into, os.Stdout) }

@@ -1,0 +1,282 @@
+package core
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/dispute"
+	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// A dispute is open from when two copies of a group's data are found to differ until an operator
+// names the one to keep. Meanwhile no copy is given up or overwritten, and only those that a
+// majority agrees with are used to answer. Every replica keeps its log and its vote throughout.
+
+const reasonDispute = "disputed"
+
+var replyDisputed = resp.AppendError(nil, "CLUSTERDOWN the group's replicas hold different data; an operator must run holdfast doctor")
+
+// conduct is what a replica has done about its dispute.Record.
+type conduct struct {
+	saved    []byte // the record, as last given to the world
+	standing dispute.Standing
+	since    time.Duration // when the standing last changed
+	// withheld is the results of work that finished while the replica was undecided.
+	withheld []Result
+	// copiedUnder is the verdict that was in force when the last snapshot was accepted.
+	copiedUnder dispute.Verdict
+	givingUp    bool          // World.GiveUp has been called for the present data
+	probeAt     time.Duration // when a leader next proposes an entry for the sake of its hash
+}
+
+func (g *group) hasData() bool { return g.AppliedIndex() != 0 && !g.Guard.Recovery.DataLost }
+
+// recall begins with what the disk says.
+func (g *group) recall(record dispute.Record) {
+	g.record, g.conduct.saved = record, record.Append(nil)
+	g.applyRecord()
+}
+
+// judge acts on any change in the record, and has it saved.
+func (g *group) judge() {
+	encoded := g.record.Append(nil)
+	if bytes.Equal(encoded, g.conduct.saved) {
+		return
+	}
+	g.conduct.saved = encoded
+	g.core.Replicas.records[g.id] = g.record
+	g.core.world.Remember(g.id, encoded)
+	g.markDirty().applyRecord()
+	g.report()
+}
+
+func (g *group) applyRecord() {
+	c := &g.conduct
+	if standing := g.standingOf(g.core.config.Self); standing != c.standing {
+		c.standing, c.since = standing, g.core.node.Awake()
+	}
+	g.Guard.Recovery.Doubted = c.standing != dispute.Upheld
+	g.Leader.WithholdSnapshots(g.record.Unsettled())
+	if c.standing == dispute.Undecided {
+		return
+	}
+	withheld := c.withheld
+	c.withheld = nil
+	for i := range withheld {
+		g.deliverIfUpheld(&withheld[i])
+	}
+}
+
+func (g *group) standingOf(id cluster.NodeID) dispute.Standing {
+	if g.rejects(id) {
+		return dispute.Outvoted
+	}
+	return g.record.Standing(g.copyOn(id), g.Members())
+}
+
+// rejects reports whether a member may still hold a copy that the verdict did not keep.
+func (g *group) rejects(id cluster.NodeID) bool {
+	if id == g.core.config.Self {
+		return g.record.Rejected
+	}
+	theirs := &g.evidence.peer(id).record
+	if theirs.Verdict.Compare(g.record.Verdict) == 0 {
+		return theirs.Rejected
+	}
+	return !g.record.Verdict.Keeps(id)
+}
+
+// deliverIfUpheld holds a result back while the replica is undecided, which usually ends as soon as
+// the other members' hashes arrive. An outvoted replica says nothing: the answer comes from the
+// leader, or the origin asks the next one.
+func (g *group) deliverIfUpheld(result *Result) {
+	switch c := &g.conduct; {
+	case c.standing == dispute.Upheld:
+		g.deliver(result)
+	case c.standing == dispute.Undecided && g.core.node.Awake() < c.since+Deadline:
+		c.withheld = append(c.withheld, Result{Answers: result.Answers, NeedLog: result.NeedLog, CostlyReads: result.CostlyReads, Postponed: result.Postponed})
+	}
+}
+
+// refuseInDispute is the answer of a leader that is not upheld. At first the origin tries again,
+// since the missing hashes or another leader may be about to come.
+func (g *group) refuseInDispute(route entry.Route) {
+	if g.longInDoubt() && g.upheldVoter() == 0 {
+		g.reply(route, refused, replyDisputed)
+	} else {
+		g.reply(route, noLeader, nil)
+	}
+}
+
+func (g *group) longInDoubt() bool {
+	return g.core.node.Awake() >= g.conduct.since+g.core.node.Timing.Patience
+}
+
+func (g *group) tickDispute() {
+	g.repeatReport()
+	if !g.record.Unsettled() {
+		return
+	}
+	g.applyRecord() // the members may have changed
+	if g.core.node.Awake() >= g.conduct.since+Deadline {
+		g.conduct.withheld = nil // nobody waits for them any more
+	}
+	if g.Guard.Leads() {
+		g.leadInDispute()
+	} else {
+		g.obeyVerdict()
+	}
+}
+
+// leadInDispute hands over to a replica that may answer, if this one may not. Without one it goes
+// on leading, since the log is how members catch up and come to be compared.
+func (g *group) leadInDispute() {
+	c, now := &g.conduct, g.core.node.Awake()
+	if c.standing == dispute.Outvoted || c.standing == dispute.Undecided && g.longInDoubt() {
+		if next := g.upheldVoter(); next != 0 {
+			g.Guard.Leadership.HandOver(next, reasonDispute, "the data of "+g.core.name(g.core.config.Self)+" is in dispute")
+		}
+	}
+	if g.record.Open() && now >= c.probeAt && !g.Guard.OutOfSpace() {
+		c.probeAt = now + reportInDisputeEvery
+		g.proposeSweep()
+	}
+}
+
+// upheldVoter returns a follower that may answer and could take the lead at once, or zero.
+func (g *group) upheldVoter() (best cluster.NodeID) {
+	var most uint64
+	for _, id := range g.Members().Voters {
+		if id == g.core.config.Self || g.standingOf(id) != dispute.Upheld || !g.Guard.Leadership.MayTakeOver(id) {
+			continue
+		}
+		if acked, _ := g.Leader.Progress(id); acked >= g.Commit() && acked > most {
+			best, most = id, acked
+		}
+	}
+	return best
+}
+
+// obeyVerdict gives up a rejected copy, but only while a kept one leads. That one then has every
+// committed entry, and can replace this.
+func (g *group) obeyVerdict() {
+	if leader := g.Guard.Leader(); leader != 0 && g.record.Rejected && g.mayCopyFrom(leader) && g.hasData() && !g.conduct.givingUp {
+		g.conduct.givingUp = true
+		g.execute()
+		g.core.world.GiveUp(g.id)
+	}
+}
+
+func (g *group) mayCopyFrom(leader cluster.NodeID) bool {
+	return !g.record.Open() && !(g.record.Rejected && g.rejects(leader))
+}
+
+// acceptsSnapshot guards against a leader that has not heard of the dispute or of its verdict.
+// A rejected copy must have been set aside before anything replaces it.
+func (g *group) acceptsSnapshot(from cluster.NodeID) bool {
+	return g.mayCopyFrom(from) && !(g.record.Rejected && g.hasData())
+}
+
+// noteCopy records whose data a snapshot holds. It must be durable before the snapshot is.
+func (g *group) noteCopy(from cluster.NodeID) {
+	g.record.Source, g.record.CopiedAt = g.copyOn(from).Origin, g.Released()
+	g.evidence.forgetSums()
+	g.conduct.givingUp, g.conduct.copiedUnder = false, g.record.Verdict
+	g.judge()
+}
+
+// noteInstalled ends a rejection, unless the verdict has changed since the snapshot was accepted.
+func (g *group) noteInstalled() {
+	if g.conduct.copiedUnder.Compare(g.record.Verdict) == 0 {
+		g.record.Rejected = false
+		g.judge()
+	}
+}
+
+func (g *group) accept(verdict dispute.Verdict) {
+	if g.record.Accept(verdict, g.core.config.Self, g.hasData() || g.Installing()) {
+		g.evidence.forgetSums()
+	}
+}
+
+// Answers reports whether this node holds a replica of a group whose data may be given to a client.
+func (rs *Replicas) Answers(id cluster.GroupID) bool {
+	g := rs.find(id)
+	return g != nil && g.conduct.standing == dispute.Upheld
+}
+
+// Keep settles the group's dispute with the given number. The named node's copy is kept, with those
+// that are known to agree with it. The others are set aside and rebuilt. Any member can take the
+// order, and passes it on. Taking it again does nothing.
+func (rs *Replicas) Keep(id cluster.GroupID, node cluster.NodeID, number uint64) error {
+	g := rs.find(id)
+	if g == nil {
+		return fmt.Errorf("%s holds no replica of group %d; ask one of its members", rs.name(rs.config.Self), id)
+	}
+	last := g.record.Verdict
+	switch {
+	case number == last.Number && last.Keeps(node):
+		return nil
+	case number <= last.Number:
+		return fmt.Errorf("dispute %d of group %d has been settled already; run holdfast doctor to see how things stand", number, id)
+	case number > last.Number+1 || !g.record.Unsettled():
+		return fmt.Errorf("%s knows of no dispute %d in group %d", rs.name(rs.config.Self), number, id)
+	}
+	verdict := dispute.Verdict{Number: number, Index: g.Released(), Kept: g.record.Agreeing(node)}
+	if err := g.checkVerdict(node, verdict); err != nil {
+		return err
+	}
+	g.accept(verdict)
+	g.judge()
+	return nil
+}
+
+func (g *group) checkVerdict(node cluster.NodeID, verdict dispute.Verdict) error {
+	c := g.core
+	switch self, state := node == c.config.Self, g.Guard.StateOf(node); {
+	case !g.Members().IsVoter(node):
+		return fmt.Errorf("%s does not vote in group %d; name one of %v", c.name(node), g.id, c.names(g.Members().Voters))
+	case !self && !c.node.Peer(node).TwoWay():
+		return fmt.Errorf("%s is out of contact; start it, or name a node that agrees with it", c.name(node))
+	case self && (!g.hasData() || g.conduct.givingUp), !self && (state.DataLost || state.Last.Index == 0):
+		return fmt.Errorf("%s has no data of group %d; name a node that has", c.name(node), g.id)
+	}
+	for _, side := range g.record.Sides() {
+		for _, other := range side.Nodes() {
+			inContact := slices.Contains(g.Guard.Others(), other) && c.node.Peer(other).TwoWay()
+			if inContact && !verdict.Keeps(other) && c.mesh.Level(other) < level.Second {
+				return fmt.Errorf("%s would have to give up its data, and its program cannot be told to; restart it with this program first", c.name(other))
+			}
+		}
+	}
+	return nil
+}
+
+// disputeStatus is nil unless the dispute is unsettled.
+func (g *group) disputeStatus() *DisputeStatus {
+	r, c := &g.record, g.core
+	if !r.Unsettled() {
+		return nil
+	}
+	s := &DisputeStatus{Number: r.Verdict.Number + 1, Answers: g.conduct.standing == dispute.Upheld}
+	if !r.Open() {
+		s.Index, s.Kept = r.Verdict.Index, c.names(r.Verdict.Kept)
+		s.Sides = [][]string{s.Kept, {c.name(c.config.Self)}}
+		return s
+	}
+	s.Index = max(r.Splits[dispute.Hash].Index, r.Splits[dispute.Digest].Index)
+	for _, side := range r.Sides() {
+		s.Sides = append(s.Sides, c.names(side.Nodes()))
+		for _, held := range side {
+			if held.Origin != held.Node {
+				s.Copies = append(s.Copies, CopyStatus{Node: c.name(held.Node), Of: c.name(held.Origin)})
+			}
+		}
+	}
+	return s
+}

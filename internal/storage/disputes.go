@@ -1,0 +1,84 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strings"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/dispute"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// The prefixes of names in the data directory. The program of the first level ignores both.
+const (
+	// A group's dispute.Record is in such a file, followed by the group's number.
+	recordPrefix = "COPIES-"
+	// A copy that an operator did not keep is in such a directory. Only an operator deletes it.
+	givenUpPrefix = "given-up-group-"
+)
+
+// Remember durably replaces the group's dispute.Record, which is given in its encoded form.
+func (g *Group) Remember(record []byte) error {
+	s := g.store
+	content := append(binary.BigEndian.AppendUint32(nil, crc32.Checksum(record, castagnoli)), record...)
+	return s.use(func() error { return s.disk.replaceFile(s.path(fmt.Sprint(recordPrefix, g.id)), content) })
+}
+
+// recallRecords reads what Remember wrote. The other members repeat what a damaged record said of a dispute.
+func (s *Store) recallRecords() (map[cluster.GroupID]dispute.Record, error) {
+	names, err := s.disk.List(s.options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	records := map[cluster.GroupID]dispute.Record{}
+	for _, name := range names {
+		var id cluster.GroupID
+		if _, err := fmt.Sscanf(name, recordPrefix+"%d", &id); err != nil || strings.Contains(name, ".") {
+			continue
+		}
+		content, err := s.disk.readFile(s.path(name))
+		if err != nil {
+			return nil, err
+		}
+		if records[id], err = decodeRecord(content); err != nil {
+			s.options.Logger.Error("ignoring a damaged record of a group's copies", "file", s.path(name))
+		}
+	}
+	return records, nil
+}
+
+func decodeRecord(content []byte) (dispute.Record, error) {
+	if len(content) < crc32.Size || binary.BigEndian.Uint32(content) != crc32.Checksum(content[crc32.Size:], castagnoli) {
+		return dispute.Record{}, ErrDamaged
+	}
+	r := wire.NewReader(content[crc32.Size:])
+	record := dispute.ReadRecord(r)
+	if err := r.Close(); err != nil {
+		return dispute.Record{}, err
+	}
+	return record, nil
+}
+
+// GiveUp moves the group's data, as of its last WriteBatch, into a directory of its own. The data
+// is then condemned, and SetAside must follow. If the directory cannot be made, the data stays.
+func (g *Group) GiveUp() error {
+	s := g.store
+	if !g.Usable() {
+		return nil
+	}
+	return s.use(func() error {
+		aside := s.path(fmt.Sprint(givenUpPrefix, g.id, "-", timestamp()))
+		if err := s.flush(); err != nil {
+			return err
+		}
+		if err := g.linkTables(aside); err != nil {
+			return fmt.Errorf("set aside the copy that was not kept: %w", err)
+		}
+		g.displaced.Store(true)
+		g.condemn(errors.New("an operator has kept another copy; this one stays in " + aside + " until it is deleted by hand"))
+		return nil
+	})
+}
