@@ -178,7 +178,7 @@ func TestTheStateHashCatchesAChangeThatIsNotBehindALevel(t *testing.T) {
 	}
 	began := time.Now()
 	incrementUntil(func() error {
-		if !strings.Contains(c.Node(victim).LogTail(), "differs from that of a majority") {
+		if !strings.Contains(c.Node(victim).LogTail(), "replicas differ by their state hash") {
 			return errors.New("the divergence has not been noticed")
 		}
 		return nil

@@ -1,0 +1,229 @@
+package operations
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/lab"
+	"github.com/tarrow/holdfast/internal/lab/labtest"
+)
+
+// These tests flip bits in the memory of real nodes. One bit tells the two values apart.
+const rightPayee, wrongPayee = "pay-account-2222", "pay-account-2223"
+
+// editMemory calls edit wherever a node's heap holds a pattern, with the region and the pattern's
+// offset in it. Edit returns the offset of a byte and the bits to flip there, which may be none.
+func editMemory(t *testing.T, n *lab.Node, pattern []byte, edit func(region []byte, at int) (offset int, bits byte)) {
+	t.Helper()
+	regions, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", n.PID()))
+	must(t, err)
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", n.PID()), os.O_RDWR, 0)
+	if errors.Is(err, os.ErrPermission) {
+		t.Skip("this system does not let a process write to its child's memory")
+	}
+	must(t, err)
+	defer memory.Close()
+	flipped := false
+	for line := range strings.Lines(string(regions)) {
+		var start, end int64
+		if fields := strings.Fields(line); fields[1] != "rw-p" || fields[4] != "0" {
+			continue
+		}
+		_, err := fmt.Sscanf(line, "%x-%x", &start, &end)
+		must(t, err)
+		region := make([]byte, end-start)
+		_, _ = memory.ReadAt(region, start) // it may have been unmapped since
+		for at := 0; bytes.Contains(region[at:], pattern); at++ {
+			at += bytes.Index(region[at:], pattern)
+			if offset, bits := edit(region, at); bits != 0 {
+				_, err := memory.WriteAt([]byte{region[offset] ^ bits}, start+int64(offset))
+				must(t, err)
+				flipped = true
+			}
+		}
+	}
+	if !flipped {
+		t.Fatalf("the memory of %s does not hold what was to be changed", n.Name)
+	}
+}
+
+// flipPayee changes the stored value, and spares the log, where the key's name comes just before it.
+func flipPayee(t *testing.T, n *lab.Node) {
+	editMemory(t, n, []byte(rightPayee), func(region []byte, at int) (int, byte) {
+		if bytes.HasSuffix(region[:max(0, at-1)], []byte("payee")) {
+			return 0, 0
+		}
+		return at + len(rightPayee) - 1, 1
+	})
+}
+
+// tick writes for long enough that batches are stored and hashes are compared. Writes may be refused.
+func tick(t *testing.T, c *lab.Cluster, through *lab.Node) {
+	connection := redisClient(t, c, through)
+	for end := time.Now().Add(2500 * time.Millisecond); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		connection.Incr(t.Context(), "ticks")
+	}
+}
+
+func leaderAndFollowers(t *testing.T, c *lab.Cluster) (leader *lab.Node, followers []*lab.Node) {
+	leader, _, err := c.Leader(t.Context(), 0)
+	must(t, err)
+	for _, n := range c.Nodes() {
+		if n != leader {
+			followers = append(followers, n)
+		}
+	}
+	return leader, followers
+}
+
+func awaitDoctor(t *testing.T, c *lab.Cluster, finding string) {
+	t.Helper()
+	eventually(t, func() error {
+		if output, err := look(t, c, "doctor"); !strings.Contains(fmt.Sprint(output, err), finding) {
+			return fmt.Errorf("doctor does not say %q: %s, %v", finding, output, err)
+		}
+		return nil
+	})
+}
+
+// expectNoWrongAnswer allows a refusal.
+func expectNoWrongAnswer(t *testing.T, c *lab.Cluster, key, want string) {
+	t.Helper()
+	for _, n := range c.Nodes() {
+		got, err := redisClient(t, c, n).Get(t.Context(), key).Result()
+		if refused := err != nil && strings.HasPrefix(err.Error(), "CLUSTERDOWN"); !refused && got != want {
+			t.Errorf("during the dispute %s answers %q, %v; want %q or a refusal", n.Name, got, err, want)
+		}
+	}
+}
+
+func expectOnEveryReplica(t *testing.T, c *lab.Cluster, key, want string) {
+	t.Helper()
+	for _, n := range c.Nodes() {
+		operate(t, c, "move-leader", "0", n.Name)
+		if got, err := redisClient(t, c, n).Get(t.Context(), key).Result(); got != want || err != nil {
+			t.Errorf("the replica on %s has %q, %v; want %q", n.Name, got, err, want)
+		}
+	}
+}
+
+func givenUp(t *testing.T, n *lab.Node) []string {
+	dirs, err := filepath.Glob(filepath.Join(n.DataDir, "given-up-group-0-*"))
+	must(t, err)
+	return dirs
+}
+
+// A bit flips on the leader, and two disks are then replaced. That must not make a wrong majority
+// that destroys the two right copies, whether or not a write has shown the difference by then.
+func TestAFlippedBitAndTwoNewDisksLoseNoRightCopy(t *testing.T) {
+	for name, written := range map[string]bool{"the value is written again": true, "the value is only stored": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := labtest.Start(t, lab.Options{Direct: true})
+			leader, followers := leaderAndFollowers(t, c)
+			replaced, right, want := followers[:2], followers[2:], rightPayee
+			for _, n := range replaced {
+				if written {
+					must(t, n.Stop())
+				}
+			}
+			must(t, redisClient(t, c, leader).Set(t.Context(), "payee", rightPayee, 0).Err())
+			tick(t, c, leader)
+			flipPayee(t, leader)
+			if written {
+				want += "!"
+				redisClient(t, c, leader).Append(t.Context(), "payee", "!") // the dispute may cost it its answer
+				tick(t, c, leader)
+			}
+			for _, n := range replaced {
+				must(t, errors.Join(n.Wipe(), n.Start()))
+				tick(t, c, leader)
+			}
+			awaitDoctor(t, c, "holdfast keep 0 NODE")
+			expectNoWrongAnswer(t, c, "payee", want)
+
+			for _, n := range c.Nodes() {
+				must(t, n.Kill())
+			}
+			for _, n := range c.Nodes() {
+				must(t, n.Start())
+			}
+			awaitDoctor(t, c, "holdfast keep 0 NODE")
+			operate(t, c, "keep", "0", right[0].Name)
+			operate(t, c, "keep", "0", leader.Name) // too late to do any harm
+			awaitSilentDoctor(t, c)
+			expectOnEveryReplica(t, c, "payee", want)
+			if wrong, kept := givenUp(t, leader), givenUp(t, right[0]); len(wrong) != 1 || len(kept) != 0 {
+				t.Errorf("the wrong replica has set aside %v, and the kept one %v", wrong, kept)
+			}
+		})
+	}
+}
+
+func TestAMistakenKeepCanBeUndone(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true})
+	leader, followers := leaderAndFollowers(t, c)
+	must(t, redisClient(t, c, leader).Set(t.Context(), "payee", rightPayee, 0).Err())
+	tick(t, c, leader)
+	flipPayee(t, followers[0])
+	must(t, redisClient(t, c, leader).Append(t.Context(), "payee", "!").Err())
+	tick(t, c, leader)
+	awaitDoctor(t, c, "holdfast keep 0 NODE")
+	operate(t, c, "keep", "0", followers[0].Name)
+	expectOnEveryReplica(t, c, "payee", wrongPayee+"!")
+
+	dir := filepath.Join(t.TempDir(), "backup")
+	operate(t, c, "backup", "--out", dir)
+	_, err := c.Run(t.Context(), "salvage", "--from", givenUp(t, leader)[0], "--into", dir)
+	must(t, err)
+	for _, n := range c.Nodes() {
+		must(t, restore(t, c, n, dir))
+	}
+	for _, n := range c.Nodes() {
+		must(t, n.Start())
+	}
+	must(t, c.WaitReady(t.Context()))
+	expectOnEveryReplica(t, c, "payee", rightPayee+"!")
+}
+
+func TestAReplicaWithAWrongClockIsCaught(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Direct: true})
+	leader, followers := leaderAndFollowers(t, c)
+	const keys = 777
+	var pairs []any
+	for i := range keys {
+		pairs = append(pairs, fmt.Sprint("{k}", i), i)
+	}
+	must(t, redisClient(t, c, followers[0]).MSet(t.Context(), pairs...).Err())
+	time.Sleep(time.Second)
+
+	// The state machine's state begins with the clock, the uncertainty, the count of keys and the version.
+	counts := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, keys), keys)
+	editMemory(t, followers[0], counts, func(region []byte, at int) (int, byte) {
+		if at < 16 || time.Since(time.UnixMilli(int64(binary.LittleEndian.Uint64(region[at-16:])))).Abs() > time.Minute {
+			return 0, 0
+		}
+		return at - 16 + 5, 1 << 1
+	})
+	time.Sleep(time.Second) // so that the next entry is one at which hashes are taken
+	must(t, redisClient(t, c, leader).Incr(t.Context(), "n").Err())
+	awaitDoctor(t, c, "holdfast keep 0 NODE")
+	if got, err := redisClient(t, c, followers[0]).Incr(t.Context(), "n").Result(); got != 2 || err != nil {
+		t.Errorf("through the replica with the wrong clock, INCR gave %d, %v", got, err)
+	}
+	if _, err := c.Run(t.Context(), privileged(c, "move-leader", "0", followers[0].Name, "--patience", "1s")...); err == nil {
+		t.Error("the replica with the wrong clock was given the lead")
+	}
+	operate(t, c, "keep", "0", leader.Name)
+	awaitSilentDoctor(t, c)
+	expectOnEveryReplica(t, c, "n", "2")
+}
