@@ -48,6 +48,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [secrets](secrets.md) | Changing keys, passwords and certificates under load; rights; slowing guesses |
 | [upgrades](upgrades.md) | One level for links, groups and directories; the state hash |
 | [comparing-data](comparing-data.md) | Digests of all the data at one index, and finding the keys that differ |
+| [disputes](disputes.md) | Why replicas that differ delete nothing, and wait for an operator |
 | [operations](operations.md) | Showing what the store hides, and moving replicas |
 
 | Speed | |

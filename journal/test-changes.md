@@ -532,3 +532,15 @@ demand in 5 of 8 runs, with no promise broken. With 30 writers in the place of 1
 It ended each of its seven cases by vouching and requiring trusted replicas, so it demanded the [defect](vouching.md). It now requires a refusal, and
 replicas that stay suspect, in the five cases that lose something. The two that lose nothing are as before, and so is every other check. The mutation
 of the witness in `guard.rules` follows a condition that moved into a function.
+
+## sim, core, operations: a replica that differs is no longer rebuilt by vote
+
+The behaviour that these tests asked for [destroyed right data](disputes.md), and is gone.
+
+- **`TestADivergentReplicaIsRebuilt` has lost its excuse.** The entry above was wrong to call the first test wrong: it had found this defect. Every replica must now end
+  with the right data, however far the wrong data has spread. Faults, seeds and the mark that travels with the data are the same. The simulator plays the operator once the faults have
+  ended, which adds a wait for the alarm and one for a right copy to catch up. It now also fails unless every replica raises the alarm, and if any gives up data before the order.
+- **The script `state_hash`** expected rebuilds with no operator. Its three stages (a follower, a leader, no majority) are now in `state_hash`, `dispute_leader` and `dispute_no_majority`, with an order to keep a copy.
+- **`TestTheStateHashCatchesAChangeThatIsNotBehindALevel`** looks for the new line in the log and the new finding of `doctor`, and runs `keep`. It ends with the same check of the rebuilt replica.
+- **`deploy/alerts_test.yml`** uses the new metric, and covers the new alert.
+- **Two mutations of the vote** went with it. Ten of the new rules replace them.

@@ -36,7 +36,8 @@ The hash runs over writes, and is no scan of the data, so its cost does not grow
 
 ## What if the defence is itself the cause?
 
-The hash can delete data, so we asked when it could delete too much.
+This section is history: the vote did delete too much, and [disputes](disputes.md) replaced it.
+The hash could delete data, so we asked when it could delete too much.
 
 - A replica gives up its data only if a majority of the *other* voters agree against it. So the replicas that do are a minority at each comparison, and
   a running hash keeps them apart from the rest at every later one. With two of five being rebuilt, no further majority can form against anyone.

@@ -15,7 +15,7 @@
 //	sweeper     the pace at which expired keys are removed                sweep.go
 //
 // Each replica is in a group (group.go), along with the work for its state machine
-// (apply.go), the hashes that it compares with its peers (statehash.go) and, if it leads,
+// (apply.go), the hashes that it compares with its peers (statehash.go, dispute.go) and, if it leads,
 // the requests that it has taken (leader.go, reads.go).
 //
 // It guarantees that:
