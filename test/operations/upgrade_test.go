@@ -185,10 +185,10 @@ func TestTheStateHashCatchesAChangeThatIsNotBehindALevel(t *testing.T) {
 	})
 	t.Logf("noticed %v after the restart", time.Since(began))
 	faulty.fails(t, "go back", "upgrade", "--cluster", c.ClusterFile)
-	old.fails(t, victim+" has held data that differed", "doctor", "--cluster", c.ClusterFile)
+	old.fails(t, "different data on its replicas", "doctor", "--cluster", c.ClusterFile)
 
-	// The faulty program may have made more wrong data since it was rebuilt. That is found too.
 	old.roll(t, c)
+	operate(t, c, "keep", "0", leader.Name)
 	quietSince := time.Now()
 	incrementUntil(func() error {
 		if time.Since(quietSince) < 4*time.Second {
