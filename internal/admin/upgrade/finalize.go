@@ -49,7 +49,7 @@ func checkFinalize(s *api.Survey, to level.Level, without []string) error {
 		case status == nil:
 		case status.Levels.Newest < to:
 			return fmt.Errorf("%s runs %s, which does not know level %d; see holdfast upgrade", n.Name, status.Version, to)
-		case status.Counters.Diverged > 0:
+		case status.Differs():
 			return fmt.Errorf("the data of %s has differed from a majority's since it started; find out why, while you can still go back, and then restart it", n.Name)
 		}
 	}

@@ -76,7 +76,7 @@ func checkPossible(s *api.Survey, to Program) error {
 			return fmt.Errorf("%s has been finalized at level %d, which this program does not know; the only way back is a backup", status.Node, at)
 		case at < to.Levels.Oldest:
 			return fmt.Errorf("%s is at level %d, which is too old for this program; upgrade and finalize one release at a time", status.Node, at)
-		case to.runsOn(status) && status.Counters.Diverged > 0:
+		case to.runsOn(status) && status.Differs():
 			// The other program may go on: that is the way back.
 			return fmt.Errorf("%s runs this program, and its data has differed from a majority's; go back, by running the other program's upgrade, or restart it if the cause lay elsewhere", status.Node)
 		}
