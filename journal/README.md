@@ -39,7 +39,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [log](log.md) | Our own log against the log in Pebble; the seal |
 | [snapshots](snapshots.md) | Rebuilding a replica while it changes |
 | [damage](damage.md) | What a flipped bit costs: tables of one group each, a replica without data, and the scrub |
-| [full-disks](full-disks.md) | Deleting on a full disk, pacing bulk loads, and mixed restores |
+| [full-disks](full-disks.md) | Deleting on a full disk, a disk that fills first, pacing bulk loads, and mixed restores |
 | [request-ids](request-ids.md) | At-most-once, expiry and `WATCH` |
 | [expiry](expiry.md) | Two bounds on the time, so that no key expires early |
 | [keyspace](keyspace.md) | Keys by slot, collections by member, and converting old backups |

@@ -1,6 +1,6 @@
 # Full disks, bulk loads and mixed restores
 
-2027-01-04. Current.
+2027-01-04, extended 2027-01-05. Current.
 
 ## Deleting on a full disk
 
@@ -20,6 +20,49 @@ was weighed and left out: it would have to be as large as the reserve to be of u
 
 On five real 600 MB volumes that were full, with one group or with twelve, deleting 60 MB gave back 47 to 93 MB on each within about 5 s. After `FLUSHALL`, 519 MB of data became 2 MB.
 With space to spare, the last quarter of the garbage may stay: after 200 MB of keys had expired, nodes had regained between 110 and 210 MB.
+
+## Keeping the room to free itself
+
+A review at `a71f69c` found two ways to stop a cluster for good. Deletions went on to an eighth of the reserve, but compactions and sweeps stopped before or with them. Every write
+stores its reply, so 490 transactions of `GET` and `DEL`, or a million `DEL`s of absent keys, took the room that freeing needs. And a follower took appends however full it was, so
+a disk that was smaller than the majority's ran to zero bytes, stayed there, and hung at its next start, while it called itself ready.
+
+The order is now the order of need. Each user stops at so many eighths of the reserve:
+
+| Snapshots | Writes | Rewrites, and transactions that read | Deletions | A follower's appends, and `FLUSHALL` | Compactions | Sweeps, and entries with no writes |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9 | 8 | 6 | 5 | 4 | 1 | never |
+
+| Option for a follower that is fuller than the rest | |
+| --- | --- |
+| Refuse writes as soon as any one disk is full | One small disk, or one stray file, would stop a healthy majority |
+| Let it take only the entries that delete | A log cannot be taken in part, and the deletions lie behind the writes |
+| Have it give up its data as soon as it is full | Loses a copy with no promise that a new one will fit |
+| **It stops, and is offered snapshots** | Chosen. It gives up its data only for an offer that fits, which is the rule that damage and lag already had |
+
+Four things had to go with that.
+
+1. **The leader must stop first.** It used to judge deletions by its own disk. Followers that stopped under a flood of them would have had the sweep that frees them stuck behind entries that they cannot take.
+   So heartbeats carry the degree of fullness, in three flags that a program of level 1 ignores, and a member that is down or stuck no longer counts as one with room.
+2. **Entries count before they are written.** A follower that catches up has 16 MB in flight for each group, which is more than a small disk's reserve.
+3. **Offers add up.** With 24 groups, no one replica's data is as large as the shortage. Replicas now give way if all the smaller snapshots on offer would make room together.
+4. **The log swelled, and stayed so.** After a burst of catching up, two segments that should have had 2.3 MB each held 57 MB of a 150 MB disk, and were recycled for ever. Such a segment is now removed, at once if space is short.
+
+A leader whose disk is full still stays if the majority's are too. It goes only if it has had no room for entries for a second, and a majority can still delete.
+
+At start, a write that finds no space fails. That was not enough, although I expected it to be: Pebble's `Open` retries its first flush for ever, whatever the error. So the free space is checked first, and `Open` is abandoned if the disk fails under it.
+
+On five real volumes, with the review's three scripts: transactions that move values out got `OOM` after 109, while `DEL` went on, and writes resumed within 80 s. `DEL`s of absent keys got `OOM` after 390,000, and worked again within 40 s.
+Two disks of 150 MB beside three of 200 MB stopped with 8 and 9 MB free, and were ready within 10 s of `FLUSHALL`.
+
+## Values that shrink, on two cores
+
+`TestDeletingFreesAFullDisk/values_that_shrink` failed in 8 runs of 64 on two cores; I saw 1 of 32, and 2 of 48 in a copy that printed the tables. I guessed at a compaction that failed for want of room again and again. None had failed, and none was running.
+The reclaimer had simply stopped, with 9 or 10 MB free and 11 MB of garbage. Pebble's estimate does not see a value that has shrunk, so only a shortage made the reclaimer compact, and it looked for one once a second.
+On a busy machine the disk was full for a moment, because of a compaction's output, or the first megabytes to come back ended the shortage. The rest would have come only when the disk was full again.
+
+Estimating such garbage from the sizes of entries would mistake every small record of a request ID for a value that had shrunk, and looking up each old value would cost every write a read. Instead a shortage is now
+remembered by whoever sees it, and lasts for a minute after the disk was last full. With the test unchanged, 96 runs of 96 passed, four at a time on two cores.
 
 ## A snapshot that cannot fit
 

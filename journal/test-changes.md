@@ -544,3 +544,9 @@ The behaviour that these tests asked for [destroyed right data](disputes.md), an
 - **`TestTheStateHashCatchesAChangeThatIsNotBehindALevel`** looks for the new line in the log and the new finding of `doctor`, and runs `keep`. It ends with the same check of the rebuilt replica.
 - **`deploy/alerts_test.yml`** uses the new metric, and covers the new alert.
 - **Two mutations of the vote** went with it. Ten of the new rules replace them.
+
+## Full disks: the lab starts a node again if it had no space to start
+
+A node that was started during the lab's `full` fault used to hang until the fault ended. It now [exits with an error](full-disks.md), so the lab's faulty node tries again every 200 ms, as a
+service manager would. That is for this one error alone: any other exit is still a crash. No schedule, limit or check has changed. The mutation "A leader hands over when its disk stalls" and the
+replicas' test harness follow a field and a method that were renamed.

@@ -138,6 +138,7 @@ func (s scrape) disk(status *api.Status) {
 	disk := status.Disk
 	s.gauge("disk_level", "The level of the data directory; programs that do not know it cannot start there.", float64(disk.Level))
 	s.gauge("disk_full", "1 while free space is under the reserve.", oneIf(disk.Full))
+	s.gauge("disk_no_entries", "1 while the disk is so full that the node takes no entries from its leaders.", oneIf(disk.NoEntries))
 	s.gauge("disk_stall_seconds", "The age of the oldest write that is not yet synced.", disk.Stall.Seconds())
 	s.gauge("disk_free_bytes", "Free space on the data directory's volume.", float64(disk.FreeBytes))
 	s.gauge("disk_log_bytes", "The size of the log.", float64(disk.LogBytes))

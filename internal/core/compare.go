@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/wire"
@@ -67,7 +68,7 @@ func (g *group) needsComparison() bool {
 	}
 	state := g.comparison
 	overdue := state.lastAt != 0 && g.Guard.Clock.Time() >= state.lastAt+g.comparisonPeriod().Milliseconds()
-	return (overdue || state.copied) && !g.core.Disk.full && !g.Guard.OutOfSpace()
+	return (overdue || state.copied) && !g.Guard.OutOfSpace(guard.Full)
 }
 
 // comparisonPeriod is up to a quarter shorter than Config.CompareEvery. It differs from group

@@ -164,16 +164,18 @@ func (c *Core) Receive(packet []byte) { c.mesh.Receive(c.node.Now(), packet) }
 // SendBulk sends part of a snapshot. It may be lost.
 func (c *Core) SendBulk(to cluster.NodeID, message []byte) { c.send(to, link.Bulk, message) }
 
-// SetDiskFull says whether the disk is too full to take clients' writes.
-func (c *Core) SetDiskFull(full bool) {
-	if full != c.Disk.full {
-		c.Disk.full = full
+// SetDiskSpace says how full the disk is, and how many more bytes would make it guard.NoEntries.
+func (c *Core) SetDiskSpace(fullness guard.Fullness, spare int64) {
+	c.Disk.setSpare(spare)
+	was := c.node.Fullness()
+	c.node.SetFullness(fullness)
+	if (was == guard.NotFull) != (fullness == guard.NotFull) {
 		c.tick() // a leader hands over before it has refused anything
 	}
 }
 
 func (c *Core) tick() {
-	c.node.SetDisk(c.Disk.Stall(), c.Disk.full)
+	c.node.SetDiskStall(c.Disk.Stall())
 	for _, peer := range c.node.Peers() {
 		peer.SetLoss(c.mesh.Loss(c.node.Now(), peer.ID))
 		peer.SetDirectRoundTrip(c.mesh.DirectRoundTrip(c.node.Now(), peer.ID))

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/invariant"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/replica"
@@ -16,9 +17,8 @@ type Disk struct {
 	writes   []replica.Write // of this turn
 	ticket   uint64          // that they will get
 	unsynced []unsynced
-	full     bool
-	// These say what even the reserve of a full disk has no room for.
-	noRewrites, noDeletions bool
+	// overdrawn is how many bytes the entries in hand will take, beyond those that the disk can spare.
+	overdrawn int64
 }
 
 type unsynced struct {
@@ -29,6 +29,9 @@ type unsynced struct {
 
 func (d *Disk) add(w replica.Write) (ticket uint64) {
 	d.writes = append(d.writes, w)
+	for _, e := range w.Entries {
+		d.overdrawn += copiesOnDisk * int64(len(e.Data))
+	}
 	return d.ticket
 }
 
@@ -65,22 +68,34 @@ func (d *Disk) Saved(ticket, synced uint64) {
 	}
 }
 
-// SetReserve says whether the disk has room, even if it is full, for writes that
-// rewrite values and for those that only delete. At first it has.
-func (d *Disk) SetReserve(rewrites, deletions bool) {
-	d.noRewrites, d.noDeletions = !rewrites, !deletions
+// copiesOnDisk is how often an entry is written: to the log, and to the data.
+const copiesOnDisk = 2
+
+// setSpare counts the entries that have yet to be applied as if they were on the disk
+// already. A follower that is catching up could otherwise take more than the whole reserve
+// before any of it was measured.
+func (d *Disk) setSpare(bytes int64) {
+	d.overdrawn = -bytes
+	for _, g := range d.replicas.held {
+		d.overdrawn += copiesOnDisk * int64(g.UnappliedBytes())
+	}
 }
 
-// reserveFits reports whether a write may go on when disks are full. Those that remove
-// data may, since nothing else would free any space.
-func (d *Disk) reserveFits(write *kv.Request) bool {
-	switch write.Growth() {
-	case kv.Removes:
-		return !d.noDeletions
-	case kv.Rewrites:
-		return !d.noRewrites
+// spent reports whether the node's followers must refuse their leaders' writes.
+func (d *Disk) spent() bool { return d.node.Fullness() == guard.NoEntries || d.overdrawn > 0 }
+
+// refusedFrom returns how full disks must be to refuse a write. Those that remove data
+// go on for longest, since nothing else would free any space.
+func refusedFrom(write *kv.Request) guard.Fullness {
+	switch growth := write.Growth(); {
+	case write.IsFlush():
+		return guard.NoEntries
+	case growth == kv.Removes:
+		return guard.NoDeletions
+	case growth == kv.Rewrites:
+		return guard.NoRewrites
 	}
-	return false
+	return guard.Full
 }
 
 // Stall is how long the log, or any state machine, has waited for the disk.

@@ -9,6 +9,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -142,7 +143,7 @@ func (g *group) leadInDispute() {
 			g.Guard.Leadership.HandOver(next, reasonDispute, "the data of "+g.core.name(g.core.config.Self)+" is in dispute")
 		}
 	}
-	if g.record.Open() && now >= c.probeAt && !g.Guard.OutOfSpace() {
+	if g.record.Open() && now >= c.probeAt && !g.Guard.OutOfSpace(guard.Full) {
 		c.probeAt = now + reportInDisputeEvery
 		g.proposeSweep()
 	}

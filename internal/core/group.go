@@ -135,7 +135,7 @@ func (g *group) deliver(result *Result) {
 
 // lacksSpaceFor reports whether to refuse a write because disks are full.
 func (g *group) lacksSpaceFor(write *kv.Request) bool {
-	return g.Writable() && g.Guard.OutOfSpace() && !g.core.Disk.reserveFits(write)
+	return g.Writable() && g.Guard.OutOfSpace(guard.Full) && g.Guard.OutOfSpace(refusedFrom(write))
 }
 
 // env is a group as its replica sees it.

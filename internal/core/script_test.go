@@ -13,6 +13,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
 	"github.com/tarrow/holdfast/internal/sim/script"
@@ -76,6 +77,8 @@ func (s *stage) eachNode(act func(*sim.Node, *script.Line)) func(*script.Line) {
 	return script.EachNode(func(id cluster.NodeID, l *script.Line) { act(s.Node(id), l) })
 }
 
+var fullness = map[string]guard.Fullness{"no-rewrites": guard.NoRewrites, "no-deletions": guard.NoDeletions, "no-entries": guard.NoEntries}
+
 // machineVerbs take the form "kill NODES".
 func (s *stage) machineVerbs() verbs {
 	plain := func(act func(*sim.Node)) func(*script.Line) {
@@ -110,6 +113,7 @@ func (s *stage) machineVerbs() verbs {
 		"stall":          disk(func(d *sim.Disk, _ *script.Line) { d.LogStalled = true }),
 		"stall-data":     disk(func(d *sim.Disk, _ *script.Line) { d.DataStalled = true }),
 		"fill":           disk(func(d *sim.Disk, _ *script.Line) { d.Full = true }),
+		"fill-to":        disk(func(d *sim.Disk, l *script.Line) { d.Full, d.Fuller = true, fullness[l.Word()]-guard.Full }),
 		"flush-data":     disk(func(d *sim.Disk, _ *script.Line) { d.Flush = 1 }),
 		"hold-snapshots": disk(func(d *sim.Disk, _ *script.Line) { d.StagingStalled = true }),
 		"sync-takes":     disk(func(d *sim.Disk, l *script.Line) { d.Sync = l.Duration() }),
@@ -268,6 +272,10 @@ func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
 		"ready":  status(func(g core.GroupStatus, _ *script.Line) bool { return g.Ready }),
 		"leads":  status(func(g core.GroupStatus, _ *script.Line) bool { return g.Role == "leader" }),
 		"is":     status(func(g core.GroupStatus, l *script.Line) bool { return g.Role == l.Word() }),
+		// "behind": another replica has applied more
+		"behind": status(func(g core.GroupStatus, _ *script.Line) bool {
+			return slices.ContainsFunc(s.Nodes(), func(n *sim.Node) bool { other, _ := n.Status(0); return other.Applied > g.Applied })
+		}),
 		"keeps-data": func(id cluster.NodeID, _ *script.Line) (kept bool) {
 			s.Node(id).Do(func(h *core.Core) { kept = len(h.Replicas.Kept()) > 0 })
 			return kept

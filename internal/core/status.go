@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 )
@@ -141,6 +142,9 @@ func (g *group) status() GroupStatus {
 	members, waiting := c.Directory.members[g.id], g.Guard.Waiting()
 	if g.needsCensus() {
 		waiting += c.Directory.census.describe()
+	}
+	if c.node.Fullness() == guard.NoEntries {
+		waiting = "takes no entries, because its disk is full; delete keys or free some space, and it catches up by itself"
 	}
 	if g.Guard.Recovery.DataLost {
 		waiting = "has lost its data, and waits for a leader to copy it from; if no replica has it, restore a backup"

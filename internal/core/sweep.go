@@ -53,8 +53,7 @@ func (s *sweeper) tick() {
 }
 
 func (g *group) needsSweep() bool {
-	due := g.Writable() && g.sweep.due != noSweep && g.AppliedIndex() >= g.leader.sweepIndex && g.Guard.Clock.Time() >= g.sweep.due
-	return due && !g.core.Disk.noDeletions
+	return g.Writable() && g.sweep.due != noSweep && g.AppliedIndex() >= g.leader.sweepIndex && g.Guard.Clock.Time() >= g.sweep.due
 }
 
 func (g *group) proposeSweep() {

@@ -98,6 +98,12 @@ func ReadHeader(r *wire.Reader) (Header, error) {
 // IsCostly reports whether an entry is of the type CostlyWrites.
 func IsCostly(e *raftpb.Entry) bool { return wire.NewReader(Payload(e)).Uint() == uint64(CostlyWrites) }
 
+// HasWrites reports whether an entry holds clients' requests.
+func HasWrites(e *raftpb.Entry) bool {
+	payload := Payload(e)
+	return len(payload) > 0 && wire.NewReader(payload).Uint() <= uint64(CostlyWrites)
+}
+
 // AppendRequest appends one request to a payload.
 func AppendRequest(b []byte, route Route, encoded []byte) []byte {
 	return wire.AppendBytes(route.Append(b), encoded)

@@ -10,10 +10,10 @@ import (
 
 func (l *Leadership) checkDisk() {
 	n := l.node
-	if !n.diskFull && n.diskStall < n.Timing.Patience || !l.betterDisks(never) {
+	if n.fullness == NotFull && n.diskStall < n.Timing.Patience || !l.betterDisks(never) {
 		return
 	}
-	if n.diskFull {
+	if n.fullness >= Full {
 		l.HandOver(0, reasonDisk, "the disk of "+n.Name(n.Self)+" is full")
 	} else {
 		l.HandOver(0, reasonDisk, fmt.Sprintf("the disk of %s has stalled for %s", n.Name(n.Self), rounded(n.diskStall)))
@@ -23,7 +23,12 @@ func (l *Leadership) checkDisk() {
 // betterDisks reports whether another leader would have a majority of working disks,
 // going by the heartbeats that answer the poll that returned mark.
 func (l *Leadership) betterDisks(mark time.Duration) bool {
-	working := func(m *member) bool { return m.TwoWay() && m.diskSteady() && m.heard.Echo >= mark }
+	// Full disks that can still delete are better than one that has long had no room for anything.
+	spent := l.node.fullness == NoEntries && l.node.awake-l.node.noEntriesSince >= l.node.Timing.Patience
+	better := func(m *member) bool {
+		return m.diskSteady() || spent && m.Fullness() >= Full && m.Fullness() < NoDeletions
+	}
+	working := func(m *member) bool { return m.TwoWay() && better(m) && m.heard.Echo >= mark }
 	// That majority may include voters that this leader cannot hear, if a preferred candidate can.
 	possible := l.countVoters(func(m *member) bool { return working(m) || !m.TwoWay() }) >= l.members.Quorum()
 	claimed := l.countVoters(func(m *member) bool { return working(m) && m.Preferred }) > 0

@@ -64,7 +64,7 @@ func (l *Leadership) tickHandover() {
 // bestTransferee returns the voter that should lead next, or nil if none could.
 func (l *Leadership) bestTransferee() (best *member) {
 	score := func(m *member) int {
-		return rankBy(m.DiskOK(), m.Preferred, l.raft.Stuck(m.ID) < l.node.Timing.MinSupport)
+		return rankBy(m.DiskOK(), m.Fullness() < NoDeletions, m.Preferred, l.raft.Stuck(m.ID) < l.node.Timing.MinSupport)
 	}
 	for _, m := range l.others {
 		if l.mayTakeOver(m) && (best == nil || score(m) > score(best)) {

@@ -29,7 +29,9 @@ type Heartbeat struct {
 	// the sender saw the receiver's get before the receiver last restarted.
 	Synced, Witnessed uint64
 
-	DiskOK, DiskFull bool
+	DiskOK bool
+	// Fullness travels as a flag for each degree. A program of level 1 knows the first, and ignores the rest.
+	Fullness Fullness
 	// Hurry asks for a heartbeat in return at once.
 	Hurry bool
 	// Lossy says that most of what the sender sends to the receiver is lost. Only
@@ -44,7 +46,8 @@ func (b Heartbeat) Append(to []byte) []byte {
 	return wire.Append(to,
 		uint64(b.Stamp), uint64(b.Echo), uint64(b.Held), uint64(b.Ask), uint64(b.Farthest),
 		b.Epoch, uint64(b.Granted), uint64(b.Length),
-		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.DiskFull, b.Hurry, b.Lossy, b.HeavyLoss))
+		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.Fullness >= Full, b.Hurry, b.Lossy, b.HeavyLoss,
+			b.Fullness >= NoRewrites, b.Fullness >= NoDeletions, b.Fullness >= NoEntries))
 }
 
 // ReadHeartbeat reads what Append wrote.
@@ -53,6 +56,8 @@ func ReadHeartbeat(r *wire.Reader) (b Heartbeat) {
 	b.Stamp, b.Echo, b.Held, b.Ask, b.Farthest = duration(), duration(), duration(), duration(), duration()
 	b.Epoch, b.Granted, b.Length = r.Uint(), duration(), duration()
 	b.Wall, b.Synced, b.Witnessed = int64(r.Uint()), r.Uint(), r.Uint()
-	r.Flags(&b.DiskOK, &b.DiskFull, &b.Hurry, &b.Lossy, &b.HeavyLoss)
+	var full, noRewrites, noDeletions, noEntries bool
+	r.Flags(&b.DiskOK, &full, &b.Hurry, &b.Lossy, &b.HeavyLoss, &noRewrites, &noDeletions, &noEntries)
+	b.Fullness = fullnessOf(full, noRewrites, noDeletions, noEntries)
 	return b
 }

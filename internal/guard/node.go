@@ -39,7 +39,8 @@ type Node struct {
 	newEpoch         bool // support for some peer has begun since the last Tick
 
 	diskStall             time.Duration
-	diskFull              bool
+	fullness              Fullness
+	noEntriesSince        time.Duration
 	synced, syncedAtBirth uint64
 	rolledBack            bool // a peer saw this node's log further along than it is
 
@@ -91,8 +92,8 @@ func (n *Node) unique() uint64 {
 	return n.counter
 }
 
-// SetDisk reports how long the disk has made no progress, and whether it is full.
-func (n *Node) SetDisk(stall time.Duration, full bool) { n.diskStall, n.diskFull = stall, full }
+// SetDiskStall reports how long the disk has made no progress.
+func (n *Node) SetDiskStall(stall time.Duration) { n.diskStall = stall }
 
 // SetSynced reports how far the log has been synced.
 func (n *Node) SetSynced(sequence uint64) { n.synced = sequence }
@@ -112,7 +113,7 @@ func (n *Node) neverReached(count uint64) bool {
 func (n *Node) RolledBack() bool { return n.rolledBack }
 
 // DiskOK reports whether this node's disk is working.
-func (n *Node) DiskOK() bool { return !n.diskFull && n.diskStall < n.Timing.MinSupport/2 }
+func (n *Node) DiskOK() bool { return n.fullness == NotFull && n.diskStall < n.Timing.MinSupport/2 }
 
 // Peers returns the nodes that share a group with this one.
 func (n *Node) Peers() []*Peer { return n.peers }

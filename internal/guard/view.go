@@ -100,11 +100,6 @@ func (v *view) SlowestRoundTrip() (slowest time.Duration) {
 	return min(slowest, v.node.Timing.Patience)
 }
 
-// OutOfSpace reports whether this disk, or too many others, are too full to write.
-func (v *view) OutOfSpace() bool {
-	return v.node.diskFull || !v.majority(func(m *member) bool { return !m.heard.DiskFull })
-}
-
 // committedBeyond returns a member that knows of a committed entry which a log lacks.
 //
 // Such a log cannot win while every seal tells the truth, so refusing it delays no

@@ -16,6 +16,21 @@ const (
 // Growth is that of the request's most demanding command.
 func (r *Request) Growth() Growth { return growthOf(r.Body) }
 
+// IsFlush reports whether the request is FLUSHALL, which frees the most for the least.
+func (r *Request) IsFlush() bool { return nameOf(r.Body) == "flushall" }
+
+func isRead(body []byte) bool {
+	spec := specsByName[nameOf(body)]
+	return spec != nil && !spec.Write
+}
+
+func nameOf(body []byte) string {
+	if args, ok := splitItems(nil, body); ok && len(args) > 0 {
+		return string(args[0])
+	}
+	return ""
+}
+
 func growthOf(body []byte) (most Growth) {
 	args, ok := splitItems(nil, body)
 	if !ok || len(args) == 0 {
@@ -29,7 +44,9 @@ func growthOf(body []byte) (most Growth) {
 		}
 	case execName:
 		for _, command := range args[min(2, len(args)):] {
-			most = max(most, growthOf(command))
+			if most = max(most, growthOf(command)); isRead(command) {
+				most = max(most, Rewrites) // its reply is stored for a while
+			}
 		}
 	case "mcas":
 		for i := 3; i < len(args); i += 3 {

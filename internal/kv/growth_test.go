@@ -31,3 +31,15 @@ func TestGrowth(t *testing.T) {
 		t.Error("an MCAS that only deletes has growth", request.Growth())
 	}
 }
+
+func TestATransactionThatReadsStoresItsReply(t *testing.T) {
+	for commands, want := range map[string]Growth{"DEL a;DEL a": Removes, "GET a;DEL a": Rewrites, "GET a;SET a 1": Adds} {
+		var transaction Transaction
+		for command := range bytes.SplitSeq([]byte(commands), []byte(";")) {
+			transaction.Queue(bytes.Fields(command))
+		}
+		if request, _ := transaction.Exec(); request.Growth() != want {
+			t.Errorf("%s has growth %v; want %v", commands, request.Growth(), want)
+		}
+	}
+}

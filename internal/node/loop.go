@@ -57,8 +57,7 @@ func (n *Node) turn(now time.Duration, wall time.Time, packets [][]byte, in *inp
 	for _, task := range in.tasks {
 		task()
 	}
-	n.core.SetDiskFull(n.store.Full())
-	n.core.Disk.SetReserve(n.store.Reserve())
+	n.core.SetDiskSpace(n.store.Fullness())
 	for _, c := range in.calls {
 		if c.Group == nil {
 			n.core.Origin.Submit(c.Request, (*waiter)(c))

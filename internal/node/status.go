@@ -5,6 +5,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/storage"
@@ -30,6 +31,8 @@ type Status struct {
 // DiskStatus describes a node's disk.
 type DiskStatus struct {
 	Full bool `json:"full"`
+	// NoEntries means that the disk is so full that the node's replicas take no more writes from their leaders.
+	NoEntries bool `json:"no_entries,omitempty"`
 	// Stall is how long the disk has had work and finished none.
 	Stall time.Duration `json:"stall_ns"`
 	// Doubt says why the disk was distrusted when the node started.
@@ -43,9 +46,13 @@ type DiskStatus struct {
 
 // Status describes the node. Once it has stopped, it has no groups.
 func (n *Node) Status() Status {
+	fullness, _ := n.store.Fullness()
 	s := Status{
 		Node: n.self.Name, Zone: n.self.Zone, Levels: level.Own(),
-		Disk: DiskStatus{Full: n.store.Full(), Doubt: n.doubt, Founding: n.store.Founding(), Level: n.store.Level(), Stats: n.store.Stats()},
+		Disk: DiskStatus{
+			Full: fullness >= guard.Full, NoEntries: fullness == guard.NoEntries,
+			Doubt: n.doubt, Founding: n.store.Founding(), Level: n.store.Level(), Stats: n.store.Stats(),
+		},
 	}
 	_ = n.ask(func() error {
 		s.Groups, s.Peers, s.Links = n.core.Replicas.Status(), n.core.Peers(), n.core.Links()

@@ -45,6 +45,9 @@ func (a *appendStream) receiveAppend(m *raftpb.Message) {
 		return
 	}
 	a.follow(cluster.NodeID(m.GetFrom()), m.GetTerm())
+	if a.refuses(m) {
+		return
+	}
 	s := &a.stream
 	if s.joined && m.GetIndex() > a.log.last().Index && len(s.early) < maxInflight && s.earlyBytes < maxInflightBytes {
 		at, _ := slices.BinarySearchFunc(s.early, m.GetIndex(), func(m *raftpb.Message, index uint64) int {

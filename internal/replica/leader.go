@@ -158,6 +158,7 @@ func (l *Leader) sendAppend(m *raftpb.Message) {
 	f := l.follower(cluster.NodeID(m.GetTo()))
 	switch {
 	case f == nil || f.paused():
+	case l.takesNoEntries(f) && cutAtFirstWrite(m):
 	case !l.node.Peer(f.id).TwoWay():
 		f.cutOff = true // entries would only pile up in the link
 	case len(m.Entries) == 0 && !l.log.commitsChange(f.commitSent, m.GetCommit()):
@@ -243,6 +244,9 @@ func (l *Leader) progressed(f *follower) {
 
 func (l *Leader) postponeRetry(f *follower) {
 	f.retryAt = l.node.Awake() + l.ackTime(f)
+	if l.takesNoEntries(f) {
+		f.retryAt += l.node.Timing.Patience
+	}
 }
 
 // ackTime is how long a follower that is well may take to acknowledge an append.
@@ -270,6 +274,8 @@ func (l *Leader) tick() {
 		case f.paused():
 		case l.Guard.StateOf(f.id).DataLost && !f.inSnapshot && l.node.Awake() >= f.snapshotAfter && l.maySendSnapshots():
 			l.startSnapshot(f, true)
+		case l.needsSmallerCopy(f) && l.maySendSnapshots():
+			l.startSnapshot(f, false)
 		case holdsAll && l.ackIsOutdated(f):
 			l.sendEmptyAppend(f)
 		case holdsAll && f.commitAcked >= l.commit && !f.cutOff:

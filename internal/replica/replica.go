@@ -49,6 +49,8 @@ type state struct {
 	TailBytes int
 	// FullSize is how many voters the group should have.
 	FullSize int
+	// DiskSpent, if it is set, reports whether the disk has no room for more of a leader's writes.
+	DiskSpent func() bool
 
 	group cluster.GroupID
 	node  *guard.Node

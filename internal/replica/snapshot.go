@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
 )
 
 func describeSnapshot(at Position, members cluster.Members) *raftpb.Snapshot {
@@ -89,6 +90,9 @@ func (l *Leader) SnapshotSent(to cluster.NodeID, term uint64, arrived bool) {
 		f.snapshotAfter, f.snapshotFailures = l.node.Awake()+l.node.Timing.Patience, 0
 		l.raft.ReportSnapshot(uint64(to), raft.SnapshotFinish)
 	} else {
+		if l.node.Peer(to).Fullness() >= guard.Full {
+			f.snapshotFailures = min(f.snapshotFailures, fullSnapshotDoublings)
+		}
 		f.snapshotAfter = l.node.Awake() + l.node.Timing.Patience<<min(f.snapshotFailures, maxSnapshotDoublings)
 		f.pin, f.snapshotFailures = 0, f.snapshotFailures+1
 		l.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -21,6 +22,15 @@ type Disk struct {
 	StagingStalled bool
 	// Full means that only the reserve is left. With LogStalled, not even that.
 	Full bool
+	// Fuller is how many degrees of guard.Fullness a disk that is Full has gone beyond that.
+	Fuller guard.Fullness
+}
+
+func (d Disk) fullness() guard.Fullness {
+	if !d.Full {
+		return guard.NotFull
+	}
+	return guard.Full + d.Fuller
 }
 
 // HealthyDisk is the disk that every node starts with.

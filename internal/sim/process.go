@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -93,7 +94,7 @@ func (p *process) turn() {
 		h.Receive(packet)
 	}
 	p.packets = p.packets[:0]
-	h.SetDiskFull(p.disk.Full)
+	h.SetDiskSpace(p.disk.fullness(), math.MaxInt32)
 	for _, task := range tasks {
 		task()
 	}

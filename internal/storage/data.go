@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -53,7 +54,8 @@ func (s *Store) pebbleOptions() *pebble.Options {
 				s.noteDamage(info.Bounds.Start, fmt.Errorf("%s is damaged: %w", info.Path, info.Details))
 			},
 			FlushEnd:      s.noteFlush,
-			CompactionEnd: func(pebble.CompactionInfo) { s.noteTablesChanged() },
+			CompactionEnd: s.noteCompaction,
+			TableDeleted:  func(pebble.TableDeleteInfo) { space.measure() },
 			BackgroundError: func(err error) {
 				if !isDamage(err) && !errors.Is(err, errNoRoom) { // those have been reported
 					pebbleLogger{s}.Errorf("%v", err)
@@ -95,12 +97,37 @@ func (s *Store) openData(create bool) (map[cluster.GroupID]progress, error) {
 	}
 	options := s.pebbleOptions()
 	options.ErrorIfNotExists = !create
-	db, err := pebble.Open(s.path(dataDir), options)
+	db, err := s.openPebble(options)
 	if err != nil {
 		return nil, err
 	}
 	s.db = db
 	return s.loadGroups()
+}
+
+// openPebble gives up if the disk fails meanwhile, since Pebble would retry its first flush
+// for ever. That attempt is left behind, with Pebble's lock, so the process must then end.
+func (s *Store) openPebble(options *pebble.Options) (*pebble.DB, error) {
+	var (
+		db   *pebble.DB
+		done = make(chan error, 1)
+	)
+	go func() {
+		var err error
+		db, err = pebble.Open(s.path(dataDir), options)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return db, err
+	case <-s.failing:
+	}
+	select {
+	case err := <-done:
+		return db, err
+	case <-time.After(time.Second):
+		return nil, *s.failure.Load()
+	}
 }
 
 // loadGroups returns the progress of each group that has sound data.

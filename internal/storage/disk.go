@@ -20,7 +20,7 @@ import (
 const retryPause = 100 * time.Millisecond
 
 // disk gives the log and Pebble one policy for write errors. Out of space, a
-// write waits, so neither has to undo half a step. Any other error, and every
+// write waits, so neither has to undo half a step; only while the store opens does it fail. Any other error, and every
 // error from a sync, breaks the disk for good: after a failed sync the kernel
 // has dropped the data, and would report success to a second attempt.
 type disk struct {
@@ -33,6 +33,8 @@ type disk struct {
 	waiters atomic.Int32
 	broken  atomic.Pointer[error]
 	warn    sync.Once
+	// opened is set once the store is open. Until then nobody could see that a write waits.
+	opened atomic.Bool
 }
 
 // write runs an operation that needs space until it has some.
@@ -45,6 +47,9 @@ func (d *disk) write(operation func() error) error {
 		err := operation()
 		if !outOfSpace(err) {
 			return d.breakOn(err)
+		}
+		if !d.opened.Load() {
+			return d.breakWith(noSpaceToOpen(err))
 		}
 		d.warn.Do(func() { d.logger.Warn("the disk is full; writes wait until space is freed", "error", err) })
 		if !d.awaitSpace() {
@@ -79,7 +84,10 @@ func (d *disk) breakOn(cause error) error {
 	if cause == nil {
 		return nil
 	}
-	err := fmt.Errorf("the disk failed: %w; check it, then restart the node", cause)
+	return d.breakWith(fmt.Errorf("the disk failed: %w; check it, then restart the node", cause))
+}
+
+func (d *disk) breakWith(err error) error {
 	d.broken.CompareAndSwap(nil, &err)
 	d.report(err)
 	return err
@@ -272,6 +280,7 @@ func (f compactionFile) Write(data []byte) (written int, err error) {
 			}
 			return err
 		})
+		d.space.compacting.Add(int64(written))
 		d.space.wrote(written)
 	}
 	if full {

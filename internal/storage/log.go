@@ -207,7 +207,7 @@ func (l *sharedLog) truncate() error {
 	}
 	number := older[len(older)-1] + 1
 	if len(older) > 1 {
-		if err := l.disk.Rename(l.path(older[0]), l.path(number)); err != nil {
+		if err := l.recycle(older[0], number); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -44,6 +45,9 @@ func Open(o Options) (*Store, Found, error) {
 // recover reads the directory and starts the log again.
 func (s *Store) recover() (Found, error) {
 	if err := s.claimDirectory(); err != nil {
+		return Found{}, err
+	}
+	if err := s.makeRoomToOpen(); err != nil {
 		return Found{}, err
 	}
 	data, lost, err := s.recoverData()
@@ -147,6 +151,23 @@ func (s *Store) startLog(segment uint64, groups groupLogs, v verdict) error {
 	return s.writeDoubt(v.record)
 }
 
+// makeRoomToOpen removes the snapshots that were on their way in, and refuses a disk on which
+// opening could only fail halfway.
+func (s *Store) makeRoomToOpen() error {
+	if err := s.disk.RemoveAll(s.path(stagingDir)); err != nil {
+		return err
+	}
+	space := &s.disk.space
+	if space.measure(); space.free.Load() < space.scaled(1<<20, 256) {
+		return noSpaceToOpen(fmt.Errorf("only %d bytes are free", space.free.Load()))
+	}
+	return nil
+}
+
+func noSpaceToOpen(cause error) error {
+	return fmt.Errorf("%w: %w; free some space on it, but delete nothing inside the data directory", ErrNoSpaceToOpen, cause)
+}
+
 func newEpoch() uint64 { return rand.Uint64() | 1 }
 
 // recoverData opens Pebble, or creates it. Lost says why the log is lost too, if it is.
@@ -218,9 +239,6 @@ func (s *Store) setAsideLost(replayed *replay) error {
 
 // prepareLog makes the directories beside the data, and opens the seal.
 func (s *Store) prepareLog() (err error) {
-	if err := s.disk.RemoveAll(s.path(stagingDir)); err != nil {
-		return err
-	}
 	if err := s.disk.MkdirAll(s.path(stagingDir), 0o700); err != nil {
 		return err
 	}

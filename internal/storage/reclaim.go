@@ -23,6 +23,9 @@ const (
 	deletedShare    = 4
 	minDeletedBytes = 16 << 20
 	compactPatience = 15 * time.Second
+	// shortageLasts is how long space still counts as short after the disk was last full. The first
+	// bytes that come back end the shortage, but most of what was removed may be yet to come.
+	shortageLasts = time.Minute
 )
 
 // reclaimer gives the space of deleted data back. Pebble would do so only in the
@@ -33,6 +36,7 @@ type reclaimer struct {
 	// deleted that something has been deleted.
 	changed, deleted atomic.Bool
 	flushedAt        time.Time
+	shortUntil       time.Time
 }
 
 func (r *reclaimer) noteBatch(deleted bool) {
@@ -55,8 +59,16 @@ func (r *reclaimer) run() {
 
 func (r *reclaimer) round() error {
 	s := r.store
+	if s.disk.space.ranShort.Swap(false) {
+		r.shortUntil = time.Now().Add(shortageLasts)
+	}
 	if err := r.flushIfDue(); err != nil {
 		return err
+	}
+	if r.short() {
+		if err := s.shrinkLog(); err != nil {
+			return err
+		}
 	}
 	tables, err := s.tables()
 	if err != nil {
@@ -71,10 +83,12 @@ func (r *reclaimer) round() error {
 	return nil
 }
 
+func (r *reclaimer) short() bool { return r.store.nearlyFull() || time.Now().Before(r.shortUntil) }
+
 func (r *reclaimer) flushIfDue() error {
 	s := r.store
 	overdue := r.deleted.Load() && time.Since(r.flushedAt) >= flushDeletionsWithin
-	if !overdue && !(r.changed.Load() && s.nearlyFull()) {
+	if !overdue && !(r.changed.Load() && r.short()) {
 		return nil
 	}
 	r.changed.Store(false)
@@ -92,7 +106,7 @@ func (r *reclaimer) worthCompacting(tables []table) []cluster.GroupID {
 	for _, u := range groups {
 		deleted += u.deleted
 	}
-	if short := deleted > space.above(stopSnapshots); !short {
+	if !r.short() && deleted <= space.above(stopSnapshots) {
 		least := space.scaled(minDeletedBytes, 1024)
 		maps.DeleteFunc(groups, func(_ cluster.GroupID, u usage) bool { return u.deleted < max(least, u.bytes/deletedShare) })
 	}

@@ -126,7 +126,7 @@ func (s *spool) record(batch *pebble.Batch, at progress) bool {
 func (s *spool) write(batch *pebble.Batch, at progress) error {
 	// A nearly full disk still allows a small spool, or no replica could be moved off it.
 	space := &s.store.disk.space
-	if s.store.nearlyFull() && (s.writer.written >= space.reserve/8 || space.below(stopCompactions)) {
+	if s.store.nearlyFull() && (s.writer.written >= space.reserve/8 || space.free.Load() < space.reserve/4) {
 		return errNearlyFull
 	}
 	if s.file == nil {

@@ -10,6 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
 )
 
 const (
@@ -19,15 +22,20 @@ const (
 )
 
 // As a disk fills, its users stop in turn, so that the last of the space goes to
-// the work that frees more. Each stops when the free space falls below so many
-// eighths of the reserve. The log and Pebble's flushes never stop: they wait.
+// the work that frees more: compactions stop last. Each stops when the free space falls
+// below so many eighths of the reserve. What the log and Pebble's flushes have been given
+// they must write, so they wait.
 const (
 	stopSnapshots   = 9
 	stopWrites      = 8
-	stopRewrites    = 5
-	stopCompactions = 2
-	stopDeletes     = 1
+	stopRewrites    = 6
+	stopDeletes     = 5
+	stopEntries     = 4
+	stopCompactions = 1
 )
+
+// offerLasts is how long a refused snapshot is expected to be offered again.
+const offerLasts = 30 * time.Second
 
 var errNoRoom = errors.New("the disk is too full")
 
@@ -45,17 +53,28 @@ type space struct {
 	// backlog is the bytes in Pebble's write buffers and top level. One compaction may
 	// have to rewrite them all before any deletion can reach the data below.
 	backlog atomic.Int64
+	// compacting is what the running compactions have written. They give it back as they end.
+	compacting atomic.Int64
+	// ranShort says that the disk has been nearly full since the reclaimer last looked.
+	ranShort atomic.Bool
 
 	mu sync.Mutex
 	// allocated is what the snapshots that are arriving have yet to write.
 	allocated int64
+	// offers are the latest snapshots that did not fit beside their groups' data.
+	offers map[cluster.GroupID]offer
+}
+
+type offer struct {
+	gain int64 // how much smaller the snapshot is than the data that it would replace
+	at   time.Time
 }
 
 // unlimited stands for the size of a volume that cannot be measured.
 const unlimited = math.MaxInt64 / 2
 
 func (s *space) open(fs vfs.FS, dir string) {
-	s.fs, s.dir, s.capacity = fs, dir, unlimited
+	s.fs, s.dir, s.capacity, s.offers = fs, dir, unlimited, map[cluster.GroupID]offer{}
 	if usage, err := fs.GetDiskUsage(dir); err == nil && usage.TotalBytes > 0 {
 		s.capacity = int64(min(usage.TotalBytes, unlimited))
 	}
@@ -92,11 +111,15 @@ func (s *space) wrote(bytes int) {
 }
 
 // above returns the free space beyond a limit, such as stopWrites.
-// Those that write values must also leave room for the backlog.
+// All but compactions must also leave room for the backlog. The work that frees space
+// does not stop for what compactions hold for the moment.
 func (s *space) above(limit int64) int64 {
 	spare := s.free.Load() - s.reserve/8*limit
-	if limit >= stopRewrites {
+	if limit > stopCompactions {
 		spare -= s.backlog.Load()
+	}
+	if limit > stopCompactions && limit <= stopDeletes {
+		spare += max(0, s.compacting.Load())
 	}
 	return spare
 }
@@ -113,6 +136,19 @@ func (s *space) allocate(bytes int64) (*allocation, error) {
 	}
 	s.allocated += bytes
 	return &allocation{s, bytes}, nil
+}
+
+// noteOffer records a group's refused snapshot, and returns what those of the others would free.
+func (s *space) noteOffer(group cluster.GroupID, gain int64) (others int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.offers[group] = offer{gain, time.Now()}
+	for id, o := range s.offers {
+		if id != group && o.gain > 0 && time.Since(o.at) < offerLasts {
+			others += o.gain
+		}
+	}
+	return others
 }
 
 // allocation is the space that one snapshot has yet to use.
@@ -154,6 +190,19 @@ func (s *Store) noteFlush(flush pebble.FlushInfo) {
 	s.noteTablesChanged()
 }
 
+func (s *Store) noteCompaction(compaction pebble.CompactionInfo) {
+	compacting := &s.disk.space.compacting
+	left := compacting.Load()
+	for _, table := range compaction.Output.Tables {
+		left -= int64(table.Size)
+	}
+	if compaction.Err != nil || left < 0 { // Pebble does not say how much a failed one wrote
+		left = 0
+	}
+	compacting.Store(left)
+	s.noteTablesChanged()
+}
+
 func (s *Store) noteTablesChanged() {
 	select {
 	case s.tablesChanged <- struct{}{}:
@@ -161,18 +210,27 @@ func (s *Store) noteTablesChanged() {
 	}
 }
 
-// Full reports whether the disk is too full for writes that may add data. It
-// never blocks.
-func (s *Store) Full() bool {
-	s.disk.space.refreshSoon()
-	return s.disk.space.below(stopWrites) || s.disk.waiters.Load() > 0
+// Fullness says what the disk has no more room for, and how many more bytes would leave
+// it none for entries. It never blocks.
+func (s *Store) Fullness() (fullness guard.Fullness, spare int64) {
+	space := &s.disk.space
+	space.refreshSoon()
+	waiting := s.disk.waiters.Load() > 0
+	for _, limit := range [...]int64{stopWrites, stopRewrites, stopDeletes, stopEntries} {
+		if waiting || space.below(limit) {
+			fullness++
+		}
+	}
+	if fullness >= guard.Full {
+		space.ranShort.Store(true)
+	}
+	return fullness, space.above(stopEntries)
 }
 
-// Reserve says what a full disk still has room for: to write values again in the course
-// of removing data, and to record deletions. It is as fresh as the last call of Full.
-func (s *Store) Reserve() (rewrites, deletions bool) {
-	moving := s.disk.waiters.Load() == 0
-	return moving && !s.disk.space.below(stopRewrites), moving && !s.disk.space.below(stopDeletes)
+// Full reports whether the disk is too full for writes that may add data.
+func (s *Store) Full() bool {
+	fullness, _ := s.Fullness()
+	return fullness >= guard.Full
 }
 
 // nearlyFull becomes true before Full does, so that snapshots give way before clients' writes do.
@@ -195,11 +253,16 @@ func (g *Group) makeRoom(bytes int64, index uint64) (*allocation, error) {
 		s.removeCopies(damagedDataPrefix)
 		return space.allocate(bytes)
 	}
-	// Sound data is given up only if that makes enough room, and not if the shortage is
-	// only for the space allocated to other snapshots.
+	// Sound data is given up only if that makes enough room, by itself or along with the other
+	// groups that have shrunk, and not if the shortage is only for the space allocated to other snapshots.
 	held, failure := g.usage()
-	missing := bytes - space.above(stopSnapshots)
-	if failure == nil && index > s.log.reachedBy(g.id).applied.Index && missing > 0 && missing <= held.bytes {
+	if failure != nil || index <= s.log.reachedBy(g.id).applied.Index {
+		return nil, errors.Join(err, failure)
+	}
+	gain := held.bytes - bytes
+	missing, others := bytes-space.above(stopSnapshots), space.noteOffer(g.id, gain)
+	if missing > 0 && (missing <= held.bytes || gain > 0 && missing <= held.bytes+others) {
+		space.noteOffer(g.id, 0) // its gain is about to show in the free space
 		failure = s.use(func() error {
 			g.displaced.Store(true)
 			g.condemn(errors.New("it is out of date, and the disk has no room for a second copy"))

@@ -6,10 +6,16 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage/faultfs"
 	"github.com/tarrow/holdfast/internal/transfer"
 )
@@ -170,4 +176,78 @@ func TestAnEmptyDirectoryTakesOneFoundingForGood(t *testing.T) {
 	if _, err := s.receiveSnapshot(stream, offered); err == nil || !strings.Contains(err.Error(), "backup 07000000") {
 		t.Fatalf("got %v", err)
 	}
+}
+
+func TestAStoreThatCannotWriteSaysSoInsteadOfWaitingToOpen(t *testing.T) {
+	o, disk := initialized(t), faultfs.New()
+	o.FS = disk
+	s, _ := open(t, o)
+	check(t, errors.Join(extend(s, 0, 2, 5), s.Close()))
+	for name, fill := range map[string]func(){
+		"no file can be made": func() { disk.SetFull(true) },
+		"no file can grow":    func() { disk.SetCapacity(o.Dir, 1000) },
+	} {
+		fill()
+		if _, _, err := Open(o); !errors.Is(err, ErrNoSpaceToOpen) {
+			t.Fatalf("when %s, got %v", name, err)
+		}
+		disk.SetFull(false)
+		disk.SetCapacity(o.Dir, 0)
+		if found := inspect(t, o); found.Doubt != "" || found.Replicas[0].DataLost || lastIndex(found.Replicas[0]) != 5 {
+			t.Fatalf("after %s, found %+v", name, found)
+		}
+	}
+}
+
+// overQuota reports free space that it will not give.
+type overQuota struct{ *faultfs.FS }
+
+func (overQuota) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40}, nil
+}
+
+// Pebble's attempt is left behind, so this runs in a process of its own.
+func TestAStoreThatRunsOutOfSpaceWhileItOpensSaysSo(t *testing.T) {
+	const inChild = "HOLDFAST_TEST_CHILD"
+	if os.Getenv(inChild) == "" {
+		child := exec.Command(os.Args[0], "-test.timeout=1m", "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), inChild+"=1")
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, output)
+		}
+		return
+	}
+	o, disk := initialized(t), faultfs.New()
+	disk.SetCapacity(o.Dir, 1)
+	o.FS = overQuota{disk}
+	if _, _, err := Open(o); !errors.Is(err, ErrNoSpaceToOpen) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestGroupsThatHaveShrunkGiveWayIfTogetherTheyMakeRoom(t *testing.T) {
+	s, _ := onSmallDisk(t)
+	fillBlobs(t, s.Group(0), 2, megabytes(3))
+	fillBlobs(t, s.Group(1), 2, megabytes(3))
+	check(t, s.db.Compact(t.Context(), keysOf(0).Start, keysOf(1).End, false))
+	eventually(t, "the old tables are gone", func() bool { return s.disk.space.backlog.Load() < 1<<19 && s.Stats().DataBytes < 7<<20 })
+	s.disk.space.measure()
+	// Another program leaves the disk 4 MiB short.
+	taken := make([]byte, s.disk.space.above(stopSnapshots)+4<<20)
+	check(t, os.WriteFile(s.path("taken"), taken, 0o600))
+	if _, err := s.Group(0).makeRoom(1000, 9); err == nil || !s.Group(0).Usable() {
+		t.Fatal("data gave way although that would not make room")
+	}
+	if _, err := s.Group(1).makeRoom(1000, 9); err == nil || s.Group(1).Usable() {
+		t.Fatal("data did not give way")
+	}
+}
+
+func TestALogThatHasSwollenShrinksWhenSpaceIsShort(t *testing.T) {
+	s, _ := onSmallDisk(t)
+	burst := &raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(2)), Data: make([]byte, smallDiskBytes*7/8)}
+	check(t, s.Append([]replica.Write{{Prev: at(1, 1), Entries: []*raftpb.Entry{burst}}}))
+	eventually(t, "the disk is full", s.Full)
+	check(t, s.Group(0).WriteBatch(at(1, 2), founders))
+	eventually(t, "the space is back", func() bool { return freeBytes(s) > smallDiskBytes*3/4 })
 }

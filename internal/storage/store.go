@@ -23,6 +23,8 @@ var (
 	// ErrDamaged means that a group's data has failed a check, or was lost that way
 	// earlier. The store, and all other groups, can still be used.
 	ErrDamaged = errors.New("the data is damaged")
+	// ErrNoSpaceToOpen means that the store could not be opened for want of space. Nothing is lost.
+	ErrNoSpaceToOpen = errors.New("the disk is too full to start")
 	// ErrClosed is returned by calls that Close has overtaken.
 	ErrClosed = errors.New("the store is closed")
 )
@@ -127,6 +129,7 @@ func newStore(o Options, prepare func(*Store) error) (*Store, error) {
 		_ = s.Close() // the first error is the one that explains
 		return nil, fmt.Errorf("data directory %s: %w", dir, err)
 	}
+	s.disk.opened.Store(true)
 	s.disk.space.measure()
 	go s.truncateLog()
 	go s.scrub.run()

@@ -65,8 +65,11 @@ func (r *report) where(test func(*api.Status) bool) []string {
 }
 
 func (r *report) disks() {
-	if full := r.where(func(s *api.Status) bool { return s.Disk.Full }); len(full) > 0 {
+	if full := r.where(func(s *api.Status) bool { return s.Disk.Full && !s.Disk.NoEntries }); len(full) > 0 {
 		r.add("disk-full", "%s a full disk; delete keys or free some space, and writing resumes by itself", r.nodesThat(full, "has", "have"))
+	}
+	if spent := r.where(func(s *api.Status) bool { return s.Disk.NoEntries }); len(spent) > 0 {
+		r.add("disk-full", "%s a full disk, and stopped taking entries; restart no other node, and delete keys or free some space: catching up follows by itself", r.nodesThat(spent, "has", "have"))
 	}
 	var longest time.Duration
 	stalled := r.where(func(s *api.Status) bool {

@@ -93,6 +93,9 @@ func whyNotNow(s *api.Survey, name string, restarting map[int]string) string {
 		case !g.Led:
 			return fmt.Sprintf("group %d has no leader", g.ID)
 		default:
+			if other := withFullDisk(s, g, name); other != "" {
+				return fmt.Sprintf("%s has a full disk, so group %d cannot spare another voter", other, g.ID)
+			}
 			if other := unwell(g, name); other != "" {
 				return fmt.Sprintf("%s is not ready in group %d", other, g.ID)
 			}
@@ -111,6 +114,16 @@ func unwell(g api.Group, name string) string {
 		well := f.Supporting && !f.Recovering && !f.Snapshot && f.Lag <= maxLag && g.Replicas[f.Node].Ready
 		if !well && f.Node != name && slices.Contains(g.Voters, f.Node) {
 			return f.Node
+		}
+	}
+	return ""
+}
+
+// withFullDisk returns a voter, other than the named one, whose disk is full.
+func withFullDisk(s *api.Survey, g api.Group, name string) string {
+	for _, voter := range g.Voters {
+		if status := s.Statuses[voter]; voter != name && status != nil && status.Disk.Full {
+			return voter
 		}
 	}
 	return ""

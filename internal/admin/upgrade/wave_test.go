@@ -63,6 +63,7 @@ func TestNextWave(t *testing.T) {
 		"none without a leader":       {change: func(s *api.Survey) { s.Groups[0].Led = false }, restart: []string{"e"}},
 		"none beside a silent voter":  {change: func(s *api.Survey) { silence(s, "c") }, restart: []string{"e"}},
 		"only the voter that lags":    {change: func(s *api.Survey) { s.Groups[0].Followers[1].Lag = maxLag + 1 }, restart: []string{"c", "e"}},
+		"only the voter that is full": {change: func(s *api.Survey) { s.Statuses["c"].Disk.Full = true }, restart: []string{"c", "e"}},
 		"done":                        {change: func(s *api.Survey) { install(s, newProgram, "abcdef") }, done: true},
 		"not done with a silent node": {change: func(s *api.Survey) { install(s, newProgram, "abcdef"); silence(s, "c") }},
 		"not back from finalize":      {change: func(s *api.Survey) { s.Statuses["b"].Disk.Level = 3 }, refusal: "finalized at level 3"},

@@ -12,6 +12,7 @@ import (
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/node"
 	"github.com/tarrow/holdfast/internal/server"
+	"github.com/tarrow/holdfast/internal/storage"
 	"github.com/tarrow/holdfast/internal/storage/faultfs"
 )
 
@@ -49,7 +50,7 @@ func Run(ctx context.Context, o server.Options, orders io.Reader) error {
 		return err
 	}
 	ended := make(chan error, 2)
-	go func() { ended <- server.Run(ctx, o) }()
+	go func() { ended <- serveOnceThereIsSpace(ctx, o) }()
 	go func() {
 		err := obey()
 		for err == nil {
@@ -58,4 +59,19 @@ func Run(ctx context.Context, o server.Options, orders io.Reader) error {
 		ended <- err
 	}()
 	return <-ended
+}
+
+// serveOnceThereIsSpace does what a service manager would for a node that cannot start on a full disk.
+func serveOnceThereIsSpace(ctx context.Context, o server.Options) error {
+	for {
+		err := server.Run(ctx, o)
+		if !errors.Is(err, storage.ErrNoSpaceToOpen) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
 }

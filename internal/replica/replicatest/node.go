@@ -95,7 +95,7 @@ func (p *process) turn() {
 		task()
 	}
 	if p.guard.Tick() {
-		p.guard.SetDisk(p.guard.Awake()-p.syncedAt, false)
+		p.guard.SetDiskStall(p.guard.Awake() - p.syncedAt)
 		p.takeCensus()
 		p.replica.Tick()
 	}

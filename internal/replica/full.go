@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/guard"
+)
+
+// A follower whose disk fills before the others stops taking clients' writes while it still
+// has the room to free itself. To Raft, its appends are merely lost. It goes on taking the
+// entries that have no writes, so a new leader can still commit its first, and keys expire.
+//
+// It comes back by the log if it gains some room. But the deletions that would free its disk
+// lie behind the writes that it cannot take, so its leader also keeps offering it a snapshot,
+// which it accepts once that fits in the place of its old data.
+
+const (
+	// offerSnapshotAfter is how many times the usual patience a full follower must have been stuck.
+	// A disk that is full only until a compaction ends should come back by the log.
+	offerSnapshotAfter = 5
+	// fullSnapshotDoublings bounds the wait between offers to a full disk, which refuses them at once.
+	fullSnapshotDoublings = 2
+)
+
+// cutAtFirstWrite ends an append before its first entry with writes, and reports whether
+// that has taken all of its entries.
+func cutAtFirstWrite(m *raftpb.Message) (emptied bool) {
+	first := slices.IndexFunc(m.Entries, entry.HasWrites)
+	if first >= 0 {
+		m.Entries = m.Entries[:first]
+	}
+	return first == 0
+}
+
+// refuses cuts an append down to what the disk has room for, and reports whether to drop it.
+// The first append of a term is never dropped, since it brings the term.
+func (a *appendStream) refuses(m *raftpb.Message) bool {
+	if a.DiskSpent == nil || !a.DiskSpent() {
+		return false
+	}
+	a.stream.forgetEarly()
+	return cutAtFirstWrite(m) && m.GetTerm() == a.vote.Term
+}
+
+// UnappliedBytes is the size of the entries that have yet to reach the data.
+func (s *state) UnappliedBytes() int { return s.log.bytesAfter(s.applied) }
+
+func (l *Leader) takesNoEntries(f *follower) bool {
+	return l.node.Peer(f.id).Fullness() == guard.NoEntries
+}
+
+// needsSmallerCopy reports whether it is time to offer a snapshot to a follower that is full.
+func (l *Leader) needsSmallerCopy(f *follower) bool {
+	awake := l.node.Awake()
+	stuck := f.acked < l.released.Index && awake-f.progressAt > offerSnapshotAfter*l.node.Timing.Patience
+	return l.takesNoEntries(f) && stuck && !f.inSnapshot && awake >= f.snapshotAfter
+}
