@@ -77,7 +77,7 @@ did not cure that.
 Two more tests [still fail](spikes/narrow-lines-failing-tests.patch) at `ea20cd5`, and so are not in the suite. In
 `TestGrayGraphsOnNarrowLines` a sound majority shares its lines with links that are bad in every way. It breaks promise 5 in
 4 cases of 100 (26 of 144 before). In `TestDoctorTellsAFullLineFromALossyOne`, `doctor` is right, but shows real nodes sending
-19.6 Mbit/s into a line of 2, two thirds of it extra copies.
+19.6 Mbit/s into a line of 2, two thirds of it extra copies. That second test has since passed, and is in the suite; the patch keeps only the first.
 
 The price of deferring is that a follower behind a full line lags, and may need a snapshot afterwards.
 

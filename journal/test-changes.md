@@ -424,7 +424,9 @@ The old tests did require the defect. The first replacement for `TestDamageFound
 
 ## sim: the schedules are wider, and fewer
 
-**Checked by a second engineer: each schedule is stricter, but there are fewer, and the lighter load is not accepted.** No test was failing when these changes were made.
+**Checked by a second engineer: each schedule is stricter, but there are fewer, and the lighter load is not accepted.** This page used to say that no test was failing
+when these changes were made. That was wrong: just before `eaa5ebe` cut `TestSchedules` from 5,000 cases to 3,000, cases 3174, 3515 and 4081 failed.
+See rows 1 and 7 of [the audit](#the-audit-of-a71f69c-ten-changes-that-were-not-acceptable).
 
 - `TestSchedules` and `TestLeaderKeepsItsMajority` draw other clusters and faults for each seed. Every old kind of fault is still drawn, with the same
   limits. `changeMembers` is rewritten, and may now shrink a group. The old clients run at the same rate in `TestSchedules`, beside the new ones,
@@ -444,7 +446,7 @@ The check of promise 5 has lost its excuses, and no limit moved. Two things are 
   100 of 100 pass. The 3,000 cost 0.43 s each with it, and 0.42 s without.
 - **3,000 schedules are not as strict as 10,000** for a fault that shows once in thousands, and such faults are [known](simulator.md#what-still-fails). In our run of the 3,000,
   case 1074 failed, before any long wait: a connected majority shed a write. Later commits changed that seed's trace and it now passes, which shows no cure. The
-  counts stay as they are for CI's sake, so run `-cases 10000` by hand before a release.
+  counts were left low for CI's sake, which was no reason: the cut hid failures.
 
 ## storage: the test of uncommitted changes appends until the log has moved on
 
@@ -459,12 +461,13 @@ The old test waited for something that an idle log never does. The new one reach
 
 ## Changes that were not recorded when they were made
 
-**Checked by a second engineer,** who went through the changes to tests since `94cc91b`.
+**Checked by a second engineer,** who went through the changes to tests since `94cc91b`. That list was not complete: a later
+[audit](#the-audit-of-a71f69c-ten-changes-that-were-not-acceptable) found six more.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
 | stress, `aa5dd6c` | Every replica is compared, but a majority no longer had to hold the last committed entry | **Weaker, and mended.** The old demand was right. Both are now made, and 3 runs of 3 pass |
-| heavy, `TestTwoMillionKeysExpireTogether`, `219d454` | The sweep has 10 minutes, where it had 3, and the keys' deadline follows the machine's speed | **Looser, and accepted.** Those two measured the machine, and the bounds on waits and memory are the same. It still passes with 3 minutes, in 123 s |
+| heavy, `TestTwoMillionKeysExpireTogether`, `219d454` | The sweep has 10 minutes, where it had 3, and the keys' deadline follows the machine's speed | **Looser, and wrongly accepted.** The verdict cited bounds on waits, and the test had none. It passed with 3 minutes, in 123 s, and has 3 again |
 | operations, `fillDisks`, `d1a9910` | Each write has the time that all had together | **Looser, and accepted,** for the same reason. A disk that stays full too early still fails it |
 | replica, `append_full_link`, `7fdd6c1` | On a very full link one append at a time now goes, where none did | Accepted: the old demand let other groups starve this one. It fails if all go, and if none does |
 | gateway, `testBuffers`, `71f9381` | A larger budget, of which commands get a smaller share | Accepted on reading: the bound is still that share and one command |
@@ -512,6 +515,9 @@ We also agree with the verdict on `TestPowerLossKeepsTheEntriesOfBufferedChanges
 
 ## sim: `TestADivergentReplicaIsRebuilt` allows for wrong data that is copied
 
+*The verdict below was wrong.* The test was right to fail: rebuilding by vote spread one replica's wrong data to a majority. See row 3 of
+[the audit](#the-audit-of-a71f69c-ten-changes-that-were-not-acceptable).
+
 **Checked by a second engineer, who agreed that the old test was wrong, and found the first replacement too loose.** It excused any replica that had ever held wrong data, and
 required nothing once a majority had. Both are tightened, and a third engineer accepted that. The test was new, and its full run failed 20 of 500 cases. It marked a *process* as diverged, so it blamed a follower that had been
 rebuilt from a diverged leader for giving that data up, and one that had been outvoted by such copies. The mark now travels with the data. If a majority has held wrong
@@ -550,3 +556,51 @@ The behaviour that these tests asked for [destroyed right data](disputes.md), an
 A node that was started during the lab's `full` fault used to hang until the fault ended. It now [exits with an error](full-disks.md), so the lab's faulty node tries again every 200 ms, as a
 service manager would. That is for this one error alone: any other exit is still a crash. No schedule, limit or check has changed. The mutation "A leader hands over when its disk stalls" and the
 replicas' test harness follow a field and a method that were renamed.
+
+## The audit of `a71f69c`: ten changes that were not acceptable
+
+A reader who had written none of them went through the changes to tests between `94cc91b` and `a71f69c`, undid each, and ran the result. Ten had cut,
+parked or softened a test. Six were not on this page at all (2, 4, 5, 6, 8 and 10), and what it said of the other four is corrected above.
+
+| | Test, commit | The change | Undone at `a71f69c` | Now |
+| --- | --- | --- | --- | --- |
+| 1 | `TestSchedules`, `e106f06`, `eaa5ebe` | 10,000 cases became 5,000, and then 3,000 | Cases 3208 and 8747 fail | **Open.** The shedding must be fixed, and 10,000 restored |
+| 2 | `TestGrayGraphsOnNarrowLines`, `9149ac1` | Kept out of the suite, in [a patch](spikes/narrow-lines-failing-tests.patch), because it failed | 6 cases of 300 fail | **Open.** The system must be fixed, and the test added |
+| 3 | `TestADivergentReplicaIsRebuilt`, `3e4aa30`, `e24c142` | Excused once wrong data had spread to a majority | 13 cases of 500 fail. Case 92 begins with one wrong replica of five | Restored with the new handling of disputes, in which a mismatch deletes nothing. The mark still travels with the data |
+| 4 | The load of `TestLinesTooNarrowForTheLoad`, `b944c87` | A retry waits 5 ms, not 0.5, and is dropped above 2,000 waiting requests | Case 43 changes two leaders. Cases 123 and 203 fail even with the lighter load | **Open.** The retries must be restored, and the system fixed |
+| 5 | `TestManyClientsOfLargeValues`, `71f9381` | Each key was read before the flood, which told the node that its reply is large. The file was left out under `-race` | Passes | Restored. Under `-race` only the check of memory is left out. **See below** |
+| 6 | `TestDoctorTellsAFullLineFromALossyOne`, `9149ac1` | Kept out of the suite, as 2 | Passes | In the suite, as it was written |
+| 7 | `TestDamagedData`, `TestSchedulesOnNarrowLines`, `eaa5ebe` | 3,000 and 2,000 cases became 1,000 each | Both pass | 3,000 and 2,000 again |
+| 8 | The script `disk_damage`, `23df088` | The leader had 3 s to resign, not 2, and three replicas were no longer damaged at once | The old stage passes | The script has both stages |
+| 9 | `TestTwoMillionKeysExpireTogether`, `219d454` | The sweep had 10 minutes, not 3 | Not run | 3 minutes again |
+| 10 | `TestAScanAfterAMassDeletionGoesInPages`, `607ac6a` | Deleted. Its successors test `kv` on a stand-in store, and `storage` alone | Unsteady, as it was before | Replaced by a steady test on the real store |
+
+**5 fails under the race detector on three cores.** Without the detector all five loads pass there. With it, in our one run, three failed: no race and no wrong
+answer, but three elections and three failed small writes. One leader went unheard for 405 ms, and another resigned as stuck. The guarantees allow that of nodes
+that are starved of the processor. CI gives this stage the whole machine, where we have not run it. Nothing was loosened for it.
+
+**Why 10 was unsteady.** It held Pebble snapshots open to keep the deleted keys, and demanded that a scan over them take two pages or more. A snapshot keeps such
+keys in the tables, but not in a reader's way: once a compaction has carried them to the lowest level, Pebble marks them obsolete, and a scan that has no snapshot
+is never shown them. So the test raced the background compactions. Left alone it took 5 pages in 4 runs of 4. After a forced flush it took 5 or 2, by how many
+compactions had ended, and after a forced compaction 1, and failed 4 of 4. The store was right each time.
+
+The new test stalls the disk while it deletes the same 100,000 keys, so they stay in the write buffers. It demands four pages where the old demanded two, and that
+each of 101 remaining keys is found once, 100 of them among the deleted. It then lets the compaction run, and demands the same keys in one page. It passed 10 runs of 10,
+and fails if a page may pass any number of deleted keys.
+
+## heavy: the tests assert what they claim
+
+The package says that heavy commands hurt nobody else, but it only printed what became of the other client's writes, and even counted a lost connection as a success.
+Most replies to the heavy commands were printed or ignored, and a node that did not report its terms passed for one that had held no election. The loads are the same,
+except that the hash of the follower's test has its small field from the start. No limit is looser, and waits are still only printed, since they measure the machine.
+
+| Test | It now also demands |
+| --- | --- |
+| All | Each small write of the other client succeeds at its first attempt. Every group's term is reported, and unchanged. On Linux, memory was measured. What sets a test up succeeds |
+| Too much work | The refused transaction changed nothing |
+| A pipeline of gigabytes | Some commands are served, and the rest get `TRYAGAIN` or `UNKNOWN`. After the restarts each served write is there, and none that got `TRYAGAIN` |
+| Commands that each fit | Each reply is right, and some commands waited for a permit |
+| A follower catches up | Each reply is right. Every `GETEX` of 1 MiB waited for a permit, and no `HSET` to a large hash did |
+| 400 connections | Each reply is right or `TRYAGAIN`: none is `UNKNOWN`, and no connection is lost |
+| Two million keys | A whole `SCAN` afterwards finds only the other client's key |
+| A hash of millions of fields | The removal succeeds, and no field of the removed hash shows in its successor |

@@ -16,7 +16,7 @@ func TestDamagedData(t *testing.T) {
 		(*faults).crash, (*faults).powerOff, (*faults).pause, (*faults).spoilDisk,
 		(*faults).partition, (*faults).spoilLink, (*faults).moveLeader, (*faults).changeMembers,
 	}}
-	sweep(t, 1000, 20, func(seed int, trace io.Writer) error {
+	sweep(t, 3000, 20, func(seed int, trace io.Writer) error {
 		c, f, clients := newSchedule(seed, trace, damage)
 		f.fewestVoters = c.Config.Replicas
 		clients.UseAllCommands()

@@ -123,7 +123,7 @@ func (f *faults) narrowLines(*Node) {
 
 // TestSchedulesOnNarrowLines mixes narrow lines with every other kind of fault.
 func TestSchedulesOnNarrowLines(t *testing.T) {
-	sweep(t, 1000, 10, func(seed int, trace io.Writer) error {
+	sweep(t, 2000, 10, func(seed int, trace io.Writer) error {
 		c, faults, clients := newSchedule(seed, trace, onNarrowLines)
 		c.ExpectRecovery(SettleWithin)
 		spareNothing(c, faults)

@@ -1,6 +1,3 @@
-// The race detector multiplies a node's memory, which this test measures.
-//go:build !race
-
 package clients
 
 import (
@@ -59,7 +56,6 @@ func TestManyClientsOfLargeValues(t *testing.T) {
 			defer ordinary.Close()
 			for key := range largeKeys {
 				must(t, ordinary.Set(t.Context(), strconv.Itoa(key), value, 0).Err())
-				must(t, ordinary.Get(t.Context(), strconv.Itoa(key)).Err()) // so the node knows that the reply is large
 			}
 			before := terms(t, c)
 			ctx, stop := context.WithTimeout(t.Context(), 8*time.Second)
@@ -100,6 +96,9 @@ func writeSmallValues(ctx context.Context, t *testing.T, client *redis.Client) {
 }
 
 func checkPeakMemory(t *testing.T, n *lab.Node) {
+	if labtest.Racing() {
+		return // the race detector multiplies a node's memory
+	}
 	process, err := procfs.NewProc(n.PID())
 	if err != nil {
 		t.Logf("%s's memory cannot be measured here: %v", n.Name, err)

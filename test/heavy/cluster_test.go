@@ -2,10 +2,13 @@ package heavy
 
 import (
 	"bufio"
+	"context"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,6 +53,8 @@ func start(t *testing.T, groups int) *trial {
 		c.checkMemory()
 		if t.Logf("peak memory: %d MB", c.peak/1e6); c.peak > maxMemory {
 			t.Error("a node passed 1 GB")
+		} else if c.peak == 0 && runtime.GOOS == "linux" {
+			t.Error("no node's memory was measured")
 		}
 	})
 	return c
@@ -74,49 +79,69 @@ func (c *trial) checkMemory() {
 	}
 }
 
-func (c *trial) terms() (sum uint64) {
-	for _, replica := range c.Survey(c.t.Context())[c.leader.Name] {
-		sum += replica.Term
+// terms returns each group's term. Every node has a replica of every group.
+func (c *trial) terms() map[int]uint64 {
+	replicas, err := lab.Replicas(c.t.Context(), c.leader.HTTP)
+	if err != nil || len(replicas) != c.Config().Groups {
+		c.t.Fatalf("%s reported the terms of %d groups: %v", c.leader.Name, len(replicas), err)
 	}
-	return sum
+	terms := map[int]uint64{}
+	for _, replica := range replicas {
+		terms[replica.Group] = replica.Term
+	}
+	return terms
 }
 
-// observe runs load while another client writes to group 0, and expects no election.
+var costlyCounter = regexp.MustCompile(`(?m)^holdfast_requests_costly_total\S* (\S+)$`)
+
+// costlyRequests returns how many requests have had to wait for a permit at group 0's leader.
+func (c *trial) costlyRequests() int {
+	metrics, err := c.leader.Get(c.t.Context(), "/metrics")
+	found := costlyCounter.FindSubmatch(metrics)
+	if found == nil {
+		c.t.Fatalf("%s did not report its costly requests: %v", c.leader.Name, err)
+	}
+	count, _ := strconv.ParseFloat(string(found[1]), 64)
+	return int(count)
+}
+
+// bystanderKey is what the other client of observe writes.
+func (c *trial) bystanderKey() string { return c.tag(0) + "bystander" }
+
+// observe runs load while another client writes to group 0. It expects no election,
+// and that none of those writes fails.
 func (c *trial) observe(load func()) {
-	before, bystander, key := c.terms(), c.dial(c.leader), c.tag(0)+"bystander"
+	before, bystander, key := c.terms(), c.dial(c.leader), c.bystanderKey()
 	var waits []time.Duration
-	failed, stop := 0, make(chan struct{})
 	var writer sync.WaitGroup
+	got := tally{}
+	ctx, stop := context.WithCancel(c.t.Context())
 	writer.Go(func() {
-		for stopped, began := false, time.Now(); !stopped; {
-			if reply := bystander.do("SET", key, "1"); reply.Text == "OK" || reply.Kind != resp.Error || time.Since(began) > time.Minute {
-				waits = append(waits, time.Since(began))
-				select {
-				case <-stop:
-					stopped = true
-				case <-time.After(2 * time.Millisecond):
-				}
-				began = time.Now()
-			} else {
-				failed++
-			}
+		for more := true; more; more = lab.Sleep(ctx, 2*time.Millisecond) {
+			began := time.Now()
+			got.add(bystander.do("SET", key, "1"))
+			waits = append(waits, time.Since(began))
 		}
 	})
 	func() {
 		defer writer.Wait()
-		defer close(stop) // also if the load fails the test
+		defer stop() // also if the load fails the test
 		load()
 	}()
 	slices.Sort(waits)
-	c.t.Logf("another client waited %v at p99 and %v at most, and was refused %d times",
-		waits[len(waits)*99/100].Round(time.Millisecond), waits[len(waits)-1].Round(time.Millisecond), failed)
-	if after := c.terms(); after != before {
-		c.t.Errorf("the groups' terms went from a sum of %d to %d", before, after)
+	c.t.Logf("another client waited %v at p99 and %v at most",
+		waits[len(waits)*99/100].Round(time.Millisecond), waits[len(waits)-1].Round(time.Millisecond))
+	if got["served"] != len(waits) {
+		c.t.Errorf("some of another client's small writes failed: %v", got)
+	}
+	if after := c.terms(); !maps.Equal(before, after) {
+		c.t.Errorf("there was an election: the groups' terms went from %v to %v", before, after)
 	}
 }
 
 // restart has a node replay its log, and catch up.
 func (c *trial) restart(n *lab.Node) {
+	c.checkMemory() // a process takes its peak with it
 	_ = n.Kill()
 	if err := n.Start(); err != nil {
 		c.t.Fatal(err)
@@ -141,6 +166,7 @@ func (c *trial) tag(group int) string {
 
 type client struct {
 	net.Conn
+	t       *testing.T
 	replies *bufio.Reader
 }
 
@@ -150,12 +176,28 @@ func (c *trial) dial(n *lab.Node) *client {
 		c.t.Fatal(err)
 	}
 	c.t.Cleanup(func() { conn.Close() })
-	k := &client{conn, bufio.NewReader(conn)}
-	k.do("AUTH", c.Password)
+	k := &client{conn, c.t, bufio.NewReader(conn)}
+	k.expect("OK", "AUTH", c.Password)
 	return k
 }
 
 func (k *client) do(command ...string) resp.Reply { return k.pipeline(command)[0] }
+
+// expect ends the test unless a command gets the given string or number.
+func (k *client) expect(want any, command ...string) {
+	k.t.Helper()
+	if got := text(k.do(command...)); got != fmt.Sprint(want) {
+		k.t.Fatalf("%.60q got %.100q, not %.100q", strings.Join(command, " "), got, fmt.Sprint(want))
+	}
+}
+
+// text returns a reply's string, error or number.
+func text(reply resp.Reply) string {
+	if reply.Kind == resp.Integer {
+		return strconv.FormatInt(reply.Int, 10)
+	}
+	return reply.Text
+}
 
 // pipeline returns a reply to each command: the zero Reply once the connection is lost.
 func (k *client) pipeline(commands ...[]string) []resp.Reply {
@@ -193,4 +235,20 @@ func (t tally) add(replies ...resp.Reply) tally {
 		}
 	}
 	return t
+}
+
+// expectOnly expects that some commands were served, and that the rest got the given errors.
+func (t tally) expectOnly(test *testing.T, refusals ...string) {
+	test.Helper()
+	allowed := t["served"]
+	for _, refusal := range refusals {
+		allowed += t[refusal]
+	}
+	all := 0
+	for _, count := range t {
+		all += count
+	}
+	if test.Log(t); t["served"] == 0 || allowed != all {
+		test.Errorf("some commands must be served, and the only errors allowed are %q", refusals)
+	}
 }

@@ -1,6 +1,8 @@
 // Package heavy checks, on real processes, that legal but heavy commands hurt nobody
-// else: no node passes 1 GB or dies, and no group changes its leader.
+// else. In every test no node passes 1 GB or dies, no group holds an election, and each
+// small write of another client to the same group succeeds at its first attempt. The
+// heavy commands themselves get right answers, and one that is refused changes nothing.
 //
-// With -v each test also prints the peak memory, and the longest that another client
-// of the same group waited. That depends on the machine, so nothing asserts it.
+// With -v each test also prints the peak memory, and the longest that the other client
+// waited. That depends on the machine, so nothing asserts it.
 package heavy

@@ -3,6 +3,7 @@ package heavy
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -34,12 +35,13 @@ func TestATransactionOfTooMuchWorkIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, 1)
 			k := c.dial(c.other)
-			k.do("HSET", "{t}hash", strings.Repeat("a", 1_000_000), "1")
+			k.expect(1, "HSET", "{t}hash", strings.Repeat("a", 1_000_000), "1")
 			c.observe(func() {
 				if reply := k.transaction(commands...); !strings.Contains(reply.Text, "too much work") {
 					t.Errorf("got %.100q", reply.Text)
 				}
 			})
+			k.expect(2, "DBSIZE") // the hash, and the other client's key
 		})
 	}
 }
@@ -55,9 +57,19 @@ func TestAPipelineThatWouldWriteGigabytes(t *testing.T) {
 				commands = append(commands, []string{"SETRANGE", fmt.Sprintf("{%d}%d", i%200, i), "1048575", "x"})
 			}
 			k := c.dial(c.leader)
-			c.observe(func() { t.Log(tally{}.add(k.pipeline(commands...)...)) })
+			var replies []resp.Reply
+			c.observe(func() { replies = k.pipeline(commands...) })
+			tally{}.add(replies...).expectOnly(t, "TRYAGAIN", "UNKNOWN")
 			for _, n := range c.Nodes() {
 				c.restart(n)
+			}
+			k = c.dial(c.leader)
+			for i, reply := range replies {
+				if key := commands[i][1]; reply.Kind != resp.Error {
+					k.expect(1<<20, "STRLEN", key)
+				} else if strings.HasPrefix(reply.Text, "TRYAGAIN") {
+					k.expect(0, "EXISTS", key)
+				}
 			}
 		})
 	}
@@ -73,35 +85,53 @@ func TestAPipelineOfCommandsThatEachFitIsServed(t *testing.T) {
 		commands = append(commands, []string{"SETRANGE", fmt.Sprintf("{%d}k", i%4), "1048575", "x"}, []string{"STRLEN", fmt.Sprintf("{%d}k", i%4)})
 	}
 	c.observe(func() {
-		if got := (tally{}).add(k.pipeline(commands...)...); got["served"] != len(commands) {
-			t.Error(got)
+		for i, reply := range k.pipeline(commands...) {
+			if reply.Int != 1<<20 {
+				t.Errorf("command %d, %s, got %q", i, commands[i][0], text(reply))
+			}
 		}
 	})
+	if c.costlyRequests() == 0 {
+		t.Error("no command waited for a permit, so other clients could not pass them")
+	}
 }
 
 func TestAFollowerCatchesUpOnSmallWritesToLargeKeys(t *testing.T) {
 	labtest.FullOnly(t)
-	for _, command := range [][]string{{"HSET", "hash", "seen", "1"}, {"GETEX", "string", "EX", "3600"}} {
-		t.Run(command[0], func(t *testing.T) {
+	const writes = 2000
+	value := noise(1 << 20)
+	for _, test := range []struct {
+		command []string
+		reply   any
+		costly  int // a large hash is stored by member, but a string is written whole
+	}{
+		{[]string{"HSET", "hash", "seen", "1"}, 0, 0},
+		{[]string{"GETEX", "string", "EX", "3600"}, value, writes},
+	} {
+		t.Run(test.command[0], func(t *testing.T) {
 			c := start(t, 1)
 			k := c.dial(c.leader)
-			k.pipeline([]string{"HSET", "hash", "blob", noise(1 << 20)}, []string{"SET", "string", noise(1 << 20)})
+			k.expect(2, "HSET", "hash", "blob", value, "seen", "0")
+			k.expect("OK", "SET", "string", value)
 			c.catchUp()
 			_ = c.other.Kill()
+			before := c.costlyRequests()
 			c.observe(func() {
-				got, began := tally{}, time.Now()
-				for range 2000 {
-					got.add(k.do(command...))
+				for range writes {
+					k.expect(test.reply, test.command...)
 				}
-				t.Log(got, "in", time.Since(began).Round(time.Millisecond))
 				c.restart(c.other)
 			})
+			if got := c.costlyRequests() - before; min(got, writes) != test.costly {
+				t.Errorf("%d of the writes waited for a permit, not %d", got, test.costly)
+			}
 		})
 	}
 }
 
 // crowd has many connections to one node each send commands, one at a time, for a while.
-func (c *trial) crowd(connections int, length time.Duration, command func(i int) []string) {
+// Each command must get the wanted reply, or be shed.
+func (c *trial) crowd(connections int, length time.Duration, want string, command func(i int) []string) {
 	clients := make([]*client, connections)
 	for i := range clients {
 		clients[i] = c.dial(c.other)
@@ -115,15 +145,15 @@ func (c *trial) crowd(connections int, length time.Duration, command func(i int)
 				for reply := (resp.Reply{Kind: resp.Null}); reply.Kind != 0 && time.Now().Before(end); {
 					reply = k.do(command(i)...)
 					mu.Lock()
-					got.add(reply)
+					if got.add(reply); reply.Kind != resp.Error && reply.Text != want {
+						got["wrong"]++
+					}
 					mu.Unlock()
 				}
 			})
 		}
-		if running.Wait(); got["served"] == 0 {
-			c.t.Error("nothing was served")
-		}
-		c.t.Log(got)
+		running.Wait()
+		got.expectOnly(c.t, "TRYAGAIN")
 	})
 }
 
@@ -132,14 +162,14 @@ func TestManyConnectionsOfLargeValues(t *testing.T) {
 	value := noise(1_000_000)
 	for _, groups := range []int{1, 12} {
 		t.Run(fmt.Sprint(groups, " groups, SET"), func(t *testing.T) {
-			start(t, groups).crowd(400, 10*time.Second, func(i int) []string { return []string{"SET", fmt.Sprint(i), value} })
+			start(t, groups).crowd(400, 10*time.Second, "OK", func(i int) []string { return []string{"SET", fmt.Sprint(i), value} })
 		})
 		t.Run(fmt.Sprint(groups, " groups, GET"), func(t *testing.T) {
 			c := start(t, groups)
 			for i, k := 0, c.dial(c.leader); i < 100; i++ {
-				k.do("SET", fmt.Sprint(i), value)
+				k.expect("OK", "SET", fmt.Sprint(i), value)
 			}
-			c.crowd(400, 5*time.Second, func(i int) []string { return []string{"GET", fmt.Sprint(i % 100)} })
+			c.crowd(400, 5*time.Second, value, func(i int) []string { return []string{"GET", fmt.Sprint(i % 100)} })
 		})
 	}
 }
@@ -182,14 +212,31 @@ func TestTwoMillionKeysExpireTogether(t *testing.T) {
 	time.Sleep(time.Until(deadline) - time.Second)
 	c.observe(func() {
 		for reply := k.do("DBSIZE"); reply.Kind != resp.Integer || reply.Int > 1; reply = k.do("DBSIZE") {
-			if time.Sleep(200 * time.Millisecond); time.Since(deadline) > 10*time.Minute {
+			if time.Sleep(200 * time.Millisecond); time.Since(deadline) > 3*time.Minute {
 				t.Errorf("DBSIZE still says %v", reply)
 				return
 			}
 		}
 		t.Log("all were swept after", time.Since(deadline).Round(time.Second))
-		k.do("SCAN", "0")
+		if found := k.scan(); !slices.Equal(found, []string{c.bystanderKey()}) {
+			t.Errorf("SCAN found %d keys, where only the other client's is left", len(found))
+		}
 	})
+}
+
+// scan returns the keys that a whole SCAN finds.
+func (k *client) scan() (keys []string) {
+	for cursor, first := "0", true; first || cursor != "0"; first = false {
+		reply := k.do("SCAN", cursor)
+		if len(reply.Elements) != 2 {
+			k.t.Fatalf("SCAN %s got %q", cursor, reply.Text)
+		}
+		cursor = reply.Elements[0].Text
+		for _, key := range reply.Elements[1].Elements {
+			keys = append(keys, key.Text)
+		}
+	}
+	return keys
 }
 
 func TestAHashOfMillionsOfFieldsIsDeletedAndExpires(t *testing.T) {
@@ -203,17 +250,13 @@ func TestAHashOfMillionsOfFieldsIsDeletedAndExpires(t *testing.T) {
 			for i := range perCommand {
 				command = append(command, fmt.Sprint("driver:", first+i), "free")
 			}
-			k.do(command...)
+			k.expect(perCommand, command...) // after the first removal too, every field is new
 		}
-		if got := k.do("HLEN", "hash"); got.Int != fields {
-			t.Fatalf("HLEN gave %v", got)
-		}
+		k.expect(fields, "HLEN", "hash")
 		c.observe(func() {
-			k.do(removal...)
+			k.expect(1, removal...)
 			time.Sleep(25 * time.Second) // for the sweep, the flush and the compaction
 		})
-		if got := k.do("EXISTS", "hash"); got.Kind != resp.Integer || got.Int != 0 {
-			t.Errorf("after %s, EXISTS gave %v", removal[0], got)
-		}
+		k.expect(0, "EXISTS", "hash")
 	}
 }

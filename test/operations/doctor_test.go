@@ -95,6 +95,28 @@ func startLargeWrites(t *testing.T, c *lab.Cluster) {
 // Every line out of zone a is narrow, or the traffic would go round the full one.
 var narrowZone = lab.Fault{Kind: lab.Link, From: []string{"zone:a"}, To: []string{"all"}, Condition: proxy.Condition{Line: 2}}
 
+func TestDoctorTellsAFullLineFromALossyOne(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Groups: 10, ZoneDelay: time.Millisecond})
+	startLargeWrites(t, c)
+	for _, fault := range []lab.Fault{narrowZone, linkFault("zone:c", "zone:b", proxy.Condition{Drop: 0.3})} {
+		_, err := c.Inject(t.Context(), fault)
+		must(t, err)
+	}
+	time.Sleep(5 * time.Second)
+	output, _ := look(t, c, "doctor", "--lines")
+	t.Log(output)
+	for _, want := range []string{
+		`^zone a to zone b is full: packets queue for \d+ms`, `^zone c to zone b loses [1-4]\d%`,
+		`^a +b +full +\d+% +\d+ms +[12]\.\d +(100|[5-9]\d)% `, `^c +b +lossy +[1-4]\d% `, `^b +a +ok `,
+	} {
+		if !regexp.MustCompile("(?m)" + want).MatchString(output) {
+			t.Errorf("the doctor's output lacks %s", want)
+		}
+	}
+}
+
 // startWrites keeps every group busy, whatever becomes of the requests.
 func startWrites(t *testing.T, c *lab.Cluster) {
 	writer := connect(t, c, "b")

@@ -80,7 +80,7 @@ var build = sync.OnceValues(func() (*lab.TempDir, error) {
 	if err != nil {
 		return nil, err
 	}
-	compile := exec.Command("go", "build", fmt.Sprint("-race=", racing()), "-buildvcs=false", "-o", dir.Path, "./cmd/...")
+	compile := exec.Command("go", "build", fmt.Sprint("-race=", Racing()), "-buildvcs=false", "-o", dir.Path, "./cmd/...")
 	compile.Dir = root
 	if output, err := compile.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("build holdfast: %w\n%s", err, output)
@@ -88,7 +88,8 @@ var build = sync.OnceValues(func() (*lab.TempDir, error) {
 	return dir, visitSources(root)
 })
 
-func racing() bool {
+// Racing reports whether the test, and so each node that it starts, has the race detector.
+func Racing() bool {
 	info, ok := debug.ReadBuildInfo()
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
