@@ -27,6 +27,7 @@ type labUpCommand struct {
 	Direct      bool          `help:"Leave out the link proxy, and with it link faults."`
 	ClientProxy bool          `help:"Put a proxy before the client ports too, for client faults."`
 	Faulty      bool          `help:"Give nodes disks and clocks that can be broken."`
+	DiskRate    float64       `name:"disk-mb-per-s" placeholder:"MB" help:"With --faulty, limit each disk's writes to this many megabytes a second."`
 	Binary      string        `type:"existingfile" placeholder:"FILE" help:"Run this program as the nodes. With --faulty it must be a holdfast-lab."`
 	Dir         string        `type:"existingdir" placeholder:"DIR" help:"Keep the cluster's files under this directory while it runs."`
 	Flags       []string      `arg:"" optional:"" name:"serve-flags" help:"More flags for every node, after --."`
@@ -38,7 +39,8 @@ func (c *labUpCommand) Run(ctx context.Context) error {
 	}
 	cluster, err := lab.Start(ctx, lab.Options{
 		Nodes: c.Nodes, Groups: c.Groups, Replicas: c.Replicas, NoRelay: c.NoRelay, ZoneDelay: c.ZoneDelay,
-		Direct: c.Direct, ClientProxy: c.ClientProxy, Faulty: c.Faulty, Binary: c.Binary, Dir: c.Dir, Flags: c.Flags,
+		Direct: c.Direct, ClientProxy: c.ClientProxy, Faulty: c.Faulty, DiskMBPerSecond: c.DiskRate,
+		Binary: c.Binary, Dir: c.Dir, Flags: c.Flags,
 	})
 	if err != nil {
 		return err

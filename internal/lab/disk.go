@@ -19,6 +19,8 @@ type Hooks struct {
 	ClockOffset   time.Duration
 	// DiskBytes, unless it is zero, is the size of the disk. A node reads that as it starts.
 	DiskBytes int64
+	// DiskMBPerSecond, unless it is zero, limits the disk's writes.
+	DiskMBPerSecond float64
 	// PowerCut tells the node to lose its unsynced writes and end.
 	PowerCut bool
 }

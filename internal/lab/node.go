@@ -67,7 +67,7 @@ func (c *Cluster) newNode(name, zone string) (*Node, error) {
 		DataDir: filepath.Join(c.Dir, name),
 		SealDir: filepath.Join(c.sealDir, name),
 		LogFile: filepath.Join(c.options.Logs, name+".log"),
-		cluster: c, port: own,
+		cluster: c, port: own, hooks: Hooks{DiskMBPerSecond: c.options.DiskMBPerSecond},
 	}
 	if c.links != nil {
 		if err := c.links.Add(front, own); err != nil {

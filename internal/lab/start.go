@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,6 +35,8 @@ type Options struct {
 	Seed         uint64
 	ClientProxy  bool `yaml:"client-proxy"` // needed for client faults
 	Faulty       bool // needed for disk and clock faults: runs `holdfast-lab node` instead of `serve`
+	// DiskMBPerSecond, unless it is zero, limits the writes of each node's disk. It needs Faulty.
+	DiskMBPerSecond float64 `yaml:"disk-mb-per-s"`
 
 	Flags []string // more flags for serve
 	Env   []string // more environment for every node
@@ -49,6 +52,9 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	}
 	if o.Nodes = cmp.Or(o.Nodes, cluster.DefaultReplicas); o.Nodes < 0 || o.Nodes > cluster.MaxNodes {
 		return nil, fmt.Errorf("give a number of nodes from 1 to %d", cluster.MaxNodes)
+	}
+	if o.DiskMBPerSecond < 0 || o.DiskMBPerSecond > 0 && !o.Faulty {
+		return nil, errors.New("to limit the disks, give a rate above zero, and start the cluster with --faulty")
 	}
 	c := &Cluster{options: o, config: &cluster.Config{
 		Groups:          cmp.Or(o.Groups, 1),

@@ -43,6 +43,7 @@ func Run(ctx context.Context, o server.Options, orders io.Reader) error {
 		disk.Stall(hooks.Stalled)
 		disk.SetFull(hooks.Full)
 		disk.SetCapacity(o.DataDir, hooks.DiskBytes)
+		disk.SetThroughput(hooks.DiskMBPerSecond * 1e6)
 		clock.offset.Store(int64(hooks.ClockOffset))
 		return nil
 	}

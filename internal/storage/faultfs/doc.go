@@ -1,6 +1,6 @@
 // Package faultfs puts a misbehaving disk under a real process. It wraps the
-// operating system's filesystem, and can stall it, fill it, make it small, fail a sync,
-// or cut its power.
+// operating system's filesystem, and can stall it, fill it, make it small or slow, fail
+// a sync, or cut its power.
 //
 // What is written to an open file stays in the process's memory until it is
 // synced, so killing the process loses it, as a power cut would. PowerCut tears

@@ -53,6 +53,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, &fs.PathError{Op: "write", Path: f.name, Err: syscall.ENOSPC}
 	}
 	f.size.Store(end)
+	f.fs.throughput.write(len(data))
 	f.mu.Lock()
 	f.held = append(f.held, heldWrite{offset, bytes.Clone(data)})
 	f.heldBytes += len(data)
@@ -93,6 +94,7 @@ func (f *file) tear() {
 }
 
 func (f *file) sync(real func() error) error {
+	f.fs.throughput.sync()
 	f.fs.awaitDisk()
 	if f.fs.failSync.Swap(false) {
 		f.take()

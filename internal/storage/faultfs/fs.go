@@ -14,9 +14,10 @@ import (
 type FS struct {
 	vfs.FS
 
-	full     atomic.Bool
-	failSync atomic.Bool
-	capacity capacity
+	full       atomic.Bool
+	failSync   atomic.Bool
+	capacity   capacity
+	throughput throughput
 
 	mu      sync.Mutex
 	resumed sync.Cond

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -39,4 +42,37 @@ func TestOnlySyncedDataIsSafe(t *testing.T) {
 	if disk.PowerCut(); onDisk("a") == 0 || onDisk("c") == 0 {
 		t.Fatal("a power cut must tear the unsynced write")
 	}
+}
+
+func TestFilesShareALimitedThroughput(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) { // whose clock moves only in sleeps
+		disk := New()
+		// save writes a file, and returns how long that took.
+		save := func(name string, size int) time.Duration {
+			began := time.Now()
+			file, err := disk.Create(filepath.Join(dir, name), vfs.WriteCategoryUnspecified)
+			if err == nil {
+				_, err = file.Write(make([]byte, size))
+				err = errors.Join(err, file.Sync(), file.Close())
+			}
+			if err != nil {
+				t.Error(err)
+			}
+			return time.Since(began)
+		}
+		disk.SetThroughput(4 * turnBytes)
+		var large time.Duration
+		var writing sync.WaitGroup
+		writing.Go(func() { large = save("large", 8*turnBytes) })
+		synctest.Wait()
+		small := save("small", turnBytes)
+		writing.Wait()
+		if small != 750*time.Millisecond+syncLatency || large != 2250*time.Millisecond+syncLatency {
+			t.Errorf("at four turns a second, a write of one turn took %v beside one of eight, which took %v", small, large)
+		}
+		if disk.SetThroughput(0); save("unlimited", 8*turnBytes) != 0 {
+			t.Error("the limit outlasted its removal")
+		}
+	})
 }
