@@ -68,6 +68,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [simulator](simulator.md) | The shipped core on a seeded network, disk and clock |
 | [model](model.md) | Restart trust in every order of events, within bounds |
 | [handshake-identity](handshake-identity.md) | Keeping apart two foundings, and two machines with one ID |
+| [way-back](way-back.md) | Why a dispute stops an upgrade, and never a rollback |
 | [mutation-check](mutation-check.md) | Whether a test fails when a safety rule goes |
 | [lab](lab.md) | Measuring a cluster from its own machine |
 | [promise-check](promise-check.md) | The independent check from outside |

@@ -604,3 +604,9 @@ except that the hash of the follower's test has its small field from the start. 
 | 400 connections | Each reply is right or `TRYAGAIN`: none is `UNKNOWN`, and no connection is lost |
 | Two million keys | A whole `SCAN` afterwards finds only the other client's key |
 | A hash of millions of fields | The removal succeeds, and no field of the removed hash shows in its successor |
+
+## upgrade: two tests follow the new refusals
+
+**Not yet checked by another engineer.** `TestNextWave`'s case "not on after a divergence" set the counter `Diverged`, which this program no longer raises. It now sets a dispute, and expects the new words.
+`TestAnUpgradeRollsBothWaysUntilItIsFinalized` ended by waiting for the *old* program's `doctor` to be silent about a cluster at a level that it does not know. That is now a finding, so the
+test waits for the new program's `doctor`, just as strictly. `TestNoCommandSucceedsAtALevelThatItDoesNotKnow` requires the old one to complain.

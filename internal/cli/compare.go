@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/compare"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // surveyLife is how long one survey serves, when many groups are compared in turn.
@@ -36,6 +37,9 @@ func (c *compareCommand) Run(ctx context.Context) error {
 	}
 	var reports []*compare.Report
 	survey, surveyed := client.Survey(ctx, config), time.Now()
+	if err := survey.CheckLevel(level.Newest); err != nil {
+		return err
+	}
 	for id := first; id < end; id++ {
 		if time.Since(surveyed) > surveyLife {
 			survey, surveyed = client.Survey(ctx, config), time.Now()

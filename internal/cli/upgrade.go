@@ -12,12 +12,14 @@ import (
 
 type upgradeCommand struct {
 	clusterFlags
+	Back bool `help:"Name the nodes that run this program, to be restarted with the one from before. No dispute forbids that."`
 	JSON bool `name:"json" help:"Print JSON."`
 }
 
 func (*upgradeCommand) Help() string {
 	return "Run this with the program that the nodes are to run: the new one to upgrade, or the old one to go back. " +
-		"It changes nothing. Restart the nodes that it names, all together, and run it again."
+		"It changes nothing. Restart the nodes that it names, all together, and run it again. " +
+		"While any data is in dispute, it allows only going back."
 }
 
 func (c *upgradeCommand) Run(ctx context.Context) error {
@@ -25,7 +27,11 @@ func (c *upgradeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	wave, err := upgrade.NextWave(client.Survey(ctx, config), upgrade.Program{Version: server.Version(), Levels: level.Own()})
+	plan := upgrade.NextWave
+	if c.Back {
+		plan = upgrade.WaveBack
+	}
+	wave, err := plan(client.Survey(ctx, config), upgrade.Program{Version: server.Version(), Levels: level.Own()})
 	switch {
 	case err != nil:
 		return err

@@ -30,6 +30,12 @@ func readLevel(store Store) (l level.Level, sum uint64, err error) {
 	return l, sum, l.Check()
 }
 
+// CheckLevel returns an error unless this program can run the group whose data is in the store.
+func CheckLevel(store Store) error {
+	_, _, err := readLevel(store)
+	return err
+}
+
 // Found starts a new group's empty store at a level.
 func Found(store Store, l level.Level) {
 	if l > level.First {

@@ -53,7 +53,10 @@ func Restore(o Options, founding cluster.Founding, groups map[cluster.GroupID]cl
 		if err != nil {
 			return 0, err
 		}
-		return staged.Applied.Index, s.Group(group).adopt(staged)
+		if err := s.Group(group).adopt(staged); err != nil {
+			return 0, err
+		}
+		return staged.Applied.Index, kv.CheckLevel(s.Group(group))
 	})
 }
 

@@ -49,10 +49,10 @@ func (p program) fails(t *testing.T, why string, args ...string) {
 	}
 }
 
-func (p program) nextWave(t *testing.T, c *lab.Cluster) (wave upgrade.Wave) {
+func (p program) nextWave(t *testing.T, c *lab.Cluster, flags ...string) (wave upgrade.Wave) {
 	t.Helper()
 	eventually(t, func() error {
-		output, err := p.run(t, "upgrade", "--json", "--cluster", c.ClusterFile)
+		output, err := p.run(t, append([]string{"upgrade", "--json", "--cluster", c.ClusterFile}, flags...)...)
 		must(t, err)
 		wave = upgrade.Wave{}
 		if must(t, json.Unmarshal([]byte(output), &wave)); !wave.Done && len(wave.Restart) == 0 {
@@ -137,7 +137,13 @@ func TestAnUpgradeRollsBothWaysUntilItIsFinalized(t *testing.T) {
 	old.fails(t, "the only way back is a backup", "upgrade", "--cluster", c.ClusterFile)
 	must(t, absent.Start())
 	load.stop()
-	awaitSilentDoctor(t, c)
+	eventually(t, func() error {
+		output, err := next.run(t, "doctor", "--cluster", c.ClusterFile)
+		if err == nil && output != "" {
+			t.Fatalf("doctor exited 0, yet said %q", output)
+		}
+		return err
+	})
 }
 
 func TestANewClusterBeginsAtTheNewestLevel(t *testing.T) {

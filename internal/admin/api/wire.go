@@ -4,12 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/gateway"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/node"
@@ -23,11 +21,6 @@ type Status struct {
 	Roster  string        `json:"roster"`
 	Clients gateway.Stats `json:"clients"`
 	Secrets Secrets       `json:"secrets"`
-}
-
-// Differs reports whether the node holds, or has given up, data that no majority agrees with.
-func (s *Status) Differs() bool {
-	return s.Counters.Diverged > 0 || slices.ContainsFunc(s.Groups, func(g core.GroupStatus) bool { return g.Dispute != nil && !g.Dispute.Answers })
 }
 
 // Secrets describes a node's passwords and certificate, and reveals none of them.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 const (
@@ -30,11 +31,14 @@ func Take(ctx context.Context, client *api.Client, config *cluster.Config, dir s
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 { // any other trouble shows in MkdirAll or save
 		return fmt.Errorf("%s is not empty; give each backup a directory of its own", dir)
 	}
+	m := manifest{Format: format, Begun: time.Now().UTC()}
+	source := &source{client: client, survey: client.Survey(ctx, config)}
+	if err := source.survey.CheckLevel(level.Newest); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	m := manifest{Format: format, Begun: time.Now().UTC()}
-	source := &source{client: client, survey: client.Survey(ctx, config)}
 	for group := range config.Groups {
 		saved, err := source.copyGroup(ctx, group, groupPath(dir, group))
 		if err != nil {

@@ -3,10 +3,15 @@ package doctor
 import (
 	"maps"
 	"slices"
+
+	"github.com/tarrow/holdfast/internal/level"
 )
 
-// programs notices an upgrade that cannot go on.
+// programs notices an upgrade that cannot go on, and a cluster that is too new for this program to judge.
 func (r *report) programs() {
+	if err := r.CheckLevel(level.Newest); err != nil {
+		r.add("programs", "%v", err)
+	}
 	answers, apart := r.Answers(), map[string]bool{}
 	for _, a := range answers {
 		for _, b := range answers {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 const (
@@ -42,6 +43,9 @@ func (o Operator) Run(ctx context.Context, goal Goal) error {
 	lastProgress, lastLine := time.Now(), time.Now()
 	for ctx.Err() == nil {
 		survey := o.Nodes.Survey(ctx, o.Cluster)
+		if err := survey.CheckLevel(level.Newest); err != nil {
+			return err
+		}
 		tasks, err := goal(survey)
 		if err != nil || len(tasks) == 0 {
 			return err

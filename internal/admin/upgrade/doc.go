@@ -4,5 +4,5 @@
 // It keeps no state: each call works from a survey of the cluster, so either
 // command may be interrupted, and run again from any machine.
 //
-// It imports api, operate and level.
+// It imports api, operate, core and level.
 package upgrade

@@ -38,10 +38,19 @@ func Finalize(ctx context.Context, client *api.Client, operator operate.Operator
 	if err := raising.Wait(); err != nil {
 		return err
 	}
-	return operator.Run(ctx, operate.RaiseLevel(to, without))
+	raise := operate.RaiseLevel(to, without)
+	return operator.Run(ctx, func(s *api.Survey) ([]operate.Task, error) {
+		if doubt := s.Doubt(); doubt != "" {
+			return nil, fmt.Errorf("%s, and that showed only after the directories were raised; see holdfast doctor, and then run this again", doubt)
+		}
+		return raise(s)
+	})
 }
 
 func checkFinalize(s *api.Survey, to level.Level, without []string) error {
+	if err := s.CheckLevel(to); err != nil {
+		return err
+	}
 	for _, n := range s.Cluster.Nodes {
 		switch status := s.Statuses[n.Name]; {
 		case status == nil && !s.Retired(n.Name) && !slices.Contains(without, n.Name):
@@ -49,9 +58,12 @@ func checkFinalize(s *api.Survey, to level.Level, without []string) error {
 		case status == nil:
 		case status.Levels.Newest < to:
 			return fmt.Errorf("%s runs %s, which does not know level %d; see holdfast upgrade", n.Name, status.Version, to)
-		case status.Differs():
-			return fmt.Errorf("the data of %s has differed from a majority's since it started; find out why, while you can still go back, and then restart it", n.Name)
+		case status.Levels.Newest > to:
+			return fmt.Errorf("%s runs %s, which knows level %d, and this program does not; finalize with the program that the nodes run", n.Name, status.Version, status.Levels.Newest)
 		}
+	}
+	if doubt := s.Doubt(); doubt != "" {
+		return fmt.Errorf("%s, so the way back must stay open; see holdfast doctor", doubt)
 	}
 	return nil
 }

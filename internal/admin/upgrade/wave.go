@@ -10,43 +10,68 @@ import (
 	"strings"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
-// Program identifies a build of holdfast.
-type Program struct {
-	Version string      `json:"version"`
-	Levels  level.Range `json:"levels"`
-}
-
-func (p Program) runsOn(s *api.Status) bool { return p == Program{s.Version, s.Levels} }
-
-// Wave is the next step in moving every node to one program.
+// Wave is the next step in moving every node to one program, or away from it.
 type Wave struct {
 	Program Program `json:"program"`
+	// Back means that the nodes are leaving the program, for the one that they ran before.
+	Back bool `json:"back,omitempty"`
+	// Doubt says why the cluster may go back and may not go on, if that is so.
+	Doubt string `json:"doubt,omitempty"`
 	// Restart lists the nodes that may all be restarted now, together.
 	Restart []string `json:"restart"`
 	// Waiting says, by name, why each other node that needs a restart may not have it yet.
 	Waiting map[string]string `json:"waiting"`
-	// Done means that every node runs the program, and Finalized that all are at its newest level.
+	// Done means that no node is left to restart, and Finalized that all are at its newest level.
 	Done      bool `json:"done"`
 	Finalized bool `json:"finalized"`
 }
 
-// NextWave picks at most one member of each group, and only where all the others are well.
-// Nodes that lead come last, so that most groups hand over only once.
+// NextWave is the next step towards a program. While any group's data is in doubt, the only
+// nodes that may move to it are those for which that is going back.
 func NextWave(s *api.Survey, to Program) (Wave, error) {
-	w := Wave{Program: to, Restart: []string{}, Waiting: map[string]string{}}
 	if err := checkPossible(s, to); err != nil {
-		return w, err
+		return Wave{}, err
 	}
+	pending := slices.DeleteFunc(s.Answers(), to.runsOn)
+	if doubt := s.Doubt(); doubt != "" && len(pending) > 0 {
+		pending = slices.DeleteFunc(pending, func(status *api.Status) bool { return !to.precedes(status) })
+		if len(pending) == 0 {
+			return Wave{}, fmt.Errorf("%s, so the upgrade may not go on; see holdfast doctor, and go back with holdfast upgrade --back", doubt)
+		}
+	}
+	w := pick(s, to, pending)
+	w.Finalized = w.Done && isFinalized(s, to.Levels.Newest)
+	return w, nil
+}
+
+// WaveBack is the next step away from a program, which no doubt forbids. It serves when the
+// earlier program cannot tell that it is the earlier, or knows nothing of disputes.
+func WaveBack(s *api.Survey, from Program) (Wave, error) {
+	if err := checkPossible(s, from); err != nil {
+		return Wave{}, err
+	}
+	w := pick(s, from, slices.DeleteFunc(s.Answers(), func(status *api.Status) bool { return !from.runsOn(status) }))
+	w.Back = true
+	if w.Doubt != "" && !isFinalized(s, level.Second) {
+		w.Doubt += ", and a program of level 1 gives up data that a majority outvotes, so run holdfast keep before you return to one"
+	}
+	return w, nil
+}
+
+// pick takes at most one member of each group, and only where the group can spare it.
+// Nodes that lead come last, so that most groups hand over only once.
+func pick(s *api.Survey, p Program, pending []*api.Status) Wave {
+	w := Wave{Program: p, Doubt: s.Doubt(), Restart: []string{}, Waiting: map[string]string{}}
 	for name, reason := range s.Unreachable {
 		if !s.Retired(name) {
 			w.Waiting[name] = "it does not answer (" + reason + ")"
 		}
 	}
 	_, led := s.Load()
-	pending := slices.DeleteFunc(s.Answers(), to.runsOn)
 	slices.SortStableFunc(pending, func(a, b *api.Status) int { return cmp.Compare(led[a.Node], led[b.Node]) })
 	restarting := map[int]string{} // by group
 	for _, status := range pending {
@@ -62,23 +87,19 @@ func NextWave(s *api.Survey, to Program) (Wave, error) {
 		}
 	}
 	w.Done = len(w.Restart)+len(w.Waiting) == 0
-	w.Finalized = w.Done && isFinalized(s, to.Levels.Newest)
-	return w, nil
+	return w
 }
 
 func checkPossible(s *api.Survey, to Program) error {
 	if len(s.Statuses) == 0 {
 		return errors.New("no node answers; check the cluster file and the network")
 	}
+	if err := s.CheckLevel(to.Levels.Newest); err != nil {
+		return fmt.Errorf("%w, since the only way back is a backup", err)
+	}
 	for _, status := range s.Answers() {
-		switch at := status.Disk.Level; {
-		case at > to.Levels.Newest:
-			return fmt.Errorf("%s has been finalized at level %d, which this program does not know; the only way back is a backup", status.Node, at)
-		case at < to.Levels.Oldest:
+		if at := status.Disk.Level; at < to.Levels.Oldest {
 			return fmt.Errorf("%s is at level %d, which is too old for this program; upgrade and finalize one release at a time", status.Node, at)
-		case to.runsOn(status) && status.Differs():
-			// The other program may go on: that is the way back.
-			return fmt.Errorf("%s runs this program, and its data has differed from a majority's; go back, by running the other program's upgrade, or restart it if the cause lay elsewhere", status.Node)
 		}
 	}
 	return nil
@@ -92,6 +113,10 @@ func whyNotNow(s *api.Survey, name string, restarting map[int]string) string {
 			return fmt.Sprintf("it shares group %d with %s", g.ID, restarting[g.ID])
 		case !g.Led:
 			return fmt.Sprintf("group %d has no leader", g.ID)
+		case g.Doubt() != "":
+			if reason := whyNotInDispute(s, g, name); reason != "" {
+				return reason
+			}
 		default:
 			if other := withFullDisk(s, g, name); other != "" {
 				return fmt.Sprintf("%s has a full disk, so group %d cannot spare another voter", other, g.ID)
@@ -129,6 +154,34 @@ func withFullDisk(s *api.Survey, g api.Group, name string) string {
 	return ""
 }
 
+// whyNotInDispute cannot wait for every voter to be ready, since one that needs a snapshot gets
+// none until the dispute is settled. So each other voter need only be back from its own restart,
+// and those that keep the log, whatever their data, must be all of them or a majority.
+func whyNotInDispute(s *api.Survey, g api.Group, name string) string {
+	keeping, lacking := 0, ""
+	for _, voter := range g.Voters {
+		switch {
+		case voter == name:
+		case g.Replicas[voter].Leader != g.Leader:
+			return fmt.Sprintf("%s does not follow the leader of group %d", voter, g.ID)
+		case keepsLog(g, voter) && !s.Statuses[voter].Disk.Full:
+			keeping++
+		default:
+			lacking = voter
+		}
+	}
+	if lacking != "" && keeping <= len(g.Voters)/2 {
+		return fmt.Sprintf("%s is behind in group %d, which would be left without a majority", lacking, g.ID)
+	}
+	return ""
+}
+
+func keepsLog(g api.Group, voter string) bool {
+	return voter == g.Leader || slices.ContainsFunc(g.Followers, func(f core.FollowerStatus) bool {
+		return f.Node == voter && f.Supporting && !f.Recovering && f.Lag <= maxLag
+	})
+}
+
 func isFinalized(s *api.Survey, at level.Level) bool {
 	return !slices.ContainsFunc(s.Answers(), func(status *api.Status) bool { return status.Disk.Level < at }) &&
 		!slices.ContainsFunc(s.Groups, func(g api.Group) bool { return g.Level < at })
@@ -137,19 +190,28 @@ func isFinalized(s *api.Survey, at level.Level) bool {
 // Print writes the wave for a person.
 func (w Wave) Print(out io.Writer) error {
 	var text strings.Builder
+	program := w.Program.Version
+	if w.Back {
+		program = "the program from before " + program
+	}
 	switch {
+	case w.Back && w.Done:
+		fmt.Fprintf(&text, "no node runs %s any more\n", w.Program.Version)
 	case w.Finalized:
 		fmt.Fprintf(&text, "every node runs %s, and the cluster is at level %d\n", w.Program.Version, w.Program.Levels.Newest)
 	case w.Done:
 		fmt.Fprintf(&text, "every node runs %s; you can still go back, until you run holdfast finalize\n", w.Program.Version)
 	case len(w.Restart) > 0:
-		fmt.Fprintf(&text, "restart now, with %s: %s\n", w.Program.Version, strings.Join(w.Restart, " "))
+		fmt.Fprintf(&text, "restart now, with %s: %s\n", program, strings.Join(w.Restart, " "))
 		fmt.Fprintf(&text, "then run this again; %d more will be left\n", len(w.Waiting))
 	default:
 		text.WriteString("no node may restart yet\n")
 		for _, name := range slices.Sorted(maps.Keys(w.Waiting)) {
 			fmt.Fprintf(&text, "%s: %s\n", name, w.Waiting[name])
 		}
+	}
+	if w.Doubt != "" {
+		fmt.Fprintf(&text, "%s; see holdfast doctor\n", w.Doubt)
 	}
 	_, err := io.WriteString(out, text.String())
 	return err

@@ -68,8 +68,8 @@ func TestNextWave(t *testing.T) {
 		"not done with a silent node": {change: func(s *api.Survey) { install(s, newProgram, "abcdef"); silence(s, "c") }},
 		"not back from finalize":      {change: func(s *api.Survey) { s.Statuses["b"].Disk.Level = 3 }, refusal: "finalized at level 3"},
 		"not on after a divergence": {
-			change:  func(s *api.Survey) { install(s, newProgram, "b"); s.Statuses["b"].Counters.Diverged = 1 },
-			refusal: "differed from a majority",
+			change:  func(s *api.Survey) { install(s, newProgram, "b"); dispute(s) },
+			refusal: "is in dispute",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -83,5 +83,90 @@ func TestNextWave(t *testing.T) {
 				t.Errorf("got %+v", w)
 			}
 		})
+	}
+}
+
+// dispute leaves no replica of the first group ready.
+func dispute(s *api.Survey) {
+	for name := range s.Groups[0].Replicas {
+		s.Groups[0].Replicas[name] = core.GroupStatus{Leader: s.Groups[0].Leader, Dispute: &core.DisputeStatus{}}
+	}
+}
+
+func TestInADisputeTheOnlyWayIsBack(t *testing.T) {
+	patch := func(version string) Program { return Program{version, oldProgram.Levels} }
+	for name, c := range map[string]struct {
+		running, to Program
+		back        bool
+	}{
+		"to a higher level":       {oldProgram, newProgram, false},
+		"to a lower level":        {newProgram, oldProgram, true},
+		"to a later version":      {patch("v1.9.0"), patch("v1.10.0"), false},
+		"to an earlier version":   {patch("v1.10.0"), patch("v1.9.0"), true},
+		"to an unstamped program": {patch("v1.9.0"), patch("(devel)"), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := healthySurvey()
+			install(s, c.running, "abcdef")
+			install(s, c.to, "b")
+			dispute(s)
+			if w, err := NextWave(s, c.to); (err == nil) != c.back || c.back && !slices.Equal(w.Restart, []string{"c", "e"}) {
+				t.Errorf("got %+v, %v", w, err)
+			}
+			if w, err := WaveBack(s, c.running); err != nil || !slices.Equal(w.Restart, []string{"c", "e"}) {
+				t.Errorf("away from the running program, got %+v, %v", w, err)
+			}
+		})
+	}
+}
+
+func TestTheWayBackLeavesADisputedGroupItsMajority(t *testing.T) {
+	fiveVoters := func(s *api.Survey) {
+		g := &s.Groups[0]
+		for _, name := range []string{"e", "f"} {
+			g.Voters, g.Followers = append(g.Voters, name), append(g.Followers, core.FollowerStatus{Node: name, Supporting: true})
+			g.Replicas[name] = g.Replicas["c"]
+		}
+	}
+	for name, c := range map[string]struct {
+		change  func(*api.Survey)
+		allowed bool
+	}{
+		"none is ready":                {func(*api.Survey) {}, true},
+		"one of three is behind":       {func(s *api.Survey) { s.Groups[0].Followers[1].Lag = maxLag + 1 }, false},
+		"one of three is distrusted":   {func(s *api.Survey) { s.Groups[0].Followers[1].Recovering = true }, false},
+		"one of three has a full disk": {func(s *api.Survey) { s.Statuses["c"].Disk.Full = true }, false},
+		"one of five is behind":        {func(s *api.Survey) { fiveVoters(s); s.Groups[0].Followers[1].Lag = maxLag + 1 }, true},
+		"one of five is silent":        {func(s *api.Survey) { fiveVoters(s); silence(s, "c") }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := healthySurvey()
+			install(s, newProgram, "b")
+			dispute(s)
+			c.change(s)
+			if w, err := NextWave(s, oldProgram); err != nil || slices.Contains(w.Restart, "b") != c.allowed {
+				t.Errorf("got %+v, %v", w, err)
+			}
+		})
+	}
+}
+
+func TestFinalizeRefuses(t *testing.T) {
+	for refusal, change := range map[string]func(*api.Survey){
+		"":                      func(*api.Survey) {},
+		"group 0 is in dispute": dispute,
+		"no state hash from f":  func(s *api.Survey) { s.Groups[1].Replicas["d"] = core.GroupStatus{Unchecked: []string{"f"}} },
+		"does not know level 2": func(s *api.Survey) { install(s, oldProgram, "c") },
+		"which knows level 3":   func(s *api.Survey) { s.Statuses["c"].Levels.Newest = 3 },
+		"c has been finalized":  func(s *api.Survey) { s.Statuses["c"].Disk.Level = 3 },
+		"finalized at level 4":  func(s *api.Survey) { s.Statuses["c"].Groups = []core.GroupStatus{{Level: 4}} },
+		"name it in --without":  func(s *api.Survey) { silence(s, "c") },
+	} {
+		s := healthySurvey()
+		install(s, newProgram, "abcdef")
+		change(s)
+		if err := checkFinalize(s, 2, nil); (err != nil) != (refusal != "") || err != nil && !strings.Contains(err.Error(), refusal) {
+			t.Errorf("got the error %v, want %q", err, refusal)
+		}
 	}
 }

@@ -1,0 +1,50 @@
+package api
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+// CheckLevel returns an error if any directory or group is at a level above the newest that a
+// program knows. Such a program cannot tell what a status leaves out, or what its steps would do.
+func (s *Survey) CheckLevel(newest level.Level) error {
+	for _, status := range s.Answers() {
+		at := status.Disk.Level
+		for _, g := range status.Groups {
+			at = max(at, g.Level)
+		}
+		if at > newest {
+			return fmt.Errorf("%s has been finalized at level %d, which this program does not know; run a newer holdfast", status.Node, at)
+		}
+	}
+	return nil
+}
+
+// Doubt says why the group's copies cannot be taken to be alike. It is empty unless some replica
+// reports a dispute, or a member that sends no hash.
+func (g Group) Doubt() string {
+	doubt := ""
+	for _, name := range slices.Sorted(maps.Keys(g.Replicas)) {
+		switch report := g.Replicas[name]; {
+		case report.Dispute != nil:
+			return fmt.Sprintf("the data of group %d is in dispute", g.ID)
+		case len(report.Unchecked) > 0:
+			doubt = fmt.Sprintf("group %d gets no state hash from %s", g.ID, strings.Join(report.Unchecked, ", "))
+		}
+	}
+	return doubt
+}
+
+// Doubt returns that of the first group that has one.
+func (s *Survey) Doubt() string {
+	for _, g := range s.Groups {
+		if doubt := g.Doubt(); doubt != "" {
+			return doubt
+		}
+	}
+	return ""
+}
