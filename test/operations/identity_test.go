@@ -127,3 +127,39 @@ func TestTwoClusterFilesCannotGiveOneIDToTwoMachines(t *testing.T) {
 		t.Errorf("the driver is %q, %v", driver, err)
 	}
 }
+
+// In a restored cluster, a node believes only those peers of level 1 that have named their founding.
+// That must still let a new node join under an old leader, and a removed one learn that it may erase its data.
+func TestARestoredClusterChangesMembersBesideTheOldestRelease(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	old, present := buildOldestRelease(t), program(labtest.Binary(t))
+	c, err := lab.Start(t.Context(), lab.Options{Binary: string(old), Nodes: 3, Replicas: 3, Direct: true})
+	must(t, err)
+	defer c.Close()
+	backup := filepath.Join(t.TempDir(), "backup")
+	operate(t, c, "backup", "--out", backup)
+	for _, n := range c.Nodes() {
+		must(t, restore(t, c, n, backup))
+	}
+	old.restart(t, c, "n0", "n1")
+	present.restart(t, c, "n2")
+	must(t, c.WaitReady(t.Context()))
+	load := startCounters(t, c, c.Node("n0").Zone)
+	operate(t, c, "move-leader", "0", "n0")
+
+	removed, fresh := c.Node("n2"), addNode(t, c, c.Node("n2").Zone)
+	present.restart(t, c, fresh.Name)
+	must(t, fresh.WaitReady(t.Context()))
+	operate(t, c, "replace", removed.Name, fresh.Name)
+	eventually(t, func() error {
+		status, err := statusOf(t, removed)
+		if err == nil && len(status.Groups)+len(status.Kept) > 0 {
+			err = fmt.Errorf("%s still holds %+v and keeps %v", removed.Name, status.Groups, status.Kept)
+		}
+		return err
+	})
+	operate(t, c, "move-leader", "0", fresh.Name)
+	load.stop()
+	must(t, c.Crashes())
+}
