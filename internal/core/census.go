@@ -13,10 +13,12 @@ import (
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// census is how a node that has lost its disk finds out whether it still belongs to a
-// group that has no leader. The group's other members cannot tell it: they may be former
-// members too, or have been rolled back to when it was one. So it asks every node of
-// the cluster for its directory. Under a leader none of this is needed.
+// census is how a node finds out whether the members that it knows are out of date, when
+// no leader can say. The group's other members cannot tell it: they may be former members,
+// or have been rolled back too. So it asks every node of the cluster for its directory.
+//
+// Two kinds of replica need that. One has lost its disk, and may have been removed. The
+// other has a short list of voters, which must be unanimous (see guard.Group.Unanimous).
 type census struct {
 	*shared
 	directory *Directory
@@ -28,24 +30,22 @@ type census struct {
 	askAt    time.Duration
 }
 
-// met begins a new round if a process appears that has yet to answer. Its predecessor may
-// have known of a change, passed that on to nodes that had already answered, and forgotten it.
-func (c *census) met(id cluster.NodeID) {
-	if !c.answered[id] {
-		c.beginRound()
-	}
-}
+// met begins a new round, because a new process has appeared. Its predecessor may have known
+// of a change, passed that on to nodes that had already answered, and forgotten it.
+func (c *census) met() { c.beginRound() }
 
 func (c *census) beginRound() {
 	c.round++
 	clear(c.answered)
+	c.node.CensusComplete = false
 }
 
 func (c *census) question() []byte { return wire.Append(nil, kindAskDirectory, c.round) }
 
-// needsCensus reports whether only a census, or a leader, lets the replica vote.
+// needsCensus reports whether only a census, or a leader, lets the replica vote or be elected.
 func (g *group) needsCensus() bool {
-	return g.Guard.Recovery.Trust() == guard.Unplaced && g.Guard.Leader() == 0 && g.core.Directory.members[g.id].IsVoter(g.core.config.Self)
+	unplaced := g.Guard.Recovery.Trust() == guard.Unplaced && g.Guard.Leader() == 0
+	return unplaced && g.core.Directory.members[g.id].IsVoter(g.core.config.Self) || g.Guard.ListNeedsCensus()
 }
 
 func (c *census) tick() {
@@ -54,6 +54,7 @@ func (c *census) tick() {
 	}
 	switch silent := c.yetToAnswer(); {
 	case len(silent) == 0 && !c.foundings.undecided():
+		c.node.CensusComplete = true
 		for _, g := range c.replicas.held {
 			g.markDirty().Guard.Place()
 		}
@@ -79,14 +80,14 @@ func (c *census) isRetired(n cluster.Node) bool {
 	return n.Retired && !slices.ContainsFunc(c.directory.members, func(m cluster.Members) bool { return m.Has(n.ID) })
 }
 
-// describe ends the sentence that says what an unplaced replica waits for.
+// describe ends the sentence that says what a replica that needs a census waits for.
 func (c *census) describe() string {
 	const mostNames = 8
 	silent := c.yetToAnswer()
 	if len(silent) == 0 {
 		return ""
 	}
-	return fmt.Sprintf(". With no leader it may vote only after every node has answered it, and %d have not, or have a longer cluster file: %s",
+	return fmt.Sprintf(". It must first hear from every node, and %d have not, or have a longer cluster file: %s",
 		len(silent), strings.Join(c.names(silent[:min(len(silent), mostNames)]), ", "))
 }
 

@@ -36,7 +36,7 @@ type handler Core
 func (h *handler) Met(_ time.Duration, id cluster.NodeID) {
 	c := (*Core)(h)
 	delete(c.foundings.named, id)
-	c.Directory.census.met(id)
+	c.Directory.census.met()
 	if peer := c.node.Peer(id); peer != nil {
 		peer.Restarted()
 		for _, g := range c.Replicas.held {

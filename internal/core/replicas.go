@@ -55,7 +55,7 @@ func (rs *Replicas) start(saved replica.Saved) {
 	g := &group{core: rs.core, id: saved.Group, sweep: sweepState{due: noSweep}}
 	g.leader.group = g
 	g.Replica = replica.New(rs.node, (*env)(g), saved, rs.directory.members[g.id])
-	g.FullSize, g.DiskSpent = rs.config.Cluster.Replicas, g.core.Disk.spent
+	g.Guard.FullSize, g.DiskSpent = rs.config.Cluster.Replicas, g.core.Disk.spent
 	g.recall(rs.records[g.id])
 	at, _ := slices.BinarySearchFunc(rs.held, g, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
 	rs.byID[g.id], rs.held, rs.membersChanged = g, slices.Insert(rs.held, at, g), true

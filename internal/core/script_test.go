@@ -170,8 +170,12 @@ func (s *stage) clientVerbs() verbs {
 		}),
 		"hand-over": operate(func(h *core.Core, heir cluster.NodeID) error { return h.Replicas.MoveLeader(0, heir) }),
 		"add":       s.change(replica.AddLearner), "promote": s.change(replica.Promote), "remove": s.change(replica.Remove),
-		"replace": s.eachNode(s.replace),
-		"keep":    s.eachNode(s.keep),
+		"replace": s.eachNode(s.replace), "join": s.eachNode(s.join),
+		"why": s.eachNode(func(n *sim.Node, _ *script.Line) {
+			status, _ := n.Status(0)
+			fmt.Fprintf(s.out, "%s %s\n", n.Name, status.Waiting)
+		}),
+		"keep": s.eachNode(s.keep),
 	}
 }
 
@@ -205,7 +209,24 @@ func (s *stage) change(kind replica.ChangeKind) func(*script.Line) {
 // replace reads "OLD NEW", and has a leader take the three steps of an operator's replace.
 func (s *stage) replace(leader *sim.Node, l *script.Line) {
 	old, fresh := l.Node(), l.Node()
-	for _, change := range []replica.Change{{Kind: replica.AddLearner, Node: fresh}, {Kind: replica.Promote, Node: fresh}, {Kind: replica.Remove, Node: old}} {
+	s.makeVoter(leader, l, fresh)
+	s.complete(leader, l, replica.Change{Kind: replica.Remove, Node: old})
+}
+
+// join reads "NODES", and has a leader add each of them as a voter.
+func (s *stage) join(leader *sim.Node, l *script.Line) {
+	for _, id := range l.Nodes() {
+		s.makeVoter(leader, l, id)
+	}
+}
+
+func (s *stage) makeVoter(leader *sim.Node, l *script.Line, id cluster.NodeID) {
+	s.complete(leader, l, replica.Change{Kind: replica.AddLearner, Node: id}, replica.Change{Kind: replica.Promote, Node: id})
+}
+
+// complete asks a leader for each change until it is in effect.
+func (s *stage) complete(leader *sim.Node, l *script.Line, changes ...replica.Change) {
+	for _, change := range changes {
 		for done, deadline := false, s.Now()+5*time.Second; !done; {
 			leader.Do(func(h *core.Core) { done, _ = h.Replicas.Change(0, change) })
 			if err := s.step(); err != nil || s.Now() > deadline {

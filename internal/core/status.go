@@ -140,7 +140,7 @@ func (rs *Replicas) Status() []GroupStatus {
 func (g *group) status() GroupStatus {
 	c := g.core
 	members, waiting := c.Directory.members[g.id], g.Guard.Waiting()
-	if g.needsCensus() {
+	if waiting != "" && g.needsCensus() {
 		waiting += c.Directory.census.describe()
 	}
 	if c.node.Fullness() == guard.NoEntries {

@@ -28,6 +28,9 @@ type Node struct {
 	MayFreeze bool
 	// Skips are the jumps that the count of this node's syncs has made.
 	Skips []Skip
+	// CensusComplete says that every node of the cluster has told this one the newest members
+	// that it knows, in answer to a question put since this one last met a new process.
+	CensusComplete bool
 
 	random           *rand.Rand
 	now, awake, born time.Duration
@@ -90,6 +93,16 @@ func (n *Node) Wall() time.Time { return time.Unix(0, int64(n.now+n.wallOffset))
 func (n *Node) unique() uint64 {
 	n.counter++
 	return n.counter
+}
+
+// Mark returns the present moment, for RanSince.
+func (n *Node) Mark() time.Duration { return n.nextStamp() }
+
+// RanSince reports whether a node's present process has been running since Mark returned
+// mark, as it shows by echoing a later heartbeat.
+func (n *Node) RanSince(id cluster.NodeID, mark time.Duration) bool {
+	peer := n.Peer(id)
+	return id == n.Self || peer != nil && peer.heard.Echo >= mark
 }
 
 // SetDiskStall reports how long the disk has made no progress.

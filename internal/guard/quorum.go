@@ -1,6 +1,10 @@
 package guard
 
-import "github.com/tarrow/holdfast/internal/cluster"
+import (
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
 
 // Raft is safe because any two majorities share a voter that remembers what it said.
 // Here a minority of the disks may have forgotten, and an untrusted replica cannot tell
@@ -17,10 +21,24 @@ import "github.com/tarrow/holdfast/internal/cluster"
 // Disks can also fail in turn, each mended before the next. The answers of a unanimous
 // quorum must therefore come from processes that all ran at one moment, which is so if
 // the asker had met each before it asked. Package replica sees to that.
+//
+// The list of voters comes from a disk that may be in doubt too. If it is out of date, a
+// majority of its voters committed the next change. In a list of the full size, one of
+// those remembers. But a group that was drained, and has been filled again, may lose more
+// disks than its short list could. So a short list counts only once a census has asked
+// every node of the cluster for a newer one.
 
 // Unanimous reports whether the voters' answers make a quorum of the second kind. The
 // function gives the trust that came with a voter's answer, or Unplaced if there is none.
 func (v *view) Unanimous(answer func(cluster.NodeID) Trust) bool {
+	return !v.listUnconfirmed() && v.allAnswered(answer)
+}
+
+func (v *view) listUnconfirmed() bool {
+	return len(v.members.Voters) < v.FullSize && !v.node.CensusComplete
+}
+
+func (v *view) allAnswered(answer func(cluster.NodeID) Trust) bool {
 	// The voters of an earlier list need not include any that remembers. A blank one has
 	// sent the newest list that it knows in the update that says it is placed.
 	if v.members.Index < v.newest.Index {
@@ -48,12 +66,27 @@ func (v *view) trustOf(voter cluster.NodeID) Trust {
 
 // everyone reports whether this replica and the voters that pass a test are unanimous.
 func (v *view) everyone(test func(*member) bool) bool {
-	return v.Unanimous(func(id cluster.NodeID) Trust {
+	return v.Unanimous(v.answersOf(test))
+}
+
+// answersOf gives an answer for this replica, and for each voter that passes a test.
+func (v *view) answersOf(test func(*member) bool) func(cluster.NodeID) Trust {
+	return func(id cluster.NodeID) Trust {
 		if id != v.node.Self && !test(v.member(id)) {
 			return Unplaced
 		}
 		return Proven
-	})
+	}
+}
+
+// ListNeedsCensus reports whether this replica may need a unanimous quorum, to be elected
+// or to commit, and lacks only a census for it.
+func (g *Group) ListNeedsCensus() bool {
+	if !g.listUnconfirmed() || !g.members.IsVoter(g.node.Self) || g.following.Leader != 0 {
+		return false
+	}
+	inDoubt := slices.ContainsFunc(g.members.Voters, func(id cluster.NodeID) bool { return !g.trustOf(id).Trusted() })
+	return inDoubt && g.allAnswered(g.answersOf((*member).TwoWay))
 }
 
 // quorum reports whether this replica and the voters that pass a test make a quorum of

@@ -12,6 +12,9 @@ import (
 // view is what a replica knows of itself and of the other members. All the parts of a
 // Group share one.
 type view struct {
+	// FullSize is how many voters the group should have.
+	FullSize int
+
 	node *Node
 	raft Raft
 	self *Recovery

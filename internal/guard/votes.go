@@ -9,10 +9,14 @@ import (
 // canVote reports whether this replica may vote at all.
 func (e *Election) canVote() bool {
 	// An earlier process of this node may have given support that has yet to run out.
-	justStarted := e.node.Age() < e.node.Timing.MaxSupport && len(e.members.Voters) != 1
+	justStarted := e.node.Age() < e.node.Timing.MaxSupport && !e.surelyAlone()
 	hasLeader := e.leadership.active() || e.following.Leader != 0
 	return !justStarted && !hasLeader && e.self.trust != Unplaced && !e.raft.Installing()
 }
+
+// surelyAlone reports whether the group can have no other voter. It could get one only by two
+// changes that this replica stored, and a trusted disk would show the first as committed.
+func (e *Election) surelyAlone() bool { return len(e.others) == 0 && e.self.trust.Trusted() }
 
 // MayVote reports whether this replica may consider a request for a vote, or
 // for a pre-vote. Raft's own rules come after.

@@ -16,6 +16,9 @@ func (g *Group) Waiting() string {
 		return "just started; promises made before the restart are running out"
 	case g.Leader() != 0:
 		return ""
+	case g.ListNeedsCensus():
+		return fmt.Sprintf("has fewer than %d voters, and too few seals to rule out that the group has grown since; "+
+			"start every node of the cluster, or mark those that are gone for good as retired", g.FullSize)
 	case g.Recovery.trust < Suspect:
 		return "has no data, and waits for a leader to copy from; start the group's other nodes"
 	case g.Recovery.trust == Suspect && absent != "":

@@ -25,8 +25,12 @@ func (s *state) Members() cluster.Members { return s.members }
 // LearnMembers takes a list of members that some replica has applied.
 func (s *state) LearnMembers(members cluster.Members) {
 	if members.Index > s.newest.Index {
+		promoted := members.IsVoter(s.node.Self) && !s.newest.IsVoter(s.node.Self)
 		s.newest = members
-		if !members.Has(s.node.Self) {
+		if promoted {
+			s.promotedAt = s.node.Mark()
+		}
+		if promoted || !members.Has(s.node.Self) {
 			s.save(Write{Removal: members})
 		}
 	}
@@ -70,7 +74,7 @@ func (s *state) Saved() Saved {
 func (l *Leader) Whole() bool {
 	lacking := func(id cluster.NodeID) bool { return id != l.node.Self && !l.keepsUp(id) }
 	current := l.Guard.Leads() && !l.Guard.Recovery.DataLost && l.commit >= l.firstOwn && l.own.acked >= l.members.Index
-	return current && len(l.members.Voters) >= l.FullSize && !slices.ContainsFunc(l.members.Voters, lacking)
+	return current && len(l.members.Voters) >= l.Guard.FullSize && !slices.ContainsFunc(l.members.Voters, lacking)
 }
 
 // Done reports whether the change is already in effect.
@@ -147,9 +151,9 @@ func (l *Leader) checkChange(c Change) error {
 	if sound < next.Quorum() {
 		return fmt.Errorf("group %d would have %d working voters of %d, which is no majority; repair the others first", l.group, sound, len(next.Voters))
 	}
-	if len(next.Voters) < min(len(l.members.Voters), l.FullSize) && !c.Force {
+	if len(next.Voters) < min(len(l.members.Voters), l.Guard.FullSize) && !c.Force {
 		return fmt.Errorf("without %s group %d would have %d voters, and it should have %d; add another first, or force the removal",
-			name, l.group, len(next.Voters), l.FullSize)
+			name, l.group, len(next.Voters), l.Guard.FullSize)
 	}
 	return nil
 }

@@ -142,7 +142,8 @@ func (r *Replica) hold(m *raftpb.Message) {
 	if r.voting.answering != 0 {
 		campaign = r.voting.answering
 	}
-	r.afterSync.add(r.ticket, Message{Raft: m, Campaign: campaign, Trust: r.Guard.Recovery.Trust()})
+	trust := r.trustFor(m) // it may write, and so move the ticket
+	r.afterSync.add(r.ticket, Message{Raft: m, Campaign: campaign, Trust: trust})
 }
 
 // Durable records that every write up to the given ticket is on disk.
@@ -180,7 +181,7 @@ func (r *Replica) deliver(m Message) {
 	default:
 		r.env.Send(to, m)
 	}
-	if isAck(m.Raft) {
+	if isAck(m.Raft) && r.mayAckEarly(to) {
 		r.early.sendDurableAcks(Position{Term: m.Raft.GetTerm(), Index: m.Raft.GetIndex()}, m.Trust)
 	}
 }

@@ -47,8 +47,6 @@ type state struct {
 	Guard *guard.Group
 	// TailBytes is how much applied log to keep for followers that lag.
 	TailBytes int
-	// FullSize is how many voters the group should have.
-	FullSize int
 	// DiskSpent, if it is set, reports whether the disk has no room for more of a leader's writes.
 	DiskSpent func() bool
 
@@ -70,6 +68,7 @@ type state struct {
 	applied         uint64
 	backlog         int // bytes released and not yet applied
 	members, newest cluster.Members
+	promotedAt      time.Duration // the guard.Node.Mark of when this process learned that it had become a voter
 	installing      bool
 	withholding     bool // see Leader.WithholdSnapshots
 }

@@ -26,7 +26,7 @@ const (
 	// so that Open can finish one that a crash interrupted.
 	recordDropping
 	recordDropped
-	// recordRemoval says that the group has removed this replica. It outlasts the replica.
+	// recordRemoval says that the group has removed this replica, or made it a voter. It outlasts the replica.
 	recordRemoval
 )
 

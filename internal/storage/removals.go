@@ -8,9 +8,9 @@ import (
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
-// removals holds, for each group that has removed this node, the latest list of members
-// that lacks it. They outlast the replicas, so that a restart does not take the node for
-// a founding member that has lost its disk.
+// removals holds, for each group that has removed this node or made it a voter, the latest
+// list of members that did so. They outlast the replicas, so that a restart does not take the
+// node for a founding member that has lost its disk.
 type removals map[cluster.GroupID]cluster.Members
 
 // take reports whether a record is of a removal, and if so remembers it.
