@@ -7,9 +7,9 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 )
 
-// losses keeps the loss of data within what the cluster promises to survive. Of every
-// list of voters that a group has ever had, only a minority may have lost data and not yet
-// caught up. Beyond that, any number of nodes may be wiped once they have been removed.
+// losses keeps the loss of data within what the cluster promises to survive. Only a minority
+// of a group's voters may have lost data and not yet caught up, however few voters it once had.
+// A former member counts if it is rolled back, but any number may be wiped.
 type losses struct {
 	lost   map[replicaID]loss
 	images map[*Node][]Image
@@ -73,7 +73,7 @@ func (f *faults) allowLoss(n *Node, kind loss, groups ...cluster.GroupID) bool {
 	before := maps.Clone(f.lost)
 	for _, g := range groups {
 		f.lost[replicaID{n, g}] = kind
-		if !f.survivable(g, slices.Concat(f.records[g].lists, f.possibleLists(g))...) {
+		if !f.survivable(g, f.possibleLists(g)...) {
 			f.lost = before
 			return false
 		}
@@ -89,20 +89,33 @@ func (f *faults) forgetMendedLosses() {
 	})
 }
 
-// survivable reports whether each list of voters could bear the losses.
+// survivable reports whether the group could bear the losses with each of these lists of voters.
+// An earlier list may have lost as many as a present one may, or else a minority of its own.
 func (f *faults) survivable(g cluster.GroupID, lists ...cluster.Members) bool {
 	for _, list := range lists {
-		count, onlyRemoved := 0, true
-		for _, id := range list.Voters {
-			if kind := f.lost[replicaID{f.Node(id), g}]; kind != 0 {
-				count, onlyRemoved = count+1, onlyRemoved && kind == lostAll && f.removed(g, id)
-			}
-		}
-		if count > (len(list.Voters)-1)/2 && !onlyRemoved {
+		if f.lostOf(g, list) > minority(len(list.Voters)) {
 			return false
+		}
+		promised := minority(min(len(list.Voters), f.Config.Replicas))
+		for _, earlier := range f.records[g].lists {
+			if f.lostOf(g, earlier) > max(promised, minority(len(earlier.Voters))) {
+				return false
+			}
 		}
 	}
 	return true
+}
+
+func minority(voters int) int { return (voters - 1) / 2 }
+
+// lostOf counts a list's voters that have lost data, but for those that are removed and wiped.
+func (f *faults) lostOf(g cluster.GroupID, list cluster.Members) (count int) {
+	for _, id := range list.Voters {
+		if kind := f.lost[replicaID{f.Node(id), g}]; kind == lostSome || kind == lostAll && !f.removed(g, id) {
+			count++
+		}
+	}
+	return count
 }
 
 // removed reports whether a node is no member, and a majority has that on disk.

@@ -11,6 +11,8 @@ mtype = {
 	AckJudgedLater,            /* An acknowledgement made in doubt counts once its sender is proven. */
 	LaterLifeCounts,           /* A unanimous quorum takes answers from lives that began after the question. */
 	MostMayBeBlank,            /* A unanimous quorum needs no majority with state. */
+	ShortListWithoutCensus,    /* A list with fewer voters than the full size is unanimous without a census. */
+	CensusOlderThanVoters,     /* Its census may have begun before the lives of the other voters did. */
 
 	/* Replicas that started with no state */
 	UnplacedCounts,            /* One counts in a unanimous quorum without a poll. */
@@ -43,5 +45,8 @@ mtype = {
 
 	/* Changes of members */
 	TwoChangesAtOnce,          /* A leader proposes a change before it has applied the last. */
+	AckBeforePromotionKnown,   /* A new voter's acknowledgement is trusted before it knows that it is a voter. */
+	VoteBeforePromotionKnown,  /* So is its vote. */
+	EarlyAckForDeadLeader,     /* It helps an early commit for a leader that was gone before it knew. */
 	CommitIndexNotSaved        /* A follower may store a change without applying the one before. */
 }

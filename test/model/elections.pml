@@ -10,6 +10,10 @@ inline interruptPolls() {
 
 /* stepDown also drops what a leader has not synced, as a crash would. One that syncs first takes two steps. */
 inline stepDown() {
+	WHEN(MAY_BE_SHORT && me.role == Leader && me.head != me.last)
+		ADD(orphanTerms, me.term);
+		me.leastFound = ENTRIES
+	END;
 	me.role = Follower;
 	me.head = 0;
 	WHEN(me.members > entry[me.last].change)
@@ -70,6 +74,8 @@ inline voteFor(c) {
 		TRACE(("%c votes for %c in term %d\n", NAME(self), NAME(c), node[c].term));
 		stepDown();
 		setBallot(node[c].term, c);
+		/* A new voter's vote counts only once it has stored the news of its promotion, which the candidate gives it. */
+		WHEN(BUG != VoteBeforePromotionKnown) learnPromotion(node[c].members) END;
 		answer(node[c].votes, self, BUG == SuspectVoteCounts)
 	}
 }
@@ -79,6 +85,7 @@ inline winIfElected() {
 		TRACE(("%c wins term %d\n", NAME(self), me.term));
 		REACHED(!TRUSTED_MAJORITY(me.votes, self), UnanimousElection);
 		REACHED(!TRUSTED_MAJORITY(me.votes, self) && me.votes.blank, BlankVote);
+		REACHED(!TRUSTED_MAJORITY(me.votes, self) && SIZE(VOTERS_OF(self)) < FULL_SIZE, UnanimousShortList);
 		REACHED(me.votes.trusted & (rolledBack | wiped), VoteOfLostDisk);
 		REACHED(me.trust != Trusted, UntrustedLeader);
 		REACHED(me.members != inForce, ElectionByOldMembers);

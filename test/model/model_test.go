@@ -33,6 +33,24 @@ var smallest = search{
 }
 
 var searches = []search{{
+	name:    "three_grow_to_five",
+	bounds:  "NODES=5 VOTERS=3 CHANGES=2 REMOVALS=false TERMS=2 ENTRIES=2 CAMPAIGNS=1 ROLLBACKS=2",
+	reaches: "LossAfterGrowth TwoLostDisks UnanimousShortList",
+	catches: "ShortListWithoutCensus CensusOlderThanVoters",
+}, {
+	name:    "four_grow_to_five",
+	bounds:  "NODES=5 VOTERS=4 CHANGES=1 TERMS=2 ENTRIES=2 CAMPAIGNS=1 ROLLBACKS=2",
+	reaches: "TwoLostDisks UnanimousShortList EarlyCommitAfterChange",
+}, {
+	name:    "one_grows_to_three",
+	bounds:  "NODES=3 VOTERS=1 CHANGES=2 TERMS=2 ENTRIES=3 CAMPAIGNS=2 REBOOTS=1" + anyLosses,
+	reaches: "LossAfterGrowth UnanimousShortList UnanimousCommit WipeOfRemovedNode EarlyCommitAfterChange",
+}, {
+	name:    "one_grows_with_elections",
+	bounds:  "NODES=3 VOTERS=1 CHANGES=2 TERMS=3 ENTRIES=3 CAMPAIGNS=2 ROLLBACKS=1",
+	reaches: "LossAfterGrowth UnanimousShortList ElectionByOldMembers",
+	catches: "ShortListWithoutCensus AckBeforePromotionKnown VoteBeforePromotionKnown EarlyAckForDeadLeader",
+}, {
 	name:    "replacement_with_writes",
 	bounds:  "NODES=4 VOTERS=3 CHANGES=2 TERMS=2 ENTRIES=3 CAMPAIGNS=1 ROLLBACKS=1",
 	reaches: "EarlyCommitAfterChange RewindAfterChange ProofAfterRollback",
@@ -93,6 +111,7 @@ var searches = []search{{
 }}
 
 var deepSearches = []search{
+	{name: "three_grow_or_shrink", bounds: "NODES=5 VOTERS=3 CHANGES=2 TERMS=2 ENTRIES=2 CAMPAIGNS=1 ROLLBACKS=2"},
 	{name: "five_voters_one_removed", bounds: "NODES=5 VOTERS=5 MIN_VOTERS=4 CHANGES=1 TERMS=2 ENTRIES=2 CAMPAIGNS=1 ROLLBACKS=UNLIMITED"},
 	{name: "five_voters_one_added", bounds: "NODES=6 VOTERS=5 CHANGES=1 TERMS=2 ENTRIES=1 CAMPAIGNS=1" + anyLosses},
 	{name: "three_entries", bounds: "NODES=3 VOTERS=3 TERMS=3 ENTRIES=3 CAMPAIGNS=2" + anyLosses},

@@ -18,6 +18,7 @@ mtype = {
 	UnanimousElection,          /* An election is won without a trusted majority. */
 	UnanimousCommit,            /* An entry is committed without one. */
 	BlankVote,                  /* A blank replica is part of a unanimous election. */
+	UnanimousShortList,         /* A list with fewer voters than the full size elects unanimously. */
 	UntrustedLeader,
 	VoteOfLostDisk,             /* A trusted vote is counted after its sender has lost its disk. */
 	AckOfLostDisk,              /* So is an acknowledgement. */
@@ -33,6 +34,7 @@ mtype = {
 	TwoLostDisks,
 	WipeOfRemovedNode,
 	AddedAgain,
+	LossAfterGrowth,            /* A disk is lost when the group has two voters more than it began with. */
 	ElectionByOldMembers        /* The winner has not applied the newest change. */
 }
 

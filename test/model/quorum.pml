@@ -4,7 +4,12 @@
 
 #define TRUSTED_MAJORITY(tally, n) MAJORITY(tally.trusted, VOTERS_OF(n))
 
+/* A list with fewer voters than the full size counts only if a census has found none that is newer. */
+#define CENSUS_AGREES(tally, n) \
+	(node[n].members >= (BUG == CensusOlderThanVoters -> node[n].leastFound : tally.leastFound) || BUG == ShortListWithoutCensus)
+
 #define UNANIMOUS(tally, n) ( \
+	(SIZE(VOTERS_OF(n)) >= FULL_SIZE || CENSUS_AGREES(tally, n)) && \
 	(VOTERS_OF(n) & ~(tally.trusted | tally.suspect | tally.blank)) == 0 && \
 	(MAJORITY(tally.trusted | tally.suspect, VOTERS_OF(n)) || BUG == MostMayBeBlank) && \
 	(node[n].members >= tally.newest || BUG == BlankCountsForOldMembers))
@@ -14,7 +19,7 @@
 #define PLACED(n) (node[n].trust != Unplaced || BUG == UnplacedCounts)
 
 inline clear(tally) {
-	tally.trusted = 0; tally.suspect = 0; tally.blank = 0; tally.newest = 0; tally.sameLife = 0
+	tally.trusted = 0; tally.suspect = 0; tally.blank = 0; tally.newest = 0; tally.leastFound = 0; tally.sameLife = 0
 }
 
 /* ask puts a question. It notes the lives that have begun, since only they may join a unanimous
@@ -33,9 +38,11 @@ inline answer(tally, sender, forged) {
 	:: node[sender].trust == Trusted || node[sender].trust == Suspect && (forged) ->
 		ADD(tally.trusted, sender);
 		DROP(tally.suspect, sender);
-		DROP(tally.blank, sender)
+		DROP(tally.blank, sender);
+		tally.leastFound = MAX(tally.leastFound, node[sender].leastFound)
 	:: else ->
 		WHEN(PLACED(sender) && !HAS(tally.trusted, sender) && (HAS(tally.sameLife, sender) || BUG == LaterLifeCounts))
+			tally.leastFound = MAX(tally.leastFound, node[sender].leastFound);
 			if
 			:: node[sender].trust == Suspect ->
 				ADD(tally.suspect, sender)

@@ -30,7 +30,8 @@ inline propose() {
 inline proposeChange(n) {
 	d_step {
 		n < NODES && n != self && me.role == Leader && created < ENTRIES && WITHIN(changes, CHANGES) &&
-		(!CHANGE_PENDING || BUG == TwoChangesAtOnce) && SIZE(entry[me.head].voters ^ ONLY(n)) >= MIN_VOTERS ->
+		(!CHANGE_PENDING || BUG == TwoChangesAtOnce) && SIZE(entry[me.head].voters ^ ONLY(n)) >= MIN_VOTERS &&
+		(REMOVALS || !HAS(entry[me.head].voters, n)) ->
 		SPEND(changes, CHANGES);
 		create();
 		entry[created].changeBefore = me.members;
@@ -60,9 +61,14 @@ inline store(e) {
 		WHEN(!HOLDS(me.last, e)) me.last = e END;
 		/* The commit index comes with the entries, and is saved with them. */
 		WHEN(BUG != CommitIndexNotSaved) me.members = MAX(me.members, entry[e].changeBefore) END;
+		learnPromotion(me.members);
+		findPromotion(e);
 		for (i : 1 .. ENTRIES) {
 			WHEN(HOLDS(e, i) && (entry[i].term == me.term || BUG == EarlyCommitAcrossTerms))
-				answer(entry[i].acks, self, (me.role == Leader -> BUG == SuspectCountsOwnAck : BUG == SuspectAckCounts))
+				if
+				:: me.trust == Trusted && UNSURE_VOTER && !HAS(entry[i].acks.trusted, self) -> ADD(entry[i].acks.suspect, self)
+				:: else -> answer(entry[i].acks, self, (me.role == Leader -> BUG == SuspectCountsOwnAck : BUG == SuspectAckCounts))
+				fi
 			END
 		}
 		skip

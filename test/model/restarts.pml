@@ -20,6 +20,7 @@ inline setTrust(newTrust) {
 	me.trust = newTrust;
 	me.hasLed = false;
 	me.floor = 0;
+	me.leastFound = (newTrust != Trusted && MAY_BE_SHORT -> ENTRIES : 0);
 	clear(me.reports);
 	forgetPoll();
 	for (i : 0 .. NODES - 1) {
@@ -34,6 +35,10 @@ inline loseDisk(newTrust) {
 	stepDown();
 	setTrust(newTrust);
 	interruptPolls();
+	for (i : 1 .. TERMS) {
+		WHEN(MAY_BE_SHORT && HAS(ledTerms, i) && leaderOf[i] == self) ADD(orphanTerms, i) END
+	}
+	REACHED(SIZE(entry[inForce].voters) == VOTERS + 2, LossAfterGrowth);
 	REACHED(SIZE(rolledBack | wiped) > 1, TwoLostDisks)
 }
 
@@ -46,7 +51,9 @@ inline forgetIfLost() {
 	WHEN(FORGETFUL)
 		setBallot(1, NOBODY);
 		me.last = 0;
-		me.members = 0
+		me.members = 0;
+		me.promoted = 0;
+		me.lateFor = 0
 	END
 }
 
@@ -142,6 +149,28 @@ inline placeIfPolled() {
 			me.polled = 0
 		END
 	END
+}
+
+/* The census that a candidate or a leader takes for a short list of voters is no step of its own. It
+ * begins again whenever a new life is met, and within one life a node's members only get newer. So it finds at
+ * least what the nodes knew at the moment when it began. The model lets it begin at the worst moment that the
+ * rule allows, by keeping the least that was to be found at any moment since each life began. Only the lives
+ * that begin in doubt, or with the loss of a leader's unsynced entries, are told from those before them. */
+hidden byte found;
+
+#define LOWER(least) least = MIN(least, found)
+
+inline noteWhatCensusWouldFind() {
+	found = 0;
+	for (i : 0 .. NODES - 1) {
+		WHEN(HAS(TO_POLL, i)) found = MAX(found, MAX(node[i].members, node[i].promoted)) END
+	}
+	for (i : 0 .. NODES - 1) {
+		LOWER(node[i].leastFound); LOWER(node[i].votes.leastFound); LOWER(node[i].reports.leastFound)
+	}
+	for (i : 1 .. ENTRIES) {
+		LOWER(entry[i].acks.leastFound)
+	}
 }
 
 /* A node is proven by holding a committed mark that was appended during its present life. An untrusted

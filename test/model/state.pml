@@ -35,9 +35,17 @@
 #ifndef MIN_VOTERS
 #define MIN_VOTERS VOTERS
 #endif
+#ifndef REMOVALS
+#define REMOVALS true
+#endif
 #ifndef BUG
 #define BUG NoBug
 #endif
+
+/* The cluster file's number of replicas, of which only a minority may be lost. This is the least number that allows
+ * every loss that a search can make. A larger one would only call for a census more often. */
+#define FULL_SIZE MAX(VOTERS, NODES - 1 + NODES % 2)
+#define MAY_BE_SHORT (MIN_VOTERS < FULL_SIZE)
 
 #define Follower  0
 #define Candidate 1
@@ -56,6 +64,7 @@ typedef Tally {
 	unsigned suspect : NODES;
 	unsigned blank : NODES;
 	unsigned newest : 3;       /* the newest members that any Blank sender was placed by */
+	unsigned leastFound : 3;   /* the oldest members that a census can find, if it begins after every sender's life did */
 	unsigned sameLife : NODES  /* the untrusted nodes that have not restarted since the question was put */
 }
 
@@ -77,12 +86,15 @@ typedef Node {
 	unsigned vote : 3;
 	unsigned last : 3;      /* the end of the log on disk */
 	unsigned members : 3;   /* the last change of members that it has applied */
+	unsigned promoted : 3;  /* the last change that it knows to have made it a voter */
+	unsigned lateFor : 6;   /* the orphanTerms at the time that it learned that */
 	unsigned trust : 2;
 	unsigned role : 2;
 	unsigned head : 3;      /* on a leader: the end of the log in memory */
 	unsigned floor : 3;     /* no term in reports is above this */
 	unsigned placedBy : 3;  /* the newest members that its poll has found */
 	unsigned polled : NODES;
+	unsigned leastFound : 3;  /* the oldest members that a census begun in its present life can find */
 	unsigned hasLed : 1;    /* it has won a term since it lost state, and is not yet proven */
 	Tally votes;
 	Tally reports
@@ -97,6 +109,7 @@ unsigned created : 3;               /* the number of the newest entry */
 unsigned committed : 6;             /* the entries that anyone has counted a quorum for */
 unsigned announced : 6;             /* those of them that their own leader has */
 unsigned ledTerms : 6;
+unsigned orphanTerms : 6;           /* those whose leaders have since lost a disk, or crashed with entries unsynced */
 unsigned inForce : 3;               /* the newest members that anyone has applied */
 unsigned everVoters : NODES;
 unsigned rolledBack : NODES;        /* and not yet proven again */

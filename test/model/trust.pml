@@ -4,6 +4,7 @@
 #include "state.pml"
 #include "properties.pml"
 #include "quorum.pml"
+#include "promotion.pml"
 #include "elections.pml"
 #include "restarts.pml"
 #include "replication.pml"
@@ -50,17 +51,20 @@ inline step() {
 /* settle does at once whatever a node gains nothing by putting off. A leader that has just won can still
  * stay silent, for example, and a trusted node can do all that an untrusted one can. */
 inline settle() {
+	noteWhatCensusWouldFind();
 	for (self : 0 .. NODES - 1) {
 		winIfElected();
 		commitIfAcknowledged()
 	}
 	for (self : 0 .. NODES - 1) {
+		learnPromotion(me.members);
 		trustIfProven();
 		forgetIfLost()
 	}
 	for (self : 0 .. NODES - 1) {
 		placeIfPolled()
 	}
+	noteWhatCensusWouldFind();
 	commitEarly()
 }
 
