@@ -20,6 +20,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [lease-reads](lease-reads.md) | Leases against quorum reads |
 | [local-reads](local-reads.md) | Reads at the leader, against at the local replica |
 | [restart-trust](restart-trust.md) | A unanimous quorum, against a patched fence and against new identities |
+| [regrown-groups](regrown-groups.md) | Old disks in a group that once had fewer voters |
 | [vouching](vouching.md) | What an operator may overrule, and the seals that a node leaves behind |
 | [restart-trust-fence](restart-trust-fence.md) | Why there is a seal; the fence that went with it |
 

@@ -1,7 +1,7 @@
 # Whether to trust a restarted node
 
 2027-01-04. Current. It replaces the second half of [restart-trust-fence](restart-trust-fence.md); the seal, which that entry
-chose, stays.
+chose, stays. [regrown-groups](regrown-groups.md) corrects it for a group that once had fewer voters.
 
 ## The problem
 

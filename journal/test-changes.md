@@ -610,3 +610,12 @@ except that the hash of the follower's test has its small field from the start. 
 **Not yet checked by another engineer.** `TestNextWave`'s case "not on after a divergence" set the counter `Diverged`, which this program no longer raises. It now sets a dispute, and expects the new words.
 `TestAnUpgradeRollsBothWaysUntilItIsFinalized` ended by waiting for the *old* program's `doctor` to be silent about a cluster at a level that it does not know. That is now a finding, so the
 test waits for the new program's `doctor`, just as strictly. `TestNoCommandSucceedsAtALevelThatItDoesNotKnow` requires the old one to complain.
+
+## sim: `survivable` allows the losses that the guarantees allow
+
+It allowed only a minority of *every list that a group had ever had* to be lost. So a group that had once had three voters never lost two disks again, which hid a
+[defect](regrown-groups.md). An earlier list may now lose as many as the present one may, and a removed node that is wiped no longer counts beside one that is rolled back. Every
+loss that was allowed still is. The checks and the seeds are the same, though a seed's faults change from the first loss that used to be refused.
+
+With the same change, the scripts of `core` got the verbs `join` and `why`, and `replace` shares its loop with the first. Two edits in `test/mutation` follow
+renamed code. The model has new rules and searches; no bound of an old search has changed.
