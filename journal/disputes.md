@@ -36,10 +36,12 @@ outlived the rebuild, and reached the log once that node led. The core now takes
 ## What it costs
 
 - A group with no majority of independent copies is down until an operator acts. At level 1 nothing makes a rebuilt replica independent again.
-- No replica is rebuilt during a dispute, so a group in dispute cannot recover from a lost disk.
+- No replica is rebuilt during a dispute, so a group in dispute cannot recover from a lost disk. If it needs a lagging replica for its quorum, as after several reboots, it stops until the dispute is settled.
 - Before a difference is found, a snapshot can still overwrite a right replica that lags. It then counts with its source.
 
 ## How it is checked
 
-`TestADivergentReplicaIsRebuilt` passes its 500 cases with no excuse. The scripts `state_hash*` and `dispute_*` stage each rule, and `test/operations/dispute_linux_test.go`
+`TestADivergentReplicaIsRebuilt` passes its 500 cases with no excuse. `TestADisputeIsSettledAmongFaults` gives the order among crashes and partitions. Its first run failed 3 of 500 cases,
+in which reboots had stopped the group, so that no replica knew its last entries to be committed. The simulated operator waited for those, which it could not have known of. It now goes by the replicas' reports, as `holdfast keep` does.
+The scripts `state_hash*` and `dispute_*` stage each rule, and `test/operations/dispute_linux_test.go`
 flips bits in the memory of real nodes.

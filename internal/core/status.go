@@ -124,8 +124,8 @@ type Counters struct {
 	LeaseReads  uint64 `json:"lease_reads"`
 	QuorumReads uint64 `json:"quorum_reads"`
 	Elections   uint64 `json:"elections"`
-	// Diverged is reported only by the program of the first level, which gives up data by vote.
-	Diverged uint64 `json:"diverged,omitempty"`
+	// Diverged is raised only by the program of the first level, which gives up data by vote.
+	Diverged uint64 `json:"diverged"`
 }
 
 // Status describes every replica on this node.

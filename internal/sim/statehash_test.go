@@ -29,22 +29,73 @@ func TestADivergentReplicaIsRebuilt(t *testing.T) {
 		c.Run(c.about(5 * time.Second))
 		f.end()
 		c.settleDispute(g)
-		c.ExpectRecovery(SettleWithin)
-		c.Run(5 * time.Second)
-		for _, n := range c.nodes {
-			if status, _ := n.Status(g); n.Diverged(g) {
-				c.Failf("group %d: %s still has wrong data", g, n.Name)
-			} else if status.Dispute != nil || len(status.Unchecked) > 0 {
-				c.Failf("group %d: %s has the right data, and still raises an alarm: %+v", g, n.Name, status)
-			}
-		}
+		c.expectRightCopies(g)
 		clients.Audit()
 		return c.Err()
 	})
 }
 
+// TestADisputeIsSettledAmongFaults gives the order while nodes crash and the network fails, and
+// repeats it at random. Up to three copies are wrong, each in its own way, so there may be no majority.
+func TestADisputeIsSettledAmongFaults(t *testing.T) {
+	settling := theme{name: "settling", replicas: []int{5}, spares: []int{0}, always: []fault{
+		(*faults).crash, (*faults).powerOff, (*faults).pause, (*faults).partition, (*faults).spoilLink, (*faults).moveLeader,
+	}}
+	sweep(t, 500, 10, func(seed int, trace io.Writer) error {
+		c, f, clients := newSchedule(seed, trace, settling)
+		c.Run(3 * time.Second)
+		g := f.anyGroup()
+		voters := slices.Clone(f.Members(g).Voters)
+		c.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+		for _, id := range voters[:1+seed%3] {
+			c.nodes[id-1].Diverge(g)
+		}
+		c.Run(3 * time.Second)
+		f.begin()
+		for range 10 {
+			c.Run(c.about(500 * time.Millisecond))
+			if right := c.nodes[voters[3+c.random.IntN(2)]-1]; c.isRightAndCurrent(right, g, c.reportedCommit(g)) {
+				_ = right.Keep(g, right.ID, 1) // it may be refused, as when it has been given before
+			}
+		}
+		f.end()
+		c.Run(5 * time.Second)
+		if slices.ContainsFunc(c.nodes, func(n *Node) bool { s, _ := n.Status(g); return s.Dispute != nil && s.Dispute.Number == 1 }) {
+			c.settleDispute(g)
+		}
+		c.expectRightCopies(g)
+		clients.Audit()
+		return c.Err()
+	})
+}
+
+func (c *Cluster) expectRightCopies(g cluster.GroupID) {
+	c.ExpectRecovery(SettleWithin)
+	c.Run(5 * time.Second)
+	for _, n := range c.nodes {
+		if status, _ := n.Status(g); n.Diverged(g) {
+			c.Failf("group %d: %s still has wrong data", g, n.Name)
+		} else if status.Dispute != nil || len(status.Unchecked) > 0 {
+			c.Failf("group %d: %s has the right data, and still raises an alarm: %+v", g, n.Name, status)
+		}
+	}
+}
+
+func (c *Cluster) reportedCommit(g cluster.GroupID) (commit uint64) {
+	for _, n := range c.nodes {
+		status, _ := n.Status(g)
+		commit = max(commit, status.Commit)
+	}
+	return commit
+}
+
+func (c *Cluster) isRightAndCurrent(n *Node, g cluster.GroupID, committed uint64) bool {
+	status, running := n.Status(g)
+	return running && !n.Diverged(g) && status.Applied >= committed
+}
+
 // settleDispute plays an operator who knows which copies are right. Like the keep command, it
-// names only one that has every committed entry.
+// names only one that has every entry which some replica reports as committed.
 func (c *Cluster) settleDispute(g cluster.GroupID) {
 	wrong := func(n *Node) bool { return n.Diverged(g) }
 	unaware := func(n *Node) bool { status, _ := n.Status(g); return status.Dispute == nil }
@@ -56,8 +107,8 @@ func (c *Cluster) settleDispute(g cluster.GroupID) {
 		}
 		return
 	}
-	committed := c.records[g].lastApplied()
-	current := func(n *Node) bool { status, _ := n.Status(g); return !wrong(n) && status.Applied >= committed }
+	committed := c.reportedCommit(g)
+	current := func(n *Node) bool { return c.isRightAndCurrent(n, g, committed) }
 	if !c.RunUntil(SettleWithin, func() bool { return slices.ContainsFunc(c.nodes, current) }) {
 		c.Failf("group %d: no right copy has every committed entry\n%s", g, c.Describe(g))
 		return

@@ -220,7 +220,7 @@ func TestAReplicaWithAWrongClockIsCaught(t *testing.T) {
 	if got, err := redisClient(t, c, followers[0]).Incr(t.Context(), "n").Result(); got != 2 || err != nil {
 		t.Errorf("through the replica with the wrong clock, INCR gave %d, %v", got, err)
 	}
-	if _, err := c.Run(t.Context(), privileged(c, "move-leader", "0", followers[0].Name, "--patience", "1s")...); err == nil {
+	if _, err := c.Run(t.Context(), privileged(c, "move-leader", "0", followers[0].Name)...); err == nil {
 		t.Error("the replica with the wrong clock was given the lead")
 	}
 	operate(t, c, "keep", "0", leader.Name)

@@ -18,6 +18,8 @@ func MoveLeader(group int, to string) Goal {
 			return nil, nil
 		case g.Led && !slices.Contains(g.Voters, to):
 			return nil, fmt.Errorf("%s does not vote in group %d; choose one of %v", to, group, g.Voters)
+		case g.Replicas[to].Dispute != nil && !g.Replicas[to].Dispute.Answers:
+			return nil, fmt.Errorf("the data of group %d on %s is in dispute, so it may not lead; run holdfast doctor", group, to)
 		default:
 			return []Task{step(g, api.MoveLeader, to)}, nil
 		}
@@ -38,6 +40,9 @@ func BalanceLeaders(s *api.Survey) ([]Task, error) {
 		heir := g.Leader
 		for _, follower := range g.Followers {
 			healthy := follower.Supporting && g.Replicas[follower.Node].Ready && slices.Contains(g.Voters, follower.Node)
+			if dispute := g.Replicas[follower.Node].Dispute; dispute != nil {
+				healthy = healthy && dispute.Answers
+			}
 			if healthy && led[follower.Node] < led[heir] {
 				heir = follower.Node
 			}
