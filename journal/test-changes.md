@@ -549,7 +549,7 @@ The behaviour that these tests asked for [destroyed right data](disputes.md), an
 - **The script `state_hash`** expected rebuilds with no operator. Its three stages (a follower, a leader, no majority) are now in `state_hash`, `dispute_leader` and `dispute_no_majority`, with an order to keep a copy.
 - **`TestTheStateHashCatchesAChangeThatIsNotBehindALevel`** looks for the new line in the log and the new finding of `doctor`, and runs `keep`. It ends with the same check of the rebuilt replica.
 - **`deploy/alerts_test.yml`** uses the new metric, and covers the new alert.
-- **Two mutations of the vote** went with it. Ten of the new rules replace them.
+- **Two mutations of the vote** went with it. Ten of the new rules replace them. The mutation of "a removed replica is kept until its group is whole" follows its changed line.
 
 ## Full disks: the lab starts a node again if it had no space to start
 

@@ -227,3 +227,31 @@ func TestAReplicaWithAWrongClockIsCaught(t *testing.T) {
 	awaitSilentDoctor(t, c)
 	expectOnEveryReplica(t, c, "n", "2")
 }
+
+// The oldest release gives up its data if a majority's hashes differ from its own. A majority that
+// runs this program must not make it do so, and must be able to take its copy.
+func TestAWrongMajorityLeavesTheOldestReleaseItsData(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	old, newest := buildOldestRelease(t), program(labtest.Binary(t))
+	c, err := lab.Start(t.Context(), lab.Options{Binary: string(old), Direct: true})
+	must(t, err)
+	defer c.Close()
+	wrong, right := c.Nodes()[:3], c.Nodes()[4]
+	for _, n := range wrong {
+		newest.restart(t, c, n.Name)
+		must(t, c.WaitReady(t.Context()))
+	}
+	operate(t, c, "move-leader", "0", right.Name)
+	must(t, redisClient(t, c, right).Set(t.Context(), "payee", rightPayee, 0).Err())
+	tick(t, c, right)
+	for _, n := range wrong {
+		flipPayee(t, n)
+	}
+	must(t, redisClient(t, c, right).Append(t.Context(), "payee", "!").Err())
+	tick(t, c, right)
+	newest.fails(t, "n0, n1, n2 against n3, n4", "doctor", "--cluster", c.ClusterFile)
+	_, err = newest.run(t, privileged(c, "keep", "0", right.Name)...)
+	must(t, err)
+	expectOnEveryReplica(t, c, "payee", rightPayee+"!")
+}

@@ -213,6 +213,9 @@ func (w Wave) Print(out io.Writer) error {
 	if w.Doubt != "" {
 		fmt.Fprintf(&text, "%s; see holdfast doctor\n", w.Doubt)
 	}
+	if w.Doubt != "" && w.Back && w.Program.Levels.Oldest == level.First {
+		text.WriteString("if the earlier program is of level 1, first run holdfast keep: its replicas give up their data when they are outvoted, even if they are right\n")
+	}
 	_, err := io.WriteString(out, text.String())
 	return err
 }
