@@ -264,7 +264,7 @@ func (g *group) disputeStatus() *DisputeStatus {
 	if !r.Unsettled() {
 		return nil
 	}
-	s := &DisputeStatus{Number: r.Verdict.Number + 1, Answers: g.conduct.standing == dispute.Upheld}
+	s := &DisputeStatus{Number: r.Verdict.Number + 1, Answers: g.conduct.standing == dispute.Upheld && g.hasData()}
 	if !r.Open() {
 		s.Index, s.Kept = r.Verdict.Index, c.names(r.Verdict.Kept)
 		s.Sides = [][]string{s.Kept, {c.name(c.config.Self)}}
