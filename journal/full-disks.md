@@ -54,6 +54,7 @@ At start, a write that finds no space fails. That was not enough, although I exp
 
 On five real volumes, with the review's three scripts: transactions that move values out got `OOM` after 109, while `DEL` went on, and writes resumed within 80 s. `DEL`s of absent keys got `OOM` after 390,000, and worked again within 40 s.
 Two disks of 150 MB beside three of 200 MB stopped with 8 and 9 MB free, and were ready within 10 s of `FLUSHALL`.
+With 12 groups and 24 clients writing as fast as they could, compactions took such disks down to 1 MB for a moment. Both came back within 16 s of four fifths of the keys being deleted, and then served all the rest rightly with two other nodes stopped.
 
 ## Values that shrink, on two cores
 

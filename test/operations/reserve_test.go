@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -110,4 +111,20 @@ func saysItTakesNoEntries(t *testing.T, c *lab.Cluster, n *lab.Node) error {
 	return errors.Join(
 		mentions(string(status), `"no_entries"`), mentions(string(metrics), "\nholdfast_disk_no_entries 1"),
 		mentions(fmt.Sprint(unready), "takes no entries"), mentions(complaints, n.Name+" has a full disk, and stopped taking entries"))
+}
+
+// The lab starts such a node again and again, as a service manager would.
+func TestANodeThatHadNoSpaceToStartRejoinsOnceItHas(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 3, Groups: 2, Direct: true, Faulty: true})
+	n := c.Node("n2")
+	must(t, n.Kill())
+	must(t, n.SetHooks(func(h *lab.Hooks) { h.Full = true }))
+	must(t, n.Start())
+	time.Sleep(time.Second)
+	if _, err := n.Get(t.Context(), "/status"); err == nil {
+		t.Fatal("it started with no space")
+	}
+	must(t, n.SetHooks(func(h *lab.Hooks) { h.Full = false }))
+	must(t, c.WaitReady(t.Context()))
 }
