@@ -33,6 +33,10 @@ func (rs *Replicas) Change(id cluster.GroupID, c replica.Change) (done bool, err
 		return false, fmt.Errorf("the cluster file of %s has no node number %d; update it first", rs.name(rs.config.Self), c.Node)
 	}
 	g := rs.byID[id].markDirty()
+	// Only a voter's copy can be kept, and a removed one is erased once the group is whole.
+	if c.Kind == replica.Remove && g.record.Unsettled() && g.Members().IsVoter(c.Node) {
+		return false, fmt.Errorf("the data of group %d is in dispute, and the copy on %s may be the right one; settle that with holdfast keep first", id, subject.Name)
+	}
 	done = c.Done(g.Members())
 	err = g.Leader.ProposeChange(c)
 	return done && err == nil, err
