@@ -163,10 +163,14 @@ func (g *group) upheldVoter() (best cluster.NodeID) {
 	return best
 }
 
-// obeyVerdict gives up a rejected copy, but only while a kept one leads. That one then has every
-// committed entry, and can replace this.
+// obeyVerdict gives up a rejected copy, but only while a kept one leads and still has its data. That one
+// then has every committed entry, and can replace this.
 func (g *group) obeyVerdict() {
-	if leader := g.Guard.Leader(); leader != 0 && g.record.Rejected && g.mayCopyFrom(leader) && g.hasData() && !g.conduct.givingUp {
+	leader := g.Guard.Leader()
+	if leader == 0 || g.Guard.StateOf(leader).DataLost {
+		return
+	}
+	if g.record.Rejected && g.mayCopyFrom(leader) && g.hasData() && !g.conduct.givingUp {
 		g.conduct.givingUp = true
 		g.execute()
 		g.core.world.GiveUp(g.id)

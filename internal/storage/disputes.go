@@ -24,6 +24,8 @@ const (
 func (g *Group) Remember(record []byte) error {
 	s := g.store
 	content := append(binary.BigEndian.AppendUint32(nil, crc32.Checksum(record, castagnoli)), record...)
+	decoded := dispute.ReadRecord(wire.NewReader(record))
+	g.disputed.Store(decoded.Unsettled())
 	return s.use(func() error { return s.disk.replaceFile(s.path(fmt.Sprint(recordPrefix, g.id)), content) })
 }
 
@@ -43,8 +45,12 @@ func (s *Store) recallRecords() (map[cluster.GroupID]dispute.Record, error) {
 		if err != nil {
 			return nil, err
 		}
-		if records[id], err = decodeRecord(content); err != nil {
+		record, err := decodeRecord(content)
+		if err != nil {
 			s.options.Logger.Error("ignoring a damaged record of a group's copies", "file", s.path(name))
+		}
+		if records[id] = record; record.Unsettled() {
+			s.Group(id).disputed.Store(true)
 		}
 	}
 	return records, nil
@@ -65,20 +71,43 @@ func decodeRecord(content []byte) (dispute.Record, error) {
 // GiveUp moves the group's data, as of its last WriteBatch, into a directory of its own. The data
 // is then condemned, and SetAside must follow. If the directory cannot be made, the data stays.
 func (g *Group) GiveUp() error {
-	s := g.store
 	if !g.Usable() {
 		return nil
 	}
-	return s.use(func() error {
-		aside := s.path(fmt.Sprint(givenUpPrefix, g.id, "-", timestamp()))
-		if err := s.flush(); err != nil {
+	return g.store.use(func() error {
+		aside, err := g.linkAside()
+		if err != nil {
 			return err
-		}
-		if err := g.linkTables(aside); err != nil {
-			return fmt.Errorf("set aside the copy that was not kept: %w", err)
 		}
 		g.displaced.Store(true)
 		g.condemn(errors.New("an operator has kept another copy; this one stays in " + aside + " until it is deleted by hand"))
 		return nil
 	})
+}
+
+// keepIfDisputed comes before the erasing of a removed replica, which will never hear its verdict.
+func (g *Group) keepIfDisputed() error {
+	s := g.store
+	if !g.disputed.Load() || !g.Usable() || s.log.reachedBy(g.id).applied.Index == 0 {
+		return nil
+	}
+	return s.use(func() error {
+		aside, err := g.linkAside()
+		if err == nil {
+			s.options.Logger.Warn("a removed replica was in dispute, so its data stays until it is deleted by hand", "group", g.id, "directory", aside)
+		}
+		return err
+	})
+}
+
+func (g *Group) linkAside() (dir string, err error) {
+	s := g.store
+	dir = s.path(fmt.Sprint(givenUpPrefix, g.id, "-", timestamp()))
+	if err := s.flush(); err != nil {
+		return "", err
+	}
+	if err := g.linkTables(dir); err != nil {
+		return "", fmt.Errorf("set aside the copy that was not kept: %w", err)
+	}
+	return dir, nil
 }

@@ -40,6 +40,8 @@ type Group struct {
 	health health
 	// displaced is set if the data was condemned to make room for a snapshot, or by GiveUp. SetAside then keeps no copy.
 	displaced atomic.Bool
+	// disputed is set while the group's dispute.Record is unsettled. The data may then be the last that is right.
+	disputed atomic.Bool
 }
 
 // Group returns a group's data, which is empty if the node has none.
@@ -280,6 +282,9 @@ func (g *Group) Install(staged *Staged) error {
 // Drop durably forgets the group's data, vote state and log, but not its removal. No Write for the group
 // may be in flight. The group can be used again afterwards, as a new replica.
 func (g *Group) Drop() error {
+	if err := g.keepIfDisputed(); err != nil {
+		return err
+	}
 	if err := g.store.log.append(record{kind: recordDropping, Write: replica.Write{Group: g.id}}); err != nil {
 		return err
 	}

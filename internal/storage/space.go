@@ -245,6 +245,8 @@ func (g *Group) makeRoom(bytes int64, index uint64) (*allocation, error) {
 	switch {
 	case err == nil:
 		return room, nil
+	case g.disputed.Load() && g.Usable():
+		return nil, err // the peer's copy may be the wrong one
 	case g.health.lost.Load():
 		s.removeCopies(g.copyPrefix())
 		if room, err := space.allocate(bytes); err == nil {
