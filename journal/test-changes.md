@@ -605,6 +605,16 @@ except that the hash of the follower's test has its small field from the start. 
 | Two million keys | A whole `SCAN` afterwards finds only the other client's key |
 | A hash of millions of fields | The removal succeeds, and no field of the removed hash shows in its successor |
 
+All pass on three cores. We staged three breaks, and none for the other demands:
+
+| Break | What fails |
+| --- | --- |
+| The leader sheds the other client's writes | `TestAPipelineOfCommandsThatEachFitIsServed`, by the demand that all the tests share |
+| No request needs a permit | The same test: no command waited for one |
+| A refused request keeps its changes | `TestATransactionOfTooMuchWorkIsRefused`. Its first form asked `DBSIZE`, and passed, since that count is restored apart from the keys. It now scans |
+
+The referee's `TestScenariosLoad` also reads every folder of scenarios now, where it read two.
+
 ## upgrade: two tests follow the new refusals
 
 **Not yet checked by another engineer.** `TestNextWave`'s case "not on after a divergence" set the counter `Diverged`, which this program no longer raises. It now sets a dispute, and expects the new words.

@@ -41,7 +41,9 @@ func TestATransactionOfTooMuchWorkIsRefused(t *testing.T) {
 					t.Errorf("got %.100q", reply.Text)
 				}
 			})
-			k.expect(2, "DBSIZE") // the hash, and the other client's key
+			if found := k.scan(); len(found) != 2 {
+				t.Errorf("SCAN found %d keys, where there were only the hash and the other client's", len(found))
+			}
 		})
 	}
 }
