@@ -33,6 +33,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [repairs](repairs.md) | An erasure code against copies on busy links, and two faults in the window (superseded) |
 | [packet-size](packet-size.md) | Links that drop large packets |
 | [saturated-links](saturated-links.md) | When the load does not fit |
+| [backup-pacing](backup-pacing.md) | How a backup over TCP gives way to requests |
 | [lines](lines.md) | Lines of limited rate: why the simulator missed the storm, the sweep, and deferred appends |
 
 | Data, clients and operators | |

@@ -38,6 +38,7 @@ type Node struct {
 	topology  atomic.Pointer[Topology]
 	keys      atomic.Pointer[link.Keys]
 	events    eventLog
+	backups   sharedPacer
 
 	// Only the loop uses these.
 	core             *core.Core

@@ -80,7 +80,7 @@ func (n *Node) HandOver(ctx context.Context) {
 }
 
 // Backup writes a snapshot of a group that this node leads. It holds every write
-// that was acknowledged before the call.
+// that was acknowledged before the call. It gives way to requests: see backupPacer.
 func (n *Node) Backup(ctx context.Context, g cluster.GroupID, w io.Writer) error {
 	taken, err := n.snapshotAfterRead(g)
 	if err != nil {
@@ -95,7 +95,7 @@ func (n *Node) Backup(ctx context.Context, g cluster.GroupID, w io.Writer) error
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		_, err = snapshot.WriteTo(w)
+		_, err = snapshot.WriteTo(&pacedBackup{ctx: ctx, node: n, to: w})
 		return err
 	case <-n.loopDone:
 		return errStopped

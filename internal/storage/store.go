@@ -237,6 +237,11 @@ type Stats struct {
 	ScrubbedAt    int64  `json:"scrubbed_at"`
 }
 
+// Syncs returns how many times the log has been synced, and how long that took in all.
+func (s *Store) Syncs() (count uint64, took time.Duration) {
+	return s.log.syncs.Load(), time.Duration(s.log.syncTime.Load())
+}
+
 // Stats asks the filesystem for sizes, so it is for status pages, not hot paths.
 func (s *Store) Stats() Stats {
 	usage, _ := s.disk.GetDiskUsage(s.options.Dir)
