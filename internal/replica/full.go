@@ -12,6 +12,7 @@ import (
 // A follower whose disk fills before the others stops taking clients' writes while it still
 // has the room to free itself. To Raft, its appends are merely lost. It goes on taking the
 // entries that have no writes, so a new leader can still commit its first, and keys expire.
+// For the same reason it takes a few uncommitted writes that lie before that first entry.
 //
 // It comes back by the log if it gains some room. But the deletions that would free its disk
 // lie behind the writes that it cannot take, so its leader also keeps offering it a snapshot,
@@ -23,16 +24,32 @@ const (
 	offerSnapshotAfter = 5
 	// fullSnapshotDoublings bounds the wait between offers to a full disk, which refuses them at once.
 	fullSnapshotDoublings = 2
+	// maxInheritedBytes is the most that a full follower takes of the writes that a new leader has inherited.
+	maxInheritedBytes = 64 << 10
 )
 
 // cutAtFirstWrite ends an append before its first entry with writes, and reports whether
-// that has taken all of its entries.
+// that has taken all of its entries. It spares a few inherited writes.
 func cutAtFirstWrite(m *raftpb.Message) (emptied bool) {
+	if onlyInheritedWrites(m) {
+		return false
+	}
 	first := slices.IndexFunc(m.Entries, entry.HasWrites)
 	if first >= 0 {
 		m.Entries = m.Entries[:first]
 	}
 	return first == 0
+}
+
+// onlyInheritedWrites reports whether an append is small, reaches the leader's own term, and has no writes
+// but those that earlier leaders left uncommitted. Until they commit, the leader can neither read nor sweep.
+func onlyInheritedWrites(m *raftpb.Message) bool {
+	if len(m.Entries) == 0 || m.Entries[len(m.Entries)-1].GetTerm() != m.GetTerm() || appendSize(m) > maxInheritedBytes {
+		return false
+	}
+	return !slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool {
+		return entry.HasWrites(e) && (e.GetTerm() == m.GetTerm() || e.GetIndex() <= m.GetCommit())
+	})
 }
 
 // refuses cuts an append down to what the disk has room for, and reports whether to drop it.
