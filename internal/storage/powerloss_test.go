@@ -50,7 +50,7 @@ func TestPowerLossDuringInit(t *testing.T) {
 	for cutAt := 1; ; cutAt++ {
 		o := newOptions(t)
 		machine := newMachine(&o, vfs.NewCrashableMem(), cutAt, rand.New(rand.NewPCG(uint64(cutAt), 0)))
-		check(t, initEmpty(o, twoGroups))
+		check(t, Init(o, twoGroups))
 		if machine.survivor == nil {
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -191,7 +192,10 @@ func TestTheStateHashCatchesAChangeThatIsNotBehindALevel(t *testing.T) {
 	})
 	t.Logf("noticed %v after the restart", time.Since(began))
 	faulty.fails(t, "go back", "upgrade", "--cluster", c.ClusterFile)
-	old.fails(t, "different data on its replicas", "doctor", "--cluster", c.ClusterFile)
+	alone := regexp.MustCompile(`different data on its replicas.*(: ` + victim + ` against | against ` + victim + `( against |;))`)
+	if output, err := old.run(t, "doctor", "--cluster", c.ClusterFile); err == nil || !alone.MatchString(output) {
+		t.Fatalf("doctor ended with %v, and said %q; want a failure that puts %s on a side of its own", err, output, victim)
+	}
 
 	old.roll(t, c)
 	operate(t, c, "keep", "0", leader.Name)
