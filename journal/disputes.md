@@ -31,7 +31,7 @@ Disputes are numbered, and an order names its number. So an order that is repeat
 The wrong clock had a second way out. The core raised its own idea of the time to the state machine's clock, and dates entries and internal request IDs by that. So the wrong time would have
 outlived the rebuild, and reached the log once that node led. The core now takes only the dates of entries.
 
-"It stays aside" is no recovery unless something can read it, so `holdfast salvage` puts such a copy into a backup.
+"It stays aside" is no recovery unless something can read it, so `holdfast salvage` makes a backup that holds such a copy.
 
 ## What it costs
 

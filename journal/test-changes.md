@@ -629,3 +629,8 @@ loss that was allowed still is. The checks and the seeds are the same, though a 
 
 With the same change, the scripts of `core` got the verbs `join` and `why`, and `replace` shares its loop with the first. Two edits in `test/mutation` follow
 renamed code. The model has new rules and searches; no bound of an old search has changed.
+
+## operations: `TestAMistakenKeepCanBeUndone` follows the new flags of `salvage`
+
+**Not yet checked by another engineer.** `salvage` now writes a new backup, [and only reads the old one](operator-mistakes.md), so the test restores the new one. Every check that it
+had stays. It also requires that `salvage` refuse to write over a backup, and that the first backup still give a write that was made after the `keep`.

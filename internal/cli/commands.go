@@ -42,7 +42,7 @@ type Commands struct {
 
 	Backup  backupCommand  `cmd:"" group:"Keep a copy" help:"Copy a live cluster's data into a directory."`
 	Restore restoreCommand `cmd:"" group:"Keep a copy" help:"Prepare a node of a new cluster from a backup."`
-	Salvage salvageCommand `cmd:"" group:"Keep a copy" help:"Put a copy that keep gave up into a backup."`
+	Salvage salvageCommand `cmd:"" group:"Keep a copy" help:"Make a backup that holds a copy which keep gave up."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`
 }

@@ -43,13 +43,14 @@ func (c *keepCommand) Run(ctx context.Context) error {
 }
 
 type salvageCommand struct {
-	From string `required:"" placeholder:"DIR" help:"A given-up-group-* directory."`
-	Into string `required:"" placeholder:"DIR" help:"A backup of the same cluster, which is changed."`
+	From   string `required:"" placeholder:"DIR" help:"A given-up-group-* directory."`
+	Backup string `required:"" placeholder:"DIR" help:"A backup of the same cluster, which gives the other groups. It is not changed."`
+	Out    string `required:"" placeholder:"DIR" help:"An empty or missing directory for the new backup."`
 }
 
 func (*salvageCommand) Help() string {
-	return "This undoes a mistaken keep. The group's data in the backup is replaced by the copy, which is as old as the " +
-		"moment when it was given up. Restore the backup to read it."
+	return "This undoes a mistaken keep. In the new backup the group's data is the copy, which is as old as the " +
+		"moment when it was given up. Restore that backup to read it."
 }
 
-func (c *salvageCommand) Run() error { return backup.Salvage(c.From, c.Into, os.Stdout) }
+func (c *salvageCommand) Run() error { return backup.Salvage(c.From, c.Backup, c.Out, os.Stdout) }

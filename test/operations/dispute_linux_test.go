@@ -180,10 +180,23 @@ func TestAMistakenKeepCanBeUndone(t *testing.T) {
 	operate(t, c, "keep", "0", followers[0].Name)
 	expectOnEveryReplica(t, c, "payee", wrongPayee+"!")
 
-	dir := filepath.Join(t.TempDir(), "backup")
-	operate(t, c, "backup", "--out", dir)
-	_, err := c.Run(t.Context(), "salvage", "--from", givenUp(t, leader)[0], "--into", dir)
+	setKey(t, c, "since", precious)
+	backup, salvaged := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "salvaged")
+	operate(t, c, "backup", "--out", backup)
+	salvage := []string{"salvage", "--from", givenUp(t, leader)[0], "--backup", backup, "--out"}
+	program(labtest.Binary(t)).fails(t, "is not empty", append(salvage, backup)...)
+	_, err := c.Run(t.Context(), append(salvage, salvaged)...)
 	must(t, err)
+	restoreInPlace(t, c, salvaged)
+	expectOnEveryReplica(t, c, "payee", rightPayee+"!")
+
+	// Every disk has been wiped, so only the first backup can hold what was written after the keep.
+	restoreInPlace(t, c, backup)
+	expectOnEveryReplica(t, c, "since", precious)
+}
+
+func restoreInPlace(t *testing.T, c *lab.Cluster, dir string) {
+	t.Helper()
 	for _, n := range c.Nodes() {
 		must(t, restore(t, c, n, dir))
 	}
@@ -191,7 +204,6 @@ func TestAMistakenKeepCanBeUndone(t *testing.T) {
 		must(t, n.Start())
 	}
 	must(t, c.WaitReady(t.Context()))
-	expectOnEveryReplica(t, c, "payee", rightPayee+"!")
 }
 
 func TestAReplicaWithAWrongClockIsCaught(t *testing.T) {

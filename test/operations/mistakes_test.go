@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -44,6 +45,19 @@ func TestANodeRefusesAFileThatRenumbersIt(t *testing.T) {
 	connection := connect(t, c, "a")
 	for i := range load.acknowledged {
 		must(t, load.bump(i, connection, connection))
+	}
+}
+
+// With such a file, backup once saved only the first groups and said that it was done.
+func TestCommandsRefuseAFileWithTooFewGroups(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 3, Replicas: 3, Groups: 2, Direct: true})
+	wrong, file := *c.Config(), filepath.Join(t.TempDir(), "cluster.toml")
+	wrong.Groups = 1
+	must(t, os.WriteFile(file, wrong.Marshal(), 0o644))
+	for _, command := range [][]string{{"backup", "--out", t.TempDir()}, {"drain", "n2", "--force"}} {
+		program(labtest.Binary(t)).fails(t, "holds group 1, but the cluster file says groups = 1",
+			append(command, "--cluster", file, "--password-file", c.PasswordFile)...)
 	}
 }
 

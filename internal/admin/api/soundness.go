@@ -24,6 +24,19 @@ func (s *Survey) CheckLevel(newest level.Level) error {
 	return nil
 }
 
+// CheckGroups returns an error if a node holds a group that the cluster file lacks. A command
+// would pass over that group, and report success.
+func (s *Survey) CheckGroups() error {
+	for _, status := range s.Answers() {
+		for _, g := range status.Groups {
+			if g.ID >= len(s.Groups) {
+				return fmt.Errorf("%s holds group %d, but the cluster file says groups = %d; give the file that the nodes use", status.Node, g.ID, len(s.Groups))
+			}
+		}
+	}
+	return nil
+}
+
 // Doubt says why the group's copies cannot be taken to be alike. It is empty unless some replica
 // reports a dispute, or a member that sends no hash.
 func (g Group) Doubt() string {

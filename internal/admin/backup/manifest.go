@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -59,6 +60,16 @@ func readManifest(dir string) (*manifest, error) {
 		return nil, fmt.Errorf("the backup in %s has format %d and this binary reads %d; use the version that made it", dir, m.Format, format)
 	}
 	return &m, nil
+}
+
+// write finishes the backup in dir.
+func (m *manifest) write(dir string) error {
+	text, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	_, err = save(filepath.Join(dir, manifestName), bytes.NewReader(text))
+	return err
 }
 
 // measure copies a stream and describes what it held.

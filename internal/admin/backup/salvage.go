@@ -1,19 +1,21 @@
 package backup
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"io"
-	"path/filepath"
+	"os"
 
 	"github.com/tarrow/holdfast/internal/storage"
 )
 
-// Salvage replaces one group's data in the backup in dir with a copy that a replica gave up.
-// If it is interrupted, the backup fails its checksums until it has been run again.
-func Salvage(givenUp, dir string, progress io.Writer) error {
-	m, err := readManifest(dir)
+// Salvage makes a new backup in out, which must be empty or missing. One group's data is a copy that
+// a replica gave up, and the others' come from the backup in base. That backup is only read, since
+// it may be all that holds the writes made after the copy was given up.
+func Salvage(givenUp, base, out string, progress io.Writer) error {
+	if err := checkEmpty(out); err != nil {
+		return err
+	}
+	m, err := readManifest(base)
 	if err != nil {
 		return err
 	}
@@ -22,23 +24,48 @@ func Salvage(givenUp, dir string, progress io.Writer) error {
 		return err
 	}
 	defer source.Close()
-	group := int(source.Group)
-	if group >= len(m.Groups) {
-		return fmt.Errorf("the copy is of group %d, and the backup has %d groups; use a backup of the same cluster", group, len(m.Groups))
+	salvaged := int(source.Group)
+	if salvaged >= len(m.Groups) {
+		return fmt.Errorf("the copy is of group %d, and the backup has %d groups; use a backup of the same cluster", salvaged, len(m.Groups))
 	}
-	stream, sink := io.Pipe()
-	go func() { sink.CloseWithError(source.WriteSnapshot(sink)) }()
-	m.Groups[group], err = save(groupPath(dir, group), stream)
-	if _, _ = io.Copy(io.Discard, stream); err != nil { // the writer must finish before the copy is closed
+	if err := os.MkdirAll(out, 0o700); err != nil {
 		return err
 	}
-	text, err := json.MarshalIndent(m, "", "  ")
+	for group := range m.Groups {
+		if group == salvaged {
+			m.Groups[group], err = saveGivenUp(groupPath(out, group), source)
+		} else {
+			err = copyChecked(groupPath(out, group), groupPath(base, group), m.Groups[group])
+		}
+		if err != nil {
+			return fmt.Errorf("group %d: %w; the backup in %s is unfinished", group, err, out)
+		}
+	}
+	if err := m.write(out); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(progress, "done: group %d in %s is the copy that was given up at entry %d; keep %s for the writes made since\n",
+		salvaged, out, source.Applied.Index, base)
+	return err
+}
+
+func saveGivenUp(path string, source *storage.GivenUp) (contents, error) {
+	stream, sink := io.Pipe()
+	go func() { sink.CloseWithError(source.WriteSnapshot(sink)) }()
+	saved, err := save(path, stream)
+	_, _ = io.Copy(io.Discard, stream) // the writer must finish before the copy is closed
+	return saved, err
+}
+
+func copyChecked(to, from string, want contents) error {
+	file, err := os.Open(from)
 	if err != nil {
 		return err
 	}
-	if _, err := save(filepath.Join(dir, manifestName), bytes.NewReader(text)); err != nil {
-		return err
+	defer file.Close()
+	got, err := save(to, file)
+	if err == nil && got != want {
+		return fmt.Errorf("%s does not match the manifest's checksum", from)
 	}
-	_, err = fmt.Fprintf(progress, "done: group %d in %s is now the copy that was given up at entry %d\n", group, dir, source.Applied.Index)
 	return err
 }

@@ -1,15 +1,13 @@
 package backup
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
@@ -28,12 +26,12 @@ const (
 // Take copies every group from its leader into dir, which must be empty or
 // missing. It copies one group at a time, to stay out of the clients' way.
 func Take(ctx context.Context, client *api.Client, config *cluster.Config, dir string, progress io.Writer) error {
-	if entries, _ := os.ReadDir(dir); len(entries) > 0 { // any other trouble shows in MkdirAll or save
-		return fmt.Errorf("%s is not empty; give each backup a directory of its own", dir)
+	if err := checkEmpty(dir); err != nil {
+		return err
 	}
 	m := manifest{Format: format, Begun: time.Now().UTC()}
 	source := &source{client: client, survey: client.Survey(ctx, config)}
-	if err := source.survey.CheckLevel(level.Newest); err != nil {
+	if err := cmp.Or(source.survey.CheckLevel(level.Newest), source.survey.CheckGroups()); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -47,12 +45,14 @@ func Take(ctx context.Context, client *api.Client, config *cluster.Config, dir s
 		m.Groups = append(m.Groups, saved)
 		fmt.Fprintf(progress, "[%d/%d] group %d: saved %d bytes\n", group+1, config.Groups, group, saved.Bytes)
 	}
-	text, err := json.MarshalIndent(m, "", "  ")
-	if err != nil {
-		return err
+	return m.write(dir)
+}
+
+func checkEmpty(dir string) error {
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 { // any other trouble shows in MkdirAll or save
+		return fmt.Errorf("%s is not empty; give each backup a directory of its own", dir)
 	}
-	_, err = save(filepath.Join(dir, manifestName), bytes.NewReader(text))
-	return err
+	return nil
 }
 
 // source is the cluster being copied, and where its leaders were last seen.

@@ -43,7 +43,7 @@ func (o Operator) Run(ctx context.Context, goal Goal) error {
 	lastProgress, lastLine := time.Now(), time.Now()
 	for ctx.Err() == nil {
 		survey := o.Nodes.Survey(ctx, o.Cluster)
-		if err := survey.CheckLevel(level.Newest); err != nil {
+		if err := cmp.Or(survey.CheckLevel(level.Newest), survey.CheckGroups()); err != nil {
 			return err
 		}
 		tasks, err := goal(survey)
