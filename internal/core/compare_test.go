@@ -59,7 +59,7 @@ func TestIdleGroupsAreComparedOnceInEachPeriod(t *testing.T) {
 func TestRestartsDoNotPutOffAComparison(t *testing.T) {
 	const every = 40 * time.Second
 	c := writtenCluster(sim.Options{CompareEvery: every}, level.Second)
-	for end := c.Now() + every + every/2; c.Now() < end; c.Run(every / 8) {
+	for end := c.Now() + every + every/2; c.Now() < end && c.Err() == nil; c.Run(every / 8) {
 		for _, n := range c.Nodes() {
 			n.Crash()
 			n.Start()
