@@ -634,3 +634,15 @@ renamed code. The model has new rules and searches; no bound of an old search ha
 
 **Not yet checked by another engineer.** `salvage` now writes a new backup, [and only reads the old one](operator-mistakes.md), so the test restores the new one. Every check that it
 had stays. It also requires that `salvage` refuse to write over a backup, and that the first backup still give a write that was made after the `keep`.
+
+## Comparisons of data: additions to existing tests, and a new test that was replaced
+
+**Not yet checked by a second engineer.** No existing test lost a case, a limit or a seed.
+
+| Test | Change |
+| --- | --- |
+| sim, `TestSchedules` | Its body is now `playSchedule`, which the new `TestComparisonsRaiseNoFalseAlarm` shares. It draws the same schedules. |
+| core, `TestAReplicaStopsAtAnEntryThatItCannotUnderstand` | One more case: the first unknown type at the newest level. |
+| admin, `TestChangesAndDataNeedThePassword` | One more route: `POST /compare`. |
+| `test/formats`, `test/layout` | Level 2, which is not released, is recorded again with two comparisons and their digests. Package `digest` is listed as pure. |
+| stress, `TestComparisonsUnderFaultsRaiseNoFalseAlarm` (new) | Its first draft waited for each comparison, and demanded one of all five members while the faults ran. Some node is nearly always away then, so it made only 3 to 5 comparisons of a group, and failed that demand. It now proposes them without waiting, compares every digest that any node shows, and demands that all members agree once the faults end. |

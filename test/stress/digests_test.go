@@ -2,13 +2,14 @@ package stress
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
-	"github.com/tarrow/holdfast/internal/admin/compare"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
@@ -37,22 +38,45 @@ func TestComparisonsUnderFaultsRaiseNoFalseAlarm(t *testing.T) {
 	}
 	underLoad(t, workers, func() { faults.injectEach(allFaults) })
 	faults.settle()
+	stop()
+	comparing.Wait()
+	_, err := c.Run(t.Context(), "compare", "--cluster", c.ClusterFile, "--password-file", c.PasswordFile)
+	must(t, err)
 }
 
+// compareUntilDone does not wait for a comparison to end, since some node is nearly always away.
+// It collects whichever digests the nodes show.
 func compareUntilDone(ctx context.Context, t *testing.T, c *lab.Cluster, group int) {
-	client, verdicts := api.NewClient(c.Password, nil), map[compare.Verdict]int{}
+	client := api.NewClient(c.Password, nil)
+	sums := map[uint64]map[string]uint64{} // by index, and then by node
 	for lab.Sleep(ctx, 300*time.Millisecond) {
-		report, err := compare.Group(ctx, client, client.Survey(ctx, c.Config()), group, 20)
-		if ctx.Err() != nil {
-			break
+		g := client.Survey(ctx, c.Config()).Groups[group]
+		for name, status := range g.Replicas {
+			if status.Dispute != nil {
+				t.Errorf("group %d: %s reports the dispute %+v", group, name, status.Dispute)
+				return
+			}
+			if d := status.Digest; d != nil && sums[d.Index] == nil {
+				sums[d.Index] = map[string]uint64{name: d.Sum}
+			} else if d != nil {
+				sums[d.Index][name] = d.Sum
+			}
 		}
-		if err != nil || report.Verdict == compare.Differ || report.Disputed {
-			t.Errorf("the comparison ended with %v, after:\n%v", err, report)
-			return
+		if leader := c.Node(g.Leader); g.Led {
+			// A fault may make it fail.
+			_, _ = client.AskAboutCopy(ctx, leader.Node, api.CopyRequest{Group: group, Action: api.ProposeComparison})
 		}
-		verdicts[report.Verdict]++
 	}
-	if t.Logf("group %d: %v", group, verdicts); verdicts[compare.Agree] == 0 {
-		t.Errorf("the members of group %d were never all compared", group)
+	compared := 0
+	for index, byNode := range sums {
+		if len(slices.Compact(slices.Sorted(maps.Values(byNode)))) > 1 {
+			t.Errorf("group %d: the digests at entry %d are %v", group, index, byNode)
+		}
+		if len(byNode) > 1 {
+			compared++
+		}
+	}
+	if t.Logf("group %d was compared at %d entries", group, compared); compared == 0 {
+		t.Errorf("group %d was never compared during the faults", group)
 	}
 }
