@@ -22,7 +22,7 @@ The digest adds up a 64-bit hash of each record. It is there to find accidents, 
 
 ## Measurements
 
-At `b63b92e` but for the display of fields, with three nodes and one group on four cores of a busy machine. Values were random bytes. Times are those of `holdfast compare`.
+With the comparison code of `b63b92e`, three nodes with one group shared four cores of a busy machine. Values were random bytes. Times are those of `holdfast compare`.
 
 | Data | `--scrub-rate` | Time | Processor time on the leader |
 | --- | --- | --- | --- |

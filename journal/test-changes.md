@@ -645,4 +645,4 @@ had stays. It also requires that `salvage` refuse to write over a backup, and th
 | core, `TestAReplicaStopsAtAnEntryThatItCannotUnderstand` | One more case: the first unknown type at the newest level. |
 | admin, `TestChangesAndDataNeedThePassword` | One more route: `POST /compare`. |
 | `test/formats`, `test/layout` | Level 2, which is not released, is recorded again with two comparisons and their digests. Package `digest` is listed as pure. |
-| stress, `TestComparisonsUnderFaultsRaiseNoFalseAlarm` (new) | Its first draft waited for each comparison, and demanded one of all five members while the faults ran. Some node is nearly always away then, so it made only 3 to 5 comparisons of a group, and failed that demand. It now proposes them without waiting, compares every digest that any node shows, and demands that all members agree once the faults end. |
+| stress, `TestComparisonsUnderFaultsRaiseNoFalseAlarm` (new) | Its first draft waited for each comparison, and demanded one of all five members while the faults ran. Some node is nearly always away then, so it made only 3 to 5 comparisons of a group, and failed that demand. It now proposes them without waiting, compares every digest that any node shows, demands ten comparisons of each group (it makes 61 to 76, with a raised `--scrub-rate`), and that all members agree once the faults end. |

@@ -19,7 +19,8 @@ import (
 func TestComparisonsUnderFaultsRaiseNoFalseAlarm(t *testing.T) {
 	labtest.FullOnly(t)
 	c := labtest.Start(t, lab.Options{
-		Nodes: nodes, Groups: groups, Faulty: true, IDRetention: 20 * time.Second, Seed: *seed, Flags: []string{"--cache-size", "16"},
+		Nodes: nodes, Groups: groups, Faulty: true, IDRetention: 20 * time.Second, Seed: *seed,
+		Flags: []string{"--cache-size", "16", "--scrub-rate", "1024"}, // so that a digest ends before the next begins
 	})
 	var counts tally
 	var workers []*worker
@@ -40,8 +41,9 @@ func TestComparisonsUnderFaultsRaiseNoFalseAlarm(t *testing.T) {
 	faults.settle()
 	stop()
 	comparing.Wait()
-	_, err := c.Run(t.Context(), "compare", "--cluster", c.ClusterFile, "--password-file", c.PasswordFile)
+	output, err := c.Run(t.Context(), "compare", "--cluster", c.ClusterFile, "--password-file", c.PasswordFile)
 	must(t, err)
+	t.Log(output)
 }
 
 // compareUntilDone does not wait for a comparison to end, since some node is nearly always away.
@@ -76,7 +78,7 @@ func compareUntilDone(ctx context.Context, t *testing.T, c *lab.Cluster, group i
 			compared++
 		}
 	}
-	if t.Logf("group %d was compared at %d entries", group, compared); compared == 0 {
-		t.Errorf("group %d was never compared during the faults", group)
+	if t.Logf("group %d was compared at %d entries", group, compared); compared < 10 {
+		t.Errorf("group %d was hardly compared during the faults", group)
 	}
 }
