@@ -48,7 +48,7 @@ runs its ordinary schedules with two comparisons a second. `test/operations` and
 None has shown one.
 
 Of 1,000 such schedules at `b63b92e`, case 214 failed for another reason. After a jump in delay to 290 ms, the pacer deferred appends and a write was shed in
-a connected majority. That is the [known fault](simulator.md) of the ordinary schedules, and it is not mended here.
+a connected majority. That is the [known fault](simulator.md) of the ordinary schedules, and it is not mended here. Later changes reshuffled the schedules, after which all 1,000 passed; that is no sign of a cure.
 
 ## Limits
 
