@@ -28,7 +28,7 @@ func TestADivergentReplicaIsRebuilt(t *testing.T) {
 		f.begin()
 		c.Run(c.about(5 * time.Second))
 		f.end()
-		c.settleDispute(g)
+		c.settleDispute(g, c.appliedAnywhere)
 		c.expectRightCopies(g)
 		clients.Audit()
 		return c.Err()
@@ -61,7 +61,7 @@ func TestADisputeIsSettledAmongFaults(t *testing.T) {
 		f.end()
 		c.Run(5 * time.Second)
 		if slices.ContainsFunc(c.nodes, func(n *Node) bool { s, _ := n.Status(g); return s.Dispute != nil && s.Dispute.Number == 1 }) {
-			c.settleDispute(g)
+			c.settleDispute(g, c.reportedCommit)
 		}
 		c.expectRightCopies(g)
 		clients.Audit()
@@ -81,6 +81,9 @@ func (c *Cluster) expectRightCopies(g cluster.GroupID) {
 	}
 }
 
+func (c *Cluster) appliedAnywhere(g cluster.GroupID) uint64 { return c.records[g].lastApplied() }
+
+// reportedCommit is all that an operator can know. It may be less, if reboots have stopped the group.
 func (c *Cluster) reportedCommit(g cluster.GroupID) (commit uint64) {
 	for _, n := range c.nodes {
 		status, _ := n.Status(g)
@@ -95,8 +98,8 @@ func (c *Cluster) isRightAndCurrent(n *Node, g cluster.GroupID, committed uint64
 }
 
 // settleDispute plays an operator who knows which copies are right. Like the keep command, it
-// names only one that has every entry which some replica reports as committed.
-func (c *Cluster) settleDispute(g cluster.GroupID) {
+// names only one that has every committed entry.
+func (c *Cluster) settleDispute(g cluster.GroupID, commit func(cluster.GroupID) uint64) {
 	wrong := func(n *Node) bool { return n.Diverged(g) }
 	unaware := func(n *Node) bool { status, _ := n.Status(g); return status.Dispute == nil }
 	c.RunUntil(SettleWithin, func() bool { return !slices.ContainsFunc(c.nodes, unaware) })
@@ -107,7 +110,7 @@ func (c *Cluster) settleDispute(g cluster.GroupID) {
 		}
 		return
 	}
-	committed := c.reportedCommit(g)
+	committed := commit(g)
 	current := func(n *Node) bool { return c.isRightAndCurrent(n, g, committed) }
 	if !c.RunUntil(SettleWithin, func() bool { return slices.ContainsFunc(c.nodes, current) }) {
 		c.Failf("group %d: no right copy has every committed entry\n%s", g, c.Describe(g))
