@@ -55,3 +55,38 @@ Traced by hand: whether a hot key or a buffered value can outlive its memory, an
 Six cases of the simulator give the same trace, byte for byte, before and after. Left: `replica` walks an entry's watchers in
 three places, and the gains in `link/spare.go` and the spans in `guard/gaps.go` are tuned numbers that the journal explains
 better than a name would.
+
+## A third reading: where disputes meet the other mechanisms
+
+A reader who wrote none of the changes after `a71f69c` tried to lose data, get a wrong answer, open a false dispute or stop a group, by making two mechanisms meet.
+The cases ran on the simulator or on the real store, and not on whole nodes. None lost an acknowledged write through one fault, or gave a wrong answer.
+
+### What did not hold
+
+| Case | What happened | The fix, and the test that fails without it |
+| --- | --- | --- |
+| The kept copies are damaged, and a rejected one returns | A damaged replica may lead for a moment. The rejected one took that for its cue, and gave up the group's last readable copy | The leader must still have its data. `acd21b9`, script `dispute_damage` |
+| A snapshot is offered to a full disk during a dispute, as a leader of level 1 would | The store deleted the disputed copy to make room, before the core could refuse the snapshot. A rejected copy went without being set aside | Such a copy never gives way. `acd21b9`, `TestACopyInDisputeDoesNotGiveWayToASnapshot` |
+| A replica leaves its group during a dispute | It was erased after the verdict, or would be at once under a leader of level 1, and no copy stayed aside | It is set aside first. `acd21b9`, `TestACopyThatWasRemovedInADisputeStaysAside`. `f37b62d` also refuses the removal of a voter |
+| Most disks fill while a write is on its way, and the leader changes | The new leader's first entry lay behind that write, which the followers refused. The group served no read and expired no key | They take up to 64 KiB of such writes. `4da40a8`, the last stage of `disk_reserve` |
+
+Both tests of the store have a control, in which the dispute is settled and the data does go.
+
+### What held
+
+- A power cut during a dispute, also with an empty voter and a verdict against the leader (`dispute_reboot`).
+- A removal just before a dispute, and a learner that joins during one (`dispute_members`).
+- A rejected replica whose disk, with its record, is rolled back to before the verdict.
+- The only kept copy is wiped or damaged before it leads, or damaged as the order is given. The others keep their data, and where we tried a second order it worked.
+- Comparisons every half second, with the raising of the level, among the faults of `TestDamagedData`: no false dispute in 100 cases.
+
+### What remains
+
+- **Keeping one copy leaves one copy.** The rejected replicas give theirs up together. If the kept disk is lost before a snapshot arrives, the group needs `salvage`,
+  and the writes since the verdict are lost.
+- **A follower that takes no entries counts as down** when every voter is needed. One full disk and a power cut stopped the group, reads included, and deleting keys cannot
+  help. So can a new leader that inherits more than 64 KiB. The guarantees now say so.
+- **A kept copy on a full disk keeps handing over the lead,** to rejected replicas, which give it back. It took about a dozen elections to settle.
+- **A removed replica that never heard of the dispute** is erased once that is settled.
+
+`vouch`, the handshake, foundings and the rule for short lists of voters were only read. We saw no way for them to meet a dispute, and staged none.

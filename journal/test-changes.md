@@ -617,7 +617,7 @@ The referee's `TestScenariosLoad` also reads every folder of scenarios now, wher
 
 ## upgrade: two tests follow the new refusals
 
-**Not yet checked by another engineer.** `TestNextWave`'s case "not on after a divergence" set the counter `Diverged`, which this program no longer raises. It now sets a dispute, and expects the new words.
+**Checked by another engineer: accepted.** `TestNextWave`'s case "not on after a divergence" set the counter `Diverged`, which this program no longer raises. It now sets a dispute, and expects the new words.
 `TestAnUpgradeRollsBothWaysUntilItIsFinalized` ended by waiting for the *old* program's `doctor` to be silent about a cluster at a level that it does not know. That is now a finding, so the
 test waits for the new program's `doctor`, just as strictly. `TestNoCommandSucceedsAtALevelThatItDoesNotKnow` requires the old one to complain.
 
@@ -632,12 +632,12 @@ renamed code. The model has new rules and searches; no bound of an old search ha
 
 ## operations: `TestAMistakenKeepCanBeUndone` follows the new flags of `salvage`
 
-**Not yet checked by another engineer.** `salvage` now writes a new backup, [and only reads the old one](operator-mistakes.md), so the test restores the new one. Every check that it
+**Checked by another engineer: accepted.** `salvage` now writes a new backup, [and only reads the old one](operator-mistakes.md), so the test restores the new one. Every check that it
 had stays. It also requires that `salvage` refuse to write over a backup, and that the first backup still give a write that was made after the `keep`.
 
 ## Comparisons of data: additions to existing tests, and a new test that was replaced
 
-**Not yet checked by a second engineer.** No existing test lost a case, a limit or a seed.
+**Checked by another engineer: accepted.** No existing test lost a case, a limit or a seed.
 
 | Test | Change |
 | --- | --- |
@@ -646,3 +646,23 @@ had stays. It also requires that `salvage` refuse to write over a backup, and th
 | admin, `TestChangesAndDataNeedThePassword` | One more route: `POST /compare`. |
 | `test/formats`, `test/layout` | Level 2, which is not released, is recorded again with two comparisons and their digests. Package `digest` is listed as pure. |
 | stress, `TestComparisonsUnderFaultsRaiseNoFalseAlarm` (new) | Its first draft waited for each comparison, and demanded one of all five members while the faults ran. Some node is nearly always away then, so it made only 3 to 5 comparisons of a group, and failed that demand. It now proposes them without waiting, compares every digest that any node shows, demands ten comparisons of each group (it makes 61 to 76, with a raised `--scrub-rate`), and that all members agree once the faults end. |
+
+## The check of the changes since `a71f69c`
+
+An engineer who had made none of them read every change to an existing test, script, golden output or mutation between `a71f69c` and `83678b3`.
+No count of cases, seed or limit of time was cut. Three tests had become looser, which this page did not say, and are restored.
+
+| Test | The change | Verdict |
+| --- | --- | --- |
+| `TestPowerLossDuringInit` | The tests of `storage` now found their groups at level 1, with no keys. So the power was no longer cut during the `Init` that ships, which writes one | **Restored** to the real `Init`, and passes. Accepted for the other tests, whose data is as it was |
+| `TestTheStateHashCatchesAChangeThatIsNotBehindALevel` | `doctor` no longer had to name the faulty node | **Restored:** it must put that node on a side of its own. Passes |
+| `TestADivergentReplicaIsRebuilt`, `2e067a7` | A right copy had to reach only the commit that replicas report, and not every entry that was applied anywhere | **Restored,** and passes 500 of 500 |
+| `TestADisputeIsSettledAmongFaults`, new in `2e067a7` | The same change, made after its first run had failed | Accepted. Undone, case 457 of 500 fails: reboots make every voter necessary, and two lag but may be sent no snapshot. That is a [stated cost](disputes.md#what-it-costs), which only the order ends. The final checks are the same |
+| The mutation "Replicas of different foundings do not hear each other" | It makes three edits, where it made one. Not recorded before | Accepted, since three checks now overlap. The one in `link` has a mutation of its own. Either one in `core` can be removed alone without failing a `founding_*` script |
+| The mutations of the census, of a stalled majority and of a short group | They follow changed lines | Accepted on reading |
+| `TestWrongDirectoriesAreRefused` | The format that is too new follows the newest level. Not recorded before | Accepted |
+| `TestAReplicaWithAWrongClockIsCaught`, `TestRestartsDoNotPutOffAComparison` | The first gives `move-leader` its whole patience, and the second stops at the first violation. Not recorded before | Accepted: neither demands less |
+| `TestDoubtIsDurable`, `state_hash`, `alerts_test.yml`, `survivable`, the lab's restart on a full disk, `test/heavy`, and rows 3 and 5 to 9 of the audit | As this page says | Accepted on reading. The first two demanded a defect, and the rest demand as much or more |
+
+The checker's own script `dispute_members` removed a voter during a dispute, which `f37b62d` had just forbidden. Since `c1d68bb` it removes the voter just before, and it no
+longer adds a removed replica again.
