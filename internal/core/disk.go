@@ -68,8 +68,9 @@ func (d *Disk) Saved(ticket, synced uint64) {
 	}
 }
 
-// copiesOnDisk is how often an entry is written: to the log, and to the data.
-const copiesOnDisk = 2
+// copiesOnDisk is how often an entry may be on the disk at once: in the data, and in both of the
+// log's segments, since each new one begins with the entries that have yet to reach the data.
+const copiesOnDisk = 3
 
 // setSpare counts the entries that have yet to be applied as if they were on the disk
 // already. A follower that is catching up could otherwise take more than the whole reserve

@@ -123,6 +123,9 @@ func (m *machine) step(work *core.Work) (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	for _, e := range result.Entries {
+		m.data.NoteApplied(len(e.Data))
+	}
 	if costly {
 		defer m.report(result) // the report lets the next costly write begin, so it waits for the batch, which is half of the cost
 	} else {

@@ -63,7 +63,9 @@ func (a *appendStream) receiveAppend(m *raftpb.Message) {
 	before := a.log.last()
 	a.takeAppend(m)
 	for len(s.early) > 0 && s.early[0].GetIndex() <= a.log.last().Index {
-		a.takeAppend(s.pop())
+		if next := s.pop(); !a.refuses(next) { // each takes room, and together they may take more than there is
+			a.takeAppend(next)
+		}
 	}
 	if len(s.early) > 0 && a.log.last() != before {
 		a.awaitGap()

@@ -25,6 +25,8 @@ type Group struct {
 	batch   *pebble.Batch
 	written int  // bytes, since the last WriteBatch
 	deleted bool // something, since the last WriteBatch
+	// unwritten is the group's part of space.unwritten.
+	unwritten int64
 	// section holds the data. Taken marks it and those of staged snapshots, and is
 	// guarded by the store's lock.
 	section byte
@@ -224,8 +226,10 @@ func (g *Group) ScanSome(start, end []byte, steps int, visit func(key, value []b
 }
 
 // BatchDue reports that the next WriteBatch should not be put off: much has been
-// changed, or a SnapshotStream is waiting for the group's changes.
-func (g *Group) BatchDue() bool { return g.written >= batchBytes || len(g.spools) > 0 }
+// changed, here or in all groups together, or a SnapshotStream is waiting for the group's changes.
+func (g *Group) BatchDue() bool {
+	return g.written >= batchBytes || len(g.spools) > 0 || g.store.disk.space.muchUnwritten()
+}
 
 // WriteBatch applies the buffered changes and the group's progress, atomically. It
 // does not sync: the log is kept until Pebble has flushed them. The more entries
@@ -234,6 +238,7 @@ func (g *Group) BatchDue() bool { return g.written >= batchBytes || len(g.spools
 // If the data is not Usable the changes are dropped, and the progress only lets
 // the log be trimmed as usual.
 func (g *Group) WriteBatch(applied replica.Position, members cluster.Members) error {
+	defer g.forgetUnwritten()
 	if !g.Usable() {
 		g.abandon()
 		g.store.log.reach(g.id, progress{applied, members})
@@ -243,9 +248,11 @@ func (g *Group) WriteBatch(applied replica.Position, members cluster.Members) er
 	g.spools = slices.DeleteFunc(g.spools, func(s *spool) bool { return !s.record(batch, at) })
 	g.check(batch.Set(keysOf(g.id).Start, root{at, g.section}.encode(), nil))
 	return g.store.use(func() error {
+		bytes := batch.Len() // Pebble takes over the content of a large batch
 		if err := batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}
+		g.store.disk.space.backlog.Add(int64(bytes)) // until it is next measured
 		g.forgetChanges()
 		g.store.reclaimer.noteBatch(g.deleted)
 		g.unflushed, g.deleted = true, false

@@ -53,6 +53,8 @@ type space struct {
 	// backlog is the bytes in Pebble's write buffers and top level. One compaction may
 	// have to rewrite them all before any deletion can reach the data below.
 	backlog atomic.Int64
+	// unwritten is the size of the entries that have been applied, and that no WriteBatch has covered yet.
+	unwritten atomic.Int64
 	// compacting is what the running compactions have written. They give it back as they end.
 	compacting atomic.Int64
 	// ranShort says that the disk has been nearly full since the reclaimer last looked.
@@ -111,12 +113,12 @@ func (s *space) wrote(bytes int) {
 }
 
 // above returns the free space beyond a limit, such as stopWrites.
-// All but compactions must also leave room for the backlog. The work that frees space
-// does not stop for what compactions hold for the moment.
+// All but compactions must also leave room for the backlog, and for the unwritten entries. The
+// work that frees space does not stop for what compactions hold for the moment.
 func (s *space) above(limit int64) int64 {
 	spare := s.free.Load() - s.reserve/8*limit
 	if limit > stopCompactions {
-		spare -= s.backlog.Load()
+		spare -= s.unwritten.Load()*unwrittenCopies + s.backlog.Load()
 	}
 	if limit > stopCompactions && limit <= stopDeletes {
 		spare += max(0, s.compacting.Load())

@@ -49,7 +49,7 @@ func readTrust(l *script.Line) guard.Trust {
 
 func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
 	facts := map[string]func(cluster.NodeID, *script.Line) bool{
-		"synced": func(id cluster.NodeID, l *script.Line) bool { return s.node(id).disk.has(l.Word()) },
+		"synced": func(id cluster.NodeID, l *script.Line) bool { return s.node(id).disk.has(readValue(l)) },
 		"voted":  func(id cluster.NodeID, l *script.Line) bool { return s.node(id).disk.log.VoteState.Vote == l.Node() },
 		// "sent RECEIVER KIND [COUNT]" means at least so many since "recount".
 		"sent": func(id cluster.NodeID, l *script.Line) bool {

@@ -51,6 +51,7 @@ type process struct {
 	installing *data
 	tasks      []func() // for the next turn
 	mark       time.Duration
+	saved      int // entries
 }
 
 func newNode(s *stage, id cluster.NodeID, nodes int) *node {
@@ -179,7 +180,7 @@ func (p *process) Backlog(to cluster.NodeID) int { return p.node.links[to-1].bac
 
 // Save implements replica.Env.
 func (p *process) Save(w replica.Write) uint64 {
-	p.unsynced, p.ticket = append(p.unsynced, w), p.ticket+1
+	p.unsynced, p.ticket, p.saved = append(p.unsynced, w), p.ticket+1, p.saved+len(w.Entries)
 	return p.ticket
 }
 

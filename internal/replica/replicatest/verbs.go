@@ -51,7 +51,12 @@ func (s *stage) machineVerbs() verbs {
 		"stall-install": plain(func(n *node) { n.installStalled = true }),
 		"unstall":       plain(func(n *node) { n.stalled, n.installStalled = false, false }),
 		"overtake":      plain(func(n *node) { n.overtakes = true }),
-		"clock-rate":    s.eachNode(func(n *node, l *script.Line) { n.rate = l.Number() }),
+		// "room-for NODES COUNT" lets a follower's disk take only so many more entries.
+		"room-for": s.eachNode(func(n *node, l *script.Line) {
+			p, limit := n.process, n.saved+int(l.Number())
+			p.replica.DiskSpent = func() bool { return p.saved >= limit }
+		}),
+		"clock-rate": s.eachNode(func(n *node, l *script.Line) { n.rate = l.Number() }),
 	}
 }
 
@@ -139,7 +144,7 @@ func (s *stage) replicaVerbs() verbs {
 
 // write reads "VALUE [for WATCHERS]". The value bytes:N stands for one of that size.
 func (p *process) write(l *script.Line) func() {
-	value, watchers := l.Word(), []cluster.NodeID(nil)
+	value, watchers := readValue(l), []cluster.NodeID(nil)
 	if size := 0; strings.HasPrefix(value, "bytes:") {
 		_, _ = fmt.Sscanf(value, "bytes:%d", &size)
 		value = strings.Repeat("x", size)
@@ -154,6 +159,11 @@ func (p *process) write(l *script.Line) func() {
 			p.refusal(fmt.Errorf("%s is not written", value))
 		}
 	}
+}
+
+// readValue takes client:VALUE to stand for a value whose entry has clients' writes, which a full disk refuses.
+func readValue(l *script.Line) string {
+	return strings.Replace(l.Word(), "client:", string(rune(entry.Writes)), 1)
 }
 
 func (p *process) refusal(err error) {
