@@ -215,6 +215,19 @@ func (rs *Replicas) Answers(id cluster.GroupID) bool {
 	return g != nil && g.conduct.standing == dispute.Upheld
 }
 
+// MayOutvoteFirstLevel reports whether a replica's copy is in dispute with a member that may run the
+// program of the first level. That member would give up its data if it heard this copy's hash from a majority.
+func (rs *Replicas) MayOutvoteFirstLevel(id cluster.GroupID) bool {
+	g := rs.find(id)
+	if g == nil || !g.record.Unsettled() {
+		return false
+	}
+	agreeing := g.record.Agreeing(rs.config.Self)
+	return slices.ContainsFunc(g.Guard.Others(), func(member cluster.NodeID) bool {
+		return g.core.mesh.Level(member) < level.Second && !slices.Contains(agreeing, member)
+	})
+}
+
 // Keep settles the group's dispute with the given number. The named node's copy is kept, with those
 // that are known to agree with it. The others are set aside and rebuilt. Any member can take the
 // order, and passes it on. Taking it again does nothing.
