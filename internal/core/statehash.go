@@ -164,13 +164,18 @@ func (g *group) sendOwedReports() {
 			continue
 		}
 		if known.owed = false; c.mesh.Level(member) >= level.Second {
-			b := g.record.Append(wire.Append(nil, kindReport, uint64(c.config.Founding), uint64(g.id)))
-			for _, sum := range g.evidence.latest {
-				b = wire.Append(b, sum.Index, sum.Sum)
-			}
-			c.send(member, link.Data, b)
+			c.send(member, link.Data, EncodeReport(c.config.Founding, g.id, g.record, g.evidence.latest))
 		}
 	}
+}
+
+// EncodeReport returns the message in which a replica gives its record and its latest sums.
+func EncodeReport(founding cluster.Founding, id cluster.GroupID, record dispute.Record, sums [dispute.Kinds]StateHash) []byte {
+	b := record.Append(wire.Append(nil, kindReport, uint64(founding), uint64(id)))
+	for _, sum := range sums {
+		b = wire.Append(b, sum.Index, sum.Sum)
+	}
+	return b
 }
 
 // repeatReport makes up for lost reports, and tells members that were away or are new.

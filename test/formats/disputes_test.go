@@ -1,0 +1,73 @@
+package formats
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/dispute"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/storage"
+)
+
+// disputed has something in every field.
+var disputed = dispute.Record{
+	Source: 2, CopiedAt: 300, Rejected: true,
+	Verdict: dispute.Verdict{Number: 4, Index: 500, Kept: []cluster.NodeID{2, 3}},
+	Splits: [dispute.Kinds]dispute.Split{
+		dispute.Hash:   {Index: 600, Sides: []dispute.Side{{{Node: 1, Origin: 2}, {Node: 2, Origin: 2}}, {{Node: 3, Origin: 3}}}},
+		dispute.Digest: {Index: 700, Sides: []dispute.Side{{{Node: 2, Origin: 2}}, {{Node: 4, Origin: 3}}}},
+	},
+}
+
+// fromSecondLevel leaves out the first, whose program knows nothing of disputes.
+func fromSecondLevel(t *testing.T, test func(recording)) {
+	atEachLevel(t, func(r recording) {
+		if r.level >= level.Second {
+			test(r)
+		}
+	})
+}
+
+func TestAReportHasTheSameBytes(t *testing.T) {
+	sums := [dispute.Kinds]core.StateHash{dispute.Hash: {Index: 800, Sum: 1<<63 + 9}, dispute.Digest: {Index: 700, Sum: 10}}
+	fromSecondLevel(t, func(r recording) {
+		r.expect("report.txt", []string{fmt.Sprintf("report %x", core.EncodeReport(11, 12, disputed, sums))})
+	})
+}
+
+const recordFile = "COPIES-0"
+
+func (r recording) makeRecordFile() []byte {
+	o := r.options()
+	must(r.T, storage.Init(o, groups))
+	store, _, err := storage.Open(o)
+	must(r.T, err)
+	defer store.Close()
+	must(r.T, store.Group(0).Remember(disputed.Append(nil)))
+	content, err := os.ReadFile(filepath.Join(o.Dir, recordFile))
+	must(r.T, err)
+	return content
+}
+
+func TestARecordOfCopiesIsStillReadAndWritten(t *testing.T) {
+	fromSecondLevel(t, func(r recording) {
+		recorded := r.read(recordFile, r.makeRecordFile)
+		if made := r.makeRecordFile(); string(made) != string(recorded) {
+			r.Errorf("this needs a new level: %s is\n%x\nand this program makes\n%x", r.path(recordFile), recorded, made)
+		}
+		o := r.options()
+		must(r.T, storage.Init(o, groups))
+		must(r.T, os.WriteFile(filepath.Join(o.Dir, recordFile), recorded, 0o600))
+		store, found, err := storage.Open(o)
+		must(r.T, err)
+		defer store.Close()
+		if !reflect.DeepEqual(found.Records[0], disputed) {
+			r.Errorf("the record is read as %+v", found.Records[0])
+		}
+	})
+}
