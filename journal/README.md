@@ -22,6 +22,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [restart-trust](restart-trust.md) | A unanimous quorum, against a patched fence and against new identities |
 | [regrown-groups](regrown-groups.md) | Old disks in a group that once had fewer voters |
 | [vouching](vouching.md) | What an operator may overrule, and the seals that a node leaves behind |
+| [lasting-witnesses](lasting-witnesses.md) | How peers catch `init` on a rebuilt machine, even after they have restarted |
 | [restart-trust-fence](restart-trust-fence.md) | Why there is a seal; the fence that went with it |
 
 | Links | |

@@ -2,7 +2,7 @@
 
 A reviewer who wrote none of the fixes for disputes, `vouch` or the handshake read the runbook and the code behind it, and tried to lose a write with the
 operator's commands and any one mistake. The stagings ran on five real processes over loopback, at `557d01e` and later, and read the writes back. Disputes came from
-a bit flipped in memory, or from a release with a faulty `DECR`. Five mistakes did harm. Three are fixed, and **two are open**.
+a bit flipped in memory, or from a release with a faulty `DECR`. Five mistakes did harm. Four are fixed, and **one is open**.
 
 ## Fixed
 
@@ -11,13 +11,14 @@ a bit flipped in memory, or from a release with a faulty `DECR`. Five mistakes d
 | `drain --force` of the node that stands alone in a dispute, and is right | `keep` refused it as no voter. Once the log had moved on, `add` could not bring it back, since no snapshot is sent. Only the wrong side could be kept. | Without the drain, `keep` gave the right value | A leader removes no voter during a dispute. Script `dispute_removal` |
 | `keep` of the wrong side, undone by the runbook | `salvage` overwrote the group in the backup. After the restore in place, a write made since `keep` was on no disk and in no backup. | The backup held it before `salvage` | `salvage` writes a new backup, and only reads the old. `TestAMistakenKeepCanBeUndone` |
 | `backup` with a cluster file that has too few groups | It saved one group of two, and said "done". | The right file saved both | It refuses, as do the commands that move replicas. `TestCommandsRefuseAFileWithTooFewGroups` |
+| `init` on a rebuilt machine, whose seal had gone with its disk, while the other two holders of a write were down | It elected a leader with the two that lacked the write, which was then lost on all five. `doctor` was silent. | Without `init` the group waited, and the write survived | [Peers keep on disk what they saw](lasting-witnesses.md). `TestInitOnARebuiltMachineLosesNoWrite` |
 
 Letting `keep` name a removed replica was the other choice for the first. That adds a power, and a dispute can be settled with a voter down, so nothing needs the removal.
 A salvaged group still lacks the writes made since `keep`. They stay in the first backup, and only a person can merge the two.
 
 ## Open
 
-Their tests are in `test/operations/mistakes_defect_test.go`, under the build tag `open_defect`.
+Its test is in `test/operations/mistakes_defect_test.go`, under the build tag `open_defect`.
 
 **Going back to the program of level 1 before `keep`.** Three nodes run a faulty release, and two the old program. The dispute is found, and the operator goes back, as `upgrade` allows.
 Once all five run the old program, its vote makes the two right replicas give up their data, and no copy stays aside. A client was told 9, and the value is 8. With `keep` first it is 9.
@@ -25,16 +26,6 @@ Once all five run the old program, its vote makes the two right replicas give up
 
 The old program cannot be changed, and the right copies are on nodes that run nothing else. `upgrade --back` could refuse, but the old program's own `upgrade` would not. A directory in
 dispute could be marked so that the old program refuses to open it. That would hold, but it breaks the rule that [the way back is always open](way-back.md). The danger ends when a cluster is finalized at level 2.
-
-**`init` on a rebuilt machine,** whose seal has gone with its disk. Three nodes hold a write. Two of them are down, and the third is given to `init`. It elects a leader with the two that lack the
-write, which is then lost on all five, and `doctor` is silent. Without `init` the group waits, and the write survives. `restore` does the same in a cluster that began as that backup. The
-[guarantees](../docs/guarantees.md) name this limit. Peers catch it only if they have run since they last saw the node.
-
-| Option | Why not yet |
-| --- | --- |
-| A node from `init` distrusts itself if a peer's log is further along | It cannot tell itself from a founder that starts late, so three sound nodes could be left waiting for all five |
-| `init` asks whether the cluster is running | The runbook founds one machine after another, and peers that are down say nothing |
-| Peers keep on disk how far they have seen each node's log get | It would cost a late founder nothing, and looks right. It needs a new file, and the simulator and the model must learn of it |
 
 ## What held
 

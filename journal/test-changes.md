@@ -666,3 +666,7 @@ No count of cases, seed or limit of time was cut. Three tests had become looser,
 
 The checker's own script `dispute_members` removed a voter during a dispute, which `f37b62d` had just forbidden. Since `c1d68bb` it removes the voter just before, and it no
 longer adds a removed replica again.
+
+## `TestInitOnARebuiltMachineLosesNoWrite`
+
+It moved, unchanged, from the build tag `open_defect` to `test/operations/reinit_test.go`, since the defect is [fixed](lasting-witnesses.md).

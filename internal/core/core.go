@@ -60,6 +60,10 @@ type Config struct {
 	Founding cluster.Founding
 	// Skips are the jumps that Synced has made.
 	Skips []guard.Skip
+	// Fresh says that the log is as init or restore left it.
+	Fresh bool
+	// PeerCounts is the last that Disk.PeerCountsToRecord gave.
+	PeerCounts guard.SyncCounts
 	// Roster is the names that the disk has recorded for the nodes. It may be longer than the cluster file.
 	Roster []string
 	// Removals holds the latest replica.Write.Removal of each group that has had one.
@@ -123,6 +127,7 @@ func New(config Config, world World, now time.Duration, wall time.Time) *Core {
 	timing := guard.TimingFor(config.Cluster.ElectionTimeout)
 	s.node = guard.NewNode(config.Self, timing, s.name, s.random, now, config.Synced)
 	s.node.MayFreeze, s.node.Skips = config.QuorumReads, config.Skips
+	s.node.Recorded = config.PeerCounts
 	s.node.Advance(now, wall)
 	s.mesh = link.New(link.Config{
 		Self: config.Self, Key: config.Key, Cluster: config.Cluster.Identity(), Name: s.name,
@@ -131,7 +136,7 @@ func New(config Config, world World, now time.Duration, wall time.Time) *Core {
 
 	c.Origin.init(s, &c.Replicas, &c.Directory, &c.router)
 	c.Directory.init(s, &c.Replicas, &c.foundings)
-	c.Disk = Disk{shared: s, replicas: &c.Replicas, ticket: 1}
+	c.Disk = Disk{shared: s, replicas: &c.Replicas, ticket: firstTicket}
 	c.router = router{shared: s, origin: &c.Origin, replicas: &c.Replicas, directory: &c.Directory, refusals: map[cluster.NodeID][]byte{}}
 	c.costly = costly{shared: s, replicas: &c.Replicas}
 	c.sweeper = sweeper{shared: s, replicas: &c.Replicas}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/guard"
@@ -21,6 +22,8 @@ type Disk struct {
 	overdrawn int64
 }
 
+const firstTicket = 1
+
 type unsynced struct {
 	ticket uint64
 	since  time.Duration
@@ -37,7 +40,7 @@ func (d *Disk) add(w replica.Write) (ticket uint64) {
 
 // save hands over the turn's writes of all groups, under one ticket.
 func (d *Disk) save() {
-	if len(d.writes) == 0 {
+	if len(d.writes) == 0 && !d.needsFirstSync() {
 		return
 	}
 	batch := unsynced{ticket: d.ticket, since: d.node.Awake()}
@@ -52,8 +55,19 @@ func (d *Disk) save() {
 	d.writes, d.ticket, d.unsynced = nil, d.ticket+1, append(d.unsynced, batch)
 }
 
+// needsFirstSync reports whether to sync a fresh log that has nothing to write. Its count then
+// passes that of any fresh directory, and peers record so, before the node is old enough to vote.
+// It waits until a peer has heard the node, since that peer may know of an earlier life.
+func (d *Disk) needsFirstSync() bool {
+	return d.config.Fresh && d.ticket == firstTicket && !d.RolledBack() && slices.ContainsFunc(d.node.Peers(), (*guard.Peer).TwoWay)
+}
+
 // RolledBack reports whether a peer has seen the log further along than it is.
 func (d *Disk) RolledBack() bool { return d.node.RolledBack() }
+
+// PeerCountsToRecord returns how far the peers' logs were seen to get, if it is time to
+// write that down, and otherwise nil. Nothing waits for the write.
+func (d *Disk) PeerCountsToRecord() guard.SyncCounts { return d.node.CountsToRecord() }
 
 // Saved records that the log is durable up to a ticket, and how far that has
 // taken the count of its syncs.

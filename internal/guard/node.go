@@ -28,6 +28,8 @@ type Node struct {
 	MayFreeze bool
 	// Skips are the jumps that the count of this node's syncs has made.
 	Skips []Skip
+	// Recorded is what CountsToRecord last gave an earlier process.
+	Recorded SyncCounts
 	// CensusComplete says that every node of the cluster has told this one the newest members
 	// that it knows, in answer to a question put since this one last met a new process.
 	CensusComplete bool
@@ -46,6 +48,7 @@ type Node struct {
 	noEntriesSince        time.Duration
 	synced, syncedAtBirth uint64
 	rolledBack            bool // a peer saw this node's log further along than it is
+	countsChanged         bool // since the last CountsToRecord
 
 	farthest        time.Duration // this node's longest round trip
 	widestRoundTrip time.Duration // the longest of this node's or any peer's, up to twice the timeout
@@ -146,7 +149,7 @@ func (n *Node) search(id cluster.NodeID) (int, bool) {
 func (n *Node) ensurePeer(id cluster.NodeID) *Peer {
 	i, found := n.search(id)
 	if !found {
-		n.peers = slices.Insert(n.peers, i, &Peer{ID: id, node: n, heardAt: never})
+		n.peers = slices.Insert(n.peers, i, &Peer{ID: id, node: n, heardAt: never, recorded: n.Recorded[id]})
 	}
 	return n.peers[i]
 }

@@ -23,6 +23,7 @@ type Peer struct {
 	// path is judged by it, or the path's mending would make the wait too long.
 	recentTrip time.Duration
 	witnessed  uint64 // how far its log had been synced by its previous process
+	recorded   uint64 // the count of its syncs that this node keeps on disk (witness.go)
 
 	timelySince time.Duration // since when it has been Timely at every heartbeat
 	diskOKSince time.Duration
@@ -49,7 +50,7 @@ func (p *Peer) Restarted() {
 	if witnessed == 0 {
 		witnessed = p.witnessed
 	}
-	*p = Peer{ID: p.ID, node: p.node, heardAt: never, witnessed: witnessed, owed: true}
+	*p = Peer{ID: p.ID, node: p.node, heardAt: never, witnessed: witnessed, recorded: p.recorded, owed: true}
 }
 
 // Receive takes a heartbeat from the peer.
@@ -79,6 +80,7 @@ func (p *Peer) Receive(b Heartbeat) {
 		p.lossySince = n.awake
 	}
 	p.noteGap(b)
+	p.witness(b.Synced)
 	if !p.Timely() {
 		p.timelySince = n.awake
 	}

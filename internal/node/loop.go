@@ -6,6 +6,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/guard"
 )
 
 func (n *Node) loop() {
@@ -51,6 +52,9 @@ func (n *Node) turn(now time.Duration, wall time.Time, packets [][]byte, in *inp
 		n.core.Receive(packet)
 	}
 	n.recordRollback()
+	if counts := n.core.Disk.PeerCountsToRecord(); counts != nil {
+		n.peerCounts.put(counts)
+	}
 	for _, o := range in.outcomes {
 		n.core.Replicas.Executed(o.group, o.Result)
 	}
@@ -84,6 +88,11 @@ func (n *Node) recordRollback() {
 		n.options.Logger.Warn("a peer saw this node's log further along, so its disk is an old copy; it will not vote until it has caught up")
 		n.spawn(n.store.RecordRollback)
 	}
+}
+
+// writePeerCounts writes the newest of the records that wait, which replaces the others.
+func (n *Node) writePeerCounts(waiting []guard.SyncCounts) error {
+	return n.store.RecordPeerCounts(waiting[len(waiting)-1])
 }
 
 // waiter is a call as the core sees it.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/storage"
 )
@@ -32,6 +33,7 @@ type Node struct {
 	inbox       inbox
 	copies      copies
 	log         *queue[logBatch]
+	peerCounts  *queue[guard.SyncCounts]
 	costlySteps chan struct{} // holds a token for each that is under way
 
 	addresses atomic.Pointer[addressBook]
@@ -76,6 +78,7 @@ func Start(o Options) (*Node, error) {
 	n := &Node{
 		options: o, self: self, doubt: found.Doubt, config: config, store: store, socket: socket,
 		log: newQueue[logBatch](), machines: map[cluster.GroupID]*machine{},
+		peerCounts:  newQueue[guard.SyncCounts](),
 		costlySteps: make(chan struct{}, maxCostlySteps),
 		failed:      make(chan error, 1), stop: make(chan struct{}), loopDone: make(chan struct{}),
 	}
@@ -86,6 +89,7 @@ func Start(o Options) (*Node, error) {
 	n.startCore(found)
 
 	n.spawn(func() error { return n.log.drain(n.stop, n.writeLog) })
+	n.spawn(func() error { return n.peerCounts.drain(n.stop, n.writePeerCounts) })
 	n.spawn(n.watch)
 	go n.loop()
 	return n, nil
@@ -96,6 +100,7 @@ func (n *Node) startCore(found storage.Found) {
 		Cluster: n.config, Self: n.self.ID, Key: n.options.Keys.Current, QuorumReads: n.options.QuorumReads,
 		TailBytes: tailBytes, Replicas: found.Replicas, Removals: found.Removals, Synced: n.store.Sequence(),
 		Skips: found.Skips, Founding: n.store.Founding(), Roster: n.store.Roster(), Records: found.Records,
+		PeerCounts: found.PeerCounts, Fresh: found.Fresh,
 	}
 	rand.Read(config.Seed[:])
 	now, wall := readTogether(n.options.Clock)

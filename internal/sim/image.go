@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/replica"
 )
@@ -16,9 +17,10 @@ import (
 // package storage keeps.
 type Image struct {
 	mark
-	groups  []stored
-	records map[cluster.GroupID]dispute.Record
-	damaged bool // a checksum will fail
+	groups     []stored
+	records    map[cluster.GroupID]dispute.Record
+	peerCounts guard.SyncCounts // replaced, and never changed
+	damaged    bool             // a checksum will fail
 }
 
 // mark says how far a log has been synced, and in which history of the disk.

@@ -45,7 +45,7 @@ func (n *Node) start() {
 	binary.BigEndian.PutUint64(config.Seed[:], c.random.Uint64())
 	config.Replicas = n.recover()
 	config.Synced, config.Removals = n.image.sequence, n.image.removals()
-	config.Records = n.image.records
+	config.Records, config.PeerCounts = n.image.records, n.image.peerCounts
 	p := n.newProcess()
 	p.transfers.start(config.Seed)
 	now, wall := n.readClocks()
@@ -94,6 +94,9 @@ func (p *process) turn() {
 		h.Receive(packet)
 	}
 	p.packets = p.packets[:0]
+	if counts := h.Disk.PeerCountsToRecord(); counts != nil {
+		p.image.peerCounts = counts
+	}
 	h.SetDiskSpace(p.disk.fullness(), math.MaxInt32)
 	for _, task := range tasks {
 		task()

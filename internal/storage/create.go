@@ -141,6 +141,10 @@ func (s *Store) beginCreation() error {
 	if err := errors.Join(s.disk.RemoveAll(s.path(logDir)), s.disk.RemoveAll(s.path(dataDir))); err != nil {
 		return err
 	}
+	// What was seen of an earlier cluster would accuse the founders of this one.
+	if err := s.disk.RemoveAll(s.path(witnessFile)); err != nil {
+		return err
+	}
 	if _, err := s.openData(true); err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ const (
 	damagedFile = "DAMAGED"
 	// doubtFile holds a doubtRecord.
 	doubtFile = "DOUBT"
+	// witnessFile holds how far the node has seen its peers' logs get.
+	witnessFile = "WITNESS"
 )
 
 // identity is the first line of the identity file. The second is its checksum.

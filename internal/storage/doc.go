@@ -6,6 +6,7 @@
 //	IDENTITY   the format, cluster and node that it belongs to, and every node's number
 //	LOCK       held by the process that has it open
 //	DOUBT      which replicas lack only a seal, and where the seal was last kept
+//	WITNESS    how far the node has seen its peers' logs get
 //	log/       numbered segments of checksummed frames, one frame for each sync
 //	data/      Pebble, without its own write-ahead log
 //	staging/   snapshots on their way in, and changes that wait to follow one out

@@ -29,6 +29,10 @@ type Found struct {
 	Doubt string
 	// Skips are the counts of syncs that the log has jumped over for want of a seal.
 	Skips []guard.Skip
+	// Fresh says that the log is as Init or Restore left it, which takes one sync.
+	Fresh bool
+	// PeerCounts is the last that RecordPeerCounts was given, unless that was lost.
+	PeerCounts guard.SyncCounts
 }
 
 // Open opens a data directory, and creates a blank one if need be. Unless the
@@ -68,7 +72,7 @@ func (s *Store) recover() (Found, error) {
 	if err != nil {
 		return Found{}, err
 	}
-	found := Found{Doubt: verdict.doubt, Skips: verdict.record.Skips}
+	found := Found{Doubt: verdict.doubt, Skips: verdict.record.Skips, Fresh: verdict.next.sequence == 1}
 	found.Replicas = replayed.replicas(found.Doubt != "")
 	found.Removals, s.log.removals = maps.Clone(replayed.removals), replayed.removals
 	if !slices.ContainsFunc(found.Replicas, func(saved replica.Saved) bool { return saved.Applied.Index > 0 }) {
@@ -78,6 +82,9 @@ func (s *Store) recover() (Found, error) {
 		return Found{}, err
 	}
 	if found.Records, err = s.recallRecords(); err != nil {
+		return Found{}, err
+	}
+	if found.PeerCounts, err = s.readPeerCounts(); err != nil {
 		return Found{}, err
 	}
 	for group, log := range replayed.groups {

@@ -9,26 +9,10 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/lab"
-	"github.com/tarrow/holdfast/internal/lab/labtest"
 	"github.com/tarrow/holdfast/internal/lab/mutant"
 )
 
-// Each of these loses a write by one mistake. journal/operator-mistakes.md says why they are open.
-
-func TestInitOnARebuiltMachineLosesNoWrite(t *testing.T) {
-	t.Parallel()
-	c := labtest.Start(t, lab.Options{Direct: true})
-	setKey(t, c, "key", "old")
-	onNodes(t, c, (*lab.Node).Kill, "n3", "n4")
-	setKey(t, c, "key", precious)
-	onNodes(t, c, (*lab.Node).Kill, "n0", "n1")
-	rebuilt := c.Node("n2")
-	must(t, errors.Join(rebuilt.PowerCut(), rebuilt.Wipe()))
-	_, _ = c.Run(t.Context(), append([]string{"init"}, rebuilt.Flags()...)...) // a refusal would do
-	onNodes(t, c, (*lab.Node).Start, "n2", "n3", "n4")
-	time.Sleep(5 * time.Second) // long enough for those three to elect a leader, if they can
-	expectTheWriteOnceAllAreBack(t, c)
-}
+// This loses a write by one mistake. journal/operator-mistakes.md says why it is open.
 
 func TestGoingBackToLevelOneInADisputeLosesNoRightCopy(t *testing.T) {
 	t.Parallel()
