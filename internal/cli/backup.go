@@ -23,7 +23,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := backup.Take(ctx, client, config, c.Out, os.Stdout); err != nil {
+	if err := backup.Take(ctx, client, config, c.Out, os.Stdout, os.Stderr); err != nil {
 		return err
 	}
 	_, err = fmt.Printf("done: %d groups are in %s\n", config.Groups, c.Out)

@@ -43,14 +43,14 @@ func (c *keepCommand) Run(ctx context.Context) error {
 }
 
 type salvageCommand struct {
-	From   string `required:"" placeholder:"DIR" help:"A given-up-group-* directory."`
+	From   string `required:"" placeholder:"DIR" help:"A given-up-group-* or disputed-group-* directory."`
 	Backup string `required:"" placeholder:"DIR" help:"A backup of the same cluster, which gives the other groups. It is not changed."`
 	Out    string `required:"" placeholder:"DIR" help:"An empty or missing directory for the new backup."`
 }
 
 func (*salvageCommand) Help() string {
-	return "This undoes a mistaken keep. In the new backup the group's data is the copy, which is as old as the " +
-		"moment when it was given up. Restore that backup to read it."
+	return "This undoes a mistaken keep, or a vote of the program of level 1. In the new backup the group's data is the copy, which is as old as the " +
+		"moment when it was set aside. Restore that backup to read it."
 }
 
 func (c *salvageCommand) Run() error { return backup.Salvage(c.From, c.Backup, c.Out, os.Stdout) }

@@ -36,6 +36,9 @@ func (c *upgradeCommand) Run(ctx context.Context) error {
 	case err != nil:
 		return err
 	case c.JSON:
+		if wave.Back && wave.Doubt != "" { // a script reads the JSON, and shows nobody the doubt
+			fmt.Fprintf(os.Stderr, "warning: %s; see holdfast doctor\n", wave.Doubt)
+		}
 		return printJSON(wave)
 	}
 	return wave.Print(os.Stdout)

@@ -176,7 +176,7 @@ func (g *Group) load() (found root, err error) {
 	}
 	if found.section != sectionRoot {
 		g.taken[g.section] = false
-		g.section, g.taken[found.section] = found.section, true
+		g.section, g.taken[found.section], g.mask = found.section, true, found.mask
 	}
 	return found, keys.Error()
 }

@@ -12,12 +12,17 @@ import (
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// The prefixes of names in the data directory. The program of the first level ignores both.
+// The prefixes of names in the data directory. The program of the first level ignores them all.
 const (
 	// A group's dispute.Record is in such a file, followed by the group's number.
 	recordPrefix = "COPIES-"
 	// A copy that an operator did not keep is in such a directory. Only an operator deletes it.
 	givenUpPrefix = "given-up-group-"
+	// A copy that was made as a dispute began is in such a directory, followed by the numbers of
+	// the group and the dispute. Only an operator deletes it.
+	disputedPrefix = "disputed-group-"
+	// That copy has this before its name until it is whole.
+	unfinishedPrefix = "unfinished-"
 )
 
 // Remember durably replaces the group's dispute.Record, which is given in its encoded form.
@@ -26,7 +31,13 @@ func (g *Group) Remember(record []byte) error {
 	content := append(binary.BigEndian.AppendUint32(nil, crc32.Checksum(record, castagnoli)), record...)
 	decoded := dispute.ReadRecord(wire.NewReader(record))
 	g.disputed.Store(decoded.Unsettled())
-	return s.use(func() error { return s.disk.replaceFile(s.path(fmt.Sprint(recordPrefix, g.id)), content) })
+	return s.use(func() error {
+		err := s.disk.replaceFile(s.path(fmt.Sprint(recordPrefix, g.id)), content)
+		if err == nil {
+			g.keepDisputedCopy(decoded)
+		}
+		return err
+	})
 }
 
 // recallRecords reads what Remember wrote. The other members repeat what a damaged record said of a dispute.

@@ -13,6 +13,7 @@
 //	CONDEMNED-*  a group whose data has failed a check, until that is set aside
 //	COPIES-*   for one group: where its data came from, and any dispute about it
 //	given-up-* a copy that an operator did not keep, until the operator deletes it
+//	disputed-* a copy from the start of a dispute at level 1, until the operator deletes it
 //	damaged-*  what failed a check, kept for as long as it may be the last copy
 //
 // It guarantees that:

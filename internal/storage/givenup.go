@@ -14,7 +14,7 @@ import (
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// GivenUp is a copy that Group.GiveUp set aside, open for reading.
+// GivenUp is a copy that Group.GiveUp set aside, or that was made as a dispute began, open for reading.
 type GivenUp struct {
 	Group   cluster.GroupID
 	Applied replica.Position
@@ -23,12 +23,15 @@ type GivenUp struct {
 	root root
 }
 
-// OpenGivenUp opens a directory that still has the name which GiveUp gave it.
+// OpenGivenUp opens a directory that still has the name which the store gave it.
 func OpenGivenUp(dir string) (*GivenUp, error) {
 	c := &GivenUp{}
 	_, err := fmt.Sscanf(filepath.Base(dir), givenUpPrefix+"%d-", &c.Group)
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a copy that was given up; those have names that begin with %s", dir, givenUpPrefix)
+		_, err = fmt.Sscanf(filepath.Base(dir), disputedPrefix+"%d-", &c.Group)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a copy that was set aside; those have names that begin with %s or %s", dir, givenUpPrefix, disputedPrefix)
 	}
 	if c.db, err = pebble.Open(dir, &pebble.Options{ReadOnly: true, ErrorIfNotExists: true, Logger: quietLogger{pebble.DefaultLogger}}); err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)

@@ -31,6 +31,8 @@ type Group struct {
 	// guarded by the store's lock.
 	section byte
 	taken   [sectionEnd]bool
+	// mask is that of the running hash in Pebble. The buffer and the hot keys hold the true hash.
+	mask hashMask
 	// spools record each WriteBatch, for the snapshots that are being sent.
 	spools []*spool
 	// unflushed is set if Pebble's write buffers may hold keys of this group.
@@ -94,7 +96,7 @@ func (g *Group) Get(key []byte) (value []byte, found bool, err error) {
 			return err
 		}
 		// A large value gets memory of its own, or every group would keep as much.
-		if value, found = append(g.value[:0], stored...), true; len(value) <= maxKeptValueBytes {
+		if value, found = append(g.value[:0], g.mask.flip(key, stored)...), true; len(value) <= maxKeptValueBytes {
 			g.value = value
 		}
 		return closer.Close()
@@ -142,7 +144,7 @@ func (g *Group) ordered() *pebble.Batch {
 	for _, c := range g.buffer.sorted() {
 		g.key = append(g.dataKey(nil), c.key...)
 		if c.found {
-			g.check(g.batch.Set(g.key, c.value, nil))
+			g.check(g.batch.Set(g.key, g.mask.flip(g.key[keyPrefixBytes:], c.value), nil))
 		} else {
 			g.check(g.batch.Delete(g.key, nil))
 		}
@@ -246,7 +248,7 @@ func (g *Group) WriteBatch(applied replica.Position, members cluster.Members) er
 	}
 	at, batch := progress{applied, members}, g.ordered()
 	g.spools = slices.DeleteFunc(g.spools, func(s *spool) bool { return !s.record(batch, at) })
-	g.check(batch.Set(keysOf(g.id).Start, root{at, g.section}.encode(), nil))
+	g.check(batch.Set(keysOf(g.id).Start, root{at, g.section, g.mask}.encode(), nil))
 	return g.store.use(func() error {
 		bytes := batch.Len() // Pebble takes over the content of a large batch
 		if err := batch.Commit(pebble.NoSync); err != nil {
@@ -303,6 +305,7 @@ func (g *Group) Drop() error {
 		return err
 	}
 	g.forgetLoss()
+	g.mask = 0
 	g.store.log.reached[g.id].Store(nil)
 	return g.store.log.append(record{kind: recordDropped, Write: replica.Write{Group: g.id}})
 }
@@ -313,7 +316,7 @@ func (g *Group) Drop() error {
 func (g *Group) adopt(staged *Staged) error {
 	g.abandon()
 	return g.use(func() error {
-		adopted := root{progress{staged.Applied, staged.Members}, staged.section}
+		adopted := root{progress: progress{staged.Applied, staged.Members}, section: staged.section}
 		if err := g.store.db.Set(keysOf(g.id).Start, adopted.encode(), pebble.NoSync); err != nil {
 			return err
 		}
@@ -321,7 +324,7 @@ func (g *Group) adopt(staged *Staged) error {
 			return err
 		}
 		old := g.section
-		g.section, g.unflushed = staged.section, false
+		g.section, g.unflushed, g.mask = staged.section, false, 0
 		g.recovered()
 		return g.freeSection(old)
 	})
@@ -346,8 +349,12 @@ func (g *Group) erase() error {
 func (g *Group) abandon() {
 	g.forgetChanges()
 	g.generation++
+	g.endSpools(errors.New("the sender's own data was replaced"))
+}
+
+func (g *Group) endSpools(reason error) {
 	for _, s := range g.spools {
-		s.end(errors.New("the sender's own data was replaced"))
+		s.end(reason)
 	}
 	g.spools = nil
 }

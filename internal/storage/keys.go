@@ -64,9 +64,17 @@ func readProgress(r *wire.Reader) progress {
 type root struct {
 	progress
 	section byte
+	// mask is left out if it is zero. The program of the first level ignores it, and drops it when it next writes.
+	mask hashMask
 }
 
-func (r root) encode() []byte { return wire.Append(r.append(nil), uint64(r.section)) }
+func (r root) encode() []byte {
+	encoded := wire.Append(r.append(nil), uint64(r.section))
+	if r.mask != 0 {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(r.mask))
+	}
+	return encoded
+}
 
 // readRoot reads the key that the iterator stands at.
 func readRoot(at *pebble.Iterator) (root, error) {
@@ -75,7 +83,10 @@ func readRoot(at *pebble.Iterator) (root, error) {
 		return root{}, err
 	}
 	r := wire.NewReader(value)
-	found := root{readProgress(r), byte(r.UpTo(uint64(sectionEnd - 1)))}
+	found := root{progress: readProgress(r), section: byte(r.UpTo(uint64(sectionEnd - 1)))}
+	if rest := r.Rest(); len(rest) == hashBytes {
+		found.mask = hashMask(binary.BigEndian.Uint64(rest))
+	}
 	if r.Failed() || found.section == sectionRoot {
 		return root{}, fmt.Errorf("%w: a group's record of its progress is unreadable", ErrDamaged)
 	}

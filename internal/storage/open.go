@@ -90,6 +90,9 @@ func (s *Store) recover() (Found, error) {
 	for group, log := range replayed.groups {
 		s.log.reach(group, log.reached)
 	}
+	if err := s.resumeDisputes(found.Records); err != nil {
+		return Found{}, err
+	}
 	if found.Doubt != "" {
 		s.options.Logger.Warn("this node will not vote until its peers have proved it up to date", "reason", found.Doubt)
 	}

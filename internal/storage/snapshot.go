@@ -27,6 +27,7 @@ type Snapshot struct {
 	// keys is an iterator because a pebble.Snapshot would silently lose its keys
 	// to an Install or Drop.
 	keys *pebble.Iterator
+	mask hashMask // as the root gave it
 }
 
 // Snapshot returns the group's data as of its last WriteBatch or Install.
@@ -43,6 +44,7 @@ func (g *Group) Snapshot() (*Snapshot, error) {
 		}
 		found, err := readRoot(keys)
 		snapshot.keys, snapshot.Applied, snapshot.Members = keys, found.applied, found.members
+		snapshot.mask = found.mask
 		g.store.mu.Lock()
 		defer g.store.mu.Unlock()
 		g.store.snapshots[snapshot] = struct{}{}
@@ -91,7 +93,8 @@ func (s *Snapshot) fill(chunk []byte, step func() bool) ([]byte, error) {
 			if err != nil {
 				return err
 			}
-			chunk = wire.AppendBytes(wire.AppendBytes(chunk, s.keys.Key()[keyPrefixBytes:]), value)
+			key := s.keys.Key()[keyPrefixBytes:]
+			chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), s.mask.flip(key, value))
 		}
 		return s.keys.Error()
 	})

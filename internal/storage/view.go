@@ -106,7 +106,7 @@ func (s *Snapshot) get(key string) (value []byte, found bool, err error) {
 		return nil, false, s.keys.Error()
 	}
 	value, err = s.keys.ValueAndErr()
-	return value, true, err
+	return s.mask.flip(stored[keyPrefixBytes:], value), true, err
 }
 
 // Scan visits the records in a range, in order, until visit returns false. It shares the scrub's
@@ -155,7 +155,8 @@ func (v *View) merge(s *Snapshot, from []byte, visit func(key, value []byte) boo
 			}
 			continue
 		}
-		if value, err := s.keys.ValueAndErr(); err != nil || !visit(s.keys.Key()[keyPrefixBytes:], value) {
+		key := s.keys.Key()[keyPrefixBytes:]
+		if value, err := s.keys.ValueAndErr(); err != nil || !visit(key, s.mask.flip(key, value)) {
 			return err
 		}
 		stored = s.keys.Next()

@@ -42,6 +42,20 @@ func (p program) run(t *testing.T, args ...string) (string, error) {
 	return string(output), err
 }
 
+// succeeds runs a command that must succeed, and returns its standard output and standard error.
+func (p program) succeeds(t *testing.T, args ...string) (output, warnings string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	var stdout, stderr strings.Builder
+	command := exec.CommandContext(ctx, string(p), args...)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	if err := command.Run(); err != nil {
+		t.Fatalf("holdfast %s: %v: %s%s", args[0], errors.Join(err, ctx.Err()), &stdout, &stderr)
+	}
+	return stdout.String(), stderr.String()
+}
+
 // fails runs a command that must fail, and say why.
 func (p program) fails(t *testing.T, why string, args ...string) {
 	t.Helper()
@@ -53,8 +67,7 @@ func (p program) fails(t *testing.T, why string, args ...string) {
 func (p program) nextWave(t *testing.T, c *lab.Cluster, flags ...string) (wave upgrade.Wave) {
 	t.Helper()
 	eventually(t, func() error {
-		output, err := p.run(t, append([]string{"upgrade", "--json", "--cluster", c.ClusterFile}, flags...)...)
-		must(t, err)
+		output, _ := p.succeeds(t, append([]string{"upgrade", "--json", "--cluster", c.ClusterFile}, flags...)...)
 		wave = upgrade.Wave{}
 		if must(t, json.Unmarshal([]byte(output), &wave)); !wave.Done && len(wave.Restart) == 0 {
 			return fmt.Errorf("no node may restart: %v", wave.Waiting)

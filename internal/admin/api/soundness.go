@@ -37,6 +37,16 @@ func (s *Survey) CheckGroups() error {
 	return nil
 }
 
+// InDispute reports whether some replica knows that the group's copies differ, whichever program it runs.
+func (g Group) InDispute() bool {
+	for _, report := range g.Replicas {
+		if report.Dispute != nil || len(report.Disagrees) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Doubt says why the group's copies cannot be taken to be alike. It is empty unless some replica
 // reports a dispute, or a member that sends no hash.
 func (g Group) Doubt() string {

@@ -44,7 +44,7 @@ func Salvage(givenUp, base, out string, progress io.Writer) error {
 	if err := m.write(out); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(progress, "done: group %d in %s is the copy that was given up at entry %d; keep %s for the writes made since\n",
+	_, err = fmt.Fprintf(progress, "done: group %d in %s is the copy that was set aside at entry %d; keep %s for the writes made since\n",
 		salvaged, out, source.Applied.Index, base)
 	return err
 }

@@ -25,7 +25,7 @@ const (
 
 // Take copies every group from its leader into dir, which must be empty or
 // missing. It copies one group at a time, to stay out of the clients' way.
-func Take(ctx context.Context, client *api.Client, config *cluster.Config, dir string, progress io.Writer) error {
+func Take(ctx context.Context, client *api.Client, config *cluster.Config, dir string, progress, warnings io.Writer) error {
 	if err := checkEmpty(dir); err != nil {
 		return err
 	}
@@ -44,6 +44,9 @@ func Take(ctx context.Context, client *api.Client, config *cluster.Config, dir s
 		}
 		m.Groups = append(m.Groups, saved)
 		fmt.Fprintf(progress, "[%d/%d] group %d: saved %d bytes\n", group+1, config.Groups, group, saved.Bytes)
+		if g := source.survey.Groups[group]; g.InDispute() {
+			fmt.Fprintf(warnings, "warning: the data of group %d is in dispute, and the backup holds only the copy on %s, which may be wrong; see holdfast doctor\n", group, g.Leader)
+		}
 	}
 	return m.write(dir)
 }
