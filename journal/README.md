@@ -76,6 +76,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [lab](lab.md) | Measuring a cluster from its own machine |
 | [promise-check](promise-check.md) | The independent check from outside |
 | [test-changes](test-changes.md) | Every change to a fault test, and who checked it |
+| [going-back-in-a-dispute](going-back-in-a-dispute.md) | Keeping the right copies from the vote of the program of level 1 |
 | [operator-mistakes](operator-mistakes.md) | Trying to lose a write with one mistake of the operator |
 | [code-review](code-review.md) | A fresh reading of the code |
 

@@ -24,6 +24,8 @@ snapshots and releases make them alike.
 | What of a member that was never compared? | It is rebuilt too, with its data set aside. | Comparing it first. That saves a snapshot, and needs another state. |
 | Does the program of level 1 get our hashes? | No. It would delete by them. It is still compared, by the hashes that it sends. | Sending them, so that a wrong old replica stops answering. That is the second failure above. |
 
+That is not enough once every node [goes back to that program](going-back-in-a-dispute.md).
+
 Disputes are numbered, and an order names its number. So an order that is repeated or delayed cannot settle a later one.
 
 ## What else was found

@@ -2,7 +2,7 @@
 
 A reviewer who wrote none of the fixes for disputes, `vouch` or the handshake read the runbook and the code behind it, and tried to lose a write with the
 operator's commands and any one mistake. The stagings ran on five real processes over loopback, at `557d01e` and later, and read the writes back. Disputes came from
-a bit flipped in memory, or from a release with a faulty `DECR`. Five mistakes did harm. Four are fixed, and **one is open**.
+a bit flipped in memory, or from a release with a faulty `DECR`. Five mistakes did harm. All are fixed.
 
 ## Fixed
 
@@ -12,20 +12,10 @@ a bit flipped in memory, or from a release with a faulty `DECR`. Five mistakes d
 | `keep` of the wrong side, undone by the runbook | `salvage` overwrote the group in the backup. After the restore in place, a write made since `keep` was on no disk and in no backup. | The backup held it before `salvage` | `salvage` writes a new backup, and only reads the old. `TestAMistakenKeepCanBeUndone` |
 | `backup` with a cluster file that has too few groups | It saved one group of two, and said "done". | The right file saved both | It refuses, as do the commands that move replicas. `TestCommandsRefuseAFileWithTooFewGroups` |
 | `init` on a rebuilt machine, whose seal had gone with its disk, while the other two holders of a write were down | It elected a leader with the two that lacked the write, which was then lost on all five. `doctor` was silent. | Without `init` the group waited, and the write survived | [Peers keep on disk what they saw](lasting-witnesses.md). `TestInitOnARebuiltMachineLosesNoWrite` |
+| Going back to the program of level 1 before `keep`, with three nodes on a faulty release and two on the old program | Its vote made the two right replicas give up their data, and no copy stayed aside. A value of 9 became 8. | With `keep` first it stayed 9 | [Those three no longer make a majority for it](going-back-in-a-dispute.md). `TestGoingBackToLevelOneInADisputeLosesNoRightCopy` |
 
 Letting `keep` name a removed replica was the other choice for the first. That adds a power, and a dispute can be settled with a voter down, so nothing needs the removal.
 A salvaged group still lacks the writes made since `keep`. They stay in the first backup, and only a person can merge the two.
-
-## Open
-
-Its test is in `test/operations/mistakes_defect_test.go`, under the build tag `open_defect`.
-
-**Going back to the program of level 1 before `keep`.** Three nodes run a faulty release, and two the old program. The dispute is found, and the operator goes back, as `upgrade` allows.
-Once all five run the old program, its vote makes the two right replicas give up their data, and no copy stays aside. A client was told 9, and the value is 8. With `keep` first it is 9.
-`upgrade --back` warned of this, but the runbook's loop hides the warning, and the runbook did not repeat it. It now does.
-
-The old program cannot be changed, and the right copies are on nodes that run nothing else. `upgrade --back` could refuse, but the old program's own `upgrade` would not. A directory in
-dispute could be marked so that the old program refuses to open it. That would hold, but it breaks the rule that [the way back is always open](way-back.md). The danger ends when a cluster is finalized at level 2.
 
 ## What held
 
@@ -43,5 +33,5 @@ dispute could be marked so that the old program refuses to open it. That would h
 | Healthy | `restore` on one wiped node | It and its peers refuse each other |
 | Healthy | `drain` with a file that says `replicas = 3`; `backup` over a backup | Refused |
 
-A backup taken during a dispute succeeds, holds the answering side's data, and gives no warning. A node that is wiped during a dispute stays on its side in `doctor`'s list, and counts towards that side's
-majority, though it cannot be kept. Neither lost a write here. **Not staged:** mistakes on full disks, with `key`, and during a `replace` that a dispute interrupts.
+A backup taken during a dispute holds the answering side's data, and now warns of that. A node that is wiped during a dispute [still counts for its side](going-back-in-a-dispute.md#a-wiped-member-still-counts),
+as one that is down does. **Not staged:** mistakes on full disks, with `key`, and during a `replace` that a dispute interrupts.

@@ -670,3 +670,13 @@ longer adds a removed replica again.
 ## `TestInitOnARebuiltMachineLosesNoWrite`
 
 It moved, unchanged, from the build tag `open_defect` to `test/operations/reinit_test.go`, since the defect is [fixed](lasting-witnesses.md).
+
+## Going back in a dispute: an open test becomes an ordinary one
+
+**Not yet checked by a second engineer.** See [going back in a dispute](going-back-in-a-dispute.md).
+
+| Test | Change |
+| --- | --- |
+| operations, `TestGoingBackToLevelOneInADisputeLosesNoRightCopy` | It leaves the build tag `open_defect` for `goingback_test.go`, and runs under `HOLDFAST_FULL=1`, like the other tests that build the oldest release. The staging and its timing stay, with three more seconds of writes for the vote before the check. It only required that n3 and n4 not answer 8, and ignored a failed `move-leader`. It now requires that the lead move to each, with the command's usual patience in the place of 5 s, and that each answer 9. It then follows the runbook, and requires 9 on all five. It also requires that `doctor` name the sides, and that `upgrade --back --json` warn. In a checkout that lacks the oldest release, only the check before the runbook is left out. |
+| operations, the helper `nextWave` | It reads the JSON from standard output alone, since `upgrade --back` now warns on standard error. |
+| core, `TestScripts` | One more fact, `may-outvote`. |
