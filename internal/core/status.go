@@ -143,11 +143,11 @@ func (g *group) status() GroupStatus {
 	if waiting != "" && g.needsCensus() {
 		waiting += c.Directory.census.describe()
 	}
-	if c.node.Fullness() == guard.NoEntries {
-		waiting = "takes no entries, because its disk is full; delete keys or free some space, and it catches up by itself"
-	}
 	if g.Guard.Recovery.DataLost {
 		waiting = "has lost its data, and waits for a leader to copy it from; if no replica has it, restore a backup"
+	}
+	if c.node.Fullness() == guard.NoEntries { // that keeps lost data from coming back, too
+		waiting = "takes no entries, because its disk is full; delete keys or free some space, and it catches up by itself"
 	}
 	waiting = cmp.Or(g.describeRefusals(), waiting)
 	s := GroupStatus{

@@ -37,6 +37,8 @@ type Group struct {
 	spools []*spool
 	// unflushed is set if Pebble's write buffers may hold keys of this group.
 	unflushed bool
+	// buffered lists the batches that they may hold, oldest first.
+	buffered []bufferedBatch
 	// generation is raised to invalidate all of the group's hot keys at once.
 	generation uint64
 	key, value []byte
@@ -255,6 +257,7 @@ func (g *Group) WriteBatch(applied replica.Position, members cluster.Members) er
 			return err
 		}
 		g.store.disk.space.backlog.Add(int64(bytes)) // until it is next measured
+		g.noteBuffered(batch, bytes)
 		g.forgetChanges()
 		g.store.reclaimer.noteBatch(g.deleted)
 		g.unflushed, g.deleted = true, false

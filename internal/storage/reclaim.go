@@ -18,6 +18,8 @@ const (
 	// flushDeletionsWithin bounds how long a deletion stays in a write buffer, where
 	// it frees nothing.
 	flushDeletionsWithin = 20 * time.Second
+	// flushOfferedWithin does so for data that has been offered in a snapshot, whose size is unsure until then.
+	flushOfferedWithin = 5 * time.Second
 	// With space to spare, a group is compacted once one part in deletedShare of its
 	// tables is deleted data, and that is at least minDeletedBytes.
 	deletedShare    = 4
@@ -32,11 +34,11 @@ const (
 // course of later writes, and a full disk or an emptied cluster gets none.
 type reclaimer struct {
 	store *Store
-	// Since the reclaimer last flushed, changed says that there has been a WriteBatch, and
-	// deleted that something has been deleted.
-	changed, deleted atomic.Bool
-	flushedAt        time.Time
-	shortUntil       time.Time
+	// Since the reclaimer last flushed, changed says that there has been a WriteBatch,
+	// deleted that something has been deleted, and offered that a snapshot has held buffered data.
+	changed, deleted, offered atomic.Bool
+	flushedAt                 time.Time
+	shortUntil                time.Time
 }
 
 func (r *reclaimer) noteBatch(deleted bool) {
@@ -87,12 +89,14 @@ func (r *reclaimer) short() bool { return r.store.nearlyFull() || time.Now().Bef
 
 func (r *reclaimer) flushIfDue() error {
 	s := r.store
-	overdue := r.deleted.Load() && time.Since(r.flushedAt) >= flushDeletionsWithin
+	since := time.Since(r.flushedAt)
+	overdue := r.deleted.Load() && since >= flushDeletionsWithin || r.offered.Load() && since >= flushOfferedWithin
 	if !overdue && !(r.changed.Load() && r.short()) {
 		return nil
 	}
 	r.changed.Store(false)
 	r.deleted.Store(false)
+	r.offered.Store(false)
 	r.flushedAt = time.Now()
 	return s.use(s.flush)
 }

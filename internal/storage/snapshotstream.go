@@ -25,7 +25,7 @@ type SnapshotStream struct {
 
 // SnapshotStream returns the group's data, for Transfers to send.
 func (g *Group) SnapshotStream() (*SnapshotStream, error) {
-	held, err := g.usage()
+	bytes, err := g.snapshotBytes()
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ func (g *Group) SnapshotStream() (*SnapshotStream, error) {
 	}
 	s := &spool{store: g.store, path: g.store.stagingPath(".spool"), index: snapshot.Applied.Index}
 	g.spools = append(g.spools, s)
-	return &SnapshotStream{snapshot, s, max(0, held.bytes-held.deleted)}, nil
+	return &SnapshotStream{snapshot, s, bytes}, nil
 }
 
 // Close releases the stream's memory and files.

@@ -188,6 +188,7 @@ func (s *Store) followBacklog() {
 func (s *Store) noteFlush(flush pebble.FlushInfo) {
 	for _, table := range flush.Output {
 		s.disk.space.backlog.Add(int64(table.Size))
+		s.flushedSequence.Store(max(s.flushedSequence.Load(), uint64(table.LargestSeqNum))) // flushes run one at a time
 	}
 	s.noteTablesChanged()
 }

@@ -84,6 +84,8 @@ type Store struct {
 	damageFound    atomic.Uint64
 	damageRecurred atomic.Bool
 	stagingFiles   atomic.Uint64
+	// flushedSequence is Pebble's sequence of the latest key that it has flushed.
+	flushedSequence atomic.Uint64
 
 	doubt doubtRecord // as recorded
 
