@@ -56,6 +56,38 @@ On five real volumes, with the review's three scripts: transactions that move va
 Two disks of 150 MB beside three of 200 MB stopped with 8 and 9 MB free, and were ready within 10 s of `FLUSHALL`.
 With 12 groups and 24 clients writing as fast as they could, compactions took such disks down to 1 MB for a moment. Both came back within 16 s of four fifths of the keys being deleted, and then served all the rest rightly with two other nodes stopped.
 
+## Entries that nobody counted
+
+`TestADiskThatFillsFirstSaysSoAndComesBack/24_groups` then failed once on a busy machine. With three to five at a time on two cores it failed in 8 runs of 39, and 8 logged "no space left on device".
+The follower stayed at zero bytes for good, since even giving up a replica takes a flush.
+
+The first suspect was a digest, which holds on to deleted tables. It was not that: a trace of the disk twice a second showed no view open when the space went. A view is refused on a disk that is nearly full,
+and one that is open ends at its next 64 KiB. What grew was the log, in one run from 2.6 to 11.3 MB in half a second, on a disk whose reserve is 6 MB. The count of the entries in hand had four gaps, which 2568da2 closes.
+
+1. **An entry stopped counting when it was applied,** but its group writes a batch only after 256 KiB or half a second. For 24 groups that is the whole reserve. A replica that had given up its data had no such limit, since it has no changes to write.
+   The store now counts these entries, and batches are due at once while they are over a sixteenth of the reserve.
+2. **An entry can be on the disk three times, not two,** because each new segment of the log begins with a copy of those that are not yet written.
+3. **A batch joined the backlog only at the next flush.** It now does so as it is committed.
+4. **Appends that had come out of order were taken all at once,** up to 16 MB for each group, when the gap closed. Each is now checked. This and the third were found by reading, and not in a trace.
+
+A ballast file was weighed again, and not tried: the writes that wait would take its space first.
+
+With the race detector the test then failed in another way. The follower gave up sound replicas although nothing had been deleted, never got them back, and advised restoring a backup.
+An offer gave the size of the sender's tables, and left out its write buffers, so a group that had grown could look as if it had shrunk. Since 35176cf the buffered batches count, and a full disk is named before lost data.
+Flushing before each offer would have been exact, but would stall the leader's group. So the sender flushes in the background, within 5 s of an offer.
+
+| Runs that failed, on two cores | Before | With the count | With the offers too |
+| --- | --- | --- | --- |
+| `24_groups`, three to five at a time | 8 of 39 | 0 of 20 | 0 of 15 |
+| The same with the race detector, two or three at a time | 1 of 3 | 2 of 6 | 0 of 8 |
+| The seven cases of deleting on full disks in `test/operations` | 0 of 14 | 0 of 14 | 0 of 21, and 0 of 7 with the race detector |
+| `TestDeletingFreesAFullDisk` | 0 of 16 | not run | 0 of 16 |
+
+No run since has met "no space left on device". Between compactions the follower keeps about 3 MB of 48, as intended. A compaction still takes it below 1 MB for a moment, by design: it fails at an eighth of the reserve, and its output is deleted.
+
+Two things remain. The room that a replica frees for its snapshot is not set aside until the next offer, so the entries of other groups can take it first; the replica then waits, without data, for more to be deleted.
+And a leader admits its own clients' writes by the fullness of its disk, which leaves out those that it has admitted and not yet applied.
+
 ## Values that shrink, on two cores
 
 `TestDeletingFreesAFullDisk/values_that_shrink` failed in 8 runs of 64 on two cores; I saw 1 of 32, and 2 of 48 in a copy that printed the tables. I guessed at a compaction that failed for want of room again and again. None had failed, and none was running.
@@ -68,7 +100,7 @@ remembered by whoever sees it, and lasts for a minute after the disk was last fu
 ## A snapshot that cannot fit
 
 It used to be sent until the receiver was nearly full, thrown away, and sent again. Each piece now carries the sender's estimate of its size, and the receiver sets that much aside, against other
-snapshots too, or refuses after the first piece. The estimate is of the sender's tables less their deleted data, so it errs on the large side. The sender may keep a small spool even when it is full, or no replica could be moved off a full disk.
+snapshots too, or refuses after the first piece. The estimate is of the sender's tables and buffered batches, less their deleted data, so it errs on the large side. The sender may keep a small spool even when it is full, or no replica could be moved off a full disk.
 
 ## Pacing a bulk load
 

@@ -680,3 +680,12 @@ It moved, unchanged, from the build tag `open_defect` to `test/operations/reinit
 | operations, `TestGoingBackToLevelOneInADisputeLosesNoRightCopy` | It leaves the build tag `open_defect` for `goingback_test.go`, and runs under `HOLDFAST_FULL=1`, like the other tests that build the oldest release. The staging and its timing stay, with three more seconds of writes for the vote before the check. It only required that n3 and n4 not answer 8, and ignored a failed `move-leader`. It now requires that the lead move to each, with the command's usual patience in the place of 5 s, and that each answer 9. It then follows the runbook, and requires 9 on all five. It also requires that `doctor` name the sides, and that `upgrade --back --json` warn. In a checkout that lacks the oldest release, only the check before the runbook is left out. |
 | operations, the helper `nextWave` | It reads the JSON from standard output alone, since `upgrade --back` now warns on standard error. |
 | core, `TestScripts` | One more fact, `may-outvote`. |
+
+## Entries that nobody counted
+
+Only additions. See [full disks](full-disks.md).
+
+| Test | Change |
+| --- | --- |
+| replica, `TestScripts` | One more verb, `room-for`, and values written as `client:VALUE`, which a full disk refuses. No existing script uses either. |
+| core, the script `disk_reserve` | One more case, for a replica that has lost its data on a full disk. |
