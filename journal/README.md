@@ -61,6 +61,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [earlier-results](earlier-results.md) | The figures before the second round of speed work |
 | [overload](overload.md) | Election storms, timeout collisions and retries |
 | [work-bounds](work-bounds.md) | One meter for every command, and permits for the costly ones |
+| [long-turns](long-turns.md) | Why a flood of large values made a node miss its heartbeats |
 | [memory](memory.md) | What grows in the soak, and what a bulk load costs |
 | [real-machines](real-machines.md) | Power cuts, 17 GB and three zones |
 

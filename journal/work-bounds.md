@@ -31,7 +31,7 @@ apply marked entries at once, which bounds a replay of 120 groups.
 **Sweeps are paced** (`core/sweep.go`). Clients' entries sweep only in proportion to the deadlines that they set. A backlog is left to
 entries of its own, after each of which the node rests four times as long as a sweep takes.
 
-**A window for large requests** (`core/window.go`). An origin has 12 MiB of them under way at most, and 4 MiB for one group.
+**A window for large requests** (`core/window.go`). An origin has 12 MiB of them under way at most, and 4 MiB for one group. It now has less [if the cluster is slow](long-turns.md).
 
 ## Options
 

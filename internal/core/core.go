@@ -211,7 +211,11 @@ func (c *Core) Flush(emit func(to cluster.NodeID, packet []byte)) (next time.Dur
 	c.Replicas.followPlacement()
 	c.Disk.save()
 	c.sendHeartbeats()
-	return min(c.node.NextTick(), c.mesh.Flush(c.node.Now(), emit))
+	next = min(c.node.NextTick(), c.mesh.Flush(c.node.Now(), emit))
+	if c.Origin.window.endTurn() {
+		c.Origin.needsReview, next = true, c.node.Now()
+	}
+	return next
 }
 
 // propose has each group act on what the turn has brought. That can find a leader for

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 )
@@ -58,6 +59,8 @@ func (c *costly) release() {
 // that they have lately been given.
 type costlyQueue struct {
 	waiting []costlyRequest
+	// queued holds the same requests. Searching for each of thousands that arrive together would hold up the node's loop.
+	queued  map[costlyKey]bool
 	bytes   int
 	permits []permit
 	gaveAt  time.Duration
@@ -70,6 +73,14 @@ type costlyRequest struct {
 	encoded []byte
 	since   time.Duration
 }
+
+// costlyKey is the same for all attempts at one request that reach one term's leader.
+type costlyKey struct {
+	origin       cluster.NodeID
+	ticket, term uint64
+}
+
+func (r *costlyRequest) key() costlyKey { return costlyKey{r.route.Origin, r.route.Ticket, r.term} }
 
 type permit struct {
 	group *group
@@ -116,11 +127,9 @@ func (q *costlyQueue) add(g *group, r entry.Route, encoded []byte) {
 }
 
 func (q *costlyQueue) insert(r costlyRequest) {
-	same := slices.IndexFunc(q.waiting, func(w costlyRequest) bool {
-		return w.route.Origin == r.route.Origin && w.route.Ticket == r.route.Ticket && w.term == r.term
-	})
 	switch {
-	case same >= 0: // its origin lost patience; the later attempt will do
+	case q.queued[r.key()]: // its origin lost patience; the later attempt will do
+		same := slices.IndexFunc(q.waiting, func(w costlyRequest) bool { return w.key() == r.key() })
 		if w := &q.waiting[same]; w.route.Attempt < r.route.Attempt {
 			w.route, r.route = r.route, w.route
 		}
@@ -132,6 +141,10 @@ func (q *costlyQueue) insert(r costlyRequest) {
 			return cmp.Compare(w.since, since)
 		})
 		q.waiting, q.bytes = slices.Insert(q.waiting, at, r), q.bytes+len(r.encoded)
+		if q.queued == nil {
+			q.queued = map[costlyKey]bool{}
+		}
+		q.queued[r.key()] = true
 	}
 }
 
@@ -150,6 +163,7 @@ func (q *costlyQueue) review(now, maxWait time.Duration, take func(*costlyReques
 			continue
 		}
 		q.bytes -= len(r.encoded)
+		delete(q.queued, r.key())
 	}
 	clear(q.waiting[len(kept):])
 	q.waiting = kept

@@ -90,14 +90,17 @@ type onceKey struct {
 
 type request struct {
 	kv.Request
-	encoded  []byte
-	group    cluster.GroupID // that the last attempt went to
-	bySlot   bool            // its group is looked up for each attempt
-	ticket   uint64
-	arrived  time.Duration
-	waiter   Waiter // nil when done
-	joined   []Waiter
+	encoded []byte
+	group   cluster.GroupID // that the last attempt went to
+	bySlot  bool            // its group is looked up for each attempt
+	ticket  uint64
+	arrived time.Duration
+	waiter  Waiter // nil when done
+	joined  []Waiter
+
+	heldBack bool // by the window, at some time
 	inWindow bool
+	admitted time.Duration // to the window
 
 	attempts uint8
 	open     []uint8   // attempts made and not refused, any of which may take effect
@@ -111,7 +114,7 @@ type request struct {
 
 func (o *Origin) init(s *shared, replicas *Replicas, directory *Directory, router *router) {
 	*o = Origin{
-		shared: s, replicas: replicas, directory: directory, router: router,
+		shared: s, replicas: replicas, directory: directory, router: router, window: newWindow(s),
 		// Tickets of an earlier process may still be in the log or on the wire.
 		nextTicket: s.random.Uint64() >> 2,
 		byTicket:   map[uint64]*request{}, byID: map[onceKey]*request{}, avoidUntil: map[cluster.NodeID]time.Duration{},
@@ -207,7 +210,7 @@ func (o *Origin) finish(r *request, reply []byte, ending Ending) {
 	}
 	o.bytes -= len(r.Body)
 	invariant.Check(len(o.byTicket) > 0 || o.bytes == 0, "the origin counts bytes for requests that it no longer holds")
-	if o.window.release(r) {
+	if o.window.release(r, ending) {
 		o.needsReview = true
 	}
 	r.waiter.Answer(reply, ending)

@@ -211,9 +211,9 @@ func (c *Core) Counters() Counters { return c.counters }
 
 // RoundTrip is the median round trip to the peers that are in contact, which is
 // about the least that a write can take.
-func (c *Core) RoundTrip() time.Duration {
+func (s *shared) RoundTrip() time.Duration {
 	var trips []time.Duration
-	for _, p := range c.node.Peers() {
+	for _, p := range s.node.Peers() {
 		if p.TwoWay() {
 			trips = append(trips, p.RoundTrip())
 		}

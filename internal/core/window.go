@@ -11,19 +11,40 @@ import (
 // places, be taken for lost, and be sent again. So an origin sends only a few
 // megabytes of them at a time. The rest wait with it, where they cost one copy and
 // can still be refused with certainty.
+//
+// Small writes wait behind them, in the log and on the links. So the window follows what
+// the cluster has lately got through in half a second, which depends on its machines.
 const (
 	largeRequest = 64 << 10
-	// One group that does not answer must not use up the node's window.
-	groupWindow = 4 << 20
-	nodeWindow  = 12 << 20
+	// These bound one group's share of the window.
+	minGroupWindow, maxGroupWindow = 1 << 20, 4 << 20
+	// The window is several shares, so that one group that does not answer cannot use it up.
+	sharesPerWindow = 3
+	// A large request is late if it takes this long, beyond lateRoundTrips round trips.
+	lateLargeRequest, lateRoundTrips = 500 * time.Millisecond, 2
+	// Sending a request copies it several times, while the node's heartbeats wait for the turn to end.
+	maxLargeBytesPerTurn = 1 << 20
 	// maxWindowWait leaves a request that is sent at last the time to be answered.
 	maxWindowWait = 2 * time.Second
 )
 
 // window counts the bytes of the large requests that are under way.
 type window struct {
+	*shared
+	share   int // of one group
 	bytes   int
 	byGroup map[cluster.GroupID]int
+
+	turnBytes int  // admitted in this turn
+	wantsTurn bool // a request waits for nothing but the next turn
+}
+
+func newWindow(s *shared) window {
+	return window{shared: s, share: minGroupWindow, byGroup: map[cluster.GroupID]int{}}
+}
+
+func (w *window) full(g cluster.GroupID) bool {
+	return w.bytes >= sharesPerWindow*w.share || w.byGroup[g] >= w.share
 }
 
 // admit reports whether a request may be sent. The last may overfill the window.
@@ -31,24 +52,47 @@ func (w *window) admit(r *request) bool {
 	if len(r.Body) <= largeRequest || r.inWindow {
 		return true
 	}
-	if w.bytes >= nodeWindow || w.byGroup[r.group] >= groupWindow {
+	if w.full(r.group) {
+		r.heldBack = true
 		return false
 	}
-	if w.byGroup == nil {
-		w.byGroup = map[cluster.GroupID]int{}
+	if w.turnBytes >= maxLargeBytesPerTurn {
+		w.wantsTurn = true
+		return false
 	}
+	w.turnBytes += len(r.Body)
 	w.byGroup[r.group] += len(r.Body)
-	w.bytes, r.inWindow = w.bytes+len(r.Body), true
+	w.bytes, r.inWindow, r.admitted = w.bytes+len(r.Body), true, w.node.Now()
 	return true
 }
 
+// endTurn reports whether another turn should follow at once, to admit more.
+func (w *window) endTurn() (again bool) {
+	again, w.wantsTurn, w.turnBytes = w.wantsTurn, false, 0
+	return again
+}
+
 // release takes a request that has ended, and reports whether that has made room.
-func (w *window) release(r *request) bool {
-	if r.inWindow {
-		w.byGroup[r.group] -= len(r.Body)
-		w.bytes -= len(r.Body)
+func (w *window) release(r *request, ending Ending) bool {
+	if !r.inWindow {
+		return false
 	}
-	return r.inWindow
+	w.byGroup[r.group] -= len(r.Body)
+	w.bytes -= len(r.Body)
+	w.resize(r, ending)
+	return true
+}
+
+// resize takes a late request's size off the window. It adds that of one which was answered
+// promptly, but only if the window had held it back, since otherwise nothing shows that more would pass.
+func (w *window) resize(r *request, ending Ending) {
+	step := len(r.Body) / sharesPerWindow
+	switch {
+	case w.node.Now()-r.admitted > lateLargeRequest+lateRoundTrips*w.RoundTrip():
+		w.share = max(w.share-step, minGroupWindow)
+	case r.heldBack && ending == Answered:
+		w.share = min(w.share+step, maxGroupWindow)
+	}
 }
 
 // travelTime is how much longer a request is given before it is sent again by another

@@ -217,3 +217,35 @@ func TestASmallWriteThatIsShedDuringAFloodOfLargeOnesIsTriedAgain(t *testing.T) 
 		large.expect("TRYAGAIN...")
 	})
 }
+
+func TestASmallWriteThatIsShedDuringAFloodOfLargeReadsIsTriedAgain(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, c *client) {
+		value := strings.Repeat("v", testValue)
+		c.send("SET k "+value, "GET k").expect("OK", value)
+		shedNext := false
+		b.intercept = func(call *node.Call) {
+			if shedNext {
+				shedNext = false
+				time.AfterFunc(shedAfter, func() { call.End(core.ReplyBusy, core.Shed) })
+			} else {
+				b.run(call)
+			}
+		}
+		shedOnce := func(command, want string) {
+			t.Helper()
+			shedNext = true
+			c.send(command).expect(want)
+		}
+		shedOnce("INCR n", "TRYAGAIN overloaded...")
+		shedOnce("GET k", "TRYAGAIN overloaded...")
+		shedOnce("INCR n", "1")
+		time.Sleep(floodLasts)
+		shedOnce("INCR n", "TRYAGAIN overloaded...")
+
+		g.replies.add(draw{large: 2 * g.replies.largeLimit})
+		waiting := connect(t, g).send("GET k")
+		synctest.Wait()
+		shedOnce("INCR n", "2")
+		waiting.expect("TRYAGAIN...")
+	})
+}

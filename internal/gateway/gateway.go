@@ -59,6 +59,7 @@ type Gateway struct {
 
 	commands, replies budget
 	replySizes        replySizes
+	largeReadShed     timestamp // when one last was
 
 	mu              sync.Mutex
 	listeners       []net.Listener

@@ -262,8 +262,8 @@ func (c *connection) completeBatch(b *slotBatch, reply []byte) {
 //
 //   - The connection is loading data in bulk. Its client sends on whatever the replies
 //     say, and may itself be the cause of the overload, so it is better slowed down.
-//   - The connection holds little memory while large commands wait for some. Those are
-//     then the likely cause.
+//   - The connection holds little memory while large commands wait for some, or it is
+//     writing during a flood of large reads. Those are then the likely cause.
 //
 // The batch takes the place of its slot's next one, so the connection's bound on the
 // leader's work holds, and mayStart ends the retries. A refusal that came at once is
@@ -273,7 +273,9 @@ func (c *connection) shouldRequeue(b *slotBatch) bool {
 		return false
 	}
 	now := c.gateway.now()
-	behindLarge := c.commands.held <= smallHolding && c.gateway.commands.waiting.Load() > 0
+	c.gateway.noteShed(b.requests.head, now)
+	behindLarge := c.commands.held <= smallHolding &&
+		(c.gateway.commands.waiting.Load() > 0 || b.call.Request.Write && c.gateway.floodedByLargeReads(now))
 	return (now < c.bulkUntil || behindLarge) && now-b.submittedAt > promptStart
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -41,4 +42,19 @@ func (c *connection) reserveForReply(r *request) bool {
 	}
 	defer c.replies.endOverdraft()
 	return c.acquire(&c.replies, r.replyReserved)
+}
+
+// floodLasts is how long a flood is taken to go on after a large read was shed.
+const floodLasts = time.Second
+
+// noteShed takes a request that the cluster has shed.
+func (g *Gateway) noteShed(r *request, now time.Duration) {
+	if r.readHash != 0 && g.replySizes.expected(r.readHash) > 0 {
+		g.largeReadShed.set(now)
+	}
+}
+
+// floodedByLargeReads reports whether there are more large reads than this node or the cluster can serve.
+func (g *Gateway) floodedByLargeReads(now time.Duration) bool {
+	return g.replies.waiting.Load() > 0 || g.largeReadShed.Load() != 0 && g.largeReadShed.age(now) < floodLasts
 }

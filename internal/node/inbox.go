@@ -11,6 +11,8 @@ import (
 const (
 	maxQueuedCalls  = 1 << 14
 	maxCallsPerTurn = 1 << 11
+	// The loop copies a request several times, so a turn takes no more calls once it has this many bytes.
+	maxCallBytesPerTurn = 1 << 20
 )
 
 // inbox gathers the inputs of the loop's next turn, other than packets.
@@ -65,12 +67,20 @@ func (in *inbox) take(used inputs) inputs {
 	defer in.mu.Unlock()
 	taken := in.next
 	in.next = inputs{used.calls[:0], used.outcomes[:0], used.tasks[:0]}
-	in.pending, in.waiting = len(taken.calls) > maxCallsPerTurn, false
-	if in.pending {
-		in.next.calls = append(in.next.calls, taken.calls[maxCallsPerTurn:]...)
-		taken.calls = taken.calls[:maxCallsPerTurn]
-	}
+	count := callsForOneTurn(taken.calls)
+	in.pending, in.waiting = count < len(taken.calls), false
+	in.next.calls = append(in.next.calls, taken.calls[count:]...)
+	clear(taken.calls[count:])
+	taken.calls = taken.calls[:count]
 	return taken
+}
+
+// callsForOneTurn returns how many of the oldest calls one turn may take.
+func callsForOneTurn(calls []*Call) (count int) {
+	for bytes := 0; count < min(len(calls), maxCallsPerTurn) && bytes < maxCallBytesPerTurn; count++ {
+		bytes += len(calls[count].Request.Body)
+	}
+	return count
 }
 
 // Submit takes a client's request. It never blocks.
