@@ -49,6 +49,8 @@ Three nodes and the clients shared ten cores of a busy machine under the detecto
 | Large writes done in 8 s, without it | 942 to 1,257 | 914 to 1,252 |
 | The longest turn of each run, without it | 72 and 98 ms | 65 and 65 ms |
 
+Four more whole runs under the detector, on sixteen cores, all passed. Their longest turn took 254 ms, nearly all of it on receiving.
+
 **The one failure is not explained.** In the case of slow readers, the flooded node was silent for about half a second. That run did not have its turns
 timed, and `test/heavy` and a build were running on other cores. We then ran that case 33 times with the timing, to catch it again. None
 failed, and the longest turn took 210 ms.
