@@ -3,6 +3,8 @@ package sim
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/guard"
@@ -13,6 +15,8 @@ import (
 type Disk struct {
 	// Sync is the mean time to sync the log, and Apply that of one job on the data.
 	Sync, Apply time.Duration
+	// BytesPerSecond, unless it is zero, limits how fast the log takes entries.
+	BytesPerSecond float64
 	// Flush is the chance that a change to the data becomes durable at once. That
 	// may put the data ahead of the log.
 	Flush float64
@@ -61,11 +65,20 @@ type worker struct{ busy bool }
 // begin runs finish after about the given time, unless the worker is busy or by
 // then is dead or stalled. SetDisk begins a stalled one again.
 func (w *worker) begin(p *process, mean time.Duration, stalled *bool, finish func()) {
+	w.beginWriting(p, mean, 0, stalled, finish)
+}
+
+// beginWriting is begin for a job that also takes the time to write some bytes.
+func (w *worker) beginWriting(p *process, mean time.Duration, bytes int, stalled *bool, finish func()) {
 	if w.busy {
 		return
 	}
 	w.busy = true
-	p.cluster.After(p.cluster.about(mean), func() {
+	took := p.cluster.about(mean)
+	if rate := p.disk.BytesPerSecond; rate > 0 {
+		took += time.Duration(float64(bytes) / rate * float64(time.Second))
+	}
+	p.cluster.After(took, func() {
 		if w.busy = false; p.alive() && !*stalled {
 			finish()
 		}
@@ -86,10 +99,17 @@ func (p *process) Save(ticket uint64, writes []replica.Write) {
 // syncSoon makes all that has queued so far durable with one sync.
 func (p *process) syncSoon() {
 	count := len(p.unsynced)
-	if count == 0 {
+	if count == 0 || p.log.busy {
 		return
 	}
-	p.log.begin(p, p.disk.Sync, &p.disk.LogStalled, func() {
+	bytes := 0
+	for _, b := range p.unsynced {
+		for _, w := range b.writes {
+			bytes += sizeOf(w.Entries)
+		}
+	}
+	p.log.beginWriting(p, p.disk.Sync, bytes, &p.disk.LogStalled, func() {
+		p.logged += bytes
 		for _, b := range p.unsynced[:count] {
 			p.persist(b.writes)
 		}
@@ -98,6 +118,13 @@ func (p *process) syncSoon() {
 		p.post(func() { p.core.Disk.Saved(ticket, synced) })
 		p.syncSoon()
 	})
+}
+
+func sizeOf(entries []*raftpb.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += len(e.Data)
+	}
+	return bytes
 }
 
 func (p *process) persist(writes []replica.Write) {

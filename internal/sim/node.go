@@ -19,6 +19,7 @@ type Node struct {
 	image   Image
 	seal    mark // in memory, so it outlives a process but not a boot
 	process *process
+	logged  int // bytes of entries, by all its processes
 }
 
 func newNode(c *Cluster, config cluster.Node, placement []cluster.Members) *Node {

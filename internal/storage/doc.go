@@ -9,6 +9,7 @@
 //	WITNESS    how far the node has seen its peers' logs get
 //	log/       numbered segments of checksummed frames, one frame for each sync
 //	data/      Pebble, without its own write-ahead log
+//	archive/   committed entries that some member lacks, in files of one group each
 //	staging/   snapshots on their way in, and changes that wait to follow one out
 //	CONDEMNED-*  a group whose data has failed a check, until that is set aside
 //	COPIES-*   for one group: where its data came from, and any dispute about it

@@ -52,7 +52,9 @@ type Options struct {
 	CacheBytes int64
 	// ScrubBytesPerSecond limits the reading of the data in search of damage.
 	ScrubBytesPerSecond int64
-	Logger              *slog.Logger
+	// ArchiveBytes is the budget of the Archive. Zero asks for the default, and less for no archive.
+	ArchiveBytes int64
+	Logger       *slog.Logger
 
 	segmentBytes int64
 }
@@ -65,6 +67,7 @@ type Store struct {
 	log       *sharedLog
 	db        *pebble.DB
 	hot       *hotKeys
+	archive   Archive
 	reclaimer reclaimer
 	scrub     scrubber
 	// tableOptions are for reading and writing tables outside Pebble.
@@ -125,6 +128,7 @@ func newStore(o Options, prepare func(*Store) error) (*Store, error) {
 		s.disk.space.open(o.FS, dir)
 		s.log.segmentBytes = cmp.Or(o.segmentBytes, s.disk.space.scaled(defaultSegmentBytes, 64))
 		s.tableOptions = s.pebbleOptions()
+		s.archive.open(s)
 		err = prepare(s)
 	}
 	if err != nil {
@@ -224,6 +228,8 @@ type Stats struct {
 	LogBytes    uint64        `json:"log_bytes"`
 	DataBytes   uint64        `json:"data_bytes"`
 	FreeBytes   uint64        `json:"free_bytes"`
+	// ArchiveBytes is the log that is kept for members that lack it.
+	ArchiveBytes uint64 `json:"archive_bytes"`
 	// CompactionDebt is the bytes that Pebble has yet to rewrite.
 	CompactionDebt uint64 `json:"compaction_debt"`
 	// CacheBytes is the memory in Pebble's blocks and write buffers.
@@ -251,6 +257,7 @@ func (s *Store) Stats() Stats {
 		Syncs: s.log.syncs.Load(), SyncTime: time.Duration(s.log.syncTime.Load()), SyncedBytes: s.log.syncedBytes.Load(),
 		LogBytes: s.log.diskBytes(), FreeBytes: usage.AvailBytes, DamageFound: s.damageFound.Load(), DamageRecurred: s.damageRecurred.Load(),
 		ScrubbedBytes: s.scrub.bytes.Load(), ScrubPasses: s.scrub.passes.Load(), ScrubbedAt: s.scrub.finished.Load(),
+		ArchiveBytes: uint64(s.archive.bytes.Load()),
 	}
 	_ = s.use(func() error {
 		metrics := s.db.Metrics()

@@ -1,0 +1,235 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+const (
+	// DefaultArchiveBytes is the archive's budget on a disk of eight times that size or more.
+	DefaultArchiveBytes = 4 << 30
+	// archiveFileBytes ends a file of the archive, which is the unit of reading and of deletion.
+	archiveFileBytes = 1 << 20
+
+	archiveDir        = "archive"
+	archiveNameFormat = "%d-%d.entries" // the group, and the index before the file's first entry
+)
+
+// Archive keeps committed entries for the members that lack them, so that those can catch up
+// without a snapshot. The shared log cannot serve for that: it mixes the entries of all groups,
+// so reading one group's would mean reading everyone's.
+//
+// Nothing depends on the archive. It is never synced, and whatever it loses, cannot write or
+// finds damaged costs a member a snapshot. So its methods return no errors.
+type Archive struct {
+	store  *Store
+	budget int64
+	bytes  atomic.Int64
+
+	mu     sync.Mutex
+	groups map[cluster.GroupID]*archivedLog
+}
+
+// archivedLog is one group's files, in order. There may be gaps between them.
+type archivedLog struct {
+	files []archiveFile
+	bytes int64
+	// last is the final entry of the last file, or zero if an earlier process wrote that.
+	last replica.Position
+}
+
+// archiveFile holds frames like those of the log, each with one record of entries.
+type archiveFile struct {
+	after uint64
+	bytes int64
+}
+
+// Archive returns the store's archive.
+func (s *Store) Archive() *Archive { return &s.archive }
+
+// open finds the files that earlier processes left.
+func (a *Archive) open(s *Store) {
+	a.store, a.groups = s, map[cluster.GroupID]*archivedLog{}
+	a.budget = cmp.Or(s.options.ArchiveBytes, s.disk.space.scaled(DefaultArchiveBytes, 8))
+	names, _ := s.options.FS.List(s.path(archiveDir)) // there may be no such directory yet
+	for _, name := range names {
+		var group cluster.GroupID
+		var after uint64
+		if _, err := fmt.Sscanf(name, archiveNameFormat, &group, &after); err != nil {
+			continue
+		}
+		if info, err := s.options.FS.Stat(a.path(group, after)); err == nil {
+			log := a.logOf(group)
+			log.files = append(log.files, archiveFile{after: after, bytes: info.Size()})
+			a.count(log, info.Size())
+		}
+	}
+	for _, log := range a.groups {
+		slices.SortFunc(log.files, func(a, b archiveFile) int { return cmp.Compare(a.after, b.after) })
+	}
+	a.keepWithin(a.budget)
+}
+
+func (a *Archive) path(group cluster.GroupID, after uint64) string {
+	return a.store.disk.PathJoin(a.store.path(archiveDir), fmt.Sprintf(archiveNameFormat, group, after))
+}
+
+func (a *Archive) logOf(group cluster.GroupID) *archivedLog {
+	if a.groups[group] == nil {
+		a.groups[group] = &archivedLog{}
+	}
+	return a.groups[group]
+}
+
+func (a *Archive) count(log *archivedLog, bytes int64) {
+	log.bytes += bytes
+	a.bytes.Add(bytes)
+}
+
+// Budget is the most that the archive may hold.
+func (a *Archive) Budget() int64 { return max(0, a.budget) }
+
+// markOf ties a frame to its group, and to the founding whose history it is part of.
+func (a *Archive) markOf(group cluster.GroupID) mark {
+	return mark{epoch: 1 + uint64(a.store.Founding()), sequence: uint64(group)}
+}
+
+// Add keeps committed entries that follow prev.
+func (a *Archive) Add(group cluster.GroupID, prev replica.Position, entries []*raftpb.Entry) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.budget < 0 || a.store.nearlyFull() {
+		return
+	}
+	log := a.logOf(group)
+	for len(entries) > 0 {
+		if len(log.files) == 0 || log.last != prev || log.files[len(log.files)-1].bytes >= archiveFileBytes {
+			a.removeFiles(group, func(f archiveFile) bool { return f.after >= prev.Index })
+			log.files = append(log.files, archiveFile{after: prev.Index})
+		}
+		file := &log.files[len(log.files)-1]
+		count := 0
+		for size := file.bytes; count < len(entries) && size < archiveFileBytes; count++ {
+			size += int64(len(entries[count].Data))
+		}
+		if err := a.write(group, file, prev, entries[:count]); err != nil {
+			a.store.options.Logger.Warn("could not archive entries, so a member that lacks them will need a snapshot", "group", group, "error", err)
+			a.removeFiles(group, everyFile)
+			return
+		}
+		prev, entries = replica.PositionOf(entries[count-1]), entries[count:]
+		log.last = prev
+	}
+	a.keepWithin(a.budget)
+}
+
+// write goes round the store's policy for errors, under which a full disk would make it wait.
+func (a *Archive) write(group cluster.GroupID, to *archiveFile, prev replica.Position, entries []*raftpb.Entry) error {
+	fs := a.store.options.FS
+	if err := fs.MkdirAll(a.store.path(archiveDir), 0o700); err != nil {
+		return err
+	}
+	file, err := fs.OpenReadWrite(a.path(group, to.after), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	r := record{kind: recordEntries, Write: replica.Write{Group: group, Prev: prev, Entries: entries}}
+	payload := r.append(nil)
+	header := frameHeader(to.after, a.markOf(group), func(visit func([]byte)) { visit(payload) })
+	written, err := file.WriteAt(append(header, payload...), to.bytes)
+	to.bytes += int64(written)
+	a.count(a.groups[group], int64(written))
+	a.store.disk.space.wrote(written)
+	return errors.Join(err, file.Close())
+}
+
+// Read returns some of the entries that follow an index, and the position of that index.
+// It returns none if it does not have the first of them.
+func (a *Archive) Read(group cluster.GroupID, after uint64) (prev replica.Position, entries []*raftpb.Entry) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	files := a.logOf(group).files
+	next, _ := slices.BinarySearchFunc(files, after+1, func(f archiveFile, index uint64) int { return cmp.Compare(f.after, index) })
+	if next == 0 {
+		return prev, nil
+	}
+	run := a.readFile(group, files[next-1].after)
+	if run.trim(after); run.prev.Index != after {
+		return prev, nil
+	}
+	return run.prev, run.entries
+}
+
+// readFile returns the entries of a file, as far as they are sound.
+func (a *Archive) readFile(group cluster.GroupID, after uint64) (run tail) {
+	content, _ := a.store.disk.readFile(a.path(group, after)) // what it could not read fails its checksum
+	for {
+		f, valid := parseFrame(content, after)
+		if !valid || f.mark != a.markOf(group) {
+			return run
+		}
+		records, err := decodeRecords(f.payload)
+		if err != nil || len(records) != 1 {
+			return run
+		}
+		run.splice(records[0].Prev, records[0].Entries)
+		content = content[frameHeaderBytes+len(f.payload):]
+	}
+}
+
+// Forget deletes all of a group's entries.
+func (a *Archive) Forget(group cluster.GroupID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.removeFiles(group, everyFile)
+}
+
+// giveWay empties the archive, because the disk is short of space for things that matter more.
+func (a *Archive) giveWay() {
+	if a.bytes.Load() > 0 {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.keepWithin(0)
+		a.store.disk.space.measure()
+	}
+}
+
+// keepWithin takes the oldest files of whichever group has the most. So a busy group may use
+// all that the others leave, and cannot push out the little that an idle one keeps.
+func (a *Archive) keepWithin(budget int64) {
+	for a.bytes.Load() > max(0, budget) {
+		var largest cluster.GroupID
+		var most int64
+		for group, log := range a.groups {
+			if log.bytes > most {
+				largest, most = group, log.bytes
+			}
+		}
+		oldest := a.groups[largest].files[0]
+		a.removeFiles(largest, func(f archiveFile) bool { return f == oldest })
+	}
+}
+
+func everyFile(archiveFile) bool { return true }
+
+func (a *Archive) removeFiles(group cluster.GroupID, chosen func(archiveFile) bool) {
+	log := a.logOf(group)
+	log.files = slices.DeleteFunc(log.files, func(f archiveFile) bool {
+		if !chosen(f) {
+			return false
+		}
+		_ = a.store.options.FS.Remove(a.path(group, f.after)) // the next start finds one that stays
+		a.count(log, -f.bytes)
+		return true
+	})
+}
