@@ -65,11 +65,18 @@ func (t *thread) dispatch(r *request, p *pool) {
 	}
 }
 
-// makeRoom closes an idle connection for the sake of a busier node. It leaves
-// each node half its share, so that one hung node cannot take every connection.
+// makeRoom closes an idle connection for the sake of a busier node. It leaves each working node of
+// the thread's zone half its share, so that one hung node cannot take every connection. Other nodes
+// keep none, or requests would wait for a connection while most were idle.
 func (t *thread) makeRoom(needy *pool, fairShare int) bool {
-	richest := slices.MaxFunc(t.pools, func(a, b *pool) int { return cmp.Compare(len(a.idle), len(b.idle)) })
-	if len(richest.idle) == 0 || len(richest.idle) <= fairShare/2 && needy.open > 0 {
+	spare := func(p *pool) int {
+		if p.local && p.shunnedUntil == 0 && needy.open > 0 {
+			return len(p.idle) - fairShare/2
+		}
+		return len(p.idle)
+	}
+	richest := slices.MaxFunc(t.pools, func(a, b *pool) int { return cmp.Compare(spare(a), spare(b)) })
+	if spare(richest) <= 0 {
 		return false
 	}
 	t.hangUp(shift(&richest.idle))

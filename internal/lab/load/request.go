@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"time"
 
 	"github.com/google/uuid"
@@ -104,13 +105,17 @@ func (t *thread) attempt(r *request) {
 }
 
 // choose returns the node that the slot map names, or else the next that has not
-// failed lately, looking in the client's own zone first.
+// failed lately, looking in the client's own zone first. Among the other zones' nodes it begins at
+// a random one, as the Go client does. Otherwise a whole zone's clients would all move to the same node.
 func (t *thread) choose(r *request, now time.Duration) *pool {
-	routed := (*t.routes.Load())[t.groups[r.Key.City]]
+	routed, anywhere := (*t.routes.Load())[t.groups[r.Key.City]], 0
 	for i := range t.pools {
 		p := t.pools[(routed+i)%t.local]
+		if i == t.local {
+			anywhere = rand.N(len(t.pools) - t.local) // not from t.random, whose seed fixes the requests
+		}
 		if i >= t.local {
-			p = t.pools[t.local+(i+r.failures)%(len(t.pools)-t.local)]
+			p = t.pools[t.local+(anywhere+i)%(len(t.pools)-t.local)]
 		}
 		if p == r.avoid || now < p.shunnedUntil {
 			continue
