@@ -61,6 +61,9 @@ func (r *reclaimer) run() {
 
 func (r *reclaimer) round() error {
 	s := r.store
+	if s.nearlyFull() {
+		s.archive.giveWay()
+	}
 	if s.disk.space.ranShort.Swap(false) {
 		r.shortUntil = time.Now().Add(shortageLasts)
 	}

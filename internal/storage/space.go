@@ -245,6 +245,10 @@ func (s *Store) nearlyFull() bool { return s.Full() || s.disk.space.below(stopSn
 func (g *Group) makeRoom(bytes int64, index uint64) (*allocation, error) {
 	s, space := g.store, &g.store.disk.space
 	room, err := space.allocate(bytes)
+	if err != nil {
+		s.archive.giveWay()
+		room, err = space.allocate(bytes)
+	}
 	switch {
 	case err == nil:
 		return room, nil
