@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/node"
 	"github.com/tarrow/holdfast/internal/server"
+	"github.com/tarrow/holdfast/internal/storage"
 )
 
 type keygenCommand struct {
@@ -82,10 +84,11 @@ type ServeCommand struct {
 	AllowNoPassword bool   `group:"Security" help:"Listen beyond loopback even without a password."`
 	AllowFlushAll   bool   `group:"Security" name:"allow-flushall" help:"Let clients run FLUSHALL."`
 
-	QuorumReads  bool  `group:"Tuning" help:"Confirm every read with a majority, for hosts whose clocks can freeze."`
-	SnapshotRate int64 `group:"Tuning" default:"64" placeholder:"MIB" help:"The most MiB a second to send when rebuilding other replicas (default ${default})."`
-	ScrubRate    int64 `group:"Tuning" default:"8" placeholder:"MIB" help:"The most MiB a second to read in search of damage, for an eighth of the time, and to compare replicas (default ${default})."`
-	CacheSize    int64 `group:"Tuning" placeholder:"MIB" help:"MiB of memory for caching data, instead of the default."`
+	QuorumReads  bool   `group:"Tuning" help:"Confirm every read with a majority, for hosts whose clocks can freeze."`
+	SnapshotRate int64  `group:"Tuning" default:"64" placeholder:"MIB" help:"The most MiB a second to send when rebuilding other replicas (default ${default})."`
+	ScrubRate    int64  `group:"Tuning" default:"8" placeholder:"MIB" help:"The most MiB a second to read in search of damage, for an eighth of the time, and to compare replicas (default ${default})."`
+	ArchiveSize  *int64 `group:"Tuning" placeholder:"MIB" help:"The most MiB of log to keep on disk for members that are away, so that they need no snapshot. The default is 4096, or an eighth of a smaller disk."`
+	CacheSize    int64  `group:"Tuning" placeholder:"MIB" help:"MiB of memory for caching data, instead of the default."`
 
 	LogLevel  slog.Level `group:"Logging" default:"info" placeholder:"LEVEL" help:"debug, info (default), warn or error."`
 	LogFormat string     `group:"Logging" default:"text" enum:"text,json" placeholder:"FORMAT" help:"text (default) or json, on standard error."`
@@ -117,6 +120,12 @@ func (c *ServeCommand) Options() (server.Options, error) {
 	options.SnapshotBytesPerSecond = c.SnapshotRate * mebibyte
 	options.ScrubBytesPerSecond = c.ScrubRate * mebibyte
 	options.CacheBytes = c.CacheSize * mebibyte
+	if size := c.ArchiveSize; size != nil {
+		if *size < 0 || *size > most {
+			return server.Options{}, fmt.Errorf("give --archive-size in MiB, from 0 to %d", most)
+		}
+		options.ArchiveBytes = cmp.Or(*size*mebibyte, storage.NoArchive)
+	}
 	options.Logger = c.logger()
 	return server.Options{
 		Options: options, KeyFile: c.KeyFile, PasswordFile: c.PasswordFile, UsersFile: c.UsersFile,

@@ -76,10 +76,10 @@ func (q *applyQueue) overloaded(awake time.Duration, forwarded bool) bool {
 func (l *leaderState) appendsCongested() bool {
 	// A follower that the group has only now come to need must first take all that it missed.
 	g := l.group
-	if g.Leader.Throttled() && (g.Leader.DefersMoreThan(fewWritesBytes) || g.core.Replicas.uncommittedBytes() > fewWritesBytes) {
+	if heldBack := g.Leader.HeldBackBytes(); heldBack > 0 && (heldBack > fewWritesBytes || g.core.Replicas.uncommittedBytes() > fewWritesBytes) {
 		return true
 	}
-	// Large appends wait for a window, and not in the queue that Throttled looks at.
+	// Large appends wait for a window, and not in the queue that HeldBackBytes looks at.
 	// Commits must have gone on being late: during a short outage none comes at all,
 	// and after it they all come at once.
 	u := &l.uncommitted

@@ -9,6 +9,7 @@ import (
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/link"
 )
 
 // dispatch makes an attempt at a request if it is time to, or gives the request up.
@@ -43,39 +44,76 @@ func (o *Origin) dispatch(r *request) {
 	}
 }
 
+// attempt is one sending of a request. Links resend for themselves, and a leader answers all that
+// it takes. So no way is taken a second time in one term, unless its link has given up.
+type attempt struct {
+	number uint8
+	hop    guard.Hop // its term is zero in a group that this node has no replica of
+	flow   link.Flow
+}
+
+// underWay reports whether an attempt by a hop may yet be answered. An origin that does not know
+// the term cannot tell that the leader has changed, and goes only by what its link still holds.
+func (r *request) underWay(hop guard.Hop) bool {
+	return slices.ContainsFunc(r.open, func(a *attempt) bool {
+		return a.hop == hop && !a.flow.Lost && (hop.Term != 0 || a.flow.Held > 0)
+	})
+}
+
 // dispatchToLeader is for a group that this node has a replica of, and so knows the leader of.
 func (o *Origin) dispatchToLeader(r *request, g *group) {
-	best, timing := g.Guard.NextHop(0), o.node.Timing
-	switch {
+	switch best := g.Guard.NextHop(0); {
 	case best.Node == 0:
-		return
+	case best.Node == o.config.Self:
+		if best != r.best || o.node.Now() >= r.retryAt {
+			r.best = best
+			o.attempt(r, best, Deadline)
+		}
 	case best != r.best:
 		r.best, r.choice = best, 0
+		o.attempt(r, best, o.patience(best))
 	case o.node.Now() >= r.retryAt:
-		r.choice++
-	default:
+		o.hedge(r, g)
+	}
+}
+
+// patience is how long a way may take before another is tried. That is only for a path that has
+// died, and must come late enough not to add to an overload.
+func (o *Origin) patience(hop guard.Hop) time.Duration {
+	timing := o.node.Timing
+	return min(timing.Timeout+3*o.node.Peer(hop.Node).RoundTrip(), timing.SlowRoundTrip)
+}
+
+// hedge tries the next way to the leader that the request is not on already. Heartbeats do not show
+// which way passes requests, and on slow links there is no time to try one after another. So a few
+// overdue requests take every way at once. A large one is left to a link that is in good health.
+func (o *Origin) hedge(r *request, g *group) {
+	if r.inWindow && r.underWay(r.best) && o.node.Peer(r.best.Node).Health() == guard.Healthy {
 		return
 	}
-	if best.Node == o.config.Self {
-		o.attempt(r, best.Node, math.MaxInt32*time.Second)
-		return
-	}
-	// Links resend for themselves, so a retry is only for a path that has died, and
-	// must come late enough not to add to an overload.
-	first := g.Guard.NextHop(r.choice).Node
-	patience := min(timing.Timeout+3*o.node.Peer(first).RoundTrip(), timing.SlowRoundTrip)
-	overdue := r.choice > 0 && len(r.open) > 0 && !r.inWindow
-	o.attempt(r, first, patience)
-	// Heartbeats do not show which way passes requests, and on slow links there is no
-	// time to try one after another. So a few overdue requests take every way at once.
-	for choice := r.choice + 1; overdue && r.waiter != nil && !r.shed && o.hedges > 0; choice++ {
-		hop := g.Guard.NextHop(choice).Node
-		if hop == first {
-			break
+	overdue := len(r.open) > 0 && !r.inWindow
+	r.retryAt = o.node.Now() + o.patience(r.best)
+	for i, hop := range r.untriedWays(g) {
+		if i == 0 {
+			r.choice++
+		} else if !overdue || r.waiter == nil || r.shed || o.hedges == 0 {
+			return
+		} else {
+			o.hedges--
 		}
-		o.hedges--
-		o.attempt(r, hop, patience)
+		o.attempt(r, hop, o.patience(hop))
 	}
+}
+
+// untriedWays lists the ways that a request is not on. They take turns at being first, so that one
+// which refuses at once is not the only one ever tried.
+func (r *request) untriedWays(g *group) (ways []guard.Hop) {
+	for i := range len(g.Guard.Others()) {
+		if hop := g.Guard.NextHop(r.choice + 1 + i); hop.Node != 0 && !r.underWay(hop) && !slices.Contains(ways, hop) {
+			ways = append(ways, hop)
+		}
+	}
+	return ways
 }
 
 // dispatchToMember is for any other group. It prefers a member in this node's zone.
@@ -96,16 +134,14 @@ func (o *Origin) dispatchToMember(r *request) {
 	if usable < 0 {
 		usable = int(r.attempts) % len(members)
 	}
-	o.attempt(r, members[usable], timing.Timeout*time.Duration(1+len(r.open)))
+	o.attempt(r, guard.Hop{Node: members[usable]}, timing.Timeout*time.Duration(1+len(r.open)))
 }
 
 // attempt sends a request to a node, which may be this one. Patience is how long to wait
 // for an answer before another attempt.
-func (o *Origin) attempt(r *request, to cluster.NodeID, patience time.Duration) {
-	if !r.Write {
-		r.open = r.open[:0] // an unanswered read leaves nothing in doubt
-	}
-	if len(r.open) == maxOpenAttempts || r.attempts == math.MaxUint8 {
+func (o *Origin) attempt(r *request, hop guard.Hop, patience time.Duration) {
+	to := hop.Node
+	if r.underWay(hop) || r.attempts == math.MaxUint8 {
 		return
 	}
 	if to != o.config.Self && o.congested(to) && o.mayOutwait(r) {
@@ -118,7 +154,8 @@ func (o *Origin) attempt(r *request, to cluster.NodeID, patience time.Duration) 
 		o.counters.Resent++
 	}
 	r.attempts++
-	r.open, r.sentTo, r.retryAt = append(r.open, r.attempts), to, o.node.Now()+patience+r.travelTime()
+	made := &attempt{number: r.attempts, hop: hop}
+	r.open, r.sentTo, r.retryAt = append(r.open, made), to, o.node.Now()+patience
 	route := entry.Route{Origin: o.config.Self, Ticket: r.ticket, Attempt: r.attempts}
 	switch {
 	case to == o.config.Self:
@@ -126,7 +163,7 @@ func (o *Origin) attempt(r *request, to cluster.NodeID, patience time.Duration) 
 	case o.congested(to):
 		o.counters.Shed++
 		o.conclude(route, busy, nil)
-	case o.router.forward(to, r.group, route, r.encoded):
+	case o.router.forward(to, r.group, route, r.encoded, &made.flow):
 		o.counters.Forwarded++
 	default:
 		o.counters.Shed++

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/guard"
@@ -33,6 +35,12 @@ type World interface {
 	GiveUp(g cluster.GroupID)
 	// Drop erases a replica, all but the record of its removal. Replicas.Dropped reports back.
 	Drop(g cluster.GroupID)
+	// Archive keeps committed entries that follow prev, if it can, and ForgetArchive deletes those
+	// of a group. ReadArchive reads those after an index, and Replicas.ArchiveRead reports back.
+	// The three must be done in the order given.
+	Archive(g cluster.GroupID, prev replica.Position, entries []*raftpb.Entry)
+	ForgetArchive(g cluster.GroupID)
+	ReadArchive(g cluster.GroupID, to cluster.NodeID, after uint64)
 	// Bulk delivers what another node gave to SendBulk.
 	Bulk(from cluster.NodeID, message []byte)
 	// Report records a change of leader.
@@ -51,6 +59,8 @@ type Config struct {
 	QuorumReads bool
 	// TailBytes is how much applied log the node keeps in memory, over all groups.
 	TailBytes int
+	// ArchiveBytes is how much more it may keep on disk, for members that lack it.
+	ArchiveBytes int
 	// CompareEvery is how often each group's replicas compare their data unasked.
 	CompareEvery time.Duration
 
@@ -186,6 +196,7 @@ func (c *Core) tick() {
 		peer.SetDirectRoundTrip(c.mesh.DirectRoundTrip(c.node.Now(), peer.ID))
 		peer.Draining = c.mesh.Draining(c.node.Now(), peer.ID)
 	}
+	c.Replicas.pool.Tick()
 	for _, g := range c.Replicas.held {
 		g.markDirty().tick()
 	}
@@ -209,6 +220,7 @@ func (c *Core) Flush(emit func(to cluster.NodeID, packet []byte)) (next time.Dur
 	c.costly.release()
 	c.propose()
 	c.Replicas.followPlacement()
+	c.Replicas.pool.CatchUp()
 	c.Disk.save()
 	c.sendHeartbeats()
 	next = min(c.node.NextTick(), c.mesh.Flush(c.node.Now(), emit))

@@ -135,7 +135,7 @@ func (q *costlyQueue) insert(r costlyRequest) {
 		}
 		r.group.reply(r.route, noLeader, nil)
 	case len(q.waiting) == maxCostlyRequests || q.bytes+len(r.encoded) > maxCostlyBytes:
-		r.group.core.router.shed(r.route)
+		r.group.shed(r.route)
 	default:
 		at, _ := slices.BinarySearchFunc(q.waiting, r.since+1, func(w costlyRequest, since time.Duration) int {
 			return cmp.Compare(w.since, since)
@@ -157,7 +157,7 @@ func (q *costlyQueue) review(now, maxWait time.Duration, take func(*costlyReques
 		case !g.Guard.Leads() || g.Term() != r.term:
 			g.reply(r.route, noLeader, nil)
 		case now-r.since > maxWait:
-			g.core.router.shed(r.route)
+			g.shed(r.route)
 		case !take(r):
 			kept = append(kept, *r)
 			continue

@@ -96,6 +96,9 @@ func (g *group) rejects(id cluster.NodeID) bool {
 // the other members' hashes arrive. An outvoted replica says nothing: the answer comes from the
 // leader, or the origin asks the next one.
 func (g *group) deliverIfUpheld(result *Result) {
+	if g.conduct.standing != dispute.Upheld {
+		g.leader.pending = pendingWrites{} // they may never be answered, and no retry must wait for them
+	}
 	switch c := &g.conduct; {
 	case c.standing == dispute.Upheld:
 		g.deliver(result)

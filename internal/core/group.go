@@ -44,8 +44,18 @@ func (g *group) markDirty() *group {
 	return g
 }
 
+// reply also answers the copies of a write. What holds for the first holds for them, since they did nothing.
 func (g *group) reply(route entry.Route, outcome outcome, reply []byte) {
+	copies := g.leader.pending.finish(route)
 	g.core.router.reply(route, outcome, reply)
+	for _, route := range copies {
+		g.core.router.reply(route, outcome, reply)
+	}
+}
+
+func (g *group) shed(route entry.Route) {
+	g.core.counters.Shed++
+	g.reply(route, busy, nil)
 }
 
 func (g *group) tick() {
@@ -65,8 +75,7 @@ func (g *group) flush() {
 		}
 	}
 	if justElected := g.Guard.Leads() && g.checkHop(); justElected {
-		// A follower may take only one append from a new leader until it has answered. So
-		// the origin's waiting requests should be in it, and this group is flushed after them.
+		// The origin's waiting requests should leave with the first append, so this group is flushed after them.
 		g.dirty = false
 		g.markDirty()
 		return
@@ -141,21 +150,23 @@ func (g *group) lacksSpaceFor(write *kv.Request) bool {
 // env is a group as its replica sees it.
 type env group
 
-func (e *env) Send(to cluster.NodeID, m replica.Message) {
-	b, class := make([]byte, 0, m.Size()), link.Control
-	founding := uint64(e.core.config.Founding)
+func (e *env) Send(to cluster.NodeID, m replica.Message) { e.core.send(to, link.Control, e.encode(m)) }
+
+func (e *env) SendAppend(to cluster.NodeID, m replica.Message, class link.Class, flow *link.Flow) bool {
+	return e.core.mesh.SendInFlow(e.core.node.Now(), to, class, e.encode(m), flow)
+}
+
+func (e *env) encode(m replica.Message) []byte {
+	b, founding := make([]byte, 0, m.Size()), uint64(e.core.config.Founding)
 	if m.Update != nil {
 		b = wire.AppendMembers(wire.Append(b, kindUpdate, founding, uint64(e.id)), e.core.Directory.members[e.id])
 	} else {
 		b = wire.Append(b, kindReplica, founding, uint64(e.id))
 	}
-	if m.Raft.GetType() == raftpb.MsgApp {
-		class = link.Data
-	}
-	e.core.send(to, class, m.Append(b))
+	return m.Append(b)
 }
 
-func (e *env) Backlog(to cluster.NodeID) int { return e.core.mesh.Backlog(to) }
+func (e *env) Carried(to cluster.NodeID) int { return e.core.mesh.Carried(to) }
 
 func (e *env) Queue(to cluster.NodeID) time.Duration { return e.core.mesh.Queue(e.core.node.Now(), to) }
 
@@ -180,6 +191,14 @@ func (e *env) SendSnapshot(to cluster.NodeID, term uint64) {
 	(*group)(e).report() // it says whose data this is
 	e.core.world.SendSnapshot(e.id, to, term)
 }
+
+func (e *env) Archive(prev replica.Position, entries []*raftpb.Entry) {
+	e.core.world.Archive(e.id, prev, entries)
+}
+
+func (e *env) ForgetArchive() { e.core.world.ForgetArchive(e.id) }
+
+func (e *env) ReadArchive(to cluster.NodeID, after uint64) { e.core.world.ReadArchive(e.id, to, after) }
 
 func (e *env) Report(event guard.Event) {
 	c := e.core

@@ -20,11 +20,10 @@ const Deadline = 2850 * time.Millisecond
 
 // Bounds on the requests that one node holds for its clients.
 const (
-	maxHeld         = 1 << 15
-	maxHeldBytes    = 128 << 20
-	maxHedges       = 16 // extra attempts at overdue requests, in one tick
-	maxOpenAttempts = 12 // unanswered, at one request
-	maxWaiters      = 16 // clients' duplicates joined to one request
+	maxHeld      = 1 << 15
+	maxHeldBytes = 128 << 20
+	maxHedges    = 16 // extra attempts at overdue requests, in one tick
+	maxWaiters   = 16 // clients' duplicates joined to one request
 )
 
 // The errors that the core itself gives.
@@ -103,9 +102,9 @@ type request struct {
 	admitted time.Duration // to the window
 
 	attempts uint8
-	open     []uint8   // attempts made and not refused, any of which may take effect
-	best     guard.Hop // the best way to the leader, when the last attempt was made
-	choice   int       // which of the ways the last attempt took; see guard.Group.NextHop
+	open     []*attempt // made and not refused, so any of them may take effect
+	best     guard.Hop  // the best way to the leader, when the last attempt was made
+	choice   int        // which of the ways the last attempt took; see guard.Group.NextHop
 	sentTo   cluster.NodeID
 	retryAt  time.Duration
 	shed     bool // an attempt was; no more are made for a while
@@ -180,7 +179,7 @@ func (o *Origin) conclude(route entry.Route, outcome outcome, reply []byte) {
 		o.finish(r, reply, Answered)
 		return
 	}
-	r.open = slices.DeleteFunc(r.open, func(attempt uint8) bool { return attempt == route.Attempt })
+	r.open = slices.DeleteFunc(r.open, func(a *attempt) bool { return a.number == route.Attempt })
 	switch {
 	case outcome == refused:
 		o.fail(r, reply, Refused)
@@ -212,6 +211,9 @@ func (o *Origin) finish(r *request, reply []byte, ending Ending) {
 	invariant.Check(len(o.byTicket) > 0 || o.bytes == 0, "the origin counts bytes for requests that it no longer holds")
 	if o.window.release(r, ending) {
 		o.needsReview = true
+	}
+	for _, a := range r.open {
+		a.flow.Cancelled = true // nobody waits for it any more
 	}
 	r.waiter.Answer(reply, ending)
 	for _, w := range r.joined {

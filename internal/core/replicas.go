@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/invariant"
@@ -17,6 +19,7 @@ type Replicas struct {
 	*shared
 	core      *Core
 	directory *Directory
+	pool      *replica.Pool
 
 	byID            []*group // nil where this node has no replica
 	held            []*group // in order of ID
@@ -28,6 +31,7 @@ type Replicas struct {
 
 func (rs *Replicas) init(c *Core, found []replica.Saved) {
 	*rs = Replicas{shared: c.shared, core: c, directory: &c.Directory, byID: make([]*group, c.config.Cluster.Groups)}
+	rs.pool = replica.NewPool(c.node, replica.PoolConfig{TailBytes: c.config.TailBytes, ArchiveBytes: c.config.ArchiveBytes, Zone: c.zone})
 	rs.removed = removed{shared: c.shared, directory: &c.Directory, erasing: map[cluster.GroupID]bool{}}
 	rs.records = map[cluster.GroupID]dispute.Record{}
 	maps.Copy(rs.records, c.config.Records)
@@ -54,7 +58,7 @@ func (rs *Replicas) start(saved replica.Saved) {
 	invariant.Check(rs.byID[saved.Group] == nil, "a node started two replicas of one group")
 	g := &group{core: rs.core, id: saved.Group, sweep: sweepState{due: noSweep}}
 	g.leader.group = g
-	g.Replica = replica.New(rs.node, (*env)(g), saved, rs.directory.members[g.id])
+	g.Replica = replica.New(rs.pool, (*env)(g), saved, rs.directory.members[g.id])
 	g.Guard.FullSize, g.DiskSpent = rs.config.Cluster.Replicas, g.core.Disk.spent
 	g.recall(rs.records[g.id])
 	at, _ := slices.BinarySearchFunc(rs.held, g, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
@@ -108,6 +112,7 @@ func (rs *Replicas) followPlacement() {
 			return false
 		}
 		rs.byID[g.id] = nil
+		rs.pool.Remove(g.Replica)
 		rs.removed.keep(g.Saved())
 		return true
 	})
@@ -119,7 +124,6 @@ func (rs *Replicas) followPlacement() {
 func (rs *Replicas) setNeighbours() {
 	relays := map[cluster.NodeID][]cluster.NodeID{}
 	for _, g := range rs.held {
-		g.TailBytes = rs.config.TailBytes / len(rs.held)
 		others := g.Guard.Others()
 		for _, peer := range others {
 			through := relays[peer]
@@ -146,6 +150,16 @@ func (rs *Replicas) uncommittedBytes() (sum int) {
 
 // Executed takes the result of a step of a group's oldest unfinished work.
 func (rs *Replicas) Executed(id cluster.GroupID, result Result) { rs.byID[id].executed(&result) }
+
+// ArchiveRead takes what World.ReadArchive has found, which may be nothing.
+func (rs *Replicas) ArchiveRead(id cluster.GroupID, to cluster.NodeID, after uint64, prev replica.Position, entries []*raftpb.Entry) {
+	if g := rs.find(id); g != nil {
+		g.Leader.ArchiveRead(to, after, prev, entries)
+	}
+}
+
+// LogMemory is the bytes of log that the node holds in memory, and the part that has yet to be applied.
+func (rs *Replicas) LogMemory() (all, waiting int) { return rs.pool.MemoryBytes() }
 
 // LostData records that a replica's data is damaged. Until a snapshot is installed,
 // the world must answer its work with Work.Skip, and fail its transfers.

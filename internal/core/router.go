@@ -38,9 +38,9 @@ type router struct {
 	refusals map[cluster.NodeID][]byte // the message for each peer, until the next tick
 }
 
-func (r *router) forward(to cluster.NodeID, g cluster.GroupID, route entry.Route, request []byte) bool {
+func (r *router) forward(to cluster.NodeID, g cluster.GroupID, route entry.Route, request []byte, flow *link.Flow) bool {
 	b := wire.Append(make([]byte, 0, headerBytes+len(request)), kindRequest, uint64(g))
-	return r.send(to, link.Data, append(route.Append(b), request...))
+	return r.mesh.SendInFlow(r.node.Now(), to, link.Data, append(route.Append(b), request...), flow)
 }
 
 func (r *router) receiveRequest(from cluster.NodeID, id cluster.GroupID, route entry.Route, encoded []byte) {
@@ -64,7 +64,7 @@ func (r *router) receiveRequest(from cluster.NodeID, id cluster.GroupID, route e
 	switch hop := g.Guard.NextHop(0).Node; {
 	case g.Guard.Isolated():
 		r.reply(route, noMajority, nil)
-	case hop == 0 || hop == from || route.Via[1] != 0 || !r.forward(hop, id, onward, encoded):
+	case hop == 0 || hop == from || route.Via[1] != 0 || !r.forward(hop, id, onward, encoded, nil):
 		r.reply(route, noLeader, nil)
 	}
 }
@@ -112,9 +112,4 @@ func (r *router) receiveRefusals(message *wire.Reader) {
 			r.reply(route, busy, nil)
 		}
 	}
-}
-
-func (r *router) shed(route entry.Route) {
-	r.counters.Shed++
-	r.reply(route, busy, nil)
 }

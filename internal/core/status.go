@@ -78,10 +78,12 @@ type CopyStatus struct {
 type FollowerStatus struct {
 	Node string `json:"node"`
 	// Lag is how many committed entries it has yet to acknowledge.
-	Lag        uint64 `json:"lag"`
-	Supporting bool   `json:"supporting"`
-	Recovering bool   `json:"recovering,omitempty"`
-	Snapshot   bool   `json:"snapshot,omitempty"`
+	Lag uint64 `json:"lag"`
+	// LagBytes is about how much log it lacks. It is zero if that is unknown, or it needs a snapshot.
+	LagBytes   int  `json:"lag_bytes,omitempty"`
+	Supporting bool `json:"supporting"`
+	Recovering bool `json:"recovering,omitempty"`
+	Snapshot   bool `json:"snapshot,omitempty"`
 }
 
 // PeerStatus is a node's view of another with which it shares a group.
@@ -95,6 +97,10 @@ type PeerStatus struct {
 	// ClockOffset is how far its wall clock is ahead of this node's.
 	ClockOffset time.Duration `json:"clock_offset_ns"`
 	DiskOK      bool          `json:"disk_ok"`
+	// LagBytes is about how much log it lacks, over the groups that this node leads. CaughtUpIn is how
+	// long it should take to get that, or zero unless it is behind and gaining.
+	LagBytes   int           `json:"lag_bytes,omitempty"`
+	CaughtUpIn time.Duration `json:"caught_up_in_ns,omitempty"`
 	// Level is the highest that both programs know, or zero if they have never met.
 	Level level.Level `json:"level"`
 }
@@ -167,7 +173,7 @@ func (g *group) status() GroupStatus {
 		if g.Guard.Leads() && id != c.config.Self {
 			acked, snapshot := g.Leader.Progress(id)
 			s.Followers = append(s.Followers, FollowerStatus{
-				Node: c.name(id), Lag: s.Commit - min(acked, s.Commit), Snapshot: snapshot,
+				Node: c.name(id), Lag: s.Commit - min(acked, s.Commit), LagBytes: g.Leader.Lacks(id), Snapshot: snapshot,
 				Supporting: g.Guard.Leadership.Supporting(id), Recovering: !g.Guard.StateOf(id).Trust.Trusted(),
 			})
 		}
@@ -192,7 +198,9 @@ func (g *group) role(members cluster.Members) string {
 // Peers describes every node that shares a group with this one.
 func (c *Core) Peers() (peers []PeerStatus) {
 	for _, p := range c.node.Peers() {
+		lag, caughtUpIn := c.Replicas.pool.Lag(p.ID)
 		peers = append(peers, PeerStatus{
+			LagBytes: lag, CaughtUpIn: caughtUpIn,
 			Node: c.name(p.ID), Silence: p.Silence(), TwoWay: p.TwoWay(),
 			RoundTrip: p.RoundTrip(), ClockOffset: p.ClockOffset(), DiskOK: p.DiskOK(), Level: c.mesh.Level(p.ID),
 		})
@@ -202,6 +210,9 @@ func (c *Core) Peers() (peers []PeerStatus) {
 
 // Links describes the link to each peer.
 func (c *Core) Links() []link.Status { return c.mesh.Status(c.node.Now()) }
+
+// Backlog is about how many bytes the link to a peer has yet to deliver.
+func (c *Core) Backlog(to cluster.NodeID) int { return c.mesh.Backlog(to) }
 
 // PeersOnPreviousKey returns the peers whose links have yet to change to the current cluster key.
 func (c *Core) PeersOnPreviousKey() []cluster.NodeID { return c.mesh.PeersOnPreviousKey(c.node.Now()) }

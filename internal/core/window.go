@@ -94,12 +94,3 @@ func (w *window) resize(r *request, ending Ending) {
 		w.share = min(w.share+step, maxGroupWindow)
 	}
 }
-
-// travelTime is how much longer a request is given before it is sent again by another
-// way: half a second for each megabyte, up to a second. A new leader is tried at once.
-func (r *request) travelTime() time.Duration {
-	if !r.inWindow {
-		return 0
-	}
-	return min(time.Duration(len(r.Body))*time.Second/(2<<20), time.Second)
-}

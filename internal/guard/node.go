@@ -128,6 +128,9 @@ func (n *Node) neverReached(count uint64) bool {
 // RolledBack reports whether a peer has seen this node's log further along than it is.
 func (n *Node) RolledBack() bool { return n.rolledBack }
 
+// DiskStall is the last that SetDiskStall was given.
+func (n *Node) DiskStall() time.Duration { return n.diskStall }
+
 // DiskOK reports whether this node's disk is working.
 func (n *Node) DiskOK() bool { return n.fullness == NotFull && n.diskStall < n.Timing.MinSupport/2 }
 

@@ -262,5 +262,5 @@ func (p *peer) receiveWelcome(now time.Duration, attempt uint32, message []byte)
 		return
 	}
 	p.confirm(now, newSession(c.key, c.handshake, send, receive, far, attempt))
-	p.outbox.add(now, classPing, nil) // the peer waits for a sealed packet
+	p.outbox.add(now, classPing, nil, nil) // the peer waits for a sealed packet
 }

@@ -154,7 +154,7 @@ func (p *peer) noteArrival(now time.Duration, number uint64) {
 		if b.windowed {
 			p.window.delivered += b.size
 		}
-		p.outbox.settle(b)
+		p.outbox.deliver(b)
 	}
 }
 

@@ -26,6 +26,9 @@ const (
 	Data
 	// Bulk gets what capacity is left, and no extra copies.
 	Bulk
+	// CatchUp is Data that gives way to a queue as large messages do, whatever its size. It is
+	// delivered as Data.
+	CatchUp
 )
 
 // The largest messages that Send accepts.
@@ -172,16 +175,16 @@ func (m *Mesh) peer(now time.Duration, id cluster.NodeID) *peer {
 // It returns false if the message is too large or the peer's queue is full, and
 // then the message is certainly never sent.
 func (m *Mesh) Send(now time.Duration, to cluster.NodeID, class Class, message []byte) bool {
-	if !m.isOther(to) || len(message) > MaxMessage || class == Beat && len(message) > MaxBeat {
+	if class != Beat {
+		return m.SendInFlow(now, to, class, message, nil)
+	}
+	if !m.isOther(to) || len(message) > MaxBeat {
 		return false
 	}
 	p := m.peer(now, to)
 	p.rouse()
-	if class == Beat {
-		p.offerBeat(now, message)
-		return true
-	}
-	return p.outbox.add(now, class, message)
+	p.offerBeat(now, message)
+	return true
 }
 
 // Backlog is about how many bytes of Data a peer has yet to acknowledge.

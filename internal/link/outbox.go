@@ -11,6 +11,7 @@ type outbox struct {
 	flying    queue[*bundle] // in the order sent; the first is never settled
 	inFlight  int            // bytes
 	windowed  int            // of those, the bytes of Bulk and large messages
+	carried   int            // see Mesh.Carried
 	line      uint64         // where the next message starts
 	largeWent bool           // the last packet was for a large message
 }
@@ -69,11 +70,18 @@ func (l *lane) pop() {
 	l.pieces.pop()
 }
 
-func (o *outbox) add(now time.Duration, class Class, message []byte) bool {
+func (l *lane) drop() {
+	l.pieces.at(0).release(false)
+	l.pop()
+}
+
+func (o *outbox) add(now time.Duration, class Class, message []byte, flow *Flow) bool {
 	index := laneControl
 	switch {
 	case class == Bulk:
 		index = laneBulk
+	case class == CatchUp:
+		index, class = laneLarge, Data
 	case len(message) > largeMessage:
 		index = laneLarge
 	case class == Data:
@@ -82,7 +90,10 @@ func (o *outbox) add(now time.Duration, class Class, message []byte) bool {
 	if o.lanes[index].bytes > laneLimits[index] || o.inFlight+o.lanes[laneSmallResend].bytes+o.lanes[laneLargeResend].bytes > maxUnsettled {
 		return false
 	}
-	o.lanes[index].push(piece{data: message, start: o.line, total: uint32(len(message)), queuedAt: now, class: class})
+	o.lanes[index].push(piece{data: message, start: o.line, total: uint32(len(message)), queuedAt: now, flow: flow, class: class, large: index == laneLarge})
+	if flow != nil {
+		flow.Held += len(message)
+	}
 	o.line += extent(message)
 	return true
 }
@@ -139,6 +150,10 @@ func (o *outbox) fill(now time.Duration, packet []byte, room int, lanes []int) (
 	for _, index := range lanes {
 		l := &o.lanes[index]
 		for l.bytes > 0 && room-len(packet) >= maxPieceHeader+minFragment {
+			if l.pieces.at(0).cancelled() {
+				l.drop()
+				continue
+			}
 			if b == nil {
 				b = &bundle{sentAt: now}
 				b.pieces = b.first[:0]
@@ -165,7 +180,7 @@ func (o *outbox) fill(now time.Duration, packet []byte, room int, lanes []int) (
 	o.flying.push(b)
 	o.inFlight += b.size
 	last := b.pieces[len(b.pieces)-1]
-	b.paced, b.windowed = last.class >= Data, last.class == Bulk || last.total > largeMessage
+	b.paced, b.windowed = last.class >= Data, last.class == Bulk || last.large
 	if b.windowed {
 		o.windowed += b.size
 	}
@@ -195,15 +210,27 @@ func (o *outbox) settle(b *bundle) {
 	}
 }
 
+// deliver settles a bundle that has been acknowledged.
+func (o *outbox) deliver(b *bundle) {
+	for i := range b.pieces {
+		p := &b.pieces[i]
+		if p.release(true); p.large {
+			o.carried += len(p.data)
+		}
+	}
+	o.settle(b)
+}
+
 // requeue queues a bundle's pieces again, to be cut to whatever size then passes.
 func (o *outbox) requeue(b *bundle) {
 	for _, p := range b.pieces {
 		p.sends++
 		switch {
 		case p.sends >= maxSends:
+			p.release(false)
 		case p.class == Bulk:
 			o.lanes[laneBulkResend].push(p)
-		case p.total > largeMessage:
+		case p.large:
 			o.lanes[laneLargeResend].push(p)
 		case p.class == Control:
 			o.lanes[laneControl].push(p)
@@ -219,7 +246,7 @@ func (o *outbox) dropOlderThan(cutoff time.Duration) {
 	for index := range o.lanes {
 		l := &o.lanes[index]
 		for l.bytes > 0 && l.pieces.at(0).queuedAt < cutoff {
-			l.pop()
+			l.drop()
 		}
 	}
 	var stale []*bundle
@@ -233,6 +260,9 @@ func (o *outbox) dropOlderThan(cutoff time.Duration) {
 		}
 	}
 	for _, b := range stale {
+		for i := range b.pieces {
+			b.pieces[i].release(false)
+		}
 		o.settle(b)
 	}
 }

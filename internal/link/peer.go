@@ -66,7 +66,8 @@ func newPeer(now time.Duration, m *Mesh, id cluster.NodeID) *peer {
 // forgetProcess drops all that belongs to one process of the peer. That includes
 // measured delays, which are relative to its clock.
 func (p *peer) forgetProcess(now time.Duration) {
-	p.outbox = outbox{line: p.outbox.line}
+	p.outbox.dropOlderThan(never)
+	p.outbox = outbox{line: p.outbox.line, carried: p.outbox.carried}
 	p.ledger = newLedger(p.ledger.next())
 	p.roundTrip, p.window, p.pacer = newRoundTrip(), window{size: firstWindow, changedAt: now, queuedAt: longAgo}, newPacer(now)
 	p.routes.reset()

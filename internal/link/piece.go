@@ -11,7 +11,9 @@ type piece struct {
 	start         uint64 // of the whole message, on the line that inbox describes
 	offset, total uint32
 	queuedAt      time.Duration
+	flow          *Flow // or nil
 	class         Class
+	large         bool // it goes in the lanes of large messages
 	sends         uint8
 }
 

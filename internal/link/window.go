@@ -27,7 +27,7 @@ func (w *window) adjust(now time.Duration, q *queueMeter, trip *roundTrip) {
 		return
 	}
 	base, size := trip.base(), float64(w.size)
-	target, rate := bulkTarget+base/8, float64(w.delivered)/float64(elapsed)
+	target, rate := bulkTarget+base/8+q.excusedByJitter(), float64(w.delivered)/float64(elapsed)
 	switch {
 	case w.delivered == 0, q.standing > target && q.previous.sentAt < w.queuedAt+shortestRound: // too early to show the last cut
 	case q.standing > target:

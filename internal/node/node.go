@@ -16,7 +16,7 @@ import (
 )
 
 // tailBytes is the applied log that a node keeps in memory. A follower that
-// falls further behind than its group's share is sent a snapshot.
+// falls further behind is served from the archive.
 const tailBytes = 64 << 20
 
 var errStopped = errors.New("the node has stopped")
@@ -27,14 +27,16 @@ type Node struct {
 	self    cluster.Node
 	doubt   string
 
-	store       *storage.Store
-	transfers   *storage.Transfers
-	socket      *link.Socket
-	inbox       inbox
-	copies      copies
-	log         *queue[logBatch]
-	peerCounts  *queue[guard.SyncCounts]
-	costlySteps chan struct{} // holds a token for each that is under way
+	store             *storage.Store
+	transfers         *storage.Transfers
+	socket            *link.Socket
+	inbox             inbox
+	copies            copies
+	log               *queue[logBatch]
+	archive           *queue[func()]
+	archiveQueueBytes atomic.Int64
+	peerCounts        *queue[guard.SyncCounts]
+	costlySteps       chan struct{} // holds a token for each that is under way
 
 	addresses atomic.Pointer[addressBook]
 	topology  atomic.Pointer[Topology]
@@ -77,7 +79,7 @@ func Start(o Options) (*Node, error) {
 	}
 	n := &Node{
 		options: o, self: self, doubt: found.Doubt, config: config, store: store, socket: socket,
-		log: newQueue[logBatch](), machines: map[cluster.GroupID]*machine{},
+		log: newQueue[logBatch](), archive: newQueue[func()](), machines: map[cluster.GroupID]*machine{},
 		peerCounts:  newQueue[guard.SyncCounts](),
 		costlySteps: make(chan struct{}, maxCostlySteps),
 		failed:      make(chan error, 1), stop: make(chan struct{}), loopDone: make(chan struct{}),
@@ -90,6 +92,7 @@ func Start(o Options) (*Node, error) {
 
 	n.spawn(func() error { return n.log.drain(n.stop, n.writeLog) })
 	n.spawn(func() error { return n.peerCounts.drain(n.stop, n.writePeerCounts) })
+	n.spawn(func() error { return n.archive.drain(n.stop, runArchive) })
 	n.spawn(n.watch)
 	go n.loop()
 	return n, nil
@@ -98,7 +101,8 @@ func Start(o Options) (*Node, error) {
 func (n *Node) startCore(found storage.Found) {
 	config := core.Config{
 		Cluster: n.config, Self: n.self.ID, Key: n.options.Keys.Current, QuorumReads: n.options.QuorumReads,
-		TailBytes: tailBytes, Replicas: found.Replicas, Removals: found.Removals, Synced: n.store.Sequence(),
+		TailBytes: tailBytes, ArchiveBytes: int(n.store.Archive().Budget()),
+		Replicas: found.Replicas, Removals: found.Removals, Synced: n.store.Sequence(),
 		Skips: found.Skips, Founding: n.store.Founding(), Roster: n.store.Roster(), Records: found.Records,
 		PeerCounts: found.PeerCounts, Fresh: found.Fresh,
 	}

@@ -29,6 +29,8 @@ type Options struct {
 	SnapshotBytesPerSecond int64
 	ScrubBytesPerSecond    int64
 	CacheBytes             int64
+	// ArchiveBytes is as in storage.Options.
+	ArchiveBytes int64
 
 	// FS, Clock and Logger default to the real ones.
 	FS     vfs.FS
@@ -44,7 +46,7 @@ func (o Options) load() (*cluster.Config, cluster.Node, storage.Options, error) 
 	self, err := config.Named(o.Name)
 	disk := storage.Options{
 		Dir: o.DataDir, SealDir: o.SealDir, Cluster: config.Identity(), Node: o.Name, Roster: config.Names(),
-		FS: o.FS, CacheBytes: o.CacheBytes, ScrubBytesPerSecond: o.ScrubBytesPerSecond, Logger: o.Logger,
+		FS: o.FS, CacheBytes: o.CacheBytes, ArchiveBytes: o.ArchiveBytes, ScrubBytesPerSecond: o.ScrubBytesPerSecond, Logger: o.Logger,
 	}
 	if o.Keys.Current != (link.Key{}) {
 		disk.KeyDigest = o.Keys.Current.Digest()

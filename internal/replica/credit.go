@@ -11,15 +11,11 @@ import (
 // Raft commits whatever any majority has acknowledged. This file decides which
 // acknowledgements it is told of, so that it commits only with one of the guard's quorums.
 
-// credit passes a member's acknowledgement to Raft. One from a member that is not trusted is credited
-// only with what is committed already, or is of an earlier term, which Raft never commits by
-// counting. So the member cannot help to commit, but Raft goes on sending to it.
+// credit passes a member's acknowledgement to Raft, if the member was trusted when it made it.
 func (l *Leader) credit(f *follower) {
-	index := f.acked
-	if !f.trust.Trusted() {
-		index = min(index, max(l.commit, l.firstOwn-1))
+	if f.trust.Trusted() {
+		l.creditUpTo(f, f.acked)
 	}
-	l.creditUpTo(f, index)
 }
 
 func (l *Leader) creditUpTo(f *follower, index uint64) {
@@ -71,11 +67,6 @@ func (l *Leader) acknowledger(voter cluster.NodeID) *follower {
 func (l *Leader) creditHeldAcks() {
 	if l.role != raft.StateLeader {
 		return
-	}
-	for _, f := range l.followers {
-		if f.acked > f.match {
-			l.credit(f)
-		}
 	}
 	if l.own.acked > l.own.match {
 		// The leader can acknowledge again on the spot, since it still leads the same term.

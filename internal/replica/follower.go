@@ -3,12 +3,14 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 )
+
+// maxEarlyAppends bounds the appends that one follower holds, however small they are.
+const maxEarlyAppends = 4096
 
 // appendStream is a replica's work as a follower.
 type appendStream struct {
@@ -17,9 +19,9 @@ type appendStream struct {
 	stream stream
 }
 
-// stream is a follower's view of the appends from one leader. Links deliver
-// reliably but in any order, and Raft answers a gap by having everything after
-// it sent again. So appends that come early wait for the ones before them.
+// stream is a follower's view of the appends from one leader. Links deliver reliably but in
+// any order, so appends that come early wait for the ones before them. They also wait while the
+// node's state machines have too much to do, which holds back their acknowledgements and so the leader.
 type stream struct {
 	leader cluster.NodeID
 	term   uint64
@@ -27,8 +29,6 @@ type stream struct {
 
 	early      []*raftpb.Message // sorted by index
 	earlyBytes int
-	latest     *raftpb.Message // of those to arrive
-	reportAt   time.Duration
 }
 
 func appendSize(m *raftpb.Message) (size int) {
@@ -39,37 +39,30 @@ func appendSize(m *raftpb.Message) (size int) {
 }
 
 func (a *appendStream) receiveAppend(m *raftpb.Message) {
-	if m.GetTerm() < a.vote.Term || a.backlog > maxBacklogBytes {
+	if m.GetTerm() < a.vote.Term {
 		// Raft would tell a stale leader the higher term, and so depose one
 		// that still has its majority.
 		return
 	}
 	a.follow(cluster.NodeID(m.GetFrom()), m.GetTerm())
+	a.archive.learnFrom(m)
 	if a.refuses(m) {
 		return
 	}
-	s := &a.stream
-	if s.joined && m.GetIndex() > a.log.last().Index && len(s.early) < maxInflight && s.earlyBytes < maxInflightBytes {
-		at, _ := slices.BinarySearchFunc(s.early, m.GetIndex(), func(m *raftpb.Message, index uint64) int {
-			return cmp.Compare(m.GetIndex(), index)
-		})
-		if len(s.early) == 0 {
-			a.awaitGap()
-		}
-		s.early, s.earlyBytes = slices.Insert(s.early, at, m), s.earlyBytes+appendSize(m)
-		s.latest = m
-		return
-	}
-	before := a.log.last()
-	a.takeAppend(m)
-	for len(s.early) > 0 && s.early[0].GetIndex() <= a.log.last().Index {
-		if next := s.pop(); !a.refuses(next) { // each takes room, and together they may take more than there is
-			a.takeAppend(next)
+	switch s := &a.stream; {
+	case a.fits(m) && (a.hasRoom() || len(m.Entries) == 0):
+		a.takeAppend(m)
+	case a.fits(m) || len(s.early) > 0 && a.fits(s.early[0]):
+		a.hold(m) // nothing is missing, so the leader must send nothing again
+	default:
+		// Whether the gap is a loss is for the leader to say. It asks with an append that has no entries,
+		// and with the first of its term.
+		a.hold(m)
+		if len(m.Entries) == 0 || !s.joined {
+			a.takeAppend(m)
 		}
 	}
-	if len(s.early) > 0 && a.log.last() != before {
-		a.awaitGap()
-	}
+	a.takeEarly()
 	a.early.commitEarly()
 }
 
@@ -80,13 +73,47 @@ func (a *appendStream) follow(leader cluster.NodeID, term uint64) {
 	}
 }
 
+// fits reports whether an append follows on from the log.
+func (a *appendStream) fits(m *raftpb.Message) bool {
+	return m.GetIndex() < a.commit || a.log.holds(Position{Term: m.GetLogTerm(), Index: m.GetIndex()})
+}
+
+func (a *appendStream) hasRoom() bool { return a.pool.backlog <= maxBacklogBytes || a.backlog == 0 }
+
+// hold keeps an append for later. One that there is no room for is lost, as the leader will find.
+func (a *appendStream) hold(m *raftpb.Message) {
+	s := &a.stream
+	at, found := slices.BinarySearchFunc(s.early, m.GetIndex(), func(m *raftpb.Message, index uint64) int {
+		return cmp.Compare(m.GetIndex(), index)
+	})
+	if found && len(s.early[at].Entries) <= len(m.Entries) {
+		s.earlyBytes += appendSize(m) - appendSize(s.early[at])
+		s.early[at] = m
+	} else if !found && len(s.early) < maxEarlyAppends && a.pool.early < maxEarlyBytes {
+		s.early, s.earlyBytes = slices.Insert(s.early, at, m), s.earlyBytes+appendSize(m)
+	}
+}
+
+// takeEarly takes the appends that need wait no longer.
+func (a *appendStream) takeEarly() {
+	s := &a.stream
+	if s.term < a.vote.Term {
+		s.forgetEarly()
+	}
+	for len(s.early) > 0 && !a.installing && a.fits(s.early[0]) && a.hasRoom() {
+		if next := s.pop(); !a.refuses(next) { // each takes room, and together they may take more than there is
+			a.takeAppend(next)
+		}
+	}
+}
+
 func (a *appendStream) takeAppend(m *raftpb.Message) {
 	// Raft ignores the whole of an append that begins below its commit index, so
 	// a resent one would leave a gap where its new entries should be.
 	for m.GetIndex() < a.commit && len(m.Entries) > 0 {
 		m.Index, m.LogTerm, m.Entries = m.Entries[0].Index, m.Entries[0].Term, m.Entries[1:]
 	}
-	a.stream.joined = a.stream.joined || a.log.holds(Position{Term: m.GetLogTerm(), Index: m.GetIndex()})
+	a.stream.joined = a.stream.joined || a.fits(m)
 	a.step(m)
 	a.drain()
 }
@@ -97,30 +124,4 @@ func (s *stream) pop() *raftpb.Message {
 	m := s.early[0]
 	s.early[0], s.early, s.earlyBytes = nil, s.early[1:], s.earlyBytes-appendSize(m)
 	return m
-}
-
-func (a *appendStream) awaitGap() {
-	a.stream.reportAt = a.node.Awake() + 3*a.node.Timing.Heartbeat
-	if leader := a.node.Peer(a.stream.leader); leader != nil {
-		a.stream.reportAt += 2 * leader.RoundTrip()
-	}
-}
-
-// reportGap lets Raft reject an append beyond a gap that has lasted too long.
-// The early appends are kept, since the leader may know the gap to be only late.
-func (a *appendStream) reportGap() {
-	s := &a.stream
-	if len(s.early) == 0 || a.node.Awake() < s.reportAt || a.installing {
-		return
-	}
-	if s.term != a.vote.Term {
-		s.forgetEarly()
-		return
-	}
-	a.awaitGap()
-	// A leader that is probing heeds only the answer to its latest append.
-	if s.latest.GetIndex() <= a.log.last().Index {
-		s.latest = s.early[0]
-	}
-	a.takeAppend(s.latest)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/link"
 )
 
 // A follower whose disk fills before the others stops taking clients' writes while it still
@@ -73,5 +74,14 @@ func (l *Leader) takesNoEntries(f *follower) bool {
 func (l *Leader) needsSmallerCopy(f *follower) bool {
 	awake := l.node.Awake()
 	stuck := f.acked < l.released.Index && awake-f.progressAt > offerSnapshotAfter*l.node.Timing.Patience
-	return l.takesNoEntries(f) && stuck && !f.inSnapshot && awake >= f.snapshotAfter
+	return l.takesNoEntries(f) && stuck
+}
+
+// feedFullDisk sends a follower that is full the entries that it can take.
+func (l *Leader) feedFullDisk(f *follower) {
+	if l.takesNoEntries(f) && !f.asking && f.sent.Index >= l.log.base.Index && f.sent.Index < l.log.last().Index {
+		if m := l.nextAppend(f, maxInheritedBytes); !cutAtFirstWrite(m) {
+			l.sendAppend(f, m, link.Data)
+		}
+	}
 }

@@ -77,14 +77,14 @@ func (s *state) saveIdleCommit() {
 }
 
 func (r *Replica) becomes(state raft.StateType) {
-	r.role, r.Leader.followers = state, nil
+	r.role = state
+	r.Leader.stopLeading()
 	switch state {
 	case raft.StateLeader:
 		r.Leader.firstOwn, r.Leader.unanimousFrom = r.log.last().Index, r.log.last().Index
-		r.Leader.own = follower{id: r.node.Self}
+		r.Leader.own, r.Leader.offered = follower{id: r.node.Self}, r.log.last().Index-1
 		r.Leader.trackFollowers()
 		r.Guard.Elected()
-		r.Leader.skipProbes()
 	case raft.StateFollower:
 		r.Guard.Leadership.Deposed()
 	}
@@ -96,6 +96,8 @@ func (r *Replica) dispatch(m *raftpb.Message) {
 		for _, response := range m.Responses {
 			if response.GetType() == raftpb.MsgStorageAppendResp {
 				r.step(response)
+			} else if response.GetType() == raftpb.MsgAppResp && response.GetReject() {
+				r.deliver(Message{Raft: response}) // it promises nothing, and would be out of date after a slow sync
 			} else {
 				r.hold(response)
 			}
@@ -107,10 +109,6 @@ func (r *Replica) dispatch(m *raftpb.Message) {
 		// Raft would send these at once. A candidate that then crashed before
 		// its term was on disk could win the same term twice.
 		r.hold(m)
-	case raftpb.MsgApp:
-		r.Leader.sendAppend(m)
-	case raftpb.MsgSnap:
-		r.Leader.sendSnapshot(r.Leader.follower(cluster.NodeID(m.GetTo())))
 	}
 }
 

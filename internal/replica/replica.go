@@ -11,23 +11,17 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
-)
-
-// Bounds on a replica's memory.
-const (
-	maxAppendBytes   = 256 << 10 // one append message, unless a single entry is larger
-	maxInflight      = 4096      // appends to one follower
-	maxInflightBytes = 16 << 20
-	maxBacklogBytes  = 128 << 20 // committed and not yet applied, before a follower takes no more
-	maxCatchUpBytes  = 256 << 20 // log kept for a follower to go on from after a snapshot
+	"github.com/tarrow/holdfast/internal/link"
 )
 
 // Env is what a replica needs from its node. No method may block or call back.
 type Env interface {
 	// Send sends a message to this group's replica on another node.
 	Send(to cluster.NodeID, m Message)
-	// Backlog is how many bytes sent to a node are still on their way.
-	Backlog(to cluster.NodeID) int
+	// SendAppend is Send for an append, and reports whether the link has taken it.
+	SendAppend(to cluster.NodeID, m Message, class link.Class, flow *link.Flow) bool
+	// Carried is as link.Mesh.Carried.
+	Carried(to cluster.NodeID) int
 	// Queue is how long a message to a node would wait because its link is full.
 	Queue(to cluster.NodeID) time.Duration
 	// Save starts a write, and returns a ticket that Durable will reach.
@@ -38,6 +32,11 @@ type Env interface {
 	// SendSnapshot starts sending a snapshot of everything given to Apply so far.
 	// SnapshotSent reports back.
 	SendSnapshot(to cluster.NodeID, term uint64)
+	// Archive keeps committed entries that follow prev, if it can, and ForgetArchive deletes them all.
+	Archive(prev Position, entries []*raftpb.Entry)
+	ForgetArchive()
+	// ReadArchive starts reading the entries after an index, for a follower. ArchiveRead reports back.
+	ReadArchive(to cluster.NodeID, after uint64)
 	Report(guard.Event)
 }
 
@@ -45,16 +44,16 @@ type Env interface {
 type state struct {
 	// Guard answers every question about leadership.
 	Guard *guard.Group
-	// TailBytes is how much applied log to keep for followers that lag.
-	TailBytes int
 	// DiskSpent, if it is set, reports whether the disk has no room for more of a leader's writes.
 	DiskSpent func() bool
 
-	group cluster.GroupID
-	node  *guard.Node
-	env   Env
-	raft  *raft.RawNode
-	log   tail
+	group   cluster.GroupID
+	node    *guard.Node
+	pool    *Pool
+	env     Env
+	raft    *raft.RawNode
+	log     tail
+	archive archiveState
 	// drain carries out all the work that Raft has, which may involve any part.
 	drain func()
 
@@ -88,9 +87,9 @@ type Replica struct {
 // New starts a replica from what was on disk. One that has lost its disk starts
 // from a Saved that has only its group and NoVoteState. Newest is the
 // latest list of members that the node knows.
-func New(node *guard.Node, env Env, saved Saved, newest cluster.Members) *Replica {
+func New(pool *Pool, env Env, saved Saved, newest cluster.Members) *Replica {
 	s := &state{
-		group: saved.Group, node: node, env: env,
+		group: saved.Group, node: pool.node, pool: pool, env: env,
 		vote: saved.VoteState, released: saved.Applied, applied: saved.Applied.Index,
 		members: saved.Members, newest: newest,
 	}
@@ -99,7 +98,9 @@ func New(node *guard.Node, env Env, saved Saved, newest cluster.Members) *Replic
 	s.drain = r.handleReady
 	r.restoreLog(saved)
 	r.savedCommit = r.commit
-	r.Guard = guard.NewGroup(node, (*guarded)(r), r.vote.trust(), env.Report)
+	r.archive.upTo = r.log.base.Index // an earlier process may have archived so far
+	pool.replicas = append(pool.replicas, r)
+	r.Guard = guard.NewGroup(pool.node, (*guarded)(r), r.vote.trust(), env.Report)
 	r.Guard.Recovery.DataLost = saved.DataLost
 	r.LearnMembers(saved.Members)
 	r.startRaft()
@@ -140,14 +141,15 @@ func (r *Replica) startRaft() {
 		AsyncStorageWrites:        true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		MaxSizePerMsg:             maxAppendBytes,
-		MaxInflightMsgs:           maxInflight,
-		MaxInflightBytes:          maxInflightBytes,
+		MaxCommittedSizePerReady:  maxAppendBytes,
+		// Raft's own appends are dropped (cursor.go), so it should make as few as it can.
+		MaxSizePerMsg: 0, MaxInflightMsgs: 1,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("group %d: %v", r.group, err)) // the configuration is constant
 	}
-	r.raft, r.role, r.Leader.followers = node, raft.StateFollower, nil
+	r.raft, r.role = node, raft.StateFollower
+	r.Leader.stopLeading()
 }
 
 // step gives Raft a message. Raft refuses only those from nodes that are no
@@ -213,7 +215,9 @@ func (r *Replica) Tick() {
 	r.commitNewest()
 	r.Guard.Tick()
 	r.voting.resendVoteRequests()
-	r.appends.reportGap()
+	r.appends.takeEarly()
+	r.tickArchive()
+	r.trimLog()
 	r.Leader.tick()
 	r.Leader.renewUnanimous()
 	r.saveIdleCommit()
@@ -222,11 +226,11 @@ func (r *Replica) Tick() {
 // Flush emits all that the calls since the last Flush have led to.
 func (r *Replica) Flush() {
 	r.drain()
-	r.Leader.sendDeferred()
 	if r.Guard.Leadership.HandingOver() || r.vote.Suspect {
 		r.Guard.Tick() // both wait on the log, and should not also wait for a heartbeat
 		r.drain()
 	}
+	r.Leader.send()
 	r.saveTrust()
 	r.Guard.SendUpdates(func(to cluster.NodeID, n guard.StateUpdate) { r.env.Send(to, Message{Update: &n}) })
 }
@@ -236,13 +240,9 @@ func (r *Replica) Flush() {
 func (r *Replica) Applied(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		r.applied, r.backlog = max(r.applied, e.GetIndex()), r.backlog-sizeOf(e)
+		r.pool.appliedBytes += sizeOf(e)
 	}
-	pinned := min(r.applied, r.Leader.pinned())
-	if !r.Guard.Recovery.DataLost { // or else its own snapshot, or a follower, may need the entries
-		r.log.trim(min(pinned, r.Leader.heldByMoving()), r.TailBytes)
-	}
-	r.log.trim(pinned, r.Leader.laggingBytes())
-	r.log.trim(r.applied, max(r.TailBytes, maxCatchUpBytes))
+	r.trimLog()
 }
 
 // Term is the replica's Raft term.

@@ -2,8 +2,8 @@ package replica
 
 import (
 	"math"
+	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -19,21 +19,34 @@ func describeSnapshot(at Position, members cluster.Members) *raftpb.Snapshot {
 // maxSnapshotDoublings bounds the wait after failed transfers, at 64 times the first.
 const maxSnapshotDoublings = 6
 
-// sendSnapshot starts a snapshot for a follower, unless one is under way, is being
-// installed, or has only just ended.
-func (l *Leader) sendSnapshot(f *follower) {
+// transfer is the state of a follower's snapshots.
+type transfer struct {
+	inSnapshot bool
+	// alongside says that appends go on during the transfer, which is for a member
+	// that has lost its data but not its log. Until is the last entry sent to it.
+	alongside        bool
+	until            uint64
+	snapshotAfter    time.Duration
+	snapshotFailures int    // in a row
+	pin              uint64 // the log after this index is kept while it catches up
+}
+
+// paused reports whether appends wait for a snapshot to arrive.
+func (t *transfer) paused() bool { return t.inSnapshot && !t.alongside }
+
+// startSnapshotIfDue starts a snapshot for a follower that needs one, unless one is under way or
+// has only just ended.
+func (l *Leader) startSnapshotIfDue(f *follower) (started bool) {
+	if f.inSnapshot || l.node.Awake() < f.snapshotAfter || !l.maySendSnapshots() {
+		return false
+	}
 	switch {
-	case f == nil || f.inSnapshot:
-	case f.acked < f.pin && f.match <= f.pin && l.probe(f, f.pin):
-		// Raft knows only where the last snapshot began, which the log may have
-		// left behind. The follower will either confirm where it ended, or deny it.
-		// That is no use if it went further and then lost that: Raft will not go back.
-		l.raft.ReportSnapshot(uint64(f.id), raft.SnapshotFailure)
-	case l.node.Awake() < f.snapshotAfter || !l.maySendSnapshots():
-		l.raft.ReportSnapshot(uint64(f.id), raft.SnapshotFailure)
-	default:
+	case l.Guard.StateOf(f.id).DataLost:
+		l.startSnapshot(f, true)
+	case f.beyondLog || l.needsSmallerCopy(f):
 		l.startSnapshot(f, false)
 	}
+	return f.inSnapshot
 }
 
 func (l *Leader) maySendSnapshots() bool { return !l.Guard.Recovery.DataLost && !l.withholding }
@@ -62,7 +75,7 @@ func (l *Leader) SnapshotWanted(to cluster.NodeID, term uint64) bool {
 
 // SnapshotReached records that a transfer has sent the data as of an index, and reports
 // whether it may end there. That takes a log that reaches back so far, with half of
-// maxCatchUpBytes to spare for what is written until the follower needs it.
+// its share of memory to spare for what is written until the follower needs it.
 //
 // A follower that has taken appends meanwhile keeps only the end of its log. So they
 // pause for the last of the transfer, which goes on until it has caught up with them.
@@ -72,7 +85,7 @@ func (l *Leader) SnapshotReached(to cluster.NodeID, term, index uint64) (suffice
 	}
 	f := l.follower(to)
 	f.pin = index
-	suffices = index >= l.log.base.Index && l.log.bytesAfter(index) <= maxCatchUpBytes/2
+	suffices = index >= l.log.base.Index && l.log.bytesAfter(index) <= l.pool.mostBytes/2
 	if suffices && f.alongside {
 		f.alongside, f.until = false, l.log.last().Index
 	}
@@ -85,17 +98,21 @@ func (l *Leader) SnapshotSent(to cluster.NodeID, term uint64, arrived bool) {
 		return
 	}
 	f := l.follower(to)
-	f.inSnapshot, f.cutOff = false, true
+	paused := f.paused()
+	f.inSnapshot = false
 	if arrived {
+		f.rewind(max(f.pin, f.acked))
+		f.asking = true // it takes no appends until it has installed the snapshot
 		f.snapshotAfter, f.snapshotFailures = l.node.Awake()+l.node.Timing.Patience, 0
-		l.raft.ReportSnapshot(uint64(to), raft.SnapshotFinish)
 	} else {
 		if l.node.Peer(to).Fullness() >= guard.Full {
 			f.snapshotFailures = min(f.snapshotFailures, fullSnapshotDoublings)
 		}
 		f.snapshotAfter = l.node.Awake() + l.node.Timing.Patience<<min(f.snapshotFailures, maxSnapshotDoublings)
 		f.pin, f.snapshotFailures = 0, f.snapshotFailures+1
-		l.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
+		if paused {
+			f.ask() // it may have arrived all the same
+		}
 	}
 }
 
@@ -113,6 +130,7 @@ func (r *Replica) Offer(leader cluster.NodeID, term uint64, at Position, members
 	})
 	r.drain()
 	if r.installing {
+		r.forgetArchive() // it no longer leads up to the log
 		r.log, r.released, r.members = tail{base: at}, at, members
 		r.appends.stream = stream{leader: leader, term: term}
 		r.LearnMembers(members)

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"math"
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -8,14 +11,19 @@ import (
 // entryOverhead approximates the memory that an entry takes beyond its data.
 const entryOverhead = 160
 
-// tail is the recent part of the log, in memory. Raft reads only this; a
-// follower that needs anything older gets a snapshot.
+// meanOfEntries is about how many entries tail.meanBytes covers.
+const meanOfEntries = 32
+
+// tail is the recent part of the log, in memory. Raft reads only this. A follower
+// that needs anything older gets it from the archive, or gets a snapshot.
 type tail struct {
 	base    Position // of the entry before the first
 	entries []*raftpb.Entry
 	bytes   int
 	// ends holds, for each entry, the total size of those appended up to and including it.
 	ends []int
+	// meanBytes is about the size of an entry, of those lately appended.
+	meanBytes int
 	// lastChange is the index of the last change of members, or above it.
 	lastChange uint64
 }
@@ -60,6 +68,7 @@ func (t *tail) append(entries []*raftpb.Entry) (prev Position) {
 			end += t.ends[len(t.ends)-1]
 		}
 		t.bytes, t.ends = t.bytes+sizeOf(e), append(t.ends, end)
+		t.meanBytes += (sizeOf(e) - t.meanBytes) / min(len(t.ends), meanOfEntries)
 		if e.GetType() != raftpb.EntryNormal {
 			t.lastChange = e.GetIndex()
 		}
@@ -79,12 +88,37 @@ func (t *tail) bytesAfter(index uint64) int {
 	return t.ends[len(t.ends)-1] - t.ends[index-t.base.Index-1]
 }
 
-// trim drops entries up to the given index for as long as it is over budget.
-func (t *tail) trim(upTo uint64, budget int) {
-	for t.bytes > budget && t.base.Index < upTo {
+// estimateBytesAfter is bytesAfter, and guesses the size of the entries that it no longer holds.
+func (t *tail) estimateBytesAfter(index uint64) int {
+	return t.bytesAfter(index) + int(t.base.Index-min(index, t.base.Index))*t.meanBytes
+}
+
+// excess returns the index up to which entries must be dropped to keep within a budget, but no
+// more than the given one.
+func (t *tail) excess(upTo uint64, budget int) uint64 {
+	index := t.base.Index
+	for index < min(upTo, t.last().Index) && t.bytesAfter(index) > budget {
+		index++
+	}
+	return index
+}
+
+// trim drops the entries up to an index.
+func (t *tail) trim(upTo uint64) {
+	for t.base.Index < upTo {
 		t.base, t.bytes = PositionOf(t.entries[0]), t.bytes-sizeOf(t.entries[0])
 		t.entries[0], t.entries, t.ends = nil, t.entries[1:], t.ends[1:]
 	}
+}
+
+// limitSize returns the first of some entries, up to a size but at least one.
+func limitSize(entries []*raftpb.Entry, bytes int) []*raftpb.Entry {
+	for i, e := range entries {
+		if bytes -= sizeOf(e); i > 0 && bytes < 0 {
+			return entries[:i]
+		}
+	}
+	return entries
 }
 
 // Entries implements raft.Storage. It returns a copy, which trim cannot touch.
@@ -93,14 +127,7 @@ func (t *tail) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		return nil, raft.ErrCompacted
 	}
 	wanted := t.entries[lo-t.base.Index-1 : hi-t.base.Index-1]
-	size := uint64(0)
-	for i, e := range wanted {
-		if size += uint64(sizeOf(e)); i > 0 && size > maxSize {
-			wanted = wanted[:i]
-			break
-		}
-	}
-	return append([]*raftpb.Entry(nil), wanted...), nil
+	return slices.Clone(limitSize(wanted, int(min(maxSize, math.MaxInt)))), nil
 }
 
 // Term implements raft.Storage.
@@ -134,7 +161,7 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return state, confState(r.members), nil
 }
 
-// Snapshot returns only a description. The data travels outside Raft.
-func (s storage) Snapshot() (*raftpb.Snapshot, error) {
-	return describeSnapshot(s.r.released, s.r.members), nil
+// Snapshot gives Raft none. The leader decides for itself who needs one.
+func (storage) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }

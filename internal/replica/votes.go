@@ -32,7 +32,7 @@ type grant struct {
 func (g *guarded) Campaign(above uint64, granted []cluster.NodeID) {
 	r := (*Replica)(g)
 	r.voting.grants = map[grant]Message{}
-	r.appends.stream.forgetEarly() // Raft would take each report of a gap for word from a live leader
+	r.appends.stream.forgetEarly() // Raft would take one for word from a live leader
 	r.raiseTerm(above)
 	_ = r.raft.Campaign() // it declines only while a change of members is unapplied
 	for _, id := range granted {

@@ -20,6 +20,8 @@ type Call struct {
 	Args []string
 	// Done, if set, is called when the call ends. That is within a node's turn.
 	Done func()
+	// HungUp may be set to say that the client has closed its connection.
+	HungUp bool
 
 	Ended            bool
 	BeganAt, EndedAt time.Duration
@@ -136,7 +138,7 @@ func (c *Call) end(reply []byte) {
 // waiter is a call as the core sees it.
 type waiter Call
 
-func (w *waiter) Abandoned() bool { return false }
+func (w *waiter) Abandoned() bool { return w.HungUp }
 
 func (w *waiter) Answer(reply []byte, _ core.Ending) {
 	if w.Ended {

@@ -31,6 +31,8 @@ type Options struct {
 	// TailBytes is how much applied log each node keeps. A small value makes a
 	// follower that lags need a snapshot.
 	TailBytes int
+	// ArchiveBytes is how much log each node keeps on its disk beyond that. By default it keeps none.
+	ArchiveBytes int
 	// IDRetention is how long request IDs are honoured.
 	IDRetention time.Duration
 	// CompareEvery is how often the replicas of a group at the second level compare their data.

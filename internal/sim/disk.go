@@ -108,7 +108,7 @@ func (p *process) syncSoon() {
 			bytes += sizeOf(w.Entries)
 		}
 	}
-	p.log.beginWriting(p, p.disk.Sync, bytes, &p.disk.LogStalled, func() {
+	p.log.beginWriting(p, p.disk.Sync, bytes+p.unwritten, &p.disk.LogStalled, func() {
 		p.logged += bytes
 		for _, b := range p.unsynced[:count] {
 			p.persist(b.writes)
@@ -118,6 +118,7 @@ func (p *process) syncSoon() {
 		p.post(func() { p.core.Disk.Saved(ticket, synced) })
 		p.syncSoon()
 	})
+	p.unwritten = 0
 }
 
 func sizeOf(entries []*raftpb.Entry) (bytes int) {

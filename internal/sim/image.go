@@ -190,6 +190,7 @@ func (n *Node) RollBackSeal() { n.seal = n.image.mark }
 func (n *Node) Wipe() {
 	n.Crash()
 	n.tracef("disk is wiped")
+	clear(n.archives)
 	n.image = Image{groups: make([]stored, len(n.image.groups)), damaged: true}
 }
 

@@ -13,20 +13,21 @@ type Node struct {
 	ID   cluster.NodeID
 	Name string
 
-	cluster *Cluster
-	clock   clock
-	disk    Disk
-	image   Image
-	seal    mark // in memory, so it outlives a process but not a boot
-	process *process
-	logged  int // bytes of entries, by all its processes
+	cluster  *Cluster
+	clock    clock
+	disk     Disk
+	image    Image
+	seal     mark // in memory, so it outlives a process but not a boot
+	process  *process
+	archives []archive // by group
+	logged   int       // bytes of entries, by all its processes
 }
 
 func newNode(c *Cluster, config cluster.Node, placement []cluster.Members) *Node {
 	n := &Node{ID: config.ID, Name: config.Name, cluster: c, disk: HealthyDisk}
 	n.clock = clock{reading: time.Second + c.upTo(time.Hour), rate: 1}
 	n.image = foundingImage(n.ID, placement)
-	n.seal = n.image.mark
+	n.seal, n.archives = n.image.mark, make([]archive, len(placement))
 	return n
 }
 
@@ -73,6 +74,7 @@ func (n *Node) PowerOff() {
 	n.Crash()
 	n.tracef("loses power")
 	n.seal = mark{}
+	n.loseSomeArchived()
 	n.clock.reading, n.clock.since = time.Second, n.cluster.now
 }
 

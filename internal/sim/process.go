@@ -26,10 +26,11 @@ type process struct {
 	packets     [][]byte
 	tasks       []func()
 
-	log      worker
-	unsynced []batch
-	machines []*machine // by group
-	calls    []*Call    // in order of arrival, with some that have ended
+	log       worker
+	unsynced  []batch
+	unwritten int        // bytes of the archive, which the disk writes along with the next sync
+	machines  []*machine // by group
+	calls     []*Call    // in order of arrival, with some that have ended
 
 	transfers transfers
 
@@ -40,7 +41,7 @@ func (n *Node) start() {
 	c := n.cluster
 	config := core.Config{
 		Cluster: c.Config, Self: n.ID, Key: link.Key{1},
-		QuorumReads: c.options.QuorumReads, TailBytes: c.options.TailBytes, CompareEvery: c.options.CompareEvery,
+		QuorumReads: c.options.QuorumReads, TailBytes: c.options.TailBytes, ArchiveBytes: c.options.ArchiveBytes, CompareEvery: c.options.CompareEvery,
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], c.random.Uint64())
 	config.Replicas = n.recover()

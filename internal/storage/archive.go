@@ -18,6 +18,8 @@ import (
 const (
 	// DefaultArchiveBytes is the archive's budget on a disk of eight times that size or more.
 	DefaultArchiveBytes = 4 << 30
+	// NoArchive is the budget that turns the archive off, since zero asks for the default.
+	NoArchive = -1
 	// archiveFileBytes ends a file of the archive, which is the unit of reading and of deletion.
 	archiveFileBytes = 1 << 20
 
@@ -124,7 +126,7 @@ func (a *Archive) Add(group cluster.GroupID, prev replica.Position, entries []*r
 		}
 		if err := a.write(group, file, prev, entries[:count]); err != nil {
 			a.store.options.Logger.Warn("could not archive entries, so a member that lacks them will need a snapshot", "group", group, "error", err)
-			a.removeFiles(group, everyFile)
+			a.removeFiles(group, allFiles)
 			return
 		}
 		prev, entries = replica.PositionOf(entries[count-1]), entries[count:]
@@ -191,7 +193,7 @@ func (a *Archive) readFile(group cluster.GroupID, after uint64) (run tail) {
 func (a *Archive) Forget(group cluster.GroupID) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.removeFiles(group, everyFile)
+	a.removeFiles(group, allFiles)
 }
 
 // giveWay empties the archive, because the disk is short of space for things that matter more.
@@ -220,7 +222,7 @@ func (a *Archive) keepWithin(budget int64) {
 	}
 }
 
-func everyFile(archiveFile) bool { return true }
+func allFiles(archiveFile) bool { return true }
 
 func (a *Archive) removeFiles(group cluster.GroupID, chosen func(archiveFile) bool) {
 	log := a.logOf(group)

@@ -52,7 +52,7 @@ type Options struct {
 	CacheBytes int64
 	// ScrubBytesPerSecond limits the reading of the data in search of damage.
 	ScrubBytesPerSecond int64
-	// ArchiveBytes is the budget of the Archive. Zero asks for the default, and less for no archive.
+	// ArchiveBytes is the budget of the Archive. Zero asks for the default.
 	ArchiveBytes int64
 	Logger       *slog.Logger
 

@@ -21,7 +21,7 @@ var processFacts = map[string]func(*process, *script.Line) bool{
 	"isolated":   func(p *process, _ *script.Line) bool { return p.replica.Guard.Isolated() },
 	"removed":    func(p *process, _ *script.Line) bool { return p.replica.Removed() },
 	"installing": func(p *process, _ *script.Line) bool { return p.installing != nil },
-	"throttled":  func(p *process, _ *script.Line) bool { return p.replica.Leader.Throttled() },
+	"throttled":  func(p *process, _ *script.Line) bool { return p.replica.Leader.HeldBackBytes() > 0 },
 	"follows":    func(p *process, l *script.Line) bool { return p.replica.Guard.Leader() == l.Node() },
 	"hears":      func(p *process, l *script.Line) bool { return p.hears(l.Nodes()) },
 	"trusted":    func(p *process, _ *script.Line) bool { return p.replica.Guard.Recovery.Trust().Trusted() },
@@ -51,7 +51,7 @@ func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
 	facts := map[string]func(cluster.NodeID, *script.Line) bool{
 		"synced": func(id cluster.NodeID, l *script.Line) bool { return s.node(id).disk.has(readValue(l)) },
 		"voted":  func(id cluster.NodeID, l *script.Line) bool { return s.node(id).disk.log.VoteState.Vote == l.Node() },
-		// "sent RECEIVER KIND [COUNT]" means at least so many since "recount".
+		// "sent RECEIVER KIND [COUNT]" means at least so many since "recount". The kind "entry" counts those in appends.
 		"sent": func(id cluster.NodeID, l *script.Line) bool {
 			sent := s.node(id).links[l.Node()-1].sent[l.Word()]
 			return sent > 0 && (!l.More() || sent >= int(l.Number()))

@@ -42,7 +42,6 @@ const (
 type link struct {
 	fates   map[string]fate // by kind
 	delay   time.Duration
-	backlog int           // bytes that it claims to have queued
 	queue   time.Duration // that it claims a message would wait for
 	flying  []packet
 	holding []packet
@@ -54,12 +53,17 @@ type packet struct {
 	due              time.Duration
 	fromLife, toLife int
 	deliver          func(to *process)
+	settle           func() // is called once it has left the link, whether or not it is delivered
 }
 
 // send reports whether the message was not dropped.
 func (p *process) send(to cluster.NodeID, kind string, deliver func(to *process)) bool {
+	return p.sendThen(to, kind, deliver, func() {})
+}
+
+func (p *process) sendThen(to cluster.NodeID, kind string, deliver func(to *process), settle func()) bool {
 	s, l := p.node.stage, &p.node.links[to-1]
-	packet := packet{due: s.now + l.delay, fromLife: p.life, toLife: p.met[to], deliver: deliver}
+	packet := packet{due: s.now + l.delay, fromLife: p.life, toLife: p.met[to], deliver: deliver, settle: settle}
 	l.sent[kind]++
 	switch l.fates[kind] {
 	case passed:
@@ -78,6 +82,7 @@ func (p *process) receive(from *node) {
 		if packet.due > from.stage.now {
 			return false
 		}
+		packet.settle()
 		if packet.fromLife > p.met[from.id] {
 			p.met[from.id] = packet.fromLife
 			if peer := p.guard.Peer(from.id); peer != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
+	meshlink "github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -40,6 +41,7 @@ type process struct {
 	noted   map[cluster.NodeID]int // the life of each peer that has sent a note
 	paused  bool
 	guard   *guard.Node
+	pool    *replica.Pool
 	replica *replica.Replica
 	newest  cluster.Members
 
@@ -76,8 +78,8 @@ func (n *node) start() {
 	p := &process{node: n, life: n.lives, met: map[cluster.NodeID]int{}, noted: map[cluster.NodeID]int{}, data: n.disk.data, newest: n.stage.founders}
 	random := rand.New(rand.NewPCG(uint64(n.id), uint64(n.lives)))
 	p.guard = guard.NewNode(n.id, guard.TimingFor(cluster.DefaultElectionTimeout), name, random, n.clock, n.disk.synced)
-	p.replica = replica.New(p.guard, p, n.disk.saved(), p.newest)
-	p.replica.TailBytes = n.stage.tailBytes
+	p.pool = replica.NewPool(p.guard, replica.PoolConfig{TailBytes: n.stage.tailBytes, Zone: name})
+	p.replica = replica.New(p.pool, p, n.disk.saved(), p.newest)
 	p.learn(p.data.members)
 	n.process = p
 }
@@ -98,9 +100,11 @@ func (p *process) turn() {
 	if p.guard.Tick() {
 		p.guard.SetDiskStall(p.guard.Awake() - p.syncedAt)
 		p.takeCensus()
+		p.pool.Tick()
 		p.replica.Tick()
 	}
 	p.replica.Flush()
+	p.pool.CatchUp()
 	p.guard.SendHeartbeats(func(to cluster.NodeID, b guard.Heartbeat) {
 		p.send(to, "beat", func(receiver *process) {
 			if peer := receiver.guard.Peer(n.id); peer != nil {
@@ -175,8 +179,33 @@ func (p *process) Send(to cluster.NodeID, m replica.Message) {
 // Queue implements replica.Env.
 func (p *process) Queue(to cluster.NodeID) time.Duration { return p.node.links[to-1].queue }
 
-// Backlog implements replica.Env.
-func (p *process) Backlog(to cluster.NodeID) int { return p.node.links[to-1].backlog }
+// SendAppend implements replica.Env. An append that is dropped counts as delivered, like one that its
+// receiver has discarded, since that is the loss of which a link says nothing.
+func (p *process) SendAppend(to cluster.NodeID, m replica.Message, _ meshlink.Class, flow *meshlink.Flow) bool {
+	encoded := m.Append(nil)
+	deliver := func(receiver *process) {
+		receiver.replica.Receive(p.node.id, replica.ReadMessage(wire.NewReader(encoded)))
+	}
+	p.node.links[to-1].sent["entry"] += len(m.Raft.Entries)
+	if p.sendThen(to, kindOf(m), deliver, func() { flow.Held -= len(encoded) }) {
+		flow.Held += len(encoded)
+	}
+	return true
+}
+
+// Carried implements replica.Env. Every message arrives whole.
+func (p *process) Carried(cluster.NodeID) int { return 0 }
+
+// The pool has no budget for an archive, so a replica archives and reads nothing.
+
+// Archive implements replica.Env.
+func (p *process) Archive(replica.Position, []*raftpb.Entry) {}
+
+// ForgetArchive implements replica.Env.
+func (p *process) ForgetArchive() {}
+
+// ReadArchive implements replica.Env.
+func (p *process) ReadArchive(cluster.NodeID, uint64) {}
 
 // Save implements replica.Env.
 func (p *process) Save(w replica.Write) uint64 {

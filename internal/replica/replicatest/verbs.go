@@ -77,9 +77,8 @@ func (s *stage) linkVerbs() verbs {
 	return verbs{
 		"drop": doom(dropped), "hold": doom(held), "pass": doom(passed),
 		"cut": bothWays(dropped), "heal": bothWays(passed),
-		"delay":   eachLink(func(link *link, l *script.Line) { link.delay = l.Duration() }),
-		"backlog": eachLink(func(link *link, l *script.Line) { link.backlog = int(l.Number()) }),
-		"queue":   eachLink(func(link *link, l *script.Line) { link.queue = l.Duration() }),
+		"delay": eachLink(func(link *link, l *script.Line) { link.delay = l.Duration() }),
+		"queue": eachLink(func(link *link, l *script.Line) { link.queue = l.Duration() }),
 		// "release SENDERS RECEIVERS [reversed]" delivers what has been held so far.
 		"release": eachLink(func(link *link, l *script.Line) {
 			if l.Accept("reversed") {

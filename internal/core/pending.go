@@ -1,0 +1,58 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// A write that is slow to commit arrives again: by its origin's hedge, or by its client's retry
+// through another node. Logging each copy would multiply the work of a disk or a line just when that
+// is the limit. So a copy of a write that is still under way only adds a way back for the reply.
+
+// maxWaysBack bounds the copies that wait for one write. The oldest gives way, since its origin
+// is the likeliest to have given up.
+const maxWaysBack = 16
+
+// pendingWrites is the writes that a leader has taken in its term, and has yet to answer.
+type pendingWrites struct {
+	copies map[writeKey][]entry.Route // beyond the first
+	keys   map[entry.Route]writeKey   // by the route of the first
+}
+
+// writeKey tells a write from another that misuses its ID, which must get its own answer.
+type writeKey struct {
+	id   kv.ID
+	body uint64
+}
+
+func keyOf(write *kv.Request) writeKey { return writeKey{write.ID, xxhash.Sum64(write.Body)} }
+
+// join reports whether the write is under way, and if so adds the route to those that its outcome takes.
+func (p *pendingWrites) join(key writeKey, route entry.Route) (joined bool) {
+	copies, joined := p.copies[key]
+	if joined {
+		p.copies[key] = append(slices.Delete(copies, 0, max(0, len(copies)+1-maxWaysBack)), route)
+	}
+	return joined
+}
+
+func (p *pendingWrites) add(key writeKey, route entry.Route) {
+	if p.copies == nil {
+		p.copies, p.keys = map[writeKey][]entry.Route{}, map[entry.Route]writeKey{}
+	}
+	p.copies[key], p.keys[route] = nil, key
+}
+
+// finish forgets the write that came by a route, if there is one, and returns the routes of its copies.
+func (p *pendingWrites) finish(route entry.Route) (copies []entry.Route) {
+	if key, found := p.keys[route]; found {
+		copies = p.copies[key]
+		delete(p.copies, key)
+		delete(p.keys, route)
+	}
+	return copies
+}

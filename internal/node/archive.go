@@ -1,0 +1,45 @@
+package node
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// maxArchiveQueueBytes bounds the entries that wait for a slow disk to archive them. The rest are
+// left out, which costs the member that lacks them a snapshot.
+const maxArchiveQueueBytes = replica.LogMemoryBytes / 4
+
+// runArchive does the archive's jobs, in order, so that a read sees all that was added before it.
+func runArchive(jobs []func()) error {
+	for _, job := range jobs {
+		job()
+	}
+	return nil
+}
+
+func (w *world) Archive(g cluster.GroupID, prev replica.Position, entries []*raftpb.Entry) {
+	var bytes int64
+	for _, e := range entries {
+		bytes += int64(len(e.Data))
+	}
+	if w.archiveQueueBytes.Load() < maxArchiveQueueBytes {
+		w.archiveQueueBytes.Add(bytes)
+		w.archive.put(func() {
+			w.store.Archive().Add(g, prev, entries)
+			w.archiveQueueBytes.Add(-bytes)
+		})
+	}
+}
+
+func (w *world) ReadArchive(g cluster.GroupID, to cluster.NodeID, after uint64) {
+	w.archive.put(func() {
+		prev, entries := w.store.Archive().Read(g, after)
+		(*Node)(w).post(func() { w.core.Replicas.ArchiveRead(g, to, after, prev, entries) })
+	})
+}
+
+func (w *world) ForgetArchive(g cluster.GroupID) {
+	w.archive.put(func() { w.store.Archive().Forget(g) })
+}

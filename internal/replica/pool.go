@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
+)
+
+// LogMemoryBytes bounds the log that a node holds in memory, over all its groups. The other
+// bounds on that memory are shares of it.
+const LogMemoryBytes = 256 << 20
+
+const (
+	// A node's followers take no more entries while so many are committed and not yet applied.
+	maxBacklogBytes = LogMemoryBytes / 8
+	// maxEarlyBytes bounds the appends that they hold meanwhile, and those that have overtaken others.
+	maxEarlyBytes = LogMemoryBytes / 4
+	// minLagLimit is the least that a follower must lack before bulk loads wait for it.
+	minLagLimit = 2 << 20
+)
+
+// PoolConfig describes what a node's replicas share.
+type PoolConfig struct {
+	// TailBytes is how much log to keep in memory when no follower needs more.
+	TailBytes int
+	// ArchiveBytes is the budget of the archive, or zero if there is none.
+	ArchiveBytes int
+	Zone         func(cluster.NodeID) string
+}
+
+// Pool is what the replicas of one node share: the memory for their logs, and the room
+// on the way to each other node.
+type Pool struct {
+	node     *guard.Node
+	config   PoolConfig
+	replicas []*Replica
+	peers    []*peerQueue
+
+	// Each log is trimmed to usualBytes as far as no follower needs it, and to mostBytes in any case.
+	usualBytes, mostBytes int
+	// Totals over all replicas, as of the last tick.
+	backlog, early int
+	// archiveAllowance is how many more bytes may be archived in this tick. It follows appliedBytes,
+	// which counts since the last.
+	archiveAllowance, appliedBytes int
+
+	sizes []int // scratch space
+}
+
+// NewPool returns a pool with no replicas.
+func NewPool(node *guard.Node, config PoolConfig) *Pool {
+	return &Pool{node: node, config: config, usualBytes: config.TailBytes, mostBytes: LogMemoryBytes}
+}
+
+// Remove takes out a replica that has stopped.
+func (p *Pool) Remove(r *Replica) {
+	r.Leader.stopLeading()
+	r.forgetArchive()
+	p.replicas = slices.DeleteFunc(p.replicas, func(other *Replica) bool { return other == r })
+}
+
+func (p *Pool) peer(id cluster.NodeID) *peerQueue {
+	for _, q := range p.peers {
+		if q.id == id {
+			return q
+		}
+	}
+	q := &peerQueue{id: id, window: window{size: firstWindow}}
+	p.peers = append(p.peers, q)
+	return q
+}
+
+// Tick shares out the memory, and takes stock of the followers. Call it before the replicas' Tick.
+func (p *Pool) Tick() {
+	p.backlog, p.early, p.sizes = 0, 0, p.sizes[:0]
+	for _, q := range p.peers {
+		q.lacks, q.outstanding = 0, 0
+	}
+	for _, r := range p.replicas {
+		p.backlog, p.early, p.sizes = p.backlog+r.backlog, p.early+r.appends.stream.earlyBytes, append(p.sizes, r.log.bytes)
+		for _, f := range r.Leader.followers {
+			f.peer.lacks += r.Leader.lacks(f)
+			f.peer.outstanding += r.Leader.outstandingBytes(f)
+			f.peer.noteCarried(r.env, p.node.Awake())
+		}
+	}
+	p.allowArchiving()
+	slices.Sort(p.sizes)
+	p.usualBytes, p.mostBytes = fairShare(p.sizes, p.config.TailBytes), fairShare(p.sizes, LogMemoryBytes-p.early)
+	for _, q := range p.peers {
+		q.gain.note(q.lacks, p.node.Awake())
+		if len(q.waiting) == 0 && q.window.empty() {
+			q.window = window{size: firstWindow} // what it has learned will be out of date by the next time
+		}
+	}
+}
+
+// fairShare returns the size to which the largest logs must be cut for all to fit in a budget.
+// So busy groups get what idle ones do not use. The sizes are in ascending order.
+func fairShare(sizes []int, budget int) int {
+	for i, size := range sizes {
+		if share := budget / (len(sizes) - i); size >= share || i == len(sizes)-1 {
+			return share
+		}
+		budget -= size
+	}
+	return budget
+}
+
+func (q *peerQueue) noteCarried(env Env, awake time.Duration) {
+	if carried := env.Carried(q.id); carried-q.carried >= minWindow/appendsInWindow {
+		q.carried, q.progressAt = carried, awake
+	}
+}
+
+// lagLimit is half of the log that the node can count on keeping for a follower.
+func (p *Pool) lagLimit() int {
+	return max(min(3*p.config.TailBytes, LogMemoryBytes)/2+p.config.ArchiveBytes/2, minLagLimit)
+}
+
+// MemoryBytes is the log that the node holds in memory. Waiting is the part that has yet to be applied.
+func (p *Pool) MemoryBytes() (all, waiting int) {
+	for _, r := range p.replicas {
+		early := r.appends.stream.earlyBytes
+		all, waiting = all+r.log.bytes+early, waiting+r.UnappliedBytes()+early
+	}
+	return all, waiting
+}
+
+// Lag returns about how many bytes a node lacks of the groups that this one leads, and how long it
+// should take to catch up. That is zero unless it is behind and gaining.
+func (p *Pool) Lag(id cluster.NodeID) (bytes int, doneIn time.Duration) {
+	for _, q := range p.peers {
+		if q.id == id && len(q.waiting) > 0 && q.gain.perSecond > 0 {
+			return q.lacks, time.Duration(min(float64(q.lacks)/q.gain.perSecond*float64(time.Second), float64(24*time.Hour)))
+		} else if q.id == id {
+			return q.lacks, 0
+		}
+	}
+	return 0, 0
+}
+
+// gainMeter measures how fast a backlog shrinks.
+type gainMeter struct {
+	perSecond float64
+	bytes     int
+	at        time.Duration
+}
+
+func (m *gainMeter) note(bytes int, awake time.Duration) {
+	if elapsed := awake - m.at; elapsed >= time.Second {
+		latest := float64(m.bytes-bytes) / elapsed.Seconds()
+		if m.perSecond > 0 {
+			latest = (latest + m.perSecond) / 2
+		}
+		*m = gainMeter{perSecond: latest, bytes: bytes, at: awake}
+	}
+}

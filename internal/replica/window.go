@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/link"
+)
+
+// window limits the appends from a peerQueue that have yet to be acknowledged. An acknowledgement
+// waits for the line and then for the disk, so one window follows whichever is slower. It grows while
+// acknowledgements are prompt and shrinks when they are late, which keeps that one busy and its queue short.
+type window struct {
+	size, bytes int
+	appends     []sentAppend
+	// quickest is how soon an append is acknowledged if it waits behind no other.
+	quickest time.Duration
+}
+
+type sentAppend struct {
+	follower *follower
+	flow     *link.Flow
+	last     uint64 // the index of its last entry
+	bytes    int
+	at       time.Duration
+	needed   bool
+}
+
+const (
+	minWindow   = 64 << 10
+	firstWindow = 256 << 10
+	// appendsInWindow keeps each append small enough to be acknowledged while others travel.
+	appendsInWindow = 4
+	// windowQueue is how long an append may wait behind others. It is well short of a wait that
+	// would make the follower's disk count as stalled.
+	windowQueue = 60 * time.Millisecond
+)
+
+func (w *window) open() bool  { return w.bytes < w.size }
+func (w *window) empty() bool { return len(w.appends) == 0 }
+
+func (w *window) holdsNeeded() bool {
+	return slices.ContainsFunc(w.appends, func(a sentAppend) bool { return a.needed })
+}
+
+func (w *window) add(f *follower, bytes int, awake time.Duration) {
+	w.appends = append(w.appends, sentAppend{follower: f, flow: f.flow, last: f.sent.Index, bytes: bytes, at: awake, needed: f.needed})
+	w.bytes += bytes
+}
+
+// review takes out the appends that are no longer under way, and reports whether any was acknowledged.
+func (w *window) review(node *guard.Node, id cluster.NodeID) (acknowledged bool) {
+	inUse := w.bytes >= w.size/2
+	w.appends = slices.DeleteFunc(w.appends, func(a sentAppend) bool {
+		took := node.Awake() - a.at
+		switch f := a.follower; {
+		case a.flow.Cancelled:
+		case f.acked >= a.last:
+			acknowledged = true
+			w.resize(a.bytes, took, w.target(node, id), inUse)
+		case f.settled >= a.last && took > 2*w.target(node, id):
+			// It has arrived, and its replica may be the only one of that node that is held up.
+			f.lapsedAt, w.size = a.last, max(minWindow, w.size-a.bytes)
+		default:
+			return false
+		}
+		w.bytes -= a.bytes
+		return true
+	})
+	return acknowledged
+}
+
+// target is the time within which an acknowledgement is prompt. It may have to wait for one sync
+// to end and then for its own, hence twice the quickest. The limit keeps several leaders from
+// taking each other's queues for the disk's own delay.
+func (w *window) target(node *guard.Node, id cluster.NodeID) time.Duration {
+	limit := 2*node.Peer(id).RoundTrip() + node.Timing.Patience/2
+	if w.quickest == 0 {
+		return limit
+	}
+	return min(2*w.quickest+windowQueue, limit)
+}
+
+func (w *window) resize(bytes int, took, target time.Duration, inUse bool) {
+	if w.quickest == 0 || took < w.quickest || w.size == minWindow && took > target {
+		w.quickest = max(1, took) // a window that cannot shrink shows that the path or the disk has become slower
+	}
+	if took > target {
+		w.size = max(minWindow, w.size-bytes/2)
+	} else if inUse {
+		w.size = min(w.size+bytes, maxFollowerBytes)
+	}
+}
