@@ -82,8 +82,11 @@ func (l *leaderState) appendsCongested() bool {
 	// Large appends wait for a window, and not in the queue that HeldBackBytes looks at.
 	// Commits must have gone on being late: during a short outage none comes at all,
 	// and after it they all come at once.
-	u := &l.uncommitted
-	return u.lateFor >= maxCommitQueue && u.bytes > commitQueueBytes && l.oldestIsLate()
+	u, waiting := &l.uncommitted, l.uncommitted.bytes
+	if g.core.node.DiskStall() > maxCommitQueue {
+		waiting = g.core.Replicas.uncommittedBytes() // the groups share the disk, and so its queue
+	}
+	return u.lateFor >= maxCommitQueue && waiting > commitQueueBytes && len(u.entries) > 0 && l.oldestIsLate()
 }
 
 func (l *leaderState) oldestIsLate() bool {

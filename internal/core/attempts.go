@@ -86,9 +86,9 @@ func (o *Origin) patience(hop guard.Hop) time.Duration {
 
 // hedge tries the next way to the leader that the request is not on already. Heartbeats do not show
 // which way passes requests, and on slow links there is no time to try one after another. So a few
-// overdue requests take every way at once. A large one is left to a link that is in good health.
+// overdue requests take every way at once. A write of some size is left to a link that is in good health.
 func (o *Origin) hedge(r *request, g *group) {
-	if r.inWindow && r.underWay(r.best) && o.node.Peer(r.best.Node).Health() == guard.Healthy {
+	if r.reaches(g.Guard.Leader()) && o.node.Peer(r.best.Node).Health() == guard.Healthy {
 		return
 	}
 	overdue := len(r.open) > 0 && !r.inWindow
@@ -103,6 +103,15 @@ func (o *Origin) hedge(r *request, g *group) {
 		}
 		o.attempt(r, hop, o.patience(hop))
 	}
+}
+
+// reaches reports whether a hedge would cost more than it could gain. That is so for a large request that
+// is on its way to the leader, and for a write of some size that has arrived, since its reply is small.
+func (r *request) reaches(leader cluster.NodeID) bool {
+	return slices.ContainsFunc(r.open, func(a *attempt) bool {
+		arrived := r.Write && len(r.Body) > maxHedgedBytes && a.flow.Held == 0 && a.hop.Node == leader
+		return a.hop == r.best && !a.flow.Lost && (r.inWindow || arrived)
+	})
 }
 
 // untriedWays lists the ways that a request is not on. They take turns at being first, so that one

@@ -20,10 +20,11 @@ const Deadline = 2850 * time.Millisecond
 
 // Bounds on the requests that one node holds for its clients.
 const (
-	maxHeld      = 1 << 15
-	maxHeldBytes = 128 << 20
-	maxHedges    = 16 // extra attempts at overdue requests, in one tick
-	maxWaiters   = 16 // clients' duplicates joined to one request
+	maxHeld        = 1 << 15
+	maxHeldBytes   = 128 << 20
+	maxHedges      = 16  // extra attempts at overdue requests, in one tick
+	maxHedgedBytes = 256 // of a write that has reached its leader
+	maxWaiters     = 16  // clients' duplicates joined to one request
 )
 
 // The errors that the core itself gives.

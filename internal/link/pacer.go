@@ -37,8 +37,8 @@ const (
 	maxRate = 4e9
 	// leastDemand is assumed of a sender that happened to be idle when it was cut.
 	leastDemand = 250e3
-	// No run of cuts leaves less than about one part in deepestCut of the demand. A sender that
-	// is unlucky at a full buffer would otherwise starve, with seconds of messages waiting.
+	// No cut, and no run of cuts, leaves less than about one part in deepestCut of what there was. A sender
+	// that is unlucky at a full buffer would otherwise starve, with seconds of messages waiting.
 	deepestCut     = 8
 	longestBacklog = 120 * time.Millisecond
 	// burstTime is how much of its rate a sender may save up.
@@ -119,7 +119,7 @@ func (p *pacer) cut(now time.Duration, q *queueMeter) {
 	if q.overflow.loss > q.overflow.random+slightLoss {
 		p.overflowedAt = now
 	}
-	p.fit, p.regrowth = max(p.leastFit(), min(p.perSecond, offered, carried)), math.Cbrt(math.Log(keep))
+	p.fit, p.regrowth = max(p.leastFit(), min(p.perSecond, offered, max(carried, offered/deepestCut))), math.Cbrt(math.Log(keep))
 	p.setRate(keep * p.fit)
 	if p.pressure > 0 {
 		p.vainCuts++

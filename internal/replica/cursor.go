@@ -125,7 +125,8 @@ func (l *Leader) send() {
 // its link and its disk are taking them.
 func (l *Leader) hasRoomForLive(f *follower) bool {
 	keepsUp := f.sent.Index >= max(l.offered, l.log.base.Index) && l.env.Queue(f.id) <= spareQueue
-	return keepsUp && (!f.outstanding() || l.outstandingBytes(f) < maxFollowerBytes && f.peer.outstanding < maxPeerBytes)
+	hasRoom := l.node.Peer(f.id).DiskOK() && l.outstandingBytes(f) < maxFollowerBytes && f.peer.outstanding < maxPeerBytes
+	return keepsUp && (hasRoom || !f.outstanding())
 }
 
 // nextAppend takes entries from memory, up to a size but at least one.
