@@ -21,6 +21,10 @@ const (
 	dataTarget     = 30 * time.Millisecond
 	overflowTarget = 0.25
 
+	// trickleRate is the bytes a second of Data below which a node never gives way. It would free next to
+	// nothing, and has too few packets to tell a queue from a passing delay.
+	trickleRate = 64e3
+
 	// longestWait is how long Data may wait for the pacer before callers are told to
 	// refuse new work.
 	longestWait = 50 * time.Millisecond
@@ -39,7 +43,8 @@ func (p *peer) adjust(now time.Duration, way *path) {
 	way.copyShare.adjust(now, q, p.outbox.windowed > 0)
 	if inUse {
 		p.window.adjust(now, q, &p.roundTrip)
-		p.pacer.adjust(now, q, len(p.routes.plan) > 0)
+		p.mesh.trickle.refill(now)
+		p.pacer.adjust(now, q, len(p.routes.plan) > 0, p.mesh.trickle.level > 0)
 	}
 	if q.standing > leastStep && way.copyShare < fullShare/4 || q.pressure() > dataTarget {
 		way.fullAt = now

@@ -87,6 +87,8 @@ type Mesh struct {
 	ready      []readyPacket
 
 	strain strain
+	// trickle is spent by all the Data that the node sends. While any is left, the node sends too little to be cut.
+	trickle budget
 	// fullUntil holds, for each bit of a linkSet, until when that direct link counts as overloaded.
 	fullUntil [linkSetSize]time.Duration
 	// queuedAt is when a packet on any direct link last met a long queue.
@@ -120,6 +122,7 @@ func New(config Config, h Handler, now time.Duration) *Mesh {
 		peers:            map[cluster.NodeID]*peer{},
 		handshakes:       newBudget(now, 1000, 200),
 		passedHandshakes: newBudget(now, 5000, 1000),
+		trickle:          newBudget(now, trickleRate, trickleRate/2),
 		strain:           strain{lastAt: now, dueAt: never},
 		plain:            make([]byte, 0, maxPacket),
 		sealed:           make([]byte, 0, maxPacket),

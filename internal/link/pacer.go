@@ -59,9 +59,9 @@ func newPacer(now time.Duration) pacer {
 }
 
 // adjust acts on a round of the path in use. Copying says that there were copies to give up.
-func (p *pacer) adjust(now time.Duration, q *queueMeter, copying bool) {
+func (p *pacer) adjust(now time.Duration, q *queueMeter, copying, trickling bool) {
 	switch pressure := q.pressure(); {
-	case pressure <= p.target():
+	case pressure <= p.target(), trickling && !p.cutLately(now):
 		p.pressure, p.onset = 0, 0
 		if q.standing <= dataTarget {
 			p.vainCuts = 0

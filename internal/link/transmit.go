@@ -105,6 +105,8 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing) {
 	first, again := b.pieces[0], slices.ContainsFunc(b.pieces, func(piece piece) bool { return piece.sends > 0 })
 	if b.paced {
 		p.pacer.noteSent(b.size)
+		p.mesh.trickle.refill(now)
+		p.mesh.trickle.spend(b.size)
 	}
 	if first.sends == 0 {
 		p.busyAt = now
