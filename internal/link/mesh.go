@@ -87,7 +87,7 @@ type Mesh struct {
 	ready      []readyPacket
 
 	strain strain
-	// trickle is spent by all the Data that the node sends. While any is left, the node sends too little to be cut.
+	// trickle is spent by the node's first sendings of Data. While any is left, the node sends too little to be cut.
 	trickle budget
 	// fullUntil holds, for each bit of a linkSet, until when that direct link counts as overloaded.
 	fullUntil [linkSetSize]time.Duration

@@ -30,6 +30,9 @@ func (p *peer) hasRoom(now time.Duration, way *path) bool {
 // for another reason than a queue, may be replaced by any.
 func (p *peer) mayRelay(now time.Duration, way *path) bool {
 	direct := p.routes.direct
+	if way.relay.silence(now) > p.longSilence() && now-way.arrivedAt > p.longSilence() {
+		return false // the relay may be dead, and a path that is not in use gets no verdict to say so
+	}
 	return way.open() && (!direct.wasFull(now) || now-direct.arrivedAt > p.longSilence() || p.hasRoom(now, way))
 }
 

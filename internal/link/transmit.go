@@ -105,6 +105,8 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing) {
 	first, again := b.pieces[0], slices.ContainsFunc(b.pieces, func(piece piece) bool { return piece.sends > 0 })
 	if b.paced {
 		p.pacer.noteSent(b.size)
+	}
+	if first.class == Data && !again {
 		p.mesh.trickle.refill(now)
 		p.mesh.trickle.spend(b.size)
 	}
@@ -124,7 +126,7 @@ func (p *peer) prepareBundle(now time.Duration, out *outgoing) {
 	if again {
 		out.plain[0] |= flagUrgent | flagResent
 		// The relay may be what lost it.
-		out.direct = out.direct || first.class != Bulk && !p.strained(now) && !direct.full(now)
+		out.direct = !b.windowed && direct.sound(now) || first.class != Bulk && !p.strained(now) && !direct.full(now)
 	}
 }
 
