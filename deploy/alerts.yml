@@ -130,6 +130,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} replicas that still cannot vote"
 
+      # A node that is down is left out. So is one that lacks less than it did.
+      - alert: HoldfastNotCatchingUp
+        expr: |
+          sum by (peer) (holdfast_peer_backlog_bytes and on (instance, peer) holdfast_peer_up == 1) > 0
+            unless sum by (peer) (holdfast_peer_backlog_bytes) < sum by (peer) (holdfast_peer_backlog_bytes offset 2m)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.peer }} lacks {{ $value | humanize1024 }}B of log and is not gaining; run holdfast doctor --lines"
+
       - alert: HoldfastClockWrong
         expr: abs(quantile by (peer) (0.5, holdfast_peer_clock_offset_seconds)) > 2
         for: 5m

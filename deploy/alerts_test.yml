@@ -118,3 +118,21 @@ tests:
         exp_samples:
           - {labels: '{instance="n0"}', value: 1}
           - {labels: '{instance="n2"}', value: 1}
+
+  - name: a node that loses ground is named, and one that gains, is down or keeps up is not
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_peer_backlog_bytes{instance="n0", peer="n1"}', values: '0+1048576x20'}
+      - {series: 'holdfast_peer_backlog_bytes{instance="n0", peer="n2"}', values: '9e9-1e8x20'}
+      - {series: 'holdfast_peer_backlog_bytes{instance="n0", peer="n3"}', values: '0+1e8x20'}
+      - {series: 'holdfast_peer_backlog_bytes{instance="n0", peer="n4"}', values: '0x20'}
+      - {series: 'holdfast_peer_up{instance="n0", peer="n1"}', values: '1x20'}
+      - {series: 'holdfast_peer_up{instance="n0", peer="n2"}', values: '1x20'}
+      - {series: 'holdfast_peer_up{instance="n0", peer="n3"}', values: '0x20'}
+      - {series: 'holdfast_peer_up{instance="n0", peer="n4"}', values: '1x20'}
+    alert_rule_test:
+      - alertname: HoldfastNotCatchingUp
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: ticket, peer: n1}
+            exp_annotations: {summary: n1 lacks 15MiB of log and is not gaining; run holdfast doctor --lines}

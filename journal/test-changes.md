@@ -689,3 +689,12 @@ Only additions. See [full disks](full-disks.md).
 | --- | --- |
 | replica, `TestScripts` | One more verb, `room-for`, and values written as `client:VALUE`, which a full disk refuses. No existing script uses either. |
 | core, the script `disk_reserve` | One more case, for a replica that has lost its data on a full disk. |
+
+## Showing who is behind
+
+Only additions. See [seeing catch-up](seeing-catch-up.md).
+
+| Test | Change |
+| --- | --- |
+| upgrade, `TestNextWave` | One more case, for a voter that is behind though it lacks few entries. |
+| `deploy/alerts_test.yml` | One more case, for `HoldfastNotCatchingUp`. |

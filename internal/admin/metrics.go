@@ -62,8 +62,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.clients(status)
 	s.secrets(status.Secrets)
 	s.disk(status)
+	backlogs := status.Backlogs()
 	for _, peer := range status.Peers {
 		of := s.with("peer", peer.Node)
+		of.backlog(backlogs[peer.Node])
 		of.gauge("peer_up", "1 if this node and the peer hear each other, by any path.", oneIf(peer.TwoWay))
 		of.gauge("peer_clock_offset_seconds", "How far the peer's wall clock is ahead of this node's.", peer.ClockOffset.Seconds())
 	}
@@ -101,7 +103,16 @@ func (s scrape) replicas(status *api.Status, fullSize int) {
 	s.gauge("replicas_kept", "Replicas that their groups have removed, and whose data is kept until those are whole.", float64(len(status.Kept)))
 	s.gauge("follower_lag_entries", "The most committed entries that any follower of this node lacks.", float64(lag))
 	s.gauge("unapplied_entries", "Committed entries that this node has yet to apply.", unapplied)
+	s.gauge("log_memory_bytes", "The log that this node holds in memory.", float64(status.LogMemory.Bytes))
+	s.gauge("log_memory_unapplied_bytes", "The part of the log in memory that has yet to be applied.", float64(status.LogMemory.Unapplied))
 	s.counter("elections_total", "Elections that this node has won.", status.Counters.Elections)
+}
+
+func (s scrape) backlog(b api.Backlog) {
+	s.gauge("peer_groups_behind", "Groups led by this node in which the peer is behind.", float64(b.Groups))
+	s.gauge("peer_snapshots", "Groups led by this node that are sending the peer a snapshot.", float64(b.Snapshots))
+	s.gauge("peer_backlog_bytes", "The log that the peer lacks, of the groups led by this node in which it is behind.", float64(b.Bytes))
+	s.gauge("peer_catch_up_seconds", "How long the peer should take to get that log; 0 unless it is behind and gaining.", b.DoneIn.Seconds())
 }
 
 func (s scrape) clients(status *api.Status) {
@@ -142,6 +153,7 @@ func (s scrape) disk(status *api.Status) {
 	s.gauge("disk_stall_seconds", "The age of the oldest write that is not yet synced.", disk.Stall.Seconds())
 	s.gauge("disk_free_bytes", "Free space on the data directory's volume.", float64(disk.FreeBytes))
 	s.gauge("disk_log_bytes", "The size of the log.", float64(disk.LogBytes))
+	s.gauge("disk_archive_bytes", "The log that is kept for members that lack it.", float64(disk.ArchiveBytes))
 	s.gauge("disk_data_bytes", "The size of the data.", float64(disk.DataBytes))
 	s.gauge("disk_compaction_debt_bytes", "Data that has yet to be compacted.", float64(disk.CompactionDebt))
 	s.gauge("disk_cache_bytes", "Memory that holds blocks and write buffers of the data.", float64(disk.CacheBytes))

@@ -30,7 +30,7 @@ type Commands struct {
 	Replace    replaceCommand    `cmd:"" group:"Change a cluster" help:"Move every replica of one node, live or dead, to another."`
 	Drain      drainCommand      `cmd:"" group:"Change a cluster" help:"Spread a node's replicas over the other nodes."`
 	MoveLeader moveLeaderCommand `cmd:"" group:"Change a cluster" help:"Make a given node the leader of a group."`
-	Balance    balanceCommand    `cmd:"" group:"Change a cluster" help:"Spread the leaders evenly over the nodes."`
+	Balance    balanceCommand    `cmd:"" group:"Change a cluster" help:"Spread the leaders evenly over the nodes and zones."`
 	Keep       keepCommand       `cmd:"" group:"Change a cluster" help:"Settle a dispute: name the copy of a group's data that is right."`
 
 	Upgrade  upgradeCommand  `cmd:"" group:"Change the program" help:"Say which nodes may now be restarted with this program."`

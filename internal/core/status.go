@@ -84,6 +84,9 @@ type FollowerStatus struct {
 	Supporting bool `json:"supporting"`
 	Recovering bool `json:"recovering,omitempty"`
 	Snapshot   bool `json:"snapshot,omitempty"`
+	// Behind means that it lacks an entry that was committed seconds ago, so that its lag is more than
+	// what is in flight. Package node sets it, from earlier calls of Commits.
+	Behind bool `json:"behind,omitempty"`
 }
 
 // PeerStatus is a node's view of another with which it shares a group.
@@ -141,6 +144,18 @@ func (rs *Replicas) Status() []GroupStatus {
 		groups[i] = g.status()
 	}
 	return groups
+}
+
+// Commit is a replica's term and commit index.
+type Commit struct{ Term, Index uint64 }
+
+// Commits returns those of every replica on this node, by group.
+func (rs *Replicas) Commits() map[int]Commit {
+	commits := make(map[int]Commit, len(rs.held))
+	for _, g := range rs.held {
+		commits[int(g.id)] = Commit{Term: g.Term(), Index: g.Commit()}
+	}
+	return commits
 }
 
 func (g *group) status() GroupStatus {

@@ -52,6 +52,7 @@ type Node struct {
 	published        uint64         // the placement version of topology
 	refusals         []core.Refusal // as last logged
 	rollbackRecorded bool
+	commits          commitHistory
 
 	failed     chan error
 	stop       chan struct{}

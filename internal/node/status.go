@@ -19,13 +19,21 @@ type Status struct {
 	// Levels are those that the program can run.
 	Levels level.Range `json:"levels"`
 	// Kept lists the groups that have removed this node, and whose data it still keeps.
-	Kept     []int             `json:"kept,omitempty"`
-	Peers    []core.PeerStatus `json:"peers"`
-	Links    []link.Status     `json:"links"`
-	Refused  []core.Refusal    `json:"refused,omitempty"`
-	Keys     KeyStatus         `json:"cluster_keys"`
-	Disk     DiskStatus        `json:"disk"`
-	Counters core.Counters     `json:"counters"`
+	Kept      []int             `json:"kept,omitempty"`
+	Peers     []core.PeerStatus `json:"peers"`
+	Links     []link.Status     `json:"links"`
+	Refused   []core.Refusal    `json:"refused,omitempty"`
+	Keys      KeyStatus         `json:"cluster_keys"`
+	Disk      DiskStatus        `json:"disk"`
+	Counters  core.Counters     `json:"counters"`
+	LogMemory LogMemory         `json:"log_memory"`
+}
+
+// LogMemory is the log that a node holds in memory, over all its groups.
+type LogMemory struct {
+	Bytes int `json:"bytes"`
+	// Unapplied is the part that has yet to be applied.
+	Unapplied int `json:"unapplied_bytes"`
 }
 
 // DiskStatus describes a node's disk.
@@ -58,6 +66,8 @@ func (n *Node) Status() Status {
 		s.Groups, s.Peers, s.Links = n.core.Replicas.Status(), n.core.Peers(), n.core.Links()
 		s.Counters, s.Disk.Stall, s.Kept = n.core.Counters(), n.core.Disk.Stall(), n.core.Replicas.Kept()
 		s.Keys, s.Refused = n.keyStatus(), n.core.Refusals()
+		s.LogMemory.Bytes, s.LogMemory.Unapplied = n.core.Replicas.LogMemory()
+		n.commits.markBehind(time.Now(), s.Groups)
 		return nil
 	})
 	return s

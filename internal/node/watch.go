@@ -43,7 +43,7 @@ func resolve(config *cluster.Config, old *addressBook, logger *slog.Logger) *add
 	return &book
 }
 
-// watch follows the cluster file, the cluster key, refused peers, and the store's reports of damage and failure.
+// watch follows the cluster file, the cluster key, refused peers, commits, and the store's reports of damage and failure.
 func (n *Node) watch() error {
 	config, logger := n.Topology().Cluster, n.options.Logger
 	ticker := time.NewTicker(checkFileEvery)
@@ -62,6 +62,7 @@ func (n *Node) watch() error {
 		case <-ticker.C:
 		}
 		n.post(n.logRefusals)
+		n.post(n.sampleCommits)
 		recordedKey = n.recordKey(recordedKey)
 		before := config
 		if info, err := os.Stat(n.options.ClusterFile); err == nil && !sameFile(info, seen) {

@@ -47,11 +47,11 @@ func (g Group) Has(name string) bool {
 }
 
 // HasBareMajority reports whether a leader's report shows that it has lost
-// every voter that it can spare.
+// every voter that it can spare. One that is behind is of no use until it has caught up.
 func HasBareMajority(report core.GroupStatus) bool {
 	supporters := 1
 	for _, follower := range report.Followers {
-		if follower.Supporting && !follower.Recovering && slices.Contains(report.Voters, follower.Node) {
+		if follower.Supporting && !follower.Recovering && !IsBehind(follower) && slices.Contains(report.Voters, follower.Node) {
 			supporters++
 		}
 	}

@@ -91,6 +91,9 @@ func Diagnose(s *api.Survey) []Finding {
 	r.lag()
 	r.membership()
 	r.rosters()
+	if len(r.findings) == 0 { // a fault may be why the leads moved, and is no time to move them back
+		r.piledLeads()
+	}
 	return r.findings
 }
 

@@ -1,13 +1,6 @@
 package doctor
 
-import (
-	"slices"
-
-	"github.com/tarrow/holdfast/internal/admin/api"
-)
-
-// lagLimit is several seconds of a busy group's entries.
-const lagLimit = 5000
+import "github.com/tarrow/holdfast/internal/admin/api"
 
 // groupsWhere returns the groups for which test is true.
 func (r *report) groupsWhere(test func(api.Group) bool) []int {
@@ -53,26 +46,6 @@ func (r *report) margins() {
 	ids := r.groupsWhere(func(g api.Group) bool { return api.HasBareMajority(g.GroupStatus) })
 	if len(ids) > 0 {
 		r.add("no-margin", "%s down to a bare majority; restart nothing until that is mended", groupsThat(ids, "is", "are"))
-	}
-}
-
-func (r *report) lag() {
-	copying := map[string]bool{}
-	lag := map[string]uint64{}
-	for _, g := range r.Groups {
-		for _, follower := range g.Followers {
-			// A new leader knows nothing of the log of a follower that it has not heard.
-			if follower.Supporting && !follower.Recovering && slices.Contains(g.Voters, follower.Node) {
-				lag[follower.Node] = max(lag[follower.Node], follower.Lag)
-				copying[follower.Node] = copying[follower.Node] || follower.Snapshot
-			}
-		}
-	}
-	if names := r.where(func(s *api.Status) bool { return lag[s.Node] > lagLimit }); len(names) > 0 {
-		r.add("lag", "%s more than %d entries behind a leader", r.nodesThat(names, "is", "are"), lagLimit)
-	}
-	if names := r.where(func(s *api.Status) bool { return copying[s.Node] }); len(names) > 0 {
-		r.add("lag", "%s too far behind for a leader's log, and being sent a snapshot", r.nodesThat(names, "is", "are"))
 	}
 }
 

@@ -26,30 +26,14 @@ func MoveLeader(group int, to string) Goal {
 	}
 }
 
-// BalanceLeaders is met when no leader has a healthy follower that leads at
-// least two groups fewer than it does. Every move lowers the sum of the squares
-// of the counts, so the moves come to an end.
+// BalanceLeaders is met when no move would spread the leads more evenly over nodes and zones.
 func BalanceLeaders(s *api.Survey) ([]Task, error) {
-	_, led := s.Load()
+	moves := s.BalancingMoves()
 	var tasks []Task
 	for _, g := range s.Groups {
 		if !g.Led {
 			tasks = append(tasks, leaderless(g))
-			continue
-		}
-		heir := g.Leader
-		for _, follower := range g.Followers {
-			healthy := follower.Supporting && g.Replicas[follower.Node].Ready && slices.Contains(g.Voters, follower.Node)
-			if dispute := g.Replicas[follower.Node].Dispute; dispute != nil {
-				healthy = healthy && dispute.Answers
-			}
-			if healthy && led[follower.Node] < led[heir] {
-				heir = follower.Node
-			}
-		}
-		if led[g.Leader] >= led[heir]+2 {
-			led[g.Leader]--
-			led[heir]++
+		} else if heir, moved := moves[g.ID]; moved {
 			task := step(g, api.MoveLeader, heir)
 			task.Begun = false // so that only a few groups pause at a time
 			tasks = append(tasks, task)

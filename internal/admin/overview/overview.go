@@ -17,6 +17,8 @@ const (
 	Ready       = "ready"
 	NotReady    = "not ready"
 	Unreachable = "unreachable"
+	// CatchingUp is a node whose replicas are ready, and some of them behind.
+	CatchingUp = "catching up"
 	// Retired is a node that does not answer and is in no group.
 	Retired = "retired"
 )
@@ -33,6 +35,9 @@ type Node struct {
 	// Lag is the most committed entries that any of its replicas lacks.
 	Lag     uint64 `json:"lag"`
 	Version string `json:"version,omitempty"`
+	// Backlog is set while it is behind in any group, and Progress says the same in words.
+	Backlog  api.Backlog `json:"backlog,omitzero"`
+	Progress string      `json:"progress,omitempty"`
 }
 
 // Group is one group's row.
@@ -65,9 +70,16 @@ func New(s *api.Survey) *Overview {
 		o.Groups = append(o.Groups, row)
 	}
 	held, led := s.Load()
+	backlogs := s.Backlogs()
 	for _, n := range s.Cluster.Nodes {
 		row := Node{Name: n.Name, Zone: n.Zone, Replicas: held[n.Name], Leads: led[n.Name], Lag: lag[n.Name]}
 		row.State, row.Reason = stateOf(s, n.Name)
+		if backlog, behind := backlogs[n.Name]; behind {
+			row.Backlog, row.Progress = backlog, backlog.String()
+			if row.State == Ready {
+				row.State = CatchingUp
+			}
+		}
 		if status := s.Statuses[n.Name]; status != nil {
 			row.Version = status.Version
 		}

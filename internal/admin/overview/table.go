@@ -30,6 +30,7 @@ func (o *Overview) Print(w io.Writer, everyGroup bool) error {
 	if err := nodes.Flush(); err != nil {
 		return err
 	}
+	o.printBacklogs(w)
 	listed := slices.DeleteFunc(slices.Clone(o.Groups), Group.settled)
 	fmt.Fprintf(w, "\n%d of %d groups have a leader that every voter supports, and no learner.\n", len(o.Groups)-len(listed), len(o.Groups))
 	if everyGroup || len(o.Groups) <= fewGroups {
@@ -44,6 +45,16 @@ func (o *Overview) Print(w io.Writer, everyGroup bool) error {
 		fmt.Fprintf(groups, "%d\t%s\t%d\t%d\t%d\t%s\t%s\t%s\n", g.ID, cell(g.Leader), g.Term, g.Commit, g.Lag, cell(g.Voters...), cell(g.Learners...), cell(g.Absent...))
 	}
 	return groups.Flush()
+}
+
+func (o *Overview) printBacklogs(w io.Writer) {
+	gap := "\n"
+	for _, n := range o.Nodes {
+		if n.Progress != "" {
+			fmt.Fprintf(w, "%s%s %s.\n", gap, n.Name, n.Progress)
+			gap = ""
+		}
+	}
 }
 
 func (g Group) settled() bool { return g.Leader != "" && len(g.Absent)+len(g.Learners) == 0 }

@@ -130,13 +130,13 @@ func whyNotNow(s *api.Survey, name string, restarting map[int]string) string {
 }
 
 // maxLag is how many entries a follower may lack, and still count as caught up. A busy
-// group has about a hundred in flight.
+// group has about a hundred in flight. Fewer may take long enough to make it behind, if they are large.
 const maxLag = 1000
 
 // unwell returns a voter, other than the named one, that a group cannot rely on.
 func unwell(g api.Group, name string) string {
 	for _, f := range g.Followers {
-		well := f.Supporting && !f.Recovering && !f.Snapshot && f.Lag <= maxLag && g.Replicas[f.Node].Ready
+		well := f.Supporting && !f.Recovering && !api.IsBehind(f) && f.Lag <= maxLag && g.Replicas[f.Node].Ready
 		if !well && f.Node != name && slices.Contains(g.Voters, f.Node) {
 			return f.Node
 		}
@@ -178,7 +178,7 @@ func whyNotInDispute(s *api.Survey, g api.Group, name string) string {
 
 func keepsLog(g api.Group, voter string) bool {
 	return voter == g.Leader || slices.ContainsFunc(g.Followers, func(f core.FollowerStatus) bool {
-		return f.Node == voter && f.Supporting && !f.Recovering && f.Lag <= maxLag
+		return f.Node == voter && f.Supporting && !f.Recovering && !f.Behind && f.Lag <= maxLag
 	})
 }
 

@@ -58,15 +58,16 @@ func TestNextWave(t *testing.T) {
 		done    bool
 		refusal string
 	}{
-		"one follower of each group":  {change: func(*api.Survey) {}, restart: []string{"b", "e"}},
-		"leaders last":                {change: func(s *api.Survey) { install(s, newProgram, "bce") }, restart: []string{"f", "a"}},
-		"none without a leader":       {change: func(s *api.Survey) { s.Groups[0].Led = false }, restart: []string{"e"}},
-		"none beside a silent voter":  {change: func(s *api.Survey) { silence(s, "c") }, restart: []string{"e"}},
-		"only the voter that lags":    {change: func(s *api.Survey) { s.Groups[0].Followers[1].Lag = maxLag + 1 }, restart: []string{"c", "e"}},
-		"only the voter that is full": {change: func(s *api.Survey) { s.Statuses["c"].Disk.Full = true }, restart: []string{"c", "e"}},
-		"done":                        {change: func(s *api.Survey) { install(s, newProgram, "abcdef") }, done: true},
-		"not done with a silent node": {change: func(s *api.Survey) { install(s, newProgram, "abcdef"); silence(s, "c") }},
-		"not back from finalize":      {change: func(s *api.Survey) { s.Statuses["b"].Disk.Level = 3 }, refusal: "finalized at level 3"},
+		"one follower of each group":    {change: func(*api.Survey) {}, restart: []string{"b", "e"}},
+		"leaders last":                  {change: func(s *api.Survey) { install(s, newProgram, "bce") }, restart: []string{"f", "a"}},
+		"none without a leader":         {change: func(s *api.Survey) { s.Groups[0].Led = false }, restart: []string{"e"}},
+		"none beside a silent voter":    {change: func(s *api.Survey) { silence(s, "c") }, restart: []string{"e"}},
+		"only the voter that lags":      {change: func(s *api.Survey) { s.Groups[0].Followers[1].Lag = maxLag + 1 }, restart: []string{"c", "e"}},
+		"only the voter that is behind": {change: func(s *api.Survey) { s.Groups[0].Followers[1].Behind = true }, restart: []string{"c", "e"}},
+		"only the voter that is full":   {change: func(s *api.Survey) { s.Statuses["c"].Disk.Full = true }, restart: []string{"c", "e"}},
+		"done":                          {change: func(s *api.Survey) { install(s, newProgram, "abcdef") }, done: true},
+		"not done with a silent node":   {change: func(s *api.Survey) { install(s, newProgram, "abcdef"); silence(s, "c") }},
+		"not back from finalize":        {change: func(s *api.Survey) { s.Statuses["b"].Disk.Level = 3 }, refusal: "finalized at level 3"},
 		"not on after a divergence": {
 			change:  func(s *api.Survey) { install(s, newProgram, "b"); dispute(s) },
 			refusal: "is in dispute",

@@ -7,7 +7,8 @@ import { drawLinks } from "./links.js";
 
 const periodMs = 1000;
 const mostNodesNamed = 45;
-const nodeTones = { "ready": "good", "not ready": "warn", "unreachable": "bad", "retired": "idle" };
+const mostBacklogsListed = 8;
+const nodeTones = { "ready": "good", "catching up": "warn", "not ready": "warn", "unreachable": "bad", "retired": "idle" };
 
 function setVerdict(tone, text) {
   byId("verdict").className = `pill ${tone}`;
@@ -44,6 +45,15 @@ function drawNodes(view) {
     html("div", {}, view.nodes.filter((node) => node.zone === zone).map(chip)))));
 }
 
+// drawBacklogs lists the nodes that are behind, the furthest first.
+function drawBacklogs(view) {
+  const behind = view.nodes.filter((node) => node.backlog).sort((a, b) => b.backlog.bytes - a.backlog.bytes);
+  const rows = behind.slice(0, mostBacklogsListed).map((node) =>
+    html("li", {}, html("b", {}, node.name), ` ${node.progress}`));
+  if (behind.length > rows.length) rows.push(html("li", {}, `and ${behind.length - rows.length} more; see holdfast status`));
+  byId("backlogs").replaceChildren(...rows);
+}
+
 // drawFaults offers the lab's faults. Outside the lab there are none.
 async function drawFaults() {
   const faults = await (await fetch("dashboard/faults")).json();
@@ -69,7 +79,7 @@ async function refresh() {
   for (const list of ["findings", "links", "lines", "elections", "traffic"]) view[list] ??= [];
   view.zones = unique(view.nodes.map((node) => node.zone)).sort();
   view.zoneOf = new Map(view.nodes.map((node) => [node.name, node.zone]));
-  for (const draw of [drawSummary, drawLinks, drawLineTraffic, drawNodes, drawTraffic, drawLeaders]) draw(view);
+  for (const draw of [drawSummary, drawLinks, drawLineTraffic, drawNodes, drawBacklogs, drawTraffic, drawLeaders]) draw(view);
 }
 
 drawFaults();

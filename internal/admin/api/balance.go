@@ -1,0 +1,71 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/core"
+)
+
+// BalancingMoves returns, by group, the nodes to which leads should move to be spread more evenly.
+//
+// A lead moves to a healthy follower that leads at least two groups fewer. It also moves to one that
+// leads one fewer, if that brings the two zones nearer to their shares; where each node holds a
+// single replica, no other move is possible. The first kind of move lowers the sum of the squares of
+// the nodes' counts. The second keeps that, and lowers the like sum for zones. So the moves come to an end.
+func (s *Survey) BalancingMoves() map[int]string {
+	_, led := s.Load()
+	excess := s.excessLeadsByZone()
+	leastLoaded := func(a, b string) int {
+		return cmp.Or(cmp.Compare(led[a], led[b]), cmp.Compare(excess[s.Zones[a]], excess[s.Zones[b]]))
+	}
+	moves := map[int]string{}
+	for _, g := range s.Groups {
+		able := g.ableToLead()
+		if len(able) == 0 {
+			continue
+		}
+		heir := slices.MinFunc(able, leastLoaded)
+		from, to := s.Zones[g.Leader], s.Zones[heir]
+		const overOneLead = 1.001 // the shares are sums of rounded fractions
+		if gap := led[g.Leader] - led[heir]; gap >= 2 || gap == 1 && excess[from]-excess[to] > overOneLead {
+			led[g.Leader]--
+			led[heir]++
+			excess[from]--
+			excess[to]++
+			moves[g.ID] = heir
+		}
+	}
+	return moves
+}
+
+// excessLeadsByZone is how many groups each zone leads beyond its share, which follows its share of the voters.
+func (s *Survey) excessLeadsByZone() map[string]float64 {
+	excess := map[string]float64{}
+	for _, g := range s.Groups {
+		if g.Leader == "" {
+			continue
+		}
+		excess[s.Zones[g.Leader]]++
+		for _, voter := range g.Voters {
+			excess[s.Zones[voter]] -= 1 / float64(len(g.Voters))
+		}
+	}
+	return excess
+}
+
+// ableToLead returns the followers that could take the lead at once.
+func (g Group) ableToLead() (names []string) {
+	for _, follower := range g.Followers {
+		if g.isAbleToLead(follower) {
+			names = append(names, follower.Node)
+		}
+	}
+	return names
+}
+
+func (g Group) isAbleToLead(follower core.FollowerStatus) bool {
+	own := g.Replicas[follower.Node]
+	outvoted := own.Dispute != nil && !own.Dispute.Answers
+	return follower.Supporting && !IsBehind(follower) && own.Ready && !outvoted && slices.Contains(g.Voters, follower.Node)
+}
