@@ -27,9 +27,3 @@ those that it has, from a zone or a node. With 120 groups, a restart of one node
 
 That showed a gap in `balance`. It moved a lead only to a node with two fewer, so where each machine holds one
 replica it never moved any, even if a zone led nothing. It now evens out zones too.
-
-## What is left
-
-`/readyz` knows only what its own node does. After a restart it waits for all that was committed when the node
-returned. It does not see what was committed since, or that a running node has fallen behind, because a follower
-does not keep the commit index that its leader's appends carry.

@@ -146,14 +146,15 @@ func (rs *Replicas) Status() []GroupStatus {
 	return groups
 }
 
-// Commit is a replica's term and commit index.
-type Commit struct{ Term, Index uint64 }
+// Commit is a replica's term and commit index. Known is the highest index that it knows to be
+// committed, whether or not it holds the entry.
+type Commit struct{ Term, Index, Known uint64 }
 
 // Commits returns those of every replica on this node, by group.
 func (rs *Replicas) Commits() map[int]Commit {
 	commits := make(map[int]Commit, len(rs.held))
 	for _, g := range rs.held {
-		commits[int(g.id)] = Commit{Term: g.Term(), Index: g.Commit()}
+		commits[int(g.id)] = Commit{Term: g.Term(), Index: g.Commit(), Known: g.GroupCommit()}
 	}
 	return commits
 }

@@ -46,6 +46,7 @@ func (a *appendStream) receiveAppend(m *raftpb.Message) {
 	}
 	a.follow(cluster.NodeID(m.GetFrom()), m.GetTerm())
 	a.archive.learnFrom(m)
+	a.leaderCommit = m.GetCommit()
 	if a.refuses(m) {
 		return
 	}

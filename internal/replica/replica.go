@@ -61,6 +61,7 @@ type state struct {
 	role            raft.StateType
 	commit          uint64
 	savedCommit     uint64
+	leaderCommit    uint64   // as the latest append gave it, which the log may not reach yet
 	tickedCommit    uint64   // the commit index at the last tick
 	ticket          uint64   // of the latest write
 	released        Position // the last entry given to Env.Apply
@@ -253,6 +254,9 @@ func (s *state) Last() Position { return s.log.last() }
 
 // Commit is the last index known to be committed.
 func (s *state) Commit() uint64 { return s.commit }
+
+// GroupCommit is the highest index that the replica knows to be committed, whether or not it holds the entry.
+func (s *state) GroupCommit() uint64 { return max(s.commit, s.leaderCommit) }
 
 // Released is the last index given to Env.Apply.
 func (s *state) Released() uint64 { return s.released.Index }

@@ -88,8 +88,12 @@ func catchUpFromTheArchive(t *testing.T, binary string, restartLeader bool) {
 	must(t, away.Start())
 	watchCatchUp(t, c, b, leader, away)
 
-	eventually(t, func() error { return keepsUp(t, c, away) })
 	must(t, away.WaitReady(t.Context()))
+	// It may lack the last three seconds' writes, but not all that were made while it caught up.
+	if lacks := nodeStatus(t, leader).Groups[0].Followers[3]; lacks.Node != away.Name || lacks.LagBytes > 10<<20 {
+		t.Errorf("the node says that it is ready, and its leader says %+v", lacks)
+	}
+	eventually(t, func() error { return keepsUp(t, c, away) })
 	expectEmptyArchivesAndNoSnapshot(t, c)
 	stop()
 	awaitSilentDoctor(t, c)
