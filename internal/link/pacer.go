@@ -82,6 +82,8 @@ func (p *pacer) adjust(now time.Duration, q *queueMeter, copying, trickling bool
 			p.vainCuts++
 		}
 		p.pressure, p.easedAt = pressure, now
+	case p.sent == 0 && !p.cutLately(now): // there is no rate to go by yet
+		return
 	default:
 		p.cut(now, q)
 	}

@@ -152,7 +152,7 @@ func (q *peerQueue) sendTo(f *follower) {
 
 // nextAppend returns nil if it has had to ask the archive first.
 func (q *peerQueue) nextAppend(f *follower) *raftpb.Message {
-	l, bytes := f.leader, min(q.window.size/appendsInWindow, maxAppendBytes)
+	l, bytes := f.leader, q.window.appendBytes()
 	if f.sent.Index >= l.log.base.Index {
 		return l.nextAppend(f, bytes)
 	}

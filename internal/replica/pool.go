@@ -67,7 +67,8 @@ func (p *Pool) peer(id cluster.NodeID) *peerQueue {
 			return q
 		}
 	}
-	q := &peerQueue{id: id, window: window{size: firstWindow}}
+	q := &peerQueue{id: id}
+	q.window.restart(p.node.Peer(id).RoundTrip())
 	p.peers = append(p.peers, q)
 	return q
 }
@@ -91,8 +92,8 @@ func (p *Pool) Tick() {
 	p.usualBytes, p.mostBytes = fairShare(p.sizes, p.config.TailBytes), fairShare(p.sizes, LogMemoryBytes-p.early)
 	for _, q := range p.peers {
 		q.gain.note(q.lacks, p.node.Awake())
-		if len(q.waiting) == 0 && q.window.empty() {
-			q.window = window{size: firstWindow} // what it has learned will be out of date by the next time
+		if peer := p.node.Peer(q.id); peer != nil && q.window.empty() && (len(q.waiting) == 0 || !peer.TwoWay()) {
+			q.window.restart(min(peer.RoundTrip(), p.node.Timing.SlowRoundTrip))
 		}
 	}
 }
@@ -110,7 +111,7 @@ func fairShare(sizes []int, budget int) int {
 }
 
 func (q *peerQueue) noteCarried(env Env, awake time.Duration) {
-	if carried := env.Carried(q.id); carried-q.carried >= minWindow/appendsInWindow {
+	if carried := env.Carried(q.id); carried-q.carried >= minWindow {
 		q.carried, q.progressAt = carried, awake
 	}
 }

@@ -21,6 +21,7 @@ type progress struct {
 	advancedAt time.Duration // the same, however few it took
 	goal       uint64        // the last index sent, as of its last progress
 	taken      int           // bytes acknowledged since
+	wasAway    bool
 
 	// queuedAt is when it began to wait in its peerQueue, or zero if it is not there.
 	queuedAt time.Duration
@@ -48,9 +49,13 @@ func (l *Leader) progressed(f *follower) {
 
 // excuseWaiting keeps the time that is no fault of a follower or its path from counting against it.
 func (l *Leader) excuseWaiting(f *follower) {
+	// Whether contact keeps breaking is the guard's business. After a long absence the time starts afresh.
+	inContact := l.node.Peer(f.id).TwoWay()
+	returned := f.wasAway && inContact
+	f.wasAway = !inContact && l.node.Awake()-f.progressAt > l.node.Timing.Patience
 	waitsItsTurn := f.queued() && !f.outstanding() && l.takesAppends(f)
 	switch {
-	case f.acked >= l.log.last().Index, f.inSnapshot, waitsItsTurn && !f.needed:
+	case f.acked >= l.log.last().Index, f.inSnapshot, returned, waitsItsTurn && !f.needed:
 		l.progressed(f)
 	case f.queued() && l.takesAppends(f) && !f.peer.lapsed(f), f.linkHolds():
 		f.progressAt, f.advancedAt = max(f.progressAt, f.peer.progressAt), max(f.advancedAt, f.peer.progressAt)

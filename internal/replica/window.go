@@ -29,14 +29,23 @@ type sentAppend struct {
 }
 
 const (
-	minWindow   = 64 << 10
-	firstWindow = 256 << 10
-	// appendsInWindow keeps each append small enough to be acknowledged while others travel.
-	appendsInWindow = 4
+	// minWindow is also the least size of an append.
+	minWindow = 16 << 10
+	// firstRate sizes a window that has yet to learn anything, in bytes a second. All the leaders of a
+	// zone begin at the same moment, so it is modest.
+	firstRate = 500e3
 	// windowQueue is how long an append may wait behind others. It is well short of a wait that
 	// would make the follower's disk count as stalled.
 	windowQueue = 60 * time.Millisecond
 )
+
+// restart forgets what the window has learned, which will be out of date by the next time.
+func (w *window) restart(roundTrip time.Duration) {
+	*w = window{size: max(minWindow, int(firstRate*roundTrip.Seconds()))}
+}
+
+// appendBytes keeps each append small enough to be acknowledged while others travel.
+func (w *window) appendBytes() int { return min(max(w.size/4, minWindow), maxAppendBytes) }
 
 func (w *window) open() bool  { return w.bytes < w.size }
 func (w *window) empty() bool { return len(w.appends) == 0 }
