@@ -21,7 +21,8 @@ import (
 
 // TestScripts runs the golden scripts on the simulator, whose invariants hold
 // throughout. Package script explains the language. "start" takes nodes=5,
-// replicas=5, spares=0, no-relay and quorum-reads; the first nodes hold the one group.
+// replicas=5, spares=0, groups=1, tail=BYTES, archive=BYTES, no-relay and quorum-reads.
+// The first nodes hold the first group, which is the only one that verbs and facts concern.
 func TestScripts(t *testing.T) { script.Walk(t, "testdata/scripts", start) }
 
 type stage struct {
@@ -31,6 +32,7 @@ type stage struct {
 	reported int
 	backups  map[cluster.NodeID]sim.Image
 	calls    map[string]*sim.Call
+	counted  map[cluster.NodeID]work // as of "recount"
 }
 
 type verbs = map[string]func(*script.Line)
@@ -40,9 +42,11 @@ func start(t *testing.T, d *datadriven.TestData, out *strings.Builder) *script.S
 	d.MaybeScanArgs(t, "nodes", &options.Nodes)
 	d.MaybeScanArgs(t, "replicas", &options.Replicas)
 	d.MaybeScanArgs(t, "tail", &options.TailBytes)
+	d.MaybeScanArgs(t, "archive", &options.ArchiveBytes)
+	d.MaybeScanArgs(t, "groups", &options.Groups)
 	d.MaybeScanArgs(t, "spares", &options.Spares)
 	s := &stage{Cluster: sim.New(options), out: out, backups: map[cluster.NodeID]sim.Image{}, calls: map[string]*sim.Call{}}
-	s.born = s.Wall()
+	s.born, s.counted = s.Wall(), map[cluster.NodeID]work{}
 	all := s.machineVerbs()
 	maps.Copy(all, s.linkVerbs())
 	maps.Copy(all, s.clientVerbs())
@@ -175,7 +179,8 @@ func (s *stage) clientVerbs() verbs {
 			status, _ := n.Status(0)
 			fmt.Fprintf(s.out, "%s %s\n", n.Name, status.Waiting)
 		}),
-		"keep": s.eachNode(s.keep),
+		"keep":    s.eachNode(s.keep),
+		"recount": s.eachNode(func(n *sim.Node, _ *script.Line) { s.counted[n.ID] = workOf(n) }),
 	}
 }
 
@@ -281,6 +286,15 @@ func gist(reply string) string {
 	return words[0][1:]
 }
 
+// work is what a node has done so far.
+type work struct{ committed, forwarded uint64 }
+
+func workOf(n *sim.Node) (w work) {
+	status, _ := n.Status(0)
+	n.Do(func(c *core.Core) { w = work{committed: status.Commit, forwarded: c.Counters().Forwarded} })
+	return w
+}
+
 func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
 	status := func(fact func(core.GroupStatus, *script.Line) bool) func(cluster.NodeID, *script.Line) bool {
 		return func(id cluster.NodeID, l *script.Line) bool {
@@ -317,6 +331,13 @@ func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
 		"is-copy":           status(func(g core.GroupStatus, _ *script.Line) bool { return g.CopyOf != "" }),
 		"misses-hashes":     status(func(g core.GroupStatus, _ *script.Line) bool { return len(g.Unchecked) > 0 }),
 		"diverged":          func(id cluster.NodeID, _ *script.Line) bool { return s.Node(id).Diverged(0) },
+		// "committed COUNT" means exactly so many entries since "recount", and "forwarded COUNT" so many attempts.
+		"committed": func(id cluster.NodeID, l *script.Line) bool {
+			return workOf(s.Node(id)).committed-s.counted[id].committed == uint64(l.Number())
+		},
+		"forwarded": func(id cluster.NodeID, l *script.Line) bool {
+			return workOf(s.Node(id)).forwarded-s.counted[id].forwarded == uint64(l.Number())
+		},
 		// "answered NAME [REPLY]"
 		"answered": func(id cluster.NodeID, l *script.Line) bool {
 			call := s.calls[l.Word()]

@@ -85,6 +85,7 @@ func (a *archive) read(after uint64) (prev replica.Position, entries []*raftpb.E
 // ReadArchive implements core.World.
 func (p *process) ReadArchive(g cluster.GroupID, to cluster.NodeID, after uint64) {
 	prev, entries := p.archives[g].read(after)
+	p.cluster.readFromArchives += len(entries)
 	p.cluster.After(p.disk.Apply, func() {
 		if p.alive() {
 			p.post(func() { p.core.Replicas.ArchiveRead(g, to, after, prev, entries) })

@@ -61,6 +61,8 @@ type Cluster struct {
 	records   []record
 	snapshots []*snapshot
 	observers []func(moment, *Node)
+
+	readFromArchives int // entries
 }
 
 // Event is a change of leader, with the node that saw it and the true time.

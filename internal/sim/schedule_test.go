@@ -30,6 +30,11 @@ func TestSeedReplaysExactly(t *testing.T) {
 
 // newSchedule draws a cluster and its faults, and starts its clients.
 func newSchedule(seed int, trace io.Writer, themes ...theme) (*Cluster, *faults, *Clients) {
+	o, theme := drawSchedule(seed, themes...)
+	return startSchedule(o, theme, trace)
+}
+
+func drawSchedule(seed int, themes ...theme) (Options, theme) {
 	random := rand.New(rand.NewPCG(uint64(seed), 1))
 	theme := pick(random, themes...)
 	o := Options{
@@ -41,6 +46,10 @@ func newSchedule(seed int, trace io.Writer, themes ...theme) (*Cluster, *faults,
 	if o.Groups > 1 {
 		o.Nodes, o.Spares = o.Replicas+o.Spares, 0
 	}
+	return o, theme
+}
+
+func startSchedule(o Options, theme theme, trace io.Writer) (*Cluster, *faults, *Clients) {
 	description := fmt.Sprintf("%s, with %+v", theme.name, o)
 	o.Trace = trace
 	c := New(o)

@@ -41,6 +41,7 @@ func TestATransactionOfTooMuchWorkIsRefused(t *testing.T) {
 					t.Errorf("got %.100q", reply.Text)
 				}
 			})
+			k.expect(2, "DBSIZE") // the count is kept apart from the keys, so both are checked
 			if found := k.scan(); len(found) != 2 {
 				t.Errorf("SCAN found %d keys, where there were only the hash and the other client's", len(found))
 			}

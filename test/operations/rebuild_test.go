@@ -18,9 +18,9 @@ import (
 )
 
 // smallLog scales a rebuild down. 64 MiB at 8 MiB/s take eight seconds, in which
-// the group writes 25 MiB: three times the log that the leader may keep.
+// the group writes 25 MiB: three times the log that the leader may keep, since it has no archive.
 var smallLog = []mutant.Edit{
-	{File: "internal/replica/replica.go", Old: "maxCatchUpBytes  = 256 << 20", New: "maxCatchUpBytes  = 8 << 20"},
+	{File: "internal/replica/pool.go", Old: "LogMemoryBytes = 256 << 20", New: "LogMemoryBytes = 8 << 20"},
 	{File: "internal/node/node.go", Old: "tailBytes = 64 << 20", New: "tailBytes = 1 << 20"},
 }
 
@@ -74,7 +74,7 @@ func TestRebuildOvertakesWritesThatTheLogCannotHold(t *testing.T) {
 	must(t, err)
 	binary := filepath.Join(t.TempDir(), "holdfast")
 	must(t, mutant.Build(t.Context(), root, smallLog, "./cmd/holdfast", binary))
-	c, err := lab.Start(t.Context(), lab.Options{Binary: binary, Dir: t.TempDir(), Direct: true, Flags: []string{"--snapshot-rate", "8"}})
+	c, err := lab.Start(t.Context(), lab.Options{Binary: binary, Dir: t.TempDir(), Direct: true, Flags: []string{"--snapshot-rate", "8", "--archive-size", "0"}})
 	must(t, err)
 	defer c.Close()
 	connection, versions := plainClient(t, c), make([]int, rebuiltKeys)

@@ -51,6 +51,8 @@ func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
 	facts := map[string]func(cluster.NodeID, *script.Line) bool{
 		"synced": func(id cluster.NodeID, l *script.Line) bool { return s.node(id).disk.has(readValue(l)) },
 		"voted":  func(id cluster.NodeID, l *script.Line) bool { return s.node(id).disk.log.VoteState.Vote == l.Node() },
+		// "still-sends RECEIVER" means that the link holds an append that has not been cancelled.
+		"still-sends": func(id cluster.NodeID, l *script.Line) bool { return s.node(id).links[l.Node()-1].holdsWantedAppend() },
 		// "sent RECEIVER KIND [COUNT]" means at least so many since "recount". The kind "entry" counts those in appends.
 		"sent": func(id cluster.NodeID, l *script.Line) bool {
 			sent := s.node(id).links[l.Node()-1].sent[l.Word()]

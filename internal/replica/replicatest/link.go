@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	meshlink "github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -43,6 +44,8 @@ type link struct {
 	fates   map[string]fate // by kind
 	delay   time.Duration
 	queue   time.Duration // that it claims a message would wait for
+	carries int           // bytes of other groups' appends that it claims to deliver in each millisecond
+	carried int           // their sum
 	flying  []packet
 	holding []packet
 	sent    map[string]int // by kind
@@ -53,17 +56,37 @@ type packet struct {
 	due              time.Duration
 	fromLife, toLife int
 	deliver          func(to *process)
-	settle           func() // is called once it has left the link, whether or not it is delivered
+	flow             *meshlink.Flow // nil unless it is an append
+	bytes            int            // that it holds in the flow
+}
+
+// leave takes a packet out of its flow.
+func (p packet) leave(givenUp bool) {
+	if p.flow != nil {
+		p.flow.Held, p.flow.Lost = p.flow.Held-p.bytes, p.flow.Lost || givenUp
+	}
+}
+
+// giveUpOldest loses the first packet that is held, and tells its sender.
+func (l *link) giveUpOldest() {
+	l.holding[0].leave(true)
+	l.holding = l.holding[1:]
+}
+
+// holdsWantedAppend reports whether an append is held that its sender has not cancelled. One that is
+// cancelled is delivered all the same on release, since a real link may already have sent it.
+func (l *link) holdsWantedAppend() bool {
+	return slices.ContainsFunc(l.holding, func(p packet) bool { return p.flow != nil && !p.flow.Cancelled })
 }
 
 // send reports whether the message was not dropped.
 func (p *process) send(to cluster.NodeID, kind string, deliver func(to *process)) bool {
-	return p.sendThen(to, kind, deliver, func() {})
+	return p.sendPacket(to, kind, packet{deliver: deliver})
 }
 
-func (p *process) sendThen(to cluster.NodeID, kind string, deliver func(to *process), settle func()) bool {
+func (p *process) sendPacket(to cluster.NodeID, kind string, packet packet) bool {
 	s, l := p.node.stage, &p.node.links[to-1]
-	packet := packet{due: s.now + l.delay, fromLife: p.life, toLife: p.met[to], deliver: deliver, settle: settle}
+	packet.due, packet.fromLife, packet.toLife = s.now+l.delay, p.life, p.met[to]
 	l.sent[kind]++
 	switch l.fates[kind] {
 	case passed:
@@ -78,11 +101,12 @@ func (p *process) sendThen(to cluster.NodeID, kind string, deliver func(to *proc
 // message, and nothing from or for an earlier one is delivered.
 func (p *process) receive(from *node) {
 	l := &from.links[p.node.id-1]
+	l.carried += l.carries
 	l.flying = slices.DeleteFunc(l.flying, func(packet packet) bool {
 		if packet.due > from.stage.now {
 			return false
 		}
-		packet.settle()
+		packet.leave(false)
 		if packet.fromLife > p.met[from.id] {
 			p.met[from.id] = packet.fromLife
 			if peer := p.guard.Peer(from.id); peer != nil {

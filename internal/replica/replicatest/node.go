@@ -28,6 +28,7 @@ type node struct {
 	disk, backup            disk
 	sealed                  bool
 	stalled, installStalled bool
+	applyStalled            bool // the replica is not told that entries have been applied
 	overtakes               bool // its snapshots take in what it applies before they arrive
 	clock                   time.Duration
 	rate                    float64
@@ -78,7 +79,7 @@ func (n *node) start() {
 	p := &process{node: n, life: n.lives, met: map[cluster.NodeID]int{}, noted: map[cluster.NodeID]int{}, data: n.disk.data, newest: n.stage.founders}
 	random := rand.New(rand.NewPCG(uint64(n.id), uint64(n.lives)))
 	p.guard = guard.NewNode(n.id, guard.TimingFor(cluster.DefaultElectionTimeout), name, random, n.clock, n.disk.synced)
-	p.pool = replica.NewPool(p.guard, replica.PoolConfig{TailBytes: n.stage.tailBytes, Zone: name})
+	p.pool = replica.NewPool(p.guard, replica.PoolConfig{TailBytes: n.stage.tailBytes, Zone: n.stage.zone})
 	p.replica = replica.New(p.pool, p, n.disk.saved(), p.newest)
 	p.learn(p.data.members)
 	n.process = p
@@ -131,8 +132,10 @@ func (p *process) takeCensus() {
 
 func (p *process) finishDiskWork() {
 	n := p.node
-	p.replica.Applied(p.executing)
-	p.executing = nil
+	if !n.applyStalled {
+		p.replica.Applied(p.executing)
+		p.executing = nil
+	}
 	if !n.stalled || len(p.unsynced) == 0 {
 		p.syncedAt = p.guard.Awake()
 	}
@@ -187,14 +190,14 @@ func (p *process) SendAppend(to cluster.NodeID, m replica.Message, _ meshlink.Cl
 		receiver.replica.Receive(p.node.id, replica.ReadMessage(wire.NewReader(encoded)))
 	}
 	p.node.links[to-1].sent["entry"] += len(m.Raft.Entries)
-	if p.sendThen(to, kindOf(m), deliver, func() { flow.Held -= len(encoded) }) {
+	if p.sendPacket(to, kindOf(m), packet{deliver: deliver, flow: flow, bytes: len(encoded)}) {
 		flow.Held += len(encoded)
 	}
 	return true
 }
 
-// Carried implements replica.Env. Every message arrives whole.
-func (p *process) Carried(cluster.NodeID) int { return 0 }
+// Carried implements replica.Env. This group's messages arrive whole, so it counts only what a script claims.
+func (p *process) Carried(to cluster.NodeID) int { return p.node.links[to-1].carried }
 
 // The pool has no budget for an archive, so a replica archives and reads nothing.
 

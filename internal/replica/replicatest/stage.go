@@ -23,6 +23,7 @@ type stage struct {
 	now       time.Duration
 	founders  cluster.Members
 	tailBytes int
+	oneZone   bool
 	nodes     []*node
 	err       error
 
@@ -35,7 +36,7 @@ type stage struct {
 // Start implements script.Start.
 func Start(t *testing.T, d *datadriven.TestData, out *strings.Builder) *script.Stage {
 	s := &stage{
-		out: out, founders: cluster.Members{Index: cluster.FoundingIndex}, tailBytes: 1 << 20,
+		out: out, founders: cluster.Members{Index: cluster.FoundingIndex}, tailBytes: 1 << 20, oneZone: d.HasArg("one-zone"),
 		leaders: map[uint64]cluster.NodeID{}, applied: map[uint64]*raftpb.Entry{},
 		holders: map[replica.Position][]cluster.NodeID{},
 	}
@@ -53,6 +54,13 @@ func Start(t *testing.T, d *datadriven.TestData, out *strings.Builder) *script.S
 }
 
 func name(id cluster.NodeID) string { return fmt.Sprint("n", id) }
+
+func (s *stage) zone(id cluster.NodeID) string {
+	if s.oneZone {
+		return "z"
+	}
+	return name(id)
+}
 
 func (s *stage) node(id cluster.NodeID) *node { return s.nodes[id-1] }
 

@@ -49,7 +49,8 @@ func (s *stage) machineVerbs() verbs {
 		"flush":         plain(func(n *node) { n.disk.data = n.data }),
 		"stall":         plain(func(n *node) { n.stalled = true }),
 		"stall-install": plain(func(n *node) { n.installStalled = true }),
-		"unstall":       plain(func(n *node) { n.stalled, n.installStalled = false, false }),
+		"stall-apply":   plain(func(n *node) { n.applyStalled = true }),
+		"unstall":       plain(func(n *node) { n.stalled, n.installStalled, n.applyStalled = false, false, false }),
 		"overtake":      plain(func(n *node) { n.overtakes = true }),
 		// "room-for NODES COUNT" lets a follower's disk take only so many more entries.
 		"room-for": s.eachNode(func(n *node, l *script.Line) {
@@ -79,6 +80,10 @@ func (s *stage) linkVerbs() verbs {
 		"cut": bothWays(dropped), "heal": bothWays(passed),
 		"delay": eachLink(func(link *link, l *script.Line) { link.delay = l.Duration() }),
 		"queue": eachLink(func(link *link, l *script.Line) { link.queue = l.Duration() }),
+		// "carry SENDERS RECEIVERS BYTES" stands for other groups' appends, of which so much arrives each millisecond.
+		"carry": eachLink(func(link *link, l *script.Line) { link.carries = int(l.Number()) }),
+		// "give-up SENDERS RECEIVERS" loses the oldest message that is held, as a link does that has tried for too long.
+		"give-up": eachLink(func(link *link, _ *script.Line) { link.giveUpOldest() }),
 		// "release SENDERS RECEIVERS [reversed]" delivers what has been held so far.
 		"release": eachLink(func(link *link, l *script.Line) {
 			if l.Accept("reversed") {

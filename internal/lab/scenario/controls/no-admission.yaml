@@ -1,6 +1,6 @@
 # Every request is read as soon as Go gets to it, and queued whatever the wait.
 - file: internal/core/leader.go
-  old: "g.core.router.shed(route)\n\t\treturn"
+  old: "g.shed(route)\n\t\treturn"
   new: ""
 - file: internal/core/origin.go
   old: "if len(o.byTicket) >= maxHeld || o.bytes+len(req.Body) > maxHeldBytes {"
