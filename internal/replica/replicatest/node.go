@@ -54,7 +54,8 @@ type process struct {
 	installing *data
 	tasks      []func() // for the next turn
 	mark       time.Duration
-	saved      int // entries
+	saved      int           // entries
+	writeEvery time.Duration // zero unless it is under load
 }
 
 func newNode(s *stage, id cluster.NodeID, nodes int) *node {
@@ -97,6 +98,9 @@ func (p *process) turn() {
 	p.tasks = nil
 	for _, task := range tasks {
 		task()
+	}
+	if p.writeEvery > 0 && n.stage.now%p.writeEvery == 0 && p.replica.Writable() {
+		p.replica.Propose(nil)
 	}
 	if p.guard.Tick() {
 		p.guard.SetDiskStall(p.guard.Awake() - p.syncedAt)

@@ -137,6 +137,8 @@ func (s *stage) replicaVerbs() verbs {
 				}
 			}
 		}),
+		// "write-every NODE DURATION" keeps a leader proposing empty entries.
+		"write-every": s.eachNode(func(n *node, l *script.Line) { n.writeEvery = l.Duration() }),
 		// A census that another group needed places this replica too, though it has a leader.
 		"place": s.eachNode(func(n *node, _ *script.Line) { n.replica.Guard.Place() }),
 		"poll":  s.eachNode(func(n *node, _ *script.Line) { n.mark = n.replica.Guard.Leadership.Poll() }),
