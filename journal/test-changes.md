@@ -673,7 +673,7 @@ It moved, unchanged, from the build tag `open_defect` to `test/operations/reinit
 
 ## Going back in a dispute: an open test becomes an ordinary one
 
-**Not yet checked by a second engineer.** See [going back in a dispute](going-back-in-a-dispute.md).
+**Checked by another engineer: accepted.** See [going back in a dispute](going-back-in-a-dispute.md).
 
 | Test | Change |
 | --- | --- |
@@ -698,3 +698,36 @@ Only additions. See [seeing catch-up](seeing-catch-up.md).
 | --- | --- |
 | upgrade, `TestNextWave` | One more case, for a voter that is behind though it lacks few entries. |
 | `deploy/alerts_test.yml` | One more case, for `HoldfastNotCatchingUp`. |
+
+## The check of the changes since `83678b3`, and of the new way of sending
+
+An engineer who had made none of them read every change to an existing test since `83678b3`, including those that came with the leader's own appends.
+No count of cases, seed or limit of time was cut. Four tests had lost a case or a check, and have it back.
+
+| Test | The change | Verdict |
+| --- | --- | --- |
+| replica, `append_busy_link` | The verb `backlog` is gone, since a link now says what it holds. So in the second stage the link no longer "stays busy" | **Restored:** a third stage loses an append while later ones keep the link from ever being empty. It has a mutation of its own |
+| replica, `snapshot_rolled_back` | The follower is sent the lost entries, where it got a second snapshot. The claims are the same | **Restored** as a second stage, in which the leader no longer has the entries and must send a second snapshot |
+| guard, `trust_unanimous_progress` | Its first stage now ends in the same term, so nothing needed the rule that a leader resigns when one necessary voter is stuck | **Restored** as a new stage, in which appends never reach one voter. It catches that mutation |
+| `test/heavy`, the refused transaction | A `SCAN` took the place of `DBSIZE`, so the count of keys was no longer checked | **Restored:** it checks both, and passes. The other changes to `test/heavy` only add demands |
+| replica, `snapshot_installing` | The next leader is cut off from the follower for a while, so that it still has cause to send a second snapshot | Accepted. The claims and limits are the same, and it still catches "One snapshot is installed at a time" |
+| guard, `trust_live_leader` | The follower that was rolled back takes the log, and no snapshot | Accepted. The claims are the same, and the output now forbids that snapshot |
+| core, `dispute_damage` | n3 is elected before n2 | Accepted, and the output is updated. Four replicas find their damage within 0.1 ms, and n1 hands over to the first voter that it has not yet heard is damaged. It used to have heard of n4 by then, and now has heard of n2. The runs first differ a second earlier, in the times of one entry's syncs |
+| The replica harness | Appends go by `SendAppend`, and count in a flow. `throttled` asks `HeldBackBytes` | Accepted. A dropped append counts as delivered, which is the harder case, since the link then tells the leader nothing |
+| The lab's load generator | A client that leaves its zone picks a remote node at random, and only working local nodes keep idle connections | Accepted. The rate, the seed of the requests and the deadlines are the same, and the Go client also picks at random. On the old code its new tests show all of 4,000 requests going to one node, and idle connections held by nodes that nobody may use. No test now sends a whole zone's clients to one node, which was never a stated workload. The figures from 60 machines were not measured again |
+| `TestGoingBackToLevelOneInADisputeLosesNoRightCopy`, `nextWave` | As this page says | Accepted on reading. It demands 9 where it only forbade 8, and a failed `move-leader` now fails it |
+| `TestAMistakenKeepCanBeUndone` | As this page says | Accepted on reading. Every earlier check is still there |
+| `survivable` | As this page says | Accepted on reading. It counts no more losses than before against limits that are no lower, so it allows every loss that it did |
+| The lab's start on a full disk | As this page says | Accepted on reading. It tries again only for `ErrNoSpaceToOpen` |
+| `TestADivergentReplicaIsRebuilt`, `disk_reserve`, the simulator's disks and archive, the mutations of the witnesses | One check restored, and additions | Accepted on reading. The new options are off by default, and then draw no random number |
+
+The checker made these changes, which **no second engineer has checked yet.**
+
+| Test | Change |
+| --- | --- |
+| The mutation "A suspect replica is credited with the entries of earlier terms" | **Removed,** since its mechanism is gone. That credit only kept Raft sending, and a leader now sends without asking Raft. The stage of `trust_unanimous_progress` with a long log stays |
+| 17 other mutations | They follow the new code, and each is caught. Three have new names: a new leader credits a follower with nothing that it has not acknowledged, a follower that has lost what it took after its snapshot is sent that again, and waiting appends that a commit needs join a longer queue. The last is now caught by the new script `catchup_needed_first` alone |
+| The control `no-admission` | Its first edit follows a renamed call |
+| `TestRebuildOvertakesWritesThatTheLogCannotHold` | It scales `LogMemoryBytes` to the same 8 MiB, and runs with `--archive-size 0`, so that the log still cannot hold the writes |
+| The scripts of replica and core | New verbs, facts and options, which no earlier stage uses |
+| sim, `newSchedule` | It is split in two, so that `TestSchedulesWithAnArchive` can change the options. It draws what it drew |
