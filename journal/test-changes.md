@@ -719,7 +719,7 @@ No count of cases, seed or limit of time was cut. Four tests had lost a case or 
 | `TestAMistakenKeepCanBeUndone` | As this page says | Accepted on reading. Every earlier check is still there |
 | `survivable` | As this page says | Accepted on reading. It counts no more losses than before against limits that are no lower, so it allows every loss that it did |
 | The lab's start on a full disk | As this page says | Accepted on reading. It tries again only for `ErrNoSpaceToOpen` |
-| `TestADivergentReplicaIsRebuilt`, `disk_reserve`, the simulator's disks and archive, the mutations of the witnesses | One check restored, and additions | Accepted on reading. The new options are off by default, and then draw no random number |
+| `TestADivergentReplicaIsRebuilt`, `disk_reserve`, `TestNextWave`, the simulator's disks and archive, the mutations of the witnesses | One check restored, and additions | Accepted on reading. The new options are off by default, and then draw no random number |
 
 The checker made these changes, which **no second engineer has checked yet.**
 
