@@ -79,7 +79,10 @@ func (a *appendStream) fits(m *raftpb.Message) bool {
 	return m.GetIndex() < a.commit || a.log.holds(Position{Term: m.GetLogTerm(), Index: m.GetIndex()})
 }
 
-func (a *appendStream) hasRoom() bool { return a.pool.backlog <= maxBacklogBytes || a.backlog == 0 }
+// hasRoom holds back only the groups that have more than their share of the backlog.
+func (a *appendStream) hasRoom() bool {
+	return a.pool.backlog <= maxBacklogBytes || a.backlog <= maxBacklogBytes/len(a.pool.replicas)
+}
 
 // hold keeps an append for later. One that there is no room for is lost, as the leader will find.
 func (a *appendStream) hold(m *raftpb.Message) {

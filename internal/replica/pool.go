@@ -13,7 +13,8 @@ import (
 const LogMemoryBytes = 256 << 20
 
 const (
-	// A node's followers take no more entries while so many are committed and not yet applied.
+	// While so many are committed and not yet applied, a follower with more than an even share of
+	// them takes no more entries. So the total stays within about twice this.
 	maxBacklogBytes = LogMemoryBytes / 8
 	// maxEarlyBytes bounds the appends that they hold meanwhile, and those that have overtaken others.
 	maxEarlyBytes = LogMemoryBytes / 4
