@@ -17,6 +17,9 @@ import (
 // archivePieceBytes is the least that is worth a write while all members are in contact.
 const archivePieceBytes = 32 << 10
 
+// meanOfTicks is about how many ticks Pool.meanAppliedBytes covers.
+const meanOfTicks = 128
+
 // archiveState is what a replica knows of its part of the archive.
 type archiveState struct {
 	// heldByAll is an index that every member has reached, as far as the leader knows.
@@ -71,8 +74,10 @@ func (r *Replica) tickArchive() {
 
 // allowArchiving lets the archive be written a little faster than the log, so that it catches up
 // without a burst for a sync to wait behind. While the disk is busy, memory holds the entries instead.
+// The archive is a second or two behind the log, so it keeps its pace for a while after a load has ended.
 func (p *Pool) allowArchiving() {
-	allowance := p.appliedBytes*3/2 + archivePieceBytes/16
+	p.meanAppliedBytes += (p.appliedBytes - p.meanAppliedBytes) / meanOfTicks
+	allowance := max(p.appliedBytes, p.meanAppliedBytes)*3/2 + archivePieceBytes/16
 	p.archiveAllowance, p.appliedBytes = min(p.archiveAllowance+allowance, allowance), 0
 	if p.node.DiskStall() > p.node.Timing.Heartbeat {
 		p.archiveAllowance = min(p.archiveAllowance, 0)

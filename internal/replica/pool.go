@@ -44,8 +44,8 @@ type Pool struct {
 	// Totals over all replicas, as of the last tick.
 	backlog, early int
 	// archiveAllowance is how many more bytes may be archived in this tick. It follows appliedBytes,
-	// which counts since the last.
-	archiveAllowance, appliedBytes int
+	// which counts since the last, and the mean of that.
+	archiveAllowance, appliedBytes, meanAppliedBytes int
 
 	sizes []int // scratch space
 }
