@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -190,11 +191,12 @@ func (l *Leader) postponeReminder(f *follower) { f.remindAt = l.node.Awake() + l
 func (l *Leader) receiveRejection(f *follower, m *raftpb.Message) {
 	end := Position{Term: m.GetLogTerm(), Index: m.GetRejectHint()}
 	// What a follower has committed matches any leader's log, so no search for the place is needed. But
-	// the archive may begin a little later, with what the follower was last known to hold.
+	// the archive may begin a little later, with what the follower was last known to hold. If that is
+	// unknown, the end of its log is the best guess.
 	matches := min(m.GetCommit(), end.Index)
 	if l.log.holds(end) {
 		matches = end.Index
-	} else if guess := min(f.holds, end.Index); guess < m.GetIndex() {
+	} else if guess := min(cmp.Or(f.holds, end.Index), end.Index); guess < m.GetIndex() {
 		matches = max(matches, guess)
 	}
 	switch {
