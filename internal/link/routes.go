@@ -250,7 +250,8 @@ func (r *routes) planCopies(options []option) {
 		}
 		gain := risk * (1 - pick.risk(deadline))
 		risk -= gain
-		if len(r.plan) == 0 && (pick.path != r.best || r.risk > urgentRisk) {
+		// A line that was left for being full gets no copy as a precaution, which could keep it full.
+		if len(r.plan) == 0 && (pick.path != r.best && pick.queue == 0 || r.risk > urgentRisk) {
 			gain = max(gain, relapseRisk)
 		}
 		r.plan, pick.used = append(r.plan, extraCopy{pick.path, gain}), true
