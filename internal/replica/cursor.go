@@ -114,6 +114,9 @@ func (l *Leader) send() {
 				f.peer.add(f)
 			}
 		}
+		if f.queued() {
+			f.peer.window.written += l.log.bytesAfter(l.offered)
+		}
 		if l.log.commitsChange(f.commitSent, min(l.commit, f.sent.Index)) && l.node.Peer(f.id).TwoWay() && !f.paused() {
 			l.sendEmptyAppend(f)
 		}

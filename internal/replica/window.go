@@ -17,6 +17,8 @@ type window struct {
 	appends     []sentAppend
 	// quickest is how soon an append is acknowledged if it waits behind no other.
 	quickest time.Duration
+	// written is a running count of the bytes that have joined the logs of the followers that wait.
+	written int
 }
 
 type sentAppend struct {
@@ -24,6 +26,7 @@ type sentAppend struct {
 	flow     *link.Flow
 	last     uint64 // the index of its last entry
 	bytes    int
+	written  int // the window's count when it was sent
 	at       time.Duration
 	needed   bool
 }
@@ -55,7 +58,9 @@ func (w *window) holdsNeeded() bool {
 }
 
 func (w *window) add(f *follower, bytes int, awake time.Duration) {
-	w.appends = append(w.appends, sentAppend{follower: f, flow: f.flow, last: f.sent.Index, bytes: bytes, at: awake, needed: f.needed})
+	w.appends = append(w.appends, sentAppend{
+		follower: f, flow: f.flow, last: f.sent.Index, bytes: bytes, written: w.written, at: awake, needed: f.needed,
+	})
 	w.bytes += bytes
 }
 
@@ -69,6 +74,9 @@ func (w *window) review(node *guard.Node, id cluster.NodeID) (acknowledged bool)
 		case f.acked >= a.last:
 			acknowledged = true
 			w.resize(a.bytes, took, w.target(node, id), inUse)
+			if slowSyncs := w.quickest > 2*node.Peer(id).RoundTrip()+2*windowQueue; slowSyncs {
+				w.outpaceWrites(a)
+			}
 		case f.settled >= a.last && took > 2*w.target(node, id):
 			// It has arrived, and its replica may be the only one of that node that is held up.
 			f.lapsedAt, w.size = a.last, max(minWindow, w.size-a.bytes)
@@ -90,6 +98,13 @@ func (w *window) target(node *guard.Node, id cluster.NodeID) time.Duration {
 		return limit
 	}
 	return min(2*w.quickest+windowQueue, limit)
+}
+
+// outpaceWrites is for a disk whose syncs are so slow that acknowledgements are late however little
+// is sent. Its followers would lose ground for ever, though they kept up before they fell behind. So
+// the window grows until it holds more than was written while an append was under way.
+func (w *window) outpaceWrites(a sentAppend) {
+	w.size = max(w.size, min(w.size+a.bytes, 2*(w.written-a.written), maxFollowerBytes))
 }
 
 func (w *window) resize(bytes int, took, target time.Duration, inUse bool) {

@@ -36,3 +36,25 @@ func TestTheArchiveServesAMemberThatWasAwayWhileAllRestarted(t *testing.T) {
 		}
 	}
 }
+
+// The disk has room to spare, but each sync takes so long that every acknowledgement is late.
+func TestAFollowerWithSlowSyncsCatchesUp(t *testing.T) {
+	const perSecond = 300
+	for _, absence := range []time.Duration{0, 4 * time.Second} {
+		c := New(Options{Seed: 1, Groups: 1, TailBytes: 64 << 10, ArchiveBytes: 1 << 30, Grain: time.Millisecond})
+		c.ExpectRecovery(SettleWithin)
+		slow, disk := c.nodes[int(c.Leader(0).ID)%len(c.nodes)], HealthyDisk
+		disk.Sync = 250 * time.Millisecond
+		slow.SetDisk(disk)
+		c.startWriters(perSecond, 1500)
+		if c.Run(3 * time.Second); absence > 0 {
+			slow.Crash()
+			c.Run(absence)
+			slow.Start()
+		}
+		c.Run(20 * time.Second)
+		if lacks := int(c.records[0].lastApplied()) - int(slow.image.groups[0].last().Index); c.Err() != nil || lacks > perSecond {
+			t.Errorf("20 s after an absence of %v the follower lacks %d entries; error: %v", absence, lacks, c.Err())
+		}
+	}
+}
