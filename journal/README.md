@@ -80,6 +80,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [going-back-in-a-dispute](going-back-in-a-dispute.md) | Keeping the right copies from the vote of the program of level 1 |
 | [operator-mistakes](operator-mistakes.md) | Trying to lose a write with one mistake of the operator |
 | [code-review](code-review.md) | A fresh reading of the code |
+| [catch-up-review](catch-up-review.md) | A hunt for states that sustain themselves after an outage |
 | [seeing-catch-up](seeing-catch-up.md) | Showing who is behind, and where leads have piled up |
 
 [research/](research) holds the experiments made before the design. [spikes/](spikes) holds their code,
