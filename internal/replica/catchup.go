@@ -22,7 +22,8 @@ const (
 	spareQueue  = 20 * time.Millisecond
 	neededQueue = 50 * time.Millisecond
 
-	maxAppendBytes = 256 << 10 // unless a single entry is larger
+	maxAppendBytes  = 256 << 10 // unless a single entry is larger
+	fewEntriesBytes = 64 << 10
 )
 
 // peerQueue is the followers on one other node that are behind, in all the groups that this node leads.
@@ -126,9 +127,15 @@ func (q *peerQueue) next(needed bool) (best *follower, any bool) {
 func (q *peerQueue) hasRoom(f *follower) bool {
 	queue := f.leader.env.Queue(q.id)
 	if f.needed {
-		return q.window.open() && (queue <= neededQueue || !q.window.holdsNeeded())
+		return (q.window.open() || f.urgent()) && (queue <= neededQueue || !q.window.holdsNeeded())
 	}
 	return q.window.open() && queue <= spareQueue
+}
+
+// urgent reports that commits wait for a follower that lacks only a few writes. Those are sent as requests
+// are, at the pacer's rate, since on an overloaded line a window would leave them next to nothing.
+func (f *follower) urgent() bool {
+	return f.needed && f.leader.log.estimateBytesAfter(f.sent.Index) <= fewEntriesBytes
 }
 
 func (q *peerQueue) sendTo(f *follower) {
@@ -153,6 +160,9 @@ func (q *peerQueue) sendTo(f *follower) {
 // nextAppend returns nil if it has had to ask the archive first.
 func (q *peerQueue) nextAppend(f *follower) *raftpb.Message {
 	l, bytes := f.leader, q.window.appendBytes()
+	if f.urgent() {
+		bytes = maxAppendBytes
+	}
 	if f.sent.Index >= l.log.base.Index {
 		return l.nextAppend(f, bytes)
 	}
