@@ -16,13 +16,14 @@
 //
 // Each replica is in a group (group.go), along with the work for its state machine
 // (apply.go), the hashes that it compares with its peers (statehash.go, dispute.go) and, if it leads,
-// the requests that it has taken (leader.go, reads.go).
+// the requests that it has taken (leader.go, pending.go, reads.go).
 //
 // It guarantees that:
 //
 //   - Every request is answered exactly once, within Deadline.
 //   - A write is refused only if no attempt at it can still be applied. Otherwise
 //     its failure is UNKNOWN.
+//   - A leader logs a write once, however many attempts at it arrive while it is under way.
 //   - A read sees every write that was answered before it arrived.
 //   - Requests pass through at most two other nodes, which keep no state about
 //     them, so they cannot loop and replies cannot be crossed. Only a candidate

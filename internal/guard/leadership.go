@@ -70,8 +70,7 @@ func (l *Leadership) tick() {
 	case waiting && !l.enough(committing):
 		l.failStuck(committing)
 	case waiting && shortOfTrust && l.countVoters(l.longStuck) > 0:
-		// Every voter is needed. Another leader may reach this one, and a new term
-		// lets it be sent again what it has acknowledged and then lost.
+		// Every voter is needed, and another leader may reach this one.
 		l.failStuck(l.takingEntries)
 	case l.HandingOver():
 		l.tickHandover()

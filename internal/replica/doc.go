@@ -3,15 +3,18 @@
 // campaign and to step down, and this package filters every message on its
 // word.
 //
-// It adds four things to Raft:
+// It adds five things to Raft:
 //
 //   - Nothing that depends on the disk leaves before the disk has it
 //     (ready.go). Committed entries do not wait for the local disk.
 //   - Appends that overtake each other are put back in order (follower.go).
 //   - A follower that a client is waiting on learns of a commit straight from
 //     the other replicas, which saves two of a write's four hops (early.go).
-//   - A follower that lost entries it had acknowledged is rebuilt from a
-//     snapshot, with no election (leader.go).
+//   - A leader gives each entry to a link once (cursor.go). Followers that are behind
+//     take turns at the pace of their line and disk (catchup.go), and are served from
+//     memory (pool.go), from the archive (archive.go), or else by a snapshot.
+//   - A follower that lost entries it had acknowledged is repaired with no
+//     election (leader.go).
 //
-// The package has no I/O, clock or goroutine. It imports guard, cluster and wire.
+// The package has no I/O, clock or goroutine. It imports guard, link, cluster and wire.
 package replica

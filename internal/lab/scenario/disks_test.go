@@ -10,3 +10,9 @@ func TestSlowDisksCarryASurge(t *testing.T) {
 	labtest.FullOnly(t)
 	passes(t, find(t, "slow-disks-control"), Run)
 }
+
+// A leader that logged a waiting write again each time that it was resent would never let the disks catch up.
+func TestSlowDisksRecoverFromAPause(t *testing.T) {
+	labtest.FullOnly(t)
+	passes(t, find(t, "slow-disks"), Run)
+}
