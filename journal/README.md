@@ -14,6 +14,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | --- | --- |
 | [raft-core](raft-core.md) | etcd's Raft behind a guard, with heartbeats shared among groups |
 | [early-commit](early-commit.md) | Two zone crossings for a write, against four |
+| [catching-up](catching-up.md) | Sending and logging nothing twice, and pacing the followers that are behind |
 | [promise-length](promise-length.md) | Failover time against needless elections |
 | [late-falls](late-falls.md) | Three seconds on the slowest links: fewer rounds, and an earlier handover |
 | [stranded-terms](stranded-terms.md) | Rewinding a term, against re-electing the leader |
@@ -40,6 +41,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | Data, clients and operators | |
 | --- | --- |
 | [log](log.md) | Our own log against the log in Pebble; the seal |
+| [archive](archive.md) | Keeping the log on disk for a member that is away |
 | [snapshots](snapshots.md) | Rebuilding a replica while it changes |
 | [damage](damage.md) | What a flipped bit costs: tables of one group each, a replica without data, and the scrub |
 | [full-disks](full-disks.md) | Deleting on a full disk, a disk that fills first, pacing bulk loads, and mixed restores |
@@ -75,6 +77,7 @@ guesses. Figures are as measured at the time, often on a busy machine. The prese
 | [way-back](way-back.md) | Why a dispute stops an upgrade, and never a rollback |
 | [mutation-check](mutation-check.md) | Whether a test fails when a safety rule goes |
 | [lab](lab.md) | Measuring a cluster from its own machine |
+| [zone-cut-off](zone-cut-off.md) | Why writes failed on 60 machines when a zone was cut off |
 | [promise-check](promise-check.md) | The independent check from outside |
 | [test-changes](test-changes.md) | Every change to a fault test, and who checked it |
 | [going-back-in-a-dispute](going-back-in-a-dispute.md) | Keeping the right copies from the vote of the program of level 1 |

@@ -16,7 +16,7 @@ The first cure for slow syncs applied only once the window's target had reached 
 the case of 400 ms behind. Raising the limit was not tried, since leaders would take each other's
 queues for the disk's delay.
 
-## What failed, and is not fixed
+## What failed, and was left to the author
 
 `TestOutages` passed cases 0 to 1,299 before these fixes. After them it fails one, case 226, with or without
 the fix for slow syncs. The archive's new pace changes that run's timing.
@@ -26,6 +26,8 @@ sendings at about 20 MB/s in all, and then resend as fast, and 5 MB overflow. Th
 60% loss, and answer with copies and relays. Those fade after 16 s, and the test allows 10. So the state
 ends by itself, but long after its trigger. A likely cause, which was not confirmed, is that the buffer is
 shorter than `windowQueue`, so that the window of `replica/window.go` doubles until packets are lost.
+
+The author then found why the relays lasted, and [cured most of it](catching-up.md#a-relay-that-kept-its-own-cause-alive). The burst itself remains.
 
 ## What held
 

@@ -42,8 +42,8 @@ func (a *archiveState) learnFrom(m *raftpb.Message) {
 	a.heldByAll = m.GetCommit() - min(m.GetCommit(), m.GetRejectHint())
 }
 
-// tickArchive does not wait until memory is short, so that a restart leaves no gap between
-// the archive and the log.
+// tickArchive does not wait until memory is short, so that a restart seldom leaves a gap between the
+// archive and the log. It runs a second or two behind, and a gap costs the member that lacks it a snapshot.
 func (r *Replica) tickArchive() {
 	a := &r.archive
 	if r.Guard.Leads() {
