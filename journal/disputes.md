@@ -47,3 +47,9 @@ outlived the rebuild, and reached the log once that node led. The core now takes
 in which reboots had stopped the group, so that no replica knew its last entries to be committed. The simulated operator waited for those, which it could not have known of. It now goes by the replicas' reports, as `holdfast keep` does.
 The scripts `state_hash*` and `dispute_*` stage each rule, and `test/operations/dispute_linux_test.go`
 flips bits in the memory of real nodes.
+
+## A wait that could not end
+
+`TestADisputeIsSettledAmongFaults` later met a group in which three voters had rebooted, so that it needed all five to commit. One of the five needed a snapshot, which
+the dispute withheld. `keep` was refused, because only a wrong copy had learned of the last commit. Nothing was lost, but only `vouch` could have ended the wait.
+Now a follower in a dispute takes any member's word for a commit, if its own log holds that entry.

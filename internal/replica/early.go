@@ -95,7 +95,7 @@ func (e *earlyCommit) commitEarly() {
 }
 
 func (e *earlyCommit) countHolders() {
-	following := e.term == e.vote.Term && e.term == e.stream.term && !e.Guard.Leads()
+	following := e.term == e.vote.Term && e.following()
 	// With a change of members pending, it is unclear whom to count.
 	if !following || e.log.lastChange > e.released.Index {
 		return
@@ -114,9 +114,28 @@ func (e *earlyCommit) countHolders() {
 	// Only an entry of this term is committed by being counted, and only such an
 	// entry shows that this log is the leader's up to there.
 	index := min(indexes[spare], e.log.last().Index)
-	if index > e.commit && e.log.holds(Position{Term: e.term, Index: index}) {
+	e.commitIfHeld(Position{Term: e.term, Index: index})
+}
+
+// learnFromMembers takes another member's word for a commit. It is for a group in dispute, whose
+// leader may be unable to commit without a member that needs a snapshot. No snapshot is sent until the
+// operator keeps a copy that has applied every committed entry, and so far only a wrong copy may have.
+func (e *earlyCommit) learnFromMembers() {
+	if e.following() {
+		for _, id := range e.Guard.Others() {
+			e.commitIfHeld(e.Guard.StateOf(id).Committed)
+		}
+		e.drain()
+	}
+}
+
+func (e *earlyCommit) following() bool { return e.stream.term == e.vote.Term && !e.Guard.Leads() }
+
+// commitIfHeld takes an entry that is committed. A log that holds it holds all the entries before it too.
+func (e *earlyCommit) commitIfHeld(p Position) {
+	if p.Index > e.commit && e.log.holds(p) {
 		e.step(&raftpb.Message{
-			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(e.stream.leader)), Term: new(e.term), Commit: new(index),
+			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(e.stream.leader)), Term: new(e.vote.Term), Commit: new(p.Index),
 		})
 	}
 }

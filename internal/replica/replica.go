@@ -217,6 +217,9 @@ func (r *Replica) Tick() {
 	r.Guard.Tick()
 	r.voting.resendVoteRequests()
 	r.appends.takeEarly()
+	if r.Leader.withholding {
+		r.early.learnFromMembers()
+	}
 	r.tickArchive()
 	r.trimLog()
 	r.Leader.tick()
