@@ -53,3 +53,7 @@ flips bits in the memory of real nodes.
 `TestADisputeIsSettledAmongFaults` later met a group in which three voters had rebooted, so that it needed all five to commit. One of the five needed a snapshot, which
 the dispute withheld. `keep` was refused, because only a wrong copy had learned of the last commit. Nothing was lost, but only `vouch` could have ended the wait.
 Now a follower in a dispute takes any member's word for a commit, if its own log holds that entry.
+
+Cases 500 to 1,499 of that test, which CI does not run, end in a wait twice, with no data lost. In case 515 every right copy is further behind than the log
+reaches. In case 1307 the order is given while the other side is down, and names copies that turn out to be that far behind. The runbook has a way out
+of each, which the test's operator does not take. These runs have no archive, which would make both rarer.
