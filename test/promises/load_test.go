@@ -320,7 +320,8 @@ func (l *load) audit(nodes []int) {
 				for _, o := range share {
 					for answered := false; !answered && l.now() < deadline; {
 						o.Attempts = append(o.Attempts, l.try(pick(nodes...), o))
-						answered = o.Attempts[len(o.Attempts)-1].answered()
+						last := o.Attempts[len(o.Attempts)-1]
+						answered = last.answered() || o.lostToRival(last)
 					}
 				}
 			})

@@ -68,6 +68,8 @@ var spoilers = []struct {
 	{"a read saw a write that is lost", "no-lost-write", func(p *plant) { p.look.replies("t0000003") }},
 	{"a write is applied twice", "at-most-once", func(p *plant) { p.final.replies("t0000001t0000002t0000002") }},
 	{"a refused write is applied", "refused-never-applied", func(p *plant) { p.final.replies("t0000001t0000002t0000003") }},
+	{"two writes share an ID", "one-write-an-id", func(p *plant) { p.first.Rival = p.second.Token }},
+	{"an unused ID is called used", "one-write-an-id", func(p *plant) { p.refused.Rival = p.stranded.Token; p.refused.replies("-ERR used") }},
 	{"a transaction is torn", "whole-writes", func(p *plant) { p.final.replies("t0000001t0000002t000") }},
 	{"a read is stale", "ledger-order", func(p *plant) { p.look.replies("t0000001") }},
 	{"a read sees the future", "ledger-order", func(p *plant) { p.look.runs(5, 6) }},

@@ -67,6 +67,7 @@ type operation struct {
 	Watched  string        `json:",omitempty"` // what GET gave for the bundle's first key, after WATCH
 	Token    string        `json:",omitempty"` // what a write adds to a ledger
 	After    string        `json:",omitempty"` // the token before it in the same pipeline
+	Rival    string        `json:",omitempty"` // the token of another append under the same ID
 	Bulk     bool          `json:",omitempty"` // that pipeline is a bulk load
 	Lifetime time.Duration `json:",omitempty"` // of an expiring key
 	Final    bool          `json:",omitempty"` // reads the whole of the key, after all faults and load

@@ -16,7 +16,7 @@ func checkReplies(r *record, v *verdict) {
 	for _, o := range r.Operations {
 		first := o.outcome()
 		for _, a := range o.Attempts {
-			v.require("error-words", slices.Contains(allowed, a.word()), "%v", o)
+			v.require("error-words", slices.Contains(allowed, a.word()) || o.lostToRival(a), "%v", o)
 			if a.answered() && a.End != first.end {
 				v.require("same-reply", a.Reply == first.reply, "%v", o)
 			}
@@ -85,6 +85,9 @@ func ledgerPositions(value string, operations []*operation, v *verdict) map[stri
 }
 
 func checkAppend(o *operation, positions map[string]int, v *verdict) {
+	if o.Rival != "" {
+		checkRival(o, positions, v)
+	}
 	switch result, position := o.outcome(), positions[o.Token]; {
 	case result.refused():
 		v.require("refused-never-applied", position == 0, "%v", o)

@@ -28,6 +28,8 @@ var sample = []scenario{
 
 // The longest come first, so that the last few finish together.
 var everything = []scenario{
+	{"absence-long", archived, longAbsence, nil},
+	{"absence-broken", archived, brokenCatchUp, nil},
 	{"graphs-many-relay", many, fixedGraphs, promise5},
 	{"graphs-many-direct", manyDirect, fixedGraphs, promise5},
 	{"majority-single-relay", single, steadyMajorities, promise5},
@@ -51,6 +53,8 @@ var everything = []scenario{
 	{"keys-few-relay", layout{nodes: 5, groups: 3, relay: true}, changeKeys, promise5},
 	{"removed-few-relay", layout{nodes: 5, groups: 3, relay: true}, removedNodesReturn, promise4},
 	{"damage-large-hashes", largeHashes, damageTables, nil},
+	{"repeats-few-relay", layout{nodes: 5, groups: 3, relay: true}, repeatedIDs, []string{"one-write-an-id"}},
+	{"repeats-spread-direct", layout{nodes: 7, groups: 2}, repeatedIDs, []string{"one-write-an-id"}},
 	{"leases-single-relay", single, strandLeaders, promise4},
 	{"leases-many-direct", manyDirect, strandLeaders, promise4},
 	{"leases-quorum-reads", manyByQuorum, strandLeaders, promise4},

@@ -131,7 +131,7 @@ func checkStranded(r *record, v *verdict) {
 			v.measure("service after a cut", since)
 		}
 		if since > longestLease || since > shortestLease && w.At < slowed {
-			v.require("stranded-serves-nothing", !a.answered(), "%v after %q: %v", since, w.Why, o)
+			v.require("stranded-serves-nothing", !a.answered() && !o.lostToRival(a), "%v after %q: %v", since, w.Why, o)
 		}
 		if since > 2*longestLease && o.Write && slices.Contains(w.Voters[o.Group], a.Node) {
 			v.require("stranded-refuses", a.word() != "UNKNOWN", "%v after %q: %v", since, w.Why, o)
@@ -245,7 +245,7 @@ func checkCommits(r *record, v *verdict, group int, reigns []reign) {
 				if o.After != "" {
 					check = "majority-commits-pipelined"
 				}
-				v.requireUnlessStarved(r, check, a.answered() && a.End-a.Start <= answerLimit,
+				v.requireUnlessStarved(r, check, (a.answered() || o.lostToRival(a)) && a.End-a.Start <= answerLimit,
 					a.Start-answerLimit, a.End, r.margin(reigns[i].members, min(a.End, reigns[i].to-1)), o)
 			}
 		}
