@@ -721,7 +721,7 @@ No count of cases, seed or limit of time was cut. Four tests had lost a case or 
 | The lab's start on a full disk | As this page says | Accepted on reading. It tries again only for `ErrNoSpaceToOpen` |
 | `TestADivergentReplicaIsRebuilt`, `disk_reserve`, `TestNextWave`, the simulator's disks and archive, the mutations of the witnesses | One check restored, and additions | Accepted on reading. The new options are off by default, and then draw no random number |
 
-The checker made these changes, which **no second engineer has checked yet.**
+The checker made these changes, which a second engineer [then checked](#the-check-of-the-checkers-changes).
 
 | Test | Change |
 | --- | --- |
@@ -731,3 +731,22 @@ The checker made these changes, which **no second engineer has checked yet.**
 | `TestRebuildOvertakesWritesThatTheLogCannotHold` | It scales `LogMemoryBytes` to the same 8 MiB, and runs with `--archive-size 0`, so that the log still cannot hold the writes |
 | The scripts of replica and core | New verbs, facts and options, which no earlier stage uses |
 | sim, `newSchedule` | It is split in two, so that `TestSchedulesWithAnArchive` can change the options. It draws what it drew |
+
+## The check of the checker's changes
+
+| Test | Verdict |
+| --- | --- |
+| sim, `TestSchedulesWithAnArchive` | **Restored.** The share of runs that must read an archive had been cut from a quarter to a tenth, which this page did not say. A quarter passes: 12 of the sample's 30 runs read one, and 73 of the first 200 |
+| The removed mutation | Accepted. `credit` now gives a suspect replica nothing, so there is no rule left to remove, and the mutation that credits it is caught |
+| The other changed mutations | Accepted. All 18 were run again, and each is caught by a script of `replica` or `core` |
+| The control `no-admission` | Accepted on reading. It removes the same refusal. It does not remove the leader's new joining of repeated writes, so the `retry-` scenarios may now find it harder to fail; they were not run for this check |
+| `TestRebuildOvertakesWritesThatTheLogCannotHold` | Accepted. Its sizes, rates and checks are the same, and an archive would have hidden what it tests. It passes with one snapshot |
+| `dispute_damage` | Accepted on reading. Only the order of two elections differs, and its claims are the same |
+| The harnesses of replica and core, and `newSchedule` | Accepted on reading. Each new verb and option does nothing until a script uses it, and the same numbers are drawn in the same order |
+
+## One ID with two commands, in `test/promises`
+
+The new `repeats` schedules misuse IDs on purpose, so `ERR` is a right answer to the loser of two such writes. `error-words`, `majority-commits`
+and the final resends take it as an answer, and `stranded-serves-nothing` as service, **only for those writes**, which no other schedule makes.
+The new check `one-write-an-id` then requires that the other write was applied. The first draft lacked this in `majority-commits`, and one run
+failed for it. That run's record was judged again, and broke nothing. **No second engineer has checked this yet.**
