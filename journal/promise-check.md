@@ -136,3 +136,18 @@ No run found a wrong answer or a missed limit on time, and none was starved. `sy
 `failover` was not repeated at 290 ms.
 
 After the last change to the code, the same check ran once more at `4d3c61a`, with the race detector in the nodes and the default seed: 36 runs of all the schedules but `upgrade`. All passed.
+
+## 5 January 2027: repeated IDs and the archive
+
+An engineer who wrote none of it checked the leader's own appends, the joining of repeated writes, the archive and the pacing of catch-up,
+with the new schedules `repeats` and `absence` (promises 21 and 22) and a part of the old ones, on eight cores.
+
+| Code | Seed | Runs | Result |
+| --- | --- | --- | --- |
+| Before the last fix | 1 and 2 | 10 of the new schedules, and 19 of the old | No broken promise. One run failed for a [fault of the new check](test-changes.md#one-id-with-two-commands-in-testpromises) |
+| After it | 3 | 4 of the new, and 14 of the old; 395,284 attempts | All passed. The slowest write in a settled majority took 2.72 s |
+
+- A build that joins writes by their ID alone, whatever their commands, fails `repeats`: 1,202 findings of `no-lost-write`.
+- `absence-long` sent no snapshot in any run. `absence-broken` sent some in every run. In the one that was examined, at about 30 MiB/s, each crash left a gap of
+  3 to 23 MiB in that node's archive, so it needed a snapshot when it led again. The [guarantees](../docs/guarantees.md#catching-up) allow that.
+- Not run: `graphs`, `upgrade`, `synced-first`, `--quorum-reads` and the layouts of ten nodes. The time to catch up was not judged.
