@@ -750,3 +750,13 @@ The new `repeats` schedules misuse IDs on purpose, so `ERR` is a right answer to
 and the final resends take it as an answer, and `stranded-serves-nothing` as service, **only for those writes**, which no other schedule makes.
 The new check `one-write-an-id` then requires that the other write was applied. The first draft lacked this in `majority-commits`, and one run
 failed for it. That run's record was judged again, and broke nothing. **No second engineer has checked this yet.**
+
+## Learning of a commit in a dispute: one mutation follows the code
+
+An engineer who did not write the change checked it.
+
+| Test | The change | Verdict |
+| --- | --- | --- |
+| The mutation "Only an entry of the term in which it is held commits early" | The check that it removes has moved into `commitIfHeld`, so the edit names `e.log.holds(p)` | As strict as before. The edit now also reaches `learnFromMembers`, but `early_other_log` still catches it, and that script has no dispute, so it fails for the same reason as before |
+
+The script `dispute_last_commit` and the mutation "In a dispute a follower learns of a commit from any member" are new. No other script of the core catches that mutation.
