@@ -760,3 +760,9 @@ An engineer who did not write the change checked it.
 | The mutation "Only an entry of the term in which it is held commits early" | The check that it removes has moved into `commitIfHeld`, so the edit names `e.log.holds(p)` | As strict as before. The edit now also reaches `learnFromMembers`, but `early_other_log` still catches it, and that script has no dispute, so it fails for the same reason as before |
 
 The script `dispute_last_commit` and the mutation "In a dispute a follower learns of a commit from any member" are new. No other script of the core catches that mutation.
+
+## The mutation check and the tests of `link`
+
+`internal/link` had joined the packages that may catch a mutant. Its full sweeps take 114 s on idle cores, at `a71f69c` too, so 15 mutants that passed through it ran into
+the limit of two minutes, which says nothing about their rules. The limit is unchanged. That package now comes last, and runs only its sample there, so a mutant must be caught by fewer tests.
+The `tests` stage of CI still runs its full sweeps.

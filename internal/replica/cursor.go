@@ -193,7 +193,7 @@ func (l *Leader) postponeReminder(f *follower) { f.remindAt = l.node.Awake() + l
 // receiveRejection goes back to the end of a follower's log, unless what it lacks may still be on its way.
 func (l *Leader) receiveRejection(f *follower, m *raftpb.Message) {
 	end := Position{Term: m.GetLogTerm(), Index: m.GetRejectHint()}
-	// What a follower has committed matches any leader's log, so no search for the place is needed. But
+	// What a follower has committed matches the log of the latest leader, so no search is needed. But
 	// the archive may begin a little later, with what the follower was last known to hold. If that is
 	// unknown, the end of its log is the best guess.
 	matches := min(m.GetCommit(), end.Index)

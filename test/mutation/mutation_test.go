@@ -89,13 +89,17 @@ func failures(t *testing.T, root string, edits []mutant.Edit) (failed []string) 
 	if len(edits) > 0 {
 		first = max(0, slices.IndexFunc(packages, func(pkg string) bool { return strings.HasPrefix(edits[0].File, pkg+"/") }))
 	}
-	for _, pkg := range slices.Concat(packages[first:], packages[:first]) {
+	for _, pkg := range slices.Concat(packages[first:first+1], packages[:first], packages[first+1:]) {
 		binary := filepath.Join(t.TempDir(), "mutant.test")
 		if err := mutant.BuildTest(t.Context(), root, edits, "./"+pkg, binary); err != nil {
 			t.Fatal(err)
 		}
 		command := exec.CommandContext(t.Context(), binary, "-test.timeout=2m")
 		command.Dir = filepath.Join(root, pkg)
+		if pkg == "internal/link" {
+			// Its full sweeps take minutes, so a mutant must be caught by its sample.
+			command.Env = append(command.Environ(), "HOLDFAST_FULL=")
+		}
 		out, err := command.CombinedOutput()
 		for _, match := range failedTest.FindAllSubmatch(out, -1) {
 			failed = append(failed, string(match[1]))
