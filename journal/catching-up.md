@@ -25,7 +25,31 @@ enough, since it cannot see a disk.
 
 ## Results
 
-RESULTS
+The referee's `recovery` scenarios, at `7f6c00b`, on eight-core machines, with seeds 21 to 23, which were not tuned on:
+
+| Scenario | Requests failed | Longest freeze | Mark |
+| --- | --- | --- | --- |
+| `repeats` | none | 0.50 to 0.54 s | met |
+| `repeats-fleet` | none | 0.45 to 0.76 s | met |
+| `short-log` | none | 0.41 to 0.46 s | met |
+| `storm` | under 0.01% | 4.8 to 5.1 s, with 90 leader changes | met; `a71f69c` froze for 34 s, with 1,478 |
+| `crossing-clients` | 16 to 22% | 10 to 12 s, with no leader change | **missed**; `a71f69c` failed 23 to 47%, with 16 to 172 |
+
+The lab's `slow-disks` went from 7,935 failed requests to none. [Sixty machines](../docs/real-machines.md#two-zones-down-in-turn) caught up in 1.0 to 1.3 times the ideal.
+
+What it costs elsewhere, against `a71f69c`:
+
+| Measure | `a71f69c` | Now |
+| --- | --- | --- |
+| `hard/slow-lossy`, p99, 24 pairs of runs on the same machines | 290 to 328 ms | 277 to 344 ms; one further run, unpaired, gave 1,493 ms and failed a few requests |
+| `hard/wandering-delay`, p99, 9 pairs | 2.0 to 4.2 s | 2.4 to 3.1 s; both miss the mark of 0.5 s |
+| `hard/narrow`, p99, 12 pairs | 5.7 to 8.3 ms | 5.5 to 6.7 ms in ten runs, and 11 and 13 ms in two; the mark is 10 |
+| `bench/peak.sh`, 79% reads, thousands a second | 100, 130, 132 | 117, 101, 125 |
+| the same, only writes | 76, 77, 80 | 72, 60, 76 |
+| the same, 120 groups | 102, 123, 133 | 126, 124, 133 |
+
+The peaks are of `51e9563`, in alternation on one 32-core machine whose host was busy at times. The peak of writes is about 7% lower at the median, and that was not traced.
+`fleet/daily` and `fleet/narrow-lossy` overload an eight-core machine with either program, so they were not judged.
 
 ## Designs that lost
 
@@ -76,4 +100,17 @@ Since `c1e5ce0` a line that was left for being full gets no such copies.
 
 ## What still fails
 
-STILL
+`TestOutages` failed 14 of the 100,000 fresh cases from 200,000 on, at `f93bfaf`. None of the failures was a wrong answer or a snapshot.
+Replay one with `go test ./internal/sim -run '^TestOutages$' -case N`.
+
+| Cases | What happens | Next idea |
+| --- | --- | --- |
+| 7, such as 214360 | Ten seconds after catching up, the links still send half as much again as before. In a like case that was traced, a burst had overflowed a line, and the measure of loss was still fading | Do not count loss at a full buffer as the line's own |
+| 3, such as 260513 | In a burst of load a leader's own disk queues for a second, and it resigns | Shed by the disk's queue before it counts as stalled |
+| 2, such as 262832 | After a zone's pause, round trips pass the timeout, and a leader resigns for poor paths | Not traced |
+| 2, such as 237437 | Catching up takes over twice the ideal time and three seconds | Not traced |
+
+- On 60 machines, requests' p99 while a zone caught up was 2.1 to 2.5 times the healthy one, and the aim is 2. A backup [misses that aim](backup-pacing.md) too.
+- `TestSchedules` still breaks promise 5 in about one case of 2,500, as before. Any change of timing moves those cases, so that CI's cases pass is partly luck.
+  Reviewers also saw a small write shed on an idle link, five seconds without a leader after a resignation for poor paths, and writes refused for 11 s by a
+  restarted leader that heard no majority of right clocks. Those seeds have since been reshuffled, and not fixed.

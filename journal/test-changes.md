@@ -749,7 +749,10 @@ The checker made these changes, which a second engineer [then checked](#the-chec
 The new `repeats` schedules misuse IDs on purpose, so `ERR` is a right answer to the loser of two such writes. `error-words`, `majority-commits`
 and the final resends take it as an answer, and `stranded-serves-nothing` as service, **only for those writes**, which no other schedule makes.
 The new check `one-write-an-id` then requires that the other write was applied. The first draft lacked this in `majority-commits`, and one run
-failed for it. That run's record was judged again, and broke nothing. **No second engineer has checked this yet.**
+failed for it. That run's record was judged again, and broke nothing.
+
+A second engineer read it, and found every older schedule as strict as before. The new `repeats` has **two gaps that are still open**. It takes any `ERR` from the loser,
+and should take only the one for a reused ID. And it checks that the rival was applied in the end, but not that it had been by the time of that `ERR`.
 
 ## Learning of a commit in a dispute: one mutation follows the code
 
@@ -764,5 +767,6 @@ The script `dispute_last_commit` and the mutation "In a dispute a follower learn
 ## The mutation check and the tests of `link`
 
 `internal/link` had joined the packages that may catch a mutant. Its full sweeps take 114 s on idle cores, at `a71f69c` too, so 15 mutants that passed through it ran into
-the limit of two minutes, which says nothing about their rules. The limit is unchanged. That package now comes last, and runs only its sample there, so a mutant must be caught by fewer tests.
+the limit of two minutes, which says nothing about their rules. The limit is unchanged. The edited package is now followed by the others in their order, so `link` comes last unless it is the edited one. It runs only its sample there, so a mutant must be caught by fewer tests.
+A reviewer who did not write this change read it, and found it as strict.
 The `tests` stage of CI still runs its full sweeps.
