@@ -770,3 +770,6 @@ The script `dispute_last_commit` and the mutation "In a dispute a follower learn
 the limit of two minutes, which says nothing about their rules. The limit is unchanged. The edited package is now followed by the others in their order, so `link` comes last unless it is the edited one. It runs only its sample there, so a mutant must be caught by fewer tests.
 A reviewer who did not write this change read it, and found it as strict.
 The `tests` stage of CI still runs its full sweeps.
+
+That let the check finish, and it then showed three rules that no test needed any more. Each has a new test:
+`TestHeldAppendEndsNoCampaign`, `TestFullFollowerTakesAnAppendUpToItsFirstWrite` and the script `members_trust_on_disk`.
