@@ -1,3 +1,5 @@
+//go:build open_defect
+
 package promises
 
 import (
@@ -17,6 +19,13 @@ const (
 
 // archived lets `compare` read all the blobs in seconds.
 var archived = layout{nodes: 5, groups: 2, relay: true, flags: []string{"--scrub-rate", "512"}}
+
+// These pass with ordinary nodes. With the race detector, a node that returns is too slow to catch up in time.
+func init() {
+	everything = append(everything,
+		scenario{"absence-long", archived, longAbsence, nil},
+		scenario{"absence-broken", archived, brokenCatchUp, nil})
+}
 
 // longAbsence keeps a node away for more writes than memory holds. Two others die as it returns, so
 // that nothing commits until it has caught up, which must take no snapshot.

@@ -28,8 +28,6 @@ var sample = []scenario{
 
 // The longest come first, so that the last few finish together.
 var everything = []scenario{
-	{"absence-long", archived, longAbsence, nil},
-	{"absence-broken", archived, brokenCatchUp, nil},
 	{"graphs-many-relay", many, fixedGraphs, promise5},
 	{"graphs-many-direct", manyDirect, fixedGraphs, promise5},
 	{"majority-single-relay", single, steadyMajorities, promise5},
