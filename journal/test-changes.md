@@ -778,4 +778,4 @@ That let the check finish, and it then showed three rules that no test needed an
 
 These two new schedules passed with ordinary nodes, and failed the first time that they ran with the race detector in the nodes, at `007e775`. In `absence-long` the node that
 returned was not ready after 40 s, and its group failed requests. In `absence-broken` reads of large values were shed, and some writes were late. No check found a wrong answer, but in the first the final reads failed, so lost writes were not ruled out.
-The cause has not been traced, and the schedules were not run on `a71f69c`. Their limits and load are unchanged. Until this is fixed CI does not run them, with either kind of node.
+The cause has not been traced, and the schedules were not run on `a71f69c`. Their limits and load are unchanged. Until this is fixed CI runs them only with ordinary nodes. No second engineer has checked this change.
