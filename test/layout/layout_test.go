@@ -25,7 +25,7 @@ var layers = []string{
 	"cmd/holdfast", "internal/cli", "internal/server", "internal/admin", "internal/gateway", "internal/node", "internal/storage",
 	"internal/core", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer",
 	"internal/kv", "internal/kv/keyspace", "internal/kv/work", "internal/link",
-	"internal/netmodel", "internal/digest", "internal/auth", "internal/reload", "internal/evict", "internal/invariant", "internal/resp", "internal/wire", "client", "internal/cluster", "internal/level",
+	"internal/netmodel", "internal/knownbug", "internal/digest", "internal/auth", "internal/reload", "internal/evict", "internal/invariant", "internal/resp", "internal/wire", "client", "internal/cluster", "internal/level",
 }
 
 var (
@@ -179,7 +179,7 @@ func TestTheServerLinksNoTestRig(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, rig := range []string{"internal/lab", "internal/sim", "internal/netmodel", "faultfs", "porcupine"} {
+	for _, rig := range []string{"internal/lab", "internal/sim", "internal/netmodel", "internal/knownbug", "faultfs", "porcupine"} {
 		if strings.Contains(string(linked), rig) {
 			t.Errorf("the holdfast program links %s", rig)
 		}
