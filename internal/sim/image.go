@@ -21,6 +21,8 @@ type Image struct {
 	records    map[cluster.GroupID]dispute.Record
 	peerCounts guard.SyncCounts // replaced, and never changed
 	damaged    bool             // a checksum will fail
+	fresh      bool             // init made it, and it has not been synced since
+	knownOld   bool             // there has been evidence that the log lost something
 }
 
 // mark says how far a log has been synced, and in which history of the disk.
@@ -28,12 +30,14 @@ type mark struct{ epoch, sequence uint64 }
 
 // stored is one replica on disk.
 type stored struct {
-	logged  bool // the log has a record of it
-	vote    replica.VoteState
-	commit  uint64
-	prev    replica.Position
-	entries []*raftpb.Entry
-	data    data
+	logged bool // the log has a record of it
+	// unsealed says that it is suspect, and that a missing seal is the only reason.
+	unsealed bool
+	vote     replica.VoteState
+	commit   uint64
+	prev     replica.Position
+	entries  []*raftpb.Entry
+	data     data
 	// overtaken is lost data that was replaced by a snapshot from an earlier position.
 	overtaken data
 	removal   cluster.Members // outlasts the rest
@@ -59,13 +63,13 @@ func (d data) clone() data {
 	return d
 }
 
-func foundingImage(id cluster.NodeID, placement []cluster.Members) Image {
-	image := Image{mark: mark{epoch: 1, sequence: 1}, groups: make([]stored, len(placement))}
+func foundingImage(id cluster.NodeID, placement []cluster.Members, suspect bool) Image {
+	image := Image{mark: mark{epoch: 1, sequence: 1}, groups: make([]stored, len(placement)), fresh: suspect}
 	founding := replica.Position{Term: cluster.FoundingIndex, Index: cluster.FoundingIndex}
 	for g, members := range placement {
 		if members.Has(id) {
 			image.groups[g] = stored{
-				logged: true, vote: replica.VoteState{Term: founding.Term}, commit: founding.Index,
+				logged: true, unsealed: suspect, vote: replica.VoteState{Term: founding.Term, Suspect: suspect}, commit: founding.Index,
 				prev: founding, data: data{applied: founding, members: members},
 			}
 		}
@@ -127,10 +131,32 @@ func (n *Node) doubted() bool {
 	return n.image.damaged || n.seal.epoch != n.image.epoch || n.seal.sequence > n.image.sequence
 }
 
+// recordLoss keeps the evidence that the log has lost something.
+func (image *Image) recordLoss() {
+	image.knownOld = true
+	for g := range image.groups {
+		image.groups[g].unsealed = false
+	}
+}
+
+// old lists the replicas that are suspect for more than a missing seal.
+func (image Image) old() (groups []cluster.GroupID) {
+	for g, s := range image.groups {
+		if image.knownOld && s.logged && (s.vote.Blank || s.vote.Suspect && !s.unsealed) {
+			groups = append(groups, cluster.GroupID(g))
+		}
+	}
+	return groups
+}
+
 // recover reads the disk as a process starts. Unless the seal vouches for it,
 // every replica comes back suspect.
 func (n *Node) recover() (replicas []replica.Saved) {
 	image, doubted := &n.image, n.doubted()
+	if image.damaged || n.seal.sequence > image.sequence {
+		defer image.recordLoss()
+	}
+	image.fresh = image.fresh && image.sequence == 1 && !doubted
 	if doubted {
 		image.mark = mark{epoch: n.cluster.random.Uint64() | 1, sequence: uint64(n.cluster.Wall().UnixMicro())}
 	}
@@ -151,6 +177,7 @@ func (n *Node) recover() (replicas []replica.Saved) {
 		if len(s.entries) == 0 {
 			s.prev = s.data.applied
 		}
+		s.unsealed = !s.vote.Blank && (s.vote.Suspect && s.unsealed || !s.vote.Suspect && doubted)
 		s.vote.Suspect = s.vote.Suspect || doubted
 		replicas = append(replicas, replica.Saved{
 			Group: cluster.GroupID(g), VoteState: s.vote, Commit: s.commit,
@@ -192,6 +219,17 @@ func (n *Node) Wipe() {
 	n.tracef("disk is wiped")
 	clear(n.archives)
 	n.image = Image{groups: make([]stored, len(n.image.groups)), damaged: true}
+}
+
+// InitAgain is Wipe, followed by init, which the node should have had only at the cluster's birth.
+func (n *Node) InitAgain() {
+	n.Wipe()
+	n.tracef("is given to init")
+	n.image = foundingImage(n.ID, n.cluster.Config.FirstPlacement(), true)
+	if n.seal.sequence > 1 {
+		n.image.sequence++ // init finds the seal of the earlier life
+	}
+	n.seal = n.image.mark
 }
 
 // Damage crashes the node and destroys its log from a random point, or all of it
