@@ -21,6 +21,10 @@ mtype = {
 	PollOnlyOldVoters,         /* It polls the founding voters, and not every node. */
 	PollAcrossLives,           /* Its poll takes answers from lives that began after the poll. */
 
+	/* Disks that have lost something */
+	InitIsTrusted,             /* A directory that init has made is trusted. */
+	KnownOldIsSuspect,         /* A disk that is known to be old counts as having state. */
+
 	/* Terms */
 	CampaignWithoutTerms,      /* An untrusted node campaigns without hearing the others' terms. */
 	SuspectReportCounts,       /* A suspect's report of its term counts towards a majority. */

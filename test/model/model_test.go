@@ -108,6 +108,17 @@ var searches = []search{{
 	bounds:  "NODES=3 VOTERS=3 TERMS=2 ENTRIES=2 CAMPAIGNS=2 WIPES=UNLIMITED MOST_MAY_BE_LOST",
 	reaches: "TwoLostDisks",
 	catches: "MostMayBeBlank",
+}, {
+	// So it must if most of its disks are known to be old.
+	name:    "most_known_old",
+	bounds:  "NODES=3 VOTERS=3 TERMS=2 ENTRIES=2 CAMPAIGNS=2 WIPES=UNLIMITED EVIDENT_ROLLBACKS=true MOST_MAY_BE_LOST",
+	reaches: "TwoLostDisks ProofAfterRollback",
+	catches: "KnownOldIsSuspect",
+}, {
+	name:    "birth",
+	bounds:  "NODES=3 VOTERS=3 BIRTH=true TERMS=3 ENTRIES=2 CAMPAIGNS=2" + anyLosses,
+	reaches: "UnanimousElection UnanimousCommit UntrustedLeader BlankVote ProofAfterRollback",
+	catches: "InitIsTrusted",
 }}
 
 var deepSearches = []search{

@@ -101,7 +101,7 @@ inline reboot() {
 	}
 }
 
-/* rollBack is an old disk or a damaged one. */
+/* rollBack is an old disk, or one that was given to init again, which is the oldest that there can be. */
 inline rollBack() {
 	d_step {
 		choice == 0 && WITHIN(rollbacks, ROLLBACKS) && FEW_LOST(rolledBack | ONLY(self), wiped, entry[inForce].voters) ->
@@ -109,7 +109,19 @@ inline rollBack() {
 		SPEND(rollbacks, ROLLBACKS);
 		ADD(rolledBack, self);
 		DROP(wiped, self);
-		loseDisk(Suspect)
+		loseDisk(AFTER_INIT)
+	}
+}
+
+/* rollBackWithEvidence is a loss that a seal, a checksum or a peer reveals. The replica needs no poll, and counts for
+ * no more than a blank one. A suspect can do all that it can, so only a search that loses most of the disks needs this step. */
+inline rollBackWithEvidence() {
+	d_step {
+		choice == 0 && EVIDENT_ROLLBACKS && FEW_LOST(rolledBack | ONLY(self), wiped, entry[inForce].voters) ->
+		TRACE(("%c is rolled back, and knows it\n", NAME(self)));
+		ADD(rolledBack, self);
+		DROP(wiped, self);
+		loseDisk((BUG == KnownOldIsSuspect -> Suspect : Blank))
 	}
 }
 

@@ -26,6 +26,12 @@
 #ifndef ROLLBACKS
 #define ROLLBACKS 0
 #endif
+#ifndef EVIDENT_ROLLBACKS
+#define EVIDENT_ROLLBACKS false
+#endif
+#ifndef BIRTH
+#define BIRTH false
+#endif
 #ifndef WIPES
 #define WIPES 0
 #endif
@@ -55,6 +61,9 @@
 #define Blank    1
 #define Suspect  2
 #define Trusted  3
+
+/* Nothing on a machine can show that init is run there for the first time. */
+#define AFTER_INIT (BUG == InitIsTrusted -> Trusted : Suspect)
 
 /* A Tally holds the answers to one question (a vote, an acknowledgement or a term), by the trust
  * that each sender had when it answered. An answer stays here whatever then becomes of its sender,

@@ -10,14 +10,15 @@
 #include "replication.pml"
 #include "reduce.pml"
 
-/* The search starts from a group at rest. Node 0 leads term 1, and every node holds its first entry. */
+/* The search starts from a group at rest. Node 0 leads term 1, and every node holds its first entry.
+ * With BIRTH, init has written that entry, and so nobody leads and nobody is trusted. */
 inline start() {
 	for (i : 0 .. NODES - 1) {
 		name[i] = 'A' + i;
 		node[i].term = 1;
-		node[i].trust = Trusted
+		node[i].trust = (BIRTH -> AFTER_INIT : Trusted)
 	}
-	node[0].role = Leader;
+	node[0].role = (BIRTH -> Follower : Leader);
 	entry[0].term = 1;
 	entry[0].prefix = ONLY(0);
 	entry[0].voters = ONLY(VOTERS) - 1;
@@ -43,6 +44,7 @@ inline step() {
 	:: crash()
 	:: reboot()
 	:: rollBack()
+	:: rollBackWithEvidence()
 	:: wipe()
 	:: hearNewerMembers(choice)
 	fi
