@@ -25,7 +25,7 @@ type Heartbeat struct {
 
 	// Wall is the sender's wall clock, in Unix microseconds.
 	Wall int64
-	// Synced is how far the sender's log has been synced. Witnessed is how far
+	// Synced is how far the sender's log has been synced, or zero if it is blank. Witnessed is how far
 	// the sender saw the receiver's get before the receiver last restarted.
 	Synced, Witnessed uint64
 

@@ -50,3 +50,22 @@ func TestCountsAreRecordedAtOnceAndThenRarely(t *testing.T) {
 		t.Errorf("a million syncs were recorded in %d writes", writes)
 	}
 }
+
+func TestABlankRunLeavesAWitnessAsItWas(t *testing.T) {
+	p := hearCounts(100, 100)
+	p.Restarted()
+	p.Receive(Heartbeat{Stamp: 1})
+	p.Restarted()
+	p.Receive(Heartbeat{Stamp: 1})
+	if counts, told := p.node.CountsToRecord(), p.heartbeat().Witnessed; counts != nil || told != 100 {
+		t.Errorf("the record became %v, and the peer is told of %d", counts, told)
+	}
+}
+
+func TestTheFirstCountAfterABlankRunIsRecordedAtOnce(t *testing.T) {
+	const jumped = 1 << 50
+	p := hearCounts(jumped, 0, jumped+1)
+	if counts := p.node.CountsToRecord(); counts[p.ID] != jumped+1 {
+		t.Errorf("the record is %v", counts)
+	}
+}

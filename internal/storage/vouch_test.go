@@ -64,7 +64,7 @@ func TestVouchRefusesADiskThatHasLostSomething(t *testing.T) {
 		"another history": func(t *testing.T, o Options) {
 			defer copyDir(t, o.Dir)()
 			check(t, os.RemoveAll(o.Dir))
-			serveOnce(t, o)
+			proveOnce(t, o)
 		},
 		"a peer saw its log further along": func(t *testing.T, o Options) {
 			reboot(t, o)
