@@ -21,7 +21,7 @@ import (
 
 // TestScripts runs the golden scripts on the simulator, whose invariants hold
 // throughout. Package script explains the language. "start" takes nodes=5,
-// replicas=5, spares=0, groups=1, tail=BYTES, archive=BYTES, no-relay and quorum-reads.
+// replicas=5, spares=0, groups=1, tail=BYTES, archive=BYTES, unvouched, no-relay and quorum-reads.
 // The first nodes hold the first group, which is the only one that verbs and facts concern.
 func TestScripts(t *testing.T) { script.Walk(t, "testdata/scripts", start) }
 
@@ -38,7 +38,7 @@ type stage struct {
 type verbs = map[string]func(*script.Line)
 
 func start(t *testing.T, d *datadriven.TestData, out *strings.Builder) *script.Stage {
-	options := sim.Options{Seed: 1, NoRelay: d.HasArg("no-relay"), QuorumReads: d.HasArg("quorum-reads")}
+	options := sim.Options{Seed: 1, Unvouched: d.HasArg("unvouched"), NoRelay: d.HasArg("no-relay"), QuorumReads: d.HasArg("quorum-reads")}
 	d.MaybeScanArgs(t, "nodes", &options.Nodes)
 	d.MaybeScanArgs(t, "replicas", &options.Replicas)
 	d.MaybeScanArgs(t, "tail", &options.TailBytes)
@@ -99,6 +99,7 @@ func (s *stage) machineVerbs() verbs {
 		"start": plain((*sim.Node).Start), "kill": plain((*sim.Node).Crash),
 		"pause": plain((*sim.Node).Pause), "resume": plain((*sim.Node).Resume),
 		"wipe": plain((*sim.Node).Wipe), "power-off": plain((*sim.Node).PowerOff),
+		"init":         plain((*sim.Node).InitAgain),
 		"back-up":      plain(func(n *sim.Node) { s.backups[n.ID] = n.Image() }),
 		"roll-back":    plain(func(n *sim.Node) { n.RollBack(s.backups[n.ID]); n.RollBackSeal() }),
 		"mark-retired": plain(func(n *sim.Node) { s.Config.Nodes[n.ID-1].Retired = true }), // in every node's cluster file

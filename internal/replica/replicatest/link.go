@@ -108,7 +108,7 @@ func (p *process) receive(from *node) {
 		}
 		packet.leave(false)
 		if packet.fromLife > p.met[from.id] {
-			p.met[from.id] = packet.fromLife
+			p.met[from.id], p.guard.CensusComplete = packet.fromLife, false
 			if peer := p.guard.Peer(from.id); peer != nil {
 				peer.Restarted()
 				p.replica.Restarted(from.id)
