@@ -1,0 +1,21 @@
+# C1b. Founders that were all replaced, and are given to `init` again, form the group anew
+
+**State:** fixed.
+
+**How it showed.** A group's three founders were replaced one by one, and a write was acknowledged. The three machines were rebuilt by a script that runs `init`, and
+started while the group's members were down. They elected a leader, and the key read as absent. It showed on real processes in every run, also with the fix for C1.
+
+**Cause.** Since C1's fix a new directory is suspect, so a first election needs all the voters. But the list of voters is the one that `init` wrote, and here none of
+those nodes remembered that the list had changed.
+
+**Fix.** Since `67f8939`, a list that `init` or `restore` wrote is unanimous only after a census: every node of the cluster file must say that it knows no newer
+one. That was already the rule for a short list. Only the first voter of each group asks, so that a birth does not link every node to every other.
+
+If the founders also have a cluster file that lacks the members, and none of those calls them, no fix is possible. Their disks, files and messages are then exactly those of a new cluster.
+
+**Cost.** A birth needs every node of the cluster file that is not marked `retired`, and each group's first voter must reach them all. `status` names the nodes that have not
+answered. In the simulator the first leaders come after 1.3 s in the place of 1.1 s, with 60 nodes and with 600. Simulating the birth of 600 nodes and 120 groups took 42 s of one processor
+and 1.2 GB in all, against 3 s and 0.2 GB with disks that were vouched for. It was not run on 600 real processes. No format or message changes.
+
+**Test.** The script `members_former_founders` of `internal/core`. A mutant takes the rule out, and the script catches it. The first reproduction, on real processes, lost
+the write at `c24f2e9` and holds with the fix. `TestSchedulesFromBirth` and `TestFoundersThatStartSecondsApartNeedNoOperator` in `internal/sim` check that a true birth needs no operator.
