@@ -87,6 +87,10 @@ func TestADirectoryIsStillRead(t *testing.T) {
 		archive, err := zip.NewReader(bytes.NewReader(packed), int64(len(packed)))
 		must(r.T, err)
 		o := r.options()
+		if o.SealDir, err = os.MkdirTemp("/dev/shm", "seals"); err != nil {
+			r.Skip("there is no memory for a seal, which vouches nowhere else:", err)
+		}
+		defer os.RemoveAll(o.SealDir)
 		must(r.T, os.CopyFS(o.Dir, archive))
 		must(r.T, storage.Vouch(o))
 		store, found, err := storage.Open(o)

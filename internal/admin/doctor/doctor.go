@@ -87,6 +87,7 @@ func Diagnose(s *api.Survey) []Finding {
 	r.damage()
 	r.clocks()
 	r.recovering()
+	r.seals()
 	r.margins()
 	r.lag()
 	r.membership()
