@@ -28,6 +28,12 @@ type Heartbeat struct {
 	// Synced is how far the sender's log has been synced, or zero if it is blank. Witnessed is how far
 	// the sender saw the receiver's get before the receiver last restarted.
 	Synced, Witnessed uint64
+	// AsksRecord says that the sender's count has jumped, and asks for Recorded.
+	AsksRecord bool
+	// Recorded is how far an earlier process of the sender saw the receiver's log get, if HasRecord.
+	// It is sent only when asked for, because earlier programs would take the heartbeat for malformed.
+	HasRecord bool
+	Recorded  uint64
 
 	DiskOK bool
 	// Fullness travels as a flag for each degree. A program of level 1 knows the first, and ignores the rest.
@@ -43,11 +49,15 @@ type Heartbeat struct {
 
 // Append appends the heartbeat's wire form.
 func (b Heartbeat) Append(to []byte) []byte {
-	return wire.Append(to,
+	to = wire.Append(to,
 		uint64(b.Stamp), uint64(b.Echo), uint64(b.Held), uint64(b.Ask), uint64(b.Farthest),
 		b.Epoch, uint64(b.Granted), uint64(b.Length),
 		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.Fullness >= Full, b.Hurry, b.Lossy, b.HeavyLoss,
-			b.Fullness >= NoRewrites, b.Fullness >= NoDeletions, b.Fullness >= NoEntries))
+			b.Fullness >= NoRewrites, b.Fullness >= NoDeletions, b.Fullness >= NoEntries, b.AsksRecord, b.HasRecord))
+	if b.HasRecord {
+		to = wire.Append(to, b.Recorded)
+	}
+	return to
 }
 
 // ReadHeartbeat reads what Append wrote.
@@ -57,7 +67,10 @@ func ReadHeartbeat(r *wire.Reader) (b Heartbeat) {
 	b.Epoch, b.Granted, b.Length = r.Uint(), duration(), duration()
 	b.Wall, b.Synced, b.Witnessed = int64(r.Uint()), r.Uint(), r.Uint()
 	var full, noRewrites, noDeletions, noEntries bool
-	r.Flags(&b.DiskOK, &full, &b.Hurry, &b.Lossy, &b.HeavyLoss, &noRewrites, &noDeletions, &noEntries)
+	r.Flags(&b.DiskOK, &full, &b.Hurry, &b.Lossy, &b.HeavyLoss, &noRewrites, &noDeletions, &noEntries, &b.AsksRecord, &b.HasRecord)
+	if b.HasRecord {
+		b.Recorded = r.Uint()
+	}
 	b.Fullness = fullnessOf(full, noRewrites, noDeletions, noEntries)
 	return b
 }

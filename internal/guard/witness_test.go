@@ -69,3 +69,47 @@ func TestTheFirstCountAfterABlankRunIsRecordedAtOnce(t *testing.T) {
 		t.Errorf("the record is %v", counts)
 	}
 }
+
+func TestTheRecordLagsByAMinuteAtMost(t *testing.T) {
+	p := hearCounts(0, 1, 1000, 1001)
+	p.node.CountsToRecord()
+	p.listen(recordEvery)
+	if counts := p.node.CountsToRecord(); counts[p.ID] != 1001 {
+		t.Errorf("the record is %v", counts)
+	}
+}
+
+// The peer's log ended at 50 when it jumped to 500, and its present process has told counts from 501 on.
+func TestARestartedWitnessShowsThatACountWasSkipped(t *testing.T) {
+	for recorded, want := range map[uint64]bool{0: false, 50: false, 51: true, 501: false, 600: false} {
+		witness, jumped := hearCounts(recorded), newPeer()
+		jumped.node.Skips, jumped.node.syncedAtBirth, jumped.node.synced = []Skip{{From: 50, To: 500}}, 501, 600
+		jumped.node.tellCount()
+		if witness.heartbeat().HasRecord {
+			t.Fatal("a record is sent to a peer that may not understand it")
+		}
+		witness.Receive(jumped.heartbeat())
+		if jumped.Receive(witness.heartbeat()); jumped.node.RolledBack() != want {
+			t.Errorf("a record of %d syncs shows a rollback: %v, want %v", recorded, !want, want)
+		}
+		if jumped.heartbeat().AsksRecord {
+			t.Error("the record is asked for again")
+		}
+	}
+}
+
+func TestABlankNodeTellsNoCount(t *testing.T) {
+	p := newPeer()
+	NewGroup(p.node, nil, Unplaced, nil)
+	before := p.heartbeat()
+	if before.Synced != 0 {
+		t.Errorf("a node whose only replica began empty tells a count of %d", before.Synced)
+	}
+	NewGroup(p.node, nil, Suspect, nil)
+	if p.heartbeat().Synced == 0 {
+		t.Error("a node with state tells no count")
+	}
+	if p.Receive(Heartbeat{Stamp: 1, Echo: before.Stamp}); p.isWitness() {
+		t.Error("a peer that has heard no count passes for a witness")
+	}
+}
