@@ -25,7 +25,7 @@ func TestRestartedPeersExposeAnOldDiskThatWasVouchedFor(t *testing.T) {
 	must(t, old.PowerCut())
 	must(t, old.Start())
 	must(t, old.WaitReady(t.Context()))
-	awaitRecordOfAJump(t, c.Node("n3"), old)
+	awaitRecord(t, c.Node("n3"), old, 1<<40)
 	onNodes(t, c, (*lab.Node).PowerCut, "n3", "n4")
 	setKey(t, c, "key", precious)
 	onNodes(t, c, (*lab.Node).PowerCut, "n0", "n1", "n2")
@@ -38,13 +38,14 @@ func TestRestartedPeersExposeAnOldDiskThatWasVouchedFor(t *testing.T) {
 	expectTheWriteOnceAllAreBack(t, c)
 }
 
-func awaitRecordOfAJump(t *testing.T, witness, peer *lab.Node) {
+// awaitRecord waits until a witness has it on disk that a peer has been synced so often.
+func awaitRecord(t *testing.T, witness, peer *lab.Node, count uint64) {
 	t.Helper()
 	eventually(t, func() error {
 		content, _ := os.ReadFile(filepath.Join(witness.DataDir, "WITNESS"))
 		line, _, _ := strings.Cut(string(content), "\n")
 		var counts guard.SyncCounts
-		if err := json.Unmarshal([]byte(line), &counts); err != nil || counts[peer.ID] < 1<<40 {
+		if err := json.Unmarshal([]byte(line), &counts); err != nil || counts[peer.ID] < count {
 			return fmt.Errorf("%s has recorded %q", witness.Name, line)
 		}
 		return nil

@@ -24,7 +24,7 @@ func TestThreeVolumesThatWereNotMountedNeedNoOperator(t *testing.T) {
 	}, holders...)
 	onNodes(t, c, (*lab.Node).Start, "n0", "n1", "n2", "n3", "n4")
 	for _, name := range []string{"n3", "n4"} {
-		awaitWaiting(t, c.Node(name), "waits for a majority that may vote") // so it has heard them
+		awaitWaiting(t, c.Node(name), "the disks of n0, n1, n2 are empty")
 	}
 	onNodes(t, c, func(n *lab.Node) error {
 		must(t, n.Wipe())

@@ -1,0 +1,27 @@
+package storage
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+func TestAnAcceptedLossLeavesNothingToAccuseAndNothingToVouchFor(t *testing.T) {
+	o := used(t)
+	s, _ := open(t, o)
+	witnessed := s.Sequence() + 1000
+	doubt := replica.VoteState{Term: 1, Suspect: true}
+	check(t, errors.Join(s.Append([]replica.Write{{Group: 0, VoteState: doubt}, {Group: 1, VoteState: doubt}}), s.RecordRollback(), s.Close()))
+	if found := inspect(t, o); len(found.Old) == 0 {
+		t.Fatal("no replica is known to be old")
+	}
+	check(t, AcceptLoss(o))
+	s, found := open(t, o)
+	if len(found.Old) > 0 || len(found.Skips) > 0 || s.Sequence() < witnessed {
+		t.Errorf("%v are still old, or the count of %d with the skips %v is still below %d", found.Old, s.Sequence(), found.Skips, witnessed)
+	}
+	check(t, s.Close())
+	expectSuspect(t, found, true)
+	expectRefusal(t, o, "has not caught up")
+}

@@ -1,0 +1,40 @@
+package operations
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/lab"
+	"github.com/tarrow/holdfast/internal/lab/labtest"
+)
+
+// Three machines are rebuilt and given to init. The two others accuse them at every start, since
+// the counts of their syncs are low and cannot move. The step that doctor names must end that.
+func TestAcceptingTheLossEndsTheWaitThatDoctorNames(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Direct: true})
+	setKey(t, c, "key", precious)
+	rebuilt := []string{"n2", "n3", "n4"}
+	run := func(command ...string) func(*lab.Node) error {
+		return func(n *lab.Node) error {
+			_, err := c.Run(t.Context(), append(command, n.Flags()...)...)
+			return err
+		}
+	}
+	for i := range 10 { // more syncs than the starts below can make up for
+		setKey(t, c, fmt.Sprint(i), "written")
+		must(t, c.WaitCaughtUp(t.Context()))
+	}
+	for _, name := range rebuilt {
+		awaitRecord(t, c.Node("n0"), c.Node(name), 6)
+	}
+	onNodes(t, c, (*lab.Node).Kill, "n0", "n1")
+	onNodes(t, c, func(n *lab.Node) error { return errors.Join(n.PowerCut(), n.Wipe(), run("init")(n)) }, rebuilt...)
+	onNodes(t, c, (*lab.Node).Start, "n0", "n1", "n2", "n3", "n4")
+	awaitFindings(t, c, "the disks of n2, n3, n4 are empty or known to be old.* run holdfast vouch --accept-loss")
+
+	onNodes(t, c, (*lab.Node).Stop, rebuilt...)
+	onNodes(t, c, run("vouch", "--accept-loss"), rebuilt...)
+	expectTheWriteOnceAllAreBack(t, c)
+}
