@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// replacedUnseen has n6 replace n5 while n3 and n4 are down, and then takes a write. It returns
+// with the five founders off, and n1, n2 and n5 rolled back to before the change, without their seals.
+func replacedUnseen(t *testing.T) *Cluster {
+	c := New(Options{Seed: 1, Spares: 1})
+	c.ExpectRecovery(SettleWithin)
+	c.Run(time.Second)
+	c.Node(3).Crash()
+	c.Node(4).Crash()
+	images := map[cluster.NodeID]Image{1: c.Node(1).Image(), 2: c.Node(2).Image(), 5: c.Node(5).Image()}
+	for _, change := range []replica.Change{{Kind: replica.AddLearner, Node: 6}, {Kind: replica.Promote, Node: 6}, {Kind: replica.Remove, Node: 5, Force: true}} {
+		done := false
+		for deadline := c.Now() + 10*time.Second; !done && c.Now() < deadline && c.Err() == nil; c.Run(10 * time.Millisecond) {
+			c.Node(1).Do(func(h *core.Core) { done, _ = h.Replicas.Change(0, change) })
+		}
+		if !done {
+			t.Fatalf("%+v was not made; error: %v", change, c.Err())
+		}
+	}
+	mustWrite(t, c)
+	for _, id := range []cluster.NodeID{1, 2, 5} {
+		c.Node(id).PowerOff()
+		c.Node(id).RollBack(images[id])
+	}
+	return c
+}
+
+func startFounders(c *Cluster) {
+	for _, n := range c.Nodes()[:5] {
+		n.Start()
+	}
+}
+
+// The founders have the cluster file from before n6, and the wiped n5 needs a census. They refuse
+// the calls of n6, but those show that the file is too short to ask everyone.
+func TestACallFromBeyondTheClusterFileStopsACensus(t *testing.T) {
+	c := replacedUnseen(t)
+	c.Node(5).Wipe()
+	present, old := c.Config, *c.Config
+	old.Nodes = old.Nodes[:5]
+	c.Config = &old
+	startFounders(c)
+	c.Config = present
+	if err := electsNobody(t, c); err != nil {
+		t.Error(err)
+	}
+}
+
+// Only two of the group's present disks are old. With the former member they are unanimous, by the old list.
+func TestAFormerMemberThatIsRolledBackElectsNobody(t *testing.T) {
+	c := replacedUnseen(t)
+	c.Node(6).Crash()
+	startFounders(c)
+	knownbug.Expect(t, "K9", electsNobody(t, c))
+}
+
+// n3 once started without a seal while its clock was an hour ahead, and was rebuilt while n4 was down.
+func TestAClockThatWasOnceAheadAccusesNobody(t *testing.T) {
+	c := idleCluster()
+	n3 := c.Node(3)
+	n3.Crash()
+	n3.image.sequence = uint64(c.Wall().Add(time.Hour).UnixMicro())
+	n3.RollBackSeal()
+	n3.Start()
+	c.ExpectRecovery(SettleWithin)
+	c.Node(4).Crash()
+	n3.Wipe()
+	n3.Start()
+	c.Run(5 * time.Second)
+	if status, _ := n3.Status(0); !status.Ready {
+		t.Fatalf("n3 was not rebuilt: %s", status.Waiting)
+	}
+	mustWrite(t, c)
+	for _, n := range c.Nodes() {
+		n.Crash()
+	}
+	for _, n := range c.Nodes()[2:] {
+		n.Start()
+	}
+	var symptom error
+	if !c.RunUntil(20*time.Second, func() bool { return c.Leader(0) != nil }) {
+		symptom = errors.New("three sound nodes with their seals have no leader")
+	}
+	if c.Err() != nil {
+		t.Fatal(c.Err())
+	}
+	knownbug.Expect(t, "C7", symptom)
+}
