@@ -23,7 +23,7 @@ func TestThreeVolumesThatWereNotMountedNeedNoOperator(t *testing.T) {
 		return os.Rename(n.DataDir, n.DataDir+".unmounted")
 	}, holders...)
 	onNodes(t, c, (*lab.Node).Start, "n0", "n1", "n2", "n3", "n4")
-	for _, name := range []string{"n3", "n4"} {
+	for _, name := range []string{"n0", "n3", "n4"} {
 		awaitWaiting(t, c.Node(name), "the disks of n0, n1, n2 are empty")
 	}
 	onNodes(t, c, func(n *lab.Node) error {
