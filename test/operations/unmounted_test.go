@@ -23,8 +23,8 @@ func TestThreeVolumesThatWereNotMountedNeedNoOperator(t *testing.T) {
 		return os.Rename(n.DataDir, n.DataDir+".unmounted")
 	}, holders...)
 	onNodes(t, c, (*lab.Node).Start, "n0", "n1", "n2", "n3", "n4")
-	for _, name := range []string{"n3", "n4"} {
-		awaitWaiting(t, c.Node(name), "waits for a majority that may vote") // so it has heard them
+	for _, name := range []string{"n0", "n3", "n4"} {
+		awaitWaiting(t, c.Node(name), "the disks of n0, n1, n2 are empty")
 	}
 	onNodes(t, c, func(n *lab.Node) error {
 		must(t, n.Wipe())
