@@ -1,6 +1,6 @@
 # C1. `init` or `restore` on a rebuilt machine makes a trusted, empty voter
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** A script ran `init` whenever the directory was empty. Three machines were rebuilt while the other two were out of reach,
 or one was rebuilt beside two founders that had never run with it. They elected a leader, and every key read as absent. The check of the
@@ -10,9 +10,8 @@ promises found the second form by itself, as P2.
 something before.
 
 **Fix.** A new directory always starts suspect, so the first election needs every voter (`93c20e8`). If peers then accuse three such nodes,
-they count as empty, and the group waits (`7ee0737`). `status` and `doctor` name the founders that a new group waits for (`c650880`). One
-form is left: every founder of a group has been replaced, and all of them are rebuilt with `init` out of the members' reach. They are then
-unanimous. Only a census can stop that.
+they count as empty, and the group waits (`7ee0737`). `status` and `doctor` name the founders that a new group waits for (`c650880`). The
+form in which every founder of a group has been replaced is [C1b](C1b-former-founders-given-to-init.md).
 
 **Cost.** A new cluster waits for all the voters of each group, or for `vouch`, and a single node for its first second. To three founders, a
 birth with the other two still off looks exactly like the second form above, so some such cost cannot be avoided.

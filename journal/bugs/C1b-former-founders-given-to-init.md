@@ -11,10 +11,12 @@ those nodes remembered that the list had changed.
 **Fix.** Since `67f8939`, a list that `init` or `restore` wrote is unanimous only after a census: every node of the cluster file must say that it knows no newer
 one. That was already the rule for a short list. Only the first voter of each group asks, so that a birth does not link every node to every other.
 
+A restored cluster does not wait for a node that it refuses for its founding (`33f0bba`). The first form of the fix did, and an existing test caught that.
+
 If the founders also have a cluster file that lacks the members, and none of those calls them, no fix is possible. Their disks, files and messages are then exactly those of a new cluster.
 
 **Cost.** A birth needs every node of the cluster file that is not marked `retired`, and each group's first voter must reach them all. `status` names the nodes that have not
-answered. In the simulator the first leaders come after 1.3 s in the place of 1.1 s, with 60 nodes and with 600. Simulating the birth of 600 nodes and 120 groups took 42 s of one processor
+answered. A node of an earlier cluster that the file does not list, and that calls under the same key, holds the birth up until it is stopped. In the simulator the first leaders come after 1.3 s in the place of 1.1 s, with 60 nodes and with 600. Simulating the birth of 600 nodes and 120 groups took 42 s of one processor
 and 1.2 GB in all, against 3 s and 0.2 GB with disks that were vouched for. It was not run on 600 real processes. No format or message changes.
 
 **Test.** The script `members_former_founders` of `internal/core`. A mutant takes the rule out, and the script catches it. The first reproduction, on real processes, lost

@@ -25,16 +25,14 @@ func TestANodeOfAnEarlierRestoreOfTheSameBackupIsRefused(t *testing.T) {
 			must(t, err)
 		}
 		onNodes(t, c, (*lab.Node).Start, "n0", "n1", "n2")
-		for _, n := range founders {
-			must(t, n.WaitReady(t.Context()))
-		}
 	}
 	restoreFounders()
+	for _, n := range founders {
+		must(t, n.WaitReady(t.Context()))
+	}
 	stray := addNode(t, c, founders[2].Zone)
 	operate(t, c, "replace", founders[2].Name, stray.Name)
-	must(t, stray.Pause())
 	restoreFounders()
-	must(t, stray.Resume())
 
 	var symptom error
 	eventually(t, func() error {
