@@ -48,14 +48,27 @@ func startFounders(c *Cluster) {
 func TestACallFromBeyondTheClusterFileStopsACensus(t *testing.T) {
 	c := replacedUnseen(t)
 	c.Node(5).Wipe()
+	startFoundersWithOldFiles(c)
+	if err := electsNobody(t, c); err != nil {
+		t.Error(err)
+	}
+}
+
+// With n6 down too, nothing shows that the file is old.
+func TestFoundersWithOldFilesElectNobodyWhileTheNewMemberIsDown(t *testing.T) {
+	c := replacedUnseen(t)
+	c.Node(5).Wipe()
+	c.Node(6).Crash()
+	startFoundersWithOldFiles(c)
+	knownbug.Expect(t, "C5", electsNobody(t, c))
+}
+
+func startFoundersWithOldFiles(c *Cluster) {
 	present, old := c.Config, *c.Config
 	old.Nodes = old.Nodes[:5]
 	c.Config = &old
 	startFounders(c)
 	c.Config = present
-	if err := electsNobody(t, c); err != nil {
-		t.Error(err)
-	}
 }
 
 // Only two of the group's present disks are old. With the former member they are unanimous, by the old list.

@@ -20,4 +20,5 @@ cut that killed one disk. So no rule can let that cluster recover by itself and 
 
 **Cost.** A census takes at least a second from the start of each node. A node of an earlier, larger cluster under the same key holds up every census while it calls.
 
-**Test.** `TestFoundersWithOldFilesElectNobodyWhileTheNewMemberIsDown` in `internal/sim` shows what is left, and is expected to fail.
+**Test.** `TestACallFromBeyondTheClusterFileStopsACensus` fails without the fix; no test covers the longer roster on the disk. The first reproduction, with n6 calling, was run again and holds.
+`TestFoundersWithOldFilesElectNobodyWhileTheNewMemberIsDown` in `internal/sim` shows what is left, and is expected to fail.
