@@ -21,10 +21,14 @@ func (n *Node) DamageData(g cluster.GroupID) {
 		}
 		p.tracef("g%d finds its data damaged", g)
 		m.sample()
+		m.lossUntold = m.lossUntold || !m.data.lost
 		m.data.store, m.data.lost, m.executor = kv.NewMemoryStore(), true, nil
 		onDisk := &p.image.groups[g].data
 		onDisk.store, onDisk.lost = nil, true
-		p.post(func() { p.core.Replicas.LostData(g) })
+		p.post(func() {
+			m.lossUntold = false
+			p.core.Replicas.LostData(g)
+		})
 	})
 }
 

@@ -24,7 +24,8 @@ type record struct {
 	// Members is the latest, and previous the one before.
 	lists             []cluster.Members
 	members, previous cluster.Members
-	// holders lists the nodes that have ever synced each entry not yet applied.
+	// holders lists the nodes that have ever synced each entry not yet applied. One that knows that
+	// it has no data would drop the entry with its log, so it is listed only once it has data again.
 	holders    map[replica.Position][]cluster.NodeID
 	lastSynced uint64
 	// switchedAt holds, for each process that has applied the latest list, how far any
@@ -103,7 +104,7 @@ func (p *process) checkDurable(g cluster.GroupID, at replica.Position, after clu
 	}
 	next := after.Index > r.members.Index && majority(after)
 	if !majority(r.members) && !next && !(majority(r.previous) && r.underPrevious(at)) {
-		p.cluster.Failf("group %d: %s applies entry %v, which only nodes %v have synced", g, p.Name, at, r.holders[at])
+		p.cluster.Failf("group %d: %s applies entry %v, which only nodes %v have synced and will keep", g, p.Name, at, r.holders[at])
 	}
 	delete(r.holders, at)
 }

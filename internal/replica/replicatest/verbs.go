@@ -43,6 +43,9 @@ func (s *stage) machineVerbs() verbs {
 		"roll-back": plain(func(n *node) { n.process, n.sealed, n.disk = nil, false, n.backup }),
 		"lose-data": plain(func(n *node) { n.process, n.disk.data = nil, n.backup.data }),
 		"back-up":   plain(func(n *node) { n.backup = n.disk }),
+		// These change only what a running replica believes of its data.
+		"damage": plain(func(n *node) { n.replica.Guard.Recovery.DataLost = true }),
+		"repair": plain(func(n *node) { n.replica.Guard.Recovery.DataLost = false }),
 		// An operator's word, or a seal that was rolled back along with the disk.
 		"vouch": plain(func(n *node) { n.sealed, n.disk.log.VoteState.Suspect, n.disk.log.VoteState.Blank = true, false, false }),
 		// The data becomes durable only when a script says so.
