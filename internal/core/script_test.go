@@ -179,6 +179,10 @@ func (s *stage) clientVerbs() verbs {
 			status, _ := n.Status(0)
 			fmt.Fprintf(s.out, "%s %s\n", n.Name, status.Waiting)
 		}),
+		"why-blocked": s.eachNode(func(n *sim.Node, _ *script.Line) {
+			status, _ := n.Status(0)
+			fmt.Fprintf(s.out, "%s is blocked: %s\n", n.Name, status.Blocked)
+		}),
 		"keep":    s.eachNode(s.keep),
 		"recount": s.eachNode(func(n *sim.Node, _ *script.Line) { s.counted[n.ID] = workOf(n) }),
 	}
@@ -324,6 +328,7 @@ func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
 			s.Node(id).Do(func(h *core.Core) { knows = h.Founding() == founding })
 			return knows
 		},
+		"blocked":           status(func(g core.GroupStatus, _ *script.Line) bool { return g.Blocked != "" }),
 		"data-lost":         status(func(g core.GroupStatus, _ *script.Line) bool { return g.DataLost }),
 		"disputes":          status(func(g core.GroupStatus, _ *script.Line) bool { return g.Dispute != nil }),
 		"answers":           status(func(g core.GroupStatus, _ *script.Line) bool { return g.Dispute == nil || g.Dispute.Answers }),

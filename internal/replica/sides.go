@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/tarrow/holdfast/internal/cluster"
+import (
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
 
 // In a dispute any side may be the right one, even one copy against four. A side that fell behind the
 // log could be brought up to date only from another side's data, and then no right copy would ever hold
@@ -28,3 +32,19 @@ func (s *state) heldByEverySide(index uint64, holds func(cluster.NodeID) uint64)
 }
 
 func (s *state) mayBeKept(id cluster.NodeID) bool { return s.members.IsVoter(id) && s.hasData(id) }
+
+// AbsentSide returns a side that commits wait for, and of which no member takes entries. It is nil if there is none.
+func (l *Leader) AbsentSide() []cluster.NodeID {
+	present := func(id cluster.NodeID) bool { return l.mayBeKept(id) && l.takesEntries(id) }
+	for _, side := range l.sides {
+		if slices.ContainsFunc(side, l.mayBeKept) && !slices.ContainsFunc(side, present) {
+			return side
+		}
+	}
+	return nil
+}
+
+func (l *Leader) takesEntries(id cluster.NodeID) bool {
+	f := l.follower(id) // nil for the leader itself
+	return f == nil || !l.outOfContact(id) && l.node.Awake()-f.progressAt < l.node.Timing.Patience
+}

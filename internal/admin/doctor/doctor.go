@@ -80,6 +80,7 @@ func Diagnose(s *api.Survey) []Finding {
 	r.refusals()
 	r.programs()
 	r.leaderless()
+	r.blocked()
 	r.secrets() // before the links, which differing keys cut
 	r.unreachable()
 	r.links()

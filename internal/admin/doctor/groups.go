@@ -25,6 +25,12 @@ func (r *report) leaderless() {
 	r.add("leaderless", "%s no leader and cannot serve; group %d: %s", groupsThat(ids, "has", "have"), first.ID, cause)
 }
 
+func (r *report) blocked() {
+	if ids := r.groupsWhere(func(g api.Group) bool { return g.Blocked != "" }); len(ids) > 0 {
+		r.add("blocked", "%s no writes; group %d: %s", groupsThat(ids, "takes", "take"), ids[0], r.Groups[ids[0]].Blocked)
+	}
+}
+
 func (r *report) recovering() {
 	waiting := ""
 	names := r.where(func(s *api.Status) bool {

@@ -52,6 +52,8 @@ type Group struct {
 	Lag uint64 `json:"lag"`
 	// Absent lists the voters that do not support the leader.
 	Absent []string `json:"absent,omitempty"`
+	// Blocked says why the leader can commit nothing, if that is so.
+	Blocked string `json:"blocked,omitempty"`
 }
 
 // New sums up a survey.
@@ -59,7 +61,7 @@ func New(s *api.Survey) *Overview {
 	o := &Overview{}
 	lag := map[string]uint64{}
 	for _, g := range s.Groups {
-		row := Group{ID: g.ID, Leader: g.Leader, Term: g.Term, Commit: g.Commit, Voters: g.Voters, Learners: g.Learners}
+		row := Group{ID: g.ID, Leader: g.Leader, Term: g.Term, Commit: g.Commit, Voters: g.Voters, Learners: g.Learners, Blocked: g.Blocked}
 		for _, follower := range g.Followers {
 			row.Lag = max(row.Lag, follower.Lag)
 			lag[follower.Node] = max(lag[follower.Node], follower.Lag)

@@ -31,6 +31,7 @@ func (o *Overview) Print(w io.Writer, everyGroup bool) error {
 		return err
 	}
 	o.printBacklogs(w)
+	o.printBlocked(w)
 	listed := slices.DeleteFunc(slices.Clone(o.Groups), Group.settled)
 	fmt.Fprintf(w, "\n%d of %d groups have a leader that every voter supports, and no learner.\n", len(o.Groups)-len(listed), len(o.Groups))
 	if everyGroup || len(o.Groups) <= fewGroups {
@@ -52,6 +53,16 @@ func (o *Overview) printBacklogs(w io.Writer) {
 	for _, n := range o.Nodes {
 		if n.Progress != "" {
 			fmt.Fprintf(w, "%s%s %s.\n", gap, n.Name, n.Progress)
+			gap = ""
+		}
+	}
+}
+
+func (o *Overview) printBlocked(w io.Writer) {
+	gap := "\n"
+	for _, g := range o.Groups {
+		if g.Blocked != "" {
+			fmt.Fprintf(w, "%sGroup %d takes no writes: %s.\n", gap, g.ID, g.Blocked)
 			gap = ""
 		}
 	}
