@@ -111,3 +111,23 @@ func TestShortGapsDoNotCountOnALinkThatLosesNothing(t *testing.T) {
 		t.Error("a gap was counted")
 	}
 }
+
+// A peer that is away loses every packet. That time must not count against the link that it returns by.
+func TestAPauseDoesNotCountAsLoss(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		p, stamp := newPeer(), time.Duration(1)
+		p.Receive(Heartbeat{Stamp: stamp, Ask: timing.MinSupport})
+		for range 4 * timing.Patience / timing.Heartbeat {
+			p.listen(timing.Heartbeat)
+			p.SetLoss(0.5, 0.5, false)
+			if stamp++; !away {
+				p.Receive(Heartbeat{Stamp: stamp, Ask: timing.MinSupport})
+			}
+		}
+		p.Receive(Heartbeat{Stamp: stamp + 1, Ask: timing.MinSupport})
+		p.node.widestRoundTrip = timing.Patience
+		if blamed := p.gaps.keepComing(p.node, false); blamed == away {
+			t.Errorf("away: %v; the link is blamed: %v", away, blamed)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+// The first attempt is applied just before its ID expires, and its origin hears nothing. Once another
+// node has said EXPIRED, a repeat at that origin must not share the first attempt's reply.
+func TestAnExpiredIDDoesNotGetItsFirstReply(t *testing.T) {
+	const retention = 10 * time.Second
+	c := sim.New(sim.Options{Seed: 1, NoRelay: true, IDRetention: retention})
+	id, origin, other := requestID(c.Wall(), "id"), c.Node(2), c.Node(3)
+	setLinksToOrigin := func(link sim.Link) {
+		for _, n := range c.Nodes() {
+			c.SetLink(n.ID, origin.ID, link)
+		}
+	}
+	c.Run(retention - 100*time.Millisecond)
+	setLinksToOrigin(sim.Cut)
+	first := origin.Submit("ONCE", id, "INCR", "x")
+	c.Run(200 * time.Millisecond)
+	if reply := other.Ask("ONCE", id, "INCR", "x").Reply; gist(reply) != "EXPIRED" || first.Ended {
+		t.Fatalf("the staging failed: another node says %q, and the first attempt has %q", reply, first.Reply)
+	}
+	repeat := origin.Submit("ONCE", id, "INCR", "x")
+	setLinksToOrigin(sim.Healthy)
+	c.Run(3 * time.Second)
+	if gist(first.Reply) != "1" || gist(repeat.Reply) != "EXPIRED" || c.Err() != nil {
+		t.Errorf("the first attempt got %q and the repeat %q, want 1 and EXPIRED; %v", first.Reply, repeat.Reply, c.Err())
+	}
+}
