@@ -107,7 +107,7 @@ Replay one with `go test ./internal/sim -run '^TestOutages$' -case N`.
 | --- | --- | --- |
 | 7, such as 214360 | Ten seconds after catching up, the links still send half as much again as before. In a like case that was traced, a burst had overflowed a line, and the measure of loss was still fading | Do not count loss at a full buffer as the line's own |
 | 3, such as 260513 | In a burst of load a leader's own disk queues for a second, and it resigns | Shed by the disk's queue before it counts as stalled |
-| 2, such as 262832 | After a zone's pause, round trips pass the timeout, and a leader resigns for poor paths | Not traced |
+| 2, such as 262832 | After a zone's pause, round trips pass the timeout, and a leader resigns for poor paths | [Since fixed](bugs/R7-pause-counts-as-loss.md) |
 | 2, such as 237437 | Catching up takes over twice the ideal time and three seconds | Not traced |
 
 - On 60 machines, requests' p99 while a zone caught up was 2.1 to 2.5 times the healthy one, and the aim is 2. A backup [misses that aim](backup-pacing.md) too.

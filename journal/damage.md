@@ -39,7 +39,7 @@ all of the node's data, but no log or vote. A missing table used to fail Pebble'
 | --- | --- |
 | Come back empty and suspect, for that group only | It throws away a sound vote. With two nodes down, one bit stops the group for good |
 | Keep every entry until the snapshot is in | The log is in memory, and is restated at each checkpoint. At its bound the replica would stop acknowledging, just when it is needed |
-| **Go on as a follower whose state machine does nothing** | Chosen. Its log is trimmed as usual, so until the snapshot arrives new writes have one copy fewer, as old ones do |
+| **Go on as a follower whose state machine does nothing** | Chosen. Its log is trimmed as usual, so it counts for no commit until the snapshot arrives. At first it did count, which [lost acknowledged writes](bugs/S1-replicas-without-data-count.md) |
 
 Three things follow.
 

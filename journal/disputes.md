@@ -56,4 +56,5 @@ Now a follower in a dispute takes any member's word for a commit, if its own log
 
 Cases 500 to 1,499 of that test, which CI does not run, end in a wait twice, with no data lost. In case 515 every right copy is further behind than the log
 reaches. In case 1307 the order is given while the other side is down, and names copies that turn out to be that far behind. The runbook has a way out
-of each, which the test's operator does not take. These runs have no archive, which would make both rarer.
+of each, which the test's operator does not take. These runs have no archive, which would make both rarer. Both cases pass since
+[commits wait for every side](bugs/S13-wrong-side-leaves-right-behind.md).
