@@ -21,9 +21,12 @@ import (
 
 // TestScripts runs the golden scripts on the simulator, whose invariants hold
 // throughout. Package script explains the language. "start" takes nodes=5,
-// replicas=5, spares=0, groups=1, tail=BYTES, archive=BYTES, no-relay and quorum-reads.
+// replicas=5, spares=0, groups=1, tail=BYTES, archive=BYTES, no-relay, and lease-reads or quorum-reads.
 // The first nodes hold the first group, which is the only one that verbs and facts concern.
-func TestScripts(t *testing.T) { script.Walk(t, "testdata/scripts", start) }
+func TestScripts(t *testing.T) { script.Walk(t, "testdata/scripts", starter(false)) }
+
+// TestScriptsWithLeases runs them again with lease reads, except where one says quorum-reads.
+func TestScriptsWithLeases(t *testing.T) { script.Walk(t, "testdata/scripts", starter(true)) }
 
 type stage struct {
 	*sim.Cluster
@@ -37,8 +40,14 @@ type stage struct {
 
 type verbs = map[string]func(*script.Line)
 
-func start(t *testing.T, d *datadriven.TestData, out *strings.Builder) *script.Stage {
-	options := sim.Options{Seed: 1, NoRelay: d.HasArg("no-relay"), QuorumReads: d.HasArg("quorum-reads")}
+func starter(leases bool) script.Start {
+	return func(t *testing.T, d *datadriven.TestData, out *strings.Builder) *script.Stage {
+		return start(t, d, out, d.HasArg("lease-reads") || leases && !d.HasArg("quorum-reads"))
+	}
+}
+
+func start(t *testing.T, d *datadriven.TestData, out *strings.Builder, leases bool) *script.Stage {
+	options := sim.Options{Seed: 1, NoRelay: d.HasArg("no-relay"), LeaseReads: leases}
 	d.MaybeScanArgs(t, "nodes", &options.Nodes)
 	d.MaybeScanArgs(t, "replicas", &options.Replicas)
 	d.MaybeScanArgs(t, "tail", &options.TailBytes)

@@ -16,8 +16,8 @@ func TestDamagedData(t *testing.T) {
 		(*faults).crash, (*faults).powerOff, (*faults).pause, (*faults).spoilDisk,
 		(*faults).partition, (*faults).spoilLink, (*faults).moveLeader, (*faults).changeMembers,
 	}}
-	sweep(t, 3000, 20, func(seed int, trace io.Writer) error {
-		c, f, clients := newSchedule(seed, trace, damage)
+	sweepModes(t, 3000, 20, 500, func(seed int, trace io.Writer, m mode) error {
+		c, f, clients := m.newSchedule(seed, trace, damage)
 		f.fewestVoters = c.Config.Replicas
 		clients.UseAllCommands()
 		f.begin()

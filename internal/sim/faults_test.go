@@ -164,7 +164,7 @@ func (f *faults) laterUnlessAbsent(n *Node, undo func()) {
 // halt also freezes the clock, as a suspended virtual machine's may, if the
 // cluster claims to tolerate that.
 func (f *faults) halt(n *Node) {
-	if f.options.QuorumReads {
+	if !f.options.LeaseReads {
 		n.Freeze()
 	} else {
 		n.Pause()

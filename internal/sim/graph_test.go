@@ -98,9 +98,12 @@ func TestGraphs(t *testing.T) {
 	if want := 45960; len(graphs) != want {
 		t.Fatalf("%d distinct graphs, want %d", len(graphs), want)
 	}
-	sweep(t, 2*len(graphs), 150, func(number int, trace io.Writer) error {
-		c := New(Options{Seed: uint64(number), NoRelay: number%2 == 1, Grain: time.Millisecond, Trace: trace})
-		runGraph(c, graphs[number/2])
+	sweepModes(t, 2*len(graphs), 150, 8000, func(number int, trace io.Writer, m mode) error {
+		c := New(Options{Seed: uint64(number), NoRelay: number%2 == 1, Grain: time.Millisecond, LeaseReads: m.leases, Trace: trace})
+		if !m.leases {
+			number *= 7919 // a prime, which spreads these fewer cases over all the graphs
+		}
+		runGraph(c, graphs[number/2%len(graphs)])
 		return c.Err()
 	})
 }

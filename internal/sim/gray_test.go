@@ -13,8 +13,8 @@ import (
 // perhaps only slowly, and every other link is bad in its own way and stays so.
 // Unlike a cut, that can leave a leader outside the majority that half works.
 func TestGrayGraphs(t *testing.T) {
-	sweep(t, 6000, 40, func(seed int, trace io.Writer) error {
-		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Replicas: []int{5, 5, 3}[seed%3], Grain: time.Millisecond, Trace: trace})
+	sweepModes(t, 6000, 40, 1500, func(seed int, trace io.Writer, m mode) error {
+		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Replicas: []int{5, 5, 3}[seed%3], Grain: time.Millisecond, LeaseReads: m.leases, Trace: trace})
 		c.ExpectRecovery(SettleWithin)
 		clients, faults := c.StartClients(200*time.Millisecond), &faults{Cluster: c, spared: chooseMajority(c, 0)}
 		faults.resetSparedLinks()
@@ -30,8 +30,8 @@ func TestGrayGraphs(t *testing.T) {
 // TestLossOnSlowLinksMovesNoLeader is the other side of TestGrayGraphs. These links
 // are bad, but copies carry every write over them in good time.
 func TestLossOnSlowLinksMovesNoLeader(t *testing.T) {
-	sweep(t, 120, 4, func(seed int, trace io.Writer) error {
-		c := New(Options{Seed: uint64(seed), Grain: time.Millisecond, Trace: trace})
+	sweepModes(t, 120, 4, 60, func(seed int, trace io.Writer, m mode) error {
+		c := New(Options{Seed: uint64(seed), Grain: time.Millisecond, LeaseReads: m.leases, Trace: trace})
 		c.ExpectRecovery(SettleWithin)
 		leader := c.Leader(0)
 		term := leader.Leads(0)
@@ -54,8 +54,8 @@ func TestLossOnSlowLinksMovesNoLeader(t *testing.T) {
 // TestTwoSlowFailovers loses a second leader soon after the first, under load. The
 // third then has a backlog of writes to send at once, on links that were idle.
 func TestTwoSlowFailovers(t *testing.T) {
-	sweep(t, 200, 4, func(seed int, trace io.Writer) error {
-		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Grain: time.Millisecond, Trace: trace})
+	sweepModes(t, 200, 4, 100, func(seed int, trace io.Writer, m mode) error {
+		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Grain: time.Millisecond, LeaseReads: m.leases, Trace: trace})
 		c.ExpectRecovery(SettleWithin)
 		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: maxGoodDelay} })
 		c.StartClients(10 * time.Millisecond)
@@ -79,8 +79,8 @@ func TestTwoSlowFailovers(t *testing.T) {
 // tightest. Every link is as slow as it may be, so promises are at their longest,
 // and a leader outside the majority dies without warning while writes arrive.
 func TestSlowestFailover(t *testing.T) {
-	sweep(t, 500, 6, func(seed int, trace io.Writer) error {
-		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Replicas: []int{5, 5, 3}[seed%3], Grain: time.Millisecond, Trace: trace})
+	sweepModes(t, 500, 6, 250, func(seed int, trace io.Writer, m mode) error {
+		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Replicas: []int{5, 5, 3}[seed%3], Grain: time.Millisecond, LeaseReads: m.leases, Trace: trace})
 		c.ExpectRecovery(SettleWithin)
 		leader := c.Leader(0)
 		others := slices.DeleteFunc(voters(c, 0), func(n *Node) bool { return n == leader })
@@ -104,8 +104,8 @@ func TestSlowestFailover(t *testing.T) {
 // TestJumpsInDelayCostNoWrite moves the delay within a majority about, below the timeout.
 // A jump looks like a queue, but these links carry any load, so nothing may be shed.
 func TestJumpsInDelayCostNoWrite(t *testing.T) {
-	sweep(t, 400, 10, func(seed int, trace io.Writer) error {
-		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Replicas: 3, Grain: time.Millisecond, Trace: trace})
+	sweepModes(t, 400, 10, 200, func(seed int, trace io.Writer, m mode) error {
+		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Replicas: 3, Grain: time.Millisecond, LeaseReads: m.leases, Trace: trace})
 		c.ExpectRecovery(SettleWithin)
 		faults := &faults{Cluster: c, spared: chooseMajority(c, 0, c.Leader(0))}
 		c.SetLinks(func(from, to cluster.NodeID) Link {

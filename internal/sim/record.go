@@ -139,7 +139,7 @@ func (p *process) checkLeases() {
 	c := p.cluster
 	for i := range c.records {
 		g, latest := cluster.GroupID(i), c.records[i].term
-		if term := p.core.Replicas.Leads(g); term != 0 && term < latest && !c.options.QuorumReads {
+		if term := p.core.Replicas.Leads(g); term != 0 && term < latest && c.options.LeaseReads {
 			if status, _ := p.Status(g); status.Leased {
 				c.Failf("group %d: %s holds a lease in term %d after the election of term %d", g, p.Name, term, latest)
 			}

@@ -94,7 +94,7 @@ func failures(t *testing.T, root string, edits []mutant.Edit) (failed []string) 
 		if err := mutant.BuildTest(t.Context(), root, edits, "./"+pkg, binary); err != nil {
 			t.Fatal(err)
 		}
-		command := exec.CommandContext(t.Context(), binary, "-test.timeout=2m")
+		command := exec.CommandContext(t.Context(), binary, "-test.timeout=2m", "-test.failfast")
 		command.Dir = filepath.Join(root, pkg)
 		if pkg == "internal/link" {
 			// Its full sweeps take minutes, so a mutant must be caught by its sample.

@@ -21,6 +21,12 @@ var (
 	promise5 = []string{"majority-commits", "leader-stays"}
 )
 
+// withLeases has leaders answer reads under their leases. Otherwise every read asks a majority.
+func (l layout) withLeases() layout {
+	l.flags = append(slices.Clone(l.flags), "--lease-reads")
+	return l
+}
+
 var sample = []scenario{
 	{"sample-majority", layout{nodes: 5, groups: 3}, sampleMajority, promise5},
 	{"sample-failures", layout{nodes: 5, groups: 1, relay: true}, sampleFailures, promise4},
@@ -34,6 +40,8 @@ var everything = []scenario{
 	{"majority-single-direct", singleDirect, steadyMajorities, promise5},
 	{"majority-many-relay", many, steadyMajorities, promise5},
 	{"majority-many-direct", manyDirect, steadyMajorities, promise5},
+	{"majority-leases", manyDirect.withLeases(), steadyMajorities, promise5},
+	{"random-leases", many.withLeases(), randomFaults, nil},
 	{"random-single-relay", single, randomFaults, nil},
 	{"random-single-direct", singleDirect, randomFaults, nil},
 	{"random-many-relay", many, randomFaults, nil},
@@ -46,6 +54,8 @@ var everything = []scenario{
 	{"outages-many-relay", many, outages, slices.Concat(promise4, promise5)},
 	{"disks-single-direct", singleDirect, forgetfulDisks, promise4},
 	{"disks-many-relay", many, forgetfulDisks, promise4},
+	{"disks-leases", singleDirect.withLeases(), forgetfulDisks, promise4},
+	{"members-leases", manyDirect.withLeases(), changeMembers, nil},
 	{"members-single-relay", single, changeMembers, nil},
 	{"members-many-direct", manyDirect, changeMembers, nil},
 	{"keys-few-relay", layout{nodes: 5, groups: 3, relay: true}, changeKeys, promise5},
@@ -53,15 +63,19 @@ var everything = []scenario{
 	{"damage-large-hashes", largeHashes, damageTables, nil},
 	{"repeats-few-relay", layout{nodes: 5, groups: 3, relay: true}, repeatedIDs, []string{"one-write-an-id"}},
 	{"repeats-spread-direct", layout{nodes: 7, groups: 2}, repeatedIDs, []string{"one-write-an-id"}},
-	{"leases-single-relay", single, strandLeaders, promise4},
-	{"leases-many-direct", manyDirect, strandLeaders, promise4},
+	{"leases-single-relay", single.withLeases(), strandLeaders, promise4},
+	{"leases-many-direct", manyDirect.withLeases(), strandLeaders, promise4},
 	{"leases-quorum-reads", manyByQuorum, strandLeaders, promise4},
+	{"stranded-single-direct", singleDirect, strandLeaders, promise4},
 	{"failover-single-relay", single, slowFailovers, promise5},
 	{"failover-many-direct", manyDirect, slowFailovers, promise5},
+	{"failover-leases", manyDirect.withLeases(), slowFailovers, promise5},
 	{"busy-one-relay", layout{nodes: 5, groups: 1, relay: true}, busyLinks, []string{"bulk-load-waits"}},
 	{"busy-one-direct", layout{nodes: 5, groups: 1}, busyLinks, []string{"bulk-load-waits"}},
 	{"jumps-many-relay", many, delayJumps, slices.Concat(promise5, []string{"ttl-is-left"})},
+	{"jumps-leases", many.withLeases(), delayJumps, slices.Concat(promise5, []string{"ttl-is-left"})},
 	{"sleepers-many-relay", many, sleepingLeaders, nil},
+	{"sleepers-leases", many.withLeases(), sleepingLeaders, nil},
 	{"contract", many, contract, nil},
 }
 

@@ -41,7 +41,7 @@ func seeds[T any](count int, run func(sim.Options) T) []T {
 	for i := range count {
 		slots <- struct{}{}
 		runs.Go(func() {
-			results[i] = run(sim.Options{Seed: uint64(i + 1), QuorumReads: *quorum, NoRelay: *noRelay})
+			results[i] = run(sim.Options{Seed: uint64(i + 1), LeaseReads: !*quorum, NoRelay: *noRelay})
 			<-slots
 		})
 	}
