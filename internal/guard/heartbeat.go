@@ -39,6 +39,9 @@ type Heartbeat struct {
 	Lossy bool
 	// HeavyLoss says that the sender has no better path than one with heavy loss.
 	HeavyLoss bool
+	// TakesPolls says that the sender reads the messages by which a follower confirms a read (reign.go).
+	// Earlier programs, of both levels, leave it unset and ignore it.
+	TakesPolls bool
 }
 
 // Append appends the heartbeat's wire form.
@@ -47,7 +50,7 @@ func (b Heartbeat) Append(to []byte) []byte {
 		uint64(b.Stamp), uint64(b.Echo), uint64(b.Held), uint64(b.Ask), uint64(b.Farthest),
 		b.Epoch, uint64(b.Granted), uint64(b.Length),
 		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.Fullness >= Full, b.Hurry, b.Lossy, b.HeavyLoss,
-			b.Fullness >= NoRewrites, b.Fullness >= NoDeletions, b.Fullness >= NoEntries))
+			b.Fullness >= NoRewrites, b.Fullness >= NoDeletions, b.Fullness >= NoEntries, b.TakesPolls))
 }
 
 // ReadHeartbeat reads what Append wrote.
@@ -57,7 +60,7 @@ func ReadHeartbeat(r *wire.Reader) (b Heartbeat) {
 	b.Epoch, b.Granted, b.Length = r.Uint(), duration(), duration()
 	b.Wall, b.Synced, b.Witnessed = int64(r.Uint()), r.Uint(), r.Uint()
 	var full, noRewrites, noDeletions, noEntries bool
-	r.Flags(&b.DiskOK, &full, &b.Hurry, &b.Lossy, &b.HeavyLoss, &noRewrites, &noDeletions, &noEntries)
+	r.Flags(&b.DiskOK, &full, &b.Hurry, &b.Lossy, &b.HeavyLoss, &noRewrites, &noDeletions, &noEntries, &b.TakesPolls)
 	b.Fullness = fullnessOf(full, noRewrites, noDeletions, noEntries)
 	return b
 }

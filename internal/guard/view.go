@@ -33,8 +33,9 @@ type member struct {
 	version   uint64 // of MemberState; zero until its present process has sent one
 	firstTerm uint64 // in the first MemberState from that process
 
-	update  delivery // of this replica's state to it
-	refused uint64   // the last campaign that it refused a vote in
+	update  delivery   // of this replica's state to it
+	refused uint64     // the last campaign that it refused a vote in
+	polled  pollAnswer // its answer to this replica's latest poll as a follower
 
 	supportAt time.Duration // on a leader: when its support last arrived
 	proving   Proof         // on a leader: the proof being made for it
