@@ -45,6 +45,9 @@ type Heartbeat struct {
 	Lossy bool
 	// HeavyLoss says that the sender has no better path than one with heavy loss.
 	HeavyLoss bool
+	// TakesPolls says that the sender reads the messages by which a follower confirms a read (reign.go).
+	// Earlier programs, of both levels, leave it unset and ignore it.
+	TakesPolls bool
 }
 
 // Append appends the heartbeat's wire form.
@@ -53,7 +56,7 @@ func (b Heartbeat) Append(to []byte) []byte {
 		uint64(b.Stamp), uint64(b.Echo), uint64(b.Held), uint64(b.Ask), uint64(b.Farthest),
 		b.Epoch, uint64(b.Granted), uint64(b.Length),
 		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.Fullness >= Full, b.Hurry, b.Lossy, b.HeavyLoss,
-			b.Fullness >= NoRewrites, b.Fullness >= NoDeletions, b.Fullness >= NoEntries, b.AsksRecord, b.HasRecord))
+			b.Fullness >= NoRewrites, b.Fullness >= NoDeletions, b.Fullness >= NoEntries, b.AsksRecord, b.HasRecord, b.TakesPolls))
 	if b.HasRecord {
 		to = wire.Append(to, b.Recorded)
 	}
@@ -67,7 +70,7 @@ func ReadHeartbeat(r *wire.Reader) (b Heartbeat) {
 	b.Epoch, b.Granted, b.Length = r.Uint(), duration(), duration()
 	b.Wall, b.Synced, b.Witnessed = int64(r.Uint()), r.Uint(), r.Uint()
 	var full, noRewrites, noDeletions, noEntries bool
-	r.Flags(&b.DiskOK, &full, &b.Hurry, &b.Lossy, &b.HeavyLoss, &noRewrites, &noDeletions, &noEntries, &b.AsksRecord, &b.HasRecord)
+	r.Flags(&b.DiskOK, &full, &b.Hurry, &b.Lossy, &b.HeavyLoss, &noRewrites, &noDeletions, &noEntries, &b.AsksRecord, &b.HasRecord, &b.TakesPolls)
 	if b.HasRecord {
 		b.Recorded = r.Uint()
 	}
