@@ -12,7 +12,7 @@ import (
 
 type upgradeCommand struct {
 	clusterFlags
-	Back bool `help:"Name the nodes that run this program, to be restarted with the one from before. No dispute forbids that."`
+	Back bool `help:"Name the nodes that run this program, to be restarted with the one from before. In a dispute, only a program of level 1 must wait for keep."`
 	JSON bool `name:"json" help:"Print JSON."`
 }
 

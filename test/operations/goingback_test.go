@@ -2,6 +2,7 @@ package operations
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -12,8 +13,8 @@ import (
 	"github.com/tarrow/holdfast/internal/lab/mutant"
 )
 
-// In these tests three nodes of five run a faulty release, and the operator goes back to the oldest
-// release without settling the dispute first. That release gives up its data if it is outvoted.
+// In these tests three nodes of five run a faulty release, and the operator tries to go back to the oldest
+// release without settling the dispute first. That release would give up its data if it were outvoted.
 
 var faultyNodes, rightNodes = []string{"n0", "n1", "n2"}, []string{"n3", "n4"}
 
@@ -49,11 +50,33 @@ func disputeTheStock(t *testing.T, c *lab.Cluster) (faulty program) {
 	return faulty
 }
 
-func (p program) goBack(t *testing.T, c *lab.Cluster, names []string) {
+// isBarred tries the program on each node in turn, and then starts the node as it was.
+func (p program) isBarred(t *testing.T, c *lab.Cluster, names []string) {
 	for _, name := range names {
-		p.restart(t, c, name)
+		n := c.Node(name)
+		must(t, n.Stop())
+		p.fails(t, "run a newer holdfast", append([]string{"serve", "--key-file", c.KeyFile, "--password-file", c.PasswordFile}, n.Flags()...)...)
+		must(t, n.Start())
 		writeForSomeSeconds(t, c)
 	}
+}
+
+// keepAndGoBack is the runbook's way. Every replica must then be right under the old program.
+func keepAndGoBack(t *testing.T, c *lab.Cluster, newest, old program) {
+	all := append(faultyNodes, rightNodes...)
+	newest.succeeds(t, privileged(c, "keep", "0", rightNodes[0])...)
+	eventually(t, func() error { // a node reports the end of a dispute just before it has recorded it
+		for _, n := range c.Nodes() {
+			if _, err := os.Stat(filepath.Join(n.DataDir, "BARRED")); err == nil {
+				return errors.New(n.Name + " still bars the old program")
+			}
+		}
+		return nil
+	})
+	must(t, c.WaitReady(t.Context()))
+	old.restartInTurn(t, c, all)
+	writeForSomeSeconds(t, c)
+	old.expectStock(t, c, "9", all...)
 }
 
 func (p program) expectStock(t *testing.T, c *lab.Cluster, want string, names ...string) {
@@ -84,35 +107,18 @@ func TestGoingBackToLevelOneInADisputeLosesNoRightCopy(t *testing.T) {
 	faulty := disputeTheStock(t, c)
 	faulty.fails(t, "is in dispute", "upgrade", "--cluster", c.ClusterFile)
 	faulty.expectWarning(t, "is in dispute", "upgrade", "--back", "--json", "--cluster", c.ClusterFile)
-	old.goBack(t, c, faultyNodes)
-	writeForSomeSeconds(t, c)
-	if old != newest { // otherwise these two are outvoted, and may not lead
-		old.expectStock(t, c, "9", rightNodes...)
+	if old != newest { // otherwise the cluster is not at level 1
+		faulty.expectWarning(t, "will not start", "upgrade", "--back", "--json", "--cluster", c.ClusterFile)
+		old.isBarred(t, c, faultyNodes)
 	}
-
-	// The runbook's way out: return to a program that knows of disputes, and keep the right side.
-	for _, n := range c.Nodes() {
-		newest.restart(t, c, n.Name)
-	}
-	eventually(t, func() error {
-		writeForSomeSeconds(t, c)
-		if output, _ := newest.run(t, "doctor", "--cluster", c.ClusterFile); !strings.Contains(output, "against n3, n4") {
-			return errors.New("doctor does not name the right side: " + output)
-		}
-		return nil
-	})
-	newest.succeeds(t, privileged(c, "keep", "0", rightNodes[0])...)
-	newest.expectStock(t, c, "9", append(faultyNodes, rightNodes...)...)
+	keepAndGoBack(t, c, newest, old)
 }
 
-// The right nodes hear of the dispute, and the oldest release later rebuilds them from the wrong ones.
-func TestACopyThatLevelOneOutvotedCanBeSalvaged(t *testing.T) {
+// The right nodes hear of the dispute. The oldest release would rebuild them from the wrong ones.
+func TestLevelOneCannotOutvoteARightCopy(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
 	old, newest := buildOldestRelease(t), program(labtest.Binary(t))
-	if old == newest {
-		t.Skip("only the oldest release rebuilds by a vote")
-	}
 	c, err := lab.Start(t.Context(), lab.Options{Binary: string(old), Direct: true})
 	must(t, err)
 	defer c.Close()
@@ -120,11 +126,14 @@ func TestACopyThatLevelOneOutvotedCanBeSalvaged(t *testing.T) {
 	disputeTheStock(t, c)
 	backup, salvaged := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "salvaged")
 	newest.expectWarning(t, "group 0 is in dispute", privileged(c, "backup", "--out", backup)...)
-	old.goBack(t, c, append(faultyNodes, rightNodes...))
-	writeForSomeSeconds(t, c)
-	must(t, c.WaitReady(t.Context()))
-	old.expectStock(t, c, "8", rightNodes...)
+	if old == newest {
+		keepAndGoBack(t, c, newest, old)
+		return // the cluster is not at level 1, so there is no bar and no copy aside
+	}
+	old.isBarred(t, c, append(faultyNodes, rightNodes...))
+	keepAndGoBack(t, c, newest, old)
 
+	// The backup holds a wrong copy. The one that was made as the dispute began mends it.
 	aside := filepath.Join(c.Node(rightNodes[0]).DataDir, "disputed-group-0-1")
 	newest.succeeds(t, "salvage", "--from", aside, "--backup", backup, "--out", salvaged)
 	for _, n := range c.Nodes() {
