@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -20,8 +21,13 @@ import (
 // failure, and lose nothing by what Pebble goes on to do.
 func TestAFailedWriteOfTheManifestStopsTheStoreAndCostsNothing(t *testing.T) {
 	for name, change := range map[string]func(*Store) error{
-		"flush":  func(s *Store) error { return errors.Join(applyUpTo(s.Group(0), at(1, 9)), s.flush()) },
-		"excise": func(s *Store) error { return s.excise(keysOf(1)) },
+		"flush": func(s *Store) error { return errors.Join(applyUpTo(s.Group(0), at(1, 9)), s.flush()) },
+		"excise, and then a flush": func(s *Store) error {
+			check(t, applyUpTo(s.Group(0), at(1, 9)))
+			var middle pebble.KeyRange
+			middle.Start, middle.End = s.Group(0).dataRange([]byte("key3"), []byte("key4"))
+			return errors.Join(s.excise(middle), s.flush())
+		},
 		"compaction": func(s *Store) error {
 			return s.use(func() error { return s.db.Compact(t.Context(), keysOf(0).Start, keysOf(1).End, false) })
 		},
@@ -39,7 +45,7 @@ func TestAFailedWriteOfTheManifestStopsTheStoreAndCostsNothing(t *testing.T) {
 			s, _ := open(t, o)
 			check(t, errors.Join(extend(s, 0, 2, 9), extend(s, 1, 2, 5)))
 			for index := range uint64(3) {
-				check(t, errors.Join(applyUpTo(s.Group(1), at(1, 3+index)), s.flush()))
+				check(t, errors.Join(growTo(s.Group(0), 1, 3+index), growTo(s.Group(1), 1, 3+index), s.flush()))
 			}
 			armed.Store(true)
 			if err := change(s); !errors.Is(err, syscall.EIO) || !errors.Is(<-s.Failed(), syscall.EIO) {
@@ -52,7 +58,8 @@ func TestAFailedWriteOfTheManifestStopsTheStoreAndCostsNothing(t *testing.T) {
 			if slices.ContainsFunc(found.Replicas, func(saved replica.Saved) bool { return saved.DataLost }) || lastIndex(found.Replicas[0]) != 9 {
 				t.Fatalf("found %+v", found.Replicas)
 			}
-			expectData(t, s.Group(1), dataAt(5))
+			expectData(t, s.Group(0), growingData(5))
+			expectData(t, s.Group(1), growingData(5))
 		})
 	}
 }
