@@ -1,19 +1,18 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"io/fs"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/tarrow/holdfast/internal/replica"
 )
 
 // Pebble renumbers its tables before it writes a change to its manifest. If it learns that the write
@@ -21,45 +20,52 @@ import (
 // failure, and lose nothing by what Pebble goes on to do.
 func TestAFailedWriteOfTheManifestStopsTheStoreAndCostsNothing(t *testing.T) {
 	for name, change := range map[string]func(*Store) error{
-		"flush": func(s *Store) error { return errors.Join(applyUpTo(s.Group(0), at(1, 9)), s.flush()) },
+		"flush": (*Store).flush,
 		"excise, and then a flush": func(s *Store) error {
-			check(t, applyUpTo(s.Group(0), at(1, 9)))
 			var middle pebble.KeyRange
 			middle.Start, middle.End = s.Group(0).dataRange([]byte("key3"), []byte("key4"))
 			return errors.Join(s.excise(middle), s.flush())
 		},
 		"compaction": func(s *Store) error {
-			return s.use(func() error { return s.db.Compact(t.Context(), keysOf(0).Start, keysOf(1).End, false) })
+			return s.use(func() error { return s.db.Compact(context.Background(), keysOf(0).Start, keysOf(0).End, false) })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			o := newOptions(t)
-			var armed atomic.Bool
-			o.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if armed.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST") {
-					return &fs.PathError{Op: "write", Path: op.Path, Err: syscall.EIO}
-				}
-				return nil
-			}))
-			check(t, initEmpty(o, twoGroups))
-			s, _ := open(t, o)
-			check(t, errors.Join(extend(s, 0, 2, 9), extend(s, 1, 2, 5)))
-			for index := range uint64(3) {
-				check(t, errors.Join(growTo(s.Group(0), 1, 3+index), growTo(s.Group(1), 1, 3+index), s.flush()))
-			}
-			armed.Store(true)
-			if err := change(s); !errors.Is(err, syscall.EIO) || !errors.Is(<-s.Failed(), syscall.EIO) {
-				t.Fatalf("the change gave %v", err)
-			}
-			check(t, s.Close())
-			armed.Store(false)
-
-			s, found := open(t, o)
-			if slices.ContainsFunc(found.Replicas, func(saved replica.Saved) bool { return saved.DataLost }) || lastIndex(found.Replicas[0]) != 9 {
-				t.Fatalf("found %+v", found.Replicas)
-			}
-			expectData(t, s.Group(0), growingData(5))
-			expectData(t, s.Group(1), growingData(5))
+			synctest.Test(t, func(t *testing.T) { failManifest(t, change) })
 		})
+	}
+}
+
+func failManifest(t *testing.T, change func(*Store) error) {
+	o := newOptions(t)
+	var armed atomic.Bool
+	o.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if armed.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST") {
+			return &fs.PathError{Op: "write", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	check(t, initEmpty(o, twoGroups))
+	s, _ := open(t, o)
+	check(t, errors.Join(extend(s, 0, 2, 6), extend(s, 1, 2, 6)))
+	for index := uint64(4); index <= 5; index++ {
+		check(t, errors.Join(growTo(s.Group(0), 1, index), growTo(s.Group(1), 1, index), s.flush()))
+	}
+	synctest.Wait() // for Pebble's own work, so that the change is the first to fail
+	check(t, growTo(s.Group(1), 5, 6))
+	armed.Store(true)
+	if err := change(s); !errors.Is(err, syscall.EIO) || !errors.Is(<-s.Failed(), syscall.EIO) {
+		t.Fatalf("the change gave %v", err)
+	}
+	synctest.Wait()
+	check(t, s.Close())
+	armed.Store(false)
+
+	s, found := open(t, o)
+	for _, saved := range found.Replicas {
+		if saved.DataLost || lastIndex(saved) != 6 {
+			t.Fatalf("found %+v", saved)
+		}
+		expectData(t, s.Group(saved.Group), growingData(5))
 	}
 }
