@@ -1,5 +1,8 @@
 # Going back to level 1 during a dispute
 
+Since `49cba21` the first choice below has been reversed: a directory in dispute bars the old program until `keep`. See [S7](bugs/S7-going-back-in-a-dispute.md),
+which also says what became of the two tests. The rest of this page describes `f3c4fdb`.
+
 ## The problem
 
 [The way back is always open](way-back.md), and the program of level 1 rebuilds a replica that a majority outvotes. A [reviewer](operator-mistakes.md) put a faulty release on three

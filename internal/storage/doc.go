@@ -4,6 +4,7 @@
 // A data directory holds:
 //
 //	IDENTITY   the format, cluster and node that it belongs to, and every node's number
+//	BARRED     says that IDENTITY has the format of level 2 only until a dispute is settled
 //	LOCK       held by the process that has it open
 //	DOUBT      which replicas lack only a seal, and where the seal was last kept
 //	WITNESS    how far the node has seen its peers' logs get
