@@ -1,6 +1,6 @@
 # G8. Deleted fields make one transaction hold its group for many seconds
 
-**State:** fixed, but for one pass over the deleted keys.
+**State:** fixed. The one pass over the deleted keys that remains is tracked as S11.
 
 **How it showed.** A transaction that read a hash 4,000 times, just after 300,000 of its fields were deleted, held its group for 22 s.
 

@@ -1,6 +1,6 @@
 # S11. One transaction holds a group for seconds
 
-**State:** fixed, but for one pass over the deleted keys.
+**State:** partly fixed.
 
 **How it showed.** Just after 200,000 fields of a hash were deleted, a transaction that listed it 3,000 times stopped its group for 6 s. [G8](G8-deleted-fields.md) is the same bug.
 
@@ -12,7 +12,7 @@ The first pass is still unmetered: about 40 ms for 200,000 keys. To bound it, a 
 
 **Cost.** Up to 16,384 runs in memory for each group, and a search among them for each write.
 
-**Test.** `go test ./internal/storage -run TestDeletedKeysAreNotPassed` counts comparisons of keys, and was seen to fail without either commit.
+**Test.** `go test ./internal/storage -run TestDeletedKeysAreNotPassed` counts comparisons of keys, and was seen to fail without either commit. It marks the first pass as expected to fail.
 The first reproduction was run again before `5bd1c04`, and the group answered at once.
 
 **Review.** One reviewer held scans against a model (`42028b0`), and found no difference. A second found that a set made the store forget the whole run around it, so that writes between the scans

@@ -23,4 +23,4 @@ dispute would have set aside each node's log and data. It lifted the bar before 
 
 The same reviewer staged a suspicion about `keep` in the simulator. It keeps every copy with the named one's hash, and rebuilds from whichever of them leads. If that one's stored data
 differs unseen, the rebuilt replicas inherit the difference. The named copy is not touched, the others count as one with their source, and the next comparison opens a new dispute, which `keep` settles.
-A `compare` before `keep`, as the runbook has it, shows the difference first. To rebuild from the named node alone, the verdict would have to name it, which needs a new level.
+From level 2, a `compare` before `keep`, as the runbook has it, leaves such a copy out of those that are kept. To rebuild from the named node alone, the verdict would have to name it, which needs a new level.
