@@ -8,6 +8,8 @@ import (
 	"io"
 	"maps"
 	"net"
+	"os"
+	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
@@ -66,6 +68,10 @@ func attacks(password string) []attack {
 // an ordinary client of that node must get every answer right.
 func TestHostileClients(t *testing.T) {
 	labtest.FullOnly(t)
+	if address, password, isAttacker := strings.Cut(os.Getenv(targetVariable), " "); isAttacker {
+		attackAtOnce(t, address, password)
+		return
+	}
 	t.Run("on all processors", func(t *testing.T) { testHostileClients(t, start(t)) })
 	t.Run("on two", func(t *testing.T) { testHostileClients(t, start(t, "GOMAXPROCS=2")) })
 }
@@ -78,20 +84,7 @@ func testHostileClients(t *testing.T, c *lab.Cluster) {
 	must(t, ordinary.Set(t.Context(), "large", strings.Repeat("x", 1<<20), 0).Err())
 	before := terms(t, c)
 
-	ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
-	var attackers sync.WaitGroup
-	defer func() { stop(); attackers.Wait() }()
-	for _, a := range attacks(c.Password) {
-		var opened atomic.Int64
-		for range a.connections {
-			attackers.Go(func() { opened.Add(a.run(ctx, victim.Client)) })
-		}
-		t.Cleanup(func() {
-			if t.Logf("%s: %d connections", a.name, opened.Load()); opened.Load() < int64(a.connections) {
-				t.Errorf("%s did not get under way", a.name)
-			}
-		})
-	}
+	ctx := startAttack(t, victim.Client, c.Password)
 	var peak float64
 	var count int64
 	for ctx.Err() == nil {
@@ -109,6 +102,44 @@ func testHostileClients(t *testing.T, c *lab.Cluster) {
 	}
 	if after := terms(t, c); !maps.Equal(before, after) {
 		t.Errorf("there was an election: the groups' terms went from %v to %v", before, after)
+	}
+}
+
+// targetVariable holds an address and a password in the process that attacks.
+const targetVariable = "HOLDFAST_ATTACK_TARGET"
+
+// startAttack returns a context that ends with the attack. The attackers get a process of their own. In this one,
+// the node's answers to the ordinary client would wait for up to a second behind their thousands of sockets.
+func startAttack(t *testing.T, address, password string) context.Context {
+	attackers := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestHostileClients$", "-test.v")
+	attackers.Env = append(os.Environ(), targetVariable+"="+address+" "+password)
+	ctx, ended := context.WithCancel(context.Background())
+	go func() {
+		defer ended()
+		output, err := attackers.CombinedOutput()
+		if t.Logf("the attackers printed:\n%s", output); err != nil {
+			t.Errorf("the attackers ended with %v", err)
+		}
+	}()
+	t.Cleanup(func() { <-ctx.Done() })
+	return ctx
+}
+
+func attackAtOnce(t *testing.T, address, password string) {
+	ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+	defer stop()
+	var attackers sync.WaitGroup
+	defer attackers.Wait()
+	for _, a := range attacks(password) {
+		var opened atomic.Int64
+		for range a.connections {
+			attackers.Go(func() { opened.Add(a.run(ctx, address)) })
+		}
+		t.Cleanup(func() {
+			if t.Logf("%s: %d connections", a.name, opened.Load()); opened.Load() < int64(a.connections) {
+				t.Errorf("%s did not get under way", a.name)
+			}
+		})
 	}
 }
 
