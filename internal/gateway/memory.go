@@ -58,6 +58,12 @@ func (b *budget) fits(d draw) bool {
 	return b.used.Load()+d.bytes <= b.limit && b.usedByLarge.Load()+d.large <= b.largeLimit
 }
 
+// smallHoldingsExceedTheirShare reports whether what connections hold within smallHolding
+// leaves less than largeLimit for the rest.
+func (b *budget) smallHoldingsExceedTheirShare() bool {
+	return b.used.Load()-b.usedByLarge.Load() > b.limit-b.largeLimit
+}
+
 func (b *budget) add(d draw) {
 	b.used.Add(d.bytes)
 	b.usedByLarge.Add(d.large)
