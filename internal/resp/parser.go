@@ -134,6 +134,15 @@ func (p *Parser) Held() int { return cap(p.line) + cap(p.data) + cap(p.ends)*arg
 // Expected returns how many bytes of the current argument have yet to arrive.
 func (p *Parser) Expected() int { return p.bytesLeft }
 
+// Declared returns the bytes that the current command's arguments are so far known to have.
+// A command that is being skipped has none.
+func (p *Parser) Declared() int {
+	if p.skipping != nil {
+		return 0
+	}
+	return len(p.data) + p.bytesLeft
+}
+
 // Release frees the last command, if it was large, without waiting for the next
 // call to Next.
 func (p *Parser) Release() {
