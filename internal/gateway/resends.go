@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// resendHabit is what a client library does by itself when part of a pipeline is refused.
+type resendHabit uint8
+
+const (
+	resendsNothing resendHabit = iota // as far as we know
+	// resendsPipelines sends a whole pipeline again if its first reply begins with
+	// "TRYAGAIN " or "CLUSTERDOWN ", whatever became of the other commands.
+	resendsPipelines
+	// resendsCommands sends a refused command again, although later ones have run. After
+	// TRYAGAIN, ioredis sends each to a random node, so even commands that were refused
+	// together lose their order.
+	resendsCommands
+)
+
+// habitOf looks up the name that a library gives with CLIENT SETINFO. A suffix in
+// brackets is the application's.
+func habitOf(library []byte) resendHabit {
+	switch name, _, _ := bytes.Cut(library, []byte("(")); string(name) {
+	case "go-redis":
+		return resendsPipelines
+	case "ioredis", "redis-py":
+		return resendsCommands
+	}
+	return resendsNothing
+}
+
+var replyOutOfOrder = errorf("UNKNOWN later commands for this slot were sent already, and a resend would follow them; retry only under the same ONCE id")
+
+// anySlot stands for the slot of a command that was not read whole, or is run by a task.
+const anySlot = cluster.Slots
+
+// resends keeps a library's own resends from running a write twice, or out of order.
+// Where a resend could do that, the refusal is worded so that the library passes it to
+// the application. Other connections, and commands that were sent alone, are not affected.
+//
+// The protocol does not mark the end of a pipeline. But whatever arrives before a reply
+// has left was sent without waiting for it, and so may belong to the same pipeline.
+type resends struct {
+	habit resendHabit
+	// bySlot counts the outbox's commands that could overtake an earlier one. It is
+	// kept only for resendsCommands.
+	bySlot map[uint16]commandCount
+	// midInput is set while the reader holds input that is not in the outbox yet.
+	midInput atomic.Bool
+}
+
+type commandCount struct{ reads, writes int }
+
+// place is where a request stands among the others of its connection.
+type place struct {
+	slot    uint16
+	counted bool // in bySlot
+	opens   bool // no earlier reply was outstanding, so it may be a pipeline's first command
+	queuing bool // it came inside MULTI, so it is resent only with its whole transaction
+}
+
+func (c *connection) setHabit(habit resendHabit) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.habit = habit
+}
+
+// notePlace is called as a request joins the outbox.
+func (c *connection) notePlace(r *request) {
+	r.place = place{slot: anySlot, opens: c.first == nil, queuing: c.inMulti()}
+	if r.task == nil && r.data.Body != nil {
+		r.slot = r.data.Slot
+	}
+	if r.counted = c.habit == resendsCommands && (r.task != nil || r.data.Body != nil); r.counted {
+		c.countInSlot(r, 1)
+	}
+}
+
+func (c *connection) countInSlot(r *request, change int) {
+	count := c.bySlot[r.slot]
+	if r.data.Write {
+		count.writes += change
+	} else {
+		count.reads += change
+	}
+	switch {
+	case count == commandCount{}:
+		delete(c.bySlot, r.slot)
+	case c.bySlot == nil:
+		c.bySlot = map[uint16]commandCount{r.slot: count}
+	default:
+		c.bySlot[r.slot] = count
+	}
+}
+
+func (c *connection) uncount(r *request) {
+	if r.counted {
+		r.counted = false
+		c.countInSlot(r, -1)
+	}
+}
+
+// noteAnswer lets a node without a majority say so to a whole pipeline. A command that
+// got CLUSTERDOWN overtakes nothing: it is resent only with its pipeline, in order.
+func (c *connection) noteAnswer(r *request) {
+	if r.counted && string(errorWord(r.reply)) == "CLUSTERDOWN" {
+		c.uncount(r)
+	}
+}
+
+// finalReply is called as a request leaves the outbox, and returns what its client is told.
+func (c *connection) finalReply(r *request) []byte {
+	c.uncount(r)
+	word := errorWord(r.reply)
+	switch {
+	case string(word) != "TRYAGAIN" && string(word) != "CLUSTERDOWN":
+	case r.queuing || r.next == nil && !c.midInput.Load():
+	case c.habit == resendsPipelines && r.opens:
+		return errorf("%s", word) // with no text, and so no space
+	case c.habit == resendsCommands && c.mayBeOvertaken(r):
+		return replyOutOfOrder // it says less than we know, but no library resends after it
+	}
+	return r.reply
+}
+
+// mayBeOvertaken reports whether the order of r and some later command may matter.
+func (c *connection) mayBeOvertaken(r *request) bool {
+	if r.slot == anySlot || c.midInput.Load() {
+		return true
+	}
+	same, unplaced := c.bySlot[r.slot], c.bySlot[anySlot]
+	return same.writes+unplaced.writes > 0 || r.data.Write && same.reads+unplaced.reads > 0
+}
