@@ -33,6 +33,10 @@ func habitOf(library []byte) resendHabit {
 	return resendsNothing
 }
 
+func invitesResend(word []byte) bool {
+	return string(word) == "TRYAGAIN" || string(word) == "CLUSTERDOWN"
+}
+
 var replyOutOfOrder = errorf("UNKNOWN later commands for this slot were sent already, and a resend would follow them; retry only under the same ONCE id")
 
 // anySlot stands for the slot of a command that was not read whole, or is run by a task.
@@ -40,7 +44,7 @@ const anySlot = cluster.Slots
 
 // resends keeps a library's own resends from running a write twice, or out of order.
 // Where a resend could do that, the refusal is worded so that the library passes it to
-// the application. Other connections, and commands that were sent alone, are not affected.
+// the application. A command that was sent alone keeps its usual reply.
 //
 // The protocol does not mark the end of a pipeline. But whatever arrives before a reply
 // has left was sent without waiting for it, and so may belong to the same pipeline.
@@ -117,7 +121,7 @@ func (c *connection) finalReply(r *request) []byte {
 	c.uncount(r)
 	word := errorWord(r.reply)
 	switch {
-	case string(word) != "TRYAGAIN" && string(word) != "CLUSTERDOWN":
+	case !invitesResend(word):
 	case r.queuing || r.next == nil && !c.midInput.Load():
 	case c.habit == resendsPipelines && r.opens:
 		return errorf("%s", word) // with no text, and so no space
