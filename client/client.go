@@ -18,7 +18,9 @@ import (
 )
 
 // ErrUnknown marks a failed Write that may or may not have been applied. Read
-// the keys to find out. After any other error the write was not applied.
+// the keys to find out. After any other failure the write was not applied.
+//
+// redis.Nil is no failure. It is how go-redis gives the reply nil, so the command has run.
 var ErrUnknown = errors.New("the write may or may not have been applied")
 
 // Options configures a Client. Only Addrs is required.
@@ -67,6 +69,9 @@ func (c *Client) Read(ctx context.Context, command, key string, args ...any) *re
 }
 
 // Write runs a command, such as SET, INCR or MCAS, at most once.
+//
+// If the command's reply is nil, the error is redis.Nil. That means what nil means for the
+// command: SET NX did not set its key, but GETSET did, and found no old value.
 func (c *Client) Write(ctx context.Context, command, key string, args ...any) *redis.Cmd {
 	id := uuid.Must(uuid.NewV7()) // fails only if crypto/rand does, which never returns an error
 	cmd, inDoubt := c.run(ctx, key, append([]any{"ONCE", id.String(), command, key}, args...))

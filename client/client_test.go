@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -112,6 +114,15 @@ func TestWrite(t *testing.T) {
 				t.Errorf("the retry went to the same node")
 			}
 		})
+	}
+}
+
+func TestANilReplyIsAnAnswerAndSettlesADoubt(t *testing.T) {
+	s := &script{steps: []string{"-UNKNOWN lost", "$-1"}}
+	client, _ := New(Options{Addrs: []string{s.listen(t)}, Timeout: time.Minute})
+	defer client.Close()
+	if err := client.Write(t.Context(), "GETSET", "k", "v").Err(); err != redis.Nil {
+		t.Errorf("got %v; want redis.Nil", err)
 	}
 }
 
