@@ -26,6 +26,7 @@ const (
 
 // Holdfast's own errors.
 const (
+	errNotRun       replyError = "EXECABORT the watched transaction could not be run; back off, and begin again at WATCH"
 	errKeySize      replyError = "ERR key is larger than 4 KiB; use a shorter one"
 	errValueSize    replyError = "ERR value is larger than 1 MiB; split it over several keys"
 	errHashSize     replyError = "ERR hash is too large to read at once; use HSCAN"
