@@ -93,8 +93,8 @@ A key's version catches a value that changed and changed back. An absent key has
 
 `ONCE id EXEC` reads well, but client libraries send `EXEC` themselves and offer no way to wrap it. They
 can all queue a command, so an `ONCE` queued inside `MULTI` covers the whole transaction. The check for
-"other arguments" leaves out the watched versions: a retry has to `WATCH` again, and sees new versions
-exactly when its first attempt was applied.
+"other arguments" leaves out the watched versions: a retry has lost its watches, and must still get
+the first reply. We once advised it to `WATCH` again, which [loses updates](bugs/A2-retry-of-a-watched-transaction.md).
 
 ## How it was checked
 
