@@ -1,9 +1,12 @@
 package core_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
@@ -32,4 +35,34 @@ func TestOneFullFollowerDoesNotStopAGroupAfterAPowerCut(t *testing.T) {
 	full.SetDisk(sim.HealthyDisk)
 	c.ExpectRecovery(sim.SettleWithin)
 	mustReply(t, c, first, "$1\r\n1\r\n", "GET", "n")
+}
+
+// A follower counts the entries that it has yet to apply against its disk's free space. So should a leader,
+// whose state machine is held up here for 400 ms.
+func TestALeaderAdmitsNoMoreThanItsDiskHasRoomFor(t *testing.T) {
+	const spare, writes, size = 1 << 20, 400, 8 << 10
+	c := writtenCluster(sim.Options{QuorumReads: true}, level.Newest)
+	leader, disk := c.Leader(0), sim.HealthyDisk
+	disk.Spare, disk.DataStalled = spare, true
+	leader.SetDisk(disk)
+	var calls []*sim.Call
+	for i := range writes {
+		calls = append(calls, leader.Submit("SET", fmt.Sprint(i), strings.Repeat("x", size)))
+		c.Run(time.Millisecond)
+	}
+	var symptom error
+	leader.Do(func(h *core.Core) {
+		if _, waiting := h.Replicas.LogMemory(); waiting > spare {
+			symptom = fmt.Errorf("the leader has %d KiB to apply, and its disk has %d KiB to spare", waiting>>10, spare>>10)
+		}
+	})
+	knownbug.Expect(t, "K50", symptom)
+
+	leader.SetDisk(sim.HealthyDisk)
+	c.Run(sim.AnswerWithin)
+	for i, call := range calls {
+		if call.Served() {
+			mustReply(t, c, leader, ":1\r\n", "EXISTS", fmt.Sprint(i))
+		}
+	}
 }

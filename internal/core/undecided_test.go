@@ -1,0 +1,51 @@
+package core_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+// The nearest follower's data goes wrong, so the leader is undecided until the others' hashes arrive.
+// Meanwhile each write is sent through two nodes, and the second is too large to be hedged.
+func TestALeaderThatWasUndecidedAnswersEveryCopyOfAWrite(t *testing.T) {
+	c := writtenCluster(sim.Options{QuorumReads: true, NoRelay: true}, level.Newest)
+	nodes, leader := c.Nodes(), c.Leader(0)
+	near := nodes[4]
+	c.SetLinks(func(from, to cluster.NodeID) sim.Link {
+		if to == leader.ID && from != near.ID {
+			return sim.Link{Delay: 100 * time.Millisecond}
+		}
+		return sim.Healthy
+	})
+	c.Run(2 * time.Second)
+	near.Diverge(0)
+
+	const writes, size = 100, 300
+	var calls []*sim.Call
+	for i := range writes {
+		write := []string{"ONCE", requestID(c.Wall(), fmt.Sprint(i)), "APPEND", "log", strings.Repeat("x", size)}
+		calls = append(calls, nodes[1].Submit(write...))
+		c.Run(10 * time.Millisecond)
+		calls = append(calls, nodes[2].Submit(write...))
+		c.Run(10 * time.Millisecond)
+	}
+	c.Run(sim.AnswerWithin)
+	mustReply(t, c, leader, fmt.Sprintf(":%d\r\n", writes*size), "STRLEN", "log")
+
+	var symptom error
+	for _, call := range calls {
+		if call.InDoubt() {
+			symptom = fmt.Errorf("%s answered %q after %v", call.Node.Name, call.Reply, call.EndedAt-call.BeganAt)
+		} else if !call.Served() {
+			t.Errorf("%s answered %q", call.Node.Name, call.Reply)
+		}
+	}
+	knownbug.Expect(t, "K69", symptom)
+}
