@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
+)
+
+// grayGraphOnNarrowLines has a majority whose links are sound, but share their lines with links that are
+// bad in every way. The lines have four times the room that the load needs, so only what the nodes spend
+// on the bad links could break the majority. Its requests are judged if the group had its leader on the
+// given side of that majority when promise 5 began to bind.
+func grayGraphOnNarrowLines(leaderInside bool) staging {
+	return func(number int, trace io.Writer) (symptom, err error) {
+		c := New(Options{Seed: uint64(number), Zones: 3, NoRelay: number%2 == 1, Grain: 500 * time.Microsecond, Trace: trace})
+		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+			return nil, c.Err()
+		}
+		load, clients := c.StartLoad(1000), c.StartClients(200*time.Millisecond)
+		busiest, _, _ := c.runCountingBytes(time.Second)
+		faults := &faults{Cluster: c, spared: chooseMajority(c, 0)}
+		line := Line{Mbits: 4 * mbits(busiest, time.Second), Buffer: faults.anyBuffer()}
+		c.SetLines(func(_, _ string) Line { return line })
+		faults.scramble()
+		c.Run(SettleWithin)
+
+		leader, before := c.Leader(0), len(load.requests)
+		c.Run(3 * time.Second)
+		load.Stop()
+		failed := 0
+		for _, r := range load.requests[before:] {
+			if !r.served && faults.isSpared(load.entry(r)) {
+				failed++
+			}
+		}
+		if failed > 0 && leader != nil && faults.isSpared(leader) == leaderInside {
+			symptom = fmt.Errorf("%d requests to a connected majority failed in 3 s, under %s", failed, leader.Name)
+		}
+		return symptom, healAndAudit(c, clients)
+	}
+}
+
+func TestALeaderOnGrayLinksShedsNoRequestOfTheMajority(t *testing.T) {
+	knownbug.Expect(t, "L2", firstSymptom(t, grayGraphOnNarrowLines(false), 51, 164, 146))
+}
+
+func TestGrayLinksLeaveRoomForTheMajoritysOwn(t *testing.T) {
+	knownbug.Expect(t, "L6", firstSymptom(t, grayGraphOnNarrowLines(true), 17, 123))
+}
+
+// slowFall has the slowest links that count as connected, and a majority that lacks the leader. Once
+// promise 5 binds, spoil makes the leader fail while that majority is sent writes. TestSlowestFailover
+// is the control, in which the leader fails at once.
+func slowFall(spoil func(c *Cluster, leader *Node)) staging {
+	return func(number int, trace io.Writer) (symptom, err error) {
+		c := New(Options{Seed: uint64(number), NoRelay: true, Grain: time.Millisecond, Trace: trace})
+		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+			return nil, c.Err()
+		}
+		leader, clients := c.Leader(0), c.StartClients(200*time.Millisecond)
+		others := slices.DeleteFunc(voters(c, 0), func(n *Node) bool { return n == leader })
+		others[0].Crash()
+		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: maxGoodDelay} })
+		c.Run(SettleWithin)
+		spoil(c, leader)
+		return probeFor(c, others[1:], 3*time.Second, 200*time.Millisecond), healAndAudit(c, clients)
+	}
+}
+
+// changeLinksOf changes every link to and from a node.
+func changeLinksOf(c *Cluster, n *Node, change func(*Link)) {
+	c.SetLinks(func(from, to cluster.NodeID) Link {
+		l := c.Link(from, to)
+		if from == n.ID || to == n.ID {
+			change(&l)
+		}
+		return l
+	})
+}
+
+// The leader's links begin to lose packets, and it dies a second later.
+func TestALeaderThatFallsLateCostsNoWrite(t *testing.T) {
+	knownbug.Expect(t, "L7", firstSymptom(t, slowFall(func(c *Cluster, leader *Node) {
+		changeLinksOf(c, leader, func(l *Link) { l.Loss = 0.6 })
+		c.After(time.Second, leader.Crash)
+	}), 0, 1, 2, 3))
+}
+
+// The leader's links lose a tenth more of their packets at each step, until they lose all.
+func TestALeaderThatFailsByDegreesCostsNoWrite(t *testing.T) {
+	knownbug.Expect(t, "K85", firstSymptom(t, slowFall(func(c *Cluster, leader *Node) {
+		for step := 1; step <= 10; step++ {
+			c.After(time.Duration(step)*250*time.Millisecond, func() {
+				changeLinksOf(c, leader, func(l *Link) { l.Loss = float64(step) / 10 })
+			})
+		}
+	}), 0, 1, 2, 3))
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A staging plays one numbered case of a bug. It returns the bug's symptom, if that
+// showed, apart from any other failure.
+type staging func(number int, trace io.Writer) (symptom, err error)
+
+// firstSymptom plays the named cases until one shows the bug. Any other failure ends the test.
+//
+// A change of timing draws the cases anew. With -cases it looks for ones that show the bug, and with
+// -case it traces one.
+func firstSymptom(t *testing.T, stage staging, named ...int) error {
+	if *cases > 0 || *replay >= 0 {
+		sweep(t, 1, 1, func(number int, trace io.Writer) error {
+			symptom, err := stage(number, trace)
+			return cmp.Or(err, symptom)
+		})
+		t.SkipNow() // the sweep has said what showed
+	}
+	for _, number := range affordable(named) {
+		symptom, err := stage(number, nil)
+		if err != nil {
+			t.Fatalf("case %d %v", number, err)
+		}
+		if symptom != nil {
+			return fmt.Errorf("in case %d, %w", number, symptom)
+		}
+	}
+	return nil
+}
+
+// affordable leaves one case under the race detector, which can only slow a run.
+func affordable(named []int) []int {
+	if raceDetector() {
+		return named[:1]
+	}
+	return named
+}
+
+// healAndAudit ends a staging. Whatever was refused meanwhile, no answer may be wrong and no write lost.
+func healAndAudit(c *Cluster, clients *Clients) error {
+	c.HealLinks()
+	for _, n := range c.nodes {
+		n.SetDisk(HealthyDisk)
+		n.Start()
+	}
+	c.ExpectRecovery(3 * SettleWithin)
+	clients.Audit()
+	return c.Err()
+}
+
+// probeFor sends each of the nodes a write of the first group at every gap, for a while, and
+// describes the first that was not served.
+func probeFor(c *Cluster, nodes []*Node, span, gap time.Duration) (symptom error) {
+	var probes []*Call
+	for end := c.now + span; c.now < end && c.Err() == nil; c.Run(gap) {
+		probes = append(probes, c.Probe(0, nodes)...)
+	}
+	c.RunUntil(AnswerWithin, func() bool { return !slices.ContainsFunc(probes, func(p *Call) bool { return !p.Ended }) })
+	for _, p := range probes {
+		if !p.Served() {
+			return fmt.Errorf("a write at %s at %.3f s got %q", p.Node.Name, p.BeganAt.Seconds(), p.Reply)
+		}
+	}
+	return nil
+}
+
+// electionsSince counts the elections after the given number of events.
+func electionsSince(c *Cluster, events int) (count int) {
+	for _, e := range c.Events[events:] {
+		if e.Kind == "elected" {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/knownbug"
+)
+
+// Lines have room for a fifth of the load, behind a buffer of 5 ms, and clients retry at once.
+func TestALineThatIsFarTooNarrowCostsNoLeader(t *testing.T) {
+	knownbug.Expect(t, "L5", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+		e := narrowCase(1+6*number, trace) // 15 nodes, and buffers of 5 ms
+		e.Room, e.RetryFor = 0.2, 5*time.Second
+		r, err := e.Run()
+		if r.LeaderChanges > 0 {
+			symptom = fmt.Errorf("%d leaders changed, with %v", r.LeaderChanges, e)
+		}
+		return symptom, err
+	}, 8, 6, 5))
+}
+
+// The leader's disk has room for four times the load, which is eight times as high for three seconds.
+// Commits do not wait for that disk, so nothing is shed, and its queue is taken for a stall.
+func TestABurstOnASlowDiskCostsNoLeader(t *testing.T) {
+	knownbug.Expect(t, "K79", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+		const perSecond, valueBytes = 200, 1900
+		c := newInZones(Options{Seed: uint64(number), Grain: time.Millisecond, Trace: trace})
+		if c.Err() != nil {
+			return nil, c.Err()
+		}
+		w, clients, disk := c.startWriters(perSecond, valueBytes), c.StartClients(200*time.Millisecond), HealthyDisk
+		disk.BytesPerSecond = 4 * perSecond * (valueBytes + writeOverhead)
+		c.Leader(0).SetDisk(disk)
+		c.Run(time.Second)
+		events := len(c.Events)
+		w.perSecond *= 8
+		c.Run(3 * time.Second)
+		w.stopped = true
+		c.Run(time.Second)
+		for _, e := range c.Events[events:] {
+			if symptom == nil && e.Kind == "resigned" && strings.Contains(e.Evidence, "has stalled") {
+				symptom = fmt.Errorf("n%d resigned at %.3f s: %s", e.Node, e.At.Seconds(), e.Evidence)
+			}
+		}
+		c.Run(giveUpAfter)
+		return symptom, healAndAudit(c, clients)
+	}, 0))
+}
+
+// A node returns with a backlog that its disk needs twenty seconds for, and two others die.
+func TestAGroupThatNeedsASlowReturningNodeCommits(t *testing.T) {
+	knownbug.Expect(t, "P7", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+		const values, valueBytes = 64, 64 << 10
+		c := New(Options{Seed: uint64(number), Grain: time.Millisecond, Trace: trace})
+		c.ExpectRecovery(SettleWithin)
+		clients, away := c.StartClients(200*time.Millisecond), c.nodes[4]
+		away.Crash()
+		for range values {
+			c.ExpectServed(0, []*Call{c.nodes[0].Submit("SET", "large", strings.Repeat("x", valueBytes))})
+		}
+		slow := HealthyDisk
+		slow.BytesPerSecond = values * valueBytes / 20
+		away.SetDisk(slow)
+		away.Start()
+		c.nodes[2].Crash()
+		c.nodes[3].Crash()
+		c.Run(SettleWithin)
+		return probeFor(c, []*Node{c.nodes[0], c.nodes[1], away}, time.Second, time.Second), healAndAudit(c, clients)
+	}, 0))
+}
+
+// The node runs for 10 ms in every 200, and three disks have stalled, so that its requests use all their time.
+func TestAStarvedNodeAnswersInTime(t *testing.T) {
+	knownbug.Expect(t, "P8", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+		c := New(Options{Seed: uint64(number), Grain: time.Millisecond, Trace: trace})
+		c.ExpectRecovery(SettleWithin)
+		starved := c.nodes[1]
+		for _, n := range c.nodes[2:] {
+			n.SetDisk(Disk{LogStalled: true})
+		}
+		var calls []*Call
+		for range 20 {
+			starved.Pause()
+			calls = append(calls, c.Probe(0, []*Node{starved})...)
+			c.Run(190 * time.Millisecond)
+			starved.Resume()
+			c.Run(10 * time.Millisecond)
+		}
+		c.Run(AnswerWithin)
+		if i := slices.IndexFunc(calls, func(call *Call) bool { return call.EndedAt-call.BeganAt > AnswerWithin }); i >= 0 {
+			symptom = fmt.Errorf("a write got %q after %v", calls[i].Reply, calls[i].EndedAt-calls[i].BeganAt)
+		}
+		return symptom, c.Err()
+	}, 0))
+}

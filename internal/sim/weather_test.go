@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
+)
+
+// A weather gives the link between zones at each step of a tenth of a second. Its delay is at most the ceiling.
+type weather struct {
+	name string
+	link func(c *Cluster, step int, ceiling time.Duration, before Link) Link
+}
+
+var randomWalk = weather{"a random walk", func(c *Cluster, _ int, ceiling time.Duration, before Link) Link {
+	return Link{Delay: min(ceiling, (before.Delay + c.upTo(ceiling/2) - ceiling/4).Abs()), InOrder: true}
+}}
+
+var weathers = []weather{
+	{"a jump", func(_ *Cluster, _ int, ceiling time.Duration, _ Link) Link { return Link{Delay: ceiling} }},
+	{"jumps", func(c *Cluster, _ int, ceiling time.Duration, before Link) Link {
+		if c.chance(0.15) {
+			return Link{Delay: c.upTo(ceiling)}
+		}
+		return before
+	}},
+	{"ramps", func(_ *Cluster, step int, ceiling time.Duration, _ Link) Link {
+		return Link{Delay: ceiling * time.Duration(step%20+1) / 20}
+	}},
+	randomWalk,
+	{"jitter", func(_ *Cluster, _ int, ceiling time.Duration, _ Link) Link { return Link{Jitter: ceiling} }},
+	{"jitter in order", func(_ *Cluster, _ int, ceiling time.Duration, _ Link) Link {
+		return Link{Jitter: ceiling, InOrder: true}
+	}},
+}
+
+// endure runs the cluster for six seconds of the weather, on lines that carry any load.
+func (w weather) endure(c *Cluster, ceiling time.Duration, loss float64) {
+	var link Link
+	for step := range 60 {
+		link = w.link(c, step, ceiling, link)
+		link.Loss = loss
+		c.SetLinks(func(from, to cluster.NodeID) Link {
+			if c.sameZone(from, to) {
+				return c.Link(from, to)
+			}
+			return link
+		})
+		c.Run(100 * time.Millisecond)
+	}
+}
+
+// newInZones returns a cluster in three zones, a millisecond apart, that has elected its leaders.
+func newInZones(o Options) *Cluster {
+	o.Zones = 3
+	c := New(o)
+	c.setZoneLinks(0, 0)
+	c.Run(1500 * time.Millisecond)
+	c.ExpectRecovery(SettleWithin)
+	return c
+}
+
+// linesThatOnlyLookFull puts a heavy load on lines whose delay moves about below the timeout. Some
+// also lose packets, if they are quick enough for resends.
+func linesThatOnlyLookFull(number int, trace io.Writer) (symptom, err error) {
+	const ms = time.Millisecond
+	random, w := rand.New(rand.NewPCG(uint64(number), 2)), weathers[number%len(weathers)]
+	c := newInZones(Options{Seed: uint64(number), Nodes: 5, Groups: pick(random, 1, 1, 5), Grain: 500 * time.Microsecond, Trace: trace})
+	if c.Err() != nil {
+		return nil, c.Err()
+	}
+	ceiling, loss := pick(random, 50*ms, 120*ms, maxGoodDelay), 0.0
+	if ceiling < maxGoodDelay {
+		loss = pick(random, 0, 0.05, 0.15, 0.3)
+	}
+	load, events := c.StartLoad(2000), len(c.Events)
+	c.Run(500 * ms)
+	began := c.Now()
+	w.endure(c, ceiling, loss)
+	load.Stop()
+	if felt, changes := load.Between(began, c.Now()), electionsSince(c, events); felt.Served < felt.Requests || changes > 0 {
+		symptom = fmt.Errorf("with %s of up to %v and loss %g, %d of %d requests failed and %d leaders changed",
+			w.name, ceiling, loss, felt.Requests-felt.Served, felt.Requests, changes)
+	}
+	return symptom, c.Err()
+}
+
+// Each of these cases got requests refused when the pacer cut its rate on the shape of the delay alone.
+func TestLinesThatOnlyLookFullCostNoRequest(t *testing.T) {
+	if symptom := firstSymptom(t, linesThatOnlyLookFull, 27, 15, 17, 8, 19); symptom != nil {
+		t.Error(symptom)
+	}
+}
+
+// A write crosses between zones twice, and copies hide a loss of 5%: with a steady delay of 120 ms the
+// p99 of writes is 243 ms. A delay that wanders below that should not make it longer.
+func TestAWanderingDelayDoesNotStopTheCopies(t *testing.T) {
+	knownbug.Expect(t, "P4", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+		const ceiling, loss = 120 * time.Millisecond, 0.05
+		c := newInZones(Options{Seed: uint64(number), Nodes: 5, Groups: 5, Grain: 500 * time.Microsecond, Trace: trace})
+		if c.Err() != nil {
+			return nil, c.Err()
+		}
+		load, clients := c.StartLoad(1000), c.StartClients(200*time.Millisecond)
+		randomWalk.endure(c, ceiling, loss)
+		began := c.Now()
+		randomWalk.endure(c, ceiling, loss)
+		load.Stop()
+		if wait := load.Between(began, c.Now()).WriteP99; wait > 3*ceiling {
+			symptom = fmt.Errorf("the p99 of writes is %v, and no round trip takes over %v", wait.Round(time.Millisecond), 2*ceiling)
+		}
+		return symptom, healAndAudit(c, clients)
+	}, 1, 2, 3))
+}
