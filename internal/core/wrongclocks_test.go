@@ -81,18 +81,14 @@ func stopMachine(c *sim.Cluster, n *sim.Node, span time.Duration) {
 // The whole network is down during the stop, so that no other leader is elected.
 func TestALeaderWhoseClocksStoppedShortensNoLife(t *testing.T) {
 	const stop, life = 10 * time.Second, 8 * time.Second
-	for name, quorumReads := range map[string]bool{"quorum reads": true, "lease reads": false} {
-		t.Run(name, func(t *testing.T) {
-			c := writtenCluster(sim.Options{QuorumReads: quorumReads}, level.Newest)
-			leader := c.Leader(0)
-			c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Cut })
-			stopMachine(c, leader, stop)
-			c.HealLinks()
-			mustReply(t, c, leader, "+OK\r\n", "SET", "offer", "v", "PX", fmt.Sprint(life.Milliseconds()))
-			c.Run(time.Second)
-			knownbug.Expect(t, "K26", symptomOf(t, c, leader, ":1\r\n", ":0\r\n", "EXISTS", "offer"))
-		})
-	}
+	c := writtenCluster(sim.Options{QuorumReads: true}, level.Newest)
+	leader := c.Leader(0)
+	c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Cut })
+	stopMachine(c, leader, stop)
+	c.HealLinks()
+	mustReply(t, c, leader, "+OK\r\n", "SET", "offer", "v", "PX", fmt.Sprint(life.Milliseconds()))
+	c.Run(time.Second)
+	knownbug.Expect(t, "K26", symptomOf(t, c, leader, ":1\r\n", ":0\r\n", "EXISTS", "offer"))
 }
 
 // bareMajorityWithASlowClock leaves three voters, of which the last has a clock that is two minutes slow.

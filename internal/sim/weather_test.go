@@ -45,14 +45,18 @@ func (w weather) endure(c *Cluster, ceiling time.Duration, loss float64) {
 	for step := range 60 {
 		link = w.link(c, step, ceiling, link)
 		link.Loss = loss
-		c.SetLinks(func(from, to cluster.NodeID) Link {
-			if c.sameZone(from, to) {
-				return c.Link(from, to)
-			}
-			return link
-		})
+		c.setLinksBetweenZones(link)
 		c.Run(100 * time.Millisecond)
 	}
+}
+
+func (c *Cluster) setLinksBetweenZones(link Link) {
+	c.SetLinks(func(from, to cluster.NodeID) Link {
+		if c.sameZone(from, to) {
+			return c.Link(from, to)
+		}
+		return link
+	})
 }
 
 // newInZones returns a cluster in three zones, a millisecond apart, that has elected its leaders.
@@ -95,6 +99,30 @@ func TestLinesThatOnlyLookFullCostNoRequest(t *testing.T) {
 	if symptom := firstSymptom(t, linesThatOnlyLookFull, 27, 15, 17, 8, 19); symptom != nil {
 		t.Error(symptom)
 	}
+}
+
+// The delay rises smoothly to the longest that counts as connected, in half a second, as a queue would.
+func TestADelayThatClimbsSteeplyCostsNoRequest(t *testing.T) {
+	knownbug.Expect(t, "L1", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+		const steps = 500
+		c := newInZones(Options{Seed: uint64(number), Nodes: 5, Grain: 500 * time.Microsecond, Trace: trace})
+		if c.Err() != nil {
+			return nil, c.Err()
+		}
+		load, clients := c.StartLoad(2000), c.StartClients(200*time.Millisecond)
+		c.Run(500 * time.Millisecond)
+		began := c.Now()
+		for step := range time.Duration(steps) {
+			c.setLinksBetweenZones(Link{Delay: maxGoodDelay * (step + 1) / steps})
+			c.Run(time.Millisecond)
+		}
+		c.Run(2 * time.Second)
+		load.Stop()
+		if felt := load.Between(began, c.Now()); felt.Refused > 0 {
+			symptom = fmt.Errorf("%d of %d requests were refused, on lines that carry any load", felt.Refused, felt.Requests)
+		}
+		return symptom, healAndAudit(c, clients)
+	}, 0, 1, 2))
 }
 
 // A write crosses between zones twice, and copies hide a loss of 5%: with a steady delay of 120 ms the
