@@ -1,5 +1,3 @@
-//go:build open_defect
-
 package promises
 
 import (
@@ -7,8 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"testing"
 	"time"
 )
 
@@ -20,11 +20,18 @@ const (
 // archived lets `compare` read all the blobs in seconds.
 var archived = layout{nodes: 5, groups: 2, relay: true, flags: []string{"--scrub-rate", "512"}}
 
-// These pass with ordinary nodes. With the race detector, a node that returns is too slow to catch up in time.
-func init() {
-	everything = append(everything,
-		scenario{"absence-long", archived, longAbsence, nil},
-		scenario{"absence-broken", archived, brokenCatchUp, nil})
+// TestAbsences runs apart from TestPromises, whose other clusters would have to share the disk with its
+// blobs. With the race detector a node that returns is too slow to catch up in time, which is bug P7.
+func TestAbsences(t *testing.T) {
+	if !full {
+		t.Skip("set HOLDFAST_FULL=1")
+	}
+	nodes := archived
+	nodes.tooSlow = nodesHaveRaceDetector(t)
+	runAll(t, fullRate, []scenario{
+		{"absence-long", nodes, longAbsence, nil},
+		{"absence-broken", nodes, brokenCatchUp, nil},
+	})
 }
 
 // longAbsence keeps a node away for more writes than memory holds. Two others die as it returns, so
@@ -105,14 +112,18 @@ func (l *load) eachBlob(work func(key, value string)) {
 
 // storeBlobs returns once every blob has been acknowledged.
 func (l *load) storeBlobs() {
-	deadline := l.now() + 2*time.Minute
+	const limit = 2 * time.Minute
+	began := l.now()
+	deadline := began + l.allow(limit)
 	l.eachBlob(func(key, value string) {
 		for set := once(time.Now(), "SET", key, value); l.now() < deadline && l.ask(l.anyNode(), set) != "OK"; {
 			time.Sleep(5 * millisecond)
 		}
 	})
 	if l.now() >= deadline {
-		l.t.Error("the blobs were not stored in two minutes")
+		l.t.Errorf("the blobs were not stored in %v", deadline-began)
+	} else if l.now()-began >= limit {
+		l.missedTime("the blobs were not stored in %v", limit)
 	}
 }
 
@@ -123,12 +134,30 @@ func (c *cluster) readBlobsFrom(node int) {
 	for group := range c.groups {
 		c.moveLeader(group, node)
 	}
-	c.load.eachBlob(func(key, value string) { c.expect(value, node, command{"GET", key}) })
+	c.load.eachBlob(func(key, value string) { c.readBlob(node, key, value) })
 	for group, members := range c.claims() {
 		if members == nil || members[0] != node {
-			c.t.Errorf("%s did not keep the lead of group %d while it was read", name(node), group)
+			c.missedTime("%s did not keep the lead of group %d while it was read", name(node), group)
 		}
 	}
+}
+
+// readBlob wants the value at the first attempt. A node that is too slow may need more, but must give it too.
+func (c *cluster) readBlob(node int, key, value string) {
+	deadline := c.now() + time.Minute
+	reply := c.ask(node, command{"GET", key})
+	for c.tooSlow && unanswered(reply) && c.now() < deadline {
+		c.missedTime("%s answered the read of a blob with %q", name(node), reply)
+		time.Sleep(25 * millisecond)
+		reply = c.ask(node, command{"GET", key})
+	}
+	if reply != value {
+		c.t.Errorf("BROKEN contract: %s answered the read of %s with %.200q", name(node), key, reply)
+	}
+}
+
+func unanswered(reply string) bool {
+	return slices.Contains([]string{"TRYAGAIN", "CLUSTERDOWN", "LOST", "UNSENT"}, attempt{Reply: reply}.word())
 }
 
 func (c *cluster) compareCopies() {

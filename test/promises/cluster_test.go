@@ -20,6 +20,9 @@ import (
 
 // A layout says what cluster to build. Every group has five replicas.
 type layout struct {
+	// tooSlow says that the nodes are expected to miss limits on time; see slow_test.go.
+	tooSlow bool
+
 	nodes, groups int
 	relay         bool
 	flags         []string // more flags for serve
@@ -60,6 +63,7 @@ type cluster struct {
 	lives     [maxNodes]int
 	idle      [maxNodes][]*connection
 	record    record
+	missed    []string // limits on time, by nodes that are too slow
 }
 
 // newCluster writes the files of a cluster, and starts its proxy.
@@ -179,7 +183,7 @@ func (c *cluster) identity(node int) []string {
 }
 
 func (c *cluster) run(arguments ...string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), 90*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), c.allow(90*time.Second))
 	defer cancel()
 	program := exec.CommandContext(ctx, binaryPath, arguments...)
 	program.Env = append(os.Environ(), "HOLDFAST_CLUSTER="+c.path("cluster.toml"), "HOLDFAST_PASSWORD_FILE="+c.path("password"))

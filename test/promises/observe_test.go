@@ -74,9 +74,10 @@ func (c *cluster) requireCounted(metric string) {
 // await has a limit far beyond any promise: it only keeps a stuck run from hanging.
 func (c *cluster) await(what string, done func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(40 * time.Second); !done(); time.Sleep(25 * time.Millisecond) {
+	limit := c.allow(40 * time.Second)
+	for deadline := time.Now().Add(limit); !done(); time.Sleep(25 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			c.t.Fatalf("at %v, waited 40 s for %s; %v", c.now(), what, c.run("doctor"))
+			c.t.Fatalf("at %v, waited %v for %s; %v", c.now(), limit, what, c.run("doctor"))
 		}
 	}
 }
