@@ -15,7 +15,7 @@ import (
 
 // One disk is too full for entries, and then the power fails. All five nodes come back, and four have room.
 func TestOneFullFollowerDoesNotStopAGroupAfterAPowerCut(t *testing.T) {
-	c := writtenCluster(sim.Options{QuorumReads: true}, level.Newest)
+	c := writtenCluster(sim.Options{}, level.Newest)
 	first, full := c.Nodes()[0], c.Nodes()[4]
 	disk := sim.HealthyDisk
 	disk.Full, disk.Fuller, disk.StagingStalled = true, guard.NoEntries-guard.Full, true
@@ -41,7 +41,7 @@ func TestOneFullFollowerDoesNotStopAGroupAfterAPowerCut(t *testing.T) {
 // whose state machine is held up here for 400 ms.
 func TestALeaderAdmitsNoMoreThanItsDiskHasRoomFor(t *testing.T) {
 	const spare, writes, size = 1 << 20, 400, 8 << 10
-	c := writtenCluster(sim.Options{QuorumReads: true}, level.Newest)
+	c := writtenCluster(sim.Options{}, level.Newest)
 	leader, disk := c.Leader(0), sim.HealthyDisk
 	disk.Spare, disk.DataStalled = spare, true
 	leader.SetDisk(disk)

@@ -15,7 +15,7 @@ import (
 // The nearest follower's data goes wrong, so the leader is undecided until the others' hashes arrive.
 // Meanwhile each write is sent through two nodes, and the second is too large to be hedged.
 func TestALeaderThatWasUndecidedAnswersEveryCopyOfAWrite(t *testing.T) {
-	c := writtenCluster(sim.Options{QuorumReads: true, NoRelay: true}, level.Newest)
+	c := writtenCluster(sim.Options{NoRelay: true}, level.Newest)
 	nodes, leader := c.Nodes(), c.Leader(0)
 	near := nodes[4]
 	c.SetLinks(func(from, to cluster.NodeID) sim.Link {

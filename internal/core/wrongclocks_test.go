@@ -50,7 +50,7 @@ func jumpAhead(t *testing.T, c *sim.Cluster) {
 }
 
 func TestThreeClocksThatJumpAheadExpireNoKey(t *testing.T) {
-	c := writtenCluster(sim.Options{QuorumReads: true}, level.Newest)
+	c := writtenCluster(sim.Options{}, level.Newest)
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
 	jumpAhead(t, c)
 	c.Run(time.Second)
@@ -59,7 +59,7 @@ func TestThreeClocksThatJumpAheadExpireNoKey(t *testing.T) {
 }
 
 func TestRequestIDsAreHonouredOnceTheClocksAreRightAgain(t *testing.T) {
-	c := writtenCluster(sim.Options{QuorumReads: true}, level.Newest)
+	c := writtenCluster(sim.Options{}, level.Newest)
 	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "before"), "INCR", "n")
 	jumpAhead(t, c)
 	c.Run(15 * time.Second)
@@ -81,7 +81,7 @@ func stopMachine(c *sim.Cluster, n *sim.Node, span time.Duration) {
 // The whole network is down during the stop, so that no other leader is elected.
 func TestALeaderWhoseClocksStoppedShortensNoLife(t *testing.T) {
 	const stop, life = 10 * time.Second, 8 * time.Second
-	c := writtenCluster(sim.Options{QuorumReads: true}, level.Newest)
+	c := writtenCluster(sim.Options{}, level.Newest)
 	leader := c.Leader(0)
 	c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Cut })
 	stopMachine(c, leader, stop)
@@ -93,7 +93,7 @@ func TestALeaderWhoseClocksStoppedShortensNoLife(t *testing.T) {
 
 // bareMajorityWithASlowClock leaves three voters, of which the last has a clock that is two minutes slow.
 func bareMajorityWithASlowClock(t *testing.T) (*sim.Cluster, []*sim.Node) {
-	c := writtenCluster(sim.Options{QuorumReads: true, Grain: time.Millisecond}, level.Newest)
+	c := writtenCluster(sim.Options{Grain: time.Millisecond}, level.Newest)
 	nodes := c.Nodes()
 	nodes[2].SetWallError(-2 * time.Minute)
 	c.Run(time.Second)
@@ -131,7 +131,7 @@ func TestARestartedLeaderTakesItsFollowersWrites(t *testing.T) {
 }
 
 func TestANodeWithoutAReplicaWritesWhateverItsClockSays(t *testing.T) {
-	c := writtenCluster(sim.Options{Spares: 1, QuorumReads: true}, level.Newest)
+	c := writtenCluster(sim.Options{Spares: 1}, level.Newest)
 	spare := c.Nodes()[5]
 	mustReply(t, c, spare, ":1\r\n", "INCR", "n")
 	spare.SetWallError(2 * time.Minute)

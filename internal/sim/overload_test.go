@@ -14,7 +14,7 @@ import (
 // Lines have room for a fifth of the load, behind a buffer of 5 ms, and clients retry at once.
 func TestALineThatIsFarTooNarrowCostsNoLeader(t *testing.T) {
 	knownbug.Expect(t, "L5", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
-		e := narrowCase(1+6*number, trace) // 15 nodes, and buffers of 5 ms
+		e := narrowCase(1+6*number, trace, mode{leases: true}) // 15 nodes, and buffers of 5 ms
 		e.Room, e.RetryFor = 0.2, 5*time.Second
 		r, err := e.Run()
 		if r.LeaderChanges > 0 {

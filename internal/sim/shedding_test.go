@@ -25,7 +25,7 @@ func narrowLine(c *Cluster, from, to *Node, line Line) {
 // One follower is far from the leader, so it hedges its reads through the others. The leader sheds those
 // that come through the nearest, whose line is full of its own reads.
 func TestAReadOutlivesAHedgeThatIsShed(t *testing.T) {
-	c := New(Options{NoRelay: true, QuorumReads: true, Grain: time.Millisecond})
+	c := New(Options{NoRelay: true, Grain: time.Millisecond})
 	c.ExpectRecovery(SettleWithin)
 	leader, reader, crowded := c.nodes[0], c.nodes[1], c.nodes[4]
 	c.ExpectServed(0, []*Call{leader.Submit("SET", "large", strings.Repeat("x", 1000))})
@@ -72,7 +72,7 @@ func TestALeaderWhoseRelayIsChokedHandsOver(t *testing.T) {
 // reads held up the appends. In the second, the pacer misjudged the line, and writes ended in doubt.
 func TestAFullLineBehindADeepBufferLeavesNoWriteInDoubt(t *testing.T) {
 	symptom := firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
-		e := narrowCase(2, trace) // 5 nodes, and buffers of 500 ms
+		e := narrowCase(2, trace, mode{leases: true}) // 5 nodes, and buffers of 500 ms
 		e.Seed, e.Room, e.Lasts, e.Then, e.RetryFor = uint64(number), 0.3, 6*time.Second, 3*time.Second, 5*time.Second
 		r, err := e.Run()
 		if err != nil {
