@@ -92,6 +92,8 @@ func (c *connection) countInSlot(r *request, change int) {
 		count.reads += change
 	}
 	switch {
+	case count == commandCount{} && len(c.bySlot) == 1:
+		c.bySlot = nil // an emptied map would keep its memory, which no budget covers
 	case count == commandCount{}:
 		delete(c.bySlot, r.slot)
 	case c.bySlot == nil:
