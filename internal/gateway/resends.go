@@ -16,10 +16,15 @@ const (
 	// "TRYAGAIN " or "CLUSTERDOWN ", whatever became of the other commands.
 	resendsPipelines
 	// resendsCommands sends a refused command again, although later ones have run. After
-	// TRYAGAIN, ioredis sends each to a random node, so even commands that were refused
-	// together lose their order.
+	// CLUSTERDOWN it sends the whole pipeline again, in order.
 	resendsCommands
+	// scattersCommands sends each refused command to a random node, so even commands that
+	// were refused together lose their order. ioredis does so after CLUSTERDOWN too, with
+	// commands that were sent one by one and not awaited. To us those look like a pipeline.
+	scattersCommands
 )
+
+func (h resendHabit) resendsSingly() bool { return h == resendsCommands || h == scattersCommands }
 
 // habitOf looks up the name that a library gives with CLIENT SETINFO. A suffix in
 // brackets is the application's.
@@ -27,8 +32,10 @@ func habitOf(library []byte) resendHabit {
 	switch name, _, _ := bytes.Cut(library, []byte("(")); string(name) {
 	case "go-redis":
 		return resendsPipelines
-	case "ioredis", "redis-py":
+	case "redis-py":
 		return resendsCommands
+	case "ioredis":
+		return scattersCommands
 	}
 	return resendsNothing
 }
@@ -51,7 +58,7 @@ const anySlot = cluster.Slots
 type resends struct {
 	habit resendHabit
 	// bySlot counts the outbox's commands that could overtake an earlier one. It is
-	// kept only for resendsCommands.
+	// kept only for a habit that resendsSingly.
 	bySlot map[uint16]commandCount
 	// midInput is set while the reader holds input that is not in the outbox yet.
 	midInput atomic.Bool
@@ -79,7 +86,7 @@ func (c *connection) notePlace(r *request) {
 	if r.task == nil && r.data.Body != nil {
 		r.slot = r.data.Slot
 	}
-	if r.counted = c.habit == resendsCommands && (r.task != nil || r.data.Body != nil); r.counted {
+	if r.counted = c.habit.resendsSingly() && (r.task != nil || r.data.Body != nil); r.counted {
 		c.countInSlot(r, 1)
 	}
 }
@@ -111,9 +118,9 @@ func (c *connection) uncount(r *request) {
 }
 
 // noteAnswer lets a node without a majority say so to a whole pipeline. A command that
-// got CLUSTERDOWN overtakes nothing: it is resent only with its pipeline, in order.
+// got CLUSTERDOWN overtakes nothing, if it is resent only with its pipeline, in order.
 func (c *connection) noteAnswer(r *request) {
-	if r.counted && string(errorWord(r.reply)) == "CLUSTERDOWN" {
+	if r.counted && c.habit == resendsCommands && string(errorWord(r.reply)) == "CLUSTERDOWN" {
 		c.uncount(r)
 	}
 }
@@ -127,7 +134,7 @@ func (c *connection) finalReply(r *request) []byte {
 	case r.queuing || r.next == nil && !c.midInput.Load():
 	case c.habit == resendsPipelines && r.opens:
 		return errorf("%s", word) // with no text, and so no space
-	case c.habit == resendsCommands && c.mayBeOvertaken(r):
+	case c.habit.resendsSingly() && c.mayBeOvertaken(r):
 		return replyOutOfOrder // it says less than we know, but no library resends after it
 	}
 	return r.reply
