@@ -24,4 +24,7 @@ The first reproduction, with ioredis and a node that loses its majority, was run
 
 **Review.** Two reviewers each found a fault. A large transaction that failed gave up its watches, and then got `TRYAGAIN` after all (Y7, `990bb8c`).
 And ioredis overlooks Redis's usual text of `EXECABORT` when it decides to resend a pipeline. So a watched transaction with an ID, followed by a refused `GET`, still ran unguarded on real nodes.
-`393e9ca` gives that abort a text of its own, and the same run then held. Nobody else has yet tried to break `393e9ca`.
+`393e9ca` gives that abort a text of its own, and the same run then held.
+
+A third reviewer read `393e9ca` beside ioredis's code for resends, and found no fault. It needs no new level: the text is made by the connection's own `kv.Transaction`, for an `EXEC` that
+did not run, and no log entry produces or stores it. That reviewer did not run the first reproduction again.
