@@ -13,6 +13,9 @@ type stepDetector struct {
 	// with no queue.
 	stepped bool
 	first   time.Duration
+	// stalled means that the delay is above a step's level, which it had a moment ago, at seenAt.
+	stalled bool
+	seenAt  time.Duration
 	// jumped means that it came between two packets, faster than a queue could fill.
 	jumped     bool
 	jump       time.Duration
@@ -23,11 +26,16 @@ const (
 	leastStep = 3 * copyTarget
 	// fastestFill is how many milliseconds a queue is thought able to gain in one.
 	fastestFill = 3
+	// A delay that stays above a step's level for longestStall is a queue on top of it.
+	longestStall = 80 * time.Millisecond
 )
 
 func near(delay, level time.Duration) bool {
 	return (delay - level).Abs() <= level/8+500*time.Microsecond
 }
+
+// mayBeStalled reports whether a delay could be a level with a host's stall added to it.
+func mayBeStalled(delay, level time.Duration) bool { return level < delay && delay <= level*3/2 }
 
 func (s *stepDetector) notePacket(sentAt, before, excess time.Duration) {
 	if before <= copyTarget {
@@ -42,9 +50,15 @@ func (s *stepDetector) notePacket(sentAt, before, excess time.Duration) {
 }
 
 func (s *stepDetector) noteRound(now, excess, before time.Duration, wasClear bool) {
-	if !near(excess, s.level) {
-		s.stepped = wasClear && s.level <= copyTarget && excess > leastStep && near(s.first, excess)
-		s.level, s.levelAt = excess, now
+	switch s.stalled = false; {
+	case near(excess, s.level):
+		s.seenAt = now
+	case s.stepped && excess > s.level && mayBeStalled(excess, s.level) && now-s.seenAt < longestStall:
+		s.stalled = true
+	default:
+		began := wasClear && s.level <= copyTarget || s.stepped && excess < s.level
+		s.stepped = began && excess > leastStep && (near(s.first, excess) || mayBeStalled(s.first, excess))
+		s.level, s.levelAt, s.seenAt = excess, now, now
 	}
 	s.jumped = s.jump > 0 && near(excess, s.jump) && near(before, s.jump)
 }
@@ -62,7 +76,7 @@ func (q *queueMeter) isPathDelay(now, roundTrip time.Duration, gaveWay bool) boo
 	if !s.stepped {
 		wait += memory / 4 // a buffer that has just filled takes a while to show its loss
 	}
-	return q.standing > copyTarget && loss < mostRandomLoss && (s.jumped || now-s.levelAt > wait)
+	return q.standing > copyTarget && loss < mostRandomLoss && (s.jumped || now-s.levelAt > wait && !s.stalled)
 }
 
 // jitterMeter recognises jitter. A line with a queue sends packets one after another, so
