@@ -1,0 +1,21 @@
+# L2. A leader outside the majority sheds the majority's requests, and stays
+
+**State:** partly fixed.
+
+**How it showed.** Three voters are perfectly connected, yet hundreds of their requests a second get `TRYAGAIN`, for as long as the fault lasts. It
+takes a leader with lossy or relayed links to them, narrow lines, and 1,000 requests a second.
+
+**Cause.** The rate of the gray link is cut for its loss, and the leader or the origin sheds for that link. Shedding keeps the entries moving, so
+`guard/fitness.go` finds the leader fit, and no other way is tried.
+
+**Fix.** Since `8b6bcb3` a follower does not keep pace if its direct link is down and its relay is congested, so such a leader hands over. What is
+left is a direct link that is gray but not down: 5 of 240 simulated gray graphs on narrow lines. Not shedding for a link that shows no queue was
+tried, and cured one case of six. The next thing to try is to send a request through another voter when one link is congested and its line is not.
+
+**Cost.** An overload that meets a cut link may cost a handover.
+
+**Test.** `go test ./internal/sim -v -run RelayIsChoked` was seen to fail without `8b6bcb3`, and passes with it, on 40 other seeds too. What is left
+is shown by `go test ./internal/sim -v -run OnGrayLinksSheds`, which is marked as expected to fail. It tells this bug from
+[L6](L6-gray-links-fill-the-line.md) only by where the leader is.
+
+**Review.** Nobody else has tried to break it yet.

@@ -1,0 +1,19 @@
+# L6. Traffic on gray links fills the majority's own lines
+
+**State:** open.
+
+**How it showed.** A majority's links are sound, and its lines have four times the room that the load needs. Yet its requests get `TRYAGAIN` under a
+leader of its own, in 3 of 240 simulated gray graphs on narrow lines. In one earlier case such a leader resigned.
+
+**Cause.** The resends and copies that nodes spend on their bad links share those lines. The sound links are then cut, for a queue or a loss that is
+real.
+
+**Fix.** None has been tried. A node could send no copies on a link that loses over 42% while any of its links has
+[proof](L1-line-with-room-taken-for-full.md) of a full line.
+
+**Cost.** None yet.
+
+**Test.** `go test ./internal/sim -v -run GrayLinksLeaveRoom` is marked as expected to fail, and shows the bug. It tells this bug from
+[L2](L2-gray-leader-sheds-and-stays.md) only by where the leader is.
+
+**Review.** There is no fix to review.
