@@ -1,0 +1,64 @@
+package layout
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var (
+	markedBug = regexp.MustCompile(`knownbug\.Expect\(\w+, "(\w+)"`)
+	bugState  = regexp.MustCompile(`(?m)^\*\*State:\*\* (fixed|partly fixed|open|no fix is possible)\b`)
+)
+
+// Every bug is in the journal's index, and one that is not fixed is in the README's known issues.
+// A test may be marked as expected to fail only for such a bug.
+func TestOpenBugsAreVisible(t *testing.T) {
+	root := os.DirFS("../..")
+	read := func(name string) string {
+		text, err := fs.ReadFile(root, name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(text)
+	}
+	_, knownIssues, _ := strings.Cut(read("README.md"), "\n## Known issues\n")
+	knownIssues, _, _ = strings.Cut(knownIssues, "\n## ")
+	index, open := read("journal/bugs/README.md"), map[string]bool{}
+	files, _ := fs.Glob(root, "journal/bugs/*-*.md") // the pattern is well formed
+	for _, file := range files {
+		id, _, _ := strings.Cut(path.Base(file), "-")
+		state := bugState.FindStringSubmatch(read(file))
+		open[id] = state != nil && state[1] != "fixed"
+		switch {
+		case state == nil:
+			t.Errorf("%s does not give the bug's state", file)
+		case !strings.Contains(index, "("+path.Base(file)+") | "+state[1]+" |"):
+			t.Errorf("journal/bugs/README.md does not list %s as %s", id, state[1])
+		case open[id] && !strings.Contains(knownIssues, "("+file+")"):
+			t.Errorf("%s is not fixed, and is not among the README's known issues", id)
+		}
+	}
+
+	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && name != "." && outsideModule(root, name):
+			return fs.SkipDir
+		case strings.HasSuffix(name, "_test.go"):
+			for _, mark := range markedBug.FindAllStringSubmatch(read(name), -1) {
+				if !open[mark[1]] {
+					t.Errorf("%s expects %s to show, but journal/bugs has no such open bug", name, mark[1])
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
