@@ -105,9 +105,9 @@ func TestGoingBackToLevelOneInADisputeLosesNoRightCopy(t *testing.T) {
 	must(t, err)
 	defer c.Close()
 	faulty := disputeTheStock(t, c)
-	faulty.fails(t, "is in dispute", "upgrade", "--cluster", c.ClusterFile)
 	faulty.expectWarning(t, "is in dispute", "upgrade", "--back", "--json", "--cluster", c.ClusterFile)
-	if old != newest { // otherwise the cluster is not at level 1
+	if old != newest { // otherwise the cluster is not at level 1, and no node is left to upgrade
+		faulty.fails(t, "is in dispute", "upgrade", "--cluster", c.ClusterFile)
 		faulty.expectWarning(t, "will not start", "upgrade", "--back", "--json", "--cluster", c.ClusterFile)
 		old.isBarred(t, c, faultyNodes)
 	}
