@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -25,7 +26,10 @@ func firstSymptom(t *testing.T, stage staging, named ...int) error {
 		})
 		t.SkipNow() // the sweep has said what showed
 	}
-	for _, number := range affordable(named) {
+	if raceDetector() && os.Getenv("HOLDFAST_FULL") != "1" {
+		t.Skip("a run has one goroutine, so the race detector can only slow it")
+	}
+	for _, number := range named {
 		symptom, err := stage(number, nil)
 		if err != nil {
 			t.Fatalf("case %d %v", number, err)
@@ -35,14 +39,6 @@ func firstSymptom(t *testing.T, stage staging, named ...int) error {
 		}
 	}
 	return nil
-}
-
-// affordable leaves one case under the race detector, which can only slow a run.
-func affordable(named []int) []int {
-	if raceDetector() {
-		return named[:1]
-	}
-	return named
 }
 
 // healAndAudit ends a staging. Whatever was refused meanwhile, no answer may be wrong and no write lost.
