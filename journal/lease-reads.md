@@ -1,5 +1,7 @@
 # Lease reads against quorum reads
 
+*This decision was reversed in `811c0cc`: reads now ask a majority unless a node is given `--lease-reads`. See [Q1](bugs/Q1-paused-leader-stale-read.md).*
+
 Before it answers a read, a leader must know that it has no successor. It can rely on a majority's promises, which
 assumes that clocks run at nearly the same rate, or ask a majority each time. Both are in the product: a leader with no
 lease falls back on asking, and `--quorum-reads` makes it always ask. **Leases are the default,** because asking doubles
