@@ -1,0 +1,39 @@
+# Q1. A leader whose machine was paused answers with an old value
+
+**State:** fixed.
+
+**How it showed.** A hypervisor may stop a guest's clocks while it pauses or migrates it. With that staged on five real processes, and the machine's network returning
+200 ms after the machine, the old leader answered 10 reads of 10 with a value that its successor had already replaced.
+
+**Cause.** Reads relied on the leader's lease by default. A machine whose clocks were stopped cannot tell that its lease has run out.
+
+**Fix.** A majority confirms every read, unless the operator gives `--lease-reads` (`811c0cc`). That holds wherever a node is started, since the safe
+setting is now the zero value (`9f208a7`).
+
+The first of those made a fault of its own. On lines with 80 ms of delay and 20% loss, clients timed out after 500 ms and retried until writes waited for seconds. There were two causes,
+and mending the first alone did not help.
+
+- A forwarded read took two round trips. On slow links its origin now polls the voters while the read travels (`e14178a`; the argument is in `guard/reign.go`).
+  The three new messages go only to peers whose heartbeats offer to take them, so they need no new level.
+- A host stalled for 15 to 30 ms just as the delay stepped up, and the links took the step for a queue. They then sent no copies for about five seconds. A step now outlasts such a stall (`35ded85`).
+  We did not establish why runs with leases were spared.
+
+**Cost.** By the referee, at 4,000 requests a second on slow and narrow lines, with six cores of a busy machine. There were one or two runs of each, and times are p99 in ms.
+
+| Lines | Reads, `f3c4fdb` | now | Writes, `f3c4fdb` | now | Bytes a request, `f3c4fdb` | now | Failed, `f3c4fdb` | now |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Healthy | 10.0 | 13.9 | 12.5 | 16.8 | 994 | 1,371 | none | none |
+| 80 ms, 20% loss | 319 | 321 to 324 | 297 | 305 to 309 | 2,948 | about 3,000 | none | none |
+| Too narrow for the load | 1,142 | about 3,500 | 4,978 | over 1% failed | 1,328 | 1,581 to 1,766 | 0.2% | 1.6 to 1.8% |
+
+- The last row is the price of asking a majority, which reads in the leader's own zone must now do over the full line. With `--lease-reads`, 0.1% failed.
+- A read still takes two round trips where those are under 30 ms, and where it enters at a node that holds no replica of its group.
+- Keys expire about 30 ms later. If a key is set while the only majority that the leader hears includes a clock that is ahead, it is late by as much as that clock is out,
+  because a leader that does not trust its own clock cannot carry an earlier bound forward.
+
+**Test.** `go test ./internal/sim -run Frozen`, `go test ./internal/core -run Scripts/read_polled`, `go test ./internal/guard -run 'Reign|Polls'`, `go test ./internal/cli`, and
+`go test ./internal/link -run AStallHides`. The test of the frozen leader was seen to fail with leases on, and the link's test without its fix. Seven mutants of the follower's poll are caught.
+The first reproduction was run again on `9f208a7`, and no read of 10 was stale. Most of the simulator's sweeps have more cases, with the default settings, where a pause as a fault stops the monotonic clock.
+The scripts run in both modes, and so do seven schedules of the promise check.
+
+**Review.** `811c0cc` was read by someone who had not written it, who found the defaults that it had missed. Nobody has yet tried to break the later commits.
