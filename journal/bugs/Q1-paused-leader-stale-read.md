@@ -34,6 +34,6 @@ and mending the first alone did not help.
 **Test.** `go test ./internal/sim -run Frozen`, `go test ./internal/core -run Scripts/read_polled`, `go test ./internal/guard -run 'Reign|Polls'`, `go test ./internal/cli`, and
 `go test ./internal/link -run AStallHides`. The test of the frozen leader was seen to fail with leases on, and the link's test without its fix. Seven mutants of the follower's poll are caught.
 The first reproduction was run again on `9f208a7`, and no read of 10 was stale. Most of the simulator's sweeps have more cases, with the default settings, where a pause as a fault stops the monotonic clock.
-The scripts run in both modes, and so do seven schedules of the promise check.
+The scripts run in both modes, and so do eight kinds of schedule in the promise check.
 
 **Review.** `811c0cc` was read by someone who had not written it, who found the defaults that it had missed. Nobody has yet tried to break the later commits.
