@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -181,5 +182,20 @@ func TestTheCountsOfALostHistoryStaySkippedThroughRebootsAndVouching(t *testing.
 		if lost := i == 1; skipped != lost {
 			t.Errorf("process %d reached %d, and the log has skipped %v", i, count, skips)
 		}
+	}
+}
+
+// The skip with which a doubt began is the one that shows a rollback. A node may restart
+// many times without a seal before it meets a witness.
+func TestRestartsInDoubtKeepTheSkipThatBeganIt(t *testing.T) {
+	o := used(t)
+	reboot(t, o)
+	first := inspect(t, o).Skips[0]
+	for range 2*maxSkips + 2 {
+		reboot(t, o)
+		inspect(t, o)
+	}
+	if skips := inspect(t, o).Skips; !slices.Contains(skips, first) || len(skips) > 2*maxSkips {
+		t.Errorf("%v is not among the skips, or they are too many: %v", first, skips)
 	}
 }
