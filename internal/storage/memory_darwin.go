@@ -1,0 +1,9 @@
+package storage
+
+import "golang.org/x/sys/unix"
+
+// inMemory knows a directory that the operator has mounted with mount_tmpfs.
+func inMemory(dir string) bool {
+	var stat unix.Statfs_t
+	return unix.Statfs(dir, &stat) == nil && unix.ByteSliceToString(stat.Fstypename[:]) == "tmpfs"
+}

@@ -1,0 +1,5 @@
+//go:build !linux && !darwin
+
+package storage
+
+func inMemory(string) bool { return false }
