@@ -27,4 +27,6 @@ last writes made a group wait for an operator (X1, mended by `f1d471f`). Disks t
 `7ee0737`). Three nodes that started before their volumes were mounted made those volumes look old. Now a run that began empty leaves the
 seal's count alone, and tells its peers none, until a leader proves it (`7b5c692`). Until then it counts only beside all the other voters,
 so they hold whatever it acknowledged. Last, peers accused a node again after `--accept-loss`, so the wait never ended. The count of its
-syncs now jumps above theirs (`c650880`). Nobody but their author has yet tried to break those last two commits.
+syncs now jumps above theirs (`c650880`). A third reviewer read those last two commits, and found no lost write. On real processes they gave an empty volume to one
+node beside a peer that ran `f3c4fdb`, put the right one back under `f3c4fdb`, and cut the power of all five. Nobody was accused. They noted a limit that follows from
+the rule: once a leader of any one group has proved the run on the empty volume, the right volume is old for all the node's groups.

@@ -21,3 +21,5 @@ cut that killed one disk. So no rule can let that cluster recover by itself and 
 **Cost.** A census takes at least a second from the start of each node. A node of an earlier, larger cluster under the same key holds up every census while it calls.
 
 **Test.** `TestFoundersWithOldFilesElectNobodyWhileTheNewMemberIsDown` in `internal/sim` shows what is left, and is expected to fail.
+
+**Review.** A second developer read how the census counts the nodes, and found no fault. They tried no schedule of their own against it.

@@ -12,10 +12,14 @@ and `vouch` asks for a place in memory.
 
 **Cost.** The runbook's offer is withdrawn: after a power cut of all five, any three no longer recover with such seals. Both cannot be had,
 because a restored machine and one that lost power have the same volumes. With a seal on a volume, a mere crash counts as a reboot too.
-Where no memory can hold a seal, as on macOS, `vouch` cannot be used. Nothing changes with the default flags, or with the unit in `deploy`.
+Where there is no tmpfs, as on macOS, one must be mounted before `vouch` can be used. Nothing changes with the default flags, or with the unit in `deploy`.
 
 **Test.** `go test ./internal/storage -run TestASealThatWasRestored`, which was seen to fail without the fix. The schedule that showed the
 bug was run again, and holds.
 
 **Review.** A second developer read the draft, and found that `vouch` would report success with such a seal, only for the next start to undo
-it. Nobody else has yet tried to break the result.
+it. A third read the result, and found no way for a seal on a volume to vouch. But on macOS no directory counted as memory, so a group with a dead voter had no
+way on. A tmpfs now counts there too, and `vouch` says to mount one (`8c6710c`). That code passes `go vet`, but like the rest it has not been run on macOS, and it has no test.
+
+Keeping the operator's word on the volume, for the next start only, was weighed and left out. A careful operator takes a snapshot just then, while the node is
+stopped. Once restored, it would vouch for an old disk, which is this bug again.
