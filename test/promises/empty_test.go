@@ -2,11 +2,17 @@ package promises
 
 import (
 	"math/rand/v2"
+	"testing"
 	"time"
 )
 
-func init() {
-	everything = append(everything, scenario{name: "three-empty", layout: layout{nodes: 5, groups: 1, relay: true}, faults: threeEmpty})
+// It runs apart from TestPromises. For 15 s most requests are held until just before their 3 s are
+// over, so a node that had to share its processors with other clusters would answer late (bug P8).
+func TestThreeEmpty(t *testing.T) {
+	if !full {
+		t.Skip("needs HOLDFAST_FULL=1")
+	}
+	scenario{name: "three-empty", layout: layout{nodes: 5, groups: 1, relay: true}, faults: threeEmpty}.run(t, 400)
 }
 
 // threeEmpty starts the only three holders of some writes on empty volumes. The group must wait. When
