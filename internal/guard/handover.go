@@ -90,6 +90,13 @@ func (l *Leadership) MayTakeOver(id cluster.NodeID) bool {
 	return m != nil && l.mayTakeOver(m)
 }
 
+// mayTakeOver asks for a proof unless this leader can make none. That takes a commit, and the commit
+// may be waiting for snapshots that only m can send. A handover changes no rule of the election.
 func (l *Leadership) mayTakeOver(m *member) bool {
-	return l.members.IsVoter(m.ID) && m.TwoWay() && m.CanCampaign && !m.DataLost && m.Trust == Proven
+	return l.members.IsVoter(m.ID) && m.TwoWay() && m.CanCampaign && !m.DataLost && (m.Trust == Proven || l.shortOfData())
+}
+
+// shortOfData reports whether a leader that has data is in contact with a majority only by counting voters that have none.
+func (l *Leadership) shortOfData() bool {
+	return !l.self.DataLost && l.majority((*member).TwoWay) && !l.majority(func(m *member) bool { return m.TwoWay() && !m.DataLost })
 }
