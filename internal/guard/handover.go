@@ -95,8 +95,3 @@ func (l *Leadership) MayTakeOver(id cluster.NodeID) bool {
 func (l *Leadership) mayTakeOver(m *member) bool {
 	return l.members.IsVoter(m.ID) && m.TwoWay() && m.CanCampaign && !m.DataLost && (m.Trust == Proven || l.shortOfData())
 }
-
-// shortOfData reports whether a leader that has data is in contact with a majority only by counting voters that have none.
-func (l *Leadership) shortOfData() bool {
-	return !l.self.DataLost && l.majority((*member).TwoWay) && !l.majority(func(m *member) bool { return m.TwoWay() && !m.DataLost })
-}
