@@ -28,4 +28,16 @@ schedule, no longer counts a replica that knows it has no data. The first reprod
 **Review.** The first attempt, `c537cc2`, let such a replica count up to a leader's first entry. A review (X4) showed that a new leader's first entry then committed the
 waiting writes, and that the start of an install did too. The second attempt, `350bed2`, left the 400 ms before a leader sees its peers gone. A second reader, who then wrote
 `0f899bb`, staged that window and four more faults: a leader without data counted itself; an acknowledgement could overtake the news that its sender had no data; first entries alone,
-once dropped, left the remaining copies unable to catch up; and the first attempt could leave a leader with only snapshots that were too old. Nobody else has yet tried to break `0f899bb`.
+once dropped, left the remaining copies unable to catch up; and the first attempt could leave a leader with only snapshots that were too old.
+
+A third reader tried to break `0f899bb` with 1,800 generated scripts on the simulator. Each took groups of two, three or five voters through damage or a `keep` of one copy, and then
+through kills, power cuts, cut links and stalled disks; 1,200 of them, run after the two fixes below, also drew full disks. A few scripts by hand covered a power cut with two copies left, and reads that
+their origin confirms. None lost a write or gave a wrong answer. Changes of members and older programs were only read, and nothing was run on real processes. Two stalls were found:
+
+- **After `keep` the group could stop for good.** The kept copy restarted, and a rejected one was elected. It handed over only to a proven voter, and a proof takes a commit, which waited for
+  snapshots that it may not send. A leader that is short of data now hands over without a proof (`581c2f2`, script `dispute_kept_restarts`).
+- **A voter without data kept a leader in office that could commit nothing.** With the relay off, that leader was cut off from two voters which another could reach, so the group waited for a
+  snapshot that it did not need. A follower now says that it reaches a majority with data, and the leader hands over to it (`12eb497`, script `disk_no_data_cut_off`). That costs one more flag
+  in a member's update, which earlier programs ignore and never set.
+
+Both stalls were seen before their fixes, and each fix has a mutant. Nobody else has tried to break these two.

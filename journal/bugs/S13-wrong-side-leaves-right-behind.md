@@ -23,4 +23,8 @@ reason, `compare` answered after 20 s, and writes resumed at once after `keep`.
 
 **Review.** A review of `652f01e` (X3) found that a member without data still spoke for its side, and that a removed learner was awaited for ever. It also found that no status
 gave a reason for the wait. A second reader, who then wrote `9d856ec`, found that writes were left in doubt where they could be refused, and that a leader's copy could be impossible
-to keep. Nobody else has yet tried to break `9d856ec`.
+to keep.
+
+A third reader tried to break `9d856ec` with the generated scripts that [S1](S1-replicas-without-data-count.md) describes, about half of which keep one copy and then meet faults. None lost a write or gave a wrong answer.
+One stopped the group for good after `keep`, which `581c2f2` fixes. Faults during an open dispute were not generated. A script by hand showed that the cost is wider than a side that is down: with the relay off,
+a leader that is cut off from a side stays in office and refuses writes, although another voter reaches every side. `status` names the side. This is not fixed; a handover like that of `12eb497` is left to try.
