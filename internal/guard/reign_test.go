@@ -28,7 +28,7 @@ func pollingFollower() *Group {
 		m.Trust = Proven
 	}
 	g.following.Support = Support{Leader: 1, Term: 2, Epoch: 1}
-	g.Polled(3, 2, 10)
+	g.Polled(3, 2, 10, 0)
 	return g
 }
 
@@ -38,9 +38,9 @@ func TestOnlyATrustedMajorityUpholdsAReign(t *testing.T) {
 	}
 	for what, change := range map[string]func(*Group){
 		"n3 answered an earlier poll":      func(g *Group) { g.member(3).polled.mark = 9 },
-		"n3 follows a later leader":        func(g *Group) { g.Polled(3, 3, 11) },
+		"n3 follows a later leader":        func(g *Group) { g.Polled(3, 3, 11, 0) },
 		"n3 is known to be suspect":        func(g *Group) { g.member(3).Trust = Suspect },
-		"a learner answered in n3's place": func(g *Group) { g.Restarted(3); g.Polled(6, 2, 10) },
+		"a learner answered in n3's place": func(g *Group) { g.Restarted(3); g.Polled(6, 2, 10, 0) },
 		"this replica is suspect":          func(g *Group) { g.Recovery.trust = Suspect },
 		"this replica follows nobody":      func(g *Group) { g.following.Support = Support{} },
 		"this replica is at a later term":  func(g *Group) { g.raft.(*raftAtTerm).term = 3 },
@@ -84,5 +84,20 @@ func TestOnlyPeersThatTakePollsAreSentThem(t *testing.T) {
 	}
 	if !offer(1, 4) || len(g.VotersToPoll()) != 1 {
 		t.Errorf("n1 and n4 take polls, and %v are polled", g.VotersToPoll())
+	}
+}
+
+func TestAReignIsOfTheProcessesThatItsLeaderHasMet(t *testing.T) {
+	g, r := pollingFollower(), polledReign
+	r.Since = time.Second
+	if g.Polled(3, 2, 11, r.Since-1); g.Upheld(r, 1, 11) {
+		t.Error("a voter counts that has not heard the leader since")
+	}
+	if g.Polled(3, 2, 12, r.Since); !g.Upheld(r, 1, 12) {
+		t.Error("a voter that has heard the leader since does not count")
+	}
+	g.following.Support, g.Leadership.term = Support{}, 2
+	if g.member(3).metAt = r.Since + 1; g.Reigns(r) {
+		t.Error("the leader leaves a read to its origin, although it has met a new process of a voter since")
 	}
 }
