@@ -36,6 +36,12 @@ func CheckLevel(store Store) error {
 	return err
 }
 
+// LevelOf returns the level of the group whose data is in the store.
+func LevelOf(store Store) (level.Level, error) {
+	l, _, err := readLevel(store)
+	return l, err
+}
+
 // Found starts a new group's empty store at a level.
 func Found(store Store, l level.Level) {
 	if l > level.First {

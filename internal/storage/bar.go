@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -25,6 +26,19 @@ func (s *Store) recallBar() error {
 		return nil
 	}
 	return err
+}
+
+// noteFinalize ends the bar of a directory whose data an earlier program has raised to the second level.
+// That program left the bar's file behind, and lifting the bar would now open the data to the first.
+func (s *Store) noteFinalize(g *Group) error {
+	if !s.barred {
+		return nil
+	}
+	// Data whose level cannot be read is dealt with when its machine opens it.
+	if found, err := kv.LevelOf(g); err == nil && found > level.First {
+		return s.endBar(max(found, s.Level()))
+	}
+	return nil
 }
 
 // publishLevel works out the directory's level. The caller holds identityMu, or is opening the store.

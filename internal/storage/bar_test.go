@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -120,4 +121,15 @@ func TestNoPowerCutLeavesADisputeWithoutItsBar(t *testing.T) {
 			expectBar(t, s, record.Unsettled(), level.First)
 		})
 	}
+}
+
+// An earlier program of the second level takes the bar for its own format, and leaves the file behind.
+func TestLiftingABarDoesNotUndoAnEarlierProgramsFinalize(t *testing.T) {
+	s, _ := withHash(t)
+	remember(t, s, records["open"])
+	remember(t, s, records["settled"])
+	kv.Found(s.Group(1), level.Second)
+	check(t, errors.Join(s.Group(1).WriteBatch(at(1, 1), founders), s.flush()))
+	check(t, errors.Join(s.disk.createEmpty(s.path(barFile)), s.recordFormat(level.Second)))
+	expectBar(t, reopen(t, s), true, level.Second)
 }
