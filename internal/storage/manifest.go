@@ -7,8 +7,8 @@ import (
 )
 
 // pebbleDisk is the disk as Pebble sees it. Pebble cannot survive a failed write of its manifest:
-// by then its state in memory is half changed, and its next step may panic. So while the store is
-// open, such a failure breaks the disk and stops the node as usual, but Pebble is not told of it.
+// by then its state in memory is half changed, and its next step may panic. So such a failure
+// breaks the disk, and stops the node or its start as usual, but Pebble is not told of it.
 //
 // From then on Pebble's state in memory is ahead of the disk's, and must have no effect:
 //
@@ -22,11 +22,9 @@ func (d pebbleDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if !strings.Contains(d.PathBase(name), "MANIFEST-") { // the marker's name ends in the manifest's
 		return file, err
 	}
-	if err != nil && d.opened.Load() {
+	if err != nil {
 		_ = d.breakOn(err) // the store reports it
 		return vfs.NewMem().Create("discarded", category)
-	} else if err != nil {
-		return nil, err
 	}
 	return manifestFile{file, d.disk}, nil
 }
@@ -46,7 +44,7 @@ func (d pebbleDisk) Remove(name string) error {
 	return d.disk.Remove(name)
 }
 
-func (d *disk) hidesFailure() bool { return d.opened.Load() && d.broken.Load() != nil }
+func (d *disk) hidesFailure() bool { return d.broken.Load() != nil }
 
 // unlessBroken is the result of a call of Pebble that has just returned.
 func (d *disk) unlessBroken(err error) error {

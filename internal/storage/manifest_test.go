@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -67,5 +68,37 @@ func failManifest(t *testing.T, change func(*Store) error) {
 			t.Fatalf("found %+v", saved)
 		}
 		expectData(t, s.Group(saved.Group), growingData(5))
+	}
+}
+
+// Each call on the manifest, its marker or their directory fails in turn, in a start of its own.
+func TestAFailedWriteOfTheManifestEndsAStartWithAMessage(t *testing.T) {
+	for failing := int32(1); ; failing++ {
+		o, memory := newOptions(t), vfs.NewCrashableMem()
+		o.FS = memory
+		check(t, initEmpty(o, twoGroups))
+		s, _ := open(t, o)
+		check(t, errors.Join(extend(s, 1, 2, 5), applyUpTo(s.Group(1), at(1, 5)), s.flush(), s.Close()))
+
+		var calls atomic.Int32
+		o.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			isChange := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSync
+			if isChange && (strings.Contains(op.Path, "MANIFEST") || op.Path == s.path(dataDir)) && calls.Add(1) == failing {
+				return &fs.PathError{Op: "write", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		}))
+		s, _, err := Open(o)
+		if err == nil && failing > 5 { // the start made fewer calls than that
+			check(t, s.Close())
+			return
+		} else if !errors.Is(err, syscall.EIO) {
+			t.Fatalf("with call %d failing, the start gave %v", failing, err)
+		}
+		// A start that fails may leave Pebble's lock to the end of the process.
+		o.FS = memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+		s, _ = open(t, o)
+		expectData(t, s.Group(1), dataAt(5))
+		check(t, s.Close())
 	}
 }
