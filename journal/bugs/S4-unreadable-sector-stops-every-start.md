@@ -7,10 +7,15 @@
 **Cause.** A start passed read errors on, though a failed checksum in the same place costs little or nothing.
 
 **Fix.** The file is read twice, and then taken for damaged (`da47497`). That also covers `IDENTITY`, and a segment that cannot be opened (`c398f6d`).
+Between the two reads the disk must read another segment of the log. If it reads none, the start ends and sets nothing aside (`21409b1`). Pebble's own files now get the same two tries.
 
-**Cost.** An error that outlasts both reads, 100 ms apart, and then passes costs what damage would. In the last segment that is the node's trust and the end of its log. In `IDENTITY` it is the
+**Cost.** An error that outlasts both reads, 100 ms apart, and spares some segment, costs what damage would even if it then passes. A segment that the kernel has cached counts as spared.
+A node whose every segment is unreadable does not start until it is emptied. In the last segment that is the node's trust and the end of its log. In `IDENTITY` it is the
 log and the data, which are set aside and not deleted. A directory that cannot be listed still ends the start.
 
-**Test.** `go test ./internal/storage -run 'TestAnUnreadableFile|TestAnUnreadableIdentity|TestASegmentThatCannotBeOpened'`. The first is the first reproduction. Each was seen to fail without its fix.
+**Test.** `go test ./internal/storage -run 'TestAnUnreadableFile|TestAnUnreadableIdentity|TestASegmentThatCannotBeOpened|TestReadsThatFailForAWhile'`. The first is the first reproduction. Each was seen to fail without its fix.
 
 **Review.** One reviewer found by reading that `da47497` left out `IDENTITY` and the opening of a segment. A second showed both, and wrote `c398f6d`.
+A third started a node once on a disk that failed every read with `EIO`, and again on the mended disk. Its log and data had been set aside, where before `c398f6d` the first start would just have ended.
+Failing only the log's reads cost the log in the same way, and one failed read of Pebble's manifest had always cost all the data. Nodes that share storage could all meet this at once.
+That reviewer wrote `21409b1`, which has had no second reader. `EMFILE`, `ENOMEM` and `EACCES` end a start and are not taken for damage; that was read, and not run.

@@ -21,6 +21,8 @@ The first reproduction was run again: the old program is refused until `keep`, a
 **Review.** A reviewer who read the first draft found three faults, and rewrote it. The draft marked the bar with a new field of `IDENTITY`, which `f3c4fdb` takes for damage, so going back to that release in a
 dispute would have set aside each node's log and data. It lifted the bar before the end of the dispute was durable. And it left the bar up after a replica was removed.
 
-The same reviewer staged a suspicion about `keep` in the simulator. It keeps every copy with the named one's hash, and rebuilds from whichever of them leads. If that one's stored data
-differs unseen, the rebuilt replicas inherit the difference. The named copy is not touched, the others count as one with their source, and the next comparison opens a new dispute, which `keep` settles.
-From level 2, a `compare` before `keep`, as the runbook has it, leaves such a copy out of those that are kept. To rebuild from the named node alone, the verdict would have to name it, which needs a new level.
+A second reviewer staged, in the store alone, what `f3c4fdb` leaves if it settles the dispute and finalizes: data of level 2, and the file `BARRED`. This program then lifted the bar, which opened that data
+to the program of level 1 until the node next applied an entry. A start now ends the bar at the data's level (`352e30c`, which has had no second reader).
+`TestLiftingABarDoesNotUndoAnEarlierProgramsFinalize` fails without that. Reading the order of the writes showed no other fault that a power cut could cause.
+
+The first reviewer also found [S15](S15-keep-rebuilds-from-another-copy.md).

@@ -1,0 +1,16 @@
+# S16. A failed write of the manifest ends a start with a panic
+
+**State:** fixed.
+
+**How it showed.** A test failed each call on Pebble's manifest, its marker and their directory in turn, while the store opened. A failed sync of the directory ended the process with a panic in place of a message.
+
+**Cause.** The fix of [S2](S2-failed-read-drops-keys.md) hid such failures from Pebble only once the store was open. Pebble panics if it cannot sync the directory after it has moved the marker.
+
+**Fix.** They are hidden during a start too, and the start ends with the disk's error (`1e0ce51`).
+
+**Cost.** A start that fails in this way may leave its unfinished manifest behind, since Pebble removes nothing from a broken disk.
+
+**Test.** `go test ./internal/storage -run TestAFailedWriteOfTheManifestEndsAStart` was seen to panic without the fix, and passes with it.
+The first reproduction was run again, with `EIO` and with `ENOSPC`. Each failed start gave a message, and the next one lost nothing.
+
+**Review.** A reviewer of S2 wrote the fix. It has had no second reader.
