@@ -36,4 +36,9 @@ and mending the first alone did not help.
 The first reproduction was run again on `9f208a7`, and no read of 10 was stale. Most of the simulator's sweeps have more cases, with the default settings, where a pause as a fault stops the monotonic clock.
 The scripts run in both modes, and so do eight kinds of schedule in the promise check.
 
-**Review.** `811c0cc` was read by someone who had not written it, who found the defaults that it had missed. Nobody has yet tried to break the later commits.
+**Review.** A second reader found one old value in `e14178a`, and reproduced it in the simulator. A voter's machine hung, and its node was started again from a copy of its disk.
+A follower that knew only the first machine counted it, although the leader had seen it replaced. Since `19e1013` a voter counts only if it has heard the leader after the
+leader last met a voter's new process. That adds a stamp to two messages, and for about one election timeout after a voter restarts the leader confirms such reads itself.
+`TestAFollowerCountsNoProcessThatTheLeaderHasSeenReplaced` gives the old value without either half of that fix. The same three machines can still elect a leader later, which
+looks like [C3](C3-earlier-process-votes.md). The reader traced hedges, blocked and costly reads, marks, changes of members, rewound terms, early commits, expiry and disputes
+through the code, and found no other wrong answer. A mixed cluster with `f3c4fdb`, and `35ded85`, were checked only by reading.
