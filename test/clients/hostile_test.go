@@ -119,6 +119,8 @@ func startAttack(t *testing.T, address, password string) context.Context {
 		output, err := attackers.CombinedOutput()
 		if t.Logf("the attackers printed:\n%s", output); err != nil {
 			t.Errorf("the attackers ended with %v", err)
+		} else if !bytes.Contains(output, []byte("--- PASS")) { // a test that is skipped or not found ends well too
+			t.Error("the attackers did not run")
 		}
 	}()
 	t.Cleanup(func() { <-ctx.Done() })
