@@ -64,3 +64,29 @@ func holdsValue(n *Node, value string) (found bool) {
 	})
 	return found
 }
+
+// n5 is a side by itself. The leader cannot reach it, and the other three can.
+func TestALeaderThatIsCutOffFromASideGivesWay(t *testing.T) {
+	c := New(Options{Seed: 1, NoRelay: true})
+	c.ExpectRecovery(SettleWithin)
+	c.Node(5).Diverge(0)
+	c.Run(time.Second)
+	c.Node(1).Ask("SET", "tick", "1")
+	c.Run(2 * time.Second)
+	if status, _ := c.Node(1).Status(0); status.Dispute == nil || c.Leader(0) != c.Node(1) {
+		t.Fatal("the staging went wrong")
+	}
+
+	c.SetLink(1, 5, Cut)
+	c.SetLink(5, 1, Cut)
+	c.Run(SettleWithin)
+	write := c.Node(2).Submit("SET", "key", "1")
+	if c.Run(AnswerWithin); c.Err() != nil {
+		t.Fatal(c.Err())
+	}
+	var symptom error
+	if !write.Served() {
+		symptom = fmt.Errorf("n2 reaches every side, and its write got %q", write.Reply)
+	}
+	knownbug.Expect(t, "S17", symptom)
+}
