@@ -42,3 +42,6 @@ The reviewer also sent about 60,000 writes through a gateway, under the race det
 Each had been applied exactly if its reply said so, and all memory was given back. On six real nodes, one was killed, one paused and one stopped, under go-redis's pipelines and ioredis's concurrent commands,
 plain and cluster. In one run of `f3c4fdb` and one of `98a69e5` the errors were the same: three failures to connect. Overload was not compared on real nodes, and redis-py and redis-cli were not in those runs.
 The `client` package and the lab read an error's first word, so the bare words do not mislead them.
+
+A third reviewer tried `3114266` and `98a69e5` with 3,000 random pipelines from a connection that named itself ioredis. They mixed reads, writes and transactions, some refused with either word.
+No reply invited the resend of a command whose order with a later one mattered, and no idle connection kept its counts. The backend was a stand-in, and no real library was run.

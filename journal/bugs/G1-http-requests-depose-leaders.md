@@ -26,4 +26,8 @@ from the test's own process it took up to 554, 499 and 423 ms. So most of the wa
 attackers, and it was there before the turnstile. `9119ada` gives the attackers a process of their own.
 
 Traces of the node showed no wait of 12 ms or more at the turnstile. They did show `accept` and `open` blocked for up to 43 ms each time
-that the kernel doubled the table of open files, which `c315150` ends. Nobody else has reviewed that commit.
+that the kernel doubled the table of open files, which `c315150` ends.
+
+A third reader read `c315150` and found no fault, but staged no new flood. That reader also scraped a node that was not under attack, in
+four runs of each version of the test. With the attackers in the test's process its slowest scrape took 120 to 254 ms, as long as the
+victim's. With `9119ada` it took 20 to 30 ms, and the victim's 48 to 79 ms. So the old test did time itself.

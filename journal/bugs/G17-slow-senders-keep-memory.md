@@ -17,5 +17,8 @@ first reproduction was run again, and the longest wait was 1.2 s.
 
 **Review.** The first reader found that the first version closed slow senders when there was no shortage (Y5), which `98ae1cc` mends. The
 second found that the pace went by the parser's buffer, which can be twice the command, so a sender at the documented pace was closed.
-`716ea6a` mends that. Nobody else has reviewed that commit. The second also tried two to six transactions that grow at the old pace, and
+`716ea6a` mends that. The second also tried two to six transactions that grow at the old pace, and
 they kept no large command out for 5 s (`-run GrowSlowly`).
+
+A third reader attacked `716ea6a` with commands that hold more than they declare: 65,000 empty arguments with padded lengths, and a buffer
+that had just doubled. In 24 cases, with 2 to 32 senders, a `SET` of 100 KB waited 2.5 s at most.

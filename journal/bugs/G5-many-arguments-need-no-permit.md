@@ -22,7 +22,8 @@ fix. Both reproductions were run again: the peak was 987 MiB, and the longest ga
 `UNKNOWN`.
 
 **Review.** The first reader suspected, and the second confirmed with a test, that a state machine waiting for a costly step counted as
-working even while both steps hung in reads of the disk. Its leader would not have handed over. With `bfa1ab3`, which nobody else has
-reviewed, it counts as stalled.
+working even while both steps hung in reads of the disk. Its leader would not have handed over. With `bfa1ab3` it counts as stalled.
+A third reader read that commit for races and for false alarms, ran its test under the race detector, and found nothing. No real disk was
+made to hang.
 
 Suspected, and not tried: very many small requests that each use their base allowance may still put seconds of work in a log.
