@@ -1,0 +1,23 @@
+# What the fixes of bugs cost together
+
+2027-01-05. Current. Each [bug's file](bugs/README.md) has the cost of its own fix, in waits for an operator too. This page has what they cost together in speed.
+
+`f3c4fdb` and `d3c37e9` took turns on an idle machine of 32 cores, three runs each, under the referee and with default flags. So the first reads under a lease, and the second
+asks a majority. The first four workloads ran side by side, on eight cores each, and the two peaks ran alone with 512 clients. Each cell gives the best and the worst run.
+
+| Workload | Figure | `f3c4fdb` | `d3c37e9` |
+| --- | --- | --- | --- |
+| `healthy` | Reads, p99 | 4.3 to 4.7 ms | **7.5 to 7.9 ms** |
+| | Writes, p99 | 5.9 to 6.6 ms | 6.1 to 6.9 ms |
+| | Processor time for 1,000 requests | 0.99 to 1.05 s | **1.14 to 1.19 s** |
+| `kill-leader` | Writes during the fault, p99 | 197 to 242 ms | 224 to 230 ms |
+| `hard/slow-lossy` | Reads during the fault, p99 | 318 to 319 ms | 319 to 320 ms |
+| | Writes during the fault, p99 | 272 to 301 ms | 302 to 307 ms |
+| `hard/too-narrow` | Requests that failed | 0.01 to 0.86% | **0.45 to 4.7%** |
+| `peak/mixed` | Requests a second | 118,000 to 125,000 | 116,000 to 122,000 |
+| `peak/writes` | Requests a second | 75,000 to 81,000 | 75,000 to 85,000 |
+
+Every answer was right. No request failed outside `hard/too-narrow`, and the only change of leader was for the one that was killed. The loss on a line that is too narrow
+seems to come from quorum reads, which send more: in one run with `--lease-reads` it was 0.1% ([Q1](bugs/Q1-paused-leader-stale-read.md)).
+
+To measure one row again, build `bench/referee` and run `referee --bin PROGRAM` on that scenario, with `--direct --closed 512` for a peak.
