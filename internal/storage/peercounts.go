@@ -27,8 +27,8 @@ func (s *Store) RecordPeerCounts(counts guard.SyncCounts) error {
 
 // readPeerCounts takes a damaged record for none, since a wrong count could accuse a sound peer.
 func (s *Store) readPeerCounts() (guard.SyncCounts, error) {
-	content, err := s.disk.readFile(s.path(witnessFile))
-	if err != nil && !errors.Is(err, os.ErrNotExist) && !unreadable(err) {
+	content, _, err := s.readWhatIsLeft(s.path(witnessFile))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	var counts guard.SyncCounts

@@ -20,12 +20,12 @@ func (s *Store) readWhatIsLeft(name string) (content []byte, whole bool, err err
 	return content, true, err
 }
 
-// awaitSecondRead follows a failed read at a start, and returns an error if the start must end.
+// awaitSecondRead follows a failed read, and returns an error if a start must end.
 //
 // Damage costs data, so it must be told from a disk that is failing for a while, as those of several
-// nodes may at once. A file must fail twice, and the disk must read something else in between.
+// nodes may at once. A file must fail twice, and at a start the disk must read something else in between.
 func (s *Store) awaitSecondRead(name string, cause error) error {
-	if time.Sleep(retryPause); s.otherSegmentsFail(name) {
+	if time.Sleep(retryPause); !s.disk.opened.Load() && s.otherSegmentsFail(name) {
 		return fmt.Errorf("%w, and the log cannot be read either; check the disk and restart the node, or empty the directory to rebuild the node from its peers", cause)
 	}
 	return nil
