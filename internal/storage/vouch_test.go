@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -197,5 +199,26 @@ func TestRestartsInDoubtKeepTheSkipThatBeganIt(t *testing.T) {
 	}
 	if skips := inspect(t, o).Skips; !slices.Contains(skips, first) || len(skips) > 2*maxSkips {
 		t.Errorf("%v is not among the skips, or they are too many: %v", first, skips)
+	}
+}
+
+// One group may stay in doubt through many reboots, while another's leader proves the node each time.
+func TestAnotherGroupsProofsKeepTheSkipThatBeganADoubt(t *testing.T) {
+	o := used(t)
+	reboot(t, o)
+	first := inspect(t, o).Skips[0]
+	for range 2*maxSkips + 2 {
+		reboot(t, o)
+		s, found := open(t, o)
+		proved := found.Replicas[1]
+		proved.VoteState.Suspect = false
+		check(t, s.Append([]replica.Write{{Group: proved.Group, VoteState: proved.VoteState, Commit: proved.Commit}}))
+		check(t, s.Close())
+	}
+	reboot(t, o)
+	latest := slices.MaxFunc(inspect(t, o).Skips, func(a, b guard.Skip) int { return cmp.Compare(a.To, b.To) })
+	reboot(t, o)
+	if skips := inspect(t, o).Skips; !slices.Contains(skips, first) || !slices.Contains(skips, latest) || len(skips) > 2*maxSkips {
+		t.Errorf("%v or %v is not among the skips, or they are too many: %v", first, latest, skips)
 	}
 }
