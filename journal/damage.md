@@ -1,6 +1,8 @@
 # What damage costs
 
-2027-01-04. Current.
+*Partly overturned: a replica without data counts for no commit ([S1](bugs/S1-replicas-without-data-count.md)). For reads that fail, see [S2](bugs/S2-failed-read-drops-keys.md) and [S4](bugs/S4-unreadable-sector-stops-every-start.md).*
+
+2027-01-04.
 
 ## The problem
 

@@ -1,6 +1,8 @@
 # Witnesses that outlast a restart
 
-2027-01-05. Current. It closes a hole that [operator-mistakes](operator-mistakes.md) found, and extends the witness of [vouching](vouching.md).
+*Partly overturned: `init` gives no trust ([C1](bugs/C1-init-on-a-rebuilt-machine.md)), and a witness's record outlasts its peer's reboot ([C4](bugs/C4-witness-stops-recording.md), [K4](bugs/K4-restarted-witness-and-vouch.md)).*
+
+2027-01-05. It closes a hole that [operator-mistakes](operator-mistakes.md) found, and extends the witness of [vouching](vouching.md).
 
 ## The problem
 

@@ -1,6 +1,8 @@
 # Whether to trust a restarted node
 
-2027-01-04. Current. It replaces the second half of [restart-trust-fence](restart-trust-fence.md); the seal, which that entry
+*Partly overturned: a new directory is suspect ([C1](bugs/C1-init-on-a-rebuilt-machine.md)), a disk that is known to be old counts as empty ([C2](bugs/C2-known-old-disks-elect.md)), a proof can be withdrawn ([C3](bugs/C3-earlier-process-votes.md)), and a seal on a volume never vouches ([P1](bugs/P1-lasting-seal-vouches.md)).*
+
+2027-01-04. It replaces the second half of [restart-trust-fence](restart-trust-fence.md); the seal, which that entry
 chose, stays. [regrown-groups](regrown-groups.md) corrects it for a group that once had fewer voters.
 
 ## The problem

@@ -1,6 +1,8 @@
 # Vouching, and the seals that a node leaves behind
 
-2027-01-05. Current. It narrows `vouch`, and closes a hole in the seal of [restart-trust](restart-trust.md).
+*Partly overturned: a seal on a volume never vouches ([P1](bugs/P1-lasting-seal-vouches.md)), `vouch` refuses a torn last write ([S14](bugs/S14-vouch-accepts-damaged-last-write.md)), and disks that are known to be old wait for `--accept-loss` ([C2](bugs/C2-known-old-disks-elect.md)).*
+
+2027-01-05. It narrows `vouch`, and closes a hole in the seal of [restart-trust](restart-trust.md).
 
 ## The problem
 

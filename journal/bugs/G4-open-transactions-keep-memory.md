@@ -24,5 +24,6 @@ after a second of a shortage that it had no part in. `e044372` mends both.
 
 A third reader found that padding still worked. Input counted as progress up to what the transaction was charged, and a short argument is
 charged many times its size. Two transactions of one-letter keys, followed by blank lines, kept a `SET` of 100 KB out for 23 s. With
-`2424861` that difference earns nothing. Honest transactions of four shapes, sent at 320 KB a second in a shortage, were still kept. Nobody
-else has reviewed that commit.
+`2424861` that difference earns nothing. Honest transactions of four shapes, sent at 320 KB a second in a shortage, were still kept. A fourth
+reader tried `2424861` with seven other kinds of filler: slow growth by short arguments, a nested `MULTI`, long refused `WATCH`es, `UNWATCH` and `AUTH`. On a
+fake clock, none kept that `SET` out for 2 s.

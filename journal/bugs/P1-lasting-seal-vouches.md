@@ -20,6 +20,7 @@ bug was run again, and holds.
 **Review.** A second developer read the draft, and found that `vouch` would report success with such a seal, only for the next start to undo
 it. A third read the result, and found no way for a seal on a volume to vouch. But on macOS no directory counted as memory, so a group with a dead voter had no
 way on. A tmpfs now counts there too, and `vouch` says to mount one (`8c6710c`). That code passes `go vet`, but like the rest it has not been run on macOS, and it has no test.
+A fourth read `8c6710c`, ran `go vet` for macOS and the tests of seals on Linux, and found no fault.
 
 Keeping the operator's word on the volume, for the next start only, was weighed and left out. A careful operator takes a snapshot just then, while the node is
 stopped. Once restored, it would vouch for an old disk, which is this bug again.

@@ -12,3 +12,5 @@ The group refused every write, although three other voters reached every side. `
 **Cost.** None, since nothing was changed.
 
 **Test.** `TestALeaderThatIsCutOffFromASideGivesWay` in `internal/sim` shows it, and is expected to fail.
+
+**Review.** There is no fix to review.
