@@ -41,4 +41,8 @@ A follower that knew only the first machine counted it, although the leader had 
 leader last met a voter's new process. That adds a stamp to two messages, and for about one election timeout after a voter restarts the leader confirms such reads itself.
 `TestAFollowerCountsNoProcessThatTheLeaderHasSeenReplaced` gives the old value without either half of that fix. The same three machines can still elect a leader later, which
 looks like [C3](C3-earlier-process-votes.md). The reader traced hedges, blocked and costly reads, marks, changes of members, rewound terms, early commits, expiry and disputes
-through the code, and found no other wrong answer. A mixed cluster with `f3c4fdb`, and `35ded85`, were checked only by reading.
+through the code, and found no other wrong answer. A mixed cluster with `f3c4fdb` was checked only by reading.
+
+A third reader traced the stamps of `19e1013` through restarts and frozen clocks, and ran 200 generated cases with checked clients, round trips of 60 ms, 5% loss, restarts and pauses. None gave an old value. They had no
+second machine under one name. The same reader ran 24 simulated narrow lines with and without `35ded85`, with shallow and deep buffers, loss and a competing transfer, to see whether a real queue now passes for a longer route.
+No leader changed, and the share of requests served differed by a few points either way.

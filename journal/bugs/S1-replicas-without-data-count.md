@@ -40,4 +40,8 @@ their origin confirms. None lost a write or gave a wrong answer. Changes of memb
   snapshot that it did not need. A follower now says that it reaches a majority with data, and the leader hands over to it (`12eb497`, script `disk_no_data_cut_off`). That costs one more flag
   in a member's update, which earlier programs ignore and never set.
 
-Both stalls were seen before their fixes, and each fix has a mutant. Nobody else has tried to break these two.
+Both stalls were seen before their fixes, and each fix has a mutant.
+
+A fourth reader tried to break those two with 400 generated cases on the simulator. Each had five voters under checked clients, one or two of them without data, random cut links, and in half the cases a restart.
+None lost a write or gave a wrong answer. In 17 the leader stayed although another could have committed, which is [S18](S18-short-leader-misses-its-heir.md). In five, where no voter could commit, one without data
+was still being elected now and then. No other case had an election once the faults were six seconds old. Handovers in a dispute were only read.
