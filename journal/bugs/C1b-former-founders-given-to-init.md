@@ -30,3 +30,9 @@ costs this: a group that needs all its voters, one of which was given to `init` 
 
 The reviewer also followed the advice of a birth that waits for an absent node. It asked for `vouch` on the first voter alone, which changed nothing. It now asks for most
 of the voters (`0e8af76`), and that ended the wait on real processes.
+
+A third reader broke `35f7e4c` in the simulator. The founder that was replaced had been paused while it led, and so needed no election. It filled the logs of the other two, and committed an entry with them
+where the real group had committed another. As above, its record of their syncs had to be defeated too. Since `2bb373e` a leader sends no entries to a voter that has restarted with the log that `init` wrote, unless a
+majority of the voters are trusted or it has a census. The script `members_paused_founder` was seen to fail without that, and catches a mutant. It also held in 21 variations, with loss, further restarts and either order of meeting.
+It costs this: if a voter restarts before it has taken a new group's first entry, the leader may have to resign after some seconds, and the group waits for another census. This form was not run on real processes, and
+nobody else has tried to break its fix.
