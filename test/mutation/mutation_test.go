@@ -20,6 +20,7 @@ var packages = []string{"internal/guard", "internal/replica", "internal/core", "
 
 type rule struct {
 	statement string
+	home      string // the package in whose file of rules it stands
 	edits     []mutant.Edit
 }
 
@@ -35,15 +36,15 @@ func readRules(t *testing.T) (root string, rules []rule) {
 		}
 		for paragraph := range strings.SplitSeq(strings.TrimSpace(string(text)), "\n\n") {
 			if !strings.HasPrefix(paragraph, "#") {
-				rules = append(rules, parseRule(t, strings.Split(paragraph, "\n")))
+				rules = append(rules, parseRule(t, pkg, strings.Split(paragraph, "\n")))
 			}
 		}
 	}
 	return root, rules
 }
 
-func parseRule(t *testing.T, lines []string) rule {
-	r := rule{statement: lines[0]}
+func parseRule(t *testing.T, home string, lines []string) rule {
+	r := rule{statement: lines[0], home: home}
 	for edit := range slices.Chunk(lines[1:], 3) {
 		if len(edit) != 3 || !strings.HasPrefix(edit[1], "- ") || !strings.HasPrefix(edit[2], "+") {
 			t.Fatalf("%q: an edit is a file, a line after -, and a line after +", r.statement)
@@ -65,13 +66,13 @@ func TestEveryEditApplies(t *testing.T) {
 func TestEveryRuleIsMissed(t *testing.T) {
 	labtest.FullOnly(t)
 	root, rules := readRules(t)
-	if failed := failures(t, root, nil); failed != nil {
+	if failed := failures(t, root, rule{}); failed != nil {
 		t.Fatalf("with no edit at all these fail, so a failure would prove nothing: %v", failed)
 	}
 	for _, r := range rules {
 		t.Run(r.statement, func(t *testing.T) {
 			t.Parallel()
-			if failed := failures(t, root, r.edits); failed == nil {
+			if failed := failures(t, root, r); failed == nil {
 				t.Error("no test fails without this rule; stage a case that needs it")
 			} else {
 				t.Log("caught by", strings.Join(failed, ", "))
@@ -83,15 +84,12 @@ func TestEveryRuleIsMissed(t *testing.T) {
 var failedTest = regexp.MustCompile(`--- FAIL: (\S+)`)
 
 // failures returns the tests that fail in the first package that has any. It
-// starts with the edited package, which is the likeliest.
-func failures(t *testing.T, root string, edits []mutant.Edit) (failed []string) {
-	first := 0
-	if len(edits) > 0 {
-		first = max(0, slices.IndexFunc(packages, func(pkg string) bool { return strings.HasPrefix(edits[0].File, pkg+"/") }))
-	}
+// starts with the rule's home, which is the likeliest.
+func failures(t *testing.T, root string, r rule) (failed []string) {
+	first := max(0, slices.Index(packages, r.home))
 	for _, pkg := range slices.Concat(packages[first:first+1], packages[:first], packages[first+1:]) {
 		binary := filepath.Join(t.TempDir(), "mutant.test")
-		if err := mutant.BuildTest(t.Context(), root, edits, "./"+pkg, binary); err != nil {
+		if err := mutant.BuildTest(t.Context(), root, r.edits, "./"+pkg, binary); err != nil {
 			t.Fatal(err)
 		}
 		command := exec.CommandContext(t.Context(), binary, "-test.timeout=2m", "-test.failfast")
