@@ -34,5 +34,10 @@ of the voters (`0e8af76`), and that ended the wait on real processes.
 A third reader broke `35f7e4c` in the simulator. The founder that was replaced had been paused while it led, and so needed no election. It filled the logs of the other two, and committed an entry with them
 where the real group had committed another. As above, its record of their syncs had to be defeated too. Since `2bb373e` a leader sends no entries to a voter that has restarted with the log that `init` wrote, unless a
 majority of the voters are trusted or it has a census. The script `members_paused_founder` was seen to fail without that, and catches a mutant. It also held in 21 variations, with loss, further restarts and either order of meeting.
-It costs this: if a voter restarts before it has taken a new group's first entry, the leader may have to resign after some seconds, and the group waits for another census. This form was not run on real processes, and
-nobody else has tried to break its fix.
+It costs this: if a voter restarts before it has taken a new group's first entry, the leader may have to resign after some seconds, and the group waits for another census. This form was not run on real processes.
+
+A fourth reader tried to break `2bb373e` with 303 scripts in the simulator, and could not. In 271 of them a group of 1, 2, 3 or 5 was born, and a voter, a new learner or a spare was killed, powered off, emptied or given to `init` again.
+That happened before the first election, within 3 ms of it, five times in a row, or under a live leader while another voter was down. In 264 the group took a write once every node was back, after three elections at most. The other seven lose
+more disks than the group can: its only voter is given to `init`, or one of its two is emptied. One of each kind was run without the fix, and ended in the same way. The cost above is real: with a spare down, a voter that is killed just after the first
+election leaves a group of three without a leader until the spare returns, and `status` names it. Without the fix the leader stayed. The other 32 scripts varied `members_paused_founder` in the order and the delay of the meetings, and in half of them one
+founder was emptied instead. All held, and 12 diverged without the fix. A real `restore`, several groups and real processes were not tried.

@@ -25,5 +25,8 @@ They found no false accusation in 20 power cuts in a row of five real processes,
 the new flags, but did not run `a71f69c`. They did not try clocks that step back, and the simulator does not model skips.
 
 A third developer showed, in the store alone, that the skip was still pushed out if one group stayed in doubt while another proved the node between 17 reboots. It is now kept while any replica is in doubt
-(`9629a5f`, which has had no second reader). `TestAnotherGroupsProofsKeepTheSkipThatBeganADoubt` was seen to fail without that. No lost write was staged from it. A node still keeps 32 skips at most, so
+(`9629a5f`). `TestAnotherGroupsProofsKeepTheSkipThatBeganADoubt` was seen to fail without that. No lost write was staged from it. A node still keeps 32 skips at most, so
 of several doubts that overlap through that many reboots, a later one can lose its first. One failed read also erased the skips; see [S4](S4-unreadable-sector-stops-every-start.md).
+
+A fourth read `9629a5f`, and drove `skipsToKeep` alone through about 10,000 histories. Each had up to 40 earlier skips, and then a doubt that lasted for 64 starts, with another group trusted at some and in doubt at others.
+The skip that began the doubt was always kept, and there were never more than 32. They ran no nodes, and did not try the overlapping doubts named above.
