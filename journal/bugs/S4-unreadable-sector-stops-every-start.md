@@ -23,7 +23,7 @@ That reviewer wrote `21409b1`. `EMFILE`, `ENOMEM` and `EACCES` end a start and a
 
 A fourth failed each of a start's reading calls in turn, about 90 of them, in the store alone. Two kinds cost something. One failed read of `DOUBT` erased for good the node's skips, and its knowledge that its disk was old,
 which [C2](C2-known-old-disks-elect.md) and [K4](K4-restarted-witness-and-vouch.md) rely on. One failed read of a table set its group's data aside. A test then showed that the record of the peers' counts was dropped in the same way.
-That reviewer wrote `e30b9ba`. With it, none of those calls costs anything. No lost write was staged from these faults. A file of evidence that stays unreadable is still taken for empty.
+That reviewer wrote `e30b9ba`. With it, none of those calls costs anything. No lost write was staged from these faults. A file of evidence that stays unreadable is still taken for empty, which is [S19](S19-unreadable-evidence-is-forgotten.md).
 
 A fifth read `e30b9ba`, and tried it in the store alone. A disk that began to fail every read at `DOUBT`, or at one of five reads of tables during a start, cost nothing once it was mended. Nor did one that failed `DOUBT` and the log.
 They confirmed the limit above: if both reads of `DOUBT` fail while the log can be read, the node forgets for good that its disk is old. They did not fail the reads of a running node.
