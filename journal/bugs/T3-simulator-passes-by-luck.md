@@ -14,6 +14,9 @@ schedules failed a stricter check of promise 5, against 3 of 300 before. The res
 [L7](L7-late-fall-misses-the-deadline.md), [K79](K79-burst-on-the-leaders-disk.md) and [K85](K85-leader-fails-by-degrees.md). So a change of timing
 can still make a sweep fail. Such a case must be traced, and a cure judged by fresh cases: one that passes after a change is no evidence.
 
+One such case came up while the fixes were being merged. At `4ecd0e5`, case 4018 of `TestSchedules` left a write `UNKNOWN`. The majority's delay had jumped to 290 ms under large writes, and its two
+followers then took almost no entries for seconds. That looks like what is left of L1, but the pacer was not traced. Later fixes for other bugs drew the case anew, which is no cure.
+
 **Cost.** That of L1.
 
 **Test.** No test can show this by itself. Each of those bugs has its own, and the fixes for L2 and L3 have staged tests that do not depend on a lucky
