@@ -4,7 +4,8 @@
 //	header     the entry's type and version, and the leader's bounds on the time
 //	requests   any number of: a route, and an encoded kv.Request
 //
-// Raft's own entries are empty, or are changes of members, and have none of this.
+// Raft's own entries are empty, or are changes of members, and have none of this. An entry may
+// also end after its watchers. It then does nothing, but lets them learn early of the commits before it.
 //
 // The package has no I/O, clock or goroutine. It imports level, cluster and wire.
 package entry
