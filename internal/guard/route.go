@@ -60,7 +60,7 @@ func (g *Group) Isolated() bool {
 	}
 	inContact := 0
 	for _, id := range g.newest.Voters {
-		if m := g.member(id); id == g.node.Self || m.TwoWay() {
+		if m := g.member(id); id == g.node.Self || m.inContact() {
 			inContact++
 		}
 	}
