@@ -1,0 +1,21 @@
+# L9. A write that is sent through two nodes misses its deadline in a slow failover
+
+**State:** fixed.
+
+**How it showed.** `TestPromises/failover-single-relay` failed in one run of CI at `ebed17e`. Every link took 250 ms, and a client sent one `ONCE` through two nodes at once.
+The leader was cut off 0.7 s later. A node in the connected majority answered `UNKNOWN` after 2.85 s, although it had applied the write two seconds before.
+In eight more runs the schedule passed, but its slowest write took between 2.46 and 2.82 s. By reading, `f3c4fdb` has the same fault.
+
+**Cause.** A leader logs a write once, and a second copy only adds a way back for the reply. So the copy's origin was not among the entry's watchers, and its state machine
+did not know the write for its own. It depended on the leader's reply, which takes two one-way delays more than an early commit when a failover comes between.
+
+**Fix.** `d36dc5a`. A follower that applies a write with a client's ID also answers any request that it holds for the same ID and command. It never passes on a refusal, which leaves no record,
+nor a reply to an ID that is past the retention ([P9](P9-reply-after-expired.md)). And where a round trip takes over 30 ms, the leader names the copy's origin among the watchers of its next entry.
+If it has no other writes, that entry holds nothing else. Every level already reads such an entry as one that does nothing.
+
+**Cost.** One look in a map on each follower for each `ONCE`. On slow links, at most one entry of a few bytes for each other member that a write under way is sent through. Neither was measured.
+
+**Test.** `go test ./internal/core -run 'TwoNodesOutlives|OnlyACopy|ACopyDoesNot'`. The first two were seen to fail without the fix, and the mutation check needs all three.
+The three failover schedules were run again three times each, with the race detector. Their slowest write took between 2.30 and 2.38 s.
+
+**Review.** Nobody has tried to break the fix yet.
