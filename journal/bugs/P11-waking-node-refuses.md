@@ -3,7 +3,7 @@
 **State:** fixed.
 
 **How it showed.** `TestAcknowledgementWaitsForAMajorityOfDisks` failed in one run of CI at `ebed17e`. The logs show that one node sent nothing for about 460 ms. It then answered four writes with `CLUSTERDOWN`
-and one with `UNKNOWN`, although every link was sound. Why that process stood still is not known: it ran under `strace` and the race detector, on a virtual machine, and in 260 more runs of the test no node's stop cost a request.
+and one with `UNKNOWN`, although every link was sound. Why that process stood still is not known: it ran under `strace` and the race detector, on a virtual machine, and in 240 more runs of the test no node's stop cost a request.
 In about 100 of those the loop was timed, and its longest gap was 163 ms, on overloaded cores. A `SIGSTOP` of 460 ms gave the same errors in 8 runs of 8.
 
 **Cause.** A node judges its peers' silence by its own awake time, so that its pause is not held against them. But the heartbeats that waited in its socket said that the peers did not hear *it*.
