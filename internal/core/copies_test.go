@@ -71,3 +71,24 @@ func TestACopyDoesNotShareARefusal(t *testing.T) {
 		t.Errorf("got %q and %q, want ERR and 1; %v", first.Reply, second.Reply, c.Err())
 	}
 }
+
+// A write is applied just before its ID expires. A follower whose wall clock is slow applies it late, and by
+// then holds a repeat that was sent after another node had said EXPIRED.
+func TestACopyDoesNotShareAReplyThatHasExpired(t *testing.T) {
+	const retention = 10 * time.Second
+	c := sim.New(sim.Options{Seed: 1, NoRelay: true, IDRetention: retention})
+	id, late, other := requestID(c.Wall(), "id"), c.Node(2), c.Node(3)
+	late.SetWallError(-time.Second)
+	c.Run(retention - 100*time.Millisecond)
+	for _, n := range c.Nodes() {
+		c.SetLink(n.ID, late.ID, sim.Link{Delay: 250 * time.Millisecond})
+	}
+	first := other.Ask("ONCE", id, "INCR", "x")
+	c.Run(200 * time.Millisecond)
+	if second := other.Ask("ONCE", id, "INCR", "x"); gist(first.Reply) != "1" || gist(second.Reply) != "EXPIRED" {
+		t.Fatalf("the staging failed: got %q and %q, want 1 and EXPIRED", first.Reply, second.Reply)
+	}
+	if repeat := late.Ask("ONCE", id, "INCR", "x"); gist(repeat.Reply) != "EXPIRED" || c.Err() != nil {
+		t.Errorf("the repeat got %q, want EXPIRED; %v", repeat.Reply, c.Err())
+	}
+}
