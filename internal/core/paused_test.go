@@ -65,3 +65,23 @@ func TestANodeThatNobodyHearsRefusesAfterAPauseToo(t *testing.T) {
 		}
 	}
 }
+
+// Heartbeats that waited out a long pause look like round trips of seconds. A second pause must not be excused for that long.
+func TestALongPauseDoesNotLengthenTheNextExcuse(t *testing.T) {
+	const delay, limit = 290 * time.Millisecond, 1100 * time.Millisecond
+	c := slowCluster(1, delay)
+	n := c.Node(3)
+	n.Pause()
+	c.Run(3 * time.Second)
+	n.Resume()
+	c.Run(2*delay + 40*time.Millisecond)
+	for _, other := range c.Nodes() {
+		c.SetLink(n.ID, other.ID, sim.Cut)
+	}
+	n.Pause()
+	c.Run(250 * time.Millisecond)
+	n.Resume()
+	if call := n.Ask("GET", "x"); gist(call.Reply) != "CLUSTERDOWN" || call.EndedAt-call.BeganAt > limit {
+		t.Errorf("got %q in %v, want CLUSTERDOWN within %v", call.Reply, call.EndedAt-call.BeganAt, limit)
+	}
+}
