@@ -85,3 +85,19 @@ func TestALongPauseDoesNotLengthenTheNextExcuse(t *testing.T) {
 		t.Errorf("got %q in %v, want CLUSTERDOWN within %v", call.Reply, call.EndedAt-call.BeganAt, limit)
 	}
 }
+
+// The suspension of a virtual machine stops the monotonic clock too, so only the wall clock shows the pause.
+func TestANodeThatWasSuspendedDoesNotTakeItselfForCutOff(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
+		for _, id := range []cluster.NodeID{1, 3} { // the leader, and a follower
+			c := slowCluster(1, delay)
+			n := c.Node(id)
+			n.Freeze()
+			c.Run(700 * time.Millisecond)
+			n.Resume()
+			if call := n.Ask("INCR", "x"); !call.Served() || c.Err() != nil {
+				t.Errorf("delay %v, n%d: got %q; %v", delay, id, call.Reply, c.Err())
+			}
+		}
+	}
+}
