@@ -10,12 +10,17 @@ In eight more runs the schedule passed, but its slowest write took between 2.46 
 did not know the write for its own. It depended on the leader's reply, which takes two one-way delays more than an early commit when a failover comes between.
 
 **Fix.** `d36dc5a`. A follower that applies a write with a client's ID also answers any request that it holds for the same ID and command. It never passes on a refusal, which leaves no record,
-nor a reply to an ID that is past the retention ([P9](P9-reply-after-expired.md)). And where a round trip takes over 30 ms, the leader names the copy's origin among the watchers of its next entry.
+nor a reply to an ID that is past the retention ([P9](P9-reply-after-expired.md)), which since `49d7ae4` it judges by the latest time that a majority's clocks allow. And where a round trip takes over 30 ms, the leader names the copy's origin among the watchers of its next entry.
 If it has no other writes, that entry holds nothing else. Every level already reads such an entry as one that does nothing.
 
-**Cost.** One look in a map on each follower for each `ONCE`. On slow links, at most one entry of a few bytes for each other member that a write under way is sent through. Neither was measured.
+**Cost.** One look in a map on each follower for each `ONCE`. On slow links, one entry of a few bytes for each other member that a write under way is sent through, and another if 15 copies from elsewhere come between two of its own.
+A follower that does not hear a majority shares no reply, and waits for the leader's. None of this was measured.
 
-**Test.** `go test ./internal/core -run 'TwoNodesOutlives|OnlyACopy|ACopyDoesNot'`. The first two were seen to fail without the fix, and the mutation check needs all three.
+**Test.** `go test ./internal/core -run 'TwoNodesOutlives|OnlyACopy|ACopyDoesNot'`. The first two were seen to fail without the fix, and the mutation check needs all four.
 The three failover schedules were run again three times each, with the race detector. Their slowest write took between 2.30 and 2.38 s.
 
-**Review.** Nobody has tried to break the fix yet.
+**Review.** An engineer who wrote none of it found one fault. The fix had brought back P9 on a follower that lags and whose wall clock is slow: it gave a repeat the first reply, after another node had said `EXPIRED`.
+`49d7ae4` fixes that, and `TestACopyDoesNotShareAReplyThatHasExpired` was seen to fail without it. Nobody else has reviewed that commit.
+In 40 simulated runs on slow links, each ID was sent about eight times through any nodes, amid handovers, crashes and pauses. No ID got two different replies, no two IDs got the same count, and nothing panicked.
+The rest was only read, and showed no fault: transactions with `WATCH`, reused IDs, postponed writes, disputed replicas, the sharing of buffers, full disks, changes of members, and how `a71f69c` and `f3c4fdb` read an entry that has only watchers.
+A copy of a write that still waits for a permit gains nothing from the watchers, since their entry comes before the write's.

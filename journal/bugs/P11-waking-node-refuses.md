@@ -9,11 +9,15 @@ In about 100 of those the loop was timed, and its longest gap was 163 ms, on ove
 **Cause.** A node judges its peers' silence by its own awake time, so that its pause is not held against them. But the heartbeats that waited in its socket said that the peers did not hear *it*.
 It took that for a one-way cut, and refused all that it held, a moment before the peers heard it again.
 
-**Fix.** `acfed62`. After a pause of over 200 ms, a peer that was in contact before it gets 400 ms and a round trip to hear the node again. Meanwhile the node holds its requests, as it does through an election.
+**Fix.** `acfed62`. After a pause of over 200 ms, a peer that was in contact before it gets 400 ms and a round trip to hear the node again, but at most 1 s (`343e25d`).
+A step of the wall clock counts as a pause too, since a suspended machine shows no other sign (`7a9c9f4`). Meanwhile the node holds its requests, as it does through an election.
 This changes only when a node gives up on a request. It has no say in who leads, or in what commits.
 
-**Cost.** A node that is really cut off one way during its pause refuses up to that much later.
+**Cost.** A node that is really cut off one way during its pause, or just as its wall clock steps forward, refuses up to that much later.
 
-**Test.** `go test ./internal/core -run 'ThatWakes|AfterAPauseToo'`. The first was seen to fail without the fix. The real test, with the `SIGSTOP` added for the trial, then passed 8 runs of 8. The test itself is unchanged.
+**Test.** `go test ./internal/core -run 'ThatWakes|NextExcuse|WasSuspended|AfterAPauseToo'`. The first three were each seen to fail without their fix. The real test, with the `SIGSTOP` added for the trial, then passed 8 runs of 8. The test itself is unchanged.
 
-**Review.** Nobody has tried to break the fix yet.
+**Review.** An engineer who wrote none of it simulated pauses of 460 ms to 20 s, of the leader and of a follower, on links of 1 to 290 ms, and then two pauses in a row with a one-way cut. That showed two faults.
+Heartbeats that wait out a long pause are measured as round trips of up to 2 s. After a second pause a stranded node therefore held a request for 2.2 s, where promise 6 allows 2 s (fixed in `343e25d`).
+And a pause that also stopped the monotonic clock was not noticed, so the bug remained in all 24 such cases (fixed in `7a9c9f4`).
+With both, no request failed after any single pause, and a stranded node refused within 1.01 s of waking. Nobody else has reviewed those two commits, and no real machine was suspended.
