@@ -65,3 +65,39 @@ func TestANodeThatNobodyHearsRefusesAfterAPauseToo(t *testing.T) {
 		}
 	}
 }
+
+// Heartbeats that waited out a long pause look like round trips of seconds. A second pause must not be excused for that long.
+func TestALongPauseDoesNotLengthenTheNextExcuse(t *testing.T) {
+	const delay, limit = 290 * time.Millisecond, 1100 * time.Millisecond
+	c := slowCluster(1, delay)
+	n := c.Node(3)
+	n.Pause()
+	c.Run(3 * time.Second)
+	n.Resume()
+	c.Run(2*delay + 40*time.Millisecond)
+	for _, other := range c.Nodes() {
+		c.SetLink(n.ID, other.ID, sim.Cut)
+	}
+	n.Pause()
+	c.Run(250 * time.Millisecond)
+	n.Resume()
+	if call := n.Ask("GET", "x"); gist(call.Reply) != "CLUSTERDOWN" || call.EndedAt-call.BeganAt > limit {
+		t.Errorf("got %q in %v, want CLUSTERDOWN within %v", call.Reply, call.EndedAt-call.BeganAt, limit)
+	}
+}
+
+// The suspension of a virtual machine stops the monotonic clock too, so only the wall clock shows the pause.
+func TestANodeThatWasSuspendedDoesNotTakeItselfForCutOff(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
+		for _, id := range []cluster.NodeID{1, 3} { // the leader, and a follower
+			c := slowCluster(1, delay)
+			n := c.Node(id)
+			n.Freeze()
+			c.Run(700 * time.Millisecond)
+			n.Resume()
+			if call := n.Ask("INCR", "x"); !call.Served() || c.Err() != nil {
+				t.Errorf("delay %v, n%d: got %q; %v", delay, id, call.Reply, c.Err())
+			}
+		}
+	}
+}
