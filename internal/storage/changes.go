@@ -22,7 +22,7 @@ func appendChange(b []byte, kind uint64, key, value []byte) []byte {
 }
 
 // writeChanges writes a group's batch in as many chunks as it needs.
-func writeChanges(stream *chunkWriter, batch *pebble.Batch, at progress) error {
+func writeChanges(stream *chunkWriter, batch *pebble.Batch, checked coverage, at progress) error {
 	var chunk []byte
 	for changes := batch.Reader(); ; {
 		kind, key, value, more, err := changes.Next()
@@ -32,6 +32,9 @@ func writeChanges(stream *chunkWriter, batch *pebble.Batch, at progress) error {
 		case !more:
 			return stream.write(appendChange(chunk, changeProgress, nil, at.append(nil)))
 		case kind == pebble.InternalKeyKindSet:
+			if value, err = checked.value(key[keyPrefixBytes:], value); err != nil {
+				return err
+			}
 			chunk = appendChange(chunk, changeSet, key[keyPrefixBytes:], value)
 		case kind == pebble.InternalKeyKindDelete:
 			chunk = appendChange(chunk, changeDelete, key[keyPrefixBytes:], nil)
@@ -79,7 +82,7 @@ func (s *Staged) addChange(batch *pebble.Batch, r *wire.Reader) error {
 	case r.Failed():
 		return errBadSnapshot
 	case kind == changeSet:
-		return batch.Set(key, value, nil)
+		return batch.Set(key, s.storedForm(key[keyPrefixBytes:], value), nil)
 	case kind == changeDelete:
 		return batch.Delete(key, nil)
 	case kind == changeDeleteRange && len(value) == 0:

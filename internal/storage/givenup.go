@@ -74,7 +74,7 @@ func (c *GivenUp) WriteSnapshot(w io.Writer) error {
 			return err
 		}
 		for chunk = chunk[:0]; len(chunk) < chunkBytes && keys.Valid(); keys.Next() {
-			value, err := keys.ValueAndErr()
+			value, err := c.root.checked.valueAt(keys)
 			if err != nil {
 				return err
 			}

@@ -66,10 +66,16 @@ type root struct {
 	section byte
 	// mask is left out if it is zero. The program of the first level ignores it, and drops it when it next writes.
 	mask hashMask
+	// checked takes the place of the mask, once it covers anything. The root then ends in a checksum too.
+	checked coverage
 }
 
 func (r root) encode() []byte {
 	encoded := wire.Append(r.append(nil), uint64(r.section))
+	if r.checked != (coverage{}) {
+		// The zeros make this longer than any root with a mask.
+		return appendChecked(nil, nil, r.checked.append(append(encoded, make([]byte, hashBytes)...)))
+	}
 	if r.mask != 0 {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(r.mask))
 	}
@@ -84,8 +90,14 @@ func readRoot(at *pebble.Iterator) (root, error) {
 	}
 	r := wire.NewReader(value)
 	found := root{progress: readProgress(r), section: byte(r.UpTo(uint64(sectionEnd - 1)))}
-	if rest := r.Rest(); len(rest) == hashBytes {
+	switch rest := r.Rest(); {
+	case len(rest) == hashBytes:
 		found.mask = hashMask(binary.BigEndian.Uint64(rest))
+	case len(rest) > hashBytes:
+		if _, err := verified(nil, value); err != nil {
+			return root{}, err
+		}
+		found.checked = readCoverage(wire.NewReader(rest[hashBytes:]))
 	}
 	if r.Failed() || found.section == sectionRoot {
 		return root{}, fmt.Errorf("%w: a group's record of its progress is unreadable", ErrDamaged)

@@ -81,6 +81,9 @@ func (s *Store) receiveSnapshot(r io.Reader, offered transfer.Offer) (*Staged, e
 		return nil, err
 	}
 	defer room.release(offered.Bytes)
+	if err := s.noteLevel(stream); err != nil {
+		return nil, err
+	}
 	staged, err := s.stage(stream, room)
 	if err != nil {
 		return nil, err
@@ -111,19 +114,19 @@ type spool struct {
 }
 
 // record adds a batch, and reports whether the spool wants the next.
-func (s *spool) record(batch *pebble.Batch, at progress) bool {
+func (s *spool) record(batch *pebble.Batch, checked coverage, at progress) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended == nil {
 		s.index = at.applied.Index
-		if err := s.write(batch, at); err != nil {
+		if err := s.write(batch, checked, at); err != nil {
 			s.endLocked(fmt.Errorf("the sender could not keep the writes made meanwhile: %w", err))
 		}
 	}
 	return s.ended == nil
 }
 
-func (s *spool) write(batch *pebble.Batch, at progress) error {
+func (s *spool) write(batch *pebble.Batch, checked coverage, at progress) error {
 	// A nearly full disk still allows a small spool, or no replica could be moved off it.
 	space := &s.store.disk.space
 	if s.store.nearlyFull() && (s.writer.written >= space.reserve/8 || space.free.Load() < space.reserve/4) {
@@ -137,7 +140,7 @@ func (s *spool) write(batch *pebble.Batch, at progress) error {
 		s.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes, NoSyncOnClose: true})
 		s.writer.w = s.file
 	}
-	return writeChanges(&s.writer, batch, at)
+	return writeChanges(&s.writer, batch, checked, at)
 }
 
 // forward copies out the batches that are new since the last call, and returns the

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -27,6 +28,8 @@ type Staged struct {
 
 	owner   *Group
 	section byte
+	checked coverage
+	stored  []byte // what storedForm last returned
 	// losses is the owner's count before any of the snapshot was written.
 	losses uint64
 	// unflushed is set if Pebble's write buffers may hold keys of the section.
@@ -44,6 +47,15 @@ func (s *Staged) Discard() {
 		}
 		return s.owner.freeSection(s.section)
 	})
+}
+
+// storedForm returns what Pebble is to hold for a value. It is valid until the next call.
+func (s *Staged) storedForm(key, value []byte) []byte {
+	if !s.checked.covers(key) {
+		return value
+	}
+	s.stored = appendChecked(s.stored[:0], key, value)
+	return s.stored
 }
 
 // takeSection finds an empty section. Any goroutine may call it.
@@ -81,12 +93,13 @@ func (s *Store) stage(stream *snapshotReader, room *allocation) (*Staged, error)
 		return nil, err
 	}
 	staged := &Staged{Group: g.id, Applied: stream.applied, Members: stream.members, owner: g, section: section, losses: g.health.losses.Load()}
+	staged.checked.all = s.Level() >= level.Third
 	w := tableWriter{store: s, room: room}
 	defer w.removeTables()
 	var full []byte
 	err = stream.each(func(key, value []byte) error {
 		full = appendKey(full[:0], g.id, section, key)
-		return w.add(full, value)
+		return w.add(full, staged.storedForm(key, value))
 	})
 	if err = errors.Join(err, w.finishTable()); err == nil && len(w.tables) > 0 {
 		err = g.use(func() error {

@@ -105,7 +105,7 @@ func (s *Snapshot) get(key string) (value []byte, found bool, err error) {
 	if !s.keys.SeekGE(stored) || !bytes.Equal(s.keys.Key(), stored) {
 		return nil, false, s.keys.Error()
 	}
-	value, err = s.keys.ValueAndErr()
+	value, err = s.checked.valueAt(s.keys)
 	return s.mask.flip(stored[keyPrefixBytes:], value), true, err
 }
 
@@ -156,7 +156,7 @@ func (v *View) merge(s *Snapshot, from []byte, visit func(key, value []byte) boo
 			continue
 		}
 		key := s.keys.Key()[keyPrefixBytes:]
-		if value, err := s.keys.ValueAndErr(); err != nil || !visit(key, s.mask.flip(key, value)) {
+		if value, err := s.checked.valueAt(s.keys); err != nil || !visit(key, s.mask.flip(key, value)) {
 			return err
 		}
 		stored = s.keys.Next()

@@ -1,0 +1,174 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// Pebble checks a value as it reads it from the disk, but not while it keeps it in a write buffer
+// or the block cache. So in a directory of the third level each value is followed by a checksum of
+// itself and its key. That is made when the state machine writes the value, and checked and taken
+// off whenever the value is read. A mismatch is damage, like a table that fails its own check.
+//
+// No checksum leaves this package. State hashes, digests, snapshots and backups are of the bare
+// values, so replicas need not agree on which of their values have one.
+
+const (
+	checksumBytes = 4
+	// rewriteBytesPerSecond limits the adding of checksums to old values, over all groups.
+	rewriteBytesPerSecond = 4 << 20
+	// rewriteSteps bounds the keys, deleted ones included, that one call of AddChecksums passes.
+	rewriteSteps = 4096
+	// rewriteRetry is how long AddChecksums rests while it may not write.
+	rewriteRetry = 10 * time.Second
+)
+
+var errChecksum = fmt.Errorf("%w: a value fails its checksum, so it has changed in memory; test this machine's memory", ErrDamaged)
+
+func checksumOf(key, value []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value)
+}
+
+// appendChecked appends a value and its checksum.
+func appendChecked(b, key, value []byte) []byte {
+	return binary.LittleEndian.AppendUint32(append(b, value...), checksumOf(key, value))
+}
+
+// verified returns the value in what appendChecked wrote.
+func verified(key, checked []byte) ([]byte, error) {
+	end := len(checked) - checksumBytes
+	if end < 0 || binary.LittleEndian.Uint32(checked[end:]) != checksumOf(key, checked[:end]) {
+		return nil, errChecksum
+	}
+	return checked[:end:end], nil
+}
+
+// coverage says which of a section's values have a checksum. A value may be any bytes, so it
+// cannot say that itself. The coverage is in the root, and changes in one batch with the values.
+type coverage struct {
+	all bool
+	// below is the first key that AddChecksums has yet to reach.
+	below string
+}
+
+func (c coverage) covers(key []byte) bool { return c.all || string(key) < c.below }
+
+// value returns the bare value of a pair that Pebble holds.
+func (c coverage) value(key, stored []byte) ([]byte, error) {
+	if !c.covers(key) {
+		return stored, nil
+	}
+	return verified(key, stored)
+}
+
+// valueAt is value for the pair that an iterator stands at.
+func (c coverage) valueAt(at *pebble.Iterator) ([]byte, error) {
+	stored, err := at.ValueAndErr()
+	if err != nil {
+		return nil, err
+	}
+	return c.value(at.Key()[keyPrefixBytes:], stored)
+}
+
+func (c coverage) append(b []byte) []byte {
+	return wire.AppendBytes(wire.Append(b, wire.Flags(c.all)), []byte(c.below))
+}
+
+func readCoverage(r *wire.Reader) coverage {
+	return coverage{all: r.UpTo(1) == 1, below: string(r.Bytes())}
+}
+
+// storedForm returns what Pebble is to hold for a value of the buffer, where all have a checksum.
+func (g *Group) storedForm(key, checked []byte) []byte {
+	if g.checked.covers(key) {
+		return checked
+	}
+	value, _ := g.verified(key, checked) // WriteBatch drops the changes of a condemned group
+	return g.mask.flip(key, value)
+}
+
+// verified condemns the group if a value of its buffer has changed.
+func (g *Group) verified(key, checked []byte) ([]byte, error) {
+	value, err := verified(key, checked)
+	if err != nil {
+		g.store.noteDamage(keysOf(g.id).Start, err)
+	}
+	return value, err
+}
+
+// LacksChecksums reports whether the group has values from before its directory reached the third level.
+func (g *Group) LacksChecksums() bool {
+	return !g.checked.all && g.store.Level() >= level.Third && g.Usable()
+}
+
+// AddChecksums rewrites some of those values, and returns how long to rest before the next call.
+// Reads of the Group see no change. No change may have followed the last WriteBatch.
+func (g *Group) AddChecksums() (rest time.Duration, err error) {
+	// A masked hash is left from a dispute at the first level, and never has a checksum.
+	if !g.LacksChecksums() || g.mask != 0 || g.store.nearlyFull() {
+		return rewriteRetry, nil
+	}
+	rest = rewriteRetry
+	err = g.read(func() error {
+		stored, found, err := g.storedRoot()
+		if err != nil || !found {
+			return err
+		}
+		batch := g.store.db.NewBatch()
+		defer batch.Close()
+		if stored.checked, err = g.rewriteSome(batch); err != nil {
+			return err
+		}
+		g.check(batch.Set(keysOf(g.id).Start, stored.encode(), nil))
+		rest = g.store.rewrites.ReserveN(time.Now(), min(batch.Len(), g.store.rewrites.Burst())).Delay()
+		if err := g.commit(batch); err != nil {
+			return err
+		}
+		g.checked = stored.checked
+		return nil
+	})
+	return rest, err
+}
+
+// rewriteSome puts the next values that have no checksum into a batch, and returns the coverage after it.
+func (g *Group) rewriteSome(batch *pebble.Batch) (coverage, error) {
+	var next, checked []byte
+	resume, err := g.scanSome(g.store.db, []byte(g.checked.below), nil, rewriteSteps, func(key, value []byte) bool {
+		if batch.Len() >= batchBytes {
+			next = slices.Clone(key)
+			return false
+		}
+		checked = appendChecked(checked[:0], key, value)
+		g.check(batch.Set(g.dataKey(key), checked, nil))
+		return true
+	})
+	if next == nil {
+		next = resume
+	}
+	return coverage{all: next == nil, below: string(next)}, err
+}
+
+// noteLevel raises the directory if a snapshot's group is at the third level, as its state machine
+// would once that was installed. A node that started empty can then store it with checksums at once.
+func (s *Store) noteLevel(stream *snapshotReader) error {
+	first, err := stream.peek()
+	if err != nil {
+		return err
+	}
+	for first.More() {
+		key, value := first.Bytes(), first.Bytes()
+		if bytes.Equal(key, hashKey) && len(value) == 1+hashBytes && level.Level(value[0]) >= level.Third {
+			return s.RaiseLevel(level.Third)
+		}
+	}
+	return nil
+}
