@@ -146,7 +146,7 @@ func hashScan(x *execution, args [][]byte) error {
 	}
 	var items [][]byte
 	next := h.page(uint32(min(cursor, math.MaxUint32)), o.count, func(name, value []byte) {
-		if matches(x.Meter, o.pattern, name) && x.Meter.Charge((len(name)+len(value))*work.PriceByteWritten) {
+		if x.matchesName(o.pattern, name) && x.Meter.Charge((len(name)+len(value))*work.PriceByteWritten) {
 			if items = append(items, bytes.Clone(name)); !o.noValues {
 				items = append(items, bytes.Clone(value))
 			}
