@@ -1,0 +1,19 @@
+package keyspace
+
+// Read names a read of a Store: a Get of Key or, if End is set, the start of a Scan.
+type Read struct{ Key, End []byte }
+
+// ReadOfRecord returns the read that View.Load makes.
+func ReadOfRecord(key []byte) Read { return Read{Key: appendRecordKey(nil, positionOf(key), key)} }
+
+// ReadOfMembers returns the range of a key's members, if the store has it as a collection. Each
+// member's key is the range's start and then its name. Nothing meters this.
+func ReadOfMembers(store Store, key []byte) (_ Read, ok bool) {
+	var r Record
+	stored, _, err := store.Get(ReadOfRecord(key).Key)
+	if err != nil || !r.decode(stored) || !r.HasMembers() {
+		return Read{}, false
+	}
+	slot := positionOf(key).Slot()
+	return Read{appendMemberKey(nil, slot, r.members.generation, nil), appendMemberKey(nil, slot, r.members.generation+1, nil)}, true
+}

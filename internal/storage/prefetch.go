@@ -1,0 +1,65 @@
+package storage
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// slowRead is several times what a read from the system's page cache takes. At this pace, all the
+// reads that one request may make take a fifth of its deadline.
+const slowRead = 50 * time.Microsecond
+
+// SlowReads implements kv.Prefetcher. It counts for all groups, since they share the disk.
+func (g *Group) SlowReads() int { return int(g.store.disk.slowReads.Load()) }
+
+// noteRead follows a read of a table.
+func (d *disk) noteRead(began time.Time) {
+	if time.Since(began) > slowRead {
+		d.slowReads.Add(1)
+	}
+}
+
+// Prefetch implements kv.Prefetcher. A failed read has the same effect on the store as any other.
+func (g *Group) Prefetch(reads []kv.Read) (bytes int) {
+	var total atomic.Int64
+	_ = g.read(func() error {
+		var reading errgroup.Group
+		for _, read := range reads {
+			reading.Go(func() error {
+				size, err := g.fetch(read)
+				total.Add(int64(size))
+				return err
+			})
+		}
+		return reading.Wait()
+	})
+	return int(total.Load())
+}
+
+// fetch changes nothing in the Group, so several may run at once.
+func (g *Group) fetch(read kv.Read) (bytes int, err error) {
+	lower, upper := g.dataRange(read.Key, read.End)
+	if read.End == nil {
+		value, closer, err := g.store.db.Get(lower)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return 0, nil
+		} else if err != nil {
+			return 0, err
+		}
+		return len(value), closer.Close()
+	}
+	keys, err := g.store.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return 0, err
+	}
+	if keys.First() {
+		bytes = len(keys.Value())
+	}
+	return bytes, keys.Close()
+}
