@@ -133,7 +133,9 @@ func (g *Group) AddChecksums() (rest time.Duration, err error) {
 		if err := g.commit(batch); err != nil {
 			return err
 		}
-		g.checked = stored.checked
+		if g.checked = stored.checked; g.checked.all {
+			g.store.options.Logger.Info("every stored value of a replica now has a checksum", "group", g.id)
+		}
 		return nil
 	})
 	return rest, err

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,6 +94,9 @@ func rollFrom(t *testing.T, old program) {
 			t.Errorf("after finalize, group %d is at level %d", g.ID, g.Level)
 		}
 	}
+	if old != newest {
+		awaitChecksums(t, nodes[0])
+	}
 	rebuild(newest, nodes[0], nodes[2]) // from data that was written at both levels
 	must(t, c.WaitCaughtUp(t.Context()))
 	newest.succeeds(t, privileged(c, "compare")...)
@@ -105,6 +109,16 @@ func rollFrom(t *testing.T, old program) {
 		return err
 	})
 	must(t, c.Crashes())
+}
+
+// awaitChecksums returns once a node has rewritten what one of its replicas stored at the old level.
+func awaitChecksums(t *testing.T, n *lab.Node) {
+	eventually(t, func() error {
+		if log, _ := os.ReadFile(n.LogFile); !strings.Contains(string(log), "now has a checksum") {
+			return fmt.Errorf("%s has not rewritten its values", n.Name)
+		}
+		return nil
+	})
 }
 
 // wideHash has too many fields to be stored as one record.
