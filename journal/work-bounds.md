@@ -98,7 +98,7 @@ of consensus: 2,000 in a row took 13 s, against 8 s. Two million keys are swept 
 
 - **Reads from the disk.** They differ between replicas, so they have no price. A random read took 0.12 ms here, so 800 keys that are in
   no cache make 100 ms, and the longest `MGET` would take 1.3 s. We did not stage it. Sixteen reads at once were only three times as
-  fast, so we built no prefetching. It causes no election, since each read counts as progress.
+  fast, so we built no prefetching at first; [K65](bugs/K65-cold-keys-hold-a-group.md) added it. It causes no election, since each read counts as progress.
 - **Deleted deadlines.** `SCAN` ends its page when it steps over many deleted keys. The sweep cannot, since it must do alike everywhere. After
   millions of keys with deadlines are deleted, it may step over them all until Pebble has compacted them.
 - **Pebble's own stalls.** When its write buffers are full, all of a node's groups wait to commit. Under the pipeline we saw 0.3 s.

@@ -1,17 +1,19 @@
 # A7. `HSCAN` can fail, where a shorter page is promised
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** A hash had a field whose name was 200,000 times `a`. `HSCAN` with `MATCH` of `*`, thirty `a` and `b` got `ERR ... too much work` at that field, every time, so the scan could not go on.
 With a name of 20,000 bytes it worked.
 
 **Cause.** A page cannot end inside one match, and a match that backtracks may cost the product of the two lengths.
 
-**Fix.** Not tried. A matcher that keeps the set of the pattern's live positions, in four words for 256 bytes, takes one step for each byte of the name. The longest name, of 1 MiB, could then be priced to fit in a command.
-`HSCAN` may be part of a logged transaction, so its price decides what an entry does. The new matcher therefore needs a new level, and the old one must stay for older entries.
+**Fix.** From level 3, a match that has backtracked for long is begun again by a matcher that keeps the set of the pattern's live places, and takes one step for each byte of the name (`9264674`).
+The longest name then costs about two fifths of a command's work. `HSCAN` may be part of a logged transaction, so the old price stays for the first two levels.
 
-**Cost.** None yet.
+A page still cannot end between names with the same 32-bit hash. Several names of a megabyte that were made to collide would not fit in one, with or without a pattern.
 
-**Test.** `go test ./internal/kv -run HSCANGetsPast` shows it, and is expected to fail. The first reproduction, on a real node, was run again and still shows it.
+**Cost.** A match that backtracks only a little more than its name is long costs up to twice what it did.
 
-**Review.** There is no fix to review.
+**Test.** `go test ./internal/kv -run 'HSCANGetsPast|BothMatchers'`. The first scans names of up to 1 MiB, and shows that the same scan still fails at level 2. The first reproduction was run again on a real node, and the scan ends.
+
+**Review.** Nobody has yet tried to break it.

@@ -1,20 +1,22 @@
 # K65. One command on cold keys holds its group past the deadline
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** The guarantees admitted over a second for 10,000 keys that are in no cache, at 0.12 ms a read. At 0.5 ms, as on a network disk,
-that is 5 s, and the group's other requests run out of time. It was not staged on a real disk. The journal on [bounds on
-work](../work-bounds.md#what-is-not-bounded) also names a sweep over deleted deadlines, and Pebble's own stalls, which no test shows.
+that is 5 s, and the group's other requests run out of time. It was not staged on a real disk.
 
-**Cause.** The meter prices a call to the store as if its data were in memory, since every replica must count alike. The calls are made one after
+**Cause.** The meter prices a call to the store as if its data were in memory, since every replica must count alike. The calls were made one after
 another, on the group's only state machine.
 
-**Fix.** None has been tried. A wide read could run on a view of the store, beside the state machine, and the keys of a wide write could be read into
-the cache before it is applied. Neither needs a level. A higher price for a call would.
+**Fix.** Once the disk has made 64 slow reads during a request of 256 arguments or more, the records and fields that the request names are read into the cache, 32 at a time (`c7587d1`).
+That changes no reply, write or price, so it needs no level and refuses nothing. It reads no more than the meter could allow the request.
 
-**Cost.** None yet.
+It does not help a disk that takes only one read at a time, or an entry of many narrow requests, which is an overload. The journal on [bounds on
+work](../work-bounds.md#what-is-not-bounded) also names a sweep over deleted deadlines, and Pebble's own stalls, which no test shows and which this does not change.
 
-**Test.** `go test ./internal/kv -v -run OnColdKeys` is marked as expected to fail, and shows the bug. It counts the calls to the store, and takes
-each for a read of 0.5 ms.
+**Cost.** Each read of a table is timed. A wide request on a slow disk looks each key up twice.
 
-**Review.** There is no fix to review.
+**Test.** `go test ./internal/kv -run OnColdKeys` counts the waits of nine kinds of request. `go test ./internal/storage -v -run AWideReadDoesNot` runs on Pebble with a delay in each read: 3,000 cold keys
+took 3.6 s without the fix, and 0.26 s with it. Both were seen to fail without it.
+
+**Review.** Nobody has yet tried to break it.

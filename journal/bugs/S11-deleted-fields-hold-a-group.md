@@ -8,7 +8,8 @@
 
 **Fix.** A scan notes long runs of deleted keys in memory, and later scans jump over them (`8c12e12`). A write splits its run, and a deletion joins the parts again (`5bd1c04`). Neither needs a level.
 
-The first pass is still unmetered: about 40 ms for 200,000 keys. To bound it, a collection would have to count its deletions in its record, and move to a new generation when they are many. That needs a level.
+The first pass is still unmetered: about 40 ms for 200,000 keys. To bound it, a collection would have to count its deletions in its record, and move to a new generation when they are many. That needs a level, and it is not simple:
+the move copies every live member, so it would itself have to be spread over many entries, with reads and `HSCAN` cursors that span both generations. It has not been tried.
 
 **Cost.** Up to 16,384 runs in memory for each group, and a search among them for each write.
 

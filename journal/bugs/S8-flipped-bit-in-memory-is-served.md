@@ -4,17 +4,19 @@
 
 **How it showed.** A bit of a value was flipped in a leader's memory, and clients read the wrong value until the next comparison of stored data.
 
-**Cause.** Values are checked as they come from the disk. Nothing checked them in the cache of hot keys, and nothing does in Pebble's write buffers or block cache.
+**Cause.** Values are checked as they come from the disk. Nothing checked them in the cache of hot keys, in a group's buffer of changes, or in Pebble's write buffers and block cache.
 
-**Fix.** Each hot key has a checksum, and one that fails it is dropped and logged (`d6c5ae3`). Pebble's memory, which is four times as large, stays unchecked, and Pebble offers no way to check it.
+**Fix.** Each hot key has a checksum, and one that fails it is dropped and logged (`d6c5ae3`). Each value that the state machine writes gets a CRC-32C of itself and its key, which from level 3 is stored with it (`8f0925f`).
+Reads, scans, views, snapshots and `salvage` check it and take it off. A mismatch condemns the replica's data, like a damaged table. No checksum leaves the store, so hashes, digests and backups are as they were.
+After an upgrade the older values are rewritten in order of key, and the group's root records how far that has got.
 
-What is left to try is a checksum stored with each value. `Group` would append a CRC-32C of key and value as it writes, and check and strip it in `Get`, scans, views and snapshots.
-A mismatch would condemn the replica's data like a damaged table. That changes stored bytes, so it needs a new level, and a mark on each value that tells the old form from the new.
-No check on one machine can cover a fault in a register, or in a reply on its way out.
+What is left is a bit that flips in a key, or in the structures by which Pebble finds one. A scan that meets such a key fails its checksum, but a `Get` finds nothing, or an older value, and so has nothing to check.
+Only a second, independent lookup for every read could show that, and none has been tried. No check on one machine can cover a fault in a register, or in a reply on its way out.
 
-**Cost.** One checksum for each read and write of a hot key, whose time was not measured. It takes no memory.
+**Cost.** Four bytes for each stored pair, and one checksum for each read and write, whose time was not measured. An upgraded node rewrites all its data once, at 4 MiB/s, and until then its older values are unchecked.
+A bit that flips in the block cache costs a rebuild of the replica, although its disk is sound.
 
-**Test.** `go test ./internal/storage -run TestAFlippedBitInAHotKey` is the reproduction, and was seen to fail without the fix.
-`TestAFlippedBitInPebblesMemoryIsNeverAnswered` (`e399601`) shows the rest every time, and is marked as expected to fail.
+**Test.** `go test ./internal/storage -run 'AFlippedBit|Checksum'`, and on real nodes `go test ./test/operations -run AFlippedBitOnTheLeader`, which is the first reproduction. Those for hot keys, for Pebble's memory
+and for real nodes were seen to fail without their fix. `TestAFlippedBitInAKeyDoesNotHideItsValue` shows what is left, and is marked as expected to fail.
 
-**Review.** Two reviewers read the fix, and found no fault but that it is partial.
+**Review.** Two reviewers read the fix for hot keys, and found no fault but that it was partial. Nobody has yet tried to break the stored checksums.
