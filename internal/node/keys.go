@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/tarrow/holdfast/internal/link"
 )
 
@@ -30,8 +32,12 @@ func (s KeyStatus) String() string {
 	return text
 }
 
-// SetKeys replaces the cluster keys, and returns once the links use them.
+// SetKeys replaces the cluster keys, and returns once the links use them. It refuses a key that was ever removed.
 func (n *Node) SetKeys(keys link.Keys) error {
+	if err := n.store.CheckKeys(acceptedDigests(keys)); err != nil {
+		return err
+	}
+	defer n.noteRetiredKeys() // afterwards, so that a stalled disk keeps no key in force
 	return n.ask(func() error {
 		n.core.SetKeys(keys)
 		n.keys.Store(&keys)
@@ -59,4 +65,31 @@ func (n *Node) recordKey(last link.Key) link.Key {
 		}
 	}
 	return current
+}
+
+func acceptedDigests(keys link.Keys) (digests [][16]byte) {
+	for _, key := range keys.Accepted() {
+		digests = append(digests, key.Digest())
+	}
+	return digests
+}
+
+// recordRetiredKeys keeps the removed keys in the data directory, so that no start with an older key file accepts one.
+// It leaves out any that the file both retires and accepts, or the node would refuse the file that it runs with.
+func (n *Node) recordRetiredKeys() error {
+	keys := *n.keys.Load()
+	var retired [][16]byte
+	for _, digest := range keys.Retired {
+		if !slices.Contains(acceptedDigests(keys), [16]byte(digest)) {
+			retired = append(retired, digest)
+		}
+	}
+	return n.store.RecordRetiredKeys(retired)
+}
+
+// noteRetiredKeys does not fail, since a full disk must stop neither a start nor the removal of a key.
+func (n *Node) noteRetiredKeys() {
+	if err := n.recordRetiredKeys(); err != nil {
+		n.options.Logger.Warn("cannot note the removed cluster keys in the data directory; trying again until it can", "error", err)
+	}
 }

@@ -64,6 +64,7 @@ func (n *Node) watch() error {
 		n.post(n.logRefusals)
 		n.post(n.sampleCommits)
 		recordedKey = n.recordKey(recordedKey)
+		_ = n.recordRetiredKeys() // noteRetiredKeys has logged the first failure
 		before := config
 		if info, err := os.Stat(n.options.ClusterFile); err == nil && !sameFile(info, seen) {
 			seen, config = info, n.reload(config)

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/node"
 )
@@ -48,9 +47,31 @@ func TestARestartWithAnOlderKeyFileDoesNotBringARemovedKeyBack(t *testing.T) {
 	if err := listensWith(t, o, link.Keys{Current: inUse, Retired: []link.KeyDigest{removed.Digest()}}, client); err != nil {
 		t.Fatal(err)
 	}
-	var symptom error
 	if listensWith(t, o, link.Keys{Current: inUse, Previous: removed}, client) == nil {
-		symptom = errors.New("the node served with a key that it had read was removed")
+		t.Error("the node served with a key that it had read was removed")
 	}
-	knownbug.Expect(t, "K101", symptom)
+	// The refusals change nothing, and a file that has lost its retired lines makes the node forget nothing.
+	for range 2 {
+		if listensWith(t, o, link.Keys{Current: removed, Next: inUse}, client) == nil {
+			t.Error("the node served with a removed key as its current one")
+		}
+		if err := listensWith(t, o, link.Keys{Current: inUse}, client); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	o.Keys = link.Keys{Current: link.GenerateKey(), Previous: inUse}
+	running, err := node.Start(o.Options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if running.SetKeys(link.Keys{Current: o.Keys.Current, Next: removed}) == nil {
+		t.Error("a running node took a key that was removed before it started")
+	}
+	if err := errors.Join(running.SetKeys(link.Keys{Current: o.Keys.Current, Retired: []link.KeyDigest{inUse.Digest()}}), running.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if listensWith(t, o, o.Keys, client) == nil {
+		t.Error("the node served with a key that was removed while it ran")
+	}
 }
