@@ -25,6 +25,7 @@ const (
 
 const (
 	headerSize       = 13
+	numberSize       = 6 // at the end of the header
 	tagSize          = 16
 	sealOverhead     = headerSize + tagSize
 	envelopeOverhead = sealOverhead + 2

@@ -3,10 +3,9 @@ package link
 import (
 	"bytes"
 	"crypto/subtle"
-	"errors"
 	"testing"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // A machine that is restored with its memory has its session's key again, and its count of packets.
@@ -26,9 +25,37 @@ func TestAMachineRestoredWithItsMemoryGivesNoTextAway(t *testing.T) {
 	guess := make([]byte, len(secret))
 	subtle.XORBytes(guess, first, second)
 	subtle.XORBytes(guess, guess, known)
-	var symptom error
 	if bytes.Equal(guess, secret) {
-		symptom = errors.New("whoever knows the text of one packet can read the other, without any key")
+		t.Error("whoever knows the text of one packet can read the other, without any key")
 	}
-	knownbug.Expect(t, "C10", symptom)
+}
+
+func TestEveryBitOfAPacketIsAuthenticated(t *testing.T) {
+	for l := level.Oldest; l <= level.Newest; l++ {
+		for _, size := range []int{0, 1, 16, 100} {
+			c, text := newPacketCipher(l, [32]byte{1}), bytes.Repeat([]byte{'t'}, size)
+			packet := c.seal(make([]byte, headerSize), text)
+			if plain, ok := c.open(bytes.Clone(packet)); !ok || !bytes.Equal(plain, text) || len(packet) != size+sealOverhead {
+				t.Errorf("at level %d, %d bytes were sealed in %d and opened as %q, %v", l, size, len(packet), plain, ok)
+			}
+			for bit := range 8 * len(packet) {
+				forged := bytes.Clone(packet)
+				forged[bit/8] ^= 1 << (bit % 8)
+				if _, ok := c.open(forged); ok {
+					t.Errorf("at level %d, a packet of %d bytes was taken with bit %d flipped", l, len(packet), bit)
+				}
+			}
+		}
+	}
+}
+
+// A tag that was GMAC alone would be linear in the text, and two packets under one number would give its key away.
+func TestTagsUnderOneNumberAreUnrelated(t *testing.T) {
+	c, sum := newPacketCipher(level.Third, [32]byte{1}), make([]byte, tagSize)
+	for text := range byte(4) { // the four texts sum to zero
+		subtle.XORBytes(sum, sum, c.seal(make([]byte, headerSize), []byte{text})[headerSize+1:])
+	}
+	if bytes.Equal(sum, make([]byte, tagSize)) {
+		t.Error("the tag of a fourth text follows from those of three")
+	}
 }
