@@ -11,6 +11,8 @@ import (
 // A packet starts with its kind and its sender:
 //
 //	hello, welcome   kind from:2 to:2 attempt:4 noise-message mac:16
+//	ticket           kind from:2 to:2 attempt:4 ticket:8 mac:16
+//	ticketed hello   kind from:2 to:2 attempt:4 ticket:8 noise-message mac:16
 //	sealed           kind from:2 session:4 number:6 {flags frame...} tag:16
 //	envelope         kind from:2 session:4 number:6 {to:2 sealed-packet} tag:16
 //
@@ -21,6 +23,8 @@ const (
 	kindWelcome
 	kindSealed
 	kindEnvelope
+	kindTicket // this and the next came with level 3; see tickets.go
+	kindTicketedHello
 )
 
 const (
