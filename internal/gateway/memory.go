@@ -10,9 +10,13 @@ import (
 
 const (
 	// allowance is what each connection may hold without drawing on a budget.
-	// Ordinary requests fit in it, so greedy connections cannot starve them, and
-	// they touch no shared counter.
+	// Ordinary requests fit in it, so greedy connections cannot starve them.
 	allowance = 8 << 10
+	// A full port's allowances would come to a gigabyte. So what connections hold of theirs beyond
+	// leastAllowance is added up, and draws on the budget once it exceeds allAllowances. That takes over
+	// 9,000 connections that all use their allowance at once. Within leastAllowance no shared counter is touched.
+	leastAllowance = 1 << 10
+	allAllowances  = 64 << 20
 	// What a connection holds beyond smallHolding must also fit in a smaller part of
 	// the budget, so a short pipeline does not wait behind large values.
 	smallHolding = 64 << 10
@@ -30,6 +34,7 @@ const (
 type budget struct {
 	limit, largeLimit int64
 	used, usedByLarge atomic.Int64
+	allowed           atomic.Int64 // held between leastAllowance and allowance
 
 	short   atomic.Bool
 	waiting atomic.Int32 // len(claims)
@@ -40,8 +45,9 @@ type budget struct {
 	claims []*claim   // oldest first
 }
 
-// draw is an amount of a budget, and the part of it that is beyond smallHolding.
-type draw struct{ bytes, large int64 }
+// draw is an amount of a budget, and the part of it that is beyond smallHolding. Apart from
+// those, allowed is an amount of allAllowances.
+type draw struct{ bytes, large, allowed int64 }
 
 // claim is a connection's wait for memory.
 type claim struct {
@@ -54,19 +60,33 @@ type claim struct {
 // wasShort reports whether anyone has lacked memory since the last call.
 func (b *budget) wasShort() bool { return b.short.Swap(false) }
 
+// usedWith returns the budget's use after a draw, including what allAllowances does not cover.
+func (b *budget) usedWith(d draw) int64 {
+	return b.used.Load() + d.bytes + max(0, b.allowed.Load()+d.allowed-allAllowances)
+}
+
+// allowance returns what a connection may now hold without drawing on the budget.
+func (b *budget) allowance() int {
+	if b.allowed.Load() > allAllowances {
+		return leastAllowance
+	}
+	return allowance
+}
+
 func (b *budget) fits(d draw) bool {
-	return b.used.Load()+d.bytes <= b.limit && b.usedByLarge.Load()+d.large <= b.largeLimit
+	return b.usedWith(d) <= b.limit && b.usedByLarge.Load()+d.large <= b.largeLimit
 }
 
 // smallHoldingsExceedTheirShare reports whether what connections hold within smallHolding
 // leaves less than largeLimit for the rest.
 func (b *budget) smallHoldingsExceedTheirShare() bool {
-	return b.used.Load()-b.usedByLarge.Load() > b.limit-b.largeLimit
+	return b.usedWith(draw{})-b.usedByLarge.Load() > b.limit-b.largeLimit
 }
 
 func (b *budget) add(d draw) {
 	b.used.Add(d.bytes)
 	b.usedByLarge.Add(d.large)
+	b.allowed.Add(d.allowed)
 }
 
 // join queues a claim. It may be granted at once.
@@ -124,16 +144,16 @@ type account struct {
 // drawFor returns what a change in the memory held would take from the budget.
 func (a *account) drawFor(bytes int) draw {
 	beyond := func(free int) int64 { return int64(max(a.held+bytes, free) - max(a.held, free)) }
-	return draw{beyond(allowance), beyond(smallHolding)}
+	return draw{beyond(allowance), beyond(smallHolding), beyond(leastAllowance) - beyond(allowance)}
 }
 
 // add records a change in the memory held, whether or not there is room.
 func (a *account) add(bytes int) {
 	d := a.drawFor(bytes)
-	if a.held += bytes; d.bytes != 0 {
+	if a.held += bytes; d != (draw{}) {
 		a.shared.add(d)
 	}
-	if d.bytes < 0 {
+	if d.bytes < 0 || d.allowed < 0 {
 		a.shared.grantClaims()
 	}
 }
@@ -141,7 +161,7 @@ func (a *account) add(bytes int) {
 // collect moves the bytes of a granted claim to the account.
 func (a *account) collect(c *claim, bytes int) {
 	a.add(bytes)
-	a.shared.add(draw{-c.bytes, -c.large})
+	a.shared.add(draw{-c.bytes, -c.large, -c.allowed})
 	a.shared.grantClaims()
 }
 
@@ -149,10 +169,10 @@ func (a *account) collect(c *claim, bytes int) {
 // Only connections that stay within smallHolding go ahead of waiting claims.
 func (a *account) hasRoom(bytes int) (room bool) {
 	switch b, holding := a.shared, a.held+bytes; {
-	case holding <= allowance:
+	case holding <= leastAllowance, holding <= allowance && b.allowed.Load()+a.drawFor(bytes).allowed <= allAllowances:
 		return true
 	case holding <= smallHolding:
-		room = b.used.Load()+int64(bytes) <= b.limit
+		room = b.usedWith(draw{})+int64(bytes) <= b.limit
 	default:
 		room = b.fits(a.drawFor(bytes)) && b.waiting.Load() == 0
 	}
@@ -166,7 +186,7 @@ func (a *account) hasRoom(bytes int) (room bool) {
 // It may take the budget's use up to the midpoint between largeLimit and limit.
 func (a *account) mayKeep(bytes int) bool {
 	b := a.shared
-	return a.hasRoom(bytes) || b.used.Load()+int64(bytes) <= (b.largeLimit+b.limit)/2
+	return a.hasRoom(bytes) || b.usedWith(draw{})+int64(bytes) <= (b.largeLimit+b.limit)/2
 }
 
 // take adds bytes if there is room, or if the connection may overdraw. It adds

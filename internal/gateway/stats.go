@@ -93,7 +93,7 @@ func (g *Gateway) Stats() Stats {
 	open := len(g.connections)
 	g.mu.Unlock()
 	s := Stats{
-		Connections: open, BufferedBytes: g.commands.used.Load() + g.replies.used.Load(),
+		Connections: open, BufferedBytes: g.commands.usedWith(draw{}) + g.replies.usedWith(draw{}),
 		Accepted: g.counts.accepted.Load(), Rejected: g.counts.rejected.Load(), Evicted: g.counts.evicted.Load(),
 		Replies: map[string]uint64{}, Reads: g.counts.reads.histogram(), Writes: g.counts.writes.histogram(),
 	}
