@@ -20,7 +20,8 @@ func userWith(rights Rights, passwords ...string) User {
 }
 
 func (u *Users) logIn(user, password string) *Credential {
-	return u.Check(user, password, ClientPort, "192.0.2.1:5000")
+	credential, _ := u.Check(user, password, ClientPort, "192.0.2.1:5000")
+	return credential
 }
 
 func TestThePasswordFileServesOperatorsOnlyUntilUsersAreSetUp(t *testing.T) {

@@ -10,9 +10,11 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // DefaultUser is the user of a client that gives only a password.
@@ -56,9 +58,10 @@ func (c *Credential) CountConnections(change int64) { c.connections.Add(change) 
 
 // Users is a node's users. It is safe for concurrent use.
 type Users struct {
-	wrong  wrongPasswords
-	anyone *Credential // for every client, while no password is set
-	table  atomic.Pointer[table]
+	wrong    wrongPasswords
+	guessers guessers
+	anyone   *Credential // for every client, while no password is set
+	table    atomic.Pointer[table]
 
 	mu       sync.Mutex // orders changes
 	password *Hash      // from the password file
@@ -74,7 +77,10 @@ type table struct {
 
 // NewUsers returns a Users that lets anyone in, until it is given a password or users.
 func NewUsers(logger *slog.Logger) *Users {
-	return &Users{wrong: wrongPasswords{logger: logger}, anyone: newCredential(login{user: DefaultUser}, AllRights)}
+	return &Users{
+		wrong: wrongPasswords{logger: logger}, guessers: guessers{byAddress: map[netip.Addr]*guesser{}},
+		anyone: newCredential(login{user: DefaultUser}, AllRights),
+	}
 }
 
 // WithPassword returns a Users that has one password, or none if that is empty, and logs nothing.
@@ -163,25 +169,31 @@ func (u *Users) Anyone() *Credential {
 	return nil
 }
 
-// Check returns the credential for a user's password. If there is none it notes the attempt,
-// with the port and address that it came by, and the caller must wait for WrongPasswordDelay.
+// Check returns the credential for a user's password, and how long the caller must wait before it
+// answers or acts. If there is none it notes the attempt, with the port and address that it came by.
 //
 // Only the password's hash is compared, so the time taken tells nothing of the password.
-func (u *Users) Check(user, password string, port Port, from string) *Credential {
+func (u *Users) Check(user, password string, port Port, from string) (_ *Credential, wait time.Duration) {
 	t := u.table.Load()
 	if t == nil && user == DefaultUser {
-		return u.anyone
+		return u.anyone, 0
 	}
 	t = cmp.Or(t, &table{})
-	if c := t.credentials[login{user, HashOf(password)}]; c != nil {
+	given := login{user, HashOf(password)}
+	if c := t.credentials[given]; c != nil {
 		c.logins.Add(1)
-		return c
+		if !u.guessers.has(from) {
+			return c, 0
+		}
+		u.wrong.count(port) // anyone may read the count, so it must not tell a guesser that one was right
+		return c, WrongPasswordDelay
 	}
 	if _, known := t.listed[user]; !known && user != DefaultUser {
 		user = "(unknown)" // it may be a password, given in the wrong place
 	}
+	u.guessers.note(from, given)
 	u.wrong.note(attempt{user, port, from})
-	return nil
+	return nil, WrongPasswordDelay
 }
 
 // Digest is the same on two nodes that have the same users, rights and passwords, and

@@ -6,10 +6,9 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/auth"
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
-// A right password is answered at once, so a guesser need not wait to be told that one is wrong.
+// If a right password were answered at once, a guesser need not wait to be told that one is wrong.
 func TestAGuesserThatHangsUpGetsNoMoreGuesses(t *testing.T) {
 	const guesses = 1000
 	onFakeClock(t, Options{Users: auth.WithPassword("secret")}, func(t *testing.T, _ *backend, g *Gateway, _ *client) {
@@ -19,10 +18,21 @@ func TestAGuesserThatHangsUpGetsNoMoreGuesses(t *testing.T) {
 			connect(t, g).sendAndStart(fmt.Sprint("AUTH guess", i)).Close()
 		}
 		reply := connect(t, g).send("AUTH secret").next()
-		var symptom error
-		if took := time.Since(began); reply == "OK" && took < auth.WrongPasswordDelay {
-			symptom = fmt.Errorf("one address found the password at guess %d, after %v", guesses+1, took)
+		if took := time.Since(began); reply != "OK" || took != auth.WrongPasswordDelay {
+			t.Errorf("at guess %d, the right password got %q after %v", guesses+1, reply, took)
 		}
-		knownbug.Expect(t, "K99", symptom)
+	})
+}
+
+func TestAClientThatRepeatsAnOldPasswordDelaysNobody(t *testing.T) {
+	onFakeClock(t, Options{Users: auth.WithPassword("secret")}, func(t *testing.T, _ *backend, g *Gateway, c *client) {
+		g.options.MaxClients = DefaultMaxClients // pipes need no files
+		began := time.Now()
+		for range 1000 {
+			connect(t, g).sendAndStart("AUTH former").Close()
+		}
+		if c.send("AUTH secret").expect("OK"); time.Since(began) > 0 {
+			t.Errorf("the right password waited %v", time.Since(began))
+		}
 	})
 }
