@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/gateway/turnstile"
+)
+
+// A connection that has not authenticated can hold 30 KiB, however little it sends, and a port full of
+// them would hold 2 GiB. So beyond maxStrangers, those that have kept the node waiting are closed.
+// Accepting never waits for that, and an honest crowd of any size is safe while it is the node that is slow.
+const (
+	maxStrangers     = 10_000
+	strangerPatience = time.Second
+	// thinEvery is how many connections are accepted between two looks at all the strangers.
+	thinEvery = 1024
+)
+
+// thinStrangers is called with the lock held.
+func (g *Gateway) thinStrangers() {
+	if g.unauthenticated.Len() <= maxStrangers {
+		return
+	}
+	now := g.now()
+	for _, c := range g.unauthenticated.Ranked() {
+		if g.unauthenticated.Len() > maxStrangers && c.keptUsWaiting(now) >= strangerPatience {
+			g.counts.evicted.Add(1)
+			g.forget(c)
+			c.abort()
+		}
+	}
+}
+
+// keptUsWaiting returns how long a stranger has had to authenticate, apart from its wait at a turnstile.
+func (c *connection) keptUsWaiting(now time.Duration) time.Duration {
+	waited := c.awaitingInput.age(now)
+	if secured, is := c.socket.(*tls.Conn); is {
+		if behind, is := secured.NetConn().(*turnstile.Conn); is {
+			waited -= behind.Waited()
+		}
+	}
+	return waited
+}
