@@ -20,6 +20,8 @@ const (
 	// What a connection holds beyond smallHolding must also fit in a smaller part of
 	// the budget, so a short pipeline does not wait behind large values.
 	smallHolding = 64 << 10
+	// What a connection holds beyond ampleHolding gives others the right to pass it; see takeFirst.
+	ampleHolding = 2 << 20
 	// requestOverhead is roughly the size of a request, apart from its bytes.
 	requestOverhead = 320
 )
@@ -35,6 +37,7 @@ type budget struct {
 	limit, largeLimit int64
 	used, usedByLarge atomic.Int64
 	allowed           atomic.Int64 // held between leastAllowance and allowance
+	surplus           atomic.Int64 // held beyond ampleHolding
 
 	short   atomic.Bool
 	waiting atomic.Int32 // len(claims)
@@ -45,9 +48,9 @@ type budget struct {
 	claims []*claim   // oldest first
 }
 
-// draw is an amount of a budget, and the part of it that is beyond smallHolding. Apart from
-// those, allowed is an amount of allAllowances.
-type draw struct{ bytes, large, allowed int64 }
+// draw is an amount of a budget, and the parts of it that are beyond smallHolding and ampleHolding.
+// Apart from those, allowed is an amount of allAllowances.
+type draw struct{ bytes, large, surplus, allowed int64 }
 
 // claim is a connection's wait for memory.
 type claim struct {
@@ -86,6 +89,7 @@ func (b *budget) smallHoldingsExceedTheirShare() bool {
 func (b *budget) add(d draw) {
 	b.used.Add(d.bytes)
 	b.usedByLarge.Add(d.large)
+	b.surplus.Add(d.surplus)
 	b.allowed.Add(d.allowed)
 }
 
@@ -144,7 +148,7 @@ type account struct {
 // drawFor returns what a change in the memory held would take from the budget.
 func (a *account) drawFor(bytes int) draw {
 	beyond := func(free int) int64 { return int64(max(a.held+bytes, free) - max(a.held, free)) }
-	return draw{beyond(allowance), beyond(smallHolding), beyond(leastAllowance) - beyond(allowance)}
+	return draw{beyond(allowance), beyond(smallHolding), beyond(ampleHolding), beyond(leastAllowance) - beyond(allowance)}
 }
 
 // add records a change in the memory held, whether or not there is room.
@@ -161,7 +165,7 @@ func (a *account) add(bytes int) {
 // collect moves the bytes of a granted claim to the account.
 func (a *account) collect(c *claim, bytes int) {
 	a.add(bytes)
-	a.shared.add(draw{-c.bytes, -c.large, -c.allowed})
+	a.shared.add(draw{-c.bytes, -c.large, -c.surplus, -c.allowed})
 	a.shared.grantClaims()
 }
 
@@ -193,6 +197,22 @@ func (a *account) mayKeep(bytes int) bool {
 // before it looks, so that two connections cannot both take the last of the room.
 func (a *account) take(bytes int) bool {
 	if a.add(bytes); a.hasRoom(0) || a.shared.overdrawn.Load() == a {
+		return true
+	}
+	a.add(-bytes)
+	return false
+}
+
+// takeFirst is take for a connection that holds nothing large yet. It may pass the line, and exceed largeLimit
+// by a little, but by no more than others hold beyond ampleHolding. So slow readers of long pipelines keep no
+// single read waiting. Nor do single reads starve a pipeline: as it drains, the surplus that lets them pass ends.
+func (a *account) takeFirst(bytes int) bool {
+	b := a.shared
+	extra := min(b.surplus.Load(), b.largeLimit/16)
+	if extra <= 0 || a.held > smallHolding {
+		return false
+	}
+	if a.add(bytes); b.usedByLarge.Load() <= b.largeLimit+extra && b.usedWith(draw{}) <= b.limit {
 		return true
 	}
 	a.add(-bytes)

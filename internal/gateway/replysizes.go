@@ -41,7 +41,10 @@ func (c *connection) reserveForReply(r *request) bool {
 		return true
 	}
 	defer c.replies.endOverdraft()
-	return c.acquire(&c.replies, r.replyReserved)
+	c.mu.Lock()
+	taken := c.replies.take(r.replyReserved) || c.replies.takeFirst(r.replyReserved)
+	c.mu.Unlock()
+	return taken || c.waitForMemory(&c.replies, r.replyReserved)
 }
 
 // floodLasts is how long a flood is taken to go on after a large read was shed.

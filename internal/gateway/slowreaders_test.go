@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -32,13 +30,27 @@ func TestSlowReadersDoNotDelayAnotherClientsLargeRead(t *testing.T) {
 		}
 		began := time.Now()
 		reply := c.send("GET photo").next()
-		if reply != photo && !strings.HasPrefix(reply, "TRYAGAIN") {
-			t.Errorf("the read got %.100q", reply)
+		if waited := time.Since(began); waited > 0 || reply != photo {
+			t.Errorf("a read of 100 KB waited %v behind four slow readers, and got %.8q", waited, reply)
 		}
-		var symptom error
-		if waited := time.Since(began); waited > 0 {
-			symptom = fmt.Errorf("a read of 100 KB waited %v behind four slow readers, and got %.8q", waited, reply)
-		}
-		knownbug.Expect(t, "G9", symptom)
 	})
+}
+
+func TestSingleReadsPassAPipelineOnlyWhileItHoldsASurplus(t *testing.T) {
+	b := &budget{limit: 128 << 20, largeLimit: 64 << 20}
+	pipeline := account{shared: b}
+	pipeline.add(int(b.largeLimit))
+	passed := 0
+	for pipeline.held > ampleHolding { // a flood of single reads takes all that the pipeline returns
+		for (&account{shared: b}).takeFirst(kv.MaxValue) {
+			passed++
+		}
+		if pipeline.takeFirst(1) || b.usedByLarge.Load() > b.largeLimit*17/16 {
+			t.Fatalf("the pipeline passed the line, or %d bytes are held", b.usedByLarge.Load())
+		}
+		pipeline.add(-kv.MaxValue)
+	}
+	if b.add(draw{bytes: -32 << 20, large: -32 << 20}); passed == 0 || (&account{shared: b}).takeFirst(kv.MaxValue) {
+		t.Errorf("%d reads passed, or one still may", passed)
+	}
 }
