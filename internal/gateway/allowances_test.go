@@ -1,11 +1,19 @@
 package gateway
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
 	"io"
+	"net"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // Each connection may hold a little of each budget without drawing on it. A node aims to need under 1 GB in all.
@@ -62,5 +70,37 @@ func TestBeyondAllAllowancesIdleTransactionsCannotKeepCommandsOut(t *testing.T) 
 		}
 		time.Sleep(4 * stallTimeoutUnderPressure)
 		c.send(set).expect("OK")
+	})
+}
+
+// No budget covers a connection's goroutine, or the buffers of TLS, which grow to the longest record and never shrink.
+func TestAPortFullOfIdleTLSClientsHoldsUnderAGigabyte(t *testing.T) {
+	const clients = 500
+	public, private, _ := ed25519.GenerateKey(nil)
+	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, public, private)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}, SessionTicketsDisabled: true}
+	onFakeClock(t, Options{}, func(t *testing.T, _ *backend, g *Gateway, _ *client) {
+		g.options.MaxClients = DefaultMaxClients // pipes need no files
+		before := memoryInUse()
+		for range clients {
+			ours, theirs := net.Pipe()
+			g.admit(tls.Server(theirs, server))
+			secured := tls.Client(ours, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
+			if _, err := fmt.Fprintf(secured, "SET k %s\r\n", strings.Repeat("v", 16<<10)); err != nil {
+				t.Error(err)
+			}
+			if _, err := secured.Read(make([]byte, 16)); err != nil {
+				t.Error(err)
+			}
+		}
+		synctest.Wait()
+		var symptom error
+		if full := (memoryInUse() - before) / clients * DefaultMaxClients; full > 1<<30 {
+			symptom = fmt.Errorf("a port that is full of idle clients would hold over a gigabyte (%d MiB)", full>>20)
+		}
+		knownbug.Expect(t, "K64", symptom)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // If a right password were answered at once, a guesser need not wait to be told that one is wrong.
@@ -34,5 +35,23 @@ func TestAClientThatRepeatsAnOldPasswordDelaysNobody(t *testing.T) {
 		if c.send("AUTH secret").expect("OK"); time.Since(began) > 0 {
 			t.Errorf("the right password waited %v", time.Since(began))
 		}
+	})
+}
+
+// No connection waits for another, or a guesser could keep out the honest clients at its address.
+func TestAGuesserWithManyConnectionsGetsNoMoreGuesses(t *testing.T) {
+	const connections = 2500
+	users := auth.WithPassword("secret")
+	onFakeClock(t, Options{Users: users}, func(t *testing.T, _ *backend, g *Gateway, _ *client) {
+		g.options.MaxClients = DefaultMaxClients // pipes need no files
+		for i := range connections {
+			connect(t, g).send(fmt.Sprint("AUTH guess", i))
+		}
+		time.Sleep(auth.WrongPasswordDelay / 2)
+		var symptom error
+		if checked := users.WrongPasswords()[auth.ClientPort]; checked == connections {
+			symptom = fmt.Errorf("one address had %d guesses checked at once", checked)
+		}
+		knownbug.Expect(t, "K99", symptom)
 	})
 }

@@ -24,12 +24,20 @@ func (g *Gateway) thinStrangers() {
 	}
 	now := g.now()
 	for _, c := range g.unauthenticated.Ranked() {
-		if g.unauthenticated.Len() > maxStrangers && c.keptUsWaiting(now) >= strangerPatience {
+		if g.unauthenticated.Len() > maxStrangers && c.keptUsWaiting(now) >= patienceWith(g.unauthenticated.Len()) {
 			g.counts.evicted.Add(1)
 			g.forget(c)
 			c.abort()
 		}
 	}
+}
+
+// patienceWith is shorter in a flood, since a fast node could accept a gigabyte's worth of strangers in a second.
+func patienceWith(strangers int) time.Duration {
+	if strangers > 2*maxStrangers {
+		return strangerPatience / 4
+	}
+	return strangerPatience
 }
 
 // keptUsWaiting returns how long a stranger has had to authenticate, apart from its wait at a turnstile.
