@@ -38,8 +38,7 @@ func (c claim) append(b []byte) []byte {
 	return wire.Append(b, uint64(c.founding), uint64(c.known), uint64(c.covered), c.digest)
 }
 
-func readClaim(b []byte) (c claim, ok bool) {
-	r := wire.NewReader(b)
+func readClaim(r *wire.Reader) (c claim, ok bool) {
 	c.founding = cluster.Founding(r.Uint())
 	c.known, c.covered, c.digest = int(r.UpTo(cluster.MaxNodes)), int(r.UpTo(cluster.MaxNodes)), r.Uint()
 	return c, !r.Failed()
