@@ -1,6 +1,6 @@
 # C10. A machine that is restored with its memory uses nonces twice
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** It was found by reading. Two packets that are sealed under one key and one nonce give away how their texts differ, and let whoever
 recorded both forge packets of that session. It takes a snapshot of a running machine that is resumed twice, and someone who records the traffic
@@ -9,13 +9,16 @@ between nodes.
 **Cause.** `link/session.go` takes AES-GCM's nonce from the packet's number. The session's key and that number are both in the memory that is
 restored.
 
-**Fix.** None has been tried. A new handshake after a step of the clocks would narrow the window, but a restored machine may see no step before it
-sends. A cipher that bears a repeated nonce, such as AES-GCM-SIV, closes it: equal packets then show only that they are equal. That needs a new level
-of the link.
+**Fix.** From level 3, `0df7a66` takes the nonce from the packet's whole content (`link/cipher.go`). That is the synthetic IV of Rogaway and Shrimpton, built
+from the standard library's GCM and AES as in Gueron and Lindell's GCM-SIV. Neither that library nor `x/crypto` has such a cipher ready made. Packets under one number now
+show only whether they are equal, and give no means to forge. Fresh randomness in each packet was not chosen: it would lengthen packets, and not every machine reseeds after a restore.
 
-**Cost.** None yet. Such a cipher makes two passes over each packet.
+This covers someone who records the traffic. It does not make such a restore safe: the process has also forgotten which packets it has received, and what it has promised, so
+the guarantees still forbid it. A link to a program of level 1 or 2 uses the old cipher.
 
-**Test.** `go test ./internal/link -v -run RestoredWithItsMemory` is marked as expected to fail, and shows the bug. It puts a session and its count of
-packets back, and reads one text from two packets. No virtual machine was restored.
+**Cost.** Sealing and opening a packet took 0.5 µs in place of 0.27 at 60 bytes, and 1.8 µs in place of 1.1 at 1,370, in one run on a busy machine. Sizes are the same, and nothing is allocated.
 
-**Review.** There is no fix to review.
+**Test.** `go test ./internal/link -run 'RestoredWithItsMemory|EveryBitOfAPacket|TagsUnderOneNumber'`. The first is the first reproduction, and failed before the fix. No virtual
+machine was restored. There are no published test vectors for these bytes; `test/formats` pins them.
+
+**Review.** Nobody has yet tried to break the fix.

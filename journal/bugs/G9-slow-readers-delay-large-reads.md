@@ -1,6 +1,6 @@
 # G9. Slow readers delay other clients' larger reads
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** Two read-only connections asked for a value of 1 MB faster than they took it. Another client's `GET` of 100 KB then took
 up to 1.5 s. None failed on real processes, but 1.5 s is the longest wait for memory, and in the test the read gets `TRYAGAIN`.
@@ -8,13 +8,14 @@ up to 1.5 s. None failed on real processes, but 1.5 s is the longest wait for me
 **Cause.** A read whose last reply was large waits for memory in one line, oldest first. The slow readers hold all of that memory, and their
 pipelined reads are always the older.
 
-**Fix.** None was kept. A trial put connections that have yet to take their large replies behind all others, and cut the wait to 0.8 s. But
-under a lasting shortage an honest pipeline of large reads would then lose to every single read. Left to try: let one connection hold only
-an eighth of the memory for large replies, and serve the waiting connections in rotation.
+**Fix.** With `d28a450`, a connection that holds no large reply may pass the line and exceed the limit by up to 4 MiB, but by no more than others hold beyond 2 MiB each. As a pipeline
+drains, that surplus ends and the line is served oldest first again, so single reads cannot starve it. That was the fault of an earlier trial, which put connections with untaken replies behind all others.
+A cap for each connection was not chosen, since it would stall a client that sends a whole pipeline before it reads.
 
-**Cost.** None.
+Some thirty slow readers that hold 2 MiB each have no surplus. That is a shortage like any other, in which reads wait their turn.
 
-**Test.** `go test ./internal/gateway -run SlowReadersDoNotDelay`, which is expected to fail. The first reproduction was run again, and the
-slowest read took 1.49 s.
+**Cost.** In a shortage, a pipeline of large reads yields to single reads until it holds 2 MiB. Up to 4 MiB less is left for large replies that nobody foresaw.
 
-**Review.** A reader who did not write the trial turned it down, by reading, for the reason above.
+**Test.** `go test ./internal/gateway -run 'SlowReadersDoNotDelay|SingleReadsPass'`. The first failed before the fix. The first reproduction was run again, and the slowest of 1,385 reads took 0.01 s.
+
+**Review.** A reader who did not write the earlier trial turned it down, by reading. Nobody has yet tried to break the fix.

@@ -1,18 +1,23 @@
 # K101. A node that starts with an older key file takes a removed cluster key back
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** A node ran with a key file that had retired a key, and was restarted with the file from before `holdfast key remove`. It
 served, and accepted the removed key again. A running node refuses that file.
 
 **Cause.** Only the key file records which keys are retired. A node that starts has no earlier file to compare it with.
 
-**Fix.** None was tried. Left to try: record the digests of retired keys in the data directory, and refuse to start with a file that accepts
-one of them. That does not cover a machine whose disk and key file are restored together. For that, peers must tell each other the retired
-digests, which changes the protocol, and so needs a level.
+**Fix.** `e3ee1ca` keeps the digests of removed keys in the data directory, in `RETIRED-KEYS`. A node refuses a key file that accepts one, at a start and
+while it runs. Older programs ignore that file, so it waits for no level.
 
-**Cost.** None.
+A machine whose disk and key file are restored together has no such record. So with `9180627`, a handshake of level 3 names the key that its sender
+retired last, and the other end drops that key for as long as it runs. Only a later key can retire an earlier one, so a leaked key cannot remove the new one.
+Such a machine accepts the old key until it meets a peer. With a file from before `holdfast key add` it can meet none, and is a node that was never given the change.
 
-**Test.** `go test ./internal/server -run ARestartWithAnOlderKeyFile`, which is expected to fail.
+**Cost.** A node with an older key file does not start until it is given the newest. A handshake grows by 16 bytes once a key has been retired. What a peer has said is not
+shown in `/status`, which goes by the file, so `holdfast key check` still finds the machine.
 
-**Review.** There is no fix to review.
+**Test.** `go test ./internal/server -run ARestartWithAnOlderKeyFile` is the first reproduction, and failed before the fix. `go test ./internal/link -run
+'LearnsFromAPeer|ALeakedKey'` shows the second part, and each has a mutant.
+
+**Review.** Nobody has yet tried to break the fix.

@@ -1,6 +1,6 @@
 # K64. Connections can hold a gigabyte beyond a node's budgets
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** The journal on connections admitted it. A node aims to need under 1 GB, but its 65,536 connections may hold 1 GiB between them
 while both of the gateway's budgets are spent. No node was seen to die of it. The journal on memory also says that the log is not bounded when several
@@ -9,12 +9,16 @@ groups lag. By reading, `replica.Pool` now bounds that over all groups, and it w
 **Cause.** Each connection may hold 8 KiB of commands and 8 KiB of replies without drawing on a budget, so that greedy connections cannot starve it.
 Nothing bounds the sum but the number of connections.
 
-**Fix.** None has been tried. The allowance could shrink as connections multiply, or the default limit on connections could follow the machine's
-memory.
+**Fix.** `ac4bf5f` adds up what connections hold of their allowances beyond 1 KiB each. Whatever exceeds 64 MiB draws on the budget, and is timed as any other holding
+is. A full port can now hold 256 MiB beyond the two budgets, in place of 1 GiB.
 
-**Cost.** None yet.
+No budget covers a connection's goroutine, or the buffers of TLS, which grow to the longest record. An idle TLS connection can hold 48 KiB, which is 3 GiB on a full port. Left to try: a
+default limit on connections that follows the machine's memory, which lowers a documented limit, or a TLS layer that gives its buffers back.
 
-**Test.** `go test ./internal/gateway -v -run AllowancesFit` is marked as expected to fail, and shows the bug. It takes the allowances from the
-gateway's own accounts, and opens no connection.
+**Cost.** Only when over 9,000 connections use their whole allowance at once: a command of over 1 KiB may then wait for memory, and a transaction of that size is timed as a large one. Holding
+over 1 KiB now touches shared counters.
 
-**Review.** There is no fix to review.
+**Test.** `go test ./internal/gateway -run 'Allowances|ASpentBudget'`. `TestTheConnectionsAllowancesFit` is the first reproduction, and failed before the fix. `-run IdleTLSClients` shows what is
+left, and is expected to fail. On a real node, 8,000 clients that connected at once and each set 4 KB were all served, with and without TLS and a password, as quickly as at `f3c4fdb`. So were 14,000 with a password.
+
+**Review.** Nobody has yet tried to break the fix.
