@@ -4,8 +4,8 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/sha256"
-	"crypto/subtle"
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/level"
@@ -102,7 +102,7 @@ func (s *siv) open(packet []byte) ([]byte, bool) {
 	end := len(packet) - tagSize
 	copy(s.given[:], packet[end:])
 	s.crypt(packet, s.given[:])
-	if subtle.ConstantTimeCompare(s.tagOf(packet[:end]), s.given[:]) != 1 {
+	if !hmac.Equal(s.tagOf(packet[:end]), s.given[:]) {
 		return nil, false
 	}
 	return packet[headerSize:end], true
