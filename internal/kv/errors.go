@@ -27,6 +27,7 @@ const (
 // Holdfast's own errors.
 const (
 	errNotRun       replyError = "EXECABORT the watched transaction could not be run; back off, and begin again at WATCH"
+	errLostWatch    replyError = "EXECABORT this host sent WATCH to another node, and a watched key has changed; begin again at WATCH, or retry if there was none"
 	errKeySize      replyError = "ERR key is larger than 4 KiB; use a shorter one"
 	errValueSize    replyError = "ERR value is larger than 1 MiB; split it over several keys"
 	errHashSize     replyError = "ERR hash is too large to read at once; use HSCAN"

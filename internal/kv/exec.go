@@ -17,16 +17,18 @@ func WatchSpec() Spec { return watchSpec }
 // execName starts a transaction's body. The watches follow, then each command.
 const execName = "exec"
 
-func watch(x *execution, args [][]byte) error {
-	var watches []byte
-	for _, key := range args[1:] {
+func watch(x *execution, args [][]byte) error { return x.bulk(x.marks(args[1:])) }
+
+// marks returns a list: a key, its mark, the next key, and so on.
+func (x *execution) marks(keys [][]byte) (watches []byte) {
+	for _, key := range keys {
 		seen := mark(-x.State.Version)
 		if r := x.Load(key); r.Live {
 			seen = mark(r.Version)
 		}
 		watches = appendItem(appendItem(watches, key), seen.encode())
 	}
-	return x.bulk(watches)
+	return watches
 }
 
 // unchanged reports whether key is certainly as it was when WATCH marked it.
@@ -42,19 +44,35 @@ func (x *execution) unchanged(key []byte, seen mark) bool {
 // exec runs a transaction. An error that it returns undoes all of it.
 func (x *execution) exec(watchList []byte, commands [][]byte) error {
 	watches, ok := splitItems(nil, watchList)
-	if !ok || len(watches)%2 != 0 {
+	if !ok {
 		return errMalformed
+	}
+	if w, guarded := x.guardOf(watches); guarded {
+		return x.execGuarded(w, commands)
+	}
+	switch changed, err := x.anyChanged(watches); {
+	case err != nil:
+		return err
+	case changed:
+		x.reply = resp.AppendNullArray(x.reply)
+		return nil
+	}
+	return x.runAll(commands)
+}
+
+func (x *execution) anyChanged(watches [][]byte) (bool, error) {
+	if len(watches)%2 != 0 {
+		return false, errMalformed
 	}
 	for i := 0; i < len(watches); i += 2 {
 		if len(watches[i+1]) != markSize {
-			return errMalformed
+			return false, errMalformed
 		}
 		if !x.unchanged(watches[i], decodeMark(watches[i+1])) {
-			x.reply = resp.AppendNullArray(x.reply)
-			return nil
+			return true, nil
 		}
 	}
-	return x.runAll(commands)
+	return false, nil
 }
 
 func (x *execution) runAll(commands [][]byte) error {

@@ -52,6 +52,7 @@ var purposes = map[byte]string{
 	keyspace.SpaceRemoval:    "a note of a deletion, for WATCH",
 	keyspace.SpaceInternalID: "the stored reply to a write",
 	keyspace.SpaceClientID:   "the stored reply to a request ID",
+	keyspace.SpaceWatches:    "the notes of a slot's open watches",
 }
 
 func describe(key []byte, records []*digest.Record) Difference {

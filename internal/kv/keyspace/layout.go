@@ -21,6 +21,7 @@ const (
 	SpaceRecord     = 'k' // slot, key's hash, key: a record
 	SpaceMember     = 'm' // slot, generation, member's name: its value
 	SpaceClientID   = 'o' // as SpaceInternalID
+	SpaceWatches    = 'w' // slot, from the third level on: the notes of its open watches
 )
 
 // Hash is part of the stored format and of cursors: it can never change.
