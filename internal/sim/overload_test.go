@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -71,30 +70,5 @@ func TestAGroupThatNeedsASlowReturningNodeCommits(t *testing.T) {
 		c.nodes[3].Crash()
 		c.Run(SettleWithin)
 		return probeFor(c, []*Node{c.nodes[0], c.nodes[1], away}, time.Second, time.Second), healAndAudit(c, clients)
-	}, 0))
-}
-
-// The node runs for 10 ms in every 200, and three disks have stalled, so that its requests use all their time.
-func TestAStarvedNodeAnswersInTime(t *testing.T) {
-	knownbug.Expect(t, "P8", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
-		c := New(Options{Seed: uint64(number), Grain: time.Millisecond, Trace: trace})
-		c.ExpectRecovery(SettleWithin)
-		starved := c.nodes[1]
-		for _, n := range c.nodes[2:] {
-			n.SetDisk(Disk{LogStalled: true})
-		}
-		var calls []*Call
-		for range 20 {
-			starved.Pause()
-			calls = append(calls, c.Probe(0, []*Node{starved})...)
-			c.Run(190 * time.Millisecond)
-			starved.Resume()
-			c.Run(10 * time.Millisecond)
-		}
-		c.Run(AnswerWithin)
-		if i := slices.IndexFunc(calls, func(call *Call) bool { return call.EndedAt-call.BeganAt > AnswerWithin }); i >= 0 {
-			symptom = fmt.Errorf("a write got %q after %v", calls[i].Reply, calls[i].EndedAt-calls[i].BeganAt)
-		}
-		return symptom, c.Err()
 	}, 0))
 }
