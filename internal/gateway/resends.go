@@ -16,7 +16,7 @@ const (
 	// "TRYAGAIN " or "CLUSTERDOWN ", whatever became of the other commands.
 	resendsPipelines
 	// resendsCommands sends a refused command again, although later ones have run. After
-	// CLUSTERDOWN it sends the whole pipeline again, in order.
+	// "CLUSTERDOWN " it sends the whole pipeline again, also the parts that ran at other nodes.
 	resendsCommands
 	// scattersCommands sends each refused command to a random node, so even commands that
 	// were refused together lose their order. ioredis does so after CLUSTERDOWN too, with
@@ -62,6 +62,7 @@ type resends struct {
 	bySlot map[uint16]commandCount
 	// midInput is set while the reader holds input that is not in the outbox yet.
 	midInput atomic.Bool
+	followers
 }
 
 type commandCount struct{ reads, writes int }
@@ -117,21 +118,16 @@ func (c *connection) uncount(r *request) {
 	}
 }
 
-// noteAnswer lets a node without a majority say so to a whole pipeline. A command that
-// got CLUSTERDOWN overtakes nothing, if it is resent only with its pipeline, in order.
-func (c *connection) noteAnswer(r *request) {
-	if r.counted && c.habit == resendsCommands && string(errorWord(r.reply)) == "CLUSTERDOWN" {
-		c.uncount(r)
-	}
-}
-
 // finalReply is called as a request leaves the outbox, and returns what its client is told.
 func (c *connection) finalReply(r *request) []byte {
 	c.uncount(r)
-	word := errorWord(r.reply)
+	word, followed := errorWord(r.reply), r.next != nil || c.midInput.Load()
 	switch {
 	case !invitesResend(word):
-	case r.queuing || r.next == nil && !c.midInput.Load():
+	case r.queuing:
+	case c.habit == resendsCommands && string(word) == "CLUSTERDOWN" && !r.isTransaction && (followed || !r.opens):
+		return bytes.Replace(r.reply, []byte(" "), []byte("\t"), 1) // the library looks for a space
+	case !followed:
 	case c.habit == resendsPipelines && r.opens:
 		return errorf("%s", word) // with no text, and so no space
 	case c.habit.resendsSingly() && c.mayBeOvertaken(r):

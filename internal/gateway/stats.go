@@ -50,7 +50,7 @@ func errorWord(reply []byte) []byte {
 	if reply[0] != '-' {
 		return nil
 	}
-	return reply[1:bytes.IndexAny(reply, " \r")]
+	return reply[1:bytes.IndexAny(reply, " \t\r")]
 }
 
 type counters struct {
