@@ -31,6 +31,9 @@ func (r recording) commands() []string {
 	return slices.DeleteFunc(linesOf(text), func(line string) bool { return strings.HasPrefix(line, "#") })
 }
 
+// watcher makes the notes of watches, which are all for the hash tag {a}.
+var watcher = kv.Watcher{Slot: uint16(cluster.Slot([]byte("a"))), Host: 1, Process: 2, Number: 3}
+
 func (r recording) prepare(line string) (request kv.Request) {
 	var refusal []byte
 	switch {
@@ -40,10 +43,18 @@ func (r recording) prepare(line string) (request kv.Request) {
 			parts = append(parts, r.prepare(command))
 		}
 		request = kv.Batch(parts)
+	case strings.HasPrefix(line, "NOTEWATCH "):
+		request = watcher.Note(bytes.Fields([]byte(line))[1:])
+	case line == "ENDWATCH":
+		request = watcher.End()
 	case strings.Contains(line, ";"):
 		var transaction kv.Transaction
-		for command := range strings.SplitSeq(line, ";") {
+		commands, guarded := strings.CutPrefix(line, "GUARDED ")
+		for command := range strings.SplitSeq(commands, ";") {
 			transaction.Queue(bytes.Fields([]byte(command)))
+		}
+		if guarded {
+			transaction.Guard(kv.Watcher{Host: watcher.Host, Process: watcher.Process + 1, Number: 4})
 		}
 		request, refusal = transaction.Exec()
 	default:
