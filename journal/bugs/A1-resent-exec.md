@@ -1,26 +1,37 @@
 # A1. ioredis sends `EXEC` where nothing is watched
 
-**State:** partly fixed. The resend after a refusal is fixed. The change of the slot map is open.
+**State:** partly fixed. The resend after a refusal is fixed, and from level 3 so is the change of the slot map. Four narrower cases are open.
 
 **How it showed.** Dispatcher A watched a driver and found it free. B took the driver. A's transaction then succeeded and overwrote B, and neither saw an error.
 It took ioredis's cluster client, and either one `TRYAGAIN` or `CLUSTERDOWN` in answer to `EXEC`, or a change of the slot map between `WATCH` and `EXEC`.
 
 **Cause.** Watches belong to a connection, and any reply to `EXEC` ends them. ioredis resends from `MULTI` to `EXEC` after a refusal. It also sends each transaction
-to the slot's present owner, wherever the `WATCH` went.
+to the slot's present owner, wherever the `WATCH` went, or to a random node if it has lost its connection to the owner.
 
 **Fix.** A watched transaction gets no reply that a client resends after (`8850632`, `990bb8c`, `393e9ca`). A refused `EXEC` answers nil, or `EXECABORT` if it has an ID.
 A command that finds no memory gets `ERR`.
 
-For the map, the node that holds the `WATCH` can only close that connection. We tried it, by killing the node: ioredis tells the application nothing, and sends `EXEC` to the
-new owner. That node cannot tell two runs apart. In one, the client watched at another node, and must be refused. In the other, it never watched, and must be served. Both send it the same bytes.
-Two ways are left, and neither was tried, because each breaks the promise that standard commands behave as in Redis. A node could refuse `WATCH` to every connection that names ioredis, plain clients included.
-Or `WATCH` could be logged, at a new level, so that the group aborts unwatched transactions on that key from the same address.
+A map that never changes would not help with the rest: it must drop a dead node, and ioredis leaves that node even before the map does. The new node sees the same bytes as from a client that never watched.
+So the group is told (`a104abd`). For a `WATCH` of ioredis's cluster client it keeps a note of the client's host, the node's process and the keys' versions, until the reply that ends the transaction has been sent.
+It answers `EXECABORT` to an unwatched transaction that writes, if the same host has a note in that slot from another process, and a noted key has changed. The refusal leaves the note, which may be
+another client's, and is not repeated on that connection. ioredis's plain client is left alone. It is known by `CLIENT MAINT_NOTIFICATIONS`, which the cluster client never sends.
 
-**Cost.** A refused `EXEC` looks like an abort, so the client learns of an overload only at its next `WATCH`.
+A transaction still runs unguarded where no note can be matched to it. In each case a client that never watched sends the same bytes, and must be served.
 
-**Test.** `go test ./internal/gateway -run 'ClientsResendAfter|ThatHasFailedStill|IORedisOverlooks'`. Each of the three failed with its part of the fix taken out.
-The first reproduction, with ioredis and a node that loses its majority, was run again twice and held. With a changed map it still shows.
-`go test ./test/clients -run KeepsAWatch` shows that, and is expected to fail.
+1. The client gives no name, or reaches the two nodes from different addresses. Nothing then connects its two connections.
+2. The connection is lost, and the transaction reaches the same running node on a new one. Redis behaves the same. Refusing would also hit every client on a host where a program has ended with a watch open.
+3. The `WATCH` is over ten minutes old, or 16 KiB of later notes in its slot, about 300, have displaced it.
+4. The client sent a further `WATCH` to the new node. Only that one counts then, since it looks like a client that began again.
+
+**Cost.** A refused `EXEC` looks like an abort, so the client learns of an overload only at its next `WATCH`. For ioredis's cluster client a `WATCH` is now a write as well as a read, side by side, and the note's removal is
+another write, which nobody waits for. Below level 3 those two are logged too, and do nothing. A transaction that never had a `WATCH` can get `EXECABORT` while other clients on its host watch keys of its slot through another node.
+In the run below that was 21 of 1,765 with three kills, and none of 1,000 with no fault. Expired notes stay until their slot's next note, and take at most 16 KiB for each slot.
+
+**Test.** `go test ./internal/gateway -run 'ClientsResendAfter|ThatHasFailedStill|IORedisOverlooks'` covers the resend. Each of the three failed with its part of the fix taken out.
+`go test ./test/clients -run KeepsAWatch` kills the watching node, and showed the bug until `a104abd`. `go test ./internal/gateway ./internal/kv -run 'LostItsWatch|Note'` tests the rules, and `test/mutation` has two mutants.
+The first reproduction, in which a node returns and takes the slot, was run again: it failed on `f3c4fdb` and held on `a104abd`. Then five ioredis processes raised one counter under `WATCH`, and a sixth sent unwatched transactions to its slot,
+while the slot's owner was killed three times. On `f3c4fdb` a value was won twice 24 times, and on `dc1d232` never. The same load, with no kills, ran without an error on a level 2 cluster of both programs.
+`go test ./internal/gateway -run LeavesNoNote` shows the first three open cases, and is expected to fail.
 
 **Review.** Two reviewers each found a fault. A large transaction that failed gave up its watches, and then got `TRYAGAIN` after all (Y7, `990bb8c`).
 And ioredis overlooks Redis's usual text of `EXECABORT` when it decides to resend a pipeline. So a watched transaction with an ID, followed by a refused `GET`, still ran unguarded on real nodes.
@@ -28,3 +39,5 @@ And ioredis overlooks Redis's usual text of `EXECABORT` when it decides to resen
 
 A third reviewer read `393e9ca` beside ioredis's code for resends, and found no fault. It needs no new level: the text is made by the connection's own `kv.Transaction`, for an `EXEC` that
 did not run, and no log entry produces or stores it. That reviewer did not run the first reproduction again.
+
+Nobody has reviewed `a104abd` yet.

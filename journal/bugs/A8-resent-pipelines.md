@@ -14,22 +14,32 @@ ioredis and redis-py resend each command that got `TRYAGAIN`. ioredis sends each
 - A library that names itself gets a refusal that it does not resend, wherever a resend could do harm (`b11bb81`). For go-redis that is the bare word, with no text.
   ioredis and redis-py look only at the first word, so they get `UNKNOWN`, which is true but says less than the node knows.
 
-Three cases remain.
+`dc1d232` closes two more cases.
+
+- redis-py's cluster client resends a whole pipeline, to all its nodes, when any one says `CLUSTERDOWN`. In a pipeline it now gets a tab after that word. It looks for a space, so it hands the error to the application.
+- For a library that gives no name, such as redis-py before version 5, a refusal takes along every command of its slot that the node has read and not started. The slot of a command that found no memory
+  is not known, so that refusal takes along the input that follows without a pause, up to 256 KiB. Resent in order, the commands land in order.
+
+Three cases remain. In each, two runs that need different answers look the same to the node.
 
 1. The rest of a pipeline reaches the node only after the refusal has left, and no command had begun to arrive by then. For go-redis the break must fall exactly behind the first command.
    For ioredis it includes a command that the application sends while the resend of an earlier one is still to come.
-   The node cannot tell this from a client that read the refusal and sent its next command, whose resend the contract invites.
-2. redis-py's cluster client resends a whole pipeline, to all its nodes, when any one says `CLUSTERDOWN`. Plain writes then run twice. The refusing node may have been sent a single command, and cannot know of the others.
-3. A library that gives no name, such as redis-py before version 5, has only the first protection. That misses a command that the gateway refuses itself, for memory or for waiting too long,
-   and later ones that are not yet queued for the slot. We tried `UNKNOWN` for every connection. It broke the documented `TRYAGAIN` for overload and for late commands, in three tests of the gateway.
+   In the other run, the client read the refusal and sent its next command. The contract invites its resend.
+2. redis-py's cluster client gets `CLUSTERDOWN` for a command that came alone: a node's whole share of a pipeline, or the resend of one command. It then sends the whole pipeline again. In the other run that command was all that the application sent,
+   and the client must leave the node. We tried the tab for every `CLUSTERDOWN`, at a real node without a majority. redis-py then fetched no new slot map, where it had fetched three, so it would stay with that node for good.
+3. A library that gives no name gets the usual `CLUSTERDOWN`, so redis-py before version 5 still repeats a pipeline. In the other run the client is one that reads the first word up to a space, as the `client` package does.
+   We also tried `UNKNOWN` for every connection. It broke the documented `TRYAGAIN` for overload and for late commands, in three tests of the gateway.
+   And a nameless bulk load can still be overtaken, as can a pipeline that goes on for over 256 KiB behind a command that found no memory. The same bytes come from a loader that resends nothing, whose every command is promised 2 s of tries.
 
 **Cost.** A refusal takes more commands of its slot with it. go-redis no longer retries a refused pipeline by itself, and its first refusal has no explanation. ioredis and redis-py can get `UNKNOWN`
 for a command that did not run. That includes their plain clients, and commands that merely share a connection. go-redis's `IsTryAgainError` and `IsClusterDownError` do not know the bare words.
+redis-py does not retry a pipeline after `CLUSTERDOWN`, and raises `ResponseError` for it, not `ClusterDownError`. A nameless client's small commands can be refused because a large one before them was.
 
 **Test.** `go test ./test/clients -run PipelinesOrder` runs the three libraries, plain and cluster, with default retries, against a real gateway. Without the fix, all four cases of go-redis failed,
 and five of the others. redis-py was version 4.3, which the test makes give its name; no newer one was run. `go test ./internal/gateway -run 'Worded|WaitBehind|BegunToArrive|FindsNoMemoryIs'` tests the rules, and `test/mutation` has a mutant for each.
 The first reproduction needs another bug, since fixed, for its refusal. So it was run on `f3c4fdb`, where it failed, and with these two commits added, where it passed 3 times of 3.
-The remaining cases are expected to fail, in `go test ./internal/gateway -run 'WhoseRestArrives|NamelessClient'` and in the first test above.
+Two tests that showed the bug now guard `dc1d232`: the named cluster client in the first test above, and `go test ./internal/gateway -run NamelessClient`. Each of its three rules has a mutant.
+The remaining cases are expected to fail, in `go test ./internal/gateway -run 'WhoseRestArrives|NamelessBulkLoad'` and in the first test above.
 
 **Review.** The advice of `302880d` was reviewed and replaced. Its test could no longer fail, and had a data race. A second reviewer found three faults in the new fix. Each has a test that failed before its repair.
 
@@ -45,3 +55,5 @@ The `client` package and the lab read an error's first word, so the bare words d
 
 A third reviewer tried `3114266` and `98a69e5` with 3,000 random pipelines from a connection that named itself ioredis. They mixed reads, writes and transactions, some refused with either word.
 No reply invited the resend of a command whose order with a later one mattered, and no idle connection kept its counts. The backend was a stand-in, and no real library was run.
+
+Nobody has reviewed `dc1d232` yet.
