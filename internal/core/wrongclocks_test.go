@@ -12,7 +12,7 @@ import (
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
-// These tests show open bugs that need wrong clocks. Each has a file in journal/bugs.
+// These tests are of bugs that need wrong clocks. Each has a file in journal/bugs.
 
 // mustReply fails the test unless a command gets the given reply.
 func mustReply(t *testing.T, c *sim.Cluster, n *sim.Node, want string, command ...string) {
@@ -116,7 +116,7 @@ func TestOneSlowClockDoesNotRefuseRightlyDatedIDs(t *testing.T) {
 		n.Start()
 	}
 	c.Run(sim.SettleWithin)
-	knownbug.Expect(t, "A6", symptomOf(t, c, up[0], ":2\r\n", "dated over a minute ahead", "ONCE", requestID(c.Wall(), "after"), "INCR", "n"))
+	mustReply(t, c, up[0], ":2\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
 }
 
 // The leader knows only the time of the log's last entry, and its follower still knows the right one.
@@ -127,7 +127,7 @@ func TestARestartedLeaderTakesItsFollowersWrites(t *testing.T) {
 	c.Run(70 * time.Second)
 	restarted.Start()
 	c.Run(sim.SettleWithin)
-	knownbug.Expect(t, "K60", symptomOf(t, c, follower, ":2\r\n", "dated over a minute from", "INCR", "n"))
+	mustReply(t, c, follower, ":2\r\n", "INCR", "n")
 }
 
 func TestANodeWithoutAReplicaWritesWhateverItsClockSays(t *testing.T) {
