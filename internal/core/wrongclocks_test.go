@@ -55,7 +55,7 @@ func TestThreeClocksThatJumpAheadExpireNoKey(t *testing.T) {
 	jumpAhead(t, c)
 	c.Run(time.Second)
 	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "lasting")
-	knownbug.Expect(t, "K25", symptomOf(t, c, c.Leader(0), ":1\r\n", ":0\r\n", "EXISTS", "offer"))
+	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
 }
 
 func TestRequestIDsAreHonouredOnceTheClocksAreRightAgain(t *testing.T) {
@@ -63,11 +63,7 @@ func TestRequestIDsAreHonouredOnceTheClocksAreRightAgain(t *testing.T) {
 	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "before"), "INCR", "n")
 	jumpAhead(t, c)
 	c.Run(15 * time.Second)
-	refusal := symptomOf(t, c, c.Leader(0), ":2\r\n", "-EXPIRED", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
-	if refusal != nil {
-		mustReply(t, c, c.Leader(0), "$1\r\n1\r\n", "GET", "n")
-	}
-	knownbug.Expect(t, "K59", refusal)
+	mustReply(t, c, c.Leader(0), ":2\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
 }
 
 // stopMachine stops both of a node's clocks, as the pause of a virtual machine may.

@@ -35,7 +35,7 @@
 //   - Distrust. A replica whose disk may have forgotten something counts only
 //     when every voter agrees, until a leader has proven it.
 //   - Time. The true time lies between the bounds that Clock.Date gives, whatever
-//     a minority of the wall clocks show.
+//     a minority of the wall clocks show, and however they all jump once they have agreed.
 //
 // The package has no I/O, clock or goroutine. It imports cluster, invariant and wire.
 package guard

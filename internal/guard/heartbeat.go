@@ -25,6 +25,10 @@ type Heartbeat struct {
 
 	// Wall is the sender's wall clock, in Unix microseconds.
 	Wall int64
+	// Steady says that the sender has a steady time (steady.go), and Jump how far Wall is ahead of it.
+	// They are sent from level 3 on, and Jump takes no room while it is zero.
+	Steady bool
+	Jump   time.Duration
 	// Synced is how far the sender's log has been synced, or zero if it is blank. Witnessed is how far
 	// the sender saw the receiver's get before the receiver last restarted.
 	Synced, Witnessed uint64
@@ -56,9 +60,13 @@ func (b Heartbeat) Append(to []byte) []byte {
 		uint64(b.Stamp), uint64(b.Echo), uint64(b.Held), uint64(b.Ask), uint64(b.Farthest),
 		b.Epoch, uint64(b.Granted), uint64(b.Length),
 		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.Fullness >= Full, b.Hurry, b.Lossy, b.HeavyLoss,
-			b.Fullness >= NoRewrites, b.Fullness >= NoDeletions, b.Fullness >= NoEntries, b.AsksRecord, b.HasRecord, b.TakesPolls))
+			b.Fullness >= NoRewrites, b.Fullness >= NoDeletions, b.Fullness >= NoEntries, b.AsksRecord, b.HasRecord, b.TakesPolls,
+			b.Steady, b.Jump != 0))
 	if b.HasRecord {
 		to = wire.Append(to, b.Recorded)
+	}
+	if b.Jump != 0 {
+		to = wire.Append(to, uint64(b.Jump))
 	}
 	return to
 }
@@ -69,10 +77,14 @@ func ReadHeartbeat(r *wire.Reader) (b Heartbeat) {
 	b.Stamp, b.Echo, b.Held, b.Ask, b.Farthest = duration(), duration(), duration(), duration(), duration()
 	b.Epoch, b.Granted, b.Length = r.Uint(), duration(), duration()
 	b.Wall, b.Synced, b.Witnessed = int64(r.Uint()), r.Uint(), r.Uint()
-	var full, noRewrites, noDeletions, noEntries bool
-	r.Flags(&b.DiskOK, &full, &b.Hurry, &b.Lossy, &b.HeavyLoss, &noRewrites, &noDeletions, &noEntries, &b.AsksRecord, &b.HasRecord, &b.TakesPolls)
+	var full, noRewrites, noDeletions, noEntries, jumped bool
+	r.Flags(&b.DiskOK, &full, &b.Hurry, &b.Lossy, &b.HeavyLoss, &noRewrites, &noDeletions, &noEntries, &b.AsksRecord, &b.HasRecord, &b.TakesPolls,
+		&b.Steady, &jumped)
 	if b.HasRecord {
 		b.Recorded = r.Uint()
+	}
+	if jumped {
+		b.Jump = time.Duration(r.Uint())
 	}
 	b.Fullness = fullnessOf(full, noRewrites, noDeletions, noEntries)
 	return b

@@ -86,6 +86,7 @@ func Diagnose(s *api.Survey) []Finding {
 	r.links()
 	r.disks()
 	r.damage()
+	r.jumps() // first, because the odd clocks out may then be the right ones
 	r.clocks()
 	r.recovering()
 	r.seals()

@@ -31,6 +31,12 @@ func (r *report) blocked() {
 	}
 }
 
+func (r *report) jumps() {
+	if ids := r.groupsWhere(func(g api.Group) bool { return g.DescribeJump() != "" }); len(ids) > 0 {
+		r.add("clock-jump", "%s to steady time; group %d: %s", groupsThat(ids, "holds", "hold"), ids[0], r.Groups[ids[0]].DescribeJump())
+	}
+}
+
 func (r *report) recovering() {
 	waiting := ""
 	names := r.where(func(s *api.Status) bool {

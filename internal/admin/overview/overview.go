@@ -54,6 +54,8 @@ type Group struct {
 	Absent []string `json:"absent,omitempty"`
 	// Blocked says why the leader can commit nothing, if that is so.
 	Blocked string `json:"blocked,omitempty"`
+	// Jump says why the group holds to its steady time, if it does.
+	Jump string `json:"jump,omitempty"`
 }
 
 // New sums up a survey.
@@ -62,6 +64,7 @@ func New(s *api.Survey) *Overview {
 	lag := map[string]uint64{}
 	for _, g := range s.Groups {
 		row := Group{ID: g.ID, Leader: g.Leader, Term: g.Term, Commit: g.Commit, Voters: g.Voters, Learners: g.Learners, Blocked: g.Blocked}
+		row.Jump = g.DescribeJump()
 		for _, follower := range g.Followers {
 			row.Lag = max(row.Lag, follower.Lag)
 			lag[follower.Node] = max(lag[follower.Node], follower.Lag)

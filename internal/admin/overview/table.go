@@ -32,6 +32,7 @@ func (o *Overview) Print(w io.Writer, everyGroup bool) error {
 	}
 	o.printBacklogs(w)
 	o.printBlocked(w)
+	o.printJump(w)
 	listed := slices.DeleteFunc(slices.Clone(o.Groups), Group.settled)
 	fmt.Fprintf(w, "\n%d of %d groups have a leader that every voter supports, and no learner.\n", len(o.Groups)-len(listed), len(o.Groups))
 	if everyGroup || len(o.Groups) <= fewGroups {
@@ -65,6 +66,13 @@ func (o *Overview) printBlocked(w io.Writer) {
 			fmt.Fprintf(w, "%sGroup %d takes no writes: %s.\n", gap, g.ID, g.Blocked)
 			gap = ""
 		}
+	}
+}
+
+// printJump names only the first such group, since groups share their nodes' clocks.
+func (o *Overview) printJump(w io.Writer) {
+	if i := slices.IndexFunc(o.Groups, func(g Group) bool { return g.Jump != "" }); i >= 0 {
+		fmt.Fprintf(w, "\nGroup %d holds to steady time: %s.\n", o.Groups[i].ID, o.Groups[i].Jump)
 	}
 }
 

@@ -1,0 +1,166 @@
+package core_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+// These tests are of wall clocks that jump together, and of what must not be taken for that.
+
+func setWalls(nodes []*sim.Node, wrongBy time.Duration) {
+	for _, n := range nodes {
+		n.SetWallError(wrongBy)
+	}
+}
+
+// outage stops some nodes together, and starts them again after a while.
+func outage(c *sim.Cluster, nodes []*sim.Node, stop func(*sim.Node), span time.Duration) {
+	for _, n := range nodes {
+		stop(n)
+	}
+	c.Run(span)
+	for _, n := range nodes {
+		n.Start()
+		n.Resume()
+	}
+	c.Run(2 * time.Second)
+}
+
+// expectOnTime checks that a new key has its whole life, and little more.
+func expectOnTime(t *testing.T, c *sim.Cluster) {
+	t.Helper()
+	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "brief", "v", "PX", "1000")
+	c.Run(900 * time.Millisecond)
+	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "brief")
+	c.Run(200 * time.Millisecond)
+	mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "brief")
+}
+
+func expectJump(t *testing.T, c *sim.Cluster, want time.Duration) {
+	t.Helper()
+	if status, _ := c.Leader(0).Status(0); status.ClockJump.Round(time.Second) != want {
+		t.Fatalf("the leader reports a jump of %v, want %v", status.ClockJump, want)
+	}
+}
+
+func TestAJumpIsRememberedThroughARollingReboot(t *testing.T) {
+	for _, jump := range []time.Duration{time.Hour, -time.Hour} {
+		c := writtenCluster(sim.Options{}, level.Newest)
+		mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
+		setWalls(c.Nodes(), jump)
+		for i := range c.Nodes() {
+			outage(c, c.Nodes()[i:i+1], (*sim.Node).PowerOff, time.Second)
+			expectJump(t, c, jump)
+		}
+		mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "meanwhile"), "INCR", "n")
+		setWalls(c.Nodes(), 0)
+		c.Run(2 * time.Second)
+		expectJump(t, c, 0)
+		mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
+	}
+}
+
+func TestClocksThatJumpBackShortenNoLife(t *testing.T) {
+	c := writtenCluster(sim.Options{}, level.Newest)
+	setWalls(c.Nodes(), -time.Hour)
+	c.Run(30 * time.Second)
+	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "PX", "1000")
+	setWalls(c.Nodes(), 0)
+	c.Run(900 * time.Millisecond)
+	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
+}
+
+func TestKeysExpireOnTimeAfterAnOutage(t *testing.T) {
+	for name, stage := range map[string]struct {
+		stop  func(*sim.Node)
+		count int
+	}{
+		"all lose power":     {(*sim.Node).PowerOff, 5},
+		"all crash":          {(*sim.Node).Crash, 5},
+		"all are paused":     {(*sim.Node).Pause, 5},
+		"all but one freeze": {(*sim.Node).Freeze, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := writtenCluster(sim.Options{}, level.Newest)
+			mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "20")
+			outage(c, c.Nodes()[:stage.count], stage.stop, 20*time.Second)
+			mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "offer")
+			expectOnTime(t, c)
+		})
+	}
+}
+
+// One slow clock in the first majority must not become the others' steady time.
+func TestOnlyClocksThatAgreeGiveASteadyTime(t *testing.T) {
+	c := writtenCluster(sim.Options{}, level.Newest)
+	nodes := c.Nodes()
+	for _, n := range nodes {
+		n.Crash()
+	}
+	nodes[0].SetWallError(-time.Hour)
+	outage(c, nodes[:3], (*sim.Node).Crash, 10*time.Second)
+	outage(c, nodes[3:], (*sim.Node).Crash, 0)
+	expectOnTime(t, c)
+}
+
+// No node can tell this from a jump of all five wall clocks. A restart of all is the operator's way on.
+func TestAGroupThatFrozeWholeHoldsToItsSteadyTime(t *testing.T) {
+	for _, leases := range []bool{false, true} {
+		c := writtenCluster(sim.Options{LeaseReads: leases}, level.Newest)
+		outage(c, c.Nodes(), (*sim.Node).Freeze, 5*time.Minute)
+		expectJump(t, c, 5*time.Minute)
+		mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "meanwhile"), "INCR", "n")
+		mustReply(t, c, c.Nodes()[3], "+OK\r\n", "SET", "offer", "v", "EX", "60")
+		outage(c, c.Nodes(), (*sim.Node).Crash, 0)
+		expectJump(t, c, 0)
+		mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
+		expectOnTime(t, c)
+	}
+}
+
+func TestASmallJumpIsBelievedInTheEnd(t *testing.T) {
+	c := writtenCluster(sim.Options{Grain: time.Millisecond}, level.Newest)
+	setWalls(c.Nodes(), 100*time.Millisecond)
+	c.Run(101 * time.Second)
+	expectOnTime(t, c)
+}
+
+func TestBelowTheThirdLevelAJumpIsBelieved(t *testing.T) {
+	c := writtenCluster(sim.Options{}, level.Second)
+	outage(c, c.Nodes(), (*sim.Node).Freeze, 2*time.Minute)
+	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
+	expectOnTime(t, c)
+}
+
+// rebootAhead has all the clocks come back from a short power cut an hour ahead, and then mends them.
+// Until then, every node sees just what it would after a cut of an hour with right clocks.
+func rebootAhead(t *testing.T, c *sim.Cluster) {
+	outage(c, c.Nodes(), func(n *sim.Node) { n.PowerOff(); n.SetWallError(time.Hour) }, time.Second)
+	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "lasting", "v")
+	setWalls(c.Nodes(), 0)
+	c.Run(5 * time.Second)
+}
+
+func TestAJumpWithinAPowerCutExpiresNoKey(t *testing.T) {
+	c := writtenCluster(sim.Options{}, level.Newest)
+	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
+	rebootAhead(t, c)
+	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "lasting")
+	knownbug.Expect(t, "K25", symptomOf(t, c, c.Leader(0), ":1\r\n", ":0\r\n", "EXISTS", "offer"))
+}
+
+func TestRequestIDsAreHonouredAfterAJumpWithinAPowerCut(t *testing.T) {
+	c := writtenCluster(sim.Options{}, level.Newest)
+	before := requestID(c.Wall(), "before")
+	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", before, "INCR", "n")
+	rebootAhead(t, c)
+	if reply := c.Leader(0).Ask("ONCE", before, "INCR", "n").Reply; !strings.HasPrefix(reply, "-EXPIRED") {
+		t.Fatalf("an ID that was forgotten gets %q", reply)
+	}
+	knownbug.Expect(t, "K59", symptomOf(t, c, c.Leader(0), ":2\r\n", "-EXPIRED", "ONCE", requestID(c.Wall(), "after"), "INCR", "n"))
+}

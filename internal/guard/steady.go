@@ -1,0 +1,102 @@
+package guard
+
+import (
+	"slices"
+	"time"
+)
+
+// A majority of wall clocks can jump together, as when one time service steps them. So each node also
+// keeps a steady time: its wall clock, less the jumps that the monotonic clock did not share. A group's
+// bounds take in both what a majority's wall clocks say and what a majority's steady times say. A jump
+// therefore only widens them, and they close again when the clocks are mended.
+//
+// A wall clock that steps ahead may be right, if the monotonic clock had stopped. One voter whose
+// monotonic clock ran on is proof of that. Without one no node can tell, and the group holds to its
+// steady time. The rules below only move steady times, so no mistake in them can make the bounds
+// closer than the wall clocks alone would.
+
+const (
+	// closeAgreement is how far apart a majority's clocks may seem, flights included, and still
+	// give a new process its steady time.
+	closeAgreement = time.Second
+	// A jump is believed once it has stood for this many times its size, since the error of a good
+	// oscillator would explain it by then. Small corrections thus do not add up for ever.
+	jumpPatience = 1000
+)
+
+// steadyClock is how a node's steady time differs from its wall clock.
+type steadyClock struct {
+	// set says that a majority has agreed on the time since this process started. Until then
+	// the wall clock stands in, so that a restart of a minority changes no majority's steady time.
+	set      bool
+	jump     time.Duration // wall time less steady time
+	jumpedAt time.Duration // real time
+}
+
+// advance takes the change of the wall clock's offset over some real time that has just ended.
+func (s *steadyClock) advance(n *Node, change, elapsed time.Duration) {
+	if s.set && change.Abs() > n.Timing.Heartbeat+elapsed/driftDivisor {
+		s.jump, s.jumpedAt = s.jump+change, n.now
+	}
+	if s.jump.Abs() <= max(n.Timing.Heartbeat, (n.now-s.jumpedAt)/jumpPatience) {
+		s.jump = 0
+	}
+}
+
+// steadyTime gives the bounds that the voters' steady times prove, given those of their wall clocks.
+func (c *Clock) steadyTime(walls timeBounds) timeBounds {
+	if c.node.steady.jump == 0 && !slices.ContainsFunc(c.others, func(m *member) bool { return m.heard.Jump != 0 }) {
+		return walls
+	}
+	return c.majorityTime(c.node.wall()-c.node.steady.jump, (*Peer).steady)
+}
+
+// spanning gives bounds that hold if either the wall clocks or the steady times are right.
+func spanning(walls, steady timeBounds) timeBounds {
+	if walls.latest < steady.earliest {
+		steady.latest += closeAgreement // lives now begin by steady times alone, and one that was copied may lag
+	}
+	return timeBounds{min(walls.earliest, steady.earliest), max(walls.latest, steady.latest)}
+}
+
+// steady bounds what the peer's steady time is now.
+func (p *Peer) steady() timeBounds {
+	bounds := p.wall()
+	bounds.earliest -= p.heard.Jump
+	if bounds.latest != noBound {
+		bounds.latest -= p.heard.Jump
+	}
+	return bounds
+}
+
+// settle corrects this node's steady time by the other voters'. Agreed is what a majority of those prove.
+// It takes only earliest bounds, so that steady times never creep ahead by being copied.
+func (c *Clock) settle(agreed timeBounds) {
+	s, wall := &c.node.steady, c.node.wall()
+	steady := wall - s.jump
+	switch {
+	case s.jump > 0:
+		// A monotonic clock can stop, but not run ahead. So the furthest steady time is the best.
+		for _, m := range c.others {
+			if m.Heard() && m.heard.Steady && c.newest.IsVoter(m.ID) {
+				s.jump = max(0, min(s.jump, wall-m.steady().earliest))
+			}
+		}
+	case s.set && s.jump == 0, agreed.latest == noBound, agreed.latest-agreed.earliest > closeAgreement:
+	case steady < agreed.earliest || steady > agreed.latest:
+		s.set, s.jump, s.jumpedAt = true, wall-agreed.earliest, c.node.now
+	default:
+		s.set = true
+	}
+}
+
+// Jump is the least by which a majority of the voters' wall clocks are ahead of the steady
+// time that the group holds to. It is negative if they are behind.
+func (c *Clock) Jump() time.Duration {
+	walls := c.wallTime()
+	steady := c.steadyTime(walls)
+	if c.BelievesJumps || walls.latest == noBound {
+		return 0
+	}
+	return max(0, walls.earliest-steady.latest) + min(0, walls.latest-steady.earliest)
+}

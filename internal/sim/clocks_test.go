@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+// startAtNewestLevel starts a cluster of one group under clients that check that no key expires
+// early or comes back, and that no write runs twice.
+func startAtNewestLevel(seed int, trace io.Writer, m mode) (*Cluster, *Clients) {
+	o, _ := drawSchedule(seed, theme{replicas: []int{3, 5, 5, 7}, spares: []int{0, 1}})
+	o.Groups, o.Nodes, o.LeaseReads, o.Trace = 1, 0, o.LeaseReads && m.leases, trace
+	c := New(o)
+	if c.ExpectRecovery(SettleWithin); c.Err() == nil {
+		c.Leader(0).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(0, level.Newest, false) })
+	}
+	c.Run(time.Second)
+	clients := c.StartClients(50 * time.Millisecond)
+	clients.UseAllCommands()
+	return c, clients
+}
+
+// mendClocks also checks that a rightly dated ID is then taken at once.
+func mendClocks(c *Cluster, clients *Clients) error {
+	for _, n := range c.nodes {
+		n.SetWallError(0)
+	}
+	if c.ExpectRecovery(SettleWithin); c.Err() == nil {
+		c.ExpectServed(0, []*Call{c.Leader(0).Submit("ONCE", clients.requestID(), "GETDEL", "nothing")})
+	}
+	clients.Audit()
+	return c.Err()
+}
+
+// TestWallClocksThatJumpTogether lets any number of wall clocks jump either way, while the lead
+// moves and minorities freeze or reboot.
+func TestWallClocksThatJumpTogether(t *testing.T) {
+	sweepModes(t, 100, 6, 100, func(seed int, trace io.Writer, m mode) error {
+		c, clients := startAtNewestLevel(seed, trace, m)
+		for range 10 {
+			jump, share := pick(c.random, -5*time.Hour, -3*time.Second, 0, 3*time.Second, 5*time.Hour), pick(c.random, 0, 0.6, 1)
+			for _, n := range c.nodes {
+				if c.chance(share) {
+					c.After(pick(c.random, 0, c.upTo(time.Second)), func() { n.SetWallError(jump) })
+				}
+			}
+			if leader := c.Leader(0); leader != nil && c.chance(0.3) {
+				leader.Do(func(h *core.Core) { _ = h.Replicas.MoveLeader(0, 0) })
+			}
+			interruptMinority(c)
+			c.Run(c.about(2 * time.Second))
+		}
+		return mendClocks(c, clients)
+	})
+}
+
+func interruptMinority(c *Cluster) {
+	all := voters(c, 0)
+	c.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	minority, stops := all[:c.random.IntN((len(all)+1)/2)], []func(*Node){(*Node).Crash, (*Node).PowerOff, (*Node).Pause}
+	if !c.options.LeaseReads {
+		stops = slices.Concat(stops, []func(*Node){(*Node).Freeze})
+	}
+	for _, n := range minority {
+		pick(c.random, stops...)(n)
+	}
+	c.Run(c.upTo(2 * time.Second))
+	for _, n := range minority {
+		n.Start()
+		n.Resume()
+	}
+}
