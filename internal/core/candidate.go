@@ -21,16 +21,17 @@ type candidateQueue struct {
 }
 
 type queuedRequest struct {
-	from    cluster.NodeID
-	route   entry.Route
-	encoded []byte
+	from      cluster.NodeID
+	route     entry.Route
+	encoded   []byte
+	arrivedBy int64
 }
 
-func (q *candidateQueue) add(from cluster.NodeID, route entry.Route, encoded []byte) bool {
+func (q *candidateQueue) add(from cluster.NodeID, route entry.Route, encoded []byte, arrivedBy int64) bool {
 	if len(q.waiting) == maxCandidateQueue || q.bytes+len(encoded) > maxCandidateQueueBytes {
 		return false
 	}
-	q.waiting, q.bytes = append(q.waiting, queuedRequest{from, route, bytes.Clone(encoded)}), q.bytes+len(encoded)
+	q.waiting, q.bytes = append(q.waiting, queuedRequest{from, route, bytes.Clone(encoded), arrivedBy}), q.bytes+len(encoded)
 	return true
 }
 

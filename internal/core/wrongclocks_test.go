@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
@@ -64,27 +63,6 @@ func TestRequestIDsAreHonouredOnceTheClocksAreRightAgain(t *testing.T) {
 	jumpAhead(t, c)
 	c.Run(15 * time.Second)
 	mustReply(t, c, c.Leader(0), ":2\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
-}
-
-// stopMachine stops both of a node's clocks, as the pause of a virtual machine may.
-func stopMachine(c *sim.Cluster, n *sim.Node, span time.Duration) {
-	n.Freeze()
-	c.Run(span)
-	n.SetWallError(-span)
-	n.Resume()
-}
-
-// The whole network is down during the stop, so that no other leader is elected.
-func TestALeaderWhoseClocksStoppedShortensNoLife(t *testing.T) {
-	const stop, life = 10 * time.Second, 8 * time.Second
-	c := writtenCluster(sim.Options{}, level.Newest)
-	leader := c.Leader(0)
-	c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Cut })
-	stopMachine(c, leader, stop)
-	c.HealLinks()
-	mustReply(t, c, leader, "+OK\r\n", "SET", "offer", "v", "PX", fmt.Sprint(life.Milliseconds()))
-	c.Run(time.Second)
-	knownbug.Expect(t, "K26", symptomOf(t, c, leader, ":1\r\n", ":0\r\n", "EXISTS", "offer"))
 }
 
 // bareMajorityWithASlowClock leaves three voters, of which the last has a clock that is two minutes slow.

@@ -48,7 +48,7 @@ func (c *Clock) steadyTime(walls timeBounds) timeBounds {
 	if c.node.steady.jump == 0 && !slices.ContainsFunc(c.others, func(m *member) bool { return m.heard.Jump != 0 }) {
 		return walls
 	}
-	return c.majorityTime(c.node.wall()-c.node.steady.jump, (*Peer).steady)
+	return c.majorityTime(c.node.wall()-c.node.steady.jump, (*Peer).steady, c.renewedAt)
 }
 
 // spanning gives bounds that hold if either the wall clocks or the steady times are right.
@@ -93,7 +93,7 @@ func (c *Clock) settle(agreed timeBounds) {
 // Jump is the least by which a majority of the voters' wall clocks are ahead of the steady
 // time that the group holds to. It is negative if they are behind.
 func (c *Clock) Jump() time.Duration {
-	walls := c.wallTime()
+	walls := c.wallTime(c.renewedAt)
 	steady := c.steadyTime(walls)
 	if c.BelievesJumps || walls.latest == noBound {
 		return 0

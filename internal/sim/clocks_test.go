@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/level"
 )
@@ -20,9 +21,7 @@ func startAtNewestLevel(seed int, trace io.Writer, m mode) (*Cluster, *Clients) 
 		c.Leader(0).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(0, level.Newest, false) })
 	}
 	c.Run(time.Second)
-	clients := c.StartClients(50 * time.Millisecond)
-	clients.UseAllCommands()
-	return c, clients
+	return c, c.StartClients(50 * time.Millisecond)
 }
 
 // mendClocks also checks that a rightly dated ID is then taken at once.
@@ -42,6 +41,7 @@ func mendClocks(c *Cluster, clients *Clients) error {
 func TestWallClocksThatJumpTogether(t *testing.T) {
 	sweepModes(t, 100, 6, 100, func(seed int, trace io.Writer, m mode) error {
 		c, clients := startAtNewestLevel(seed, trace, m)
+		clients.UseAllCommands()
 		for range 10 {
 			jump, share := pick(c.random, -5*time.Hour, -3*time.Second, 0, 3*time.Second, 5*time.Hour), pick(c.random, 0, 0.6, 1)
 			for _, n := range c.nodes {
@@ -74,4 +74,32 @@ func interruptMinority(c *Cluster) {
 		n.Start()
 		n.Resume()
 	}
+}
+
+// TestBothClocksOfOneMachineStop stops a machine, most often the leader's, while the network is down, so that
+// no other leader is elected. Its wall clock stays behind until the next machine's turn.
+func TestBothClocksOfOneMachineStop(t *testing.T) {
+	sweep(t, 150, 6, func(seed int, trace io.Writer) error {
+		c, clients := startAtNewestLevel(seed, trace, mode{})
+		link := Link{Delay: pick[time.Duration](c.random, 1, 20, 100) * time.Millisecond}
+		for range 6 {
+			n, span := clients.anyNode(), c.upTo(pick(c.random, 200*time.Millisecond, 2*time.Second))
+			if leader := c.Leader(0); leader != nil && c.chance(0.8) {
+				n = leader
+			}
+			c.SetLinks(func(_, _ cluster.NodeID) Link { return Cut })
+			n.Freeze()
+			c.Run(span)
+			n.SetWallError(-span)
+			n.Resume()
+			c.SetLinks(func(_, _ cluster.NodeID) Link { return link })
+			for range 5 {
+				clients.setExpiring(clients.token())
+			}
+			c.Run(c.about(2 * time.Second))
+			n.SetWallError(0)
+			c.Run(time.Second)
+		}
+		return mendClocks(c, clients)
+	})
 }
