@@ -91,6 +91,11 @@ func TestOneSlowClockDoesNotRefuseRightlyDatedIDs(t *testing.T) {
 	}
 	c.Run(sim.SettleWithin)
 	mustReply(t, c, up[0], ":2\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
+
+	// A leader whose clock steps has no latest bound for a moment, and must not judge the ID without one.
+	leader := c.Leader(0)
+	leader.SetWallError(time.Second)
+	mustReply(t, c, leader, ":3\r\n", "ONCE", requestID(c.Wall(), "stepped"), "INCR", "n")
 }
 
 // The leader knows only the time of the log's last entry, and its follower still knows the right one.
