@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -113,7 +112,22 @@ func TestANodeWithoutAReplicaWritesWhateverItsClockSays(t *testing.T) {
 	c := writtenCluster(sim.Options{Spares: 1}, level.Newest)
 	spare := c.Nodes()[5]
 	mustReply(t, c, spare, ":1\r\n", "INCR", "n")
-	spare.SetWallError(2 * time.Minute)
-	c.Run(time.Second)
-	knownbug.Expect(t, "A5", symptomOf(t, c, spare, ":2\r\n", "dated over a minute from", "INCR", "n"))
+	for i, wrongBy := range []time.Duration{2 * time.Minute, -5 * time.Hour, 0} {
+		spare.SetWallError(wrongBy)
+		c.Run(time.Second)
+		mustReply(t, c, spare, fmt.Sprintf(":%d\r\n", i+2), "INCR", "n")
+	}
+}
+
+// The first attempt is only just in date, and its reply is lost. The second is sent back as misdated.
+func TestAWriteThatIsUnderWayIsNotDatedAnew(t *testing.T) {
+	for mute := range 5 {
+		c := writtenCluster(sim.Options{Spares: 1, NoRelay: true}, level.Newest)
+		spare := c.Nodes()[5]
+		mustReply(t, c, spare, ":1\r\n", "INCR", "n")
+		spare.SetWallError(-44900 * time.Millisecond)
+		c.SetLink(c.Nodes()[mute].ID, spare.ID, sim.Cut)
+		spare.Ask("INCR", "n")
+		mustReply(t, c, c.Leader(0), "$1\r\n2\r\n", "GET", "n")
+	}
 }
