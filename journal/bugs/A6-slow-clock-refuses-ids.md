@@ -1,6 +1,6 @@
 # A6. With two voters down and one slow clock, every `ONCE` is refused
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** Every `ONCE` gets `ERR request ID is dated over a minute ahead`, though the client's clock is right, and the Go client takes that
 as final. Two voters are down, and one of the other three clocks is over a minute slow. It begins 33 minutes into the outage, or at once if those
@@ -9,11 +9,12 @@ three restart over a minute after the last entry. It was seen in the simulator a
 **Cause.** `kv/ids.go` judges "ahead" by the log's clock, which is the *earliest* that the time may be. In a bare majority that rests on the slowest
 clock, or is carried on 3% slow, so it can lag without limit.
 
-**Fix.** Judge "ahead" by the latest that the time may be, which every entry carries. That bound can fall, so look the ID up first: one that has run
-must keep its reply. IDs still expire by the earliest. A trial of this passed the tests. It changes what an entry does, so it waits for level 3.
+**Fix.** From level 3, "ahead" is judged by the latest that the time may be, which every entry carries (`3daf564`). That bound can fall, so the ID is
+looked up first: one that has run keeps its reply. IDs still expire by the earliest. A group below level 3 keeps the bug until it is finalized.
 
-**Cost.** None yet. While the time is in doubt, that fix would keep an ID that is dated too far ahead for longer.
+**Cost.** It changes what an entry does. While the time is in doubt, an ID that is dated too far ahead is taken, and so is kept for longer.
 
-**Test.** `go test ./internal/core -v -run OneSlowClock` is marked as expected to fail, and shows the bug. It stages the restart.
+**Test.** `go test ./internal/core ./internal/kv -run 'OneSlowClock|DoubtfulTimes'`. The first showed the bug before the fix, and the second fails with
+either half of the fix taken out. The reproduction on real processes was not run again.
 
-**Review.** Nobody has tried to break the trial fix.
+**Review.** Nobody has tried to break the fix yet.

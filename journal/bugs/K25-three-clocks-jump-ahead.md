@@ -1,6 +1,6 @@
 # K25. Three wall clocks that jump ahead expire keys early
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** The guarantees admitted it. In the simulator three of five wall clocks are an hour ahead for two seconds. A key that was set with
 `EX 600` three seconds before is then gone for good. One time service that steps its clients is enough.
@@ -9,31 +9,35 @@
 the monotonic clock, but never checks a new reading against it. Reads and sweeps then judge deadlines by the wrong time, and the log's clock never
 goes back.
 
-**Fix.** None has been tried. This is the design.
+**Fix.** Each node keeps a *steady time*: its wall clock, less the jumps that its monotonic clock did not share (`325450a`, `guard/steady.go`). Heartbeats carry
+the difference. From level 3 a group's bounds span both what a majority's wall clocks say and what a majority's steady times say. So a jump, ahead or back, only
+widens them, and the log's clock never follows it. When the clocks are mended the bounds close.
 
-1. Each node keeps an anchor: a time that a majority agreed on, and its monotonic clock at that moment. Its *steady time* is the anchor plus the
-   monotonic time since. The anchor follows the agreed time while the two differ by no more than drift explains. It is kept beside the seal, so that
-   it outlives a process but not a boot. A node without one takes it from the voters that have one.
-2. Heartbeats carry the steady time beside the wall time. The earliest bound is then the *lesser* of what a majority's wall clocks and a majority's
-   steady times have reached, and the latest bound is the greater of the two. It must be a majority's steady times and not the leader's own, since one
-   monotonic clock may have stopped.
-3. A jump of the wall clocks thus only widens the doubt. Lives that are given meanwhile are too long by the jump, and none is too short. When the
-   clocks are mended the doubt closes, and the log's clock has never been ahead, which prevents [K59](K59-ids-expired-after-a-jump.md) too.
-4. The jump may be right: the clocks were slow, or most machines were paused. No node can tell. So the group keeps its steady time, `doctor` says by
-   how much the clocks differ from it, and an operator's command moves the anchors. Until then keys expire late, and IDs are kept for longer.
+- A new process takes its steady time from a majority that agrees to within a second. So a jump is remembered through a rolling reboot, and is forgotten only
+  when a majority restarts together.
+- A machine whose monotonic clock stood still sees a jump that is right. One voter whose monotonic clock ran on proves that, and the others follow it.
+- A jump is believed once it has stood for a thousand times its size, so that small corrections do not add up for ever.
 
-Steps 1 to 4 change only the dates that a leader gives to entries and reads, and one field of the heartbeat, which needs a new level of the link. They
-do not change what an entry does. But in step 4 the log's clock is behind, so rightly dated IDs would be refused as too far ahead. That is
-[A6](A6-slow-clock-refuses-ids.md), whose fix needs level 3. So the two must come together.
+A first draft copied whichever bound was further from the wall clock. Steady times then crept ahead, and the new random test found keys early by up to 44 ms.
+Now only earliest bounds are copied, and lives begin a second later while most clocks are behind.
 
-After a power cut of all, no anchor is left, and the log gives only the time of its last entry. A cut of an hour with right clocks, and a cut of a
-second with clocks that come back an hour ahead, look the same to every node. The group can believe the clocks, and so keep this bug for a jump that
-falls within a reboot of a majority. Or it can go on from the log's time until an operator confirms the clocks, so that every key outlives its
-deadline by the length of the cut. Only the second loses no key. It need not stop the group, since it is step 4 again, and it is the one to take.
+Two pairs of runs look the same to every node, so in each pair one run must go wrong.
 
-**Cost.** None yet. With that design a right step of most clocks, and each power cut of all, would need an operator before keys expire on time again.
+| One run | The other | What the group does |
+| --- | --- | --- |
+| A majority is down for an hour, and its clocks are right | It is down for a second, and its clocks come back an hour ahead | It believes the clocks, since a power cut must need no operator. **In the second run keys still expire early.** |
+| All the wall clocks jump an hour ahead | A hypervisor pauses all the machines for an hour, monotonic clocks included, and then puts their wall clocks right | It holds to its steady time. In the second run keys expire an hour late, until an operator restarts the nodes together. |
 
-**Test.** `go test ./internal/core -v -run ThreeClocksThatJumpAhead` is marked as expected to fail, and shows the bug. It fails as usual if a key
-without a deadline is lost.
+The first pair could be told apart when the machines stay up and only the processes restart, by keeping the steady time beside the seal. That has not been tried.
+Nor is a jump seen if it is under 30 ms, or under 3% of a pause in which it falls, or if the clocks are slewed. A voter whose clock was slewed ahead also
+vouches for a jump up to its own error.
 
-**Review.** There is no fix to review.
+**Cost.** Two flags in the heartbeat on links of level 3, and a field while a node's clock has jumped. While a group holds to its steady time, keys expire late by
+up to the jump, and IDs are kept that much longer. A right step of all the clocks is held against too, as when they were all slow at the start. `doctor` and `status`
+report a jump of over 2 s, and name the way on. A `SIGSTOP`, a suspend that the kernel counts, and a power cut need no operator.
+
+**Test.** `go test ./internal/core -run 'Jump|Outage|SteadyTime'`, and `go test ./internal/sim -run JumpTogether`, which passed 600 fresh cases.
+`TestThreeClocksThatJumpAheadExpireNoKey` is the first reproduction; it showed the bug before the fix. Seven mutants are caught.
+`TestAJumpWithinAPowerCutExpiresNoKey` shows what is left, and is expected to fail.
+
+**Review.** Nobody has tried to break the fix yet.
