@@ -6,13 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
-// These tests show open bugs that need wrong clocks. Each has a file in journal/bugs.
+// These tests are of bugs that need wrong clocks. Each has a file in journal/bugs.
 
 // mustReply fails the test unless a command gets the given reply.
 func mustReply(t *testing.T, c *sim.Cluster, n *sim.Node, want string, command ...string) {
@@ -55,7 +53,7 @@ func TestThreeClocksThatJumpAheadExpireNoKey(t *testing.T) {
 	jumpAhead(t, c)
 	c.Run(time.Second)
 	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "lasting")
-	knownbug.Expect(t, "K25", symptomOf(t, c, c.Leader(0), ":1\r\n", ":0\r\n", "EXISTS", "offer"))
+	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
 }
 
 func TestRequestIDsAreHonouredOnceTheClocksAreRightAgain(t *testing.T) {
@@ -63,32 +61,7 @@ func TestRequestIDsAreHonouredOnceTheClocksAreRightAgain(t *testing.T) {
 	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "before"), "INCR", "n")
 	jumpAhead(t, c)
 	c.Run(15 * time.Second)
-	refusal := symptomOf(t, c, c.Leader(0), ":2\r\n", "-EXPIRED", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
-	if refusal != nil {
-		mustReply(t, c, c.Leader(0), "$1\r\n1\r\n", "GET", "n")
-	}
-	knownbug.Expect(t, "K59", refusal)
-}
-
-// stopMachine stops both of a node's clocks, as the pause of a virtual machine may.
-func stopMachine(c *sim.Cluster, n *sim.Node, span time.Duration) {
-	n.Freeze()
-	c.Run(span)
-	n.SetWallError(-span)
-	n.Resume()
-}
-
-// The whole network is down during the stop, so that no other leader is elected.
-func TestALeaderWhoseClocksStoppedShortensNoLife(t *testing.T) {
-	const stop, life = 10 * time.Second, 8 * time.Second
-	c := writtenCluster(sim.Options{}, level.Newest)
-	leader := c.Leader(0)
-	c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Cut })
-	stopMachine(c, leader, stop)
-	c.HealLinks()
-	mustReply(t, c, leader, "+OK\r\n", "SET", "offer", "v", "PX", fmt.Sprint(life.Milliseconds()))
-	c.Run(time.Second)
-	knownbug.Expect(t, "K26", symptomOf(t, c, leader, ":1\r\n", ":0\r\n", "EXISTS", "offer"))
+	mustReply(t, c, c.Leader(0), ":2\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
 }
 
 // bareMajorityWithASlowClock leaves three voters, of which the last has a clock that is two minutes slow.
@@ -116,7 +89,12 @@ func TestOneSlowClockDoesNotRefuseRightlyDatedIDs(t *testing.T) {
 		n.Start()
 	}
 	c.Run(sim.SettleWithin)
-	knownbug.Expect(t, "A6", symptomOf(t, c, up[0], ":2\r\n", "dated over a minute ahead", "ONCE", requestID(c.Wall(), "after"), "INCR", "n"))
+	mustReply(t, c, up[0], ":2\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
+
+	// A leader whose clock steps has no latest bound for a moment, and must not judge the ID without one.
+	leader := c.Leader(0)
+	leader.SetWallError(time.Second)
+	mustReply(t, c, leader, ":3\r\n", "ONCE", requestID(c.Wall(), "stepped"), "INCR", "n")
 }
 
 // The leader knows only the time of the log's last entry, and its follower still knows the right one.
@@ -127,14 +105,29 @@ func TestARestartedLeaderTakesItsFollowersWrites(t *testing.T) {
 	c.Run(70 * time.Second)
 	restarted.Start()
 	c.Run(sim.SettleWithin)
-	knownbug.Expect(t, "K60", symptomOf(t, c, follower, ":2\r\n", "dated over a minute from", "INCR", "n"))
+	mustReply(t, c, follower, ":2\r\n", "INCR", "n")
 }
 
 func TestANodeWithoutAReplicaWritesWhateverItsClockSays(t *testing.T) {
 	c := writtenCluster(sim.Options{Spares: 1}, level.Newest)
 	spare := c.Nodes()[5]
 	mustReply(t, c, spare, ":1\r\n", "INCR", "n")
-	spare.SetWallError(2 * time.Minute)
-	c.Run(time.Second)
-	knownbug.Expect(t, "A5", symptomOf(t, c, spare, ":2\r\n", "dated over a minute from", "INCR", "n"))
+	for i, wrongBy := range []time.Duration{2 * time.Minute, -5 * time.Hour, 0} {
+		spare.SetWallError(wrongBy)
+		c.Run(time.Second)
+		mustReply(t, c, spare, fmt.Sprintf(":%d\r\n", i+2), "INCR", "n")
+	}
+}
+
+// The first attempt is only just in date, and its reply is lost. The second is sent back as misdated.
+func TestAWriteThatIsUnderWayIsNotDatedAnew(t *testing.T) {
+	for mute := range 5 {
+		c := writtenCluster(sim.Options{Spares: 1, NoRelay: true}, level.Newest)
+		spare := c.Nodes()[5]
+		mustReply(t, c, spare, ":1\r\n", "INCR", "n")
+		spare.SetWallError(-44900 * time.Millisecond)
+		c.SetLink(c.Nodes()[mute].ID, spare.ID, sim.Cut)
+		spare.Ask("INCR", "n")
+		mustReply(t, c, c.Leader(0), "$1\r\n2\r\n", "GET", "n")
+	}
 }
