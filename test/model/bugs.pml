@@ -14,6 +14,10 @@ mtype = {
 	ShortListWithoutCensus,    /* A list with fewer voters than the full size is unanimous without a census. */
 	CensusOlderThanVoters,     /* Its census may have begun before the lives of the other voters did. */
 
+	/* Voters that are too full for an entry */
+	ConsentFromLaterTerm,      /* One is left out of a unanimous quorum, whatever term it knows of. */
+	ConsentCountsAsHolding,    /* Its consent counts towards the majority that must hold the entry. */
+
 	/* Replicas that started with no state */
 	UnplacedCounts,            /* One counts in a unanimous quorum without a poll. */
 	UnplacedNotStored,         /* A restart makes it a suspect. */

@@ -17,6 +17,7 @@ inline checkLeadersHoldCommitted() {
 mtype = {
 	UnanimousElection,          /* An election is won without a trusted majority. */
 	UnanimousCommit,            /* An entry is committed without one. */
+	CommitByConsent,            /* A voter that does not hold the entry is part of that quorum. */
 	BlankVote,                  /* A blank replica is part of a unanimous election. */
 	UnanimousShortList,         /* A list with fewer voters than the full size elects unanimously. */
 	UntrustedLeader,

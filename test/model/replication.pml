@@ -59,12 +59,17 @@ inline store(e) {
 		WHEN(!LEADS(self, j)) stepDown() END;
 		WHEN(j > me.term) setBallot(j, NOBODY) END;
 		WHEN(!HOLDS(me.last, e)) me.last = e END;
+		/* With consents a commit may rest on a lost disk that has since stored the entry. To forget it again takes a new life. */
+		WHEN(CONSENTS && HAS_LOST(self)) me.hasLed = true END;
 		/* The commit index comes with the entries, and is saved with them. */
 		WHEN(BUG != CommitIndexNotSaved) me.members = MAX(me.members, entry[e].changeBefore) END;
 		learnPromotion(me.members);
 		findPromotion(e);
 		for (i : 1 .. ENTRIES) {
 			WHEN(HOLDS(e, i) && (entry[i].term == me.term || BUG == EarlyCommitAcrossTerms))
+				WHEN(HAS(entry[i].consents, self))
+					DROP(entry[i].consents, self); DROP(entry[i].acks.suspect, self); DROP(entry[i].acks.blank, self)
+				END;
 				if
 				:: me.trust == Trusted && UNSURE_VOTER && !HAS(entry[i].acks.trusted, self) -> ADD(entry[i].acks.suspect, self)
 				:: else -> answer(entry[i].acks, self, (me.role == Leader -> BUG == SuspectCountsOwnAck : BUG == SuspectAckCounts))
@@ -75,11 +80,28 @@ inline store(e) {
 	}
 }
 
-#define MAY_COMMIT(e) (e <= created && LEADS(self, entry[e].term) && !HAS(announced, e) && QUORUM(entry[e].acks, self))
+#define ANSWERED(e) (entry[e].acks.trusted | entry[e].acks.suspect | entry[e].acks.blank)
+
+/* consent is the answer of a voter that is too full to store entry e. It says only that the voter knows of no later
+ * term, and counts in no trusted majority. Here any voter may give it, whatever its disk. */
+inline consent(e) {
+	d_step {
+		CONSENTS && e >= 1 && e <= created && !HAS(announced, e) && LEADS(leaderOf[entry[e].term], entry[e].term) &&
+		self != leaderOf[entry[e].term] && !HAS(ANSWERED(e), self) && (me.term <= entry[e].term || BUG == ConsentFromLaterTerm) ->
+		TRACE(("%c consents to entry %d\n", NAME(self), e));
+		answer(entry[e].acks, self, false);
+		WHEN(HAS(entry[e].acks.trusted, self)) DROP(entry[e].acks.trusted, self); ADD(entry[e].acks.suspect, self) END;
+		WHEN(HAS(ANSWERED(e), self)) ADD(entry[e].consents, self) END
+	}
+}
+
+#define MOST_HOLD(e)  (MAJORITY(ANSWERED(e) & ~entry[e].consents, VOTERS_OF(self)) || BUG == ConsentCountsAsHolding)
+#define MAY_COMMIT(e) (e <= created && LEADS(self, entry[e].term) && !HAS(announced, e) && QUORUM(entry[e].acks, self) && MOST_HOLD(e))
 
 inline commit(e) {
 	TRACE(("%c commits entry %d\n", NAME(self), e));
 	REACHED(!TRUSTED_MAJORITY(entry[e].acks, self), UnanimousCommit);
+	REACHED(!TRUSTED_MAJORITY(entry[e].acks, self) && entry[e].consents, CommitByConsent);
 	REACHED(entry[e].acks.trusted & (rolledBack | wiped), AckOfLostDisk);
 	REACHED(!HOLDS(me.last, e), CommitBeforeOwnSync);
 	REACHED(entry[e].change > inForce && entry[e].voters & ~VOTERS_OF(self) & everVoters, AddedAgain);

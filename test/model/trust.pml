@@ -39,6 +39,7 @@ inline step() {
 	:: propose()
 	:: proposeChange(choice)
 	:: store(choice)
+	:: consent(choice)
 	:: commitChange(choice)
 	:: applyChange()
 	:: crash()
