@@ -30,7 +30,7 @@ func TestOneFullFollowerDoesNotStopAGroupAfterAPowerCut(t *testing.T) {
 		n.Start()
 	}
 	c.Run(sim.SettleWithin)
-	knownbug.Expect(t, "S9", symptomOf(t, c, first, "$1\r\n1\r\n", "-TRYAGAIN", "GET", "n"))
+	mustReply(t, c, first, "$1\r\n1\r\n", "GET", "n")
 
 	full.SetDisk(sim.HealthyDisk)
 	c.ExpectRecovery(sim.SettleWithin)

@@ -1,0 +1,45 @@
+package replica
+
+import "github.com/tarrow/holdfast/internal/guard"
+
+// An acknowledgement says two things: that its sender holds the entry, and that it knew of no later
+// term once the entry had been made. A unanimous quorum needs the second from every voter, since any
+// of them may be the only one that remembers a later election. It needs the first only from a majority,
+// as any commit does. So a voter that is too full to take an entry may consent to it, which says the
+// second alone. Otherwise one full disk would stop a group that has had a power cut.
+//
+// A consent counts for no majority and proves nobody: the voter stays in doubt until it holds its proof.
+
+// consent is what a voter's present process has consented to.
+type consent struct {
+	index uint64      // it knew of no later term once the leader's log had got this far
+	trust guard.Trust // which it had then
+
+	askedIndex, question uint64 // the same for the question that is open, if askedIndex is above index
+}
+
+// seekConsent takes a voter's answer, or puts the question if a commit may be waiting for it.
+func (l *Leader) seekConsent(f *follower) {
+	c, last := &f.consent, l.log.last().Index
+	if c.askedIndex > c.index {
+		if trust := l.Guard.Leadership.Consent(f.id, c.question); trust != guard.Unplaced {
+			c.index, c.trust = c.askedIndex, trust
+		}
+		return
+	}
+	// A new process must first answer an append, which shows whether its log is as init left it (receiveAck).
+	if max(l.commit, f.acked, c.index) < last && l.takesNoEntries(f) && !f.restarted && l.Guard.Leadership.ShortOfTrust() {
+		c.askedIndex, c.question = last, l.Guard.Leadership.AskForConsent()
+	}
+}
+
+// answered is the last index that a voter has acknowledged or consented to.
+func (f *follower) answered() uint64 { return max(f.acked, f.consent.index) }
+
+// trustAt returns the trust that came with its answer for an index.
+func (f *follower) trustAt(index uint64) guard.Trust {
+	if f.acked >= index {
+		return f.trust
+	}
+	return f.consent.trust
+}
