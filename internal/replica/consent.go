@@ -9,6 +9,10 @@ import "github.com/tarrow/holdfast/internal/guard"
 // second alone. Otherwise one full disk would stop a group that has had a power cut.
 //
 // A consent counts for no majority and proves nobody: the voter stays in doubt until it holds its proof.
+//
+// Nor does it count for an entry that was made before the members last changed. The majority that holds
+// such an entry may include a new voter whose disk does not yet say that it is one (promotion.go). A later
+// entry arrives with the news that the change is committed, and is saved with it.
 
 // consent is what a voter's present process has consented to.
 type consent struct {
@@ -27,10 +31,15 @@ func (l *Leader) seekConsent(f *follower) {
 		}
 		return
 	}
-	// A new process must first answer an append, which shows whether its log is as init left it (receiveAck).
-	if max(l.commit, f.acked, c.index) < last && l.takesNoEntries(f) && !f.restarted && l.Guard.Leadership.ShortOfTrust() {
+	if max(l.commit, f.answered()) < last && l.needsConsentOf(f) {
 		c.askedIndex, c.question = last, l.Guard.Leadership.AskForConsent()
 	}
+}
+
+// needsConsentOf leaves out a new process until it has answered an append, which shows whether its
+// log is as init left it (receiveAck).
+func (l *Leader) needsConsentOf(f *follower) bool {
+	return l.takesNoEntries(f) && !f.restarted && l.Guard.Leadership.ShortOfTrust()
 }
 
 // answered is the last index that a voter has acknowledged or consented to.

@@ -17,6 +17,7 @@ mtype = {
 	/* Voters that are too full for an entry */
 	ConsentFromLaterTerm,      /* One is left out of a unanimous quorum, whatever term it knows of. */
 	ConsentCountsAsHolding,    /* Its consent counts towards the majority that must hold the entry. */
+	ConsentAcrossChange,       /* It counts for an entry that was made before the last change of members was applied. */
 
 	/* Replicas that started with no state */
 	UnplacedCounts,            /* One counts in a unanimous quorum without a poll. */

@@ -33,6 +33,12 @@ inline setBallot(newTerm, newVote) {
 	me.vote = newVote
 }
 
+/* With consents, a lost disk may be all that two quorums share. What it has said in its present life then counts,
+ * as it does in the code: to forget that takes another loss, which begins a new life. */
+inline rememberForLife() {
+	WHEN(CONSENTS && HAS_LOST(self)) me.hasLed = true END
+}
+
 /* An untrusted node campaigns only above the terms that a quorum has reported to its present life.
  * The model holds it to that only for a term that it has won and forgotten, and lets it try any other. */
 #define FORGOT_WINNING(t)    (HAS_LOST(self) && HAS(ledTerms, t) && leaderOf[t] == self)
@@ -74,6 +80,7 @@ inline voteFor(c) {
 		TRACE(("%c votes for %c in term %d\n", NAME(self), NAME(c), node[c].term));
 		stepDown();
 		setBallot(node[c].term, c);
+		rememberForLife();
 		/* A new voter's vote counts only once it has stored the news of its promotion, which the candidate gives it. */
 		WHEN(BUG != VoteBeforePromotionKnown) learnPromotion(node[c].members) END;
 		answer(node[c].votes, self, BUG == SuspectVoteCounts)

@@ -9,6 +9,7 @@ inline create() {
 	entry[created].changeBefore = entry[me.head].changeBefore;
 	entry[created].voters = entry[me.head].voters;
 	entry[created].heldIn = ONLY(me.term);
+	entry[created].madeUnder = (CONSENTS -> me.members : 0);
 	ask(entry[created].acks);
 	for (i : 0 .. NODES - 1) {
 		WHEN(node[i].term > me.term) ADD(entry[created].sameBallot, i) END
@@ -59,10 +60,10 @@ inline store(e) {
 		WHEN(!LEADS(self, j)) stepDown() END;
 		WHEN(j > me.term) setBallot(j, NOBODY) END;
 		WHEN(!HOLDS(me.last, e)) me.last = e END;
-		/* With consents a commit may rest on a lost disk that has since stored the entry. To forget it again takes a new life. */
-		WHEN(CONSENTS && HAS_LOST(self)) me.hasLed = true END;
+		rememberForLife();
 		/* The commit index comes with the entries, and is saved with them. */
 		WHEN(BUG != CommitIndexNotSaved) me.members = MAX(me.members, entry[e].changeBefore) END;
+		me.members = MAX(me.members, entry[e].madeUnder);
 		learnPromotion(me.members);
 		findPromotion(e);
 		for (i : 1 .. ENTRIES) {
@@ -95,8 +96,13 @@ inline consent(e) {
 	}
 }
 
-#define MOST_HOLD(e)  (MAJORITY(ANSWERED(e) & ~entry[e].consents, VOTERS_OF(self)) || BUG == ConsentCountsAsHolding)
-#define MAY_COMMIT(e) (e <= created && LEADS(self, entry[e].term) && !HAS(announced, e) && QUORUM(entry[e].acks, self) && MOST_HOLD(e))
+#define MOST_HOLD(e) (MAJORITY(ANSWERED(e) & ~entry[e].consents, VOTERS_OF(self)) || BUG == ConsentCountsAsHolding)
+
+/* A new voter is part of no majority until it knows of its promotion. It does if it holds an entry that was made since. */
+#define HOLDERS_KNOW_LIST(e) (entry[e].madeUnder == me.members || BUG == ConsentAcrossChange)
+#define HELD_ENOUGH(e)       (entry[e].consents == 0 || TRUSTED_MAJORITY(entry[e].acks, self) || MOST_HOLD(e) && HOLDERS_KNOW_LIST(e))
+
+#define MAY_COMMIT(e) (e <= created && LEADS(self, entry[e].term) && !HAS(announced, e) && QUORUM(entry[e].acks, self) && HELD_ENOUGH(e))
 
 inline commit(e) {
 	TRACE(("%c commits entry %d\n", NAME(self), e));

@@ -90,6 +90,7 @@ typedef Entry {
 	unsigned voters : NODES;        /* the voters once the prefix is applied */
 	unsigned heldIn : 6;            /* the terms whose leaders had this entry */
 	unsigned sameBallot : NODES;    /* the nodes at a higher term whose ballot is older than this entry */
+	unsigned madeUnder : 3;         /* with CONSENTS: the members that its leader had applied when it made it */
 	unsigned consents : NODES;      /* those in acks that have only consented, and do not hold the entry */
 	Tally acks
 }
@@ -108,7 +109,7 @@ typedef Node {
 	unsigned placedBy : 3;  /* the newest members that its poll has found */
 	unsigned polled : NODES;
 	unsigned leastFound : 3;  /* the oldest members that a census begun in its present life can find */
-	unsigned hasLed : 1;    /* it has won a term (or, with CONSENTS, stored an entry) since it lost state, and is not yet proven */
+	unsigned hasLed : 1;    /* it has won a term since it lost state, and is not yet proven; see also rememberForLife */
 	Tally votes;
 	Tally reports
 }
