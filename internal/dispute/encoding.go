@@ -4,8 +4,12 @@ import "github.com/tarrow/holdfast/internal/wire"
 
 // Append appends the record's form, on disk and on the wire.
 func (r *Record) Append(b []byte) []byte {
-	b = wire.Append(b, uint64(r.Source), r.CopiedAt, wire.Flags(r.Rejected), r.Verdict.Number, r.Verdict.Index)
+	named := r.Verdict.Named != 0
+	b = wire.Append(b, uint64(r.Source), r.CopiedAt, wire.Flags(r.Rejected, named), r.Verdict.Number, r.Verdict.Index)
 	b = wire.AppendNodes(b, r.Verdict.Kept)
+	if named {
+		b = wire.Append(b, uint64(r.Verdict.Named))
+	}
 	for _, split := range r.Splits {
 		b = wire.Append(b, split.Index, uint64(len(split.Sides)))
 		for _, side := range split.Sides {
@@ -21,8 +25,12 @@ func (r *Record) Append(b []byte) []byte {
 // ReadRecord reads what Append wrote.
 func ReadRecord(from *wire.Reader) (r Record) {
 	r.Source, r.CopiedAt = from.Node(), from.Uint()
-	from.Flags(&r.Rejected)
+	var named bool
+	from.Flags(&r.Rejected, &named)
 	r.Verdict = Verdict{Number: from.Uint(), Index: from.Uint(), Kept: from.Nodes()}
+	if named {
+		r.Verdict.Named = from.Node()
+	}
 	for kind := range r.Splits {
 		split := &r.Splits[kind]
 		split.Index = from.Uint()

@@ -39,12 +39,15 @@ type Verdict struct {
 	// Index is how far the member that took the order had come in the log.
 	Index uint64
 	Kept  []cluster.NodeID
+	// Named is the kept copy that the operator chose, and from which the others are rebuilt. The rest agree
+	// with it only as far as they have been compared. It is zero below level 3, where any kept copy will do.
+	Named cluster.NodeID
 }
 
 // Compare orders verdicts, so that all members end with the same one, even if two operators
 // have settled one dispute at two nodes.
 func (v Verdict) Compare(other Verdict) int {
-	return cmp.Or(cmp.Compare(v.Number, other.Number), cmp.Compare(v.Index, other.Index), slices.Compare(v.Kept, other.Kept))
+	return cmp.Or(cmp.Compare(v.Number, other.Number), cmp.Compare(v.Index, other.Index), slices.Compare(v.Kept, other.Kept), cmp.Compare(v.Named, other.Named))
 }
 
 // Keeps reports whether a member's copy is among those chosen.

@@ -32,11 +32,15 @@ func (l *Leadership) HandOver(to cluster.NodeID, reason, evidence string) bool {
 	if !l.active() || m == nil || !l.mayTakeOver(m) {
 		return false
 	}
+	l.beginHandover(m, reason, evidence)
+	return true
+}
+
+func (l *Leadership) beginHandover(m *member, reason, evidence string) {
 	if !l.HandingOver() {
 		deadline := l.node.awake + 2*min(m.roundTrip, l.node.Timing.Timeout) + l.node.Timing.Timeout/2
 		l.handover = handover{transferee: m.ID, deadline: deadline, mark: l.Poll(), reason: reason, evidence: evidence}
 	}
-	return true
 }
 
 // HandingOver reports whether the leader has stopped taking writes.
@@ -90,8 +94,20 @@ func (l *Leadership) MayTakeOver(id cluster.NodeID) bool {
 	return m != nil && l.mayTakeOver(m)
 }
 
+// HandOverIfFit is HandOver for a voter that the group needs as its leader. It does nothing if that voter
+// would pass the lead back. It asks for no proof, since none may be made until that voter has sent its snapshots.
+func (l *Leadership) HandOverIfFit(to cluster.NodeID, reason, evidence string) {
+	if m := l.member(to); m != nil && l.active() && l.mayLead(m) && m.Preferred {
+		l.beginHandover(m, reason, evidence)
+	}
+}
+
 // mayTakeOver asks for a proof unless this leader can make none. That takes a commit, and the commit
 // may be waiting for snapshots that only m can send. A handover changes no rule of the election.
 func (l *Leadership) mayTakeOver(m *member) bool {
-	return l.members.IsVoter(m.ID) && m.TwoWay() && m.CanCampaign && !m.DataLost && (m.Trust == Proven || l.shortOfData())
+	return l.mayLead(m) && (m.Trust == Proven || l.shortOfData())
+}
+
+func (l *Leadership) mayLead(m *member) bool {
+	return l.members.IsVoter(m.ID) && m.TwoWay() && m.CanCampaign && !m.DataLost
 }

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // flipUnseen changes a stored value behind the running hash's back, as faulty memory does.
@@ -25,10 +28,13 @@ func flipUnseen(n *Node, right, wrong string) {
 	})
 }
 
-// The leader and the named node have the same running hash, so both are kept, and the leader stays.
-func TestKeepRebuildsFromTheNamedCopy(t *testing.T) {
-	c := New(Options{Seed: 1})
+func raiseToThird(rs *core.Replicas, g cluster.GroupID) { _, _ = rs.RaiseLevel(g, level.Third, true) }
+
+// stageUnseenFault opens a dispute in which the leader and n2 have the same running hash, although the leader has a wrong value.
+func stageUnseenFault(t *testing.T) (c *Cluster, named, rebuilt *Node) {
+	c = New(Options{Seed: 1})
 	c.ExpectRecovery(SettleWithin)
+	askLeaders(c, raiseToThird)
 	leader, named, rebuilt := c.Leader(0), c.nodes[1], c.nodes[4]
 	leader.Ask("SET", "cold", "right value")
 	c.Run(time.Second)
@@ -40,21 +46,25 @@ func TestKeepRebuildsFromTheNamedCopy(t *testing.T) {
 	if leader == named || leader == rebuilt || !holdsValue(leader, "wrong value") || !holdsValue(rebuilt, "right value") {
 		t.Fatal("the staging went wrong")
 	}
+	return c, named, rebuilt
+}
 
+// Both the leader and the named node are kept, so the lead must move before anything is rebuilt.
+func TestKeepRebuildsFromTheNamedCopy(t *testing.T) {
+	c, named, rebuilt := stageUnseenFault(t)
 	if err := named.Keep(0, named.ID, 1); err != nil {
 		t.Fatal(err)
 	}
 	c.Run(10 * time.Second)
-	if status, _ := rebuilt.Status(0); c.Err() != nil || status.Dispute != nil || !holdsValue(named, "right value") || holdsValue(rebuilt, rebuilt.Name) {
+	// The comparison that follows a snapshot finds the former leader out, and opens the next dispute.
+	status, _ := rebuilt.Status(0)
+	onlyLeaderDiffers := status.Dispute != nil && status.Dispute.Number == 2 && fmt.Sprint(status.Dispute.Sides) == "[[n1] [n2 n3 n4 n5]]"
+	if c.Err() != nil || !onlyLeaderDiffers || !holdsValue(named, "right value") || holdsValue(rebuilt, rebuilt.Name) {
 		t.Fatalf("the dispute is %+v, or a copy is not as keep should leave it; %v", status.Dispute, c.Err())
 	}
-	var symptom error
-	if holdsValue(rebuilt, "wrong value") {
-		symptom = fmt.Errorf("%s was named, and %s was rebuilt with the wrong value of %s", named.Name, rebuilt.Name, leader.Name)
-	} else if !holdsValue(rebuilt, "right value") {
-		t.Fatalf("%s was not rebuilt", rebuilt.Name)
+	if holdsValue(rebuilt, "wrong value") || !holdsValue(rebuilt, "right value") {
+		t.Fatalf("%s was named, and %s was not rebuilt with its value", named.Name, rebuilt.Name)
 	}
-	knownbug.Expect(t, "S15", symptom)
 }
 
 func holdsValue(n *Node, value string) (found bool) {

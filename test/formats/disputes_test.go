@@ -24,6 +24,14 @@ var disputed = dispute.Record{
 	},
 }
 
+func (r recording) disputed() dispute.Record {
+	record := disputed
+	if r.level >= level.Third {
+		record.Verdict.Named = 3
+	}
+	return record
+}
+
 // fromSecondLevel leaves out the first, whose program knows nothing of disputes.
 func fromSecondLevel(t *testing.T, test func(recording)) {
 	atEachLevel(t, func(r recording) {
@@ -36,19 +44,19 @@ func fromSecondLevel(t *testing.T, test func(recording)) {
 func TestAReportHasTheSameBytes(t *testing.T) {
 	sums := [dispute.Kinds]core.StateHash{dispute.Hash: {Index: 800, Sum: 1<<63 + 9}, dispute.Digest: {Index: 700, Sum: 10}}
 	fromSecondLevel(t, func(r recording) {
-		r.expect("report.txt", []string{fmt.Sprintf("report %x", core.EncodeReport(11, 12, disputed, sums))})
+		r.expect("report.txt", []string{fmt.Sprintf("report %x", core.EncodeReport(11, 12, r.disputed(), sums))})
 	})
 }
 
 const recordFile = "COPIES-0"
 
 func (r recording) makeRecordFile() []byte {
-	o := r.options()
+	o, record := r.options(), r.disputed()
 	must(r.T, storage.Init(o, groups))
 	store, _, err := storage.Open(o)
 	must(r.T, err)
 	defer store.Close()
-	must(r.T, store.Group(0).Remember(disputed.Append(nil)))
+	must(r.T, store.Group(0).Remember(record.Append(nil)))
 	content, err := os.ReadFile(filepath.Join(o.Dir, recordFile))
 	must(r.T, err)
 	return content
@@ -66,7 +74,7 @@ func TestARecordOfCopiesIsStillReadAndWritten(t *testing.T) {
 		store, found, err := storage.Open(o)
 		must(r.T, err)
 		defer store.Close()
-		if !reflect.DeepEqual(found.Records[0], disputed) {
+		if !reflect.DeepEqual(found.Records[0], r.disputed()) {
 			r.Errorf("the record is read as %+v", found.Records[0])
 		}
 	})

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,6 +34,7 @@ func (r *report) disputes() {
 }
 
 func (r *report) dispute(g api.Group) {
+	var named string
 	var fullest *core.DisputeStatus
 	var answering, rejected, disagreeing []string
 	for _, name := range slices.Sorted(maps.Keys(g.Replicas)) {
@@ -41,7 +43,7 @@ func (r *report) dispute(g api.Group) {
 			disagreeing = append(disagreeing, name)
 		case d == nil:
 		case d.Kept != nil:
-			rejected = append(rejected, name)
+			rejected, named = append(rejected, name), cmp.Or(d.Named, named)
 		default:
 			if fullest == nil || len(slices.Concat(d.Sides...)) > len(slices.Concat(fullest.Sides...)) {
 				fullest = d
@@ -55,6 +57,9 @@ func (r *report) dispute(g api.Group) {
 	case fullest != nil:
 		r.add("dispute", "group %d has had different data on its replicas since entry %d (dispute %d): %s; %s; find the right copy with `holdfast compare`, and name it in `holdfast keep %[1]d NODE`",
 			g.ID, fullest.Index, fullest.Number, describeSides(fullest), describeAnswering(answering))
+	case named != "":
+		r.add("dispute", "group %d has been told to keep the copy of %s, and %s to be rebuilt from it; that needs %[2]s to lead, so if it cannot, name another in `holdfast keep %[1]d NODE`",
+			g.ID, named, r.nodesThat(rejected, "has yet", "have yet"))
 	case len(rejected) > 0:
 		r.add("dispute", "group %d has been told which copies to keep, and %s to be rebuilt from one; that needs a kept copy to lead", g.ID, r.nodesThat(rejected, "has yet", "have yet"))
 	case len(disagreeing) > 0:

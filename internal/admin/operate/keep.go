@@ -35,6 +35,9 @@ func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error)
 		k.commit = max(k.commit, replica.Commit)
 		if d := replica.Dispute; d != nil && (d.Number > k.Dispute || d.Number == k.Dispute && d.Kept == nil) {
 			k.Dispute, kept = d.Number, d.Kept
+			if d.Named != "" {
+				kept = []string{d.Named} // to name another of the kept copies is a new order
+			}
 		}
 	}
 	switch {

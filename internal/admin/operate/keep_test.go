@@ -24,6 +24,7 @@ func disputed(disputes ...*core.DisputeStatus) *api.Survey {
 func TestKeep(t *testing.T) {
 	first, second := &core.DisputeStatus{Number: 1}, &core.DisputeStatus{Number: 2}
 	rejected := &core.DisputeStatus{Number: 2, Kept: []string{"a"}}
+	named := &core.DisputeStatus{Number: 2, Kept: []string{"a", "c"}, Named: "a"}
 	open, behind, old := disputed(first, first, first), disputed(first, first, first), disputed(nil, first, first)
 	behind.Groups[0].Replicas["a"] = core.GroupStatus{Commit: 5, Applied: 5, Dispute: first}
 	old.Statuses["a"].Levels = level.Range{Oldest: level.First, Newest: level.First}
@@ -37,6 +38,7 @@ func TestKeep(t *testing.T) {
 		{"a copy that is behind must catch up", "a", behind, behind, "lacks writes"},
 		{"a second run only waits", "a", disputed(nil, rejected, nil), disputed(nil, rejected, nil), "[b] must still"},
 		{"a contrary order needs its number", "b", disputed(nil, rejected, nil), nil, "--dispute 2"},
+		{"so does another kept copy than the named one", "c", disputed(nil, named, nil), nil, "--dispute 2"},
 		{"a later dispute is left alone", "a", open, disputed(second, second, second), "a later one"},
 		{"it ends when all have a kept copy", "a", open, disputed(nil, nil, nil), "done"},
 	} {
