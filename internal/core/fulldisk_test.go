@@ -8,7 +8,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/guard"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -37,32 +36,53 @@ func TestOneFullFollowerDoesNotStopAGroupAfterAPowerCut(t *testing.T) {
 	mustReply(t, c, first, "$1\r\n1\r\n", "GET", "n")
 }
 
-// A follower counts the entries that it has yet to apply against its disk's free space. So should a leader,
-// whose state machine is held up here for 400 ms.
-func TestALeaderAdmitsNoMoreThanItsDiskHasRoomFor(t *testing.T) {
-	const spare, writes, size = 1 << 20, 400, 8 << 10
-	c := writtenCluster(sim.Options{}, level.Newest)
+// burstOnAStalledLeader sends over 3 MiB to a leader whose state machine is held up for 400 ms.
+func burstOnAStalledLeader(spare int64) (c *sim.Cluster, leader *sim.Node, calls []*sim.Call) {
+	const writes, size = 400, 8 << 10
+	c = writtenCluster(sim.Options{}, level.Newest)
 	leader, disk := c.Leader(0), sim.HealthyDisk
 	disk.Spare, disk.DataStalled = spare, true
 	leader.SetDisk(disk)
-	var calls []*sim.Call
 	for i := range writes {
 		calls = append(calls, leader.Submit("SET", fmt.Sprint(i), strings.Repeat("x", size)))
 		c.Run(time.Millisecond)
 	}
-	var symptom error
+	return c, leader, calls
+}
+
+// A follower counts the entries that it has yet to apply against its disk's free space. So does a leader.
+func TestALeaderAdmitsNoMoreThanItsDiskHasRoomFor(t *testing.T) {
+	const spare = 1 << 20
+	c, leader, calls := burstOnAStalledLeader(spare)
 	leader.Do(func(h *core.Core) {
 		if _, waiting := h.Replicas.LogMemory(); waiting > spare {
-			symptom = fmt.Errorf("the leader has %d KiB to apply, and its disk has %d KiB to spare", waiting>>10, spare>>10)
+			t.Errorf("the leader has %d KiB to apply, and its disk has %d KiB to spare", waiting>>10, spare>>10)
 		}
 	})
-	knownbug.Expect(t, "K50", symptom)
+	deletion := leader.Submit("DEL", "absent")
+	c.Run(10 * time.Millisecond)
 
 	leader.SetDisk(sim.HealthyDisk)
 	c.Run(sim.AnswerWithin)
+	if !deletion.Served() {
+		t.Errorf("a deletion got %q", deletion.Reply)
+	}
 	for i, call := range calls {
+		want := ":0\r\n"
 		if call.Served() {
-			mustReply(t, c, leader, ":1\r\n", "EXISTS", fmt.Sprint(i))
+			want = ":1\r\n"
+		}
+		mustReply(t, c, leader, want, "EXISTS", fmt.Sprint(i))
+	}
+}
+
+func TestALeaderWhoseDiskHasRoomShedsNothingForIt(t *testing.T) {
+	c, leader, calls := burstOnAStalledLeader(12 << 20)
+	leader.SetDisk(sim.HealthyDisk)
+	c.Run(sim.AnswerWithin)
+	for i, call := range calls {
+		if !call.Served() {
+			t.Fatalf("write %d got %q", i, call.Reply)
 		}
 	}
 }
