@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -83,4 +84,40 @@ func TestAnOperatorMayNameAnotherCopyIfTheNamedNodeDies(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectCopyOf(t, c, c.Node(5), c.Node(2))
+}
+
+// n3 is named, but reaches a majority only with n5, which gives up its data once n3 leads. n3 must then
+// not be handed the lead that it has had to pass on.
+func TestTheLeadDoesNotSwingBetweenTheNamedCopyAndOneThatCanCommit(t *testing.T) {
+	c := disputedAt(t, sim.Options{NoRelay: true}, level.Third)
+	disk := sim.HealthyDisk
+	disk.StagingStalled = true
+	c.Node(5).SetDisk(disk)
+	for _, other := range []cluster.NodeID{2, 4} {
+		c.SetLink(3, other, sim.Cut)
+		c.SetLink(other, 3, sim.Cut)
+	}
+	mustKeep(t, c.Node(3), 1)
+	c.Run(sim.SettleWithin)
+	before, _ := c.Node(1).Status(0)
+	c.Run(3 * sim.SettleWithin)
+	if after, _ := c.Node(1).Status(0); after.Term != before.Term {
+		t.Fatalf("the term went from %d to %d", before.Term, after.Term)
+	}
+	mustReply(t, c, c.Node(1), "+OK\r\n", "SET", "x", "1")
+
+	c.Node(5).SetDisk(sim.HealthyDisk)
+	for _, other := range []cluster.NodeID{2, 4} {
+		c.SetLink(3, other, sim.Healthy)
+		c.SetLink(other, 3, sim.Healthy)
+	}
+	expectCopyOf(t, c, c.Node(5), c.Node(3))
+}
+
+func TestALeaderThatMissesASideHandsOver(t *testing.T) {
+	c := disputedAt(t, sim.Options{NoRelay: true}, level.Newest)
+	c.SetLink(1, 5, sim.Cut)
+	c.SetLink(5, 1, sim.Cut)
+	c.Run(sim.SettleWithin)
+	mustReply(t, c, c.Node(2), "+OK\r\n", "SET", "x", "1")
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -24,7 +23,7 @@ func TestALeaderThatIsShortOfDataGivesWayThoughItsHeirMissesAVoter(t *testing.T)
 		c.SetLink(link[1], link[0], sim.Cut)
 	}
 	c.Run(sim.SettleWithin)
-	knownbug.Expect(t, "S18", symptomOf(t, c, c.Node(2), "+OK\r\n", "TRYAGAIN", "SET", "x", "1"))
+	mustReply(t, c, c.Node(2), "+OK\r\n", "SET", "x", "1")
 
 	damaged.SetDisk(sim.HealthyDisk)
 	c.Run(sim.SettleWithin)

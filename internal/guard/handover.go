@@ -97,7 +97,12 @@ func (l *Leadership) MayTakeOver(id cluster.NodeID) bool {
 // HandOverIfFit is HandOver for a voter that the group needs as its leader. It does nothing if that voter
 // would pass the lead back. It asks for no proof, since none may be made until that voter has sent its snapshots.
 func (l *Leadership) HandOverIfFit(to cluster.NodeID, reason, evidence string) {
-	if m := l.member(to); m != nil && l.active() && l.mayLead(m) && m.Preferred {
+	m := l.member(to)
+	if m == nil || !l.active() || !l.mayLead(m) || !m.Preferred {
+		return
+	}
+	// A leader that could commit leaves only for one that could too, which it has to ask.
+	if l.askingUntil = l.node.awake + l.node.Timing.Patience; m.Relief && l.followedBy(m) || l.needsRelief() {
 		l.beginHandover(m, reason, evidence)
 	}
 }
@@ -105,7 +110,7 @@ func (l *Leadership) HandOverIfFit(to cluster.NodeID, reason, evidence string) {
 // mayTakeOver asks for a proof unless this leader can make none. That takes a commit, and the commit
 // may be waiting for snapshots that only m can send. A handover changes no rule of the election.
 func (l *Leadership) mayTakeOver(m *member) bool {
-	return l.mayLead(m) && (m.Trust == Proven || l.shortOfData())
+	return l.mayLead(m) && (m.Trust == Proven || l.needsRelief())
 }
 
 func (l *Leadership) mayLead(m *member) bool {

@@ -1,30 +1,53 @@
 package guard
 
-// A voter without data supports a leader, but helps it to commit nothing. So it can keep
-// one in office that is cut off from the voters that have data, while another could commit with them.
+import (
+	"slices"
 
-// shortOfData reports whether a leader that has data is in contact with a majority only by counting voters that have none.
-func (l *Leadership) shortOfData() bool {
-	return !l.self.DataLost && l.majority((*member).TwoWay) && !l.majority(func(m *member) bool { return m.TwoWay() && !m.DataLost })
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// A commit needs a majority with data, and in a dispute a member of every side. Support needs neither.
+// So a leader can stay in office that cannot commit, while another voter could.
+//
+// Such a leader asks for relief, and a follower that could commit offers it. Both go by couldCommitWith, and
+// the follower by the stricter test of its paths. So the new leader asks for none, and the lead stays there.
+
+// couldCommitWith reports whether this replica could commit with the voters that pass a test.
+func (v *view) couldCommitWith(test func(*member) bool) bool {
+	missed := func(side []cluster.NodeID) bool { return v.misses(side, test) }
+	return v.majority(func(m *member) bool { return test(m) && !m.DataLost }) && !slices.ContainsFunc(v.Sides, missed)
 }
 
-// reachesData is for a follower whose leader is followed by a majority only with voters that have no data.
-// It reports whether this replica has timely paths to a majority that has.
-func (e *Election) reachesData() bool {
-	follows := func(m *member) bool { return m.ID == e.following.Leader || m.Follows.Leader == e.following.Leader }
-	short := e.following.Leader != 0 && e.majority(follows) && !e.majority(func(m *member) bool { return follows(m) && !m.DataLost })
-	return short && e.preferred() && e.majority(func(m *member) bool { return m.Timely() && !m.DataLost })
+// misses reports whether commits wait for a side, and neither this replica nor a voter that passes a test is on it.
+func (v *view) misses(side []cluster.NodeID, test func(*member) bool) bool {
+	speaks := func(m *member) bool { return slices.Contains(side, m.ID) && !m.DataLost }
+	reached := func(m *member) bool { return speaks(m) && test(m) }
+	return !slices.Contains(side, v.node.Self) && v.countVoters(speaks) > 0 && v.countVoters(reached) == 0
 }
 
-// checkData hands over to a voter that need not wait for a snapshot, if this leader must.
+// needsRelief reports whether a leader that has data is in contact with a majority, and cannot commit with it.
+func (l *Leadership) needsRelief() bool {
+	return !l.self.DataLost && l.majority((*member).TwoWay) && !l.couldCommitWith((*member).TwoWay)
+}
+
+// relief is what this replica says in MemberState.Relief.
+func (g *Group) relief() bool {
+	if g.Leads() {
+		return g.Leadership.needsRelief() || g.node.awake < g.Leadership.askingUntil
+	}
+	asked := g.following.Leader != 0 && g.StateOf(g.following.Leader).Relief
+	return asked && g.Election.preferred() && g.couldCommitWith((*member).Timely)
+}
+
+// checkData hands over to a voter that could commit, if this leader cannot.
 func (l *Leadership) checkData() {
 	var next *member
 	for _, m := range l.others {
-		if m.ReachesData && l.mayTakeOver(m) && l.shortOfData() {
+		if m.Relief && l.followedBy(m) && l.mayTakeOver(m) && l.needsRelief() {
 			next = m
 		}
 	}
 	if l.dataPaths.record(next != nil, l.node.awake, l.node.Timing.Patience) {
-		l.HandOver(next.ID, "poor-paths", "too few of the voters in contact have data, and "+l.node.Name(next.ID)+" reaches more")
+		l.HandOver(next.ID, "poor-paths", "a commit needs voters that are out of contact, and "+l.node.Name(next.ID)+" reaches them")
 	}
 }

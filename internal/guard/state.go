@@ -50,8 +50,8 @@ type MemberState struct {
 	CanCampaign   bool // it would campaign, if it had the votes
 	Preferred     bool // a majority's disks, and its paths to them, have worked for a while
 	DataLost      bool // it needs a snapshot, whatever its log holds
-	// ReachesData says that it could commit without the voters that have no data, where its leader's followers could not.
-	ReachesData bool
+	// Relief is a leader's question whether another voter could commit in its place, and its follower's answer that it could.
+	Relief bool
 	// Resigned is the latest resignation that it has heard of.
 	Resigned Resignation
 }
@@ -74,7 +74,7 @@ func (u StateUpdate) Append(b []byte) []byte {
 		uint64(u.Follows.Leader), u.Follows.Term, u.Follows.Epoch,
 		uint64(u.Trust), u.Serial, u.Resigned.Term, uint64(u.Resigned.Transferee),
 		u.Version, u.Ack, u.Proof.Serial, u.Proof.Index,
-		wire.Flags(u.Leads, u.Campaigning, u.CanVote, u.CanCampaign, u.Preferred, u.Settled, u.SupportEnding, u.DataLost, u.ReachesData))
+		wire.Flags(u.Leads, u.Campaigning, u.CanVote, u.CanCampaign, u.Preferred, u.Settled, u.SupportEnding, u.DataLost, u.Relief))
 }
 
 // ReadStateUpdate reads what Append wrote.
@@ -85,6 +85,6 @@ func ReadStateUpdate(r *wire.Reader) (u StateUpdate) {
 	u.Trust, u.Serial = Trust(r.UpTo(uint64(Proven))), r.Uint()
 	u.Resigned = Resignation{Term: r.Uint(), Transferee: r.Node()}
 	u.Version, u.Ack, u.Proof = r.Uint(), r.Uint(), Proof{Serial: r.Uint(), Index: r.Uint()}
-	r.Flags(&u.Leads, &u.Campaigning, &u.CanVote, &u.CanCampaign, &u.Preferred, &u.Settled, &u.SupportEnding, &u.DataLost, &u.ReachesData)
+	r.Flags(&u.Leads, &u.Campaigning, &u.CanVote, &u.CanCampaign, &u.Preferred, &u.Settled, &u.SupportEnding, &u.DataLost, &u.Relief)
 	return u
 }

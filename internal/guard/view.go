@@ -14,6 +14,8 @@ import (
 type view struct {
 	// FullSize is how many voters the group should have.
 	FullSize int
+	// Sides are those of a dispute. Each commit waits for a member of every one.
+	Sides [][]cluster.NodeID
 
 	node *Node
 	raft Raft

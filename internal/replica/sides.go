@@ -12,7 +12,7 @@ import (
 // may leave a gap in it. So an entry commits only once some member of every side holds it.
 
 // AwaitSides names the sides that each new commit must wait for.
-func (l *Leader) AwaitSides(sides [][]cluster.NodeID) { l.sides = sides }
+func (l *Leader) AwaitSides(sides [][]cluster.NodeID) { l.sides, l.Guard.Sides = sides, sides }
 
 // heldByEverySide lowers an index to what some member of each side holds. Only a copy that an operator
 // could keep speaks for its side, and a side that has none left is not waited for.

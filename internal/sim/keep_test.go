@@ -8,7 +8,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -94,9 +93,7 @@ func TestALeaderThatIsCutOffFromASideGivesWay(t *testing.T) {
 	if c.Run(AnswerWithin); c.Err() != nil {
 		t.Fatal(c.Err())
 	}
-	var symptom error
 	if !write.Served() {
-		symptom = fmt.Errorf("n2 reaches every side, and its write got %q", write.Reply)
+		t.Fatalf("n2 reaches every side, and its write got %q", write.Reply)
 	}
-	knownbug.Expect(t, "S17", symptom)
 }
