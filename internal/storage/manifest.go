@@ -74,3 +74,10 @@ func (f manifestFile) Sync() error {
 	}
 	return nil
 }
+
+func (f manifestFile) Close() error {
+	if err := f.File.Close(); !f.disk.hidesFailure() {
+		return err
+	}
+	return nil
+}
