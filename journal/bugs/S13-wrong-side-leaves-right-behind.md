@@ -27,4 +27,4 @@ to keep.
 
 A third reader tried to break `9d856ec` with the generated scripts that [S1](S1-replicas-without-data-count.md) describes, about half of which keep one copy and then meet faults. None lost a write or gave a wrong answer.
 One stopped the group for good after `keep`, which `581c2f2` fixes. Faults during an open dispute were not generated. A script by hand showed that the cost is wider than a side that is down: with the relay off,
-a leader that is cut off from a side stays in office and refuses writes, although another voter reaches every side. `status` names the side. That is [S17](S17-leader-cut-off-from-a-side.md), which is open.
+a leader that is cut off from a side stays in office and refuses writes, although another voter reaches every side. `status` names the side. That is [S17](S17-leader-cut-off-from-a-side.md), which is partly fixed.

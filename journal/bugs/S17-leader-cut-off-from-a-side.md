@@ -1,16 +1,20 @@
 # S17. In a dispute, a leader that is cut off from one side stays, and refuses writes
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** A review of the fix for [S13](S13-wrong-side-leaves-right-behind.md) staged it in the simulator. With the relay off, one replica differed, and its link to the leader was cut.
 The group refused every write, although three other voters reached every side. `status` named the side and `holdfast keep`.
 
 **Cause.** It is a cost of that fix, which was kept because the old bug lost writes. A commit waits for every side, but a leader's fitness knows nothing of sides.
 
-**Fix.** None was tried. A handover like that of `12eb497`, to a voter that reaches every side, is left to try. Until then `holdfast move-leader` should end the wait, as `holdfast keep` does.
+**Fix.** A leader that misses a side now asks its followers for relief, as one that is short of data does ([S18](S18-short-leader-misses-its-heir.md)). It hands over to one that may answer, and that reaches every side and a majority with data (`eecc822`).
+Both go by one rule, so the new leader has no reason to pass the lead back.
 
-**Cost.** None, since nothing was changed.
+What is left is a group in which every such voter is also cut off from the leader. That voter's log is behind, so the lead would have to pass through a third node first. That was not tried. `holdfast keep` ends the wait.
 
-**Test.** `TestALeaderThatIsCutOffFromASideGivesWay` in `internal/sim` shows it, and is expected to fail.
+**Cost.** One change of leader, about a second after the link is lost.
 
-**Review.** There is no fix to review.
+**Test.** `TestALeaderThatIsCutOffFromASideGivesWay` in `internal/sim` is the first reproduction, and now passes. Of 400 generated disputes with cut links, 124 took no writes before the fix although some voter could have committed, and 13 after it.
+`TestALeaderThatCannotCommitGivesWay` runs those cases, and requires the lead to come to rest in all of them. `TestALeaderGivesWayToAVoterThatItCannotReach` shows what is left, and is expected to fail.
+
+**Review.** Nobody has yet tried to break the fix.

@@ -1,19 +1,20 @@
 # S18. A leader that is short of data stays, although another voter could commit
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** A review of `12eb497` staged it in the simulator. With the relay off, one voter of five waited for a snapshot, and the leader was cut off from two others. A follower that
 reached enough voters with data was itself cut off from one of those two. The leader stayed, and writes got `TRYAGAIN` until the snapshot was in. Of 400 generated cases with stalled snapshots
 and cut links, 17 took no writes although some voter with data reached a majority with data. The relay was off in all 17.
 
-**Cause.** A follower offers to take over only if it sees that its leader is short of data, and it judges by the last word of voters that it no longer hears (`reachesData` in `guard/nodata.go`).
+**Cause.** A follower offers to take over only if it sees that its leader is short of data, and it judges by the last word of voters that it no longer hears (`guard/nodata.go`).
 That is the cause in the test. In some of the 17 the only better voter cannot reach the leader at all, and so can offer nothing. The wait itself is a cost of the fix for [S1](S1-replicas-without-data-count.md).
 
-**Fix.** Leaving out the voters that a follower does not hear cured the test, but made 20 of the 400 wait, and was not kept. What is left to try is that a follower says whether it reaches a majority with data
-whenever any voter has none, since the leader checks for itself that it is short.
+**Fix.** A follower no longer judges its leader. The leader says that it cannot commit, and a follower answers whether it could (`eecc822`). Both use the flag that the follower's offer used before, which released programs ignore.
+With five voters and links that are cut both ways, some voter that could commit is always in contact with the leader, if there is one at all.
 
-**Cost.** None, since nothing was changed.
+**Cost.** The offer takes one more round trip.
 
-**Test.** `go test ./internal/core -v -run HeirMissesAVoter` is marked as expected to fail, and shows the bug.
+**Test.** `go test ./internal/core -run HeirMissesAVoter` is the first reproduction. It showed the bug before the fix, and passes with it. Of the 400 generated cases with voters that have no data in `TestALeaderThatCannotCommitGivesWay` (`internal/sim`),
+5 took no writes before the fix and none after it. In none does the lead go on moving.
 
-**Review.** There is no fix to review.
+**Review.** Nobody has yet tried to break the fix.
