@@ -109,6 +109,7 @@ func (s *stage) machineVerbs() verbs {
 		"pause": plain((*sim.Node).Pause), "resume": plain((*sim.Node).Resume),
 		"wipe": plain((*sim.Node).Wipe), "power-off": plain((*sim.Node).PowerOff),
 		"init":         plain((*sim.Node).InitAgain),
+		"vouch-file":   plain((*sim.Node).VouchForFile),
 		"back-up":      plain(func(n *sim.Node) { s.backups[n.ID] = n.Image() }),
 		"roll-back":    plain(func(n *sim.Node) { n.RollBack(s.backups[n.ID]); n.RollBackSeal() }),
 		"mark-retired": plain(func(n *sim.Node) { s.Config.Nodes[n.ID-1].Retired = true }), // in every node's cluster file

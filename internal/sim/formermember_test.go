@@ -48,28 +48,42 @@ func startFounders(c *Cluster) {
 func TestACallFromBeyondTheClusterFileStopsACensus(t *testing.T) {
 	c := replacedUnseen(t)
 	c.Node(5).Wipe()
+	withOldFiles(c, c.Node(5).VouchForFile) // wrongly
 	startFoundersWithOldFiles(c)
 	if err := electsNobody(t, c); err != nil {
 		t.Error(err)
 	}
 }
 
-// With n6 down too, nothing shows that the file is old.
+// With n6 down too, nothing shows that the file is old, unless n5 remembers a longer one.
 func TestFoundersWithOldFilesElectNobodyWhileTheNewMemberIsDown(t *testing.T) {
-	c := replacedUnseen(t)
-	c.Node(5).Wipe()
-	c.Node(6).Crash()
-	startFoundersWithOldFiles(c)
-	knownbug.Expect(t, "C5", electsNobody(t, c))
+	for name, rebuild := range map[string]func(*Node){
+		"emptied":               (*Node).Wipe,
+		"given to init":         (*Node).InitAgain,
+		"emptied and restarted": func(n *Node) { n.Wipe(); n.Start(); n.cluster.Run(5 * time.Second); n.Crash() },
+		"emptied, no reboot":    func(n *Node) { n.Start(); n.Wipe() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := replacedUnseen(t)
+			c.Node(6).Crash()
+			withOldFiles(c, func() { rebuild(c.Node(5)) })
+			startFoundersWithOldFiles(c)
+			if err := electsNobody(t, c); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
-func startFoundersWithOldFiles(c *Cluster) {
+func withOldFiles(c *Cluster, do func()) {
 	present, old := c.Config, *c.Config
 	old.Nodes = old.Nodes[:5]
 	c.Config = &old
-	startFounders(c)
+	do()
 	c.Config = present
 }
+
+func startFoundersWithOldFiles(c *Cluster) { withOldFiles(c, func() { startFounders(c) }) }
 
 // Only two of the group's present disks are old. With the former member they are unanimous, by the old list.
 func TestAFormerMemberThatIsRolledBackElectsNobody(t *testing.T) {

@@ -20,9 +20,10 @@ type Image struct {
 	groups     []stored
 	records    map[cluster.GroupID]dispute.Record
 	peerCounts guard.SyncCounts // replaced, and never changed
-	damaged    bool             // a checksum will fail
-	fresh      bool             // init made it, and it has not been synced since
-	knownOld   bool             // there has been evidence that the log lost something
+	extent     int
+	damaged    bool // a checksum will fail
+	fresh      bool // init made it, and it has not been synced since
+	knownOld   bool // there has been evidence that the log lost something
 }
 
 // mark says how far a log has been synced, and in which history of the disk.
@@ -161,6 +162,7 @@ func (n *Node) recover() (replicas []replica.Saved) {
 		image.mark = mark{epoch: n.cluster.random.Uint64() | 1, sequence: uint64(n.cluster.Wall().UnixMicro())}
 	}
 	n.seal, image.damaged = image.mark, false
+	n.raiseExtent(0)
 	for g := range image.groups {
 		s := &image.groups[g]
 		if !s.logged && s.data.applied.Index == 0 {
@@ -185,6 +187,18 @@ func (n *Node) recover() (replicas []replica.Saved) {
 		})
 	}
 	return replicas
+}
+
+// raiseExtent also mends either copy of the extent from the other.
+func (n *Node) raiseExtent(nodes int) {
+	n.image.extent = max(nodes, n.image.extent, n.sealedExtent)
+	n.sealedExtent = n.image.extent
+}
+
+// VouchForFile is the operator's word that the cluster file lists every node. It counts from the next start.
+func (n *Node) VouchForFile() {
+	n.image.extent = len(n.cluster.Config.Nodes)
+	n.sealedExtent = n.image.extent
 }
 
 // removals is what the disk remembers of the groups that have removed the node.
@@ -226,6 +240,7 @@ func (n *Node) InitAgain() {
 	n.Wipe()
 	n.tracef("is given to init")
 	n.image = foundingImage(n.ID, n.cluster.Config.FirstPlacement(), true)
+	n.sealedExtent = 0
 	if n.seal.sequence > 1 {
 		n.image.sequence++ // init finds the seal of the earlier life
 	}

@@ -64,6 +64,15 @@ func (f *faults) loseAndRestart(n *Node, kind loss, strike func()) {
 	if f.allowLoss(n, kind, groups...) {
 		strike()
 		pick(f.random, f.crash, f.powerOff)(n)
+		vouchForFileIfLost(n)
+	}
+}
+
+// vouchForFileIfLost plays the operator of a node whose disk has lost its extent. The word is true, since every
+// node has the same file. It is given before any group needs it, so that replicas count as early as they can.
+func vouchForFileIfLost(n *Node) {
+	if n.image.extent == 0 {
+		n.VouchForFile()
 	}
 }
 

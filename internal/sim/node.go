@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -13,14 +14,15 @@ type Node struct {
 	ID   cluster.NodeID
 	Name string
 
-	cluster  *Cluster
-	clock    clock
-	disk     Disk
-	image    Image
-	seal     mark // in memory, so it outlives a process but not a boot
-	process  *process
-	archives []archive // by group
-	logged   int       // bytes of entries, by all its processes
+	cluster      *Cluster
+	clock        clock
+	disk         Disk
+	image        Image
+	seal         mark // in memory, so it outlives a process but not a boot
+	sealedExtent int  // beside the seal
+	process      *process
+	archives     []archive // by group
+	logged       int       // bytes of entries, by all its processes
 }
 
 func newNode(c *Cluster, config cluster.Node, placement []cluster.Members) *Node {
@@ -28,6 +30,9 @@ func newNode(c *Cluster, config cluster.Node, placement []cluster.Members) *Node
 	n.clock = clock{reading: time.Second + c.upTo(time.Hour), rate: 1}
 	n.image = foundingImage(n.ID, placement, c.options.Unvouched)
 	n.seal, n.archives = n.image.mark, make([]archive, len(placement))
+	if !c.options.Unvouched || !slices.ContainsFunc(placement, func(m cluster.Members) bool { return m.Has(n.ID) }) {
+		n.VouchForFile()
+	}
 	return n
 }
 
@@ -73,7 +78,7 @@ func (n *Node) Crash() {
 func (n *Node) PowerOff() {
 	n.Crash()
 	n.tracef("loses power")
-	n.seal = mark{}
+	n.seal, n.sealedExtent = mark{}, 0
 	n.loseSomeArchived()
 	n.clock.reading, n.clock.since = time.Second, n.cluster.now
 }

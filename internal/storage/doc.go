@@ -8,6 +8,7 @@
 //	LOCK       held by the process that has it open
 //	DOUBT      which replicas lack only a seal, and where the seal was last kept
 //	WITNESS    how far the node has seen its peers' logs get
+//	EXTENT     how many nodes it has ever known the cluster to have
 //	log/       numbered segments of checksummed frames, one frame for each sync
 //	data/      Pebble, without its own write-ahead log
 //	archive/   committed entries that some member lacks, in files of one group each

@@ -105,7 +105,7 @@ func (seals nodeSeals) loss(last mark) string {
 // removeOthers durably removes every seal but the node's present one.
 func (seals nodeSeals) removeOthers() error {
 	for _, other := range seals.others {
-		err := os.Remove(other.file)
+		err := removeSeal(other.file)
 		if err == nil {
 			err = syncSystemDir(filepath.Dir(other.file))
 		}
