@@ -1,6 +1,6 @@
 # C5. Former members with old cluster files form the group anew
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** n6 replaced n5 while n3 and n4 were down, and a write was acknowledged. Then n1 and n2 were restored from images, the removed n5 was
 rebuilt, and n3 and n4 returned. All five had the cluster file from before n6. They elected a leader, and the key read as absent, in 3 runs of 3 on real
@@ -11,16 +11,23 @@ processes. They did so even while n6 was up and calling them.
 **Fix.** Since `012f845`, a caller that holds the cluster key and has a higher ID counts as a longer file, and so does a longer roster on the disk. Either stops
 the census. A node neither completes a census nor counts in one during its first second, so that such a call has time to arrive.
 
-**What is left.** If n6 is down too, the write is still lost. The five then have the same disks, files and messages as a cluster that never grew, after a power
-cut that killed one disk. So no rule can let that cluster recover by itself and also keep this write. Two cures were weighed:
+That still lost the write if n6 was down too. The five then have the same disks, files and messages as a cluster that never grew, after a power cut that killed one disk.
+So one of the two must wait for an operator, and since `ddde33d` both do. Each node records its *extent*, the most nodes that it has ever known of, on its disk and beside its seal in memory.
+A census lets a voter that is empty, or as `init` left it, count only if the asker and every node that answers has an extent, and a cluster file that covers it. A node that has lost both copies
+gets one when leaders have caught up its replicas, or from `holdfast vouch --current-file`. A group in which no voter knows of a committed entry needs none, so a birth is as before.
 
-- Refusing the change of members until more of the old voters know of it only narrows the fault. Two dead nodes must be replaceable, and they may return.
-- An empty replica could be placed only by a leader or an operator, and never by a census. A trial of that kept the write. It is the fix that is left to make. It
-  needs a way on for the operator where `vouch` refuses the other disks, as after a torn write, and the simulator's schedules then need an operator too.
+Taking the placement out of the census altogether would have been simpler. But an emptied disk beside two reboots would then always need an operator, also where the emptied node has not
+rebooted and can show that its file is complete. The `random` schedules of the promise check allow that mixture, and have no operator.
+
+If n5 is rolled back and not emptied, that is [K9](K9-former-member-rolled-back.md). A list that is short of voters, on disks that were all rolled back, is also still confirmed by a census on old files.
 
 **Cost.** A census takes at least a second from the start of each node. A node of an earlier, larger cluster under the same key holds up every census while it calls.
+A group that needs all its voters now waits for an operator if one of them lost its disk and rebooted, or was given to `init` again: a power cut that kills one disk is such a case. It also waits if one
+is empty and any other node has no extent, such as an added node that has never held a replica. Below level 3 no extent is recorded, so there any emptied disk is enough. No row of
+[the promises](../../docs/promises.md) covers those cases. Level 3 has one more file, written once and at each growth of the cluster, and one more flag in the answer to a census.
 
-**Test.** `TestACallFromBeyondTheClusterFileStopsACensus` fails without the fix; no test covers the longer roster on the disk. The first reproduction, with n6 calling, was run again and holds.
-`TestFoundersWithOldFilesElectNobodyWhileTheNewMemberIsDown` in `internal/sim` shows what is left, and is expected to fail.
+**Test.** `TestACallFromBeyondTheClusterFileStopsACensus` fails without the first fix; no test covers the longer roster on the disk. `TestFoundersWithOldFilesElectNobodyWhileTheNewMemberIsDown` in `internal/sim`
+failed before the second. The script `members_extent` of `internal/core` has each way to wait and to go on, and `TestVouchingForTheFileEndsTheWaitThatDoctorNames` runs the runbook's steps on real processes.
+The first reproduction was staged again on real processes, with n6 down and images that no witness can accuse. n5 was emptied and rebooted, emptied alone, or given to `init`. All three lost the write at `d9ed994`, and hold with the fix.
 
-**Review.** A second developer read how the census counts the nodes, and found no fault. They tried no schedule of their own against it.
+**Review.** A second developer read how the census counts the nodes, and found no fault. They tried no schedule of their own against it. Nobody has tried to break the extent yet.
