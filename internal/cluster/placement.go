@@ -16,6 +16,8 @@ type Members struct {
 	// Voters are in order of preference as leader.
 	Voters   []NodeID
 	Learners []NodeID
+	// Holders change without a new Index, and are kept only with a replica's data. There are none below the third level.
+	Holders Holders
 }
 
 // FoundingIndex is the log index, and the term, at which every group is born.

@@ -41,10 +41,10 @@ func Watchers(e *raftpb.Entry, visit func(cluster.NodeID)) (payload []byte) {
 func Payload(e *raftpb.Entry) []byte { return Watchers(e, func(cluster.NodeID) {}) }
 
 // Awaited reports whether a node is among an entry's watchers. Every node is
-// taken to wait for Raft's own entries.
+// taken to wait for Raft's own entries, and for those that name holders.
 func Awaited(e *raftpb.Entry, by cluster.NodeID) (awaited bool) {
 	Watchers(e, func(watcher cluster.NodeID) { awaited = awaited || watcher == by })
-	return awaited || e.GetType() != raftpb.EntryNormal || len(e.Data) == 0
+	return awaited || e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 || Holders(e) != nil
 }
 
 // Type says what an entry is for.
@@ -61,6 +61,8 @@ const (
 	Raise
 	// Compare makes every replica digest its data as of this entry. It is of the second level.
 	Compare
+	// NameHolders says which processes hold their nodes' places. It is of the third level, and leaves the keys alone.
+	NameHolders
 )
 
 // lastType returns the highest type that entries of a level can have.
@@ -68,7 +70,10 @@ func lastType(l level.Level) Type {
 	if l < level.Second {
 		return Raise
 	}
-	return Compare
+	if l < level.Third {
+		return Compare
+	}
+	return NameHolders
 }
 
 // Header begins a payload. Its first two numbers, and the watchers before them, can never move.
@@ -124,3 +129,24 @@ func NewComparison(unixMilli int64, requested bool) []byte {
 
 // ReadComparison reads what NewComparison wrote after the header.
 func ReadComparison(r *wire.Reader) (requested bool) { return r.UpTo(1) == 1 }
+
+// NewHolders returns the data of an entry of the type NameHolders.
+func NewHolders(named cluster.Holders) []byte {
+	return wire.AppendHolders(Header{Type: NameHolders, Version: level.Third}.Append(AppendWatchers(nil, nil)), named)
+}
+
+// Holders returns those that an entry names, or nil if it is of another type.
+func Holders(e *raftpb.Entry) cluster.Holders {
+	payload := Payload(e)
+	if len(payload) == 0 || payload[0] != byte(NameHolders) {
+		return nil
+	}
+	r := wire.NewReader(payload)
+	if _, err := ReadHeader(r); err != nil {
+		return nil // the state machine stops at it
+	}
+	if named := r.Holders(); r.Close() == nil {
+		return named
+	}
+	return nil
+}

@@ -34,6 +34,8 @@
 //     had their chance. A replica left at a higher term rejoins without an election.
 //   - Distrust. A replica whose disk may have forgotten something counts only
 //     when every voter agrees, until a leader has proven it.
+//   - Succession. Once a process has been proven, no earlier one of its node
+//     counts for more than a suspect (holders.go).
 //   - Time. The true time lies between the bounds that Clock.Date gives, whatever
 //     a minority of the wall clocks show.
 //

@@ -42,6 +42,9 @@ type MemberState struct {
 	Trust Trust
 	// Serial changes whenever an earlier Proof would no longer be one.
 	Serial uint64
+	// Process is zero below the third level. Named says that a committed entry has named its epoch (holders.go).
+	Process cluster.Process
+	Named   bool
 
 	Leads         bool
 	Campaigning   bool
@@ -69,12 +72,18 @@ type StateUpdate struct {
 
 // Append appends the update's wire form.
 func (u StateUpdate) Append(b []byte) []byte {
-	return wire.Append(b,
+	hasProcess := u.Process != cluster.Process{}
+	b = wire.Append(b,
 		u.Term, u.Last.Term, u.Last.Index, u.Committed.Term, u.Committed.Index,
 		uint64(u.Follows.Leader), u.Follows.Term, u.Follows.Epoch,
 		uint64(u.Trust), u.Serial, u.Resigned.Term, uint64(u.Resigned.Transferee),
 		u.Version, u.Ack, u.Proof.Serial, u.Proof.Index,
-		wire.Flags(u.Leads, u.Campaigning, u.CanVote, u.CanCampaign, u.Preferred, u.Settled, u.SupportEnding, u.DataLost, u.ReachesData))
+		wire.Flags(u.Leads, u.Campaigning, u.CanVote, u.CanCampaign, u.Preferred, u.Settled, u.SupportEnding, u.DataLost, u.ReachesData,
+			u.Named, hasProcess))
+	if hasProcess {
+		b = wire.Append(b, u.Process.Epoch, u.Process.Start)
+	}
+	return b
 }
 
 // ReadStateUpdate reads what Append wrote.
@@ -85,6 +94,11 @@ func ReadStateUpdate(r *wire.Reader) (u StateUpdate) {
 	u.Trust, u.Serial = Trust(r.UpTo(uint64(Proven))), r.Uint()
 	u.Resigned = Resignation{Term: r.Uint(), Transferee: r.Node()}
 	u.Version, u.Ack, u.Proof = r.Uint(), r.Uint(), Proof{Serial: r.Uint(), Index: r.Uint()}
-	r.Flags(&u.Leads, &u.Campaigning, &u.CanVote, &u.CanCampaign, &u.Preferred, &u.Settled, &u.SupportEnding, &u.DataLost, &u.ReachesData)
+	var hasProcess bool
+	r.Flags(&u.Leads, &u.Campaigning, &u.CanVote, &u.CanCampaign, &u.Preferred, &u.Settled, &u.SupportEnding, &u.DataLost, &u.ReachesData,
+		&u.Named, &hasProcess)
+	if hasProcess {
+		u.Process = cluster.Process{Epoch: r.Uint(), Start: r.Uint()}
+	}
 	return u
 }

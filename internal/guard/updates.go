@@ -25,13 +25,17 @@ func (d *delivery) due(version uint64, awake, resendAfter time.Duration) bool {
 
 func (g *Group) currentState() MemberState {
 	e := &g.Election
-	return MemberState{
+	state := MemberState{
 		Term: g.raft.Term(), Last: g.raft.Last(), Committed: g.raft.Committed(), Follows: g.following.Support,
 		Trust: g.Recovery.trust, Serial: g.Recovery.serial, DataLost: g.Recovery.DataLost && !g.raft.Installing(),
 		Leads: g.Leads(), Campaigning: e.Campaign() != 0, Resigned: g.following.resigned,
 		CanVote: e.canVote(), SupportEnding: g.following.ending(), CanCampaign: e.canCampaign(), Preferred: e.preferred(),
 		ReachesData: e.reachesData(),
 	}
+	if g.usesHolders {
+		state.Process, state.Named = g.node.process(), g.Recovery.named
+	}
+	return state
 }
 
 // SendUpdates emits an update for each member that may lack this replica's state.
@@ -66,6 +70,8 @@ func (g *Group) Receive(from cluster.NodeID, u StateUpdate) {
 		m.firstTerm = u.Term
 	}
 	m.MemberState, m.version = u.MemberState, u.Version
+	m.claimed, m.Trust = u.Trust, g.Believe(from, u.Trust)
+	g.usesHolders = g.usesHolders || u.Process.Epoch != 0 // the sender has seen the level raised
 	m.update.acked, m.update.owed = u.Ack, m.update.owed || !u.Settled
 	g.following.noteResignation(u.Resigned)
 	if u.Leads {

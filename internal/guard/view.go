@@ -23,6 +23,9 @@ type view struct {
 	newest  cluster.Members // the newest heard of, which may be ahead
 	others  []*member       // everyone else in either list
 
+	usesHolders bool            // the group is known to be at the third level
+	holders     cluster.Holders // as of the end of the log
+
 	stateVersion uint64 // rises whenever this replica has something new to tell the others
 }
 
@@ -30,8 +33,10 @@ type view struct {
 type member struct {
 	*Peer
 	MemberState
-	version   uint64 // of MemberState; zero until its present process has sent one
-	firstTerm uint64 // in the first MemberState from that process
+	version   uint64        // of MemberState; zero until its present process has sent one
+	firstTerm uint64        // in the first MemberState from that process
+	claimed   Trust         // what it said of itself, of which Trust is the part that is believed
+	namedAt   time.Duration // the Node.Mark of when the log last named a holder of its place
 
 	update  delivery   // of this replica's state to it
 	refused uint64     // the last campaign that it refused a vote in
@@ -89,7 +94,7 @@ func (v *view) StateOf(id cluster.NodeID) *MemberState {
 // Restarted forgets what an earlier process of a member said.
 func (v *view) Restarted(id cluster.NodeID) {
 	if m := v.member(id); m != nil {
-		*m = member{Peer: m.Peer, supportAt: m.supportAt}
+		*m = member{Peer: m.Peer, supportAt: m.supportAt, namedAt: m.namedAt}
 	}
 }
 

@@ -134,6 +134,7 @@ func (r *Replica) Offer(leader cluster.NodeID, term uint64, at Position, members
 		r.log, r.released, r.members = tail{base: at}, at, members
 		r.appends.stream = stream{leader: leader, term: term}
 		r.LearnMembers(members)
+		r.installHolders()
 	}
 	// Raft has no use for a snapshot that its log passes through, but lost data has. Replay
 	// cannot go through a change of members a second time.

@@ -1,13 +1,13 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -81,7 +81,7 @@ func TestAFormerMemberThatIsRolledBackElectsNobody(t *testing.T) {
 
 // n3 once started without a seal while its clock was an hour ahead, and was rebuilt while n4 was down.
 func TestAClockThatWasOnceAheadAccusesNobody(t *testing.T) {
-	c := idleCluster()
+	c := idleClusterAt(level.Third)
 	n3 := c.Node(3)
 	n3.Crash()
 	n3.image.sequence = uint64(c.Wall().Add(time.Hour).UnixMicro())
@@ -102,12 +102,10 @@ func TestAClockThatWasOnceAheadAccusesNobody(t *testing.T) {
 	for _, n := range c.Nodes()[2:] {
 		n.Start()
 	}
-	var symptom error
 	if !c.RunUntil(20*time.Second, func() bool { return c.Leader(0) != nil }) {
-		symptom = errors.New("three sound nodes with their seals have no leader")
+		t.Error("three sound nodes with their seals have no leader")
 	}
 	if c.Err() != nil {
 		t.Fatal(c.Err())
 	}
-	knownbug.Expect(t, "C7", symptom)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -75,6 +76,23 @@ func foundingImage(id cluster.NodeID, placement []cluster.Members, suspect bool)
 		}
 	}
 	return image
+}
+
+// foundAt gives the groups of a founding image their level.
+func (image *Image) foundAt(l level.Level) {
+	for g := range image.groups {
+		if s := &image.groups[g]; s.logged && l > level.First {
+			s.data.store = foundingStore(l)
+		}
+	}
+}
+
+func foundingStore(l level.Level) *kv.MemoryStore {
+	store := kv.NewMemoryStore()
+	if l > level.First {
+		kv.Found(store, l)
+	}
+	return store
 }
 
 func (image Image) clone() Image {
@@ -226,6 +244,7 @@ func (n *Node) InitAgain() {
 	n.Wipe()
 	n.tracef("is given to init")
 	n.image = foundingImage(n.ID, n.cluster.Config.FirstPlacement(), true)
+	n.image.foundAt(n.cluster.options.Level)
 	if n.seal.sequence > 1 {
 		n.image.sequence++ // init finds the seal of the earlier life
 	}

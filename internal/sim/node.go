@@ -27,6 +27,7 @@ func newNode(c *Cluster, config cluster.Node, placement []cluster.Members) *Node
 	n := &Node{ID: config.ID, Name: config.Name, cluster: c, disk: HealthyDisk}
 	n.clock = clock{reading: time.Second + c.upTo(time.Hour), rate: 1}
 	n.image = foundingImage(n.ID, placement, c.options.Unvouched)
+	n.image.foundAt(c.options.Level)
 	n.seal, n.archives = n.image.mark, make([]archive, len(placement))
 	return n
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -47,17 +48,27 @@ type progress struct {
 	members cluster.Members
 }
 
+// holdersMark is no term. It begins a progress that has holders, which only a group of the third level has.
+const holdersMark = math.MaxUint64
+
 func (p progress) append(b []byte) []byte {
+	if len(p.members.Holders) > 0 {
+		b = wire.AppendHolders(wire.Append(b, holdersMark), p.members.Holders)
+	}
 	return wire.AppendMembers(wire.Append(b, p.applied.Term, p.applied.Index), p.members)
 }
 
 func readGroup(r *wire.Reader) cluster.GroupID { return cluster.GroupID(r.UpTo(cluster.Slots - 1)) }
 
 func readProgress(r *wire.Reader) progress {
-	return progress{
-		applied: replica.Position{Term: r.Uint(), Index: r.Uint()},
-		members: r.Members(),
+	var holders cluster.Holders
+	term := r.Uint()
+	if term == holdersMark {
+		holders, term = r.Holders(), r.Uint()
 	}
+	p := progress{applied: replica.Position{Term: term, Index: r.Uint()}, members: r.Members()}
+	p.members.Holders = holders
+	return p
 }
 
 // root is the value of a group's first key.

@@ -35,6 +35,15 @@ func AppendMembers(b []byte, m cluster.Members) []byte {
 	return AppendNodes(AppendNodes(Append(b, m.Index, m.Term), m.Voters), m.Learners)
 }
 
+// AppendHolders appends a list of holders with its length.
+func AppendHolders(b []byte, holders cluster.Holders) []byte {
+	b = Append(b, uint64(len(holders)))
+	for _, h := range holders {
+		b = Append(b, uint64(h.Node), h.Epoch, h.Start, h.Outlived)
+	}
+	return b
+}
+
 // AppendNodes appends a list of nodes with its length.
 func AppendNodes(b []byte, ids []cluster.NodeID) []byte {
 	b = Append(b, uint64(len(ids)))
@@ -116,6 +125,14 @@ func (r *Reader) Nodes() (ids []cluster.NodeID) {
 // Members reads what AppendMembers wrote.
 func (r *Reader) Members() cluster.Members {
 	return cluster.Members{Index: r.Uint(), Term: r.Uint(), Voters: r.Nodes(), Learners: r.Nodes()}
+}
+
+// Holders reads what AppendHolders wrote.
+func (r *Reader) Holders() (holders cluster.Holders) {
+	for range r.UpTo(2 * cluster.MaxReplicas) {
+		holders = append(holders, cluster.Holder{Node: r.Node(), Process: cluster.Process{Epoch: r.Uint(), Start: r.Uint()}, Outlived: r.Uint()})
+	}
+	return holders
 }
 
 // Flags unpacks what the function Flags packed.
