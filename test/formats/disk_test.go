@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage"
 )
@@ -19,6 +20,7 @@ var (
 	members = cluster.Members{Index: cluster.FoundingIndex, Voters: []cluster.NodeID{1, 2, 3}, Learners: []cluster.NodeID{4}}
 	groups  = map[cluster.GroupID]cluster.Members{0: members}
 	vote    = replica.VoteState{Term: 2, Vote: 3}
+	holders = cluster.Holders{{Node: 2, Process: cluster.Process{Epoch: 16, Start: 17}, Outlived: 18}}
 )
 
 // applied is how many entries are in the recorded data. It is from before the keys are removed.
@@ -38,6 +40,10 @@ func (r recording) makeSnapshot() []byte {
 	must(r.T, err)
 	defer store.Close()
 	r.apply(store.Group(0), log[:applied]...)
+	members := members
+	if r.level >= level.Third {
+		members.Holders = holders
+	}
 	must(r.T, store.Group(0).WriteBatch(replica.PositionOf(log[applied-1]), members))
 	snapshot, err := store.Group(0).Snapshot()
 	must(r.T, err)

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
@@ -105,7 +106,7 @@ func TestMessagesHaveTheSameBytes(t *testing.T) {
 		}}.Append(nil)
 	}
 	atEachLevel(t, func(r recording) {
-		r.expect("messages.txt", []string{
+		r.expect("messages.txt", append([]string{
 			fmt.Sprintf("heartbeat %x", heartbeat.Append(nil)),
 			fmt.Sprintf("members %x", wire.AppendMembers(nil, members)),
 			fmt.Sprintf("update %x", replica.Message{Update: &update}.Append(nil)),
@@ -113,6 +114,17 @@ func TestMessagesHaveTheSameBytes(t *testing.T) {
 			fmt.Sprintf("append %x", raft(raftpb.MsgApp, r.log()[0])),
 			fmt.Sprintf("rejection %x", raft(raftpb.MsgAppResp)),
 			fmt.Sprintf("vote %x", raft(raftpb.MsgVote)),
-		})
+		}, r.messagesWithHolders(update)...))
 	})
+}
+
+func (r recording) messagesWithHolders(update guard.StateUpdate) []string {
+	if r.level < level.Third {
+		return nil
+	}
+	update.Process, update.Named = holders[0].Process, true
+	return []string{
+		fmt.Sprintf("update-with-process %x", replica.Message{Update: &update}.Append(nil)),
+		fmt.Sprintf("holders-entry %x", entry.NewHolders(holders)),
+	}
 }
