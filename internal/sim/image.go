@@ -116,6 +116,7 @@ func (s *stored) write(w replica.Write) {
 	s.logged, s.vote, s.commit = true, w.VoteState, w.Commit
 	if w.Removal.Index != 0 {
 		s.removal = w.Removal
+		s.removal.Holders = nil // they are kept only with the data
 	}
 	if len(w.Entries) == 0 {
 		return
