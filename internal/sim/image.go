@@ -183,6 +183,7 @@ func (n *Node) recover() (replicas []replica.Saved) {
 	for g := range image.groups {
 		s := &image.groups[g]
 		if !s.logged && s.data.applied.Index == 0 {
+			s.unsealed = false
 			continue
 		}
 		if !s.logged {
