@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -13,8 +14,10 @@ import (
 
 // replacedUnseen has n6 replace n5 while n3 and n4 are down, and then takes a write. It returns
 // with the five founders off, and n1, n2 and n5 rolled back to before the change, without their seals.
-func replacedUnseen(t *testing.T) *Cluster {
-	c := New(Options{Seed: 1, Spares: 1})
+func replacedUnseen(t *testing.T) *Cluster { return replacedUnseenAt(t, level.First) }
+
+func replacedUnseenAt(t *testing.T, l level.Level) *Cluster {
+	c := New(Options{Seed: 1, Spares: 1, Level: l})
 	c.ExpectRecovery(SettleWithin)
 	c.Run(time.Second)
 	c.Node(3).Crash()
@@ -73,10 +76,52 @@ func startFoundersWithOldFiles(c *Cluster) {
 
 // Only two of the group's present disks are old. With the former member they are unanimous, by the old list.
 func TestAFormerMemberThatIsRolledBackElectsNobody(t *testing.T) {
-	c := replacedUnseen(t)
+	c := replacedUnseenAt(t, level.Third)
 	c.Node(6).Crash()
 	startFounders(c)
+	if err := electsNobody(t, c); err != nil {
+		t.Fatal(err)
+	}
+	if status, _ := c.Node(3).Status(0); !strings.Contains(status.Waiting, "n6") || !strings.Contains(status.Waiting, "holdfast vouch") {
+		t.Errorf("n3 says %q, which should name the silent node and the way on", status.Waiting)
+	}
+	c.Node(6).Start()
+	c.ExpectRecovery(SettleWithin)
+	if read := c.Node(3).Ask("GET", "key"); c.Err() != nil || read.Reply != "$1\r\n1\r\n" {
+		t.Errorf("the key holds %q; error: %v", read.Reply, c.Err())
+	}
+}
+
+// The founders' files are from before n6 too, so only its calls show that there is another node to ask.
+func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobodyWhileTheNewOneCalls(t *testing.T) {
+	c := replacedUnseenAt(t, level.Third)
+	startFoundersWithOldFiles(c)
+	if err := electsNobody(t, c); err != nil {
+		t.Error(err)
+	}
+}
+
+// With n6 down too, the five have the disks, files and messages of a cluster that never had a sixth node.
+func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobody(t *testing.T) {
+	c := replacedUnseenAt(t, level.Third)
+	c.Node(6).Crash()
+	startFoundersWithOldFiles(c)
 	knownbug.Expect(t, "K9", electsNobody(t, c))
+}
+
+func TestAPowerCutOfAClusterWithMoreNodesThanVotersNeedsNoOperator(t *testing.T) {
+	c := New(Options{Seed: 1, Nodes: 9, Spares: 1, Groups: 6, Level: level.Newest})
+	c.ExpectRecovery(SettleWithin)
+	for _, n := range c.nodes {
+		n.PowerOff()
+	}
+	for _, n := range c.nodes {
+		c.Run(700 * time.Millisecond)
+		n.Start()
+	}
+	if c.ExpectRecovery(3 * time.Second); c.Err() != nil {
+		t.Error(c.Err())
+	}
 }
 
 // n3 once started without a seal while its clock was an hour ahead, and was rebuilt while n4 was down.
