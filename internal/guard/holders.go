@@ -59,7 +59,9 @@ func (g *Group) SetHolders(committed, latest cluster.Holders) {
 // node's place. If that is another, it voids any proof in the making too, which may be of an earlier entry.
 func (r *Recovery) TookHolder(holder cluster.Process) {
 	if supersedes(holder, r.node.process(), r.named || !r.trust.Trusted()) {
-		r.superseded = r.superseded || r.trust.Trusted()
+		if r.trust.Trusted() {
+			r.superseded, r.node.rolledBack = true, true // that is evidence of loss, which vouch must not overrule
+		}
 		r.trust, r.provenAt = min(r.trust, Suspect), 0
 		r.VoteChanged()
 	}

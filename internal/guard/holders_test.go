@@ -110,3 +110,12 @@ func TestAnotherHolderVoidsAProofInTheMaking(t *testing.T) {
 		t.Error("the proof still stands")
 	}
 }
+
+func TestOnlyATrustedProcessThatIsSupersededHasEvidenceOfLoss(t *testing.T) {
+	for trust, want := range map[Trust]bool{Suspect: false, Proven: true} {
+		g := namingLeader(trust, present)
+		if g.Recovery.TookHolder(earlier); g.node.RolledBack() != want {
+			t.Errorf("with trust %d, rolled back is %v", trust, !want)
+		}
+	}
+}
