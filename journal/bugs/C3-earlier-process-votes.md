@@ -7,27 +7,38 @@ the same. A write was lost, with two witnesses in reach. A virtual machine that 
 machines that different cluster files gave one name.
 
 **Cause.** An accusation withdrew only the trust that a seal gave, and not a proof. A witness did not notice a count that fell within one
-process. And a new process could be proved before the voters that might meet the old one had heard of it.
+process. And a new process could be proved before the voters that might meet the old one had heard of it. Beneath all three, nothing but a
+witness said which process had a node's place, and a witness must reach the old machine, and have a higher count than it.
 
-**Fix.** An accusation withdraws a proof too (`7c77987`). A replica is proved only once every majority holds a witness of its process
-(`270e73a`, called C3b). A process also loses its proof when a peer has met another under its name (`857687a`). Two cases are open. With the
-relay off, the only witness may have no link to the old machine, and a third node is elected by both. And a name may go to a second machine,
-back, and to the second again, while the laggards restart: the second has the higher count, so no record accuses it. The complete fix is to
-put the log's epoch in the list of members. A proof becomes a change of members that names the new epoch, and votes and acknowledgements
-from any other epoch count as a suspect's. Three of the other four hold that entry, so every majority with the old machine includes one, and
-Raft elects only a log that has it. That changes what an entry does, so it needs a new level, and has not been tried. No fix is possible for
-a machine that is restored with its memory if no node in reach saw it later: it and two laggards have the same states and get the same
-messages as if it had only been paused.
+**Fix.** At every level, an accusation withdraws a proof too (`7c77987`), a replica is proved only once every majority holds a witness of
+its process (`270e73a`, called C3b), and a process loses its proof when a peer has met another under its name (`857687a`). That left two
+cases: the only witness has no link to the old machine, or the name goes to a second machine, back, and to the second again while the
+laggards restart. From level 3 the log closes both (`3b9f7e0`, `478c93c`, `596d1cf`). The entry that proves a process names it, by its
+log's epoch and its first count of syncs, as the *holder* of its node's place. A replica counts a member as a suspect if its own log names a
+later holder, and a replica that takes its successor's entry becomes one. Holders are stored with the data, and travel in snapshots.
+`internal/guard/holders.go` has the argument. The entry is no change of members, so all five can be named at once after a power cut, and a
+restart with a seal keeps its epoch and counts before it is named. A disk that was vouched for has an epoch that no log names, so until it
+is named only the counts are compared, and those rest on the wall clocks.
+
+What is left has no fix: a machine that is restored with its memory, if no node in reach saw it later and no later process of it was named.
+In one run n4 and n5 are cut off, n3 is paused, n1 and n2 crash, and n3 resumes, and promise 5 requires a leader. In the other, n3 is copied
+at that pause, acknowledges a write with n1 and n2, and is restored. The three have the same states and get the same messages. A cluster that
+has not been finalized at level 3 also keeps the two cases above.
 
 **Cost.** Each accusation costs one more proof. With the relay off, a rebooted node needs links to three of the other four before it counts,
 and its status names those that it lacks. While two machines run under one name, each keeps losing its proof, so a group that needs that
-node refuses writes.
+node refuses writes. At level 3 there is a new type of entry, which takes the place of the empty one that a proof already had. Each update
+between members grows by about 18 bytes, and each group's record of progress by about 20 for each member. A leader that was a suspect when
+it was elected is proven one entry later. A replica that catches up through entries which name its earlier processes is proved once more.
+Snapshots and backups of such a group have format 5, which earlier programs refuse.
 
-**Test.** `go test ./internal/sim -run 'TestAHungMachine|TestAMachineThat|TestASecondMachineThat|TestAFirstMachine'`, and the script
-`disk_too_few_witnesses` of `internal/core`. The tests of `270e73a` were seen to fail without it. The two open cases are marked as expected
-to fail. On real processes the hung machine holds, and so do two addresses with the relay on or off. With the relay on, the first
-reproduction's write is now refused; without `857687a` it is confirmed and lost. A variant that confirms it, since the old machine is paused
-meanwhile, loses it at `f3c4fdb` and holds now.
+**Test.** `go test ./internal/sim -run 'Machine|Superseded|Vouched|AtTheThirdLevel'`, the files `holders_test.go` of `internal/guard` and
+`internal/core`, and the script `disk_too_few_witnesses` of `internal/core`. The tests of the two cases fail at level 2 and pass at level 3.
+`TestMachinesThatShareAName` passes a name among machines at random: it failed in 25 of its first 130 cases at level 2, and in none of 1,000 at
+level 3. Twelve mutants of the new rules are caught. `TestAMachineThatIsRestoredWithItsMemoryUnseenIsNotTrusted` shows what is left, and is
+expected to fail. On real processes the hung machine holds, and so does the witness without a link, which lost the write before. With the
+relay on, the first reproduction's write is refused. The Spin model cannot express two lives of one node at once, so it does not check this rule.
 
 **Review.** One reviewer found the machine that gets its name back (X7, partly mended by `857687a`), and the cost with the relay off. A
-second staged what is left of X7, and found that a replica which lacked witnesses said only that it was catching up (`c650880`).
+second staged what was left of X7, and found that a replica which lacked witnesses said only that it was catching up (`c650880`). Nobody
+has yet tried to break the rule of level 3.
