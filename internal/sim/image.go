@@ -10,6 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -78,6 +79,23 @@ func foundingImage(id cluster.NodeID, placement []cluster.Members, suspect bool)
 	return image
 }
 
+// foundAt gives the groups of a founding image their level.
+func (image *Image) foundAt(l level.Level) {
+	for g := range image.groups {
+		if s := &image.groups[g]; s.logged && l > level.First {
+			s.data.store = foundingStore(l)
+		}
+	}
+}
+
+func foundingStore(l level.Level) *kv.MemoryStore {
+	store := kv.NewMemoryStore()
+	if l > level.First {
+		kv.Found(store, l)
+	}
+	return store
+}
+
 func (image Image) clone() Image {
 	image.groups, image.records = slices.Clone(image.groups), maps.Clone(image.records)
 	for g := range image.groups {
@@ -99,6 +117,7 @@ func (s *stored) write(w replica.Write) {
 	s.logged, s.vote, s.commit = true, w.VoteState, w.Commit
 	if w.Removal.Index != 0 {
 		s.removal = w.Removal
+		s.removal.Holders = nil // they are kept only with the data
 	}
 	if len(w.Entries) == 0 {
 		return
@@ -166,6 +185,7 @@ func (n *Node) recover() (replicas []replica.Saved) {
 	for g := range image.groups {
 		s := &image.groups[g]
 		if !s.logged && s.data.applied.Index == 0 {
+			s.unsealed = false
 			continue
 		}
 		if !s.logged {
@@ -241,6 +261,7 @@ func (n *Node) InitAgain() {
 	n.tracef("is given to init")
 	n.image = foundingImage(n.ID, n.cluster.Config.FirstPlacement(), true)
 	n.sealedExtent = 0
+	n.image.foundAt(n.cluster.options.Level)
 	if n.seal.sequence > 1 {
 		n.image.sequence++ // init finds the seal of the earlier life
 	}
