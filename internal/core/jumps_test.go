@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
@@ -134,6 +135,13 @@ func TestBelowTheThirdLevelAJumpIsBelieved(t *testing.T) {
 	c := writtenCluster(sim.Options{}, level.Second)
 	outage(c, c.Nodes(), (*sim.Node).Freeze, 2*time.Minute)
 	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
+	expectOnTime(t, c)
+
+	// It stays believed, by a new process and once the level is raised.
+	outage(c, c.Nodes()[4:], (*sim.Node).Crash, 0)
+	c.Leader(0).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(0, level.Third, false) })
+	c.Run(time.Second)
+	expectJump(t, c, 0)
 	expectOnTime(t, c)
 }
 

@@ -75,6 +75,8 @@ func (c *Clock) settle(agreed timeBounds) {
 	s, wall := &c.node.steady, c.node.wall()
 	steady := wall - s.jump
 	switch {
+	case c.BelievesJumps && s.set:
+		s.jump = 0 // or a new process would inherit a time that the group has left behind
 	case s.jump > 0:
 		// A monotonic clock can stop, but not run ahead. So the furthest steady time is the best.
 		for _, m := range c.others {
