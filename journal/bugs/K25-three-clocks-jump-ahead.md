@@ -20,6 +20,8 @@ widens them, and the log's clock never follows it. When the clocks are mended th
 
 A first draft copied whichever bound was further from the wall clock. Steady times then crept ahead, and the new random test found keys early by up to 44 ms.
 Now only earliest bounds are copied, and lives begin a second later while most clocks are behind.
+In a second draft the nodes of a group below level 3 still kept a jump that the group had believed. A new process inherited it, and dated a write two minutes
+back (case 3757 of `TestSchedules`). Such a jump is now forgotten (`2498dc3`), so a node is guarded only once all its groups are at level 3.
 
 Two pairs of runs look the same to every node, so in each pair one run must go wrong.
 
@@ -37,7 +39,7 @@ up to the jump, and IDs are kept that much longer. A right step of all the clock
 report a jump of over 2 s, and name the way on. A `SIGSTOP`, a suspend that the kernel counts, and a power cut need no operator.
 
 **Test.** `go test ./internal/core -run 'Jump|Outage|SteadyTime'`, and `go test ./internal/sim -run JumpTogether`, which passed 600 fresh cases.
-`TestThreeClocksThatJumpAheadExpireNoKey` is the first reproduction; it showed the bug before the fix. Seven mutants are caught.
+`TestThreeClocksThatJumpAheadExpireNoKey` is the first reproduction; it showed the bug before the fix. Eight mutants are caught.
 `TestAJumpWithinAPowerCutExpiresNoKey` shows what is left, and is expected to fail.
 
 **Review.** Nobody has tried to break the fix yet.
