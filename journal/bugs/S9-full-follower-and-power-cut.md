@@ -19,7 +19,7 @@ So a consent counts only for an entry that was made after the last change of mem
 **Cost.** The first commit after such a power cut waits for one more exchange of updates. The full voter must be up, and stays in doubt until it has room. The model's searches take about 100 s more of one core, on top of about 1,200 s.
 
 **Test.** `go test ./internal/core -run 'OneFullFollowerDoesNotStop|TestScripts/disk_full_power_cut'`. The first showed the bug before the fix, and both pass with it. With five processes on small file systems, all killed and their seals removed,
-`f3c4fdb` answered `TRYAGAIN` and `a6663bd` served reads and writes. `TestDisksTooFullForEntries` in `internal/sim` passes its 1,000 schedules. The model's `full_disks` searches are safe, and catch three planted bugs.
-Only the model tests the rule about changes of members. It does not cover an earlier process that still runs; the rules for witnesses are unchanged.
+`f3c4fdb` answered `TRYAGAIN` and the fix served reads and writes. `TestDisksTooFullForEntries` in `internal/sim` passes its 1,000 schedules. The model's `full_disks` searches are safe, and catch three planted bugs.
+Only the model tests the rule about changes of members, in groups of up to three voters and a spare; a search in which four grow to five was stopped unfinished. It does not cover an earlier process that still runs; the rules for witnesses are unchanged.
 
 **Review.** Nobody has yet tried to break the fix.

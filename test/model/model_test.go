@@ -136,7 +136,6 @@ var deepSearches = []search{
 	{name: "full_disks_five_voters", bounds: "NODES=5 VOTERS=5 TERMS=2 ENTRIES=1 CAMPAIGNS=1 REBOOTS=1 CONSENTS=true" + anyLosses, reaches: "CommitByConsent"},
 	{name: "full_disks_known_old", bounds: "NODES=3 VOTERS=3 TERMS=2 ENTRIES=2 CAMPAIGNS=2 WIPES=UNLIMITED EVIDENT_ROLLBACKS=true MOST_MAY_BE_LOST CONSENTS=true", reaches: "CommitByConsent"},
 	{name: "full_disks_during_change", bounds: "NODES=4 VOTERS=3 CHANGES=1 TERMS=2 ENTRIES=1 CAMPAIGNS=1 REBOOTS=UNLIMITED CONSENTS=true" + anyLosses, reaches: "CommitByConsent"},
-	{name: "full_disks_four_to_five", bounds: "NODES=5 VOTERS=4 CHANGES=1 TERMS=2 ENTRIES=2 CAMPAIGNS=1 ROLLBACKS=2 CONSENTS=true", reaches: "CommitByConsent"},
 	{name: "three_grow_or_shrink", bounds: "NODES=5 VOTERS=3 CHANGES=2 TERMS=2 ENTRIES=2 CAMPAIGNS=1 ROLLBACKS=2"},
 	{name: "five_voters_one_removed", bounds: "NODES=5 VOTERS=5 MIN_VOTERS=4 CHANGES=1 TERMS=2 ENTRIES=2 CAMPAIGNS=1 ROLLBACKS=UNLIMITED"},
 	{name: "five_voters_one_added", bounds: "NODES=6 VOTERS=5 CHANGES=1 TERMS=2 ENTRIES=1 CAMPAIGNS=1" + anyLosses},

@@ -6,7 +6,7 @@ inline forgetUnused() {
 		WHEN(HAS(announced, i) || !LEADS(leaderOf[entry[i].term], entry[i].term))
 			WHEN(BUG != EarlyCommitFromSuspects) entry[i].acks.suspect = 0 END;
 			entry[i].acks.blank = 0;
-			entry[i].consents = 0;
+			consents[i] = 0;
 			entry[i].acks.newest = 0;
 			entry[i].acks.leastFound = 0;
 			WHEN(HAS(committed, i)) entry[i].acks.trusted = 0 END;
@@ -43,7 +43,7 @@ inline exchangeNodes() {
 		RENAME(node[i].vote); RENAME_SET(node[i].polled); RENAME_TALLY(node[i].votes); RENAME_TALLY(node[i].reports)
 	}
 	for (i : 0 .. created) {
-		RENAME_SET(entry[i].voters); RENAME_SET(entry[i].sameBallot); RENAME_SET(entry[i].consents); RENAME_TALLY(entry[i].acks)
+		RENAME_SET(entry[i].voters); RENAME_SET(entry[i].sameBallot); RENAME_SET(consents[i]); RENAME_TALLY(entry[i].acks)
 	}
 	for (i : 1 .. TERMS) {
 		WHEN(HAS(ledTerms, i)) RENAME(leaderOf[i]) END
@@ -58,7 +58,7 @@ inline computeKey() {
 	key[a] = node[a].role + 4 * node[a].trust + 16 * node[a].term + 128 * node[a].last + 1024 * node[a].members;
 	MIX(HAS(rolledBack, a) + 2 * HAS(wiped, a) + 4 * (node[a].vote == NOBODY) + 8 * (node[a].vote == a));
 	for (i : 0 .. created) {
-		MIX(STAMPS(entry[i].acks) + 8 * HAS(entry[i].voters, a) + 16 * HAS(entry[i].sameBallot, a) + 32 * HAS(entry[i].consents, a))
+		MIX(STAMPS(entry[i].acks) + 8 * HAS(entry[i].voters, a) + 16 * HAS(entry[i].sameBallot, a) + 32 * HAS(consents[i], a))
 	}
 	for (i : 1 .. TERMS) {
 		MIX(HAS(ledTerms, i) && leaderOf[i] == a)

@@ -9,7 +9,7 @@ inline create() {
 	entry[created].changeBefore = entry[me.head].changeBefore;
 	entry[created].voters = entry[me.head].voters;
 	entry[created].heldIn = ONLY(me.term);
-	entry[created].madeUnder = (CONSENTS -> me.members : 0);
+	madeUnder[created] = (CONSENTS -> me.members : 0);
 	ask(entry[created].acks);
 	for (i : 0 .. NODES - 1) {
 		WHEN(node[i].term > me.term) ADD(entry[created].sameBallot, i) END
@@ -63,13 +63,13 @@ inline store(e) {
 		rememberForLife();
 		/* The commit index comes with the entries, and is saved with them. */
 		WHEN(BUG != CommitIndexNotSaved) me.members = MAX(me.members, entry[e].changeBefore) END;
-		me.members = MAX(me.members, entry[e].madeUnder);
+		me.members = MAX(me.members, madeUnder[e]);
 		learnPromotion(me.members);
 		findPromotion(e);
 		for (i : 1 .. ENTRIES) {
 			WHEN(HOLDS(e, i) && (entry[i].term == me.term || BUG == EarlyCommitAcrossTerms))
-				WHEN(HAS(entry[i].consents, self))
-					DROP(entry[i].consents, self); DROP(entry[i].acks.suspect, self); DROP(entry[i].acks.blank, self)
+				WHEN(HAS(consents[i], self))
+					DROP(consents[i], self); DROP(entry[i].acks.suspect, self); DROP(entry[i].acks.blank, self)
 				END;
 				if
 				:: me.trust == Trusted && UNSURE_VOTER && !HAS(entry[i].acks.trusted, self) -> ADD(entry[i].acks.suspect, self)
@@ -92,22 +92,22 @@ inline consent(e) {
 		TRACE(("%c consents to entry %d\n", NAME(self), e));
 		answer(entry[e].acks, self, false);
 		WHEN(HAS(entry[e].acks.trusted, self)) DROP(entry[e].acks.trusted, self); ADD(entry[e].acks.suspect, self) END;
-		WHEN(HAS(ANSWERED(e), self)) ADD(entry[e].consents, self) END
+		WHEN(HAS(ANSWERED(e), self)) ADD(consents[e], self) END
 	}
 }
 
-#define MOST_HOLD(e) (MAJORITY(ANSWERED(e) & ~entry[e].consents, VOTERS_OF(self)) || BUG == ConsentCountsAsHolding)
+#define MOST_HOLD(e) (MAJORITY(ANSWERED(e) & ~consents[e], VOTERS_OF(self)) || BUG == ConsentCountsAsHolding)
 
 /* A new voter is part of no majority until it knows of its promotion. It does if it holds an entry that was made since. */
-#define HOLDERS_KNOW_LIST(e) (entry[e].madeUnder == me.members || BUG == ConsentAcrossChange)
-#define HELD_ENOUGH(e)       (entry[e].consents == 0 || TRUSTED_MAJORITY(entry[e].acks, self) || MOST_HOLD(e) && HOLDERS_KNOW_LIST(e))
+#define HOLDERS_KNOW_LIST(e) (madeUnder[e] == me.members || BUG == ConsentAcrossChange)
+#define HELD_ENOUGH(e)       (consents[e] == 0 || TRUSTED_MAJORITY(entry[e].acks, self) || MOST_HOLD(e) && HOLDERS_KNOW_LIST(e))
 
 #define MAY_COMMIT(e) (e <= created && LEADS(self, entry[e].term) && !HAS(announced, e) && QUORUM(entry[e].acks, self) && HELD_ENOUGH(e))
 
 inline commit(e) {
 	TRACE(("%c commits entry %d\n", NAME(self), e));
 	REACHED(!TRUSTED_MAJORITY(entry[e].acks, self), UnanimousCommit);
-	REACHED(!TRUSTED_MAJORITY(entry[e].acks, self) && entry[e].consents, CommitByConsent);
+	REACHED(!TRUSTED_MAJORITY(entry[e].acks, self) && consents[e], CommitByConsent);
 	REACHED(entry[e].acks.trusted & (rolledBack | wiped), AckOfLostDisk);
 	REACHED(!HOLDS(me.last, e), CommitBeforeOwnSync);
 	REACHED(entry[e].change > inForce && entry[e].voters & ~VOTERS_OF(self) & everVoters, AddedAgain);

@@ -29,8 +29,11 @@
 #ifndef EVIDENT_ROLLBACKS
 #define EVIDENT_ROLLBACKS false
 #endif
-#ifndef CONSENTS
+#ifdef CONSENTS
+#define IF_CONSENTS
+#else
 #define CONSENTS false
+#define IF_CONSENTS hidden  /* what stays zero need take no room in a state */
 #endif
 #ifndef BIRTH
 #define BIRTH false
@@ -90,8 +93,6 @@ typedef Entry {
 	unsigned voters : NODES;        /* the voters once the prefix is applied */
 	unsigned heldIn : 6;            /* the terms whose leaders had this entry */
 	unsigned sameBallot : NODES;    /* the nodes at a higher term whose ballot is older than this entry */
-	unsigned madeUnder : 3;         /* with CONSENTS: the members that its leader had applied when it made it */
-	unsigned consents : NODES;      /* those in acks that have only consented, and do not hold the entry */
 	Tally acks
 }
 
@@ -117,6 +118,8 @@ typedef Node {
 Node node[NODES];
 Entry entry[ENTRIES + 1];
 byte leaderOf[TERMS + 1];
+IF_CONSENTS byte consents[ENTRIES + 1];   /* those in an entry's acks that have only consented, and do not hold it */
+IF_CONSENTS byte madeUnder[ENTRIES + 1];  /* the members that an entry's leader had applied when it made it */
 
 /* What no node knows, but the properties and the bounds need. */
 unsigned created : 3;               /* the number of the newest entry */
