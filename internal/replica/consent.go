@@ -13,6 +13,9 @@ import "github.com/tarrow/holdfast/internal/guard"
 // Nor does it count for an entry that was made before the members last changed. The majority that holds
 // such an entry may include a new voter whose disk does not yet say that it is one (promotion.go). A later
 // entry arrives with the news that the change is committed, and is saved with it.
+//
+// Nor does it count if the trusted voters that lack the entry are only one short of a majority. An earlier process
+// of another voter could be that one, and nothing in their logs would tell them so (guard/holders.go).
 
 // consent is what a voter's present process has consented to.
 type consent struct {
@@ -40,6 +43,17 @@ func (l *Leader) seekConsent(f *follower) {
 // log is as init left it (receiveAck).
 func (l *Leader) needsConsentOf(f *follower) bool {
 	return l.takesNoEntries(f) && !f.restarted && l.Guard.Leadership.ShortOfTrust()
+}
+
+// leavesMajorityWithout reports whether the trusted voters that lack an entry, and one more, are a majority.
+func (l *Leader) leavesMajorityWithout(index uint64) bool {
+	lacking := 0
+	for _, f := range l.followers {
+		if l.members.IsVoter(f.id) && f.acked < index && l.Guard.StateOf(f.id).Trust.Trusted() {
+			lacking++
+		}
+	}
+	return lacking+1 >= l.members.Quorum()
 }
 
 // answered is the last index that a voter has acknowledged or consented to.
