@@ -17,7 +17,7 @@ var fromBirth = theme{
 // TestSchedulesFromBirth begins with directories as init leaves them, which nothing vouches for. The
 // nodes start apart, faults strike from the first moment, and some give a node to init again.
 func TestSchedulesFromBirth(t *testing.T) {
-	sweep(t, 1000, 20, func(seed int, trace io.Writer) error {
+	run := func(seed int, trace io.Writer) error {
 		o, theme := drawSchedule(seed, fromBirth)
 		o.Unvouched = true
 		c, f, clients := startSchedule(o, theme, trace)
@@ -33,7 +33,9 @@ func TestSchedulesFromBirth(t *testing.T) {
 		c.ExpectRecovery(SettleWithin)
 		clients.Audit()
 		return c.Err()
-	})
+	}
+	sweep(t, 1000, 20, run)
+	sweepNewest(t, 1000, run)
 }
 
 // initAgain counts as a rollback, to the birth.

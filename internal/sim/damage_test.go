@@ -16,7 +16,7 @@ func TestDamagedData(t *testing.T) {
 		(*faults).crash, (*faults).powerOff, (*faults).pause, (*faults).spoilDisk,
 		(*faults).partition, (*faults).spoilLink, (*faults).moveLeader, (*faults).changeMembers,
 	}}
-	sweepModes(t, 3000, 20, 500, func(seed int, trace io.Writer, m mode) error {
+	run := func(seed int, trace io.Writer, m mode) error {
 		c, f, clients := m.newSchedule(seed, trace, damage)
 		f.fewestVoters = c.Config.Replicas
 		clients.UseAllCommands()
@@ -26,7 +26,9 @@ func TestDamagedData(t *testing.T) {
 		c.ExpectRecovery(SettleWithin)
 		clients.Audit()
 		return c.Err()
-	})
+	}
+	sweepModes(t, 3000, 20, 500, run)
+	sweepNewest(t, 1000, inTurns(run))
 }
 
 // damageData leaves a majority of the voters with their data. One of those has each

@@ -16,7 +16,7 @@ func TestADivergentReplicaIsRebuilt(t *testing.T) {
 	divergence := theme{name: "divergence", replicas: []int{5}, spares: []int{0}, always: []fault{
 		(*faults).pause, (*faults).partition, (*faults).spoilLink, (*faults).moveLeader,
 	}}
-	sweep(t, 500, 10, func(seed int, trace io.Writer) error {
+	run := func(seed int, trace io.Writer) error {
 		c, f, clients := newSchedule(seed, trace, divergence)
 		c.Run(3 * time.Second)
 		g := f.anyGroup()
@@ -32,7 +32,9 @@ func TestADivergentReplicaIsRebuilt(t *testing.T) {
 		c.expectRightCopies(g)
 		clients.Audit()
 		return c.Err()
-	})
+	}
+	sweep(t, 500, 10, run)
+	sweepNewest(t, 200, run)
 }
 
 // TestADisputeIsSettledAmongFaults gives the order while nodes crash and the network fails, and
@@ -51,7 +53,7 @@ func settleAmongFaults(t *testing.T, cases int, prepare func(*Cluster)) {
 	settling := theme{name: "settling", replicas: []int{5}, spares: []int{0}, always: []fault{
 		(*faults).crash, (*faults).powerOff, (*faults).pause, (*faults).partition, (*faults).spoilLink, (*faults).moveLeader,
 	}}
-	sweep(t, cases, 10, func(seed int, trace io.Writer) error {
+	run := func(seed int, trace io.Writer) error {
 		c, f, clients := newSchedule(seed, trace, settling)
 		c.Run(3 * time.Second)
 		prepare(c)
@@ -77,7 +79,9 @@ func settleAmongFaults(t *testing.T, cases int, prepare func(*Cluster)) {
 		c.expectRightCopies(g)
 		clients.Audit()
 		return c.Err()
-	})
+	}
+	sweep(t, cases, 10, run)
+	sweepNewest(t, 200, run)
 }
 
 func (c *Cluster) expectRightCopies(g cluster.GroupID) {
