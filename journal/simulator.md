@@ -19,6 +19,9 @@ go test -c -o sim.test ./internal/sim
 ./sim.test -test.run '^TestSchedules$' -first 1000000 -cases 1000000 -shards 60 -shard 7
 ```
 
+The clusters of a sweep of schedules are founded at level 1, but from case 1,000,000,000 on at the newest level, as `init` founds them. The full
+run has 5,300 such cases (`sweepNewest`), which take about 17 minutes of one core. For fresh ones, give `-first` a number above 1,000,001,000.
+
 A case number names a run only for one version of the code: a change that moves one packet changes all
 that follows. So the case numbers in [bugs.md](bugs.md) are history, not regression tests.
 

@@ -40,5 +40,11 @@ expected to fail. On real processes the hung machine holds, and so does the witn
 relay on, the first reproduction's write is refused. The Spin model cannot express two lives of one node at once, so it does not check this rule.
 
 **Review.** One reviewer found the machine that gets its name back (X7, partly mended by `857687a`), and the cost with the relay off. A
-second staged what was left of X7, and found that a replica which lacked witnesses said only that it was catching up (`c650880`). Nobody
-has yet tried to break the rule of level 3.
+second staged what was left of X7, and found that a replica which lacked witnesses said only that it was catching up (`c650880`). A
+third read the rule of level 3 against early commit, polled reads, snapshots and members without data, and ran the sweeps of schedules at that level
+([the simulator](../simulator.md)). It broke the rule where it meets [S9](S9-full-follower-and-power-cut.md)'s consents. With n4 and n5 trusted and too full
+for entries, n1, n2 and a second machine named n3 committed that machine's entry, and a write, although no other voter held them. The first
+machine then made a majority with n4 and n5, and the write was lost. Consents now count only if the trusted voters that lack the entry
+are at least two short of a majority (`0e82371`). `TestConsentsLeaveNoMajorityToAnEarlierMachine` failed before that and passes with it.
+The cost is that a group waits for room, as it did before S9's fix, if its only trusted voters are full and one short of a majority.
+A full voter that is in doubt when it consents, and is then proved by an entry that it already held, is not covered. That case was not staged.

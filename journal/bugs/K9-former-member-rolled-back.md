@@ -28,4 +28,5 @@ node, and some tenths of a second.
 `go test ./internal/core -run TestVotersThatAreMostlyInDoubt`, which fails without either rule. The first reproduction is the first of those
 tests, and now holds. `TestAFormerMemberThatIsRolledBackWithItsFileElectsNobody` shows what is left, and is expected to fail.
 
-**Review.** Nobody has yet tried to break the fix.
+**Review.** A second reader read the rule, and ran the sweeps of schedules at level 3, which include power cuts with spares and changes of members.
+It staged no case of its own. It notes that the cost also falls on a cluster whose dead node was replaced, and never marked as retired.
