@@ -61,14 +61,12 @@ func (keys clusterKeys) thatMade(mac, message []byte) *clusterKey {
 }
 
 // SetKeys replaces the cluster keys. Once it returns, nothing is accepted or sent
-// under a key that is not among them. It leaves out any that a peer has retired, and does nothing if that is all of them.
+// under a key that is not among them. It leaves out any that a peer has retired under one of the others.
 func (m *Mesh) SetKeys(keys Keys) {
-	old, accepted := m.keys, m.notRetiredByPeers(keys)
-	if len(accepted) == 0 && len(m.retiredByPeers) > 0 {
-		return
-	}
+	old := m.keys
 	m.keys, m.givenKeys = nil, keys
-	for _, key := range accepted {
+	m.forgetStaleRetirements()
+	for _, key := range slices.DeleteFunc(keys.Accepted(), m.isRetiredByPeer) {
 		// Sessions point to their key, so one that stays must keep its address.
 		k := newClusterKey(m.config, key)
 		if i := slices.IndexFunc(old, func(o *clusterKey) bool { return o.key == key }); i >= 0 {

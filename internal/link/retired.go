@@ -18,21 +18,32 @@ func (m *Mesh) appendRetired(payload []byte, l level.Level) []byte {
 	return payload
 }
 
-// heedRetired drops the key that a session's far end has retired, for as long as this process runs.
-// Only a later key can retire an earlier one, or whoever has a leaked key could use it to remove the new one.
+// retirement is a peer's word that a key was removed, and the key under which the peer said so.
+type retirement struct {
+	retired KeyDigest
+	under   Key
+}
+
+// heedRetired drops the key that a session's far end has retired. Only a later key can retire an earlier one, or
+// whoever has a leaked key could use it to remove the new one. A key that is dropped retires no other, so one always remains.
 func (m *Mesh) heedRetired(s *session) {
-	if s.retired == (KeyDigest{}) || slices.Contains(m.retiredByPeers, s.retired) {
+	if s.retired == (KeyDigest{}) {
 		return
 	}
 	oldestFirst := []Key{m.givenKeys.Previous, m.givenKeys.Current, m.givenKeys.Next}
 	earlier := oldestFirst[:max(0, slices.Index(oldestFirst, s.key.key))]
-	if slices.ContainsFunc(earlier, func(key Key) bool { return key.Digest() == s.retired }) {
-		m.retiredByPeers = append(m.retiredByPeers, s.retired)
+	if slices.ContainsFunc(earlier, func(key Key) bool { return key.Digest() == s.retired && !m.isRetiredByPeer(key) }) {
+		m.retiredByPeers = append(m.retiredByPeers, retirement{s.retired, s.key.key})
 		m.SetKeys(m.givenKeys)
 	}
 }
 
-// notRetiredByPeers returns those of the accepted keys that no peer has retired, in the same order.
-func (m *Mesh) notRetiredByPeers(keys Keys) []Key {
-	return slices.DeleteFunc(keys.Accepted(), func(key Key) bool { return slices.Contains(m.retiredByPeers, key.Digest()) })
+func (m *Mesh) isRetiredByPeer(key Key) bool {
+	return slices.ContainsFunc(m.retiredByPeers, func(r retirement) bool { return r.retired == key.Digest() })
+}
+
+// forgetStaleRetirements forgets what was said under a key that the operator has taken away. A change may be
+// given up because the new key has leaked, and whoever has that key must not keep the node from the old one.
+func (m *Mesh) forgetStaleRetirements() {
+	m.retiredByPeers = slices.DeleteFunc(m.retiredByPeers, func(r retirement) bool { return !slices.Contains(m.givenKeys.Accepted(), r.under) })
 }
