@@ -33,7 +33,7 @@ func (s *Store) recallRetiredKeys() error {
 func (s *Store) CheckKeys(accepted [][16]byte) error {
 	for _, digest := range accepted {
 		if slices.Contains(*s.retiredKeys.Load(), digest) {
-			return fmt.Errorf("the key file brings back a key that was removed (%x); copy the newest key file here", digest[:4])
+			return fmt.Errorf("the key file brings back a key that was removed (%x); copy the newest key file here, or if the removal was a mistake, stop the node and delete %s", digest[:4], s.path(retiredKeysFile))
 		}
 	}
 	return nil
