@@ -20,8 +20,7 @@ func userWith(rights Rights, passwords ...string) User {
 }
 
 func (u *Users) logIn(user, password string) *Credential {
-	credential, _ := u.Check(user, password, ClientPort, "192.0.2.1:5000")
-	return credential
+	return u.Check(user, password, ClientPort, "192.0.2.1:5000")
 }
 
 func TestThePasswordFileServesOperatorsOnlyUntilUsersAreSetUp(t *testing.T) {

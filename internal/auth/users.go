@@ -10,11 +10,9 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // DefaultUser is the user of a client that gives only a password.
@@ -58,10 +56,9 @@ func (c *Credential) CountConnections(change int64) { c.connections.Add(change) 
 
 // Users is a node's users. It is safe for concurrent use.
 type Users struct {
-	wrong    wrongPasswords
-	guessers guessers
-	anyone   *Credential // for every client, while no password is set
-	table    atomic.Pointer[table]
+	wrong  wrongPasswords
+	anyone *Credential // for every client, while no password is set
+	table  atomic.Pointer[table]
 
 	mu       sync.Mutex // orders changes
 	password *Hash      // from the password file
@@ -77,10 +74,7 @@ type table struct {
 
 // NewUsers returns a Users that lets anyone in, until it is given a password or users.
 func NewUsers(logger *slog.Logger) *Users {
-	return &Users{
-		wrong: wrongPasswords{logger: logger}, guessers: guessers{byAddress: map[netip.Addr]*guesser{}},
-		anyone: newCredential(login{user: DefaultUser}, AllRights),
-	}
+	return &Users{wrong: wrongPasswords{logger: logger}, anyone: newCredential(login{user: DefaultUser}, AllRights)}
 }
 
 // WithPassword returns a Users that has one password, or none if that is empty, and logs nothing.
@@ -169,31 +163,25 @@ func (u *Users) Anyone() *Credential {
 	return nil
 }
 
-// Check returns the credential for a user's password, and how long the caller must wait before it
-// answers or acts. If there is none it notes the attempt, with the port and address that it came by.
+// Check returns the credential for a user's password. If there is none it notes the attempt,
+// with the port and address that it came by, and the caller must wait for WrongPasswordDelay.
 //
 // Only the password's hash is compared, so the time taken tells nothing of the password.
-func (u *Users) Check(user, password string, port Port, from string) (_ *Credential, wait time.Duration) {
+func (u *Users) Check(user, password string, port Port, from string) *Credential {
 	t := u.table.Load()
 	if t == nil && user == DefaultUser {
-		return u.anyone, 0
+		return u.anyone
 	}
 	t = cmp.Or(t, &table{})
-	given := login{user, HashOf(password)}
-	if c := t.credentials[given]; c != nil {
+	if c := t.credentials[login{user, HashOf(password)}]; c != nil {
 		c.logins.Add(1)
-		if !u.guessers.has(from) {
-			return c, 0
-		}
-		u.wrong.count(port) // anyone may read the count, so it must not tell a guesser that one was right
-		return c, WrongPasswordDelay
+		return c
 	}
 	if _, known := t.listed[user]; !known && user != DefaultUser {
 		user = "(unknown)" // it may be a password, given in the wrong place
 	}
-	u.guessers.note(from, given)
 	u.wrong.note(attempt{user, port, from})
-	return nil, WrongPasswordDelay
+	return nil
 }
 
 // Digest is the same on two nodes that have the same users, rights and passwords, and

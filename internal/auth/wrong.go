@@ -9,7 +9,6 @@ import (
 // WrongPasswordDelay is how long a connection waits after a wrong password, before it is
 // answered or may try again. Only that connection waits. A limit for each user or address
 // would let a guesser, or one misconfigured client, shut out those that know their password.
-// See also guessers.go.
 const WrongPasswordDelay = 250 * time.Millisecond
 
 // logEvery is the least time between two log lines about wrong passwords.
@@ -42,20 +41,14 @@ type wrongPasswords struct {
 	reporting    bool // a call of report is due
 }
 
-func (w *wrongPasswords) count(port Port) {
+func (w *wrongPasswords) note(a attempt) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if port == HTTPPort {
+	if a.port == HTTPPort {
 		w.http++
 	} else {
 		w.client++
 	}
-}
-
-func (w *wrongPasswords) note(a attempt) {
-	w.count(a.port)
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	w.unlogged, w.latest = w.unlogged+1, a
 	if !w.reporting {
 		w.reporting = true
@@ -74,8 +67,7 @@ func (w *wrongPasswords) report() {
 	}
 }
 
-// WrongPasswords returns how many have been given at each port since the node started. It
-// includes the right ones from an address that was guessing.
+// WrongPasswords returns how many have been given at each port since the node started.
 func (u *Users) WrongPasswords() map[Port]uint64 {
 	u.wrong.mu.Lock()
 	defer u.wrong.mu.Unlock()
