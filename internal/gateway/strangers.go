@@ -7,9 +7,9 @@ import (
 	"github.com/tarrow/holdfast/internal/gateway/turnstile"
 )
 
-// A connection that has not authenticated can hold 30 KiB, however little it sends, and a port full of
-// them would hold 2 GiB. So beyond maxStrangers, those that have kept the node waiting are closed.
-// Accepting never waits for that, and an honest crowd of any size is safe while it is the node that is slow.
+// Under TLS, a connection that has not authenticated can hold 30 KiB, however little it sends, and a port full of
+// them would hold 2 GiB. So beyond maxStrangers, those that have kept the node waiting are closed. Accepting never
+// waits for that. Without TLS a stranger holds 13 KiB, and is left alone: it may belong to a pool that logs in later.
 const (
 	maxStrangers     = 10_000
 	strangerPatience = time.Second
@@ -40,13 +40,15 @@ func patienceWith(strangers int) time.Duration {
 	return strangerPatience
 }
 
-// keptUsWaiting returns how long a stranger has had to authenticate, apart from its wait at a turnstile.
+// keptUsWaiting returns how long a stranger has had to authenticate, apart from its wait at a turnstile. It is zero without TLS.
 func (c *connection) keptUsWaiting(now time.Duration) time.Duration {
+	secured, is := c.socket.(*tls.Conn)
+	if !is {
+		return 0
+	}
 	waited := c.awaitingInput.age(now)
-	if secured, is := c.socket.(*tls.Conn); is {
-		if behind, is := secured.NetConn().(*turnstile.Conn); is {
-			waited -= behind.Waited()
-		}
+	if behind, is := secured.NetConn().(*turnstile.Conn); is {
+		waited -= behind.Waited()
 	}
 	return waited
 }
