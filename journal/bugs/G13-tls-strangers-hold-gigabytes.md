@@ -10,10 +10,10 @@
 from the busiest address if possible.
 
 A stranger who stays under 4 KiB still held about 30 KiB for each connection, which would be 2 GiB on a full port. With `35a9957` and `97ed298`, while over 10,000
-connections have yet to authenticate, those that have taken a second are closed, and while over 20,000, those that have taken a quarter of one. Time at the turnstile does not count, and accepting never waits.
+connections have yet to authenticate, those under TLS that have taken a second are closed, and while over 20,000, those that have taken a quarter of one. Time at the turnstile does not count, and accepting never waits.
 Strangers that wait at the turnstile cannot be told from an honest crowd, and hold what one does ([K64](K64-connections-outgrow-memory.md)).
 
-**Cost.** In such a crowd, an honest client that is itself that slow may be closed. See also the review.
+**Cost.** In such a crowd, an honest TLS client that is itself that slow may be closed. That includes a pool that opens over 10,000 connections before it logs in on any. See also the review.
 
 **Test.** `go test ./internal/gateway -run Strangers`. `TestStrangersInATLSHandshakeAreFew` was seen to fail without the first limit, `TestSilentStrangers` showed the fault of its first version, and the
 second limit has a mutant. On a real node, 14,800 terse strangers were cut to 10,000, with a peak of 498 MiB, and a client logged in within 6 ms. All of 14,000 honest TLS clients that
@@ -21,4 +21,5 @@ connected at once were served. The first reproduction, with 14,000 connections, 
 
 **Review.** The first reader found that the first version made accepting wait, so that silent strangers kept an honest client out for over a
 second (Y3). `d655d5a` mends that. The second read that commit, and noted one cost, which was not staged: an honest client that sends
-kilobytes right behind its `AUTH` counts as such a stranger until the `AUTH` is parsed, and could be closed if over 2,048 do so at once. Nobody has yet tried to break the second limit.
+kilobytes right behind its `AUTH` counts as such a stranger until the `AUTH` is parsed, and could be closed if over 2,048 do so at once. A third reader showed that the second limit closed such a pool without TLS too, although a stranger then holds only 13 KiB. `22cb8c0` leaves those alone
+(`TestACrowdWithoutTLS`, seen to fail before).

@@ -1,6 +1,6 @@
 # K99. A guesser who hangs up gets 10,000 guesses a second
 
-**State:** partly fixed.
+**State:** open.
 
 **How it showed.** A guesser that opened a connection for each guess, and did not wait for the answer, made about 10,000 guesses a second on
 one node at `7b28c38`. That finds a weak password. One from `holdfast passgen` is out of reach.
@@ -8,16 +8,15 @@ one node at `7b28c38`. That finds a weak password. One from `holdfast passgen` i
 **Cause.** A right password is answered at once, so silence tells the guesser that a guess was wrong. The delay of 250 ms holds back only
 that connection.
 
-**Fix.** With `4257be5`, once an address has tried 64 different wrong passwords, a right one from it waits 250 ms too, on both ports, until a minute passes with no
-new guess. So silence tells nothing, and hanging up gains nothing. Such a right password is also counted as wrong, since anyone may read that count. A client that repeats an old password is not taken for a guesser.
+**Fix.** One was tried and undone. With `4257be5`, once an address had tried 64 different wrong passwords, a right one from it waited 250 ms too, so that silence told nothing.
+That broke the promise that wrong passwords never delay a right one, and with it the promise that a write commits in 3 s. It also gained little: a guesser who held 2,500 connections open got as many guesses as before.
+`4631409` undid it.
 
-Each open connection still gets four guesses a second, so a guesser who holds 2,500 gets as many as before. Nothing tells its connections from an honest client's at the same address. If that client must get in
-within some time, each of the guesser's connections gets a guess in that time. A stricter limit would therefore let a guesser keep out all who share its address, and was not made.
+Nothing tells a guesser's connections from an honest client's at the same address. So while a right password is answered at once, silence tells the guesser as much. Left to try: a hash that is costly for a wrong password
+and remembered for a right one, or refusing weak passwords at a start. The first loads the node, and the second refuses files that work today.
 
-**Cost.** The guarantees said that wrong passwords never delay a right one. That is no longer so at a guesser's address, where each login and each HTTP request with a password takes 250 ms. No limit on a guesser who hangs up can
-avoid that. A node remembers up to 4,096 addresses.
+**Cost.** None.
 
-**Test.** `go test ./internal/gateway ./internal/auth -run 'Guess|OldPassword'`. `TestAGuesserThatHangsUp` is the first reproduction, and failed before the fix. `TestAGuesserWithManyConnections` shows what is left, and is
-expected to fail. The rate was not measured again.
+**Test.** `go test ./internal/gateway -run AGuesser`. `TestAGuesserThatHangsUp` shows the bug, and is expected to fail. `TestAGuesserCostsNoTime` failed with `4257be5`, and guards against another such fix.
 
-**Review.** Nobody has yet tried to break the fix.
+**Review.** A reader who did not write `4257be5` staged a client at the guesser's address that sent a write right behind its password. The write needed nearly all of its time, as in a failover on slow links, and ended as `UNKNOWN`.
