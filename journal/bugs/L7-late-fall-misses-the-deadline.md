@@ -3,7 +3,7 @@
 **State:** open.
 
 **How it showed.** In one of 10,000 simulated schedules at `f3c4fdb`, a write was lost on a gray link to a leader outside the majority. That leader
-fell a second later, and the write ended as `UNKNOWN`.
+fell a second later, and the write ended as `UNKNOWN`. The [independent check](../../docs/promises.md) showed it on real processes at `d83d34c`, on links of up to 250 ms.
 
 **Cause.** On links of 290 ms a failover takes 2.7 to 2.8 s of the 3 s that a write has. Any time that the write has spent on a leader that half works
 comes on top.
