@@ -22,6 +22,9 @@ func replacedUnseenAt(t *testing.T, l level.Level) *Cluster {
 	c.Run(time.Second)
 	c.Node(3).Crash()
 	c.Node(4).Crash()
+	for _, n := range c.Nodes()[:5] {
+		withOldFiles(c, n.VouchForFile) // n6 has yet to be added, so no extent covers it
+	}
 	images := map[cluster.NodeID]Image{1: c.Node(1).Image(), 2: c.Node(2).Image(), 5: c.Node(5).Image()}
 	for _, change := range []replica.Change{{Kind: replica.AddLearner, Node: 6}, {Kind: replica.Promote, Node: 6}, {Kind: replica.Remove, Node: 5, Force: true}} {
 		done := false
@@ -64,7 +67,7 @@ func TestFoundersWithOldFilesElectNobodyWhileTheNewMemberIsDown(t *testing.T) {
 		"emptied":               (*Node).Wipe,
 		"given to init":         (*Node).InitAgain,
 		"emptied and restarted": func(n *Node) { n.Wipe(); n.Start(); n.cluster.Run(5 * time.Second); n.Crash() },
-		"emptied, no reboot":    func(n *Node) { n.Start(); n.Wipe() },
+		"emptied, no reboot":    func(n *Node) { n.Start(); n.sealedExtent = 6; n.Wipe() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := replacedUnseen(t)
@@ -121,6 +124,21 @@ func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobody(t *testing.T) {
 	c.Node(6).Crash()
 	startFoundersWithOldFiles(c)
 	knownbug.Expect(t, "K9", electsNobody(t, c))
+}
+
+// The disk of n5 is put back without a reboot, so the extent beside its seal still shows that there is a sixth node.
+func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobodyIfItRemembersMoreNodes(t *testing.T) {
+	c := replacedUnseenAt(t, level.Third)
+	c.Node(6).Crash()
+	n5 := c.Node(5)
+	old := n5.Image()
+	n5.Start()
+	n5.VouchForFile() // the file that lists n6
+	n5.RollBack(old)
+	startFoundersWithOldFiles(c)
+	if err := electsNobody(t, c); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAPowerCutOfAClusterWithMoreNodesThanVotersNeedsNoOperator(t *testing.T) {
