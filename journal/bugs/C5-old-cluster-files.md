@@ -21,7 +21,7 @@ rebooted and can show that its file is complete. The `random` schedules of the p
 
 If n5 is rolled back and not emptied, that is [K9](K9-former-member-rolled-back.md). A list that is short of voters, on disks that were all rolled back, is also still confirmed by a census on old files.
 
-**Cost.** A census takes at least a second from the start of each node. A node of an earlier, larger cluster under the same key holds up every census while it calls.
+**Cost.** A census takes at least a second from the start of each node. A node of an earlier, larger cluster under the same key holds up every census while it calls. So does a node that was once given a longer file by mistake, until its file is vouched for.
 A group that needs all its voters now waits for an operator if one of them lost its disk and rebooted, or was given to `init` again: a power cut that kills one disk is such a case. It also waits if one
 is empty and any other node has no extent, such as an added node that has never held a replica. Below level 3 no extent is recorded, so there any emptied disk is enough. No row of
 [the promises](../../docs/promises.md) covers those cases. Level 3 has one more file, written once and at each growth of the cluster, and one more flag in the answer to a census.
@@ -30,4 +30,12 @@ is empty and any other node has no extent, such as an added node that has never 
 failed before the second. The script `members_extent` of `internal/core` has each way to wait and to go on, and `TestVouchingForTheFileEndsTheWaitThatDoctorNames` runs the runbook's steps on real processes.
 The first reproduction was staged again on real processes, with n6 down and images that no witness can accuse. n5 was emptied and rebooted, emptied alone, or given to `init`. All three lost the write at `d9ed994`, and hold with the fix.
 
-**Review.** A second developer read how the census counts the nodes, and found no fault. They tried no schedule of their own against it. Nobody has tried to break the extent yet.
+**Review.** A second developer read how the census counts the nodes, and found no fault. They tried no schedule of their own against it.
+
+A third tried to break the extent, and lost a write where it meets K9's census. The disk and file of n5 were rolled back without a reboot. Its extent showed that there was a sixth node, and it voted all the same.
+Since `c8135a6` an extent beyond the file counts as a longer file. They also found that the founders in the simulator's tests had extents that covered n6, so that two tests passed without their rules. The same commit mends that.
+An extent can itself be old, but by their reading only on a node that missed the change or was rolled back, which is K9.
+
+They also measured the cost. Without an operator, 9 of 120 fresh cases of `TestSchedulesAtTheThirdLevel` end in the new wait, and with one all pass. On real processes that were rolled from `f3c4fdb`, an emptied node beside
+four crashes recovers by itself, rebooted or not. Beside four reboots it does so only after `finalize`, and only if it has not rebooted too. `f3c4fdb` recovers in both of those cases, and `vouch --current-file` ended both waits.
+Five schedules of the promise check with random faults, power cuts and reboots held before `c8135a6`. None of them empties and reboots one node at once.

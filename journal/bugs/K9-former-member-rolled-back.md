@@ -11,7 +11,7 @@ was rolled back but for n6, and one of it was no longer counted as a member. A l
 
 **Fix.** From level 3, if most of a group's voters are in doubt and the cluster has any other node, the voters are unanimous only after a
 census (`569e65f`). That finds n6's list, or waits for n6. If the five have a cluster file from before n6, and n6 calls one of those in
-doubt, that one withholds its vote. It must, since the candidate may be n5, which n6 never calls.
+doubt, that one withholds its vote. It must, since the candidate may be n5, which n6 never calls. Since `c8135a6` it does the same if its [extent](C5-old-cluster-files.md) is beyond its file.
 
 What is left has no fix that spares an ordinary power cut: the five all have the old cluster file, *and* n6 is down. In one run a cluster
 of five never grows, n3 and n4 are killed, and the other three lose power. In the other, n6 replaces n5 in between, and the three are restored
