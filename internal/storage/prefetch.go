@@ -44,22 +44,19 @@ func (g *Group) Prefetch(reads []kv.Read) (bytes int) {
 
 // fetch changes nothing in the Group, so several may run at once.
 func (g *Group) fetch(read kv.Read) (bytes int, err error) {
-	lower, upper := g.dataRange(read.Key, read.End)
-	if read.End == nil {
-		value, closer, err := g.store.db.Get(lower)
-		if errors.Is(err, pebble.ErrNotFound) {
-			return 0, nil
-		} else if err != nil {
-			return 0, err
-		}
-		return len(value), closer.Close()
+	if read.End != nil {
+		// Nothing meters this, so it leaves a long run of deleted keys to Scan, which passes each only once.
+		_, err = g.scanSome(g.store.db, read.Key, read.End, minGapKeys, func(_, value []byte) bool {
+			bytes = len(value)
+			return false
+		})
+		return bytes, err
 	}
-	keys, err := g.store.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
+	value, closer, err := g.store.db.Get(appendKey(nil, g.id, g.section, read.Key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	} else if err != nil {
 		return 0, err
 	}
-	if keys.First() {
-		bytes = len(keys.Value())
-	}
-	return bytes, keys.Close()
+	return len(value), closer.Close()
 }

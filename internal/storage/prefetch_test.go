@@ -78,3 +78,20 @@ func TestAWideReadDoesNotWaitForEachColdKeyInTurn(t *testing.T) {
 		t.Errorf("%d reads waited for the disk in turn", g.waits)
 	}
 }
+
+// A transaction may list one hash thousands of times. No meter counts what is read ahead for it.
+func TestPrefetchDoesNotPassALongRunOfDeletedKeys(t *testing.T) {
+	const keys = 100_000
+	g, measure := countingGroup(t)
+	for i := range keys {
+		g.Set(field(i), []byte("x"))
+	}
+	check(t, g.WriteBatch(at(1, 2), founders))
+	for i := range keys - 1 {
+		g.Delete(field(i))
+	}
+	check(t, g.WriteBatch(at(1, 3), founders))
+	if comparisons := measure(func() { g.Prefetch([]kv.Read{{Key: field(0), End: field(keys)}}) }); comparisons > keys/100 {
+		t.Errorf("one read ahead took %d comparisons", comparisons)
+	}
+}
