@@ -114,7 +114,8 @@ func (g *Group) LacksChecksums() bool {
 // Reads of the Group see no change. No change may have followed the last WriteBatch.
 func (g *Group) AddChecksums() (rest time.Duration, err error) {
 	// A masked hash is left from a dispute at the first level, and never has a checksum.
-	if !g.LacksChecksums() || g.mask != 0 || g.store.nearlyFull() {
+	if !g.LacksChecksums() || g.mask != 0 || g.store.nearlyFull() || g.store.disk.space.below(stopChecksums) {
+		g.reclaimRewritten()
 		return rewriteRetry, nil
 	}
 	rest = rewriteRetry
@@ -133,12 +134,22 @@ func (g *Group) AddChecksums() (rest time.Duration, err error) {
 		if err := g.commit(batch); err != nil {
 			return err
 		}
-		if g.checked = stored.checked; g.checked.all {
+		if g.checked, g.rewritten = stored.checked, true; g.checked.all {
+			g.reclaimRewritten()
 			g.store.options.Logger.Info("every stored value of a replica now has a checksum", "group", g.id)
 		}
 		return nil
 	})
 	return rest, err
+}
+
+// reclaimRewritten has the old copies of rewritten values compacted away. Pebble would leave some
+// until later writes came, and those could keep the rewrite from going on.
+func (g *Group) reclaimRewritten() {
+	if g.rewritten {
+		g.rewritten = false
+		g.tooLarge.Store(true)
+	}
 }
 
 // rewriteSome puts the next values that have no checksum into a batch, and returns the coverage after it.

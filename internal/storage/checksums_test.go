@@ -203,3 +203,41 @@ func TestNoChecksumIsStoredBelowTheThirdLevel(t *testing.T) {
 		t.Error("a program of the second level could not read the directory")
 	}
 }
+
+// leaveHalfAReserve fills the disk until it is that far from being nearly full, and returns the file that does so.
+func leaveHalfAReserve(t *testing.T, s *Store) string {
+	space, ballast := &s.disk.space, s.path("ballast")
+	space.measure()
+	check(t, s.disk.replaceFile(ballast, make([]byte, space.above(stopSnapshots)-space.reserve/2)))
+	space.measure()
+	return ballast
+}
+
+// The rewrite takes space until compactions give it back. Nothing depends on it, so it must leave
+// room for those, and for the snapshots, archives and writes that a nearly full disk refuses.
+func TestAddingChecksumsStopsWellBeforeTheDiskIsNearlyFull(t *testing.T) {
+	s, o := onSmallDisk(t)
+	g := s.Group(0)
+	g.Set(payeeKey, payee)
+	check(t, g.WriteBatch(at(1, 2), founders))
+	ballast := leaveHalfAReserve(t, s)
+	if must(g.AddChecksums()); !g.LacksChecksums() {
+		t.Error("it went on with only half of the reserve to spare")
+	}
+	check(t, o.FS.Remove(ballast))
+	eventually(t, "it goes on once there is room", func() bool { must(g.AddChecksums()); return !g.LacksChecksums() })
+}
+
+// No other write sets off a compaction here, so a rewrite that its own old copies had stopped would never go on.
+func TestAddingChecksumsGivesItsSpaceBackWhenItStops(t *testing.T) {
+	s, _ := onSmallDisk(t)
+	g := s.Group(0)
+	fillBlobs(t, g, 2, func(count int) bool { return count*blobBytes > batchBytes*3/2 })
+	check(t, s.db.Compact(t.Context(), keysOf(0).Start, keysOf(0).End, false))
+	before := must(g.usage()).bytes
+	must(g.AddChecksums())
+	check(t, s.flush())
+	leaveHalfAReserve(t, s)
+	must(g.AddChecksums())
+	eventually(t, "the old copies are gone", func() bool { return must(g.usage()).bytes < before+batchBytes/2 })
+}
