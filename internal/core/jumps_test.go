@@ -13,6 +13,13 @@ import (
 
 // These tests are of wall clocks that jump together, and of what must not be taken for that.
 
+// steadyCluster returns a cluster in which every replica has learnt the level. Until then a jump is believed.
+func steadyCluster(o sim.Options) *sim.Cluster {
+	c := writtenCluster(o, level.Newest)
+	c.Run(time.Second)
+	return c
+}
+
 func setWalls(nodes []*sim.Node, wrongBy time.Duration) {
 	for _, n := range nodes {
 		n.SetWallError(wrongBy)
@@ -51,7 +58,7 @@ func expectJump(t *testing.T, c *sim.Cluster, want time.Duration) {
 
 func TestAJumpIsRememberedThroughARollingReboot(t *testing.T) {
 	for _, jump := range []time.Duration{time.Hour, -time.Hour} {
-		c := writtenCluster(sim.Options{}, level.Newest)
+		c := steadyCluster(sim.Options{})
 		mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
 		setWalls(c.Nodes(), jump)
 		for i := range c.Nodes() {
@@ -67,7 +74,7 @@ func TestAJumpIsRememberedThroughARollingReboot(t *testing.T) {
 }
 
 func TestClocksThatJumpBackShortenNoLife(t *testing.T) {
-	c := writtenCluster(sim.Options{}, level.Newest)
+	c := steadyCluster(sim.Options{})
 	setWalls(c.Nodes(), -time.Hour)
 	c.Run(30 * time.Second)
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "PX", "1000")
@@ -87,7 +94,7 @@ func TestKeysExpireOnTimeAfterAnOutage(t *testing.T) {
 		"all but one freeze": {(*sim.Node).Freeze, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := writtenCluster(sim.Options{}, level.Newest)
+			c := steadyCluster(sim.Options{})
 			mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "20")
 			outage(c, c.Nodes()[:stage.count], stage.stop, 20*time.Second)
 			mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "offer")
@@ -98,7 +105,7 @@ func TestKeysExpireOnTimeAfterAnOutage(t *testing.T) {
 
 // One slow clock in the first majority must not become the others' steady time.
 func TestOnlyClocksThatAgreeGiveASteadyTime(t *testing.T) {
-	c := writtenCluster(sim.Options{}, level.Newest)
+	c := steadyCluster(sim.Options{})
 	nodes := c.Nodes()
 	for _, n := range nodes {
 		n.Crash()
@@ -112,7 +119,7 @@ func TestOnlyClocksThatAgreeGiveASteadyTime(t *testing.T) {
 // No node can tell this from a jump of all five wall clocks. A restart of all is the operator's way on.
 func TestAGroupThatFrozeWholeHoldsToItsSteadyTime(t *testing.T) {
 	for _, leases := range []bool{false, true} {
-		c := writtenCluster(sim.Options{LeaseReads: leases}, level.Newest)
+		c := steadyCluster(sim.Options{LeaseReads: leases})
 		outage(c, c.Nodes(), (*sim.Node).Freeze, 5*time.Minute)
 		expectJump(t, c, 5*time.Minute)
 		mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "meanwhile"), "INCR", "n")
@@ -125,9 +132,16 @@ func TestAGroupThatFrozeWholeHoldsToItsSteadyTime(t *testing.T) {
 }
 
 func TestASmallJumpIsBelievedInTheEnd(t *testing.T) {
-	c := writtenCluster(sim.Options{Grain: time.Millisecond}, level.Newest)
+	c := steadyCluster(sim.Options{Grain: time.Millisecond})
 	setWalls(c.Nodes(), 100*time.Millisecond)
-	c.Run(101 * time.Second)
+	c.Run(time.Second)
+	if status, _ := c.Leader(0).Status(0); status.ClockJump == 0 {
+		t.Fatal("the jump was believed at once")
+	}
+	c.Run(100 * time.Second)
+	if status, _ := c.Leader(0).Status(0); status.ClockJump != 0 {
+		t.Fatalf("the group still holds against a jump of %v", status.ClockJump)
+	}
 	expectOnTime(t, c)
 }
 
@@ -155,7 +169,7 @@ func rebootAhead(t *testing.T, c *sim.Cluster) {
 }
 
 func TestAJumpWithinAPowerCutExpiresNoKey(t *testing.T) {
-	c := writtenCluster(sim.Options{}, level.Newest)
+	c := steadyCluster(sim.Options{})
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
 	rebootAhead(t, c)
 	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "lasting")
@@ -163,7 +177,7 @@ func TestAJumpWithinAPowerCutExpiresNoKey(t *testing.T) {
 }
 
 func TestRequestIDsAreHonouredAfterAJumpWithinAPowerCut(t *testing.T) {
-	c := writtenCluster(sim.Options{}, level.Newest)
+	c := steadyCluster(sim.Options{})
 	before := requestID(c.Wall(), "before")
 	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", before, "INCR", "n")
 	rebootAhead(t, c)

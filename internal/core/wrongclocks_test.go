@@ -48,7 +48,7 @@ func jumpAhead(t *testing.T, c *sim.Cluster) {
 }
 
 func TestThreeClocksThatJumpAheadExpireNoKey(t *testing.T) {
-	c := writtenCluster(sim.Options{}, level.Newest)
+	c := steadyCluster(sim.Options{})
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
 	jumpAhead(t, c)
 	c.Run(time.Second)
@@ -57,7 +57,7 @@ func TestThreeClocksThatJumpAheadExpireNoKey(t *testing.T) {
 }
 
 func TestRequestIDsAreHonouredOnceTheClocksAreRightAgain(t *testing.T) {
-	c := writtenCluster(sim.Options{}, level.Newest)
+	c := steadyCluster(sim.Options{})
 	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "before"), "INCR", "n")
 	jumpAhead(t, c)
 	c.Run(15 * time.Second)
