@@ -186,3 +186,27 @@ func TestRequestIDsAreHonouredAfterAJumpWithinAPowerCut(t *testing.T) {
 	}
 	knownbug.Expect(t, "K59", symptomOf(t, c, c.Leader(0), ":2\r\n", "-EXPIRED", "ONCE", requestID(c.Wall(), "after"), "INCR", "n"))
 }
+
+// The machines boot with their clocks far behind, and the time service then steps them. The log shows
+// that the steady time is wrong, so keys are late by no more than the log is old.
+func TestASteadyTimeIsNeverBehindTheLog(t *testing.T) {
+	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+	outage(c, c.Nodes(), func(n *sim.Node) { n.PowerOff(); n.SetWallError(-5 * time.Hour) }, time.Second)
+	setWalls(c.Nodes(), 0)
+	c.Run(2 * time.Second)
+	if status, _ := c.Leader(0).Status(0); status.ClockJump > 5*time.Second {
+		t.Fatalf("the group holds to a time %v ago, which its log has passed", status.ClockJump)
+	}
+}
+
+// A time service that steps the clocks now and then must not start the wait anew each time.
+func TestLaterStepsDoNotKeepAJumpFromBeingBelieved(t *testing.T) {
+	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+	for i := range 4 {
+		setWalls(c.Nodes(), time.Duration(200+i%2*70)*time.Millisecond)
+		c.Run(75 * time.Second)
+	}
+	if status, _ := c.Leader(0).Status(0); status.ClockJump > 70*time.Millisecond {
+		t.Fatalf("the group still holds against a jump of %v", status.ClockJump)
+	}
+}

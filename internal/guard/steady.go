@@ -30,13 +30,16 @@ type steadyClock struct {
 	// the wall clock stands in, so that a restart of a minority changes no majority's steady time.
 	set      bool
 	jump     time.Duration // wall time less steady time
-	jumpedAt time.Duration // real time
+	jumpedAt time.Duration // the real time at which the two last agreed
 }
 
 // advance takes the change of the wall clock's offset over some real time that has just ended.
 func (s *steadyClock) advance(n *Node, change, elapsed time.Duration) {
+	if s.jump == 0 {
+		s.jumpedAt = n.now
+	}
 	if s.set && change.Abs() > n.Timing.Heartbeat+elapsed/driftDivisor {
-		s.jump, s.jumpedAt = s.jump+change, n.now
+		s.jump += change
 	}
 	if s.jump.Abs() <= max(n.Timing.Heartbeat, (n.now-s.jumpedAt)/jumpPatience) {
 		s.jump = 0
@@ -78,7 +81,9 @@ func (c *Clock) settle(agreed timeBounds) {
 	case c.BelievesJumps && s.set:
 		s.jump = 0 // or a new process would inherit a time that the group has left behind
 	case s.jump > 0:
-		// A monotonic clock can stop, but not run ahead. So the furthest steady time is the best.
+		// A monotonic clock can stop, but not run ahead. So the furthest steady time is the best,
+		// and none is earlier than a time that the group is known to have reached.
+		s.jump = max(0, min(s.jump, wall-max(0, c.bounds.earliest)))
 		for _, m := range c.others {
 			if m.Heard() && m.heard.Steady && c.newest.IsVoter(m.ID) {
 				s.jump = max(0, min(s.jump, wall-m.steady().earliest))
