@@ -114,7 +114,7 @@ func TestMessagesHaveTheSameBytes(t *testing.T) {
 			fmt.Sprintf("append %x", raft(raftpb.MsgApp, r.log()[0])),
 			fmt.Sprintf("rejection %x", raft(raftpb.MsgAppResp)),
 			fmt.Sprintf("vote %x", raft(raftpb.MsgVote)),
-		}, r.messagesWithHolders(update)...))
+		}, slices.Concat(r.messagesWithHolders(update), r.heartbeatsWithSteadyTime(heartbeat))...))
 	})
 }
 
@@ -127,4 +127,14 @@ func (r recording) messagesWithHolders(update guard.StateUpdate) []string {
 		fmt.Sprintf("update-with-process %x", replica.Message{Update: &update}.Append(nil)),
 		fmt.Sprintf("holders-entry %x", entry.NewHolders(holders)),
 	}
+}
+
+func (r recording) heartbeatsWithSteadyTime(heartbeat guard.Heartbeat) []string {
+	if r.level < level.Third {
+		return nil
+	}
+	heartbeat.Steady = true
+	jumped := heartbeat
+	jumped.Jump = -time.Hour
+	return []string{fmt.Sprintf("heartbeat-steady %x", heartbeat.Append(nil)), fmt.Sprintf("heartbeat-jumped %x", jumped.Append(nil))}
 }
