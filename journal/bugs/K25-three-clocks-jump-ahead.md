@@ -42,4 +42,11 @@ report a jump of over 2 s, and name the way on. A `SIGSTOP`, a suspend that the 
 `TestThreeClocksThatJumpAheadExpireNoKey` is the first reproduction; it showed the bug before the fix. Eight mutants are caught.
 `TestAJumpWithinAPowerCutExpiresNoKey` shows what is left, and is expected to fail.
 
-**Review.** Nobody has tried to break the fix yet.
+**Review.** A second reader found two ways in which a group held to a wrong steady time for too long. `65b42c2` mends both, and each test failed without it.
+
+- Machines that booted with their clocks five hours slow, and were then set right, held to a time that their own log had passed. A steady time is now raised to the
+  group's earliest bound (`TestASteadyTimeIsNeverBehindTheLog`).
+- Every later step began the wait anew, so a time service that steps now and then could keep a jump from ever being believed (`TestLaterStepsDoNotKeepAJumpFromBeingBelieved`).
+
+Several tests let the clocks jump before the followers had learnt the level, and so passed or failed by chance (`c5a48a6`). With the fix taken out, six tests now fail.
+A roll from `f3c4fdb` and back passed. The cost above stands, for a single node too: after a right step ahead, even a key that is set later lives longer by the whole step.
