@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -30,7 +31,8 @@ func (c *connection) watcher(number uint64) kv.Watcher {
 // watchTask returns the work of a WATCH, which leaves the Backend's reply in w.
 func (c *connection) watchTask(w *watch, keys [][]byte) func() []byte {
 	g, data := c.gateway, w.data
-	if !c.mayLoseWatches() {
+	// A user who may not write has no transaction to guard, and must not add to the log or abort the writes of others.
+	if !c.mayLoseWatches() || !c.credential.Load().Rights().Has(auth.Write) {
 		return func() []byte { return w.take(g.askSlot(data)) }
 	}
 	if c.noted == nil {
