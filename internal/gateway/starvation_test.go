@@ -99,3 +99,23 @@ func TestOnlyLastingStarvationShortensARequestsTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatWasNeverSentIsRefusedWhenTheLoopIsLate(t *testing.T) {
+	for want, sent := range map[string]bool{"TRYAGAIN...": false, "UNKNOWN...": true} {
+		onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+			calls := make(chan *node.Call, 1)
+			b.intercept = func(call *node.Call) {
+				if call.Offer(); sent {
+					call.Claim()
+				}
+				calls <- call
+			}
+			c.send("INCR k").expect(want)
+			call := <-calls
+			if call.Offer(); call.Claim() != sent {
+				t.Errorf("after %s the node's claim gave %v", want, !sent)
+			}
+			call.End(core.ReplyStopping, core.Refused)
+		})
+	}
+}

@@ -22,6 +22,28 @@ type Call struct {
 	Ending core.Ending
 
 	abandoned atomic.Bool
+	offer     atomic.Uint32
+}
+
+// The states of Call.offer.
+const (
+	claimed = iota // the write may take effect
+	offered
+	withdrawn
+)
+
+// Offer is for the node, as Claim is; see core.Withdrawable.
+func (c *Call) Offer() { c.offer.CompareAndSwap(claimed, offered) }
+
+// Claim reports whether an attempt may be made.
+func (c *Call) Claim() bool {
+	return c.offer.CompareAndSwap(offered, claimed) || c.offer.Load() == claimed
+}
+
+// Withdraw reports whether a write has not taken effect, and now never will. It does not wait for
+// the node's loop. Done is still called.
+func (c *Call) Withdraw() bool {
+	return c.offer.CompareAndSwap(offered, withdrawn) || c.offer.Load() == withdrawn
 }
 
 // End gives the call its reply.
