@@ -25,7 +25,8 @@ A transaction still runs unguarded where no note can be matched to it. In each c
 
 **Cost.** A refused `EXEC` looks like an abort, so the client learns of an overload only at its next `WATCH`. For ioredis's cluster client a `WATCH` is now a write as well as a read, side by side, and the note's removal is
 another write, which nobody waits for. Below level 3 those two are logged too, and do nothing. A transaction that never had a `WATCH` can get `EXECABORT` while other clients on its host watch keys of its slot through another node.
-In the run below that was 21 of 1,765 with three kills, and none of 1,000 with no fault. Expired notes stay until their slot's next note, and take at most 16 KiB for each slot.
+In the run below that was 21 of 1,765 with three kills, and none of 1,000 with no fault. ioredis's plain client counts as a cluster client if it speaks RESP2, or has those notifications off.
+A group so full that it takes no deletions takes no notes either, and the `WATCH` then gets `TRYAGAIN`. Expired notes stay until their slot's next note, and take at most 16 KiB for each slot.
 
 **Test.** `go test ./internal/gateway -run 'ClientsResendAfter|ThatHasFailedStill|IORedisOverlooks'` covers the resend. Each of the three failed with its part of the fix taken out.
 `go test ./test/clients -run KeepsAWatch` kills the watching node, and showed the bug until `a104abd`. `go test ./internal/gateway ./internal/kv -run 'LostItsWatch|Note'` tests the rules, and `test/mutation` has two mutants.
@@ -40,4 +41,5 @@ And ioredis overlooks Redis's usual text of `EXECABORT` when it decides to resen
 A third reviewer read `393e9ca` beside ioredis's code for resends, and found no fault. It needs no new level: the text is made by the connection's own `kv.Transaction`, for an `EXEC` that
 did not run, and no log entry produces or stores it. That reviewer did not run the first reproduction again.
 
-Nobody has reviewed `a104abd` yet.
+A fourth reviewer found that with `a104abd` a user who may only read made two writes with each `WATCH`, and its notes could abort other users' transactions. Such a user now leaves no note
+(`9fba54e`; `go test ./internal/gateway -run StoresNothing` failed before it). The bounds on notes, and their fate on a full disk, were checked only by reading.

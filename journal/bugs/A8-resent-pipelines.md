@@ -56,4 +56,5 @@ The `client` package and the lab read an error's first word, so the bare words d
 A third reviewer tried `3114266` and `98a69e5` with 3,000 random pipelines from a connection that named itself ioredis. They mixed reads, writes and transactions, some refused with either word.
 No reply invited the resend of a command whose order with a later one mattered, and no idle connection kept its counts. The backend was a stand-in, and no real library was run.
 
-Nobody has reviewed `dc1d232` yet.
+A fourth reviewer ran redis-py 4.3's cluster client against six real nodes with `dc1d232`, both under its name and under an unknown one, and cut its node off from the others. Single commands moved to another node and all succeeded.
+A client that sent only pipelines stayed with the node and failed 8 times of 8, with the tab and without it. When the node was killed, all four clients failed alike, so that run says nothing of the tab. No newer redis-py was run.
