@@ -7,7 +7,7 @@ func TestAConsentIsAFreshWordFromAFollowerThatKnowsNoLaterTerm(t *testing.T) {
 	peer := newPeer()
 	m := &member{Peer: peer}
 	l := Leadership{view: &view{node: peer.node, others: []*member{m}}, tenure: tenure{term: term}}
-	earlier, question := l.AskForConsent(), l.AskForConsent()
+	earlier, question := l.AskForConsent(m.ID), l.AskForConsent(m.ID)
 	follows := Support{Leader: peer.node.Self, Term: term}
 	for name, c := range map[string]struct {
 		acked uint64

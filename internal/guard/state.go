@@ -68,6 +68,8 @@ type StateUpdate struct {
 	// Settled means that the sender needs no acknowledgement.
 	Settled bool
 	Proof   Proof
+	// AsksConsent says that a leader may take the answer for a consent to all of its log. It is false below level 3.
+	AsksConsent bool
 }
 
 // Append appends the update's wire form.
@@ -79,7 +81,7 @@ func (u StateUpdate) Append(b []byte) []byte {
 		uint64(u.Trust), u.Serial, u.Resigned.Term, uint64(u.Resigned.Transferee),
 		u.Version, u.Ack, u.Proof.Serial, u.Proof.Index,
 		wire.Flags(u.Leads, u.Campaigning, u.CanVote, u.CanCampaign, u.Preferred, u.Settled, u.SupportEnding, u.DataLost, u.Relief,
-			u.Named, hasProcess))
+			u.Named, hasProcess, u.AsksConsent))
 	if hasProcess {
 		b = wire.Append(b, u.Process.Epoch, u.Process.Start)
 	}
@@ -96,7 +98,7 @@ func ReadStateUpdate(r *wire.Reader) (u StateUpdate) {
 	u.Version, u.Ack, u.Proof = r.Uint(), r.Uint(), Proof{Serial: r.Uint(), Index: r.Uint()}
 	var hasProcess bool
 	r.Flags(&u.Leads, &u.Campaigning, &u.CanVote, &u.CanCampaign, &u.Preferred, &u.Settled, &u.SupportEnding, &u.DataLost, &u.Relief,
-		&u.Named, &hasProcess)
+		&u.Named, &hasProcess, &u.AsksConsent)
 	if hasProcess {
 		u.Process = cluster.Process{Epoch: r.Uint(), Start: r.Uint()}
 	}

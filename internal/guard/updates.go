@@ -55,7 +55,10 @@ func (g *Group) SendUpdates(send func(to cluster.NodeID, u StateUpdate)) {
 			resendAfter = 2*m.roundTrip + 3*g.node.Timing.Heartbeat
 		}
 		if m.update.due(g.stateVersion, g.node.awake, resendAfter) {
-			send(m.ID, StateUpdate{MemberState: state, Version: g.stateVersion, Ack: m.version, Settled: m.update.acked == g.stateVersion, Proof: m.proof()})
+			send(m.ID, StateUpdate{
+				MemberState: state, Version: g.stateVersion, Ack: m.version, Settled: m.update.acked == g.stateVersion,
+				Proof: m.proof(), AsksConsent: state.Leads && m.asksConsent(),
+			})
 		}
 	}
 }
@@ -74,6 +77,9 @@ func (g *Group) Receive(from cluster.NodeID, u StateUpdate) {
 	g.usesHolders = g.usesHolders || u.Process.Epoch != 0 // the sender has seen the level raised
 	m.update.acked, m.update.owed = u.Ack, m.update.owed || !u.Settled
 	g.following.noteResignation(u.Resigned)
+	if u.AsksConsent {
+		g.Recovery.noteConsent(u.Last)
+	}
 	if u.Leads {
 		g.following.sawLeader(u.Term)
 		g.takeProof(m, u.Proof)

@@ -47,6 +47,7 @@ type member struct {
 	supportAt time.Duration // on a leader: when its support last arrived
 	proving   Proof         // on a leader: the proof being made for it
 	proved    bool
+	question  uint64 // on a leader: the version of its state that last asked for consent
 }
 
 // SetMembers sets the members that Raft counts, and the newest list heard of.

@@ -32,7 +32,7 @@ func (l *Leader) seekConsent(f *follower) {
 		return
 	}
 	if max(l.commit, f.answered()) < last && l.needsConsentOf(f) {
-		c.askedIndex, c.question = last, l.Guard.Leadership.AskForConsent()
+		c.askedIndex, c.question = last, l.Guard.Leadership.AskForConsent(f.id)
 	}
 }
 
