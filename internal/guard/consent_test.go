@@ -1,6 +1,9 @@
 package guard
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestAConsentIsAFreshWordFromAFollowerThatKnowsNoLaterTerm(t *testing.T) {
 	const term = 4
@@ -23,6 +26,40 @@ func TestAConsentIsAFreshWordFromAFollowerThatKnowsNoLaterTerm(t *testing.T) {
 		m.MemberState, m.update.acked = c.state, c.acked
 		if got := l.Consent(m.ID, question); got != c.want {
 			t.Errorf("%s: its consent has trust %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestATrustedVoterCannotConsentWhereProofsNameHolders(t *testing.T) {
+	for trust, want := range map[Trust]Trust{Suspect: Suspect, Sealed: Unplaced, Proven: Unplaced} {
+		g := namingLeader(Suspect, present)
+		question := g.Leadership.AskForConsent(2)
+		hear(g, 2, present, trust, time.Second)
+		g.member(2).update.acked = question
+		if got := g.Leadership.Consent(2, question); got != want {
+			t.Errorf("a voter with trust %d consents with %d, want %d", trust, got, want)
+		}
+	}
+}
+
+// endingRaft is a log that ends at a given position.
+type endingRaft struct {
+	namingRaft
+	last Position
+}
+
+func (r *endingRaft) Last() Position { return r.last }
+
+// The voter holds its proof, which is entry 9. It was asked to consent to entry 12 of term 2.
+func TestAVoterThatConsentedIsProvenOnlyOnceItsLogHasGotAsFar(t *testing.T) {
+	for last, want := range map[Position]Trust{
+		{Term: 2, Index: 11}: Suspect, {Term: 2, Index: 12}: Proven, {Term: 3, Index: 10}: Proven,
+	} {
+		g := namingLeader(Suspect, present)
+		g.Receive(2, StateUpdate{Version: 1, AsksConsent: true, MemberState: MemberState{Last: Position{Term: 2, Index: 12}}})
+		g.Recovery.provenAt = 9
+		if g.Recovery.checkProof(&endingRaft{last: last}, 0, true); g.Recovery.trust != want {
+			t.Errorf("with a log that ends at %v its trust is %d, want %d", last, g.Recovery.trust, want)
 		}
 	}
 }

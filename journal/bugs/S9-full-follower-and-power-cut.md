@@ -1,6 +1,6 @@
 # S9. One full follower and a power cut stop a group
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** One follower's disk is too full for entries, and then all five nodes lose power. All come back, and four have room, but the group
 serves nothing, not even the deletions that would help. It recovers once that disk has room, and nothing is lost.
@@ -16,10 +16,19 @@ An earlier trial took a heartbeat for that word. But support outlasts a follower
 The model (`79871a0`) found a hole in the first draft. The majority that held the entry could include a new voter whose disk did not yet say so. After a rollback the old list of voters was then unanimous, and lost the entry.
 So a consent counts only for an entry that was made after the last change of members was applied (`cd13052`). The model also gave two false alarms, in which a lost disk forgot an answer without restarting. With consents it now remembers for the rest of that life.
 
+From level 3 a commit may also name the [holder](C3-earlier-process-votes.md) of a node's place, and no voter that lacks that entry may be trusted beside an earlier process. So there a trusted voter cannot consent,
+and one that was asked is not proven until its log has got as far as the leader's had (`cd66eb2`).
+
+What is left is a full voter that kept its trust, while so many others rebooted that no trusted majority has room. The group waits until that disk has room. At levels 1 and 2 it waits only if the full voter
+completes a trusted majority, since the leader then asks for no consent. Left to try: such a voter could give up its trust, durably, and then consent.
+
 **Cost.** The first commit after such a power cut waits for one more exchange of updates. The full voter must be up, and stays in doubt until it has room. The model's searches take about 100 s more of one core, on top of about 1,200 s.
 
 **Test.** `go test ./internal/core -run 'OneFullFollowerDoesNotStop|TestScripts/disk_full_power_cut'`. The first showed the bug before the fix, and both pass with it. With five processes on small file systems, all killed and their seals removed,
 `f3c4fdb` answered `TRYAGAIN` and the fix served reads and writes. `TestDisksTooFullForEntries` in `internal/sim` passes its 1,000 schedules. The model's `full_disks` searches are safe, and catch three planted bugs.
-Only the model tests the rule about changes of members, in groups of up to three voters and a spare; a search in which four grow to five was stopped unfinished. It does not cover an earlier process that still runs; the rules for witnesses are unchanged.
+The model tests the rule about changes of members in groups of up to three voters and a spare; a search in which four grow to five was stopped unfinished. `go test ./internal/replica -run AConsent` tests its arithmetic.
+The model does not cover an earlier process that still runs; `consent_test.go` in `internal/sim` does. There `TestATrustedVoterThatIsFullDoesNotStopAGroupAfterTwoReboots` shows what is left, and is expected to fail.
 
-**Review.** Nobody has yet tried to break the fix.
+**Review.** A reviewer lost a write in the simulator at level 3. Two trusted voters consented to the entry that named a second machine, and later elected a leader with the first machine.
+In a second case a voter was proven by an earlier entry than the one it had consented to. Both tests failed before `cd66eb2`. The reviewer also staged what is left, and ran 400 schedules with full disks at level 3, which passed.
+The two alarms of the model were produced again and read. In each a node acknowledges an entry and then acts without it in the same life, so both are false. Nothing was run on real processes.
