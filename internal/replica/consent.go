@@ -49,7 +49,7 @@ func (l *Leader) needsConsentOf(f *follower) bool {
 func (l *Leader) leavesMajorityWithout(index uint64) bool {
 	lacking := 0
 	for _, f := range l.followers {
-		if l.members.IsVoter(f.id) && f.acked < index && l.Guard.StateOf(f.id).Trust.Trusted() {
+		if l.members.IsVoter(f.id) && f.acked < index && f.consent.trust.Trusted() {
 			lacking++
 		}
 	}
