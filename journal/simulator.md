@@ -20,7 +20,7 @@ go test -c -o sim.test ./internal/sim
 ```
 
 The clusters of a sweep of schedules are founded at level 1, but from case 1,000,000,000 on at the newest level, as `init` founds them. The full
-run has 4,100 such cases (`sweepNewest`), which take about 17 minutes of one core. For fresh ones, give `-first` a number above 1,000,001,000.
+run has 5,100 such cases (`sweepNewest`), which take about 20 minutes of one core. For fresh ones, give `-first` a number above 1,000,001,000.
 
 A case number names a run only for one version of the code: a change that moves one packet changes all
 that follows. So the case numbers in [bugs.md](bugs.md) are history, not regression tests.
