@@ -10,4 +10,4 @@
 - {file: internal/gateway/senders.go, old: "s.running < runtime.GOMAXPROCS(0)", new: "runtime.GOMAXPROCS(0) > 0"}
 # The node does not notice that a client has given up, or is asking again.
 - {file: internal/core/attempts.go, old: " || r.abandoned():", new: ":"}
-- {file: internal/core/origin.go, old: "if first != nil && ", new: "if false && "}
+- {file: internal/core/origin.go, old: "; first != nil && ", new: "; false && "}
