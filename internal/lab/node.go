@@ -171,6 +171,13 @@ func (n *Node) PID() int {
 	return 0
 }
 
+// MayEnd keeps the node's present process from counting as a crash if it ends by itself.
+func (n *Node) MayEnd() {
+	if p := n.current(); p != nil {
+		p.doomed.Store(true)
+	}
+}
+
 // Kill ends the node with SIGKILL, if it is running, and waits until it is gone.
 func (n *Node) Kill() error {
 	p := n.current()

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -17,7 +16,7 @@ import (
 // Pebble checks a value as it reads it from the disk, but not while it keeps it in a write buffer
 // or the block cache. So in a directory of the third level each value is followed by a checksum of
 // itself and its key. That is made when the state machine writes the value, and checked and taken
-// off whenever the value is read. A mismatch is damage, like a table that fails its own check.
+// off whenever the value is read. See mismatch for what follows if it fails.
 //
 // No checksum leaves this package. State hashes, digests, snapshots and backups are of the bare
 // values, so replicas need not agree on which of their values have one.
@@ -32,8 +31,6 @@ const (
 	rewriteRetry = 10 * time.Second
 )
 
-var errChecksum = fmt.Errorf("%w: a value fails its checksum, so it has changed in memory; test this machine's memory", ErrDamaged)
-
 func checksumOf(key, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value)
 }
@@ -46,8 +43,11 @@ func appendChecked(b, key, value []byte) []byte {
 // verified returns the value in what appendChecked wrote.
 func verified(key, checked []byte) ([]byte, error) {
 	end := len(checked) - checksumBytes
-	if end < 0 || binary.LittleEndian.Uint32(checked[end:]) != checksumOf(key, checked[:end]) {
-		return nil, errChecksum
+	if end < 0 {
+		return nil, mismatch{computed: checksumOf(key, checked)}
+	}
+	if stored, computed := binary.LittleEndian.Uint32(checked[end:]), checksumOf(key, checked[:end]); stored != computed {
+		return nil, mismatch{stored, computed}
 	}
 	return checked[:end:end], nil
 }
@@ -92,15 +92,15 @@ func (g *Group) storedForm(key, checked []byte) []byte {
 	if g.checked.covers(key) {
 		return checked
 	}
-	value, _ := g.verified(key, checked) // WriteBatch drops the changes of a condemned group
+	value, _ := g.verified(key, checked) // a failed store neither writes the batch nor returns a read of it
 	return g.mask.flip(key, value)
 }
 
-// verified condemns the group if a value of its buffer has changed.
+// verified fails the store if a value of the buffer has changed. No such value is on the disk.
 func (g *Group) verified(key, checked []byte) ([]byte, error) {
 	value, err := verified(key, checked)
 	if err != nil {
-		g.store.noteDamage(keysOf(g.id).Start, err)
+		g.store.fail(g.needsRestart(err))
 	}
 	return value, err
 }

@@ -103,7 +103,7 @@ func TestAFlippedBitInPebblesMemoryIsNeverAnswered(t *testing.T) {
 					check(t, err)
 					stored[0] ^= 1
 					check(t, closer.Close())
-					if out, err := read(t, g); len(out) > 0 || !errors.Is(err, ErrDamaged) || g.Usable() {
+					if out, err := read(t, g); len(out) > 0 || err == nil || len(g.store.Failed()) == 0 || !g.Usable() {
 						t.Errorf("wrote %q, and read %q, %v", payee, out, err)
 					}
 				})
@@ -114,15 +114,15 @@ func TestAFlippedBitInPebblesMemoryIsNeverAnswered(t *testing.T) {
 
 // Changes wait in the buffer for up to half a second, and may then be stored with no checksum.
 func TestAFlippedBitInTheBufferIsNeitherAnsweredNorStored(t *testing.T) {
-	for name, use := range map[string]func(*Group){
-		"get":   func(g *Group) { _, _, _ = g.Get(payeeKey) },
-		"scan":  func(g *Group) { _ = g.Scan(nil, nil, collect(new([]byte))) },
-		"write": func(g *Group) { check(t, g.WriteBatch(at(1, 2), founders)) },
+	for name, use := range map[string]func(*Group) error{
+		"get":   func(g *Group) error { _, _, err := g.Get(payeeKey); return err },
+		"scan":  func(g *Group) error { return g.Scan(nil, nil, collect(new([]byte))) },
+		"write": func(g *Group) error { return g.WriteBatch(at(1, 2), founders) },
 	} {
 		g := openInMemory(t).Group(0)
 		g.Set(payeeKey, payee)
 		g.buffer.changes[0].value[0] ^= 1
-		if use(g); g.Usable() {
+		if use(g) == nil || len(g.store.Failed()) == 0 || !g.Usable() {
 			t.Errorf("%s did not notice", name)
 		}
 		if _, found, _ := g.storedRoot(); found {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -101,7 +102,7 @@ func (g *Group) read(operation func() error) error {
 	if !g.Usable() {
 		return ErrDamaged
 	}
-	err := g.use(operation)
+	err := cmp.Or(g.use(operation), g.store.failedWith())
 	if err == nil && !g.Usable() {
 		return ErrDamaged
 	}
@@ -112,6 +113,9 @@ func (g *Group) read(operation func() error) error {
 func (g *Group) use(operation func() error) error {
 	return g.store.use(func() error {
 		err := operation()
+		if m, is := errors.AsType[mismatch](err); is {
+			err = g.judge(m)
+		}
 		if isDamage(err) {
 			g.store.noteDamage(keysOf(g.id).Start, err)
 		}
@@ -177,6 +181,7 @@ func (g *Group) forgetLoss() (wasLost bool) {
 	}
 	s := g.store
 	s.removeCopies(g.copyPrefix())
+	s.removeCopies(g.mismatchFiles())
 	if s.countLost() == 0 {
 		s.removeCopies(damagedDataPrefix)
 	}

@@ -14,6 +14,7 @@
 //	archive/   committed entries that some member lacks, in files of one group each
 //	staging/   snapshots on their way in, and changes that wait to follow one out
 //	CONDEMNED-*  a group whose data has failed a check, until that is set aside
+//	MISMATCH-* a value that an earlier process found changed in its memory
 //	COPIES-*   for one group: where its data came from, and any dispute about it
 //	given-up-* a copy that an operator did not keep, until the operator deletes it
 //	disputed-* a copy from the start of a dispute at level 1, until the operator deletes it

@@ -111,7 +111,7 @@ func readRoot(at *pebble.Iterator) (root, error) {
 		found.checked = readCoverage(wire.NewReader(rest[hashBytes:]))
 	}
 	if r.Failed() || found.section == sectionRoot {
-		return root{}, fmt.Errorf("%w: a group's record of its progress is unreadable", ErrDamaged)
+		return root{}, mismatch{computed: checksumOf(nil, value)}
 	}
 	return found, nil
 }
