@@ -43,7 +43,7 @@ func (c *keepCommand) Run(ctx context.Context) error {
 }
 
 type salvageCommand struct {
-	From   string `required:"" placeholder:"DIR" help:"A given-up-group-* or disputed-group-* directory."`
+	From   string `required:"" placeholder:"DIR" help:"A given-up-group-*, disputed-group-* or damaged-group-* directory."`
 	Backup string `required:"" placeholder:"DIR" help:"A backup of the same cluster, which gives the other groups. It is not changed."`
 	Out    string `required:"" placeholder:"DIR" help:"An empty or missing directory for the new backup."`
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// GivenUp is a copy that Group.GiveUp set aside, or that was made as a dispute began, open for reading.
+// GivenUp is a copy that Group.GiveUp set aside, that was made as a dispute began, or that was found damaged, open for reading.
 type GivenUp struct {
 	Group   cluster.GroupID
 	Applied replica.Position
@@ -26,12 +26,14 @@ type GivenUp struct {
 // OpenGivenUp opens a directory that still has the name which the store gave it.
 func OpenGivenUp(dir string) (*GivenUp, error) {
 	c := &GivenUp{}
-	_, err := fmt.Sscanf(filepath.Base(dir), givenUpPrefix+"%d-", &c.Group)
-	if err != nil {
-		_, err = fmt.Sscanf(filepath.Base(dir), disputedPrefix+"%d-", &c.Group)
+	var err error
+	for _, prefix := range []string{givenUpPrefix, disputedPrefix, damagedGroupPrefix} {
+		if _, err = fmt.Sscanf(filepath.Base(dir), prefix+"%d-", &c.Group); err == nil {
+			break
+		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a copy that was set aside; those have names that begin with %s or %s", dir, givenUpPrefix, disputedPrefix)
+		return nil, fmt.Errorf("%s is not a copy that was set aside; those have names that begin with %s, %s or %s", dir, givenUpPrefix, disputedPrefix, damagedGroupPrefix)
 	}
 	if c.db, err = pebble.Open(dir, &pebble.Options{ReadOnly: true, ErrorIfNotExists: true, Logger: quietLogger{pebble.DefaultLogger}}); err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
@@ -60,8 +62,9 @@ func (c *GivenUp) readRoot() error {
 	return errors.Join(err, keys.Close())
 }
 
-// WriteSnapshot writes what Snapshot.WriteTo would have written.
-func (c *GivenUp) WriteSnapshot(w io.Writer) error {
+// WriteSnapshot writes what Snapshot.WriteTo would have written. It leaves out each pair that fails
+// its checksum, unless skip, which is given the key, returns an error.
+func (c *GivenUp) WriteSnapshot(w io.Writer, skip func(key []byte) error) error {
 	data, stream := keysIn(c.Group, c.root.section), &chunkWriter{w: w}
 	keys, err := c.db.NewIter(&pebble.IterOptions{LowerBound: data.Start, UpperBound: data.End})
 	if err != nil {
@@ -74,11 +77,16 @@ func (c *GivenUp) WriteSnapshot(w io.Writer) error {
 			return err
 		}
 		for chunk = chunk[:0]; len(chunk) < chunkBytes && keys.Valid(); keys.Next() {
+			key := keys.Key()[keyPrefixBytes:]
 			value, err := c.root.checked.valueAt(keys)
+			if err == nil {
+				chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), value)
+			} else if errors.As(err, new(mismatch)) {
+				err = skip(key)
+			}
 			if err != nil {
 				return err
 			}
-			chunk = wire.AppendBytes(wire.AppendBytes(chunk, keys.Key()[keyPrefixBytes:]), value)
 		}
 		if err := keys.Error(); err != nil {
 			return err

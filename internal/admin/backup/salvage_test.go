@@ -1,0 +1,94 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// recordKey is the store's key for a client's key, at position zero.
+func recordKey(key string) string {
+	return string(keyspace.SpaceRecord) + "\x00\x00\x00\x00\x00\x00" + key
+}
+
+// giveUp returns a given-up copy of a group that holds some pairs.
+func giveUp(t *testing.T, pairs map[string]string) string {
+	o := storage.Options{Dir: filepath.Join(t.TempDir(), "node"), SealDir: t.TempDir(), Node: "a1", Logger: slog.New(slog.DiscardHandler)}
+	members := cluster.Members{Index: cluster.FoundingIndex, Voters: []cluster.NodeID{1}}
+	check(t, storage.Init(o, map[cluster.GroupID]cluster.Members{0: members}))
+	s, _, err := storage.Open(o)
+	check(t, err)
+	for key, value := range pairs {
+		s.Group(0).Set([]byte(key), []byte(value))
+	}
+	check(t, errors.Join(s.Group(0).WriteBatch(replica.Position{Term: 1, Index: 2}, members), s.Group(0).GiveUp(), s.Close()))
+	dirs, err := filepath.Glob(filepath.Join(o.Dir, "given-up-group-0-*"))
+	check(t, err)
+	return dirs[0]
+}
+
+// flipBit changes a key's value in a copy, as a fault in a write buffer would have: its table is sound.
+func flipBit(t *testing.T, dir, key string) {
+	db, err := pebble.Open(dir, nil)
+	check(t, err)
+	stored := append([]byte{0, 0, 1}, key...) // the group, and its first section
+	value, closer, err := db.Get(stored)
+	check(t, err)
+	value = bytes.Clone(value)
+	value[0] ^= 1
+	check(t, errors.Join(closer.Close(), db.Set(stored, value, pebble.Sync), db.Close()))
+}
+
+// salvage returns the group's file in the new backup, and what was printed.
+func salvage(t *testing.T, from string) (saved []byte, said string, err error) {
+	base, out := t.TempDir(), t.TempDir()
+	check(t, (&manifest{Format: format, Groups: make([]contents, 1)}).write(base))
+	var progress strings.Builder
+	if err := Salvage(from, base, out, &progress); err != nil {
+		return nil, progress.String(), err
+	}
+	saved, err = os.ReadFile(groupPath(out, 0))
+	return saved, progress.String(), err
+}
+
+func TestSalvageSavesAllButAChangedValueAndNamesIt(t *testing.T) {
+	want, _, err := salvage(t, giveUp(t, map[string]string{recordKey("before"): "1", recordKey("then"): "3"}))
+	check(t, err)
+	for _, name := range []string{"given-up-group-0-1", "damaged-group-0-1"} {
+		made, dir := giveUp(t, map[string]string{recordKey("before"): "1", recordKey("payee"): "2", recordKey("then"): "3"}), filepath.Join(t.TempDir(), name)
+		check(t, os.Rename(made, dir))
+		flipBit(t, dir, recordKey("payee"))
+		got, said, err := salvage(t, dir)
+		if check(t, err); !bytes.Equal(got, want) || !strings.Contains(said, `skipped the key "payee"`) {
+			t.Errorf("from %s it saved %q, want %q, and said:\n%s", name, got, want, said)
+		}
+	}
+}
+
+func TestSalvageMakesNoBackupThatCouldNotRun(t *testing.T) {
+	for _, key := range []string{string(keyspace.SpaceState), string(keyspace.SpaceLevel), string(keyspace.SpaceCleanup) + "1"} {
+		dir := giveUp(t, map[string]string{key: "1"})
+		flipBit(t, dir, key)
+		if _, said, err := salvage(t, dir); err == nil {
+			t.Errorf("without %q it said:\n%s", key, said)
+		}
+	}
+}
