@@ -100,7 +100,8 @@ func (g *Group) storedForm(key, checked []byte) []byte {
 func (g *Group) verified(key, checked []byte) ([]byte, error) {
 	value, err := verified(key, checked)
 	if err != nil {
-		g.store.fail(g.needsRestart(err))
+		err = g.needsRestart(err)
+		g.store.fail(err)
 	}
 	return value, err
 }
