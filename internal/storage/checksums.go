@@ -44,10 +44,10 @@ func appendChecked(b, key, value []byte) []byte {
 func verified(key, checked []byte) ([]byte, error) {
 	end := len(checked) - checksumBytes
 	if end < 0 {
-		return nil, mismatch{computed: checksumOf(key, checked)}
+		return nil, mismatch{key: string(key), computed: checksumOf(key, checked)}
 	}
 	if stored, computed := binary.LittleEndian.Uint32(checked[end:]), checksumOf(key, checked[:end]); stored != computed {
-		return nil, mismatch{stored, computed}
+		return nil, mismatch{string(key), stored, computed}
 	}
 	return checked[:end:end], nil
 }

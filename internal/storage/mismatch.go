@@ -1,8 +1,12 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A value that fails its own checksum has changed in memory, and the disk most likely still has it
@@ -10,13 +14,17 @@ import (
 // it is not. So the finding fails the store, and the next process reads the value anew.
 //
 // Pebble may have written the changed value to a table, which no restart mends. So each finding leaves
-// a file, and a later process that makes the very same finding condemns the group.
+// a file with its key, which Open reads again. If the value still fails, the group is condemned, however
+// many others the same fault has changed. So it is if a later process makes the very same finding.
 
 // mismatchPrefix begins the name of such a file. It is deleted when the group's data has been replaced.
 const mismatchPrefix = "MISMATCH-"
 
 // mismatch is the error of a value that fails its checksum. The two sums tell one finding from another.
-type mismatch struct{ stored, computed uint32 }
+type mismatch struct {
+	key              string
+	stored, computed uint32
+}
 
 func (mismatch) Error() string {
 	return "a value fails its checksum, so it has changed in memory; test this machine's memory"
@@ -33,7 +41,31 @@ func (g *Group) judge(m mismatch) error {
 	if err := s.disk.createEmpty(s.path(name)); err != nil {
 		return fmt.Errorf("%v: %w", m, err)
 	}
+	if file, err := s.disk.FS.OpenReadWrite(s.path(name), vfs.WriteCategoryUnspecified); err == nil {
+		_, _ = file.Write([]byte(m.key)) // the name will do, so this does not wait for space
+		_ = file.Close()
+	}
 	return g.needsRestart(m)
+}
+
+// rereadMismatches checks the values that earlier processes found changed. It is part of Open.
+func (g *Group) rereadMismatches() error {
+	s := g.store
+	for name := range s.earlierMismatches {
+		if !strings.HasPrefix(name, g.mismatchFiles()) {
+			continue
+		}
+		key, _ := s.disk.readFile(s.path(name)) // a wrong key does no harm: only what is stored can fail
+		stored, closer, err := s.db.Get(g.dataKey(key))
+		if err == nil {
+			_, err = g.checked.value(key, stored)
+			err = errors.Join(err, closer.Close())
+		}
+		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (g *Group) needsRestart(cause error) error {

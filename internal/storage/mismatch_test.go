@@ -3,6 +3,8 @@ package storage
 import (
 	"errors"
 	"maps"
+	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -78,6 +80,38 @@ func TestAFlippedBitThatReachedTheDiskEndsOnlyOneProcess(t *testing.T) {
 	check(t, s.flush())
 	s, _ = readPayeeAndRestart(t, s, o)
 	if _, _, err := s.Group(0).Get(payeeKey); !errors.Is(err, ErrDamaged) || s.Group(0).Usable() || len(s.Failed()) > 0 {
+		t.Fatalf("the second process got %v, and did not just give up the group's data", err)
+	}
+}
+
+// One fault may change many values, and the next process need not read the same one first.
+func TestManyFlippedBitsThatReachedTheDiskEndOnlyOneProcess(t *testing.T) {
+	s, o := storePayee(t)
+	other := []byte("other")
+	s.Group(0).Set(other, payee)
+	check(t, errors.Join(extend(s, 0, 3, 3), s.Group(0).WriteBatch(at(1, 3), founders)))
+	flipStored(t, s.Group(0), payeeKey, 1)
+	flipStored(t, s.Group(0), other, 1)
+	check(t, s.flush())
+	s, found := readPayeeAndRestart(t, s, o)
+	if _, _, err := s.Group(0).Get(other); !errors.Is(err, ErrDamaged) || len(s.Failed()) > 0 {
+		t.Fatalf("the second process got %v, and did not just give up the group's data", err)
+	}
+	if lastIndex(found.Replicas[0]) != 3 || !s.Group(1).Usable() {
+		t.Error("more was lost than the group's data")
+	}
+}
+
+// A full disk may have room for the file of a finding, but not for its key.
+func TestAFindingWithoutItsKeyIsKnownWhenItIsMadeAgain(t *testing.T) {
+	s, o := storePayee(t)
+	flipStored(t, s.Group(0), payeeKey, 1)
+	check(t, s.flush())
+	_, _, _ = s.Group(0).Get(payeeKey)
+	check(t, s.Close())
+	check(t, os.Truncate(must(filepath.Glob(s.path(mismatchPrefix + "*")))[0], 0))
+	s, _ = open(t, o)
+	if _, _, err := s.Group(0).Get(payeeKey); !errors.Is(err, ErrDamaged) || len(s.Failed()) > 0 {
 		t.Fatalf("the second process got %v, and did not just give up the group's data", err)
 	}
 }
