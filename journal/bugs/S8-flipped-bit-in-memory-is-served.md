@@ -11,7 +11,7 @@ Reads, scans, views, snapshots and `salvage` check it and take it off. No checks
 After an upgrade the older values are rewritten in order of key, and the group's root records how far that has got.
 
 A mismatch ends the process (`e1ce235`, `9262170`), which first hands over its groups (`bfdc42d`). The next process reads the value anew from a table or from the log. If the changed value had already been
-written to a table, that process finds the same two checksums that the first noted in a file, and only then condemns the replica's data. `salvage` leaves such a value out and names it, and reads
+written to a table, that process finds it wrong as it starts, by the key that the first noted in a file (`6a65f86`), and only then condemns the replica's data. `salvage` leaves such a value out and names it, and reads
 `damaged-group-*` too (`b00a8db`). It refuses only if the value is one without which no group can run: its counters, its level, or an entry of its queue of removed collections.
 
 What is left is a bit that flips in a key, or in the structures by which Pebble finds one. A scan that meets such a key fails its checksum, but a `Get` finds nothing, or an older value, and so has nothing to check.
@@ -42,11 +42,11 @@ Left to try is a change inside Pebble: a checksum for each node of a skip list, 
 
 **Cost.** Four bytes for each stored pair, and one checksum for each read and write, whose time was not measured. An upgraded node rewrites all its data once, at 4 MiB/s, and until then its older values are unchecked.
 The rewrite pauses while less than 2 GiB, or a quarter of a smaller disk, is free.
-A changed value takes its whole node down until a supervisor or an operator restarts it. Each one that has reached a table may cost one such restart before the replica is rebuilt.
+A changed value takes its whole node down until a supervisor or an operator restarts it. Values that have reached a table cost one such restart before the replica is rebuilt, or at most one each if the disk had no room to note a key.
 A group with only one replica has no peer to rebuild it from then, as after other damage on the disk.
 
 **Test.** `go test ./internal/storage -run 'AFlippedBit|Checksum'`, and on real nodes `go test ./test/operations -run AFlippedBitOnTheLeader`, which is the first reproduction. Those for hot keys, for Pebble's memory
-and for real nodes were seen to fail without their fix. `go test ./internal/admin/backup` covers `salvage`. The hand-over has no test of its own: in the logs of the
+and for real nodes were seen to fail without their fix. `go test ./internal/admin/backup` covers `salvage`. `go test ./internal/server -run AFailedNodeHandsOver` covers the hand-over, and was seen to fail without it. In the logs of the
 test on real nodes, the group had a new leader after 3.3 s without it, and after 2 ms with it. `TestAFlippedBitInAKeyDoesNotHideItsValue` shows what is left, and is marked as expected to fail.
 
 **Review.** Two reviewers read the fix for hot keys, and found no fault but that it was partial. A third read the stored checksums, and ran 25 random histories on one store that mixed the rewrite with writes, deletes, range deletes,
@@ -57,3 +57,9 @@ and has its old copies compacted away (`5d46273`). `go test ./internal/storage -
 
 That reviewer also made two findings by reading, and both were real. A mismatch used to condemn the replica at once, so a passing fault in the block cache or a write buffer cost a group its only copy, or its
 last sound one. And `salvage` stopped at the first mismatch. `go test ./internal/storage -run CostsNoData` and `TestSalvageSavesAllButAChangedValueAndNamesIt` were seen to fail without their fixes.
+
+A fourth reviewer tried to break those two fixes, and found one fault. A later process condemned the data only if it met the very same value, so a fault that had put many wrong values into a table could end
+one process for each. Now a starting process reads the noted key itself (`6a65f86`). `go test ./internal/storage -run ManyFlippedBits` was seen to fail without that.
+With no room even for the empty file, the read waited and returned nothing, the store still closed, and the next process had the right value.
+The reviewer added the hand-over's test (`4e7fbb0`), in which the leader of three nodes meets a write error. A node that has no request in hand may end before it has handed over, and its groups then hold an election, as after a crash.
+What a failed node can still answer or acknowledge, faults on all replicas at once, and `salvage` were only read, and no fault was found. No salvaged backup was restored.
