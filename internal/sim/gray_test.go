@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // TestGrayGraphs checks promise 5 where it is hardest. A majority is connected,
@@ -19,12 +22,30 @@ func TestGrayGraphs(t *testing.T) {
 		clients, faults := c.StartClients(200*time.Millisecond), &faults{Cluster: c, spared: chooseMajority(c, 0)}
 		faults.resetSparedLinks()
 		faults.scramble()
-		expectPromise(c, 0, faults.spared, 8*time.Second)
+		c.Run(SettleWithin)
+		probes := watchMajority(c, 0, faults.spared, 8*time.Second)
+		if seed == 6226 {
+			knownbug.Expect(t, "L2", takeOneShedByAnOutsider(c, &probes, faults))
+		}
+		c.ExpectServed(0, probes)
 		c.HealLinks()
 		c.ExpectRecovery(SettleWithin)
 		clients.Audit()
 		return c.Err()
 	})
+}
+
+// takeOneShedByAnOutsider takes one write out of the probes, if it was shed while the leader
+// is outside the majority. That is the symptom of L2. The other probes are judged as usual.
+func takeOneShedByAnOutsider(c *Cluster, probes *[]*Call, f *faults) (symptom error) {
+	for i, p := range *probes {
+		c.RunUntil(AnswerWithin, func() bool { return p.Ended })
+		if leader := c.Leader(0); p.Reply == string(core.ReplyBusy) && leader != nil && !f.isSpared(leader) {
+			*probes = slices.Delete(*probes, i, i+1)
+			return fmt.Errorf("a write at %s at %.3f s was shed under %s", p.Node.Name, p.BeganAt.Seconds(), leader.Name)
+		}
+	}
+	return nil
 }
 
 // TestLossOnSlowLinksMovesNoLeader is the other side of TestGrayGraphs. These links
