@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -25,7 +26,7 @@ func TestGrayGraphs(t *testing.T) {
 		c.Run(SettleWithin)
 		probes := watchMajority(c, 0, faults.spared, 8*time.Second)
 		if seed == 6226 {
-			knownbug.Expect(t, "L2", takeOneShedByAnOutsider(c, &probes, faults))
+			knownbug.Expect(t, "L2", takeShedByAnOutsider(c, &probes, faults))
 		}
 		c.ExpectServed(0, probes)
 		c.HealLinks()
@@ -35,17 +36,19 @@ func TestGrayGraphs(t *testing.T) {
 	})
 }
 
-// takeOneShedByAnOutsider takes one write out of the probes, if it was shed while the leader
-// is outside the majority. That is the symptom of L2. The other probes are judged as usual.
-func takeOneShedByAnOutsider(c *Cluster, probes *[]*Call, f *faults) (symptom error) {
-	for i, p := range *probes {
+// takeShedByAnOutsider takes out of the probes the writes that were shed while the leader was
+// outside the majority. That is the symptom of L2. The other probes are judged as usual.
+func takeShedByAnOutsider(c *Cluster, probes *[]*Call, f *faults) (symptom error) {
+	*probes = slices.DeleteFunc(*probes, func(p *Call) bool {
 		c.RunUntil(AnswerWithin, func() bool { return p.Ended })
-		if leader := c.Leader(0); p.Reply == string(core.ReplyBusy) && leader != nil && !f.isSpared(leader) {
-			*probes = slices.Delete(*probes, i, i+1)
-			return fmt.Errorf("a write at %s at %.3f s was shed under %s", p.Node.Name, p.BeganAt.Seconds(), leader.Name)
+		leader := c.Leader(0)
+		shed := p.Reply == string(core.ReplyBusy) && leader != nil && !f.isSpared(leader)
+		if shed {
+			symptom = errors.Join(symptom, fmt.Errorf("a write at %s at %.3f s was shed under %s", p.Node.Name, p.BeganAt.Seconds(), leader.Name))
 		}
-	}
-	return nil
+		return shed
+	})
+	return symptom
 }
 
 // TestLossOnSlowLinksMovesNoLeader is the other side of TestGrayGraphs. These links
