@@ -18,6 +18,8 @@ type Members struct {
 	Learners []NodeID
 	// Holders change without a new Index, and are kept only with a replica's data. There are none below the third level.
 	Holders Holders
+	// Birth is that of the history which the list comes from. It too is set without a new Index.
+	Birth Birth
 }
 
 // FoundingIndex is the log index, and the term, at which every group is born.

@@ -69,7 +69,7 @@ func (d *Directory) introduce() {
 
 // learn takes a list of members that another node has sent.
 func (d *Directory) learn(id cluster.GroupID, members cluster.Members) {
-	if d.record(id, members) {
+	if d.admits(id, members) && d.record(id, members) {
 		d.replicas.learn(id, members)
 	}
 }
@@ -102,7 +102,7 @@ func (d *Directory) gossip() {
 
 func (d *Directory) receiveDigest(from cluster.NodeID, digest uint64) {
 	if digest != d.digest {
-		d.send(from, link.Data, d.appendChangedPlacements(wire.Append(nil, kindPlacement)))
+		d.send(from, link.Data, d.appendChangedPlacements(wire.Append(nil, kindPlacement), from))
 	}
 }
 
@@ -138,14 +138,14 @@ func (d *Directory) Incomplete() bool {
 }
 
 func (d *Directory) sendPlacement(to cluster.NodeID, g cluster.GroupID) {
-	d.send(to, link.Data, wire.AppendMembers(wire.Append(nil, kindPlacement, uint64(g)), d.members[g]))
+	d.send(to, link.Data, d.appendList(wire.Append(nil, kindPlacement, uint64(g)), to, g, d.members[g]))
 }
 
 // appendChangedPlacements appends the members of each group that are not its founders.
-func (d *Directory) appendChangedPlacements(b []byte) []byte {
+func (d *Directory) appendChangedPlacements(b []byte, to cluster.NodeID) []byte {
 	for g, members := range d.members {
 		if members.Index > cluster.FoundingIndex {
-			b = wire.AppendMembers(wire.Append(b, uint64(g)), members)
+			b = d.appendList(wire.Append(b, uint64(g)), to, cluster.GroupID(g), members)
 		}
 	}
 	return b

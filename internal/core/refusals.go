@@ -25,12 +25,17 @@ func (c *Core) Refusals() (refusals []Refusal) {
 	return refusals
 }
 
-// refusedPeers adds to the link's refusals the peers of level 1 that have named another founding.
+// refusedPeers adds to the link's refusals the peers of level 1 that have named another founding, and the strays.
 func (c *Core) refusedPeers() []link.Refusal {
 	refusals := c.mesh.Refusals(c.node.Now())
 	for id, theirs := range c.foundings.named {
 		if c.foundings.foreign(id) && !slices.ContainsFunc(refusals, func(r link.Refusal) bool { return r.Peer == id }) {
 			refusals = append(refusals, link.Refusal{Peer: id, Cause: link.OtherFounding, Founding: theirs})
+		}
+	}
+	for id, heard := range c.foundings.strays {
+		if c.node.Now()-heard < strayListedFor && !slices.ContainsFunc(refusals, func(r link.Refusal) bool { return r.Peer == id }) {
+			refusals = append(refusals, link.Refusal{Peer: id, Cause: link.OtherBirth})
 		}
 	}
 	slices.SortFunc(refusals, func(a, b link.Refusal) int { return int(a.Peer) - int(b.Peer) })
@@ -43,6 +48,8 @@ func (c *Core) explain(r link.Refusal) string {
 	case r.Cause == link.OtherFounding:
 		return fmt.Sprintf("whose data is from %s and not from %s; stop the nodes that are wrong, and empty their data directories before they start again",
 			r.Founding, c.config.Founding)
+	case r.Cause == link.OtherBirth:
+		return "whose data is from another run of init or restore; stop the nodes of the cluster that is not wanted, and empty their data directories before they start again"
 	case r.Cause == link.OtherRoster:
 		return "whose cluster file gives some position to another node; " + mend
 	case r.Cause == link.NoCommonLevel:

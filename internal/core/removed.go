@@ -66,13 +66,16 @@ func (r *removed) askIfWhole() {
 // answerIfWhole is the leader's part. During a dispute, the removed copy may be the right one.
 func (g *group) answerIfWhole(to cluster.NodeID) {
 	if g.Leader.Whole() && !g.record.Unsettled() {
-		g.core.send(to, link.Data, wire.AppendMembers(wire.Append(nil, kindWhole, uint64(g.id)), g.Members()))
+		g.core.send(to, link.Data, g.core.Directory.appendList(wire.Append(nil, kindWhole, uint64(g.id)), to, g.id, g.Members()))
 	}
 }
 
 // receiveWhole ignores word of an earlier list of members, since this node may have
 // been added and removed again after that.
 func (r *removed) receiveWhole(id cluster.GroupID, members cluster.Members) {
+	if !r.directory.admits(id, members) {
+		return
+	}
 	r.directory.learn(id, members)
 	if members.Index != r.directory.members[id].Index {
 		return

@@ -122,6 +122,8 @@ type Cause string
 const (
 	// OtherFounding means that the peer's data began as something else.
 	OtherFounding Cause = "founding"
+	// OtherBirth means that it began as the same thing, in another cluster. No handshake shows that.
+	OtherBirth Cause = "birth"
 	// OtherRoster means that the peer gives some ID that is in use to another name.
 	OtherRoster Cause = "roster"
 	// OtherNames means that the two ends disagree on who one of them is.

@@ -42,7 +42,13 @@ func (s *state) restoreHolders() {
 }
 
 // commitHolders takes the oldest of the entries that name holders, which has been committed.
+//
+// The first such entry gives the group its birth. Every replica takes it from that same entry, or from a
+// snapshot, and an epoch is random, so no other history has it. A restore keeps none of a backup's members.
 func (s *state) commitHolders(named cluster.Holders) {
+	if s.members.Birth == 0 && len(named) > 0 {
+		s.members.Birth = cluster.Birth(named[0].Epoch)
+	}
 	s.members.Holders, s.naming = s.members.Holders.With(named).Among(s.members), s.naming[1:]
 	s.showHolders()
 }

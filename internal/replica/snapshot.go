@@ -124,6 +124,9 @@ func (r *Replica) Offer(leader cluster.NodeID, term uint64, at Position, members
 	if r.installing || term < r.vote.Term || r.Guard.Leads() && term == r.vote.Term {
 		return false
 	}
+	if !r.members.Birth.Admits(members.Birth) {
+		return false // it is of another history
+	}
 	r.appends.follow(leader, term)
 	r.step(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(uint64(leader)), Term: new(term), Snapshot: describeSnapshot(at, members),

@@ -30,9 +30,16 @@ func AppendBytes(b, v []byte) []byte {
 	return append(Append(b, uint64(len(v))), v...)
 }
 
-// AppendMembers appends a group's members.
+// birthMark is added to a birth, which then stands before the count of voters. No count is so
+// high, so a program below the third level fails there, and misreads nothing.
+const birthMark = 1 << 32
+
+// AppendMembers appends a group's members, without their holders.
 func AppendMembers(b []byte, m cluster.Members) []byte {
-	return AppendNodes(AppendNodes(Append(b, m.Index, m.Term), m.Voters), m.Learners)
+	if b = Append(b, m.Index, m.Term); m.Birth != 0 {
+		b = Append(b, birthMark+uint64(m.Birth))
+	}
+	return AppendNodes(AppendNodes(b, m.Voters), m.Learners)
 }
 
 // AppendHolders appends a list of holders with its length.
@@ -124,7 +131,14 @@ func (r *Reader) Nodes() (ids []cluster.NodeID) {
 
 // Members reads what AppendMembers wrote.
 func (r *Reader) Members() cluster.Members {
-	return cluster.Members{Index: r.Uint(), Term: r.Uint(), Voters: r.Nodes(), Learners: r.Nodes()}
+	return cluster.Members{Index: r.Uint(), Term: r.Uint(), Birth: r.birth(), Voters: r.Nodes(), Learners: r.Nodes()}
+}
+
+func (r *Reader) birth() cluster.Birth {
+	if next, _ := binary.Uvarint(r.rest); next <= birthMark {
+		return 0
+	}
+	return cluster.Birth(r.UpTo(birthMark + math.MaxUint32))
 }
 
 // Holders reads what AppendHolders wrote.
