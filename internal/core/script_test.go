@@ -14,6 +14,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
 	"github.com/tarrow/holdfast/internal/sim/script"
@@ -21,7 +22,7 @@ import (
 
 // TestScripts runs the golden scripts on the simulator, whose invariants hold
 // throughout. Package script explains the language. "start" takes nodes=5,
-// replicas=5, spares=0, groups=1, tail=BYTES, archive=BYTES, unvouched, no-relay, and lease-reads or quorum-reads.
+// replicas=5, spares=0, groups=1, level=1, tail=BYTES, archive=BYTES, unvouched, no-relay, and lease-reads or quorum-reads.
 // The first nodes hold the first group, which is the only one that verbs and facts concern.
 func TestScripts(t *testing.T) { script.Walk(t, "testdata/scripts", starter(false)) }
 
@@ -54,6 +55,9 @@ func start(t *testing.T, d *datadriven.TestData, out *strings.Builder, leases bo
 	d.MaybeScanArgs(t, "archive", &options.ArchiveBytes)
 	d.MaybeScanArgs(t, "groups", &options.Groups)
 	d.MaybeScanArgs(t, "spares", &options.Spares)
+	var at int
+	d.MaybeScanArgs(t, "level", &at)
+	options.Level = level.Level(at)
 	s := &stage{Cluster: sim.New(options), out: out, backups: map[cluster.NodeID]sim.Image{}, calls: map[string]*sim.Call{}}
 	s.born, s.counted = s.Wall(), map[cluster.NodeID]work{}
 	all := s.machineVerbs()
@@ -109,6 +113,7 @@ func (s *stage) machineVerbs() verbs {
 		"pause": plain((*sim.Node).Pause), "resume": plain((*sim.Node).Resume),
 		"wipe": plain((*sim.Node).Wipe), "power-off": plain((*sim.Node).PowerOff),
 		"init":         plain((*sim.Node).InitAgain),
+		"found-again":  func(*script.Line) { s.FoundAgain() }, // it takes no nodes
 		"vouch-file":   plain((*sim.Node).VouchForFile),
 		"back-up":      plain(func(n *sim.Node) { s.backups[n.ID] = n.Image() }),
 		"roll-back":    plain(func(n *sim.Node) { n.RollBack(s.backups[n.ID]); n.RollBackSeal() }),
@@ -338,6 +343,13 @@ func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
 			founding := cluster.Founding(l.Number())
 			s.Node(id).Do(func(h *core.Core) { knows = h.Founding() == founding })
 			return knows
+		},
+		"refuses": func(id cluster.NodeID, l *script.Line) (refuses bool) {
+			peer := s.Node(l.Node()).Name
+			s.Node(id).Do(func(h *core.Core) {
+				refuses = slices.ContainsFunc(h.Refusals(), func(r core.Refusal) bool { return r.Node == peer })
+			})
+			return refuses
 		},
 		"blocked":           status(func(g core.GroupStatus, _ *script.Line) bool { return g.Blocked != "" }),
 		"data-lost":         status(func(g core.GroupStatus, _ *script.Line) bool { return g.DataLost }),

@@ -268,6 +268,26 @@ func (n *Node) InitAgain() {
 	n.seal = n.image.mark
 }
 
+// FoundAgain starts another cluster on the founders that are not paused, as if each had been given to init and
+// vouched for. The invariants then concern that cluster alone, so the other nodes must apply no more entries.
+func (c *Cluster) FoundAgain() {
+	placement := c.Config.FirstPlacement()
+	for _, n := range c.nodes[:c.options.Nodes] {
+		if !n.Paused() {
+			n.Wipe()
+			n.image = foundingImage(n.ID, placement, false)
+			n.image.foundAt(c.options.Level)
+			n.image.epoch = c.random.Uint64() | 1
+			n.seal = n.image.mark
+			n.VouchForFile()
+			n.Start()
+		}
+	}
+	for g, members := range placement {
+		c.records[g] = newRecord(members)
+	}
+}
+
 // Damage crashes the node and destroys its log from a random point, or all of it
 // with the vote states. The data survives, and checksums reveal the loss.
 func (n *Node) Damage() {

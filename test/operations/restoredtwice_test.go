@@ -15,56 +15,121 @@ import (
 // A cluster is restored twice from one backup, under one key. A node that joined in between still runs.
 func TestANodeOfAnEarlierRestoreOfTheSameBackupIsRefused(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "C6", restoreTwice(t, false))
+	r := restoreOnce(t)
+	stray := r.replace(t, "n2")
+	r.restore(t, false)
+	knownbug.Expect(t, "C6", awaitRefusalOrList(t, r.founders[0], stray))
 }
 
-// The node is paused until the new cluster has had a leader, so the founders could know that it is of another birth.
+// The node is paused until the new cluster has had a leader, so the founders know that it is of another birth.
 func TestANodeOfAnEarlierRestoreThatReturnsAfterTheBirthIsRefused(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "C6", restoreTwice(t, true))
+	r := restoreOnce(t)
+	stray := r.replace(t, "n2")
+	r.restoreWithout(t, stray)
+	must(t, awaitRefusalOrList(t, r.founders[0], stray))
 }
 
-func restoreTwice(t *testing.T, strayMissesTheBirth bool) (symptom error) {
-	c := labtest.Start(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true})
-	founders, backup := c.Nodes(), filepath.Join(t.TempDir(), "backup")
-	operate(t, c, "backup", "--out", backup)
-	restoreFounders := func(vouched bool) {
-		for _, n := range founders {
-			must(t, n.Wipe())
-			_, err := c.Run(t.Context(), append([]string{"restore", "--from", backup}, n.Flags()...)...)
-			if must(t, err); vouched {
-				must(t, vouch(t, c, n))
+// The strays are a majority of the earlier cluster, so they have a leader, in a higher term.
+func TestNodesOfAnEarlierRestoreThatHaveALeaderUndoNoWrite(t *testing.T) {
+	t.Parallel()
+	r := restoreOnce(t)
+	strays := []*lab.Node{r.replace(t, "n1"), r.replace(t, "n2")}
+	operate(t, r.Cluster, "move-leader", "0", strays[0].Name)
+	r.restoreWithout(t, strays...)
+	for _, stray := range strays {
+		if err := awaitRefusalOrList(t, r.founders[0], stray); err != nil {
+			t.Error(err)
+		}
+	}
+	for _, n := range r.founders {
+		eventually(t, func() error {
+			got, err := redisClient(t, r.Cluster, n).Get(t.Context(), "key").Result()
+			if err == nil && got != "later" {
+				t.Errorf("%s reads the value of the %s cluster", n.Name, got)
 			}
-		}
-		onNodes(t, c, (*lab.Node).Start, "n0", "n1", "n2")
+			return err
+		})
 	}
-	awaitFounders := func() {
-		for _, n := range founders {
-			must(t, n.WaitReady(t.Context()))
-		}
-	}
-	restoreFounders(false)
-	awaitFounders()
-	stray := addNode(t, c, founders[2].Zone)
-	operate(t, c, "replace", founders[2].Name, stray.Name)
-	if strayMissesTheBirth {
-		must(t, stray.Pause())
-		restoreFounders(true) // or they would wait to hear it
-		awaitFounders()
-		must(t, stray.Resume())
-	} else {
-		restoreFounders(false)
-	}
+}
 
+// restored is a cluster whose founders are restored from one backup again and again.
+type restored struct {
+	*lab.Cluster
+	founders []*lab.Node
+	backup   string
+}
+
+func restoreOnce(t *testing.T) restored {
+	c := labtest.Start(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true})
+	r := restored{c, c.Nodes(), filepath.Join(t.TempDir(), "backup")}
+	operate(t, c, "backup", "--out", r.backup)
+	r.restore(t, false)
+	r.write(t, "earlier")
+	return r
+}
+
+func (r restored) restore(t *testing.T, vouched bool) {
+	for _, n := range r.founders {
+		must(t, n.Wipe())
+		_, err := r.Run(t.Context(), append([]string{"restore", "--from", r.backup}, n.Flags()...)...)
+		if must(t, err); vouched {
+			must(t, vouch(t, r.Cluster, n))
+		}
+	}
+	onNodes(t, r.Cluster, (*lab.Node).Start, "n0", "n1", "n2")
+}
+
+// restoreWithout pauses some nodes until the new cluster has acknowledged a write.
+func (r restored) restoreWithout(t *testing.T, strays ...*lab.Node) {
+	for _, n := range strays {
+		must(t, n.Pause())
+	}
+	r.restore(t, true) // or they would wait to hear the strays
+	r.write(t, "later")
+	for _, n := range strays {
+		must(t, n.Resume())
+	}
+}
+
+// write returns once every founder has applied a write, and so the entries before it.
+func (r restored) write(t *testing.T, value string) {
+	for _, n := range r.founders {
+		must(t, n.WaitReady(t.Context()))
+	}
+	connection := plainClient(t, r.Cluster)
+	eventually(t, func() error { return connection.Set(t.Context(), "key", value, 0).Err() })
+	var written uint64
+	for _, n := range r.founders {
+		written = max(written, nodeStatus(t, n).Groups[0].Applied)
+	}
+	for _, n := range r.founders {
+		eventually(t, func() error {
+			if applied := nodeStatus(t, n).Groups[0].Applied; applied < written {
+				return fmt.Errorf("%s has applied %d entries of %d", n.Name, applied, written)
+			}
+			return nil
+		})
+	}
+}
+
+func (r restored) replace(t *testing.T, founder string) *lab.Node {
+	n := addNode(t, r.Cluster, r.Node(founder).Zone)
+	operate(t, r.Cluster, "replace", founder, n.Name)
+	return n
+}
+
+// awaitRefusalOrList waits until a founder has heard a stray. It returns an error if it has taken its list.
+func awaitRefusalOrList(t *testing.T, founder, stray *lab.Node) (symptom error) {
 	eventually(t, func() error {
-		status, err := statusOf(t, founders[0])
+		status, err := statusOf(t, founder)
 		switch {
 		case err != nil:
 			return err
 		case len(status.Groups) > 0 && slices.Contains(status.Groups[0].Voters, stray.Name):
 			symptom = fmt.Errorf("the new cluster has taken the voters %v from a node of the earlier one", status.Groups[0].Voters)
 		case !slices.ContainsFunc(status.Refused, func(r core.Refusal) bool { return r.Node == stray.Name }):
-			return fmt.Errorf("%s has not heard %s", founders[0].Name, stray.Name)
+			return fmt.Errorf("%s has not heard %s", founder.Name, stray.Name)
 		}
 		return nil
 	})
