@@ -70,3 +70,17 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func TestMembersKeepTheirBirth(t *testing.T) {
+	for _, birth := range []cluster.Birth{0, 1, math.MaxUint32} {
+		b := AppendMembers(nil, cluster.Members{Index: 9, Term: 2, Birth: birth, Voters: []cluster.NodeID{3, 1}})
+		r := NewReader(b)
+		if got := r.Members(); got.Birth != birth || !slices.Equal(got.Voters, []cluster.NodeID{3, 1}) || r.Close() != nil {
+			t.Errorf("members of birth %d came back as %+v (%v)", birth, got, r.Close())
+		}
+		older := NewReader(b) // as a program below the third level reads it
+		if _, _, _ = older.Uint(), older.Uint(), older.Nodes(); older.Failed() != (birth != 0) {
+			t.Errorf("with birth %d, an older reader has failed: %v", birth, older.Failed())
+		}
+	}
+}

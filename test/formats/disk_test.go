@@ -16,6 +16,8 @@ import (
 	"github.com/tarrow/holdfast/internal/storage"
 )
 
+const groupBirth = 0x12345679
+
 var (
 	members = cluster.Members{Index: cluster.FoundingIndex, Voters: []cluster.NodeID{1, 2, 3}, Learners: []cluster.NodeID{4}}
 	groups  = map[cluster.GroupID]cluster.Members{0: members}
@@ -42,7 +44,7 @@ func (r recording) makeSnapshot() []byte {
 	r.apply(store.Group(0), log[:applied]...)
 	members := members
 	if r.level >= level.Third {
-		members.Holders = holders
+		members.Holders, members.Birth = holders, groupBirth
 	}
 	must(r.T, store.Group(0).WriteBatch(replica.PositionOf(log[applied-1]), members))
 	snapshot, err := store.Group(0).Snapshot()

@@ -123,7 +123,10 @@ func (r recording) messagesWithHolders(update guard.StateUpdate) []string {
 		return nil
 	}
 	update.Process, update.Named = holders[0].Process, true
+	born := members
+	born.Birth = groupBirth
 	return []string{
+		fmt.Sprintf("members-with-birth %x", wire.AppendMembers(nil, born)),
 		fmt.Sprintf("update-with-process %x", replica.Message{Update: &update}.Append(nil)),
 		fmt.Sprintf("holders-entry %x", entry.NewHolders(holders)),
 	}
