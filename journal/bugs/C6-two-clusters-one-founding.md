@@ -1,28 +1,40 @@
 # C6. Two clusters of one origin share a founding
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** A cluster was restored twice from one backup, under one key, and a node that had joined in between was left running. The
-new cluster took that node's list of members, and a real voter stopped its replica. No wrong answer was seen. Two clusters that `init` made
-share a founding in the same way.
+new cluster took that stray's list of members, and a real voter stopped its replica. Two clusters that `init` made share a founding in the same way.
+
+Strays that are a majority of the earlier cluster lose writes. On real processes, two of them returned after the new cluster had acknowledged a write, and all three
+of its nodes then read the earlier cluster's value. With three strays, the new nodes also erased their replicas.
 
 **Cause.** A founding depends only on the level or on the backup, and on nothing that is new at each birth.
 
-**Fix.** One was tried: the first founder drew 32 random bits, and the others took them from it. It stopped the stray, but did more harm
-than the bug, and was left out. Until there is another, a new key for each new cluster, as the runbook asks, keeps them apart.
+**Fix.** Since `707b084`, a group at level 3 has a *birth*: 31 random bits of the epoch in its first entry that names a holder. It is kept with the members, so
+snapshots carry it and a restore drops it. Lists of members and messages between replicas name it. A node ignores a list that contradicts the birth in its own data. If a peer's
+replica does, the node ignores that whole process, and `status` and `doctor` say so. Nothing is drawn before a leader commits, and a node without data judges nobody, so one that was away, emptied or given to `init` learns as before.
 
-The bug has two forms, and bits that the nodes draw can mend only the second.
+An earlier attempt had the first founder draw the bits, and put them in the founding. It did more harm than the bug (see Review), and was left out.
 
-- The stray answers before the new cluster has had a leader. The founders then have the same disks, files and messages as machines that a script rebuilt and restored, beside a
-  member that has the only copy of the writes ([C1](C1-init-on-a-rebuilt-machine.md), [C1b](C1b-former-founders-given-to-init.md)). There they must take its list. So only something
-  that the operator gives to every founder, such as a new key, can tell the two apart.
-- The stray returns later. Since C1b's fix a birth waits for every node of the cluster file, so that takes `vouch`, a mark of `retired`, or a file that gains the stray's name afterwards.
-  What is left to try, behind level 3, is to keep random bits from the first entry of group 0 in its data, clear them in a restore, and name them in the handshake. A node
-  would take them only from a peer that has a leader, and keep them in a file of their own. That has not been written.
+These forms remain. A new key for each new cluster, as the runbook asks, prevents them all.
 
-**Cost.** None, since nothing was changed.
+- **The stray is heard before the new group has had a leader.** No fix is possible. In one run, n0, n1 and n2 are restored from a backup, n3, n4 and n5 replace them, and a write is acknowledged. A script
+  then rebuilds the three machines and restores them, by mistake. They must take the others' list, or that write is lost ([C1b](C1b-former-founders-given-to-init.md)). In the other run, the operator does the same on purpose, and forgets to stop
+  the others. Every disk, file and message is the same in both, and only the operator's wish differs.
+- **A node has no data of the group**, because it holds no replica of it or was emptied. It still takes the stray's list, and sends its clients' requests to those voters until it is restarted, or emptied if the list removed it. The group's other
+  replicas do not take the list from it. What is left to try is one birth for the whole cluster, which every node keeps on its disk. That has not been written.
+- **Either cluster is below level 3**, and so has no birth.
 
-**Test.** `go test ./test/operations -run TestANodeOfAnEarlierRestore` runs a test of each form. Both are expected to fail.
+A client that talks to strays which have a leader is served by the earlier cluster, which is whole and knows of no other. A lone stray refused its client.
 
-**Review.** A reviewer found three faults in the attempt. `f3c4fdb` took the wider founding for damage, and set all the data aside (X6).
-`init` on a rebuilt first founder drew a second birth (X2). `doctor` told the operator of a sound cluster to empty nodes (X8).
+**Cost.** About five bytes in each message between replicas, and in each list of members. There is no new message, sync or round trip.
+
+A founder that was left out of the new cluster may have seen the other founders' logs further along. Its heartbeats then accuse them before it is known for a stray, and the group waits for `vouch --accept-loss`. It refused reads in that case without the fix, too.
+A stray that the cluster file lists does not count in a census until it is emptied, or marked `retired`.
+
+**Test.** The script `founding_other_birth` of `internal/core`, which catches three mutants, and `go test ./test/operations -run OfAnEarlierRestore`. The script, and the tests of one and of two strays that
+return after the birth, fail without the fix. The run with three strays was repeated with the fix, and the write stayed. `TestANodeOfAnEarlierRestoreOfTheSameBackupIsRefused` and
+`TestANodeWithoutAReplicaTakesNoListOfAnotherBirth` show the first two forms that remain, and are expected to fail.
+
+**Review.** A reviewer found three faults in the earlier attempt. `f3c4fdb` took the wider founding for damage, and set all the data aside (X6).
+`init` on a rebuilt first founder drew a second birth (X2). `doctor` told the operator of a sound cluster to empty nodes (X8). Nobody but its author has yet tried to break `707b084`.
