@@ -12,7 +12,7 @@ of its nodes then read the earlier cluster's value. With three strays, the new n
 
 **Fix.** Since `707b084`, a group at level 3 has a *birth*: 31 random bits of the epoch in its first entry that names a holder. It is kept with the members, so
 snapshots carry it and a restore drops it. Lists of members and messages between replicas name it. A node ignores a list that contradicts the birth in its own data. If a peer's
-replica does, the node ignores that whole process, and `status` and `doctor` say so. Nothing is drawn before a leader commits, and a node without data judges nobody, so one that was away, emptied or given to `init` learns as before.
+replica does, the node ignores that whole process, and `status` and `doctor` say so. `/status` shows each replica's birth. Nothing is drawn before a leader commits, and a node without data judges nobody, so one that was away, emptied or given to `init` learns as before.
 
 An earlier attempt had the first founder draw the bits, and put them in the founding. It did more harm than the bug (see Review), and was left out.
 
@@ -21,7 +21,7 @@ These forms remain. A new key for each new cluster, as the runbook asks, prevent
 - **The stray is heard before the new group has had a leader.** No fix is possible. In one run, n0, n1 and n2 are restored from a backup, n3, n4 and n5 replace them, and a write is acknowledged. A script
   then rebuilds the three machines and restores them, by mistake. They must take the others' list, or that write is lost ([C1b](C1b-former-founders-given-to-init.md)). In the other run, the operator does the same on purpose, and forgets to stop
   the others. Every disk, file and message is the same in both, and only the operator's wish differs.
-- **A node has no data of the group**, because it holds no replica of it or was emptied. It still takes the stray's list, and sends its clients' requests to those voters until it is restarted, or emptied if the list removed it. The group's other
+- **A node has no data of the group**, because it holds no replica of it, was emptied, or has yet to learn that the first entries are committed. It still takes the stray's list, and sends its clients' requests to those voters until it is restarted, or emptied if the list removed it. The group's other
   replicas do not take the list from it. What is left to try is one birth for the whole cluster, which every node keeps on its disk. That has not been written.
 - **Either cluster is below level 3**, and so has no birth.
 

@@ -92,21 +92,17 @@ func (r restored) restoreWithout(t *testing.T, strays ...*lab.Node) {
 	}
 }
 
-// write returns once every founder has applied a write, and so the entries before it.
+// write returns once a write is acknowledged, and every founder knows the birth.
 func (r restored) write(t *testing.T, value string) {
 	for _, n := range r.founders {
 		must(t, n.WaitReady(t.Context()))
 	}
 	connection := plainClient(t, r.Cluster)
 	eventually(t, func() error { return connection.Set(t.Context(), "key", value, 0).Err() })
-	var written uint64
-	for _, n := range r.founders {
-		written = max(written, nodeStatus(t, n).Groups[0].Applied)
-	}
 	for _, n := range r.founders {
 		eventually(t, func() error {
-			if applied := nodeStatus(t, n).Groups[0].Applied; applied < written {
-				return fmt.Errorf("%s has applied %d entries of %d", n.Name, applied, written)
+			if nodeStatus(t, n).Groups[0].Birth == 0 {
+				return fmt.Errorf("%s knows of no birth", n.Name)
 			}
 			return nil
 		})
