@@ -9,15 +9,16 @@ import (
 )
 
 // An earlier program would take a birth in the log for damage.
-func TestARemovalKeepsItsBirthOnlyFromTheThirdLevel(t *testing.T) {
-	for l, want := range map[level.Level]cluster.Birth{level.Second: 0, level.Third: 7} {
+func TestARemovalWithABirthRaisesTheDirectory(t *testing.T) {
+	for birth, want := range map[cluster.Birth]level.Level{0: level.Second, 7: level.Third} {
 		o := initialized(t)
 		s, _ := open(t, o)
-		check(t, s.recordFormat(l))
-		check(t, s.Append([]replica.Write{{Removal: cluster.Members{Index: 5, Term: 2, Birth: 7, Voters: []cluster.NodeID{2}}}}))
+		check(t, s.recordFormat(level.Second))
+		check(t, s.Append([]replica.Write{{Removal: cluster.Members{Index: 5, Term: 2, Birth: birth, Voters: []cluster.NodeID{2}}}}))
 		check(t, s.Close())
-		if got := inspect(t, o).Removals[0]; got.Index != 5 || got.Birth != want {
-			t.Errorf("at level %d the removal came back as %+v", l, got)
+		s, found := open(t, o)
+		if got := found.Removals[0]; got.Index != 5 || got.Birth != birth || s.Level() != want {
+			t.Errorf("a removal of birth %d came back as %+v, at level %d", birth, got, s.Level())
 		}
 	}
 }
