@@ -27,7 +27,7 @@ These forms remain. A new key for each new cluster, as the runbook asks, prevent
 
 A client that talks to strays which have a leader is served by the earlier cluster, which is whole and knows of no other. A lone stray refused its client.
 
-**Cost.** About five bytes in each message between replicas, and in each list of members. There is no new message, sync or round trip.
+**Cost.** About five bytes in each message between replicas, and in each list of members. There is no new message or round trip.
 
 A founder that was left out of the new cluster may have seen the other founders' logs further along. Its heartbeats then accuse them before it is known for a stray, and the group waits for `vouch --accept-loss`. It refused reads in that case without the fix, too.
 A stray that the cluster file lists does not count in a census until it is emptied, or marked `retired`.
@@ -38,3 +38,4 @@ return after the birth, fail without the fix. The run with three strays was repe
 
 **Review.** A reviewer found three faults in the earlier attempt. `f3c4fdb` took the wider founding for damage, and set all the data aside (X6).
 `init` on a rebuilt first founder drew a second birth (X2). `doctor` told the operator of a sound cluster to empty nodes (X8). Nobody but its author has yet tried to break `707b084`.
+`TestDiskConformsToStorage` found that it dropped the birth from a removal on an emptied disk, so that a stray's list could pass for true after a restart. Since `5b53542` such a removal raises the directory to level 3.
