@@ -120,6 +120,7 @@ func (s *stage) machineVerbs() verbs {
 		"mark-retired": plain(func(n *sim.Node) { s.Config.Nodes[n.ID-1].Retired = true }), // in every node's cluster file
 		"restore":      plain(func(n *sim.Node) { n.RollBack(s.backups[n.ID]) }),           // a rollback that spares the seal
 		"damage":       plain(func(n *sim.Node) { n.DamageData(0) }),
+		"skip-holders": plain(func(n *sim.Node) { n.SkipHolders(0) }),
 		"diverge":      plain(func(n *sim.Node) { n.Diverge(0) }),
 		"spoil-clock":  plain(func(n *sim.Node) { n.SpoilClock(0) }),
 		"diverge-by":   s.eachNode(func(n *sim.Node, l *script.Line) { n.DivergeBy(0, l.Rest()...) }),

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -46,11 +47,26 @@ func (s *state) restoreHolders() {
 // The first such entry gives the group its birth. Every replica takes it from that same entry, or from a
 // snapshot, and an epoch is random, so no other history has it. A restore keeps none of a backup's members.
 func (s *state) commitHolders(named cluster.Holders) {
-	if s.members.Birth == 0 && len(named) > 0 {
-		s.members.Birth = cluster.Birth(named[0].Epoch)
+	if !s.Guard.Recovery.DataLost || s.installing {
+		s.takeBirth(named)
 	}
 	s.members.Holders, s.naming = s.members.Holders.With(named).Among(s.members), s.naming[1:]
 	s.showHolders()
+}
+
+func (s *state) takeBirth(named cluster.Holders) {
+	if s.members.Birth == 0 && len(named) > 0 {
+		s.members.Birth = cluster.Birth(named[0].Epoch)
+	}
+}
+
+// recoverBirth finds the birth in a snapshot that replaces lost data, or in the entries after it. Until then the
+// replica cannot tell which entry was the first: without data, an older program follows the log past that one.
+func (s *state) recoverBirth(at Position, members cluster.Members) {
+	s.members.Birth = cmp.Or(s.members.Birth, members.Birth)
+	for _, e := range s.log.entries[at.Index-s.log.base.Index : s.released.Index-s.log.base.Index] {
+		s.takeBirth(entry.Holders(e))
+	}
 }
 
 // installHolders takes the holders of a snapshot that has replaced the log.

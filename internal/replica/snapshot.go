@@ -143,6 +143,9 @@ func (r *Replica) Offer(leader cluster.NodeID, term uint64, at Position, members
 	// cannot go through a change of members a second time.
 	replayable := r.log.holds(at) && r.members.Index <= at.Index && at.Index <= r.released.Index
 	r.installing = r.installing || r.Guard.Recovery.DataLost && replayable
+	if r.installing {
+		r.recoverBirth(at, members)
+	}
 	return r.installing
 }
 

@@ -288,6 +288,14 @@ func (c *Cluster) FoundAgain() {
 	}
 }
 
+// SkipHolders crashes the node, and leaves its replica of a group as a program below the third level
+// does if the data is lost: past the entries that named holders, and with no trace of them.
+func (n *Node) SkipHolders(g cluster.GroupID) {
+	n.Crash()
+	d := &n.image.groups[g].data
+	d.store, d.lost, d.members.Holders, d.members.Birth = nil, true, nil, 0
+}
+
 // Damage crashes the node and destroys its log from a random point, or all of it
 // with the vote states. The data survives, and checksums reveal the loss.
 func (n *Node) Damage() {
