@@ -37,5 +37,9 @@ return after the birth, fail without the fix. The run with three strays was repe
 `TestANodeWithoutAReplicaTakesNoListOfAnotherBirth` show the first two forms that remain, and are expected to fail.
 
 **Review.** A reviewer found three faults in the earlier attempt. `f3c4fdb` took the wider founding for damage, and set all the data aside (X6).
-`init` on a rebuilt first founder drew a second birth (X2). `doctor` told the operator of a sound cluster to empty nodes (X8). Nobody but its author has yet tried to break `707b084`.
+`init` on a rebuilt first founder drew a second birth (X2). `doctor` told the operator of a sound cluster to empty nodes (X8).
 `TestDiskConformsToStorage` found that it dropped the birth from a removal on an emptied disk, so that a stray's list could pass for true after a restart. Since `5b53542` such a removal raises the directory to level 3.
+
+A second reviewer found one way in which `707b084` took a real member for a stray. A member that misses finalize and has lost its data follows the log past the first entry that names a holder, if it runs an older
+program. With the new one it took a later entry for the birth, and was refused until it was emptied. Since `ab4cd73` a replica without data takes its birth from the snapshot that mends it. The script `founding_skipped_birth`
+starts from such a disk, and fails without that. The simulator's founders share one epoch, which hides differing births, so the reviewer also ran about 200 cases with distinct epochs, and no member was refused.
