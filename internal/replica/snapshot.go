@@ -124,6 +124,9 @@ func (r *Replica) Offer(leader cluster.NodeID, term uint64, at Position, members
 	if r.installing || term < r.vote.Term || r.Guard.Leads() && term == r.vote.Term {
 		return false
 	}
+	if !r.members.Birth.Admits(members.Birth) {
+		return false // it is of another history
+	}
 	r.appends.follow(leader, term)
 	r.step(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(uint64(leader)), Term: new(term), Snapshot: describeSnapshot(at, members),
@@ -140,6 +143,9 @@ func (r *Replica) Offer(leader cluster.NodeID, term uint64, at Position, members
 	// cannot go through a change of members a second time.
 	replayable := r.log.holds(at) && r.members.Index <= at.Index && at.Index <= r.released.Index
 	r.installing = r.installing || r.Guard.Recovery.DataLost && replayable
+	if r.installing {
+		r.recoverBirth(at, members)
+	}
 	return r.installing
 }
 

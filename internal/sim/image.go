@@ -268,6 +268,34 @@ func (n *Node) InitAgain() {
 	n.seal = n.image.mark
 }
 
+// FoundAgain starts another cluster on the founders that are not paused, as if each had been given to init and
+// vouched for. The invariants then concern that cluster alone, so the other nodes must apply no more entries.
+func (c *Cluster) FoundAgain() {
+	placement := c.Config.FirstPlacement()
+	for _, n := range c.nodes[:c.options.Nodes] {
+		if !n.Paused() {
+			n.Wipe()
+			n.image = foundingImage(n.ID, placement, false)
+			n.image.foundAt(c.options.Level)
+			n.image.epoch = c.random.Uint64() | 1
+			n.seal = n.image.mark
+			n.VouchForFile()
+			n.Start()
+		}
+	}
+	for g, members := range placement {
+		c.records[g] = newRecord(members)
+	}
+}
+
+// SkipHolders crashes the node, and leaves its replica of a group as a program below the third level
+// does if the data is lost: past the entries that named holders, and with no trace of them.
+func (n *Node) SkipHolders(g cluster.GroupID) {
+	n.Crash()
+	d := &n.image.groups[g].data
+	d.store, d.lost, d.members.Holders, d.members.Birth = nil, true, nil, 0
+}
+
 // Damage crashes the node and destroys its log from a random point, or all of it
 // with the vote states. The data survives, and checksums reveal the loss.
 func (n *Node) Damage() {
