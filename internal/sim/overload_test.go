@@ -23,6 +23,22 @@ func TestALineThatIsFarTooNarrowCostsNoLeader(t *testing.T) {
 	}, 8, 6, 5))
 }
 
+// Lines have room for four fifths of the load, behind a buffer of 50 ms. Appends that go as large messages may still starve.
+func TestALineThatIsALittleTooNarrowLeavesNoWriteInDoubt(t *testing.T) {
+	knownbug.Expect(t, "L10", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+		e := narrowCase(number, trace, mode{leases: true})
+		e.Room, e.Lasts, e.Then = 0.8, 6*time.Second, 3*time.Second
+		r, err := e.Run()
+		if err != nil {
+			return nil, err
+		}
+		if felt := r.Between(r.Began, r.Ended); felt.Served+felt.Refused < felt.Requests {
+			symptom = fmt.Errorf("%d requests were neither served nor refused, with %v", felt.Requests-felt.Served-felt.Refused, e)
+		}
+		return symptom, nil
+	}, 3117))
+}
+
 // The leader's disk has room for four times the load, which is eight times as high for three seconds.
 // Commits do not wait for that disk, so nothing is shed, and its queue is taken for a stall.
 func TestABurstOnASlowDiskCostsNoLeader(t *testing.T) {

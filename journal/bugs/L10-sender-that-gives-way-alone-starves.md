@@ -1,6 +1,6 @@
 # L10. A sender that gives way alone is starved
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** With 15 simulated nodes, a buffer of 50 ms and, mostly, room for 70 or 80% of the load, writes ended as `UNKNOWN`, and leaders resigned because
 their entries did not arrive. `TestLinesTooNarrowForTheLoad` passed by luck until other fixes drew its cases anew. Then cases 9, 27 and 57 failed, and so did 15 of
@@ -13,11 +13,13 @@ for buffers under 15 ms.
 
 **Fix.** `25719f9` applies that rule for two seconds after a cut has found the buffer overflowing, unless a queue of 125 ms shows that the buffer is deep. It counts at most 64 KiB of the backlog.
 A draft without that bound let a sender's own flood shut out a large message, which `TestSmallMessagesDoNotShutOutALargeOne` caught. Allowing the backlog 200, 250 or 500 ms in place of 120 left some cases
-failing. The proof is unchanged, so nodes still give way unequally.
+failing. The proof is unchanged, so nodes still give way unequally. The rule also counts only small messages, and in the one case that is known still to fail, appends wait as large ones.
+What is left to try is to count the appends that a commit waits for, whatever their size.
 
 **Cost.** A sender with a backlog gives way less at such a buffer: the rule can hold its rate as high as 546 KB/s. A link whose rate was never cut behaves as before.
 
 **Test.** `go test ./internal/link -run GivesWayAlone` was seen to fail without the fix, for 6 of its 8 seeds. With it, cases 9, 27 and 57 pass, and so do all those 150
-(`go test ./internal/sim -run TestLinesTooNarrowForTheLoad -first 300 -cases 900 -shards 6 -shard 3`).
+(`go test ./internal/sim -run TestLinesTooNarrowForTheLoad -first 300 -cases 900 -shards 6 -shard 3`). Of 60 more, which played no part in choosing the rule, case 3117 left five writes in doubt.
+`go test ./internal/sim -v -run ALittleTooNarrow` has that case, and is marked as expected to fail.
 
 **Review.** Nobody else has tried to break it yet.
