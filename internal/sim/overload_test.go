@@ -23,7 +23,7 @@ func TestALineThatIsFarTooNarrowCostsNoLeader(t *testing.T) {
 	}, 8, 6, 5))
 }
 
-// Lines have room for four fifths of the load, behind a buffer of 50 ms. Appends that go as large messages may still starve.
+// Lines have room for four fifths of the load, behind a buffer of 50 ms.
 func TestALineThatIsALittleTooNarrowLeavesNoWriteInDoubt(t *testing.T) {
 	knownbug.Expect(t, "L10", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
 		e := narrowCase(number, trace, mode{leases: true})

@@ -13,8 +13,8 @@ for buffers under 15 ms.
 
 **Fix.** `25719f9` applies that rule for two seconds after a cut has found the buffer overflowing, unless a queue of 125 ms shows that the buffer is deep. It counts at most 64 KiB of the backlog.
 A draft without that bound let a sender's own flood shut out a large message, which `TestSmallMessagesDoNotShutOutALargeOne` caught. Allowing the backlog 200, 250 or 500 ms in place of 120 left some cases
-failing. The proof is unchanged, so nodes still give way unequally. The rule also counts only small messages, and in the one case that is known still to fail, appends wait as large ones.
-What is left to try is to count the appends that a commit waits for, whatever their size.
+failing. The proof is unchanged, so nodes still give way unequally. The one case that is known still to fail has not been traced to its end. In it, some nodes have no proof
+and go on losing packets, and others hold large appends, which the rule does not count. What is left to try is to let nodes share their proof, and to count the appends that a commit waits for.
 
 **Cost.** A sender with a backlog gives way less at such a buffer: the rule can hold its rate as high as 546 KB/s. A link whose rate was never cut behaves as before.
 
