@@ -184,6 +184,39 @@ func TestRequestIDsAreHonouredAfterAJumpWithinAPowerCut(t *testing.T) {
 	if reply := c.Leader(0).Ask("ONCE", before, "INCR", "n").Reply; !strings.HasPrefix(reply, "-EXPIRED") {
 		t.Fatalf("an ID that was forgotten gets %q", reply)
 	}
+	mustReply(t, c, c.Leader(0), ":2\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
+}
+
+// The log's clock stays ahead for hours. Meanwhile IDs are kept for their retention and no longer, by any leader.
+func TestRequestIDsExpireOnTimeWhileTheLogIsAhead(t *testing.T) {
+	const retention = time.Minute
+	c := steadyCluster(sim.Options{IDRetention: retention, Grain: time.Millisecond})
+	rebootAhead(t, c)
+	c.Run(3 * retention)
+	id := requestID(c.Wall(), "id")
+	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", id, "INCR", "n")
+	outage(c, c.Nodes(), (*sim.Node).PowerOff, 20*time.Second)
+	c.Run(retention - 24*time.Second)
+	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", id, "INCR", "n")
+	c.Run(4 * time.Second)
+	if reply := c.Leader(0).Ask("ONCE", id, "INCR", "n").Reply; gist(reply) != "EXPIRED" {
+		t.Fatalf("an ID that is past the retention gets %q", reply)
+	}
+}
+
+// A client shares the jump for longer than its IDs are kept. One floor cannot rule those out and honour earlier ones.
+func TestRequestIDsAreHonouredAfterAJumpThatClientsShared(t *testing.T) {
+	const retention = 10 * time.Second
+	c := steadyCluster(sim.Options{IDRetention: retention})
+	outage(c, c.Nodes(), func(n *sim.Node) { n.PowerOff(); n.SetWallError(time.Hour) }, time.Second)
+	ahead := requestID(c.Wall().Add(time.Hour), "ahead")
+	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", ahead, "INCR", "n")
+	c.Run(2 * retention)
+	setWalls(c.Nodes(), 0)
+	c.Run(5 * time.Second)
+	if reply := c.Leader(0).Ask("ONCE", ahead, "INCR", "n").Reply; gist(reply) != "EXPIRED" {
+		t.Fatalf("an ID that was forgotten gets %q", reply)
+	}
 	knownbug.Expect(t, "K59", symptomOf(t, c, c.Leader(0), ":2\r\n", "-EXPIRED", "ONCE", requestID(c.Wall(), "after"), "INCR", "n"))
 }
 

@@ -64,6 +64,8 @@ const (
 	Compare
 	// NameHolders says which processes hold their nodes' places. It is of the third level, and leaves the keys alone.
 	NameHolders
+	// SetIDLag says how far behind the log's clock the ages of clients' IDs are judged. It is of the third level.
+	SetIDLag
 )
 
 // lastType returns the highest type that entries of a level can have.
@@ -74,7 +76,7 @@ func lastType(l level.Level) Type {
 	if l < level.Third {
 		return Compare
 	}
-	return NameHolders
+	return SetIDLag
 }
 
 // Header begins a payload. Its first two numbers, and the watchers before them, can never move.
@@ -130,6 +132,14 @@ func NewComparison(unixMilli int64, requested bool) []byte {
 
 // ReadComparison reads what NewComparison wrote after the header.
 func ReadComparison(r *wire.Reader) (requested bool) { return r.UpTo(1) == 1 }
+
+// NewIDLag returns the data of an entry of the type SetIDLag.
+func NewIDLag(milliseconds int64) []byte {
+	return wire.Append(Header{Type: SetIDLag, Version: level.Third}.Append(AppendWatchers(nil, nil)), uint64(milliseconds))
+}
+
+// ReadIDLag reads what NewIDLag wrote after the header.
+func ReadIDLag(r *wire.Reader) (milliseconds int64) { return int64(r.Uint()) }
 
 // NewHolders returns the data of an entry of the type NameHolders.
 func NewHolders(named cluster.Holders) []byte {

@@ -34,7 +34,7 @@ func convertState(store Store, value []byte) error {
 	if len(value) == 0 || oldStateFields[value[0]] == 0 {
 		return keyspace.ErrCorrupt
 	}
-	if err := decodeFields(value, value[0], s.fields()[:oldStateFields[value[0]]]); err != nil {
+	if err := decodeFields(value, value[0], s.fields(stateFormat)[:oldStateFields[value[0]]]); err != nil {
 		return err
 	}
 	store.Set(stateKey, s.append(nil))

@@ -1,0 +1,36 @@
+package kv
+
+import "github.com/tarrow/holdfast/internal/level"
+
+// The log's clock never goes back, or expired keys would return. So if it has followed wall clocks that
+// were far ahead, rightly dated IDs look too old by it once those are mended. The ages of clients' IDs
+// are therefore judged by a time of their own: the log's clock less a lag, which the leader sets.
+//
+// That time can go back, so safety does not rest on it, but on a floor that only rises. The floor is
+// above every ID that has been forgotten or was refused as expired, and no ID below it is honoured.
+// Whatever the lag is, then, no ID runs twice, and none runs after it has got EXPIRED.
+
+// beginFloor sets the first floor. Nothing says which IDs a lower level forgot or refused, so it is above all that it may have.
+func (m *Machine) beginFloor() {
+	if ids := &m.state.clientIDs; ids.floor == 0 && m.level >= level.Third {
+		ids.floor = max(1, m.clientIDs.oldest(m.state.clock))
+	}
+}
+
+// raiseFloor rules out for good the IDs that are dated before a date.
+func (s *span) raiseFloor(date int64) {
+	if s.floor != 0 {
+		s.floor = max(s.floor, date)
+	}
+}
+
+// SetIDLag applies an entry that sets the lag, in milliseconds. Below the third level it does nothing.
+func (m *Machine) SetIDLag(lag int64) {
+	m.beginFloor()
+	if ids := &m.state.clientIDs; ids.floor != 0 {
+		ids.lag, ids.start = lag, min(ids.start, ids.floor)
+	}
+}
+
+// IDLag returns how many milliseconds behind the log's clock the ages of clients' IDs are judged.
+func (m *Machine) IDLag() int64 { return m.state.clientIDs.lag }
