@@ -9,10 +9,18 @@ import (
 
 // The first attempt is applied just before its ID expires, and its origin hears nothing. Once another
 // node has said EXPIRED, a repeat at that origin must not share the first attempt's reply.
-func TestAnExpiredIDDoesNotGetItsFirstReply(t *testing.T) {
+func TestAnExpiredIDDoesNotGetItsFirstReply(t *testing.T) { repeatAsTheIDExpires(t, 0) }
+
+func TestAnExpiredIDDoesNotGetItsFirstReplyFromASlowClock(t *testing.T) {
+	repeatAsTheIDExpires(t, -time.Second)
+	repeatAsTheIDExpires(t, -time.Hour)
+}
+
+func repeatAsTheIDExpires(t *testing.T, originsError time.Duration) {
 	const retention = 10 * time.Second
 	c := sim.New(sim.Options{Seed: 1, NoRelay: true, IDRetention: retention})
 	id, origin, other := requestID(c.Wall(), "id"), c.Node(2), c.Node(3)
+	origin.SetWallError(originsError)
 	setLinksToOrigin := func(link sim.Link) {
 		for _, n := range c.Nodes() {
 			c.SetLink(n.ID, origin.ID, link)
