@@ -204,6 +204,22 @@ func TestRequestIDsExpireOnTimeWhileTheLogIsAhead(t *testing.T) {
 	}
 }
 
+// After a second power cut no entry is replayed, so only the data knows that the log's clock is an hour ahead.
+func TestWritesAreTakenWhenOnlyTheDataRemembersAJump(t *testing.T) {
+	c := steadyCluster(sim.Options{Spares: 1})
+	for _, n := range c.Nodes() {
+		disk := n.Disk()
+		disk.Flush = 1
+		n.SetDisk(disk)
+	}
+	rebootAhead(t, c)
+	outage(c, c.Nodes(), (*sim.Node).PowerOff, time.Minute)
+	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
+	for _, n := range c.Nodes() {
+		mustReply(t, c, n, "+OK\r\n", "SET", "plain", "v")
+	}
+}
+
 // A client shares the jump for longer than its IDs are kept. One floor cannot rule those out and honour earlier ones.
 func TestRequestIDsAreHonouredAfterAJumpThatClientsShared(t *testing.T) {
 	const retention = 10 * time.Second

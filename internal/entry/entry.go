@@ -134,8 +134,8 @@ func NewComparison(unixMilli int64, requested bool) []byte {
 func ReadComparison(r *wire.Reader) (requested bool) { return r.UpTo(1) == 1 }
 
 // NewIDLag returns the data of an entry of the type SetIDLag.
-func NewIDLag(milliseconds int64) []byte {
-	return wire.Append(Header{Type: SetIDLag, Version: level.Third}.Append(AppendWatchers(nil, nil)), uint64(milliseconds))
+func NewIDLag(unixMilli, lag int64) []byte {
+	return wire.Append(Header{Type: SetIDLag, Version: level.Third, UnixMilli: unixMilli}.Append(AppendWatchers(nil, nil)), uint64(lag))
 }
 
 // ReadIDLag reads what NewIDLag wrote after the header.

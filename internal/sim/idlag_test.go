@@ -73,7 +73,7 @@ func (o *onceClient) run(span, ahead time.Duration) {
 }
 
 // TestRequestIDsAfterJumpsThatWereBelieved has the wall clocks jump within power cuts, so that the log follows
-// them, and jump back at any time. In the end a right ID must run, once real time has passed every ID that was sent.
+// them, and jump back at any time. In the end plain writes must run, and so must a right ID once real time has passed every ID that was sent.
 func TestRequestIDsAfterJumpsThatWereBelieved(t *testing.T) {
 	sweep(t, 60, 4, func(seed int, trace io.Writer) error {
 		o, _ := drawSchedule(seed, theme{replicas: []int{3, 5, 5}, spares: []int{0, 1}})
@@ -97,6 +97,7 @@ func TestRequestIDsAfterJumpsThatWereBelieved(t *testing.T) {
 		client.run(max(0, client.latest.Sub(c.Wall()))+2*time.Second, 0)
 		if c.ExpectRecovery(SettleWithin); c.Err() == nil {
 			c.ExpectServed(0, []*Call{c.Leader(0).Submit("ONCE", client.newID(c.Wall()), "INCR", "last")})
+			c.ExpectServed(0, c.Probe(0, c.nodes))
 			c.CompareReplicas()
 		}
 		return c.Err()
