@@ -79,6 +79,10 @@ func (r recording) log() (entries []*raftpb.Entry) {
 			add(header.Append(entry.AppendWatchers(nil, nil)))
 			continue
 		}
+		if line == "IDLAG" {
+			add(entry.NewIDLag(header.UnixMilli, time.Hour.Milliseconds()))
+			continue
+		}
 		if strings.HasPrefix(line, "COMPARE") {
 			add(entry.NewComparison(header.UnixMilli, line == "COMPARE REQUESTED"))
 			continue
