@@ -39,3 +39,5 @@ An extent can itself be old, but by their reading only on a node that missed the
 They also measured the cost. Without an operator, 9 of 120 fresh cases of `TestSchedulesAtTheThirdLevel` end in the new wait, and with one all pass. On real processes that were rolled from `f3c4fdb`, an emptied node beside
 four crashes recovers by itself, rebooted or not. Beside four reboots it does so only after `finalize`, and only if it has not rebooted too. `f3c4fdb` recovers in both of those cases, and `vouch --current-file` ended both waits.
 Five schedules of the promise check with random faults, power cuts and reboots held before `c8135a6`. None of them empties and reboots one node at once.
+
+A fourth reader read `c8135a6`, and took out in turn the rules on calls, on a node's own extent and on an extent beyond the file. A test failed each time. They found no fault, and staged no schedule of their own.

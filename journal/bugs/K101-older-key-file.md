@@ -25,3 +25,5 @@ ignored the file, went on accepting the leaked key and refused its peers. With `
 With `e0e1b6e`, the refusal to start also says how to undo a removal that was a mistake.
 
 On three real processes, one of them `f3c4fdb`, every node served after a change that was given up, a whole change, a roll back and forward, a start with no `RETIRED-KEYS` and the file of `key add`, and a wipe. A start with an older file was refused.
+
+Another reader tried `ea886a4` with 150 random histories, in which three nodes were given any mixture of three keys and of retirements. No node was left without a key, and the one that they watched heard both peers again once all had the same file.

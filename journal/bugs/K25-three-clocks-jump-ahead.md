@@ -34,6 +34,9 @@ The first pair could be told apart when the machines stay up and only the proces
 Nor is a jump seen if it is under 30 ms, or under 3% of a pause in which it falls, or if the clocks are slewed. A voter whose clock was slewed ahead also
 vouches for a jump up to its own error.
 
+A review found one more limit. A clock that was ahead below level 3, and is mended after the raise, looks like one that has jumped back, so its node holds to the wrong time. While two voters are down that
+lengthens lives by its error: in the simulator a key set with `PX 1000` had three hours left. Keys that were set once a fourth voter was back expired on time. No key expires early, and this has no test.
+
 **Cost.** Two flags in the heartbeat on links of level 3, and a field while a node's clock has jumped. While a group holds to its steady time, keys expire late by
 up to the jump, and IDs are kept that much longer. A right step of all the clocks is held against too, as when they were all slow at the start. `doctor` and `status`
 report a jump of over 2 s, and name the way on. A `SIGSTOP`, a suspend that the kernel counts, and a power cut need no operator.
@@ -50,3 +53,6 @@ report a jump of over 2 s, and name the way on. A `SIGSTOP`, a suspend that the 
 
 Several tests let the clocks jump before the followers had learnt the level, and so passed or failed by chance (`c5a48a6`). With the fix taken out, six tests now fail.
 A roll from `f3c4fdb` and back passed. The cost above stands, for a single node too: after a right step ahead, even a key that is set later lives longer by the whole step.
+
+A third reader tried to break `65b42c2`, and found one small effect. The wait now counts from the first step, so a last step that leaves less than a thousandth of that time is believed at once.
+In the simulator, clocks that had been an hour behind for 300 s were stepped to 250 ms ahead, and were believed. Keys can be early by that much.

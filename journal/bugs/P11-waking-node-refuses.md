@@ -20,4 +20,5 @@ This changes only when a node gives up on a request. It has no say in who leads,
 **Review.** An engineer who wrote none of it simulated pauses of 460 ms to 20 s, of the leader and of a follower, on links of 1 to 290 ms, and then two pauses in a row with a one-way cut. That showed two faults.
 Heartbeats that wait out a long pause are measured as round trips of up to 2 s. After a second pause a stranded node therefore held a request for 2.2 s, where promise 6 allows 2 s (fixed in `343e25d`).
 And a pause that also stopped the monotonic clock was not noticed, so the bug remained in all 24 such cases (fixed in `7a9c9f4`).
-With both, no request failed after any single pause, and a stranded node refused within 1.01 s of waking. Nobody else has reviewed those two commits, and no real machine was suspended.
+With both, no request failed after any single pause, and a stranded node refused within 1.01 s of waking. No real machine was suspended.
+A second reader read those two commits, and stepped the wall clock of a node that nobody hears by a second every 300 ms, to renew its excuse. It still refused each of 20 reads within 0.73 s.

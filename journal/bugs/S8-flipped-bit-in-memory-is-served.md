@@ -25,3 +25,4 @@ snapshot installs, and old values that end in a right checksum. Of 91 power cuts
 
 That reviewer found one fault. On a disk of 32 MiB that was two thirds full, the rewrite took so much space that the disk was at times too full for clients' writes. It now stops while twice the reserve is still free,
 and has its old copies compacted away (`5d46273`). `go test ./internal/storage -run 'AddingChecksums(Stops|Gives)'` was seen to fail without each half of that.
+Another reader only read `5d46273`, and found no fault in what is stored. They note that a disk which hovers at the limit has a whole group compacted after each short spell of rewriting. That was not measured.
