@@ -9,17 +9,22 @@ import (
 
 // The first attempt is applied just before its ID expires, and its origin hears nothing. Once another
 // node has said EXPIRED, a repeat at that origin must not share the first attempt's reply.
-func TestAnExpiredIDDoesNotGetItsFirstReply(t *testing.T) { repeatAsTheIDExpires(t, 0) }
+func TestAnExpiredIDDoesNotGetItsFirstReply(t *testing.T) { repeatAsTheIDExpires(t, 0, 0) }
 
 func TestAnExpiredIDDoesNotGetItsFirstReplyFromASlowClock(t *testing.T) {
-	repeatAsTheIDExpires(t, -time.Second)
-	repeatAsTheIDExpires(t, -time.Hour)
+	repeatAsTheIDExpires(t, 0, -time.Second)
+	repeatAsTheIDExpires(t, 0, -time.Hour)
+	repeatAsTheIDExpires(t, 1, -time.Hour)
 }
 
-func repeatAsTheIDExpires(t *testing.T, originsError time.Duration) {
+// With a spare node, that is the origin.
+func repeatAsTheIDExpires(t *testing.T, spares int, originsError time.Duration) {
 	const retention = 10 * time.Second
-	c := sim.New(sim.Options{Seed: 1, NoRelay: true, IDRetention: retention})
+	c := sim.New(sim.Options{Seed: 1, NoRelay: true, Spares: spares, IDRetention: retention})
 	id, origin, other := requestID(c.Wall(), "id"), c.Node(2), c.Node(3)
+	if spares > 0 {
+		origin = c.Node(6)
+	}
 	origin.SetWallError(originsError)
 	setLinksToOrigin := func(link sim.Link) {
 		for _, n := range c.Nodes() {
