@@ -63,3 +63,4 @@ one process for each. Now a starting process reads the noted key itself (`6a65f8
 With no room even for the empty file, the read waited and returned nothing, the store still closed, and the next process had the right value.
 The reviewer added the hand-over's test (`4e7fbb0`), in which the leader of three nodes meets a write error. A node that has no request in hand may end before it has handed over, and its groups then hold an election, as after a crash.
 What a failed node can still answer or acknowledge, faults on all replicas at once, and `salvage` were only read, and no fault was found. No salvaged backup was restored.
+Another reader only read `5d46273`, and found no fault in what is stored. They note that a disk which hovers at the limit has a whole group compacted after each short spell of rewriting. That was not measured.
