@@ -20,4 +20,7 @@ asks a majority. The first four workloads ran side by side, on eight cores each,
 Every answer was right. No request failed outside `hard/too-narrow`, and the only change of leader was for the one that was killed. The loss on a line that is too narrow
 seems to come from quorum reads, which send more: in one run with `--lease-reads` it was 0.1% ([Q1](bugs/Q1-paused-leader-stale-read.md)).
 
+`hard/slow-lossy` was also run on fewer cores. On two or three it collapses, with `f3c4fdb` and with `ebed17e` alike. On four or six, the writes of `ebed17e` took 0.9 to 3.3 s at p99 in four runs of six,
+against 0.3 s for `f3c4fdb`, and one run failed 0.02% of its requests. So quorum reads cost more where processors are short.
+
 To measure one row again, build `bench/referee` and run `referee --bin PROGRAM` on that scenario, with `--direct --closed 512` for a peak.
