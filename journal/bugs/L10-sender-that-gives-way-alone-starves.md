@@ -22,4 +22,17 @@ and go on losing packets, and others hold large appends, which the rule does not
 (`go test ./internal/sim -run TestLinesTooNarrowForTheLoad -first 300 -cases 900 -shards 6 -shard 3`). Of 60 more, which played no part in choosing the rule, case 3117 left five writes in doubt.
 `go test ./internal/sim -v -run ALittleTooNarrow` has that case, and is marked as expected to fail.
 
-**Review.** Nobody else has tried to break it yet.
+**Review.** A reviewer found that `25719f9` makes a severe overload worse. The rule holds for each link, so many links together keep the line overflowing. Each row is one simulated run with the rule and one
+without it, of about 25,000 requests in 5 s, behind a buffer of 50 ms. "Failed" counts the requests that were neither served nor refused with `TRYAGAIN`.
+
+| Nodes | Room for the load | Failed, without and with | Elections | Bytes that found the buffer full |
+|---|---|---|---|---|
+| 30 | 30% | 0, 0 | 0, 0 | 13%, 39% |
+| 15 | 20% | 0, 0 | 0, 0 | 18%, 43% |
+| 30 | 20% | 55, 636 | 1, 16 | 33%, 73% |
+| 15 | 15% | 59, 310 | 1, 6 | 33%, 68% |
+| 15 | 10% | 356, 3,512 | 10, 18 | 62%, 86% |
+| 30 | 10% | 1,188, 9,645 | 36, 33 | 86%, 88% |
+
+Buffers of 25 and 100 ms gave the same picture. Every run served all requests again two seconds after the line widened. A TCP transfer beside the load got 0.7 Mbit/s in place of 1.8 on a line with room for 60%,
+and 6.4 in place of 6.6 on one with room for 120%. Applying the rule only while `best.overflow.loss` is under 0.5 was tried. The third to fifth rows then had 103, 139 and 525 failures, and cases 9, 27 and 57 still passed.

@@ -25,4 +25,6 @@ None was late either with 13 ms in 143, 20 in 100 or 20 in 60. A first draft, wh
 **Review.** A reviewer found that `074eb20` left the loop only 20 ms in which to refuse a write that it had never sent. After that the timer said `UNKNOWN`. On real nodes with no leader, the timer came first for none of 500 writes
 on two busy cores, for 10 of 500 when the node stalled for 80 ms every second, and for 79 of 100 with an election timeout of 3 s. Those runs were of `0bb58a9`, and all the writes got `TRYAGAIN`.
 In the first two none ended before 2.85 s or after 2.95 s, so neither the load nor the stalls were taken for starvation. Two long pauses within 2.2 s are, by design.
-The reviewer read the paths of a late answer, for memory, order and `ONCE`, and found no fault. Nobody else has reviewed `0bb58a9`.
+The reviewer read the paths of a late answer, for memory, order and `ONCE`, and found no fault. A second reviewer read `0bb58a9` against joined copies, waits for the time, misdated writes and requeued batches, and found no way to apply a write that was refused.
+Two stress tests, which were not kept, found none either. One raced the gateway's timer against a stand-in for the loop, under `-race`, with 300 pipelines and 5,152 withdrawn writes. The other withdrew
+1,261 writes in simulated clusters whose links and leaders failed. That reviewer ran no real processes.
