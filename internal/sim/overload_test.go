@@ -39,6 +39,24 @@ func TestALineThatIsALittleTooNarrowLeavesNoWriteInDoubt(t *testing.T) {
 	}, 3117))
 }
 
+// Lines have room for a tenth of the load, behind a buffer of 50 ms. Some requests are left in doubt (L5), but
+// several times as many would be if every sender kept its backlog moving, as it does at a mild overload.
+func TestBacklogsDoNotFloodALineThatIsFarTooNarrow(t *testing.T) {
+	sweep(t, 3, 1, func(number int, trace io.Writer) error {
+		e := narrowCase(3+6*number, trace, mode{})
+		e.Room = 0.1
+		r, err := e.Run()
+		if err != nil {
+			return err
+		}
+		felt := r.Between(r.Began, r.Ended)
+		if failed := felt.Requests - felt.Served - felt.Refused; failed > felt.Requests/15 {
+			return fmt.Errorf("%d of %d requests were neither served nor refused", failed, felt.Requests)
+		}
+		return nil
+	})
+}
+
 // The leader's disk has room for four times the load, which is eight times as high for three seconds.
 // Commits do not wait for that disk, so nothing is shed, and its queue is taken for a stall.
 func TestABurstOnASlowDiskCostsNoLeader(t *testing.T) {
