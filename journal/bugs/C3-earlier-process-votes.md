@@ -47,4 +47,4 @@ for entries, n1, n2 and a second machine named n3 committed that machine's entry
 machine then made a majority with n4 and n5, and the write was lost. Consents now count only if the trusted voters that lack the entry
 are at least two short of a majority (`0e82371`). `TestConsentsLeaveNoMajorityToAnEarlierMachine` failed before that and passes with it.
 The cost is that a group waits for room, as it did before S9's fix, if its only trusted voters are full and one short of a majority.
-A full voter that is in doubt when it consents, and is then proved by an entry that it already held, is not covered. That case was not staged.
+A full voter that is in doubt when it consents could still be proved by an earlier entry. `cd66eb2` closes that, and `TestAVoterIsNotProvenWithoutWhatItConsentedTo` fails without it.

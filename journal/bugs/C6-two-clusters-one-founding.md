@@ -43,3 +43,5 @@ return after the birth, fail without the fix. The run with three strays was repe
 A second reviewer found one way in which `707b084` took a real member for a stray. A member that misses finalize and has lost its data follows the log past the first entry that names a holder, if it runs an older
 program. With the new one it took a later entry for the birth, and was refused until it was emptied. Since `ab4cd73` a replica without data takes its birth from the snapshot that mends it. The script `founding_skipped_birth`
 starts from such a disk, and fails without that. The simulator's founders share one epoch, which hides differing births, so the reviewer also ran about 200 cases with distinct epochs, and no member was refused.
+
+A third reviewer read `ab4cd73`, and ran 60 simulated cases from such a disk with power cuts during the repair. It found no fault.
