@@ -119,3 +119,13 @@ func TestOnlyATrustedProcessThatIsSupersededHasEvidenceOfLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestAProcessThatTakesItsSuccessorsEntryIsASuspect(t *testing.T) {
+	successor := cluster.Process{Epoch: 9, Start: 30}
+	for holder, want := range map[cluster.Process]Trust{present: Proven, successor: Suspect} {
+		r := &namingLeader(Proven, present).Recovery
+		if r.TookHolder(holder); r.Trust() != want {
+			t.Errorf("with the holder %+v its trust is %d", holder, r.Trust())
+		}
+	}
+}
