@@ -159,16 +159,15 @@ func TestBelowTheThirdLevelAJumpIsBelieved(t *testing.T) {
 	expectOnTime(t, c)
 }
 
-// With no write since the jump, the log's clock does not show that it was believed.
-func TestAJumpThatAnIdleGroupBelievedStaysBelieved(t *testing.T) {
+// The time that the group has reached shows that a jump ahead was believed, but not a jump back.
+func TestAJumpBackThatWasBelievedStaysBelieved(t *testing.T) {
 	c := writtenCluster(sim.Options{}, level.Second)
 	c.Run(time.Second)
-	setWalls(c.Nodes(), 20*time.Second)
+	setWalls(c.Nodes(), -20*time.Second)
 	c.Run(time.Second)
 	c.Leader(0).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(0, level.Third, false) })
 	c.Run(time.Second)
 	expectJump(t, c, 0)
-	expectOnTime(t, c)
 }
 
 // rebootAhead has all the clocks come back from a short power cut an hour ahead, and then mends them.

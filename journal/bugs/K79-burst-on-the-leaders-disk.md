@@ -7,11 +7,15 @@
 **Cause.** `appendsCongested` in `core/admission.go` sheds only when commits are late, and commits do not wait for the leader's disk if a majority of
 the others are quicker. `guard/fitness.go` takes a queue of a second for a stall.
 
-**Fix.** None has been tried. The leader should shed by its own disk's queue before that counts as a stall.
+**Fix.** The leader should shed by its own disk's queue before that counts as a stall. One form of that was tried: shedding writes once over 512 KiB have waited 250 ms for the log.
+It cured case 993 below, but the staged test still showed the bug, and so did one of 128 fresh draws. It was not kept. A follower's entries share that disk, and a leader cannot shed those.
 
 **Cost.** None yet.
 
 **Test.** `go test ./internal/sim -v -run BurstOnASlowDisk` is marked as expected to fail, and shows the bug. It limits the rate of the leader's disk
 alone, which the random outages do not.
+
+Case 993 of `TestOutages` shows it too, since `25719f9` drew that case anew, and is marked for that one resignation. With that case's load, lines and disks, 2 of 128 fresh draws fail,
+against 5 of 128 at `ebed17e`. Of 204 fresh bursts on limited disks and lines with a buffer of 50 ms, none fails at either commit.
 
 **Review.** There is no fix to review.
