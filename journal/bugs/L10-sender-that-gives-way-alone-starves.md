@@ -36,3 +36,5 @@ without it, of about 25,000 requests in 5 s, behind a buffer of 50 ms. "Failed" 
 
 Buffers of 25 and 100 ms gave the same picture. Every run served all requests again two seconds after the line widened. A TCP transfer beside the load got 0.7 Mbit/s in place of 1.8 on a line with room for 60%,
 and 6.4 in place of 6.6 on one with room for 120%. Applying the rule only while `best.overflow.loss` is under 0.5 was tried. The third to fifth rows then had 103, 139 and 525 failures, and cases 9, 27 and 57 still passed.
+`065427b` takes that bound. `go test ./internal/sim -run BacklogsDoNotFlood` fails in 5 of 8 cases without it, and in none with it. So a severe overload still leaves about twice as many requests in doubt
+as without the fix. All the sweeps of narrow lines pass with the bound. It drew case 3117 anew, which is no cure, and the marked test does not show the bug at present. Of 120 fresh cases, none failed.

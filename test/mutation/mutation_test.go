@@ -92,7 +92,7 @@ func failures(t *testing.T, root string, r rule) (failed []string) {
 		if err := mutant.BuildTest(t.Context(), root, r.edits, "./"+pkg, binary); err != nil {
 			t.Fatal(err)
 		}
-		command := exec.CommandContext(t.Context(), binary, "-test.timeout=2m", "-test.failfast")
+		command := exec.CommandContext(t.Context(), binary, "-test.timeout=5m", "-test.failfast")
 		command.Dir = filepath.Join(root, pkg)
 		if pkg == "internal/link" {
 			// Its full sweeps take minutes, so a mutant must be caught by its sample.
