@@ -66,7 +66,7 @@ func TestARecordOfCopiesIsStillReadAndWritten(t *testing.T) {
 	fromSecondLevel(t, func(r recording) {
 		recorded := r.read(recordFile, r.makeRecordFile)
 		if made := r.makeRecordFile(); string(made) != string(recorded) {
-			r.Errorf("this needs a new level: %s is\n%x\nand this program makes\n%x", r.path(recordFile), recorded, made)
+			r.Errorf("%s: %s is\n%x\nand this program makes\n%x", r.advice(), r.path(recordFile), recorded, made)
 		}
 		o := r.options()
 		must(r.T, storage.Init(o, groups))

@@ -1,6 +1,7 @@
 package formats
 
 import (
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"os"
@@ -11,7 +12,29 @@ import (
 	"github.com/tarrow/holdfast/internal/level"
 )
 
-var record = flag.Bool("record", false, "record the newest level")
+var record = flag.Bool("record", false, "record the levels that are not released yet")
+
+// released has a digest of the recorded files of each level that users run. A release adds its level.
+var released = map[level.Level]string{
+	level.First:  "7e96e6ae9db0e4be",
+	level.Second: "03add534437b3b30",
+	level.Third:  "09f66a148a9e2d99",
+}
+
+func TestNoReleasedLevelIsRecordedAgain(t *testing.T) {
+	for l, want := range released {
+		r := recording{t, l}
+		files, err := os.ReadDir(r.path(""))
+		must(t, err)
+		sum := sha256.New()
+		for _, file := range files {
+			fmt.Fprintf(sum, "%s %x\n", file.Name(), r.read(file.Name(), nil))
+		}
+		if got := fmt.Sprintf("%.8x", sum.Sum(nil)); got != want {
+			t.Errorf("the digest of %s is %s, and was %s at its release; put those files back", r.path(""), got, want)
+		}
+	}
+}
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -27,9 +50,19 @@ type recording struct {
 }
 
 func atEachLevel(t *testing.T, test func(recording)) {
-	for l := level.Oldest; l <= level.Newest; l++ {
+	for l := level.First; l <= level.Newest; l++ {
 		t.Run(fmt.Sprint("level ", l), func(t *testing.T) { test(recording{t, l}) })
 	}
+}
+
+func (r recording) isReleased() bool { return released[r.level] != "" }
+
+// advice says what to do about a difference from the recorded files.
+func (r recording) advice() string {
+	if r.isReleased() {
+		return "this needs a new level"
+	}
+	return "if the change is meant, run go test ./test/formats -record"
 }
 
 func (r recording) path(name string) string {
@@ -39,7 +72,7 @@ func (r recording) path(name string) string {
 // read returns a recorded file. While recording, it is first made anew.
 func (r recording) read(name string, make func() []byte) []byte {
 	r.Helper()
-	if *record && r.level == level.Newest {
+	if *record && !r.isReleased() {
 		must(r.T, os.WriteFile(r.path(name), make(), 0o644))
 	}
 	content, err := os.ReadFile(r.path(name))
@@ -53,11 +86,11 @@ func (r recording) expect(name string, got []string) {
 	want := linesOf(r.read(name, func() []byte { return []byte(strings.Join(got, "\n") + "\n") }))
 	for i := range min(len(got), len(want)) {
 		if got[i] != want[i] {
-			r.Fatalf("this needs a new level: line %d of %s is\n%s\nand this program makes\n%s", i+1, r.path(name), want[i], got[i])
+			r.Fatalf("%s: line %d of %s is\n%s\nand this program makes\n%s", r.advice(), i+1, r.path(name), want[i], got[i])
 		}
 	}
 	if len(got) != len(want) {
-		r.Fatalf("%s has %d lines, and this program makes %d", r.path(name), len(want), len(got))
+		r.Fatalf("%s: %s has %d lines, and this program makes %d", r.advice(), r.path(name), len(want), len(got))
 	}
 }
 

@@ -84,7 +84,7 @@ func TestPacketsAreStillRead(t *testing.T) {
 		}
 		for class, message := range messages {
 			if !slices.Contains(callee.delivered, fmt.Sprint(class, " ", message)) {
-				r.Errorf("this needs a new level: the message of class %d was not delivered", class)
+				r.Errorf("%s: the message of class %d was not delivered", r.advice(), class)
 			}
 		}
 	})
