@@ -14,50 +14,35 @@ const (
 )
 
 // Growth is that of the request's most demanding command.
-func (r *Request) Growth() Growth { return growthOf(r.Body) }
-
-// IsFlush reports whether the request is FLUSHALL, which frees the most for the least.
-func (r *Request) IsFlush() bool { return nameOf(r.Body) == "flushall" }
-
-func isRead(body []byte) bool {
-	spec := specsByName[nameOf(body)]
-	return spec != nil && !spec.Write
-}
-
-func nameOf(body []byte) string {
-	if args, ok := splitItems(nil, body); ok && len(args) > 0 {
-		return string(args[0])
-	}
-	return ""
-}
-
-func growthOf(body []byte) (most Growth) {
-	args, ok := splitItems(nil, body)
-	if !ok || len(args) == 0 {
-		return Adds
-	}
-	switch name := string(args[0]); name {
-	case batchName:
-		for _, encoded := range args[1:] {
-			part, _ := DecodeRequest(encoded) // a malformed part has no body, and so Adds
-			most = max(most, part.Growth())
-		}
-	case execName:
-		for _, command := range args[min(2, len(args)):] {
-			if most = max(most, growthOf(command)); isRead(command) {
-				most = max(most, Rewrites) // its reply is stored for a while
-			}
-		}
-	case "mcas":
-		for i := 3; i < len(args); i += 3 {
-			if len(args[i]) > 0 {
-				return Adds
-			}
-		}
-	default:
-		if spec := specsByName[name]; spec != nil {
-			return spec.growth
+func (r *Request) Growth() (most Growth) {
+	var args [][]byte
+	for c := range commandsIn(r.Body) {
+		switch spec := c.spec(); {
+		case len(c.name) == 0:
+			return Adds
+		case spec == nil:
+		case spec.Write:
+			args = c.args(args[:0])
+			most = max(most, spec.growth(args))
+		case c.queued:
+			most = max(most, Rewrites) // its reply is stored for a while
 		}
 	}
 	return most
+}
+
+// IsFlush reports whether the request is FLUSHALL, which frees the most for the least.
+func (r *Request) IsFlush() bool {
+	name, _ := cutItem(r.Body)
+	return string(name) == "flushall"
+}
+
+// compareAndSetGrowth lets a full disk take an MCAS that only deletes.
+func compareAndSetGrowth(args [][]byte) Growth {
+	for i := 3; i < len(args); i += 3 {
+		if len(args[i]) > 0 {
+			return Adds
+		}
+	}
+	return Removes
 }

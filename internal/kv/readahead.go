@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
@@ -29,14 +30,19 @@ const (
 	maxReads = work.Max / work.PriceGet
 )
 
-// fieldSteps lists the commands that look up fields of a hash: every so many of the arguments after the key.
-var fieldSteps = map[string]int{
-	"hmget": 1, "hdel": 1, "hset": 2, "hmset": 2,
-	"hget": 2, "hexists": 2, "hstrlen": 2, "hsetnx": 2, "hincrby": 2, "hincrbyfloat": 2,
+// membersNamed is for a command that looks up members by name: every step-th argument from first on.
+func membersNamed(first, step int) func(Read, [][]byte) iter.Seq[Read] {
+	return func(all Read, args [][]byte) iter.Seq[Read] {
+		return func(yield func(Read) bool) {
+			for i := first; i < len(args) && yield(Read{Key: appendMemberName(slices.Clip(all.Key), args[i])}); {
+				i += step
+			}
+		}
+	}
 }
 
-// listsFields are the commands that read a hash from its start.
-var listsFields = []string{"hgetall", "hkeys", "hvals", "hscan"}
+// membersFromStart is for a command that reads a collection's members in order.
+func membersFromStart(all Read, _ [][]byte) iter.Seq[Read] { return slices.Values([]Read{all}) }
 
 // readAheadIfSlow readies a request for a store that turns out to be slow.
 func (x *execution) readAheadIfSlow(req *Request) {
@@ -60,10 +66,10 @@ type readAhead struct {
 	store     Prefetcher
 	bytesLeft int
 	records   []Read
-	hashes    [][][]byte // the commands that may read members
+	commands  [][][]byte // those that may read members
 }
 
-// run takes two rounds, since it is a hash's record that says where its members are.
+// run takes two rounds, since it is a collection's record that says where its members are.
 func (a *readAhead) run(body []byte) {
 	a.list(body)
 	a.fetch(a.records)
@@ -78,35 +84,22 @@ func (a *readAhead) fetch(reads []Read) {
 	}
 }
 
-// list notes what a command, a transaction or a batch reads. It passes over whatever is malformed.
+// list notes what a request reads. It passes over whatever is malformed.
 func (a *readAhead) list(body []byte) {
-	args, _ := splitItems(nil, body)
-	switch {
-	case len(args) < 2 || len(a.records) >= maxReads:
-	case string(args[0]) == batchName:
-		for _, encoded := range args[1:] {
-			if part, _ := DecodeRequest(encoded); !nests(part.Body, batchName) {
-				a.list(part.Body)
-			}
+	for c := range commandsIn(body) {
+		switch args := c.args(nil); {
+		case len(a.records) >= maxReads:
+			return
+		case len(args) < 2:
+		case string(c.name) == execName:
+			watches, _ := splitItems(nil, args[1])
+			a.addRecords(watches, 2)
+		case string(c.name) == watchSpec.Name:
+			a.addRecords(args[1:], 1)
+		default:
+			a.listCommand(args)
 		}
-	case string(args[0]) == execName:
-		watches, _ := splitItems(nil, args[1])
-		a.addRecords(watches, 2)
-		for _, command := range args[2:] {
-			if !nests(command, batchName) && !nests(command, execName) {
-				a.list(command)
-			}
-		}
-	case string(args[0]) == watchSpec.Name:
-		a.addRecords(args[1:], 1)
-	default:
-		a.listCommand(args)
 	}
-}
-
-func nests(body []byte, name string) bool {
-	first, _ := cutItem(body)
-	return string(first) == name
 }
 
 func (a *readAhead) listCommand(args [][]byte) {
@@ -117,8 +110,8 @@ func (a *readAhead) listCommand(args [][]byte) {
 	if keys, step, err := spec.Keys(args); err == nil {
 		a.addRecords(keys, step)
 	}
-	if fieldSteps[spec.Name] > 0 || slices.Contains(listsFields, spec.Name) {
-		a.hashes = append(a.hashes, args)
+	if spec.members != nil {
+		a.commands = append(a.commands, args)
 	}
 }
 
@@ -129,18 +122,15 @@ func (a *readAhead) addRecords(keys [][]byte, step int) {
 }
 
 func (a *readAhead) members() (reads []Read) {
-	for _, args := range a.hashes {
+	for _, args := range a.commands {
 		if a.bytesLeft <= 0 || len(reads) >= maxReads {
 			break
 		}
-		all, large := keyspace.ReadOfMembers(a.x.machine.store, args[1])
-		switch step := fieldSteps[string(args[0])]; {
-		case !large:
-		case step == 0:
-			reads = append(reads, all)
-		default:
-			for i := 2; i < len(args) && len(reads) < maxReads; i += step {
-				reads = append(reads, Read{Key: appendMemberName(slices.Clip(all.Key), args[i])})
+		if all, large := keyspace.ReadOfMembers(a.x.machine.store, args[1]); large {
+			for read := range a.x.command(args[0]).members(all, args) {
+				if reads = append(reads, read); len(reads) >= maxReads {
+					break
+				}
 			}
 		}
 	}

@@ -33,10 +33,17 @@ type Collection struct {
 func (v *View) Collection(r Record) *Collection {
 	c := &Collection{view: v, record: r, members: r.members}
 	if !r.HasMembers() {
-		v.State.Version++
-		c.members = members{generation: v.State.Version}
+		c.members = members{}
 	}
 	return c
+}
+
+// begin gives a new collection its generation. That waits for its first member, since a read must change nothing.
+func (c *Collection) begin() {
+	if c.members.generation == 0 {
+		c.view.State.Version++
+		c.members.generation = c.view.State.Version
+	}
 }
 
 // Len counts the members.
@@ -59,6 +66,7 @@ func (c *Collection) Get(name []byte) (value []byte, found bool) { return c.view
 
 // Set stores a member, and reports whether it is new.
 func (c *Collection) Set(name, value []byte) (added bool) {
+	c.begin()
 	added = !c.uncount(name)
 	c.members.count, c.members.bytes = c.members.count+1, c.members.bytes+int64(len(name)+len(value))
 	c.view.set(c.key(name), value)
@@ -68,6 +76,7 @@ func (c *Collection) Set(name, value []byte) (added bool) {
 // Fill is a cheaper Set, for a collection that this command started and a name that
 // is not in it. It reads nothing, so the value of the key's old record stays valid.
 func (c *Collection) Fill(name, value []byte) {
+	c.begin()
 	c.members.count, c.members.bytes = c.members.count+1, c.members.bytes+int64(len(name)+len(value))
 	if key := c.key(name); c.view.Meter.ChargeCall(work.PriceAppended, (len(key)+len(value))*work.PriceByteWritten) {
 		c.view.Draft.Set(key, value)
