@@ -28,15 +28,17 @@ const (
 	Bulk    Kind = '$'
 	Array   Kind = '*'
 	Map     Kind = '%'
+	Set     Kind = '~'
+	Double  Kind = ','
 	Null    Kind = '_' // also RESP2's "$-1" and "*-1"
 )
 
 // Reply is a decoded reply.
 type Reply struct {
 	Kind     Kind
-	Text     string  // of Simple, Error and Bulk
+	Text     string  // of Simple, Error, Bulk and Double
 	Int      int64   // of Integer
-	Elements []Reply // of Array, and of Map as key, value, key, value
+	Elements []Reply // of Array and Set, and of Map as key, value, key, value
 }
 
 const maxReplyDepth = 16
@@ -57,11 +59,11 @@ func readReply(r *bufio.Reader, depth int) (Reply, error) {
 	reply, body := Reply{Kind: Kind(line[0])}, line[1:]
 	switch reply.Kind {
 	case Null:
-	case Simple, Error:
+	case Simple, Error, Double:
 		reply.Text = string(body)
 	case Integer:
 		reply.Int, err = strconv.ParseInt(string(body), 10, 64)
-	case Bulk, Array, Map:
+	case Bulk, Array, Map, Set:
 		if string(body) == "-1" {
 			return Reply{Kind: Null}, nil
 		}

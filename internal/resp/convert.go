@@ -22,7 +22,7 @@ func Elements(array []byte) iter.Seq[[]byte] {
 	}
 }
 
-// nextToken measures the simple reply, or the header of an array or map, that
+// nextToken measures the simple reply, or the header of an aggregate, that
 // starts b. count is how many replies follow as part of it.
 func nextToken(b []byte) (kind Kind, count, size int) {
 	line := b[:bytes.IndexByte(b, '\r')]
@@ -30,7 +30,7 @@ func nextToken(b []byte) (kind Kind, count, size int) {
 	switch number, valid := parseNumber(line[1:], maxDeclaredBytes); {
 	case kind == Bulk && valid:
 		size += number + len("\r\n")
-	case kind == Array:
+	case kind == Array, kind == Set, kind == pairs, kind == pair, kind == sections, kind == sectionTag:
 		count = number
 	case kind == Map:
 		count = 2 * number
@@ -45,7 +45,14 @@ func Convert(dst, reply []byte, protocol int) []byte {
 		switch {
 		case kind == Null && protocol == 2:
 			dst = append(dst, "$-1\r\n"...)
-		case kind == Map && protocol == 2:
+		case kind == Double && protocol == 2:
+			dst = AppendBulk(dst, reply[1:size-len("\r\n")])
+		case kind == pair && protocol == 2, kind == sectionTag && protocol == 3: // its elements stand alone
+		case kind == pairs && protocol == 2:
+			dst = AppendArray(dst, 2*count)
+		case kind == sections && protocol == 3:
+			dst = AppendMap(dst, count)
+		case (kind == Map || kind == Set) && protocol == 2, kind == pairs, kind == pair, kind == sections, kind == sectionTag:
 			dst = AppendArray(dst, count)
 		case protocol == 3 && bytes.HasPrefix(reply, []byte("*-1")):
 			dst = AppendNull(dst)
