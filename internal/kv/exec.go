@@ -93,7 +93,7 @@ func (x *execution) runAll(commands [][]byte) error {
 		if err := x.call(spec, args); err == errMalformed || err == errReplySize || err == errTooMuchWork {
 			return err
 		} else if err != nil {
-			x.reply = resp.AppendError(x.reply[:start], err.Error())
+			x.reply = appendFailure(x.reply[:start], err)
 		}
 		if len(x.reply) > MaxReply {
 			return errReplySize

@@ -77,7 +77,10 @@ func (s *Spec) request(args [][]byte) (Request, error) {
 	for _, arg := range args[1:] {
 		body = appendItem(body, arg)
 	}
-	return Request{Slot: slot, Write: s.Write, Keys: keys, Body: body}, nil
+	if s.WholeGroup() {
+		return Request{Write: s.Write, Body: body}, nil
+	}
+	return Request{Slot: slot, Write: s.Write, Scope: NamedKeys, Keys: keys, Body: body}, nil
 }
 
 // locate returns the slot that the command's keys share, and their hashes.

@@ -92,7 +92,7 @@ func (w Watcher) request(spec *Spec, keys [][]byte) Request {
 		body = appendItem(body, key)
 	}
 	// It changes no key, so no read need wait for it. An empty list would stand for every key.
-	return Request{Slot: w.Slot, Write: true, Keys: []uint32{keyspace.Hash(encoded)}, Body: body}
+	return Request{Slot: w.Slot, Write: true, Scope: NamedKeys, Keys: []uint32{keyspace.Hash(encoded)}, Body: body}
 }
 
 // Guard has the group check a transaction that had no WATCH against its notes, if it writes.

@@ -1,0 +1,38 @@
+package kv
+
+// Scope says what a request may read or change. A leader holds a read back until every earlier
+// write whose scope overlaps the read's has committed, so a scope that is too wide only costs
+// time, and one that is too narrow allows a stale read. That is why the zero value is the widest.
+type Scope uint8
+
+const (
+	// WholeGroup is every key of the group.
+	WholeGroup Scope = iota
+	// WholeSlot is every key of the request's Slot.
+	WholeSlot
+	// NamedKeys is the request's Keys.
+	NamedKeys
+)
+
+// cover widens the request's scope to take in that of another request for the same slot.
+func (r *Request) cover(other *Request) {
+	if r.Scope = min(r.Scope, other.Scope); r.Scope == NamedKeys {
+		r.Keys = append(r.Keys, other.Keys...)
+	} else {
+		r.Keys = nil
+	}
+}
+
+// wholeSlotCount stands in an encoded request where the count of keys does. It is a zero written
+// in two bytes. Programs from before the fourth level read it as no keys, which is the whole group,
+// so it is safe to send at any level.
+const wholeSlotCount = "\x80\x00"
+
+// SetOwnership says which slots the group owns. Until it is called, that is all of them. A request
+// for any other slot has the result WrongGroup. Every replica must judge alike, so owns may depend
+// on nothing but the group's data.
+func (m *Machine) SetOwnership(owns func(slot uint16) bool) { m.owns = owns }
+
+func (m *Machine) isWrongGroup(req *Request) bool {
+	return m.owns != nil && req.Scope != WholeGroup && !m.owns(req.Slot)
+}

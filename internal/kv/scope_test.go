@@ -1,0 +1,81 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+)
+
+func TestAScopeSurvivesEncodingAndMerging(t *testing.T) {
+	named, slot := mustPrepare(t, "INCR", "a"), mustPrepare(t, "INCR", "a")
+	slot.Scope, slot.Keys = WholeSlot, nil
+	var transaction Transaction
+	for _, part := range []Request{named, slot, named} {
+		if err := transaction.add(&part); err != nil {
+			t.Fatal(err)
+		}
+	}
+	exec, _ := transaction.Exec()
+	for name, c := range map[string]struct {
+		req  Request
+		want Scope
+	}{
+		"keys": {named, NamedKeys}, "a slot": {slot, WholeSlot}, "a group": {mustPrepare(t, "DBSIZE"), WholeGroup},
+		"a batch of keys":           {Batch([]Request{named, named}), NamedKeys},
+		"a batch with a slot":       {Batch([]Request{named, slot, named}), WholeSlot},
+		"a transaction with a slot": {exec, WholeSlot},
+	} {
+		got, err := DecodeRequest(c.req.Append(nil))
+		if err != nil || got.Scope != c.want || (len(got.Keys) > 0) != (c.want == NamedKeys) || !bytes.Equal(got.Body, c.req.Body) {
+			t.Errorf("%s: scope %d with %d keys, and the error %v", name, got.Scope, len(got.Keys), err)
+		}
+	}
+	if count, size := binary.Uvarint([]byte(wholeSlotCount)); count != 0 || size != len(wholeSlotCount) {
+		t.Error("a program of the third level would not read a whole slot as the whole group")
+	}
+}
+
+func TestAnUnrecordedReplyLeavesTheClientsIDUnused(t *testing.T) {
+	ready := false
+	try := writes("try", 2, func(x *execution, args [][]byte) error {
+		if err := increment(+1)(x, args); err != nil || ready {
+			return err
+		}
+		return unrecorded("_\r\n")
+	})
+	specsByName[try.Name] = &try
+	defer delete(specsByName, try.Name)
+
+	g := newGroup(t)
+	once, plain := mustPrepare(t, "ONCE", clientID(testStart, 1), "TRY", "n"), mustPrepare(t, "TRY", "n")
+	g.stamp(&plain)
+	if result := g.apply(once); !result.Refused || string(result.Reply) != "_\r\n" {
+		t.Fatalf("the first try: %+v", result)
+	}
+	g.submit(Batch([]Request{once, once}))
+	g.apply(plain)
+	g.want("nil", "GET", "n")
+	ready = true
+	if result := g.apply(plain); result.Refused || string(result.Reply) != "_\r\n" {
+		t.Errorf("a second copy under an internal ID: %+v", result)
+	}
+	for range 2 {
+		if result := g.apply(once); result.Refused || string(result.Reply) != ":1\r\n" {
+			t.Errorf("a later try: %+v", result)
+		}
+	}
+}
+
+func TestTheWrongGroupNeitherAppliesNorRecords(t *testing.T) {
+	g, owned := newGroup(t), false
+	g.machine.SetOwnership(func(uint16) bool { return owned })
+	write, read := mustPrepare(t, "ONCE", clientID(testStart, 1), "INCR", "n"), mustPrepare(t, "GET", "n")
+	if result, _ := g.machine.Read(g.now, 0, &read); !result.WrongGroup || !g.apply(write).WrongGroup {
+		t.Fatal("a request for another group's slot was run")
+	}
+	g.want("0", "DBSIZE")
+	owned = true
+	if result := g.apply(write); string(result.Reply) != ":1\r\n" {
+		t.Errorf("at the right group: %+v", result)
+	}
+}
