@@ -27,10 +27,14 @@ func (c *connection) noteRefusal(r *request) {
 	if r.slot == anySlot || c.unanswered == 1 || !c.takesFollowersAlong(r) || bytes.Equal(r.reply, replyBehindRefusal) {
 		return
 	}
+	c.refuseFollowersOf(r.slot)
+}
+
+func (c *connection) refuseFollowersOf(slot uint16) {
 	if c.refusedSlots == nil {
 		c.refusedSlots = map[uint16]bool{}
 	}
-	c.refusedSlots[r.slot] = true
+	c.refusedSlots[slot] = true
 }
 
 // refuseFollowers refuses the waiting requests of every slot that has had a refusal since its last call.

@@ -46,7 +46,7 @@ func invitesResend(word []byte) bool {
 
 var replyOutOfOrder = errorf("UNKNOWN later commands for this slot were sent already, and a resend would follow them; retry only under the same ONCE id")
 
-// anySlot stands for the slot of a command that was not read whole, or is run by a task.
+// anySlot stands for the slot of a command that was not read whole, or is run by a task other than a watched EXEC.
 const anySlot = cluster.Slots
 
 // resends keeps a library's own resends from running a write twice, or out of order.
@@ -84,7 +84,7 @@ func (c *connection) setHabit(habit resendHabit) {
 // notePlace is called as a request joins the outbox.
 func (c *connection) notePlace(r *request) {
 	r.place = place{slot: anySlot, opens: c.first == nil, queuing: c.inMulti()}
-	if r.task == nil && r.data.Body != nil {
+	if r.task == nil && r.data.Body != nil || r.notRun != nil {
 		r.slot = r.data.Slot
 	}
 	if r.counted = c.habit.resendsSingly() && (r.task != nil || r.data.Body != nil); r.counted {

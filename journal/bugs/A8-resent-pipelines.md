@@ -31,6 +31,17 @@ Three cases remain. In each, two runs that need different answers look the same 
    We also tried `UNKNOWN` for every connection. It broke the documented `TRYAGAIN` for overload and for late commands, in three tests of the gateway.
    And a nameless bulk load can still be overtaken, as can a pipeline that goes on for over 256 KiB behind a command that found no memory. The same bytes come from a loader that resends nothing, whose every command is promised 2 s of tries.
 
+All three happen on Redis Cluster too. We ran Redis 7.0.15 on three nodes, with a slot half migrated, so that `MSET` of a present and an absent key got `TRYAGAIN`.
+
+| The pipeline | Redis Cluster | Holdfast |
+| --- | --- | --- |
+| Its rest is sent after the refusal has been read | the rest runs | the same |
+| It arrives whole, from go-redis: `MSET`, `SET`, `INCR` | the `INCR` ran four times | each runs at most once |
+| `MSET k old`, then `SET k new`, from redis-py 4.3's cluster client | `k` ends as `old`, with no error | both are refused, and resent in order |
+| The same with 300 `SET`s, a nameless bulk load | `k` ends as `old`, with no error | the same can happen, if the first waits 2 s |
+
+So no form is worse here, and no rule was added. What differs is how often the refusal comes: Redis says `TRYAGAIN` only while a slot moves, and Holdfast also under overload.
+
 **Cost.** A refusal takes more commands of its slot with it. go-redis no longer retries a refused pipeline by itself, and its first refusal has no explanation. ioredis and redis-py can get `UNKNOWN`
 for a command that did not run. That includes their plain clients, and commands that merely share a connection. go-redis's `IsTryAgainError` and `IsClusterDownError` do not know the bare words.
 redis-py does not retry a pipeline after `CLUSTERDOWN`, and raises `ResponseError` for it, not `ClusterDownError`. A nameless client's small commands can be refused because a large one before them was.
