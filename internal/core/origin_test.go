@@ -12,12 +12,14 @@ import (
 
 // client is a waiter that can walk away.
 type client struct {
-	reply string
-	gone  bool
+	reply  string
+	gone   bool
+	waited time.Duration
 }
 
 func (c *client) Answer(reply []byte, _ core.Ending) { c.reply += string(reply) }
 func (c *client) Abandoned() bool                    { return c.gone }
+func (c *client) Waited() time.Duration              { return c.waited }
 
 // submitAtBirth gives requests to a node before its group has a leader, so that
 // it holds them all and has sent none.

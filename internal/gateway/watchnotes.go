@@ -30,10 +30,10 @@ func (c *connection) watcher(number uint64) kv.Watcher {
 
 // watchTask returns the work of a WATCH, which leaves the Backend's reply in w.
 func (c *connection) watchTask(w *watch, keys [][]byte) func() []byte {
-	g, data := c.gateway, w.data
+	g, data, arrived := c.gateway, w.data, c.arrived
 	// A user who may not write has no transaction to guard, and must not add to the log or abort the writes of others.
 	if !c.mayLoseWatches() || !c.credential.Load().Rights().Has(auth.Write) {
-		return func() []byte { return w.take(g.askSlot(data)) }
+		return func() []byte { return w.take(g.askSlot(data, arrived)) }
 	}
 	if c.noted == nil {
 		watcher := c.watcher(g.watchNumbers.last.Add(1))
@@ -42,8 +42,8 @@ func (c *connection) watchTask(w *watch, keys [][]byte) func() []byte {
 	note := c.noted.Note(keys)
 	// The note takes marks of its own, so the two need no order: both precede the client's next read.
 	return func() []byte {
-		noted := g.ask(nil, note)
-		marks := g.askSlot(data)
+		noted := g.ask(nil, note, arrived)
+		marks := g.askSlot(data, arrived)
 		if reply := <-noted; errorWord(marks) == nil && kv.NoteFailed(reply) {
 			return w.take(replyNotNoted)
 		}
@@ -71,6 +71,6 @@ func notesEndedBy(replies *request) (ended []*kv.Watcher) {
 // endNotes does not wait for the outcome. A note that stays costs at most a needless refusal, and expires.
 func (g *Gateway) endNotes(ended []*kv.Watcher) {
 	for _, watcher := range ended {
-		g.ask(nil, watcher.End())
+		g.ask(nil, watcher.End(), g.now())
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
@@ -14,13 +15,16 @@ type Call struct {
 	Group *cluster.GroupID
 	// Request belongs to the node from Submit on; its bytes must not be reused.
 	Request kv.Request
-	// Done is called exactly once, within three seconds, with a RESP3 reply
+	// Arrived is when the client's command was read. The zero time stands for when the node takes the call.
+	Arrived time.Time
+	// Done is called exactly once, within three seconds of that, with a RESP3 reply
 	// that may be one of the contract's errors. It runs on the node's loop, so
 	// it must not block, and it must not change the reply.
 	Done func(reply []byte)
 	// Ending is set before Done is called.
 	Ending core.Ending
 
+	waited    time.Duration // from Arrived until the loop took it
 	abandoned atomic.Bool
 	offer     atomic.Uint32
 }
