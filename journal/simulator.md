@@ -19,8 +19,8 @@ go test -c -o sim.test ./internal/sim
 ./sim.test -test.run '^TestSchedules$' -first 1000000 -cases 1000000 -shards 60 -shard 7
 ```
 
-The clusters of a sweep of schedules are founded at level 1, but from case 1,000,000,000 on at the newest level, as `init` founds them. The full
-run has 5,100 such cases (`sweepNewest`), which take about 20 minutes of one core. For fresh ones, give `-first` a number above 1,000,001,000.
+A simulated cluster is founded at the newest level, as `init` founds it. From case 1,000,000,000 on, a sweep of schedules founds it at the level before, leaves some nodes
+with that level's links until a fault restarts them, and then raises it. The full run has 5,100 such cases (`sweepUpgrades`). For fresh ones, give `-first` a number above 1,000,001,000.
 
 A case number names a run only for one version of the code: a change that moves one packet changes all
 that follows. So the case numbers in [bugs.md](bugs.md) are history, not regression tests.

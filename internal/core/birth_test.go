@@ -7,13 +7,12 @@ import (
 
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
 // n6 joined an earlier cluster, and returns after the birth of this one. n7 has no replica to judge its list by.
 func TestANodeWithoutAReplicaTakesNoListOfAnotherBirth(t *testing.T) {
-	c := sim.New(sim.Options{Spares: 2, Level: level.Third})
+	c := sim.New(sim.Options{Spares: 2})
 	c.ExpectRecovery(sim.SettleWithin)
 	replaceN5(t, c)
 	c.Run(time.Second)

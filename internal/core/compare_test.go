@@ -16,10 +16,10 @@ import (
 
 // writtenCluster returns a cluster at a level, in each of whose groups something has been written.
 func writtenCluster(o sim.Options, l level.Level) *sim.Cluster {
+	o.Level = l
 	c := sim.New(o)
 	c.ExpectRecovery(sim.SettleWithin)
 	for g := range cluster.GroupID(c.Config.Groups) {
-		c.Leader(g).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(g, l, false) })
 		c.ExpectServed(g, c.Probe(g, c.Nodes()))
 	}
 	return c
@@ -41,7 +41,7 @@ func comparisons(c *sim.Cluster, g cluster.GroupID) (count int) {
 
 func TestIdleGroupsAreComparedOnceInEachPeriod(t *testing.T) {
 	const every, groups = 40 * time.Second, 4
-	c := writtenCluster(sim.Options{Groups: groups, CompareEvery: every}, level.Second)
+	c := writtenCluster(sim.Options{Groups: groups, CompareEvery: every}, level.Newest)
 	c.Run(2*every + 5*time.Second)
 	for g := range cluster.GroupID(groups) {
 		if count := comparisons(c, g); count != 2 {
@@ -58,7 +58,7 @@ func TestIdleGroupsAreComparedOnceInEachPeriod(t *testing.T) {
 
 func TestRestartsDoNotPutOffAComparison(t *testing.T) {
 	const every = 40 * time.Second
-	c := writtenCluster(sim.Options{CompareEvery: every}, level.Second)
+	c := writtenCluster(sim.Options{CompareEvery: every}, level.Newest)
 	for end := c.Now() + every + every/2; c.Now() < end && c.Err() == nil; c.Run(every / 8) {
 		for _, n := range c.Nodes() {
 			n.Crash()

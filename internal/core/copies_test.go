@@ -62,7 +62,7 @@ func TestOnlyACopyOfAWriteSharesItsReply(t *testing.T) {
 func TestACopyDoesNotShareARefusal(t *testing.T) {
 	const delay = 100 * time.Millisecond
 	c := slowCluster(1, delay)
-	id := requestID(c.Wall().Add(time.Minute+2*delay), "id")
+	id := requestID(c.Wall().Add(time.Minute+3*delay), "id")
 	first := c.Node(4).Submit("ONCE", id, "INCR", "x")
 	c.Run(3 * delay)
 	second := c.Node(5).Submit("ONCE", id, "INCR", "x")

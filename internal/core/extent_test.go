@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
 // One voter has known of a node that no cluster file lists, and that node may remember a change of members.
 func TestAnExtentBeyondTheClusterFileHoldsUpVotersInDoubt(t *testing.T) {
-	c := sim.New(sim.Options{Seed: 1, Level: level.Third})
+	c := sim.New(sim.Options{Seed: 1})
 	c.ExpectRecovery(sim.SettleWithin)
 	for _, n := range c.Nodes() {
 		n.PowerOff()

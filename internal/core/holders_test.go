@@ -7,7 +7,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -15,7 +14,6 @@ import (
 // supersededN3 returns a stopped cluster in which n3 is back on a machine that a later process has superseded,
 // seal and all. That machine has the higher count of syncs, so no witness accuses it.
 func supersededN3(o sim.Options, flush float64) *sim.Cluster {
-	o.Level = level.Third
 	c, disk := sim.New(o), sim.HealthyDisk
 	disk.Flush = flush
 	for _, n := range c.Nodes() {
@@ -86,7 +84,7 @@ func TestASupersededProcessHelpsToCommitNothing(t *testing.T) {
 // n6 takes the place of n5 while n3 and n4 are down, and then n1, n2 and n5 are rolled back. Only n6 remembers.
 func TestVotersThatAreMostlyInDoubtAskTheOtherNodes(t *testing.T) {
 	for _, oldFiles := range []bool{false, true} {
-		c := sim.New(sim.Options{Spares: 1, Level: level.Third})
+		c := sim.New(sim.Options{Spares: 1})
 		c.ExpectRecovery(sim.SettleWithin)
 		c.Run(time.Second)
 		c.Node(3).Crash()

@@ -48,14 +48,14 @@ func TestFromLevelThreeARejectedCopyIsRebuiltFromTheNamedOne(t *testing.T) {
 	mustKeep(t, c.Node(3), 1)
 	expectCopyOf(t, c, c.Node(5), c.Node(1))
 
-	c = disputedAt(t, sim.Options{}, level.Third)
+	c = disputedAt(t, sim.Options{}, level.Newest)
 	mustKeep(t, c.Node(3), 1)
 	expectCopyOf(t, c, c.Node(5), c.Node(3))
 }
 
 // The named node cannot lead, because its disk is full. The group goes on serving, and the operator may name another.
 func TestARejectedCopyWaitsForTheNamedOne(t *testing.T) {
-	c := disputedAt(t, sim.Options{}, level.Third)
+	c := disputedAt(t, sim.Options{}, level.Newest)
 	named, rejected, disk := c.Node(3), c.Node(5), sim.HealthyDisk
 	disk.Full = true
 	named.SetDisk(disk)
@@ -72,7 +72,7 @@ func TestARejectedCopyWaitsForTheNamedOne(t *testing.T) {
 }
 
 func TestAnOperatorMayNameAnotherCopyIfTheNamedNodeDies(t *testing.T) {
-	c := disputedAt(t, sim.Options{}, level.Third)
+	c := disputedAt(t, sim.Options{}, level.Newest)
 	disk := sim.HealthyDisk
 	disk.Full = true
 	c.Node(3).SetDisk(disk) // so that the verdict spreads before the lead can move
@@ -89,7 +89,7 @@ func TestAnOperatorMayNameAnotherCopyIfTheNamedNodeDies(t *testing.T) {
 // n3 is named, but reaches a majority only with n5, which gives up its data once n3 leads. n3 must then
 // not be handed the lead that it has had to pass on.
 func TestTheLeadDoesNotSwingBetweenTheNamedCopyAndOneThatCanCommit(t *testing.T) {
-	c := disputedAt(t, sim.Options{NoRelay: true}, level.Third)
+	c := disputedAt(t, sim.Options{NoRelay: true}, level.Newest)
 	disk := sim.HealthyDisk
 	disk.StagingStalled = true
 	c.Node(5).SetDisk(disk)

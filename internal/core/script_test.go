@@ -55,7 +55,7 @@ func start(t *testing.T, d *datadriven.TestData, out *strings.Builder, leases bo
 	d.MaybeScanArgs(t, "archive", &options.ArchiveBytes)
 	d.MaybeScanArgs(t, "groups", &options.Groups)
 	d.MaybeScanArgs(t, "spares", &options.Spares)
-	var at int
+	at := int(level.First)
 	d.MaybeScanArgs(t, "level", &at)
 	options.Level = level.Level(at)
 	s := &stage{Cluster: sim.New(options), out: out, backups: map[cluster.NodeID]sim.Image{}, calls: map[string]*sim.Call{}}

@@ -23,7 +23,7 @@ func TestSchedulesWithAnArchive(t *testing.T) {
 		return c.Err()
 	}
 	sweep(t, 3000, 30, run)
-	sweepNewest(t, 200, run)
+	sweepUpgrades(t, 200, run)
 	summarize(t, "an archive served a follower in %d runs of %d", served.Load(), runs.Load())
 	if runs.Load() >= 30 && served.Load() < runs.Load()/4 {
 		t.Error("too few runs read an archive for this sweep to test it")

@@ -35,7 +35,7 @@ func TestSchedulesFromBirth(t *testing.T) {
 		return c.Err()
 	}
 	sweep(t, 1000, 20, run)
-	sweepNewest(t, 1000, run)
+	sweepUpgrades(t, 1000, run)
 }
 
 // initAgain counts as a rollback, to the birth.

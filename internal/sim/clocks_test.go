@@ -8,18 +8,15 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
-// startAtNewestLevel starts a cluster of one group under clients that check that no key expires
+// startUnderExpiringKeys starts a cluster of one group under clients that check that no key expires
 // early or comes back, and that no write runs twice.
-func startAtNewestLevel(seed int, trace io.Writer, m mode) (*Cluster, *Clients) {
+func startUnderExpiringKeys(seed int, trace io.Writer, m mode) (*Cluster, *Clients) {
 	o, _ := drawSchedule(seed, theme{replicas: []int{3, 5, 5, 7}, spares: []int{0, 1}})
 	o.Groups, o.Nodes, o.LeaseReads, o.Trace = 1, 0, o.LeaseReads && m.leases, trace
 	c := New(o)
-	if c.ExpectRecovery(SettleWithin); c.Err() == nil {
-		c.Leader(0).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(0, level.Newest, false) })
-	}
+	c.ExpectRecovery(SettleWithin)
 	c.Run(time.Second)
 	return c, c.StartClients(50 * time.Millisecond)
 }
@@ -40,7 +37,7 @@ func mendClocks(c *Cluster, clients *Clients) error {
 // moves and minorities freeze or reboot.
 func TestWallClocksThatJumpTogether(t *testing.T) {
 	sweepModes(t, 100, 6, 100, func(seed int, trace io.Writer, m mode) error {
-		c, clients := startAtNewestLevel(seed, trace, m)
+		c, clients := startUnderExpiringKeys(seed, trace, m)
 		clients.UseAllCommands()
 		for range 10 {
 			jump, share := pick(c.random, -5*time.Hour, -3*time.Second, 0, 3*time.Second, 5*time.Hour), pick(c.random, 0, 0.6, 1)
@@ -80,7 +77,7 @@ func interruptMinority(c *Cluster) {
 // no other leader is elected. Its wall clock stays behind until the next machine's turn.
 func TestBothClocksOfOneMachineStop(t *testing.T) {
 	sweep(t, 150, 6, func(seed int, trace io.Writer) error {
-		c, clients := startAtNewestLevel(seed, trace, mode{})
+		c, clients := startUnderExpiringKeys(seed, trace, mode{})
 		link := Link{Delay: pick[time.Duration](c.random, 1, 20, 100) * time.Millisecond}
 		for range 6 {
 			n, span := clients.anyNode(), c.upTo(pick(c.random, 200*time.Millisecond, 2*time.Second))

@@ -9,7 +9,6 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/knownbug"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // In these tests n4 and n5 are too full for entries, and so for the one that names a second machine as n3.
@@ -62,7 +61,7 @@ func resumeFirstN3(c *Cluster, resume func()) {
 }
 
 func TestATrustedVoterDoesNotConsentToAHolderThatItLacks(t *testing.T) {
-	c := New(Options{Seed: 1, NoRelay: true, Level: level.Third})
+	c := New(Options{Seed: 1, NoRelay: true})
 	c.ExpectRecovery(SettleWithin)
 	setLaggardsDisks(c, fullForEntries())
 	c.Run(time.Second)
@@ -80,7 +79,7 @@ func TestATrustedVoterDoesNotConsentToAHolderThatItLacks(t *testing.T) {
 
 // The laggards have rebooted, and been given proofs that they had no room for. Later they take the log that far, and no further.
 func TestAVoterIsNotProvenWithoutWhatItConsentedTo(t *testing.T) {
-	c := New(Options{Seed: 1, NoRelay: true, Level: level.Third, ArchiveBytes: 1 << 30})
+	c := New(Options{Seed: 1, NoRelay: true, ArchiveBytes: 1 << 30})
 	c.ExpectRecovery(SettleWithin)
 	setLaggardsDisks(c, fullForEntries())
 	c.Run(time.Second)
@@ -116,7 +115,7 @@ func TestAVoterIsNotProvenWithoutWhatItConsentedTo(t *testing.T) {
 
 // The full voter kept its power, and is trusted. Two others did not, and only a commit can prove them.
 func TestATrustedVoterThatIsFullDoesNotStopAGroupAfterTwoReboots(t *testing.T) {
-	c := idleClusterAt(level.Third)
+	c := idleCluster()
 	c.Node(5).SetDisk(fullForEntries())
 	c.Run(time.Second)
 	mustWrite(t, c)

@@ -28,7 +28,7 @@ func TestDamagedData(t *testing.T) {
 		return c.Err()
 	}
 	sweepModes(t, 3000, 20, 500, run)
-	sweepNewest(t, 1000, inTurns(run))
+	sweepUpgrades(t, 1000, inTurns(run))
 }
 
 // damageData leaves a majority of the voters with their data. One of those has each

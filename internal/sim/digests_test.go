@@ -7,7 +7,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // askLeaders runs an operation for each group that has a leader, on that leader.
@@ -19,8 +18,6 @@ func askLeaders(c *Cluster, operation func(*core.Replicas, cluster.GroupID)) {
 	}
 }
 
-func raiseLevel(rs *core.Replicas, g cluster.GroupID) { _, _ = rs.RaiseLevel(g, level.Second, true) }
-
 // TestComparisonsRaiseNoFalseAlarm runs the ordinary schedules, with a comparison about every
 // half second. The simulator fails a run in which two right replicas' digests differ.
 func TestComparisonsRaiseNoFalseAlarm(t *testing.T) {
@@ -28,7 +25,6 @@ func TestComparisonsRaiseNoFalseAlarm(t *testing.T) {
 		c, faults, clients := newSchedule(seed, trace, anything, anything, changingMembers, lostState)
 		var compare func()
 		compare = func() {
-			askLeaders(c, raiseLevel)
 			askLeaders(c, func(rs *core.Replicas, g cluster.GroupID) { _, _ = rs.Compare(g) })
 			c.After(c.about(500*time.Millisecond), compare)
 		}

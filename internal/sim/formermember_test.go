@@ -8,16 +8,13 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
 // replacedUnseen has n6 replace n5 while n3 and n4 are down, and then takes a write. It returns
 // with the five founders off, and n1, n2 and n5 rolled back to before the change, without their seals.
-func replacedUnseen(t *testing.T) *Cluster { return replacedUnseenAt(t, level.First) }
-
-func replacedUnseenAt(t *testing.T, l level.Level) *Cluster {
-	c := New(Options{Seed: 1, Spares: 1, Level: l})
+func replacedUnseen(t *testing.T) *Cluster {
+	c := New(Options{Seed: 1, Spares: 1})
 	c.ExpectRecovery(SettleWithin)
 	c.Run(time.Second)
 	c.Node(3).Crash()
@@ -93,7 +90,7 @@ func startFoundersWithOldFiles(c *Cluster) { withOldFiles(c, func() { startFound
 
 // Only two of the group's present disks are old. With the former member they are unanimous, by the old list.
 func TestAFormerMemberThatIsRolledBackElectsNobody(t *testing.T) {
-	c := replacedUnseenAt(t, level.Third)
+	c := replacedUnseen(t)
 	c.Node(6).Crash()
 	startFounders(c)
 	if err := electsNobody(t, c); err != nil {
@@ -111,7 +108,7 @@ func TestAFormerMemberThatIsRolledBackElectsNobody(t *testing.T) {
 
 // The founders' files are from before n6 too, so only its calls show that there is another node to ask.
 func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobodyWhileTheNewOneCalls(t *testing.T) {
-	c := replacedUnseenAt(t, level.Third)
+	c := replacedUnseen(t)
 	startFoundersWithOldFiles(c)
 	if err := electsNobody(t, c); err != nil {
 		t.Error(err)
@@ -120,7 +117,7 @@ func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobodyWhileTheNewOneCalls
 
 // With n6 down too, the five have the disks, files and messages of a cluster that never had a sixth node.
 func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobody(t *testing.T) {
-	c := replacedUnseenAt(t, level.Third)
+	c := replacedUnseen(t)
 	c.Node(6).Crash()
 	startFoundersWithOldFiles(c)
 	knownbug.Expect(t, "K9", electsNobody(t, c))
@@ -128,7 +125,7 @@ func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobody(t *testing.T) {
 
 // The disk of n5 is put back without a reboot, so the extent beside its seal still shows that there is a sixth node.
 func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobodyIfItRemembersMoreNodes(t *testing.T) {
-	c := replacedUnseenAt(t, level.Third)
+	c := replacedUnseen(t)
 	c.Node(6).Crash()
 	n5 := c.Node(5)
 	old := n5.Image()
@@ -142,7 +139,7 @@ func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobodyIfItRemembersMoreNo
 }
 
 func TestAPowerCutOfAClusterWithMoreNodesThanVotersNeedsNoOperator(t *testing.T) {
-	c := New(Options{Seed: 1, Nodes: 9, Spares: 1, Groups: 6, Level: level.Newest})
+	c := New(Options{Seed: 1, Nodes: 9, Spares: 1, Groups: 6})
 	c.ExpectRecovery(SettleWithin)
 	for _, n := range c.nodes {
 		n.PowerOff()
@@ -158,7 +155,7 @@ func TestAPowerCutOfAClusterWithMoreNodesThanVotersNeedsNoOperator(t *testing.T)
 
 // n3 once started without a seal while its clock was an hour ahead, and was rebuilt while n4 was down.
 func TestAClockThatWasOnceAheadAccusesNobody(t *testing.T) {
-	c := idleClusterAt(level.Third)
+	c := idleCluster()
 	n3 := c.Node(3)
 	n3.Crash()
 	n3.image.sequence = uint64(c.Wall().Add(time.Hour).UnixMicro())

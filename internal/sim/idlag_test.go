@@ -6,9 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // onceClient sends new and old IDs, each of which counts in a key of its own, and watches keys expire.
@@ -79,9 +76,7 @@ func TestRequestIDsAfterJumpsThatWereBelieved(t *testing.T) {
 		o, _ := drawSchedule(seed, theme{replicas: []int{3, 5, 5}, spares: []int{0, 1}})
 		o.Groups, o.Nodes, o.IDRetention, o.Trace = 1, 0, 10*time.Second, trace
 		c := New(o)
-		if c.ExpectRecovery(SettleWithin); c.Err() == nil {
-			c.Leader(0).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(0, level.Newest, false) })
-		}
+		c.ExpectRecovery(SettleWithin)
 		client := &onceClient{c: c, expired: map[string]bool{}, gone: map[string]bool{}}
 		client.run(2*time.Second, 0)
 		for range 4 {

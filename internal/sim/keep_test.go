@@ -5,10 +5,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // flipUnseen changes a stored value behind the running hash's back, as faulty memory does.
@@ -27,13 +23,10 @@ func flipUnseen(n *Node, right, wrong string) {
 	})
 }
 
-func raiseToThird(rs *core.Replicas, g cluster.GroupID) { _, _ = rs.RaiseLevel(g, level.Third, true) }
-
 // stageUnseenFault opens a dispute in which the leader and n2 have the same running hash, although the leader has a wrong value.
 func stageUnseenFault(t *testing.T) (c *Cluster, named, rebuilt *Node) {
 	c = New(Options{Seed: 1})
 	c.ExpectRecovery(SettleWithin)
-	askLeaders(c, raiseToThird)
 	leader, named, rebuilt := c.Leader(0), c.nodes[1], c.nodes[4]
 	leader.Ask("SET", "cold", "right value")
 	c.Run(time.Second)

@@ -23,10 +23,11 @@ type Node struct {
 	process      *process
 	archives     []archive // by group
 	logged       int       // bytes of entries, by all its processes
+	unupgraded   bool      // see Options.Unupgraded
 }
 
 func newNode(c *Cluster, config cluster.Node, placement []cluster.Members) *Node {
-	n := &Node{ID: config.ID, Name: config.Name, cluster: c, disk: HealthyDisk}
+	n := &Node{ID: config.ID, Name: config.Name, cluster: c, disk: HealthyDisk, unupgraded: slices.Contains(c.options.Unupgraded, config.ID)}
 	n.clock = clock{reading: time.Second + c.upTo(time.Hour), rate: 1}
 	n.image = foundingImage(n.ID, placement, c.options.Unvouched)
 	n.image.foundAt(c.options.Level)
@@ -68,7 +69,7 @@ func (n *Node) Crash() {
 	n.tracef("crashes")
 	p.keepSomeUnsynced()
 	p.sampleReplicas()
-	n.process = nil
+	n.process, n.unupgraded = nil, false
 	n.clock.set(n.cluster.now, n.clock.rate, false)
 	for _, call := range p.calls {
 		call.end(nil)

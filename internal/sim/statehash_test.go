@@ -34,29 +34,19 @@ func TestADivergentReplicaIsRebuilt(t *testing.T) {
 		return c.Err()
 	}
 	sweep(t, 500, 10, run)
-	sweepNewest(t, 200, run)
+	sweepUpgrades(t, 200, run)
 }
 
 // TestADisputeIsSettledAmongFaults gives the order while nodes crash and the network fails, and
 // repeats it at random. Up to three copies are wrong, each in its own way, so there may be no majority.
-func TestADisputeIsSettledAmongFaults(t *testing.T) { settleAmongFaults(t, 500, func(*Cluster) {}) }
-
-// From level 3 the lead must also reach the named copy, whatever happens to it on the way.
-func TestADisputeIsSettledFromTheNamedCopyAmongFaults(t *testing.T) {
-	settleAmongFaults(t, 200, func(c *Cluster) {
-		askLeaders(c, raiseToThird)
-		c.Run(time.Second)
-	})
-}
-
-func settleAmongFaults(t *testing.T, cases int, prepare func(*Cluster)) {
+// The lead must reach the named copy, whatever happens to it on the way.
+func TestADisputeIsSettledAmongFaults(t *testing.T) {
 	settling := theme{name: "settling", replicas: []int{5}, spares: []int{0}, always: []fault{
 		(*faults).crash, (*faults).powerOff, (*faults).pause, (*faults).partition, (*faults).spoilLink, (*faults).moveLeader,
 	}}
 	run := func(seed int, trace io.Writer) error {
 		c, f, clients := newSchedule(seed, trace, settling)
 		c.Run(3 * time.Second)
-		prepare(c)
 		g := f.anyGroup()
 		voters := slices.Clone(f.Members(g).Voters)
 		c.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
@@ -80,8 +70,8 @@ func settleAmongFaults(t *testing.T, cases int, prepare func(*Cluster)) {
 		clients.Audit()
 		return c.Err()
 	}
-	sweep(t, cases, 10, run)
-	sweepNewest(t, 200, run)
+	sweep(t, 700, 20, run)
+	sweepUpgrades(t, 400, run)
 }
 
 func (c *Cluster) expectRightCopies(g cluster.GroupID) {

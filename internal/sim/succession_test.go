@@ -9,36 +9,14 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/level"
 )
-
-// TestSchedulesAtTheThirdLevel runs the ordinary schedules with proofs that name their processes.
-// Half of the clusters are born at that level, and the others are raised to it among the faults.
-func TestSchedulesAtTheThirdLevel(t *testing.T) {
-	sweep(t, 1000, 10, func(seed int, trace io.Writer) error {
-		o, theme := drawSchedule(seed, anything, changingMembers, lostState)
-		if seed%4 < 2 {
-			o.Level = level.Third
-		}
-		c, faults, clients := startSchedule(o, theme, trace)
-		c.After(c.about(5*time.Second), func() { keepRaising(c, level.Third) })
-		playSchedule(c, faults, clients)
-		return c.Err()
-	})
-}
-
-func keepRaising(c *Cluster, to level.Level) {
-	askLeaders(c, func(rs *core.Replicas, g cluster.GroupID) { _, _ = rs.RaiseLevel(g, to, true) })
-	c.After(500*time.Millisecond, func() { keepRaising(c, to) })
-}
 
 // TestMachinesThatShareAName passes one node's name among several machines, each of which resumes
 // where it was stopped. The other nodes crash, and hear only some of those machines.
 func TestMachinesThatShareAName(t *testing.T) {
 	sweep(t, 600, 12, func(seed int, trace io.Writer) error {
 		c := New(Options{
-			Seed: uint64(seed), Level: level.Third, Trace: trace, Grain: time.Millisecond,
+			Seed: uint64(seed), Trace: trace, Grain: time.Millisecond,
 			Replicas: []int{5, 5, 3, 5, 4}[seed%5], NoRelay: seed%3 != 0, TailBytes: seed % 2,
 		})
 		c.ExpectRecovery(SettleWithin)
@@ -147,7 +125,7 @@ func (s *sharedName) leaveToLaggards() {
 
 // A power cut gives every node a new epoch, which no log names. The operator's word must still count.
 func TestVouchedNodesCountThoughTheLogNamesTheirEarlierProcesses(t *testing.T) {
-	c := idleClusterAt(level.Third)
+	c := idleCluster()
 	mustWrite(t, c)
 	for _, n := range c.nodes {
 		n.PowerOff()
@@ -164,7 +142,7 @@ func TestVouchedNodesCountThoughTheLogNamesTheirEarlierProcesses(t *testing.T) {
 }
 
 func TestAGroupThatWaitsForWantOfASupersededVoterSaysSo(t *testing.T) {
-	c := New(Options{Seed: 1, Level: level.Third})
+	c := New(Options{Seed: 1})
 	if err := nameComesBackToRestartedPeers(t, c); err != nil {
 		t.Fatal(err)
 	}
@@ -184,7 +162,7 @@ func TestAGroupThatWaitsForWantOfASupersededVoterSaysSo(t *testing.T) {
 func TestAnEarlierMachineThatTakesItsSuccessorsEntryAcknowledgesNothing(t *testing.T) {
 	for _, tailBytes := range []int{0, 1} {
 		t.Run(fmt.Sprint("tail of ", tailBytes), func(t *testing.T) {
-			c := New(Options{Seed: 1, Level: level.Third, TailBytes: tailBytes})
+			c := New(Options{Seed: 1, TailBytes: tailBytes})
 			second := nameGoesAwayAndBack(c)
 			for _, n := range c.nodes {
 				n.Crash() // so that no witness remembers the two machines

@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/guard"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // n4 and n5 are trusted, and too full for entries. n1, n2 and a second machine named n3 are in doubt. Had those
 // three committed a write by consent, it would be missing from a majority: n4, n5 and the first machine.
 func TestConsentsLeaveNoMajorityToAnEarlierMachine(t *testing.T) {
-	c := New(Options{Seed: 1, NoRelay: true, Level: level.Third})
+	c := New(Options{Seed: 1, NoRelay: true})
 	c.ExpectRecovery(SettleWithin)
 	c.Run(time.Second)
 	full := HealthyDisk
