@@ -1,9 +1,11 @@
 package core_test
 
 import (
+	"flag"
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -20,9 +22,11 @@ import (
 	"github.com/tarrow/holdfast/internal/sim/script"
 )
 
+var scriptSeed = flag.Uint64("script-seed", 1, "the seed of the scripts' timing, on which no script should depend")
+
 // TestScripts runs the golden scripts on the simulator, whose invariants hold
 // throughout. Package script explains the language. "start" takes nodes=5,
-// replicas=5, spares=0, groups=1, level=1, tail=BYTES, archive=BYTES, unvouched, no-relay, and lease-reads or quorum-reads.
+// replicas=5, spares=0, groups=1, level=NEWEST, tail=BYTES, archive=BYTES, unvouched, no-relay, and lease-reads or quorum-reads.
 // The first nodes hold the first group, which is the only one that verbs and facts concern.
 func TestScripts(t *testing.T) { script.Walk(t, "testdata/scripts", starter(false)) }
 
@@ -34,6 +38,7 @@ type stage struct {
 	out      *strings.Builder
 	born     time.Time
 	reported int
+	winners  []string // as of the verb of that name
 	backups  map[cluster.NodeID]sim.Image
 	calls    map[string]*sim.Call
 	counted  map[cluster.NodeID]work // as of "recount"
@@ -48,14 +53,14 @@ func starter(leases bool) script.Start {
 }
 
 func start(t *testing.T, d *datadriven.TestData, out *strings.Builder, leases bool) *script.Stage {
-	options := sim.Options{Seed: 1, Unvouched: d.HasArg("unvouched"), NoRelay: d.HasArg("no-relay"), LeaseReads: leases}
+	options := sim.Options{Seed: *scriptSeed, Unvouched: d.HasArg("unvouched"), NoRelay: d.HasArg("no-relay"), LeaseReads: leases}
 	d.MaybeScanArgs(t, "nodes", &options.Nodes)
 	d.MaybeScanArgs(t, "replicas", &options.Replicas)
 	d.MaybeScanArgs(t, "tail", &options.TailBytes)
 	d.MaybeScanArgs(t, "archive", &options.ArchiveBytes)
 	d.MaybeScanArgs(t, "groups", &options.Groups)
 	d.MaybeScanArgs(t, "spares", &options.Spares)
-	at := int(level.First)
+	at := int(level.Newest)
 	d.MaybeScanArgs(t, "level", &at)
 	options.Level = level.Level(at)
 	s := &stage{Cluster: sim.New(options), out: out, backups: map[cluster.NodeID]sim.Image{}, calls: map[string]*sim.Call{}}
@@ -69,9 +74,15 @@ func start(t *testing.T, d *datadriven.TestData, out *strings.Builder, leases bo
 func (s *stage) step() error {
 	s.Run(time.Millisecond)
 	for _, event := range s.Events[s.reported:] {
-		if event.Kind == "elected" {
-			fmt.Fprintf(s.out, "%s is elected in term %d\n", event.Leader, event.Term)
+		// The first elections of several groups come in no particular order.
+		if event.Kind != "elected" || event.Group > 0 && event.Term == cluster.FoundingIndex+1 {
+			continue
 		}
+		winner := event.Leader
+		if slices.Contains(s.winners, winner) {
+			winner = strings.Join(s.winners, "|")
+		}
+		fmt.Fprintf(s.out, "%s is elected in term %d\n", winner, event.Term)
 	}
 	s.reported = len(s.Events)
 	return s.Err()
@@ -137,6 +148,7 @@ func (s *stage) machineVerbs() verbs {
 		"fill-to":        disk(func(d *sim.Disk, l *script.Line) { d.Full, d.Fuller = true, fullness[l.Word()]-guard.Full }),
 		"flush-data":     disk(func(d *sim.Disk, _ *script.Line) { d.Flush = 1 }),
 		"hold-snapshots": disk(func(d *sim.Disk, _ *script.Line) { d.StagingStalled = true }),
+		"hold-digests":   disk(func(d *sim.Disk, _ *script.Line) { d.DigestsStalled = true }),
 		"sync-takes":     disk(func(d *sim.Disk, l *script.Line) { d.Sync = l.Duration() }),
 		"mend":           disk(func(d *sim.Disk, _ *script.Line) { *d = sim.HealthyDisk }),
 		"founding": s.eachNode(func(n *sim.Node, l *script.Line) {
@@ -192,9 +204,11 @@ func (s *stage) clientVerbs() verbs {
 		"hand-over": operate(func(h *core.Core, heir cluster.NodeID) error { return h.Replicas.MoveLeader(0, heir) }),
 		"add":       s.change(replica.AddLearner), "promote": s.change(replica.Promote), "remove": s.change(replica.Remove),
 		"replace": s.eachNode(s.replace), "join": s.eachNode(s.join),
+		// "winners n2|n3" says that timing alone decides among those, so later reports do not tell them apart.
+		"winners": func(l *script.Line) { s.winners = strings.Split(l.Word(), "|") },
 		"why": s.eachNode(func(n *sim.Node, _ *script.Line) {
 			status, _ := n.Status(0)
-			fmt.Fprintf(s.out, "%s %s\n", n.Name, status.Waiting)
+			fmt.Fprintf(s.out, "%s %s\n", n.Name, toWholeSeconds(status.Waiting))
 		}),
 		"why-blocked": s.eachNode(func(n *sim.Node, _ *script.Line) {
 			status, _ := n.Status(0)
@@ -203,6 +217,15 @@ func (s *stage) clientVerbs() verbs {
 		"keep":    s.eachNode(s.keep),
 		"recount": s.eachNode(func(n *sim.Node, _ *script.Line) { s.counted[n.ID] = workOf(n) }),
 	}
+}
+
+var fractionalSeconds = regexp.MustCompile(`\d+\.\d+s`)
+
+func toWholeSeconds(text string) string {
+	return fractionalSeconds.ReplaceAllStringFunc(text, func(word string) string {
+		d, _ := time.ParseDuration(word) // the pattern admits only durations
+		return d.Round(time.Second).String()
+	})
 }
 
 // keep reads "NODE DISPUTE [refused]", and gives a node that order.
@@ -345,13 +368,7 @@ func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
 			s.Node(id).Do(func(h *core.Core) { knows = h.Founding() == founding })
 			return knows
 		},
-		"refuses": func(id cluster.NodeID, l *script.Line) (refuses bool) {
-			peer := s.Node(l.Node()).Name
-			s.Node(id).Do(func(h *core.Core) {
-				refuses = slices.ContainsFunc(h.Refusals(), func(r core.Refusal) bool { return r.Node == peer })
-			})
-			return refuses
-		},
+		"refuses":           func(id cluster.NodeID, l *script.Line) bool { return refuses(s.Node(id), s.Node(l.Node())) },
 		"blocked":           status(func(g core.GroupStatus, _ *script.Line) bool { return g.Blocked != "" }),
 		"data-lost":         status(func(g core.GroupStatus, _ *script.Line) bool { return g.DataLost }),
 		"disputes":          status(func(g core.GroupStatus, _ *script.Line) bool { return g.Dispute != nil }),

@@ -33,7 +33,7 @@ func (m *machine) digest(index uint64) {
 	m.digesting = hash
 	store, installs := m.data.store, m.installsDone
 	m.cluster.After(m.cluster.about(digestTime), func() {
-		if !m.alive() || m.digesting != hash {
+		if !m.alive() || m.digesting != hash || m.Disk().DigestsStalled {
 			return
 		}
 		m.digesting = nil

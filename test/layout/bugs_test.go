@@ -5,16 +5,17 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
 var (
 	markedBug = regexp.MustCompile(`knownbug\.Expect\(\w+, "(\w+)"`)
-	bugState  = regexp.MustCompile(`(?m)^\*\*State:\*\* (fixed|partly fixed|open|no fix is possible)\b`)
+	bugState  = regexp.MustCompile(`(?m)^\*\*State:\*\* (fixed|partly fixed|open|no fix is possible|not reproduced|never released)\b`)
 )
 
-// Every bug is in the journal's index, and one that is not fixed is in the README's known issues.
+// Every bug is in the journal's index, and one that can still be shown is in the README's known issues.
 // A test may be marked as expected to fail only for such a bug.
 func TestOpenBugsAreVisible(t *testing.T) {
 	root := os.DirFS("../..")
@@ -32,7 +33,7 @@ func TestOpenBugsAreVisible(t *testing.T) {
 	for _, file := range files {
 		id, _, _ := strings.Cut(path.Base(file), "-")
 		state := bugState.FindStringSubmatch(read(file))
-		open[id] = state != nil && state[1] != "fixed"
+		open[id] = state != nil && !slices.Contains([]string{"fixed", "not reproduced", "never released"}, state[1])
 		switch {
 		case state == nil:
 			t.Errorf("%s does not give the bug's state", file)

@@ -1,0 +1,7 @@
+# C11. A fault of restarts or members that costs availability
+
+**State:** not reproduced.
+
+The record of this bug was on a branch that was lost before it was merged ([what is known of that branch](../lost-branch.md)).
+
+**What is known.** It was open, and listed among the crashes and hangs. It was not listed among the lost writes or the wrong answers.
