@@ -19,18 +19,23 @@ type labName struct {
 
 type labUpCommand struct {
 	labName
-	Nodes       int           `default:"5" help:"Nodes, dealt over zones a, b and c."`
-	Groups      int           `default:"3" help:"Consensus groups."`
-	Replicas    int           `help:"Replicas of each group; the default is 5, or every node if there are fewer."`
-	NoRelay     bool          `help:"Never reach a peer through a third node."`
-	ZoneDelay   time.Duration `default:"1ms" help:"One-way delay between zones."`
-	Direct      bool          `help:"Leave out the link proxy, and with it link faults."`
-	ClientProxy bool          `help:"Put a proxy before the client ports too, for client faults."`
-	Faulty      bool          `help:"Give nodes disks and clocks that can be broken."`
-	DiskRate    float64       `name:"disk-mb-per-s" placeholder:"MB" help:"With --faulty, limit each disk's writes to this many megabytes a second."`
-	Binary      string        `type:"existingfile" placeholder:"FILE" help:"Run this program as the nodes. With --faulty it must be a holdfast-lab."`
-	Dir         string        `type:"existingdir" placeholder:"DIR" help:"Keep the cluster's files under this directory while it runs."`
-	Flags       []string      `arg:"" optional:"" name:"serve-flags" help:"More flags for every node, after --."`
+	Nodes    int `default:"5" help:"Nodes, dealt over zones a, b and c."`
+	Groups   int `default:"3" help:"Consensus groups."`
+	Replicas int `help:"Replicas of each group; the default is 5, or every node if there are fewer."`
+	// NoRelay gains nothing for clients, and so is off. Turn it on to see what relays are worth; journal/relay.md has the figures.
+	NoRelay   bool          `help:"Never reach a peer through a third node."`
+	ZoneDelay time.Duration `default:"1ms" help:"One-way delay between zones."`
+	// Direct saves the proxy's processor time: a cluster that elected nobody in 90 s behind the proxy was ready in 9 s.
+	// It is off because link faults need the proxy. Turn it on for hundreds of nodes. See journal/lab.md.
+	Direct bool `help:"Leave out the link proxy, and with it link faults."`
+	// ClientProxy and Faulty allow faults of clients' links, and of disks and clocks. They are off because they put the
+	// lab's own code in each request's way, at a cost that was not measured alone. Turn them on to stage those faults. See journal/lab.md.
+	ClientProxy bool     `help:"Put a proxy before the client ports too, for client faults."`
+	Faulty      bool     `help:"Give nodes disks and clocks that can be broken."`
+	DiskRate    float64  `name:"disk-mb-per-s" placeholder:"MB" help:"With --faulty, limit each disk's writes to this many megabytes a second."`
+	Binary      string   `type:"existingfile" placeholder:"FILE" help:"Run this program as the nodes. With --faulty it must be a holdfast-lab."`
+	Dir         string   `type:"existingdir" placeholder:"DIR" help:"Keep the cluster's files under this directory while it runs."`
+	Flags       []string `arg:"" optional:"" name:"serve-flags" help:"More flags for every node, after --."`
 }
 
 func (c *labUpCommand) Run(ctx context.Context) error {

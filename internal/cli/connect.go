@@ -8,8 +8,10 @@ import (
 // clusterFlags say how to reach a running cluster.
 type clusterFlags struct {
 	Cluster string `required:"" env:"HOLDFAST_CLUSTER" placeholder:"FILE" help:"The cluster file."`
-	TLS     bool   `name:"tls" env:"HOLDFAST_TLS" help:"The nodes serve TLS; trust the system's authorities."`
-	TLSCA   string `name:"tls-ca" env:"HOLDFAST_TLS_CA" placeholder:"FILE" help:"The nodes serve TLS; trust this authority."`
+	// TLS hides the operator's password on the way; its cost was not measured. It is off because nodes serve
+	// no TLS by default. Turn it on when they have --tls-cert. See journal/switches.md.
+	TLS   bool   `name:"tls" env:"HOLDFAST_TLS" help:"The nodes serve TLS; trust the system's authorities."`
+	TLSCA string `name:"tls-ca" env:"HOLDFAST_TLS_CA" placeholder:"FILE" help:"The nodes serve TLS; trust this authority."`
 }
 
 func (f clusterFlags) connectAs(user, password string) (*cluster.Config, *api.Client, error) {

@@ -79,8 +79,11 @@ func (c *replaceCommand) Run(ctx context.Context) error {
 }
 
 type drainCommand struct {
-	Node  string `arg:"" help:"The node to empty. It may be dead."`
-	Force bool   `help:"Remove the node's replicas with none in their place. That leaves its groups short of voters, and less able to survive a failure."`
+	Node string `arg:"" help:"The node to empty. It may be dead."`
+	// Force empties a node when no other can take its replicas. It gains no speed, and nothing was measured.
+	// It is off because the groups then survive fewer failures. Give it only to shrink a cluster below its
+	// number of replicas. See journal/regrown-groups.md.
+	Force bool `help:"Remove the node's replicas with none in their place. That leaves its groups short of voters, and less able to survive a failure."`
 	operationFlags
 }
 

@@ -20,8 +20,10 @@ import (
 
 type keyCommand struct {
 	clusterFlags
-	Round   string        `arg:"" enum:"add,use,remove,check" help:"add, use, remove or check."`
-	KeyFile string        `required:"" env:"HOLDFAST_KEY_FILE" placeholder:"FILE" help:"Your copy of the key file, which is edited in place."`
+	Round   string `arg:"" enum:"add,use,remove,check" help:"add, use, remove or check."`
+	KeyFile string `required:"" env:"HOLDFAST_KEY_FILE" placeholder:"FILE" help:"Your copy of the key file, which is edited in place."`
+	// Without lets a change of key go on while nodes are down; there is no figure for that. It is off because
+	// those nodes are then locked out. Give it for nodes that will be down for long. See journal/secrets.md.
 	Without []string      `placeholder:"NODE" help:"Do not wait for these nodes. They are cut off until they are given the newest key file."`
 	Wait    time.Duration `default:"10s" help:"How long to wait for the nodes to have the file as it is now."`
 }

@@ -45,6 +45,8 @@ func (c *upgradeCommand) Run(ctx context.Context) error {
 }
 
 type finalizeCommand struct {
+	// Without lets an upgrade end while nodes are down; there is no figure for that. It is off because those
+	// nodes may still have the older program. Give it for nodes that will be down for long. See journal/upgrades.md.
 	Without []string `placeholder:"NODE" help:"Go on although these nodes do not answer. They must return with this program."`
 	operationFlags
 }
