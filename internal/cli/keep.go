@@ -19,7 +19,8 @@ type keepCommand struct {
 func (*keepCommand) Help() string {
 	return "The named copy is kept, with those that agree with it, even if they are a minority. Every other replica moves " +
 		"its data to given-up-group-* in its data directory, and is rebuilt from a kept one. A member that is down does so " +
-		"when it returns. It is safe to interrupt this command: run it again to resume."
+		"when it returns. A majority of the voters must agree to the order, so the group needs a leader. It is safe to interrupt " +
+		"this command: run it again to resume. An order that was interrupted may still take effect, but never in the place of a later one."
 }
 
 func (c *keepCommand) Run(ctx context.Context) error {

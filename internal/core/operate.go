@@ -37,6 +37,9 @@ func (rs *Replicas) Change(id cluster.GroupID, c replica.Change) (done bool, err
 	if c.Kind == replica.Remove && g.record.Unsettled() && g.Members().IsVoter(c.Node) {
 		return false, fmt.Errorf("the data of group %d is in dispute, and the copy on %s may be the right one; settle that with holdfast keep first", id, subject.Name)
 	}
+	if g.ballotBarsChange(c) {
+		return false, replica.ErrBusy
+	}
 	done = c.Done(g.Members())
 	err = g.Leader.ProposeChange(c)
 	return done && err == nil, err

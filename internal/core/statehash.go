@@ -48,6 +48,7 @@ type evidence struct {
 // peerCopy is what another member has reported.
 type peerCopy struct {
 	record    dispute.Record
+	ballot    dispute.Ballot // as it has stored it
 	hashIndex uint64
 	missed    int  // this replica's hashes since then
 	owed      bool // it may lack this replica's latest report

@@ -98,7 +98,7 @@ func TestALearnerIsNoPartOfAMajority(t *testing.T) {
 }
 
 func TestARecordSurvivesItsEncoding(t *testing.T) {
-	want := Record{Source: 3, CopiedAt: 4, Rejected: true, Verdict: Verdict{5, 6, []cluster.NodeID{1, 2}, 2}}
+	want := Record{Source: 3, CopiedAt: 4, Rejected: true, Verdict: Verdict{9, 5, 6, []cluster.NodeID{1, 2}, 2}}
 	want.Splits[Hash].Compare(7, round("aab.."))
 	want.Splits[Digest].Compare(8, round("a.b.b"))
 	encoded := want.Append(nil)

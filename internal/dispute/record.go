@@ -30,10 +30,15 @@ type Record struct {
 	Verdict Verdict
 	// Rejected means that the verdict did not keep this replica's copy, which has yet to be replaced.
 	Rejected bool
+
+	// Ballot is stored and sent apart from the rest, which a program of level 3 must be able to read.
+	Ballot Ballot
 }
 
 // Verdict is an operator's choice of the copies to keep.
 type Verdict struct {
+	// Term is that of the leader which took the order. It is zero if a program of level 3 took it.
+	Term uint64
 	// Number counts the group's disputes, up to and including the one that this settled.
 	Number uint64
 	// Index is how far the member that took the order had come in the log.
@@ -44,10 +49,21 @@ type Verdict struct {
 	Named cluster.NodeID
 }
 
-// Compare orders verdicts, so that all members end with the same one, even if two operators
-// have settled one dispute at two nodes.
+// Compare orders verdicts as they were given. Term and number decide that (ballot.go). The rest only makes
+// all members end with the same one, if programs of level 3 have settled one dispute at two nodes.
 func (v Verdict) Compare(other Verdict) int {
-	return cmp.Or(cmp.Compare(v.Number, other.Number), cmp.Compare(v.Index, other.Index), slices.Compare(v.Kept, other.Kept), cmp.Compare(v.Named, other.Named))
+	return cmp.Or(cmp.Compare(v.rank(), other.rank()), cmp.Compare(v.Index, other.Index), slices.Compare(v.Kept, other.Kept), cmp.Compare(v.Named, other.Named))
+}
+
+// ranksPerTerm exceeds any count of disputes.
+const ranksPerTerm = 1_000_000
+
+// rank joins term and number. It is stored and sent where a program of level 3 expects the number, so
+// that such a program orders verdicts in the same way, and passes them on whole.
+func (v Verdict) rank() uint64 { return v.Term*ranksPerTerm + v.Number }
+
+func verdictOfRank(rank uint64) Verdict {
+	return Verdict{Term: rank / ranksPerTerm, Number: rank % ranksPerTerm}
 }
 
 // Keeps reports whether a member's copy is among those chosen.
@@ -59,14 +75,14 @@ func (r *Record) Open() bool { return r.Splits[Hash].Open() || r.Splits[Digest].
 // Unsettled reports whether the dispute is open, or this replica has yet to obey its verdict.
 func (r *Record) Unsettled() bool { return r.Open() || r.Rejected }
 
-// Accept takes a verdict, if it is later than the last. A copy that the verdict does not name is
+// Accept puts a chosen verdict in force, if it is later than the last. A copy that the verdict does not name is
 // rejected even if it was never compared, since it may be as wrong as any.
 func (r *Record) Accept(v Verdict, self cluster.NodeID, hasData bool) (accepted bool) {
 	if v.Compare(r.Verdict) <= 0 {
 		return false
 	}
 	r.Rejected = !v.Keeps(self) && (hasData || r.Unsettled())
-	if v.Number > r.Verdict.Number { // a second verdict on an earlier dispute does not settle this one
+	if v.rank() > r.Verdict.rank() { // a second verdict on an earlier dispute does not settle this one
 		r.Splits = [Kinds]Split{}
 	}
 	r.Verdict = v

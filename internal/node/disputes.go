@@ -37,24 +37,19 @@ func (w *world) GiveUp(g cluster.GroupID) {
 	m.jobs.put(job{task: func() error { return m.data.GiveUp() }})
 }
 
-// Keep settles a group's dispute in favour of one node's copy, and returns once this node has
-// recorded that. It may safely be repeated.
-func (n *Node) Keep(ctx context.Context, g cluster.GroupID, kept cluster.NodeID, number uint64) error {
-	recorded := make(chan struct{})
-	err := n.ask(func() error {
-		err := n.core.Replicas.Keep(g, kept, number)
+func (w *world) StoreBallot(g cluster.GroupID, ballot dispute.Ballot) {
+	m := (*Node)(w).machine(g)
+	m.jobs.put(job{task: func() error {
+		err := m.data.StoreBallot(ballot)
 		if err == nil {
-			n.machine(g).jobs.put(job{task: func() error { close(recorded); return nil }})
+			m.node.post(func() { w.core.Replicas.BallotStored(g, ballot) })
 		}
 		return err
-	})
-	if err != nil {
-		return err
-	}
-	select {
-	case <-recorded:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	}})
+}
+
+// Keep settles the dispute of a group that this node leads in favour of one node's copy, and returns
+// once a quorum has stored that verdict. It may safely be repeated.
+func (n *Node) Keep(ctx context.Context, g cluster.GroupID, kept cluster.NodeID, number uint64) error {
+	return n.until(ctx, func() (bool, error) { return n.core.Replicas.Keep(g, kept, number) })
 }

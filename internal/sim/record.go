@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -20,6 +21,9 @@ type record struct {
 	samples  []sample
 	diverged bool // Node.Diverge has been at work
 	settled  bool // and so has Node.Keep
+	// verdicts holds those that were put in force, and acceptors the nodes that have stored each proposal.
+	verdicts  map[uint64]dispute.Verdict // by number
+	acceptors map[string]map[cluster.NodeID]bool
 	// lists holds every list of members that was applied anywhere, oldest first.
 	// Members is the latest, and previous the one before.
 	lists             []cluster.Members

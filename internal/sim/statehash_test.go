@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 	"slices"
 	"testing"
@@ -58,7 +59,7 @@ func TestADisputeIsSettledAmongFaults(t *testing.T) {
 		for range 10 {
 			c.Run(c.about(500 * time.Millisecond))
 			if right := c.nodes[voters[3+c.random.IntN(2)]-1]; c.isRightAndCurrent(right, g, c.reportedCommit(g)) {
-				_ = right.Keep(g, right.ID, 1) // it may be refused, as when it has been given before
+				_, _ = cmp.Or(c.Leader(g), right).Order(g, right.ID, 1) // it may be refused, as when it has been given before
 			}
 		}
 		f.end()
@@ -78,6 +79,9 @@ func (c *Cluster) expectRightCopies(g cluster.GroupID) {
 	c.ExpectRecovery(SettleWithin)
 	c.Run(5 * time.Second)
 	for _, n := range c.nodes {
+		if !c.Members(g).Has(n.ID) {
+			continue
+		}
 		if status, _ := n.Status(g); n.Diverged(g) {
 			c.Failf("group %d: %s still has wrong data", g, n.Name)
 		} else if status.Dispute != nil || len(status.Unchecked) > 0 {
@@ -106,23 +110,35 @@ func (c *Cluster) isRightAndCurrent(n *Node, g cluster.GroupID, committed uint64
 // names only one that has every committed entry.
 func (c *Cluster) settleDispute(g cluster.GroupID, commit func(cluster.GroupID) uint64) {
 	wrong := func(n *Node) bool { return n.Diverged(g) }
-	unaware := func(n *Node) bool { status, _ := n.Status(g); return status.Dispute == nil }
+	aware := func(n *Node) bool { status, _ := n.Status(g); return status.Dispute != nil }
+	unaware := func(n *Node) bool { return c.Members(g).Has(n.ID) && !aware(n) }
 	c.RunUntil(SettleWithin, func() bool { return !slices.ContainsFunc(c.nodes, unaware) })
 	if i := slices.IndexFunc(c.nodes, unaware); i >= 0 {
 		// A snapshot may have replaced the wrong copy before it was ever compared.
-		if slices.ContainsFunc(c.nodes, wrong) || slices.ContainsFunc(c.nodes, func(n *Node) bool { return !unaware(n) }) {
+		if slices.ContainsFunc(c.nodes, wrong) || slices.ContainsFunc(c.nodes, aware) {
 			c.Failf("group %d: its copies have differed, and %s raises no alarm", g, c.nodes[i].Name)
 		}
 		return
 	}
+	for _, n := range c.nodes {
+		if n.unupgraded { // keep refuses until this is done
+			n.Crash()
+			n.Start()
+			c.Run(time.Second)
+		}
+	}
 	committed := commit(g)
-	current := func(n *Node) bool { return c.isRightAndCurrent(n, g, committed) }
+	current := func(n *Node) bool { return c.Members(g).IsVoter(n.ID) && c.isRightAndCurrent(n, g, committed) }
 	if !c.RunUntil(SettleWithin, func() bool { return slices.ContainsFunc(c.nodes, current) }) {
 		c.Failf("group %d: no right copy has every committed entry\n%s", g, c.Describe(g))
 		return
 	}
 	right := c.nodes[slices.IndexFunc(c.nodes, current)]
-	if err := right.Keep(g, right.ID, 1); err != nil {
+	err := right.Keep(g, right.ID, 1)
+	for end := c.now + SettleWithin; err != nil && c.now < end && c.err == nil; err = right.Keep(g, right.ID, 1) {
+		c.Run(200 * time.Millisecond) // the command, too, repeats an order that is refused
+	}
+	if err != nil {
 		c.Failf("group %d: %v", g, err)
 	}
 }

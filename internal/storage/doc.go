@@ -16,6 +16,7 @@
 //	CONDEMNED-*  a group whose data has failed a check, until that is set aside
 //	MISMATCH-* a value that an earlier process found changed in its memory
 //	COPIES-*   for one group: where its data came from, and any dispute about it
+//	BALLOT-*   for one group: this node's part in the agreement on how to settle a dispute
 //	given-up-* a copy that an operator did not keep, until the operator deletes it
 //	disputed-* a copy from the start of a dispute at level 1, until the operator deletes it
 //	damaged-*  what failed a check, kept for as long as it may be the last copy

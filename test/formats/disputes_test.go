@@ -29,6 +29,9 @@ func (r recording) disputed() dispute.Record {
 	if r.level >= level.Third {
 		record.Verdict.Named = 3
 	}
+	if r.level >= level.Fourth {
+		record.Verdict.Term = 5
+	}
 	return record
 }
 
@@ -76,6 +79,35 @@ func TestARecordOfCopiesIsStillReadAndWritten(t *testing.T) {
 		defer store.Close()
 		if !reflect.DeepEqual(found.Records[0], r.disputed()) {
 			r.Errorf("the record is read as %+v", found.Records[0])
+		}
+	})
+}
+
+func TestABallotIsStillReadAndWritten(t *testing.T) {
+	const file = "BALLOT-0"
+	atEachLevel(t, func(r recording) {
+		if r.level < level.Fourth {
+			return
+		}
+		ballot := dispute.Ballot{Promised: 7, Term: 6, Verdict: r.disputed().Verdict}
+		o := r.options()
+		must(r.T, storage.Init(o, groups))
+		store, _, err := storage.Open(o)
+		must(r.T, err)
+		must(r.T, store.Group(0).StoreBallot(ballot))
+		must(r.T, store.Close())
+		content, err := os.ReadFile(filepath.Join(o.Dir, file))
+		must(r.T, err)
+		r.expect("ballot.txt", []string{
+			fmt.Sprintf("file %x", content),
+			fmt.Sprintf("message %x", core.EncodeBallot(11, 12, true, ballot, disputed.Verdict)),
+		})
+
+		store, found, err := storage.Open(o)
+		must(r.T, err)
+		defer store.Close()
+		if !reflect.DeepEqual(found.Records[0].Ballot, ballot) {
+			r.Errorf("the ballot is read as %+v", found.Records[0].Ballot)
 		}
 	})
 }

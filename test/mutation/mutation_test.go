@@ -16,7 +16,7 @@ import (
 )
 
 // packages are those whose tests may catch a mutant.
-var packages = []string{"internal/guard", "internal/replica", "internal/core", "internal/resp", "internal/gateway", "internal/kv", "internal/transfer", "internal/link"}
+var packages = []string{"internal/guard", "internal/replica", "internal/core", "internal/resp", "internal/gateway", "internal/kv", "internal/transfer", "internal/dispute", "internal/link"}
 
 type rule struct {
 	statement string
@@ -29,8 +29,13 @@ func readRules(t *testing.T) (root string, rules []rule) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, pkg := range packages {
-		text, err := os.ReadFile(filepath.Join("testdata", path.Base(pkg)+".rules"))
+	files, err := filepath.Glob("testdata/*.rules")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range files {
+		pkg := homeOf(file)
+		text, err := os.ReadFile(file)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -41,6 +46,16 @@ func readRules(t *testing.T) (root string, rules []rule) {
 		}
 	}
 	return root, rules
+}
+
+// homeOf returns the package with whose name that of a file of rules begins, or else core.
+func homeOf(file string) string {
+	for _, pkg := range packages {
+		if strings.HasPrefix(filepath.Base(file), path.Base(pkg)) {
+			return pkg
+		}
+	}
+	return "internal/core"
 }
 
 func parseRule(t *testing.T, home string, lines []string) rule {

@@ -40,6 +40,9 @@ func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error)
 			}
 		}
 	}
+	if err := checkPrograms(s, g); err != nil && k.Dispute != 0 {
+		return k, err
+	}
 	switch {
 	case number > k.Dispute && k.Dispute != 0:
 		return k, fmt.Errorf("group %d has no dispute %d; the present one is number %d", group, number, k.Dispute)
@@ -53,7 +56,7 @@ func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error)
 	return k, nil
 }
 
-// Goal is met when the order has been taken, and every replica that answers has a copy that was kept.
+// Goal is met when the leader has this order's verdict in force, and every replica that answers has a copy that was kept.
 func (k Keep) Goal(s *api.Survey) ([]Task, error) {
 	g := s.Groups[k.Group]
 	var pending []string
@@ -68,27 +71,32 @@ func (k Keep) Goal(s *api.Survey) ([]Task, error) {
 		}
 		copying = copying || slices.ContainsFunc(replica.Followers, func(f core.FollowerStatus) bool { return f.Snapshot })
 	}
-	taker := k.taker(s)
+	if v := g.Verdict; v != nil && v.Dispute >= k.Dispute && !slices.Contains(v.Chosen, k.Node) {
+		return nil, fmt.Errorf("dispute %d of group %d has been settled by another order, which kept %v; run holdfast doctor", v.Dispute, k.Group, v.Chosen)
+	}
 	switch named, answers := g.Replicas[k.Node]; {
 	case !answers:
 		return []Task{{Group: k.Group, Wait: k.Node + " does not answer; start it, or name a node that agrees with it"}}, nil
-	case len(pending) == 0:
+	case !g.Led:
+		return []Task{{Group: k.Group, Wait: "it has no leader, and so cannot agree on a verdict; run holdfast doctor"}}, nil
+	case g.Verdict != nil && g.Verdict.Dispute >= k.Dispute && len(pending) == 0:
 		return nil, nil
-	case g.Replicas[taker].Dispute == nil || g.Replicas[taker].Dispute.Number != k.Dispute:
+	case g.Verdict != nil && g.Verdict.Dispute >= k.Dispute:
 		return []Task{{Group: k.Group, Copying: copying, Wait: fmt.Sprintf("%v must still take a copy that was kept", pending)}}, nil
 	case named.Applied < k.commit:
 		return []Task{{Group: k.Group, Wait: k.Node + " lacks writes that were acknowledged, and cannot be kept until it has caught up"}}, nil
 	}
-	return []Task{{Group: k.Group, At: taker, Step: api.Step{Group: k.Group, Action: api.Keep, Node: k.Node, Dispute: k.Dispute}}}, nil
+	return []Task{{Group: k.Group, Step: api.Step{Group: k.Group, Action: api.Keep, Node: k.Node, Dispute: k.Dispute}}}, nil
 }
 
-// taker is the node to give the order to. The program of the first level cannot take one.
-func (k Keep) taker(s *api.Survey) string {
-	replicas := s.Groups[k.Group].Replicas
-	for _, name := range append([]string{k.Node}, slices.Sorted(maps.Keys(replicas))...) {
-		if _, member := replicas[name]; member && s.Statuses[name].Levels.Newest >= level.Second {
-			return name
+// checkPrograms refuses a group in dispute that has a member with a program of level 3. That
+// one takes no part in the agreement on a verdict, and numbers disputes in another way.
+func checkPrograms(s *api.Survey, g api.Group) error {
+	for _, name := range slices.Sorted(maps.Keys(g.Replicas)) {
+		if s.Statuses[name].Levels.Newest < level.Fourth {
+			return fmt.Errorf("%s runs an older program, which cannot agree on a verdict; either restart or stop each such member of group %d, "+
+				"or go back with holdfast upgrade --back and use that program's keep", name, g.ID)
 		}
 	}
-	return k.Node
+	return nil
 }

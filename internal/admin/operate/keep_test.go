@@ -12,12 +12,18 @@ import (
 
 // disputed returns a survey of one group, whose three voters report the given disputes.
 func disputed(disputes ...*core.DisputeStatus) *api.Survey {
-	g := api.Group{GroupStatus: core.GroupStatus{Voters: []string{"a", "b", "c"}}, Replicas: map[string]core.GroupStatus{}}
+	g := api.Group{GroupStatus: core.GroupStatus{Voters: []string{"a", "b", "c"}, Leader: "b"}, Led: true, Replicas: map[string]core.GroupStatus{}}
 	s := &api.Survey{Groups: []api.Group{g}, Statuses: map[string]*api.Status{}}
 	for i, name := range g.Voters {
 		g.Replicas[name], s.Statuses[name] = core.GroupStatus{Commit: 9, Applied: 9, Dispute: disputes[i]}, &api.Status{}
 		s.Statuses[name].Levels = level.Own()
 	}
+	return s
+}
+
+// settled gives the group of a survey a verdict on the first dispute.
+func settled(s *api.Survey, chosen string) *api.Survey {
+	s.Groups[0].Verdict = &core.VerdictStatus{Dispute: 1, Chosen: []string{chosen}}
 	return s
 }
 
@@ -27,20 +33,24 @@ func TestKeep(t *testing.T) {
 	named := &core.DisputeStatus{Number: 2, Kept: []string{"a", "c"}, Named: "a"}
 	open, behind, old := disputed(first, first, first), disputed(first, first, first), disputed(nil, first, first)
 	behind.Groups[0].Replicas["a"] = core.GroupStatus{Commit: 5, Applied: 5, Dispute: first}
-	old.Statuses["a"].Levels = level.Range{Oldest: level.First, Newest: level.First}
+	old.Statuses["a"].Levels.Newest = level.Third
+	leaderless := disputed(first, first, first)
+	leaderless.Groups[0].Led = false
 	for _, c := range []struct {
 		name, node  string
 		began, then *api.Survey
 		want        string
 	}{
-		{"the named node takes the order", "a", open, open, "a takes dispute 1"},
-		{"another does for an old program", "a", old, old, "b takes dispute 1"},
+		{"the leader takes the order", "a", open, open, "b takes dispute 1"},
+		{"nobody else does", "a", leaderless, leaderless, "no leader"},
+		{"an old program cannot agree", "a", old, old, "a runs an older program"},
+		{"a rival's verdict is no success", "a", open, settled(disputed(nil, nil, nil), "c"), "settled by another order"},
 		{"a copy that is behind must catch up", "a", behind, behind, "lacks writes"},
-		{"a second run only waits", "a", disputed(nil, rejected, nil), disputed(nil, rejected, nil), "[b] must still"},
+		{"a second run only waits", "a", disputed(nil, rejected, nil), settled(disputed(nil, rejected, nil), "a"), "[b] must still"},
 		{"a contrary order needs its number", "b", disputed(nil, rejected, nil), nil, "--dispute 2"},
 		{"so does another kept copy than the named one", "c", disputed(nil, named, nil), nil, "--dispute 2"},
 		{"a later dispute is left alone", "a", open, disputed(second, second, second), "a later one"},
-		{"it ends when all have a kept copy", "a", open, disputed(nil, nil, nil), "done"},
+		{"it ends when all have a kept copy", "a", open, settled(disputed(nil, nil, nil), "a"), "done"},
 	} {
 		var tasks []Task
 		order, err := NewKeep(c.began, 0, c.node, 0)
@@ -51,7 +61,7 @@ func TestKeep(t *testing.T) {
 		if err != nil {
 			got = err.Error()
 		} else if len(tasks) > 0 {
-			got = fmt.Sprint(tasks[0].Wait, tasks[0].At, " takes dispute ", tasks[0].Step.Dispute)
+			got = fmt.Sprint(tasks[0].Wait, c.then.Groups[0].Leader, " takes dispute ", tasks[0].Step.Dispute)
 		}
 		if !strings.Contains(got, c.want) {
 			t.Errorf("%s: got %q, want %q", c.name, got, c.want)

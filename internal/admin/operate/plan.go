@@ -17,8 +17,6 @@ type Task struct {
 	// Step is set if there is one to take. Otherwise Wait says why not.
 	Step api.Step
 	Wait string
-	// At names the node that is to take the step, if that is not the leader.
-	At string
 	// Begun means that the group is part of the way through moving a replica.
 	Begun bool
 	// Copying means that the wait is for a snapshot, which may take hours.

@@ -92,7 +92,7 @@ func (o Operator) work(ctx context.Context, survey *api.Survey, tasks []Task) ou
 	for i, task := range tasks {
 		if task.Wait == "" {
 			// A step is planned only for a leader that answered under a name in the file.
-			leader, _ := o.Cluster.Named(cmp.Or(task.At, survey.Groups[task.Group].Leader))
+			leader, _ := o.Cluster.Named(survey.Groups[task.Group].Leader)
 			taking.Go(func() { failures[i] = o.Nodes.Take(ctx, leader, task.Step) })
 		}
 	}
