@@ -11,23 +11,16 @@ mtype = {
 	AckJudgedLater,            /* An acknowledgement made in doubt counts once its sender is proven. */
 	LaterLifeCounts,           /* A unanimous quorum takes answers from lives that began after the question. */
 	MostMayBeBlank,            /* A unanimous quorum needs no majority with state. */
-	ShortListWithoutCensus,    /* A list with fewer voters than the full size is unanimous without a census. */
-	CensusOlderThanVoters,     /* Its census may have begun before the lives of the other voters did. */
+	ShortListUnanimous,        /* A list can be unanimous though a whole majority of it may be lost. */
+	PendingVoterLeftOut,       /* A unanimous quorum need not include a voter whose promotion is not known to be committed. */
 
 	/* Voters that are too full for an entry */
 	ConsentFromLaterTerm,      /* One is left out of a unanimous quorum, whatever term it knows of. */
 	ConsentCountsAsHolding,    /* Its consent counts towards the majority that must hold the entry. */
-	ConsentAcrossChange,       /* It counts for an entry that was made before the last change of members was applied. */
-
-	/* Replicas that started with no state */
-	UnplacedCounts,            /* One counts in a unanimous quorum without a poll. */
-	UnplacedNotStored,         /* A restart makes it a suspect. */
-	BlankCountsForOldMembers,  /* It counts for members older than those that placed it. */
-	PollOnlyOldVoters,         /* It polls the founding voters, and not every node. */
-	PollAcrossLives,           /* Its poll takes answers from lives that began after the poll. */
 
 	/* Disks that have lost something */
 	InitIsTrusted,             /* A directory that init has made is trusted. */
+	BlankNotStored,            /* A restart makes a suspect of a replica that started with no state. */
 	KnownOldIsSuspect,         /* A disk that is known to be old counts as having state. */
 
 	/* Terms */
@@ -54,8 +47,7 @@ mtype = {
 
 	/* Changes of members */
 	TwoChangesAtOnce,          /* A leader proposes a change before it has applied the last. */
-	AckBeforePromotionKnown,   /* A new voter's acknowledgement is trusted before it knows that it is a voter. */
-	VoteBeforePromotionKnown,  /* So is its vote. */
-	EarlyAckForDeadLeader,     /* It helps an early commit for a leader that was gone before it knew. */
+	MajorityOfNextListStays,   /* A removal needs only a majority of the next list to hold the present one. */
+	UnsyncedLeaderStays,       /* A leader counts itself among those that stay before its own write is synced. */
 	CommitIndexNotSaved        /* A follower may store a change without applying the one before. */
 }

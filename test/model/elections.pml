@@ -1,26 +1,10 @@
 /* Terms, votes and elections. */
 
-/* A poll starts again if a node answers from a life that is newer than the poll. Otherwise the nodes that
- * answer early could learn of a change afterwards, and those that knew of it could forget before they answer. */
-inline interruptPolls() {
-	for (i : 0 .. NODES - 1) {
-		WHEN(!HAS(node[i].polled, self) && BUG != PollAcrossLives) node[i].polled = 0 END
-	}
-}
-
 /* stepDown also drops what a leader has not synced, as a crash would. One that syncs first takes two steps. */
 inline stepDown() {
-	WHEN(MAY_BE_SHORT && me.role == Leader && me.head != me.last)
-		ADD(orphanTerms, me.term);
-		me.leastFound = ENTRIES
-	END;
 	me.role = Follower;
 	me.head = 0;
-	WHEN(me.members > entry[me.last].change)
-		me.members = entry[me.last].change;
-		interruptPolls();
-		skip
-	END;
+	me.members = MIN(me.members, entry[me.last].change);
 	clear(me.votes)
 }
 
@@ -60,7 +44,7 @@ inline hearTermsBelow(t) {
 
 inline campaign(t) {
 	d_step {
-		t <= TERMS && t > me.term && HAS(VOTERS_OF(self), self) && PLACED(self) && WITHIN(campaigns, CAMPAIGNS) &&
+		t <= TERMS && t > me.term && HAS(VOTERS_OF(self), self) && WITHIN(campaigns, CAMPAIGNS) &&
 		(!FORGOT_WINNING(t) || KNOWS_TERMS_BELOW(t)) ->
 		TRACE(("%c campaigns for term %d\n", NAME(self), t));
 		SPEND(campaigns, CAMPAIGNS);
@@ -74,15 +58,13 @@ inline campaign(t) {
 
 inline voteFor(c) {
 	d_step {
-		c < NODES && c != self && node[c].role == Candidate && HAS(VOTERS_OF(c) & ~node[c].votes.trusted, self) && PLACED(self) &&
+		c < NODES && c != self && node[c].role == Candidate && HAS(ALL_VOTERS(c) & ~node[c].votes.trusted, self) &&
 		(me.term < node[c].term || me.term == node[c].term && (me.vote == NOBODY || me.vote == c)) &&
 		AS_NEW(node[c].last, me.last) ->
 		TRACE(("%c votes for %c in term %d\n", NAME(self), NAME(c), node[c].term));
 		stepDown();
 		setBallot(node[c].term, c);
 		rememberForLife();
-		/* A new voter's vote counts only once it has stored the news of its promotion, which the candidate gives it. */
-		WHEN(BUG != VoteBeforePromotionKnown) learnPromotion(node[c].members) END;
 		answer(node[c].votes, self, BUG == SuspectVoteCounts)
 	}
 }
@@ -93,6 +75,7 @@ inline winIfElected() {
 		REACHED(!TRUSTED_MAJORITY(me.votes, self), UnanimousElection);
 		REACHED(!TRUSTED_MAJORITY(me.votes, self) && me.votes.blank, BlankVote);
 		REACHED(!TRUSTED_MAJORITY(me.votes, self) && SIZE(VOTERS_OF(self)) < FULL_SIZE, UnanimousShortList);
+		REACHED(!TRUSTED_MAJORITY(me.votes, self) && ALL_VOTERS(self) != VOTERS_OF(self), UnanimousWithPendingVoter);
 		REACHED(me.votes.trusted & (rolledBack | wiped), VoteOfLostDisk);
 		REACHED(me.trust != Trusted, UntrustedLeader);
 		REACHED(me.members != inForce, ElectionByOldMembers);

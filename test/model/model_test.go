@@ -36,7 +36,7 @@ var searches = []search{{
 	name:    "three_grow_to_five",
 	bounds:  "NODES=5 VOTERS=3 CHANGES=2 REMOVALS=false TERMS=2 ENTRIES=2 CAMPAIGNS=1 ROLLBACKS=2",
 	reaches: "LossAfterGrowth TwoLostDisks UnanimousShortList",
-	catches: "ShortListWithoutCensus CensusOlderThanVoters",
+	catches: "ShortListUnanimous",
 }, {
 	name:    "four_grow_to_five",
 	bounds:  "NODES=5 VOTERS=4 CHANGES=1 TERMS=2 ENTRIES=2 CAMPAIGNS=1 ROLLBACKS=2",
@@ -49,7 +49,7 @@ var searches = []search{{
 	name:    "one_grows_with_elections",
 	bounds:  "NODES=3 VOTERS=1 CHANGES=2 TERMS=3 ENTRIES=3 CAMPAIGNS=2 ROLLBACKS=1",
 	reaches: "LossAfterGrowth UnanimousShortList ElectionByOldMembers",
-	catches: "ShortListWithoutCensus AckBeforePromotionKnown VoteBeforePromotionKnown EarlyAckForDeadLeader",
+	catches: "ShortListUnanimous",
 }, {
 	name:    "replacement_with_writes",
 	bounds:  "NODES=4 VOTERS=3 CHANGES=2 TERMS=2 ENTRIES=3 CAMPAIGNS=1 ROLLBACKS=1",
@@ -61,9 +61,9 @@ var searches = []search{{
 	catches: "AckJudgedLater LaterLifeCounts",
 }, {
 	name:    "replacement",
-	bounds:  "NODES=4 VOTERS=3 CHANGES=2 TERMS=2 ENTRIES=2 CAMPAIGNS=1" + anyLosses,
-	reaches: "WipeOfRemovedNode UnanimousElection BlankVote ElectionByOldMembers RewindAfterChange",
-	catches: "UnplacedCounts UnplacedNotStored BlankCountsForOldMembers PollOnlyOldVoters PollAcrossLives",
+	bounds:  "NODES=4 VOTERS=3 CHANGES=2 TERMS=2 ENTRIES=2 CAMPAIGNS=1 FORMER_MAY_BE_OLD" + anyLosses,
+	reaches: "OldFormerAndPresentDisks WipeOfRemovedNode UnanimousElection BlankVote ElectionByOldMembers RewindAfterChange",
+	catches: "PendingVoterLeftOut MajorityOfNextListStays UnsyncedLeaderStays",
 }, {
 	name:    "added_again",
 	bounds:  "NODES=4 VOTERS=4 MIN_VOTERS=3 CHANGES=2 TERMS=2 ENTRIES=2 CAMPAIGNS=1" + anyLosses,
@@ -91,7 +91,7 @@ var searches = []search{{
 }, {
 	name:    "power_cut_during_change",
 	bounds:  "NODES=4 VOTERS=3 CHANGES=1 TERMS=2 ENTRIES=1 CAMPAIGNS=1 REBOOTS=UNLIMITED" + anyLosses,
-	reaches: "UnanimousElection UnanimousCommit BlankVote ElectionByOldMembers",
+	reaches: "UnanimousElection UnanimousWithPendingVoter UnanimousCommit BlankVote ElectionByOldMembers",
 }, {
 	name:    "power_cuts",
 	bounds:  "NODES=3 VOTERS=3 TERMS=2 ENTRIES=2 CAMPAIGNS=2 REBOOTS=UNLIMITED" + anyLosses,
@@ -107,7 +107,7 @@ var searches = []search{{
 	name:    "most_wiped",
 	bounds:  "NODES=3 VOTERS=3 TERMS=2 ENTRIES=2 CAMPAIGNS=2 WIPES=UNLIMITED MOST_MAY_BE_LOST",
 	reaches: "TwoLostDisks",
-	catches: "MostMayBeBlank",
+	catches: "MostMayBeBlank BlankNotStored",
 }, {
 	// So it must if most of its disks are known to be old.
 	name:    "most_known_old",
@@ -128,7 +128,6 @@ var searches = []search{{
 	name:    "full_disks_while_growing",
 	bounds:  "NODES=3 VOTERS=1 CHANGES=2 TERMS=3 ENTRIES=3 CAMPAIGNS=2 ROLLBACKS=1 CONSENTS=true",
 	reaches: "CommitByConsent LossAfterGrowth",
-	catches: "ConsentAcrossChange",
 }}
 
 var deepSearches = []search{

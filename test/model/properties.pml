@@ -20,6 +20,7 @@ mtype = {
 	CommitByConsent,            /* A voter that does not hold the entry is part of that quorum. */
 	BlankVote,                  /* A blank replica is part of a unanimous election. */
 	UnanimousShortList,         /* A list with fewer voters than the full size elects unanimously. */
+	UnanimousWithPendingVoter,  /* So does one that includes a voter whose promotion is not known to be committed. */
 	UntrustedLeader,
 	VoteOfLostDisk,             /* A trusted vote is counted after its sender has lost its disk. */
 	AckOfLostDisk,              /* So is an acknowledgement. */
@@ -34,6 +35,7 @@ mtype = {
 	ProofAfterWipe,
 	TwoLostDisks,
 	WipeOfRemovedNode,
+	OldFormerAndPresentDisks,   /* A removed node and a voter are both rolled back. */
 	AddedAgain,
 	LossAfterGrowth,            /* A disk is lost when the group has two voters more than it began with. */
 	ElectionByOldMembers        /* The winner has not applied the newest change. */

@@ -4,22 +4,21 @@
 
 #define TRUSTED_MAJORITY(tally, n) MAJORITY(tally.trusted, VOTERS_OF(n))
 
-/* A list with fewer voters than the full size counts only if a census has found none that is newer. */
-#define CENSUS_AGREES(tally, n) \
-	(node[n].members >= (BUG == CensusOlderThanVoters -> node[n].leastFound : tally.leastFound) || BUG == ShortListWithoutCensus)
+/* All the voters are those of the applied list, and any whose promotion is in the log, committed or not. */
+#define ALL_VOTERS(n) (VOTERS_OF(n) | (BUG == PendingVoterLeftOut -> 0 : entry[node[n].last].voters))
+
+/* Some voter of any majority must remember, even after as many losses as a group of the full size bears. */
+#define LONG_ENOUGH(voters) (SIZE(voters) / 2 + 1 > (FULL_SIZE - 1) / 2 || BUG == ShortListUnanimous)
 
 #define UNANIMOUS(tally, n) ( \
-	(SIZE(VOTERS_OF(n)) >= FULL_SIZE || CENSUS_AGREES(tally, n)) && \
-	(VOTERS_OF(n) & ~(tally.trusted | tally.suspect | tally.blank)) == 0 && \
-	(MAJORITY(tally.trusted | tally.suspect, VOTERS_OF(n)) || BUG == MostMayBeBlank) && \
-	(node[n].members >= tally.newest || BUG == BlankCountsForOldMembers))
+	LONG_ENOUGH(VOTERS_OF(n)) && \
+	(ALL_VOTERS(n) & ~(tally.trusted | tally.suspect | tally.blank)) == 0 && \
+	(MAJORITY(tally.trusted | tally.suspect, VOTERS_OF(n)) || BUG == MostMayBeBlank))
 
 #define QUORUM(tally, n) (TRUSTED_MAJORITY(tally, n) || UNANIMOUS(tally, n))
 
-#define PLACED(n) (node[n].trust != Unplaced || BUG == UnplacedCounts)
-
 inline clear(tally) {
-	tally.trusted = 0; tally.suspect = 0; tally.blank = 0; tally.newest = 0; tally.leastFound = 0; tally.sameLife = 0
+	tally.trusted = 0; tally.suspect = 0; tally.blank = 0; tally.sameLife = 0
 }
 
 /* ask puts a question. It notes the lives that have begun, since only they may join a unanimous
@@ -38,17 +37,14 @@ inline answer(tally, sender, forged) {
 	:: node[sender].trust == Trusted || node[sender].trust == Suspect && (forged) ->
 		ADD(tally.trusted, sender);
 		DROP(tally.suspect, sender);
-		DROP(tally.blank, sender);
-		tally.leastFound = MAX(tally.leastFound, node[sender].leastFound)
+		DROP(tally.blank, sender)
 	:: else ->
-		WHEN(PLACED(sender) && !HAS(tally.trusted, sender) && (HAS(tally.sameLife, sender) || BUG == LaterLifeCounts))
-			tally.leastFound = MAX(tally.leastFound, node[sender].leastFound);
+		WHEN(!HAS(tally.trusted, sender) && (HAS(tally.sameLife, sender) || BUG == LaterLifeCounts))
 			if
 			:: node[sender].trust == Suspect ->
 				ADD(tally.suspect, sender)
 			:: else ->
-				ADD(tally.blank, sender);
-				WHEN(node[sender].trust == Blank) tally.newest = MAX(tally.newest, node[sender].placedBy) END
+				ADD(tally.blank, sender)
 			fi
 		END
 	fi

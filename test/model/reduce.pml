@@ -7,8 +7,6 @@ inline forgetUnused() {
 			WHEN(BUG != EarlyCommitFromSuspects) entry[i].acks.suspect = 0 END;
 			entry[i].acks.blank = 0;
 			consents[i] = 0;
-			entry[i].acks.newest = 0;
-			entry[i].acks.leastFound = 0;
 			WHEN(HAS(committed, i)) entry[i].acks.trusted = 0 END;
 			WHEN(!HAS(announced, i)) entry[i].acks.sameLife = 0; entry[i].sameBallot = 0 END
 		END
@@ -26,8 +24,7 @@ hidden byte a, b;
 
 #define SWAP(x, y)       spare = x; x = y; y = spare
 #define SWAP_FIELD(f)    SWAP(node[a].f, node[b].f)
-#define SWAP_TALLY(t)    SWAP_FIELD(t.trusted); SWAP_FIELD(t.suspect); SWAP_FIELD(t.blank); SWAP_FIELD(t.newest); \
-                         SWAP_FIELD(t.leastFound); SWAP_FIELD(t.sameLife)
+#define SWAP_TALLY(t)    SWAP_FIELD(t.trusted); SWAP_FIELD(t.suspect); SWAP_FIELD(t.blank); SWAP_FIELD(t.sameLife)
 #define RENAME(n)        n = (n == a -> b : (n == b -> a : n))
 #define RENAME_SET(set)  set = set ^ (HAS(set, a) ^ HAS(set, b)) * (3 << a)
 #define RENAME_TALLY(t)  RENAME_SET(t.trusted); RENAME_SET(t.suspect); RENAME_SET(t.blank); RENAME_SET(t.sameLife)
@@ -36,11 +33,10 @@ inline exchangeNodes() {
 	SWAP(key[a], key[b]);
 	SWAP(name[a], name[b]);
 	SWAP_FIELD(term); SWAP_FIELD(vote); SWAP_FIELD(last); SWAP_FIELD(members); SWAP_FIELD(trust);
-	SWAP_FIELD(role); SWAP_FIELD(head); SWAP_FIELD(floor); SWAP_FIELD(placedBy); SWAP_FIELD(polled);
-	SWAP_FIELD(leastFound); SWAP_FIELD(promoted); SWAP_FIELD(lateFor);
+	SWAP_FIELD(role); SWAP_FIELD(head); SWAP_FIELD(floor);
 	SWAP_FIELD(hasLed); SWAP_TALLY(votes); SWAP_TALLY(reports);
 	for (i : 0 .. NODES - 1) {
-		RENAME(node[i].vote); RENAME_SET(node[i].polled); RENAME_TALLY(node[i].votes); RENAME_TALLY(node[i].reports)
+		RENAME(node[i].vote); RENAME_TALLY(node[i].votes); RENAME_TALLY(node[i].reports)
 	}
 	for (i : 0 .. created) {
 		RENAME_SET(entry[i].voters); RENAME_SET(entry[i].sameBallot); RENAME_SET(consents[i]); RENAME_TALLY(entry[i].acks)

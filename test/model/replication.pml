@@ -9,7 +9,6 @@ inline create() {
 	entry[created].changeBefore = entry[me.head].changeBefore;
 	entry[created].voters = entry[me.head].voters;
 	entry[created].heldIn = ONLY(me.term);
-	madeUnder[created] = (CONSENTS -> me.members : 0);
 	ask(entry[created].acks);
 	for (i : 0 .. NODES - 1) {
 		WHEN(node[i].term > me.term) ADD(entry[created].sameBallot, i) END
@@ -27,12 +26,19 @@ inline propose() {
 
 #define CHANGE_PENDING (me.members != entry[me.head].change)
 
+/* A voter is removed only once the voters that stay, and have synced the present list, are a majority of that list.
+ * Of two voters, one is enough. A disk that has lost its state may have said so before the loss. */
+#define SYNCED_LIST(v) (HOLDS(node[(v) % NODES].last, me.members) || HAS_LOST(v) || (v) == self && BUG == UnsyncedLeaderStays)
+#define STAYS(v, n)    ((v) != (n) && HAS(VOTERS_OF(self), v) && SYNCED_LIST(v))
+#define STAYING(n)     (STAYS(0, n) + STAYS(1, n) + STAYS(2, n) + STAYS(3, n) + STAYS(4, n) + STAYS(5, n))
+#define ENOUGH_STAY(n) (2 * STAYING(n) > SIZE(VOTERS_OF(self)) - (SIZE(VOTERS_OF(self)) == 2 || BUG == MajorityOfNextListStays))
+
 /* proposeChange promotes n, or removes it if it is a voter. Every node that is no voter acts as a learner. */
 inline proposeChange(n) {
 	d_step {
 		n < NODES && n != self && me.role == Leader && created < ENTRIES && WITHIN(changes, CHANGES) &&
 		(!CHANGE_PENDING || BUG == TwoChangesAtOnce) && SIZE(entry[me.head].voters ^ ONLY(n)) >= MIN_VOTERS &&
-		(REMOVALS || !HAS(entry[me.head].voters, n)) ->
+		(!HAS(entry[me.head].voters, n) || REMOVALS && ENOUGH_STAY(n)) ->
 		SPEND(changes, CHANGES);
 		create();
 		entry[created].changeBefore = me.members;
@@ -63,18 +69,12 @@ inline store(e) {
 		rememberForLife();
 		/* The commit index comes with the entries, and is saved with them. */
 		WHEN(BUG != CommitIndexNotSaved) me.members = MAX(me.members, entry[e].changeBefore) END;
-		me.members = MAX(me.members, madeUnder[e]);
-		learnPromotion(me.members);
-		findPromotion(e);
 		for (i : 1 .. ENTRIES) {
 			WHEN(HOLDS(e, i) && (entry[i].term == me.term || BUG == EarlyCommitAcrossTerms))
 				WHEN(HAS(consents[i], self))
 					DROP(consents[i], self); DROP(entry[i].acks.suspect, self); DROP(entry[i].acks.blank, self)
 				END;
-				if
-				:: me.trust == Trusted && UNSURE_VOTER && !HAS(entry[i].acks.trusted, self) -> ADD(entry[i].acks.suspect, self)
-				:: else -> answer(entry[i].acks, self, (me.role == Leader -> BUG == SuspectCountsOwnAck : BUG == SuspectAckCounts))
-				fi
+				answer(entry[i].acks, self, (me.role == Leader -> BUG == SuspectCountsOwnAck : BUG == SuspectAckCounts))
 			END
 		}
 		skip
@@ -98,9 +98,7 @@ inline consent(e) {
 
 #define MOST_HOLD(e) (MAJORITY(ANSWERED(e) & ~consents[e], VOTERS_OF(self)) || BUG == ConsentCountsAsHolding)
 
-/* A new voter is part of no majority until it knows of its promotion. It does if it holds an entry that was made since. */
-#define HOLDERS_KNOW_LIST(e) (madeUnder[e] == me.members || BUG == ConsentAcrossChange)
-#define HELD_ENOUGH(e)       (consents[e] == 0 || TRUSTED_MAJORITY(entry[e].acks, self) || MOST_HOLD(e) && HOLDERS_KNOW_LIST(e))
+#define HELD_ENOUGH(e) (consents[e] == 0 || TRUSTED_MAJORITY(entry[e].acks, self) || MOST_HOLD(e))
 
 #define MAY_COMMIT(e) (e <= created && LEADS(self, entry[e].term) && !HAS(announced, e) && QUORUM(entry[e].acks, self) && HELD_ENOUGH(e))
 

@@ -1,28 +1,24 @@
 /* Crashes, lost disks, and the way back to being trusted. */
 
 /* The faults that the design claims to survive. The disks that have lost state and are not yet proven
- * again are a minority of the voters. A removed node counts if it is rolled back, but not if it is wiped. */
-#ifdef MOST_MAY_BE_LOST
+ * again are a minority of the voters. A removed node counts if it is rolled back, but not if it is wiped.
+ * With FORMER_MAY_BE_OLD it never counts, which these rules bear for one replacement. */
+#if defined(MOST_MAY_BE_LOST)
 #define FEW_LOST(old, empty, voters) true
+#elif defined(FORMER_MAY_BE_OLD)
+#define FEW_LOST(old, empty, voters) (2 * SIZE(((old) | (empty)) & (voters)) < SIZE(voters))
 #else
 #define FEW_LOST(old, empty, voters) (2 * SIZE((old) & everVoters | ((old) | (empty)) & (voters)) < SIZE(voters))
 #endif
 
 #define REMOVED (everVoters & ~entry[inForce].voters)
 
-inline forgetPoll() {
-	me.polled = 0;
-	me.placedBy = 0
-}
-
 /* setTrust begins a life or ends its doubt. Either way the node leaves every sameLife. */
 inline setTrust(newTrust) {
 	me.trust = newTrust;
 	me.hasLed = false;
 	me.floor = 0;
-	me.leastFound = (newTrust != Trusted && MAY_BE_SHORT -> ENTRIES : 0);
 	clear(me.reports);
-	forgetPoll();
 	for (i : 0 .. NODES - 1) {
 		DROP(node[i].votes.sameLife, self)
 	}
@@ -34,10 +30,7 @@ inline setTrust(newTrust) {
 inline loseDisk(newTrust) {
 	stepDown();
 	setTrust(newTrust);
-	interruptPolls();
-	for (i : 1 .. TERMS) {
-		WHEN(MAY_BE_SHORT && HAS(ledTerms, i) && leaderOf[i] == self) ADD(orphanTerms, i) END
-	}
+	REACHED(rolledBack & REMOVED && rolledBack & entry[inForce].voters, OldFormerAndPresentDisks);
 	REACHED(SIZE(entry[inForce].voters) == VOTERS + 2, LossAfterGrowth);
 	REACHED(SIZE(rolledBack | wiped) > 1, TwoLostDisks)
 }
@@ -51,9 +44,7 @@ inline forgetIfLost() {
 	WHEN(FORGETFUL)
 		setBallot(1, NOBODY);
 		me.last = 0;
-		me.members = 0;
-		me.promoted = 0;
-		me.lateFor = 0
+		me.members = 0
 	END
 }
 
@@ -75,17 +66,15 @@ inline campaignFromAnyLog(t) {
 }
 
 /* crash restarts a process whose seal is good. Any step that deposes a leader also loses what it has not
- * synced, so only two more effects are left: it forgets a change that it had applied, or its poll. */
+ * synced, so only one more effect is left: it forgets a change that it had applied. */
 inline crash() {
 	d_step {
-		choice == 0 && (me.members > entry[me.last].change || me.placedBy != 0 ||
-		BUG == DoubtNotStored && me.trust == Suspect || BUG == UnplacedNotStored && me.trust < Suspect) ->
+		choice == 0 && (me.members > entry[me.last].change ||
+		BUG == DoubtNotStored && me.trust == Suspect || BUG == BlankNotStored && me.trust == Blank) ->
 		TRACE(("%c crashes\n", NAME(self)));
 		stepDown();
-		forgetPoll();
-		WHEN(me.trust == Blank) me.trust = Unplaced END;
 		WHEN(BUG == DoubtNotStored && me.trust == Suspect) me.trust = Trusted END;
-		WHEN(BUG == UnplacedNotStored && me.trust == Unplaced) me.trust = Suspect END
+		WHEN(BUG == BlankNotStored && me.trust == Blank) me.trust = Suspect END
 	}
 }
 
@@ -113,7 +102,7 @@ inline rollBack() {
 	}
 }
 
-/* rollBackWithEvidence is a loss that a seal, a checksum or a peer reveals. The replica needs no poll, and counts for
+/* rollBackWithEvidence is a loss that a seal, a checksum or a peer reveals. The replica counts for
  * no more than a blank one. A suspect can do all that it can, so only a search that loses most of the disks needs this step. */
 inline rollBackWithEvidence() {
 	d_step {
@@ -134,54 +123,7 @@ inline wipe() {
 		SPEND(wipes, WIPES);
 		ADD(wiped, self);
 		DROP(rolledBack, self);
-		loseDisk(Unplaced)
-	}
-}
-
-/* A poll's answer with no news in it comes at once. One with newer members is a step of its own. */
-inline hearNewerMembers(n) {
-	d_step {
-		n < NODES && me.trust == Unplaced && !HAS(me.polled, n) ->
-		TRACE(("%c hears from %c of the change in entry %d\n", NAME(self), NAME(n), node[n].members));
-		me.placedBy = node[n].members
-	}
-}
-
-/* A poll need not hear from a removed node, which the operator may have marked as retired. */
-#define TO_POLL (BUG == PollOnlyOldVoters -> entry[0].voters : EVERYONE & ~REMOVED)
-
-inline placeIfPolled() {
-	WHEN(me.trust == Unplaced)
-		for (i : 0 .. NODES - 1) {
-			WHEN(node[i].members <= me.placedBy) ADD(me.polled, i) END
-		}
-		WHEN((TO_POLL & ~me.polled) == 0)
-			TRACE(("%c is placed by the members of entry %d\n", NAME(self), me.placedBy));
-			me.trust = Blank;
-			me.polled = 0
-		END
-	END
-}
-
-/* The census that a candidate or a leader takes for a short list of voters is no step of its own. It
- * begins again whenever a new life is met, and within one life a node's members only get newer. So it finds at
- * least what the nodes knew at the moment when it began. The model lets it begin at the worst moment that the
- * rule allows, by keeping the least that was to be found at any moment since each life began. Only the lives
- * that begin in doubt, or with the loss of a leader's unsynced entries, are told from those before them. */
-hidden byte found;
-
-#define LOWER(least) least = MIN(least, found)
-
-inline noteWhatCensusWouldFind() {
-	found = 0;
-	for (i : 0 .. NODES - 1) {
-		WHEN(HAS(TO_POLL, i)) found = MAX(found, MAX(node[i].members, node[i].promoted)) END
-	}
-	for (i : 0 .. NODES - 1) {
-		LOWER(node[i].leastFound); LOWER(node[i].votes.leastFound); LOWER(node[i].reports.leastFound)
-	}
-	for (i : 1 .. ENTRIES) {
-		LOWER(entry[i].acks.leastFound)
+		loseDisk(Blank)
 	}
 }
 

@@ -55,15 +55,13 @@
 #endif
 
 /* The cluster file's number of replicas, of which only a minority may be lost. This is the least number that allows
- * every loss that a search can make. A larger one would only call for a census more often. */
+ * every loss that a search can make. A larger one would only rule out more unanimous quorums. */
 #define FULL_SIZE MAX(VOTERS, NODES - 1 + NODES % 2)
-#define MAY_BE_SHORT (MIN_VOTERS < FULL_SIZE)
 
 #define Follower  0
 #define Candidate 1
 #define Leader    2
 
-#define Unplaced 0
 #define Blank    1
 #define Suspect  2
 #define Trusted  3
@@ -78,8 +76,6 @@ typedef Tally {
 	unsigned trusted : NODES;
 	unsigned suspect : NODES;
 	unsigned blank : NODES;
-	unsigned newest : 3;       /* the newest members that any Blank sender was placed by */
-	unsigned leastFound : 3;   /* the oldest members that a census can find, if it begins after every sender's life did */
 	unsigned sameLife : NODES  /* the untrusted nodes that have not restarted since the question was put */
 }
 
@@ -101,15 +97,10 @@ typedef Node {
 	unsigned vote : 3;
 	unsigned last : 3;      /* the end of the log on disk */
 	unsigned members : 3;   /* the last change of members that it has applied */
-	unsigned promoted : 3;  /* the last change that it knows to have made it a voter */
-	unsigned lateFor : 6;   /* the orphanTerms at the time that it learned that */
 	unsigned trust : 2;
 	unsigned role : 2;
 	unsigned head : 3;      /* on a leader: the end of the log in memory */
 	unsigned floor : 3;     /* no term in reports is above this */
-	unsigned placedBy : 3;  /* the newest members that its poll has found */
-	unsigned polled : NODES;
-	unsigned leastFound : 3;  /* the oldest members that a census begun in its present life can find */
 	unsigned hasLed : 1;    /* it has won a term since it lost state, and is not yet proven; see also rememberForLife */
 	Tally votes;
 	Tally reports
@@ -119,14 +110,12 @@ Node node[NODES];
 Entry entry[ENTRIES + 1];
 byte leaderOf[TERMS + 1];
 IF_CONSENTS byte consents[ENTRIES + 1];   /* those in an entry's acks that have only consented, and do not hold it */
-IF_CONSENTS byte madeUnder[ENTRIES + 1];  /* the members that an entry's leader had applied when it made it */
 
 /* What no node knows, but the properties and the bounds need. */
 unsigned created : 3;               /* the number of the newest entry */
 unsigned committed : 6;             /* the entries that anyone has counted a quorum for */
 unsigned announced : 6;             /* those of them that their own leader has */
 unsigned ledTerms : 6;
-unsigned orphanTerms : 6;           /* those whose leaders have since lost a disk, or crashed with entries unsynced */
 unsigned inForce : 3;               /* the newest members that anyone has applied */
 unsigned everVoters : NODES;
 unsigned rolledBack : NODES;        /* and not yet proven again */
