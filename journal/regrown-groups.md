@@ -51,5 +51,7 @@ An older program answers a census, and reads the stored list as it reads a remov
 
 ## Evidence
 
-The scripts `members_regrown`, `members_new_voter` and `lease_regrown` stage each case, and each fails without its rule (`test/mutation`). `TestAShortListOfVotersCountsOnlyAfterACensus` uses real
+Later the first option was taken after all, for a list of which a whole majority may be lost: a census on old cluster files could still confirm one. See [K9](bugs/K9-former-member-rolled-back.md).
+
+The scripts `members_regrown`, `members_new_voter` and `lease_regrown` stage each case, and each fails without its rule (`test/mutation`). `TestAShortListOfVotersCountsOnlyOnAnOperatorsWord` uses real
 processes. The [model](../test/model/README.md) has four searches that grow a group, and five planted bugs, of which one is the old rule.

@@ -14,7 +14,7 @@ import (
 func TestANodeWithoutAReplicaTakesNoListOfAnotherBirth(t *testing.T) {
 	c := sim.New(sim.Options{Spares: 2})
 	c.ExpectRecovery(sim.SettleWithin)
-	replaceN5(t, c)
+	replace(t, c, 5, 6)
 	c.Run(time.Second)
 	c.Node(6).Pause()
 	c.Node(7).Wipe()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -81,16 +80,17 @@ func TestASupersededProcessHelpsToCommitNothing(t *testing.T) {
 	}
 }
 
-// n6 takes the place of n5 while n3 and n4 are down, and then n1, n2 and n5 are rolled back. Only n6 remembers.
+// n6 and n7 take the places of n3 and n5 while n3 and n4 are down, and then n1, n2 and n5 are rolled back. Only n6 and n7 remember.
 func TestVotersThatAreMostlyInDoubtAskTheOtherNodes(t *testing.T) {
 	for _, oldFiles := range []bool{false, true} {
-		c := sim.New(sim.Options{Spares: 1})
+		c := sim.New(sim.Options{Spares: 2})
 		c.ExpectRecovery(sim.SettleWithin)
 		c.Run(time.Second)
 		c.Node(3).Crash()
 		c.Node(4).Crash()
 		images := map[cluster.NodeID]sim.Image{1: c.Node(1).Image(), 2: c.Node(2).Image(), 5: c.Node(5).Image()}
-		replaceN5(t, c)
+		replace(t, c, 3, 6)
+		replace(t, c, 5, 7)
 		for _, id := range []cluster.NodeID{1, 2, 5} {
 			c.Node(id).PowerOff()
 			c.Node(id).RollBack(images[id])
@@ -100,6 +100,7 @@ func TestVotersThatAreMostlyInDoubtAskTheOtherNodes(t *testing.T) {
 			c.Config = &old
 		} else {
 			c.Node(6).Crash()
+			c.Node(7).Crash()
 		}
 		if startNodes(c, 1, 2, 3, 4, 5) || c.Err() != nil {
 			t.Errorf("with old files %v, the founders elected a leader; error: %v", oldFiles, c.Err())
@@ -107,15 +108,17 @@ func TestVotersThatAreMostlyInDoubtAskTheOtherNodes(t *testing.T) {
 	}
 }
 
-func replaceN5(t *testing.T, c *sim.Cluster) {
-	for _, change := range []replica.Change{{Kind: replica.AddLearner, Node: 6}, {Kind: replica.Promote, Node: 6}, {Kind: replica.Remove, Node: 5, Force: true}} {
-		done := false
-		for tries := 0; !done && tries < 1000; tries++ {
-			c.Node(1).Do(func(h *core.Core) { done, _ = h.Replicas.Change(0, change) })
-			c.Run(10 * time.Millisecond)
-		}
-		if !done {
-			t.Fatalf("%+v was not made; error: %v", change, c.Err())
+// makeChanges has n1 make each change of members in turn.
+func makeChanges(t *testing.T, c *sim.Cluster, changes ...replica.Change) {
+	t.Helper()
+	for _, change := range changes {
+		if err := c.Node(1).Change(0, change); err != nil {
+			t.Fatalf("%+v was not made: %v; error: %v", change, err, c.Err())
 		}
 	}
+}
+
+func replace(t *testing.T, c *sim.Cluster, old, fresh cluster.NodeID) {
+	t.Helper()
+	makeChanges(t, c, replica.Change{Kind: replica.AddLearner, Node: fresh}, replica.Change{Kind: replica.Promote, Node: fresh}, replica.Change{Kind: replica.Remove, Node: old})
 }

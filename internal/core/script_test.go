@@ -125,6 +125,7 @@ func (s *stage) machineVerbs() verbs {
 		"wipe": plain((*sim.Node).Wipe), "power-off": plain((*sim.Node).PowerOff),
 		"init":         plain((*sim.Node).InitAgain),
 		"found-again":  func(*script.Line) { s.FoundAgain() }, // it takes no nodes
+		"vouch":        plain(func(n *sim.Node) { n.Vouch(0) }),
 		"vouch-file":   plain((*sim.Node).VouchForFile),
 		"back-up":      plain(func(n *sim.Node) { s.backups[n.ID] = n.Image() }),
 		"roll-back":    plain(func(n *sim.Node) { n.RollBack(s.backups[n.ID]); n.RollBackSeal() }),

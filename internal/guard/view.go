@@ -21,9 +21,10 @@ type view struct {
 	raft Raft
 	self *Recovery
 
-	members cluster.Members // those that this replica's Raft counts
-	newest  cluster.Members // the newest heard of, which may be ahead
-	others  []*member       // everyone else in either list
+	members cluster.Members  // those that this replica's Raft counts
+	newest  cluster.Members  // the newest heard of, which may be ahead
+	others  []*member        // everyone else in either list
+	pending []cluster.NodeID // see SetPendingVoters
 
 	usesHolders bool            // the group is known to be at the third level
 	holders     cluster.Holders // as of the end of the log

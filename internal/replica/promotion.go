@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
@@ -44,8 +43,6 @@ func (s *state) promotionPending() bool {
 		return false
 	}
 	return slices.ContainsFunc(s.log.entries[s.commit-s.log.base.Index:], func(e *raftpb.Entry) bool {
-		var change raftpb.ConfChange
-		isChange := e.GetType() == raftpb.EntryConfChange && proto.Unmarshal(e.Data, &change) == nil
-		return isChange && change.GetType() == confChangeTypes[Promote] && change.GetNodeId() == uint64(s.node.Self)
+		return promotedBy(e) == s.node.Self
 	})
 }

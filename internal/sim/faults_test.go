@@ -103,6 +103,7 @@ func (f *faults) end() {
 	for _, n := range f.nodes {
 		f.repair(n)
 	}
+	f.vouchForShortGroups()
 }
 
 func (f *faults) repair(n *Node) {

@@ -6,37 +6,63 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
-// replacedUnseen has n6 replace n5 while n3 and n4 are down, and then takes a write. It returns
-// with the five founders off, and n1, n2 and n5 rolled back to before the change, without their seals.
-func replacedUnseen(t *testing.T) *Cluster {
-	c := New(Options{Seed: 1, Spares: 1})
+// changeMembers has n1 make each change in turn.
+func changeMembers(t *testing.T, c *Cluster, changes ...replica.Change) {
+	t.Helper()
+	for _, change := range changes {
+		if err := c.Node(1).Change(0, change); err != nil {
+			t.Fatalf("%+v was not made: %v; error: %v", change, err, c.Err())
+		}
+	}
+}
+
+func joining(id cluster.NodeID) []replica.Change {
+	return []replica.Change{{Kind: replica.AddLearner, Node: id}, {Kind: replica.Promote, Node: id}}
+}
+
+func leaving(id cluster.NodeID) replica.Change {
+	return replica.Change{Kind: replica.Remove, Node: id, Force: true}
+}
+
+// beforeGrowth returns a group of five with two spares, which the founders' extents do not cover yet, and the founders' disks.
+func beforeGrowth() (*Cluster, map[cluster.NodeID]Image) {
+	c := New(Options{Seed: 1, Spares: 2})
 	c.ExpectRecovery(SettleWithin)
 	c.Run(time.Second)
 	c.Node(3).Crash()
 	c.Node(4).Crash()
+	images := map[cluster.NodeID]Image{}
 	for _, n := range c.Nodes()[:5] {
-		withOldFiles(c, n.VouchForFile) // n6 has yet to be added, so no extent covers it
+		withOldFiles(c, n.VouchForFile)
+		images[n.ID] = n.Image()
 	}
-	images := map[cluster.NodeID]Image{1: c.Node(1).Image(), 2: c.Node(2).Image(), 5: c.Node(5).Image()}
-	for _, change := range []replica.Change{{Kind: replica.AddLearner, Node: 6}, {Kind: replica.Promote, Node: 6}, {Kind: replica.Remove, Node: 5, Force: true}} {
-		done := false
-		for deadline := c.Now() + 10*time.Second; !done && c.Now() < deadline && c.Err() == nil; c.Run(10 * time.Millisecond) {
-			c.Node(1).Do(func(h *core.Core) { done, _ = h.Replicas.Change(0, change) })
-		}
-		if !done {
-			t.Fatalf("%+v was not made; error: %v", change, c.Err())
-		}
-	}
-	mustWrite(t, c)
-	for _, id := range []cluster.NodeID{1, 2, 5} {
+	return c, images
+}
+
+func rollBack(c *Cluster, images map[cluster.NodeID]Image, ids ...cluster.NodeID) {
+	for _, id := range ids {
 		c.Node(id).PowerOff()
 		c.Node(id).RollBack(images[id])
 	}
+}
+
+func crashSpares(c *Cluster) {
+	c.Node(6).Crash()
+	c.Node(7).Crash()
+}
+
+// replacedUnseen has n6 replace n3, and n7 replace n5, while n3 and n4 are down, and then takes a write. It returns
+// with the five founders off, and n1, n2 and n5 rolled back to before the changes, without their seals.
+func replacedUnseen(t *testing.T) *Cluster {
+	c, images := beforeGrowth()
+	changeMembers(t, c, append(joining(6), leaving(3))...)
+	changeMembers(t, c, append(joining(7), leaving(5))...)
+	mustWrite(t, c)
+	rollBack(c, images, 1, 2, 5)
 	return c
 }
 
@@ -58,17 +84,17 @@ func TestACallFromBeyondTheClusterFileStopsACensus(t *testing.T) {
 	}
 }
 
-// With n6 down too, nothing shows that the file is old, unless n5 remembers a longer one.
+// With the new members down too, nothing shows that the file is old, unless n5 remembers a longer one.
 func TestFoundersWithOldFilesElectNobodyWhileTheNewMemberIsDown(t *testing.T) {
 	for name, rebuild := range map[string]func(*Node){
 		"emptied":               (*Node).Wipe,
 		"given to init":         (*Node).InitAgain,
 		"emptied and restarted": func(n *Node) { n.Wipe(); n.Start(); n.cluster.Run(5 * time.Second); n.Crash() },
-		"emptied, no reboot":    func(n *Node) { n.Start(); n.sealedExtent = 6; n.Wipe() },
+		"emptied, no reboot":    func(n *Node) { n.Start(); n.sealedExtent = 7; n.Wipe() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := replacedUnseen(t)
-			c.Node(6).Crash()
+			crashSpares(c)
 			withOldFiles(c, func() { rebuild(c.Node(5)) })
 			startFoundersWithOldFiles(c)
 			if err := electsNobody(t, c); err != nil {
@@ -91,15 +117,16 @@ func startFoundersWithOldFiles(c *Cluster) { withOldFiles(c, func() { startFound
 // Only two of the group's present disks are old. With the former member they are unanimous, by the old list.
 func TestAFormerMemberThatIsRolledBackElectsNobody(t *testing.T) {
 	c := replacedUnseen(t)
-	c.Node(6).Crash()
+	crashSpares(c)
 	startFounders(c)
 	if err := electsNobody(t, c); err != nil {
 		t.Fatal(err)
 	}
-	if status, _ := c.Node(3).Status(0); !strings.Contains(status.Waiting, "n6") || !strings.Contains(status.Waiting, "holdfast vouch") {
-		t.Errorf("n3 says %q, which should name the silent node and the way on", status.Waiting)
+	if status, _ := c.Node(4).Status(0); !strings.Contains(status.Waiting, "n6") || !strings.Contains(status.Waiting, "holdfast vouch") {
+		t.Errorf("n4 says %q, which should name the silent node and the way on", status.Waiting)
 	}
 	c.Node(6).Start()
+	c.Node(7).Start()
 	c.ExpectRecovery(SettleWithin)
 	if read := c.Node(3).Ask("GET", "key"); c.Err() != nil || read.Reply != "$1\r\n1\r\n" {
 		t.Errorf("the key holds %q; error: %v", read.Reply, c.Err())
@@ -115,10 +142,32 @@ func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobodyWhileTheNewOneCalls
 	}
 }
 
-// With n6 down too, the five have the disks, files and messages of a cluster that never had a sixth node.
+// n6 is to replace n5 while n3 and n4 are down. Were n5 let go then, it could be rolled back with n1 and n2, and the
+// five would have the disks, files and messages of a cluster that never had a sixth node.
 func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobody(t *testing.T) {
+	c, images := beforeGrowth()
+	changeMembers(t, c, joining(6)...)
+	if err := c.Node(1).Change(0, leaving(5)); err != nil {
+		if !strings.Contains(err.Error(), "only 3 voters") {
+			t.Fatal(err)
+		}
+		c.Node(3).Start()
+		changeMembers(t, c, leaving(5))
+		c.Node(3).Crash()
+	}
+	mustWrite(t, c)
+	rollBack(c, images, 1, 2, 5)
+	crashSpares(c)
+	startFoundersWithOldFiles(c)
+	if err := electsNobody(t, c); err != nil {
+		t.Error(err)
+	}
+}
+
+// After two replacements, no founder that has kept its disk need know of either.
+func TestFormerMembersThatAreRolledBackWithTheirFilesElectNobodyAfterTwoReplacements(t *testing.T) {
 	c := replacedUnseen(t)
-	c.Node(6).Crash()
+	crashSpares(c)
 	startFoundersWithOldFiles(c)
 	knownbug.Expect(t, "K9", electsNobody(t, c))
 }
@@ -126,7 +175,7 @@ func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobody(t *testing.T) {
 // The disk of n5 is put back without a reboot, so the extent beside its seal still shows that there is a sixth node.
 func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobodyIfItRemembersMoreNodes(t *testing.T) {
 	c := replacedUnseen(t)
-	c.Node(6).Crash()
+	crashSpares(c)
 	n5 := c.Node(5)
 	old := n5.Image()
 	n5.Start()

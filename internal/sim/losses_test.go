@@ -3,6 +3,8 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 )
@@ -74,6 +76,29 @@ func vouchForFileIfLost(n *Node) {
 	if n.image.extent == 0 {
 		n.VouchForFile()
 	}
+}
+
+// vouchForShortGroups plays, for the rest of an act, the operator who has forced a group to shrink so far that it cannot
+// be unanimous. The word is given only if a voter's status asks for it on that ground, and only for disks of which it is true.
+func (f *faults) vouchForShortGroups() {
+	for g := range cluster.GroupID(f.Config.Groups) {
+		asksForIt := func(n *Node) bool {
+			status, _ := n.Status(g)
+			return strings.HasPrefix(status.Waiting, "has only ")
+		}
+		if !slices.ContainsFunc(voters(f.Cluster, g), asksForIt) {
+			continue
+		}
+		for _, n := range voters(f.Cluster, g) {
+			if n.image.groups[g].unsealed && !trusted(n, g) && f.lost[replicaID{n, g}] == 0 {
+				n.Crash()
+				n.Vouch(g)
+				n.Start()
+				reached.add("operators' words for groups that are too short", 1)
+			}
+		}
+	}
+	f.soon(500*time.Millisecond, f.vouchForShortGroups)
 }
 
 // allowLoss records a loss, unless it would be one too many.

@@ -19,7 +19,7 @@ gets one when leaders have caught up its replicas, or from `holdfast vouch --cur
 Taking the placement out of the census altogether would have been simpler. But an emptied disk beside two reboots would then always need an operator, also where the emptied node has not
 rebooted and can show that its file is complete. The `random` schedules of the promise check allow that mixture, and have no operator.
 
-If n5 is rolled back and not emptied, that is [K9](K9-former-member-rolled-back.md). A list that is short of voters, on disks that were all rolled back, is also still confirmed by a census on old files.
+If n5 is rolled back and not emptied, that is [K9](K9-former-member-rolled-back.md). A list that is two or more voters short was once confirmed by a census on old files too, and is now never unanimous.
 
 **Cost.** A census takes at least a second from the start of each node. A node of an earlier, larger cluster under the same key holds up every census while it calls. So does a node that was once given a longer file by mistake, until its file is vouched for.
 A group that needs all its voters now waits for an operator if one of them lost its disk and rebooted, or was given to `init` again: a power cut that kills one disk is such a case. It also waits if one

@@ -14,8 +14,8 @@ import (
 
 // A group of three is drained to one voter, and filled again. The list of one voter is
 // right after the first power cut and out of date after the rollback, and its disk
-// looks the same both times.
-func TestAShortListOfVotersCountsOnlyAfterACensus(t *testing.T) {
+// looks the same both times. So only an operator can say that it is right.
+func TestAShortListOfVotersCountsOnlyOnAnOperatorsWord(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, lab.Options{Nodes: 3, Replicas: 3, Groups: 1, Direct: true})
 	kept, second, third := c.Node("n0"), c.Node("n1"), c.Node("n2")
@@ -35,11 +35,24 @@ func TestAShortListOfVotersCountsOnlyAfterACensus(t *testing.T) {
 			t.Fatalf("k is %q, though %q was acknowledged", got, want)
 		}
 	}
+	awaitDoctor := func() {
+		t.Helper()
+		eventually(t, func() error {
+			if output, err := look(t, c, "doctor"); !strings.Contains(output, "has only 1 of 3 voters, and too few seals") {
+				return errors.Join(errors.New("doctor does not say what the group waits for: "+output), err)
+			}
+			return nil
+		})
+	}
 
 	set("old")
 	operate(t, c, "drain", second.Name, "--force")
 	operate(t, c, "drain", third.Name, "--force")
 	must(t, errors.Join(kept.PowerCut(), second.PowerCut(), third.PowerCut(), kept.Start(), second.Start(), third.Start()))
+	awaitDoctor()
+	must(t, kept.Kill())
+	_, err := c.Run(t.Context(), append([]string{"vouch"}, kept.Flags()...)...)
+	must(t, errors.Join(err, kept.Start()))
 	expect("old")
 
 	rollBack, err := kept.CopyDisk()
@@ -48,12 +61,7 @@ func TestAShortListOfVotersCountsOnlyAfterACensus(t *testing.T) {
 	operate(t, c, "add", third.Name)
 	set("new")
 	must(t, errors.Join(second.Kill(), third.Kill(), rollBack(), kept.Start()))
-	eventually(t, func() error {
-		if output, err := look(t, c, "doctor"); !strings.Contains(output, "has fewer than 3 voters, and too few seals") {
-			return errors.Join(errors.New("doctor does not say what the group waits for: "+output), err)
-		}
-		return nil
-	})
+	awaitDoctor()
 	if value, err := connection.Get(t.Context(), "k").Result(); err == nil {
 		t.Fatalf("the old disk answered %q alone", value)
 	}
