@@ -62,7 +62,19 @@ func (c *Collection) key(name []byte) []byte {
 }
 
 // Get returns a member's value, which is valid until the next read through the View.
-func (c *Collection) Get(name []byte) (value []byte, found bool) { return c.view.get(c.key(name)) }
+func (c *Collection) Get(name []byte) (value []byte, found bool) {
+	key := c.key(name)
+	if c.isNew() && c.view.Draft.find(key) < 0 { // the store has none of its members
+		c.view.Meter.Charge(work.PriceDrafted)
+		return nil, false
+	}
+	return c.view.get(key)
+}
+
+// isNew reports whether this command started the collection.
+func (c *Collection) isNew() bool {
+	return c.members.generation == 0 || c.members.generation != c.record.members.generation
+}
 
 // Set stores a member, and reports whether it is new.
 func (c *Collection) Set(name, value []byte) (added bool) {
@@ -81,6 +93,28 @@ func (c *Collection) Fill(name, value []byte) {
 	if key := c.key(name); c.view.Meter.ChargeCall(work.PriceAppended, (len(key)+len(value))*work.PriceByteWritten) {
 		c.view.Draft.Set(key, value)
 	}
+}
+
+// Add is a cheaper Set, for a name that the caller knows to be absent.
+func (c *Collection) Add(name, value []byte) {
+	if c.isNew() {
+		c.Fill(name, value)
+		return
+	}
+	c.members.count, c.members.bytes = c.members.count+1, c.members.bytes+int64(len(name)+len(value))
+	c.view.set(c.key(name), value)
+}
+
+// Overwrite is a cheaper Set, for a member that the caller knows to be there with a value of oldSize.
+func (c *Collection) Overwrite(name []byte, oldSize int, value []byte) {
+	c.members.bytes += int64(len(value) - oldSize)
+	c.view.set(c.key(name), value)
+}
+
+// Drop is a cheaper Delete, for a member that the caller knows to be there with a value of that size.
+func (c *Collection) Drop(name []byte, size int) {
+	c.members.count, c.members.bytes = c.members.count-1, c.members.bytes-int64(len(name)+size)
+	c.view.delete(c.key(name))
 }
 
 // Delete removes a member, and reports whether it was there.
@@ -113,26 +147,43 @@ func (c *Collection) Scan(from []byte, visit func(name, value []byte) bool) {
 // Page is View.Page for a collection whose names each begin with a Hash, big-endian.
 // It returns the hash to go on from, or zero at the end.
 func (c *Collection) Page(from uint32, count int64, visit func(name, value []byte)) (next uint32) {
-	p := page{view: c.view, prefix: c.appendKey(nil, nil), cursorSize: hashSize, left: count}
-	p.visit = func(key, value []byte) { visit(key[memberPrefixSize:], value) }
-	end := appendMemberKey(nil, c.record.position.Slot(), c.members.generation+1, nil)
+	return c.page(c.appendKey(nil, nil), appendMemberKey(nil, c.record.position.Slot(), c.members.generation+1, nil), from, count, visit)
+}
+
+// PageUnder is Page for the names that begin with tag, and then a Hash. Visit gets them without the tag.
+func (c *Collection) PageUnder(tag byte, from uint32, count int64, visit func(name, value []byte)) (next uint32) {
+	return c.page(c.appendKey(nil, []byte{tag}), c.appendKey(nil, []byte{tag + 1}), from, count, visit)
+}
+
+func (c *Collection) page(prefix, end []byte, from uint32, count int64, visit func(name, value []byte)) (next uint32) {
+	p := page{view: c.view, prefix: prefix, cursorSize: hashSize, left: count}
+	p.visit = func(key, value []byte) { visit(key[len(prefix):], value) }
 	return uint32(p.read(uint64(from), 1<<(8*hashSize), end))
 }
 
 // Save writes the key's record, with the deadline that it had. Header is whatever else
 // the kind keeps about the collection, and is the record's Value from now on.
 func (c *Collection) Save(kind Kind, header []byte) {
+	if c.members.count == 0 {
+		c.Clear()
+	}
 	c.view.replace(&c.record, kind, header, c.members, c.record.Deadline)
 }
 
 // Remove deletes the key, with whatever members it has left.
 func (c *Collection) Remove() {
+	c.Clear()
+	c.view.Remove(c.record)
+}
+
+// Clear starts the collection anew, in a time that does not depend on how many members it had.
+func (c *Collection) Clear() {
 	if c.record.members.generation == c.members.generation {
 		c.record.members = c.members
 	} else {
 		c.view.discardMembers(&Record{position: c.record.position, members: c.members})
 	}
-	c.view.Remove(c.record)
+	c.members = members{}
 }
 
 // names returns a copy of every member's name.

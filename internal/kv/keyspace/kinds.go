@@ -8,11 +8,18 @@ const (
 	None Kind = iota
 	KindString
 	KindHash
+	KindSortedSet
+	KindSet
+	KindList
+	KindStream
 )
 
 // KindNames is the table of kinds, with the names that TYPE gives them. A record of
 // a kind that is not here stops the replica. Only tests change it.
-var KindNames = [hasMembers]string{None: "none", KindString: "string", KindHash: "hash"}
+var KindNames = [hasMembers]string{
+	None: "none", KindString: "string", KindHash: "hash",
+	KindSortedSet: "zset", KindSet: "set", KindList: "list", KindStream: "stream",
+}
 
 func (k Kind) String() string { return KindNames[k] }
 
