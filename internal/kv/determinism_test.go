@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 type entry struct {
@@ -65,13 +67,19 @@ func dump(store *MemoryStore) (pairs []pair) {
 }
 
 func TestReplicasAgreeWhereverTheyRestart(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(14) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			leader, follower := newGroup(t), newGroup(t)
 			w := newWorkload(seed, leader)
 			w.largeHashes = seed%2 == 1
-			log := randomLog(leader, w, 2000)
 			saved, savedNext := NewMemoryStore(), 0
+			if w.collections = seed >= 10; w.collections {
+				w.largeCollections = w.largeHashes
+				Found(saved, level.Newest)
+				leader.open(saved.Clone())
+				follower.open(saved.Clone())
+			}
+			log := randomLog(leader, w, 2000)
 			for next := 0; next < len(log); {
 				follower.replay(log[next])
 				next++
@@ -82,7 +90,7 @@ func TestReplicasAgreeWhereverTheyRestart(t *testing.T) {
 					follower.open(saved.Clone())
 					next = savedNext
 				case n < 20: // reads outside the log must leave no trace
-					req := mustPrepare(t, w.expand("MGET key key")...)
+					req := mustPrepare(t, w.expand(w.pick([]string{"MGET key key", "ZRANDMEMBER zset 2", "SCARD key"}))...)
 					_, err := follower.machine.Read(log[next-1].time+w.Int64N(5000), 0, &req)
 					follower.check(err)
 				}

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,9 +10,10 @@ import (
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// seededGroup has a string, a number with a deadline, a small hash and a large one.
+// seededGroup has a string, a number with a deadline, a small hash and a large one, and other collections of both sizes.
 func seededGroup(t testing.TB) *group {
-	g := newGroup(t)
+	g := newestGroup(t)
+	g.seedCollections()
 	g.do("SET", "{t}a", "x")
 	g.do("SET", "{t}b", "1", "PX", "2")
 	g.do("HSET", "{t}c", "a", "1", "b", "x")
@@ -30,7 +32,7 @@ func (g *group) records() (records []pair) {
 
 func seedScripts(f *testing.F) (scripts []string) {
 	w := newWorkload(1, newGroup(f))
-	for _, template := range append(timeTemplates, templates...) {
+	for _, template := range slices.Concat(timeTemplates, templates, collectionTemplates) {
 		scripts = append(scripts, strings.Join(w.expand(template), " "))
 	}
 	return append(scripts, "SCAN 0 MATCH *[a-c] TYPE hash", "FLUSHALL;DBSIZE",
@@ -51,7 +53,7 @@ func FuzzCommands(f *testing.F) {
 			g.settle()
 			before := g.records()
 			reply := decodeReply(t, c.do(strings.Split(line, " ")))
-			if reply.Kind == resp.Error && !reflect.DeepEqual(before, g.records()) || reply.Text == errMalformed.Error() && reply.Kind == resp.Error {
+			if reply.Kind == resp.Error && !reflect.DeepEqual(before, g.records()) || reply.Kind == resp.Error && slices.Contains([]replyError{errMalformed, errDamaged, errReadChanged}, replyError(reply.Text)) {
 				t.Fatalf("%q got %s", line, reply.Text)
 			}
 			g.checkInvariants()

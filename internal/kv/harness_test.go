@@ -234,7 +234,7 @@ func clientID(unixMilli int64, serial uint32) string {
 // decodeReply insists on exactly one well-formed reply.
 func decodeReply(t testing.TB, encoded []byte) resp.Reply {
 	t.Helper()
-	r := bufio.NewReader(bytes.NewReader(encoded))
+	r := bufio.NewReader(bytes.NewReader(resp.Convert(nil, encoded, 3)))
 	reply, err := resp.ReadReply(r)
 	if _, errMore := r.ReadByte(); err != nil || errMore == nil {
 		t.Fatalf("not one reply (%v): %.200q", err, encoded)
@@ -256,6 +256,8 @@ func format(r resp.Reply) string {
 		return "nil"
 	case resp.Array:
 		return "[" + strings.Join(elements, ", ") + "]"
+	case resp.Set:
+		return "(" + strings.Join(elements, ", ") + ")"
 	case resp.Map:
 		return "{" + strings.Join(elements, ", ") + "}"
 	case resp.Error:

@@ -20,6 +20,8 @@ type Spec struct {
 	// FirstKey, LastKey and Step are only what COMMAND tells clients of the keys. A
 	// LastKey of -1 is the last argument.
 	FirstKey, LastKey, Step int
+	// Movable tells clients that other arguments decide where some keys are.
+	Movable bool
 	// Write says that the command may change data.
 	Write bool
 	// Since is the level that brought the command, if it was not in the first.

@@ -59,6 +59,8 @@ type workload struct {
 	now      func() int64
 	// largeHashes adds commands that make a hash outgrow its record, and so reorder its fields.
 	largeHashes bool
+	// collections adds the commands of collectionTemplates, and largeCollections makes those outgrow their records.
+	collections, largeCollections bool
 }
 
 func newWorkload(seed uint64, g *group) *workload {
@@ -71,6 +73,8 @@ func (w *workload) pick(from []string) string { return from[w.IntN(len(from))] }
 
 func (w *workload) command() []string {
 	switch {
+	case w.collections && w.IntN(4) != 0:
+		return w.collectionCommand()
 	case !w.largeHashes || w.IntN(12) != 0:
 		return w.expand(w.pick(templates))
 	case w.IntN(4) == 0:
@@ -88,6 +92,10 @@ func (w *workload) expand(template string) (words []string) {
 		case optional && w.IntN(2) == 0:
 		case slices.Contains([]string{"comparison", "expiry", "match", "count", "pair"}, word):
 			words = append(words, w.expand(w.pick(choices))...)
+		case phrases[word] != nil:
+			words = append(words, w.expand(w.pick(phrases[word]))...)
+		case makers[word] != nil:
+			words = append(words, makers[word](w)...)
 		case isFiller:
 			words = append(words, w.pick(choices))
 		case strings.Contains(word, "second"):

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	maxPageWork  = work.Max / 6 // ends a page, as soon as a key is finished
-	maxPageSteps = 25_000       // keys that the store passes, deleted ones included
+	// MaxPageWork ends a page, as soon as a key is finished.
+	MaxPageWork  = work.Max / 6
+	maxPageSteps = 25_000 // keys that the store passes, deleted ones included
 )
 
 // Page visits about count live records, from one position up to another, and returns
@@ -59,7 +60,7 @@ func (p *page) cursorOf(key []byte) (cursor uint64, ok bool) {
 // read returns the cursor to go on from, which is to if it reached end.
 func (p *page) read(from, to uint64, end []byte) (next uint64) {
 	v := p.view
-	p.cursor, p.stopAt = from, v.Meter.Spent()+maxPageWork
+	p.cursor, p.stopAt = from, v.Meter.Spent()+MaxPageWork
 	if v.Logged || v.Draft.Len() > 0 {
 		v.scan(p.keyAt(from), end, p.add)
 	} else if v.Meter.ChargeCall(work.PriceScan, 0) {

@@ -44,7 +44,9 @@ func (t *Tree) Find(entry []byte) (rank int64, found bool) {
 	return rank, place < len(leaf.texts) && t.equal(leaf.texts[place], entry)
 }
 
-func (t *Tree) equal(s text, entry []byte) bool { return s.size == len(entry) && t.compare(s, entry) == 0 }
+func (t *Tree) equal(s text, entry []byte) bool {
+	return s.size == len(entry) && t.compare(s, entry) == 0
+}
 
 // SpreadOut reports whether the entries from one key up to another take in a whole leaf, with
 // room to spare on both sides. It reads no leaf.
