@@ -41,7 +41,7 @@ func TestASpentBudgetStarvesNoOrdinaryConnection(t *testing.T) {
 		}
 	}
 	for i := range accounts {
-		accounts[i].add(-accounts[i].held)
+		accounts[i].Add(-accounts[i].held)
 	}
 	if spent.allowed.Load() != 0 || spent.used.Load() != 0 {
 		t.Errorf("with nothing held, %d bytes are allowed and %d used", spent.allowed.Load(), spent.used.Load())

@@ -22,8 +22,6 @@ const (
 	smallHolding = 64 << 10
 	// What a connection holds beyond ampleHolding gives others the right to pass it; see takeFirst.
 	ampleHolding = 2 << 20
-	// requestOverhead is roughly the size of a request, apart from its bytes.
-	requestOverhead = 320
 )
 
 // budget is memory that all connections share. Commands have one and replies
@@ -56,8 +54,9 @@ type draw struct{ bytes, large, surplus, allowed int64 }
 type claim struct {
 	draw
 	owner   *account
+	asked   int // bytes, of which the allowance may cover some
 	since   time.Duration
-	granted chan struct{} // closed once the draw has been added to the budget
+	granted atomic.Bool // once the draw has been added to the budget
 }
 
 // wasShort reports whether anyone has lacked memory since the last call.
@@ -94,15 +93,13 @@ func (b *budget) add(d draw) {
 }
 
 // join queues a claim. It may be granted at once.
-func (b *budget) join(owner *account, d draw, since time.Duration) *claim {
-	c := &claim{d, owner, since, make(chan struct{})}
+func (b *budget) join(c *claim) {
 	b.mu.Lock()
-	place := sort.Search(len(b.claims), func(i int) bool { return b.claims[i].since > since })
+	place := sort.Search(len(b.claims), func(i int) bool { return b.claims[i].since > c.since })
 	b.claims = slices.Insert(b.claims, place, c)
 	b.waiting.Add(1)
 	b.mu.Unlock()
 	b.grantClaims()
-	return c
 }
 
 // withdraw takes a claim out of the queue. It returns false if it was granted first.
@@ -110,15 +107,13 @@ func (b *budget) withdraw(c *claim) bool {
 	defer b.grantClaims()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	select {
-	case <-c.granted:
+	if c.granted.Load() {
 		return false
-	default:
-		place := slices.Index(b.claims, c)
-		b.claims = slices.Delete(b.claims, place, place+1)
-		b.waiting.Add(-1)
-		return true
 	}
+	place := slices.Index(b.claims, c)
+	b.claims = slices.Delete(b.claims, place, place+1)
+	b.waiting.Add(-1)
+	return true
 }
 
 func (b *budget) grantClaims() {
@@ -135,7 +130,8 @@ func (b *budget) grantClaims() {
 		b.add(first.draw)
 		b.claims[0], b.claims = nil, b.claims[1:]
 		b.waiting.Add(-1)
-		close(first.granted)
+		first.granted.Store(true)
+		first.owner.onGrant()
 	}
 }
 
@@ -143,6 +139,9 @@ func (b *budget) grantClaims() {
 type account struct {
 	shared *budget
 	held   int
+	claim  *claim // nil unless it is waiting
+	// onGrant is called under the budget's lock, and perhaps under any connection's.
+	onGrant func()
 }
 
 // drawFor returns what a change in the memory held would take from the budget.
@@ -151,8 +150,8 @@ func (a *account) drawFor(bytes int) draw {
 	return draw{beyond(allowance), beyond(smallHolding), beyond(ampleHolding), beyond(leastAllowance) - beyond(allowance)}
 }
 
-// add records a change in the memory held, whether or not there is room.
-func (a *account) add(bytes int) {
+// Add records a change in the memory held, whether or not there is room.
+func (a *account) Add(bytes int) {
 	d := a.drawFor(bytes)
 	if a.held += bytes; d != (draw{}) {
 		a.shared.add(d)
@@ -162,16 +161,45 @@ func (a *account) add(bytes int) {
 	}
 }
 
-// collect moves the bytes of a granted claim to the account.
-func (a *account) collect(c *claim, bytes int) {
-	a.add(bytes)
-	a.shared.add(draw{-c.bytes, -c.large, -c.surplus, -c.allowed})
-	a.shared.grantClaims()
+// Held returns the bytes that the connection holds.
+func (a *account) Held() int { return a.held }
+
+// Take adds bytes if it can, and otherwise leaves a claim for them.
+func (a *account) Take(bytes int, since time.Duration) bool {
+	return a.take(bytes) || a.join(bytes, since)
 }
 
-// hasRoom reports whether the connection may hold this many more bytes without waiting.
+func (a *account) join(bytes int, since time.Duration) (granted bool) {
+	a.claim = &claim{draw: a.drawFor(bytes), owner: a, asked: bytes, since: since}
+	a.shared.join(a.claim)
+	return a.Collect()
+}
+
+// Collect moves the bytes of the account's claim to it, if that has been granted.
+func (a *account) Collect() bool {
+	c := a.claim
+	if !c.granted.Load() {
+		return false
+	}
+	a.claim = nil
+	a.Add(c.asked)
+	a.shared.add(draw{-c.bytes, -c.large, -c.surplus, -c.allowed})
+	a.shared.grantClaims()
+	return true
+}
+
+// Withdraw gives up the account's claim, or collects it if it was granted first.
+func (a *account) Withdraw() (granted bool) {
+	if a.shared.withdraw(a.claim) {
+		a.claim = nil
+		return false
+	}
+	return a.Collect()
+}
+
+// HasRoom reports whether the connection may hold this many more bytes without waiting.
 // Only connections that stay within smallHolding go ahead of waiting claims.
-func (a *account) hasRoom(bytes int) (room bool) {
+func (a *account) HasRoom(bytes int) (room bool) {
 	switch b, holding := a.shared, a.held+bytes; {
 	case holding <= leastAllowance, holding <= allowance && b.allowed.Load()+a.drawFor(bytes).allowed <= allAllowances:
 		return true
@@ -186,20 +214,20 @@ func (a *account) hasRoom(bytes int) (room bool) {
 	return room
 }
 
-// mayKeep is hasRoom for a reply that has already arrived, and so cannot wait.
+// MayKeep is HasRoom for a reply that has already arrived, and so cannot wait.
 // It may take the budget's use up to the midpoint between largeLimit and limit.
-func (a *account) mayKeep(bytes int) bool {
+func (a *account) MayKeep(bytes int) bool {
 	b := a.shared
-	return a.hasRoom(bytes) || b.usedWith(draw{})+int64(bytes) <= (b.largeLimit+b.limit)/2
+	return a.HasRoom(bytes) || b.usedWith(draw{})+int64(bytes) <= (b.largeLimit+b.limit)/2
 }
 
 // take adds bytes if there is room, or if the connection may overdraw. It adds
 // before it looks, so that two connections cannot both take the last of the room.
 func (a *account) take(bytes int) bool {
-	if a.add(bytes); a.hasRoom(0) || a.shared.overdrawn.Load() == a {
+	if a.Add(bytes); a.HasRoom(0) || a.shared.overdrawn.Load() == a {
 		return true
 	}
-	a.add(-bytes)
+	a.Add(-bytes)
 	return false
 }
 
@@ -212,17 +240,35 @@ func (a *account) takeFirst(bytes int) bool {
 	if extra <= 0 || a.held > smallHolding {
 		return false
 	}
-	if a.add(bytes); b.usedByLarge.Load() <= b.largeLimit+extra && b.usedWith(draw{}) <= b.limit {
+	if a.Add(bytes); b.usedByLarge.Load() <= b.largeLimit+extra && b.usedWith(draw{}) <= b.limit {
 		return true
 	}
-	a.add(-bytes)
+	a.Add(-bytes)
 	return false
 }
 
-// endOverdraft lets another connection overdraw, if this one was doing so.
-func (a *account) endOverdraft() {
+// EndOverdraft lets another connection overdraw, if this one was doing so.
+func (a *account) EndOverdraft() {
 	if b := a.shared; b.overdrawn.Load() == a {
 		b.overdrawn.Store(nil)
 		b.grantClaims()
 	}
+}
+
+// replyAccount is an account of replies. A reply is claimed whole, so it needs an overdraft no longer than that takes.
+type replyAccount struct{ account }
+
+func (a *replyAccount) Take(bytes int, since time.Duration) bool {
+	return a.take(bytes) || a.takeFirst(bytes) || a.ended(a.join(bytes, since))
+}
+
+func (a *replyAccount) Collect() bool { return a.ended(a.account.Collect()) }
+
+func (a *replyAccount) Withdraw() bool { return a.ended(a.account.Withdraw()) }
+
+func (a *replyAccount) ended(granted bool) bool {
+	if granted {
+		a.EndOverdraft()
+	}
+	return granted
 }

@@ -3,8 +3,6 @@ package gateway
 import (
 	"sync/atomic"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // replySizes remembers which reads have lately had large replies, so that the next
@@ -33,26 +31,12 @@ func (s *replySizes) note(read uint64, size int) {
 	}
 }
 
-// reserveForReply sets memory aside for a read that is expected to have a large reply.
-// If it returns false the read must be refused.
-func (c *connection) reserveForReply(r *request) bool {
-	r.readHash = xxhash.Sum64(r.data.Body)
-	if r.replyReserved = c.gateway.replySizes.expected(r.readHash); r.replyReserved == 0 {
-		return true
-	}
-	defer c.replies.endOverdraft()
-	c.mu.Lock()
-	taken := c.replies.take(r.replyReserved) || c.replies.takeFirst(r.replyReserved)
-	c.mu.Unlock()
-	return taken || c.waitForMemory(&c.replies, r.replyReserved)
-}
-
 // floodLasts is how long a flood is taken to go on after a large read was shed.
 const floodLasts = time.Second
 
-// noteShed takes a request that the cluster has shed.
-func (g *Gateway) noteShed(r *request, now time.Duration) {
-	if r.readHash != 0 && g.replySizes.expected(r.readHash) > 0 {
+// noteShed takes the hash of a read that the cluster has shed, or zero for any other request.
+func (g *Gateway) noteShed(read uint64, now time.Duration) {
+	if read != 0 && g.replySizes.expected(read) > 0 {
 		g.largeReadShed.set(now)
 	}
 }

@@ -39,7 +39,7 @@ func TestSlowReadersDoNotDelayAnotherClientsLargeRead(t *testing.T) {
 func TestSingleReadsPassAPipelineOnlyWhileItHoldsASurplus(t *testing.T) {
 	b := &budget{limit: 128 << 20, largeLimit: 64 << 20}
 	pipeline := account{shared: b}
-	pipeline.add(int(b.largeLimit))
+	pipeline.Add(int(b.largeLimit))
 	passed := 0
 	for pipeline.held > ampleHolding { // a flood of single reads takes all that the pipeline returns
 		for (&account{shared: b}).takeFirst(kv.MaxValue) {
@@ -48,7 +48,7 @@ func TestSingleReadsPassAPipelineOnlyWhileItHoldsASurplus(t *testing.T) {
 		if pipeline.takeFirst(1) || b.usedByLarge.Load() > b.largeLimit*17/16 {
 			t.Fatalf("the pipeline passed the line, or %d bytes are held", b.usedByLarge.Load())
 		}
-		pipeline.add(-kv.MaxValue)
+		pipeline.Add(-kv.MaxValue)
 	}
 	if b.add(draw{bytes: -32 << 20, large: -32 << 20}); passed == 0 || (&account{shared: b}).takeFirst(kv.MaxValue) {
 		t.Errorf("%d reads passed, or one still may", passed)

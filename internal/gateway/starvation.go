@@ -5,15 +5,15 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/gateway/session"
 )
 
 const (
 	// tickEvery is no round number, so that the ticks do not keep step with a scheduler's period.
 	tickEvery = 137 * time.Millisecond
-	// starvedFrom is the mean wait for a processor at which two waits begin to outlast answerWithin's slack.
+	// starvedFrom is the mean wait for a processor at which two waits begin to outlast session.AnswerWithin's slack.
 	starvedFrom = 25 * time.Millisecond
-	// leastAllowed leaves a request that starts at the last moment time for a round of consensus.
-	leastAllowed = startWithin + 300*time.Millisecond
 )
 
 // starvation measures how long the process waits for a processor. A starved one reads a command
@@ -55,5 +55,5 @@ func (s *starvation) note(wait time.Duration) {
 
 // allowed is how long a request may take from being read.
 func (s *starvation) allowed() time.Duration {
-	return max(leastAllowed, answerWithin-time.Duration(s.margin.Load()))
+	return max(session.LeastAllowed, session.AnswerWithin-time.Duration(s.margin.Load()))
 }

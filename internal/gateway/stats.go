@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -43,14 +42,6 @@ var latencyBounds = [...]time.Duration{
 var replyWords = [...]string{
 	"OK", "ERR", "TRYAGAIN", "CLUSTERDOWN", "MOVED", "UNKNOWN", "EXPIRED",
 	"WRONGTYPE", "CROSSSLOT", "NOAUTH", "WRONGPASS", "NOPERM", "OOM", "EXECABORT",
-}
-
-// errorWord returns the first word of an error reply, and nil for other replies.
-func errorWord(reply []byte) []byte {
-	if reply[0] != '-' {
-		return nil
-	}
-	return reply[1:bytes.IndexAny(reply, " \t\r")]
 }
 
 type counters struct {

@@ -11,10 +11,19 @@ const (
 	errUnbalanced = ProtocolError("unbalanced quotes in request")
 )
 
-// parseInline splits a command typed by hand, with Redis's rules for quotes.
+// parseInline splits a command typed by hand, with Redis's rules for quotes. After ErrWait it begins again.
 func (p *Parser) parseInline(line []byte) (err error) {
-	p.state, line = betweenCommands, bytes.TrimLeft(line, spaces)
-	for len(line) > 0 && grow(p, &p.data, len(line), 1) && grow(p, &p.ends, 1, argumentOverhead) {
+	p.data, p.ends, line = p.data[:0], p.ends[:0], bytes.TrimLeft(line, spaces)
+	for len(line) > 0 {
+		if err = grow(p, &p.data, len(line), 1); err == nil {
+			err = grow(p, &p.ends, 1, argumentOverhead)
+		}
+		if err != nil {
+			return err
+		}
+		if p.skipping != nil {
+			break
+		}
 		if p.data, line, err = appendWord(p.data, line); err != nil {
 			return err
 		}
@@ -25,6 +34,7 @@ func (p *Parser) parseInline(line []byte) (err error) {
 			p.skip(ErrTooLarge)
 		}
 	}
+	p.state = betweenCommands
 	return nil
 }
 

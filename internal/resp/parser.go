@@ -20,6 +20,10 @@ var (
 	ErrNoMemory = errors.New("there was no memory for the command")
 )
 
+// ErrWait means that Reserve has no memory yet. Nothing is lost: Next must be called again, later,
+// with the rest of the input that it returned.
+var ErrWait = errors.New("the command must wait for memory")
+
 // ProtocolError means that the stream is not RESP, so no later command can be
 // found in it.
 type ProtocolError string
@@ -62,10 +66,10 @@ type Parser struct {
 	// Limits may be changed between commands.
 	Limits Limits
 	// Reserve, if set, is called before the Parser allocates, with all that it would
-	// then hold. It may block. If it returns false, the command is skipped and ends
-	// in ErrNoMemory. It is never called for a short command, so one such as MULTI,
+	// then hold. It returns nil, ErrWait, or ErrNoMemory, in which the command then ends
+	// after it has been skipped. It is never called for a short command, so one such as MULTI,
 	// whose loss would change the meaning of those behind it, always gets through.
-	Reserve func(total int) bool
+	Reserve func(total int) error
 
 	state         parserState
 	line          []byte // the start of a line whose end has not arrived
@@ -87,10 +91,13 @@ type Parser struct {
 func (p *Parser) Next(input []byte) (args [][]byte, rest []byte, err error) {
 	p.Release()
 	for len(input) > 0 {
-		if input, err = p.step(input); err != nil {
+		switch rest, err = p.step(input); {
+		case err == ErrWait:
+			return nil, input, err
+		case err != nil:
 			return nil, nil, err
 		}
-		if p.state != betweenCommands {
+		if input = rest; p.state != betweenCommands {
 			continue
 		}
 		if p.skipping != nil {
@@ -152,20 +159,24 @@ func (p *Parser) Release() {
 }
 
 // grow makes room in one of the Parser's slices for more elements of the given
-// size, or else skips the command.
-func grow[E any](p *Parser, slice *[]E, more, size int) bool {
+// size, unless the command is being skipped or must now be. Its only error is ErrWait.
+func grow[E any](p *Parser, slice *[]E, more, size int) error {
 	if p.skipping != nil || len(*slice)+more <= cap(*slice) {
-		return p.skipping == nil
+		return nil
 	}
 	// The spare room is for the few short arguments that may follow a large value.
 	capacity := max(len(*slice)+more+spareBytes/size, min(2*cap(*slice), p.Limits.Bytes))
 	total := p.Held() + (capacity-cap(*slice))*size
-	if total > unreservedBytes && p.Reserve != nil && !p.Reserve(total) {
-		p.skip(ErrNoMemory)
-		return false
+	if total > unreservedBytes && p.Reserve != nil {
+		if err := p.Reserve(total); err == ErrWait {
+			return err
+		} else if err != nil {
+			p.skip(err)
+			return nil
+		}
 	}
 	*slice = append(make([]E, 0, capacity), *slice...)
-	return true
+	return nil
 }
 
 func (p *Parser) skip(why error) {
@@ -201,7 +212,7 @@ func (p *Parser) arguments() [][]byte {
 	return p.args
 }
 
-// step advances by at most one state. The input is not empty.
+// step advances by at most one state. The input is not empty. After ErrWait it can be repeated with the same input.
 func (p *Parser) step(input []byte) (rest []byte, err error) {
 	switch p.state {
 	case betweenCommands:
@@ -217,7 +228,7 @@ func (p *Parser) step(input []byte) (rest []byte, err error) {
 	case inLength:
 		return p.readLine(input, maxLengthLine, p.parseLength)
 	case inBulk:
-		return p.readBulk(input), nil
+		return p.readBulk(input)
 	default:
 		return p.readTerminator(input)
 	}
@@ -229,9 +240,15 @@ func (p *Parser) readLine(input []byte, limit int, parse func(line []byte) error
 	if len(p.line)+len(line) > limit {
 		return nil, ProtocolError("line too long")
 	}
-	if !whole || len(p.line) > 0 {
+	kept := len(p.line)
+	if !whole || kept > 0 {
+		if p.state == inInline {
+			if err := grow(p, &p.line, len(line), 1); err != nil {
+				return nil, err
+			}
+		}
 		// A length is short, and must be read even in a command that is being skipped.
-		if p.state != inInline || grow(p, &p.line, len(line), 1) {
+		if p.state != inInline || p.skipping == nil {
 			p.line = append(p.line, line...)
 		} else {
 			p.line = nil
@@ -241,8 +258,12 @@ func (p *Parser) readLine(input []byte, limit int, parse func(line []byte) error
 	if !whole {
 		return nil, nil
 	}
-	p.line = p.line[:0]
-	return rest, parse(bytes.TrimSuffix(line, []byte{'\r'}))
+	err := parse(bytes.TrimSuffix(line, []byte{'\r'}))
+	if err != ErrWait {
+		kept = 0
+	}
+	p.line = p.line[:kept]
+	return rest, err
 }
 
 func (p *Parser) parseCount(line []byte) error {
@@ -271,12 +292,14 @@ func (p *Parser) parseLength(line []byte) error {
 	if len(p.data)+length > p.Limits.Bytes {
 		p.skip(ErrTooLarge)
 	}
-	grow(p, &p.data, length, 1)
 	p.bytesLeft, p.state = length, inBulk
 	return nil
 }
 
-func (p *Parser) readBulk(input []byte) []byte {
+func (p *Parser) readBulk(input []byte) ([]byte, error) {
+	if err := grow(p, &p.data, p.bytesLeft, 1); err != nil {
+		return nil, err
+	}
 	taken := min(len(input), p.bytesLeft)
 	p.addToName(input[:taken])
 	if p.skipping == nil {
@@ -285,10 +308,13 @@ func (p *Parser) readBulk(input []byte) []byte {
 	if p.bytesLeft -= taken; p.bytesLeft == 0 {
 		p.bytesLeft, p.state = len("\r\n"), inTerminator
 	}
-	return input[taken:]
+	return input[taken:], nil
 }
 
 func (p *Parser) readTerminator(input []byte) ([]byte, error) {
+	if err := grow(p, &p.ends, 1, argumentOverhead); err != nil {
+		return nil, err
+	}
 	for ; p.bytesLeft > 0; p.bytesLeft-- {
 		if len(input) == 0 {
 			return nil, nil
@@ -298,7 +324,7 @@ func (p *Parser) readTerminator(input []byte) ([]byte, error) {
 		}
 		input = input[1:]
 	}
-	if grow(p, &p.ends, 1, argumentOverhead) {
+	if p.skipping == nil {
 		p.ends = append(p.ends, len(p.data))
 	}
 	p.state, p.pastName = inLength, true

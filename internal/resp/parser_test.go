@@ -70,7 +70,7 @@ func TestACommandThatGetsNoMemoryKeepsTheStreamInStep(t *testing.T) {
 		"WATCH " + long + "\r\n":                                                      "",
 	} {
 		for piece := 1; piece <= len(command); piece++ {
-			parser := Parser{Limits: Limits{Arguments: 100, Bytes: 1 << 20}, Reserve: func(int) bool { return false }}
+			parser := Parser{Limits: Limits{Arguments: 100, Bytes: 1 << 20}, Reserve: func(int) error { return ErrNoMemory }}
 			var err error
 			for input := range slices.Chunk([]byte(command), piece) {
 				if _, _, err = parser.Next(input); parser.Held() > unreservedBytes {
@@ -80,6 +80,31 @@ func TestACommandThatGetsNoMemoryKeepsTheStreamInStep(t *testing.T) {
 			refused := string(parser.Name())
 			if args, _, _ := parser.Next([]byte("PING\r\n")); err != ErrNoMemory || refused != name || fmt.Sprintf("%s", args) != "[PING]" {
 				t.Fatalf("%.20q in pieces of %d: got %v for %q, then %q", command, piece, err, refused, args)
+			}
+		}
+	}
+}
+
+func TestACommandThatWaitsForMemoryLosesNothing(t *testing.T) {
+	words := append([]string{"DEL", strings.Repeat("k", unreservedBytes)}, strings.Fields(strings.Repeat("a bc ", 70))...)
+	for _, command := range []string{string(AppendCommand(nil, words...)), strings.Join(words, " ") + "\r\n"} {
+		for piece := 1; piece <= len(command); piece++ {
+			granted, waits := unreservedBytes, 0
+			parser := Parser{Limits: Limits{Arguments: 200, Bytes: 1 << 20}, Reserve: func(total int) error {
+				if total <= granted {
+					return nil
+				}
+				granted, waits = total, waits+1
+				return ErrWait
+			}}
+			var args [][]byte
+			for input := range slices.Chunk([]byte(command), piece) {
+				for err := ErrWait; err == ErrWait; {
+					args, input, err = parser.Next(input)
+				}
+			}
+			if fmt.Sprintf("%s", args) != fmt.Sprint(words) || waits < 2 || parser.Held() > granted+maxLengthLine {
+				t.Fatalf("%.10q in pieces of %d: after %d waits the parser holds %d bytes of %d, and gave %.20s", command, piece, waits, parser.Held(), granted, args)
 			}
 		}
 	}

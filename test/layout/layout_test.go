@@ -29,7 +29,7 @@ var layers = []string{
 }
 
 var (
-	purePackages = []string{"internal/core", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer", "internal/kv", "internal/kv/keyspace", "internal/kv/work", "internal/link", "internal/netmodel", "internal/digest", "internal/invariant", "internal/wire", "internal/level"}
+	purePackages = []string{"internal/gateway/session", "internal/core", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer", "internal/kv", "internal/kv/keyspace", "internal/kv/work", "internal/link", "internal/netmodel", "internal/digest", "internal/invariant", "internal/wire", "internal/level"}
 	// shell is the part of package link that touches sockets and key files.
 	shell = []string{"internal/link/socket", "internal/link/bell", "internal/link/key.go"}
 )
@@ -39,7 +39,7 @@ var (
 // names may be used.
 var pureImports = map[string][]string{
 	"bytes": nil, "cmp": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "hash": nil, "hash/crc32": nil,
-	"iter": nil, "maps": nil, "math": nil, "math/big": nil, "math/bits": nil, "slices": nil, "sort": nil,
+	"iter": nil, "maps": nil, "path": nil, "math": nil, "math/big": nil, "math/bits": nil, "slices": nil, "sort": nil,
 	"strconv": nil, "strings": nil, "unsafe": nil,
 
 	"crypto/aes": nil, "crypto/cipher": nil, "crypto/hkdf": nil, "crypto/hmac": nil, "crypto/sha256": nil,
@@ -53,7 +53,7 @@ var pureImports = map[string][]string{
 	"io":                     {"Discard", "ReadFull", "Reader"},
 	"log":                    {"New"},
 	"math/rand/v2":           {"New", "NewChaCha8", "NewPCG", "Rand"},
-	"sync":                   {"Pool"},
+	"sync":                   {"OnceValue", "Pool"},
 	"time":                   {"Duration", "Time", "Unix", "UnixMilli", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
 }
 

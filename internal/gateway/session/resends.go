@@ -1,8 +1,7 @@
-package gateway
+package session
 
 import (
 	"bytes"
-	"sync/atomic"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 )
@@ -60,9 +59,8 @@ type resends struct {
 	// bySlot counts the outbox's commands that could overtake an earlier one. It is
 	// kept only for a habit that resendsSingly.
 	bySlot map[uint16]commandCount
-	// midInput is set while the reader holds input that is not in the outbox yet.
-	midInput atomic.Bool
-	followers
+	// midInput is set while the session holds input that is not in the outbox yet.
+	midInput bool
 }
 
 type commandCount struct{ reads, writes int }
@@ -75,72 +73,66 @@ type place struct {
 	queuing bool // it came inside MULTI, so it is resent only with its whole transaction
 }
 
-func (c *connection) setHabit(habit resendHabit) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.habit = habit
-}
-
 // notePlace is called as a request joins the outbox.
-func (c *connection) notePlace(r *request) {
-	r.place = place{slot: anySlot, opens: c.first == nil, queuing: c.inMulti()}
+func (o *outbox) notePlace(r *request) {
+	r.slot, r.opens = anySlot, o.first == nil
 	if r.task == nil && r.data.Body != nil || r.notRun != nil {
 		r.slot = r.data.Slot
 	}
-	if r.counted = c.habit.resendsSingly() && (r.task != nil || r.data.Body != nil); r.counted {
-		c.countInSlot(r, 1)
+	if r.counted = o.habit.resendsSingly() && (r.task != nil || r.data.Body != nil); r.counted {
+		o.countInSlot(r, 1)
 	}
 }
 
-func (c *connection) countInSlot(r *request, change int) {
-	count := c.bySlot[r.slot]
+func (o *outbox) countInSlot(r *request, change int) {
+	count := o.bySlot[r.slot]
 	if r.data.Write {
 		count.writes += change
 	} else {
 		count.reads += change
 	}
 	switch {
-	case count == commandCount{} && len(c.bySlot) == 1:
-		c.bySlot = nil // an emptied map would keep its memory, which no budget covers
+	case count == commandCount{} && len(o.bySlot) == 1:
+		o.bySlot = nil // an emptied map would keep its memory, which no budget covers
 	case count == commandCount{}:
-		delete(c.bySlot, r.slot)
-	case c.bySlot == nil:
-		c.bySlot = map[uint16]commandCount{r.slot: count}
+		delete(o.bySlot, r.slot)
+	case o.bySlot == nil:
+		o.bySlot = map[uint16]commandCount{r.slot: count}
 	default:
-		c.bySlot[r.slot] = count
+		o.bySlot[r.slot] = count
 	}
 }
 
-func (c *connection) uncount(r *request) {
+func (o *outbox) uncount(r *request) {
 	if r.counted {
 		r.counted = false
-		c.countInSlot(r, -1)
+		o.countInSlot(r, -1)
 	}
 }
 
 // finalReply is called as a request leaves the outbox, and returns what its client is told.
-func (c *connection) finalReply(r *request) []byte {
-	c.uncount(r)
-	word, followed := errorWord(r.reply), r.next != nil || c.midInput.Load()
+func (o *outbox) finalReply(r *request) []byte {
+	o.uncount(r)
+	word, followed := errorWord(r.reply), r.next != nil || o.midInput
 	switch {
 	case !invitesResend(word):
 	case r.queuing:
-	case c.habit == resendsCommands && string(word) == "CLUSTERDOWN" && !r.isTransaction && (followed || !r.opens):
+	case o.habit == resendsCommands && string(word) == "CLUSTERDOWN" && !r.isTransaction && (followed || !r.opens):
 		return bytes.Replace(r.reply, []byte(" "), []byte("\t"), 1) // the library looks for a space
 	case !followed:
-	case c.habit == resendsPipelines && r.opens:
+	case o.habit == resendsPipelines && r.opens:
 		return errorf("%s", word) // with no text, and so no space
-	case c.habit.resendsSingly() && c.mayBeOvertaken(r):
+	case o.habit.resendsSingly() && o.mayBeOvertaken(r):
 		return replyOutOfOrder // it says less than we know, but no library resends after it
 	}
 	return r.reply
 }
 
 // mayBeOvertaken reports whether the order of r and some later command may matter.
-func (c *connection) mayBeOvertaken(r *request) bool {
-	if r.slot == anySlot || c.midInput.Load() {
+func (o *outbox) mayBeOvertaken(r *request) bool {
+	if r.slot == anySlot || o.midInput {
 		return true
 	}
-	same, unplaced := c.bySlot[r.slot], c.bySlot[anySlot]
+	same, unplaced := o.bySlot[r.slot], o.bySlot[anySlot]
 	return same.writes+unplaced.writes > 0 || r.data.Write && same.reads+unplaced.reads > 0
 }

@@ -1,8 +1,6 @@
-package gateway
+package session
 
 import (
-	"time"
-
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -12,42 +10,43 @@ import (
 // consensus, and on slow links a pipeline of four would run out of time.
 const maxBatchBytes = 1 << 20
 
-// fillBatch moves requests that wait for the slot into its batch, up to maxBatchBytes.
-func (c *connection) fillBatch(b *slotBatch, now time.Duration) {
-	b.bulk = now < c.bulkUntil
+// fillBatch moves requests that wait for the slot into its batch, up to maxBatchBytes, and counts them.
+func (p *pipeline) fillBatch(b *slotBatch) (count int) {
 	for size := 0; b.waiting.head != nil; {
 		r := b.waiting.head
-		if !c.mayStart(r, now) {
+		if !p.mayStart(r) {
 			b.waiting.pop()
 			continue
 		}
-		if size += len(r.data.Body); size > maxBatchBytes && b.requests.head != nil {
-			return
+		if size += len(r.data.Body); size > maxBatchBytes && count > 0 {
+			break
 		}
-		r.state, b.parts, b.arrived = started, append(b.parts, r.data), r.arrived
+		r.state, count = started, count+1
 		b.requests.push(b.waiting.pop())
 	}
+	return count
 }
 
-// submitBatch hands a batch to the Backend, which may complete it before returning.
-func (c *connection) submitBatch(b *slotBatch) {
-	b.call.Request = b.parts[0]
-	if len(b.parts) > 1 {
-		b.call.Request = kv.Batch(b.parts)
+func (p *pipeline) submitBatch(b *slotBatch, count int) {
+	b.call = Call{Request: b.requests.head.data, Arrived: b.requests.tail.arrived, batch: b}
+	if count > 1 {
+		parts := make([]kv.Request, 0, count)
+		for r := b.requests.head; r != nil; r = r.behind {
+			parts = append(parts, r.data)
+		}
+		b.call.Request = kv.Batch(parts)
 	}
-	b.call.Request.Bulk = b.bulk
-	b.call.Arrived = c.gateway.born.Add(b.arrived)
-	b.call.Done = func(reply []byte) { c.completeBatch(b, reply) }
-	c.gateway.backend.Submit(&b.call)
+	b.call.Request.Bulk = p.now < p.bulkUntil
+	b.submittedAt, b.flight = p.now, p.host.Submit(&b.call)
 }
 
 // answerBatch gives each request of a batch the reply it would have had alone.
 // Those left without one were certainly not run, and are queued again, ahead of the rest.
-func (c *connection) answerBatch(b *slotBatch, reply []byte) {
+func (p *pipeline) answerBatch(b *slotBatch, reply []byte) {
 	word := string(errorWord(reply))
 	if word == "" {
 		for element := range resp.Elements(reply) {
-			c.answer(b.requests.pop(), element)
+			p.answer(b.requests.pop(), element)
 		}
 	}
 	refused := kv.Removes
@@ -59,9 +58,9 @@ func (c *connection) answerBatch(b *slotBatch, reply []byte) {
 		case word == "":
 		case word == "OOM" && (!r.data.Write || r.data.Growth() < refused): // full disks serve reads, and may take deletions
 		case word == "UNKNOWN" && !r.data.Write:
-			c.answer(r, replyReadLate)
+			p.answer(r, replyReadLate)
 		default:
-			c.answer(r, reply)
+			p.answer(r, reply)
 		}
 	}
 	b.requeue()
@@ -69,13 +68,13 @@ func (c *connection) answerBatch(b *slotBatch, reply []byte) {
 
 // refuseSlot refuses a batch, and with it the requests that wait for its slot. If those
 // ran, a client that resends what was refused would have its commands land out of order.
-func (c *connection) refuseSlot(b *slotBatch, refusal []byte) {
+func (p *pipeline) refuseSlot(b *slotBatch, refusal []byte) {
 	b.requeue()
 	for b.waiting.head != nil {
-		c.answer(b.waiting.pop(), refusal)
+		p.answer(b.waiting.pop(), refusal)
 	}
-	if c.unsorted.head != nil { // more of them may wait behind a task, or be one
-		c.refuseFollowersOf(b.slot)
+	if p.unsorted.head != nil { // more of them may wait behind a task, or be one
+		p.refuseFollowersOf(b.slot)
 	}
 }
 

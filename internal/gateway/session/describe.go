@@ -1,4 +1,4 @@
-package gateway
+package session
 
 import (
 	"fmt"
@@ -15,16 +15,14 @@ import (
 // ask for things that Holdfast lacks.
 const redisVersion = "7.0.15"
 
-func runInfo(c *connection, args [][]byte) []byte {
-	g := c.gateway
-	topology, stats := g.backend.Topology(), g.Stats()
-	self, _ := topology.Cluster.Node(topology.Self)
+func runInfo(s *Session, args [][]byte) []byte {
+	info := s.host.Info()
 	sections := []struct{ name, lines string }{
 		{"Server", fmt.Sprintf("redis_version:%s\nredis_mode:cluster\nholdfast_version:%s\nnode:%s\nzone:%s\nuptime_in_seconds:%d",
-			redisVersion, g.options.Version, self.Name, self.Zone, g.now()/time.Second)},
-		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d", stats.Connections, g.options.MaxClients)},
+			redisVersion, info.Version, info.Node, info.Zone, info.Uptime/time.Second)},
+		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d", info.Connections, info.MaxClients)},
 		{"Persistence", "loading:0"},
-		{"Stats", fmt.Sprintf("total_connections_received:%d\nrejected_connections:%d\nevicted_clients:%d", stats.Accepted, stats.Rejected, stats.Evicted)},
+		{"Stats", fmt.Sprintf("total_connections_received:%d\nrejected_connections:%d\nevicted_clients:%d", info.Accepted, info.Rejected, info.Evicted)},
 		{"Replication", "role:master"},
 		{"Cluster", "cluster_enabled:1"},
 	}
@@ -45,18 +43,18 @@ func runInfo(c *connection, args [][]byte) []byte {
 const maxPatternBytes = 1 << 10
 
 // runConfig reports the settings that tools ask for, in Redis's terms.
-func runConfig(c *connection, args [][]byte) []byte {
+func runConfig(s *Session, args [][]byte) []byte {
 	if subcommand(args) != "get" || len(args) < 3 {
 		return unknownSubcommand(args, "only GET")
 	}
 	if sizeOf(args[2:]) > maxPatternBytes {
 		return errorf("ERR CONFIG GET's patterns are too many or too long")
 	}
-	found := fields{}
+	found := resp.Fields{}
 	for _, setting := range [][2]string{
 		{"appendfsync", "always"}, {"appendonly", "yes"}, {"save", ""}, {"databases", "1"},
 		{"cluster-enabled", "yes"}, {"cluster-require-full-coverage", "no"},
-		{"maxclients", fmt.Sprint(c.gateway.options.MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
+		{"maxclients", fmt.Sprint(s.host.Info().MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
 	} {
 		matches := func(pattern []byte) bool {
 			matched, _ := path.Match(strings.ToLower(string(pattern)), setting[0]) // a bad pattern matches nothing
@@ -66,26 +64,17 @@ func runConfig(c *connection, args [][]byte) []byte {
 			found = append(found, setting[0], setting[1])
 		}
 	}
-	return appendValue(nil, found)
+	return resp.AppendValue(nil, found)
 }
 
-func runCluster(c *connection, args [][]byte) []byte {
-	m, word := c.gateway.currentSlotMap(), subcommand(args)
-	c.usesSlotMap = c.usesSlotMap || word == "slots" || word == "shards" || word == "nodes"
-	switch {
-	case word == "keyslot" && len(args) == 3:
+func runCluster(s *Session, args [][]byte) []byte {
+	word := subcommand(args)
+	s.usesSlotMap = s.usesSlotMap || word == "slots" || word == "shards" || word == "nodes"
+	if word == "keyslot" && len(args) == 3 {
 		return resp.AppendInt(nil, int64(cluster.Slot(args[2])))
-	case len(args) > 2:
-	case word == "slots":
-		return m.slots
-	case word == "shards":
-		return m.shards
-	case word == "nodes":
-		return m.nodes
-	case word == "info":
-		return m.info
-	case word == "myid":
-		return resp.AppendBulkString(nil, m.selfID)
+	}
+	if reply := s.host.Cluster().Replies[word]; reply != nil && len(args) == 2 {
+		return reply
 	}
 	return unknownSubcommand(args, "SLOTS, SHARDS, NODES, INFO, KEYSLOT and MYID")
 }

@@ -1,4 +1,4 @@
-package gateway
+package session
 
 import (
 	"sync"
@@ -7,7 +7,7 @@ import (
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// allSpecs describes the data commands and the gateway's own.
+// allSpecs describes the data commands and the session's own.
 var allSpecs = sync.OnceValue(func() []kv.Spec {
 	specs := kv.Specs()
 	for _, own := range commands {
@@ -25,7 +25,7 @@ var commandTable = sync.OnceValue(func() []byte {
 	for _, spec := range allSpecs() {
 		table = append(table, describe(spec))
 	}
-	return appendValue(nil, table)
+	return resp.AppendValue(nil, table)
 })
 
 func findSpec(name []byte) (kv.Spec, bool) {
@@ -42,15 +42,15 @@ func findSpec(name []byte) (kv.Spec, bool) {
 func describe(spec kv.Spec) []any {
 	flags, none := []any{}, []any{}
 	if spec.Write {
-		flags = append(flags, status("write"))
+		flags = append(flags, resp.Status("write"))
 	} else if kv.Lookup([]byte(spec.Name)) != nil {
-		flags = append(flags, status("readonly"))
+		flags = append(flags, resp.Status("readonly"))
 	}
 	// The last four are ACL categories, tips, key specifications and subcommands.
 	return []any{spec.Name, spec.Arity, flags, spec.FirstKey, spec.LastKey, spec.Step, none, none, none, none}
 }
 
-func runCommand(_ *connection, args [][]byte) []byte {
+func runCommand(_ *Session, args [][]byte) []byte {
 	if len(args) == 1 {
 		return commandTable()
 	}
@@ -61,7 +61,7 @@ func runCommand(_ *connection, args [][]byte) []byte {
 	case word == "info" && len(args) == 2:
 		return commandTable()
 	case word == "docs":
-		return appendValue(nil, fields{})
+		return resp.AppendValue(nil, resp.Fields{})
 	case word == "getkeys" && len(args) > 2:
 		return keysOf(args[2:])
 	case word == "list" && len(args) == 2:
@@ -78,7 +78,7 @@ func runCommand(_ *connection, args [][]byte) []byte {
 	default:
 		return unknownSubcommand(args, "COUNT, LIST, INFO, DOCS and GETKEYS")
 	}
-	return appendValue(nil, list)
+	return resp.AppendValue(nil, list)
 }
 
 func keysOf(args [][]byte) []byte {
@@ -102,5 +102,5 @@ func keysOf(args [][]byte) []byte {
 	for i := 0; i < len(list); i += step {
 		keys = append(keys, string(list[i]))
 	}
-	return appendValue(nil, keys)
+	return resp.AppendValue(nil, keys)
 }

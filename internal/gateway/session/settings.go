@@ -1,4 +1,4 @@
-package gateway
+package session
 
 import (
 	"bytes"
@@ -11,8 +11,8 @@ import (
 const maxClientName = 256
 
 // runHello changes nothing unless all of the command is good.
-func runHello(c *connection, args [][]byte) []byte {
-	protocol, name, credential := c.protocol, c.name, c.credential.Load()
+func runHello(s *Session, args [][]byte) []byte {
+	protocol, name, credential := s.protocol, s.name, s.credential
 	if len(args) > 1 {
 		if protocol, _ = strconv.Atoi(string(args[1])); protocol != 2 && protocol != 3 {
 			return errorf("NOPROTO unsupported protocol version")
@@ -21,8 +21,9 @@ func runHello(c *connection, args [][]byte) []byte {
 	for options := args[min(2, len(args)):]; len(options) > 0; {
 		switch {
 		case is(options[0], "auth") && len(options) >= 3:
-			if credential = c.checkPassword(options[1], options[2]); credential == nil {
-				return replyWrongPass
+			var refusal []byte
+			if credential, refusal = s.checkPassword(options[1], options[2]); credential == nil {
+				return refusal
 			}
 			options = options[3:]
 		case is(options[0], "setname") && len(options) >= 2:
@@ -37,10 +38,10 @@ func runHello(c *connection, args [][]byte) []byte {
 	if credential == nil {
 		return errorf("NOAUTH HELLO must be called with the client already authenticated; give HELLO 3 AUTH <user> <password>")
 	}
-	c.logIn(credential)
-	c.protocol, c.name = protocol, name
-	return appendValue(nil, fields{
-		"server", "holdfast", "version", redisVersion, "proto", protocol, "id", int(c.id),
+	s.setCredential(credential)
+	s.protocol, s.name = protocol, name
+	return resp.AppendValue(nil, resp.Fields{
+		"server", "holdfast", "version", redisVersion, "proto", protocol, "id", int(s.options.ID),
 		"mode", "cluster", "role", "master", "modules", []any{},
 	})
 }
@@ -51,32 +52,32 @@ func validName(name []byte) bool {
 	return len(name) <= maxClientName && !bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' })
 }
 
-func runClient(c *connection, args [][]byte) []byte {
+func runClient(s *Session, args [][]byte) []byte {
 	switch word := subcommand(args); {
 	case word == "id" && len(args) == 2:
-		return resp.AppendInt(nil, int64(c.id))
+		return resp.AppendInt(nil, int64(s.options.ID))
 	case word == "getname" && len(args) == 2:
-		if c.name == "" {
+		if s.name == "" {
 			return resp.AppendNull(nil)
 		}
-		return resp.AppendBulkString(nil, c.name)
+		return resp.AppendBulkString(nil, s.name)
 	case word == "setname" && len(args) == 3:
 		if !validName(args[2]) {
 			return replyBadName
 		}
-		c.name = string(args[2])
+		s.name = string(args[2])
 		return replyOK
 	case word == "setinfo" && len(args) == 4:
 		if is(args[2], "lib-name") {
-			c.named = len(args[3]) > 0
-			c.setHabit(habitOf(args[3]))
+			s.named, s.habit = len(args[3]) > 0, habitOf(args[3])
 		}
 		return replyOK
 	case word == "info" && len(args) == 2:
+		remote, local := s.host.Addresses()
 		return resp.AppendBulk(nil, fmt.Appendf(nil, "id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d\n",
-			c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name, c.credential.Load().User(), c.protocol))
+			s.options.ID, remote, local, s.name, s.credential.User(), s.protocol))
 	case word == "maint_notifications":
-		c.standalone = true // of ioredis's clients, only the plain one asks for these, and it can do without
+		s.standalone = true // of ioredis's clients, only the plain one asks for these, and it can do without
 	case word == "tracking":
 		// Saying OK and sending no invalidations would let the client serve stale values.
 		return errorf("ERR Holdfast does not support CLIENT TRACKING; turn off the client's cache (DisableCache in valkey-go and rueidis)")
@@ -84,35 +85,35 @@ func runClient(c *connection, args [][]byte) []byte {
 	return unknownSubcommand(args, "ID, GETNAME, SETNAME, SETINFO and INFO")
 }
 
-func runQuit(c *connection, _ [][]byte) []byte {
-	c.quitting = true
+func runQuit(s *Session, _ [][]byte) []byte {
+	s.quitting = true
 	return replyOK
 }
 
-func runReset(c *connection, _ [][]byte) []byte {
-	c.resetSession()
+func runReset(s *Session, _ [][]byte) []byte {
+	s.reset()
 	return resp.AppendSimple(nil, "RESET")
 }
 
 // runReadMode is READONLY and READWRITE. Neither weakens reads: they stay linearizable.
-func runReadMode(c *connection, _ [][]byte) []byte {
-	c.usesSlotMap = true
+func runReadMode(s *Session, _ [][]byte) []byte {
+	s.usesSlotMap = true
 	return replyOK
 }
 
-func runPing(c *connection, args [][]byte) []byte {
+func runPing(s *Session, args [][]byte) []byte {
 	switch len(args) {
 	case 1:
 		return resp.AppendSimple(nil, "PONG")
 	case 2:
-		return runEcho(c, args)
+		return runEcho(s, args)
 	}
 	return wrongArity("ping")
 }
 
-func runEcho(_ *connection, args [][]byte) []byte { return resp.AppendBulk(nil, args[1]) }
+func runEcho(_ *Session, args [][]byte) []byte { return resp.AppendBulk(nil, args[1]) }
 
-func runSelect(_ *connection, args [][]byte) []byte {
+func runSelect(_ *Session, args [][]byte) []byte {
 	if string(args[1]) != "0" {
 		return errorf("ERR SELECT is not allowed in cluster mode; there is only database 0")
 	}

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/gateway/session"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/node"
+)
+
+// host is a connection as its session sees it: a session.Host. Its methods run under the connection's lock.
+type host struct{ c *connection }
+
+// flight is a session's call while the Backend has it.
+type flight struct {
+	node.Call
+	owner *connection
+	call  *session.Call
+	reply []byte
+	next  *flight // in owner.results
+}
+
+func (h host) Submit(call *session.Call) session.Flight {
+	g, f := h.c.gateway, &flight{owner: h.c, call: call}
+	f.Group, f.Request, f.Arrived, f.Done = call.Group, call.Request, g.born.Add(call.Arrived), f.land
+	g.backend.Submit(&f.Call)
+	return f
+}
+
+// land runs on the node's loop, or within Submit, so it leaves the session to a sender.
+func (f *flight) land(reply []byte) {
+	c := f.owner
+	for f.reply, f.next = reply, c.results.Load(); !c.results.CompareAndSwap(f.next, f); {
+		f.next = c.results.Load()
+	}
+	c.schedule()
+}
+
+func (h host) TimeAllowed() time.Duration { return h.c.gateway.starvation.allowed() }
+
+func (h host) Observe(write bool, latency time.Duration) {
+	if write {
+		h.c.gateway.counts.writes.observe(latency)
+	} else {
+		h.c.gateway.counts.reads.observe(latency)
+	}
+}
+
+func (host) Jitter(most time.Duration) time.Duration { return rand.N(most + 1) }
+
+func (h host) Cluster() *session.Cluster { return &h.c.gateway.currentSlotMap().view }
+
+func (h host) Info() session.Info {
+	g := h.c.gateway
+	topology, stats := g.backend.Topology(), g.Stats()
+	self, _ := topology.Cluster.Node(topology.Self)
+	return session.Info{
+		Version: g.options.Version, Node: self.Name, Zone: self.Zone, Uptime: g.now(),
+		Connections: stats.Connections, MaxClients: g.options.MaxClients,
+		Accepted: stats.Accepted, Rejected: stats.Rejected, Evicted: stats.Evicted,
+	}
+}
+
+func (h host) Addresses() (remote, local string) {
+	return h.c.socket.RemoteAddr().String(), h.c.socket.LocalAddr().String()
+}
+
+func (h host) Origin() kv.Watcher {
+	address, _, _ := net.SplitHostPort(h.c.socket.RemoteAddr().String())
+	return kv.Watcher{Host: xxhash.Sum64String(address), Process: h.c.gateway.process}
+}
+
+func (h host) NextWatchNumber() uint64 { return h.c.gateway.lastWatch.Add(1) }
+
+func (h host) Anyone() *auth.Credential { return h.c.gateway.options.Users.Anyone() }
+
+func (h host) CheckPassword(user, password string) *auth.Credential {
+	return h.c.gateway.options.Users.Check(user, password, auth.ClientPort, h.c.socket.RemoteAddr().String())
+}
+
+// memory is a connection's share of the Gateway's budgets: a session.Memory.
+type memory struct{ c *connection }
+
+func (m memory) Commands() session.Account { return &m.c.commands }
+
+func (m memory) Replies() session.Account { return &m.c.replies }
+
+func (m memory) Allowance() int { return m.c.gateway.commands.allowance() }
+
+func (m memory) Short() bool { return m.c.gateway.shortForCommands.Load() }
+
+func (m memory) OthersLack(held int) bool {
+	b := &m.c.gateway.commands
+	return held > smallHolding || b.smallHoldingsExceedTheirShare() || b.overdrawn.Load() == &m.c.commands
+}
+
+func (m memory) ExpectedReply(read uint64) int { return m.c.gateway.replySizes.expected(read) }
+
+func (m memory) NoteReply(read uint64, size int) { m.c.gateway.replySizes.note(read, size) }
+
+func (m memory) NoteShed(write bool, read uint64, now time.Duration) (behindLarge bool) {
+	g := m.c.gateway
+	g.noteShed(read, now)
+	return m.c.commands.held <= smallHolding && (g.commands.waiting.Load() > 0 || write && g.floodedByLargeReads(now))
+}

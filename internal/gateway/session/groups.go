@@ -1,0 +1,86 @@
+package session
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// dispatchAcrossGroups starts SCAN, DBSIZE or FLUSHALL. They cover the whole
+// cluster from any node, as a plain client expects. A cluster client sends them
+// to every node it knows, which is harmless for FLUSHALL, and allowed for SCAN,
+// which may always repeat a key. A node's own share would be worse: a scan would
+// miss keys whenever the slot map changed.
+//
+// Only DBSIZE would come out wrong, since cluster clients add up the answers. So
+// a client that may do that is refused, unless it says ALL.
+func (s *Session) dispatchAcrossGroups(spec *kv.Spec, args [][]byte) {
+	cluster := s.host.Cluster()
+	if spec.Name == "scan" {
+		group, data, refusal := kv.PrepareScan(args, cluster.Slots.GroupOf)
+		s.submitUnless(refusal, data, func(r *request) { s.finishWith(r, &group, data) })
+		return
+	}
+	saysAll := spec.Name == "dbsize" && len(args) == 2 && is(args[1], "all")
+	if saysAll {
+		args = args[:1]
+	}
+	data, refusal := kv.Prepare(args)
+	if spec.Name == "dbsize" && refusal == nil && !saysAll && s.mayAddUpCounts() && cluster.SharesZone {
+		refusal = errorf("ERR every node counts the whole cluster, and a cluster client would add the counts up; send DBSIZE ALL to one node")
+	}
+	if spec.Write && !s.options.AllowFlushAll {
+		refusal = errorf("ERR FLUSHALL is turned off; start the node with --allow-flushall to turn it on")
+	}
+	combine := sumCounts
+	if spec.Write {
+		combine = allFlushed
+	}
+	s.submitUnless(refusal, data, func(r *request) {
+		s.askAll(r, cluster.Groups, data, func(replies [][]byte) { s.finishTask(r, combine(replies)) })
+	})
+}
+
+func (s *Session) submitUnless(refusal []byte, data kv.Request, task task) {
+	if refusal != nil {
+		s.reply(refusal)
+	} else {
+		s.submit(&request{data: data, task: task})
+	}
+}
+
+// mayAddUpCounts reports whether the client may be a cluster client. On a connection that did not fetch the map,
+// one sends the same bytes as its library's plain client, so any library counts. Only ioredis's plain client can be told apart.
+func (s *Session) mayAddUpCounts() bool {
+	return s.usesSlotMap || s.named && !(s.habit == scattersCommands && s.standalone)
+}
+
+func sumCounts(replies [][]byte) []byte {
+	var sum int64
+	for _, reply := range replies {
+		count, err := strconv.ParseInt(string(bytes.Trim(reply, ":\r\n")), 10, 64)
+		if err != nil {
+			return reply
+		}
+		sum += count
+	}
+	return resp.AppendInt(nil, sum)
+}
+
+// allFlushed passes a refusal on only if it holds for every group.
+func allFlushed(replies [][]byte) []byte {
+	flushed, refused := 0, 0
+	for _, reply := range replies {
+		if word := errorWord(reply); word == nil {
+			flushed++
+		} else if string(word) != "UNKNOWN" {
+			refused++
+		}
+	}
+	if flushed == len(replies) || refused == len(replies) {
+		return replies[0]
+	}
+	return errorf("UNKNOWN only %d groups are known to have been flushed; send FLUSHALL again", flushed)
+}

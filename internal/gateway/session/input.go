@@ -1,0 +1,166 @@
+package session
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+var (
+	// Before it authenticates, a client needs room for HELLO with AUTH and SETNAME, and no more.
+	unauthenticatedLimits = resp.Limits{Arguments: 10, Bytes: 2 << 10}
+	clientLimits          = resp.Limits{Arguments: kv.MaxArguments, Bytes: kv.MaxRequest}
+)
+
+const (
+	// GatherBytes is how much of a pipeline a driver should parse before it calls Advance, if that much
+	// has arrived. Starting sooner would cost the rest a second round.
+	GatherBytes = 256 << 10
+	// commandsPerParse lets a driver share its time. Two kilobytes of INFO take several milliseconds.
+	commandsPerParse = 24
+)
+
+// Progress says why Parse returned.
+type Progress uint8
+
+const (
+	// NeedsInput means that all the input has been parsed.
+	NeedsInput Progress = iota
+	// HasMore means that Parse has run many commands, and must be called again.
+	HasMore
+	// Paused means that Parse must be called again once Session.Paused is false.
+	Paused
+	// Ended means that no further command will be run, and the connection should close once it is Idle.
+	Ended
+)
+
+// input is the bytes that have been received and are not yet requests.
+type input struct {
+	parser   resp.Parser
+	unparsed []byte
+	size     int           // of the last input
+	received time.Duration // when that was read
+	stopped  bool
+
+	// These are about the command that is being read or run.
+	arrived              time.Duration // when it was read, less its wait
+	waited               time.Duration // for memory
+	forCommand, forReply reservation
+	repeat               [][]byte // its arguments, if it has paused and must be run again
+	passwordWasWrong     bool     // and the pause for that has begun
+
+	wait wait
+	pace
+}
+
+// Receive takes bytes that were read at the given time. The session borrows them until Parse returns
+// NeedsInput or Ended, and must be given no more before that.
+func (s *Session) Receive(input []byte, at time.Duration) {
+	s.unparsed, s.size, s.received, s.arrived = input, len(input), at, at-s.waited
+	s.midInput = true
+	s.notePace(len(input))
+}
+
+// Expected returns how many bytes of the present argument have yet to arrive.
+func (s *Session) Expected() int { return s.parser.Expected() }
+
+// Parse runs the commands in the input. Those that need the cluster wait for Advance.
+func (s *Session) Parse(now time.Duration) Progress {
+	s.setTime(now)
+	for count := 0; !s.Paused(); count++ {
+		if count == commandsPerParse {
+			return HasMore
+		}
+		var err error
+		args := s.repeat
+		if args == nil {
+			if s.quitting || s.stopped {
+				s.finishInput()
+				return Ended
+			}
+			args, s.unparsed, err = s.parser.Next(s.unparsed)
+		}
+		switch {
+		case args != nil:
+			s.run(args)
+		case err == nil:
+			s.awaitRest()
+			s.finishInput()
+			return NeedsInput
+		case err != resp.ErrWait:
+			s.refuseUnparsed(err)
+			s.finishCommand()
+		}
+	}
+	return Paused
+}
+
+// run dispatches a command. One that pauses the session has done nothing yet, and is run again afterwards.
+func (s *Session) run(args [][]byte) {
+	if s.dispatch(args); s.Paused() {
+		s.repeat = args
+	} else {
+		s.finishCommand()
+	}
+}
+
+func (s *Session) finishCommand() {
+	s.parser.Release()
+	s.release()
+	if !s.isTimedByGrowth() {
+		s.stopStallTimer()
+	}
+	s.arrived, s.waited, s.repeat, s.passwordWasWrong = s.received, 0, nil, false
+	s.pauseIfFull()
+}
+
+func (s *Session) finishInput() {
+	s.unparsed, s.midInput = nil, s.parser.Partial()
+	s.passRefusedInput(s.size, s.midInput)
+}
+
+func (s *Session) dropInput() {
+	s.parser, s.pace = resp.Parser{}, pace{}
+	s.release()
+}
+
+func (s *Session) refuseUnparsed(err error) {
+	_, outOfStep := errors.AsType[resp.ProtocolError](err)
+	switch {
+	case outOfStep:
+		s.quitting = true
+		s.reply(errorf("ERR %v", err))
+	case !s.authenticated():
+		s.reply(replyNoAuth)
+	case errors.Is(err, resp.ErrTooLarge):
+		s.refuse(s.parser.Name(), replyTooLarge)
+	default:
+		s.refuse(s.parser.Name(), replyNoMemory)
+	}
+}
+
+// reply answers the present command without the cluster.
+func (s *Session) reply(reply []byte) {
+	r := s.stamp(&request{})
+	s.enqueue(r)
+	s.answer(r, reply)
+	s.noteUnplacedRefusal(r)
+}
+
+// submit adds the present command's request to the pipeline. It takes over the memory that was
+// reserved for the command.
+func (s *Session) submit(r *request) {
+	size := requestOverhead + len(r.data.Body) + len(r.data.Keys)*4
+	s.commands.Add(size - s.forCommand.bytes)
+	r.held, s.forCommand.bytes = r.held+size, 0
+	s.add(s.stamp(r))
+}
+
+// stamp gives a request what the lower layers must know of the moment at which its command was run.
+func (s *Session) stamp(r *request) *request {
+	r.arrived, r.protocol, r.queuing = s.arrived, s.protocol, s.inMulti()
+	s.attachEndedNotes(r)
+	return r
+}

@@ -1,0 +1,43 @@
+package session
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+func errorf(format string, args ...any) []byte {
+	return resp.AppendError(nil, fmt.Sprintf(format, args...))
+}
+
+var (
+	replyOK         = resp.AppendSimple(nil, "OK")
+	replySyntax     = errorf("ERR syntax error")
+	replyNoAuth     = errorf("NOAUTH Authentication required.")
+	replyTooLarge   = errorf("ERR command is larger than 8 MiB or has over 65536 parts; a value may be up to 1 MiB")
+	replyNoMemory   = errorf("TRYAGAIN this node has no memory to spare for large commands or replies; back off and retry")
+	replyNoRoom     = errorf("ERR this node has no memory to spare for the transaction; back off, and begin again at WATCH")
+	replyNotStarted = errorf("TRYAGAIN the command waited too long behind earlier ones on this connection; back off and retry")
+	replyReadLate   = errorf("TRYAGAIN the read was not answered in time; back off and retry")
+	replyNotNoted   = errorf("TRYAGAIN the group could not take a note of the WATCH; back off and retry")
+	replyWithdrawn  = errorf("TRYAGAIN the write could not be sent to the group's leader in time; back off and retry")
+	replyWriteLate  = errorf("UNKNOWN the write was not answered in time, and may be applied; retry only under the same ONCE id")
+	replyWriteLost  = errorf("UNKNOWN this node had no memory to spare for the write's reply; retry only under the same ONCE id")
+)
+
+// errorWord returns the first word of an error reply, and nil for other replies.
+func errorWord(reply []byte) []byte {
+	if reply[0] != '-' {
+		return nil
+	}
+	return reply[1:bytes.IndexAny(reply, " \t\r")]
+}
+
+func isRefusal(word []byte) bool {
+	switch string(word) {
+	case "TRYAGAIN", "CLUSTERDOWN", "NOAUTH":
+		return true
+	}
+	return false
+}

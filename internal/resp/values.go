@@ -1,0 +1,31 @@
+package resp
+
+// Fields is a map for AppendValue: a key, its value, the next key, and so on.
+type Fields []any
+
+// Status is a simple string for AppendValue.
+type Status string
+
+// AppendValue encodes the nested replies that describe the server.
+func AppendValue(b []byte, value any) []byte {
+	var elements []any
+	switch value := value.(type) {
+	case nil:
+		return AppendNull(b)
+	case int:
+		return AppendInt(b, int64(value))
+	case string:
+		return AppendBulkString(b, value)
+	case Status:
+		return AppendSimple(b, string(value))
+	case Fields:
+		b, elements = AppendMap(b, len(value)/2), value
+	default:
+		elements = value.([]any)
+		b = AppendArray(b, len(elements))
+	}
+	for _, element := range elements {
+		b = AppendValue(b, element)
+	}
+	return b
+}
