@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/admin/upgrade"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/server"
@@ -12,8 +13,9 @@ import (
 
 type upgradeCommand struct {
 	clusterFlags
-	Back bool `help:"Name the nodes that run this program, to be restarted with the one from before. In a dispute, only a program of level 1 must wait for keep."`
-	JSON bool `name:"json" help:"Print JSON."`
+	Back      bool `help:"Name the nodes that run this program, to be restarted with the one from before."`
+	SameLevel bool `help:"With --back: the program from before knows this one's newest level too, so it can start after finalize."`
+	JSON      bool `name:"json" help:"Print JSON."`
 }
 
 func (*upgradeCommand) Help() string {
@@ -27,11 +29,7 @@ func (c *upgradeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plan := upgrade.NextWave
-	if c.Back {
-		plan = upgrade.WaveBack
-	}
-	wave, err := plan(client.Survey(ctx, config), upgrade.Program{Version: server.Version(), Levels: level.Own()})
+	wave, err := c.plan(client.Survey(ctx, config), upgrade.Program{Version: server.Version(), Levels: level.Own()})
 	switch {
 	case err != nil:
 		return err
@@ -42,6 +40,13 @@ func (c *upgradeCommand) Run(ctx context.Context) error {
 		return printJSON(wave)
 	}
 	return wave.Print(os.Stdout)
+}
+
+func (c *upgradeCommand) plan(s *api.Survey, own upgrade.Program) (upgrade.Wave, error) {
+	if c.Back {
+		return upgrade.WaveBack(s, own, c.SameLevel)
+	}
+	return upgrade.NextWave(s, own)
 }
 
 type finalizeCommand struct {

@@ -110,9 +110,15 @@ func (s *Survey) Answers() []*Status {
 	return answers
 }
 
-// Retired reports whether a node does not answer and is known to be in no
-// group. It stays in the cluster file, and is nobody's concern.
+// Retired reports whether a node is nobody's concern: it is vacant, and the cluster file says that it is gone for good.
+// Any other silent node may be a spare, which will return with its old program and its old key.
 func (s *Survey) Retired(name string) bool {
+	n, _ := s.Cluster.Named(name)
+	return n.Retired && s.Vacant(name)
+}
+
+// Vacant reports whether a node does not answer and is known to be in no group.
+func (s *Survey) Vacant(name string) bool {
 	mayHold := func(g Group) bool { return len(g.Replicas) == 0 || g.Has(name) }
 	return s.Statuses[name] == nil && !slices.ContainsFunc(s.Groups, mayHold)
 }

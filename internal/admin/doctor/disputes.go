@@ -27,20 +27,14 @@ func (r *report) disputes() {
 		r.add("unchecked", "%s taking entries without sending a state hash, so wrong data there would go unnoticed; do not move the lead there, and check the disk and the memory",
 			r.nodesThat(names, "is", "are"))
 	}
-	if names := r.where(func(s *api.Status) bool { return s.Counters.Diverged > 0 }); len(names) > 0 {
-		r.add("diverged", "%s a program that gave up data for differing from a majority's; copy damaged-group-* out of the data directory now, since that data may be the right one",
-			r.nodesThat(names, "runs", "run"))
-	}
 }
 
 func (r *report) dispute(g api.Group) {
 	var named string
 	var fullest *core.DisputeStatus
-	var answering, rejected, disagreeing []string
+	var answering, rejected []string
 	for _, name := range slices.Sorted(maps.Keys(g.Replicas)) {
 		switch d := g.Replicas[name].Dispute; {
-		case d == nil && len(g.Replicas[name].Disagrees) > 0:
-			disagreeing = append(disagreeing, name)
 		case d == nil:
 		case d.Kept != nil:
 			rejected, named = append(rejected, name), cmp.Or(d.Named, named)
@@ -62,8 +56,6 @@ func (r *report) dispute(g api.Group) {
 			g.ID, named, r.nodesThat(rejected, "has yet", "have yet"))
 	case len(rejected) > 0:
 		r.add("dispute", "group %d has been told which copies to keep, and %s to be rebuilt from one; that needs a kept copy to lead", g.ID, r.nodesThat(rejected, "has yet", "have yet"))
-	case len(disagreeing) > 0:
-		r.add("dispute", "group %d has different data on its replicas, say %s, whose program keeps no record of that", g.ID, strings.Join(disagreeing, ", "))
 	}
 }
 

@@ -21,6 +21,6 @@ func (r *report) programs() {
 		}
 	}
 	if names := slices.Sorted(maps.Keys(apart)); len(names) > 0 {
-		r.add("programs", "%s a program too old to talk with some of the others; upgrade one release at a time", r.nodesThat(names, "runs", "run"))
+		r.add("programs", "%s a program too old to talk with some of the others; start the new program there too, or go back", r.nodesThat(names, "runs", "run"))
 	}
 }

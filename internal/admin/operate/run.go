@@ -50,6 +50,9 @@ func (o Operator) Run(ctx context.Context, goal Goal) error {
 		if err != nil || len(tasks) == 0 {
 			return err
 		}
+		if err := checkJoiners(survey, tasks); err != nil {
+			return err
+		}
 		round := o.work(ctx, survey, tasks)
 		if round.denied != nil {
 			return round.denied

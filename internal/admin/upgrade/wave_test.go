@@ -114,7 +114,7 @@ func TestInADisputeTheOnlyWayIsBack(t *testing.T) {
 			if w, err := NextWave(s, c.to); (err == nil) != c.back || c.back && !slices.Equal(w.Restart, []string{"c", "e"}) {
 				t.Errorf("got %+v, %v", w, err)
 			}
-			if w, err := WaveBack(s, c.running); err != nil || !slices.Equal(w.Restart, []string{"c", "e"}) {
+			if w, err := WaveBack(s, c.running, true); err != nil || !slices.Equal(w.Restart, []string{"c", "e"}) {
 				t.Errorf("away from the running program, got %+v, %v", w, err)
 			}
 		})
