@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
 // Two clusters that init made, or that were restored from one backup, have the same founding, so no handshake
-// keeps them apart. From the third level their groups differ in their births (see replica.commitHolders). Each
+// keeps them apart. Their groups differ in their births (see replica.commitHolders). Each
 // list of members, and each message between replicas, names the birth of the history that it comes from.
 //
 // A node judges only by the birth in its own replica's data. That is a function of the committed log, so
@@ -34,18 +33,9 @@ func (rs *Replicas) birth(id cluster.GroupID) cluster.Birth {
 	return 0
 }
 
-// takesBirths reports whether a peer may be sent births. If it has yet to be met, and turns
-// out to run an older program, it drops the message as unreadable.
-func (s *shared) takesBirths(peer cluster.NodeID) bool {
-	l := s.mesh.Level(peer)
-	return l == 0 || l >= level.Third
-}
-
-// appendList appends a list of a group's members for a peer. One from before the birth belongs to it too.
+// appendList appends a list of a group's members. One from before the birth belongs to it too.
 func (d *Directory) appendList(b []byte, to cluster.NodeID, id cluster.GroupID, members cluster.Members) []byte {
-	if members.Birth = cmp.Or(members.Birth, d.replicas.birth(id)); !d.takesBirths(to) {
-		members.Birth = 0
-	}
+	members.Birth = cmp.Or(members.Birth, d.replicas.birth(id))
 	return wire.AppendMembers(b, members)
 }
 
@@ -57,9 +47,6 @@ func (d *Directory) admits(id cluster.GroupID, members cluster.Members) bool {
 
 // numberFor names the group and its birth in one number, which without a birth is the group's ID.
 func (g *group) numberFor(to cluster.NodeID) uint64 {
-	if !g.core.takesBirths(to) {
-		return uint64(g.id)
-	}
 	return uint64(g.Members().Birth)*uint64(g.core.config.Cluster.Groups) + uint64(g.id)
 }
 

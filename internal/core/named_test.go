@@ -43,12 +43,8 @@ func expectCopyOf(t *testing.T, c *sim.Cluster, rebuilt, source *sim.Node) {
 	}
 }
 
-func TestFromLevelThreeARejectedCopyIsRebuiltFromTheNamedOne(t *testing.T) {
-	c := disputedAt(t, sim.Options{}, level.Second)
-	mustKeep(t, c.Node(3), 1)
-	expectCopyOf(t, c, c.Node(5), c.Node(1))
-
-	c = disputedAt(t, sim.Options{}, level.Newest)
+func TestARejectedCopyIsRebuiltFromTheNamedOne(t *testing.T) {
+	c := disputedAt(t, sim.Options{}, level.Newest)
 	mustKeep(t, c.Node(3), 1)
 	expectCopyOf(t, c, c.Node(5), c.Node(3))
 }

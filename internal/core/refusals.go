@@ -25,14 +25,9 @@ func (c *Core) Refusals() (refusals []Refusal) {
 	return refusals
 }
 
-// refusedPeers adds to the link's refusals the peers of level 1 that have named another founding, and the strays.
+// refusedPeers adds to the link's refusals the strays.
 func (c *Core) refusedPeers() []link.Refusal {
 	refusals := c.mesh.Refusals(c.node.Now())
-	for id, theirs := range c.foundings.named {
-		if c.foundings.foreign(id) && !slices.ContainsFunc(refusals, func(r link.Refusal) bool { return r.Peer == id }) {
-			refusals = append(refusals, link.Refusal{Peer: id, Cause: link.OtherFounding, Founding: theirs})
-		}
-	}
 	for id, heard := range c.foundings.strays {
 		if c.node.Now()-heard < strayListedFor && !slices.ContainsFunc(refusals, func(r link.Refusal) bool { return r.Peer == id }) {
 			refusals = append(refusals, link.Refusal{Peer: id, Cause: link.OtherBirth})
@@ -53,7 +48,7 @@ func (c *Core) explain(r link.Refusal) string {
 	case r.Cause == link.OtherRoster:
 		return "whose cluster file gives some position to another node; " + mend
 	case r.Cause == link.NoCommonLevel:
-		return "whose program has no level in common with the one here; upgrade one release at a time"
+		return "whose program has no level in common with the one here; stop every node and then start the newer program on each, or go back and upgrade one release at a time"
 	case !listed:
 		return "which is not in the cluster file here; copy the newest file to every node"
 	}

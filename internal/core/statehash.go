@@ -7,7 +7,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -117,8 +116,7 @@ func (g *group) share(kind dispute.Kind, own ...StateHash) {
 	g.report()
 }
 
-// copyOn describes a member's copy as far as it is known. The program of the first level does
-// not say where its data came from.
+// copyOn describes a member's copy as far as it is known.
 func (g *group) copyOn(id cluster.NodeID) dispute.Copy {
 	source := g.record.Source
 	if id != g.core.config.Self {
@@ -155,8 +153,6 @@ func (g *group) report() {
 	g.sendOwedReports()
 }
 
-// sendOwedReports sends nothing to the program of the first level, which gives up its data if a
-// majority's hashes differ from its own. It sends its hashes here, so it is still compared.
 func (g *group) sendOwedReports() {
 	c := g.core
 	for _, member := range g.Guard.Others() {
@@ -164,9 +160,8 @@ func (g *group) sendOwedReports() {
 		if peer := c.node.Peer(member); !known.owed || peer == nil || !peer.TwoWay() {
 			continue
 		}
-		if known.owed = false; c.mesh.Level(member) >= level.Second {
-			c.send(member, link.Data, EncodeReport(c.config.Founding, g.id, g.record, g.evidence.latest))
-		}
+		known.owed = false
+		c.send(member, link.Data, EncodeReport(c.config.Founding, g.id, g.record, g.evidence.latest))
 	}
 }
 
@@ -214,15 +209,6 @@ func (g *group) receiveReport(from cluster.NodeID, theirs dispute.Record, sums [
 	}
 	peer.heardHash(sums[dispute.Hash].Index)
 	g.judge()
-}
-
-// receiveHash takes all that the program of the first level reports.
-func (g *group) receiveHash(from cluster.NodeID, hash StateHash) {
-	if slices.Contains(g.Guard.Others(), from) {
-		g.evidence.peer(from).heardHash(hash.Index)
-		g.compare(dispute.Hash, from, hash)
-		g.judge()
-	}
 }
 
 // learn takes another member's word for a difference that this replica may not have seen.

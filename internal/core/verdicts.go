@@ -160,9 +160,10 @@ func EncodeBallot(founding cluster.Founding, id cluster.GroupID, asks bool, ball
 }
 
 func (c *Core) receiveBallot(from cluster.NodeID, r *wire.Reader) {
-	founding, g, asks := cluster.Founding(r.Uint()), c.Replicas.byID[c.readGroup(r)], r.UpTo(1) == 1
+	skipFounding(r)
+	g, asks := c.Replicas.byID[c.readGroup(r)], r.UpTo(1) == 1
 	theirs, inForce := dispute.ReadBallot(r), dispute.ReadVerdict(r)
-	if r.Close() != nil || g == nil || !c.foundings.hear(from, founding) || !slices.Contains(g.Guard.Others(), from) {
+	if r.Close() != nil || g == nil || !c.foundings.heeds(from) || !slices.Contains(g.Guard.Others(), from) {
 		return
 	}
 	g.accept(inForce)

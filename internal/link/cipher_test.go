@@ -4,8 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"testing"
-
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // The digests come from a separate program, which followed the formulas in cipher.go with bare AES blocks,
@@ -21,7 +19,7 @@ func TestTheCipherFollowsItsFormulas(t *testing.T) {
 		for i := range content {
 			content[i] = byte(i)
 		}
-		packet := newPacketCipher(level.Third, [32]byte{1}).seal(content[:headerSize:headerSize], content[headerSize:])
+		packet := newPacketCipher([32]byte{1}).seal(content[:headerSize:headerSize], content[headerSize:])
 		if got := fmt.Sprintf("%x", sha256.Sum256(packet)); got != want {
 			t.Errorf("the packet with %d bytes of text has the digest %s, want %s", size, got, want)
 		}

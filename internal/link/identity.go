@@ -12,7 +12,7 @@ import (
 )
 
 // The cluster key proves too little: a cluster may be restored under its old key, and two
-// cluster files may give one ID to different machines. So from level 2, each side of a
+// cluster files may give one ID to different machines. So each side of a
 // handshake makes a claim about its data and its file, and refuses a claim that contradicts its own.
 
 // Identity is what a node's peers must agree with.
@@ -108,7 +108,7 @@ func (m *Mesh) SetIdentity(id Identity) {
 }
 
 // Founding returns the founding that a peer's present process has claimed. It is unknown
-// if that process has none yet, has not been met, or was met at level 1.
+// if that process has none yet, or has not been met.
 func (m *Mesh) Founding(id cluster.NodeID) cluster.Founding {
 	if p := m.peers[id]; p != nil {
 		return p.keys.founding

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // roster takes the names of the nodes as one string of letters.
@@ -118,20 +117,6 @@ func TestNothingIsSentInASessionThatNamesAnotherFounding(t *testing.T) {
 	n.nodes[1].claim(Identity{Founding: 7})
 	n.nodes[1].send(2, Control, []byte("members"))
 	n.run(time.Second)
-}
-
-func TestAPeerOfLevelOneMakesNoClaimAndIsAccepted(t *testing.T) {
-	for old, fresh := range map[cluster.NodeID]cluster.NodeID{1: 2, 2: 1} {
-		n := newNetwork(1, 2, true)
-		n.nodes[old].mesh.config.Levels = level.Range{Oldest: level.First, Newest: level.First}
-		n.nodes[old].claim(Identity{Founding: 7})
-		n.nodes[fresh].claim(Identity{Founding: 8})
-		n.run(time.Second)
-		expectLink(t, n, "")
-		if founding := n.nodes[fresh].mesh.Founding(old); founding != cluster.FoundingUnknown {
-			t.Errorf("the peer's founding is %v", founding)
-		}
-	}
 }
 
 func TestARefusalIsForgottenOnceThePeerIsGone(t *testing.T) {

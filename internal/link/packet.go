@@ -23,7 +23,7 @@ const (
 	kindWelcome
 	kindSealed
 	kindEnvelope
-	kindTicket // this and the next came with level 3; see tickets.go
+	kindTicket // for this and the next, see tickets.go
 	kindTicketedHello
 )
 

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"testing"
-
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // A machine that is restored with its memory has its session's key again, and its count of packets.
@@ -31,19 +29,17 @@ func TestAMachineRestoredWithItsMemoryGivesNoTextAway(t *testing.T) {
 }
 
 func TestEveryBitOfAPacketIsAuthenticated(t *testing.T) {
-	for l := level.Oldest; l <= level.Newest; l++ {
-		for _, size := range []int{0, 1, 16, 100} {
-			c, text := newPacketCipher(l, [32]byte{1}), bytes.Repeat([]byte{'t'}, size)
-			packet := c.seal(make([]byte, headerSize), text)
-			if plain, ok := c.open(bytes.Clone(packet)); !ok || !bytes.Equal(plain, text) || len(packet) != size+sealOverhead {
-				t.Errorf("at level %d, %d bytes were sealed in %d and opened as %q, %v", l, size, len(packet), plain, ok)
-			}
-			for bit := range 8 * len(packet) {
-				forged := bytes.Clone(packet)
-				forged[bit/8] ^= 1 << (bit % 8)
-				if _, ok := c.open(forged); ok {
-					t.Errorf("at level %d, a packet of %d bytes was taken with bit %d flipped", l, len(packet), bit)
-				}
+	for _, size := range []int{0, 1, 16, 100} {
+		c, text := newPacketCipher([32]byte{1}), bytes.Repeat([]byte{'t'}, size)
+		packet := c.seal(make([]byte, headerSize), text)
+		if plain, ok := c.open(bytes.Clone(packet)); !ok || !bytes.Equal(plain, text) || len(packet) != size+sealOverhead {
+			t.Errorf("%d bytes were sealed in %d and opened as %q, %v", size, len(packet), plain, ok)
+		}
+		for bit := range 8 * len(packet) {
+			forged := bytes.Clone(packet)
+			forged[bit/8] ^= 1 << (bit % 8)
+			if _, ok := c.open(forged); ok {
+				t.Errorf("a packet of %d bytes was taken with bit %d flipped", len(packet), bit)
 			}
 		}
 	}
@@ -51,7 +47,7 @@ func TestEveryBitOfAPacketIsAuthenticated(t *testing.T) {
 
 // A tag that was GMAC alone would be linear in the text, and two packets under one number would give its key away.
 func TestTagsUnderOneNumberAreUnrelated(t *testing.T) {
-	c, sum := newPacketCipher(level.Third, [32]byte{1}), make([]byte, tagSize)
+	c, sum := newPacketCipher([32]byte{1}), make([]byte, tagSize)
 	for text := range byte(4) { // the four texts sum to zero
 		subtle.XORBytes(sum, sum, c.seal(make([]byte, headerSize), []byte{text})[headerSize+1:])
 	}

@@ -2,17 +2,15 @@ package link
 
 import (
 	"slices"
-
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // A machine whose disk and key file are restored together holds nothing that shows a key to be removed.
-// So from level 3, a handshake ends with the digest of the key that its sender retired last, if there is one.
+// So a handshake ends with the digest of the key that its sender retired last, if there is one.
 // No earlier key need be named: keys follow one another, and the two ends share one that is not retired.
 
 // appendRetired ends the payload of a hello or a welcome.
-func (m *Mesh) appendRetired(payload []byte, l level.Level) []byte {
-	if retired := m.givenKeys.Retired; l >= level.Third && len(retired) > 0 {
+func (m *Mesh) appendRetired(payload []byte) []byte {
+	if retired := m.givenKeys.Retired; len(retired) > 0 {
 		return append(payload, retired[len(retired)-1][:]...)
 	}
 	return payload

@@ -3,15 +3,13 @@ package link
 import (
 	"encoding/binary"
 	"time"
-
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // A hello costs a key exchange to answer, so only one in each answerGap is read. Nothing in a hello says
 // that it is new, and so recordings could take every turn. A counter would not tell them apart, because a
 // node may restart with an old disk and a wrong clock.
 //
-// So from level 3, a node that keeps turning hellos away answers each with a ticket, which costs only a
+// So a node that keeps turning hellos away answers each with a ticket, which costs only a
 // MAC. It is a cookie, as in DTLS and WireGuard. A caller that is alive repeats its hello with the ticket,
 // and that hello is read out of turn. Both packets bear the MAC of the cluster key, and a ticket is good
 // for one hello to one process. So no recording of an earlier handshake holds a good one.
@@ -35,11 +33,10 @@ func (p *peer) ticket() uint64 {
 	return binary.BigEndian.Uint64(p.mesh.process[:]) + p.keys.tickets.redeemed
 }
 
-// turnAway notes a hello that gets no turn. The caller's level is unknown, since it may have
-// restarted. A program that knows no tickets drops them, as it does any packet that it cannot read.
+// turnAway notes a hello that gets no turn.
 func (p *peer) turnAway(now time.Duration, key *clusterKey, attempt uint32) {
 	m, t := p.mesh, &p.keys.tickets
-	if t.turnedAway++; t.turnedAway > crowdedAfter && m.config.Levels.Newest >= level.Third && m.ticketPackets.take(now) {
+	if t.turnedAway++; t.turnedAway > crowdedAfter && m.ticketPackets.take(now) {
 		m.post(p.id, p.handshakePacket(key, kindTicket, attempt, binary.BigEndian.AppendUint64(nil, p.ticket())))
 	}
 }

@@ -8,15 +8,10 @@ import (
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// Remember masks the hash first, so that no dispute is on record without the mask that it needs.
 func (w *world) Remember(g cluster.GroupID, record []byte) {
 	m := (*Node)(w).machine(g)
-	masked := w.core.Replicas.MayOutvoteFirstLevel(g)
 	m.jobs.put(job{task: func() error {
 		m.logDispute(dispute.ReadRecord(wire.NewReader(record)))
-		if err := unlessDamage(m.data.MaskHash(masked)); err != nil {
-			return err
-		}
 		return m.data.Remember(record)
 	}})
 }

@@ -93,7 +93,7 @@ func (g *Group) storedForm(key, checked []byte) []byte {
 		return checked
 	}
 	value, _ := g.verified(key, checked) // a failed store neither writes the batch nor returns a read of it
-	return g.mask.flip(key, value)
+	return value
 }
 
 // verified fails the store if a value of the buffer has changed. No such value is on the disk.
@@ -114,8 +114,7 @@ func (g *Group) LacksChecksums() bool {
 // AddChecksums rewrites some of those values, and returns how long to rest before the next call.
 // Reads of the Group see no change. No change may have followed the last WriteBatch.
 func (g *Group) AddChecksums() (rest time.Duration, err error) {
-	// A masked hash is left from a dispute at the first level, and never has a checksum.
-	if !g.LacksChecksums() || g.mask != 0 || g.store.nearlyFull() || g.store.disk.space.below(stopChecksums) {
+	if !g.LacksChecksums() || g.store.nearlyFull() || g.store.disk.space.below(stopChecksums) {
 		g.reclaimRewritten()
 		return rewriteRetry, nil
 	}

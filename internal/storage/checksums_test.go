@@ -37,13 +37,13 @@ var payeeSources = map[string]func(*testing.T) *Group{
 	},
 	"rewritten": func(t *testing.T) *Group {
 		s, _ := open(t, initialized(t))
-		s.Group(0).Set(payeeKey, payee)
+		withoutChecksums(s).Set(payeeKey, payee)
 		check(t, s.Group(0).WriteBatch(at(1, 2), founders))
 		addAllChecksums(t, s.Group(0))
 		return s.Group(0)
 	},
 	"sent to an empty node": func(t *testing.T) *Group {
-		sender, s := openInMemory(t).Group(0), openInMemory(t)
+		sender, s := openBlankInMemory(t).Group(0), openBlankInMemory(t)
 		kv.Found(sender, level.Third)
 		sender.Set(payeeKey, payee)
 		check(t, sender.WriteBatch(at(1, 2), founders))
@@ -119,7 +119,7 @@ func TestAFlippedBitInTheBufferIsNeitherAnsweredNorStored(t *testing.T) {
 		"scan":  func(g *Group) error { return g.Scan(nil, nil, collect(new([]byte))) },
 		"write": func(g *Group) error { return g.WriteBatch(at(1, 2), founders) },
 	} {
-		g := openInMemory(t).Group(0)
+		g := openBlankInMemory(t).Group(0)
 		g.Set(payeeKey, payee)
 		g.buffer.changes[0].value[0] ^= 1
 		if use(g) == nil || len(g.store.Failed()) == 0 || !g.Usable() {
@@ -163,8 +163,9 @@ func TestAddingChecksumsChangesNoValue(t *testing.T) {
 		index++
 		check(t, errors.Join(extend(s, 0, index, index), s.Group(0).WriteBatch(at(1, index), founders)))
 	}
+	withoutChecksums(s)
 	change(30_000)
-	receiver, steps := openInMemory(t), 0
+	receiver, steps := openBlankInMemory(t), 0
 	for ; s.Group(0).LacksChecksums(); steps++ {
 		g := s.Group(0)
 		source, view, before := must(g.SnapshotStream()), must(g.View()), maps.Clone(model)
@@ -217,7 +218,7 @@ func leaveHalfAReserve(t *testing.T, s *Store) string {
 // room for those, and for the snapshots, archives and writes that a nearly full disk refuses.
 func TestAddingChecksumsStopsWellBeforeTheDiskIsNearlyFull(t *testing.T) {
 	s, o := onSmallDisk(t)
-	g := s.Group(0)
+	g := withoutChecksums(s)
 	g.Set(payeeKey, payee)
 	check(t, g.WriteBatch(at(1, 2), founders))
 	ballast := leaveHalfAReserve(t, s)
@@ -231,7 +232,7 @@ func TestAddingChecksumsStopsWellBeforeTheDiskIsNearlyFull(t *testing.T) {
 // No other write sets off a compaction here, so a rewrite that its own old copies had stopped would never go on.
 func TestAddingChecksumsGivesItsSpaceBackWhenItStops(t *testing.T) {
 	s, _ := onSmallDisk(t)
-	g := s.Group(0)
+	g := withoutChecksums(s)
 	fillBlobs(t, g, 2, func(count int) bool { return count*blobBytes > batchBytes*3/2 })
 	check(t, s.db.Compact(t.Context(), keysOf(0).Start, keysOf(0).End, false))
 	before := must(g.usage()).bytes

@@ -80,7 +80,7 @@ func (c *GivenUp) WriteSnapshot(w io.Writer, skip func(key []byte) error) error 
 			key := keys.Key()[keyPrefixBytes:]
 			value, err := c.root.checked.valueAt(keys)
 			if err == nil {
-				chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), value)
+				chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), c.root.mask.flip(key, value))
 			} else if errors.As(err, new(mismatch)) {
 				err = skip(key)
 			}

@@ -75,7 +75,7 @@ func readProgress(r *wire.Reader) progress {
 type root struct {
 	progress
 	section byte
-	// mask is left out if it is zero. The program of the first level ignores it, and drops it when it next writes.
+	// mask is only read. See mask.go.
 	mask hashMask
 	// checked takes the place of the mask, once it covers anything. The root then ends in a checksum too.
 	checked coverage
@@ -86,9 +86,6 @@ func (r root) encode() []byte {
 	if r.checked != (coverage{}) {
 		// The zeros make this longer than any root with a mask.
 		return appendChecked(nil, nil, r.checked.append(append(encoded, make([]byte, hashBytes)...)))
-	}
-	if r.mask != 0 {
-		encoded = binary.BigEndian.AppendUint64(encoded, uint64(r.mask))
 	}
 	return encoded
 }

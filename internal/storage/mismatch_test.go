@@ -62,7 +62,7 @@ func TestAFlippedBitInAWriteBufferCostsNoData(t *testing.T) {
 
 // Below the third level, a batch holds values with no checksum that a spool could check.
 func TestAFlippedBitInTheBufferIsNotSentToAPeer(t *testing.T) {
-	g := openInMemory(t).Group(0)
+	g := openBlankInMemory(t).Group(0)
 	check(t, g.WriteBatch(at(1, 2), founders))
 	source := must(g.SnapshotStream())
 	defer source.Close()

@@ -15,11 +15,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/storage/faultfs"
 	"github.com/tarrow/holdfast/internal/transfer"
 )
 
+// openInMemory returns a store of the newest level, whose group 0 has no root yet.
 func openInMemory(t testing.TB) *Store {
+	s := openBlankInMemory(t)
+	check(t, s.RaiseLevel(level.Newest))
+	s.Group(0).checked.all = true
+	return s
+}
+
+// openBlankInMemory returns the store of a node that has started empty, and so has yet to learn the level.
+func openBlankInMemory(t testing.TB) *Store {
 	o := newOptions(t)
 	o.FS = vfs.NewMem()
 	s, _ := open(t, o)

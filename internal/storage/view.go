@@ -106,7 +106,7 @@ func (s *Snapshot) get(key string) (value []byte, found bool, err error) {
 		return nil, false, s.keys.Error()
 	}
 	value, err = s.checked.valueAt(s.keys)
-	return s.mask.flip(stored[keyPrefixBytes:], value), true, err
+	return value, true, err
 }
 
 // Scan visits the records in a range, in order, until visit returns false. It shares the scrub's
@@ -156,7 +156,7 @@ func (v *View) merge(s *Snapshot, from []byte, visit func(key, value []byte) boo
 			continue
 		}
 		key := s.keys.Key()[keyPrefixBytes:]
-		if value, err := s.checked.valueAt(s.keys); err != nil || !visit(key, s.mask.flip(key, value)) {
+		if value, err := s.checked.valueAt(s.keys); err != nil || !visit(key, value) {
 			return err
 		}
 		stored = s.keys.Next()

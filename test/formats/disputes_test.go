@@ -35,18 +35,9 @@ func (r recording) disputed() dispute.Record {
 	return record
 }
 
-// fromSecondLevel leaves out the first, whose program knows nothing of disputes.
-func fromSecondLevel(t *testing.T, test func(recording)) {
-	atEachLevel(t, func(r recording) {
-		if r.level >= level.Second {
-			test(r)
-		}
-	})
-}
-
 func TestAReportHasTheSameBytes(t *testing.T) {
 	sums := [dispute.Kinds]core.StateHash{dispute.Hash: {Index: 800, Sum: 1<<63 + 9}, dispute.Digest: {Index: 700, Sum: 10}}
-	fromSecondLevel(t, func(r recording) {
+	atEachLinkLevel(t, func(r recording) {
 		r.expect("report.txt", []string{fmt.Sprintf("report %x", core.EncodeReport(11, 12, r.disputed(), sums))})
 	})
 }
@@ -66,7 +57,7 @@ func (r recording) makeRecordFile() []byte {
 }
 
 func TestARecordOfCopiesIsStillReadAndWritten(t *testing.T) {
-	fromSecondLevel(t, func(r recording) {
+	fromLevel(t, level.Second, func(r recording) {
 		recorded := r.read(recordFile, r.makeRecordFile)
 		if made := r.makeRecordFile(); string(made) != string(recorded) {
 			r.Errorf("%s: %s is\n%x\nand this program makes\n%x", r.advice(), r.path(recordFile), recorded, made)

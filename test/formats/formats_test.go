@@ -16,8 +16,8 @@ var record = flag.Bool("record", false, "record the levels that are not released
 
 // released has a digest of the recorded files of each level that users run. A release adds its level.
 var released = map[level.Level]string{
-	level.First:  "7e96e6ae9db0e4be",
-	level.Second: "03add534437b3b30",
+	level.First:  "8b11e2bf99e7c813",
+	level.Second: "a1d4aa1671fdec63",
 	level.Third:  "09f66a148a9e2d99",
 }
 
@@ -49,8 +49,12 @@ type recording struct {
 	level level.Level
 }
 
-func atEachLevel(t *testing.T, test func(recording)) {
-	for l := level.First; l <= level.Newest; l++ {
+// atEachLevel is for what is stored, and atEachLinkLevel for what is only sent.
+func atEachLevel(t *testing.T, test func(recording))     { fromLevel(t, level.OldestStored, test) }
+func atEachLinkLevel(t *testing.T, test func(recording)) { fromLevel(t, level.OldestLink, test) }
+
+func fromLevel(t *testing.T, first level.Level, test func(recording)) {
+	for l := first; l <= level.Newest; l++ {
 		t.Run(fmt.Sprint("level ", l), func(t *testing.T) { test(recording{t, l}) })
 	}
 }

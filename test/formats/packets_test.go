@@ -71,7 +71,7 @@ func (r recording) converse() (lines []byte) {
 
 // Only the reading of packets is fixed, so that how and when they are sent may change freely.
 func TestPacketsAreStillRead(t *testing.T) {
-	atEachLevel(t, func(r recording) {
+	atEachLinkLevel(t, func(r recording) {
 		callee := r.newEnd(2)
 		for _, line := range linesOf(r.read("packets.txt", r.converse)) {
 			when, text, _ := strings.Cut(line, " ")
@@ -105,7 +105,7 @@ func TestMessagesHaveTheSameBytes(t *testing.T) {
 			Reject: new(kind == raftpb.MsgAppResp), RejectHint: new(uint64(6)), Entries: entries,
 		}}.Append(nil)
 	}
-	atEachLevel(t, func(r recording) {
+	atEachLinkLevel(t, func(r recording) {
 		r.expect("messages.txt", append([]string{
 			fmt.Sprintf("heartbeat %x", heartbeat.Append(nil)),
 			fmt.Sprintf("members %x", wire.AppendMembers(nil, members)),
@@ -114,14 +114,11 @@ func TestMessagesHaveTheSameBytes(t *testing.T) {
 			fmt.Sprintf("append %x", raft(raftpb.MsgApp, r.log()[0])),
 			fmt.Sprintf("rejection %x", raft(raftpb.MsgAppResp)),
 			fmt.Sprintf("vote %x", raft(raftpb.MsgVote)),
-		}, slices.Concat(r.messagesWithHolders(update), r.heartbeatsWithSteadyTime(heartbeat))...))
+		}, slices.Concat(messagesWithHolders(update), heartbeatsWithSteadyTime(heartbeat))...))
 	})
 }
 
-func (r recording) messagesWithHolders(update guard.StateUpdate) []string {
-	if r.level < level.Third {
-		return nil
-	}
+func messagesWithHolders(update guard.StateUpdate) []string {
 	update.Process, update.Named = holders[0].Process, true
 	born := members
 	born.Birth = groupBirth
@@ -132,10 +129,7 @@ func (r recording) messagesWithHolders(update guard.StateUpdate) []string {
 	}
 }
 
-func (r recording) heartbeatsWithSteadyTime(heartbeat guard.Heartbeat) []string {
-	if r.level < level.Third {
-		return nil
-	}
+func heartbeatsWithSteadyTime(heartbeat guard.Heartbeat) []string {
 	heartbeat.Steady = true
 	jumped := heartbeat
 	jumped.Jump = -time.Hour
