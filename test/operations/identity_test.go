@@ -48,10 +48,10 @@ func TestANodeOfAnEarlierFoundingCannotStopARestoredGroup(t *testing.T) {
 	restoreBesideAStray(t, program(labtest.Binary(t)))
 }
 
-func TestANodeOfTheOldestReleaseCannotStopARestoredGroup(t *testing.T) {
+func TestANodeOfTheLastReleaseCannotStopARestoredGroup(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	restoreBesideAStray(t, buildOldestRelease(t))
+	restoreBesideAStray(t, buildLastRelease(t))
 }
 
 // restoreBesideAStray restores a cluster under its old key, while one node of it still runs the earlier program.
@@ -128,12 +128,11 @@ func TestTwoClusterFilesCannotGiveOneIDToTwoMachines(t *testing.T) {
 	}
 }
 
-// In a restored cluster, a node believes only those peers of level 1 that have named their founding.
-// That must still let a new node join under an old leader, and a removed one learn that it may erase its data.
-func TestARestoredClusterChangesMembersBesideTheOldestRelease(t *testing.T) {
+// A new node must be able to join under an old leader, and a removed one must learn that it may erase its data.
+func TestARestoredClusterChangesMembersBesideTheLastRelease(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	old, present := buildOldestRelease(t), program(labtest.Binary(t))
+	old, present := buildLastRelease(t), program(labtest.Binary(t))
 	c, err := lab.Start(t.Context(), lab.Options{Binary: string(old), Nodes: 3, Replicas: 3, Direct: true})
 	must(t, err)
 	defer c.Close()

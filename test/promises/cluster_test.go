@@ -27,6 +27,7 @@ type layout struct {
 	relay         bool
 	flags         []string // more flags for serve
 	largeHashes   bool     // the load also makes hashes that are stored by member
+	lastRelease   bool     // the last release founds the cluster
 	slowDisks     int      // how many nodes, from node 0, take slowSync over every sync
 }
 
@@ -81,6 +82,9 @@ func newCluster(t *testing.T, l layout) *cluster {
 	c.listen()
 	c.writeFile()
 	c.must(os.WriteFile(c.path("password"), []byte(password), 0o600))
+	if l.lastRelease {
+		c.installLastRelease()
+	}
 	c.must(c.run("keygen", "--out", c.path("key")))
 	for node := range maxNodes {
 		c.copyKey(node)
@@ -91,7 +95,7 @@ func newCluster(t *testing.T, l layout) *cluster {
 // found prepares every node with a command such as init, and waits until the cluster serves.
 func (c *cluster) found(prepare ...string) {
 	for _, node := range c.everyNode() {
-		c.must(c.run(append(prepare, c.identity(node)...)...))
+		c.must(c.runProgram(c.programOf(node), append(prepare, c.identity(node)...)...))
 	}
 	c.start(c.everyNode()...)
 	c.awaitReady(c.everyNode()...)
@@ -182,10 +186,14 @@ func (c *cluster) identity(node int) []string {
 	return []string{"--cluster", c.path("cluster.toml"), "--name", name(node), "--data", c.data(node), "--seal-dir", c.seal(node)}
 }
 
-func (c *cluster) run(arguments ...string) error {
+func (c *cluster) programOf(node int) string { return cmp.Or(c.programs[node], binaryPath) }
+
+func (c *cluster) run(arguments ...string) error { return c.runProgram(binaryPath, arguments...) }
+
+func (c *cluster) runProgram(path string, arguments ...string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), c.allow(90*time.Second))
 	defer cancel()
-	program := exec.CommandContext(ctx, binaryPath, arguments...)
+	program := exec.CommandContext(ctx, path, arguments...)
 	program.Env = append(os.Environ(), "HOLDFAST_CLUSTER="+c.path("cluster.toml"), "HOLDFAST_PASSWORD_FILE="+c.path("password"))
 	if output, err := program.CombinedOutput(); err != nil {
 		return fmt.Errorf("holdfast %v: %w: %s", arguments, err, output)
@@ -238,7 +246,7 @@ func (c *cluster) spawn(node int) {
 	defer log.Close()
 	arguments := append([]string{"serve", "--key-file", c.keyFile(node), "--password-file", c.path("password"),
 		"--listen-peer", c.address(realPort, node)}, append(c.identity(node), c.flags...)...)
-	program := exec.Command(cmp.Or(c.programs[node], binaryPath), arguments...)
+	program := exec.Command(c.programOf(node), arguments...)
 	if node < c.slowDisks {
 		program = withSlowSyncs(program)
 	}

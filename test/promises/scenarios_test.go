@@ -50,7 +50,7 @@ var everything = []scenario{
 	{"narrow-one-relay", layout{nodes: 5, groups: 1, relay: true}, narrowLines, promise5},
 	{"narrow-many-direct", manyDirect, narrowLines, promise5},
 	{"choked-many-relay", many, chokedLines, nil},
-	{"upgrade-many-relay", many, rollUpgrade, nil},
+	{"upgrade-many-relay", many.fromLastRelease(), rollUpgrade, nil},
 	{"outages-many-relay", many, outages, slices.Concat(promise4, promise5)},
 	{"disks-single-direct", singleDirect, forgetfulDisks, promise4},
 	{"disks-many-relay", many, forgetfulDisks, promise4},

@@ -8,14 +8,25 @@ import (
 	"time"
 )
 
-// rollUpgrade moves the nodes to a program with one more level, back, and on again, and then finalizes.
+func (l layout) fromLastRelease() layout {
+	l.lastRelease = true
+	return l
+}
+
+func (c *cluster) installLastRelease() {
+	if output, err := exec.Command("go", "run", "../lastrelease", c.path("last")).CombinedOutput(); err != nil {
+		c.t.Fatalf("building the last release: %v: %s", err, output)
+	}
+	for node := range c.programs {
+		c.programs[node] = c.path("last")
+	}
+}
+
+// rollUpgrade moves the nodes from the last release to this program, back, and on again, and then finalizes.
 // Links are bad throughout. Each node is killed soon after it changes program, and so are the
 // finalize command and the leaders that it is talking to.
 func rollUpgrade(c *cluster, random *rand.Rand) {
-	next := c.path("next")
-	if output, err := exec.Command("go", "run", "../nextrelease", next).CombinedOutput(); err != nil {
-		c.t.Fatalf("building the next release: %v: %s", err, output)
-	}
+	last, next := c.path("last"), binaryPath
 	slow := linksBy(func(int, int) link { return link{Delay: 10 * millisecond, Jitter: 30 * millisecond, Loss: 0.05} })
 	roll := func(program string, nodes []int) {
 		for _, node := range nodes {
@@ -31,7 +42,7 @@ func rollUpgrade(c *cluster, random *rand.Rand) {
 	}
 	order := shuffled(random, c.everyNode())
 	roll(next, order[:4])
-	roll(binaryPath, order[:3])
+	roll(last, order[:3])
 	roll(next, append(order[:3:3], order[4:]...))
 
 	c.setLinks("slow, so that the steps meet the faults", slow)
@@ -51,12 +62,15 @@ func rollUpgrade(c *cluster, random *rand.Rand) {
 	if output, err := finalize().CombinedOutput(); err != nil {
 		c.t.Fatalf("finalize: %v: %s", err, output)
 	}
-	c.await("the new command to work", func() bool { return !strings.HasPrefix(c.ask(0, command{"BUMP", "bumped"}), "-") })
+	c.await("every directory and group to be at the new level", func() bool {
+		output, _ := exec.Command(next, "upgrade", "--cluster", c.path("cluster.toml")).Output()
+		return strings.Contains(string(output), "the cluster is at level")
+	})
 	hold(2)
 	for _, node := range c.everyNode() {
 		log, err := os.ReadFile(c.path(name(node) + ".log"))
 		if c.must(err); strings.Contains(string(log), "state hash") {
-			c.t.Errorf("%s gave up data that differed from a majority's", name(node))
+			c.t.Errorf("%s has data that differs from that of other replicas", name(node))
 		}
 	}
 }
