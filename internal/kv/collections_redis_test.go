@@ -66,6 +66,8 @@ func (c wireTwin) same(words ...string) {
 	switch name := words[0]; {
 	case string(ours) == "-"+errCursor.Error()+"\r\n":
 		return // Redis also takes a cursor that is empty or negative
+	case name == "LPOS" && slices.Contains(words, fmt.Sprint(math.MinInt64)):
+		return // a RANK that overflows in Redis 7.0, and that later versions refuse as Holdfast does
 	case ours[0] == '-':
 	case name == "SPOP" || strings.Contains(name, "RAND"):
 		c.sameDraw(words, ours)

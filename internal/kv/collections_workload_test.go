@@ -26,7 +26,7 @@ var collectionTemplates = []string{
 	"ZUNIONSTORE target weighed aggregate?", "ZINTERSTORE target weighed aggregate?", "ZDIFFSTORE target zsets",
 
 	"GEOADD map condition? CH? point member", "GEOADD map manyplaces", "GEOADD map point member point member",
-	"GEOPOS map member? member?", "GEOHASH map member? member?", "GEODIST map member member unit?", "GEOPOS zset member", "ZRANGE map 0 -1 WITHSCORES",
+	"GEOPOS map member? member?", "GEOHASH map member? member?", "GEODIST map member member unit?", "GEOPOS {t}lex member", "ZRANGE map 0 -1 WITHSCORES",
 	"GEOSEARCH map centre shape direction? nearest? extras", "GEOSEARCH map shape centre direction extras",
 	"GEOSEARCHSTORE maptarget map centre shape direction? nearest?", "GEOSEARCHSTORE {t}distances map centre shape STOREDIST",
 	"GEORADIUS map point length unit direction? nearest? extras", "GEORADIUS map point length unit WITHDIST? storing",

@@ -255,12 +255,15 @@ func (x *execution) drawRanks(count, length int64) (ranks []int64) {
 		return place
 	}
 	for i := range count {
-		if repeats {
+		switch {
+		case repeats:
 			ranks = append(ranks, d.below(length))
-			continue
+		case count == length:
+			ranks = append(ranks, i)
+		default:
+			place := i + d.below(length-i)
+			ranks, displaced[place] = append(ranks, at(place)), at(i)
 		}
-		place := i + d.below(length-i)
-		ranks, displaced[place] = append(ranks, at(place)), at(i)
 	}
 	return ranks
 }

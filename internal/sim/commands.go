@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // The commands that sessions draw from. Session.expand replaces the words in lower case.
@@ -33,6 +34,48 @@ var (
 	}
 )
 
+// These are drawn only in a cluster that was founded at the fourth level. One that draws at random
+// takes every member, since a model cannot know which it would pick.
+var (
+	collectionReads = []string{
+		"ZCARD zset", "ZSCORE zset member", "ZMSCORE zset member member", "ZRANK zset member", "ZREVRANK zset member", "ZRANDMEMBER zset 100",
+		"ZSCAN zset 0", "ZRANGE zset 0 -1 WITHSCORES", "ZREVRANGE zset 0 1", "ZRANGEBYSCORE zset number +inf", "ZREVRANGEBYSCORE zset number 0",
+		"ZRANGEBYLEX zset - +", "ZREVRANGEBYLEX zset + [b", "ZCOUNT zset 0 number", "ZLEXCOUNT zset (a +",
+		"ZUNION 2 zset set", "ZINTER 2 zset zset WITHSCORES", "ZDIFF 2 zset set", "ZINTERCARD 2 zset set",
+		"GEOPOS zset member", "GEOHASH zset member", "GEODIST zset member member", "GEOSEARCH zset FROMLONLAT number 40 BYRADIUS 5000 km ASC COUNT 1",
+		"GEORADIUS_RO zset number 40 5000 km WITHDIST", "GEORADIUSBYMEMBER_RO zset member 5000 km",
+		"SCARD set", "SISMEMBER set member", "SMISMEMBER set member member", "SMEMBERS set", "SRANDMEMBER set 100", "SSCAN set 0",
+		"SUNION set set", "SINTER set set", "SDIFF set set", "SINTERCARD 2 set set",
+		"LLEN list", "LINDEX list -1", "LRANGE list 0 -1", "LPOS list member",
+	}
+	collectionWrites = []string{
+		"ZADD zset number member number member", "ZADD zset GT CH number member", "ZADD key number member", "ZINCRBY zset 0.1 member",
+		"ZREM zset member", "ZPOPMIN zset", "ZPOPMAX zset 1", "ZMPOP 2 zset zset MIN", "ZRANGESTORE zset zset 0 2",
+		"ZREMRANGEBYRANK zset 2 3", "ZREMRANGEBYSCORE zset 0 10", "ZREMRANGEBYLEX zset [a (b",
+		"ZUNIONSTORE zset 2 zset set", "ZINTERSTORE zset 2 zset zset", "ZDIFFSTORE zset 2 zset set",
+		"GEOADD zset number 40 member number 41 member", "GEOSEARCHSTORE zset zset FROMLONLAT number 40 BYBOX 9000 900 km STOREDIST",
+		"GEORADIUS zset number 40 5000 km STORE zset", "GEORADIUSBYMEMBER zset member 5000 km COUNT 2",
+		"SADD set member member", "SADD set member", "SREM set member", "SMOVE set set member", "SPOP set 100",
+		"SUNIONSTORE set set set", "SINTERSTORE set set set", "SDIFFSTORE set set set",
+		"LPUSH list member member", "RPUSH list member member", "LPUSHX list member", "RPUSHX list member", "LPOP list", "RPOP list 2",
+		"LMPOP 2 list list LEFT", "LMOVE list list LEFT RIGHT", "RPOPLPUSH list list", "LINSERT list AFTER member member", "LSET list 1 member",
+		"LREM list 1 member", "LTRIM list 0 3",
+		"DEL collection", "EXPIRE collection seconds",
+	}
+)
+
+var collectionKeys = []string{"zset1", "zset2", "set1", "set2", "list1", "list2"}
+
+// longMember gives even a collection of one member rows in the store.
+var longMember = strings.Repeat("m", 300)
+
+func (s *session) hasCollections() bool { return s.cluster.options.Level >= level.Fourth }
+
+// readCollection reads all of a key, whichever kind of collection it is.
+func readCollection(key string) [][]string {
+	return [][]string{{"ZRANGE", key, "0", "-1", "WITHSCORES"}, {"SMEMBERS", key}, {"LRANGE", key, "0", "-1"}}
+}
+
 // sessionKeys are named for what they mostly hold. Any of them may get the wrong type.
 var sessionKeys = []string{"string", "text", "counter", "hash"}
 
@@ -53,6 +96,12 @@ func (s *session) expand(template string) []string {
 			args[i] = s.prefix + pick(random, "string", "text")
 		case "counter", "hash":
 			args[i] = s.prefix + word
+		case "zset", "set", "list":
+			args[i] = s.prefix + word + pick(random, "1", "1", "2")
+		case "collection":
+			args[i] = s.prefix + pick(random, collectionKeys...)
+		case "member":
+			args[i] = pick(random, "a", "b", "c", "d", "e", longMember)
 		case "field":
 			args[i] = pick(random, "a", "b", "c")
 		case "value":

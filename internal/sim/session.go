@@ -44,7 +44,7 @@ type sessionWrite struct {
 const aborted = "*-1\r\n"
 
 func (cs *Clients) newSession(g cluster.GroupID) *session {
-	return &session{Clients: cs, group: g, prefix: cs.pairs[g].tag + cs.token(), states: []model{{store: kv.NewMemoryStore()}}}
+	return &session{Clients: cs, group: g, prefix: cs.pairs[g].tag + cs.token(), states: []model{{store: foundingStore(cs.cluster.options.Level)}}}
 }
 
 func (cs *Clients) stepSession(i int) {
@@ -70,7 +70,10 @@ func (s *session) maybeTransaction() *kv.Transaction {
 	return nil
 }
 
-func (s *session) drawCommands(templates []string) (commands [][]string) {
+func (s *session) drawCommands(templates, ofFourthLevel []string) (commands [][]string) {
+	if s.hasCollections() && s.cluster.chance(0.5) {
+		templates = ofFourthLevel
+	}
 	for range pick(s.cluster.random, 1, 1, 1, 2, 4) {
 		commands = append(commands, s.expand(pick(s.cluster.random, templates...)))
 	}
@@ -78,14 +81,14 @@ func (s *session) drawCommands(templates []string) (commands [][]string) {
 }
 
 func (s *session) drawRead() operation {
-	return operation{commands: s.drawCommands(readTemplates), transaction: s.maybeTransaction()}
+	return operation{commands: s.drawCommands(readTemplates, collectionReads), transaction: s.maybeTransaction()}
 }
 
 func (s *session) drawWrite(transaction *kv.Transaction) operation {
-	op, once := operation{commands: s.drawCommands(writeTemplates), transaction: transaction}, s.cluster.chance(0.6)
+	op, once := operation{commands: s.drawCommands(writeTemplates, collectionWrites), transaction: transaction}, s.cluster.chance(0.6)
 	// A read in a pipeline has no ID, and would see the later writes if it were sent again.
 	if len(op.commands) > 1 && (transaction != nil || !once) {
-		op.commands = slices.Insert(op.commands, 1, s.drawCommands(readTemplates)...)
+		op.commands = slices.Insert(op.commands, 1, s.drawCommands(readTemplates, collectionReads)...)
 	}
 	for i := range op.commands {
 		if once && (i == 0 || transaction == nil) {
@@ -98,11 +101,14 @@ func (s *session) drawWrite(transaction *kv.Transaction) operation {
 // readAll reads all that there is to know of the given keys, or of every key.
 func (s *session) readAll(names ...string) (op operation) {
 	if names == nil {
-		names = sessionKeys
+		names = slices.Concat(sessionKeys, collectionKeys)
 	}
 	for _, name := range names {
 		for _, command := range []string{"GET", "HGETALL", "PEXPIRETIME"} {
 			op.commands = append(op.commands, []string{command, s.prefix + name})
+		}
+		if s.hasCollections() {
+			op.commands = append(op.commands, readCollection(s.prefix+name)...)
 		}
 	}
 	return op

@@ -10,7 +10,7 @@ func ReadOldRecord(key, value []byte) (Record, error) {
 		return Record{}, ErrCorrupt
 	}
 	r := Record{Key: key[oldRecordPrefixSize:], position: positionOf(key[oldRecordPrefixSize:])}
-	if !r.decode(value) || r.HasMembers() {
+	if !r.decode(value) || r.HasMembers() || r.Kind > KindHash {
 		return Record{}, ErrCorrupt
 	}
 	return r, nil
