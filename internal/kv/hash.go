@@ -1,7 +1,10 @@
 package kv
 
 import (
+	"slices"
+
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -159,21 +162,35 @@ func hashGetMany(x *execution, h hash, names [][]byte) error {
 }
 
 func hashGetAll(x *execution, h hash, _ [][]byte) error {
-	x.reply = resp.AppendMap(x.reply, int(h.length()))
-	return h.each(func(name, value []byte) {
+	return listFields(x, h, resp.AppendMap, func(name, value []byte) {
 		x.bulk(name)
 		x.bulk(value)
 	})
 }
 
 func hashNames(x *execution, h hash, _ [][]byte) error {
-	x.reply = resp.AppendArray(x.reply, int(h.length()))
-	return h.each(func(name, _ []byte) { x.bulk(name) })
+	return listFields(x, h, resp.AppendArray, func(name, _ []byte) { x.bulk(name) })
 }
 
 func hashValues(x *execution, h hash, _ [][]byte) error {
-	x.reply = resp.AppendArray(x.reply, int(h.length()))
-	return h.each(func(_, value []byte) { x.bulk(value) })
+	return listFields(x, h, resp.AppendArray, func(_, value []byte) { x.bulk(value) })
+}
+
+// listFields replies with a header, and then with what send makes of each field. The header counts the fields
+// that were sent, since the salvage of level 3 left some hashes with fewer than their records say. Below level 4
+// an entry of the log must keep the record's count, as that release does, and resp turns its reply into an error.
+func listFields(x *execution, h hash, appendHeader func([]byte, int) []byte, send func(name, value []byte)) error {
+	start, announced, sent := len(x.reply), int(h.length()), 0
+	x.reply = appendHeader(x.reply, announced)
+	end := len(x.reply)
+	err := h.each(func(name, value []byte) {
+		send(name, value)
+		sent++
+	})
+	if sent != announced && (!x.Logged || x.machine.level >= level.Fourth) {
+		x.reply = slices.Replace(x.reply, start, end, appendHeader(nil, sent)...)
+	}
+	return err
 }
 
 func hashLength(x *execution, h hash, _ [][]byte) error { return x.integer(h.length()) }

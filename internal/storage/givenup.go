@@ -62,36 +62,57 @@ func (c *GivenUp) readRoot() error {
 	return errors.Join(err, keys.Close())
 }
 
-// WriteSnapshot writes what Snapshot.WriteTo would have written. It leaves out each pair that fails
-// its checksum, unless skip, which is given the key, returns an error.
-func (c *GivenUp) WriteSnapshot(w io.Writer, skip func(key []byte) error) error {
-	data, stream := keysIn(c.Group, c.root.section), &chunkWriter{w: w}
+// Scan visits the pairs in order, until a call returns an error. One that fails its checksum goes to lost.
+func (c *GivenUp) Scan(sound func(key, value []byte) error, lost func(key []byte) error) error {
+	data := keysIn(c.Group, c.root.section)
 	keys, err := c.db.NewIter(&pebble.IterOptions{LowerBound: data.Start, UpperBound: data.End})
 	if err != nil {
 		return err
 	}
 	defer keys.Close()
-	keys.First()
-	for chunk := appendSnapshotHeader(nil, c.Group, c.root.progress); ; {
-		if err := stream.write(chunk); err != nil || len(chunk) == 0 {
-			return err
+	for keys.First(); keys.Valid(); keys.Next() {
+		key := keys.Key()[keyPrefixBytes:]
+		value, err := c.root.checked.valueAt(keys)
+		if err == nil {
+			err = sound(key, c.root.mask.flip(key, value))
+		} else if errors.As(err, new(mismatch)) {
+			err = lost(key)
 		}
-		for chunk = chunk[:0]; len(chunk) < chunkBytes && keys.Valid(); keys.Next() {
-			key := keys.Key()[keyPrefixBytes:]
-			value, err := c.root.checked.valueAt(keys)
-			if err == nil {
-				chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), c.root.mask.flip(key, value))
-			} else if errors.As(err, new(mismatch)) {
-				err = skip(key)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if err := keys.Error(); err != nil {
+		if err != nil {
 			return err
 		}
 	}
+	return keys.Error()
+}
+
+// WriteSnapshot writes what Snapshot.WriteTo would have written, but with each value as correct returns it.
+// It leaves out the pairs that correct does not keep, and those that fail their checksums.
+func (c *GivenUp) WriteSnapshot(w io.Writer, correct func(key, value []byte) (corrected []byte, kept bool)) error {
+	stream, chunk := &chunkWriter{w: w}, []byte(nil)
+	flush := func() error {
+		err := stream.write(chunk)
+		chunk = chunk[:0]
+		return err
+	}
+	if err := stream.write(appendSnapshotHeader(nil, c.Group, c.root.progress)); err != nil {
+		return err
+	}
+	err := c.Scan(func(key, value []byte) error {
+		if value, kept := correct(key, value); kept {
+			chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), value)
+		}
+		if len(chunk) < chunkBytes {
+			return nil
+		}
+		return flush()
+	}, func([]byte) error { return nil })
+	if err == nil && len(chunk) > 0 {
+		err = flush()
+	}
+	if err != nil {
+		return err
+	}
+	return flush() // an empty chunk ends the snapshot
 }
 
 // Close releases the directory.

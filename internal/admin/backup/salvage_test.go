@@ -3,15 +3,18 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage"
@@ -90,5 +93,50 @@ func TestSalvageMakesNoBackupThatCouldNotRun(t *testing.T) {
 		if _, said, err := salvage(t, dir); err == nil {
 			t.Errorf("without %q it said:\n%s", key, said)
 		}
+	}
+}
+
+// stored returns all the pairs of a group that has run one command.
+func stored(t *testing.T, words ...string) map[string]string {
+	store := kv.NewMemoryStore()
+	machine, err := kv.Open(store, time.Minute)
+	check(t, err)
+	var args [][]byte
+	for _, word := range words {
+		args = append(args, []byte(word))
+	}
+	write, _ := kv.Prepare(args)
+	write.ID = kv.InternalID(machine.Clock(), 1, 1)
+	_, err = machine.Apply(&write)
+	check(t, err)
+	machine.Save()
+	pairs := map[string]string{}
+	check(t, store.Scan(nil, nil, func(key, value []byte) bool {
+		if key[0] != keyspace.SpaceInternalID && key[0] != keyspace.SpaceLevel { // these depend on the command itself
+			pairs[string(key)] = string(value)
+		}
+		return true
+	}))
+	return pairs
+}
+
+func TestASalvagedHashIsAsIfItHadNeverHadTheLostField(t *testing.T) {
+	command := []string{"HSET", "hash"}
+	for i := range 200 {
+		command = append(command, fmt.Sprint("field", i), "value")
+	}
+	want, _, err := salvage(t, giveUp(t, stored(t, command...)))
+	check(t, err)
+
+	pairs := stored(t, append(command, "victim", "lost")...)
+	dir := giveUp(t, pairs)
+	for key, value := range pairs {
+		if value == "lost" {
+			flipBit(t, dir, key)
+		}
+	}
+	got, said, err := salvage(t, dir)
+	if check(t, err); !bytes.Equal(got, want) || !strings.Contains(said, `skipped the field "victim"`) {
+		t.Errorf("it saved %.200q, want %.200q, and said:\n%s", got, want, said)
 	}
 }

@@ -1,0 +1,69 @@
+package keyspace
+
+// Recount makes a keyspace consistent again after some of its pairs have been lost. It is shown
+// those that are left in order of key, and then corrects each in a second pass.
+type Recount struct {
+	keys        int64
+	collections map[generationOf]*tally
+}
+
+// generationOf names the members of one collection.
+type generationOf struct {
+	slot       int
+	generation int64
+}
+
+// tally is what is left of a collection.
+type tally struct {
+	kind         Kind
+	count, bytes int64
+}
+
+// survives is false for a hash with no field left, and for members without a record.
+func (t *tally) survives() bool { return t != nil && (t.count > 0 || t.kind != KindHash) }
+
+func (r *Recount) tallyOf(s Stored) *tally { return r.collections[generationOf{s.Slot, s.Generation}] }
+
+// Saw takes a pair that is sound.
+func (r *Recount) Saw(key, value []byte) {
+	switch s := Inspect(key, value); {
+	case s.Space == SpaceRecord && s.Generation == 0:
+		r.keys++
+	case s.Space == SpaceRecord:
+		if r.collections == nil {
+			r.collections = map[generationOf]*tally{}
+		}
+		r.collections[generationOf{s.Slot, s.Generation}] = &tally{kind: s.Kind}
+	case s.Space == SpaceMember && r.tallyOf(s) != nil:
+		t := r.tallyOf(s)
+		t.count, t.bytes = t.count+1, t.bytes+int64(len(s.Member)+len(value))
+	}
+}
+
+// Keys counts the keys that are left.
+func (r *Recount) Keys() int64 {
+	keys := r.keys
+	for _, t := range r.collections {
+		if t.survives() {
+			keys++
+		}
+	}
+	return keys
+}
+
+// Correct returns the value that a sound pair should have. Only hashes are recounted: the other
+// collections are trees, which themselves report a missing page.
+func (r *Recount) Correct(key, value []byte) (corrected []byte, kept bool) {
+	s := Inspect(key, value)
+	if s.Generation == 0 {
+		return value, true
+	}
+	t := r.tallyOf(s)
+	if s.Space == SpaceMember || !t.survives() || t.kind != KindHash {
+		return value, t.survives()
+	}
+	var record Record
+	record.decode(value) // Inspect has found it readable
+	record.members.count, record.members.bytes = t.count, t.bytes
+	return record.encode(nil), true
+}
