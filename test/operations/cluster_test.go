@@ -44,7 +44,8 @@ func eventually(t *testing.T, try func() error) {
 
 // look runs a command that needs no password.
 func look(t *testing.T, c *lab.Cluster, args ...string) (string, error) {
-	return c.Run(t.Context(), append(args, "--cluster", c.ClusterFile)...)
+	output, err := c.Run(t.Context(), append(args, "--cluster", c.ClusterFile)...)
+	return withoutJump(machineJump(), output, err)
 }
 
 func privileged(c *lab.Cluster, args ...string) []string {

@@ -132,7 +132,7 @@ func (c *cluster) learnVoters() {
 	c.change("voters known", func(w *world) { w.Voters = voters })
 }
 
-// watch records each node's roles, and the stalls of the machine, until the context ends.
+// watch records each node's roles, and the stalls and shifts of the machine, until the context ends.
 func (c *cluster) watch(ctx context.Context, running *sync.WaitGroup) {
 	repeat := func(gap time.Duration, step func()) {
 		running.Go(func() {
@@ -146,6 +146,8 @@ func (c *cluster) watch(ctx context.Context, running *sync.WaitGroup) {
 		repeat(pollEvery, func() { c.sight(node) })
 		repeat(pollEvery, func() { c.measureRunQueue(node, waited) })
 	}
+	var wall wallWatch
+	repeat(5*time.Millisecond, func() { c.measureWallClock(&wall) })
 	last := c.now()
 	repeat(5*time.Millisecond, func() {
 		c.noteStall("the checker's timer", c.now()-last-5*time.Millisecond)

@@ -59,6 +59,14 @@ func (o *operation) runs(start, end float64) {
 	o.Attempts[0].Start, o.Attempts[0].End = seconds(start), seconds(end)
 }
 
+// shiftWall changes the wall clock within 5 ms of a moment.
+func (p *plant) shiftWall(at, by float64) {
+	p.Shifts = append(p.Shifts, shift{seconds(at), seconds(at + 0.005), seconds(by)})
+}
+
+func (p *plant) expireEarly(by float64) { p.alive.runs(3, 3.1); p.gone.runs(3.5, 4-by) }
+func (p *plant) expireLate(by float64)  { p.alive.runs(4.1+by, 4.2+by); p.gone.runs(5+by, 5.1+by) }
+
 var spoilers = []struct {
 	name, check string
 	spoil       func(*plant)
@@ -94,6 +102,24 @@ var spoilers = []struct {
 	{"a key expires early", "never-expires-early", func(p *plant) { p.alive.runs(3.8, 3.9); p.gone.runs(3.9, 3.999) }},
 	{"PTTL gives more than is left", "ttl-is-left", func(p *plant) { p.alive.replies("[alive 301]") }},
 	{"a key expires late", "expiry-on-time", func(p *plant) { p.alive.runs(6, 6.1); p.gone.runs(7, 7.1) }},
+	{"a clock that is slewed ahead takes a key early", "", func(p *plant) { p.shiftWall(2, 0.01); p.expireEarly(0.009) }},
+	{"but by no more than it gained", "never-expires-early", func(p *plant) { p.shiftWall(2, 0.01); p.expireEarly(0.011) }},
+	{"and only within the key's life", "never-expires-early", func(p *plant) { p.shiftWall(0.5, 0.01); p.shiftWall(4.5, 0.01); p.expireEarly(0.001) }},
+	{"a jump takes no key early", "never-expires-early", func(p *plant) { p.shiftWall(2, 3); p.expireEarly(0.001) }},
+	{"unless a majority then restarts", "", func(p *plant) {
+		away, back := p.Worlds[0], p.Worlds[0]
+		away.At, back.At, away.States = seconds(2.5), seconds(2.6), [maxNodes]state{up, up}
+		p.Worlds = slices.Insert(p.Worlds, 1, away, back)
+		p.shiftWall(2, 3)
+		p.expireEarly(0.1)
+	}},
+	{"nor does a jump shorten what PTTL gave", "ttl-is-left", func(p *plant) { p.shiftWall(4, 3); p.alive.replies("[alive 301]") }},
+	{"which a slew does", "", func(p *plant) { p.shiftWall(4, 0.002); p.alive.replies("[alive 301]") }},
+	{"an earlier jump makes a key late", "", func(p *plant) { p.shiftWall(0.5, 3); p.expireLate(3.9) }},
+	{"but by no more than the jump", "expiry-on-time", func(p *plant) { p.shiftWall(0.5, 3); p.expireLate(4.1) }},
+	{"and a second, if it was back", "", func(p *plant) { p.shiftWall(0.5, -3); p.expireLate(4.9) }},
+	{"a later jump excuses nothing", "expiry-on-time", func(p *plant) { p.shiftWall(9, 3); p.expireLate(1.1) }},
+	{"no shift lets an expired key return", "expired-stays-gone", func(p *plant) { p.shiftWall(4.2, -3); p.alive.runs(4.3, 4.4) }},
 	{"a reply is late", "answer-in-3s", func(p *plant) { p.refused.runs(2, 5.01) }},
 	{"a reply never comes", "answer-in-3s", func(p *plant) { p.doubted.replies(noReply) }},
 	{"a short stall explains nothing", "answer-in-3s", func(p *plant) {

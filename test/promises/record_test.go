@@ -15,6 +15,7 @@ type record struct {
 	Worlds     []world
 	Sightings  []sighting
 	Stalls     []stall
+	Shifts     []shift
 }
 
 // A world is the state that the faults left things in, from At until the next world.

@@ -238,8 +238,7 @@ func checkBundles(r *record, v *verdict, limit time.Duration) {
 }
 
 // expirySlack is how late a key may go. The documents say "about" a round trip, so this is the longest
-// lease. Nothing else has any slack: the nodes share this machine's wall clock, which keeps pace with
-// the record's clock unless it is stepped.
+// lease. Nothing else has any slack, unless the wall clock was measured to shift; see wallclock_test.go.
 const expirySlack = time.Second
 
 // checkExpiry reads replies to GET, or to a transaction of GET and PTTL.
@@ -252,7 +251,7 @@ func checkExpiry(r *record, v *verdict) {
 			if read := o.outcome(); elementsOf(read.reply)[0] == null {
 				seenGone = min(seenGone, read.end)
 				early := set.start + write.Lifetime - read.end
-				v.require("never-expires-early", early <= 0, "gone %v early: %v after %v", early, o, write)
+				v.require("never-expires-early", early <= r.mayRunFast(o.Group, set.start, read.end), "gone %v early: %v after %v", early, o, write)
 			}
 		}
 		for _, o := range reads {
@@ -263,11 +262,12 @@ func checkExpiry(r *record, v *verdict) {
 			}
 			late := read.start - set.end - write.Lifetime
 			v.measure("late expiry", late)
-			v.require("expiry-on-time", late <= expirySlack, "there %v late: %v after %v", late, o, write)
+			v.require("expiry-on-time", late <= expirySlack+r.mayRunLate(set.start, read.end), "there %v late: %v after %v", late, o, write)
 			v.require("expired-stays-gone", read.start <= seenGone, "seen gone at %v, then %v", seenGone, o)
 			if len(replies) > 1 {
 				left, err := time.ParseDuration(replies[1] + "ms")
-				v.require("ttl-is-left", err == nil && left >= 0 && read.start+left <= seenGone, "seen gone at %v, after %v", seenGone, o)
+				lasted := seenGone == forever || read.start+left <= seenGone+r.mayRunFast(o.Group, read.start, seenGone)
+				v.require("ttl-is-left", err == nil && left >= 0 && lasted, "seen gone at %v, after %v", seenGone, o)
 			}
 		}
 	}

@@ -30,13 +30,22 @@ func (r *record) endOf(world int) time.Duration {
 	return r.Worlds[world+1].At
 }
 
-// requireUnlessStarved files a missed limit apart if the machine was measured to stall, between the
-// two moments, for long enough to cause it. A slow disk adds to no link's delay, so it has to last
-// a whole election timeout.
-func (v *verdict) requireUnlessStarved(r *record, check string, holds bool, from, to, enough time.Duration, what fmt.Stringer) {
-	for i := 0; !holds && i < len(r.Stalls); i++ {
-		s := r.Stalls[i]
+// stallBetween finds a stall of the machine, between two moments, that lasted long enough. A slow disk
+// adds to no link's delay, so it has to last a whole election timeout.
+func (r *record) stallBetween(from, to, enough time.Duration) (_ stall, found bool) {
+	for _, s := range r.Stalls {
 		if s.At >= from && s.At-s.Length <= to+pollEvery && s.Length >= enough && (s.What != diskStall || s.Length >= electionTimeout) {
+			return s, true
+		}
+	}
+	return stall{}, false
+}
+
+// requireUnlessStarved files a missed limit apart if the machine was measured to stall, between the
+// two moments, for long enough to cause it.
+func (v *verdict) requireUnlessStarved(r *record, check string, holds bool, from, to, enough time.Duration, what fmt.Stringer) {
+	if !holds {
+		if s, found := r.stallBetween(from, to, enough); found {
 			v.starved[check] = append(v.starved[check], fmt.Sprintf("%v; but %s stalled for %v at %v", what, s.What, s.Length, s.At))
 			return
 		}
