@@ -1,0 +1,73 @@
+package core_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+func TestANodeOutsideAGroupRefusesOnceItsMembersHaveStoppedAnswering(t *testing.T) {
+	for name, test := range map[string]struct {
+		groups, dead int
+		cut          bool // in place of a crash, after which the members would call on every node
+		want         string
+	}{
+		"it has heartbeats from them": {6, 3, false, "-CLUSTERDOWN"},
+		"it has none":                 {1, 3, false, "-CLUSTERDOWN"},
+		"they are cut off":            {1, 3, true, "-CLUSTERDOWN"},
+		"no member is left to ask":    {1, 5, false, "-TRYAGAIN"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := sim.New(sim.Options{Nodes: 6, Zones: 3, Groups: test.groups})
+			c.Run(3 * time.Second)
+			var members []*sim.Node
+			var outsider *sim.Node
+			for _, n := range c.Nodes() {
+				if c.Members(0).Has(n.ID) {
+					members = append(members, n)
+				} else {
+					outsider = n
+				}
+			}
+			const key = "3" // of group 0
+			outsider.Ask("INCR", key)
+			for _, n := range members[:test.dead] {
+				if !test.cut {
+					n.Crash()
+					continue
+				}
+				for _, other := range c.Nodes() {
+					c.SetLink(n.ID, other.ID, sim.Cut)
+					c.SetLink(other.ID, n.ID, sim.Cut)
+				}
+			}
+			c.Run(time.Second)
+			for range 3 {
+				outsider.Ask("GET", key) // without heartbeats, only a request shows who is silent
+			}
+			for _, pause := range []time.Duration{0, 0, 10 * time.Second} {
+				c.Run(pause)
+				if reply := outsider.Ask("INCR", key).Reply; !strings.HasPrefix(reply, test.want) {
+					t.Errorf("a write got %q, want %s", reply, test.want)
+				}
+			}
+
+			c.HealLinks()
+			for _, n := range members[:test.dead] {
+				if !n.Running() {
+					n.Start()
+				}
+			}
+			c.Run(5 * time.Second)
+			for _, n := range members[test.dead:] {
+				n.Crash()
+			}
+			c.Run(2 * time.Second)
+			if reply := outsider.Ask("INCR", key).Reply; reply != ":2\r\n" || c.Err() != nil {
+				t.Errorf("with only the members that came back, the second write to take effect got %q (%v)", reply, c.Err())
+			}
+		})
+	}
+}
