@@ -88,7 +88,8 @@ func (x *twoNodes) send(from, to cluster.NodeID, msg []byte) {
 	defer x.mu.Unlock()
 	for range 1 + x.random.IntN(20)/19 { // now and then twice
 		if !x.cut.Load() && x.random.Float64() >= x.loss {
-			time.AfterFunc(time.Duration(x.random.IntN(40))*time.Millisecond, func() { x.transfers[to].Load().Handle(from, msg) })
+			// No delay is zero; see Store.sleep.
+			time.AfterFunc(max(1, time.Duration(x.random.IntN(40))*time.Millisecond), func() { x.transfers[to].Load().Handle(from, msg) })
 		}
 	}
 }
