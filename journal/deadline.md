@@ -27,6 +27,9 @@ dating that hold too would refuse such loads early. A batch is dated by its newe
 
 On fast links the slack grows from 150 ms to 500 ms. From a round trip of 350 ms on it is unchanged, because there the time is needed.
 
+The writes that promise 5 covers keep ample time. In 2,500 gray networks and 343 random schedules none failed. Of the 62,762 whose deadline was under 2.6 s the slowest took 1.2 s,
+and no write on any links came within 0.8 s of its deadline. Only `TestSlowestFailover` and the staged falls of L7 come closer, and their links give them the full 2.85 s.
+
 A request on fast links that would have been served between 2.5 and 2.85 s now fails. That sample had 21 such writes, none of which promise 5 covered.
 A command that starts at the last moment, 2 s after it was read, has 0.5 s and not 0.9 s.
 

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -69,5 +70,25 @@ func TestANodeOutsideAGroupRefusesOnceItsMembersHaveStoppedAnswering(t *testing.
 				t.Errorf("with only the members that came back, the second write to take effect got %q (%v)", reply, c.Err())
 			}
 		})
+	}
+}
+
+// Gossip may find a member too, by chance, so there are several seeds.
+func TestANodeOutsideAGroupFindsAtOnceThatItsMembersAreBack(t *testing.T) {
+	for seed := range uint64(6) {
+		c := sim.New(sim.Options{Seed: seed, Nodes: 6, Zones: 3})
+		c.Run(3 * time.Second)
+		outsider := c.Nodes()[slices.IndexFunc(c.Nodes(), func(n *sim.Node) bool { return !c.Members(0).Has(n.ID) })]
+		for _, other := range c.Nodes() {
+			c.SetLink(outsider.ID, other.ID, sim.Cut)
+		}
+		for range 3 {
+			outsider.Ask("GET", "x")
+		}
+		c.Run(23*time.Second - c.Now()) // links have given up on the last round of gossip
+		c.HealLinks()
+		if call := outsider.Ask("INCR", "x"); !call.Served() || call.EndedAt-call.BeganAt > 100*time.Millisecond {
+			t.Errorf("seed %d: the write got %q after %v", seed, call.Reply, call.EndedAt-call.BeganAt)
+		}
 	}
 }

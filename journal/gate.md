@@ -1,0 +1,80 @@
+# A short gate, and why it was unsteady
+
+## The problem
+
+One run of CI took 55 to 81 minutes and failed now and then, so that only one of five tries landed, and known losses of data stayed unfixed on main.
+The old script gave two stages the whole machine, and ran packages that use one core in turn.
+
+## Two tiers
+
+`.ci/run` is the gate, and `.ci/run full` runs all that CI ran before. Each job has eight cores of its own, and all run even if one fails.
+A test goes in one tier or the other by its cost, never because it fails. No limit, workload or seed changed, and nothing is retried.
+
+| Job | In the gate, seconds on up to seven busy cores | What limits it |
+| --- | --- | --- |
+| Samples and unit tests | 511 | They keep only two cores busy. |
+| Operations and upgrades | 506 | Clusters wait, and old releases are built. |
+| The promise check, each kind of schedule in one layout | 410 | Schedules take fixed times. |
+| The sample under the race detector | 237 | It leaves out the slow packages. |
+| Every eleventh simulated case | about 210 | All 142,000 need about 15,000 core-seconds. |
+| Lint | about 90 | It mostly compiles. |
+
+On 32 cores the gate passed twice, in 526 and 525 s, and failed once. Its unit tests caught all five planted bugs: no sync, ignored IDs, IDs lost at a restart, trust in any disk, and an endless lease.
+
+## Why runs failed
+
+| Cause | How we knew | Remedy |
+| --- | --- | --- |
+| Nodes gave up at 2.85 to 2.9 s | Answers took up to 2.96 s beside other work, and 3.06 s under the race detector. | [A deadline of 2.5 s on fast links](deadline.md) |
+| The machine was paused | The wall clock jumped by 3 s and by 35 s, and ran 0.5% fast. Seven schedules saw keys expire a second late, or a millisecond early. | The checker measures the wall clock; see below. |
+| The same pause | `TestANodeThatWasAwayIsSeenToCatchUpFromTheArchive` failed in that run. | See below. |
+| Part of the machine stalled | Stopping three nodes for 460 ms failed `TestAcknowledgementWaitsForAMajorityOfDisks` twice in two tries. Stopping all five did not. | An error is excused by a measured stall. A draft that excused any twenty errors was less strict, and was dropped. |
+| A link flooded a full line | The doctor's test failed in 8 of 70 runs. | [L18](bugs/L18-full-buffer-taken-for-a-longer-route.md) |
+| The race detector crashed | One test of the gateway died in 13 of 618 runs. | See the reviews below. |
+
+The disk was a wrong guess. The slowest of 17,742 syncs took 81 ms, and no ports collided.
+
+### Judging expiry by a clock that shifts
+
+There were three options. Skipping a schedule whose clock had moved would judge nothing on the machines that test the rule best. Timing expiry by the wall clock would be wrong, since nodes do not believe a jump.
+So the checker reads both clocks every 5 ms, records each change of 0.1 ms between them, and allows what the guarantees do:
+
+| The wall clock | A key may be |
+| --- | --- |
+| keeps pace | never early, and 1 s late, as before |
+| is slewed, or steps by under 30 ms | early or late by what it moved during the key's life |
+| jumps | late by the jump; early only if a majority was then down together |
+
+Writing that down showed that the guarantees lacked two facts, which they now state. Small steps count as a slew, and a jump back can cost a second more (`spanning`, in `guard/steady.go`). Both come from reading the code.
+Three cases are not allowed for: a suspended machine, whose nodes count the sleep while the checker does not; a jump while a group is below level 3; and a restart after a jump while an operator changes members.
+
+### The test of the archive
+
+It ends by waiting for a silent doctor. After a jump of over 2 s the doctor says that the groups hold to steady time, and goes on saying so for a thousand times the jump. That is as documented, and `TestDoctorReportsAJumpOfEveryClock` shows it.
+The test runs alone, which would explain why no other failed. This cause is inferred, since the failed run's output was not kept. The tests now leave out that one finding once the machine's own clock has jumped.
+
+## What can still fail the gate
+
+- A limit on time that is missed during a measured stall is `STARVED`, which fails with `HOLDFAST_FULL=1`, and so in the gate.
+- On links with a round trip of 350 ms or more, an answer still has only 150 ms of slack.
+- A stall that stops some nodes and neither the checker nor any run queue, as when a host takes away a virtual processor, is not measured.
+- A change of timing draws the simulator's cases anew. The sample passed five draws of five, but case 6226 of `TestGrayGraphs` alone failed in 24 of 60, so the full sweep should fail in most draws.
+
+## Two reviews
+
+Both are by a model that wrote neither change.
+
+**"gateway: set no timer for a wait that has no time left" is sound.** With no time left, the old `select` also returned at once, and the `withdraw` that follows decides the outcome in both versions.
+The cause is as stated. In a `synctest` bubble, Go runs a timer that is already due on the goroutine that sets or polls it, with the bubble's one race context.
+
+To find the other places, the six packages' tests were run once with a runtime that prints each such timer:
+
+| Package | Timers that were due at once | |
+| --- | --- | --- |
+| `auth`, `evict`, `storage/faultfs`, `gateway/turnstile` | none | |
+| `storage` | 1,231 in the scrub's `sleep`, and 88 in the network of `TestTransfers` | The hazard is real, since two stores share a bubble. Both now avoid such timers. |
+| `gateway` | 2, in the stand-in backend of `TestRequestsBehindAStuckOneAreAnsweredInTime` | They are left. One connection's calls set them, and no crash has been seen. |
+
+**"link, doctor: a full line is reported with the queue that made it full" is sound.** `queueAtCut` is read only by the status, heartbeats still carry the recent peak, and backups are still paced by it. It has two small side effects.
+A link that is `Full` with neither a queue nor loss gets no finding for its delay either, for the seconds that this lasts. And the metric `link_queue_seconds` now keeps a queue for as long as the link counts as full.
+The commit mended the doctor's words only. The same test's other failures were L18.
