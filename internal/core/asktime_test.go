@@ -1,0 +1,89 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+func clusterWithDelay(o sim.Options, l level.Level, oneWay time.Duration) *sim.Cluster {
+	o.NoRelay = true
+	c := writtenCluster(o, l)
+	c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Link{Delay: oneWay} })
+	c.Run(10 * time.Second)
+	return c
+}
+
+// The leader dies before the write reaches it, while the write waits for the time, or after it is proposed.
+func TestALifeOutlastsAFailoverOnSlowLinks(t *testing.T) {
+	for _, oneWay := range []time.Duration{230 * time.Millisecond, 270 * time.Millisecond, 290 * time.Millisecond} {
+		t.Run(oneWay.String(), func(t *testing.T) {
+			t.Parallel()
+			for origin := 1; origin < 5; origin++ {
+				for diesAfter := 100 * time.Millisecond; diesAfter < time.Second; diesAfter += 100 * time.Millisecond {
+					c := clusterWithDelay(sim.Options{}, level.Newest, oneWay)
+					call := c.Nodes()[origin].Submit("SET", "k", "v", "EX", "9")
+					c.Run(diesAfter)
+					c.Leader(0).Crash()
+					c.Run(3*time.Second - diesAfter)
+					if call.Reply != "+OK\r\n" {
+						t.Errorf("through n%d, with a leader that dies after %v, the write gets %q", origin+1, diesAfter, call.Reply)
+					}
+				}
+			}
+		})
+	}
+}
+
+// The leader's own question would cost two. A spare's write spends that delay on its way through a member.
+func TestALifeCostsAForwardedWriteAtMostOneDelay(t *testing.T) {
+	const oneWay = 100 * time.Millisecond
+	c := clusterWithDelay(sim.Options{Spares: 1}, level.Newest, oneWay)
+	for _, origin := range c.Nodes()[1:] {
+		took := func(command ...string) time.Duration {
+			began := c.Now()
+			mustReply(t, c, origin, "+OK\r\n", command...)
+			return c.Now() - began
+		}
+		took("SET", "k", "v")
+		if without, with := took("SET", "k", "v"), took("SET", "k", "v", "EX", "9"); with > without+oneWay+oneWay/10 {
+			t.Errorf("through n%d a write takes %v with a life, and %v without", origin.ID, with, without)
+		}
+	}
+}
+
+// The leader still has the answers to the origin's last question from before the stop, or before a restart of the origin too.
+func TestAnEarlierAnswerDatesNoWrite(t *testing.T) {
+	for restarts := range 5 {
+		c := writtenCluster(sim.Options{NoRelay: true}, level.Newest)
+		nodes := c.Nodes()
+		mustReply(t, c, nodes[1], "+OK\r\n", "SET", "earlier", "v", "EX", "9")
+		for range restarts {
+			nodes[1].Crash()
+			nodes[1].Start()
+		}
+		c.Run(2 * time.Second)
+		stopMachines(c, 200*time.Millisecond, nodes[:2]...)
+		for _, n := range nodes[2:] {
+			c.SetLink(n.ID, nodes[0].ID, sim.Link{Delay: 50 * time.Millisecond})
+		}
+		if err := shortLife(t, c, nodes[1]); err != nil {
+			t.Errorf("after %d restarts, %v", restarts, err)
+		}
+	}
+}
+
+// The origin reaches only the leader, so nobody hears its question.
+func TestALifeIsGivenWhenNoVoterAnswers(t *testing.T) {
+	c := writtenCluster(sim.Options{NoRelay: true}, level.Newest)
+	nodes := c.Nodes()
+	for _, n := range nodes[2:] {
+		c.SetLink(nodes[1].ID, n.ID, sim.Cut)
+	}
+	if err := shortLife(t, c, nodes[1]); err != nil {
+		t.Error(err)
+	}
+}
