@@ -70,13 +70,32 @@ func (s *Store) findSeals(last mark, present, former string) (seals nodeSeals, e
 
 // isThisNode reports whether a data directory is this node's, and not that of a namesake in
 // another cluster on the machine. If the directory is gone, or has yet to record its cluster's
-// key, nothing says which, and the answer is the given one.
+// key, nothing says which, and the answer is the given one. Otherwise the two must have known a key in common.
 func (s *Store) isThisNode(dir string, ifUnknown bool) bool {
 	theirs, sound := s.identityOf(dir)
-	if sound && theirs.admits(s.identity, s.options.OtherKeyDigests) != nil {
+	switch {
+	case sound && (theirs.Cluster != s.identity.Cluster || theirs.Node != s.identity.Node):
 		return false
+	case !sound || theirs.KeyDigest == "" || s.identity.KeyDigest == "":
+		return ifUnknown
 	}
-	return sound && theirs.KeyDigest != "" && s.identity.KeyDigest != "" || ifUnknown
+	ours := s.ownKeys()
+	return slices.ContainsFunc(s.keysKnownTo(dir, theirs), func(digest string) bool { return slices.Contains(ours, digest) })
+}
+
+// sealOfEarlierLife returns the file of a seal that shows, to Init or Restore, that the node may have been served before.
+func (s *Store) sealOfEarlierLife() string {
+	if s.log.seal.get().sequence > 1 {
+		return s.log.seal.file.Name()
+	}
+	seals, _ := s.findSeals(mark{}, s.log.seal.place(), "") // a new directory has no key, so no running node is taken for this one
+	for _, other := range seals.others {
+		// If that directory is still there, the first start has the key, which says whether it is this node's.
+		if _, sound := s.identityOf(other.dataDir); !sound && other.sequence > 1 {
+			return other.file
+		}
+	}
+	return ""
 }
 
 // furthest is the highest count of syncs that any of the seals has.

@@ -1,0 +1,23 @@
+# O3. `vouch` accepts an emptied or an old disk after `init`
+
+**State:** fixed.
+
+**How it showed.** A node that has served loses its directory, and is given to `init` again, on a machine that has not rebooted. Two things then went wrong.
+
+- `init` found the seal of the earlier life, and only warned. `vouch` accepted the empty directory, so the node counted as a trusted voter without the writes that it had acknowledged.
+- `init` set the seal's count back to 2. If the node then served from the new directory, and its first disk was put back, the seal was no longer ahead of that disk. `vouch` accepted it.
+
+**Cause.** `init` treated an earlier life as a reboot, so that a new cluster on the same machines would need no operator. It threw the evidence away to do so. A test asserted the first of the two.
+
+**Fix.** A directory that `init` or `restore` makes over such a seal is not one that `vouch` may help, until a leader has proved it (`storage/create.go`). That also holds for a seal of this node's name
+whose directory, at another path, is gone. The log's count goes on from the seal's, and it records the counts below as skipped, so that peers who saw one still accuse it.
+
+Recording a *loss* would have been simpler, and wrong: a cluster that is made anew on the same machines would have had a majority of old disks, and would have waited for `--accept-loss`.
+
+A reboot before `init` takes the seal away. Only a peer can then show the earlier life; see [C8](C8-vouch-for-an-old-disk.md).
+
+**Cost.** A cluster that really is new, on machines that ran another since they booted, must start all its nodes. To vouch instead, delete the seal that `init` names, and run it again.
+
+**Test.** `go test ./internal/storage -run 'EarlierLife|AbleToShowAnOldDisk'`. All three failed before the fix.
+
+**Review.** Nobody has yet reviewed it.
