@@ -108,7 +108,7 @@ func TestOnlyClocksThatAgreeGiveASteadyTime(t *testing.T) {
 	c := steadyCluster(sim.Options{})
 	nodes := c.Nodes()
 	for _, n := range nodes {
-		n.Crash()
+		n.Stop()
 	}
 	nodes[0].SetWallError(-time.Hour)
 	outage(c, nodes[:3], (*sim.Node).Crash, 10*time.Second)
@@ -124,7 +124,7 @@ func TestAGroupThatFrozeWholeHoldsToItsSteadyTime(t *testing.T) {
 		expectJump(t, c, 5*time.Minute)
 		mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "meanwhile"), "INCR", "n")
 		mustReply(t, c, c.Nodes()[3], "+OK\r\n", "SET", "offer", "v", "EX", "60")
-		outage(c, c.Nodes(), (*sim.Node).Crash, 0)
+		outage(c, c.Nodes(), (*sim.Node).Stop, 0)
 		expectJump(t, c, 0)
 		mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
 		expectOnTime(t, c)
@@ -152,7 +152,7 @@ func TestBelowTheThirdLevelAJumpIsBelieved(t *testing.T) {
 	expectOnTime(t, c)
 
 	// It stays believed, by a new process and once the level is raised.
-	outage(c, c.Nodes()[4:], (*sim.Node).Crash, 0)
+	outage(c, c.Nodes()[4:], (*sim.Node).Stop, 0)
 	c.Leader(0).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(0, level.Third, false) })
 	c.Run(time.Second)
 	expectJump(t, c, 0)
@@ -268,5 +268,25 @@ func TestLaterStepsDoNotKeepAJumpFromBeingBelieved(t *testing.T) {
 	}
 	if status, _ := c.Leader(0).Status(0); status.ClockJump > 70*time.Millisecond {
 		t.Fatalf("the group still holds against a jump of %v", status.ClockJump)
+	}
+}
+
+// The clocks jump before all the processes crash, or while they are down. No machine reboots.
+func TestASteadyTimeOutlastsACrash(t *testing.T) {
+	for _, jumpsBefore := range []bool{false, true} {
+		c := steadyCluster(sim.Options{})
+		mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
+		if c.Run(time.Second); jumpsBefore {
+			setWalls(c.Nodes(), time.Hour)
+			c.Run(2 * time.Second)
+		}
+		for range 2 {
+			outage(c, c.Nodes(), func(n *sim.Node) { n.Crash(); n.SetWallError(time.Hour) }, time.Second)
+			mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
+			expectJump(t, c, time.Hour)
+		}
+		setWalls(c.Nodes(), 0)
+		c.Run(2 * time.Second)
+		expectOnTime(t, c)
 	}
 }

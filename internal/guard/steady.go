@@ -26,7 +26,7 @@ const (
 
 // steadyClock is how a node's steady time differs from its wall clock.
 type steadyClock struct {
-	// set says that a majority has agreed on the time since this process started. Until then
+	// set says that a majority has agreed on the time since this process started, or one that crashed before it. Until then
 	// the wall clock stands in, so that a restart of a minority changes no majority's steady time.
 	set      bool
 	jump     time.Duration // wall time less steady time
@@ -43,6 +43,27 @@ func (s *steadyClock) advance(n *Node, change, elapsed time.Duration) {
 	}
 	if s.jump.Abs() <= max(n.Timing.Heartbeat, (n.now-s.jumpedAt)/jumpPatience) {
 		s.jump = 0
+	}
+}
+
+// SteadyRecord passes a steady time on to the next process of the same boot. It is zero if there is none.
+type SteadyRecord struct {
+	At, WallOffset, Jump, JumpedAt time.Duration
+}
+
+// SteadyRecord returns the node's steady time as of now.
+func (n *Node) SteadyRecord() SteadyRecord {
+	if !n.steady.set {
+		return SteadyRecord{}
+	}
+	return SteadyRecord{At: n.now, WallOffset: n.wallOffset, Jump: n.steady.jump, JumpedAt: n.steady.jumpedAt}
+}
+
+// RecallSteady takes the record of a process that crashed. The monotonic clock has run on since, so the time between counts as a pause.
+func (n *Node) RecallSteady(r SteadyRecord) {
+	if r.At > 0 && r.At <= n.now {
+		n.steady = steadyClock{set: true, jump: r.Jump, jumpedAt: r.JumpedAt}
+		n.steady.advance(n, n.wallOffset-r.WallOffset, n.now-r.At)
 	}
 }
 

@@ -24,7 +24,7 @@ func (c *pausingClock) Wall() time.Time {
 	return time.Now().Add(time.Duration(c.paused.Add(c.next.Swap(0))))
 }
 
-func startAlone(t *testing.T, clock Clock) *Node {
+func optionsAlone(t *testing.T, clock Clock) Options {
 	const file = `
 groups = 1
 replicas = 1
@@ -42,6 +42,11 @@ http = "127.0.0.1:7003"
 	if err := os.WriteFile(o.ClusterFile, []byte(file), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	return o
+}
+
+func startAlone(t *testing.T, clock Clock) *Node {
+	o := optionsAlone(t, clock)
 	if err := Init(o); err != nil {
 		t.Fatal(err)
 	}

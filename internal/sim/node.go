@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/guard"
 )
 
 // Node is a machine: a disk, clocks, and perhaps a running process.
@@ -18,8 +19,9 @@ type Node struct {
 	clock        clock
 	disk         Disk
 	image        Image
-	seal         mark // in memory, so it outlives a process but not a boot
-	sealedExtent int  // beside the seal
+	seal         mark               // in memory, so it outlives a process but not a boot
+	sealedExtent int                // beside the seal
+	steady       guard.SteadyRecord // likewise
 	process      *process
 	archives     []archive // by group
 	logged       int       // bytes of entries, by all its processes
@@ -76,9 +78,15 @@ func (n *Node) Crash() {
 	}
 }
 
-// PowerOff is Crash, and also loses the seal and restarts the monotonic clock.
-func (n *Node) PowerOff() {
+// Stop is Crash, and also forgets the steady time, as a process does that is told to stop.
+func (n *Node) Stop() {
 	n.Crash()
+	n.steady = guard.SteadyRecord{}
+}
+
+// PowerOff is Stop, and also loses the seal and restarts the monotonic clock.
+func (n *Node) PowerOff() {
+	n.Stop()
 	n.tracef("loses power")
 	n.seal, n.sealedExtent = mark{}, 0
 	n.loseSomeArchived()

@@ -99,8 +99,9 @@ func (s *seal) setExtent(nodes int) error {
 	return nil
 }
 
-// removeSeal removes a seal's file, and the extent beside it.
+// removeSeal removes a seal's file, and the extent and steady time beside it.
 func removeSeal(file string) error {
 	_ = os.Remove(file + extentSuffix) // if it stays, it is void
+	_ = os.Remove(file + steadySuffix)
 	return os.Remove(file)
 }

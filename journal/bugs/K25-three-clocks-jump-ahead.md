@@ -14,7 +14,9 @@ the difference. From level 3 a group's bounds span both what a majority's wall c
 widens them, and the log's clock never follows it. When the clocks are mended the bounds close.
 
 - A new process takes its steady time from a majority that agrees to within a second. So a jump is remembered through a rolling reboot, and is forgotten only
-  when a majority restarts together.
+  when a majority reboots or is stopped together.
+- A process leaves its steady time beside its seal, once a second (`storage/steady.go`). After a crash the next one treats the gap as a pause. An orderly stop removes the record,
+  because stopping and starting all the nodes is how an operator says that the clocks are right, and the usual way to step them by hand.
 - A machine whose monotonic clock stood still sees a jump that is right. One voter whose monotonic clock ran on proves that, and the others follow it.
 - A jump is believed once it has stood for a thousand times its size, so that small corrections do not add up for ever.
 
@@ -30,8 +32,8 @@ Two pairs of runs look the same to every node, so in each pair one run must go w
 | A majority is down for an hour, and its clocks are right | It is down for a second, and its clocks come back an hour ahead | It believes the clocks, since a power cut must need no operator. **In the second run keys still expire early.** |
 | All the wall clocks jump an hour ahead | A hypervisor pauses all the machines for an hour, monotonic clocks included, and then puts their wall clocks right | It holds to its steady time. In the second run keys expire an hour late, until an operator restarts the nodes together. |
 
-The first pair could be told apart when the machines stay up and only the processes restart, by keeping the steady time beside the seal. That has not been tried.
-Nor is a jump seen if it is under 30 ms, or under 3% of a pause in which it falls, or if the clocks are slewed. A voter whose clock was slewed ahead also
+The first pair can be told apart only if the machines stay up, and have a seal in memory. At `3f89889` a crash of the processes alone was enough to expire keys early; `TestASteadyTimeOutlastsACrash` fails without the record.
+A jump is not seen if it is under 30 ms, or under 3% of a pause in which it falls, or if the clocks are slewed. A voter whose clock was slewed ahead also
 vouches for a jump up to its own error.
 
 A review found one more limit. A clock that was ahead below level 3, and is mended after the raise, looks like one that has jumped back, so its node holds to the wrong time. While two voters are down that
@@ -56,3 +58,4 @@ A roll from `f3c4fdb` and back passed. The cost above stands, for a single node 
 
 A third reader tried to break `65b42c2`, and found one small effect. The wait now counts from the first step, so a last step that leaves less than a thousandth of that time is believed at once.
 In the simulator, clocks that had been an hour behind for 300 s were stepped to 250 ms ahead, and were believed. Keys can be early by that much.
+Nobody has yet reviewed the record beside the seal.
