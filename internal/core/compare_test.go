@@ -98,7 +98,7 @@ func TestAStepEndsAtAComparison(t *testing.T) {
 	for i, data := range [][]byte{nil, entry.NewComparison(1000, true), nil} {
 		work.Entries = append(work.Entries, &raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(2 + i)), Data: data})
 	}
-	executor, _ := core.NewExecutor(1, kv.NewMemoryStore(), time.Minute)
+	executor, _ := core.NewExecutor(1, kv.NewStoreAt(level.Newest), time.Minute)
 	out, err := executor.Step(&work)
 	if at, _ := out.Applied(); err != nil || at.Index != 3 || !out.More || out.Comparison != (core.Comparison{Index: 3, Requested: true}) {
 		t.Fatalf("the step reached %v, with %+v (error: %v)", at, out.Comparison, err)

@@ -27,7 +27,7 @@ func TestALongReplayGoesInSteps(t *testing.T) {
 		data = wire.AppendBytes(entry.Route{Origin: 1, Ticket: i}.Append(data), request.Append(nil))
 		work.Entries = append(work.Entries, &raftpb.Entry{Term: new(uint64(1)), Index: new(i + 1), Data: data})
 	}
-	executor, _ := NewExecutor(1, kv.NewMemoryStore(), time.Minute)
+	executor, _ := NewExecutor(1, kv.NewStoreAt(level.Newest), time.Minute)
 	for i := range uint64(entries) {
 		costly := work.Costly()
 		out, err := executor.Step(&work)
@@ -44,22 +44,21 @@ func TestAReplicaStopsAtAnEntryThatItCannotUnderstand(t *testing.T) {
 		{Type: entry.Raise + 1, Version: level.First},
 		{Type: entry.SetIDLag + 1, Version: level.Newest},
 	} {
-		executor, _ := NewExecutor(1, kv.NewMemoryStore(), time.Minute)
+		executor, _ := NewExecutor(1, kv.NewStoreAt(level.Newest), time.Minute)
 		data := header.Append(entry.AppendWatchers(nil, nil))
 		out, err := executor.Step(&Work{Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(2)), Data: data}}})
 		if _, applied := out.Applied(); applied || !errors.Is(err, level.ErrNotUnderstood) {
 			t.Errorf("%+v: applied is %v, and the error %v", header, applied, err)
 		}
 	}
-	store := kv.NewMemoryStore()
-	kv.Found(store, level.Newest+1)
+	store := kv.NewStoreAt(level.Newest + 1)
 	if _, err := NewExecutor(1, store, time.Minute); !errors.Is(err, level.ErrNotUnderstood) {
 		t.Errorf("data of a later level was opened: %v", err)
 	}
 }
 
 func TestACostlyReadOfAHashDoesNotMakeItsOtherReadsWait(t *testing.T) {
-	executor, _ := NewExecutor(1, kv.NewMemoryStore(), time.Minute)
+	executor, _ := NewExecutor(1, kv.NewStoreAt(level.Newest), time.Minute)
 	write, _ := kv.Prepare([][]byte{[]byte("HSET"), []byte("h"), []byte("small"), nil, []byte("large"), make([]byte, kv.MaxValue)})
 	if _, err := executor.machine.Apply(&write); err != nil {
 		t.Fatal(err)

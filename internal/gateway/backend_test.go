@@ -13,6 +13,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/node"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -46,7 +47,7 @@ type backend struct {
 func newBackend() *backend {
 	b := &backend{topology: topologyOf(6, 4, 1)}
 	for range b.topology.Cluster.Groups {
-		machine, _ := kv.Open(kv.NewMemoryStore(), time.Minute)
+		machine, _ := kv.Open(kv.NewStoreAt(level.Newest), time.Minute)
 		b.machines = append(b.machines, machine)
 	}
 	return b

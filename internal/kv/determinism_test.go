@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
-
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 type entry struct {
@@ -72,13 +70,9 @@ func TestReplicasAgreeWhereverTheyRestart(t *testing.T) {
 			leader, follower := newGroup(t), newGroup(t)
 			w := newWorkload(seed, leader)
 			w.largeHashes = seed%2 == 1
-			saved, savedNext := NewMemoryStore(), 0
-			if w.collections = seed >= 10; w.collections {
-				w.largeCollections = w.largeHashes
-				Found(saved, level.Newest)
-				leader.open(saved.Clone())
-				follower.open(saved.Clone())
-			}
+			saved, savedNext := leader.store.Clone(), 0
+			w.collections = seed >= 10
+			w.largeCollections = w.collections && w.largeHashes
 			log := randomLog(leader, w, 2000)
 			for next := 0; next < len(log); {
 				follower.replay(log[next])

@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -92,9 +93,11 @@ type group struct {
 	logged      bool // the last request went through the log
 }
 
-func newGroup(t testing.TB) *group {
+func newGroup(t testing.TB) *group { return newGroupAt(t, level.Newest) }
+
+func newGroupAt(t testing.TB, l level.Level) *group {
 	g := &group{t: t, now: testStart}
-	g.open(NewMemoryStore())
+	g.open(NewStoreAt(l))
 	return g
 }
 

@@ -57,8 +57,7 @@ func TestARecountLeavesTheCountsRight(t *testing.T) {
 
 // spoiltHash returns a group whose hash says that it has 100 fields more than it has, as an earlier release's salvage may have left it.
 func spoiltHash(t *testing.T, l level.Level) *group {
-	g := newGroup(t)
-	g.check(g.machine.Raise(l))
+	g := newGroupAt(t, l)
 	g.fillHash("h", 1089)
 	g.open(g.salvaged("field10", false))
 	g.want("1089", "HLEN", "h")
@@ -92,7 +91,6 @@ func TestRepliesCountTheFieldsThatASpoiltHashHas(t *testing.T) {
 
 func TestARecountChangesNothingThatIsWhole(t *testing.T) {
 	g := newGroup(t)
-	g.check(g.machine.Raise(level.Newest))
 	g.fillHash("hash", 200)
 	for i := range 2000 {
 		member := fmt.Sprint("member", i)

@@ -89,6 +89,8 @@ func TestLongerRetentionRevivesNoID(t *testing.T) {
 
 func TestInternalIDOutsideItsWindowLeavesNoRecord(t *testing.T) {
 	g := newGroup(t)
+	g.check(g.machine.Advance(g.now, 0)) // a group's first entry stores when its wait for a comparison began
+	g.store.calls = storeCalls{}
 	for _, offset := range []int64{-60_001, 60_001} {
 		req := mustPrepare(t, "INCR", "n")
 		req.ID = InternalID(g.now+offset, 1, 1)

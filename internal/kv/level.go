@@ -49,6 +49,13 @@ func Found(store Store, l level.Level) {
 	}
 }
 
+// NewStoreAt returns the data of a new group of a level, in memory.
+func NewStoreAt(l level.Level) *MemoryStore {
+	store := NewMemoryStore()
+	Found(store, l)
+	return store
+}
+
 // Level returns the group's level.
 func (m *Machine) Level() level.Level { return m.level }
 

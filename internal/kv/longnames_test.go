@@ -28,13 +28,12 @@ func scanNames(g *group, pattern string) (lengths []int, refusal string) {
 
 // A page cannot end inside one match, which at the first two levels may cost the product of the two lengths.
 func TestHSCANGetsPastALongNameThatNearlyMatches(t *testing.T) {
-	g, want := newGroup(t), []int{20_000, 200_000, MaxValue - 2, MaxValue - 1, MaxValue}
+	g, want := newGroupAt(t, level.Second), []int{20_000, 200_000, MaxValue - 2, MaxValue - 1, MaxValue}
 	for _, length := range want {
 		for _, last := range []string{"a", "b"} {
 			g.want("1", "HSET", "h", strings.Repeat("a", length-1)+last, strings.Repeat("v", MaxValue))
 		}
 	}
-	g.check(g.machine.Raise(level.Second))
 	if _, refusal := scanNames(g, slowPattern); refusal != errTooMuchWork.Error() {
 		t.Errorf("the second level has changed: its scan ends with %q", refusal)
 	}

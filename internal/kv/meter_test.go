@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/kv/work"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // slowPattern takes 256 steps at each byte of a name made of a's.
@@ -72,6 +73,9 @@ func TestTooMuchWorkIsRefusedAndChangesNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newHeavyGroup(t)
+			if strings.Contains(name, "pattern") {
+				g.machine.level = level.Second // from the third, any one match fits in a command
+			}
 			before := g.records()
 			if got := decodeReply(t, g.submit(req)).Text; got != errTooMuchWork.Error() {
 				t.Errorf("got %.100q", got)

@@ -21,8 +21,7 @@ func (g *group) applyOwn(req Request) {
 func TestNotesOfWatchesAreBoundedAndEnd(t *testing.T) {
 	const watches = 1000
 	for l, want := range map[level.Level]int{level.Second: 0, level.Third: 1} {
-		g := newGroup(t)
-		g.check(g.machine.Raise(l))
+		g := newGroupAt(t, l)
 		for number := range uint64(watches) {
 			g.applyOwn(Watcher{Number: number}.Note([][]byte{[]byte("k")}))
 		}

@@ -82,18 +82,10 @@ func foundingImage(id cluster.NodeID, placement []cluster.Members, suspect bool)
 // foundAt gives the groups of a founding image their level.
 func (image *Image) foundAt(l level.Level) {
 	for g := range image.groups {
-		if s := &image.groups[g]; s.logged && l > level.First {
-			s.data.store = foundingStore(l)
+		if s := &image.groups[g]; s.logged {
+			s.data.store = kv.NewStoreAt(l)
 		}
 	}
-}
-
-func foundingStore(l level.Level) *kv.MemoryStore {
-	store := kv.NewMemoryStore()
-	if l > level.First {
-		kv.Found(store, l)
-	}
-	return store
 }
 
 func (image Image) clone() Image {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -20,7 +21,7 @@ type model struct {
 }
 
 func newModel(tag string) *model {
-	machine, _ := kv.Open(kv.NewMemoryStore(), time.Minute) // a MemoryStore has no errors
+	machine, _ := kv.Open(kv.NewStoreAt(level.Newest), time.Minute) // a MemoryStore has no errors
 	return &model{tag: tag, machine: machine}
 }
 

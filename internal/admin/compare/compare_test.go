@@ -15,6 +15,7 @@ import (
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/digest"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // fakeNode answers for a replica in memory, of a group that has no leader.
@@ -69,7 +70,7 @@ func (n *fakeNode) after(t *testing.T, commands ...string) *fakeNode {
 	return next
 }
 
-func emptyNode() *fakeNode { return &fakeNode{store: kv.NewMemoryStore(), index: 1} }
+func emptyNode() *fakeNode { return &fakeNode{store: kv.NewStoreAt(level.Newest), index: 1} }
 
 func compareNodes(t *testing.T, limit int, nodes ...*fakeNode) *Report {
 	config, statuses := &cluster.Config{Groups: 1}, map[string]*api.Status{}

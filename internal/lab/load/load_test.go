@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/lab/check"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -109,7 +110,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		},
 		check.LostWrite: func(s *store, r *kv.Request) []byte {
 			if s.calls == 500 {
-				s.machine, _ = kv.Open(kv.NewMemoryStore(), time.Minute)
+				s.machine, _ = kv.Open(kv.NewStoreAt(level.Newest), time.Minute)
 			}
 			return s.apply(r)
 		},

@@ -12,6 +12,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/gateway"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
@@ -61,7 +62,7 @@ func (s *store) apply(r *kv.Request) []byte {
 
 func newStore(t testing.TB, meddle func(*store, *kv.Request) []byte) *store {
 	s := &store{config: &cluster.Config{Groups: 2, Replicas: 3}, meddle: meddle}
-	s.machine, _ = kv.Open(kv.NewMemoryStore(), time.Minute)
+	s.machine, _ = kv.Open(kv.NewStoreAt(level.Newest), time.Minute)
 	var listeners []net.Listener
 	for i, zone := range []string{"a", "b", "c"} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
