@@ -34,7 +34,7 @@ func (rs *Replicas) birth(id cluster.GroupID) cluster.Birth {
 }
 
 // appendList appends a list of a group's members. One from before the birth belongs to it too.
-func (d *Directory) appendList(b []byte, to cluster.NodeID, id cluster.GroupID, members cluster.Members) []byte {
+func (d *Directory) appendList(b []byte, id cluster.GroupID, members cluster.Members) []byte {
 	members.Birth = cmp.Or(members.Birth, d.replicas.birth(id))
 	return wire.AppendMembers(b, members)
 }
@@ -45,12 +45,12 @@ func (d *Directory) admits(id cluster.GroupID, members cluster.Members) bool {
 	return d.replicas.birth(id).Admits(members.Birth)
 }
 
-// numberFor names the group and its birth in one number, which without a birth is the group's ID.
-func (g *group) numberFor(to cluster.NodeID) uint64 {
+// number names the group and its birth in one number, which without a birth is the group's ID.
+func (g *group) number() uint64 {
 	return uint64(g.Members().Birth)*uint64(g.core.config.Cluster.Groups) + uint64(g.id)
 }
 
-// readGroupAndBirth reads what numberFor gave.
+// readGroupAndBirth reads what number gave.
 func (s *shared) readGroupAndBirth(r *wire.Reader) (cluster.GroupID, cluster.Birth) {
 	groups := uint64(s.config.Cluster.Groups)
 	number := r.UpTo((math.MaxUint32+1)*groups - 1)

@@ -2,13 +2,11 @@ package core
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -63,7 +61,7 @@ func (c *comparer) tick() {
 }
 
 func (g *group) needsComparison() bool {
-	if g.level < level.Second || !g.Writable() || g.AppliedIndex() < max(g.leader.comparisonIndex, g.Leader.FirstIndex()) {
+	if !g.levelServes() || !g.Writable() || g.AppliedIndex() < max(g.leader.comparisonIndex, g.Leader.FirstIndex()) {
 		return false
 	}
 	state := g.comparison
@@ -94,14 +92,10 @@ func (rs *Replicas) Compare(id cluster.GroupID) (index uint64, err error) {
 	if rs.Leads(id) == 0 {
 		return 0, replica.ErrNotLeader
 	}
-	switch g := rs.byID[id]; {
-	case g.level == 0:
-		return 0, nil
-	case g.level < level.Second:
-		return 0, fmt.Errorf("group %d is at level %d, which has no entry for a comparison; run holdfast finalize", id, g.level)
-	default:
+	if g := rs.byID[id]; g.levelServes() {
 		return g.proposeComparison(true), nil
 	}
+	return 0, nil
 }
 
 // applyComparison ends the step, so that the world finds the data as of this very entry.

@@ -70,27 +70,16 @@ func TestRestartsDoNotPutOffAComparison(t *testing.T) {
 	}
 }
 
-func TestASnapshotIsFollowedByAComparisonFromTheSecondLevelOn(t *testing.T) {
-	for l, want := range map[level.Level]int{level.First: 0, level.Second: 1} {
-		c := writtenCluster(sim.Options{}, l)
-		follower := c.Node(c.Leader(0).ID%5 + 1)
-		follower.Wipe()
-		follower.Start()
-		c.ExpectRecovery(sim.SettleWithin)
-		c.Run(10 * time.Second)
-		if got := comparisons(c, 0); got != want || c.Err() != nil {
-			t.Errorf("at level %d there were %d comparisons, want %d (error: %v)", l, got, want, c.Err())
-		}
+func TestASnapshotIsFollowedByAComparison(t *testing.T) {
+	c := writtenCluster(sim.Options{}, level.Newest)
+	follower := c.Node(c.Leader(0).ID%5 + 1)
+	follower.Wipe()
+	follower.Start()
+	c.ExpectRecovery(sim.SettleWithin)
+	c.Run(10 * time.Second)
+	if got := comparisons(c, 0); got != 1 || c.Err() != nil {
+		t.Errorf("there were %d comparisons, want 1 (error: %v)", got, c.Err())
 	}
-}
-
-// The programs of the first level would stop at the entry.
-func TestNobodyCanRequestAComparisonAtTheFirstLevel(t *testing.T) {
-	writtenCluster(sim.Options{}, level.First).Leader(0).Do(func(h *core.Core) {
-		if index, err := h.Replicas.Compare(0); index != 0 || err == nil {
-			t.Errorf("the request gave the index %d, and the error %v", index, err)
-		}
-	})
 }
 
 func TestAStepEndsAtAComparison(t *testing.T) {

@@ -102,7 +102,7 @@ func (d *Directory) gossip() {
 
 func (d *Directory) receiveDigest(from cluster.NodeID, digest uint64) {
 	if digest != d.digest {
-		d.send(from, link.Data, d.appendChangedPlacements(wire.Append(nil, kindPlacement), from))
+		d.send(from, link.Data, d.appendChangedPlacements(wire.Append(nil, kindPlacement)))
 	}
 }
 
@@ -138,14 +138,14 @@ func (d *Directory) Incomplete() bool {
 }
 
 func (d *Directory) sendPlacement(to cluster.NodeID, g cluster.GroupID) {
-	d.send(to, link.Data, d.appendList(wire.Append(nil, kindPlacement, uint64(g)), to, g, d.members[g]))
+	d.send(to, link.Data, d.appendList(wire.Append(nil, kindPlacement, uint64(g)), g, d.members[g]))
 }
 
 // appendChangedPlacements appends the members of each group that are not its founders.
-func (d *Directory) appendChangedPlacements(b []byte, to cluster.NodeID) []byte {
+func (d *Directory) appendChangedPlacements(b []byte) []byte {
 	for g, members := range d.members {
 		if members.Index > cluster.FoundingIndex {
-			b = d.appendList(wire.Append(b, uint64(g)), to, cluster.GroupID(g), members)
+			b = d.appendList(wire.Append(b, uint64(g)), cluster.GroupID(g), members)
 		}
 	}
 	return b

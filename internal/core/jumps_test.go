@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
@@ -143,31 +142,6 @@ func TestASmallJumpIsBelievedInTheEnd(t *testing.T) {
 		t.Fatalf("the group still holds against a jump of %v", status.ClockJump)
 	}
 	expectOnTime(t, c)
-}
-
-func TestBelowTheThirdLevelAJumpIsBelieved(t *testing.T) {
-	c := writtenCluster(sim.Options{}, level.Second)
-	outage(c, c.Nodes(), (*sim.Node).Freeze, 2*time.Minute)
-	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
-	expectOnTime(t, c)
-
-	// It stays believed, by a new process and once the level is raised.
-	outage(c, c.Nodes()[4:], (*sim.Node).Stop, 0)
-	c.Leader(0).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(0, level.Third, false) })
-	c.Run(time.Second)
-	expectJump(t, c, 0)
-	expectOnTime(t, c)
-}
-
-// The time that the group has reached shows that a jump ahead was believed, but not a jump back.
-func TestAJumpBackThatWasBelievedStaysBelieved(t *testing.T) {
-	c := writtenCluster(sim.Options{}, level.Second)
-	c.Run(time.Second)
-	setWalls(c.Nodes(), -20*time.Second)
-	c.Run(time.Second)
-	c.Leader(0).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(0, level.Third, false) })
-	c.Run(time.Second)
-	expectJump(t, c, 0)
 }
 
 // rebootAhead has all the clocks come back from a short power cut an hour ahead, and then mends them.

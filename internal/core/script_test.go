@@ -360,10 +360,6 @@ func (s *stage) facts() map[string]func(cluster.NodeID, *script.Line) bool {
 			s.Node(id).Do(func(h *core.Core) { kept = len(h.Replicas.Kept()) > 0 })
 			return kept
 		},
-		"may-outvote": func(id cluster.NodeID, _ *script.Line) (may bool) {
-			s.Node(id).Do(func(h *core.Core) { may = h.Replicas.MayOutvoteFirstLevel(0) })
-			return may
-		},
 		"knows-founding": func(id cluster.NodeID, l *script.Line) (knows bool) {
 			founding := cluster.Founding(l.Number())
 			s.Node(id).Do(func(h *core.Core) { knows = h.Founding() == founding })

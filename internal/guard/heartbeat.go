@@ -26,7 +26,7 @@ type Heartbeat struct {
 	// Wall is the sender's wall clock, in Unix microseconds.
 	Wall int64
 	// Steady says that the sender has a steady time (steady.go), and Jump how far Wall is ahead of it.
-	// They are sent from level 3 on, and Jump takes no room while it is zero.
+	// Jump takes no room while it is zero.
 	Steady bool
 	Jump   time.Duration
 	// Synced is how far the sender's log has been synced, or zero if it is blank. Witnessed is how far
@@ -35,12 +35,12 @@ type Heartbeat struct {
 	// AsksRecord says that the sender's count has jumped, and asks for Recorded.
 	AsksRecord bool
 	// Recorded is how far an earlier process of the sender saw the receiver's log get, if HasRecord.
-	// It is sent only when asked for, because earlier programs would take the heartbeat for malformed.
+	// It is sent only when asked for.
 	HasRecord bool
 	Recorded  uint64
 
 	DiskOK bool
-	// Fullness travels as a flag for each degree. A program of level 1 knows the first, and ignores the rest.
+	// Fullness travels as a flag for each degree.
 	Fullness Fullness
 	// Hurry asks for a heartbeat in return at once.
 	Hurry bool
@@ -50,7 +50,6 @@ type Heartbeat struct {
 	// HeavyLoss says that the sender has no better path than one with heavy loss.
 	HeavyLoss bool
 	// TakesPolls says that the sender reads the messages by which a follower confirms a read (reign.go).
-	// Earlier programs, of both levels, leave it unset and ignore it.
 	TakesPolls bool
 }
 

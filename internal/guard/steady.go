@@ -99,8 +99,6 @@ func (c *Clock) settle(agreed timeBounds) {
 	s, wall := &c.node.steady, c.node.wall()
 	steady := wall - s.jump
 	switch {
-	case c.BelievesJumps && s.set:
-		s.jump = 0 // or a new process would inherit a time that the group has left behind
 	case s.jump > 0:
 		// A monotonic clock can stop, but not run ahead. So the furthest steady time is the best,
 		// and none is earlier than a time that the group is known to have reached.
@@ -123,7 +121,7 @@ func (c *Clock) settle(agreed timeBounds) {
 func (c *Clock) Jump() time.Duration {
 	walls := c.wallTime(c.renewedAt)
 	steady := c.steadyTime(walls)
-	if c.BelievesJumps || walls.latest == noBound {
+	if walls.latest == noBound {
 		return 0
 	}
 	return max(0, walls.earliest-steady.latest) + min(0, walls.latest-steady.earliest)

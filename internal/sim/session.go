@@ -44,7 +44,7 @@ type sessionWrite struct {
 const aborted = "*-1\r\n"
 
 func (cs *Clients) newSession(g cluster.GroupID) *session {
-	return &session{Clients: cs, group: g, prefix: cs.pairs[g].tag + cs.token(), states: []model{{store: foundingStore(cs.cluster.options.Level)}}}
+	return &session{Clients: cs, group: g, prefix: cs.pairs[g].tag + cs.token(), states: []model{{store: kv.NewStoreAt(cs.cluster.options.Level)}}}
 }
 
 func (cs *Clients) stepSession(i int) {
