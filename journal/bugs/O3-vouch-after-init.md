@@ -18,6 +18,6 @@ A reboot before `init` takes the seal away. Only a peer can then show the earlie
 
 **Cost.** A cluster that really is new, on machines that ran another since they booted, must start all its nodes. To vouch instead, delete the seal that `init` names, and run it again.
 
-**Test.** `go test ./internal/storage -run 'EarlierLife|AbleToShowAnOldDisk'`. All three failed before the fix.
+**Test.** `go test ./internal/storage -run 'EarlierLife|AbleToShowAnOldDisk'`. All three failed before the fix. `go test ./test/operations -run MadeAgain` runs it on real processes.
 
 **Review.** Nobody has yet reviewed it.
