@@ -53,6 +53,10 @@ func (h host) Observe(write bool, latency time.Duration) {
 
 func (host) Jitter(most time.Duration) time.Duration { return rand.N(most + 1) }
 
+func (host) Wall() time.Time { return time.Now() }
+
+func (h host) Scripts() *kv.Scripts { return &h.c.gateway.scripts }
+
 func (h host) Cluster() *session.Cluster { return &h.c.gateway.currentSlotMap().view }
 
 func (h host) Info() session.Info {

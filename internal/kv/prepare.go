@@ -77,8 +77,11 @@ func (s *Spec) request(args [][]byte) (Request, error) {
 	for _, arg := range args[1:] {
 		body = appendItem(body, arg)
 	}
-	if s.WholeGroup() {
+	switch {
+	case s.WholeGroup():
 		return Request{Write: s.Write, Body: body}, nil
+	case isScript(s.Name): // it may use keys that it does not name
+		return Request{Slot: slot, Write: s.Write, Scope: WholeSlot, Body: body, anySlot: len(keys) == 0}, nil
 	}
 	return Request{Slot: slot, Write: s.Write, Scope: NamedKeys, Keys: keys, Body: body}, nil
 }

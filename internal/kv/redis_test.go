@@ -251,8 +251,10 @@ func TestSameSpecsAsRedis(t *testing.T) {
 			}
 			continue
 		}
+		// Redis does not say whether a script writes. Here one may, unless its command ends in _RO.
+		writes := theirs[4].Int == 1 || spec.Name == evalName || spec.Name == evalShaName
 		for i, ours := range []int{spec.Arity, spec.FirstKey, spec.LastKey, spec.Step} {
-			if int64(ours) != theirs[i].Int || spec.Write != (theirs[4].Int == 1) {
+			if int64(ours) != theirs[i].Int || spec.Write != writes {
 				t.Errorf("we have %+v, and Redis has %v", spec, theirs)
 			}
 		}

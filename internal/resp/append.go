@@ -56,6 +56,14 @@ func AppendDouble(b, text []byte) []byte {
 	return append(append(append(b, byte(Double)), text...), '\r', '\n')
 }
 
+// AppendBoolean appends true or false. In RESP2 it is an integer.
+func AppendBoolean(b []byte, value bool) []byte {
+	if value {
+		return appendLine(b, byte(Boolean), "t")
+	}
+	return appendLine(b, byte(Boolean), "f")
+}
+
 // Some replies are nested in one protocol and flat in the other. They are built from these four
 // kinds, which no client sees because Convert replaces them. Stored replies hold them, so they can never change.
 const (

@@ -30,13 +30,14 @@ const (
 	Map     Kind = '%'
 	Set     Kind = '~'
 	Double  Kind = ','
+	Boolean Kind = '#'
 	Null    Kind = '_' // also RESP2's "$-1" and "*-1"
 )
 
 // Reply is a decoded reply.
 type Reply struct {
 	Kind     Kind
-	Text     string  // of Simple, Error, Bulk and Double
+	Text     string  // of Simple, Error, Bulk, Double and Boolean
 	Int      int64   // of Integer
 	Elements []Reply // of Array and Set, and of Map as key, value, key, value
 }
@@ -59,7 +60,7 @@ func readReply(r *bufio.Reader, depth int) (Reply, error) {
 	reply, body := Reply{Kind: Kind(line[0])}, line[1:]
 	switch reply.Kind {
 	case Null:
-	case Simple, Error, Double:
+	case Simple, Error, Double, Boolean:
 		reply.Text = string(body)
 	case Integer:
 		reply.Int, err = strconv.ParseInt(string(body), 10, 64)

@@ -81,6 +81,10 @@ func Convert(dst, reply []byte, protocol int) []byte {
 			dst = append(dst, "$-1\r\n"...)
 		case kind == Double && protocol == 2:
 			dst = AppendBulk(dst, reply[1:size-len("\r\n")])
+		case kind == Boolean && protocol == 2 && reply[1] == 't':
+			dst = AppendInt(dst, 1)
+		case kind == Boolean && protocol == 2:
+			dst = AppendInt(dst, 0)
 		case kind == pair && protocol == 2, kind == sectionTag && protocol == 3: // its elements stand alone
 		case kind == pairs && protocol == 2:
 			dst = AppendArray(dst, 2*count)

@@ -24,14 +24,14 @@ var layers = []string{
 	"internal/replica/replicatest", "internal/sim",
 	"cmd/holdfast", "internal/cli", "internal/server", "internal/admin", "internal/gateway", "internal/node", "internal/storage",
 	"internal/core", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer",
-	"internal/kv", "internal/kv/keyspace", "internal/kv/work", "internal/link",
+	"internal/kv", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link",
 	"internal/netmodel", "internal/knownbug", "internal/digest", "internal/auth", "internal/reload", "internal/evict", "internal/invariant", "internal/resp", "internal/wire", "client", "internal/cluster", "internal/level",
 }
 
 var (
-	purePackages = []string{"internal/gateway/session", "internal/core", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer", "internal/kv", "internal/kv/keyspace", "internal/kv/work", "internal/link", "internal/netmodel", "internal/digest", "internal/invariant", "internal/wire", "internal/level"}
-	// shell is the part of package link that touches sockets and key files.
-	shell = []string{"internal/link/socket", "internal/link/bell", "internal/link/key.go"}
+	purePackages = []string{"internal/gateway/session", "internal/core", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer", "internal/kv", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link", "internal/netmodel", "internal/digest", "internal/invariant", "internal/wire", "internal/level"}
+	// shell is the part of package link that touches sockets and key files, and the locked cache of scripts.
+	shell = []string{"internal/link/socket", "internal/link/bell", "internal/link/key.go", "internal/script/cache.go"}
 )
 
 // pureImports is everything outside the module that pure code may import. Where
@@ -40,14 +40,17 @@ var (
 var pureImports = map[string][]string{
 	"bytes": nil, "cmp": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "hash": nil, "hash/crc32": nil,
 	"iter": nil, "maps": nil, "path": nil, "math": nil, "math/big": nil, "math/bits": nil, "slices": nil, "sort": nil,
-	"strconv": nil, "strings": nil, "unsafe": nil,
+	"strconv": nil, "strings": nil, "unicode/utf16": nil, "unicode/utf8": nil, "unsafe": nil,
 
-	"crypto/aes": nil, "crypto/cipher": nil, "crypto/hkdf": nil, "crypto/hmac": nil, "crypto/sha256": nil,
+	"crypto/aes": nil, "crypto/cipher": nil, "crypto/hkdf": nil, "crypto/hmac": nil, "crypto/sha1": nil, "crypto/sha256": nil,
 
 	"github.com/cespare/xxhash/v2": nil, "github.com/flynn/noise": nil, "github.com/google/btree": nil,
 	"go.etcd.io/raft/v3/raftpb": nil, "go.etcd.io/raft/v3/tracker": nil, "go.etcd.io/raft/v3": nil,
 	"google.golang.org/protobuf/proto": nil,
+	"github.com/yuin/gopher-lua":       nil, "github.com/yuin/gopher-lua/ast": nil, "github.com/yuin/gopher-lua/parse": nil,
 
+	"context":                {"Context"},
+	"reflect":                {"TypeFor", "ValueOf"},
 	"fmt":                    {"Append", "Appendf", "Errorf", "Sprint", "Sprintf"},
 	"github.com/google/uuid": {"ParseBytes", "RFC4122"},
 	"io":                     {"Discard", "ReadFull", "Reader"},

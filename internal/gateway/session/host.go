@@ -19,6 +19,10 @@ type Host interface {
 	// Jitter returns a random time from zero to most.
 	Jitter(most time.Duration) time.Duration
 
+	// Wall reads the node's own clock, and Scripts returns its cache of them.
+	Wall() time.Time
+	Scripts() *kv.Scripts
+
 	Cluster() *Cluster
 	Info() Info
 	Addresses() (remote, local string)

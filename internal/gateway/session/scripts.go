@@ -1,0 +1,39 @@
+package session
+
+import (
+	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// resolveScript returns a data command as it is to run, which differs only for a script: see kv.Scripts.
+// If it returns nil, the command has been refused, or the session has paused.
+func (s *Session) resolveScript(spec *kv.Spec, args [][]byte) (*kv.Spec, [][]byte) {
+	args, isScript := s.host.Scripts().Resolve(spec, args, s.credential.Rights().Has(auth.Write))
+	if !isScript {
+		return spec, args
+	}
+	// A name of 40 bytes may have become a long source. A transaction finds room for what it queues.
+	if !s.inMulti() {
+		if err := s.reserve(&s.forCommand, requestOverhead+sizeOf(args)); err != nil {
+			if err == resp.ErrNoMemory {
+				s.reply(replyNoMemory)
+			}
+			return nil, nil
+		}
+	}
+	return kv.Lookup(args[0]), args
+}
+
+func runScript(s *Session, args [][]byte) []byte {
+	needed := auth.Read
+	if subcommand(args) == "flush" { // other users' scripts go too
+		needed = auth.Write
+	}
+	if !s.permits(args[0], needed) {
+		return nil
+	}
+	return s.host.Scripts().Command(args)
+}
+
+func runTime(s *Session, _ [][]byte) []byte { return kv.AppendTime(nil, s.host.Wall().UnixMicro()) }

@@ -1,0 +1,187 @@
+package sandbox
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/yuin/gopher-lua/ast"
+)
+
+// rewriter readies a syntax tree for the compiler. It turns what must be metered into calls of
+// helpers, keeps clear of the forms that the compiler gets wrong, and counts the price of compiling.
+// It also bounds the tree's depth: the parser does not recurse, but the compiler does.
+type rewriter struct {
+	price, depth int
+	line         int             // of the node in hand, and so of those that are made for it
+	constants    map[string]bool // of the function in hand, or a few more
+	closures     int             // so far
+}
+
+// enter must be followed by leave.
+func (w *rewriter) enter(node ast.PositionHolder) (outerLine int) {
+	outerLine, w.line = w.line, max(1, node.Line())
+	w.depth++
+	w.price += priceNode + w.depth*priceNesting + len(w.constants)*priceConstant
+	w.checkLimits(w.depth)
+	return outerLine
+}
+
+func (w *rewriter) checkLimits(depth int) {
+	if depth > maxNesting {
+		w.fail("chunk has too many syntax levels")
+	}
+	if w.price > maxCompilePrice {
+		w.fail("script is too complex to compile; split it, or pass its data as arguments")
+	}
+}
+
+func (w *rewriter) leave(outerLine int) { w.depth, w.line = w.depth-1, outerLine }
+
+func (w *rewriter) fail(why string) { panic(syntaxError{w.line, why}) }
+
+// place gives a new node the line in hand.
+func place[Node ast.PositionHolder](w *rewriter, node Node) Node {
+	node.SetLine(w.line)
+	return node
+}
+
+func (w *rewriter) name(name string) ast.Expr { return place(w, &ast.IdentExpr{Value: name}) }
+
+func (w *rewriter) text(text string) ast.Expr {
+	w.constants[text] = true
+	return place(w, &ast.StringExpr{Value: text})
+}
+
+// call makes a call that has one result.
+func (w *rewriter) call(callee ast.Expr, args ...ast.Expr) ast.Expr {
+	return place(w, &ast.FuncCallExpr{Func: callee, Args: args, AdjustRet: true})
+}
+
+// single cuts an expression down to one value, wherever it stands.
+func single(e ast.Expr) ast.Expr {
+	switch e := e.(type) {
+	case *ast.FuncCallExpr:
+		e.AdjustRet = true
+	case *ast.Comma3Expr:
+		e.AdjustRet = true
+	}
+	return e
+}
+
+func (w *rewriter) list(list []ast.Expr) []ast.Expr {
+	for i, e := range list {
+		list[i] = w.expression(e)
+	}
+	return list
+}
+
+func (w *rewriter) expression(e ast.Expr) ast.Expr {
+	defer w.leave(w.enter(e))
+	switch e := e.(type) {
+	case *ast.NumberExpr:
+		w.number(e)
+	case *ast.StringExpr:
+		w.constants[e.Value] = true
+	case *ast.IdentExpr:
+		w.constants[e.Value] = true
+	case *ast.AttrGetExpr:
+		e.Object, e.Key = w.expression(e.Object), w.expression(e.Key)
+	case *ast.FuncCallExpr:
+		if w.constants[e.Method] = true; e.Func != nil {
+			e.Func = w.expression(e.Func)
+		} else {
+			e.Receiver = w.expression(e.Receiver)
+		}
+		w.list(e.Args)
+	case *ast.LogicalOpExpr:
+		e.Lhs, e.Rhs = w.expression(e.Lhs), w.expression(e.Rhs)
+	case *ast.UnaryMinusOpExpr:
+		e.Expr = w.expression(e.Expr)
+	case *ast.UnaryNotOpExpr:
+		e.Expr = w.expression(e.Expr)
+	case *ast.UnaryLenOpExpr:
+		e.Expr = w.expression(e.Expr)
+	case *ast.ArithmeticOpExpr:
+		if e.Lhs, e.Rhs = w.expression(e.Lhs), w.expression(e.Rhs); e.Operator == "%" || e.Operator == "^" {
+			return w.call(w.name(e.Operator), e.Lhs, single(e.Rhs))
+		}
+	case *ast.RelationalOpExpr:
+		e.Lhs, e.Rhs = w.expression(e.Lhs), w.expression(e.Rhs)
+		if isEquality := e.Operator == "==" || e.Operator == "~="; !isEquality || !isSmall(e.Lhs) && !isSmall(e.Rhs) {
+			return w.call(w.name(e.Operator), e.Lhs, single(e.Rhs))
+		}
+	case *ast.StringConcatOpExpr:
+		return w.concatenation(e)
+	case *ast.TableExpr:
+		return w.constructor(e.Fields)
+	case *ast.FunctionExpr:
+		return w.function(e)
+	}
+	return e
+}
+
+// number spells a literal in a way that the compiler cannot take for octal, or for an error.
+func (w *rewriter) number(e *ast.NumberExpr) {
+	w.price += priceOfParsing(e.Value) * 4
+	n, ok := parseNumber(e.Value)
+	if !ok {
+		w.fail("malformed number")
+	}
+	e.Value = strconv.FormatFloat(n, 'x', -1, 64)
+	w.constants[e.Value] = true
+}
+
+// isSmall reports whether an expression is a literal that anything can be compared with at once.
+func isSmall(e ast.Expr) bool {
+	if text, is := e.(*ast.StringExpr); is {
+		return len(text.Value) <= 64
+	}
+	_, is := e.(ast.ConstExpr)
+	return is
+}
+
+// maxJoined bounds the arguments of a helper, each of which takes one of a function's 200 registers.
+const maxJoined = 16
+
+func (w *rewriter) concatenation(e *ast.StringConcatOpExpr) ast.Expr {
+	operands := []ast.Expr{w.expression(e.Lhs)}
+	for len(operands) < maxJoined-1 {
+		next, is := e.Rhs.(*ast.StringConcatOpExpr)
+		if !is {
+			break
+		}
+		e, operands = next, append(operands, w.expression(next.Lhs))
+	}
+	return w.call(w.name(".."), append(operands, single(w.expression(e.Rhs)))...)
+}
+
+// constructor makes a chain of calls, each of a shape and some fields: see construct.
+func (w *rewriter) constructor(fields []*ast.Field) ast.Expr {
+	chain := w.name(helperTable)
+	var shape []byte
+	var values []ast.Expr
+	for i, field := range fields {
+		if field.Key == nil {
+			shape, values = append(shape, shapePositional), append(values, w.expression(field.Value))
+		} else {
+			shape, values = append(shape, shapeKeyed), append(values, w.expression(field.Key), single(w.expression(field.Value)))
+		}
+		if len(values) >= maxJoined && i < len(fields)-1 {
+			single(values[len(values)-1])
+			chain, shape, values = w.call(chain, slices.Insert(values, 0, w.text(string(shape)+shapeMore))...), nil, nil
+		}
+	}
+	if !slices.Contains(shape, shapeKeyed) {
+		shape = nil
+	}
+	return w.call(chain, slices.Insert(values, 0, w.text(string(shape)))...)
+}
+
+func (w *rewriter) function(e *ast.FunctionExpr) ast.Expr {
+	outer := w.constants
+	w.constants, w.closures = map[string]bool{}, w.closures+1
+	w.price += priceFunction + len(e.ParList.Names)*priceNode
+	e.Stmts = w.block(e.Stmts)
+	w.constants = outer
+	return w.call(w.name(helperClosure), e)
+}
