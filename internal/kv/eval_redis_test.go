@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -50,7 +49,6 @@ type scripted struct {
 
 func newScripted(t testing.TB) *scripted {
 	s := &scripted{group: newGroup(t)}
-	s.check(s.machine.Raise(level.Newest))
 	s.conn.submit = s.submit
 	return s
 }

@@ -22,8 +22,7 @@ func (s *scripted) expect(reply string, words ...string) {
 }
 
 func TestScriptsNeedTheFourthLevel(t *testing.T) {
-	g := newGroup(t)
-	g.check(g.machine.Raise(level.Third))
+	g := newGroupAt(t, level.Third)
 	g.want("-"+string(errMalformed), "EVAL", incrementScript, "1", "n")
 	g.want("nil", "GET", "n")
 }
