@@ -34,3 +34,10 @@ A request on fast links that would have been served between 2.5 and 2.85 s now f
 A command that starts at the last moment, 2 s after it was read, has 0.5 s and not 0.9 s.
 
 The gateway keeps its own timer, at 2.9 s or [sooner on a starved node](bugs/P8-starved-node-answers-late.md). It answers when the loop is late, and for the older commands of a batch.
+
+## On real processes
+
+Six schedules of the promise check passed on two cores. The longest answers took 2.63 and 2.64 s in `sample-failures` and `disks`, and 2.79, 2.89 and 2.91 s in `stranded`, `failover` and `random`. `narrow` had none over 0.2 s.
+
+In two random schedules, 154 of the 255 answers over 2.45 s came after 2.7 s, nearly all while some link took 800 ms or more. Of those 31 were served, and every write that failed had an attempt open.
+So giving up early on a write with no attempt open would have gained nothing there, and giving up early on all of them would lose requests that can be served. Those keep only about 120 ms of slack, since the origin looks once a heartbeat.

@@ -56,7 +56,7 @@ The test runs alone, which would explain why no other failed. This cause is infe
 ## What can still fail the gate
 
 - A limit on time that is missed during a measured stall is `STARVED`, which fails with `HOLDFAST_FULL=1`, and so in the gate.
-- On links with a round trip of 350 ms or more, an answer still has only 150 ms of slack.
+- On links with a round trip of 350 ms or more, an answer still has only about 120 ms of slack.
 - A stall that stops some nodes and neither the checker nor any run queue, as when a host takes away a virtual processor, is not measured.
 - A change of timing draws the simulator's cases anew. The sample passed five draws of five, but case 6226 of `TestGrayGraphs` alone failed in 24 of 60, so the full sweep should fail in most draws.
 

@@ -17,6 +17,6 @@ A cut needs proof that the line is full. Putting every acceptance on trial was n
 **Cost.** None was seen. Every seventh case of the sweeps on narrow lines passed before and after. One seed of the 150 still offers 3.0 Mbit/s for a second, after an acceptance that followed cuts.
 A link that is fooled and is not cut within the two seconds is not helped.
 
-**Test.** `go test ./internal/link -run FillsAtOnce`. Without the fix 2 of its 12 seeds send over 5 Mbit/s, and with it none sends over 2.0.
+**Test.** `go test ./internal/link -run FillsAtOnce`. Without the fix 2 of its 12 seeds send over 5 Mbit/s, and with it none sends over 2.0. On real processes the doctor's test then passed 30 runs of 30, with at most 2.1 Mbit/s. Before, 2 of 12 runs had shown 2.6 and 2.8.
 
 **Review.** Nobody has reviewed it yet.
