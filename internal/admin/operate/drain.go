@@ -10,15 +10,20 @@ import (
 const anotherChange = "it is part of the way through another change; if that command is not running, run it again to finish it"
 
 // Drain is met when a node, live or dead, holds no replica. Each goes to the
-// least loaded node that the zone rule allows.
+// least loaded node that the zone rule allows, and last of all to one that is shrinking too.
 func Drain(name string) Goal {
-	return vacate(name, "", func(s *api.Survey, g api.Group, held map[string]int) (string, error) {
+	history := newDrainHistory()
+	goal := vacate(name, "", func(s *api.Survey, g api.Group, held map[string]int) (string, error) {
 		best := ""
 		for _, status := range s.Answers() {
 			to := status.Node
 			// A node that holds nothing has been drained, perhaps to be switched off.
 			fits := held[to] > 0 && !g.Has(to) && keepsZoneRule(s, g, name, to)
-			if fits && (best == "" || held[to] < held[best]) {
+			better := held[to] < held[best]
+			if history.shrinking[to] != history.shrinking[best] {
+				better = history.shrinking[best]
+			}
+			if fits && (best == "" || better) {
 				best = to
 			}
 		}
@@ -32,6 +37,12 @@ func Drain(name string) Goal {
 		}
 		return best, nil
 	})
+	return func(s *api.Survey) ([]Task, error) {
+		if err := history.observe(s, name); err != nil {
+			return nil, err
+		}
+		return goal(s)
+	}
 }
 
 // Replace is met when every replica of one node, live or dead, is on another.
@@ -77,7 +88,7 @@ func vacate(name, successor string, choose func(s *api.Survey, g api.Group, held
 			case !g.Has(name):
 			case slices.Contains(g.Learners, name):
 				tasks = append(tasks, remove(g, name))
-			case len(g.Voters) > s.Cluster.Replicas && successor != "" && !slices.Contains(g.Voters, successor):
+			case len(g.Voters) > s.Cluster.Replicas && successor != "" && extraVoter(s, g) != successor:
 				// The extra voter stands in for some other node, whose place this one must not take.
 				tasks = append(tasks, Task{Group: g.ID, Wait: anotherChange})
 			case len(g.Voters) < s.Cluster.Replicas:
@@ -95,21 +106,26 @@ func vacate(name, successor string, choose func(s *api.Survey, g api.Group, held
 				if !g.Has(to) {
 					held[to]++
 				}
-				tasks = append(tasks, moveReplica(s, g, name, to))
+				tasks = append(tasks, moveUnlessRivalled(s, g, name, to))
 			}
 		}
 		return tasks, nil
 	}
 }
 
-// isSurplus reports whether a group with too many voters may lose this one:
-// no other zone may be left over the limit, unless this one is as full.
-func isSurplus(s *api.Survey, g api.Group, name string) bool {
-	counts := votersByZone(s, g.Voters)
-	for _, count := range counts {
-		if count > max(counts[s.Zones[name]], s.Cluster.ZoneLimit(len(g.Voters)-1)) {
-			return false
-		}
+// moveUnlessRivalled adds no learner beside another that may be there to take the same place. If that one were
+// promoted first, nothing would be left for this one to do, and no command would remove it.
+func moveUnlessRivalled(s *api.Survey, g api.Group, from, to string) Task {
+	isRival := func(learner string) bool { return s.Statuses[learner] != nil && keepsZoneRule(s, g, from, learner) }
+	if i := slices.IndexFunc(g.Learners, isRival); i >= 0 && !g.Has(to) {
+		return Task{Group: g.ID, Wait: anotherChange, Copying: moveReplica(s, g, from, g.Learners[i]).Copying}
 	}
-	return true
+	return moveReplica(s, g, from, to)
+}
+
+// isSurplus reports whether a group with too many voters may lose this one: that must
+// either undo the last promotion, or complete an exchange that the zone rule allows.
+func isSurplus(s *api.Survey, g api.Group, name string) bool {
+	extra := extraVoter(s, g)
+	return extra == name || keepsZoneRule(s, g, name, extra)
 }

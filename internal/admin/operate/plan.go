@@ -7,7 +7,7 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/api"
 )
 
-// A Goal works out what is left to do in a cluster. It is a pure function. An
+// A Goal works out what is left to do in a cluster. It does no I/O. An
 // error means that the goal cannot be met, however long one waits.
 type Goal func(*api.Survey) ([]Task, error)
 
