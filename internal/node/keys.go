@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/link"
@@ -55,16 +56,20 @@ func (n *Node) keyStatus() KeyStatus {
 	return status
 }
 
-// recordKey notes the current key in the data directory, if it is not the one last noted.
+// lastingKey returns the key by which the data directory is to know its cluster. Until the round that removes
+// it, that is the old key, which every later file has or names. The new one is in none if the change is given up.
+func lastingKey(keys link.Keys) link.Key { return cmp.Or(keys.Previous, keys.Current) }
+
+// recordKey notes the lasting key in the data directory, if it is not the one last noted.
 // A failure costs nothing unless the key file later loses its line for the old key.
 func (n *Node) recordKey(last link.Key) link.Key {
-	current := n.keys.Load().Current
-	if current != last {
-		if err := n.store.RecordKeyDigest(current.Digest()); err != nil {
+	lasting := lastingKey(*n.keys.Load())
+	if lasting != last {
+		if err := n.store.RecordKeyDigest(lasting.Digest()); err != nil {
 			n.options.Logger.Warn("cannot note the new cluster key in the data directory; the next start will", "error", err)
 		}
 	}
-	return current
+	return lasting
 }
 
 func acceptedDigests(keys link.Keys) (digests [][16]byte) {

@@ -49,7 +49,7 @@ func (n *Node) watch() error {
 	ticker := time.NewTicker(checkFileEvery)
 	defer ticker.Stop()
 	var seen os.FileInfo
-	recordedKey := n.options.Keys.Current
+	recordedKey := lastingKey(n.options.Keys)
 	for resolved := time.Now(); ; {
 		select {
 		case <-n.stop:
