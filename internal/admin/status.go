@@ -79,6 +79,10 @@ func (h *handler) ready(w http.ResponseWriter, _ *http.Request) {
 			delete(waiting, g.ID)
 		}
 	}
+	if len(waiting) == 0 && topology.Down[topology.Self] {
+		http.Error(w, "this node hears from no other, so it can pass on no request; check the network", http.StatusServiceUnavailable)
+		return
+	}
 	if len(waiting) == 0 {
 		fmt.Fprintln(w, "ready")
 		return

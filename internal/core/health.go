@@ -27,6 +27,7 @@ type health struct {
 	down      map[cluster.NodeID]bool
 	reported  map[cluster.NodeID]time.Duration // until when another's word is believed
 	announced map[cluster.NodeID]time.Duration // when to say it again
+	contact   contact
 }
 
 func newHealth(d *Directory) health {
@@ -59,7 +60,7 @@ func (h *health) tick() {
 		}
 		h.announce(p.ID, !p.TwoWay())
 	}
-	if h.cutOff() {
+	if h.aloneAndUnheard() || h.cutOff() {
 		// Its peers are no more down than before; it is this node that is.
 		down = map[cluster.NodeID]bool{h.config.Self: true}
 	}

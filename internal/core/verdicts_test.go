@@ -133,7 +133,7 @@ func TestNoVerdictCountsUntilItIsStored(t *testing.T) {
 		c.Node(3 + id).SetDisk(disk)
 	}
 	mustOrder(t, c.Node(1), 1)
-	c.Run(200 * time.Millisecond)
+	c.Run(600 * time.Millisecond) // the leader asks again meanwhile
 	expectVerdict(t, c, "", 1, 2)
 	if done, _ := c.Node(1).Order(0, 2, 1); done {
 		t.Fatal("a rival order was taken")

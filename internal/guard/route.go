@@ -53,9 +53,9 @@ func (g *Group) leadsTo(m *member) uint64 {
 }
 
 // Isolated reports whether this replica has had no way to a majority, its own
-// or a leader's, for MinSupport.
+// or a leader's, for MinSupport. One that a running node has just been given has had no time to find one.
 func (g *Group) Isolated() bool {
-	if g.node.Age() < g.node.Timing.MinSupport || !g.Leads() && g.NextHop(0).Node != 0 {
+	if g.node.awake-g.startedAt < g.node.Timing.MinSupport || !g.Leads() && g.NextHop(0).Node != 0 {
 		return false
 	}
 	inContact := 0
