@@ -1,5 +1,7 @@
 # Going back to level 1 during a dispute
 
+*This design [has been deleted](one-level-back.md), but for the reading of what it stored.*
+
 Since `49cba21` the first choice below has been reversed: a directory in dispute bars the old program until `keep`. See [S7](bugs/S7-going-back-in-a-dispute.md),
 which also says what became of the two tests. The rest of this page describes `f3c4fdb`.
 

@@ -64,7 +64,7 @@ func TestALeaderKnowsOnlyItsOwnReign(t *testing.T) {
 	}
 }
 
-// A peer that has not offered to, such as an earlier program, is sent none of the messages.
+// A peer that has not offered to, such as one with lease reads, is sent none of the messages.
 func TestOnlyPeersThatTakePollsAreSentThem(t *testing.T) {
 	g := pollingFollower()
 	g.node.TakesPolls = true

@@ -33,7 +33,7 @@ type archiveState struct {
 }
 
 // describeIn tells a follower how far behind the commit index the slowest member is. It uses a field
-// that Raft ignores in an append, so the programs of the first level ignore it too, and send zero.
+// that Raft ignores in an append.
 func (a *archiveState) describeIn(m *raftpb.Message) {
 	m.RejectHint = new(m.GetCommit() - min(m.GetCommit(), a.heldByAll))
 }

@@ -25,7 +25,7 @@ func (s *state) hasData(id cluster.NodeID) bool {
 }
 
 // markIfWithoutData has an acknowledgement say so itself, since it may overtake the member's update. It
-// uses a field that only a rejection has a use for. Earlier programs ignore it, and send zero.
+// uses a field that only a rejection has a use for.
 func (s *state) markIfWithoutData(m *raftpb.Message) {
 	if isAck(m) && !s.hasData(s.node.Self) {
 		m.RejectHint = new(uint64(1))

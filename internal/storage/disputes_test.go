@@ -15,8 +15,8 @@ var records = map[string]dispute.Record{
 	"settled":  {Verdict: dispute.Verdict{Number: 1}},
 }
 
-// A leader that runs the program of the first level knows of no dispute, and sends snapshots
-// throughout. The core refuses them, but only after the store has made room for them.
+// A leader that has yet to hear of the dispute still sends snapshots.
+// The core refuses them, but only after the store has made room for them.
 func TestACopyInDisputeDoesNotGiveWayToASnapshot(t *testing.T) {
 	for name, record := range records {
 		t.Run(name, func(t *testing.T) {

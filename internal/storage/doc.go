@@ -4,7 +4,7 @@
 // A data directory holds:
 //
 //	IDENTITY   the format, cluster and node that it belongs to, and every node's number
-//	BARRED     says that IDENTITY has the format of level 2 only until a dispute is settled
+//	BARRED     left by an earlier release, and removed when the level is next raised
 //	LOCK       held by the process that has it open
 //	DOUBT      which replicas lack only a seal, and where the seal was last kept
 //	WITNESS    how far the node has seen its peers' logs get
@@ -18,7 +18,7 @@
 //	COPIES-*   for one group: where its data came from, and any dispute about it
 //	BALLOT-*   for one group: this node's part in the agreement on how to settle a dispute
 //	given-up-* a copy that an operator did not keep, until the operator deletes it
-//	disputed-* a copy from the start of a dispute at level 1, until the operator deletes it
+//	disputed-* a copy that an earlier release made in a dispute, until the operator deletes it
 //	damaged-*  what failed a check, kept for as long as it may be the last copy
 //
 // It guarantees that:

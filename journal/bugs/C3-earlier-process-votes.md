@@ -32,7 +32,7 @@ between members grows by about 18 bytes, and each group's record of progress by 
 it was elected is proven one entry later. A replica that catches up through entries which name its earlier processes is proved once more.
 Snapshots and backups of such a group have format 5, which earlier programs refuse.
 
-**Test.** `go test ./internal/sim -run 'Machine|Superseded|Vouched|AtTheThirdLevel'`, the files `holders_test.go` of `internal/guard` and
+**Test.** `go test ./internal/sim -run 'Machine|Superseded|Vouched|FromOlderLevels'`, the files `holders_test.go` of `internal/guard` and
 `internal/core`, and the script `disk_too_few_witnesses` of `internal/core`. The tests of the two cases fail at level 2 and pass at level 3.
 `TestMachinesThatShareAName` passes a name among machines at random: it failed in 25 of its first 130 cases at level 2, and in none of 1,000 at
 level 3. Twelve mutants of the new rules are caught. `TestAMachineThatIsRestoredWithItsMemoryUnseenIsNotTrusted` shows what is left, and is

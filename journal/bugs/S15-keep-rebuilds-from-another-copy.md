@@ -15,6 +15,6 @@ Any kept copy will still do if the named one has lost its data or its vote, and 
 **Cost.** One more change of leader, unless the named node leads. If that node is down, or unfit to lead, the rebuilding waits for it or for a `keep` that names another; `doctor` says so. A record with such a verdict is one byte longer.
 
 **Test.** `go test ./internal/sim -run TestKeepRebuildsFromTheNamedCopy` is the first reproduction, now at level 3. It showed the bug before the fix. `go test ./internal/core -run Named` covers both levels and the wait.
-`TestADisputeIsSettledFromTheNamedCopyAmongFaults` gives the order among crashes and partitions.
+`TestADisputeIsSettledAmongFaults` gives the order among crashes and partitions.
 
 **Review.** One reviewer of [S7](S7-going-back-in-a-dispute.md) found the bug. A second staged it anew, and wrote the test (`3a8d72e`). A third read the fix and the change to its test, and found nothing. No new case was staged.

@@ -1,6 +1,6 @@
 # S7. Going back to level 1 in a dispute overwrites the right copies
 
-**State:** fixed, for nodes that run this program when the dispute begins.
+**State:** fixed. The program of level 1 can no longer run beside this one, so the fix below and its tests [have been deleted](../one-level-back.md).
 
 **How it showed.** Three replicas of five went wrong in the same way, and the operator went back to `a71f69c` before `keep`. All five ended with the wrong value.
 
