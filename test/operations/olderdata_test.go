@@ -92,7 +92,7 @@ func TestANodeAmongThoseOfAnOlderReleaseCanGoBack(t *testing.T) {
 	storeEveryKind(t, c)
 	newest.fails(t, "stop every node", "upgrade", "--cluster", c.ClusterFile)
 	newest.restart(t, c, "n4")
-	awaitRefusal(t, newest, c, c.Node("n4"), "n0", "no level in common")
+	awaitRefusal(t, newest, c, c.Node("n4"), "n0", "whose program has no level in common")
 	old.restartInTurn(t, c, []string{"n4"})
 	for group := range c.Config().Groups {
 		old.succeeds(t, privileged(c, "move-leader", fmt.Sprint(group), "n4")...)
