@@ -46,11 +46,11 @@ func grayGraphOnNarrowLines(leaderInside bool) staging {
 }
 
 func TestALeaderOnGrayLinksShedsNoRequestOfTheMajority(t *testing.T) {
-	knownbug.Expect(t, "L2", firstSymptom(t, grayGraphOnNarrowLines(false), 167, 183, 233, 290))
+	knownbug.Expect(t, "L2", firstSymptom(t, grayGraphOnNarrowLines(false), 40, 70, 144, 167, 183, 233, 290))
 }
 
 func TestGrayLinksLeaveRoomForTheMajoritysOwn(t *testing.T) {
-	knownbug.Expect(t, "L6", firstSymptom(t, grayGraphOnNarrowLines(true), 8, 17, 123))
+	knownbug.Expect(t, "L6", firstSymptom(t, grayGraphOnNarrowLines(true), 68, 8, 17, 123))
 }
 
 // slowFall has the slowest links that count as connected, and a majority that lacks the leader. Once
