@@ -30,9 +30,13 @@ func (s *Store) SteadyRecord() (r guard.SteadyRecord) {
 	return r
 }
 
-// RecordSteady keeps a steady time for the next process. It touches no disk. A failure costs
-// only what a reboot would, so it is not reported.
+// RecordSteady keeps a steady time for the next process, or removes it if it is zero. It touches no disk.
+// A failure costs no more than a reboot or a crash would, so it is not reported.
 func (s *Store) RecordSteady(r guard.SteadyRecord) {
+	if r == (guard.SteadyRecord{}) {
+		_ = os.Remove(s.log.seal.steadyFile())
+		return
+	}
 	// It is overwritten in one call, and not truncated first, so no crash leaves it empty.
 	if file, err := os.OpenFile(s.log.seal.steadyFile(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		_ = errors.Join(binary.Write(file, binary.LittleEndian, r), file.Close())

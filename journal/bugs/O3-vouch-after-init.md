@@ -16,7 +16,7 @@ Recording a *loss* would have been simpler, and wrong: a cluster that is made an
 
 A reboot before `init` takes the seal away. Only a peer can then show the earlier life; see [C8](C8-vouch-for-an-old-disk.md).
 
-**Cost.** A cluster that really is new, on machines that ran another since they booted, must start all its nodes. To vouch instead, delete the seal that `init` names, and run it again.
+**Cost.** A cluster that really is new or restored, on machines that ran another since they booted, must start all its nodes. To vouch instead, delete the seal that `init` names, and run it again.
 
 **Test.** `go test ./internal/storage -run 'EarlierLife|AbleToShowAnOldDisk'`. All three failed before the fix. `go test ./test/operations -run MadeAgain` runs it on real processes.
 
