@@ -68,6 +68,8 @@ func (c wireTwin) same(words ...string) {
 		return // Redis also takes a cursor that is empty or negative
 	case name == "LPOS" && slices.Contains(words, fmt.Sprint(math.MinInt64)):
 		return // a RANK that overflows in Redis 7.0, and that later versions refuse as Holdfast does
+	case name == "COPY" && bytes.Contains(ours, []byte("cluster mode")):
+		return // this Redis has other databases
 	case ours[0] == '-':
 	case name == "SPOP" || strings.Contains(name, "RAND"):
 		c.sameDraw(words, ours)
@@ -194,7 +196,7 @@ func TestSameCollectionsAsRedis(t *testing.T) {
 
 func compareCollections(t *testing.T, large bool) {
 	socket := startRedis(t)()([]string{"CONFIG", "GET", "unixsocket"}).Elements[1].Text
-	g := newestGroup(t)
+	g := newGroup(t)
 	g.now = time.Now().UnixMilli()
 	twins, w := []wireTwin{newWireTwin(g, socket, 2), newWireTwin(g, socket, 3)}, newWorkload(1, g)
 	w.largeCollections, w.lifetime = large, func() int64 { return 24 * time.Hour.Milliseconds() }
@@ -204,7 +206,7 @@ func compareCollections(t *testing.T, large bool) {
 	}
 	for step := range steps {
 		c, other, words := twins[step%2], twins[1-step%2], w.collectionCommand()
-		exact := !isUnordered(words) && !strings.Contains(words[0], "RAND") && !strings.HasSuffix(words[0], "SCAN") && words[0] != "SPOP"
+		exact := !isUnordered(words) && !strings.Contains(words[0], "RAND") && !strings.HasSuffix(words[0], "SCAN") && words[0] != "SPOP" && !slices.Contains(words, "DB")
 		switch req, refusal := Prepare(toArgs(words...)); {
 		case w.IntN(10) == 0 && exact && refusal == nil && int(req.Slot) == cluster.Slot([]byte("t")) && !slices.Contains(words, "{t}distances"):
 			c.same("MULTI")
@@ -220,6 +222,9 @@ func compareCollections(t *testing.T, large bool) {
 			}
 		default:
 			c.same(words...)
+		}
+		for i := 0; large && step%500 == 0 && i < 250; i++ { // other commands add only one entry each
+			c.same(w.expand("XADD {t}x1 newid member member")...)
 		}
 		if step%50 == 0 {
 			c.same("PERSIST", w.pick(collectionKeys))

@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"testing"
-
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // collectionTemplates are as templates, for the kinds that are kept in a tree.
@@ -43,10 +40,18 @@ var collectionTemplates = []string{
 	"LINSERT list beside member member", "LSET list index member", "LREM list index member", "LTRIM list index index",
 	"LLEN list", "LINDEX list index", "LRANGE list index index", "LPOS list member position? position?",
 
+	"XADD stream NOMKSTREAM? trim? newid member member", "XADD stream newid member member member member", "XADD stream newid member member",
+	"XADD stream newid member member", "XTRIM stream trim", "XDEL stream id id?", "XLEN stream",
+	"XRANGE stream idbound idbound atmost?", "XREVRANGE stream idbound idbound atmost?",
+	"XREAD atmost? STREAMS stream cursor", "XREAD atmost? STREAMS stream stream cursor cursor",
+
+	"RENAME renamed", "RENAMENX renamed", "COPY renamed REPLACE?", "COPY any {t}a DB 0 REPLACE", "TOUCH any any?",
+	"HSET {t}h manyfields", "HRANDFIELD {t}h", "HRANDFIELD {t}h index WITHVALUES?", "HRANDFIELD {t}a",
+
 	"DEL any", "TYPE any", "PEXPIRE any milliseconds", "PERSIST any", "SET {t}a x",
 }
 
-var collectionKeys = []string{"{t}z1", "{t}z2", "{t}z3", "{t}lex", "{t}g1", "{t}g2", "{t}s1", "{t}s2", "{t}s3", "{t}l1", "{t}l2"}
+var collectionKeys = []string{"{t}z1", "{t}z2", "{t}z3", "{t}lex", "{t}g1", "{t}g2", "{t}s1", "{t}s2", "{t}s3", "{t}l1", "{t}l2", "{t}x1", "{t}x2", "{t}h"}
 
 // mostly returns some keys, and now and then one of another kind.
 func mostly(keys ...string) []string { return append(slices.Repeat(keys, 6), "{t}a") }
@@ -55,7 +60,11 @@ func mostly(keys ...string) []string { return append(slices.Repeat(keys, 6), "{t
 var phrases = map[string][]string{
 	"any":  collectionKeys,
 	"zset": append(mostly("{t}z1", "{t}z2", "{t}z3"), "{t}s1"), "target": {"{t}z1", "{t}z2", "{t}z3", "{t}z3", "{t}z3", "{t}a"},
-	"map": mostly("{t}g1", "{t}g2"), "maptarget": {"{t}g2"}, "set": mostly("{t}s1", "{t}s2", "{t}s3"), "list": mostly("{t}l1", "{t}l2"),
+	"map": append(slices.Repeat([]string{"{t}g1", "{t}g2"}, 6), "{t}h"), "maptarget": {"{t}g2"}, "set": mostly("{t}s1", "{t}s2", "{t}s3"), "list": mostly("{t}l1", "{t}l2"),
+	"stream":  mostly("{t}x1", "{t}x2"),
+	"renamed": {"{t}z1 zset", "{t}g1 {t}g2", "{t}s1 {t}s2", "{t}l1 list", "{t}x1 stream", "{t}h {t}a"},
+	"trim":    {"MAXLEN amount", "MAXLEN = 300", "MINID id", "MAXLEN ~ 100000 LIMIT amount", "MAXLEN 1000 LIMIT 1"},
+	"idbound": {"-", "+", "-", "+", "id", "pastid"}, "cursor": {"$", "0", "id", "id", "id"},
 	"zsets":     {"1 zset", "2 zset zset", "3 zset set zset"},
 	"weighed":   {"zsets", "2 zset zset WEIGHTS score score", "3 zset set zset WEIGHTS score score score"},
 	"aggregate": {"AGGREGATE SUM", "AGGREGATE Min", "AGGREGATE MAX"},
@@ -86,6 +95,13 @@ var makers = map[string]func(w *workload) []string{
 	"edge": func(w *workload) []string {
 		return []string{w.pick([]string{"-", "+", "[" + w.member()[0], "(" + w.member()[0]})}
 	},
+	"manyfields": func(w *workload) []string { return w.many(w.member) },
+	"id":         func(w *workload) []string { return []string{w.streamID(w.IntN(w.streamTime + 1))} },
+	"pastid":     func(w *workload) []string { return []string{"(" + w.streamID(w.IntN(w.streamTime+1))} },
+	"newid": func(w *workload) []string {
+		w.streamTime += w.IntN(2)
+		return []string{w.pick([]string{w.streamID(w.streamTime), fmt.Sprint(w.streamTime, "-*")})}
+	},
 	"many": func(w *workload) []string { return w.many(func() []string { return nil }) },
 	"manyscored": func(w *workload) []string {
 		return w.many(func() []string { return []string{fmt.Sprint(float64(w.IntN(400)-200) / 10)} })
@@ -110,6 +126,10 @@ func (w *workload) score() []string {
 		return []string{w.pick([]string{"inf", "-inf", "+Infinity", "1e308", "1e17", "-1e16", "5e-324", "1e-5", "0x1f", "0x.8p1", ".5", "7.", "+2", "0.1", "1234567.890123456789"})}
 	}
 	return []string{fmt.Sprint(w.IntN(12) - 4)}
+}
+
+func (w *workload) streamID(time int) string {
+	return fmt.Sprint(time, w.pick([]string{"", "-0", "-1"}))
 }
 
 // point is around Lisbon or the date line.
@@ -159,16 +179,10 @@ func (w *workload) collectionCommand() []string {
 	}
 }
 
-func newestGroup(t testing.TB) *group {
-	g := newGroup(t)
-	g.check(g.machine.Raise(level.Newest))
-	return g
-}
-
 // seedCollections makes a large collection and a small one of each kind.
 func (g *group) seedCollections() {
 	w := newWorkload(1, g)
-	for _, template := range []string{"ZADD {t}z%d manyscored", "GEOADD {t}g%d manyplaces", "SADD {t}s%d many", "RPUSH {t}l%d many"} {
+	for _, template := range []string{"ZADD {t}z%d manyscored", "GEOADD {t}g%d manyplaces", "SADD {t}s%d many", "RPUSH {t}l%d many", "XADD {t}x%d * manyfields"} {
 		for _, number := range []int{1, 1, 2} {
 			w.largeCollections = number == 1
 			g.do(w.expand(fmt.Sprintf(template, number))...)

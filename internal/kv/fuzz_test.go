@@ -12,7 +12,7 @@ import (
 
 // seededGroup has a string, a number with a deadline, a small hash and a large one, and other collections of both sizes.
 func seededGroup(t testing.TB) *group {
-	g := newestGroup(t)
+	g := newGroup(t)
 	g.seedCollections()
 	g.do("SET", "{t}a", "x")
 	g.do("SET", "{t}b", "1", "PX", "2")

@@ -47,8 +47,8 @@ func openList(x *execution, key []byte) (list, error) {
 
 func (l list) save() { l.Save(keyspace.KindList) }
 
-func (l list) push(element []byte, end bool) {
-	if end == atTail {
+func (l list) push(element []byte, atTail bool) {
+	if atTail {
 		l.Insert(l.Len(), element)
 	} else {
 		l.Insert(0, element)
@@ -263,15 +263,7 @@ func listSpan(answer func(*execution, list, tree.Span) error) handler {
 }
 
 func listTrim(x *execution, l list, keep tree.Span) error {
-	if staying, cleared := l.ClearIfFewStay(keep); cleared {
-		for _, element := range staying {
-			l.push(element, atTail)
-		}
-	} else {
-		for _, span := range slices.Backward(around(l.Tree, keep)) {
-			l.Delete(span)
-		}
-	}
+	l.Keep(keep)
 	l.save()
 	return x.status("OK")
 }

@@ -27,11 +27,10 @@ const (
 func registerPaged(since level.Level, family []Spec) {
 	for i, spec := range family {
 		family[i].run = func(x *execution, args [][]byte) error {
-			state, before := *x.State, x.Draft.Len()
+			undo := x.savepoint()
 			err := tree.Guard(func() error { return spec.run(x, args) })
 			if err != nil {
-				*x.State = state
-				x.Draft.Undo(before)
+				undo()
 			}
 			switch {
 			case err != tree.ErrHalted:

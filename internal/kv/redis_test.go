@@ -241,6 +241,9 @@ func compareWithRedis(t *testing.T, largeHashes bool) {
 func TestSameSpecsAsRedis(t *testing.T) {
 	redis := startRedis(t)()
 	for _, spec := range Specs() {
+		if spec.Name == "object" || spec.Name == "memory" {
+			continue // Redis describes each subcommand by itself
+		}
 		// Redis answers COMMAND with sets, which ReadReply does not take; Lua flattens them.
 		const script = `local c = redis.call('COMMAND', 'INFO', ARGV[1])[1]
 			return c and {c[2], c[4], c[5], c[6], c[3][1].ok == 'write' and 1 or 0}`

@@ -61,6 +61,8 @@ type workload struct {
 	largeHashes bool
 	// collections adds the commands of collectionTemplates, and largeCollections makes those outgrow their records.
 	collections, largeCollections bool
+	// streamTime is the time in the latest ID that was given to XADD.
+	streamTime int
 }
 
 func newWorkload(seed uint64, g *group) *workload {

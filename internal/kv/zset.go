@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tarrow/holdfast/internal/kv/tree"
 	"github.com/tarrow/holdfast/internal/kv/work"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
@@ -331,7 +330,7 @@ func sortedScan(x *execution, args [][]byte) error {
 		x.Meter.Charge((len(name) + len(value)) * (work.PriceByteWritten + work.PriceNameByte))
 		rows = append(rows, [2][]byte{bytes.Clone(name), bytes.Clone(value)})
 	})
-	tree.Expect(x.Err == nil)
+	z.expectEveryRow()
 	for _, row := range rows {
 		visit(decodeRow(row[0], row[1]))
 	}

@@ -97,11 +97,15 @@ func decodeRow(name, value []byte) scored {
 	return s
 }
 
+// expectEveryRow must come before a missing row is taken for a missing member, since a salvage may have lost one.
+func (z *sortedSet) expectEveryRow() { z.ExpectMembers(z.Len()) }
+
 func (z *sortedSet) scoreOf(member []byte) (score float64, found bool) {
 	if z.indexed {
 		if value, found := z.Members().Get(z.rowName(member)); found {
 			return decodeScored(value).score, true
 		}
+		z.expectEveryRow()
 		return 0, false
 	}
 	for s := range z.within(z.All(), false) {
@@ -168,6 +172,7 @@ func (z *sortedSet) remove(span tree.Span) {
 		return
 	}
 	if z.indexed {
+		z.expectEveryRow()
 		for s := range z.within(span, false) {
 			z.Members().Drop(z.rowName(s.member), len(z.rowValue(s)))
 		}

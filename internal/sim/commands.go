@@ -47,6 +47,8 @@ var (
 		"SCARD set", "SISMEMBER set member", "SMISMEMBER set member member", "SMEMBERS set", "SRANDMEMBER set 100", "SSCAN set 0",
 		"SUNION set set", "SINTER set set", "SDIFF set set", "SINTERCARD 2 set set",
 		"LLEN list", "LINDEX list -1", "LRANGE list 0 -1", "LPOS list member",
+		"XLEN stream", "XRANGE stream - +", "XREVRANGE stream + number COUNT 2", "XREAD STREAMS stream stream 0 number",
+		"TOUCH collection key", "OBJECT ENCODING collection", "MEMORY USAGE absent", "HRANDFIELD hash 100 WITHVALUES",
 	}
 	collectionWrites = []string{
 		"ZADD zset number member number member", "ZADD zset GT CH number member", "ZADD key number member", "ZINCRBY zset 0.1 member",
@@ -60,11 +62,12 @@ var (
 		"LPUSH list member member", "RPUSH list member member", "LPUSHX list member", "RPUSHX list member", "LPOP list", "RPOP list 2",
 		"LMPOP 2 list list LEFT", "LMOVE list list LEFT RIGHT", "RPOPLPUSH list list", "LINSERT list AFTER member member", "LSET list 1 member",
 		"LREM list 1 member", "LTRIM list 0 3",
-		"DEL collection", "EXPIRE collection seconds",
+		"XADD stream number member value", "XADD stream MAXLEN 3 200-* member value", "XTRIM stream MINID number", "XDEL stream 200-1",
+		"RENAME zset zset", "RENAMENX list list", "COPY set set REPLACE", "DEL collection", "EXPIRE collection seconds",
 	}
 )
 
-var collectionKeys = []string{"zset1", "zset2", "set1", "set2", "list1", "list2"}
+var collectionKeys = []string{"zset1", "zset2", "set1", "set2", "list1", "list2", "stream1", "stream2"}
 
 // longMember gives even a collection of one member rows in the store.
 var longMember = strings.Repeat("m", 300)
@@ -73,7 +76,7 @@ func (s *session) hasCollections() bool { return s.cluster.options.Level >= leve
 
 // readCollection reads all of a key, whichever kind of collection it is.
 func readCollection(key string) [][]string {
-	return [][]string{{"ZRANGE", key, "0", "-1", "WITHSCORES"}, {"SMEMBERS", key}, {"LRANGE", key, "0", "-1"}}
+	return [][]string{{"ZRANGE", key, "0", "-1", "WITHSCORES"}, {"SMEMBERS", key}, {"LRANGE", key, "0", "-1"}, {"XRANGE", key, "-", "+"}}
 }
 
 // sessionKeys are named for what they mostly hold. Any of them may get the wrong type.
@@ -94,9 +97,9 @@ func (s *session) expand(template string) []string {
 			args[i] = s.prefix + pick(random, sessionKeys...)
 		case "string":
 			args[i] = s.prefix + pick(random, "string", "text")
-		case "counter", "hash":
+		case "counter", "hash", "absent": // a size depends on the group's version, which a model cannot know
 			args[i] = s.prefix + word
-		case "zset", "set", "list":
+		case "zset", "set", "list", "stream":
 			args[i] = s.prefix + word + pick(random, "1", "1", "2")
 		case "collection":
 			args[i] = s.prefix + pick(random, collectionKeys...)

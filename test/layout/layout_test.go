@@ -24,12 +24,12 @@ var layers = []string{
 	"internal/replica/replicatest", "internal/sim",
 	"cmd/holdfast", "internal/cli", "internal/server", "internal/admin", "internal/gateway", "internal/node", "internal/storage",
 	"internal/core", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer",
-	"internal/kv", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link",
+	"internal/kv", "internal/kv/tree", "internal/kv/geo", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link",
 	"internal/netmodel", "internal/knownbug", "internal/digest", "internal/auth", "internal/reload", "internal/evict", "internal/invariant", "internal/resp", "internal/wire", "client", "internal/cluster", "internal/level",
 }
 
 var (
-	purePackages = []string{"internal/gateway/session", "internal/core", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer", "internal/kv", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link", "internal/netmodel", "internal/digest", "internal/invariant", "internal/wire", "internal/level"}
+	purePackages = []string{"internal/gateway/session", "internal/core", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer", "internal/kv", "internal/kv/tree", "internal/kv/geo", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link", "internal/netmodel", "internal/digest", "internal/invariant", "internal/wire", "internal/level"}
 	// shell is the part of package link that touches sockets and key files, and the locked cache of scripts.
 	shell = []string{"internal/link/socket", "internal/link/bell", "internal/link/key.go", "internal/script/cache.go"}
 )
@@ -38,7 +38,7 @@ var (
 // a package also offers I/O, a clock or randomness of its own, only the listed
 // names may be used.
 var pureImports = map[string][]string{
-	"bytes": nil, "cmp": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "hash": nil, "hash/crc32": nil,
+	"bytes": nil, "cmp": nil, "container/heap": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "hash": nil, "hash/crc32": nil,
 	"iter": nil, "maps": nil, "path": nil, "math": nil, "math/big": nil, "math/bits": nil, "slices": nil, "sort": nil,
 	"strconv": nil, "strings": nil, "unicode/utf16": nil, "unicode/utf8": nil, "unsafe": nil,
 

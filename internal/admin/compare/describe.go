@@ -23,7 +23,7 @@ const (
 type Difference struct {
 	// What says what the record is for.
 	What string `json:"what"`
-	// Key is the client's key that it belongs to, and Field the field of a large hash.
+	// Key is the client's key that it belongs to, and Field the field of a large hash, or the part of another collection.
 	Key   string `json:"key,omitempty"`
 	Field string `json:"field,omitempty"`
 	// Holdings has one item for each side of the report, which is null if that side lacks the record.
@@ -48,7 +48,7 @@ var purposes = map[byte]string{
 	keyspace.SpaceState:      "the group's clock and counters",
 	keyspace.SpaceLevel:      "the group's level and running hash",
 	keyspace.SpaceCompared:   "the time of the last comparison",
-	keyspace.SpaceCleanup:    "a deleted hash that waits to be swept",
+	keyspace.SpaceCleanup:    "a deleted collection that waits to be swept",
 	keyspace.SpaceRemoval:    "a note of a deletion, for WATCH",
 	keyspace.SpaceInternalID: "the stored reply to a write",
 	keyspace.SpaceClientID:   "the stored reply to a request ID",
@@ -60,6 +60,9 @@ func describe(key []byte, records []*digest.Record) Difference {
 	d := Difference{
 		What: cmp.Or(purposes[named.Space], "an unknown record"),
 		Key:  excerpt(named.Key, 0), Field: excerpt(kv.ReadableField(named), 0), Holdings: make([]*Holding, len(records)),
+	}
+	if part, ok := kv.ReadablePart(named); ok {
+		d.What, d.Field = "large collection", excerpt([]byte(part), 0)
 	}
 	if named.Key == nil && named.Member == nil && len(key) > 1 {
 		d.What += fmt.Sprintf(" (%.24x)", key[1:])

@@ -46,6 +46,9 @@ func describe(spec kv.Spec) []any {
 	} else if kv.Lookup([]byte(spec.Name)) != nil {
 		flags = append(flags, resp.Status("readonly"))
 	}
+	if spec.Movable {
+		flags = append(flags, resp.Status("movablekeys"))
+	}
 	// The last four are ACL categories, tips, key specifications and subcommands.
 	return []any{spec.Name, spec.Arity, flags, spec.FirstKey, spec.LastKey, spec.Step, none, none, none, none}
 }

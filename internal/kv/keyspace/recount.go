@@ -51,15 +51,15 @@ func (r *Recount) Keys() int64 {
 	return keys
 }
 
-// Correct returns the value that a sound pair should have. Only hashes are recounted: the other
-// collections are trees, which themselves report a missing page.
+// Correct returns the value that a sound pair should have. The other collections than hashes are
+// trees, which report what they lack: a page when they come to it, and any other member by the corrected count.
 func (r *Recount) Correct(key, value []byte) (corrected []byte, kept bool) {
 	s := Inspect(key, value)
 	if s.Generation == 0 {
 		return value, true
 	}
 	t := r.tallyOf(s)
-	if s.Space == SpaceMember || !t.survives() || t.kind != KindHash {
+	if s.Space == SpaceMember || !t.survives() {
 		return value, t.survives()
 	}
 	var record Record

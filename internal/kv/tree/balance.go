@@ -1,6 +1,9 @@
 package tree
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // The sizes of pages. Any size can be read, but these decide what a command writes, so only a
 // new level may change them. journal/collections.md has the measurements.
@@ -63,7 +66,7 @@ func (t *Tree) splitIfLarge(p *page, i int, grewAt ends) {
 		left.children, right.children = left.children[:place], slices.Clone(left.children[place:])
 		bound, right.texts[0] = right.texts[0], text{}
 	} else if t.ordered {
-		bound = t.newText(shortestBound(t.whole(left.texts[place-1]), t.whole(right.texts[0])))
+		bound = t.newText(t.shortestBound(left.texts[place-1], right.texts[0]))
 	}
 	p.children[i].count = left.count()
 	p.texts, p.children = slices.Insert(p.texts, i+1, bound), slices.Insert(p.children, i+1, t.newChild(right))
@@ -72,13 +75,17 @@ func (t *Tree) splitIfLarge(p *page, i int, grewAt ends) {
 }
 
 // shortestBound returns the shortest start of above that is greater than below.
-func shortestBound(below, above []byte) []byte {
+func (t *Tree) shortestBound(below, above text) []byte {
+	low, high := below.head, above.head
+	if bytes.HasPrefix(high, low) || bytes.HasPrefix(low, high) {
+		low, high = t.whole(below), t.whole(above)
+	}
 	common := 0
-	for common < min(len(below), len(above)) && below[common] == above[common] {
+	for common < min(len(low), len(high)) && low[common] == high[common] {
 		common++
 	}
-	Expect(common < len(above))
-	return above[:common+1]
+	Expect(common < len(high))
+	return high[:common+1]
 }
 
 // mergeIfSmall merges a branch's child with a neighbour, and splits them anew if that is too much for one page.

@@ -84,6 +84,18 @@ func (t *Tree) deleteUnder(p *page, span Span) {
 	}
 }
 
+// Keep removes all entries but those of a span, in a tree whose kind has no members of its own.
+func (t *Tree) Keep(span Span) {
+	staying, cleared := t.ClearIfFewStay(span)
+	if !cleared {
+		t.Delete(Span{span.To, t.Len()})
+		t.Delete(Span{0, span.From})
+	}
+	for _, entry := range staying {
+		t.Insert(t.Len(), entry) // the end is the right place in a tree of either order
+	}
+}
+
 // ClearIfFewStay is for a command that is to delete all but some spans. If it is much less work to
 // begin again, this empties the tree, with the kind's own members, and returns the entries to put back.
 func (t *Tree) ClearIfFewStay(spans ...Span) (entries [][]byte, cleared bool) {

@@ -120,7 +120,7 @@ func TestATreeActsAsASlice(t *testing.T) {
 				span, backward := randomSpan(300), step%2 == 0
 				if step%10 == 0 {
 					span = tree.All()
-					if used := check(t, tree, tree.root); used != len(k.memberKeys()) || int64(used) != tree.members.Len() {
+					if used := check(t, tree, tree.root); used != len(k.memberKeys()) || int64(used) != tree.members.Len() || uint64(used) != tree.own {
 						t.Fatalf("the tree uses %d members, counts %d, and has %d", used, tree.members.Len(), len(k.memberKeys()))
 					}
 				}

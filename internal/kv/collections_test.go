@@ -1,0 +1,258 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// largeKinds says how to fill a key of each kind, given an element's number, and how to read it all.
+var largeKinds = []struct {
+	add     string
+	element func(i int) []string
+	all     string
+}{
+	{"ZADD", func(i int) []string { return []string{fmt.Sprint(i), fmt.Sprint("m", i)} }, "ZRANGE k 0 -1 WITHSCORES"},
+	{"SADD", func(i int) []string { return []string{fmt.Sprint("m", i)} }, "SMEMBERS k"},
+	{"RPUSH", func(i int) []string { return []string{fmt.Sprint("m", i)} }, "LRANGE k 0 -1"},
+	{"XADD", func(i int) []string { return []string{fmt.Sprint(i + 1), "f", "v"} }, "XRANGE k - +"},
+}
+
+// groupWith returns a group whose key k has count elements, of the kind that a command adds.
+func groupWith(t testing.TB, add string, count int) *group {
+	g := newGroup(t)
+	for _, kind := range largeKinds {
+		for first := 0; kind.add == add && first < count; first += 250 {
+			var commands [][]string
+			for i := first; i < min(count, first+250); i++ {
+				if commands == nil || add == "XADD" {
+					commands = append(commands, []string{add, "k"})
+				}
+				commands[len(commands)-1] = append(commands[len(commands)-1], kind.element(i)...)
+			}
+			if reply := g.submit(transactionOf(commands...)); bytes.Contains(reply, []byte("ERR")) {
+				t.Fatalf("%.100s", reply)
+			}
+		}
+	}
+	return g
+}
+
+func (g *group) say(command string) string { return g.do(strings.Fields(command)...) }
+
+func (g *group) hear(reply, command string) {
+	g.t.Helper()
+	g.want(reply, strings.Fields(command)...)
+}
+
+func TestCollectionsWaitForTheFourthLevel(t *testing.T) {
+	g := newGroupAt(t, level.Third)
+	for _, command := range []string{"ZADD k 1 a", "SCARD k", "LPUSH k a", "XLEN k", "GEOPOS k a", "RENAME k k"} {
+		g.hear("-"+errMalformed.Error(), command)
+	}
+}
+
+func TestACommandCostsWhatItTouches(t *testing.T) {
+	const size, mostWork = 50_000, 120_000
+	for add, replies := range map[string][][2]string{
+		"ZADD": {
+			{"ZRANK k m40000", "40000"}, {"ZRANGE k 30000 30001", `["m30000", "m30001"]`}, {"ZCOUNT k 100 (49000", "48900"},
+			{"ZRANGE k 0 +inf BYSCORE LIMIT 45000 1", `["m45000"]`}, {"ZADD k 49000.5 m7", "0"}, {"ZREVRANK k m7", "999"}, {"ZPOPMAX k", `["m49999", 49999]`},
+			{"RENAME k {k}2", "OK"}, {"RENAME {k}2 k", "OK"}, {"ZREMRANGEBYRANK k 2 -1", "49997"}, {"ZRANGE k 0 -1", `["m0", "m1"]`},
+		},
+		"SADD":  {{"SISMEMBER k m40000", "1"}, {"SREM k m7", "1"}, {"SCARD k", "49999"}, {"SINTERCARD 2 k k LIMIT 2", "2"}, {"DEL k", "1"}},
+		"RPUSH": {{"LINDEX k 25000", `"m25000"`}, {"LSET k 30000 x", "OK"}, {"LPOP k", `"m0"`}, {"LTRIM k 29999 30000", "OK"}, {"LRANGE k 0 -1", `["x", "m30001"]`}},
+		"XADD":  {{"XRANGE k 25000 + COUNT 1", `[["25000-0", ["f", "v"]]]`}, {"XDEL k 30000", "1"}, {"XTRIM k MAXLEN 1", "49998"}, {"XLEN k", "1"}, {"SET k 1", "OK"}},
+	} {
+		g := groupWith(t, add, size)
+		for _, r := range replies {
+			if g.hear(r[1], r[0]); g.machine.alone.Spent() > mostWork {
+				t.Errorf("%s took %d units of work", r[0], g.machine.alone.Spent())
+			}
+		}
+		g.checkInvariants()
+		if g.settle(); g.count(keyspace.SpaceMember) != 0 {
+			t.Errorf("after %s, %d members are left", add, g.count(keyspace.SpaceMember))
+		}
+	}
+}
+
+func TestTheNearestPlaceIsCheapToFindAtAnyRadius(t *testing.T) {
+	g, random := newGroup(t), rand.New(rand.NewPCG(1, 0))
+	point := func() string { return fmt.Sprint(-9.3+0.3*random.Float64(), 38.6+0.2*random.Float64()) }
+	for i := range 20 {
+		command := "GEOADD k"
+		for j := range 1000 {
+			command += fmt.Sprint(" ", point(), " d", i*1000+j)
+		}
+		g.hear("1000", command)
+	}
+	for range 100 {
+		from := point()
+		near := g.say("GEOSEARCH k FROMLONLAT " + from + " BYRADIUS 2 km ASC")
+		nearest := g.say("GEOSEARCH k FROMLONLAT " + from + " BYRADIUS 20000 km ASC COUNT 1")
+		if spent := g.machine.alone.Spent(); !strings.HasPrefix(near, strings.TrimSuffix(nearest, "]")+",") || spent > 200_000 {
+			t.Fatalf("from %s, found %s for %d units of work; want the first of %.50s", from, nearest, spent, near)
+		}
+	}
+}
+
+func TestACommandThatIsTooMuchWorkChangesNothing(t *testing.T) {
+	g := groupWith(t, "ZADD", 50_000)
+	before := g.records()
+	for _, command := range []string{"ZREMRANGEBYRANK k 0 24999", "ZUNIONSTORE k 1 k", "COPY k {k}2", "ZRANDMEMBER k -9223372036854775807"} {
+		g.hear("-"+errTooMuchWork.Error(), command)
+	}
+	if !slices.EqualFunc(before, g.records(), func(a, b pair) bool { return bytes.Equal(a.key, b.key) && bytes.Equal(a.value, b.value) }) {
+		t.Error("the data has changed")
+	}
+}
+
+// Whichever member a salvage has lost, each command gives its usual reply, or else an error and no change.
+func TestACollectionThatLacksAMemberGivesNoWrongReply(t *testing.T) {
+	const size = 140
+	long := strings.Repeat("x", 300)
+	commands := map[string][]string{
+		"ZADD":  {"ZADD k 7.5 " + long, "ZMSCORE k m0 m5 m77 m139 none", "ZADD k 200 m77", "ZREM k m5", "ZREMRANGEBYRANK k 60 90", "ZSCAN k 0 COUNT 1000", "ZPOPMIN k 9"},
+		"SADD":  {"SADD k " + long, "SMISMEMBER k m0 m77 none", "SADD k m77", "SREM k m5 m6 m7", "SSCAN k 0 COUNT 1000"},
+		"RPUSH": {"RPUSH k " + long, "RPOP k", "LPOS k m100", "LREM k 0 m3", "LMOVE k {k}2 LEFT LEFT"},
+		"XADD":  {"XADD k 999 f " + long, "XREAD STREAMS k 100", "XDEL k 5", "XTRIM k MAXLEN 50"},
+	}
+	for _, kind := range largeKinds {
+		whole, refusals := groupWith(t, kind.add, size), 0
+		whole.say(commands[kind.add][0])
+		copyOf := func(store *MemoryStore) *group {
+			g := newGroup(t)
+			g.open(store)
+			g.tickets = whole.tickets
+			return g
+		}
+		for _, lost := range whole.pairs(keyspace.SpaceMember) {
+			damaged := copyOf(whole.snapshot())
+			damaged.store.Delete(lost.key)
+			salvaged := damaged.salvaged("nothing more", true)
+			for _, command := range append(commands[kind.add][1:], kind.all) {
+				g := copyOf(salvaged.Clone())
+				version := g.machine.state.keys.Version
+				reply := decodeReply(t, g.submit(transactionOf([]string{"DEL", "{k}none"}, strings.Fields(command)))).Elements[1]
+				if reply.Text == errDamaged.Error() && g.machine.state.keys.Version == version {
+					refusals++
+				} else if want := copyOf(whole.snapshot()).say(command); format(reply) != want {
+					t.Fatalf("without %q, %s gives %.100s; want %.100s", lost.key, command, format(reply), want)
+				}
+			}
+			copyOf(salvaged).hear("1", "DEL k")
+		}
+		if refusals == 0 {
+			t.Errorf("no command noticed the damage after %s", kind.add)
+		}
+	}
+}
+
+func TestASortedSetThatLacksARowCanBeRebuilt(t *testing.T) {
+	g := groupWith(t, "ZADD", 200)
+	g.open(g.salvaged(string(appendMemberName(nil, []byte("m7"))), true))
+	g.hear("-"+errDamaged.Error(), "ZSCORE k m7")
+	g.hear("200", "ZRANGESTORE k k 0 -1")
+	g.hear("7", "ZSCORE k m7")
+	g.checkInvariants()
+}
+
+func TestALargeCollectionExpiresWithItsRenamedKey(t *testing.T) {
+	for _, kind := range largeKinds {
+		g := groupWith(t, kind.add, 600)
+		all := g.say(kind.all)
+		g.hear("1", "PEXPIRE k 1000")
+		g.hear("1", "COPY k {k}copy")
+		g.hear("1", "DEL k")
+		g.hear("OK", "RENAME {k}copy k")
+		g.settle()
+		g.hear(all, kind.all)
+		g.hear("1000", "PTTL k")
+		g.checkInvariants()
+		g.now += 1000
+		g.hear("0", "EXISTS k")
+		if g.settle(); g.count(keyspace.SpaceRecord)+g.count(keyspace.SpaceMember) != 0 {
+			t.Errorf("after %s, something is left", kind.add)
+		}
+	}
+}
+
+func TestDrawsAreEven(t *testing.T) {
+	const size, each = 200, 100
+	hash := newGroup(t)
+	hash.fillHash("k", size)
+	for command, g := range map[string]*group{"SRANDMEMBER k": groupWith(t, "SADD", size), "ZRANDMEMBER k": groupWith(t, "ZADD", size), "HRANDFIELD k": hash} {
+		counts := map[string]int{}
+		for range size * each {
+			counts[g.say(command)]++
+		}
+		for member, count := range counts {
+			if len(counts) != size || count < each/4 || count > 3*each {
+				t.Fatalf("%s drew %d members, and %s %d times", command, len(counts), member, count)
+			}
+		}
+	}
+}
+
+func TestAPopUnderOneIDHappensOnce(t *testing.T) {
+	g := groupWith(t, "SADD", 300)
+	pop := "ONCE " + clientID(g.now, 1) + " SPOP k 5"
+	g.hear(g.say(pop), pop)
+	g.hear("295", "SCARD k")
+}
+
+func TestStreamIDsFollowTheLogsClock(t *testing.T) {
+	g := newGroup(t)
+	g.hear(fmt.Sprintf(`"%d-0"`, testStart), "XADD k * f v")
+	g.now -= 5000
+	g.hear(fmt.Sprintf(`"%d-1"`, testStart), "XADD k MAXLEN 0 * f v")
+	g.hear("0", "XLEN k")
+	g.hear(fmt.Sprintf(`"%d-2"`, testStart), "XADD k * f v")
+	g.now += 5001
+	g.hear(fmt.Sprintf(`"%d-0"`, testStart+1), "XADD k * f v")
+}
+
+func TestRoughTrimmingGoesByHundreds(t *testing.T) {
+	g := groupWith(t, "XADD", 450)
+	g.hear("0", "XTRIM k MAXLEN ~ 351")
+	g.hear("100", "XTRIM k MAXLEN ~ 10 LIMIT 199")
+	g.hear("200", "XTRIM k MINID ~ 350")
+	g.hear("150", "XTRIM k MAXLEN ~ 0")
+}
+
+func TestTheLargestStreamEntryCanBeRead(t *testing.T) {
+	g, value := newGroup(t), strings.Repeat("v", MaxValue-100)
+	g.want(`"1-0"`, "XADD", "k", "1", value, value, value, value)
+	if reply := g.submit(mustPrepare(t, "XRANGE", "k", "-", "+")); resp.Kind(reply[0]) != resp.Array {
+		t.Errorf("got %.100s", reply)
+	}
+	g.want("-ERR stream entry is larger than 4 MiB; split it", "XADD", "k", "2", value, value, value, value, "f", value)
+}
+
+func TestEncodingsAndSizes(t *testing.T) {
+	g := groupWith(t, "ZADD", 128)
+	g.hear(`"listpack"`, "OBJECT ENCODING k")
+	g.hear("1", "ZADD k 1 one-more")
+	g.hear(`"skiplist"`, "OBJECT ENCODING k")
+	size := 0
+	for _, p := range g.records() {
+		size += len(p.key) + len(p.value)
+	}
+	g.hear(fmt.Sprint(size), "MEMORY USAGE k SAMPLES 0")
+	for value, encoding := range map[string]string{"12": `"int"`, "short": `"embstr"`, strings.Repeat("x", 45): `"raw"`} {
+		g.hear("OK", "SET s "+value)
+		g.hear(encoding, "OBJECT ENCODING s")
+	}
+	g.hear("nil", "OBJECT ENCODING none")
+	g.hear("nil", "MEMORY USAGE none")
+	g.hear("-ERR unknown subcommand 'DOCTOR': of 'memory', Holdfast supports only 'usage'", "MEMORY DOCTOR")
+	g.hear("-ERR wrong number of arguments for 'object|encoding' command", "OBJECT ENCODING")
+}
