@@ -85,7 +85,7 @@ func rollFrom(t *testing.T, c *lab.Cluster, old program) {
 	change(newest, nodes[:3]...)
 	rebuild(old, nodes[0], nodes[4])
 	rebuild(old, nodes[4], nodes[1])
-	awaitSilentDoctor(t, c)
+	old.awaitSilentDoctor(t, c)
 	change(newest, nodes[3:]...)
 	change(old, nodes...)
 	change(newest, nodes...)
@@ -96,14 +96,19 @@ func rollFrom(t *testing.T, c *lab.Cluster, old program) {
 	must(t, c.WaitCaughtUp(t.Context()))
 	newest.succeeds(t, privileged(c, "compare")...)
 	expectEveryKind(t, c)
+	newest.awaitSilentDoctor(t, c)
+	must(t, c.Crashes())
+}
+
+func (p program) awaitSilentDoctor(t *testing.T, c *lab.Cluster) {
+	t.Helper()
 	eventually(t, func() error {
-		output, err := newest.run(t, "doctor", "--cluster", c.ClusterFile)
+		output, err := p.run(t, "doctor", "--cluster", c.ClusterFile)
 		if err == nil && output != "" {
 			t.Fatalf("doctor exited 0, yet said %q", output)
 		}
 		return err
 	})
-	must(t, c.Crashes())
 }
 
 func expectLevel(t *testing.T, c *lab.Cluster, want level.Level) {

@@ -151,13 +151,7 @@ func TestAnUpgradeRollsBothWaysUntilItIsFinalized(t *testing.T) {
 	old.fails(t, "the only way back is a backup", "upgrade", "--cluster", c.ClusterFile)
 	must(t, absent.Start())
 	load.stop()
-	eventually(t, func() error {
-		output, err := next.run(t, "doctor", "--cluster", c.ClusterFile)
-		if err == nil && output != "" {
-			t.Fatalf("doctor exited 0, yet said %q", output)
-		}
-		return err
-	})
+	next.awaitSilentDoctor(t, c)
 }
 
 func TestANewClusterBeginsAtTheNewestLevel(t *testing.T) {
