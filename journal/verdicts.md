@@ -50,4 +50,7 @@ The argument is at the top of `internal/dispute/ballot.go`.
 `internal/core/verdicts_test.go` stages each step. `TestRivalOrdersAmongFaults` gives rival orders among crashes, partitions, a wiped disk and changes of members, and breaks three in four off within milliseconds.
 In every simulated run, a node that puts a verdict in force fails the run unless a majority has stored it and its dispute has had no other. The mutation rules are in `verdicts.rules` and `dispute.rules`.
 
+The case before `finalize` was run once by hand on real processes, and has no test with the old program in it. On `3f89889`, n4 was cut off and took an order alone. With two nodes upgraded, `keep` refused.
+With four, `keep 0 n0` was done and a write was confirmed. All four then went back to `3f89889`, and n4 returned. It was rebuilt, and all five had the write.
+
 `dispute_last_commit` showed one more fault, which was there before: a node that has applied nothing since it started does not know its group's level, and so made a verdict that named no copy.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage"
 )
@@ -101,6 +103,7 @@ func stored(t *testing.T, words ...string) map[string]string {
 	store := kv.NewMemoryStore()
 	machine, err := kv.Open(store, time.Minute)
 	check(t, err)
+	check(t, machine.Raise(level.Newest))
 	var args [][]byte
 	for _, word := range words {
 		args = append(args, []byte(word))
@@ -138,5 +141,19 @@ func TestASalvagedHashIsAsIfItHadNeverHadTheLostField(t *testing.T) {
 	got, said, err := salvage(t, dir)
 	if check(t, err); !bytes.Equal(got, want) || !strings.Contains(said, `skipped the field "victim"`) {
 		t.Errorf("it saved %.200q, want %.200q, and said:\n%s", got, want, said)
+	}
+}
+
+func TestSalvageNamesTheKindOfACollectionThatLosesAPage(t *testing.T) {
+	pairs := stored(t, append([]string{"RPUSH", "list"}, slices.Repeat([]string{"an element of the list"}, 2000)...)...)
+	dir := giveUp(t, pairs)
+	for key := range pairs {
+		if key[0] == keyspace.SpaceMember {
+			flipBit(t, dir, key)
+			break
+		}
+	}
+	if _, said, err := salvage(t, dir); err != nil || !strings.Contains(said, "skipped a page of a list") {
+		t.Errorf("it ended with %v, and said:\n%s", err, said)
 	}
 }

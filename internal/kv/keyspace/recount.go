@@ -40,6 +40,14 @@ func (r *Recount) Saw(key, value []byte) {
 	}
 }
 
+// KindOf returns the kind of the collection that a member belongs to, or None if its record is lost.
+func (r *Recount) KindOf(member Stored) Kind {
+	if t := r.tallyOf(member); t != nil {
+		return t.kind
+	}
+	return None
+}
+
 // Keys counts the keys that are left.
 func (r *Recount) Keys() int64 {
 	keys := r.keys
