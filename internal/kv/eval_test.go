@@ -153,3 +153,11 @@ func TestAScriptOfAUserWhoMayNotWriteIsReadOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchOfHeavyScriptsEndsEarly(t *testing.T) {
+	s, heavy := newScripted(t), mustPrepare(t, "EVAL", "for i = 1, 1e6 do end "+incrementScript, "1", "n")
+	if got := format(decodeReply(t, s.submit(Batch([]Request{heavy, heavy, heavy, heavy})))); got != "[1, 2, 3]" {
+		t.Errorf("the replies were %s", got)
+	}
+	s.expect(`"3"`, "GET", "n")
+}

@@ -1,21 +1,52 @@
 package sim
 
-// Scripts are drawn beside the collections, since the same level brought them. A template is split at
-// its spaces, so these have none. Most use a key that they do not name, which the next read must see.
+import (
+	"slices"
+	"strings"
+)
+
+// A template is split at its spaces, so these scripts have none. Most use a key that they do not
+// name, which the next read must see. That key is the last argument.
+const (
+	unknownScript = "0000000000000000000000000000000000000000"
+	// costlyScript needs a permit, and heavyScript does a quarter of the work that an entry has room for.
+	costlyScript = "while(#ARGV<1200)do;ARGV[#ARGV+1]=0;end;return{redis.pcall('incrby',ARGV[1],#ARGV)}"
+	heavyScript  = "while(#ARGV<2e4)do;ARGV[#ARGV+1]=0;end;return{redis.pcall('incrby',ARGV[1],#ARGV)}"
+)
+
+// Scripts are drawn beside the collections, since the same level brought them.
 func init() {
-	const unknown = "0000000000000000000000000000000000000000"
 	collectionReads = append(collectionReads,
 		"EVAL_RO return{redis.pcall('get',KEYS[1]),redis.pcall('get',ARGV[1])} 1 string counter",
 		"EVAL_RO return(cjson.encode(redis.pcall('hvals',ARGV[1]))) 1 string hash",
 		"EVAL_RO return{redis.pcall('del',KEYS[1])} 1 key",
-		"EVALSHA_RO "+unknown+" 1 key",
+		"EVALSHA_RO "+unknownScript+" 1 key",
 	)
 	collectionWrites = append(collectionWrites,
 		"EVAL return{redis.pcall('incr',ARGV[1])} 1 string counter",
 		"EVAL return{redis.pcall('append',ARGV[1],ARGV[2]),redis.pcall('incr',ARGV[3])} 1 hash string value counter",
-		"EVAL return(redis.pcall('get',KEYS[1])==ARGV[1])and(redis.call('del',KEYS[1]))or(0) 1 string value",
+		"EVAL return(redis.pcall('get',ARGV[2])==ARGV[1])and(redis.call('del',ARGV[2]))or(0) 1 hash value string",
 		"EVAL redis.call('set',ARGV[1],'undone');error('failed') 1 hash string",
-		"EVAL while(#ARGV<2e4)do;ARGV[#ARGV+1]=0;end;return{redis.pcall('incrby',ARGV[1],#ARGV)} 1 hash counter", // it is costly
-		"EVALSHA "+unknown+" 1 key",
+		"EVAL "+heavyScript+" 1 hash counter",
+		"EVAL "+costlyScript+" 1 hash counter",
+		"EVALSHA "+unknownScript+" 1 key",
 	)
+}
+
+// lightenPipeline keeps a pipeline from ending early, as kv.Batch does after much work. A gateway
+// would send the rest again, but a session's model takes a pipeline whole.
+func (op operation) lightenPipeline() {
+	for _, args := range op.commands {
+		if i := slices.Index(args, heavyScript); i >= 0 && op.transaction == nil && len(op.commands) > 1 {
+			args[i] = costlyScript
+		}
+	}
+}
+
+// likelyKey returns the argument that is most likely to be a key which a command changes.
+func likelyKey(args []string) string {
+	if strings.HasPrefix(args[0], "EVAL") {
+		return args[len(args)-1]
+	}
+	return args[1]
 }

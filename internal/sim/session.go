@@ -90,6 +90,7 @@ func (s *session) drawWrite(transaction *kv.Transaction) operation {
 	if len(op.commands) > 1 && (transaction != nil || !once) {
 		op.commands = slices.Insert(op.commands, 1, s.drawCommands(readTemplates, collectionReads)...)
 	}
+	op.lightenPipeline()
 	for i := range op.commands {
 		if once && (i == 0 || transaction == nil) {
 			op.ids = append(op.ids, s.requestID())
@@ -219,7 +220,7 @@ func (s *session) finish(w *sessionWrite, call *Call) {
 		s.repeatable = append(s.repeatable, w)
 	}
 	s.askLeaders(s.group, func(n *Node) {
-		key := pick(s.cluster.random, w.commands...)[1]
+		key := likelyKey(pick(s.cluster.random, w.commands...))
 		s.read(n, pick(s.cluster.random, s.drawRead(), s.readAll(strings.TrimPrefix(key, s.prefix))))
 	})
 }
