@@ -32,6 +32,9 @@ func TestOpenBugsAreVisible(t *testing.T) {
 	files, _ := fs.Glob(root, "journal/bugs/*-*.md") // the pattern is well formed
 	for _, file := range files {
 		id, _, _ := strings.Cut(path.Base(file), "-")
+		if _, taken := open[id]; taken {
+			t.Errorf("%s has the ID of another bug", file)
+		}
 		state := bugState.FindStringSubmatch(read(file))
 		open[id] = state != nil && !slices.Contains([]string{"fixed", "not reproduced", "never released"}, state[1])
 		switch {

@@ -1,4 +1,4 @@
-# O13. A node outside a group answers `UNKNOWN` for as long as the group has no majority
+# O41. A node outside a group answers `UNKNOWN` for as long as the group has no majority
 
 **State:** fixed.
 
