@@ -16,6 +16,7 @@ var deep = flag.Bool("deep", false, "also make the searches that are too large f
 // search is a set of bounds within which the model must be safe. A bug is planted only
 // within bounds that are safe without it, so that a counterexample is the bug's doing.
 type search struct {
+	model   string // the directory of the model, which also names its main file; empty for that of restart trust
 	name    string
 	bounds  string
 	reaches string // goals of properties.pml that must be met
@@ -145,6 +146,7 @@ var deepSearches = []search{
 func TestSmallestSearch(t *testing.T) {
 	needSpin(t)
 	smallest.run(t, ordinary)
+	smallestOfLists.run(t, ordinary)
 }
 
 func TestSearches(t *testing.T) {
@@ -163,12 +165,12 @@ func TestSearches(t *testing.T) {
 
 func TestEveryBugAndGoalIsInSomeSearch(t *testing.T) {
 	listed := []string{"NoBug"}
-	for _, s := range append(searches, smallest) {
+	for _, s := range append(searches, smallest, smallestOfLists) {
 		listed = append(listed, strings.Fields(s.reaches+" "+s.catches+" "+s.excuses)...)
 	}
 	declaration := regexp.MustCompile(`(?m)^\t([A-Z][a-z]\w+)`)
 	var declared []string
-	for _, file := range []string{"bugs.pml", "properties.pml"} {
+	for _, file := range []string{"bugs.pml", "properties.pml", "lists/bugs.pml"} {
 		source, err := os.ReadFile(file)
 		if err != nil {
 			t.Fatal(err)
@@ -179,7 +181,7 @@ func TestEveryBugAndGoalIsInSomeSearch(t *testing.T) {
 	}
 	slices.Sort(listed)
 	slices.Sort(declared)
-	if listed = slices.Compact(listed); !slices.Equal(listed, declared) {
+	if listed, declared = slices.Compact(listed), slices.Compact(declared); !slices.Equal(listed, declared) {
 		t.Errorf("the searches list\n%v\nbut the model declares\n%v", listed, declared)
 	}
 }
@@ -192,7 +194,7 @@ func (s search) run(t *testing.T, limit memory) {
 		})
 	}
 	subtest(s.name, func(t *testing.T) {
-		found := mustBeSafe(t, s.bounds, limit)
+		found := mustBeSafe(t, s.model, s.bounds, limit)
 		for goal := range strings.FieldsSeq(s.reaches) {
 			if !slices.Contains(found.reached, goal) {
 				t.Errorf("%s never happens within these bounds, so the search says nothing about it", goal)
@@ -200,11 +202,11 @@ func (s search) run(t *testing.T, limit memory) {
 		}
 	})
 	for bug := range strings.FieldsSeq(s.excuses) {
-		subtest(bug, func(t *testing.T) { mustBeSafe(t, s.bounds+" BUG="+bug, limit) })
+		subtest(bug, func(t *testing.T) { mustBeSafe(t, s.model, s.bounds+" BUG="+bug, limit) })
 	}
 	for bug := range strings.FieldsSeq(s.catches) {
 		subtest(bug, func(t *testing.T) {
-			found := explore(t, s.bounds+" BUG="+bug, limit)
+			found := explore(t, s.model, s.bounds+" BUG="+bug, limit)
 			if found.counterexample == nil {
 				t.Fatalf("none of %s states shows the bug; either the bounds are too small or the rule is needless", found.states)
 			}
@@ -213,9 +215,9 @@ func (s search) run(t *testing.T, limit memory) {
 	}
 }
 
-func mustBeSafe(t *testing.T, definitions string, limit memory) outcome {
+func mustBeSafe(t *testing.T, model, definitions string, limit memory) outcome {
 	t.Helper()
-	found := explore(t, definitions, limit)
+	found := explore(t, model, definitions, limit)
 	if found.counterexample != nil {
 		t.Fatalf("a term is won twice, or a leader lacks a committed entry:\n%s", strings.Join(found.counterexample, "\n"))
 	}

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -46,21 +47,21 @@ func needSpin(t *testing.T) {
 var (
 	statesLine  = regexp.MustCompile(`(\d+|[\d.]+e\+\d+) states, stored`)
 	reachedLine = regexp.MustCompile(`(?m)^reached (\w+)$`)
-	stepLine    = regexp.MustCompile(`(?m)^([A-F]|a follower) .*$`)
-	// Both properties read ledTerms. An index out of range is a failed assertion too, and does not.
-	brokenProperty = regexp.MustCompile(`assertion violated .*ledTerms`)
+	stepLine    = regexp.MustCompile(`(?m)^([A-H]|a) .*$`)
+	// Every property reads ledTerms or losesWrite. An index out of range is a failed assertion too, and does not.
+	brokenProperty = regexp.MustCompile(`assertion violated .*(ledTerms|losesWrite)`)
 	incomplete     = regexp.MustCompile(`Search not completed|depth too small`)
 )
 
 // explore has Spin generate a checker for the model, compiles it and runs it.
-func explore(t *testing.T, definitions string, limit memory) outcome {
+func explore(t *testing.T, model, definitions string, limit memory) outcome {
 	t.Helper()
-	dir := copyModel(t)
+	dir, file := filepath.Join(copyModel(t), model), cmp.Or(model, "trust")+".pml"
 	var defines []string
 	for definition := range strings.FieldsSeq(definitions) {
 		defines = append(defines, "-D"+definition)
 	}
-	run(t, dir, "spin", slices.Concat(defines, []string{"-a", "trust.pml"})...)
+	run(t, dir, "spin", slices.Concat(defines, []string{"-a", file})...)
 	compile := []string{"-O2", "-w", "-DSAFETY", "-DNOREDUCE", "-DPRINTF", fmt.Sprint("-DMEMLIM=", limit.megabytes), "-o", "pan", "pan.c"}
 	if strings.Contains(definitions, "BUG=") {
 		compile = append(compile, "-DNOBOUNDCHECK") // checks on indexes triple the time that gcc takes
@@ -72,7 +73,7 @@ func explore(t *testing.T, definitions string, limit memory) outcome {
 	switch {
 	case brokenProperty.MatchString(report):
 		// The replay ends at the failed assertion, and so may exit with an error.
-		replay, _ := command(t, dir, "spin", slices.Concat(defines, []string{"-DREPLAY", "-T", "-t", "trust.pml"})...).Output()
+		replay, _ := command(t, dir, "spin", slices.Concat(defines, []string{"-DREPLAY", "-T", "-t", file})...).Output()
 		if found.counterexample = stepLine.FindAllString(string(replay), -1); found.counterexample == nil {
 			t.Fatalf("a property failed, but its steps could not be replayed:\n%s\n%s", report, replay)
 		}
