@@ -37,7 +37,7 @@ type Directory struct {
 func (d *Directory) init(s *shared, replicas *Replicas, foundings *foundings) {
 	*d = Directory{shared: s, replicas: replicas, slots: s.config.Cluster.FirstSlots(), members: s.config.Cluster.FirstPlacement(), version: 1}
 	d.health = newHealth(d)
-	d.census = census{shared: s, directory: d, replicas: replicas, foundings: foundings, answered: map[cluster.NodeID]bool{}, saidUnsure: map[cluster.NodeID]bool{}}
+	d.census = census{shared: s, directory: d, replicas: replicas, foundings: foundings, answered: map[cluster.NodeID]bool{}, saidUnsure: map[cluster.NodeID]bool{}, saidLonger: map[cluster.NodeID]bool{}}
 	d.inUse = max(s.config.Self, cluster.NodeID(len(s.config.Cluster.Founders())))
 	for g, members := range s.config.Removals {
 		d.record(g, members)
