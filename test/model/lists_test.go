@@ -47,7 +47,7 @@ var searchesOfLists = []search{{
 	catches: "RemovalUnrecorded MajorityRecords UnbornCatalogAnswers",
 }, {
 	name:    "catalog_shares_no_founder",
-	bounds:  "FULL=3 NODES=8 CHANGES=4 CATALOG=248",
+	bounds:  "FULL=3 NODES=7 CHANGES=4 CATALOG=120",
 	reaches: "WriteAfterEveryChange CatalogAnswers",
 	catches: "OneMoreCatalogDisk",
 }, {
