@@ -22,7 +22,7 @@ func (h *handler) compare(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	topology := h.Node.Topology()
-	if request.Group < 0 || request.Group >= topology.Cluster.Groups {
+	if !topology.HasGroup(request.Group) {
 		http.Error(w, "there is no such group", http.StatusNotFound)
 		return
 	}

@@ -44,7 +44,7 @@ func (n *fakeNode) Status() node.Status {
 
 func (n *fakeNode) Topology() *node.Topology {
 	config := &cluster.Config{Groups: 1, Nodes: []cluster.Node{{ID: 1, Name: "n0"}, {ID: 2, Name: "n1"}}}
-	return &node.Topology{Cluster: config, Self: 1, Members: []cluster.Members{{Index: 7, Voters: []cluster.NodeID{1, 2}}}}
+	return &node.Topology{Cluster: config, Self: 1, Directory: cluster.Directory{Nodes: config.Nodes, Members: []cluster.Members{{Index: 7, Voters: []cluster.NodeID{1, 2}}}}}
 }
 
 func (n *fakeNode) Change(_ context.Context, _ cluster.GroupID, change replica.Change) error {

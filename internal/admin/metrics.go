@@ -55,10 +55,10 @@ type collector struct {
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
-	status, config := c.status, c.Node.Topology().Cluster
+	status, topology := c.status, c.Node.Topology()
 	s := scrape{out: out}
 	s.with("name", status.Node).with("zone", status.Zone).with("version", status.Version).gauge("node_info", "Always 1; the labels describe the node.", 1)
-	s.replicas(status, config.Replicas)
+	s.replicas(status, topology.Cluster.Replicas)
 	s.clients(status)
 	s.secrets(status.Secrets)
 	s.disk(status)
@@ -70,7 +70,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		of.gauge("peer_clock_offset_seconds", "How far the peer's wall clock is ahead of this node's.", peer.ClockOffset.Seconds())
 	}
 	for _, l := range status.Links {
-		s.link(config, status.Zone, l)
+		s.link(topology.Nodes, status.Zone, l)
 	}
 }
 
@@ -166,9 +166,9 @@ func (s scrape) disk(status *api.Status) {
 }
 
 // link reports only the direction away from this node. The peer reports the other.
-func (s scrape) link(config *cluster.Config, zone string, l link.Status) {
-	peer, _ := config.Node(l.Peer) // a peer that the file lacks is in no zone
-	s = s.with("peer", config.Name(l.Peer)).with("from_zone", zone).with("to_zone", peer.Zone)
+func (s scrape) link(nodes cluster.Nodes, zone string, l link.Status) {
+	peer, _ := nodes.Node(l.Peer) // a peer that the file lacks is in no zone
+	s = s.with("peer", nodes.Name(l.Peer)).with("from_zone", zone).with("to_zone", peer.Zone)
 	s.gauge("link_loss_ratio", "The share of packets lost on the direct link to the peer; 1 if it is cut.", l.Out.Loss)
 	s.gauge("link_delay_seconds", "The one-way delay of the direct link to the peer.", l.Out.Delay.Seconds())
 	s.gauge("link_full", "1 if the direct link to the peer has lately had no room for what was sent.", oneIf(l.Out.Full))

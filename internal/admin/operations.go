@@ -47,7 +47,7 @@ func (h *handler) take(ctx context.Context, step api.Step) error {
 		return h.Node.RaiseDirectoryLevel(step.Level)
 	}
 	topology := h.Node.Topology()
-	if step.Group < 0 || step.Group >= topology.Cluster.Groups {
+	if !topology.HasGroup(step.Group) {
 		return fmt.Errorf("there is no group %d", step.Group)
 	}
 	group := cluster.GroupID(step.Group)
@@ -60,7 +60,7 @@ func (h *handler) take(ctx context.Context, step api.Step) error {
 	if step.Action == api.MoveLeader && step.Node == "" {
 		return h.Node.MoveLeader(ctx, group, 0)
 	}
-	subject, err := topology.Cluster.Named(step.Node)
+	subject, err := topology.Named(step.Node)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (h *handler) take(ctx context.Context, step api.Step) error {
 
 func (h *handler) backup(w http.ResponseWriter, r *http.Request) {
 	group, err := strconv.Atoi(r.PathValue("group"))
-	if err != nil || group < 0 || group >= h.Node.Topology().Cluster.Groups {
+	if err != nil || !h.Node.Topology().HasGroup(group) {
 		http.Error(w, "there is no such group", http.StatusNotFound)
 		return
 	}

@@ -54,7 +54,7 @@ type Config struct {
 	ElectionTimeout time.Duration
 	IDRetention     time.Duration
 	Relay           bool
-	Nodes           []Node
+	Nodes
 }
 
 // file is the TOML form of Config.
@@ -177,41 +177,6 @@ func (c *Config) Marshal() []byte {
 		panic(err) // file holds only strings, numbers and booleans
 	}
 	return text
-}
-
-// Node returns the node with the given ID, if the file has it.
-func (c *Config) Node(id NodeID) (Node, bool) {
-	if id == 0 || int(id) > len(c.Nodes) {
-		return Node{}, false
-	}
-	return c.Nodes[id-1], true
-}
-
-// Name returns a node's name: "" for no node, and "#7" for one the file lacks.
-func (c *Config) Name(id NodeID) string {
-	if n, ok := c.Node(id); ok || id == 0 {
-		return n.Name
-	}
-	return fmt.Sprintf("#%d", id)
-}
-
-// Names returns the nodes' names, in the order of their IDs.
-func (c *Config) Names() []string {
-	names := make([]string, len(c.Nodes))
-	for i, n := range c.Nodes {
-		names[i] = n.Name
-	}
-	return names
-}
-
-// Named returns the node with the given name.
-func (c *Config) Named(name string) (Node, error) {
-	for _, n := range c.Nodes {
-		if n.Name == name {
-			return n, nil
-		}
-	}
-	return Node{}, fmt.Errorf("the cluster file has no node named %q", name)
 }
 
 // Founders returns the nodes that the cluster was born with.

@@ -2,7 +2,6 @@ package core
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -43,18 +42,6 @@ func (d *Directory) appendList(b []byte, id cluster.GroupID, members cluster.Mem
 // is not says nothing against its sender, who may hold no replica and only pass it on.
 func (d *Directory) admits(id cluster.GroupID, members cluster.Members) bool {
 	return d.replicas.birth(id).Admits(members.Birth)
-}
-
-// number names the group and its birth in one number, which without a birth is the group's ID.
-func (g *group) number() uint64 {
-	return uint64(g.Members().Birth)*uint64(g.core.config.Cluster.Groups) + uint64(g.id)
-}
-
-// readGroupAndBirth reads what number gave.
-func (s *shared) readGroupAndBirth(r *wire.Reader) (cluster.GroupID, cluster.Birth) {
-	groups := uint64(s.config.Cluster.Groups)
-	number := r.UpTo((math.MaxUint32+1)*groups - 1)
-	return cluster.GroupID(number % groups), cluster.Birth(number / groups)
 }
 
 // hearBirth notes the birth of a peer's own replica, and reports whether to heed that. If it

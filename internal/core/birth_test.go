@@ -26,8 +26,8 @@ func TestANodeWithoutAReplicaTakesNoListOfAnotherBirth(t *testing.T) {
 	var symptom error
 	for end := c.Now() + 10*time.Minute; symptom == nil && c.Err() == nil && c.Now() < end; c.Run(time.Second) {
 		c.Node(7).Do(func(h *core.Core) {
-			if members, _ := h.Directory.Placement(); members[0].Has(6) {
-				symptom = fmt.Errorf("n7 sends its clients' requests to the voters %v of the earlier cluster", members[0].Voters)
+			if known, _ := h.Directory.Snapshot(); known.Members[0].Has(6) {
+				symptom = fmt.Errorf("n7 sends its clients' requests to the voters %v of the earlier cluster", known.Members[0].Voters)
 			}
 		})
 	}

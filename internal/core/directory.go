@@ -15,18 +15,16 @@ import (
 // it missed an announcement.
 const gossipEvery = 5 * time.Second
 
-// Directory is what a node knows of where every group lives. It starts from the
+// Directory keeps up to date what a node knows of where every group lives. That starts from the
 // cluster file. Each group is the authority on its own members, and its leader
 // announces each change to every node.
 type Directory struct {
 	*shared
 	replicas *Replicas
 
-	slots    *cluster.SlotTable
-	members  []cluster.Members // by group
-	digest   uint64            // grows with every change learned
-	version  uint64            // grows whenever Placement would give something new
-	inUse    cluster.NodeID    // the highest ID among the founders, this node, and all the members that it has known
+	digest   uint64         // grows with every change learned
+	version  uint64         // grows whenever Snapshot would give something new
+	inUse    cluster.NodeID // the highest ID among the founders, this node, and all the members that it has known
 	gossipAt time.Duration
 	copied   bool // from another node's, in full, since this process started
 
@@ -35,7 +33,7 @@ type Directory struct {
 }
 
 func (d *Directory) init(s *shared, replicas *Replicas, foundings *foundings) {
-	*d = Directory{shared: s, replicas: replicas, slots: s.config.Cluster.FirstSlots(), members: s.config.Cluster.FirstPlacement(), version: 1}
+	*d = Directory{shared: s, replicas: replicas, version: 1}
 	d.health = newHealth(d)
 	d.census = census{shared: s, directory: d, replicas: replicas, foundings: foundings, answered: map[cluster.NodeID]bool{}, saidUnsure: map[cluster.NodeID]bool{}, saidLonger: map[cluster.NodeID]bool{}}
 	d.inUse = max(s.config.Self, cluster.NodeID(len(s.config.Cluster.Founders())))
@@ -45,11 +43,11 @@ func (d *Directory) init(s *shared, replicas *Replicas, foundings *foundings) {
 }
 
 func (d *Directory) record(g cluster.GroupID, members cluster.Members) (news bool) {
-	if members.Index <= d.members[g].Index || len(members.Voters) == 0 {
+	if members.Index <= d.known.Members[g].Index || len(members.Voters) == 0 {
 		return false
 	}
-	d.digest += (members.Index - d.members[g].Index) * (2*uint64(g) + 1)
-	d.members[g] = members
+	d.digest += (members.Index - d.known.Members[g].Index) * (2*uint64(g) + 1)
+	d.known.Members[g] = members
 	d.version++
 	if highest := slices.Max(members.All()); highest > d.inUse {
 		d.inUse = highest
@@ -60,7 +58,7 @@ func (d *Directory) record(g cluster.GroupID, members cluster.Members) (news boo
 
 // introduce tells the links what peers must agree with.
 func (d *Directory) introduce() {
-	roster := d.config.Cluster.Names()
+	roster := d.known.Names()
 	if len(d.config.Roster) > len(roster) {
 		roster = d.config.Roster
 	}
@@ -78,7 +76,7 @@ func (d *Directory) learn(id cluster.GroupID, members cluster.Members) {
 func (d *Directory) committed(id cluster.GroupID, members cluster.Members, leads bool) {
 	d.record(id, members)
 	d.replicas.membersChanged = true
-	for _, n := range d.config.Cluster.Nodes {
+	for _, n := range d.known.Nodes {
 		if leads && n.ID != d.config.Self {
 			d.sendPlacement(n.ID, id)
 		}
@@ -86,7 +84,7 @@ func (d *Directory) committed(id cluster.GroupID, members cluster.Members, leads
 }
 
 func (d *Directory) gossip() {
-	awake, nodes := d.node.Awake(), d.config.Cluster.Nodes
+	awake, nodes := d.node.Awake(), d.known.Nodes
 	if awake < d.gossipAt {
 		return
 	}
@@ -114,36 +112,33 @@ func (d *Directory) votersByNearness(g cluster.GroupID) []cluster.NodeID {
 		}
 		return 1
 	}
-	voters := slices.DeleteFunc(slices.Clone(d.members[g].Voters), func(id cluster.NodeID) bool { return id == d.config.Self })
+	voters := slices.DeleteFunc(slices.Clone(d.known.Members[g].Voters), func(id cluster.NodeID) bool { return id == d.config.Self })
 	slices.SortStableFunc(voters, func(a, b cluster.NodeID) int { return cmp.Compare(distance(a), distance(b)) })
 	return voters
 }
 
-// Version changes whenever Placement would return something new.
+// Version changes whenever Snapshot would return something new.
 func (d *Directory) Version() uint64 { return d.version }
 
-// Slots returns the table of which group owns each slot.
-func (d *Directory) Slots() *cluster.SlotTable { return d.slots }
-
-// Placement returns each group's members, and the nodes known to be down.
-func (d *Directory) Placement() ([]cluster.Members, map[cluster.NodeID]bool) {
-	return slices.Clone(d.members), maps.Clone(d.health.down)
+// Snapshot returns a copy of what the node knows, and the nodes known to be down.
+func (d *Directory) Snapshot() (cluster.Directory, map[cluster.NodeID]bool) {
+	return d.known.Clone(), maps.Clone(d.health.down)
 }
 
 // Incomplete reports that this node cannot yet tell which replicas it should hold.
 // The cluster file does not say so for an added node, and its disk may be lost.
 func (d *Directory) Incomplete() bool {
-	self, _ := d.config.Cluster.Node(d.config.Self)
+	self, _ := d.known.Node(d.config.Self)
 	return self.Added && !d.copied
 }
 
 func (d *Directory) sendPlacement(to cluster.NodeID, g cluster.GroupID) {
-	d.send(to, link.Data, d.appendList(wire.Append(nil, kindPlacement, uint64(g)), g, d.members[g]))
+	d.send(to, link.Data, d.appendList(wire.Append(nil, kindPlacement, uint64(g)), g, d.known.Members[g]))
 }
 
 // appendChangedPlacements appends the members of each group that are not its founders.
 func (d *Directory) appendChangedPlacements(b []byte) []byte {
-	for g, members := range d.members {
+	for g, members := range d.known.Members {
 		if members.Index > cluster.FoundingIndex {
 			b = d.appendList(wire.Append(b, uint64(g)), cluster.GroupID(g), members)
 		}

@@ -28,7 +28,7 @@ func (c *Core) Extent() int { return c.Directory.census.extent() }
 
 func (c *census) extent() int {
 	if c.config.Extent > 0 || c.noneRebuilt() {
-		c.config.Extent = max(c.config.Extent, len(c.config.Cluster.Nodes), len(c.config.Roster), int(c.directory.inUse))
+		c.config.Extent = max(c.config.Extent, len(c.known.Nodes), len(c.config.Roster), int(c.directory.inUse))
 	}
 	return c.config.Extent
 }
@@ -42,11 +42,11 @@ func (c *census) noneRebuilt() bool {
 }
 
 // fileCoversExtent reports whether the cluster file is known to list every node that this one has known of.
-func (c *census) fileCoversExtent() bool { return c.extent() == len(c.config.Cluster.Nodes) }
+func (c *census) fileCoversExtent() bool { return c.extent() == len(c.known.Nodes) }
 
 // unsure lists the nodes, this one included, of which that is not known in this round.
 func (c *census) unsure() (ids []cluster.NodeID) {
-	for _, n := range c.config.Cluster.Nodes {
+	for _, n := range c.known.Nodes {
 		if c.saidUnsure[n.ID] || n.ID == c.config.Self && !c.fileCoversExtent() {
 			ids = append(ids, n.ID)
 		}

@@ -83,7 +83,7 @@ func (h *health) announce(id cluster.NodeID, down bool) {
 	default:
 		return
 	}
-	for _, n := range h.config.Cluster.Nodes {
+	for _, n := range h.known.Nodes {
 		if n.Zone == h.zone(id) && n.ID != id && n.ID != h.config.Self {
 			h.send(n.ID, link.Data, wire.Append(nil, kindDown, uint64(id), wire.Flags(down)))
 		}

@@ -25,7 +25,7 @@ func (rs *Replicas) Change(id cluster.GroupID, c replica.Change) (done bool, err
 	if rs.Leads(id) == 0 {
 		return false, replica.ErrNotLeader
 	}
-	subject, known := rs.config.Cluster.Node(c.Node)
+	subject, known := rs.known.Node(c.Node)
 	if subject.Retired && c.Kind != replica.Remove {
 		return false, fmt.Errorf("the cluster file says that %s is retired; add a new node in its place", subject.Name)
 	}

@@ -39,7 +39,7 @@ func (c *Core) refusedPeers() []link.Refusal {
 
 func (c *Core) explain(r link.Refusal) string {
 	const mend = "give every node the same file, and empty the data directory of a node that then refuses to start"
-	switch _, listed := c.config.Cluster.Node(r.Peer); {
+	switch _, listed := c.known.Node(r.Peer); {
 	case r.Cause == link.OtherFounding:
 		return fmt.Sprintf("whose data is from %s and not from %s; stop the nodes that are wrong, and empty their data directories before they start again",
 			r.Founding, c.config.Founding)

@@ -26,7 +26,7 @@ func topologyOf(nodes, groups int, self cluster.NodeID, down ...cluster.NodeID) 
 			ID: cluster.NodeID(i + 1), Name: fmt.Sprint("n", i), Zone: string(rune('a' + i%3)), Client: fmt.Sprint("127.0.0.1:", 7000+i),
 		})
 	}
-	t := &node.Topology{Cluster: config, Self: self, Slots: config.FirstSlots(), Members: config.FirstPlacement(), Down: map[cluster.NodeID]bool{}}
+	t := &node.Topology{Cluster: config, Self: self, Directory: config.FirstDirectory(), Down: map[cluster.NodeID]bool{}}
 	for _, id := range down {
 		t.Down[id] = true
 	}

@@ -62,7 +62,7 @@ func (h host) Cluster() *session.Cluster { return &h.c.gateway.currentSlotMap().
 func (h host) Info() session.Info {
 	g := h.c.gateway
 	topology, stats := g.backend.Topology(), g.Stats()
-	self, _ := topology.Cluster.Node(topology.Self)
+	self, _ := topology.Node(topology.Self)
 	return session.Info{
 		Version: g.options.Version, Node: self.Name, Zone: self.Zone, Uptime: g.now(),
 		Connections: stats.Connections, MaxClients: g.options.MaxClients,

@@ -63,11 +63,10 @@ func (c *Call) Abandon() { c.abandoned.Store(true) }
 // Topology is a node's view of where groups live. It is never changed once
 // published, and a new one is published only when something differs.
 type Topology struct {
+	cluster.Directory
+	// Cluster gives the settings. Nodes, groups and slots are the Directory's to say.
 	Cluster *cluster.Config
 	Self    cluster.NodeID
-	Slots   *cluster.SlotTable
-	// Members is indexed by group.
-	Members []cluster.Members
 	// Down holds the nodes known to be unable to serve, which may include Self.
 	Down map[cluster.NodeID]bool
 	// Incomplete means that Members may lack groups that this node belongs to.

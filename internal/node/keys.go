@@ -50,7 +50,7 @@ func (n *Node) SetKeys(keys link.Keys) error {
 func (n *Node) keyStatus() KeyStatus {
 	status := DescribeKeys(*n.keys.Load())
 	for _, id := range n.core.PeersOnPreviousKey() {
-		peer, _ := n.config.Node(id)
+		peer, _ := n.Topology().Node(id)
 		status.PeersOnPrevious = append(status.PeersOnPrevious, peer.Name)
 	}
 	return status

@@ -172,6 +172,17 @@ func TestFormerMembersThatAreRolledBackWithTheirFilesElectNobodyAfterTwoReplacem
 	knownbug.Expect(t, "K9", electsNobody(t, c))
 }
 
+// The old files list n6, and lack only n7. With both down, the five look like a cluster of six that has one dead machine.
+func TestFormerMembersWhoseFilesLackOneLaterMemberElectNobodyWhileBothAreDown(t *testing.T) {
+	c := replacedUnseen(t)
+	crashSpares(c)
+	old := *c.Config
+	old.Nodes = old.Nodes[:6]
+	c.Config = &old
+	startFounders(c)
+	knownbug.Expect(t, "K9", electsNobody(t, c))
+}
+
 // The disk of n5 is put back without a reboot, so the extent beside its seal still shows that there is a sixth node.
 func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobodyIfItRemembersMoreNodes(t *testing.T) {
 	c := replacedUnseen(t)

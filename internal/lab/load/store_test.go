@@ -74,7 +74,7 @@ func newStore(t testing.TB, meddle func(*store, *kv.Request) []byte) *store {
 	}
 	options := gateway.Options{Users: auth.WithPassword(password), Logger: slog.New(slog.DiscardHandler)}
 	for i, n := range s.config.Nodes {
-		g := gateway.New(backend{s, &node.Topology{Cluster: s.config, Self: n.ID, Members: s.config.FirstPlacement(), Slots: s.config.FirstSlots()}}, options)
+		g := gateway.New(backend{s, &node.Topology{Cluster: s.config, Self: n.ID, Directory: s.config.FirstDirectory()}}, options)
 		s.gateways = append(s.gateways, g)
 		go g.Serve(listeners[i])
 		t.Cleanup(func() { g.Shutdown(context.Background()) })
