@@ -1,12 +1,14 @@
 package core_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
@@ -38,6 +40,15 @@ func TestADeadMachineStopsNoGroupInWhichItHasNoPart(t *testing.T) {
 		t.Fatalf("the group has no leader, although all its voters run\n%s", c.Describe(0))
 	}
 	mustReply(t, c, c.Node(1), "$1\r\nv\r\n", "GET", "k")
+}
+
+func TestTwoDeadMachinesStopNoGroupInWhichTheyHaveNoPart(t *testing.T) {
+	c := afterPowerCut(t, sim.Options{Nodes: 30})
+	var symptom error
+	if !electsWithin(c, 5*time.Second, c.Nodes()[:28]) {
+		symptom = errors.New("the group has no leader, although all its voters run")
+	}
+	knownbug.Expect(t, "M1", symptom)
 }
 
 func TestADeadMachineStopsTheBirthOfNoOtherGroup(t *testing.T) {

@@ -54,7 +54,7 @@ func TestAChangeOfTheRelaySettingTakesEffectAtOnce(t *testing.T) {
 func TestANodeWithoutReplicasKnowsWhenItIsCutOff(t *testing.T) {
 	c := writtenCluster(sim.Options{Spares: 1}, level.Newest)
 	cutOffByItsOwnWord := func() (down bool) {
-		c.Node(6).Do(func(h *core.Core) { _, known := h.Directory.Placement(); down = known[6] })
+		c.Node(6).Do(func(h *core.Core) { _, known := h.Directory.Snapshot(); down = known[6] })
 		return down
 	}
 	c.Node(1).PowerOff()

@@ -30,7 +30,8 @@ doubt, that one withholds its vote. It must, since the candidate may be n5, whic
 
 - Since some list of five, the group has promoted at least two nodes and removed one of the five. Two replacements are the usual way. A list of four must have grown by two and lost one.
 - Three of that list's disks are rolled back with nothing to show it, at least one of them a former member's. The list's other voters missed every change.
-- All of that list's voters run, with cluster files that lack the later members, and no extent beside a seal says otherwise.
+- All of that list's voters run, with cluster files that lack the later members, and no extent beside a seal says otherwise. So does every other node of those files that runs.
+  From level 4 it is enough that the files lack all later members *but one*, since a census may leave one dead node out ([M1](M1-one-dead-machine-stops-every-group.md)). `3f89889` waits in that case.
 - No later member runs and calls them.
 
 No rule can close that and spare an ordinary power cut. In one run a cluster of five never grows, n3 and n4 are killed, and the other three lose power. In the other, n6 replaces n3 and
@@ -41,14 +42,14 @@ operator. If n3 or n4 saw the three further along than their copies, the group d
 three of five voters needs `vouch` once reboots leave it without a trusted majority.
 
 As for the census, a cluster whose nodes are all voters of every group pays nothing. In any other, once most of a group's voters have rebooted together,
-the group waits for every node that is not marked `retired`, and not only for its own voters. `status` names the silent nodes. The ways on are
+the group waits for every node that is not marked `retired`, or from level 4 for all but one, and not only for its own voters. `status` names the silent nodes. The ways on are
 to start them, to mark them as retired, or to `vouch`. With all nodes up, the census costs a session between each such voter and every
 node, and some tenths of a second.
 
 **Test.** `go test ./internal/sim -run 'TestAFormerMemberThatIsRolledBack|TestAPowerCutOfAClusterWithMore'` and
 `go test ./internal/core -run TestVotersThatAreMostlyInDoubt`, which fails without either rule. Both now stage two replacements.
  `TestAFormerMemberThatIsRolledBackWithItsFileElectsNobody` is the case of one replacement, and holds. `internal/core/unanimous_test.go` has a case for each of the three
-rules, and each has a planted bug in the [model](../../test/model/README.md). `TestFormerMembersThatAreRolledBackWithTheirFilesElectNobodyAfterTwoReplacements` shows what is left, and is expected to fail.
+rules, and each has a planted bug in the [model](../../test/model/README.md). `TestFormerMembersThatAreRolledBackWithTheirFilesElectNobodyAfterTwoReplacements` and `TestFormerMembersWhoseFilesLackOneLaterMemberElectNobodyWhileBothAreDown` show what is left, and are expected to fail.
 
 **Review.** The three rules have had no second reader. One read the rule of the census, and ran the sweeps of schedules at level 3, which include power cuts with spares and changes of members.
 It staged no case of its own. It notes that the cost also falls on a cluster whose dead node was replaced, and never marked as retired.

@@ -1,12 +1,20 @@
 # M1. After a power cut, one dead machine stops every group
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** In a cluster of 600 nodes, one stayed dead after a power cut, and none of the 120 groups had a leader. In the simulator, 29 of 30 nodes restarted, and no group had one after 60 s.
 
 **Cause.** From level 3, a group most of whose voters have rebooted first takes a census, to rule out that it has moved to other nodes ([K9](K9-former-member-rolled-back.md)). The census asks every node of the cluster file.
 Marking the dead node as `retired` helps only once no group lists it.
 
-**Fix.** None yet. A catalog of members is to answer the census in the place of every node.
+**Fix.** From level 4 a census may lack the answer of one node, which has been silent for two seconds. [The journal](../catalog.md) gives the argument, and the model checks it. On 15 real processes with one dead,
+the other groups served 2.6 s after a power cut, 2.2 s after three reboots and 2.7 s after their birth. With every node up those took 1.6 s, 1.4 s and 1.6 s.
 
-**Test.** `go test ./internal/core -run DeadMachine`, which is expected to fail.
+**What is left.** Two dead machines still stop every group that needs a census, and among 600 that is not rare. That needs the catalog. One is still enough for a group below level 4, one that is short of voters or
+has `replicas = 1`, and one with an empty replica and too few seals.
+
+**Cost.** A group no longer shrinks to one voter in a cluster that has more nodes than `replicas`. What is left of [K9](K9-former-member-rolled-back.md) grew by one case.
+
+**Test.** `go test ./internal/core -run 'DeadMachine|Census|Shrinks'`, and the simulator's `TestFormerMembersAreRolledBackWhileAMachineIsDead`. `TestTwoDeadMachinesStopNoGroupInWhichTheyHaveNoPart` shows what is left, and is expected to fail.
+
+**Review.** None yet.
