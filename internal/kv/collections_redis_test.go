@@ -206,7 +206,8 @@ func compareCollections(t *testing.T, large bool) {
 	}
 	for step := range steps {
 		c, other, words := twins[step%2], twins[1-step%2], w.collectionCommand()
-		exact := !isUnordered(words) && !strings.Contains(words[0], "RAND") && !strings.HasSuffix(words[0], "SCAN") && words[0] != "SPOP" && !slices.Contains(words, "DB")
+		exact := !isUnordered(words) && !strings.Contains(words[0], "RAND") && !strings.HasSuffix(words[0], "SCAN") && words[0] != "SPOP" &&
+			!slices.Contains(words, "DB") && !slices.Contains(words, fmt.Sprint(math.MinInt64))
 		switch req, refusal := Prepare(toArgs(words...)); {
 		case w.IntN(10) == 0 && exact && refusal == nil && int(req.Slot) == cluster.Slot([]byte("t")) && !slices.Contains(words, "{t}distances"):
 			c.same("MULTI")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // heavyMachine is a state machine on real storage, with data for each kind of heavy command.
@@ -24,10 +25,16 @@ const (
 	heavyKeys  = 500_000
 )
 
-func newHeavyMachine(b *testing.B) *heavyMachine {
+func newEmptyMachine(b *testing.B) *heavyMachine {
 	s, _ := open(b, initialized(b))
 	m := &heavyMachine{Machine: must(kv.Open(s.Group(0), cluster.DefaultIDRetention)), b: b, data: s.Group(0)}
+	check(b, m.Raise(level.Newest))
 	check(b, m.Advance(heavyClock, 0))
+	return m
+}
+
+func newHeavyMachine(b *testing.B) *heavyMachine {
+	m := newEmptyMachine(b)
 	noise := make([]byte, kv.MaxValue)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	for first := 0; first < heavyKeys; first += 1000 {
@@ -45,7 +52,7 @@ func newHeavyMachine(b *testing.B) *heavyMachine {
 		m.run(transaction([]string{"SET", fmt.Sprint("{t}large", i), string(noise)}))
 	}
 	m.run(transaction([]string{"HSET", "{t}name", strings.Repeat("a", kv.MaxValue), "1"}, []string{"SET", "{t}huge", "1e4900"}))
-	check(b, s.flush())
+	check(b, m.data.store.flush())
 	return m
 }
 
@@ -84,10 +91,7 @@ func BenchmarkHeaviest(b *testing.B) {
 		manyFields = append(manyFields, field(), "v")
 	}
 	large := func() string { return fmt.Sprint("{t}large", rand.N(64)) }
-	for _, kind := range []struct {
-		name    string
-		command func() []string
-	}{
+	m.timeHeaviest([]heavyKind{
 		{"get", func() []string { return []string{"GET", key()} }},
 		{"set", func() []string { return []string{"SET", key(), "v"} }},
 		{"set-expiring", func() []string { return []string{"SET", fmt.Sprint("{t}new", rand.Int()), "v", "EX", "100"} }},
@@ -107,8 +111,18 @@ func BenchmarkHeaviest(b *testing.B) {
 		{"float", func() []string { return []string{"INCRBYFLOAT", "{t}float", "0.1"} }},
 		{"float-tiny", func() []string { return []string{"INCRBYFLOAT", "{t}tiny", "1e-4900"} }},
 		{"float-huge", func() []string { return []string{"INCRBYFLOAT", "{t}huge", "0"} }},
-	} {
-		b.Run(kind.name, func(b *testing.B) {
+	})
+	m.timeHeaviest(m.heavyCollections())
+}
+
+type heavyKind struct {
+	name    string
+	command func() []string
+}
+
+func (m *heavyMachine) timeHeaviest(kinds []heavyKind) {
+	for _, kind := range kinds {
+		m.b.Run(kind.name, func(b *testing.B) {
 			requestOf := func(count int) kv.Request {
 				commands := make([][]string, count)
 				for i := range commands {
