@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** A spare that ran `3f89889` started beside a cluster of level 4, since links agree on level 3. `replace` made it a learner. It could not take the group's data, and the command waited until its patience ended.
+**How it showed.** A spare that ran `3f89889` started beside a cluster of level 4, since links agree on level 3. `replace` made it a learner. The spare stopped at the group's data, and the command went on waiting for it.
 
 **Cause.** A raise checks the programs of the members, but nothing checked the program of a node that joins after it.
 
