@@ -22,7 +22,7 @@ func TestSchedulesWithAnArchive(t *testing.T) {
 		}
 		return c.Err()
 	}
-	sweep(t, 3000, 30, run)
+	sweep(t, 3000, 90, run) // over a third read an archive, so a smaller sample would often miss the quarter by chance
 	sweepUpgrades(t, 200, run)
 	summarize(t, "an archive served a follower in %d runs of %d", served.Load(), runs.Load())
 	if runs.Load() >= 30 && served.Load() < runs.Load()/4 {

@@ -46,7 +46,7 @@ func (s *census) step() {
 
 func (s *census) call(n *Node, done func(*timedCall), args ...string) *timedCall {
 	s.events++
-	t := &timedCall{Call: n.submit(s.group, s.cluster.prepare(args), args), began: s.events}
+	t := &timedCall{Call: n.submit(s.group, single(args...)), began: s.events}
 	s.await(t.Call, func(*Call) {
 		s.events++
 		t.ended = s.events

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/kv"
 )
 
 // Clients send commands to every node. They check that the history is linearizable,
@@ -25,8 +24,8 @@ type Clients struct {
 	pairs   []pair // by group
 	// A group that has a census has no other clients, since FLUSHALL would upset them.
 	censuses []*census // by group
-	sessions []*session
-	retired  []*session
+	owners   []*keyOwner
+	retired  []*keyOwner
 
 	serial  int
 	stopped bool
@@ -54,13 +53,13 @@ func (c *Cluster) StartClients(gap time.Duration) *Clients {
 // UseAllCommands adds as many operations again, which use every command, alone and in
 // pipelines and transactions. Call it before any time has passed since StartClients.
 func (cs *Clients) UseAllCommands() {
-	const sessionsPerGroup = 3
+	const ownersPerGroup = 3
 	for g := range cluster.GroupID(len(cs.pairs)) {
 		if cs.cluster.chance(0.1) {
 			cs.censuses[g] = &census{Clients: cs, group: g}
 		}
-		for range sessionsPerGroup {
-			cs.sessions = append(cs.sessions, cs.newSession(g))
+		for range ownersPerGroup {
+			cs.owners = append(cs.owners, cs.newKeyOwner(g))
 		}
 	}
 	cs.repeat(func(g cluster.GroupID) {
@@ -71,7 +70,7 @@ func (cs *Clients) UseAllCommands() {
 		case roll == 1:
 			cs.expireSoon(g)
 		default:
-			cs.stepSession(int(g)*sessionsPerGroup + cs.cluster.random.IntN(sessionsPerGroup))
+			cs.stepKeyOwner(int(g)*ownersPerGroup + cs.cluster.random.IntN(ownersPerGroup))
 		}
 	})
 }
@@ -224,8 +223,8 @@ func (cs *Clients) swap(p pair, a, b string) {
 // appendIfUnchanged appends a token with WATCH, GET and a transaction. If EXEC missed
 // another client's write, that write would be lost.
 func (cs *Clients) appendIfUnchanged(g cluster.GroupID, l *list) {
-	cs.watch(g, l.key, func(transaction *kv.Transaction) {
-		if transaction == nil {
+	cs.watch(g, l.key, func(watching *connection) {
+		if watching == nil {
 			return
 		}
 		cs.send(cs.anyNode(), func(call *Call) {
@@ -234,8 +233,8 @@ func (cs *Clients) appendIfUnchanged(g cluster.GroupID, l *list) {
 			}
 			w := l.begin(cs.token())
 			value := values(call.Reply)[0] + w.token
-			op := operation{commands: [][]string{{"SET", l.key, value}}, transaction: transaction}
-			cs.await(cs.anyNode().submit(g, op.request(cs.cluster), op.words()), func(call *Call) {
+			op := operation{commands: [][]string{{"SET", l.key, value}}, transaction: true, watching: watching}
+			cs.await(watching.send(op), func(call *Call) {
 				if w.inDoubt = call.InDoubt(); call.Reply == "*1\r\n+OK\r\n" {
 					l.wrote(w, len(value))
 					cs.askLeaders(g, func(n *Node) { cs.get(n, l) })
@@ -245,15 +244,14 @@ func (cs *Clients) appendIfUnchanged(g cluster.GroupID, l *list) {
 	})
 }
 
-// watch passes on a transaction that watches the key, or nil if WATCH was not served.
-func (cs *Clients) watch(g cluster.GroupID, key string, then func(*kv.Transaction)) {
-	transaction, args := &kv.Transaction{}, []string{"WATCH", key}
-	request, _ := transaction.Watch(raw(args))
-	cs.await(cs.anyNode().submit(g, request, args), func(call *Call) {
-		if transaction.Watched([]byte(call.Reply)); !call.Served() {
-			transaction = nil
+// watch passes on a connection that watches the key, or nil if WATCH was not served.
+func (cs *Clients) watch(g cluster.GroupID, key string, then func(*connection)) {
+	watching := cs.anyNode().connect(g)
+	cs.await(watching.send(single("WATCH", key)), func(call *Call) {
+		if !call.Served() {
+			watching = nil
 		}
-		then(transaction)
+		then(watching)
 	})
 }
 
@@ -279,7 +277,7 @@ func (cs *Clients) idle() bool { return cs.pending == 0 }
 func (cs *Clients) auditGroup(g cluster.GroupID, leader *Node) {
 	p, served, asked := cs.pairs[g], cs.Served, cs.pending
 	cs.getBoth(leader, p, func(_, _ string) {})
-	for _, s := range slices.Concat(cs.sessions, cs.retired) {
+	for _, s := range slices.Concat(cs.owners, cs.retired) {
 		if s.group == g {
 			s.read(leader, s.readAll())
 		}

@@ -2,15 +2,15 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// The commands that sessions draw from. Session.expand replaces the words in lower case.
+// The commands that key owners draw from. keyOwner.expand replaces the words in lower case.
 var (
 	readTemplates = []string{
 		"GET string", "GET key", "MGET key key key", "STRLEN string", "GETRANGE string 1 -2", "EXISTS key key", "TYPE key",
@@ -72,29 +72,29 @@ var collectionKeys = []string{"zset1", "zset2", "set1", "set2", "list1", "list2"
 // longMember gives even a collection of one member rows in the store.
 var longMember = strings.Repeat("m", 300)
 
-func (s *session) hasCollections() bool { return s.cluster.options.Level >= level.Fourth }
+func (s *keyOwner) hasCollections() bool { return s.cluster.options.Level >= level.Fourth }
 
 // readCollection reads all of a key, whichever kind of collection it is.
 func readCollection(key string) [][]string {
 	return [][]string{{"ZRANGE", key, "0", "-1", "WITHSCORES"}, {"SMEMBERS", key}, {"LRANGE", key, "0", "-1"}, {"XRANGE", key, "-", "+"}}
 }
 
-// sessionKeys are named for what they mostly hold. Any of them may get the wrong type.
-var sessionKeys = []string{"string", "text", "counter", "hash"}
+// ownedKeys are named for what they mostly hold. Any of them may get the wrong type.
+var ownedKeys = []string{"string", "text", "counter", "hash"}
 
-// A session's keys never expire, since a model cannot know when they would. Their lives
+// An owner's keys never expire, since a model cannot know when they would. Their lives
 // differ by far more than any clock errs, so the replies show which command set them.
 const (
 	lifeStepSeconds = 1_000_000_000
 	timeTolerance   = 100_000_000 // in seconds or milliseconds
 )
 
-func (s *session) expand(template string) []string {
+func (s *keyOwner) expand(template string) []string {
 	random, args := s.cluster.random, strings.Fields(template)
 	for i, word := range args {
 		switch word {
 		case "key":
-			args[i] = s.prefix + pick(random, sessionKeys...)
+			args[i] = s.prefix + pick(random, ownedKeys...)
 		case "string":
 			args[i] = s.prefix + pick(random, "string", "text")
 		case "counter", "hash", "absent": // a size depends on the group's version, which a model cannot know
@@ -120,74 +120,14 @@ func (s *session) expand(template string) []string {
 	return args
 }
 
-// newLife returns a number of seconds that the session has not used before.
-func (s *session) newLife() int {
+// newLife returns a number of seconds that the owner has not used before.
+func (s *keyOwner) newLife() int {
 	const maxLives = 100_000
 	s.lives++
 	return ((1+s.cluster.random.IntN(8))*maxLives + s.lives) * lifeStepSeconds
 }
 
-// operation is what a client sends as one request: a command, a pipeline or a transaction.
-type operation struct {
-	commands    [][]string
-	transaction *kv.Transaction // nil unless it is one; it holds any watches
-	// ids has a request ID for each of the first few commands.
-	ids []string
-}
-
-func (op operation) inArray() bool { return op.transaction != nil || len(op.commands) > 1 }
-
-func (op operation) command(i int) []string {
-	if i < len(op.ids) {
-		return slices.Concat([]string{"ONCE", op.ids[i]}, op.commands[i])
-	}
-	return op.commands[i]
-}
-
-// request does what the gateway does. It can be called only once for a transaction.
-func (op operation) request(c *Cluster) kv.Request {
-	var parts []kv.Request
-	for i := range op.commands {
-		if parts = append(parts, c.prepare(op.command(i))); op.transaction != nil {
-			op.transaction.Queue(raw(op.command(i)))
-		}
-	}
-	switch {
-	case op.transaction != nil:
-		request, refusal := op.transaction.Exec()
-		if refusal != nil {
-			c.Failf("%q is no valid transaction: %s", op.words(), refusal)
-		}
-		return request
-	case len(parts) > 1:
-		return kv.Batch(parts)
-	}
-	return parts[0]
-}
-
-// words describes the operation, for traces and failures.
-func (op operation) words() (words []string) {
-	for i := range op.commands {
-		words = append(append(words, op.command(i)...), ";")
-	}
-	if op.transaction != nil {
-		return slices.Concat([]string{"MULTI", ";"}, words, []string{"EXEC"})
-	}
-	return words[:len(words)-1]
-}
-
-// sameReply compares exactly, but for the times that the operation reads.
-func (op operation) sameReply(got, want string) bool {
-	readsTime := slices.ContainsFunc(op.commands, func(args []string) bool {
-		return strings.HasSuffix(args[0], "TTL") || strings.HasSuffix(args[0], "EXPIRETIME")
-	})
-	return got == want || readsTime && slices.EqualFunc(strings.Split(got, "\r\n"), strings.Split(want, "\r\n"), func(a, b string) bool {
-		x, y := integer(a), integer(b)
-		return a == b || y > lifeStepSeconds && max(x-y, y-x) < timeTolerance
-	})
-}
-
-// model is a session's keys as one server would hold them that ran each command once and
+// model is an owner's keys as one server would hold them that ran each command once and
 // alone. Package kv's tests hold such a server to Redis's answers. A model never changes.
 type model struct {
 	store    *kv.MemoryStore
@@ -210,7 +150,7 @@ func (m model) run(c *Cluster, op operation) (reply string, after model) {
 		request.ID = kv.InternalID(now, 0, after.commands)
 		var result kv.Result
 		result, err = machine.Apply(&request)
-		reply += string(result.Reply)
+		reply += string(resp.Convert(nil, result.Reply, 3))
 	}
 	if err != nil {
 		panic(err) // a store in memory has no errors

@@ -34,10 +34,10 @@ func init() {
 }
 
 // lightenPipeline keeps a pipeline from ending early, as kv.Batch does after much work. A gateway
-// would send the rest again, but a session's model takes a pipeline whole.
+// would send the rest again, but an owner's model takes a pipeline whole.
 func (op operation) lightenPipeline() {
 	for _, args := range op.commands {
-		if i := slices.Index(args, heavyScript); i >= 0 && op.transaction == nil && len(op.commands) > 1 {
+		if i := slices.Index(args, heavyScript); i >= 0 && op.isPipeline() {
 			args[i] = costlyScript
 		}
 	}

@@ -8,13 +8,13 @@ import (
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
-// session is a client that owns a few keys, and writes to them with any command, one
+// keyOwner is a client that owns a few keys, and writes to them with any command, one
 // operation at a time, while others read them. With one writer the keys pass through a
 // single chain of states, so every reply can be checked against a model at once.
 //
-// A write that stays in doubt may take effect at any later time. The session then
+// A write that stays in doubt may take effect at any later time. The owner then
 // retires, and another begins with new keys.
-type session struct {
+type keyOwner struct {
 	*Clients
 	group  cluster.GroupID
 	prefix string
@@ -26,32 +26,33 @@ type session struct {
 
 	writing, inDoubt bool
 	lives            int
-	repeatable       []*sessionWrite // under ONCE, and answered
+	repeatable       []*ownerWrite // under ONCE, and answered
 }
 
-// sessionWrite is one write, which is sent several times if it has request IDs.
-type sessionWrite struct {
+// ownerWrite is one write, which is sent several times if it has request IDs.
+type ownerWrite struct {
 	operation
-	prepared kv.Request
-	want     string
+	want string
 	// mayAbort is set if WATCH may give a false alarm.
 	mayAbort bool
 	attempts int
 	inDoubt  bool
+	// idIsUsed is set once a watched transaction is known to have run or aborted, and so may be sent again.
+	idIsUsed bool
 }
 
 // aborted is the reply to an EXEC whose watched key has changed.
-const aborted = "*-1\r\n"
+const aborted = "_\r\n"
 
-func (cs *Clients) newSession(g cluster.GroupID) *session {
-	return &session{Clients: cs, group: g, prefix: cs.pairs[g].tag + cs.token(), states: []model{{store: kv.NewStoreAt(cs.cluster.options.Level)}}}
+func (cs *Clients) newKeyOwner(g cluster.GroupID) *keyOwner {
+	return &keyOwner{Clients: cs, group: g, prefix: cs.pairs[g].tag + cs.token(), states: []model{{store: kv.NewStoreAt(cs.cluster.options.Level)}}}
 }
 
-func (cs *Clients) stepSession(i int) {
-	s := cs.sessions[i]
+func (cs *Clients) stepKeyOwner(i int) {
+	s := cs.owners[i]
 	switch roll := cs.cluster.random.IntN(16); {
 	case s.inDoubt:
-		cs.retired, cs.sessions[i] = append(cs.retired, s), cs.newSession(s.group)
+		cs.retired, cs.owners[i] = append(cs.retired, s), cs.newKeyOwner(s.group)
 	case s.writing || roll < 2:
 		s.read(s.anyNode(), s.drawRead())
 	case roll == 2 && len(s.repeatable) > 0:
@@ -63,14 +64,9 @@ func (cs *Clients) stepSession(i int) {
 	}
 }
 
-func (s *session) maybeTransaction() *kv.Transaction {
-	if s.cluster.chance(0.2) {
-		return &kv.Transaction{}
-	}
-	return nil
-}
+func (s *keyOwner) maybeTransaction() bool { return s.cluster.chance(0.2) }
 
-func (s *session) drawCommands(templates, ofFourthLevel []string) (commands [][]string) {
+func (s *keyOwner) drawCommands(templates, ofFourthLevel []string) (commands [][]string) {
 	if s.hasCollections() && s.cluster.chance(0.5) {
 		templates = ofFourthLevel
 	}
@@ -80,19 +76,19 @@ func (s *session) drawCommands(templates, ofFourthLevel []string) (commands [][]
 	return commands
 }
 
-func (s *session) drawRead() operation {
+func (s *keyOwner) drawRead() operation {
 	return operation{commands: s.drawCommands(readTemplates, collectionReads), transaction: s.maybeTransaction()}
 }
 
-func (s *session) drawWrite(transaction *kv.Transaction) operation {
+func (s *keyOwner) drawWrite(transaction bool) operation {
 	op, once := operation{commands: s.drawCommands(writeTemplates, collectionWrites), transaction: transaction}, s.cluster.chance(0.6)
 	// A read in a pipeline has no ID, and would see the later writes if it were sent again.
-	if len(op.commands) > 1 && (transaction != nil || !once) {
+	if len(op.commands) > 1 && (transaction || !once) {
 		op.commands = slices.Insert(op.commands, 1, s.drawCommands(readTemplates, collectionReads)...)
 	}
 	op.lightenPipeline()
 	for i := range op.commands {
-		if once && (i == 0 || transaction == nil) {
+		if once && (i == 0 || !transaction) {
 			op.ids = append(op.ids, s.requestID())
 		}
 	}
@@ -100,9 +96,9 @@ func (s *session) drawWrite(transaction *kv.Transaction) operation {
 }
 
 // readAll reads all that there is to know of the given keys, or of every key.
-func (s *session) readAll(names ...string) (op operation) {
+func (s *keyOwner) readAll(names ...string) (op operation) {
 	if names == nil {
-		names = slices.Concat(sessionKeys, collectionKeys)
+		names = slices.Concat(ownedKeys, collectionKeys)
 	}
 	for _, name := range names {
 		for _, command := range []string{"GET", "HGETALL", "PEXPIRETIME"} {
@@ -116,9 +112,9 @@ func (s *session) readAll(names ...string) (op operation) {
 }
 
 // read checks that the reply fits some state from the floor at its start to the present.
-func (s *session) read(n *Node, op operation) {
+func (s *keyOwner) read(n *Node, op operation) {
 	floor := s.floor
-	s.await(n.submit(s.group, op.request(s.cluster), op.words()), func(call *Call) {
+	s.await(n.submit(s.group, op), func(call *Call) {
 		if !call.answered() {
 			return
 		}
@@ -135,78 +131,118 @@ func (s *session) read(n *Node, op operation) {
 	})
 }
 
-func (s *session) countChecked(op operation) {
+func (s *keyOwner) countChecked(op operation) {
 	for _, args := range op.commands {
 		s.Checked[strings.ToLower(args[0])]++
 	}
 	s.Checked["once"] += len(op.ids)
-	if op.transaction != nil {
+	if op.transaction {
 		s.Checked["exec"]++
 	} else if op.inArray() {
 		s.Checked["pipeline"]++
 	}
 }
 
-func (s *session) latest() model { return s.states[len(s.states)-1] }
+func (s *keyOwner) latest() model { return s.states[len(s.states)-1] }
 
 // watchAndWrite sometimes writes between WATCH and EXEC. If that changes the key, EXEC
 // must abort. It must not if nothing was written and the key exists.
-func (s *session) watchAndWrite() {
-	c, name := s.cluster, pick(s.cluster.random, sessionKeys...)
+func (s *keyOwner) watchAndWrite() {
+	c, name := s.cluster, pick(s.cluster.random, ownedKeys...)
 	before, _ := s.latest().run(c, s.readAll(name))
 	s.writing = true
-	s.watch(s.group, s.prefix+name, func(transaction *kv.Transaction) {
+	s.watch(s.group, s.prefix+name, func(watching *connection) {
 		s.writing = false
+		drawWatched := func() operation {
+			op := s.drawWrite(true)
+			op.watching = watching
+			return op
+		}
 		switch absent := strings.HasSuffix(before, ":-2\r\n"); {
-		case transaction == nil:
+		case watching == nil:
 		case c.chance(0.5):
-			s.write(s.drawWrite(transaction), absent, func() {})
+			s.write(drawWatched(), absent, func() {})
 		default:
-			s.write(s.drawWrite(nil), false, func() {
-				op := s.drawWrite(transaction)
+			s.write(s.drawWrite(false), false, func() {
+				op := drawWatched()
 				if after, _ := s.latest().run(c, s.readAll(name)); after == before {
 					s.write(op, true, func() {})
 				} else {
-					s.begin(&sessionWrite{operation: op, want: aborted}, s.latest(), func() { s.Checked["watch"]++ })
+					s.begin(&ownerWrite{operation: op, want: aborted}, s.latest(), func() { s.Checked["watch"]++ })
 				}
 			})
 		}
 	})
 }
 
-func (s *session) write(op operation, mayAbort bool, then func()) {
+func (s *keyOwner) write(op operation, mayAbort bool, then func()) {
 	want, after := s.latest().run(s.cluster, op)
-	s.begin(&sessionWrite{operation: op, want: want, mayAbort: mayAbort}, after, then)
+	s.begin(&ownerWrite{operation: op, want: want, mayAbort: mayAbort}, after, then)
 }
 
 // begin sends a write that leads to the given state, and calls then once it is answered.
-func (s *session) begin(w *sessionWrite, after model, then func()) {
+func (s *keyOwner) begin(w *ownerWrite, after model, then func()) {
 	if !s.stopped {
-		w.prepared, s.states, s.writing = w.request(s.cluster), append(s.states, after), true
+		s.states, s.writing = append(s.states, after), true
 		s.attempt(w, then)
 	}
 }
 
-func (s *session) attempt(w *sessionWrite, then func()) {
-	const maxAttempts = 4
-	w.attempts++
-	s.await(s.anyNode().submit(s.group, w.prepared, w.words()), func(call *Call) {
-		switch w.inDoubt = w.inDoubt || call.InDoubt(); {
-		case call.answered():
+// sendAgain sends a write with no WATCH, whether or not it had one.
+func (s *keyOwner) sendAgain(w *ownerWrite) *Call {
+	op := w.operation
+	op.watching = nil
+	return s.anyNode().submit(s.group, op)
+}
+
+func (s *keyOwner) attempt(w *ownerWrite, then func()) {
+	var call *Call
+	if w.attempts++; w.watching != nil && w.attempts == 1 {
+		call = w.watching.send(w.operation)
+	} else {
+		call = s.sendAgain(w)
+	}
+	s.await(call, func(call *Call) {
+		if w.inDoubt = w.inDoubt || call.InDoubt(); call.answered() {
 			s.finish(w, call)
 			then()
-		case w.ids != nil && w.attempts < maxAttempts && !s.stopped:
-			s.attempt(w, then)
-		case w.inDoubt:
-			s.inDoubt = true
-		default:
-			s.takeBack(call)
+		} else {
+			s.retry(w, call, then)
 		}
 	})
 }
 
+// retry follows a call that has not settled a write.
+func (s *keyOwner) retry(w *ownerWrite, last *Call, then func()) {
+	const maxAttempts = 4
+	mayRetry := w.ids != nil && w.attempts < maxAttempts && !s.stopped
+	switch {
+	case mayRetry && (w.watching == nil || w.idIsUsed):
+		s.attempt(w, then)
+	case mayRetry && w.inDoubt:
+		s.settle(w, then)
+	case w.inDoubt:
+		s.inDoubt = true
+	default:
+		s.takeBack(last)
+	}
+}
+
+// settle does what docs/commands.md says of a watched transaction that is in doubt: it uses up the ID.
+func (s *keyOwner) settle(w *ownerWrite, then func()) {
+	w.attempts++
+	s.send(s.anyNode(), func(call *Call) {
+		if call.Served() {
+			s.takeBack(call)
+			return
+		}
+		w.idIsUsed = strings.HasPrefix(call.Reply, "-ERR request ID was already used")
+		s.retry(w, call, then)
+	}, "ONCE", w.ids[0], "DEL", s.prefix+"unused")
+}
+
 // finish follows the answer with the reads most likely to miss the write.
-func (s *session) finish(w *sessionWrite, call *Call) {
+func (s *keyOwner) finish(w *ownerWrite, call *Call) {
 	switch {
 	case w.mayAbort && call.Reply == aborted:
 		s.takeBack(call)
@@ -226,7 +262,7 @@ func (s *session) finish(w *sessionWrite, call *Call) {
 }
 
 // takeBack forgets the state of a write that was not applied.
-func (s *session) takeBack(call *Call) {
+func (s *keyOwner) takeBack(call *Call) {
 	s.states, s.writing = s.states[:len(s.states)-1], false
 	if s.floor == len(s.states) {
 		s.cluster.Failf("%s answered %v with %q, yet a read has seen it applied", call.Node.Name, call, call.Reply)
@@ -234,8 +270,8 @@ func (s *session) takeBack(call *Call) {
 }
 
 // repeatWrite sends an old write again. If that ran it again, later reads would tell.
-func (s *session) repeatWrite(w *sessionWrite) {
-	s.await(s.anyNode().submit(s.group, w.prepared, w.words()), func(call *Call) {
+func (s *keyOwner) repeatWrite(w *ownerWrite) {
+	s.await(s.sendAgain(w), func(call *Call) {
 		if call.answered() && call.Reply != w.want {
 			s.cluster.Failf("%s answered a repeat of %v with %q, and not %q again", call.Node.Name, call, call.Reply, w.want)
 		}

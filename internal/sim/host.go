@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/gateway/session"
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+var (
+	noPasswords = auth.NewUsers(slog.New(slog.DiscardHandler))
+	oneGroup    = &session.Cluster{Groups: 1, Slots: cluster.NewSlotTable(func(int) cluster.GroupID { return 0 })}
+)
+
+// host is a simulated node as a session sees it: a session.Host that lets anyone in, and is never starved.
+type host struct{ k *connection }
+
+func (h host) Submit(request *session.Call) session.Flight {
+	f := &flight{connection: h.k, call: h.k.call, request: request}
+	f.call.flights++
+	h.k.unsubmitted = append(h.k.unsubmitted, f)
+	return f
+}
+
+func (host) TimeAllowed() time.Duration { return session.AnswerWithin }
+
+func (host) Observe(bool, time.Duration) {}
+
+func (host) Jitter(time.Duration) time.Duration { return 0 }
+
+func (h host) Wall() time.Time {
+	_, wall := h.k.process.readClocks()
+	return wall
+}
+
+func (h host) Scripts() *kv.Scripts { return &h.k.process.scripts }
+
+func (host) Cluster() *session.Cluster { return oneGroup }
+
+func (h host) Info() session.Info { return session.Info{Node: h.k.node.Name} }
+
+func (h host) Addresses() (remote, local string) { return "client", h.k.node.Name }
+
+// Origin and NextWatchNumber matter only to a client that names itself ioredis, which none here does.
+func (host) Origin() kv.Watcher { return kv.Watcher{} }
+
+func (host) NextWatchNumber() uint64 { return 0 }
+
+func (host) Anyone() *auth.Credential { return noPasswords.Anyone() }
+
+func (host) CheckPassword(_, _ string) *auth.Credential { return nil }
