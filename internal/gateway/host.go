@@ -63,11 +63,15 @@ func (h host) Info() session.Info {
 	g := h.c.gateway
 	topology, stats := g.backend.Topology(), g.Stats()
 	self, _ := topology.Node(topology.Self)
-	return session.Info{
+	info := session.Info{
 		Version: g.options.Version, Node: self.Name, Zone: self.Zone, Uptime: g.now(),
 		Connections: stats.Connections, MaxClients: g.options.MaxClients,
 		Accepted: stats.Accepted, Rejected: stats.Rejected, Evicted: stats.Evicted,
 	}
+	if g.options.LedKeys != nil {
+		info.LedKeys = g.options.LedKeys()
+	}
+	return info
 }
 
 func (h host) Addresses() (remote, local string) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -50,5 +51,28 @@ func TestSlotMapFollowsTheSlotTable(t *testing.T) {
 	m := newSlotMap(topology)
 	if !bytes.HasPrefix(m.slots, []byte("*164\r\n")) || !bytes.Contains(m.nodes, []byte(" 0-99 ")) || !bytes.Contains(m.nodes, []byte(" 16300-16383\n")) {
 		t.Errorf("a table of 164 ranges gave the slots %.40q and the nodes %q", m.slots, m.nodes)
+	}
+}
+
+func TestClusterInfoCountsTheSlotsThatHaveNoMajority(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		down   []cluster.NodeID
+		state  string
+		failed int
+	}{
+		{"a minority of each group", []cluster.NodeID{2, 3, 6}, "ok", 0},
+		{"a majority of one group", []cluster.NodeID{6, 7, 8}, "ok", cluster.Slots / 4},
+		{"a majority of most groups", []cluster.NodeID{2, 3, 4}, "fail", cluster.Slots / 4 * 3},
+		{"this node", []cluster.NodeID{1}, "fail", cluster.Slots},
+	} {
+		topology := topologyOf(10, 4, 1, c.down...)
+		first, second := cluster.Members{Voters: []cluster.NodeID{1, 2, 3, 4, 5}}, cluster.Members{Voters: []cluster.NodeID{6, 7, 8, 9, 10}}
+		topology.Members = []cluster.Members{first, second, first, first}
+		want := fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:16384\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:0\r\ncluster_slots_fail:%d\r\n",
+			c.state, cluster.Slots-c.failed, c.failed)
+		if got := newSlotMap(topology).encodeInfo(); !bytes.Contains(got, []byte(want)) {
+			t.Errorf("with %s down, CLUSTER INFO is %q", c.name, got)
+		}
 	}
 }

@@ -63,6 +63,7 @@ func (n *Node) watch() error {
 		}
 		n.post(n.logRefusals)
 		n.post(n.sampleCommits)
+		n.post(n.countLedKeys)
 		n.post(func() { n.store.RecordSteady(n.core.SteadyRecord()) })
 		recordedKey = n.recordKey(recordedKey)
 		_ = n.recordRetiredKeys() // noteRetiredKeys has logged the first failure

@@ -18,13 +18,14 @@ const redisVersion = "7.0.15"
 func runInfo(s *Session, args [][]byte) []byte {
 	info := s.host.Info()
 	sections := []struct{ name, lines string }{
-		{"Server", fmt.Sprintf("redis_version:%s\nredis_mode:cluster\nholdfast_version:%s\nnode:%s\nzone:%s\nuptime_in_seconds:%d",
+		{"Server", fmt.Sprintf("redis_version:%s\nredis_mode:cluster\nholdfast_version:%s\nnode:%s\nzone:%s\nuptime_in_seconds:%d\n",
 			redisVersion, info.Version, info.Node, info.Zone, info.Uptime/time.Second)},
-		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d", info.Connections, info.MaxClients)},
-		{"Persistence", "loading:0"},
-		{"Stats", fmt.Sprintf("total_connections_received:%d\nrejected_connections:%d\nevicted_clients:%d", info.Accepted, info.Rejected, info.Evicted)},
-		{"Replication", "role:master"},
-		{"Cluster", "cluster_enabled:1"},
+		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", info.Connections, info.MaxClients)},
+		{"Persistence", "loading:0\n"},
+		{"Stats", fmt.Sprintf("total_connections_received:%d\nrejected_connections:%d\nevicted_clients:%d\n", info.Accepted, info.Rejected, info.Evicted)},
+		{"Replication", "role:master\n"},
+		{"Cluster", "cluster_enabled:1\n"},
+		{"Keyspace", describeKeyspace(info.LedKeys)},
 	}
 	asked := func(name string) bool {
 		return slices.ContainsFunc(args[1:], func(arg []byte) bool { return is(arg, name) })
@@ -33,10 +34,18 @@ func runInfo(s *Session, args [][]byte) []byte {
 	var parts []string
 	for _, section := range sections {
 		if all || asked(section.name) {
-			parts = append(parts, "# "+section.name+"\n"+section.lines+"\n")
+			parts = append(parts, "# "+section.name+"\n"+section.lines)
 		}
 	}
 	return resp.AppendBulkString(nil, strings.ReplaceAll(strings.Join(parts, "\n"), "\n", "\r\n"))
+}
+
+// describeKeyspace has no line for no keys, as in Redis. Tools read its fields by position, so those that are not counted are -1.
+func describeKeyspace(keys int64) string {
+	if keys == 0 {
+		return ""
+	}
+	return fmt.Sprintf("db0:keys=%d,expires=-1,avg_ttl=-1\n", keys)
 }
 
 // maxPatternBytes bounds the time that CONFIG GET takes, in which it may hold a turn to parse.

@@ -74,6 +74,7 @@ type Info struct {
 	Uptime                      time.Duration
 	Connections, MaxClients     int
 	Accepted, Rejected, Evicted uint64
+	LedKeys                     int64 // in the groups that this node leads
 }
 
 // Memory is a session's share of the memory that all sessions draw on. Commands have one account
