@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -25,6 +26,7 @@ type driver struct {
 	groups  int
 	account scarceAccount
 	calls   []*Call
+	scripts kv.Scripts
 }
 
 // scarceAccount leaves every claim to the test.
@@ -61,6 +63,7 @@ func (d *driver) Submit(call *Call) Flight {
 
 func (d *driver) Commands() Account                { return &d.account }
 func (d *driver) Cluster() *Cluster                { return &Cluster{Groups: d.groups} }
+func (d *driver) Scripts() *kv.Scripts             { return &d.scripts }
 func (d *driver) Anyone() *auth.Credential         { return d.users.Anyone() }
 func (*driver) TimeAllowed() time.Duration         { return AnswerWithin }
 func (*driver) Observe(bool, time.Duration)        {}
