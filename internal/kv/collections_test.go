@@ -256,3 +256,9 @@ func TestEncodingsAndSizes(t *testing.T) {
 	g.hear("-ERR unknown subcommand 'DOCTOR': of 'memory', Holdfast supports only 'usage'", "MEMORY DOCTOR")
 	g.hear("-ERR wrong number of arguments for 'object|encoding' command", "OBJECT ENCODING")
 }
+
+func TestAMoveToAKeyOfAnotherKindLosesNothing(t *testing.T) {
+	g := groupWith(t, "RPUSH", 1)
+	g.submit(transactionOf([]string{"SET", "{k}s", "1"}, []string{"RPOPLPUSH", "k", "{k}s"}))
+	g.hear(`["m0"]`, "LRANGE k 0 -1")
+}
