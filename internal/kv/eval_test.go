@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -160,4 +161,10 @@ func TestABatchOfHeavyScriptsEndsEarly(t *testing.T) {
 		t.Errorf("the replies were %s", got)
 	}
 	s.expect(`"3"`, "GET", "n")
+}
+
+func TestABatchPaysOnceToCompileAScript(t *testing.T) {
+	s, long := newScripted(t), mustPrepare(t, "EVAL", strings.Repeat("do local _ = 1 end ", 1000)+incrementScript, "1", "n")
+	s.submit(Batch(slices.Repeat([]Request{long}, 40)))
+	s.expect(`"40"`, "GET", "n")
 }

@@ -39,15 +39,23 @@ func run(source string, limit int) (outcome string, spent int) {
 
 type hostileScript struct{ name, source string }
 
-func hostileScripts(t testing.TB) (scripts []hostileScript) {
-	text, err := os.ReadFile("testdata/hostile.lua")
+// linesOf returns the scripts of a file that has one on each line.
+func linesOf(t testing.TB, path string) (lines []string) {
+	text, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for line := range strings.Lines(string(text)) {
 		if line = strings.TrimSpace(line); line != "" && !strings.HasPrefix(line, "--") {
-			scripts = append(scripts, hostileScript{line, "local big, twin = ('x'):rep(2 ^ 20), ('x'):rep(2 ^ 20) " + line})
+			lines = append(lines, line)
 		}
+	}
+	return lines
+}
+
+func hostileScripts(t testing.TB) (scripts []hostileScript) {
+	for _, line := range linesOf(t, "testdata/hostile.lua") {
+		scripts = append(scripts, hostileScript{line, "local big, twin = ('x'):rep(2 ^ 20), ('x'):rep(2 ^ 20) " + line})
 	}
 	// These are hard to compile. Each repeats a part as often as fits, and again only as often as may be accepted.
 	for _, parts := range [][3]string{

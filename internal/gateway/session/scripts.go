@@ -25,6 +25,7 @@ func (s *Session) resolveScript(spec *kv.Spec, args [][]byte) (*kv.Spec, [][]byt
 	return kv.Lookup(args[0]), args
 }
 
+// runScript changes only a cache, so in a transaction it need not wait for EXEC.
 func runScript(s *Session, args [][]byte) []byte {
 	needed := auth.Read
 	if subcommand(args) == "flush" { // other users' scripts go too

@@ -6,7 +6,7 @@ import (
 	"github.com/yuin/gopher-lua/ast"
 )
 
-// TestLanguage in package script has a case for each fault of the compiler that this file avoids.
+// testdata/lua/language.lua in package kv has a case for each fault of the compiler that this file avoids.
 
 func (w *rewriter) block(statements []ast.Stmt) (rewritten []ast.Stmt) {
 	for _, s := range statements {
