@@ -11,4 +11,4 @@
 
 **Cost.** An operator who never marked a replaced node must do so before the next upgrade, or name it in `--without`.
 
-**Test.** `go test ./internal/admin/upgrade -run TestASilentSpare`.
+**Test.** `go test ./internal/admin/... -run 'TestASilentSpare|TestOnlyTheClusterFile'`.

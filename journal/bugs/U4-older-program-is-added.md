@@ -11,4 +11,4 @@ A refusal by the leader would be repeated until the command's patience ended, so
 
 **Cost.** None. A node that is restarted with an older program after it has joined still stops, and says why.
 
-**Test.** `HOLDFAST_FULL=1 go test ./test/operations -run TestANodeOfTheLastReleaseIsNotAdded`, with the real `3f89889`.
+**Test.** `go test ./internal/admin/operate -run TestNoNodeJoins`, and `HOLDFAST_FULL=1 go test ./test/operations -run TestANodeOfTheLastReleaseIsNotAdded`, with the real `3f89889`.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,9 +31,12 @@ func buildOlderRelease(t *testing.T, commit string, edits ...mutant.Edit) progra
 }
 
 // takeOver kills every node, so that some of the data is only in the logs, and starts the program on each.
-func (p program) takeOver(t *testing.T, c *lab.Cluster) {
+// The named nodes lose their seals too, as in a reboot.
+func (p program) takeOver(t *testing.T, c *lab.Cluster, rebooted ...string) {
 	for _, n := range c.Nodes() {
-		must(t, n.Kill())
+		if must(t, n.Kill()); slices.Contains(rebooted, n.Name) {
+			must(t, os.RemoveAll(n.SealDir))
+		}
 	}
 	for _, n := range c.Nodes() {
 		n.Binary = string(p)
@@ -61,7 +65,7 @@ func TestTheDirectoriesOfAnOlderReleaseOpenWhole(t *testing.T) {
 			}
 			old.succeeds(t, privileged(c, "backup", "--out", backup)...)
 
-			newest.takeOver(t, c)
+			newest.takeOver(t, c, allNodes[:3]...)
 			expectContents("after the start")
 			expectLevel(t, c, level.OldestLink)
 			load := startCounters(t, c, lab.Zones...)
