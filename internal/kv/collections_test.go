@@ -262,3 +262,27 @@ func TestAMoveToAKeyOfAnotherKindLosesNothing(t *testing.T) {
 	g.submit(transactionOf([]string{"SET", "{k}s", "1"}, []string{"RPOPLPUSH", "k", "{k}s"}))
 	g.hear(`["m0"]`, "LRANGE k 0 -1")
 }
+
+func TestACommandOnColdPagesSeldomWaitsForTheDisk(t *testing.T) {
+	const size, touched, mostWaits = 50_000, 600, 250 // a disk is found slow after 64, perhaps early in a branch of 128
+	spread := func(command, each string) string {
+		for i := range touched {
+			command += " " + strings.NewReplacer("new", fmt.Sprint(size-i*size/touched), "old", fmt.Sprint("m", i*size/touched)).Replace(each)
+		}
+		return command
+	}
+	for add, commands := range map[string][]string{
+		"ZADD":  {"ZRANGE k 0 -1", spread("ZADD k CH", "new old"), spread("ZREM k", "old")},
+		"SADD":  {spread("SADD k", "new"), spread("SMISMEMBER k", "old")},
+		"RPUSH": {"LPOS k none", "LTRIM k 43000 -1", "LRANGE {k}long 0 -1"},
+	} {
+		g := groupWith(t, add, size)
+		g.say(spread("RPUSH {k}long", strings.Repeat("x", 300)))
+		for _, command := range commands {
+			cold, reply := onColdKeys(t, g, mustPrepare(t, strings.Fields(command)...))
+			if reply[0] == '-' || cold.waits > mostWaits || len(cold.cached) < mostWaits*4/3 {
+				t.Errorf("%.30s waited %d times for %d reads, and gave %.30q", command, cold.waits, len(cold.cached), reply)
+			}
+		}
+	}
+}

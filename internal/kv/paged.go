@@ -27,6 +27,7 @@ const (
 func registerPaged(since level.Level, family []Spec) {
 	for i, spec := range family {
 		family[i].run = func(x *execution, args [][]byte) error {
+			x.readRangesAheadIfSlow()
 			undo := x.savepoint()
 			err := tree.Guard(func() error { return spec.run(x, args) })
 			if err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tarrow/holdfast/internal/kv/geo"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/kv/work"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
@@ -16,7 +17,7 @@ import (
 // The GEO commands work on a sorted set whose scores are geohashes.
 func init() {
 	registerPaged(level.Fourth, []Spec{
-		writes("geoadd", -5, addPlaces).reading(indexedMembers(4, 3)),
+		writes("geoadd", -5, addPlaces).reading(indexedMembers(4, 1)).seeking(keyspace.KindSortedSet, seekNewPlaces),
 		reads("geopos", -2, opening(openSortedSet, eachPlace((*execution).point, (*execution).nullArray))).reading(indexedMembers(2, 1)),
 		reads("geohash", -2, opening(openSortedSet, eachPlace((*execution).geohash, (*execution).null))).reading(indexedMembers(2, 1)),
 		reads("geodist", -4, placeDistance),

@@ -69,11 +69,12 @@ type readAhead struct {
 	commands  [][][]byte // those that may read members
 }
 
-// run takes two rounds, since it is a collection's record that says where its members are.
+// run takes several rounds, since it is a collection's record that says where its members are, and a member's score says which page it is on.
 func (a *readAhead) run(body []byte) {
 	a.list(body)
 	a.fetch(a.records)
 	a.fetch(a.members())
+	a.fetchPages()
 }
 
 func (a *readAhead) fetch(reads []Read) {
@@ -110,7 +111,7 @@ func (a *readAhead) listCommand(args [][]byte) {
 	if keys, step, err := spec.Keys(args); err == nil {
 		a.addRecords(keys, step)
 	}
-	if spec.members != nil {
+	if spec.members != nil || spec.seeks != nil {
 		a.commands = append(a.commands, args)
 	}
 }
@@ -126,8 +127,9 @@ func (a *readAhead) members() (reads []Read) {
 		if a.bytesLeft <= 0 || len(reads) >= maxReads {
 			break
 		}
-		if all, large := keyspace.ReadOfMembers(a.x.machine.store, args[1]); large {
-			for read := range a.x.command(args[0]).members(all, args) {
+		members := a.x.command(args[0]).members
+		if all, large := keyspace.ReadOfMembers(a.x.machine.store, args[1]); large && members != nil {
+			for read := range members(all, args) {
 				if reads = append(reads, read); len(reads) >= maxReads {
 					break
 				}

@@ -15,13 +15,13 @@ import (
 
 func init() {
 	registerPaged(level.Fourth, []Spec{
-		writes("sadd", -3, opening(openSet, changeMembers(memberSet.add))),
-		writes("srem", -3, opening(openSet, changeMembers(memberSet.remove))).only(Rewrites),
+		writes("sadd", -3, opening(openSet, changeMembers(memberSet.add))).seeking(keyspace.KindSet, seekMembers),
+		writes("srem", -3, opening(openSet, changeMembers(memberSet.remove))).only(Rewrites).seeking(keyspace.KindSet, seekMembers),
 		writes("smove", 4, moveMember).keysBetween(1, 2),
 		writes("spop", -2, popMembers).only(Rewrites),
 		reads("scard", 2, opening(openSet, func(x *execution, s memberSet, _ [][]byte) error { return x.integer(s.Len()) })),
-		reads("sismember", 3, opening(openSet, func(x *execution, s memberSet, members [][]byte) error { return x.boolean(s.has(members[0])) })),
-		reads("smismember", -3, opening(openSet, areMembers)),
+		reads("sismember", 3, opening(openSet, func(x *execution, s memberSet, members [][]byte) error { return x.boolean(s.has(members[0])) })).seeking(keyspace.KindSet, seekMembers),
+		reads("smismember", -3, opening(openSet, areMembers)).seeking(keyspace.KindSet, seekMembers),
 		reads("smembers", 2, opening(openSet, func(x *execution, s memberSet, _ [][]byte) error { return x.listMembers(s.Len(), s.each()) })),
 		reads("srandmember", -2, randomMembers),
 		reads("sscan", -3, scanMembers),

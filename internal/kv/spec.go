@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -40,6 +41,9 @@ type Spec struct {
 	// members, if set, lists what the command reads of its first key's members, given the range
 	// of them all. It takes arguments that suit Arity.
 	members func(all Read, args [][]byte) iter.Seq[Read]
+	// seeks, if set, lists what it looks for in that key's tree, if the key is of the kind seeksIn.
+	seeks   seeker
+	seeksIn keyspace.Kind
 }
 
 type handler func(x *execution, args [][]byte) error

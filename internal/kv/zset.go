@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/kv/work"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
@@ -13,14 +14,14 @@ import (
 
 func init() {
 	registerPaged(level.Fourth, []Spec{
-		writes("zadd", -4, sortedAdd).reading(indexedMembers(2, 1)), // options shift the members
-		writes("zincrby", 4, sortedAdd).reading(indexedMembers(3, 1)),
-		writes("zrem", -3, opening(openSortedSet, sortedRemove)).only(Rewrites).reading(indexedMembers(2, 1)),
+		writes("zadd", -4, sortedAdd).reading(indexedMembers(2, 1)).seeking(keyspace.KindSortedSet, seekNewScores), // options shift the members
+		writes("zincrby", 4, sortedAdd).reading(indexedMembers(3, 1)).seeking(keyspace.KindSortedSet, seekOldScores),
+		writes("zrem", -3, opening(openSortedSet, sortedRemove)).only(Rewrites).reading(indexedMembers(2, 1)).seeking(keyspace.KindSortedSet, seekOldScores),
 		reads("zcard", 2, opening(openSortedSet, func(x *execution, z *sortedSet, _ [][]byte) error { return x.integer(z.Len()) })),
 		reads("zscore", 3, opening(openSortedSet, sortedScore)).reading(indexedMembers(2, 1)),
 		reads("zmscore", -3, opening(openSortedSet, sortedScores)).reading(indexedMembers(2, 1)),
-		reads("zrank", 3, opening(openSortedSet, sortedRank(ascending))).reading(indexedMembers(2, 1)),
-		reads("zrevrank", 3, opening(openSortedSet, sortedRank(descending))).reading(indexedMembers(2, 1)),
+		reads("zrank", 3, opening(openSortedSet, sortedRank(ascending))).reading(indexedMembers(2, 1)).seeking(keyspace.KindSortedSet, seekOldScores),
+		reads("zrevrank", 3, opening(openSortedSet, sortedRank(descending))).reading(indexedMembers(2, 1)).seeking(keyspace.KindSortedSet, seekOldScores),
 		writes("zpopmin", -2, sortedPop(ascending)).only(Rewrites),
 		writes("zpopmax", -2, sortedPop(descending)).only(Rewrites),
 		writes("zmpop", -4, sortedPopFirst).keysCountedAt(1).only(Rewrites),

@@ -1,5 +1,7 @@
 package keyspace
 
+import "iter"
+
 // Read names a read of a Store: a Get of Key or, if End is set, the start of a Scan.
 type Read struct{ Key, End []byte }
 
@@ -16,4 +18,25 @@ func ReadOfMembers(store Store, key []byte) (_ Read, ok bool) {
 	}
 	slot := positionOf(key).Slot()
 	return Read{appendMemberKey(nil, slot, r.members.generation, nil), appendMemberKey(nil, slot, r.members.generation+1, nil)}, true
+}
+
+// Ahead warms a store's cache, once the store has turned out to be slow. It changes nothing else.
+type Ahead interface {
+	IsWanted() bool
+	Fetch(reads []Read)
+}
+
+// ReadOf returns the read that Get makes.
+func (c *Collection) ReadOf(name []byte) Read { return Read{Key: c.appendKey(nil, name)} }
+
+// WantsNames reports whether to call ReadAhead. Replicas differ in that.
+func (c *Collection) WantsNames() bool { return c.view.Ahead != nil && c.view.Ahead.IsWanted() }
+
+// ReadAhead takes the names of members that are about to be read. Nothing meters it.
+func (c *Collection) ReadAhead(names iter.Seq[[]byte]) {
+	var reads []Read
+	for name := range names {
+		reads = append(reads, c.ReadOf(name))
+	}
+	c.view.Ahead.Fetch(reads)
 }

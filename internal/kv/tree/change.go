@@ -63,6 +63,7 @@ func (t *Tree) deleteUnder(p *page, span Span) {
 		p.texts = slices.Delete(p.texts, int(span.From), int(span.To))
 		return
 	}
+	t.announce(p, span)
 	shrunk := make([]int, 0, 2) // the children at the span's ends
 	for i := 0; span.To > 0; i++ {
 		count := p.children[i].count

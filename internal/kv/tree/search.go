@@ -85,6 +85,7 @@ func (t *Tree) RanksOf(entry []byte, span Span, backward bool) iter.Seq[int64] {
 // walk visits what a page has of a span, given the rank of the page's first entry, and reports whether to go on.
 func (t *Tree) walk(p *page, first int64, span Span, backward bool, visit func(rank int64, s text) bool) (more bool) {
 	t.Charge(work.PricePageSearched)
+	t.announce(p, Span{span.From - first, span.To - first})
 	if p.isLeaf() {
 		span = Span{max(span.From, first), min(span.To, first+p.count())}
 		for n := range span.Len() {
@@ -110,7 +111,7 @@ func (t *Tree) walk(p *page, first int64, span Span, backward bool, visit func(r
 		} else {
 			under = Span{under.To, under.To + p.children[i].count}
 		}
-		if max(under.From, span.From) < min(under.To, span.To) && !t.walk(t.child(p, i), under.From, span, backward, visit) {
+		if under.overlaps(span) && !t.walk(t.child(p, i), under.From, span, backward, visit) {
 			return false
 		}
 	}
