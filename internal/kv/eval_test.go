@@ -168,3 +168,30 @@ func TestABatchPaysOnceToCompileAScript(t *testing.T) {
 	s.submit(Batch(slices.Repeat([]Request{long}, 40)))
 	s.expect(`"40"`, "GET", "n")
 }
+
+// A leader holds back wide writes while others are under way, and gives very wide reads permits.
+func TestScriptsThatAreSlowToCompileAreWide(t *testing.T) {
+	small := mustPrepare(t, "EVAL", incrementScript+strings.Repeat(" ", wideItems), "1", "n")
+	source := strings.Repeat("x = function() end ", 1000)
+	slow, price := mustPrepare(t, "EVAL_RO", source, "1", "n"), script.Load([]byte(source)).Price
+	if batch := Batch([]Request{small, slow}); small.WideWork() != 0 || slow.WideWork() < price || batch.WideWork() < price {
+		t.Errorf("for a price of %d, the work is %d, %d and %d", price, small.WideWork(), slow.WideWork(), batch.WideWork())
+	}
+}
+
+func TestManyScriptsShareOneAllowance(t *testing.T) {
+	s := newScripted(t)
+	for calls, want := range map[int]Postponement{5: 0, 150: Costly} {
+		part := mustPrepare(t, "EVAL_RO", "for i = 1, ARGV[1] do redis.call('get', KEYS[1]) end", "1", "k", strconv.Itoa(calls))
+		batch := Batch(slices.Repeat([]Request{part}, 30))
+		if result, err := s.machine.ReadWithin(&Meter{}, s.now, 0, &batch); err != nil || result.Postponed != want {
+			t.Errorf("%d calls each: %+v, %v", calls, result, err)
+		}
+	}
+}
+
+func TestAScriptMayBeSavedAsEditorsDo(t *testing.T) {
+	s := newScripted(t)
+	s.expect("1", "EVAL", "\ufeff\r\nreturn 1\r\n\r\n", "0")
+	s.expect("2", "EVAL_RO", "\ufeff#!lua flags=no-writes\r\nreturn 2\r\n", "0")
+}

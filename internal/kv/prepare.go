@@ -63,6 +63,11 @@ func (s *Spec) request(args [][]byte) (Request, error) {
 	if err != nil {
 		return Request{}, err
 	}
+	if s.Name == evalName || s.Name == evalReadName {
+		if args, err = withPrice(args); err != nil {
+			return Request{}, err
+		}
+	}
 	size := 0
 	for _, arg := range args {
 		if len(arg) > MaxValue {

@@ -68,20 +68,22 @@ type Header struct {
 	// Writes and NoWrites are both false if there is no header.
 	Writes, NoWrites bool
 
-	size int // without the line's end
+	size int // what precedes the Lua, without the line's end
 }
 
 // ReadHeader reads a source's header.
 func ReadHeader(source []byte) (Header, error) {
-	if !bytes.HasPrefix(source, []byte("#!")) {
-		return Header{}, nil
+	text := bytes.TrimPrefix(source, []byte("\ufeff")) // an editor's byte-order mark
+	marked := len(source) - len(text)
+	if source = text; !bytes.HasPrefix(source, []byte("#!")) {
+		return Header{size: marked}, nil
 	}
 	const longest = 256
 	line, _, ended := strings.Cut(string(source[:min(len(source), longest)]), "\n")
 	if !ended {
 		return Header{}, errors.New("ERR Invalid script shebang")
 	}
-	h, words := Header{Writes: true, size: len(line)}, strings.Fields(line)
+	h, words := Header{Writes: true, size: marked + len(line)}, strings.Fields(line)
 	if words[0] != "#!lua" {
 		return Header{}, fmt.Errorf("ERR Unexpected engine in script shebang: %s", words[0])
 	}
