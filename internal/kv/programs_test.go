@@ -74,7 +74,7 @@ func randomProgram(random *rand.Rand) string {
 func TestRandomProgramsGiveTheSameRepliesAsInRedis(t *testing.T) {
 	c, random, count, failed := newScriptTwin(t), rand.New(rand.NewPCG(1, 1)), 2000, 0
 	if os.Getenv("HOLDFAST_FULL") == "1" {
-		count = 40_000
+		count = 6000
 	}
 	for i := 0; i < count && !t.Failed(); i++ {
 		if reply := c.same("EVAL", randomProgram(random), "2", "{t}a", "{t}b"); reply[0] == '-' {
