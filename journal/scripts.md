@@ -28,6 +28,7 @@ Reading its compiler turned up forms that it would get wrong. The rewriter avoid
 - Any error closes *every* upvalue, so after a caught one a function and its closures no longer share their variables. We raise errors ourselves, and close only those of the frames that end.
 
 With that, 40,000 random programs (the full run keeps 6,000) gave the same replies as redis-server 7.0.15 at the first try, as do some 260 cases written by hand. Those found only that errors met inside a library have no position.
+Then 15,000 sets of odd arguments for each of ten library calls found three corners of C: `%+.0d` of zero, `%#05x`, and `struct`'s `c0` after a huge number.
 The fuzzer ran 1.5 million inputs with no finding. The first generator could loop for ever, which kept redis-server busy for three minutes, until "table overflow". Holdfast refused that program as too much work.
 
 An interpreter is reused only after its registers are wiped, and is dropped if they have grown. Libraries are read-only tables that all runs share. An unlock script takes about 7 µs and 46 allocations, without its commands.

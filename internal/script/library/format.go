@@ -73,17 +73,14 @@ func (d *directive) convert(r *run, arg int) string {
 		s, _, _ := strings.Cut(d.pad(string([]byte{byte(sandbox.Truncate(r.NumberArg(arg)))})), "\x00")
 		return s
 	case 'd', 'i':
-		return d.inGo('d', sandbox.Truncate(r.NumberArg(arg)))
+		n := sandbox.Truncate(r.NumberArg(arg))
+		if n == 0 && d.precision == 0 && strings.Contains(d.flags, "+") { // no digits, and Go would drop the sign too
+			return d.pad("+")
+		}
+		return d.inGo('d', n)
 	case 'o', 'u', 'x', 'X':
-		n := toUnsigned(r.NumberArg(arg))
-		if d.flags = strings.NewReplacer("+", "", " ", "").Replace(d.flags); n == 0 {
-			d.flags = strings.ReplaceAll(d.flags, "#", "")
-		}
 		r.Charge(2 * priceDirective)
-		if d.verb == 'u' {
-			return d.inGo('d', n)
-		}
-		return d.inGo(d.verb, n)
+		return d.unsigned(toUnsigned(r.NumberArg(arg)))
 	case 'e', 'E', 'f', 'g', 'G':
 		return d.float(r, r.NumberArg(arg))
 	case 's':
@@ -98,6 +95,24 @@ func (d *directive) convert(r *run, arg int) string {
 	}
 	r.Raisef("invalid option '%%%s' to 'format'", strings.Trim(string([]byte{d.verb}), "\x00"))
 	return ""
+}
+
+// unsigned adjusts the directive where Go would differ from C.
+func (d *directive) unsigned(n uint64) string {
+	has := func(flag string) bool { return strings.Contains(d.flags, flag) }
+	switch {
+	case d.verb == 'u':
+		d.verb = 'd'
+	case !has("#"):
+	case n == 0 && d.verb == 'o' && d.precision == 0:
+		d.precision = 1
+	case n != 0 && d.verb != 'o' && has("0") && !has("-") && d.precision < 0:
+		d.width -= len("0x")
+	}
+	if d.flags = strings.NewReplacer("+", "", " ", "").Replace(d.flags); n == 0 {
+		d.flags = strings.ReplaceAll(d.flags, "#", "")
+	}
+	return d.inGo(d.verb, n)
 }
 
 // toUnsigned converts a number as C does on x86.

@@ -203,7 +203,7 @@ func unpackStruct(r *run) int {
 func previousSize(r *run, results []value) int {
 	if len(results) > 0 {
 		if size, ok := r.ToNumber(results[len(results)-1]); ok {
-			return int(sandbox.Truncate(size))
+			return int(toUnsigned(size))
 		}
 	}
 	r.Raisef("format 'c0' needs a previous size")
