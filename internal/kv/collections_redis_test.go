@@ -208,12 +208,21 @@ func compareCollections(t *testing.T, large bool) {
 		c, other, words := twins[step%2], twins[1-step%2], w.collectionCommand()
 		exact := !isUnordered(words) && !strings.Contains(words[0], "RAND") && !strings.HasSuffix(words[0], "SCAN") && words[0] != "SPOP" &&
 			!slices.Contains(words, "DB") && !slices.Contains(words, fmt.Sprint(math.MinInt64))
-		switch req, refusal := Prepare(toArgs(words...)); {
-		case w.IntN(10) == 0 && exact && refusal == nil && int(req.Slot) == cluster.Slot([]byte("t")) && !slices.Contains(words, "{t}distances"):
+		req, refusal := Prepare(toArgs(words...))
+		nests := exact && refusal == nil && int(req.Slot) == cluster.Slot([]byte("t")) && !slices.Contains(words, "{t}distances")
+		switch {
+		case w.IntN(10) == 0 && nests:
 			c.same("MULTI")
 			c.same(words...)
 			c.same(w.expand("ZCARD zset")...)
 			c.same("EXEC")
+		case w.IntN(8) == 0 && nests:
+			// A script sees each reply in a protocol of its own choice.
+			protocol := 2 + w.IntN(2)
+			if words[0] == "XREAD" {
+				protocol = 2 // a map loses its order in Lua
+			}
+			c.same(append([]string{"EVAL", fmt.Sprintf("redis.setresp(%d) return {redis.pcall(unpack(ARGV))}", protocol), "1", "{t}a"}, words...)...)
 		case w.IntN(4) == 0: // a command must touch just the keys that it does in Redis
 			other.same("WATCH", w.pick(slices.DeleteFunc(append(slices.Clone(words), "{t}a"), func(word string) bool { return !strings.HasPrefix(word, "{t}") })))
 			c.same(words...)

@@ -286,3 +286,42 @@ func TestACommandOnColdPagesSeldomWaitsForTheDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallCommandThatDoesMuchNeedsAPermit(t *testing.T) {
+	g := groupWith(t, "ZADD", 20_000)
+	manyMoves := "ZADD k"
+	for i := range 100 {
+		manyMoves += fmt.Sprint(" ", 20_000-200*i, " m", 200*i)
+	}
+	for command, costly := range map[string]bool{
+		"ZREMRANGEBYRANK k 0 5000": true, "ZINTERSTORE {k}2 2 k k": true, "COPY k {k}2": true,
+		"ZREMRANGEBYRANK k 0 200": false, manyMoves: false,
+	} {
+		req, meter := g.stamped(mustPrepare(t, strings.Fields(command)...)), Meter{}
+		result, err := g.machine.ApplyWithin(&meter, &req)
+		if g.check(err); (result.Postponed == Costly) != costly || costly && meter.Spent() > MaxWork/16 {
+			t.Errorf("%.30s did %d units of work, and its postponement is %d", command, meter.Spent(), result.Postponed)
+		}
+	}
+}
+
+func TestAScanRepeatsNothingOfASetThatShrinks(t *testing.T) {
+	for add, shrink := range map[string]string{"ZADD": "ZREMRANGEBYRANK k 100 -1", "SADD": "SINTERSTORE k k {k}few"} {
+		g, seen, scan := groupWith(t, add, 3000), map[string]int{}, add[:1]+"SCAN"
+		for i := range 100 {
+			g.hear("1", fmt.Sprint("SADD {k}few m", i))
+		}
+		for cursor := "0"; cursor != "0" || len(seen) == 0; g.say(shrink) {
+			page := decodeReply(t, g.submit(mustPrepare(t, scan, "k", cursor, "COUNT", "1000")))
+			for _, text := range texts(page.Elements[1]) {
+				seen[text]++
+			}
+			cursor = page.Elements[0].Text
+		}
+		for i := range 100 {
+			if times := seen[fmt.Sprint("m", i)]; times != 1 {
+				t.Fatalf("%s returned m%d %d times", scan, i, times)
+			}
+		}
+	}
+}

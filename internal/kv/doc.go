@@ -19,5 +19,5 @@
 //   - Requests and replies are bounded. So are the work and memory of each log
 //     entry and each read, by a [Meter] that counts alike on every replica.
 //
-// It has no I/O, clock or goroutine. It imports keyspace, work, cluster and resp.
+// It has no I/O, clock or goroutine. It imports its own subpackages, script, cluster and resp.
 package kv

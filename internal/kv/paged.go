@@ -23,14 +23,15 @@ const (
 	errLeastNumber replyError = "ERR value is out of range, value must between -9223372036854775807 and 9223372036854775807"
 )
 
-// registerPaged is register for commands that use trees. Any error undoes such a command's changes.
+// registerPaged is register for commands that use trees, or that do any amount of work for a few arguments. Any error undoes such a command's changes.
 func registerPaged(since level.Level, family []Spec) {
 	for i, spec := range family {
 		family[i].run = func(x *execution, args [][]byte) error {
 			x.readRangesAheadIfSlow()
 			undo := x.savepoint()
+			x.Meter.Ration(len(args))
 			err := tree.Guard(func() error { return spec.run(x, args) })
-			if err != nil {
+			if x.Meter.EndRation(); err != nil {
 				undo()
 			}
 			switch {

@@ -214,11 +214,9 @@ func scanMembers(x *execution, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	span, stopAt := s.All(), x.Meter.Spent()+keyspace.MaxPageWork
+	span, stopAt := tree.Span{From: s.Rank(binary.BigEndian.AppendUint32(nil, cursor)), To: s.Len()}, x.Meter.Spent()+keyspace.MaxPageWork
 	if s.IsSmall() {
 		o.count = s.Len()
-	} else {
-		span.From = s.Rank(binary.BigEndian.AppendUint32(nil, cursor))
 	}
 	var members [][]byte
 	for entry := range s.Entries(span, ascending) {

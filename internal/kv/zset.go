@@ -321,7 +321,10 @@ func sortedScan(x *execution, args [][]byte) error {
 	}
 	if !z.indexed {
 		for s := range z.each() {
-			visit(s)
+			// The set may have been large when the cursor was given.
+			if z.Charge(len(s.member) * work.PriceByteHashed); keyspace.Hash(s.member) >= cursor {
+				visit(s)
+			}
 		}
 		return x.page(0, items)
 	}
