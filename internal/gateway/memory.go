@@ -152,6 +152,10 @@ func (a *account) drawFor(bytes int) draw {
 
 // Add records a change in the memory held, whether or not there is room.
 func (a *account) Add(bytes int) {
+	if max(a.held, a.held+bytes) <= leastAllowance {
+		a.held += bytes
+		return
+	}
 	d := a.drawFor(bytes)
 	if a.held += bytes; d != (draw{}) {
 		a.shared.add(d)

@@ -34,7 +34,9 @@ func (c *connection) work(s *sender) {
 			c.abort()
 		}
 		c.lockAs(s)
-		now = c.gateway.now()
+		if s.pool == nil { // or else the write took no time to speak of
+			now = c.gateway.now()
+		}
 		c.session.Sent(out, err == nil, now)
 	}
 	c.unlock()

@@ -37,7 +37,7 @@ type Host interface {
 	CheckPassword(user, password string) *auth.Credential
 }
 
-// Call is one request to the cluster. Its bytes belong to the Host from Submit on.
+// Call is one request to the cluster. Its bytes belong to the Host from Submit on. The Call itself may be reused after Complete.
 type Call struct {
 	// Group is for a request about all of one group's keys. If it is nil, the request goes by its slot.
 	Group   *cluster.GroupID
