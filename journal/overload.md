@@ -104,7 +104,7 @@ or three such jobs in a row pass the 250 ms at which a leader sheds.
 | --- | --- |
 | Fewer calls in flight, fixed or adapting to latency | Not built: on slow links a pipeline would need more rounds than fit in 3 s |
 | Submit every shed request again | Not built: under real overload, ordinary clients would wait 2 s for a refusal |
-| Submit again only on a connection that had over 256 commands unanswered in the last 2 s | Ships ([pipeline.go](../internal/gateway/pipeline.go)) |
+| Submit again only on a connection that had over 256 commands unanswered in the last 2 s | Ships ([pipeline.go](../internal/gateway/session/pipeline.go)) |
 
 A shed request was certainly not applied, and its origin has held it for 200 ms, which is the pause. It keeps its
 place in its slot, and among the 256. Nothing changes until something is shed, nor for shorter pipelines.
