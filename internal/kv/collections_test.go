@@ -3,8 +3,10 @@ package kv
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -107,7 +109,7 @@ func TestTheNearestPlaceIsCheapToFindAtAnyRadius(t *testing.T) {
 func TestACommandThatIsTooMuchWorkChangesNothing(t *testing.T) {
 	g := groupWith(t, "ZADD", 50_000)
 	before := g.records()
-	for _, command := range []string{"ZREMRANGEBYRANK k 0 24999", "ZUNIONSTORE k 1 k", "COPY k {k}2", "ZRANDMEMBER k -9223372036854775807"} {
+	for _, command := range []string{"ZUNIONSTORE k 1 k", "COPY k {k}2", "ZRANDMEMBER k -9223372036854775807"} {
 		g.hear("-"+errTooMuchWork.Error(), command)
 	}
 	if !slices.EqualFunc(before, g.records(), func(a, b pair) bool { return bytes.Equal(a.key, b.key) && bytes.Equal(a.value, b.value) }) {
@@ -274,7 +276,7 @@ func TestACommandOnColdPagesSeldomWaitsForTheDisk(t *testing.T) {
 	for add, commands := range map[string][]string{
 		"ZADD":  {"ZRANGE k 0 -1", spread("ZADD k CH", "new old"), spread("ZREM k", "old")},
 		"SADD":  {spread("SADD k", "new"), spread("SMISMEMBER k", "old")},
-		"RPUSH": {"LPOS k none", "LTRIM k 43000 -1", "LRANGE {k}long 0 -1"},
+		"RPUSH": {"LPOS k none", "LRANGE {k}long 0 -1"},
 	} {
 		g := groupWith(t, add, size)
 		g.say(spread("RPUSH {k}long", strings.Repeat("x", 300)))
@@ -294,8 +296,8 @@ func TestASmallCommandThatDoesMuchNeedsAPermit(t *testing.T) {
 		manyMoves += fmt.Sprint(" ", 20_000-200*i, " m", 200*i)
 	}
 	for command, costly := range map[string]bool{
-		"ZREMRANGEBYRANK k 0 5000": true, "ZINTERSTORE {k}2 2 k k": true, "COPY k {k}2": true,
-		"ZREMRANGEBYRANK k 0 200": false, manyMoves: false,
+		"ZINTERSTORE {k}2 2 k k": true, "COPY k {k}2": true,
+		"ZREMRANGEBYRANK k 0 254": false, "ZREMRANGEBYRANK k 0 9999": false, manyMoves: false,
 	} {
 		req, meter := g.stamped(mustPrepare(t, strings.Fields(command)...)), Meter{}
 		result, err := g.machine.ApplyWithin(&meter, &req)
@@ -323,5 +325,84 @@ func TestAScanRepeatsNothingOfASetThatShrinks(t *testing.T) {
 				t.Fatalf("%s returned m%d %d times", scan, i, times)
 			}
 		}
+	}
+}
+
+func TestHalfOfACollectionGoesInOneCheapCommand(t *testing.T) {
+	for add, replies := range map[string][][2]string{
+		"ZADD":  {{"ZREMRANGEBYSCORE k 5 25004", "25000"}, {"ZMSCORE k m4 m5 m20000 m25005", "[4, nil, nil, 25005]"}, {"ZADD k 20000 m20000", "1"}, {"ZRANK k m25005", "6"}},
+		"RPUSH": {{"LTRIM k 12500 37499", "OK"}, {"LINDEX k -1", `"m37499"`}, {"LPOP k", `"m12500"`}},
+		"XADD":  {{"XADD k MAXLEN 25000 60000 f v", `"60000-0"`}, {"XRANGE k - + COUNT 1", `[["25002-0", ["f", "v"]]]`}},
+	} {
+		g := groupWith(t, add, 50_000)
+		for _, r := range replies {
+			if g.hear(r[1], r[0]); g.machine.alone.WasCostly() {
+				t.Errorf("%s took %d units of work", r[0], g.machine.alone.Spent())
+			}
+		}
+		g.checkInvariants()
+	}
+}
+
+// Members come back, with their old scores and with others, while their rows wait to be reclaimed.
+func TestASortedSetIsRightWhileItsDiscardsAreReclaimed(t *testing.T) {
+	const space = 4000
+	g, random, model := newGroup(t), rand.New(rand.NewPCG(1, 0)), map[string]int{}
+	member := func(i int) string { return fmt.Sprint(strings.Repeat("m", 1+299*(i%40/39)), i) }
+	check := func() {
+		g.hear(fmt.Sprint(len(model)), "ZCARD k")
+		scanned := map[string]int{}
+		for cursor := "0"; ; {
+			page := decodeReply(t, g.submit(mustPrepare(t, "ZSCAN", "k", cursor, "COUNT", "1000")))
+			for pair := range slices.Chunk(texts(page.Elements[1]), 2) {
+				scanned[pair[0]], _ = strconv.Atoi(pair[1])
+			}
+			if cursor = page.Elements[0].Text; cursor == "0" {
+				break
+			}
+		}
+		if g.checkInvariants(); !maps.Equal(scanned, model) {
+			t.Fatalf("the set has %d members; want %d, or others", len(scanned), len(model))
+		}
+	}
+	for step := range 600 {
+		command, added := "ZADD k", 0
+		for range []int{1, 1, 30, 400}[random.IntN(4)] {
+			i := random.IntN(space)
+			if _, there := model[member(i)]; !there {
+				added++
+			}
+			model[member(i)] = (i + random.IntN(2)*space/2) % space
+			command += fmt.Sprint(" ", model[member(i)], " ", member(i))
+		}
+		g.hear(fmt.Sprint(added), command)
+		low, width, before := random.IntN(space), []int{0, 5, 5, 20, 50, 1500}[random.IntN(6)], len(model)
+		maps.DeleteFunc(model, func(_ string, score int) bool { return low <= score && score <= low+width })
+		g.hear(fmt.Sprint(before-len(model)), fmt.Sprint("ZREMRANGEBYSCORE k ", low, low+width))
+		if step%10 == 0 {
+			check()
+		}
+	}
+	for range space {
+		g.say("ZINCRBY k 1 counter")
+	}
+	if rows := g.count(keyspace.SpaceMember); rows > len(model)*5/4 {
+		t.Errorf("%d members still have %d rows", len(model), rows)
+	}
+}
+
+func TestDiscardsDoNotPileUp(t *testing.T) {
+	const kept, batch = 5000, 2000
+	g := groupWith(t, "ZADD", kept)
+	for first := kept; first < 30*batch; first += batch {
+		command := "ZADD k"
+		for i := range batch {
+			command += fmt.Sprint(" ", first+i, " m", first+i)
+		}
+		g.hear(fmt.Sprint(batch), command)
+		g.hear(fmt.Sprint(batch), fmt.Sprint("ZREMRANGEBYRANK k 0 ", -kept-1))
+	}
+	if rows := g.count(keyspace.SpaceMember); rows > (kept+batch)*11/10 {
+		t.Errorf("%d members have %d rows", kept, rows)
 	}
 }

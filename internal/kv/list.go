@@ -45,7 +45,10 @@ func openList(x *execution, key []byte) (list, error) {
 	return list{t}, err
 }
 
-func (l list) save() { l.Save(keyspace.KindList) }
+func (l list) save() {
+	l.Reclaim(nil)
+	l.Save(keyspace.KindList)
+}
 
 func (l list) push(element []byte, atTail bool) {
 	if atTail {

@@ -63,6 +63,7 @@ func (s *stream) save() {
 		header = id.append(header)
 	}
 	s.Header = binary.BigEndian.AppendUint64(header, s.added)
+	s.Reclaim(nil)
 	s.Save(keyspace.KindStream)
 }
 

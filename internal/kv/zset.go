@@ -336,7 +336,9 @@ func sortedScan(x *execution, args [][]byte) error {
 	})
 	z.expectEveryRow()
 	for _, row := range rows {
-		visit(decodeRow(row[0], row[1]))
+		if s := decodeRow(row[0], row[1]); !z.isStale(s) {
+			visit(s)
+		}
 	}
 	return x.page(uint64(cursor), items)
 }

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -19,6 +20,9 @@ type sortedSet struct {
 	*tree.Tree
 	x       *execution
 	indexed bool
+	// stale counts the rows whose entries have been discarded, and not yet forgotten. While there
+	// are any, it is the tree's header, and a row counts only if the tree has its entry.
+	stale int64
 }
 
 const tagIndex = 'm'
@@ -53,7 +57,10 @@ func openSortedSet(x *execution, key []byte) (*sortedSet, error) {
 	return sortedSetIn(x, t), nil
 }
 
-func sortedSetIn(x *execution, t *tree.Tree) *sortedSet { return &sortedSet{t, x, !t.IsSmall()} }
+func sortedSetIn(x *execution, t *tree.Tree) *sortedSet {
+	stale, _ := binary.Uvarint(t.Header)
+	return &sortedSet{t, x, !t.IsSmall(), int64(stale)}
+}
 
 // storeSorted replaces whatever a key holds with members that all differ, and replies with their number.
 func (x *execution) storeSorted(key []byte, members []scored) error {
@@ -66,7 +73,32 @@ func (x *execution) storeSorted(key []byte, members []scored) error {
 	return x.integer(int64(len(members)))
 }
 
-func (z *sortedSet) save() { z.Save(keyspace.KindSortedSet) }
+func (z *sortedSet) save() {
+	z.Reclaim(z.forget)
+	if z.Header = nil; z.stale > 0 {
+		z.Header = binary.AppendUvarint(nil, uint64(z.stale))
+	}
+	z.Save(keyspace.KindSortedSet)
+}
+
+// forget deletes the row of an entry that was discarded, unless the member has come back since.
+func (z *sortedSet) forget(entry []byte) {
+	s := decodeScored(entry)
+	name := z.rowName(s.member)
+	if value, found := z.Members().Get(name); found && decodeScored(value).score == s.score && z.isStale(s) {
+		z.Members().Drop(name, len(value))
+		z.stale--
+	}
+}
+
+// isStale takes what a row says.
+func (z *sortedSet) isStale(s scored) bool {
+	if z.stale == 0 {
+		return false
+	}
+	_, found := z.Find(s.entry())
+	return !found
+}
 
 // indexedMembers is membersNamed for the rows of a sorted set.
 func indexedMembers(first, step int) func(Read, [][]byte) iter.Seq[Read] {
@@ -98,12 +130,14 @@ func decodeRow(name, value []byte) scored {
 }
 
 // expectEveryRow must come before a missing row is taken for a missing member, since a salvage may have lost one.
-func (z *sortedSet) expectEveryRow() { z.ExpectMembers(z.Len()) }
+func (z *sortedSet) expectEveryRow() { z.ExpectMembers(z.Len() + z.stale) }
 
 func (z *sortedSet) scoreOf(member []byte) (score float64, found bool) {
 	if z.indexed {
 		if value, found := z.Members().Get(z.rowName(member)); found {
-			return decodeScored(value).score, true
+			if s := (scored{member, decodeScored(value).score}); !z.isStale(s) {
+				return s.score, true
+			}
 		}
 		z.expectEveryRow()
 		return 0, false
@@ -137,14 +171,18 @@ func (z *sortedSet) each() iter.Seq[scored] { return z.within(z.All(), false) }
 
 // add takes a member that is not there.
 func (z *sortedSet) add(s scored) {
-	if z.Add(s.entry()); z.indexed {
+	switch z.Add(s.entry()); {
+	case !z.indexed:
+		z.indexIfLarge()
+	case z.stale == 0:
 		z.Members().Add(z.rowName(s.member), z.rowValue(s))
+	case !z.Members().Set(z.rowName(s.member), z.rowValue(s)):
+		z.stale--
 	}
-	z.indexIfLarge()
 }
 
 func (z *sortedSet) indexIfLarge() {
-	if z.indexed || z.IsSmall() {
+	if z.IsSmall() {
 		return
 	}
 	z.indexed = true
@@ -165,10 +203,15 @@ func (z *sortedSet) move(old scored, score float64) {
 
 func (z *sortedSet) remove(span tree.Span) {
 	if staying, cleared := z.ClearIfFewStay(around(z.Tree, span)...); cleared {
-		z.indexed = false
+		z.indexed, z.stale = false, 0
 		for _, entry := range staying {
 			z.add(decodeScored(entry))
 		}
+		return
+	}
+	if span.Len() >= tree.ManyEntries {
+		z.Discard(span)
+		z.stale += span.Len()
 		return
 	}
 	if z.indexed {

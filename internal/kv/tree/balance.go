@@ -109,6 +109,11 @@ func (t *Tree) mergeIfSmall(p *page, i int) {
 // removeChild takes a loaded child out of a branch, and returns the bound that the branch no longer needs.
 func (t *Tree) removeChild(p *page, i int) (bound text) {
 	t.dropChild(p.children[i])
+	return p.unhook(i)
+}
+
+// unhook is removeChild for a child whose member is to stay.
+func (p *page) unhook(i int) (bound text) {
 	if bound = p.texts[i]; i == 0 && len(p.texts) > 1 {
 		bound, p.texts[1] = p.texts[1], text{}
 	}

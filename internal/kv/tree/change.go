@@ -57,18 +57,21 @@ func (t *Tree) Delete(span Span) {
 func (t *Tree) deleteUnder(p *page, span Span) {
 	t.Charge(work.PricePageChanged)
 	if p.changed = true; p.isLeaf() {
-		for _, s := range p.texts[span.From:span.To] {
-			t.dropText(s)
-		}
+		t.dropEntries(p.texts[span.From:span.To])
 		p.texts = slices.Delete(p.texts, int(span.From), int(span.To))
 		return
 	}
-	t.announce(p, span)
 	shrunk := make([]int, 0, 2) // the children at the span's ends
 	for i := 0; span.To > 0; i++ {
 		count := p.children[i].count
 		part := Span{max(span.From, 0), min(span.To, count)}
 		if span = (Span{span.From - count, span.To - count}); part.Len() == 0 {
+			continue
+		}
+		if t.discarding && part.Len() == count {
+			t.addDiscard(p.children[i])
+			t.dropText(p.unhook(i))
+			i--
 			continue
 		}
 		t.deleteUnder(t.child(p, i), part)
@@ -85,27 +88,49 @@ func (t *Tree) deleteUnder(p *page, span Span) {
 	}
 }
 
-// Keep removes all entries but those of a span, in a tree whose kind has no members of its own.
-func (t *Tree) Keep(span Span) {
-	staying, cleared := t.ClearIfFewStay(span)
-	if !cleared {
-		t.Delete(Span{span.To, t.Len()})
-		t.Delete(Span{0, span.From})
+func (t *Tree) dropEntries(entries []text) {
+	if t.discarding {
+		t.addDiscard(t.newChild(&page{texts: slices.Clone(entries)}))
+		return
 	}
-	for _, entry := range staying {
-		t.Insert(t.Len(), entry) // the end is the right place in a tree of either order
+	for _, s := range entries {
+		t.dropText(s)
 	}
 }
 
-// ClearIfFewStay is for a command that is to delete all but some spans. If it is much less work to
-// begin again, this empties the tree, with the kind's own members, and returns the entries to put back.
+// Keep removes all entries but those of a span, in a tree whose kind has no members of its own.
+func (t *Tree) Keep(span Span) {
+	if staying, cleared := t.ClearIfFewStay(span); cleared {
+		for _, entry := range staying {
+			t.Insert(t.Len(), entry) // the end is the right place in a tree of either order
+		}
+		return
+	}
+	for _, end := range [...]Span{{span.To, t.Len()}, {0, span.From}} {
+		if end.Len() < ManyEntries {
+			t.Delete(end)
+		} else {
+			t.Discard(end)
+		}
+	}
+}
+
+// ClearIfFewStay is for a command that is to remove all but some spans. If those hold little, and the tree
+// much more, it empties the tree, with the kind's own members, and returns the entries to put back.
+// Unlike Discard, that leaves it to the keyspace to free the space, even if the key never changes again.
 func (t *Tree) ClearIfFewStay(spans ...Span) (entries [][]byte, cleared bool) {
-	const manyEntries, fewInMany = 2048, 8
-	var stay int64
+	const fewEntries, fewBytes, fewInMany = 1024, 256 << 10, 8
+	var stay, bytes int64
 	for _, span := range spans {
 		stay += span.Len()
 	}
-	if stay > 0 && (t.Len() < manyEntries || stay*fewInMany > t.Len()) {
+	if stay > 0 && (stay > fewEntries || t.Len() < max(ManyEntries, stay*fewInMany)) {
+		return nil, false
+	}
+	for _, span := range spans {
+		t.walk(t.root, 0, span, false, func(_ int64, s text) bool { bytes += int64(s.size); return true })
+	}
+	if bytes > fewBytes {
 		return nil, false
 	}
 	for _, span := range spans {

@@ -56,8 +56,11 @@ func (k *key) memberKeys() (keys [][]byte) {
 
 // check holds the pages under p to their limits and bounds, and counts the members that they use.
 func check(t *testing.T, tree *Tree, p *page) (members int) {
-	if p != tree.root && (len(p.texts) == 0 || p.exceeds(maxPageBytes)) {
+	if p != tree.root && p.height != anyHeight && (len(p.texts) == 0 || p.exceeds(maxPageBytes)) {
 		t.Fatalf("a page has %d texts, and weighs %d", len(p.texts), p.weight())
+	}
+	if len(p.texts) > maxDiscards {
+		t.Fatalf("%d discards are in one page", len(p.texts))
 	}
 	for i, s := range p.texts {
 		if s.spilled != 0 {
@@ -111,8 +114,15 @@ func TestATreeActsAsASlice(t *testing.T) {
 					if step%100 == 99 && random.IntN(20) == 0 {
 						span = randomSpan(3000)
 					}
-					tree.Delete(span)
+					if seed >= 2 && random.IntN(2) == 0 {
+						tree.Discard(span)
+					} else {
+						tree.Delete(span)
+					}
 					model = slices.Delete(model, int(span.From), int(span.To))
+				}
+				if step%50 > 10 { // the discards pile up at first
+					tree.Reclaim(nil)
 				}
 				tree.Save(keyspace.KindList)
 			})
@@ -120,7 +130,7 @@ func TestATreeActsAsASlice(t *testing.T) {
 				span, backward := randomSpan(300), step%2 == 0
 				if step%10 == 0 {
 					span = tree.All()
-					if used := check(t, tree, tree.root); used != len(k.memberKeys()) || int64(used) != tree.members.Len() || uint64(used) != tree.own {
+					if used := check(t, tree, tree.root) + check(t, tree, &tree.discards); used != len(k.memberKeys()) || int64(used) != tree.members.Len() || uint64(used) != tree.own {
 						t.Fatalf("the tree uses %d members, counts %d, and has %d", used, tree.members.Len(), len(k.memberKeys()))
 					}
 				}
@@ -190,5 +200,40 @@ func TestAMissingOrCutMemberHalts(t *testing.T) {
 			}
 		}
 		k.store.Set(name, stored)
+	}
+}
+
+func TestEveryDiscardedEntryIsForgottenOnce(t *testing.T) {
+	const count = 100_000
+	k, forgotten := filled(t, count), map[string]int{}
+	forget := func(entry []byte) { forgotten[string(entry)]++ }
+	for _, span := range []Span{{50_000, 90_000}, {10, 30_000}, {5, 30_000}} {
+		spent := k.must(t, func(tree *Tree) {
+			tree.Discard(span)
+			tree.Reclaim(forget)
+			tree.Save(keyspace.KindList)
+		})
+		if spent > 2*reclaimWorkAtOnce {
+			t.Errorf("discarding %v took %d units of work", span, spent)
+		}
+	}
+	for changes := 0; len(k.memberKeys()) > 2; changes++ {
+		if changes == count/100 {
+			t.Fatalf("%d members are left", len(k.memberKeys()))
+		}
+		k.must(t, func(tree *Tree) {
+			tree.Reclaim(forget)
+			tree.Save(keyspace.KindList)
+		})
+	}
+	k.must(t, func(tree *Tree) {
+		for entry := range tree.Entries(tree.All(), false) {
+			forget(entry)
+		}
+	})
+	for i := range count {
+		if times := forgotten[string(numbered(2*i))]; times != 1 {
+			t.Fatalf("entry %d was forgotten or kept %d times", i, times)
+		}
 	}
 }
