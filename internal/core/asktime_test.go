@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -85,5 +86,28 @@ func TestALifeIsGivenWhenNoVoterAnswers(t *testing.T) {
 	}
 	if err := shortLife(t, c, nodes[1]); err != nil {
 		t.Error(err)
+	}
+}
+
+// The origin's state machine is stalled, so it has applied nothing since it started, or has yet to apply the raise.
+func TestAnOriginThatDoesNotKnowTheLevelShortensNoLife(t *testing.T) {
+	stalled := sim.HealthyDisk
+	stalled.DataStalled = true
+	for _, restarts := range []bool{false, true} {
+		c := writtenCluster(sim.Options{NoRelay: true}, level.Third)
+		leader, origin := c.Node(1), c.Node(2)
+		if origin.SetDisk(stalled); restarts {
+			origin.Crash()
+			origin.Start()
+		}
+		leader.Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(0, level.Fourth, false) })
+		c.Run(2 * time.Second)
+		stopMachines(c, 200*time.Millisecond, leader, origin)
+		for _, n := range c.Nodes()[2:] {
+			c.SetLink(n.ID, leader.ID, sim.Link{Delay: 50 * time.Millisecond})
+		}
+		if err := shortLife(t, c, origin); err != nil {
+			t.Errorf("with a restart %t, %v", restarts, err)
+		}
 	}
 }

@@ -36,7 +36,7 @@ func (g *group) unsettledAnywhere() bool {
 func (g *group) checkOrder(node cluster.NodeID) error {
 	c := g.core
 	inContact := func(id cluster.NodeID) bool { return c.node.Peer(id) != nil && c.node.Peer(id).TwoWay() }
-	switch self, state, old := node == c.config.Self, g.Guard.StateOf(node), g.memberWithoutBallots(); {
+	switch self, state, old := node == c.config.Self, g.Guard.StateOf(node), g.memberOfLastRelease(); {
 	case !g.Members().IsVoter(node):
 		return fmt.Errorf("%s does not vote in group %d; name one of %v", c.name(node), g.id, c.names(g.Members().Voters))
 	case !self && !inContact(node):
@@ -53,8 +53,8 @@ func (g *group) checkOrder(node cluster.NodeID) error {
 	return nil
 }
 
-// memberWithoutBallots returns a member in contact whose program knows nothing of ballots, or zero.
-func (g *group) memberWithoutBallots() cluster.NodeID {
+// memberOfLastRelease returns a member in contact whose program knows nothing of ballots or of questions for the time, or zero.
+func (g *group) memberOfLastRelease() cluster.NodeID {
 	for _, id := range g.Guard.Others() {
 		if peer := g.core.node.Peer(id); peer != nil && peer.TwoWay() && g.core.mesh.Level(id) < level.Fourth {
 			return id
@@ -83,7 +83,7 @@ func (g *group) quorumHas(test func(dispute.Ballot) bool) bool {
 // that holds the ballot. Beside an older program no order is taken, and a change need not wait.
 func (g *group) ballotBarsChange(c replica.Change) bool {
 	changesVoters := c.Kind == replica.Promote || c.Kind == replica.Remove && g.Members().IsVoter(c.Node)
-	return changesVoters && g.needsBallots() && !g.ballotChosen() && g.memberWithoutBallots() == 0
+	return changesVoters && g.needsBallots() && !g.ballotChosen() && g.memberOfLastRelease() == 0
 }
 
 // leadAgreement takes whichever of a leader's steps is due.
