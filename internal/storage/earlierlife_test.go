@@ -98,3 +98,34 @@ func TestAcceptLossSaysThatThereIsNone(t *testing.T) {
 	}
 	expectSuspect(t, inspect(t, o), false)
 }
+
+// Init cannot tell the earlier directory from a namesake's while it is there, and no start can once it is gone.
+func TestVouchRefusesWhatInitMadeBesideAnEarlierLife(t *testing.T) {
+	o := served(t)
+	earlier, key := o.Dir, o.KeyDigest
+	running, _ := open(t, o)
+	o.Dir, o.KeyDigest = t.TempDir(), [16]byte{}
+	check(t, Init(o, twoGroups))
+	expectRefusal(t, o, "has run from "+earlier)
+	check(t, running.Close())
+	expectRefusal(t, o, "has run from "+earlier)
+	check(t, os.RemoveAll(earlier))
+	expectRefusal(t, o, "has run from "+earlier)
+
+	started := o
+	started.KeyDigest = key
+	expectSuspect(t, inspect(t, started), true)
+	expectRefusal(t, o, "has run from "+earlier)
+}
+
+// Its first start records the key, which shows that the other directory is of another cluster.
+func TestVouchTakesADirectoryBesideANamesakeOnceItHasAKey(t *testing.T) {
+	o := served(t)
+	o.Dir, o.KeyDigest = t.TempDir(), [16]byte{}
+	check(t, Init(o, twoGroups))
+	started := o
+	started.KeyDigest[0] = 2
+	expectSuspect(t, inspect(t, started), true)
+	check(t, Vouch(o))
+	expectSuspect(t, inspect(t, started), false)
+}

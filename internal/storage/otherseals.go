@@ -39,10 +39,27 @@ func readSeal(file string) foundSeal {
 // findSeals looks in the present seal directory and the former one, for a log that ends at last.
 // It fails if the node is running from another directory, whose seal could not be removed safely.
 func (s *Store) findSeals(last mark, present, former string) (seals nodeSeals, err error) {
+	if present != "" {
+		seals.own = readSeal(filepath.Join(present, sealName(s.options))).mark
+	}
+	for _, other := range s.sealsOfSameName(present, former) {
+		// A seal that may be a namesake's is heeded only by a node that is in doubt anyway.
+		switch running := sealInUse(other.file); {
+		case !s.isThisNode(other.dataDir, !running && seals.own.doubt(last) != ""):
+		case running:
+			return seals, fmt.Errorf("node %s is already running from %s; check --data, or stop that process", s.options.Node, other.dataDir)
+		default:
+			seals.others = append(seals.others, other)
+		}
+	}
+	return seals, nil
+}
+
+// sealsOfSameName lists the seals, other than its own, that are this node's or a namesake's.
+func (s *Store) sealsOfSameName(present, former string) (others []foundSeal) {
 	name := sealName(s.options)
 	var ownFile os.FileInfo
 	if present != "" {
-		seals.own = readSeal(filepath.Join(present, name)).mark
 		ownFile, _ = os.Stat(filepath.Join(present, name))
 	}
 	for _, dir := range slices.Compact([]string{present, former}) {
@@ -52,20 +69,24 @@ func (s *Store) findSeals(last mark, present, former string) (seals nodeSeals, e
 				continue
 			}
 			other := readSeal(filepath.Join(dir, entry.Name()))
-			if info, err := os.Stat(other.file); err != nil || os.SameFile(info, ownFile) {
-				continue
-			}
-			// A seal that may be a namesake's is heeded only by a node that is in doubt anyway.
-			switch running := sealInUse(other.file); {
-			case !s.isThisNode(other.dataDir, !running && seals.own.doubt(last) != ""):
-			case running:
-				return seals, fmt.Errorf("node %s is already running from %s; check --data, or stop that process", s.options.Node, other.dataDir)
-			default:
-				seals.others = append(seals.others, other)
+			if info, err := os.Stat(other.file); err == nil && !os.SameFile(info, ownFile) {
+				others = append(others, other)
 			}
 		}
 	}
-	return seals, nil
+	return others
+}
+
+// checkNoOtherLife is for vouch. A directory that init has made matches its own seal, so no start heeds a seal that
+// may be a namesake's. But it may as well be of this node's earlier life, whose directory was still there when init ran.
+func (s *Store) checkNoOtherLife(present, former string) error {
+	for _, other := range s.sealsOfSameName(present, former) {
+		if other.sequence > 1 && s.isThisNode(other.dataDir, true) {
+			return fmt.Errorf("refusing to vouch for it, since it may lack acknowledged writes: a node of this name has run from %s; "+
+				"if that was of another cluster, start this node once, so that its key shows that, or delete the seal %s", other.dataDir, other.file)
+		}
+	}
+	return nil
 }
 
 // isThisNode reports whether a data directory is this node's, and not that of a namesake in
