@@ -237,9 +237,10 @@ func clientID(unixMilli int64, serial uint32) string {
 // decodeReply insists on exactly one well-formed reply.
 func decodeReply(t testing.TB, encoded []byte) resp.Reply {
 	t.Helper()
-	r := bufio.NewReader(bytes.NewReader(resp.Convert(nil, encoded, 3)))
+	converted := resp.Convert(nil, encoded, 3) // which puts an error in the place of a malformed reply
+	r := bufio.NewReader(bytes.NewReader(converted))
 	reply, err := resp.ReadReply(r)
-	if _, errMore := r.ReadByte(); err != nil || errMore == nil {
+	if _, errMore := r.ReadByte(); err != nil || errMore == nil || reply.Kind == resp.Error && !bytes.Equal(converted, encoded) {
 		t.Fatalf("not one reply (%v): %.200q", err, encoded)
 	}
 	return reply
