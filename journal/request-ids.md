@@ -96,6 +96,17 @@ can all queue a command, so an `ONCE` queued inside `MULTI` covers the whole tra
 "other arguments" leaves out the watched versions: a retry has lost its watches, and must still get
 the first reply. We once advised it to `WATCH` again, which [loses updates](bugs/A2-retry-of-a-watched-transaction.md).
 
+## Outcomes that leave no record
+
+A request has a scope, and may end *unrecorded* or in the *wrong group*. A model that had not written those reviewed them, and found no fault. It only read the scopes.
+
+Only `NOSCRIPT` is unrecorded. The reviewer sent 360 IDs eight times each, as `EVALSHA` or `EVAL` through any of six nodes, with loss, jitter and crashes of the leader. Of the replies 957 were `NOSCRIPT` and 214 `UNKNOWN`.
+No script ran twice, or after nothing but refusals. Nothing calls `SetOwnership` yet. Whoever adds to these uses must see to two things:
+
+- **Slots must move with their IDs, internal ones too.** The owner is checked before the ID is looked up. An origin that hears "wrong group" for one attempt sends the next to the new group, although an earlier one may have been applied in the old.
+- **An unrecorded reply can be stale.** A follower answers its client before the leader has applied the entry. A retry that comes at once may join the first copy at the leader, and get its reply without running. That is harmless for `NOSCRIPT`,
+  but a command must not use this outcome for a reply that says anything of the data.
+
 ## How it was checked
 
 - 200,000 random steps against `redis-server` 7.0.15, with transactions on two connections and real

@@ -14,4 +14,4 @@ The `EXEC` then aborts, as after any other refusal.
 
 **Test.** `go test ./internal/gateway -run AWatchedTransactionDoesNotOvertake` failed before the fix, and `test/mutation` has a mutant. On five real nodes, none of 558 refused writes was overtaken afterwards.
 
-**Review.** None yet.
+**Review.** A model that had not written the fix read it, and found no fault: a failed or second `WATCH`, a refusal for want of memory, and an `EXEC` behind another task. It ran the mutant, which is caught, and staged no case of its own.

@@ -58,4 +58,5 @@ A roll from `f3c4fdb` and back passed. The cost above stands, for a single node 
 
 A third reader tried to break `65b42c2`, and found one small effect. The wait now counts from the first step, so a last step that leaves less than a thousandth of that time is believed at once.
 In the simulator, clocks that had been an hour behind for 300 s were stepped to 250 ms ahead, and were believed. Keys can be early by that much.
-Nobody has yet reviewed the record beside the seal.
+A model that had not written the record beside the seal read it, and found no fault: a wrong record only widens the bounds, and none outlasts a boot or an `init`. It staged no case of its own.
+The time that a process is down counts as a pause, so a jump of under 3% of it is still believed: 108 s, after an hour down.

@@ -19,4 +19,5 @@ A link that is fooled and is not cut within the two seconds is not helped.
 
 **Test.** `go test ./internal/link -run FillsAtOnce`. Without the fix 2 of its 12 seeds send over 5 Mbit/s, and with it none sends over 2.0. On real processes the doctor's test then passed 30 runs of 30, with at most 2.1 Mbit/s. Before, 2 of 12 runs had shown 2.6 and 2.8.
 
-**Review.** Nobody has reviewed it yet.
+**Review.** A model that had not written the fix read it, and found no fault. It changes only the pace of sending, so it can cost time but no answer. A route that turns both longer and lossier, and is cut within two seconds,
+now goes on trial too; the reviewer did not stage that.

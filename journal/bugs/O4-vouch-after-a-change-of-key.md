@@ -19,4 +19,4 @@ Two directories that never knew a common key are still taken for namesakes. That
 
 **Test.** `go test ./internal/storage -run 'AfterAChangeOfKey|Namesakes'`. The first failed before the fix.
 
-**Review.** Nobody has yet reviewed it.
+**Review.** A model that had not written the fix read it, ran its tests, and found no fault. It staged no change of key of its own. A directory with no key yet was another matter; see [O3](O3-vouch-after-init.md).

@@ -12,3 +12,5 @@ Until then it refused writes for good. That is just when the requests that waite
 **Cost.** If no voter becomes fit to take over, such a write gets `TRYAGAIN` at its deadline, and not `OOM` at once.
 
 **Test.** The last case of `go test ./internal/core -run 'TestScripts$/disk_leader'`, which fails without the fix.
+
+**Review.** A model that had not written the fix read it, and found no fault. The write is refused before it is proposed, so both outcomes are true. It staged no case of its own.

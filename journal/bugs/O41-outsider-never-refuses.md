@@ -16,4 +16,5 @@ The heartbeats' list of nodes that are down was not enough, because in a large c
 
 **Test.** `go test ./internal/core -run ANodeOutsideAGroup`, which has two mutants. On real processes the writes now get `CLUSTERDOWN` after 0.3 s.
 
-**Review.** Nobody has reviewed it yet.
+**Review.** A model that had not written the fix read every way to `TRYAGAIN` and `CLUSTERDOWN` in `core/outsider.go` and `core/attempts.go`, and **did not break it**. Each goes through `fail`, which says `UNKNOWN` while an attempt is open.
+That rests on no attempt being delivered twice. So it had a member pass a write on, lose the acknowledgement, and restart without a majority, 0 to 300 ms later. In all 36 runs the write was applied once, and got `UNKNOWN`.

@@ -14,4 +14,6 @@ The command also checks that the verdict in force is its own, where it used to s
 
 **Test.** `go test ./internal/core -run TestAnOrderThatFailedDoesNotOverruleOneThatWasDone`, at levels 3 and 4, the other tests in its file, and `TestRivalOrdersAmongFaults` in `internal/sim`.
 
-**Review.** Nobody else has tried to break it yet.
+**Review.** A model that had not written the fix read it against the argument in `dispute/ballot.go`, and **did not break it**. It ran 100 cases of `TestRivalOrdersAmongFaults` with pauses added, and with a right copy's disk
+rolled back to before the first order, within 5 ms of most orders. None failed. It only read what follows a change of voters, an answer from an earlier process, and a leader that never heard of the dispute. It ran no old program.
+One limit, by reading: a member that has gone back to the old program can still take an order alone for the *next* dispute. If the leader's term has not changed since the last verdict, that order has the same rank as the leader's, and the index decides, as it used to.

@@ -20,4 +20,6 @@ In a pipeline the node panicked as it split the replies.
 **Test.** `TestASalvagedHashIsAsIfItHadNeverHadTheLostField` in `admin/backup`; `TestARecountLeavesTheCountsRight` and `TestRepliesCountTheFieldsThatASpoiltHashHas` in `kv`;
 `TestAReplyThatEndsTooSoonBecomesAnError`, `TestAShortElementTakesNoOtherRequestsReply` and `FuzzConvert` in `resp`.
 
-**Review.** Nobody else has tried to break it yet.
+**Review.** A model that had not written the fix **did not break it**. It took each stored member in turn from a sorted set, a set, a list and a stream of 800 elements, recounted, and ran 52 commands on what was left.
+Each gave the reply of the whole collection, or the error that a part is missing. None panicked or was malformed, and `DEL` always worked. So `ZCARD` and `XLEN` still count what was lost, and `COPY` copies the damage.
+A hash with a life that lost its record, or all its fields, left nothing that expired a later key of its name. The reviewer only read the changes to `resp` and `storage`.
