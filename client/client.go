@@ -6,9 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
-	"net"
-	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -90,51 +87,23 @@ func (c *Client) run(ctx context.Context, key string, args []any) (cmd *redis.Cm
 	defer cancel()
 	slot := cluster.Slot([]byte(key))
 	for attempt := 0; ; attempt++ {
-		node := c.router.pick(slot)
-		cmd = node.redis.Do(ctx, args...)
-		outcome := classify(cmd.Err())
+		var outcome outcome
+		node, hadTime := c.router.pick(slot), ctx.Err() == nil
+		cmd, outcome = node.try(ctx, args)
 		inDoubt = inDoubt || outcome.inDoubt
 		if !outcome.retry {
 			c.budget.earn()
 			return cmd, inDoubt
 		}
-		if outcome.elsewhere && ctx.Err() == nil {
-			c.router.avoid(node)
+		// A node that used up the caller's time is avoided too, for the sake of the next caller.
+		if outcome.elsewhere && hadTime {
+			if others := c.router.avoid(node); !others && outcome.once {
+				return cmd, inDoubt
+			}
 		}
 		if err := c.budget.wait(ctx, attempt); err != nil {
 			cmd.SetErr(fmt.Errorf("holdfast: %w; attempt %d ended with: %w", err, attempt+1, cmd.Err()))
 			return cmd, inDoubt
 		}
 	}
-}
-
-// outcome is what one attempt's error tells the client to do.
-type outcome struct{ retry, elsewhere, inDoubt bool }
-
-func answered(err error) bool { return err == nil || errors.Is(err, redis.Nil) }
-
-func classify(err error) outcome {
-	if answered(err) {
-		return outcome{}
-	}
-	if reply, fromNode := errors.AsType[redis.Error](err); fromNode {
-		switch word, _, _ := strings.Cut(reply.Error(), " "); {
-		case word == "TRYAGAIN":
-			return outcome{retry: true}
-		case word == "UNKNOWN":
-			return outcome{retry: true, inDoubt: true}
-		case word == "CLUSTERDOWN", word == "MOVED", redis.IsMaxClientsError(err):
-			return outcome{retry: true, elsewhere: true}
-		}
-		return outcome{}
-	}
-	if network, found := errors.AsType[*net.OpError](err); found && network.Op == "dial" {
-		return outcome{retry: true, elsewhere: true}
-	}
-	_, broken := errors.AsType[net.Error](err)
-	if broken || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, redis.ErrPoolTimeout) {
-		return outcome{retry: true, elsewhere: true, inDoubt: true}
-	}
-	// Such as a cancelled context, a closed Client or an argument of the wrong type.
-	return outcome{inDoubt: true}
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -18,6 +19,7 @@ import (
 )
 
 const (
+	// avoidFor is how long a node that has failed is left alone, before each PING that may bring it back.
 	avoidFor     = 2 * time.Second
 	refreshEvery = 5 * time.Second
 	dialTimeout  = time.Second
@@ -28,6 +30,7 @@ const (
 // cannot use that freedom: it insists on a slot's owner, even a frozen one.
 type router struct {
 	options Options
+	running context.Context
 	stop    context.CancelFunc
 	stopped chan struct{}
 
@@ -37,8 +40,9 @@ type router struct {
 }
 
 type node struct {
-	redis      *redis.Client
-	avoidUntil time.Time // guarded by router.mu
+	redis *redis.Client
+	// pingAt is nil for a node in use. Otherwise the node is avoided, and may be tried with a PING from then on.
+	pingAt atomic.Pointer[time.Time]
 }
 
 type slotRange struct {
@@ -48,7 +52,7 @@ type slotRange struct {
 
 func newRouter(o Options) *router {
 	ctx, stop := context.WithCancel(context.Background())
-	r := &router{options: o, stop: stop, stopped: make(chan struct{})}
+	r := &router{options: o, running: ctx, stop: stop, stopped: make(chan struct{})}
 	for _, address := range o.Addrs {
 		r.nodeAt(address)
 	}
@@ -70,22 +74,43 @@ func (r *router) close() (err error) {
 func (r *router) pick(slot int) *node {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	now := time.Now()
 	i, _ := slices.BinarySearchFunc(r.ranges, slot, func(s slotRange, slot int) int { return cmp.Compare(s.last, slot) })
-	if i < len(r.ranges) && now.After(r.ranges[i].owner.avoidUntil) {
+	if i < len(r.ranges) && !r.avoids(r.ranges[i].owner) {
 		return r.ranges[i].owner
 	}
-	choices := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return now.Before(n.avoidUntil) })
+	choices := slices.DeleteFunc(slices.Clone(r.nodes), r.avoids)
 	if len(choices) == 0 {
 		choices = r.nodes
 	}
 	return choices[rand.N(len(choices))]
 }
 
-func (r *router) avoid(n *node) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	n.avoidUntil = time.Now().Add(avoidFor)
+// avoid steers attempts away from a node, and reports whether any other is in use.
+func (r *router) avoid(n *node) (others bool) {
+	n.pingAt.Store(new(time.Now().Add(avoidFor)))
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.ContainsFunc(r.nodes, func(other *node) bool { return other.pingAt.Load() == nil })
+}
+
+// avoids also starts a PING if one is due, so that no caller pays to learn that the node is still bad.
+func (r *router) avoids(n *node) bool {
+	due := n.pingAt.Load()
+	if due == nil {
+		return false
+	}
+	if now := time.Now(); now.After(*due) {
+		if next := new(now.Add(avoidFor)); n.pingAt.CompareAndSwap(due, next) {
+			go r.ping(n, next)
+		}
+	}
+	return true
+}
+
+func (r *router) ping(n *node, pingAt *time.Time) {
+	if _, outcome := n.try(r.running, []any{"PING", "back"}); !outcome.elsewhere {
+		n.pingAt.CompareAndSwap(pingAt, nil)
+	}
 }
 
 func (r *router) followSlotMap(ctx context.Context) {

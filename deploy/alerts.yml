@@ -152,7 +152,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is ignoring a bad edit of a key, users or TLS file, and may not start again"
+          summary: "{{ $labels.instance }} is ignoring a bad edit of a cluster, key, users or TLS file, and may not start again"
 
       - alert: HoldfastCertificateExpiring
         expr: holdfast_tls_certificate_expiry_timestamp_seconds - time() < 7 * 86400

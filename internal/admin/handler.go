@@ -50,8 +50,10 @@ type Options struct {
 	// Users must also Identify each request, before it reaches this handler.
 	Users   *auth.Users
 	Secrets func() api.Secrets
-	Version string
-	Logger  *slog.Logger
+	// DroppedLogLines may be nil.
+	DroppedLogLines func() uint64
+	Version         string
+	Logger          *slog.Logger
 }
 
 type handler struct {

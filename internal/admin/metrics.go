@@ -62,6 +62,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.clients(status)
 	s.secrets(status.Secrets)
 	s.disk(status)
+	s.counter("log_lines_dropped_total", "Lines of the node's log that standard error was too slow for.", status.DroppedLogLines)
+	s.gauge("address_troubles", "Names that the node cannot resolve, and addresses that it cannot listen on or send to.", float64(len(status.Troubles)))
 	backlogs := status.Backlogs()
 	for _, peer := range status.Peers {
 		of := s.with("peer", peer.Node)
@@ -139,7 +141,7 @@ func (s scrape) secrets(secrets api.Secrets) {
 	for port, count := range secrets.WrongPasswords {
 		s.with("port", string(port)).counter("wrong_passwords_total", "Wrong passwords given.", count)
 	}
-	s.gauge("secret_files_ignored", "Files of keys, passwords or certificates whose last edit was refused.", float64(len(secrets.Ignored)))
+	s.gauge("secret_files_ignored", "Files whose last edit was refused: the cluster file, and those of keys, passwords and certificates.", float64(len(secrets.Ignored)))
 	if expiry := secrets.CertificateExpires; !expiry.IsZero() {
 		s.gauge("tls_certificate_expiry_timestamp_seconds", "When the certificate in use expires.", float64(expiry.Unix()))
 	}

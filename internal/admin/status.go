@@ -42,6 +42,9 @@ func (h *handler) sample() *sample {
 		Status: h.Node.Status(), Clients: h.ClientStats(), Secrets: h.Secrets(),
 		Version: h.Version, Roster: api.Roster(h.Node.Topology().Cluster),
 	}
+	if h.DroppedLogLines != nil {
+		s.status.DroppedLogLines = h.DroppedLogLines()
+	}
 	if s.status.Groups == nil {
 		s.status.Groups = []core.GroupStatus{} // a list in JSON, not null
 	}

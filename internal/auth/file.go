@@ -36,9 +36,12 @@ func parseHash(text string) (Hash, error) {
 	return Hash(raw), nil
 }
 
-// ParsePassword returns the password in the text of a password file, less the line ending.
+// blankLines matches those that begin or end a text. Spaces on a password's own line are part of it.
+var blankLines = regexp.MustCompile(`\A\s*\n|\r?\n\s*\z`)
+
+// ParsePassword returns the password in the text of a password file, less the line ending and any blank lines around it.
 func ParsePassword(text []byte) (string, error) {
-	password := strings.TrimRight(string(text), "\r\n")
+	password := strings.TrimRight(blankLines.ReplaceAllString(string(text), ""), "\r\n")
 	if password == "" {
 		return "", errors.New("it is empty; write a password in it")
 	}

@@ -61,7 +61,7 @@ func Main(name, description string, commands any) {
 		kong.ShortUsageOnError(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
-	parsed.FatalIfErrorf(parsed.Run())
+	finish(parsed, parsed.Run())
 }
 
 type versionCommand struct{}

@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"regexp"
 	"strconv"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tarrow/holdfast/internal/textfile"
 )
 
 // NodeID is a node's position in the cluster file, from 1. Zero means no node.
@@ -69,7 +70,7 @@ type file struct {
 
 // Load reads and checks the cluster file at path.
 func Load(path string) (*Config, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster file: %w", err)
 	}

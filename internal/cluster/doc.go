@@ -3,5 +3,5 @@
 // each group. Every node computes the same answers, so there is no master.
 // Those answers are the first Directory, which each running node keeps up to date.
 //
-// It imports no other Holdfast package.
+// It imports textfile.
 package cluster

@@ -10,6 +10,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/tarrow/holdfast/internal/textfile"
 )
 
 // Key is the secret that all nodes of a cluster share.
@@ -139,7 +141,7 @@ func (k *Keys) parseLine(words []string) error {
 
 // ReadKeyFile reads a key file.
 func ReadKeyFile(path string) (Keys, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return Keys{}, fmt.Errorf("read the key file: %w", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -13,12 +14,13 @@ import (
 // endpoint moves one packet with each system call, and reads on a goroutine.
 type endpoint struct {
 	conn    *net.UDPConn
-	arrived chan []byte
+	arrived chan Packet
+	refused refusals
 	ring    chan struct{}
 }
 
 func newEndpoint(conn *net.UDPConn) (*endpoint, error) {
-	e := &endpoint{conn: conn, arrived: make(chan []byte, maxRead), ring: make(chan struct{}, 1)}
+	e := &endpoint{conn: conn, arrived: make(chan Packet, maxRead), ring: make(chan struct{}, 1)}
 	go e.receive()
 	return e, nil
 }
@@ -26,18 +28,18 @@ func newEndpoint(conn *net.UDPConn) (*endpoint, error) {
 func (e *endpoint) receive() {
 	buffer := make([]byte, maxPacket+1) // one more, so that an oversized packet stays so
 	for {
-		size, err := e.conn.Read(buffer)
+		size, source, err := e.conn.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err == nil && len(e.arrived) < maxRead {
-			e.arrived <- bytes.Clone(buffer[:size])
+			e.arrived <- Packet{bytes.Clone(buffer[:size]), netip.AddrPortFrom(source.Addr().Unmap(), source.Port())}
 			e.wake()
 		}
 	}
 }
 
-func (e *endpoint) read(packets [][]byte) [][]byte {
+func (e *endpoint) read(packets []Packet) []Packet {
 	for range len(e.arrived) {
 		packets = append(packets, <-e.arrived)
 	}
@@ -65,7 +67,8 @@ func (e *endpoint) close() error { return e.conn.Close() }
 func (e *endpoint) write(runs []run) {
 	for _, r := range runs {
 		for packet := range slices.Chunk(r.data, r.size) {
-			_, _ = e.conn.WriteToUDPAddrPort(packet, r.to) // see Socket.Flush
+			_, err := e.conn.WriteToUDPAddrPort(packet, r.to)
+			e.refused.note(r.to, err)
 		}
 	}
 }

@@ -52,8 +52,8 @@ func exchangePackets(t *testing.T, sender *Socket) {
 		for i := 0; i < len(want); {
 			expectWoken(t, r)
 			for _, packet := range r.Read(nil) {
-				if !bytes.Equal(packet, want[i]) {
-					t.Fatalf("packet %d has %d bytes of %d, want %d", i, len(packet), packet[0], len(want[i]))
+				if !bytes.Equal(packet.Data, want[i]) || packet.Source != loopback(sender) {
+					t.Fatalf("packet %d has %d bytes of %d from %s, want %d", i, len(packet.Data), packet.Data[0], packet.Source, len(want[i]))
 				}
 				i++
 			}

@@ -27,6 +27,8 @@ type Status struct {
 	Disk      DiskStatus        `json:"disk"`
 	Counters  core.Counters     `json:"counters"`
 	LogMemory LogMemory         `json:"log_memory"`
+	// Troubles says what is wrong with the node's addresses and names.
+	Troubles []string `json:"address_troubles,omitempty"`
 }
 
 // LogMemory is the log that a node holds in memory, over all its groups.
@@ -56,7 +58,7 @@ type DiskStatus struct {
 func (n *Node) Status() Status {
 	fullness, _ := n.store.Fullness()
 	s := Status{
-		Node: n.self.Name, Zone: n.self.Zone, Levels: level.Own(),
+		Node: n.self.Name, Zone: n.self.Zone, Levels: level.Own(), Troubles: n.troubles.list(),
 		Disk: DiskStatus{
 			Full: fullness >= guard.Full, NoEntries: fullness == guard.NoEntries,
 			Doubt: n.doubt, Founding: n.store.Founding(), Level: n.store.Level(), Stats: n.store.Stats(),

@@ -3,27 +3,29 @@
 // A change is applied once two reads in a row have found the same contents, so a
 // file that is being copied into place is not taken for a shorter one. Contents are
 // compared, and not dates, so any way of replacing a file works. A change that cannot
-// be read or applied is logged once, and what was in force stays in force.
+// be read or applied is logged once and tried again, and what was in force stays in force.
 //
-// It imports nothing of Holdfast's.
+// It imports textfile.
 package reload
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/textfile"
 )
 
-const (
-	checkEvery   = 500 * time.Millisecond
-	maxFileBytes = 4 << 20
-)
+const checkEvery = 500 * time.Millisecond
+
+// ErrSame is what apply may return for new contents that mean the same as those in force. They are not logged.
+var ErrSame = errors.New("nothing has changed")
 
 // Source is a file, or a few files that change together.
 type Source struct {
@@ -49,7 +51,7 @@ func (r reading) equal(other reading) bool {
 // Load reads the files and applies them for the first time. apply is given each file's
 // contents, in order. If it returns an error, it must have changed nothing.
 func Load(name string, apply func(contents ...[]byte) error, paths ...string) (*Source, error) {
-	s := &Source{Name: name, paths: paths, apply: apply}
+	s := Watch(name, apply, paths...)
 	s.latest = s.read()
 	if err := s.settle(); err != nil {
 		return nil, fmt.Errorf("%s %s: %w", name, strings.Join(paths, " and "), err)
@@ -57,18 +59,34 @@ func Load(name string, apply func(contents ...[]byte) error, paths ...string) (*
 	return s, nil
 }
 
+// Watch is Load for files that the caller has read already. Follow applies them again, in case they have changed since.
+func Watch(name string, apply func(contents ...[]byte) error, paths ...string) *Source {
+	return &Source{Name: name, paths: paths, apply: apply}
+}
+
 // Follow applies each change until ctx ends. It does not follow a pipe, such as a shell's
 // <(command) makes, because that can be read only once.
 func (s *Source) Follow(ctx context.Context, logger *slog.Logger) {
-	if slices.ContainsFunc(s.paths, isPipe) {
-		return
-	}
-	for ticks := time.Tick(checkEvery); ; {
+	readings := make(chan reading)
+	go s.keepReading(ctx, readings) // apart, so that a hung file system does not hold up the end
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
-			s.check(logger)
+		case r := <-readings:
+			s.check(r, logger)
+		}
+	}
+}
+
+func (s *Source) keepReading(ctx context.Context, readings chan<- reading) {
+	if slices.ContainsFunc(s.paths, isPipe) {
+		return
+	}
+	for time.Sleep(checkEvery); ctx.Err() == nil; time.Sleep(checkEvery) {
+		select {
+		case <-ctx.Done():
+		case readings <- s.read():
 		}
 	}
 }
@@ -76,17 +94,19 @@ func (s *Source) Follow(ctx context.Context, logger *slog.Logger) {
 // Ignored reports whether what is in the files now was refused.
 func (s *Source) Ignored() bool { return s.ignored.Load() }
 
-func (s *Source) check(logger *slog.Logger) {
-	before := s.latest
-	if s.latest = s.read(); !s.latest.equal(before) || s.latest.equal(s.settled) {
+func (s *Source) check(r reading, logger *slog.Logger) {
+	steady, repeated, wasIgnored := r.equal(s.latest), r.equal(s.settled), s.Ignored()
+	if s.latest = r; !steady || repeated && !wasIgnored {
 		return
 	}
-	err := s.settle()
-	s.ignored.Store(err != nil)
-	if err != nil {
-		logger.Error("ignoring the changed "+s.Name+"; the last good one stays in force, but a restart may fail", "path", s.paths[0], "error", err)
-	} else {
+	err := s.settle() // again if it failed, since the cause may lie outside the file, as a full disk does
+	same := errors.Is(err, ErrSame)
+	s.ignored.Store(err != nil && !same)
+	switch {
+	case err == nil || same && wasIgnored:
 		logger.Info("read the changed "+s.Name, "path", s.paths[0])
+	case !same && !repeated:
+		logger.Error("ignoring the changed "+s.Name+"; the last good one stays in force, but a restart may fail", "path", s.paths[0], "error", err)
 	}
 }
 
@@ -103,7 +123,7 @@ func (s *Source) settle() error {
 
 func (s *Source) read() (r reading) {
 	for _, path := range s.paths {
-		text, err := readFile(path)
+		text, err := textfile.Read(path)
 		if err != nil {
 			return reading{failure: err.Error()}
 		}
@@ -115,17 +135,4 @@ func (s *Source) read() (r reading) {
 func isPipe(path string) bool {
 	info, err := os.Stat(path)
 	return err == nil && !info.Mode().IsRegular()
-}
-
-func readFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
-	if len(text) > maxFileBytes {
-		return nil, fmt.Errorf("%s is larger than %d MiB", path, maxFileBytes>>20)
-	}
-	return text, err
 }

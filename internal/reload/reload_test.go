@@ -33,7 +33,7 @@ func TestOnlyWholeAndGoodChangesAreApplied(t *testing.T) {
 	check := func(times int, wantIgnored bool) {
 		t.Helper()
 		for range times {
-			source.check(slog.New(slog.NewTextHandler(&log, nil)))
+			source.check(source.read(), slog.New(slog.NewTextHandler(&log, nil)))
 		}
 		if source.Ignored() != wantIgnored {
 			t.Errorf("Ignored is %v after %s", source.Ignored(), &log)
@@ -51,5 +51,22 @@ func TestOnlyWholeAndGoodChangesAreApplied(t *testing.T) {
 	check(2, false)
 	if !slices.Equal(applied, []string{"first", "second", "third"}) || strings.Count(log.String(), "ignoring the changed secret file") != 2 {
 		t.Errorf("applied %q, and logged:\n%s", applied, &log)
+	}
+}
+
+func TestAChangeThatFailedForAnOutsideCauseIsTriedAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, []byte("sound"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	failure := errors.New("the disk is full")
+	source := Watch("file", func(...[]byte) error { return failure }, path)
+	for _, wantIgnored := range []bool{true, false} {
+		for range 2 {
+			source.check(source.read(), slog.New(slog.DiscardHandler))
+		}
+		if failure = nil; source.Ignored() != wantIgnored {
+			t.Errorf("Ignored is %v", source.Ignored())
+		}
 	}
 }

@@ -44,7 +44,7 @@ func TestNoPasswordMeansLoopbackOnly(t *testing.T) {
 	} {
 		test.options.Options = node.Options{ClusterFile: file("cluster.toml", oneNode), Name: "n0"}
 		test.options.KeyFile = file("key", strings.Repeat("ab", 32))
-		_, err := loadAccess(test.options)
+		_, err := loadAccess(t.Context(), test.options)
 		if (err == nil) != (test.refusal == "") || err != nil && !strings.Contains(err.Error(), test.refusal) {
 			t.Errorf("%+v: got %v, want refusal %q", test.options, err, test.refusal)
 		}

@@ -68,7 +68,7 @@ func serveThree(t *testing.T) (nodes []*failingNode) {
 }
 
 func (n *failingNode) start(t *testing.T, o Options) {
-	a, err := loadAccess(o)
+	a, err := loadAccess(t.Context(), o)
 	check(t, errors.Join(err, node.Init(o.Options)))
 	n.Node, err = node.Start(o.Options)
 	check(t, err)

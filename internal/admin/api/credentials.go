@@ -6,11 +6,11 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/textfile"
 )
 
 // ReadPassword returns the password in a file, less the line ending. No file
@@ -19,7 +19,7 @@ func ReadPassword(path string) (string, error) {
 	if path == "" {
 		return "", nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return "", fmt.Errorf("read the password file: %w", err)
 	}
@@ -36,7 +36,7 @@ func Trust(path string) (*tls.Config, error) {
 	if path == "" {
 		return &tls.Config{}, nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the TLS authority: %w", err)
 	}

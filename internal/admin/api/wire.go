@@ -21,6 +21,8 @@ type Status struct {
 	Roster  string        `json:"roster"`
 	Clients gateway.Stats `json:"clients"`
 	Secrets Secrets       `json:"secrets"`
+	// DroppedLogLines counts the lines that standard error was too slow for.
+	DroppedLogLines uint64 `json:"dropped_log_lines,omitempty"`
 }
 
 // Secrets describes a node's passwords and certificate, and reveals none of them.

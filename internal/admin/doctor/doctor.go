@@ -82,6 +82,7 @@ func Diagnose(s *api.Survey) []Finding {
 	r.leaderless()
 	r.blocked()
 	r.secrets() // before the links, which differing keys cut
+	r.addresses()
 	r.unreachable()
 	r.links()
 	r.disks()

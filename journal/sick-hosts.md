@@ -1,0 +1,58 @@
+# Sick hosts: logs, names, addresses and files
+
+Holdfast was built against bad links, and trusted its own machine. A search of what a host can do to a node found ten faults in `3f89889`,
+[H1 to H10](bugs/README.md). Two rules came of them: nothing on the loop waits for a log, a name server or a file, and a peer that moves is found within 2 s.
+
+## The log
+
+| Option | Verdict |
+| --- | --- |
+| A goroutine at each call that logs from the loop | It was done at two of them, and forgotten at four. Those two are plain calls again. |
+| `O_NONBLOCK` on standard error | The flag is shared with whoever else holds the pipe, lines get cut in half, and it does nothing for a file on a stalled disk. |
+| A queue of `slog` records | It holds callers' values, so its memory has no bound in bytes. |
+| **A bounded queue of bytes under the handler** | Chosen. It also takes libraries' lines and the error with which a failed node exits. |
+
+The newest lines are dropped, since the first ones of an incident name its cause. A panic's trace is still written by the runtime, and waits.
+
+## Following a peer
+
+| Option | Verdict |
+| --- | --- |
+| Look names up more often, and nothing else | It mends the 27 s, but not the NAT, nor a change of ports that reaches nodes at different times. It is kept as one half. |
+| Take the source of the last fresh packet, as WireGuard does | A relay passes sealed packets on unchanged, so its address would be taken for the sender's. A listener could also race a copy from an address of its own. And the lab's proxy sends from a port that reads nothing. |
+| Send to both addresses while the link is down | Once it is up, nothing says which of them worked. |
+| A new packet for path validation, as in QUIC | It would work only between programs of level 4. |
+| **An ordinary sealed packet, sent to the one address** | Chosen. Its acknowledgement is the proof. `3f89889` acknowledges it too, so there is no new format. |
+
+`node/addresses.go` has the rules, and `link/addresses.go` the little that the mesh must tell it. The simulator has no addresses and sends no challenge, so its timing is as it was.
+
+A restarted peer has no session, so its hello must be answered at its source. That moves nothing, since a hello may be a recording, and each hello gets one answer at most.
+
+**The first design answered any source, and that was wrong.** The address in the cluster file is also how an operator shuts out a former machine
+([C3](bugs/C3-earlier-process-votes.md)), and it keeps most strays of an earlier cluster from being heard ([C6](bugs/C6-two-clusters-one-founding.md)).
+After a restore under the old names, a survivor of the old cluster would have taken the place of any node that was not yet up. So a new process is answered only on the listed host,
+and at another port only when the listed one has been silent for a second. A hello from any other host makes the node ask the name server at once. The price is that a restart with a new
+IP address waits for the name server's cache. A process that is already known may move anywhere.
+
+| Case | `3f89889` | Now |
+| --- | --- | --- |
+| Three of five restart with new addresses behind their names, on real processes | 27 s with no write | 0.8 s, as with their old addresses |
+| A restart behind a stale NAT entry, in virtual time | never (over 200 s on real processes) | 1.05 s |
+| A running peer's address changes, in virtual time | never | 171 to 180 ms; up to 298 ms at 30% loss |
+| All peer ports change in the file | `CLUSTERDOWN` until a restart | the nodes go on serving |
+
+A wrong guess: the node whose name is 127.0.1.1 would always get `EINVAL`. Where its peers are on the same machine its packets leave, and nobody answers them. So the warning
+rests on the two addresses, and not on the error.
+
+## A node's own ports
+
+They could have waited for a restart that `doctor` asks for. But the slot map gives out the new client address at once, so a second address would have had to be kept for every node.
+Listening anew is less to explain. Where it fails, the old port serves, and peers keep to it because the new address never answers their challenge.
+
+## Smaller choices
+
+- **The slot map** could watch spares with heartbeats. That adds links, and changes the simulator's timing. Leaving spares out costs only their share of the clients. It is the first thing to undo once nodes report their health to their zone.
+- **The Go client** could sort errors by type, but go-redis dials in the background, so a deadline during a dial and one before a reply are the same error. One argument of the command notices when it is written, which settles the question for every error.
+  A node that is avoided for a fixed 2 s would cost one caller a deadline every 2 s, so a `PING` pays instead.
+- **An empty directory** could have meant one without Holdfast's own names. A wrong `--data` would then still be filled, and each new name would be a new way to delete something.
+- **UTF-16** was to be refused by name. The library call that drops the mark also reads it, and that is what Windows PowerShell writes. Spaces on a password's own line stay part of it.
