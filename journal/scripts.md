@@ -69,6 +69,9 @@ Three replicas and the client shared two cores, beside one redis-server with `ap
 | redis_rate's script (1.7 KB) | 2.7 to 2.9 | 0.4 to 0.6 | 5,500 to 6,400 | 11,200 to 12,500 |
 | The lock, padded with one of BullMQ's (26 KB) | 2.5 to 3.8 | 0.4 to 2.4 | 1,900 to 2,600 | 4,900 to 15,900 |
 
+BullMQ 6.9 was tried once by hand, without its blocking calls. Adding, priorities, delays, retries, a flow, a scheduler and completing 1,035 jobs all worked. `addBulk` of 1,000 jobs took 1.2 s, which is
+close to where a pipeline starts to be refused. `clean` of all 1,035 in one script was too much work; `clean` and `obliterate` in steps of 300 were not.
+
 ## Smaller decisions
 
 - **An error undoes the script,** even one that it returns. Clients here are promised that an error means "not applied".
