@@ -17,4 +17,10 @@ has `replicas = 1`, and one with an empty replica and too few seals.
 
 **Test.** `go test ./internal/core -run 'DeadMachine|Census|Shrinks'`, and the simulator's `TestFormerMembersAreRolledBackWhileAMachineIsDead`. `TestTwoDeadMachinesStopNoGroupInWhichTheyHaveNoPart` shows what is left, and is expected to fail.
 
-**Review.** None yet.
+**Review.** A model that had not written the fix read it for groups of two to five replicas, for shrinking, and for a holder that has yet to hear of a commit. With current cluster files it found no fault. It did not run the model.
+
+**With old files the fix can lose an acknowledged write that `3f89889` keeps.** The reviewer ran `TestFormerMembersWhoseFilesLackOneLaterMemberElectNobodyWhileBothAreDown` with a census that must hear every node, and nobody was elected.
+It looked for a way to have both, and found none. The five cannot tell that run from a power cut beside a dead spare. Replacing dead voters first only takes one replacement more to reach the same state, and another
+node's answer helps only if that node has stored the newer list, which is the catalog. So the loss is the price of this feature, and not of the older bug. It needs all that K9 needs, but for files that are less old.
+
+By reading, a birth goes by the level that `init` wrote, which says nothing of the group's true history. So founders that are all given to `init` again no longer wait for the one dead voter of a group that `3f89889` had shrunk to it.
