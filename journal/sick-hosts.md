@@ -26,6 +26,8 @@ The newest lines are dropped, since the first ones of an incident name its cause
 
 `node/addresses.go` has the rules, and `link/addresses.go` the little that the mesh must tell it. The simulator has no addresses and sends no challenge, so its timing is as it was.
 
+A peer that gets no heartbeats is silent between calls. If its host sends from a second address, every call would have moved it there and back. So its present address is challenged first, and has half a second to answer.
+
 A restarted peer has no session, so its hello must be answered at its source. That moves nothing, since a hello may be a recording, and each hello gets one answer at most.
 
 **The first design answered any source, and that was wrong.** The address in the cluster file is also how an operator shuts out a former machine
@@ -55,4 +57,5 @@ Listening anew is less to explain. Where it fails, the old port serves, and peer
 - **The Go client** could sort errors by type, but go-redis dials in the background, so a deadline during a dial and one before a reply are the same error. One argument of the command notices when it is written, which settles the question for every error.
   A node that is avoided for a fixed 2 s would cost one caller a deadline every 2 s, so a `PING` pays instead.
 - **An empty directory** could have meant one without Holdfast's own names. A wrong `--data` would then still be filled, and each new name would be a new way to delete something.
-- **UTF-16** was to be refused by name. The library call that drops the mark also reads it, and that is what Windows PowerShell writes. Spaces on a password's own line stay part of it.
+- **UTF-16** was to be refused by name. The library call that drops the mark also reads it, and that is what Windows PowerShell writes. Spaces on a password's own line stay part of it, as in `3f89889`, with a warning.
+  Of 69 variants of the four files, as editors and people save them, 45 read the same, 23 are refused with a line or a reason, and that one differs.

@@ -2,6 +2,8 @@ package node
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"math/rand/v2"
 	"net/netip"
 	"strings"
@@ -37,6 +39,9 @@ type process struct {
 	book    addressBook
 	moves   int
 	met     int
+	// source, if set, is a second address, from which it sends.
+	source netip.AddrPort
+	quiet  bool // it sends no heartbeats
 }
 
 func (p *process) Reach(id cluster.NodeID) link.Reach { return p.mesh.Reach(p.now, id) }
@@ -71,7 +76,7 @@ func (w *wires) start(id cluster.NodeID, address netip.AddrPort) *process {
 	p.mesh.SetNeighbours(w.now, map[cluster.NodeID][]cluster.NodeID{1: all, 2: all, 3: all})
 	p.book = addressBook{links: p, owners: map[netip.AddrPort]cluster.NodeID{}, moved: func(cluster.NodeID, netip.AddrPort) { p.moves++ }}
 	p.book.queue = func(to netip.AddrPort, packet []byte) {
-		if f := (flight{p.address, to, bytes.Clone(packet)}); w.tap == nil || !w.tap(f) {
+		if f := (flight{cmp.Or(p.source, p.address), to, bytes.Clone(packet)}); w.tap == nil || !w.tap(f) {
 			w.inFlight = append(w.inFlight, f)
 		}
 	}
@@ -97,12 +102,12 @@ func (w *wires) run(d time.Duration) {
 
 func (p *process) turn(arriving []flight) {
 	for _, f := range arriving {
-		if f.to == p.address {
+		if f.to == p.address || f.to == p.source {
 			p.book.heard(p.now, p.mesh.Receive(p.now, bytes.Clone(f.packet)), f.from)
 		}
 	}
 	for id := cluster.NodeID(1); id <= 3; id++ {
-		if p.now%testBeat == 0 {
+		if p.now%testBeat == 0 && !p.quiet {
 			p.mesh.Send(p.now, id, link.Beat, nil)
 		}
 		if p.now%reviewEvery == 0 && id != p.id {
@@ -218,6 +223,48 @@ func TestAWorkingAddressIsKeptUntilTheNewOneWorks(t *testing.T) {
 	}
 	second.address = otherHost
 	w.awaitLink(t, first, second, 200*time.Millisecond)
+}
+
+func TestPeersWithoutHeartbeatsMoveOnlyWhenTheyMust(t *testing.T) {
+	w, first, second := newWires()
+	for _, p := range w.processes {
+		p.mesh.SetNeighbours(w.now, nil)
+		p.quiet = true
+	}
+	call := func() {
+		w.run(5 * time.Second)
+		second.mesh.Send(w.now, 1, link.Data, []byte("news"))
+	}
+	second.source = otherHost
+	call()
+	if w.run(time.Second); first.moves > 0 {
+		t.Error("a peer that answers at its listed address was moved to another")
+	}
+	second.address = otherHost
+	call()
+	if w.run(2 * time.Second); first.book.peer(2).inUse != otherHost || second.mesh.Backlog(1) > 0 {
+		t.Errorf("the peer is taken to be at %s, and %d of its bytes are unacknowledged", first.book.peer(2).inUse, second.mesh.Backlog(1))
+	}
+}
+
+type fixedResolver []netip.Addr
+
+func (r fixedResolver) LookupNetIP(context.Context, string, string) ([]netip.Addr, error) {
+	return r, nil
+}
+
+func TestANameKeepsToAnAddressThatWorks(t *testing.T) {
+	one, two := listedAddress(1), listedAddress(2)
+	o := Options{Resolver: fixedResolver{netip.MustParseAddr("2001:db8::1"), one.Addr(), two.Addr()}}
+	for last, want := range map[netip.AddrPort]netip.AddrPort{{}: one, two: two, otherHost: one} {
+		if got, err := o.Resolve(t.Context(), "n.test:7100", last); got != want {
+			t.Errorf("after %s it gave %s (error: %v)", last, got, err)
+		}
+	}
+	o.Resolver = fixedResolver{netip.MustParseAddr("127.0.1.1")}
+	if got, err := o.Resolve(t.Context(), "n.test:7100", one); err == nil {
+		t.Errorf("a working address gave way to %s", got)
+	}
 }
 
 func TestANodeOnLoopbackSaysWhyItReachesNobody(t *testing.T) {

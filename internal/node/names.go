@@ -46,6 +46,10 @@ func (o Options) Resolve(ctx context.Context, address string, last netip.AddrPor
 	if chosen < 0 {
 		chosen = max(0, slices.IndexFunc(found, netip.Addr.Is4))
 	}
+	// An edit of /etc/hosts can do this, and must not cut off a node that works.
+	if found[chosen].IsLoopback() && last.IsValid() && !last.Addr().IsLoopback() {
+		return netip.AddrPort{}, fmt.Errorf("it now gives the loopback address %s", found[chosen])
+	}
 	return netip.AddrPortFrom(found[chosen], uint16(port)), nil
 }
 

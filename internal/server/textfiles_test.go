@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
+	"log/slog"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -48,7 +49,7 @@ func TestFilesMeanTheSameHoweverTheyWereSaved(t *testing.T) {
 	keys := link.Keys{Current: link.Key{1}, Next: link.Key{2}}
 	read := func(t *testing.T, save func(string) string) []any {
 		o := Options{
-			Options: node.Options{ClusterFile: saveFile(t, save(nodes)), Name: "n0"}, KeyFile: saveFile(t, save(string(keys.Marshal()))),
+			Options: node.Options{ClusterFile: saveFile(t, save(nodes)), Name: "n0", Logger: slog.New(slog.DiscardHandler)}, KeyFile: saveFile(t, save(string(keys.Marshal()))),
 			PasswordFile: saveFile(t, save(password+"\n")), UsersFile: saveFile(t, save(users)),
 		}
 		byNode, err := loadAccess(t.Context(), o)
@@ -69,6 +70,17 @@ func TestFilesMeanTheSameHoweverTheyWereSaved(t *testing.T) {
 				t.Errorf("got %v, want %v", got, want)
 			}
 		})
+	}
+}
+
+func TestASpaceBesideAPasswordIsPointedOut(t *testing.T) {
+	for text, want := range map[string]bool{"two words\r\n\r\n": false, "secret \n": true, "# a note\nsecret\n": true} {
+		var log strings.Builder
+		s := &secrets{logger: slog.New(slog.NewTextHandler(&log, nil)), users: auth.NewUsers(nil)}
+		check(t, s.setPassword([]byte(text)))
+		if warned := log.Len() > 0; warned != want || strings.Contains(log.String(), "secret") {
+			t.Errorf("for %q it logged %q", text, &log)
+		}
 	}
 }
 
