@@ -1,0 +1,140 @@
+# Sorted sets, places, sets, lists and streams
+
+2027-01-08. Current. All times are rough: they come from an EPYC that others were loading too, and each was taken once.
+
+## The problem
+
+A dispatch service could not find the nearest free driver, and no queue library ran. Five families of commands were missing. A collection of ten million
+must cost what a command touches, ranks included. The nearest of 100,000 drivers must stay quick to find after each has moved 100 times. Every replica must
+reach the same bytes and the same count of work, on any processor. And whatever is stored must be read for ever.
+
+## One tree for all four kinds
+
+[Adding a command](../docs/adding-commands.md#trees) has the format. It is a B+ tree whose branches count their entries. Its root is in the key's record,
+and its other pages are members that are overwritten in place.
+
+| Option | For | Against |
+| --- | --- | --- |
+| A row for each score, as in Kvrocks | Two small writes | A rank takes a scan. Moves leave tombstones: an earlier trial's read of 200 members went from 60 µs to 400-1,100 µs after 15 to 40 moves each. `Scan` also empties the write buffer. Not built again. |
+| Pages for scores, and rows for sets, lists and streams, as first planned | The least bytes written for a push | Three more layouts, each with a small form and a large one. `LINSERT` renumbers rows, `SPOP` has no even draw, and a queue leaves a trail of tombstones at its head. Not built. |
+| **One tree** | One format and one test against a model. A small collection is a tree of one page, so no command has two forms. Only `ZSCAN` scans the store. | A write rewrites a page at each height: 3 to 5 KB in a set of 100,000. |
+
+A large sorted set also has a row for each member, because nearly every command begins with a member's score. A set has none: its entries begin with
+the member's hash, which is also `SSCAN`'s cursor.
+
+- **Long entries** keep 64 bytes in their page and the whole in a member. A bound between pages can be long too, so it is the same kind of text.
+- **Growth at one end** splits off only the new entry, so timers, queues and streams fill their pages.
+- **A page that ends as it began is not written.** A driver who moves a short way leaves the counts above unchanged.
+- **A missing page ends the command by a panic that `tree.Guard` recovers,** as does a meter that has stopped. The hash's way, to carry on as if the key were
+  absent, would need a check after every step of a descent.
+
+### The size of a page
+
+With 100,000 drivers and 500,000 moves, on Pebble (`BenchmarkMovingDrivers`):
+
+| Most bytes | A move: mean, p99, work | Nearest: median, work | Written to disk |
+| --- | --- | --- | --- |
+| 768 | 34 µs, 117 µs, 57,000 | 53 µs, 128,000 | 126 MB |
+| **1,536** | 37 µs, 245 µs, 56,000 | 45 µs, 110,000 | 171 MB |
+| 3,072 | 37 µs, 400 µs, 59,000 | 47 µs, 108,000 | 229 MB |
+
+The guess was that this would matter much, and it hardly does: the profile is flat, with a fifth in Pebble's reads and an eighth in decoding. 768 is a little better for moves.
+1,536 was kept because a page of 768 holds only two entries of 256 bytes, as a stream's often are, and a range needs twice the reads. That side was not timed.
+
+### At ten million
+
+Medians in µs, from `BenchmarkTenMillionMembers`, before discards were added. The last row no longer fits in the caches.
+
+| Members | `ZSCORE` | `ZRANK` | `ZRANGE` of one | `ZCOUNT` | `ZINCRBY` | `ZPOPMIN` | `DEL` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,000 | 2 | 4 | 3 | 5 | 11 | 8 | 16 |
+| 100,000 | 2 | 8 | 8 | 14 | 23 | 20 | 27 |
+| 10,000,000 | 19 | 53 | 29 | 42 | 110 | 26 | 27 |
+
+## The nearest place
+
+Redis reads nine cells that cover the radius, measures all that is in them, and sorts. So its cost follows the radius. Here one queue holds cells and
+places by their distance, or a bound on it. A cell is divided only when its turn comes, and the search stops at `COUNT`. Whether to divide a cell is asked of the branches, so a far
+leaf is never read. `DESC` is the same search with the other bound. A search over the tree's own pages was rejected on paper: a page's range of geohashes may straddle half the map.
+
+| Moves of each of 100,000 drivers | 1 | 10 | 40 | 100 |
+| --- | --- | --- | --- | --- |
+| Nearest within 50 km: median, p99, in µs | 59, 416 | 59, 435 | 56, 566 | 63, 513 |
+
+Package `geo` has its own Taylor series. Package `portable`, which scripts use, is exact but takes about a microsecond a call, and one search makes over a thousand.
+A full run compiles `kv` for arm64 and looks for fused instructions. Nothing has been *run* on arm64.
+
+Comparing the search with brute force found one fault. At longitude 180 a geohash has a 54th bit, so a float holds only the even ones, and a cell's bounds rounded into its neighbour.
+
+## Removing a long range
+
+The first version deleted each entry at once, and called the limit on work fair: 12,000 members of a sorted set, or 270,000 entries of a stream. Timing it beside
+Redis showed the trap. A stream had grown 200,000 past its `MAXLEN`, and from then on every `XADD` failed. A cleanup by `ZREMRANGEBYSCORE` that has once fallen behind would never catch up either.
+
+| Option | Outcome |
+| --- | --- |
+| Build what stays anew, under a new generation | Kept, for when at most 1,024 entries stay. It frees all the space at once, but does nothing for half of a large set. |
+| Let the keyspace's sweep free unhooked pages | It would free space with no writes. But the sweep knows no kind, and would have to follow `RENAME` and rewrite records. Not built. |
+| **Unhook the pages, and let later writes to the key free them** | Any range of 256 or more costs about a million units. A sorted set's rows go stale meanwhile, so while there are any, each row is checked against the tree. |
+
+A write frees at least one more entry than it adds. With a fixed amount for each write, large batches outran it; `TestDiscardsDoNotPileUp` shows that.
+**A key that is never written again keeps its discards until it is deleted,** so removing half of such a set does not empty a full disk.
+
+## Prices and permits
+
+`BenchmarkHeaviest` has 30 more kinds. The longest transaction of each took 12 to 55 ms, against 26 to 44 for hashes, so the first guesses at the prices stood.
+Four kinds are so large that only 2 to 7 fit, and those took less.
+
+A wrong guess: that the meter already paced these commands. Each call to the store earns allowance, on the ground that a command's calls follow its arguments. `ZINTERSTORE` and `COPY`
+break that. So these commands are *rationed*, and beyond about two million units they need a permit. With 30 clients repeating a `ZUNIONSTORE` that is too much work, on five nodes that shared two cores,
+another client's `INCR` took at most 0.24 s and there was no election.
+
+From a slow disk, a walk names the pages of each branch before it reads them, and a wide command has its pages fetched height by height. In the test's model of a disk, such commands wait under 250 times
+for 330 reads or many more. **The lookups of `ZINTER`, `SINTER` and the differences are not fetched ahead,** nor are random draws.
+
+## A salvage that loses a member
+
+Dropping the whole key would throw away ten million elements for one page. So a tree checks each page against its parent's count and height, and says that it is damaged only when a command comes to the hole.
+A lost *row* leaves no hole: `ZSCORE` would answer nil. So the record counts the tree's own members, `salvage` corrects the total, and a sorted set compares the two before it believes a miss.
+
+## Beside Redis
+
+`bench/collections.sh` gives thousands of requests a second on one key, from 50 clients. Five nodes and the client shared **two cores**, so every write was applied five times on them.
+Redis 7.0 had the same cores, `appendfsync always`, no replica and a Unix socket. `SET` and `GET` are there for scale.
+
+| Command | Holdfast, 100 | Redis, 100 | Holdfast, 100,000 | Redis, 100,000 |
+| --- | --- | --- | --- | --- |
+| `SET` | 10.7 | 17.9 | 9.0 | 16.8 |
+| `GET` | 21.9 | 91.2 | 18.1 | 78.1 |
+| `ZADD` | 7.7 | 16.2 | 2.6 | 8.9 |
+| `ZSCORE` | 19.8 | 88.2 | 15.6 | 69.8 |
+| `ZRANK` | 21.0 | 98.4 | 14.9 | 92.9 |
+| `ZRANGE` of ten | 22.0 | 84.3 | 13.6 | 67.6 |
+| `GEOADD` | 6.9 | 14.6 | 2.9 | 15.2 |
+| `GEOSEARCH`, nearest within 1 km | 13.2 | 38.2 | 9.3 | 25.0 |
+| `GEOSEARCH`, nearest within 10 km | 14.6 | 37.3 | 9.6 | 0.4 |
+| `SADD` | 7.6 | 89.6 | 4.8 | 16.7 |
+| `SISMEMBER` | 20.8 | 75.8 | 14.8 | 64.0 |
+| `RPOPLPUSH` | 6.5 | 16.2 | 4.4 | 14.7 |
+| `LRANGE` of ten | 20.6 | 93.5 | 17.9 | 80.4 |
+| `XADD` with `MAXLEN` | 7.5 | 12.4 |
+| `XREVRANGE` of ten | 16.4 | 62.2 | failed |  |
+| `XADD` with `MAXLEN` | failed |  |
+
+Among 100 members nearly every `SADD` changes nothing, which Redis does not sync. The lists have three times as many elements as their columns say. Holdfast is behind
+on everything but the wide search in a large set.
+
+## Where the replies differ from Redis 7.0
+
+The comparison sends random commands, a sixth of them spoilt, and compares bytes in both protocols. It also runs them in transactions and scripts, and under `WATCH`. It passes over these:
+
+- `-0`, which Redis keeps only in a large sorted set. The order of a set, and of places when none was asked for. The last digits of `STOREDIST`. The digits of a score in `ZSCAN` of a small set.
+- What Redis leaves undefined: `BYLEX` among scores that differ, `GEOPOS` of a score that is no geohash, and `LPOS` with the least `RANK`.
+- A cursor that is empty or negative, as for `HSCAN`. `COPY` to another database.
+
+It does not try `XADD *`, trimming with `~` that removes anything, `OBJECT` or `MEMORY`, which have tests of their own. A malformed `XREAD` is refused when it is queued, since its keys cannot be found.
+
+## Left to do
+
+`XINFO`, `XSETID` and `SORT`; `WITHSCORE` for `ZRANK`, from Redis 7.2. A stream's header already keeps the highest deleted and trimmed IDs, for a reader that wants to know of a gap.
+Decoding allocates each page anew, which a pool could save.
