@@ -86,7 +86,6 @@ func (s *keyOwner) drawWrite(transaction bool) operation {
 	if len(op.commands) > 1 && (transaction || !once) {
 		op.commands = slices.Insert(op.commands, 1, s.drawCommands(readTemplates, collectionReads)...)
 	}
-	op.lightenPipeline()
 	for i := range op.commands {
 		if once && (i == 0 || !transaction) {
 			op.ids = append(op.ids, s.requestID())

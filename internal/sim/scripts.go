@@ -1,9 +1,6 @@
 package sim
 
-import (
-	"slices"
-	"strings"
-)
+import "strings"
 
 // A template is split at its spaces, so these scripts have none. Most use a key that they do not
 // name, which the next read must see. That key is the last argument.
@@ -31,16 +28,6 @@ func init() {
 		"EVAL "+costlyScript+" 1 hash counter",
 		"EVALSHA "+unknownScript+" 1 key",
 	)
-}
-
-// lightenPipeline keeps a pipeline from ending early, as kv.Batch does after much work. A gateway
-// would send the rest again, but an owner's model takes a pipeline whole.
-func (op operation) lightenPipeline() {
-	for _, args := range op.commands {
-		if i := slices.Index(args, heavyScript); i >= 0 && op.isPipeline() {
-			args[i] = costlyScript
-		}
-	}
 }
 
 // likelyKey returns the argument that is most likely to be a key which a command changes.
