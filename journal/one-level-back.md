@@ -22,7 +22,7 @@ The tests had the same lean. The simulator founded its clusters at level 1, and 
 
 A leader that has applied nothing takes a *birth* as proof of level 3, so a restart costs no extra round trip. Only a new cluster's first leader waits for its first commit.
 The raise needs no `finalize` because any process that has a link knows level 3. It also happens when a cluster of `3f89889` that was never finalized is rolled, and that program runs the result.
-A model that had not written the raise read it, and found no way to serve below level 3: only an entry of level 3 gives a birth, and a restore begins without one. It staged no case of its own. By its reading, an older group that cannot commit serves no reads either.
+A model that had not written the raise read it, and found no way to serve below level 3: only an entry of level 3 gives a birth, and a restore begins without one. It staged levels 1 and 2 with full disks, a damaged or stalled first leader, two empty disks, an unvouched birth and links of level 3. Each group was raised, and served. By its reading, an older group that cannot commit serves no reads either.
 
 **Directories are raised by their groups, not as they are opened.** Raising at once would have been simpler. But an operator who tries to roll straight from `f3c4fdb` gets one node that can talk with nobody,
 and must be able to put the old program back. So `storage` still writes nothing that the directory's level does not allow. `TestANodeAmongThoseOfAnOlderReleaseCanGoBack` holds that.

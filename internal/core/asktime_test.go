@@ -111,3 +111,15 @@ func TestAnOriginThatDoesNotKnowTheLevelShortensNoLife(t *testing.T) {
 		}
 	}
 }
+
+func TestLivesAreDatedByAMajorityBeforeTheRaise(t *testing.T) {
+	c := writtenCluster(sim.Options{NoRelay: true}, level.Third)
+	nodes := c.Nodes()
+	stopMachines(c, 200*time.Millisecond, nodes[:2]...)
+	for _, n := range nodes[2:] {
+		c.SetLink(n.ID, nodes[0].ID, sim.Link{Delay: 50 * time.Millisecond})
+	}
+	if err := shortLife(t, c, nodes[1]); err != nil {
+		t.Error(err)
+	}
+}
