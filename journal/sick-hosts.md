@@ -26,7 +26,8 @@ The newest lines are dropped, since the first ones of an incident name its cause
 
 `node/addresses.go` has the rules, and `link/addresses.go` the little that the mesh must tell it. The simulator has no addresses and sends no challenge, so its timing is as it was.
 
-A peer that gets no heartbeats is silent between calls. If its host sends from a second address, every call would have moved it there and back. So its present address is challenged first, and has half a second to answer.
+A wrong guess: a peer that gets no heartbeats, and whose host sends from a second address, would be moved there and back on every call. A rule was written against that, and its test passed without it,
+since each call acknowledges the end of the last exchange. The rule is gone. Such a peer can move for a moment when they first meet, to an address that works.
 
 A restarted peer has no session, so its hello must be answered at its source. That moves nothing, since a hello may be a recording, and each hello gets one answer at most.
 
@@ -43,7 +44,9 @@ IP address waits for the name server's cache. A process that is already known ma
 | A running peer's address changes, in virtual time | never | 171 to 180 ms; up to 298 ms at 30% loss |
 | All peer ports change in the file | `CLUSTERDOWN` until a restart | the nodes go on serving |
 
-A wrong guess: the node whose name is 127.0.1.1 would always get `EINVAL`. Where its peers are on the same machine its packets leave, and nobody answers them. So the warning
+The scripts for the NAT, the names and the ports also pass with one node of five on `3f89889`.
+
+Another wrong guess: the node whose name is 127.0.1.1 would always get `EINVAL`. Where its peers are on the same machine its packets leave, and nobody answers them. So the warning
 rests on the two addresses, and not on the error.
 
 ## A node's own ports

@@ -42,8 +42,6 @@ type Reach struct {
 	Answering, Recent bool
 	// Lost means that they have been sent for about a second, and none was acknowledged.
 	Lost bool
-	// Occasional means that the peer gets no heartbeats, so it may have had nothing to acknowledge.
-	Occasional bool
 	// Challenge is the latest that the peer has acknowledged, or zero.
 	Challenge uint64
 }
@@ -55,7 +53,7 @@ func (m *Mesh) Reach(now time.Duration, to cluster.NodeID) Reach {
 		return Reach{}
 	}
 	quiet, patience := now-p.routes.direct.arrivedAt, 4*m.config.Beat
-	r := Reach{Answering: quiet < patience, Recent: quiet < max(cutAfter, patience), Occasional: !p.neighbour, Challenge: p.challengeMet}
+	r := Reach{Answering: quiet < patience, Recent: quiet < max(cutAfter, patience), Challenge: p.challengeMet}
 	r.Lost = !r.Recent && (p.neighbour && now-m.born > cutAfter || p.unreachable(now))
 	return r
 }

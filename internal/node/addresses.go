@@ -23,8 +23,6 @@ const (
 	// challengeGap spaces the challenges to one address, and returnGap those to a listed address that is not in use.
 	challengeGap = 100 * time.Millisecond
 	returnGap    = time.Second
-	// idlePatience is how long the address of a peer that gets no heartbeats has to show that it still works.
-	idlePatience = 500 * time.Millisecond
 	// maxChallenges is how many are remembered for a peer. It lets one address take well over a second to answer.
 	maxChallenges = 32
 )
@@ -123,19 +121,9 @@ func (b *addressBook) heard(now time.Duration, arrival link.Arrival, source neti
 		}
 	case source == p.listed && !reach.Answering:
 		b.use(id, source)
-	case source == p.listed:
-		b.challenge(now, id, source, challengeGap)
-	case reach.Answering:
-	case reach.Occasional && p.inUse.IsValid() && !p.challenged(p.inUse, func(c challenge) bool { return now-c.sentAt >= idlePatience }):
-		b.challenge(now, id, p.inUse, challengeGap) // a host may well send from another address than it listens on
-	default:
+	case source == p.listed || !reach.Answering:
 		b.challenge(now, id, source, challengeGap)
 	}
-}
-
-// challenged reports whether an address has left unanswered a challenge that meets a condition.
-func (p *peerAddress) challenged(address netip.AddrPort, condition func(challenge) bool) bool {
-	return slices.ContainsFunc(p.challenges, func(c challenge) bool { return c.to == address && condition(c) })
 }
 
 // isRelay reports whether another peer is known to be at an address. That only saves challenges that must fail.
@@ -147,7 +135,7 @@ func (b *addressBook) isRelay(source netip.AddrPort) bool {
 // challenge tries an address, unless that was done within gap.
 func (b *addressBook) challenge(now time.Duration, id cluster.NodeID, address netip.AddrPort, gap time.Duration) {
 	p := b.peer(id)
-	if p.challenged(address, func(c challenge) bool { return now-c.sentAt < gap }) {
+	if slices.ContainsFunc(p.challenges, func(c challenge) bool { return c.to == address && now-c.sentAt < gap }) {
 		return
 	}
 	if len(p.challenges) == maxChallenges {

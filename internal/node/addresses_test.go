@@ -236,7 +236,9 @@ func TestPeersWithoutHeartbeatsMoveOnlyWhenTheyMust(t *testing.T) {
 		second.mesh.Send(w.now, 1, link.Data, []byte("news"))
 	}
 	second.source = otherHost
-	call()
+	for range 10 {
+		call()
+	}
 	if w.run(time.Second); first.moves > 0 {
 		t.Error("a peer that answers at its listed address was moved to another")
 	}
