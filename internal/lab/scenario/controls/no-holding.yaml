@@ -5,4 +5,4 @@
   new: |-
     case best.Node == 0:
       o.fail(r, replyNoLeader, Refused)
-- {file: internal/gateway/replies.go, old: "if allRefused {", new: "if allRefused && false {"}
+- {file: internal/gateway/session/output.go, old: "if !allRefused {", new: "if !allRefused || true {"}
