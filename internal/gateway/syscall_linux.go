@@ -3,7 +3,12 @@ package gateway
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
+
+// pollHangUp is the event of a peer that has closed its side.
+const pollHangUp = unix.POLLRDHUP
 
 // These sockets never block, so the scheduler need not be told of the calls,
 // which saves waking its monitor thread.

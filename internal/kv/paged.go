@@ -26,24 +26,28 @@ const (
 // registerPaged is register for commands that use trees, or that do any amount of work for a few arguments. Any error undoes such a command's changes.
 func registerPaged(since level.Level, family []Spec) {
 	for i, spec := range family {
-		family[i].run = func(x *execution, args [][]byte) error {
-			x.readRangesAheadIfSlow()
-			undo := x.savepoint()
-			x.Meter.Ration(len(args))
-			err := tree.Guard(func() error { return spec.run(x, args) })
-			if x.Meter.EndRation(); err != nil {
-				undo()
-			}
-			switch {
-			case err != tree.ErrHalted:
-				return err
-			case x.Meter.Stopped():
-				return errTooMuchWork
-			}
-			return errDamaged
-		}
+		family[i].run = guarded(spec.run)
 	}
 	register(since, family)
+}
+
+func guarded(run handler) handler {
+	return func(x *execution, args [][]byte) error {
+		x.readRangesAheadIfSlow()
+		undo := x.savepoint()
+		x.Meter.Ration(len(args))
+		err := tree.Guard(func() error { return run(x, args) })
+		if x.Meter.EndRation(); err != nil {
+			undo()
+		}
+		switch {
+		case err != tree.ErrHalted:
+			return err
+		case x.Meter.Stopped():
+			return errTooMuchWork
+		}
+		return errDamaged
+	}
 }
 
 // charge pays for work, or else ends a command of registerPaged.
@@ -186,13 +190,18 @@ func popFirst[T sized](x *execution, args [][]byte, start, end string, open func
 	if err != nil {
 		return err
 	}
-	for _, key := range o.keys {
+	return popFirstOf(x, o.keys, 2, open, func(opened T) error { return pop(opened, o) })
+}
+
+// popFirstOf replies with an array of some length, which has the first key that is there, and then what pop adds.
+func popFirstOf[T sized](x *execution, keys [][]byte, length int64, open func(*execution, []byte) (T, error), pop func(T) error) error {
+	for _, key := range keys {
 		if opened, err := open(x, key); err != nil {
 			return err
 		} else if opened.Len() > 0 {
-			x.arrayOf(2)
+			x.arrayOf(length)
 			x.bulk(key)
-			return pop(opened, o)
+			return pop(opened)
 		}
 	}
 	return x.nullArray()

@@ -40,6 +40,15 @@ func decodeScore(b []byte) float64 {
 // small to hold comes back as infinity or zero, and not inRange.
 func (x *execution) readDouble(text []byte) (f float64, ok, inRange bool) {
 	x.charge(work.PriceScore + len(text)*work.PriceDigit)
+	f, ok, inRange, price := strtod(text)
+	if price > 0 {
+		x.charge(price)
+	}
+	return f, ok, inRange
+}
+
+// strtod also returns the price of the work, beyond that of any number of its length.
+func strtod(text []byte) (f float64, ok, inRange bool, price int) {
 	digits, exponentMarks := bytes.TrimLeft(text, "+-"), "eE"
 	if len(digits) > 2 && is(digits[:2], "0x") {
 		if exponentMarks = "pP"; !bytes.ContainsAny(digits, exponentMarks) {
@@ -48,7 +57,7 @@ func (x *execution) readDouble(text []byte) (f float64, ok, inRange bool) {
 	}
 	f, err := strconv.ParseFloat(string(text), 64)
 	if err != nil && !errors.Is(err, strconv.ErrRange) || math.IsNaN(f) || bytes.IndexByte(text, '_') >= 0 {
-		return 0, false, false
+		return 0, false, false, 0
 	}
 	if end := bytes.IndexAny(digits, exponentMarks); end >= 0 {
 		digits = digits[:end]
@@ -56,11 +65,11 @@ func (x *execution) readDouble(text []byte) (f float64, ok, inRange bool) {
 	inRange = err == nil && (f != 0 || len(bytes.Trim(digits, "0.xX")) == 0)
 	const easyDigits, leastNormal = 19, 0x1p-1022
 	if !inRange || f != 0 && math.Abs(f) < leastNormal {
-		x.charge(work.PriceHardScore)
+		price = work.PriceHardScore
 	} else if len(digits) > easyDigits+len(".") {
-		x.charge(work.PriceFloat)
+		price = work.PriceFloat
 	}
-	return f, true, inRange
+	return f, true, inRange, price
 }
 
 // parseScore takes what Redis takes for a double, and otherwise returns the given error.

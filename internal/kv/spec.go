@@ -44,6 +44,8 @@ type Spec struct {
 	// seeks, if set, lists what it looks for in that key's tree, if the key is of the kind seeksIn.
 	seeks   seeker
 	seeksIn keyspace.Kind
+	// wait is set for a command that may block. It takes arguments that suit Arity.
+	wait func(args [][]byte) (waiting, error)
 }
 
 type handler func(x *execution, args [][]byte) error
@@ -53,6 +55,9 @@ type handler func(x *execution, args [][]byte) error
 // Prepare's request goes to every group, and the caller combines the replies:
 // an integer each for DBSIZE, and OK each for FLUSHALL.
 func (s *Spec) WholeGroup() bool { return s.Keys == nil }
+
+// MayBlock reports whether the command can keep its client waiting: see PrepareBlocking.
+func (s *Spec) MayBlock() bool { return s.wait != nil }
 
 func (s *Spec) accepts(count int) bool {
 	return count <= MaxArguments && (count == s.Arity || s.Arity < 0 && count >= -s.Arity)

@@ -19,7 +19,7 @@ func init() {
 		reads("xlen", 2, opening(openStream, func(x *execution, s *stream, _ [][]byte) error { return x.integer(s.Len()) })),
 		reads("xrange", -4, streamRange(ascending)),
 		reads("xrevrange", -4, streamRange(descending)),
-		{Name: "xread", Arity: -4, Keys: keysOfStreamRead, Movable: true, run: streamRead},
+		{Name: "xread", Arity: -4, Keys: keysOfStreamRead, Movable: true, run: streamRead, wait: waitForStreams},
 	})
 }
 

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"math"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/kv/tree"
 	"github.com/tarrow/holdfast/internal/kv/work"
@@ -62,6 +63,8 @@ func streamRange(backward bool) handler {
 type streamReading struct {
 	count     int64 // of entries from each stream; zero or less for all
 	keys, ids [][]byte
+	blocks    bool
+	timeout   time.Duration
 }
 
 func parseStreamReading(args [][]byte) (r streamReading, err error) {
@@ -76,7 +79,8 @@ func parseStreamReading(args [][]byte) (r streamReading, err error) {
 		case more > 0 && is(args[0], "streams"):
 			return r, replyError("ERR Unbalanced XREAD list of streams: for each stream key an ID or '$' must be specified.")
 		case more > 0 && is(args[0], "block"):
-			return r, replyError("ERR XREAD BLOCK is not supported; read without BLOCK, and ask again after a pause")
+			r.blocks = true
+			r.timeout, err = parseMilliseconds(args[1])
 		case more > 1 && is(args[0], "group"):
 			return r, replyError("ERR The GROUP" + notForXREAD)
 		case more >= 0 && is(args[0], "noack"):

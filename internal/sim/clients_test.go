@@ -18,6 +18,11 @@ func TestClientsUseEveryCommand(t *testing.T) {
 	if clients.Audit(); c.Err() != nil {
 		t.Fatal(c.Err())
 	}
+	blocked := startBlockedClients(c, clients) // they wait for each other, so no one key owner could run them
+	c.Run(4 * time.Second)
+	if blocked.audit(); c.Err() != nil {
+		t.Fatal(c.Err())
+	}
 	names := []string{"exec", "watch", "pipeline"}
 	for _, spec := range kv.Specs() {
 		names = append(names, spec.Name)

@@ -48,6 +48,9 @@ func (k *connection) send(op operation) *Call {
 	}
 	p.calls = append(p.calls, call)
 	p.post(func() { k.read(op, call) })
+	if op.blocks {
+		return call
+	}
 	c.After(AnswerWithin, func() {
 		// The session would answer in the core's place, so the core's calls are checked too.
 		if (!call.Ended || call.flights > 0 && !call.cutOff && p.alive()) && !p.paused && p.pausedUntil < call.BeganAt {

@@ -31,6 +31,8 @@ func (host) Observe(bool, time.Duration) {}
 
 func (host) Jitter(time.Duration) time.Duration { return 0 }
 
+func (h host) HungUp() bool { return h.k.call.HungUp }
+
 func (h host) Wall() time.Time {
 	_, wall := h.k.process.readClocks()
 	return wall

@@ -16,6 +16,8 @@ type operation struct {
 	watching *connection
 	// ids has a request ID for each of the first few commands.
 	ids []string
+	// blocks exempts it from AnswerWithin.
+	blocks bool
 }
 
 func single(args ...string) operation { return operation{commands: [][]string{args}} }

@@ -38,7 +38,7 @@ var (
 // a package also offers I/O, a clock or randomness of its own, only the listed
 // names may be used.
 var pureImports = map[string][]string{
-	"bytes": nil, "cmp": nil, "container/heap": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "hash": nil, "hash/crc32": nil,
+	"bytes": nil, "cmp": nil, "container/heap": nil, "container/list": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "hash": nil, "hash/crc32": nil,
 	"iter": nil, "maps": nil, "path": nil, "math": nil, "math/big": nil, "math/bits": nil, "slices": nil, "sort": nil,
 	"strconv": nil, "strings": nil, "unicode/utf16": nil, "unicode/utf8": nil, "unsafe": nil,
 

@@ -46,6 +46,9 @@ func describe(spec kv.Spec) []any {
 	} else if kv.Lookup([]byte(spec.Name)) != nil {
 		flags = append(flags, resp.Status("readonly"))
 	}
+	if spec.MayBlock() {
+		flags = append(flags, resp.Status("blocking"))
+	}
 	if spec.Movable {
 		flags = append(flags, resp.Status("movablekeys"))
 	}

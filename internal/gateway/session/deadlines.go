@@ -45,11 +45,13 @@ func (p *pipeline) failOverdue(overdue func(*request) bool) *request {
 	defer p.refuseFollowers()
 	for r := p.first; r != nil; r = r.next {
 		switch {
-		case r.state == answered:
+		case r.state == answered, p.blocked.isAt(r, parked):
 		case !overdue(r):
 			return r
 		case r.state == waiting:
 			p.answer(r, replyNotStarted)
+		case p.blocked.isAt(r, looking):
+			p.answer(r, replyReadLate)
 		case r.data.Write && p.withdraw(r, overdue):
 			p.answer(r, replyWithdrawn)
 		case r.data.Write:

@@ -19,6 +19,9 @@ type Host interface {
 	// Jitter returns a random time from zero to most.
 	Jitter(most time.Duration) time.Duration
 
+	// HungUp reports whether the client is known to have closed its side, even if some of its input is still unread.
+	HungUp() bool
+
 	// Wall reads the node's own clock, and Scripts returns its cache of them.
 	Wall() time.Time
 	Scripts() *kv.Scripts

@@ -38,11 +38,12 @@ const (
 
 // input is the bytes that have been received and are not yet requests.
 type input struct {
-	parser   resp.Parser
-	unparsed []byte
-	size     int           // of the last input
-	received time.Duration // when that was read
-	stopped  bool
+	parser     resp.Parser
+	unparsed   []byte
+	size       int           // of the last input
+	received   time.Duration // when that was read
+	stopped    bool
+	inputEnded bool
 
 	// These are about the command that is being read or run.
 	arrived              time.Duration // when it was read, less its wait
@@ -79,6 +80,10 @@ func (s *Session) Parse(now time.Duration) Progress {
 			if s.quitting || s.stopped {
 				s.finishInput()
 				return Ended
+			}
+			if s.blocked != nil && len(s.unparsed) > 0 {
+				s.pause(wait{reason: forBlocked})
+				break
 			}
 			args, s.unparsed, err = s.parser.Next(s.unparsed)
 		}

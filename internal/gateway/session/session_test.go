@@ -27,6 +27,7 @@ type driver struct {
 	account scarceAccount
 	calls   []*Call
 	scripts kv.Scripts
+	hungUp  bool
 }
 
 // scarceAccount leaves every claim to the test.
@@ -63,6 +64,7 @@ func (d *driver) Submit(call *Call) Flight {
 
 func (d *driver) Commands() Account                { return &d.account }
 func (d *driver) Cluster() *Cluster                { return &Cluster{Groups: d.groups} }
+func (d *driver) HungUp() bool                     { return d.hungUp }
 func (d *driver) Scripts() *kv.Scripts             { return &d.scripts }
 func (d *driver) Anyone() *auth.Credential         { return d.users.Anyone() }
 func (*driver) TimeAllowed() time.Duration         { return AnswerWithin }

@@ -10,7 +10,7 @@ import (
 
 // A session pauses, so that its driver stops reading and TCP slows the client down, before it
 // keeps a large command, before it sends a read whose reply will be large, after a wrong password,
-// and between the commands of a pipeline that has too much under way.
+// behind a blocking command, and between the commands of a pipeline that has too much under way.
 
 const (
 	// maxReplyBytes is what a session may hold before it pauses. It is generous because many
@@ -30,12 +30,13 @@ const (
 	forMemory
 	forRoom
 	forTime
+	forBlocked
 )
 
 // wait is why a session is paused.
 type wait struct {
 	reason       waitReason
-	began, until time.Duration // until is zero for room
+	began, until time.Duration // until is zero for room, and behind a blocking command
 
 	// These are set only for memory.
 	claimant *reservation
@@ -74,6 +75,11 @@ func (s *Session) resumeIfReady() {
 		if !s.stopped && s.now < w.until {
 			return
 		}
+	case forBlocked:
+		if !s.stopped && s.blocked != nil {
+			return
+		}
+		s.received, s.arrived = s.now, s.now // the next command's three seconds begin only now
 	case forMemory:
 		account, late := w.claimant.account, s.now >= w.until
 		if account.Collect() || late && account.Withdraw() {

@@ -1,0 +1,251 @@
+package core
+
+import (
+	"container/list"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// A request that Parks is a look for a blocked client. Its origin repeats it until it finds something: when
+// the leader hints that a key has changed (interest.go), when the leader changes, and every second in case a
+// hint was lost. Clients that wait for the same thing share those reads. See journal/blocking.md.
+
+const (
+	// LookEvery is how long a lost hint can delay a client, and how long one that has gone is remembered.
+	LookEvery = time.Second
+	// blindFor is how long looks may fail before their clients are told, so that they can try another node.
+	blindFor = 5 * time.Second
+
+	// The looks that are under way leave room for other requests, and routine ones for those that follow a hint.
+	maxLooks, maxRoutineLooks = 4096, 512
+
+	maxParkedBytes = 128 << 20
+	parkedOverhead = 1 << 10 // roughly what a client costs here and in its session, apart from its command
+)
+
+var replyTooManyParked = resp.AppendError(nil, "TRYAGAIN this node has too many blocked clients; back off and retry, or use another node")
+
+// parking holds an origin's blocked clients.
+type parking struct {
+	origin *Origin
+
+	byLook map[string]*feed
+	byKey  map[uint32]*list.List // of feeds, by the hash of each of their keys
+	// A feed is in one of these, unless its look is under way. Resting is in order of feed.due.
+	hinted, resting list.List
+	looking         int
+	bytes           int
+	leaders         map[cluster.GroupID]leadership // as of the last tick
+}
+
+type leadership struct {
+	node cluster.NodeID
+	term uint64
+}
+
+// feed is the clients that wait for the same look. It is that look's Waiter.
+type feed struct {
+	parking *parking
+	look    kv.Request
+	clients []parkedClient  // the longest waiting first
+	inKeys  []*list.Element // one for each of look.Keys
+
+	queue   *list.List // nil while its look is under way
+	inQueue *list.Element
+	due     time.Duration
+	looks   uint64        // how many it has begun
+	again   bool          // a hint has come since the last one began
+	sawAt   time.Duration // when one was last answered
+}
+
+type parkedClient struct {
+	Waiter
+	since time.Duration
+	// looks is the feed's count when the client joined. It may get only the reply to a later one, since
+	// an earlier one might show what was deleted before its command began.
+	looks uint64
+}
+
+func (p *parking) init(o *Origin) {
+	p.origin, p.byLook, p.byKey, p.leaders = o, map[string]*feed{}, map[uint32]*list.List{}, map[cluster.GroupID]leadership{}
+}
+
+func costOfParking(look *kv.Request) int {
+	return parkedOverhead + 4*len(look.Body) + 128*len(look.Keys)
+}
+
+func (p *parking) park(look kv.Request, w Waiter) {
+	if p.bytes+costOfParking(&look) > maxParkedBytes {
+		p.origin.counters.Shed++
+		w.Answer(replyTooManyParked, Refused)
+		return
+	}
+	f := p.byLook[string(look.Body)]
+	if f == nil {
+		f = p.open(look)
+	}
+	client := parkedClient{w, p.origin.node.Now() - w.Waited(), f.looks}
+	place := len(f.clients)
+	for place > 0 && f.clients[place-1].since > client.since { // one that lost a race for an element keeps its turn
+		place--
+	}
+	f.clients, p.bytes = slices.Insert(f.clients, place, client), p.bytes+costOfParking(&f.look)
+}
+
+// open begins with a look, since a hint may have come after the client's own.
+func (p *parking) open(look kv.Request) *feed {
+	look.Parks = false
+	f := &feed{parking: p, look: look, sawAt: p.origin.node.Now()}
+	p.byLook[string(look.Body)] = f
+	for _, key := range look.Keys {
+		if p.byKey[key] == nil {
+			p.byKey[key] = list.New()
+		}
+		f.inKeys = append(f.inKeys, p.byKey[key].PushBack(f))
+	}
+	f.moveTo(&p.hinted)
+	return f
+}
+
+func (p *parking) close(f *feed) {
+	delete(p.byLook, string(f.look.Body))
+	for i, key := range f.look.Keys {
+		if p.byKey[key].Remove(f.inKeys[i]); p.byKey[key].Len() == 0 {
+			delete(p.byKey, key)
+		}
+	}
+}
+
+func (f *feed) moveTo(queue *list.List) {
+	if f.queue != nil {
+		f.queue.Remove(f.inQueue)
+	}
+	if f.queue, f.inQueue = queue, nil; queue != nil {
+		f.inQueue = queue.PushBack(f)
+	}
+}
+
+// hint takes a leader's word that the key with a hash has changed.
+func (p *parking) hint(key []byte) {
+	if len(key) != 4 {
+		return
+	}
+	feeds := p.byKey[binary.BigEndian.Uint32(key)]
+	if feeds == nil {
+		return
+	}
+	for e := feeds.Front(); e != nil; e = e.Next() {
+		f := e.Value.(*feed)
+		if f.again = true; f.queue == &p.resting {
+			f.moveTo(&p.hinted)
+		}
+	}
+}
+
+// tick makes the looks at a group due if it has a new leader, which has no notes. A node
+// outside the group does not learn of that, and goes on at its routine pace.
+func (p *parking) tick() {
+	if len(p.byLook) == 0 {
+		clear(p.leaders)
+		return
+	}
+	for _, g := range p.origin.replicas.held {
+		was, known := p.leaders[g.id]
+		now := leadership{g.Guard.Leader(), g.Term()}
+		if p.leaders[g.id] = now; !known || now == was || now.node == 0 {
+			continue
+		}
+		for e := p.resting.Front(); e != nil; {
+			f := e.Value.(*feed)
+			if e = e.Next(); p.origin.known.Slots.GroupOf(int(f.look.Slot)) == g.id {
+				f.due = 0
+				p.resting.MoveToFront(f.inQueue)
+			}
+		}
+	}
+}
+
+// next returns a feed whose look should begin now, or nil.
+func (p *parking) next() *feed {
+	if e := p.hinted.Front(); e != nil && p.looking < maxLooks {
+		return e.Value.(*feed)
+	}
+	if e := p.resting.Front(); e != nil && p.looking < maxRoutineLooks && e.Value.(*feed).due <= p.origin.node.Now() {
+		return e.Value.(*feed)
+	}
+	return nil
+}
+
+// look begins the looks that are due.
+func (p *parking) look() {
+	for f := p.next(); f != nil; f = p.next() {
+		f.moveTo(nil)
+		if f.release(replyNoLeader, Refused, parkedClient.Abandoned); len(f.clients) == 0 {
+			p.close(f)
+			continue
+		}
+		f.looks, f.again, p.looking = f.looks+1, false, p.looking+1
+		p.origin.Submit(f.look, f)
+	}
+}
+
+// release answers the clients that are chosen. They are offered in order.
+func (f *feed) release(reply []byte, ending Ending, chosen func(parkedClient) bool) {
+	f.clients = slices.DeleteFunc(f.clients, func(c parkedClient) bool {
+		if !chosen(c) {
+			return false
+		}
+		f.parking.bytes -= costOfParking(&f.look)
+		c.Answer(reply, ending)
+		return true
+	})
+}
+
+func everyClient(parkedClient) bool { return true }
+
+// Answer wakes only as many clients as there are elements to pop, so that few tries are logged in vain.
+func (f *feed) Answer(reply []byte, ending Ending) {
+	p, now := f.parking, f.parking.origin.node.Now()
+	p.looking--
+	if ending == Answered {
+		f.sawAt = now
+		if takers := kv.Takers(reply); takers > 0 {
+			f.release(reply, ending, func(c parkedClient) bool {
+				takes := takers > 0 && c.looks < f.looks && !c.Abandoned()
+				if takes {
+					takers--
+				}
+				return takes
+			})
+			f.again = f.again || takers > 0
+		}
+	} else if now-f.sawAt >= blindFor {
+		f.release(reply, ending, everyClient)
+	}
+	switch {
+	case len(f.clients) == 0:
+		p.close(f)
+	case f.again && ending == Answered:
+		f.moveTo(&p.hinted)
+	default:
+		f.due = now + LookEvery
+		f.moveTo(&p.resting)
+	}
+}
+
+func (f *feed) Abandoned() bool       { return false }
+func (f *feed) Waited() time.Duration { return 0 }
+
+// stop answers every client. No look may be under way.
+func (p *parking) stop() {
+	for _, queue := range []*list.List{&p.hinted, &p.resting} {
+		for e := queue.Front(); e != nil; e = e.Next() {
+			e.Value.(*feed).release(ReplyStopping, Refused, everyClient)
+		}
+	}
+}

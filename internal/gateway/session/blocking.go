@@ -1,0 +1,192 @@
+package session
+
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// A blocking command is a task that goes round three steps: it looks whether there is anything, parks
+// in the node until there is, and tries a plain pop. XREAD needs no pop, since a look brings its
+// entries. Only parking is exempt from the three seconds. Later commands wait unread, as in Redis.
+
+// checkBlockedEvery is how often a parked session looks for what nothing would tell it of.
+const checkBlockedEvery = time.Second
+
+var (
+	replyTimedOut = resp.AppendNullArray(nil)
+	replyClosing  = errorf("CLUSTERDOWN the connection is closing, so the blocking command was given up and took nothing; try another node")
+	replyNoRights = errorf("NOPERM the user lost the right to this command while it was blocked")
+)
+
+type blockedStep uint8
+
+const (
+	looking blockedStep = iota
+	parked
+	popping
+)
+
+// blocked is a session's blocking command, from being read until it has its reply.
+type blocked struct {
+	*kv.Blocking
+	request *request
+	needs   auth.Rights
+	try     kv.Request
+	began   time.Duration
+
+	step    blockedStep
+	flight  Flight        // of that step
+	checkAt time.Duration // zero unless it is parked and needs checks
+}
+
+// block takes a command whose single try is given.
+func (s *Session) block(blocking *kv.Blocking, try kv.Request, needs auth.Rights) {
+	b := &blocked{Blocking: blocking, needs: needs, try: try, began: s.arrived}
+	b.request = &request{data: try, task: func(*request) {
+		if try.Once { // only the log knows whether the ID has popped already
+			s.pop(b)
+		} else {
+			s.call(b, looking, b.Look, b.request.arrived, s.looked)
+		}
+	}}
+	s.blocked = b
+	s.submit(b.request)
+}
+
+// call begins a step. If the command has ended by the time of the result, that is dropped.
+func (s *Session) call(b *blocked, step blockedStep, data kv.Request, arrived time.Duration, then func(*blocked, []byte)) {
+	b.step, b.checkAt = step, 0
+	b.flight = s.host.Submit(&Call{Request: data, Arrived: arrived, done: func(reply []byte) {
+		switch r := b.request; {
+		case b.flight == nil: // it was unparked
+		case r.state == answered:
+			s.finishTask(r, nil)
+		default:
+			s.restartClock(b)
+			b.step = looking
+			then(b, reply)
+		}
+	}})
+}
+
+// restartClock gives a command that was parked three seconds anew.
+func (s *Session) restartClock(b *blocked) {
+	if b.step == parked {
+		b.request.arrived = s.now
+		s.watchDeadline(b.request)
+	}
+}
+
+func (s *Session) looked(b *blocked, reply []byte) {
+	switch {
+	case !s.credential.Rights().Has(b.needs):
+		s.finishTask(b.request, replyNoRights)
+	case kv.Takers(reply) == 0:
+		b.Resolve(reply)
+		s.park(b)
+	case resp.Kind(reply[0]) == resp.Integer:
+		s.pop(b)
+	default:
+		s.finishTask(b.request, reply)
+	}
+}
+
+func (s *Session) pop(b *blocked) {
+	if s.isClosing() {
+		s.finishTask(b.request, replyClosing)
+		return
+	}
+	s.call(b, popping, b.try, b.request.arrived, func(b *blocked, reply []byte) {
+		if kv.IsNull(reply) {
+			s.park(b)
+		} else {
+			s.finishTask(b.request, reply)
+		}
+	})
+}
+
+// isClosing stops a session whose client has gone. What that sent after the command is not run, as in Redis.
+func (s *Session) isClosing() bool {
+	s.stopped = s.stopped || s.inputEnded || s.host.HungUp()
+	return s.stopped
+}
+
+func (s *Session) park(b *blocked) {
+	if reply := s.reasonToUnpark(b); reply != nil {
+		s.finishTask(b.request, reply)
+		return
+	}
+	look := b.Look
+	look.Parks = true
+	s.call(b, parked, look, b.began, s.looked)
+}
+
+// reasonToUnpark returns the reply of a command that may wait no longer, or nil. The null is true
+// of the moment at which the command last found nothing.
+func (s *Session) reasonToUnpark(b *blocked) []byte {
+	switch {
+	case b.Timeout > 0 && s.now >= b.began+b.Timeout:
+		return replyTimedOut
+	case s.stopped || s.inputEnded:
+		return replyClosing
+	case b.checkAt == 0 || s.now < b.checkAt:
+	case s.isClosing():
+		return replyClosing
+	case s.memory.Short() && s.commands.Held() > s.memory.Allowance():
+		return replyNoMemory
+	}
+	return nil
+}
+
+// advanceBlocked ends a wait that is over, and forgets a command that has its reply.
+func (s *Session) advanceBlocked() {
+	b := s.blocked
+	if b == nil {
+		return
+	}
+	r := b.request
+	if b.step == parked {
+		reply := s.reasonToUnpark(b)
+		if reply == nil && r.state != answered {
+			s.planCheck(b)
+			return
+		}
+		b.flight.Abandon()
+		b.flight, b.step, r.arrived = nil, looking, s.now
+		s.finishTask(r, reply)
+	} else if b.flight != nil && (s.abandoned || b.step == popping && s.inputEnded) {
+		b.flight.Abandon()
+	}
+	if r.state == answered {
+		s.blocked = nil
+	}
+}
+
+// planCheck spares most sessions the checks. A driver that is reading learns of a hang-up by itself.
+func (s *Session) planCheck(b *blocked) {
+	if b.checkAt <= s.now {
+		b.checkAt = 0
+		if s.Paused() || s.commands.Held() > s.memory.Allowance() {
+			b.checkAt = s.now + checkBlockedEvery
+		}
+	}
+}
+
+// wakeTimes returns when a parked command times out, and when it is next checked. Zero is never.
+func (b *blocked) wakeTimes() (timeout, check time.Duration) {
+	if b == nil || b.step != parked {
+		return 0, 0
+	}
+	if b.Timeout > 0 {
+		timeout = b.began + b.Timeout
+	}
+	return timeout, b.checkAt
+}
+
+// isAt reports whether r is the blocking command, and at a step.
+func (b *blocked) isAt(r *request, step blockedStep) bool {
+	return b != nil && b.request == r && b.step == step
+}
