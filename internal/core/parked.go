@@ -13,7 +13,10 @@ import (
 
 // A request that Parks is a look for a blocked client. Its origin repeats it until it finds something: when
 // the leader hints that a key has changed (interest.go), when the leader changes, and every second in case a
-// hint was lost. Clients that wait for the same thing share those reads. See journal/blocking.md.
+// hint was lost. Clients that wait for the same thing share those reads.
+//
+// A command's first look does not park, and is answered whatever is found. It too is shared and paced here, because
+// one entry in a stream makes all its readers come back at once. See journal/blocking.md.
 
 const (
 	// LookEvery is how long a lost hint can delay a client, and how long one that has gone is remembered.
@@ -22,7 +25,7 @@ const (
 	blindFor = 5 * time.Second
 
 	// The looks that are under way leave room for other requests, and routine ones for those that follow a hint.
-	maxLooks, maxRoutineLooks = 4096, 512
+	maxLooks, maxRoutineLooks = 1024, 256
 
 	maxParkedBytes = 128 << 20
 	parkedOverhead = 1 << 10 // roughly what a client costs here and in its session, apart from its command
@@ -69,6 +72,7 @@ type parkedClient struct {
 	// looks is the feed's count when the client joined. It may get only the reply to a later one, since
 	// an earlier one might show what was deleted before its command began.
 	looks uint64
+	parks bool
 }
 
 func (p *parking) init(o *Origin) {
@@ -89,7 +93,10 @@ func (p *parking) park(look kv.Request, w Waiter) {
 	if f == nil {
 		f = p.open(look)
 	}
-	client := parkedClient{w, p.origin.node.Now() - w.Waited(), f.looks}
+	client := parkedClient{w, p.origin.node.Now() - w.Waited(), f.looks, look.Parks}
+	if !client.parks {
+		f.lookSoon()
+	}
 	place := len(f.clients)
 	for place > 0 && f.clients[place-1].since > client.since { // one that lost a race for an element keeps its turn
 		place--
@@ -99,7 +106,6 @@ func (p *parking) park(look kv.Request, w Waiter) {
 
 // open begins with a look, since a hint may have come after the client's own.
 func (p *parking) open(look kv.Request) *feed {
-	look.Parks = false
 	f := &feed{parking: p, look: look, sawAt: p.origin.node.Now()}
 	p.byLook[string(look.Body)] = f
 	for _, key := range look.Keys {
@@ -140,10 +146,13 @@ func (p *parking) hint(key []byte) {
 		return
 	}
 	for e := feeds.Front(); e != nil; e = e.Next() {
-		f := e.Value.(*feed)
-		if f.again = true; f.queue == &p.resting {
-			f.moveTo(&p.hinted)
-		}
+		e.Value.(*feed).lookSoon()
+	}
+}
+
+func (f *feed) lookSoon() {
+	if f.again = true; f.queue == &f.parking.resting {
+		f.moveTo(&f.parking.hinted)
 	}
 }
 
@@ -190,7 +199,7 @@ func (p *parking) look() {
 			continue
 		}
 		f.looks, f.again, p.looking = f.looks+1, false, p.looking+1
-		p.origin.Submit(f.look, f)
+		p.origin.hold(f.look, bySlot, f)
 	}
 }
 
@@ -206,26 +215,41 @@ func (f *feed) release(reply []byte, ending Ending, chosen func(parkedClient) bo
 	})
 }
 
-func everyClient(parkedClient) bool { return true }
+// share wakes only as many parked clients as there are elements to pop, so that few tries are logged in vain.
+func (f *feed) share(reply []byte) {
+	takers := kv.Takers(reply)
+	f.release(reply, Answered, func(c parkedClient) bool {
+		switch {
+		case c.looks == f.looks:
+			return false
+		case !c.parks:
+			return true
+		case takers == 0 || c.Abandoned():
+			return false
+		}
+		takers--
+		return true
+	})
+	f.again = f.again || takers > 0
+}
 
-// Answer wakes only as many clients as there are elements to pop, so that few tries are logged in vain.
+// refuse passes on a refusal to those who have no time for another look. After an overload a first look has time for one.
+func (f *feed) refuse(refusal []byte, ending Ending, now time.Duration) {
+	f.release(refusal, ending, func(c parkedClient) bool {
+		if c.parks {
+			return now-max(f.sawAt, c.since) >= blindFor
+		}
+		return ending != Shed && c.looks < f.looks || now-c.since >= LookEvery
+	})
+}
+
 func (f *feed) Answer(reply []byte, ending Ending) {
 	p, now := f.parking, f.parking.origin.node.Now()
-	p.looking--
-	if ending == Answered {
+	if p.looking--; ending == Answered {
 		f.sawAt = now
-		if takers := kv.Takers(reply); takers > 0 {
-			f.release(reply, ending, func(c parkedClient) bool {
-				takes := takers > 0 && c.looks < f.looks && !c.Abandoned()
-				if takes {
-					takers--
-				}
-				return takes
-			})
-			f.again = f.again || takers > 0
-		}
-	} else if now-f.sawAt >= blindFor {
-		f.release(reply, ending, everyClient)
+		f.share(reply)
+	} else {
+		f.refuse(reply, ending, now)
 	}
 	switch {
 	case len(f.clients) == 0:
@@ -245,7 +269,7 @@ func (f *feed) Waited() time.Duration { return 0 }
 func (p *parking) stop() {
 	for _, queue := range []*list.List{&p.hinted, &p.resting} {
 		for e := queue.Front(); e != nil; e = e.Next() {
-			e.Value.(*feed).release(ReplyStopping, Refused, everyClient)
+			e.Value.(*feed).release(ReplyStopping, Refused, func(parkedClient) bool { return true })
 		}
 	}
 }

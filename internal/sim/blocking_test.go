@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/level"
 )
@@ -133,6 +134,43 @@ func TestWaitingCostsNoEntriesAndSharesItsReads(t *testing.T) {
 	if ended(readers) != len(readers) || ended(poppers) != 3 || ended(poppers[:3]) != 3 || lastIndex(c)-before != 6 {
 		t.Errorf("%d readers and %d poppers woke, %d of them in their turn, in %d entries",
 			ended(readers), ended(poppers), ended(poppers[:3]), lastIndex(c)-before)
+	}
+}
+
+func TestReadersThatComeTogetherShareTheirFirstRead(t *testing.T) {
+	c := withOutsider(t)
+	c.Node(1).Ask("XADD", "x", "*", "event", "<a>")
+	counters := c.Leader(0).process.core.Counters
+	before := counters().QuorumReads
+	var readers []*Call
+	for range 1000 {
+		readers = append(readers, c.Node(2).block("XREAD", "BLOCK", "0", "STREAMS", "x", "0"))
+	}
+	if c.Run(100 * time.Millisecond); ended(readers) != len(readers) || counters().QuorumReads-before > 1 {
+		t.Errorf("%d readers were answered, by %d reads", ended(readers), counters().QuorumReads-before)
+	}
+}
+
+// The read that one client shares must not have begun before that client's command.
+func TestASharedReadIsNeverStale(t *testing.T) {
+	c := withOutsider(t)
+	leader := c.Leader(0)
+	c.SetLinks(func(_, to cluster.NodeID) Link {
+		if to == 4 {
+			return Link{Delay: 50 * time.Millisecond}
+		}
+		return Link{Delay: 100 * time.Microsecond}
+	})
+	leader.Ask("XADD", "x", "*", "event", "<a>")
+	read := strings.Fields("XREAD BLOCK 0 STREAMS x 0")
+	c.Node(4).block(read...)
+	c.Run(time.Second) // the first use of a link takes longer
+	early := c.Node(4).block(read...)
+	c.Run(10 * time.Millisecond)
+	leader.Ask("XADD", "x", "*", "event", "<b>")
+	late := c.Node(4).block(read...)
+	if c.Run(time.Second); len(tokensIn(early.Reply)) != 1 || early.EndedAt < late.BeganAt || len(tokensIn(late.Reply)) != 2 {
+		t.Errorf("the early reader got %q, and the late one %q", early.Reply, late.Reply)
 	}
 }
 
