@@ -28,7 +28,7 @@ func (r *report) lag() {
 	if names := r.where(func(s *api.Status) bool { return lag[s.Node] > lagLimit && !behind[s.Node] }); len(names) > 0 {
 		r.add("lag", "%s more than %d entries behind a leader", r.nodesThat(names, "is", "are"), lagLimit)
 	}
-	if names := r.where(func(s *api.Status) bool { return copying[s.Node] }); len(names) > 0 {
+	if names := r.where(func(s *api.Status) bool { return copying[s.Node] && !hasDiskTrouble(s) }); len(names) > 0 {
 		r.add("lag", "%s too far behind for a leader's log, and being sent a snapshot", r.nodesThat(names, "is", "are"))
 	}
 }
