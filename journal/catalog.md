@@ -5,6 +5,8 @@ A group whose voters have mostly rebooted cannot trust its list of voters, since
 
 This page says what is built, designs the *catalog* that is to finish the job, and orders the remaining steps. The figures are for five replicas, of which two may be lost.
 
+*The census that lacks one answer has since become a switch that is off, `--census-skips-one`, because with old cluster files it is less safe than 3f89889. [M1](bugs/M1-one-dead-machine-stops-every-group.md) has that decision.*
+
 ## The invariant
 
 **Every quorum includes a voter that remembers each committed entry, changes of members included, or else hears from a node that remembers a newer list.**

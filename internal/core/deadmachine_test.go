@@ -35,15 +35,24 @@ func electsWithin(c *sim.Cluster, limit time.Duration, nodes []*sim.Node) bool {
 
 // The power fails, and n6 does not return. It has no part in the group.
 func TestADeadMachineStopsNoGroupInWhichItHasNoPart(t *testing.T) {
-	c := afterPowerCut(t, sim.Options{Spares: 1})
+	c := afterPowerCut(t, sim.Options{Spares: 1, CensusSkipsOne: true})
 	if !electsWithin(c, 5*time.Second, c.Nodes()[:5]) {
 		t.Fatalf("the group has no leader, although all its voters run\n%s", c.Describe(0))
 	}
 	mustReply(t, c, c.Node(1), "$1\r\nv\r\n", "GET", "k")
 }
 
+func TestByDefaultADeadMachineStopsNoGroupInWhichItHasNoPart(t *testing.T) {
+	c := afterPowerCut(t, sim.Options{Spares: 1})
+	var symptom error
+	if !electsWithin(c, 5*time.Second, c.Nodes()[:5]) {
+		symptom = errors.New("the group has no leader, although all its voters run")
+	}
+	knownbug.Expect(t, "M1", symptom)
+}
+
 func TestTwoDeadMachinesStopNoGroupInWhichTheyHaveNoPart(t *testing.T) {
-	c := afterPowerCut(t, sim.Options{Nodes: 30})
+	c := afterPowerCut(t, sim.Options{Nodes: 30, CensusSkipsOne: true})
 	var symptom error
 	if !electsWithin(c, 5*time.Second, c.Nodes()[:28]) {
 		symptom = errors.New("the group has no leader, although all its voters run")
@@ -52,7 +61,7 @@ func TestTwoDeadMachinesStopNoGroupInWhichTheyHaveNoPart(t *testing.T) {
 }
 
 func TestADeadMachineStopsTheBirthOfNoOtherGroup(t *testing.T) {
-	c := sim.New(sim.Options{Nodes: 6, Unvouched: true})
+	c := sim.New(sim.Options{Nodes: 6, Unvouched: true, CensusSkipsOne: true})
 	c.Node(6).Crash()
 	if !electsWithin(c, 5*time.Second, nil) {
 		t.Fatalf("the group has no leader, although all its founders run\n%s", c.Describe(0))
@@ -66,6 +75,7 @@ func TestACensusLeavesNoNodeOutUnlessTwoWouldRemember(t *testing.T) {
 		"an older program may have made a removal": {Spares: 1, Level: level.Third},
 		"a group of one has only one to remember":  {Replicas: 1, Spares: 1},
 	} {
+		o.CensusSkipsOne = true
 		c := afterPowerCut(t, o)
 		if electsWithin(c, 8*time.Second, c.Nodes()[:c.Config.Replicas]) || c.Err() != nil {
 			t.Errorf("a leader was elected although %s; error: %v", why, c.Err())
@@ -75,7 +85,7 @@ func TestACensusLeavesNoNodeOutUnlessTwoWouldRemember(t *testing.T) {
 
 // n1 is removed and added again, and the others are drained. They return from when they were the only two voters.
 func TestTheCensusForAShortListLeavesNoNodeOut(t *testing.T) {
-	c := sim.New(sim.Options{Replicas: 3})
+	c := sim.New(sim.Options{Replicas: 3, CensusSkipsOne: true})
 	c.ExpectRecovery(sim.SettleWithin)
 	handOver := func(from, to cluster.NodeID) {
 		c.Run(time.Second)
@@ -115,7 +125,7 @@ func TestAGroupShrinksToOneVoterOnlyIfTheClusterHasNoOtherNode(t *testing.T) {
 // The census for the founders' list finds the two replacements, whichever of the new members is dead.
 func TestACensusThatLeavesOneNodeOutStillFindsANewerList(t *testing.T) {
 	for _, dead := range []cluster.NodeID{6, 7} {
-		c := sim.New(sim.Options{Spares: 2})
+		c := sim.New(sim.Options{Spares: 2, CensusSkipsOne: true})
 		c.ExpectRecovery(sim.SettleWithin)
 		c.Run(time.Second)
 		c.Node(3).Crash()
@@ -134,7 +144,7 @@ func TestACensusThatLeavesOneNodeOutStillFindsANewerList(t *testing.T) {
 
 // The founders' files lack n7. Only n6 says so, and it has no part in the group.
 func TestACensusDoesNotLeaveOutANodeWithALongerFile(t *testing.T) {
-	c := afterPowerCut(t, sim.Options{Spares: 2})
+	c := afterPowerCut(t, sim.Options{Spares: 2, CensusSkipsOne: true})
 	c.Node(6).Start()
 	old := *c.Config
 	old.Nodes = old.Nodes[:6]
@@ -149,7 +159,7 @@ func TestACensusDoesNotLeaveOutANodeWithALongerFile(t *testing.T) {
 
 // n6 answers, and dies. Once n5 has restarted, that answer is too old, and two nodes are silent.
 func TestACensusThatLeftOneNodeOutEndsWhenANewProcessAppears(t *testing.T) {
-	c := afterPowerCut(t, sim.Options{Spares: 2, NoRelay: true})
+	c := afterPowerCut(t, sim.Options{Spares: 2, NoRelay: true, CensusSkipsOne: true})
 	c.Node(5).SetDisk(sim.Disk{LogStalled: true}) // so that the census ends, and the election does not
 	if electsWithin(c, 5*time.Second, c.Nodes()[:6]) {
 		t.Fatal("a leader was elected without the vote of n5")
@@ -164,7 +174,7 @@ func TestACensusThatLeftOneNodeOutEndsWhenANewProcessAppears(t *testing.T) {
 
 // The five are as init left them, and n6 has the data of another cluster.
 func TestACensusDoesNotLeaveOutANodeThatItRefuses(t *testing.T) {
-	c := sim.New(sim.Options{Nodes: 6, Unvouched: true})
+	c := sim.New(sim.Options{Nodes: 6, Unvouched: true, CensusSkipsOne: true})
 	for _, n := range c.Nodes() {
 		founding := cluster.FoundingAt(level.Newest)
 		if n.ID == 6 {

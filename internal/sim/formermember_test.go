@@ -180,7 +180,9 @@ func TestFormerMembersWhoseFilesLackOneLaterMemberElectNobodyWhileBothAreDown(t 
 	old.Nodes = old.Nodes[:6]
 	c.Config = &old
 	startFounders(c)
-	knownbug.Expect(t, "K9", electsNobody(t, c))
+	if err := electsNobody(t, c); err != nil {
+		t.Error(err)
+	}
 }
 
 // The disk of n5 is put back without a reboot, so the extent beside its seal still shows that there is a sixth node.
