@@ -42,7 +42,7 @@ IP address waits for the name server's cache. A process that is already known ma
 | Three of five restart with new addresses behind their names, on real processes | 27 s with no write | 0.8 s, as with their old addresses |
 | A restart behind a stale NAT entry, in virtual time | never (over 200 s on real processes) | 1.05 s |
 | A running peer's address changes, in virtual time | never | 171 to 180 ms; up to 298 ms at 30% loss |
-| All peer ports change in the file | `CLUSTERDOWN` until a restart | the nodes go on serving |
+| All peer ports change in the file, on real processes that five clients write to | `CLUSTERDOWN` | the slowest write took 155 to 220 ms in eight changes; no error, and no change of leader |
 
 The scripts for the NAT, the names and the ports also pass with one node of five on `3f89889`.
 
