@@ -55,6 +55,9 @@ On one real node, redis-benchmark with 50 connections gave these microseconds of
 
 No difference there is outside the noise. It should be measured again on a quiet machine.
 
+The move broke the lab's control `no-holding`, which edits the source by its path. Its edit now follows the code, and still removes the delay of refusals. Whether the two `retry-` controls still miss their marks at full size
+was not measured. At five nodes, 1,000 clients and 4,000 requests a second on two busy cores, both missed the 2 s for recovery (2.75 and 3.5 s), but so did the real program (2.25 s in both), so that shows nothing. Every answer was right.
+
 ## In the simulator
 
 Every call of the simulator is now bytes on a connection with a real session (`sim/connection.go`). Core's scripts printed the same as before, and the schedules found no fault in the session.
