@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/node"
 	"github.com/tarrow/holdfast/internal/script"
@@ -95,4 +97,27 @@ func TestAShortNameCannotHoldALongSourceBeyondTheBudget(t *testing.T) {
 			t.Errorf("%d bytes are held", used)
 		}
 	})
+}
+
+// The fake clock stands still while the node compiles, so the flood gets no more than the first burst.
+func TestAFloodOfNewScriptsIsRefusedAndKnownOnesRun(t *testing.T) {
+	for _, form := range []string{"SCRIPT LOAD %s", "EVAL_RO %s 1 n"} {
+		onFakeClock(t, Options{}, func(t *testing.T, _ *backend, _ *Gateway, c *client) {
+			fresh := func() string {
+				return fmt.Sprintf(form, "if(false)then;"+strings.Repeat("x=function()end;", 1000)+"end--"+uuid.NewString())
+			}
+			c.send("EVAL " + increment + " 1 n").expect("1")
+			for count := 0; !strings.HasPrefix(c.send(fresh()).next(), "TRYAGAIN this node has compiled"); count++ {
+				if count == 40 {
+					t.Fatalf("%s is never refused", form)
+				}
+			}
+			c.send("EVALSHA " + incrementName + " 1 n").expect("2")
+			c.send("MULTI", "INCR n", fresh(), "EXEC").expect("OK", "QUEUED", "TRYAGAIN...", "EXECABORT...")
+			time.Sleep(time.Second)
+			if reply := c.send(fresh()).next(); strings.HasPrefix(reply, "TRYAGAIN") {
+				t.Errorf("a second later, %s got %s", form, reply)
+			}
+		})
+	}
 }

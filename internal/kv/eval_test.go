@@ -142,6 +142,9 @@ func TestRandomNumbersDifferBetweenRuns(t *testing.T) {
 	if s.now++; both[0].Int == both[1].Int || s.say("EVAL", source, "0") == format(both[0]) {
 		t.Errorf("the same number came again: %v", both)
 	}
+	if first := s.say("EVAL_RO", source, "0"); s.say("EVAL_RO", source, "0") == first {
+		t.Errorf("two reads of one millisecond got %s", first)
+	}
 }
 
 func TestAScriptOfAUserWhoMayNotWriteIsReadOnly(t *testing.T) {

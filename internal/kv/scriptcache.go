@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/resp"
 	"github.com/tarrow/holdfast/internal/script"
@@ -12,7 +13,10 @@ import (
 // Scripts is the scripts that one node's clients have lately loaded or run, by name. As in Redis, it is
 // only a cache, and a client that is told NOSCRIPT sends the source again. It is safe for concurrent use,
 // and its zero value is empty.
-type Scripts struct{ sources script.Cache[[]byte] }
+type Scripts struct {
+	sources script.Cache[[]byte]
+	budget  script.Budget
+}
 
 const nameLength = 40
 
@@ -47,6 +51,21 @@ func (s *Scripts) Resolve(spec *Spec, args [][]byte, mayWrite bool) (resolved []
 	resolved = slices.Clone(args)
 	resolved[at], resolved[at+1] = []byte(name), source
 	return resolved, true
+}
+
+// Admit takes a command that Resolve has returned as a script, or else SCRIPT. It reports false if that
+// has a new source, and the node has compiled too much lately. The time is by any one steady clock.
+func (s *Scripts) Admit(args [][]byte, now time.Duration) bool {
+	if is(args[0], "once") {
+		args = args[2:]
+	}
+	var source []byte
+	if is(args[0], evalName) || is(args[0], evalReadName) {
+		source = args[1]
+	} else if is(args[0], "script") && is(args[1], "load") && len(args) == 3 {
+		source = args[2]
+	}
+	return len(source) == 0 || len(source) > script.MaxSource || s.budget.Admit(source, now)
 }
 
 func (s *Scripts) remember(source []byte) (name string) {

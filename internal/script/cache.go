@@ -1,6 +1,10 @@
 package script
 
-import "sync"
+import (
+	"math"
+	"sync"
+	"time"
+)
 
 // cacheBytes is the size of each of a Cache's two generations.
 const cacheBytes = 16 << 20
@@ -51,4 +55,51 @@ func (c *Cache[V]) Clear() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.young, c.old = nil, nil
+}
+
+// A node compiles its clients' new scripts for about a quarter of one core's time, after a burst.
+const (
+	compileBurst = 200 << 20
+	compileShare = 4
+	// A flood of long scripts drives others out of the cache. It leaves a second burst for short ones, such as locks'.
+	shortSource = 4 << 10
+)
+
+// Budget bounds the compiling that a node does for its own clients. Other commands wait while it does,
+// so a script that is over the budget is refused, and not queued. It is safe for concurrent use, and its zero value is full.
+type Budget struct {
+	mu    sync.Mutex
+	spent int // in units of price, less what time has paid back
+	at    time.Duration
+}
+
+// Admit compiles a source if it is new and the budget allows, and reports whether Load now has it at hand.
+func (b *Budget) Admit(source []byte, now time.Duration) bool {
+	if _, found := compiled.Get(source); found {
+		return true
+	}
+	// The price is known only afterwards, and many may ask meanwhile.
+	const worstPerByte, worst = 1500, 32 << 20
+	deposit, limit := min(len(source)*worstPerByte, worst), compileBurst
+	if len(source) <= shortSource {
+		limit *= 2
+	}
+	if !b.spend(deposit, limit, now) {
+		return false
+	}
+	return b.spend(Load(source).Price-deposit, math.MaxInt, now)
+}
+
+// spend does nothing if a limit has been reached already.
+func (b *Budget) spend(price, limit int, now time.Duration) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if now > b.at {
+		b.spent, b.at = max(0, b.spent-int(now-b.at)/compileShare), now
+	}
+	if b.spent >= limit {
+		return false
+	}
+	b.spent += price
+	return true
 }

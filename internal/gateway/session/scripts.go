@@ -9,7 +9,11 @@ import (
 // resolveScript returns a data command as it is to run, which differs only for a script: see kv.Scripts.
 // If it returns nil, the command has been refused, or the session has paused.
 func (s *Session) resolveScript(spec *kv.Spec, args [][]byte) (*kv.Spec, [][]byte) {
-	args, isScript := s.host.Scripts().Resolve(spec, args, s.credential.Rights().Has(auth.Write))
+	rights := s.credential.Rights()
+	if !rights.Has(auth.Read) { // any script will be refused
+		return spec, args
+	}
+	args, isScript := s.host.Scripts().Resolve(spec, args, rights.Has(auth.Write))
 	if !isScript {
 		return spec, args
 	}
@@ -22,7 +26,21 @@ func (s *Session) resolveScript(spec *kv.Spec, args [][]byte) (*kv.Spec, [][]byt
 			return nil, nil
 		}
 	}
+	if !s.admitScript(args) {
+		return nil, nil
+	}
 	return kv.Lookup(args[0]), args
+}
+
+var replyCompiling = errorf("TRYAGAIN this node has compiled too many new scripts lately; back off and retry, and pass a script's data as arguments")
+
+// admitScript has refused the command if it reports false.
+func (s *Session) admitScript(args [][]byte) bool {
+	admitted := s.host.Scripts().Admit(args, s.now)
+	if !admitted {
+		s.refuse(args[0], replyCompiling)
+	}
+	return admitted
 }
 
 // runScript changes only a cache, so in a transaction it need not wait for EXEC.
@@ -31,7 +49,7 @@ func runScript(s *Session, args [][]byte) []byte {
 	if subcommand(args) == "flush" { // other users' scripts go too
 		needed = auth.Write
 	}
-	if !s.permits(args[0], needed) {
+	if !s.permits(args[0], needed) || !s.admitScript(args) {
 		return nil
 	}
 	return s.host.Scripts().Command(args)
