@@ -69,7 +69,7 @@ Comparing the search with brute force found one fault. At longitude 180 a geohas
 ## Removing a long range
 
 The first version deleted each entry at once, and called the limit on work fair: 12,000 members of a sorted set, or 270,000 entries of a stream. Timing it beside
-Redis showed the trap. A stream had grown 200,000 past its `MAXLEN`, and from then on every `XADD` failed. A cleanup by `ZREMRANGEBYSCORE` that has once fallen behind would never catch up either.
+Redis showed the trap. A stream had grown 200,000 past its `MAXLEN`, and the `XADD` that would trim it failed. A cleanup by `ZREMRANGEBYSCORE` that has once fallen behind would never catch up either.
 
 | Option | Outcome |
 | --- | --- |
@@ -83,7 +83,7 @@ A write frees at least one more entry than it adds. With a fixed amount for each
 ## Prices and permits
 
 `BenchmarkHeaviest` has 30 more kinds. The longest transaction of each took 12 to 55 ms, against 26 to 44 for hashes, so the first guesses at the prices stood.
-Four kinds are so large that only 2 to 7 fit, and those took less.
+Seven kinds are so large that only 2 to 7 fit, and some of those took less. It has not been run since discards were added.
 
 A wrong guess: that the meter already paced these commands. Each call to the store earns allowance, on the ground that a command's calls follow its arguments. `ZINTERSTORE` and `COPY`
 break that. So these commands are *rationed*, and beyond about two million units they need a permit. With 30 clients repeating a `ZUNIONSTORE` that is too much work, on five nodes that shared two cores,
@@ -104,25 +104,26 @@ Redis 7.0 had the same cores, `appendfsync always`, no replica and a Unix socket
 
 | Command | Holdfast, 100 | Redis, 100 | Holdfast, 100,000 | Redis, 100,000 |
 | --- | --- | --- | --- | --- |
-| `SET` | 10.7 | 17.9 | 9.0 | 16.8 |
-| `GET` | 21.9 | 91.2 | 18.1 | 78.1 |
-| `ZADD` | 7.7 | 16.2 | 2.6 | 8.9 |
-| `ZSCORE` | 19.8 | 88.2 | 15.6 | 69.8 |
-| `ZRANK` | 21.0 | 98.4 | 14.9 | 92.9 |
-| `ZRANGE` of ten | 22.0 | 84.3 | 13.6 | 67.6 |
-| `GEOADD` | 6.9 | 14.6 | 2.9 | 15.2 |
-| `GEOSEARCH`, nearest within 1 km | 13.2 | 38.2 | 9.3 | 25.0 |
-| `GEOSEARCH`, nearest within 10 km | 14.6 | 37.3 | 9.6 | 0.4 |
-| `SADD` | 7.6 | 89.6 | 4.8 | 16.7 |
-| `SISMEMBER` | 20.8 | 75.8 | 14.8 | 64.0 |
-| `RPOPLPUSH` | 6.5 | 16.2 | 4.4 | 14.7 |
-| `LRANGE` of ten | 20.6 | 93.5 | 17.9 | 80.4 |
-| `XADD` with `MAXLEN` | 7.5 | 12.4 |
-| `XREVRANGE` of ten | 16.4 | 62.2 | failed |  |
-| `XADD` with `MAXLEN` | failed |  |
+| `SET` | 9.8 | 31.2 | 9.8 | 13.7 |
+| `GET` | 24.8 | 98.0 | 18.2 | 81.1 |
+| `ZADD` | 7.7 | 25.5 | 3.2 | 16.3 |
+| `ZSCORE` | 21.6 | 84.7 | 16.4 | 78.1 |
+| `ZRANK` | 22.7 | 87.0 | 16.4 | 67.4 |
+| `ZRANGE` of ten | 21.4 | 87.2 | 14.1 | 45.6 |
+| `GEOADD` | 6.7 | 26.7 | 3.4 | 14.6 |
+| `GEOSEARCH`, nearest within 1 km | 15.8 | 38.7 | 11.6 | 23.0 |
+| `GEOSEARCH`, nearest within 10 km | 15.4 | 40.3 | 8.7 | 0.4 |
+| `SADD` | 9.4 | 70.4 | 5.1 | 22.5 |
+| `SISMEMBER` | 24.1 | 89.8 | 16.5 | 76.9 |
+| `RPOPLPUSH` | 6.8 | 23.3 | 5.1 | 21.6 |
+| `LRANGE` of ten | 21.1 | 109.9 | 16.7 | 56.5 |
+| `XADD` with `MAXLEN` | 6.8 | 23.2 |
+| `XREVRANGE` of ten | 18.2 | 73.3 | 16.4 | 58.4 |
+| `XADD` with `MAXLEN` | 4.8 | 16.3 |
 
 Among 100 members nearly every `SADD` changes nothing, which Redis does not sync. The lists have three times as many elements as their columns say. Holdfast is behind
-on everything but the wide search in a large set.
+on everything but the wide search in a large set. In an earlier run, before rations and discards, the large `XADD` failed, and so did the `XREVRANGE` that followed it.
+The second was probably refused behind the first's backlog, but the errors were not kept.
 
 ## Where the replies differ from Redis 7.0
 
