@@ -1,0 +1,37 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+// A pop that finds nothing leaves its ID unused, and its client sends it again once an element has been pushed. A node
+// that has yet to apply the first copy takes the second for the same write.
+func TestARetryDoesNotShareThePopThatFoundNothing(t *testing.T) {
+	for lagging, name := range []string{"the leader", "the origin"} {
+		t.Run(name, func(t *testing.T) {
+			c := writtenCluster(sim.Options{NoRelay: true}, level.Newest)
+			leader, origin, pusher := c.Node(1), c.Node(2), c.Node(3)
+			stalled := sim.HealthyDisk
+			stalled.DataStalled = true
+			if c.Nodes()[lagging].SetDisk(stalled); lagging == 1 {
+				c.SetLink(leader.ID, origin.ID, sim.Link{Delay: 100 * time.Millisecond})
+			}
+			pop := []string{"ONCE", requestID(c.Wall(), "pop"), "BLPOP", "jobs", "0.001"}
+			origin.Submit(pop...)
+			c.Run(20 * time.Millisecond)
+			mustReply(t, c, pusher, ":1\r\n", "RPUSH", "jobs", "job")
+
+			retry := origin.Submit(pop...)
+			c.Run(20 * time.Millisecond)
+			c.Nodes()[lagging].SetDisk(sim.HealthyDisk)
+			c.Run(time.Second)
+			if want := "*2\r\n$4\r\njobs\r\n$3\r\njob\r\n"; retry.Reply != want || c.Err() != nil {
+				t.Errorf("the retry got %q, and the list has %q; %v", retry.Reply, pusher.Ask("LLEN", "jobs").Reply, c.Err())
+			}
+		})
+	}
+}
