@@ -19,7 +19,7 @@ The present voters may lose two disks at a time. Former members may be rolled ba
 | 1. "All the voters" includes one whose promotion is only in the log. | any | `replica/pending.go` | With rule 2, one replacement needs no census ([K9](bugs/K9-former-member-rolled-back.md)). |
 | 2. A voter is removed only if four of the six stay and hold the list. | any | `replica.checkEnoughStay` | Two nodes remember any change. |
 | 3. A list of three or fewer is never unanimous. | any | `guard.tooShort` | A regrown group needs no census. |
-| 4. The census for a full list may lack one node. | 4 | `guard.censusSuffices` | One dead machine stops no other group, at a power cut or a birth. |
+| 4. With `--census-skips-one`, the census for a full list may lack one node. | 4 | `guard.censusSuffices` | One dead machine stops no other group, at a power cut or a birth. |
 | 5. A group shrinks to one voter only if the cluster has no more nodes than `replicas`. | any | `replica.checkEnoughStay` | It keeps rule 4 true. |
 
 Nodes, groups and slots are also behind one `cluster.Directory` now, and links of level 4 name a group by its plain ID (`core/envelope.go`). Core, the slot map and the HTTP port ask the directory.
@@ -37,7 +37,7 @@ Details that matter:
 - An empty replica still hears every node before it counts. It has no data to tell it the level.
 
 **Where it is weaker than `3f89889`.** Only with old cluster files, in a case that K9 already half covers. Suppose that the files of the five old voters list n6 and lack n7, that both have since joined, and that both are down.
-The five then look exactly like a cluster of six with one dead machine. `3f89889` waits for n6, and this program elects a leader. No design can recover the one and wait in the other, so this is the price of the feature.
+The five then look exactly like a cluster of six with one dead machine. `3f89889` waits for n6, and rule 4 elects a leader. No design can recover the one and wait in the other, so that rule is off by default.
 There is also one gap that no test stages. A node of `3f89889` that missed `finalize` stops when it applies the raise. If it were elected first, it might propose one removal by its own rule in the moment before that.
 
 ## The catalog

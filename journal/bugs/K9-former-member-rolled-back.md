@@ -42,19 +42,19 @@ operator. If n3 or n4 saw the three further along than their copies, the group d
 three of five voters needs `vouch` once reboots leave it without a trusted majority.
 
 As for the census, a cluster whose nodes are all voters of every group pays nothing. In any other, once most of a group's voters have rebooted together,
-the group waits for every node that is not marked `retired`, or from level 4 for all but one, and not only for its own voters. `status` names the silent nodes. The ways on are
+the group waits for every node that is not marked `retired`, or with `--census-skips-one` for all but one, and not only for its own voters. `status` names the silent nodes. The ways on are
 to start them, to mark them as retired, or to `vouch`. With all nodes up, the census costs a session between each such voter and every
 node, and some tenths of a second.
 
 **Test.** `go test ./internal/sim -run 'TestAFormerMemberThatIsRolledBack|TestAPowerCutOfAClusterWithMore'` and
 `go test ./internal/core -run TestVotersThatAreMostlyInDoubt`, which fails without either rule. Both now stage two replacements.
  `TestAFormerMemberThatIsRolledBackWithItsFileElectsNobody` is the case of one replacement, and holds. `internal/core/unanimous_test.go` has a case for each of the three
-rules, and each has a planted bug in the [model](../../test/model/README.md). `TestFormerMembersThatAreRolledBackWithTheirFilesElectNobodyAfterTwoReplacements` and `TestFormerMembersWhoseFilesLackOneLaterMemberElectNobodyWhileBothAreDown` show what is left, and are expected to fail.
+rules, and each has a planted bug in the [model](../../test/model/README.md). `TestFormerMembersThatAreRolledBackWithTheirFilesElectNobodyAfterTwoReplacements` shows what is left, and is expected to fail.
 
 **Review.** A model that had not written the three rules read them against their argument, and **did not break them**. It wrote `TestOneReplacementNeedsNoCensus`, which replaces any founder, in either order, while others are cut off,
 rolls it and two members back to any earlier step, and starts the five with old files. Its 1,000 cases pass. Without the second rule about one in twenty fails. It does not need the first rule, nor did a variant that cut a voter off in mid-promotion,
 so that rule rests on its staged test and the model. The reviewer did not run the model, or any group with members of both releases.
-The case in which the files lack *one* later member is not part of the old bug. It came with the fix of [M1](M1-one-dead-machine-stops-every-group.md), and does not show without that.
+The case in which the files lack *one* later member is not part of the old bug. It came with the fix of [M1](M1-one-dead-machine-stops-every-group.md), and shows only with `--census-skips-one`.
 
 An earlier reader read the rule of the census, and ran the sweeps of schedules at level 3, which include power cuts with spares and changes of members.
 It staged no case of its own. It notes that the cost also falls on a cluster whose dead node was replaced, and never marked as retired.
