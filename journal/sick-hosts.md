@@ -49,6 +49,9 @@ The scripts for the NAT, the names and the ports also pass with one node of five
 Another wrong guess: the node whose name is 127.0.1.1 would always get `EINVAL`. Where its peers are on the same machine its packets leave, and nobody answers them. So the warning
 rests on the two addresses, and not on the error.
 
+**The cost** is one comparison of addresses for each packet. In a profile of a follower under `SET`, the address book and the reading of sources had 2 of 677 samples. Five nodes on two cores of a busy machine
+were too noisy to show more: in four runs each, 6,176 to 7,506 writes a second before, and 5,843 to 8,382 after, with three of those four under 6,200. It has yet to be timed on a quiet machine.
+
 ## A node's own ports
 
 They could have waited for a restart that `doctor` asks for. But the slot map gives out the new client address at once, so a second address would have had to be kept for every node.
