@@ -73,12 +73,14 @@ Redis showed the trap. A stream had grown 200,000 past its `MAXLEN`, and the `XA
 
 | Option | Outcome |
 | --- | --- |
-| Build what stays anew, under a new generation | Kept, for when at most 1,024 entries stay. It frees all the space at once, but does nothing for half of a large set. |
+| Build what stays anew, under a new generation | Kept, for when at most 2,048 entries and 2 MiB stay. It frees all the space at once, but does nothing for half of a large set. |
 | Let the keyspace's sweep free unhooked pages | It would free space with no writes. But the sweep knows no kind, and would have to follow `RENAME` and rewrite records. Not built. |
-| **Unhook the pages, and let later writes to the key free them** | Any range of 256 or more costs about a million units. A sorted set's rows go stale meanwhile, so while there are any, each row is checked against the tree. |
+| **Unhook the pages, and let later writes to the key free them** | Any range costs at most a third of what a command may. A sorted set's rows go stale meanwhile, so while there are any, each row is checked against the tree. |
 
 A write frees at least one more entry than it adds. With a fixed amount for each write, large batches outran it; `TestDiscardsDoNotPileUp` shows that.
-**A key that is never written again keeps its discards until it is deleted,** so removing half of such a set does not empty a full disk.
+At first the removal itself spent only a million units on freeing, so that it never needed a permit. A tester then trimmed a list of 109 MB to 1,000 elements, and 108.7 MB stayed.
+So more may now stay in a rebuild, a removal spends 16 million, and one that finds nothing to remove spends that too.
+**A key that is never written again still keeps its discards until it is deleted.** The sweep would be the whole answer.
 
 ## Prices and permits
 
@@ -117,9 +119,8 @@ Redis 7.0 had the same cores, `appendfsync always`, no replica and a Unix socket
 | `SISMEMBER` | 24.1 | 89.8 | 16.5 | 76.9 |
 | `RPOPLPUSH` | 6.8 | 23.3 | 5.1 | 21.6 |
 | `LRANGE` of ten | 21.1 | 109.9 | 16.7 | 56.5 |
-| `XADD` with `MAXLEN` | 6.8 | 23.2 |
+| `XADD` with `MAXLEN` | 6.8 | 23.2 | 4.8 | 16.3 |
 | `XREVRANGE` of ten | 18.2 | 73.3 | 16.4 | 58.4 |
-| `XADD` with `MAXLEN` | 4.8 | 16.3 |
 
 Among 100 members nearly every `SADD` changes nothing, which Redis does not sync. The lists have three times as many elements as their columns say. Holdfast is behind
 on everything but the wide search in a large set. In an earlier run, before rations and discards, the large `XADD` failed, and so did the `XREVRANGE` that followed it.

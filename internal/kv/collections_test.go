@@ -297,7 +297,7 @@ func TestASmallCommandThatDoesMuchNeedsAPermit(t *testing.T) {
 	}
 	for command, costly := range map[string]bool{
 		"ZINTERSTORE {k}2 2 k k": true, "COPY k {k}2": true,
-		"ZREMRANGEBYRANK k 0 254": false, "ZREMRANGEBYRANK k 0 9999": false, manyMoves: false,
+		"ZREMRANGEBYRANK k 0 254": false, "ZREMRANGEBYRANK k 0 9999": true, manyMoves: false,
 	} {
 		req, meter := g.stamped(mustPrepare(t, strings.Fields(command)...)), Meter{}
 		result, err := g.machine.ApplyWithin(&meter, &req)
@@ -328,7 +328,7 @@ func TestAScanRepeatsNothingOfASetThatShrinks(t *testing.T) {
 	}
 }
 
-func TestHalfOfACollectionGoesInOneCheapCommand(t *testing.T) {
+func TestHalfOfACollectionGoesInOneCommand(t *testing.T) {
 	for add, replies := range map[string][][2]string{
 		"ZADD":  {{"ZREMRANGEBYSCORE k 5 25004", "25000"}, {"ZMSCORE k m4 m5 m20000 m25005", "[4, nil, nil, 25005]"}, {"ZADD k 20000 m20000", "1"}, {"ZRANK k m25005", "6"}},
 		"RPUSH": {{"LTRIM k 12500 37499", "OK"}, {"LINDEX k -1", `"m37499"`}, {"LPOP k", `"m12500"`}},
@@ -336,7 +336,7 @@ func TestHalfOfACollectionGoesInOneCheapCommand(t *testing.T) {
 	} {
 		g := groupWith(t, add, 50_000)
 		for _, r := range replies {
-			if g.hear(r[1], r[0]); g.machine.alone.WasCostly() {
+			if g.hear(r[1], r[0]); g.machine.alone.Spent() > MaxWork*2/5 {
 				t.Errorf("%s took %d units of work", r[0], g.machine.alone.Spent())
 			}
 		}
@@ -344,9 +344,31 @@ func TestHalfOfACollectionGoesInOneCheapCommand(t *testing.T) {
 	}
 }
 
+func TestRepeatingARemovalFreesItsSpace(t *testing.T) {
+	for add, remove := range map[string]string{"ZADD": "ZREMRANGEBYSCORE k 0 15000", "RPUSH": "LTRIM k 0 4999", "XADD": "XTRIM k MAXLEN 5000"} {
+		g := groupWith(t, add, 20_000)
+		usage := func() int64 { return decodeReply(t, g.submit(mustPrepare(t, "MEMORY", "USAGE", "k"))).Int }
+		before := usage()
+		for range 10 {
+			g.say(remove)
+		}
+		if after := usage(); after > before*3/10 {
+			t.Errorf("after %s, a quarter of %d bytes is stored in %d", remove, before, after)
+		}
+	}
+}
+
+func TestRemovalsThatFreeMuchFitInOneTransaction(t *testing.T) {
+	g := groupWith(t, "ZADD", 20_000)
+	commands := append(slices.Repeat([][]string{strings.Fields("ZREMRANGEBYRANK k 0 3599")}, 5), strings.Fields("ZCARD k"))
+	if reply := format(decodeReply(t, g.submit(transactionOf(commands...)))); reply != "[3600, 3600, 3600, 3600, 3600, 2000]" {
+		t.Errorf("got %s", reply)
+	}
+}
+
 // Members come back, with their old scores and with others, while their rows wait to be reclaimed.
 func TestASortedSetIsRightWhileItsDiscardsAreReclaimed(t *testing.T) {
-	const space = 4000
+	const space = 16_000 // a removal must leave more than it reclaims at once
 	g, random, model := newGroup(t), rand.New(rand.NewPCG(1, 0)), map[string]int{}
 	member := func(i int) string { return fmt.Sprint(strings.Repeat("m", 1+299*(i%40/39)), i) }
 	check := func() {
@@ -365,9 +387,9 @@ func TestASortedSetIsRightWhileItsDiscardsAreReclaimed(t *testing.T) {
 			t.Fatalf("the set has %d members; want %d, or others", len(scanned), len(model))
 		}
 	}
-	for step := range 600 {
+	for step := range 200 {
 		command, added := "ZADD k", 0
-		for range []int{1, 1, 30, 400}[random.IntN(4)] {
+		for range []int{1, 30, 400, 1200}[random.IntN(4)] {
 			i := random.IntN(space)
 			if _, there := model[member(i)]; !there {
 				added++
@@ -376,14 +398,15 @@ func TestASortedSetIsRightWhileItsDiscardsAreReclaimed(t *testing.T) {
 			command += fmt.Sprint(" ", model[member(i)], " ", member(i))
 		}
 		g.hear(fmt.Sprint(added), command)
-		low, width, before := random.IntN(space), []int{0, 5, 5, 20, 50, 1500}[random.IntN(6)], len(model)
-		maps.DeleteFunc(model, func(_ string, score int) bool { return low <= score && score <= low+width })
-		g.hear(fmt.Sprint(before-len(model)), fmt.Sprint("ZREMRANGEBYSCORE k ", low, low+width))
-		if step%10 == 0 {
+		if low, before := random.IntN(space/2), len(model); step%25 == 20 {
+			maps.DeleteFunc(model, func(_ string, score int) bool { return low <= score && score <= low+space*2/3 })
+			g.hear(fmt.Sprint(before-len(model)), fmt.Sprint("ZREMRANGEBYSCORE k ", low, low+space*2/3))
+		}
+		if step%25 >= 20 && step%2 == 0 {
 			check()
 		}
 	}
-	for range space {
+	for range 1000 {
 		g.say("ZINCRBY k 1 counter")
 	}
 	if rows := g.count(keyspace.SpaceMember); rows > len(model)*5/4 {
@@ -392,7 +415,7 @@ func TestASortedSetIsRightWhileItsDiscardsAreReclaimed(t *testing.T) {
 }
 
 func TestDiscardsDoNotPileUp(t *testing.T) {
-	const kept, batch = 5000, 2000
+	const kept, batch, batches = 5000, 1500, 4
 	g := groupWith(t, "ZADD", kept)
 	for first := kept; first < 30*batch; first += batch {
 		command := "ZADD k"
@@ -400,9 +423,11 @@ func TestDiscardsDoNotPileUp(t *testing.T) {
 			command += fmt.Sprint(" ", first+i, " m", first+i)
 		}
 		g.hear(fmt.Sprint(batch), command)
-		g.hear(fmt.Sprint(batch), fmt.Sprint("ZREMRANGEBYRANK k 0 ", -kept-1))
+		if (first-kept)/batch%batches == batches-1 {
+			g.hear(fmt.Sprint(batch*batches), fmt.Sprint("ZREMRANGEBYRANK k 0 ", -kept-1))
+		}
 	}
-	if rows := g.count(keyspace.SpaceMember); rows > (kept+batch)*11/10 {
+	if rows := g.count(keyspace.SpaceMember); rows > (kept+batch*batches)*11/10 {
 		t.Errorf("%d members have %d rows", kept, rows)
 	}
 }

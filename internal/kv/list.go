@@ -267,6 +267,7 @@ func listSpan(answer func(*execution, list, tree.Span) error) handler {
 
 func listTrim(x *execution, l list, keep tree.Span) error {
 	l.Keep(keep)
+	l.Hurry()
 	l.save()
 	return x.status("OK")
 }

@@ -272,7 +272,7 @@ func streamTrim(x *execution, args [][]byte) error {
 		return err
 	}
 	count := s.trim(t)
-	if count > 0 {
+	if s.Hurry() || count > 0 {
 		s.save()
 	}
 	return x.integer(count)

@@ -201,6 +201,8 @@ func sortedRemoveRange(by rangeBy) handler {
 		}
 		if span.Len() > 0 {
 			z.remove(span)
+		}
+		if z.Hurry() || span.Len() > 0 {
 			z.save()
 		}
 		return x.integer(span.Len())

@@ -119,7 +119,7 @@ func (t *Tree) Keep(span Span) {
 // much more, it empties the tree, with the kind's own members, and returns the entries to put back.
 // Unlike Discard, that leaves it to the keyspace to free the space, even if the key never changes again.
 func (t *Tree) ClearIfFewStay(spans ...Span) (entries [][]byte, cleared bool) {
-	const fewEntries, fewBytes, fewInMany = 1024, 256 << 10, 8
+	const fewEntries, fewBytes, fewInMany = 2048, 2 << 20, 8
 	var stay, bytes int64
 	for _, span := range spans {
 		stay += span.Len()
@@ -130,7 +130,7 @@ func (t *Tree) ClearIfFewStay(spans ...Span) (entries [][]byte, cleared bool) {
 	for _, span := range spans {
 		t.walk(t.root, 0, span, false, func(_ int64, s text) bool { bytes += int64(s.size); return true })
 	}
-	if bytes > fewBytes {
+	if stay > 0 && (bytes > fewBytes || t.meter.Spent() > work.Max/8) { // putting them back may take most of the rest
 		return nil, false
 	}
 	for _, span := range spans {

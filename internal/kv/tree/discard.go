@@ -14,8 +14,10 @@ const (
 	// ManyEntries is how many are better discarded than deleted.
 	ManyEntries = 256
 
-	// A change spends this much on reclaiming, and one that has discarded something spends more.
-	reclaimWork, reclaimWorkAtOnce = 64 << 10, 1 << 20
+	// A change spends reclaimWork on reclaiming. One that is there to remove entries goes on until the
+	// meter reaches hurriedUntil, which leaves room for the rest of a script, however many such it has.
+	reclaimWork  = 64 << 10
+	hurriedUntil = work.Max / 3
 
 	// The discards are a stack, in the form of a branch of this height whose children may have any
 	// height. Beyond maxDiscards, those at its bottom move to a page of the same kind.
@@ -27,10 +29,17 @@ const (
 // count as the kind's until Reclaim forgets them.
 func (t *Tree) Discard(span Span) {
 	if span.Len() > 0 {
-		t.discarding, t.hasDiscarded = true, true
+		t.discarding, t.hurried = true, true
 		t.Delete(span)
 		t.discarding = false
 	}
+}
+
+// Hurry is for a command that is there to remove a range, even an empty one. It makes Reclaim do
+// much more, so that repeating the command frees the space. It reports whether there is any to free.
+func (t *Tree) Hurry() (hasDiscards bool) {
+	t.hurried = true
+	return len(t.discards.children) > 0
 }
 
 func (t *Tree) addDiscard(c child) {
@@ -46,8 +55,8 @@ func (t *Tree) addDiscard(c child) {
 // each entry that is freed. It may search the tree, but not change it.
 func (t *Tree) Reclaim(forget func(entry []byte)) {
 	d, stopAt, owed := &t.discards, t.meter.Spent()+reclaimWork, t.Len()-t.lenAtOpen
-	if t.hasDiscarded {
-		stopAt += reclaimWorkAtOnce
+	if t.hurried {
+		stopAt = max(stopAt, hurriedUntil)
 	}
 	for len(d.children) > 0 && (owed >= 0 || t.meter.Spent() < stopAt) {
 		top := len(d.children) - 1

@@ -213,7 +213,7 @@ func TestEveryDiscardedEntryIsForgottenOnce(t *testing.T) {
 			tree.Reclaim(forget)
 			tree.Save(keyspace.KindList)
 		})
-		if spent > 2*reclaimWorkAtOnce {
+		if spent > hurriedUntil+1<<20 {
 			t.Errorf("discarding %v took %d units of work", span, spent)
 		}
 	}
