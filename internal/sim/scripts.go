@@ -6,9 +6,10 @@ import "strings"
 // name, which the next read must see. That key is the last argument.
 const (
 	unknownScript = "0000000000000000000000000000000000000000"
-	// costlyScript needs a permit, and heavyScript does a quarter of the work that an entry has room for.
+	// costlyScript needs a permit, and heavyScript is charged a third of the work that an entry has room for.
+	// It compares a string with itself, which is priced by its length and takes no time, so that sweeps stay short.
 	costlyScript = "while(#ARGV<1200)do;ARGV[#ARGV+1]=0;end;return{redis.pcall('incrby',ARGV[1],#ARGV)}"
-	heavyScript  = "while(#ARGV<2e4)do;ARGV[#ARGV+1]=0;end;return{redis.pcall('incrby',ARGV[1],#ARGV)}"
+	heavyScript  = "ARGV[2]=('x'):rep(2e5);while(#ARGV<342)do;ARGV[#ARGV+1]=ARGV[2]==ARGV[2];end;return{redis.pcall('incrby',ARGV[1],#ARGV)}"
 )
 
 // Scripts are drawn beside the collections, since the same level brought them.
