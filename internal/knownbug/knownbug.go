@@ -3,7 +3,7 @@
 // A mark covers one symptom and nothing else. The test stages the bug, and fails in the usual way
 // if the staging or any other check goes wrong. It hands only the bug's own symptom to [Expect].
 //
-// Each ID has a file in journal/bugs and a row in the README's known issues, which test/layout checks.
+// Each ID has a file in journal/bugs and a row in docs/known-issues.md, which test/layout checks.
 package knownbug
 
 import (
