@@ -151,3 +151,38 @@ with the new schedules `repeats` and `absence` (promises 21 and 22) and a part o
 - `absence-long` sent no snapshot in any run. `absence-broken` sent some in every run. In the one that was examined, at about 30 MiB/s, each crash left a gap of
   3 to 23 MiB in that node's archive, so it needed a snapshot when it led again. The [guarantees](../docs/guarantees.md#catching-up) allow that.
 - Not run: `graphs`, `upgrade`, `synced-first`, `--quorum-reads` and the layouts of ten nodes. The time to catch up was not judged.
+
+## Runs of the independent check between `f3c4fdb` and `d83d34c`
+
+Rows are those of [the list of promises](../docs/promises.md#the-list), and that page has the first run and the latest ones.
+
+| Program | Seed | Held | Broken | Undecided | Lost writes and wrong answers |
+| --- | --- | --- | --- | --- | --- |
+| The first drafts of the fixes, which end at `c24f2e9` | 9411 | 61 | 2, 10, 14, 16, 20, 29, 50, 78 | 3, 5, 9, 62 | One lost write, P1. Row 2 broke because a group waited for ever in `three-empty`, so that the final reads failed |
+| A merge of `a854cbc`, `2ed7828`, `e399601`, `f2f1af2`, `9f208a7`, `6fedfac` and `393e9ca` | 30608 | 62 | 10, 14, 20, 29, 50, 52 | 1, 7, 8, 25, 36 | None |
+| `7787943` | 853499145 | 61 | 10, 14, 20, 29, 50, 52 | 1, 7, 8, 9, 25, 36 | None |
+
+The run on seed 853499145 had sixteen cores, which it shared with a simulator at idle priority, while CI ran on the machine's others. The referee reported itself saturated in all fifteen of its scenarios.
+Of the 85 schedules 77 held, and none was run again. These did not hold:
+
+| Schedule | What happened | Rows |
+| --- | --- | --- |
+| `power-sealed` | Three nodes wait for the other two, as on seed 30608 below. That is the price of P1's fix | 52, 50; undecided 1, 7, 8, 25, 36 |
+| `absence-race` | The returning node was not level in 40 s (P7), and answers took up to 3.7 s (P8). Before it returned, the load was not stored in the two minutes allowed, and a leader handed over because its disk had stalled for 1 s, as one did at `f3c4fdb` | 14, 29, 50 |
+| `absence-slow` | The node was level in 32 s, and writes failed meanwhile (P7). Answers took up to 3.4 s (P8) | 14, 29 |
+| `ref-wander-100`, `ref-wander-120` | 0.006% and 1.5% of requests failed (P4) | 10 |
+| `ref-crossing-clients` | 45% of requests failed, and a group froze for 33 s (P5) | 20 |
+| `ref-daily-slow-lossy` | Every request during the fault failed, and the leader handed over for round trips of 600 ms, on lines set to 160 ms. The referee, which is also the network, sent its requests up to 0.6 s late, so the run decides nothing. Its answers were right | Undecided 9 |
+| `failover-many-direct` | One attempt of 1,551 ended as `UNKNOWN`. The same ID, sent through another node at the same moment, had committed in 0.8 s. The leader was killed 0.75 s into the attempt, on links of 250 ms, and the failover outlasted it while nodes waited up to 98 ms for a processor. That looks like the thin margin of L7 | Undecided 7 |
+
+The last two held on seed 30608, and `absence-slow` and `ref-crossing-clients` were milder there. No control was run to tell the machine's load from a change in the program.
+
+The run on seed 30608 had six cores of a busy machine, and 80 of its 85 schedules held. These did not:
+
+| Schedule | What happened | Rows |
+| --- | --- | --- |
+| `power-sealed` | After a power cut of all five, three nodes wait for the other two. That is the price of P1's fix: a seal on a lasting volume no longer vouches. The schedule stops there, which leaves five rows undecided | 52, 50; undecided 1, 7, 8, 25, 36 |
+| `absence-race` | With the race detector, a returning node that its groups need was not level in 40 s (P7), and answers took up to 3.7 s (P8) | 14, 29, 50 |
+| `absence-slow` | With a fifth of its processor time it was level in 12 s, but 34 answers took up to 3.13 s (P8) | 29 |
+| `ref-wander-120` | 1.8% of the requests of clients that wait only 500 ms failed (P4) | 10 |
+| `ref-crossing-clients` | 19% of requests failed, and a group froze for 11 s (P5) | 20 |
