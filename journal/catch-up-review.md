@@ -1,6 +1,6 @@
 # A review of catching up
 
-A reviewer who wrote none of the new way of sending read it, and looked for a lost write, for something
+A model that wrote none of the new way of sending read it, and looked for a lost write, for something
 stuck for ever, and for work that outlasts its trigger. All tries ran in the simulator or in unit
 tests. None ran on real processes or beside the program of the first level.
 

@@ -112,5 +112,5 @@ Replay one with `go test ./internal/sim -run '^TestOutages$' -case N`.
 
 - On 60 machines, requests' p99 while a zone caught up was 2.1 to 2.5 times the healthy one, and the aim is 2. A backup [misses that aim](backup-pacing.md) too.
 - `TestSchedules` still breaks promise 5 in about one case of 2,500, as before. Any change of timing moves those cases, so that CI's cases pass is partly luck.
-  Reviewers also saw a small write shed on an idle link, five seconds without a leader after a resignation for poor paths, and writes refused for 11 s by a
+  Reviewing models also saw a small write shed on an idle link, five seconds without a leader after a resignation for poor paths, and writes refused for 11 s by a
   restarted leader that heard no majority of right clocks. Those seeds have since been reshuffled, and not fixed.

@@ -1,6 +1,6 @@
 # A fresh reading of the code
 
-A reader who had written none of it went through every non-test file of `guard`, `replica`, `host`,
+A model that had written none of it went through every non-test file of `guard`, `replica`, `host`,
 `node`, `link`, `wire`, `cluster`, `server`, `gateway`, `kv`, `resp` and `storage`, and the commands in
 `cmd/holdfast`. The aim was to remove what is dead or written twice, and to split what has two jobs,
 without changing behaviour or any format. The lab, the simulator, `admin` and the tests were not read.

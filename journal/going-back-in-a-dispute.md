@@ -7,7 +7,7 @@ which also says what became of the two tests. The rest of this page describes `f
 
 ## The problem
 
-[The way back is always open](way-back.md), and the program of level 1 rebuilds a replica that a majority outvotes. A [reviewer](operator-mistakes.md) put a faulty release on three
+[The way back is always open](way-back.md), and the program of level 1 rebuilds a replica that a majority outvotes. A [reviewing model](operator-mistakes.md) put a faulty release on three
 nodes of five, and went back before `holdfast keep`. The three outvoted the two right replicas, and nothing stayed aside.
 
 ## The choices

@@ -35,7 +35,7 @@ The record is a count that the peer really reported, and a sound node's count ne
 
 ## What failed
 
-We expected a prompt write to be enough. The reviewer's test still failed in 2 of 6 pairs of runs, and the one failure whose message we kept had lost the write. The test kills the two witnesses just after the
+We expected a prompt write to be enough. The reviewing model's test still failed in 2 of 6 pairs of runs, and the one failure whose message we kept had lost the write. The test kills the two witnesses just after the
 first election, and until then a founder's count is 2, like that of any fresh directory. We took that for the cause, and now a fresh log syncs once, with nothing in it, as soon as a
 peer has heard the node without accusing it. That is a second before it may vote. The test then passed 32 runs of 32, unchanged.
 

@@ -1,6 +1,6 @@
 # One mistake of the operator
 
-A reviewer who wrote none of the fixes for disputes, `vouch` or the handshake read the runbook and the code behind it, and tried to lose a write with the
+A model that wrote none of the fixes for disputes, `vouch` or the handshake read the runbook and the code behind it, and tried to lose a write with the
 operator's commands and any one mistake. The stagings ran on five real processes over loopback, at `557d01e` and later, and read the writes back. Disputes came from
 a bit flipped in memory, or from a release with a faulty `DECR`. Five mistakes did harm. All are fixed.
 

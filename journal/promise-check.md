@@ -139,7 +139,7 @@ After the last change to the code, the same check ran once more at `4d3c61a`, wi
 
 ## 5 January 2027: repeated IDs and the archive
 
-An engineer who wrote none of it checked the leader's own appends, the joining of repeated writes, the archive and the pacing of catch-up,
+A model that wrote none of it checked the leader's own appends, the joining of repeated writes, the archive and the pacing of catch-up,
 with the new schedules `repeats` and `absence` (promises 21 and 22) and a part of the old ones, on eight cores.
 
 | Code | Seed | Runs | Result |

@@ -55,7 +55,7 @@ that a vote makes anyway.
   We first meant to leave that case to an operator, which is one rule fewer. But a power cut with one dead disk had always recovered by
   itself, and the tests said so. So an empty replica with no leader asks *every node of the cluster*, and votes only when all have
   answered (`host/census.go`). In a small cluster that is the same five nodes, provided that dead machines are marked `retired` in the cluster file;
-  a reviewer pointed out that without such a mark the first replacement would have ended this kind of recovery for good. In a large one some node will be down, and an operator must vouch.
+  a reviewing model pointed out that without such a mark the first replacement would have ended this kind of recovery for good. In a large one some node will be down, and an operator must vouch.
 - **A removal is written to the log,** and outlasts the replica. Safety no longer needs that, but a restarted node should not report
   a replica that it does not have.
 - **A removed replica is erased only on a leader's word** that the group has all its voters and that each holds the removal. Until then

@@ -6,7 +6,7 @@
 
 ## The problem
 
-A reviewer lost an acknowledged write three ways at `a71f69c`, on real processes, with the shipped commands:
+A reviewing model lost an acknowledged write three ways at `a71f69c`, on real processes, with the shipped commands:
 
 1. After a power cut, one bit of a log was flipped. `vouch` set the damaged segment aside, cleared the doubt and exited with 0.
 2. `vouch` moved the count of syncs to the present time, past anything that a peer had seen, so the peers' witness could never fire.

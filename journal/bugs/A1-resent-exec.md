@@ -34,7 +34,7 @@ The first reproduction, in which a node returns and takes the slot, was run agai
 while the slot's owner was killed three times. On `f3c4fdb` a value was won twice 24 times, and on `dc1d232` never. The same load, with no kills, ran without an error on a level 2 cluster of both programs.
 `go test ./internal/gateway -run LeavesNoNote` shows the first three open cases, and is expected to fail.
 
-**Review.** Two reviewers each found a fault. A large transaction that failed gave up its watches, and then got `TRYAGAIN` after all (Y7, `990bb8c`).
+**Review, by models.** Two reviewers each found a fault. A large transaction that failed gave up its watches, and then got `TRYAGAIN` after all (Y7, `990bb8c`).
 And ioredis overlooks Redis's usual text of `EXECABORT` when it decides to resend a pipeline. So a watched transaction with an ID, followed by a refused `GET`, still ran unguarded on real nodes.
 `393e9ca` gives that abort a text of its own, and the same run then held.
 

@@ -16,4 +16,4 @@ The server did not change, so a client that keeps to the old advice still loses 
 **Test.** `go test ./internal/gateway -run SettlingAnID` follows the recipe for a transaction that ran, one that aborted and one that arrives late. With the old page it fails only
 on its check of the page's text, since the fault was there. The first reproduction was run again on real nodes. It held with the new recipe, both when the first attempt was applied and when it was not.
 
-**Review.** A reviewer found that the recipe left out its one condition, a key of the transaction's slot, and had no row for `EXPIRED` (Y8, `aad7b65`). A second read it again, and found nothing.
+**Review, by a model.** A reviewer found that the recipe left out its one condition, a key of the transaction's slot, and had no row for `EXPIRED` (Y8, `aad7b65`). A second read it again, and found nothing.

@@ -12,5 +12,5 @@
 
 **Test.** `go test ./test/clients -run EarlierDoubt` (`4e82560`) failed for both examples without the fix. The first reproduction was run again for both, and held.
 
-**Review.** A reviewer found that the fix had no test, and wrote this one. A like suspicion of the Go client was a fault of its comments. `Write` gives `redis.Nil` for a `GETSET` that was applied to an absent key,
+**Review, by a model.** A reviewer found that the fix had no test, and wrote this one. A like suspicion of the Go client was a fault of its comments. `Write` gives `redis.Nil` for a `GETSET` that was applied to an absent key,
 while the comments took every error but `ErrUnknown` for "not applied". That is go-redis's form of the reply nil, and hiding it would make a failed `SET NX` look like a success. So `9d4155f` corrects the comments, and tests the behaviour.

@@ -12,4 +12,4 @@
 
 **Test.** `go test ./internal/gateway -run MisuseOfItsID` failed with the fix taken out. The first reproduction was run again: both attempts were refused alike, and nothing was written.
 
-**Review.** A reviewer found a data race in the test (Y10, `a3a63b5`). A second checked the other commands whose replies are queued, `PING`, `ECHO`, `SELECT` and `UNWATCH`. Their replies depend on their arguments alone.
+**Review, by a model.** A reviewer found a data race in the test (Y10, `a3a63b5`). A second checked the other commands whose replies are queued, `PING`, `ECHO`, `SELECT` and `UNWATCH`. Their replies depend on their arguments alone.

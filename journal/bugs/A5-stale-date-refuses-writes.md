@@ -18,5 +18,5 @@ new ID only if no attempt under the old one may take effect.
 **Test.** `go test ./internal/core -run 'OnWriting|WithoutAReplicaWrites|DatedAnew'`. The first two were seen to fail with `e88128d` reverted, the third showed the
 rest of the bug before `62fb18e`, and the last fails if a write that is under way gets a new ID. The reproduction on real processes takes 35 minutes, and was not run again.
 
-**Review.** A review found `e88128d` sound, since the estimate only dates an ID. A second reader followed every way in which `62fb18e` could give a new ID to a write that may still
+**Review, by models.** A review found `e88128d` sound, since the estimate only dates an ID. A second reader followed every way in which `62fb18e` could give a new ID to a write that may still
 apply, and found none. With the check of the date taken out, the third test failed.

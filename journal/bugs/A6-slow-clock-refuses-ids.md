@@ -17,5 +17,5 @@ looked up first: one that has run keeps its reply. IDs still expire by the earli
 **Test.** `go test ./internal/core ./internal/kv -run 'OneSlowClock|DoubtfulTimes'`. The first showed the bug before the fix, and the second fails with
 either half of the fix taken out. The reproduction on real processes was run again, with its seals in memory, and every `ONCE` was applied.
 
-**Review.** A second reader looked for an ID that runs twice or changes its reply now that the bound can fall, by reading alone, and found none.
+**Review, by a model.** A second reader looked for an ID that runs twice or changes its reply now that the bound can fall, by reading alone, and found none.
 With the fix taken out, the first test failed.

@@ -16,4 +16,4 @@ A page still cannot end between names with the same 32-bit hash. Several names o
 
 **Test.** `go test ./internal/kv -run 'HSCANGetsPast|BothMatchers'`. The first scans names of up to 1 MiB, and shows that the same scan still fails at level 2. The first reproduction was run again on a real node, and the scan ends.
 
-**Review.** A reviewer read the new matcher for its bounds, its price and its level, ran its tests under the race detector, and found no fault. No new case was staged.
+**Review, by a model.** A reviewer read the new matcher for its bounds, its price and its level, ran its tests under the race detector, and found no fault. No new case was staged.

@@ -52,7 +52,7 @@ The first reproduction needs another bug, since fixed, for its refusal. So it wa
 Two tests that showed the bug now guard `dc1d232`: the named cluster client in the first test above, and `go test ./internal/gateway -run NamelessClient`. Each of its three rules has a mutant.
 The remaining cases are expected to fail, in `go test ./internal/gateway -run 'WhoseRestArrives|NamelessBulkLoad'` and in the first test above.
 
-**Review.** The advice of `302880d` was reviewed and replaced. Its test could no longer fail, and had a data race. A second reviewer found three faults in the new fix. Each has a test that failed before its repair.
+**Review, by models.** The advice of `302880d` was reviewed and replaced. Its test could no longer fail, and had a data race. A second reviewer found three faults in the new fix. Each has a test that failed before its repair.
 
 - ioredis's cluster client resends to a random node after `CLUSTERDOWN` too, if the commands were sent singly and not awaited. With two gateways in its map, two such writes changed places
   in 3 runs of 40, and it reported no error. The earlier one now gets `UNKNOWN` (`3114266`, `-run Worded`). In 40 more runs none changed places, and the application got an error in each.

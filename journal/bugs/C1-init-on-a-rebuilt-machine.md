@@ -20,5 +20,5 @@ birth with the other two still off looks exactly like the second form above, so 
 `init` and with `restore`, and the schedule of P2 were run again, and hold. So do a birth whose nodes start 3 s apart, and one of three
 founders with `vouch`.
 
-**Review.** One reviewer found that three accused nodes still counted as having state (X5, mended by `7ee0737`). A second found that `vouch
+**Review, by a model.** One reviewer found that three accused nodes still counted as having state (X5, mended by `7ee0737`). A second found that `vouch
 --accept-loss` then never ended the wait; see [C2](C2-known-old-disks-elect.md).

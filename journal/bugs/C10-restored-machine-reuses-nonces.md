@@ -21,7 +21,7 @@ the guarantees still forbid it. A link to a program of level 1 or 2 uses the old
 **Test.** `go test ./internal/link -run 'RestoredWithItsMemory|EveryBitOfAPacket|TagsUnderOneNumber'`. The first is the first reproduction, and failed before the fix. No virtual
 machine was restored. There are no published test vectors for these bytes; `test/formats` pins them, and `TestTheCipherFollowsItsFormulas` compares them with those of a separate implementation.
 
-**Review.** A reader who did not write it went through the construction, and found no flaw. Its three keys are derived apart, from a key that serves one direction of one session. The hash covers the
+**Review, by a model.** A reader who did not write it went through the construction, and found no flaw. Its three keys are derived apart, from a key that serves one direction of one session. The hash covers the
 header, the text and their length, and is never shown unmasked. All 128 bits of the tag are compared, in constant time, and the packet's number is under the tag, so replays are refused as before.
 That reader also wrote the separate implementation (`99d8282`). This is one reading, and not a cryptographer's audit.
 

@@ -22,7 +22,7 @@ write for damaged, and its `vouch` refuses.
 `disk_three_accused` of `internal/core`. The first fails at `f3c4fdb`. The second and third were seen to fail without their fixes. The first
 reproduction was run again, and holds.
 
-**Review.** Four faults were found in the fix, by two reviewers and by the check of the promises. With S14's fix, a power cut that tore the
+**Review, by models.** Four faults were found in the fix, by two reviewers and by the check of the promises. With S14's fix, a power cut that tore the
 last writes made a group wait for an operator (X1, mended by `f1d471f`). Disks that only peers showed to be old were not covered (X5,
 `7ee0737`). Three nodes that started before their volumes were mounted made those volumes look old. Now a run that began empty leaves the
 seal's count alone, and tells its peers none, until a leader proves it (`7b5c692`). Until then it counts only beside all the other voters,

@@ -39,7 +39,7 @@ level 3. Twelve mutants of the new rules are caught. `TestAMachineThatIsRestored
 expected to fail. On real processes the hung machine holds, and so does the witness without a link, which lost the write before. With the
 relay on, the first reproduction's write is refused. The Spin model cannot express two lives of one node at once, so it does not check this rule.
 
-**Review.** One reviewer found the machine that gets its name back (X7, partly mended by `857687a`), and the cost with the relay off. A
+**Review, by a model.** One reviewer found the machine that gets its name back (X7, partly mended by `857687a`), and the cost with the relay off. A
 second staged what was left of X7, and found that a replica which lacked witnesses said only that it was catching up (`c650880`). A
 third read the rule of level 3 against early commit, polled reads, snapshots and members without data, and ran the sweeps of schedules at that level
 ([the simulator](../simulator.md)). It broke the rule where it meets [S9](S9-full-follower-and-power-cut.md)'s consents. With n4 and n5 trusted and too full

@@ -16,5 +16,5 @@ record also catches up once a minute (`bb7f8ba`).
 **Test.** `go test ./internal/core -run TestScripts/disk_wrong_seal_rebooted`, which fails at `f3c4fdb`, and `go test ./internal/guard -run
 TestTheRecordLags`. The first reproduction was run again, and holds.
 
-**Review.** One reviewer found it sound, but noted that the record still lagged by a third of all the syncs since the two nodes met. A
+**Review, by a model.** One reviewer found it sound, but noted that the record still lagged by a third of all the syncs since the two nodes met. A
 second added the bound of a minute.

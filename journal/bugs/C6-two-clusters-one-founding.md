@@ -36,7 +36,7 @@ A stray that the cluster file lists does not count in a census until it is empti
 return after the birth, fail without the fix. The run with three strays was repeated with the fix, and the write stayed. `TestANodeOfAnEarlierRestoreOfTheSameBackupIsRefused` and
 `TestANodeWithoutAReplicaTakesNoListOfAnotherBirth` show the first two forms that remain, and are expected to fail.
 
-**Review.** A reviewer found three faults in the earlier attempt. `f3c4fdb` took the wider founding for damage, and set all the data aside (X6).
+**Review, by models.** A reviewer found three faults in the earlier attempt. `f3c4fdb` took the wider founding for damage, and set all the data aside (X6).
 `init` on a rebuilt first founder drew a second birth (X2). `doctor` told the operator of a sound cluster to empty nodes (X8).
 `TestDiskConformsToStorage` found that it dropped the birth from a removal on an emptied disk, so that a stray's list could pass for true after a restart. Since `5b53542` such a removal raises the directory to level 3.
 

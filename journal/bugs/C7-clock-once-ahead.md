@@ -19,5 +19,5 @@ down all that while, it is still accused. It is a suspect then in any case, but 
 
 **Test.** `go test ./internal/sim -run TestAClockThatWasOnceAhead`, which fails at level 2. The first reproduction now holds on real processes.
 
-**Review.** A second reader traced, in the code, whether a sound node can be superseded after a sealed restart, a `vouch`, a restore, a removal or a
+**Review, by a model.** A second reader traced, in the code, whether a sound node can be superseded after a sealed restart, a `vouch`, a restore, a removal or a
 truncated entry, and found no such case while the clocks are right. It staged no further case with a wrong clock.

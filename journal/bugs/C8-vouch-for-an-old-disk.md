@@ -15,4 +15,4 @@ back to a backup, which loses more. Where a peer's disk does hold evidence, it i
 
 **Test.** None, since a test could only require the loss. The reproduction was run again, and still loses the write.
 
-**Review.** A second reader checked the argument.
+**Review, by a model.** A second reader checked the argument.

@@ -15,4 +15,4 @@ required the shortcut, and now requires the wait.
 **Test.** `go test ./internal/sim -run TestASecondMachineUnderTheLeadersName`, which fails at `f3c4fdb`. The first reproduction was run
 again, and holds. That run had the default flags, with which reads no longer use the lease, so the test is the better evidence.
 
-**Review.** A reviewer checked that every vote and campaign passes the new rule, and found no fault.
+**Review, by a model.** A reviewer checked that every vote and campaign passes the new rule, and found no fault.

@@ -17,7 +17,7 @@ client port is flooded. It also grows the kernel's table of open files at the st
 **Test.** `go test ./internal/server -run 'RunQueue|TableOfOpenFiles'` and `go test ./internal/gateway/turnstile`. Each was seen to fail
 without its part of the fix. The first reproduction was run again: there was no election, and the slowest `SET` took 0.02 s.
 
-**Review.** Two readers who did not write the fix read it. With the first version, `TestHostileClients` had failed once in eight runs on
+**Review, by models.** Two readers who did not write the fix read it. With the first version, `TestHostileClients` had failed once in eight runs on
 eight cores, because `/metrics` took over a second as the attack began. That failure did not come again on four cores, so its cause is
 inferred from the slowest scrape of each run, in twelve runs of each program.
 

@@ -13,4 +13,4 @@
 **Test.** `go test ./internal/gateway -run HugePatterns`, which was seen to fail without the fix. The first reproduction was run again, and
 the `SET` took 0.02 s at most.
 
-**Review.** A reader who did not write the fix found no fault by reading.
+**Review, by a model.** A reader who did not write the fix found no fault by reading.

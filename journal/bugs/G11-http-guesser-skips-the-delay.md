@@ -13,5 +13,5 @@
 **Test.** `go test ./internal/auth -run Guesser`, which was seen to fail without the fix. The first reproduction was run again, and the
 guesses took 13.8 s.
 
-**Review.** A reader who did not write the fix found no fault by reading. An evicted connection gives up its file without waiting for the
+**Review, by a model.** A reader who did not write the fix found no fault by reading. An evicted connection gives up its file without waiting for the
 sleep.

@@ -16,6 +16,6 @@ changes.
 **Test.** `go test ./internal/server -run FullPorts`, which was seen to fail without the fix. The first reproduction was run again: the node
 was running after 1,587 MiB, with at most 260 tables open.
 
-**Review.** Two readers who did not write the fix found that the shares add up. `151a325` keeps the test's ports from those of outgoing
+**Review, by a model.** Two readers who did not write the fix found that the shares add up. `151a325` keeps the test's ports from those of outgoing
 connections. Suspected, and not tried: an evicted connection keeps its file until its reader has had its turn to parse, so behind a long
 line a flood might pass the limit on connections.

@@ -19,7 +19,7 @@ Strangers that wait at the turnstile cannot be told from an honest crowd, and ho
 second limit has a mutant. On a real node, 14,800 terse strangers were cut to 10,000, with a peak of 498 MiB, and a client logged in within 6 ms. All of 14,000 honest TLS clients that
 connected at once were served. The first reproduction, with 14,000 connections, peaked at 585 to 760 MiB in three runs, and at 673 and 969 MiB without the second limit. More connections were not staged with real processes.
 
-**Review.** The first reader found that the first version made accepting wait, so that silent strangers kept an honest client out for over a
+**Review, by models.** The first reader found that the first version made accepting wait, so that silent strangers kept an honest client out for over a
 second (Y3). `d655d5a` mends that. The second read that commit, and noted one cost, which was not staged: an honest client that sends
 kilobytes right behind its `AUTH` counts as such a stranger until the `AUTH` is parsed, and could be closed if over 2,048 do so at once. A third reader showed that the second limit closed such a pool without TLS too, although a stranger then holds only 13 KiB. `22cb8c0` leaves those alone
 (`TestACrowdWithoutTLS`, seen to fail before).

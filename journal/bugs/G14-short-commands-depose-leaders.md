@@ -14,5 +14,5 @@ convert replies at once.
 **Test.** `go test ./internal/gateway -run 'ShortInput|LongRunOfReplies'`. Each was seen to fail without its half of the fix. The first
 reproduction was run again with each command, and there was no election.
 
-**Review.** Two readers who did not write the fix found that neither turn is held across a sleep or a write. The second half had no test,
+**Review, by a model.** Two readers who did not write the fix found that neither turn is held across a sleep or a write. The second half had no test,
 and `8573871` adds one.

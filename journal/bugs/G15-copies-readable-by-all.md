@@ -12,4 +12,4 @@
 
 **Test.** `go test ./internal/storage -run TestNoOtherUser` is also the first reproduction, and was seen to fail without the fix.
 
-**Review.** One reviewer read it, and found no fault.
+**Review, by a model.** One reviewer read it, and found no fault.

@@ -18,5 +18,5 @@ and delays handshakes in proportion. Tickets take the direct link, so they do no
 **Test.** `go test ./internal/link -run 'Recorded|Ticket'`. `TestRecordedHellos` is the first reproduction, and `TestHundredsOfRecordedHellos` failed before the tickets.
 `TestRecordedTickets` was seen to fail when tickets earn no turn. It was not staged with real processes.
 
-**Review.** A reader who did not write `f2243ed` staged the attack with the hellos of 1,024 restarts, and it still worked. Another read the tickets for short packets, forgery, reuse and endless
+**Review, by a model.** A reader who did not write `f2243ed` staged the attack with the hellos of 1,024 restarts, and it still worked. Another read the tickets for short packets, forgery, reuse and endless
 exchanges, and found no fault. No new attack was staged.

@@ -15,7 +15,7 @@ keep the old pace.
 **Test.** `go test ./internal/gateway -run 'SlowSender|DocumentedPace'`. Each of the three was seen to fail without its part of the fix. The
 first reproduction was run again, and the longest wait was 1.2 s.
 
-**Review.** The first reader found that the first version closed slow senders when there was no shortage (Y5), which `98ae1cc` mends. The
+**Review, by models.** The first reader found that the first version closed slow senders when there was no shortage (Y5), which `98ae1cc` mends. The
 second found that the pace went by the parser's buffer, which can be twice the command, so a sender at the documented pace was closed.
 `716ea6a` mends that. The second also tried two to six transactions that grow at the old pace, and
 they kept no large command out for 5 s (`-run GrowSlowly`).

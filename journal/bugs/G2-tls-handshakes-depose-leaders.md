@@ -17,6 +17,6 @@ caused elections.
 **Test.** `go test ./internal/server -run TLSHandshakes`, which was seen to fail without the fix. The replayed hellos were run again, on
 each port: there was no election, and the slowest `SET` took 0.01 s. The 8,000 clients were run only with the first version of the fix.
 
-**Review.** Two readers who did not write the fix read it. The second looked for work that a stranger can ask for after the handshake: Go's
+**Review, by a model.** Two readers who did not write the fix read it. The second looked for work that a stranger can ask for after the handshake: Go's
 TLS allows only 16 key updates or empty records in a row. The test took its ports from the range that outgoing connections use, and so could
 have failed beside other tests. `151a325` mends that.

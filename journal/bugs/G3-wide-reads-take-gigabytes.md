@@ -16,6 +16,6 @@ alone, and waits for the loop's turn. What an entry does is unchanged.
 **Test.** `go test ./internal/kv ./internal/node -run 'HoweverManyKeys|PileUp'`. Each was seen to fail without its half of the fix. The
 first reproduction was run again: the peak was 313 MiB, with no election.
 
-**Review.** Two readers who did not write the fix found no fault. A state machine waits only for the loop, which waits for no state machine.
+**Review, by a model.** Two readers who did not write the fix found no fault. A state machine waits only for the loop, which waits for no state machine.
 In one short run each of `redis-benchmark` on four cores, with `MGET`s of 400 KB, no request failed. 50 clients got 3,000 a second where
 they had got 4,200, and 200 clients got 2,500 either way.

@@ -18,7 +18,7 @@ can still take its share.
 **Test.** `go test ./internal/gateway -run 'OpenTransactions|HasFailedGives|PaddingDoesNot|BusyWatcher|Modest|RightToPad'`. Each was seen to fail
 without its part of the fix. The first reproduction was run again: the longest wait was 1.1 s, and 0.07 s behind the user with no rights.
 
-**Review.** The first reader found that blank lines counted as progress (Y6), which `e0c91e7` mends. The second found that the fix closed
+**Review, by models.** The first reader found that blank lines counted as progress (Y6), which `e0c91e7` mends. The second found that the fix closed
 honest clients. One that watched many keys was closed after 30 s of reading them, with memory to spare, and one that watched 200 was closed
 after a second of a shortage that it had no part in. `e044372` mends both.
 

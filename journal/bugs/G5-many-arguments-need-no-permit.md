@@ -21,7 +21,7 @@ request failed, and `MSET`s of 500 keys kept their rate.
 fix. Both reproductions were run again: the peak was 987 MiB, and the longest gap 0.2 s. Most of the flood in the first still ends
 `UNKNOWN`.
 
-**Review.** The first reader suspected, and the second confirmed with a test, that a state machine waiting for a costly step counted as
+**Review, by models.** The first reader suspected, and the second confirmed with a test, that a state machine waiting for a costly step counted as
 working even while both steps hung in reads of the disk. Its leader would not have handed over. With `bfa1ab3` it counts as stalled.
 A third reader read that commit for races and for false alarms, ran its test under the race detector, and found nothing. No real disk was
 made to hang.

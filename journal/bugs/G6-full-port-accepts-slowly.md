@@ -15,5 +15,5 @@ grace of 100 ms in turn.
 **Test.** `go test ./internal/gateway -run AcceptsAtPace`, which was seen to fail without the fix. The first reproduction was run again, and
 the client waited 0.1 s.
 
-**Review.** Two readers who did not write the fix found no fault by reading. Suspected, and not tried: a port that is full of busy
+**Review, by a model.** Two readers who did not write the fix found no fault by reading. Suspected, and not tried: a port that is full of busy
 connections, but for a few places, still accepts only that few in each 100 ms.

@@ -18,4 +18,4 @@ Some thirty slow readers that hold 2 MiB each have no surplus. That is a shortag
 
 **Test.** `go test ./internal/gateway -run 'SlowReadersDoNotDelay|SingleReadsPass'`. The first failed before the fix. The first reproduction was run again, and the slowest of 1,385 reads took 0.01 s.
 
-**Review.** A reader who did not write the earlier trial turned it down, by reading. Another read `d28a450`, and found no harm beyond the cost above. Nothing new was staged.
+**Review, by a model.** A reader who did not write the earlier trial turned it down, by reading. Another read `d28a450`, and found no harm beyond the cost above. Nothing new was staged.

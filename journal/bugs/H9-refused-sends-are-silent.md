@@ -12,4 +12,4 @@
 
 **Test.** `socket_linux_test.go` in `link`, `TestDoctorNamesAPeerThatTheSystemWillNotSendTo` in `server`, and `TestANodeOnLoopbackSaysWhyItReachesNobody` in `node`.
 
-**Review.** Nobody else has tried to break it yet.
+**Review, by a model.** Nobody else has tried to break it yet.

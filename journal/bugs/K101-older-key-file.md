@@ -20,7 +20,7 @@ shown in `/status`, which goes by the file, so `holdfast key check` still finds 
 **Test.** `go test ./internal/server -run ARestartWithAnOlderKeyFile` is the first reproduction, and failed before the fix. `go test ./internal/link -run
 'LearnsFromAPeer|ALeakedKey'` shows the second part, and each has a mutant.
 
-**Review.** A reader who did not write it found a fault in `9180627`. Whoever had a new key that leaked before it was used could retire the current one. If the operator then gave that change up, the node
+**Review, by models.** A reader who did not write it found a fault in `9180627`. Whoever had a new key that leaked before it was used could retire the current one. If the operator then gave that change up, the node
 ignored the file, went on accepting the leaked key and refused its peers. With `ea886a4`, what was said under a key is forgotten when that key leaves the file (`TestAKeyThatWasGivenUpRetiresNothing`, seen to fail before).
 With `e0e1b6e`, the refusal to start also says how to undo a removal that was a mistake.
 

@@ -47,7 +47,7 @@ report a jump of over 2 s, and name the way on. A `SIGSTOP`, a suspend that the 
 `TestThreeClocksThatJumpAheadExpireNoKey` is the first reproduction; it showed the bug before the fix. Eight mutants are caught.
 `TestAJumpWithinAPowerCutExpiresNoKey` shows what is left, and is expected to fail.
 
-**Review.** A second reader found two ways in which a group held to a wrong steady time for too long. `65b42c2` mends both, and each test failed without it.
+**Review, by models.** A second reader found two ways in which a group held to a wrong steady time for too long. `65b42c2` mends both, and each test failed without it.
 
 - Machines that booted with their clocks five hours slow, and were then set right, held to a time that their own log had passed. A steady time is now raised to the
   group's earliest bound (`TestASteadyTimeIsNeverBehindTheLog`).

@@ -17,11 +17,11 @@ either. Each node writes one small file a minute while its peers write.
 **Test.** `go test ./test/operations -run TestRestartedPeersExpose`, which is the first reproduction, and was seen to fail without the fix.
 A rolling upgrade from `f3c4fdb` and back, with reboots and emptied disks, accused nobody.
 
-**Review.** A second developer found that the evidence could be pushed out. A node kept only its last 16 skips, and each start without a seal adds one, as every restart
+**Review, by a model.** A second developer found that the evidence could be pushed out. A node kept only its last 16 skips, and each start without a seal adds one, as every restart
 of a container may. After 18 such starts, a peer's record no longer exposed two directories that `init` had made anew, and on real processes a write was lost. The skip with
 which a doubt began was then kept until some replica was trusted again (`320f4d7`). `TestRestartsInDoubtKeepTheSkipThatBeganIt` was seen to fail without that, and the real nodes are now exposed.
 
-They found no false accusation in 20 power cuts in a row of five real processes, nor in one of a cluster that was partly at `f3c4fdb`. They read that `f3c4fdb` and `a71f69c` ignore
+They found no false accusation in 20 power cuts in a row of five real processes, nor in one of a cluster that was partly at `f3c4fdb`. It read that `f3c4fdb` and `a71f69c` ignore
 the new flags, but did not run `a71f69c`. They did not try clocks that step back, and the simulator does not model skips.
 
 A third developer showed, in the store alone, that the skip was still pushed out if one group stayed in doubt while another proved the node between 17 reboots. It is now kept while any replica is in doubt
@@ -29,4 +29,4 @@ A third developer showed, in the store alone, that the skip was still pushed out
 of several doubts that overlap through that many reboots, a later one can lose its first. One failed read also erased the skips; see [S4](S4-unreadable-sector-stops-every-start.md).
 
 A fourth read `9629a5f`, and drove `skipsToKeep` alone through about 10,000 histories. Each had up to 40 earlier skips, and then a doubt that lasted for 64 starts, with another group trusted at some and in doubt at others.
-The skip that began the doubt was always kept, and there were never more than 32. They ran no nodes, and did not try the overlapping doubts named above.
+The skip that began the doubt was always kept, and there were never more than 32. It ran no nodes, and did not try the overlapping doubts named above.

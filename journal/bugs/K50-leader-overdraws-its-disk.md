@@ -14,5 +14,5 @@ writes, with 1 MiB to spare. On a real disk that would eat into the reserve, whi
 
 **Test.** `go test ./internal/core -run 'AdmitsNoMoreThanItsDisk|WhoseDiskHasRoom'`. The first is the first reproduction, and showed the bug before the fix. The second sends the same burst to a disk with 12 MiB to spare, and nothing is shed.
 
-**Review.** A reviewer had up to 50 clients overwrite ten keys on one real process, for 2.5 s with each size of value. On a disk of 1 GiB nothing was shed, nor on one of 128 MiB with values of 1 kB or 100 kB.
+**Review, by a model.** A reviewer had up to 50 clients overwrite ten keys on one real process, for 2.5 s with each size of value. On a disk of 1 GiB nothing was shed, nor on one of 128 MiB with values of 1 kB or 100 kB.
 With values of 1 MB on that disk, one write of 280 got `TRYAGAIN`, where `f3c4fdb` refused none of 253.

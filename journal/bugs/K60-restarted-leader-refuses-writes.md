@@ -15,4 +15,4 @@ internal ID by it. The group finds that over a minute ahead of the log's clock.
 
 **Test.** `go test ./internal/core -run RestartedLeaderTakes` showed the bug before the fix, and passes with it.
 
-**Review.** As for A6. With the fix taken out, the test failed.
+**Review, by a model.** As for A6. With the fix taken out, the test failed.

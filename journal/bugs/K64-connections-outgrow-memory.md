@@ -21,4 +21,4 @@ over 1 KiB now touches shared counters.
 **Test.** `go test ./internal/gateway -run 'Allowances|ASpentBudget'`. `TestTheConnectionsAllowancesFit` is the first reproduction, and failed before the fix. `-run IdleTLSClients` shows what is
 left, and is expected to fail. On a real node, 8,000 clients that connected at once and each set 4 KB were all served, with and without TLS and a password, as quickly as at `f3c4fdb`. So were 14,000 with a password.
 
-**Review.** A reader who did not write it followed the accounts, and found no harm beyond the cost above. Nothing new was staged.
+**Review, by a model.** A reader who did not write it followed the accounts, and found no harm beyond the cost above. Nothing new was staged.

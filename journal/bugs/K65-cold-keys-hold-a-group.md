@@ -19,7 +19,7 @@ work](../work-bounds.md#what-is-not-bounded) also names a sweep over deleted dea
 **Test.** `go test ./internal/kv -run OnColdKeys` counts the waits of nine kinds of request. `go test ./internal/storage -v -run AWideReadDoesNot` runs on Pebble with a delay in each read: 3,000 cold keys
 took 3.6 s without the fix, and 0.26 s with it. Both were seen to fail without it.
 
-**Review.** A reviewer found that each read ahead of a hash's first field passed every deleted field before it, unmetered, which brought back [S11](S11-deleted-fields-hold-a-group.md) for a transaction that lists one hash many times.
+**Review, by models.** A reviewer found that each read ahead of a hash's first field passed every deleted field before it, unmetered, which brought back [S11](S11-deleted-fields-hold-a-group.md) for a transaction that lists one hash many times.
 With 100,000 deleted keys each took 200,000 comparisons. It now gives up after 32 keys (`541b5a7`), and `TestPrefetchDoesNotPassALongRunOfDeletedKeys` was seen to fail without that.
 The reviewer also made reads fail during a read ahead, under the race detector. The group was condemned or the disk was broken, as after any other read, and there was no race and no sign of a leaked goroutine.
-Another reader read `541b5a7`, for what the concurrent scans share and for how they fail, and found no fault. They staged nothing.
+Another reader read `541b5a7`, for what the concurrent scans share and for how they fail, and found no fault. It staged nothing.

@@ -18,4 +18,4 @@ drops those results.
 **Test.** `go test ./internal/core -v -run WasUndecided` is marked as expected to fail, and shows the bug. It fails as usual unless every write was
 applied exactly once.
 
-**Review.** There is no fix to review.
+**Review, by a model.** There is no fix to review.

@@ -19,4 +19,4 @@ and remembered for a right one, or refusing weak passwords at a start. The first
 
 **Test.** `go test ./internal/gateway -run AGuesser`. `TestAGuesserThatHangsUp` shows the bug, and is expected to fail. `TestAGuesserCostsNoTime` failed with `4257be5`, and guards against another such fix.
 
-**Review.** A reader who did not write `4257be5` staged a client at the guesser's address that sent a write right behind its password. The write needed nearly all of its time, as in a failover on slow links, and ended as `UNKNOWN`.
+**Review, by a model.** A reader who did not write `4257be5` staged a client at the guesser's address that sent a write right behind its password. The write needed nearly all of its time, as in a failover on slow links, and ended as `UNKNOWN`.

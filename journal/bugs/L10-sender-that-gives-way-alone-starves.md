@@ -22,7 +22,7 @@ and go on losing packets, and others hold large appends, which the rule does not
 (`go test ./internal/sim -run TestLinesTooNarrowForTheLoad -first 300 -cases 900 -shards 6 -shard 3`). Of 60 more, which played no part in choosing the rule, case 3117 left five writes in doubt.
 `go test ./internal/sim -v -run ALittleTooNarrow` has that case, and is marked as expected to fail.
 
-**Review.** A reviewer found that `25719f9` makes a severe overload worse. The rule holds for each link, so many links together keep the line overflowing. Each row is one simulated run with the rule and one
+**Review, by a model.** A reviewer found that `25719f9` makes a severe overload worse. The rule holds for each link, so many links together keep the line overflowing. Each row is one simulated run with the rule and one
 without it, of about 25,000 requests in 5 s, behind a buffer of 50 ms. "Failed" counts the requests that were neither served nor refused with `TRYAGAIN`.
 
 | Nodes | Room for the load | Failed, without and with | Elections | Bytes that found the buffer full |

@@ -22,5 +22,5 @@ That case then passed, but case 53 of `TestLinesTooNarrowForTheLoad` left 15 wri
 is shown by `go test ./internal/sim -v -run OnGrayLinksSheds`, which is marked as expected to fail. It tells this bug from
 [L6](L6-gray-links-fill-the-line.md) only by where the leader is.
 
-**Review.** A reviewer traced case 6226 again, and ran its graph with other random draws. Writes were shed in 8 of 150 draws, and in 4 of 50 at `ebed17e`, so later fixes did not cause it. More often that graph gives the majority
+**Review, by a model.** A reviewer traced case 6226 again, and ran its graph with other random draws. Writes were shed in 8 of 150 draws, and in 4 of 50 at `ebed17e`, so later fixes did not cause it. More often that graph gives the majority
 `UNKNOWN`: in 43 of those 150, and in 21 of those 50. That was not traced, and no test shows it. Nobody else has tried to break `8b6bcb3`.

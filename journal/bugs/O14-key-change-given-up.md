@@ -12,4 +12,4 @@
 
 **Test.** `TestANodeThatMissedTheEndOfAChangeOfKeyStarts` in `node`.
 
-**Review.** Nobody else has tried to break it yet.
+**Review, by a model.** Nobody else has tried to break it yet.

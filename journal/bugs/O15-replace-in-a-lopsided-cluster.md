@@ -12,4 +12,4 @@
 
 **Test.** `TestReplaceFinishesWhereOneZoneHasThreeOfFiveVotes` in `admin/operate`.
 
-**Review.** Nobody else has tried to break it yet.
+**Review, by a model.** Nobody else has tried to break it yet.

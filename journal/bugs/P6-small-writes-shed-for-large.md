@@ -13,5 +13,5 @@
 **Test.** `go test ./internal/core -run TestAFloodOf`. The test of large writes was seen to fail with both commits reverted, and that of small writes with only the second reverted.
 The first reproduction held twice with `6ba2006`. It was not run again for `580c4cd` alone.
 
-**Review.** A review (Y2) found that `6ba2006` judged by the mean size of the entries. Small writes share entries, so a flood of them was never shed, and 15,044 of 20,000 ended as `UNKNOWN`.
+**Review, by models.** A review (Y2) found that `6ba2006` judged by the mean size of the entries. Small writes share entries, so a flood of them was never shed, and 15,044 of 20,000 ended as `UNKNOWN`.
 `580c4cd` counts the bytes of large writes instead. A second reader read that, and found nothing.

@@ -22,7 +22,7 @@ a watched `EXEC` or a `FLUSHALL`, a copy under `ONCE` that has joined another, a
 was [replaced](../test-changes.md) by these. Its case was run on real processes, with a leader that ran for 10 ms in every 200, and followers that were stopped. Before the fix 60 writes of 60 were late, by up to 0.39 s. After it none was, and the slowest took 2.80 s.
 None was late either with 13 ms in 143, 20 in 100 or 20 in 60. A first draft, which looked only for waits of 100 ms, was late for 33 of 60 in the first of those. The runs of P7 were not repeated.
 
-**Review.** A reviewer found that `074eb20` left the loop only 20 ms in which to refuse a write that it had never sent. After that the timer said `UNKNOWN`. On real nodes with no leader, the timer came first for none of 500 writes
+**Review, by models.** A reviewer found that `074eb20` left the loop only 20 ms in which to refuse a write that it had never sent. After that the timer said `UNKNOWN`. On real nodes with no leader, the timer came first for none of 500 writes
 on two busy cores, for 10 of 500 when the node stalled for 80 ms every second, and for 79 of 100 with an election timeout of 3 s. Those runs were of `0bb58a9`, and all the writes got `TRYAGAIN`.
 In the first two none ended before 2.85 s or after 2.95 s, so neither the load nor the stalls were taken for starvation. Two long pauses within 2.2 s are, by design.
 The reviewer read the paths of a late answer, for memory, order and `ONCE`, and found no fault. A second reviewer read `0bb58a9` against joined copies, waits for the time, misdated writes and requeued batches, and found no way to apply a write that was refused.

@@ -14,5 +14,5 @@ where that clock was slow. Since `a8707e1` the ID must also be younger than half
 
 **Test.** `go test ./internal/core -run TestAnExpiredIDDoesNotGetItsFirstReply` (`76bc0ee`). It was seen to fail with the fix reverted. The check from outside held when its author ran it again with the fix.
 
-**Review.** A review found it sound: a wrong wall clock only joins more or fewer repeats, and neither runs a write twice. It noted that there was no test.
+**Review, by models.** A review found it sound: a wrong wall clock only joins more or fewer repeats, and neither runs a write twice. It noted that there was no test.
 A later reader showed the bug with an origin whose clock was a second slow. `TestAnExpiredIDDoesNotGetItsFirstReplyFromASlowClock` failed before `a8707e1`, and its case of a spare node before the second commit. Another reader read those two commits, ran their tests, and found nothing: they only make an origin join fewer repeats.

@@ -36,7 +36,7 @@ and mending the first alone did not help.
 The first reproduction was run again on `9f208a7`, and no read of 10 was stale. Most of the simulator's sweeps have more cases, with the default settings, where a pause as a fault stops the monotonic clock.
 The scripts run in both modes, and so do eight kinds of schedule in the promise check.
 
-**Review.** A second reader found one old value in `e14178a`, and reproduced it in the simulator. A voter's machine hung, and its node was started again from a copy of its disk.
+**Review, by models.** A second reader found one old value in `e14178a`, and reproduced it in the simulator. A voter's machine hung, and its node was started again from a copy of its disk.
 A follower that knew only the first machine counted it, although the leader had seen it replaced. Since `19e1013` a voter counts only if it has heard the leader after the
 leader last met a voter's new process. That adds a stamp to two messages, and for about one election timeout after a voter restarts the leader confirms such reads itself.
 `TestAFollowerCountsNoProcessThatTheLeaderHasSeenReplaced` gives the old value without either half of that fix. The same three machines can still elect a leader later, which

@@ -14,5 +14,5 @@ An ID is checked against the log's clock, which never goes back, and which after
 
 **Test.** `go test ./internal/core -run Scripts/clock_behind_after_restart`, which was seen to fail without the fix, with leases and without. The schedule was run again, and passed.
 
-**Review.** A second reader looked for a write that runs twice. An ID is made once, before the first attempt, and a random ticket keeps it apart from those of an earlier process with the same date. In 200 generated cases
+**Review, by a model.** A second reader looked for a write that runs twice. An ID is made once, before the first attempt, and a random ticket keeps it apart from those of an earlier process with the same date. In 200 generated cases
 on the simulator, a bare majority restarted with one clock out by a minute or by five hours, and then nodes were killed and paused under checked clients. No write was lost or ran twice. Refusals were not counted.

@@ -14,4 +14,4 @@ A version that did not ask the heartbeats also acted on slow links, and failed c
 **Test.** `go test ./internal/sim -run TestAFollowerWithSlowSyncsCatchesUpWithoutALoad`. It was seen to fail with the fix reverted. The author ran the first reproduction again twice, and it took 42 and 46 s.
 In both runs two leaders resigned. That was not traced, and may be the doing of `strace`, which slowed the syncs.
 
-**Review.** A second reader checked only that the test fails without the fix.
+**Review, by a model.** A second reader checked only that the test fails without the fix.

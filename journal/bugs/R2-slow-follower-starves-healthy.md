@@ -13,4 +13,4 @@ follower was sent nothing in that time.
 
 **Test.** `go test ./internal/sim -run TestASlowFollowerDoesNotStarve`, which is also the first reproduction. It was seen to fail with the fix reverted.
 
-**Review.** A review found it sound, since it changes only the order of sending.
+**Review, by a model.** A review found it sound, since it changes only the order of sending.

@@ -13,4 +13,4 @@ committed, never applied them, and never had room.
 
 **Test.** `go test ./internal/replica -run TestScripts/append_full_disk_commit`. It was seen to fail with the fix reverted. On real processes the bug showed in 3 runs of 3, and in neither of the author's 2 with the fix.
 
-**Review.** A review found it sound: the append has no entries left and fits the log, so the commit and the acknowledgement are both true.
+**Review, by a model.** A review found it sound: the append has no entries left and fits the log, so the commit and the acknowledgement are both true.

@@ -14,4 +14,4 @@ replica is also not ready until it has applied what it held when it was proven (
 
 **Test.** `go test ./internal/sim -run TestAFollowerWithMuchToApply`. It was seen to fail with the fix reverted. When the author ran the first reproduction again, another node was elected, and served a write after 0.3 s.
 
-**Review.** A review found it sound. A needless handover can repeat only while the backlog lasts.
+**Review, by a model.** A review found it sound. A needless handover can repeat only while the backlog lasts.

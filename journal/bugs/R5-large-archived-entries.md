@@ -14,4 +14,4 @@ everything and began again.
 
 **Test.** `go test ./internal/sim -run TestANeededFollowerCatchesUpOnLargeEntries`. It was seen to fail with the fix reverted. When the author ran the first reproduction again, it took 3 s.
 
-**Review.** A second reader checked only that the test fails without the fix.
+**Review, by a model.** A second reader checked only that the test fails without the fix.

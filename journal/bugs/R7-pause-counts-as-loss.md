@@ -13,4 +13,4 @@
 **Test.** `go test ./internal/guard -run TestAPauseDoesNotCountAsLoss` (`76bc0ee`). It was seen to fail with the fix reverted. Case 262832 passed when the author ran it with the fix. Later changes of
 timing have drawn that case anew, so it is no longer evidence.
 
-**Review.** A second reader read the change, and wrote the test that it lacked.
+**Review, by a model.** A second reader read the change, and wrote the test that it lacked.

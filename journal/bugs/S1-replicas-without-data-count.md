@@ -25,7 +25,7 @@ still counts these replicas, whatever its followers run; that was seen on real p
 and `disk_no_data_overtaken`, were seen to fail on the first two attempts. Each part of the rule has a mutant. The simulator's durability check, which runs in every
 schedule, no longer counts a replica that knows it has no data. The first reproduction was run again on real processes, with full disks and with `keep`, and lost nothing.
 
-**Review.** The first attempt, `c537cc2`, let such a replica count up to a leader's first entry. A review (X4) showed that a new leader's first entry then committed the
+**Review, by models.** The first attempt, `c537cc2`, let such a replica count up to a leader's first entry. A review (X4) showed that a new leader's first entry then committed the
 waiting writes, and that the start of an install did too. The second attempt, `350bed2`, left the 400 ms before a leader sees its peers gone. A second reader, who then wrote
 `0f899bb`, staged that window and four more faults: a leader without data counted itself; an acknowledgement could overtake the news that its sender had no data; first entries alone,
 once dropped, left the remaining copies unable to catch up; and the first attempt could leave a leader with only snapshots that were too old.

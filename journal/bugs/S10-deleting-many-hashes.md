@@ -13,4 +13,4 @@
 **Test.** `go test ./internal/storage -run TestDeletingManyHashes` counts Pebble's comparisons of keys (`bbc417a`). The worst entry takes about 260,000, and 4,000,000 without the fix, which fails.
 The first reproduction was run again: 6.2 s of a processor, and a wait of 0.15 s.
 
-**Review.** One reviewer compared replies, work and state hashes with a store in memory (`42028b0`), and found no difference. A second replaced the test, which judged processor time and failed under the race detector.
+**Review, by a model.** One reviewer compared replies, work and state hashes with a store in memory (`42028b0`), and found no difference. A second replaced the test, which judged processor time and failed under the race detector.

@@ -16,6 +16,6 @@ the move copies every live member, so it would itself have to be spread over man
 **Test.** `go test ./internal/storage -run TestDeletedKeysAreNotPassed` counts comparisons of keys, and was seen to fail without either commit. It marks the first pass as expected to fail.
 The first reproduction was run again before `5bd1c04`, and the group answered at once.
 
-**Review.** One reviewer held scans against a model (`42028b0`), and found no difference. A second found that a set made the store forget the whole run around it, so that writes between the scans
+**Review, by models.** One reviewer held scans against a model (`42028b0`), and found no difference. A second found that a set made the store forget the whole run around it, so that writes between the scans
 brought the cost back, and wrote `5bd1c04`. The model agrees with that too.
 A third ran 6,000 rounds against another model, with the empty key, keys that differ by a final zero byte, range deletes, flushes and scans without an end. No live key was ever inside a run, and no scan differed.

@@ -14,4 +14,4 @@ After small keys were deleted, 10 MB was offered as 5.5 MB, for which a follower
 **Test.** `go test ./internal/storage -run 'TestAnOfferIsNever|TestAGroupWhoseSnapshotIsRefused'`. Each was seen to fail without its half of the fix.
 The first reproduction was run again, and the followers were ready after 5 s.
 
-**Review.** One reviewer read it, and named the two costs. A second found that the compaction had no test, and added one (`5fbb8c5`).
+**Review, by a model.** One reviewer read it, and named the two costs. A second found that the compaction had no test, and added one (`5fbb8c5`).

@@ -21,7 +21,7 @@ and a restart may leave a gap in it. No format or level changes.
 `TestADisputeIsSettledAmongFaults` pass, the two above among them. On real processes, an outvoted node was killed and the runbook's steps were followed: `status` and `doctor` gave the
 reason, `compare` answered after 20 s, and writes resumed at once after `keep`.
 
-**Review.** A review of `652f01e` (X3) found that a member without data still spoke for its side, and that a removed learner was awaited for ever. It also found that no status
+**Review, by models.** A review of `652f01e` (X3) found that a member without data still spoke for its side, and that a removed learner was awaited for ever. It also found that no status
 gave a reason for the wait. A second reader, who then wrote `9d856ec`, found that writes were left in doubt where they could be refused, and that a leader's copy could be impossible
 to keep.
 

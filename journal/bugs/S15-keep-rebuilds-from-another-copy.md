@@ -17,4 +17,4 @@ Any kept copy will still do if the named one has lost its data or its vote, and 
 **Test.** `go test ./internal/sim -run TestKeepRebuildsFromTheNamedCopy` is the first reproduction, now at level 3. It showed the bug before the fix. `go test ./internal/core -run Named` covers both levels and the wait.
 `TestADisputeIsSettledAmongFaults` gives the order among crashes and partitions.
 
-**Review.** One reviewer of [S7](S7-going-back-in-a-dispute.md) found the bug. A second staged it anew, and wrote the test (`3a8d72e`). A third read the fix and the change to its test, and found nothing. No new case was staged.
+**Review, by a model.** One reviewer of [S7](S7-going-back-in-a-dispute.md) found the bug. A second staged it anew, and wrote the test (`3a8d72e`). A third read the fix and the change to its test, and found nothing. No new case was staged.

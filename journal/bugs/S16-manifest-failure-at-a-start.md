@@ -13,5 +13,5 @@
 **Test.** `go test ./internal/storage -run TestAFailedWriteOfTheManifestEndsAStart` was seen to panic without the fix, and passes with it.
 The first reproduction was run again, with `EIO` and with `ENOSPC`. Each failed start gave a message, and the next one lost nothing.
 
-**Review.** A reviewer of S2 wrote the fix. A second reader failed every write and sync in Pebble's directory from some call onwards, for each call of a start, with `EIO` and with `ENOSPC`, on a used
+**Review, by models.** A reviewer of S2 wrote the fix. A second reader failed every write and sync in Pebble's directory from some call onwards, for each call of a start, with `EIO` and with `ENOSPC`, on a used
 directory and on a blank one. A power cut then kept none or half of what was not synced. No start panicked, the next one always opened, and the used directory had its data.

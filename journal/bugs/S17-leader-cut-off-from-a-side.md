@@ -17,5 +17,5 @@ What is left is a group in which every such voter is also cut off from the leade
 **Test.** `TestALeaderThatIsCutOffFromASideGivesWay` in `internal/sim` is the first reproduction, and now passes. Of 400 generated disputes with cut links, 124 took no writes before the fix although some voter could have committed, and 13 after it.
 `TestALeaderThatCannotCommitGivesWay` runs those cases, and requires the lead to come to rest in all of them. `TestALeaderGivesWayToAVoterThatItCannotReach` shows what is left, and is expected to fail.
 
-**Review.** A reviewer read the fix for a leader that could commit and is moved all the same, and found none. No new case was staged.
+**Review, by a model.** A reviewer read the fix for a leader that could commit and is moved all the same, and found none. No new case was staged.
 The fix had overwritten the file with the test of [R2](R2-slow-follower-starves-healthy.md), which is back (`ade0c25`).

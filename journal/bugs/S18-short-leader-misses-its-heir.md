@@ -17,4 +17,4 @@ With five voters and links that are cut both ways, some voter that could commit 
 **Test.** `go test ./internal/core -run HeirMissesAVoter` is the first reproduction. It showed the bug before the fix, and passes with it. Of the 400 generated cases with voters that have no data in `TestALeaderThatCannotCommitGivesWay` (`internal/sim`),
 5 took no writes before the fix and none after it. In none does the lead go on moving.
 
-**Review.** A reviewer read the fix, and checked in the source of `f3c4fdb` that it neither sets nor reads the flag. No new case was staged.
+**Review, by a model.** A reviewer read the fix, and checked in the source of `f3c4fdb` that it neither sets nor reads the flag. No new case was staged.

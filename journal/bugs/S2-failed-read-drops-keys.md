@@ -19,6 +19,6 @@ and the store believes none of its results. Parking the caller in `Fatalf` was t
 **Test.** `go test ./internal/storage -run TestAFailedReadNeverCostsKeysSilently` is also the first reproduction. It fails without `81d5222`.
 `go test -race ./internal/storage -run TestAFailedWriteOfTheManifest` panics without `1a59c77`. Both were seen to fail, and both pass.
 
-**Review.** One reviewer read `81d5222` and found nothing. The race detector's build of Pebble then showed the panic, and a second reviewer traced it and wrote `1a59c77`.
+**Review, by models.** One reviewer read `81d5222` and found nothing. The race detector's build of Pebble then showed the panic, and a second reviewer traced it and wrote `1a59c77`.
 A third failed each call on the manifest, its marker and their directory in turn, during a flush, an install and a removal. Each time `Close` returned within about 200 ms, the next start lost nothing,
 and the other group's data was whole. The same failures during a start showed [S16](S16-manifest-failure-at-a-start.md).

@@ -13,4 +13,4 @@ The 65 closes were then failed in the same way. A failed close of the manifest's
 
 **Test.** `go test ./internal/storage -run TestAFailedClose` passes. It is a shorter form of the sweep that showed the panic and the stalls before the fix. The errors are injected.
 
-**Review.** A reviewer read the fix, and found nothing. No new case was staged.
+**Review, by a model.** A reviewer read the fix, and found nothing. No new case was staged.

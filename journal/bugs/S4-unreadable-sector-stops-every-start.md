@@ -16,7 +16,7 @@ log and the data, which are set aside and not deleted. A directory that cannot b
 
 **Test.** `go test ./internal/storage -run 'TestAnUnreadableFile|TestAnUnreadableIdentity|TestASegmentThatCannotBeOpened|TestReadsThatFailForAWhile|TestOneFailedReadErases|TestReadsOfTablesThatFail'`. The first is the first reproduction. Each was seen to fail without its fix.
 
-**Review.** One reviewer found by reading that `da47497` left out `IDENTITY` and the opening of a segment. A second showed both, and wrote `c398f6d`.
+**Review, by a model.** One reviewer found by reading that `da47497` left out `IDENTITY` and the opening of a segment. A second showed both, and wrote `c398f6d`.
 A third started a node once on a disk that failed every read with `EIO`, and again on the mended disk. Its log and data had been set aside, where before `c398f6d` the first start would just have ended.
 Failing only the log's reads cost the log in the same way, and one failed read of Pebble's manifest already cost all the data. Nodes that share storage could all meet this at once.
 That reviewer wrote `21409b1`. `EMFILE`, `ENOMEM` and `EACCES` end a start and are not taken for damage; that was read, and not run.

@@ -12,4 +12,4 @@
 
 **Test.** `go test ./internal/storage -run 'TestTheArchiveGivesWayToAStart|TestAStartThatFailsGives'` is also the first reproduction. Both were seen to fail without the fix.
 
-**Review.** Two reviewers read it and found no fault. The segment that is removed is always new, and the seal has not moved.
+**Review, by a model.** Two reviewers read it and found no fault. The segment that is removed is always new, and the seal has not moved.

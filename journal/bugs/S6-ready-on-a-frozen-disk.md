@@ -12,4 +12,4 @@
 
 **Test.** `go test ./internal/core -run TestScripts/disk_frozen_not_ready`, which is also the first reproduction. It was seen to fail with the fix reverted.
 
-**Review.** A second reader read the change and reverted it to check the test. Nothing was found.
+**Review, by a model.** A second reader read the change and reverted it to check the test. Nothing was found.

@@ -18,7 +18,7 @@ The mask and the copy aside, which used to be the only defence, are still made. 
 `HOLDFAST_FULL=1 go test ./test/operations -run 'TestGoingBackToLevelOne|TestLevelOneCannotOutvote'` uses the real old program. Those two replace tests that went back during a dispute, one of which asserted the loss.
 The first reproduction was run again: the old program is refused until `keep`, and then all five answer rightly.
 
-**Review.** A reviewer who read the first draft found three faults, and rewrote it. The draft marked the bar with a new field of `IDENTITY`, which `f3c4fdb` takes for damage, so going back to that release in a
+**Review, by models.** A reviewer who read the first draft found three faults, and rewrote it. The draft marked the bar with a new field of `IDENTITY`, which `f3c4fdb` takes for damage, so going back to that release in a
 dispute would have set aside each node's log and data. It lifted the bar before the end of the dispute was durable. And it left the bar up after a replica was removed.
 
 A second reviewer staged, in the store alone, what `f3c4fdb` leaves if it settles the dispute and finalizes: data of level 2, and the file `BARRED`. This program then lifted the bar, which opened that data

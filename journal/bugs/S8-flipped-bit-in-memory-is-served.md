@@ -49,7 +49,7 @@ A group with only one replica has no peer to rebuild it from then, as after othe
 and for real nodes were seen to fail without their fix. `go test ./internal/admin/backup` covers `salvage`. `go test ./internal/server -run AFailedNodeHandsOver` covers the hand-over, and was seen to fail without it. In the logs of the
 test on real nodes, the group had a new leader after 3.3 s without it, and after 2 ms with it. `TestAFlippedBitInAKeyDoesNotHideItsValue` shows what is left, and is marked as expected to fail.
 
-**Review.** Two reviewers read the fix for hot keys, and found no fault but that it was partial. A third read the stored checksums, and ran 25 random histories on one store that mixed the rewrite with writes, deletes, range deletes,
+**Review, by models.** Two reviewers read the fix for hot keys, and found no fault but that it was partial. A third read the stored checksums, and ran 25 random histories on one store that mixed the rewrite with writes, deletes, range deletes,
 snapshot installs, and old values that end in a right checksum. Of 91 power cuts in them, 34 fell inside the rewrite, and no value was lost or changed. Drops, `salvage`, restores and a cut during the raise were only read.
 
 That reviewer found one fault. On a disk of 32 MiB that was two thirds full, the rewrite took so much space that the disk was at times too full for clients' writes. It now stops while twice the reserve is still free,

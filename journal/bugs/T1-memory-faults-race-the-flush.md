@@ -13,4 +13,4 @@ memory, but the test still found dead copies of it there, and took its fault for
 
 **Test.** `go test ./test/operations -run 'CompareShows|AWrongLeaderIsFound|AFlippedBitAndTwo'`. The first reproduction, which waits 10 s between the two faults, was run again: the old test fails, and the new one passes.
 
-**Review.** A second engineer found it as strict. Each of the three tests failed for a defect that was planted in the product; see [the changes to tests](../test-changes.md#tests-that-failed-with-no-fault-in-the-system).
+**Review.** A second model found it as strict. Each of the three tests failed for a defect that was planted in the product; see [the changes to tests](../test-changes.md#tests-that-failed-with-no-fault-in-the-system).

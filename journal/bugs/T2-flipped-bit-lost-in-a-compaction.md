@@ -13,4 +13,4 @@ Of 24 flips that were aimed at a compaction, one was lost in that way. That the 
 
 **Test.** `go test ./test/operations -run 'ThreeFlippedBits|TheScrubFinds'`. They passed five runs of five under the detector, which is too few to prove a cure for so rare a failure. The aimed flips were not repeated.
 
-**Review.** A second engineer found it as strict. Both tests fail when a damaged table condemns no data.
+**Review.** A second model found it as strict. Both tests fail when a damaged table condemns no data.

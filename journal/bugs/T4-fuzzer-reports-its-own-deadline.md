@@ -12,4 +12,4 @@
 
 **Test.** `.ci/run fuzz`. No test in the repository stages the race, and the 500 runs were not repeated.
 
-**Review.** A second engineer ran the stage with a stand-in for `go`. The bare line passes. The same words from a test, a failed build, and an input that is left behind each fail it.
+**Review.** A second model ran the stage with a stand-in for `go`. The bare line passes. The same words from a test, a failed build, and an input that is left behind each fail it.

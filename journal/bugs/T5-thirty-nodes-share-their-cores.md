@@ -12,4 +12,4 @@
 
 **Test.** `GOFLAGS=-race HOLDFAST_FULL=1 go test ./test/operations -run TheLabsDashboard`. It passed on six cores in 19 s. The failure was seen once, and was not staged again.
 
-**Review.** A second engineer read the change, which removes one line and no check.
+**Review.** A second model read the change, which removes one line and no check.
