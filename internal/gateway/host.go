@@ -57,6 +57,17 @@ func (host) Wall() time.Time { return time.Now() }
 
 func (h host) Scripts() *kv.Scripts { return &h.c.gateway.scripts }
 
+func (h host) Audience() *session.Audience { return &h.c.gateway.audience }
+
+func (h host) Close(atOnce bool) {
+	if atOnce {
+		h.c.gateway.counts.evicted.Add(1)
+		h.c.abort()
+	} else {
+		h.c.stopReading()
+	}
+}
+
 func (h host) Cluster() *session.Cluster { return &h.c.gateway.currentSlotMap().view }
 
 func (h host) Info() session.Info {

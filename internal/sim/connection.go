@@ -22,6 +22,9 @@ type connection struct {
 	session     *session.Session // nil until the process has read something
 	timerAt     time.Duration    // on the node's clock
 	unsubmitted []*flight
+	closed      bool // by the session
+	// pushed, if set, takes all that is sent, but for the reply to HELLO. The operation then ends with its first output.
+	pushed func(output []byte)
 
 	// These are about the present operation.
 	op      operation
@@ -92,6 +95,11 @@ func (k *connection) step() {
 		encoded, _ := out.Encode(nil)
 		header := resp.AppendArray(nil, len(slices.Collect(out.ErrorWords())))
 		k.session.Sent(out, true, k.now())
+		if k.pushed != nil && len(k.replies) > 0 {
+			k.pushed(encoded)
+			k.call.end(encoded)
+			continue
+		}
 		for reply := range resp.Elements(append(header, encoded...)) {
 			k.takeReply(reply)
 		}

@@ -33,6 +33,10 @@ func (host) Jitter(time.Duration) time.Duration { return 0 }
 
 func (h host) HungUp() bool { return h.k.call.HungUp }
 
+func (h host) Close(bool) { h.k.closed = true }
+
+func (h host) Audience() *session.Audience { return &h.k.process.audience }
+
 func (h host) Wall() time.Time {
 	_, wall := h.k.process.readClocks()
 	return wall

@@ -12,8 +12,13 @@ var allSpecs = sync.OnceValue(func() []kv.Spec {
 	specs := kv.Specs()
 	for _, own := range commands {
 		spec := kv.Spec{Name: own.name, Arity: own.arity}
-		if own.name == "watch" {
+		switch own.name {
+		case "watch":
 			spec = kv.WatchSpec()
+		case "spublish": // clients route by a shard channel as they do by a key
+			spec.FirstKey, spec.LastKey, spec.Step = 1, 1, 1
+		case "ssubscribe", "sunsubscribe":
+			spec.FirstKey, spec.LastKey, spec.Step = 1, -1, 1
 		}
 		specs = append(specs, spec)
 	}
@@ -45,6 +50,9 @@ func describe(spec kv.Spec) []any {
 		flags = append(flags, resp.Status("write"))
 	} else if kv.Lookup([]byte(spec.Name)) != nil {
 		flags = append(flags, resp.Status("readonly"))
+	}
+	if own := findCommand([]byte(spec.Name)); own != nil && own.pubSub {
+		flags = append(flags, resp.Status("pubsub"))
 	}
 	if spec.MayBlock() {
 		flags = append(flags, resp.Status("blocking"))

@@ -7,6 +7,7 @@
 //   - Every command gets exactly one reply, in order, within three seconds of being read,
 //     however late the cluster is (deadlines.go, outbox.go).
 //     Only a blocking command waits longer, and those behind it are not read meanwhile (blocking.go).
+//   - A subscriber gets each message at most once, and those of one slot in order (subscribe.go, publish.go).
 //   - Commands take effect in order within a slot. The cluster does not order concurrent calls,
 //     so each slot has one call in flight at a time, and the commands that wait for it share the
 //     next (pipeline.go, batch.go). A command that needs several calls runs alone (tasks.go).

@@ -21,6 +21,10 @@ type Host interface {
 
 	// HungUp reports whether the client is known to have closed its side, even if some of its input is still unread.
 	HungUp() bool
+	// Close ends the connection once its replies have been sent, or else at once.
+	Close(atOnce bool)
+	// Audience is shared by all the node's sessions.
+	Audience() *Audience
 
 	// Wall reads the node's own clock, and Scripts returns its cache of them.
 	Wall() time.Time

@@ -81,7 +81,7 @@ func (s *Session) Parse(now time.Duration) Progress {
 				s.finishInput()
 				return Ended
 			}
-			if s.blocked != nil && len(s.unparsed) > 0 {
+			if s.holdsInput() && len(s.unparsed) > 0 {
 				s.pause(wait{reason: forBlocked})
 				break
 			}
@@ -101,6 +101,9 @@ func (s *Session) Parse(now time.Duration) Progress {
 	}
 	return Paused
 }
+
+// holdsInput reports whether the last command must end before the next is read.
+func (s *Session) holdsInput() bool { return s.blocked != nil || s.subscribing != nil }
 
 // run dispatches a command. One that pauses the session has done nothing yet, and is run again afterwards.
 func (s *Session) run(args [][]byte) {

@@ -19,15 +19,17 @@ import (
 type driver struct {
 	Host // the methods that these tests do not reach
 	Unlimited
-	t       *testing.T
-	session *Session
-	now     time.Duration
-	users   *auth.Users
-	groups  int
-	account scarceAccount
-	calls   []*Call
-	scripts kv.Scripts
-	hungUp  bool
+	t        *testing.T
+	session  *Session
+	now      time.Duration
+	users    *auth.Users
+	groups   int
+	account  scarceAccount
+	calls    []*Call
+	scripts  kv.Scripts
+	hungUp   bool
+	closed   bool
+	audience Audience
 }
 
 // scarceAccount leaves every claim to the test.
@@ -65,6 +67,8 @@ func (d *driver) Submit(call *Call) Flight {
 func (d *driver) Commands() Account                { return &d.account }
 func (d *driver) Cluster() *Cluster                { return &Cluster{Groups: d.groups} }
 func (d *driver) HungUp() bool                     { return d.hungUp }
+func (d *driver) Close(bool)                       { d.closed = true }
+func (d *driver) Audience() *Audience              { return &d.audience }
 func (d *driver) Scripts() *kv.Scripts             { return &d.scripts }
 func (d *driver) Anyone() *auth.Credential         { return d.users.Anyone() }
 func (*driver) TimeAllowed() time.Duration         { return AnswerWithin }

@@ -102,10 +102,12 @@ func runReadMode(s *Session, _ [][]byte) []byte {
 }
 
 func runPing(s *Session, args [][]byte) []byte {
-	switch len(args) {
-	case 1:
+	switch count := len(args); {
+	case count <= 2 && s.onlyListens():
+		return pong(args)
+	case count == 1:
 		return resp.AppendSimple(nil, "PONG")
-	case 2:
+	case count == 2:
 		return runEcho(s, args)
 	}
 	return wrongArity("ping")

@@ -76,7 +76,7 @@ func (s *Session) resumeIfReady() {
 			return
 		}
 	case forBlocked:
-		if !s.stopped && s.blocked != nil {
+		if !s.stopped && s.holdsInput() {
 			return
 		}
 		s.received, s.arrived = s.now, s.now // the next command's three seconds begin only now

@@ -1,0 +1,136 @@
+package session
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// boardDriver answers its session's calls from a board.
+type boardDriver struct {
+	*driver
+	board kv.Board
+}
+
+func (d *boardDriver) serve(req kv.Request) []byte {
+	reply, _ := d.board.Serve(&req, 1, 0, func(uint32) {})
+	return reply
+}
+
+// answer leaves the looks that park and find nothing.
+func (d *boardDriver) answer() {
+	calls := d.calls
+	d.calls = nil
+	for _, call := range calls {
+		if reply := d.serve(call.Request); call.Request.Parks && kv.Takers(reply) == 0 {
+			d.calls = append(d.calls, call)
+		} else {
+			d.session.Complete(call, reply, core.Answered, d.now)
+		}
+	}
+	d.wait(0)
+}
+
+func (d *boardDriver) post(channel, text string) {
+	d.serve(kv.Post(kv.PlainChannel+kv.Topic(channel), []byte(text)))
+}
+
+func (d *driver) output() (text string) {
+	for d.session.HasReplies() {
+		out := d.session.TakeReplies()
+		encoded, _ := out.Encode(nil)
+		text += string(encoded)
+		d.session.Sent(out, true, d.now)
+	}
+	return text
+}
+
+func subscribed(t *testing.T, commands ...string) *boardDriver {
+	d := &boardDriver{driver: drive(t)}
+	d.send(NeedsInput, commands...)
+	d.answer()
+	d.output()
+	return d
+}
+
+func TestANewChannelGetsNoEarlierMessage(t *testing.T) {
+	d := subscribed(t, "SUBSCRIBE a")
+	d.post("b", "early")
+	d.send(NeedsInput, "SUBSCRIBE b")
+	d.answer()
+	d.post("b", "late")
+	d.answer()
+	if got := d.output(); strings.Contains(got, "early") || strings.Count(got, "late") != 1 {
+		t.Errorf("got %q", got)
+	}
+	d.session.EndInput(true, d.now)
+	if d.expectNothingHeld(); len(d.audience.byKind[kv.PlainChannel]) != 0 {
+		t.Error("the node still counts the subscriptions")
+	}
+}
+
+func TestASlowSubscriberIsCutOffAtTheLimit(t *testing.T) {
+	d := subscribed(t, "SUBSCRIBE a")
+	const size = 100 << 10
+	for sent := 0; !d.closed; sent += size {
+		d.post("a", strings.Repeat("x", size))
+		if d.answer(); d.closed && sent < MaxUnsentMessages-2*size || sent > MaxUnsentMessages {
+			t.Fatalf("after %d bytes, closed is %v", sent, d.closed)
+		}
+	}
+	d.output()
+	d.expectNothingHeld()
+}
+
+func TestARefusedSubscriptionClosesItsConnection(t *testing.T) {
+	d := drive(t)
+	d.send(NeedsInput, "SUBSCRIBE a")
+	d.complete(always("-TRYAGAIN later"))
+	if d.expect("-TRYAGAIN"); !d.closed {
+		t.Error("it is open")
+	}
+	d.expectNothingHeld()
+}
+
+func TestPostsShareACallAndFollowEarlierWrites(t *testing.T) {
+	d := drive(t)
+	d.send(NeedsInput, "SET k v", "PUBLISH a 1", "PUBLISH b 2", "SPUBLISH c 3")
+	for _, reply := range []string{"+OK", "+OK", "-UNKNOWN perhaps"} {
+		if calls := d.complete(always(reply)); calls != 1 {
+			t.Fatalf("%d calls were made at once", calls)
+		}
+	}
+	d.expect("+OK :0 :0 -UNKNOWN")
+	d.expectNothingHeld()
+}
+
+func TestRightsBindPublishersAndSubscribers(t *testing.T) {
+	login := func(d *driver, rights auth.Rights) {
+		d.users.SetUsers(map[string]auth.User{"u": {Rights: rights, Passwords: []auth.Hash{auth.HashOf("p")}}})
+	}
+	for command, needs := range map[string]auth.Rights{
+		"PUBLISH a b": auth.Write, "SPUBLISH a b": auth.Write, "SUBSCRIBE a": auth.Read, "SSUBSCRIBE a": auth.Read,
+		"PSUBSCRIBE a": auth.Read | auth.Scan, "PUBSUB CHANNELS": auth.Read | auth.Scan, "PUBSUB NUMSUB a": auth.Read,
+	} {
+		for _, lacks := range []auth.Rights{auth.Read, auth.Write, auth.Scan} {
+			d := drive(t)
+			login(d, auth.AllRights&^lacks)
+			d.send(NeedsInput, "AUTH u p", command)
+			if got := d.output(); strings.Contains(got, "NOPERM") != needs.Has(lacks) {
+				t.Errorf("without %v, %s got %q", lacks, command, got)
+			}
+		}
+	}
+	d := &boardDriver{driver: drive(t)}
+	login(d.driver, auth.Read)
+	d.send(NeedsInput, "AUTH u p", "SUBSCRIBE a")
+	d.answer()
+	login(d.driver, auth.Write)
+	d.post("a", "secret")
+	if d.answer(); strings.Contains(d.output(), "secret") || !d.closed {
+		t.Error("a user who has lost the right still listens")
+	}
+}

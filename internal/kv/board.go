@@ -1,0 +1,132 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+	"sort"
+
+	"github.com/tarrow/holdfast/internal/kv/work"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+const (
+	// A board keeps a message until it is this old, or until newer ones take this much memory.
+	boardLifeMilli = 10_000
+	boardBytes     = 8 << 20
+	postedOverhead = 128
+
+	// A look's reply ends once it has this many messages, or bytes.
+	maxFetched      = 4096
+	maxFetchedBytes = 256 << 10
+)
+
+// Board has the messages that were lately published through one replica, while it led. It is only in
+// memory, so they may be lost. The zero value is ready.
+type Board struct {
+	term, count uint64
+	all         []*posted // oldest first, as each list of byTopic is
+	byTopic     map[Topic][]*posted
+	bytes       int
+}
+
+type posted struct {
+	Message
+	unixMilli int64
+}
+
+func (p *posted) size() int { return postedOverhead + len(p.Topic) + len(p.Text) }
+
+func (p *posted) topics() []Topic {
+	if p.Topic.Kind() == PlainChannel {
+		return []Topic{p.Topic, AnyPattern}
+	}
+	return []Topic{p.Topic}
+}
+
+// IsForBoard reports whether the request is a post, or a look for messages.
+func (r *Request) IsForBoard() bool {
+	name, rest := cutItem(r.Body)
+	if string(name) == lookName {
+		name, _ = cutItem(rest)
+		return string(name) == messagesWord
+	}
+	return string(name) == postName
+}
+
+// Serve runs a request that IsForBoard, and that the leader of a term has cleared as it would a read. It
+// calls changed with the hash of each topic that gets a message, and returns about how much work it did.
+func (b *Board) Serve(req *Request, term uint64, unixMilli int64, changed func(uint32)) (reply []byte, spent int) {
+	b.term = max(b.term, term)
+	args, ok := splitItems(nil, req.Body)
+	spent = len(args)*work.PriceCommand + len(req.Body)*work.PriceByteReplied
+	switch {
+	case !ok || len(args) < 3:
+		return errorReply(errMalformed), spent
+	case req.IsPost():
+		for args = args[1:]; len(args) >= 2 && len(args[0]) > 0; args = args[2:] {
+			b.post(Topic(args[0]), args[1], unixMilli, changed)
+		}
+		return resp.AppendSimple(nil, "OK"), spent
+	}
+	reply, considered := b.fetch(Mark(args[2]), args[3:])
+	return reply, spent + considered*work.PriceCommand + len(reply)*work.PriceByteReplied
+}
+
+func (b *Board) mark() Mark {
+	return Mark(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, b.term), b.count))
+}
+
+func (b *Board) post(topic Topic, text []byte, unixMilli int64, changed func(uint32)) {
+	if b.count++; b.byTopic == nil {
+		b.byTopic = map[Topic][]*posted{}
+	}
+	p := &posted{Message{b.mark(), topic, bytes.Clone(text)}, unixMilli}
+	b.all, b.bytes = append(b.all, p), b.bytes+p.size()
+	for _, topic := range p.topics() {
+		b.byTopic[topic] = append(b.byTopic[topic], p)
+		changed(topic.hash())
+	}
+	b.Trim(unixMilli)
+}
+
+// Trim forgets the messages that are too old, or too many.
+func (b *Board) Trim(unixMilli int64) {
+	for len(b.all) > 0 && (b.bytes > boardBytes || unixMilli-b.all[0].unixMilli > boardLifeMilli) {
+		oldest := b.all[0]
+		b.all[0], b.all, b.bytes = nil, b.all[1:], b.bytes-oldest.size()
+		for _, topic := range oldest.topics() {
+			list := b.byTopic[topic]
+			if list[0], b.byTopic[topic] = nil, list[1:]; len(list) == 1 {
+				delete(b.byTopic, topic)
+			}
+		}
+	}
+	if len(b.all) == 0 {
+		b.all, b.byTopic = nil, nil // an emptied map would keep its memory
+	}
+}
+
+func (b *Board) fetch(after Mark, topics [][]byte) (reply []byte, considered int) {
+	var found []*posted
+	for i := 0; after != "" && i < len(topics); i++ {
+		list := b.byTopic[Topic(topics[i])]
+		list = list[sort.Search(len(list), func(i int) bool { return list[i].Mark > after }):]
+		found = append(found, list[:min(len(list), maxFetched)]...)
+	}
+	if len(found) == 0 {
+		return resp.AppendSimple(nil, hex.EncodeToString([]byte(b.mark()))), 0
+	}
+	considered = len(found)
+	slices.SortFunc(found, func(x, y *posted) int { return cmp.Compare(x.Mark, y.Mark) })
+	found = slices.Compact(found)
+	var items []byte
+	for _, p := range found[:min(len(found), maxFetched)] {
+		if items = appendItem(appendItem(appendItem(items, string(p.Mark)), string(p.Topic)), p.Text); len(items) >= maxFetchedBytes {
+			break
+		}
+	}
+	return resp.AppendBulk(nil, items), considered
+}

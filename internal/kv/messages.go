@@ -1,0 +1,121 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/hex"
+	"iter"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// Published messages never reach a Machine or the log. A post puts them on the Board of a group's leader, and
+// subscribers fetch them from there with looks, as blocked readers do from a stream. This file has those requests.
+const (
+	postName     = "post"     // then a topic and a message, any number of times
+	messagesWord = "messages" // in a look, before a Mark and any number of topics
+)
+
+// Topic is what can be subscribed to: a kind, and then a name.
+type Topic string
+
+// The kinds of Topic. To a Board, AnyPattern stands for every plain channel.
+const (
+	PlainChannel Topic = "c"
+	ShardChannel Topic = "s"
+	AnyPattern   Topic = "p"
+)
+
+// Limits on a topic's name, in bytes.
+const (
+	MaxChannel = 1 << 10
+	MaxPattern = maxPattern
+)
+
+// Kind is the topic without its name.
+func (t Topic) Kind() Topic { return t[:1] }
+
+// Name is the channel or the pattern.
+func (t Topic) Name() string { return string(t[1:]) }
+
+// Slot is the same for all plain channels, since a pattern may match any of them.
+func (t Topic) Slot() uint16 {
+	if t.Kind() == ShardChannel {
+		return uint16(cluster.Slot([]byte(t.Name())))
+	}
+	return 0
+}
+
+func (t Topic) hash() uint32 { return keyspace.Hash([]byte(t)) }
+
+// Matches reports whether a pattern matches a channel. It takes its steps from a budget, and fails once that is negative.
+func (t Topic) Matches(channel string, budget *int) bool {
+	const stepsToBegin = 16
+	matched, steps := matchWithin([]byte(t.Name()), []byte(channel), *budget)
+	*budget -= stepsToBegin + (len(t)+len(channel))/16 + steps
+	return matched && *budget >= 0
+}
+
+// Mark is a place among a group's messages. A later one is a greater string, also across leaders.
+type Mark string
+
+// Post returns the request that publishes a message.
+func Post(topic Topic, message []byte) Request {
+	body := appendItem(appendItem(appendItem(nil, postName), string(topic)), message)
+	return Request{Slot: topic.Slot(), Scope: NamedKeys, Keys: []uint32{topic.hash()}, Body: body}
+}
+
+// IsPost reports whether the request publishes. It travels as a read does, but must not run twice.
+func (r *Request) IsPost() bool {
+	name, _ := cutItem(r.Body)
+	return string(name) == postName
+}
+
+// JoinPost adds the message of a post for the same slot, and returns its topic. The zero Request is an empty post.
+func (r *Request) JoinPost(other *Request) Topic {
+	if r.Body == nil {
+		*r = Request{Slot: other.Slot, Scope: NamedKeys, Keys: other.Keys, Body: appendItem(nil, postName)}
+	}
+	_, rest := cutItem(other.Body)
+	r.Body = append(r.Body, rest...)
+	topic, _ := cutItem(rest)
+	return Topic(topic)
+}
+
+// LookForMessages returns a look for what was posted after a mark, on some topics of one slot. With
+// no mark it finds nothing, and its reply is for MarkOf.
+func LookForMessages(after Mark, topics []Topic) Request {
+	look := Request{Slot: topics[0].Slot(), Scope: NamedKeys, Body: lookBody(messagesWord, [][]byte{[]byte(after)})}
+	for _, topic := range topics {
+		look.Keys, look.Body = append(look.Keys, topic.hash()), appendItem(look.Body, string(topic))
+	}
+	return look
+}
+
+// MarkOf takes the reply to a look that found no messages, and returns the mark that all later ones will follow.
+func MarkOf(reply []byte) Mark {
+	mark, _ := hex.DecodeString(string(bytes.TrimSpace(reply[1:])))
+	return Mark(mark)
+}
+
+// Message is one that was published.
+type Message struct {
+	Mark  Mark
+	Topic Topic
+	Text  []byte
+}
+
+// MessagesIn yields the messages of a look's reply, in order. They alias it.
+func MessagesIn(reply []byte) iter.Seq[Message] {
+	return func(yield func(Message) bool) {
+		if resp.Kind(reply[0]) != resp.Bulk {
+			return
+		}
+		_, list, _ := bytes.Cut(bytes.TrimSuffix(reply, []byte("\r\n")), []byte("\n"))
+		items, _ := splitItems(nil, list)
+		for len(items) >= 3 && len(items[1]) > 0 && yield(Message{Mark(items[0]), Topic(items[1]), items[2]}) {
+			items = items[3:]
+		}
+	}
+}

@@ -1,0 +1,45 @@
+# Publish and subscribe
+
+## The problem
+
+Socket adapters, caches and job libraries expect `PUBLISH` and `SUBSCRIBE`. Redis promises at most once, so the log's cost buys nothing. But the cluster's ways of
+getting a request through, by hedges and retries, would deliver a message twice, and its links do not keep order.
+
+## The design
+
+A subscriber is a [blocked reader](blocking.md) of a stream that is only in the leader's memory, the board (`kv/board.go`).
+
+- A post travels as a read does, so a majority confirms its leader. Its origin never has two attempts open, and answers `UNKNOWN` if the one stays open.
+- The board gives each message a mark: the term, and a count. Marks rise across leaders, so a subscriber's last mark is all its state, and a failover needs no code.
+- `SUBSCRIBE` reads the present mark before it replies. The session then keeps one look parked for each slot, and gets hints, sharing, pacing and bounds from the blocking commands.
+- All plain channels are in slot 0. That gives them one order, and lets a pattern be one look. Sessions match the patterns, so that no client's pattern runs on a leader's state machine.
+
+## Options
+
+None of the losers was built.
+
+| Option | Why not |
+| --- | --- |
+| Send each message to every node, as Redis Cluster does | It needs no leader. But it needs its own ordering and flow control for each pair of nodes, and every node carries every message, sharded or not. |
+| The leader pushes to subscribed nodes | It saves a round trip, and needs the same ordering and flow control. Fetching has both for nothing. |
+| Plain channels by their own slots | They would scale. But a pattern would have to ask every group, and one publisher's messages on two channels could swap. |
+| Retry posts, and drop copies by an ID | A copy may reach a new leader, which has not seen the ID, so each subscriber's node would have to remember them all. |
+| Through the log | It would work in transactions and scripts, and under `ONCE`, at the price of a sync for each message. Streams are that already. |
+
+## Tests
+
+`TestMessagesUnderFaults` checks for copies, order, messages that were refused, and losses in calm. Cases 150 to 249 delivered 260,119 messages with no failure.
+Its three cases in the sample fail if a post may have two attempts, if one with an open attempt is refused, or if marks ignore the term.
+`TestMessages` compares every byte with redis-server's, in both protocols.
+
+Those three mutants were run by hand, as were three of `core/parked.go` and `core/interest.go`. `test/mutation` does not run the simulator, which is what catches them.
+
+In one run, with six nodes and Python clients on two busy cores, one publisher's pipeline reached one subscriber at 160,000 messages of 100 bytes a second, with none lost. A single message took 2.0 ms at the median and 4.5 ms at p99.
+
+## What is left
+
+- `PUBLISH` in a transaction or a script, which Redisson's locks need. The leader could post when it applies the entry, but only the leader of the entry's own term, and only for a channel of that group.
+- A post that is in flight when its leader dies waits out its deadline, and holds up its connection meanwhile.
+- A subscriber is not told when the board has dropped what it had yet to fetch.
+- Each board may take 8 MiB, and nothing bounds their sum on a node that leads many groups.
+- A subscriber names all its channels in each look, so a thousand channels on a busy connection are slow.
