@@ -20,6 +20,7 @@ Every reply comes from an ordinary read or write, so safety needs no new argumen
 - A shared look serves only clients that joined before it began. Otherwise a client could get a state from before its command.
 - A timeout's null is true of the last look or pop that found nothing, which lies within the command. A command whose first look fails gets that refusal, and never a null.
 - A command under `ONCE` begins with a pop, because only the log knows whether its ID has had an element. A pop that finds nothing leaves no record.
+  That went wrong twice: [A20](bugs/A20-retry-shares-an-empty-pop.md) and [A21](bugs/A21-retry-waits-beside-its-element.md).
 
 ## Options
 
@@ -58,4 +59,5 @@ With nobody blocked, a command pays for a few comparisons, and no message, timer
 - At most 256 routine looks are under way. On slow links, or beside a group that is down, a lost hint among thousands of keys takes longer than a second to make up for.
 - A node outside the group does not see a change of leader, and relies on the routine look.
 - A client that is woken and then does not pop, because it has just timed out or gone, leaves the element for the next routine look.
+- A client's close is hidden behind a full socket of unread input, and it then pops an element that is lost. Reading on would need unbounded memory.
 - Streams record what was trimmed, but no option yet makes a gap an error.

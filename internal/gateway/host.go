@@ -57,7 +57,12 @@ func (host) Wall() time.Time { return time.Now() }
 
 func (h host) Scripts() *kv.Scripts { return &h.c.gateway.scripts }
 
-func (h host) Audience() *session.Audience { return &h.c.gateway.audience }
+func (h host) UseAudience(use func(*session.Audience)) {
+	g := h.c.gateway
+	g.audienceMu.Lock()
+	defer g.audienceMu.Unlock()
+	use(&g.audience)
+}
 
 func (h host) Close(atOnce bool) {
 	if atOnce {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/kv/work"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -23,6 +24,8 @@ const (
 	lookName = "look"
 
 	listsWord, sortedSetsWord, streamsWord = "lists", "zsets", "streams"
+	// After idWord comes a request ID, which counts as one element if it has been used.
+	idWord = "id"
 )
 
 const (
@@ -47,6 +50,8 @@ func look(x *execution, args [][]byte) error {
 		return countElements(x, args[2:], openSortedSet)
 	case streamsWord:
 		return lookAtStreams(x, args[1:])
+	case idWord:
+		return lookAtID(x, args[2])
 	}
 	return errMalformed
 }
@@ -82,6 +87,26 @@ func lookAtStreams(x *execution, args [][]byte) error {
 	}
 	x.reply = x.reply[:0]
 	return x.status(string(ids))
+}
+
+func lookAtID(x *execution, id []byte) error {
+	if len(id) != len(ID{}) {
+		return errMalformed
+	}
+	x.charge(work.PriceGet)
+	_, used, err := x.Draft.Get(x.machine.clientIDs.key(x, &Request{ID: ID(id), Slot: x.slot}))
+	if err != nil {
+		x.Fail(err)
+	}
+	if used {
+		return x.integer(1)
+	}
+	return x.status("")
+}
+
+// LookAtID returns a look at whether another copy of a pop has used its request ID.
+func LookAtID(pop *Request) Request {
+	return Request{Slot: pop.Slot, Scope: NamedKeys, Keys: pop.Keys[:1], Body: lookBody(idWord, [][]byte{pop.ID[:]})}
 }
 
 // IsLook reports whether the request is a look, whose sender would like to hear when one of its keys changes.

@@ -201,6 +201,27 @@ func TestAnEmptyTryLeavesItsIDUnused(t *testing.T) {
 	}
 }
 
+func TestARetryGetsWhatItsFirstCopyPopped(t *testing.T) {
+	c := withOutsider(t)
+	pop := []string{"ONCE", (&Clients{cluster: c}).requestID(), "BLPOP", "q", "0"}
+	var copies []*Call
+	for _, id := range []cluster.NodeID{2, 2, 4} {
+		copies = append(copies, c.Node(id).block(pop...))
+		c.Run(1500 * time.Millisecond)
+	}
+	before := lastIndex(c)
+	if c.Run(5 * time.Second); ended(copies) > 0 || lastIndex(c) != before {
+		t.Fatal("the copies did not wait quietly")
+	}
+	c.Node(1).Ask("RPUSH", "q", "<a>")
+	c.Run(core.LookEvery + 100*time.Millisecond)
+	for i, call := range copies {
+		if !slices.Equal(tokensIn(call.Reply), []string{"<a>"}) {
+			t.Errorf("copy %d got %q", i, call.Reply)
+		}
+	}
+}
+
 func TestANodeThatIsCutOffTellsItsBlockedClients(t *testing.T) {
 	c := withOutsider(t)
 	reader := c.Node(3).block("XREAD", "BLOCK", "0", "STREAMS", "x", "$")

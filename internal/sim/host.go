@@ -35,7 +35,7 @@ func (h host) HungUp() bool { return h.k.call.HungUp }
 
 func (h host) Close(bool) { h.k.closed = true }
 
-func (h host) Audience() *session.Audience { return &h.k.process.audience }
+func (h host) UseAudience(use func(*session.Audience)) { use(&h.k.process.audience) }
 
 func (h host) Wall() time.Time {
 	_, wall := h.k.process.readClocks()

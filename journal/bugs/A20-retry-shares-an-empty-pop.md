@@ -14,4 +14,4 @@ so its null is true only of its own place in the log.
 
 **Test.** `go test ./internal/core -run DoesNotShareThePop`. Both its cases failed before the fix, and each has a mutant.
 
-**Review.** A model found it while it reviewed [the outcomes that leave no record](../request-ids.md#outcomes-that-leave-no-record), and wrote the fix, which nobody else has read.
+**Review.** A model found it while it reviewed [the outcomes that leave no record](../request-ids.md#outcomes-that-leave-no-record), and wrote the fix, which the model that wrote the blocking commands has read, and agrees with.

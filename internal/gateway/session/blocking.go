@@ -37,9 +37,11 @@ type blocked struct {
 	try     kv.Request
 	began   time.Duration
 
-	step    blockedStep
-	flight  Flight        // of that step
-	checkAt time.Duration // zero unless it is parked and needs checks
+	step     blockedStep
+	flight   Flight        // of that step
+	steps    int           // how many have begun or been given up, so that a stale result is known
+	askingID bool          // see askAboutID
+	checkAt  time.Duration // zero unless it is parked and needs checks
 }
 
 // block takes a command whose single try is given.
@@ -58,10 +60,11 @@ func (s *Session) block(blocking *kv.Blocking, try kv.Request, needs auth.Rights
 
 // call begins a step. If the command has ended by the time of the result, that is dropped.
 func (s *Session) call(b *blocked, step blockedStep, data kv.Request, arrived time.Duration, then func(*blocked, []byte)) {
-	b.step, b.checkAt = step, 0
+	b.step, b.checkAt, b.steps = step, 0, b.steps+1
+	number := b.steps
 	b.flight = s.host.Submit(&Call{Request: data, Arrived: arrived, done: func(reply []byte) {
 		switch r := b.request; {
-		case b.flight == nil: // it was unparked
+		case number != b.steps: // it was unparked
 		case r.state == answered:
 			s.finishTask(r, nil)
 		default:
@@ -150,12 +153,11 @@ func (s *Session) advanceBlocked() {
 	r := b.request
 	if b.step == parked {
 		reply := s.reasonToUnpark(b)
-		if reply == nil && r.state != answered {
+		if reply == nil {
 			s.planCheck(b)
 			return
 		}
-		b.flight.Abandon()
-		b.flight, b.step, r.arrived = nil, looking, s.now
+		s.unpark(b)
 		s.finishTask(r, reply)
 	} else if b.flight != nil && (s.abandoned || b.step == popping && s.inputEnded) {
 		b.flight.Abandon()
@@ -165,11 +167,30 @@ func (s *Session) advanceBlocked() {
 	}
 }
 
+func (s *Session) unpark(b *blocked) {
+	b.flight.Abandon()
+	s.restartClock(b)
+	b.flight, b.step, b.steps = nil, looking, b.steps+1
+}
+
+// askAboutID wakes a command whose earlier copy, on another connection, has popped under its ID.
+func (s *Session) askAboutID(b *blocked) {
+	b.askingID = true
+	s.host.Submit(&Call{Request: kv.LookAtID(&b.try), Arrived: s.now, done: func(reply []byte) {
+		if b.askingID = false; b.step == parked && resp.Kind(reply[0]) == resp.Integer {
+			s.unpark(b)
+			s.looked(b, reply)
+		}
+	}})
+}
+
 // planCheck spares most sessions the checks. A driver that is reading learns of a hang-up by itself.
 func (s *Session) planCheck(b *blocked) {
 	if b.checkAt <= s.now {
-		b.checkAt = 0
-		if s.Paused() || s.commands.Held() > s.memory.Allowance() {
+		if b.checkAt != 0 && b.try.Once && !b.askingID {
+			s.askAboutID(b)
+		}
+		if b.checkAt = 0; b.try.Once || s.Paused() || s.commands.Held() > s.memory.Allowance() {
 			b.checkAt = s.now + checkBlockedEvery
 		}
 	}

@@ -23,8 +23,8 @@ type Host interface {
 	HungUp() bool
 	// Close ends the connection once its replies have been sent, or else at once.
 	Close(atOnce bool)
-	// Audience is shared by all the node's sessions.
-	Audience() *Audience
+	// UseAudience lends the one that all the node's sessions share, to one at a time.
+	UseAudience(func(*Audience))
 
 	// Wall reads the node's own clock, and Scripts returns its cache of them.
 	Wall() time.Time

@@ -2,7 +2,6 @@ package session
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/kv"
@@ -58,25 +57,22 @@ func (s *Session) publish(first *request) {
 		}
 		budget := matchBudget
 		for i, r := range requests {
-			if errorWord(reply) != nil {
-				s.finishTask(r, reply)
-			} else {
-				s.finishTask(r, resp.AppendInt(nil, s.host.Audience().receivers(topics[i], &budget)))
+			own := reply
+			if errorWord(reply) == nil {
+				s.host.UseAudience(func(a *Audience) { own = resp.AppendInt(nil, a.receivers(topics[i], &budget)) })
 			}
+			s.finishTask(r, own)
 		}
 	})
 }
 
 // Audience counts the subscriptions of one node's clients. As in Redis Cluster, those are all that PUBLISH
-// and PUBSUB report. Delivery does not depend on it. It is safe for concurrent use, and the zero value is ready.
+// and PUBSUB report. Delivery does not depend on it. The zero value is ready.
 type Audience struct {
-	mu     sync.RWMutex
 	byKind map[kv.Topic]map[kv.Topic]int64
 }
 
 func (a *Audience) add(topic kv.Topic, change int64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	if a.byKind == nil {
 		a.byKind = map[kv.Topic]map[kv.Topic]int64{kv.PlainChannel: {}, kv.ShardChannel: {}, kv.AnyPattern: {}}
 	}
@@ -88,8 +84,6 @@ func (a *Audience) add(topic kv.Topic, change int64) {
 
 // receivers leaves out the patterns that the budget does not cover.
 func (a *Audience) receivers(topic kv.Topic, budget *int) int64 {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
 	count := a.byKind[topic.Kind()][topic]
 	for pattern, subscribers := range a.byKind[kv.AnyPattern] {
 		if topic.Kind() != kv.PlainChannel || *budget < 0 {
@@ -102,7 +96,7 @@ func (a *Audience) receivers(topic kv.Topic, budget *int) int64 {
 	return count
 }
 
-func runPubSub(s *Session, args [][]byte) []byte {
+func runPubSub(s *Session, args [][]byte) (reply []byte) {
 	word, kind, needs := subcommand(args), kv.PlainChannel, auth.Read
 	if word == "shardchannels" || word == "shardnumsub" {
 		word, kind = word[len("shard"):], kv.ShardChannel
@@ -113,9 +107,11 @@ func runPubSub(s *Session, args [][]byte) []byte {
 	if !s.permits(args[0], needs) {
 		return nil
 	}
-	a := s.host.Audience()
-	a.mu.RLock()
-	defer a.mu.RUnlock()
+	s.host.UseAudience(func(a *Audience) { reply = a.report(word, kind, args) })
+	return reply
+}
+
+func (a *Audience) report(word string, kind kv.Topic, args [][]byte) []byte {
 	switch {
 	case word == "numpat" && len(args) == 2:
 		return resp.AppendInt(nil, int64(len(a.byKind[kv.AnyPattern])))

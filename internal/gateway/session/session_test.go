@@ -68,7 +68,7 @@ func (d *driver) Commands() Account                { return &d.account }
 func (d *driver) Cluster() *Cluster                { return &Cluster{Groups: d.groups} }
 func (d *driver) HungUp() bool                     { return d.hungUp }
 func (d *driver) Close(bool)                       { d.closed = true }
-func (d *driver) Audience() *Audience              { return &d.audience }
+func (d *driver) UseAudience(use func(*Audience))  { use(&d.audience) }
 func (d *driver) Scripts() *kv.Scripts             { return &d.scripts }
 func (d *driver) Anyone() *auth.Credential         { return d.users.Anyone() }
 func (*driver) TimeAllowed() time.Duration         { return AnswerWithin }

@@ -154,7 +154,7 @@ func (s *Session) count(topic kv.Topic, change int) {
 	}
 	s.bytes += change * sizeOfTopic(topic)
 	s.commands.Add(change * sizeOfTopic(topic))
-	s.host.Audience().add(topic, int64(change))
+	s.host.UseAudience(func(a *Audience) { a.add(topic, int64(change)) })
 }
 
 func unsubscribing(kind kv.Topic) func(*Session, [][]byte) []byte {
