@@ -20,4 +20,4 @@ transaction of ioredis for ten minutes. That changes what an entry does, lets on
 
 **Test.** `go test ./internal/gateway -run LeavesNoNote/before_hundreds` shows the displacement, and is expected to fail.
 
-**Review, by a model.** None yet.
+**Review.** None yet.

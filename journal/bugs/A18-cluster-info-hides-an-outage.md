@@ -15,4 +15,4 @@ A node knows the health only of its peers and its zone, so in a large cluster it
 
 **Test.** `go test ./internal/gateway -run ClusterInfoCounts`, and on six real nodes `go test ./test/clients -run InfoCounts`.
 
-**Review, by a model.** None yet.
+**Review.** None yet.

@@ -15,4 +15,4 @@ Nothing counts the keys that have a life. redis_exporter reads the line's fields
 
 **Test.** `go test ./test/clients -run InfoCounts` adds up the counts of six real nodes.
 
-**Review, by a model.** None yet.
+**Review.** None yet.

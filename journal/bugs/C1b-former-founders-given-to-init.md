@@ -22,7 +22,7 @@ and 1.2 GB in all, against 3 s and 0.2 GB with disks that were vouched for. It w
 **Test.** The script `members_former_founders` of `internal/core`. A mutant takes the rule out, and the script catches it. The first reproduction, on real processes, lost
 the write at `c24f2e9` and holds with the fix. `TestSchedulesFromBirth` and `TestFoundersThatStartSecondsApartNeedNoOperator` in `internal/sim` check that a true birth needs no operator.
 
-**Review, by models.** A second developer found that the write was still lost if one founder had been replaced while it was down, and only the others were given to `init`.
+**Review.** A second model found that the write was still lost if one founder had been replaced while it was down, and only the others were given to `init`.
 That founder has the longest log, which is not the one that `init` wrote, so it stood with no census. Its record of their syncs usually stops them, but not after
 `vouch --accept-loss`, which `status` then suggested, nor after 17 starts without a seal (see [K4](K4-restarted-witness-and-vouch.md)). Both forms read the old value on
 real processes. Since `35f7e4c` a census is needed whichever voter in doubt is as `init` left it, and both hold. The script `members_dead_founder` was seen to fail without that. It

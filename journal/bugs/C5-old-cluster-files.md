@@ -30,7 +30,7 @@ is empty and any other node has no extent, such as an added node that has never 
 failed before the second. The script `members_extent` of `internal/core` has each way to wait and to go on, and `TestVouchingForTheFileEndsTheWaitThatDoctorNames` runs the runbook's steps on real processes.
 The first reproduction was staged again on real processes, with n6 down and images that no witness can accuse. n5 was emptied and rebooted, emptied alone, or given to `init`. All three lost the write at `d9ed994`, and hold with the fix.
 
-**Review, by a model.** A second developer read how the census counts the nodes, and found no fault. They tried no schedule of their own against it.
+**Review.** A second model read how the census counts the nodes, and found no fault. They tried no schedule of their own against it.
 
 A third tried to break the extent, and lost a write where it meets K9's census. The disk and file of n5 were rolled back without a reboot. Its extent showed that there was a sixth node, and it voted all the same.
 Since `c8135a6` an extent beyond the file counts as a longer file. They also found that the founders in the simulator's tests had extents that covered n6, so that two tests passed without their rules. The same commit mends that.

@@ -12,4 +12,4 @@
 
 **Test.** `go test ./internal/storage -run TestDeletingManyHashes` was seen to fail without the fix. The first reproduction was run again: 4.0 s, and 0.08 s for the slowest `SET`.
 
-**Review, by a model.** See S10.
+**Review.** See S10.

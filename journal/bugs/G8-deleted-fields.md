@@ -12,4 +12,4 @@
 
 **Test.** `go test ./internal/storage -run TestDeletedKeysAreNotPassed` was seen to fail without the fix. The first reproduction was run again before `5bd1c04`, and the group was unserved for 0.2 s at most.
 
-**Review, by a model.** See S11.
+**Review.** See S11.

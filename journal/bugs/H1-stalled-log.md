@@ -12,4 +12,4 @@
 
 **Test.** `TestNodesServeAndStopThoughNobodyReadsTheirLogs` in `test/operations`, and that of `logqueue`.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

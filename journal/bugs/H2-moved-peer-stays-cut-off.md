@@ -12,4 +12,4 @@
 
 **Test.** `TestPeersThatReturnAtNewAddressesAreFoundPromptly` in `server`, and `addresses_test.go` in `node`.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

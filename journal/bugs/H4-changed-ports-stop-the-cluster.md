@@ -12,4 +12,4 @@
 
 **Test.** `TestRunningNodesMoveToTheirNewPorts` and `TestNodesThatCannotMoveGoOnServingAndSayWhy` in `server`.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

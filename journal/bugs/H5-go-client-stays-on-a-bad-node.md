@@ -12,4 +12,4 @@
 
 **Test.** `badnode_test.go` in `client`.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

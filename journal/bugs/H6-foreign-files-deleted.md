@@ -12,4 +12,4 @@
 
 **Test.** `empty_test.go` in `storage`, and `TestABackupMayGoToTheRootOfAFreshVolume` in `admin/backup`.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

@@ -12,4 +12,4 @@
 
 **Test.** `TestRunningNodesMoveToTheirNewPorts` and `TestDoctorReportsABadClusterFileUntilItIsMended` in `server`, and `TestAChangeThatFailedForAnOutsideCauseIsTriedAgain` in `reload`.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

@@ -12,4 +12,4 @@
 
 **Test.** `socket_linux_test.go` in `link`, `TestDoctorNamesAPeerThatTheSystemWillNotSendTo` in `server`, and `TestANodeOnLoopbackSaysWhyItReachesNobody` in `node`.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

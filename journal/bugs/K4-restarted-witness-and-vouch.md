@@ -17,14 +17,14 @@ either. Each node writes one small file a minute while its peers write.
 **Test.** `go test ./test/operations -run TestRestartedPeersExpose`, which is the first reproduction, and was seen to fail without the fix.
 A rolling upgrade from `f3c4fdb` and back, with reboots and emptied disks, accused nobody.
 
-**Review, by a model.** A second developer found that the evidence could be pushed out. A node kept only its last 16 skips, and each start without a seal adds one, as every restart
+**Review.** A second model found that the evidence could be pushed out. A node kept only its last 16 skips, and each start without a seal adds one, as every restart
 of a container may. After 18 such starts, a peer's record no longer exposed two directories that `init` had made anew, and on real processes a write was lost. The skip with
 which a doubt began was then kept until some replica was trusted again (`320f4d7`). `TestRestartsInDoubtKeepTheSkipThatBeganIt` was seen to fail without that, and the real nodes are now exposed.
 
 They found no false accusation in 20 power cuts in a row of five real processes, nor in one of a cluster that was partly at `f3c4fdb`. It read that `f3c4fdb` and `a71f69c` ignore
 the new flags, but did not run `a71f69c`. They did not try clocks that step back, and the simulator does not model skips.
 
-A third developer showed, in the store alone, that the skip was still pushed out if one group stayed in doubt while another proved the node between 17 reboots. It is now kept while any replica is in doubt
+A third model showed, in the store alone, that the skip was still pushed out if one group stayed in doubt while another proved the node between 17 reboots. It is now kept while any replica is in doubt
 (`9629a5f`). `TestAnotherGroupsProofsKeepTheSkipThatBeganADoubt` was seen to fail without that. No lost write was staged from it. A node still keeps 32 skips at most, so
 of several doubts that overlap through that many reboots, a later one can lose its first. One failed read also erased the skips; see [S4](S4-unreadable-sector-stops-every-start.md).
 

@@ -15,7 +15,7 @@ drops those results.
 
 **Cost.** None yet.
 
-**Test.** `go test ./internal/core -v -run WasUndecided` is marked as expected to fail, and shows the bug. It fails as usual unless every write was
+**Test.** `go test ./internal/core -v -run WasUndecided` is marked as expected to fail. It showed the bug once, but does not at present, although the cause is still in the code, so it needs staging anew. It fails as usual unless every write was
 applied exactly once.
 
-**Review, by a model.** There is no fix to review.
+**Review.** There is no fix to review.

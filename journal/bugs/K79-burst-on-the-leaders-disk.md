@@ -18,4 +18,4 @@ alone, which the random outages do not.
 Case 993 of `TestOutages` shows it too, since `25719f9` drew that case anew, and is marked for that one resignation. With that case's load, lines and disks, 2 of 128 fresh draws fail,
 against 5 of 128 at `ebed17e`. Of 204 fresh bursts on limited disks and lines with a buffer of 50 ms, none fails at either commit.
 
-**Review, by a model.** There is no fix to review.
+**Review.** There is no fix to review.

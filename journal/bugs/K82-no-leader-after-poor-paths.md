@@ -14,4 +14,4 @@ when the timing changed.
 **Test.** **No test shows it.** In 1,500 simulated gray graphs, no resignation for poor paths was followed by even 3 s without a leader. That does not
 show that it is gone.
 
-**Review, by a model.** There is no fix to review.
+**Review.** There is no fix to review.

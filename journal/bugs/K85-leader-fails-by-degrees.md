@@ -15,4 +15,4 @@ as long as some heartbeats pass, which is longer than it can commit in time.
 **Test.** `go test ./internal/sim -v -run FailsByDegrees` is marked as expected to fail, and shows the bug. The leader's links lose a tenth more every
 250 ms, and 7 of 10 seeds show it.
 
-**Review, by a model.** There is no fix to review.
+**Review.** There is no fix to review.

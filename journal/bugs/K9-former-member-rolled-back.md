@@ -51,7 +51,7 @@ node, and some tenths of a second.
  `TestAFormerMemberThatIsRolledBackWithItsFileElectsNobody` is the case of one replacement, and holds. `internal/core/unanimous_test.go` has a case for each of the three
 rules, and each has a planted bug in the [model](../../test/model/README.md). `TestFormerMembersThatAreRolledBackWithTheirFilesElectNobodyAfterTwoReplacements` shows what is left, and is expected to fail.
 
-**Review, by models.** A model that had not written the three rules read them against their argument, and **did not break them**. It wrote `TestOneReplacementNeedsNoCensus`, which replaces any founder, in either order, while others are cut off,
+**Review.** A model that had not written the three rules read them against their argument, and **did not break them**. It wrote `TestOneReplacementNeedsNoCensus`, which replaces any founder, in either order, while others are cut off,
 rolls it and two members back to any earlier step, and starts the five with old files. Its 1,000 cases pass. Without the second rule about one in twenty fails. It does not need the first rule, nor did a variant that cut a voter off in mid-promotion,
 so that rule rests on its staged test and the model. The reviewer did not run the model, or any group with members of both releases.
 The case in which the files lack *one* later member is not part of the old bug. It came with the fix of [M1](M1-one-dead-machine-stops-every-group.md), and shows only with `--census-skips-one`.

@@ -23,4 +23,4 @@ two causes were not measured apart.
 with it. Case 27 is the first reproduction. What is left is shown by `go test ./internal/sim -v -run ClimbsSteeply`, which is marked as expected to
 fail. A climb to 290 ms in half a second gets nearly half of the next 2.5 s of requests refused.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

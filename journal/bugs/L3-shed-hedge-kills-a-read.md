@@ -14,4 +14,4 @@ open.
 **Test.** `go test ./internal/sim -v -run OutlivesAHedge` was seen to fail without the fix, with 30 of 50 reads refused. It passes with it, on 40
 other seeds too. The schedule that first showed the bug passed with the fix when that was written, and later changes of timing have drawn it anew.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

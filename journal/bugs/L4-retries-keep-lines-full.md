@@ -19,4 +19,4 @@ guide](../../docs/clients.md) says avoid it.
 **Test.** `go test ./internal/sim -v -run OutlastItself` is marked as expected to fail, and shows the bug. Over 90% of the writes that begin 5 to 8 s
 after the burst fail. Its clients resend what overflows, and have no other part of TCP.
 
-**Review, by a model.** There is no fix to review.
+**Review.** There is no fix to review.

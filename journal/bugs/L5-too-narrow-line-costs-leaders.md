@@ -17,4 +17,4 @@ ms halved the flood, and the first case still failed. What is left to try is to 
 **Test.** `go test ./internal/sim -v -run FarTooNarrow` is marked as expected to fail, and shows the bug. Its lines have room for a fifth of the load,
 and 6 of 12 such cases change leaders. Its load checks no answers, so only the simulator's own invariants hold it to safety.
 
-**Review, by a model.** There is no fix to review.
+**Review.** There is no fix to review.

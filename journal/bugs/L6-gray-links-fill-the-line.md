@@ -16,4 +16,4 @@ real.
 **Test.** `go test ./internal/sim -v -run GrayLinksLeaveRoom` is marked as expected to fail, and shows the bug. It tells this bug from
 [L2](L2-gray-leader-sheds-and-stays.md) only by where the leader is.
 
-**Review, by a model.** There is no fix to review.
+**Review.** There is no fix to review.

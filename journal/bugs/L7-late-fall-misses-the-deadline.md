@@ -15,4 +15,4 @@ comes on top.
 **Test.** `go test ./internal/sim -v -run FallsLate` is marked as expected to fail, and shows the bug. It stages the fall directly, and 10 of 10 seeds
 show it.
 
-**Review, by a model.** There is no fix to review.
+**Review.** There is no fix to review.

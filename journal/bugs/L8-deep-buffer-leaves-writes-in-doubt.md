@@ -20,4 +20,4 @@ against 5 without it.
 **Test.** `go test ./internal/sim -v -run DeepBufferLeaves` has cases 218 and 398. Both were seen to fail without the fix, and so was the first
 reproduction, case 38 of `TestLinesTooNarrowForTheLoad`. A change of timing draws these cases anew, and no test pins each of the four rules by itself.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

@@ -19,7 +19,7 @@ A follower that does not hear a majority shares no reply, and waits for the lead
 **Test.** `go test ./internal/core -run 'TwoNodesOutlives|OnlyACopy|ACopyDoesNot'`. The first two were seen to fail without the fix, and the mutation check needs all four.
 The three failover schedules were run again three times each, with the race detector. Their slowest write took between 2.30 and 2.38 s.
 
-**Review, by models.** A model that wrote none of it found one fault. The fix had brought back P9 on a follower that lags and whose wall clock is slow: it gave a repeat the first reply, after another node had said `EXPIRED`.
+**Review.** A model that wrote none of it found one fault. The fix had brought back P9 on a follower that lags and whose wall clock is slow: it gave a repeat the first reply, after another node had said `EXPIRED`.
 `49d7ae4` fixes that, and `TestACopyDoesNotShareAReplyThatHasExpired` was seen to fail without it. A second reader found no fault in that commit, but staged its slow clock where an origin joins two attempts, and so showed [P9](P9-reply-after-expired.md) again.
 In 40 simulated runs on slow links, each ID was sent about eight times through any nodes, amid handovers, crashes and pauses. No ID got two different replies, no two IDs got the same count, and nothing panicked.
 The rest was only read, and showed no fault: transactions with `WATCH`, reused IDs, postponed writes, disputed replicas, the sharing of buffers, full disks, changes of members, and how `a71f69c` and `f3c4fdb` read an entry that has only watchers.

@@ -12,4 +12,4 @@
 
 **Test.** `TestANodeThatMissedTheEndOfAChangeOfKeyStarts` in `node`.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

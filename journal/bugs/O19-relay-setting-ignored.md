@@ -12,4 +12,4 @@
 
 **Test.** `TestAChangeOfTheRelaySettingTakesEffectAtOnce` in `core`.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

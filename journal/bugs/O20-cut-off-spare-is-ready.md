@@ -12,4 +12,4 @@
 
 **Test.** `TestANodeWithoutReplicasKnowsWhenItIsCutOff` in `core`, and `TestANodeWithoutReplicasIsNotReadyWhileItIsCutOff` in `admin`.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

@@ -10,4 +10,4 @@
 
 **Test.** `go test ./internal/storage -run AcceptLossSaysThatThereIsNone`, which failed before the fix.
 
-**Review, by a model.** Nobody has yet reviewed it.
+**Review.** Nobody has yet reviewed it.

@@ -17,7 +17,7 @@ Where there is no tmpfs, as on macOS, one must be mounted before `vouch` can be 
 **Test.** `go test ./internal/storage -run TestASealThatWasRestored`, which was seen to fail without the fix. The schedule that showed the
 bug was run again, and holds.
 
-**Review, by a model.** A second developer read the draft, and found that `vouch` would report success with such a seal, only for the next start to undo
+**Review.** A second model read the draft, and found that `vouch` would report success with such a seal, only for the next start to undo
 it. A third read the result, and found no way for a seal on a volume to vouch. But on macOS no directory counted as memory, so a group with a dead voter had no
 way on. A tmpfs now counts there too, and `vouch` says to mount one (`8c6710c`). That code passes `go vet`, but like the rest it has not been run on macOS, and it has no test.
 A fourth read `8c6710c`, ran `go vet` for macOS and the tests of seals on Linux, and found no fault.

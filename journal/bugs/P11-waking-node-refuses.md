@@ -17,7 +17,7 @@ This changes only when a node gives up on a request. It has no say in who leads,
 
 **Test.** `go test ./internal/core -run 'ThatWakes|NextExcuse|WasSuspended|AfterAPauseToo'`. The first three were each seen to fail without their fix. The real test, with the `SIGSTOP` added for the trial, then passed 8 runs of 8. The test itself is unchanged.
 
-**Review, by models.** A model that wrote none of it simulated pauses of 460 ms to 20 s, of the leader and of a follower, on links of 1 to 290 ms, and then two pauses in a row with a one-way cut. That showed two faults.
+**Review.** A model that wrote none of it simulated pauses of 460 ms to 20 s, of the leader and of a follower, on links of 1 to 290 ms, and then two pauses in a row with a one-way cut. That showed two faults.
 Heartbeats that wait out a long pause are measured as round trips of up to 2 s. After a second pause a stranded node therefore held a request for 2.2 s, where promise 6 allows 2 s (fixed in `343e25d`).
 And a pause that also stopped the monotonic clock was not noticed, so the bug remained in all 24 such cases (fixed in `7a9c9f4`).
 With both, no request failed after any single pause, and a stranded node refused within 1.01 s of waking. No real machine was suspended.

@@ -13,4 +13,4 @@ read as absent.
 
 **Test.** C1's test. The schedule that showed the bug was run again, and holds.
 
-**Review, by a model.** See C1.
+**Review.** See C1.

@@ -16,4 +16,4 @@ try is to keep one copy of small packets while the queue does not shrink for the
 **Test.** `go test ./internal/sim -v -run WanderingDelayDoes` is marked as expected to fail, and shows the bug. The p99 of writes is 484 ms, against
 243 ms with a steady delay of 120 ms.
 
-**Review, by a model.** There is no fix to review.
+**Review.** There is no fix to review.

@@ -18,4 +18,4 @@ gap in its log. That has not been tried.
 checks every answer and write. With the race detector in the nodes, `TestAbsences` in `test/promises` shows it on real processes. Only missed limits
 on time are marked there, and the final reads still judge every write.
 
-**Review, by a model.** There is no fix to review.
+**Review.** There is no fix to review.

@@ -15,4 +15,4 @@ A record that has been deleted is still taken for none, as in a directory of a p
 
 **Test.** `go test ./internal/storage -run RecordOfDoubt`. `TestAnUnreadableRecordOfDoubtErasesNoEvidence` is the first reproduction, which failed before the fix and passes with it.
 
-**Review, by a model.** A second developer read the fix beside the rest of the record's rules, and found no fault. It staged no case of its own.
+**Review.** A second model read the fix beside the rest of the record's rules, and found no fault. It staged no case of its own.

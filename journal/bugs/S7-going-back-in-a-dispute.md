@@ -23,7 +23,7 @@ dispute would have set aside each node's log and data. It lifted the bar before 
 
 A second reviewer staged, in the store alone, what `f3c4fdb` leaves if it settles the dispute and finalizes: data of level 2, and the file `BARRED`. This program then lifted the bar, which opened that data
 to the program of level 1 until the node next applied an entry. A start now ends the bar at the data's level (`352e30c`).
-`TestLiftingABarDoesNotUndoAnEarlierProgramsFinalize` fails without that. Reading the order of the writes showed no other fault that a power cut could cause.
+`TestLiftingABarDoesNotUndoAnEarlierProgramsFinalize`, which has since been removed, failed without that. Reading the order of the writes showed no other fault that a power cut could cause.
 
 A third staged the same in the store alone, with the dispute open and with it settled, and then settled it and restarted. The directory stayed at level 2. No earlier program was run.
 

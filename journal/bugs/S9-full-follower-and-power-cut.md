@@ -29,7 +29,7 @@ completes a trusted majority, since the leader then asks for no consent. Left to
 The model tests the rule about changes of members in groups of up to three voters and a spare; a search in which four grow to five was stopped unfinished. `go test ./internal/replica -run AConsent` tests its arithmetic.
 The model does not cover an earlier process that still runs; `consent_test.go` in `internal/sim` does. There `TestATrustedVoterThatIsFullDoesNotStopAGroupAfterTwoReboots` shows what is left, and is expected to fail.
 
-**Review, by models.** A reviewer lost a write in the simulator at level 3. Two trusted voters consented to the entry that named a second machine, and later elected a leader with the first machine.
+**Review.** A reviewing model lost a write in the simulator at level 3. Two trusted voters consented to the entry that named a second machine, and later elected a leader with the first machine.
 In a second case a voter was proven by an earlier entry than the one it had consented to. Both tests failed before `cd66eb2`. The reviewer also staged what is left, and ran 400 schedules with full disks at level 3, which passed.
 The two alarms of the model were produced again and read. In each a node acknowledges an entry and then acts without it in the same life, so both are false. With a real second rollback the growing search found no fault in 13 million states, and then ran out of memory.
 Another reviewer read `cd66eb2` together with `0e82371`, which was made apart from it for the first case, and found no lost write. Either one alone passes both simulated tests of that case, and without both they fail.

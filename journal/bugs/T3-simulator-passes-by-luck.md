@@ -22,4 +22,4 @@ followers then took almost no entries for seconds. That looks like what is left 
 **Test.** No test can show this by itself. Each of those bugs has its own, and the fixes for L2 and L3 have staged tests that do not depend on a lucky
 draw. `go test ./internal/sim -timeout 0 -run '^TestSchedules$' -first 3000 -cases 7000` measures the rate, and was not run again after the fixes.
 
-**Review, by a model.** Nobody else has tried to break it yet.
+**Review.** Nobody else has tried to break it yet.

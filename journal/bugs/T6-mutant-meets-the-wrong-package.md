@@ -13,4 +13,4 @@ on an idle machine, beside fifteen other mutants.
 
 **Test.** `HOLDFAST_FULL=1 go test ./test/mutation`. The edit was also made by hand, and `core` catches it.
 
-**Review, by a model.** See [the changes to tests](../test-changes.md).
+**Review.** See [the changes to tests](../test-changes.md).
