@@ -113,7 +113,7 @@ The first `damage` flipped bits that nothing read: so small a load reaches no ta
 It now stores keys that no cache holds, and has a snapshot put them in tables. The first draft of `removed` was also `STARVED` once, with the race
 detector on an overloaded machine: one reply took 3.002 s.
 
-**What the developers' schedules show.** `narrow` is strict, but promise 5 judges only writes, and its room is relative to the same build's calm
+**What the product's own schedules show.** `narrow` is strict, but promise 5 judges only writes, and its room is relative to the same build's calm
 traffic. During their faults `choked` and `upgrade` have no connected majority, so they show right and timely answers, and nothing about leaders or failed requests.
 
 ## Repeated on `96bfc92` and `afb2a22`
