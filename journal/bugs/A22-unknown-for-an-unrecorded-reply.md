@@ -13,4 +13,4 @@ That was left out because the simulator's schedules send such commands, so it ch
 
 **Test.** `go test ./internal/core -v -run ItsOtherAttempts`. The pop's test failed before the fix. The script's is marked as expected to fail.
 
-**Review.** A model found it while it tested on real processes. Nobody else has read the fix.
+**Review.** A model found it while it tested on real processes. Another read the fix and ran its tests, and found no fault: the null is given only once no attempt is open, and the deadline still gives `UNKNOWN` if one is. It staged no case of its own.
