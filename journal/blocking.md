@@ -41,7 +41,7 @@ A look at a list counts its elements, and the node wakes only that many clients.
 
 ## Figures
 
-`go test ./test/clients -run CostOfBlockedReaders -v -blocked 19800`, once. Four nodes, one of them outside the group, and the clients shared two cores of a busy machine. The limit on open files kept it under 20,000.
+`HOLDFAST_FULL=1 go test ./test/clients -run CostOfBlockedReaders -v -blocked 19800`, once. Four nodes, one of them outside the group, and the clients shared two cores of a busy machine. The limit on open files kept it under 20,000.
 
 | 19,800 clients | Cores, all nodes together |
 | --- | --- |

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -40,5 +39,7 @@ func TestAnEmptyPopWaitsForItsOtherAttempts(t *testing.T) {
 }
 
 func TestAMissingScriptWaitsForItsOtherAttempts(t *testing.T) {
-	knownbug.Expect(t, "A22", doubtOnSlowLinks(t, "-NOSCRIPT", "EVALSHA", strings.Repeat("0", 40), "1", "jobs"))
+	if err := doubtOnSlowLinks(t, "-NOSCRIPT", "EVALSHA", strings.Repeat("0", 40), "1", "jobs"); err != nil {
+		t.Error(err)
+	}
 }

@@ -137,3 +137,6 @@ func (s *Scripts) Command(args [][]byte) (reply []byte) {
 		return resp.AppendError(nil, fmt.Sprintf("ERR unknown subcommand '%.128s'. Try SCRIPT HELP.", word))
 	}
 }
+
+// IsNoScript reports whether a reply says that a script is not known.
+func IsNoScript(reply []byte) bool { return string(reply) == string(errNoScript) }

@@ -15,7 +15,7 @@ import (
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-var blockedReaders = flag.Int("blocked", 0, "measure what this many blocked readers cost; see journal/blocking.md")
+var blockedReaders = flag.Int("blocked", 200, "measure what this many blocked readers cost; see journal/blocking.md")
 
 // processorTime is what the nodes have used between them. It needs Linux.
 func processorTime(t *testing.T, c *lab.Cluster) (used time.Duration) {
@@ -30,10 +30,9 @@ func processorTime(t *testing.T, c *lab.Cluster) (used time.Duration) {
 	return used
 }
 
+// Every reader must get its entry. The figures are only logged.
 func TestCostOfBlockedReaders(t *testing.T) {
-	if *blockedReaders == 0 {
-		t.Skip("this is a measurement; give -blocked")
-	}
+	labtest.FullOnly(t)
 	c := labtest.Start(t, lab.Options{Nodes: 4, Replicas: 3, Groups: 1, Direct: true})
 	load := func() float64 {
 		const span = 3 * time.Second
