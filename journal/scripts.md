@@ -50,7 +50,7 @@ Compiling held the surprises:
    A permit would not help, since the price is known only after the work. An estimate from the length would be eight times too high for real scripts. So the origin compiles the script and writes its price in the request,
    and the leader counts that as wide work. The same flood then failed none of 251 writes, and the slowest took 58 ms.
 4. **That moved the compiling to the connection, where nothing bounded it.** An outside check found answers after 5.1 s with 100 clients that each pipelined three new 15 KB scripts, and after 7.5 s with 1,500 `SCRIPT LOAD`s.
-   My own flood had timed only the ordinary client. A node now has a budget for compiling, and refuses a new script at once when it is spent. The slowest answers then took 2.6 s and 0.8 s. A queue with a deadline would refuse later and no less.
+   Our own flood had timed only the ordinary client. A node now has a budget for compiling, and refuses a new script at once when it is spent. The slowest answers then took 2.6 s and 0.8 s. A queue with a deadline would refuse later and no less.
    The test of that showed the flood driving a lock's script out of the cache, and the budget then refusing it. So short scripts have a reserve. A flood of short ones can still use that up.
 
 Floods of endless loops, with or without commands, failed no ordinary write. The slowest took 150 to 220 ms, as it does under a flood of `MSET`s of 2,000 keys.
