@@ -14,4 +14,4 @@ Making its look depend on the ID would have woken every such client at every pus
 
 **Test.** `go test ./internal/sim -run TestARetryGetsWhatItsFirstCopyPopped`, which failed before the fix.
 
-**Review.** A model found it while it tested on real processes. Nobody else has read the fix.
+**Review.** A model found it while it tested on real processes. Another read the fix and ran its test, and found no fault. The look at the ID only wakes the command, whose reply still comes from a pop under that ID. It staged no case of its own.

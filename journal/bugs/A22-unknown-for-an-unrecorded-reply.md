@@ -12,4 +12,4 @@
 
 **Test.** `go test ./internal/core -v -run ItsOtherAttempts`. Both tests failed before the fix.
 
-**Review.** A model found it while it tested on real processes. Another read the fix and ran its tests, and found no fault: the null is given only once no attempt is open, and the deadline still gives `UNKNOWN` if one is. It staged no case of its own.
+**Review.** A model found it while it tested on real processes. Another read the fix and ran its tests, and found no fault: the null or `NOSCRIPT` is given only once no attempt is open, and the deadline still gives `UNKNOWN` if one is. It staged no case of its own.
