@@ -1,0 +1,56 @@
+package core_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+// Four voters freeze for two minutes, and then hold to their steady time. The fifth, whose monotonic
+// clock ran on, returns later and proves the wall clocks right. The log's clock then leaps over a minute.
+func TestWritesThatAreUnderWayOutlastALeapOfTheLogsClock(t *testing.T) {
+	const standstill = 2 * time.Minute
+	c := steadyCluster(sim.Options{})
+	frozen, witness := c.Nodes()[:4], c.Nodes()[4]
+	c.SetLinks(slowLinks)
+	witness.Pause()
+	outage(c, frozen, (*sim.Node).Freeze, standstill)
+	c.Run(sim.SettleWithin)
+	expectJump(t, c, standstill)
+
+	var writes []*sim.Call
+	write := func(rounds int) {
+		for range rounds {
+			for _, n := range frozen {
+				writes = append(writes, n.Submit("INCR", "n"))
+			}
+			c.Run(20 * time.Millisecond)
+		}
+	}
+	write(10)
+	witness.Resume()
+	write(50)
+	c.Run(3 * time.Second)
+	expectJump(t, c, 0)
+
+	misdated := 0
+	for _, w := range writes {
+		if strings.Contains(w.Reply, "dated over a minute") {
+			misdated++
+		} else if !w.Served() {
+			t.Fatalf("a write got %q", w.Reply)
+		}
+	}
+	// Exactly the writes that were acknowledged took effect, and the next one is served.
+	mustReply(t, c, frozen[0], ":"+strconv.Itoa(len(writes)-misdated+1)+"\r\n", "INCR", "n")
+	var symptom error
+	if misdated > 0 {
+		symptom = fmt.Errorf("%d of %d writes to a connected majority were taken for misdated", misdated, len(writes))
+	}
+	knownbug.Expect(t, "K102", symptom)
+}
