@@ -38,3 +38,6 @@ Buffers of 25 and 100 ms gave the same picture. Every run served all requests ag
 and 6.4 in place of 6.6 on one with room for 120%. Applying the rule only while `best.overflow.loss` is under 0.5 was tried. The third to fifth rows then had 103, 139 and 525 failures, and cases 9, 27 and 57 still passed.
 `065427b` takes that bound. `go test ./internal/sim -run BacklogsDoNotFlood` fails in 5 of 8 cases without it, and in none with it. So a severe overload still leaves about twice as many requests in doubt
 as without the fix. All the sweeps of narrow lines pass with the bound. It drew case 3117 anew, which is no cure, and the marked test does not show the bug at present. Of 120 fresh cases, none failed.
+
+**Case 18 of `TestLinesTooNarrowForTheLoad`** has room for 30% of the load behind 50 ms. Four writes of one sender wait for over 2.5 s. With the deadline of 2.85 s that 3f89889 had, they get `TRYAGAIN` after 2.7 s, and the case passes.
+So the wait is older, and [the shorter deadline](../deadline.md) is what turns it into `UNKNOWN`. That is a cost of the deadline. The case is marked.

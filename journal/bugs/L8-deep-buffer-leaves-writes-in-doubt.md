@@ -1,6 +1,6 @@
 # L8. A line that is far too narrow, behind a deep buffer, leaves writes in doubt or starves them
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** With five simulated nodes, room for 30% of the load, a buffer of 500 ms and clients that retry at once, a write ended as `UNKNOWN`
 or too few were served, in 6 of 96 cases.
@@ -14,6 +14,10 @@ or too few were served, in 6 of 96 cases.
 
 **Fix.** `13ed540` corrects the first three, and sheds a read whose link is congested when its reply is ready. None of 96 fresh cases then failed,
 against 5 without it.
+
+**What is left.** With room for 30% of the load behind 500 ms, a few writes still end as `UNKNOWN`. Of 90 fresh cases with that room
+(`go test ./internal/sim -run TestLinesTooNarrowForTheLoad -first 303 -cases 450 -shards 5`), 2 fail at 3f89889 and 2 at level 4, all with that buffer. With the deadline of 2.85 s that 3f89889 had, 1 fails at level 4,
+and without the fix of L18, 2. The cause within the link has not been traced. Case 53 of that test shows it, with either deadline, and is marked.
 
 **Cost.** On a congested link a read may be run and then refused. Someone else's queue may take one more cut to be accepted.
 
