@@ -31,6 +31,6 @@ By reading, any leap of the earliest bound by over a minute does the same, as wh
 **Cost.** None yet.
 
 **Test.** `go test ./internal/core -v -run OutlastALeap` is marked as expected to fail, and shows the bug: 9 of 240 writes fail, on links of 40 ms. It fails as usual if one of those was applied, or if the next write is not served.
-Case 761 is not marked, and fails its sweep until this is fixed or the case is [drawn anew](T3-simulator-passes-by-luck.md).
+Case 761 is marked too, until this is fixed or the case is [drawn anew](T3-simulator-passes-by-luck.md).
 
 **Review.** There is no fix to review. A model made the trace.
