@@ -52,6 +52,22 @@ rests on the two addresses, and not on the error.
 **The cost** is one comparison of addresses for each packet. In a profile of a follower under `SET`, the address book and the reading of sources had 2 of 677 samples. Five nodes on two cores of a busy machine
 were too noisy to show more: in four runs each, 6,176 to 7,506 writes a second before, and 5,843 to 8,382 after, with three of those four under 6,200. It has yet to be timed on a quiet machine.
 
+## Do the fault tests still cut?
+
+They do. A script that cut a node off by changing its port stopped cutting, so a model that had written none of this read each rig. A node learns an address only from a packet's source, and moves only if the peer answers there.
+
+| Rig | The source that a node sees | Why that leads round no fault |
+| --- | --- | --- |
+| `internal/lab/proxy` | A lane's sending socket | Nothing reads it, so a challenge or a welcome is lost. |
+| The proxy of `test/promises` | The receiver's own public port | What is sent there comes back to the sender, and never reaches the peer. |
+| The switch of `bench/referee` | The sender's only address | Each host has one device, and the rules go by the pair of hosts, whatever the port. |
+
+Both proxies hide the nodes' real ports, and `--listen-peer` keeps a node on its own. A search of `test/` found no test that cuts a node off by a wrong address or port. New tests must not: they should use a proxy's block.
+A proxy that opened a socket for each flow and passed replies back, as a NAT does, would have to apply the reverse direction's faults to those replies.
+
+One cut was tried, on three real nodes behind the lab's proxy, with `n0` to `n1` blocked. After 8 s, and again 8 s after `n1` was killed and restarted, both ends reported that direction cut, and `n0` sent through `n2`.
+No node logged that a peer had moved. The other two rigs, and loss and delay, were only read.
+
 ## A node's own ports
 
 They could have waited for a restart that `doctor` asks for. But the slot map gives out the new client address at once, so a second address would have had to be kept for every node.
