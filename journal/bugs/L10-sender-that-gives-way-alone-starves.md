@@ -41,3 +41,4 @@ as without the fix. All the sweeps of narrow lines pass with the bound. It drew 
 
 **Case 18 of `TestLinesTooNarrowForTheLoad`** has room for 30% of the load behind 50 ms. Four writes of one sender wait for over 2.5 s. With the deadline of 2.85 s that 3f89889 had, they get `TRYAGAIN` after 2.7 s, and the case passes.
 So the wait is older, and [the shorter deadline](../deadline.md) is what turns it into `UNKNOWN`. That is a cost of the deadline. The case is marked.
+A second reader, a model, ran 120 cases of that shape: 4 fail at 3f89889 (1038, 4278, 6858 and 6978), and 2 at level 4. They match this bug by their symptom and their line, and none is traced to its cause.

@@ -16,8 +16,8 @@ or too few were served, in 6 of 96 cases.
 against 5 without it.
 
 **What is left.** With room for 30% of the load behind 500 ms, a few writes still end as `UNKNOWN`. Of 90 fresh cases with that room
-(`go test ./internal/sim -run TestLinesTooNarrowForTheLoad -first 303 -cases 450 -shards 5`), 2 fail at 3f89889 and 2 at level 4, all with that buffer. With the deadline of 2.85 s that 3f89889 had, 1 fails at level 4,
-and without the fix of L18, 2. The cause within the link has not been traced. Case 53 of that test shows it, with either deadline, and is marked.
+(`go test ./internal/sim -run TestLinesTooNarrowForTheLoad -first 303 -cases 450 -shards 5`), 2 fail at 4b403ca (563 and 743; the first was confirmed at 3f89889) and 2 at level 4, all with that buffer. With the deadline of 2.85 s that 3f89889 had, 1 fails at level 4,
+and without the fix of L18, 2. The cause within the link has not been traced. Case 53 of that test shows it, with six writes in doubt, or one with the old deadline, and is marked.
 
 **Cost.** On a congested link a read may be run and then refused. Someone else's queue may take one more cut to be accepted.
 
