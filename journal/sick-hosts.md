@@ -81,3 +81,7 @@ Listening anew is less to explain. Where it fails, the old port serves, and peer
 - **An empty directory** could have meant one without Holdfast's own names. A wrong `--data` would then still be filled, and each new name would be a new way to delete something.
 - **UTF-16** was to be refused by name. The library call that drops the mark also reads it, and that is what Windows PowerShell writes. Spaces on a password's own line stay part of it, as in `3f89889`, with a warning.
   Of 69 variants of the four files, as editors and people save them, 45 read the same, 23 are refused with a line or a reason, and that one differs.
+
+## A race that the gate found
+
+`port.listen` stored its address again at the first start, while a test read it, and the race detector ended that test in one run of the gate. Only `follow` changes the address now. The test is unchanged.

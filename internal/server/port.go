@@ -44,7 +44,7 @@ func (p *port) listen(address netip.AddrPort) error {
 	if p.listener != nil {
 		_ = p.listener.Close() // it is of no more use either way
 	}
-	p.listener, p.address = listener, address
+	p.listener = listener
 	return nil
 }
 
@@ -98,6 +98,7 @@ func (p *port) follow(ctx context.Context, n *node.Node, logger *slog.Logger) {
 			err = nil // a name that does not resolve just now keeps its last address
 		} else if err == nil && address != p.address {
 			if err = p.listen(address); err == nil {
+				p.address = address
 				logger.Info("listening for "+p.whom+" at a new address", "address", address)
 			}
 		}
