@@ -176,6 +176,9 @@ func (s *keyOwner) watchAndWrite() {
 
 func (s *keyOwner) write(op operation, mayAbort bool, then func()) {
 	want, after := s.latest().run(s.cluster, op)
+	if op.isTooMuchWork() {
+		want, after = tooMuchWork, s.latest()
+	}
 	s.begin(&ownerWrite{operation: op, want: want, mayAbort: mayAbort}, after, then)
 }
 

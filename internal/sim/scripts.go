@@ -38,3 +38,16 @@ func likelyKey(args []string) string {
 	}
 	return args[1]
 }
+
+const tooMuchWork = "-ERR command or transaction is too much work to do at once; use fewer keys, smaller values or a simpler pattern\r\n"
+
+// isTooMuchWork reports whether a transaction must be refused whole. The model runs each command by itself, and cannot tell.
+func (op operation) isTooMuchWork() bool {
+	heavy := 0
+	for _, args := range op.commands {
+		if len(args) > 1 && args[1] == heavyScript {
+			heavy++
+		}
+	}
+	return op.transaction && heavy >= 3
+}
