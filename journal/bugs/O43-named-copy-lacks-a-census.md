@@ -15,3 +15,10 @@ The agreement on verdicts was the first suspect, and has no part in it: the verd
 A first version did not wait, and so also acted in about ten cases of the sweep that recover without it. With the wait it acts on three replicas in all 400 cases.
 
 **Test.** The script `dispute_named_census`, which fails without the fix. The sweep is unchanged.
+
+**Review.** A model that had not written the fix read it, and found no way for it to lose a write, or to let a census count that should not. It ran no test of it, and staged no case of its own.
+The fix changes only when a node asks. What completes a census, the new round at each new process, and `Unanimous` are untouched, and `ListNeedsCensus` gives the answers that it gave.
+A census belongs to the node, so a follower could already complete one for another of its groups, and keep it under later leaders. So the fix makes no new kind of state.
+
+The circle can remain where the census cannot finish. One silent node is enough, as in [M1](M1-one-dead-machine-stops-every-group.md). `CensusSkipsOne` may not help then: `findLevel` still asks `ListNeedsCensus`,
+so a named copy that has applied nothing since its start looks up its level only between leaders. That would cost time and no answer, and was not staged.
