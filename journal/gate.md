@@ -53,6 +53,21 @@ Three cases are not allowed for: a suspended machine, whose nodes count the slee
 It ends by waiting for a silent doctor. After a jump of over 2 s the doctor says that the groups hold to steady time, and goes on saying so for a thousand times the jump. That is as documented, and `TestDoctorReportsAJumpOfEveryClock` shows it.
 The test runs alone, which would explain why no other failed. This cause is inferred, since the failed run's output was not kept. The tests now leave out that one finding once the machine's own clock has jumped.
 
+## The first runs
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| The full run, on 16 cores | `4b403ca` | It passed, in 5,128 s. |
+| The gate, on 16 busy cores | `bc3cbc4` | It failed: a moved file, a command that now exists, a spike's module, and two cases of `TestDoctorNamesEachFault`. One was [O42](bugs/O42-doctor-blames-the-log-for-a-full-disk.md). In the other, `loss`, a relay in the sender's own zone was named too. **That one has not been traced,** and has not come again. |
+| `promises`, `race_operations`, `loads`, `race_clients` | `f63f266` | No test failed. `race_clients` failed for a measurement that skipped itself, which now runs. |
+| The gate, on 24 cores | `ba769cd` | It failed for [a race](sick-hosts.md#a-race-that-the-gate-found), which is fixed. |
+| The whole simulator, on 28 cores | `b43a12c` | Five cases failed, in 864 s. Two were [O43](bugs/O43-named-copy-lacks-a-census.md), one was a gap in the model, and two are marked as L7 and P7. An earlier run had led to the marks of L8, L10 and K102. |
+| The gate, on 32 cores, in a clean clone | `5cd71d8` | It passed, in 601 s. |
+| `TestSchedules`, the sweeps of disputes, `units`, `slow_units` and the demo | `5cd71d8` | They passed. |
+| The mutants | `5cd71d8` | The run was stopped for lack of time, with 105 of about 520 caught and none missed. |
+
+`race_promises`, `race_slow_units`, `model` and `fuzz` have not run as jobs on level 4. The simulator now needs about 24,000 core-seconds, where it needed 14,000, and a mutant takes longer too, since the tests of `kv` have grown.
+
 ## What can still fail the gate
 
 - A limit on time that is missed during a measured stall is `STARVED`, which fails with `HOLDFAST_FULL=1`, and so in the gate.
