@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tarrow/holdfast/internal/server"
+	"github.com/tarrow/holdfast/internal/watcher"
 )
 
 // Commands are the subcommands that run a node, or look at or change a cluster.
@@ -49,6 +50,7 @@ type Commands struct {
 
 // Main runs the subcommand that the arguments name, and exits if it fails.
 func Main(name, description string, commands any) {
+	watcher.Main()
 	server.UseOneArena()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a clean end. A second one ends the process.

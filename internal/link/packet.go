@@ -15,6 +15,7 @@ import (
 //	ticketed hello   kind from:2 to:2 attempt:4 ticket:8 noise-message mac:16
 //	sealed           kind from:2 session:4 number:6 {flags frame...} tag:16
 //	envelope         kind from:2 session:4 number:6 {to:2 sealed-packet} tag:16
+//	notice           kind from:2 secret:16
 //
 // Braces mark what is encrypted. An envelope asks its receiver to pass the
 // sealed packet on, which that relay can neither read nor change.
@@ -25,6 +26,7 @@ const (
 	kindEnvelope
 	kindTicket // for this and the next, see tickets.go
 	kindTicketedHello
+	kindNotice
 )
 
 const (

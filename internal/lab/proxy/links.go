@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tarrow/holdfast/internal/lab/poll"
+	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/netmodel"
 )
 
@@ -66,7 +67,7 @@ func NewLinks(threads int, seed uint64, zoneOf func(port uint16) string) (*Links
 	return l, nil
 }
 
-// Add forwards what arrives at the front port to the node's port.
+// Add forwards what arrives at the front port to the node's port. Nodes must be added in the order of their IDs.
 func (l *Links) Add(frontPort, nodePort uint16) error {
 	front, err := openSocket(frontPort)
 	if err != nil {
@@ -77,6 +78,16 @@ func (l *Links) Add(frontPort, nodePort uint16) error {
 	targets := append(slices.Clone(*l.targets.Load()), target{front, nodePort})
 	l.targets.Store(&targets)
 	return l.lanes[len(targets)%len(l.lanes)].poller.Watch(front, false)
+}
+
+// sender returns the port of the node whose links a packet takes. A notice of death comes from another port of its machine.
+func (l *Links) sender(source uint16, packet []byte) uint16 {
+	if notice, is := link.ReadNotice(packet); is {
+		if targets := *l.targets.Load(); notice.Node > 0 && int(notice.Node) <= len(targets) {
+			return targets[notice.Node-1].port
+		}
+	}
+	return source
 }
 
 func openSocket(port uint16) (int, error) {
