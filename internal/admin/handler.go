@@ -19,6 +19,7 @@ import (
 	"github.com/tarrow/holdfast/internal/digest"
 	"github.com/tarrow/holdfast/internal/gateway"
 	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/node"
 	"github.com/tarrow/holdfast/internal/replica"
 )
@@ -44,7 +45,10 @@ type Node interface {
 // Options configure a node's HTTP interface.
 type Options struct {
 	Node        Node
+	Registry    Registry
 	ClientStats func() gateway.Stats
+	// Keys returns the cluster keys, one of which a node that joins must have.
+	Keys func() link.Keys
 	// Peers is how the dashboard reaches the other nodes.
 	Peers *api.Client
 	// Users must also Identify each request, before it reaches this handler.
@@ -75,6 +79,9 @@ func NewHandler(o Options) http.Handler {
 	mux.HandleFunc("GET /readyz", h.ready)
 	mux.HandleFunc("GET /history", h.history)
 	mux.HandleFunc("GET /metrics", h.metrics)
+	mux.HandleFunc("GET /cluster", h.describe)
+	mux.HandleFunc("POST /join", h.join)
+	mux.HandleFunc("DELETE /nodes/{name}", auth.Require(auth.Operate, h.forget))
 	mux.Handle("GET /{$}", board)
 	mux.Handle("GET /dashboard/", board)
 	mux.HandleFunc("POST /steps", auth.Require(auth.Operate, h.step))

@@ -1,29 +1,41 @@
 package cli
 
 import (
+	"context"
+	"crypto/tls"
+	"errors"
+
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
 )
 
 // clusterFlags say how to reach a running cluster.
 type clusterFlags struct {
-	Cluster string `required:"" env:"HOLDFAST_CLUSTER" placeholder:"FILE" help:"The cluster file."`
+	Seed    []string `env:"HOLDFAST_SEED" placeholder:"ADDRESS" help:"The HTTP address of any node, or of several. Give this or --cluster."`
+	Cluster string   `env:"HOLDFAST_CLUSTER" placeholder:"FILE" help:"The cluster file. It need not list the nodes that have joined."`
 	// TLS hides the operator's password on the way; its cost was not measured. It is off because nodes serve
 	// no TLS by default. Turn it on when they have --tls-cert. See journal/switches.md.
 	TLS   bool   `name:"tls" env:"HOLDFAST_TLS" help:"The nodes serve TLS; trust the system's authorities."`
 	TLSCA string `name:"tls-ca" env:"HOLDFAST_TLS_CA" placeholder:"FILE" help:"The nodes serve TLS; trust this authority."`
 }
 
-func (f clusterFlags) connectAs(user, password string) (*cluster.Config, *api.Client, error) {
-	config, err := cluster.Load(f.Cluster)
+func (f clusterFlags) connectAs(user, password string) (config *cluster.Config, _ *api.Client, _ error) {
+	seeds, err := api.ParseSeeds(f.Seed)
+	if err == nil && f.Cluster != "" {
+		config, err = cluster.Load(f.Cluster)
+	} else if len(f.Seed) == 0 {
+		err = errors.New("give --seed, with the HTTP address of any node, or --cluster")
+	}
+	var trust *tls.Config
+	if err == nil && (f.TLS || f.TLSCA != "") {
+		trust, err = api.Trust(f.TLSCA)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	if !f.TLS && f.TLSCA == "" {
-		return config, api.NewUserClient(user, password, nil), nil
-	}
-	trust, err := api.Trust(f.TLSCA)
-	return config, api.NewUserClient(user, password, trust), err
+	client := api.NewUserClient(user, password, trust)
+	config, err = client.Discover(context.Background(), config, seeds) // it takes a few seconds at worst
+	return config, client, err
 }
 
 func (f clusterFlags) connect() (*cluster.Config, *api.Client, error) { return f.connectAs("", "") }

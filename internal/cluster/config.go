@@ -15,8 +15,8 @@ import (
 	"github.com/tarrow/holdfast/internal/textfile"
 )
 
-// NodeID is a node's position in the cluster file, from 1. Zero means no node.
-// Nodes are only ever appended to the file, so an ID is never reused.
+// NodeID numbers a node, from 1, and is never reused. Zero means no node. It is the node's
+// position in the cluster file, until the catalog has a say: see Register.Merge.
 type NodeID uint16
 
 // GroupID numbers a consensus group, from 0.
@@ -46,6 +46,8 @@ type Node struct {
 	// Retired marks a node that is gone for good. No group may take it, and a replica
 	// that has lost its disk does not wait to hear from it.
 	Retired bool `toml:"retired,omitempty" json:"retired,omitempty"`
+	// Forgotten marks a retired node that has given up its addresses too. Only the Register says so.
+	Forgotten bool `toml:"-" json:"forgotten,omitempty"`
 }
 
 // Config is a checked cluster file. It is never changed once built.

@@ -58,11 +58,11 @@ func (d *Directory) record(g cluster.GroupID, members cluster.Members) (news boo
 
 // introduce tells the links what peers must agree with.
 func (d *Directory) introduce() {
-	roster := d.known.Names()
-	if len(d.config.Roster) > len(roster) {
-		roster = d.config.Roster
-	}
-	d.mesh.SetIdentity(link.Identity{Founding: d.config.Founding, Roster: roster, InUse: int(d.inUse)})
+	register := d.config.Register
+	d.mesh.SetIdentity(link.Identity{
+		Founding: d.config.Founding, Roster: cluster.AppendNames(d.known.Names(), d.config.Roster), InUse: int(d.inUse),
+		Cluster: register.Cluster, Recorded: min(len(register.Records), len(d.known.Nodes)),
+	})
 }
 
 // learn takes a list of members that another node has sent.

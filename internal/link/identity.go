@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +25,16 @@ type Identity struct {
 	// InUse is the highest ID that the node knows to be taken. Names are compared only up to
 	// the higher of the two ends', so a mistake in a part of the file that no group uses splits no group.
 	InUse int
+	// Cluster is zero until the node has learned it.
+	Cluster cluster.ID
+	// Recorded is how many of the roster's names have their IDs from the catalog.
+	Recorded int
+}
+
+// provisional returns the names that the catalog has not recorded, and how many of those are in use.
+// Two nodes of one cluster can differ on no others.
+func (id Identity) provisional() (names []string, inUse int) {
+	return id.Roster[id.Recorded:], max(0, id.InUse-id.Recorded)
 }
 
 // claim is an Identity as a handshake carries it.
@@ -32,6 +43,9 @@ type claim struct {
 	known    int // the length of the sender's roster
 	covered  int // how many of its names the digest is of
 	digest   uint64
+	// These two end the payload, where a program of level 3 does not look. They are left out while there is no cluster ID.
+	cluster  cluster.ID
+	recorded int
 }
 
 func (c claim) append(b []byte) []byte {
@@ -42,6 +56,24 @@ func readClaim(r *wire.Reader) (c claim, ok bool) {
 	c.founding = cluster.Founding(r.Uint())
 	c.known, c.covered, c.digest = int(r.UpTo(cluster.MaxNodes)), int(r.UpTo(cluster.MaxNodes)), r.Uint()
 	return c, !r.Failed()
+}
+
+// appendEnding ends the payload of a hello or a welcome.
+func (m *Mesh) appendEnding(payload []byte) []byte {
+	retired, id := m.lastRetired(), m.identity
+	switch {
+	case id.Cluster != 0:
+		return wire.Append(append(payload, retired[:]...), uint64(id.Cluster), uint64(id.Recorded))
+	case retired != KeyDigest{}:
+		return append(payload, retired[:]...)
+	}
+	return payload
+}
+
+// readEnding takes whatever is missing for zero.
+func (far *remote) readEnding(r *wire.Reader) {
+	copy(far.retired[:], r.Fixed(len(far.retired)))
+	far.claim.cluster, far.claim.recorded = cluster.ID(r.UpTo(math.MaxUint32)), int(r.UpTo(cluster.MaxNodes))
 }
 
 // identity is an Identity, with a digest of each prefix of its roster.
@@ -78,6 +110,10 @@ func (id identity) objection(theirs claim) Refusal {
 	switch {
 	case !id.Founding.Admits(theirs.founding):
 		return Refusal{Cause: OtherFounding, Founding: theirs.founding}
+	case !id.Cluster.Admits(theirs.cluster):
+		return Refusal{Cause: OtherBirth}
+	case theirs.recorded != id.Recorded && theirs.covered > min(theirs.recorded, id.Recorded):
+		// One end has missed a join, which may have moved its provisional names. It needs the session to learn of that.
 	case theirs.covered <= len(id.Roster) && theirs.digest != id.digests[theirs.covered]:
 		return Refusal{Cause: OtherRoster}
 	}
@@ -87,16 +123,23 @@ func (id identity) objection(theirs claim) Refusal {
 // SetIdentity changes what this node claims, and has every session checked against it.
 //
 // A new founding ends all sessions at once, so that nothing is ever sent in a session that
-// names another. Any other change leaves each session in use until the next handshake replaces or refuses it.
+// names another. A cluster ID ends those with the nodes of another cluster. Any other change leaves each session
+// in use until the next handshake replaces or refuses it. Names that the catalog has recorded need no handshake.
 func (m *Mesh) SetIdentity(id Identity) {
 	old := m.identity
-	if id.Founding == old.Founding && id.InUse == old.InUse && slices.Equal(id.Roster, old.Roster) {
+	m.identity = newIdentity(id)
+	names, inUse := id.provisional()
+	oldNames, oldInUse := old.provisional()
+	if id.Founding == old.Founding && id.Cluster == old.Cluster && (len(names) == 0 || inUse == oldInUse && slices.Equal(names, oldNames)) {
 		return
 	}
-	m.identity = newIdentity(id)
 	for _, peer := range slices.Sorted(maps.Keys(m.peers)) {
 		p := m.peers[peer]
 		p.keys.call = nil
+		if p.keys.find(func(s *session) bool { return !id.Cluster.Admits(s.claim.cluster) }) != nil {
+			p.keys.endSessions()
+			p.refuse(p.heardAt, Refusal{Cause: OtherBirth})
+		}
 		if id.Founding != old.Founding {
 			p.keys.endSessions()
 		}
@@ -116,13 +159,21 @@ func (m *Mesh) Founding(id cluster.NodeID) cluster.Founding {
 	return cluster.FoundingUnknown
 }
 
+// ClusterID returns the one that a peer claimed for its present session, or zero.
+func (m *Mesh) ClusterID(id cluster.NodeID) cluster.ID {
+	if p := m.peers[id]; p != nil && p.keys.current() != nil {
+		return p.keys.current().claim.cluster
+	}
+	return 0
+}
+
 // Cause says why a handshake was refused, although it was made with the cluster key.
 type Cause string
 
 const (
 	// OtherFounding means that the peer's data began as something else.
 	OtherFounding Cause = "founding"
-	// OtherBirth means that it began as the same thing, in another cluster. No handshake shows that.
+	// OtherBirth means that it began as the same thing, in another cluster. A handshake shows that once both ends have a cluster ID.
 	OtherBirth Cause = "birth"
 	// OtherRoster means that the peer gives some ID that is in use to another name.
 	OtherRoster Cause = "roster"

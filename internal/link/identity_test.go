@@ -14,6 +14,13 @@ func roster(names string, inUse int) Identity {
 	return Identity{Roster: strings.Split(names, ""), InUse: inUse}
 }
 
+// registered is roster for a cluster whose catalog has recorded some of the names.
+func registered(names string, inUse, count int) Identity {
+	id := roster(names, inUse)
+	id.Cluster, id.Recorded = 7, count
+	return id
+}
+
 func (t *testNode) claim(id Identity) {
 	t.mesh.SetIdentity(id)
 	t.wakeIn(turn)
@@ -55,6 +62,11 @@ var identityCases = map[string]struct {
 	"two names for an ID that one uses":  {roster("abcd", 3), roster("abcx", 4), OtherRoster},
 	"a conflict in the shorter file":     {roster("abcd", 3), roster("abcxy", 5), OtherRoster},
 	"a conflict in the longer file":      {roster("abcd", 4), roster("abcxy", 3), OtherRoster},
+	"one cluster":                        {Identity{Cluster: 7}, Identity{Cluster: 7}, ""},
+	"a node with no cluster ID":          {Identity{Cluster: 7}, Identity{}, ""},
+	"two clusters":                       {Identity{Cluster: 7}, Identity{Cluster: 9}, OtherBirth},
+	"a join that one has missed":         {registered("abcd", 3, 0), registered("abcxd", 4, 4), ""},
+	"a conflict in the register":         {registered("abcd", 4, 4), registered("abcxy", 5, 5), OtherRoster},
 }
 
 func TestNodesMeetOnlyIfTheirIdentitiesAgree(t *testing.T) {
@@ -107,6 +119,31 @@ func TestALongerRosterInterruptsNoLink(t *testing.T) {
 			t.Errorf("node %d waited %v for a heartbeat, and met %v", node.id, node.beatGap, node.met)
 		}
 	}
+}
+
+func TestAJoinRenewsNoSession(t *testing.T) {
+	n := settled(1, 2)
+	n.nodes[1].claim(registered("abc", 3, 0))
+	n.run(time.Second)
+	keys := &n.nodes[1].mesh.peers[2].keys
+	before := keys.current()
+	n.nodes[1].claim(registered("abcd", 3, 4))
+	n.nodes[1].claim(registered("abcd", 4, 4))
+	if n.run(time.Second); keys.current() != before {
+		t.Error("the session was replaced")
+	}
+}
+
+// No hello arrives here, so only the ending of the session can stop the message.
+func TestANodeThatLearnsItsClusterAtOnceStopsHearingAnother(t *testing.T) {
+	n := newNetwork(1, 2, true)
+	n.nodes[2].claim(Identity{Cluster: 9})
+	n.run(time.Second)
+	n.nodes[1].deliver = func(cluster.NodeID, Class, []byte) { t.Error("the message was delivered") }
+	n.harm(cut, func(from, _ cluster.NodeID) bool { return from == 1 })
+	n.nodes[1].claim(Identity{Cluster: 7})
+	n.nodes[2].send(1, Control, []byte("members"))
+	n.run(time.Second)
 }
 
 // Handshakes are lost here, so only the ending of the session can stop the message.

@@ -8,12 +8,12 @@ import (
 // So a handshake ends with the digest of the key that its sender retired last, if there is one.
 // No earlier key need be named: keys follow one another, and the two ends share one that is not retired.
 
-// appendRetired ends the payload of a hello or a welcome.
-func (m *Mesh) appendRetired(payload []byte) []byte {
+// lastRetired returns that digest, or zero.
+func (m *Mesh) lastRetired() KeyDigest {
 	if retired := m.givenKeys.Retired; len(retired) > 0 {
-		return append(payload, retired[len(retired)-1][:]...)
+		return retired[len(retired)-1]
 	}
-	return payload
+	return KeyDigest{}
 }
 
 // retirement is a peer's word that a key was removed, and the key under which the peer said so.

@@ -11,7 +11,7 @@ import (
 
 // An address book says where each peer's packets go. Its rules are these.
 //
-//   - The listed address, which the cluster file or the name server gives, is used whenever it works.
+//   - The listed address, which the directory or the name server gives, is used whenever it works.
 //   - Any other is used only once the peer has acknowledged a challenge that was sent there. So no
 //     recorded or forged packet moves a peer, and a relay is not taken for the node behind it.
 //   - A process that is not yet known is answered only on the listed host. So an operator who gives a
@@ -41,6 +41,8 @@ type addressBook struct {
 	peers  []peerAddress                     // at their IDs
 	owners map[netip.AddrPort]cluster.NodeID // of the addresses in use
 	hellos []strayHello                      // of this turn
+	// lacksAddress says that a peer is newly needed whose name has yet to be looked up.
+	lacksAddress bool
 }
 
 type peerAddress struct {
@@ -62,7 +64,7 @@ type strayHello struct {
 	source netip.AddrPort
 }
 
-// peer returns nil for a node that the cluster file does not list.
+// peer returns nil for a node that the directory does not list.
 func (b *addressBook) peer(id cluster.NodeID) *peerAddress {
 	if id == 0 || int(id) >= len(b.peers) {
 		return nil
@@ -102,6 +104,14 @@ func (b *addressBook) use(id cluster.NodeID, address netip.AddrPort) {
 	p.inUse, b.owners[address] = address, id
 }
 
+func (b *addressBook) forget(id cluster.NodeID) {
+	p := b.peer(id)
+	if b.owners[p.inUse] == id {
+		delete(b.owners, p.inUse)
+	}
+	*p = peerAddress{wanted: true} // so that no packet for it asks for a lookup
+}
+
 // heard learns from the source of a packet.
 func (b *addressBook) heard(now time.Duration, arrival link.Arrival, source netip.AddrPort) {
 	id, p := arrival.From, b.peer(arrival.From)
@@ -115,6 +125,7 @@ func (b *addressBook) heard(now time.Duration, arrival link.Arrival, source neti
 	switch {
 	case source == p.inUse, b.isRelay(source):
 	case arrival.Hello:
+		b.lacksAddress = b.lacksAddress || !p.calledElsewhere && !p.listed.IsValid()
 		p.calledElsewhere = true
 		if source == p.listed || source.Addr() == p.listed.Addr() && !reach.Recent {
 			b.hellos = append(b.hellos, strayHello{arrival, source})
@@ -156,6 +167,7 @@ func (b *addressBook) send(to cluster.NodeID, packet []byte) {
 	if p == nil {
 		return
 	}
+	b.lacksAddress = b.lacksAddress || !p.wanted && !p.listed.IsValid()
 	if p.wanted = true; p.inUse.IsValid() {
 		b.queue(p.inUse, packet)
 	}

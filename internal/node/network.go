@@ -18,9 +18,11 @@ const (
 	maxLookups = 64
 	// refusalLife is how long the system's refusal of a packet is held against an address.
 	refusalLife = 5 * time.Second
+	// forgetAfter is longer than a link goes on resending a message.
+	forgetAfter = 3 * time.Second
 )
 
-// network keeps the socket and the address book in step with the cluster file and the name server. It belongs to the loop.
+// network keeps the socket and the address book in step with the directory and the name server. It belongs to the loop.
 type network struct {
 	book     addressBook
 	hosts    []host         // at their IDs
@@ -31,7 +33,7 @@ type network struct {
 
 // host is what is known of one node's peer address, apart from its entry in the book.
 type host struct {
-	given     string // as in the cluster file
+	given     string // as in the directory
 	named     bool
 	looking   bool
 	failed    bool // the last lookup
@@ -59,15 +61,17 @@ func (n *Node) startNetwork(bound netip.AddrPort) {
 // reviewNetwork runs in each turn, before the core's packets are sent.
 func (n *Node) reviewNetwork(now time.Duration) {
 	w := &n.network
-	if now < w.reviewAt {
+	if now < w.reviewAt && !w.book.lacksAddress {
 		return
 	}
-	w.reviewAt = now + reviewEvery
+	w.reviewAt, w.book.lacksAddress = now+reviewEvery, false
 	nodes, refusals := n.Topology().Nodes, n.socket.Load().TakeRefusals()
 	w.book.grow(len(nodes))
 	w.hosts = append(w.hosts, make([]host, len(w.book.peers)-len(w.hosts))...)
 	for _, node := range nodes {
-		if node.ID != n.self.ID {
+		if node.Forgotten {
+			n.reviewForgotten(now, node)
+		} else if node.ID != n.self.ID {
 			reach := n.core.Reach(node.ID)
 			n.reviewName(now, node, reach)
 			w.book.review(now, node.ID, reach)
@@ -92,10 +96,23 @@ func (n *Node) reviewName(now time.Duration, node cluster.Node, reach link.Reach
 	if !node.Retired && (h.failed && !reach.Recent || p.calledElsewhere || p.wanted && (reach.Lost || p.inUse != p.listed)) {
 		wait = resolveSoon
 	}
-	if h.named && !h.looking && now-h.lookedAt >= wait {
+	// Only the names in use are looked up, or the cluster's lookups would grow with the square of its nodes.
+	needed := p.wanted || p.calledElsewhere || h.failed || node.ID == n.self.ID
+	if h.named && needed && !h.looking && now-h.lookedAt >= wait {
 		h.looking, h.lookedAt, p.wanted, p.calledElsewhere = true, now, false, false
 		last := p.listed
 		n.goroutines.Go(func() { n.lookUp(node, last) })
+	}
+}
+
+// reviewForgotten stops sending to a forgotten node, once it has had the time to hear of that.
+func (n *Node) reviewForgotten(now time.Duration, node cluster.Node) {
+	if h := &n.network.hosts[node.ID]; h.given != "" {
+		*h = host{lookedAt: now}
+		n.SetTrouble("name of "+node.Name, "")
+		n.SetTrouble("sending to "+node.Name, "")
+	} else if now-h.lookedAt > forgetAfter {
+		n.network.book.forget(node.ID)
 	}
 }
 
@@ -111,7 +128,7 @@ func (n *Node) lookUp(node cluster.Node, last netip.AddrPort) {
 	n.post(func() {
 		h := &n.network.hosts[node.ID]
 		if h.given != node.Peer {
-			return // the cluster file has changed meanwhile
+			return // the node has moved meanwhile
 		}
 		h.looking, h.failed = false, err != nil
 		trouble := ""

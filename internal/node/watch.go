@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"fmt"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -63,17 +64,20 @@ func (n *Node) followClusterFile(inForce *cluster.Config) {
 		if err := config.Extends(inForce); err != nil {
 			return err
 		}
-		if err := n.store.ExtendRoster(config.Names()); err != nil {
+		described := n.Description()
+		if described.File = config; len(described.Config().Nodes) > cluster.MaxNodes {
+			return fmt.Errorf("with the nodes that have joined, it makes more than %d", cluster.MaxNodes)
+		}
+		if err := n.recordRoster(described); err != nil {
 			return err
 		}
 		inForce = config
-		n.post(func() {
-			n.config = config
-			n.core.SetCluster(config)
-		})
+		n.post(func() { n.core.SetCluster(config) })
 		return nil
 	}, n.options.ClusterFile)
-	n.goroutines.Go(func() { n.clusterFile.Follow(n.running, n.options.Logger) })
+	if n.options.ClusterFile != "" {
+		n.goroutines.Go(func() { n.clusterFile.Follow(n.running, n.options.Logger) })
+	}
 }
 
 // IgnoresClusterFile reports whether what is in the cluster file now was refused.

@@ -22,6 +22,7 @@ type Image struct {
 	records    map[cluster.GroupID]dispute.Record
 	peerCounts guard.SyncCounts // replaced, and never changed
 	extent     int
+	register   cluster.Register
 	damaged    bool // a checksum will fail
 	fresh      bool // init made it, and it has not been synced since
 	knownOld   bool // there has been evidence that the log lost something

@@ -26,6 +26,7 @@ type Node struct {
 	archives     []archive // by group
 	logged       int       // bytes of entries, by all its processes
 	unupgraded   bool      // see Options.Unupgraded
+	joining      bool
 }
 
 func newNode(c *Cluster, config cluster.Node, placement []cluster.Members) *Node {
@@ -54,7 +55,7 @@ func (n *Node) Paused() bool { return n.process != nil && n.process.paused }
 
 // Start starts a process, unless one is running.
 func (n *Node) Start() {
-	if n.process == nil {
+	if n.process == nil && !n.mustJoin() {
 		n.tracef("starts")
 		n.start()
 		n.reach(started)

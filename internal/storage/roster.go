@@ -3,11 +3,13 @@ package storage
 import (
 	"fmt"
 	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
 )
 
-// A node's ID is its position in the cluster file, and logs and lists of members name
-// nodes by ID. So the directory remembers the roster, which is the names in their order,
-// and a file that would give any of those IDs to another name is refused.
+// Until the catalog has recorded a node, its ID follows from its position in the cluster file, and logs and lists
+// of members name nodes by ID. So the directory remembers the roster, which is the names in their order,
+// and a file that would give any of those IDs to another name is refused. Only the catalog may do that.
 
 // checkRoster says why a roster cannot follow the one that was recorded, if it cannot.
 // Either may be the longer, since a file can be out of date.
@@ -28,15 +30,21 @@ func (s *Store) Roster() []string {
 	return s.identity.Roster
 }
 
-// ExtendRoster durably records the names of the cluster file's nodes, in order. It
-// refuses a roster that contradicts the recorded one.
-func (s *Store) ExtendRoster(roster []string) error {
+// ExtendRoster durably records the names of the cluster's nodes, in order. It refuses a roster that
+// contradicts the recorded one, except in its first names, as many as the catalog has decided.
+func (s *Store) ExtendRoster(roster []string, decided int) error {
 	s.identityMu.Lock()
 	defer s.identityMu.Unlock()
-	if err := checkRoster(s.identity.Roster, roster); err != nil || len(roster) <= len(s.identity.Roster) {
+	id := s.identity
+	if err := checkRoster(cluster.AppendNames(roster[:decided], id.Roster), roster); err != nil {
 		return err
 	}
-	id := s.identity
-	id.Roster = slices.Clone(roster)
+	id.Roster = cluster.AppendNames(roster, id.Roster)
+	if was, is := slices.Index(s.identity.Roster, id.Node), slices.Index(id.Roster, id.Node); was >= 0 && was != is {
+		return fmt.Errorf("its data is that of node number %d, which the cluster has given to %s; empty the directory, and start the node again", was+1, id.Roster[was])
+	}
+	if slices.Equal(id.Roster, s.identity.Roster) {
+		return nil
+	}
 	return s.recordIdentity(id)
 }

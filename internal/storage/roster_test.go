@@ -10,8 +10,8 @@ func TestARosterMayOnlyBeExtended(t *testing.T) {
 	o.Roster = []string{"a1", "b1"}
 	check(t, Init(o, twoGroups))
 	s, _ := open(t, o)
-	check(t, s.ExtendRoster([]string{"a1", "b1", "c1", "d1"}))
-	if err := s.ExtendRoster([]string{"a1", "b1", "d1"}); err == nil {
+	check(t, s.ExtendRoster([]string{"a1", "b1", "c1", "d1"}, 0))
+	if err := s.ExtendRoster([]string{"a1", "b1", "d1"}, 0); err == nil {
 		t.Error("a running store took a roster that renumbers a node")
 	}
 	check(t, s.Close())

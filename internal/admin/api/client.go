@@ -23,6 +23,8 @@ import (
 // ErrDenied means that a node refused the password, or that its user lacks the right, so a retry cannot help.
 var ErrDenied = errors.New("access denied")
 
+var errNoAnswer = fmt.Errorf("no answer in %s", reportLimit)
+
 const (
 	// StepLimit is the longest that a leader works on one Step.
 	StepLimit = 8 * time.Second
@@ -81,7 +83,7 @@ func (c *Client) NodeHistory(ctx context.Context, n cluster.Node, age time.Durat
 }
 
 func (c *Client) report(ctx context.Context, n cluster.Node, path, password string, into any) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, reportLimit, fmt.Errorf("no answer in %s", reportLimit))
+	ctx, cancel := context.WithTimeoutCause(ctx, reportLimit, errNoAnswer)
 	defer cancel()
 	body, err := c.call(ctx, n, http.MethodGet, path, nil, password)
 	if err != nil {
@@ -141,7 +143,22 @@ func (c *Client) call(ctx context.Context, n cluster.Node, method, path string, 
 	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
 		return nil, fmt.Errorf("%w by %s: %s", ErrDenied, n.Name, reason)
 	}
-	return nil, errors.New(reason)
+	return nil, &Refusal{response.StatusCode, reason}
+}
+
+// Refusal is a node's answer that it will not do what was asked.
+type Refusal struct {
+	// Code is the status of HTTP.
+	Code   int
+	Reason string
+}
+
+func (r *Refusal) Error() string { return r.Reason }
+
+// RefusedWith reports whether an error is a Refusal with the given code.
+func RefusedWith(err error, code int) bool {
+	refusal, is := errors.AsType[*Refusal](err)
+	return is && refusal.Code == code
 }
 
 // rootCause drops the URL and addresses that wrap a network error, so that

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -21,7 +20,7 @@ func (c *Client) PingClientPorts(ctx context.Context, s *Survey) map[string]stri
 	_, failures := askAll(nodes, func(n cluster.Node) (struct{}, error) {
 		err := c.ping(ctx, n.Client)
 		if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
-			err = fmt.Errorf("no answer in %s", reportLimit)
+			err = errNoAnswer
 		}
 		return struct{}{}, rootCause(err)
 	})

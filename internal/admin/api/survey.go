@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -22,7 +23,7 @@ type Survey struct {
 	Cluster *cluster.Config
 	// Zones holds each node's zone, by name.
 	Zones map[string]string
-	// Every node is, by name, either in Statuses or in Unreachable with the reason.
+	// Every node that is not forgotten is, by name, either in Statuses or in Unreachable with the reason.
 	Statuses    map[string]*Status
 	Unreachable map[string]string
 	// Groups is indexed by group.
@@ -63,6 +64,33 @@ func HasBareMajority(report core.GroupStatus) bool {
 func (c *Client) Survey(ctx context.Context, config *cluster.Config) *Survey {
 	statuses, unreachable := askAll(config.Nodes, func(n cluster.Node) (*Status, error) { return c.Status(ctx, n) })
 	return NewSurvey(config, statuses, unreachable)
+}
+
+// SurveyRepeatedly begins a survey, and then others at the given interval. A node that leaves the first
+// unanswered is not waited for in the others, so dead machines cost one time limit in all.
+func (c *Client) SurveyRepeatedly(ctx context.Context, config *cluster.Config, times int, interval time.Duration) []*Survey {
+	asking, giveUp := map[string]context.Context{}, map[string]context.CancelCauseFunc{}
+	for _, n := range config.Nodes {
+		asking[n.Name], giveUp[n.Name] = context.WithCancelCause(ctx)
+		defer giveUp[n.Name](nil)
+	}
+	surveys := make([]*Survey, times)
+	var surveying sync.WaitGroup
+	for i := range surveys {
+		surveying.Go(func() {
+			time.Sleep(time.Duration(i) * interval)
+			statuses, unreachable := askAll(config.Nodes, func(n cluster.Node) (*Status, error) {
+				status, err := c.Status(asking[n.Name], n)
+				if i == 0 && errors.Is(err, errNoAnswer) {
+					giveUp[n.Name](err)
+				}
+				return status, err
+			})
+			surveys[i] = NewSurvey(config, statuses, unreachable)
+		})
+	}
+	surveying.Wait()
+	return surveys
 }
 
 // NewSurvey works out the state of each group from the nodes' statuses.
@@ -165,6 +193,9 @@ func askAll[T any](nodes []cluster.Node, ask func(cluster.Node) (T, error)) (ans
 	var asking errgroup.Group
 	asking.SetLimit(maxAsked)
 	for _, n := range nodes {
+		if n.Forgotten {
+			continue
+		}
 		asking.Go(func() error {
 			answer, err := ask(n)
 			mu.Lock()

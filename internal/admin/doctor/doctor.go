@@ -18,24 +18,17 @@ type Finding struct {
 }
 
 const (
-	looks   = 3
-	lookGap = time.Second
+	looks = 3
+	// lookGap is longer than an election, and lets the last look begin before the first has given up on a dead machine.
+	lookGap = 700 * time.Millisecond
 )
 
 // Examine looks at a cluster a few times, and returns the latest findings of
 // each kind that it saw more than once, and the state and traffic of the lines
-// between zones. It takes about two seconds, and under seven when nodes do not answer.
+// between zones. It takes under two seconds, even if some machines are dead.
 func Examine(ctx context.Context, client *api.Client, config *cluster.Config) ([]Finding, []Line) {
-	pace := time.NewTicker(lookGap)
-	defer pace.Stop()
 	// Nodes that answer at all do so at once, so a survey's start is its time.
-	began, elapsed := time.Now(), time.Duration(0)
-	surveys := []*api.Survey{client.Survey(ctx, config)}
-	for len(surveys) < looks {
-		<-pace.C
-		elapsed = time.Since(began)
-		surveys = append(surveys, client.Survey(ctx, config))
-	}
+	surveys, elapsed := client.SurveyRepeatedly(ctx, config, looks, lookGap), (looks-1)*lookGap
 	first, latest := surveys[0], surveys[looks-1]
 	r := &report{Survey: latest, findings: lasting(surveys)}
 	r.overload(first)

@@ -77,6 +77,9 @@ func New(s *api.Survey) *Overview {
 	held, led := s.Load()
 	backlogs := s.Backlogs()
 	for _, n := range s.Cluster.Nodes {
+		if n.Forgotten && held[n.Name] == 0 {
+			continue
+		}
 		row := Node{Name: n.Name, Zone: n.Zone, Replicas: held[n.Name], Leads: led[n.Name], Lag: lag[n.Name]}
 		row.State, row.Reason = stateOf(s, n.Name)
 		if backlog, behind := backlogs[n.Name]; behind {

@@ -1,0 +1,147 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+const (
+	// DefaultHTTPPort is that of a seed, or of a node that joins, whose address names none.
+	DefaultHTTPPort = "7200"
+	// firstAsked is how many nodes are asked at first for something that any of them knows.
+	firstAsked = 5
+	// hedgeAfter is how long they have before four times as many are asked, and how long the rest have once one has answered.
+	hedgeAfter = 100 * time.Millisecond
+)
+
+// ErrOldProgram is the answer of a seed that knows nothing of seeds.
+var ErrOldProgram = errors.New("it is no node's HTTP port, or its program is older than level 4; upgrade the cluster and run holdfast finalize, and until then use the cluster file")
+
+// ParseSeeds returns the host:port of each seed, which may lack the port, or be written as a URL.
+func ParseSeeds(seeds []string) (addresses []string, err error) {
+	for _, seed := range seeds {
+		bare := strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(seed), "http://"), "https://")
+		u, err := url.Parse("//" + bare)
+		if err != nil || u.Hostname() == "" || u.Host != strings.TrimSuffix(bare, "/") {
+			return nil, fmt.Errorf("the seed %q is not an address; give the host:port of any node's HTTP port", seed)
+		}
+		addresses = append(addresses, net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), DefaultHTTPPort)))
+	}
+	return addresses, nil
+}
+
+// Seeds returns, in random order, the HTTP addresses of the nodes that may be running, less the one with a name.
+func Seeds(nodes cluster.Nodes, except string) (addresses []string) {
+	for _, i := range rand.Perm(len(nodes)) {
+		if n := nodes[i]; !n.Retired && n.Name != except {
+			addresses = append(addresses, n.HTTP)
+		}
+	}
+	return addresses
+}
+
+// AskAny asks a few seeds, and more for as long as none answers. It returns the answers that come at about the same
+// time as the first. If there is none it returns a failure, and prefers a refusal to silence.
+func AskAny[T any](ctx context.Context, seeds []string, ask func(ctx context.Context, seed cluster.Node) (T, error)) (answers []T, failure error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		answer T
+		err    error
+	}
+	results, hedge := make(chan result, len(seeds)), time.NewTimer(0)
+	defer hedge.Stop()
+	failure = errors.New("no other node is known")
+	for asked, ended := 0, 0; ended < len(seeds) && (len(answers) == 0 || ended < asked); {
+		select {
+		case <-hedge.C:
+			if len(answers) > 0 {
+				return answers, nil
+			}
+			for limit := min(len(seeds), max(firstAsked, 4*asked), ended+maxAsked); asked < limit; asked++ {
+				go func(address string) {
+					answer, err := ask(ctx, cluster.Node{Name: address, HTTP: address})
+					if err != nil {
+						err = fmt.Errorf("the seed %s: %w", address, err)
+					}
+					results <- result{answer, err}
+				}(seeds[asked])
+			}
+			hedge.Reset(hedgeAfter)
+		case r := <-results:
+			if ended++; r.err == nil {
+				answers = append(answers, r.answer)
+			} else if ended == 1 || IsFinal(r.err) {
+				failure = r.err
+			}
+		}
+	}
+	if len(answers) > 0 {
+		return answers, nil
+	}
+	return nil, failure
+}
+
+// IsFinal reports whether a seed has refused in a way that asking again would not change.
+func IsFinal(err error) bool {
+	return errors.Is(err, ErrDenied) || errors.Is(err, ErrOldProgram) || RefusedWith(err, http.StatusConflict) || RefusedWith(err, http.StatusBadRequest)
+}
+
+func (c *Client) describe(ctx context.Context, seed cluster.Node) (d cluster.Description, err error) {
+	if err = c.report(ctx, seed, "/cluster", "", &d); RefusedWith(err, http.StatusNotFound) || err == nil && d.File == nil {
+		err = ErrOldProgram
+	}
+	return d, err
+}
+
+// Newest returns the description with the latest register, among those of the cluster that most are of.
+func Newest(answers []cluster.Description) cluster.Description {
+	votes := map[cluster.ID]int{}
+	for _, d := range answers {
+		if d.Register.Cluster != 0 {
+			votes[d.Register.Cluster]++
+		}
+	}
+	return slices.MaxFunc(answers, func(a, b cluster.Description) int {
+		return cmp.Or(votes[a.Register.Cluster]-votes[b.Register.Cluster], cmp.Compare(a.Register.Revision, b.Register.Revision))
+	})
+}
+
+// Discover returns a running cluster's settings and all its nodes. It needs a cluster file, or seeds, or both.
+// A file lacks the nodes that have joined, and one seed may have missed a join, so it also asks a few of the nodes that they name.
+func (c *Client) Discover(ctx context.Context, file *cluster.Config, seeds []string) (*cluster.Config, error) {
+	known := cluster.Description{File: file}
+	if len(seeds) > 0 {
+		answers, err := AskAny(ctx, seeds, c.describe)
+		if err != nil {
+			return nil, err
+		}
+		if known = Newest(answers); file != nil {
+			if file.Identity() != known.File.Identity() {
+				return nil, errors.New("the seed and the cluster file are of different clusters; give only one of them")
+			}
+			known.File, known.FileIsCopy = file, false
+		}
+	}
+	// If none answers, the survey that follows will say why.
+	answers, _ := AskAny(ctx, Seeds(known.Config().Nodes, ""), func(ctx context.Context, seed cluster.Node) (cluster.Description, error) {
+		d, err := c.describe(ctx, seed)
+		if errors.Is(err, ErrOldProgram) || err == nil && !known.Admits(d) {
+			return known, nil
+		}
+		return d, err
+	})
+	known.Register = Newest(append(answers, known)).Register
+	return known.Config(), nil
+}

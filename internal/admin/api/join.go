@@ -1,0 +1,92 @@
+package api
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/link"
+)
+
+// JoinRequest is the body of POST /join, inside a Signed. The reply is the seed's cluster.Description, signed likewise.
+type JoinRequest struct {
+	// Nonce keeps an earlier reply from passing for the reply to this request.
+	Nonce string `json:"nonce"`
+	// Without a Petition, the request only asks for the description. With one, it must name the cluster.
+	Petition *cluster.Petition `json:"petition,omitempty"`
+	Cluster  cluster.ID        `json:"cluster,omitempty"`
+}
+
+// Signed is JSON whose sender has the cluster key. The key itself never travels.
+type Signed struct {
+	Body []byte `json:"body"`
+	MAC  []byte `json:"mac"`
+}
+
+// Sign signs a request, or else the reply to the request that had the given MAC.
+func Sign(key link.Key, value any, inReplyTo []byte) (s Signed, err error) {
+	s.Body, err = json.Marshal(value)
+	s.MAC = s.macUnder(key, inReplyTo)
+	return s, err
+}
+
+// SignedWith reports whether Sign made s from these arguments.
+func (s Signed) SignedWith(key link.Key, inReplyTo []byte) bool {
+	return hmac.Equal(s.MAC, s.macUnder(key, inReplyTo))
+}
+
+func (s Signed) macUnder(key link.Key, inReplyTo []byte) []byte {
+	mac := hmac.New(sha256.New, key[:])
+	fmt.Fprintf(mac, "holdfast join %x\n", inReplyTo)
+	mac.Write(s.Body)
+	return mac.Sum(nil)
+}
+
+// Join sends a request to a seed, and returns the seed's description once any petition is granted.
+func (c *Client) Join(ctx context.Context, seed cluster.Node, key link.Key, request JoinRequest) (d cluster.Description, err error) {
+	limit := reportLimit
+	if request.Nonce = rand.Text(); request.Petition != nil {
+		limit += StepLimit
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("no answer in %s", limit))
+	defer cancel()
+	signed, err := Sign(key, request, nil)
+	text, errText := json.Marshal(signed)
+	if err := errors.Join(err, errText); err != nil {
+		return d, err
+	}
+	body, err := c.call(ctx, seed, http.MethodPost, "/join", text, "")
+	if RefusedWith(err, http.StatusNotFound) {
+		return d, ErrOldProgram
+	} else if err != nil {
+		return d, err
+	}
+	defer body.Close()
+	var reply Signed
+	if err := json.NewDecoder(io.LimitReader(body, maxReportBytes)).Decode(&reply); err != nil {
+		return d, err
+	}
+	if !reply.SignedWith(key, signed.MAC) {
+		return d, fmt.Errorf("%w: its reply was not made with the cluster key", ErrDenied)
+	}
+	return d, json.Unmarshal(reply.Body, &d)
+}
+
+// Forget asks a node to have the cluster forget another, and returns once it has.
+func (c *Client) Forget(ctx context.Context, asked cluster.Node, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, StepLimit+reportLimit)
+	defer cancel()
+	body, err := c.call(ctx, asked, http.MethodDelete, "/nodes/"+url.PathEscape(name), nil, c.password)
+	if err != nil {
+		return err
+	}
+	return body.Close()
+}

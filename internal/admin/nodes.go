@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/link"
+)
+
+const maxJoinBytes = 4 << 10
+
+// Registry is the part of a *node.Node that knows the cluster's nodes.
+type Registry interface {
+	Description() cluster.Description
+	Petition(context.Context, cluster.Petition) error
+}
+
+func (h *handler) describe(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(h.Registry.Description())
+}
+
+// join needs the cluster key and no password, since whoever has the key can be a node.
+func (h *handler) join(w http.ResponseWriter, r *http.Request) {
+	var signed api.Signed
+	var request api.JoinRequest
+	if json.NewDecoder(http.MaxBytesReader(w, r.Body, maxJoinBytes)).Decode(&signed) != nil || json.Unmarshal(signed.Body, &request) != nil {
+		http.Error(w, "the request to join is malformed, or over 4 KiB", http.StatusBadRequest)
+		return
+	}
+	keys := h.Keys().Accepted()
+	used := slices.IndexFunc(keys, func(key link.Key) bool { return signed.SignedWith(key, nil) })
+	if used < 0 {
+		http.Error(w, "its cluster has another key; check --seed, and copy the key file from one of the cluster's nodes", http.StatusForbidden)
+		return
+	}
+	switch p := request.Petition; {
+	case p == nil:
+	case request.Cluster != h.Registry.Description().Register.Cluster:
+		http.Error(w, "the request names another cluster than this node now knows of", http.StatusServiceUnavailable)
+		return
+	case !h.petition(w, r, *p):
+		return
+	}
+	reply, err := api.Sign(keys[used], h.Registry.Description(), signed.MAC)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(reply)
+}
+
+func (h *handler) forget(w http.ResponseWriter, r *http.Request) {
+	h.petition(w, r, cluster.Petition{Kind: cluster.Forget, Node: cluster.Node{Name: r.PathValue("name")}})
+}
+
+// petition reports whether a petition was granted, and otherwise answers the request.
+func (h *handler) petition(w http.ResponseWriter, r *http.Request, p cluster.Petition) bool {
+	ctx, cancel := context.WithTimeout(r.Context(), api.StepLimit)
+	defer cancel()
+	err := h.Registry.Petition(ctx, p)
+	switch _, refused := errors.AsType[cluster.Refused](err); {
+	case err == nil:
+		h.Logger.Info("the catalog has recorded a change of the cluster's nodes", "change", p.Kind, "subject", p.Node.Name, "from", r.RemoteAddr)
+	case refused:
+		http.Error(w, err.Error(), http.StatusConflict)
+	default:
+		http.Error(w, "the catalog, which records the cluster's nodes, has no leader within reach; see holdfast doctor, and try again", http.StatusServiceUnavailable)
+	}
+	return err == nil
+}

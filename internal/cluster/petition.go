@@ -1,0 +1,141 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Petition asks for a change in the Register.
+type Petition struct {
+	Kind PetitionKind `json:"kind"`
+	// Node has no ID, since the name says which node is meant.
+	Node Node `json:"node"`
+	// After is the Record.Joined that the petitioner saw. So of two joins under one name only one
+	// succeeds, and a petition that is delayed or replayed undoes no later join.
+	After uint64 `json:"after,omitempty"`
+}
+
+// PetitionKind is what a Petition asks for.
+type PetitionKind string
+
+const (
+	// Join adds a node, or gives a known one new addresses, whatever the cluster files say.
+	Join PetitionKind = "join"
+	// Publish records what a node's own cluster file says of it, for the nodes whose files lack it or that have none.
+	Publish PetitionKind = "publish"
+	// Forget says that a node is gone for good. Its name and ID are never used again, but its addresses may be.
+	Forget PetitionKind = "forget"
+)
+
+// Refused is the error of a petition that would be refused again.
+type Refused struct{ Reason error }
+
+func (r Refused) Error() string { return r.Reason.Error() }
+
+// ErrForgotten is why a forgotten node may not run.
+func ErrForgotten(name string) error {
+	return fmt.Errorf("the cluster has forgotten %s, and a name is never used again; join under a new name, on an empty directory", name)
+}
+
+// ErrOtherZone is why a node may not change its zone, by which its replicas were placed.
+func ErrOtherZone(n Node, zone string) error {
+	return fmt.Errorf("%s is in zone %s, and cannot move to zone %q; join under a new name", n.Name, n.Zone, zone)
+}
+
+// ErrMember is why a node may not be forgotten.
+func ErrMember(name string, g GroupID) error {
+	return fmt.Errorf("%s is still a member of group %d; move its replicas with holdfast replace or drain first", name, g)
+}
+
+// maxLeft bounds Record.Left. The first place is always kept, since the oldest cluster files give it.
+const maxLeft = 16
+
+// Decide returns the records of the next revision, or none if the petition is granted already. Nodes is what Merge
+// gave. Any provisional ID among them is made firm too, since the groups of an earlier release may be using it.
+func (r Register) Decide(nodes Nodes, p Petition) ([]Record, error) {
+	next := Register{Records: slices.Clone(r.Records), Revision: r.Revision + 1}
+	for _, n := range nodes[len(r.Records):] {
+		next.Records = append(next.Records, Record{Node: n, Revision: next.Revision})
+	}
+	record, known := next.Named(p.Node.Name)
+	if !known {
+		if p.Kind == Forget {
+			return nil, fmt.Errorf("the cluster has no node named %q", p.Node.Name)
+		}
+		record.Node, record.Revision = p.Node, next.Revision
+		record.ID, record.Added = NodeID(len(nodes)+1), true
+		if p.Kind == Join {
+			record.Joined = next.Revision
+		}
+		next.Records = append(next.Records, record)
+		return next.Since(r.Revision), nodes.admit(record.Node)
+	}
+	changed, err := record.grant(p, nodes[record.ID-1], next.Revision)
+	if err != nil || !changed && record.Revision <= r.Revision {
+		return nil, err
+	}
+	if record.Revision = next.Revision; !record.Forgotten {
+		err = nodes.admit(record.Node)
+	}
+	next.Records[record.ID-1] = record
+	return next.Since(r.Revision), err
+}
+
+// grant changes the record of a known node. Listed is that node as Merge gave it.
+func (record *Record) grant(p Petition, listed Node, revision uint64) (changed bool, err error) {
+	switch {
+	case p.Kind == Forget:
+		changed = !record.Forgotten
+		record.Node = record.At(Node{})
+		record.Retired, record.Forgotten, record.Left = true, true, nil
+		return changed, nil
+	case p.Kind != Join && p.Kind != Publish:
+		return false, fmt.Errorf("there is no petition %q", p.Kind)
+	case record.Forgotten:
+		return false, ErrForgotten(record.Name)
+	case p.Node.Zone != record.Zone:
+		return false, ErrOtherZone(record.Node, p.Node.Zone)
+	case record.SamePlace(p.Node) && (p.Kind == Publish || listed.SamePlace(p.Node)):
+		return false, nil
+	case p.After != record.Joined:
+		return false, fmt.Errorf("another machine has joined as %s, at %s; give each machine a name of its own", record.Name, record.Peer)
+	}
+	if p.Kind == Join {
+		record.Joined, record.Left = revision, leaving(record.Left, p.Node, listed, record.Node)
+	}
+	record.Node = record.At(p.Node)
+	return true, nil
+}
+
+// leaving returns Record.Left for a node that has moved.
+func leaving(left []uint32, to Node, from ...Node) []uint32 {
+	left = slices.Clone(left)
+	for _, place := range from {
+		if !slices.Contains(left, place.placeDigest()) {
+			left = append(left, place.placeDigest())
+		}
+	}
+	left = slices.DeleteFunc(left, func(place uint32) bool { return place == to.placeDigest() })
+	if excess := len(left) - maxLeft; excess > 0 {
+		left = slices.Delete(left, 1, 1+excess)
+	}
+	return left
+}
+
+// admit holds a node that is new, or has new addresses, to the rules of the cluster file.
+func (nodes Nodes) admit(n Node) error {
+	if n.ID > MaxNodes {
+		return fmt.Errorf("the cluster has had %d nodes, which is the most; join under the name of one that is gone and not forgotten", MaxNodes)
+	}
+	if err := (&Config{Nodes: Nodes{n}}).checkNodes(); err != nil {
+		return err
+	}
+	for _, other := range nodes {
+		tcp := []string{other.Client, other.HTTP}
+		if other.ID != n.ID && (other.Peer == n.Peer || slices.Contains(tcp, n.Client) || slices.Contains(tcp, n.HTTP)) {
+			return fmt.Errorf("%s would share an address with %s (peer %s, client %s, http %s); give it others, or if %[2]s is gone for good, run holdfast forget %[2]s",
+				n.Name, other.Name, other.Peer, other.Client, other.HTTP)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package cluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+)
+
+// ID tells a cluster from every other, even one made from the same file or backup under the same key.
+// It is the Birth of the catalog, and is zero until a node has learned that.
+type ID uint32
+
+// Admits reports whether two nodes may be of one cluster.
+func (id ID) Admits(other ID) bool { return Birth(id).Admits(Birth(other)) }
+
+func (id ID) String() string { return fmt.Sprintf("%08x", uint32(id)) }
+
+// Register is what the catalog has decided about the cluster's nodes. It is empty until a node is added or
+// forgotten. Each decision makes the next revision, so two copies with one revision are the same. It is never changed in place.
+type Register struct {
+	Cluster  ID     `json:"cluster,omitempty"`
+	Revision uint64 `json:"revision,omitempty"`
+	// Records are in the order of their IDs, with no gap.
+	Records []Record `json:"nodes,omitempty"`
+}
+
+// Record is one node in a Register.
+type Record struct {
+	Node
+	// Revision is that of the record's last change, and Joined that of the node's last join by a seed.
+	Revision uint64 `json:"revision"`
+	Joined   uint64 `json:"joined,omitempty"`
+	// Left holds a digest of each place that the node has left by joining elsewhere. A cluster file that still gives one is out of date.
+	Left []uint32 `json:"left,omitempty"`
+}
+
+// EncodeRecords returns the form in which the catalog stores records, and nodes send them.
+func EncodeRecords(records []Record) []byte {
+	text, err := json.Marshal(records)
+	if err != nil {
+		panic(err) // a record holds only strings, numbers and booleans
+	}
+	return text
+}
+
+// DecodeRecords reads what EncodeRecords wrote.
+func DecodeRecords(text []byte) (records []Record, ok bool) {
+	err := json.Unmarshal(text, &records)
+	return records, err == nil
+}
+
+// SamePlace reports whether two nodes have the same three addresses.
+func (n Node) SamePlace(other Node) bool {
+	return n.Peer == other.Peer && n.Client == other.Client && n.HTTP == other.HTTP
+}
+
+// At returns the node with the addresses of another.
+func (n Node) At(other Node) Node {
+	n.Peer, n.Client, n.HTTP = other.Peer, other.Client, other.HTTP
+	return n
+}
+
+func (n Node) placeDigest() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendln(nil, n.Peer, n.Client, n.HTTP))
+}
+
+// Named returns the record of the node with a name, if there is one.
+func (r Register) Named(name string) (Record, bool) {
+	if i := slices.IndexFunc(r.Records, func(record Record) bool { return record.Name == name }); i >= 0 {
+		return r.Records[i], true
+	}
+	return Record{}, false
+}
+
+// Since returns the records that have changed after a revision.
+func (r Register) Since(revision uint64) []Record {
+	return slices.DeleteFunc(slices.Clone(r.Records), func(record Record) bool { return record.Revision <= revision })
+}
+
+// With returns the register after some changes, which must be all that Since gives for its revision or an earlier one.
+func (r Register) With(changes []Record) (Register, error) {
+	next := Register{Cluster: r.Cluster, Revision: r.Revision, Records: slices.Clone(r.Records)}
+	for _, change := range changes {
+		switch at := int(change.ID) - 1; {
+		case change.Revision <= r.Revision:
+		case at == len(next.Records) && at < MaxNodes:
+			next.Records = append(next.Records, change)
+		case at >= 0 && at < len(next.Records) && next.Records[at].Name == change.Name:
+			next.Records[at] = change
+		default:
+			return r, errors.New("the changes do not follow from this register")
+		}
+		next.Revision = max(next.Revision, change.Revision)
+	}
+	return next, nil
+}
+
+// Merge returns the cluster's nodes, from the register and a cluster file.
+//
+// The register gives the IDs. The nodes that only the file lists come after its own, so their IDs are provisional: a join
+// that is decided first moves them up. Of a node that both list, the file gives the rest, so that an operator can
+// mend addresses while the catalog has no leader. That is not so of a copy of another node's file, which nobody keeps up to date.
+func (r Register) Merge(file Nodes, isCopy bool) Nodes {
+	if len(r.Records) == 0 {
+		return file
+	}
+	nodes, recorded := make(Nodes, len(r.Records)), make(map[string]*Record, len(r.Records))
+	for i := range r.Records {
+		nodes[i], recorded[r.Records[i].Name] = r.Records[i].Node, &r.Records[i]
+	}
+	for _, n := range file {
+		switch record := recorded[n.Name]; {
+		case record == nil:
+			n.ID = NodeID(len(nodes) + 1)
+			nodes = append(nodes, n)
+		case isCopy || record.Forgotten:
+		case slices.Contains(record.Left, n.placeDigest()):
+			nodes[record.ID-1].Retired = n.Retired
+		default:
+			n.ID, n.Zone = record.ID, record.Zone
+			nodes[n.ID-1] = n
+		}
+	}
+	return nodes
+}
+
+// AppendNames returns some names, followed by those of the others that are not among them.
+func AppendNames(names, others []string) []string {
+	has := make(map[string]bool, len(names))
+	for _, name := range names {
+		has[name] = true
+	}
+	return slices.Concat(names, slices.DeleteFunc(slices.Clone(others), func(name string) bool { return has[name] }))
+}

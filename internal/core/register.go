@@ -1,0 +1,201 @@
+package core
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// errNoCatalog refuses a petition to a cluster that has no catalog.
+var errNoCatalog = errors.New("the cluster is not at level 4 yet; run holdfast finalize first, or else change the cluster file on every node")
+
+// registrar keeps a node's copy of the cluster.Register.
+//
+// The catalog only arbitrates. Each revision is one of its keys, which is written once: a node that finds the key
+// taken has lost a race, and is told by that same write what the winner decided. Nodes then pass revisions
+// to each other, so one that is behind catches up while the catalog has no leader.
+type registrar struct {
+	*Core
+	writing bool
+	writeAt time.Duration
+	seeker  seeker
+}
+
+// Description returns what the node knows of its cluster's settings and nodes. It should be kept on disk.
+func (c *Core) Description() cluster.Description {
+	return cluster.Description{File: c.config.Cluster, Register: c.config.Register, FileIsCopy: c.config.FileIsCopy}
+}
+
+// Petition has the catalog decide a change of the cluster's nodes. Call it again until it reports that this is done.
+func (c *Core) Petition(p cluster.Petition) (done bool, err error) {
+	if c.config.Register.Cluster == 0 && !c.lacksCatalog() {
+		return false, nil
+	}
+	changes, err := c.config.Register.Decide(c.known.Nodes, p)
+	if err == nil && len(changes) > 0 {
+		err = c.registrar.objection(p)
+	}
+	if err != nil {
+		return false, cluster.Refused{Reason: err}
+	}
+	// A group of an earlier release may be using an ID that this node's cluster file lacks.
+	if len(changes) > 0 && !c.Directory.Incomplete() {
+		c.registrar.write(changes)
+	}
+	return len(changes) == 0, nil
+}
+
+func (r *registrar) objection(p cluster.Petition) error {
+	subject, _ := r.known.Named(p.Node.Name)
+	held := slices.IndexFunc(r.known.Members, func(m cluster.Members) bool { return m.Has(subject.ID) })
+	switch {
+	case r.config.Register.Cluster == 0:
+		return errNoCatalog
+	case p.Kind == cluster.Forget && held >= 0:
+		return cluster.ErrMember(subject.Name, cluster.GroupID(held))
+	case r.config.Register.Revision == 0 && max(int(r.Directory.inUse), len(r.config.Roster)) > len(r.known.Nodes):
+		return fmt.Errorf("the cluster file on %s lacks a node that was appended to it; copy the newest there, or use another seed", r.name(r.config.Self))
+	}
+	return nil
+}
+
+// write proposes the next revision, unless a proposal is under way or has only just failed.
+func (r *registrar) write(changes []cluster.Record) {
+	if r.writing || r.node.Awake() < r.writeAt {
+		return
+	}
+	r.writing = true
+	base := r.config.Register.Revision
+	request, _ := kv.Prepare([][]byte{[]byte("SET"), fmt.Append(nil, "nodes:", base+1), cluster.EncodeRecords(changes), []byte("NX"), []byte("GET")})
+	r.Origin.SubmitTo(r.catalogID(), request, revisionWaiter(func(reply []byte, ending Ending) {
+		r.writing = false
+		decided, ok := readDecision(reply, changes)
+		if ending != Answered || !ok {
+			r.writeAt = r.node.Awake() + r.node.Timing.Timeout
+			return
+		}
+		// Whoever wrote it may have died before it told anyone.
+		if r.take(r.config.Register.Cluster, decided) {
+			r.announce(base)
+		}
+	}))
+}
+
+// readDecision returns the revision that the catalog holds, from its reply to a proposal.
+func readDecision(reply []byte, proposed []cluster.Record) (decided []cluster.Record, ok bool) {
+	switch header, earlier, _ := bytes.Cut(reply, []byte("\r\n")); {
+	case string(header) == "_":
+		return proposed, true
+	case bytes.HasPrefix(header, []byte("$")):
+		return cluster.DecodeRecords(earlier)
+	}
+	return nil, false
+}
+
+type revisionWaiter func(reply []byte, ending Ending)
+
+func (w revisionWaiter) Answer(reply []byte, ending Ending) { w(reply, ending) }
+func (revisionWaiter) Abandoned() bool                      { return false }
+func (revisionWaiter) Waited() time.Duration                { return 0 }
+
+// LearnRegister takes a register that a seed has given.
+func (c *Core) LearnRegister(register cluster.Register) {
+	c.registrar.take(register.Cluster, register.Records)
+}
+
+// take applies the changes since this node's revision, or since an earlier one. A node that has no cluster ID takes that with them.
+func (r *registrar) take(id cluster.ID, changes []cluster.Record) (news bool) {
+	own := r.config.Register
+	next, err := own.With(changes)
+	if err != nil || id == 0 || !own.Cluster.Admits(id) || id == own.Cluster && next.Revision == own.Revision {
+		return false
+	}
+	next.Cluster = id
+	r.config.Register = next
+	r.listNodes()
+	return true
+}
+
+// listNodes acts on a new cluster file or register. If the register has moved this node's own
+// provisional ID, it keeps the list that it had, so that it never passes for another before it has stopped.
+func (c *Core) listNodes() {
+	c.Directory.version++
+	if nodes := c.Description().Config().Nodes; nodes.Name(c.config.Self) == c.name(c.config.Self) {
+		c.known.Nodes = nodes
+		c.Directory.introduce()
+	}
+}
+
+// changesSince returns the message that brings a node up to date from a revision.
+func (r *registrar) changesSince(revision uint64) []byte {
+	own := r.config.Register
+	header := wire.Append(nil, kindRegister, uint64(own.Cluster), revision, wire.Flags(r.catalogIsLed()))
+	return append(header, cluster.EncodeRecords(own.Since(revision))...)
+}
+
+func (r *registrar) announce(base uint64) {
+	message := r.changesSince(base)
+	for _, n := range r.known.Nodes {
+		r.send(n.ID, link.Data, message)
+	}
+}
+
+// tell gives a peer this node's revision, so that whichever of the two is behind is brought up to date.
+func (r *registrar) tell(to cluster.NodeID) {
+	r.send(to, link.Data, wire.Append(nil, kindRevision, uint64(r.config.Register.Cluster), r.config.Register.Revision))
+}
+
+// compareWith is tell, but is silent until the cluster has had a change of nodes.
+func (r *registrar) compareWith(peer cluster.NodeID) {
+	if r.config.Register.Revision > 0 {
+		r.tell(peer)
+	}
+}
+
+// receive reports whether a message was for the registrar.
+func (r *registrar) receive(from cluster.NodeID, reader wire.Reader) bool {
+	switch reader.Uint() {
+	case kindRevision:
+		r.receiveRevision(from, &reader)
+	case kindRegister:
+		r.receiveChanges(from, &reader)
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *registrar) receiveRevision(from cluster.NodeID, reader *wire.Reader) {
+	id, revision, own := cluster.ID(reader.UpTo(math.MaxUint32)), reader.Uint(), r.config.Register
+	switch {
+	case reader.Close() != nil:
+	case revision > own.Revision:
+		r.tell(from)
+	case revision < own.Revision || id == 0 && own.Cluster != 0:
+		r.send(from, link.Data, r.changesSince(revision))
+	}
+}
+
+func (r *registrar) receiveChanges(from cluster.NodeID, reader *wire.Reader) {
+	var led bool
+	id, base := cluster.ID(reader.UpTo(math.MaxUint32)), reader.Uint()
+	reader.Flags(&led)
+	changes, ok := cluster.DecodeRecords(reader.Rest())
+	if !ok {
+		return
+	}
+	switch own := r.config.Register; {
+	case base > own.Revision:
+		r.tell(from)
+	case own.Cluster != 0 || r.mayTakeIDFrom(from, led, len(changes) > 0):
+		r.take(id, changes)
+	}
+}
