@@ -1,8 +1,10 @@
 package cluster
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"slices"
 )
 
 // Description is all that it takes to find a cluster and to be one of its nodes. A node keeps its own on
@@ -59,7 +61,28 @@ func (d Description) Updated(other Description) Description {
 	if d.Register.Cluster == 0 || other.Register.Revision > d.Register.Revision {
 		d.Register = other.Register
 	}
+	d.File = d.FileInForce()
 	return d
+}
+
+// FileInForce returns File, and if that is a copy, gives it the settings that the register has recorded.
+func (d Description) FileInForce() *Config {
+	if !d.FileIsCopy || len(d.Register.Records) == 0 || slices.Contains([]string{"", d.File.Settings()}, d.Register.Records[0].Settings) {
+		return d.File
+	}
+	edited, err := Parse(bytes.Replace(d.File.Marshal(), []byte(d.File.Settings()), []byte(d.Register.Records[0].Settings), 1))
+	if err != nil || edited.Extends(d.File) != nil {
+		return d.File // they are a later program's
+	}
+	return edited
+}
+
+// Settings returns the part of a cluster file that comes before its nodes.
+func (c *Config) Settings() string {
+	short := *c
+	short.Nodes = c.Nodes[:1]
+	settings, _, _ := bytes.Cut(short.Marshal(), []byte("[[node]]"))
+	return string(settings)
 }
 
 // AsFile returns what Description.Config gave, in a form that a cluster file can take. A founder that was
@@ -71,7 +94,7 @@ func (c *Config) AsFile() *Config {
 		if host := fmt.Sprintf("forgotten-%d.invalid", n.ID); n.Forgotten && !n.Added {
 			n = n.At(Node{Peer: host + ":1", Client: host + ":2", HTTP: host + ":3"})
 		}
-		if !n.Forgotten {
+		if !n.Forgotten || !n.Added {
 			file.Nodes = append(file.Nodes, n)
 		}
 	}

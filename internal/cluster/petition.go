@@ -13,6 +13,8 @@ type Petition struct {
 	// After is the Record.Joined that the petitioner saw. So of two joins under one name only one
 	// succeeds, and a petition that is delayed or replayed undoes no later join.
 	After uint64 `json:"after,omitempty"`
+	// Settings is for Configure.
+	Settings string `json:"settings,omitempty"`
 }
 
 // PetitionKind is what a Petition asks for.
@@ -23,6 +25,8 @@ const (
 	Join PetitionKind = "join"
 	// Publish records what a node's own cluster file says of it, for the nodes whose files lack it or that have none.
 	Publish PetitionKind = "publish"
+	// Configure records the settings of an edited cluster file, for the nodes that have none. It names no node.
+	Configure PetitionKind = "configure"
 	// Forget says that a node is gone for good. Its name and ID are never used again, but its addresses may be.
 	Forget PetitionKind = "forget"
 )
@@ -58,6 +62,9 @@ func (r Register) Decide(nodes Nodes, p Petition) ([]Record, error) {
 		next.Records = append(next.Records, Record{Node: n, Revision: next.Revision})
 	}
 	record, known := next.Named(p.Node.Name)
+	if p.Kind == Configure {
+		record, known = next.Records[0], true
+	}
 	if !known {
 		if p.Kind == Forget {
 			return nil, fmt.Errorf("the cluster has no node named %q", p.Node.Name)
@@ -74,7 +81,7 @@ func (r Register) Decide(nodes Nodes, p Petition) ([]Record, error) {
 	if err != nil || !changed && record.Revision <= r.Revision {
 		return nil, err
 	}
-	if record.Revision = next.Revision; !record.Forgotten {
+	if record.Revision = next.Revision; p.Kind == Join || p.Kind == Publish {
 		err = nodes.admit(record.Node)
 	}
 	next.Records[record.ID-1] = record
@@ -88,6 +95,9 @@ func (record *Record) grant(p Petition, listed Node, revision uint64) (changed b
 		changed = !record.Forgotten
 		record.Node = record.At(Node{})
 		record.Retired, record.Forgotten, record.Left = true, true, nil
+		return changed, nil
+	case p.Kind == Configure:
+		changed, record.Settings = record.Settings != p.Settings, p.Settings
 		return changed, nil
 	case p.Kind != Join && p.Kind != Publish:
 		return false, fmt.Errorf("there is no petition %q", p.Kind)

@@ -34,6 +34,8 @@ type Record struct {
 	Joined   uint64 `json:"joined,omitempty"`
 	// Left holds a digest of each place that the node has left by joining elsewhere. A cluster file that still gives one is out of date.
 	Left []uint32 `json:"left,omitempty"`
+	// Settings are those of the cluster file that was edited last. Only the first record has them.
+	Settings string `json:"settings,omitempty"`
 }
 
 // EncodeRecords returns the form in which the catalog stores records, and nodes send them.

@@ -120,6 +120,9 @@ func (r *registrar) take(id cluster.ID, changes []cluster.Record) (news bool) {
 	}
 	next.Cluster = id
 	r.config.Register = next
+	if file := r.Description().FileInForce(); file != r.config.Cluster {
+		r.SetCluster(file)
+	}
 	r.listNodes()
 	return true
 }

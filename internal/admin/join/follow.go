@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -35,21 +36,20 @@ func (a Applicant) confirm(ctx context.Context, known cluster.Description, self 
 	return known
 }
 
-// Follow does two things for a running node, until ctx ends. It has the catalog record what the node's own cluster file
-// says of it. And while the node is out of touch it asks the seeds for news, which no link can bring if its peers have moved or it was replaced.
+// Follow does two things for a running node, until ctx ends. It has the catalog record what only the node's cluster file says.
+// And while the node is out of touch it asks the seeds for news, which no link can bring if its peers have moved or it was replaced.
 func (a Applicant) Follow(ctx context.Context, n *node.Node) {
-	var published cluster.Node // each entry is published once, so that two processes with one name cannot take turns
+	published := published{settings: n.Description().File.Settings()}
 	for ticks := time.Tick(followEvery); ; {
 		known, topology := n.Description(), n.Topology()
-		self, _ := topology.Node(topology.Self)
-		record, recorded := known.Register.Named(self.Name)
-		unpublished := self != published && (provisional(known, self) || recorded && !record.SamePlace(self))
-		if outOfTouch := topology.Down[self.ID] || topology.Incomplete; outOfTouch || unpublished {
+		self, _ := a.find(known)
+		petition, due := published.next(known, self)
+		if due || topology.Down[topology.Self] || topology.Incomplete {
 			seeds := a.seeds(known)
 			described, seed, err := a.ask(ctx, known, seeds[:min(len(seeds), len(a.Seeds)+mostFollowed)])
-			if listed, _ := a.find(described); err == nil && unpublished && described.Register.Cluster != 0 && listed.SamePlace(self) {
-				if described, err = a.petition(ctx, described, seed, cluster.Publish, self); err == nil {
-					published = self
+			if listed, _ := a.find(described); err == nil && due && described.Register.Cluster != 0 && listed.SamePlace(self) {
+				if described, err = a.petition(ctx, described, seed, petition); err == nil {
+					published.note(petition)
 				}
 			}
 			if listed, _ := a.find(described); known.Register.Cluster != 0 || len(a.Seeds) > 0 || listed != self {
@@ -62,4 +62,24 @@ func (a Applicant) Follow(ctx context.Context, n *node.Node) {
 		case <-ticks:
 		}
 	}
+}
+
+// published is what of its cluster file a process need not have recorded again. So two nodes
+// whose files differ do not take turns, and one that starts with an old file undoes no settings.
+type published struct {
+	self     cluster.Node
+	settings string
+}
+
+func (p published) next(known cluster.Description, self cluster.Node) (_ cluster.Petition, due bool) {
+	record, recorded := known.Register.Named(self.Name)
+	if self != p.self && (provisional(known, self) || recorded && record.At(self) != record.Node) {
+		return cluster.Petition{Kind: cluster.Publish, Node: self}, true
+	}
+	settings := known.File.Settings()
+	return cluster.Petition{Kind: cluster.Configure, Settings: settings}, recorded && !known.FileIsCopy && settings != p.settings
+}
+
+func (p *published) note(granted cluster.Petition) {
+	p.self, p.settings = cmp.Or(granted.Node, p.self), cmp.Or(granted.Settings, p.settings)
 }
