@@ -33,6 +33,8 @@ func (host) Jitter(time.Duration) time.Duration { return 0 }
 
 func (h host) HungUp() bool { return h.k.call.HungUp }
 
+func (host) Backlogged() bool { return false }
+
 func (h host) Close(bool) { h.k.closed = true }
 
 func (h host) UseAudience(use func(*session.Audience)) { use(&h.k.process.audience) }

@@ -18,6 +18,7 @@ const checkBlockedEvery = time.Second
 var (
 	replyTimedOut = resp.AppendNullArray(nil)
 	replyClosing  = errorf("CLUSTERDOWN the connection is closing, so the blocking command was given up and took nothing; try another node")
+	replyBacklog  = errorf("ERR 32 KiB or more is pipelined behind this blocking command, so it took nothing, and the connection is closing; send it on a connection of its own")
 	replyNoRights = errorf("NOPERM the user lost the right to this command while it was blocked")
 )
 
@@ -40,6 +41,7 @@ type blocked struct {
 	step     blockedStep
 	flight   Flight        // of that step
 	steps    int           // how many have begun or been given up, so that a stale result is known
+	waited   bool          // it has been parked
 	askingID bool          // see askAboutID
 	checkAt  time.Duration // zero unless it is parked and needs checks
 }
@@ -102,6 +104,11 @@ func (s *Session) pop(b *blocked) {
 		s.finishTask(b.request, replyClosing)
 		return
 	}
+	if b.waited && s.Paused() && s.host.Backlogged() {
+		s.stopped = true // the client may have gone, and its later commands may pop too
+		s.finishTask(b.request, replyBacklog)
+		return
+	}
 	s.call(b, popping, b.try, b.request.arrived, func(b *blocked, reply []byte) {
 		if kv.IsNull(reply) {
 			s.park(b)
@@ -123,7 +130,7 @@ func (s *Session) park(b *blocked) {
 		return
 	}
 	look := b.Look
-	look.Parks = true
+	look.Parks, b.waited = true, true
 	s.call(b, parked, look, b.began, s.looked)
 }
 

@@ -21,6 +21,9 @@ type Host interface {
 
 	// HungUp reports whether the client is known to have closed its side, even if some of its input is still unread.
 	HungUp() bool
+	// Backlogged reports whether so much input is unread that the client may be unable to send more. The end
+	// of a connection comes behind its input, so HungUp might then never see it.
+	Backlogged() bool
 	// Close ends the connection once its replies have been sent, or else at once.
 	Close(atOnce bool)
 	// UseAudience lends the one that all the node's sessions share, to one at a time.

@@ -67,6 +67,7 @@ func (d *driver) Submit(call *Call) Flight {
 func (d *driver) Commands() Account                { return &d.account }
 func (d *driver) Cluster() *Cluster                { return &Cluster{Groups: d.groups} }
 func (d *driver) HungUp() bool                     { return d.hungUp }
+func (d *driver) Backlogged() bool                 { return false }
 func (d *driver) Close(bool)                       { d.closed = true }
 func (d *driver) UseAudience(use func(*Audience))  { use(&d.audience) }
 func (d *driver) Scripts() *kv.Scripts             { return &d.scripts }
