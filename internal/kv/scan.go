@@ -40,16 +40,13 @@ func prepareScan(args [][]byte, groupOf func(slot int) cluster.GroupID) (group c
 		return 0, Request{}, errCursor
 	}
 	// A machine does not know which slots are its own, so it is told where to stop.
-	end := cluster.Slots
+	part := ScanRange{to: scanEnd}
 	if groupOf != nil {
-		end = keyspace.Position(cursor).Slot()
-		for group = groupOf(end); end < cluster.Slots && groupOf(end) == group; {
-			end++
-		}
+		part = rangeFrom(keyspace.Position(cursor), groupOf)
 	}
-	stop := strconv.AppendUint(nil, uint64(keyspace.SlotStart(end)), 10)
+	stop := strconv.AppendUint(nil, uint64(part.to), 10)
 	req, err := specsByName["scan"].request(slices.Concat(args[:2], [][]byte{stop}, args[2:]))
-	return group, req, err
+	return part.Group, req, err
 }
 
 func parseCursor(text []byte) (uint64, error) {
