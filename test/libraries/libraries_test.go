@@ -49,12 +49,16 @@ func TestLibraries(t *testing.T) {
 		t.Run("redsync, "+name, func(t *testing.T) { testRedsync(t, client) })
 		t.Run("redislock, "+name, func(t *testing.T) { testRedislock(t, client) })
 		t.Run("redis_rate, "+name, func(t *testing.T) { testRedisRate(t, client) })
+		t.Run("asynq, "+name, func(t *testing.T) { testAsynq(t, client) })
 	}
 	t.Run("redis-py's lock", func(t *testing.T) {
 		runProgram(t, c, []string{"/usr/bin/python3", "-c", "import redis.cluster"}, "lock.py")
 	})
 	t.Run("redlock and rate-limiter-flexible", func(t *testing.T) {
 		runProgram(t, c, []string{"node", "-e", "require('redlock')"}, "locks.cjs")
+	})
+	t.Run("BullMQ and socket.io", func(t *testing.T) {
+		runProgram(t, c, []string{"node", "-e", "require('bullmq')"}, "jobs.cjs")
 	})
 }
 
