@@ -30,7 +30,7 @@ func init() {
 
 // waiting is what a blocking command's arguments say of its wait.
 type waiting struct {
-	blocks  bool          // only XREAD may not
+	blocks  bool          // only XREAD and XREADGROUP may not
 	timeout time.Duration // zero for none
 	kind    string        // what it waits for: see look
 	args    [][]byte      // the look's

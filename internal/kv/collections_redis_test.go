@@ -82,15 +82,20 @@ func (c wireTwin) same(words ...string) {
 	if isUnordered(words) {
 		ours, theirs = inOrder(ours), inOrder(theirs)
 	}
+	c.sameBytes(words, ours, theirs)
+	if slices.Contains(words, "{t}distances") {
+		c.sameDistances()
+	}
+}
+
+func (c wireTwin) sameBytes(words []string, ours, theirs []byte) {
+	c.t.Helper()
 	if !bytes.Equal(ours, theirs) {
 		const context = 100
 		for len(ours) > context && len(theirs) > context && bytes.Equal(ours[:context], theirs[:context]) {
 			ours, theirs = ours[context/2:], theirs[context/2:]
 		}
 		c.differ(words, ours, theirs)
-	}
-	if slices.Contains(words, "{t}distances") {
-		c.sameDistances()
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // A look is a read that asks whether a blocking command would find anything, so that waiting costs no log
-// entries. Clients cannot send one. After its name comes one of three words, and then the keys of a
+// entries. Clients cannot send one. After its name comes a word, and then the keys of a
 // pop, or the arguments of XREAD. Its reply is one of:
 //
 //   - a status, if there is nothing. For streams it has the ID that each is read after, with "$" resolved.
@@ -24,6 +24,8 @@ const (
 	lookName = "look"
 
 	listsWord, sortedSetsWord, streamsWord = "lists", "zsets", "streams"
+	// After groupWord come the keys of XREADGROUP, and then its group.
+	groupWord = "group"
 	// After idWord comes a request ID, which counts as one element if it has been used.
 	idWord = "id"
 )
@@ -50,6 +52,8 @@ func look(x *execution, args [][]byte) error {
 		return countElements(x, args[2:], openSortedSet)
 	case streamsWord:
 		return lookAtStreams(x, args[1:])
+	case groupWord:
+		return lookAtGroup(x, args[2:len(args)-1], args[len(args)-1])
 	case idWord:
 		return lookAtID(x, args[2])
 	}
@@ -174,7 +178,7 @@ func PrepareBlocking(spec *Spec, args [][]byte, try *Request) (_ *Blocking, errR
 		return nil, errorReply(err)
 	}
 	look := Request{Slot: try.Slot, Scope: NamedKeys, Keys: try.Keys, Body: lookBody(w.kind, w.args)}
-	if w.kind != streamsWord {
+	if w.kind == listsWord {
 		look.Keys = try.Keys[:len(w.args)] // without a move's destination
 	}
 	return &Blocking{Timeout: w.timeout, Look: look, unresolved: w.kind == streamsWord}, nil
@@ -195,10 +199,7 @@ func (b *Blocking) Resolve(reply []byte) {
 	}
 	args, _ := splitItems(nil, b.Look.Body)
 	r, _ := parseStreamReading(args[1:])
-	if r.count <= 0 {
-		r.count = blockedCount
-	}
-	options := [][]byte{[]byte("count"), strconv.AppendInt(nil, r.count, 10), []byte("streams")}
+	options := [][]byte{[]byte("count"), strconv.AppendInt(nil, r.countOr(blockedCount), 10), []byte("streams")}
 	b.Look.Body, b.unresolved = lookBody(streamsWord, slices.Concat(options, r.keys, bytes.Fields(reply[1:]))), false
 }
 

@@ -241,7 +241,7 @@ func compareWithRedis(t *testing.T, largeHashes bool) {
 func TestSameSpecsAsRedis(t *testing.T) {
 	redis := startRedis(t)()
 	for _, spec := range Specs() {
-		if spec.Name == "object" || spec.Name == "memory" {
+		if slices.Contains([]string{"object", "memory", "xgroup", "xinfo"}, spec.Name) {
 			continue // Redis describes each subcommand by itself
 		}
 		// Redis answers COMMAND with sets, which ReadReply does not take; Lua flattens them.

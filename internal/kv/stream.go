@@ -31,9 +31,22 @@ type stream struct {
 	// a reader can be told whether it has missed an entry.
 	last, lastDeleted, lastTrimmed streamID
 	added                          uint64
+	// These follow in the header of a stream that has ever had a consumer group: see stream_rows.go.
+	rows       int64
+	lastNumber uint64
+
+	rowsChanged bool
 }
 
 const entryOfFields = 0
+
+// Len counts the entries, without the rows of consumer groups.
+func (s *stream) Len() int64 { return s.Tree.Len() - s.rows }
+
+// after returns the entries that follow an ID.
+func (s *stream) after(id streamID) tree.Span {
+	return tree.Span{From: s.Rank(id.keyAfter()), To: s.Len()}
+}
 
 func openStream(x *execution, key []byte) (*stream, error) {
 	t, err := x.openTree(keyspace.KindStream, key, tree.ByBytes)
@@ -45,8 +58,11 @@ func openStream(x *execution, key []byte) (*stream, error) {
 		for _, id := range s.headerIDs() {
 			*id, header = cutStreamID(header)
 		}
-		tree.Expect(len(header) == 8)
-		s.added = binary.BigEndian.Uint64(header)
+		tree.Expect(len(header) >= 8)
+		if s.added, header = binary.BigEndian.Uint64(header), header[8:]; len(header) > 0 {
+			s.rows, s.lastNumber = int64(cutNumber(&header)), cutNumber(&header)
+		}
+		tree.Expect(len(header) == 0)
 	}
 	return s, nil
 }
@@ -63,6 +79,9 @@ func (s *stream) save() {
 		header = id.append(header)
 	}
 	s.Header = binary.BigEndian.AppendUint64(header, s.added)
+	if s.lastNumber > 0 {
+		s.Header = withNumbers(s.Header, uint64(s.rows), s.lastNumber)
+	}
 	s.Reclaim(nil)
 	s.Save(keyspace.KindStream)
 }
@@ -146,7 +165,7 @@ func (s *stream) trim(t trimming) (count int64) {
 		return 0
 	}
 	s.lastTrimmed, _ = cutStreamID(s.At(count - 1))
-	s.Keep(tree.Span{From: count, To: s.Len()})
+	s.Keep(tree.Span{From: count, To: s.Tree.Len()})
 	return count
 }
 
@@ -288,7 +307,7 @@ func streamDelete(x *execution, s *stream, ids [][]byte) error {
 		if err != nil {
 			return err
 		}
-		span := tree.Span{From: s.Rank(id.append(nil)), To: s.Rank(id.keyAfter())}
+		span := s.entry(id)
 		if s.Delete(span); span.Len() > 0 && id.isAfter(s.lastDeleted) {
 			s.lastDeleted = id
 		}

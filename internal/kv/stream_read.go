@@ -11,6 +11,11 @@ import (
 
 func (x *execution) listEntries(s *stream, span tree.Span, backward bool) error {
 	x.arrayOf(span.Len())
+	return x.entries(s, span, backward)
+}
+
+// entries is listEntries without the array around them.
+func (x *execution) entries(s *stream, span tree.Span, backward bool) error {
 	var fields [][]byte
 	for entry := range s.Entries(span, backward) {
 		id, rest := cutStreamID(entry)
@@ -59,28 +64,48 @@ func streamRange(backward bool) handler {
 	}
 }
 
-// streamReading is the arguments of XREAD. It has an ID for each key.
+// streamReading is the arguments of XREAD or XREADGROUP. It has an ID for each key.
 type streamReading struct {
 	count     int64 // of entries from each stream; zero or less for all
 	keys, ids [][]byte
 	blocks    bool
 	timeout   time.Duration
+
+	group, consumer []byte
+	grouped, noAck  bool
+}
+
+// countOr takes the count for a command that gave none.
+func (r streamReading) countOr(otherwise int64) int64 {
+	if r.count > 0 {
+		return r.count
+	}
+	return otherwise
 }
 
 func parseStreamReading(args [][]byte) (r streamReading, err error) {
 	const notForXREAD = " option is only supported by XREADGROUP. You called XREAD instead."
-	for args = args[1:]; err == nil; args = args[2:] {
+	needsGroup := is(args[0], "xreadgroup")
+	for taken := 1; err == nil; {
+		args, taken = args[taken:], 2
 		switch more := len(args) - 1; {
 		case more > 0 && is(args[0], "count"):
 			r.count, err = parseAnyInteger(args[1])
 		case more > 0 && is(args[0], "streams") && more%2 == 0:
 			r.keys, r.ids = args[1:][:more/2], args[1+more/2:]
-			return r, nil
+			if needsGroup && !r.grouped {
+				err = replyError("ERR Missing GROUP option for XREADGROUP")
+			}
+			return r, err
 		case more > 0 && is(args[0], "streams"):
 			return r, replyError("ERR Unbalanced XREAD list of streams: for each stream key an ID or '$' must be specified.")
 		case more > 0 && is(args[0], "block"):
 			r.blocks = true
 			r.timeout, err = parseMilliseconds(args[1])
+		case needsGroup && more > 1 && is(args[0], "group"):
+			r.grouped, r.group, r.consumer, taken = true, args[1], args[2], 3
+		case needsGroup && more >= 0 && is(args[0], "noack"):
+			r.noAck, taken = true, 1
 		case more > 1 && is(args[0], "group"):
 			return r, replyError("ERR The GROUP" + notForXREAD)
 		case more >= 0 && is(args[0], "noack"):
@@ -106,7 +131,7 @@ func (s *stream) unread(after []byte) (tree.Span, error) {
 		return tree.Span{}, replyError("ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.")
 	}
 	id, err := parseStreamID(after, 0)
-	return tree.Span{From: s.Rank(id.keyAfter()), To: s.Len()}, err
+	return s.after(id), err
 }
 
 func streamRead(x *execution, args [][]byte) error {

@@ -48,6 +48,7 @@ var (
 		"SUNION set set", "SINTER set set", "SDIFF set set", "SINTERCARD 2 set set",
 		"LLEN list", "LINDEX list -1", "LRANGE list 0 -1", "LPOS list member",
 		"XLEN stream", "XRANGE stream - +", "XREVRANGE stream + number COUNT 2", "XREAD STREAMS stream stream 0 number",
+		"XPENDING stream g", "XINFO GROUPS stream",
 		"TOUCH collection key", "OBJECT ENCODING collection", "MEMORY USAGE absent", "HRANDFIELD hash 100 WITHVALUES",
 	}
 	collectionWrites = []string{
@@ -63,6 +64,8 @@ var (
 		"LMPOP 2 list list LEFT", "LMOVE list list LEFT RIGHT", "RPOPLPUSH list list", "LINSERT list AFTER member member", "LSET list 1 member",
 		"LREM list 1 member", "LTRIM list 0 3",
 		"XADD stream number member value", "XADD stream MAXLEN 3 200-* member value", "XTRIM stream MINID number", "XDEL stream 200-1",
+		"XGROUP CREATE stream g 0 MKSTREAM", "XREADGROUP GROUP g member STREAMS stream >", "XACK stream g 200-0", "XSETID stream 200-9",
+		"XCLAIM stream g member 0 200-0 FORCE", "XAUTOCLAIM stream g member 0 -",
 		"RENAME zset zset", "RENAMENX list list", "COPY set set REPLACE", "DEL collection", "EXPIRE collection seconds",
 	}
 )

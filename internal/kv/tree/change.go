@@ -107,11 +107,16 @@ func (t *Tree) Keep(span Span) {
 		return
 	}
 	for _, end := range [...]Span{{span.To, t.Len()}, {0, span.From}} {
-		if end.Len() < ManyEntries {
-			t.Delete(end)
-		} else {
-			t.Discard(end)
-		}
+		t.Remove(end)
+	}
+}
+
+// Remove deletes a short span, and discards a long one.
+func (t *Tree) Remove(span Span) {
+	if span.Len() < ManyEntries {
+		t.Delete(span)
+	} else {
+		t.Discard(span)
 	}
 }
 
