@@ -77,6 +77,7 @@ func NewHandler(o Options) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /status", h.status)
 	mux.HandleFunc("GET /readyz", h.ready)
+	mux.HandleFunc("GET /healthz", h.health)
 	mux.HandleFunc("GET /history", h.history)
 	mux.HandleFunc("GET /metrics", h.metrics)
 	mux.HandleFunc("GET /cluster", h.describe)

@@ -57,6 +57,14 @@ type Config struct {
 	ElectionTimeout time.Duration
 	IDRetention     time.Duration
 	Relay           bool
+	// Redirect lets a sick node answer MOVED, so that cluster clients leave it at once and not at their next look at the
+	// slot map. It is off because a plain client takes MOVED for an error. Turn it on if every client
+	// is a cluster client. See journal/sick-nodes.md, which has what it gains.
+	Redirect bool
+	// YieldWhenSlow has a leader on a sick host hand over, which spares every client of its groups that host's delay.
+	// It is off because promise 5 says that a leader with a majority stays. Turn it on
+	// if latency matters more than that promise. See journal/sick-nodes.md.
+	YieldWhenSlow bool
 	Nodes
 }
 
@@ -67,6 +75,8 @@ type file struct {
 	ElectionTimeout string `toml:"election_timeout"`
 	IDRetention     string `toml:"id_retention"`
 	Relay           bool   `toml:"relay"`
+	Redirect        bool   `toml:"redirect,omitempty"`
+	YieldWhenSlow   bool   `toml:"yield_when_slow,omitempty"`
 	Nodes           []Node `toml:"node"`
 }
 
@@ -104,7 +114,7 @@ func Parse(text []byte) (*Config, error) {
 	timeout, errTimeout := parseDuration("election_timeout", f.ElectionTimeout, 50*time.Millisecond, 10*time.Second)
 	retention, errRetention := parseDuration("id_retention", f.IDRetention, 10*time.Second, 7*24*time.Hour)
 	c := &Config{
-		Groups: f.Groups, Replicas: f.Replicas, Relay: f.Relay, Nodes: f.Nodes,
+		Groups: f.Groups, Replicas: f.Replicas, Relay: f.Relay, Redirect: f.Redirect, YieldWhenSlow: f.YieldWhenSlow, Nodes: f.Nodes,
 		ElectionTimeout: timeout, IDRetention: retention,
 	}
 	if err := errors.Join(errTimeout, errRetention, c.checkSizes(), c.checkNodes()); err != nil {
@@ -173,7 +183,7 @@ func validAddress(address string) bool {
 // Marshal returns a cluster file that parses back to c.
 func (c *Config) Marshal() []byte {
 	text, err := toml.Marshal(file{
-		Groups: c.Groups, Replicas: c.Replicas, Relay: c.Relay, Nodes: c.Nodes,
+		Groups: c.Groups, Replicas: c.Replicas, Relay: c.Relay, Redirect: c.Redirect, YieldWhenSlow: c.YieldWhenSlow, Nodes: c.Nodes,
 		ElectionTimeout: c.ElectionTimeout.String(), IDRetention: c.IDRetention.String(),
 	})
 	if err != nil {

@@ -93,6 +93,7 @@ func TestForgedAndOldNoticesChangeNothing(t *testing.T) {
 	c := ledCluster(t, sim.Options{})
 	old := c.Node(2).Notice()
 	c.Node(2).Kill()
+	c.Run(200 * time.Millisecond)
 	c.Node(2).Start()
 	c.Run(4 * time.Second)
 	c.Node(1).Kill()

@@ -76,3 +76,36 @@ func TestClusterInfoCountsTheSlotsThatHaveNoMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestSlotMapLeavesOutSickNodesUnlessMostAre(t *testing.T) {
+	set := func(ids []cluster.NodeID) map[cluster.NodeID]bool {
+		members := map[cluster.NodeID]bool{}
+		for _, id := range ids {
+			members[id] = true
+		}
+		return members
+	}
+	type ids = []cluster.NodeID
+	for name, test := range map[string]struct {
+		sick, down, refuges, named ids
+		redirect, redirects        bool
+	}{
+		"by default":               {ids{1}, nil, ids{4}, ids{4}, false, false},
+		"with redirect":            {ids{1}, nil, ids{4}, ids{4}, true, true},
+		"the other has not spoken": {ids{1}, nil, nil, ids{4}, true, false},
+		"the other is sick":        {ids{4}, nil, nil, ids{1}, true, false},
+		"both are sick":            {ids{1, 4}, nil, nil, ids{1, 4}, true, false},
+		"the other is down":        {ids{1}, ids{4}, ids{4}, ids{1}, true, false},
+	} {
+		topology := topologyOf(6, 12, 1, test.down...)
+		topology.Sick, topology.Refuges, topology.Cluster.Redirect = set(test.sick), set(test.refuges), test.redirect
+		m := newSlotMap(topology)
+		var named ids
+		for _, e := range m.entries {
+			named = append(named, e.ID)
+		}
+		if !slices.Equal(named, test.named) || (m.view.Redirects != nil) != test.redirects {
+			t.Errorf("%s: the map names %v, with the redirects %v", name, named, m.view.Redirects)
+		}
+	}
+}

@@ -69,6 +69,9 @@ type Topology struct {
 	Self    cluster.NodeID
 	// Down holds the nodes known to be unable to serve, which may include Self.
 	Down map[cluster.NodeID]bool
+	// Sick holds the nodes of this zone that serve far worse than others, which may include
+	// Self. Refuges holds those to which it may then send its clients.
+	Sick, Refuges map[cluster.NodeID]bool
 	// Incomplete means that Members may lack groups that this node belongs to.
 	Incomplete bool
 }

@@ -27,6 +27,7 @@ type Status struct {
 	Disk      DiskStatus        `json:"disk"`
 	Counters  core.Counters     `json:"counters"`
 	LogMemory LogMemory         `json:"log_memory"`
+	Sickness  core.Sickness     `json:"sickness,omitzero"`
 	// Troubles says what is wrong with the node's addresses and names.
 	Troubles []string `json:"address_troubles,omitempty"`
 }
@@ -69,6 +70,7 @@ func (n *Node) Status() Status {
 		s.Counters, s.Disk.Stall, s.Kept = n.core.Counters(), n.core.Disk.Stall(), n.core.Replicas.Kept()
 		s.Keys, s.Refused = n.keyStatus(), n.core.Refusals()
 		s.LogMemory.Bytes, s.LogMemory.Unapplied = n.core.Replicas.LogMemory()
+		s.Sickness = n.core.Sickness()
 		n.commits.markBehind(time.Now(), s.Groups)
 		return nil
 	})

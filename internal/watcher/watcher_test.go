@@ -85,8 +85,11 @@ func (p *parent) reportedWithin(limit time.Duration) bool {
 
 func TestAPanicIsReportedMoreThanOnce(t *testing.T) {
 	p := startParent(t)
-	if p.do("panic"); !p.reportedWithin(time.Minute) || !p.reportedWithin(time.Minute) {
-		t.Error("too few packets came")
+	p.do("panic")
+	for count := range 3 {
+		if !p.reportedWithin(time.Minute) {
+			t.Fatalf("only %d packets came", count)
+		}
 	}
 }
 

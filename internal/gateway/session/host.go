@@ -34,6 +34,8 @@ type Host interface {
 	Scripts() *kv.Scripts
 
 	Cluster() *Cluster
+	// Redirecting is a quick test of whether Cluster may have Redirects.
+	Redirecting() bool
 	Info() Info
 	Addresses() (remote, local string)
 	// Origin returns the Host and Process by which groups know where a watch comes from.
@@ -74,6 +76,8 @@ type Cluster struct {
 	Groups int
 	// SharesZone means that a client's slot map may name another node beside this one.
 	SharesZone bool
+	// Redirects is nil unless the node is sending its clients away.
+	Redirects *Redirects
 	// Replies has the reply to each subcommand of CLUSTER that takes no argument, by its name in lower case.
 	Replies map[string][]byte
 }
