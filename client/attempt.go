@@ -36,6 +36,9 @@ func (n *node) try(ctx context.Context, args []any) (*redis.Cmd, outcome) {
 	args[1] = word
 	cmd := n.redis.Do(ctx, args...)
 	args[1] = word.text
+	if answered(cmd.Err()) {
+		n.replies.Add(1)
+	}
 	if word.written.Load() {
 		return cmd, classify(cmd.Err())
 	}

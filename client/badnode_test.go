@@ -83,7 +83,7 @@ func TestANodeThatOutlastsADeadlineIsAvoidedUntilItAnswers(t *testing.T) {
 	client := ownedByFirst(t, Options{Addrs: []string{silent, s.listen(t)}, Timeout: time.Minute})
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	if err := client.Write(ctx, "INCR", "k").Err(); err == nil || errors.Is(err, ErrUnknown) {
+	if err := client.Write(ctx, "SET", "k", make([]byte, maxHedgedBytes)).Err(); err == nil || errors.Is(err, ErrUnknown) {
 		t.Errorf("a write that was never sent gave %v", err)
 	}
 	first := client.router.nodes[0]

@@ -19,7 +19,7 @@ const (
 	retriesPerSecond = 10
 )
 
-// budget is a token bucket that all of a Client's retries draw from.
+// budget is a token bucket that all of a Client's retries draw from. Its hedges draw from another.
 type budget struct {
 	mu       sync.Mutex
 	tokens   float64

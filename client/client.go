@@ -42,9 +42,11 @@ type Options struct {
 // Client is safe for concurrent use. Share one in a process, so that its
 // callers share one retry budget.
 type Client struct {
-	timeout time.Duration
-	router  *router
-	budget  *budget
+	timeout        time.Duration
+	router         *router
+	budget, hedges *budget
+
+	readLatency, writeLatency latency
 }
 
 // New returns a Client. It does not wait for a connection.
@@ -53,7 +55,7 @@ func New(o Options) (*Client, error) {
 		return nil, errors.New("holdfast: Options.Addrs is empty; name a node in this zone")
 	}
 	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, 3500*time.Millisecond)
-	return &Client{timeout: cmp.Or(o.Timeout, 10*time.Second), router: newRouter(o), budget: newBudget(time.Now())}, nil
+	return &Client{timeout: cmp.Or(o.Timeout, 10*time.Second), router: newRouter(o), budget: newBudget(time.Now()), hedges: newBudget(time.Now())}, nil
 }
 
 // Close closes every connection.
@@ -61,7 +63,7 @@ func (c *Client) Close() error { return c.router.close() }
 
 // Read runs a command that changes nothing, such as GET, MGET or HGETALL.
 func (c *Client) Read(ctx context.Context, command, key string, args ...any) *redis.Cmd {
-	cmd, _ := c.run(ctx, key, append([]any{command, key}, args...))
+	cmd, _ := c.run(ctx, key, newRequest(command, false, append([]any{command, key}, args...)))
 	return cmd
 }
 
@@ -71,7 +73,7 @@ func (c *Client) Read(ctx context.Context, command, key string, args ...any) *re
 // command: SET NX did not set its key, but GETSET did, and found no old value.
 func (c *Client) Write(ctx context.Context, command, key string, args ...any) *redis.Cmd {
 	id := uuid.Must(uuid.NewV7()) // fails only if crypto/rand does, which never returns an error
-	cmd, inDoubt := c.run(ctx, key, append([]any{"ONCE", id.String(), command, key}, args...))
+	cmd, inDoubt := c.run(ctx, key, newRequest(command, true, append([]any{"ONCE", id.String(), command, key}, args...)))
 	// An error speaks only of its own attempt, so it cannot settle a doubt that
 	// an earlier attempt left.
 	if inDoubt && !answered(cmd.Err()) {
@@ -82,15 +84,14 @@ func (c *Client) Write(ctx context.Context, command, key string, args ...any) *r
 
 // run sends a command until an attempt is final or time runs out. inDoubt says
 // that some attempt may have taken effect without our hearing of it.
-func (c *Client) run(ctx context.Context, key string, args []any) (cmd *redis.Cmd, inDoubt bool) {
+func (c *Client) run(ctx context.Context, key string, r request) (cmd *redis.Cmd, inDoubt bool) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	slot := cluster.Slot([]byte(key))
 	for attempt := 0; ; attempt++ {
-		var outcome outcome
 		node, hadTime := c.router.pick(slot), ctx.Err() == nil
-		cmd, outcome = node.try(ctx, args)
-		inDoubt = inDoubt || outcome.inDoubt
+		outcome := c.attempt(ctx, node, r)
+		cmd, inDoubt = outcome.cmd, inDoubt || outcome.inDoubt
 		if !outcome.retry {
 			c.budget.earn()
 			return cmd, inDoubt

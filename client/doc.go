@@ -4,7 +4,8 @@
 // Client.Write instead wraps the write in ONCE with one request ID, and sends
 // that same ID until it learns the outcome. Retries back off with jitter, are
 // paced by a budget so that a struggling cluster is not buried, and go to
-// another node when one is dead, silent or without a majority.
+// another node when one is dead, silent or without a majority. A request that is
+// merely late is also sent to a second node, so a silent one costs milliseconds.
 //
 // Of Holdfast's own packages it imports only cluster, for the slot of a key.
 package client

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,7 +41,8 @@ type router struct {
 }
 
 type node struct {
-	redis *redis.Client
+	redis   *redis.Client
+	replies atomic.Uint64
 	// pingAt is nil for a node in use. Otherwise the node is avoided, and may be tried with a PING from then on.
 	pingAt atomic.Pointer[time.Time]
 }
@@ -85,6 +87,24 @@ func (r *router) pick(slot int) *node {
 	return choices[rand.N(len(choices))]
 }
 
+// pickOther returns a random node that is not being avoided and is not the given one, or nil.
+func (r *router) pickOther(than *node) *node {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for i, start := 0, rand.N(len(r.nodes)); i < len(r.nodes); i++ {
+		if n := r.nodes[(start+i)%len(r.nodes)]; n != than && !r.avoids(n) {
+			return n
+		}
+	}
+	return nil
+}
+
+func (r *router) knowsOneNode() bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return len(r.nodes) == 1
+}
+
 // avoid steers attempts away from a node, and reports whether any other is in use.
 func (r *router) avoid(n *node) (others bool) {
 	n.pingAt.Store(new(time.Now().Add(avoidFor)))
@@ -120,6 +140,7 @@ func (r *router) followSlotMap(ctx context.Context) {
 		asked := r.pick(rand.N(cluster.Slots))
 		if shards, err := asked.redis.ClusterShards(ctx).Result(); err == nil {
 			r.adopt(shards)
+			r.findSecondNode(ctx, asked)
 		} else {
 			pause = maxBackoff
 		}
@@ -144,6 +165,21 @@ func (r *router) adopt(shards []redis.ClusterShard) {
 	}
 	slices.SortFunc(r.ranges, func(a, b slotRange) int { return cmp.Compare(a.last, b.last) })
 }
+
+// findSecondNode is for a zone in which one node owns every slot, so that the shards name no other to hedge with.
+func (r *router) findSecondNode(ctx context.Context, asked *node) {
+	if !r.knowsOneNode() {
+		return
+	}
+	lines := asked.redis.ClusterNodes(ctx).Val()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, match := range listedAddress.FindAllStringSubmatch(lines, -1) {
+		r.nodeAt(net.JoinHostPort(match[1], match[2]))
+	}
+}
+
+var listedAddress = regexp.MustCompile(`(?m)^\w+ (\S+):(\d+)@`)
 
 // nodeAt returns the node with the given address, adding it if it is new.
 func (r *router) nodeAt(address string) *node {

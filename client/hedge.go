@@ -1,0 +1,133 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+const (
+	// A request is hedged after twice the time in which nineteen of twenty are answered.
+	firstLatency, leastHedgeWait = 10 * time.Millisecond, 5 * time.Millisecond
+	// maxHedgedBytes leaves out requests that are slow because they are large.
+	maxHedgedBytes = 64 << 10
+)
+
+// neverHedged are the commands that wait on purpose, or that a second copy would repeat.
+var neverHedged = []string{"BLPOP", "BRPOP", "BLMOVE", "BRPOPLPUSH", "BLMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP", "XREAD", "XREADGROUP", "PUBLISH", "SPUBLISH"}
+
+// latency follows the 95th percentile of the times that it is given. It steps up nineteen times as far as it steps down.
+type latency struct{ beyondFirst atomic.Int64 }
+
+func (l *latency) estimate() time.Duration { return firstLatency + time.Duration(l.beyondFirst.Load()) }
+
+// note may lose a sample that comes at the same moment as another.
+func (l *latency) note(took time.Duration) {
+	estimate := l.estimate()
+	step := estimate / 400
+	if took > estimate {
+		step *= -19
+	}
+	l.beyondFirst.Store(int64(estimate - step - firstLatency))
+}
+
+func (l *latency) hedgeWait() time.Duration { return max(leastHedgeWait, 2*l.estimate()) }
+
+// request is a command as every attempt sends it.
+type request struct {
+	args           []any
+	write, hedging bool
+}
+
+// newRequest lets a command be hedged only if the caller cannot change its
+// arguments, since the attempt that loses may outlive the call.
+func newRequest(command string, write bool, args []any) request {
+	r, size := request{args: args, write: write}, 0
+	for i, arg := range args {
+		switch arg := arg.(type) {
+		case string:
+			size += len(arg)
+		case []byte:
+			if size += len(arg); size <= maxHedgedBytes {
+				args[i] = bytes.Clone(arg)
+			}
+		case nil, bool, int, int8, int16, int32, int64, uint, uint8, uint16, uint32, uint64, float32, float64, time.Duration, time.Time:
+		default:
+			return r
+		}
+	}
+	r.hedging = size <= maxHedgedBytes && !slices.ContainsFunc(neverHedged, func(name string) bool { return strings.EqualFold(name, command) })
+	return r
+}
+
+// result is how an attempt ended.
+type result struct {
+	node *node
+	cmd  *redis.Cmd
+	outcome
+}
+
+// settles reports whether the other attempt need not be waited for. An error may leave a write's ID unused, and so does not settle it.
+func (r result) settles(write bool) bool { return answered(r.cmd.Err()) || !write && !r.retry }
+
+// attempt sends a request to a node, and to a second if the first is late. Both have the same ID, so at most one takes effect.
+func (c *Client) attempt(ctx context.Context, first *node, r request) result {
+	try := func(n *node) result {
+		cmd, outcome := n.try(ctx, slices.Clone(r.args))
+		return result{n, cmd, outcome}
+	}
+	if !r.hedging || c.router.knowsOneNode() {
+		return try(first)
+	}
+	usual, began, results := &c.readLatency, time.Now(), make(chan result, 2)
+	if r.write {
+		usual = &c.writeLatency
+	}
+	defer func() { usual.note(time.Since(began)) }()
+	go func() { results <- try(first) }()
+
+	wait, replies := usual.hedgeWait(), uint64(0)
+	timer := time.NewTimer(wait)
+	defer timer.Stop()
+	var second *node
+	for ; second == nil; timer.Reset(wait) {
+		select {
+		case only := <-results:
+			return only
+		case <-timer.C:
+			second, replies = c.hedgeTarget(first), first.replies.Load()
+		}
+	}
+	hedged := time.Now()
+	go func() { results <- try(second) }()
+
+	earlier := <-results
+	if earlier.settles(r.write) {
+		// The cluster is quick, and the first node has answered nobody meanwhile.
+		if earlier.node == second && time.Since(hedged) < 4*wait && first.replies.Load() == replies {
+			c.router.avoid(first)
+		}
+		return earlier
+	}
+	later := <-results
+	inDoubt := earlier.inDoubt || later.inDoubt
+	if !later.settles(r.write) && earlier.node == first {
+		later = earlier
+	}
+	later.inDoubt = inDoubt
+	return later
+}
+
+// hedgeTarget returns nil if there is no other node, or no budget. Requests
+// that are stuck at a node which has since been given up need none.
+func (c *Client) hedgeTarget(first *node) *node {
+	if other := c.router.pickOther(first); other != nil && (first.pingAt.Load() != nil || c.hedges.take(time.Now())) {
+		return other
+	}
+	return nil
+}
