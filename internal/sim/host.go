@@ -46,7 +46,14 @@ func (h host) Wall() time.Time {
 
 func (h host) Scripts() *kv.Scripts { return &h.k.process.scripts }
 
-func (host) Cluster() *session.Cluster { return oneGroup }
+// Cluster names no real refuge, since simulated clients choose their nodes at random.
+func (h host) Cluster() *session.Cluster {
+	view := *oneGroup
+	if h.Redirecting() {
+		view.Redirects = &session.Redirects{To: []string{"refuge:6379"}, Linger: time.Second}
+	}
+	return &view
+}
 
 func (h host) Info() session.Info { return session.Info{Node: h.k.node.Name} }
 
