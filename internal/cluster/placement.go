@@ -20,6 +20,8 @@ type Members struct {
 	Holders Holders
 	// Birth is that of the history which the list comes from. It too is set without a new Index.
 	Birth Birth
+	// StandIns lists the members that healing has added. There are none below the fourth level.
+	StandIns []StandIn
 }
 
 // FoundingIndex is the log index, and the term, at which every group is born.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -17,6 +18,19 @@ func (rs *Replicas) Leads(id cluster.GroupID) (term uint64) {
 		return g.Term()
 	}
 	return 0
+}
+
+// ChangeWithinZones is Change for operators and for healing, which must not give a zone a majority. Each
+// change is checked against the very list that it follows, so no mix of them can do so together.
+func (rs *Replicas) ChangeWithinZones(id cluster.GroupID, c replica.Change) (done bool, err error) {
+	if g := rs.find(id); rs.Leads(id) != 0 && !c.Done(g.Members()) {
+		members := g.Members()
+		c.After = cmp.Or(c.After, members.Index)
+		if err := rs.known.CheckZones(members.Voters, c.VotersAfter(members), g.Guard.FullSize); err != nil {
+			return false, fmt.Errorf("group %d refuses that change of %s: %w", id, rs.name(c.Node), err)
+		}
+	}
+	return rs.Change(id, c)
 }
 
 // Change takes one step in changing the members of a group that this node

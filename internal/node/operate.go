@@ -40,7 +40,7 @@ func (n *Node) until(ctx context.Context, step func() (done bool, err error)) er
 // leads, and returns once the step is in effect. It may safely be repeated.
 func (n *Node) Change(ctx context.Context, g cluster.GroupID, c replica.Change) error {
 	return n.until(ctx, func() (bool, error) {
-		done, err := n.core.Replicas.Change(g, c)
+		done, err := n.core.Replicas.ChangeWithinZones(g, c)
 		if errors.Is(err, replica.ErrBusy) {
 			return false, nil
 		}

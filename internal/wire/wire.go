@@ -34,10 +34,19 @@ func AppendBytes(b, v []byte) []byte {
 // high, so a program below the third level fails there, and misreads nothing.
 const birthMark = 1 << 32
 
+// standInMark is added to the count of stand-ins, which follows the birth if there are any, and is likewise too high for a count of voters.
+const standInMark = 1 << 16
+
 // AppendMembers appends a group's members, without their holders.
 func AppendMembers(b []byte, m cluster.Members) []byte {
 	if b = Append(b, m.Index, m.Term); m.Birth != 0 {
 		b = Append(b, birthMark+uint64(m.Birth))
+	}
+	if len(m.StandIns) > 0 {
+		b = Append(b, standInMark+uint64(len(m.StandIns)))
+	}
+	for _, s := range m.StandIns {
+		b = Append(b, uint64(s.Node), uint64(s.For))
 	}
 	return AppendNodes(AppendNodes(b, m.Voters), m.Learners)
 }
@@ -131,7 +140,7 @@ func (r *Reader) Nodes() (ids []cluster.NodeID) {
 
 // Members reads what AppendMembers wrote.
 func (r *Reader) Members() cluster.Members {
-	return cluster.Members{Index: r.Uint(), Term: r.Uint(), Birth: r.birth(), Voters: r.Nodes(), Learners: r.Nodes()}
+	return cluster.Members{Index: r.Uint(), Term: r.Uint(), Birth: r.birth(), StandIns: r.standIns(), Voters: r.Nodes(), Learners: r.Nodes()}
 }
 
 func (r *Reader) birth() cluster.Birth {
@@ -139,6 +148,16 @@ func (r *Reader) birth() cluster.Birth {
 		return 0
 	}
 	return cluster.Birth(r.UpTo(birthMark + math.MaxUint32))
+}
+
+func (r *Reader) standIns() (standIns []cluster.StandIn) {
+	if next, _ := binary.Uvarint(r.rest); next <= standInMark || next > standInMark+2*cluster.MaxReplicas {
+		return nil
+	}
+	for range r.Uint() - standInMark {
+		standIns = append(standIns, cluster.StandIn{Node: r.Node(), For: r.Node()})
+	}
+	return standIns
 }
 
 // Holders reads what AppendHolders wrote.
