@@ -8,7 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"time"
+	"sync/atomic"
 )
 
 // endpoint moves one packet with each system call, and reads on a goroutine.
@@ -16,11 +16,11 @@ type endpoint struct {
 	conn    *net.UDPConn
 	arrived chan Packet
 	refused refusals
-	ring    chan struct{}
+	bell    atomic.Pointer[Bell] // to ring for the next packet
 }
 
 func newEndpoint(conn *net.UDPConn) (*endpoint, error) {
-	e := &endpoint{conn: conn, arrived: make(chan Packet, maxRead), ring: make(chan struct{}, 1)}
+	e := &endpoint{conn: conn, arrived: make(chan Packet, maxRead)}
 	go e.receive()
 	return e, nil
 }
@@ -34,7 +34,7 @@ func (e *endpoint) receive() {
 		}
 		if err == nil && len(e.arrived) < maxRead {
 			e.arrived <- Packet{bytes.Clone(buffer[:size]), netip.AddrPortFrom(source.Addr().Unmap(), source.Port())}
-			e.wake()
+			e.ringIfUnread()
 		}
 	}
 }
@@ -46,19 +46,12 @@ func (e *endpoint) read(packets []Packet) []Packet {
 	return packets
 }
 
-func (e *endpoint) wait(limit time.Duration) {
-	select {
-	case <-e.ring:
-	case <-time.After(limit):
+func (e *endpoint) ringIfUnread() {
+	if len(e.arrived) == 0 {
+		return
 	}
-}
-
-func (e *endpoint) sleep(d time.Duration) { time.Sleep(d) }
-
-func (e *endpoint) wake() {
-	select {
-	case e.ring <- struct{}{}:
-	default:
+	if bell := e.bell.Swap(nil); bell != nil {
+		bell.Ring()
 	}
 }
 

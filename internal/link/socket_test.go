@@ -23,11 +23,7 @@ func loopback(s *Socket) netip.AddrPort {
 // expectWoken waits on a socket, and fails if nothing but the limit ends the wait.
 func expectWoken(t *testing.T, s *Socket) {
 	t.Helper()
-	const patience = time.Minute // no measure of speed
-	began := time.Now()
-	if s.Wait(patience); time.Since(began) >= patience {
-		t.Fatal("nothing ended the wait")
-	}
+	expectRing(t, newTestBell(t), s)
 }
 
 // exchangePackets sends runs of equal and unequal packets to two sockets in turn.
@@ -66,24 +62,14 @@ func TestSocketKeepsPacketsWholeAndInOrder(t *testing.T) {
 	exchangePackets(t, listen(t, ":0"))
 }
 
-func TestWakeEndsThePresentWaitOrTheNext(t *testing.T) {
-	s := listen(t, "127.0.0.1:0")
-	for range 100 {
-		s.Wake()
-		expectWoken(t, s)
-		go s.Wake()
-		expectWoken(t, s)
-		s.Sleep(time.Microsecond)
-		s.Wait(time.Microsecond)
-	}
-}
-
 func TestCloseReleasesTheAddress(t *testing.T) {
 	s, err := Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.Wait(time.Microsecond)
+	b := newTestBell(t)
+	b.Set(time.Microsecond, s)
+	b.Wait()
 	if err := s.Close(); err != nil {
 		t.Fatal(err)
 	}

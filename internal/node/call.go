@@ -24,6 +24,7 @@ type Call struct {
 	// Ending is set before Done is called.
 	Ending core.Ending
 
+	loop      *loop         // that took it
 	waited    time.Duration // from Arrived until the loop took it
 	abandoned atomic.Bool
 	offer     atomic.Uint32

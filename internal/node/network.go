@@ -46,7 +46,7 @@ type host struct {
 func (n *Node) startNetwork(bound netip.AddrPort) {
 	n.network = network{bound: bound, lookups: make(chan struct{}, maxLookups), book: addressBook{
 		links: n.core, owners: map[netip.AddrPort]cluster.NodeID{},
-		queue: func(to netip.AddrPort, packet []byte) { n.socket.Load().Queue(to, packet) },
+		queue: func(to netip.AddrPort, packet []byte) { n.socket.Queue(to, packet) },
 		moved: func(id cluster.NodeID, to netip.AddrPort) {
 			if id != n.self.ID {
 				n.options.Logger.Info("a peer has moved", "peer", n.Topology().Name(id), "address", to)
@@ -65,7 +65,7 @@ func (n *Node) reviewNetwork(now time.Duration) {
 		return
 	}
 	w.reviewAt, w.book.lacksAddress = now+reviewEvery, false
-	nodes, refusals := n.Topology().Nodes, n.socket.Load().TakeRefusals()
+	nodes, refusals := n.Topology().Nodes, n.socket.TakeRefusals()
 	w.book.grow(len(nodes))
 	w.hosts = append(w.hosts, make([]host, len(w.book.peers)-len(w.hosts))...)
 	for _, node := range nodes {
@@ -183,7 +183,8 @@ func (n *Node) listenAt(address netip.AddrPort) {
 		if err != nil {
 			trouble = ListenTrouble("peers", address.String(), w.bound.String(), err)
 		} else {
-			old := n.socket.Swap(socket)
+			old := n.socket
+			n.socket = socket
 			old.Flush()
 			_ = old.Close() // nothing is left to lose with it
 			w.bound = address

@@ -11,8 +11,9 @@ func turnsPerSecond(inputsPerSecond int, roundTrip, oversleep time.Duration) (tu
 	spacing := time.Second / time.Duration(inputsPerSecond)
 	for now, taken := spacing, 0; now < 2*time.Second; {
 		arrived := int(now / spacing)
-		earliest := p.next(now, arrived-taken, func() time.Duration { return roundTrip })
-		p.overslept(oversleep)
+		p.begin(now)
+		p.oversleep = oversleep
+		earliest := p.end(now, arrived-taken, func() time.Duration { return roundTrip })
 		if taken = arrived; now >= time.Second {
 			turns++
 		}

@@ -7,12 +7,14 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/node"
 )
 
 const (
 	fitEvery = 200 * time.Millisecond
-	// minProcessors leaves one for the loop while the log syncs and a group applies.
-	minProcessors = 3
+	// minProcessors leaves one for clients while a group applies. The loop's threads have theirs besides.
+	minProcessors = 2
 	// A node that keeps more than one processor busy gets up to maxSpare more. It
 	// collects garbage and flushes often, and each holds a processor for tens of
 	// milliseconds, in which requests would otherwise queue for the rest.
@@ -21,14 +23,18 @@ const (
 	shrinkAfter = 10
 )
 
+// allowedProcessors is what the machine, its limits or the environment gave Go at the start.
+var allowedProcessors = runtime.GOMAXPROCS(0)
+
 // fitProcessors keeps the number of processors that Go may use close to the
-// number that the node needs, until ctx ends.
+// number that the node needs, until ctx ends. The threads of its loop get one more each, since they keep them while they sleep.
 //
 // Whenever a goroutine becomes runnable and a processor is idle, Go wakes a
 // thread to look for it. A node hands off small pieces of work all the time, so
 // with many spare processors those wake-ups cost more than the work.
 func fitProcessors(ctx context.Context) {
-	most := runtime.GOMAXPROCS(0)
+	most := allowedProcessors
+	runtime.GOMAXPROCS(most + node.Threads)
 	if os.Getenv("GOMAXPROCS") != "" || most <= minProcessors {
 		return
 	}
@@ -43,7 +49,7 @@ func fitProcessors(ctx context.Context) {
 		}
 		usedBefore, before := used, at
 		used, at = processorTime(), time.Now()
-		runtime.GOMAXPROCS(f.next(float64(used-usedBefore) / float64(at.Sub(before))))
+		runtime.GOMAXPROCS(node.Threads + f.next(float64(used-usedBefore)/float64(at.Sub(before))))
 	}
 }
 

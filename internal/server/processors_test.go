@@ -9,9 +9,10 @@ func TestProcessorsGrowAtOnceAndShrinkSlowly(t *testing.T) {
 		looks, want int
 	}{
 		{0.1, 100, minProcessors},
-		{2.9, 1, 6},
-		{5.9, 1, 12},
-		{11.9, 1, 16},
+		{1.9, 1, 4},
+		{3.9, 1, 8},
+		{7.9, 1, 16},
+		{15.9, 1, 16},
 		{4, shrinkAfter, 16},
 		{4, 1, 8},
 		{4.5, 1, 9},
