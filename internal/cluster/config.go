@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ const (
 	DefaultReplicas        = 5
 	DefaultElectionTimeout = 300 * time.Millisecond
 	DefaultIDRetention     = 10 * time.Minute
+	DefaultReplaceAfter    = 5 * time.Minute
 )
 
 // Node is one [[node]] of the cluster file.
@@ -40,6 +42,11 @@ type Node struct {
 	Peer   string `toml:"peer" json:"peer"`
 	Client string `toml:"client" json:"client"`
 	HTTP   string `toml:"http" json:"http"`
+	// Host and Rack, if they are given, say what it shares with other nodes of its zone. A group's voters avoid sharing either.
+	Host string `toml:"host,omitempty" json:"host,omitempty"`
+	Rack string `toml:"rack,omitempty" json:"rack,omitempty"`
+	// Spare marks an added node that may take the place of a dead one, while it has no other work.
+	Spare bool `toml:"spare,omitempty" json:"spare,omitempty"`
 	// Added marks a node that joined after the cluster's birth. It takes no
 	// part in the first placement.
 	Added bool `toml:"added,omitempty" json:"added,omitempty"`
@@ -65,19 +72,25 @@ type Config struct {
 	// It is off because promise 5 says that a leader with a majority stays. Turn it on
 	// if latency matters more than that promise. See journal/sick-nodes.md.
 	YieldWhenSlow bool
+	// ReplaceAfter is zero unless the file gives it. See ReplacesAfter.
+	ReplaceAfter time.Duration
 	Nodes
 }
 
+// ReplacesAfter is how long a voter must be silent before a spare takes its place.
+func (c *Config) ReplacesAfter() time.Duration { return cmp.Or(c.ReplaceAfter, DefaultReplaceAfter) }
+
 // file is the TOML form of Config.
 type file struct {
-	Groups          int    `toml:"groups"`
-	Replicas        int    `toml:"replicas"`
-	ElectionTimeout string `toml:"election_timeout"`
-	IDRetention     string `toml:"id_retention"`
-	Relay           bool   `toml:"relay"`
-	Redirect        bool   `toml:"redirect,omitempty"`
-	YieldWhenSlow   bool   `toml:"yield_when_slow,omitempty"`
-	Nodes           []Node `toml:"node"`
+	Groups          int     `toml:"groups"`
+	Replicas        int     `toml:"replicas"`
+	ElectionTimeout string  `toml:"election_timeout"`
+	IDRetention     string  `toml:"id_retention"`
+	ReplaceAfter    *string `toml:"replace_after,omitempty"`
+	Relay           bool    `toml:"relay"`
+	Redirect        bool    `toml:"redirect,omitempty"`
+	YieldWhenSlow   bool    `toml:"yield_when_slow,omitempty"`
+	Nodes           []Node  `toml:"node"`
 }
 
 // Load reads and checks the cluster file at path.
@@ -117,7 +130,14 @@ func Parse(text []byte) (*Config, error) {
 		Groups: f.Groups, Replicas: f.Replicas, Relay: f.Relay, Redirect: f.Redirect, YieldWhenSlow: f.YieldWhenSlow, Nodes: f.Nodes,
 		ElectionTimeout: timeout, IDRetention: retention,
 	}
-	if err := errors.Join(errTimeout, errRetention, c.checkSizes(), c.checkNodes()); err != nil {
+	var errReplace error
+	if f.ReplaceAfter != nil {
+		c.ReplaceAfter, errReplace = parseDuration("replace_after", *f.ReplaceAfter, max(3*time.Second, 10*timeout), 30*24*time.Hour)
+	}
+	for i, n := range c.Nodes {
+		c.Nodes[i].Added = n.Added || n.Spare
+	}
+	if err := errors.Join(errTimeout, errRetention, errReplace, c.checkSizes(), c.checkNodes()); err != nil {
 		return nil, err
 	}
 	for i := range c.Nodes {
@@ -156,6 +176,11 @@ func (c *Config) checkNodes() error {
 		if !plainName.MatchString(n.Name) || !plainName.MatchString(n.Zone) {
 			return fmt.Errorf("node %d has name %q and zone %q; use 1 to 63 letters, digits, dots, dashes or underscores for each", i+1, n.Name, n.Zone)
 		}
+		for _, place := range []string{n.Host, n.Rack} {
+			if place != "" && !plainName.MatchString(place) {
+				return fmt.Errorf("node %s has the host or rack %q; use 1 to 63 letters, digits, dots, dashes or underscores", n.Name, place)
+			}
+		}
 		if i > 0 && c.Nodes[i-1].Added && !n.Added {
 			return fmt.Errorf("node %s follows an added node; mark it added = true too", n.Name)
 		}
@@ -182,9 +207,13 @@ func validAddress(address string) bool {
 
 // Marshal returns a cluster file that parses back to c.
 func (c *Config) Marshal() []byte {
+	var replaceAfter *string
+	if c.ReplaceAfter != 0 {
+		replaceAfter = new(c.ReplaceAfter.String())
+	}
 	text, err := toml.Marshal(file{
 		Groups: c.Groups, Replicas: c.Replicas, Relay: c.Relay, Redirect: c.Redirect, YieldWhenSlow: c.YieldWhenSlow, Nodes: c.Nodes,
-		ElectionTimeout: c.ElectionTimeout.String(), IDRetention: c.IDRetention.String(),
+		ElectionTimeout: c.ElectionTimeout.String(), IDRetention: c.IDRetention.String(), ReplaceAfter: replaceAfter,
 	})
 	if err != nil {
 		panic(err) // file holds only strings, numbers and booleans
@@ -213,6 +242,9 @@ func (c *Config) Identity() Identity {
 	fmt.Fprintf(h, "%d %d %d %d\n", c.Groups, c.Replicas, c.ElectionTimeout, c.IDRetention)
 	for _, n := range c.Founders() {
 		fmt.Fprintf(h, "%s %s\n", n.Name, n.Zone)
+		if n.Host != "" || n.Rack != "" { // the first placement depends on them
+			fmt.Fprintf(h, "host %s rack %s\n", n.Host, n.Rack)
+		}
 	}
 	return Identity(h.Sum(nil))
 }
@@ -220,7 +252,7 @@ func (c *Config) Identity() Identity {
 // Extends reports why c cannot replace old on a running node, if it cannot.
 func (c *Config) Extends(old *Config) error {
 	if c.Identity() != old.Identity() {
-		return errors.New("groups, replicas, election_timeout, id_retention and the founding nodes' names and zones cannot change")
+		return errors.New("groups, replicas, election_timeout, id_retention and the founding nodes' hosts, racks, names and zones cannot change")
 	}
 	for _, was := range old.Nodes {
 		if now, _ := c.Node(was.ID); now.Name != was.Name || now.Zone != was.Zone {

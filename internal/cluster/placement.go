@@ -66,6 +66,7 @@ func zoneLimit(nodes []Node, voters int) int {
 // the node count is a multiple of the replica count the same hands come round
 // again, so a node shares all its groups with the same few peers: its traffic
 // batches well, and few combinations of failures can cost a majority.
+// A node is passed over if it shares a host or a rack with a voter, and another need not.
 func (c *Config) FirstPlacement() []Members {
 	ring := interleaveZones(c.Founders())
 	limit := zoneLimit(ring, c.Replicas)
@@ -75,13 +76,15 @@ func (c *Config) FirstPlacement() []Members {
 		var voters []NodeID
 		inZone := map[string]int{}
 		for range c.Replicas {
-			best := -1
+			best, least := -1, 0
 			for i, n := range ring {
-				fits := inZone[n.Zone] < limit && !slices.Contains(voters, n.ID)
-				if fits && (best < 0 || held[n.ID] < held[ring[best].ID]) {
-					best = i
+				if inZone[n.Zone] >= limit || slices.Contains(voters, n.ID) {
+					continue
 				}
-				if best >= 0 && held[ring[best].ID] <= g*c.Replicas/len(ring) {
+				if crowding := c.Crowding(n, voters); best < 0 || cmp.Or(crowding-least, held[n.ID]-held[ring[best].ID]) < 0 {
+					best, least = i, crowding
+				}
+				if least == 0 && held[ring[best].ID] <= g*c.Replicas/len(ring) {
 					break // it holds no more than its share so far
 				}
 			}

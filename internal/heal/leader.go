@@ -1,0 +1,146 @@
+package heal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// View is what a leader knows of its group.
+type View struct {
+	Self         cluster.NodeID
+	Members      cluster.Members
+	FullSize     int
+	Now          time.Duration
+	ReplaceAfter time.Duration
+	Disputed     bool
+	// Finalized says that the group's level lets its members name a stand-in.
+	Finalized bool
+	// Witnesses are the other voters that the leader talks with.
+	Witnesses []cluster.NodeID
+	// Silence is how long ago a member was last heard, and for ever if this process has never heard it.
+	Silence func(cluster.NodeID) time.Duration
+}
+
+// Case is a leader's inquiry into one silent voter.
+type Case struct {
+	Dead    cluster.NodeID
+	opened  time.Duration
+	answers map[cluster.NodeID]answer
+	// fillingSince is when this leader first saw a spare as a learner in the voter's place, or zero.
+	fillingSince time.Duration
+}
+
+type answer struct {
+	verdict Verdict
+	at      time.Duration
+}
+
+// Open begins a case.
+func Open(dead cluster.NodeID, now time.Duration) *Case {
+	return &Case{Dead: dead, opened: now, answers: map[cluster.NodeID]answer{}}
+}
+
+// Hear takes the verdict of a voter, the leader included, or of a spare.
+func (c *Case) Hear(from cluster.NodeID, verdict Verdict, now time.Duration) {
+	c.answers[from] = answer{verdict, now}
+}
+
+func (c *Case) verdictOf(id cluster.NodeID, v View) Verdict {
+	if a := c.answers[id]; v.Now-a.at <= freshFor {
+		return a.verdict
+	}
+	return noAnswer
+}
+
+// Next says what to do about the voter. The spares are those of its zone, best first, and
+// begun is the one that stands in for it in some other group, or zero.
+func (c *Case) Next(v View, spares []cluster.NodeID, begun cluster.NodeID) Step {
+	if Unfinished(v.Members, c.Dead, v.FullSize) {
+		return c.finish(v, v.Members.StandInFor(c.Dead))
+	}
+	c.fillingSince = 0
+	if wait, must := c.obstacle(v, spares); must {
+		return wait
+	}
+	return c.chooseSpare(v, spares, begun)
+}
+
+// obstacle says why no spare may be claimed, if none may.
+func (c *Case) obstacle(v View, spares []cluster.NodeID) (wait Step, found bool) {
+	alive := func(id cluster.NodeID) bool { return v.Silence(id) < v.ReplaceAfter }
+	switch {
+	case c.verdictOf(v.Self, v) == Held:
+		return Step{OnHold, v.Self}, true
+	case len(v.Members.Voters) > v.FullSize || slices.ContainsFunc(v.Members.Learners, alive):
+		return Step{State: OtherChange}, true
+	case len(spares) == 0:
+		return Step{State: NoSpare}, true
+	case !v.Finalized:
+		return Step{State: NotFinalized}, true
+	case v.Disputed:
+		return Step{State: InDispute}, true
+	case c.verdictOf(v.Self, v) != Silent:
+		return Step{State: TooSoon}, true
+	}
+	for _, id := range v.Witnesses {
+		if verdict := c.verdictOf(id, v); verdict != Silent {
+			return Step{waitsFor[verdict], id}, true
+		}
+	}
+	return Step{}, false
+}
+
+// waitsFor is the state in which each verdict leaves a case.
+var waitsFor = [Granted + 1]State{
+	noAnswer: Unanswered, Silent: Unanswered, Heard: StillHeard, Held: OnHold, Taken: NoSpare, Unfit: SpareUnfit,
+	Outage: InOutage, Watching: TooSoon, Ready: Claiming, Granted: Adding,
+}
+
+// chooseSpare makes the same choice at every leader, so that one spare takes all of a dead node's groups.
+func (c *Case) chooseSpare(v View, spares []cluster.NodeID, begun cluster.NodeID) Step {
+	if last := c.answers[begun]; slices.Contains(spares, begun) && last.verdict != Taken && v.Now-max(last.at, c.opened) < v.ReplaceAfter {
+		spares = []cluster.NodeID{begun}
+	}
+	wait := Step{State: NoSpare}
+	for _, id := range spares {
+		switch verdict := c.verdictOf(id, v); {
+		case verdict == Taken:
+		case verdict == Held, verdict == Unfit, verdict == noAnswer && v.Now-c.opened > freshFor:
+			wait = Step{waitsFor[verdict], id}
+		default:
+			return Step{waitsFor[verdict], id}
+		}
+	}
+	return wait
+}
+
+// Unfinished reports whether a group is part of the way through replacing one of its voters.
+func Unfinished(members cluster.Members, voter cluster.NodeID, fullSize int) bool {
+	spare := members.StandInFor(voter)
+	return spare != 0 && (!members.IsVoter(spare) || len(members.Voters) > fullSize)
+}
+
+// finish goes on from what the members say, whichever leader began it.
+func (c *Case) finish(v View, spare cluster.NodeID) Step {
+	if c.fillingSince == 0 {
+		c.fillingSince = v.Now
+	}
+	delete(c.answers, spare) // a grant is good once
+	returned := v.Silence(c.Dead) < SuspectAfter
+	learning := !v.Members.IsVoter(spare)
+	switch {
+	case learning && returned:
+		return Step{Returned, spare}
+	case learning && min(v.Silence(spare), v.Now-c.fillingSince) >= v.ReplaceAfter:
+		return Step{SpareDied, spare}
+	case v.Disputed:
+		return Step{State: InDispute}
+	case learning:
+		return Step{Filling, spare}
+	case returned && (c.Dead == v.Self || v.Silence(spare) >= SuspectAfter):
+		return Step{Returned, spare} // no leader is moved, and no live voter gives way to a silent one
+	}
+	return Step{Removing, spare}
+}
