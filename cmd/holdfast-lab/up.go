@@ -30,12 +30,14 @@ type labUpCommand struct {
 	Direct bool `help:"Leave out the link proxy, and with it link faults."`
 	// ClientProxy and Faulty allow faults of clients' links, and of disks and clocks. They are off because they put the
 	// lab's own code in each request's way, at a cost that was not measured alone. Turn them on to stage those faults. See journal/lab.md.
-	ClientProxy bool     `help:"Put a proxy before the client ports too, for client faults."`
-	Faulty      bool     `help:"Give nodes disks and clocks that can be broken."`
-	DiskRate    float64  `name:"disk-mb-per-s" placeholder:"MB" help:"With --faulty, limit each disk's writes to this many megabytes a second."`
-	Binary      string   `type:"existingfile" placeholder:"FILE" help:"Run this program as the nodes. With --faulty it must be a holdfast-lab."`
-	Dir         string   `type:"existingdir" placeholder:"DIR" help:"Keep the cluster's files under this directory while it runs."`
-	Flags       []string `arg:"" optional:"" name:"serve-flags" help:"More flags for every node, after --."`
+	ClientProxy bool          `help:"Put a proxy before the client ports too, for client faults."`
+	Faulty      bool          `help:"Give nodes disks and clocks that can be broken."`
+	DiskRate    float64       `name:"disk-mb-per-s" placeholder:"MB" help:"With --faulty, limit each disk's writes to this many megabytes a second."`
+	ReadDelay   time.Duration `help:"With --faulty, make each read that misses the page cache take this long."`
+	MemoryMB    int           `name:"memory-mb" placeholder:"MB" help:"Size each node's caches, and its page cache, for this much memory."`
+	Binary      string        `type:"existingfile" placeholder:"FILE" help:"Run this program as the nodes. With --faulty it must be a holdfast-lab."`
+	Dir         string        `type:"existingdir" placeholder:"DIR" help:"Keep the cluster's files under this directory while it runs."`
+	Flags       []string      `arg:"" optional:"" name:"serve-flags" help:"More flags for every node, after --."`
 }
 
 func (c *labUpCommand) Run(ctx context.Context) error {
@@ -45,7 +47,7 @@ func (c *labUpCommand) Run(ctx context.Context) error {
 	cluster, err := lab.Start(ctx, lab.Options{
 		Nodes: c.Nodes, Groups: c.Groups, Replicas: c.Replicas, NoRelay: c.NoRelay, ZoneDelay: c.ZoneDelay,
 		Direct: c.Direct, ClientProxy: c.ClientProxy, Faulty: c.Faulty, DiskMBPerSecond: c.DiskRate,
-		Binary: c.Binary, Dir: c.Dir, Flags: c.Flags,
+		ReadDelay: c.ReadDelay, MemoryMB: c.MemoryMB, Binary: c.Binary, Dir: c.Dir, Flags: c.Flags,
 	})
 	if err != nil {
 		return err

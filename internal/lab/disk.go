@@ -21,6 +21,10 @@ type Hooks struct {
 	DiskBytes int64
 	// DiskMBPerSecond, unless it is zero, limits the disk's writes.
 	DiskMBPerSecond float64
+	// ReadDelay is how long a read of a table takes, unless it is among the PageCacheBytes
+	// that were last used. A node reads the second as it starts, and has then used none.
+	ReadDelay      time.Duration
+	PageCacheBytes int64
 	// PowerCut tells the node to lose its unsynced writes and end.
 	PowerCut bool
 }

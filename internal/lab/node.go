@@ -67,7 +67,8 @@ func (c *Cluster) newNode(name, zone string) (*Node, error) {
 		DataDir: filepath.Join(c.Dir, name),
 		SealDir: filepath.Join(c.sealDir, name),
 		LogFile: filepath.Join(c.options.Logs, name+".log"),
-		cluster: c, port: own, hooks: Hooks{DiskMBPerSecond: c.options.DiskMBPerSecond},
+		cluster: c, port: own,
+		hooks: Hooks{DiskMBPerSecond: c.options.DiskMBPerSecond, ReadDelay: c.options.ReadDelay, PageCacheBytes: c.options.pageCacheBytes()},
 	}
 	if c.links != nil {
 		if err := c.links.Add(front, own); err != nil {
@@ -128,7 +129,7 @@ func (n *Node) serveCommand() *exec.Cmd {
 	return c.command(context.Background(), cmp.Or(n.Binary, c.options.Binary), slices.Concat(verb, n.Flags(), []string{
 		"--key-file", c.KeyFile, "--password-file", c.PasswordFile,
 		"--listen-peer", address(n.port), "--listen-client", address(n.port),
-	}, c.options.Flags, n.ExtraFlags))
+	}, c.options.memoryFlags(), c.options.Flags, n.ExtraFlags))
 }
 
 func (n *Node) await(p *process) {

@@ -30,7 +30,8 @@ func (c *skewedClock) Wall() time.Time {
 // or cut the power it returns at once, and the process must exit.
 func Run(ctx context.Context, o server.Options, orders io.Reader) error {
 	disk, clock, decoder := faultfs.New(), &skewedClock{Clock: o.Clock}, json.NewDecoder(orders)
-	o.FS, o.Clock = disk, clock
+	reads := &slowReads{FS: disk}
+	o.FS, o.Clock = reads, clock
 	obey := func() error {
 		var hooks lab.Hooks
 		if err := decoder.Decode(&hooks); err != nil {
@@ -44,6 +45,7 @@ func Run(ctx context.Context, o server.Options, orders io.Reader) error {
 		disk.SetFull(hooks.Full)
 		disk.SetCapacity(o.DataDir, hooks.DiskBytes)
 		disk.SetThroughput(hooks.DiskMBPerSecond * 1e6)
+		reads.set(hooks.ReadDelay, hooks.PageCacheBytes)
 		clock.offset.Store(int64(hooks.ClockOffset))
 		return nil
 	}

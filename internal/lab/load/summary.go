@@ -18,6 +18,8 @@ type Summary struct {
 	All         Spread  `json:"all"`
 	Reads       Spread  `json:"reads"`
 	Writes      Spread  `json:"writes"`
+	// Kinds tells hot, cold and new keys apart, if there are any but the first.
+	Kinds []Kind `json:"kinds,omitempty"`
 	// Headline is the write p99 of the worst pair of group and client zone,
 	// inside fault windows if there were any.
 	Headline      Latency           `json:"worst_write_p99_ms"`
@@ -83,6 +85,7 @@ func (t *Tally) Summarize() Summary {
 	s.All, s.Reads, s.Writes = spread(reads, writes), spread(reads), spread(writes)
 	s.Goodput = float64(s.All.Count-s.All.Failed) / t.Duration.Seconds()
 	s.Headline, s.HeadlineWhere = t.headline(faulted)
+	s.Kinds = t.kinds()
 	return s
 }
 

@@ -20,6 +20,8 @@ type Tally struct {
 	Errors map[string]uint64 `json:"errors"`
 	// Lateness is how long after they were due the generator got to requests.
 	Lateness Histogram `json:"lateness"`
+	// ByWarmth holds a cell for hot keys, one for cold and one for new, if there are any but the first.
+	ByWarmth []Cell `json:"by_warmth,omitempty"`
 }
 
 // Cell holds the latencies of one group as seen from one zone, outside fault
@@ -57,6 +59,13 @@ func (c *Cell) histogram(write, faulted bool) *Histogram {
 	return &c.Reads
 }
 
+func (c *Cell) merge(other Cell) {
+	c.Reads.merge(other.Reads)
+	c.Writes.merge(other.Writes)
+	c.FaultedReads.merge(other.FaultedReads)
+	c.FaultedWrites.merge(other.FaultedWrites)
+}
+
 // Merge adds another tally to t.
 func (t *Tally) Merge(other *Tally) {
 	t.Connections += other.Connections
@@ -64,13 +73,12 @@ func (t *Tally) Merge(other *Tally) {
 	for zone, cells := range other.Zones {
 		own := t.Zones[zone]
 		for group, cell := range cells {
-			sum := at(&own, group)
-			sum.Reads.merge(cell.Reads)
-			sum.Writes.merge(cell.Writes)
-			sum.FaultedReads.merge(cell.FaultedReads)
-			sum.FaultedWrites.merge(cell.FaultedWrites)
+			at(&own, group).merge(cell)
 		}
 		t.Zones[zone] = own
+	}
+	for warmth, cell := range other.ByWarmth {
+		at(&t.ByWarmth, warmth).merge(cell)
 	}
 	for group, freeze := range other.Freezes {
 		longest := at(&t.Freezes, group)

@@ -27,6 +27,10 @@ type codec struct {
 	out, scratch       []byte
 }
 
+func (g *Generator) newCodec() codec {
+	return codec{run: g.Name, minValue: g.workload.MinValue, maxValue: g.workload.MaxValue}
+}
+
 func appendCity(b []byte, city uint16) []byte {
 	return append(strconv.AppendUint(append(b, "{city"...), uint64(city), 10), '}')
 }
@@ -42,11 +46,14 @@ func (c *codec) command(arguments int, words ...string) {
 	c.words(words...)
 }
 
-func (c *codec) key(k check.Key, second bool) {
+func (c *codec) key(k check.Key, second bool) { c.out = resp.AppendBulk(c.out, c.nameOf(k, second)) }
+
+// nameOf returns bytes that are valid until the codec's next call.
+func (c *codec) nameOf(k check.Key, second bool) []byte {
 	b := append(append(appendCity(c.scratch[:0], k.City), ':'), c.run...)
 	b = append(append(append(b, ':'), k.Space.Family(second)...), ':')
 	c.scratch = strconv.AppendUint(b, uint64(k.Index), 10)
-	c.out = resp.AppendBulk(c.out, c.scratch)
+	return c.scratch
 }
 
 // valueOf returns bytes that are valid until the codec's next call.

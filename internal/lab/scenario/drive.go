@@ -49,6 +49,9 @@ func (d Drive) play(ctx context.Context, recorder *check.Recorder, report *Repor
 		return err
 	}
 	defer clients.Close()
+	if _, err := clients.Stock(ctx); err != nil {
+		return err
+	}
 	lab.Sleep(ctx, time.Until(d.Start))
 	tally := report.measure(ctx, clients, d.Pace, out, func(context.Context) {})
 	out.Say("reading every key back")

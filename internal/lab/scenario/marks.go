@@ -34,6 +34,9 @@ type Marks struct {
 	HotP99     time.Duration `yaml:"hot-p99"`
 	Bystanders float64
 
+	// CatchUp is how soon after the last fault has ended every node must be ready, and level with its leaders.
+	CatchUp time.Duration `yaml:"catch-up"`
+
 	MemoryMB int `yaml:"memory-mb"` // of any node
 	// MemoryGrowth bounds the peak of a run's last third over that of its second.
 	// It applies to runs long enough for caches to have filled.
@@ -66,6 +69,7 @@ func (s Scenario) missed(r *Report) []string {
 	m.limit("the worst write p99", r.Load.Headline, pass.Headline)
 	m.limit("the longest freeze", r.Load.Freeze, pass.Freeze)
 	m.limit("the start", load.Latency(r.StartSeconds*float64(time.Second)), pass.Start)
+	m.limit("catching up", r.CatchUp, pass.CatchUp)
 	m.leaders(pass, r)
 	if pass.Recovery > 0 && len(s.Faults) > 0 {
 		m.recovery(pass, r.Load.Timeline, s.Faults[0].At, s.Pace.Duration)

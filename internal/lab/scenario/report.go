@@ -32,6 +32,8 @@ type Report struct {
 	Events       []Event       `json:"events"`
 	StartSeconds float64       `json:"start_s,omitempty"`
 	Capacity     float64       `json:"capacity_per_s,omitempty"`
+	// CatchUp is measured only if it has a mark.
+	CatchUp load.Latency `json:"catch_up_ms,omitempty"`
 	// Reshuffles counts the drains and adds that were finished.
 	Reshuffles int `json:"reshuffles,omitempty"`
 
@@ -78,12 +80,18 @@ func (r *Report) Print(p *Printer) {
 	for i, s := range []load.Spread{l.Reads, l.Writes, l.All} {
 		p.row([]string{"reads", "writes", "all"}[i], columns, s.Count, s.Failed, s.P50, s.P99, s.P999)
 	}
+	for _, k := range l.Kinds {
+		p.row(k.Name, columns, k.Count, k.Failed, k.P50, k.P99, k.P999)
+	}
 	p.Say("")
 	p.row("goodput", "%.0f requests/s on %d connections", l.Goodput, l.Connections)
 	p.row("worst write p99", "%s, for %s", l.Headline, l.HeadlineWhere)
 	p.row("longest freeze", "%s", l.Freeze)
 	for _, cause := range slices.Sorted(maps.Keys(l.Errors)) {
 		p.row("failed attempts", "%d: %s", l.Errors[cause], cause)
+	}
+	if r.CatchUp > 0 {
+		p.row("caught up", "%s after the last fault, under load", r.CatchUp)
 	}
 	r.printLeaders(p)
 	r.printCosts(p)

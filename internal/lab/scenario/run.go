@@ -95,6 +95,9 @@ func (t *trial) prepare(ctx context.Context) error {
 	if config := t.cluster.Config(); t.Chaos {
 		t.Faults = slices.Concat(t.Faults, chaos(t.Workload.Seed, len(config.Nodes), config.Groups, t.Pace.Duration))
 	}
+	if err := t.stock(ctx); err != nil {
+		return err
+	}
 	if t.Relative {
 		capacity := t.clients.Run(ctx, capacityProbe).Summarize().Goodput
 		t.out.Say("a closed loop measured a capacity of %.0f requests a second", capacity)
@@ -119,7 +122,9 @@ func (t *trial) loadAndHarm(ctx context.Context) (errFaults error) {
 		running.Go(func() {
 			errFaults = d.play(ctx, loading, t.Faults)
 			t.report.Events = d.events
+			t.timeCatchUp(loading)
 		})
+		running.Go(func() { t.markExpiry(loading) })
 		if t.Reshuffle {
 			running.Go(func() { t.reshuffle(loading) })
 		}

@@ -28,6 +28,8 @@ type Scenario struct {
 	Cluster  lab.Options
 	Workload load.Workload
 	Pace     load.Pace
+	// Rest is how long the cluster is left to compact, after the workload's stock has been stored.
+	Rest time.Duration
 	// Relative means that rates are multiples of the cluster's capacity, which a
 	// closed loop measures first.
 	Relative bool
