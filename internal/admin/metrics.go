@@ -133,6 +133,7 @@ func (s scrape) clients(status *api.Status) {
 	s.counter("requests_joined_total", "Duplicates that joined a request in flight.", counters.Joined)
 	s.counter("requests_shed_total", "Requests refused because of overload.", counters.Shed)
 	s.counter("requests_costly_total", "Requests that had to wait for a permit because they were much work.", counters.Costly)
+	s.counter("reads_cold_total", "Reads that were parked while their data was fetched.", counters.ColdReads)
 	const readsHelp = "Reads served as leader, by what proved them fresh."
 	s.with("proof", "lease").counter("reads_total", readsHelp, counters.LeaseReads)
 	s.with("proof", "quorum").counter("reads_total", readsHelp, counters.QuorumReads)

@@ -104,7 +104,7 @@ func TestOneCommandOnColdKeysDoesNotHoldItsGroupPastTheDeadline(t *testing.T) {
 
 func TestNoMoreIsPrefetchedThanARequestCouldRead(t *testing.T) {
 	g := newHeavyGroup(t)
-	command := append(numbered("EXISTS", 2*slowReadsBeforePrefetch), slices.Repeat([]string{"{t}large"}, 10_000)...)
+	command := append(numbered("EXISTS", 128), slices.Repeat([]string{"{t}large"}, 10_000)...)
 	if cold, _ := onColdKeys(t, g, mustPrepare(t, command...)); cold.loaded == 0 || cold.loaded > 2*MaxWork {
 		t.Errorf("%d bytes were prefetched", cold.loaded)
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 // The meter prices a read as if its data were in memory. From a slow disk, the thousands that one
-// request may make in a row would hold its group for seconds. So once a wide request has met some
-// slow reads, all that it may yet read is fetched into the store's cache, many reads at a time.
+// request may make in a row would hold its group for seconds. So once a wide request has met a
+// slow read, all that it may yet read is fetched into the store's cache, many reads at a time.
 // That changes no reply, write or price, so replicas may differ in whether they do it.
 
 // Prefetcher is a Store whose reads may have to wait for a disk.
@@ -23,9 +23,7 @@ type Prefetcher interface {
 }
 
 const (
-	// slowReadsBeforePrefetch is more than chance, or the background work, is likely to cause.
-	slowReadsBeforePrefetch = 64
-	readsAtOnce             = 32
+	readsAtOnce = 32
 	// maxReads is the most that the meter allows one request.
 	maxReads = work.Max / work.PriceGet
 )
@@ -46,18 +44,28 @@ func membersFromStart(all Read, _ [][]byte) iter.Seq[Read] { return slices.Value
 
 // readAheadIfSlow readies a request for a store that turns out to be slow.
 func (x *execution) readAheadIfSlow(req *Request) {
-	store, ok := x.machine.hashed.Store.(Prefetcher)
-	if !ok || req.WideWork() == 0 {
-		return
+	if store, ok := x.machine.hashed.Store.(Prefetcher); ok && req.WideWork() > 0 {
+		x.readAheadOnceSlow(req.Body, store)
 	}
-	body, limit := req.Body, store.SlowReads()+slowReadsBeforePrefetch
+}
+
+func (x *execution) readAheadOnceSlow(body []byte, store Prefetcher) {
+	before := store.SlowReads()
 	x.BeforeRead = func() {
-		if store.SlowReads() >= limit {
+		if store.SlowReads() > before {
 			x.BeforeRead = nil
 			ahead := readAhead{x: x, store: store, bytesLeft: work.Max}
 			ahead.run(body)
 		}
 	}
+}
+
+// sweep is View.Sweep, whose keys are fetched side by side if the store turns out to be slow.
+func (x *execution) sweep(batch int) {
+	if batch > 0 || x.State.SweepsBriefly(x.Now) {
+		x.readRangesAheadIfSlow()
+	}
+	x.Sweep(batch)
 }
 
 // readAhead fetches no more than the meter could let the request read.

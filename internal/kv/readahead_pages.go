@@ -23,7 +23,7 @@ func (x *execution) readRangesAheadIfSlow() {
 	if !ok || x.Ahead != nil {
 		return
 	}
-	x.Ahead = &rangesAhead{readAhead{store: store, bytesLeft: work.Max}, store.SlowReads() + slowReadsBeforePrefetch}
+	x.Ahead = &rangesAhead{readAhead{store: store, bytesLeft: work.Max}, store.SlowReads() + 1}
 }
 
 // rangesAhead implements keyspace.Ahead.

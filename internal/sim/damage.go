@@ -37,9 +37,9 @@ func (m *machine) stepOrSkip(work *core.Work) (outcome core.Result, err error) {
 		return work.Skip(), nil
 	}
 	if m.executor == nil {
-		if m.executor, err = core.NewExecutor(m.ID, m.data.store, m.cluster.Config.IDRetention); err != nil {
+		if m.executor, err = core.NewExecutor(m.ID, m.openStore(), m.cluster.Config.IDRetention); err != nil {
 			return outcome, err
 		}
 	}
-	return m.executor.Step(work)
+	return m.step(work)
 }

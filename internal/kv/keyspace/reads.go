@@ -26,11 +26,22 @@ type Ahead interface {
 	Fetch(reads []Read)
 }
 
+func (v *View) wantsReads() bool { return v.Ahead != nil && v.Ahead.IsWanted() }
+
+// announceExpiries names what the sweep reads for some keys: each one's record, and its note of removals.
+func (v *View) announceExpiries(entries []expiryEntry) {
+	reads := make([]Read, 0, 2*len(entries))
+	for _, e := range entries {
+		reads = append(reads, ReadOfRecord(e.key), Read{Key: appendRemovalKey(nil, positionOf(e.key))})
+	}
+	v.Ahead.Fetch(reads)
+}
+
 // ReadOf returns the read that Get makes.
 func (c *Collection) ReadOf(name []byte) Read { return Read{Key: c.appendKey(nil, name)} }
 
 // WantsNames reports whether to call ReadAhead. Replicas differ in that.
-func (c *Collection) WantsNames() bool { return c.view.Ahead != nil && c.view.Ahead.IsWanted() }
+func (c *Collection) WantsNames() bool { return c.view.wantsReads() }
 
 // ReadAhead takes the names of members that are about to be read. Nothing meters it.
 func (c *Collection) ReadAhead(names iter.Seq[[]byte]) {

@@ -1,0 +1,179 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// A state machine gives back a read whose data is not in memory. The read waits here, and holds up
+// nobody, while the world fetches that data. Then the state machine runs it again, from the start.
+//
+// Nothing that the fetch saw goes into the answer. The read was cleared to run before it missed,
+// and any later state of this leader's data is as good, so it is not cleared again. Its connection
+// sends nothing else for the slot until it is answered. See journal/cold-reads.md.
+const (
+	// MaxFetches is how many reads of all its groups a node fetches for at once.
+	MaxFetches = 128
+
+	// Bounds on the reads that wait. One that has waited maxColdWait for its fetch to begin is shed.
+	maxColdReads = 1 << 14
+	maxColdBytes = 32 << 20
+	maxColdWait  = 500 * time.Millisecond
+
+	reasonStuckRead = "stuck-read"
+)
+
+// coldReads holds the reads that a node's leaders have parked.
+type coldReads struct {
+	*shared
+	byRead       map[fetchKey]*fetch
+	queued       []*fetch           // oldest first
+	running      [MaxFetches]*fetch // by the lane that the world knows each by
+	freeLanes    []int
+	reads, bytes int
+}
+
+// fetchKey is the same for reads that are alike. They share a fetch, so that
+// clients who retry one that is stuck do not use up the lanes.
+type fetchKey struct {
+	group      *group
+	term, body uint64
+	permitted  bool
+}
+
+type fetch struct {
+	fetchKey
+	reads   []Read
+	since   time.Duration // when the first of those came
+	movedAt time.Duration // when it was last seen to make progress
+}
+
+func (c *coldReads) init(s *shared) {
+	c.shared, c.byRead = s, map[fetchKey]*fetch{}
+	for lane := range MaxFetches {
+		c.freeLanes = append(c.freeLanes, lane)
+	}
+}
+
+func (c *coldReads) park(g *group, reads []Read) {
+	for _, read := range reads {
+		if c.counters.ColdReads++; c.reads == maxColdReads || c.bytes+len(read.request.Body) > maxColdBytes {
+			g.turnAway(read, busy)
+			continue
+		}
+		key := fetchKey{g, read.term, xxhash.Sum64(read.request.Body), read.permitted}
+		f := c.byRead[key]
+		if f == nil {
+			f = &fetch{fetchKey: key}
+			c.byRead[key], c.queued = f, append(c.queued, f)
+		}
+		if len(f.reads) == 0 {
+			f.since = c.node.Awake()
+		}
+		f.reads, c.reads, c.bytes = append(f.reads, read), c.reads+1, c.bytes+len(read.request.Body)
+		c.begin()
+	}
+}
+
+// begin gives the free lanes to the oldest fetches, and sheds those that have waited too long for one.
+func (c *coldReads) begin() {
+	for now := c.node.Awake(); len(c.queued) > 0; c.queued[0], c.queued = nil, c.queued[1:] {
+		switch f, last := c.queued[0], len(c.freeLanes)-1; {
+		case !f.stillLed() || now-f.since > maxColdWait:
+			delete(c.byRead, f.fetchKey)
+			c.giveUp(f)
+		case last < 0:
+			return
+		default:
+			lane := c.freeLanes[last]
+			c.running[lane], c.freeLanes, f.movedAt = f, c.freeLanes[:last], now
+			c.world.Fetch(f.group.id, lane, kv.Rehearsal{Request: f.reads[0].request, UnixMilli: f.group.Guard.Clock.Time(), Permitted: f.permitted})
+		}
+	}
+}
+
+// stillLed reports whether the replica has led ever since the reads were cleared. Any
+// other may since have been removed, or have had its data replaced.
+func (f *fetch) stillLed() bool { return f.group.Guard.Leads() && f.group.Term() == f.term }
+
+// Fetched records that World.Fetch is done.
+func (rs *Replicas) Fetched(lane int) {
+	c := &rs.core.cold
+	f := c.running[lane]
+	c.running[lane], c.freeLanes = nil, append(c.freeLanes, lane)
+	delete(c.byRead, f.fetchKey)
+	if !f.stillLed() {
+		c.giveUp(f)
+	}
+	for _, read := range c.take(f) {
+		read.fetched = true
+		f.group.markDirty().apply.addRead(read)
+	}
+	c.begin()
+}
+
+func (c *coldReads) take(f *fetch) (reads []Read) {
+	for _, read := range f.reads {
+		c.reads, c.bytes = c.reads-1, c.bytes-len(read.request.Body)
+	}
+	reads, f.reads = f.reads, nil
+	return reads
+}
+
+func (c *coldReads) giveUp(f *fetch) {
+	why := noLeader
+	if f.stillLed() {
+		why = busy
+	}
+	for _, read := range c.take(f) {
+		f.group.turnAway(read, why)
+	}
+}
+
+// turnAway refuses a read that the state machine has given back, and ends its permit if it has one.
+func (g *group) turnAway(read Read, why outcome) {
+	if g.apply.readingCostly = g.apply.readingCostly && !read.permitted; why == busy {
+		g.shed(read.route)
+	} else {
+		g.reply(read.route, why, nil)
+	}
+}
+
+// tick deals with fetches that are stuck. One bad sector says nothing of the rest of the disk, so
+// only the group that needs it passes on its lead, to a replica that has a copy of its own.
+func (c *coldReads) tick() {
+	now := c.node.Awake()
+	for lane, f := range &c.running {
+		if f == nil {
+			continue
+		}
+		if c.world.Fetching(lane) {
+			f.movedAt = now
+		}
+		if !f.stillLed() || now-f.since > Deadline {
+			c.giveUp(f)
+		}
+		if stuck := now - f.movedAt; len(f.reads) > 0 && stuck >= c.node.Timing.Patience {
+			if next := f.group.upheldVoter(); next != 0 {
+				evidence := fmt.Sprintf("a read from the disk of %s has taken %s", c.name(c.config.Self), stuck.Round(time.Millisecond))
+				f.group.Guard.Leadership.HandOver(next, reasonStuckRead, evidence)
+			}
+		}
+	}
+	c.begin()
+}
+
+// stalledSince is when any fetch last moved, if every lane is taken, and otherwise now.
+func (c *coldReads) stalledSince() (at time.Duration) {
+	if len(c.freeLanes) > 0 {
+		return c.node.Awake()
+	}
+	for _, f := range &c.running {
+		at = max(at, f.movedAt)
+	}
+	return at
+}

@@ -1,0 +1,106 @@
+package kv
+
+import (
+	"math"
+
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+// A rehearsal runs a request, or a sweep, only so that the store fetches what it reads. That finds
+// whatever a command needs, however many rounds it takes: a tree's pages, or the keys that a script
+// computes. It shares nothing with the group's Machine, so any goroutine may run it, and all that it
+// yields is thrown away, so its store may be stale.
+
+// Source is what a rehearsal reads. It need not show any one state of the data.
+type Source interface {
+	Prefetcher
+	// These are as in Store.
+	Get(key []byte) (value []byte, found bool, err error)
+	ScanSome(start, end []byte, steps int, visit func(key, value []byte) bool) (resume []byte, err error)
+}
+
+const (
+	// freshIDMilli is the age up to which an ID is not worth fetching. IDs are stored in order of
+	// date, so its place is among what has just been written.
+	freshIDMilli = 1000
+	// maxRehearsedSteps bounds the deleted keys that one scan passes, which the meter does not.
+	maxRehearsedSteps = 1 << 16
+	// A sweep is rehearsed so long before it is due, and with the keys of the next few.
+	sweepAheadMilli, sweepsAhead = 1000, 3
+)
+
+// Rehearsal is work whose reads are worth fetching before it runs.
+type Rehearsal struct {
+	// Request must not change until the rehearsal has run.
+	Request   Request
+	UnixMilli int64
+	Permitted bool
+
+	sweep *keyspace.State
+}
+
+// NextSweep returns a rehearsal of the sweeps that are about to be due, if there are any. Its
+// place changes whenever they have moved on.
+func (m *Machine) NextSweep(unixMilli int64) (_ Rehearsal, place int64, soon bool) {
+	by := max(unixMilli, m.state.clock) + sweepAheadMilli
+	if m.state.keys.SweepDue(m.state.clock) > by {
+		return Rehearsal{}, 0, false
+	}
+	keys := m.state.keys
+	place = keys.Expiry.Next + keys.Expiry.NextHash + keys.Cleanup.First + by/keyspace.SweepRest
+	return Rehearsal{UnixMilli: by, Permitted: true, sweep: &keys}, place, true
+}
+
+// Run returns the work that it has done.
+func (r *Rehearsal) Run(source Source) (spent int) {
+	// Reads from different moments can make a collection that no real one could be.
+	defer func() { _ = recover() }()
+	m := newUnderstudy(source, r.UnixMilli)
+	m.alone.Permitted = r.Permitted
+	m.alone.Allow(len(r.Request.Body))
+	if r.sweep != nil {
+		m.state.keys = *r.sweep
+	}
+	x := m.begin(r.UnixMilli, &m.alone)
+	defer x.end()
+	if r.sweep != nil {
+		x.sweep(sweepsAhead * keyspace.SweepBatch)
+	} else {
+		x.rehearse(&r.Request, source)
+	}
+	return m.alone.Spent()
+}
+
+func (x *execution) rehearse(req *Request, source Source) {
+	x.writable = req.Write
+	x.decode(req)
+	x.readAheadOnceSlow(req.Body, source)
+	if req.Write && x.machine.idsOf(req).recall(x, req) {
+		return
+	}
+	x.run()
+}
+
+// newUnderstudy returns a machine that knows every command, honours every old ID, and starts no collection where one exists.
+func newUnderstudy(source Source, unixMilli int64) *Machine {
+	m := &Machine{level: level.Newest, state: state{clock: unixMilli, keys: keyspace.NewState()}}
+	m.hashed.Store, m.state.keys.Version = readOnly{source}, math.MaxInt64/2
+	m.store = m.hashed.Store
+	latest := newLatestDates(unixMilli - freshIDMilli)
+	m.clientIDs = idTable{space: keyspace.SpaceClientID, retention: unixMilli, span: &m.state.clientIDs, latest: latest}
+	m.internalIDs = idTable{space: keyspace.SpaceInternalID, retention: unixMilli, span: &m.state.internalIDs, latest: latest}
+	return m
+}
+
+// readOnly is a Store that drops all changes.
+type readOnly struct{ Source }
+
+func (readOnly) Set(_, _ []byte)         {}
+func (readOnly) Delete([]byte)           {}
+func (readOnly) DeleteRange(_, _ []byte) {}
+
+func (s readOnly) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	_, err := s.ScanSome(start, end, maxRehearsedSteps, visit)
+	return err
+}
