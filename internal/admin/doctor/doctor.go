@@ -31,6 +31,7 @@ func Examine(ctx context.Context, client *api.Client, config *cluster.Config) ([
 	surveys, elapsed := client.SurveyRepeatedly(ctx, config, looks, lookGap), (looks-1)*lookGap
 	first, latest := surveys[0], surveys[looks-1]
 	r := &report{Survey: latest, findings: lasting(surveys)}
+	r.replaying(first, elapsed)
 	r.overload(first)
 	r.clientPorts(client.PingClientPorts(ctx, latest))
 	return r.findings, Lines(first, latest, elapsed)
