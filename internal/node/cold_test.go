@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -48,6 +49,10 @@ func startColdRig(t *testing.T) *coldRig {
 		r.jobs.put(job{work: r.work([]string{"SET", fmt.Sprint(i), string(value)})})
 	}
 	r.settle()
+	other := r.node.store.Group(1) // dropping it flushes every group's writes
+	if err := errors.Join(other.WriteBatch(replica.Position{Term: 1, Index: 2}, founders), other.Drop()); err != nil {
+		t.Fatal(err)
+	}
 	stop()
 	o.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(r.delay))
 	t.Cleanup(r.open(o))
@@ -133,7 +138,7 @@ func TestAReplayFetchesItsKeysSideBySide(t *testing.T) {
 func TestAWriteIsFetchedForWhenItIsAppended(t *testing.T) {
 	r := startColdRig(t)
 	r.node.fetchAhead([]replica.Write{{Entries: r.deleteAll().Entries}})
-	for deadline := time.Now().Add(20 * time.Second); r.reads.Load() < coldKeys/4; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(10 * time.Second); r.reads.Load() < coldKeys/4; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("only %d reads were made", r.reads.Load())
 		}
