@@ -44,7 +44,11 @@ func (n *Node) SetHooks(change func(*Hooks)) error {
 
 func (n *Node) sendHooks() {
 	if n.process.running() && n.process.input != nil {
-		_ = json.NewEncoder(n.process.input).Encode(n.hooks) // a node that has just ended is told at its next start
+		hooks := n.hooks
+		if n.unlimited {
+			hooks.ReadDelay = 0
+		}
+		_ = json.NewEncoder(n.process.input).Encode(hooks) // a node that has just ended is told at its next start
 	}
 }
 

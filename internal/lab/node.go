@@ -35,9 +35,10 @@ type Node struct {
 	port    uint16 // where the process itself listens for peers and for clients
 	clients *proxy.Clients
 
-	mu      sync.Mutex
-	process *process
-	hooks   Hooks
+	mu        sync.Mutex
+	process   *process
+	hooks     Hooks
+	unlimited bool // see Options.LimitLater
 }
 
 // process is one life of a node.
@@ -67,7 +68,7 @@ func (c *Cluster) newNode(name, zone string) (*Node, error) {
 		DataDir: filepath.Join(c.Dir, name),
 		SealDir: filepath.Join(c.sealDir, name),
 		LogFile: filepath.Join(c.options.Logs, name+".log"),
-		cluster: c, port: own,
+		cluster: c, port: own, unlimited: c.options.LimitLater,
 		hooks: Hooks{DiskMBPerSecond: c.options.DiskMBPerSecond, ReadDelay: c.options.ReadDelay, PageCacheBytes: c.options.pageCacheBytes()},
 	}
 	if c.links != nil {
@@ -129,7 +130,7 @@ func (n *Node) serveCommand() *exec.Cmd {
 	return c.command(context.Background(), cmp.Or(n.Binary, c.options.Binary), slices.Concat(verb, n.Flags(), []string{
 		"--key-file", c.KeyFile, "--password-file", c.PasswordFile,
 		"--listen-peer", address(n.port), "--listen-client", address(n.port),
-	}, c.options.memoryFlags(), c.options.Flags, n.ExtraFlags))
+	}, n.memoryFlags(), c.options.Flags, n.ExtraFlags))
 }
 
 func (n *Node) await(p *process) {

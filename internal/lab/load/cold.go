@@ -1,6 +1,9 @@
 package load
 
 import (
+	"context"
+	"slices"
+
 	"github.com/tarrow/holdfast/internal/lab/check"
 )
 
@@ -60,6 +63,24 @@ func (t *thread) draw(hotCity bool) check.Op {
 		op.Key.City, op.Key.Index = uint16(number%w.Cities), uint32(w.Drivers+w.Stock+number/w.Cities)
 	}
 	return op
+}
+
+// Warm reads every hot key that the workload may use.
+func (g *Generator) Warm(ctx context.Context) {
+	w := &g.workload
+	_ = g.eachThread(func(t *thread) error {
+		t.readBack(ctx, func(yield func(check.Op) bool) {
+			for driver := slices.Index(g.threads, t); driver < w.Cities*w.Drivers; driver += len(g.threads) {
+				for space, weight := range w.weights() {
+					key := check.Key{Space: check.Space(space), City: uint16(driver % w.Cities), Index: uint32(driver / w.Cities)}
+					if weight > 0 && !yieldReads(check.Op{Key: key}, yield) {
+						return
+					}
+				}
+			}
+		})
+		return t.warmUp(ctx)
+	})
 }
 
 // result is the codec's, except for a read of the stock. The checker takes every key to

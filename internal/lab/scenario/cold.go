@@ -27,7 +27,14 @@ func (t *trial) stock(ctx context.Context) error {
 		return err
 	}
 	t.out.Say("that took %.1f s", time.Since(began).Seconds())
-	if lab.Sleep(ctx, t.Rest); w.Expiring > 0 {
+	lab.Sleep(ctx, t.Rest)
+	began = time.Now()
+	if err := t.cluster.Limit(ctx); err != nil {
+		return err
+	}
+	t.out.Say("the nodes were killed, and were ready again with nothing in memory in %.1f s", time.Since(began).Seconds())
+	t.clients.Warm(ctx)
+	if w.Expiring > 0 {
 		early := time.Until(expiry) - t.Pace.Duration/2
 		if early < 0 {
 			return fmt.Errorf("the keys expire %s too soon for the load; raise expire-in", -early.Round(time.Second))

@@ -58,6 +58,7 @@ type trial struct {
 
 func (t *trial) conduct(ctx context.Context, recorder *check.Recorder) (err error) {
 	began := time.Now()
+	t.Cluster.LimitLater = t.Workload.Stock+t.Workload.Expiring > 0
 	if t.cluster, err = lab.Start(ctx, t.Cluster); err != nil {
 		return err
 	}
