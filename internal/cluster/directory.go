@@ -48,8 +48,10 @@ func (nodes Nodes) Named(name string) (Node, error) {
 // file, so that nothing else need change when nodes, groups or slots come from elsewhere.
 type Directory struct {
 	Nodes
-	// Members has an element for each group, at its ID. A group need not own any slot.
+	// Members has an element for each group of keys, at its ID. A group need not own any slot.
 	Members []Members
+	// Catalog has no members until the cluster has one.
+	Catalog Members
 	Slots   *SlotTable
 }
 
@@ -59,7 +61,9 @@ func (c *Config) FirstDirectory() Directory {
 }
 
 // HasGroup reports whether a number, which may have come from outside, is the ID of a group.
-func (d Directory) HasGroup(id int) bool { return id >= 0 && id < len(d.Members) }
+func (d Directory) HasGroup(id int) bool {
+	return id >= 0 && id < len(d.Members) || id == int(CatalogID) && d.HasCatalog()
+}
 
 // Clone returns a directory that later changes of members do not reach.
 func (d Directory) Clone() Directory {

@@ -49,7 +49,7 @@ func (r *router) askForTime() (next time.Duration) {
 		} else {
 			q.spacing = 0 // it has no heartbeats to measure the links by
 		}
-		for _, voter := range r.known.Members[id].Voters {
+		for _, voter := range r.known.MembersOf(id).Voters {
 			if voter != r.config.Self && voter != leader && r.mesh.Level(voter) >= level.Fourth {
 				r.send(voter, link.Data, wire.Append(nil, kindAskTime, uint64(id), r.origin.nextTicket))
 			}

@@ -73,7 +73,7 @@ func (g *group) needsComparison() bool {
 // to group, so that groups which began together drift apart.
 func (g *group) comparisonPeriod() time.Duration {
 	every := cmp.Or(g.core.config.CompareEvery, DefaultCompareEvery)
-	return every - every/4/time.Duration(len(g.core.known.Members))*time.Duration(g.id)
+	return every - every/4/time.Duration(len(g.core.known.Members))*time.Duration(g.id%cluster.CatalogID)
 }
 
 // proposeComparison returns the entry's index, or zero if the replica takes no proposals now.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -37,17 +38,20 @@ func (d *Directory) init(s *shared, replicas *Replicas, foundings *foundings) {
 	d.health = newHealth(d)
 	d.census = census{shared: s, directory: d, replicas: replicas, foundings: foundings, answered: map[cluster.NodeID]bool{}, saidUnsure: map[cluster.NodeID]bool{}, saidLonger: map[cluster.NodeID]bool{}}
 	d.inUse = max(s.config.Self, cluster.NodeID(len(s.config.Cluster.Founders())))
+	if s.config.HasCatalog {
+		d.record(cluster.CatalogID, s.config.Cluster.FirstCatalog(s.known.Members))
+	}
 	for g, members := range s.config.Removals {
 		d.record(g, members)
 	}
 }
 
 func (d *Directory) record(g cluster.GroupID, members cluster.Members) (news bool) {
-	if members.Index <= d.known.Members[g].Index || len(members.Voters) == 0 {
+	if members.Index <= d.known.MembersOf(g).Index || len(members.Voters) == 0 {
 		return false
 	}
-	d.digest += (members.Index - d.known.Members[g].Index) * (2*uint64(g) + 1)
-	d.known.Members[g] = members
+	d.digest += (members.Index - d.known.MembersOf(g).Index) * (2*uint64(g) + 1)
+	d.known.SetMembers(g, members)
 	d.version++
 	if highest := slices.Max(members.All()); highest > d.inUse {
 		d.inUse = highest
@@ -100,7 +104,7 @@ func (d *Directory) gossip() {
 
 func (d *Directory) receiveDigest(from cluster.NodeID, digest uint64) {
 	if digest != d.digest {
-		d.send(from, link.Data, d.appendChangedPlacements(wire.Append(nil, kindPlacement)))
+		d.send(from, link.Data, d.appendChangedPlacements(wire.Append(nil, kindPlacement), from))
 	}
 }
 
@@ -112,7 +116,7 @@ func (d *Directory) votersByNearness(g cluster.GroupID) []cluster.NodeID {
 		}
 		return 1
 	}
-	voters := slices.DeleteFunc(slices.Clone(d.known.Members[g].Voters), func(id cluster.NodeID) bool { return id == d.config.Self })
+	voters := slices.DeleteFunc(slices.Clone(d.known.MembersOf(g).Voters), func(id cluster.NodeID) bool { return id == d.config.Self })
 	slices.SortStableFunc(voters, func(a, b cluster.NodeID) int { return cmp.Compare(distance(a), distance(b)) })
 	return voters
 }
@@ -133,14 +137,14 @@ func (d *Directory) Incomplete() bool {
 }
 
 func (d *Directory) sendPlacement(to cluster.NodeID, g cluster.GroupID) {
-	d.send(to, link.Data, d.appendList(wire.Append(nil, kindPlacement, uint64(g)), g, d.known.Members[g]))
+	d.send(to, link.Data, d.appendList(wire.Append(nil, kindPlacement, uint64(g)), g, d.known.MembersOf(g)))
 }
 
-// appendChangedPlacements appends the members of each group that are not its founders.
-func (d *Directory) appendChangedPlacements(b []byte) []byte {
-	for g, members := range d.known.Members {
-		if members.Index > cluster.FoundingIndex {
-			b = d.appendList(wire.Append(b, uint64(g)), cluster.GroupID(g), members)
+// appendChangedPlacements appends the members of each group that are not its founders, and the catalog's in any case.
+func (d *Directory) appendChangedPlacements(b []byte, to cluster.NodeID) []byte {
+	for g, members := range d.known.AllGroups() {
+		if g != cluster.CatalogID && members.Index > cluster.FoundingIndex || g == cluster.CatalogID && d.mesh.Level(to) >= level.Fourth {
+			b = d.appendList(wire.Append(b, uint64(g)), g, members)
 		}
 	}
 	return b

@@ -57,7 +57,7 @@ func (r *removed) askIfWhole() {
 	}
 	r.askAt = r.node.Awake() + r.node.Timing.Patience
 	for _, saved := range r.kept {
-		for _, voter := range r.known.Members[saved.Group].Voters {
+		for _, voter := range r.known.MembersOf(saved.Group).Voters {
 			r.send(voter, link.Data, wire.Append(nil, kindAskWhole, uint64(saved.Group)))
 		}
 	}
@@ -77,7 +77,7 @@ func (r *removed) receiveWhole(id cluster.GroupID, members cluster.Members) {
 		return
 	}
 	r.directory.learn(id, members)
-	if members.Index != r.known.Members[id].Index {
+	if members.Index != r.known.MembersOf(id).Index {
 		return
 	}
 	if _, kept := r.take(id); kept {

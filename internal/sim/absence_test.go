@@ -97,7 +97,7 @@ func (f *faults) outlastRetentions() {
 		reached.add("standstills", 1)
 	}
 	if away := slices.Clone(f.absent); len(away) > 0 {
-		f.After(f.upTo(2*time.Second), func() { f.comeBack(away, pick(f.random, f.records[f.anyGroup()].lists...)) })
+		f.After(f.upTo(2*time.Second), func() { f.comeBack(away, pick(f.random, f.records.of(f.anyGroup()).lists...)) })
 	}
 }
 

@@ -94,7 +94,7 @@ func (f *faults) partitionByHolders(*Node) {
 	g := f.anyGroup()
 	var holders []cluster.NodeID
 	for _, n := range f.nodes {
-		if s := n.image.groups[g]; max(s.last().Index, s.data.applied.Index) >= f.records[g].lastApplied() {
+		if s := n.image.groups.of(g); max(s.last().Index, s.data.applied.Index) >= f.records.of(g).lastApplied() {
 			holders = append(holders, n.ID)
 		}
 	}

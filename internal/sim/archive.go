@@ -27,11 +27,11 @@ type archivedRun struct {
 // Archive implements core.World. The bytes take the disk's time, along with the log's next sync.
 func (p *process) Archive(g cluster.GroupID, prev replica.Position, entries []*raftpb.Entry) {
 	for _, e := range entries {
-		if r := &p.cluster.records[g]; e.GetIndex() > r.lastApplied() {
+		if r := p.cluster.records.of(g); e.GetIndex() > r.lastApplied() {
 			p.cluster.Failf("group %d: %s archives entry %v, which is not committed", g, p.Name, positionOf(e))
 		}
 	}
-	a := &p.archives[g]
+	a := p.archives.of(g)
 	a.remove(func(run archivedRun) bool { return run.prev.Index >= prev.Index })
 	a.runs, a.bytes = append(a.runs, archivedRun{prev, entries}), a.bytes+sizeOf(entries)
 	p.unwritten += sizeOf(entries)
@@ -84,7 +84,7 @@ func (a *archive) read(after uint64) (prev replica.Position, entries []*raftpb.E
 
 // ReadArchive implements core.World.
 func (p *process) ReadArchive(g cluster.GroupID, to cluster.NodeID, after uint64) {
-	prev, entries := p.archives[g].read(after)
+	prev, entries := p.archives.of(g).read(after)
 	p.cluster.readFromArchives += len(entries)
 	p.cluster.After(p.disk.Apply, func() {
 		if p.alive() {
@@ -94,7 +94,7 @@ func (p *process) ReadArchive(g cluster.GroupID, to cluster.NodeID, after uint64
 }
 
 // ForgetArchive implements core.World.
-func (p *process) ForgetArchive(g cluster.GroupID) { p.archives[g] = archive{} }
+func (p *process) ForgetArchive(g cluster.GroupID) { *p.archives.of(g) = archive{} }
 
 // loseSomeArchived is what a loss of power does to files that were never synced.
 func (n *Node) loseSomeArchived() {

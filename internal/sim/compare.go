@@ -17,7 +17,7 @@ type sample struct {
 }
 
 func (m *machine) sample() {
-	if r := &m.cluster.records[m.group]; m.data.applied.Index > cluster.FoundingIndex && !m.data.lost && !m.data.diverged {
+	if r := m.cluster.records.of(m.group); m.data.applied.Index > cluster.FoundingIndex && !m.data.lost && !m.data.diverged {
 		r.samples = append(r.samples, sample{m.Node, m.data.clone()})
 	}
 }
@@ -37,15 +37,15 @@ func (c *Cluster) CompareReplicas() {
 			n.process.sampleReplicas()
 		}
 	}
-	for g := range c.records {
+	for g := range c.groups {
 		if c.err == nil {
-			c.compareSamples(cluster.GroupID(g))
+			c.compareSamples(g)
 		}
 	}
 }
 
 func (c *Cluster) compareSamples(g cluster.GroupID) {
-	r, reference, next := &c.records[g], kv.NewStoreAt(c.options.Level), 0
+	r, reference, next := c.records.of(g), kv.NewStoreAt(c.options.Level), 0
 	executor, err := core.NewExecutor(0, reference, c.Config.IDRetention)
 	slices.SortStableFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.applied.Index, b.applied.Index) })
 	for _, s := range r.samples {

@@ -13,7 +13,7 @@ func (n *Node) DamageData(g cluster.GroupID) {
 	if p == nil {
 		return
 	}
-	m := p.machines[g]
+	m := p.machine(g)
 	m.damageDue = true
 	m.queue(func() {
 		if m.damageDue = false; m.data.applied.Index == 0 {
@@ -23,7 +23,7 @@ func (n *Node) DamageData(g cluster.GroupID) {
 		m.sample()
 		m.lossUntold = m.lossUntold || !m.data.lost
 		m.data.store, m.data.lost, m.executor = kv.NewMemoryStore(), true, nil
-		onDisk := &p.image.groups[g].data
+		onDisk := &p.image.groups.of(g).data
 		onDisk.store, onDisk.lost = nil, true
 		p.post(func() {
 			m.lossUntold = false

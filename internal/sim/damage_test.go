@@ -47,6 +47,6 @@ func (f *faults) damageData(victim *Node) {
 
 // mayLackData counts damage that is still queued, and data that a crash would lose again.
 func mayLackData(n *Node, g cluster.GroupID) bool {
-	s := n.image.groups[g]
-	return s.data.lost || s.data.applied.Index < s.prev.Index || n.Running() && n.process.machines[g].damageDue
+	s := n.image.groups.of(g)
+	return s.data.lost || s.data.applied.Index < s.prev.Index || n.Running() && n.process.machine(g).damageDue
 }

@@ -20,7 +20,7 @@ type Digest struct {
 }
 
 // Digests returns every digest that any replica of a group has finished, oldest first.
-func (c *Cluster) Digests(g cluster.GroupID) []Digest { return c.records[g].digests }
+func (c *Cluster) Digests(g cluster.GroupID) []Digest { return c.records.of(g).digests }
 
 // digest follows an entry that is a comparison. As on a real node, the result comes later, and
 // not at all if the data is given up or another comparison begins first.
@@ -38,7 +38,7 @@ func (m *machine) digest(index uint64) {
 		}
 		m.digesting = nil
 		m.post(func() {
-			if r := &m.cluster.records[m.group]; m.data.store == store && m.installsQueued == installs {
+			if r := m.cluster.records.of(m.group); m.data.store == store && m.installsQueued == installs {
 				r.digests = append(r.digests, Digest{*hash, m.ID, m.cluster.now})
 				m.core.Replicas.Digested(m.group, *hash)
 			}
@@ -48,7 +48,7 @@ func (m *machine) digest(index uint64) {
 
 // checkDigest fails the run on a false alarm: two right replicas whose digests differ.
 func (m *machine) checkDigest(hash core.StateHash) {
-	r := &m.cluster.records[m.group]
+	r := m.cluster.records.of(m.group)
 	if earlier, known := r.rightDigests[hash.Index]; known && earlier != hash.Sum {
 		m.cluster.Failf("group %d: at entry %d, the digest of %s differs from that of another right replica", m.group, hash.Index, m.Name)
 	}

@@ -18,7 +18,7 @@ import (
 // package storage keeps.
 type Image struct {
 	mark
-	groups     []stored
+	groups     perGroup[stored]
 	records    map[cluster.GroupID]dispute.Record
 	peerCounts guard.SyncCounts // replaced, and never changed
 	extent     int
@@ -154,9 +154,9 @@ func (image *Image) recordLoss() {
 
 // old lists the replicas that are suspect for more than a missing seal.
 func (image Image) old() (groups []cluster.GroupID) {
-	for g, s := range image.groups {
+	for g, s := range image.groups.all() {
 		if image.knownOld && s.logged && (s.vote.Blank || s.vote.Suspect && !s.unsealed) {
-			groups = append(groups, cluster.GroupID(g))
+			groups = append(groups, g)
 		}
 	}
 	return groups
@@ -175,8 +175,8 @@ func (n *Node) recover() (replicas []replica.Saved) {
 	}
 	n.seal, image.damaged = image.mark, false
 	n.raiseExtent(0)
-	for g := range image.groups {
-		s := &image.groups[g]
+	for g := range image.groups.all() {
+		s := image.groups.of(g)
 		if !s.logged && s.data.applied.Index == 0 {
 			s.unsealed = false
 			continue
@@ -195,7 +195,7 @@ func (n *Node) recover() (replicas []replica.Saved) {
 		s.unsealed = !s.vote.Blank && (s.vote.Suspect && s.unsealed || !s.vote.Suspect && doubted)
 		s.vote.Suspect = s.vote.Suspect || doubted
 		replicas = append(replicas, replica.Saved{
-			Group: cluster.GroupID(g), VoteState: s.vote, Commit: s.commit,
+			Group: g, VoteState: s.vote, Commit: s.commit,
 			Applied: s.data.applied, Members: s.data.members, DataLost: s.data.lost, Prev: s.prev, Entries: slices.Clone(s.entries),
 		})
 	}
@@ -217,9 +217,9 @@ func (n *Node) VouchForFile() {
 // removals is what the disk remembers of the groups that have removed the node.
 func (image Image) removals() map[cluster.GroupID]cluster.Members {
 	removals := map[cluster.GroupID]cluster.Members{}
-	for g, s := range image.groups {
+	for g, s := range image.groups.all() {
 		if s.removal.Index != 0 {
-			removals[cluster.GroupID(g)] = s.removal
+			removals[g] = s.removal
 		}
 	}
 	return removals
@@ -252,7 +252,7 @@ func (n *Node) Wipe() {
 func (n *Node) InitAgain() {
 	n.Wipe()
 	n.tracef("is given to init")
-	n.image = foundingImage(n.ID, n.cluster.Config.FirstPlacement(), true)
+	n.image = foundingImage(n.ID, n.cluster.firstPlacement(), true)
 	n.sealedExtent = 0
 	n.image.foundAt(n.cluster.options.Level)
 	if n.seal.sequence > 1 {
@@ -264,7 +264,7 @@ func (n *Node) InitAgain() {
 // FoundAgain starts another cluster on the founders that are not paused, as if each had been given to init and
 // vouched for. The invariants then concern that cluster alone, so the other nodes must apply no more entries.
 func (c *Cluster) FoundAgain() {
-	placement := c.Config.FirstPlacement()
+	placement := c.firstPlacement()
 	for _, n := range c.nodes[:c.options.Nodes] {
 		if !n.Paused() {
 			n.Wipe()
@@ -285,7 +285,7 @@ func (c *Cluster) FoundAgain() {
 // does if the data is lost: past the entries that named holders, and with no trace of them.
 func (n *Node) SkipHolders(g cluster.GroupID) {
 	n.Crash()
-	d := &n.image.groups[g].data
+	d := &n.image.groups.of(g).data
 	d.store, d.lost, d.members.Holders, d.members.Birth = nil, true, nil, 0
 }
 

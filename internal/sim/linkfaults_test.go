@@ -158,7 +158,7 @@ func (f *faults) strand(*Node) {
 func standsForElection(n *Node, g cluster.GroupID) bool {
 	return n.Running() && slices.ContainsFunc(n.process.unsynced, func(b batch) bool {
 		return slices.ContainsFunc(b.writes, func(w replica.Write) bool {
-			return w.Group == g && w.VoteState.Vote == n.ID && w.VoteState.Term > n.cluster.records[g].term
+			return w.Group == g && w.VoteState.Vote == n.ID && w.VoteState.Term > n.cluster.records.of(g).term
 		})
 	})
 }

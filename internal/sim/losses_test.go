@@ -90,7 +90,7 @@ func (f *faults) vouchForShortGroups() {
 			continue
 		}
 		for _, n := range voters(f.Cluster, g) {
-			if n.image.groups[g].unsealed && !trusted(n, g) && f.lost[replicaID{n, g}] == 0 {
+			if n.image.groups.of(g).unsealed && !trusted(n, g) && f.lost[replicaID{n, g}] == 0 {
 				n.Crash()
 				n.Vouch(g)
 				n.Start()
@@ -131,7 +131,7 @@ func (f *faults) survivable(g cluster.GroupID, lists ...cluster.Members) bool {
 			return false
 		}
 		promised := minority(min(len(list.Voters), f.Config.Replicas))
-		for _, earlier := range f.records[g].lists {
+		for _, earlier := range f.records.of(g).lists {
 			if f.lostOf(g, earlier) > max(promised, minority(len(earlier.Voters))) {
 				return false
 			}
@@ -155,6 +155,6 @@ func (f *faults) lostOf(g cluster.GroupID, list cluster.Members) (count int) {
 // removed reports whether a node is no member, and a majority has that on disk.
 func (f *faults) removed(g cluster.GroupID, id cluster.NodeID) bool {
 	knowing := slices.DeleteFunc(voters(f.Cluster, g), func(n *Node) bool { return !knowsMembers(n, g) })
-	wasVoter := f.records[g].previous.IsVoter(id)
+	wasVoter := f.records.of(g).previous.IsVoter(id)
 	return !f.Members(g).Has(id) && (!wasVoter || len(knowing) >= f.Members(g).Quorum())
 }

@@ -35,7 +35,7 @@ func newOperators(c *Cluster) operators {
 
 // possibleLists returns a group's members, and those that a proposal may yet make.
 func (f *faults) possibleLists(g cluster.GroupID) []cluster.Members {
-	r := &f.records[g]
+	r := f.records.of(g)
 	lists := []cluster.Members{r.members}
 	for _, p := range f.proposals {
 		superseded := len(r.applied) > 0 && r.applied[len(r.applied)-1].GetTerm() > p.term
@@ -144,7 +144,7 @@ func (f *faults) replace(g cluster.GroupID, old cluster.NodeID, candidates []*No
 func (f *faults) strikeRemoved(*Node) {
 	g, share := f.anyGroup(), pick(f.random, 0.5, 1)
 	for _, n := range f.nodes {
-		wasMember := slices.ContainsFunc(f.records[g].lists, func(list cluster.Members) bool { return list.Has(n.ID) })
+		wasMember := slices.ContainsFunc(f.records.of(g).lists, func(list cluster.Members) bool { return list.Has(n.ID) })
 		if wasMember && !f.Members(g).Has(n.ID) && f.mayStrike(n) && f.chance(share) {
 			pick(f.random, f.crash, f.powerOff, f.wipe, f.loseData)(n)
 		}
@@ -153,7 +153,7 @@ func (f *faults) strikeRemoved(*Node) {
 
 // partitionByOldList leaves the voters of an earlier list with each other.
 func (f *faults) partitionByOldList(*Node) {
-	f.splitFor(f.about(3*time.Second), pick(f.random, f.records[f.anyGroup()].lists...).Voters)
+	f.splitFor(f.about(3*time.Second), pick(f.random, f.records.of(f.anyGroup()).lists...).Voters)
 }
 
 // splitFor heals the links within each side, and for a while cuts those between the two.

@@ -23,9 +23,9 @@ type Node struct {
 	sealedExtent int                // beside the seal
 	steady       guard.SteadyRecord // likewise
 	process      *process
-	archives     []archive // by group
-	logged       int       // bytes of entries, by all its processes
-	unupgraded   bool      // see Options.Unupgraded
+	archives     perGroup[archive]
+	logged       int  // bytes of entries, by all its processes
+	unupgraded   bool // see Options.Unupgraded
 	joining      bool
 }
 
@@ -141,7 +141,7 @@ func (n *Node) Status(g cluster.GroupID) (status core.GroupStatus, found bool) {
 	if n.process == nil {
 		return status, false
 	}
-	for _, s := range n.process.core.Replicas.Status() {
+	for _, s := range n.process.statuses() {
 		if s.ID == int(g) {
 			return s, true
 		}

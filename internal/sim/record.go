@@ -65,7 +65,7 @@ func (r *record) synced(id cluster.NodeID, entries []*raftpb.Entry) {
 
 // checkEntries runs as a replica declares entries committed.
 func (p *process) checkEntries(g cluster.GroupID, work *core.Work) {
-	r := &p.cluster.records[g]
+	r := p.cluster.records.of(g)
 	for _, e := range work.Entries {
 		at := positionOf(e)
 		if at.Index > r.lastApplied() {
@@ -101,7 +101,7 @@ func (r *record) underPrevious(at replica.Position) bool {
 // may not yet know that the last has committed, and the entries after the next
 // may commit along with it.
 func (p *process) checkDurable(g cluster.GroupID, at replica.Position, after cluster.Members) {
-	r := &p.cluster.records[g]
+	r := p.cluster.records.of(g)
 	majority := func(m cluster.Members) bool {
 		outsider := func(id cluster.NodeID) bool { return !m.IsVoter(id) }
 		return len(slices.DeleteFunc(slices.Clone(r.holders[at]), outsider)) >= m.Quorum()
@@ -123,12 +123,12 @@ func (m *machine) checkOrder(work *core.Work) {
 
 func (p *process) checkElection(g cluster.GroupID, term uint64) {
 	c := p.cluster
-	r := &c.records[g]
+	r := c.records.of(g)
 	if first := r.leaders[term]; first != nil {
 		c.Failf("group %d: %s is elected in term %d, which %s has already led", g, p.Name, term, first.Name)
 	}
 	r.leaders[term], r.ledBy[term], r.term = p.Node, p, max(r.term, term)
-	if r.switchedAt[p] == 0 && p.machines[g].data.members.Index == r.members.Index {
+	if r.switchedAt[p] == 0 && p.machine(g).data.members.Index == r.members.Index {
 		r.switchedAt[p] = r.members.Index // it started with the latest list on its disk
 	}
 	for _, n := range c.nodes {
@@ -142,9 +142,12 @@ func (p *process) checkElection(g cluster.GroupID, term uint64) {
 // may hold false leases, since it never relies on them.
 func (p *process) checkLeases() {
 	c := p.cluster
-	for i := range c.records {
-		g, latest := cluster.GroupID(i), c.records[i].term
-		if term := p.core.Replicas.Leads(g); term != 0 && term < latest && c.options.LeaseReads {
+	if !c.options.LeaseReads {
+		return
+	}
+	for g := range c.groups {
+		latest := c.records.of(g).term
+		if term := p.core.Replicas.Leads(g); term != 0 && term < latest {
 			if status, _ := p.Status(g); status.Leased {
 				c.Failf("group %d: %s holds a lease in term %d after the election of term %d", g, p.Name, term, latest)
 			}

@@ -80,7 +80,7 @@ func (t *transfers) start(seed [32]byte) {
 
 // SendSnapshot implements core.World.
 func (p *process) SendSnapshot(g cluster.GroupID, to cluster.NodeID, term uint64) {
-	m := p.machines[g]
+	m := p.machine(g)
 	p.transfers.begun++
 	m.queue(func() {
 		if m.data.lost {
@@ -165,7 +165,7 @@ func (p *process) writeSnapshot(w *snapshotWriter) {
 // followChanges decides what comes after all that has been written: the group's changes
 // since then, if the log does not reach back to them, or else the end.
 func (p *process) followChanges(w *snapshotWriter) {
-	switch latest := p.machines[w.group].data; {
+	switch latest := p.machine(w.group).data; {
 	case w.whole:
 		w.outgoing.Close(nil)
 	case p.core.Replicas.SnapshotReached(w.group, w.to, w.term, w.data.applied.Index) || latest.applied == w.data.applied:

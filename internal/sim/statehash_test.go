@@ -90,7 +90,7 @@ func (c *Cluster) expectRightCopies(g cluster.GroupID) {
 	}
 }
 
-func (c *Cluster) appliedAnywhere(g cluster.GroupID) uint64 { return c.records[g].lastApplied() }
+func (c *Cluster) appliedAnywhere(g cluster.GroupID) uint64 { return c.records.of(g).lastApplied() }
 
 // reportedCommit is all that an operator can know. It may be less, if reboots have stopped the group.
 func (c *Cluster) reportedCommit(g cluster.GroupID) (commit uint64) {

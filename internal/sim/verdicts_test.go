@@ -35,7 +35,7 @@ func TestRivalOrdersAmongFaults(t *testing.T) {
 		}
 		f.end()
 		c.Run(SettleWithin)
-		if len(c.records[g].verdicts) == 0 {
+		if len(c.records.of(g).verdicts) == 0 {
 			c.settleDispute(g, c.reportedCommit)
 		}
 		c.expectRightCopies(g)

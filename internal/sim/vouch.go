@@ -6,7 +6,7 @@ import "github.com/tarrow/holdfast/internal/cluster"
 // missing seal, and overrules no evidence of loss.
 func (n *Node) Vouch(g cluster.GroupID) {
 	n.recover()
-	if s := &n.image.groups[g]; s.unsealed {
+	if s := n.image.groups.of(g); s.unsealed {
 		s.vote.Suspect = false
 	}
 }

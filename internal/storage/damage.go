@@ -218,7 +218,7 @@ func (s *Store) recallCondemned() error {
 	names, err := s.disk.List(s.options.Dir)
 	for _, name := range names {
 		var id cluster.GroupID
-		if _, err := fmt.Sscanf(name, condemnedPrefix+"%d", &id); err == nil && id < cluster.Slots {
+		if _, err := fmt.Sscanf(name, condemnedPrefix+"%d", &id); err == nil && id < cluster.GroupIDs {
 			s.Group(id).condemn(errors.New("it was condemned before the restart"))
 		}
 	}

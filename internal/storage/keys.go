@@ -36,7 +36,7 @@ func keysIn(group cluster.GroupID, section byte) pebble.KeyRange {
 }
 
 func placeOf(key []byte) (group cluster.GroupID, section byte, err error) {
-	if len(key) < keyPrefixBytes || binary.BigEndian.Uint16(key) >= cluster.Slots || key[2] == sectionEnd {
+	if len(key) < keyPrefixBytes || binary.BigEndian.Uint16(key) >= cluster.GroupIDs || key[2] == sectionEnd {
 		return 0, 0, fmt.Errorf("%w: a key belongs to no group", ErrDamaged)
 	}
 	return cluster.GroupID(binary.BigEndian.Uint16(key)), key[2], nil
@@ -58,7 +58,7 @@ func (p progress) append(b []byte) []byte {
 	return wire.AppendMembers(wire.Append(b, p.applied.Term, p.applied.Index), p.members)
 }
 
-func readGroup(r *wire.Reader) cluster.GroupID { return cluster.GroupID(r.UpTo(cluster.Slots - 1)) }
+func readGroup(r *wire.Reader) cluster.GroupID { return cluster.GroupID(r.UpTo(cluster.GroupIDs - 1)) }
 
 func readProgress(r *wire.Reader) progress {
 	var holders cluster.Holders

@@ -70,7 +70,7 @@ func (g *Group) storedRoot() (stored root, found bool, err error) {
 
 // removeMasks comes before any use of the data. Data that is too damaged for it is never used.
 func (s *Store) removeMasks() error {
-	for id := range cluster.GroupID(cluster.Slots) {
+	for id := range cluster.GroupID(cluster.GroupIDs) {
 		if g := s.existingGroup(id); g != nil && g.Usable() {
 			if err := g.use(g.removeMask); err != nil && !isDamage(err) {
 				return err

@@ -1,0 +1,77 @@
+package cluster
+
+import (
+	"iter"
+	"slices"
+)
+
+// CatalogID is the ID of the catalog, the group that records the cluster itself and owns no slot.
+// No cluster has more groups of keys than slots, so none of those can come to have it.
+const CatalogID GroupID = Slots
+
+// GroupIDs is how many IDs of groups there are, the catalog's included.
+const GroupIDs = Slots + 1
+
+// FullSize is how many voters a group should have. The catalog has two more than the others, if the cluster was founded with that many nodes.
+func (c *Config) FullSize(g GroupID) int {
+	if g == CatalogID && len(c.Founders()) >= c.Replicas+2 {
+		return c.Replicas + 2
+	}
+	return c.Replicas
+}
+
+// FirstCatalog returns the catalog's founders. A census does not count the asker's own voters, so each
+// is the node that shares fewest groups with those chosen before it.
+func (c *Config) FirstCatalog(placement []Members) Members {
+	ring, size := interleaveZones(c.Founders()), c.FullSize(CatalogID)
+	limit, inZone, shared := zoneLimit(ring, size), map[string]int{}, map[NodeID]int{}
+	catalog := Members{Index: FoundingIndex}
+	for range size {
+		fitting := slices.DeleteFunc(slices.Clone(ring), func(n Node) bool { return inZone[n.Zone] == limit || catalog.IsVoter(n.ID) })
+		next := slices.MinFunc(fitting, func(a, b Node) int { return shared[a.ID] - shared[b.ID] })
+		catalog.Voters = append(catalog.Voters, next.ID)
+		inZone[next.Zone]++
+		for _, members := range placement {
+			if members.IsVoter(next.ID) {
+				for _, id := range members.Voters {
+					shared[id]++
+				}
+			}
+		}
+	}
+	return catalog
+}
+
+// HasCatalog reports whether the cluster is known to have a catalog. One of the third level has none.
+func (d *Directory) HasCatalog() bool { return d.Catalog.Index != 0 }
+
+// MembersOf returns the members of a group, which may be the catalog.
+func (d *Directory) MembersOf(g GroupID) Members {
+	if g == CatalogID {
+		return d.Catalog
+	}
+	return d.Members[g]
+}
+
+// SetMembers replaces them.
+func (d *Directory) SetMembers(g GroupID, members Members) {
+	if g == CatalogID {
+		d.Catalog = members
+	} else {
+		d.Members[g] = members
+	}
+}
+
+// AllGroups yields each group with its members, in the order of their IDs, and so the catalog last.
+func (d *Directory) AllGroups() iter.Seq2[GroupID, Members] {
+	return func(yield func(GroupID, Members) bool) {
+		for g, members := range d.Members {
+			if !yield(GroupID(g), members) {
+				return
+			}
+		}
+		if d.HasCatalog() {
+			yield(CatalogID, d.Catalog)
+		}
+	}
+}
