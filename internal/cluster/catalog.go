@@ -75,3 +75,6 @@ func (d *Directory) AllGroups() iter.Seq2[GroupID, Members] {
 		}
 	}
 }
+
+// CatalogAnswers reports whether the catalog is large enough to answer a census in the place of every node.
+func (c *Config) CatalogAnswers() bool { return c.FullSize(CatalogID) > c.Replicas }

@@ -1,14 +1,12 @@
 package core_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
@@ -35,33 +33,22 @@ func electsWithin(c *sim.Cluster, limit time.Duration, nodes []*sim.Node) bool {
 
 // The power fails, and n6 does not return. It has no part in the group.
 func TestADeadMachineStopsNoGroupInWhichItHasNoPart(t *testing.T) {
-	c := afterPowerCut(t, sim.Options{Spares: 1, CensusSkipsOne: true})
+	c := afterPowerCut(t, sim.Options{Spares: 1, Catalog: true})
 	if !electsWithin(c, 5*time.Second, c.Nodes()[:5]) {
 		t.Fatalf("the group has no leader, although all its voters run\n%s", c.Describe(0))
 	}
 	mustReply(t, c, c.Node(1), "$1\r\nv\r\n", "GET", "k")
 }
 
-func TestByDefaultADeadMachineStopsNoGroupInWhichItHasNoPart(t *testing.T) {
-	c := afterPowerCut(t, sim.Options{Spares: 1})
-	var symptom error
-	if !electsWithin(c, 5*time.Second, c.Nodes()[:5]) {
-		symptom = errors.New("the group has no leader, although all its voters run")
-	}
-	knownbug.Expect(t, "M1", symptom)
-}
-
 func TestTwoDeadMachinesStopNoGroupInWhichTheyHaveNoPart(t *testing.T) {
-	c := afterPowerCut(t, sim.Options{Nodes: 30, CensusSkipsOne: true})
-	var symptom error
+	c := afterPowerCut(t, sim.Options{Nodes: 30, Catalog: true})
 	if !electsWithin(c, 5*time.Second, c.Nodes()[:28]) {
-		symptom = errors.New("the group has no leader, although all its voters run")
+		t.Errorf("the group has no leader, although all its voters run\n%s", c.Describe(0))
 	}
-	knownbug.Expect(t, "M1", symptom)
 }
 
 func TestADeadMachineStopsTheBirthOfNoOtherGroup(t *testing.T) {
-	c := sim.New(sim.Options{Nodes: 6, Unvouched: true, CensusSkipsOne: true})
+	c := sim.New(sim.Options{Nodes: 6, Unvouched: true})
 	c.Node(6).Crash()
 	if !electsWithin(c, 5*time.Second, nil) {
 		t.Fatalf("the group has no leader, although all its founders run\n%s", c.Describe(0))
@@ -75,7 +62,6 @@ func TestACensusLeavesNoNodeOutUnlessTwoWouldRemember(t *testing.T) {
 		"an older program may have made a removal": {Spares: 1, Level: level.Third},
 		"a group of one has only one to remember":  {Replicas: 1, Spares: 1},
 	} {
-		o.CensusSkipsOne = true
 		c := afterPowerCut(t, o)
 		if electsWithin(c, 8*time.Second, c.Nodes()[:c.Config.Replicas]) || c.Err() != nil {
 			t.Errorf("a leader was elected although %s; error: %v", why, c.Err())
@@ -85,7 +71,7 @@ func TestACensusLeavesNoNodeOutUnlessTwoWouldRemember(t *testing.T) {
 
 // n1 is removed and added again, and the others are drained. They return from when they were the only two voters.
 func TestTheCensusForAShortListLeavesNoNodeOut(t *testing.T) {
-	c := sim.New(sim.Options{Replicas: 3, CensusSkipsOne: true})
+	c := sim.New(sim.Options{Replicas: 3})
 	c.ExpectRecovery(sim.SettleWithin)
 	handOver := func(from, to cluster.NodeID) {
 		c.Run(time.Second)
@@ -125,7 +111,7 @@ func TestAGroupShrinksToOneVoterOnlyIfTheClusterHasNoOtherNode(t *testing.T) {
 // The census for the founders' list finds the two replacements, whichever of the new members is dead.
 func TestACensusThatLeavesOneNodeOutStillFindsANewerList(t *testing.T) {
 	for _, dead := range []cluster.NodeID{6, 7} {
-		c := sim.New(sim.Options{Spares: 2, CensusSkipsOne: true})
+		c := sim.New(sim.Options{Spares: 2})
 		c.ExpectRecovery(sim.SettleWithin)
 		c.Run(time.Second)
 		c.Node(3).Crash()
@@ -144,7 +130,7 @@ func TestACensusThatLeavesOneNodeOutStillFindsANewerList(t *testing.T) {
 
 // The founders' files lack n7. Only n6 says so, and it has no part in the group.
 func TestACensusDoesNotLeaveOutANodeWithALongerFile(t *testing.T) {
-	c := afterPowerCut(t, sim.Options{Spares: 2, CensusSkipsOne: true})
+	c := afterPowerCut(t, sim.Options{Spares: 2})
 	c.Node(6).Start()
 	old := *c.Config
 	old.Nodes = old.Nodes[:6]
@@ -159,7 +145,7 @@ func TestACensusDoesNotLeaveOutANodeWithALongerFile(t *testing.T) {
 
 // n6 answers, and dies. Once n5 has restarted, that answer is too old, and two nodes are silent.
 func TestACensusThatLeftOneNodeOutEndsWhenANewProcessAppears(t *testing.T) {
-	c := afterPowerCut(t, sim.Options{Spares: 2, NoRelay: true, CensusSkipsOne: true})
+	c := afterPowerCut(t, sim.Options{Spares: 2, NoRelay: true})
 	c.Node(5).SetDisk(sim.Disk{LogStalled: true}) // so that the census ends, and the election does not
 	if electsWithin(c, 5*time.Second, c.Nodes()[:6]) {
 		t.Fatal("a leader was elected without the vote of n5")
@@ -174,7 +160,7 @@ func TestACensusThatLeftOneNodeOutEndsWhenANewProcessAppears(t *testing.T) {
 
 // The five are as init left them, and n6 has the data of another cluster.
 func TestACensusDoesNotLeaveOutANodeThatItRefuses(t *testing.T) {
-	c := sim.New(sim.Options{Nodes: 6, Unvouched: true, CensusSkipsOne: true})
+	c := sim.New(sim.Options{Nodes: 6, Unvouched: true})
 	for _, n := range c.Nodes() {
 		founding := cluster.FoundingAt(level.Newest)
 		if n.ID == 6 {

@@ -54,6 +54,9 @@ func (rs *Replicas) Change(id cluster.GroupID, c replica.Change) (done bool, err
 	if g.ballotBarsChange(c) {
 		return false, replica.ErrBusy
 	}
+	if err := rs.core.Catalog.awaitRecord(g, c); err != nil {
+		return false, err
+	}
 	done = c.Done(g.Members())
 	err = g.Leader.ProposeChange(c)
 	return done && err == nil, err
@@ -116,7 +119,7 @@ func (rs *Replicas) Retire() (pending int) {
 // Leaderless counts the groups that this node could help to elect a leader.
 func (rs *Replicas) Leaderless() (count int) {
 	for _, g := range rs.held {
-		if g.Guard.Leader() == 0 && !g.Guard.Isolated() {
+		if g.Guard.Leader() == 0 && !g.Guard.Isolated() && g.id != cluster.CatalogID {
 			count++
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // member, stays down. No write may be lost, and if only one is down, and is no member, the group must recover without it.
 func TestFormerMembersAreRolledBackWhileAMachineIsDead(t *testing.T) {
 	sweep(t, 1000, 20, func(seed int, trace io.Writer) error {
-		c := New(Options{Seed: uint64(seed), Replicas: 3 + 2*(seed%2), Spares: 1 + seed/2%4, CensusSkipsOne: true, Trace: trace})
+		c := New(Options{Seed: uint64(seed), Replicas: 3 + 2*(seed%2), Spares: 1 + seed/2%4, Trace: trace})
 		c.ExpectRecovery(SettleWithin)
 		c.Run(time.Second)
 		mayLose := minority(c.Config.Replicas)

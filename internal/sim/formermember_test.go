@@ -185,6 +185,20 @@ func TestFormerMembersWhoseFilesLackOneLaterMemberElectNobodyWhileBothAreDown(t 
 	}
 }
 
+// As above, but the founders had run with the file that lists n6, so it is just like a spare that has died.
+func TestFormerMembersWhoKnewOneLaterMemberAsASpareElectNobodyWhileBothAreDown(t *testing.T) {
+	c := replacedUnseen(t)
+	crashSpares(c)
+	old := *c.Config
+	old.Nodes = old.Nodes[:6]
+	c.Config = &old
+	for _, n := range c.nodes[:5] {
+		n.VouchForFile()
+	}
+	startFounders(c)
+	knownbug.Expect(t, "K9", electsNobody(t, c))
+}
+
 // The disk of n5 is put back without a reboot, so the extent beside its seal still shows that there is a sixth node.
 func TestAFormerMemberThatIsRolledBackWithItsFileElectsNobodyIfItRemembersMoreNodes(t *testing.T) {
 	c := replacedUnseen(t)

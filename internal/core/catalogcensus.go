@@ -1,0 +1,40 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+// canAnswerFor reports whether the catalog's voters can take the place of every node in a replica's census. The
+// group's own members do not count among them, since those are the very disks that are in doubt.
+func (c *Catalog) canAnswerFor(g *group) bool {
+	outside := slices.DeleteFunc(slices.Clone(c.known.Catalog.Voters), c.known.MembersOf(g.id).Has)
+	return c.config.Cluster.CatalogAnswers() && len(outside) >= c.enough() && (g.level == 0 || g.recordsLists())
+}
+
+// recordsLists reports whether the group has had the catalog record every removal since this replica's data.
+func (g *group) recordsLists() bool {
+	return g.level >= level.Fourth || g.core.config.Founding == cluster.FoundingAt(level.Fourth)
+}
+
+// takeCensus asks the catalog about a replica that needs a census, and tells its guard once enough voters know no newer list.
+func (c *Catalog) takeCensus(g *group, round uint64) {
+	members := c.known.MembersOf(g.id)
+	answers := c.count(g, func(id cluster.NodeID, a listAnswer) bool { return a.round == round && !members.Has(id) })
+	if answers >= c.enough() && c.config.Cluster.CatalogAnswers() && g.recordsLists() && !c.node.FileIsShort {
+		g.markDirty().Guard.Recovery.CatalogKnowsNoNewer = true
+		g.Guard.Place()
+	} else {
+		c.ask(g, c.node.Timing.Timeout/2)
+	}
+}
+
+// heardAllBut reports whether every other voter of the catalog has said what it holds, whether or not that counts.
+func (c *Catalog) heardAllBut(silent cluster.NodeID, g *group, round uint64) bool {
+	return !slices.ContainsFunc(c.known.Catalog.Voters, func(id cluster.NodeID) bool {
+		answer, any := g.inquiry.answers[id]
+		return id != silent && (!any || answer.round != round)
+	})
+}
