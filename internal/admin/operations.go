@@ -46,12 +46,15 @@ func (h *handler) take(ctx context.Context, step api.Step) error {
 	if step.Action == api.RaiseDirectory {
 		return h.Node.RaiseDirectoryLevel(step.Level)
 	}
+	if step.Action == api.FoundCatalog {
+		return h.Node.FoundCatalog(ctx, step.Founders)
+	}
 	topology := h.Node.Topology()
 	if !topology.HasGroup(step.Group) {
 		return fmt.Errorf("there is no group %d", step.Group)
 	}
 	group := cluster.GroupID(step.Group)
-	if step.Action != api.Keep && topology.Members[group].Index != step.MembersIndex {
+	if step.Action != api.Keep && topology.MembersOf(group).Index != step.MembersIndex {
 		return replica.ErrStalePlan // the leader checks again as it proposes a change
 	}
 	if step.Action == api.RaiseLevel {
@@ -79,7 +82,7 @@ func (h *handler) take(ctx context.Context, step api.Step) error {
 
 func (h *handler) backup(w http.ResponseWriter, r *http.Request) {
 	group, err := strconv.Atoi(r.PathValue("group"))
-	if err != nil || !h.Node.Topology().HasGroup(group) {
+	if err != nil || !h.Node.Topology().HasGroup(group) || group == api.CatalogID {
 		http.Error(w, "there is no such group", http.StatusNotFound)
 		return
 	}

@@ -20,12 +20,23 @@ func (c *Config) FullSize(g GroupID) int {
 	return c.Replicas
 }
 
-// FirstCatalog returns the catalog's founders. A census does not count the asker's own voters, so each
-// is the node that shares fewest groups with those chosen before it.
+// FirstCatalog returns the catalog's founders at the cluster's birth.
 func (c *Config) FirstCatalog(placement []Members) Members {
-	ring, size := interleaveZones(c.Founders()), c.FullSize(CatalogID)
+	return Members{Index: FoundingIndex, Voters: c.PlaceCatalog(c.Founders(), placement)}
+}
+
+// LateCatalog returns the first list of a catalog that is founded after its cluster. That is
+// newer than FirstCatalog, which a node of a restored cluster may have taken for granted.
+func LateCatalog(voters []NodeID) Members {
+	return Members{Index: FoundingIndex + 1, Term: FoundingIndex, Voters: voters}
+}
+
+// PlaceCatalog chooses the catalog's voters among some nodes. A census does not count the asker's own voters, so each
+// is the node that shares fewest groups with those chosen before it.
+func (c *Config) PlaceCatalog(nodes []Node, placement []Members) []NodeID {
+	ring, size := interleaveZones(nodes), min(c.FullSize(CatalogID), len(nodes))
 	limit, inZone, shared := zoneLimit(ring, size), map[string]int{}, map[NodeID]int{}
-	catalog := Members{Index: FoundingIndex}
+	var catalog Members
 	for range size {
 		fitting := slices.DeleteFunc(slices.Clone(ring), func(n Node) bool { return inZone[n.Zone] == limit || catalog.IsVoter(n.ID) })
 		next := slices.MinFunc(fitting, func(a, b Node) int { return shared[a.ID] - shared[b.ID] })
@@ -39,7 +50,7 @@ func (c *Config) FirstCatalog(placement []Members) Members {
 			}
 		}
 	}
-	return catalog
+	return catalog.Voters
 }
 
 // HasCatalog reports whether the cluster is known to have a catalog. One of the third level has none.

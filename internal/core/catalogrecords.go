@@ -40,8 +40,10 @@ func (c *Catalog) awaitRecord(g *group, change replica.Change) error {
 	}
 	holders := c.count(g, func(_ cluster.NodeID, a listAnswer) bool { return a.index >= members.Index })
 	needed := min(c.enough(), len(c.known.Catalog.Voters))
+	absent := func(id cluster.NodeID) bool { return id != c.config.Self && !g.Guard.Leadership.Supporting(id) }
 	// A catalog that has lost too many voters to record anything must shed them first. They then never answer again.
-	goneForGood := g.id == cluster.CatalogID && removesVoter && change.Force && !g.Guard.Leadership.Supporting(change.Node)
+	goneForGood := g.id == cluster.CatalogID && removesVoter && change.Force && absent(change.Node) &&
+		len(slices.DeleteFunc(slices.Clone(members.Voters), absent)) < needed
 	if holders >= needed || goneForGood {
 		return nil
 	}

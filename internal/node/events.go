@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 )
 
@@ -16,6 +17,10 @@ type eventLog struct {
 }
 
 func (w *world) Report(e core.LeaderEvent) {
+	if e.Group == int(cluster.CatalogID) { // no client feels that, so it is no part of the history of leaders
+		w.options.Logger.Info("the catalog's lead changed", "event", e.Kind, "term", e.Term, "node", e.Leader, "reason", e.Reason)
+		return
+	}
 	w.options.Logger.Info("leader "+e.Kind, "group", e.Group, "term", e.Term,
 		"leader", e.Leader, "previous", e.Previous, "reason", e.Reason, "evidence", e.Evidence)
 	l := &w.events

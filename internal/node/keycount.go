@@ -1,5 +1,7 @@
 package node
 
+import "github.com/tarrow/holdfast/internal/cluster"
+
 // LedKeys returns how many keys were in the groups that this node led, at most about a second ago.
 // Each group has one leader, so the counts of all nodes add up to the cluster's. It never waits for the loop.
 func (n *Node) LedKeys() int64 { return n.ledKeys.Load() }
@@ -8,7 +10,7 @@ func (n *Node) LedKeys() int64 { return n.ledKeys.Load() }
 func (n *Node) countLedKeys() {
 	var keys int64
 	for g, m := range n.machines {
-		if n.core.Replicas.Leads(g) != 0 {
+		if g != cluster.CatalogID && n.core.Replicas.Leads(g) != 0 {
 			keys += m.keyCount.Load()
 		}
 	}

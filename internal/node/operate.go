@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,13 +40,18 @@ func (n *Node) until(ctx context.Context, step func() (done bool, err error)) er
 // Change takes one step in changing the members of a group that this node
 // leads, and returns once the step is in effect. It may safely be repeated.
 func (n *Node) Change(ctx context.Context, g cluster.GroupID, c replica.Change) error {
-	return n.until(ctx, func() (bool, error) {
+	var obstacle error
+	err := n.until(ctx, func() (bool, error) {
 		done, err := n.core.Replicas.ChangeWithinZones(g, c)
-		if errors.Is(err, replica.ErrBusy) {
+		if obstacle = err; errors.Is(err, replica.ErrBusy) {
 			return false, nil
 		}
 		return done, err
 	})
+	if err != nil && ctx.Err() != nil {
+		return cmp.Or(obstacle, err)
+	}
+	return err
 }
 
 // RaiseLevel raises the level of a group that this node leads, and returns once that is

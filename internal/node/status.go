@@ -16,6 +16,8 @@ type Status struct {
 	Node   string             `json:"node"`
 	Zone   string             `json:"zone"`
 	Groups []core.GroupStatus `json:"groups"`
+	// Catalog describes the node's replica of the catalog, if it has one.
+	Catalog *core.GroupStatus `json:"catalog,omitempty"`
 	// Levels are those that the program can run.
 	Levels level.Range `json:"levels"`
 	// Kept lists the groups that have removed this node, and whose data it still keeps.
@@ -68,6 +70,7 @@ func (n *Node) Status() Status {
 	_ = n.ask(func() error {
 		s.Groups, s.Peers, s.Links = n.core.Replicas.Status(), n.core.Peers(), n.core.Links()
 		s.Counters, s.Disk.Stall, s.Kept = n.core.Counters(), n.core.Disk.Stall(), n.core.Replicas.Kept()
+		s.Catalog = n.core.Catalog.Status()
 		s.Keys, s.Refused = n.keyStatus(), n.core.Refusals()
 		s.LogMemory.Bytes, s.LogMemory.Unapplied = n.core.Replicas.LogMemory()
 		s.Sickness = n.core.Sickness()

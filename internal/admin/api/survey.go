@@ -28,6 +28,8 @@ type Survey struct {
 	Unreachable map[string]string
 	// Groups is indexed by group.
 	Groups []Group
+	// Catalog is nil unless one of its replicas answered.
+	Catalog *Group
 }
 
 // Group is a group as its replicas report it.
@@ -106,6 +108,7 @@ func NewSurvey(config *cluster.Config, statuses map[string]*Status, unreachable 
 		s.Groups[id] = Group{GroupStatus: core.GroupStatus{ID: id}, Replicas: map[string]core.GroupStatus{}}
 	}
 	for _, status := range s.Answers() {
+		s.hearCatalog(status)
 		for _, report := range status.Groups {
 			if report.ID >= 0 && report.ID < config.Groups {
 				s.Groups[report.ID].hear(status.Node, report)
@@ -148,7 +151,7 @@ func (s *Survey) Retired(name string) bool {
 // Vacant reports whether a node does not answer and is known to be in no group.
 func (s *Survey) Vacant(name string) bool {
 	mayHold := func(g Group) bool { return len(g.Replicas) == 0 || g.Has(name) }
-	return s.Statuses[name] == nil && !slices.ContainsFunc(s.Groups, mayHold)
+	return s.Statuses[name] == nil && !slices.ContainsFunc(s.Groups, mayHold) && (s.Catalog == nil || !s.Catalog.Has(name))
 }
 
 // Load counts, by node name, the replicas that each node holds and the groups

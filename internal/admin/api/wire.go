@@ -79,20 +79,22 @@ type Step struct {
 	Level level.Level `json:"level,omitempty"`
 	// Dispute is the number of the one that a Keep settles.
 	Dispute uint64 `json:"dispute,omitempty"`
+	// Founders is for FoundCatalog.
+	Founders []string `json:"founders,omitempty"`
 }
 
 func (s Step) String() string {
 	switch {
 	case s.Action == RaiseLevel:
-		return fmt.Sprintf("group %d: raise to level %d", s.Group, s.Level)
+		return fmt.Sprintf("%s: raise to level %d", GroupName(s.Group), s.Level)
 	case s.Action == Keep:
-		return fmt.Sprintf("group %d: keep the copy of %s", s.Group, s.Node)
+		return fmt.Sprintf("%s: keep the copy of %s", GroupName(s.Group), s.Node)
 	case s.Action == AddLearner:
-		return fmt.Sprintf("group %d: add %s as a learner", s.Group, s.Node)
+		return fmt.Sprintf("%s: add %s as a learner", GroupName(s.Group), s.Node)
 	case s.Action == MoveLeader && s.Node == "":
-		return fmt.Sprintf("group %d: hand the lead over", s.Group)
+		return fmt.Sprintf("%s: hand the lead over", GroupName(s.Group))
 	case s.Action == MoveLeader:
-		return fmt.Sprintf("group %d: move the lead to %s", s.Group, s.Node)
+		return fmt.Sprintf("%s: move the lead to %s", GroupName(s.Group), s.Node)
 	}
-	return fmt.Sprintf("group %d: %s %s", s.Group, s.Action, s.Node)
+	return fmt.Sprintf("%s: %s %s", GroupName(s.Group), s.Action, s.Node)
 }

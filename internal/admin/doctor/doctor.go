@@ -88,6 +88,7 @@ func Diagnose(s *api.Survey) []Finding {
 	r.margins()
 	r.lag()
 	r.membership()
+	r.catalog()
 	r.rosters()
 	if len(r.findings) == 0 { // a fault may be why the leads moved, and is no time to move them back
 		r.piledLeads()

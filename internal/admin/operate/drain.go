@@ -63,8 +63,8 @@ func Replace(from, to string) Goal {
 func Evict(name string) Goal {
 	return func(s *api.Survey) ([]Task, error) {
 		var tasks []Task
-		for _, g := range s.Groups {
-			if !g.Led || g.Has(name) {
+		for _, g := range s.All() {
+			if !g.Led && g.ID != api.CatalogID || g.Has(name) {
 				task := remove(g, name)
 				task.Step.Force = true
 				tasks = append(tasks, task)
@@ -79,7 +79,7 @@ func Evict(name string) Goal {
 func vacate(name, successor string, choose func(s *api.Survey, g api.Group, held map[string]int) (string, error)) Goal {
 	return func(s *api.Survey) ([]Task, error) {
 		held, _ := s.Load()
-		var tasks []Task
+		tasks := vacateCatalog(s, name, successor)
 		for _, g := range s.Groups {
 			switch {
 			case !g.Led:

@@ -23,10 +23,10 @@ type Keep struct {
 
 // NewKeep returns the order for the dispute with a number, or for the present one if that is zero.
 func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error) {
-	if group < 0 || group >= len(s.Groups) {
+	if isCatalog := group == api.CatalogID && s.Catalog != nil; !isCatalog && (group < 0 || group >= len(s.Groups)) {
 		return Keep{}, fmt.Errorf("there is no group %d; give a number from 0 to %d", group, len(s.Groups)-1)
 	}
-	g, k := s.Groups[group], Keep{Group: group, Node: node}
+	g, k := s.Group(group), Keep{Group: group, Node: node}
 	if !slices.Contains(g.Voters, node) {
 		return k, fmt.Errorf("%s is not known to vote in group %d; choose one of %v", node, group, g.Voters)
 	}
@@ -58,7 +58,7 @@ func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error)
 
 // Goal is met when the leader has this order's verdict in force, and every replica that answers has a copy that was kept.
 func (k Keep) Goal(s *api.Survey) ([]Task, error) {
-	g := s.Groups[k.Group]
+	g := s.Group(k.Group)
 	var pending []string
 	copying := false
 	for _, name := range slices.Sorted(maps.Keys(g.Replicas)) {

@@ -26,7 +26,7 @@ func RaiseLevel(to level.Level, without []string) Goal {
 // checkJoiners returns an error if a task would add a node whose program could not read the group's data.
 func checkJoiners(s *api.Survey, tasks []Task) error {
 	for _, task := range tasks {
-		joiner, at := s.Statuses[task.Step.Node], s.Groups[task.Group].Level
+		joiner, at := s.Statuses[task.Step.Node], s.Group(task.Group).Level
 		if task.Step.Action == api.AddLearner && joiner != nil && joiner.Levels.Newest < at {
 			return fmt.Errorf("%s runs %s, which does not know level %d of group %d; restart it with the program that the others run", joiner.Node, joiner.Version, at, task.Group)
 		}

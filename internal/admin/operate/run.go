@@ -95,7 +95,7 @@ func (o Operator) work(ctx context.Context, survey *api.Survey, tasks []Task) ou
 	for i, task := range tasks {
 		if task.Wait == "" {
 			// A step is planned only for a leader that answered under a name in the file.
-			leader, _ := o.Cluster.Named(survey.Groups[task.Group].Leader)
+			leader, _ := o.Cluster.Named(survey.Group(task.Group).Leader)
 			taking.Go(func() { failures[i] = o.Nodes.Take(ctx, leader, task.Step) })
 		}
 	}
@@ -111,7 +111,7 @@ func (o Operator) work(ctx context.Context, survey *api.Survey, tasks []Task) ou
 		case task.Wait == "":
 			round.taken = append(round.taken, task.Step)
 		case round.obstacle == "":
-			round.obstacle = fmt.Sprintf("group %d: %s", task.Group, task.Wait)
+			round.obstacle = fmt.Sprintf("%s: %s", api.GroupName(task.Group), task.Wait)
 		}
 		round.copying = round.copying || task.Copying
 	}

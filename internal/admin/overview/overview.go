@@ -8,8 +8,9 @@ import (
 
 // Overview is a cluster at a glance.
 type Overview struct {
-	Nodes  []Node  `json:"nodes"`
-	Groups []Group `json:"groups"`
+	Nodes   []Node  `json:"nodes"`
+	Groups  []Group `json:"groups"`
+	Catalog *Group  `json:"catalog,omitempty"`
 }
 
 // The states of a Node.
@@ -54,6 +55,8 @@ type Group struct {
 	Absent []string `json:"absent,omitempty"`
 	// Blocked says why the leader can commit nothing, if that is so.
 	Blocked string `json:"blocked,omitempty"`
+	// Waiting is set for the catalog alone, since no node's row speaks for that.
+	Waiting string `json:"waiting,omitempty"`
 	// Jump says why the group holds to its steady time, if it does.
 	Jump string `json:"jump,omitempty"`
 }
@@ -62,7 +65,7 @@ type Group struct {
 func New(s *api.Survey) *Overview {
 	o := &Overview{}
 	lag := map[string]uint64{}
-	for _, g := range s.Groups {
+	for _, g := range s.All() {
 		row := Group{ID: g.ID, Leader: g.Leader, Term: g.Term, Commit: g.Commit, Voters: g.Voters, Learners: g.Learners, Blocked: g.Blocked}
 		row.Jump = g.DescribeJump()
 		for _, follower := range g.Followers {
@@ -72,7 +75,11 @@ func New(s *api.Survey) *Overview {
 				row.Absent = append(row.Absent, follower.Node)
 			}
 		}
-		o.Groups = append(o.Groups, row)
+		if g.ID == api.CatalogID {
+			row.Waiting, o.Catalog = g.Waiting, &row
+		} else {
+			o.Groups = append(o.Groups, row)
+		}
 	}
 	held, led := s.Load()
 	backlogs := s.Backlogs()

@@ -33,6 +33,7 @@ func (o *Overview) Print(w io.Writer, everyGroup bool) error {
 	o.printBacklogs(w)
 	o.printBlocked(w)
 	o.printJump(w)
+	o.printCatalog(w)
 	listed := slices.DeleteFunc(slices.Clone(o.Groups), Group.settled)
 	fmt.Fprintf(w, "\n%d of %d groups have a leader that every voter supports, and no learner.\n", len(o.Groups)-len(listed), len(o.Groups))
 	if everyGroup || len(o.Groups) <= fewGroups {
@@ -66,6 +67,16 @@ func (o *Overview) printBlocked(w io.Writer) {
 			fmt.Fprintf(w, "%sGroup %d takes no writes: %s.\n", gap, g.ID, g.Blocked)
 			gap = ""
 		}
+	}
+}
+
+func (o *Overview) printCatalog(w io.Writer) {
+	switch c := o.Catalog; {
+	case c == nil:
+	case c.Leader == "":
+		fmt.Fprintf(w, "\nThe catalog is on %s. It has no leader, which stops no request: it %s.\n", cell(c.Voters...), c.Waiting)
+	default:
+		fmt.Fprintf(w, "\nThe catalog is on %s, and %s leads it.\n", cell(c.Voters...), c.Leader)
 	}
 }
 

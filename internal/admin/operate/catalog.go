@@ -1,0 +1,56 @@
+package operate
+
+import (
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+)
+
+// vacateCatalog returns the next task, if there is one, in taking a node out of the catalog. The catalog has more
+// voters than the other groups, and if no node can take one's place it does without, down to as many as they have.
+func vacateCatalog(s *api.Survey, name, successor string) []Task {
+	g := s.Group(api.CatalogID)
+	if !g.Has(name) {
+		return nil
+	}
+	if !g.Led || slices.Contains(g.Learners, name) || len(g.Voters) > s.FullSize(g) {
+		return []Task{remove(g, name)}
+	}
+	if heir := catalogHeir(s, g, name, successor); heir != "" {
+		return []Task{moveUnlessRivalled(s, g, name, heir)}
+	}
+	if len(g.Voters) <= s.Cluster.Replicas {
+		return []Task{{Group: g.ID, Wait: "no node can take the place of " + name + "; start a new one in its zone, and use `holdfast replace`"}}
+	}
+	task := remove(g, name)
+	task.Step.Force = true
+	return []Task{task}
+}
+
+// catalogHeir prefers the successor, then the choice of an earlier round, and then the serving node that
+// shares fewest groups with the catalog's other voters. It returns "" if none keeps the zone rule.
+func catalogHeir(s *api.Survey, catalog api.Group, name, successor string) string {
+	held, _ := s.Load()
+	var serving []string
+	for _, status := range s.Answers() {
+		if held[status.Node] > 0 {
+			serving = append(serving, status.Node)
+		}
+	}
+	shared, staying := map[string]int{}, without(catalog.Voters, name)
+	for _, g := range s.Groups {
+		if slices.ContainsFunc(staying, g.Has) {
+			for _, voter := range g.Voters {
+				shared[voter]++
+			}
+		}
+	}
+	slices.SortStableFunc(serving, func(a, b string) int { return shared[a] - shared[b] })
+	learners := slices.DeleteFunc(slices.Clone(catalog.Learners), func(learner string) bool { return s.Statuses[learner] == nil })
+	for _, heir := range slices.Concat([]string{successor}, learners, serving) {
+		if heir != "" && !slices.Contains(catalog.Voters, heir) && keepsZoneRule(s, catalog, name, heir) {
+			return heir
+		}
+	}
+	return ""
+}
