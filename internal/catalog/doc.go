@@ -2,6 +2,4 @@
 //
 // The catalog is an ordinary group with no slots, and its records are ordinary commands. A list of members in
 // it is one that the group has already committed, so it decides nothing about a group. journal/catalog.md has its rules.
-//
-// The package is pure.
 package catalog

@@ -89,7 +89,7 @@ func (p *process) Fetch(g cluster.GroupID, lane int, read kv.Rehearsal) {
 	}
 	c.After(took, func() {
 		if p.alive() {
-			read.Run(p.machines[g].cold)
+			read.Run(p.machine(g).cold)
 			p.post(func() { p.core.Replicas.Fetched(lane) })
 		}
 	})
