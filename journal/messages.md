@@ -38,8 +38,17 @@ In one run, with six nodes and Python clients on two busy cores, one publisher's
 
 ## What is left
 
-- `PUBLISH` in a transaction or a script, which Redisson's locks need. The leader could post when it applies the entry, but only the leader of the entry's own term, and only for a channel of that group.
 - A post that is in flight when its leader dies waits out its deadline, and holds up its connection meanwhile.
 - A subscriber is not told when the board has dropped what it had yet to fetch.
 - Each board may take 8 MiB, and nothing bounds their sum on a node that leads many groups.
 - A subscriber names all its channels in each look, so a thousand channels on a busy connection are slow.
+
+## Publishing from a script or a transaction
+
+| Option | Verdict |
+| --- | --- |
+| The leader posts as it applies the entry | That reaches only the channels of its own group, and plain channels are all in one. Not built. |
+| The messages ride back with the reply, and the client's session posts them | Chosen. The core needs no change, and the reply is recorded with its messages, so whichever hedged copy answers has them. |
+| The same under `ONCE`, but with the messages left out of the record | Retries that wait together share the first reply, so both would post. `ONCE` refuses to publish instead. |
+
+The write's reply does not wait for the post. If it did, a committed write would become `UNKNOWN` whenever the channel's group was down.

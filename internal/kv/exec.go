@@ -1,6 +1,9 @@
 package kv
 
-import "github.com/tarrow/holdfast/internal/resp"
+import (
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/resp"
+)
 
 // These commands are made by Transaction; clients cannot send them as they are.
 var (
@@ -86,6 +89,8 @@ func (x *execution) runAll(commands [][]byte) error {
 		spec := x.command(args[0])
 		if string(args[0]) == literalSpec.Name {
 			spec = &literalSpec
+		} else if spec == nil && x.machine.level >= level.Fourth {
+			spec = announcers[string(args[0])]
 		} else if spec != nil && spec.WholeGroup() {
 			return errMalformed
 		}

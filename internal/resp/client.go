@@ -29,6 +29,7 @@ const (
 	Array   Kind = '*'
 	Map     Kind = '%'
 	Set     Kind = '~'
+	Push    Kind = '>'
 	Double  Kind = ','
 	Boolean Kind = '#'
 	Null    Kind = '_' // also RESP2's "$-1" and "*-1"

@@ -57,7 +57,7 @@ func nextToken(b []byte) (kind Kind, count, size int) {
 	switch number, valid := parseNumber(line[1:], maxDeclaredBytes); {
 	case kind == Bulk && valid:
 		size += number + len("\r\n")
-	case kind == Array, kind == Set, kind == pairs, kind == pair, kind == sections, kind == sectionTag:
+	case kind == Array, kind == Set, kind == Push, kind == pairs, kind == pair, kind == sections, kind == sectionTag:
 		count = number
 	case kind == Map:
 		count = 2 * number

@@ -46,7 +46,7 @@ func (p *pipeline) answerBatch(b *slotBatch, reply []byte) {
 	word := string(errorWord(reply))
 	if word == "" {
 		for element := range resp.Elements(reply) {
-			p.answer(b.requests.pop(), element)
+			p.answer(b.requests.pop(), p.keepPosts(element))
 		}
 	}
 	refused := kv.Removes

@@ -27,15 +27,18 @@ func publishing(kind kv.Topic) func(*Session, [][]byte) []byte {
 	return func(s *Session, args [][]byte) []byte {
 		switch {
 		case !s.permits(args[0], auth.Write):
-			return nil
 		case len(args[1]) > kv.MaxChannel:
-			return replyLongChannel
+			s.refuse(args[0], replyLongChannel)
 		case len(args[2]) > kv.MaxValue:
-			return replyLongMessage
+			s.refuse(args[0], replyLongMessage)
+		case !s.inMulti():
+			data := kv.Post(kind+kv.Topic(args[1]), args[2])
+			data.Write = true // to the outbox, for which a late one is in doubt
+			s.submit(&request{data: data, task: s.publish})
+		case s.makeRoomInMulti(sizeOf(args)):
+			s.transaction.needs |= auth.Write
+			s.queued(s.transaction.QueuePost(args))
 		}
-		data := kv.Post(kind+kv.Topic(args[1]), args[2])
-		data.Write = true // to the outbox, for which a late one is in doubt
-		s.submit(&request{data: data, task: s.publish})
 		return nil
 	}
 }

@@ -33,7 +33,7 @@ func (p *pipeline) ask(r *request, group *cluster.GroupID, data kv.Request, done
 
 // finishWith ends a task with the reply to one last call.
 func (p *pipeline) finishWith(r *request, group *cluster.GroupID, data kv.Request) {
-	p.ask(r, group, data, func(reply []byte) { p.finishTask(r, reply) })
+	p.ask(r, group, data, func(reply []byte) { p.finishTask(r, p.keepPosts(reply)) })
 }
 
 // askAll passes every group's reply to done, in order. If it runs out of time, one refusal stands for the rest.
