@@ -14,7 +14,14 @@ It costs 17 bytes of prefix for each row, and a pending entry has two. `XADD` to
 Since a group is part of the key, `WATCH` sees its changes, which Redis hides.
 
 One round of `XADD`, `XREADGROUP` and `XACK` took 126, 157, 183, 130 and 161 µs with 2,000, 10,000, 20,000, 40,000 and 200,000 entries pending in its group. That is the state machine alone, on the tests' store in memory, in one run on a busy machine.
-It shows only that the cost is flat. Nothing was timed beside redis-server.
+It shows only that the cost is flat.
+
+Medians of 300 calls by one client, in ms, with 1,000 and with 100,000 entries pending. Three nodes and the client shared two cores of a busy machine. Redis 8.8 was alone, on a Unix socket, with `appendfsync always`. It is one run.
+
+| | Holdfast | Redis |
+| --- | --- | --- |
+| `XREADGROUP` | 2.5, 2.4 | 0.52, 0.51 |
+| `XACK` | 2.5, 2.4 | 0.48, 0.48 |
 
 ## What trying it changed
 

@@ -27,7 +27,7 @@ func (x *execution) marks(keys [][]byte) (watches []byte) {
 	for _, key := range keys {
 		seen := mark(-x.State.Version)
 		if r := x.Load(key); r.Live {
-			seen = mark(r.Version)
+			seen = x.markOf(r)
 		}
 		watches = appendItem(appendItem(watches, key), seen.encode())
 	}
@@ -38,7 +38,7 @@ func (x *execution) marks(keys [][]byte) (watches []byte) {
 func (x *execution) unchanged(key []byte, seen mark) bool {
 	r := x.Load(key)
 	if seen > 0 {
-		return r.Live && r.Version == int64(seen)
+		return r.Live && x.markOf(r) == seen
 	}
 	// It was absent, but it may have come, and perhaps gone again.
 	return x.LastChange(r) <= int64(-seen)

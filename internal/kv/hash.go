@@ -28,6 +28,10 @@ type hash interface {
 func (x *execution) loadHash(key []byte) (hash, error) {
 	r, err := x.loadAs(keyspace.KindHash, key)
 	switch {
+	case r.Kind == keyspace.KindExpiringHash && !x.isGuarded:
+		return nil, errNeedsGuard
+	case r.Kind == keyspace.KindExpiringHash:
+		return x.openExpiringHash(r), nil
 	case err != nil:
 		return nil, err
 	case r.HasMembers():
@@ -109,7 +113,7 @@ func hashIncrement(x *execution, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	h.set(args[2], x.formatInteger(sum))
+	setKeepingLife(h, args[2], x.formatInteger(sum))
 	x.integer(sum)
 	h.save()
 	return nil
@@ -132,7 +136,7 @@ func hashIncrementFloat(x *execution, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	h.set(args[2], sum)
+	setKeepingLife(h, args[2], sum)
 	x.bulk(sum)
 	h.save()
 	return nil

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"maps"
 
@@ -41,7 +42,13 @@ func (g *group) checkInvariants() {
 		if p.value[0]&0x80 != 0 {
 			claim(uint64(slot), uvarints(p.value[1:], 6)[3:])
 		}
-		if times := uvarints(p.value[1:], 3)[1:]; times[0] != 0 || times[1] != 0 {
+		times := uvarints(p.value[1:], 3)[1:]
+		if s := keyspace.Inspect(p.key, p.value); s.Kind == keyspace.KindExpiringHash {
+			if emptied := binary.BigEndian.Uint64(s.Value[1:]); emptied != 0 {
+				times[0] = min(emptied, cmp.Or(times[0], emptied))
+			}
+		}
+		if times[0] != 0 || times[1] != 0 {
 			expiring++
 			g.checkExpiryEntry(p.key[3:], times[0], times[1])
 		}

@@ -36,7 +36,9 @@ func guarded(run handler) handler {
 		x.readRangesAheadIfSlow()
 		undo := x.savepoint()
 		x.Meter.Ration(len(args))
+		x.isGuarded = true
 		err := tree.Guard(func() error { return run(x, args) })
+		x.isGuarded = false
 		if x.Meter.EndRation(); err != nil {
 			undo()
 		}

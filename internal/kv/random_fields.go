@@ -57,6 +57,13 @@ func (x *execution) drawFields(h hash, count int64) (drawn []field, err error) {
 	if large, ok := h.(*largeHash); ok && max(count, -count) < h.length()/probeFields {
 		return x.probe(large, count), nil
 	}
+	if expiring, ok := h.(*expiringHash); ok && expiring.expired() == 0 {
+		fields := expiring.fields()
+		for _, rank := range x.drawRanks(count, fields.Len()) {
+			drawn = append(drawn, decodeField(expiring.tree.At(fields.From+rank)).field)
+		}
+		return drawn, nil
+	}
 	var all []field
 	if err := h.each(func(name, value []byte) { all = append(all, x.keepField(name, value)) }); err != nil {
 		return nil, err

@@ -61,10 +61,8 @@ func (s *stream) rowsUnder(prefix []byte) tree.Span {
 // lookUp finds the row or entry that begins with key, and returns the rest of it. The span is empty if there is none.
 func (s *stream) lookUp(key []byte) (at tree.Span, value []byte) {
 	s.Charge(work.PriceNameIndexed + len(key)*work.PriceByteWritten)
-	if rank := s.Rank(key); rank < s.Tree.Len() {
-		if value, found := bytes.CutPrefix(s.At(rank), key); found {
-			return only(rank), value
-		}
+	if rank, row := s.First(key); row != nil {
+		return only(rank), row[len(key):]
 	}
 	return tree.Span{}, nil
 }

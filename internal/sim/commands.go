@@ -49,6 +49,7 @@ var (
 		"LLEN list", "LINDEX list -1", "LRANGE list 0 -1", "LPOS list member",
 		"XLEN stream", "XRANGE stream - +", "XREVRANGE stream + number COUNT 2", "XREAD STREAMS stream stream 0 number",
 		"XPENDING stream g", "XINFO GROUPS stream",
+		"HTTL hash FIELDS 1 field", "HPTTL hash FIELDS 1 field", "HEXPIRETIME hash FIELDS 1 field", "HPEXPIRETIME hash FIELDS 1 field",
 		"TOUCH collection key", "OBJECT ENCODING collection", "MEMORY USAGE absent", "HRANDFIELD hash 100 WITHVALUES",
 	}
 	collectionWrites = []string{
@@ -66,6 +67,8 @@ var (
 		"XADD stream number member value", "XADD stream MAXLEN 3 200-* member value", "XTRIM stream MINID number", "XDEL stream 200-1",
 		"XGROUP CREATE stream g 0 MKSTREAM", "XREADGROUP GROUP g member STREAMS stream >", "XACK stream g 200-0", "XSETID stream 200-9",
 		"XCLAIM stream g member 0 200-0 FORCE", "XAUTOCLAIM stream g member 0 -",
+		"HEXPIRE hash 2000000000 FIELDS 1 field", "HPEXPIRE hash 3000000000000 NX FIELDS 1 field", "HPERSIST hash FIELDS 1 field",
+		"HEXPIREAT hash 8000000000 FIELDS 2 field field", "HPEXPIREAT hash number FIELDS 1 field",
 		"RENAME zset zset", "RENAMENX list list", "COPY set set REPLACE", "DEL collection", "EXPIRE collection seconds",
 	}
 )

@@ -12,12 +12,13 @@ const (
 	KindSet
 	KindList
 	KindStream
+	KindExpiringHash // a hash in which some field has been given a life
 )
 
 // KindNames is the table of kinds, with the names that TYPE gives them. A record of
 // a kind that is not here stops the replica. Only tests change it.
 var KindNames = [hasMembers]string{
-	None: "none", KindString: "string", KindHash: "hash",
+	None: "none", KindString: "string", KindHash: "hash", KindExpiringHash: "hash",
 	KindSortedSet: "zset", KindSet: "set", KindList: "list", KindStream: "stream",
 }
 

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"iter"
 	"sort"
 
@@ -42,6 +43,16 @@ func (t *Tree) Rank(key []byte) int64 {
 func (t *Tree) Find(entry []byte) (rank int64, found bool) {
 	leaf, place, rank := t.descend(entry, 0)
 	return rank, place < len(leaf.texts) && t.equal(leaf.texts[place], entry)
+}
+
+// First returns the first entry that begins with prefix, or nil, in a tree that is ByBytes.
+func (t *Tree) First(prefix []byte) (rank int64, entry []byte) {
+	if rank = t.Rank(prefix); rank < t.Len() {
+		if entry = t.At(rank); bytes.HasPrefix(entry, prefix) {
+			return rank, entry
+		}
+	}
+	return rank, nil
 }
 
 func (t *Tree) equal(s text, entry []byte) bool {

@@ -1,0 +1,227 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/kv/tree"
+	"github.com/tarrow/holdfast/internal/kv/work"
+)
+
+// expiringHash is a hash in which some field has been given a life. It is a tree with these rows:
+//
+//	tagDeadline, a deadline in 8 bytes, the key of that field's row
+//	tagField, a hash of the name, the name as an item; then the deadline or 0, and the value
+//
+// A field counts as gone from its deadline on. Its rows stay until a later write frees them, or the key goes.
+type expiringHash struct {
+	x    *execution
+	tree *tree.Tree
+	puts int
+}
+
+const (
+	tagDeadline, tagField = 'd', 'f'
+	deadlineKeySize       = 1 + 8
+	// Each write frees so many expired fields, and one more for each that it has stored.
+	fieldsFreed = 32
+)
+
+// errNeedsGuard asks for a command that has yet to do anything to be run again, as one of registerPaged.
+var errNeedsGuard = errors.New("ERR the command met a tree")
+
+func (x *execution) openExpiringHash(r keyspace.Record) *expiringHash {
+	return &expiringHash{x: x, tree: tree.Open(x.View, r, tree.ByBytes)}
+}
+
+// asExpiring turns any hash into an expiringHash, for good once that is saved.
+func (x *execution) asExpiring(h hash, key []byte) (*expiringHash, error) {
+	if already, is := h.(*expiringHash); is {
+		return already, nil
+	}
+	var rows [][]byte
+	if err := h.each(func(name, value []byte) { rows = append(rows, slices.Concat(x.fieldKey(name), []byte{0}, value)) }); err != nil {
+		return nil, errTooMuchWork
+	}
+	x.charge(len(rows) * work.PriceEntryGathered)
+	slices.SortFunc(rows, bytes.Compare)
+	converted := &expiringHash{x: x, tree: tree.Converting(x.View, x.Load(key), tree.ByBytes)}
+	for _, row := range rows {
+		converted.tree.Add(row)
+	}
+	return converted, nil
+}
+
+func (x *execution) fieldKey(name []byte) []byte {
+	x.Meter.Charge(work.PriceNameIndexed + len(name)*work.PriceByteHashed)
+	return appendItem(fieldsFrom(keyspace.Hash(name)), name)
+}
+
+func fieldsFrom(cursor uint32) []byte { return binary.BigEndian.AppendUint32([]byte{tagField}, cursor) }
+
+func deadlineKey(deadline int64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{tagDeadline}, uint64(deadline))
+}
+
+// expiringField is a field's row, taken apart.
+type expiringField struct {
+	field
+	cursor   uint32
+	deadline int64
+}
+
+func decodeField(row []byte) (f expiringField) {
+	tree.Expect(len(row) > fieldPrefixSize)
+	f.cursor = binary.BigEndian.Uint32(row[1:])
+	f.name, f.value = cutItem(row[fieldPrefixSize:])
+	f.deadline = int64(cutNumber(&f.value))
+	return f
+}
+
+// fields includes those that have expired.
+func (h *expiringHash) fields() tree.Span {
+	return tree.Span{From: h.tree.Rank([]byte{tagField}), To: h.tree.Len()}
+}
+
+// deadlineAt takes apart the row of some rank, which is one of tagDeadline.
+func (h *expiringHash) deadlineAt(rank int64) (deadline int64, fieldKey []byte) {
+	row := h.tree.At(rank)
+	tree.Expect(len(row) > deadlineKeySize)
+	return int64(binary.BigEndian.Uint64(row[1:])), row[deadlineKeySize:]
+}
+
+// expired counts the fields that are stored but gone.
+func (h *expiringHash) expired() int64 {
+	count := h.tree.Rank(deadlineKey(h.x.Now + 1))
+	if count > 0 {
+		latest, _ := h.deadlineAt(count - 1)
+		h.x.HasPassed(latest) // for a read, the log's clock must have passed it too
+	}
+	return count
+}
+
+func (h *expiringHash) find(name []byte) (_ expiringField, found bool) {
+	if _, row := h.tree.First(h.x.fieldKey(name)); row != nil {
+		if f := decodeField(row); !h.x.HasPassed(f.deadline) {
+			return f, true
+		}
+	}
+	return expiringField{}, false
+}
+
+// erase removes a field's rows, and reports whether it was there and had not expired.
+func (h *expiringHash) erase(key []byte) (found bool) {
+	rank, row := h.tree.First(key)
+	if row == nil {
+		return false
+	}
+	deadline := decodeField(row).deadline
+	if h.tree.Delete(only(rank)); deadline != 0 {
+		rank, listed := h.tree.Find(append(deadlineKey(deadline), key...))
+		tree.Expect(listed)
+		h.tree.Delete(only(rank))
+	}
+	return !h.x.HasPassed(deadline)
+}
+
+func (h *expiringHash) put(name, value []byte, deadline int64) (added bool) {
+	key := h.x.fieldKey(name)
+	added, h.puts = !h.erase(key), h.puts+1
+	h.x.charge(len(value) * work.PriceByteRead)
+	if h.tree.Add(append(withNumbers(key, uint64(deadline)), value...)); deadline != 0 {
+		h.tree.Add(append(deadlineKey(deadline), key...))
+	}
+	return added
+}
+
+func (h *expiringHash) expect([][]byte, int) {}
+
+func (h *expiringHash) get(name []byte) (value []byte, found bool) {
+	f, found := h.find(name)
+	return f.value, found
+}
+
+func (h *expiringHash) set(name, value []byte) (added bool) { return h.put(name, value, 0) }
+
+func (h *expiringHash) delete(name []byte) (found bool) { return h.erase(h.x.fieldKey(name)) }
+
+func (h *expiringHash) length() int64 { return h.fields().Len() - h.expired() }
+
+func (h *expiringHash) save() {
+	if h.length() == 0 {
+		h.tree.Members().Remove()
+		return
+	}
+	for left := min(h.expired(), int64(fieldsFreed+h.puts)); left > 0 && h.x.Meter.Spent() < work.Max/3; left-- {
+		_, key := h.deadlineAt(0)
+		h.erase(key)
+	}
+	var emptied int64
+	if fields := h.fields(); fields.From == fields.Len() { // each has a deadline
+		emptied, _ = h.deadlineAt(fields.From - 1)
+	}
+	h.tree.Header = keyspace.EmptiedAt(emptied)
+	h.tree.Save(keyspace.KindExpiringHash)
+}
+
+func (h *expiringHash) each(visit func(name, value []byte)) error {
+	for row := range h.tree.Entries(h.fields(), ascending) {
+		if f := decodeField(row); !h.x.HasPassed(f.deadline) {
+			visit(f.name, f.value)
+		}
+	}
+	return nil
+}
+
+func (h *expiringHash) page(cursor uint32, count int64, visit func(name, value []byte)) (next uint32) {
+	const enoughBytes = MaxValue
+	size, enoughWork := 0, h.x.Meter.Spent()+work.Max/4
+	for row := range h.tree.Entries(tree.Span{From: h.tree.Rank(fieldsFrom(cursor)), To: h.tree.Len()}, ascending) {
+		f := decodeField(row)
+		if full := count <= 0 || size >= enoughBytes || h.x.Meter.Spent() > enoughWork; full && size > 0 && f.cursor != cursor {
+			return f.cursor
+		}
+		if cursor, count, size = f.cursor, count-1, size+len(row); !h.x.HasPassed(f.deadline) {
+			visit(f.name, f.value)
+		}
+	}
+	return 0
+}
+
+// lifeOf returns 0 for a field that never expires.
+func lifeOf(h hash, name []byte) (deadline int64, found bool) {
+	if expiring, is := h.(*expiringHash); is {
+		f, found := expiring.find(name)
+		return f.deadline, found
+	}
+	_, found = h.get(name)
+	return 0, found
+}
+
+// setKeepingLife is for increments. Any other new value ends a field's life.
+func setKeepingLife(h hash, name, value []byte) {
+	if expiring, is := h.(*expiringHash); is {
+		deadline, _ := lifeOf(h, name)
+		expiring.put(name, value, deadline)
+	} else {
+		h.set(name, value)
+	}
+}
+
+// markOf is what WATCH remembers of a live key. A field's expiry changes no version, so it is counted in.
+func (x *execution) markOf(r keyspace.Record) mark {
+	if r.Kind != keyspace.KindExpiringHash {
+		return mark(r.Version)
+	}
+	expired := x.Now // a damaged hash never seems unchanged for long
+	_ = tree.Guard(func() error {
+		expired = x.openExpiringHash(r).expired()
+		return nil
+	})
+	return mark(xxhash.Sum64(withNumbers(nil, uint64(r.Version), uint64(expired)))>>1 | 1)
+}

@@ -1,0 +1,125 @@
+package kv
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+)
+
+// Redis 7.0 has no lives for fields, so these tests hold them to a model.
+func TestFieldsExpireAsInAModel(t *testing.T) {
+	type modelField struct{ value, deadline int64 }
+	for _, names := range []int{3, 600} {
+		g, random, model := newGroup(t), rand.New(rand.NewPCG(1, 2)), map[string]modelField{}
+		expect := func(want any, words ...any) {
+			t.Helper()
+			g.want(fmt.Sprint(want), strings.Fields(fmt.Sprintln(words...))...)
+		}
+		nameOf := func(n int) string { return fmt.Sprint(n, strings.Repeat("n", n%7/6*300)) }
+		for n := range names {
+			model[nameOf(n)] = modelField{}
+			expect(1, "HSET h", nameOf(n), 0)
+		}
+		for step := range 6000 {
+			g.now += random.Int64N(20)
+			maps.DeleteFunc(model, func(_ string, f modelField) bool { return f.deadline != 0 && f.deadline <= g.now })
+			name := nameOf(random.IntN(names))
+			f, there := model[name]
+			life := f.deadline
+			if !there {
+				life = fieldAbsent
+			} else if life == 0 {
+				life = fieldPersistent
+			}
+			expect(len(model), "HLEN h")
+			expect(min(1, len(model)), "EXISTS h")
+			expect([]int64{life}, "HPEXPIRETIME h FIELDS 1", name)
+			switch milli := 1 + random.Int64N(int64(20*names)); random.IntN(8) {
+			case 0:
+				model[name] = modelField{value: 7}
+				expect(map[bool]int{false: 1}[there], "HSET h", name, 7)
+			case 1, 2:
+				model[name] = modelField{f.value + 1, f.deadline}
+				expect(f.value+1, "HINCRBY h", name, 1)
+			case 3:
+				delete(model, name)
+				expect(map[bool]int{true: 1}[there], "HDEL h", name)
+			case 4:
+				if expect([]int64{min(life, fieldChanged)}, "HPERSIST h FIELDS 1", name); there {
+					model[name] = modelField{value: f.value}
+				}
+			default:
+				if g.do("HPEXPIRE", "h", fmt.Sprint(milli), "FIELDS", "1", name); there {
+					model[name] = modelField{f.value, g.now + milli}
+				}
+			}
+			if step%100 == 0 {
+				g.checkFields("h", slices.Sorted(maps.Keys(model)))
+				g.settle()
+				g.checkInvariants()
+			}
+		}
+	}
+}
+
+func (g *group) checkFields(key string, want []string) {
+	g.t.Helper()
+	list := func(words ...string) []string { return texts(decodeReply(g.t, g.submit(mustPrepare(g.t, words...)))) }
+	var scanned []string
+	for cursor := "00"; cursor != "0"; {
+		page := list("HSCAN", key, cursor, "NOVALUES")
+		cursor, scanned = page[0], append(scanned, page[1:]...)
+	}
+	for _, got := range [][]string{scanned, list("HKEYS", key), list("HRANDFIELD", key, "1000")} {
+		if slices.Sort(got); !slices.Equal(got, want) {
+			g.t.Fatalf("listed %.10q; want %.10q", got, want)
+		}
+	}
+}
+
+func TestAHashGoesWithItsLastField(t *testing.T) {
+	g := newGroup(t)
+	g.want("2", "HSET", "{h}old", "a", "1", "b", strings.Repeat("v", 5000))
+	g.want("[1, 1, -2]", "HEXPIRE", "{h}old", "10", "NX", "FIELDS", "3", "a", "b", "c")
+	g.want("[0]", "HEXPIRE", "{h}old", "5", "GT", "FIELDS", "1", "a")
+	g.want("1", "EXPIRE", "{h}old", "100")
+	g.want("1", "COPY", "{h}old", "{h}copy")
+	g.want("1", "PERSIST", "{h}old")
+	g.want("OK", "RENAME", "{h}old", "h")
+	g.want("-1", "TTL", "h")
+	g.want("hash", "TYPE", "h")
+	g.now += 9_999
+	g.want("[1]", "HTTL", "{h}copy", "FIELDS", "1", "b")
+	g.now++
+	g.want("0", "EXISTS", "h", "{h}copy")
+	g.now += 1000
+	if g.settle(); g.count(keyspace.SpaceRecord)+g.count(keyspace.SpaceMember) > 0 {
+		t.Error("the sweep has left some of the hashes")
+	}
+}
+
+func TestAFieldsExpiryNeedsTheLogAndIsSeenByWatch(t *testing.T) {
+	g := newGroup(t)
+	g.want("2", "HSET", "h", "brief", "1", "lasting", "2")
+	g.want("[1]", "HPEXPIRE", "h", "100", "FIELDS", "1", "brief")
+	for _, read := range []string{"HGET h brief", "HLEN h", "HGETALL h", "HSCAN h 0", "HRANDFIELD h", "HTTL h FIELDS 1 brief"} {
+		req := mustPrepare(t, strings.Fields(read)...)
+		if result, err := g.machine.Read(g.now+100, 0, &req); !result.NeedsLog {
+			t.Errorf("%s gave %q, %v by its own clock", read, result.Reply, err)
+		}
+	}
+	for _, aborts := range []bool{false, true, false} {
+		c := connection{submit: g.submit}
+		for _, command := range []string{"WATCH h", "MULTI", "SET {h}other 1"} {
+			c.do(strings.Fields(command))
+		}
+		if g.now += 60; IsNull(c.do([]string{"EXEC"})) != aborts {
+			t.Errorf("whether EXEC aborts is not %v", aborts)
+		}
+	}
+}
