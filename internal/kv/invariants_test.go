@@ -48,6 +48,9 @@ func (g *group) checkInvariants() {
 				times[0] = min(emptied, cmp.Or(times[0], emptied))
 			}
 		}
+		if hasDiscards := p.value[0]&0x40 != 0; hasDiscards {
+			times[0] = uint64(g.machine.Clock()) // the sweep must be due to visit it
+		}
 		if times[0] != 0 || times[1] != 0 {
 			expiring++
 			g.checkExpiryEntry(p.key[3:], times[0], times[1])

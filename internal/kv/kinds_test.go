@@ -8,7 +8,7 @@ import (
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 )
 
-const kindTrial keyspace.Kind = 100
+const kindTrial keyspace.Kind = 50
 
 // addTrialKind adds a data type as docs/adding-commands.md says to. It is a set that keeps
 // the last member added as its header, and whose command counts its keys as EVAL does.

@@ -65,7 +65,7 @@ func (x *execution) sweep(batch int) {
 	if batch > 0 || x.State.SweepsBriefly(x.Now) {
 		x.readRangesAheadIfSlow()
 	}
-	x.Sweep(batch)
+	x.Sweep(batch, x.reclaim)
 }
 
 // readAhead fetches no more than the meter could let the request read.

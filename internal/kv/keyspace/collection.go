@@ -15,6 +15,7 @@ type members struct {
 	generation int64 // 0 for none
 	count      int64
 	bytes      int64 // of names and values
+	discards   bool  // some wait to be freed, so the sweep must visit the key
 }
 
 // Collection is the members of one key while a command works on them: short names
@@ -48,6 +49,9 @@ func (c *Collection) begin() {
 
 // Len counts the members.
 func (c *Collection) Len() int64 { return c.members.count }
+
+// SetDiscards says, before Save, whether any members wait to be freed.
+func (c *Collection) SetDiscards(some bool) { c.members.discards = some }
 
 // Bytes is the size of all the names and values.
 func (c *Collection) Bytes() int64 { return c.members.bytes }

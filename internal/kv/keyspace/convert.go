@@ -25,6 +25,6 @@ func (r *Record) Import(store Store) {
 // ImportMember writes a member of a record that is yet to be imported. The record's
 // version serves as the generation, since no other key has it.
 func (r *Record) ImportMember(store Store, name, value []byte) {
-	r.members = members{r.Version, r.members.count + 1, r.members.bytes + int64(len(name)+len(value))}
+	r.members = members{generation: r.Version, count: r.members.count + 1, bytes: r.members.bytes + int64(len(name)+len(value))}
 	store.Set(appendMemberKey(nil, r.position.Slot(), r.Version, name), value)
 }

@@ -17,7 +17,7 @@ const (
 
 // KindNames is the table of kinds, with the names that TYPE gives them. A record of
 // a kind that is not here stops the replica. Only tests change it.
-var KindNames = [hasMembers]string{
+var KindNames = [hasDiscards]string{
 	None: "none", KindString: "string", KindHash: "hash", KindExpiringHash: "hash",
 	KindSortedSet: "zset", KindSet: "set", KindList: "list", KindStream: "stream",
 }

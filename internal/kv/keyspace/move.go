@@ -24,6 +24,7 @@ func (v *View) Copy(from, to Record) {
 			copied.Fill(member[0], member[1])
 		}
 	}
+	copied.SetDiscards(from.members.discards)
 	copied.Save(from.Kind, value)
 }
 

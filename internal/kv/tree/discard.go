@@ -9,6 +9,7 @@ import (
 // To delete an entry may take a call to the store, so a long span could not go in one command.
 // Instead its pages are unhooked, unread, and wait among the tree's discards. Each later change
 // reclaims some, and more than it adds, so a key never stores more entries than it once had.
+// The sweep reclaims the rest, bit by bit.
 
 const (
 	// ManyEntries is how many are better discarded than deleted.
@@ -18,6 +19,8 @@ const (
 	// meter reaches hurriedUntil, which leaves room for the rest of a script, however many such it has.
 	reclaimWork  = 64 << 10
 	hurriedUntil = work.Max / 3
+	// Each visit of the sweep spends so much more.
+	sweptWork = 448 << 10
 
 	// The discards are a stack, in the form of a branch of this height whose children may have any
 	// height. Beyond maxDiscards, those at its bottom move to a page of the same kind.
@@ -42,6 +45,9 @@ func (t *Tree) Hurry() (hasDiscards bool) {
 	return len(t.discards.children) > 0
 }
 
+// Sweep is for a change that is there only to reclaim.
+func (t *Tree) Sweep() { t.extraWork = sweptWork }
+
 func (t *Tree) addDiscard(c child) {
 	d := &t.discards
 	d.texts, d.children = append(d.texts, text{}), append(d.children, c)
@@ -54,7 +60,7 @@ func (t *Tree) addDiscard(c child) {
 // Reclaim frees some of what has been discarded, and comes just before Save. If forget is set, it is given
 // each entry that is freed. It may search the tree, but not change it.
 func (t *Tree) Reclaim(forget func(entry []byte)) {
-	d, stopAt, owed := &t.discards, t.meter.Spent()+reclaimWork, t.Len()-t.lenAtOpen
+	d, stopAt, owed := &t.discards, t.meter.Spent()+reclaimWork+t.extraWork, t.Len()-t.lenAtOpen
 	if t.hurried {
 		stopAt = max(stopAt, hurriedUntil)
 	}

@@ -1,0 +1,39 @@
+package kv
+
+import (
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/kv/tree"
+)
+
+// reclaim frees some of what a removal by range has left in a tree, for the sweep. It leaves a damaged tree as it is.
+func (x *execution) reclaim(key []byte, kind keyspace.Kind) {
+	undo := x.savepoint()
+	err := tree.Guard(func() error {
+		switch kind {
+		case keyspace.KindList:
+			return saveAgain(openList(x, key))
+		case keyspace.KindSortedSet:
+			return saveAgain(openSortedSet(x, key))
+		case keyspace.KindStream:
+			return saveAgain(openStream(x, key))
+		}
+		return nil
+	})
+	if err != nil {
+		undo()
+	}
+}
+
+// reclaimer is a kind whose save reclaims some discards.
+type reclaimer interface {
+	Sweep()
+	save()
+}
+
+func saveAgain[T reclaimer](collection T, err error) error {
+	if err == nil {
+		collection.Sweep()
+		collection.save()
+	}
+	return err
+}
