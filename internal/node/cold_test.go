@@ -107,7 +107,7 @@ func (r *coldRig) work(commands ...[]string) core.Work {
 
 // settle waits until the machine is idle, and returns the size of the replies that it has reported since the last call.
 func (r *coldRig) settle() (replyBytes int) {
-	for r.jobs.put(job{task: doNothing}); r.jobs.undone.Load() > 0; {
+	for r.jobs.put(job{task: func() error { return nil }}); r.jobs.undone.Load() > 0; {
 		time.Sleep(time.Millisecond)
 	}
 	r.inUse.Lock()

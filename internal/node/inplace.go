@@ -17,9 +17,6 @@ func (q *jobQueue) put(j job) {
 	q.queue.put(j)
 }
 
-// doNothing is a task for the sake of what precedes every task.
-func doNothing() error { return nil }
-
 // executeInPlace takes work on the loop, which must have seen all the group's earlier results. If the machine is
 // idle, it does at once as much as is small and in memory. It queues the rest, whose results then follow this one.
 func (m *machine) executeInPlace(work core.Work) (result core.Result, ran bool) {
@@ -44,7 +41,7 @@ func (m *machine) tryStep(work core.Work) (_ core.Result, ran bool) {
 		rest := work
 		m.resumeWith(func() error { return m.execute(&rest) })
 	} else if len(result.Entries) > 0 && m.data.BatchDue() {
-		m.jobs.put(job{task: doNothing})
+		m.jobs.put(job{writesBehind: true})
 	}
 	return result, true
 }

@@ -3,13 +3,13 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/storage/rows"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
@@ -22,7 +22,7 @@ import (
 // values, so replicas need not agree on which of their values have one.
 
 const (
-	checksumBytes = 4
+	checksumBytes = rows.ChecksumBytes
 	// rewriteBytesPerSecond limits the adding of checksums to old values, over all groups.
 	rewriteBytesPerSecond = 4 << 20
 	// rewriteSteps bounds the keys, deleted ones included, that one call of AddChecksums passes.
@@ -31,22 +31,18 @@ const (
 	rewriteRetry = 10 * time.Second
 )
 
-func checksumOf(key, value []byte) uint32 {
-	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value)
-}
-
 // appendChecked appends a value and its checksum.
 func appendChecked(b, key, value []byte) []byte {
-	return binary.LittleEndian.AppendUint32(append(b, value...), checksumOf(key, value))
+	return binary.LittleEndian.AppendUint32(append(b, value...), rows.Checksum(key, value))
 }
 
 // verified returns the value in what appendChecked wrote.
 func verified(key, checked []byte) ([]byte, error) {
 	end := len(checked) - checksumBytes
 	if end < 0 {
-		return nil, mismatch{key: string(key), computed: checksumOf(key, checked)}
+		return nil, mismatch{key: string(key), computed: rows.Checksum(key, checked)}
 	}
-	if stored, computed := binary.LittleEndian.Uint32(checked[end:]), checksumOf(key, checked[:end]); stored != computed {
+	if stored, computed := binary.LittleEndian.Uint32(checked[end:]), rows.Checksum(key, checked[:end]); stored != computed {
 		return nil, mismatch{string(key), stored, computed}
 	}
 	return checked[:end:end], nil
@@ -87,25 +83,6 @@ func readCoverage(r *wire.Reader) coverage {
 	return coverage{all: r.UpTo(1) == 1, below: string(r.Bytes())}
 }
 
-// storedForm returns what Pebble is to hold for a value of the buffer, where all have a checksum.
-func (g *Group) storedForm(key, checked []byte) []byte {
-	if g.checked.covers(key) {
-		return checked
-	}
-	value, _ := g.verified(key, checked) // a failed store neither writes the batch nor returns a read of it
-	return value
-}
-
-// verified fails the store if a value of the buffer has changed. No such value is on the disk.
-func (g *Group) verified(key, checked []byte) ([]byte, error) {
-	value, err := verified(key, checked)
-	if err != nil {
-		err = g.needsRestart(err)
-		g.store.fail(err)
-	}
-	return value, err
-}
-
 // LacksChecksums reports whether the group has values from before its directory reached the third level.
 func (g *Group) LacksChecksums() bool {
 	return !g.checked.all && g.store.Level() >= level.Third && g.Usable()
@@ -114,10 +91,11 @@ func (g *Group) LacksChecksums() bool {
 // AddChecksums rewrites some of those values, and returns how long to rest before the next call.
 // Reads of the Group see no change. No change may have followed the last WriteBatch.
 func (g *Group) AddChecksums() (rest time.Duration, err error) {
-	if !g.LacksChecksums() || g.store.nearlyFull() || g.store.disk.space.below(stopChecksums) {
+	if g.awaitWrite(); !g.LacksChecksums() || g.store.nearlyFull() || g.store.disk.space.below(stopChecksums) {
 		g.reclaimRewritten()
 		return rewriteRetry, nil
 	}
+	g.overlay.discard() // its values are in the form of the old coverage
 	rest = rewriteRetry
 	err = g.read(func() error {
 		stored, found, err := g.storedRoot()

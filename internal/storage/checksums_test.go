@@ -99,6 +99,7 @@ func TestAFlippedBitInPebblesMemoryIsNeverAnswered(t *testing.T) {
 					if flushed {
 						check(t, g.store.flush())
 					}
+					forgetRows(g)
 					stored, closer, err := g.store.db.Get(g.dataKey(payeeKey))
 					check(t, err)
 					stored[0] ^= 1
@@ -121,7 +122,7 @@ func TestAFlippedBitInTheBufferIsNeitherAnsweredNorStored(t *testing.T) {
 	} {
 		g := openBlankInMemory(t).Group(0)
 		g.Set(payeeKey, payee)
-		g.buffer.changes[0].value[0] ^= 1
+		flipRow(g, payeeKey)
 		if use(g) == nil || len(g.store.Failed()) == 0 || !g.Usable() {
 			t.Errorf("%s did not notice", name)
 		}
@@ -134,6 +135,7 @@ func TestAFlippedBitInTheBufferIsNeitherAnsweredNorStored(t *testing.T) {
 // No checksum can be checked for a pair that is not found.
 func TestAFlippedBitInAKeyDoesNotHideItsValue(t *testing.T) {
 	g := payeeSources["written"](t)
+	forgetRows(g)
 	stored, closer, err := g.store.db.Get(g.dataKey(payeeKey))
 	check(t, err)
 	*(*byte)(unsafe.Add(unsafe.Pointer(&stored[0]), -1)) ^= 1 // in a write buffer, the key comes just before

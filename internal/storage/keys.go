@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/rows"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
@@ -108,7 +109,7 @@ func readRoot(at *pebble.Iterator) (root, error) {
 		found.checked = readCoverage(wire.NewReader(rest[hashBytes:]))
 	}
 	if r.Failed() || found.section == sectionRoot {
-		return root{}, mismatch{computed: checksumOf(nil, value)}
+		return root{}, mismatch{computed: rows.Checksum(nil, value)}
 	}
 	return found, nil
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tarrow/holdfast/internal/storage/rows"
 )
 
 // A value that fails its own checksum has changed in memory, and the disk most likely still has it
@@ -26,9 +28,7 @@ type mismatch struct {
 	stored, computed uint32
 }
 
-func (mismatch) Error() string {
-	return "a value fails its checksum, so it has changed in memory; test this machine's memory"
-}
+func (mismatch) Error() string { return rows.ErrChanged.Error() }
 
 func (g *Group) mismatchFiles() string { return fmt.Sprint(mismatchPrefix, g.id, "-") }
 

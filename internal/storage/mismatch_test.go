@@ -20,6 +20,7 @@ func storePayee(t *testing.T) (*Store, Options) {
 
 // flipStored changes a value in Pebble's own memory, which is what its Get returns.
 func flipStored(t *testing.T, g *Group, key []byte, bits byte) {
+	forgetRows(g)
 	stored, closer, err := g.store.db.Get(g.dataKey(key))
 	check(t, err)
 	stored[0] ^= bits
@@ -67,7 +68,7 @@ func TestAFlippedBitInTheBufferIsNotSentToAPeer(t *testing.T) {
 	source := must(g.SnapshotStream())
 	defer source.Close()
 	g.Set(payeeKey, payee)
-	g.buffer.changes[0].value[0] ^= 1
+	flipRow(g, payeeKey)
 	if spool := g.spools[0]; g.WriteBatch(at(1, 3), founders) == nil || spool.writer.written > 0 {
 		t.Error("the batch was kept for the peer")
 	}

@@ -1,11 +1,9 @@
 package storage
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarrow/holdfast/internal/kv"
@@ -52,11 +50,6 @@ func (g *Group) fetch(read kv.Read) (bytes int, err error) {
 		})
 		return bytes, err
 	}
-	value, closer, err := g.store.db.Get(appendKey(nil, g.id, g.section, read.Key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	return len(value), closer.Close()
+	value, _, err := g.getStored(read.Key, nil)
+	return len(value), err
 }

@@ -66,7 +66,7 @@ func TestAWideReadDoesNotWaitForEachColdKeyInTurn(t *testing.T) {
 	}
 	check(t, g.WriteBatch(at(1, 2), founders))
 	check(t, s.flush())
-	g.generation++ // no key is hot
+	forgetRows(g.Group)
 	disk.slow.Store(true)
 	request, began := transaction(command), time.Now()
 	reply := must(machine.Read(heavyClock, 0, &request)).Reply

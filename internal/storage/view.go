@@ -5,21 +5,25 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/digest"
+	"github.com/tarrow/holdfast/internal/storage/rows"
 )
 
-// viewStepWeight is how much a view reads before it looks at its limits again.
-const viewStepWeight = scrubReadBytes / 4
+const (
+	// viewStepWeight is how much a view reads before it looks at its limits again.
+	viewStepWeight = scrubReadBytes / 4
+	// seekWeight is what looking up one key counts against the scrub's rate.
+	seekWeight = 256
+)
 
 // ErrViewNeedsRoom ends a view on a disk that is nearly full.
 var ErrViewNeedsRoom = errors.New("its disk is too full to hold the data still; free some space first")
 
 // View is a group's data at one index, as its state machine would have read it then: from the
-// hot keys if they knew the key, and otherwise through Pebble's write buffers and block cache.
+// rows in memory if they knew the key, and otherwise through Pebble's write buffers and block cache.
 // It is safe for concurrent use. Like a Snapshot, it pins files until it is closed.
 type View struct {
 	// Index is that of the last entry in the data.
@@ -27,17 +31,15 @@ type View struct {
 
 	mu       sync.Mutex
 	snapshot *Snapshot // nil once closed
-	// generation is that of the hot keys as of Index.
-	generation uint64
-	// overrides are the hot keys that differ from Pebble, in order. Only a fault makes any.
-	overrides []change
+	// table has the group's rows, and written says which of them are no newer than Index.
+	table   *rows.Table
+	written rows.Ticket
+	// overrides are the rows that differ from Pebble, in order. Only a fault makes any.
+	overrides []rows.Row
 }
 
 // View returns the group's data as of its last WriteBatch, which no change may have followed.
 // Call CheckCache next.
-//
-// The group starts again with no hot keys. That leaves the old ones unchanged for CheckCache,
-// and costs the group's goroutine no time. One that is evicted first can do no more harm.
 func (g *Group) View() (*View, error) {
 	if g.store.nearlyFull() {
 		return nil, ErrViewNeedsRoom
@@ -46,9 +48,7 @@ func (g *Group) View() (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &View{Index: snapshot.Applied.Index, snapshot: snapshot, generation: g.generation}
-	g.generation++
-	return v, nil
+	return &View{Index: snapshot.Applied.Index, snapshot: snapshot, table: g.rows, written: g.rows.Ticket()}, nil
 }
 
 // read runs an operation on the view's iterator, unless the view must end.
@@ -70,37 +70,43 @@ func (v *View) read(operation func(*Snapshot) error) error {
 // Check returns the reason why the view must now be closed, if there is one.
 func (v *View) Check() error { return v.read(func(*Snapshot) error { return nil }) }
 
-// CheckCache holds each hot key against Pebble, and lays those that differ over the view.
+// CheckCache holds each row in memory against Pebble, and lays those that differ over the view.
+// One that is changed or evicted first can do no more harm.
 func (v *View) CheckCache(ctx context.Context) error {
-	var store *Store
-	var hot []change
-	err := v.read(func(s *Snapshot) error {
-		store, hot = s.store, s.store.hot.retired(s.Group, v.generation)
-		return nil
-	})
-	slices.SortFunc(hot, func(a, b change) int { return strings.Compare(a.key, b.key) })
-	for err == nil && len(hot) > 0 {
-		weight := 0
-		err = v.read(func(s *Snapshot) error {
-			for ; len(hot) > 0 && weight < viewStepWeight; hot = hot[1:] {
-				value, found, err := s.get(hot[0].key)
-				if err != nil {
-					return err
-				}
-				if found != hot[0].found || !bytes.Equal(value, hot[0].value) {
-					v.overrides = append(v.overrides, hot[0])
-				}
-				weight += hotBytesPerSlot + len(value)
-			}
-			return nil
-		})
-		err = errors.Join(err, store.scrub.wait(ctx, weight))
-	}
+	err := v.table.Unchanged(v.written, func(some []rows.Row) error { return v.checkRows(ctx, some) })
+	slices.SortFunc(v.overrides, byKey)
+	v.overrides = slices.CompactFunc(v.overrides, func(a, b rows.Row) bool { return byKey(a, b) == 0 })
 	return err
 }
 
+func byKey(a, b rows.Row) int { return bytes.Compare(a.Key, b.Key) }
+
+func (v *View) checkRows(ctx context.Context, some []rows.Row) error {
+	var store *Store
+	weight := 0
+	slices.SortFunc(some, byKey)
+	err := v.read(func(s *Snapshot) error {
+		store = s.store
+		for _, row := range some {
+			value, found, err := s.get(row.Key)
+			if err != nil {
+				return err
+			}
+			if found != row.Found || !bytes.Equal(value, row.Value) {
+				v.overrides = append(v.overrides, row)
+			}
+			weight += seekWeight + len(value)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return store.scrub.wait(ctx, weight)
+}
+
 // get returns a value that is valid until the iterator next moves.
-func (s *Snapshot) get(key string) (value []byte, found bool, err error) {
+func (s *Snapshot) get(key []byte) (value []byte, found bool, err error) {
 	stored := append(slices.Clip(s.start), key...)
 	if !s.keys.SeekGE(stored) || !bytes.Equal(s.keys.Key(), stored) {
 		return nil, false, s.keys.Error()
@@ -142,15 +148,15 @@ func (v *View) Scan(ctx context.Context, keys digest.Range, visit func(key, valu
 
 // merge visits Pebble's records from a key on, with the overrides in their places.
 func (v *View) merge(s *Snapshot, from []byte, visit func(key, value []byte) bool) error {
-	first, _ := slices.BinarySearchFunc(v.overrides, string(from), func(c change, key string) int { return strings.Compare(c.key, key) })
+	first, _ := slices.BinarySearchFunc(v.overrides, rows.Row{Key: from}, byKey)
 	overrides, stored := v.overrides[first:], s.keys.SeekGE(append(slices.Clip(s.start), from...))
 	for stored || len(overrides) > 0 {
-		if len(overrides) > 0 && (!stored || overrides[0].key <= string(s.keys.Key()[keyPrefixBytes:])) {
+		if len(overrides) > 0 && (!stored || bytes.Compare(overrides[0].Key, s.keys.Key()[keyPrefixBytes:]) <= 0) {
 			c := overrides[0]
-			if overrides = overrides[1:]; c.found && !visit([]byte(c.key), c.value) {
+			if overrides = overrides[1:]; c.Found && !visit(c.Key, c.Value) {
 				return nil
 			}
-			if stored && c.key == string(s.keys.Key()[keyPrefixBytes:]) {
+			if stored && bytes.Equal(c.Key, s.keys.Key()[keyPrefixBytes:]) {
 				stored = s.keys.Next()
 			}
 			continue

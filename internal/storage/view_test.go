@@ -77,20 +77,21 @@ func TestAViewHoldsExactlyTheDataOfItsIndex(t *testing.T) {
 	}
 }
 
-func TestAViewShowsWhatFaultyHotKeysWouldAnswer(t *testing.T) {
+func TestAViewShowsWhatFaultyRowsWouldAnswer(t *testing.T) {
 	s, _ := open(t, initialized(t))
 	g := s.Group(0)
 	for _, key := range []string{"flipped", "hidden", "right"} {
 		g.Set([]byte(key), []byte("2222"))
 	}
 	check(t, g.WriteBatch(at(1, 2), founders))
+	forgetRows(g)
+	g.rows.Admit(g.rows.Ticket(), []byte("flipped"), []byte("2223"), true)
+	g.rows.Admit(g.rows.Ticket(), []byte("hidden"), nil, false)
+	g.rows.Admit(g.rows.Ticket(), []byte("unwritten"), []byte("x"), true)
 	for _, key := range []string{"absent", "flipped", "hidden", "right", "unwritten"} {
 		_, _, err := g.Get([]byte(key))
 		check(t, err)
 	}
-	s.hot.update(g, []byte("flipped"), []byte("2223"), true)
-	s.hot.update(g, []byte("hidden"), nil, false)
-	s.hot.update(g, []byte("unwritten"), []byte("x"), true)
 
 	want := map[string]string{"flipped": "2223", "right": "2222", "unwritten": "x"}
 	if got := viewContents(t, must(g.View())); !maps.Equal(got, want) {

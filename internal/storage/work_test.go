@@ -23,7 +23,7 @@ func countingGroup(t *testing.T) (*Group, func(operation func()) int64) {
 		comparisons.Add(1)
 		return pebble.DefaultComparer.Compare(a, b)
 	}
-	s := &Store{hot: newHotKeys(1 << 20), groups: map[cluster.GroupID]*Group{}, disk: &disk{}, log: &sharedLog{}}
+	s := &Store{rows: newRowPool(1 << 20), groups: map[cluster.GroupID]*Group{}, disk: &disk{}, log: &sharedLog{}}
 	s.options.Logger = slog.New(slog.DiscardHandler)
 	s.db = must(pebble.Open("", &pebble.Options{
 		FS: vfs.NewMem(), Comparer: &comparer, Logger: pebbleLogger{s}, MemTableSize: 64 << 20, CacheSize: 256 << 20,

@@ -26,7 +26,7 @@ func TestPowerLossKeepsTheEntriesOfBufferedChanges(t *testing.T) {
 		g.Set([]byte("key5"), entryData(1, last))
 		g.Delete([]byte("key4"))
 		if last%100 == 50 {
-			must(contents(g)) // moves them from the buffer to the batch
+			must(contents(g)) // copies them to the overlay
 			check(t, s.flush())
 		}
 		return last >= atLeast && must(s.log.segments())[0] > 2
@@ -43,7 +43,9 @@ func TestPowerLossKeepsTheEntriesOfBufferedChanges(t *testing.T) {
 }
 
 func TestABatchIsDueAfterMuchWritingOrWhileASnapshotIsSent(t *testing.T) {
-	s, _ := open(t, initialized(t))
+	o := initialized(t)
+	o.RowBytes = 8 * batchBytes
+	s, _ := open(t, o)
 	g := s.Group(0)
 	expectDue := func(want bool, when string) {
 		t.Helper()
@@ -51,11 +53,30 @@ func TestABatchIsDueAfterMuchWritingOrWhileASnapshotIsSent(t *testing.T) {
 			t.Fatalf("%s: due is %v", when, !want)
 		}
 	}
-	for range 2 {
-		expectDue(false, "with room to spare")
-		g.Set([]byte("key"), make([]byte, batchBytes/2))
+	value := make([]byte, batchBytes)
+	for range 10 {
+		g.Set([]byte("key"), value)
 	}
-	expectDue(true, "after overwriting one key")
+	expectDue(false, "after overwriting one key")
+	for i := range byte(3) {
+		g.Set([]byte{'k', i}, value)
+	}
+	expectDue(true, "with half of the memory dirty")
+	check(t, g.WriteBatch(at(1, 2), founders))
+	expectDue(false, "after a WriteBatch")
+
+	check(t, g.Scan([]byte("e"), []byte("f"), collect(new([]byte))))
+	g.Set([]byte("key"), value)
+	expectDue(false, "after writing where nothing scans")
+	g.Set([]byte("expiry"), value)
+	expectDue(true, "after writing where something scans")
+	check(t, g.WriteBatch(at(1, 2), founders))
+
+	g.Set([]byte("key"), value)
+	for index := uint64(2); s.log.filledBytes.Load() < o.segmentBytes*7/8; index++ {
+		check(t, extend(s, 0, index, index))
+	}
+	expectDue(true, "near the end of a segment")
 	check(t, g.WriteBatch(at(1, 2), founders))
 	expectDue(false, "after a WriteBatch")
 	defer must(g.SnapshotStream()).Close()
