@@ -47,6 +47,7 @@ type Node interface {
 type Options struct {
 	Node        Node
 	Registry    Registry
+	Orders      Orders
 	ClientStats func() gateway.Stats
 	// Keys returns the cluster keys, one of which a node that joins must have.
 	Keys func() link.Keys
@@ -87,6 +88,8 @@ func NewHandler(o Options) http.Handler {
 	mux.Handle("GET /{$}", board)
 	mux.Handle("GET /dashboard/", board)
 	mux.HandleFunc("POST /steps", auth.Require(auth.Operate, h.step))
+	mux.HandleFunc("POST /holds", auth.Require(auth.Operate, h.hold))
+	mux.HandleFunc("POST /vouch", auth.Require(auth.Operate, h.vouch))
 	mux.HandleFunc("GET /backup/{group}", auth.Require(auth.Backup, h.backup))
 	mux.HandleFunc("POST /compare", auth.Require(auth.Backup, h.compare))
 	mux.HandleFunc("GET /users", auth.Require(auth.Operate, h.users))

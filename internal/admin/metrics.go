@@ -59,6 +59,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s := scrape{out: out}
 	s.with("name", status.Node).with("zone", status.Zone).with("version", status.Version).gauge("node_info", "Always 1; the labels describe the node.", 1)
 	s.replicas(status, topology.Cluster.Replicas)
+	s.healing(status)
 	s.clients(status)
 	s.secrets(status.Secrets)
 	s.disk(status)

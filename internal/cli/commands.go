@@ -20,7 +20,7 @@ type Commands struct {
 	Keygen keygenCommand `cmd:"" group:"Run a node" help:"Write a new cluster key, the secret that nodes use to trust each other."`
 	Init   initCommand   `cmd:"" group:"Run a node" help:"Prepare a founding node's data directory, once, at the cluster's birth."`
 	Serve  ServeCommand  `cmd:"" group:"Run a node" help:"Run a node until SIGTERM."`
-	Vouch  vouchCommand  `cmd:"" group:"Run a node" help:"Declare that a stopped node's disk has lost nothing, so that it may vote at once."`
+	Vouch  vouchCommand  `cmd:"" group:"Run a node" help:"Declare that rebooted nodes' disks have lost nothing, so that they may vote at once."`
 
 	Status  statusCommand  `cmd:"" group:"Look at a cluster" help:"Show nodes, groups, leaders and lag."`
 	Doctor  doctorCommand  `cmd:"" group:"Look at a cluster" help:"Say in plain words what is wrong, if anything is."`
@@ -32,6 +32,7 @@ type Commands struct {
 	Drain      drainCommand      `cmd:"" group:"Change a cluster" help:"Spread a node's replicas over the other nodes."`
 	MoveLeader moveLeaderCommand `cmd:"" group:"Change a cluster" help:"Make a given node the leader of a group."`
 	Balance    balanceCommand    `cmd:"" group:"Change a cluster" help:"Spread the leaders evenly over the nodes and zones."`
+	Hold       holdCommand       `cmd:"" group:"Change a cluster" help:"Suspend healing for a node, a zone or the whole cluster."`
 	Keep       keepCommand       `cmd:"" group:"Change a cluster" help:"Settle a dispute: name the copy of a group's data that is right."`
 
 	Upgrade  upgradeCommand  `cmd:"" group:"Change the program" help:"Say which nodes may now be restarted with this program."`

@@ -37,10 +37,17 @@ func (f operationFlags) operator(names []string) (o operate.Operator, _ *api.Cli
 
 // reach drives the cluster to a goal that concerns the named nodes.
 func (f operationFlags) reach(ctx context.Context, goal operate.Goal, done string, names ...string) error {
-	operator, _, err := f.operator(names)
+	return f.reachEmptying(ctx, "", goal, done, names...)
+}
+
+// reachEmptying is reach for a goal that leaves a node without replicas.
+func (f operationFlags) reachEmptying(ctx context.Context, emptied string, goal operate.Goal, done string, names ...string) error {
+	operator, client, err := f.operator(names)
 	if err != nil {
 		return err
 	}
+	release := operate.HoldWhileMoving(ctx, client, operator.Cluster, emptied, names)
+	defer release()
 	if err := operator.Run(ctx, goal); err != nil {
 		return err
 	}
@@ -75,7 +82,7 @@ type replaceCommand struct {
 func (*replaceCommand) Help() string { return newNodeHelp + resumeHelp }
 
 func (c *replaceCommand) Run(ctx context.Context) error {
-	return c.reach(ctx, operate.Replace(c.Old, c.New), retired(c.Old), c.Old, c.New)
+	return c.reachEmptying(ctx, c.Old, operate.Replace(c.Old, c.New), retired(c.Old), c.Old, c.New)
 }
 
 type drainCommand struct {
@@ -93,9 +100,9 @@ func (*drainCommand) Help() string {
 
 func (c *drainCommand) Run(ctx context.Context) error {
 	if c.Force {
-		return c.reach(ctx, operate.Evict(c.Node), retired(c.Node)+"; fill its groups with `holdfast add`", c.Node)
+		return c.reachEmptying(ctx, c.Node, operate.Evict(c.Node), retired(c.Node)+"; fill its groups with `holdfast add`", c.Node)
 	}
-	return c.reach(ctx, operate.Drain(c.Node), retired(c.Node), c.Node)
+	return c.reachEmptying(ctx, c.Node, operate.Drain(c.Node), retired(c.Node), c.Node)
 }
 
 func retired(name string) string {

@@ -28,7 +28,7 @@ func newScene(silent ...cluster.NodeID) *scene {
 func (s *scene) pass(span time.Duration, asked ...cluster.NodeID) {
 	for end := s.view.Now + span; s.view.Now < end; s.view.Now += AskEvery {
 		for _, dead := range asked {
-			s.Answer(Question{Dead: dead}, false, s.view)
+			s.Answer(Question{Dead: dead, Place: dead}, false, s.view)
 		}
 		s.Tick(s.view, s.view.Nodes, func(id cluster.NodeID) time.Duration {
 			if slices.Contains(s.silent, id) {
@@ -41,7 +41,7 @@ func (s *scene) pass(span time.Duration, asked ...cluster.NodeID) {
 
 func (s *scene) expect(t *testing.T, g cluster.GroupID, dead cluster.NodeID, want Verdict) {
 	t.Helper()
-	if got := s.Answer(Question{Group: g, Dead: dead, Claim: true}, false, s.view); got != want {
+	if got := s.Answer(Question{Group: g, Dead: dead, Place: dead, Claim: true}, false, s.view); got != want {
 		t.Errorf("with %v silent, the claim of group %d for n%d got verdict %d, and not %d", s.silent, g, dead, got, want)
 	}
 }
@@ -84,7 +84,7 @@ func TestASpareWithOtherWorkIsTaken(t *testing.T) {
 func TestSlowCopiesKeepOtherGroupsWaiting(t *testing.T) {
 	s := newScene(1)
 	for g := range cluster.GroupID(MaxCopies) {
-		s.view.Groups[g] = cluster.Members{Learners: []cluster.NodeID{99}, StandIns: []cluster.StandIn{{Node: 99, For: 1}}}
+		s.view.Groups[g] = cluster.Members{Learners: []cluster.NodeID{99}, StandIns: []cluster.StandIn{{Node: 99, For: 1, Place: 1}}}
 	}
 	s.pass(2*time.Minute, 1)
 	s.expect(t, MaxCopies, 1, Ready)
@@ -93,10 +93,10 @@ func TestSlowCopiesKeepOtherGroupsWaiting(t *testing.T) {
 func TestAnUrgentGroupGoesFirst(t *testing.T) {
 	s := newScene(1)
 	s.pass(time.Minute-time.Second, 1)
-	s.Answer(Question{Group: 7, Dead: 1}, true, s.view)
+	s.Answer(Question{Group: 7, Dead: 1, Place: 1}, true, s.view)
 	s.pass(2*time.Second, 1)
 	s.expect(t, 0, 1, Ready)
-	if s.Answer(Question{Group: 7, Dead: 1, Claim: true}, true, s.view) != Granted {
+	if s.Answer(Question{Group: 7, Dead: 1, Place: 1, Claim: true}, true, s.view) != Granted {
 		t.Error("the urgent group must wait")
 	}
 	s.pass(2*freshFor, 1)
@@ -110,7 +110,7 @@ func TestALeaderKeepsToTheSpareThatHasBegunUntilThatIsDeadToo(t *testing.T) {
 		v.Now = now
 		c.Hear(1, Silent, now)
 		c.Hear(4, Ready, now)
-		if got := c.Next(v, []cluster.NodeID{4, 5}, 5); got != want {
+		if got := c.Next(v, []cluster.NodeID{4, 5}, []cluster.NodeID{5}); got != want {
 			t.Errorf("after %s the step is %v, and not %v", now, got, want)
 		}
 	}
@@ -121,7 +121,7 @@ func TestAVoterThatReturnsAfterThePromotionStaysIfItLeadsOrTheSpareIsSilent(t *t
 	for leader, silent := range map[cluster.NodeID]cluster.NodeID{3: 0, 1: 4} {
 		silences := map[cluster.NodeID]time.Duration{silent: time.Hour}
 		v := View{Self: leader, Members: members, FullSize: 3, Silence: func(id cluster.NodeID) time.Duration { return silences[id] }}
-		if got := Open(3, 0).Next(v, nil, 0); got != (Step{Returned, 4}) {
+		if got := Open(3, 0).Next(v, nil, nil); got != (Step{Returned, 4}) {
 			t.Errorf("led by n%d, the step is %v", leader, got)
 		}
 	}

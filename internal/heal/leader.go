@@ -55,8 +55,8 @@ func (c *Case) verdictOf(id cluster.NodeID, v View) Verdict {
 }
 
 // Next says what to do about the voter. The spares are those of its zone, best first, and
-// begun is the one that stands in for it in some other group, or zero.
-func (c *Case) Next(v View, spares []cluster.NodeID, begun cluster.NodeID) Step {
+// begun are those that hold its place in some other group.
+func (c *Case) Next(v View, spares, begun []cluster.NodeID) Step {
 	if Unfinished(v.Members, c.Dead, v.FullSize) {
 		return c.finish(v, v.Members.StandInFor(c.Dead))
 	}
@@ -99,9 +99,13 @@ var waitsFor = [Granted + 1]State{
 }
 
 // chooseSpare makes the same choice at every leader, so that one spare takes all of a dead node's groups.
-func (c *Case) chooseSpare(v View, spares []cluster.NodeID, begun cluster.NodeID) Step {
-	if last := c.answers[begun]; slices.Contains(spares, begun) && last.verdict != Taken && v.Now-max(last.at, c.opened) < v.ReplaceAfter {
-		spares = []cluster.NodeID{begun}
+func (c *Case) chooseSpare(v View, spares, begun []cluster.NodeID) Step {
+	begun = slices.DeleteFunc(slices.Clone(begun), func(id cluster.NodeID) bool {
+		last := c.answers[id]
+		return !slices.Contains(spares, id) || last.verdict == Taken || v.Now-max(last.at, c.opened) >= v.ReplaceAfter
+	})
+	if len(begun) > 0 {
+		spares = begun
 	}
 	wait := Step{State: NoSpare}
 	for _, id := range spares {
@@ -127,7 +131,7 @@ func (c *Case) finish(v View, spare cluster.NodeID) Step {
 	if c.fillingSince == 0 {
 		c.fillingSince = v.Now
 	}
-	delete(c.answers, spare) // a grant is good once
+	c.answers[spare] = answer{at: v.Now - min(v.Now, v.Silence(spare))} // a grant is good once
 	returned := v.Silence(c.Dead) < SuspectAfter
 	learning := !v.Members.IsVoter(spare)
 	switch {

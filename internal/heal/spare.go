@@ -19,9 +19,9 @@ type Spare struct {
 
 // watch follows one voter for as long as leaders keep asking about it.
 type watch struct {
-	dead    cluster.NodeID
-	began   time.Duration
-	askedAt time.Duration
+	dead, place cluster.NodeID
+	began       time.Duration
+	askedAt     time.Duration
 	// aloneSince is when the voter's silence was last seen to be part of an outage.
 	aloneSince time.Duration
 	outage     bool
@@ -41,11 +41,11 @@ type SpareView struct {
 
 // Answer takes a question about a voter that this node has not heard either. An urgent group goes before all others.
 func (s *Spare) Answer(q Question, urgent bool, v SpareView) Verdict {
-	if !s.isFreeFor(q.Dead, v) {
+	if !s.isFreeFor(q.Place, v) {
 		return Taken
 	}
 	w := s.watchOf(q.Dead, v.Now)
-	w.askedAt = v.Now
+	w.place, w.askedAt = q.Place, v.Now
 	switch {
 	case w.outage:
 		return Outage
@@ -61,14 +61,14 @@ func (s *Spare) Answer(q Question, urgent bool, v SpareView) Verdict {
 	return Granted
 }
 
-// isFreeFor reports whether the spare has begun to take this voter's place, or else has no work at all.
-func (s *Spare) isFreeFor(dead cluster.NodeID, v SpareView) bool {
+// isFreeFor reports whether the spare has begun to take this place, or else has no work at all.
+func (s *Spare) isFreeFor(place cluster.NodeID, v SpareView) bool {
 	for _, members := range v.Groups {
-		if slices.Contains(members.StandIns, cluster.StandIn{Node: v.Self, For: dead}) {
+		if members.PlaceOf(v.Self) == place {
 			return true
 		}
 	}
-	return len(v.Groups) == 0 && !slices.ContainsFunc(s.watches, func(w *watch) bool { return w.dead != dead && len(w.grants) > 0 })
+	return len(v.Groups) == 0 && !slices.ContainsFunc(s.watches, func(w *watch) bool { return w.place != place && len(w.grants) > 0 })
 }
 
 func (s *Spare) watchOf(dead cluster.NodeID, now time.Duration) *watch {

@@ -6,6 +6,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/heal"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/storage"
@@ -30,6 +31,10 @@ type Status struct {
 	Counters  core.Counters     `json:"counters"`
 	LogMemory LogMemory         `json:"log_memory"`
 	Sickness  core.Sickness     `json:"sickness,omitzero"`
+	// Healing describes the silent voters of the groups that the node leads.
+	Healing []core.RepairStatus `json:"healing,omitempty"`
+	Holds   heal.Holds          `json:"holds,omitempty"`
+	Doubts  []core.Doubt        `json:"doubts,omitempty"`
 	// Troubles says what is wrong with the node's addresses and names.
 	Troubles []string `json:"address_troubles,omitempty"`
 }
@@ -71,6 +76,8 @@ func (n *Node) Status() Status {
 		s.Groups, s.Peers, s.Links = n.core.Replicas.Status(), n.core.Peers(), n.core.Links()
 		s.Counters, s.Disk.Stall, s.Kept = n.core.Counters(), n.core.Disk.Stall(), n.core.Replicas.Kept()
 		s.Catalog = n.core.Catalog.Status()
+		s.Healing, s.Holds = n.core.Healing.Status()
+		s.Doubts = n.core.Replicas.Doubts()
 		s.Keys, s.Refused = n.keyStatus(), n.core.Refusals()
 		s.LogMemory.Bytes, s.LogMemory.Unapplied = n.core.Replicas.LogMemory()
 		s.Sickness = n.core.Sickness()

@@ -60,7 +60,7 @@ func (f *faults) loseKeys(n *Node) {
 
 func (f *faults) loseAndRestart(n *Node, kind loss, strike func()) {
 	var groups []cluster.GroupID
-	for g := range cluster.GroupID(f.Config.Groups) {
+	for g := range f.groups {
 		groups = append(groups, g)
 	}
 	if f.allowLoss(n, kind, groups...) {

@@ -1,6 +1,9 @@
 package sim
 
-import "github.com/tarrow/holdfast/internal/cluster"
+import (
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+)
 
 // Vouch is the operator's word for a stopped node's replica. Like holdfast vouch, it stands in for a
 // missing seal, and overrules no evidence of loss.
@@ -9,4 +12,14 @@ func (n *Node) Vouch(g cluster.GroupID) {
 	if s := n.image.groups.of(g); s.unsealed {
 		s.vote.Suspect = false
 	}
+}
+
+// unsealed lists the replicas that may take that word while they run.
+func (n *Node) unsealed(found []replica.Saved) (groups []cluster.GroupID) {
+	for _, saved := range found {
+		if n.image.groups.of(saved.Group).unsealed {
+			groups = append(groups, saved.Group)
+		}
+	}
+	return groups
 }

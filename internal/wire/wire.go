@@ -46,7 +46,7 @@ func AppendMembers(b []byte, m cluster.Members) []byte {
 		b = Append(b, standInMark+uint64(len(m.StandIns)))
 	}
 	for _, s := range m.StandIns {
-		b = Append(b, uint64(s.Node), uint64(s.For))
+		b = Append(b, uint64(s.Node), uint64(s.For), uint64(s.Place))
 	}
 	return AppendNodes(AppendNodes(b, m.Voters), m.Learners)
 }
@@ -155,7 +155,7 @@ func (r *Reader) standIns() (standIns []cluster.StandIn) {
 		return nil
 	}
 	for range r.Uint() - standInMark {
-		standIns = append(standIns, cluster.StandIn{Node: r.Node(), For: r.Node()})
+		standIns = append(standIns, cluster.StandIn{Node: r.Node(), For: r.Node(), Place: r.Node()})
 	}
 	return standIns
 }

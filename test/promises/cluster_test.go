@@ -27,6 +27,7 @@ type layout struct {
 	relay         bool
 	flags         []string // more flags for serve
 	largeHashes   bool     // the load also makes hashes that are stored by member
+	heals         bool     // added nodes are spares, which replace a node that is silent for 5 s
 	lastRelease   bool     // the last release founds the cluster
 	slowDisks     int      // how many nodes, from node 0, take slowSync over every sync
 }
@@ -129,9 +130,15 @@ func (c *cluster) listen() {
 
 func (c *cluster) writeFile() {
 	text := fmt.Sprintf("groups = %d\nrelay = %t\n", c.groups, c.relay)
+	if c.heals {
+		text += "replace_after = \"5s\"\n"
+	}
 	for _, node := range c.everyNode() {
 		text += fmt.Sprintf("[[node]]\nname = %q\nzone = \"z%d\"\npeer = %q\nclient = %q\nhttp = %q\nadded = %t\n", name(node),
 			c.zone(node), c.address(proxyPort, node), c.address(clientPort, node), c.address(httpPort, node), node >= c.nodes)
+		if c.heals && node >= c.nodes {
+			text += "spare = true\n"
+		}
 	}
 	c.must(os.WriteFile(c.path("next.toml"), []byte(text), 0o600))
 	c.must(os.Rename(c.path("next.toml"), c.path("cluster.toml")))

@@ -58,6 +58,7 @@ var everything = []scenario{
 	{"members-leases", manyDirect.withLeases(), changeMembers, nil},
 	{"members-single-relay", single, changeMembers, nil},
 	{"members-many-direct", manyDirect, changeMembers, nil},
+	{"healing-many-relay", layout{nodes: 5, groups: 12, relay: true, heals: true}, machinesDie, nil},
 	{"keys-few-relay", layout{nodes: 5, groups: 3, relay: true}, changeKeys, promise5},
 	{"removed-few-relay", layout{nodes: 5, groups: 3, relay: true}, removedNodesReturn, promise4},
 	{"damage-large-hashes", largeHashes, damageTables, nil},

@@ -132,7 +132,7 @@ func (w *watcher) elections(ctx context.Context, survey *api.Survey) []api.Event
 	seen := map[election]bool{}
 	events = slices.DeleteFunc(slices.Concat(w.view.Elections, events), func(e api.Event) bool {
 		key := election{e.Group, e.Term, e.Kind}
-		if e.Kind == "lost" || seen[key] || time.Since(e.Time) > electionAge {
+		if e.Kind != "elected" && e.Kind != "resigned" || seen[key] || time.Since(e.Time) > electionAge {
 			return true
 		}
 		seen[key] = true

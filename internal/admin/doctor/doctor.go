@@ -87,6 +87,7 @@ func Diagnose(s *api.Survey) []Finding {
 	r.seals()
 	r.margins()
 	r.lag()
+	r.healing()
 	r.membership()
 	r.catalog()
 	r.rosters()

@@ -4,13 +4,16 @@ import (
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/heal"
 )
 
 // Overview is a cluster at a glance.
 type Overview struct {
-	Nodes   []Node  `json:"nodes"`
-	Groups  []Group `json:"groups"`
-	Catalog *Group  `json:"catalog,omitempty"`
+	Nodes   []Node       `json:"nodes"`
+	Groups  []Group      `json:"groups"`
+	Healing []api.Repair `json:"healing,omitempty"`
+	Holds   heal.Holds   `json:"holds,omitempty"`
+	Catalog *Group       `json:"catalog,omitempty"`
 }
 
 // The states of a Node.
@@ -20,6 +23,8 @@ const (
 	Unreachable = "unreachable"
 	// CatchingUp is a node whose replicas are ready, and some of them behind.
 	CatchingUp = "catching up"
+	// Spare is a node that is ready to take the place of a dead one.
+	Spare = "spare"
 	// Retired is a node that does not answer and is in no group.
 	Retired = "retired"
 )
@@ -63,7 +68,7 @@ type Group struct {
 
 // New sums up a survey.
 func New(s *api.Survey) *Overview {
-	o := &Overview{}
+	o := &Overview{Healing: s.Repairs(), Holds: s.Holds()}
 	lag := map[string]uint64{}
 	for _, g := range s.All() {
 		row := Group{ID: g.ID, Leader: g.Leader, Term: g.Term, Commit: g.Commit, Voters: g.Voters, Learners: g.Learners, Blocked: g.Blocked}
@@ -89,6 +94,9 @@ func New(s *api.Survey) *Overview {
 		}
 		row := Node{Name: n.Name, Zone: n.Zone, Replicas: held[n.Name], Leads: led[n.Name], Lag: lag[n.Name]}
 		row.State, row.Reason = stateOf(s, n.Name)
+		if row.State == Ready && n.Spare && !n.Retired && row.Replicas == 0 && !o.Holds.Drained(n) {
+			row.State = Spare
+		}
 		if backlog, behind := backlogs[n.Name]; behind {
 			row.Backlog, row.Progress = backlog, backlog.String()
 			if row.State == Ready {

@@ -33,6 +33,7 @@ func (o *Overview) Print(w io.Writer, everyGroup bool) error {
 	o.printBacklogs(w)
 	o.printBlocked(w)
 	o.printJump(w)
+	o.printHealing(w)
 	o.printCatalog(w)
 	listed := slices.DeleteFunc(slices.Clone(o.Groups), Group.settled)
 	fmt.Fprintf(w, "\n%d of %d groups have a leader that every voter supports, and no learner.\n", len(o.Groups)-len(listed), len(o.Groups))

@@ -1,0 +1,190 @@
+package core
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/heal"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// Healing gives package heal its facts, and carries out its decisions. This file is the
+// leader's side, and healanswers.go that of the voters and spares that it asks.
+type Healing struct {
+	*shared
+	// Holds are those that operators have told this node of. The caller sets them, and keeps them on disk.
+	Holds heal.Holds
+
+	replicas *Replicas
+	roundAt  time.Duration
+	repairs  []*repair
+	spare    heal.Spare
+}
+
+// repair is the case of one silent voter, in a group that this node leads.
+type repair struct {
+	*heal.Case
+	group    cluster.GroupID
+	step     heal.Step
+	reported heal.Step
+	refusal  error // of the change that the step calls for
+}
+
+// HealingEvent is the Kind of the LeaderEvent that says that healing has taken a step, or has begun to wait.
+const HealingEvent = "healing"
+
+func (h *Healing) tick() {
+	if h.node.Awake() < h.roundAt {
+		return
+	}
+	h.roundAt = h.node.Awake() + heal.AskEvery
+	h.watch()
+
+	var open []*repair
+	choices := map[cluster.StandIn]spareChoice{}
+	for _, g := range h.replicas.held {
+		if !g.Guard.Leads() {
+			continue
+		}
+		for _, id := range g.Members().Voters {
+			if h.silence(id) < heal.SuspectAfter && !heal.Unfinished(g.Members(), id, g.Guard.FullSize) {
+				continue
+			}
+			wanted := cluster.StandIn{For: id, Place: g.Members().PlaceOf(id)}
+			if _, made := choices[wanted]; !made {
+				choices[wanted] = h.rankSpares(id, wanted.Place)
+			}
+			r := cmp.Or(h.find(g.id, id), &repair{Case: heal.Open(id, h.node.Awake()), group: g.id})
+			open = append(open, r)
+			h.advance(g, r, choices[wanted])
+		}
+	}
+	h.repairs = open
+}
+
+func (h *Healing) find(g cluster.GroupID, dead cluster.NodeID) *repair {
+	if i := slices.IndexFunc(h.repairs, func(r *repair) bool { return r.group == g && r.Dead == dead }); i >= 0 {
+		return h.repairs[i]
+	}
+	return nil
+}
+
+// silence is how long ago this process last heard a node, directly or through a relay.
+func (h *Healing) silence(id cluster.NodeID) time.Duration {
+	if id == h.config.Self {
+		return 0
+	}
+	silence := h.mesh.Silence(h.node.Now(), id)
+	if peer := h.node.Peer(id); peer != nil && peer.Silence() < h.node.Age() {
+		return min(silence, peer.Silence())
+	}
+	return silence
+}
+
+// advance takes a repair's next step, and asks what the one after depends on.
+func (h *Healing) advance(g *group, r *repair, choice spareChoice) {
+	view := h.viewOf(g)
+	spares := slices.DeleteFunc(slices.Clone(choice.spares), view.Members.Has)
+	r.Hear(h.config.Self, h.testify(r.Dead), view.Now)
+	r.step, r.refusal = r.Next(view, spares, choice.begun), nil
+	if change, needed := r.step.Change(r.Dead); needed {
+		_, r.refusal = h.replicas.ChangeWithinZones(g.id, change)
+	}
+	if view.Finalized && len(spares) > 0 {
+		for _, id := range slices.Concat(view.Witnesses, spares) {
+			question := heal.Question{Group: g.id, Dead: r.Dead, Place: view.Members.PlaceOf(r.Dead), Claim: r.step == heal.Step{State: heal.Claiming, Node: id}}
+			h.send(id, link.Data, question.Append(wire.Append(nil, kindHealing), 0))
+		}
+	}
+	if h.statusOf(r).Due && r.step != r.reported {
+		r.reported = r.step
+		h.world.Report(LeaderEvent{
+			Time: h.node.Wall(), Group: int(g.id), Term: g.Term(), Kind: HealingEvent,
+			Leader: h.name(h.config.Self), Reason: string(r.step.State), Evidence: r.step.Describe(r.Dead, h.known.Nodes),
+		})
+	}
+}
+
+func (h *Healing) viewOf(g *group) heal.View {
+	outOfContact := func(id cluster.NodeID) bool { return h.node.Peer(id) == nil || !h.node.Peer(id).TwoWay() }
+	return heal.View{
+		Self: h.config.Self, Members: g.Members(), FullSize: g.Guard.FullSize,
+		Now: h.node.Awake(), ReplaceAfter: h.config.Cluster.ReplacesAfter(),
+		Disputed: g.record.Unsettled(), Finalized: g.level >= level.Fourth,
+		Witnesses: slices.DeleteFunc(slices.Clone(g.Members().Voters), outOfContact), Silence: h.silence,
+	}
+}
+
+// spareChoice lists the spares that could take a node's place, best first, and those of them that have begun to.
+type spareChoice struct{ spares, begun []cluster.NodeID }
+
+// rankSpares goes by the directory alone, so that all the dead node's leaders agree. The
+// best spare shares fewest hosts and racks with the voters that it would join.
+func (h *Healing) rankSpares(dead, place cluster.NodeID) (choice spareChoice) {
+	spares := slices.DeleteFunc(slices.Clone(h.known.Nodes), func(n cluster.Node) bool { return n.Zone != h.zone(dead) || !h.maySpare(n) })
+	if len(spares) == 0 {
+		return choice
+	}
+	working, standsIn, crowding := map[cluster.NodeID]bool{}, map[cluster.NodeID]bool{}, map[cluster.NodeID]int{}
+	for _, members := range h.known.AllGroups() {
+		for _, id := range members.All() {
+			working[id] = true
+		}
+		for _, s := range members.StandIns {
+			standsIn[s.Node] = standsIn[s.Node] || s.Place == place
+		}
+		if i := slices.Index(members.Voters, dead); i >= 0 {
+			staying := slices.Delete(slices.Clone(members.Voters), i, i+1)
+			for _, n := range spares {
+				crowding[n.ID] += h.known.Crowding(n, staying)
+			}
+		}
+	}
+	for _, n := range spares {
+		if standsIn[n.ID] {
+			choice.begun = append(choice.begun, n.ID)
+		}
+		if standsIn[n.ID] || !working[n.ID] {
+			choice.spares = append(choice.spares, n.ID)
+		}
+	}
+	slices.SortStableFunc(choice.spares, func(a, b cluster.NodeID) int { return crowding[a] - crowding[b] })
+	return choice
+}
+
+func (h *Healing) maySpare(n cluster.Node) bool { return n.Spare && !n.Retired && !h.Holds.Drained(n) }
+
+// RepairStatus says what a leader is doing about one silent voter. Its JSON form is part of GET /status.
+type RepairStatus struct {
+	Group int        `json:"group"`
+	Node  string     `json:"node"`
+	State heal.State `json:"state"`
+	// Due means that the voter has been silent for replace_after, or that its replacement has begun.
+	Due bool `json:"due"`
+	// Text says in plain words what is being done, or why nothing is.
+	Text string `json:"text"`
+}
+
+// Status describes the silent voters of the groups that this node leads, and the holds in force.
+func (h *Healing) Status() (repairs []RepairStatus, holds heal.Holds) {
+	for _, r := range h.repairs {
+		repairs = append(repairs, h.statusOf(r))
+	}
+	return repairs, h.Holds.InForce(h.node.Wall())
+}
+
+func (h *Healing) statusOf(r *repair) RepairStatus {
+	_, begun := r.step.Change(r.Dead)
+	overdue := min(h.silence(r.Dead), h.node.Age()) >= h.config.Cluster.ReplacesAfter() && r.step.State != heal.TooSoon
+	text := r.step.Describe(r.Dead, h.known.Nodes)
+	if r.refusal != nil && (r.step.State != heal.Filling || errors.Is(r.refusal, replica.ErrBusy)) {
+		text += ", but " + r.refusal.Error()
+	}
+	return RepairStatus{Group: int(r.group), Node: h.name(r.Dead), State: r.step.State, Due: begun || overdue, Text: text}
+}
