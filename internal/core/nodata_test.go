@@ -29,3 +29,25 @@ func TestALeaderThatIsShortOfDataGivesWayThoughItsHeirMissesAVoter(t *testing.T)
 	c.Run(sim.SettleWithin)
 	mustReply(t, c, c.Node(2), "+OK\r\n", "SET", "x", "2")
 }
+
+// The leader is slow to apply, and n3's log goes on meanwhile. Whether the transfer
+// ends before the leader has caught up is a matter of chance, so there are many seeds.
+func TestASnapshotThatIsOlderThanTheLogIsBroughtUpToDate(t *testing.T) {
+	for seed := range uint64(16) {
+		c := writtenCluster(sim.Options{Seed: seed}, level.Newest)
+		leader, damaged, slow, held := c.Node(1), c.Node(3), sim.HealthyDisk, sim.HealthyDisk
+		slow.DataStalled, held.StagingStalled = true, true
+		damaged.SetDisk(held)
+		damaged.DamageData(0)
+		c.Run(200 * time.Millisecond)
+		leader.SetDisk(slow)
+		mustReply(t, c, c.Node(2), ":1\r\n", "INCR", "y")
+		mustReply(t, c, c.Node(2), ":2\r\n", "INCR", "y")
+		c.Run(100 * time.Millisecond)
+		damaged.SetDisk(sim.HealthyDisk)
+		c.Run(200 * time.Millisecond)
+		leader.SetDisk(sim.HealthyDisk)
+		c.ExpectRecovery(sim.SettleWithin)
+		mustReply(t, c, damaged, ":3\r\n", "INCR", "y")
+	}
+}

@@ -92,3 +92,16 @@ func TestANodeOutsideAGroupFindsAtOnceThatItsMembersAreBack(t *testing.T) {
 		}
 	}
 }
+
+// It has no heartbeats from the members, and sends a write only to one that it has heard of late.
+func TestAWriteThroughANodeOutsideAQuietGroupWaitsOnlyForAPing(t *testing.T) {
+	c := sim.New(sim.Options{Nodes: 30, Zones: 3})
+	c.Run(5 * time.Second)
+	outsider := c.Node(30)
+	for i := range 5 {
+		if call := outsider.Ask("INCR", "x"); !call.Served() || call.EndedAt-call.BeganAt > 30*time.Millisecond {
+			t.Errorf("write %d got %q after %v", i, call.Reply, call.EndedAt-call.BeganAt)
+		}
+		c.Run(2 * time.Second)
+	}
+}
