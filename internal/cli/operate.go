@@ -56,9 +56,8 @@ func (f operationFlags) reachEmptying(ctx context.Context, emptied string, goal 
 }
 
 const (
-	newNodeHelp = "First append the new node to the cluster file with `added = true`, copy that file to every " +
-		"node (they read it again by themselves), and start the new node with `serve` on an empty directory. "
-	resumeHelp = "Each replica joins as a learner and catches up before the old one is removed. It is safe to " +
+	newNodeHelp = "First start the new node on an empty directory, with `serve --seed` and `--zone`. "
+	resumeHelp  = "Each replica joins as a learner and catches up before the old one is removed. It is safe to " +
 		"interrupt this command: run it again to resume."
 )
 
@@ -106,7 +105,7 @@ func (c *drainCommand) Run(ctx context.Context) error {
 }
 
 func retired(name string) string {
-	return name + " holds no replica and may be switched off; leave it in the cluster file, and if it is gone for good, add retired = true to it there"
+	return name + " holds no replica and may be switched off; if it is gone for good, run `holdfast forget " + name + "`"
 }
 
 type moveLeaderCommand struct {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -65,6 +66,33 @@ func (d Description) Updated(other Description) Description {
 	return d
 }
 
+// WithFile returns the description after an edit of the cluster file, or says why a running node cannot take that.
+func (d Description) WithFile(file *Config) (Description, error) {
+	next := Description{File: file, Register: d.Register}
+	switch merged := next.Config(); {
+	case file.Identity() != d.File.Identity():
+		return d, file.Extends(d.File)
+	case len(merged.Nodes) > MaxNodes:
+		return d, fmt.Errorf("with the nodes that have joined, it makes more than %d", MaxNodes)
+	default:
+		return next, cmp.Or(merged.Extends(d.Config()), next.CheckFile())
+	}
+}
+
+// CheckFile refuses a cluster file from which a node has been deleted. The register keeps the IDs
+// of those that follow it, but one of them that lost its disk would take the wrong ID until it found a seed.
+func (d Description) CheckFile() error {
+	last := d.File.Nodes[len(d.File.Nodes)-1]
+	lastRecord, _ := d.Register.Named(last.Name)
+	for _, record := range d.Register.Records[:lastRecord.ID] {
+		if _, err := d.File.Named(record.Name); err != nil && record.Joined == 0 {
+			return fmt.Errorf("node number %d was %s, which the cluster file lacks although it lists %s; nodes may only be appended, "+
+				"so put it back, even if it is retired", record.ID, record.Name, last.Name)
+		}
+	}
+	return nil
+}
+
 // FileInForce returns File, and if that is a copy, gives it the settings that the register has recorded.
 func (d Description) FileInForce() *Config {
 	if !d.FileIsCopy || len(d.Register.Records) == 0 || slices.Contains([]string{"", d.File.Settings()}, d.Register.Records[0].Settings) {
@@ -85,17 +113,14 @@ func (c *Config) Settings() string {
 	return string(settings)
 }
 
-// AsFile returns what Description.Config gave, in a form that a cluster file can take. A founder that was
-// forgotten stays, since the first placement depends on it, and gets addresses that lead nowhere.
+// AsFile returns what Description.Config gave, in a form that a cluster file can take. A node that was
+// forgotten stays, so that each position is still an ID, and gets addresses that lead nowhere.
 func (c *Config) AsFile() *Config {
 	file := *c
-	file.Nodes = nil
-	for _, n := range c.Nodes {
-		if host := fmt.Sprintf("forgotten-%d.invalid", n.ID); n.Forgotten && !n.Added {
-			n = n.At(Node{Peer: host + ":1", Client: host + ":2", HTTP: host + ":3"})
-		}
-		if !n.Forgotten || !n.Added {
-			file.Nodes = append(file.Nodes, n)
+	file.Nodes = slices.Clone(c.Nodes)
+	for i, n := range c.Nodes {
+		if host := fmt.Sprintf("forgotten-%d.invalid", n.ID); n.Forgotten {
+			file.Nodes[i] = n.At(Node{Peer: host + ":1", Client: host + ":2", HTTP: host + ":3"})
 		}
 	}
 	return &file

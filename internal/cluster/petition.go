@@ -48,7 +48,11 @@ func ErrOtherZone(n Node, zone string) error {
 
 // ErrMember is why a node may not be forgotten.
 func ErrMember(name string, g GroupID) error {
-	return fmt.Errorf("%s is still a member of group %d; move its replicas with holdfast replace or drain first", name, g)
+	group := fmt.Sprint("group ", g)
+	if g == CatalogID {
+		group = "the catalog"
+	}
+	return fmt.Errorf("%s is still a member of %s; move its replicas with holdfast replace or drain first", name, group)
 }
 
 // maxLeft bounds Record.Left. The first place is always kept, since the oldest cluster files give it.
@@ -105,7 +109,7 @@ func (record *Record) grant(p Petition, listed Node, revision uint64) (changed b
 		return false, ErrForgotten(record.Name)
 	case p.Node.Zone != record.Zone:
 		return false, ErrOtherZone(record.Node, p.Node.Zone)
-	case record.SamePlace(p.Node) && (p.Kind == Publish || listed.SamePlace(p.Node)):
+	case record.Like(p.Node) == record.Node && (p.Kind == Publish || listed.SamePlace(p.Node)):
 		return false, nil
 	case p.After != record.Joined:
 		return false, fmt.Errorf("another machine has joined as %s, at %s; give each machine a name of its own", record.Name, record.Peer)
@@ -113,7 +117,7 @@ func (record *Record) grant(p Petition, listed Node, revision uint64) (changed b
 	if p.Kind == Join {
 		record.Joined, record.Left = revision, leaving(record.Left, p.Node, listed, record.Node)
 	}
-	record.Node = record.At(p.Node)
+	record.Node = record.Like(p.Node)
 	return true, nil
 }
 

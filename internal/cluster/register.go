@@ -64,6 +64,14 @@ func (n Node) At(other Node) Node {
 	return n
 }
 
+// Like returns the node with all that it may take from another. A founder keeps its host and rack, since the first placement depends on them.
+func (n Node) Like(other Node) Node {
+	if n.Added {
+		n.Host, n.Rack, n.Spare = other.Host, other.Rack, other.Spare
+	}
+	return n.At(other)
+}
+
 func (n Node) placeDigest() uint32 {
 	return crc32.ChecksumIEEE(fmt.Appendln(nil, n.Peer, n.Client, n.HTTP))
 }

@@ -1,18 +1,18 @@
 package core_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
 // n6 joined an earlier cluster, and returns after the birth of this one. n7 has no replica to judge its list by.
 func TestANodeWithoutAReplicaTakesNoListOfAnotherBirth(t *testing.T) {
-	c := sim.New(sim.Options{Spares: 2})
+	c := sim.New(sim.Options{Spares: 2, Catalog: true})
 	c.ExpectRecovery(sim.SettleWithin)
 	replace(t, c, 5, 6)
 	c.Run(time.Second)
@@ -31,8 +31,32 @@ func TestANodeWithoutAReplicaTakesNoListOfAnotherBirth(t *testing.T) {
 			}
 		})
 	}
-	if c.Err() != nil {
-		t.Fatal(c.Err())
+	if err := cmp.Or(c.Err(), symptom); err != nil {
+		t.Fatal(err)
 	}
-	knownbug.Expect(t, "C6", symptom)
+}
+
+// n5 was left out of a new cluster, so it is among the founders of that one's catalog. It answers n6, which
+// is empty, long before any other node does, and has a list of members and a register to offer.
+func TestAnEmptyNodeTakesNothingFromAStrayThatAnswersFirst(t *testing.T) {
+	c := settledCluster(t, sim.Options{Spares: 1})
+	stray, empty := c.Node(5), c.Node(6)
+	replace(t, c, 4, empty.ID)
+	expectPetition(t, stray, sim.JoinAt("a", "z1", "a"), "")
+	c.Run(time.Second)
+	stray.Pause()
+	empty.Wipe()
+	c.FoundAgain()
+	c.Run(5 * time.Second)
+	for _, n := range c.Nodes()[:4] {
+		c.SetLink(n.ID, empty.ID, sim.Link{Delay: 100 * time.Millisecond})
+	}
+	stray.Resume()
+	empty.Start()
+	c.Run(10 * time.Second)
+	empty.Do(func(h *core.Core) {
+		if known, _ := h.Directory.Snapshot(); known.Members[0].Has(empty.ID) || empty.Register().Cluster != c.Node(1).Register().Cluster {
+			t.Errorf("n6 has the voters %v and the cluster %s; the stray's is %s", known.Members[0].Voters, empty.Register().Cluster, stray.Register().Cluster)
+		}
+	})
 }

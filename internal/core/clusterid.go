@@ -20,24 +20,21 @@ type seeker struct {
 	metOne bool
 }
 
-func (c *Core) catalogID() cluster.GroupID { return cluster.GroupID(c.config.Cluster.Groups) }
-func (c *Core) lacksCatalog() bool         { return !c.known.HasGroup(int(c.catalogID())) }
-
 // catalogIsLed does not go by the replica's word alone, since one that wakes from a pause still names its leader.
 func (r *registrar) catalogIsLed() bool {
-	g := r.Replicas.find(r.catalogID())
+	g := r.Replicas.find(cluster.CatalogID)
 	return g != nil && (g.Guard.Leadership.Leased() || r.Reach(g.Guard.Leader()).Recent)
 }
 
 // seekID runs at every tick.
 func (r *registrar) seekID() {
-	if r.config.Register.Cluster != 0 || r.lacksCatalog() || r.take(cluster.ID(r.Replicas.birth(r.catalogID())), nil) {
+	if r.config.Register.Cluster != 0 || !r.known.HasCatalog() || r.take(cluster.ID(r.Replicas.birth(cluster.CatalogID)), nil) {
 		return
 	}
-	mustAsk := r.seeker.metOne || r.Replicas.find(r.catalogID()) == nil
+	mustAsk := r.seeker.metOne || r.Replicas.find(cluster.CatalogID) == nil
 	if mustAsk && r.node.Awake() >= r.seeker.askAt {
 		r.seeker.askAt = r.node.Awake() + r.node.Timing.MaxSupport
-		for _, voter := range r.known.Members[r.catalogID()].Voters {
+		for _, voter := range r.known.Catalog.Voters {
 			r.tell(voter)
 		}
 	}
@@ -58,7 +55,7 @@ func (r *registrar) holdsOff(peer cluster.NodeID) bool {
 // mayTakeIDFrom reports whether a node that has no cluster ID may take a peer's. Without the register it may be unable to
 // find the catalog at all, so in the end it takes one from any peer. A founder as init left it does not, or a stray could split a new cluster.
 func (r *registrar) mayTakeIDFrom(peer cluster.NodeID, catalogIsLed, hasRegister bool) bool {
-	if catalogIsLed && r.known.Members[r.catalogID()].IsVoter(peer) {
+	if catalogIsLed && r.known.Catalog.IsVoter(peer) {
 		r.foundings.takeFromLed(peer)
 		return true
 	}

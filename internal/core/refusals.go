@@ -50,7 +50,7 @@ func (c *Core) explain(r link.Refusal) string {
 	case r.Cause == link.NoCommonLevel:
 		return "whose program has no level in common with the one here; stop every node and then start the newer program on each, or go back and upgrade one release at a time"
 	case !listed:
-		return "which is not in the cluster file here; copy the newest file to every node"
+		return "which is not in the cluster file here; copy the newest file to every node, or if it has joined by a seed, start this one with --seed"
 	}
 	return "or another machine that has its position in a different cluster file; " + mend
 }

@@ -1,21 +1,15 @@
 package core
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/resp"
 	"github.com/tarrow/holdfast/internal/wire"
 )
-
-// errNoCatalog refuses a petition to a cluster that has no catalog.
-var errNoCatalog = errors.New("the cluster is not at level 4 yet; run holdfast finalize first, or else change the cluster file on every node")
 
 // registrar keeps a node's copy of the cluster.Register.
 //
@@ -36,7 +30,7 @@ func (c *Core) Description() cluster.Description {
 
 // Petition has the catalog decide a change of the cluster's nodes. Call it again until it reports that this is done.
 func (c *Core) Petition(p cluster.Petition) (done bool, err error) {
-	if c.config.Register.Cluster == 0 && !c.lacksCatalog() {
+	if c.config.Register.Cluster == 0 && c.known.HasCatalog() {
 		return false, nil
 	}
 	changes, err := c.config.Register.Decide(c.known.Nodes, p)
@@ -55,12 +49,14 @@ func (c *Core) Petition(p cluster.Petition) (done bool, err error) {
 
 func (r *registrar) objection(p cluster.Petition) error {
 	subject, _ := r.known.Named(p.Node.Name)
-	held := slices.IndexFunc(r.known.Members, func(m cluster.Members) bool { return m.Has(subject.ID) })
+	for g, members := range r.known.AllGroups() {
+		if p.Kind == cluster.Forget && members.Has(subject.ID) {
+			return cluster.ErrMember(subject.Name, g)
+		}
+	}
 	switch {
 	case r.config.Register.Cluster == 0:
-		return errNoCatalog
-	case p.Kind == cluster.Forget && held >= 0:
-		return cluster.ErrMember(subject.Name, cluster.GroupID(held))
+		return ErrNoCatalog
 	case r.config.Register.Revision == 0 && max(int(r.Directory.inUse), len(r.config.Roster)) > len(r.known.Nodes):
 		return fmt.Errorf("the cluster file on %s lacks a node that was appended to it; copy the newest there, or use another seed", r.name(r.config.Self))
 	}
@@ -74,37 +70,18 @@ func (r *registrar) write(changes []cluster.Record) {
 	}
 	r.writing = true
 	base := r.config.Register.Revision
-	request, _ := kv.Prepare([][]byte{[]byte("SET"), fmt.Append(nil, "nodes:", base+1), cluster.EncodeRecords(changes), []byte("NX"), []byte("GET")})
-	r.Origin.SubmitTo(r.catalogID(), request, revisionWaiter(func(reply []byte, ending Ending) {
-		r.writing = false
-		decided, ok := readDecision(reply, changes)
-		if ending != Answered || !ok {
+	r.Catalog.Do(func(earlier resp.Reply, err error) {
+		decided, ok := changes, err == nil
+		if earlier.Kind == resp.Bulk {
+			decided, ok = cluster.DecodeRecords([]byte(earlier.Text))
+		}
+		if r.writing = false; !ok {
 			r.writeAt = r.node.Awake() + r.node.Timing.Timeout
-			return
+		} else if r.take(r.config.Register.Cluster, decided) {
+			r.announce(base) // whoever wrote it may have died before it told anyone
 		}
-		// Whoever wrote it may have died before it told anyone.
-		if r.take(r.config.Register.Cluster, decided) {
-			r.announce(base)
-		}
-	}))
+	}, "SET", fmt.Sprint("nodes:", base+1), string(cluster.EncodeRecords(changes)), "NX", "GET")
 }
-
-// readDecision returns the revision that the catalog holds, from its reply to a proposal.
-func readDecision(reply []byte, proposed []cluster.Record) (decided []cluster.Record, ok bool) {
-	switch header, earlier, _ := bytes.Cut(reply, []byte("\r\n")); {
-	case string(header) == "_":
-		return proposed, true
-	case bytes.HasPrefix(header, []byte("$")):
-		return cluster.DecodeRecords(earlier)
-	}
-	return nil, false
-}
-
-type revisionWaiter func(reply []byte, ending Ending)
-
-func (w revisionWaiter) Answer(reply []byte, ending Ending) { w(reply, ending) }
-func (revisionWaiter) Abandoned() bool                      { return false }
-func (revisionWaiter) Waited() time.Duration                { return 0 }
 
 // LearnRegister takes a register that a seed has given.
 func (c *Core) LearnRegister(register cluster.Register) {

@@ -24,7 +24,11 @@ func (o Options) Describe() (cluster.Description, error) {
 		return recalled, nil
 	}
 	file, err := cluster.Load(o.ClusterFile)
-	return cluster.Description{File: file, Register: recalled.Register}, err
+	if err != nil {
+		return cluster.Description{}, err
+	}
+	d := cluster.Description{File: file, Register: recalled.Register}
+	return d, d.CheckFile()
 }
 
 // CheckDirectory says why the data directory cannot be this node's in a cluster, if it cannot.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"fmt"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -61,12 +60,9 @@ func (n *Node) followClusterFile(inForce *cluster.Config) {
 		if bytes.Equal(config.Marshal(), inForce.Marshal()) {
 			return reload.ErrSame
 		}
-		if err := config.Extends(inForce); err != nil {
+		described, err := cluster.Description{File: inForce, Register: n.Description().Register}.WithFile(config)
+		if err != nil {
 			return err
-		}
-		described := n.Description()
-		if described.File = config; len(described.Config().Nodes) > cluster.MaxNodes {
-			return fmt.Errorf("with the nodes that have joined, it makes more than %d", cluster.MaxNodes)
 		}
 		if err := n.recordRoster(described); err != nil {
 			return err

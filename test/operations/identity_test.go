@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
@@ -94,8 +96,36 @@ func restoreBesideAStray(t *testing.T, earlier program) {
 // Both machines once voted under that ID, each counted by some of the voters, and a write was lost.
 func TestTwoClusterFilesCannotGiveOneIDToTwoMachines(t *testing.T) {
 	t.Parallel()
-	present := program(labtest.Binary(t))
 	c := labtest.Start(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true})
+	giveOnePositionToTwoMachines(t, c, func(_, misled, _, impostor *lab.Node) {
+		for _, n := range []*lab.Node{misled, impostor} {
+			eventually(t, func() error {
+				var known cluster.Description
+				body, err := n.Get(t.Context(), "/cluster")
+				if err = cmp.Or(err, json.Unmarshal(body, &known)); err == nil && !slices.Equal(known.Config().Nodes, c.Config().Nodes) {
+					err = fmt.Errorf("the register has not put %s right: it numbers the nodes %v", n.Name, known.Config().Names())
+				}
+				return err
+			})
+		}
+	})
+}
+
+// Before finalize there is no register, so only the handshakes keep the two apart.
+func TestTwoClusterFilesCannotGiveOneIDToTwoMachinesWithoutACatalog(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	present := program(labtest.Binary(t))
+	c := buildLastRelease(t).found(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true})
+	present.restart(t, c, "n0", "n1", "n2")
+	giveOnePositionToTwoMachines(t, c, func(first, misled, rightful, _ *lab.Node) {
+		awaitRefusal(t, present, c, first, misled.Name, "whose cluster file gives some position to another node")
+		awaitRefusal(t, present, c, misled, first.Name, "whose cluster file gives some position to another node")
+		awaitRefusal(t, present, c, first, rightful.Name, "or another machine that has its position")
+	})
+}
+
+func giveOnePositionToTwoMachines(t *testing.T, c *lab.Cluster, expect func(first, misled, rightful, impostor *lab.Node)) {
 	first, replaced, misled := c.Node("n0"), c.Node("n1"), c.Node("n2")
 	rightful, impostor := addNode(t, c, replaced.Zone), addNode(t, c, replaced.Zone)
 	operate(t, c, "replace", replaced.Name, rightful.Name)
@@ -108,9 +138,7 @@ func TestTwoClusterFilesCannotGiveOneIDToTwoMachines(t *testing.T) {
 		n.ExtraFlags = []string{"--cluster", planFile}
 		must(t, n.Start())
 	}
-	awaitRefusal(t, present, c, first, misled.Name, "whose cluster file gives some position to another node")
-	awaitRefusal(t, present, c, misled, first.Name, "whose cluster file gives some position to another node")
-	awaitRefusal(t, present, c, first, rightful.Name, "or another machine that has its position")
+	expect(first, misled, rightful, impostor)
 
 	must(t, plainClient(t, c).Set(t.Context(), "driver", "new", 0).Err())
 	must(t, errors.Join(first.Kill(), rightful.Kill()))

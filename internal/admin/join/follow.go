@@ -73,7 +73,7 @@ type published struct {
 
 func (p published) next(known cluster.Description, self cluster.Node) (_ cluster.Petition, due bool) {
 	record, recorded := known.Register.Named(self.Name)
-	if self != p.self && (provisional(known, self) || recorded && record.At(self) != record.Node) {
+	if self != p.self && (provisional(known, self) || recorded && record.Like(self) != record.Node) {
 		return cluster.Petition{Kind: cluster.Publish, Node: self}, true
 	}
 	settings := known.File.Settings()

@@ -25,6 +25,8 @@ const (
 type Applicant struct {
 	// Wanted is what the operator has said of the node. Only the name is always given, and an address may lack its host or its port.
 	Wanted cluster.Node
+	// Spare, unless it is nil, says whether the node is one. By default a new node is.
+	Spare *bool
 	// Seeds are the HTTP addresses that the operator gave. The nodes that are known already serve as seeds too.
 	Seeds []string
 	// BehindNAT says that the node's addresses need not be the machine's own.

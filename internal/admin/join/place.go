@@ -22,6 +22,11 @@ const (
 // node. Failing that, the ports are the usual ones, and the host is the address from which this machine reaches the other nodes.
 func (a Applicant) place(listed cluster.Node, d cluster.Description) (cluster.Node, error) {
 	self, wanted := cmp.Or(listed, a.Wanted), a.Wanted
+	self.Host, self.Rack, self.Spare = cmp.Or(wanted.Host, self.Host), cmp.Or(wanted.Rack, self.Rack), self.Spare || listed.ID == 0
+	isFounder := listed.ID != 0 && !listed.Added
+	if a.Spare != nil && !isFounder {
+		self.Spare = *a.Spare
+	}
 	switch {
 	case listed.Forgotten:
 		return self, cluster.ErrForgotten(self.Name)
@@ -29,6 +34,8 @@ func (a Applicant) place(listed cluster.Node, d cluster.Description) (cluster.No
 		return self, fmt.Errorf("the cluster has no node named %q; give --zone to add one", self.Name)
 	case wanted.Zone != "" && wanted.Zone != self.Zone:
 		return self, cluster.ErrOtherZone(listed, wanted.Zone)
+	case isFounder && self != listed:
+		return self, fmt.Errorf("%s is a founder, so its host and rack cannot change; leave out --host and --rack, or join under a new name", self.Name)
 	}
 	host, _ := split(wanted.Peer)
 	if host == "" && (listed.ID == 0 || len(a.Seeds) > 0 && !a.BehindNAT && isElsewhere(listed.Peer)) {

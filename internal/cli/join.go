@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// joinFlags let a node run with no cluster file.
+type joinFlags struct {
+	Seed   []string `group:"Joining" placeholder:"ADDRESS" help:"The HTTP address of any node of the cluster, or of several. It is needed only to join, to move, or after the loss of the disk."`
+	Zone   string   `group:"Joining" placeholder:"NAME" help:"A new node's zone."`
+	Host   string   `group:"Joining" placeholder:"NAME" help:"The machine that it shares with other nodes of its zone, if any."`
+	Rack   string   `group:"Joining" placeholder:"NAME" help:"Its rack. A group's voters avoid sharing a host or a rack."`
+	Spare  *bool    `group:"Joining" negatable:"" help:"Whether it may take a dead node's place while it holds nothing. By default a new node may."`
+	Peer   string   `group:"Joining" placeholder:"ADDRESS" help:"Where other nodes reach this one. The default is as before, or else this machine's address toward them, and port 7100."`
+	Client string   `group:"Joining" placeholder:"ADDRESS" help:"Where clients reach it. The default is as before, or else the host of --peer, and port 6379."`
+	HTTP   string   `group:"Joining" name:"http" placeholder:"ADDRESS" help:"Where operators reach it. The default is as before, or else the host of --peer, and port 7200."`
+}
+
+func (f joinFlags) wanted() cluster.Node {
+	return cluster.Node{Zone: f.Zone, Host: f.Host, Rack: f.Rack, Peer: f.Peer, Client: f.Client, HTTP: f.HTTP}
+}
+
+type forgetCommand struct {
+	Node string `arg:"" help:"The node that is gone for good."`
+	privilegedFlags
+}
+
+func (*forgetCommand) Help() string {
+	return "The node must hold no replica, so replace or drain it first. Nothing waits for it afterwards, and it stops if it " +
+		"is running. Another node may take its addresses, but its name is never used again."
+}
+
+func (c *forgetCommand) Run(ctx context.Context) error {
+	config, client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	survey := client.Survey(ctx, config)
+	for _, g := range survey.All() {
+		if g.Has(c.Node) {
+			return cluster.ErrMember(c.Node, cluster.GroupID(g.ID))
+		}
+	}
+	// A node that leads a group is in touch with others, which any one that answers need not be.
+	led := slices.IndexFunc(survey.Groups, func(g api.Group) bool { return g.Led })
+	if led < 0 {
+		return errors.New("no group's leader answers; see holdfast doctor")
+	}
+	leader, err := config.Named(survey.Groups[led].Leader)
+	if err = cmp.Or(err, client.Forget(ctx, leader, c.Node)); err == nil {
+		_, err = fmt.Println("done: the cluster has forgotten", c.Node)
+	}
+	return err
+}
+
+type nodesCommand struct {
+	clusterFlags
+}
+
+func (*nodesCommand) Help() string {
+	return "The file lists the nodes that have joined too. One that was forgotten keeps its position, as a retired node."
+}
+
+func (c *nodesCommand) Run() error {
+	config, _, err := c.connect()
+	if err == nil {
+		_, err = os.Stdout.Write(config.AsFile().Marshal())
+	}
+	return err
+}

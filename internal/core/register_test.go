@@ -1,0 +1,163 @@
+package core_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+func settledCluster(t *testing.T, o sim.Options) *sim.Cluster {
+	o.Catalog = o.Level == 0
+	c := sim.New(o)
+	t.Cleanup(func() {
+		if c.Err() != nil {
+			t.Error(c.Err())
+		}
+	})
+	c.ExpectRecovery(sim.SettleWithin)
+	c.Run(2 * time.Second)
+	return c
+}
+
+func namesKnownTo(n *sim.Node) (names string) {
+	n.Do(func(h *core.Core) {
+		known, _ := h.Directory.Snapshot()
+		names = strings.Join(known.Names(), " ")
+	})
+	return names
+}
+
+func expectPetition(t *testing.T, n *sim.Node, p cluster.Petition, refusal string) {
+	t.Helper()
+	if err := n.Petition(p); (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
+		t.Fatalf("%s of %s at %s got the error %v; want %q", p.Kind, p.Node.Name, n.Name, err, refusal)
+	}
+}
+
+func forget(name string) cluster.Petition {
+	return cluster.Petition{Kind: cluster.Forget, Node: cluster.Node{Name: name}}
+}
+
+func TestJoinsAtOnceGetIDsOfTheirOwnAndOneNameIsGivenOnce(t *testing.T) {
+	c := settledCluster(t, sim.Options{})
+	joins := []cluster.Petition{sim.JoinAt("a", "z1", "a"), sim.JoinAt("b", "z1", "b"), sim.JoinAt("c", "z1", "c"), sim.JoinAt("c", "z1", "twin")}
+	for i, p := range joins {
+		c.Nodes()[i].Do(func(h *core.Core) { _, _ = h.Petition(p) }) // it is asked again below
+	}
+	var refusals []error
+	for i, p := range joins {
+		if err := c.Nodes()[i].Petition(p); err != nil {
+			refusals = append(refusals, err)
+		}
+	}
+	if len(refusals) != 1 || !strings.Contains(refusals[0].Error(), "another machine has joined as c") {
+		t.Errorf("the refusals are %v", refusals)
+	}
+	c.Run(100 * time.Millisecond)
+	for _, n := range c.Nodes() {
+		if names := namesKnownTo(n); names != namesKnownTo(c.Node(1)) || len(strings.Fields(names)) != 8 {
+			t.Errorf("%s knows of %s, and n1 of %s", n.Name, names, namesKnownTo(c.Node(1)))
+		}
+	}
+}
+
+func TestANodeThatMissedAJoinLearnsOfIt(t *testing.T) {
+	c := settledCluster(t, sim.Options{})
+	c.Node(4).Crash()
+	cutOff(c, 5)
+	expectPetition(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
+	c.Run(5 * time.Second)
+	c.Node(4).Start()
+	if c.Run(100 * time.Millisecond); c.Node(4).Register().Revision != 1 {
+		t.Error("a node that restarts is not told at once")
+	}
+	if c.HealLinks(); !c.RunUntil(time.Minute, func() bool { return c.Node(5).Register().Revision == 1 }) {
+		t.Error("a node that was cut off is never told")
+	}
+}
+
+// The announcement of the second change holds only that change.
+func TestANodeSkipsNoRevision(t *testing.T) {
+	c := settledCluster(t, sim.Options{})
+	expectPetition(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
+	c.Run(100 * time.Millisecond)
+	cutOff(c, 5)
+	expectPetition(t, c.Node(1), forget("a"), "")
+	c.Run(4 * time.Second)
+	c.HealLinks()
+	expectPetition(t, c.Node(1), sim.JoinAt("b", "z1", "b"), "")
+	c.Run(time.Second)
+	if a, _ := c.Node(5).Register().Named("a"); !a.Forgotten || c.Node(5).Register().Revision != 3 {
+		t.Errorf("n5 has %+v", c.Node(5).Register())
+	}
+}
+
+func TestAJoinedNodeServesAndHoldsReplicasThroughAPowerCut(t *testing.T) {
+	c := settledCluster(t, sim.Options{Spares: 1, Joiners: 1})
+	mustReply(t, c, c.Node(6), "+OK\r\n", "SET", "k", "v")
+	replace(t, c, 5, 6)
+	expectPetition(t, c.Node(1), forget("n6"), "still a member of group 0")
+	for _, n := range c.Nodes() {
+		n.PowerOff()
+	}
+	for _, n := range slices.Backward(c.Nodes()) {
+		if n.Start(); !n.Running() {
+			t.Fatalf("%s needs a seed", n.Name)
+		}
+	}
+	c.ExpectRecovery(sim.SettleWithin)
+	mustReply(t, c, c.Node(6), "$1\r\nv\r\n", "GET", "k")
+}
+
+func TestNoJoinIsGrantedWithoutTheCatalog(t *testing.T) {
+	expectPetition(t, settledCluster(t, sim.Options{Level: level.Third}).Node(1), sim.JoinAt("a", "z1", "a"), "run holdfast finalize")
+
+	c := settledCluster(t, sim.Options{})
+	cutOff(c, 5)
+	expectPetition(t, c.Node(5), sim.JoinAt("a", "z1", "a"), "has not decided")
+}
+
+func withNodes(file *cluster.Config, nodes cluster.Nodes) *cluster.Config {
+	changed := *file
+	changed.Nodes = nodes
+	return &changed
+}
+
+func TestASeedWithAnOldFileGivesAwayNoIDThatIsInUse(t *testing.T) {
+	c := settledCluster(t, sim.Options{Spares: 1})
+	replace(t, c, 5, 6)
+	c.Node(1).Do(func(h *core.Core) { h.SetCluster(withNodes(c.Config, c.Config.Nodes[:5])) })
+	expectPetition(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "lacks a node that was appended")
+	expectPetition(t, c.Node(2), sim.JoinAt("a", "z1", "a"), "")
+	if c.Run(time.Second); namesKnownTo(c.Node(1)) != "n1 n2 n3 n4 n5 n6 a" {
+		t.Errorf("n1 knows of %s", namesKnownTo(c.Node(1)))
+	}
+}
+
+func TestANodeWhoseProvisionalIDIsTakenDoesNotPassForTheOther(t *testing.T) {
+	c := settledCluster(t, sim.Options{Spares: 1})
+	c.Node(1).Do(func(h *core.Core) { h.SetCluster(withNodes(c.Config, c.Config.Nodes[:5])) })
+	expectPetition(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
+	c.Run(time.Second)
+	c.Node(6).Do(func(h *core.Core) { h.LearnRegister(c.Node(1).Register()) })
+	if others, own := namesKnownTo(c.Node(2)), namesKnownTo(c.Node(6)); others != "n1 n2 n3 n4 n5 a n6" || own != "n1 n2 n3 n4 n5 n6" {
+		t.Errorf("n2 knows of %s, and n6 of %s", others, own)
+	}
+}
+
+func TestARegisterOfAnotherClusterIsNotTaken(t *testing.T) {
+	c, other := settledCluster(t, sim.Options{}), settledCluster(t, sim.Options{})
+	expectPetition(t, other.Node(1), sim.JoinAt("a", "z1", "a"), "")
+	foreign := other.Node(1).Register()
+	foreign.Cluster += 2
+	c.Node(1).Do(func(h *core.Core) { h.LearnRegister(foreign) })
+	if names := namesKnownTo(c.Node(1)); names != "n1 n2 n3 n4 n5" {
+		t.Errorf("n1 knows of %s", names)
+	}
+}
