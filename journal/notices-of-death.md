@@ -43,3 +43,22 @@ If nobody answers in 60 ms the write goes anyway, since slow links leave no roun
 ## Figures
 
 The simulator, with links of 0.5 ms and 30 seeds: a write that arrives as the leader is killed is answered after 8.5 ms at the median, and 9.5 ms at worst.
+
+The referee, with five nodes on eight cores of an idle EPYC, on three seeds, with the two builds in turn. Every answer was right, and no request failed.
+
+| Scenario | Figure, ms | `fb9de24` | `3a12241` |
+| --- | --- | --- | --- |
+| `kill-leader` | longest freeze | 425, 414, 419 | 16, 16, 13 |
+| | worst write p99 | 302, 302, 288 | 6.9, 6.4, 7.5 |
+| `hard/process-dies` | longest freeze | 436, 430, 424 | 11, 12, 10 |
+| | worst write p99 | 423, 396, 389 | 7.9, 6.8, 8.0 |
+| `hard/machine-dies`, which sends no notice | longest freeze | 471, 423, 422 | 421, 429, 435 |
+
+Then each node of `21fa0a9` was given a gigabyte of ballast. The freeze was 9, 12 and **142** ms; the last was in a run from which the host withheld 64 s of processor time. With 30% loss between all zones it was 21, 18 and 13 ms.
+Without loss the worst write p99 was 43, **55** and **159** ms, against a mark of 50 that is meant for small nodes. The likely cause is that the dead node's own clients see their connections close only once its memory is freed. Only a client that hedges escapes that.
+
+## Wrong guesses, and what was not tried
+
+- The first test of old notices passed with the check of the hash taken out. The watcher's own repeats had reached the restarted node's peers first, and a notice is heeded only once. The mutant showed it.
+- "No handshake changed" was true of the format, but recorded packets are bound to the ID that the callee drew, and could no longer be replayed. A link that is held to level 3 therefore still draws its ID as that release did.
+- It was not run under systemd, in a container, on macOS or against the OOM killer. The tests send the signals that systemd and the OOM killer would.

@@ -27,6 +27,7 @@ The simulator checks that every 10 ms in `TestSchedulesOfSickHosts`.
 ### Yielding
 
 With `yield_when_slow`, a sick node ranks last in elections, and a leader with a present symptom hands over. If it is the lead's own load that makes a host sick, the lead would go round the group every four seconds. So a leader does not yield while the last one is still sick.
+At first a leader also yielded for loss. In `fleet/flaky-host` that moved 24 leads, for a fault that the links make up for, so now only a slow or starved host or a slow disk counts.
 By default `doctor` names `holdfast balance`, which takes every lead from a sick node. That needed no new command, and `balance` would otherwise have moved leads back to it.
 
 ## What was weighed
@@ -38,3 +39,27 @@ By default `doctor` names `holdfast balance`, which takes every lead from a sick
 | Vitals in every heartbeat | With three replicas in three zones, no two nodes of a zone exchange heartbeats. |
 | Judge by the clients' own waits | Those stop when the clients leave, and depend on what they ask. |
 | Redirect every command, as Redis does | ioredis gives the application the errors of a pipeline that was partly redirected, and a resent `EXEC` has no watch. |
+
+## Figures
+
+The referee's worst write p99 in ms, from 5 s into the fault, with five nodes on eight cores of an idle EPYC, on three seeds. Every answer was right, and no request failed.
+
+| Scenario | `fb9de24` | Settings | With them, `3a12241` | Without, `21fa0a9` |
+| --- | --- | --- | --- | --- |
+| `hard/slow-follower` | 88, 87, 87 | `redirect` | 7.2, 7.7, 6.8 | |
+| `hard/stuttering-follower` | 108, 105, 106 | `redirect` | 7.1, 7.3, 7.3 | |
+| `hard/slow-leader` | 87, 87, 87 | both | 6.9, 7.5, 7.4 | 89.3, 87.6, **90.1** |
+| `hard/stuttering-leader` | 109, 109, 109 | both | 10.8, 11.9, 11.2 | 108, **111**, 109 |
+
+The two in bold miss their marks of 90 and 110. Each sick leader handed over once. `yield_when_slow` was not run alone: the referee's clients fetch the slot map only once, so they would stay with the sick node.
+In `hard/calm`, processor time for 1,000 requests was 0.767, 0.762 and 0.754 s before, and 0.776, 0.765 and 0.762 s after.
+With both settings on, one run of each of 19 scenarios that harm only lines or links changed no leader. go-redis, redis-py and ioredis had all left a slow node after 3.6 s, and `doctor` named a slow disk after 4.4 s.
+
+## The Go client's hedges
+
+Silence takes 400 ms to notice and sickness seconds, so only the client can save the requests that are under way. It sends a late one to a second node under the same ID. With a follower stopped under 16 writers, the longest write took 14 and 22 ms in two runs.
+
+- An error does not settle a hedged write, since some errors leave the ID unused, and the other copy may yet run. A blocking pop that finds nothing does so too, and is never hedged.
+- A budget of 100 cannot cover 500 requests at a silent node. So once a hedge has shown that node to be silent, the rest go free.
+- go-redis cannot abandon a read, so the first attempt needs a goroutine of its own. A read through a two-node zone took 57, 55 and 60 µs of the client's processor time, and 42, 41 and 46 µs unhedged, on two busy cores.
+  [Keeping those goroutines](spikes/hedge-workers.patch) gave 50, 57 and 52 µs, too near the noise to be worth a pool.

@@ -48,6 +48,7 @@ type sickness struct {
 	reports map[cluster.NodeID]vitalsReport
 
 	own                  Sickness
+	cause                vital
 	since, until, tellAt time.Duration
 	relapses             int
 
@@ -90,7 +91,8 @@ func (s *sickness) tick() {
 		}
 	}
 	s.node.Unfit, s.node.YieldFor = s.isSick() && s.config.Cluster.YieldWhenSlow, ""
-	if s.node.Unfit && !s.own.Passed {
+	// Links make up for loss, and a node is never behind in a group that it leads.
+	if s.node.Unfit && !s.own.Passed && s.cause != deafness && s.cause != lag {
 		s.node.YieldFor = s.own.Evidence
 	}
 	s.publish()
@@ -123,7 +125,7 @@ func (s *sickness) judge() {
 			}
 		}
 		s.own = Sickness{Kind: vitalRules[v].sickness, Evidence: v.describe(s.meter.usual[v], s.node.Timing)}
-		s.until = now + s.rounds(convalescence)<<s.relapses
+		s.cause, s.until = v, now+s.rounds(convalescence)<<s.relapses
 		return
 	}
 	if s.own.Passed = true; now >= s.until {

@@ -241,3 +241,14 @@ func TestALeadThatMakesEveryHostSickDoesNotGoRound(t *testing.T) {
 		t.Errorf("there were %d elections in 18 s", count)
 	}
 }
+
+func TestALeaderDoesNotYieldForLossWhichItsLinksMakeUpFor(t *testing.T) {
+	c := busyCluster(t, sim.Options{})
+	c.Config.YieldWhenSlow = true
+	began := c.Now()
+	spoilingLinks(sim.Link{Delay: time.Millisecond, Loss: 0.3})(c, c.Node(1))
+	c.Run(7 * time.Second)
+	if own, _, _ := sicknessOf(c.Node(1)); own.Kind != "lossy-host" || electionsSince(c, began) > 0 {
+		t.Errorf("the leader says %+v, after %d elections", own, electionsSince(c, began))
+	}
+}

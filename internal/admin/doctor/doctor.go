@@ -78,6 +78,7 @@ func Diagnose(s *api.Survey) []Finding {
 	r.secrets() // before the links, which differing keys cut
 	r.addresses()
 	r.unreachable()
+	r.sickHosts()
 	r.links()
 	r.disks()
 	r.damage()
