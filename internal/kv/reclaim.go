@@ -37,3 +37,11 @@ func saveAgain[T reclaimer](collection T, err error) error {
 	}
 	return err
 }
+
+// Sweep also lets the tree fetch the members' rows, which are scattered by their hashes.
+func (z *sortedSet) Sweep() {
+	z.Tree.Sweep()
+	z.NameOf = func(entry []byte) []byte {
+		return appendMemberName([]byte{tagIndex}, entry[min(scoreSize, len(entry)):])
+	}
+}

@@ -44,3 +44,34 @@ func TestATrimOfAnIdleCollectionFreesItsSpaceInTheEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestASweepAfterAMassDeletionOfColdDataDoesNotWaitForEachRead(t *testing.T) {
+	trimmed, deleted := groupWith(t, "ZADD", 16_000), newGroup(t)
+	trimmed.say("ZREMRANGEBYRANK k 0 -3001")
+	for i := range 200 {
+		deleted.want("1", "HSET", fmt.Sprint(i), "f", strings.Repeat("v", maxSmallHashBytes))
+	}
+	for i := range 200 {
+		req := mustPrepare(t, "DEL", fmt.Sprint(i))
+		deleted.stamp(&req)
+		_, err := deleted.machine.Apply(&req)
+		deleted.check(err)
+	}
+	for name, g := range map[string]*group{"a trim": trimmed, "many hashes": deleted} {
+		chilled := newGroup(t)
+		chilled.open(g.snapshot())
+		cold := &coldStore{Store: chilled.store, cached: map[string]bool{}}
+		chilled.machine.hashed.Store = cold
+		for _, place := range g.pairs(keyspace.SpaceCleanup) {
+			cold.cached[string(place.key)] = true // they lie together, and have just been written
+		}
+		g.check(g.machine.Advance(g.now, 0))
+		g.check(chilled.machine.Advance(g.now, 0))
+		if chilled.machine.Hash() != g.machine.Hash() || chilled.machine.alone != g.machine.alone {
+			t.Errorf("%s: the sweep depends on the cache", name)
+		}
+		if len(cold.cached) < 50 || cold.waits > 25 {
+			t.Errorf("%s: the sweep waited %d times for %d reads", name, cold.waits, len(cold.cached))
+		}
+	}
+}

@@ -16,8 +16,11 @@ func ReadOfMembers(store Store, key []byte) (_ Read, ok bool) {
 	if err != nil || !r.decode(stored) || !r.HasMembers() {
 		return Read{}, false
 	}
-	slot := positionOf(key).Slot()
-	return Read{appendMemberKey(nil, slot, r.members.generation, nil), appendMemberKey(nil, slot, r.members.generation+1, nil)}, true
+	return readOfGeneration(positionOf(key).Slot(), r.members.generation), true
+}
+
+func readOfGeneration(slot int, generation int64) Read {
+	return Read{appendMemberKey(nil, slot, generation, nil), appendMemberKey(nil, slot, generation+1, nil)}
 }
 
 // Ahead warms a store's cache, once the store has turned out to be slow. It changes nothing else.
@@ -35,6 +38,22 @@ func (v *View) announceExpiries(entries []expiryEntry) {
 		reads = append(reads, ReadOfRecord(e.key), Read{Key: appendRemovalKey(nil, positionOf(e.key))})
 	}
 	v.Ahead.Fetch(reads)
+}
+
+// announceCleanups names the members of the next collections in the queue, and returns the place after those.
+func (v *View) announceCleanups() (place int64) {
+	const atOnce = 64
+	var reads []Read
+	queue := &v.State.Cleanup
+	for place = queue.First; place < min(queue.First+atOnce, queue.End); place++ {
+		var slot, generation int64
+		queued, _, _ := v.Draft.Get(appendCleanupKey(nil, place)) // the sweep will meet any error
+		if _, ok := readNumbers(queued, &slot, &generation); ok {
+			reads = append(reads, readOfGeneration(int(slot), generation))
+		}
+	}
+	v.Ahead.Fetch(reads)
+	return place
 }
 
 // ReadOf returns the read that Get makes.

@@ -64,9 +64,14 @@ func (t *Tree) Reclaim(forget func(entry []byte)) {
 	if t.hurried {
 		stopAt = max(stopAt, hurriedUntil)
 	}
+	var announced *page
 	for len(d.children) > 0 && (owed >= 0 || t.meter.Spent() < stopAt) {
 		top := len(d.children) - 1
 		p := t.child(d, top)
+		if p != announced && t.members.WantsNames() {
+			announced = p
+			t.announceDiscard(p)
+		}
 		if p.isLeaf() && len(p.texts) > 0 {
 			last := p.texts[len(p.texts)-1]
 			if t.Charge(work.PriceEntryPassed); forget != nil {

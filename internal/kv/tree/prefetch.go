@@ -29,6 +29,20 @@ func (t *Tree) announce(p *page, span Span) {
 	})
 }
 
+// announceDiscard names what Reclaim will read for a page.
+func (t *Tree) announceDiscard(p *page) {
+	if t.announce(p, Span{0, p.count()}); !p.isLeaf() || t.NameOf == nil {
+		return
+	}
+	t.members.ReadAhead(func(yield func([]byte) bool) {
+		for _, s := range p.texts {
+			if s.spilled == 0 && !yield(t.NameOf(s.head)) {
+				return
+			}
+		}
+	})
+}
+
 // Approach yields, for each height from the top down, the reads of the pages on the way to some
 // keys. It reads the branches of one height only after they have been yielded, and it reads no leaf.
 func (t *Tree) Approach(keys [][]byte) iter.Seq[[]keyspace.Read] {

@@ -16,3 +16,8 @@ func TestSlowDisksRecoverFromAPause(t *testing.T) {
 	labtest.FullOnly(t)
 	passes(t, find(t, "slow-disks"), Run)
 }
+
+func TestColdAndNewKeysOutlastKillsAndAPowerCut(t *testing.T) {
+	labtest.FullOnly(t)
+	passes(t, find(t, "cold-faults", "pace: {rate: 1500}"), Run)
+}
