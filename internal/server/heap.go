@@ -26,15 +26,16 @@ const (
 // and log entries, which hold no pointers and so are cheap to collect more often.
 // A fixed memory limit would instead collect without pause once the live heap
 // passed it, as a larger cache or a flood of connections could make it do.
-func fitHeap(ctx context.Context) {
+func fitHeap(ctx context.Context, memory int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	defer debug.SetGCPercent(usualGarbage)
 	budget := uint64(heapBudget)
 	if cacheIsOffHeap() {
-		budget -= storage.DefaultCacheBytes // an operator who sets a larger cache expects the node to use more
+		budget -= storage.DefaultCacheBytes // a larger cache comes with more memory
 	}
+	budget = uint64(shrunkTo(memory, int64(budget)))
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for inForce, ticks := usualGarbage, time.Tick(time.Second); ; {
 		select {

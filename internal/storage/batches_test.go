@@ -44,7 +44,7 @@ func TestPowerLossKeepsTheEntriesOfBufferedChanges(t *testing.T) {
 
 func TestABatchIsDueAfterMuchWritingOrWhileASnapshotIsSent(t *testing.T) {
 	o := initialized(t)
-	o.RowBytes = 8 * batchBytes
+	o.Rows.Bytes = 8 * batchBytes
 	s, _ := open(t, o)
 	g := s.Group(0)
 	expectDue := func(want bool, when string) {

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,6 +17,24 @@ const (
 	loadShare    = 16
 	maxLoadBytes = 64 << 20
 )
+
+// RowMemory bounds the rows of all groups.
+type RowMemory struct {
+	// Bytes is by default a quarter of Options.CacheBytes.
+	Bytes int64
+	// While IsShort, if it is set, says that the machine is short of memory, the bound falls toward LeastBytes.
+	LeastBytes int64
+	IsShort    func() bool
+}
+
+// limitAfter returns the bound for the next second, given what rows take now. It moves by steps, so
+// that the nodes of one machine neither all empty nor all fill at once.
+func (m RowMemory) limitAfter(limit, used int64) int64 {
+	if used > m.LeastBytes && m.IsShort() {
+		return max(m.LeastBytes, min(limit, used)*7/8)
+	}
+	return min(m.Bytes, limit+limit/8)
+}
 
 // transientSpaces hold request IDs, which are most of what is written, and are hardly ever read.
 var transientSpaces = []byte{keyspace.SpaceInternalID, keyspace.SpaceClientID}
@@ -36,10 +55,16 @@ func (g *Group) checkRows(err error) {
 }
 
 func (s *Store) evictRows() {
+	var seconds <-chan time.Time
+	if s.options.Rows.IsShort != nil {
+		seconds = time.Tick(time.Second)
+	}
 	for {
 		select {
 		case <-s.closing:
 			return
+		case <-seconds:
+			s.rows.SetLimit(s.options.Rows.limitAfter(s.rows.Limit(), s.rows.Used()))
 		case <-s.rows.Full():
 			s.rows.Evict()
 		}

@@ -108,6 +108,23 @@ func TestNothingWaitsForABatchThatIsWrittenBehind(t *testing.T) {
 	}
 }
 
+func TestRowsGiveWayWhileTheMachineIsShortOfMemory(t *testing.T) {
+	var short atomic.Bool
+	o := initialized(t)
+	o.Rows = RowMemory{Bytes: 64 << 20, LeastBytes: 1 << 20, IsShort: short.Load}
+	s, _ := open(t, o)
+	for i := range 4000 {
+		s.Group(0).Set(fmt.Append(nil, "k", i), make([]byte, 1000))
+	}
+	check(t, s.Group(0).WriteBatch(at(1, 2), founders))
+	before := s.Stats().RowBytes
+	short.Store(true)
+	eventually(t, "rows are evicted", func() bool { return s.Stats().RowBytes <= before*7/8 })
+	lowered := s.rows.Limit()
+	short.Store(false)
+	eventually(t, "the bound rises again", func() bool { return s.rows.Limit() > lowered })
+}
+
 func randomKey(random *rand.Rand) []byte {
 	return fmt.Appendf(nil, "%c%03d", "eikm"[random.IntN(4)], random.IntN(1<<random.IntN(10)))
 }
@@ -143,7 +160,7 @@ func fetchAtRandom(fetcher *Fetcher, seed uint64) (stop func()) {
 func TestRowsAgreeWithAModelThroughCrashesAndPowerCuts(t *testing.T) {
 	for seed := range scaled(3, 40) {
 		o, memory, random := newOptions(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 1))
-		o.FS, o.RowBytes = memory, []int64{32 << 10, 256 << 10, 64 << 20}[seed%3]
+		o.FS, o.Rows.Bytes = memory, []int64{32 << 10, 256 << 10, 64 << 20}[seed%3]
 		check(t, initEmpty(o, twoGroups))
 		model, last := kv.NewMemoryStore(), uint64(1)
 		history := map[uint64]kv.Store{last: model.Clone()}

@@ -13,7 +13,7 @@ import (
 // Chunks leave in the order that they came, whichever table they belong to. A row that was used
 // meanwhile gets a second chance, so memory goes to the busy keys of the busy groups.
 type Pool struct {
-	limit     int64
+	limit     atomic.Int64
 	transient [Spaces]bool
 	seed      maphash.Seed
 	hashMask  uint64 // all ones, unless a test wants collisions
@@ -27,7 +27,8 @@ type Pool struct {
 
 // NewPool returns a pool of so many bytes. Rows of the transient spaces are evicted as soon as they are written.
 func NewPool(limit int64, transientSpaces ...byte) *Pool {
-	p := &Pool{limit: limit, seed: maphash.MakeSeed(), hashMask: math.MaxUint64, full: make(chan struct{}, 1)}
+	p := &Pool{seed: maphash.MakeSeed(), hashMask: math.MaxUint64, full: make(chan struct{}, 1)}
+	p.limit.Store(limit)
 	for _, space := range transientSpaces {
 		p.transient[space] = true
 	}
@@ -35,7 +36,13 @@ func NewPool(limit int64, transientSpaces ...byte) *Pool {
 }
 
 // Limit is the memory that the pool may keep.
-func (p *Pool) Limit() int64 { return p.limit }
+func (p *Pool) Limit() int64 { return p.limit.Load() }
+
+// SetLimit changes it.
+func (p *Pool) SetLimit(bytes int64) {
+	p.limit.Store(bytes)
+	p.signalIfFull()
+}
 
 // Used is the memory that it has now.
 func (p *Pool) Used() int64 { return p.used.Load() }
@@ -47,7 +54,7 @@ func (p *Pool) Dirty() int64 { return p.dirty.Load() }
 func (p *Pool) Full() <-chan struct{} { return p.full }
 
 // overfull says that eviction is not keeping up, so that no more should be admitted.
-func (p *Pool) overfull() bool { return p.Used() > p.limit+p.limit/8 }
+func (p *Pool) overfull() bool { return p.Used() > p.Limit()*9/8 }
 
 func (p *Pool) add(c *chunk) {
 	p.mu.Lock()
@@ -58,7 +65,7 @@ func (p *Pool) add(c *chunk) {
 }
 
 func (p *Pool) signalIfFull() {
-	if p.Used() > p.limit {
+	if p.Used() > p.Limit() {
 		select {
 		case p.full <- struct{}{}:
 		default:
@@ -87,7 +94,7 @@ func (p *Pool) rotate() (*chunk, int) {
 
 // Evict frees memory until the pool is within its limit, or has only dirty rows left to give.
 func (p *Pool) Evict() {
-	for passed := 0; p.Used() > p.limit; passed++ {
+	for passed := 0; p.Used() > p.Limit(); passed++ {
 		c, queued := p.rotate()
 		if passed >= 2*queued { // the first round may only use up second chances
 			return
