@@ -125,6 +125,32 @@ func TestRowsGiveWayWhileTheMachineIsShortOfMemory(t *testing.T) {
 	eventually(t, "the bound rises again", func() bool { return s.rows.Limit() > lowered })
 }
 
+// The keys are so small that neither the log nor a write buffer would call for a flush.
+func TestARestartHasFewKeysToReadAgain(t *testing.T) {
+	const keys = 3 * maxRereads
+	o := initialized(t)
+	s, _ := open(t, o)
+	s.scrub.passing.Lock() // or the scrub would flush
+	defer s.scrub.passing.Unlock()
+	g := s.Group(0)
+	for _, value := range []string{"old", "new"} {
+		check(t, g.WriteBatch(at(1, 1), founders))
+		check(t, s.flush())
+		s.rows.NextRound()
+		for i := range keys {
+			if g.Set(field(i), []byte(value)); g.BatchDue() {
+				check(t, g.WriteBatch(at(1, 1), founders))
+			}
+		}
+	}
+	eventually(t, "Pebble has flushed by itself", func() bool { return s.flushedSequence.Load() >= 2*keys-maxRereads })
+	check(t, s.Close())
+	s, _ = open(t, o)
+	if value, _, err := s.Group(0).Get(field(keys - 2*maxRereads)); string(value) != "new" {
+		t.Errorf("after a restart, an early key is %q, %v", value, err)
+	}
+}
+
 func randomKey(random *rand.Rand) []byte {
 	return fmt.Appendf(nil, "%c%03d", "eikm"[random.IntN(4)], random.IntN(1<<random.IntN(10)))
 }

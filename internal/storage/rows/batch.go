@@ -175,6 +175,6 @@ func (b *Batch) deleted() (rows []row) {
 func (t *Table) evictDeleted(key []byte) {
 	hash := t.hash(key)
 	if r, c := t.find(hash, key); r != nil && !t.dirty(r) && !r.is(foundAt) && r.sound() && t.extent != loading {
-		t.evict(hash, key, r, c)
+		t.evict(hash, r, c)
 	}
 }

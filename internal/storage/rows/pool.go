@@ -19,6 +19,8 @@ type Pool struct {
 	hashMask  uint64 // all ones, unless a test wants collisions
 	used      atomic.Int64
 	dirty     atomic.Int64
+	rereads   atomic.Int64
+	round     atomic.Uint64
 	full      chan struct{}
 
 	mu    sync.Mutex // is taken after a table's

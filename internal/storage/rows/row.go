@@ -34,7 +34,8 @@ const (
 	supersededAt = 15 // it died before its batch was sealed
 	batchAt      = 16 // the store has this value once that batch is written
 	rangesAt     = 24 // so many of the table's range deletes are known not to affect it
-	headerBytes  = 32
+	roundAt      = 32 // marks the round in which it last changed; see rereads.go
+	headerBytes  = 33
 
 	rowAlignment = 16
 )

@@ -25,6 +25,9 @@ type Table struct {
 	evicted [classes]uint64
 	ranges  deletedRanges
 	extent  extent
+	// rereads is the table's part of the pool's count in a round.
+	round   uint64
+	rereads int
 	// broken says that the table has changed in memory in a way that dropping a row does not mend.
 	broken bool
 	closed bool
@@ -41,7 +44,7 @@ const (
 
 // NewTable returns an empty table, which knows nothing of what the store holds.
 func (p *Pool) NewTable(onDamage func()) *Table {
-	t := &Table{pool: p, onDamage: onDamage, index: newIndex()}
+	t := &Table{pool: p, onDamage: onDamage}
 	t.open = &Batch{table: t, number: 1}
 	return t
 }
@@ -57,18 +60,17 @@ func (t *Table) Get(key []byte) (value []byte, found, known bool, err error) {
 }
 
 func (t *Table) get(key []byte) (value []byte, found, known bool, err error) {
-	if t.broken {
-		return nil, false, false, ErrChanged
-	}
 	hash := t.hash(key)
 	switch r, c := t.find(hash, key); {
+	case t.broken:
+		return nil, false, false, ErrChanged
 	case r == nil:
 	case !r.sound():
-		if t.dropDamaged(hash, key, r, c); t.broken {
+		if t.dropDamaged(hash, r, c); t.broken {
 			return nil, false, false, ErrChanged
 		}
 	case !t.ranges.spare(r):
-		t.remove(hash, key, r, c)
+		t.remove(hash, r, c)
 	default:
 		if r[wantedAt] = 1; !t.dirty(r) || r.count(batchAt) == t.open.number {
 			r.setCount(rangesAt, t.ranges.count())
@@ -83,12 +85,12 @@ func (t *Table) holdsSpaceOf(key []byte) bool {
 	return t.extent == whole && t.classOf(key) == lasting && t.ranges.forgottenIn[SpaceOf(key)] == 0
 }
 
-func (t *Table) dropDamaged(hash uint64, key []byte, r row, c *chunk) {
+func (t *Table) dropDamaged(hash uint64, r row, c *chunk) {
 	if t.dirty(r) {
 		t.broken = true
 		return
 	}
-	t.evict(hash, key, r, c)
+	t.evict(hash, r, c)
 	t.extent = partial
 	t.onDamage()
 }
@@ -98,21 +100,20 @@ func (t *Table) Put(key, value []byte, found bool) {
 	hash, size := t.hash(key), sizeFor(key, value)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.broken {
-		return
-	}
 	r, c := t.find(hash, key)
+	round := t.countReread(r)
 	switch {
+	case t.broken:
+		return
 	case r == nil:
 		r = t.insert(hash, key, size)
 	case size > len(r) || size < len(r)/2 || t.dirty(r) && r.count(batchAt) != t.open.number:
-		t.remove(hash, key, r, c)
+		t.remove(hash, r, c)
 		r = t.insert(hash, key, size)
 		r[wantedAt] = 1
-	default:
-		copy(r.key(), key) // or the new checksum could bless a key that has changed in memory
 	}
 	r.set(value, found)
+	r[roundAt] = round
 	r.setCount(rangesAt, t.ranges.count())
 	if r.count(batchAt) != t.open.number {
 		r.setCount(batchAt, t.open.number)

@@ -137,7 +137,7 @@ func TestATableAgreesWithAModelInAnyOrderOfSteps(t *testing.T) {
 	for seed := range uint64(72) {
 		pool := NewPool([]int64{8 << 10, 64 << 10, 1 << 30}[seed%3], 'i')
 		if seed%4 == 0 {
-			pool.hashMask = 15
+			pool.hashMask = 15<<placeBits | 1
 		}
 		s := &schedule{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), disk: store{}, rangeDeletes: []int{0, 10, 300}[seed/3%3]}
 		for range 2 {
@@ -160,7 +160,7 @@ func TestRangeDeletesThatAreForgottenNeitherHideNorReviveAKey(t *testing.T) {
 	table.Load(func(func(_, _ []byte) bool) bool { return true })
 	table.Put([]byte("kept"), []byte("1"), true)
 	table.Put([]byte("gone"), []byte("1"), true)
-	table.DeleteRange([]byte("g"), []byte("h"))
+	table.DeleteRange([]byte("g"), []byte("ka"))
 	for range keptRanges + 1 {
 		table.DeleteRange([]byte("x"), []byte("y"))
 	}
@@ -169,6 +169,18 @@ func TestRangeDeletesThatAreForgottenNeitherHideNorReviveAKey(t *testing.T) {
 		if _, found, known, _ := table.Get([]byte(key)); known && found != want {
 			t.Errorf("%s is found: %v", key, found)
 		}
+	}
+}
+
+func TestAKeyThatIsEvictedDuringALoadDoesNotCountAsAbsent(t *testing.T) {
+	pool, key := NewPool(1), []byte("key")
+	table := pool.NewTable(nil)
+	table.Load(func(offer func(key, value []byte) bool) bool {
+		defer pool.Evict()
+		return offer(key, nil)
+	})
+	if _, found, known, _ := table.Get(key); known {
+		t.Errorf("the key is known, and found is %v", found)
 	}
 }
 
