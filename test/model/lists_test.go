@@ -56,6 +56,16 @@ var searchesOfLists = []search{{
 	reaches: "WriteAfterEveryChange SharedDiskRolledBack",
 	catches: "OwnVotersAnswer",
 }, {
+	name:    "catalog_answers_for_short_lists",
+	bounds:  "FULL=3 NODES=7 CHANGES=4 MIN_VOTERS=1 MAX_VOTERS=5 CATALOG=124",
+	reaches: "WriteAfterEveryChange CatalogAnswers",
+}, {
+	// The cluster files lack E, the second to join. The catalog is on A, D and F, and is too small to answer.
+	name:    "small_catalog_and_old_files",
+	bounds:  "FULL=3 NODES=6 CHANGES=4 LISTED=47 VETO=41",
+	reaches: "WriteAfterEveryChange OnlyTheCensusStopsIt",
+	catches: "NoVeto",
+}, {
 	name:    "catalog_changes",
 	bounds:  "FULL=3 VOTERS=5 NODES=6 CHANGES=3 IS_CATALOG",
 	reaches: "CatalogReplacedAVoter",

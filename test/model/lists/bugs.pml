@@ -16,6 +16,7 @@ mtype = {
 	BirthSparesThree,         /* The founders' list needs only most of the other nodes, and here may lack three. */
 
 	/* The census of the catalog */
+	NoVeto,                   /* A census of nodes does not hear what a small catalog holds. */
 	RemovalUnrecorded,        /* A removal does not wait for the catalog to record the present list. */
 	MajorityRecords,          /* A majority of the catalog is enough, both to hold a record and to answer. */
 	OwnVotersAnswer,          /* The voters of the asker's own list count among the catalog's answers. */

@@ -47,8 +47,14 @@ inline takeCensus() {
 #elif defined(WITHOUT_CENSUS)
 inline takeCensus() { skip }
 #else
+#ifdef VETO
+#define VETOING(list) (recorded > (list) && BUG != NoVeto -> VETO & ~old : 0)
+#else
+#define VETOING(list) 0
+#endif
+
 inline takeCensus() {
-	WHEN(SIZE(KNOW_NEWER(list)) <= SPARED(list)) cleared = cleared | ONLY(list) END
+	WHEN(SIZE((KNOW_NEWER(list) | VETOING(list)) & LISTED) <= SPARED(list)) cleared = cleared | ONLY(list) END
 }
 #endif
 

@@ -30,7 +30,7 @@ byte everLeft;
 #ifdef IS_CATALOG
 #define RECORDED_FOR_PROMOTION (recorded == committed || BUG == CatalogGrowsUnrecorded)
 #define RECORDED_FOR_REMOVAL   (recorded == committed)
-#elif defined(CATALOG)
+#elif defined(CATALOG) || defined(VETO)
 #define RECORDED_FOR_PROMOTION true
 #define RECORDED_FOR_REMOVAL   (recorded == committed || BUG == RemovalUnrecorded)
 #else
@@ -135,7 +135,7 @@ inline step() {
 	:: commit()
 	:: rollBack()
 	:: prove()
-#if defined(CATALOG) || defined(IS_CATALOG)
+#if defined(CATALOG) || defined(IS_CATALOG) || defined(VETO)
 	:: recordList()
 #endif
 	fi

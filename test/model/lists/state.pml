@@ -4,6 +4,8 @@
  *   MAX_VOTERS      Promotions may lengthen it to this, and not only to one beyond FULL.
  *   WITHOUT_CENSUS  No census finds anything, as when every cluster file is old.
  *   CATALOG         The set of the catalog's voters, as a bit mask. Its census is then the only one.
+ *   LISTED          The nodes that an old list's cluster files have, as a bit mask, if that is not all of them.
+ *   VETO            The voters of a catalog that cannot answer, all of which hold its records. A census of nodes hears them.
  *   IS_CATALOG      The group is the catalog, and what is checked is that a census can follow its changes.
  */
 
@@ -12,6 +14,9 @@
 #endif
 #ifndef VOTERS
 #define VOTERS FULL
+#endif
+#ifndef LISTED
+#define LISTED EVERYONE
 #endif
 #ifndef MIN_VOTERS
 #define MIN_VOTERS VOTERS
