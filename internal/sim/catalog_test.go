@@ -232,3 +232,16 @@ func TestACatalogThatHasLostThreeVotersShedsThemAndGrowsAgain(t *testing.T) {
 		t.Error(c.Err())
 	}
 }
+
+// The catalog is struck, loses disks and changes its members as the other groups do. In half of the cases it is large enough to answer a census.
+func TestSchedulesWithACatalog(t *testing.T) {
+	sweep(t, 1000, 8, func(seed int, trace io.Writer) error {
+		o, theme := drawSchedule(seed, anything, changingMembers, lostState)
+		if o.Catalog = true; seed%2 == 1 {
+			o.Nodes = 2*o.Replicas + 2
+		}
+		c, faults, clients := startSchedule(o, theme, trace)
+		playSchedule(c, faults, clients)
+		return c.Err()
+	})
+}

@@ -121,7 +121,7 @@ func (f *faults) repair(n *Node) {
 
 func (f *faults) strike() {
 	victim := pick(f.random, f.nodes...)
-	if leader := f.Leader(f.anyGroup()); leader != nil && f.chance(0.4) {
+	if leader := f.Leader(f.anyReplicated()); leader != nil && f.chance(0.4) {
 		victim = leader
 	}
 	if f.spared != nil && f.chance(0.1) {
@@ -136,6 +136,14 @@ func (f *faults) strike() {
 }
 
 func (f *faults) anyGroup() cluster.GroupID { return cluster.GroupID(f.random.IntN(f.Config.Groups)) }
+
+// anyReplicated is anyGroup, or else the catalog if the cluster has one.
+func (f *faults) anyReplicated() cluster.GroupID {
+	if f.options.Catalog && f.chance(0.4) {
+		return cluster.CatalogID
+	}
+	return f.anyGroup()
+}
 
 func (f *faults) isSpared(n *Node) bool { return slices.Contains(f.spared, n) }
 
@@ -239,7 +247,7 @@ func (f *faults) jumpWall(*Node) {
 }
 
 func (f *faults) moveLeader(to *Node) {
-	if g := f.anyGroup(); f.Leader(g) != nil && f.spared == nil {
+	if g := f.anyReplicated(); f.Leader(g) != nil && f.spared == nil {
 		f.Leader(g).Do(func(h *core.Core) { _ = h.Replicas.MoveLeader(g, pick(f.random, 0, to.ID)) })
 	}
 }

@@ -53,7 +53,7 @@ func (f *faults) loseData(n *Node) {
 
 // loseKeys damages one replica's data, and leaves its log and its process alone.
 func (f *faults) loseKeys(n *Node) {
-	if g := f.anyGroup(); f.allowLoss(n, lostSome, g) {
+	if g := f.anyReplicated(); f.allowLoss(n, lostSome, g) {
 		n.DamageData(g)
 	}
 }
@@ -81,7 +81,7 @@ func vouchForFileIfLost(n *Node) {
 // vouchForShortGroups plays, for the rest of an act, the operator who has forced a group to shrink so far that it cannot
 // be unanimous. The word is given only if a voter's status asks for it on that ground, and only for disks of which it is true.
 func (f *faults) vouchForShortGroups() {
-	for g := range cluster.GroupID(f.Config.Groups) {
+	for g := range f.groups {
 		asksForIt := func(n *Node) bool {
 			status, _ := n.Status(g)
 			return strings.HasPrefix(status.Waiting, "has only ")
@@ -127,7 +127,7 @@ func (f *faults) forgetMendedLosses() {
 // An earlier list may have lost as many as a present one may, or else a minority of its own.
 func (f *faults) survivable(g cluster.GroupID, lists ...cluster.Members) bool {
 	for _, list := range lists {
-		if f.lostOf(g, list) > minority(len(list.Voters)) {
+		if lost := f.lostOf(g, list); lost > minority(len(list.Voters)) || g == cluster.CatalogID && lost > minority(f.Config.Replicas) {
 			return false
 		}
 		promised := minority(min(len(list.Voters), f.Config.Replicas))

@@ -112,7 +112,7 @@ func (f *faults) operate(g cluster.GroupID, steps []replica.Change, then func())
 
 // changeMembers adds or removes any node, so groups grow and shrink, and removed nodes return.
 func (f *faults) changeMembers(*Node) {
-	g, id := f.anyGroup(), pick(f.random, f.nodes...).ID
+	g, id := f.anyReplicated(), pick(f.random, f.nodes...).ID
 	add, promote, remove := replica.Change{Kind: replica.AddLearner, Node: id}, replica.Change{Kind: replica.Promote, Node: id}, replica.Change{Kind: replica.Remove, Node: id}
 	steps := pick(f.random, []replica.Change{add, promote}, []replica.Change{add, promote}, []replica.Change{add}, []replica.Change{add, remove})
 	if f.Members(g).IsVoter(id) {
@@ -126,7 +126,7 @@ func (f *faults) changeMembers(*Node) {
 }
 
 func (f *faults) replaceVoter(*Node) {
-	g := f.anyGroup()
+	g := f.anyReplicated()
 	f.replace(g, pick(f.random, f.Members(g).Voters...), f.nodes, func() {})
 }
 
