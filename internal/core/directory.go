@@ -81,15 +81,13 @@ func (d *Directory) learn(id cluster.GroupID, members cluster.Members) {
 func (d *Directory) committed(id cluster.GroupID, members cluster.Members, leads bool) {
 	d.record(id, members)
 	d.replicas.membersChanged = true
-	for _, n := range d.known.Nodes {
-		if leads && n.ID != d.config.Self {
-			d.sendPlacement(n.ID, id)
-		}
+	if leads {
+		d.announce(id)
 	}
 }
 
 func (d *Directory) gossip() {
-	awake, nodes := d.node.Awake(), d.known.Nodes
+	awake := d.node.Awake()
 	if awake < d.gossipAt {
 		return
 	}
@@ -98,7 +96,8 @@ func (d *Directory) gossip() {
 	if d.Incomplete() {
 		d.gossipAt, message = awake+d.config.Cluster.ElectionTimeout, d.census.question()
 	}
-	if other := nodes[d.random.IntN(len(nodes))].ID; other != d.config.Self {
+	contacts := d.contacts()
+	if other := contacts[d.random.IntN(len(contacts))]; other != d.config.Self {
 		d.send(other, link.Data, message)
 	}
 }
