@@ -20,7 +20,7 @@ func (w *world) Report(e core.LeaderEvent) {
 	if e.Kind == core.HealingEvent {
 		w.options.Logger.Warn("healing: "+e.Evidence, "group", e.Group, "state", e.Reason)
 	} else if e.Group == int(cluster.CatalogID) { // no client feels that, so it is no part of the history of leaders
-		w.options.Logger.Info("the catalog's lead changed", "event", e.Kind, "term", e.Term, "node", e.Leader, "reason", e.Reason)
+		w.options.Logger.Info("the catalog's lead changed", "event", e.Kind, "term", e.Term, "lead", e.Leader, "reason", e.Reason)
 		return
 	} else {
 		w.options.Logger.Info("leader "+e.Kind, "group", e.Group, "term", e.Term,

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -244,4 +245,80 @@ func TestSchedulesWithACatalog(t *testing.T) {
 		playSchedule(c, faults, clients)
 		return c.Err()
 	})
+}
+
+func TestTheCatalogAnswersOnlyWhereItIsAWitness(t *testing.T) {
+	for why, o := range map[string]Options{
+		"the five that answer are the group's own voters": {Nodes: 7},
+		"an older program may have made a removal":        {Nodes: 14, Level: level.Third},
+	} {
+		c := withCatalog(o)
+		others := outsideOf(c, 0, c.nodes)
+		dead := slices.Concat(outsideOf(c, theCatalog, others), others)[:2]
+		cutAllPower(c)
+		startAllBut(c, dead...)
+		if c.Run(6 * time.Second); c.Leader(0) != nil || c.Err() != nil {
+			t.Errorf("a leader was elected although %s; error: %v", why, c.Err())
+		}
+	}
+}
+
+// The catalog answers, and three of its voters die. Once a voter of the group has restarted, those answers are too old.
+func TestTheCatalogsAnswersEndWhenANewProcessAppears(t *testing.T) {
+	c := withCatalog(Options{Nodes: 12, NoRelay: true})
+	slow := outsideOf(c, theCatalog, exceptLeader(c, 0, voters(c, 0)))[0]
+	cutAllPower(c)
+	slow.SetDisk(Disk{LogStalled: true}) // so that the census ends, and the election does not
+	startAllBut(c)
+	c.Run(3 * time.Second)
+	for _, n := range append(outsideOf(c, 0, voters(c, theCatalog))[:3], slow) {
+		n.Crash()
+	}
+	slow.SetDisk(HealthyDisk)
+	slow.Start()
+	if c.Run(6 * time.Second); c.Leader(0) != nil || c.Err() != nil {
+		t.Errorf("a leader was elected on answers older than the process of %s; error: %v", slow.Name, c.Err())
+	}
+}
+
+// Every founder's replica of the group is from before two replacements, and every file lacks n9. Both new members
+// are down, so the census of nodes lacks only n8. The catalog cannot answer for the group, but it holds a newer list.
+func TestACatalogThatCannotAnswerStillStopsAnOldList(t *testing.T) {
+	c := withCatalog(Options{Nodes: 7, Spares: 2})
+	founders, images := voters(c, 0), map[*Node]Image{}
+	for _, n := range founders {
+		images[n] = n.Image()
+	}
+	for i, n := range exceptLeader(c, 0, founders)[:2] {
+		changeGroup(c, 0, append(joining(c.nodes[7+i].ID), leaving(n.ID))...)
+	}
+	cutAllPower(c)
+	old := *c.Config
+	old.Nodes = old.Nodes[:8]
+	c.Config = &old
+	for _, n := range c.nodes[:7] {
+		if n.VouchForFile(); slices.Contains(founders, n) {
+			n.image.groups[0] = images[n].groups[0]
+		}
+	}
+	startAllBut(c, c.nodes[7:]...)
+	if c.Run(6 * time.Second); c.Leader(0) != nil || c.Err() != nil {
+		t.Errorf("the old list elected a leader; error: %v", c.Err())
+	}
+}
+
+// In a cluster of five the catalog is on all of them, and a majority of it is enough for a record.
+func TestTwoDeadNodesOfFiveAreReplacedInTheCatalogToo(t *testing.T) {
+	c := withCatalog(Options{Spares: 2})
+	c.Node(4).Crash()
+	c.Node(5).Crash()
+	c.Run(2 * time.Second)
+	for _, dead := range []cluster.NodeID{4, 5} {
+		for g := range c.groups {
+			changeGroup(c, g, append(joining(dead+2), replica.Change{Kind: replica.Remove, Node: dead})...)
+		}
+	}
+	if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+		t.Error(c.Err())
+	}
 }

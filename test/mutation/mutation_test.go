@@ -16,7 +16,7 @@ import (
 )
 
 // packages are those whose tests may catch a mutant.
-var packages = []string{"internal/guard", "internal/replica", "internal/core", "internal/resp", "internal/gateway", "internal/gateway/session", "internal/kv", "internal/transfer", "internal/dispute", "internal/link", "internal/heal", "internal/cluster"}
+var packages = []string{"internal/guard", "internal/replica", "internal/core", "internal/resp", "internal/gateway", "internal/gateway/session", "internal/kv", "internal/transfer", "internal/dispute", "internal/link", "internal/heal", "internal/cluster", "internal/sim"}
 
 type rule struct {
 	statement string
@@ -109,7 +109,10 @@ func failures(t *testing.T, root string, r rule) (failed []string) {
 		}
 		command := exec.CommandContext(t.Context(), binary, "-test.timeout=5m", "-test.failfast")
 		command.Dir = filepath.Join(root, pkg)
-		if pkg == "internal/link" {
+		if pkg == "internal/sim" {
+			command.Args = append(command.Args, "-test.run=Catalog|ManyDeadMachines|LargeCluster|FormerMembersWhose") // the staged cases that need many nodes
+		}
+		if pkg == "internal/link" || pkg == "internal/sim" {
 			// Its full sweeps take minutes, so a mutant must be caught by its sample.
 			command.Env = append(command.Environ(), "HOLDFAST_FULL=")
 		}
