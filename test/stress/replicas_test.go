@@ -41,7 +41,7 @@ func compareReplicas(t *testing.T, c *lab.Cluster) {
 		store, found := openStore(t, c, n)
 		defer store.Close()
 		for _, saved := range found.Replicas {
-			if slices.Contains(voters[saved.Group], n.Name) {
+			if saved.Group < groups && slices.Contains(voters[saved.Group], n.Name) {
 				replicas[saved.Group] = append(replicas[saved.Group], storedReplica{saved, n.Name, store.Group(saved.Group)})
 			}
 		}
