@@ -82,11 +82,19 @@ func foundingImage(id cluster.NodeID, placement []cluster.Members, suspect bool)
 
 // foundAt gives the groups of a founding image their level.
 func (image *Image) foundAt(l level.Level) {
-	for g := range image.groups {
-		if s := &image.groups[g]; s.logged {
-			s.data.store = kv.NewStoreAt(l)
+	for g := range image.groups.all() {
+		if s := image.groups.of(g); s.logged {
+			s.data.store = firstStore(g, l)
 		}
 	}
+}
+
+// firstStore returns a group's data at the birth of a cluster of the given level. No catalog is below the fourth.
+func firstStore(g cluster.GroupID, l level.Level) *kv.MemoryStore {
+	if g == cluster.CatalogID {
+		l = max(l, level.Fourth)
+	}
+	return kv.NewStoreAt(l)
 }
 
 func (image Image) clone() Image {
