@@ -3,9 +3,9 @@
 A group whose voters have mostly rebooted cannot trust its list of voters, since the list is on the doubted disks. So it asks others whether there is a newer one. That is the *census*.
 `3f89889` asks every node. It is safe, and among 600 machines it never ends: after a power cut in which one stayed dead, none of 120 groups had a leader ([M1](bugs/M1-one-dead-machine-stops-every-group.md)).
 
-This page says what is built, designs the *catalog* that is to finish the job, and orders the remaining steps. The figures are for five replicas, of which two may be lost.
+This page gives the rules that need no catalog, then the *catalog*, and what building it changed. The figures are for five replicas, of which two may be lost.
 
-*The census that lacks one answer has since become a switch that is off, `--census-skips-one`, because with old cluster files it is less safe than 3f89889. [M1](bugs/M1-one-dead-machine-stops-every-group.md) has that decision.*
+The census that lacks one answer was a switch for a while, and is now the default. [M1](bugs/M1-one-dead-machine-stops-every-group.md) has both decisions.
 
 ## The invariant
 
@@ -19,7 +19,7 @@ The present voters may lose two disks at a time. Former members may be rolled ba
 | 1. "All the voters" includes one whose promotion is only in the log. | any | `replica/pending.go` | With rule 2, one replacement needs no census ([K9](bugs/K9-former-member-rolled-back.md)). |
 | 2. A voter is removed only if four of the six stay and hold the list. | any | `replica.checkEnoughStay` | Two nodes remember any change. |
 | 3. A list of three or fewer is never unanimous. | any | `guard.tooShort` | A regrown group needs no census. |
-| 4. With `--census-skips-one`, the census for a full list may lack one node. | 4 | `guard.censusSuffices` | One dead machine stops no other group, at a power cut or a birth. |
+| 4. The census for a full list may lack one node. | 4 | `guard.censusSuffices` | One dead machine stops no other group, at a power cut or a birth. |
 | 5. A group shrinks to one voter only if the cluster has no more nodes than `replicas`. | any | `replica.checkEnoughStay` | It keeps rule 4 true. |
 
 Nodes, groups and slots are also behind one `cluster.Directory` now, and links of level 4 name a group by its plain ID (`core/envelope.go`). Core, the slot map and the HTTP port ask the directory.
@@ -37,12 +37,12 @@ Details that matter:
 - An empty replica still hears every node before it counts. It has no data to tell it the level.
 
 **Where it is weaker than `3f89889`.** Only with old cluster files, in a case that K9 already half covers. Suppose that the files of the five old voters list n6 and lack n7, that both have since joined, and that both are down.
-The five then look exactly like a cluster of six with one dead machine. `3f89889` waits for n6, and rule 4 elects a leader. No design can recover the one and wait in the other, so that rule is off by default.
+The five then look exactly like a cluster of six with one dead machine. `3f89889` waits for n6, and rule 4 elects a leader. No design can recover the one and wait in the other.
 There is also one gap that no test stages. A node of `3f89889` that missed `finalize` stops when it applies the raise. If it were elected first, it might propose one removal by its own rule in the moment before that.
 
 ## The catalog
 
-It is an ordinary group with no slots, whose ID is the cluster file's `groups`. It records nodes, addresses and each group's lists of members. It decides nothing about a group: a list in it is a fact that the group has already committed.
+It is an ordinary group with no slots, with the fixed ID 16,384. It records nodes, addresses and each group's lists of members. It decides nothing about a group: a list in it is a fact that the group has already committed.
 
 **It has seven voters, and five must hold or answer.** In general it is the least number of which any two sets share more voters than a group may lose: (voters + losses + 2) / 2, rounded down.
 
@@ -115,21 +115,44 @@ The price is that a new cluster with two dead machines waits, until an operator 
 
 No test of the spike fails if a majority takes the place of five in a census, or if rule C or D goes. Only the model holds those so far.
 
-**It is not in the program,** because a cluster that had it could not be run. `replace`, `drain`, `doctor` and `backup` take the catalog for a group of five with keys. `restore` and `finalize` cannot found one.
-And a switch in the cluster file is the wrong thing to trust: see step 1.
+## What building it changed
 
-## The remaining steps, in order
+| The spike | As built | Why |
+| --- | --- | --- |
+| Its ID is the file's `groups`. | It is 16,384, and the directory keeps its list apart. | Groups that are added later leave no gap, and nothing that counts groups of keys has to skip it. The price is a map in the place of a slice, for a node's replicas. That was not timed. |
+| One hash of all lists, read whole. | A sorted set for each group, scored by index, and a question for each group. | An answer no longer grows with the cluster. Old lists stay, at some 30 bytes for each removal. |
+| It has every node of a small cluster. | With fewer than `replicas` + 2 founders it has `replicas` voters, **never counts in a census**, and needs only to commit a record. | Four of five would have to hold a record, so two dead nodes of five could never be replaced. The threshold is the founders' count, which cannot change. One that followed the present list would stall at six voters. |
+| Rule D has no exception. | `drain --force` removes an absent voter unrecorded, if too few are left to record anything. | With three of seven gone for good it could otherwise never change again. The old list can then get five answers only if one of the three returns. |
+| It asks every node as well. | Only if the catalog cannot answer, or has not in two seconds. | That was the square. |
+| An empty replica and a short list hear every node. | The catalog answers for them too. | `catalog_answers_for_short_lists` checks it. An empty replica has no level, so this needs a cluster that `init` founded at level 4. |
+| Only `init` founds it. | `restore` does too, and `finalize` tells each node the founders, in order. | Committing them in group 0's log would have needed a new entry type. Two runs meet at the first node, which refuses the second list, unless it is no founder and has restarted between them. Those founders are trusted, so a dead node does not hold up an upgrade. |
 
-1. **Say in each group's log that it records.** A leader that does not know of the catalog would remove a voter unrecorded, and a census would then trust the catalog wrongly. So rules A and B must both go by the group's own data,
-   as rule 4 does. A level is the simplest way: level 4 if that is still unreleased, and else level 5. Raise a group only once the catalog holds its present list. Then delete `Config.Catalog`.
-2. **Apply the spike, and give the catalog to every simulated cluster.** Count it in `faults.anyGroup` and in the budget of losses. Write a mutation rule for each of rules A to F, with cases that share three machines and that let two of the catalog's voters lag.
-   In a cluster of fewer than seven nodes it has them all.
-3. **Teach the operator's commands.** Take the groups from the nodes' directories and not from the file, and each group's full size from the group. `backup` skips the catalog, and so must `SCAN`, `DBSIZE` and `FLUSHALL`: the gateway
-   should ask only groups that own slots. `replace` and `drain` move the catalog first.
-4. **Found it.** `init` needs nothing beyond the spike. `restore` founds it empty, since a restore keeps no members. `finalize` must choose its founders among running nodes, and commit them once in group 0's log. Each founder then makes the replica that `init`
-   would have, on the operator's step and never by itself: a node that did so whenever it lacked one would turn an emptied catalog into a new one.
-5. **Ask only the catalog.** The spike still asks every node as well, which makes N² sessions. Ask them only if the catalog cannot answer for the group, or has not within two seconds. Ask it only for the asker's groups, and delete all but each group's newest list.
-6. **Let an empty replica use it,** and a short list. Both still hear every node. For an empty one, the candidate's own census is enough from level 3, by the model, in which an old disk stands for an empty one.
-7. **Read nodes from it.** The spike records each node once, and nothing reads that. Fill `Directory.Nodes` from it, cache that on disk, and feed the address book from the directory. A cluster's ID should then close [the bug of two clusters with one founding](bugs/C6-two-clusters-one-founding.md).
-8. **Joining, then healing.** Healing adds before it removes, and replaces the catalog's own voters first. By rule 2 it must remove dead voters before live ones.
-9. **Delete** `replica/promotion.go`, which the model no longer needs, once no `3f89889` can be a candidate. Extents and `retired` can go with step 7.
+Rule A goes by the level: a leader waits for a record unless it has applied its own first entry and is below level 4. Step 1 of the plan also wanted a record before each raise. That is needless, since a list that is current at the raise is overtaken only by a later removal.
+
+**An answer that does not count still vetoes.** Every list in an answer is learned, and a census that lacks one node must have heard every other voter of the catalog. `small_catalog_and_old_files` loses a write without that (`NoVeto`).
+The hope was that this would close K9 in a cluster of five. It does not: the two voters that keep their disks were down throughout, so their replicas of the catalog are as old as those of the group.
+Only making a removal wait for four of the five would close it, and then two dead nodes could not be replaced.
+
+| Trial | Result |
+| --- | --- |
+| 15 real processes, one dead | The other groups serve 2.6 s after a power cut, 2.3 s after three reboots and 2.8 s after their birth. With all up: 1.8 s, 1.3 s and 1.9 s. |
+| Simulator, 1,000 nodes and 2,000 groups | Every group has a leader 1.45 s after the birth, and 1.03 s after a power cut. A node has 19 sessions on average then, and 34 once news has passed. Five idle seconds had no election. |
+
+## What grew with the square of the nodes
+
+| What | Now |
+| --- | --- |
+| A census made a session between every pair. | It makes seven for each node. The catalog's voters have one with every node. |
+| Gossip chose any node, and sessions are never freed. | Beyond 32 nodes it chooses among about 2 log N contacts (`core/news.go`). |
+| A leader sent each change of members to every node. | It goes through the contacts. That is more messages, and no new session. |
+| A dead node costs N/3 messages every 3 s, from each leader of its groups. | Unchanged. |
+| A differing digest is answered with every changed list. | Unchanged. |
+| The slot map is G × N/3, each node looks up every name, and a join is sent to every node and renews every session. | Not changed here. |
+
+## What remains
+
+- A catalog that has lost most of its disks cannot be founded again. Requests go on, but no voter can be removed. The ways on are `vouch --accept-loss`, or a backup and a restore.
+- A cluster that was founded small keeps a catalog that cannot answer, however far it grows. So does `replicas = 5` on 7 to 9 nodes in effect, since every group has three voters in it.
+- Nothing could be deleted but the switch. Extents, `retired` and `vouch --current-file` serve the census of nodes, which small clusters and level 3 still take. `replica/promotion.go` can go once no `3f89889` can be a candidate.
+- The simulator has no `finalize` that founds a catalog, and its older sweeps have no catalog, so that their seeds keep their meaning. `TestSchedulesWithACatalog` is a sweep of its own.
+- No test fails without `Replica.Settled`, or without the wait for every voter of the catalog in `heardAllBut`.

@@ -1,11 +1,10 @@
 # Switches that are off by default
 
-Each has a comment beside it that says what it gains, why it is off and when to turn it on. `--lease-reads` trades safety for speed, and `--census-skips-one` for availability. Only their gains have been measured.
+Each has a comment beside it that says what it gains, why it is off and when to turn it on. `--lease-reads` trades safety for speed. Only its gain has been measured.
 
 | Switch | Why it is off | Entry |
 | --- | --- | --- |
 | `serve --lease-reads` | A leader whose clock stopped answered 10 reads of 10 with an old value. | [lease-reads](lease-reads.md), [Q1](bugs/Q1-paused-leader-stale-read.md) |
-| `serve --census-skips-one` | With old cluster files it can lose a write that is otherwise kept. | [M1](bugs/M1-one-dead-machine-stops-every-group.md) |
 | `serve --tls-cert`, and `--tls` of the operator's commands | It needs a certificate, which only the operator can supply. | [secrets](secrets.md), [K64](bugs/K64-connections-outgrow-memory.md) |
 | `serve --allow-no-password` | Anyone who reaches the port could read and change everything. | this one |
 | `serve --allow-flushall` | One mistaken command would empty every group, on every replica. | this one |
