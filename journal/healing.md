@@ -29,6 +29,7 @@ Each has a planted defect in `test/mutation/testdata/healing.rules`.
 | The spare's own watch must last `replace_after`, and lapses if nobody asks it. | After a zone's outage, a spare that boots a second before its neighbour takes that neighbour's place. The plan's witnesses had this gap. |
 | Several machines, and over a fifth of the zone or of the cluster, are an outage. | A partition replaces the whole minority. The plan said "a fifth of the zone", which in a zone of two is any death. |
 | Only machines that were never heard during the watch count for that. | Two deaths a minute apart block each other for ever. |
+| Nor do those that a leader saw fall silent `replace_after` apart. | A death in a zone with no spare stops all later healing in a small cluster. |
 | A spare and the node whose place it shares count as one. | A spare that died once it voted in the catalog made an "outage" of two, for ever. A test found that as soon as it had a catalog. |
 | An outage restarts the wait. | The last machine to return is replaced at once. |
 | The members name whom a learner stands in for. | A later leader cannot tell healing's learner from an operator's, and drops the wrong one, or none. |
@@ -55,9 +56,14 @@ The simulator's older schedules call `Replicas.Change`, beneath the check, and s
 `vouch` on a stopped node clears the doubt of each replica that the disk lists as lacking only a seal. A running node read that list at its start, so it can do the same, and it knows more: what its witnesses
 have said since. It therefore refuses in its first second. The command vouches only in groups that lack a trusted majority and would gain one. `--accept-loss` and `--current-file` still need a stopped node.
 
+## Figures
+
+On real processes that shared two cores, with `replace_after` at 4 s, a spare took the catalog and 120 empty groups in 25 s. That is the pace of the rounds: four groups in three rounds of 300 ms. Groups that hold data are bound
+by their copying instead. Under the load of the promise check, two machines were replaced among crashes, and 18,540 answers broke no promise. Neither was timed on a quiet machine.
+
 ## Limits
 
-- Two machines of five that die together look exactly like a partition, and wait for an operator. So does a second death while the first is still unhealed and was there before the watch began.
+- Two machines of five that die together look exactly like a partition, and wait for an operator. So do two that died apart, if every leader and spare that saw that has restarted.
 - A node that is paused, or heard by nobody, for `replace_after` is replaced.
 - A spare that answers but never catches up stays a learner until it is drained.
 - Holds end by each node's wall clock. A node that missed a release keeps the hold, and `status` shows it.

@@ -30,10 +30,11 @@ type Healing struct {
 // repair is the case of one silent voter, in a group that this node leads.
 type repair struct {
 	*heal.Case
-	group    cluster.GroupID
-	step     heal.Step
-	reported heal.Step
-	refusal  error // of the change that the step calls for
+	group      cluster.GroupID
+	step       heal.Step
+	reported   heal.Step
+	reportedAt time.Duration
+	refusal    error // of the change that the step calls for
 }
 
 // HealingEvent is the Kind of the LeaderEvent that says that healing has taken a step, or has begun to wait.
@@ -97,19 +98,30 @@ func (h *Healing) advance(g *group, r *repair, choice spareChoice) {
 		_, r.refusal = h.replicas.ChangeWithinZones(g.id, change)
 	}
 	if view.Finalized && len(spares) > 0 {
+		question := heal.Question{Group: g.id, Dead: r.Dead, Place: view.Members.PlaceOf(r.Dead), Unrelated: h.unrelatedTo(r.Dead, view.Members.Voters)}
 		for _, id := range slices.Concat(view.Witnesses, spares) {
-			question := heal.Question{Group: g.id, Dead: r.Dead, Place: view.Members.PlaceOf(r.Dead), Claim: r.step == heal.Step{State: heal.Claiming, Node: id}}
+			question.Claim = r.step == heal.Step{State: heal.Claiming, Node: id}
 			h.send(id, link.Data, question.Append(wire.Append(nil, kindHealing), 0))
 		}
 	}
 	if h.statusOf(r).Due && r.step != r.reported {
-		r.reported = r.step
+		r.reported, r.reportedAt = r.step, view.Now
 		h.world.Report(LeaderEvent{
 			Time: h.node.Wall(), Group: int(g.id), Term: g.Term(), Kind: HealingEvent,
 			Leader: h.name(h.config.Self), Reason: string(r.step.State), Evidence: r.step.Describe(r.Dead, h.known.Nodes),
 		})
 	}
 }
+
+// unrelatedTo returns the voters that this process saw fall silent at least replace_after before or after the dead one.
+func (h *Healing) unrelatedTo(dead cluster.NodeID, voters []cluster.NodeID) []cluster.NodeID {
+	return slices.DeleteFunc(slices.Clone(voters), func(id cluster.NodeID) bool {
+		return h.silence(id) < heal.SuspectAfter || (h.missedFor(id)-h.missedFor(dead)).Abs() < h.config.Cluster.ReplacesAfter()
+	})
+}
+
+// missedFor is the part of a node's silence in which this process has been awake.
+func (h *Healing) missedFor(id cluster.NodeID) time.Duration { return min(h.silence(id), h.node.Age()) }
 
 func (h *Healing) viewOf(g *group) heal.View {
 	outOfContact := func(id cluster.NodeID) bool { return h.node.Peer(id) == nil || !h.node.Peer(id).TwoWay() }
@@ -181,9 +193,10 @@ func (h *Healing) Status() (repairs []RepairStatus, holds heal.Holds) {
 
 func (h *Healing) statusOf(r *repair) RepairStatus {
 	_, begun := r.step.Change(r.Dead)
-	overdue := min(h.silence(r.Dead), h.node.Age()) >= h.config.Cluster.ReplacesAfter() && r.step.State != heal.TooSoon
+	overdue := h.missedFor(r.Dead) >= h.config.Cluster.ReplacesAfter() && r.step.State != heal.TooSoon
 	text := r.step.Describe(r.Dead, h.known.Nodes)
-	if r.refusal != nil && (r.step.State != heal.Filling || errors.Is(r.refusal, replica.ErrBusy)) {
+	stuck := r.refusal != nil && h.node.Awake()-r.reportedAt > h.node.Timing.Patience
+	if stuck && (r.step.State != heal.Filling || errors.Is(r.refusal, replica.ErrBusy)) {
 		text += ", but " + r.refusal.Error()
 	}
 	return RepairStatus{Group: int(r.group), Node: h.name(r.Dead), State: r.step.State, Due: begun || overdue, Text: text}

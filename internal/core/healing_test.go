@@ -238,13 +238,38 @@ func TestHealingGivesEachDeadNodeItsOwnSpare(t *testing.T) {
 	}
 }
 
+func TestHealingTakesDeathsThatAreFarApartForNoOutage(t *testing.T) {
+	c := healingCluster(0, 1)
+	c.Node(8).Crash()
+	c.Node(2).Crash()
+	c.Run(2 * replaceAfter)
+	c.Node(3).Crash()
+	if expectMembers(c, 3*replaceAfter, 1, 2, 4, 5, 6); c.Err() != nil {
+		t.Error(c.Err())
+	}
+}
+
+func TestHealingPrefersASpareInAnotherRack(t *testing.T) {
+	c := healingCluster(0, 1)
+	c.Config.Nodes[1-1].Rack, c.Config.Nodes[7-1].Rack = "r1", "r1"
+	for _, n := range c.Nodes() {
+		n.Do(func(h *core.Core) { h.SetCluster(c.Config) })
+	}
+	c.Node(4).Crash()
+	if expectMembers(c, 3*replaceAfter, 1, 2, 3, 5, 10); c.Err() != nil {
+		t.Error(c.Err())
+	}
+}
+
 func TestHealingNeedsOnlyOneMoreSpareIfTheFirstDiesHalfWay(t *testing.T) {
 	c := healingCluster(0, 10)
+	c.Node(9).Crash()
 	c.Node(3).Crash()
 	c.RunUntil(4*replaceAfter, func() bool {
 		return slices.ContainsFunc(c.AllMembers(), func(m cluster.Members) bool { return !m.Has(3) })
 	})
 	c.Node(6).Crash()
+	c.Node(9).Start()
 	if expectMembers(c, 6*replaceAfter, 1, 2, 4, 5, 9); c.Err() != nil {
 		t.Error(c.Err())
 	}

@@ -65,6 +65,14 @@ func TestAnOutageIsOverAFifthOfTheMachinesOfAZoneOrOfTheCluster(t *testing.T) {
 	s.expect(t, 0, 1, Granted)
 }
 
+func TestTheLastToReturnFromAnOutageGetsTheWholeWait(t *testing.T) {
+	s := newScene(1, 4, 7)
+	s.pass(2*time.Minute, 1)
+	s.silent = s.silent[:1]
+	s.pass(50*time.Second, 1)
+	s.expect(t, 0, 1, Watching)
+}
+
 func TestAGrantKeepsTheSpareForOneNodeUntilItLapses(t *testing.T) {
 	s := newScene(1, 4)
 	s.pass(2*time.Minute, 1, 4)

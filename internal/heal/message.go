@@ -23,6 +23,8 @@ type Question struct {
 	Dead  cluster.NodeID
 	// Place is the one that Dead holds in the group. A spare that follows a dead spare takes over the rest of its work too.
 	Place cluster.NodeID
+	// Unrelated lists the silent voters that fell silent long before or after Dead, and so are not in one outage with it.
+	Unrelated []cluster.NodeID
 	// Claim asks a spare to join the group now.
 	Claim bool
 }
@@ -55,12 +57,13 @@ const (
 
 // Append encodes a question, or with a verdict, the answer to it.
 func (q Question) Append(b []byte, v Verdict) []byte {
-	return wire.Append(b, uint64(q.Group), uint64(q.Dead), uint64(q.Place), wire.Flags(q.Claim), uint64(v))
+	b = wire.Append(b, uint64(q.Group), uint64(q.Dead), uint64(q.Place))
+	return wire.Append(wire.AppendNodes(b, q.Unrelated), wire.Flags(q.Claim), uint64(v))
 }
 
 // ReadQuestion reads what Append wrote. The verdict is zero unless it is an answer.
 func ReadQuestion(r *wire.Reader) (Question, Verdict) {
-	q := Question{Group: cluster.GroupID(r.UpTo(math.MaxUint16)), Dead: r.Node(), Place: r.Node()}
+	q := Question{Group: cluster.GroupID(r.UpTo(math.MaxUint16)), Dead: r.Node(), Place: r.Node(), Unrelated: r.Nodes()}
 	r.Flags(&q.Claim)
 	return q, Verdict(r.UpTo(uint64(Granted)))
 }

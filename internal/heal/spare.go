@@ -25,6 +25,7 @@ type watch struct {
 	// aloneSince is when the voter's silence was last seen to be part of an outage.
 	aloneSince time.Duration
 	outage     bool
+	unrelated  map[cluster.NodeID]bool
 	// urgentUntil keeps other groups waiting behind the catalog.
 	urgentUntil time.Duration
 	grants      map[cluster.GroupID]time.Duration
@@ -46,6 +47,9 @@ func (s *Spare) Answer(q Question, urgent bool, v SpareView) Verdict {
 	}
 	w := s.watchOf(q.Dead, v.Now)
 	w.place, w.askedAt = q.Place, v.Now
+	for _, id := range q.Unrelated {
+		w.unrelated[id] = true
+	}
 	switch {
 	case w.outage:
 		return Outage
@@ -74,7 +78,10 @@ func (s *Spare) isFreeFor(place cluster.NodeID, v SpareView) bool {
 func (s *Spare) watchOf(dead cluster.NodeID, now time.Duration) *watch {
 	i := slices.IndexFunc(s.watches, func(w *watch) bool { return w.dead == dead })
 	if i < 0 {
-		i, s.watches = len(s.watches), append(s.watches, &watch{dead: dead, began: now, aloneSince: now, grants: map[cluster.GroupID]time.Duration{}})
+		i, s.watches = len(s.watches), append(s.watches, &watch{
+			dead: dead, began: now, aloneSince: now,
+			unrelated: map[cluster.NodeID]bool{}, grants: map[cluster.GroupID]time.Duration{},
+		})
 	}
 	return s.watches[i]
 }
@@ -104,7 +111,9 @@ func (s *Spare) Tick(v SpareView, voters []cluster.Node, silence func(cluster.No
 	s.watches = slices.DeleteFunc(s.watches, func(w *watch) bool { return v.Now-w.askedAt > max(freshFor, v.ReplaceAfter/20) })
 	for _, w := range s.watches {
 		maps.DeleteFunc(w.grants, func(_ cluster.GroupID, at time.Duration) bool { return v.Now-at > 2*freshFor })
-		missing := slices.DeleteFunc(slices.Clone(voters), func(n cluster.Node) bool { return n.ID == v.Self || silence(n.ID) <= v.Now-w.began })
+		missing := slices.DeleteFunc(slices.Clone(voters), func(n cluster.Node) bool {
+			return n.ID == v.Self || w.unrelated[n.ID] || silence(n.ID) <= v.Now-w.began
+		})
 		dead, _ := v.Nodes.Node(w.dead)
 		if w.outage = isOutage(missing, voters) || isOutage(inZone(missing, dead.Zone), inZone(voters, dead.Zone)); w.outage {
 			w.aloneSince = v.Now // when it ends, the last machine to return gets the whole wait

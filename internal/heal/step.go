@@ -68,7 +68,7 @@ var descriptions = map[State]string{
 	TooSoon:      "{dead} will be replaced if it stays silent for replace_after",
 	StillHeard:   "{dead} is not replaced, because {node} has heard it lately; mend its links",
 	Unanswered:   "{dead} is not replaced, because {node} does not answer; start it, or mend its links",
-	OnHold:       "{dead} is not replaced, because {node} knows of a hold; `holdfast hold --release` ends one",
+	OnHold:       "{dead} is not replaced, because it or its spare is on hold; `holdfast hold --release` ends one",
 	InOutage:     "{dead} is not replaced, because over a fifth of its zone or of the cluster is silent too; if they are gone for good, use `holdfast replace`",
 	InDispute:    "{dead} is not replaced while the group's data is in dispute; settle that with `holdfast keep`",
 	NoSpare:      "{dead} cannot be replaced, because its zone has no free spare; start it again, or add a spare",

@@ -8,6 +8,6 @@
 
 **Fix.** The leader checks every change against the list that it follows. [The journal](../healing.md#the-rule-of-zones) has the rule, and two simpler ones that fail.
 
-**Test.** `go test ./internal/sim -run TestTwoCommands`, and a search of every sequence of changes in `internal/cluster`.
+**Test.** `go test ./internal/core -run TestTwoCommands`, and a search of every sequence of changes in `internal/cluster`.
 
 **Review.** None yet.

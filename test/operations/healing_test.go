@@ -78,7 +78,7 @@ func TestAHoldOutlastsRestartsAndADrainedSpareIsNotUsed(t *testing.T) {
 	}
 	must(t, c.WaitReady(t.Context()))
 	must(t, c.Node("n2").Kill())
-	awaitWords(t, c, "doctor", "knows of a hold")
+	awaitWords(t, c, "doctor", "it or its spare is on hold")
 	awaitWords(t, c, "status", "Healing is on hold for n2 until")
 
 	operate(t, c, "drain", spare.Name)

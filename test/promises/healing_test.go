@@ -8,14 +8,8 @@ import (
 // machinesDie kills two machines for good, one after the other, with no operator. The first is replaced on bad links while
 // leaders crash, and returns with an old disk. The second returns empty, and its spare loses its disk too.
 func machinesDie(c *cluster, random *rand.Rand) {
-	first, second := c.nodes, c.nodes+1 // spares in the zones of nodes 0 and 1
-	c.size.Add(2)
-	c.writeFile()
-	c.start(first, second)
-	c.kill(0)
-	c.copyDisk(0)
-	c.start(0)
-	c.awaitReady(0, first, second)
+	first, second := prepareSuccessors(c)
+	c.awaitReady(first, second)
 
 	c.change("healing may begin", func(w *world) { w.Voters = nil })
 	c.setLinks("slow, so that the steps meet the faults", linksBy(func(int, int) link {

@@ -374,10 +374,9 @@ func operate(c *cluster, fault func(), arguments ...string) {
 	c.learnVoters()
 }
 
-// changeMembers replaces a live node while leaders crash, and a dead one on bad links. The first
-// then returns with a disk from before it was removed.
-func changeMembers(c *cluster, random *rand.Rand) {
-	first, second := c.nodes, c.nodes+1 // added in the zones of nodes 0 and 1
+// prepareSuccessors adds a node in the zone of node 0 and one in that of node 1, and copies the disk of node 0.
+func prepareSuccessors(c *cluster) (first, second int) {
+	first, second = c.nodes, c.nodes+1
 	c.size.Add(2)
 	c.writeFile()
 	c.start(first, second)
@@ -385,6 +384,13 @@ func changeMembers(c *cluster, random *rand.Rand) {
 	c.copyDisk(0)
 	c.start(0)
 	c.awaitReady(0)
+	return first, second
+}
+
+// changeMembers replaces a live node while leaders crash, and a dead one on bad links. The first
+// then returns with a disk from before it was removed.
+func changeMembers(c *cluster, random *rand.Rand) {
+	first, second := prepareSuccessors(c)
 	slow := linksBy(func(int, int) link { return link{Delay: 30 * millisecond, Jitter: 60 * millisecond, Loss: 0.05} })
 	c.setLinks("slow, so that the steps meet the faults", slow)
 	operate(c, func() {
