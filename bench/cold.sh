@@ -14,7 +14,8 @@
 set -euo pipefail
 lab=$1 size=$2
 shift 2
-share=$(($(nproc) / $#)) first=0 out=$(mktemp -d)
+mapfile -t cores < <(taskset -cp $$ | sed 's/.*: //' | tr , '\n' | awk -F- '{ for (i = $1; i <= $NF; i++) print i }')
+share=$((${#cores[@]} / $#)) first=0 out=$(mktemp -d)
 trap 'rm -r "$out"' EXIT
 
 settings() {
@@ -34,7 +35,7 @@ settings() {
 
 for experiment; do
   chosen=$(settings "$experiment")
-  taskset -c "$first-$((first + share - 1))" "$lab" run cold-keys --duration 10s --out "$out/$experiment" --set "$chosen" \
+  taskset -c "$(IFS=,; echo "${cores[*]:first:share}")" "$lab" run cold-keys --duration 10s --out "$out/$experiment" --set "$chosen" \
     --set "{rest: $((1 + size))s, workload: {stock: $((27000 * size))}, cluster: {memory-mb: $((128 * size)), dir: ${DIR:-/dev/shm}}}" \
     >"$out/$experiment.txt" 2>&1 &
   first=$((first + share))
