@@ -14,6 +14,8 @@ That changes no reply, write or price, so it needs no level and refuses nothing.
 It does not help a disk that takes only one read at a time, or an entry of many narrow requests, which is an overload. The journal on [bounds on
 work](../work-bounds.md#what-is-not-bounded) also names a sweep over deleted deadlines, and Pebble's own stalls, which no test shows and which this does not change.
 
+**Since then,** a cold read of any width waits alone, an entry's writes are fetched when it is appended, and the read-ahead begins after one slow read. See [cold reads](../cold-reads.md).
+
 **Cost.** Each read of a table is timed. A wide request on a slow disk looks each key up twice.
 
 **Test.** `go test ./internal/kv -run OnColdKeys` counts the waits of nine kinds of request. `go test ./internal/storage -v -run AWideReadDoesNot` runs on Pebble with a delay in each read: 3,000 cold keys
