@@ -1,0 +1,53 @@
+package node
+
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+)
+
+// Handing work to a machine's goroutine costs two wake-ups and another turn, far more than a small read or
+// write does. So the loop does such work itself, and answers it in the same turn. A busy loop hands all work
+// over, since it then comes in large pieces, and other processors can share it.
+const maxInPlacePerTurn = time.Millisecond
+
+// execution is the loop's account of the work that the core has given to machines.
+type execution struct {
+	unfinished map[cluster.GroupID]int // pieces of work whose last result the core has yet to see
+	outcomes   []outcome               // of work done in place, until the core can take them
+	spent      time.Duration           // on such work, in this turn
+}
+
+func (w *world) Execute(g cluster.GroupID, work core.Work) {
+	e, m, clock := &w.loop.execution, (*Node)(w).machine(g), w.options.Clock
+	e.unfinished[g]++
+	// A result that is still in the inbox must not be overtaken.
+	if e.unfinished[g] > 1 || e.spent >= maxInPlacePerTurn || w.loop.pace.busy() {
+		w.loop.wokeOthers = true
+		m.jobs.put(job{work: work})
+		return
+	}
+	began := clock.Monotonic()
+	result, ran := m.executeInPlace(work)
+	if ran {
+		e.outcomes = append(e.outcomes, outcome{g, result})
+	}
+	e.spent += clock.Monotonic() - began
+	w.loop.wokeOthers = w.loop.wokeOthers || !ran || result.More
+}
+
+// reportOutcomes gives the core the results of work done in place, and then some that came after them.
+func (n *Node) reportOutcomes(later []outcome) {
+	e := &n.loop.execution
+	e.outcomes = append(e.outcomes, later...)
+	for i := 0; i < len(e.outcomes); i++ { // the core may answer a result with more work
+		o := e.outcomes[i]
+		if !o.More {
+			e.unfinished[o.group]--
+		}
+		n.core.Replicas.Executed(o.group, o.Result)
+	}
+	clear(e.outcomes)
+	e.outcomes = e.outcomes[:0]
+}
