@@ -59,6 +59,8 @@ An emptied node whose peers have all joined since its file was written cannot fi
 
 ## Figures
 
+On loopback, with five nodes and 120 groups, a node took its first write 0.14 s after the command that joined it (one run).
+
 With 600 mock nodes and 2,000 groups, of which 12 nodes never answer, on two cores that also ran the mocks: `status` took 1.63 s, the dashboard 1.70 s and `doctor` 1.85 s, each from a seed alone.
 The floor is the 1.5 s that a node is given to answer. `doctor`'s looks are now 0.7 s apart and not 1 s, so it reports a fault that lasts 0.7 s.
 
@@ -66,6 +68,7 @@ The floor is the 1.5 s that a node is given to answer. `doctor`'s looks are now 
 
 - A node that moves needs the catalog to have a leader. If the catalog needs that very node, give all the nodes a cluster file with its new address.
 - A node with no file takes its settings from the file that was last edited *under a running node*. An edit made while every node with a file is off does not reach it.
+- An emptied node whose cluster file names no node that still runs needs `--seed`, since it knows none of the names that call it. The simulator found that, with clusters of one founder.
 - `retired = true` in a file does not reach nodes that have none. `holdfast forget` does.
 - No file need list the joined nodes. So if *all* the founders were replaced and are then given to `init` by mistake, they found a second, empty cluster. It has another ID, and the first is unharmed, but it serves the clients that reach it.
 - The seed announces each revision to all N nodes, as a leader does a change of members.

@@ -9,6 +9,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/resp"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -67,6 +68,24 @@ func TestJoinsAtOnceGetIDsOfTheirOwnAndOneNameIsGivenOnce(t *testing.T) {
 	}
 }
 
+// The announcement of n2 does not reach n3, so only the catalog can tell n3 that its revision is taken.
+func TestASeedThatHasMissedAJoinDoesNotGiveItsIDAgain(t *testing.T) {
+	c := settledCluster(t, sim.Options{NoRelay: true})
+	c.SetLink(2, 3, sim.Cut)
+	expectPetition(t, c.Node(2), sim.JoinAt("a", "z1", "a"), "")
+	expectPetition(t, c.Node(3), sim.JoinAt("b", "z1", "b"), "")
+	if names := namesKnownTo(c.Node(3)); names != "n1 n2 n3 n4 n5 a b" {
+		t.Errorf("n3 knows of %s", names)
+	}
+	var first string
+	c.Node(1).Do(func(h *core.Core) {
+		h.Catalog.Do(func(reply resp.Reply, _ error) { first = reply.Text }, "GET", "nodes:1")
+	})
+	if c.Run(time.Second); !strings.Contains(first, `"name":"a"`) {
+		t.Errorf("the catalog's first revision is %s", first)
+	}
+}
+
 func TestANodeThatMissedAJoinLearnsOfIt(t *testing.T) {
 	c := settledCluster(t, sim.Options{})
 	c.Node(4).Crash()
@@ -77,6 +96,7 @@ func TestANodeThatMissedAJoinLearnsOfIt(t *testing.T) {
 	if c.Run(100 * time.Millisecond); c.Node(4).Register().Revision != 1 {
 		t.Error("a node that restarts is not told at once")
 	}
+	c.Node(4).Crash() // or n5 would be told as it met that process
 	if c.HealLinks(); !c.RunUntil(time.Minute, func() bool { return c.Node(5).Register().Revision == 1 }) {
 		t.Error("a node that was cut off is never told")
 	}

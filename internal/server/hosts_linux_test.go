@@ -33,10 +33,11 @@ type nameServer struct {
 	records sync.Map // from names to netip.Addr
 	silent  atomic.Bool
 	hanging atomic.Int32
+	lookups atomic.Int32
 }
 
 func (s *nameServer) LookupNetIP(ctx context.Context, _, host string) ([]netip.Addr, error) {
-	if s.silent.Load() {
+	if s.lookups.Add(1); s.silent.Load() {
 		s.hanging.Add(1)
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -310,4 +311,24 @@ func TestDoctorNamesAPeerThatTheSystemWillNotSendTo(t *testing.T) {
 	s.publish(0)
 	s.run(2)
 	s.awaitFinding(&s.config, "cannot reach", false)
+}
+
+func TestANodeLooksUpOnlyTheNamesThatItSendsTo(t *testing.T) {
+	t.Parallel()
+	const idle = 200
+	s := newSite(t)
+	s.runAll()
+	for i := range idle {
+		host := fmt.Sprintf("idle%d.test", i)
+		s.names.records.Store(host, netip.AddrFrom4([4]byte{127, 9, 0, byte(i + 1)}))
+		s.config.Nodes = append(s.config.Nodes, cluster.Node{Name: host, Zone: "n0", Peer: host + ":1", Client: host + ":2", HTTP: host + ":3", Added: true, Retired: true})
+	}
+	s.publish(0)
+	await(t, "n0 to read the file", func() bool {
+		status, err := api.NewClient("", nil).Status(t.Context(), s.config.Nodes[0])
+		return err == nil && status.Roster == api.Roster(&s.config)
+	})
+	if time.Sleep(time.Second); s.names.lookups.Load() > idle/10 {
+		t.Errorf("there were %d lookups", s.names.lookups.Load())
+	}
 }

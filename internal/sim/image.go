@@ -218,7 +218,7 @@ func (n *Node) raiseExtent(nodes int) {
 
 // VouchForFile is the operator's word that the cluster file lists every node. It counts from the next start.
 func (n *Node) VouchForFile() {
-	n.image.extent = len(n.cluster.Config.Nodes)
+	n.image.extent = n.cluster.nodesSoFar()
 	n.sealedExtent = n.image.extent
 }
 

@@ -30,6 +30,15 @@ func (c *Cluster) file() *cluster.Config {
 	return &file
 }
 
+// nodesSoFar leaves out the joiners that have yet to join.
+func (c *Cluster) nodesSoFar() int {
+	count := len(c.file().Nodes)
+	for _, register := range c.registers {
+		count = max(count, len(register.Records))
+	}
+	return count
+}
+
 // JoinAt returns the petition by which a node joins on a host. The simulated network ignores addresses.
 func JoinAt(name, zone, host string) cluster.Petition {
 	return cluster.Petition{Kind: cluster.Join, Node: cluster.Node{Name: name, Zone: zone, Peer: host + ":1", Client: host + ":2", HTTP: host + ":3"}}

@@ -30,3 +30,15 @@ func TestADirectoryWithoutDataTakesAnyRoster(t *testing.T) {
 	o.Roster = []string{"a1", "b1"}
 	inspect(t, o)
 }
+
+func TestTheCatalogMayRenumberAnyNodeButOneWithData(t *testing.T) {
+	o := newOptions(t)
+	o.Roster = []string{o.Node, "appended"}
+	check(t, Init(o, twoGroups))
+	o.Roster, o.Decided = []string{o.Node, "joined", "appended"}, 2
+	inspect(t, o)
+	o.Roster = []string{"joined", o.Node, "appended"}
+	if _, _, err := Open(o); err == nil || !strings.Contains(err.Error(), "which the cluster has given to joined") {
+		t.Errorf("opening under another ID gave %v", err)
+	}
+}

@@ -14,6 +14,8 @@ of its nodes then read the earlier cluster's value. With three strays, the new n
 snapshots carry it and a restore drops it. Lists of members and messages between replicas name it. A node ignores a list that contradicts the birth in its own data. If a peer's
 replica does, the node ignores that whole process, and `status` and `doctor` say so. `/status` shows each replica's birth. Nothing is drawn before a leader commits, and a node without data judges nobody, so one that was away, emptied or given to `init` learns as before.
 
+At level 4 the catalog's birth is also the *cluster ID*. Every node keeps that on disk, and a handshake refuses any other, so a node without a replica is protected too. [joining.md](../joining.md#where-an-empty-node-gets-the-clusters-id) says where an empty node gets it.
+
 An earlier attempt had the first founder draw the bits, and put them in the founding. It did more harm than the bug (see Review), and was left out.
 
 These forms remain. A new key for each new cluster, as the runbook asks, prevents them all.
@@ -21,8 +23,8 @@ These forms remain. A new key for each new cluster, as the runbook asks, prevent
 - **The stray is heard before the new group has had a leader.** No fix is possible. In one run, n0, n1 and n2 are restored from a backup, n3, n4 and n5 replace them, and a write is acknowledged. A script
   then rebuilds the three machines and restores them, by mistake. They must take the others' list, or that write is lost ([C1b](C1b-former-founders-given-to-init.md)). In the other run, the operator does the same on purpose, and forgets to stop
   the others. Every disk, file and message is the same in both, and only the operator's wish differs.
-- **A node has no data of the group**, because it holds no replica of it, was emptied, or has yet to learn that the first entries are committed. It still takes the stray's list, and sends its clients' requests to those voters until it is restarted, or emptied if the list removed it. The group's other
-  replicas do not take the list from it. What is left to try is one birth for the whole cluster, which every node keeps on its disk. That has not been written.
+- **A node has no data of the group, and no cluster ID.** That is so before `finalize`. At level 4 it is so only of a new or emptied node whose first second passes with no answer from a voter of the catalog that has a leader, or
+  that is answered first by such a voter of the earlier cluster. It takes the stray's list, and sends its clients' requests to those voters. It may take the stray's ID too, and is then refused by the others until it is emptied.
 - **Either cluster is below level 3**, and so has no birth.
 
 A client that talks to strays which have a leader is served by the earlier cluster, which is whole and knows of no other. A lone stray refused its client.
@@ -33,8 +35,8 @@ A founder that was left out of the new cluster may have seen the other founders'
 A stray that the cluster file lists does not count in a census until it is emptied, or marked `retired`.
 
 **Test.** The script `founding_other_birth` of `internal/core`, which catches three mutants, and `go test ./test/operations -run OfAnEarlierRestore`. The script, and the tests of one and of two strays that
-return after the birth, fail without the fix. The run with three strays was repeated with the fix, and the write stayed. `TestANodeOfAnEarlierRestoreOfTheSameBackupIsRefused` and
-`TestANodeWithoutAReplicaTakesNoListOfAnotherBirth` show the first two forms that remain, and are expected to fail.
+return after the birth, fail without the fix. The run with three strays was repeated with the fix, and the write stayed. `TestANodeWithoutAReplicaTakesNoListOfAnotherBirth` and
+`TestAnEmptyNodeTakesNothingFromAStrayThatAnswersFirst` fail without the cluster ID. `TestANodeOfAnEarlierRestoreOfTheSameBackupIsRefused` shows the first form that remains, and is expected to fail. No test stages the second.
 
 **Review, by models.** A reviewer found three faults in the earlier attempt. `f3c4fdb` took the wider founding for damage, and set all the data aside (X6).
 `init` on a rebuilt first founder drew a second birth (X2). `doctor` told the operator of a sound cluster to empty nodes (X8).

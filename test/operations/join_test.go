@@ -152,6 +152,19 @@ func TestANodeJoinsAClusterOfTheLastReleaseOnceThatIsFinalized(t *testing.T) {
 	eventually(t, func() error { return redisClient(t, c, n).Set(t.Context(), "driver", "upgraded", 0).Err() })
 }
 
+func TestAJoinedNodeIsASpareUnlessItSaysOtherwise(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Direct: true, ReplaceAfter: replaceAfter})
+	unwilling, spare := newJoiner(t, c, "c", "n0"), newJoiner(t, c, "c", "n0")
+	unwilling.ExtraFlags = append(unwilling.ExtraFlags, "--no-spare")
+	startAndAwait(t, unwilling)
+	must(t, c.Node("n2").Kill())
+	awaitWords(t, c, "doctor", "its zone has no free spare")
+	startAndAwait(t, spare)
+	awaitReplacement(t, c, "n2", spare.Name)
+}
+
 func TestAJoinThatDiesIsFinishedByTheSameCommand(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true})
@@ -211,6 +224,7 @@ func TestAMistakenJoinIsRefusedAndLeavesNoTrace(t *testing.T) {
 	} {
 		program(labtest.Binary(t)).fails(t, why, slices.Concat(serveArguments(c, n), n.ExtraFlags, flags)...)
 	}
+	program(labtest.Binary(t)).fails(t, "and not its client address", "status", "--seed", c.Node("n0").Client)
 	expectNodes(t, c, "n0")
 }
 

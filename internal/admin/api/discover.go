@@ -72,10 +72,7 @@ func AskAny[T any](ctx context.Context, seeds []string, ask func(ctx context.Con
 			for limit := min(len(seeds), max(firstAsked, 4*asked), ended+maxAsked); asked < limit; asked++ {
 				go func(address string) {
 					answer, err := ask(ctx, cluster.Node{Name: address, HTTP: address})
-					if err != nil {
-						err = fmt.Errorf("the seed %s: %w", address, err)
-					}
-					results <- result{answer, err}
+					results <- result{answer, blameSeed(address, err)}
 				}(seeds[asked])
 			}
 			hedge.Reset(hedgeAfter)
@@ -91,6 +88,16 @@ func AskAny[T any](ctx context.Context, seeds []string, ask func(ctx context.Con
 		return answers, nil
 	}
 	return nil, failure
+}
+
+func blameSeed(address string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if strings.HasPrefix(err.Error(), "malformed HTTP") { // package http gives this error no type
+		err = &Refusal{http.StatusBadRequest, "it does not speak HTTP; give a node's http address, and not its client address"}
+	}
+	return fmt.Errorf("the seed %s: %w", address, err)
 }
 
 // IsFinal reports whether a seed has refused in a way that asking again would not change.
