@@ -59,7 +59,7 @@ have said since. It therefore refuses in its first second. The command vouches o
 ## Figures
 
 On real processes that shared two cores, with `replace_after` at 4 s, a spare took the catalog and 120 empty groups in 25 s. That is the pace of the rounds: four groups in three rounds of 300 ms. Groups that hold data are bound
-by their copying instead. Under the load of the promise check, two machines were replaced among crashes, and 18,540 answers broke no promise. Neither was timed on a quiet machine.
+by their copying instead. Under the load of the promise check, two machines were replaced among crashes, and 18,540 answers broke no promise. Neither was timed on a quiet machine. In the simulator, 600 of 600 schedules that strike during a replacement pass.
 
 ## Limits
 

@@ -251,7 +251,7 @@ func TestHealingTakesDeathsThatAreFarApartForNoOutage(t *testing.T) {
 
 func TestHealingPrefersASpareInAnotherRack(t *testing.T) {
 	c := healingCluster(0, 1)
-	c.Config.Nodes[1-1].Rack, c.Config.Nodes[7-1].Rack = "r1", "r1"
+	c.Config.Nodes[0].Rack, c.Config.Nodes[6].Rack = "r1", "r1" // n1 and the spare n7
 	for _, n := range c.Nodes() {
 		n.Do(func(h *core.Core) { h.SetCluster(c.Config) })
 	}
