@@ -72,7 +72,8 @@ func TestABatchIsDueAfterMuchWritingOrWhileASnapshotIsSent(t *testing.T) {
 	expectDue(true, "after writing where something scans")
 	check(t, g.WriteBatch(at(1, 2), founders))
 
-	g.Set([]byte("key"), value)
+	g.NoteApplied(batchBytes)
+	expectDue(false, "early in a segment")
 	for index := uint64(2); s.log.filledBytes.Load() < o.segmentBytes*7/8; index++ {
 		check(t, extend(s, 0, index, index))
 	}

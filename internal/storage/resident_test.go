@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -177,6 +178,7 @@ func fetchAtRandom(fetcher *Fetcher, seed uint64) (stop func()) {
 	fetching.Go(func() {
 		for random := rand.New(rand.NewPCG(seed, 0)); !stopped.Load(); {
 			_, _, _ = fetcher.Get(randomKey(random), nil)
+			runtime.Gosched()
 		}
 	})
 	return func() { stopped.Store(true); fetching.Wait() }
@@ -187,6 +189,7 @@ func TestRowsAgreeWithAModelThroughCrashesAndPowerCuts(t *testing.T) {
 	for seed := range scaled(3, 40) {
 		o, memory, random := newOptions(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 1))
 		o.FS, o.Rows.Bytes = memory, []int64{32 << 10, 256 << 10, 64 << 20}[seed%3]
+		o.overlayRows = int(seed%2) * 16
 		check(t, initEmpty(o, twoGroups))
 		model, last := kv.NewMemoryStore(), uint64(1)
 		history := map[uint64]kv.Store{last: model.Clone()}
@@ -239,7 +242,28 @@ func readAtRandom(t *testing.T, g *Group, model kv.Store, random *rand.Rand) {
 
 func expectSame(t *testing.T, g *Group, model kv.Store, start, end []byte) {
 	t.Helper()
-	if got, want := listed(g, start, end, 1<<30), listed(model, start, end, 1<<30); !slices.Equal(got, want) {
-		t.Fatalf("a scan from %q to %q finds %d keys for %d, or other values", start, end, len(got), len(want))
+	var paged []string
+	for from, more := start, true; more; more = from != nil {
+		from = must(g.ScanSome(from, end, 50, func(key, value []byte) bool {
+			paged = append(paged, string(key)+"="+string(value))
+			return true
+		}))
+	}
+	if got, want := listed(g, start, end, 1<<30), listed(model, start, end, 1<<30); !slices.Equal(got, want) || !slices.Equal(paged, want) {
+		t.Fatalf("from %q to %q a scan finds %d keys and its pages %d, for %d; or other values", start, end, len(got), len(paged), len(want))
+	}
+	if got, want := listed(g, start, end, 3), listed(model, start, end, 3); !slices.Equal(got, want) {
+		t.Fatalf("a scan that stops finds %d keys for %d", len(got), len(want))
+	}
+}
+
+func TestAFirstScanCopiesFewOfManyChanges(t *testing.T) {
+	g := openInMemory(t).Group(0)
+	for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(20 * defaultOverlayRows) {
+		g.Set(fmt.Appendf(nil, "k%06d", i), nil)
+	}
+	got := listed(g, []byte("k000007"), nil, 2)
+	if copied := g.overlay.changes.batch.Count(); copied > 2*defaultOverlayRows || fmt.Sprint(got) != "[k000007= k000008=]" {
+		t.Errorf("the scan copied %d rows, and found %q", copied, got)
 	}
 }

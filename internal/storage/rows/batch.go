@@ -74,36 +74,68 @@ func (t *Table) Seal() *Batch {
 func (b *Batch) Bytes() int { return b.bytes }
 
 // Write gives a sealed batch to a writer. Any goroutine may call it, and it takes no lock.
-func (b *Batch) Write(w Writer) error { return b.write(SpaceRange{0, Spaces - 1}, w) }
+func (b *Batch) Write(w Writer) error { return b.write(Range{}, w) }
 
-// WriteUnwritten gives a writer the changes to one space that the store may lack. They stay dirty.
-func (t *Table) WriteUnwritten(space byte, w Writer) error {
+// WriteUnwritten gives a writer the changes to some keys that the store may lack. They stay dirty.
+func (t *Table) WriteUnwritten(keys Range, w Writer) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.sealed != nil {
-		if err := t.sealed.write(SpaceRange{space, space}, w); err != nil {
+	t.open.ranges, t.open.broken = t.ranges, t.broken
+	for b := range t.unwritten {
+		if err := b.write(keys, w); err != nil {
 			return err
 		}
 	}
-	t.open.ranges, t.open.broken = t.ranges, t.broken
-	return t.open.write(SpaceRange{space, space}, w)
+	return nil
+}
+
+func (t *Table) unwritten(yield func(*Batch) bool) {
+	if t.sealed == nil || yield(t.sealed) {
+		yield(t.open)
+	}
+}
+
+// Shorten returns the start of a range, with roughly so many dirty rows in it at most, and whether that is less than all.
+func (t *Table) Shorten(keys Range, most int) (_ Range, shortened bool) {
+	const samplesKept = 16
+	stride := max(1, most/samplesKept)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var samples [][]byte
+	for b := range t.unwritten {
+		for _, changes := range b.changesTo(keys) {
+			for i := 0; i < len(changes.rows); i += stride {
+				if key := changes.rows[i].key(); keys.covers(key) && !bytes.Equal(key, keys.Start) {
+					samples = append(samples, key)
+				}
+			}
+		}
+	}
+	if shortened = len(samples) > samplesKept; shortened {
+		slices.SortFunc(samples, bytes.Compare)
+		keys.End = bytes.Clone(samples[samplesKept])
+	}
+	return keys, shortened
+}
+
+// changesTo returns those of the spaces that a range touches.
+func (b *Batch) changesTo(keys Range) []spaceChanges {
+	first, last := keys.spaceBounds()
+	return slices.DeleteFunc(slices.Clone(b.spaces), func(c spaceChanges) bool { return c.space < first || c.space > last })
 }
 
 // write puts the range deletes first, and leaves out the rows that they came after.
-func (b *Batch) write(spaces SpaceRange, w Writer) error {
+func (b *Batch) write(keys Range, w Writer) error {
 	if b.broken {
 		return ErrChanged
 	}
 	for _, deleted := range b.ranges.since(b.firstRange) {
-		if part, any := deleted.within(spaces); any {
-			w.DeleteRange(part.start, part.end)
+		if part := deleted.Within(keys); !part.empty() {
+			w.DeleteRange(part.Start, part.End)
 		}
 	}
-	for _, changes := range b.spaces {
-		if changes.space < spaces.First || changes.space > spaces.Last {
-			continue
-		}
-		for _, next := range inOrder(changes.rows) {
+	for _, changes := range b.changesTo(keys) {
+		for _, next := range inOrder(changes.rows, keys) {
 			switch r := changes.rows[next.row]; {
 			case !r.sound():
 				return ErrChanged
@@ -124,10 +156,13 @@ type sortKey struct {
 	row       int
 }
 
-func inOrder(rows []row) []sortKey {
-	keys := make([]sortKey, 0, len(rows))
+func inOrder(rows []row, within Range) []sortKey {
+	var keys []sortKey
+	if within.End == nil {
+		keys = make([]sortKey, 0, len(rows))
+	}
 	for i, r := range rows {
-		if !r.is(supersededAt) {
+		if !r.is(supersededAt) && within.covers(r.key()) {
 			var head [16]byte
 			copy(head[:], r.key())
 			keys = append(keys, sortKey{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), i})

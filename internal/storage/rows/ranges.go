@@ -12,26 +12,30 @@ import (
 // been used since an older one of its space is no longer believed.
 const keptRanges = 256
 
-// keyRange has no upper bound if end is nil.
-type keyRange struct{ start, end []byte }
+// Range is the keys from Start up to, but not including, End. A nil End is no bound.
+type Range struct{ Start, End []byte }
 
-type keyRanges []keyRange
-
-func (all keyRanges) cover(key []byte) bool {
-	return slices.ContainsFunc(all, func(r keyRange) bool {
-		return bytes.Compare(r.start, key) <= 0 && (r.end == nil || bytes.Compare(key, r.end) < 0)
-	})
+func (r Range) covers(key []byte) bool {
+	return bytes.Compare(r.Start, key) <= 0 && (r.End == nil || bytes.Compare(key, r.End) < 0)
 }
 
-// within returns the part of a range that lies in some spaces.
-func (r keyRange) within(spaces SpaceRange) (_ keyRange, any bool) {
-	if SpaceOf(r.start) < spaces.First {
-		r.start = []byte{spaces.First}
+func (r Range) empty() bool { return !r.covers(r.Start) }
+
+// Within returns the part of a range that lies in another.
+func (r Range) Within(other Range) Range {
+	if bytes.Compare(r.Start, other.Start) < 0 {
+		r.Start = other.Start
 	}
-	if end := []byte{spaces.Last + 1}; spaces.Last < Spaces-1 && (r.end == nil || bytes.Compare(end, r.end) < 0) {
-		r.end = end
+	if r.End == nil || other.End != nil && bytes.Compare(other.End, r.End) < 0 {
+		r.End = other.End
 	}
-	return r, r.end == nil || bytes.Compare(r.start, r.end) < 0
+	return r
+}
+
+type keyRanges []Range
+
+func (all keyRanges) cover(key []byte) bool {
+	return slices.ContainsFunc(all, func(r Range) bool { return r.covers(key) })
 }
 
 // deletedRanges are a table's latest range deletes. A copy stays valid while the original changes.
@@ -48,7 +52,7 @@ func (d *deletedRanges) count() uint64 { return d.forgotten + uint64(len(d.lates
 func (d *deletedRanges) since(count uint64) keyRanges { return d.latest[count-d.forgotten:] }
 
 func (d *deletedRanges) add(start, end []byte) {
-	d.latest = append(d.latest, keyRange{bytes.Clone(start), bytes.Clone(end)})
+	d.latest = append(d.latest, Range{bytes.Clone(start), bytes.Clone(end)})
 }
 
 // spare reports whether a row is sure to have outlasted them all.
@@ -60,7 +64,7 @@ func (d *deletedRanges) spare(r row) bool {
 func (d *deletedRanges) noteWritten(count uint64) {
 	for d.written = count; d.forgotten+keptRanges < count; d.latest = d.latest[1:] {
 		d.forgotten++
-		for space := range SpacesOf(d.latest[0].start, d.latest[0].end).All {
+		for space := range d.latest[0].Spaces {
 			d.forgottenIn[space] = d.forgotten
 		}
 	}
@@ -77,21 +81,28 @@ func SpaceOf(key []byte) byte {
 	return key[0]
 }
 
-// SpaceRange includes both its ends.
-type SpaceRange struct{ First, Last byte }
-
-// All visits each space.
-func (r SpaceRange) All(yield func(space byte) bool) {
-	for space := int(r.First); space <= int(r.Last) && yield(byte(space)); {
-		space++
+// KeysOf returns all of a space.
+func KeysOf(space byte) (keys Range) {
+	if space > 0 {
+		keys.Start = []byte{space}
 	}
+	if space < Spaces-1 {
+		keys.End = []byte{space + 1}
+	}
+	return keys
 }
 
-// SpacesOf returns the spaces that a range of keys touches. A nil end is no bound.
-func SpacesOf(start, end []byte) SpaceRange {
-	last := SpaceOf(end)
-	if end == nil || len(end) == 1 && last > 0 {
+func (r Range) spaceBounds() (first, last byte) {
+	if last = SpaceOf(r.End); r.End == nil || len(r.End) == 1 && last > 0 {
 		last--
 	}
-	return SpaceRange{SpaceOf(start), last}
+	return SpaceOf(r.Start), last
+}
+
+// Spaces visits those that the range touches.
+func (r Range) Spaces(yield func(space byte) bool) {
+	first, last := r.spaceBounds()
+	for space := int(first); space <= int(last) && yield(byte(space)); {
+		space++
+	}
 }

@@ -44,6 +44,14 @@ func sizeFor(key, value []byte) int {
 	return (headerBytes + len(key) + len(value) + ChecksumBytes + rowAlignment - 1) &^ (rowAlignment - 1)
 }
 
+// regrown returns the size for a row that replaces another. A value that grows, such as a page, is likely to again.
+func regrown(old row, size int) int {
+	if size > len(old) {
+		return (size + size/8) &^ (rowAlignment - 1)
+	}
+	return size
+}
+
 // firstRow returns the row that some memory begins with.
 func firstRow(memory []byte) row { return memory[:row(memory).length(sizeAt)] }
 

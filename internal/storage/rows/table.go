@@ -109,7 +109,7 @@ func (t *Table) Put(key, value []byte, found bool) {
 		r = t.insert(hash, key, size)
 	case size > len(r) || size < len(r)/2 || t.dirty(r) && r.count(batchAt) != t.open.number:
 		t.remove(hash, r, c)
-		r = t.insert(hash, key, size)
+		r = t.insert(hash, key, regrown(r, size))
 		r[wantedAt] = 1
 	}
 	r.set(value, found)

@@ -64,7 +64,7 @@ func (s *schedule) step() {
 	case choice < 69:
 		seen := maps.Clone(s.disk)
 		for _, space := range []byte("mik") {
-			if err := s.table.WriteUnwritten(space, seen); err != nil {
+			if err := s.table.WriteUnwritten(KeysOf(space), seen); err != nil {
 				s.Fatal(err)
 			}
 		}
