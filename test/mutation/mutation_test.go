@@ -16,7 +16,7 @@ import (
 )
 
 // packages are those whose tests may catch a mutant.
-var packages = []string{"internal/guard", "internal/replica", "internal/core", "internal/resp", "internal/gateway", "internal/gateway/session", "internal/kv", "internal/transfer", "internal/dispute", "internal/link", "internal/heal", "internal/cluster", "internal/sim"}
+var packages = []string{"internal/guard", "internal/replica", "internal/core", "internal/resp", "internal/gateway", "internal/gateway/session", "internal/kv", "internal/transfer", "internal/dispute", "internal/link", "internal/storage/rows", "internal/heal", "internal/cluster", "internal/sim"}
 
 type rule struct {
 	statement string
