@@ -39,7 +39,12 @@ func (m RowMemory) limitAfter(limit, used int64) int64 {
 // transientSpaces hold request IDs, which are most of what is written, and are hardly ever read.
 var transientSpaces = []byte{keyspace.SpaceInternalID, keyspace.SpaceClientID}
 
-func newRowPool(bytes int64) *rows.Pool { return rows.NewPool(bytes, transientSpaces...) }
+func newRowPool(bytes int64) *rows.Pool {
+	const rest = 300 * time.Microsecond // a few times as long as a step of upkeep
+	pool := rows.NewPool(bytes, transientSpaces...)
+	pool.Rest = func() { time.Sleep(rest) }
+	return pool
+}
 
 func (g *Group) newRows() *rows.Table {
 	return g.store.rows.NewTable(func() {

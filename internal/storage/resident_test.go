@@ -78,9 +78,10 @@ func TestASmallGroupIsWhollyInMemoryButForItsRequestIDs(t *testing.T) {
 	if value, _, known := g.Peek(payeeKey); !known || !bytes.Equal(value, payee) {
 		t.Errorf("an old key is %q in memory", value)
 	}
-	if _, _, known := g.Peek(id); known {
-		t.Error("a request ID is known after it was written")
-	}
+	eventually(t, "the request ID is evicted", func() bool {
+		_, _, known := g.Peek(id)
+		return !known
+	})
 	if value, _, err := g.Get(id); string(value) != "reply" {
 		t.Errorf("the request ID is %q, %v", value, err)
 	}

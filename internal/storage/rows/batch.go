@@ -51,7 +51,7 @@ func (b *Batch) list(r row) {
 
 // Changed returns the size of the rows that have changed since the last Seal: all, and those in some spaces.
 func (t *Table) Changed(chosen func(space byte) bool) (all, inChosen int) {
-	t.mu.Lock()
+	t.lockForOwner()
 	defer t.mu.Unlock()
 	for i := range t.open.spaces {
 		if changes := &t.open.spaces[i]; chosen(changes.space) {
@@ -180,20 +180,27 @@ func inOrder(rows []row, within Range) []sortKey {
 	return keys
 }
 
-// Finish records that reads of the store now see the batch, and evicts the rows that were only
-// kept until then: those of transient and of deleted keys. Any goroutine may call it.
-func (b *Batch) Finish() {
+// Finish records that reads of the store now see the batch. It returns a function that evicts the rows which
+// were only kept until then, those of transient and of deleted keys. Any goroutine may call either.
+func (b *Batch) Finish() (tidy func()) {
+	const rowsAtOnce = 256
 	t, deleted := b.table, b.deleted() // first, since a clean row may be changed in place
-	t.inBackground(func() {
-		t.sealed, t.written = nil, b.number
-		t.ranges.noteWritten(b.ranges.count())
-	})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.sealed, t.written = nil, b.number
+	t.ranges.noteWritten(b.ranges.count())
 	t.pool.dirty.Add(-int64(b.bytes))
-	for _, r := range deleted {
-		t.inBackground(func() { t.evictDeleted(r.key()) })
+	return func() {
+		for some := range slices.Chunk(deleted, rowsAtOnce) {
+			t.inBackground(func() {
+				for _, r := range some {
+					t.evictDeleted(r.key())
+				}
+			})
+		}
+		t.tidy()
+		t.pool.signalIfFull()
 	}
-	t.tidy()
-	t.pool.signalIfFull()
 }
 
 func (b *Batch) deleted() (rows []row) {

@@ -13,6 +13,9 @@ import (
 // Chunks leave in the order that they came, whichever table they belong to. A row that was used
 // meanwhile gets a second chance, so memory goes to the busy keys of the busy groups.
 type Pool struct {
+	// Rest, if it is set, pauses upkeep that has got in the way of a table's owner.
+	Rest func()
+
 	limit     atomic.Int64
 	transient [Spaces]bool
 	seed      maphash.Seed

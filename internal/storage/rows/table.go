@@ -1,13 +1,17 @@
 package rows
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // Table is one group's rows. One goroutine at a time, its owner, may call the methods in this
 // file and in batch.go, except where they say otherwise. Any may call those in admit.go.
 type Table struct {
 	pool *Pool
 	// onDamage is told of each clean row that has failed its checksum, and was dropped.
-	onDamage func()
+	onDamage    func()
+	ownerWaited atomic.Bool
 
 	mu           sync.Mutex
 	index        index
@@ -54,7 +58,7 @@ func (t *Table) dirty(r row) bool { return r.count(batchAt) > t.written }
 // Get returns a value that is read-only, and valid until the owner's next change. If the key
 // is not known, the store has the answer.
 func (t *Table) Get(key []byte) (value []byte, found, known bool, err error) {
-	t.mu.Lock()
+	t.lockForOwner()
 	defer t.mu.Unlock()
 	return t.get(key)
 }
@@ -98,7 +102,7 @@ func (t *Table) dropDamaged(hash uint64, r row, c *chunk) {
 // Put sets a key, or deletes it if found is false. It copies key and value.
 func (t *Table) Put(key, value []byte, found bool) {
 	hash, size := t.hash(key), sizeFor(key, value)
-	t.mu.Lock()
+	t.lockForOwner()
 	defer t.mu.Unlock()
 	r, c := t.find(hash, key)
 	round := t.countReread(r)
@@ -123,14 +127,14 @@ func (t *Table) Put(key, value []byte, found bool) {
 
 // DeleteRange deletes the keys from start up to, but not including, end. A nil end is no bound.
 func (t *Table) DeleteRange(start, end []byte) {
-	t.mu.Lock()
+	t.lockForOwner()
 	defer t.mu.Unlock()
 	t.ranges.add(start, end)
 }
 
 // Close gives the table's memory back, changes included. No batch may be sealed and unfinished.
 func (t *Table) Close() {
-	t.mu.Lock()
+	t.lockForOwner()
 	defer t.mu.Unlock()
 	for _, c := range t.chunks {
 		if c != nil {

@@ -28,7 +28,7 @@ func (s store) take(t *testing.T, b *Batch) {
 	if err := b.Write(s); err != nil {
 		t.Fatal(err)
 	}
-	b.Finish()
+	b.Finish()()
 }
 
 // schedule takes the steps of a table's owner, its writer, its readers and eviction, in a random order.
@@ -39,7 +39,7 @@ type schedule struct {
 	model, disk, atSeal store
 	sealed              *Batch
 	onDisk              bool
-	reads               []func() // that have been made, and not yet admitted
+	late                []func() // admissions of reads that have been made, and tidying after batches
 	rangeDeletes        int      // in a thousand changes
 }
 
@@ -54,11 +54,11 @@ func (s *schedule) step() {
 	case choice < 52:
 		since := s.table.Ticket()
 		value, found := s.disk[string(key)]
-		s.reads = append(s.reads, func() { s.table.Admit(since, key, []byte(value), found) })
-	case choice < 62 && len(s.reads) > 0:
-		i := s.IntN(len(s.reads))
-		s.reads[i]()
-		s.reads = append(s.reads[:i], s.reads[i+1:]...)
+		s.late = append(s.late, func() { s.table.Admit(since, key, []byte(value), found) })
+	case choice < 62 && len(s.late) > 0:
+		i := s.IntN(len(s.late))
+		s.late[i]()
+		s.late = append(s.late[:i], s.late[i+1:]...)
 	case choice < 68:
 		s.table.pool.Evict()
 	case choice < 69:
@@ -101,7 +101,7 @@ func (s *schedule) write() {
 		}
 		s.onDisk = true
 	default:
-		s.sealed.Finish()
+		s.late = append(s.late, s.sealed.Finish())
 		s.sealed, s.onDisk = nil, false
 	}
 }
@@ -142,7 +142,7 @@ func TestATableAgreesWithAModelInAnyOrderOfSteps(t *testing.T) {
 		s := &schedule{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), disk: store{}, rangeDeletes: []int{0, 10, 300}[seed/3%3]}
 		for range 2 {
 			s.table = pool.NewTable(func() { t.Error("a row counts as damaged") })
-			s.model, s.reads = maps.Clone(s.disk), nil
+			s.model, s.late = maps.Clone(s.disk), nil
 			s.run(s.IntN(2) * s.IntN(5000))
 			s.table.Load(s.load)
 			for s.run(4000); s.sealed != nil; {
