@@ -205,7 +205,8 @@ func (s *keyOwner) attempt(w *ownerWrite, then func()) {
 		call = s.sendAgain(w)
 	}
 	s.await(call, func(call *Call) {
-		if w.inDoubt = w.inDoubt || call.InDoubt(); call.answered() {
+		cutShort := w.cutShort(call.Reply, w.want)
+		if w.inDoubt = w.inDoubt || call.InDoubt() || cutShort; call.answered() && !cutShort {
 			s.finish(w, call)
 			then()
 		} else {

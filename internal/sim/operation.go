@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -81,6 +82,18 @@ func (op operation) outcome(call *Call, replies [][]byte) []byte {
 
 func invitesResend(reply []byte) bool {
 	return bytes.HasPrefix(reply, []byte("-TRYAGAIN")) || bytes.HasPrefix(reply, []byte("-CLUSTERDOWN"))
+}
+
+var trailingRefusals = regexp.MustCompile(`\n(-(TRYAGAIN|CLUSTERDOWN) [^\r]*\r\n)+$`)
+
+// cutShort reports whether a pipeline got the right replies to its first commands, and refusals of all the rest.
+// That can befall one that needs several rounds.
+func (op operation) cutShort(got, want string) bool {
+	if !op.isPipeline() {
+		return false
+	}
+	refusals := trailingRefusals.FindStringIndex(got)
+	return refusals != nil && strings.HasPrefix(want, got[:refusals[0]+1])
 }
 
 // sameReply compares exactly, but for the times that the operation reads.
