@@ -1,7 +1,9 @@
 package core
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/level"
@@ -10,8 +12,7 @@ import (
 // canAnswerFor reports whether the catalog's voters can take the place of every node in a replica's census. The
 // group's own members do not count among them, since those are the very disks that are in doubt.
 func (c *Catalog) canAnswerFor(g *group) bool {
-	outside := slices.DeleteFunc(slices.Clone(c.known.Catalog.Voters), c.known.MembersOf(g.id).Has)
-	return c.config.Cluster.CatalogAnswers() && len(outside) >= c.enough() && (g.level == 0 || g.recordsLists())
+	return c.config.Cluster.CatalogAnswers() && len(c.votersOutside(g)) >= c.enough() && (g.level == 0 || g.recordsLists())
 }
 
 // recordsLists reports whether the group has had the catalog record every removal since this replica's data.
@@ -37,4 +38,16 @@ func (c *Catalog) heardAllBut(silent cluster.NodeID, g *group, round uint64) boo
 		answer, any := g.inquiry.answers[id]
 		return id != silent && (!any || answer.round != round)
 	})
+}
+
+// describeCensus adds the catalog to the sentence that says what a replica's census waits for.
+func (c *Catalog) describeCensus(g *group) string {
+	if !c.canAnswerFor(g) || !g.recordsLists() || c.node.FileIsShort {
+		return ""
+	}
+	return fmt.Sprintf(". Any %d of these voters of the catalog would do instead, if they have its data: %s", c.enough(), strings.Join(c.names(c.votersOutside(g)), ", "))
+}
+
+func (c *Catalog) votersOutside(g *group) []cluster.NodeID {
+	return slices.DeleteFunc(slices.Clone(c.known.Catalog.Voters), c.known.MembersOf(g.id).Has)
 }
