@@ -86,14 +86,18 @@ func TestManyDeadMachinesStopOnlyTheirOwnGroups(t *testing.T) {
 		c := withCatalog(Options{Seed: uint64(seed), Nodes: 40, Groups: 8, Unvouched: true, Trace: trace})
 		others := outsideOf(c, theCatalog, shuffled(c, c.nodes))
 		cutAllPower(c)
-		others[4].Wipe()
 		dead := append(others[:4], pick(c.random, voters(c, theCatalog)...))
-		startAllBut(c, dead...)
-		c.Run(3 * time.Second)
+		var whole []cluster.GroupID
 		for g := range cluster.GroupID(c.Config.Groups) {
 			if len(outsideOf(c, g, dead)) == len(dead) {
-				c.ExpectServed(g, c.Probe(g, voters(c, g)))
+				whole = append(whole, g)
 			}
+		}
+		outsideOf(c, theCatalog, voters(c, whole[0]))[0].Wipe()
+		startAllBut(c, dead...)
+		c.Run(3 * time.Second)
+		for _, g := range whole {
+			c.ExpectServed(g, c.Probe(g, voters(c, g)))
 		}
 		startAllBut(c)
 		c.ExpectRecovery(SettleWithin)
