@@ -95,3 +95,24 @@ func TestFinalizeFoundsACatalogThatAnswersForDeadMachines(t *testing.T) {
 	catalogVoters(t, c)
 	must(t, c.Crashes())
 }
+
+func TestThreeOfTheCatalogsVotersAreGoneForGood(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 15, Groups: 3})
+	voters := catalogVoters(t, c)
+	var dead []string
+	for _, g := range status(t, c).Groups {
+		dead = append(dead, g.Voters[slices.IndexFunc(g.Voters, func(name string) bool { return slices.Contains(voters, name) })])
+		must(t, c.Node(dead[len(dead)-1]).Kill())
+	}
+	for _, name := range dead {
+		operate(t, c, "drain", "--force", name)
+	}
+	for _, name := range dead {
+		operate(t, c, "add", addNode(t, c, c.Node(name).Zone).Name)
+	}
+	if voters = catalogVoters(t, c); len(voters) != 7 || slices.ContainsFunc(dead, func(name string) bool { return slices.Contains(voters, name) }) {
+		t.Errorf("%v are dead, and the catalog is on %v", dead, voters)
+	}
+}
