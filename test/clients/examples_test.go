@@ -89,3 +89,16 @@ func runThroughLeaderCrash(t *testing.T, args ...string) {
 		t.Errorf("the example printed\n%s", text)
 	}
 }
+
+func TestDispatchExample(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 3, Direct: true})
+	const want = `ana is nearest and hears of trip:1 but does not answer
+her time runs out, and rui hears of trip:1
+ana accepts, and gets the trip: false
+rui accepts, and gets the trip: true
+`
+	if got := output(t, program(t, c, c.Nodes(), "go", "run", "../../examples/dispatch/lisbon")); got != want {
+		t.Errorf("the example printed\n%s", got)
+	}
+}

@@ -20,7 +20,7 @@ const module = "github.com/tarrow/holdfast/"
 // ancestor, and may import its own layer and those below it.
 var layers = []string{
 	"test", "examples", "bench", "cmd/holdfast-lab",
-	"internal/lab",
+	"internal/lab", "examples/dispatch",
 	"internal/replica/replicatest", "internal/sim",
 	"cmd/holdfast", "internal/cli", "internal/server", "internal/admin", "internal/gateway", "internal/node", "internal/storage",
 	"internal/core", "internal/catalog", "internal/heal", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer",

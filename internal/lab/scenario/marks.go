@@ -33,6 +33,8 @@ type Marks struct {
 	// the factor by which any other group's p99 grows there.
 	HotP99     time.Duration `yaml:"hot-p99"`
 	Bystanders float64
+	// ClaimP99 bounds the claims of the rides, while healthy and under each fault.
+	ClaimP99 time.Duration `yaml:"claim-p99"`
 
 	// CatchUp is how soon after the last fault has ended every node must be ready, and level with its leaders.
 	CatchUp time.Duration `yaml:"catch-up"`
@@ -71,6 +73,11 @@ func (s Scenario) missed(r *Report) []string {
 	m.limit("the start", load.Latency(r.StartSeconds*float64(time.Second)), pass.Start)
 	m.limit("catching up", r.CatchUp, pass.CatchUp)
 	m.leaders(pass, r)
+	if r.Rides != nil {
+		for _, phase := range r.Rides.Phases {
+			m.limit("the p99 of claims ("+phase.Name+")", phase.P99, pass.ClaimP99)
+		}
+	}
 	if pass.Recovery > 0 && len(s.Faults) > 0 {
 		m.recovery(pass, r.Load.Timeline, s.Faults[0].At, s.Pace.Duration)
 	}

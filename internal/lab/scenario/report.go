@@ -13,6 +13,7 @@ import (
 	"github.com/tarrow/holdfast/internal/lab/check"
 	"github.com/tarrow/holdfast/internal/lab/load"
 	"github.com/tarrow/holdfast/internal/lab/proxy"
+	"github.com/tarrow/holdfast/internal/lab/rides"
 )
 
 // Report is the outcome of a run.
@@ -36,6 +37,8 @@ type Report struct {
 	CatchUp load.Latency `json:"catch_up_ms,omitempty"`
 	// Reshuffles counts the drains and adds that were finished.
 	Reshuffles int `json:"reshuffles,omitempty"`
+	// Rides is nil unless the scenario has any.
+	Rides *rides.Result `json:"rides,omitempty"`
 
 	victims []string // the nodes that Marks.OnlyLedBy selected
 }
@@ -95,6 +98,7 @@ func (r *Report) Print(p *Printer) {
 	}
 	r.printLeaders(p)
 	r.printCosts(p)
+	r.printRides(p)
 	r.printVerdict(p)
 	for _, failure := range r.Shown {
 		p.row("the control shows", "%s", failure)

@@ -13,6 +13,7 @@ import (
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/check"
 	"github.com/tarrow/holdfast/internal/lab/load"
+	"github.com/tarrow/holdfast/internal/lab/rides"
 )
 
 // capacityProbe is the closed loop by which a relative scenario measures capacity.
@@ -54,6 +55,7 @@ type trial struct {
 	out     *Printer
 	cluster *lab.Cluster
 	clients *load.Generator
+	town    *rides.Town
 }
 
 func (t *trial) conduct(ctx context.Context, recorder *check.Recorder) (err error) {
@@ -80,6 +82,9 @@ func (t *trial) conduct(ctx context.Context, recorder *check.Recorder) (err erro
 		return err
 	}
 	errFaults := t.loadAndHarm(ctx)
+	if t.report.Rides != nil {
+		t.report.Missed = append(t.report.Missed, t.report.Rides.Wrong...)
+	}
 
 	t.out.Say("waiting for every replica to catch up, then reading every key back")
 	errRecovery := t.cluster.WaitCaughtUp(ctx)
@@ -97,6 +102,9 @@ func (t *trial) prepare(ctx context.Context) error {
 		t.Faults = slices.Concat(t.Faults, chaos(t.Workload.Seed, len(config.Nodes), config.Groups, t.Pace.Duration))
 	}
 	if err := t.stock(ctx); err != nil {
+		return err
+	}
+	if err := t.foundTown(ctx); err != nil {
 		return err
 	}
 	if t.Relative {
@@ -126,6 +134,7 @@ func (t *trial) loadAndHarm(ctx context.Context) (errFaults error) {
 			t.timeCatchUp(loading)
 		})
 		running.Go(func() { t.markExpiry(loading) })
+		running.Go(func() { t.runTown(ctx) })
 		if t.Reshuffle {
 			running.Go(func() { t.reshuffle(loading) })
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/load"
+	"github.com/tarrow/holdfast/internal/lab/rides"
 )
 
 // Scenario is one experiment.
@@ -28,6 +29,8 @@ type Scenario struct {
 	Cluster  lab.Options
 	Workload load.Workload
 	Pace     load.Pace
+	// Rides, if set, runs the dispatch example beside the workload, in group 0.
+	Rides rides.Options
 	// Rest is how long the cluster is left to compact, after the workload's stock has been stored.
 	Rest time.Duration
 	// Relative means that rates are multiples of the cluster's capacity, which a

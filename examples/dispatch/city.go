@@ -1,0 +1,100 @@
+package dispatch
+
+import (
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+//go:embed claim.lua
+var claimScript string
+
+// Place is a point on the map, in degrees.
+type Place struct{ Lon, Lat float64 }
+
+// Trip is a rider who waits at a place.
+type Trip struct {
+	ID string
+	Place
+}
+
+// Offer asks a driver to take a trip.
+type Offer struct {
+	Trip   Trip
+	Driver string
+	text   string // as the script wrote it, which also names its timer
+}
+
+// City dispatches the trips of one city.
+type City struct {
+	Redis *redis.Client
+	Name  string
+	// Patience is how long a driver has to accept an offer.
+	Patience time.Duration
+}
+
+// Key names one of the city's keys. The {hash tag} puts them in one slot, so one script may change them all.
+func (c City) Key(name string) string { return "{" + c.Name + "}" + name }
+
+// Free says that a driver wants a trip. Call it as a shift begins, and after each offer is dealt with.
+func (c City) Free(ctx context.Context, driver string, at Place) error {
+	return Once(ctx, c.Redis, "GEOADD", c.Key("free"), at.Lon, at.Lat, driver).Err()
+}
+
+// Move reports where a driver is. XX keeps it from freeing one who has been claimed.
+func (c City) Move(ctx context.Context, driver string, to Place) error {
+	return Once(ctx, c.Redis, "GEOADD", c.Key("free"), "XX", to.Lon, to.Lat, driver).Err()
+}
+
+// Claim offers a trip to the nearest free driver. It returns that offer, or none if nobody is near.
+func (c City) Claim(ctx context.Context, trip Trip) ([]Offer, error) {
+	text, err := json.Marshal(trip)
+	if err != nil {
+		return nil, err
+	}
+	return c.runScript(ctx, text)
+}
+
+// Reoffer passes overdue offers on to other drivers, and returns the new offers. Call it often.
+func (c City) Reoffer(ctx context.Context) ([]Offer, error) { return c.runScript(ctx) }
+
+func (c City) runScript(ctx context.Context, trip ...any) ([]Offer, error) {
+	call := []any{"EVAL", claimScript, 3, c.Key("free"), c.Key("timers"), c.Key("inbox:"), c.Patience.Milliseconds()}
+	texts, err := Once(ctx, c.Redis, append(call, trip...)...).StringSlice()
+	offers := make([]Offer, len(texts))
+	for i, text := range texts {
+		err = errors.Join(err, offers[i].parse(text))
+	}
+	return offers, err
+}
+
+// Await waits for the driver's next offer after a cursor, which is "0" at first, and returns the new cursor.
+func (c City) Await(ctx context.Context, driver, cursor string) (offer Offer, next string, err error) {
+	read := &redis.XReadArgs{Streams: []string{c.Key("inbox:" + driver), cursor}, Count: 1, Block: 10 * time.Second}
+	for {
+		streams, err := Retry(ctx, func() *redis.XStreamSliceCmd { return c.Redis.XRead(ctx, read) }).Result()
+		if errors.Is(err, redis.Nil) {
+			continue
+		} else if err != nil {
+			return offer, cursor, err
+		}
+		entry := streams[0].Messages[0]
+		text, _ := entry.Values["offer"].(string)
+		err = offer.parse(text)
+		return offer, entry.ID, err
+	}
+}
+
+// Accept stops the offer's timer. It reports false if the trip has gone to another driver.
+func (c City) Accept(ctx context.Context, offer Offer) (bool, error) {
+	return Once(ctx, c.Redis, "ZREM", c.Key("timers"), offer.text).Bool()
+}
+
+func (o *Offer) parse(text string) error {
+	o.text = text
+	return json.Unmarshal([]byte(text), o)
+}

@@ -1,0 +1,53 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/redis/go-redis/v9"
+)
+
+// Connect returns a client that spreads its connections over the nodes that are up.
+// Each driver who waits for an offer uses one.
+func Connect(nodes []string, password string, connections int) *redis.Client {
+	dialer := net.Dialer{Timeout: time.Second}
+	return redis.NewClient(&redis.Options{
+		Password: password, PoolSize: connections, ReadTimeout: 3500 * time.Millisecond, MaxRetries: -1,
+		Dialer: func(ctx context.Context, network, _ string) (conn net.Conn, err error) {
+			for _, i := range rand.Perm(len(nodes)) {
+				if conn, err = dialer.DialContext(ctx, network, nodes[i]); err == nil {
+					break
+				}
+			}
+			return conn, err
+		},
+	})
+}
+
+// Once sends a write under one request ID until it is answered. If ctx ends first, it may or may not have been applied.
+func Once(ctx context.Context, client *redis.Client, write ...any) *redis.Cmd {
+	args := append([]any{"ONCE", uuid.Must(uuid.NewV7()).String()}, write...)
+	return Retry(ctx, func() *redis.Cmd { return client.Do(ctx, args...) })
+}
+
+// Retry repeats a request that is safe to repeat, until it is answered or ctx ends.
+func Retry[Reply redis.Cmder](ctx context.Context, send func() Reply) Reply {
+	for backoff := 10 * time.Millisecond; ; backoff = min(2*backoff, 500*time.Millisecond) {
+		if reply := send(); !transient(reply.Err()) || ctx.Err() != nil {
+			return reply
+		}
+		time.Sleep(rand.N(backoff))
+	}
+}
+
+func transient(err error) bool {
+	_, network := errors.AsType[net.Error](err)
+	return network || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, redis.ErrPoolTimeout) ||
+		slices.ContainsFunc([]string{"TRYAGAIN", "UNKNOWN", "CLUSTERDOWN"}, func(word string) bool { return redis.HasErrorPrefix(err, word) })
+}
