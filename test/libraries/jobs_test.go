@@ -100,14 +100,23 @@ func TestNoAcknowledgedJobIsLostWhileLeadersAreKilled(t *testing.T) {
 	client := redis.NewClient(&redis.Options{Password: c.Password, Dialer: dialAnyOf(c)})
 	t.Cleanup(func() { client.Close() })
 	toAsynq, toGroup := startAsynq(t, client, &done), startGroup(t, client, &done)
+	enqueueWhileLeadersAreKilled(t, c, &done, func(i int, name string) error {
+		if i%2 == 0 {
+			return toAsynq(name)
+		}
+		return toGroup(name)
+	})
+}
 
+// enqueueWhileLeadersAreKilled adds jobs through three failovers, and waits until each that was acknowledged is done.
+func enqueueWhileLeadersAreKilled(t *testing.T, c *lab.Cluster, done *finishedJobs, enqueue func(i int, name string) error) {
 	ctx, stop := context.WithTimeout(t.Context(), patience)
 	defer stop()
 	acknowledged := make(chan string, 1<<20)
 	go func() {
 		defer close(acknowledged)
 		for i := 0; ctx.Err() == nil; i++ {
-			if name := fmt.Sprint(i); i%2 == 0 && toAsynq(name) == nil || i%2 == 1 && toGroup(name) == nil {
+			if name := fmt.Sprint(i); enqueue(i, name) == nil {
 				acknowledged <- name
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,14 +63,24 @@ func TestLibraries(t *testing.T) {
 	})
 }
 
+// program returns a command that runs in testdata, and finds the cluster in its environment.
+func program(ctx context.Context, c *lab.Cluster, name string, args ...string) *exec.Cmd {
+	var nodes []string
+	for _, n := range c.Nodes() {
+		nodes = append(nodes, n.Client)
+	}
+	command := exec.CommandContext(ctx, name, args...)
+	command.Dir = "test/libraries/testdata"
+	command.Env = append(os.Environ(), "HOLDFAST_NODE="+nodes[0], "HOLDFAST_NODES="+strings.Join(nodes, ","), "HOLDFAST_PASSWORD="+c.Password)
+	return command
+}
+
 // runProgram runs a file of testdata, by the probe's interpreter. If the probe fails the test is skipped, unless HOLDFAST_FULL=1.
 func runProgram(t *testing.T, c *lab.Cluster, probe []string, file string) {
 	run := func(args ...string) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
-		command := exec.CommandContext(ctx, probe[0], args...)
-		command.Dir, command.Env = "test/libraries/testdata", append(os.Environ(), "HOLDFAST_NODE="+c.Nodes()[0].Client, "HOLDFAST_PASSWORD="+c.Password)
-		return command.CombinedOutput()
+		return program(ctx, c, probe[0], args...).CombinedOutput()
 	}
 	if _, err := run(probe[1:]...); err != nil && os.Getenv("HOLDFAST_FULL") != "1" {
 		t.Skipf("this test needs %q to succeed in testdata", probe)
