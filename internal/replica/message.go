@@ -39,6 +39,15 @@ func (m Message) Size() int {
 
 // Append appends the message's wire form. Sender and receiver are left to the link.
 func (m Message) Append(b []byte) []byte {
+	b = m.AppendHead(b)
+	for _, e := range m.Raft.GetEntries() {
+		b = wire.AppendBytes(wire.Append(b, e.GetTerm(), uint64(e.GetType())), e.Data)
+	}
+	return b
+}
+
+// AppendHead appends all of the wire form that comes before the entries.
+func (m Message) AppendHead(b []byte) []byte {
 	switch {
 	case m.Update != nil:
 		return m.Update.Append(wire.Append(b, wireUpdate))
@@ -46,12 +55,8 @@ func (m Message) Append(b []byte) []byte {
 		return wire.Append(b, wireDurableAck, m.DurableAck.Term, m.DurableAck.Index)
 	}
 	raft := m.Raft
-	b = wire.Append(b, uint64(raft.GetType()), raft.GetTerm(), raft.GetLogTerm(), raft.GetIndex(), raft.GetCommit(),
+	return wire.Append(b, uint64(raft.GetType()), raft.GetTerm(), raft.GetLogTerm(), raft.GetIndex(), raft.GetCommit(),
 		uint64(m.Trust)<<1|wire.Flags(raft.GetReject()), raft.GetRejectHint(), m.Campaign, uint64(len(raft.Entries)))
-	for _, e := range raft.Entries {
-		b = wire.AppendBytes(wire.Append(b, e.GetTerm(), uint64(e.GetType())), e.Data)
-	}
-	return b
 }
 
 // ReadMessage reads what Append wrote. The result does not alias the reader's bytes.
