@@ -20,6 +20,8 @@ type Arrival struct {
 	Hello bool
 	// Attempt tells one hello from another.
 	Attempt uint32
+	// Spent says that nothing refers to the packet's bytes any more.
+	Spent bool
 }
 
 // helloArrival describes a genuine packet of a handshake.

@@ -56,6 +56,8 @@ type testLink struct {
 }
 
 type testNode struct {
+	fromPacket [][]byte // what the packet in hand has delivered
+
 	net          *network
 	id           cluster.NodeID
 	mesh         *Mesh
@@ -260,6 +262,7 @@ func (t *testNode) clock() time.Duration { return t.net.now + t.skew }
 func (t *testNode) Met(_ time.Duration, peer cluster.NodeID) { t.met = append(t.met, peer) }
 
 func (t *testNode) Deliver(_ time.Duration, from cluster.NodeID, class Class, message []byte) {
+	t.fromPacket = append(t.fromPacket, message)
 	if class == Beat {
 		if last, heard := t.lastBeat[from]; heard {
 			t.beatGap = max(t.beatGap, t.net.now-last)
@@ -287,11 +290,25 @@ func (t *testNode) send(to cluster.NodeID, class Class, message []byte) bool {
 	return t.mesh.Send(t.clock(), to, class, message)
 }
 
+// overwrite does what the next packet to use the buffer would.
+func (t *testNode) overwrite(packet []byte) {
+	before := bytes.Join(t.fromPacket, nil)
+	for i := range packet {
+		packet[i]++
+	}
+	if !bytes.Equal(before, bytes.Join(t.fromPacket, nil)) {
+		panic("a spent packet holds a message that was delivered")
+	}
+}
+
 func (t *testNode) receive(packet []byte) {
 	if wait := t.stalledUntil - t.net.now; wait > 0 {
 		t.net.after(wait, func() { t.receive(packet) })
 	} else if !t.dead {
-		t.mesh.Receive(t.clock(), packet)
+		if t.mesh.Receive(t.clock(), packet).Spent {
+			t.overwrite(packet)
+		}
+		t.fromPacket = nil
 		t.wakeIn(turn)
 	}
 }

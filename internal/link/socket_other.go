@@ -39,7 +39,7 @@ func (e *endpoint) receive() {
 	}
 }
 
-func (e *endpoint) read(packets []Packet) []Packet {
+func (e *endpoint) read(packets []Packet, _ *spareBuffers) []Packet {
 	for range len(e.arrived) {
 		packets = append(packets, <-e.arrived)
 	}

@@ -75,3 +75,17 @@ func TestCloseReleasesTheAddress(t *testing.T) {
 	}
 	listen(t, s.Addr().String())
 }
+
+func TestOnlyABufferThatWasGivenBackIsUsedAgain(t *testing.T) {
+	var s Socket
+	packet := func(fill byte) []byte { return bytes.Repeat([]byte{fill}, maxPacket) }
+	kept, spent := s.spare.clone(packet(1)), s.spare.clone(packet(2))
+	s.Reuse(spent)
+	third, fourth := s.spare.clone(packet(3)), s.spare.clone(packet(4))
+	if &third[0] != &spent[0] {
+		t.Error("the buffer was not used again")
+	}
+	if !bytes.Equal(kept, packet(1)) || !bytes.Equal(third, packet(3)) || !bytes.Equal(fourth, packet(4)) {
+		t.Error("a packet was overwritten while it was in use")
+	}
+}
