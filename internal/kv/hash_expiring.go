@@ -148,7 +148,11 @@ func (h *expiringHash) get(name []byte) (value []byte, found bool) {
 
 func (h *expiringHash) set(name, value []byte) (added bool) { return h.put(name, value, 0) }
 
-func (h *expiringHash) delete(name []byte) (found bool) { return h.erase(h.x.fieldKey(name)) }
+// delete leaves an expired field for save to free, since a caller that finds nothing does not save.
+func (h *expiringHash) delete(name []byte) (found bool) {
+	_, found = h.find(name)
+	return found && h.erase(h.x.fieldKey(name))
+}
 
 func (h *expiringHash) length() int64 { return h.fields().Len() - h.expired() }
 

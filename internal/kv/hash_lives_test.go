@@ -123,3 +123,16 @@ func TestAFieldsExpiryNeedsTheLogAndIsSeenByWatch(t *testing.T) {
 		}
 	}
 }
+
+// A long field is stored apart from its page, so removing it takes effect before the page is saved.
+func TestDeletingALongFieldThatHasExpiredLeavesTheHashWhole(t *testing.T) {
+	g := newGroup(t)
+	g.want("2", "HSET", "h", "gone", strings.Repeat("v", 900), "kept", "1")
+	g.want("[1]", "HPEXPIRE", "h", "30", "FIELDS", "1", "gone")
+	g.now += 100
+	g.want("0", "HDEL", "h", "gone")
+	g.checkFields("h", []string{"kept"})
+	g.want("1", "HSET", "h", "new", "1")
+	g.settle()
+	g.checkInvariants()
+}
