@@ -1,0 +1,38 @@
+package storage
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func TestStatsDoNotWaitForAManifestThatHangs(t *testing.T) {
+	var hangs atomic.Bool
+	o, hung := initialized(t), make(chan struct{})
+	o.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST") && hangs.Swap(false) {
+			close(hung)
+			<-t.Context().Done()
+		}
+		return nil
+	}))
+	s, _ := open(t, o)
+	check(t, s.db.Set(keysOf(0).Start, nil, pebble.NoSync))
+	hangs.Store(true)
+	_, err := s.db.AsyncFlush()
+	check(t, err)
+	<-hung
+
+	answer := make(chan Stats, 1)
+	go func() { answer <- s.Stats() }()
+	select {
+	case <-answer:
+	case <-time.After(10 * time.Second):
+		t.Error("Stats waits for the disk")
+	}
+}
