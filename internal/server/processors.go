@@ -33,7 +33,7 @@ var allowedProcessors = runtime.GOMAXPROCS(0)
 // thread to look for it. A node hands off small pieces of work all the time, so
 // with many spare processors those wake-ups cost more than the work.
 func fitProcessors(ctx context.Context) {
-	most := allowedProcessors
+	most := max(allowedProcessors, minProcessors) // with fewer, a link.Bell waits in a way that costs more
 	runtime.GOMAXPROCS(most + node.Threads)
 	if os.Getenv("GOMAXPROCS") != "" || most <= minProcessors {
 		return
