@@ -137,6 +137,7 @@ Only making a removal wait for four of the five would close it, and then two dea
 | --- | --- |
 | 15 real processes, one dead | The other groups serve 2.6 s after a power cut, 2.3 s after three reboots and 2.8 s after their birth. With all up: 1.8 s, 1.3 s and 1.9 s. |
 | Simulator, 1,000 nodes and 2,000 groups | Every group has a leader 1.45 s after the birth, and 1.03 s after a power cut. A node has 19 sessions on average then, and 34 once news has passed. Five idle seconds had no election. |
+| 1,000 schedules of faults that strike the catalog too | All pass. One first failed on a fault of the checker, which [test-changes](test-changes.md) describes. They stay within the budget of losses, so none loses the catalog for good. |
 
 ## What grew with the square of the nodes
 
