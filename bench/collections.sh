@@ -28,7 +28,7 @@ until [[ -S $dir/socket ]]; do sleep 0.1; done
 both() {
   local -n server
   for server in ours theirs; do
-    redis-benchmark "${server[@]}" --csv -r "$size" "${@//%/__rand_int__}" 2>/dev/null | tail -1 | tr -d '"' | awk -F, '{ printf ",%.0f,%s", $2, $5 }'
+    redis-benchmark "${server[@]}" --csv -r "$size" "${@//%/__rand_int__}" 2>/dev/null | tail -1 | tr -d '"' | awk -F, '{ printf ",%.0f,%s", $(NF-6), $(NF-3) }'
   done
 }
 
