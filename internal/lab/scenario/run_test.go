@@ -33,6 +33,7 @@ func TestNothingIsLostWhenEveryNodeIsKilledUnderLoad(t *testing.T) {
 cluster: {faulty: true} # so that a kill also loses what was not synced
 workload: {clients: 60, drivers: 20, reads: 20, hashes: 2, transactions: 2}
 pace: {rate: 300, duration: 8s}
+rides: {drivers: 0, claims: 0, moves: 0}
 faults:
   - {at: 0s, for: 8s, kind: link, from: [zone:a], to: [zone:b], drop: 0.3}
   - {at: 1s, for: 1500ms, kind: pause, nodes: [leader]}
