@@ -139,4 +139,4 @@ It does not try `XADD *`, trimming with `~` that removes anything, `OBJECT` or `
 ## Left to do
 
 `XINFO`, `XSETID` and `SORT`; `WITHSCORE` for `ZRANK`, from Redis 7.2. A stream's header already keeps the highest deleted and trimmed IDs, for a reader that wants to know of a gap.
-Decoding allocates each page anew, which a pool could save.
+Writes [reuse their pages' arrays](dispatch.md); reads still allocate theirs.
