@@ -57,6 +57,8 @@ func TestASnapshotHoldsAllEarlierWork(t *testing.T) {
 func TestAMachineThatFallsIdleCommits(t *testing.T) {
 	m := startMachine(t)
 	written := func() replica.Position {
+		m.inUse.Lock() // a task would do too, but would itself have the batch written
+		defer m.inUse.Unlock()
 		s, err := m.node.store.Group(0).Snapshot()
 		if err != nil {
 			t.Fatal(err)
