@@ -82,7 +82,8 @@ func (c *Catalog) receiveQuestion(from cluster.NodeID, r *wire.Reader) {
 	q.counts = g.Settled() && g.Guard.Recovery.Trust() >= guard.Suspect && g.Last().Term > cluster.FoundingIndex
 	read, err := catalog.Prepare(catalog.ReadList(q.group)...)
 	invariant.Check(err == nil, "the catalog's own read was refused")
-	g.markDirty().apply.addRead(Read{route: q.route(), request: read, permitted: true})
+	// Only a leader can park a read, so this one waits for the disk.
+	g.markDirty().apply.addRead(Read{route: q.route(), request: read, permitted: true, fetched: true})
 }
 
 // listRead takes the result of that read.
