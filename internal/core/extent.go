@@ -60,6 +60,6 @@ func (c *census) describeUnsure() string {
 		return ""
 	}
 	return fmt.Sprintf(". The cluster file on %s may lack nodes that the group has moved to; if no leader comes, "+
-		"copy the newest file there, stop the node, run holdfast vouch --current-file, and start it",
+		"run holdfast vouch, and if it is right, holdfast vouch --yes; or copy the newest file there, stop the node, run holdfast vouch --current-file, and start it",
 		strings.Join(c.names(unsure[:min(len(unsure), mostNames)]), ", "))
 }

@@ -150,6 +150,10 @@ func giveOnePositionToTwoMachines(t *testing.T, c *lab.Cluster, expect func(firs
 	must(t, errors.Join(misled.Stop(), impostor.Stop()))
 	misled.ExtraFlags = nil
 	must(t, errors.Join(first.Start(), rightful.Start(), misled.Start(), misled.WaitReady(t.Context())))
+	if status(t, c).Catalog != nil {
+		forgetAsDoctorAsks(t, c, replaced.Name)
+		forgetAsDoctorAsks(t, c, impostor.Name)
+	}
 	awaitSilentDoctor(t, c)
 	if driver, err := redisClient(t, c, misled).Get(t.Context(), "driver").Result(); driver != "new" {
 		t.Errorf("the driver is %q, %v", driver, err)

@@ -54,6 +54,13 @@ func expectNodes(t *testing.T, c *lab.Cluster, want ...string) {
 	})
 }
 
+// forgetAsDoctorAsks waits until doctor names a dead node that is in no group, and forgets it.
+func forgetAsDoctorAsks(t *testing.T, c *lab.Cluster, name string) {
+	t.Helper()
+	awaitWords(t, c, "doctor", "run `holdfast forget "+name+"`")
+	operate(t, c, "forget", name)
+}
+
 // awaitLastWords waits until a node has ended by itself, and has said why.
 func awaitLastWords(t *testing.T, n *lab.Node, words string) {
 	t.Helper()

@@ -77,6 +77,7 @@ func TestReplaceADeadNodeThroughInterruptions(t *testing.T) {
 		t.Errorf("the nodes hold %v", held)
 	}
 	awaitNamedToClients(t, c, c.Node("n4"), fresh)
+	forgetAsDoctorAsks(t, c, "n1")
 	awaitSilentDoctor(t, c)
 
 	// With two more gone, every group needs the new node's vote and its data.
@@ -189,6 +190,7 @@ func TestAddBalanceAndDrain(t *testing.T) {
 		t.Errorf("after drain, the nodes hold %v", held)
 	}
 	must(t, c.Node("n0").Stop())
+	forgetAsDoctorAsks(t, c, "n0")
 	awaitSilentDoctor(t, c)
 
 	// The new placement must outlive every process.
