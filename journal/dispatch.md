@@ -18,6 +18,7 @@ Just before a driver says that they are free, they read their stream. Any entry 
 A driver begins to listen at their first offer, so 100,000 drivers need only as many connections as there were claims. It does not check that the driver was the *nearest*; `kv`'s comparison with brute force does.
 
 `TestAClaimThatIsNotAtomicIsCaught` sends the script's commands one by one to real nodes, and the checker finds a driver with two trips. Lost and repeated offers are planted only in the ledger's own test.
+With `ONCE` taken out of the example, the test with loss and a killed leader failed at its first run: a trip was dropped, as happens when a repeated `ZREM` tells the driver who won it that they lost.
 Rides were also run once through the test that pauses a leader and then kills every node, with unsynced writes lost: 416 offers, all right. That test keeps its own workload.
 
 BullMQ runs through the same three kills as asynq, on ioredis's cluster client. Its locks are shortened from 30 s to 2 s, and a job may stall ten times and not once. About 600 jobs were acknowledged, and each ran.
