@@ -49,7 +49,8 @@ func (g *group) checkInvariants() {
 			}
 		}
 		if hasDiscards := p.value[0]&0x40 != 0; hasDiscards {
-			times[0] = uint64(g.machine.Clock()) // the sweep must be due to visit it
+			now := uint64(g.machine.Clock())
+			times[0] = min(now, cmp.Or(times[0], now)) // the sweep must be due to visit it
 		}
 		if times[0] != 0 || times[1] != 0 {
 			expiring++

@@ -50,6 +50,7 @@ func (h host) Scripts() *kv.Scripts { return &h.k.process.scripts }
 func (h host) Cluster() *session.Cluster {
 	view := *oneGroup
 	if h.Redirecting() {
+		h.k.node.hadRefuge = true
 		view.Redirects = &session.Redirects{To: []string{"refuge:6379"}, Linger: time.Second}
 	}
 	return &view

@@ -27,6 +27,7 @@ type Node struct {
 	logged       int  // bytes of entries, by all its processes
 	unupgraded   bool // see Options.Unupgraded
 	joining      bool
+	hadRefuge    bool // it has been told to redirect, so it may answer MOVED
 }
 
 func newNode(c *Cluster, config cluster.Node, placement []cluster.Members) *Node {

@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/replica"
@@ -41,7 +42,7 @@ func compareReplicas(t *testing.T, c *lab.Cluster) {
 		store, found := openStore(t, c, n)
 		defer store.Close()
 		for _, saved := range found.Replicas {
-			if saved.Group < groups && slices.Contains(voters[saved.Group], n.Name) {
+			if saved.Group != cluster.CatalogID && slices.Contains(voters[saved.Group], n.Name) {
 				replicas[saved.Group] = append(replicas[saved.Group], storedReplica{saved, n.Name, store.Group(saved.Group)})
 			}
 		}
