@@ -190,8 +190,12 @@ func TestAddBalanceAndDrain(t *testing.T) {
 		t.Errorf("after drain, the nodes hold %v", held)
 	}
 	must(t, c.Node("n0").Stop())
-	forgetAsDoctorAsks(t, c, "n0")
-	awaitSilentDoctor(t, c)
+	eventually(t, func() error {
+		if output, _ := look(t, c, "doctor"); strings.Count(output, "\n") != 1 || !strings.Contains(output, "`holdfast forget n0`") {
+			return fmt.Errorf("doctor should only ask for n0 to be forgotten, and says %q", output)
+		}
+		return nil
+	})
 
 	// The new placement must outlive every process.
 	_, err := c.Inject(t.Context(), lab.Fault{Kind: lab.Restart, Nodes: []string{"all"}})
