@@ -83,3 +83,18 @@ func TestABatchIsDueAfterMuchWritingOrWhileASnapshotIsSent(t *testing.T) {
 	defer must(g.SnapshotStream()).Close()
 	expectDue(true, "while a snapshot is sent")
 }
+
+// A short entry can make a large value, so the log does not bound the changes, and a large machine's memory hardly does.
+func TestChangesAreBoundedHoweverMuchMemoryThereIs(t *testing.T) {
+	o, value := initialized(t), make([]byte, 1<<20)
+	o.Rows.Bytes = 1 << 40
+	s, _ := open(t, o)
+	if budget := s.dirtyBudget(); budget > s.disk.space.reserve/2 {
+		t.Errorf("%d bytes may be dirty, which the disk's reserve does not cover", budget)
+	}
+	for i := 0; !s.Group(0).BatchDue(); i++ {
+		if s.Group(0).Set(field(i), value); i*len(value) > maxBatchBytes {
+			t.Fatal("no batch is due")
+		}
+	}
+}

@@ -24,8 +24,8 @@
 // It guarantees that:
 //
 //   - What Append has returned from survives a power cut. So do Install and Drop.
-//   - WriteBatch is atomic but not durable. After a crash the data is at some earlier
-//     WriteBatch, and the log still holds every synced entry from there on.
+//   - WriteBatch and WriteBehind are atomic but not durable. After a crash the data is at some
+//     earlier batch, and the log still holds every synced entry from there on.
 //   - A replica comes back from Open without Suspect only if the seal proves that
 //     the log has lost nothing. If its data is damaged, or does not reach the start
 //     of the log, it comes back with DataLost.
@@ -37,7 +37,7 @@
 // It assumes that a completed sync is durable, and that a power cut leaves each
 // sector that was being written either old or new.
 //
-// It imports cluster, wire, transfer, and guard and replica for their types.
+// It imports rows, cluster, wire, transfer, and guard and replica for their types.
 // Every file of the data directory is reached through a vfs.FS, which is where
 // faults are injected.
 package storage
