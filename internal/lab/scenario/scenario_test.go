@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/load"
+	"github.com/tarrow/holdfast/internal/lab/rides"
 )
 
 func find(t *testing.T, name string, amendments ...string) *Scenario {
@@ -73,6 +74,7 @@ func TestEachMarkCanBeMissed(t *testing.T) {
 		},
 		Leaders:  []Leadership{{First: "n0", Changes: 1, TermGrowth: 1}, {First: "n1", TermGrowth: 1}},
 		Usage:    Usage{Memory: []Memory{{LargestMB: 50}, {LargestMB: 100}, {LargestMB: 200}}},
+		Rides:    &rides.Result{Phases: []*rides.Phase{{Name: "healthy", P99: 9 * ms}, {Name: "lossy", P99: 16 * ms}}},
 		Capacity: 200, StartSeconds: 61, victims: []string{"n0"},
 	}
 	const lenient = `{pass: {may-fail: true, leader-changes: -1, headline: 0s, freeze: 0s},
@@ -90,6 +92,7 @@ func TestEachMarkCanBeMissed(t *testing.T) {
 		"surge-goodput: 0.8":                "surge was 95",
 		"hot-p99: 25ms":                     "hot group",
 		"bystanders: 2":                     "group 1's p99",
+		"claim-p99: 15ms":                   "claims (lossy)",
 		"memory-mb: 150":                    "held 200 MB",
 		"memory-growth: 1.25":               "from 100 to 200",
 	} {
