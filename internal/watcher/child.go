@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -28,9 +29,9 @@ func Main() {
 	signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT)
 	takeName()
 	var orders atomic.Pointer[Orders]
-	died := make(chan bool)
+	died, told := make(chan bool), make(chan struct{})
 	go func() {
-		followOrders(&orders)
+		followOrders(&orders, sync.OnceFunc(func() { close(told) }))
 		died <- orphanedSoon(os.Args[1])
 	}()
 	go func() {
@@ -38,6 +39,7 @@ func Main() {
 			died <- true
 		}
 	}()
+	<-told // the parent may die before its first orders have been read
 	if <-died && orders.Load() != nil {
 		for gap := firstGap; gap <= lastGap; gap *= 2 {
 			orders.Load().Send()
@@ -48,14 +50,16 @@ func Main() {
 	os.Exit(0)
 }
 
-// followOrders returns when the parent's end of the pipe is closed.
-func followOrders(latest *atomic.Pointer[Orders]) {
+// followOrders returns when the parent's end of the pipe is closed. It calls told then, and after each message.
+func followOrders(latest *atomic.Pointer[Orders], told func()) {
+	defer told()
 	for input := json.NewDecoder(os.Stdin); ; {
 		var o Orders
 		if input.Decode(&o) != nil {
 			return
 		}
 		latest.Store(&o)
+		told()
 	}
 }
 
