@@ -25,9 +25,10 @@ func TestOnlyEqualAppendsShareTheirBytes(t *testing.T) {
 		"more entries":     {"a", message(1, second, first)},
 		"no entries":       {"a", message(1)},
 	} {
-		var last lastAppend
-		earlier := last.encode([]byte("a"), message(1, first))
-		got := last.encode([]byte(test.envelope), test.message)
+		var sent encodedAppends
+		earlier := sent.encode([]byte("a"), message(1, first))
+		sent.encode([]byte("a"), message(1, &raftpb.Entry{})) // the first follower gets all of its appends before the next gets any
+		got := sent.encode([]byte(test.envelope), test.message)
 		if want := test.message.Append([]byte(test.envelope)); !bytes.Equal(got, want) {
 			t.Errorf("%s: encoded as %q, want %q", name, got, want)
 		}
