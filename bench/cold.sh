@@ -27,7 +27,7 @@ settings() {
   expiry) echo "{workload: {cold-share: 0, expiring: 7500, expire-in: ${EXPIRE_IN:-$((25 + 12 * size))s}}, pace: {duration: 16s}}" ;;
   away) echo '{workload: {cold-share: 0.25, new-share: 0.25, reads: 21}, pace: {duration: 24s}, pass: {catch-up: 10s},
     faults: [{at: 1s, for: 15s, kind: kill, nodes: [follower:0]}]}' ;;
-  restart) echo '{workload: {cold-share: 0.5, new-share: 0.5, reads: 0}, pace: {duration: 22s}, pass: {catch-up: 10s},
+  restart) echo '{workload: {cold-share: 0.5, new-share: 0.5, reads: 0}, pace: {duration: 30s}, pass: {catch-up: 10s},
     faults: [{at: 10s, for: 100ms, kind: power-cut, nodes: [all]}]}' ;;
   *) echo "no experiment is called $1" >&2 && return 2 ;;
   esac
@@ -35,7 +35,7 @@ settings() {
 
 for experiment; do
   chosen=$(settings "$experiment")
-  taskset -c "$(IFS=,; echo "${cores[*]:first:share}")" "$lab" run cold-keys --duration 10s --out "$out/$experiment" --set "$chosen" \
+  taskset -c "$(IFS=,; echo "${cores[*]:first:share}")" "$lab" run cold-keys --set 'pace: {duration: 10s}' --out "$out/$experiment" --set "$chosen" \
     --set "{rest: $((1 + size))s, workload: {stock: $((27000 * size))}, cluster: {memory-mb: $((128 * size)), dir: ${DIR:-/dev/shm}}}" \
     >"$out/$experiment.txt" 2>&1 &
   first=$((first + share))

@@ -28,6 +28,7 @@ type ahead struct {
 	credit   atomic.Int64
 	applied  atomic.Uint64
 	sweeping atomic.Bool // a sweep is being rehearsed
+	sweptAt  int64       // in Unix milliseconds; only the machine's steps use it
 
 	mu      sync.Mutex
 	entries []*raftpb.Entry // not yet rehearsed, in order
@@ -139,6 +140,20 @@ func (m *machine) feed() {
 				return
 			}
 		}
+	}
+}
+
+// A sweep is put off for its rehearsal by so much at a time, and until so long after the last sweep.
+const sweepDelayMilli, maxSweepGapMilli = 100, 1000
+
+// paceSweeps keeps a leader from proposing sweeps faster than a slow disk can fetch
+// their keys. The sweeps would catch up with their rehearsal, and hold up the group.
+func (a *ahead) paceSweeps(result *core.Result, unixMilli int64) {
+	if result.Swept {
+		a.sweptAt = unixMilli
+	}
+	if a.sweeping.Load() && a.hasCredit() {
+		result.SweepDue = max(result.SweepDue, min(unixMilli+sweepDelayMilli, a.sweptAt+maxSweepGapMilli))
 	}
 }
 

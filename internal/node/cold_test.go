@@ -172,3 +172,18 @@ func TestWorkInPlaceStopsAtAMissAndIsFinishedBeforeAnyTask(t *testing.T) {
 		t.Errorf("the task saw %d keys, and the other replies have %d bytes", keys, bytes)
 	}
 }
+
+func TestASweepWaitsForItsRehearsalButNotForEver(t *testing.T) {
+	var a ahead
+	a.credit.Store(1)
+	due := func(swept, rehearsing bool, now int64) int64 {
+		result := core.Result{Swept: swept, SweepDue: testDate}
+		a.sweeping.Store(rehearsing)
+		a.paceSweeps(&result, testDate+now)
+		return result.SweepDue - testDate
+	}
+	got := [...]int64{due(true, true, 0), due(false, false, 10), due(false, true, 5000)}
+	if want := [...]int64{sweepDelayMilli, 0, maxSweepGapMilli}; got != want {
+		t.Errorf("the sweep is due at %v, want %v", got, want)
+	}
+}
