@@ -50,3 +50,30 @@ The lab plays the page cache itself, as a table of page numbers, and holds the t
 and the page cache half. Nothing stops the process from taking more than the last quarter. The disk takes any number of reads at once, and every start finds the page cache empty.
 
 The stock goes through the usual checker: its first value stands for "absent", and a key that is really absent is garbage. It is stored before the limits begin. With a cache of 8 MiB, storing 140,000 keys did not end in 70 s.
+
+## Figures
+
+`bench/cold.sh` ran one group of three replicas, each four times its node's memory, with reads of 1 ms and the files in memory. The machine had 32 cores. At 0.54 GB each experiment had eight or ten of them, beside the others, and at 5.4 GB all.
+Every history was linearizable. **Each figure is from one run.** The old program was not run again: its column is the earlier study's, on three cores with another tool, so it is no fair comparison. The new figures include the store's rows, whose gain was not measured apart.
+
+| | Aim | `3f89889`, 5 GB | 0.54 GB | 5.4 GB |
+| --- | --- | --- | --- | --- |
+| Peak with half the requests cold, a second | 20,000 | 1,580 | 18,300 | 28,000 |
+| Hot reads' p99 with a tenth cold, against the usual | 1.5 times | 11 against 4.8 ms | 4.6 against 4.0 ms | not measured |
+| Peak of new keys, a second | 20,000 | 850 | 10,600, with its eight cores full | not measured |
+| Ready after a power cut, under 4,000 writes a second | 10 s | 65 s | 5.3 s; a shorter run ended after 5.4 s, not yet ready | not measured |
+| A follower catches up, under 2,000 writes a second | does | did not | in 1 s after 6 s away; **not within 8 s after 15 s away** | not measured |
+| Hot reads' p99 while cold keys expire, against the usual | twice | 388 against 7 ms | 14.3 against 12.8 ms | not measured |
+
+- **A wrong guess:** that rehearsing three sweeps ahead was enough. Sweeps came faster than their keys were fetched, and the p99 was 82 ms against 4.8. A leader now puts off a sweep while its rehearsal runs on a slow disk, for a second at most.
+  The run after that was on a busier host, as its usual p99 shows, so it does not prove the factor of two on a quiet one. How much slower the keys are now freed was not measured.
+- Why the follower was slow after the longer absence is not known. That run was on the busy host too, and the follower was level once the load had ended.
+- With three nodes and the load on two contended cores, the peak was 4,700, and neither the follower nor the restart was level before a run of 10 s ended.
+- Four experiments at 5.4 GB, side by side, did not finish in 300 s. Storing the stock alone takes 146 s. Nothing here is extrapolated to 2 TB, and the cost to data that fits in memory was not timed.
+- The measurements took about 7 core-hours.
+
+## What is left
+
+- [S11](bugs/S11-deleted-fields-hold-a-group.md) is as it was. A read's scan could give up after some thousands of deleted keys, note the gap so far, and go round the queue again.
+- A hot read still waits behind a committed write whose fetch has not ended. It could overtake entries that do not touch its keys.
+- A read that blocks holds one of Go's processors until the runtime takes it back. One node on two cores served 10,100 a second with `GOMAXPROCS=32`, against 8,600 and 9,300.
