@@ -15,12 +15,15 @@ type Refusal struct {
 	Cause link.Cause `json:"cause"`
 	// Reason follows the peer's name in a sentence. It says what is wrong and what to do.
 	Reason string `json:"reason"`
+	// Unlisted means that this node does not know the peer. That is so for a moment of any that has just joined.
+	Unlisted bool `json:"-"`
 }
 
 // Refusals lists the peers that this node has lately refused.
 func (c *Core) Refusals() (refusals []Refusal) {
 	for _, r := range c.refusedPeers() {
-		refusals = append(refusals, Refusal{Node: c.name(r.Peer), Cause: r.Cause, Reason: c.explain(r)})
+		_, listed := c.known.Node(r.Peer)
+		refusals = append(refusals, Refusal{Node: c.name(r.Peer), Cause: r.Cause, Reason: c.explain(r), Unlisted: !listed})
 	}
 	return refusals
 }
