@@ -34,6 +34,7 @@ Each has a planted defect in `test/mutation/testdata/healing.rules`.
 | An outage restarts the wait. | The last machine to return is replaced at once. |
 | The members name whom a learner stands in for. | A later leader cannot tell healing's learner from an operator's, and drops the wrong one, or none. |
 | They also name the *place*, the first voter of the succession. | The first version lacked this. A spare that died half way left two dead nodes, which took two more spares. |
+| A seat in the catalog binds a spare only while that voter is still missed. | A node that returns just after `replace_after` [uses up its zone's spare](bugs/U7-catalog-uses-up-a-spare.md). |
 | A node that joins anew clears the record. | `holdfast replace SPARE OLD` is undone as it runs. |
 
 ## Options that lost

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -144,9 +145,9 @@ func (h *Healing) rankSpares(dead, place cluster.NodeID) (choice spareChoice) {
 		return choice
 	}
 	working, standsIn, crowding := map[cluster.NodeID]bool{}, map[cluster.NodeID]bool{}, map[cluster.NodeID]int{}
-	for _, members := range h.known.AllGroups() {
+	for g, members := range h.known.AllGroups() {
 		for _, id := range members.All() {
-			working[id] = true
+			working[id] = working[id] || g != cluster.CatalogID
 		}
 		for _, s := range members.StandIns {
 			standsIn[s.Node] = standsIn[s.Node] || s.Place == place
@@ -159,6 +160,9 @@ func (h *Healing) rankSpares(dead, place cluster.NodeID) (choice spareChoice) {
 		}
 	}
 	for _, n := range spares {
+		if h.known.Catalog.Has(n.ID) && !standsIn[n.ID] {
+			crowding[n.ID] = math.MaxInt32 // it goes last, since it cannot take the dead node's seat there too
+		}
 		if standsIn[n.ID] {
 			choice.begun = append(choice.begun, n.ID)
 		}

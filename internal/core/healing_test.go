@@ -318,3 +318,34 @@ func bringBack(c *sim.Cluster) {
 		}
 	}
 }
+
+// leaveWithTheCatalog has n4 return when the spare n7 has its place in the catalog, and in no other group.
+func leaveWithTheCatalog(c *sim.Cluster) {
+	c.Node(4).Crash()
+	c.Run(replaceAfter - 2*time.Second)
+	if err := c.Leader(cluster.CatalogID).Change(cluster.CatalogID, replica.Change{Kind: replica.AddLearner, Node: 7, For: 4}); err != nil {
+		c.Failf("add n7 to the catalog: %v", err)
+	}
+	c.Run(2 * time.Second)
+	c.Node(4).Start()
+	if c.Run(replaceAfter); c.Members(cluster.CatalogID).Has(4) || c.Members(0).Has(7) {
+		c.Failf("n7 should have replaced n4 in the catalog alone: %+v", c.AllMembers())
+	}
+}
+
+func TestASpareThatHoldsOnlyTheCatalogStillServes(t *testing.T) {
+	replacedBy := func(spare cluster.NodeID, dead ...cluster.NodeID) func(*sim.Cluster) {
+		return func(c *sim.Cluster) {
+			leaveWithTheCatalog(c)
+			for _, id := range dead {
+				c.Node(id).Crash()
+			}
+			awaitMembers(c, func(m cluster.Members) bool { return m.IsVoter(spare) && !m.Has(dead[0]) })
+		}
+	}
+	runHealingCases(t, map[string]func(*sim.Cluster){
+		"another node dies":        replacedBy(7, 1, 10),
+		"the same node dies again": replacedBy(7, 4),
+		"an idle spare goes first": replacedBy(10, 1),
+	})
+}

@@ -89,6 +89,22 @@ func TestASpareWithOtherWorkIsTaken(t *testing.T) {
 	s.expect(t, 0, 1, Taken)
 }
 
+func TestASeatInTheCatalogKeepsTheSpareOnlyWhileThatVoterIsMissed(t *testing.T) {
+	holding := func(place cluster.NodeID) cluster.Members {
+		return cluster.Members{Voters: []cluster.NodeID{99}, StandIns: []cluster.StandIn{{Node: 99, For: place, Place: place}}}
+	}
+	s := newScene(1, 4)
+	s.view.Groups[cluster.CatalogID] = holding(1)
+	s.pass(2*time.Minute, 1, 4)
+	s.expect(t, 0, 4, Taken)
+	s.pass(2*time.Minute, 4)
+	s.expect(t, 0, 4, Granted)
+	s.expect(t, 1, 1, Taken)
+	s.view.Groups[0] = holding(4)
+	s.pass(2*time.Minute, 1)
+	s.expect(t, 1, 1, Taken)
+}
+
 func TestSlowCopiesKeepOtherGroupsWaiting(t *testing.T) {
 	s := newScene(1)
 	for g := range cluster.GroupID(MaxCopies) {

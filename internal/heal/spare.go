@@ -65,14 +65,22 @@ func (s *Spare) Answer(q Question, urgent bool, v SpareView) Verdict {
 	return Granted
 }
 
-// isFreeFor reports whether the spare has begun to take this place, or else has no work at all.
+// isFreeFor reports whether the spare has begun to take this place, or else has no other work. The catalog is copied first and
+// at once, so a voter that returns may leave it with that seat alone. The seat binds it only while leaders ask about that voter.
 func (s *Spare) isFreeFor(place cluster.NodeID, v SpareView) bool {
-	for _, members := range v.Groups {
-		if members.PlaceOf(v.Self) == place {
+	var seat cluster.NodeID
+	working := false
+	for g, members := range v.Groups {
+		switch held := members.PlaceOf(v.Self); {
+		case g == cluster.CatalogID:
+			seat = held
+		case held == place:
 			return true
+		default:
+			working = true
 		}
 	}
-	return len(v.Groups) == 0 && !slices.ContainsFunc(s.watches, func(w *watch) bool { return w.place != place && len(w.grants) > 0 })
+	return !working && !slices.ContainsFunc(s.watches, func(w *watch) bool { return w.place != place && (len(w.grants) > 0 || w.place == seat) })
 }
 
 func (s *Spare) watchOf(dead cluster.NodeID, now time.Duration) *watch {

@@ -94,7 +94,7 @@ func New(s *api.Survey) *Overview {
 		}
 		row := Node{Name: n.Name, Zone: n.Zone, Replicas: held[n.Name], Leads: led[n.Name], Lag: lag[n.Name]}
 		row.State, row.Reason = stateOf(s, n.Name)
-		if row.State == Ready && n.Spare && !n.Retired && row.Replicas == 0 && !s.Group(api.CatalogID).Has(n.Name) && !o.Holds.Drained(n) {
+		if row.State == Ready && n.Spare && !n.Retired && row.Replicas == 0 && !o.Holds.Drained(n) {
 			row.State = Spare
 		}
 		if backlog, behind := backlogs[n.Name]; behind {
