@@ -158,7 +158,7 @@ func TestAListOfWhichAMajorityMayBeLostIsNeverUnanimous(t *testing.T) {
 	if startNodes(c, 1, 2, 3, 4, 5) || c.Err() != nil {
 		t.Errorf("the list of three elected a leader; error: %v", c.Err())
 	}
-	if status, _ := c.Node(1).Status(0); !strings.Contains(status.Waiting, "only 3 of 5 voters") || !strings.Contains(status.Waiting, "holdfast vouch") {
+	if status, _ := c.Node(1).Status(0); !strings.Contains(status.Waiting, "only 3 of 5 voters") || !strings.Contains(status.Waiting, "holdfast vouch --yes") {
 		t.Errorf("n1 says %q, which should give the reason and the way on", status.Waiting)
 	}
 }
