@@ -3,12 +3,32 @@
 A quiet group, at 1,600 requests a second, cost 1.3 ms of processor time, 27 context switches and ten packets a request. Its floor is about 0.24 ms. Most groups of a large cluster are
 that quiet. In a profile, Go's scheduler took 25% and its monitor thread 11%, while the turns themselves took 17%: each request was handed from goroutine to goroutine.
 
+**It now costs 0.71 of what `3f89889` does, with 0.76 of the packets. The aim was a half of each, and is missed.** Tails did not clearly move. An idle cluster costs about 15% more, probably
+because Go's monitor now preempts two waiting threads every 10 to 20 ms. *Now* includes the other changes of these days, above all [rows](rows.md).
+
+| Load | Figure | `3f89889` | `fb9de24` | Now |
+| --- | --- | --- | --- | --- |
+| Quiet | Cost | 1403, 1276, 1276 | 1341, 1315, 1274 | 944, 904, 896 |
+| | Packets | 9.8, 9.9, 10.0 | 9.8, 10.0, 10.1 | 7.7, 7.5, 7.4 |
+| | Read p99 | 2.8, 2.7, 2.0 | 2.2, 2.1, 1.9 | 2.3, 2.4, 2.0 |
+| | Write p99 | 5.4, 5.2, 3.2 | 4.1, 4.5, 3.2 | 4.2, 3.5, 4.5 |
+| Quiet, 30% loss, referee | Cost | 1445, 1372, 1348 | 1431, 1382, 1353 | 1178, 1146, 1203 |
+| | Worst write p99 | 12.2, 10.7, 10.8 | 10.5, 11.1, 9.9 | 11.3, 9.7, 11.6 |
+| Hot group, peak | Thousands a second | 88, 86, 87 | 86, 88, 92 | 97, 98, 96 |
+| | Cost | 66, 64, 62 | 66, 64, 59 | 58, 56, 57 |
+| | Write p99 | 48, 55, 52 | 53, 55, 53 | 48, 41, 44 |
+| 40 groups, peak | Thousands a second | 62, 62, 71 | 59, 65, 70 | 63, 65, 68 |
+| | Cost | 101, 98, 86 | 104, 95, 86 | 96, 92, 89 |
+| | Write p99 | 111, 94, 91 | 111, 94, 91 | 97, 91, 82 |
+| 100 KB values | Cost | | 2040, 1547, 1594 | 1694, 1197, 1213 |
+| 20 requests a second | Processor ms a second | | 185, 219, 187 | 230, 222, 218 |
+
 ## Method
 
 Five nodes and a load generator in C ran on eight cores of a fresh 32-core virtual machine, over loopback, with 79% reads and skewed keys. Four loads ran side by side, on one disk. Builds took turns, three times each,
 for 4 s a run. *Cost* is processor µs a request over all nodes, and waits are in ms. Cells list every run in order. The machine's host had other tenants, so compare only within a table.
 That generator counts errors but checks no value. Loads marked *referee* are checked in full, have 1 ms between zones, and had the verdict `ok` in every run.
-Figures marked *local* are single runs on two cores of a busy machine.
+Figures marked *local* are from two cores of a busy machine. The four series took about 10 core-hours.
 
 ## Who waits, and who writes the log
 
@@ -57,6 +77,42 @@ polls while a link loses packets. The rule for confirming a read did not change.
 | With gaps by cost | 963, 878, 840 | 7.5, 7.5, 7.3 | 3.0, 2.0, 2.0 | 4.7, 2.8, 2.7 | 1110, 1019, 998 | 11.0, 8.1, 9.1 | 1167, 1045, 1055 | 9.2, 7.8, 7.1 |
 
 Again the host disturbed the first run of the first two rows. An earlier series of these builds is left out, since the host withheld up to 100 core-seconds of a 23 s run, and tails varied eightfold within a build.
+
+## Gaps by cost: not shipped
+
+[This patch](spikes/gaps-by-cost.patch), with `HF_COST=3ms`, lets the gap between turns grow to 3 ms times the share of its time that the loop works, up to 1 ms, whatever the round trip. At a fixed rate it helps:
+40 groups at 30,000 a second cost 191, 186, 186 against 201, 203, 201, and their write p99 was 31, 19, 20 against 35, 27, 27. But clients that wait for each reply pay for every gap. With 512 in flight a hot group
+made 68, 63, 66 thousand a second against 64, 68, 79. Fewer clients should lose more, and our run with 50 failed for want of `redis-benchmark`. So the gap still follows the traffic and the round trip.
+One thing changed: turns that come early can no longer add up to one long gap.
+
+## Appends and packet buffers
+
+A leader encodes an append once for all its followers, and the buffer of a packet that held only fragments is used again. These are two local series, with 100 KB values. Their costs are noisy, but their counts are not.
+
+| Build | Cost | KB allocated | Allocations |
+| --- | --- | --- | --- |
+| Neither | 1029, 1519, 1461 | 702, 652, 657 | 238, 242, 243 |
+| Only the last append is remembered | 1029, 1554, 1567 | 716, 696, 669 | 241, 249, 231 |
+| And buffers are used again | 1008, 1377, 1098 | 629, 535, 594 | 177, 168, 176 |
+| The same, in the second series | 1016, 1162, 1123 | 620, 632, 541 | 177, 186, 164 |
+| **And all of a turn's appends are remembered** | 898, 1016, 1094 | 555, 554, 544 | 169, 173, 167 |
+
+The first attempt saved nothing, since each follower is given all its appends before the next is given any.
+
+## The earlier spike's tail
+
+That spike, which also served clients on the loop, once showed a quiet write p99 of 4.7 ms against 2.4. **We could not reproduce it.** Its switches ran side by side here, each adding to the last.
+
+| Switch | Cost | Write p99 |
+| --- | --- | --- |
+| None | 1234, 1226, 1166 | 3.4, 3.1, 3.1 |
+| Waiting in the kernel | 982, 958, 912 | 2.9, 2.8, 2.6 |
+| Clients and work on the loop | 816, 773, 729 | 2.4, 2.4, 2.3 |
+| An asynchronous log, in segments that are filled beforehand | 641, 622, 624 | 2.5, 2.3, 2.3 |
+
+The likeliest cause is noise: one build's p99 ran from 3.4 to 26 ms in our series, as the host got busier. The spike also neither yielded nor had a processor of its own, which would hurt on a busy machine.
+**The spike is still much cheaper than what shipped,** 0.51 of its base against 0.71. Clients on the loop account for about 180 µs. We do not know how much of the last 150 µs comes from
+AIO and how much from the filled segments, which spare each sync a change of the file's size. Try the filled segments first, since they are safe.
 
 ## What is left
 
