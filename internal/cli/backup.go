@@ -2,20 +2,40 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/backup"
 )
 
+// parallelism is how many groups a command works on at once.
+type parallelism uint16
+
+func (p parallelism) Validate() error {
+	if p == 0 {
+		return errors.New("it must be 1 or more")
+	}
+	return nil
+}
+
 type backupCommand struct {
 	privilegedFlags
 	Out string `required:"" placeholder:"DIR" help:"An empty or missing directory for the backup."`
+	// Resume saves copying the groups that an interrupted run has saved. It is off because the result is
+	// only as new as that run; turn it on when that is new enough. See journal/parallel-backups.md.
+	Resume   bool        `help:"Go on with the unfinished backup in the directory, if there is one."`
+	Parallel parallelism `default:"32" help:"The most groups to copy at once. No node sends more than two."`
+	// Rate spares a line or a disk that the nodes cannot see, such as this machine's; set it if others share
+	// those. It is off because each node already paces what it sends. See journal/parallel-backups.md.
+	Rate     uint32        `placeholder:"MIB" help:"The most MiB a second, over all groups. With or without it, each node gives way to its requests."`
+	Patience time.Duration `default:"1m" help:"How long to wait for a group that has no leader."`
 }
 
 func (*backupCommand) Help() string {
 	return "The backup holds every write acknowledged before it began. Each group is consistent in itself; " +
-		"different groups are copied at different moments. The files are not encrypted."
+		"different groups are copied at different moments. A resumed backup began when its first run did. The files are not encrypted."
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
@@ -23,12 +43,26 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := backup.Take(ctx, client, config, c.Out, os.Stdout, os.Stderr); err != nil {
+	options := backup.Options{
+		Dir: c.Out, Resume: c.Resume, Parallel: int(c.Parallel), MiBPerSecond: int(c.Rate), Patience: c.Patience,
+		Progress: os.Stdout, Warnings: os.Stderr,
+	}
+	if err := backup.Take(ctx, client, config, options); err != nil {
 		return err
 	}
 	_, err = fmt.Printf("done: %d groups are in %s\n", config.Groups, c.Out)
 	return err
 }
+
+type verifyCommand struct {
+	From string `required:"" placeholder:"DIR" help:"The backup's directory."`
+}
+
+func (*verifyCommand) Help() string {
+	return "It reads every file, and exits 0 only if the backup is finished and all its checksums match. It needs no cluster, and changes nothing."
+}
+
+func (c *verifyCommand) Run(ctx context.Context) error { return backup.Verify(ctx, c.From, os.Stdout) }
 
 type restoreCommand struct {
 	directoryFlags

@@ -45,6 +45,7 @@ type Commands struct {
 	Users   usersCommand   `cmd:"" group:"Change secrets" help:"Show each user's passwords, and how much each is used."`
 
 	Backup  backupCommand  `cmd:"" group:"Keep a copy" help:"Copy a live cluster's data into a directory."`
+	Verify  verifyCommand  `cmd:"" group:"Keep a copy" help:"Check that a backup is whole, without restoring it."`
 	Restore restoreCommand `cmd:"" group:"Keep a copy" help:"Prepare a node of a new cluster from a backup."`
 	Salvage salvageCommand `cmd:"" group:"Keep a copy" help:"Make a backup that holds a copy which keep gave up."`
 

@@ -7,5 +7,8 @@
 // so a directory that has one is complete. A restore checks every checksum
 // before it creates anything.
 //
+// Until then, IN-PROGRESS holds a plan and a receipt for each saved group, from
+// which a later run can resume. Such a backup began when its first run did.
+//
 // It imports api, node and cluster.
 package backup

@@ -23,7 +23,7 @@ func Restore(o node.Options, dir string, progress io.Writer) error {
 		return err
 	}
 	for i, group := range groups {
-		if err := verify(groupPath(dir, group), m.Groups[group]); err != nil {
+		if err := verify(groupPath(dir, group), m.Groups[group], func(io.Reader) error { return nil }); err != nil {
 			return err
 		}
 		fmt.Fprintf(progress, "[%d/%d] group %d: checksum matches\n", i+1, len(groups), group)
@@ -57,20 +57,4 @@ func groupsOf(o node.Options, m *manifest) ([]int, error) {
 		}
 	}
 	return groups, nil
-}
-
-func verify(path string, want contents) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	got, err := measure(io.Discard, file)
-	if err != nil {
-		return err
-	}
-	if got != want {
-		return fmt.Errorf("%s does not match the manifest's checksum; use another copy of the backup", path)
-	}
-	return nil
 }

@@ -32,7 +32,7 @@ func TestABackupKeepsOutOfADirectoryThatAnotherHasTaken(t *testing.T) {
 			}))
 			defer node.Close()
 			config := &cluster.Config{Groups: 1, Nodes: []cluster.Node{{Name: "n0", Zone: "a", HTTP: node.Listener.Addr().String()}}}
-			err := Take(t.Context(), api.NewClient("", nil), config, dir, io.Discard, io.Discard)
+			err := Take(t.Context(), api.NewClient("", nil), config, Options{Dir: dir, Progress: io.Discard, Warnings: io.Discard})
 			entries, _ := os.ReadDir(dir)
 			if err == nil || !strings.Contains(err.Error(), "is not empty") || len(entries) != 1 {
 				t.Fatalf("it ended with %v, and left %v", err, entries)

@@ -1,0 +1,146 @@
+package backup
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/storage"
+)
+
+// occupants returns the names that keep dir from counting as empty.
+func occupants(dir string) []string {
+	names, _ := vfs.Default.List(dir) // any trouble shows in makeDir or save
+	return storage.Contents(names)
+}
+
+func checkEmpty(dir string) error {
+	if len(occupants(dir)) > 0 {
+		return fmt.Errorf("%s is not empty; give each backup a directory of its own", dir)
+	}
+	return nil
+}
+
+func claimPath(dir string) string { return filepath.Join(dir, "IN-PROGRESS") }
+
+// claim makes dir, and keeps out another command that found it empty at the same time. The caller removes claimPath.
+func claim(dir string) error {
+	if err := makeDir(dir); err != nil {
+		return err
+	}
+	if err := os.Mkdir(claimPath(dir), 0o700); err != nil {
+		return cmp.Or(checkEmpty(dir), err)
+	}
+	if len(occupants(dir)) > 1 {
+		return errors.Join(checkEmpty(dir), os.Remove(claimPath(dir)))
+	}
+	return nil
+}
+
+// plan is what the first run of a backup leaves for those that resume it. It is never rewritten.
+type plan struct {
+	Begun  time.Time `json:"begun"`
+	Groups int       `json:"groups"`
+}
+
+// receipt says that a group's file was saved whole and checked, and which cluster it came from.
+type receipt struct {
+	contents
+	Birth cluster.Birth `json:"birth"`
+}
+
+func planPath(dir string) string { return filepath.Join(claimPath(dir), "plan.json") }
+
+func receiptPath(dir string, group int) string {
+	return filepath.Join(claimPath(dir), fmt.Sprintf("group-%05d.json", group))
+}
+
+// unfinished is a backup without a manifest, which only this process may write to.
+type unfinished struct {
+	plan
+	dir  string
+	lock *os.File
+}
+
+// begin starts a backup in a directory that is empty or missing.
+func begin(dir string, p plan) (*unfinished, error) {
+	if err := claim(dir); err != nil {
+		return nil, err
+	}
+	if err := saveJSON(planPath(dir), p); err != nil {
+		return nil, errors.Join(err, os.Remove(claimPath(dir)))
+	}
+	return openUnfinished(dir, false)
+}
+
+// openUnfinished locks the plan. The system drops that lock however the process ends.
+func openUnfinished(dir string, resuming bool) (*unfinished, error) {
+	file, err := os.OpenFile(planPath(dir), os.O_RDWR, 0)
+	if err != nil {
+		return nil, cmp.Or(checkUnfinished(dir), fmt.Errorf("%s is not empty, and holds no backup that can be resumed: %w", dir, err))
+	}
+	u := &unfinished{dir: dir, lock: file}
+	switch err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
+	case errors.Is(err, unix.EWOULDBLOCK):
+		err = fmt.Errorf("another backup is still writing to %s", dir)
+	case err != nil && resuming: // a first run needs no lock where nothing can resume it
+		err = fmt.Errorf("cannot lock %s, so the backup cannot be resumed on this filesystem: %w", file.Name(), err)
+	case json.NewDecoder(file).Decode(&u.plan) != nil:
+		err = fmt.Errorf("%s is damaged; begin again in an empty directory", file.Name())
+	default:
+		err = checkUnfinished(dir) // under the lock, since its last holder may just have finished
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return u, nil
+}
+
+func checkUnfinished(dir string) error {
+	if _, err := os.Lstat(filepath.Join(dir, manifestName)); !errors.Is(err, os.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("the backup in %s is finished; give each backup a directory of its own", dir))
+	}
+	return nil
+}
+
+// receipts returns those of earlier runs, by group. One that cannot be read costs only another copy.
+func (u *unfinished) receipts() map[int]receipt {
+	found := map[int]receipt{}
+	for group := range u.Groups {
+		var r receipt
+		if text, err := os.ReadFile(receiptPath(u.dir, group)); err == nil && json.Unmarshal(text, &r) == nil && r.Birth != 0 {
+			found[group] = r
+		}
+	}
+	return found
+}
+
+// close unlocks the directory. It removes the claim if there is nothing to resume, so that a
+// run which saved nothing can simply be repeated.
+func (u *unfinished) close() {
+	names := occupants(u.dir)
+	if len(names) == 1 || slices.Contains(names, manifestName) {
+		// Without a plan nobody can resume. The rest waits for the lock to close, since NFS keeps an open file's directory.
+		_ = os.Remove(planPath(u.dir))
+		defer os.RemoveAll(claimPath(u.dir))
+		_ = u.lock.Truncate(0) // for a rival that has opened the plan already
+	}
+	u.lock.Close()
+}
+
+// withResumeAdvice adds the next step to an error, if dir holds a backup that can be resumed.
+func withResumeAdvice(err error, dir string) error {
+	if _, missing := os.Stat(planPath(dir)); missing != nil || checkUnfinished(dir) != nil {
+		return err
+	}
+	return fmt.Errorf("%w; `holdfast backup --resume` goes on with what is there", err)
+}
