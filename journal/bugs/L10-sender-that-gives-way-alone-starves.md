@@ -42,3 +42,6 @@ as without the fix. All the sweeps of narrow lines pass with the bound. It drew 
 **Case 18 of `TestLinesTooNarrowForTheLoad`** has room for 30% of the load behind 50 ms. Four writes of one sender wait for over 2.5 s. With the deadline of 2.85 s that 3f89889 had, they get `TRYAGAIN` after 2.7 s, and the case passes.
 So the wait is older, and [the shorter deadline](../deadline.md) is what turns it into `UNKNOWN`. That is a cost of the deadline. The case is marked.
 A second reader, a model, ran 120 cases of that shape: 4 fail at 3f89889 (1038, 4278, 6858 and 6978), and 2 at level 4. They match this bug by their symptom and their line, and none is traced to its cause.
+
+**Case 18 now fails in spite of its mark.** Since reads ask only the nearest majority it is drawn anew: 18 writes of n2 and n3 wait out their deadline, and the mark covers ten. The mark was not widened.
+Of 60 fresh cases of that shape (`-first 318 -cases 3600 -shards 60`), one fails at `fb9de24` (2898, with 14 writes) and none at `9bff065`. So the bug is no more common than it was, as far as 60 cases show.
