@@ -44,7 +44,18 @@ not interpret the values, so it cannot see that a leader's data was wrong, or th
 
 ## Figures
 
-The old and new programs have not yet been timed side by side.
+An idle lab of 6 nodes had 12 groups of 3 replicas, 240 MB of random values and `--scrub-rate 32`, on a quiet machine of 32 cores. Old and new
+ran alternately, each time on a fresh cluster. That cost about 3 core-hours.
+
+| Seconds | Before (`a522531`) | After |
+| --- | --- | --- |
+| `backup` | 32.3, 32.0, 32.0 | 5.5, 5.5, 5.5 |
+| `compare` | 21.9, 25.7, 20.3 | 11.9, 11.9, 12.6 |
+| `verify`, from the page cache | | 0.07, 0.08, 0.07 |
+
+Six nodes send, and two sets of nodes share no group, so the most that could be gained was six times and twice. The backup's 5.5 s are about what a pacer
+needs to pass 40 MB as it grows from its first rate. So this shows that nodes work at once, and nothing about the top speed. Requests' latency
+beside a parallel backup was not measured; each node's pacing is unchanged.
 
 ## Limits
 
