@@ -22,7 +22,8 @@ import (
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-const maxMemory = 1e9
+// Caches grow with the machine, so the nodes are given those of a machine of maxMemory.
+const maxMemory, cacheMiB = 1e9, "192"
 
 // trial is a cluster of three nodes under observation.
 type trial struct {
@@ -36,7 +37,7 @@ type trial struct {
 }
 
 func start(t *testing.T, groups int) *trial {
-	c := &trial{t: t, Cluster: labtest.Start(t, lab.Options{Nodes: 3, Groups: groups, Direct: true, Flags: []string{"--allow-flushall"}})}
+	c := &trial{t: t, Cluster: labtest.Start(t, lab.Options{Nodes: 3, Groups: groups, Direct: true, Flags: []string{"--allow-flushall", "--cache-size", cacheMiB}})}
 	var err error
 	if c.leader, _, err = c.Leader(t.Context(), 0); err != nil {
 		t.Fatal(err)
