@@ -8,7 +8,7 @@ fell a second later, and the write ended as `UNKNOWN`. The [independent check](.
 **Cause.** On links of 290 ms a failover takes 2.7 to 2.8 s of the 3 s that a write has. Any time that the write has spent on a leader that half works
 comes on top.
 
-Case 4825 of `TestSchedules` draws it, with a delay in the place of loss. Four of seven voters are the majority, on links of 290 ms. The leader, n7, is outside it.
+Until it was drawn anew, which is no cure, case 4825 of `TestSchedules` showed it, with a delay in the place of loss. Four of seven voters are the majority, on links of 290 ms. The leader, n7, is outside it.
 
 | Time | What happens |
 | --- | --- |
