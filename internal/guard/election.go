@@ -19,8 +19,9 @@ type Election struct {
 
 // campaign is this replica's own attempt to be elected.
 type campaign struct {
-	id       uint64 // zero when there is none; votes for any other are ignored
-	deadline time.Duration
+	id       uint64        // zero when there is none; votes for any other are ignored
+	askedAt  time.Duration // when its present round of messages began
+	patience time.Duration // how long that round may take, as it seemed then
 }
 
 // vacancy is what has happened since the group last had a leader.
@@ -46,7 +47,7 @@ func (e *Election) tick() {
 	switch {
 	case e.campaign.id == 0:
 		e.considerCampaign()
-	case e.node.awake >= e.campaign.deadline || !e.canVote():
+	case e.overdue() || !e.canVote():
 		e.Defeated()
 	}
 }
@@ -118,11 +119,18 @@ func (e *Election) impliedPreVotes(term uint64) (granted []cluster.NodeID) {
 }
 
 // Extend allows the campaign the time for one more round of messages.
-// The allowance doubles with each failure, so slow disks delay an election but
-// cannot prevent it.
-func (e *Election) Extend() {
-	patience := 2*e.SlowestRoundTrip() + e.node.Timing.Timeout/2<<min(e.vacancy.failures, 4)
-	e.campaign.deadline = e.node.awake + patience
+func (e *Election) Extend() { e.campaign.askedAt, e.campaign.patience = e.node.awake, e.patience() }
+
+// patience is the time for a round of messages. It doubles with each failure, so
+// slow disks delay an election but cannot prevent it.
+func (e *Election) patience() time.Duration {
+	return 2*e.SlowestRoundTrip() + e.node.Timing.Timeout/2<<min(e.vacancy.failures, 4)
+}
+
+// overdue reports whether the present round has had its time. That time grows if the links
+// prove slower than they seemed when the round began, since the votes may still be on their way.
+func (e *Election) overdue() bool {
+	return e.node.awake-e.campaign.askedAt >= max(e.campaign.patience, e.patience())
 }
 
 // Refused records a vote that a member denied, and ends the campaign if those left

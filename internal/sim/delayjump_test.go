@@ -1,21 +1,21 @@
 package sim
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // The leader falls silent on fast links. Before the two others have missed it, the link between them becomes slow.
 func TestADelayThatJumpsDuringAFailoverCostsNoWrite(t *testing.T) {
-	knownbug.Expect(t, "L20", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	sweep(t, 10, 4, func(number int, trace io.Writer) error {
 		c := New(Options{Seed: uint64(number), Replicas: 3, NoRelay: true, Grain: time.Millisecond, Trace: trace})
 		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
-			return nil, c.Err()
+			return c.Err()
 		}
 		leader, clients := c.Leader(0), c.StartClients(100*time.Millisecond)
 		others := slices.DeleteFunc(voters(c, 0), func(n *Node) bool { return n == leader })
@@ -28,6 +28,6 @@ func TestADelayThatJumpsDuringAFailoverCostsNoWrite(t *testing.T) {
 			}
 			return Link{Delay: maxGoodDelay}
 		})
-		return probeFor(c, others, 2*time.Second, 200*time.Millisecond), healAndAudit(c, clients)
-	}, 0, 1, 2, 3))
+		return errors.Join(probeFor(c, others, 2*time.Second, 200*time.Millisecond), healAndAudit(c, clients))
+	})
 }
