@@ -23,6 +23,23 @@ Rides were also run once through the test that pauses a leader and then kills ev
 
 BullMQ runs through the same three kills as asynq, on ioredis's cluster client. Its locks are shortened from 30 s to 2 s, and a job may stall ten times and not once. About 600 jobs were acknowledged, and each ran.
 
+## Claims in a large city
+
+The aim was a p99 of 15 ms, healthy and under 30% loss. [docs/collections.md](../docs/collections.md#speed) has the one run after 100 moves of each driver, which met it. Those ten million moves took 130 s, in batches of 200.
+Each goes to a new random place, most often near the centre. Claims are timed from when they were due, and go to any of the five nodes. Clients' own links lose nothing.
+Five more runs, of half the length, followed only one move of each driver. Ageing shows no cost. Every offer was right in all six, and no leader changed.
+
+| p99 after one move, in ms | Five runs |
+| --- | --- |
+| Healthy | 10.3, 9.9, 10.8, 9.8, 10.8 |
+| 30% loss from the leader's zone to another | 11.6, 10.9, 11.1, 10.7, 12.9 |
+| 30% loss on all links | 12.8, 12.3, 13.5, 12.9, 13.4 |
+
+The nodes used 3.7 cores for about 2,200 requests a second, which seems much and was not looked into. The six runs took about 3 core-hours.
+
+The same page has each family beside Redis. No quiet machine was free for that, so it is two runs on two cores, with a load average of 50 to 95. Replies were not compared.
+Among 100 members nearly every `SADD` changes nothing, which Redis does not sync. [Consumer groups](consumer-groups.md) and [fields' lives](field-lives.md) have their own figures.
+
 ## The worst gap: writes to a large sorted set
 
 [Series 4](cost-of-level-4.md#series-4-the-new-commands-beside-redis) found pipelined `ZADD` among 100,000 members at a ninth of Redis's rate. A move decodes and encodes two paths of pages, whole.
@@ -35,4 +52,4 @@ The guess was that garbage was most of the cost. So a write now hands its pages'
 | CPU seconds of a run | 6.0, 6.4, 6.3, 5.8 | 5.5, 5.5, 5.6, 4.2 |
 
 The guess was mostly wrong: half the garbage was about a tenth of the time. In a real node's profile afterwards, decoding is 19%, encoding 9%, finding rows 9% and writing them 12%.
-**The gap stands.** Closing it needs pages that are searched and edited as stored, or kept decoded through a pipeline. Prices follow the entries that are decoded, so either belongs with new prices.
+The change was not timed on a quiet machine or through a cluster. **The gap stands.** Closing it needs pages that are searched and edited as stored, or kept decoded through a pipeline. Prices follow the entries that are decoded, so either belongs with new prices.
