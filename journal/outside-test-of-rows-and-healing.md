@@ -50,9 +50,13 @@ and then sends the same to `redis-server`. Every reply must match. Old IDs are s
 | Mirror | Absences of about `replace_after`, while spares or all others are killed. Found U7 | 5 to 10 | `f42c72f`; `aeaa434` | 41; 42 | 60,842; 86,279 |
 | Mirror | A roll from `3f89889` after three founders were replaced; a roll there, back and on. A kill as `finalize` began | 5 | `29d45be` | 21; 22 | 16,799; 27,286 |
 | Mirror | Fifteen odd or rival joins, a paused node's name taken, a damaged `CLUSTER` file, signals to the watcher | 3 | `f42c72f` | 31 | 5,767 |
-| Ledger | All of the lab's; delays, cuts, pauses and kills | 7; 5 | `007c74e` | 61; 62 | |
+| Ledger | All of the lab's; delays, cuts, pauses and kills | 7; 5 | `007c74e` | 61; 62 | 26,869; 10,220 |
+| Ledger | Torn writes, old, full and stalled disks, kills and cuts, with `--lease-reads`; all of the lab's, with reads of 2 ms and 1 MiB of cache | 5 | `bcfb09c` | 63; 64 | 16,312; 21,349 |
+| Ledger | A roll there, back and on, among kills and wipes. A kill within `finalize`. A backup under load, restored | 5 | `bcfb09c` | 23 | 40,204 |
+| Mirror | Six cuts, each of three times `replace_after`. Only a mute node and one that was cut off alone were replaced | 8 | `bcfb09c` | 91 | 15,481 |
+| Mirror | Kills of one or three, wipes, pauses and `FLUSHALL`, after the fixes | 5 | `d1623d5` | 8 | 152,124 |
 
-Sizes of data are those in `redis-server`. Seeds 1 to 7 ended with a backup and a kill of all nodes, and read everything back from both the cluster and a restored one. Outside the lab, a reboot or power cut is a kill and the loss of the seals, so it tears no write.
+Sizes of data are those in `redis-server`. Seeds 1 to 8 ended with a backup and a kill of all nodes, and read everything back from both the cluster and a restored one. Outside the lab, a reboot or power cut is a kill and the loss of the seals, so it tears no write.
 
 | Other checks | Commit | Size |
 | --- | --- | --- |
@@ -81,17 +85,23 @@ None can show on `3f89889`.
 Trifles, left as they are: a join with a mistyped zone, or with the other family of addresses, is accepted. `XREADGROUP` from the greatest ID gives nothing, where Redis gave an entry.
 A founder that is rebuilding may log an error about a joined peer's position, and then recover.
 
+## Not explained
+
+Under the ledger's load, which is full of scripts and leaves the two cores no slack, a killed node is slow to be ready. At `fb9de24` four restarts took 4.2 to 7.2 s.
+At `bcfb09c` six took 5.2 to 8.3 s, and **one took 32.9 s**, with 16 s of processor time. Beside a second cluster, some took 14 s.
+A profile of an ordinary one shows mostly the applying of entries. The long one did not come again, so it is not known whether it is starvation alone. Under the mirror's load, restarts took 1 to 3 s.
+
 ## Wrong guesses
 
 - U5 first showed seconds after wipes, with a small cache, so it looked like a fault of the rows. A run with no faults showed it too. Three searches over the sizes of fields found nothing.
-  The history of each key did: every time, an `HDEL` that answered 0 came just before the error.
+  The history of each key did: in both that were traced, an `HDEL` that answered 0 came just before the error.
 - Under the race detector, nodes once took 26 s to be ready during a `compare`. That run had idle priority on an overloaded machine. On cores of their own, no `compare` cost over 0.2 s.
 - A watcher that was killed a second time seemed not to return. It took two seconds.
 
 ## Not tried
 
-- Slow disks. The system's cache held all the data, so reads missed the rows but were never parked for long.
-- Healing across cut or lossy links, a whole zone's outage, hosts and racks, and the default `replace_after`.
-- A backup under load, since each came just after the writers had stopped. A run longer than the default `id_retention`. A kill that is known to fall within the catalog's founding.
+- Slow disks with much data. In the large runs the system's cache held it all, and the run with slow reads had 8 MB.
+- Healing across lossy links, hosts and racks, and the default `replace_after`.
+- A run longer than the default `id_retention`. A kill that is known to fall within the catalog's founding.
 - TLS, users' rights, several machines, systemd, heavy load, and client libraries other than redis-py and the Go client.
 - The older promise check, of 85 schedules, which needs six cores.
