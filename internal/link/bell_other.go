@@ -47,3 +47,6 @@ func (b *Bell) Close() error {
 	b.timer.Stop()
 	return nil
 }
+
+// Doze is Wait, which here costs nothing between rings.
+func (b *Bell) Doze() { b.Wait() }
