@@ -194,3 +194,28 @@ func TestARestoredClusterChangesMembersBesideTheLastRelease(t *testing.T) {
 	load.stop()
 	must(t, c.Crashes())
 }
+
+// The founders have yet to read the new file, and the second new node reaches them before the first.
+func TestNodesThatAreAppendedTogetherKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 1, Replicas: 1, Direct: true})
+	founder, oldFile := c.Node("n0"), filepath.Join(t.TempDir(), "cluster.toml")
+	must(t, errors.Join(founder.Stop(), os.WriteFile(oldFile, c.Config().Marshal(), 0o644)))
+	first, err := c.AddNode(founder.Zone)
+	must(t, err)
+	second, err := c.AddNode(founder.Zone)
+	founder.ExtraFlags = []string{"--cluster", oldFile}
+	must(t, errors.Join(err, first.Kill(), founder.Start()))
+
+	var known cluster.Description
+	eventually(t, func() error {
+		body, err := founder.Get(t.Context(), "/cluster")
+		if err = cmp.Or(err, json.Unmarshal(body, &known)); err == nil && !slices.Contains(known.Config().Names(), second.Name) {
+			err = fmt.Errorf("%s is not yet recorded", second.Name)
+		}
+		return err
+	})
+	if got, want := known.Config().Names(), c.Config().Names(); !slices.Equal(got, want) {
+		t.Errorf("the catalog numbers the nodes %v, and their file %v", got, want)
+	}
+}

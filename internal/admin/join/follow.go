@@ -48,7 +48,7 @@ func (a Applicant) Follow(ctx context.Context, n *node.Node) {
 			seeds := a.seeds(known)
 			described, seed, err := a.ask(ctx, known, seeds[:min(len(seeds), len(a.Seeds)+mostFollowed)])
 			if listed, _ := a.find(described); err == nil && due && described.Register.Cluster != 0 && listed.SamePlace(self) {
-				if described, err = a.petition(ctx, described, seed, petition); err == nil {
+				if described, err = a.petitionInOrder(ctx, described, seed, petition); err == nil {
 					published.note(petition)
 				}
 			}
@@ -62,6 +62,18 @@ func (a Applicant) Follow(ctx context.Context, n *node.Node) {
 		case <-ticks:
 		}
 	}
+}
+
+// petitionInOrder first publishes the unrecorded nodes that the file lists before the petition's. The seed's
+// file may lack them, and the later node would then take another's ID, so that both had to start again.
+func (a Applicant) petitionInOrder(ctx context.Context, known cluster.Description, seed cluster.Node, p cluster.Petition) (cluster.Description, error) {
+	for _, earlier := range known.Config().Nodes {
+		if earlier.ID < p.Node.ID && provisional(known, earlier) {
+			// If that fails, the order changes, which costs only the restarts.
+			known, _ = a.petition(ctx, known, seed, cluster.Petition{Kind: cluster.Publish, Node: earlier})
+		}
+	}
+	return a.petition(ctx, known, seed, p)
 }
 
 // published is what of its cluster file a process need not have recorded again. So two nodes
