@@ -14,6 +14,7 @@ one. That was already the rule for a short list. Only the first voter of each gr
 A restored cluster does not wait for a node that it refuses for its founding (`33f0bba`). The first form of the fix did, and an existing test caught that.
 
 If the founders also have a cluster file that lacks the members, and none of those calls them, no fix is possible. Their disks, files and messages are then exactly those of a new cluster.
+Joining by a seed makes that easier to reach, since no file need list a node that joined. It is one of [the limits of promise 6](../../docs/guarantees.md#6-an-old-or-empty-disk-costs-time-never-an-answer).
 
 **Cost.** A birth needs every node of the cluster file that is not marked `retired`, and each group's first voter must reach them all. `status` names the nodes that have not
 answered. A node of an earlier cluster that the file does not list, and that calls under the same key, holds the birth up until it is stopped. In the simulator the first leaders come after 1.3 s in the place of 1.1 s, with 60 nodes and with 600. Simulating the birth of 600 nodes and 120 groups took 42 s of one processor
