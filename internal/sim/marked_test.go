@@ -19,6 +19,13 @@ func markSchedule(t *testing.T, seed int, f *faults) {
 	}
 }
 
+// markCatalogSchedule does the same for TestSchedulesWithACatalog.
+func markCatalogSchedule(t *testing.T, seed int, f *faults) {
+	if seed == 741 {
+		f.takeKnown = func(probes *[]*Call) { knownbug.Expect(t, "K102", takeFirstMisdated(f.Cluster, probes)) }
+	}
+}
+
 // takeFirstInDoubt takes out those of the first round of probes that ended as UNKNOWN
 // after they were sent on. The other probes are judged as usual.
 func takeFirstInDoubt(c *Cluster, probes *[]*Call) (symptom error) {
@@ -30,12 +37,29 @@ func takeFirstInDoubt(c *Cluster, probes *[]*Call) (symptom error) {
 		if p.BeganAt != firstRound {
 			return false
 		}
-		c.RunUntil(AnswerWithin, func() bool { return p.Ended })
-		inDoubt := strings.HasPrefix(p.Reply, "-UNKNOWN the write was sent on")
-		if inDoubt {
-			symptom = errors.Join(symptom, fmt.Errorf("a write at %s at %.3f s got %q", p.Node.Name, p.BeganAt.Seconds(), p.Reply))
-		}
-		return inDoubt
+		inDoubt := awaitSymptom(c, p, "-UNKNOWN the write was sent on")
+		symptom = errors.Join(symptom, inDoubt)
+		return inDoubt != nil
 	})
 	return symptom
+}
+
+// takeFirstMisdated takes out the first probe that was taken for misdated, since a leap of the
+// log's clock passes at once. The other probes are judged as usual.
+func takeFirstMisdated(c *Cluster, probes *[]*Call) error {
+	for i, p := range *probes {
+		if symptom := awaitSymptom(c, p, "-UNKNOWN the write was dated over a minute"); symptom != nil {
+			*probes = slices.Delete(*probes, i, i+1)
+			return symptom
+		}
+	}
+	return nil
+}
+
+// awaitSymptom waits for a probe, and describes it if its reply begins with the given text.
+func awaitSymptom(c *Cluster, p *Call, reply string) (symptom error) {
+	if c.RunUntil(AnswerWithin, func() bool { return p.Ended }); !strings.HasPrefix(p.Reply, reply) {
+		return nil
+	}
+	return fmt.Errorf("a write at %s at %.3f s got %q", p.Node.Name, p.BeganAt.Seconds(), p.Reply)
 }

@@ -21,6 +21,21 @@ The first guess was an origin whose estimate is stale, as in [A5](A5-stale-date-
 
 By reading, any leap of the earliest bound by over a minute does the same, as when a right clock joins a bare majority that has a slow one. That was not staged.
 
+**A leap spreads from group to group.** At `d1623d5`, case 741 of `TestSchedulesWithACatalog` fails in the same way. A node has one steady time for all its replicas, so it carries a leap into its other groups.
+
+| Time | What happens |
+| --- | --- |
+| 13.3 to 1213.3 s | All running nodes freeze. The groups then hold to a steady time that is 1,200 s behind |
+| 1225.19 s | `n5` and `n6` have lost power, and with it their steady times. They are a majority of group 1, which goes by their wall clocks. Its third voter, `n4`, follows |
+| 1228.571 s | `n3` dates a write to group 2 at 28.569 s. The leader, `n7`, dates its own at 28.568 s. The link between them takes 290 ms |
+| 1228.78 s | `n8` hears `n4` as a fellow voter of the catalog, and follows its steady time (`Clock.settle`). `n7` follows `n8`, and by 1228.79 s group 2 has moved on by 1,200 s |
+| 1228.86 s | The write is logged as entry 110. All three replicas refuse it, as they do entry 108, a transaction that `n7` dated just before the leap |
+| 1228.88 s | The next writes at `n3` and `n7` have the new date, and are served |
+
+The catalog is new, and is the path that this leap took. If its voters do not follow each other there, the leap comes 0.45 s later and the case passes. So it is one more path, and whether it makes the bug more frequent was not counted.
+The fault does not need it. The code that keeps the time and dates writes is as at `fb9de24`, which has no catalog. There the staged test was run once with two groups of three that share one voter,
+and the returning node in only the second: 10 of 240 writes to the first group failed.
+
 **Fix.** None has been tried. These were considered, and none is both small and safe.
 
 - *A new ID after the refusal.* One replica's refusal does not prove that the others refused (S21), and an earlier attempt may have been applied before the leap. The write could run twice.
@@ -31,6 +46,6 @@ By reading, any leap of the earliest bound by over a minute does the same, as wh
 **Cost.** None yet.
 
 **Test.** `go test ./internal/core -v -run OutlastALeap` is marked as expected to fail, and shows the bug: 9 of 240 writes fail, on links of 40 ms. It fails as usual if one of those was applied, or if the next write is not served.
-Case 761 is marked too, until this is fixed or the case is [drawn anew](T3-simulator-passes-by-luck.md).
+Cases 761 and 741 are marked too, until this is fixed or they are [drawn anew](T3-simulator-passes-by-luck.md).
 
 **Review.** There is no fix to review. A model made the trace.
