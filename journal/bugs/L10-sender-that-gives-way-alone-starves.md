@@ -43,5 +43,8 @@ as without the fix. All the sweeps of narrow lines pass with the bound. It drew 
 So the wait is older, and [the shorter deadline](../deadline.md) is what turns it into `UNKNOWN`. That is a cost of the deadline. The case is marked.
 A second reader, a model, ran 120 cases of that shape: 4 fail at 3f89889 (1038, 4278, 6858 and 6978), and 2 at level 4. They match this bug by their symptom and their line, and none is traced to its cause.
 
-**Case 18 now fails in spite of its mark.** Since reads ask only the nearest majority it is drawn anew: 18 writes of n2 and n3 wait out their deadline, and the mark covers ten. The mark was not widened.
+**Case 18 now fails in spite of its mark.** Since `71fdd18` it is drawn anew: 18 writes of n2 and n3 wait out their deadline, and the mark covers ten. The mark was not widened.
+The first guess blamed reads that ask only the nearest majority, but the counts are the same before and after that change. Bisection found the comparison of [vitals](../sick-nodes.md): `n1` and `n4` exchange 22 small messages,
+and with those taken out four writes fail, as before. Both nodes are in one zone, so none of the messages crosses a narrow line, and no node counts as sick. The trace is that of `fb9de24` until 6.12 s,
+three seconds into the overload, and the same four writes of `n2` fail first. The other 14 have not been traced within the link.
 Of 60 fresh cases of that shape (`-first 318 -cases 3600 -shards 60`), one fails at `fb9de24` (2898, with 14 writes) and none at `9bff065`. So the bug is no more common than it was, as far as 60 cases show.
