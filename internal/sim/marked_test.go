@@ -22,7 +22,16 @@ func markSchedule(t *testing.T, seed int, f *faults) {
 // markCatalogSchedule does the same for TestSchedulesWithACatalog.
 func markCatalogSchedule(t *testing.T, seed int, f *faults) {
 	if seed == 741 {
-		f.takeKnown = func(probes *[]*Call) { knownbug.Expect(t, "K102", takeFirstMisdated(f.Cluster, probes)) }
+		f.takeKnown = func(probes *[]*Call) {
+			knownbug.Expect(t, "K102", takeOne(f.Cluster, probes, "-UNKNOWN the write was dated over a minute"))
+		}
+	}
+}
+
+// markSickSchedule does the same for TestSchedulesOfSickHosts.
+func markSickSchedule(t *testing.T, seed int, f *faults) {
+	if seed == 271 {
+		f.takeKnownOnceHealed = func(probes *[]*Call) { knownbug.Expect(t, "L2", takeOne(f.Cluster, probes, "-TRYAGAIN overloaded")) }
 	}
 }
 
@@ -44,11 +53,10 @@ func takeFirstInDoubt(c *Cluster, probes *[]*Call) (symptom error) {
 	return symptom
 }
 
-// takeFirstMisdated takes out the first probe that was taken for misdated, since a leap of the
-// log's clock passes at once. The other probes are judged as usual.
-func takeFirstMisdated(c *Cluster, probes *[]*Call) error {
+// takeOne takes out the first probe whose reply begins with the given text. The other probes are judged as usual.
+func takeOne(c *Cluster, probes *[]*Call, reply string) error {
 	for i, p := range *probes {
-		if symptom := awaitSymptom(c, p, "-UNKNOWN the write was dated over a minute"); symptom != nil {
+		if symptom := awaitSymptom(c, p, reply); symptom != nil {
 			*probes = slices.Delete(*probes, i, i+1)
 			return symptom
 		}

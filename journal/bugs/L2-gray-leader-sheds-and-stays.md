@@ -16,6 +16,19 @@ Case 6226 of `TestGrayGraphs` shows the same without narrow lines, since `9a5352
 each, although only 2 to 9 KB wait for its links, because `appendsCongested` also counts all that is uncommitted. Counting only the waiting bytes and other groups' uncommitted ones was tried.
 That case then passed, but case 53 of `TestLinesTooNarrowForTheLoad` left 15 writes in doubt, so it was not kept. The case is marked as expected to fail, for those writes alone.
 
+At `d1623d5`, case 271 of `TestSchedulesOfSickHosts` has the same cause in a milder form: an origin sheds for a link that was cut for its loss, and goes on for 0.9 s after the link has healed. No line is narrow.
+
+| Time | What happens |
+| --- | --- |
+| 15.97 s | The link from `n1` to `n3` begins to lose 90%. `n3` leads from 17.77 s |
+| 26.10 to 27.97 s | `n1` takes the loss for a full line, though no queue stands. It cuts that link's rate again and again, to 16 kB/s |
+| 28.307 s | Everything heals. The replicas are ready 0.1 s later, and the test then writes at each |
+| 28.72 s | The rate has grown to 77 kB/s, and 5 KB wait, so the link still counts as congested. `n1` holds 20 KB of requests, over the 16 KiB up to which `mayOutwait` lets a write wait. The probe is shed |
+| 28.93 s | It gets `TRYAGAIN overloaded`, and was never sent |
+
+Promise 5 is not broken, since `n1` had been well connected for only 0.1 s of its ten. Only that one probe is marked. The pacer, its proof and `attempts.go` are as at `fb9de24`, and the case fails alike with no vitals sent.
+The test is newer than that commit, so the case could not be run there.
+
 **Cost.** An overload that meets a cut link may cost a handover.
 
 **Test.** `go test ./internal/sim -v -run RelayIsChoked` was seen to fail without `8b6bcb3`, and passes with it, on 40 other seeds too. What is left
