@@ -61,6 +61,19 @@ A raw call keeps the processor, so the server gives Go two more than it otherwis
 
 The host disturbed the first run of the first two rows. A quiet group costs a fifth less. The peaks did not move, and the tail at 50,000 may be worse.
 
+## An idle loop dozes
+
+The 15% above was measured on five nodes. With 600 idle nodes on 32 cores, `bcfb09c` took 1.85 times the processor time of `3f89889`. A thread that keeps its processor keeps Go's monitor awake, which then preempts it.
+So below 600 inputs a second one thread runs all the turns, and waits in Go's poller (`Bell.Doze`). That threshold is an estimate of where the two costs meet, and no other was tried.
+
+| 600 idle nodes, against `3f89889` | Before | With dozing |
+| --- | --- | --- |
+| Processor time | 1.85 | 1.51 |
+| Time to form | 1.81 | 1.36 |
+
+Each column is its own series of three alternating runs ([the figures](speed-after-rows-and-turns.md)). **The rest of the regression is open, and not traced.** Idle nodes also send 15 to 40% more packets, so the catalog and the exchange of vitals are suspects,
+as are the two extra processors. With dozing, a quiet group under the referee cost 0.92 of `3f89889`, against the 0.71 above from another load generator. Whether dozing gave some of that gain back was not measured.
+
 ## Work in place, and a poll of a majority
 
 The loop runs small reads and writes itself if their rows are in memory, and answers in the same turn. It hands work over if any earlier result of the group is outstanding, after 1 ms of such work
