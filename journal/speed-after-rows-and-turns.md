@@ -1,7 +1,7 @@
 # Speed after rows and turns
 
 2027-01-08. `3f89889` is the release. `bcfb09c` adds [rows](rows.md), [two threads for the loop](turns.md), a [watcher](notices-of-death.md), the [catalog](catalog.md) and the rest of level 4.
-*Dozing* is `2917e6c`, a trial on a slightly later commit, in which an idle loop waits in Go's poller.
+*Dozing* is `2917e6c`, a slightly later commit, in which an idle loop waits in Go's poller. That change was kept.
 
 - **No aim that we measured is met.** One group's peak rate has not moved. A request there costs 0.95 of what it did, and 0.87 with only writes.
 - **The whole load is no better, and through loss and a cut it is worse.** It costs 3% more, and up to 0.43% of requests failed, against 0.04%.
