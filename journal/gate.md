@@ -68,6 +68,20 @@ The test runs alone, which would explain why no other failed. This cause is infe
 
 `race_promises`, `race_slow_units`, `model` and `fuzz` have not run as jobs on level 4. The simulator now needs about 24,000 core-seconds, where it needed 14,000, and a mutant takes longer too, since the tests of `kv` have grown.
 
+## The runs after rows, turns and the catalog
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `.ci/run full`, on 16 cores | `fb9de24` | 107 minutes. Only the two jobs of mutants failed ([T12](bugs/T12-five-rules-had-no-test.md)). |
+| Four jobs of the gate, on busy cores | `953556a` | Three failures, all fixed: [S23](bugs/S23-status-waits-for-the-manifest.md), [H30](bugs/H30-watcher-misses-an-early-death.md), and a test that took the catalog for a group of keys. |
+| `race_sample`, `units`, `slow_units` and `loads` | `aa1a32b` | All passed but four cases of `test/heavy`, whose nodes now have [larger caches](test-changes.md). |
+| `race_operations` and `promises` | `bcfb09c` | All passed but two schedules ([M10](bugs/M10-appended-nodes-change-places.md)), which passed after its fix. |
+| `simulator`, at first beside other jobs | `d1623d5` | Four cases failed, none for a loss or a wrong answer. Two are now marked, for K102 and L2. **Two still fail:** case 18 of `TestLinesTooNarrowForTheLoad` (L10), and case 30 of `TestRivalOrdersAmongFaults` (O44). |
+| The gate, in a clean clone on 32 cores | `8fa8c9d` | It passed in 725 s. The new test of a thousand simulated nodes kept one core for minutes, so it now runs only in the full checks. |
+| `lint`, both samples, both screens, `race_clients`, a third of `race_promises`, and `loads` | `fd22d23` | One case of `loads` failed, and is open ([S24](bugs/S24-large-writes-pass-a-gigabyte.md)). |
+
+`model`, `fuzz`, `race_slow_units` and the jobs of mutants have not run since `fb9de24`. Each new mutant was run only by its writer, with narrow tests.
+
 ## What can still fail the gate
 
 - A limit on time that is missed during a measured stall is `STARVED`, which fails with `HOLDFAST_FULL=1`, and so in the gate.
