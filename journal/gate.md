@@ -78,7 +78,7 @@ The test runs alone, which would explain why no other failed. This cause is infe
 | `race_operations` and `promises` | `bcfb09c` | All passed but two schedules ([M10](bugs/M10-appended-nodes-change-places.md)), which passed after its fix. |
 | `simulator`, at first beside other jobs | `d1623d5` | Four cases failed, none for a loss or a wrong answer. Two are now marked, for K102 and L2. **Two still fail:** case 18 of `TestLinesTooNarrowForTheLoad` (L10), and case 30 of `TestRivalOrdersAmongFaults` (O44). |
 | The gate, in a clean clone on 32 cores | `8fa8c9d` | It passed in 725 s. The new test of a thousand simulated nodes kept one core for minutes, so it now runs only in the full checks. |
-| `lint`, both samples, both screens, `race_clients`, a third of `race_promises`, and `loads` | `fd22d23` | One case of `loads` failed, and is open ([S24](bugs/S24-large-writes-pass-a-gigabyte.md)). |
+| `lint`, both samples, both screens, `race_clients`, a third of `race_promises`, and `loads` | `fd22d23` | One case of `loads` failed, and is open ([S24](bugs/S24-large-writes-pass-a-gigabyte.md)). That job was stopped after 14 minutes, before its end, for lack of time. |
 
 `model`, `fuzz`, `race_slow_units` and the jobs of mutants have not run since `fb9de24`. Each new mutant was run only by its writer, with narrow tests.
 
