@@ -1,12 +1,10 @@
 package core_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
@@ -33,11 +31,7 @@ func TestARejectedCopyThatMissedTheNamedOnesRemovalIsRebuilt(t *testing.T) {
 	if c.Err() != nil {
 		t.Fatal(c.Err())
 	}
-	var symptom error
-	if status, _ := rejected.Status(0); status.Dispute != nil && status.Dispute.Named == named.Name {
-		symptom = fmt.Errorf("%s still waits for %s, which is no member", rejected.Name, named.Name)
-	} else if status.Dispute != nil || status.DataLost {
+	if status, _ := rejected.Status(0); status.Dispute != nil || status.DataLost {
 		t.Fatalf("%s should have been rebuilt, and its status is %+v", rejected.Name, status)
 	}
-	knownbug.Expect(t, "O44", symptom)
 }

@@ -1,6 +1,6 @@
 # O44. A rejected copy waits for a named one that has been removed
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** At `d1623d5`, case 30 of `TestRivalOrdersAmongFaults` ends with "has not recovered within 10s". The learner `n2` refuses a snapshot every second, for as long as the run lasts.
 The other replicas go on. No check found a loss or a wrong answer.
@@ -18,11 +18,13 @@ A replica that is behind the log gets a newer list only with a snapshot, so each
 The fault is older: the staged test shows it at `fb9de24` too, and `namedCopy` is the same at `3f89889`. Case 30 passes at `fb9de24`, where it draws no removal of `n5`.
 In the staged test the replica that waits is a voter, so the group can bear one failure fewer.
 
-**Fix.** None is in. One was tried: `namedCopy` also returns zero if `!g.core.known.Members[g.id].IsVoter(named)`. The staged test then shows nothing, and case 30 and four other tests of named copies pass.
-It needs `MembersOf`, for the catalog's sake, and a review of whether that list can be older than the replica's own. No sweep was run with it.
+**Fix.** `namedCopy` goes by the list that the node has heard, if that is newer than both the replica's own and the verdict. Only committed lists are announced.
 
-**Cost.** None yet.
+A first form trusted the heard list at any age. But that list may date from before the verdict, at a time when the named node had been removed and not yet added again.
+The replica would then have taken a snapshot from another kept copy, while the named one was a voter.
 
-**Test.** `go test ./internal/core -v -run MissedTheNamedOnesRemoval` is marked as expected to fail, and shows the bug. Case 30 is not marked, and fails.
+**Cost.** None.
 
-**Review.** There is no fix to review. A model made the trace.
+**Test.** `go test ./internal/core -run MissedTheNamedOnesRemoval` fails without the fix, as did case 30.
+
+**Review.** A model made the trace, and another the fix.
