@@ -56,10 +56,13 @@ func (c *Config) PlaceCatalog(nodes []Node, placement []Members) []NodeID {
 // HasCatalog reports whether the cluster is known to have a catalog. One of the third level has none.
 func (d *Directory) HasCatalog() bool { return d.Catalog.Index != 0 }
 
-// MembersOf returns the members of a group, which may be the catalog.
+// MembersOf returns the members of a group, which may be the catalog. One that is unknown or removed has none.
 func (d *Directory) MembersOf(g GroupID) Members {
 	if g == CatalogID {
 		return d.Catalog
+	}
+	if int(g) >= len(d.Members) {
+		return Members{}
 	}
 	return d.Members[g]
 }
@@ -69,11 +72,12 @@ func (d *Directory) SetMembers(g GroupID, members Members) {
 	if g == CatalogID {
 		d.Catalog = members
 	} else {
+		d.MakeRoomFor(g)
 		d.Members[g] = members
 	}
 }
 
-// AllGroups yields each group with its members, in the order of their IDs, and so the catalog last.
+// AllGroups yields each group with its members, in the order of their IDs, and so the catalog last. Those that were removed are among them.
 func (d *Directory) AllGroups() iter.Seq2[GroupID, Members] {
 	return func(yield func(GroupID, Members) bool) {
 		for g, members := range d.Members {

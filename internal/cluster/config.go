@@ -59,6 +59,7 @@ type Node struct {
 
 // Config is a checked cluster file. It is never changed once built.
 type Config struct {
+	// Groups is how many the cluster was born with. See GroupIDs for those that it has now.
 	Groups          int
 	Replicas        int
 	ElectionTimeout time.Duration
@@ -75,6 +76,9 @@ type Config struct {
 	// ReplaceAfter is zero unless the file gives it. See ReplacesAfter.
 	ReplaceAfter time.Duration
 	Nodes
+	// GroupRecords and MovedSlots are in no file. Description.Config fills them in.
+	GroupRecords []GroupRecord
+	MovedSlots   []SlotRange
 }
 
 // ReplacesAfter is how long a voter must be silent before a spare takes its place.

@@ -13,25 +13,29 @@ import (
 type Description struct {
 	File     *Config
 	Register Register
+	// MovedSlots is what SlotTable.Moved gives.
+	MovedSlots []SlotRange
 	// FileIsCopy says that File was read from a seed or a data directory, and not from a file that an operator keeps.
 	FileIsCopy bool
 }
 
-// Config returns the file's settings with all the cluster's nodes. See Register.Merge.
+// Config returns the file's settings with all the cluster's nodes, groups and slots. See Register.Merge.
 func (d Description) Config() *Config {
 	config := *d.File
 	config.Nodes = d.Register.Merge(d.File.Nodes, d.FileIsCopy)
+	config.GroupRecords, config.MovedSlots = d.Register.Groups, d.MovedSlots
 	return &config
 }
 
 type descriptionJSON struct {
 	File string `json:"cluster_file"`
 	Register
+	MovedSlots []SlotRange `json:"moved_slots,omitempty"`
 }
 
 // MarshalJSON implements json.Marshaler.
 func (d Description) MarshalJSON() ([]byte, error) {
-	return json.Marshal(descriptionJSON{string(d.File.Marshal()), d.Register})
+	return json.Marshal(descriptionJSON{string(d.File.Marshal()), d.Register, d.MovedSlots})
 }
 
 // UnmarshalJSON implements json.Unmarshaler, and checks what it reads.
@@ -44,8 +48,8 @@ func (d *Description) UnmarshalJSON(text []byte) error {
 	if err != nil {
 		return err
 	}
-	register, err := Register{Cluster: read.Cluster}.With(read.Records)
-	*d = Description{File: file, Register: register, FileIsCopy: true}
+	register, err := Register{Cluster: read.Cluster}.With(read.Since(0))
+	*d = Description{File: file, Register: register, MovedSlots: read.MovedSlots, FileIsCopy: true}
 	return err
 }
 
@@ -62,13 +66,13 @@ func (d Description) Updated(other Description) Description {
 	if d.Register.Cluster == 0 || other.Register.Revision > d.Register.Revision {
 		d.Register = other.Register
 	}
-	d.File = d.FileInForce()
+	d.File, d.MovedSlots = d.FileInForce(), d.File.FirstSlots().With(d.MovedSlots).With(other.MovedSlots).Moved()
 	return d
 }
 
 // WithFile returns the description after an edit of the cluster file, or says why a running node cannot take that.
 func (d Description) WithFile(file *Config) (Description, error) {
-	next := Description{File: file, Register: d.Register}
+	next := Description{File: file, Register: d.Register, MovedSlots: d.MovedSlots}
 	switch merged := next.Config(); {
 	case file.Identity() != d.File.Identity():
 		return d, file.Extends(d.File)

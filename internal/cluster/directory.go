@@ -48,21 +48,38 @@ func (nodes Nodes) Named(name string) (Node, error) {
 // file, so that nothing else need change when nodes, groups or slots come from elsewhere.
 type Directory struct {
 	Nodes
-	// Members has an element for each group of keys, at its ID. A group need not own any slot.
+	// Members has an element for each group of keys, at its ID. A group need not own any slot. The index of
+	// its list is RemovedIndex if it was removed, and zero if the node has yet to learn who founded it.
 	Members []Members
 	// Catalog has no members until the cluster has one.
 	Catalog Members
 	Slots   *SlotTable
+	// Open lists, in order, the groups that the register is known to let take slots. It is never changed in place.
+	Open []int
 }
 
 // FirstDirectory returns the file's nodes, with the groups and slots of the cluster's birth.
 func (c *Config) FirstDirectory() Directory {
-	return Directory{Nodes: c.Nodes, Members: c.FirstPlacement(), Slots: c.FirstSlots()}
+	return Directory{Nodes: c.Nodes, Members: c.FirstPlacement(), Slots: c.FirstSlots(), Open: c.GroupsThatAre(GroupOpen)}
 }
 
 // HasGroup reports whether a number, which may have come from outside, is the ID of a group.
 func (d Directory) HasGroup(id int) bool {
-	return id >= 0 && id < len(d.Members) || id == int(CatalogID) && d.HasCatalog()
+	return id >= 0 && id <= int(CatalogID) && len(d.MembersOf(GroupID(id)).Voters) > 0
+}
+
+// WasRemoved reports whether a group is known to be gone for good.
+func (d Directory) WasRemoved(g GroupID) bool { return d.MembersOf(g).Index == RemovedIndex }
+
+// TakesSlots reports whether a move to a group may begin. Its own log has the last word.
+func (d Directory) TakesSlots(g GroupID) bool {
+	_, open := slices.BinarySearch(d.Open, int(g))
+	return open && !d.WasRemoved(g)
+}
+
+// MakeRoomFor gives a group of keys, and all those before it, an element of Members.
+func (d *Directory) MakeRoomFor(g GroupID) {
+	d.Members = append(d.Members, make([]Members, max(0, int(g)+1-len(d.Members)))...)
 }
 
 // Clone returns a directory that later changes of members do not reach.

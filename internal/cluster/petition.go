@@ -15,6 +15,8 @@ type Petition struct {
 	After uint64 `json:"after,omitempty"`
 	// Settings is for Configure.
 	Settings string `json:"settings,omitempty"`
+	// Groups is for the petitions about groups. Only AddGroups needs more of them than their IDs.
+	Groups []GroupRecord `json:"groups,omitempty"`
 }
 
 // PetitionKind is what a Petition asks for.
@@ -58,13 +60,24 @@ func ErrMember(name string, g GroupID) error {
 // maxLeft bounds Record.Left. The first place is always kept, since the oldest cluster files give it.
 const maxLeft = 16
 
-// Decide returns the records of the next revision, or none if the petition is granted already. Nodes is what Merge
-// gave. Any provisional ID among them is made firm too, since the groups of an earlier release may be using it.
-func (r Register) Decide(nodes Nodes, p Petition) ([]Record, error) {
+// Decide returns the records of the next revision, or none if the petition is granted already.
+// Any provisional ID of a node is made firm too, since a group may be using it.
+func (d Description) Decide(p Petition) (changes Changes, err error) {
+	r, config := d.Register, d.Config()
 	next := Register{Records: slices.Clone(r.Records), Revision: r.Revision + 1}
-	for _, n := range nodes[len(r.Records):] {
+	for _, n := range config.Nodes[len(r.Records):] {
 		next.Records = append(next.Records, Record{Node: n, Revision: next.Revision})
 	}
+	if !p.IsAboutGroups() {
+		changes.Nodes, err = r.decideNode(next, config.Nodes, p)
+	} else if changes.Groups, err = config.DecideGroups(p, next.Revision); !changes.IsEmpty() {
+		changes.Nodes = next.Since(r.Revision).Nodes
+	}
+	return changes, err
+}
+
+// decideNode is Decide for a petition about a node. Next is the coming revision so far, and nodes is what Merge gave.
+func (r Register) decideNode(next Register, nodes Nodes, p Petition) ([]Record, error) {
 	record, known := next.Named(p.Node.Name)
 	if p.Kind == Configure {
 		record, known = next.Records[0], true
@@ -79,7 +92,7 @@ func (r Register) Decide(nodes Nodes, p Petition) ([]Record, error) {
 			record.Joined = next.Revision
 		}
 		next.Records = append(next.Records, record)
-		return next.Since(r.Revision), nodes.admit(record.Node)
+		return next.Since(r.Revision).Nodes, nodes.admit(record.Node)
 	}
 	changed, err := record.grant(p, nodes[record.ID-1], next.Revision)
 	if err != nil || !changed && record.Revision <= r.Revision {
@@ -89,7 +102,7 @@ func (r Register) Decide(nodes Nodes, p Petition) ([]Record, error) {
 		err = nodes.admit(record.Node)
 	}
 	next.Records[record.ID-1] = record
-	return next.Since(r.Revision), err
+	return next.Since(r.Revision).Nodes, err
 }
 
 // grant changes the record of a known node. Listed is that node as Merge gave it.

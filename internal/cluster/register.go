@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,13 +18,15 @@ func (id ID) Admits(other ID) bool { return Birth(id).Admits(Birth(other)) }
 
 func (id ID) String() string { return fmt.Sprintf("%08x", uint32(id)) }
 
-// Register is what the catalog has decided about the cluster's nodes. It is empty until a node is added or
-// forgotten. Each decision makes the next revision, so two copies with one revision are the same. It is never changed in place.
+// Register is what the catalog has decided about the cluster's nodes and groups. It is empty until one is added or
+// removed. Each decision makes the next revision, so two copies with one revision are the same. It is never changed in place.
 type Register struct {
 	Cluster  ID     `json:"cluster,omitempty"`
 	Revision uint64 `json:"revision,omitempty"`
 	// Records are in the order of their IDs, with no gap.
 	Records []Record `json:"nodes,omitempty"`
+	// Groups are in the order of their IDs too.
+	Groups []GroupRecord `json:"groups,omitempty"`
 }
 
 // Record is one node in a Register.
@@ -38,19 +41,33 @@ type Record struct {
 	Settings string `json:"settings,omitempty"`
 }
 
-// EncodeRecords returns the form in which the catalog stores records, and nodes send them.
-func EncodeRecords(records []Record) []byte {
-	text, err := json.Marshal(records)
-	if err != nil {
-		panic(err) // a record holds only strings, numbers and booleans
-	}
-	return text
+// Changes are the records of one revision, or of several that follow each other.
+type Changes struct {
+	Nodes  []Record
+	Groups []GroupRecord
 }
 
-// DecodeRecords reads what EncodeRecords wrote.
-func DecodeRecords(text []byte) (records []Record, ok bool) {
-	err := json.Unmarshal(text, &records)
-	return records, err == nil
+// IsEmpty reports whether nothing changes.
+func (c Changes) IsEmpty() bool { return len(c.Nodes)+len(c.Groups) == 0 }
+
+// Encode returns the form in which the catalog stores changes, and nodes send them: a line of nodes, and one of groups if there are any.
+func (c Changes) Encode() []byte {
+	nodes, errNodes := json.Marshal(c.Nodes)
+	groups, errGroups := json.Marshal(c.Groups)
+	if err := errors.Join(errNodes, errGroups); err != nil {
+		panic(err) // a record holds only strings, numbers and booleans
+	}
+	if len(c.Groups) == 0 {
+		return nodes
+	}
+	return slices.Concat(nodes, []byte("\n"), groups)
+}
+
+// DecodeChanges reads what Encode wrote.
+func DecodeChanges(text []byte) (c Changes, ok bool) {
+	nodes, groups, hasGroups := bytes.Cut(text, []byte("\n"))
+	ok = json.Unmarshal(nodes, &c.Nodes) == nil && (!hasGroups || json.Unmarshal(groups, &c.Groups) == nil)
+	return c, ok
 }
 
 // SamePlace reports whether two nodes have the same three addresses.
@@ -85,14 +102,17 @@ func (r Register) Named(name string) (Record, bool) {
 }
 
 // Since returns the records that have changed after a revision.
-func (r Register) Since(revision uint64) []Record {
-	return slices.DeleteFunc(slices.Clone(r.Records), func(record Record) bool { return record.Revision <= revision })
+func (r Register) Since(revision uint64) Changes {
+	return Changes{
+		slices.DeleteFunc(slices.Clone(r.Records), func(record Record) bool { return record.Revision <= revision }),
+		slices.DeleteFunc(slices.Clone(r.Groups), func(record GroupRecord) bool { return record.Revision <= revision }),
+	}
 }
 
 // With returns the register after some changes, which must be all that Since gives for its revision or an earlier one.
-func (r Register) With(changes []Record) (Register, error) {
-	next := Register{Cluster: r.Cluster, Revision: r.Revision, Records: slices.Clone(r.Records)}
-	for _, change := range changes {
+func (r Register) With(changes Changes) (Register, error) {
+	next := Register{Cluster: r.Cluster, Revision: r.Revision, Records: slices.Clone(r.Records), Groups: slices.Clone(r.Groups)}
+	for _, change := range changes.Nodes {
 		switch at := int(change.ID) - 1; {
 		case change.Revision <= r.Revision:
 		case at == len(next.Records) && at < MaxNodes:
@@ -101,6 +121,18 @@ func (r Register) With(changes []Record) (Register, error) {
 			next.Records[at] = change
 		default:
 			return r, errors.New("the changes do not follow from this register")
+		}
+		next.Revision = max(next.Revision, change.Revision)
+	}
+	for _, change := range changes.Groups {
+		switch at, found := findGroup(next.Groups, change.ID); {
+		case change.ID >= CatalogID:
+			return r, fmt.Errorf("no group can have the ID %d", change.ID)
+		case change.Revision <= r.Revision:
+		case found:
+			next.Groups[at] = change
+		default:
+			next.Groups = slices.Insert(next.Groups, at, change)
 		}
 		next.Revision = max(next.Revision, change.Revision)
 	}

@@ -30,7 +30,7 @@ func fileOf(names ...string) *Config {
 
 func (d *Description) petition(kind PetitionKind, n Node) error {
 	record, _ := d.Register.Named(n.Name)
-	changes, err := d.Register.Decide(d.Config().Nodes, Petition{Kind: kind, Node: n, After: record.Joined})
+	changes, err := d.Decide(Petition{Kind: kind, Node: n, After: record.Joined})
 	if err == nil {
 		d.Register, err = d.Register.With(changes)
 	}

@@ -28,7 +28,7 @@ func (r *registrar) catalogIsLed() bool {
 
 // seekID runs at every tick.
 func (r *registrar) seekID() {
-	if r.config.Register.Cluster != 0 || !r.known.HasCatalog() || r.take(cluster.ID(r.Replicas.birth(cluster.CatalogID)), nil) {
+	if r.config.Register.Cluster != 0 || !r.known.HasCatalog() || r.take(cluster.ID(r.Replicas.birth(cluster.CatalogID)), cluster.Changes{}) {
 		return
 	}
 	mustAsk := r.seeker.metOne || r.Replicas.find(cluster.CatalogID) == nil

@@ -33,18 +33,18 @@ func (c *Core) Petition(p cluster.Petition) (done bool, err error) {
 	if c.config.Register.Cluster == 0 && c.known.HasCatalog() {
 		return false, nil
 	}
-	changes, err := c.config.Register.Decide(c.known.Nodes, p)
-	if err == nil && len(changes) > 0 {
+	changes, err := c.Description().Decide(p)
+	if err == nil && !changes.IsEmpty() {
 		err = c.registrar.objection(p)
 	}
 	if err != nil {
 		return false, cluster.Refused{Reason: err}
 	}
 	// A group of an earlier release may be using an ID that this node's cluster file lacks.
-	if len(changes) > 0 && !c.Directory.Incomplete() {
+	if !changes.IsEmpty() && !c.Directory.Incomplete() {
 		c.registrar.write(changes)
 	}
-	return len(changes) == 0, nil
+	return changes.IsEmpty(), nil
 }
 
 func (r *registrar) objection(p cluster.Petition) error {
@@ -64,7 +64,7 @@ func (r *registrar) objection(p cluster.Petition) error {
 }
 
 // write proposes the next revision, unless a proposal is under way or has only just failed.
-func (r *registrar) write(changes []cluster.Record) {
+func (r *registrar) write(changes cluster.Changes) {
 	if r.writing || r.node.Awake() < r.writeAt {
 		return
 	}
@@ -73,23 +73,23 @@ func (r *registrar) write(changes []cluster.Record) {
 	r.Catalog.Do(func(earlier resp.Reply, err error) {
 		decided, ok := changes, err == nil
 		if earlier.Kind == resp.Bulk {
-			decided, ok = cluster.DecodeRecords([]byte(earlier.Text))
+			decided, ok = cluster.DecodeChanges([]byte(earlier.Text))
 		}
 		if r.writing = false; !ok {
 			r.writeAt = r.node.Awake() + r.node.Timing.Timeout
 		} else if r.take(r.config.Register.Cluster, decided) {
 			r.announce(base) // whoever wrote it may have died before it told anyone
 		}
-	}, "SET", fmt.Sprint("nodes:", base+1), string(cluster.EncodeRecords(changes)), "NX", "GET")
+	}, "SET", fmt.Sprint("nodes:", base+1), string(changes.Encode()), "NX", "GET")
 }
 
 // LearnRegister takes a register that a seed has given.
 func (c *Core) LearnRegister(register cluster.Register) {
-	c.registrar.take(register.Cluster, register.Records)
+	c.registrar.take(register.Cluster, register.Since(0))
 }
 
 // take applies the changes since this node's revision, or since an earlier one. A node that has no cluster ID takes that with them.
-func (r *registrar) take(id cluster.ID, changes []cluster.Record) (news bool) {
+func (r *registrar) take(id cluster.ID, changes cluster.Changes) (news bool) {
 	own := r.config.Register
 	next, err := own.With(changes)
 	if err != nil || id == 0 || !own.Cluster.Admits(id) || id == own.Cluster && next.Revision == own.Revision {
@@ -118,7 +118,7 @@ func (c *Core) listNodes() {
 func (r *registrar) changesSince(revision uint64) []byte {
 	own := r.config.Register
 	header := wire.Append(nil, kindRegister, uint64(own.Cluster), revision, wire.Flags(r.catalogIsLed()))
-	return append(header, cluster.EncodeRecords(own.Since(revision))...)
+	return append(header, own.Since(revision).Encode()...)
 }
 
 func (r *registrar) announce(base uint64) {
@@ -168,14 +168,14 @@ func (r *registrar) receiveChanges(from cluster.NodeID, reader *wire.Reader) {
 	var led bool
 	id, base := cluster.ID(reader.UpTo(math.MaxUint32)), reader.Uint()
 	reader.Flags(&led)
-	changes, ok := cluster.DecodeRecords(reader.Rest())
+	changes, ok := cluster.DecodeChanges(reader.Rest())
 	if !ok {
 		return
 	}
 	switch own := r.config.Register; {
 	case base > own.Revision:
 		r.tell(from)
-	case own.Cluster != 0 || r.mayTakeIDFrom(from, led, len(changes) > 0):
+	case own.Cluster != 0 || r.mayTakeIDFrom(from, led, !changes.IsEmpty()):
 		r.take(id, changes)
 	}
 }

@@ -20,7 +20,7 @@ func TestARegisterIsStillReadAndWritten(t *testing.T) {
 		{Node: cluster.Node{ID: 2, Name: "n2", Zone: "b", Peer: "j:1", Client: "j:2", HTTP: "j:3", Host: "j", Rack: "r", Spare: true, Added: true}, Revision: 2, Joined: 2, Left: []uint32{9}},
 	}}
 	fromLevel(t, level.Fourth, func(r recording) {
-		r.expect("register.txt", []string{string(cluster.EncodeRecords(register.Records))})
+		r.expect("register.txt", []string{string(register.Since(0).Encode())})
 		o := r.options()
 		store, _, err := storage.Open(o)
 		must(t, err)
