@@ -28,6 +28,7 @@ func (r SlotRange) Valid() bool {
 type SlotTable struct {
 	claims []SlotRange // in order, with no gaps
 	ranges []SlotRange // the same without their epochs, and so joined where they can be
+	moved  []SlotRange // the claims whose epochs are above zero
 	owners [Slots]GroupID
 	digest uint64
 }
@@ -46,9 +47,14 @@ func (t *SlotTable) index(epochs []uint64) *SlotTable {
 	for slot, g := range t.owners {
 		t.claims, t.ranges = AppendSlot(t.claims, slot, g, epochs[slot]), AppendSlot(t.ranges, slot, g, 0)
 	}
-	if moved := t.Moved(); len(moved) > 0 {
+	for _, claim := range t.claims {
+		if claim.Epoch > 0 {
+			t.moved = append(t.moved, claim)
+		}
+	}
+	if len(t.moved) > 0 {
 		h := fnv.New64a()
-		fmt.Fprint(h, moved)
+		fmt.Fprint(h, t.moved)
 		t.digest = h.Sum64()
 	}
 	return t
@@ -112,15 +118,8 @@ func (t *SlotTable) RangesOf(g GroupID) []SlotRange {
 	return slices.DeleteFunc(t.Ranges(), func(r SlotRange) bool { return r.Group != g })
 }
 
-// Moved returns the claims by which the table differs from the first.
-func (t *SlotTable) Moved() (moved []SlotRange) {
-	for _, claim := range t.claims {
-		if claim.Epoch > 0 {
-			moved = append(moved, claim)
-		}
-	}
-	return moved
-}
+// Moved returns the claims by which the table differs from the first. The caller must not change them.
+func (t *SlotTable) Moved() []SlotRange { return t.moved }
 
 // Digest is the same for two tables of one cluster if they are alike. It is zero until a slot has moved.
 func (t *SlotTable) Digest() uint64 { return t.digest }

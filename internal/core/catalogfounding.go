@@ -43,9 +43,6 @@ func (c *Catalog) BeginFounding(founders cluster.Members) (needsData bool, err e
 
 // EndFounding starts the replica.
 func (c *Catalog) EndFounding(founders cluster.Members) {
-	start := replica.Position{Term: cluster.FoundingIndex, Index: founders.Index}
 	delete(c.core.Replicas.removed.erasing, cluster.CatalogID)
-	c.core.Replicas.start(replica.Saved{
-		Group: cluster.CatalogID, VoteState: replica.VoteState{Term: start.Term}, Commit: start.Index, Applied: start, Prev: start, Members: founders,
-	})
+	c.core.Replicas.start(foundingReplica(cluster.CatalogID, founders))
 }

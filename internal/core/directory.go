@@ -22,19 +22,21 @@ const gossipEvery = 5 * time.Second
 type Directory struct {
 	*shared
 	replicas *Replicas
+	origin   *Origin
 
-	digest   uint64         // grows with every change learned
-	version  uint64         // grows whenever Snapshot would give something new
-	inUse    cluster.NodeID // the highest ID among the founders, this node, and all the members that it has known
-	gossipAt time.Duration
-	copied   bool // from another node's, in full, since this process started
+	digest      uint64         // grows with every change learned
+	version     uint64         // grows whenever Snapshot would give something new
+	inUse       cluster.NodeID // the highest ID among the founders, this node, and all the members that it has known
+	gossipAt    time.Duration
+	askTheWayAt time.Duration
+	copied      bool // from another node's, in full, since this process started
 
 	health health
 	census census
 }
 
-func (d *Directory) init(s *shared, replicas *Replicas, foundings *foundings) {
-	*d = Directory{shared: s, replicas: replicas, version: 1}
+func (d *Directory) init(s *shared, replicas *Replicas, origin *Origin, foundings *foundings) {
+	*d = Directory{shared: s, replicas: replicas, origin: origin, version: 1}
 	d.health = newHealth(d)
 	d.census = census{shared: s, directory: d, replicas: replicas, foundings: foundings, answered: map[cluster.NodeID]bool{}, saidUnsure: map[cluster.NodeID]bool{}, saidLonger: map[cluster.NodeID]bool{}}
 	d.census.addedUnseen = s.nodesAddedUnseen()
@@ -45,10 +47,11 @@ func (d *Directory) init(s *shared, replicas *Replicas, foundings *foundings) {
 	for g, members := range s.config.Removals {
 		d.record(g, members)
 	}
+	d.learnSlots(s.config.MovedSlots)
 }
 
 func (d *Directory) record(g cluster.GroupID, members cluster.Members) (news bool) {
-	if members.Index <= d.known.MembersOf(g).Index || len(members.Voters) == 0 {
+	if members.Index <= d.known.MembersOf(g).Index || len(members.Voters) == 0 && members.Index != cluster.RemovedIndex {
 		return false
 	}
 	d.digest += (members.Index - d.known.MembersOf(g).Index) * (2*uint64(g) + 1)
@@ -150,10 +153,15 @@ func (d *Directory) appendChangedPlacements(b []byte, to cluster.NodeID) []byte 
 	return b
 }
 
+// receivePlacement passes over the groups that this node has yet to find in the register. It may need the catalog's list to get that.
 func (d *Directory) receivePlacement(r *wire.Reader) {
 	for r.More() {
-		if g, members := d.readGroup(r), r.Members(); !r.Failed() {
+		if g, members := cluster.GroupID(r.UpTo(uint64(cluster.CatalogID))), r.Members(); !r.Failed() && d.hasHeardOf(g) {
 			d.learn(g, members)
 		}
 	}
+}
+
+func (s *shared) hasHeardOf(g cluster.GroupID) bool {
+	return g == cluster.CatalogID || int(g) < len(s.known.Members)
 }

@@ -25,10 +25,10 @@ type registrar struct {
 
 // Description returns what the node knows of its cluster's settings and nodes. It should be kept on disk.
 func (c *Core) Description() cluster.Description {
-	return cluster.Description{File: c.config.Cluster, Register: c.config.Register, FileIsCopy: c.config.FileIsCopy}
+	return cluster.Description{File: c.config.Cluster, Register: c.config.Register, MovedSlots: c.known.Slots.Moved(), FileIsCopy: c.config.FileIsCopy}
 }
 
-// Petition has the catalog decide a change of the cluster's nodes. Call it again until it reports that this is done.
+// Petition has the catalog decide a change of the cluster's nodes or groups. Call it again until it reports that this is done.
 func (c *Core) Petition(p cluster.Petition) (done bool, err error) {
 	if c.config.Register.Cluster == 0 && c.known.HasCatalog() {
 		return false, nil
@@ -101,6 +101,7 @@ func (r *registrar) take(id cluster.ID, changes cluster.Changes) (news bool) {
 		r.SetCluster(file)
 	}
 	r.listNodes()
+	r.Replicas.listGroups(next.Since(own.Revision).Groups)
 	return true
 }
 

@@ -12,7 +12,7 @@ import (
 
 // removed holds the replicas that their groups have removed. Such a replica stops at
 // once, but its data and its log stay on disk until the group's leader says that the
-// group is whole without it. Nothing else makes a node erase a replica.
+// group is whole without it, or the whole group is removed. Nothing else makes a node erase a replica.
 type removed struct {
 	*shared
 	directory *Directory
@@ -56,7 +56,11 @@ func (r *removed) askIfWhole() {
 		return
 	}
 	r.askAt = r.node.Awake() + r.node.Timing.Patience
-	for _, saved := range r.kept {
+	for _, saved := range slices.Clone(r.kept) {
+		if r.known.WasRemoved(saved.Group) {
+			r.take(saved.Group)
+			r.erase(saved.Group)
+		}
 		for _, voter := range r.known.MembersOf(saved.Group).Voters {
 			r.send(voter, link.Data, wire.Append(nil, kindAskWhole, uint64(saved.Group)))
 		}

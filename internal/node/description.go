@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,7 +47,8 @@ func (n *Node) Description() cluster.Description { return *n.description.latest.
 // publishDescription runs on the loop.
 func (n *Node) publishDescription() {
 	d, old := n.core.Description(), n.description.latest.Load()
-	if old != nil && old.File == d.File && old.Register.Cluster == d.Register.Cluster && old.Register.Revision == d.Register.Revision {
+	if old != nil && old.File == d.File && old.Register.Cluster == d.Register.Cluster && old.Register.Revision == d.Register.Revision &&
+		slices.Equal(old.MovedSlots, d.MovedSlots) {
 		return
 	}
 	n.config, n.network.reviewAt = d.Config(), 0

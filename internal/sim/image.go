@@ -23,6 +23,7 @@ type Image struct {
 	peerCounts guard.SyncCounts // replaced, and never changed
 	extent     int
 	register   cluster.Register
+	movedSlots []cluster.SlotRange
 	damaged    bool // a checksum will fail
 	fresh      bool // init made it, and it has not been synced since
 	knownOld   bool // there has been evidence that the log lost something

@@ -90,9 +90,11 @@ func (n *Node) Petition(p cluster.Petition) (err error) {
 // Register returns what the node's disk says of the cluster's ID and nodes.
 func (n *Node) Register() cluster.Register { return n.image.register }
 
-// keepRegister puts a new register on the disk, and checks that every node has the same one at each revision.
+// keepRegister puts a new register, and the moved slots, on the disk, and checks that every node has the same one at each revision.
 func (p *process) keepRegister() {
-	c, register := p.cluster, p.core.Description().Register
+	c, described := p.cluster, p.core.Description()
+	register := described.Register
+	p.image.movedSlots = described.MovedSlots
 	key := revisionOf{register.Cluster, register.Revision}
 	if key == (revisionOf{p.image.register.Cluster, p.image.register.Revision}) {
 		return
@@ -102,4 +104,7 @@ func (p *process) keepRegister() {
 		c.Failf("%s has the register %+v, and another node had %+v", p.Name, register, first)
 	}
 	p.image.register, c.registers[key] = register, register
+	if register.Revision > c.register.Revision {
+		c.register = register
+	}
 }

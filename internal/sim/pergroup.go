@@ -27,10 +27,10 @@ func (p perGroup[T]) all() iter.Seq2[cluster.GroupID, T] {
 	}
 }
 
-// groups yields the ID of every group that has been founded, the catalog's last.
+// groups yields the ID of every group that has been founded, and if it was added, opened, and that is not removed, the catalog's last.
 func (c *Cluster) groups(yield func(cluster.GroupID) bool) {
-	for g := range cluster.GroupID(c.Config.Groups) {
-		if !yield(g) {
+	for g := range cluster.GroupID(c.Config.Groups + c.options.AddedGroups) {
+		if c.Described().Group(int(g)).State == cluster.GroupOpen && !yield(g) {
 			return
 		}
 	}
@@ -45,5 +45,5 @@ func (c *Cluster) firstPlacement() perGroup[cluster.Members] {
 	if c.options.Catalog {
 		catalog = c.Config.FirstCatalog(placement)
 	}
-	return append(placement, catalog)
+	return append(append(placement, make([]cluster.Members, c.options.AddedGroups)...), catalog)
 }
