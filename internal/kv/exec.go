@@ -40,7 +40,10 @@ func (x *execution) unchanged(key []byte, seen mark) bool {
 	if seen > 0 {
 		return r.Live && x.markOf(r) == seen
 	}
-	// It was absent, but it may have come, and perhaps gone again.
+	// It was absent, but it may have come, and perhaps gone again. Notes of removals stay behind when a slot moves.
+	if !r.Stored() && x.machine.ownership.adoptedAt(int(x.slot)) > int64(-seen) {
+		return false
+	}
 	return x.LastChange(r) <= int64(-seen)
 }
 

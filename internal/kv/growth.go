@@ -15,6 +15,9 @@ const (
 
 // Growth is that of the request's most demanding command.
 func (r *Request) Growth() (most Growth) {
+	if r.IsMoveStep() {
+		return r.growthOfMoveStep()
+	}
 	var args [][]byte
 	for c := range commandsIn(r.Body) {
 		switch spec := c.spec(); {

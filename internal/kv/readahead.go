@@ -65,6 +65,9 @@ func (x *execution) sweep(batch int) {
 	if batch > 0 || x.State.SweepsBriefly(x.Now) {
 		x.readRangesAheadIfSlow()
 	}
+	if o := x.machine.ownership; o != nil {
+		x.Owner = o
+	}
 	x.Sweep(batch, x.reclaim)
 }
 

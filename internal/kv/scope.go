@@ -27,12 +27,3 @@ func (r *Request) cover(other *Request) {
 // in two bytes. Programs from before the fourth level read it as no keys, which is the whole group,
 // so it is safe to send at any level.
 const wholeSlotCount = "\x80\x00"
-
-// SetOwnership says which slots the group owns. Until it is called, that is all of them. A request
-// for any other slot has the result WrongGroup. Every replica must judge alike, so owns may depend
-// on nothing but the group's data.
-func (m *Machine) SetOwnership(owns func(slot uint16) bool) { m.owns = owns }
-
-func (m *Machine) isWrongGroup(req *Request) bool {
-	return m.owns != nil && req.Scope != WholeGroup && !m.owns(req.Slot)
-}

@@ -65,17 +65,3 @@ func TestAnUnrecordedReplyLeavesTheClientsIDUnused(t *testing.T) {
 		}
 	}
 }
-
-func TestTheWrongGroupNeitherAppliesNorRecords(t *testing.T) {
-	g, owned := newGroup(t), false
-	g.machine.SetOwnership(func(uint16) bool { return owned })
-	write, read := mustPrepare(t, "ONCE", clientID(testStart, 1), "INCR", "n"), mustPrepare(t, "GET", "n")
-	if result, _ := g.machine.Read(g.now, 0, &read); !result.WrongGroup || !g.apply(write).WrongGroup {
-		t.Fatal("a request for another group's slot was run")
-	}
-	g.want("0", "DBSIZE")
-	owned = true
-	if result := g.apply(write); string(result.Reply) != ":1\r\n" {
-		t.Errorf("at the right group: %+v", result)
-	}
-}

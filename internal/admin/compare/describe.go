@@ -52,6 +52,9 @@ var purposes = map[byte]string{
 	keyspace.SpaceRemoval:    "a note of a deletion, for WATCH",
 	keyspace.SpaceInternalID: "the stored reply to a write",
 	keyspace.SpaceClientID:   "the stored reply to a request ID",
+	keyspace.SpaceOwnership:  "the group's record of its slots",
+	keyspace.SpaceProgress:   "the progress of a move of slots",
+	keyspace.SpaceJournal:    "the journal of a move of slots",
 	keyspace.SpaceWatches:    "the notes of a slot's open watches",
 }
 

@@ -10,5 +10,5 @@
 //     Sweeps free their space later, a bounded amount at a time.
 //   - Nothing that it writes depends on the replica that it runs on.
 //
-// It has no I/O, clock or goroutine. It imports work and cluster.
+// It has no I/O, clock or goroutine. It imports work, wire and cluster.
 package keyspace

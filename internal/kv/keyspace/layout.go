@@ -21,7 +21,10 @@ const (
 	SpaceRecord     = 'k' // slot, key's hash, key: a record
 	SpaceMember     = 'm' // slot, generation, member's name: its value
 	SpaceClientID   = 'o' // as SpaceInternalID
+	SpaceProgress   = 'p' // a move's source, from the fourth level on: how far the move has come
+	SpaceOwnership  = 's' // alone, from the fourth level on: the group's slots and open moves
 	SpaceWatches    = 'w' // slot, from the third level on: the notes of its open watches
+	SpaceJournal    = 'z' // offset, from the fourth level on: changes to the slots that are leaving; it must sort last
 )
 
 // Hash is part of the stored format and of cursors: it can never change.

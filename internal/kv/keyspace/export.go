@@ -1,0 +1,154 @@
+package keyspace
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// A Cursor says how far some slots have been copied. It is the next store key to look at, and is
+// empty at first. The journal sorts last, so a copy takes the pairs and then replays the journal.
+//
+// Each piece of a copy may be read from any replica, at any time after the journal was opened. A key
+// that has not changed since then is right in the first pass. Any other is sent again for its
+// last edit, with the value that it has then, which is its last.
+type Cursor []byte
+
+// InJournal reports whether the first pass is over.
+func (c Cursor) InJournal() bool { return len(c) == 1+8 && c[0] == SpaceJournal }
+
+func (c Cursor) offset() int64 { return int64(binary.BigEndian.Uint64(c[1:])) }
+
+// Beside its bytes, an Export pays these for the time that it takes, here and at the other end.
+const pairCost, skipCost, rangeCost = 64, 16, 512
+
+// Export reads a piece of a copy.
+type Export struct {
+	Cursor Cursor
+	// Budget is about how many more bytes to read. The last pair may overdraw it.
+	Budget int
+	// Edits is what has been read, for an Import.
+	Edits []byte
+}
+
+// Left returns how many bytes of a journal lie after the cursor.
+func (e *Export) Left(j *Journal) int64 {
+	if !e.Cursor.InJournal() {
+		return j.end
+	}
+	return j.end - e.Cursor.offset()
+}
+
+// IsWhole reports whether the copy has every change so far.
+func (e *Export) IsWhole(j *Journal) bool { return e.Cursor.InJournal() && e.Left(j) == 0 }
+
+// Read goes on until the budget is spent or the copy is whole.
+func (e *Export) Read(j *Journal) error {
+	if !e.Cursor.InJournal() {
+		for _, r := range travellingRanges(j.slots) {
+			if err := e.readRange(j, r); err != nil || bytes.Compare(e.Cursor, r.End) < 0 {
+				return err
+			}
+		}
+		e.Cursor = journalKey(0)
+	}
+	return e.replay(j)
+}
+
+// travellingRanges lists, in order, the ranges of the store that may have pairs of some slots.
+func travellingRanges(slots *cluster.SlotSet) (ranges []Read) {
+	for _, space := range [...]byte{SpaceInternalID, SpaceRecord, SpaceMember, SpaceClientID, SpaceWatches} {
+		if space == SpaceInternalID || space == SpaceClientID { // which are in order of date
+			ranges = append(ranges, Read{[]byte{space}, []byte{space + 1}})
+		} else {
+			ranges = append(ranges, rangesOf(space, slots)...)
+		}
+	}
+	return ranges
+}
+
+func rangesOf(space byte, slots *cluster.SlotSet) (ranges []Read) {
+	start := func(slot int) []byte { return binary.BigEndian.AppendUint16([]byte{space}, uint16(slot)) }
+	for first, last := range slots.Runs() {
+		ranges = append(ranges, Read{start(first), start(last + 1)})
+	}
+	return ranges
+}
+
+func (e *Export) readRange(j *Journal, r Read) error {
+	if e.Budget <= 0 || bytes.Compare(e.Cursor, r.End) >= 0 {
+		return nil
+	}
+	if bytes.Compare(e.Cursor, r.Key) > 0 {
+		r.Key = e.Cursor
+	}
+	e.Cursor = r.End
+	err := j.Scan(r.Key, r.End, func(key, value []byte) bool {
+		if e.Budget -= skipCost; j.covers(key) {
+			e.add(editSet, key, value)
+		}
+		if e.Budget <= 0 {
+			e.Cursor = append(bytes.Clone(key), 0)
+		}
+		return e.Budget > 0
+	})
+	e.Budget -= rangeCost
+	return err
+}
+
+func (e *Export) add(kind uint64, key, value []byte) {
+	e.Edits, e.Budget = appendEdit(e.Edits, kind, key, value), e.Budget-len(key)-len(value)-pairCost
+}
+
+func (e *Export) replay(j *Journal) error {
+	offset := e.Cursor.offset()
+	listed, err := j.read(offset, e.Budget)
+	r, sent := wire.NewReader(listed), map[string]bool{}
+	for err == nil && r.More() && e.Budget > 0 {
+		switch kind, key, value := readEdit(r); {
+		case r.Failed():
+			return ErrCorrupt
+		case kind != editSet:
+			e.add(kind, key, value)
+			clear(sent) // it may delete them
+		case sent[string(key)]:
+			e.Budget -= skipCost
+		default:
+			sent[string(key)] = true
+			err = e.addPresent(j, key)
+		}
+	}
+	e.Cursor = journalKey(offset + int64(len(listed)-len(r.Peek())))
+	return err
+}
+
+func (e *Export) addPresent(store Store, key []byte) error {
+	value, found, err := store.Get(key)
+	if found {
+		e.add(editSet, key, value)
+	} else {
+		e.add(editDelete, key, nil)
+	}
+	return err
+}
+
+// read returns the edits from an offset to the end of a row: at least so many bytes, if there are as many.
+func (j *Journal) read(offset int64, size int) (edits []byte, err error) {
+	if offset >= j.end || size <= 0 {
+		return nil, nil
+	}
+	whole := true
+	err = j.Scan(journalKey(offset+1), journalKey(j.end+1), func(key, row []byte) bool {
+		wanted := Cursor(key).offset() - offset - int64(len(edits))
+		if whole = wanted <= int64(len(row)); whole {
+			edits = append(edits, row[len(row)-int(wanted):]...)
+		}
+		return whole && len(edits) < size
+	})
+	if err == nil && (!whole || len(edits) == 0) {
+		err = ErrCorrupt
+	}
+	return edits, err
+}

@@ -1,0 +1,99 @@
+package keyspace
+
+import (
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// Import makes the edits that another group's Export has read.
+type Import struct {
+	Store Store
+	State *State
+	Slots *cluster.SlotSet
+	// Keys counts the slots' records. State.Keys leaves them out until the slots are served.
+	Keys int64
+	// TakeID is given the request IDs, which must go through their table.
+	TakeID func(key, value []byte)
+}
+
+// Apply makes a list of edits. FirstPass says that none of their keys can be in the store, which saves looking.
+func (in *Import) Apply(edits []byte, firstPass bool) (err error) {
+	for r := wire.NewReader(edits); r.More() && err == nil; {
+		kind, key, value := readEdit(r)
+		slot, travels := SlotOf(key)
+		switch {
+		case r.Failed():
+			return ErrCorrupt
+		case kind == editFlush:
+			dropSpaces(in.Store, in.Slots, SpaceRecord, SpaceMember)
+			in.Keys = 0
+		case kind == editDiscard:
+			in.Store.Set(appendCleanupKey(nil, in.State.Cleanup.End), value)
+			in.State.Cleanup.End++
+		case !travels || !in.Slots.Has(slot):
+			return ErrCorrupt
+		case kind == editDropRange:
+			in.Store.DeleteRange(key, value)
+		case key[0] == SpaceClientID || key[0] == SpaceInternalID:
+			if kind == editSet {
+				in.TakeID(key, value)
+			}
+		default:
+			err = in.change(key, value, kind == editSet, firstPass)
+		}
+	}
+	return err
+}
+
+func (in *Import) change(key, value []byte, present, isNew bool) error {
+	if key[0] == SpaceRecord && !isNew {
+		old, found, err := in.Store.Get(key)
+		if found && err == nil {
+			err = in.count(key, old, -1)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !present {
+		in.Store.Delete(key)
+		return nil
+	}
+	if in.Store.Set(key, value); key[0] == SpaceRecord {
+		return in.count(key, value, +1)
+	}
+	return nil
+}
+
+// count adds a record to the count and to the expiry entries, or takes it out of both.
+func (in *Import) count(key, stored []byte, change int64) error {
+	var r Record
+	if len(key) < 1+positionSize || !r.decode(stored) {
+		return ErrCorrupt
+	}
+	if in.Keys += change; r.expiryAt == 0 {
+		return nil
+	}
+	name := key[1+positionSize:]
+	if entry := appendExpiryKey(nil, r.expiryAt, Hash(name), name); change < 0 {
+		in.Store.Delete(entry)
+	} else {
+		in.Store.Set(entry, nil)
+		in.State.Expiry.add(r.expiryAt)
+	}
+	return nil
+}
+
+// DropSlots deletes what some slots have in the store, and leaves the count of keys to its caller.
+// Their request IDs and expiry entries are in order of time, and go when that comes.
+func DropSlots(store Store, slots *cluster.SlotSet) {
+	dropSpaces(store, slots, SpaceRecord, SpaceMember, SpaceWatches)
+}
+
+func dropSpaces(store Store, slots *cluster.SlotSet, spaces ...byte) {
+	for _, space := range spaces {
+		for _, r := range rangesOf(space, slots) {
+			store.DeleteRange(r.Key, r.End)
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+)
+
+// shuttle moves a slot there and back for ever, by steps that are lost, repeated and late.
+type shuttle struct {
+	*handover
+	w        *workload
+	sent     []func()
+	finished int
+}
+
+func (s *shuttle) owner() *group {
+	for _, g := range []*group{s.source, s.target} {
+		if o := g.machine.Ownership(); o.Serves(movedSlot) && (o != nil || g == s.source) {
+			return g
+		}
+	}
+	return nil
+}
+
+// send returns nil if the step or its reply is lost.
+func (s *shuttle) send(g *group, req Request) (reply []byte) {
+	if s.sent = append(s.sent, func() { g.submit(req) }); s.w.IntN(8) > 0 {
+		reply = g.submit(req)
+	}
+	if s.w.IntN(8) == 0 {
+		return nil
+	}
+	return reply
+}
+
+func (s *shuttle) step() {
+	o := s.report(AskOwnership(s.From, s.Groups))
+	s.Epoch = o.Epoch
+	switch n := s.w.IntN(200); {
+	case n < 30 && len(s.sent) > 0:
+		s.sent[len(s.sent)-1-s.w.IntN(1+s.w.IntN(min(len(s.sent), 300)))]()
+	case n < 40:
+		g := []*group{s.source, s.target}[n%2]
+		g.open(g.snapshot())
+	case o.Move == nil && o.Serves(movedSlot):
+		s.send(s.source, s.Begin())
+	case o.Move == nil:
+		s.turnRound()
+		s.finished++
+	case n == 40:
+		s.send(s.source, s.Abort("a test"))
+	case n == 41 && s.owner() != s.target:
+		s.target.do("FLUSHALL")
+	case o.Move.Stage == Aborted:
+		if _, err := ReadReceipt(s.send(s.target, s.Drop())); err == nil {
+			s.send(s.source, s.Forget(0))
+		}
+	default:
+		s.carry()
+	}
+}
+
+func (s *shuttle) carry() {
+	receipt, err := ReadReceipt(s.send(s.target, s.Open()))
+	if err != nil {
+		return
+	}
+	if receipt.Adopted {
+		s.send(s.source, s.Forget(receipt.Keys))
+		return
+	}
+	pack := s.Pack
+	if s.w.IntN(6) == 0 {
+		pack = s.Release
+	}
+	if parcel, err := ReadParcel(s.send(s.source, pack(receipt.Cursor, 1<<(4+s.w.IntN(15))))); err == nil {
+		s.send(s.target, s.Deliver(parcel))
+	}
+}
+
+// A group that never moves the slot is given the same requests, and must give the same replies.
+func TestAMovingSlotAnswersAsOneThatStays(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			model := newGroup(t)
+			s := &shuttle{handover: newHandover(t), w: newWorkload(seed, model)}
+			s.w.largeHashes, s.w.collections, s.w.largeCollections = seed%2 == 1, seed >= 4, seed >= 6
+			var writes []Request
+			for range 3000 {
+				model.now += s.w.Int64N(200)
+				s.source.now, s.target.now = model.now, model.now
+				if s.step(); s.owner() == nil {
+					continue
+				}
+				req := s.request(model, writes)
+				if req.Write {
+					writes = append(writes, req)
+				}
+				if got, want := s.owner().apply(req).Reply, model.apply(req).Reply; !bytes.Equal(got, want) {
+					t.Fatalf("%.100q: got %.200q, want %.200q", req.Body, got, want)
+				}
+			}
+			s.checkAtRest(model)
+		})
+	}
+}
+
+func (s *shuttle) request(model *group, earlier []Request) Request {
+	for {
+		words := s.w.command()
+		switch n := s.w.IntN(300); {
+		case n < 30 && len(earlier) > 0:
+			if req := earlier[len(earlier)-1-s.w.IntN(1+s.w.IntN(len(earlier)))]; !req.IsFlush() {
+				return req
+			}
+			continue
+		case slices.Contains([]string{"SPOP", "SRANDMEMBER", "ZRANDMEMBER", "HRANDFIELD"}, words[0]): // they draw by the group's version
+			continue
+		case n < 100:
+			words = append([]string{"ONCE", clientID(model.now, s.w.Uint32())}, words...)
+		case n == 100:
+			words = []string{"FLUSHALL"}
+		}
+		if req, refusal := Prepare(toArgs(words...)); refusal == nil && (int(req.Slot) == movedSlot || req.IsFlush()) {
+			model.stamp(&req)
+			return req
+		}
+	}
+}
+
+func (s *shuttle) checkAtRest(model *group) {
+	t := model.t
+	if s.finished < 10 {
+		t.Errorf("only %d moves finished", s.finished)
+	}
+	for before := s.finished; s.finished == before; {
+		s.step()
+	}
+	for _, g := range []*group{model, s.source, s.target} {
+		g.now += 60_000
+		g.settle()
+		g.checkInvariants()
+	}
+	if got, want := s.source.values(), model.values(); !reflect.DeepEqual(got, want) || len(s.target.values()) > 0 {
+		t.Errorf("the owner has %d pairs and the other group %d; want %d and none", len(got), len(s.target.values()), len(want))
+	}
+}
+
+// values lists the records and members, without their versions and generations.
+func (g *group) values() (values []string) {
+	for _, p := range slices.Concat(g.pairs(keyspace.SpaceRecord), g.pairs(keyspace.SpaceMember)) {
+		s := keyspace.Inspect(p.key, p.value)
+		values = append(values, fmt.Sprint(s.Key, s.Member, s.Kind, s.Deadline, s.Value))
+	}
+	slices.Sort(values)
+	return values
+}

@@ -1,0 +1,150 @@
+package kv
+
+import (
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+)
+
+const errNoSuchMove replyError = "ERR that move of slots is not open"
+
+func (m *Machine) openOwnership() (err error) {
+	if m.ownership, err = OwnershipOf(&m.hashed); err != nil || m.ownership == nil {
+		return err
+	}
+	if move := m.ownership.Move; move != nil && move.Stage != Aborted {
+		if m.journal, err = keyspace.OpenJournal(&m.hashed, move.Slots); move.Stage == Copying {
+			m.store = m.journal
+		}
+	}
+	return err
+}
+
+func (m *Machine) setOwnership(next Ownership) {
+	m.ownership = &next
+	m.store.Set(ownershipKey, next.append(nil))
+}
+
+// keepUpMoves follows each request and each sweep, in a group that has been in a move.
+func (m *Machine) keepUpMoves(flushed bool) {
+	if m.journal != nil {
+		m.journal.Commit()
+	}
+	if flushed {
+		m.restartImports()
+	}
+}
+
+func (m *Machine) runAtSource(o *Ownership, s moveStep) (answer []byte, err error) {
+	isOpen := o.Move != nil && o.Move.Epoch == s.epoch
+	switch {
+	case s.verb == stepPack || s.verb == stepRelease:
+		if !isOpen || o.Move.Stage == Aborted {
+			return nil, errNoSuchMove
+		}
+		return m.pack(s)
+	case s.verb == stepBegin && o.Move == nil && o.Epoch == s.epoch:
+		err = m.beginMove(*o, s)
+	case s.verb == stepAbort && isOpen && o.Move.Stage == Copying:
+		next := *o
+		next.Failure = string(s.data)
+		m.endCopying(next, Aborted)
+		m.eraseJournal()
+	case s.verb == stepForget && isOpen && o.Move.Stage != Copying:
+		m.forgetMove(*o, s.number)
+	case s.verb == stepRetire && o.IsIdle() && o.served.Len() == 0:
+		next := *o
+		next.Retired = true
+		m.setOwnership(next)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if m.ownership != nil {
+		o = m.ownership
+	}
+	progress, err := m.progressFrom(o.Group)
+	return o.append(progress.append(nil)), err
+}
+
+func (m *Machine) beginMove(next Ownership, s moveStep) error {
+	runs := 0
+	for range s.slots.Runs() {
+		runs++
+	}
+	if s.peer == next.Group || runs > MaxMoveRuns || next.served.Shared(s.slots) != s.slots.Len() {
+		return nil
+	}
+	for _, claim := range next.Claims {
+		next.Epoch = max(next.Epoch, claim.Epoch)
+	}
+	next.Epoch++
+	next.Move, next.Failure = &Move{To: s.peer, Epoch: next.Epoch, Slots: s.slots, Rate: s.number}, ""
+	m.setOwnership(next)
+	m.store.Delete(progressKey(next.Group))
+	return m.openOwnership()
+}
+
+// pack runs on every replica, although only one sends the parcel on. Otherwise that one's data,
+// right or wrong, would become the target's, in copies that all agree.
+func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
+	progress, err := m.progressFrom(s.group)
+	if err != nil {
+		return nil, err
+	}
+	from, size := keyspace.Cursor(s.data), int(min(s.number, MaxParcel))
+	if string(from) == string(AfterLast) {
+		from = progress.Cursor
+	}
+	export := keyspace.Export{Cursor: from, Budget: size}
+	if !from.InJournal() {
+		export.Edits = make([]byte, 0, size)
+	}
+	err = export.Read(m.journal)
+	if m.ownership.Move.Stage == Copying {
+		progress.clock = m.state.clock
+		if err == nil && s.verb == stepRelease && export.IsWhole(m.journal) {
+			err = m.release(&export)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	parcel := Parcel{
+		From: from, To: export.Cursor, Left: export.Left(m.journal), Released: m.ownership.Move.Stage == Released,
+		Clock: progress.clock, version: m.state.keys.Version, idFloor: m.state.clientIDs.floor, level: m.level, edits: export.Edits,
+	}
+	encoded, progress.sum = parcel.encode()
+	progress.Cursor, progress.Bytes = export.Cursor, progress.Bytes+int64(len(export.Edits))
+	m.store.Set(progressKey(s.group), progress.append(nil))
+	return encoded, nil
+}
+
+// release gives the slots away. Nothing but the cleanup of deleted collections changes their pairs from now on.
+func (m *Machine) release(last *keyspace.Export) error {
+	move := m.ownership.Move
+	m.endCopying(m.ownership.withOwner(move.Slots, move.To, move.Epoch, 0), Released)
+	if err := m.journal.Close(m.state.keys.Cleanup); err != nil {
+		return err
+	}
+	return last.Read(m.journal)
+}
+
+func (m *Machine) endCopying(next Ownership, stage MoveStage) {
+	move := *next.Move
+	move.Stage, next.Move, m.store = stage, &move, &m.hashed
+	m.setOwnership(next)
+}
+
+func (m *Machine) eraseJournal() {
+	m.journal.Erase()
+	m.journal = nil
+}
+
+func (m *Machine) forgetMove(next Ownership, keys int64) {
+	if next.Move.Stage == Released {
+		m.eraseJournal()
+		keyspace.DropSlots(m.store, next.Move.Slots)
+		m.state.keys.Keys -= keys
+	}
+	next.Move = nil
+	m.setOwnership(next)
+}

@@ -1,0 +1,199 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/resp"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// Slots move from a source group to a target by requests that clients cannot make:
+//
+//	source   Begin         Pack ...      Release                Forget
+//	target          Open        Deliver ...      Deliver, adopt
+//
+// Until it releases the slots the source may Abort instead, and the target then Drops its copy.
+// Each step names its move's epoch, and each parcel the cursor that it continues. So a step that
+// is late or repeated does no harm, and none is recorded under an ID.
+
+type moveVerb uint8
+
+const (
+	stepAsk moveVerb = iota
+	stepRetire
+	stepBegin
+	stepPack
+	stepRelease
+	stepAbort
+	stepForget
+	stepOpen
+	stepDeliver
+	stepDrop
+)
+
+const (
+	// moveStepPrefix is the first item of a step's body.
+	moveStepPrefix = "\x08slotmove"
+	// MaxMoveRuns bounds the runs of slots in one move, since each takes range deletes.
+	MaxMoveRuns = 128
+	// MaxParcel bounds the size that a parcel may be asked to have.
+	MaxParcel = 1 << 20
+	// moveStepWork is what the meter is charged for a step, so that a replay does not do many in one go.
+	moveStepWork = 1 << 20
+)
+
+type moveStep struct {
+	verb moveVerb
+	// A group that has no record learns from these what it is, and what it was born with.
+	group  cluster.GroupID
+	groups int
+
+	peer   cluster.GroupID
+	epoch  uint64
+	slots  *cluster.SlotSet
+	number int64  // Begin's rate, a parcel's size, or Forget's count of keys; for Deliver, 1 after the release
+	data   []byte // a cursor, a parcel, or Abort's reason
+}
+
+func (s moveStep) request() Request {
+	head := appendSlots(wire.Append(nil, uint64(s.verb), uint64(s.group), uint64(s.groups), uint64(s.peer), s.epoch, uint64(s.number)), s.slots)
+	req := Request{Write: s.verb != stepAsk, Body: appendItem(appendItem([]byte(moveStepPrefix), head), s.data)}
+	// A follower may act on a step before its leader knows it to be committed. So those which stop
+	// the group serving a slot must hold every read. The others name a key, so as to hold none.
+	if s.verb == stepPack || s.verb == stepDeliver || s.verb == stepForget {
+		req.Scope, req.Keys = NamedKeys, []uint32{keyspace.Hash([]byte(moveStepPrefix))}
+	}
+	return req
+}
+
+// IsMoveStep reports whether the request is about a move of slots, and so is no client's.
+func (r *Request) IsMoveStep() bool {
+	return len(r.Body) > len(moveStepPrefix) && string(r.Body[:len(moveStepPrefix)]) == moveStepPrefix
+}
+
+func (r *Request) moveStep() (_ moveStep, ok bool) {
+	body := wire.NewReader(r.Body[len(moveStepPrefix):])
+	head := wire.NewReader(body.Bytes())
+	s := moveStep{
+		verb: moveVerb(head.UpTo(uint64(stepDrop))), group: readGroup(head), groups: int(head.UpTo(cluster.Slots)),
+		peer: readGroup(head), epoch: head.Uint(), number: int64(head.UpTo(1 << 62)), slots: readSlots(head), data: body.Bytes(),
+	}
+	needsSlots := s.verb == stepBegin || s.verb == stepOpen
+	return s, head.Close() == nil && body.Close() == nil && (s.slots != nil) == needsSlots
+}
+
+// growthOfMoveStep lets a full disk give slots away, and take those that nobody else may serve any more.
+func (r *Request) growthOfMoveStep() Growth {
+	if s, _ := r.moveStep(); s.verb == stepDeliver && s.number == 0 {
+		return Adds
+	}
+	return Removes
+}
+
+func (m *Machine) runMoveStep(meter *Meter, req *Request, writable bool) (Result, error) {
+	if m.memory.tiers != nil { // a step could not be undone after a miss
+		return Result{Missed: MissedRange}, nil
+	}
+	if !meter.HasRoom() {
+		return Result{Postponed: NoRoom}, nil
+	}
+	meter.Allow(0)
+	meter.ChargeCall(moveStepWork, 0)
+	s, ok := req.moveStep()
+	o := m.ownership
+	if ok && o == nil {
+		o = FirstOwnership(s.group, s.groups)
+	}
+	if !ok || s.group != o.Group || s.verb != stepAsk && !writable {
+		return Result{Reply: errorReply(errMalformed)}, nil
+	}
+	run := m.runAtSource
+	if s.verb >= stepOpen {
+		run = m.runAtTarget
+	}
+	answer, err := run(o, s)
+	if refusal, refused := err.(replyError); refused {
+		return Result{Reply: errorReply(refusal)}, nil
+	}
+	return Result{Reply: resp.AppendBulk(nil, answer)}, err
+}
+
+// readAnswer returns what a step answered. It aliases the reply.
+func readAnswer(reply []byte) ([]byte, error) {
+	header, answer, _ := bytes.Cut(reply, []byte("\r\n"))
+	if len(header) == 0 || header[0] != '$' {
+		return nil, errors.New(strings.TrimPrefix(string(header), "-"))
+	}
+	return bytes.TrimSuffix(answer, []byte("\r\n")), nil
+}
+
+// AskOwnership returns a read whose reply is a MoveReport. Groups is how many the cluster was founded with.
+func AskOwnership(g cluster.GroupID, groups int) Request {
+	return moveStep{verb: stepAsk, group: g, groups: groups}.request()
+}
+
+// RetireGroup returns the write that retires a group, if that serves no slot and is idle. Its reply is a MoveReport.
+func RetireGroup(g cluster.GroupID, groups int) Request {
+	return moveStep{verb: stepRetire, group: g, groups: groups}.request()
+}
+
+// Handover makes the steps of one move.
+type Handover struct {
+	From cluster.GroupID
+	// Groups is how many the cluster was founded with.
+	Groups int
+	Move
+}
+
+func (h Handover) step(s moveStep) Request {
+	if s.group, s.peer = h.From, h.To; s.verb >= stepOpen {
+		s.group, s.peer = h.To, h.From
+	}
+	s.groups, s.epoch = h.Groups, h.Epoch
+	return s.request()
+}
+
+// Begin opens a move, if the source serves the slots and has no other. The move has no epoch yet:
+// the Handover's must be that of the source's record, so that a late copy does nothing. The
+// reply is a MoveReport, as for Abort and Forget.
+func (h Handover) Begin() Request {
+	return h.step(moveStep{verb: stepBegin, slots: h.Slots, number: h.Rate})
+}
+
+// Abort ends the move, unless the slots have been released.
+func (h Handover) Abort(reason string) Request {
+	return h.step(moveStep{verb: stepAbort, data: []byte(reason)})
+}
+
+// Forget closes the move, once the target has adopted the slots with so many keys, or has dropped them.
+func (h Handover) Forget(keys int64) Request { return h.step(moveStep{verb: stepForget, number: keys}) }
+
+// AfterLast stands for the cursor at which the source's last parcel ended.
+var AfterLast = keyspace.Cursor{0}
+
+// Pack asks the source for a Parcel of about some size.
+func (h Handover) Pack(from keyspace.Cursor, size int) Request {
+	return h.step(moveStep{verb: stepPack, data: from, number: int64(size)})
+}
+
+// Release is Pack, and also releases the slots if that parcel has every change so far.
+func (h Handover) Release(from keyspace.Cursor, size int) Request {
+	return h.step(moveStep{verb: stepRelease, data: from, number: int64(size)})
+}
+
+// Open readies the target, or asks how far it has come. The reply is a Receipt, as for Deliver and Drop.
+func (h Handover) Open() Request { return h.step(moveStep{verb: stepOpen, slots: h.Slots}) }
+
+// Deliver gives the target a parcel. With the last, it adopts the slots.
+func (h Handover) Deliver(p *Parcel) Request {
+	req := h.step(moveStep{verb: stepDeliver, data: p.encoded, number: int64(wire.Flags(p.Released))})
+	req.Bulk = !p.To.InJournal()
+	return req
+}
+
+// Drop has the target delete its copy. It may be sent only once the move is Aborted.
+func (h Handover) Drop() Request { return h.step(moveStep{verb: stepDrop}) }

@@ -1,0 +1,136 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+const (
+	errRetired    replyError = "ERR the group has been retired, and takes no slots"
+	errSlotsInUse replyError = "ERR the group has yet to finish an earlier move of those slots"
+	errLowerLevel replyError = "ERR the group is at a lower level than the one that the slots come from; run holdfast finalize"
+)
+
+func (m *Machine) runAtTarget(o *Ownership, s moveStep) (answer []byte, err error) {
+	switch in := o.importFrom(s.peer); {
+	case s.epoch == 0 || s.epoch < in.Epoch:
+		err = errNoSuchMove
+	case s.verb == stepDrop:
+		m.dropImport(*o, in, s.epoch)
+	case s.verb == stepOpen && s.epoch > in.Epoch:
+		err = m.openImport(*o, s)
+	case s.epoch > in.Epoch || in.Slots == nil && !in.Adopted:
+		err = errNoSuchMove
+	case s.verb == stepDeliver && !in.Adopted:
+		err = m.takeParcel(in, s.data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	progress, err := m.progressFrom(s.peer)
+	return progress.append(wire.Append(nil, wire.Flags(m.ownership.importFrom(s.peer).Adopted), uint64(m.state.clock))), err
+}
+
+func (o *Ownership) importFrom(source cluster.GroupID) Import {
+	if i := slices.IndexFunc(o.Imports, func(in Import) bool { return in.From == source }); i >= 0 {
+		return o.Imports[i]
+	}
+	return Import{From: source}
+}
+
+func (m *Machine) setImport(next Ownership, in Import) {
+	next.Imports = append(slices.DeleteFunc(slices.Clone(next.Imports), func(old Import) bool { return old.From == in.From }), in)
+	m.setOwnership(next)
+}
+
+func (m *Machine) openImport(o Ownership, s moveStep) error {
+	overlaps := func(slots *cluster.SlotSet) bool { return slots != nil && slots.Shared(s.slots) > 0 }
+	switch {
+	case o.Retired:
+		return errRetired
+	case overlaps(&o.served), o.Move != nil && overlaps(o.Move.Slots),
+		slices.ContainsFunc(o.Imports, func(in Import) bool { return overlaps(in.Slots) }):
+		return errSlotsInUse
+	}
+	m.store.Delete(progressKey(s.peer))
+	m.setImport(o, Import{From: s.peer, Epoch: s.epoch, Slots: s.slots})
+	return nil
+}
+
+// dropImport also records a move that never opened here, so that a late Open does nothing.
+func (m *Machine) dropImport(o Ownership, in Import, epoch uint64) {
+	if in.Slots != nil {
+		keyspace.DropSlots(&m.hashed, in.Slots) // past the journal, which would take it for a flush
+	}
+	if in.Slots != nil || in.Epoch < epoch {
+		m.store.Delete(progressKey(in.From))
+		m.setImport(o, Import{From: in.From, Epoch: epoch})
+	}
+}
+
+// restartImports follows a flush, which has deleted the copies too. Their sources still have
+// everything, even after the release, and send it again when they see the cursors.
+func (m *Machine) restartImports() {
+	for _, in := range m.ownership.Imports {
+		if in.Slots != nil {
+			m.store.Delete(progressKey(in.From))
+		}
+	}
+}
+
+func (m *Machine) takeParcel(in Import, encoded []byte) error {
+	parcel, err := decodeParcel(encoded)
+	if err != nil {
+		return err
+	}
+	if parcel.level > m.level {
+		return errLowerLevel
+	}
+	progress, err := m.progressFrom(in.From)
+	if err != nil || !bytes.Equal(parcel.From, progress.Cursor) {
+		return err
+	}
+	copied := keyspace.Import{Store: &m.hashed, State: &m.state.keys, Slots: in.Slots, Keys: progress.Keys, TakeID: m.takeID}
+	if err := copied.Apply(parcel.edits, !parcel.To.InJournal()); err != nil {
+		return err
+	}
+	progress.Cursor, progress.Keys = parcel.To, copied.Keys
+	m.store.Set(progressKey(in.From), progress.append(nil))
+	if parcel.Released && parcel.IsWhole() {
+		m.adopt(in, parcel, copied.Keys)
+	}
+	return nil
+}
+
+// takeID stores the reply that another group gave to a write.
+func (m *Machine) takeID(key, value []byte) {
+	ids := &m.internalIDs
+	if key[0] == keyspace.SpaceClientID {
+		ids = &m.clientIDs
+	}
+	var id ID
+	if copy(id[:], key[1:]); id.date() < ids.oldest(m.state.clock) {
+		ids.span.raiseFloor(id.date() + 1)
+		return
+	}
+	m.store.Set(key, value)
+	ids.note(id, m.state.clock)
+}
+
+// adopt begins to serve slots. Whatever the source had declared to be past must stay so here: keys
+// that have expired, IDs that it forgot or refused, and the versions that watches and generations hold.
+func (m *Machine) adopt(in Import, last *Parcel, keys int64) {
+	s := &m.state
+	latest := s.clock + s.uncertainty
+	s.clock, m.clockCopy = max(s.clock, last.Clock), max(m.clockCopy, last.Clock)
+	s.uncertainty = max(0, latest-s.clock)
+	s.clientIDs.raiseFloor(last.idFloor)
+	s.keys.Version = max(s.keys.Version, last.version) + 1
+	s.keys.Keys += keys
+	next := m.ownership.withOwner(in.Slots, m.ownership.Group, in.Epoch, s.keys.Version)
+	m.setImport(next, Import{From: in.From, Epoch: in.Epoch, Adopted: true})
+}

@@ -1,0 +1,135 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// Parcel is a piece of the slots that are moving. It takes a copy of them from one cursor to another.
+type Parcel struct {
+	From, To keyspace.Cursor
+	// Left is how many bytes of the journal lay after it.
+	Left int64
+	// Released says that the source had stopped serving the slots.
+	Released bool
+	// Clock is that of the source's log, as of the release if that has come.
+	Clock            int64
+	version, idFloor int64
+
+	level          level.Level
+	edits, encoded []byte
+}
+
+const errSpoiltParcel replyError = "ERR a parcel of slots does not match its checksum"
+
+// IsWhole reports whether the parcel completes a copy of the slots as they were when it was packed.
+func (p *Parcel) IsWhole() bool { return p.To.InJournal() && p.Left == 0 }
+
+// Size is in bytes.
+func (p *Parcel) Size() int { return len(p.encoded) }
+
+func (p *Parcel) encode() (encoded []byte, sum uint64) {
+	b := make([]byte, 0, len(p.edits)+len(p.From)+len(p.To)+8*binary.MaxVarintLen64)
+	b = wire.Append(b, uint64(p.level), uint64(p.Left), wire.Flags(p.Released), uint64(p.Clock), uint64(p.version), uint64(p.idFloor))
+	b = append(wire.AppendBytes(wire.AppendBytes(b, p.From), p.To), p.edits...)
+	sum = xxhash.Sum64(b)
+	return binary.BigEndian.AppendUint64(b, sum), sum
+}
+
+func decodeParcel(b []byte) (*Parcel, error) {
+	end := len(b) - 8
+	if end < 0 || xxhash.Sum64(b[:end]) != binary.BigEndian.Uint64(b[end:]) {
+		return nil, errSpoiltParcel
+	}
+	r := wire.NewReader(b[:end])
+	p := &Parcel{
+		level: level.Level(r.Uint()), Left: int64(r.Uint()), Released: r.Uint() == 1, Clock: int64(r.Uint()), version: int64(r.Uint()), idFloor: int64(r.Uint()),
+		From: r.Bytes(), To: r.Bytes(), edits: r.Rest(), encoded: b,
+	}
+	if r.Failed() {
+		return nil, errSpoiltParcel
+	}
+	return p, nil
+}
+
+// ReadParcel reads the reply to Pack or Release, and keeps it.
+func ReadParcel(reply []byte) (*Parcel, error) {
+	answer, err := readAnswer(reply)
+	if err != nil {
+		return nil, err
+	}
+	return decodeParcel(answer)
+}
+
+// MoveProgress is how far one end of a move has come.
+type MoveProgress struct {
+	// Cursor is where the last parcel ended.
+	Cursor keyspace.Cursor
+	// Bytes is how much the source has packed, and Keys how many the target holds.
+	Bytes, Keys int64
+
+	// The source stores each parcel's checksum, so that its replicas' running hashes differ if their data does.
+	sum   uint64
+	clock int64 // the source's, at the release
+}
+
+func progressKey(source cluster.GroupID) []byte {
+	return binary.BigEndian.AppendUint16([]byte{keyspace.SpaceProgress}, uint16(source))
+}
+
+func (p *MoveProgress) append(b []byte) []byte {
+	return wire.AppendBytes(wire.Append(b, uint64(p.Bytes), uint64(p.Keys), p.sum, uint64(p.clock)), p.Cursor)
+}
+
+func readProgress(r *wire.Reader) MoveProgress {
+	return MoveProgress{Bytes: int64(r.Uint()), Keys: int64(r.Uint()), sum: r.Uint(), clock: int64(r.Uint()), Cursor: bytes.Clone(r.Bytes())}
+}
+
+// progressFrom returns the progress of the last move from a group, which may be this one. It is zero before the first parcel.
+func (m *Machine) progressFrom(source cluster.GroupID) (MoveProgress, error) {
+	saved, _, err := m.store.Get(progressKey(source))
+	return readProgress(wire.NewReader(saved)), err
+}
+
+// MoveReport is what a group says of its slots, and of its outgoing move.
+type MoveReport struct {
+	Ownership *Ownership
+	MoveProgress
+}
+
+// ReadMoveReport reads a reply.
+func ReadMoveReport(reply []byte) (report MoveReport, err error) {
+	answer, err := readAnswer(reply)
+	if err == nil {
+		r := wire.NewReader(answer)
+		report.MoveProgress = readProgress(r)
+		report.Ownership, err = DecodeOwnership(r.Rest())
+	}
+	return report, err
+}
+
+// Receipt is what a target says of a move.
+type Receipt struct {
+	Adopted bool
+	// Clock is that of the target's log.
+	Clock int64
+	MoveProgress
+}
+
+// ReadReceipt reads a reply.
+func ReadReceipt(reply []byte) (Receipt, error) {
+	answer, err := readAnswer(reply)
+	if err != nil {
+		return Receipt{}, err
+	}
+	r := wire.NewReader(answer)
+	receipt := Receipt{Adopted: r.Uint() == 1, Clock: int64(r.Uint()), MoveProgress: readProgress(r)}
+	return receipt, r.Close()
+}

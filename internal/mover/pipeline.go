@@ -1,0 +1,85 @@
+package mover
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// transfer is a parcel from the moment that it is asked for until the target has it. It passes
+// through two logs, so several must be under way to keep either busy.
+type transfer struct {
+	began    time.Duration
+	pack     *Call
+	parcel   *kv.Parcel // nil until it is packed
+	deliver  *Call
+	repeated bool
+}
+
+// fill asks for more parcels.
+func (m *Mover) fill() {
+	if m.move.Stage == kv.Released || m.ending.isNear {
+		if len(m.pipeline) == 0 {
+			m.begin(m.nextOfEnding())
+		}
+		return
+	}
+	for size := m.pace.parcelSize(); m.pace.admit(m.now, len(m.pipeline), m.receipt.Cursor.InJournal()); {
+		from := kv.AfterLast
+		if len(m.pipeline) == 0 {
+			from = m.receipt.Cursor
+		}
+		m.begin(m.move.Pack(from, size))
+	}
+}
+
+func (m *Mover) begin(pack kv.Request) {
+	m.pipeline = append(m.pipeline, &transfer{began: m.now, pack: m.host.Send(m.move.From, pack)})
+}
+
+// collect acts on the calls of transfers that have ended, in order.
+func (m *Mover) collect() {
+	for _, t := range m.pipeline {
+		if t.parcel == nil && !m.sendOn(t) {
+			break
+		}
+	}
+	for len(m.pipeline) > 0 {
+		if t := m.pipeline[0]; t.parcel == nil || t.deliver.Reply == nil || !m.takeReceipt(t.deliver.Reply) || !m.settle(t) {
+			return
+		}
+		m.pipeline = m.pipeline[1:]
+	}
+}
+
+func (m *Mover) sendOn(t *transfer) (sent bool) {
+	if t.pack.Reply == nil {
+		return false
+	}
+	parcel, err := kv.ReadParcel(t.pack.Reply)
+	if err != nil {
+		m.fail("group %d answered %v", m.move.From, err)
+		return false
+	}
+	t.parcel, t.deliver = parcel, m.host.Send(m.move.To, m.move.Deliver(parcel))
+	m.ending.isNear = parcel.IsWhole()
+	return true
+}
+
+// settle reports whether the target has taken the oldest transfer's parcel.
+func (m *Mover) settle(t *transfer) bool {
+	switch {
+	case m.receipt.Adopted || bytes.Compare(m.receipt.Cursor, t.parcel.To) >= 0:
+		m.pace.noteArrival(m.now - t.began)
+		m.noteProgress(t.parcel)
+		m.judgeEnding(t)
+		return true
+	case !t.repeated: // links keep no order, so it may have overtaken the one before
+		t.repeated, t.deliver = true, m.host.Send(m.move.To, m.move.Deliver(t.parcel))
+		m.pace.slowDown()
+	default:
+		m.fail("group %d takes no parcel", m.move.To)
+	}
+	return false
+}
