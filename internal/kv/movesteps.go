@@ -122,9 +122,15 @@ func (m *Machine) runMoveStep(meter *Meter, req *Request, writable bool) (Result
 	return Result{Reply: resp.AppendBulk(nil, answer)}, err
 }
 
+// ErrNoMoves is what the reply to a step reads as, if its group is below the fourth level.
+var ErrNoMoves = errors.New("slots cannot move below level 4; finish the upgrade, and run holdfast finalize")
+
 // readAnswer returns what a step answered. It aliases the reply.
 func readAnswer(reply []byte) ([]byte, error) {
 	header, answer, _ := bytes.Cut(reply, []byte("\r\n"))
+	if bytes.Equal(reply, errorReply(errMalformed)) {
+		return nil, ErrNoMoves
+	}
 	if len(header) == 0 || header[0] != '$' {
 		return nil, errors.New(strings.TrimPrefix(string(header), "-"))
 	}

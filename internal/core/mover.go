@@ -1,0 +1,66 @@
+package core
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/mover"
+)
+
+// drivenMove is a move of slots out of a group that this node leads. It is its mover's host.
+type drivenMove struct {
+	group  *group
+	mover  *mover.Mover
+	agreed uint64
+}
+
+// takeUpMove starts a mover, if the replica leads a group whose open move has none here.
+func (g *group) takeUpMove() {
+	c, o := g.core, g.ownership
+	if o == nil || o.Move == nil || !g.Guard.Leads() || slices.ContainsFunc(c.moves, func(d *drivenMove) bool { return d.group == g && d.isOpen() }) {
+		return
+	}
+	d := &drivenMove{group: g}
+	d.mover = mover.New(d, kv.Handover{From: g.id, Groups: c.config.Cluster.Groups, Move: *o.Move}, c.node.Awake())
+	c.moves = append(c.moves, d)
+}
+
+// driveMoves is called in every turn.
+func (c *Core) driveMoves() {
+	if len(c.moves) == 0 {
+		return
+	}
+	c.moves = slices.DeleteFunc(c.moves, func(d *drivenMove) bool { return !d.isOpen() })
+	for _, d := range c.moves {
+		if g := d.group; g.hashed.index > d.agreed && g.majoritySharesHash(g.hashed.index) {
+			d.agreed = g.hashed.index
+		}
+		d.mover.Advance(c.node.Awake(), d.group.ownership.Move.Stage)
+	}
+}
+
+func (d *drivenMove) isOpen() bool {
+	g := d.group
+	return g.core.Replicas.find(g.id) == g && g.Guard.Leads() && g.ownership.Move != nil && g.ownership.Move.Epoch == d.mover.Epoch()
+}
+
+func (d *drivenMove) Send(g cluster.GroupID, req kv.Request) *mover.Call {
+	call := new(mover.Call)
+	d.group.core.Origin.SubmitTo(g, req, (*moveWaiter)(call))
+	return call
+}
+
+func (d *drivenMove) Applied() uint64 { return d.group.AppliedIndex() }
+func (d *drivenMove) Agreed() uint64  { return d.agreed }
+func (d *drivenMove) InDispute() bool { return d.group.record.Unsettled() }
+
+func (d *drivenMove) WasRemoved(g cluster.GroupID) bool { return d.group.core.known.WasRemoved(g) }
+
+type moveWaiter mover.Call
+
+func (w *moveWaiter) Answer(reply []byte, _ Ending) { w.Reply = bytes.Clone(reply) }
+func (*moveWaiter) Abandoned() bool                 { return false }
+func (*moveWaiter) Waited() time.Duration           { return 0 }
