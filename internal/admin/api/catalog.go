@@ -41,12 +41,25 @@ func (s *Survey) All() []Group {
 	return slices.Concat([]Group{*s.Catalog}, s.Groups)
 }
 
-// Group returns one of those by its ID.
+// Group returns one of those by its ID. One that does not exist has no replicas.
 func (s *Survey) Group(id int) Group {
-	if id != CatalogID {
-		return s.Groups[id]
+	if at, found := s.findGroup(id); found {
+		return s.Groups[at]
 	}
-	return *cmp.Or(s.Catalog, &Group{})
+	if id == CatalogID && s.Catalog != nil {
+		return *s.Catalog
+	}
+	return Group{}
+}
+
+// HasGroup reports whether a number is the ID of one of Groups.
+func (s *Survey) HasGroup(id int) bool {
+	_, found := s.findGroup(id)
+	return found
+}
+
+func (s *Survey) findGroup(id int) (at int, found bool) {
+	return slices.BinarySearchFunc(s.Groups, id, func(g Group, id int) int { return cmp.Compare(g.ID, id) })
 }
 
 // FullSize is how many voters a group should have.

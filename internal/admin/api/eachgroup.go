@@ -82,7 +82,7 @@ func (d *dispatcher) tryStart(ctx context.Context, survey *Survey, group int) bo
 	if d.running >= d.AtOnce {
 		return false
 	}
-	run := groupRun{group: group, nodes: d.Burdens(survey.Groups[group])}
+	run := groupRun{group: group, nodes: d.Burdens(survey.Group(group))}
 	if slices.ContainsFunc(run.nodes, func(name string) bool { return d.load[name] >= d.PerNode }) {
 		return false
 	}

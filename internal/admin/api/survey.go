@@ -26,7 +26,7 @@ type Survey struct {
 	// Every node that is not forgotten is, by name, either in Statuses or in Unreachable with the reason.
 	Statuses    map[string]*Status
 	Unreachable map[string]string
-	// Groups is indexed by group.
+	// Groups are those that exist, in the order of their IDs, which may have gaps. Use Group to find one.
 	Groups []Group
 	// Catalog is nil unless one of its replicas answered.
 	Catalog *Group
@@ -99,19 +99,19 @@ func (c *Client) SurveyRepeatedly(ctx context.Context, config *cluster.Config, t
 func NewSurvey(config *cluster.Config, statuses map[string]*Status, unreachable map[string]string) *Survey {
 	s := &Survey{
 		Cluster: config, Zones: map[string]string{},
-		Statuses: statuses, Unreachable: unreachable, Groups: make([]Group, config.Groups),
+		Statuses: statuses, Unreachable: unreachable,
 	}
 	for _, n := range config.Nodes {
 		s.Zones[n.Name] = n.Zone
 	}
-	for id := range s.Groups {
-		s.Groups[id] = Group{GroupStatus: core.GroupStatus{ID: id}, Replicas: map[string]core.GroupStatus{}}
+	for _, id := range config.GroupIDs() {
+		s.Groups = append(s.Groups, Group{GroupStatus: core.GroupStatus{ID: id}, Replicas: map[string]core.GroupStatus{}})
 	}
 	for _, status := range s.Answers() {
 		s.hearCatalog(status)
 		for _, report := range status.Groups {
-			if report.ID >= 0 && report.ID < config.Groups {
-				s.Groups[report.ID].hear(status.Node, report)
+			if at, found := s.findGroup(report.ID); found {
+				s.Groups[at].hear(status.Node, report)
 			}
 		}
 	}

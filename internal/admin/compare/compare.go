@@ -46,7 +46,7 @@ func (r *replica) ask(ctx context.Context, action api.CopyAction, keys digest.Ra
 func Group(ctx context.Context, client *api.Client, survey *api.Survey, id, maxDifferences int) (*Report, error) {
 	report := &Report{Group: id}
 	replicas := replicasOf(client, survey, id)
-	index, err := propose(ctx, survey.Groups[id], replicas)
+	index, err := propose(ctx, survey.Group(id), replicas)
 	if errors.Is(err, api.ErrDenied) {
 		return nil, err
 	} else if err != nil {
@@ -62,7 +62,7 @@ func Group(ctx context.Context, client *api.Client, survey *api.Survey, id, maxD
 		}
 	}
 	speakers := report.sortIntoSides(replicas)
-	for _, status := range survey.Groups[id].Replicas {
+	for _, status := range survey.Group(id).Replicas {
 		report.Disputed = report.Disputed || status.Dispute != nil
 	}
 	if len(speakers) > 1 {
@@ -73,7 +73,7 @@ func Group(ctx context.Context, client *api.Client, survey *api.Survey, id, maxD
 
 // replicasOf lists a group's members, in the order of the cluster file.
 func replicasOf(client *api.Client, survey *api.Survey, id int) (replicas []*replica) {
-	g := survey.Groups[id]
+	g := survey.Group(id)
 	for _, n := range survey.Cluster.Nodes {
 		if !g.Has(n.Name) {
 			continue

@@ -8,12 +8,13 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/api"
 )
 
-// Groups compares the groups from first up to end, at most so many at once. It passes each report to
+// Groups compares the groups with some IDs, at most so many at once. It passes each report to
 // show as soon as those of all earlier groups have been shown.
-func Groups(ctx context.Context, client *api.Client, survey *api.Survey, first, end, atOnce, maxDifferences int, show func(*Report)) ([]*Report, error) {
+func Groups(ctx context.Context, client *api.Client, survey *api.Survey, ids []int, atOnce, maxDifferences int, show func(*Report)) ([]*Report, error) {
 	var mu sync.Mutex
-	reports, shown := make([]*Report, end-first), 0
+	reports, shown := make([]*Report, len(ids)), 0
 	work := api.GroupWork{
+		Groups: ids,
 		AtOnce: atOnce,
 		// A node's digests share one rate, so a second would gain nothing, and each would pin its files for twice as long.
 		PerNode: 1,
@@ -25,14 +26,11 @@ func Groups(ctx context.Context, client *api.Client, survey *api.Survey, first, 
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			for reports[id-first] = report; shown < len(reports) && reports[shown] != nil; shown++ {
+			for reports[slices.Index(ids, id)] = report; shown < len(reports) && reports[shown] != nil; shown++ {
 				show(reports[shown])
 			}
 			return nil
 		},
-	}
-	for id := first; id < end; id++ {
-		work.Groups = append(work.Groups, id)
 	}
 	if err := client.EachGroup(ctx, survey, work); err != nil {
 		return nil, err

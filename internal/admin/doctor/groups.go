@@ -18,7 +18,7 @@ func (r *report) leaderless() {
 	if len(ids) == 0 {
 		return
 	}
-	first, cause := r.Groups[ids[0]], "none of its replicas answers"
+	first, cause := r.Group(ids[0]), "none of its replicas answers"
 	if len(first.Replicas) > 0 {
 		cause = first.Waiting
 	}
@@ -27,13 +27,13 @@ func (r *report) leaderless() {
 
 func (r *report) blocked() {
 	if ids := r.groupsWhere(func(g api.Group) bool { return g.Blocked != "" }); len(ids) > 0 {
-		r.add("blocked", "%s no writes; group %d: %s", groupsThat(ids, "takes", "take"), ids[0], r.Groups[ids[0]].Blocked)
+		r.add("blocked", "%s no writes; group %d: %s", groupsThat(ids, "takes", "take"), ids[0], r.Group(ids[0]).Blocked)
 	}
 }
 
 func (r *report) jumps() {
 	if ids := r.groupsWhere(func(g api.Group) bool { return g.DescribeJump() != "" }); len(ids) > 0 {
-		r.add("clock-jump", "%s to steady time; group %d: %s", groupsThat(ids, "holds", "hold"), ids[0], r.Groups[ids[0]].DescribeJump())
+		r.add("clock-jump", "%s to steady time; group %d: %s", groupsThat(ids, "holds", "hold"), ids[0], r.Group(ids[0]).DescribeJump())
 	}
 }
 

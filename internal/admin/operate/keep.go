@@ -23,8 +23,8 @@ type Keep struct {
 
 // NewKeep returns the order for the dispute with a number, or for the present one if that is zero.
 func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error) {
-	if isCatalog := group == api.CatalogID && s.Catalog != nil; !isCatalog && (group < 0 || group >= len(s.Groups)) {
-		return Keep{}, fmt.Errorf("there is no group %d; give a number from 0 to %d", group, len(s.Groups)-1)
+	if isCatalog := group == api.CatalogID && s.Catalog != nil; !isCatalog && !s.HasGroup(group) {
+		return Keep{}, s.Cluster.CheckGroup(group)
 	}
 	g, k := s.Group(group), Keep{Group: group, Node: node}
 	if !slices.Contains(g.Voters, node) {
