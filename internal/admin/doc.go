@@ -8,6 +8,8 @@
 //	POST /steps           one change of a group's members or leader (right to operate)
 //	GET  /backup/{group}  a group's data (right to back up)
 //	POST /compare         digests and records of this node's replicas (right to back up)
+//	GET  /keys            the hottest and the largest keys (right to scan)
+//	GET  /load            the load and size of each slot (right to operate)
 //	GET  /users           how much each password is used (right to operate)
 //	GET  /debug/pprof/    Go's profiles (right to operate)
 //

@@ -48,6 +48,7 @@ type Options struct {
 	Node        Node
 	Registry    Registry
 	Orders      Orders
+	Measures    Measures
 	ClientStats func() gateway.Stats
 	// Keys returns the cluster keys, one of which a node that joins must have.
 	Keys func() link.Keys
@@ -74,6 +75,7 @@ func NewHandler(o Options) http.Handler {
 	h := &handler{Options: o, goMetrics: collectors.NewGoCollector(), latest: &sample{}}
 	board := dashboard.NewHandler(dashboard.Options{
 		Client:  o.Peers,
+		Users:   o.Users,
 		Cluster: func() *cluster.Config { return o.Node.Topology().Cluster },
 	})
 	mux := http.NewServeMux()
@@ -92,6 +94,8 @@ func NewHandler(o Options) http.Handler {
 	mux.HandleFunc("POST /vouch", auth.Require(auth.Operate, h.vouch))
 	mux.HandleFunc("GET /backup/{group}", auth.Require(auth.Backup, h.backup))
 	mux.HandleFunc("POST /compare", auth.Require(auth.Backup, h.compare))
+	mux.HandleFunc("GET /keys", auth.Require(auth.Scan, h.notableKeys))
+	mux.HandleFunc("GET /load", auth.Require(auth.Operate, h.slotFigures))
 	mux.HandleFunc("GET /users", auth.Require(auth.Operate, h.users))
 	mux.HandleFunc("GET /debug/pprof/", auth.Require(auth.Operate, pprof.Index))
 	mux.HandleFunc("GET /debug/pprof/profile", auth.Require(auth.Operate, pprof.Profile))

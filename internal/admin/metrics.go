@@ -44,8 +44,8 @@ func (h *handler) renderMetrics(status *api.Status) ([]byte, error) {
 }
 
 // collector derives every metric from the node's status at the time of a
-// scrape. No label names a group or a key: each takes a few fixed values, or
-// one for each peer that shares a group with this node.
+// scrape. No label names a key: each takes a few fixed values, or one for
+// each group that this node serves, or each peer that shares a group with it.
 type collector struct {
 	*handler
 	status *api.Status
@@ -61,6 +61,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.replicas(status, topology.Cluster.Replicas)
 	s.healing(status)
 	s.clients(status)
+	s.load(status.Load)
 	s.secrets(status.Secrets)
 	s.disk(status)
 	s.counter("log_lines_dropped_total", "Lines of the node's log that standard error was too slow for.", status.DroppedLogLines)

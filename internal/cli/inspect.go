@@ -12,12 +12,28 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/admin/doctor"
 	"github.com/tarrow/holdfast/internal/admin/overview"
+	"github.com/tarrow/holdfast/internal/cluster"
 )
 
 type statusCommand struct {
 	clusterFlags
-	Groups bool `help:"List every group, and not only those that need attention."`
-	JSON   bool `name:"json" help:"Print JSON, with every node and group."`
+	Groups bool `help:"List every group, and not only the busiest and those that need attention."`
+	// Keys shows what is behind a hot or a large group. It is off because the names of keys may be private;
+	// give it with the password of a user who may scan. See journal/seeing-load.md.
+	Keys         bool   `help:"Also list the hottest and the largest keys. It needs --password-file, and the right to scan."`
+	PasswordFile string `env:"HOLDFAST_PASSWORD_FILE" placeholder:"FILE" help:"For --keys: holds the nodes' password, or the password of --user."`
+	User         string `default:"default" env:"HOLDFAST_USER" placeholder:"NAME" help:"For --keys: a user of the nodes' users file."`
+	JSON         bool   `name:"json" help:"Print JSON, with every node and group."`
+}
+
+func (c *statusCommand) connect() (*cluster.Config, *api.Client, error) {
+	switch {
+	case !c.Keys:
+		return c.clusterFlags.connect()
+	case c.PasswordFile == "":
+		return nil, nil, errors.New("give --password-file with --keys, since the names of keys may be private")
+	}
+	return privilegedFlags{c.clusterFlags, c.PasswordFile, c.User}.connect()
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -26,7 +42,14 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	survey := client.Survey(ctx, config)
-	if summary := overview.New(survey); c.JSON {
+	summary := overview.New(survey)
+	if c.Keys {
+		keys, _, err := client.NotableKeys(ctx, config.Nodes) // the table of nodes shows those that do not answer
+		if summary.Keys = &keys; err != nil {
+			return err
+		}
+	}
+	if c.JSON {
 		err = printJSON(summary)
 	} else {
 		err = summary.Print(os.Stdout, c.Groups)

@@ -75,21 +75,6 @@ func (h host) Close(atOnce bool) {
 
 func (h host) Cluster() *session.Cluster { return &h.c.gateway.currentSlotMap().view }
 
-func (h host) Info() session.Info {
-	g := h.c.gateway
-	topology, stats := g.backend.Topology(), g.Stats()
-	self, _ := topology.Node(topology.Self)
-	info := session.Info{
-		Version: g.options.Version, Node: self.Name, Zone: self.Zone, Uptime: g.now(),
-		Connections: stats.Connections, MaxClients: g.options.MaxClients,
-		Accepted: stats.Accepted, Rejected: stats.Rejected, Evicted: stats.Evicted,
-	}
-	if g.options.LedKeys != nil {
-		info.LedKeys = g.options.LedKeys()
-	}
-	return info
-}
-
 func (h host) Addresses() (remote, local string) {
 	return h.c.socket.RemoteAddr().String(), h.c.socket.LocalAddr().String()
 }

@@ -30,6 +30,7 @@ type Status struct {
 	Disk      DiskStatus        `json:"disk"`
 	Counters  core.Counters     `json:"counters"`
 	LogMemory LogMemory         `json:"log_memory"`
+	Load      LoadStatus        `json:"load"`
 	Sickness  core.Sickness     `json:"sickness,omitzero"`
 	// Healing describes the silent voters of the groups that the node leads.
 	Healing []core.RepairStatus `json:"healing,omitempty"`
@@ -66,7 +67,7 @@ type DiskStatus struct {
 func (n *Node) Status() Status {
 	fullness, _ := n.store.Fullness()
 	s := Status{
-		Node: n.self.Name, Zone: n.self.Zone, Levels: level.Own(), Troubles: n.troubles.list(),
+		Node: n.self.Name, Zone: n.self.Zone, Levels: level.Own(), Troubles: n.troubles.list(), Load: *n.load.status.Load(),
 		Disk: DiskStatus{
 			Full: fullness >= guard.Full, NoEntries: fullness == guard.NoEntries,
 			Doubt: n.doubt, Founding: n.store.Founding(), Level: n.store.Level(), Stats: n.store.Stats(),

@@ -28,7 +28,6 @@ func (n *Node) watch() error {
 		}
 		n.post(n.logRefusals)
 		n.post(n.sampleCommits)
-		n.post(n.countLedKeys)
 		recordedKey = n.recordKey(recordedKey)
 		_ = n.recordRetiredKeys() // noteRetiredKeys has logged the first failure
 	}

@@ -82,7 +82,7 @@ func (b Backlog) String() string {
 	}
 	text := "is behind in " + groups
 	if b.Bytes > 0 {
-		text = fmt.Sprintf("lacks %s in %s", formatBytes(b.Bytes), groups)
+		text = fmt.Sprintf("lacks %s in %s", FormatBytes(b.Bytes), groups)
 	}
 	switch {
 	case b.Snapshots > 0:
@@ -93,7 +93,8 @@ func (b Backlog) String() string {
 	return text + ", and is not gaining"
 }
 
-func formatBytes(bytes int) string {
+// FormatBytes gives a size in the unit that suits it.
+func FormatBytes(bytes int) string {
 	switch {
 	case bytes >= 1<<30:
 		return fmt.Sprintf("%.1f GiB", float64(bytes)/(1<<30))

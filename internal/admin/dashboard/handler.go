@@ -19,6 +19,8 @@ type Options struct {
 	Client *api.Client
 	// Cluster returns the cluster file as it is now.
 	Cluster func() *cluster.Config
+	// Users is set on a node, where they Identify each request. In the lab, Password stands for them.
+	Users *auth.Users
 	// Faults, which only the lab has, become switches on the page. Throwing one
 	// needs Password, which the page takes from after the # in its address.
 	Faults   []Fault
@@ -46,6 +48,11 @@ func NewHandler(o Options) http.Handler {
 		w.Header().Set("Content-Type", "application/json")
 		w.Write(encoded)
 	})
+	var keys http.Handler = auth.Require(auth.Scan, o.notableKeys)
+	if o.Users == nil {
+		keys = auth.WithPassword(o.Password).Identify(keys)
+	}
+	mux.Handle("GET /dashboard/keys.json", keys)
 	mux.HandleFunc("GET /dashboard/faults", faults.list)
 	throw := auth.WithPassword(o.Password).Identify(auth.Require(auth.Operate, faults.throw)).ServeHTTP
 	mux.HandleFunc("PUT /dashboard/faults/{number}", throw)

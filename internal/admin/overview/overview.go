@@ -5,15 +5,19 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/heal"
+	"github.com/tarrow/holdfast/internal/node"
 )
 
 // Overview is a cluster at a glance.
 type Overview struct {
-	Nodes   []Node       `json:"nodes"`
-	Groups  []Group      `json:"groups"`
-	Healing []api.Repair `json:"healing,omitempty"`
-	Holds   heal.Holds   `json:"holds,omitempty"`
-	Catalog *Group       `json:"catalog,omitempty"`
+	Nodes    []Node         `json:"nodes"`
+	Groups   []Group        `json:"groups"`
+	Healing  []api.Repair   `json:"healing,omitempty"`
+	Holds    heal.Holds     `json:"holds,omitempty"`
+	Catalog  *Group         `json:"catalog,omitempty"`
+	HotSlots []node.HotSlot `json:"hot_slots,omitempty"`
+	// Keys is for the caller to set, if it has the right to know them.
+	Keys *node.NotableKeys `json:"keys,omitempty"`
 }
 
 // The states of a Node.
@@ -64,15 +68,16 @@ type Group struct {
 	Waiting string `json:"waiting,omitempty"`
 	// Jump says why the group holds to its steady time, if it does.
 	Jump string `json:"jump,omitempty"`
+	api.GroupLoad
 }
 
 // New sums up a survey.
 func New(s *api.Survey) *Overview {
-	o := &Overview{Healing: s.Repairs(), Holds: s.Holds()}
-	lag := map[string]uint64{}
+	o := &Overview{Healing: s.Repairs(), Holds: s.Holds(), HotSlots: s.HotSlots()}
+	lag, loads := map[string]uint64{}, s.GroupLoads()
 	for _, g := range s.All() {
 		row := Group{ID: g.ID, Leader: g.Leader, Term: g.Term, Commit: g.Commit, Voters: g.Voters, Learners: g.Learners, Blocked: g.Blocked}
-		row.Jump = g.DescribeJump()
+		row.Jump, row.GroupLoad = g.DescribeJump(), loads[g.ID]
 		for _, follower := range g.Followers {
 			row.Lag = max(row.Lag, follower.Lag)
 			lag[follower.Node] = max(lag[follower.Node], follower.Lag)

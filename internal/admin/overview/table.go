@@ -20,9 +20,13 @@ func newTable(w io.Writer, columns ...string) *tabwriter.Writer {
 	return table
 }
 
-// Print writes a table of nodes and one of groups. Of many groups it lists
-// only those that need attention, unless everyGroup is set.
+// Print writes tables of nodes, groups and load. Of many groups it lists only
+// those that need attention and the busiest, unless everyGroup is set.
 func (o *Overview) Print(w io.Writer, everyGroup bool) error {
+	return cmp.Or(o.printState(w, everyGroup), o.printLoad(w, everyGroup), o.printKeys(w))
+}
+
+func (o *Overview) printState(w io.Writer, everyGroup bool) error {
 	nodes := newTable(w, "NODE", "ZONE", "STATE", "REPLICAS", "LEADS", "LAG", "VERSION OR REASON")
 	for _, n := range o.Nodes {
 		fmt.Fprintf(nodes, "%s\t%s\t%s\t%d\t%d\t%d\t%s\n", n.Name, n.Zone, n.State, n.Replicas, n.Leads, n.Lag, cmp.Or(n.Reason, n.Version))

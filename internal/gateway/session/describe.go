@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -15,17 +16,50 @@ import (
 // ask for things that Holdfast lacks.
 const redisVersion = "7.0.15"
 
+// Info is what INFO and CONFIG report.
+type Info struct {
+	Version, Node, Zone         string
+	Uptime                      time.Duration
+	Process                     Process
+	Connections, MaxClients     int
+	Accepted, Rejected, Evicted uint64
+	// Replies counts those to this node's clients, by an error's first word, or "OK".
+	Replies map[string]uint64
+	// ServedPerSecond is the recent load on this node's replicas, whichever node its clients spoke to.
+	ServedPerSecond float64
+	// Led is of the groups that this node leads.
+	Led Keyspace
+}
+
+// Process describes the node's process.
+type Process struct {
+	ID, MemoryBytes      int
+	UserTime, SystemTime time.Duration
+}
+
+// Keyspace describes some keys.
+type Keyspace struct {
+	Keys, Bytes, Expiring int64
+	MeanLife              time.Duration
+}
+
 func runInfo(s *Session, args [][]byte) []byte {
 	info := s.host.Info()
+	errors, errorLines := describeErrors(info.Replies)
 	sections := []struct{ name, lines string }{
-		{"Server", fmt.Sprintf("redis_version:%s\nredis_mode:cluster\nholdfast_version:%s\nnode:%s\nzone:%s\nuptime_in_seconds:%d\n",
-			redisVersion, info.Version, info.Node, info.Zone, info.Uptime/time.Second)},
+		{"Server", fmt.Sprintf("redis_version:%s\nredis_mode:cluster\nholdfast_version:%s\nnode:%s\nzone:%s\nprocess_id:%d\nuptime_in_seconds:%d\nuptime_in_days:%d\n",
+			redisVersion, info.Version, info.Node, info.Zone, info.Process.ID, info.Uptime/time.Second, info.Uptime/(24*time.Hour))},
 		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", info.Connections, info.MaxClients)},
+		{"Memory", fmt.Sprintf("used_memory:%d\nused_memory_human:%.2fM\nused_memory_rss:%[1]d\nmaxmemory:0\nmaxmemory_policy:noeviction\nholdfast_data_bytes:%[3]d\n",
+			info.Process.MemoryBytes, float64(info.Process.MemoryBytes)/(1<<20), info.Led.Bytes)},
 		{"Persistence", "loading:0\n"},
-		{"Stats", fmt.Sprintf("total_connections_received:%d\nrejected_connections:%d\nevicted_clients:%d\n", info.Accepted, info.Rejected, info.Evicted)},
+		{"Stats", fmt.Sprintf("total_connections_received:%d\nrejected_connections:%d\nevicted_clients:%d\n", info.Accepted, info.Rejected, info.Evicted) +
+			fmt.Sprintf("total_commands_processed:%d\ninstantaneous_ops_per_sec:%.0f\nevicted_keys:0\ntotal_error_replies:%d\n", info.Replies["OK"]+errors, info.ServedPerSecond, errors)},
 		{"Replication", "role:master\n"},
+		{"CPU", fmt.Sprintf("used_cpu_sys:%f\nused_cpu_user:%f\n", info.Process.SystemTime.Seconds(), info.Process.UserTime.Seconds())},
+		{"Errorstats", errorLines},
 		{"Cluster", "cluster_enabled:1\n"},
-		{"Keyspace", describeKeyspace(info.LedKeys)},
+		{"Keyspace", describeKeyspace(info.Led)},
 	}
 	asked := func(name string) bool {
 		return slices.ContainsFunc(args[1:], func(arg []byte) bool { return is(arg, name) })
@@ -40,12 +74,21 @@ func runInfo(s *Session, args [][]byte) []byte {
 	return resp.AppendBulkString(nil, strings.ReplaceAll(strings.Join(parts, "\n"), "\n", "\r\n"))
 }
 
-// describeKeyspace has no line for no keys, as in Redis. Tools read its fields by position, so those that are not counted are -1.
-func describeKeyspace(keys int64) string {
-	if keys == 0 {
+// describeKeyspace has no line for no keys, as in Redis.
+func describeKeyspace(k Keyspace) string {
+	if k.Keys == 0 {
 		return ""
 	}
-	return fmt.Sprintf("db0:keys=%d,expires=-1,avg_ttl=-1\n", keys)
+	return fmt.Sprintf("db0:keys=%d,expires=%d,avg_ttl=%d\n", k.Keys, k.Expiring, k.MeanLife.Milliseconds())
+}
+
+func describeErrors(replies map[string]uint64) (total uint64, lines string) {
+	for _, word := range slices.Sorted(maps.Keys(replies)) {
+		if count := replies[word]; word != "OK" && count > 0 {
+			total, lines = total+count, lines+fmt.Sprintf("errorstat_%s:count=%d\n", word, count)
+		}
+	}
+	return total, lines
 }
 
 // maxPatternBytes bounds the time that CONFIG GET takes, in which it may hold a turn to parse.
@@ -53,18 +96,21 @@ const maxPatternBytes = 1 << 10
 
 // runConfig reports the settings that tools ask for, in Redis's terms.
 func runConfig(s *Session, args [][]byte) []byte {
+	if s.setsSlowLog(args) {
+		return s.setSlowLog(args)
+	}
 	if subcommand(args) != "get" || len(args) < 3 {
-		return unknownSubcommand(args, "only GET")
+		return unknownSubcommand(args, "GET, and SET of "+slowThresholdSetting+" or "+slowLengthSetting)
 	}
 	if sizeOf(args[2:]) > maxPatternBytes {
 		return errorf("ERR CONFIG GET's patterns are too many or too long")
 	}
 	found := resp.Fields{}
-	for _, setting := range [][2]string{
+	for _, setting := range append([][2]string{
 		{"appendfsync", "always"}, {"appendonly", "yes"}, {"save", ""}, {"databases", "1"},
 		{"cluster-enabled", "yes"}, {"cluster-require-full-coverage", "no"},
 		{"maxclients", fmt.Sprint(s.host.Info().MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
-	} {
+	}, slowLogSettings(s.options.SlowLog)...) {
 		matches := func(pattern []byte) bool {
 			matched, _ := path.Match(strings.ToLower(string(pattern)), setting[0]) // a bad pattern matches nothing
 			return matched

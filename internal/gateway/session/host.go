@@ -82,15 +82,6 @@ type Cluster struct {
 	Replies map[string][]byte
 }
 
-// Info is what INFO and CONFIG report.
-type Info struct {
-	Version, Node, Zone         string
-	Uptime                      time.Duration
-	Connections, MaxClients     int
-	Accepted, Rejected, Evicted uint64
-	LedKeys                     int64 // in the groups that this node leads
-}
-
 // Memory is a session's share of the memory that all sessions draw on. Commands have one account
 // and replies another, so that neither can wait for memory that only the other could free.
 type Memory interface {

@@ -7,9 +7,9 @@ type Stored struct {
 	Space byte
 	// Key is the client's key of a record or an expiry entry, and Member the name of a member.
 	Key, Member []byte
-	// Generation ties members to their record, which is in the same Slot. Members counts them.
-	Slot                int
-	Generation, Members int64
+	// Generation ties members to their record, which is in the same Slot. Members counts them, and MemberBytes is their size.
+	Slot                             int
+	Generation, Members, MemberBytes int64
 	// Kind is None unless the pair is a record that can be read.
 	Kind              Kind
 	Version, Deadline int64
@@ -27,7 +27,7 @@ func Inspect(key, value []byte) Stored {
 		s.Key, s.Slot = key[1+positionSize:], int(binary.BigEndian.Uint16(key[1:]))
 		if r := (Record{}); r.decode(value) {
 			s.Kind, s.Version, s.Deadline, s.Value = r.Kind, r.Version, r.Deadline, r.Value
-			s.Generation, s.Members = r.members.generation, r.members.count
+			s.Generation, s.Members, s.MemberBytes = r.members.generation, r.members.count, r.members.bytes
 		}
 	case s.Space == SpaceMember && len(key) >= memberPrefixSize:
 		s.Member, s.Slot = key[memberPrefixSize:], int(binary.BigEndian.Uint16(key[1:]))

@@ -4,6 +4,7 @@ import { drawLeaders, drawTraffic } from "./charts.js";
 import { byId, count, duration, html, unique } from "./dom.js";
 import { drawLineTraffic } from "./lines.js";
 import { drawLinks } from "./links.js";
+import { drawLoad } from "./load.js";
 
 const periodMs = 1000;
 const mostNodesNamed = 45;
@@ -79,7 +80,7 @@ async function refresh() {
   for (const list of ["findings", "links", "lines", "elections", "traffic"]) view[list] ??= [];
   view.zones = unique(view.nodes.map((node) => node.zone)).sort();
   view.zoneOf = new Map(view.nodes.map((node) => [node.name, node.zone]));
-  for (const draw of [drawSummary, drawLinks, drawLineTraffic, drawNodes, drawBacklogs, drawTraffic, drawLeaders]) draw(view);
+  for (const draw of [drawSummary, drawLinks, drawLineTraffic, drawNodes, drawBacklogs, drawTraffic, drawLeaders, drawLoad]) draw(view);
 }
 
 drawFaults();
