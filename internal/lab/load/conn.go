@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"errors"
 	"net/netip"
 	"slices"
@@ -21,6 +20,7 @@ type pool struct {
 	port  uint16
 	local bool
 
+	share        int // of the thread's connections; see shares.go
 	open         int
 	idle         []*conn    // longest idle first, so that all get used
 	waiting      []*request // for a connection, oldest first
@@ -46,41 +46,6 @@ func shift[T any](queue *[]T) T {
 	first := (*queue)[0]
 	*queue = (*queue)[1:]
 	return first
-}
-
-// dispatch sends r to p's node, at once if it can get a connection. Lost
-// connections come back as clients need them, as they would in a real fleet.
-func (t *thread) dispatch(r *request, p *pool) {
-	fairShare := t.maxOpen / t.local
-	replenish := p.local && p.open < fairShare && len(t.conns) < t.maxOpen
-	switch {
-	case len(p.idle) > 0 && !replenish:
-		t.send(shift(&p.idle), r)
-	case len(t.conns) < t.maxOpen || t.makeRoom(p, fairShare):
-		if _, err := t.dial(p, r); err != nil {
-			t.retry(r, p, unreachable)
-		}
-	default:
-		p.waiting = append(p.waiting, r)
-	}
-}
-
-// makeRoom closes an idle connection for the sake of a busier node. It leaves each working node of
-// the thread's zone half its share, so that one hung node cannot take every connection. Other nodes
-// keep none, or requests would wait for a connection while most were idle.
-func (t *thread) makeRoom(needy *pool, fairShare int) bool {
-	spare := func(p *pool) int {
-		if p.local && p.shunnedUntil == 0 && needy.open > 0 {
-			return len(p.idle) - fairShare/2
-		}
-		return len(p.idle)
-	}
-	richest := slices.MaxFunc(t.pools, func(a, b *pool) int { return cmp.Compare(spare(a), spare(b)) })
-	if spare(richest) <= 0 {
-		return false
-	}
-	t.hangUp(shift(&richest.idle))
-	return true
 }
 
 // dial opens a connection, which will send r, if there is one, once it is greeted.
@@ -199,11 +164,14 @@ func (t *thread) hangUp(c *conn) {
 	c.awaiting = 0
 }
 
-// expire ends the attempts whose time is up.
+// expire ends the attempts whose time is up, and gives the requests that wait any connections that have come free.
 func (t *thread) expire(now time.Duration) {
 	for _, p := range t.pools {
 		for len(p.waiting) > 0 && p.waiting[0].attemptEnds <= now {
 			t.retry(shift(&p.waiting), p, noConnection)
+		}
+		for len(p.waiting) > 0 && t.hasRoom(p) {
+			t.dialFor(shift(&p.waiting), p)
 		}
 	}
 	if now < t.firstDeadline {

@@ -36,12 +36,13 @@ func TestOnlyAWorkingLocalNodeKeepsIdleConnections(t *testing.T) {
 	thread := cutOffThread()
 	shunned, working, remote, needy := thread.pools[0], thread.pools[1], thread.pools[30], thread.pools[31]
 	working.shunnedUntil, needy.open = 0, 1
+	shunned.share, working.share = fairShare, fairShare
 	for _, p := range []*pool{shunned, working, remote} {
 		for p.open = 0; p.open < fairShare; p.open++ {
 			p.idle = append(p.idle, &conn{fd: -1, pool: p})
 		}
 	}
-	for thread.makeRoom(needy, fairShare) {
+	for thread.makeRoom(needy) {
 	}
 	if len(shunned.idle) != 0 || len(remote.idle) != 0 || len(working.idle) != fairShare/2 {
 		t.Errorf("a shunned node kept %d idle connections, a remote one %d and a working one %d", len(shunned.idle), len(remote.idle), len(working.idle))

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -43,10 +42,9 @@ func (t *thread) learnRoutes() (err error) {
 	return fmt.Errorf("no node of zone %s gave a slot map: %w", t.zone, err)
 }
 
-// routesFrom returns, for each group, the position of a local node in t.pools.
+// routesFrom returns, for each city, the position of a local node in t.pools.
 func (t *thread) routesFrom(slots resp.Reply) []int {
-	routes := make([]int, t.Cluster.Groups)
-	table := t.Cluster.FirstSlots()
+	routes := make([]int, len(t.slots))
 	for _, entry := range slots.Elements {
 		fields := entry.Elements // first slot, last slot, then [host, port, ...]
 		if len(fields) < 3 || len(fields[2].Elements) < 2 {
@@ -55,8 +53,10 @@ func (t *thread) routesFrom(slots resp.Reply) []int {
 		owner := fields[2].Elements
 		name := net.JoinHostPort(owner[0].Text, strconv.FormatInt(owner[1].Int, 10))
 		position := max(0, slices.IndexFunc(t.pools[:t.local], func(p *pool) bool { return p.name == name }))
-		for slot := max(0, fields[0].Int); slot <= min(fields[1].Int, cluster.Slots-1); slot++ {
-			routes[table.GroupOf(int(slot))] = position
+		for city, slot := range t.slots {
+			if fields[0].Int <= int64(slot) && int64(slot) <= fields[1].Int {
+				routes[city] = position
+			}
 		}
 	}
 	return routes
