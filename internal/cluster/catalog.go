@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 )
@@ -32,14 +33,16 @@ func LateCatalog(voters []NodeID) Members {
 }
 
 // PlaceCatalog chooses the catalog's voters among some nodes. A census does not count the asker's own voters, so each
-// is the node that shares fewest groups with those chosen before it.
+// is the node that shares fewest hosts and racks, and then fewest groups, with those chosen before it.
 func (c *Config) PlaceCatalog(nodes []Node, placement []Members) []NodeID {
 	ring, size := interleaveZones(nodes), min(c.FullSize(CatalogID), len(nodes))
 	limit, inZone, shared := zoneLimit(ring, size), map[string]int{}, map[NodeID]int{}
 	var catalog Members
 	for range size {
 		fitting := slices.DeleteFunc(slices.Clone(ring), func(n Node) bool { return inZone[n.Zone] == limit || catalog.IsVoter(n.ID) })
-		next := slices.MinFunc(fitting, func(a, b Node) int { return shared[a.ID] - shared[b.ID] })
+		next := slices.MinFunc(fitting, func(a, b Node) int {
+			return cmp.Or(c.Crowding(a, catalog.Voters)-c.Crowding(b, catalog.Voters), shared[a.ID]-shared[b.ID])
+		})
 		catalog.Voters = append(catalog.Voters, next.ID)
 		inZone[next.Zone]++
 		for _, members := range placement {

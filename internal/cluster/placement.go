@@ -66,11 +66,13 @@ func zoneLimit(nodes []Node, voters int) int {
 // the node count is a multiple of the replica count the same hands come round
 // again, so a node shares all its groups with the same few peers: its traffic
 // batches well, and few combinations of failures can cost a majority.
-// A node is passed over if it shares a host or a rack with a voter, and another need not.
+// A node is passed over if it shares a host or a rack with a voter, and another need not. Leaders are spread over hosts too.
 func (c *Config) FirstPlacement() []Members {
 	ring := interleaveZones(c.Founders())
 	limit := zoneLimit(ring, c.Replicas)
 	held, led := map[NodeID]int{}, map[NodeID]int{}
+	ledOn := map[string]int{}
+	machine := func(id NodeID) string { n, _ := c.Node(id); return n.Machine() }
 	placement := make([]Members, c.Groups)
 	for g := range placement {
 		var voters []NodeID
@@ -95,12 +97,13 @@ func (c *Config) FirstPlacement() []Members {
 			inZone[n.Zone]++
 		}
 		// Shifting the heirs by group spreads a lost leader's groups among them.
-		slices.SortStableFunc(voters, func(a, b NodeID) int { return cmp.Compare(led[a], led[b]) })
+		slices.SortStableFunc(voters, func(a, b NodeID) int { return cmp.Or(led[a]-led[b], ledOn[machine(a)]-ledOn[machine(b)]) })
 		if heirs := voters[1:]; len(heirs) > 0 {
 			shift := led[voters[0]] % len(heirs)
 			copy(heirs, slices.Concat(heirs[shift:], heirs[:shift]))
 		}
 		led[voters[0]]++
+		ledOn[machine(voters[0])]++
 		placement[g] = Members{Index: FoundingIndex, Voters: voters}
 	}
 	return placement
