@@ -139,6 +139,8 @@ func (s scrape) clients(status *api.Status) {
 	const readsHelp = "Reads served as leader, by what proved them fresh."
 	s.with("proof", "lease").counter("reads_total", readsHelp, counters.LeaseReads)
 	s.with("proof", "quorum").counter("reads_total", readsHelp, counters.QuorumReads)
+	s.counter("follower_reads_total", "Reads that this node ran as a follower.", counters.FollowerReads)
+	s.counter("follower_reads_passed_on_total", "Reads that it took as a follower, and then left to the leader.", counters.ReadsPassedOn)
 }
 
 func (s scrape) secrets(secrets api.Secrets) {

@@ -74,15 +74,15 @@ func (l *Leadership) Chase(mark time.Duration) {
 		return
 	}
 	if due := mark + p.patience; n.now < due {
-		n.wakeBy(due)
+		n.WakeBy(due)
 		return
 	}
 	p.lastNarrow, p.wideLeft = 0, widePollsAfterMiss
 	l.Poll()
 }
 
-// wakeBy asks for a turn by a time. The request lapses when any turn begins.
-func (n *Node) wakeBy(due time.Duration) {
+// WakeBy asks for a turn by a time. The request lapses when any turn begins.
+func (n *Node) WakeBy(due time.Duration) {
 	if n.chaseAt == 0 || due < n.chaseAt {
 		n.chaseAt = due
 	}

@@ -1,0 +1,71 @@
+package core
+
+import (
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// This is the question that a follower puts to its leader for each round of reads, and the answer. See followerreads.go.
+
+// ask sends the question for the round that has gathered. Questions are a quarter of a round trip apart, as polls are.
+func (g *group) ask() {
+	c, f, r := g.core, &g.following, g.following.gathering
+	if due := f.askedAt + r.RoundTrip/4; c.node.Now() < due {
+		c.node.WakeBy(due)
+		return
+	}
+	r.mark, r.askedAt = c.Origin.nextTicket, c.node.Now()
+	f.gathering, f.rounds, f.askedAt = nil, append(f.rounds, r), r.askedAt
+	c.send(r.Leader, link.Data, wire.Append(g.appendQuestion(kindAskLogEnd, r.Reign, r.mark), uint64(len(r.waiting))))
+	if r.askedAt < f.wideUntil {
+		r.Voters = g.Guard.VotersToPoll()
+	}
+	c.Origin.poll(g, r.Voters)
+	c.node.WakeBy(r.askedAt + withSlack(r.RoundTrip))
+}
+
+// appendQuestion begins a question, or its answer, which repeats it.
+func (g *group) appendQuestion(kind uint64, reign guard.Reign, mark uint64) []byte {
+	return wire.Append(make([]byte, 0, 2*headerBytes), kind, uint64(g.id), reign.Term, reign.MembersIndex, uint64(reign.Since), mark)
+}
+
+func (c *Core) receiveAboutLogEnd(from cluster.NodeID, kind uint64, r *wire.Reader) {
+	g, reign, mark := c.Replicas.byID[c.readGroup(r)], readReign(r), r.Uint()
+	if g == nil || !c.foundings.heeds(from) {
+		return
+	}
+	if kind == kindAskLogEnd {
+		if _ = r.UpTo(maxHeld); r.Close() == nil {
+			g.tellLogEnd(from, reign, mark)
+		}
+	} else if last, commit := r.Uint(), r.Uint(); r.Close() == nil {
+		g.receiveLogEnd(from, reign, mark, last, commit)
+	}
+}
+
+// tellLogEnd gives a follower the last index and the commit index, both of entries of this term, or else two zeros.
+func (g *group) tellLogEnd(to cluster.NodeID, reign guard.Reign, mark uint64) {
+	var last, commit uint64
+	if g.Guard.Reigns(reign) && g.Commit() >= g.Leader.FirstIndex() && !g.record.Unsettled() {
+		last, commit = g.Last().Index, g.Commit()
+	}
+	g.core.send(to, link.Data, wire.Append(g.appendQuestion(kindLogEnd, reign, mark), last, commit))
+}
+
+// receiveLogEnd takes an answer, which serves every round up to the one that asked. The voters
+// must uphold the reign that the leader has checked, so that takes the place of the round's own.
+func (g *group) receiveLogEnd(from cluster.NodeID, reign guard.Reign, mark, last, commit uint64) {
+	g.markDirty().LearnCommit(replica.Position{Term: reign.Term, Index: commit})
+	for _, r := range g.following.rounds {
+		switch {
+		case r.end.Index != 0 || r.Leader != from || r.mark > mark:
+		case last == 0:
+			g.abandon(r)
+		default:
+			r.Reign, r.end, r.toldAt = reign, replica.Position{Term: reign.Term, Index: last}, g.core.node.Now()
+		}
+	}
+}
