@@ -7,14 +7,13 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/reload"
+	"github.com/tarrow/holdfast/internal/rhythm"
 )
 
 const watchEvery = time.Second
 
 // watch follows the cluster key, refused peers, commits, and the store's reports of damage and failure.
 func (n *Node) watch() error {
-	ticker := time.NewTicker(watchEvery)
-	defer ticker.Stop()
 	for recordedKey := lastingKey(n.options.Keys); ; {
 		select {
 		case <-n.stop:
@@ -24,7 +23,7 @@ func (n *Node) watch() error {
 		case g := <-n.store.Damaged():
 			n.post(func() { n.machine(g).setAside() })
 			continue
-		case <-ticker.C:
+		case <-rhythm.After(watchEvery):
 		}
 		n.post(n.logRefusals)
 		n.post(n.sampleCommits)
@@ -36,11 +35,11 @@ func (n *Node) watch() error {
 // keepSteady records the steady time until the loop ends. It is apart from watch, which may wait for the disk.
 func (n *Node) keepSteady() {
 	defer close(n.steadyDone)
-	for ticks := time.Tick(watchEvery); ; {
+	for {
 		select {
 		case <-n.stop:
 			return
-		case <-ticks:
+		case <-rhythm.After(watchEvery):
 		}
 		var record guard.SteadyRecord
 		if n.ask(func() error { record = n.core.SteadyRecord(); return nil }) == nil {

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/rhythm"
 	"github.com/tarrow/holdfast/internal/textfile"
 )
 
@@ -36,6 +38,7 @@ type Source struct {
 
 	latest, settled reading // the last reading, and the last that was acted on
 	ignored         atomic.Bool
+	scratch         []byte // belongs to keepReading
 }
 
 // reading is the contents of each file, or else why they could not be read.
@@ -83,10 +86,14 @@ func (s *Source) keepReading(ctx context.Context, readings chan<- reading) {
 	if slices.ContainsFunc(s.paths, isPipe) {
 		return
 	}
-	for time.Sleep(checkEvery); ctx.Err() == nil; time.Sleep(checkEvery) {
+	var last reading
+	for <-rhythm.After(checkEvery); ctx.Err() == nil; <-rhythm.After(checkEvery) {
+		if !slices.EqualFunc(s.paths, last.contents, s.stillHolds) {
+			last = s.read()
+		}
 		select {
 		case <-ctx.Done():
-		case readings <- s.read():
+		case readings <- last:
 		}
 	}
 }
@@ -130,6 +137,18 @@ func (s *Source) read() (r reading) {
 		r.contents = append(r.contents, string(text))
 	}
 	return r
+}
+
+// stillHolds compares a file with a text. It makes no garbage, of which reading a large cluster's file twice a second would make much.
+func (s *Source) stillHolds(path, text string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	s.scratch = slices.Grow(s.scratch[:0], len(text)+1)[:len(text)+1]
+	size, err := io.ReadFull(file, s.scratch)
+	return errors.Is(err, io.ErrUnexpectedEOF) && string(s.scratch[:size]) == text
 }
 
 func isPipe(path string) bool {

@@ -7,6 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/rhythm"
 	"github.com/tarrow/holdfast/internal/storage"
 )
 
@@ -37,11 +38,11 @@ func fitHeap(ctx context.Context, memory int64) {
 	}
 	budget = uint64(shrunkTo(memory, int64(budget)))
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for inForce, ticks := usualGarbage, time.Tick(time.Second); ; {
+	for inForce := usualGarbage; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-rhythm.After(time.Second):
 		}
 		metrics.Read(live)
 		if percent := garbagePercent(live[0].Value.Uint64(), budget); percent != inForce {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/node"
+	"github.com/tarrow/holdfast/internal/rhythm"
 )
 
 const (
@@ -81,11 +82,11 @@ func (p *port) follow(ctx context.Context, n *node.Node, logger *slog.Logger) {
 		settled   string // the address, as given, on which the port is known to listen
 		settledAt time.Time
 	)
-	for ticks := time.Tick(checkPortEvery); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-rhythm.After(checkPortEvery):
 		}
 		topology := n.Topology()
 		self, _ := topology.Node(topology.Self)

@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/node"
+	"github.com/tarrow/holdfast/internal/rhythm"
 )
 
 const (
-	fitEvery = 200 * time.Millisecond
+	fitEvery = 250 * time.Millisecond
 	// minProcessors leaves one for clients while a group applies. The loop's threads have theirs besides.
 	minProcessors = 2
 	// A node that keeps more than one processor busy gets up to maxSpare more. It
@@ -41,11 +42,11 @@ func fitProcessors(ctx context.Context) {
 	defer runtime.SetDefaultGOMAXPROCS()
 	f := fit{processors: most, most: most, surplusChecks: shrinkAfter}
 	used, at := processorTime(), time.Now()
-	for ticks := time.Tick(fitEvery); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-rhythm.After(fitEvery):
 		}
 		usedBefore, before := used, at
 		used, at = processorTime(), time.Now()

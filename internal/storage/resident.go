@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/rhythm"
 	"github.com/tarrow/holdfast/internal/storage/rows"
 )
 
@@ -60,11 +61,11 @@ func (g *Group) checkRows(err error) {
 }
 
 func (s *Store) evictRows() {
-	var seconds <-chan time.Time
-	if s.options.Rows.IsShort != nil {
-		seconds = time.Tick(time.Second)
-	}
 	for {
+		var seconds <-chan time.Time
+		if s.options.Rows.IsShort != nil {
+			seconds = rhythm.After(time.Second)
+		}
 		select {
 		case <-s.closing:
 			return

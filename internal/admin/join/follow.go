@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/node"
+	"github.com/tarrow/holdfast/internal/rhythm"
 )
 
 const (
@@ -40,7 +41,7 @@ func (a Applicant) confirm(ctx context.Context, known cluster.Description, self 
 // And while the node is out of touch it asks the seeds for news, which no link can bring if its peers have moved or it was replaced.
 func (a Applicant) Follow(ctx context.Context, n *node.Node) {
 	published := published{settings: n.Description().File.Settings()}
-	for ticks := time.Tick(followEvery); ; {
+	for {
 		known, topology := n.Description(), n.Topology()
 		self, _ := a.find(known)
 		petition, due := published.next(known, self)
@@ -59,7 +60,7 @@ func (a Applicant) Follow(ctx context.Context, n *node.Node) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-rhythm.After(followEvery):
 		}
 	}
 }
