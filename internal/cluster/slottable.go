@@ -74,12 +74,18 @@ func (c *Config) FirstSlots() *SlotTable {
 	return NewSlotTable(func(slot int) GroupID { return GroupID(slot * c.Groups / Slots) })
 }
 
+// FirstRange returns the slots with which a group was born, in a cluster of so many.
+func FirstRange(g GroupID, groups int) SlotRange {
+	start := func(g int) int { return (g*Slots + groups - 1) / groups }
+	return SlotRange{First: start(int(g)), Last: start(int(g)+1) - 1, Group: g}
+}
+
 // Slots returns the table after the moves that the config knows of.
 func (c *Config) Slots() *SlotTable { return c.FirstSlots().With(c.MovedSlots) }
 
 // With returns the table with whatever is newer in some claims. If nothing is, that is the same table.
 func (t *SlotTable) With(claims []SlotRange) *SlotTable {
-	if !slices.ContainsFunc(claims, t.isNews) {
+	if !slices.ContainsFunc(claims, t.IsNews) {
 		return t
 	}
 	next, epochs := &SlotTable{owners: t.owners}, make([]uint64, Slots)
@@ -93,7 +99,8 @@ func (t *SlotTable) With(claims []SlotRange) *SlotTable {
 	return next.index(epochs)
 }
 
-func (t *SlotTable) isNews(claim SlotRange) bool {
+// IsNews reports whether a claim is newer than the table for any of its slots.
+func (t *SlotTable) IsNews(claim SlotRange) bool {
 	older := func(own SlotRange) bool { return own.Epoch < claim.Epoch }
 	return claim.Valid() && slices.ContainsFunc(t.claims[t.find(claim.First):t.find(claim.Last)+1], older)
 }

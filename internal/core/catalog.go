@@ -2,7 +2,6 @@ package core
 
 import (
 	"errors"
-	"time"
 
 	"github.com/tarrow/holdfast/internal/catalog"
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -31,14 +30,8 @@ func (c *Catalog) Do(done func(resp.Reply, error), words ...string) {
 		done(resp.Reply{}, err)
 		return
 	}
-	c.core.Origin.SubmitTo(cluster.CatalogID, request, catalogWaiter(done))
+	c.core.Origin.SubmitTo(cluster.CatalogID, request, ownWaiter(func(reply []byte) { done(catalog.ParseReply(reply)) }))
 }
-
-type catalogWaiter func(resp.Reply, error)
-
-func (done catalogWaiter) Answer(reply []byte, _ Ending) { done(catalog.ParseReply(reply)) }
-func (catalogWaiter) Abandoned() bool                    { return false }
-func (catalogWaiter) Waited() time.Duration              { return 0 }
 
 // Status describes this node's replica of the catalog, or is nil if it has none.
 func (c *Catalog) Status() *GroupStatus {

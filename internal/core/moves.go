@@ -6,8 +6,6 @@ import "github.com/tarrow/holdfast/internal/kv"
 func (g *group) noteOwnership(o *kv.Ownership) {
 	if o != nil && o != g.ownership {
 		g.ownership = o
-		g.ownershipChanged()
+		g.shareClaims(o.Claims)
 	}
 }
-
-func (g *group) ownershipChanged() {}

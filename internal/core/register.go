@@ -21,6 +21,8 @@ type registrar struct {
 	writing bool
 	writeAt time.Duration
 	seeker  seeker
+
+	retirements map[cluster.GroupID]*retirement
 }
 
 // Description returns what the node knows of its cluster's settings and nodes. It should be kept on disk.
@@ -37,11 +39,15 @@ func (c *Core) Petition(p cluster.Petition) (done bool, err error) {
 	if err == nil && !changes.IsEmpty() {
 		err = c.registrar.objection(p)
 	}
+	ready := true
+	for i := 0; p.Kind == cluster.RemoveGroups && i < len(changes.Groups) && ready && err == nil; i++ {
+		ready, err = c.registrar.retire(changes.Groups[i].ID)
+	}
 	if err != nil {
 		return false, cluster.Refused{Reason: err}
 	}
 	// A group of an earlier release may be using an ID that this node's cluster file lacks.
-	if !changes.IsEmpty() && !c.Directory.Incomplete() {
+	if ready && !changes.IsEmpty() && !c.Directory.Incomplete() {
 		c.registrar.write(changes)
 	}
 	return changes.IsEmpty(), nil

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
@@ -24,9 +26,17 @@ func (d *Directory) learnSlots(claims []cluster.SlotRange) (news bool) {
 	return true
 }
 
-// announceSlots is for the leader of the group whose claims they are. In a large cluster they go through the contacts.
+// shareClaims takes those in the data of one of this node's replicas. The leader tells every node what is new.
+func (g *group) shareClaims(claims []cluster.SlotRange) {
+	d := &g.core.Directory
+	news := slices.DeleteFunc(slices.Clone(claims), func(c cluster.SlotRange) bool { return !d.known.Slots.IsNews(c) })
+	if d.learnSlots(news) && g.Guard.Leads() {
+		d.announceSlots(news)
+	}
+}
+
+// announceSlots tells the contacts, which in a large cluster pass the claims on.
 func (d *Directory) announceSlots(claims []cluster.SlotRange) {
-	d.learnSlots(claims)
 	message := wire.AppendSlotRanges(wire.Append(nil, kindSlots, wire.Flags(len(d.known.Nodes) > fewNodes)), claims)
 	for _, id := range d.contacts() {
 		if id != d.config.Self {

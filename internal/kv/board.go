@@ -26,6 +26,9 @@ const (
 // Board has the messages that were lately published through one replica, while it led. It is only in
 // memory, so they may be lost. The zero value is ready.
 type Board struct {
+	// epoch is that of the slot of the request in hand. It leads each mark, so that marks still rise when the slot moves.
+	epoch uint64
+
 	term, count uint64
 	all         []*posted // oldest first, as each list of byTopic is
 	byTopic     map[Topic][]*posted
@@ -75,8 +78,27 @@ func (b *Board) Serve(req *Request, term uint64, unixMilli int64, changed func(u
 	return reply, spent + considered*work.PriceCommand + len(reply)*work.PriceByteReplied
 }
 
+// ServeIfOwner is Serve for a group that may not have the request's slot. It then still gives out the messages that it took while it had.
+func (b *Board) ServeIfOwner(o *Ownership, req *Request, term uint64, unixMilli int64, changed func(uint32)) (result Result, spent int) {
+	serves := o.Serves(int(req.Slot))
+	if place, found := o.findClaim(int(req.Slot)); found {
+		b.epoch = o.Claims[place].Epoch
+	}
+	if serves || !req.IsPost() {
+		result.Reply, spent = b.Serve(req, term, unixMilli, changed)
+	}
+	if !serves && (req.IsPost() || resp.Kind(result.Reply[0]) != resp.Bulk) {
+		result, _ = o.redirect(req)
+	}
+	return result, spent
+}
+
 func (b *Board) mark() Mark {
-	return Mark(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, b.term), b.count))
+	mark := make([]byte, 0, 24)
+	for _, part := range [...]uint64{b.epoch, b.term, b.count} {
+		mark = binary.BigEndian.AppendUint64(mark, part)
+	}
+	return Mark(mark)
 }
 
 func (b *Board) post(topic Topic, text []byte, unixMilli int64, changed func(uint32)) {

@@ -158,7 +158,11 @@ func (g *group) apply(req Request) Result {
 
 // do runs one command on a connection of its own, and formats the reply.
 func (g *group) do(words ...string) string {
-	return format(decodeReply(g.t, (&connection{submit: g.submit}).do(words)))
+	reply := (&connection{submit: g.submit}).do(words)
+	if words[0] == "DBSIZE" || words[0] == "FLUSHALL" {
+		reply, _, _ = ReadCovered(reply)
+	}
+	return format(decodeReply(g.t, reply))
 }
 
 func (g *group) want(reply string, words ...string) {

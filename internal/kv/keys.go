@@ -49,7 +49,10 @@ func exists(x *execution, args [][]byte) error {
 func typeOf(x *execution, args [][]byte) error { return x.status(x.Load(args[1]).Kind.String()) }
 
 // countKeys includes expired keys that the sweep has not reached, as Redis does.
-func countKeys(x *execution, _ [][]byte) error { return x.integer(x.State.Keys) }
+func countKeys(x *execution, _ [][]byte) error {
+	x.beginCovered()
+	return x.integer(x.State.Keys)
+}
 
 // flush leaves the request IDs, so that a retry cannot run again after it.
 func flush(x *execution, args [][]byte) error {
@@ -57,5 +60,6 @@ func flush(x *execution, args [][]byte) error {
 		return errSyntax
 	}
 	x.Flush()
+	x.beginCovered()
 	return x.status("OK")
 }

@@ -101,7 +101,11 @@ func TestAMovingSlotAnswersAsOneThatStays(t *testing.T) {
 				if req.Write {
 					writes = append(writes, req)
 				}
-				if got, want := s.owner().apply(req).Reply, model.apply(req).Reply; !bytes.Equal(got, want) {
+				got, want := s.owner().apply(req).Reply, model.apply(req).Reply
+				if req.Scope == WholeGroup && !req.isScan() {
+					got, _, _ = ReadCovered(got)
+				}
+				if !bytes.Equal(got, want) {
 					t.Fatalf("%.100q: got %.200q, want %.200q", req.Body, got, want)
 				}
 			}

@@ -139,7 +139,7 @@ func (m *Machine) Redirect(req *Request) (_ Result, wrong bool) {
 }
 
 func (o *Ownership) redirect(req *Request) (_ Result, wrong bool) {
-	if req.Scope == WholeGroup {
+	if req.Scope == WholeGroup && !req.isScan() {
 		if o.Move == nil || o.Move.Stage != Released {
 			return Result{}, false
 		}

@@ -25,8 +25,7 @@ func prepare(args [][]byte) (Request, error) {
 	case spec.Name == "once":
 		return prepareOnce(args)
 	case spec.Name == "scan":
-		_, req, err := prepareScan(args, nil)
-		return req, err
+		return prepareScan(args, nil)
 	default:
 		return spec.request(args)
 	}

@@ -22,31 +22,32 @@ const (
 // so it stays good if slots move.
 var scanEnd = keyspace.SlotStart(cluster.Slots)
 
-// PrepareScan is Prepare for a SCAN command, given the owner of each slot. It also
-// returns the group to send the request to. The group's reply is the client's as it
+// PrepareScan is Prepare for a SCAN command, given the owner of each slot. The request
+// goes by its slot, like any other. The group's reply is the client's as it
 // is: its cursor leads on to the next group's slots, and is 0 after the last.
-func PrepareScan(args [][]byte, groupOf func(slot int) cluster.GroupID) (g cluster.GroupID, req Request, errReply []byte) {
-	g, req, err := prepareScan(args, groupOf)
-	return g, req, errorReply(err)
+func PrepareScan(args [][]byte, groupOf func(slot int) cluster.GroupID) (req Request, errReply []byte) {
+	req, err := prepareScan(args, groupOf)
+	return req, errorReply(err)
 }
 
 // prepareScan takes a nil groupOf to mean that there is one group.
-func prepareScan(args [][]byte, groupOf func(slot int) cluster.GroupID) (group cluster.GroupID, _ Request, _ error) {
+func prepareScan(args [][]byte, groupOf func(slot int) cluster.GroupID) (Request, error) {
 	if len(args) < 2 {
-		return 0, Request{}, errArity(args[0])
+		return Request{}, errArity(args[0])
 	}
 	cursor, err := parseCursor(args[1])
 	if err != nil || cursor >= uint64(scanEnd) {
-		return 0, Request{}, errCursor
+		return Request{}, errCursor
 	}
-	// A machine does not know which slots are its own, so it is told where to stop.
+	// A machine that has never been in a move does not know which slots are its own, so it is told where to stop.
 	part := ScanRange{to: scanEnd}
 	if groupOf != nil {
 		part = rangeFrom(keyspace.Position(cursor), groupOf)
 	}
 	stop := strconv.AppendUint(nil, uint64(part.to), 10)
 	req, err := specsByName["scan"].request(slices.Concat(args[:2], [][]byte{stop}, args[2:]))
-	return part.Group, req, err
+	req.Slot = uint16(keyspace.Position(cursor).Slot())
+	return req, err
 }
 
 func parseCursor(text []byte) (uint64, error) {
@@ -107,6 +108,7 @@ func scan(x *execution, args [][]byte) error {
 	if errFrom != nil || errTo != nil || from >= to || to > uint64(scanEnd) {
 		return errMalformed
 	}
+	to = uint64(x.machine.ownership.servedUpTo(keyspace.Position(from), keyspace.Position(to)))
 	o, err := parseScanOptions(args[3:], false)
 	if err != nil {
 		return err

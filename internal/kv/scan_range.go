@@ -10,9 +10,8 @@ import (
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// ScanRange is a part of the keys that one group holds. Such parts can be scanned side by side.
+// ScanRange is a part of the keys that one group is thought to hold. Such parts can be scanned side by side.
 type ScanRange struct {
-	Group    cluster.GroupID
 	from, to keyspace.Position
 }
 
@@ -35,14 +34,15 @@ func rangeFrom(from keyspace.Position, groupOf func(slot int) cluster.GroupID) S
 	for end < cluster.Slots && groupOf(end) == group {
 		end++
 	}
-	return ScanRange{group, from, keyspace.SlotStart(end)}
+	return ScanRange{from, keyspace.SlotStart(end)}
 }
 
-// Request asks the group for the range's first page, with options as SCAN takes them.
+// Request asks for the range's first page, with options as SCAN takes them.
 func (r ScanRange) Request(options []string) (req Request) {
 	for _, word := range append([]string{"scan", strconv.FormatUint(uint64(r.from), 10), strconv.FormatUint(uint64(r.to), 10)}, options...) {
 		req.Body = appendItem(req.Body, word)
 	}
+	req.Slot = uint16(r.from.Slot())
 	return req
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/gateway/session"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -32,6 +33,9 @@ type connection struct {
 	replies [][]byte
 	owed    int
 }
+
+// everyGroup is the group of a connection on which those commands do cover the whole cluster.
+const everyGroup = cluster.CatalogID + 1
 
 func (n *Node) connect(g cluster.GroupID) *connection {
 	return &connection{node: n, process: n.process, group: g}
@@ -144,9 +148,12 @@ func (k *connection) submitCalls() {
 	flights, origin := k.unsubmitted, &k.process.core.Origin
 	k.unsubmitted = nil
 	for _, f := range flights {
-		if f.request.Group != nil {
+		switch {
+		case k.group != everyGroup && f.request.Request.Scope == kv.WholeGroup:
 			origin.SubmitTo(k.group, f.request.Request, f)
-		} else {
+		case f.request.Group != nil:
+			origin.SubmitTo(*f.request.Group, f.request.Request, f)
+		default:
 			origin.Submit(f.request.Request, f)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -20,6 +21,7 @@ func (p *process) Found(g cluster.GroupID, founders cluster.Members) {
 	c.foundedBy[g] = append(c.foundedBy[g], p.ID)
 	first := foundingImage(p.ID, []cluster.Members{founders}, false).groups[0]
 	first.data.store = firstStore(g, level.Newest)
+	kv.FoundWithoutSlots(first.data.store, g)
 	m.queue(func() {
 		p.tracef("g%d is founded", g)
 		m.data, m.executor, p.image.groups.of(g).data = first.data.clone(), nil, first.data

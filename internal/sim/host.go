@@ -48,6 +48,10 @@ func (h host) Scripts() *kv.Scripts { return &h.k.process.scripts }
 
 // Cluster names no real refuge, since simulated clients choose their nodes at random.
 func (h host) Cluster() *session.Cluster {
+	if h.k.group == everyGroup {
+		known, _ := h.k.process.core.Directory.Snapshot()
+		return &session.Cluster{Groups: h.k.node.cluster.Config.Groups, Slots: known.Slots}
+	}
 	view := *oneGroup
 	if h.Redirecting() {
 		h.k.node.hadRefuge = true

@@ -7,10 +7,14 @@ import (
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
-// Found durably gives an empty replica the data and the vote state of a trusted founder, on a running node.
+// Found durably gives an empty replica the data and the vote state of a trusted founder, on a running node. A group of keys gets no slots.
 // After a crash between the two it has no vote state, and waits for a leader.
 func (g *Group) Found(members cluster.Members) error {
 	start := replica.Position{Term: cluster.FoundingIndex, Index: members.Index}
+	if g.id != cluster.CatalogID {
+		g.checked.all = true
+		kv.FoundWithoutSlots(g, g.id)
+	}
 	if err := g.writeFirstData(start, members); err != nil {
 		return err
 	}

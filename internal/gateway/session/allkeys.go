@@ -83,7 +83,7 @@ func (s *Session) walkOn(r *request, w *walk) {
 	w.ranges = w.ranges[len(round):]
 	pages, pending := make([][]byte, len(round)), len(round)
 	for i, part := range round {
-		s.ask(r, &part.Group, part.Request(w.options), func(page []byte) {
+		s.ask(r, nil, part.Request(w.options), func(page []byte) {
 			if pages[i], pending = page, pending-1; pending > 0 {
 				return
 			}

@@ -1,12 +1,6 @@
 package session
 
-import (
-	"bytes"
-	"strconv"
-
-	"github.com/tarrow/holdfast/internal/kv"
-	"github.com/tarrow/holdfast/internal/resp"
-)
+import "github.com/tarrow/holdfast/internal/kv"
 
 // dispatchAcrossGroups starts SCAN, DBSIZE or FLUSHALL. They cover the whole
 // cluster from any node, as a plain client expects. A cluster client sends them
@@ -19,8 +13,8 @@ import (
 func (s *Session) dispatchAcrossGroups(spec *kv.Spec, args [][]byte) {
 	cluster := s.host.Cluster()
 	if spec.Name == "scan" {
-		group, data, refusal := kv.PrepareScan(args, cluster.Slots.GroupOf)
-		s.submitUnless(refusal, data, func(r *request) { s.finishWith(r, &group, data) })
+		data, refusal := kv.PrepareScan(args, cluster.Slots.GroupOf)
+		s.submitUnless(refusal, data, func(r *request) { s.finishWith(r, nil, data) })
 		return
 	}
 	saysAll := spec.Name == "dbsize" && len(args) == 2 && is(args[1], "all")
@@ -34,13 +28,7 @@ func (s *Session) dispatchAcrossGroups(spec *kv.Spec, args [][]byte) {
 	if spec.Write && !s.options.AllowFlushAll {
 		refusal = errorf("ERR FLUSHALL is turned off; start the node with --allow-flushall to turn it on")
 	}
-	combine := sumCounts
-	if spec.Write {
-		combine = allFlushed
-	}
-	s.submitUnless(refusal, data, func(r *request) {
-		s.askAll(r, cluster.Groups, data, func(replies [][]byte) { s.finishTask(r, combine(replies)) })
-	})
+	s.submitUnless(refusal, data, func(r *request) { s.beginTally(r, data, nil) })
 }
 
 func (s *Session) submitUnless(refusal []byte, data kv.Request, task task) {
@@ -55,32 +43,4 @@ func (s *Session) submitUnless(refusal []byte, data kv.Request, task task) {
 // one sends the same bytes as its library's plain client, so any library counts. Only ioredis's plain client can be told apart.
 func (s *Session) mayAddUpCounts() bool {
 	return s.usesSlotMap || s.named && !(s.habit == scattersCommands && s.standalone)
-}
-
-func sumCounts(replies [][]byte) []byte {
-	var sum int64
-	for _, reply := range replies {
-		count, err := strconv.ParseInt(string(bytes.Trim(reply, ":\r\n")), 10, 64)
-		if err != nil {
-			return reply
-		}
-		sum += count
-	}
-	return resp.AppendInt(nil, sum)
-}
-
-// allFlushed passes a refusal on only if it holds for every group.
-func allFlushed(replies [][]byte) []byte {
-	flushed, refused := 0, 0
-	for _, reply := range replies {
-		if word := errorWord(reply); word == nil {
-			flushed++
-		} else if string(word) != "UNKNOWN" {
-			refused++
-		}
-	}
-	if flushed == len(replies) || refused == len(replies) {
-		return replies[0]
-	}
-	return errorf("UNKNOWN only %d groups are known to have been flushed; send FLUSHALL again", flushed)
 }

@@ -72,7 +72,8 @@ type Flight interface {
 
 // Cluster is what sessions know of the cluster at one moment. It never changes.
 type Cluster struct {
-	Slots  *cluster.SlotTable
+	Slots *cluster.SlotTable
+	// Groups is how many the cluster was born with.
 	Groups int
 	// SharesZone means that a client's slot map may name another node beside this one.
 	SharesZone bool

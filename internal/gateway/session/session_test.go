@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
@@ -64,8 +65,10 @@ func (d *driver) Submit(call *Call) Flight {
 	return idleFlight{}
 }
 
-func (d *driver) Commands() Account                { return &d.account }
-func (d *driver) Cluster() *Cluster                { return &Cluster{Groups: d.groups} }
+func (d *driver) Commands() Account { return &d.account }
+func (d *driver) Cluster() *Cluster {
+	return &Cluster{Groups: d.groups, Slots: (&cluster.Config{Groups: d.groups}).FirstSlots()}
+}
 func (d *driver) HungUp() bool                     { return d.hungUp }
 func (d *driver) Backlogged() bool                 { return false }
 func (d *driver) Close(bool)                       { d.closed = true }

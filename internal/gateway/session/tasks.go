@@ -1,14 +1,9 @@
 package session
 
 import (
-	"bytes"
-
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
 )
-
-// maxGroupsAsked bounds the calls that one command has in flight.
-const maxGroupsAsked = 256
 
 // task is the work of a request that is more than one call to its slot. It begins after all earlier
 // requests have ended, and no later one starts before it has called finishTask.
@@ -34,29 +29,4 @@ func (p *pipeline) ask(r *request, group *cluster.GroupID, data kv.Request, done
 // finishWith ends a task with the reply to one last call.
 func (p *pipeline) finishWith(r *request, group *cluster.GroupID, data kv.Request) {
 	p.ask(r, group, data, func(reply []byte) { p.finishTask(r, p.keepPosts(reply)) })
-}
-
-// askAll passes every group's reply to done, in order. If it runs out of time, one refusal stands for the rest.
-func (p *pipeline) askAll(r *request, groups int, data kv.Request, done func(replies [][]byte)) {
-	replies, asked, pending := make([][]byte, groups), 0, 0
-	var askMore func()
-	askMore = func() {
-		switch {
-		case asked == groups:
-			done(replies)
-		case p.now-r.arrived > StartWithin:
-			done(append(replies[:asked], replyNotStarted))
-		default:
-			for ; asked < groups && pending < maxGroupsAsked; asked, pending = asked+1, pending+1 {
-				group, own := cluster.GroupID(asked), data
-				own.Body = bytes.Clone(data.Body)
-				p.ask(r, &group, own, func(reply []byte) {
-					if replies[group], pending = reply, pending-1; pending == 0 {
-						askMore()
-					}
-				})
-			}
-		}
-	}
-	askMore()
 }
