@@ -66,11 +66,15 @@ func handlerFor(n *fakeNode, password string) http.Handler {
 }
 
 func handlerWithUsers(n Node, users *auth.Users) http.Handler {
+	clients, err := gateway.New(nil, gateway.Options{MaxClients: 1})
+	if err != nil {
+		panic(err)
+	}
 	return users.Identify(NewHandler(Options{
 		Node: n, Users: users, Secrets: func() api.Secrets {
 			return api.Secrets{WrongPasswords: users.WrongPasswords(), CertificateExpires: time.Now()}
 		}, Logger: slog.New(slog.DiscardHandler),
-		ClientStats: gateway.New(nil, gateway.Options{MaxClients: 1}).Stats,
+		ClientStats: clients.Stats,
 	}))
 }
 

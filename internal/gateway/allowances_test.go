@@ -1,10 +1,7 @@
 package gateway
 
 import (
-	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"io"
 	"net"
@@ -73,21 +70,16 @@ func TestBeyondAllAllowancesIdleTransactionsCannotKeepCommandsOut(t *testing.T) 
 	})
 }
 
-// No budget covers a connection's goroutine, or the buffers of TLS, which grow to the longest record and never shrink.
+// No budget covers the buffers of TLS, which grow to the longest record and never shrink.
 func TestAPortFullOfIdleTLSClientsHoldsUnderAGigabyte(t *testing.T) {
 	const clients = 500
-	public, private, _ := ed25519.GenerateKey(nil)
-	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, public, private)
-	if err != nil {
-		t.Fatal(err)
-	}
-	server := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}, SessionTicketsDisabled: true}
+	server := selfSigned(t)
 	onFakeClock(t, Options{}, func(t *testing.T, _ *backend, g *Gateway, _ *client) {
 		g.options.MaxClients = DefaultMaxClients // pipes need no files
 		before := memoryInUse()
 		for range clients {
 			ours, theirs := net.Pipe()
-			g.admit(tls.Server(theirs, server))
+			g.admit(g.secure(theirs, server))
 			secured := tls.Client(ours, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
 			if _, err := fmt.Fprintf(secured, "SET k %s\r\n", strings.Repeat("v", 16<<10)); err != nil {
 				t.Error(err)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/gateway/poll"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/node"
@@ -55,7 +56,13 @@ func newBackend() *backend {
 
 func (b *backend) Topology() *node.Topology { return b.topology }
 
-func (b *backend) Submit(call *node.Call) {
+func (b *backend) Submit(calls ...*node.Call) {
+	for _, call := range calls {
+		b.take(call)
+	}
+}
+
+func (b *backend) take(call *node.Call) {
 	if b.intercept != nil {
 		b.intercept(call)
 	} else {
@@ -83,13 +90,23 @@ type server struct {
 	address string
 }
 
-// serve also checks, at the test's end, that all memory was given back.
-func serve(t testing.TB, b Backend, o Options) server {
+func newQueue(t testing.TB) *poll.Queue {
+	queue, err := poll.New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return queue
+}
+
+func serve(t testing.TB, b Backend, o Options) server { return serveOver(t, newQueue(t), b, o) }
+
+// serveOver also checks, at the test's end, that all memory was given back.
+func serveOver(t testing.TB, k kernel, b Backend, o Options) server {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := server{New(b, o), t, listener.Addr().String()}
+	s := server{newOver(k, b, o), t, listener.Addr().String()}
 	go s.Serve(listener)
 	t.Cleanup(func() {
 		s.Shutdown(context.Background())

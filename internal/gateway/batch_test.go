@@ -43,7 +43,7 @@ func TestAPipelineInTheSocketIsReadBeforeItStarts(t *testing.T) {
 	}
 	defer listener.Close()
 	c := server{t: t, address: listener.Addr().String()}.dial()
-	c.send(slices.Repeat([]string{"SET k " + strings.Repeat("v", sharedReadBytes/8)}, 9)...)
+	c.send(slices.Repeat([]string{"SET k " + strings.Repeat("v", largeReadBytes/8)}, 9)...)
 	time.Sleep(100 * time.Millisecond) // some kernels deliver on loopback later
 	b := newBackend()
 	go serve(t, b, Options{}).Serve(listener)

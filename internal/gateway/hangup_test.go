@@ -4,36 +4,63 @@ import (
 	"crypto/tls"
 	"net"
 	"runtime"
+	"slices"
 	"testing"
 
-	"github.com/tarrow/holdfast/internal/gateway/turnstile"
+	"github.com/tarrow/holdfast/internal/node"
 )
 
-func TestAHangUpIsSeenBehindUnreadInputAndTLS(t *testing.T) {
+// pausedClient returns a client whose further input the gateway does not read, since none of its calls ends before the test does.
+func pausedClient(t *testing.T, overTLS bool) (server, *net.TCPConn) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux tells of it")
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+	b, calls := newBackend(), make(chan *node.Call, 1)
+	b.intercept = func(call *node.Call) { calls <- call }
+	s := serve(t, b, Options{})
+	ours, theirs := socketPair(t)
+	c := newClient(t, ours)
+	if overTLS {
+		s.admit(s.secure(theirs, selfSigned(t)))
+		c = newClient(t, tls.Client(ours, &tls.Config{InsecureSkipVerify: true}))
+	} else {
+		s.admit(theirs)
 	}
-	defer listener.Close()
-	secured := tls.NewListener(&turnstile.Listener{Listener: listener}, &tls.Config{})
-	for _, l := range []net.Listener{listener, secured} {
-		client, err := net.Dial("tcp", listener.Addr().String())
-		if err != nil {
-			t.Fatal(err)
+	c.Write(slices.Repeat([]byte("GET k\n"), maxUnanswered+largeReadBytes/4))
+	first := <-calls
+	t.Cleanup(func() {
+		for _, open := range s.openConnections() {
+			open.abort()
 		}
-		socket, err := l.Accept()
-		if err != nil {
-			t.Fatal(err)
+		b.run(first)
+		eventually(t, "all memory is free", func() bool { return s.Stats().BufferedBytes == 0 })
+	})
+	return s, ours
+}
+
+func TestAHangUpIsSeenBehindUnreadInputAndTLS(t *testing.T) {
+	for _, overTLS := range []bool{false, true} {
+		s, client := pausedClient(t, overTLS)
+		c := s.openConnections()[0]
+		hungUp := func() bool {
+			s.poller.mu.Lock()
+			defer s.poller.mu.Unlock()
+			return !c.taken && c.socket.open && host{c}.HungUp()
 		}
-		defer socket.Close()
-		h := host{&connection{socket: socket}}
-		if _, err := client.Write([]byte("unread")); err != nil || h.HungUp() {
-			t.Fatalf("a client that is there seems to have gone: %v", err)
+		if hungUp() {
+			t.Fatal("a client that is there seems to have gone")
 		}
-		client.Close()
-		eventually(t, "the hang-up is seen", h.HungUp)
+		client.CloseWrite()
+		eventually(t, "the hang-up is seen", hungUp)
+	}
+}
+
+func TestTheWorkOfAClientThatResetsIsDroppedUnread(t *testing.T) {
+	s, client := pausedClient(t, false)
+	client.SetLinger(0)
+	client.Close()
+	eventually(t, "the connection is closed", func() bool { return s.Stats().Connections == 0 })
+	if late := s.Stats().Replies["TRYAGAIN"]; late > 0 {
+		t.Errorf("%d requests were kept until their deadline", late)
 	}
 }

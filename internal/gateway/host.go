@@ -8,12 +8,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/gateway/poll"
 	"github.com/tarrow/holdfast/internal/gateway/session"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
-// host is a connection as its session sees it: a session.Host. Its methods run under the connection's lock.
+// host is a connection as its session sees it: a session.Host. Its methods run during a visit.
 type host struct{ c *connection }
 
 // flight is a session's call while the Backend has it.
@@ -28,17 +29,25 @@ type flight struct {
 func (h host) Submit(call *session.Call) session.Flight {
 	g, f := h.c.gateway, &flight{owner: h.c, call: call}
 	f.Group, f.Request, f.Arrived, f.Done = call.Group, call.Request, g.born.Add(call.Arrived), f.land
-	g.backend.Submit(&f.Call)
+	f.WakesNoGoroutine = true
+	h.c.visitor.calls = append(h.c.visitor.calls, &f.Call)
 	return f
 }
 
-// land runs on the node's loop, or within Submit, so it leaves the session to a sender.
+// land runs on the node's loop, or within Submit, so it leaves the session to the next visit.
 func (f *flight) land(reply []byte) {
-	c := f.owner
-	for f.reply, f.next = reply, c.results.Load(); !c.results.CompareAndSwap(f.next, f); {
-		f.next = c.results.Load()
-	}
-	c.schedule()
+	f.reply = reply
+	f.owner.gateway.poller.schedule(f.owner, f)
+}
+
+// HungUp asks the kernel, because the end of the input may not have been read yet.
+func (h host) HungUp() bool { return h.c.socket.is(poll.Closing) }
+
+// Backlogged is true once the unread input would fill a read buffer, which is half of a new socket's window.
+func (h host) Backlogged() bool {
+	s, buffer := &h.c.socket, largeReadBuffers.Get().(*[]byte)
+	defer largeReadBuffers.Put(buffer)
+	return !s.open || s.kernel.Peek(s.fd, *buffer) == len(*buffer)
 }
 
 func (h host) TimeAllowed() time.Duration { return h.c.gateway.starvation.allowed() }
@@ -76,11 +85,11 @@ func (h host) Close(atOnce bool) {
 func (h host) Cluster() *session.Cluster { return &h.c.gateway.currentSlotMap().view }
 
 func (h host) Addresses() (remote, local string) {
-	return h.c.socket.RemoteAddr().String(), h.c.socket.LocalAddr().String()
+	return h.c.remote.String(), h.c.local.String()
 }
 
 func (h host) Origin() kv.Watcher {
-	address, _, _ := net.SplitHostPort(h.c.socket.RemoteAddr().String())
+	address, _, _ := net.SplitHostPort(h.c.remote.String())
 	return kv.Watcher{Host: xxhash.Sum64String(address), Process: h.c.gateway.process}
 }
 
@@ -89,7 +98,7 @@ func (h host) NextWatchNumber() uint64 { return h.c.gateway.lastWatch.Add(1) }
 func (h host) Anyone() *auth.Credential { return h.c.gateway.options.Users.Anyone() }
 
 func (h host) CheckPassword(user, password string) *auth.Credential {
-	return h.c.gateway.options.Users.Check(user, password, auth.ClientPort, h.c.socket.RemoteAddr().String())
+	return h.c.gateway.options.Users.Check(user, password, auth.ClientPort, h.c.remote.String())
 }
 
 // memory is a connection's share of the Gateway's budgets: a session.Memory.

@@ -42,8 +42,8 @@ type budget struct {
 
 	overdrawn atomic.Pointer[account] // set only under mu
 
-	mu     sync.Mutex // may be taken under a connection's lock
-	claims []*claim   // oldest first
+	mu     sync.Mutex
+	claims []*claim // oldest first
 }
 
 // draw is an amount of a budget, and the parts of it that are beyond smallHolding and ampleHolding.
@@ -135,12 +135,12 @@ func (b *budget) grantClaims() {
 	}
 }
 
-// account is what one connection holds of a budget. The connection's lock guards it.
+// account is what one connection holds of a budget. It belongs to the connection's visitor.
 type account struct {
 	shared *budget
 	held   int
 	claim  *claim // nil unless it is waiting
-	// onGrant is called under the budget's lock, and perhaps under any connection's.
+	// onGrant is called under the budget's lock.
 	onGrant func()
 }
 

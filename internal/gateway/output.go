@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,92 +10,72 @@ import (
 
 var writeBuffers = sync.Pool{New: func() any { return new([session.WriteBytes]byte) }}
 
-// work is a sender's visit. It advances the session, and sends replies until the oldest request has none yet.
-// While one sender waits for the socket, others may visit, and find no replies to take.
-func (c *connection) work(s *sender) {
-	c.scheduled.Store(false)
-	c.lockAs(s)
-	now := c.gateway.now()
-	for again := false; ; again = true {
-		if c.takeNews(now); c.session.HasUnstarted() {
-			s.detach()
-		}
-		if c.session.Advance(now); !c.session.HasReplies() {
-			break
-		}
-		out := c.session.TakeReplies()
-		c.unlock()
-		if again || out.Held > session.WriteBytes || out.Delay > 0 {
-			s.detach()
-		}
-		err := c.send(s, out)
-		if err != nil {
-			c.abort()
-		}
-		c.lockAs(s)
-		if s.pool == nil { // or else the write took no time to speak of
-			now = c.gateway.now()
-		}
-		c.session.Sent(out, err == nil, now)
-	}
-	c.unlock()
+// outgoing is the replies that a connection has taken from its session, until the socket has them all.
+type outgoing struct {
+	replies   session.Output
+	taken     bool
+	heldUntil time.Duration // zero unless their delay is still running
+
+	buffer  *[session.WriteBytes]byte // nil until they are encoded
+	unsent  []byte
+	copied  int // the memory that encoding took
+	charged int // for that, once they have had to wait for room
+	sent    int // since the client last earned more time
 }
 
-// lockAs keeps no other client waiting while the reader parses.
-func (c *connection) lockAs(s *sender) {
-	if !c.mu.TryLock() {
-		s.detach()
-		c.mu.Lock()
+// write sends one run of replies, or as much of it as fits. It reports whether the session has been told that it is done with.
+func (c *connection) write() (done bool) {
+	o, now := &c.out, c.visitor.now
+	if !o.taken {
+		if !c.session.HasReplies() {
+			return false
+		}
+		o.replies, o.taken = c.session.TakeReplies(), true
+		o.heldUntil = now + o.replies.Delay
 	}
+	err := c.send()
+	if err == errWouldBlock {
+		return false
+	}
+	if err != nil {
+		c.abort()
+	}
+	if o.buffer != nil {
+		writeBuffers.Put(o.buffer)
+	}
+	if c.writeBegun.Load() != 0 {
+		c.writeBegun.set(0)
+		c.replies.Add(-o.charged)
+	}
+	c.session.Sent(o.replies, err == nil, now)
+	*o = outgoing{}
+	return true
 }
 
-func (c *connection) send(s *sender, out session.Output) error {
-	time.Sleep(out.Delay)
-	buffer := writeBuffers.Get().(*[session.WriteBytes]byte)
-	defer writeBuffers.Put(buffer)
-	detached := s.pool == nil
-	if detached { // nothing else bounds how many such senders run at once
-		c.gateway.converters <- struct{}{}
-	}
-	for word := range out.ErrorWords() {
-		c.gateway.counts.countReply(word)
-	}
-	encoded, copied := out.Encode(buffer[:0])
-	if detached {
-		<-c.gateway.converters
-	}
-	return c.write(s, encoded, copied)
-}
-
-// write is the only way to the client's socket. It detaches the sender
-// only if the socket has no room, and then charges for the buffer that the replies
-// were copied to, since it may wait long.
-func (c *connection) write(s *sender, output []byte, copied int) error {
+// send is the only way for replies to the client's socket.
+func (c *connection) send() error {
+	o, now := &c.out, c.visitor.now
 	if c.cutOff.Load() {
 		return net.ErrClosed
 	}
-	if c.raw != nil {
-		c.unsent = output
-		_ = c.raw.Control(c.writeOnce) // the ordinary write reports any failure
-		if output, c.unsent = c.unsent, nil; len(output) == 0 {
-			return nil
+	if now < o.heldUntil {
+		return errWouldBlock
+	}
+	if o.buffer == nil {
+		for word := range o.replies.ErrorWords() {
+			c.gateway.counts.countReply(word)
 		}
+		o.buffer, o.heldUntil = writeBuffers.Get().(*[session.WriteBytes]byte), 0
+		o.unsent, o.copied = o.replies.Encode(o.buffer[:0])
 	}
-	s.detach()
-	c.charge(&c.replies.account, copied)
-	defer c.charge(&c.replies.account, -copied)
-	defer c.writeBegun.set(0)
-	for piece := range slices.Chunk(output, session.ProgressBytes) {
-		c.writeBegun.set(c.gateway.now())
-		if _, err := c.socket.Write(piece); err != nil {
-			return err
-		}
+	n, err := c.stream.Write(o.unsent)
+	if o.unsent, o.sent = o.unsent[n:], o.sent+n; err != errWouldBlock {
+		return err
 	}
-	return nil
-}
-
-func (c *connection) writeWhatFits(fd uintptr) {
-	if n, err := writeNow(int(fd), c.unsent); err == nil {
-		c.unsent = c.unsent[n:]
+	if c.writeBegun.Load() == 0 || o.sent >= session.ProgressBytes {
+		c.writeBegun.set(now)
+		c.replies.Add(o.copied - o.charged)
+		o.sent, o.charged = o.sent%session.ProgressBytes, o.copied
 	}
+	return err
 }

@@ -23,7 +23,7 @@ import (
 func onFakeClock(t *testing.T, o Options, test func(*testing.T, *backend, *Gateway, *client)) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBackend()
-		g := New(b, o)
+		g := newOverPipes(b, o)
 		ours, theirs := net.Pipe()
 		g.admit(theirs)
 		test(t, b, g, newClient(t, ours))

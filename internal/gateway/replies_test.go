@@ -11,25 +11,32 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/gateway/poll"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// slowSocket stages the worst moment for an eviction. The first write that has to
-// wait for room times out, but only once the client has made room for later ones.
-type slowSocket struct {
-	*net.TCPConn
+// failingKernel stages the worst moment for an eviction. The first write that finds
+// no room fails, but only once the client has made room for later ones.
+type failingKernel struct {
+	*poll.Queue
 	once          sync.Once
 	full, drained chan struct{}
 }
 
-func (s *slowSocket) Write([]byte) (int, error) {
-	s.once.Do(func() { close(s.full) })
-	<-s.drained
-	return 0, os.ErrDeadlineExceeded
+func (k *failingKernel) Write(socket int, b []byte) (n int, err error) {
+	if n, err = k.Queue.Write(socket, b); err == errWouldBlock {
+		k.once.Do(func() {
+			close(k.full)
+			<-k.drained
+			err = os.ErrDeadlineExceeded
+		})
+	}
+	return n, err
 }
 
 func TestAnEvictedClientGetsOnlyTheStartOfItsReplies(t *testing.T) {
-	s := serve(t, newBackend(), Options{})
+	socket := &failingKernel{Queue: newQueue(t), full: make(chan struct{}), drained: make(chan struct{})}
+	s := serveOver(t, socket, newBackend(), Options{})
 	var gets, want []byte
 	setup := s.dial()
 	for i := range 300 {
@@ -39,8 +46,7 @@ func TestAnEvictedClientGetsOnlyTheStartOfItsReplies(t *testing.T) {
 	}
 	ours, theirs := socketPair(t)
 	theirs.SetWriteBuffer(16 << 10)
-	socket := &slowSocket{TCPConn: theirs, full: make(chan struct{}), drained: make(chan struct{})}
-	s.admit(socket)
+	s.admit(theirs)
 	ours.Write(gets)
 
 	<-socket.full

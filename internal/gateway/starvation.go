@@ -24,13 +24,15 @@ type starvation struct {
 	margin atomic.Int64
 }
 
-func (s *starvation) measure(ctx context.Context) {
+// measure also calls onTick, which spares an idle node a second ticker.
+func (s *starvation) measure(ctx context.Context, onTick func()) {
 	for ticks := time.Tick(tickEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case due := <-ticks:
 			s.note(time.Since(due))
+			onTick()
 		}
 	}
 }

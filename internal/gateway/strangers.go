@@ -1,15 +1,10 @@
 package gateway
 
-import (
-	"crypto/tls"
-	"time"
-
-	"github.com/tarrow/holdfast/internal/gateway/turnstile"
-)
+import "time"
 
 // Under TLS, a connection that has not authenticated can hold 30 KiB, however little it sends, and a port full of
 // them would hold 2 GiB. So beyond maxStrangers, those that have kept the node waiting are closed. Accepting never
-// waits for that. Without TLS a stranger holds 13 KiB, and is left alone: it may belong to a pool that logs in later.
+// waits for that. Without TLS a stranger holds a few KiB, and is left alone: it may belong to a pool that logs in later.
 const (
 	maxStrangers     = 10_000
 	strangerPatience = time.Second
@@ -42,13 +37,8 @@ func patienceWith(strangers int) time.Duration {
 
 // keptUsWaiting returns how long a stranger has had to authenticate, apart from its wait at a turnstile. It is zero without TLS.
 func (c *connection) keptUsWaiting(now time.Duration) time.Duration {
-	secured, is := c.socket.(*tls.Conn)
-	if !is {
+	if c.secured == nil {
 		return 0
 	}
-	waited := c.awaitingInput.age(now)
-	if behind, is := secured.NetConn().(*turnstile.Conn); is {
-		waited -= behind.Waited()
-	}
-	return waited
+	return c.awaitingInput.age(now) - c.secured.records.Waited()
 }

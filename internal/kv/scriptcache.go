@@ -56,6 +56,14 @@ func (s *Scripts) Resolve(spec *Spec, args [][]byte, mayWrite bool) (resolved []
 // Admit takes a command that Resolve has returned as a script, or else SCRIPT. It reports false if that
 // has a new source, and the node has compiled too much lately. The time is by any one steady clock.
 func (s *Scripts) Admit(args [][]byte, now time.Duration) bool {
+	source := uncompiledSource(args)
+	return source == nil || s.budget.Admit(source, now)
+}
+
+// IsNew reports whether Admit may have to compile, which can take tens of milliseconds.
+func (*Scripts) IsNew(args [][]byte) bool { return uncompiledSource(args) != nil }
+
+func uncompiledSource(args [][]byte) []byte {
 	if is(args[0], "once") {
 		args = args[2:]
 	}
@@ -65,7 +73,10 @@ func (s *Scripts) Admit(args [][]byte, now time.Duration) bool {
 	} else if is(args[0], "script") && is(args[1], "load") && len(args) == 3 {
 		source = args[2]
 	}
-	return len(source) == 0 || len(source) > script.MaxSource || s.budget.Admit(source, now)
+	if len(source) == 0 || len(source) > script.MaxSource || script.IsCompiled(source) {
+		return nil
+	}
+	return source
 }
 
 func (s *Scripts) remember(source []byte) (name string) {

@@ -31,6 +31,18 @@ func (b *Bell) Set(after time.Duration, s *Socket) {
 // Mute keeps a socket's packets from ringing the bell until it is set again.
 func (b *Bell) Mute(s *Socket) { s.endpoint.bell.Store(nil) }
 
+// BellsWatchFiles says that SetFile does not work on this system.
+const BellsWatchFiles = false
+
+// SetFile does nothing.
+func (*Bell) SetFile(int) {}
+
+// MuteFile does nothing.
+func (*Bell) MuteFile() {}
+
+// ForgetFile does nothing.
+func (*Bell) ForgetFile() {}
+
 // Wait returns when the bell rings.
 func (b *Bell) Wait() { <-b.rings }
 

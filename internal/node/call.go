@@ -21,6 +21,8 @@ type Call struct {
 	// that may be one of the contract's errors. It runs on the node's loop, so
 	// it must not block, and it must not change the reply.
 	Done func(reply []byte)
+	// WakesNoGoroutine is a promise about Done, which spares the loop from yielding its processor afterwards.
+	WakesNoGoroutine bool
 	// Ending is set before Done is called.
 	Ending core.Ending
 

@@ -13,7 +13,7 @@ func TestATurnTakesBoundedCallsAndLeavesTheRestInOrder(t *testing.T) {
 		calls, bytes int
 		want         []int
 	}{
-		{"small calls", maxCallsPerTurn + 1, 10, []int{maxCallsPerTurn, 1}},
+		{"small calls", MaxCallsPerTurn + 1, 10, []int{MaxCallsPerTurn, 1}},
 		{"calls of 64 KiB", 40, 64 << 10, []int{16, 16, 8}},
 		{"calls larger than a turn", 2, 2 * maxCallBytesPerTurn, []int{1, 1}},
 	} {

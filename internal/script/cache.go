@@ -73,9 +73,15 @@ type Budget struct {
 	at    time.Duration
 }
 
+// IsCompiled reports whether Load has a source at hand.
+func IsCompiled(source []byte) bool {
+	_, found := compiled.Get(source)
+	return found
+}
+
 // Admit compiles a source if it is new and the budget allows, and reports whether Load now has it at hand.
 func (b *Budget) Admit(source []byte, now time.Duration) bool {
-	if _, found := compiled.Get(source); found {
+	if IsCompiled(source) {
 		return true
 	}
 	// The price is known only afterwards, and many may ask meanwhile.

@@ -18,8 +18,7 @@ const (
 	LeastAllowed = StartWithin + 300*time.Millisecond
 )
 
-// watchDeadline sets the next check for the oldest unanswered request. An answer leaves it
-// set, so that a busy session seldom moves its driver's timer. It first comes at
+// watchDeadline sets the next check for the oldest unanswered request. It first comes at
 // LeastAllowed, since the process may be starved by then.
 func (p *pipeline) watchDeadline(r *request) {
 	if p.checkDeadlinesAt = r.arrived + LeastAllowed; p.checkDeadlinesAt <= p.now {

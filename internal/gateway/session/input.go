@@ -28,7 +28,7 @@ type Progress uint8
 const (
 	// NeedsInput means that all the input has been parsed.
 	NeedsInput Progress = iota
-	// HasMore means that Parse has run many commands, and must be called again.
+	// HasMore means that Parse has run many commands or come to a slow one, and must be called again.
 	HasMore
 	// Paused means that Parse must be called again once Session.Paused is false.
 	Paused
@@ -50,6 +50,7 @@ type input struct {
 	waited               time.Duration // for memory
 	forCommand, forReply reservation
 	repeat               [][]byte // its arguments, if it has paused and must be run again
+	slow                 bool     // see NextIsSlow
 	passwordWasWrong     bool     // and the pause for that has begun
 
 	wait wait
@@ -66,6 +67,15 @@ func (s *Session) Receive(input []byte, at time.Duration) {
 
 // Expected returns how many bytes of the present argument have yet to arrive.
 func (s *Session) Expected() int { return s.parser.Expected() }
+
+// NextIsSlow reports whether the next Parse may take tens of milliseconds, as it does to compile a script.
+func (s *Session) NextIsSlow() bool { return s.slow }
+
+// putOffAsSlow reports true the first time that a command asks. That must then do nothing, and is run again by the next Parse.
+func (s *Session) putOffAsSlow() (first bool) {
+	first, s.slow = !s.slow, true
+	return first
+}
 
 // Parse runs the commands in the input. Those that need the cluster wait for Advance.
 func (s *Session) Parse(now time.Duration) Progress {
@@ -89,7 +99,9 @@ func (s *Session) Parse(now time.Duration) Progress {
 		}
 		switch {
 		case args != nil:
-			s.run(args)
+			if s.run(args); s.slow && !s.Paused() {
+				return HasMore
+			}
 		case err == nil:
 			s.awaitRest()
 			s.finishInput()
@@ -105,9 +117,10 @@ func (s *Session) Parse(now time.Duration) Progress {
 // holdsInput reports whether the last command must end before the next is read.
 func (s *Session) holdsInput() bool { return s.blocked != nil || s.subscribing != nil }
 
-// run dispatches a command. One that pauses the session has done nothing yet, and is run again afterwards.
+// run dispatches a command. One that pauses the session, or finds that it is slow, has done nothing yet, and is run again afterwards.
 func (s *Session) run(args [][]byte) {
-	if s.dispatch(args); s.Paused() {
+	announced := s.slow
+	if s.dispatch(args); s.Paused() || s.slow != announced {
 		s.repeat = args
 	} else {
 		s.finishCommand()
@@ -120,7 +133,7 @@ func (s *Session) finishCommand() {
 	if !s.isTimedByGrowth() {
 		s.stopStallTimer()
 	}
-	s.arrived, s.waited, s.repeat, s.passwordWasWrong = s.received, 0, nil, false
+	s.arrived, s.waited, s.repeat, s.passwordWasWrong, s.slow = s.received, 0, nil, false, false
 	s.pauseIfFull()
 }
 

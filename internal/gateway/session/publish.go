@@ -107,7 +107,7 @@ func runPubSub(s *Session, args [][]byte) (reply []byte) {
 	if word == "channels" {
 		needs |= auth.Scan
 	}
-	if !s.permits(args[0], needs) {
+	if !s.permits(args[0], needs) || word == "channels" && s.putOffAsSlow() {
 		return nil
 	}
 	s.host.UseAudience(func(a *Audience) { reply = a.report(word, kind, args) })

@@ -34,8 +34,11 @@ func (s *Session) resolveScript(spec *kv.Spec, args [][]byte) (*kv.Spec, [][]byt
 
 var replyCompiling = errorf("TRYAGAIN this node has compiled too many new scripts lately; back off and retry, and pass a script's data as arguments")
 
-// admitScript has refused the command if it reports false.
+// admitScript has refused the command if it reports false, or has put it off.
 func (s *Session) admitScript(args [][]byte) bool {
+	if s.host.Scripts().IsNew(args) && s.putOffAsSlow() {
+		return false
+	}
 	admitted := s.host.Scripts().Admit(args, s.now)
 	if !admitted {
 		s.refuse(args[0], replyCompiling)

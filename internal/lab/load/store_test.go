@@ -38,7 +38,13 @@ type backend struct {
 
 func (b backend) Topology() *node.Topology { return b.topology }
 
-func (s *store) Submit(call *node.Call) {
+func (s *store) Submit(calls ...*node.Call) {
+	for _, call := range calls {
+		s.take(call)
+	}
+}
+
+func (s *store) take(call *node.Call) {
 	s.mu.Lock()
 	s.calls++
 	reply := s.meddle(s, &call.Request)
@@ -74,7 +80,10 @@ func newStore(t testing.TB, meddle func(*store, *kv.Request) []byte) *store {
 	}
 	options := gateway.Options{Users: auth.WithPassword(password), Logger: slog.New(slog.DiscardHandler)}
 	for i, n := range s.config.Nodes {
-		g := gateway.New(backend{s, &node.Topology{Cluster: s.config, Self: n.ID, Directory: s.config.FirstDirectory()}}, options)
+		g, err := gateway.New(backend{s, &node.Topology{Cluster: s.config, Self: n.ID, Directory: s.config.FirstDirectory()}}, options)
+		if err != nil {
+			t.Fatal(err)
+		}
 		s.gateways = append(s.gateways, g)
 		go g.Serve(listeners[i])
 		t.Cleanup(func() { g.Shutdown(context.Background()) })

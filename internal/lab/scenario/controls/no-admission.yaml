@@ -6,8 +6,9 @@
   old: "if len(o.byTicket) >= maxHeld || o.bytes+len(req.Body) > maxHeldBytes {"
   new: "if false {"
 - {file: internal/node/inbox.go, old: "len(next.calls) < maxQueuedCalls", new: "true"}
-- {file: internal/gateway/backlog.go, old: "case p == nil && ", new: "case false && "}
-- {file: internal/gateway/senders.go, old: "s.running < runtime.GOMAXPROCS(0)", new: "runtime.GOMAXPROCS(0) > 0"}
+- {file: internal/gateway/poller.go, old: "w.until = w.now + passTime", new: "w.until = w.now + time.Hour"}
+- {file: internal/gateway/poller.go, old: "max(1, runtime.GOMAXPROCS(0)/2)", new: "runtime.GOMAXPROCS(0)<<20"}
+- {file: internal/gateway/admit.go, old: "maxUnvisited = 256", new: "maxUnvisited = DefaultMaxClients"}
 # The node does not notice that a client has given up, or is asking again.
 - {file: internal/core/attempts.go, old: " || r.abandoned():", new: ":"}
 - {file: internal/core/origin.go, old: "; first != nil && ", new: "; false && "}

@@ -1,0 +1,244 @@
+package gateway
+
+import (
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/gateway/poll"
+	"github.com/tarrow/holdfast/internal/node"
+)
+
+const (
+	// passTime is how long a worker visits connections before it submits their calls, and lets other work go on.
+	passTime = 500 * time.Microsecond
+	// longestRest bounds the lead's wait when no timer is set.
+	longestRest = time.Second
+)
+
+// poller visits the connections that have something to do, in rotation.
+//
+// One worker, the lead, waits for events and timers. That is the node's loop, or else the poller's own
+// goroutine (lead.go). Helpers are started for what the lead cannot do in one pass, and for heavy
+// connections, which it never serves. They end when no connection is waiting.
+type poller struct {
+	gateway *Gateway
+	kernel  kernel
+
+	mu           sync.Mutex    // may be taken under any other lock
+	bySocket     []*connection // at their descriptors
+	light, heavy line
+	timers       timers
+	restsUntil   time.Duration // zero unless the lead must be woken for anything sooner
+	helpers      int
+	helperIsDue  bool // one has been started, and has yet to run
+	leaderless   bool // the Gateway has shut down
+}
+
+// worker is a goroutine that visits connections.
+type worker struct {
+	gateway     *Gateway
+	isHelper    bool
+	now, until  time.Duration // the last reading of the clock, and the end of the pass
+	calls       []*node.Call  // that the pass has gathered
+	events      []poll.Event
+	startedHelp bool
+}
+
+func (w *worker) hasTime() bool {
+	w.now = w.gateway.now()
+	return w.now < w.until
+}
+
+// add takes over a new connection, and the socket of conn.
+func (p *poller) add(c *connection, conn net.Conn) {
+	fd, err := p.kernel.Take(conn)
+	if err == nil {
+		c.socket.fd, c.socket.open = fd, true
+		p.mu.Lock()
+		p.bySocket = append(p.bySocket, make([]*connection, max(0, fd+1-len(p.bySocket)))...)
+		p.bySocket[fd] = c
+		p.mu.Unlock()
+		err = p.kernel.Watch(fd)
+	}
+	if err != nil {
+		if !c.stopped.Load() {
+			p.gateway.counts.rejected.Add(1)
+			p.gateway.options.Logger.Warn("cannot watch a client's socket; closing it", "error", err)
+		}
+		c.abort()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c.taken, c.due = false, false
+	c.state |= poll.Readable // TLS may have read beyond the handshake
+	p.enqueue(c)
+}
+
+// remove must be called before a connection's socket is closed.
+func (p *poller) remove(c *connection) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c.socket.open {
+		p.bySocket[c.socket.fd] = nil
+	}
+}
+
+// schedule has a connection visited, and leaves it a call that has ended, if one is given.
+func (p *poller) schedule(c *connection, ended *flight) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if ended != nil {
+		ended.next, c.results = c.results, ended
+	}
+	p.enqueue(c)
+}
+
+// enqueue is called with the lock held, as are the other methods that do not take it.
+func (p *poller) enqueue(c *connection) {
+	if c.due {
+		return
+	}
+	if c.due = true; c.taken {
+		return
+	}
+	if p.lineOf(c).push(c); p.leaderless {
+		p.startHelper()
+	}
+	p.wakeBefore(0)
+}
+
+func (p *poller) lineOf(c *connection) *line {
+	if c.heavy {
+		return &p.heavy
+	}
+	return &p.light
+}
+
+// wakeBefore wakes the lead if it would rest beyond the given time.
+func (p *poller) wakeBefore(at time.Duration) {
+	if at < p.restsUntil {
+		p.restsUntil = 0
+		p.kernel.Wake()
+	}
+}
+
+// rest returns how long the lead may wait for events. Until it next collects them, anything else that it must do wakes it.
+func (p *poller) rest(now time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	until := now + longestRest
+	if len(p.timers) > 0 {
+		until = min(until, p.timers[0].at)
+	}
+	if p.light.length > 0 || p.heavy.length > 0 && p.mayStartHelper() || until <= now {
+		return 0
+	}
+	p.restsUntil = until
+	return until - now
+}
+
+// collect queues the connections that have events, which it dates as given, or whose timers are due.
+func (p *poller) collect(w *worker, noticed time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.restsUntil = 0
+	for _, e := range w.events {
+		if c := p.bySocket[e.Socket]; c != nil {
+			if c.state == 0 {
+				c.noticed = noticed
+			}
+			c.state |= e.State
+			p.enqueue(c)
+		}
+	}
+	for len(p.timers) > 0 && p.timers[0].at <= w.now {
+		c := p.timers[0].owner
+		p.timers.set(c, 0)
+		p.enqueue(c)
+	}
+}
+
+// pass visits connections until none waits or passTime is up, and submits their calls together. It returns the number of visits.
+func (p *poller) pass(w *worker) (visits int) {
+	w.now = p.gateway.now()
+	w.until = w.now + passTime
+	p.mu.Lock()
+	for ; w.now < w.until && len(w.calls) < node.MaxCallsPerTurn; visits++ {
+		c := p.next(w)
+		if c == nil {
+			break
+		}
+		p.visit(c, w)
+	}
+	// The worker will itself come back for one of them, if it may.
+	if waiting := p.light.length + p.heavy.length; waiting > 1 || p.heavy.length > 0 && !w.isHelper {
+		w.startedHelp = p.startHelper() || w.startedHelp
+	}
+	p.mu.Unlock()
+	if len(w.calls) > 0 {
+		p.gateway.backend.Submit(w.calls...)
+		clear(w.calls)
+		w.calls = w.calls[:0]
+	}
+	return visits
+}
+
+func (p *poller) next(w *worker) *connection {
+	if w.isHelper && p.heavy.length > 0 {
+		return p.heavy.pop()
+	}
+	return p.light.pop()
+}
+
+// visit releases the lock while the worker has the connection.
+func (p *poller) visit(c *connection, w *worker) {
+	latest := c.news
+	c.news, c.due, c.taken = news{}, false, true
+	p.mu.Unlock()
+	if c.newcomer {
+		c.newcomer = false
+		<-p.gateway.newcomers
+	}
+	again := c.visit(w, latest)
+	heavy, wakeAt := c.isHeavy(), c.wakeAt()
+	w.now = p.gateway.now()
+	p.mu.Lock()
+	if p.timers.set(c, wakeAt); wakeAt != 0 {
+		p.wakeBefore(wakeAt)
+	}
+	if c.taken, c.heavy, c.due = false, heavy, c.due || again; c.due {
+		if p.lineOf(c).push(c); !heavy {
+			p.wakeBefore(0) // since a helper may never get to it
+		}
+	}
+}
+
+// mayStartHelper keeps the helpers to half of the processors. Go shares those equally among
+// running goroutines, so more would keep the node's own work waiting.
+func (p *poller) mayStartHelper() bool {
+	return !p.helperIsDue && p.helpers < max(1, runtime.GOMAXPROCS(0)/2)
+}
+
+func (p *poller) startHelper() (started bool) {
+	if !p.mayStartHelper() {
+		return false
+	}
+	p.helpers, p.helperIsDue = p.helpers+1, true
+	go p.help()
+	return true
+}
+
+func (p *poller) help() {
+	w := &worker{gateway: p.gateway, isHelper: true}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.helperIsDue = false; p.light.length+p.heavy.length > 0; p.mu.Lock() {
+		p.mu.Unlock()
+		if p.pass(w); w.now >= w.until {
+			runtime.Gosched()
+		}
+	}
+	p.helpers--
+}

@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/node"
+)
+
+// costlyBackend does some work for each INFO.
+type costlyBackend struct {
+	*backend
+	work func()
+}
+
+func (b costlyBackend) Topology() *node.Topology {
+	b.work()
+	return b.backend.Topology()
+}
+
+// The test counts in requests, and not in time, how long it waits for the one processor when a crowd sends at once.
+func TestACrowdOfReadersLeavesRoomForOthers(t *testing.T) {
+	const crowd, costOfEach = 1000, 500 * time.Microsecond
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var served atomic.Int64
+	allSent := make(chan struct{})
+	s := serve(t, costlyBackend{newBackend(), func() {
+		<-allSent
+		for began := time.Now(); time.Since(began) < costOfEach; {
+		}
+		served.Add(1)
+	}}, Options{})
+	var clients []*client
+	for range crowd {
+		clients = append(clients, s.dial().send("PING").expect("PONG"))
+	}
+	for _, c := range clients {
+		c.send("INFO")
+	}
+	close(allSent)
+
+	var longestWait int64
+	for before := int64(0); before < crowd; before = served.Load() {
+		runtime.Gosched()
+		longestWait = max(longestWait, served.Load()-before)
+	}
+	if longestWait > crowd/2 {
+		t.Errorf("%d of %d requests ran before another goroutine could", longestWait, crowd)
+	}
+}
+
+// occupyHelpers stands for other connections that keep all the helpers busy, until the result is called.
+func occupyHelpers(g *Gateway) (release func()) {
+	add := func(helpers int) {
+		g.poller.mu.Lock()
+		defer g.poller.mu.Unlock()
+		g.poller.helpers += helpers
+		g.poller.startHelper()
+	}
+	add(1 << 20)
+	return func() { add(-1 << 20) }
+}
+
+func TestSlowWorkIsLeftToHelpersAndDelaysNoLightRequest(t *testing.T) {
+	value := strings.Repeat("v", 2*writeBytes)
+	for name, c := range map[string]struct{ command, want string }{
+		"a large command":      {"SET k " + value, "OK"},
+		"a large reply":        {"MGET k", "[" + value + "]"},
+		"a search of channels": {"PUBSUB CHANNELS", "[]"},
+		"a new script":         {"EVAL return(1)--" + time.Now().Format(time.RFC3339Nano) + " 1 k", "1"},
+	} {
+		onFakeClock(t, Options{}, func(t *testing.T, _ *backend, g *Gateway, heavy *client) {
+			heavy.send("SET k " + value).expect("OK")
+			synctest.Wait()
+			release := occupyHelpers(g)
+			go heavy.send(c.command)
+			if synctest.Wait(); g.Stats().Replies["OK"] != 1 {
+				t.Errorf("the lead served %s", name)
+			}
+			connect(t, g).send("SET light v").expect("OK")
+			release()
+			heavy.expect(c.want)
+		})
+	}
+}
+
+func TestAShortInputOfManyCommandsTakesTurnsWithOthers(t *testing.T) {
+	const commands, costOfEach = smallReadBytes / len("INFO\n"), time.Millisecond
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, c *client) {
+		g.backend = costlyBackend{b, func() { time.Sleep(costOfEach) }}
+		release := occupyHelpers(g)
+		io.WriteString(c, strings.Repeat("INFO\n", commands))
+		synctest.Wait()
+		began := time.Now()
+		if connect(t, g).send("PING").expect("PONG"); time.Since(began) > 32*costOfEach {
+			t.Errorf("%d commands ran before another connection had its turn", time.Since(began)/costOfEach)
+		}
+		release()
+		for range commands {
+			c.expect("# Server...")
+		}
+	})
+}
+
+func TestAcceptingWaitsForTheRotation(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, c *client) {
+		g.backend = costlyBackend{b, func() { time.Sleep(time.Second) }}
+		c.sendAndStart("INFO")
+		go func() {
+			for range 2 * maxUnvisited {
+				connect(t, g)
+			}
+		}()
+		if synctest.Wait(); g.Stats().Accepted > maxUnvisited+2 {
+			t.Errorf("%d connections were accepted while none was served", g.Stats().Accepted)
+		}
+		c.expect("# Server...")
+		if synctest.Wait(); g.Stats().Connections != 2*maxUnvisited+1 {
+			t.Errorf("only %d connections are open", g.Stats().Connections)
+		}
+	})
+}
+
+func TestTheFirstTimerIsAlwaysTheSoonest(t *testing.T) {
+	var heap timers
+	connections, want := make([]connection, 20), map[*connection]time.Duration{}
+	for range 5000 {
+		c, at := &connections[rand.N(len(connections))], rand.N[time.Duration](3)*rand.N[time.Duration](100)
+		heap.set(c, at)
+		if want[c] = at; at == 0 {
+			delete(want, c)
+		}
+		for c, at := range want {
+			if len(heap) != len(want) || heap[c.timer-1] != (timer{at, c}) || at < heap[0].at {
+				t.Fatalf("the timers are %v, want %v", heap, want)
+			}
+		}
+	}
+}
