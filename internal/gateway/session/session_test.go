@@ -101,7 +101,11 @@ func (d *driver) send(want Progress, commands ...string) {
 
 func (d *driver) parse(want Progress) {
 	d.t.Helper()
-	if got := d.session.Parse(d.now); got != want {
+	got := d.session.Parse(d.now)
+	for got == HasMore && d.session.NextIsSlow() {
+		got = d.session.Parse(d.now)
+	}
+	if got != want {
 		d.t.Fatalf("Parse gave %d; want %d", got, want)
 	}
 	d.session.Advance(d.now)
