@@ -50,7 +50,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err := backup.Take(ctx, client, config, options); err != nil {
 		return err
 	}
-	_, err = fmt.Printf("done: %d groups are in %s\n", config.Groups, c.Out)
+	_, err = fmt.Printf("done: %d groups are in %s\n", len(config.GroupIDs()), c.Out)
 	return err
 }
 
@@ -71,7 +71,7 @@ type restoreCommand struct {
 
 func (*restoreCommand) Help() string {
 	return "Run it in the place of init on every founding node of the new cluster, from the same backup, and " +
-		"give that cluster a new key. It needs the same number of groups; its nodes may differ."
+		"give that cluster a new key. Its nodes and its number of groups may differ; the slots are spread evenly over its groups."
 }
 
 func (c *restoreCommand) Run() error {

@@ -7,7 +7,11 @@
 // so a directory that has one is complete. A restore checks every checksum
 // before it creates anything.
 //
-// Until then, IN-PROGRESS holds a plan and a receipt for each saved group, from
+// Slots may move meanwhile. The manifest takes each slot from one file, whose
+// group served it when it was copied. A restore spreads the slots evenly over
+// any number of groups. See journal/regrouping-backups.md.
+//
+// Until it is finished, IN-PROGRESS holds a plan and a receipt for each saved group, from
 // which a later run can resume. Such a backup began when its first run did.
 //
 // It imports api, node and cluster.

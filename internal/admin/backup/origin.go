@@ -48,10 +48,6 @@ func (o *origin) check(survey *api.Survey) error {
 		}
 		o.births[group] = g.Birth
 	}
-	// The first survey may have reached no node, and a cluster may be finalized meanwhile.
-	if err := checkSurvey(survey); err != nil {
-		return err
-	}
 	o.passed = survey
 	return nil
 }

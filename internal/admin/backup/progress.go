@@ -39,6 +39,13 @@ func (p *progress) groupDone(group int, verb string, bytes int64) {
 	fmt.Fprintf(p.out, "[%d/%d] group %d: %s %d bytes\n", p.done, p.groups, group, verb, bytes)
 }
 
+func (p *progress) anotherRound(slots, groups int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.groups += groups
+	fmt.Fprintf(p.out, "%d of the slots moved meanwhile, so %d of the groups must be copied for them\n", slots, groups)
+}
+
 // start reports the bytes received at intervals, until stop is called.
 func (p *progress) start() (stop func()) {
 	stopping := make(chan struct{})

@@ -65,7 +65,7 @@ func flipBit(t *testing.T, dir, key string) {
 // salvage returns the group's file in the new backup, and what was printed.
 func salvage(t *testing.T, from string) (saved []byte, said string, err error) {
 	base, out := t.TempDir(), t.TempDir()
-	check(t, (&manifest{Format: format, Groups: make([]contents, 1)}).write(base))
+	check(t, (&manifest{foundedGroups: 1, parts: []*part{{slots: slotsAtBirth(1)[0]}}}).write(base))
 	var progress strings.Builder
 	if err := Salvage(from, base, out, &progress); err != nil {
 		return nil, progress.String(), err

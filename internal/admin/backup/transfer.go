@@ -21,41 +21,43 @@ const (
 )
 
 // transfer makes one attempt to save a group's file, and reports whether its leader began to send.
-func (t *taking) transfer(ctx context.Context, survey *api.Survey, group int) (saved contents, began bool, err error) {
-	g, path := survey.Groups[group], groupPath(t.dir, group)
+func (t *taking) transfer(ctx context.Context, survey *api.Survey, p *part) (began bool, err error) {
+	g := survey.Group(p.group)
 	leader, err := survey.Cluster.Named(g.Leader)
 	if !g.Led || err != nil {
-		return contents{}, false, errors.New("no leader answers (see `holdfast doctor`)")
+		return false, errors.New("no leader answers (see `holdfast doctor`)")
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(stallLimit, func() { cancel(fmt.Errorf("%s sent nothing for %s", leader.Name, stallLimit)) })
 	defer watchdog.Stop()
-	stream, err := t.client.Backup(ctx, leader, group)
+	stream, err := t.client.Backup(ctx, leader, p.group)
 	if err != nil {
-		return contents{}, false, err
+		return false, err
 	}
 	defer stream.Close()
-	saved, err = save(path, observed{stream, func(bytes int) error {
+	p.contents, err = save(p.path(t.dir), observed{stream, func(bytes int) error {
 		watchdog.Reset(stallLimit)
 		t.progress.received.Add(int64(bytes))
 		return t.limiter.WaitN(ctx, bytes)
 	}})
 	if err != nil {
-		return contents{}, true, err
+		return true, err
 	}
-	return saved, true, checkSaved(path, group)
+	return true, p.checkSaved(t.dir, t.Groups)
 }
 
-// checkSaved holds a file against the checksums that its leader made. The manifest's checksum
+// checkSaved holds a file against the checksums that its leader made, and describes it. The manifest's checksum
 // is made here, so it cannot show what happened on the way.
-func checkSaved(path string, group int) error {
-	file, err := os.Open(path)
+func (p *part) checkSaved(dir string, foundedGroups int) error {
+	file, err := os.Open(p.path(dir))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return storage.CheckSnapshot(file, cluster.GroupID(group))
+	record, err := storage.CheckSnapshot(file, cluster.GroupID(p.group))
+	p.describe(record, foundedGroups)
+	return err
 }
 
 // observed calls a function after each read of a stream, which may delay the stream or end it.

@@ -49,7 +49,7 @@ func claim(dir string) error {
 // plan is what the first run of a backup leaves for those that resume it. It is never rewritten.
 type plan struct {
 	Begun  time.Time `json:"begun"`
-	Groups int       `json:"groups"`
+	Groups int       `json:"groups"` // at the cluster's birth
 }
 
 // receipt says that a group's file was saved whole and checked, and which cluster it came from.
@@ -113,9 +113,9 @@ func checkUnfinished(dir string) error {
 }
 
 // receipts returns those of earlier runs, by group. One that cannot be read costs only another copy.
-func (u *unfinished) receipts() map[int]receipt {
+func (u *unfinished) receipts(groups []int) map[int]receipt {
 	found := map[int]receipt{}
-	for group := range u.Groups {
+	for _, group := range groups {
 		var r receipt
 		if text, err := os.ReadFile(receiptPath(u.dir, group)); err == nil && json.Unmarshal(text, &r) == nil && r.Birth != 0 {
 			found[group] = r

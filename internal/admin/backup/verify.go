@@ -22,13 +22,19 @@ func Verify(ctx context.Context, dir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	p, failures := &progress{out: out, groups: len(m.Groups)}, make([]error, len(m.Groups))
+	p, failures := &progress{out: out, groups: len(m.parts)}, make([]error, len(m.parts))
 	var readers errgroup.Group
 	readers.SetLimit(runtime.GOMAXPROCS(0))
-	for group, want := range m.Groups {
+	for i, listed := range m.parts {
 		readers.Go(func() error {
-			if failures[group] = verifyGroup(ctx, dir, group, want); failures[group] == nil {
-				p.groupDone(group, "verified", want.Bytes)
+			found := *listed
+			if failures[i] = found.verify(ctx, dir, m.foundedGroups); failures[i] != nil {
+				return ctx.Err()
+			}
+			if found.slots.Shared(&listed.slots) < listed.slots.Len() {
+				failures[i] = fmt.Errorf("%s does not hold the slots that the manifest gives it", listed.path(dir))
+			} else {
+				p.groupDone(listed.group, "verified", listed.Bytes)
 			}
 			return ctx.Err()
 		})
@@ -39,17 +45,18 @@ func Verify(ctx context.Context, dir string, out io.Writer) error {
 	if err := errors.Join(failures...); err != nil {
 		return fmt.Errorf("only %d of the %d groups in %s are whole:\n%w", p.done, p.groups, dir, err)
 	}
-	_, err = fmt.Fprintf(out, "done: %s, begun at %s, is whole\n", m.founding(), m.Begun.Format(time.RFC3339))
+	_, err = fmt.Fprintf(out, "done: %s, begun at %s, is whole\n", m.founding(), m.begun.Format(time.RFC3339))
 	return err
 }
 
-// verifyGroup holds a file against its SHA-256 and against its leader's checksums, in one pass.
-func verifyGroup(ctx context.Context, dir string, group int, want contents) error {
-	path := groupPath(dir, group)
-	return verify(path, want, func(file io.Reader) error {
-		if err := storage.CheckSnapshot(observed{file, func(int) error { return ctx.Err() }}, cluster.GroupID(group)); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+// verify holds the part's file against its SHA-256 and against its leader's checksums, and describes it, in one pass.
+func (p *part) verify(ctx context.Context, dir string, foundedGroups int) error {
+	return verify(p.path(dir), p.contents, func(file io.Reader) error {
+		record, err := storage.CheckSnapshot(observed{file, func(int) error { return ctx.Err() }}, cluster.GroupID(p.group))
+		if err != nil {
+			return fmt.Errorf("%s: %w", p.path(dir), err)
 		}
+		p.describe(record, foundedGroups)
 		return nil
 	})
 }

@@ -1,0 +1,110 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// part is one file of a backup: a group at one moment.
+type part struct {
+	contents
+	group int
+	// round is zero, unless the group was copied once more for slots that had moved to it meanwhile.
+	round int
+	// slots are those that a restore takes from this file. It may hold others, whole or half copied.
+	slots cluster.SlotSet
+	// moved says that the file has a record of moves, which a restored group must not have.
+	moved bool
+	// claims are what the file says of slots. The manifest does not keep them.
+	claims []cluster.SlotRange
+}
+
+func groupPath(dir string, group int) string { return (&part{group: group}).path(dir) }
+
+func (p *part) path(dir string) string {
+	if p.round == 0 {
+		return filepath.Join(dir, fmt.Sprintf("group-%05d.snapshot", p.group))
+	}
+	return filepath.Join(dir, fmt.Sprintf("group-%05d-%d.snapshot", p.group, p.round))
+}
+
+// describe takes the file's record of ownership, which may be nil, and gives the part all the slots that the group served.
+func (p *part) describe(record *kv.Ownership, foundedGroups int) {
+	if p.moved = record != nil; record == nil {
+		record = kv.FirstOwnership(cluster.GroupID(p.group), foundedGroups)
+	}
+	p.claims, p.slots = record.Claims, cluster.SlotSet{}
+	for _, served := range record.Served() {
+		p.slots.Add(served.First, served.Last)
+	}
+}
+
+// slotsAtBirth returns those of each group of a new cluster.
+func slotsAtBirth(groups int) []cluster.SlotSet {
+	sets := make([]cluster.SlotSet, groups)
+	for _, r := range (&cluster.Config{Groups: groups}).FirstSlots().Ranges() {
+		sets[r.Group].Add(r.First, r.Last)
+	}
+	return sets
+}
+
+// assignSlots gives each slot to one part at most, and returns the slots that none can have.
+//
+// Any file whose group served a slot will do: it was copied after the backup began, and a group that
+// serves a slot has all its earlier writes. Of several, the latest owner's is the newest.
+func assignSlots(parts []*part) (missing []int) {
+	holders, epochs := make([]*part, cluster.Slots), make([]uint64, cluster.Slots)
+	for _, p := range parts {
+		p.slots = cluster.SlotSet{}
+		for _, claim := range p.claims {
+			for slot := claim.First; slot <= claim.Last && int(claim.Group) == p.group; slot++ {
+				if claim.Epoch >= epochs[slot] {
+					holders[slot], epochs[slot] = p, claim.Epoch
+				}
+			}
+		}
+	}
+	for slot, holder := range holders {
+		if holder == nil {
+			missing = append(missing, slot)
+		} else {
+			holder.slots.Add(slot, slot)
+		}
+	}
+	return missing
+}
+
+// lastOwners returns the groups that some slots have gone to, as far as the cluster or any file knows.
+func lastOwners(slots []int, table *cluster.SlotTable, parts []*part) (groups []int) {
+	var claims []cluster.SlotRange
+	for _, p := range parts {
+		claims = append(claims, p.claims...)
+	}
+	table = table.With(claims)
+	for _, slot := range slots {
+		groups = append(groups, int(table.GroupOf(slot)))
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// removeUnlisted deletes the files that gave a finished backup no slot.
+func removeUnlisted(dir string, parts []*part) error {
+	listed := map[string]bool{}
+	for _, p := range parts {
+		listed[p.path("")] = true
+	}
+	for _, name := range occupants(dir) {
+		if ours, _ := filepath.Match("group-*.snapshot", name); ours && !listed[name] {
+			if err := os.Remove(filepath.Join(dir, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

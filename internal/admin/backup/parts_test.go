@@ -1,0 +1,42 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// Slot 0 moved from group 0 to 1 between their copies, and slot 16383 the other way.
+func TestEachSlotIsTakenFromItsLatestOwner(t *testing.T) {
+	claim := func(first, last int, group cluster.GroupID, epoch uint64) cluster.SlotRange {
+		return cluster.SlotRange{First: first, Last: last, Group: group, Epoch: epoch}
+	}
+	parts := []*part{
+		{group: 1, claims: []cluster.SlotRange{claim(0, 0, 1, 1), claim(8192, 16382, 1, 0), claim(16383, 16383, 0, 2)}},
+		{group: 0, claims: []cluster.SlotRange{claim(0, 8191, 0, 0)}},
+	}
+	missing := assignSlots(parts)
+	again := lastOwners(missing, (&cluster.Config{Groups: 2}).FirstSlots(), parts)
+	if got := fmt.Sprint(&parts[0].slots, &parts[1].slots, missing, again); got != "0,8192-16382 1-8191 [16383] [0]" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestAManifestMustListEachSlotOnce(t *testing.T) {
+	for slots, want := range map[string]string{
+		"100-16383": "<nil>", "99-16383": "a slot twice", "101-16383": "16383 of the 16384 slots", "": "neither a slot", "100-16384": "neither a slot",
+	} {
+		dir := t.TempDir()
+		text := fmt.Appendf(nil, `{"format": 2, "founded_groups": 2, "groups": [{"slots": "0-99"}, {"group": 7, "slots": %q}]}`, slots)
+		if err := os.WriteFile(filepath.Join(dir, manifestName), text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := readManifest(dir); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q gave %v", slots, err)
+		}
+	}
+}
