@@ -18,6 +18,8 @@ type Clients struct {
 	Served int
 	// Checked counts, by command, the answers of UseAllCommands that were checked.
 	Checked map[string]int
+	// SlotsMove must be set before UseAllCommands, if a key may leave the group that it began in.
+	SlotsMove bool
 
 	cluster *Cluster
 	gap     time.Duration
@@ -55,7 +57,7 @@ func (c *Cluster) StartClients(gap time.Duration) *Clients {
 func (cs *Clients) UseAllCommands() {
 	const ownersPerGroup = 3
 	for g := range cluster.GroupID(len(cs.pairs)) {
-		if cs.cluster.chance(0.1) {
+		if cs.cluster.chance(0.1) && !cs.SlotsMove {
 			cs.censuses[g] = &census{Clients: cs, group: g}
 		}
 		for range ownersPerGroup {
@@ -175,8 +177,10 @@ func (cs *Clients) append(g cluster.GroupID, l *list, once []string) {
 // askLeaders asks every node that believes that it leads.
 func (cs *Clients) askLeaders(g cluster.GroupID, ask func(*Node)) {
 	for _, n := range cs.cluster.nodes {
-		if n.Leads(g) != 0 {
-			ask(n)
+		for other := range cluster.GroupID(len(cs.pairs)) {
+			if (other == g || cs.SlotsMove) && n.Leads(other) != 0 {
+				ask(n)
+			}
 		}
 	}
 }

@@ -157,7 +157,7 @@ func (s *keyOwner) watchAndWrite() {
 			op.watching = watching
 			return op
 		}
-		switch absent := strings.HasSuffix(before, ":-2\r\n"); {
+		switch absent := strings.HasSuffix(before, ":-2\r\n") || s.SlotsMove && strings.Contains(before, "\n:-2\r\n"); {
 		case watching == nil:
 		case c.chance(0.5):
 			s.write(drawWatched(), absent, func() {})
