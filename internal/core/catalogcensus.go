@@ -28,7 +28,7 @@ func (c *Catalog) takeCensus(g *group, round uint64) {
 		g.markDirty().Guard.Recovery.CatalogKnowsNoNewer = true
 		g.Guard.Place()
 	} else {
-		c.ask(g, c.node.Timing.Timeout/2)
+		c.ask(g, c.core.Directory.census.catalogPause())
 	}
 }
 

@@ -26,14 +26,14 @@ type health struct {
 
 	down      map[cluster.NodeID]bool
 	reported  map[cluster.NodeID]time.Duration // until when another's word is believed
-	announced map[cluster.NodeID]time.Duration // when to say it again
+	announced map[cluster.NodeID]announcement
 	contact   contact
 }
 
 func newHealth(d *Directory) health {
 	return health{
 		shared: d.shared, directory: d, replicas: d.replicas, down: map[cluster.NodeID]bool{},
-		reported: map[cluster.NodeID]time.Duration{}, announced: map[cluster.NodeID]time.Duration{},
+		reported: map[cluster.NodeID]time.Duration{}, announced: map[cluster.NodeID]announcement{},
 	}
 }
 
@@ -70,23 +70,30 @@ func (h *health) tick() {
 	}
 }
 
+// announcement is the news that a member is down, or back.
+type announcement struct {
+	down     bool
+	repeatAt time.Duration
+	untold   canvass
+}
+
 // announce tells a member's zone that it is down, or back.
 func (h *health) announce(id cluster.NodeID, down bool) {
-	again, announced := h.announced[id]
+	a, awake := h.announced[id], h.node.Awake()
+	leads := func(g *group) bool { return g.Guard.Leadership.Leased() && g.Members().Has(id) }
 	switch {
-	case !down && !announced, down && h.node.Awake() < again:
-		return
-	case !down:
-		delete(h.announced, id)
-	case slices.ContainsFunc(h.replicas.held, func(g *group) bool { return g.Guard.Leadership.Leased() && g.Members().Has(id) }):
-		h.announced[id] = h.node.Awake() + announceDownEvery
-	default:
-		return
+	case !down && a.down:
+		a = announcement{untold: h.restOfZone(id)}
+	case down && awake >= a.repeatAt && slices.ContainsFunc(h.replicas.held, leads):
+		a = announcement{down: true, repeatAt: awake + announceDownEvery, untold: h.restOfZone(id)}
 	}
-	for _, n := range h.known.Nodes {
-		if n.Zone == h.zone(id) && n.ID != id && n.ID != h.config.Self {
-			h.send(n.ID, link.Data, wire.Append(nil, kindDown, uint64(id), wire.Flags(down)))
-		}
+	for _, to := range a.untold.next() {
+		h.send(to, link.Data, wire.Append(nil, kindDown, uint64(id), wire.Flags(a.down)))
+	}
+	if a.down || len(a.untold) > 0 {
+		h.announced[id] = a
+	} else {
+		delete(h.announced, id)
 	}
 }
 

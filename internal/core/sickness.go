@@ -51,6 +51,7 @@ type sickness struct {
 	cause                vital
 	since, until, tellAt time.Duration
 	relapses             int
+	untold               canvass
 
 	sick, refuges map[cluster.NodeID]bool // as last published
 }
@@ -85,10 +86,10 @@ func (s *sickness) tick() {
 	}
 	s.judge()
 	if s.isSick() != wasSick || wasSick && now >= s.tellAt {
-		s.tellAt = now + s.rounds(repeatSickness)
-		for _, id := range s.restOfZone() {
-			s.tell(id, 0)
-		}
+		s.tellAt, s.untold = now+s.rounds(repeatSickness), s.restOfZone(s.config.Self)
+	}
+	for _, id := range s.untold.next() {
+		s.tell(id, 0)
 	}
 	s.node.Unfit, s.node.YieldFor = s.isSick() && s.config.Cluster.YieldWhenSlow, ""
 	// Links make up for loss, and a node is never behind in a group that it leads.
@@ -163,21 +164,10 @@ func (s *sickness) comparedFor(v vital) (ids []cluster.NodeID) {
 	if len(ids) > 0 || !ofLinks {
 		return ids
 	}
-	for _, id := range s.restOfZone() {
+	for _, id := range s.restOfZone(s.config.Self) {
 		isMember := func(m cluster.Members) bool { return m.Has(id) }
 		if len(ids) < comparedInZone && !s.Directory.health.down[id] && slices.ContainsFunc(s.known.Members, isMember) {
 			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
-// restOfZone lists the other nodes of this one's zone, from the next after it.
-func (s *sickness) restOfZone() (ids []cluster.NodeID) {
-	nodes, self := s.known.Nodes, s.config.Self
-	for i, home := 0, s.zone(self); i < len(nodes); i++ {
-		if n := &nodes[(int(self)+i)%len(nodes)]; n.Zone == home && n.ID != self && !n.Retired {
-			ids = append(ids, n.ID)
 		}
 	}
 	return ids
