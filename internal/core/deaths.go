@@ -30,6 +30,9 @@ func (c *Core) DeathNotice() (packet []byte, to []cluster.NodeID) {
 	return c.mesh.OwnNotice().Packet(), append(to, others...)
 }
 
+// Meetings grows whenever this node meets another's process, which DeathNotice may then list.
+func (c *Core) Meetings() uint64 { return c.Directory.census.round }
+
 // heedNotice acts on a notice, if it is genuine and is news.
 func (c *Core) heedNotice(n link.Notice) {
 	if !c.mesh.Heed(n) {

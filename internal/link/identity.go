@@ -197,10 +197,14 @@ const refusalLasts = 10 * time.Second
 func (p *peer) refuse(now time.Duration, r Refusal) {
 	r.Peer = p.id
 	p.refusal, p.refusedUntil = r, now+max(refusalLasts, 64*p.mesh.config.Beat)
+	p.mesh.refusingUntil = max(p.mesh.refusingUntil, p.refusedUntil)
 }
 
 // Refusals lists, in order of ID, the peers that were lately refused and have not been accepted since.
 func (m *Mesh) Refusals(now time.Duration) (refusals []Refusal) {
+	if now >= m.refusingUntil {
+		return nil
+	}
 	for _, p := range m.peers {
 		if p.refusal.Cause != "" && now < p.refusedUntil {
 			refusals = append(refusals, p.refusal)

@@ -43,6 +43,9 @@ type addressBook struct {
 	hellos []strayHello                      // of this turn
 	// lacksAddress says that a peer is newly needed whose name has yet to be looked up.
 	lacksAddress bool
+	// stirred holds the peers that the next review must look at. Most of a large cluster's never need one.
+	stirred []cluster.NodeID
+	uses    uint64 // how often an address in use has changed
 }
 
 type peerAddress struct {
@@ -50,6 +53,7 @@ type peerAddress struct {
 	challenges    []challenge // oldest first
 	// Since the peer's name was last looked up, there has been a packet for it, or a hello of its from another address.
 	wanted, calledElsewhere bool
+	stirred                 bool
 }
 
 type challenge struct {
@@ -70,6 +74,12 @@ func (b *addressBook) peer(id cluster.NodeID) *peerAddress {
 		return nil
 	}
 	return &b.peers[id]
+}
+
+func (b *addressBook) stir(id cluster.NodeID) {
+	if p := b.peer(id); !p.stirred {
+		p.stirred, b.stirred = true, append(b.stirred, id)
+	}
 }
 
 func (b *addressBook) grow(nodes int) {
@@ -102,6 +112,7 @@ func (b *addressBook) use(id cluster.NodeID, address netip.AddrPort) {
 		b.moved(id, address)
 	}
 	p.inUse, b.owners[address] = address, id
+	b.uses++
 }
 
 func (b *addressBook) forget(id cluster.NodeID) {
@@ -118,6 +129,7 @@ func (b *addressBook) heard(now time.Duration, arrival link.Arrival, source neti
 	if p == nil || source == p.inUse && len(p.challenges) == 0 {
 		return
 	}
+	b.stir(id)
 	reach := b.links.Reach(id)
 	if i := slices.IndexFunc(p.challenges, func(c challenge) bool { return c.number == reach.Challenge }); i >= 0 {
 		b.use(id, p.challenges[i].to)
@@ -167,6 +179,7 @@ func (b *addressBook) send(to cluster.NodeID, packet []byte) {
 	if p == nil {
 		return
 	}
+	b.stir(to)
 	b.lacksAddress = b.lacksAddress || !p.wanted && !p.listed.IsValid()
 	if p.wanted = true; p.inUse.IsValid() {
 		b.queue(p.inUse, packet)

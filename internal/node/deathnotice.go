@@ -3,18 +3,15 @@ package node
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/watcher"
 )
 
-const (
-	// ordersEvery is how soon the watcher learns of a new peer or address.
-	ordersEvery = 250 * time.Millisecond
-	// A watcher that has ended is replaced after a pause, which doubles each time up to the limit.
-	firstWatcherPause, longestWatcherPause = time.Second, 10 * time.Minute
-)
+// A watcher that has ended is replaced after a pause, which doubles each time up to the limit.
+const firstWatcherPause, longestWatcherPause = time.Second, 10 * time.Minute
 
 // keepWatcher keeps a process beside this one that tells the other nodes if this one dies. When the
 // node is closed it sends the notice itself, so that nobody waits for a node that has stopped.
@@ -41,22 +38,39 @@ func (n *Node) runWatcher(orders *watcher.Orders) error {
 	}
 	defer w.Dismiss()
 	defer context.AfterFunc(n.running, w.Dismiss)()
-	ticks := time.Tick(ordersEvery)
 	for err = w.Tell(*orders); err == nil; {
 		select {
 		case <-w.Ended():
 			return errors.New("the watcher has ended")
-		case <-ticks:
-		}
-		var latest watcher.Orders
-		if err := n.ask(func() error { latest = n.watcherOrders(); return nil }); err != nil {
-			return err
-		}
-		if latest.From != orders.From || !slices.Equal(latest.To, orders.To) {
-			*orders, err = latest, w.Tell(latest)
+		case latest := <-n.network.orders:
+			if latest.From != orders.From || !slices.Equal(latest.To, orders.To) {
+				*orders, err = latest, w.Tell(latest)
+			}
 		}
 	}
 	return err
+}
+
+// ordersBasis changes whenever the watcher's orders may have.
+type ordersBasis struct {
+	topology       *Topology
+	bound          netip.AddrPort
+	meetings, uses uint64
+}
+
+// reviewOrders runs on the loop.
+func (n *Node) reviewOrders() {
+	w := &n.network
+	basis := ordersBasis{w.reviewed, w.bound, n.core.Meetings(), w.book.uses}
+	if basis == w.ordered {
+		return
+	}
+	w.ordered = basis
+	select {
+	case <-w.orders:
+	default:
+	}
+	w.orders <- n.watcherOrders()
 }
 
 func (n *Node) watcherOrders() watcher.Orders {

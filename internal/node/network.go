@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/watcher"
 )
 
 const (
@@ -29,6 +30,11 @@ type network struct {
 	bound    netip.AddrPort // what the socket was asked to listen on
 	reviewAt time.Duration
 	lookups  chan struct{} // holds a token for each that is under way
+	reviewed *Topology
+
+	// The loop leaves the watcher's newest orders in orders. It made them from ordered.
+	orders  chan watcher.Orders
+	ordered ordersBasis
 }
 
 // host is what is known of one node's peer address, apart from its entry in the book.
@@ -44,7 +50,7 @@ type host struct {
 }
 
 func (n *Node) startNetwork(bound netip.AddrPort) {
-	n.network = network{bound: bound, lookups: make(chan struct{}, maxLookups), book: addressBook{
+	n.network = network{bound: bound, orders: make(chan watcher.Orders, 1), lookups: make(chan struct{}, maxLookups), book: addressBook{
 		links: n.core, owners: map[netip.AddrPort]cluster.NodeID{},
 		queue: func(to netip.AddrPort, packet []byte) { n.socket.Queue(to, packet) },
 		moved: func(id cluster.NodeID, to netip.AddrPort) {
@@ -65,22 +71,46 @@ func (n *Node) reviewNetwork(now time.Duration) {
 		return
 	}
 	w.reviewAt, w.book.lacksAddress = now+reviewEvery, false
-	nodes, refusals := n.Topology().Nodes, n.socket.TakeRefusals()
-	w.book.grow(len(nodes))
-	w.hosts = append(w.hosts, make([]host, len(w.book.peers)-len(w.hosts))...)
-	for _, node := range nodes {
-		if node.Forgotten {
-			n.reviewForgotten(now, node)
-		} else if node.ID != n.self.ID {
-			reach := n.core.Reach(node.ID)
-			n.reviewName(now, node, reach)
-			w.book.review(now, node.ID, reach)
-			n.reviewRefusal(now, node, reach, refusals[w.book.peer(node.ID).inUse])
-		} else if n.options.ListenPeer == "" {
-			n.reviewName(now, node, link.Reach{Recent: true})
-			n.listenAt(w.book.peer(node.ID).listed)
+	topology, refusals := n.Topology(), n.socket.TakeRefusals()
+	if topology != w.reviewed {
+		w.reviewed = topology
+		w.book.grow(len(topology.Nodes))
+		w.hosts = append(w.hosts, make([]host, len(w.book.peers)-len(w.hosts))...)
+		for _, node := range topology.Nodes {
+			w.book.stir(node.ID)
 		}
 	}
+	stirred := w.book.stirred
+	w.book.stirred = nil
+	for _, id := range stirred {
+		w.book.peer(id).stirred = false
+		if node, listed := topology.Node(id); listed && !n.reviewNode(now, node, refusals) {
+			w.book.stir(id)
+		}
+	}
+	n.reviewOrders()
+}
+
+// reviewNode reports whether the node is settled, so that it needs no review until a packet or the directory concerns it.
+func (n *Node) reviewNode(now time.Duration, node cluster.Node, refusals map[netip.AddrPort]error) (settled bool) {
+	w := &n.network
+	h, p := &w.hosts[node.ID], w.book.peer(node.ID)
+	switch {
+	case node.Forgotten:
+		n.reviewForgotten(now, node)
+		return now-h.lookedAt > forgetAfter
+	case node.ID != n.self.ID:
+		reach := n.core.Reach(node.ID)
+		n.reviewName(now, node, reach)
+		w.book.review(now, node.ID, reach)
+		n.reviewRefusal(now, node, reach, refusals[p.inUse])
+		needsLookup := h.named && (p.wanted || p.calledElsewhere) || h.looking || h.failed
+		return !needsLookup && h.refusal == nil && h.trouble == "" && p.inUse == p.listed && len(p.challenges) == 0
+	case n.options.ListenPeer == "":
+		n.reviewName(now, node, link.Reach{Recent: true})
+		n.listenAt(p.listed)
+	}
+	return false
 }
 
 func (n *Node) reviewName(now time.Duration, node cluster.Node, reach link.Reach) {
