@@ -48,6 +48,7 @@ type Options struct {
 	Node        Node
 	Registry    Registry
 	Orders      Orders
+	Moves       Moves
 	Measures    Measures
 	ClientStats func() gateway.Stats
 	// Keys returns the cluster keys, one of which a node that joins must have.
@@ -91,6 +92,8 @@ func NewHandler(o Options) http.Handler {
 	mux.Handle("GET /dashboard/", board)
 	mux.HandleFunc("POST /steps", auth.Require(auth.Operate, h.step))
 	mux.HandleFunc("POST /holds", auth.Require(auth.Operate, h.hold))
+	mux.HandleFunc("GET /moves/{group}", h.ownership)
+	mux.HandleFunc("POST /moves", auth.Require(auth.Operate, h.orderMove))
 	mux.HandleFunc("POST /vouch", auth.Require(auth.Operate, h.vouch))
 	mux.HandleFunc("GET /backup/{group}", auth.Require(auth.Backup, h.backup))
 	mux.HandleFunc("POST /compare", auth.Require(auth.Backup, h.compare))

@@ -26,6 +26,7 @@ type Commands struct {
 	Doctor  doctorCommand  `cmd:"" group:"Look at a cluster" help:"Say in plain words what is wrong, if anything is."`
 	History historyCommand `cmd:"" group:"Look at a cluster" help:"List changes of leader, each with its reason and evidence."`
 	Nodes   nodesCommand   `cmd:"" group:"Look at a cluster" help:"Print a cluster file that lists every node at its present addresses."`
+	Slots   slotsCommand   `cmd:"" group:"Look at a cluster" help:"Show each group's slots, and the moves that are open."`
 	Compare compareCommand `cmd:"" group:"Look at a cluster" help:"Compare the data of each group's replicas, and show any differences."`
 
 	Add        addCommand        `cmd:"" group:"Change a cluster" help:"Give a new node its share of replicas."`
@@ -33,6 +34,7 @@ type Commands struct {
 	Drain      drainCommand      `cmd:"" group:"Change a cluster" help:"Spread a node's replicas over the other nodes."`
 	Forget     forgetCommand     `cmd:"" group:"Change a cluster" help:"Forget a node that holds no replica and is gone for good."`
 	MoveLeader moveLeaderCommand `cmd:"" group:"Change a cluster" help:"Make a given node the leader of a group."`
+	MoveSlots  moveSlotsCommand  `cmd:"" group:"Change a cluster" help:"Move slots, with all their keys, to another group."`
 	Balance    balanceCommand    `cmd:"" group:"Change a cluster" help:"Spread the leaders evenly over the nodes and zones."`
 	Hold       holdCommand       `cmd:"" group:"Change a cluster" help:"Suspend healing for a node, a zone or the whole cluster."`
 	Keep       keepCommand       `cmd:"" group:"Change a cluster" help:"Settle a dispute: name the copy of a group's data that is right."`

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/tarrow/holdfast/internal/admin/moves"
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/node"
+)
+
+type moveSlotsCommand struct {
+	Slots string   `arg:"" optional:"" help:"The slots, such as 0-99,512."`
+	Key   []string `sep:"none" placeholder:"KEY" help:"Also the slot of this key or hash tag, such as '{lisbon}'."`
+	To    *int     `placeholder:"GROUP" help:"The group that is to serve them."`
+	Rate  *float64 `placeholder:"MB" help:"Megabytes a second from each group, 64 by default. 0 is no limit."`
+	Abort bool     `help:"End the moves that have any of these slots, and leave them where they are."`
+	privilegedFlags
+}
+
+func (*moveSlotsCommand) Help() string {
+	return "Clients are served while the slots are copied, and wait a moment at the end. " +
+		"A move that has begun goes on if this command stops. Run it again to follow the move, or to finish what is left."
+}
+
+func (c *moveSlotsCommand) order() (order moves.Order, err error) {
+	const megabyte = 1e6
+	order = moves.Order{Slots: new(cluster.SlotSet), Rate: moves.DefaultRate}
+	switch {
+	case c.Slots == "" && len(c.Key) == 0:
+		return order, errors.New("name some slots, such as 0-99,512, or give --key")
+	case c.Abort == (c.To != nil):
+		return order, errors.New("give either --to with a group's number, or --abort")
+	case c.Rate != nil && *c.Rate != 0 && !(*c.Rate >= node.LeastMoveRate/megabyte && *c.Rate <= node.MostMoveRate/megabyte):
+		return order, fmt.Errorf("--rate must be 0, or from %.1f to %.0f megabytes a second", node.LeastMoveRate/megabyte, node.MostMoveRate/megabyte)
+	case c.Slots != "":
+		if order.Slots, err = cluster.ParseSlots(c.Slots); err != nil {
+			return order, err
+		}
+	}
+	for _, key := range c.Key {
+		slot := cluster.Slot([]byte(key))
+		order.Slots.Add(slot, slot)
+	}
+	if c.Rate != nil {
+		order.Rate = int64(*c.Rate * megabyte)
+	}
+	return order, nil
+}
+
+func (c *moveSlotsCommand) Run(ctx context.Context) error {
+	order, err := c.order()
+	if err != nil {
+		return err
+	}
+	config, client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	if c.Abort {
+		return moves.Abort(ctx, client, config, order.Slots, os.Stdout)
+	}
+	order.To = *c.To
+	if err := order.Run(ctx, client, config, os.Stdout); err != nil {
+		return err
+	}
+	_, err = fmt.Printf("done: group %d serves %s\n", order.To, order.Slots)
+	return err
+}
+
+type slotsCommand struct{ clusterFlags }
+
+func (c *slotsCommand) Run(ctx context.Context) error {
+	config, client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	return moves.Show(ctx, client, config, os.Stdout)
+}
