@@ -48,7 +48,7 @@ layer sees a control character or bad UTF-8.
 ## The slow log
 
 Redis times only a command's execution. Here that is the least of it, so the log times what the client waits for. On a slow link every command then counts as slow, so
-entries are limited to 1,000 a second.
+entries are limited to 100 a second, after a burst of 1,024. The first limit, 1,000 a second, still made 7 of a request's 30 allocations on a starved node.
 
 redis_exporter 1.45, against a lab under load, gave 43 series for the former 22, with the keys, the memory and the slow log among them. It still logs once that `LATENCY` is unknown.
 Counts for each command, and hits and misses, are left out: they would cost every request a lookup.

@@ -60,6 +60,8 @@ func (h host) Cluster() *session.Cluster {
 	return &view
 }
 
+func (host) Clients(bool) []session.Client { return nil }
+
 func (h host) Info() session.Info { return session.Info{Node: h.k.node.Name} }
 
 func (h host) Addresses() (remote, local string) { return "client", h.k.node.Name }

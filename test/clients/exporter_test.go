@@ -26,6 +26,14 @@ func TestInfoAndSlowLogGiveTrueFigures(t *testing.T) {
 	if must(t, err); len(slow) != 1 || fmt.Sprint(slow[0].Args) != "[set {a}5 value ex 3600]" || slow[0].ClientName != "matcher" || slow[0].Duration <= 0 {
 		t.Errorf("the slow log ends in %+v", slow)
 	}
+	listener := nodes[0].PSubscribe(ctx, "offers:*")
+	defer listener.Close()
+	_, err = listener.Receive(ctx)
+	must(t, err)
+	if list := nodes[0].ClientList(ctx).Val(); !regexp.MustCompile(`name=matcher .* flags=P db=0 sub=0 psub=1 .* lib-name=go-redis`).MatchString(list) {
+		t.Errorf("CLIENT LIST gave %s", list)
+	}
+	must(t, nodes[0].ClientInfo(ctx).Err())
 	nodes[0].LLen(ctx, "{a}0")
 	info := nodes[0].Info(ctx).Val()
 	for _, line := range []string{

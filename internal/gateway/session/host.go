@@ -37,6 +37,8 @@ type Host interface {
 	// Redirecting is a quick test of whether Cluster may have Redirects.
 	Redirecting() bool
 	Info() Info
+	// Clients describes this connection, or all of the node's.
+	Clients(all bool) []Client
 	Addresses() (remote, local string)
 	// Origin returns the Host and Process by which groups know where a watch comes from.
 	Origin() kv.Watcher

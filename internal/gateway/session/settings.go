@@ -2,7 +2,6 @@ package session
 
 import (
 	"bytes"
-	"fmt"
 	"strconv"
 
 	"github.com/tarrow/holdfast/internal/resp"
@@ -68,21 +67,21 @@ func runClient(s *Session, args [][]byte) []byte {
 		s.name = string(args[2])
 		return replyOK
 	case word == "setinfo" && len(args) == 4:
-		if is(args[2], "lib-name") {
+		if s.noteLibrary(args[2], args[3]); is(args[2], "lib-name") {
 			s.named, s.habit = len(args[3]) > 0, habitOf(args[3])
 		}
 		return replyOK
 	case word == "info" && len(args) == 2:
-		remote, local := s.host.Addresses()
-		return resp.AppendBulk(nil, fmt.Appendf(nil, "id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d\n",
-			s.options.ID, remote, local, s.name, s.credential.User(), s.protocol))
+		return describeClients(s.host.Clients(false))
+	case word == "list":
+		return s.listClients(args)
 	case word == "maint_notifications":
 		s.standalone = true // of ioredis's clients, only the plain one asks for these, and it can do without
 	case word == "tracking":
 		// Saying OK and sending no invalidations would let the client serve stale values.
 		return errorf("ERR Holdfast does not support CLIENT TRACKING; turn off the client's cache (DisableCache in valkey-go and rueidis)")
 	}
-	return unknownSubcommand(args, "ID, GETNAME, SETNAME, SETINFO and INFO")
+	return unknownSubcommand(args, "ID, GETNAME, SETNAME, SETINFO, INFO and LIST")
 }
 
 func runQuit(s *Session, _ [][]byte) []byte {

@@ -22,7 +22,7 @@ const MaxLength = 1024
 
 // On a slow link or an overloaded node every command is slow. So a log takes
 // MaxLength commands at once, and after that only one in each gap.
-const gap = time.Millisecond
+const gap = 10 * time.Millisecond
 
 // Entry is one slow command.
 type Entry struct {

@@ -15,7 +15,7 @@ func TestAFloodOfSlowCommandsCostsLittle(t *testing.T) {
 			admitted++
 		}
 	}
-	if latest := log.Latest(MaxLength); admitted != MaxLength+1000 || len(latest) != defaultLength || latest[0].ID != admitted-1 {
+	if latest := log.Latest(MaxLength); admitted != MaxLength+100 || len(latest) != defaultLength || latest[0].ID != admitted-1 {
 		t.Errorf("%d were admitted, and %d kept, up to ID %d", admitted, len(latest), latest[0].ID)
 	}
 }

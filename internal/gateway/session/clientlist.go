@@ -1,0 +1,111 @@
+package session
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// Profile is what a session tells others of itself.
+type Profile struct {
+	Name, Library, LibraryVersion, LastCommand string
+	Protocol, Channels, Patterns, Shards       int16
+	InMulti, Blocked                           bool
+}
+
+// Client is one connection of the node.
+type Client struct {
+	Profile
+	ID                  uint64
+	User, Remote, Local string
+	Age, Idle           time.Duration
+}
+
+// Profile is cheap enough to call after every use of the session.
+func (s *Session) Profile() Profile {
+	p := Profile{
+		Name: s.name, Library: s.library, LibraryVersion: s.libraryVersion, LastCommand: s.lastCommand,
+		Protocol: int16(s.protocol), Shards: int16(s.shards), InMulti: s.inMulti(), Blocked: s.blocked != nil,
+	}
+	if len(s.since) > s.shards {
+		if l := s.listeners[kv.AnyPattern.Slot()]; l != nil {
+			p.Patterns = int16(len(l.patterns))
+		}
+		p.Channels = int16(len(s.since)) - p.Shards - p.Patterns
+	}
+	return p
+}
+
+// noteLibrary takes the arguments of CLIENT SETINFO. It keeps no value that could break a line of the list.
+func (s *Session) noteLibrary(attribute, value []byte) {
+	switch {
+	case !validName(value):
+	case is(attribute, "lib-name"):
+		s.library = string(value)
+	case is(attribute, "lib-ver"):
+		s.libraryVersion = string(value)
+	}
+}
+
+func (c Client) subscribes() bool { return c.Channels+c.Patterns+c.Shards > 0 }
+
+func (c Client) flags() (flags string) {
+	for i, set := range [...]bool{c.subscribes(), c.InMulti, c.Blocked} {
+		if set {
+			flags += "Pxb"[i : i+1]
+		}
+	}
+	return cmp.Or(flags, "N")
+}
+
+func describeClients(clients []Client) []byte {
+	var lines []byte
+	for _, c := range clients {
+		lines = fmt.Appendf(lines, "id=%d addr=%s laddr=%s name=%s age=%d idle=%d flags=%s db=0 sub=%d psub=%d ssub=%d cmd=%s user=%s resp=%d lib-name=%s lib-ver=%s\n",
+			c.ID, c.Remote, c.Local, c.Name, c.Age/time.Second, c.Idle/time.Second, c.flags(), c.Channels, c.Patterns, c.Shards,
+			cmp.Or(c.LastCommand, "NULL"), c.User, c.Protocol, c.Library, c.LibraryVersion)
+	}
+	return resp.AppendBulk(nil, lines)
+}
+
+func (s *Session) listClients(args [][]byte) []byte {
+	wanted, refusal := clientFilter(args[2:])
+	if refusal != nil {
+		return refusal
+	}
+	if !s.permits(args[0], auth.Operate) || s.putOffAsSlow() { // there may be tens of thousands
+		return nil
+	}
+	clients := slices.DeleteFunc(s.host.Clients(true), func(c Client) bool { return !wanted(c) })
+	slices.SortFunc(clients, func(a, b Client) int { return cmp.Compare(a.ID, b.ID) })
+	return describeClients(clients)
+}
+
+func clientFilter(options [][]byte) (wanted func(Client) bool, refusal []byte) {
+	switch {
+	case len(options) == 0:
+		return func(Client) bool { return true }, nil
+	case len(options) == 2 && is(options[0], "type"):
+		kind := subcommand(options)
+		if !slices.Contains([]string{"normal", "pubsub", "master", "replica", "slave"}, kind) {
+			return nil, errorf("ERR Unknown client type '%.128s'", options[1])
+		}
+		return func(c Client) bool { return kind == "normal" && !c.subscribes() || kind == "pubsub" && c.subscribes() }, nil
+	case len(options) < 2 || !is(options[0], "id"):
+		return nil, replySyntax
+	}
+	ids := map[uint64]bool{}
+	for _, text := range options[1:] {
+		id, err := strconv.ParseUint(string(text), 10, 64)
+		if ids[id] = true; err != nil {
+			return nil, errorf("ERR Invalid client ID")
+		}
+	}
+	return func(c Client) bool { return ids[c.ID] }, nil
+}
