@@ -7,12 +7,6 @@ import (
 	"github.com/tarrow/holdfast/internal/entry"
 )
 
-// Bounds on a candidateQueue. Requests beyond them are refused, and their origins try again.
-const (
-	maxCandidateQueue      = 1 << 14
-	maxCandidateQueueBytes = 16 << 20
-)
-
 // candidateQueue is where a candidate keeps the requests that its voters send along with
 // their votes. If it wins they go out with its first entries, and not a round trip later.
 type candidateQueue struct {
@@ -28,7 +22,7 @@ type queuedRequest struct {
 }
 
 func (q *candidateQueue) add(from cluster.NodeID, route entry.Route, encoded []byte, arrivedBy int64) bool {
-	if len(q.waiting) == maxCandidateQueue || q.bytes+len(encoded) > maxCandidateQueueBytes {
+	if len(q.waiting) == maxHeld || q.bytes+len(encoded) > maxHeldBytes {
 		return false
 	}
 	q.waiting, q.bytes = append(q.waiting, queuedRequest{from, route, bytes.Clone(encoded), arrivedBy}), q.bytes+len(encoded)

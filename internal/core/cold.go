@@ -19,11 +19,6 @@ const (
 	// MaxFetches is how many reads of all its groups a node fetches for at once.
 	MaxFetches = 128
 
-	// Bounds on the reads that wait. One that has waited maxColdWait for its fetch to begin is shed.
-	maxColdReads = 1 << 14
-	maxColdBytes = 32 << 20
-	maxColdWait  = 500 * time.Millisecond
-
 	reasonStuckRead = "stuck-read"
 )
 
@@ -61,7 +56,7 @@ func (c *coldReads) init(s *shared) {
 
 func (c *coldReads) park(g *group, reads []Read) {
 	for _, read := range reads {
-		if c.counters.ColdReads++; c.reads == maxColdReads || c.bytes+len(read.request.Body) > maxColdBytes {
+		if c.counters.ColdReads++; c.reads == maxHeld || c.bytes+len(read.request.Body) > maxHeldBytes {
 			g.turnAway(read, busy)
 			continue
 		}
@@ -83,7 +78,7 @@ func (c *coldReads) park(g *group, reads []Read) {
 func (c *coldReads) begin() {
 	for now := c.node.Awake(); len(c.queued) > 0; c.queued[0], c.queued = nil, c.queued[1:] {
 		switch f, last := c.queued[0], len(c.freeLanes)-1; {
-		case !f.stillLed() || now-f.since > maxColdWait:
+		case !f.stillLed() || now-f.since > maxSlowWait:
 			delete(c.byRead, f.fetchKey)
 			c.giveUp(f)
 		case last < 0:

@@ -10,6 +10,9 @@ const (
 	Deadline = 2850 * time.Millisecond
 	// ShortDeadline is the least. On fast links it outlasts several failovers.
 	ShortDeadline = 2500 * time.Millisecond
+	// StartWithin is the age at which a request that has yet to start is refused, wherever it waits.
+	// A certain TRYAGAIN is worth more to the client than a likely UNKNOWN.
+	StartWithin = 2 * time.Second
 
 	// usualTimeout is the election timeout that ShortDeadline allows for.
 	usualTimeout = 300 * time.Millisecond

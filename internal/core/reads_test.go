@@ -17,7 +17,7 @@ func TestAReadWaitsForTheWritesThatOverlapItsScope(t *testing.T) {
 		p.add(write)
 		u.add(p)
 	}
-	u.removeOldest(false, 0)
+	u.removeOldest(0)
 	for want, reads := range [][]*kv.Request{0: {key(2, 21), whole(4)}, 2: {key(2, 20), whole(2)}, 3: {key(1, 11)}, 4: {key(1, 10), whole(1)}} {
 		for _, read := range reads {
 			if got := u.lastWrite(read); got != uint64(want) {

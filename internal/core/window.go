@@ -15,17 +15,13 @@ import (
 // Small writes wait behind them, in the log and on the links. So the window follows what
 // the cluster has lately got through in half a second, which depends on its machines.
 const (
-	largeRequest = 64 << 10
-	// These bound one group's share of the window.
+	// minGroupWindow and maxGroupWindow bound one group's share of the window. The least is also what
+	// one turn admits: sending a request copies it several times, while the node's heartbeats wait.
 	minGroupWindow, maxGroupWindow = 1 << 20, 4 << 20
 	// The window is several shares, so that one group that does not answer cannot use it up.
 	sharesPerWindow = 3
-	// A large request is late if it takes this long, beyond lateRoundTrips round trips.
-	lateLargeRequest, lateRoundTrips = 500 * time.Millisecond, 2
-	// Sending a request copies it several times, while the node's heartbeats wait for the turn to end.
-	maxLargeBytesPerTurn = 1 << 20
-	// maxWindowWait leaves a request that is sent at last the time to be answered.
-	maxWindowWait = 2 * time.Second
+	// A request of up to maxUnwindowed bytes is sent at once, so that it never waits behind megabytes.
+	maxUnwindowed = minGroupWindow / 16
 )
 
 // window counts the bytes of the large requests that are under way.
@@ -34,13 +30,14 @@ type window struct {
 	share   int // of one group
 	bytes   int
 	byGroup map[cluster.GroupID]int
+	movedAt map[cluster.GroupID]time.Duration // when a request last entered or left each share
 
 	turnBytes int  // admitted in this turn
 	wantsTurn bool // a request waits for nothing but the next turn
 }
 
 func newWindow(s *shared) window {
-	return window{shared: s, share: minGroupWindow, byGroup: map[cluster.GroupID]int{}}
+	return window{shared: s, share: minGroupWindow, byGroup: map[cluster.GroupID]int{}, movedAt: map[cluster.GroupID]time.Duration{}}
 }
 
 func (w *window) full(g cluster.GroupID) bool {
@@ -49,19 +46,20 @@ func (w *window) full(g cluster.GroupID) bool {
 
 // admit reports whether a request may be sent. The last may overfill the window.
 func (w *window) admit(r *request) bool {
-	if len(r.Body) <= largeRequest || r.inWindow {
+	if len(r.Body) <= maxUnwindowed || r.inWindow {
 		return true
 	}
 	if w.full(r.group) {
 		r.heldBack = true
 		return false
 	}
-	if w.turnBytes >= maxLargeBytesPerTurn {
+	if w.turnBytes >= minGroupWindow {
 		w.wantsTurn = true
 		return false
 	}
 	w.turnBytes += len(r.Body)
 	w.byGroup[r.group] += len(r.Body)
+	w.movedAt[r.group] = w.node.Now()
 	w.bytes, r.inWindow, r.admitted = w.bytes+len(r.Body), true, w.node.Now()
 	return true
 }
@@ -78,9 +76,19 @@ func (w *window) release(r *request, ending Ending) bool {
 		return false
 	}
 	w.byGroup[r.group] -= len(r.Body)
+	w.movedAt[r.group] = w.node.Now()
 	w.bytes -= len(r.Body)
 	w.resize(r, ending)
 	return true
+}
+
+// lateAfter allows a round trip to the leader, and one to its followers.
+func lateAfter(roundTrip time.Duration) time.Duration { return maxSlowWait + 2*roundTrip }
+
+// isStuck reports whether a group has let nothing more into its full share for twice as long as
+// makes a request late. Those that wait for it hold memory that other groups' requests need.
+func (w *window) isStuck(g cluster.GroupID) bool {
+	return w.byGroup[g] >= w.share && w.node.Now()-w.movedAt[g] > 2*lateAfter(w.node.WidestRoundTrip())
 }
 
 // resize takes a late request's size off the window. It adds that of one which was answered
@@ -88,7 +96,7 @@ func (w *window) release(r *request, ending Ending) bool {
 func (w *window) resize(r *request, ending Ending) {
 	step := len(r.Body) / sharesPerWindow
 	switch {
-	case w.node.Now()-r.admitted > lateLargeRequest+lateRoundTrips*w.RoundTrip():
+	case w.node.Now()-r.admitted > lateAfter(w.RoundTrip()):
 		w.share = max(w.share-step, minGroupWindow)
 	case r.heldBack && ending == Answered:
 		w.share = min(w.share+step, maxGroupWindow)

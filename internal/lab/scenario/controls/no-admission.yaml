@@ -3,7 +3,7 @@
   old: "g.shed(route)\n\t\treturn"
   new: ""
 - file: internal/core/origin.go
-  old: "if len(o.byTicket) >= maxHeld || o.bytes+len(req.Body) > maxHeldBytes {"
+  old: "if len(o.byTicket) >= maxHeld {"
   new: "if false {"
 - {file: internal/node/inbox.go, old: "len(next.calls) < maxQueuedCalls", new: "true"}
 - {file: internal/gateway/poller.go, old: "w.until = w.now + passTime", new: "w.until = w.now + time.Hour"}

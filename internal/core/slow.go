@@ -1,0 +1,141 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+const (
+	// maxSlowRequests bounds each kind in the slow queue, since every turn looks at them all.
+	maxSlowRequests = 4096
+	// maxSlowWait is how long slow work may wait before that shows an overload. A read is then shed.
+	// A write may stay until StartWithin, since each turn of writes takes a round of consensus.
+	maxSlowWait = 2 * maxWait
+)
+
+// slowKind says what a request in the slow queue waits for.
+type slowKind uint8
+
+const (
+	costlyRead  slowKind = iota // a permit; see costly.go
+	costlyWrite                 // likewise
+	pacedWrite                  // a follower, or the state machine; see bulk.go
+	slowKinds
+)
+
+// slowQueue holds the requests that a node's leaders have taken, and that would hold up others
+// if they ran at once. They delay each other and hardly anything else. None of them has changed
+// anything yet, so any may still be refused.
+type slowQueue struct {
+	*shared
+	replicas *Replicas
+
+	waiting []slowRequest // oldest first
+	// queued holds the same requests. Searching for each of thousands that arrive together would hold up the node's loop.
+	queued       map[slowKey]bool
+	count, bytes [slowKinds]int // so that a flood of one kind leaves room for the others
+
+	readPermits, writePermits permits
+}
+
+type slowRequest struct {
+	kind    slowKind
+	group   *group
+	term    uint64 // in which this node led the group
+	route   entry.Route
+	encoded []byte
+	since   time.Duration
+	wide    bool // see maxWideWork
+	bulk    bool
+}
+
+// slowKey is the same for all attempts at one request that reach one term's leader.
+type slowKey struct {
+	kind         slowKind
+	origin       cluster.NodeID
+	ticket, term uint64
+}
+
+func (r *slowRequest) key() slowKey { return slowKey{r.kind, r.route.Origin, r.route.Ticket, r.term} }
+
+func (q *slowQueue) add(kind slowKind, g *group, route entry.Route, encoded []byte) {
+	q.counters.Costly++
+	request, _ := kv.DecodeRequest(encoded) // it was decoded when it came
+	q.insert(slowRequest{
+		kind: kind, group: g, term: g.leading().term, route: route, encoded: encoded,
+		since: q.node.Awake(), wide: request.WideWork() > 0, bulk: request.Bulk,
+	})
+}
+
+func (q *slowQueue) insert(r slowRequest) {
+	switch {
+	case q.queued[r.key()]: // its origin lost patience; the later attempt will do
+		same := slices.IndexFunc(q.waiting, func(w slowRequest) bool { return w.key() == r.key() })
+		if w := &q.waiting[same]; w.route.Attempt < r.route.Attempt {
+			w.route, r.route = r.route, w.route
+		}
+		r.group.reply(r.route, noLeader, nil)
+	case q.count[r.kind] == maxSlowRequests || q.bytes[r.kind]+len(r.encoded) > maxHeldBytes:
+		r.group.shed(r.route)
+	default:
+		at, _ := slices.BinarySearchFunc(q.waiting, r.since+1, func(w slowRequest, since time.Duration) int {
+			return cmp.Compare(w.since, since)
+		})
+		q.waiting = slices.Insert(q.waiting, at, r)
+		q.count[r.kind]++
+		q.bytes[r.kind] += len(r.encoded)
+		if q.queued == nil {
+			q.queued = map[slowKey]bool{}
+		}
+		q.queued[r.key()] = true
+	}
+}
+
+// release starts the requests whose turn has come, and refuses those that can have none.
+func (q *slowQueue) release() {
+	if len(q.waiting) == 0 {
+		return
+	}
+	q.expirePermits()
+	earlier, mayPermitWrite := len(q.writePermits.held), q.mayPermitWrite()
+	q.remove(func(r *slowRequest) bool {
+		switch g, waited := r.group, q.node.Awake()-r.since; {
+		case !g.Guard.Leads() || g.Term() != r.term:
+			g.reply(r.route, noLeader, nil)
+		case waited > StartWithin, waited > maxSlowWait && r.kind == costlyRead:
+			g.shed(r.route)
+		case r.kind == costlyRead:
+			return q.permitRead(r)
+		case r.kind == costlyWrite:
+			return q.permitWrite(r, q.writePermits.held[earlier:], mayPermitWrite)
+		default:
+			return q.startPaced(r)
+		}
+		return true
+	})
+	for _, p := range q.writePermits.held[earlier:] {
+		p.group.proposeCostly()
+	}
+}
+
+// remove offers each request in turn, oldest first, and forgets those that are taken.
+func (q *slowQueue) remove(take func(*slowRequest) bool) {
+	kept := q.waiting[:0]
+	for i := range q.waiting {
+		r := &q.waiting[i]
+		if !take(r) {
+			kept = append(kept, *r)
+			continue
+		}
+		q.count[r.kind]--
+		q.bytes[r.kind] -= len(r.encoded)
+		delete(q.queued, r.key())
+	}
+	clear(q.waiting[len(kept):])
+	q.waiting = kept
+}
