@@ -23,8 +23,8 @@ type GroupRecord struct {
 // process of that node may have lost the replica with its disk, and so starts an empty one.
 type Founder struct {
 	Node NodeID `json:"node"`
-	// Token is a random number that the process drew at its start, and keeps only in memory.
-	Token uint64 `json:"token,string"`
+	// Token is a random number that the process drew at its start, and keeps only in memory. The record drops it once the group is open.
+	Token uint64 `json:"token,string,omitempty"`
 }
 
 // GroupState is how far a group has got in its life.
@@ -144,12 +144,23 @@ func (c *Config) DecideGroups(p Petition, revision uint64) (changes []GroupRecor
 		case record.State != from:
 			return nil, cmp.Or(c.CheckGroup(int(wanted.ID)), fmt.Errorf("group %d is %s, and not %s; run the command again", wanted.ID, record.State, from))
 		}
-		if record.State, record.Revision = to, revision; to == GroupRemoved {
-			record.Founders = nil
-		}
-		changes = append(changes, record)
+		changes = append(changes, record.advance(to, revision))
 	}
 	return changes, nil
+}
+
+// advance returns the record in its next state, with only what that still needs.
+func (g GroupRecord) advance(to GroupState, revision uint64) GroupRecord {
+	next := GroupRecord{ID: g.ID, Revision: revision, State: to}
+	switch to {
+	case GroupFounding:
+		next.Founders = g.Founders
+	case GroupOpen:
+		for _, founder := range g.Founders {
+			next.Founders = append(next.Founders, Founder{Node: founder.Node})
+		}
+	}
+	return next
 }
 
 func (c *Config) admitGroup(g GroupRecord, nextID int) error {
@@ -168,4 +179,16 @@ func (c *Config) admitGroup(g GroupRecord, nextID int) error {
 		}
 	}
 	return nil
+}
+
+// Subject names the node or the groups that the petition is about.
+func (p Petition) Subject() string {
+	if !p.IsAboutGroups() {
+		return p.Node.Name
+	}
+	ids := make([]GroupID, len(p.Groups))
+	for i, g := range p.Groups {
+		ids[i] = g.ID
+	}
+	return fmt.Sprint(ids)
 }

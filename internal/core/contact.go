@@ -34,7 +34,7 @@ func (h *health) aloneAndUnheard() bool {
 			c.turn++
 		}
 		c.callAt = now + timing.Timeout
-		if voters := h.directory.votersByNearness(cluster.GroupID(c.turn / cluster.MaxReplicas % len(h.known.Members))); len(voters) > 0 {
+		if voters := h.directory.votersByNearness(cluster.GroupID(h.known.Open[c.turn/cluster.MaxReplicas%len(h.known.Open)])); len(voters) > 0 {
 			h.send(voters[c.turn%len(voters)], link.Data, wire.Append(nil, kindDigest, h.directory.digest))
 		}
 	}

@@ -57,7 +57,7 @@ func (d *Directory) record(g cluster.GroupID, members cluster.Members) (news boo
 	d.digest += (members.Index - d.known.MembersOf(g).Index) * (2*uint64(g) + 1)
 	d.known.SetMembers(g, members)
 	d.version++
-	if highest := slices.Max(members.All()); highest > d.inUse {
+	if highest := slices.Max(append(members.All(), 0)); highest > d.inUse {
 		d.inUse = highest
 		d.introduce()
 	}

@@ -48,6 +48,9 @@ type detour struct {
 // followSlot points a request at the group that has its slot.
 func (o *Origin) followSlot(r *request) {
 	g := o.groupFor(r)
+	if g != r.group && o.window.release(r, Refused) { // its bytes were counted in the old group's share
+		r.inWindow, o.needsReview = false, true
+	}
 	if g != r.group && r.attempts > 0 {
 		for _, a := range r.open {
 			a.hop = guard.Hop{} // the same node and term may be a way to the new group

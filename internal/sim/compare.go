@@ -45,7 +45,7 @@ func (c *Cluster) CompareReplicas() {
 }
 
 func (c *Cluster) compareSamples(g cluster.GroupID) {
-	r, reference, next := c.records.of(g), firstStore(g, c.options.Level), 0
+	r, reference, next := c.records.of(g), c.firstStore(g), 0
 	executor, err := core.NewExecutor(0, reference, c.Config.IDRetention)
 	slices.SortStableFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.applied.Index, b.applied.Index) })
 	for _, s := range r.samples {

@@ -139,10 +139,13 @@ func (f *faults) strike() {
 
 func (f *faults) anyGroup() cluster.GroupID { return cluster.GroupID(f.random.IntN(f.Config.Groups)) }
 
-// anyReplicated is anyGroup, or else the catalog if the cluster has one.
+// anyReplicated is anyGroup, or else one that was added, or the catalog if the cluster has one.
 func (f *faults) anyReplicated() cluster.GroupID {
 	if f.options.Catalog && f.chance(0.4) {
 		return cluster.CatalogID
+	}
+	if f.options.AddedGroups > 0 {
+		return cluster.GroupID(pick(f.random, f.Described().GroupsThatAre(cluster.GroupOpen)...))
 	}
 	return f.anyGroup()
 }

@@ -19,9 +19,11 @@ func (p *process) Found(g cluster.GroupID, founders cluster.Members) {
 		c.Failf("%s founds group %d on %v, and %v have founded it on %v", p.Name, g, founders.Voters, c.foundedBy[g], r.lists[0].Voters)
 	}
 	c.foundedBy[g] = append(c.foundedBy[g], p.ID)
+	if c.onFounding != nil {
+		c.onFounding(p.Node)
+	}
 	first := foundingImage(p.ID, []cluster.Members{founders}, false).groups[0]
-	first.data.store = firstStore(g, level.Newest)
-	kv.FoundWithoutSlots(first.data.store, g)
+	first.data.store = c.firstStore(g)
 	m.queue(func() {
 		p.tracef("g%d is founded", g)
 		m.data, m.executor, p.image.groups.of(g).data = first.data.clone(), nil, first.data
@@ -38,4 +40,14 @@ func (c *Cluster) Described() *cluster.Config {
 	config := *c.Config
 	config.GroupRecords = c.register.Groups
 	return &config
+}
+
+// firstStore returns the data that a group is born with, which may be long after its cluster.
+func (c *Cluster) firstStore(g cluster.GroupID) *kv.MemoryStore {
+	if int(g) < c.Config.Groups || g == cluster.CatalogID {
+		return firstStore(g, c.options.Level)
+	}
+	store := kv.NewStoreAt(level.Newest)
+	kv.FoundWithoutSlots(store, g)
+	return store
 }

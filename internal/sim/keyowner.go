@@ -226,8 +226,19 @@ func (s *keyOwner) retry(w *ownerWrite, last *Call, then func()) {
 		s.settle(w, then)
 	case w.inDoubt:
 		s.inDoubt = true
+		s.allowFirstRounds(w.operation)
 	default:
 		s.takeBack(last)
+	}
+}
+
+// allowFirstRounds adds the states that a pipeline in doubt may have stopped in. Its batch can end only once a heavy script has run.
+func (s *keyOwner) allowFirstRounds(op operation) {
+	last := len(s.states) - 1
+	heavy := slices.IndexFunc(op.commands, func(args []string) bool { return slices.Contains(args, heavyScript) })
+	for count := len(op.commands) - 1; op.isPipeline() && s.floor < last && heavy >= 0 && count > heavy; count-- {
+		_, between := s.states[last-1].run(s.cluster, operation{commands: op.commands[:count]})
+		s.states = slices.Insert(s.states, last, between)
 	}
 }
 

@@ -40,7 +40,7 @@ type truth struct {
 func (c *Cluster) WatchMoves() *Moves {
 	ms := &Moves{cluster: c}
 	for g := range cluster.GroupID(c.Config.Groups + c.options.AddedGroups) {
-		t := &truth{store: firstStore(g, c.options.Level), ownership: kv.FirstOwnership(g, c.Config.Groups)}
+		t := &truth{store: c.firstStore(g), ownership: kv.FirstOwnership(g, c.Config.Groups)}
 		t.executor, _ = core.NewExecutor(0, t.store, c.Config.IDRetention) // a store in memory has no errors
 		ms.truths = append(ms.truths, t)
 	}

@@ -27,10 +27,11 @@ func (p perGroup[T]) all() iter.Seq2[cluster.GroupID, T] {
 	}
 }
 
-// groups yields the ID of every group that has been founded, and if it was added, opened, and that is not removed, the catalog's last.
+// groups yields the ID of every group that is open or about to be, the catalog's last.
 func (c *Cluster) groups(yield func(cluster.GroupID) bool) {
 	for g := range cluster.GroupID(c.Config.Groups + c.options.AddedGroups) {
-		if c.Described().Group(int(g)).State == cluster.GroupOpen && !yield(g) {
+		state := c.Described().Group(int(g)).State
+		if (state == cluster.GroupOpen || state == cluster.GroupFounding && c.opening[g]) && !yield(g) {
 			return
 		}
 	}
