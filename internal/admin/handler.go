@@ -88,6 +88,7 @@ func NewHandler(o Options) http.Handler {
 	mux.HandleFunc("GET /cluster", h.describe)
 	mux.HandleFunc("POST /join", h.join)
 	mux.HandleFunc("DELETE /nodes/{name}", auth.Require(auth.Operate, h.forget))
+	mux.HandleFunc("POST /groups", auth.Require(auth.Operate, h.changeGroups))
 	mux.Handle("GET /{$}", board)
 	mux.Handle("GET /dashboard/", board)
 	mux.HandleFunc("POST /steps", auth.Require(auth.Operate, h.step))

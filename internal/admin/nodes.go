@@ -67,11 +67,11 @@ func (h *handler) petition(w http.ResponseWriter, r *http.Request, p cluster.Pet
 	err := h.Registry.Petition(ctx, p)
 	switch _, refused := errors.AsType[cluster.Refused](err); {
 	case err == nil:
-		h.Logger.Info("the catalog has recorded a change of the cluster's nodes", "change", p.Kind, "subject", p.Node.Name, "from", r.RemoteAddr)
+		h.Logger.Info("the catalog has recorded a change of the cluster's nodes or groups", "change", p.Kind, "subject", p.Subject(), "from", r.RemoteAddr)
 	case refused:
 		http.Error(w, err.Error(), http.StatusConflict)
 	default:
-		http.Error(w, "the catalog, which records the cluster's nodes, has no leader within reach; see holdfast doctor, and try again", http.StatusServiceUnavailable)
+		http.Error(w, "the catalog, which records the cluster's nodes and groups, has no leader within reach; see holdfast doctor, and try again", http.StatusServiceUnavailable)
 	}
 	return err == nil
 }

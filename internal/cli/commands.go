@@ -39,6 +39,9 @@ type Commands struct {
 	Hold       holdCommand       `cmd:"" group:"Change a cluster" help:"Suspend healing for a node, a zone or the whole cluster."`
 	Keep       keepCommand       `cmd:"" group:"Change a cluster" help:"Settle a dispute: name the copy of a group's data that is right."`
 
+	AddGroups   addGroupsCommand   `cmd:"" group:"Change a cluster" help:"Add groups, which have no slots at first."`
+	RemoveGroup removeGroupCommand `cmd:"" group:"Change a cluster" help:"Move a group's slots to others, and remove it for good."`
+
 	Upgrade  upgradeCommand  `cmd:"" group:"Change the program" help:"Say which nodes may now be restarted with this program."`
 	Finalize finalizeCommand `cmd:"" group:"Change the program" help:"End an upgrade: turn on what is new, and give up the way back."`
 

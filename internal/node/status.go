@@ -19,6 +19,9 @@ type Status struct {
 	Groups []core.GroupStatus `json:"groups"`
 	// Catalog describes the node's replica of the catalog, if it has one.
 	Catalog *core.GroupStatus `json:"catalog,omitempty"`
+	// Revision is that of the node's register, and FoundingToken is how a record there may name its process as a group's founder.
+	Revision      uint64 `json:"register_revision,omitempty"`
+	FoundingToken uint64 `json:"founding_token,string,omitempty"`
 	// Levels are those that the program can run.
 	Levels level.Range `json:"levels"`
 	// Kept lists the groups that have removed this node, and whose data it still keeps.
@@ -76,6 +79,7 @@ func (n *Node) Status() Status {
 	_ = n.ask(func() error {
 		s.Groups, s.Peers, s.Links = n.core.Replicas.Status(), n.core.Peers(), n.core.Links()
 		s.Counters, s.Disk.Stall, s.Kept = n.core.Counters(), n.core.Disk.Stall(), n.core.Replicas.Kept()
+		s.Revision, s.FoundingToken = n.core.Description().Register.Revision, n.core.FoundingToken()
 		s.Catalog = n.core.Catalog.Status()
 		s.Healing, s.Holds = n.core.Healing.Status()
 		s.Doubts = n.core.Replicas.Doubts()

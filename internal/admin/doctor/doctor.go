@@ -74,6 +74,7 @@ func Diagnose(s *api.Survey) []Finding {
 	r.refusals()
 	r.programs()
 	r.leaderless()
+	r.unfinishedGroups()
 	r.blocked()
 	r.secrets() // before the links, which differing keys cut
 	r.addresses()
