@@ -35,11 +35,7 @@ func accept(t *testing.T, serve func(net.Conn)) string {
 func ownedByFirst(t *testing.T, o Options) *Client {
 	client, _ := New(o)
 	t.Cleanup(func() { client.Close() })
-	host, port, _ := net.SplitHostPort(o.Addrs[0])
-	number, _ := net.LookupPort("tcp", port)
-	client.router.adopt([]redis.ClusterShard{{
-		Slots: []redis.SlotRange{{End: cluster.Slots - 1}}, Nodes: []redis.Node{{Endpoint: host, Port: int64(number)}},
-	}})
+	client.router.adopt([]redis.ClusterSlot{{End: cluster.Slots - 1, Nodes: []redis.ClusterNode{{Addr: o.Addrs[0]}}}})
 	return client
 }
 

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,8 +48,8 @@ type node struct {
 }
 
 type slotRange struct {
-	last  int
-	owner *node
+	last   int
+	owners []*node // several if the group is hot
 }
 
 func newRouter(o Options) *router {
@@ -71,14 +71,16 @@ func (r *router) close() (err error) {
 	return err
 }
 
-// pick returns the slot's owner if it is not being avoided, and otherwise a
+// pick returns one of the slot's owners that is not being avoided, and otherwise a
 // random node, one that is not being avoided if possible.
 func (r *router) pick(slot int) *node {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	i, _ := slices.BinarySearchFunc(r.ranges, slot, func(s slotRange, slot int) int { return cmp.Compare(s.last, slot) })
-	if i < len(r.ranges) && !r.avoids(r.ranges[i].owner) {
-		return r.ranges[i].owner
+	if i < len(r.ranges) {
+		if owner := r.pickAmong(r.ranges[i].owners, nil); owner != nil {
+			return owner
+		}
 	}
 	choices := slices.DeleteFunc(slices.Clone(r.nodes), r.avoids)
 	if len(choices) == 0 {
@@ -91,8 +93,12 @@ func (r *router) pick(slot int) *node {
 func (r *router) pickOther(than *node) *node {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	for i, start := 0, rand.N(len(r.nodes)); i < len(r.nodes); i++ {
-		if n := r.nodes[(start+i)%len(r.nodes)]; n != than && !r.avoids(n) {
+	return r.pickAmong(r.nodes, than)
+}
+
+func (r *router) pickAmong(nodes []*node, except *node) *node {
+	for i, start := 0, rand.N(len(nodes)); i < len(nodes); i++ {
+		if n := nodes[(start+i)%len(nodes)]; n != except && !r.avoids(n) {
 			return n
 		}
 	}
@@ -138,8 +144,8 @@ func (r *router) followSlotMap(ctx context.Context) {
 	for ctx.Err() == nil {
 		pause := refreshEvery
 		asked := r.pick(rand.N(cluster.Slots))
-		if shards, err := asked.redis.ClusterShards(ctx).Result(); err == nil {
-			r.adopt(shards)
+		if slots, err := asked.redis.ClusterSlots(ctx).Result(); err == nil {
+			r.adopt(slots)
 			r.findSecondNode(ctx, asked)
 		} else {
 			pause = maxBackoff
@@ -151,22 +157,23 @@ func (r *router) followSlotMap(ctx context.Context) {
 	}
 }
 
-func (r *router) adopt(shards []redis.ClusterShard) {
+func (r *router) adopt(slots []redis.ClusterSlot) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.ranges = r.ranges[:0]
-	for _, shard := range shards {
-		for _, master := range shard.Nodes { // Holdfast names just one
-			owner := r.nodeAt(net.JoinHostPort(master.Endpoint, fmt.Sprint(master.Port)))
-			for _, slots := range shard.Slots {
-				r.ranges = append(r.ranges, slotRange{last: int(slots.End), owner: owner})
+	for _, span := range slots {
+		for _, master := range span.Nodes { // Holdfast names just one, and lists there all that share a hot group
+			var owners []*node
+			for address := range strings.SplitSeq(cmp.Or(master.NetworkingMetadata["shared-by"], master.Addr), " ") {
+				owners = append(owners, r.nodeAt(address))
 			}
+			r.ranges = append(r.ranges, slotRange{last: span.End, owners: owners})
 		}
 	}
 	slices.SortFunc(r.ranges, func(a, b slotRange) int { return cmp.Compare(a.last, b.last) })
 }
 
-// findSecondNode is for a zone in which one node owns every slot, so that the shards name no other to hedge with.
+// findSecondNode is for a zone in which one node owns every slot, so that the slot map names no other to hedge with.
 func (r *router) findSecondNode(ctx context.Context, asked *node) {
 	if !r.knowsOneNode() {
 		return

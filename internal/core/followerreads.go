@@ -30,7 +30,7 @@ const (
 
 	// restPerMiss is how many reads go straight to the leader for each that had to be passed on.
 	// So too few are delayed by a slow follower to move the 99th percentile.
-	restPerMiss = 128
+	restPerMiss = 256
 )
 
 // followerReads is the reads that a replica has taken from its node's clients while it follows.

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"math"
+
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/link"
@@ -38,21 +40,22 @@ func (c *Core) receiveAboutLogEnd(from cluster.NodeID, kind uint64, r *wire.Read
 		return
 	}
 	if kind == kindAskLogEnd {
-		if _ = r.UpTo(maxHeld); r.Close() == nil {
-			g.tellLogEnd(from, reign, mark)
+		if reads := r.UpTo(math.MaxInt32); r.Close() == nil {
+			g.leader.requests += int(reads)
+			last, commit := g.logEnd(reign)
+			c.send(from, link.Data, wire.Append(g.appendQuestion(kindLogEnd, reign, mark), last, commit))
 		}
 	} else if last, commit := r.Uint(), r.Uint(); r.Close() == nil {
 		g.receiveLogEnd(from, reign, mark, last, commit)
 	}
 }
 
-// tellLogEnd gives a follower the last index and the commit index, both of entries of this term, or else two zeros.
-func (g *group) tellLogEnd(to cluster.NodeID, reign guard.Reign, mark uint64) {
-	var last, commit uint64
+// logEnd returns the last index and the commit index, both of entries of this term, or else two zeros.
+func (g *group) logEnd(reign guard.Reign) (last, commit uint64) {
 	if g.Guard.Reigns(reign) && g.Commit() >= g.Leader.FirstIndex() && !g.record.Unsettled() {
 		last, commit = g.Last().Index, g.Commit()
 	}
-	g.core.send(to, link.Data, wire.Append(g.appendQuestion(kindLogEnd, reign, mark), last, commit))
+	return last, commit
 }
 
 // receiveLogEnd takes an answer, which serves every round up to the one that asked. The voters

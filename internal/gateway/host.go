@@ -82,7 +82,7 @@ func (h host) Close(atOnce bool) {
 	}
 }
 
-func (h host) Cluster() *session.Cluster { return &h.c.gateway.currentSlotMap().view }
+func (h host) Cluster() *session.Cluster { return &h.c.gateway.currentSlotMap().seenBy(h).view }
 
 func (h host) Addresses() (remote, local string) {
 	return h.c.remote.String(), h.c.local.String()

@@ -75,6 +75,8 @@ type Topology struct {
 	// Sick holds the nodes of this zone that serve far worse than others, which may include
 	// Self. Refuges holds those to which it may then send its clients.
 	Sick, Refuges map[cluster.NodeID]bool
+	// Hot holds the groups whose clients are to be kept away from their leaders.
+	Hot map[cluster.GroupID]core.HotGroup
 	// Incomplete means that Members may lack groups that this node belongs to.
 	Incomplete bool
 }

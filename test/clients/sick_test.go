@@ -33,20 +33,23 @@ func counterProgram(t *testing.T, c *lab.Cluster, seed *lab.Node, args ...string
 	}
 }
 
-func TestStockClusterClientsLeaveASlowNode(t *testing.T) {
+func startRedirecting(t *testing.T) *lab.Cluster {
 	needRedisPy(t)
 	needIORedis(t)
 	c := labtest.Start(t, lab.Options{})
-	slow, other := c.Node("n1"), c.Node("n4")
 	settings := *c.Config()
 	settings.Redirect = true
 	must(t, os.WriteFile(c.ClusterFile, settings.Marshal(), 0o644))
+	return c
+}
 
-	goRedis := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{slow.Client}, Password: c.Password, ClusterStateReloadInterval: time.Hour})
-	defer goRedis.Close()
+// followStockClients starts three cluster clients. The function that it returns has them write until all use a node.
+func followStockClients(t *testing.T, c *lab.Cluster, seed *lab.Node) (awaitClientsAt func(*lab.Node)) {
+	goRedis := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{seed.Client}, Password: c.Password, ClusterStateReloadInterval: time.Hour})
+	t.Cleanup(func() { goRedis.Close() })
 	counters := map[string]counter{
-		"redis-py": counterProgram(t, c, slow, debianPython, "testdata/counter.py"),
-		"ioredis":  counterProgram(t, c, slow, "node", "testdata/counter.cjs"),
+		"redis-py": counterProgram(t, c, seed, debianPython, "testdata/counter.py"),
+		"ioredis":  counterProgram(t, c, seed, "node", "testdata/counter.cjs"),
 		"go-redis": func() (int, string) {
 			value, err := goRedis.Incr(t.Context(), "go").Result()
 			must(t, err)
@@ -56,7 +59,7 @@ func TestStockClusterClientsLeaveASlowNode(t *testing.T) {
 		},
 	}
 	count := 0
-	awaitClientsAt := func(n *lab.Node) {
+	return func(n *lab.Node) {
 		for began, arrived := time.Now(), 0; arrived < len(counters); time.Sleep(20 * time.Millisecond) {
 			count, arrived = count+1, 0
 			for name, raise := range counters {
@@ -68,6 +71,12 @@ func TestStockClusterClientsLeaveASlowNode(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestStockClusterClientsLeaveASlowNode(t *testing.T) {
+	c := startRedirecting(t)
+	slow, other := c.Node("n1"), c.Node("n4")
+	awaitClientsAt := followStockClients(t, c, slow)
 	awaitClientsAt(slow)
 
 	_, err := c.Inject(t.Context(), lab.Fault{Kind: lab.Link, From: []string{slow.Name}, To: []string{"all"}, Condition: proxy.Condition{Delay: 40 * time.Millisecond}})

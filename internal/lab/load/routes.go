@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/resp"
@@ -52,6 +53,10 @@ func (t *thread) routesFrom(slots resp.Reply) []int {
 		}
 		owner := fields[2].Elements
 		name := net.JoinHostPort(owner[0].Text, strconv.FormatInt(owner[1].Int, 10))
+		if len(owner) > 3 && len(owner[3].Elements) == 2 { // the nodes that share a hot group, as different hosts would
+			sharers := strings.Split(owner[3].Elements[1].Text, " ")
+			name = sharers[t.number%len(sharers)]
+		}
 		position := max(0, slices.IndexFunc(t.pools[:t.local], func(p *pool) bool { return p.name == name }))
 		for city, slot := range t.slots {
 			if fields[0].Int <= int64(slot) && int64(slot) <= fields[1].Int {
