@@ -379,3 +379,20 @@ func TestReshardingAnAddedGroupHealsAndOutlivesAPowerCutWithADeadMachine(t *test
 	c.Run(SettleWithin)
 	c.want(voters(c.Cluster, 1)[0], "kept", "GET", "key")
 }
+
+// The file that holds the register is written after the replica's data, and may be damaged by itself.
+func TestReshardingReplicasOutliveTheRegisterOnTheirDisks(t *testing.T) {
+	c := newGrowing(t, Options{Nodes: 12})
+	founders := outsideOf(c.Cluster, theCatalog, c.nodes)
+	c.add(1, founders...)
+	c.add(2, founders...)
+	c.move(0, 2, 0, cluster.Slots-1)
+	c.want(founders[0], "OK", "SET", "key", "kept")
+	cutAllPower(c.Cluster)
+	for _, n := range founders {
+		n.image.register, n.image.movedSlots = cluster.Register{}, nil
+	}
+	startAllBut(c.Cluster)
+	c.ExpectRecovery(SettleWithin)
+	c.want(founders[0], "kept", "GET", "key")
+}

@@ -153,3 +153,17 @@ func TestAnInterruptedAddingOfGroupsIsFinished(t *testing.T) {
 	expectGroups(t, c, 0, 1, 2)
 	operate(t, c, "move-slots", "7", "--to", "1")
 }
+
+func TestGroupsAreAddedToAClusterOfTheLastReleaseOnceItIsFinalized(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c, newest := buildLastRelease(t).found(t, lab.Options{Nodes: 3, Replicas: 3}), program(labtest.Binary(t))
+	storeEveryKind(t, c)
+	newest.fails(t, "run holdfast finalize", privileged(c, "add-groups", "1")...)
+	newest.roll(t, c)
+	newest.fails(t, "run holdfast finalize", privileged(c, "remove-group", "0")...)
+	for _, command := range []string{"finalize", "add-groups 2", "remove-group 0", "compare"} {
+		newest.succeeds(t, privileged(c, strings.Fields(command)...)...)
+	}
+	expectEveryKind(t, c)
+}
