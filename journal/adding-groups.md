@@ -41,6 +41,19 @@ So five former members that are all rolled back, or given to `init`, elect nobod
 
 The first design also wrote that list into the catalog's data. That gained nothing: the catalog's voters have the register, and tell any process that they meet.
 
+## Figures
+
+Six real nodes with 12 groups shared two busy cores with a checked load. Each figure is of one run.
+
+| Command | Time |
+| --- | --- |
+| `add-groups 1`, or 11 more | 0.3 s |
+| `add-groups 200` | 4.2 s |
+| `remove-group`, with no slots | 0.5 s |
+| `remove-group`, with 1,365 nearly empty slots | 8.0 s: a second for each of eight heirs, one after another |
+
+No request failed, and no other group changed its leader.
+
 ## What is left
 
 - A group that has lost its majority cannot be removed, even if it has no slots, since only its log can prove that.

@@ -63,7 +63,8 @@ func (w *leaderWatch) poll(ctx context.Context, n cluster.Node) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, r := range replicas {
-		if r.Group >= 0 && r.Group < len(w.groups) {
+		if r.Group >= 0 && r.Group < int(cluster.CatalogID) {
+			w.groups = append(w.groups, make([]Leadership, max(0, r.Group+1-len(w.groups)))...) // it may have been added since
 			w.groups[r.Group].observe(r)
 		}
 	}
