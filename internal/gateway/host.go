@@ -3,6 +3,7 @@ package gateway
 import (
 	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,10 +27,16 @@ type flight struct {
 	next  *flight // in owner.results
 }
 
+var spareFlights sync.Pool
+
 func (h host) Submit(call *session.Call) session.Flight {
-	g, f := h.c.gateway, &flight{owner: h.c, call: call}
-	f.Group, f.Request, f.Arrived, f.Done = call.Group, call.Request, g.born.Add(call.Arrived), f.land
-	f.WakesNoGoroutine = true
+	f, _ := spareFlights.Get().(*flight)
+	if f == nil {
+		f = new(flight)
+		f.Done = f.land
+	}
+	f.owner, f.call, f.WakesNoGoroutine = h.c, call, true
+	f.Group, f.Request, f.Arrived = call.Group, call.Request, h.c.gateway.born.Add(call.Arrived)
 	h.c.visitor.calls = append(h.c.visitor.calls, &f.Call)
 	return f
 }
@@ -38,6 +45,15 @@ func (h host) Submit(call *session.Call) session.Flight {
 func (f *flight) land(reply []byte) {
 	f.reply = reply
 	f.owner.gateway.poller.schedule(f.owner, f)
+}
+
+// complete gives the session the result. The flight is used again if nothing can still refer to it.
+func (f *flight) complete(now time.Duration) {
+	forgotten := f.call.ForgetsFlight()
+	if f.owner.session.Complete(f.call, f.reply, f.Ending, now); forgotten {
+		*f = flight{Call: node.Call{Done: f.Done}}
+		spareFlights.Put(f)
+	}
 }
 
 // HungUp asks the kernel, because the end of the input may not have been read yet.

@@ -22,18 +22,34 @@ type starvation struct {
 	waits  [16]time.Duration // of the latest ticks; they belong to the caller of note
 	ticks  int
 	margin atomic.Int64
+	wanted chan struct{}
 }
 
-// measure also calls onTick, which spares an idle node a second ticker.
+// measure takes a round of ticks each time that it is wanted, so an idle node has none. It also calls onTick at each.
 func (s *starvation) measure(ctx context.Context, onTick func()) {
-	for ticks := time.Tick(tickEvery); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case due := <-ticks:
-			s.note(time.Since(due))
-			onTick()
+		case <-s.wanted:
 		}
+		ticks := time.Tick(tickEvery)
+		for range s.waits {
+			select {
+			case <-ctx.Done():
+				return
+			case due := <-ticks:
+				s.note(time.Since(due))
+				onTick()
+			}
+		}
+	}
+}
+
+func (s *starvation) want() {
+	select {
+	case s.wanted <- struct{}{}:
+	default:
 	}
 }
 

@@ -19,7 +19,7 @@ type Call struct {
 	Arrived time.Time
 	// Done is called exactly once, within three seconds of that, with a RESP3 reply
 	// that may be one of the contract's errors. It runs on the node's loop, so
-	// it must not block, and it must not change the reply.
+	// it must not block, and it must not change the reply. The node does not use the Call afterwards.
 	Done func(reply []byte)
 	// WakesNoGoroutine is a promise about Done, which spares the loop from yielding its processor afterwards.
 	WakesNoGoroutine bool

@@ -87,9 +87,13 @@ type Parser struct {
 
 // Next consumes input up to the end of the next command, and returns that
 // command with the rest of the input. When the input runs out first it returns
-// no arguments. They are valid until the next call.
+// no arguments. They are valid until the next call, if the input does not change.
 func (p *Parser) Next(input []byte) (args [][]byte, rest []byte, err error) {
-	p.Release()
+	if p.Release(); !p.Partial() {
+		if rest, found := p.nextShort(input); found {
+			return p.args, rest, nil
+		}
+	}
 	for len(input) > 0 {
 		switch rest, err = p.step(input); {
 		case err == ErrWait:
@@ -192,8 +196,8 @@ func (p *Parser) reset() {
 	}
 	if cap(p.data) > keptBytes {
 		p.data = nil
-		clear(p.args)
 	}
+	p.forgetArguments()
 	if cap(p.ends) > keptArguments {
 		p.ends, p.args = nil, nil
 	}
@@ -201,9 +205,13 @@ func (p *Parser) reset() {
 	p.name, p.pastName = p.name[:0], false
 }
 
-func (p *Parser) arguments() [][]byte {
+// forgetArguments lets go of the memory that they are parts of.
+func (p *Parser) forgetArguments() {
 	clear(p.args)
 	p.args = p.args[:0]
+}
+
+func (p *Parser) arguments() [][]byte {
 	start := 0
 	for _, end := range p.ends {
 		p.args = append(p.args, p.data[start:end:end])

@@ -110,6 +110,17 @@ func TestACommandThatWaitsForMemoryLosesNothing(t *testing.T) {
 	}
 }
 
+func TestAShortCommandThatIsWholeIsNotCopiedOrKept(t *testing.T) {
+	input, parser := AppendCommand(nil, "SET", "k", strings.Repeat("v", 2*keptBytes)), Parser{Limits: Limits{Arguments: 3, Bytes: 1 << 20}}
+	if allocations := testing.AllocsPerRun(10, func() { parser.Next(input) }); allocations > 0 {
+		t.Errorf("it took %v allocations", allocations)
+	}
+	args, _, _ := parser.Next(input)
+	if parser.Release(); args[2] != nil {
+		t.Error("an idle parser keeps its last input in memory")
+	}
+}
+
 // FuzzParser checks that any stream is parsed in bounded memory, and in the
 // same way however the network cuts it up.
 func FuzzParser(f *testing.F) {

@@ -64,6 +64,9 @@ type Call struct {
 	done  func(reply []byte)
 }
 
+// ForgetsFlight reports whether the session is sure not to use the call's Flight after Complete.
+func (c *Call) ForgetsFlight() bool { return c.batch != nil }
+
 // Flight is a call that has been submitted. Its result is still due after either method.
 type Flight interface {
 	// Withdraw reports whether a write has not taken effect, and now never will.
