@@ -45,3 +45,16 @@ func TestAFileRingsTheBellOnlyWhileItIsSet(t *testing.T) {
 		}
 	}
 }
+
+// A32. The times are such that the bell often rings just as the doze begins.
+func TestNoRingIsLostAsADozeBegins(t *testing.T) {
+	bell := newTestBell(t)
+	rescue := time.AfterFunc(bellPatience, bell.Ring)
+	for i := range 10_000 {
+		bell.Set(time.Duration(i%2*30_000+i), nil)
+		if bell.Doze(); !rescue.Reset(bellPatience / 4) {
+			t.Fatalf("doze %d missed its ring", i)
+		}
+	}
+	rescue.Stop()
+}
