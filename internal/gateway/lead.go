@@ -87,7 +87,7 @@ func (l *lead) serve(w *worker) (load float64) {
 	w.now = l.gateway.now()
 	began, worked := w.now, time.Duration(0)
 	// Input may have come at any time since the loop got stuck.
-	unwatched := min(l.turnBegan.age(began), tickEvery+longPass)
+	unwatched := min(l.turnBegan.age(began), 2*stallCheckEvery)
 	hasProcessor := l.loop != nil && runtime.GOMAXPROCS(0) > node.Threads+2
 	for visits := 0; w.now-began < quietTime && !l.stopped.Load(); unwatched = 0 {
 		rest, brief := l.rest(w.now), hasProcessor && visits > 0
