@@ -142,8 +142,10 @@ func (s *shuttle) checkAtRest(model *group) {
 	if s.finished < 10 {
 		t.Errorf("only %d moves finished", s.finished)
 	}
-	for before := s.finished; s.finished == before; {
-		s.step()
+	for before, steps := s.finished, 0; s.finished == before; steps++ {
+		if s.step(); steps > 10_000 {
+			t.Fatal("the last move does not finish")
+		}
 	}
 	for _, g := range []*group{model, s.source, s.target} {
 		g.now += 60_000

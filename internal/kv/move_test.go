@@ -326,3 +326,26 @@ func TestNoSlotMovesBelowTheFourthLevel(t *testing.T) {
 		t.Error("a group of the third level began a move")
 	}
 }
+
+func TestSlotsComeBackOnlyOnceTheirOldPairsAreGone(t *testing.T) {
+	h := newHandover(t)
+	h.begin()
+	h.toTarget(h.Deliver(h.parcel(h.Release(nil, MaxParcel))))
+	h.turnRound()
+	h.Epoch = 0
+	h.Epoch = h.report(h.Begin()).Move.Epoch
+	if _, err := ReadReceipt(h.target.submit(h.Open())); err == nil || err.Error() != string(errSlotsInUse) {
+		t.Errorf("Open got %v", err)
+	}
+}
+
+func TestAParcelThatHasChangedIsRefused(t *testing.T) {
+	h := newHandover(t)
+	h.source.want("OK", "SET", "{t}a", "right")
+	h.begin()
+	deliver := h.Deliver(h.parcel(h.Pack(nil, MaxParcel)))
+	deliver.Body = bytes.Replace(deliver.Body, []byte("right"), []byte("wrong"), 1)
+	if _, err := ReadReceipt(h.target.submit(deliver)); err == nil || h.target.count(keyspace.SpaceRecord) > 0 {
+		t.Error("the target took it")
+	}
+}

@@ -152,8 +152,10 @@ func TestAWrongLeadersCopyOfASlotIsNotAdopted(t *testing.T) {
 	m := newCalmMove(t, Link{Delay: time.Millisecond})
 	leader := m.Leader(0)
 	leader.spoil(0, func(*kv.Machine) error { // past the machine, so that no running hash shows it
-		leader.process.machine(0).data.store.Delete(keyspace.ReadOfRecord([]byte(m.key + "7")).Key)
-		return nil
+		store, key := leader.process.machine(0).data.store, keyspace.ReadOfRecord([]byte(m.key+"7")).Key
+		value, _, err := store.Get(key)
+		store.Set(key, []byte(strings.Replace(string(value), "xxx", "xyx", 1)))
+		return err
 	})
 	m.begin()
 	m.Run(mover.GiveUpAfter + SettleWithin)

@@ -147,6 +147,7 @@ func TestSmallestSearch(t *testing.T) {
 	needSpin(t)
 	smallest.run(t, ordinary)
 	smallestOfLists.run(t, ordinary)
+	smallestOfHandover.run(t, ordinary)
 }
 
 func TestSearches(t *testing.T) {
@@ -165,12 +166,12 @@ func TestSearches(t *testing.T) {
 
 func TestEveryBugAndGoalIsInSomeSearch(t *testing.T) {
 	listed := []string{"NoBug"}
-	for _, s := range append(searches, smallest, smallestOfLists) {
+	for _, s := range append(searches, smallest, smallestOfLists, smallestOfHandover) {
 		listed = append(listed, strings.Fields(s.reaches+" "+s.catches+" "+s.excuses)...)
 	}
 	declaration := regexp.MustCompile(`(?m)^\t([A-Z][a-z]\w+)`)
 	var declared []string
-	for _, file := range []string{"bugs.pml", "properties.pml", "lists/bugs.pml"} {
+	for _, file := range []string{"bugs.pml", "properties.pml", "lists/bugs.pml", "handover/bugs.pml"} {
 		source, err := os.ReadFile(file)
 		if err != nil {
 			t.Fatal(err)
@@ -219,7 +220,7 @@ func mustBeSafe(t *testing.T, model, definitions string, limit memory) outcome {
 	t.Helper()
 	found := explore(t, model, definitions, limit)
 	if found.counterexample != nil {
-		t.Fatalf("a term is won twice, or a leader lacks a committed entry:\n%s", strings.Join(found.counterexample, "\n"))
+		t.Fatalf("a property of the model is broken:\n%s", strings.Join(found.counterexample, "\n"))
 	}
 	t.Logf("safe in all %s states of %s", found.states, definitions)
 	return found

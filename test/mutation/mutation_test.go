@@ -110,7 +110,7 @@ func failures(t *testing.T, root string, r rule) (failed []string) {
 		command := exec.CommandContext(t.Context(), binary, "-test.timeout=5m", "-test.failfast")
 		command.Dir = filepath.Join(root, pkg)
 		if pkg == "internal/sim" {
-			command.Args = append(command.Args, "-test.run=Catalog|ManyDeadMachines|LargeCluster|FormerMembersWhose|TestRouting|TestResharding") // the staged cases that need many nodes
+			command.Args = append(command.Args, "-test.run=Catalog|ManyDeadMachines|LargeCluster|FormerMembersWhose|OfASlot|AMoveBetween|TestRouting|TestResharding") // the staged cases that need many nodes
 		}
 		if pkg == "internal/link" || pkg == "internal/sim" {
 			// Its full sweeps take minutes, so a mutant must be caught by its sample.

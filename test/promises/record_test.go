@@ -25,6 +25,8 @@ type world struct {
 	States [maxNodes]state
 	Links  links
 	Voters [][]int // of each group; nil while an operator is changing members or leaders
+	// SlotsMove says that no operation's group is known, so neither is whether a node can reach it.
+	SlotsMove bool
 }
 
 type state int

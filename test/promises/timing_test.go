@@ -100,7 +100,7 @@ func (w *world) reach(node int, sending bool) []int {
 
 // stranded is true if no majority of the group can hear the node, or none can be heard by it.
 func (w *world) stranded(node, group int) bool {
-	return w.Voters != nil && slices.ContainsFunc([]bool{true, false}, func(sending bool) bool {
+	return w.Voters != nil && !w.SlotsMove && slices.ContainsFunc([]bool{true, false}, func(sending bool) bool {
 		voters := w.Voters[group]
 		reached := slices.DeleteFunc(w.reach(node, sending), func(other int) bool { return !slices.Contains(voters, other) })
 		return len(reached) <= len(voters)/2
@@ -247,7 +247,7 @@ func checkCommits(r *record, v *verdict, group int, reigns []reign) {
 		}
 		for _, a := range o.Attempts {
 			if i := slices.IndexFunc(reigns, func(g reign) bool {
-				return slices.Contains(g.members, a.Node) && g.from <= a.Start && min(a.End, a.Start+answerLimit) <= g.to
+				return !r.Worlds[r.worldAt(a.Start)].SlotsMove && slices.Contains(g.members, a.Node) && g.from <= a.Start && min(a.End, a.Start+answerLimit) <= g.to
 			}); i >= 0 {
 				v.measure("write in a majority", a.End-a.Start)
 				check := "majority-commits"
