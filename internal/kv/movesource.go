@@ -36,7 +36,7 @@ func (m *Machine) keepUpMoves(flushed bool) {
 func (m *Machine) runAtSource(o *Ownership, s moveStep) (answer []byte, err error) {
 	isOpen := o.Move != nil && o.Move.Epoch == s.epoch
 	switch {
-	case s.verb == stepPack || s.verb == stepRelease:
+	case s.verb == stepPack || s.verb == stepPackNext || s.verb == stepRelease:
 		if !isOpen || o.Move.Stage == Aborted {
 			return nil, errNoSuchMove
 		}
@@ -78,6 +78,7 @@ func (m *Machine) beginMove(next Ownership, s moveStep) error {
 	}
 	next.Epoch++
 	next.Move, next.Failure = &Move{To: s.peer, Epoch: next.Epoch, Slots: s.slots, Rate: s.number}, ""
+	next.Move.idsBefore = max(m.state.clientIDs.end, m.state.internalIDs.end)
 	m.setOwnership(next)
 	m.store.Delete(progressKey(next.Group))
 	return m.openOwnership()
@@ -91,10 +92,10 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 		return nil, err
 	}
 	from, size := keyspace.Cursor(s.data), int(min(s.number, MaxParcel))
-	if string(from) == string(AfterLast) {
+	if s.verb == stepPackNext {
 		from = progress.Cursor
 	}
-	export := keyspace.Export{Cursor: from, Budget: size}
+	export := keyspace.Export{Cursor: from, IDsBefore: m.ownership.Move.idsBefore, Budget: size}
 	if !from.InJournal() {
 		export.Edits = make([]byte, 0, size)
 	}
@@ -116,6 +117,20 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	progress.Cursor, progress.Bytes = export.Cursor, progress.Bytes+int64(len(export.Edits))
 	m.store.Set(progressKey(s.group), progress.append(nil))
 	return encoded, nil
+}
+
+// rehearsePack reads what the next few parcels will, so that the state machine need not wait for the disk.
+func rehearsePack(req *Request, store Store) {
+	const parcelsAhead = 6
+	s, _ := req.moveStep()
+	if s.verb != stepPack && s.verb != stepPackNext || keyspace.Cursor(s.data).InJournal() {
+		return
+	}
+	if o, _ := OwnershipOf(store); o != nil && o.Move != nil { // the step itself will meet any error
+		journal, _ := keyspace.OpenJournal(store, o.Move.Slots)
+		export := keyspace.Export{Cursor: s.data, IDsBefore: o.Move.idsBefore, Budget: parcelsAhead * int(min(s.number, MaxParcel))}
+		_ = export.Read(journal)
+	}
 }
 
 // release gives the slots away. Nothing but the cleanup of deleted collections changes their pairs from now on.

@@ -27,6 +27,7 @@ const (
 	stepRetire
 	stepBegin
 	stepPack
+	stepPackNext
 	stepRelease
 	stepAbort
 	stepForget
@@ -64,7 +65,7 @@ func (s moveStep) request() Request {
 	req := Request{Write: s.verb != stepAsk, Body: appendItem(appendItem([]byte(moveStepPrefix), head), s.data)}
 	// A follower may act on a step before its leader knows it to be committed. So those which stop
 	// the group serving a slot must hold every read. The others name a key, so as to hold none.
-	if s.verb == stepPack || s.verb == stepDeliver || s.verb == stepForget {
+	if s.verb == stepPack || s.verb == stepDeliver || s.verb == stepPackNext || s.verb == stepForget {
 		req.Scope, req.Keys = NamedKeys, []uint32{keyspace.Hash([]byte(moveStepPrefix))}
 	}
 	return req
@@ -84,6 +85,16 @@ func (r *Request) moveStep() (_ moveStep, ok bool) {
 	}
 	needsSlots := s.verb == stepBegin || s.verb == stepOpen
 	return s, head.Close() == nil && body.Close() == nil && (s.slots != nil) == needsSlots
+}
+
+// EndsPause reports whether the request delivers slots that have been released. Their clients wait
+// for it, so it must not wait for them.
+func (r *Request) EndsPause() bool {
+	if !r.IsMoveStep() {
+		return false
+	}
+	s, _ := r.moveStep()
+	return s.verb == stepDeliver && s.number == 1
 }
 
 // growthOfMoveStep lets a full disk give slots away, and take those that nobody else may serve any more.
@@ -178,12 +189,14 @@ func (h Handover) Abort(reason string) Request {
 // Forget closes the move, once the target has adopted the slots with so many keys, or has dropped them.
 func (h Handover) Forget(keys int64) Request { return h.step(moveStep{verb: stepForget, number: keys}) }
 
-// AfterLast stands for the cursor at which the source's last parcel ended.
-var AfterLast = keyspace.Cursor{0}
-
 // Pack asks the source for a Parcel of about some size.
 func (h Handover) Pack(from keyspace.Cursor, size int) Request {
 	return h.step(moveStep{verb: stepPack, data: from, number: int64(size)})
+}
+
+// PackNext is Pack from wherever the source's last parcel ended. That is a few parcels after a cursor, which only guides reading ahead.
+func (h Handover) PackNext(after keyspace.Cursor, size int) Request {
+	return h.step(moveStep{verb: stepPackNext, data: after, number: int64(size)})
 }
 
 // Release is Pack, and also releases the slots if that parcel has every change so far.
@@ -197,7 +210,7 @@ func (h Handover) Open() Request { return h.step(moveStep{verb: stepOpen, slots:
 // Deliver gives the target a parcel. With the last, it adopts the slots.
 func (h Handover) Deliver(p *Parcel) Request {
 	req := h.step(moveStep{verb: stepDeliver, data: p.encoded, number: int64(wire.Flags(p.Released))})
-	req.Bulk = !p.To.InJournal()
+	req.Bulk = !p.To.InJournal() && !p.Released
 	return req
 }
 

@@ -38,6 +38,8 @@ type Move struct {
 	// Rate bounds the first pass, in bytes a second. Zero is no bound.
 	Rate  int64
 	Stage MoveStage
+
+	idsBefore int64 // as in keyspace.Export
 }
 
 // MoveStage says how far a move has come. Only the source's log decides between the last two, and for good.
@@ -193,7 +195,7 @@ func (o *Ownership) append(b []byte) []byte {
 		b = wire.Append(b, uint64(version))
 	}
 	if move := o.Move; move != nil {
-		b = appendSlots(wire.Append(b, uint64(move.To), uint64(move.Rate), uint64(move.Stage)), move.Slots)
+		b = appendSlots(wire.Append(b, uint64(move.To), uint64(move.Rate), uint64(move.idsBefore), uint64(move.Stage)), move.Slots)
 	}
 	for _, in := range o.Imports {
 		b = appendSlots(wire.Append(b, uint64(in.From), in.Epoch, wire.Flags(in.Adopted)), in.Slots)
@@ -211,7 +213,10 @@ func DecodeOwnership(b []byte) (*Ownership, error) {
 		o.addClaim(c, int64(r.Uint()))
 	}
 	if moving {
-		o.Move = &Move{Epoch: o.Epoch, To: readGroup(r), Rate: int64(r.Uint()), Stage: MoveStage(r.UpTo(uint64(Aborted))), Slots: readSlots(r)}
+		o.Move = &Move{
+			Epoch: o.Epoch, To: readGroup(r), Rate: int64(r.Uint()), idsBefore: int64(r.Uint()),
+			Stage: MoveStage(r.UpTo(uint64(Aborted))), Slots: readSlots(r),
+		}
 	}
 	for r.More() {
 		o.Imports = append(o.Imports, Import{From: readGroup(r), Epoch: r.Uint(), Adopted: r.UpTo(1) == 1, Slots: readSlots(r)})

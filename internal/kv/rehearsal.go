@@ -73,6 +73,10 @@ func (r *Rehearsal) Run(source Source) (spent int) {
 }
 
 func (x *execution) rehearse(req *Request, source Source) {
+	if req.IsMoveStep() {
+		rehearsePack(req, x.machine.store)
+		return
+	}
 	x.writable = req.Write
 	x.decode(req)
 	x.readAheadOnceSlow(req.Body, source)

@@ -1,9 +1,7 @@
 package mover
 
 import (
-	"bytes"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -56,15 +54,13 @@ type Mover struct {
 	pace     pace
 	ending   ending
 
-	furthest   []byte
-	leastLeft  int64
-	progressAt time.Duration
-	obstacle   string // what last stood in the way
+	progress progress
+	obstacle string // what last stood in the way
 }
 
 // New returns a mover for a move that has begun.
 func New(host Host, move kv.Handover, now time.Duration) *Mover {
-	return &Mover{host: host, move: move, progressAt: now, leastLeft: math.MaxInt64, pace: newPace(move.Rate)}
+	return &Mover{host: host, move: move, progress: newProgress(now), pace: newPace(move.Rate)}
 }
 
 // Epoch is that of the move.
@@ -90,7 +86,7 @@ func (m *Mover) Advance(now time.Duration, stage kv.MoveStage) {
 	case stage == kv.Aborted:
 		m.pipeline = nil
 		m.ask(m.move.To, m.move.Drop(), func(reply []byte) { m.isDropped = m.takeReceipt(reply) })
-	case stage == kv.Copying && now-m.progressAt > GiveUpAfter:
+	case stage == kv.Copying && now-m.progress.at > GiveUpAfter:
 		m.ask(m.move.From, m.move.Abort(fmt.Sprintf("it made no progress for %s: %s", GiveUpAfter, m.obstacle)), m.rest)
 	case stage == kv.Copying && m.host.InDispute():
 		m.fail("the copies of group %d differ; see holdfast doctor", m.move.From)
@@ -122,19 +118,8 @@ func (m *Mover) takeReceipt(reply []byte) (ok bool) {
 		return false
 	}
 	if len(receipt.Cursor) == 0 && len(m.receipt.Cursor) > 0 { // the target has been flushed
-		m.furthest, m.leastLeft = nil, math.MaxInt64
+		m.progress = newProgress(m.now)
 	}
 	m.receipt = receipt
 	return true
-}
-
-// noteProgress takes a parcel that the target has. The journal has no end, so there only gaining on it counts.
-func (m *Mover) noteProgress(p *kv.Parcel) {
-	switch {
-	case !p.To.InJournal() && bytes.Compare(p.To, m.furthest) > 0:
-		m.furthest, m.progressAt = bytes.Clone(p.To), m.now
-	case p.To.InJournal() && p.Left < m.leastLeft:
-		m.leastLeft, m.progressAt = p.Left, m.now
-	}
-	m.obstacle = "the slots change faster than they can be sent"
 }

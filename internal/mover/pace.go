@@ -14,15 +14,18 @@ const (
 )
 
 // pace decides how much may be under way. Its window grows by half a parcel with each that arrives
-// in good time, and is halved by any other.
+// in good time, and is halved by one that is late or lost. It shrinks toward one parcel while they
+// queue behind each other, since clients' requests are in the same queues.
 type pace struct {
-	window   int
-	quickest time.Duration
-	rate     int64
-	nextAt   time.Duration
+	window                  int
+	quickest, quickestLarge time.Duration
+	rate                    int64
+	nextAt                  time.Duration
 }
 
-func newPace(rate int64) pace { return pace{window: leastWindow, quickest: time.Hour, rate: rate} }
+func newPace(rate int64) pace {
+	return pace{window: leastWindow, quickest: time.Hour, quickestLarge: time.Hour, rate: rate}
+}
 
 func (p *pace) parcelSize() int { return min(p.window, largestParcel) }
 
@@ -41,10 +44,16 @@ func (p *pace) admit(now time.Duration, underWay int, inJournal bool) bool {
 	return true
 }
 
-func (p *pace) noteArrival(took time.Duration) {
-	if p.quickest = min(p.quickest, took); took > 4*p.quickest+lateBy {
+func (p *pace) noteArrival(took time.Duration, size int) {
+	if p.quickest = min(p.quickest, took); p.window > largestParcel && size >= largestParcel/4 {
+		p.quickestLarge = min(p.quickestLarge, took)
+	}
+	switch {
+	case took > 4*p.quickest+lateBy:
 		p.slowDown()
-	} else {
+	case took > 2*p.quickestLarge && p.window >= 2*largestParcel:
+		p.window -= largestParcel / 2
+	default:
 		p.window = min(p.window+p.parcelSize()/2, mostWindow)
 	}
 }

@@ -26,11 +26,11 @@ func (m *Mover) fill() {
 		return
 	}
 	for size := m.pace.parcelSize(); m.pace.admit(m.now, len(m.pipeline), m.receipt.Cursor.InJournal()); {
-		from := kv.AfterLast
+		pack := m.move.PackNext
 		if len(m.pipeline) == 0 {
-			from = m.receipt.Cursor
+			pack = m.move.Pack
 		}
-		m.begin(m.move.Pack(from, size))
+		m.begin(pack(m.receipt.Cursor, size))
 	}
 }
 
@@ -71,8 +71,9 @@ func (m *Mover) sendOn(t *transfer) (sent bool) {
 func (m *Mover) settle(t *transfer) bool {
 	switch {
 	case m.receipt.Adopted || bytes.Compare(m.receipt.Cursor, t.parcel.To) >= 0:
-		m.pace.noteArrival(m.now - t.began)
-		m.noteProgress(t.parcel)
+		m.pace.noteArrival(m.now-t.began, t.parcel.Size())
+		m.progress.note(t.parcel, m.now)
+		m.obstacle = "the slots change faster than they are sent"
 		m.judgeEnding(t)
 		return true
 	case !t.repeated: // links keep no order, so it may have overtaken the one before

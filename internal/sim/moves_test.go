@@ -23,6 +23,7 @@ func TestSlotsMoveAmongFaults(t *testing.T) {
 		random := rand.New(rand.NewPCG(uint64(seed), 2))
 		o.Groups, o.Nodes, o.Spares = pick(random, 2, 3), max(o.Nodes, o.Replicas+o.Spares), 0
 		o.LeaseReads, o.ColdKeys = o.LeaseReads && seed%4 == 0, pick(random, false, true)
+		o.BusyReads = seed % 2
 		c, faults, clients := startSchedule(o, theme, trace)
 		clients.SlotsMove = true
 		clients.UseAllCommands()

@@ -27,6 +27,9 @@ const pairCost, skipCost, rangeCost = 64, 16, 512
 // Export reads a piece of a copy.
 type Export struct {
 	Cursor Cursor
+	// IDsBefore is after the date of every request ID that is older than the journal. Without it, a
+	// slow first pass would chase new IDs for ever.
+	IDsBefore int64
 	// Budget is about how many more bytes to read. The last pair may overdraw it.
 	Budget int
 	// Edits is what has been read, for an Import.
@@ -47,7 +50,7 @@ func (e *Export) IsWhole(j *Journal) bool { return e.Cursor.InJournal() && e.Lef
 // Read goes on until the budget is spent or the copy is whole.
 func (e *Export) Read(j *Journal) error {
 	if !e.Cursor.InJournal() {
-		for _, r := range travellingRanges(j.slots) {
+		for _, r := range e.travellingRanges(j.slots) {
 			if err := e.readRange(j, r); err != nil || bytes.Compare(e.Cursor, r.End) < 0 {
 				return err
 			}
@@ -58,10 +61,10 @@ func (e *Export) Read(j *Journal) error {
 }
 
 // travellingRanges lists, in order, the ranges of the store that may have pairs of some slots.
-func travellingRanges(slots *cluster.SlotSet) (ranges []Read) {
+func (e *Export) travellingRanges(slots *cluster.SlotSet) (ranges []Read) {
 	for _, space := range [...]byte{SpaceInternalID, SpaceRecord, SpaceMember, SpaceClientID, SpaceWatches} {
 		if space == SpaceInternalID || space == SpaceClientID { // which are in order of date
-			ranges = append(ranges, Read{[]byte{space}, []byte{space + 1}})
+			ranges = append(ranges, Read{[]byte{space}, IDsFrom(space, e.IDsBefore)})
 		} else {
 			ranges = append(ranges, rangesOf(space, slots)...)
 		}

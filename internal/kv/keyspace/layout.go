@@ -68,6 +68,11 @@ func appendExpiryKey(b []byte, at int64, hash uint32, key []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(b, hash), key...)
 }
 
+// IDsFrom returns the store key at which a space's request IDs of a date begin.
+func IDsFrom(space byte, unixMilli int64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{space}, uint64(unixMilli)<<16)
+}
+
 func appendRemovalKey(b []byte, p Position) []byte {
 	return binary.BigEndian.AppendUint16(append(b, SpaceRemoval), uint16(p))
 }

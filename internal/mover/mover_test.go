@@ -1,0 +1,119 @@
+package mover
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+// stage is two groups, each a bare machine, which take a delay and up to a jitter to answer.
+type stage struct {
+	*testing.T
+	delay, jitter time.Duration
+	now           time.Duration
+	random        *rand.Rand
+	machines      [2]*kv.Machine
+	due           map[time.Duration][]func()
+	writes        uint64
+}
+
+func (s *stage) Send(g cluster.GroupID, req kv.Request) *Call {
+	call, at := new(Call), (s.now + s.delay + time.Duration(s.random.Int64N(int64(s.jitter)+1))).Truncate(time.Millisecond)
+	s.due[at] = append(s.due[at], func() { call.Reply = s.apply(g, req) })
+	return call
+}
+
+func (*stage) Applied() uint64                 { return 1 }
+func (*stage) Agreed() uint64                  { return 1 }
+func (*stage) InDispute() bool                 { return false }
+func (*stage) WasRemoved(cluster.GroupID) bool { return false }
+
+func (s *stage) apply(g cluster.GroupID, req kv.Request) []byte {
+	s.writes++
+	clock := 1_800_000_000_000 + s.now.Milliseconds()
+	req.ID = kv.InternalID(clock, 1, s.writes)
+	errAdvance := s.machines[g].Advance(clock, 0)
+	result, err := s.machines[g].Apply(&req)
+	if errAdvance != nil || err != nil {
+		s.Fatal(errAdvance, err)
+	}
+	return result.Reply
+}
+
+func (s *stage) set(key string, size int) {
+	req, _ := kv.Prepare([][]byte{[]byte("SET"), []byte(key), []byte(strings.Repeat("x", size))})
+	s.apply(0, req)
+}
+
+// move fills the first group, moves all its slots, and returns how long that took. It calls load every millisecond.
+func (s *stage) move(megabytes int, rate int64, load func()) time.Duration {
+	s.random, s.due = rand.New(rand.NewPCG(1, 1)), map[time.Duration][]func(){}
+	for g := range s.machines {
+		s.machines[g], _ = kv.Open(kv.NewStoreAt(level.Newest), time.Minute)
+	}
+	for i := range 100 * megabytes {
+		s.set(fmt.Sprint(i), 10_000)
+	}
+	slots, _ := cluster.ParseSlots("0-16383")
+	h := kv.Handover{Groups: 1, Move: kv.Move{To: 1, Slots: slots, Rate: rate}}
+	s.apply(0, h.Begin())
+	h.Move = *s.machines[0].Ownership().Move
+	for m := New(s, h, 0); s.machines[0].Ownership().Move != nil && s.now < GiveUpAfter/2; {
+		m.Advance(s.now, s.machines[0].Ownership().Move.Stage)
+		s.now += time.Millisecond
+		for _, arrive := range s.due[s.now] {
+			arrive()
+		}
+		load()
+	}
+	if keys := s.machines[1].KeyCount(); keys < int64(100*megabytes) || s.machines[0].KeyCount() != 0 {
+		s.Fatalf("after %v the target has %d keys", s.now, keys)
+	}
+	return s.now
+}
+
+func TestAMoveKeepsToItsRate(t *testing.T) {
+	s := stage{T: t, delay: time.Millisecond}
+	if took := s.move(20, 10e6, func() {}); took < 1900*time.Millisecond || took > 2200*time.Millisecond {
+		t.Errorf("20 MB at 10 MB/s took %v", took)
+	}
+}
+
+func TestParcelsDoNotWaitForEachOther(t *testing.T) {
+	s := stage{T: t, delay: 4 * time.Millisecond}
+	if took := s.move(50, 0, func() {}); took > time.Second {
+		t.Errorf("50 MB took %v", took)
+	}
+}
+
+func TestParcelsMayOvertakeEachOther(t *testing.T) {
+	s := stage{T: t, delay: time.Millisecond, jitter: 10 * time.Millisecond}
+	if took := s.move(10, 0, func() {}); took > 2*time.Second {
+		t.Errorf("10 MB took %v", took)
+	}
+}
+
+func TestASlowMoveDoesNotChaseNewRequestIDs(t *testing.T) {
+	s := stage{T: t, delay: time.Millisecond}
+	s.move(0, 100e3, func() {
+		for range max(3, 300-s.now.Milliseconds()) {
+			s.set("hot", 1)
+		}
+	})
+}
+
+func TestAFirstPassThatTheJournalOutrunsIsNoProgress(t *testing.T) {
+	p := newProgress(0)
+	for i := range 4 {
+		p.note(&kv.Parcel{To: []byte{'k', byte(i)}, Left: int64(i) * maxJournalLead / 2}, time.Duration(i))
+	}
+	if p.at != 2 {
+		t.Errorf("the last progress was with parcel %d", p.at)
+	}
+}
