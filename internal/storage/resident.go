@@ -37,8 +37,8 @@ func (m RowMemory) limitAfter(limit, used int64) int64 {
 	return min(m.Bytes, limit+limit/8)
 }
 
-// transientSpaces hold request IDs, which are most of what is written, and are hardly ever read.
-var transientSpaces = []byte{keyspace.SpaceInternalID, keyspace.SpaceClientID}
+// transientSpaces hold request IDs, which are most of what is written, and are hardly ever read. A move's journal is read once.
+var transientSpaces = []byte{keyspace.SpaceInternalID, keyspace.SpaceClientID, keyspace.SpaceJournal}
 
 func newRowPool(bytes int64) *rows.Pool {
 	const rest = 300 * time.Microsecond // a few times as long as a step of upkeep

@@ -45,6 +45,8 @@ func (r recording) prepare(line string) (request kv.Request) {
 		request = kv.Batch(parts)
 	case strings.HasPrefix(line, "NOTEWATCH "):
 		request = watcher.Note(bytes.Fields([]byte(line))[1:])
+	case strings.HasPrefix(line, "MOVE "):
+		request = r.moveStep(strings.TrimPrefix(line, "MOVE "))
 	case line == "ENDWATCH":
 		request = watcher.End()
 	case strings.Contains(line, ";"):
