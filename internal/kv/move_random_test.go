@@ -101,17 +101,22 @@ func TestAMovingSlotAnswersAsOneThatStays(t *testing.T) {
 				if req.Write {
 					writes = append(writes, req)
 				}
-				got, want := s.owner().apply(req).Reply, model.apply(req).Reply
-				if req.Scope == WholeGroup && !req.isScan() {
-					got, _, _ = ReadCovered(got)
-				}
-				if !bytes.Equal(got, want) {
+				if got, want := s.owner().replyTo(req), model.replyTo(req); !bytes.Equal(got, want) {
 					t.Fatalf("%.100q: got %.200q, want %.200q", req.Body, got, want)
 				}
 			}
 			s.checkAtRest(model)
 		})
 	}
+}
+
+// replyTo leaves out the claims that come with a reply about the whole group.
+func (g *group) replyTo(req Request) []byte {
+	reply := g.apply(req).Reply
+	if req.IsFlush() {
+		reply, _, _ = ReadCovered(reply)
+	}
+	return reply
 }
 
 func (s *shuttle) request(model *group, earlier []Request) Request {

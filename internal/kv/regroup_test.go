@@ -47,7 +47,7 @@ func TestARegroupedSlotAnswersAsOneThatStays(t *testing.T) {
 		withB, writes := s.target, []Request(nil)
 		compare := func(got, want *group) Request {
 			req := s.request(model, writes)
-			if got, want := got.apply(req).Reply, want.apply(req).Reply; !bytes.Equal(got, want) {
+			if got, want := got.replyTo(req), want.replyTo(req); !bytes.Equal(got, want) {
 				t.Fatalf("seed %d, %.100q: got %.200q, want %.200q", seed, req.Body, got, want)
 			}
 			return req
