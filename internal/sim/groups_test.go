@@ -302,17 +302,15 @@ func TestReshardingAGroupIsRemovedOnlyOnceNothingNeedsIt(t *testing.T) {
 		}
 	}
 
-	// Group 1 dies before it hears that group 2 has adopted the slots, and those move on.
+	// Group 1 is cut off from group 2 before it hears that this has adopted the slots, and those move on.
 	c.Begin(c.Leader(1), 1, 2, slotsBetween(0, 9))
 	c.RunUntil(SettleWithin, func() bool { return c.Ownership(2).Serves(0) })
-	for _, n := range apart[:5] {
-		n.Crash()
-	}
+	c.SetLinks(func(from, to cluster.NodeID) Link { return linkIf(c.Members(2).Has(from) && c.Members(1).Has(to), Cut) })
 	c.move(2, 0, 0, 9)
 	if c.Leader(0).Petition(aboutGroup(cluster.RemoveGroups, 2)) == nil {
 		t.Fatal("a group was removed that another has yet to hear from")
 	}
-	startAllBut(c.Cluster)
+	c.HealLinks()
 	c.grant(c.Leader(0), aboutGroup(cluster.RemoveGroups, 2))
 	expectErased(c.Cluster, 2)
 }
@@ -395,4 +393,12 @@ func TestReshardingReplicasOutliveTheRegisterOnTheirDisks(t *testing.T) {
 	startAllBut(c.Cluster)
 	c.ExpectRecovery(SettleWithin)
 	c.want(founders[0], "kept", "GET", "key")
+}
+
+// Its followers' nodes go on supporting it, for the sake of the group that they still share.
+func TestReshardingTheLeaderOfARemovedGroupStops(t *testing.T) {
+	c := newGrowing(t, Options{})
+	c.add(1, c.nodes...)
+	c.grant(c.Node(1), aboutGroup(cluster.RemoveGroups, 1))
+	expectErased(c.Cluster, 1)
 }

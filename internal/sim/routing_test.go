@@ -232,14 +232,16 @@ func TestRoutingLargeWritesThatFollowASlotGiveBackTheirShareOfTheWindow(t *testi
 }
 
 func TestRoutingAWriteWhoseReplyIsLostBeforeAMoveIsNotAppliedAgainAfterIt(t *testing.T) {
-	c := newGrowing(t, Options{Groups: 2, Nodes: 11})
+	c := newGrowing(t, Options{Groups: 2, Nodes: 11, NoRelay: true})
 	key, outsider := c.Tag(0)+"count", outsideOf(c.Cluster, 0, outsideOf(c.Cluster, 1, c.nodes))[0]
 	c.want(outsider, ":1", "INCR", key)
 	c.SetLinks(func(from, to cluster.NodeID) Link { return linkIf(to == outsider.ID && c.Members(0).Has(from), Cut) })
 	call := outsider.Submit("INCR", key)
 	c.Run(20 * time.Millisecond)
 	c.want(c.Leader(0), "2", "GET", key)
-	c.move(0, 1, 0, cluster.Slots/2-1)
+	if c.move(0, 1, 0, cluster.Slots/2-1); call.Ended {
+		t.Fatalf("the reply %q was not lost", call.Reply)
+	}
 	for _, n := range voters(c.Cluster, 0) { // or their links would yet deliver the reply
 		n.Crash()
 		n.Start()
