@@ -97,7 +97,7 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	}
 	export := keyspace.Export{Cursor: from, IDsBefore: m.ownership.Move.idsBefore, Budget: size}
 	if !from.InJournal() {
-		export.Edits = make([]byte, 0, size)
+		export.Edits = make([]byte, 0, size+size/8)
 	}
 	err = export.Read(m.journal)
 	if m.ownership.Move.Stage == Copying {
@@ -120,15 +120,16 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 }
 
 // rehearsePack reads what the next few parcels will, so that the state machine need not wait for the disk.
+// Rehearsals share nothing, so each must begin at the cursor. Only some do, or all would be read many times.
 func rehearsePack(req *Request, store Store) {
-	const parcelsAhead = 6
+	const parcelsAhead, oneIn = 12, 4
 	s, _ := req.moveStep()
-	if s.verb != stepPack && s.verb != stepPackNext || keyspace.Cursor(s.data).InJournal() {
+	if s.verb != stepPack && s.verb != stepPackNext || keyspace.Cursor(s.data).InJournal() || keyspace.Hash(req.ID[:])%oneIn != 0 {
 		return
 	}
 	if o, _ := OwnershipOf(store); o != nil && o.Move != nil { // the step itself will meet any error
 		journal, _ := keyspace.OpenJournal(store, o.Move.Slots)
-		export := keyspace.Export{Cursor: s.data, IDsBefore: o.Move.idsBefore, Budget: parcelsAhead * int(min(s.number, MaxParcel))}
+		export := keyspace.Export{Cursor: s.data, IDsBefore: o.Move.idsBefore, OnlyReads: true, Budget: parcelsAhead * int(min(s.number, MaxParcel))}
 		_ = export.Read(journal)
 	}
 }

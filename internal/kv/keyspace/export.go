@@ -34,6 +34,8 @@ type Export struct {
 	Budget int
 	// Edits is what has been read, for an Import.
 	Edits []byte
+	// OnlyReads leaves Edits empty.
+	OnlyReads bool
 }
 
 // Left returns how many bytes of a journal lie after the cursor.
@@ -102,7 +104,9 @@ func (e *Export) readRange(j *Journal, r Read) error {
 }
 
 func (e *Export) add(kind uint64, key, value []byte) {
-	e.Edits, e.Budget = appendEdit(e.Edits, kind, key, value), e.Budget-len(key)-len(value)-pairCost
+	if e.Budget -= len(key) + len(value) + pairCost; !e.OnlyReads {
+		e.Edits = appendEdit(e.Edits, kind, key, value)
+	}
 }
 
 func (e *Export) replay(j *Journal) error {
