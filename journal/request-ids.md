@@ -101,7 +101,7 @@ the first reply. We once advised it to `WATCH` again, which [loses updates](bugs
 A request has a scope, and may end *unrecorded* or in the *wrong group*. A model that had not written those reviewed them, and found one fault, which is below. It only read the scopes.
 
 `NOSCRIPT` is unrecorded, and so is a blocking pop that finds nothing. For the first, the reviewing model sent 360 IDs eight times each, as `EVALSHA` or `EVAL` through any of six nodes, with loss, jitter and crashes of the leader. Of the replies 957 were `NOSCRIPT` and 214 `UNKNOWN`.
-No script ran twice, or after nothing but refusals. Nothing calls `SetOwnership` yet. Whoever adds to these uses must see to two things:
+No script ran twice, or after nothing but refusals. Whoever adds to these uses must see to two things:
 
 - **Slots must move with their IDs, internal ones too.** The owner is checked before the ID is looked up. An origin that hears "wrong group" for one attempt sends the next to the new group, although an earlier one may have been applied in the old.
 - **An unrecorded reply can be stale.** A follower answers its client before the leader has applied the entry. A retry that comes at once may join the first copy at the leader, and get its reply without running. That is harmless for `NOSCRIPT`.

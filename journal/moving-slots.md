@@ -1,0 +1,60 @@
+# Moving slots
+
+2027-01-08. Current.
+
+## The problem
+
+A slot stayed in its group for ever. On 600 nodes the hottest group took 18 times the median's load, and nothing could be done about it. A move must keep everything that a client can
+see, give the slot one server at a time, pause it for under 100 ms, copy 50 MB a second, and survive the death of anything that drives it. Growing from 12 groups to 24 moves 8,192 slots,
+so one move takes many. How nodes find a slot afterwards is in [routing](routing-moves.md).
+
+## The design
+
+[The design](../docs/design.md#one-entry-hands-slots-to-another-group) has the outline, and `kv/movesteps.go` the steps. One argument carries most of it: **a parcel is right whenever it was read.** A key
+that has not changed since Begin is right in the first pass. Any other is sent again for its last entry in the journal, with the value that it has then. So a move needs no snapshot, and two leaders
+may drive it at once. The target takes only the parcel that continues its cursor, which is a store key. The journal's space sorts last, so cursors only rise.
+
+Steps are ordinary requests, and the mover is only a client of the origin. It thus got routing, relays, hedges, pacing by the slowest follower and full disks for nothing. A group that has never
+been in a move has no record, and pays a comparison of the request's first bytes and two tests for nil.
+
+| Trap | Rule |
+| --- | --- |
+| A follower acts on the release before its leader knows of the commit | The release's scope is the whole group, so it holds every read. Parcels name a dummy key. |
+| A reply is lost at the source, and the retry goes to the target | Both kinds of ID travel, and go through their table, whose cells would otherwise call them new. |
+| The target's clock is behind | Adopting raises its clock, and its floor of IDs. The release waits until the clocks agree within a second. |
+| Versions of watches, and generations of collections | Adopting raises the version, and the claim keeps it for watches on absent keys. |
+| A sweep edits a half-copied or a released slot | It passes over slots that the group does not serve, and comes back to those that are arriving. |
+| Deleted collections wait in the source's queue | The release hands those items over. Their members would otherwise stay for ever. |
+| `FLUSHALL` | At the source it is an entry of the journal. At the target it restarts the copy, which works even after the release. |
+| Nobody knows how many keys a slot has | The target counts what it takes, and the source subtracts that. In between it refuses `DBSIZE`. |
+| The slot comes back before its old pairs are deleted | The group opens no such move until it has forgotten the last. |
+| The source's leader has wrong data | See below. |
+
+Each has a planted defect in `test/mutation/testdata/*-moves.rules`, and `test/model/handover` has thirteen more.
+
+## Options
+
+Those that lost were reasoned about, and not built.
+
+| Question | Chosen | Others |
+| --- | --- | --- |
+| Where are changes listed? | In the group's data | In the leader's memory, a failover after the release would copy everything again while clients wait. |
+| Keys or values? | Keys | Values need no reads, but a small write to a value of 1 MB would add 1 MB. |
+| How do replicas agree on what is sent? | Each packs every parcel, and stores its checksum. The release waits for a majority's running hash. | A digest of the slots needs a view that is held for the whole move, and says nothing of the journal. The price of ours is five reads in the place of one, and up to a second of waiting. |
+| When are expiry entries made? | With each record | Afterwards would need a second pass, and a state in which keys have none. |
+| Which slots does a group have at birth? | The first step tells it | An entry at `finalize` would touch every group for the sake of few. |
+
+## Wrong guesses
+
+- **The first pass ends by itself.** IDs are in order of date, so at a low rate it chased new ones for ever, while the journal grew. It now stops at the last date that was stored at Begin. A move whose journal outgrows
+  what it has sent by 256 MiB also counts as stalled.
+- **Reading ahead is free.** With every parcel rehearsed six parcels ahead, that was 19% of all ten nodes' processor time. One in four, twelve ahead and with no copying, was 10%, on smaller values.
+- **The simulator allows a watch on an absent key to abort.** Its comment says so, but at level 4 it never saw a key as absent. Five of the first 200 cases failed on that. It now allows it where slots move.
+- **What the target adopts can be compared after the entry.** Clients' writes that were waiting follow the last parcel in the same entry.
+
+## What is left
+
+- A watch on an absent key aborts if its slot moves before `EXEC`. Notes of removals are shared by all of a group's slots, so exactness would mean sending and keeping all 65,536 with each move.
+- The source's expiry entries and request IDs for the slots stay until their time comes. So do a target's after an abort.
+- An aborted move keeps its source from beginning another until the target has answered, or has been removed.
+- Adopting may move the target's clock on by up to a second. A key expires early by that only if most of the source's clocks are fast.
