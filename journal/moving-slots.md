@@ -12,7 +12,7 @@ so one move takes many. How nodes find a slot afterwards is in [routing](routing
 
 [The design](../docs/design.md#one-entry-hands-slots-to-another-group) has the outline, and `kv/movesteps.go` the steps. One argument carries most of it: **a parcel is right whenever it was read.** A key
 that has not changed since Begin is right in the first pass. Any other is sent again for its last entry in the journal, with the value that it has then. So a move needs no snapshot, and two leaders
-may drive it at once. The target takes only the parcel that continues its cursor, which is a store key. The journal's space sorts last, so cursors only rise.
+may drive it at once. Each parcel names the checksum of the one before, and the target takes only the one that continues its copy.
 
 Steps are ordinary requests, and the mover is only a client of the origin. It thus got routing, relays, hedges, pacing by the slowest follower and full disks for nothing. A group that has never
 been in a move has no record, and pays a comparison of the request's first bytes and two tests for nil.
@@ -46,6 +46,7 @@ Those that lost were reasoned about, and not built.
 
 ## Wrong guesses
 
+- **A majority's running hash vouches for what was sent.** It vouches for what the present leader packed: [M30](bugs/M30-a-dead-leaders-wrong-parcel.md).
 - **The first pass ends by itself.** IDs are in order of date, so at a low rate it chased new ones for ever, while the journal grew. It now stops at the last date that was stored at Begin. A move whose journal outgrows
   what it has sent by 256 MiB also counts as stalled.
 - **Reading ahead is free.** With every parcel rehearsed six parcels ahead, that was 19% of all ten nodes' processor time. One in four, twelve ahead and with no copying, was 10%, on smaller values.
@@ -58,3 +59,4 @@ Those that lost were reasoned about, and not built.
 - The source's expiry entries and request IDs for the slots stay until their time comes. So do a target's after an abort.
 - An aborted move keeps its source from beginning another until the target has answered, or has been removed.
 - Adopting may move the target's clock on by up to a second. A key expires early by that only if most of the source's clocks are fast.
+- The parcels of the last second are not confirmed before the release. They hold only values that were just written.

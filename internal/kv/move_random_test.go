@@ -78,7 +78,7 @@ func (s *shuttle) carry() {
 	if s.w.IntN(6) == 0 {
 		pack = s.Release
 	}
-	if parcel, err := ReadParcel(s.send(s.source, pack(receipt.Cursor, 1<<(4+s.w.IntN(15))))); err == nil {
+	if parcel, err := ReadParcel(s.send(s.source, pack(receipt.MoveProgress, 1<<(4+s.w.IntN(15))))); err == nil {
 		s.send(s.target, s.Deliver(parcel))
 	}
 }

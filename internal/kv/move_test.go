@@ -57,7 +57,7 @@ func (h *handover) parcel(req Request) *Parcel {
 
 func (h *handover) catchUp() {
 	for whole := false; !whole; {
-		parcel := h.parcel(h.Pack(h.receipt.Cursor, 4000))
+		parcel := h.parcel(h.Pack(h.receipt.MoveProgress, 4000))
 		h.toTarget(h.Deliver(parcel))
 		whole = parcel.IsWhole()
 	}
@@ -65,7 +65,7 @@ func (h *handover) catchUp() {
 
 func (h *handover) finish() {
 	for !h.receipt.Adopted {
-		h.toTarget(h.Deliver(h.parcel(h.Release(h.receipt.Cursor, 4000))))
+		h.toTarget(h.Deliver(h.parcel(h.Release(h.receipt.MoveProgress, 4000))))
 	}
 	h.report(h.Forget(h.receipt.Keys))
 }
@@ -100,7 +100,7 @@ func TestOneGroupAtMostServesASlot(t *testing.T) {
 	h.catchUp()
 	want("during the copy", true, false)
 	h.target.want("0", "DBSIZE")
-	last := h.parcel(h.Release(h.receipt.Cursor, 4000))
+	last := h.parcel(h.Release(h.receipt.MoveProgress, 4000))
 	want("after the release", false, false)
 	if h.report(h.Abort("late")).Move.Stage != Released || !h.source.refuses("DBSIZE") || !h.source.refuses("FLUSHALL") {
 		t.Fatal("the source could still take the slot back, count it or flush it")
@@ -124,8 +124,8 @@ func TestOneGroupAtMostServesASlot(t *testing.T) {
 func TestAReleaseHoldsEveryReadAndAParcelNone(t *testing.T) {
 	h := newHandover(t)
 	h.begin()
-	pack := h.Pack(nil, 100)
-	if h.Release(nil, 100).Scope != WholeGroup || h.Open().Scope != WholeGroup || pack.Scope != NamedKeys || h.Deliver(h.parcel(pack)).Scope != NamedKeys {
+	pack := h.Pack(MoveProgress{}, 100)
+	if h.Release(MoveProgress{}, 100).Scope != WholeGroup || h.Open().Scope != WholeGroup || pack.Scope != NamedKeys || h.Deliver(h.parcel(pack)).Scope != NamedKeys {
 		t.Error("a step has the wrong scope")
 	}
 }
@@ -215,7 +215,7 @@ func TestOnlyASlotsOwnerSweepsIt(t *testing.T) {
 	h.target.now += 600
 	h.target.settle()
 	h.target.want("0", "DBSIZE")
-	last := h.parcel(h.Release(h.receipt.Cursor, 4000))
+	last := h.parcel(h.Release(h.receipt.MoveProgress, 4000))
 	h.source.now += 600
 	h.source.settle()
 	h.toTarget(h.Deliver(last))
@@ -241,7 +241,7 @@ func TestAFlushDuringAMoveIsOfOneGroupsSlots(t *testing.T) {
 	h.turnRound()
 	h.begin()
 	h.catchUp()
-	h.parcel(h.Release(h.receipt.Cursor, 4000))
+	h.parcel(h.Release(h.receipt.MoveProgress, 4000))
 	h.target.want("OK", "FLUSHALL")
 	h.finish()
 	h.target.want(`"2"`, "GET", "{t}new")
@@ -260,7 +260,7 @@ func TestDeletedCollectionsLeaveNothingAtTheTarget(t *testing.T) {
 	h.catchUp()
 	h.source.want("1", "DEL", "{t}swept")
 	h.source.want("1", "DEL", "{t}queued")
-	release := h.Release(h.receipt.Cursor, 4000)
+	release := h.Release(h.receipt.MoveProgress, 4000)
 	_, err := h.source.machine.Apply(&release) // in the same entry, before any sweep
 	h.source.check(err)
 	h.finish()
@@ -274,7 +274,7 @@ func TestLateStepsOfAnAbortedMoveDoNothing(t *testing.T) {
 	h.source.want("OK", "SET", "{t}a", "1")
 	begin := h.Begin()
 	h.begin()
-	atSource, atTarget := []Request{begin, h.Release(nil, MaxParcel), h.Forget(1), h.Abort("late")}, []Request{h.Open(), h.Deliver(h.parcel(h.Pack(nil, MaxParcel))), h.Drop()}
+	atSource, atTarget := []Request{begin, h.Release(MoveProgress{}, MaxParcel), h.Forget(1), h.Abort("late")}, []Request{h.Open(), h.Deliver(h.parcel(h.Pack(MoveProgress{}, MaxParcel))), h.Drop()}
 	late := func() {
 		t.Helper()
 		before := [2]*Ownership{h.source.machine.Ownership(), h.target.machine.Ownership()}
@@ -330,7 +330,7 @@ func TestNoSlotMovesBelowTheFourthLevel(t *testing.T) {
 func TestSlotsComeBackOnlyOnceTheirOldPairsAreGone(t *testing.T) {
 	h := newHandover(t)
 	h.begin()
-	h.toTarget(h.Deliver(h.parcel(h.Release(nil, MaxParcel))))
+	h.toTarget(h.Deliver(h.parcel(h.Release(MoveProgress{}, MaxParcel))))
 	h.turnRound()
 	h.Epoch = 0
 	h.Epoch = h.report(h.Begin()).Move.Epoch
@@ -343,7 +343,7 @@ func TestAParcelThatHasChangedIsRefused(t *testing.T) {
 	h := newHandover(t)
 	h.source.want("OK", "SET", "{t}a", "right")
 	h.begin()
-	deliver := h.Deliver(h.parcel(h.Pack(nil, MaxParcel)))
+	deliver := h.Deliver(h.parcel(h.Pack(MoveProgress{}, MaxParcel)))
 	deliver.Body = bytes.Replace(deliver.Body, []byte("right"), []byte("wrong"), 1)
 	if _, err := ReadReceipt(h.target.submit(deliver)); err == nil || h.target.count(keyspace.SpaceRecord) > 0 {
 		t.Error("the target took it")

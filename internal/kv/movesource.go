@@ -1,10 +1,17 @@
 package kv
 
 import (
+	"cmp"
+	"encoding/binary"
+
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 )
 
 const errNoSuchMove replyError = "ERR that move of slots is not open"
+
+// ErrForeignCopy means that a move must be aborted: a replica with other data has sent some of its parcels.
+const ErrForeignCopy replyError = "ERR the group's copies differed during the move; run holdfast compare"
 
 func (m *Machine) openOwnership() (err error) {
 	if m.ownership, err = OwnershipOf(&m.hashed); err != nil || m.ownership == nil {
@@ -91,9 +98,13 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	from, size := keyspace.Cursor(s.data), int(min(s.number, MaxParcel))
+	from, after, size := keyspace.Cursor(s.data), s.after, int(min(s.number, MaxParcel))
 	if s.verb == stepPackNext {
-		from = progress.Cursor
+		from, after = progress.Cursor, progress.sum
+	}
+	_, isOwn, err := m.store.Get(packedKey(s.group, after))
+	if isOwn = isOwn || after == 0; err != nil || !isOwn && s.verb != stepRelease {
+		return nil, cmp.Or[error](err, ErrForeignCopy)
 	}
 	export := keyspace.Export{Cursor: from, IDsBefore: m.ownership.Move.idsBefore, Budget: size}
 	if !from.InJournal() {
@@ -110,13 +121,20 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 		return nil, err
 	}
 	parcel := Parcel{
-		From: from, To: export.Cursor, Left: export.Left(m.journal), Released: m.ownership.Move.Stage == Released,
+		after: after, To: export.Cursor, Left: export.Left(m.journal), Released: m.ownership.Move.Stage == Released,
 		Clock: progress.clock, version: m.state.keys.Version, idFloor: m.state.clientIDs.floor, level: m.level, edits: export.Edits,
 	}
-	encoded, progress.sum = parcel.encode()
+	if encoded, progress.sum = parcel.encode(); isOwn {
+		m.store.Set(packedKey(s.group, progress.sum), nil)
+	}
 	progress.Cursor, progress.Bytes = export.Cursor, progress.Bytes+int64(len(export.Edits))
 	m.store.Set(progressKey(s.group), progress.append(nil))
 	return encoded, nil
+}
+
+// packedKey notes that the group has packed a parcel. Its replicas' running hashes thus differ if their parcels do.
+func packedKey(source cluster.GroupID, sum uint64) []byte {
+	return binary.BigEndian.AppendUint64(progressKey(source), sum)
 }
 
 // rehearsePack reads what the next few parcels will, so that the state machine need not wait for the disk.
@@ -153,6 +171,7 @@ func (m *Machine) endCopying(next Ownership, stage MoveStage) {
 func (m *Machine) eraseJournal() {
 	m.journal.Erase()
 	m.journal = nil
+	m.store.DeleteRange(packedKey(m.ownership.Group, 0), progressKey(m.ownership.Group+1))
 }
 
 func (m *Machine) forgetMove(next Ownership, keys int64) {

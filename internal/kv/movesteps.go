@@ -57,11 +57,12 @@ type moveStep struct {
 	epoch  uint64
 	slots  *cluster.SlotSet
 	number int64  // Begin's rate, a parcel's size, or Forget's count of keys; for Deliver, 1 after the release
+	after  uint64 // the checksum of the parcel to continue
 	data   []byte // a cursor, a parcel, or Abort's reason
 }
 
 func (s moveStep) request() Request {
-	head := appendSlots(wire.Append(nil, uint64(s.verb), uint64(s.group), uint64(s.groups), uint64(s.peer), s.epoch, uint64(s.number)), s.slots)
+	head := appendSlots(wire.Append(nil, uint64(s.verb), uint64(s.group), uint64(s.groups), uint64(s.peer), s.epoch, s.after, uint64(s.number)), s.slots)
 	req := Request{Write: s.verb != stepAsk, Body: appendItem(appendItem([]byte(moveStepPrefix), head), s.data)}
 	// A follower may act on a step before its leader knows it to be committed. So those which stop
 	// the group serving a slot must hold every read. The others name a key, so as to hold none.
@@ -81,7 +82,7 @@ func (r *Request) moveStep() (_ moveStep, ok bool) {
 	head := wire.NewReader(body.Bytes())
 	s := moveStep{
 		verb: moveVerb(head.UpTo(uint64(stepDrop))), group: readGroup(head), groups: int(head.UpTo(cluster.Slots)),
-		peer: readGroup(head), epoch: head.Uint(), number: int64(head.UpTo(1 << 62)), slots: readSlots(head), data: body.Bytes(),
+		peer: readGroup(head), epoch: head.Uint(), after: head.Uint(), number: int64(head.UpTo(1 << 62)), slots: readSlots(head), data: body.Bytes(),
 	}
 	needsSlots := s.verb == stepBegin || s.verb == stepOpen
 	return s, head.Close() == nil && body.Close() == nil && (s.slots != nil) == needsSlots
@@ -143,7 +144,7 @@ func readAnswer(reply []byte) ([]byte, error) {
 		return nil, ErrNoMoves
 	}
 	if len(header) == 0 || header[0] != '$' {
-		return nil, errors.New(strings.TrimPrefix(string(header), "-"))
+		return nil, replyError(strings.TrimPrefix(string(header), "-"))
 	}
 	return bytes.TrimSuffix(answer, []byte("\r\n")), nil
 }
@@ -189,9 +190,10 @@ func (h Handover) Abort(reason string) Request {
 // Forget closes the move, once the target has adopted the slots with so many keys, or has dropped them.
 func (h Handover) Forget(keys int64) Request { return h.step(moveStep{verb: stepForget, number: keys}) }
 
-// Pack asks the source for a Parcel of about some size.
-func (h Handover) Pack(from keyspace.Cursor, size int) Request {
-	return h.step(moveStep{verb: stepPack, data: from, number: int64(size)})
+// Pack asks the source for a Parcel of about some size, which continues the target's copy. The source
+// refuses with ErrForeignCopy unless its own data made every parcel of that.
+func (h Handover) Pack(from MoveProgress, size int) Request {
+	return h.step(moveStep{verb: stepPack, after: from.sum, data: from.Cursor, number: int64(size)})
 }
 
 // PackNext is Pack from wherever the source's last parcel ended. That is a few parcels after a cursor, which only guides reading ahead.
@@ -199,9 +201,10 @@ func (h Handover) PackNext(after keyspace.Cursor, size int) Request {
 	return h.step(moveStep{verb: stepPackNext, data: after, number: int64(size)})
 }
 
-// Release is Pack, and also releases the slots if that parcel has every change so far.
-func (h Handover) Release(from keyspace.Cursor, size int) Request {
-	return h.step(moveStep{verb: stepRelease, data: from, number: int64(size)})
+// Release is Pack, and also releases the slots if that parcel has every change so far. It refuses no copy,
+// since a replica that alone released the slots would give them two owners.
+func (h Handover) Release(from MoveProgress, size int) Request {
+	return h.step(moveStep{verb: stepRelease, after: from.sum, data: from.Cursor, number: int64(size)})
 }
 
 // Open readies the target, or asks how far it has come. The reply is a Receipt, as for Deliver and Drop.

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -91,14 +90,14 @@ func (m *Machine) takeParcel(in Import, encoded []byte) error {
 		return errLowerLevel
 	}
 	progress, err := m.progressFrom(in.From)
-	if err != nil || !bytes.Equal(parcel.From, progress.Cursor) {
+	if err != nil || parcel.after != progress.sum {
 		return err
 	}
 	copied := keyspace.Import{Store: &m.hashed, State: &m.state.keys, Slots: in.Slots, Keys: progress.Keys, TakeID: m.takeID}
 	if err := copied.Apply(parcel.edits, !parcel.To.InJournal()); err != nil {
 		return err
 	}
-	progress.Cursor, progress.Keys = parcel.To, copied.Keys
+	progress.Cursor, progress.sum, progress.Keys = parcel.To, parcel.sum, copied.Keys
 	m.store.Set(progressKey(in.From), progress.append(nil))
 	if parcel.Released && parcel.IsWhole() {
 		m.adopt(in, parcel, copied.Keys)

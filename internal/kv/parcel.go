@@ -12,9 +12,11 @@ import (
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// Parcel is a piece of the slots that are moving. It takes a copy of them from one cursor to another.
+// Parcel is a piece of the slots that are moving. It continues the parcel with a given checksum, so its
+// own checksum stands for the whole copy so far.
 type Parcel struct {
-	From, To keyspace.Cursor
+	after, sum uint64
+	To         keyspace.Cursor
 	// Left is how many bytes of the journal lay after it.
 	Left int64
 	// Released says that the source had stopped serving the slots.
@@ -36,9 +38,9 @@ func (p *Parcel) IsWhole() bool { return p.To.InJournal() && p.Left == 0 }
 func (p *Parcel) Size() int { return len(p.encoded) }
 
 func (p *Parcel) encode() (encoded []byte, sum uint64) {
-	b := make([]byte, 0, len(p.edits)+len(p.From)+len(p.To)+8*binary.MaxVarintLen64)
+	b := make([]byte, 0, len(p.edits)+len(p.To)+9*binary.MaxVarintLen64)
 	b = wire.Append(b, uint64(p.level), uint64(p.Left), wire.Flags(p.Released), uint64(p.Clock), uint64(p.version), uint64(p.idFloor))
-	b = append(wire.AppendBytes(wire.AppendBytes(b, p.From), p.To), p.edits...)
+	b = append(wire.AppendBytes(wire.Append(b, p.after), p.To), p.edits...)
 	sum = xxhash.Sum64(b)
 	return binary.BigEndian.AppendUint64(b, sum), sum
 }
@@ -51,7 +53,7 @@ func decodeParcel(b []byte) (*Parcel, error) {
 	r := wire.NewReader(b[:end])
 	p := &Parcel{
 		level: level.Level(r.Uint()), Left: int64(r.Uint()), Released: r.Uint() == 1, Clock: int64(r.Uint()), version: int64(r.Uint()), idFloor: int64(r.Uint()),
-		From: r.Bytes(), To: r.Bytes(), edits: r.Rest(), encoded: b,
+		after: r.Uint(), sum: binary.BigEndian.Uint64(b[end:]), To: r.Bytes(), edits: r.Rest(), encoded: b,
 	}
 	if r.Failed() {
 		return nil, errSpoiltParcel
@@ -75,10 +77,12 @@ type MoveProgress struct {
 	// Bytes is how much the source has packed, and Keys how many the target holds.
 	Bytes, Keys int64
 
-	// The source stores each parcel's checksum, so that its replicas' running hashes differ if their data does.
-	sum   uint64
-	clock int64 // the source's, at the release
+	sum   uint64 // of the last parcel; zero before the first
+	clock int64  // the source's, at the release
 }
+
+// EndsWith reports whether a parcel was the last.
+func (p *MoveProgress) EndsWith(parcel *Parcel) bool { return p.sum == parcel.sum }
 
 func progressKey(source cluster.GroupID) []byte {
 	return binary.BigEndian.AppendUint16([]byte{keyspace.SpaceProgress}, uint16(source))

@@ -31,15 +31,15 @@ type ending struct {
 func (m *Mover) nextOfEnding() kv.Request {
 	if m.ending.isReady || m.move.Stage == kv.Released {
 		m.ending.isReady = false
-		return m.move.Release(m.receipt.Cursor, max(m.pace.window, largestParcel))
+		return m.move.Release(m.receipt.MoveProgress, max(m.pace.window, largestParcel))
 	}
-	return m.move.Pack(m.receipt.Cursor, m.pace.window)
+	return m.move.Pack(m.receipt.MoveProgress, m.pace.window)
 }
 
 // judgeEnding decides, after each transfer, whether to release the slots with the next.
 func (m *Mover) judgeEnding(t *transfer) {
 	e := &m.ending
-	if e.isReady = false; !t.parcel.IsWhole() || t.parcel.Released {
+	if e.isReady = false; !t.parcel.IsWhole() || t.parcel.Released || !m.receipt.EndsWith(t.parcel) {
 		return
 	}
 	if e.index == 0 {

@@ -54,8 +54,9 @@ type Mover struct {
 	pace     pace
 	ending   ending
 
-	progress progress
-	obstacle string // what last stood in the way
+	progress   progress
+	obstacle   string // what last stood in the way
+	isHopeless bool
 }
 
 // New returns a mover for a move that has begun.
@@ -86,6 +87,8 @@ func (m *Mover) Advance(now time.Duration, stage kv.MoveStage) {
 	case stage == kv.Aborted:
 		m.pipeline = nil
 		m.ask(m.move.To, m.move.Drop(), func(reply []byte) { m.isDropped = m.takeReceipt(reply) })
+	case stage == kv.Copying && m.isHopeless:
+		m.ask(m.move.From, m.move.Abort(m.obstacle), m.rest)
 	case stage == kv.Copying && now-m.progress.at > GiveUpAfter:
 		m.ask(m.move.From, m.move.Abort(fmt.Sprintf("it made no progress for %s: %s", GiveUpAfter, m.obstacle)), m.rest)
 	case stage == kv.Copying && m.host.InDispute():

@@ -2,6 +2,7 @@ package mover
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/kv"
@@ -26,11 +27,11 @@ func (m *Mover) fill() {
 		return
 	}
 	for size := m.pace.parcelSize(); m.pace.admit(m.now, len(m.pipeline), m.receipt.Cursor.InJournal()); {
-		pack := m.move.PackNext
 		if len(m.pipeline) == 0 {
-			pack = m.move.Pack
+			m.begin(m.move.Pack(m.receipt.MoveProgress, size))
+		} else {
+			m.begin(m.move.PackNext(m.receipt.Cursor, size))
 		}
-		m.begin(pack(m.receipt.Cursor, size))
 	}
 }
 
@@ -60,6 +61,7 @@ func (m *Mover) sendOn(t *transfer) (sent bool) {
 	parcel, err := kv.ReadParcel(t.pack.Reply)
 	if err != nil {
 		m.fail("group %d answered %v", m.move.From, err)
+		m.isHopeless = errors.Is(err, kv.ErrForeignCopy)
 		return false
 	}
 	t.parcel, t.deliver = parcel, m.host.Send(m.move.To, m.move.Deliver(parcel))
@@ -70,7 +72,7 @@ func (m *Mover) sendOn(t *transfer) (sent bool) {
 // settle reports whether the target has taken the oldest transfer's parcel.
 func (m *Mover) settle(t *transfer) bool {
 	switch {
-	case m.receipt.Adopted || bytes.Compare(m.receipt.Cursor, t.parcel.To) >= 0:
+	case m.receipt.Adopted || m.receipt.EndsWith(t.parcel) || bytes.Compare(m.receipt.Cursor, t.parcel.To) > 0:
 		m.pace.noteArrival(m.now-t.began, t.parcel.Size())
 		m.progress.note(t.parcel, m.now)
 		m.obstacle = "the slots change faster than they are sent"

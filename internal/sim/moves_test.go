@@ -149,8 +149,7 @@ func TestClientsHardlyNoticeAMove(t *testing.T) {
 	}
 }
 
-func TestAWrongLeadersCopyOfASlotIsNotAdopted(t *testing.T) {
-	m := newCalmMove(t, Link{Delay: time.Millisecond})
+func (m calmMove) spoilLeader() *Node {
 	leader := m.Leader(0)
 	leader.spoil(0, func(*kv.Machine) error { // past the machine, so that no running hash shows it
 		store, key := leader.process.machine(0).data.store, keyspace.ReadOfRecord([]byte(m.key+"7")).Key
@@ -158,6 +157,12 @@ func TestAWrongLeadersCopyOfASlotIsNotAdopted(t *testing.T) {
 		store.Set(key, []byte(strings.Replace(string(value), "xxx", "xyx", 1)))
 		return err
 	})
+	return leader
+}
+
+func TestAWrongLeadersCopyOfASlotIsNotAdopted(t *testing.T) {
+	m := newCalmMove(t, Link{Delay: time.Millisecond})
+	m.spoilLeader()
 	m.begin()
 	m.Run(mover.GiveUpAfter + SettleWithin)
 	if o := m.Ownership(0); m.Adopted > 0 || !strings.Contains(o.Failure, "differ") {
@@ -201,5 +206,18 @@ func TestAMoveToAGroupThatIsDownEndsOneWayOrTheOther(t *testing.T) {
 		if m.RunUntil(SettleWithin, m.AreOver); !m.AreOver() || (m.Adopted == 1) != (stage == kv.Released) || m.Leader(0).Ask("STRLEN", m.key+"7").Reply != ":10000\r\n" {
 			t.Errorf("at stage %d, %d moves finished and %d were aborted", stage, m.Adopted, m.Aborted)
 		}
+	}
+}
+
+// No hash of such a leader's is ever compared, so no dispute opens.
+func TestAWrongCopyOfASlotIsNotAdoptedOnceItsLeaderHasDied(t *testing.T) {
+	m := newCalmMove(t, Link{Delay: time.Millisecond})
+	leader := m.spoilLeader()
+	m.Run(time.Second - m.Now()%time.Second + 100*time.Millisecond)
+	m.begin()
+	m.Run(300 * time.Millisecond)
+	leader.Crash()
+	if m.RunUntil(SettleWithin, m.AreOver); m.Adopted > 0 || !strings.Contains(m.Ownership(0).Failure, "differ") {
+		t.Errorf("%d moves finished, and the source says %q", m.Adopted, m.Ownership(0).Failure)
 	}
 }

@@ -19,7 +19,7 @@ func (r recording) moveStep(name string) kv.Request {
 	must(r.T, err)
 	must(r.T, other.Advance(birth, 0))
 	var last kv.Result
-	for _, request := range []kv.Request{r.prepare("SET {m}back 1 EX 1000"), beginBack, back.Release(nil, kv.MaxParcel)} {
+	for _, request := range []kv.Request{r.prepare("SET {m}back 1 EX 1000"), beginBack, back.Release(kv.MoveProgress{}, kv.MaxParcel)} {
 		request.ID = kv.InternalID(birth, 3, 1)
 		last, err = other.Apply(&request)
 		must(r.T, err)
@@ -27,7 +27,7 @@ func (r recording) moveStep(name string) kv.Request {
 	parcel, err := kv.ReadParcel(last.Reply)
 	must(r.T, err)
 	return map[string]kv.Request{
-		"BEGIN": begin, "PACK": out.Pack(nil, 1000), "NEXT": out.PackNext(nil, kv.MaxParcel), "RELEASE": out.Release(nil, kv.MaxParcel), "FORGET": out.Forget(1),
+		"BEGIN": begin, "PACK": out.Pack(kv.MoveProgress{}, 1000), "NEXT": out.PackNext(nil, kv.MaxParcel), "RELEASE": out.Release(kv.MoveProgress{}, kv.MaxParcel), "FORGET": out.Forget(1),
 		"OPEN": back.Open(), "DELIVER": back.Deliver(parcel),
 	}[name]
 }
