@@ -20,7 +20,7 @@ So an added group is exactly a group whose founders lag or have lost their disks
 
 - The token changes when a peer shows that another process has run under the node's name, since that one may have been a member.
 - A node that knows its disk to have been rolled back distrusts all its replicas until it restarts. Three such nodes could found nothing, so a replica that is made after the discovery is exempt.
-- A census starts again when the node learns of a group, because it passed over that group's lists until then. No test stages this.
+- A census starts again when the node learns of a group, because it passed over that group's lists until then. Only a unit test holds this.
 
 The price is that a group is stillborn if most of its founders restart in the second between the survey and the record. Its ID is then spent.
 
@@ -53,6 +53,8 @@ Six real nodes with 12 groups shared two busy cores with a checked load. Each fi
 | `remove-group`, with 1,365 nearly empty slots | 8.0 s: a second for each of eight heirs, one after another |
 
 No request failed, and no other group changed its leader.
+
+In the simulator, cases 100 to 259 of the schedules of faults pass. They opened 795 groups, removed 356 and abandoned 196. Three planted defects first survived, each because another rule hid it in the staged case.
 
 ## What is left
 

@@ -37,7 +37,7 @@ An origin looks up the group for each attempt, and never changes a request's ID.
 | Flush again | A key that was seen to be gone, and was set again, would vanish a second time within one command. |
 | Flush only the missed slots | It needs a count of keys for each slot, which every write would pay for. |
 | First tell every group to release nothing for three seconds | It needs a timer in the replicated data, and doubles the cost of every flush. |
-| Answer `UNKNOWN`, as for any partial flush | **Chosen.** It is the one error that a move can cause. |
+| Answer `UNKNOWN`, as for any partial flush | **Chosen.** It is the one error that a move can cause. With slots moving all the time, the simulator gave it to 40 of 1,392 flushes. |
 
 ## Blocked readers and subscribers
 
