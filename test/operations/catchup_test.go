@@ -89,8 +89,13 @@ func catchUpFromTheArchive(t *testing.T, binary string, restartLeader bool) {
 	watchCatchUp(t, c, b, leader, away)
 
 	must(t, away.WaitReady(t.Context()))
+	group := nodeStatus(t, leader).Groups[0]
+	if group.Leader != leader.Name {
+		history, _ := look(t, c, "history")
+		t.Fatalf("%s lost the lead while %s caught up:\n%s", leader.Name, away.Name, history)
+	}
 	// It may lack the last three seconds' writes, but not all that were made while it caught up.
-	if lacks := nodeStatus(t, leader).Groups[0].Followers[3]; lacks.Node != away.Name || lacks.LagBytes > 10<<20 {
+	if lacks := group.Followers[3]; lacks.Node != away.Name || lacks.LagBytes > 10<<20 {
 		t.Errorf("the node says that it is ready, and its leader says %+v", lacks)
 	}
 	eventually(t, func() error { return keepsUp(t, c, away) })
