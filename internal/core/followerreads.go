@@ -22,29 +22,14 @@ import (
 //
 // Times decide only when a read is passed on to the leader instead. See journal/follower-reads.md.
 
-const (
-	// defaultBusyReads is the rate of reads, a second, from which a follower serves them.
-	// Below it too few share a round to pay for looking at every write's keys.
-	defaultBusyReads = 2000
-	rateWindow       = 100 * time.Millisecond
-
-	// restPerMiss is how many reads go straight to the leader for each that had to be passed on.
-	// So too few are delayed by a slow follower to move the 99th percentile.
-	restPerMiss = 256
-)
-
 // followerReads is the reads that a replica has taken from its node's clients while it follows.
 type followerReads struct {
 	gathering *readRound
 	rounds    []*readRound // that have been asked about, oldest first
 	askedAt   time.Duration
 	ahead     unapplied
-
-	counted              int // reads since countedFrom
-	countedFrom          time.Duration
-	busyUntil, wideUntil time.Duration
-	restFor              int // reads, but only until restUntil
-	restUntil            time.Duration
+	wideUntil time.Duration // see widenIfLate
+	load      readLoad
 }
 
 // readRound is the reads that share a question.
@@ -76,30 +61,19 @@ func (r *readRound) detour() time.Duration { return 2 * withSlack(r.RoundTrip) }
 
 // takeRead reports whether this replica sees to a request, so that its origin must not send it to the leader.
 func (g *group) takeRead(r *request) bool {
-	if r.offeredHere || r.Write {
+	if r.offeredHere || g.Guard.Leads() {
 		return r.follower == g
 	}
 	r.offeredHere = true
 	f, now := &g.following, g.core.node.Now()
-	if g.Guard.Leads() || !r.SuitsFollower() || !f.countRead(now, cmp.Or(g.core.config.BusyReads, defaultBusyReads)) || !g.openRound() {
+	f.load.checkTimed(now)
+	busy := !r.Write && r.SuitsFollower() && f.load.countRead(now, cmp.Or(g.core.config.BusyReads, defaultBusyReads))
+	if !busy || f.load.rests(now, g.Last().Index) || !g.openRound() {
+		f.load.time(r)
 		return false
 	}
 	r.follower, f.gathering.waiting = g.markDirty(), append(f.gathering.waiting, followerRead{request: r})
 	return true
-}
-
-// countRead reports whether reads are frequent enough to be served here, and have not lately had to be passed on.
-func (f *followerReads) countRead(now time.Duration, busyRate int) bool {
-	if now-f.countedFrom > rateWindow {
-		f.counted, f.countedFrom = 0, now
-	}
-	if f.counted++; time.Duration(f.counted)*time.Second >= time.Duration(busyRate)*rateWindow {
-		f.busyUntil = now + 3*rateWindow
-	}
-	if f.restFor = max(0, f.restFor-1); now >= f.restUntil {
-		f.restFor = 0
-	}
-	return now < f.busyUntil && f.restFor == 0
 }
 
 // fitToRead reports whether this replica's data may be given to clients. Programs below the fourth level answer no question.
@@ -109,20 +83,25 @@ func (g *group) fitToRead() bool {
 
 // openRound reports whether there is a round for reads to join.
 func (g *group) openRound() bool {
-	f := &g.following
-	if f.gathering == nil && g.fitToRead() {
-		if poll, ok := g.Guard.PlanFollowerPoll(g.core.losesPackets); ok && g.keepsUp(poll.RoundTrip) {
-			f.gathering = &readRound{FollowerPoll: poll}
-		}
+	f, node := &g.following, g.core.node
+	if f.gathering != nil || !g.fitToRead() {
+		return f.gathering != nil
+	}
+	// On a link that is lossy or slow, a read that is forwarded has the shorter tail. It depends on no append.
+	anyLink := f.load.sparesLeader(node.Now())
+	poll, ok := g.Guard.PlanFollowerPoll(func(p *guard.Peer) bool {
+		return anyLink || p.RoundTrip() < node.Timing.Heartbeat && !g.core.losesPackets(p.ID)
+	})
+	if ok && g.keepsUp(poll.RoundTrip) {
+		f.gathering = &readRound{FollowerPoll: poll}
 	}
 	return f.gathering != nil
 }
 
-// keepsUp reports whether the log lacks no known commit, and the state machine's queue
-// is shorter than the round trip that a read saves by staying here.
+// keepsUp reports whether the state machine's queue is shorter than the time that a read saves by staying here.
 func (g *group) keepsUp(roundTrip time.Duration) bool {
-	running := g.apply.running
-	return g.GroupCommit() <= g.Last().Index && (len(running) == 0 || g.core.node.Awake()-running[0].at < withSlack(roundTrip))
+	node, running := g.core.node, g.apply.running
+	return len(running) == 0 || node.Awake()-running[0].at < withSlack(roundTrip)+g.following.load.grace(node.Now())
 }
 
 // losesPackets reports whether the direct link to a node loses enough to show in the 99th percentile.
@@ -138,11 +117,12 @@ func (g *group) advanceRounds() (pending bool) {
 	if f.gathering == nil && len(f.rounds) == 0 {
 		return false
 	}
+	grace := f.load.grace(g.core.node.Now())
 	f.rounds = slices.DeleteFunc(f.rounds, func(r *readRound) bool {
-		if due := g.advance(r, &askAgain); g.core.node.Now() >= due {
+		if due := g.advance(r, &askAgain); due == 0 || g.core.node.Now() >= due+grace {
 			g.abandon(r)
 		} else if len(r.waiting)+len(r.running) > 0 {
-			g.core.node.WakeBy(due)
+			g.core.node.WakeBy(due + grace)
 			return false
 		}
 		return true
@@ -153,7 +133,7 @@ func (g *group) advanceRounds() (pending bool) {
 	return f.gathering != nil || len(f.rounds) > 0
 }
 
-// advance returns the time at which the round's reads must be passed on, unless it has moved by then.
+// advance returns the time at which the round's reads must be passed on, unless it has moved by then. Zero means at once.
 // It sets askAgain if the round needs another question, which serves it as well as its own.
 func (g *group) advance(r *readRound, askAgain *bool) (due time.Duration) {
 	node := g.core.node
@@ -232,6 +212,7 @@ func (g *group) holdsRead(r *request) bool { return r.waiter != nil && r.followe
 
 // abandon passes on all of a round's reads. One that is running is answered by whichever replica is first.
 func (g *group) abandon(r *readRound) {
+	g.following.load.lacked = r.end.Index
 	for _, read := range r.waiting {
 		g.passOn(read.request)
 	}
@@ -245,9 +226,10 @@ func (g *group) passOn(r *request) {
 	if r == nil || !g.holdsRead(r) {
 		return
 	}
-	c, f := g.core, &g.following
+	c := g.core
 	c.counters.ReadsPassedOn++
-	r.follower, f.restFor, f.restUntil = nil, f.restFor+restPerMiss, c.node.Now()+c.node.Timing.Patience
+	r.follower = nil
+	g.following.load.missed(c.node.Now())
 	c.Origin.dispatch(r)
 }
 

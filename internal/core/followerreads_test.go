@@ -267,6 +267,21 @@ func TestOnlyABusyFollowerServesReads(t *testing.T) {
 	}
 }
 
+// An overloaded leader answers late, and its sockets drop packets. More reads would keep it so.
+func TestAFollowerWithManyReadsKeepsThemFromAStrainedLeader(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 20 * time.Millisecond} {
+		c := readingCluster(t, sim.Options{})
+		for _, n := range c.Nodes()[1:] {
+			c.SetLink(1, n.ID, sim.Link{Delay: delay, Loss: 0.1})
+		}
+		c.Run(3 * time.Second)
+		reads := len(readOften(t, c, c.Node(2), 10_000, time.Second))
+		if here := int(readCounters(c.Node(2)).FollowerReads); delay == time.Millisecond && here > 0 || delay > time.Millisecond && here < reads/2 {
+			t.Errorf("with the leader %v away, n2 served %d of %d reads", delay, here, reads)
+		}
+	}
+}
+
 func TestASlowFollowerDelaysFewReadsAndThoseBriefly(t *testing.T) {
 	slowDisk := func(change func(*sim.Disk)) func(*sim.Cluster) {
 		return func(c *sim.Cluster) {

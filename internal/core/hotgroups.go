@@ -54,11 +54,14 @@ func (c *Core) HotGroups() map[cluster.GroupID]HotGroup { return c.hot.published
 
 func (h *hotGroups) tick() {
 	now := h.node.Now()
-	if elapsed := now - h.measuredAt; elapsed >= h.node.Timing.Timeout {
-		for _, g := range h.Replicas.held {
-			h.judge(g, int(float64(g.leader.requests)/elapsed.Seconds()))
+	// The rate is over an election timeout. A surge need not wait for the end of one to be counted.
+	spanEnds := now-h.measuredAt >= h.node.Timing.Timeout
+	for _, g := range h.Replicas.held {
+		if h.judge(g, int(float64(g.leader.requests)/max(now-h.measuredAt, h.node.Timing.Timeout).Seconds())); spanEnds {
 			g.leader.requests = 0
 		}
+	}
+	if spanEnds {
 		h.measuredAt = now
 	}
 	maps.DeleteFunc(h.news, func(_ cluster.GroupID, news heatNews) bool { return now-news.heardAt > believeHeatFor })

@@ -20,15 +20,15 @@ type FollowerPoll struct {
 }
 
 // PlanFollowerPoll chooses the nearest majority. It reports false unless this replica is trusted,
-// and has quick links that lose nothing, to its leader and to enough voters that follow the same one.
-func (g *Group) PlanFollowerPoll(loses func(cluster.NodeID) bool) (poll FollowerPoll, ok bool) {
+// and has links that suit to its leader and to enough voters that follow the same one.
+func (g *Group) PlanFollowerPoll(suits func(*Peer) bool) (poll FollowerPoll, ok bool) {
 	leader, term := g.member(g.following.Leader), g.Upholds()
-	if leader == nil || term == 0 || !leader.takesPolls() || loses(leader.ID) || g.leadsTo(leader) != term {
+	if leader == nil || term == 0 || !leader.takesPolls() || !suits(leader.Peer) || g.leadsTo(leader) != term {
 		return poll, false
 	}
 	voters := make([]*member, 0, 2*cluster.MaxReplicas)
 	for _, m := range g.others {
-		if m != leader && g.members.IsVoter(m.ID) && m.Trust.Trusted() && m.Follows.Term == term && m.takesPolls() && !loses(m.ID) {
+		if m != leader && g.members.IsVoter(m.ID) && m.Trust.Trusted() && m.Follows.Term == term && m.takesPolls() && suits(m.Peer) {
 			voters = append(voters, m)
 		}
 	}
@@ -40,5 +40,5 @@ func (g *Group) PlanFollowerPoll(loses func(cluster.NodeID) bool) (poll Follower
 		}
 		poll.Voters, poll.RoundTrip, voters = append(poll.Voters, voters[0].ID), max(poll.RoundTrip, voters[0].roundTrip), voters[1:]
 	}
-	return poll, poll.RoundTrip < g.node.Timing.Heartbeat
+	return poll, true
 }

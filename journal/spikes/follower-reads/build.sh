@@ -3,9 +3,9 @@
 set -e
 go build -o bin/ ./cmd/holdfast-lab
 go -C bench/referee build -o "$PWD/bin/" ./cmd/referee
-sed 's/defaultBusyReads = .*/defaultBusyReads = 1 << 30/' internal/core/followerreads.go >bin/no-reads.txt
+sed 's/defaultBusyReads = .*/defaultBusyReads = 1 << 30/' internal/core/readload.go >bin/no-reads.txt
 sed 's/defaultHotRate = .*/defaultHotRate = 1 << 30/' internal/core/hotgroups.go >bin/no-spread.txt
-no_reads='"internal/core/followerreads.go": "bin/no-reads.txt"'
+no_reads='"internal/core/readload.go": "bin/no-reads.txt"'
 no_spread='"internal/core/hotgroups.go": "bin/no-spread.txt"'
 variant() {
 	echo "{\"Replace\": {$2}}" >"bin/$1.json"

@@ -1,0 +1,98 @@
+package core
+
+import "time"
+
+// This decides whether a follower should serve its clients' reads, or whether the leader would be quicker. No answer depends on it.
+
+const (
+	// defaultBusyReads is the rate of reads, a second, from which a follower serves them.
+	// Below it too few share a round to pay for looking at every write's keys.
+	defaultBusyReads = 2000
+	// heavyReads is the rate from which one follower's reads could overload a leader.
+	heavyReads = 5000
+	rateWindow = 100 * time.Millisecond
+
+	// restPerMiss is how many reads go straight to the leader for each that had to be passed on.
+	// So too few are delayed by a slow follower to move the 99th percentile.
+	restPerMiss = 256
+
+	// A leader is strained if its answers take longer than this. Its appends are then late, and its
+	// links look slow and lossy. To send it more reads for those reasons would keep it so.
+	strainedAnswer = 10 * time.Millisecond
+)
+
+// readLoad is what a follower has measured of its clients' requests to one group.
+type readLoad struct {
+	counted               int // reads since countedFrom
+	countedFrom           time.Duration
+	busyUntil, heavyUntil time.Duration
+
+	timed         *request      // one that the leader is to answer
+	leaderTakes   time.Duration // smoothed
+	strainedUntil time.Duration
+
+	// Until restUntil, so many reads go to the leader, and all do while the log ends before an index.
+	restFor   int
+	lacked    uint64
+	restUntil time.Duration
+}
+
+// countRead reports whether reads are frequent enough to be served here.
+func (l *readLoad) countRead(now time.Duration, busyRate int) bool {
+	if now-l.countedFrom > rateWindow {
+		l.counted, l.countedFrom = 0, now
+	}
+	l.counted, l.restFor = l.counted+1, max(0, l.restFor-1)
+	rate := l.counted * int(time.Second/rateWindow)
+	if rate >= busyRate {
+		l.busyUntil = now + 3*rateWindow
+	}
+	if rate >= heavyReads {
+		l.heavyUntil = now + 3*rateWindow
+	}
+	return now < l.busyUntil
+}
+
+// time offers a request that goes to the leader.
+func (l *readLoad) time(r *request) {
+	if l.timed == nil && r.arrived < l.heavyUntil && len(r.Body) < largeBytes {
+		l.timed = r
+	}
+}
+
+// checkTimed is called for every new request. Under a heavy load that is often enough to see when the timed one ends.
+func (l *readLoad) checkTimed(now time.Duration) {
+	if now >= l.heavyUntil {
+		l.timed, l.leaderTakes = nil, 0
+	}
+	if l.timed == nil || l.timed.waiter != nil && now-l.timed.arrived < rateWindow {
+		return
+	}
+	l.leaderTakes += (now - l.timed.arrived - l.leaderTakes) / 8
+	if l.timed = nil; l.leaderTakes > strainedAnswer {
+		l.strainedUntil = now + time.Second
+	}
+}
+
+// sparesLeader reports whether reads stay here although they may be a little late, because they are many and the leader is strained.
+func (l *readLoad) sparesLeader(now time.Duration) bool { return now < l.strainedUntil }
+
+// grace is how much longer they may then wait.
+func (l *readLoad) grace(now time.Duration) time.Duration {
+	if !l.sparesLeader(now) {
+		return 0
+	}
+	return 2 * max(l.leaderTakes, strainedAnswer)
+}
+
+// missed takes a read that had to be passed on.
+func (l *readLoad) missed(now time.Duration) {
+	if now >= l.restUntil {
+		l.restFor = 0
+	}
+	l.restFor, l.restUntil = l.restFor+restPerMiss, now+time.Second
+}
+
+func (l *readLoad) rests(now time.Duration, lastIndex uint64) bool {
+	return now < l.restUntil && (lastIndex < l.lacked || l.restFor > 0 && !l.sparesLeader(now))
+}
