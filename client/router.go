@@ -144,6 +144,7 @@ func (r *router) followSlotMap(ctx context.Context) {
 	for ctx.Err() == nil {
 		pause := refreshEvery
 		asked := r.pick(rand.N(cluster.Slots))
+		//lint:ignore SA1019 CLUSTER SHARDS has no place for the nodes that share a hot group.
 		if slots, err := asked.redis.ClusterSlots(ctx).Result(); err == nil {
 			r.adopt(slots)
 			r.findSecondNode(ctx, asked)

@@ -1,5 +1,7 @@
 package guard
 
+import "slices"
+
 // Fullness says what a disk has no more room for. Each degree includes those before it.
 type Fullness uint8
 
@@ -47,6 +49,8 @@ func (v *view) OutOfSpace(limit Fullness) bool {
 	full := func(m *member) bool { return m.Fullness() >= limit }
 	moving := func(m *member) bool { return m.TwoWay() && v.raft.Stuck(m.ID) < 2*v.node.Timing.Patience }
 	switch {
+	case v.node.fullness < limit && !slices.ContainsFunc(v.others, full):
+		return false // every write asks, so the usual answer counts no majority
 	case v.node.fullness >= limit || !v.majority(func(m *member) bool { return !full(m) }):
 		return true
 	case v.majority(func(m *member) bool { return moving(m) && !full(m) }):

@@ -86,6 +86,7 @@ def lab_report(work, hot=False):
             f'{load["attempt_errors"] or ""} {[m[:40] for m in r["missed"] or []][:3]} {complaints(work)}')
     if hot:
         line += f' hot99={max((g["faulted"] for g in load["groups"]), key=lambda s: s["count"])["p99_ms"]}'
+        line += f' r50={load["reads"]["p50_ms"]} p99s=' + ','.join(f'{m["p99_ms"] or -1:.0f}' for m in load['timeline'])
     return line
 
 
