@@ -11,15 +11,15 @@ import (
 // Measures is what a *node.Node tells only those who have the right.
 type Measures interface {
 	NotableKeys() node.NotableKeys
-	SlotFigures() node.SlotFigures
+	SlotFigures(recent bool) node.SlotFigures
 }
 
 func (h *handler) notableKeys(w http.ResponseWriter, _ *http.Request) {
 	writePrivately(w, h.Measures.NotableKeys())
 }
 
-func (h *handler) slotFigures(w http.ResponseWriter, _ *http.Request) {
-	writePrivately(w, h.Measures.SlotFigures())
+func (h *handler) slotFigures(w http.ResponseWriter, r *http.Request) {
+	writePrivately(w, h.Measures.SlotFigures(r.URL.Query().Get("recent") == "true"))
 }
 
 func writePrivately(w http.ResponseWriter, report any) {

@@ -36,6 +36,7 @@ type Commands struct {
 	MoveLeader moveLeaderCommand `cmd:"" group:"Change a cluster" help:"Make a given node the leader of a group."`
 	MoveSlots  moveSlotsCommand  `cmd:"" group:"Change a cluster" help:"Move slots, with all their keys, to another group."`
 	Balance    balanceCommand    `cmd:"" group:"Change a cluster" help:"Spread the leaders evenly over the nodes and zones."`
+	Rebalance  rebalanceCommand  `cmd:"" group:"Change a cluster" help:"Plan, and on request carry out, moves of slots that even out load and size."`
 	Hold       holdCommand       `cmd:"" group:"Change a cluster" help:"Suspend healing for a node, a zone or the whole cluster."`
 	Keep       keepCommand       `cmd:"" group:"Change a cluster" help:"Settle a dispute: name the copy of a group's data that is right."`
 

@@ -26,15 +26,12 @@ func (*moveSlotsCommand) Help() string {
 }
 
 func (c *moveSlotsCommand) order() (order moves.Order, err error) {
-	const megabyte = 1e6
-	order = moves.Order{Slots: new(cluster.SlotSet), Rate: moves.DefaultRate}
+	order = moves.Order{Slots: new(cluster.SlotSet)}
 	switch {
 	case c.Slots == "" && len(c.Key) == 0:
 		return order, errors.New("name some slots, such as 0-99,512, or give --key")
 	case c.Abort == (c.To != nil):
 		return order, errors.New("give either --to with a group's number, or --abort")
-	case c.Rate != nil && *c.Rate != 0 && !(*c.Rate >= node.LeastMoveRate/megabyte && *c.Rate <= node.MostMoveRate/megabyte):
-		return order, fmt.Errorf("--rate must be 0, or from %.1f to %.0f megabytes a second", node.LeastMoveRate/megabyte, node.MostMoveRate/megabyte)
 	case c.Slots != "":
 		if order.Slots, err = cluster.ParseSlots(c.Slots); err != nil {
 			return order, err
@@ -44,10 +41,20 @@ func (c *moveSlotsCommand) order() (order moves.Order, err error) {
 		slot := cluster.Slot([]byte(key))
 		order.Slots.Add(slot, slot)
 	}
-	if c.Rate != nil {
-		order.Rate = int64(*c.Rate * megabyte)
+	order.Rate, err = moveRate(c.Rate)
+	return order, err
+}
+
+// moveRate turns the flag --rate, which may be absent, into bytes a second.
+func moveRate(megabytes *float64) (int64, error) {
+	const megabyte = 1e6
+	switch {
+	case megabytes == nil:
+		return moves.DefaultRate, nil
+	case *megabytes != 0 && !(*megabytes >= node.LeastMoveRate/megabyte && *megabytes <= node.MostMoveRate/megabyte):
+		return 0, fmt.Errorf("--rate must be 0, or from %.1f to %.0f megabytes a second", node.LeastMoveRate/megabyte, node.MostMoveRate/megabyte)
 	}
-	return order, nil
+	return int64(*megabytes * megabyte), nil
 }
 
 func (c *moveSlotsCommand) Run(ctx context.Context) error {

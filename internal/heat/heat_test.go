@@ -65,7 +65,7 @@ func TestAHeavyLoadIsSampledAtABoundedCost(t *testing.T) {
 	near(t, "the hottest key's writes", tracker.HotKeys()[0].Writes, rate/5, 0.2)
 	near(t, "the hottest slot's writes", tracker.HotSlots()[0].Writes, rate/5, 0.2)
 	sum := 0.0
-	for _, load := range tracker.SustainedLoads() {
+	for _, load := range tracker.SlotLoads(false) {
 		sum += load.Total()
 	}
 	near(t, "the sum over the slots", sum, rate, 0.001)
@@ -84,7 +84,7 @@ func TestABurstSoonLeavesTheRecentLoadAndHardlyMovesTheSustained(t *testing.T) {
 	run(900, 100)
 	run(10, 500)
 	near(t, "the recent load in a burst", tracker.HotSlots()[0].Reads, 450, 0.05)
-	near(t, "the sustained load", tracker.SustainedLoads()[0].Reads, 113, 0.05)
+	near(t, "the sustained load", tracker.SlotLoads(false)[0].Reads, 113, 0.05)
 	run(30, 100)
 	near(t, "the recent load after it", tracker.HotSlots()[0].Reads, 100, 0.05)
 	if run(7200, 0); len(tracker.slots)+len(tracker.keys) > 0 || tracker.Served(0).Total() != 0 {

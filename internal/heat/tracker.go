@@ -208,12 +208,16 @@ func (t *Tracker) Example(slot int) Name {
 	return ""
 }
 
-// SustainedLoads returns the sustained load of each slot that has any, in order.
-func (t *Tracker) SustainedLoads() (loads []SlotLoad) {
+// SlotLoads returns the recent or else the sustained load of each slot that has any, in order.
+func (t *Tracker) SlotLoads(recent bool) (loads []SlotLoad) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for slot, counts := range t.slots {
-		loads = append(loads, SlotLoad{int(slot), counts.sustained.times(1 / t.sustainedSeconds)})
+		load := counts.sustained.times(1 / t.sustainedSeconds)
+		if recent {
+			load = counts.recent.times(1 / t.recentSeconds)
+		}
+		loads = append(loads, SlotLoad{int(slot), load})
 	}
 	slices.SortFunc(loads, func(a, b SlotLoad) int { return cmp.Compare(a.Slot, b.Slot) })
 	return loads

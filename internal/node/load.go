@@ -50,7 +50,6 @@ type NotableKeys struct {
 
 // SlotFigures is all that one node has measured of each slot, for a plan to be made from.
 type SlotFigures struct {
-	// Loads are sustained ones.
 	Loads []heat.SlotLoad `json:"loads"`
 	// Sizes has an element for each group that the node leads and has measured.
 	Sizes map[int][]heat.SlotSize `json:"sizes"`
@@ -195,9 +194,9 @@ func (n *Node) NotableKeys() NotableKeys {
 	return keys
 }
 
-// SlotFigures returns the node's.
-func (n *Node) SlotFigures() SlotFigures {
-	figures := SlotFigures{Loads: n.load.tracker.SustainedLoads(), Sizes: map[int][]heat.SlotSize{}}
+// SlotFigures returns the node's, with the recent loads or the sustained ones.
+func (n *Node) SlotFigures(recent bool) SlotFigures {
+	figures := SlotFigures{Loads: n.load.tracker.SlotLoads(recent), Sizes: map[int][]heat.SlotSize{}}
 	for g, measured := range n.load.sizes.Range {
 		figures.Sizes[int(g.(cluster.GroupID))] = measured.(*measurement).Slots
 	}

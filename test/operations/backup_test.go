@@ -38,9 +38,11 @@ func fill(t *testing.T, c *lab.Cluster) {
 }
 
 // contents returns every key but the counters, with its value and deadline.
-func contents(t *testing.T, c *lab.Cluster) map[string]string {
+func contents(t *testing.T, c *lab.Cluster) map[string]string { return contentsOf(t, c, "") }
+
+func contentsOf(t *testing.T, c *lab.Cluster, pattern string) map[string]string {
 	connection, all := plainClient(t, c), map[string]string{}
-	keys := connection.Scan(t.Context(), 0, "", 1000).Iterator()
+	keys := connection.Scan(t.Context(), 0, pattern, 1000).Iterator()
 	for key := range keys.Vals(t.Context()) {
 		read := "GET"
 		if strings.HasPrefix(key, "counter:") {

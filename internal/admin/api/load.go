@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -79,8 +80,8 @@ func (c *Client) NotableKeys(ctx context.Context, nodes []cluster.Node) (all nod
 
 // SlotFigures returns, by name, what each node has measured of the slots, or why it did not answer.
 // It fails if a node denies access.
-func (c *Client) SlotFigures(ctx context.Context, nodes []cluster.Node) (map[string]node.SlotFigures, map[string]string, error) {
-	return gather[node.SlotFigures](ctx, c, nodes, "/load")
+func (c *Client) SlotFigures(ctx context.Context, nodes []cluster.Node, recent bool) (map[string]node.SlotFigures, map[string]string, error) {
+	return gather[node.SlotFigures](ctx, c, nodes, fmt.Sprint("/load?recent=", recent))
 }
 
 // gather asks every node for a report that needs the password.

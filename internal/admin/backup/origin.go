@@ -24,7 +24,7 @@ func (o *origin) recall(earlier map[int]receipt, survey *api.Survey) error {
 	confirmed := len(earlier) == 0
 	for group, r := range earlier {
 		o.births[group] = r.Birth
-		confirmed = confirmed || survey.Groups[group].Led && survey.Groups[group].Birth == r.Birth
+		confirmed = confirmed || survey.Group(group).Led && survey.Group(group).Birth == r.Birth
 	}
 	if err := o.check(survey); err != nil || confirmed {
 		return err
@@ -39,7 +39,8 @@ func (o *origin) check(survey *api.Survey) error {
 	if survey == o.passed {
 		return nil
 	}
-	for group, g := range survey.Groups {
+	for _, g := range survey.Groups {
+		group := g.ID
 		if !g.Led || g.Birth == 0 {
 			continue
 		}

@@ -32,7 +32,7 @@ func (r *report) hotGroups() {
 		if i := slices.IndexFunc(hottest, func(hot node.HotSlot) bool { return hot.Group == g.ID }); i >= 0 && hottest[i].Total() >= dominantShare*rate {
 			cause = fmt.Sprintf(", and slot %d has %.0f%% of its load", hottest[i].Slot, 100*min(1, hottest[i].Total()/rate))
 		}
-		r.add("hot-group", "group %d is hot: it takes %.0f commands a second where the others average %.0f%s; see `holdfast status --keys`",
+		r.add("hot-group", "group %d is hot: it takes %.0f commands a second where the others average %.0f%s; see `holdfast status --keys` and `holdfast rebalance`",
 			g.ID, rate, max(0, total-rate)/others, cause)
 	}
 }

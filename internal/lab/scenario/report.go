@@ -37,6 +37,8 @@ type Report struct {
 	CatchUp load.Latency `json:"catch_up_ms,omitempty"`
 	// Reshuffles counts the drains and adds that were finished.
 	Reshuffles int `json:"reshuffles,omitempty"`
+	// Commands has those of the scenario that were begun.
+	Commands []CommandRun `json:"commands,omitempty"`
 	// Rides is nil unless the scenario has any.
 	Rides *rides.Result `json:"rides,omitempty"`
 
@@ -96,6 +98,7 @@ func (r *Report) Print(p *Printer) {
 	if r.CatchUp > 0 {
 		p.row("caught up", "%s after the last fault, under load", r.CatchUp)
 	}
+	r.printCommands(p)
 	r.printLeaders(p)
 	r.printCosts(p)
 	r.printRides(p)

@@ -125,6 +125,7 @@ func (t *trial) prepare(ctx context.Context) error {
 
 // loadAndHarm returns once the load has ended and every fault has been healed.
 func (t *trial) loadAndHarm(ctx context.Context) (errFaults error) {
+	var errCommands error
 	var running sync.WaitGroup
 	t.report.measure(ctx, t.clients, t.Pace, t.out, func(loading context.Context) {
 		d := &director{cluster: t.cluster, clients: t.clients, out: t.out, start: time.Now()}
@@ -135,6 +136,7 @@ func (t *trial) loadAndHarm(ctx context.Context) (errFaults error) {
 		})
 		running.Go(func() { t.markExpiry(loading) })
 		running.Go(func() { t.runTown(ctx) })
+		running.Go(func() { errCommands = t.runCommands(loading) })
 		if t.Reshuffle {
 			running.Go(func() { t.reshuffle(loading) })
 		}
@@ -145,7 +147,7 @@ func (t *trial) loadAndHarm(ctx context.Context) (errFaults error) {
 		t.report.Usage.MicrosPerOp = t.report.Usage.NodeCores * 1e6 / goodput
 	}
 	running.Wait()
-	return errFaults
+	return errors.Join(errFaults, errCommands)
 }
 
 // measure runs the load and watches the leaders. It calls meanwhile with a

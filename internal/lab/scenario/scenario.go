@@ -41,6 +41,7 @@ type Scenario struct {
 	Chaos bool
 	// Reshuffle keeps draining nodes and adding them back.
 	Reshuffle bool
+	Commands  []Command
 	Pass      Marks
 	// Control names the files of controls/ whose edits must make the scenario fail.
 	Control []string
@@ -110,6 +111,9 @@ func (s *Scenario) Stretch(duration time.Duration) {
 	}
 	for i := range s.Pace.Surges {
 		scale(&s.Pace.Surges[i].At, &s.Pace.Surges[i].For)
+	}
+	for i := range s.Commands {
+		scale(&s.Commands[i].At, new(time.Duration))
 	}
 	s.Pace.Duration = duration
 }

@@ -1,0 +1,27 @@
+# Planning where slots and hot groups go
+
+2027-01-08. Current. A model wrote this, and no second reader has checked it.
+
+## The problem
+
+On 600 nodes the hottest group took 18 times the median's load. Slots can now move and groups can be added, but somebody must choose which. PD's hot-spot balancer is known to have oscillated, and
+promise 5 forbids moving a sound leader unasked. So the planner is a pure function that runs only in a command. [rebalancing.md](../docs/rebalancing.md) has its rules.
+
+## Choices
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| What moves when a city is hot? | Its neighbours. They change slowly, so their move ends soon, and the city is never paused for a handover of its own. | The city, to a new group. Its journal grows as fast as it is sent. |
+| What stops oscillation? | A gap: nothing moves inside 0.6 to 1.25 of the mean, and what is outside is brought near 1. | An hour's rest for each moved slot. That needs stored times, and only slows an oscillation down. |
+| How is a dedicated group known? | It has one slot. The planner leaves every other group at least two. | A mark in the catalog: one more thing to store, and to disagree with the slots. |
+| When is it given back? | When the operator says so. | When it has cooled. A plan at night would then undo the day's. |
+| Load against size | One weight that adds their shares, and a share for the count of slots, which stands for cities to come. | Two balances in turn, of which each undoes the other. The price is that a group may have 2.5 times the mean of one if it has none of the other. |
+| Two hot groups on a machine | A follower leaves, whichever group's it is. A leader moves only if both lead there. | Moving the cooler group's replica always, which would often be its leader. |
+
+Each transfer lowers the sum of the squares of the weights, so planning ends. Only the difference between the first and the last state is carried out, so no slot moves twice.
+Slots are taken from the end of a group's, so that 12 groups become 24 by fewer than twenty moves, and `CLUSTER SLOTS` stays short.
+
+## A wrong guess
+
+The first demonstration stored 1.8 million keys just before its load. That made up nine tenths of the five-minute average, so the plan spread the bulk load evenly and passed over the hot city,
+which had 93 commands a second by that average and 1,095 at present. The plan did say so in a note. The average is still the default, since the opposite mistake moves slots for a burst.

@@ -1,0 +1,63 @@
+package operations
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/admin/overview"
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/lab"
+	"github.com/tarrow/holdfast/internal/lab/labtest"
+)
+
+func TestRebalanceGivesTwoHotCitiesGroupsAndMachinesOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 6, Groups: 4, Replicas: 3, Direct: true})
+	fill(t, c)
+	want, before, load := contents(t, c), status(t, c).Groups, startCounters(t, c, "a", "b")
+	rival := slices.IndexFunc(before[1:], func(g overview.Group) bool { return slices.Contains(g.Voters, before[0].Leader) }) + 1
+	operate(t, c, "move-leader", fmt.Sprint(rival), before[0].Leader)
+	before = status(t, c).Groups
+	for _, group := range []int{0, rival} {
+		city := 0
+		for int(c.Config().FirstSlots().GroupOf(cluster.Slot(fmt.Append(nil, city)))) != group {
+			city++
+		}
+		keepHot(t, plainClient(t, c), fmt.Sprint(city))
+	}
+	rebalance := func(flags ...string) string {
+		output, err := c.Run(t.Context(), privileged(c, append([]string{"rebalance", "--recent"}, flags...)...)...)
+		return fmt.Sprint(output, err)
+	}
+	awaitOutput(t, `(?s)^add 3 to the 4 groups\ngive slot.*give slot.*move the lead.*move a replica.*nothing has changed`, func() string { return rebalance("--groups", "7") })
+	for flags, refusal := range map[string]string{
+		"--groups 3": "has 4 groups already", "--groups 0": "1 or more", "--groups 99999": "at most", "--rate 0.001": "--rate must be",
+		"--groups 5 --isolate a --isolate b --isolate c --isolate d --isolate e": "too few groups",
+	} {
+		if said := rebalance(strings.Fields("--apply " + flags)...); !strings.Contains(said, refusal) || len(status(t, c).Groups) != 4 {
+			t.Fatalf("%s gave %s", flags, said)
+		}
+	}
+
+	if said := rebalance("--groups", "7", "--apply"); !strings.Contains(said, "\ndone") {
+		t.Fatal(said)
+	}
+	load.stop()
+	awaitSlots(t, c, "group 0: 1 slot:")
+	awaitSlots(t, c, fmt.Sprintf("group %d: 1 slot:", rival))
+	after, elections := status(t, c).Groups, 0
+	for id, g := range before {
+		if after[id].Leader != g.Leader {
+			elections++
+		}
+	}
+	if voters := slices.Compact(slices.Sorted(slices.Values(slices.Concat(after[0].Voters, after[rival].Voters)))); len(voters) != 6 || elections != 1 {
+		t.Errorf("the hot groups are on %v and %v, and %d leaders have changed", after[0].Voters, after[rival].Voters, elections)
+	}
+	if said := rebalance("--groups", "7"); !strings.Contains(said, "nothing needs to move") || !maps.Equal(contents(t, c), want) {
+		t.Errorf("the keys have changed, or the next plan is:\n%s", said)
+	}
+}
