@@ -42,9 +42,10 @@ const (
 
 // Flags tell the receiver how to acknowledge a sealed packet.
 const (
-	flagUrgent byte = 1 << iota // without delay
-	flagResent                  // even if it brings nothing new
-	flagProbe                   // by several paths: the sender hears nothing
+	flagUrgent  byte = 1 << iota // without delay
+	flagResent                   // even if it brings nothing new
+	flagProbe                    // by several paths: the sender hears nothing
+	flagResting                  // since level 4: with the next heartbeat, however late that is (rest.go)
 )
 
 // A frame starts with its type. The two that carry messages add the class.
