@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -93,4 +94,9 @@ func (n *Node) keepStep(with cluster.NodeID) {
 	if n.step.kept && with == n.step.leader && n.nextHeartbeat-n.now < n.Timing.Heartbeat/stepEarly {
 		n.nextHeartbeat = min(n.nextHeartbeat, n.now)
 	}
+}
+
+// Quiet reports whether this replica rests with all the other followers. So all the members are there, and the loss of one answer delays nothing.
+func (g *Group) Quiet() bool {
+	return len(g.others) > 1 && !slices.ContainsFunc(g.others, func(m *member) bool { return !m.Resting() && m.ID != g.following.Leader })
 }

@@ -34,7 +34,7 @@ func (p *peer) addBeat(now time.Duration, out *outgoing, space int) {
 	}
 	p.beatsSent++
 	out.plain, p.beatWaiting = p.appendBeat(now, out.plain), false
-	p.expectAnswer(now, out)
+	p.expectAck(now, out, p.resting)
 	if p.regularBeatDue(now) {
 		p.survey(now, out, space)
 	} else {

@@ -55,6 +55,8 @@ type bundle struct {
 	size   int
 	path   *path // that all its copies took, if there is one
 	urgent bool  // its acknowledgement will not be delayed
+	// patient says that its acknowledgement may wait for a heartbeat.
+	patient bool
 	// paced and windowed say which limits it counts against.
 	paced, windowed bool
 	acked           bool

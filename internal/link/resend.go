@@ -15,7 +15,7 @@ const (
 // then the peer may be slow or gone, and only the oldest is, as a probe.
 func (p *peer) resendOverdue(now time.Duration) (probing bool) {
 	for !probing && p.resendAt() <= now {
-		b := p.outbox.oldest()
+		b := p.nextToResend()
 		if probing = b.number >= p.ledger.passed; probing && !p.probe(now, b) {
 			return false
 		}
@@ -26,7 +26,7 @@ func (p *peer) resendOverdue(now time.Duration) (probing bool) {
 }
 
 func (p *peer) resendAt() time.Duration {
-	b := p.outbox.oldest()
+	b := p.nextToResend()
 	if b == nil {
 		return never
 	}
@@ -36,6 +36,9 @@ func (p *peer) resendAt() time.Duration {
 	timeout := p.roundTrip.timeout() + p.routes.best.queue.lastRound/2
 	if b.number < p.ledger.passed {
 		return b.sentAt + timeout
+	}
+	if b.patient {
+		timeout += restingPatience * p.mesh.config.Beat
 	}
 	if !b.urgent {
 		timeout += ackDelay + time.Millisecond // timers fire up to a millisecond late

@@ -116,3 +116,14 @@ func TestRestingFollowersTickWhenTheLeadersHeartbeatArrives(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuietGroupSendsFewPacketsForEachRequest(t *testing.T) {
+	for rate, most := range map[float64]float64{333: 9.9, 1600: 7.4} {
+		c := restingGroup(t, 1)
+		load := c.StartLoad(rate)
+		packets := float64(packetsPerSecond(c)) / rate
+		if load.Stop(); packets > most || c.Err() != nil {
+			t.Errorf("at %v requests a second, each takes %.2f packets; error: %v", rate, packets, c.Err())
+		}
+	}
+}
