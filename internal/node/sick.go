@@ -10,12 +10,12 @@ import (
 // they are most of the zone, whose load the rest could not carry.
 func (t *Topology) ForClients() (usable []cluster.Node) {
 	self, _ := t.Node(t.Self)
-	sick, well := 0, 0
+	sick, well, inGroups := 0, 0, t.Watched()
 	for _, n := range t.Nodes {
 		if n.Zone != self.Zone || t.Down[n.ID] || n.Retired {
 			continue
 		}
-		watched := t.IsWatched(n.ID)
+		watched := inGroups[n.ID]
 		if watched || n.ID == self.ID {
 			usable = append(usable, n)
 		}
@@ -31,6 +31,17 @@ func (t *Topology) ForClients() (usable []cluster.Node) {
 // IsWatched reports whether this node would hear of another's death. Nobody watches a node that is in no group.
 func (t *Topology) IsWatched(id cluster.NodeID) bool {
 	return slices.ContainsFunc(t.Members, func(members cluster.Members) bool { return members.Has(id) })
+}
+
+// Watched returns all the nodes for which IsWatched holds.
+func (t *Topology) Watched() map[cluster.NodeID]bool {
+	watched := map[cluster.NodeID]bool{}
+	for _, members := range t.Members {
+		for _, id := range members.All() {
+			watched[id] = true
+		}
+	}
+	return watched
 }
 
 // logSickness logs a change since the topology was last published.
