@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -21,6 +22,8 @@ type registrar struct {
 	writing bool
 	writeAt time.Duration
 	seeker  seeker
+	news    []byte
+	untold  canvass
 
 	retirements map[cluster.GroupID]*retirement
 }
@@ -129,9 +132,19 @@ func (r *registrar) changesSince(revision uint64) []byte {
 }
 
 func (r *registrar) announce(base uint64) {
-	message := r.changesSince(base)
+	r.news = r.changesSince(base)
 	for _, n := range r.known.Nodes {
-		r.send(n.ID, link.Data, message)
+		if !slices.Contains(r.untold, n.ID) {
+			r.untold = append(r.untold, n.ID)
+		}
+	}
+	r.spreadNews()
+}
+
+// spreadNews tells the next few nodes of the latest change. One that has missed an earlier one asks for it.
+func (r *registrar) spreadNews() {
+	for _, id := range r.untold.next() {
+		r.send(id, link.Data, r.news)
 	}
 }
 

@@ -66,3 +66,20 @@ func TestALeaderTellsALargeZoneOfADeathInStages(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryNodeOfALargeClusterSoonHearsOfJoins(t *testing.T) {
+	c := New(Options{Nodes: 70, Groups: 14, Zones: 3, Catalog: true, Grain: time.Millisecond})
+	c.Run(3 * time.Second)
+	seed := c.Node(50)
+	for _, name := range []string{"first", "second"} {
+		if err := seed.Petition(JoinAt(name, "z1", name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.Run(400 * time.Millisecond)
+	for _, n := range c.nodes {
+		if n.Register().Revision != seed.Register().Revision {
+			t.Fatalf("%s has revision %d, and the seed %d", n.Name, n.Register().Revision, seed.Register().Revision)
+		}
+	}
+}
