@@ -15,7 +15,7 @@ const (
 	// keys that are under the other may expire early by as much.
 	maxSkew = time.Second
 	// restInEnding is the time between parcels while the release waits.
-	restInEnding = 5 * time.Millisecond
+	restInEnding = 20 * time.Millisecond
 )
 
 // ending is the last part of a move, when the copy keeps up with the journal.
