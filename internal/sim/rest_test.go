@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -126,4 +127,15 @@ func TestAQuietGroupSendsFewPacketsForEachRequest(t *testing.T) {
 			t.Errorf("at %v requests a second, each takes %.2f packets; error: %v", rate, packets, c.Err())
 		}
 	}
+}
+
+// The faults of TestGraphs strike before any follower has begun to rest.
+func TestGraphsThatStrikeARestingGroup(t *testing.T) {
+	graphs := distinctGraphs()
+	sweep(t, 2000, 20, func(number int, trace io.Writer) error {
+		c := New(Options{Seed: uint64(number), NoRelay: number%2 == 1, Grain: time.Millisecond, Trace: trace})
+		c.Run(2 * time.Second)
+		runGraph(c, graphs[number*7919%len(graphs)]) // a prime spreads the cases over all the graphs
+		return c.Err()
+	})
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """measure.py BINARY LOAD...: prints a short line of figures for each load.
 
-A load is idle:NODES, mixed or writes (the referee's peaks, also as mixed:etcd), or a lab scenario as
+A load is idle:NODES, quiet:RATE, mixed or writes (the referee's peaks, also as mixed:etcd), or a lab scenario as
 NAME:SECONDS[:RATE]. With a trailing +, perf samples the nodes, and their time is split by part.
 The lab and the referee are taken from bin/ of this checkout, whichever build is measured.
 """
@@ -151,6 +151,23 @@ def idle(work, size):
         finish(lab, 0)
 
 
+def quiet(work, rate):
+    """One group with no proxy. Its packets are counted over three seconds of the load."""
+    name = f'measure-{os.getpid()}'
+    lab = start(work, LAB, 'up', '--lab', name, '--direct', '--binary', BINARY, '--dir', work)
+    try:
+        time.sleep(2.5)
+        load = start(work, LAB, 'load', '--lab', name, '--rate', rate, '--duration', '5s', '--json', work / 'report')
+        time.sleep(1.5)
+        ticks, sent, began = total(processes()[0], 11, 12), packets(), time.time()
+        time.sleep(3)
+        ticks, sent, count = total(processes()[0], 11, 12) - ticks, packets() - sent, (time.time() - began) * int(rate)
+        finish(load, 20)
+        return f'cost={ticks * 1e4 / count:.0f} packets={sent / count:.2f} {lab_report(work)}'
+    finally:
+        finish(lab, 0)
+
+
 def peak(work, name, system='holdfast', sampled=False):
     server = ['--bin', BINARY] if system == 'holdfast' else ['--system', system, '--etcd-once=false']
     referee = start(work, ROOT / 'bin/referee', *server, '--direct', '--closed', '512', '--seed', SEED,
@@ -179,8 +196,8 @@ for load in sys.argv[2:]:
     sampled, began = load.endswith('+'), time.time()
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
         work = pathlib.Path(directory)
-        if name == 'idle':
-            line = idle(work, *settings)
+        if name in ('idle', 'quiet'):
+            line = (idle if name == 'idle' else quiet)(work, *settings)
         else:
             line = (peak if name in ('mixed', 'writes') else scenario)(work, name, *settings, sampled=sampled)
         print(f'{load} ({time.time() - began:.0f}s) {line}{parts(work) if sampled else ""}', flush=True)
