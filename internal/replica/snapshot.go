@@ -43,7 +43,7 @@ func (l *Leader) startSnapshotIfDue(f *follower) (started bool) {
 	switch {
 	case l.Guard.StateOf(f.id).DataLost:
 		l.startSnapshot(f, true)
-	case f.beyondLog || l.needsSmallerCopy(f):
+	case f.beyondLog || l.needsSmallerCopy(f) || l.snapshotIsQuicker(f):
 		l.startSnapshot(f, false)
 	}
 	return f.inSnapshot

@@ -1,6 +1,6 @@
 # P7. A group that needs a slow returning node commits nothing
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** A node returns after 320 MiB of writes, and two others die. With a fifth of its processor time it was level after 16 s, and every
 write ended as `UNKNOWN` until then. With the race detector it took about 40 s. No write was lost. The trace of this is also known as R6.
@@ -21,14 +21,26 @@ Case 1000000582 of `TestSchedules` shows that a small backlog is enough, if the 
 
 That is no regression. Staged directly with a long snapshot, 20 of 20 seeds fail at `3f89889` and at level 4 alike. With a short one, none does at either.
 
-**Fix.** `00c8fe8` took away the detector's page faults, which were half of its time, but that cures nothing for a real node. A cure for any backlog
-would let the node hold new entries durably before it has the old ones. It could then count for a commit only if elections and recovery knew of the
-gap in its log. That has not been tried.
+**Fix.** A follower that commits have waited two seconds for is sent a snapshot, if the data is under a quarter of what it lacks (`replica/shortcut.go`). So the wait no longer grows with the time that
+the node was away, but only with the size of the data. That covers a load that writes the same keys again and again. `00c8fe8` had taken away the race detector's page faults, which cured nothing for a real node.
 
-**Cost.** None yet.
+**What is left** is a backlog of new data, and the late start above. **Promise 1 forbids counting that node any sooner, as long as a leader is elected for its own log.** Say that A and B run, C and D
+are down, and R lacks entries 100 to 900.
 
-**Test.** `go test ./internal/sim -v -run SlowReturningNode` is marked as expected to fail, and shows the bug. It then lets the node catch up, and
-checks every answer and write. With the race detector in the nodes, `TestAbsences` in `test/promises` shows it on real processes. Only missed limits
-on time are marked there, and the final reads still judge every write.
+1. Write 901 needs three disks, so R's must be one of them.
+2. Let R store 901 at once, with a gap before it, and let the write be acknowledged. Then A and B, a minority, are lost for good, and C and D return.
+3. Only R has 901, and only C or D has 900. If R's vote goes by 99, C is elected and overwrites 901. If it goes by 901, only R can be elected, and it cannot supply 100 to 900.
 
-**Review.** There is no fix to review.
+Either way an acknowledged write is lost, or the group never answers again. [S1](S1-replicas-without-data-count.md) lost writes in just this way, with replicas that had a log and no data. So R must first hold 100 to 900 or the
+data that they made, and the smaller of the two must pass its line and its disk. No rule bounds that by ten seconds.
+
+The promise itself does not forbid every design. Between them R, C and D hold every entry, so a new leader could *merge* the logs of a majority, as in Multi-Paxos. That needs a log with gaps, on disk too, and
+elections that etcd's Raft does not have. The rules for restarts, which ask whether one voter remembers everything, would have to be proved again. It was not built.
+
+**Cost.** The size is the leader's last measurement, which takes a few seconds after an election and leaves out request IDs. If it is wrong, a snapshot is sent that is no quicker.
+
+**Test.** `go test ./internal/sim -v -run SlowReturningNode` has two tests. The first is the old one, whose writes all go to one key. It showed the bug, and now passes on 20 seeds without its mark. The simulator
+does not charge a snapshot to the disk; this one would take 0.3 s. The second spreads the same writes over 64 keys, and is marked as expected to fail. With the race detector in the nodes, `TestAbsences` in
+`test/promises` shows that on real processes. Only missed limits on time are marked there, and the final reads still judge every write.
+
+**Review.** Nobody else has tried to break it yet.
