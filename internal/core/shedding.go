@@ -69,5 +69,8 @@ func (o *Origin) reviewShed(r *request, g *group) {
 // cannot be its cause, and a link that has no room for them is broken or misjudged, which will soon
 // pass. The wait must leave time for the write to commit, unless it is in doubt already.
 func (o *Origin) mayOutwait(r *request) bool {
+	if o.mesh.InDoubt(o.node.Now()) && o.age(r) < o.deadline()*2/3 {
+		return true // the links have yet to find out whether there is any overload
+	}
 	return r.Write && o.writes.beside(r) <= fewBytes && (o.age(r) < Deadline/2 || len(r.open) > 0)
 }

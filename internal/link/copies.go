@@ -41,9 +41,12 @@ const (
 	shareDoubling = 200 * time.Millisecond
 )
 
+// copyTarget is longer on a long line, where a resend costs far more than a short queue.
+func (p *peer) copyTarget() time.Duration { return max(copyTarget, p.roundTrip.base()/8) }
+
 // adjust acts on a round. A small share outlasts what may be a longer route, and the short
 // queue that the sender's own large messages keep, which would fill the room anyway.
-func (s *copyShare) adjust(now time.Duration, q *queueMeter, sendingLarge bool) {
+func (s *copyShare) adjust(now time.Duration, q *queueMeter, target time.Duration, sendingLarge bool) {
 	least, doubling := leastShare, shareDoubling
 	if q.recentPeak(now) > 0 && *s < fullShare/4 {
 		doubling *= 4 // the line has shown that it has little room
@@ -54,8 +57,8 @@ func (s *copyShare) adjust(now time.Duration, q *queueMeter, sendingLarge bool) 
 	switch {
 	case q.pressure() > dataTarget && !q.step.stepped:
 		*s = leastShare
-	case q.standing > copyTarget:
-		*s = max(least, *s*min(max(copyShare(copyTarget)/copyShare(q.standing), 0.25), 0.75))
+	case q.standing > target:
+		*s = max(least, *s*min(max(copyShare(target)/copyShare(q.standing), 0.25), 0.75))
 	default:
 		*s = min(fullShare, *s*copyShare(math.Exp2(float64(min(q.previous.length, memory))/float64(doubling))))
 	}
@@ -68,6 +71,7 @@ type outgoing struct {
 	bundle    *bundle
 	weight    float64 // what saving it is worth, in multiples of copyWorth
 	heartbeat bool    // a regular one
+	coded     bool    // repairs protect it, so it needs no copies
 	direct    bool    // it also goes by the direct link
 	search    bool    // it also tries relays that are not in the plan
 }
@@ -82,14 +86,22 @@ func (p *peer) worth(now time.Duration, out *outgoing) float64 {
 	ominous := p.silent(now) && (now-p.mesh.queuedAt < memory && !out.routine() || p.outbox.inFlight > maxUnanswered/8)
 	// A host that is short of processor time spends it on resends at most.
 	spared := p.strained(now) && (out.weight < resendWeight || best.relay != nil)
-	if ominous || spared || p.pacer.cutLately(now) || p.silence(now) > benefitOfDoubt {
+	if out.coded || ominous || spared || p.pacer.cutLately(now) || p.silence(now) > benefitOfDoubt {
 		return 0
 	}
-	wait := p.roundTrip.base() + 2*best.spread(now)
+	wait := p.pathTrip() + 2*best.spread(now)
 	if out.heartbeat {
 		return copyWorth / 2
 	}
 	return copyWorth * out.weight * max(1, float64(wait)/float64(shortPath))
+}
+
+// pathTrip is the round trip of the path in use, without any queue that its senders could drain.
+func (p *peer) pathTrip() time.Duration {
+	if p.routes.best.queue.foreign.allowed > 0 {
+		return p.roundTrip.smoothed
+	}
+	return p.roundTrip.base()
 }
 
 // shareOf returns the share that applies to a copy on a path. A relayed path is seldom
@@ -150,7 +162,7 @@ func (p *peer) sendCopies(now time.Duration, out *outgoing) {
 	if b := out.bundle; b != nil {
 		// A packet that may well be lost needs a quick verdict. Any other can leave its
 		// acknowledgement to wait for a ride.
-		if risk > urgentRisk && !p.strained(now) {
+		if risk > urgentRisk && !out.coded && !p.strained(now) {
 			out.plain[0] |= flagUrgent
 		}
 		b.urgent = out.plain[0]&flagUrgent != 0

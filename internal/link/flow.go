@@ -15,6 +15,8 @@ type Flow struct {
 	Lost bool
 	// Cancelled is for the sender to set. The link then sends no more of them.
 	Cancelled bool
+	// Awaited is for the sender to set, while clients wait for what it sent as CatchUp.
+	Awaited bool
 }
 
 // SendInFlow is Send for a message that a Flow accounts for.

@@ -3,6 +3,8 @@ package link
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // Once in so many periods a heartbeat is padded to full size, a busy or idle
@@ -61,6 +63,9 @@ func (p *peer) survey(now time.Duration, out *outgoing, space int) {
 	}
 	if p.surveys%padEvery == 0 && len(out.plain)+maxReportSize <= space {
 		out.plain = p.directReport(now).append(out.plain)
+		if lossy := p.mesh.lossyLinks.at(now); lossy != 0 && p.keys.level >= level.Fourth && len(out.plain)+binary.MaxVarintLen64 < space {
+			out.plain = binary.AppendUvarint(append(out.plain, frameLossyLinks), uint64(lossy))
+		}
 		if p.routes.calm && !unanswered && !p.routes.direct.wasFull(now) {
 			out.plain = pad(out.plain, space)
 		}
@@ -69,7 +74,7 @@ func (p *peer) survey(now time.Duration, out *outgoing, space int) {
 
 func (p *peer) appendBeat(now time.Duration, b []byte) []byte {
 	b = binary.AppendUvarint(append(b, frameBeat), p.beatsSent)
-	b = binary.AppendUvarint(b, uint64(p.mesh.fullLinks(now)))
+	b = binary.AppendUvarint(b, uint64(p.mesh.fullLinks.at(now)))
 	return append(binary.AppendUvarint(b, uint64(len(p.beat))), p.beat...)
 }
 

@@ -12,12 +12,15 @@ import (
 // Remembering which stretches have arrived finds duplicates of whole messages
 // and of fragments alike, however a resend was cut up.
 type inbox struct {
-	seen         []stretch // in order, neither touching nor overlapping
+	seen         stretches
 	partial      []assembly
 	partialBytes int
 }
 
 type stretch struct{ from, to uint64 }
+
+// stretches are in order, and neither touch nor overlap.
+type stretches []stretch
 
 // assembly is a message of which some fragments have arrived.
 type assembly struct {
@@ -38,28 +41,42 @@ const (
 )
 
 // mark records a stretch, and returns how many of its bytes are new.
-func (in *inbox) mark(from, to uint64) (fresh uint64) {
-	first := sort.Search(len(in.seen), func(i int) bool { return in.seen[i].to >= from })
+func (all *stretches) mark(from, to uint64) (fresh uint64) {
+	seen := *all
+	first := sort.Search(len(seen), func(i int) bool { return seen[i].to >= from })
 	merged, last := stretch{from, to}, first
 	fresh = to - from
-	for ; last < len(in.seen) && in.seen[last].from <= to; last++ {
-		s := in.seen[last]
+	for ; last < len(seen) && seen[last].from <= to; last++ {
+		s := seen[last]
 		fresh -= min(to, s.to) - max(from, s.from)
 		merged = stretch{min(merged.from, s.from), max(merged.to, s.to)}
 	}
-	in.seen = slices.Replace(in.seen, first, last, merged)
-	if len(in.seen) > maxStretches {
-		in.seen[1].from = in.seen[0].from
-		in.seen = in.seen[1:]
+	seen = slices.Replace(seen, first, last, merged)
+	if len(seen) > maxStretches {
+		seen[1].from = seen[0].from
+		seen = seen[1:]
 	}
+	*all = seen
 	return fresh
+}
+
+// gapsBelow returns the stretches before an end that have not been marked.
+func (all stretches) gapsBelow(end uint64) (gaps []stretch) {
+	var from uint64
+	for _, s := range append(slices.Clip(all), stretch{end, end}) {
+		if to := min(s.from, end); from < to {
+			gaps = append(gaps, stretch{from, to})
+		}
+		from = s.to
+	}
+	return gaps
 }
 
 // add takes in a piece. It reports whether any of it was new, and returns the
 // message that it completed, if any.
 func (in *inbox) add(now time.Duration, p piece) (message []byte, fresh, complete bool) {
 	from := p.start + uint64(p.offset)
-	added := in.mark(from, from+extent(p.data))
+	added := in.seen.mark(from, from+extent(p.data))
 	if added == 0 {
 		return nil, false, false
 	}

@@ -53,8 +53,9 @@ type bundle struct {
 	sentAt time.Duration
 	number uint64 // of the first copy
 	size   int
-	path   *path // that all its copies took, if there is one
-	urgent bool  // its acknowledgement will not be delayed
+	next   *bundle // of the same block
+	path   *path   // that all its copies took, if there is one
+	urgent bool    // its acknowledgement will not be delayed
 	// patient says that its acknowledgement may wait for a heartbeat.
 	patient bool
 	// paced and windowed say which limits it counts against.

@@ -36,6 +36,16 @@ func (p *peer) mayRelay(now time.Duration, way *path) bool {
 	return way.open() && (!direct.wasFull(now) || now-direct.arrivedAt > p.longSilence() || p.hasRoom(now, way))
 }
 
+// knownLoss is what a relayed path must be feared to lose, by what is known of its two links. If either is
+// lossy, it most likely crosses the same line as the direct link. If that is next to cut, any way is better.
+func (p *peer) knownLoss(way *path) float64 {
+	first, direct := way.relay.routes.direct.loss.share(), p.routes.direct.loss.share()
+	if direct < mostRandomLoss && (first >= slightLoss || way.relay.lossyLinks.has(p.id)) {
+		return max(first, direct)
+	}
+	return first
+}
+
 // longSilence is more than loss and queueing on a full line explain.
 func (p *peer) longSilence() time.Duration { return 3 * p.patience() }
 
@@ -53,7 +63,7 @@ func (p *peer) suddenSilence(now time.Duration) bool {
 // reroute chooses the paths afresh, and looks for a way round a queue.
 func (p *peer) reroute(now time.Duration) {
 	r, before := &p.routes, p.routes.best
-	r.update(now, p.roundTrip.smoothed, p.roundTrip.base(), func(way *path) bool { return p.mayRelay(now, way) })
+	r.update(now, p.roundTrip.smoothed, p.pathTrip(), func(way *path) (bool, float64) { return p.mayRelay(now, way), p.knownLoss(way) })
 	if r.best != before && before.full(now) && !r.best.wasFull(now) {
 		p.pacer.hasten() // the limit was the old path's
 	}
@@ -92,9 +102,13 @@ const linkSetSize = 64
 
 func (s linkSet) has(id cluster.NodeID) bool { return s>>(id%linkSetSize)&1 != 0 }
 
-// fullLinks returns the peers to which this node's direct links are overloaded.
-func (m *Mesh) fullLinks(now time.Duration) (s linkSet) {
-	for bit, until := range m.fullUntil {
+// linkTimes holds, for each bit of a linkSet, until when it is set.
+type linkTimes [linkSetSize]time.Duration
+
+func (t *linkTimes) add(now time.Duration, id cluster.NodeID) { t[id%linkSetSize] = now + memory }
+
+func (t *linkTimes) at(now time.Duration) (s linkSet) {
+	for bit, until := range t {
 		if now < until {
 			s |= 1 << bit
 		}

@@ -111,7 +111,7 @@ func (r *routes) patience(now time.Duration, p *path) time.Duration {
 }
 
 // update plans afresh, if there is news.
-func (r *routes) update(now, roundTrip, base time.Duration, usable func(*path) bool) {
+func (r *routes) update(now, roundTrip, base time.Duration, judge func(*path) (usable bool, knownLoss float64)) {
 	if !r.stale || now-r.plannedAt < planInterval {
 		return
 	}
@@ -127,11 +127,14 @@ func (r *routes) update(now, roundTrip, base time.Duration, usable func(*path) b
 	var space [8]option
 	options := space[:0]
 	for _, p := range r.relayed {
-		if p.measured(now) && usable(p) {
-			options = appendOption(options, now, p)
+		if !p.measured(now) {
+			continue
+		}
+		if usable, knownLoss := judge(p); usable {
+			options = appendOption(options, now, p, knownLoss)
 		}
 	}
-	options = appendOption(options, now, r.direct)
+	options = appendOption(options, now, r.direct, 0)
 	last := len(options) - 1
 	direct := last >= 0 && options[last].path == r.direct
 	if direct && !outrun {
@@ -154,15 +157,15 @@ type option struct {
 	used            bool
 }
 
-func appendOption(options []option, now time.Duration, p *path) []option {
+func appendOption(options []option, now time.Duration, p *path, knownLoss float64) []option {
 	if !p.measured(now) || !p.open() || p.loss.share() > hopelessLoss {
 		return options
 	}
 	// A path that has carried few packets has yet to earn full trust.
 	unproven := 0.1 / (1 + p.loss.sent)
 	o := option{path: p, delay: p.delay, lost: p.loss.share() + unproven, lostAgain: max(p.loss.relapse(), 0.1), spread: p.spread(now)}
-	if p.relay != nil && p.loss.sent < suddenSample {
-		o.lost = max(o.lost, p.relay.routes.direct.loss.share())
+	if p.loss.sent < suddenSample {
+		o.lost = max(o.lost, knownLoss)
 	}
 	if p.wasFull(now) {
 		o.queue = max(p.queue.peak, leastStep)

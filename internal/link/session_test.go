@@ -300,6 +300,8 @@ func FuzzReceive(f *testing.F) {
 	f.Add(fragment.append([]byte{flagProbe}))
 	f.Add(report{}.append(n.nodes[1].mesh.peers[2].arrivals.appendAck([]byte{0}, never, time.Second, ms, 4)))
 	f.Add([]byte{flagUrgent, frameBeat, 100, 1, 0, frameWhole | byte(Data), 50, 2, 'h', 'i'})
+	f.Add([]byte{0, frameCoded, 1, 9, frameWhole | byte(Data), 50, 2, 'h', 'i'})
+	f.Add([]byte{0, frameRepair, 1, 3, 0, 1, 2, 3, 4, 5, 6, 7})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		n := settled(1, 2)
 		victim := n.nodes[2]

@@ -69,7 +69,7 @@ func (l *Leader) ackTime(f *follower) time.Duration {
 
 // markNeeded picks the voters that would make a quorum soonest. If too few can be relied on, all are needed.
 func (l *Leader) markNeeded() {
-	if !slices.ContainsFunc(l.followers, (*follower).queued) {
+	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.queued() || f.acked < f.catchUpTo }) {
 		return
 	}
 	wanted := l.members.Quorum()
@@ -81,6 +81,7 @@ func (l *Leader) markNeeded() {
 		if f.needed = wanted > 0 && l.members.IsVoter(f.id); f.needed && l.reliable(f) {
 			wanted--
 		}
+		f.flow.Awaited, f.earlier.Awaited = f.needed, f.needed
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 // Lines have room for a fifth of the load, behind a buffer of 5 ms, and clients retry at once.
 func TestALineThatIsFarTooNarrowCostsNoLeader(t *testing.T) {
-	knownbug.Expect(t, "L5", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	expectNoSymptom(t, firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
 		e := narrowCase(1+6*number, trace, mode{leases: true}) // 15 nodes, and buffers of 5 ms
 		e.Room, e.RetryFor = 0.2, 5*time.Second
 		r, err := e.Run()
@@ -23,24 +23,37 @@ func TestALineThatIsFarTooNarrowCostsNoLeader(t *testing.T) {
 	}, 8, 6, 5))
 }
 
+// Lines have room for a fifth of the load, behind a buffer of 500 ms.
+func TestALineThatIsFarTooNarrowLeavesNoWriteInDoubt(t *testing.T) {
+	knownbug.Expect(t, "L8", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+		e := narrowCase(5+6*number, trace, mode{})
+		e.Room, e.Lasts = 0.2, 3*time.Second
+		return e.leavesInDoubt()
+	}, 5))
+}
+
 // Lines have room for four fifths of the load, behind a buffer of 50 ms.
 func TestALineThatIsALittleTooNarrowLeavesNoWriteInDoubt(t *testing.T) {
-	knownbug.Expect(t, "L10", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	expectNoSymptom(t, firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
 		e := narrowCase(number, trace, mode{leases: true})
 		e.Room, e.Lasts, e.Then = 0.8, 6*time.Second, 3*time.Second
-		r, err := e.Run()
-		if err != nil {
-			return nil, err
-		}
-		if felt := r.Between(r.Began, r.Ended); felt.Served+felt.Refused < felt.Requests {
-			symptom = fmt.Errorf("%d requests were neither served nor refused, with %v", felt.Requests-felt.Served-felt.Refused, e)
-		}
-		return symptom, nil
+		return e.leavesInDoubt()
 	}, 3117))
 }
 
-// Lines have room for a tenth of the load, behind a buffer of 50 ms. Some requests are left in doubt (L5), but
-// several times as many would be if every sender kept its backlog moving, as it does at a mild overload.
+func (e Narrow) leavesInDoubt() (symptom, err error) {
+	r, err := e.Run()
+	if err != nil {
+		return nil, err
+	}
+	if felt := r.Between(r.Began, r.Ended); felt.Served+felt.Refused < felt.Requests {
+		symptom = fmt.Errorf("%d requests were neither served nor refused, with %v", felt.Requests-felt.Served-felt.Refused, e)
+	}
+	return symptom, nil
+}
+
+// Lines have room for a tenth of the load, behind a buffer of 50 ms. Some requests are left in doubt (L8), but
+// several times as many would be if senders took on new work at the rate at which their backlogs leave.
 func TestBacklogsDoNotFloodALineThatIsFarTooNarrow(t *testing.T) {
 	sweep(t, 3, 1, func(number int, trace io.Writer) error {
 		e := narrowCase(3+6*number, trace, mode{})
@@ -85,16 +98,26 @@ func TestABurstOnASlowDiskCostsNoLeader(t *testing.T) {
 	}, 0))
 }
 
-// A node returns with a backlog that its disk needs twenty seconds for, and two others die.
 func TestAGroupThatNeedsASlowReturningNodeCommits(t *testing.T) {
-	knownbug.Expect(t, "P7", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	expectNoSymptom(t, firstSymptom(t, slowReturn(1), 0))
+}
+
+// The backlog is all new data, so a snapshot would take as long.
+func TestAGroupThatNeedsASlowReturningNodeWithMuchNewDataCommits(t *testing.T) {
+	knownbug.Expect(t, "P7", firstSymptom(t, slowReturn(64), 0))
+}
+
+// slowReturn has a node return with a backlog of writes to so many keys, which its disk needs
+// twenty seconds for. Two others die.
+func slowReturn(keys int) staging {
+	return func(number int, trace io.Writer) (symptom, err error) {
 		const values, valueBytes = 64, 64 << 10
 		c := New(Options{Seed: uint64(number), Grain: time.Millisecond, Trace: trace})
 		c.ExpectRecovery(SettleWithin)
 		clients, away := c.StartClients(200*time.Millisecond), c.nodes[4]
 		away.Crash()
-		for range values {
-			c.ExpectServed(0, []*Call{c.nodes[0].Submit("SET", "large", strings.Repeat("x", valueBytes))})
+		for i := range values {
+			c.ExpectServed(0, []*Call{c.nodes[0].Submit("SET", fmt.Sprint("large", i%keys), strings.Repeat("x", valueBytes))})
 		}
 		slow := HealthyDisk
 		slow.BytesPerSecond = values * valueBytes / 20
@@ -104,5 +127,5 @@ func TestAGroupThatNeedsASlowReturningNodeCommits(t *testing.T) {
 		c.nodes[3].Crash()
 		c.Run(SettleWithin)
 		return probeFor(c, []*Node{c.nodes[0], c.nodes[1], away}, time.Second, time.Second), healAndAudit(c, clients)
-	}, 0))
+	}
 }

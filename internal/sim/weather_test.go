@@ -96,15 +96,31 @@ func linesThatOnlyLookFull(number int, trace io.Writer) (symptom, err error) {
 
 // Each of these cases got requests refused when the pacer cut its rate on the shape of the delay alone.
 func TestLinesThatOnlyLookFullCostNoRequest(t *testing.T) {
-	if symptom := firstSymptom(t, linesThatOnlyLookFull, 27, 15, 17, 8, 19); symptom != nil {
+	expectNoSymptom(t, firstSymptom(t, linesThatOnlyLookFull, 27, 15, 17, 8, 19))
+}
+
+func expectNoSymptom(t *testing.T, symptom error) {
+	t.Helper()
+	if symptom != nil {
 		t.Error(symptom)
 	}
 }
 
-// The delay rises smoothly to the longest that counts as connected, in half a second, as a queue would.
 func TestADelayThatClimbsSteeplyCostsNoRequest(t *testing.T) {
-	knownbug.Expect(t, "L1", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
-		const steps = 500
+	expectNoSymptom(t, firstSymptom(t, climbingDelay(500, 0), 0, 1, 2))
+}
+
+func TestADelayThatClimbsOnALossyLineCostsNoRequest(t *testing.T) {
+	expectNoSymptom(t, firstSymptom(t, climbingDelay(100, 0.05), 0))
+}
+
+func TestADelayThatClimbsForLongCostsNoRequest(t *testing.T) {
+	knownbug.Expect(t, "L1", firstSymptom(t, climbingDelay(1000, 0.2), 0))
+}
+
+// climbingDelay raises the delay smoothly to the longest that counts as connected, as a queue would, in steps of a millisecond.
+func climbingDelay(steps int, loss float64) staging {
+	return func(number int, trace io.Writer) (symptom, err error) {
 		c := newInZones(Options{Seed: uint64(number), Nodes: 5, Grain: 500 * time.Microsecond, Trace: trace})
 		if c.Err() != nil {
 			return nil, c.Err()
@@ -113,7 +129,7 @@ func TestADelayThatClimbsSteeplyCostsNoRequest(t *testing.T) {
 		c.Run(500 * time.Millisecond)
 		began := c.Now()
 		for step := range time.Duration(steps) {
-			c.setLinksBetweenZones(Link{Delay: maxGoodDelay * (step + 1) / steps})
+			c.setLinksBetweenZones(Link{Delay: maxGoodDelay * (step + 1) / time.Duration(steps), Loss: loss})
 			c.Run(time.Millisecond)
 		}
 		c.Run(2 * time.Second)
@@ -122,13 +138,13 @@ func TestADelayThatClimbsSteeplyCostsNoRequest(t *testing.T) {
 			symptom = fmt.Errorf("%d of %d requests were refused, on lines that carry any load", felt.Refused, felt.Requests)
 		}
 		return symptom, healAndAudit(c, clients)
-	}, 0, 1, 2))
+	}
 }
 
 // A write crosses between zones twice, and copies hide a loss of 5%: with a steady delay of 120 ms the
 // p99 of writes is 243 ms. A delay that wanders below that should not make it longer.
 func TestAWanderingDelayDoesNotStopTheCopies(t *testing.T) {
-	knownbug.Expect(t, "P4", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	expectNoSymptom(t, firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
 		const ceiling, loss = 120 * time.Millisecond, 0.05
 		c := newInZones(Options{Seed: uint64(number), Nodes: 5, Groups: 5, Grain: 500 * time.Microsecond, Trace: trace})
 		if c.Err() != nil {

@@ -44,7 +44,7 @@ var pureImports = map[string][]string{
 
 	"crypto/aes": nil, "crypto/cipher": nil, "crypto/hkdf": nil, "crypto/hmac": nil, "crypto/sha1": nil, "crypto/sha256": nil,
 
-	"github.com/cespare/xxhash/v2": nil, "github.com/flynn/noise": nil, "github.com/google/btree": nil,
+	"github.com/cespare/xxhash/v2": nil, "github.com/flynn/noise": nil, "github.com/google/btree": nil, "github.com/klauspost/reedsolomon": nil,
 	"go.etcd.io/raft/v3/raftpb": nil, "go.etcd.io/raft/v3/tracker": nil, "go.etcd.io/raft/v3": nil,
 	"google.golang.org/protobuf/proto": nil,
 	"github.com/yuin/gopher-lua":       nil, "github.com/yuin/gopher-lua/ast": nil, "github.com/yuin/gopher-lua/parse": nil,

@@ -1,0 +1,128 @@
+package link
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+// The bytes of a repair are part of the format, whatever version of the library makes them.
+func TestRepairsKeepTheirBytes(t *testing.T) {
+	got := hex.EncodeToString(bytes.Join(erasureCode{}.repairs([]byte("a block of four rows"), 6, 2), nil))
+	if want := "9cfe69fe9c53c0441355994f"; got != want {
+		t.Errorf("the repairs are %s, want %s", got, want)
+	}
+}
+
+func TestAnyRepairStandsInForAnyPacket(t *testing.T) {
+	const width = 50
+	code := erasureCode{}
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		block := make([]byte, 1+random.IntN(maxRows*width))
+		for i := range block {
+			block[i] = byte(random.Uint32())
+		}
+		table, lost := make([]byte, rowsOf(len(block), width)*width), 0
+		var arrived stretches
+		for from, to := 0, 0; from < len(block); from = to {
+			if to = min(len(block), from+1+random.IntN(width)); random.IntN(3) == 0 {
+				lost++
+				continue
+			}
+			copy(table[from:], block[from:to])
+			arrived.mark(uint64(from), uint64(to))
+		}
+		gaps, made, held := arrived.gapsBelow(uint64(len(block))), code.repairs(block, width, maxRepairs), make([][]byte, maxRepairs)
+		used := 0
+		for order := random.Perm(maxRepairs); !code.restore(table, width, gaps, held); used++ {
+			held[order[used]] = made[order[used]]
+		}
+		if !bytes.HasPrefix(table, block) || used > min(lost, len(table)/width) {
+			t.Fatalf("seed %d: %d packets were lost, and %d repairs gave %x for %x", seed, lost, used, table, block)
+		}
+	}
+}
+
+// sendOverLongLine has node 1 send messages of mixed sizes to node 2, at 80 ms and 20% loss. Each must arrive
+// once and unchanged. It returns their waits from the second second on, and the bytes sent for each of theirs.
+func sendOverLongLine(t *testing.T, n *network, perSecond float64) (waits []time.Duration, cost float64) {
+	var sent [][]byte
+	var sentAt []time.Duration
+	began, total, delivered := n.now, 0, 0
+	n.nodes[2].deliver = func(_ cluster.NodeID, _ Class, message []byte) {
+		number := binary.BigEndian.Uint32(message)
+		if !bytes.Equal(message, sent[number]) {
+			t.Fatalf("message %d arrived twice, or changed", number)
+		}
+		if sent[number], delivered = nil, delivered+1; sentAt[number] > began+time.Second {
+			waits = append(waits, n.now-sentAt[number])
+		}
+	}
+	n.harm(harm{delay: 79 * ms, loss: 0.2}, everyLink)
+	n.arrivals(perSecond, 3*time.Second, func() {
+		message := binary.BigEndian.AppendUint32(nil, uint32(len(sent)))
+		for range n.random.IntN(200) {
+			message = binary.BigEndian.AppendUint64(message, n.random.Uint64())
+		}
+		sent, sentAt, total = append(sent, bytes.Clone(message)), append(sentAt, n.now), total+len(message)
+		n.nodes[1].send(2, Data, message)
+	})
+	if n.run(5 * time.Second); delivered != len(sent) {
+		t.Errorf("%d of %d messages arrived", delivered, len(sent))
+	}
+	return waits, float64(n.link(1, 2).bytes) / float64(total)
+}
+
+func TestRepairsHideLossOnALongLineForFewBytes(t *testing.T) {
+	for _, perSecond := range []float64{1000, 10_000} {
+		waits, cost := sendOverLongLine(t, settled(1, 2), perSecond)
+		if wait := percentile(waits, 0.999); wait > 95*ms || cost > 4 {
+			t.Errorf("at %.0f a second, one message in 1,000 takes %v, and each byte costs %.1f", perSecond, wait, cost)
+		}
+	}
+}
+
+func TestAPeerOfLevel3GetsCopiesAndNoRepairs(t *testing.T) {
+	n := newNetwork(1, 2, true)
+	n.boot(2, n.nodes[1].mesh.config.Key).mesh.config.Levels = level.Range{Oldest: level.Third, Newest: level.Third}
+	n.run(time.Second)
+	waits, _ := sendOverLongLine(t, n, 1000)
+	if p := n.nodes[2].mesh.peers[1]; len(p.blocks) > 0 || p.lossyLinks != 0 || percentile(waits, 0.99) > 85*ms {
+		t.Errorf("it got %d blocks and the lossy links %b, and its p99 is %v", len(p.blocks), p.lossyLinks, percentile(waits, 0.99))
+	}
+}
+
+// The test network refuses a packet over maxPacket.
+func TestRepairsOfFullBlocksFitInAnEnvelope(t *testing.T) {
+	n := settled(1, 3)
+	n.harm(harm{delay: 40 * ms, loss: 0.05}, everyLink)
+	n.harm(cut, zonesAAndB)
+	n.arrivals(10_000, 3*time.Second, func() { n.nodes[1].send(2, Data, make([]byte, n.random.IntN(3000))) })
+	if n.run(3 * time.Second); len(n.nodes[2].mesh.peers[1].blocks) == 0 {
+		t.Error("no block arrived, so nothing was tested")
+	}
+}
+
+// BenchmarkCode gives the processor time for a full block, of which a fifth is lost in packets of mixed sizes.
+func BenchmarkCode(b *testing.B) {
+	const width = 1300
+	code, block := erasureCode{}, make([]byte, maxRows*width)
+	b.Run("send", func(b *testing.B) {
+		for b.SetBytes(int64(len(block))); b.Loop(); {
+			code.repairs(block, width, maxRows)
+		}
+	})
+	b.Run("restore", func(b *testing.B) {
+		repairs, gaps := code.repairs(block, width, maxRepairs), []stretch{{100, 1000}, {4000, 5200}, {9000, 9900}, {15_000, 16_200}}
+		for b.SetBytes(int64(len(block))); b.Loop(); {
+			code.restore(block, width, gaps, repairs)
+		}
+	})
+}
