@@ -1,6 +1,6 @@
 # L10. A sender that gives way alone is starved
 
-**State:** partly fixed.
+**State:** fixed, by the second fix below.
 
 **How it showed.** With 15 simulated nodes, a buffer of 50 ms and, mostly, room for 70 or 80% of the load, writes ended as `UNKNOWN`, and leaders resigned because
 their entries did not arrive. `TestLinesTooNarrowForTheLoad` passed by luck until other fixes drew its cases anew. Then cases 9, 27 and 57 failed, and so did 15 of
@@ -48,3 +48,7 @@ The first guess blamed reads that ask only the nearest majority, but the counts 
 and with those taken out four writes fail, as before. Both nodes are in one zone, so none of the messages crosses a narrow line, and no node counts as sick. The trace is that of `fb9de24` until 6.12 s,
 three seconds into the overload, and the same four writes of `n2` fail first. The other 14 have not been traced within the link.
 Of 60 fresh cases of that shape (`-first 318 -cases 3600 -shards 60`), one fails at `fb9de24` (2898, with 14 writes) and none at `9bff065`. So the bug is no more common than it was, as far as 60 cases show.
+
+**The second fix** does both things that were left to try. Nodes share their proof, a mild overload gives one as soon as it overflows, and the appends that a commit waits for count in a backlog. The rule of
+the first fix is gone, with its bound. See [full-lines.md](../full-lines.md). Case 18 and `ALittleTooNarrow` pass without their marks, though any change draws them anew.
+`go test ./internal/link -run 'Mild|AProofIs|ALoan'` pins the three rules, and each has a mutant. Nobody else has tried to break it yet.

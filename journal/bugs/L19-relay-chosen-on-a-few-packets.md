@@ -1,6 +1,6 @@
 # L19. A relay that crosses the same lossy line is chosen on a few lucky packets
 
-**State:** open.
+**State:** fixed, but for the first second of a fault.
 
 **How it showed.** Three times on busy processors, `TestDoctorNamesEachFault/loss` got "routed through zones a and c", five seconds after zone a began to lose 30% of what it sent to zone b.
 A relay in zone a crosses that same line, so it adds a hop and avoids nothing. The doctor prints the relay that the link reports, and the test is right to want zone c alone. It is unchanged.
@@ -19,8 +19,13 @@ of its first link, but not that of its second, which is the bad one for a relay 
 
 **What is not shown.** Those 40 choices came as the fault began, and were undone before the doctor looked: all 15 runs passed, as did four others. That the three failures were such a choice, made later, is an inference.
 
-**Fix.** None yet. A relay could report its second link's loss, as it does a full line; or an unproven path could start from the direct link's loss. Either changes the timing of every simulated case with loss, and the second slows the escape to a good relay.
+**Fix.** At level 4 a node's reports say which of its links lose over 10%. Until a relayed path has carried 16 packets, it is charged the direct link's loss if either of its links is that lossy.
+A relay with two sound links is taken as soon as ever, and so is any relay once the direct link loses over 55%.
 
-**Cost.** While the choice lasts, that link loses as much as with no relay, and depends on its copies and resends. No answer is wrong.
+The news takes up to a second. In the link's simulation, wrong choices in that second fell from 156 to 79 of 1,600 looks, with only the second link counted.
 
-**Test.** `go test ./test/operations -run TestDoctorNamesEachFault/loss` fails now and then. Nothing stages it at will.
+**Cost.** Two or three bytes in every eighth heartbeat of a node that has a lossy link. A quiet link that loses 50% may not find a relay that loses 15%. With 30% loss everywhere, twelve seeds had a p99 of 7.4 to 8.7 ms against 7.4 to 9.8, and no more bytes.
+
+**Test.** `go test ./internal/link -run LuckyRelay` stages the choice, and was seen to fail without the fix.
+
+**Review.** Nobody else has tried to break it yet.
