@@ -112,10 +112,8 @@ func failures(t *testing.T, root string, r rule) (failed []string) {
 		if pkg == "internal/sim" {
 			command.Args = append(command.Args, "-test.run=Catalog|ManyDeadMachines|LargeCluster|FormerMembersWhose|OfASlot|AMoveBetween|TestRouting|TestResharding") // the staged cases that need many nodes
 		}
-		if pkg == "internal/link" || pkg == "internal/sim" {
-			// Its full sweeps take minutes, so a mutant must be caught by its sample.
-			command.Env = append(command.Environ(), "HOLDFAST_FULL=")
-		}
+		// Full sweeps take minutes, so a mutant must be caught by a package's sample.
+		command.Env = append(command.Environ(), "HOLDFAST_FULL=")
 		out, err := command.CombinedOutput()
 		for _, match := range failedTest.FindAllSubmatch(out, -1) {
 			failed = append(failed, string(match[1]))
