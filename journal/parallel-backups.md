@@ -62,5 +62,5 @@ beside a parallel backup was not measured; each node's pacing is unchanged.
 - All data still passes through one machine. 2 TB in 15 minutes is 2.2 GB/s, or 18 Gbit/s, for its line and its disks. **That aim has not been shown.**
 - Each file is read again after it is saved. Files larger than the page cache cost the disk a read for every write.
 - An election costs a group all that it had sent.
-- The salvage of a copy, and the rebuild of a node, are as they were. [Restoring one group](restoring-one-group.md) is only designed.
+- The salvage of a copy, and the rebuild of a node, are as they were.
 - Locks were tested on a local disk only. `--rate` was timed by hand: 12 MB at `--rate 2` took 5.75 s.

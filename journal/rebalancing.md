@@ -25,3 +25,21 @@ Slots are taken from the end of a group's, so that 12 groups become 24 by fewer 
 
 The first demonstration stored 1.8 million keys just before its load. That made up nine tenths of the five-minute average, so the plan spread the bulk load evenly and passed over the hot city,
 which had 93 commands a second by that average and 1,095 at present. The plan did say so in a note. The average is still the default, since the opposite mistake moves slots for a burst.
+
+## The demonstration
+
+`holdfast-lab run grow` takes 15 real nodes from 12 groups to 24 and isolates the hottest city, while 30% of the packets from one zone to both others are lost. It holds only a few megabytes.
+**Every run below had two shared cores for all the nodes, the links and the load, and both were full.** So the latencies are mostly those of waiting for a core. It has not been run on a machine that is large enough.
+
+| Requests a second | `--apply` took | Failed | Changes of leader | p99 of the run, ms | Of a typical moment before, during and after |
+| --- | --- | --- | --- | --- | --- |
+| 1,100, seed 1 | 16.4 s | 0 | 0 | 117 | 66, 105, 57 |
+| 1,100, seed 2 | 19.0 s | 0 | 0 | 188 | 72, 112, 76 |
+| 1,100, seed 3 | 17.9 s | 0 | 0 | 196 | 72, 122, 96 |
+| 3,000, the scenario's own, for 40 s | cut off at 28 s, with 18 of 20 moves done | 0 | 0 | 330 | |
+| 3,000, for its 60 s | 41.4 s | **658 of 179,722** | **2** | 3,652 | |
+
+Every history was linearizable, and each finished plan was followed by an empty one. In the last run a moment's p99 had reached a second before the first command. Round trips then grew to 120 to 180 ms, and one node in the lossy zone
+handed over two groups for `poor-paths`. That the cores alone caused this is an inference. The lighter runs add `--set 'pace: {rate: 500, surges: [{at: 0s, for: 60s, rate: 600, hot: true}]}'`.
+
+Most of each move's time is its wait of up to 3 s for a quick parcel, which never comes on such a machine.

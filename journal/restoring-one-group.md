@@ -1,11 +1,11 @@
-# Restoring one lost group while the others serve
+# Restoring lost groups while the others serve
 
-2027-01-08. A design by a model. **Nothing here is built, simulated or reviewed.**
+2027-01-08. Current. A model wrote this, and no second reader has checked it.
 
 ## The problem
 
-A group that has lost most of its disks waits for ever. The only way on is to restore every group into a new cluster. With 120 groups, that
-stops 119 healthy ones, and takes from them every write since the backup. Nor can a fresh backup be finished, since one group has no leader.
+A group that has lost all its copies waits for ever. The only way on was to restore every group into a new cluster. With 120 groups, that
+stops 119 healthy ones, and takes from them every write since the backup.
 
 Loading the file is easy. The hard part is that the old group may not be dead: a disk that was only unmounted can return, with later
 terms and later entries than the backup. Two histories of one group must never both serve, and Raft must never merge them.
@@ -15,31 +15,29 @@ terms and later entries than the backup. Two histories of one group must never b
 | Option | Verdict |
 | --- | --- |
 | Stop the members, and load the file into their directories under a high term | No. No term is known to be high enough, and a returning majority of the old members would serve beside the new one. |
-| Found an empty group, and write the keys back as a client | No. It needs the same fence, shows half-restored data, and loses versions and request IDs. |
-| Finish a fresh backup with the lost group's file from an older one, and restore the whole cluster | It saves the others' writes, but not their service. It is small, as `salvage` does nearly this, and should be built first. |
-| **The catalog gives the group a new generation** | Proposed. It needs a level, since it changes the catalog's entries and the messages between replicas. |
+| Found an empty group, and write the keys back as a client | No. It shows half-restored data, and loses versions and request IDs. |
+| Finish a fresh backup with the lost group's file from an older one, and restore the whole cluster | It saves the others' writes, but not their service. |
+| The catalog gives the group a new generation | The first design. It needed new entries, new messages between replicas, a new order of lists, and a way to load a file on every member. |
+| **Remove the group, and let the backup stand in for it as the source of a move** | Chosen, once groups could be added and slots moved. It adds no entry, no stored format and no message between nodes. |
 
-Births cannot be the fence as they are. They tell two histories apart, but do not say which is the later, and a replica believes its own.
+A group's ID is never used again, and a removal is a last, empty list of members. So that is the fence: Raft cannot merge two groups, and an old disk that meets any node is erased.
 
-## The proposal
+## The steps
 
-`holdfast restore-group GROUP --from BACKUP --accept-loss` takes these steps. The catalog records each, so the command can be repeated after a crash.
+1. **Check.** No node that answers has data of the group. The operator has named every silent node, and no peer hears one. Every other group answers. The backup is this cluster's, and is read through once.
+2. **Add** an empty group for each lost one. This comes before anything that cannot be undone.
+3. **Give up** the lost groups in the register.
+4. **Drop** every open import from them. That also clears away an interrupted run.
+5. **Find the orphans:** the slots whose latest claim, among the living groups' own records, is of no living group. The backup's layout plays no part, so slots may have moved since it was taken.
+6. **Open** an import at the empty group, under an epoch a million above any that is known. Then read every group's record again, and stop if anyone else has or awaits one of the slots. Of two commands at once, at least one sees the other.
+7. **Deliver** the backup as parcels. Each continues the checksum of the one before, so a lost reply only repeats one. With the last, the group adopts the slots, 2^45 versions on, so that no old `WATCH` matches.
 
-1. **Check.** Verify the file, and that its birth is one that this group has had. Refuse if the group has a leader, or if `vouch` would give it one.
-   If a survivor has applied more than the backup, offer its copy first, since that loses less.
-2. **Fence.** Commit to the catalog the group's next generation, its new members and the file's SHA-256. Lists of members are then ordered by generation before index.
-   A node that learns of a later generation records that durably, stops its replica, and sets the data aside as `keep` does.
-3. **Wait until the old generation cannot serve.** So many of its voters must have confirmed the fence that the rest are no quorum, under each list that may be in force,
-   and their promises of support must have run out. A machine that cannot confirm must be forgotten first. If it in fact runs, cut off with a
-   majority of the old members and with clients, nothing can stop it; so the operator vouches that it is off, and the command says so.
-4. **Load.** Send the file to every new member, which checks the SHA-256 against the catalog's and installs it as `restore` does. A member votes only once that is durable.
-5. **Serve.** The first leader gives the group a new birth. Its first entry raises the counter of versions past any that the old generation can have issued, so that no old
-   `WATCH` or version matches by chance. It also sets a floor for request IDs: one from before the fence that is not on record gets `UNKNOWN`, since it may have been applied in the lost part.
+Several groups are named at once because machines share groups, and step 5 needs the word of every group that is not lost.
 
-## What it would cost, and what is open
+## Limits
 
-- The group's writes since the backup are lost, and keys in other groups may refer to them. The command must print the backup's time.
-- It needs a working catalog. A cluster that has lost that too must be restored whole.
-- The catalog's list of a group's members can lag. Step 3 must cover lists that it never heard of, which may need a census of all nodes. That is the step to model in Spin first.
-- Gateways must drop what they hold of the old generation: blocked commands, cursors and retries.
-- The simulator needs a case in which the old disks return before, during and after each step, with a checker that allows one step back in one group.
+- If silent nodes still run, cut off with a majority and with clients, nothing can stop them. Nor can anything in the moment before returning ones hear of the removal. So the operator vouches that they are gone.
+- It needs a working catalog.
+- It refuses if a living group had released slots to the lost one, and not yet heard that they were adopted. That group still has their data, and could send it to the new one. That would need a new step of a move.
+- Parcels go one at a time, through the operator's machine.
+- It is tested on the state machine and on real processes, and not in the simulator or the model. Each step at the target is one that those cover for ordinary moves.

@@ -52,3 +52,18 @@ entries are limited to 100 a second, after a burst of 1,024. The first limit, 1,
 
 redis_exporter 1.45, against a lab under load, gave 43 series for the former 22, with the keys, the memory and the slow log among them. It still logs once that `LATENCY` is unknown.
 Counts for each command, and hits and misses, are left out: they would cost every request a lookup.
+
+## What it costs
+
+[cost-of-seeing-load.sh](spikes/cost-of-seeing-load.sh) samples the nodes' stacks at the referee's peaks. Five nodes shared two cores, so the parts whose cost is fixed, which are all but
+counting and the client list, weigh far more than on real machines. Each row is one run, in percent of the nodes' processor time. It cannot show what the collector or the caches pay.
+
+| Load | Counting | Rates | Sizes | Slow log | Client list | All |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mixed`, 18,800 a second | 0.33 | 0.09 | 0.46 | 0.47 | 0.27 | **1.62** |
+| `writes`, 12,400 a second | 0.28 | 0.07 | 0.53 | 0.42 | 0.18 | **1.49** |
+
+`BenchmarkCount` gives 31 ns for a command, with its share of sampling and of the rates.
+
+**Timing whole runs with and without the hooks showed nothing.** Five alternating pairs ran on 32 cores, for 3.7 core-hours, but other tenants took up to half of those cores.
+`mixed` gave 17,500, 37,100, 12,800, 12,800 and 51,400 a second without, and 22,200, 48,900, 13,600, 10,900 and 66,200 with.

@@ -7,6 +7,7 @@
 //	GET  /                the dashboard
 //	POST /steps           one change of a group's members or leader (right to operate)
 //	GET  /backup/{group}  a group's data (right to back up)
+//	POST /restore         a piece of a lost group's backup (rights to operate and to back up)
 //	POST /compare         digests and records of this node's replicas (right to back up)
 //	GET  /keys            the hottest and the largest keys (right to scan)
 //	GET  /load            the load and size of each slot (right to operate)

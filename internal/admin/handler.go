@@ -51,6 +51,8 @@ type Options struct {
 	Moves       Moves
 	Measures    Measures
 	ClientStats func() gateway.Stats
+	// TakeRestoreStep is that of a *node.Node.
+	TakeRestoreStep func(encoded []byte) ([]byte, error)
 	// Keys returns the cluster keys, one of which a node that joins must have.
 	Keys func() link.Keys
 	// Peers is how the dashboard reaches the other nodes.
@@ -97,6 +99,7 @@ func NewHandler(o Options) http.Handler {
 	mux.HandleFunc("POST /moves", auth.Require(auth.Operate, h.orderMove))
 	mux.HandleFunc("POST /vouch", auth.Require(auth.Operate, h.vouch))
 	mux.HandleFunc("GET /backup/{group}", auth.Require(auth.Backup, h.backup))
+	mux.HandleFunc("POST /restore", auth.Require(auth.Operate|auth.Backup, h.restoreStep))
 	mux.HandleFunc("POST /compare", auth.Require(auth.Backup, h.compare))
 	mux.HandleFunc("GET /keys", auth.Require(auth.Scan, h.notableKeys))
 	mux.HandleFunc("GET /load", auth.Require(auth.Operate, h.slotFigures))

@@ -49,6 +49,8 @@ const (
 	AbandonGroups PetitionKind = "abandon-groups"
 	// RemoveGroups removes groups whose own logs have said that they have no slots, and will take none.
 	RemoveGroups PetitionKind = "remove-groups"
+	// GiveUpGroups removes groups of which an operator says that no copy is left.
+	GiveUpGroups PetitionKind = "give-up-groups"
 )
 
 // transitions gives the state that each of those petitions needs, and the one that it leads to.
@@ -57,6 +59,7 @@ var transitions = map[PetitionKind][2]GroupState{
 	OpenGroups:    {GroupFounding, GroupOpen},
 	AbandonGroups: {GroupFounding, GroupRemoved},
 	RemoveGroups:  {GroupOpen, GroupRemoved},
+	GiveUpGroups:  {GroupOpen, GroupRemoved},
 }
 
 // RemovedIndex is that of the last list of members of a group that was removed. The list is empty, and

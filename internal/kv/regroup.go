@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -9,32 +10,29 @@ import (
 	"github.com/tarrow/holdfast/internal/level"
 )
 
+// restoredEditBytes is about how much of a backup is passed on at once.
+const restoredEditBytes = MaxParcel / 2
+
 var errNotServed = errors.New("it does not hold the slots that the manifest gives it")
-
-// Regrouping makes a new group's data out of some slots from each of several groups' backups. The
-// result depends on nothing but what it is given, in order, so it is the same on every replica.
-// It has no trace of any move. See journal/regrouping-backups.md.
-type Regrouping struct {
-	store     hashedStore // so replicas that were given anything different find that out
-	retention time.Duration
-	level     level.Level
-	state     state
-	sources   int
-	trueTime  int64 // the latest of the sources' clocks, each less its lag
-}
-
-// NewRegrouping begins to fill an empty store. idRetention is as in Open.
-func NewRegrouping(store Store, idRetention time.Duration) *Regrouping {
-	// Only the third level has a floor for request IDs. A leader would raise any group to it at once.
-	return &Regrouping{store: hashedStore{Store: store}, retention: idRetention, level: level.Third, state: state{keys: keyspace.NewState()}}
-}
 
 // Pairs visits all the pairs of one group's backup.
 type Pairs func(visit func(key, value []byte) error) error
 
-// Take adds some slots of a backup, which must be none that it was given before. Old says that the backup is of 94cc91b.
-func (r *Regrouping) Take(slots *cluster.SlotSet, old bool, pairs Pairs) error {
-	source := &regroupedSource{Store: NewMemoryStore(), slots: keyspace.Import{Store: &r.store, State: &r.state.keys, Slots: slots, TakeID: r.takeID}}
+// gathering takes some slots from each of several groups' backups. It passes their data on as
+// edits, and works out the state of a group that has them all. See journal/regrouping-backups.md.
+type gathering struct {
+	passOn    func(slots *cluster.SlotSet, edits []byte) error
+	retention time.Duration
+
+	level    level.Level
+	state    state
+	sources  int
+	trueTime int64 // the latest of the sources' clocks, each less its lag
+}
+
+// Take adds some slots of a backup, which must be none that were taken before. Old says that the backup is of 94cc91b.
+func (g *gathering) Take(slots *cluster.SlotSet, old bool, pairs Pairs) error {
+	source := &gatheredSource{Store: NewMemoryStore(), slots: slots, passOn: g.passOn}
 	err := pairs(func(key, value []byte) error {
 		if !old {
 			source.Set(key, value)
@@ -43,33 +41,82 @@ func (r *Regrouping) Take(slots *cluster.SlotSet, old bool, pairs Pairs) error {
 		}
 		return source.err
 	})
-	if err != nil {
-		return err
+	if source.flush(); cmp.Or(err, source.err) != nil {
+		return cmp.Or(err, source.err)
 	}
-	m, err := Open(source.Store, r.retention)
+	m, err := Open(source.Store, g.retention)
 	if err != nil {
 		return err
 	} else if m.ownership != nil && m.ownership.served.Shared(slots) != slots.Len() {
 		return errNotServed
 	}
-	r.state.keys.Keys += source.slots.Keys
-	r.merge(m)
+	g.merge(m)
 	return nil
 }
 
-// regroupedSource sorts a backup's pairs. Its Store keeps those that describe the whole group.
-type regroupedSource struct {
+// gatheredSource sorts a backup's pairs. Its Store keeps those that describe the whole group.
+type gatheredSource struct {
 	Store
-	slots keyspace.Import
-	err   error
+	slots  *cluster.SlotSet
+	passOn func(slots *cluster.SlotSet, edits []byte) error
+	edits  []byte
+	err    error
 }
 
-func (s *regroupedSource) Set(key, value []byte) {
+func (s *gatheredSource) Set(key, value []byte) {
+	if len(s.edits)+len(value) > restoredEditBytes {
+		s.flush()
+	}
 	if len(key) <= 1 {
 		s.Store.Set(key, value)
 	} else if s.err == nil {
-		s.err = s.slots.Restore(key, value)
+		s.edits, s.err = keyspace.AppendRestored(s.edits, s.slots, key, value)
 	}
+}
+
+func (s *gatheredSource) flush() {
+	if s.err == nil && len(s.edits) > 0 {
+		s.err, s.edits = s.passOn(s.slots, s.edits), s.edits[:0]
+	}
+}
+
+// merge keeps past whatever a source had declared to be: its versions, and the IDs that it forgot or refused.
+//
+// Its clock counts without its lag, which is how far it is known to have run ahead. Otherwise one group that
+// once followed wrong wall clocks would expire the keys of all those that it is merged with.
+func (g *gathering) merge(source *Machine) {
+	// Only the third level has a floor for request IDs. A leader would raise any group to it at once.
+	g.level = max(g.level, source.level, level.Third)
+	source.level = g.level
+	source.beginFloor()
+	ours, theirs := &g.state, &source.state
+	ours.keys.Version = max(ours.keys.Version, theirs.keys.Version)
+	ours.clientIDs.floor = max(ours.clientIDs.floor, theirs.clientIDs.floor)
+	if g.sources++; g.sources == 1 || theirs.clientIDs.lag < ours.clientIDs.lag {
+		ours.clientIDs.lag = theirs.clientIDs.lag
+	}
+	g.trueTime = max(g.trueTime, theirs.clock-theirs.clientIDs.lag)
+}
+
+// Regrouping makes a new group's data out of what it is given to Take. The result depends on
+// nothing else, so it is the same on every replica. It has no trace of any move.
+type Regrouping struct {
+	gathering
+	store hashedStore // so replicas that were given anything different find that out
+}
+
+// NewRegrouping begins to fill an empty store. idRetention is as in Open.
+func NewRegrouping(store Store, idRetention time.Duration) *Regrouping {
+	r := &Regrouping{store: hashedStore{Store: store}}
+	r.gathering = gathering{passOn: r.write, retention: idRetention, state: state{keys: keyspace.NewState()}}
+	return r
+}
+
+func (r *Regrouping) write(slots *cluster.SlotSet, edits []byte) error {
+	in := keyspace.Import{Store: &r.store, State: &r.state.keys, Slots: slots, TakeID: r.takeID}
+	err := in.Apply(edits, true)
+	r.state.keys.Keys += in.Keys
+	return err
 }
 
 func (r *Regrouping) takeID(key, value []byte) {
@@ -77,22 +124,6 @@ func (r *Regrouping) takeID(key, value []byte) {
 	copy(id[:], key[1:])
 	r.store.Set(key, value)
 	r.state.clientIDs.end = max(r.state.clientIDs.end, id.date()+1)
-}
-
-// merge keeps past whatever a source had declared to be: its versions, and the IDs that it forgot or refused.
-//
-// Its clock counts without its lag, which is how far it is known to have run ahead. Otherwise one group that
-// once followed wrong wall clocks would expire the keys of all those that it is merged with.
-func (r *Regrouping) merge(source *Machine) {
-	r.level, source.level = max(r.level, source.level), max(r.level, source.level)
-	source.beginFloor()
-	ours, theirs := &r.state, &source.state
-	ours.keys.Version = max(ours.keys.Version, theirs.keys.Version)
-	ours.clientIDs.floor = max(ours.clientIDs.floor, theirs.clientIDs.floor)
-	if r.sources++; r.sources == 1 || theirs.clientIDs.lag < ours.clientIDs.lag {
-		ours.clientIDs.lag = theirs.clientIDs.lag
-	}
-	r.trueTime = max(r.trueTime, theirs.clock-theirs.clientIDs.lag)
 }
 
 // Finish writes the group's state.

@@ -127,3 +127,33 @@ func TestASlotIsNotTakenFromAGroupThatHasGivenItAway(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestABackupStandsInForALostGroupAndNoLostVersionReturns(t *testing.T) {
+	h := newHandover(t)
+	id := clientID(h.source.now, 1)
+	h.source.want("1", "ONCE", id, "INCR", "{t}n")
+	for i := range 3 {
+		h.source.want("OK", "SET", fmt.Sprint("{t}", i), strings.Repeat("v", MaxValue), "EX", "100")
+	}
+	saved := &group{t: t}
+	saved.open(h.source.snapshot())
+	for range 10 {
+		h.source.do("INCR", "{t}n")
+	}
+	h.Epoch = 7
+	h.toTarget(h.Open())
+	restoring := NewRestoring(testRetention, func(p *Parcel) error {
+		for range 2 { // as after a lost reply
+			if h.toTarget(h.Deliver(p)); !h.receipt.EndsWith(p) || h.receipt.Adopted == h.target.refuses("GET", "{t}n") {
+				return errors.New("the target did not take a parcel, or served too soon")
+			}
+		}
+		return nil
+	})
+	h.target.check(errors.Join(restoring.Take(h.Slots, false, saved.backUp), restoring.Finish()))
+	h.target.want("1", "ONCE", id, "INCR", "{t}n")
+	h.target.want("4", "DBSIZE")
+	if h.target.checkInvariants(); h.target.machine.state.keys.Version <= h.source.machine.state.keys.Version {
+		t.Error("a version that a client may be watching could be given out again")
+	}
+}

@@ -17,6 +17,36 @@ type Piece struct {
 	Slots *cluster.SlotSet
 }
 
+func (p Piece) read(use func(*snapshotReader) error) error {
+	file, err := p.Open()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	stream, err := newSnapshotReader(file)
+	if err == nil {
+		err = use(stream)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", p.Name, err)
+	}
+	return nil
+}
+
+// Birth returns that of the file's group.
+func (p Piece) Birth() (birth cluster.Birth, err error) {
+	err = p.read(func(stream *snapshotReader) error {
+		birth = stream.members.Birth
+		return nil
+	})
+	return birth, err
+}
+
+// GiveTo has the piece packed into parcels.
+func (p Piece) GiveTo(restoring *kv.Restoring) error {
+	return p.read(func(stream *snapshotReader) error { return restoring.Take(p.Slots, stream.old, stream.each) })
+}
+
 // Regroup is Restore for a cluster whose groups have other slots than the backup's had. Every
 // replica of a group must be given the same pieces, in the same order.
 func Regroup(o Options, founding cluster.Founding, groups map[cluster.GroupID]cluster.Members, idRetention time.Duration, piecesOf func(cluster.GroupID) []Piece) error {
@@ -28,27 +58,16 @@ func Regroup(o Options, founding cluster.Founding, groups map[cluster.GroupID]cl
 		g.checked.all = true
 		regrouping := kv.NewRegrouping(g, idRetention)
 		for _, piece := range piecesOf(group) {
-			if err := g.takePiece(regrouping, piece, &at); err != nil {
-				return 0, fmt.Errorf("%s: %w", piece.Name, err)
+			err := piece.read(func(stream *snapshotReader) error {
+				at.applied.Index = max(at.applied.Index, stream.applied.Index)
+				stream.progress = at
+				return regrouping.Take(piece.Slots, stream.old, func(take func(key, value []byte) error) error { return g.fillFrom(stream, take) })
+			})
+			if err != nil {
+				return 0, err
 			}
 		}
 		regrouping.Finish()
 		return at.applied.Index, g.WriteBatch(at.applied, at.members)
 	})
-}
-
-// takePiece also raises the group's index to the file's, as Restore does.
-func (g *Group) takePiece(regrouping *kv.Regrouping, piece Piece, at *progress) error {
-	file, err := piece.Open()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	stream, err := newSnapshotReader(file)
-	if err != nil {
-		return err
-	}
-	at.applied.Index = max(at.applied.Index, stream.applied.Index)
-	stream.progress = *at
-	return regrouping.Take(piece.Slots, stream.old, func(take func(key, value []byte) error) error { return g.fillFrom(stream, take) })
 }

@@ -54,14 +54,15 @@ func TestABackupOfAnEarlierVersionRestoresIntoMoreGroupsAndThenIntoFewer(t *test
 }
 
 // afterLine runs a step once a line of progress has been written, and holds the writer meanwhile.
-type afterLine map[string]func()
+type afterLine struct {
+	text string
+	step func()
+	once sync.Once
+}
 
-func (steps afterLine) Write(line []byte) (int, error) {
-	for text, step := range steps {
-		if strings.Contains(string(line), text) {
-			delete(steps, text)
-			step()
-		}
+func (a *afterLine) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), a.text) {
+		a.once.Do(a.step)
 	}
 	return len(line), nil
 }
@@ -87,7 +88,7 @@ func TestABackupHoldsEachSlotOnceWhileSlotsAndGroupsChange(t *testing.T) {
 	defer moving.Wait()
 	awaitSlots(t, c, "copying large collections")
 	must(t, backup.Take(t.Context(), api.NewClient(c.Password, nil), c.Config(), backup.Options{
-		Dir: dir, Parallel: 1, Patience: patience, Warnings: io.Discard, Progress: afterLine{"group 0: saved": func() {
+		Dir: dir, Parallel: 1, Patience: patience, Warnings: io.Discard, Progress: &afterLine{text: "group 0: saved", step: func() {
 			moving.Wait()
 			run("add-groups 1", "move-slots 0-999 --to 1", "move-slots 9000-9999 --to 3", "remove-group 2 --to 0")
 		}},
@@ -97,7 +98,7 @@ func TestABackupHoldsEachSlotOnceWhileSlotsAndGroupsChange(t *testing.T) {
 	must(t, err)
 	interrupted, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
-	options := backup.Options{Dir: later, Parallel: 1, Patience: patience, Warnings: io.Discard, Progress: afterLine{"group 3: saved": interrupt}}
+	options := backup.Options{Dir: later, Parallel: 1, Patience: patience, Warnings: io.Discard, Progress: &afterLine{text: "group 3: saved", step: interrupt}}
 	if err := backup.Take(interrupted, api.NewClient(c.Password, nil), config, options); err == nil {
 		t.Fatal("the backup was not interrupted")
 	}

@@ -150,5 +150,8 @@ func (c *Client) Discover(ctx context.Context, file *cluster.Config, seeds []str
 		return d, err
 	})
 	known.Register = Newest(append(answers, known)).Register
+	for _, d := range answers {
+		known.MovedSlots = known.Config().Slots().With(d.MovedSlots).Moved()
+	}
 	return known.Config(), nil
 }

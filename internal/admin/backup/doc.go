@@ -1,5 +1,5 @@
 // Package backup copies a live cluster's data into a directory, and founds the
-// nodes of a new cluster from one.
+// nodes of a new cluster from one, or gives a running cluster the slots of its lost groups.
 //
 // Each group's file is that group at one point of its log, and holds every
 // write acknowledged before the backup began. Different groups are copied at
@@ -14,5 +14,5 @@
 // Until it is finished, IN-PROGRESS holds a plan and a receipt for each saved group, from
 // which a later run can resume. Such a backup began when its first run did.
 //
-// It imports api, node and cluster.
+// It imports api, groups, node, storage, kv and cluster.
 package backup

@@ -72,13 +72,18 @@ func groupsOf(config *cluster.Config, name string) (groups []int, _ error) {
 
 func piecesOf(slots *cluster.SlotSet, parts []*part, dir string) (pieces []storage.Piece) {
 	for _, p := range parts {
-		shared := *slots
-		for i := range shared {
-			shared[i] &= p.slots[i]
-		}
-		if path := p.path(dir); shared.Len() > 0 {
-			pieces = append(pieces, storage.Piece{Name: path, Slots: &shared, Open: func() (io.ReadCloser, error) { return os.Open(path) }})
+		if p.slots.Shared(slots) > 0 {
+			pieces = append(pieces, p.piece(dir, slots))
 		}
 	}
 	return pieces
+}
+
+// piece returns those of the part's slots that are wanted.
+func (p *part) piece(dir string, wanted *cluster.SlotSet) storage.Piece {
+	shared := p.slots
+	for i := range shared {
+		shared[i] &= wanted[i]
+	}
+	return storage.Piece{Name: p.path(dir), Slots: &shared, Open: func() (io.ReadCloser, error) { return os.Open(p.path(dir)) }}
 }

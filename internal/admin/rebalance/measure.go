@@ -46,7 +46,7 @@ func measure(ctx context.Context, client *api.Client, config *cluster.Config, re
 	table := config.FirstSlots().With(claims)
 	for slot := range state.Slots {
 		if state.Slots[slot].Group = int(table.GroupOf(slot)); config.Group(state.Slots[slot].Group).State != cluster.GroupOpen {
-			return nil, nil, errors.New("the cluster's groups have changed meanwhile; run the command again")
+			return nil, nil, errors.New("a slot has no known group; run the command again once no other is changing the groups")
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(unreachable)) {

@@ -1,23 +1,33 @@
 package keyspace
 
-// Restore takes one pair of another group's backup, and keeps it if it is part of the data of the import's
-// slots. None of that data may be in the store yet. Expiry entries are made anew from the records.
-func (in *Import) Restore(key, value []byte) error {
+import "github.com/tarrow/holdfast/internal/cluster"
+
+// AppendRestored takes one pair of a backup. If that is part of the data of some slots, it appends the edit
+// by which an Import restores it. Expiry entries are left out, since an Import makes them from the records.
+func AppendRestored(edits []byte, slots *cluster.SlotSet, key, value []byte) ([]byte, error) {
 	if key[0] == SpaceCleanup {
 		var slot int64
 		if _, ok := readNumbers(value, &slot); !ok {
-			return ErrCorrupt
-		} else if in.Slots.Has(int(slot)) {
-			return in.Apply(appendEdit(nil, editDiscard, nil, value), true)
+			return nil, ErrCorrupt
+		} else if slots.Has(int(slot)) {
+			return appendEdit(edits, editDiscard, nil, value), nil
 		}
 	}
 	switch slot, travels := SlotOf(key); {
-	case !travels || !in.Slots.Has(slot):
-	case key[0] == SpaceInternalID: // only the old cluster's nodes could send those again
-	case key[0] == SpaceClientID:
-		in.TakeID(key, value)
+	case !travels || !slots.Has(slot):
+	case key[0] == SpaceInternalID: // nobody will send those again
+	case key[0] == SpaceRecord && Inspect(key, value).Kind == None:
+		return nil, ErrCorrupt
 	default:
-		return in.change(key, value, true, true)
+		edits = appendEdit(edits, editSet, key, value)
 	}
-	return nil
+	return edits, nil
+}
+
+// RestoredCursor returns the cursor of a copy that comes from a backup, and so has no journal.
+func RestoredCursor(whole bool) Cursor {
+	if whole {
+		return journalKey(0)
+	}
+	return Cursor{SpaceRecord}
 }

@@ -1,0 +1,233 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+const (
+	// lostEpochs is more moves than lost groups can have made among themselves, unknown to the living.
+	lostEpochs = 1 << 20
+	// stepPatience is how long a living group may fail to answer, and stepPause the time between tries.
+	stepPatience, stepPause = 20 * time.Second, 100 * time.Millisecond
+	maxAsked                = 64
+	maxDeliveries           = 8
+)
+
+var errRival = errors.New("another command has changed the same groups meanwhile")
+
+// records has each living group's own word on its slots, in order of ID.
+type records []*kv.Ownership
+
+func (l *LostGroups) isLiving(group cluster.GroupID) bool {
+	return l.Cluster.Group(int(group)).State == cluster.GroupOpen && !slices.Contains(l.Groups, int(group))
+}
+
+// askLiving fails unless they all answer.
+func (l *LostGroups) askLiving(ctx context.Context) (records, error) {
+	survey := l.Client.Survey(ctx, l.Cluster)
+	living := slices.DeleteFunc(l.Cluster.GroupIDs(), func(id int) bool { return !l.isLiving(cluster.GroupID(id)) })
+	owners := make(records, len(living))
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(maxAsked)
+	for i, id := range living {
+		asking.Go(func() error {
+			report, err := persist(ctx, survey, id, func(via cluster.Node) (kv.MoveReport, error) { return l.Client.Ownership(ctx, via, id) })
+			if owners[i] = report.Ownership; err != nil {
+				return fmt.Errorf("%w; mend that group, or name it too if it is lost", err)
+			}
+			return nil
+		})
+	}
+	if err := cmp.Or(asking.Wait(), survey.CheckGroups()); err != nil {
+		return nil, err
+	} else if unfinished := l.Cluster.GroupsThatAre(cluster.GroupFounding); len(unfinished) > 0 { // they may have been opened since
+		return nil, fmt.Errorf("group %d is still being added; wait for that, or run `holdfast remove-group %[1]d`", unfinished[0])
+	}
+	for _, o := range owners {
+		if slices.ContainsFunc(o.Claims, func(c cluster.SlotRange) bool { return int(c.Group) >= l.Cluster.NextGroupID() }) {
+			return nil, errRival
+		}
+	}
+	return owners, nil
+}
+
+// persist makes a call about a group through its leader, or failing that through one node after another.
+func persist[T any](ctx context.Context, s *api.Survey, group int, call func(via cluster.Node) (T, error)) (answer T, err error) {
+	names := slices.Concat([]string{s.Group(group).Leader}, s.Group(group).Voters, slices.Sorted(maps.Keys(s.Statuses)))
+	names, err = slices.DeleteFunc(names, func(name string) bool { return s.Statuses[name] == nil }), errors.New("no node answers")
+	for try, began := 0, time.Now(); len(names) > 0 && time.Since(began) < stepPatience; try++ {
+		via, _ := s.Cluster.Named(names[try%len(names)])
+		if answer, err = call(via); err == nil || errors.Is(err, api.ErrDenied) || ctx.Err() != nil {
+			return answer, err
+		}
+		time.Sleep(stepPause)
+	}
+	return answer, fmt.Errorf("group %d: %w", group, err)
+}
+
+// orphans returns the slots that no living group has or is about to be handed, by the lost group that stands for them.
+func (l *LostGroups) orphans(owners records) map[int]*cluster.SlotSet {
+	var claims []cluster.SlotRange
+	for _, o := range owners {
+		claims = append(claims, o.Claims...)
+	}
+	known, hinted, orphans := l.Cluster.FirstSlots().With(claims), l.Cluster.Slots(), map[int]*cluster.SlotSet{}
+	for slot := range cluster.Slots {
+		if l.isLiving(known.GroupOf(slot)) {
+			continue
+		}
+		group := l.Groups[max(0, slices.Index(l.Groups, int(hinted.GroupOf(slot))))]
+		orphans[group] = cmp.Or(orphans[group], new(cluster.SlotSet))
+		orphans[group].Add(slot, slot)
+	}
+	return orphans
+}
+
+// emptyGroups lists those that have no slots, and are being sent none by a living group.
+func (l *LostGroups) emptyGroups(owners records) (empty []cluster.GroupID) {
+	for _, o := range owners {
+		awaits := slices.ContainsFunc(o.Imports, func(in kv.Import) bool { return in.Slots != nil && l.isLiving(in.From) })
+		if len(o.Served()) == 0 && o.Move == nil && !o.Retired && !awaits {
+			empty = append(empty, o.Group)
+		}
+	}
+	return empty
+}
+
+// deliverAll first ends the moves from lost groups, among which are those of an interrupted run.
+func (l *LostGroups) deliverAll(ctx context.Context, m *manifest) error {
+	survey := l.Client.Survey(ctx, l.Cluster)
+	owners, err := l.askLiving(ctx)
+	for _, o := range owners {
+		for _, in := range o.Imports {
+			if in.Slots != nil && !l.isLiving(in.From) && err == nil {
+				_, err = l.step(ctx, survey, l.handover(in.From, kv.Move{To: o.Group, Epoch: in.Epoch}).Drop())
+			}
+		}
+	}
+	if err == nil {
+		owners, err = l.askLiving(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	orphans, empty, epoch := l.orphans(owners), l.emptyGroups(owners), l.lastEpoch(owners)+lostEpochs
+	if len(empty) < len(orphans) {
+		return errRival
+	}
+	deliveries, ctx := errgroup.WithContext(ctx)
+	deliveries.SetLimit(maxDeliveries)
+	for i, lost := range slices.Sorted(maps.Keys(orphans)) {
+		h := l.handover(cluster.GroupID(lost), kv.Move{To: empty[i], Epoch: epoch, Slots: orphans[lost]})
+		deliveries.Go(func() error { return l.deliver(ctx, survey, m, h) })
+	}
+	return deliveries.Wait()
+}
+
+func (l *LostGroups) handover(from cluster.GroupID, move kv.Move) kv.Handover {
+	return kv.Handover{From: from, Groups: l.Cluster.Groups, Move: move}
+}
+
+func (l *LostGroups) lastEpoch(owners records) (last uint64) {
+	claims := slices.Clone(l.Cluster.MovedSlots)
+	for _, o := range owners {
+		claims = append(claims, o.Claims...)
+		for _, in := range o.Imports {
+			last = max(last, in.Epoch)
+		}
+	}
+	for _, claim := range claims {
+		last = max(last, claim.Epoch)
+	}
+	return last
+}
+
+// step may repeat its request, since no step of a move does anything twice.
+func (l *LostGroups) step(ctx context.Context, survey *api.Survey, step kv.Request) (kv.Receipt, error) {
+	_, to, _ := step.ImportEnds()
+	return persist(ctx, survey, int(to), func(via cluster.Node) (kv.Receipt, error) { return l.Client.TakeRestoreStep(ctx, via, step) })
+}
+
+func (l *LostGroups) deliver(ctx context.Context, survey *api.Survey, m *manifest, h kv.Handover) error {
+	if _, err := l.step(ctx, survey, h.Open()); err != nil {
+		return err
+	}
+	if err := l.checkAlone(ctx, h); err != nil {
+		return err
+	}
+	fmt.Fprintf(l.Out, "group %d: sending its slots to group %d\n", h.From, h.To)
+	sent, shown := 0, time.Now()
+	return l.pack(ctx, m, h.Slots, func(parcel *kv.Parcel) error {
+		receipt, err := l.step(ctx, survey, h.Deliver(parcel))
+		switch sent += parcel.Size(); {
+		case err != nil:
+			return err
+		case !receipt.EndsWith(parcel):
+			return fmt.Errorf("group %d was flushed, or %w", h.To, errRival)
+		case receipt.Adopted:
+			fmt.Fprintf(l.Out, "group %d: group %d now serves its slots, with %d keys\n", h.From, h.To, receipt.Keys)
+		case time.Since(shown) > progressEvery:
+			fmt.Fprintf(l.Out, "group %d: %s so far\n", h.From, api.FormatBytes(sent))
+			shown = time.Now()
+		}
+		return nil
+	})
+}
+
+// checkAlone keeps two commands from giving a slot two owners. Each opens its import first and
+// then looks for any other, so at least one of them sees its rival.
+func (l *LostGroups) checkAlone(ctx context.Context, h kv.Handover) error {
+	owners, err := l.askLiving(ctx)
+	if err != nil {
+		return err
+	}
+	orphaned, opened := 0, false
+	for _, slots := range l.orphans(owners) {
+		orphaned += slots.Shared(h.Slots)
+	}
+	for _, o := range owners {
+		for _, in := range o.Imports {
+			switch {
+			case in.Slots == nil || in.Slots.Shared(h.Slots) == 0:
+			case o.Group == h.To && in.From == h.From && in.Epoch == h.Epoch && *in.Slots == *h.Slots:
+				opened = true
+			default:
+				return errRival
+			}
+		}
+	}
+	if !opened || orphaned != h.Slots.Len() {
+		return errRival
+	}
+	return nil
+}
+
+// pack turns some slots of a backup into parcels. It checks each file's checksum first.
+func (l *LostGroups) pack(ctx context.Context, m *manifest, slots *cluster.SlotSet, send func(*kv.Parcel) error) error {
+	restoring := kv.NewRestoring(l.Cluster.IDRetention, func(p *kv.Parcel) error { return cmp.Or(send(p), ctx.Err()) })
+	for _, p := range m.parts {
+		if p.slots.Shared(slots) == 0 {
+			continue
+		}
+		if err := verify(p.path(l.Dir), p.contents, func(io.Reader) error { return nil }); err != nil {
+			return err
+		}
+		if err := p.piece(l.Dir, slots).GiveTo(restoring); err != nil {
+			return err
+		}
+	}
+	return restoring.Finish()
+}

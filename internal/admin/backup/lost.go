@@ -1,0 +1,165 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/admin/groups"
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+// LostGroups restores the slots of groups that have no copy left, while the other groups serve.
+//
+// A lost group is removed for good, so no old disk can ever be mixed with the restored data. Its slots go to an
+// empty group by an ordinary move, in which the backup stands in for the source. See journal/restoring-one-group.md.
+type LostGroups struct {
+	Client  *api.Client
+	Cluster *cluster.Config
+	Groups  []int
+	// Dir holds the backup. OfOtherCluster allows one whose groups have other births than this cluster's.
+	Dir            string
+	OfOtherCluster bool
+	// Gone names the silent nodes, of which the operator says that they will never run again on their present disks.
+	Gone []string
+	Out  io.Writer // which must be safe for concurrent use
+}
+
+// Check says what Restore would do, or why it must not. It changes nothing.
+func (l *LostGroups) Check(ctx context.Context) error {
+	_, _, err := l.check(ctx)
+	return err
+}
+
+// Restore may be interrupted, and run again.
+func (l *LostGroups) Restore(ctx context.Context) error {
+	m, owners, err := l.check(ctx)
+	if err != nil {
+		return err
+	}
+	// Groups are added first, so that nothing is given up unless there is a place for it.
+	if count := len(l.orphans(owners)) - len(l.emptyGroups(owners)); count > 0 {
+		if _, l.Cluster, err = groups.Add(ctx, l.Client, l.Cluster, groups.Wanted{Count: count}, l.Out); err != nil {
+			return err
+		}
+	}
+	if _, err := l.checkLost(ctx); err != nil { // reading the backup may have taken long enough for a node to return
+		return err
+	}
+	if l.Cluster, err = groups.GiveUp(ctx, l.Client, l.Cluster, l.Groups); err != nil {
+		return err
+	}
+	fmt.Fprintf(l.Out, "the groups %v have been given up\n", l.Groups)
+	if err := l.deliverAll(ctx, m); err != nil {
+		return fmt.Errorf("%w; run the command again, since some slots may have no group until it has finished", err)
+	}
+	return nil
+}
+
+func (l *LostGroups) check(ctx context.Context) (*manifest, records, error) {
+	l.Groups = slices.Compact(slices.Sorted(slices.Values(l.Groups)))
+	m, err := readManifest(l.Dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	survey, err := l.checkLost(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	via, _ := l.Cluster.Named(survey.Answers()[0].Node)
+	if _, err := l.Client.TakeRestoreStep(ctx, via, kv.Request{}); errors.Is(err, api.ErrDenied) { // an empty step only tries the rights
+		return nil, nil, err
+	}
+	owners, err := l.askLiving(ctx)
+	if err = cmp.Or(err, l.checkMoves(owners), l.checkBirths(m, survey)); err != nil {
+		return nil, nil, err
+	}
+	orphans := l.orphans(owners)
+	for _, group := range slices.Sorted(maps.Keys(orphans)) {
+		bytes := 0
+		if err := l.pack(ctx, m, orphans[group], func(p *kv.Parcel) error { bytes += p.Size(); return nil }); err != nil {
+			return nil, nil, err
+		}
+		fmt.Fprintf(l.Out, "group %d: the backup has %s for its slots %s\n", group, api.FormatBytes(bytes), orphans[group])
+	}
+	if len(orphans) == 0 {
+		fmt.Fprintln(l.Out, "every slot has another group, so nothing needs to be restored")
+	} else {
+		fmt.Fprintf(l.Out, "writes to those slots since %s may be lost\n", m.begun.Format(time.RFC3339))
+	}
+	return m, owners, nil
+}
+
+// checkLost makes sure that no running node has a copy of the groups, and that the operator has accounted for every other node.
+func (l *LostGroups) checkLost(ctx context.Context) (*api.Survey, error) {
+	s := l.Client.Survey(ctx, l.Cluster)
+	switch {
+	case len(s.Statuses) == 0:
+		return nil, errors.New("no node answers; see `holdfast doctor`")
+	case s.FirstAtLevel(level.Fourth) == "" || s.Catalog == nil || !s.Catalog.Led:
+		return nil, errors.New("this needs level 4, and a leader of the catalog; see `holdfast doctor`, or restore the whole backup into a new cluster")
+	}
+	for _, id := range l.Groups {
+		if state := l.Cluster.Group(id).State; state == cluster.GroupRemoved {
+			continue
+		} else if state != cluster.GroupOpen {
+			return nil, cmp.Or(l.Cluster.CheckGroup(id), fmt.Errorf("group %d has never had a slot; use `holdfast remove-group`", id))
+		}
+		for _, status := range s.Answers() {
+			if own := s.Group(id).Replicas[status.Node]; own.Applied > cluster.FoundingIndex && !own.DataLost {
+				return nil, fmt.Errorf("%s has a copy of group %d, which may be newer than the backup, so the group is not lost; see `holdfast doctor`. "+
+					"To give that copy up, stop the node for good, and name it in --gone", status.Node, id)
+			}
+		}
+	}
+	for _, name := range l.Gone {
+		if _, err := l.Cluster.Named(name); err != nil || s.Statuses[name] != nil {
+			return nil, cmp.Or(err, fmt.Errorf("%s is not gone, since it answers", name))
+		}
+	}
+	silent := slices.Sorted(maps.Keys(s.Unreachable))
+	if slices.ContainsFunc(silent, func(name string) bool { return !slices.Contains(l.Gone, name) }) {
+		return nil, fmt.Errorf("a node that does not answer may have a copy, or even serve it; start each, or give --gone %s if none will ever run again on its present disk", strings.Join(silent, ","))
+	}
+	for _, status := range s.Answers() {
+		for _, peer := range status.Peers {
+			if peer.TwoWay && slices.Contains(silent, peer.Node) {
+				return nil, fmt.Errorf("%s is not gone, since %s hears it", peer.Node, status.Node)
+			}
+		}
+	}
+	return s, cmp.Or(s.CheckLevel(level.Newest), s.CheckGroups())
+}
+
+// checkMoves refuses while a living group could release slots to a lost one, or has, since it would then wait for that for ever.
+func (l *LostGroups) checkMoves(owners records) error {
+	for _, o := range owners {
+		switch {
+		case o.Move == nil || !slices.Contains(l.Groups, int(o.Move.To)):
+		case o.Move.Stage == kv.Copying:
+			return fmt.Errorf("group %d is moving slots to group %d; end that with `holdfast move-slots %s --abort`", o.Group, o.Move.To, o.Move.Slots)
+		case o.Move.Stage == kv.Released:
+			return fmt.Errorf("group %d was lost just as group %d gave it slots, which this cannot mend; restore the whole backup into a new cluster", o.Move.To, o.Group)
+		}
+	}
+	return nil
+}
+
+// checkBirths passes over files that are missing, since only those of the lost slots need be there.
+func (l *LostGroups) checkBirths(m *manifest, s *api.Survey) error {
+	for _, p := range m.parts {
+		if birth, err := p.piece(l.Dir, &p.slots).Birth(); err == nil && !l.OfOtherCluster && !birth.Admits(s.Group(p.group).Birth) {
+			return fmt.Errorf("the backup is of another cluster, since group %d has another birth; give --other-cluster if this one was restored from it", p.group)
+		}
+	}
+	return nil
+}

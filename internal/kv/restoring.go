@@ -1,0 +1,54 @@
+package kv
+
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+// lostVersions is more versions than a lost group can have given out since its backup: a year's, at a million writes a second.
+const lostVersions = 1 << 45
+
+// Restoring packs what it is given to Take into parcels. So a backup can stand in for a lost
+// group as the source of a move. See journal/restoring-one-group.md.
+type Restoring struct {
+	gathering
+	send func(*Parcel) error
+	sum  uint64
+}
+
+// NewRestoring calls send with each parcel, in order. idRetention is as in Open.
+func NewRestoring(idRetention time.Duration, send func(*Parcel) error) *Restoring {
+	r := &Restoring{send: send}
+	r.gathering = gathering{retention: idRetention, passOn: func(_ *cluster.SlotSet, edits []byte) error {
+		return r.pack(Parcel{To: keyspace.RestoredCursor(false), edits: edits})
+	}}
+	return r
+}
+
+func (r *Restoring) pack(p Parcel) error {
+	p.after, p.level = r.sum, max(r.level, level.Fourth)
+	p.encoded, p.sum = p.encode()
+	r.sum = p.sum
+	return r.send(&p)
+}
+
+// Finish sends the parcel with which the target adopts the slots. A client may still be watching a
+// version that was lost, so the target must never give that out again.
+func (r *Restoring) Finish() error {
+	return r.pack(Parcel{
+		To: keyspace.RestoredCursor(true), Released: true,
+		Clock: r.trueTime, version: r.state.keys.Version + lostVersions, idFloor: r.state.clientIDs.floor,
+	})
+}
+
+// ImportEnds returns the two groups of a move, if the request is one of its target's steps.
+func (r *Request) ImportEnds() (from, to cluster.GroupID, ok bool) {
+	if !r.IsMoveStep() {
+		return 0, 0, false
+	}
+	s, ok := r.moveStep()
+	return s.peer, s.group, ok && s.verb >= stepOpen
+}
