@@ -35,16 +35,28 @@ func (s *SlotSet) Shared(other *SlotSet) (count int) {
 // Runs yields the first and last slot of each run, in order.
 func (s *SlotSet) Runs() iter.Seq2[int, int] {
 	return func(yield func(first, last int) bool) {
-		for slot := 0; slot < Slots; slot++ {
-			first := slot
-			for s.Has(slot) {
-				slot++
-			}
-			if slot > first && !yield(first, slot-1) {
+		for first := s.next(0, true); first < Slots; {
+			end := s.next(first, false)
+			if !yield(first, end-1) {
 				return
 			}
+			first = s.next(end, true)
 		}
 	}
+}
+
+// next returns the first slot from one on that is in the set, or that is not. It returns Slots if there is none.
+func (s *SlotSet) next(from int, inSet bool) int {
+	for ; from < Slots; from = from/64*64 + 64 {
+		word := s[from/64]
+		if !inSet {
+			word = ^word
+		}
+		if word >>= from % 64; word != 0 {
+			return from + bits.TrailingZeros64(word)
+		}
+	}
+	return Slots
 }
 
 func (s *SlotSet) String() string {

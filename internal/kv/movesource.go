@@ -140,7 +140,7 @@ func packedKey(source cluster.GroupID, sum uint64) []byte {
 // rehearsePack reads what the next few parcels will, so that the state machine need not wait for the disk.
 // Rehearsals share nothing, so each must begin at the cursor. Only some do, or all would be read many times.
 func rehearsePack(req *Request, store Store) {
-	const parcelsAhead, oneIn = 12, 4
+	const parcelsAhead, oneIn = 16, 4
 	s, _ := req.moveStep()
 	if s.verb != stepPack && s.verb != stepPackNext || keyspace.Cursor(s.data).InJournal() || keyspace.Hash(req.ID[:])%oneIn != 0 {
 		return

@@ -6,7 +6,9 @@ const (
 	// Clients' writes wait behind a parcel in two logs, and one of this size takes about a millisecond to apply.
 	largestParcel = 128 << 10
 	// These bound the bytes under way.
-	leastWindow, mostWindow = 16 << 10, 4 * largestParcel
+	leastWindow, mostWindow = 16 << 10, 8 * largestParcel
+	// A large parcel has queued if it takes so much longer than twice the quickest. Syncs alone vary by less.
+	queuedBy = 25 * time.Millisecond
 	// A parcel is late if it takes so much longer than four times the quickest.
 	lateBy = 250 * time.Millisecond
 	// A rate may be made up for after a gap this long, which is longer than that between two turns.
@@ -51,7 +53,7 @@ func (p *pace) noteArrival(took time.Duration, size int) {
 	switch {
 	case took > 4*p.quickest+lateBy:
 		p.slowDown()
-	case took > 2*p.quickestLarge && p.window >= 2*largestParcel:
+	case took > 2*p.quickestLarge+queuedBy && p.window >= 2*largestParcel:
 		p.window -= largestParcel / 2
 	default:
 		p.window = min(p.window+p.parcelSize()/2, mostWindow)
