@@ -117,3 +117,8 @@ func TestAFirstPassThatTheJournalOutrunsIsNoProgress(t *testing.T) {
 		t.Errorf("the last progress was with parcel %d", p.at)
 	}
 }
+
+func TestAMoveGetsUsedToALongerWay(t *testing.T) {
+	s := stage{T: t, delay: time.Millisecond}
+	s.move(10, 0, func() { s.delay = min(s.now, 50*time.Millisecond) })
+}

@@ -6,30 +6,28 @@ const (
 	// Clients' writes wait behind a parcel in two logs, and one of this size takes about a millisecond to apply.
 	largestParcel = 128 << 10
 	// These bound the bytes under way.
-	leastWindow, mostWindow = 16 << 10, 8 * largestParcel
-	// A large parcel has queued if it takes so much longer than twice the quickest. Syncs alone vary by less.
-	queuedBy = 25 * time.Millisecond
-	// A parcel is late if it takes so much longer than four times the quickest.
-	lateBy = 250 * time.Millisecond
+	leastWindow, mostWindow = 8 << 10, 8 * largestParcel
+	// Clients' requests share each queue with the parcels. These say how long a parcel may wait in them,
+	// beyond a few times the quickest. The journal is allowed more, since it must be caught up with.
+	queueInFirstPass, queueInJournal = 25 * time.Millisecond, 250 * time.Millisecond
 	// A rate may be made up for after a gap this long, which is longer than that between two turns.
 	burst = 50 * time.Millisecond
 )
 
-// pace decides how much may be under way. Its window grows by half a parcel with each that arrives
-// in good time, and is halved by one that is late or lost. It shrinks toward one parcel while they
-// queue behind each other, since clients' requests are in the same queues.
+// pace decides how much may be under way. In each round trip its window grows by a quarter if parcels
+// arrive in good time, and otherwise shrinks by as much. It is halved if one is lost.
 type pace struct {
-	window                  int
-	quickest, quickestLarge time.Duration
-	rate                    int64
-	nextAt                  time.Duration
+	window   int
+	quickest time.Duration
+	rate     int64
+	nextAt   time.Duration
 }
 
 func newPace(rate int64) pace {
-	return pace{window: leastWindow, quickest: time.Hour, quickestLarge: time.Hour, rate: rate}
+	return pace{window: leastWindow, quickest: time.Hour, rate: rate}
 }
 
-func (p *pace) parcelSize() int { return min(p.window, largestParcel) }
+func (p *pace) parcelSize() int { return min(max(p.window/2, leastWindow), largestParcel) }
 
 // admit reports whether another parcel may begin. The rate does not hold back the journal, which must be caught up with.
 func (p *pace) admit(now time.Duration, underWay int, inJournal bool) bool {
@@ -46,17 +44,18 @@ func (p *pace) admit(now time.Duration, underWay int, inJournal bool) bool {
 	return true
 }
 
-func (p *pace) noteArrival(took time.Duration, size int) {
-	if p.quickest = min(p.quickest, took); p.window > largestParcel && size >= largestParcel/4 {
-		p.quickestLarge = min(p.quickestLarge, took)
+func (p *pace) noteArrival(took time.Duration, inJournal bool) {
+	if p.quickest = min(p.quickest, took); p.window == leastWindow {
+		p.quickest += (took - p.quickest) / 16 // so little makes no queue, so the way itself has become slower
 	}
-	switch {
-	case took > 4*p.quickest+lateBy:
-		p.slowDown()
-	case took > 2*p.quickestLarge+queuedBy && p.window >= 2*largestParcel:
-		p.window -= largestParcel / 2
-	default:
-		p.window = min(p.window+p.parcelSize()/2, mostWindow)
+	allowed := 2*p.quickest + queueInFirstPass
+	if inJournal {
+		allowed = 4*p.quickest + queueInJournal
+	}
+	if took > allowed {
+		p.window = max(p.window-p.parcelSize()/4, leastWindow)
+	} else {
+		p.window = min(p.window+p.parcelSize()/4, mostWindow)
 	}
 }
 

@@ -73,14 +73,13 @@ func (m *Mover) sendOn(t *transfer) (sent bool) {
 func (m *Mover) settle(t *transfer) bool {
 	switch {
 	case m.receipt.Adopted || m.receipt.EndsWith(t.parcel) || bytes.Compare(m.receipt.Cursor, t.parcel.To) > 0:
-		m.pace.noteArrival(m.now-t.began, t.parcel.Size())
+		m.pace.noteArrival(m.now-t.began, t.parcel.To.InJournal())
 		m.progress.note(t.parcel, m.now)
 		m.obstacle = "the slots change faster than they are sent"
 		m.judgeEnding(t)
 		return true
 	case !t.repeated: // links keep no order, so it may have overtaken the one before
 		t.repeated, t.deliver = true, m.host.Send(m.move.To, m.move.Deliver(t.parcel))
-		m.pace.slowDown()
 	default:
 		m.fail("group %d takes no parcel", m.move.To)
 	}

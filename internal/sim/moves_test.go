@@ -121,15 +121,18 @@ func (m calmMove) begin() {
 func TestClientsHardlyNoticeAMove(t *testing.T) {
 	for name, c := range map[string]struct {
 		link  Link
+		line  Line
 		pause time.Duration
 	}{
-		"calm":  {Link{Delay: time.Millisecond, Jitter: time.Millisecond / 2}, 100 * time.Millisecond},
-		"lossy": {Link{Delay: time.Millisecond, Loss: 0.3}, 300 * time.Millisecond},
-		"slow":  {Link{Delay: 40 * time.Millisecond}, time.Second},
+		"calm":   {Link{Delay: time.Millisecond, Jitter: time.Millisecond / 2}, Line{}, 100 * time.Millisecond},
+		"lossy":  {Link{Delay: time.Millisecond, Loss: 0.3}, Line{}, 300 * time.Millisecond},
+		"slow":   {Link{Delay: 40 * time.Millisecond}, Line{}, time.Second},
+		"narrow": {Link{Delay: time.Millisecond}, Line{Mbits: 10, Buffer: 200 * time.Millisecond}, 200 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, longest := newCalmMove(t, c.link), time.Duration(0)
 			events := len(m.Events)
+			m.SetLines(func(_, _ string) Line { return c.line })
 			var calls []*Call
 			for m.begin(); m.Err() == nil && m.Now() < time.Minute && !m.AreOver(); m.Run(2 * time.Millisecond) {
 				n := pick(m.random, m.nodes...)
