@@ -61,6 +61,7 @@ func (m Message) AppendHead(b []byte) []byte {
 
 // ReadMessage reads what Append wrote. The result does not alias the reader's bytes.
 func ReadMessage(r *wire.Reader) Message {
+	size := len(r.Peek())
 	kind := r.UpTo(wireDurableAck)
 	switch kind {
 	case wireUpdate:
@@ -85,12 +86,12 @@ func ReadMessage(r *wire.Reader) Message {
 			r.Fail() // the count was a lie
 			break
 		}
-		m.Entries = append(m.Entries, readEntry(r, f.index+uint64(i)+1))
+		m.Entries = append(m.Entries, readEntry(r, f.index+uint64(i)+1, size))
 	}
 	return Message{Raft: m, Campaign: campaign, Trust: guard.Trust(trustAndReject >> 1)}
 }
 
-func readEntry(r *wire.Reader, index uint64) *raftpb.Entry {
+func readEntry(r *wire.Reader, index uint64, messageBytes int) *raftpb.Entry {
 	f := &struct {
 		entry       raftpb.Entry
 		term, index uint64
@@ -98,7 +99,10 @@ func readEntry(r *wire.Reader, index uint64) *raftpb.Entry {
 	}{index: index, term: r.Uint(), kind: raftpb.EntryType(r.UpTo(uint64(raftpb.EntryConfChange)))}
 	e := &f.entry
 	e.Term, e.Index, e.Type = &f.term, &f.index, &f.kind
-	// A copy, because the log outlives the packets, and must not pin their buffers.
-	e.Data = append([]byte(nil), r.Bytes()...)
+	// The log outlives the message, and must not pin more than it counts. A message of many packets has a buffer of its own.
+	const manyPackets = 4 << 10
+	if e.Data = r.Bytes(); len(e.Data) < max(manyPackets, messageBytes-messageBytes/16) {
+		e.Data = append([]byte(nil), e.Data...)
+	}
 	return e
 }
