@@ -23,11 +23,13 @@ type outgoing struct {
 	sent    int // since the client last earned more time
 }
 
+func (c *connection) mayWrite() bool { return c.session.HasReplies() && !c.session.AwaitsExec() }
+
 // write sends one run of replies, or as much of it as fits. It reports whether the session has been told that it is done with.
 func (c *connection) write() (done bool) {
 	o, now := &c.out, c.visitor.now
 	if !o.taken {
-		if !c.session.HasReplies() {
+		if !c.mayWrite() {
 			return false
 		}
 		o.replies, o.taken = c.session.TakeReplies(), true

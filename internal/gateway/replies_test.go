@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/gateway/poll"
+	"github.com/tarrow/holdfast/internal/node"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -71,4 +72,19 @@ func socketPair(t *testing.T) (dialled, accepted *net.TCPConn) {
 		t.Fatal(err)
 	}
 	return dialled, accepted
+}
+
+func TestATransactionThatCameAtOnceIsAnsweredInOneWrite(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		b.intercept = func(call *node.Call) { time.AfterFunc(time.Second, func() { b.run(call) }) }
+		c.send("MULTI", "INCR k", "EXEC")
+		got := make([]byte, 100)
+		if n, _ := c.Read(got); string(got[:n]) != "+OK\r\n+QUEUED\r\n*1\r\n:1\r\n" {
+			t.Errorf("the first write was %q", got[:n])
+		}
+		began := time.Now()
+		if c.send("MULTI", "INCR k").expect("OK", "QUEUED"); time.Since(began) > 0 {
+			t.Error("replies were kept for an EXEC that had not come")
+		}
+	})
 }

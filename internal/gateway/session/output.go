@@ -32,6 +32,16 @@ type Output struct {
 // HasReplies reports whether TakeReplies may be called.
 func (s *Session) HasReplies() bool { return !s.sending && s.firstIsAnswered() }
 
+// AwaitsExec reports whether the replies are only those before the EXEC of a transaction that came all at
+// once, and is now running. Its client needs none of them sooner, so the driver may send them all together.
+func (s *Session) AwaitsExec() bool {
+	r := s.first
+	for r != nil && r.state == answered && r.queuing && r.arrived == s.last.arrived {
+		r = r.next
+	}
+	return r != nil && r.isTransaction && r.state == started
+}
+
 // TakeReplies cuts about one buffer's worth of replies off the outbox. No more can be taken before Sent.
 func (s *Session) TakeReplies() Output {
 	out, size, allRefused := Output{first: s.first}, 0, true
