@@ -269,15 +269,17 @@ func TestOnlyABusyFollowerServesReads(t *testing.T) {
 
 // An overloaded leader answers late, and its sockets drop packets. More reads would keep it so.
 func TestAFollowerWithManyReadsKeepsThemFromAStrainedLeader(t *testing.T) {
-	for _, delay := range []time.Duration{time.Millisecond, 20 * time.Millisecond} {
+	for _, strained := range []bool{false, true} {
 		c := readingCluster(t, sim.Options{})
-		for _, n := range c.Nodes()[1:] {
-			c.SetLink(1, n.ID, sim.Link{Delay: delay, Loss: 0.1})
+		c.SetLink(1, 2, sim.Link{Delay: time.Millisecond, Loss: 0.1})
+		if c.Run(3 * time.Second); strained {
+			slow := sim.HealthyDisk
+			slow.Apply = time.Millisecond
+			c.Node(1).SetDisk(slow)
 		}
-		c.Run(3 * time.Second)
 		reads := len(readOften(t, c, c.Node(2), 10_000, time.Second))
-		if here := int(readCounters(c.Node(2)).FollowerReads); delay == time.Millisecond && here > 0 || delay > time.Millisecond && here < reads/2 {
-			t.Errorf("with the leader %v away, n2 served %d of %d reads", delay, here, reads)
+		if here := int(readCounters(c.Node(2)).FollowerReads); !strained && here > 0 || strained && here < reads/2 {
+			t.Errorf("n2 served %d of %d reads; the leader is strained: %t", here, reads, strained)
 		}
 	}
 }

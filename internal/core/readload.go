@@ -16,8 +16,8 @@ const (
 	// So too few are delayed by a slow follower to move the 99th percentile.
 	restPerMiss = 256
 
-	// A leader is strained if its answers take longer than this. Its appends are then late, and its
-	// links look slow and lossy. To send it more reads for those reasons would keep it so.
+	// A leader is strained if its answers take this much longer than two round trips. Its appends are
+	// then late, and its links look slow and lossy. To send it more reads for those reasons would keep it so.
 	strainedAnswer = 10 * time.Millisecond
 )
 
@@ -61,7 +61,7 @@ func (l *readLoad) time(r *request) {
 }
 
 // checkTimed is called for every new request. Under a heavy load that is often enough to see when the timed one ends.
-func (l *readLoad) checkTimed(now time.Duration) {
+func (l *readLoad) checkTimed(now, roundTrip time.Duration) {
 	if now >= l.heavyUntil {
 		l.timed, l.leaderTakes = nil, 0
 	}
@@ -69,7 +69,7 @@ func (l *readLoad) checkTimed(now time.Duration) {
 		return
 	}
 	l.leaderTakes += (now - l.timed.arrived - l.leaderTakes) / 8
-	if l.timed = nil; l.leaderTakes > strainedAnswer {
+	if l.timed = nil; l.leaderTakes > 2*roundTrip+strainedAnswer {
 		l.strainedUntil = now + time.Second
 	}
 }
