@@ -153,3 +153,21 @@ func TestNoRequestIsLostWhileTheLeadKeepsChangingHands(t *testing.T) {
 		}
 	})
 }
+
+// A33.
+func TestABlockingCommandThatWasReadLateWaitsItsWholeTime(t *testing.T) {
+	onALoop(t, func(t *testing.T, b *backend, g *Gateway, _ *handLoop, clients node.Clients) {
+		b.intercept = func(call *node.Call) {
+			if !call.Request.Parks {
+				b.run(call)
+			}
+		}
+		c := connect(t, g)
+		clients.BeginTurn() // which never ends
+		time.Sleep(stallCheckEvery / 4)
+		began := time.Now()
+		if c.send("BLPOP k 1").expect("nil"); time.Since(began) < time.Second {
+			t.Errorf("it timed out after %v", time.Since(began))
+		}
+	})
+}

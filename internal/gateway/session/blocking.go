@@ -48,7 +48,7 @@ type blocked struct {
 
 // block takes a command whose single try is given.
 func (s *Session) block(blocking *kv.Blocking, try kv.Request, needs auth.Rights) {
-	b := &blocked{Blocking: blocking, needs: needs, try: try, began: s.arrived}
+	b := &blocked{Blocking: blocking, needs: needs, try: try, began: s.now} // arrived may be too early
 	b.request = &request{data: try, task: func(*request) {
 		if try.Once { // only the log knows whether the ID has popped already
 			s.pop(b)
