@@ -7,13 +7,14 @@ import (
 
 // outbox holds what is yet to be sent to a peer, or to be acknowledged by it.
 type outbox struct {
-	lanes     [laneCount]lane
-	flying    queue[*bundle] // in the order sent; the first is never settled
-	inFlight  int            // bytes
-	windowed  int            // of those, the bytes of Bulk and large messages
-	carried   int            // see Mesh.Carried
-	line      uint64         // where the next message starts
-	largeWent bool           // the last packet was for a large message
+	lanes      [laneCount]lane
+	flying     queue[*bundle] // in the order sent; the first is never settled
+	inFlight   int            // bytes
+	windowed   int            // of those, the bytes of Bulk and large messages
+	carried    int            // see Mesh.Carried
+	line       uint64         // where the next message starts
+	largeWent  bool           // the last packet was for a large message
+	spareLists [][]piece      // emptied, for bundles of more pieces than they hold themselves
 }
 
 // lane is a queue of pieces of like urgency.
@@ -41,6 +42,8 @@ const (
 	// maxSends ends the resending of a piece that cannot pass, although smaller
 	// packets are being acknowledged.
 	maxSends = 200
+	// maxSpareLists is about the packets of small messages that a busy turn sends to one peer.
+	maxSpareLists = 32
 )
 
 // laneLimits are the bytes that may wait in each lane, plus one message.
@@ -168,6 +171,9 @@ func (o *outbox) fill(now time.Duration, packet []byte, room int, lanes []int) (
 			} else {
 				l.pop()
 			}
+			if last := len(o.spareLists) - 1; len(b.pieces) == len(b.first) && last >= 0 {
+				b.pieces, o.spareLists = append(o.spareLists[last], b.pieces...), o.spareLists[:last]
+			}
 			b.pieces = append(b.pieces, p)
 			packet = p.append(packet)
 		}
@@ -202,6 +208,9 @@ func (o *outbox) oldest() *bundle {
 func (o *outbox) settle(b *bundle) {
 	if b.pieces == nil {
 		return
+	}
+	if len(b.pieces) > len(b.first) && len(o.spareLists) < maxSpareLists {
+		o.spareLists = append(o.spareLists, slices.Delete(b.pieces, 0, len(b.pieces)))
 	}
 	b.pieces, b.first = nil, [2]piece{}
 	o.inFlight -= b.size
