@@ -43,3 +43,5 @@ Every history was linearizable, and each finished plan was followed by an empty 
 handed over two groups for `poor-paths`. That the cores alone caused this is an inference. The lighter runs add `--set 'pace: {rate: 500, surges: [{at: 0s, for: 60s, rate: 600, hot: true}]}'`.
 
 Most of each move's time is its wait of up to 3 s for a quick parcel, which never comes on such a machine.
+
+The runbook's procedure was also run word for word, on nine nodes with 116 MB and no loss. `--apply` was interrupted after 4 s, and finished in 6.7 s when run again. The 23 shared groups ended with 652 to 749 slots each.

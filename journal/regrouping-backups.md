@@ -39,3 +39,4 @@ times. Instead there is one rule: the new cluster's file says how many groups th
 One limit follows from the clock. A key that had expired only by a clock that ran ahead, and was not yet swept, can be live again after a merge.
 
 The pairs go through Pebble's write buffers, since expiry entries come out of order. Each file is read once for every new group on the node that has slots of it.
+On two cores, 24 files with 116 MB of 4 KB values went into one group in 1.0 s. A third of them went into 16 of 48 groups in 0.5 s. Nothing larger was timed.

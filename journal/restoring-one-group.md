@@ -34,6 +34,11 @@ A group's ID is never used again, and a removal is a last, empty list of members
 
 Several groups are named at once because machines share groups, and step 5 needs the word of every group that is not lost.
 
+## A trial
+
+Nine real nodes had 24 groups and 116 MB. Three were killed, which lost four groups, while a client went on writing to another with no error. The command was killed as it sent the slots.
+Run again, it restored the remaining 16 MB in 0.8 s, and the count of keys was right. The dead nodes were then drained and forgotten, and `doctor` was silent. Nothing larger was timed.
+
 ## Limits
 
 - If silent nodes still run, cut off with a majority and with clients, nothing can stop them. Nor can anything in the moment before returning ones hear of the removal. So the operator vouches that they are gone.

@@ -63,6 +63,7 @@ counting and the client list, weigh far more than on real machines. Each row is 
 | `mixed`, 18,800 a second | 0.33 | 0.09 | 0.46 | 0.47 | 0.27 | **1.62** |
 | `writes`, 12,400 a second | 0.28 | 0.07 | 0.53 | 0.42 | 0.18 | **1.49** |
 
+Of 150,000 reads, of which a follower served 149,801, exactly 150,000 were counted. `CLIENT LIST` took 40 ms for 10,000 connections, off the node's loop.
 `BenchmarkCount` gives 31 ns for a command, with its share of sampling and of the rates.
 
 **Timing whole runs with and without the hooks showed nothing.** Five alternating pairs ran on 32 cores, for 3.7 core-hours, but other tenants took up to half of those cores.

@@ -110,9 +110,13 @@ func TestAClockThatOnceRanAheadExpiresNoOtherGroupsKeys(t *testing.T) {
 
 func TestAGenerationIsNotUsedAgainAfterRegrouping(t *testing.T) {
 	old := newGroup(t)
+	old.want("OK", "SET", "{t}first", "so that the hash has the generation that an empty regrouping would give next")
 	old.fillHash("{t}deleted", 600)
 	old.want("1", "DEL", "{t}deleted")
 	g := regrouped(old, newGroup(t))
+	if g.machine.state.keys.Version <= old.machine.state.keys.Version {
+		t.Error("the version has gone back")
+	}
 	for i := range 3 {
 		g.fillHash(fmt.Sprint("{t}", i), 600)
 	}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestRebalanceGivesTwoHotCitiesGroupsAndMachinesOfTheirOwn(t *testing.T) {
+	labtest.FullOnly(t)
 	t.Parallel()
 	c := labtest.Start(t, lab.Options{Nodes: 6, Groups: 4, Replicas: 3, Direct: true})
 	fill(t, c)

@@ -165,8 +165,8 @@ func (l *LostGroups) deliver(ctx context.Context, survey *api.Survey, m *manifes
 	if _, err := l.step(ctx, survey, h.Open()); err != nil {
 		return err
 	}
-	if err := l.checkAlone(ctx, h); err != nil {
-		return err
+	if owners, err := l.askLiving(ctx); err != nil || !l.isAlone(owners, h) {
+		return cmp.Or(err, errRival)
 	}
 	fmt.Fprintf(l.Out, "group %d: sending its slots to group %d\n", h.From, h.To)
 	sent, shown := 0, time.Now()
@@ -187,13 +187,9 @@ func (l *LostGroups) deliver(ctx context.Context, survey *api.Survey, m *manifes
 	})
 }
 
-// checkAlone keeps two commands from giving a slot two owners. Each opens its import first and
+// isAlone keeps two commands from giving a slot two owners. Each opens its import first and
 // then looks for any other, so at least one of them sees its rival.
-func (l *LostGroups) checkAlone(ctx context.Context, h kv.Handover) error {
-	owners, err := l.askLiving(ctx)
-	if err != nil {
-		return err
-	}
+func (l *LostGroups) isAlone(owners records, h kv.Handover) bool {
 	orphaned, opened := 0, false
 	for _, slots := range l.orphans(owners) {
 		orphaned += slots.Shared(h.Slots)
@@ -205,14 +201,11 @@ func (l *LostGroups) checkAlone(ctx context.Context, h kv.Handover) error {
 			case o.Group == h.To && in.From == h.From && in.Epoch == h.Epoch && *in.Slots == *h.Slots:
 				opened = true
 			default:
-				return errRival
+				return false
 			}
 		}
 	}
-	if !opened || orphaned != h.Slots.Len() {
-		return errRival
-	}
-	return nil
+	return opened && orphaned == h.Slots.Len()
 }
 
 // pack turns some slots of a backup into parcels. It checks each file's checksum first.

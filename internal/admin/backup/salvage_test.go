@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -155,5 +156,29 @@ func TestSalvageNamesTheKindOfACollectionThatLosesAPage(t *testing.T) {
 	}
 	if _, said, err := salvage(t, dir); err != nil || !strings.Contains(said, "skipped a page of a list") {
 		t.Errorf("it ended with %v, and said:\n%s", err, said)
+	}
+}
+
+// The copy is of group 0 before it was given slots 8192 to 9999, and the backup is from afterwards.
+func TestSalvageKeepsFromTheBackupTheSlotsThatTheCopyLacks(t *testing.T) {
+	base, out := t.TempDir(), t.TempDir()
+	m := &manifest{foundedGroups: 2, parts: []*part{{group: 0, moved: true}, {group: 1, moved: true}}}
+	m.parts[0].slots.Add(0, 9999)
+	m.parts[1].slots.Add(10000, 16383)
+	for _, p := range m.parts {
+		var err error
+		p.contents, err = save(p.path(base), strings.NewReader(p.slots.String()))
+		check(t, err)
+	}
+	check(t, errors.Join(m.write(base), Salvage(giveUp(t, map[string]string{recordKey("k"): "1"}), base, out, io.Discard)))
+	m, err := readManifest(out)
+	check(t, err)
+	var listed []string
+	for _, p := range m.parts {
+		check(t, verify(p.path(out), p.contents, func(io.Reader) error { return nil }))
+		listed = append(listed, p.path(""), p.slots.String())
+	}
+	if got := strings.Join(listed, " "); got != "group-00000-1.snapshot 8192-9999 group-00000.snapshot 0-8191 group-00001.snapshot 10000-16383" {
+		t.Errorf("the new backup has %s", got)
 	}
 }

@@ -1,0 +1,37 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// Group 0 of four is lost, and its slots are to go to group 1.
+func TestARestoreGoesOnOnlyIfNobodyElseHasOrAwaitsItsSlots(t *testing.T) {
+	lost, slots := &LostGroups{Cluster: &cluster.Config{Groups: 4}, Groups: []int{0}}, &slotsAtBirth(4)[0]
+	h := kv.Handover{Move: kv.Move{To: 1, Epoch: 9, Slots: slots}}
+	target := &kv.Ownership{Group: 1, Imports: []kv.Import{{Epoch: 9, Slots: slots}}}
+	if !lost.isAlone(records{target, {Group: 2, Imports: []kv.Import{{Epoch: 8}}}}, h) {
+		t.Error("an import that was dropped stops it")
+	}
+	for name, owners := range map[string]records{
+		"another group awaits them":     {target, {Group: 2, Imports: target.Imports}},
+		"another has adopted one":       {target, {Group: 2, Claims: []cluster.SlotRange{{First: 5, Last: 5, Group: 2, Epoch: 9}}}},
+		"one is between two others":     {target, {Group: 2, Claims: []cluster.SlotRange{{First: 5, Last: 5, Group: 3, Epoch: 10}}}},
+		"its own import has been ended": {{Group: 1, Imports: []kv.Import{{Epoch: 9}}}},
+	} {
+		if lost.isAlone(owners, h) {
+			t.Errorf("it goes on although %s", name)
+		}
+	}
+}
+
+func TestNoGroupIsGivenUpWhileALivingOneMayWaitForIt(t *testing.T) {
+	for stage, allowed := range map[kv.MoveStage]bool{kv.Copying: false, kv.Released: false, kv.Aborted: true} {
+		source := &kv.Ownership{Group: 1, Move: &kv.Move{Stage: stage, Slots: &slotsAtBirth(4)[1]}}
+		if err := (&LostGroups{Groups: []int{0}}).checkMoves(records{source}); (err == nil) != allowed {
+			t.Errorf("at stage %d of a move to it: %v", stage, err)
+		}
+	}
+}
