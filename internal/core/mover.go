@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/mover"
 )
@@ -64,3 +65,15 @@ type moveWaiter mover.Call
 func (w *moveWaiter) Answer(reply []byte, _ Ending) { w.Reply = bytes.Clone(reply) }
 func (*moveWaiter) Abandoned() bool                 { return false }
 func (*moveWaiter) Waited() time.Duration           { return 0 }
+
+// SetShortOfRoom says whether the disk is too full to take in slots, although it may have room for clients' writes.
+func (c *Core) SetShortOfRoom(short bool) { c.shortOfRoom = short }
+
+// lacksRoomForParcel keeps a move from filling the disks of its target, whose own clients would then be refused.
+func (g *group) lacksRoomForParcel(write *kv.Request) bool {
+	isFull := func(id cluster.NodeID) bool {
+		peer := g.core.node.Peer(id)
+		return peer != nil && peer.TwoWay() && peer.Fullness() >= guard.Full
+	}
+	return write.IsMoveStep() && write.Growth() == kv.Adds && (g.core.shortOfRoom || slices.ContainsFunc(g.Guard.Others(), isFull))
+}

@@ -26,6 +26,7 @@ type handover struct {
 func newHandover(t *testing.T) *handover {
 	h := &handover{source: newGroup(t), target: newGroup(t), Handover: Handover{From: 1, Groups: 2, Move: Move{Slots: new(cluster.SlotSet)}}}
 	h.Slots.Add(movedSlot, movedSlot)
+	h.target.tickets = 1 << 40 // internal IDs travel, so the groups must not make the same
 	return h
 }
 
@@ -201,7 +202,7 @@ func TestWatchesOutlastAMove(t *testing.T) {
 		client.submit = h.target.submit
 		client.do([]string{"MULTI"})
 		client.do([]string{"INCR", "{t}n"})
-		if reply := client.do([]string{"EXEC"}); bytes.HasPrefix(reply, []byte("*1")) != c.runs {
+		if reply := client.do([]string{"EXEC"}); reply[0] == '-' || bytes.HasPrefix(reply, []byte("*1")) != c.runs {
 			t.Errorf("%s: EXEC got %q", name, reply)
 		}
 	}

@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -118,6 +119,7 @@ func (m *Mover) takeReceipt(reply []byte) (ok bool) {
 	receipt, err := kv.ReadReceipt(reply)
 	if err != nil {
 		m.fail("group %d answered %v", m.move.To, err)
+		m.isHopeless = bytes.HasPrefix(reply, []byte("-OOM")) // and its copy takes room that the target needs
 		return false
 	}
 	if len(receipt.Cursor) == 0 && len(m.receipt.Cursor) > 0 { // the target has been flushed

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/mover"
@@ -222,5 +224,22 @@ func TestAWrongCopyOfASlotIsNotAdoptedOnceItsLeaderHasDied(t *testing.T) {
 	leader.Crash()
 	if m.RunUntil(SettleWithin, m.AreOver); m.Adopted > 0 || !strings.Contains(m.Ownership(0).Failure, "differ") {
 		t.Errorf("%d moves finished, and the source says %q", m.Adopted, m.Ownership(0).Failure)
+	}
+}
+
+func TestAMoveIntoAGroupThatIsShortOfRoomIsAbortedAtOnce(t *testing.T) {
+	for _, atLeader := range []bool{true, false} {
+		m := newCalmMove(t, Link{Delay: time.Millisecond})
+		if leader, full := m.Leader(1), HealthyDisk; atLeader {
+			leader.Do(func(c *core.Core) { c.SetShortOfRoom(true) })
+		} else {
+			full.Full = true
+			slices.DeleteFunc(voters(m.Cluster, 1), func(n *Node) bool { return n == leader })[0].SetDisk(full)
+		}
+		m.Run(time.Second)
+		m.begin()
+		if m.RunUntil(time.Second, m.AreOver); !m.AreOver() || !strings.Contains(m.Ownership(0).Failure, "OOM") || !m.Leader(1).Ask("SET", m.Tag(1), "v").Served() {
+			t.Errorf("%d moves finished, and the source says %q", m.Adopted, m.Ownership(0).Failure)
+		}
 	}
 }

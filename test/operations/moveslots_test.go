@@ -3,6 +3,7 @@ package operations
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/admin/moves"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
@@ -83,4 +86,14 @@ func TestSlotsMoveUnderLoadWithoutTheirCommandOrLeaders(t *testing.T) {
 	if life := connection.TTL(t.Context(), "{c}jobs").Val(); !slices.Equal(collectionContents(t, c), before) || life < 50*time.Minute {
 		t.Errorf("the collections have changed, or their life, which is %v", life)
 	}
+}
+
+func TestSlotsAreFoundThoughTheGroupThatHadThemIsGone(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Groups: 3, Direct: true})
+	operate(t, c, "remove-group", "0", "--to", "1")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	must(t, moves.Run(ctx, api.NewClient(c.Password, nil), c.Config(), []int{5}, 2, io.Discard)) // the file knows only the slots of birth
+	awaitSlots(t, c, "slots: 5,10923-16383")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
@@ -121,6 +122,9 @@ func (r *run) involved() []int {
 // round asks the groups how things stand, and begins what moves it can.
 func (r *run) round(ctx context.Context) (done bool, err error) {
 	reports, err := r.each(ctx, r.involved(), r.ask)
+	if api.RefusedWith(err, http.StatusConflict) {
+		r.lookEverywhere(ctx, reports)
+	}
 	target, targetAnswers := reports[r.To]
 	var idle []int
 	for _, id := range slices.Sorted(maps.Keys(reports)) {
@@ -145,6 +149,15 @@ func (r *run) round(ctx context.Context) (done bool, err error) {
 		return false, err
 	}
 	return len(r.followed) == 0 && servedBy(target.Ownership).Shared(r.Slots) == r.Slots.Len(), nil
+}
+
+// lookEverywhere is for when a group that had some of the slots has been removed, and so cannot point to their owner.
+func (r *run) lookEverywhere(ctx context.Context, answered map[int]kv.MoveReport) {
+	maps.DeleteFunc(r.followed, func(id int, _ *followed) bool { return answered[id].Ownership == nil })
+	reports, _ := r.each(ctx, r.survey.Cluster.GroupIDs(), r.ask) // the next round reports any group that is needed and silent
+	for _, report := range reports {
+		r.table = r.table.With(report.Ownership.Claims)
+	}
 }
 
 // nextSlots returns as many of the order's slots as a group can give away in one move.
