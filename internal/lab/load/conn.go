@@ -179,6 +179,11 @@ func (t *thread) expire(now time.Duration) {
 	}
 	t.firstDeadline = now + t.workload.Timeout // no attempt that begins later can end sooner
 	for _, c := range t.conns {
+		// A thread that has fallen behind may have yet to hear of a reply. Hanging up on
+		// those would give it more connections to make, and it would never catch up.
+		if c.busy() && c.deadline <= now {
+			t.attend(c)
+		}
 		if c.busy() && c.deadline <= now {
 			t.drop(c, timedOut)
 		} else if c.busy() {
