@@ -38,6 +38,7 @@ type Pool struct {
 	config   PoolConfig
 	replicas []*Replica
 	peers    []*peerQueue
+	burst    burst
 
 	// Each log is trimmed to usualBytes as far as no follower needs it, and to mostBytes in any case.
 	usualBytes, mostBytes int
@@ -89,6 +90,7 @@ func (p *Pool) Tick() {
 		}
 	}
 	p.allowArchiving()
+	p.chooseResting()
 	slices.Sort(p.sizes)
 	p.usualBytes, p.mostBytes = fairShare(p.sizes, p.config.TailBytes), fairShare(p.sizes, LogMemoryBytes-p.early)
 	for _, q := range p.peers {

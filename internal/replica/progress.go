@@ -27,6 +27,8 @@ type progress struct {
 	queuedAt time.Duration
 	// needed says that the group cannot commit without it.
 	needed bool
+	// resting says that it is sent entries only if it is needed; see rest.go.
+	resting bool
 }
 
 func (p *progress) queued() bool { return p.queuedAt != 0 }

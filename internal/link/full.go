@@ -1,0 +1,19 @@
+package link
+
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// spareTarget is the queue at which appends that no commit waits for give way. It is short
+// of dataTarget, since that may be enough, and the rate of requests need then not be cut.
+const spareTarget = 2 * dataTarget / 3
+
+// Full reports whether a queue stands on the direct link to a peer, and some line nearby has proved to be full.
+// It is false at a node that sends too little to make a difference.
+func (m *Mesh) Full(now time.Duration, to cluster.NodeID) bool {
+	p := m.peers[to]
+	return p != nil && now-max(p.provenAt, m.provenNearbyAt()) < proofLife && p.routes.direct.queue.pressure() > spareTarget &&
+		(m.trickle.level <= 0 || p.pacer.cutLately(now))
+}
