@@ -13,13 +13,17 @@ import (
 // client is a waiter that can walk away.
 type client struct {
 	reply  string
+	shed   bool
 	gone   bool
 	waited time.Duration
 }
 
-func (c *client) Answer(reply []byte, _ core.Ending) { c.reply += string(reply) }
-func (c *client) Abandoned() bool                    { return c.gone }
-func (c *client) Waited() time.Duration              { return c.waited }
+func (c *client) Answer(reply []byte, ending core.Ending) {
+	c.reply, c.shed = c.reply+string(reply), ending.IsShed()
+}
+
+func (c *client) Abandoned() bool       { return c.gone }
+func (c *client) Waited() time.Duration { return c.waited }
 
 // submitAtBirth gives requests to a node before its group has a leader, so that
 // it holds them all and has sent none.
@@ -56,7 +60,7 @@ func TestExcessIsRefusedAndNeverApplied(t *testing.T) {
 	for _, client := range clients {
 		if client.reply == "" {
 			held++
-		} else if client.reply != string(core.ReplyBusy) {
+		} else if client.reply != string(core.ReplyBusy) || client.shed { // what is shed may be submitted again at once, which would spin
 			t.Fatalf("a request was refused with %q", client.reply)
 		}
 	}

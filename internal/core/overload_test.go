@@ -124,3 +124,65 @@ func TestLargeWritesDoNotWaitLongForAGroupThatIsStuck(t *testing.T) {
 		t.Errorf("%d writes were refused within the time of an election, and %d soon after", early, refused)
 	}
 }
+
+func TestARepeatOfALargeWriteIsNeitherForwardedNorLoggedAgain(t *testing.T) {
+	c, leader, follower := startSlowLeader(t, sim.HealthyDisk.Apply)
+	lagging, value := c.Node(5), strings.Repeat("x", 3000)
+	disk := lagging.Disk()
+	disk.DataStalled = true
+	lagging.SetDisk(disk)
+	id := requestID(c.Wall(), "a")
+	first := c.Node(3).Ask("ONCE", id, "APPEND", "k", value)
+	c.Run(100 * time.Millisecond)
+	before, _ := leader.Status(0)
+	for _, n := range []*sim.Node{leader, follower, lagging} {
+		if repeat := n.Ask("ONCE", id, "APPEND", "k", value); repeat.Reply != first.Reply || !first.Served() {
+			t.Errorf("%s answered %q, and the first reply was %q", n.Name, repeat.Reply, first.Reply)
+		}
+	}
+	if after, _ := leader.Status(0); after.Commit != before.Commit || countersOf(follower).Forwarded > 0 {
+		t.Errorf("the repeats took %d entries, and %d were forwarded", after.Commit-before.Commit, countersOf(follower).Forwarded)
+	}
+	if misuse := follower.Ask("ONCE", id, "APPEND", "k", value+"y"); !strings.HasPrefix(misuse.Reply, "-ERR") {
+		t.Errorf("another write under the same ID got %q", misuse.Reply)
+	}
+}
+
+func TestARepeatOfALargeWriteExpiresWithItsID(t *testing.T) {
+	c, _, follower := startSlowLeader(t, sim.HealthyDisk.Apply)
+	write := []string{"ONCE", requestID(c.Wall().Add(time.Second-c.Config.IDRetention), "a"), "SET", "k", strings.Repeat("x", 3000)}
+	first := follower.Ask(write...)
+	c.Run(3 * time.Second)
+	if repeat := follower.Ask(write...); !first.Served() || !strings.HasPrefix(repeat.Reply, "-EXPIRED") {
+		t.Errorf("the write got %q, and its repeat %q", first.Reply, repeat.Reply)
+	}
+}
+
+// The leader's own clients keep it a second behind for a while, so that it sheds every kind of request.
+func TestRequestsThatCannotBeTheCauseOutwaitASpellOfShedding(t *testing.T) {
+	for _, beside := range []struct {
+		name           string
+		flood, request []string
+		served         bool
+	}{
+		{"a write beside large writes", []string{"SET", "large", megabyte}, []string{"INCR", "n"}, true},
+		{"a read beside large writes", []string{"SET", "large", megabyte}, []string{"GET", "n"}, true},
+		{"a write beside large reads", []string{"GET", "large"}, []string{"INCR", "n"}, true},
+		{"a read beside large reads", []string{"GET", "large"}, []string{"GET", "n"}, false},
+	} {
+		c, leader, follower := startSlowLeader(t, 10*time.Millisecond)
+		leader.Ask("SET", "large", megabyte)
+		for range 170 {
+			leader.Submit("GET", "other")
+			c.Run(200 * time.Microsecond)
+		}
+		c.Run(700 * time.Millisecond)
+		for range 20 {
+			follower.Submit(beside.flood...)
+		}
+		call := follower.Ask(beside.request...)
+		if retried := countersOf(follower).Resent > 0; call.Served() != beside.served || retried != beside.served {
+			t.Errorf("%s got %q; tried again: %v", beside.name, call.Reply, retried)
+		}
+	}
+}

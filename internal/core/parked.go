@@ -239,7 +239,7 @@ func (f *feed) refuse(refusal []byte, ending Ending, now time.Duration) {
 		if c.parks {
 			return now-max(f.sawAt, c.since) >= blindFor
 		}
-		return ending != Shed && c.looks < f.looks || now-c.since >= LookEvery
+		return !ending.IsShed() && c.looks < f.looks || now-c.since >= LookEvery
 	})
 }
 

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
 )
 
@@ -14,9 +15,28 @@ const (
 	// leave no time for anything but refusals.
 	refuseAfter = 200 * time.Millisecond
 
+	// In a larger crowd that pause is not enough. So a node also makes only one refusal for so many
+	// answers, beyond a few in each tick, and keeps the other requests longer.
+	answersPerRefusal, refusalsPerTick = 2, 32
+
 	// leastWriteBytes is about what the smallest write costs a link.
 	leastWriteBytes = 128
 )
+
+// refusalBudget is counted in answers.
+type refusalBudget int
+
+func (b *refusalBudget) tick() {
+	*b = min(*b+refusalsPerTick*answersPerRefusal, backlogRequests*answersPerRefusal)
+}
+
+func (b *refusalBudget) take() bool {
+	if *b < answersPerRefusal {
+		return false
+	}
+	*b -= answersPerRefusal
+	return true
+}
 
 // heldWrites is the bytes of the writes that an origin holds.
 type heldWrites struct{ small, large int }
@@ -41,7 +61,10 @@ func (h *heldWrites) beside(r *request) int {
 }
 
 // setAside makes no more attempts at a request for a while.
-func (o *Origin) setAside(r *request) { r.shed, r.retryAt = true, o.node.Now()+refuseAfter }
+func (o *Origin) setAside(r *request) {
+	r.shed, r.retryAt = true, o.node.Now()+refuseAfter
+	o.gates.leave(r, Shed)
+}
 
 // shed is for a request that this node itself finds no room for.
 func (o *Origin) shed(r *request) {
@@ -51,26 +74,36 @@ func (o *Origin) shed(r *request) {
 
 // reviewShed tries a shed request again, or refuses it, if it is time to. The group is nil at a node outside it.
 func (o *Origin) reviewShed(r *request, g *group) {
+	onItsWay, inDoubt := len(r.open) > 0 && g != nil && r.underWay(g.Guard.NextHop(0)), r.Write && len(r.open) > 0
 	switch {
 	case o.node.Now()-r.arrived < refuseAfter:
-	case o.mayOutwait(r):
+	case o.mayOutwait(r), inDoubt && g != nil && !onItsWay: // that one cannot be refused, and may never be answered
 		if o.node.Now() >= r.retryAt {
 			r.shed, r.best = false, guard.Hop{} // it starts again by the best way
 		}
-	case len(r.open) == 0:
-		o.fail(r, ReplyBusy, Shed)
-	case r.Write: // an earlier attempt may yet be answered, and more would only add to the overload
-	case g == nil || !r.underWay(g.Guard.NextHop(0)): // or else what was shed was only a hedge
+	case inDoubt: // an earlier attempt may yet be answered, and more would only add to the overload
+	case onItsWay: // what was shed was only a hedge
+	case o.age(r) < StartWithin && !o.refusals.take():
+	case o.node.Now() < o.linesFullUntil:
+		o.fail(r, ReplyBusy, ShedByLine)
+	default:
 		o.fail(r, ReplyBusy, Shed)
 	}
 }
 
-// mayOutwait reports whether a request may wait out an overload, and not be refused. A few writes
-// cannot be its cause, and a link that has no room for them is broken or misjudged, which will soon
-// pass. The wait must leave time for the write to commit, unless it is in doubt already.
+// waitsForLink reports whether a link is too full for a request, which has the time to wait for room.
+func (o *Origin) waitsForLink(r *request, to cluster.NodeID) bool {
+	return to != o.config.Self && o.congested(to) && (o.node.Now()-r.arrived < refuseAfter || o.mayOutwait(r))
+}
+
+// mayOutwait reports whether a request may wait out an overload, and not be refused. It may if it
+// cannot be the cause: it is one of a few writes, or a small request in a flood of large writes.
+// The wait must leave time for a write to commit, unless it is in doubt already.
 func (o *Origin) mayOutwait(r *request) bool {
 	if o.mesh.InDoubt(o.node.Now()) && o.age(r) < o.deadline()*2/3 {
 		return true // the links have yet to find out whether there is any overload
 	}
-	return r.Write && o.writes.beside(r) <= fewBytes && (o.age(r) < Deadline/2 || len(r.open) > 0)
+	oneOfFew := r.Write && o.writes.beside(r) <= fewBytes
+	behindLarge := len(r.Body) < largeBytes && o.writes.large > maxGroupWindow
+	return (oneOfFew || behindLarge) && (o.age(r) < Deadline/2 || len(r.open) > 0)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/gateway/poll"
 	"github.com/tarrow/holdfast/internal/gateway/session"
 	"github.com/tarrow/holdfast/internal/kv"
@@ -43,6 +44,9 @@ func (h host) Submit(call *session.Call) session.Flight {
 
 // land runs on the node's loop, or within Submit, so it leaves the session to the next visit.
 func (f *flight) land(reply []byte) {
+	if f.Ending == core.ShedByLine {
+		f.owner.gateway.acceptPace.refused.Add(1)
+	}
 	f.reply = reply
 	f.owner.gateway.poller.schedule(f.owner, f)
 }
@@ -136,9 +140,3 @@ func (m memory) OthersLack(held int) bool {
 func (m memory) ExpectedReply(read uint64) int { return m.c.gateway.replySizes.expected(read) }
 
 func (m memory) NoteReply(read uint64, size int) { m.c.gateway.replySizes.note(read, size) }
-
-func (m memory) NoteShed(write bool, read uint64, now time.Duration) (behindLarge bool) {
-	g := m.c.gateway
-	g.noteShed(read, now)
-	return m.c.commands.held <= smallHolding && (g.commands.waiting.Load() > 0 || write && g.floodedByLargeReads(now))
-}

@@ -10,7 +10,6 @@ const (
 	answerWithin      = session.AnswerWithin
 	startWithin       = session.StartWithin
 	leastAllowed      = session.LeastAllowed
-	promptStart       = session.PromptStart
 	maxBatches        = session.MaxBatches
 	maxUnanswered     = session.MaxUnanswered
 	maxRefusalDelay   = session.MaxRefusalDelay

@@ -24,7 +24,7 @@ func TestAWatchedTransactionDoesNotOvertakeARefusedWrite(t *testing.T) {
 func TestAWatchedTransactionDoesNotOvertakeAWriteThatWaitedTooLong(t *testing.T) {
 	onFakeClock(t, Options{}, func(_ *testing.T, b *backend, _ *Gateway, c *client) {
 		c.send("WATCH {k}other").expect("OK")
-		delayFirstCall(b, startWithin+promptStart)
+		delayFirstCall(b, startWithin+50*time.Millisecond)
 		c.sendAndStart("SET k first").send("SET k old")
 		time.Sleep(time.Second)
 		c.send("MULTI", "SET k new", "EXEC").expect("OK", "TRYAGAIN the command waited...", "OK", "QUEUED", "nil")

@@ -139,7 +139,9 @@ func TestLastingRefusalsReachTheClientInTime(t *testing.T) {
 		{"a bulk load in doubt", bulk, errorf("UNKNOWN lost"), shedAfter, 3 * shedAfter, "UNKNOWN lost"},
 	} {
 		onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, client *client) {
-			b.intercept = func(call *node.Call) { time.AfterFunc(c.delay, func() { call.End(c.refusal, endingOf(c.refusal)) }) }
+			b.intercept = func(call *node.Call) {
+				time.AfterFunc(c.delay, func() { call.End(c.refusal, endingOf(c.refusal, c.delay)) })
+			}
 			began := time.Now()
 			client.send(slices.Repeat([]string{"INCR n"}, c.commands)...).expect(c.want)
 			if took := time.Since(began); took >= c.within {
@@ -252,8 +254,9 @@ func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
 	})
 }
 
-func endingOf(refusal []byte) core.Ending {
-	if bytes.Equal(refusal, core.ReplyBusy) {
+// endingOf says Shed only after a pause, as the node does.
+func endingOf(refusal []byte, delay time.Duration) core.Ending {
+	if bytes.Equal(refusal, core.ReplyBusy) && delay >= shedAfter {
 		return core.Shed
 	}
 	return core.Refused

@@ -11,9 +11,8 @@ const (
 	// to reach the client. The cluster gives up sooner, and knows better whether a
 	// write can still be applied. But the node's loop may be late, so the session keeps time too.
 	AnswerWithin = 2900 * time.Millisecond
-	// StartWithin refuses a request that has too little time left. A certain
-	// TRYAGAIN is worth more to the client than a likely UNKNOWN.
-	StartWithin = 2 * time.Second
+	// StartWithin refuses a request that has too little time left.
+	StartWithin = core.StartWithin
 	// LeastAllowed leaves a request that starts at the last moment time for a round of consensus.
 	LeastAllowed = StartWithin + 300*time.Millisecond
 )

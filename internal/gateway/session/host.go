@@ -106,9 +106,6 @@ type Memory interface {
 	// ExpectedReply returns the size of the last reply to the read with this hash if that was large, or else zero.
 	ExpectedReply(read uint64) int
 	NoteReply(read uint64, size int)
-	// NoteShed takes a call that the cluster has shed, with the hash of its first command if that is a read.
-	// It reports whether other sessions' large commands or reads are the likely cause.
-	NoteShed(write bool, read uint64, now time.Duration) (behindLarge bool)
 }
 
 // Account counts the bytes that a session holds of one kind of memory.

@@ -29,9 +29,6 @@ func (*Unlimited) ExpectedReply(uint64) int { return 0 }
 // NoteReply implements Memory.
 func (*Unlimited) NoteReply(uint64, int) {}
 
-// NoteShed implements Memory.
-func (*Unlimited) NoteShed(bool, uint64, time.Duration) bool { return false }
-
 type unlimitedAccount struct{ held int }
 
 func (a *unlimitedAccount) Held() int      { return a.held }

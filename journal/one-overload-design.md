@@ -1,0 +1,66 @@
+# One design for overload
+
+## The problem
+
+Over 36 mechanisms limited, shed or retried a request. Three places retried, three queues held slow work, and the rule for shedding had three exceptions. Some defeated each other.
+And a cluster that was short of processors still collapsed. [docs/overload.md](../docs/overload.md) has the design that came of it. [The earlier journal](overload.md) has how the first one grew.
+
+## What replaced what
+
+Each row has a test in `internal/core`, which was run on the old code too.
+
+| Was | Is | The test, before | And after |
+| --- | --- | --- | --- |
+| Three exceptions: a stuck state machine, large reads, and commits that were late only for a moment | A wait is measured up to when its queue last moved | With steps of 400 ms, 90 of 100 writes ended in doubt | 24 |
+| Small writes were spared when commits were late, but not on a full link | Large writes never count against small ones | 840 of 2,930 small writes were refused beside writes of 10 KiB | none |
+| The first hedge of each late request was free | Those that the leader has share 16 in a tick | 2,906 extra attempts for 3,000 writes | under 300 |
+| Three queues of slow work, with a time limit each that knew nothing of the deadline | One queue, and the origin recalls | A late write ended in doubt and was applied. So was an abandoned one | Neither is applied |
+| Large writes waited 2 s for a stuck group, holding the memory of all groups | They are shed once it has stood still for 1 s | none was refused in 1.2 s | all that waited |
+| The session retried small commands behind large ones, by three signs | The origin does, by what it holds | | |
+| Nothing | The gate, and the pace of refusals | 12,000 sudden writes on slow disks all ended in doubt | none |
+
+## The gate
+
+The plan had no gate. The earlier journal had turned down a limit that adapts to latency, since it would take slow links and elections for overload.
+
+Then we put five nodes on one core, under 18,000 clients that wait 5 s, and logged the queues twice a second. Requests were 1 to 2.7 s old at their origins, while the leader's
+state machine showed a wait of nothing. They waited a little in each of many places. Only the origin sees the sum.
+
+[spikes/overload](spikes/overload) has the load. Each figure is one run of 8 s, as a share of what a thousand clients got in the same run, on a busy machine.
+
+| Design | Goodput | In doubt | Slowest answer |
+| --- | --- | --- | --- |
+| One wait at the leader, and no gate | 17% | 15,896 | 3.2 s |
+| A gate that closes once answers are late | 12% | 12,656 | 3.1 s |
+| A gate that starts at 1,024, and moves by one with each answer | 23% | 1,870 | 3.7 s |
+| That, and one refusal for every two answers | 60%, 71% | 0 | 2.2 s |
+| The same, with one for every four | 61% | 0 | 3.1 s |
+| With "late" judged by one and a half times the gate's own quickest answer | 37% | 208 | 2.7 s |
+| With the quickest taken from before the crowd, and a floor of 256. This ships | 80%, 85% | 0 | 2.3 s, 2.4 s |
+
+- The first gate closed too late, since a sudden crowd is all under way before any answer is late.
+- A gate alone turns a flood of writes into a flood of refusals, which cost a read and a write each. It takes both.
+- Slow syncs look like a queue. The fourth row refused 29% of a load that fitted, on syncs of 200 ms. The last two rows refuse none of it. A gate that is at its floor and still late takes that time for the new usual one.
+
+## What is not met
+
+Clients that hang up after 500 ms and connect again are another matter, once there are more of them than the cluster serves in 500 ms. On one core goodput was then 7 to 60%, with or without the gate,
+and the clients' own core was saturated too. Serving the newest waiter first gained nothing (13 and 18%, against 19 and 38%). Accepting slowly only made goodput swing: all clients time out together,
+and the kernel's queue then holds 4,096 dead connections. A shorter queue there, with accepting paced by prompt answers, is untried.
+
+A wrong guess cost some time. The first collapses that we saw were the lab's own: its starved clients hung up on replies that were already in their sockets, while the nodes stood idle.
+
+## What stays, and why
+
+| Mechanism | Why |
+| --- | --- |
+| The session requeues a bulk load | A batch has commands of many dates, and only the session can part them. At the origin the oldest would end in doubt |
+| Refusals in a row are slowed | That also covers `CLUSTERDOWN`, the first of which must come at once so that a client can try another node |
+| The session's timer, and its measure of starvation | They answer when the loop is late ([P8](bugs/P8-starved-node-answers-late.md)) |
+| The window begins at 64 KiB, though "large" is 2 KiB | Otherwise writes of 4 KiB would wait behind those of 1 MiB |
+| The gateway's two budgets of memory, and its guess of a reply's size | They are the one credit already. The origin's second count of the same bytes has gone |
+
+## Constants
+
+We counted the named numeric constants of `core` and of `gateway` with its subpackages, leaving out enumerations and tests. The plan had counted 134, at `a71f69c`. When this work began there were 177.
+The files of this design had 55 of those, and now have 39. Features that landed beside it brought the whole to 189, so the aim of fewer than 134 is missed by far.
