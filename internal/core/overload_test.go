@@ -172,14 +172,17 @@ func TestRequestsThatCannotBeTheCauseOutwaitASpellOfShedding(t *testing.T) {
 	} {
 		c, leader, follower := startSlowLeader(t, 10*time.Millisecond)
 		leader.Ask("SET", "large", megabyte)
-		for range 170 {
+		for range 220 {
 			leader.Submit("GET", "other")
 			c.Run(200 * time.Microsecond)
 		}
 		c.Run(700 * time.Millisecond)
-		for range 20 {
-			follower.Submit(beside.flood...)
+		for range 8 {
+			var again func()
+			again = func() { c.After(0, func() { follower.Submit(beside.flood...).Done = again }) }
+			again()
 		}
+		c.Run(time.Millisecond)
 		call := follower.Ask(beside.request...)
 		if retried := countersOf(follower).Resent > 0; call.Served() != beside.served || retried != beside.served {
 			t.Errorf("%s got %q; tried again: %v", beside.name, call.Reply, retried)
