@@ -1,5 +1,3 @@
-//go:build ignore
-
 // Crowd overloads five local nodes, whose client ports begin at 7400, with clients that retry at once.
 // It prints the goodput of a thousand clients, then of the whole crowd, and how soon a few steady clients recover.
 package main
