@@ -36,7 +36,8 @@ func (h *handler) orderMove(w http.ResponseWriter, r *http.Request) {
 	passOnReply(w, reply, err)
 }
 
-const maxMoveOrderBytes = 4 << 10
+// maxMoveOrderBytes has room for a table in which each slot is a run.
+const maxMoveOrderBytes = 2 << 20
 
 func passOnReply(w http.ResponseWriter, reply []byte, err error) {
 	if err != nil {

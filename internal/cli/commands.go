@@ -35,6 +35,7 @@ type Commands struct {
 	Forget     forgetCommand     `cmd:"" group:"Change a cluster" help:"Forget a node that holds no replica and is gone for good."`
 	MoveLeader moveLeaderCommand `cmd:"" group:"Change a cluster" help:"Make a given node the leader of a group."`
 	MoveSlots  moveSlotsCommand  `cmd:"" group:"Change a cluster" help:"Move slots, with all their keys, to another group."`
+	MendSlots  mendSlotsCommand  `cmd:"" group:"Change a cluster" help:"Give every slot one owner again, after a group has lost its part in a move."`
 	Balance    balanceCommand    `cmd:"" group:"Change a cluster" help:"Spread the leaders evenly over the nodes and zones."`
 	Rebalance  rebalanceCommand  `cmd:"" group:"Change a cluster" help:"Plan, and on request carry out, moves of slots that even out load and size."`
 	Hold       holdCommand       `cmd:"" group:"Change a cluster" help:"Suspend healing for a node, a zone or the whole cluster."`

@@ -86,3 +86,16 @@ func (c *slotsCommand) Run(ctx context.Context) error {
 	}
 	return moves.Show(ctx, client, config, os.Stdout)
 }
+
+type mendSlotsCommand struct {
+	AcceptLoss bool `help:"Make the changes. A group that has an older copy of a slot deletes it."`
+	privilegedFlags
+}
+
+func (c *mendSlotsCommand) Run(ctx context.Context) error {
+	config, client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	return moves.Mend(ctx, client, config, c.AcceptLoss, os.Stdout)
+}

@@ -83,7 +83,7 @@ func (m *Machine) beginMove(next Ownership, s moveStep) error {
 	for _, claim := range next.Claims {
 		next.Epoch = max(next.Epoch, claim.Epoch)
 	}
-	next.Epoch++
+	next.Epoch = max(next.Epoch, next.Mended) + 1
 	next.Move, next.Failure = &Move{To: s.peer, Epoch: next.Epoch, Slots: s.slots, Rate: s.number}, ""
 	next.Move.idsBefore = max(m.state.clientIDs.end, m.state.internalIDs.end)
 	m.setOwnership(next)

@@ -34,6 +34,8 @@ const (
 	stepOpen
 	stepDeliver
 	stepDrop
+	stepHalt
+	stepAssign
 )
 
 const (
@@ -81,7 +83,7 @@ func (r *Request) moveStep() (_ moveStep, ok bool) {
 	body := wire.NewReader(r.Body[len(moveStepPrefix):])
 	head := wire.NewReader(body.Bytes())
 	s := moveStep{
-		verb: moveVerb(head.UpTo(uint64(stepDrop))), group: readGroup(head), groups: int(head.UpTo(cluster.Slots)),
+		verb: moveVerb(head.UpTo(uint64(stepAssign))), group: readGroup(head), groups: int(head.UpTo(cluster.Slots)),
 		peer: readGroup(head), epoch: head.Uint(), after: head.Uint(), number: int64(head.UpTo(1 << 62)), slots: readSlots(head), data: body.Bytes(),
 	}
 	needsSlots := s.verb == stepBegin || s.verb == stepOpen
@@ -124,7 +126,9 @@ func (m *Machine) runMoveStep(meter *Meter, req *Request, writable bool) (Result
 		return Result{Reply: errorReply(errMalformed)}, nil
 	}
 	run := m.runAtSource
-	if s.verb >= stepOpen {
+	if s.verb >= stepHalt {
+		run = m.runMend
+	} else if s.verb >= stepOpen {
 		run = m.runAtTarget
 	}
 	answer, err := run(o, s)

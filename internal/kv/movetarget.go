@@ -16,7 +16,7 @@ const (
 
 func (m *Machine) runAtTarget(o *Ownership, s moveStep) (answer []byte, err error) {
 	switch in := o.importFrom(s.peer); {
-	case s.epoch == 0 || s.epoch < in.Epoch:
+	case s.epoch <= o.Mended || s.epoch < in.Epoch:
 		err = errNoSuchMove
 	case s.verb == stepDrop:
 		m.dropImport(*o, in, s.epoch)

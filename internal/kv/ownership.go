@@ -25,6 +25,8 @@ type Ownership struct {
 	Imports []Import
 	// Retired says that the group has no slots, and will never take any.
 	Retired bool
+	// Mended is the epoch of the last mend. No move up to that one can open here.
+	Mended uint64
 
 	versions []int64 // for each claim, the group's version when it adopted those slots
 	served   cluster.SlotSet
@@ -189,7 +191,10 @@ func (o *Ownership) withOwner(slots *cluster.SlotSet, owner cluster.GroupID, epo
 const ownershipFormat = 1
 
 func (o *Ownership) append(b []byte) []byte {
-	b = wire.Append(b, ownershipFormat, uint64(o.Group), o.Epoch, wire.Flags(o.Retired, o.Move != nil))
+	b = wire.Append(b, ownershipFormat, uint64(o.Group), o.Epoch, wire.Flags(o.Retired, o.Move != nil, o.Mended != 0))
+	if o.Mended != 0 {
+		b = wire.Append(b, o.Mended)
+	}
 	b = appendRanges(wire.AppendBytes(b, []byte(o.Failure)), o.Claims)
 	for _, version := range o.versions {
 		b = wire.Append(b, uint64(version))
@@ -206,8 +211,10 @@ func (o *Ownership) append(b []byte) []byte {
 // DecodeOwnership reads a stored record.
 func DecodeOwnership(b []byte) (*Ownership, error) {
 	r := wire.NewReader(b)
-	format, o, moving := r.Uint(), &Ownership{Group: readGroup(r), Epoch: r.Uint()}, false
-	r.Flags(&o.Retired, &moving)
+	format, o, moving, mended := r.Uint(), &Ownership{Group: readGroup(r), Epoch: r.Uint()}, false, false
+	if r.Flags(&o.Retired, &moving, &mended); mended {
+		o.Mended = r.Uint()
+	}
 	o.Failure = string(r.Bytes())
 	for _, c := range readRanges(r) {
 		o.addClaim(c, int64(r.Uint()))

@@ -10,7 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/level"
 )
 
-// MoveOrder begins a move of slots, or aborts one.
+// MoveOrder begins a move of slots, aborts one, or mends the slots.
 type MoveOrder struct {
 	From int `json:"from"`
 	// Epoch is that of the source's record. The order does nothing if the record has another by now.
@@ -21,6 +21,10 @@ type MoveOrder struct {
 	Slots string `json:"slots,omitempty"`
 	// Rate is in bytes a second. Zero is no bound.
 	Rate int64 `json:"rate,omitempty"`
+
+	// Mend makes it kv.HaltMoves at a new Epoch or, with a Table, kv.AssignSlots.
+	Mend  bool                `json:"mend,omitempty"`
+	Table []cluster.SlotRange `json:"table,omitempty"`
 }
 
 // These bound a move's rate. At a lower one it could be taken to have stalled.
@@ -42,7 +46,12 @@ func (n *Node) OrderMove(order MoveOrder) ([]byte, error) {
 		return nil, err
 	}
 	h := kv.Handover{From: cluster.GroupID(order.From), Groups: topology.Cluster.Groups, Move: kv.Move{To: cluster.GroupID(order.To), Epoch: order.Epoch, Rate: order.Rate}}
-	if order.Abort {
+	switch {
+	case order.Mend && order.Table == nil:
+		return n.replyOf(h.From, kv.HaltMoves(h.From, h.Groups, order.Epoch)), nil
+	case order.Mend:
+		return n.replyOf(h.From, kv.AssignSlots(h.From, order.Epoch, order.Table)), nil
+	case order.Abort:
 		return n.replyOf(h.From, h.Abort("an operator aborted it")), nil
 	}
 	var err error

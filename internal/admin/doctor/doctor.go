@@ -33,6 +33,7 @@ func Examine(ctx context.Context, client *api.Client, config *cluster.Config) ([
 	r := &report{Survey: latest, findings: lasting(surveys)}
 	r.replaying(first, elapsed)
 	r.overload(first)
+	r.slotsAstray(ctx, client)
 	r.clientPorts(client.PingClientPorts(ctx, latest))
 	return r.findings, Lines(first, latest, elapsed)
 }

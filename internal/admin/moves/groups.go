@@ -32,7 +32,11 @@ type groups struct {
 }
 
 func reach(ctx context.Context, client *api.Client, config *cluster.Config) *groups {
-	return &groups{client: client, survey: client.Survey(ctx, config), failures: map[int]int{}}
+	return reachBy(client, client.Survey(ctx, config))
+}
+
+func reachBy(client *api.Client, survey *api.Survey) *groups {
+	return &groups{client: client, survey: survey, failures: map[int]int{}}
 }
 
 func (gs *groups) via(group, newFailures int) (cluster.Node, error) {
@@ -98,10 +102,7 @@ func (gs *groups) each(ctx context.Context, ids []int, call func(context.Context
 
 // Owners returns the record of every group.
 func Owners(ctx context.Context, client *api.Client, config *cluster.Config) (map[int]*kv.Ownership, error) {
-	gs, owners := reach(ctx, client, config), map[int]*kv.Ownership{}
+	gs := reach(ctx, client, config)
 	reports, err := gs.each(ctx, config.GroupIDs(), gs.ask)
-	for id, report := range reports {
-		owners[id] = report.Ownership
-	}
-	return owners, err
+	return recordsOf(reports), err
 }

@@ -48,9 +48,10 @@ func Run(ctx context.Context, client *api.Client, config *cluster.Config, slots 
 type run struct {
 	Order
 	*groups
-	out      io.Writer
-	table    *cluster.SlotTable
-	followed map[int]*followed // by source
+	out       io.Writer
+	table     *cluster.SlotTable
+	followed  map[int]*followed // by source
+	checkedAt time.Time
 }
 
 // followed is an open move that has some of the order's slots, or keeps them waiting.
@@ -72,6 +73,9 @@ func (o Order) Run(ctx context.Context, client *api.Client, config *cluster.Conf
 	}
 	const goOn = "moves that have begun go on by themselves, and holdfast slots shows them"
 	for answeredAt, warnedAt := time.Now(), time.Now(); ; {
+		if r.isAstray(ctx) {
+			return errors.New("the groups disagree about their slots; run holdfast mend-slots")
+		}
 		switch done, err := r.round(ctx); {
 		case ctx.Err() != nil:
 			return errors.New("interrupted; " + goOn)
@@ -90,6 +94,17 @@ func (o Order) Run(ctx context.Context, client *api.Client, config *cluster.Conf
 		case <-time.After(askEvery):
 		}
 	}
+}
+
+// isAstray looks now and then for what would keep the order waiting for ever.
+func (r *run) isAstray(ctx context.Context) bool {
+	const checkEvery = 10 * time.Second
+	if time.Since(r.checkedAt) < checkEvery {
+		return false
+	}
+	r.checkedAt = time.Now()
+	found, _ := Contradictions(ctx, r.client, r.survey) // a silent group may be none of the order's
+	return len(found) > 0
 }
 
 func (r *run) checkGroups() error {

@@ -1,0 +1,196 @@
+package moves
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/node"
+)
+
+// records holds every open group's record of its slots, by group.
+type records map[int]*kv.Ownership
+
+func recordsOf(reports map[int]kv.MoveReport) records {
+	all := records{}
+	for id, report := range reports {
+		all[id] = report.Ownership
+	}
+	return all
+}
+
+// Contradictions lists what the groups' records say that no move could have led to. There are none unless a group has lost committed entries.
+// It gives up after a second.
+func Contradictions(ctx context.Context, client *api.Client, survey *api.Survey) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, found, err := reachBy(client, survey).contradictions(ctx)
+	return found, err
+}
+
+// contradictions believes only records that it has read twice, since those held at one moment.
+func (gs *groups) contradictions(ctx context.Context) (_ records, found []string, _ error) {
+	const looks = 10
+	var earlier records
+	for range looks {
+		reports, err := gs.each(ctx, gs.survey.Cluster.GroupsThatAre(cluster.GroupOpen), gs.ask)
+		if err != nil {
+			return nil, nil, err
+		}
+		all := recordsOf(reports)
+		if found = all.contradictions(gs.survey.Cluster); len(found) == 0 || reflect.DeepEqual(all, earlier) {
+			return all, found, nil
+		}
+		earlier = all
+	}
+	return nil, nil, errors.New("slots keep moving; try again when they have stopped")
+}
+
+func (all records) contradictions(config *cluster.Config) (found []string) {
+	var unserved, shared, behind, underWay cluster.SlotSet
+	isNew := func(g cluster.GroupID) bool {
+		return all[int(g)] == nil && config.Group(int(g)).State != cluster.GroupRemoved
+	}
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		if move := all[id].Move; move != nil && move.Stage == kv.Released {
+			if target := all[int(move.To)]; !isNew(move.To) && (target == nil || target.Mended >= move.Epoch) {
+				found = append(found, fmt.Sprintf("group %d cannot finish its move to group %d", id, move.To))
+			}
+			for first, last := range move.Slots.Runs() {
+				underWay.Add(first, last)
+			}
+		}
+		for _, in := range all[id].Imports {
+			source := all[int(in.From)]
+			isOpen := source != nil && source.Move != nil && source.Epoch == in.Epoch
+			if in.Slots != nil && !isOpen && !isNew(in.From) || source != nil && source.Epoch < in.Epoch {
+				found = append(found, fmt.Sprintf("group %d has forgotten a move to group %d", in.From, id))
+			}
+		}
+	}
+	newest := all.newestClaims(config)
+	for slot, servers := range all.servers() {
+		switch {
+		case len(servers) > 1:
+			shared.Add(slot, slot)
+		case len(servers) == 0 && !underWay.Has(slot) && !isNew(newest.GroupOf(slot)):
+			unserved.Add(slot, slot)
+		case len(servers) == 1 && servers[0].Epoch < newest.EpochOf(slot):
+			behind.Add(slot, slot)
+		}
+	}
+	for i, slots := range []*cluster.SlotSet{&unserved, &shared, &behind} {
+		if slots.Len() > 0 {
+			found = append(found, []string{"no group has", "two groups have", "a group has forgotten a move of"}[i]+" the slots "+slots.String())
+		}
+	}
+	return found
+}
+
+func (all records) newestClaims(config *cluster.Config) *cluster.SlotTable {
+	var claims []cluster.SlotRange
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		claims = append(claims, all[id].Claims...)
+	}
+	return config.Slots().With(claims)
+}
+
+// servers returns, for each slot, the claims of the groups that serve it, the newest first.
+func (all records) servers() [][]cluster.SlotRange {
+	servers := make([][]cluster.SlotRange, cluster.Slots)
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		for _, claim := range all[id].Served() {
+			for slot := claim.First; slot <= claim.Last; slot++ {
+				if servers[slot] = append(servers[slot], claim); claim.Epoch > servers[slot][0].Epoch {
+					slices.Reverse(servers[slot])
+				}
+			}
+		}
+	}
+	return servers
+}
+
+// mended gives each slot to the group that is likeliest to have its latest keys.
+func (all records) mended(config *cluster.Config) *cluster.SlotTable {
+	servers, newest := all.servers(), all.newestClaims(config)
+	able := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(id int) bool { return all[id].Retired })
+	return cluster.NewSlotTable(func(slot int) cluster.GroupID {
+		if len(servers[slot]) > 0 {
+			return servers[slot][0].Group
+		}
+		choice := slices.IndexFunc(able, func(id int) bool { return all[id].Move != nil && all[id].Move.Slots.Has(slot) })
+		if choice < 0 {
+			choice = max(0, slices.Index(able, int(newest.GroupOf(slot))))
+		}
+		return cluster.GroupID(able[choice])
+	})
+}
+
+func (all records) showChanges(table *cluster.SlotTable, out io.Writer) {
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		var gained, lost cluster.SlotSet
+		for slot := range cluster.Slots {
+			if serves, will := all[id].Serves(slot), int(table.GroupOf(slot)) == id; will && !serves {
+				gained.Add(slot, slot)
+			} else if serves && !will {
+				lost.Add(slot, slot)
+			}
+		}
+		if gained.Len() > 0 {
+			fmt.Fprintf(out, "group %d takes %s, with whatever keys of those it has\n", id, &gained)
+		}
+		if lost.Len() > 0 {
+			fmt.Fprintf(out, "group %d deletes its older copy of %s\n", id, &lost)
+		}
+	}
+}
+
+// Mend gives every slot one owner again, if the groups' records contradict each other. Unless it may act, it only says how.
+func Mend(ctx context.Context, client *api.Client, config *cluster.Config, mayAct bool, out io.Writer) error {
+	gs := reach(ctx, client, config)
+	all, found, err := gs.contradictions(ctx)
+	if err != nil {
+		return fmt.Errorf("every group must answer: %w", err)
+	}
+	for _, contradiction := range found {
+		fmt.Fprintln(out, contradiction)
+	}
+	switch {
+	case len(found) == 0:
+		fmt.Fprintln(out, "every slot has one owner; there is nothing to mend")
+		return nil
+	case !slices.ContainsFunc(slices.Collect(maps.Values(all)), func(o *kv.Ownership) bool { return !o.Retired }):
+		return errors.New("every group has been retired; run holdfast add-groups first")
+	case !mayAct:
+		all.showChanges(all.mended(config), out)
+		return errors.New("nothing was changed; add --accept-loss to do that, and to abort every open move")
+	}
+	epoch, ids := uint64(1), slices.Sorted(maps.Keys(all))
+	for _, o := range append(slices.Collect(maps.Values(all)), &kv.Ownership{Claims: config.MovedSlots}) {
+		epoch = max(epoch, o.HighestEpoch()+1)
+	}
+	round := func(table []cluster.SlotRange) (map[int]kv.MoveReport, error) {
+		return gs.each(ctx, ids, func(ctx context.Context, id int) (kv.MoveReport, error) {
+			return gs.order(ctx, node.MoveOrder{From: id, Epoch: epoch, Mend: true, Table: table})
+		})
+	}
+	halted, err := round(nil)
+	if err == nil {
+		table := recordsOf(halted).mended(config)
+		recordsOf(halted).showChanges(table, out)
+		_, err = round(table.Ranges())
+	}
+	if err != nil {
+		return fmt.Errorf("%w; run the command again", err)
+	}
+	fmt.Fprintln(out, "done: every slot has one owner")
+	return nil
+}

@@ -1,0 +1,99 @@
+package kv
+
+import (
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// A group that an operator has let go on from an old log may have forgotten its part in a move. A slot
+// can then have no owner, or two. Mending takes two rounds over all the groups, at an epoch above any so far:
+// the first ends every move, so that the records stand still, and the second gives them all one table.
+
+const errMendOvertaken replyError = "ERR a move or another mend has begun meanwhile"
+
+// HaltMoves returns the write of the first round. Its reply is a MoveReport, as for AssignSlots.
+func HaltMoves(g cluster.GroupID, groups int, epoch uint64) Request {
+	return moveStep{verb: stepHalt, group: g, groups: groups, epoch: epoch}.request()
+}
+
+// AssignSlots returns the write of the second. The group keeps whatever it has of its slots in the table, and deletes all other keys.
+func AssignSlots(g cluster.GroupID, epoch uint64, table []cluster.SlotRange) Request {
+	return moveStep{verb: stepAssign, group: g, epoch: epoch, data: wire.AppendSlotRanges(nil, table)}.request()
+}
+
+// HighestEpoch returns the highest that the record mentions.
+func (o *Ownership) HighestEpoch() uint64 {
+	highest := max(o.Epoch, o.Mended)
+	for _, claim := range o.Claims {
+		highest = max(highest, claim.Epoch)
+	}
+	for _, in := range o.Imports {
+		highest = max(highest, in.Epoch)
+	}
+	return highest
+}
+
+func (m *Machine) runMend(o *Ownership, s moveStep) (answer []byte, err error) {
+	switch {
+	case o.HighestEpoch() > s.epoch, o.Mended != s.epoch && (s.verb == stepAssign || o.HighestEpoch() == s.epoch):
+		err = errMendOvertaken
+	case s.verb == stepHalt:
+		m.halt(*o, s.epoch)
+	default:
+		err = m.assign(o, wire.NewReader(s.data).SlotRanges())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m.runAtSource(m.ownership, moveStep{verb: stepAsk})
+}
+
+// halt leaves released slots as they are, since theirs may be the only copy.
+func (m *Machine) halt(next Ownership, epoch uint64) {
+	if next.Move != nil && next.Move.Stage == Copying {
+		next.Failure, m.store = "an operator mended the slots", &m.hashed
+		m.eraseJournal()
+	}
+	if next.Move != nil && next.Move.Stage != Released {
+		next.Move = nil
+	}
+	for _, in := range next.Imports {
+		if in.Slots != nil {
+			keyspace.DropSlots(m.store, in.Slots)
+		}
+	}
+	next.Imports, next.Mended = nil, epoch
+	m.setOwnership(next)
+}
+
+func (m *Machine) assign(o *Ownership, table []cluster.SlotRange) error {
+	next, others, end := Ownership{Group: o.Group, Epoch: o.Epoch, Failure: o.Failure, Mended: o.Mended, Retired: o.Retired}, new(cluster.SlotSet), 0
+	for _, claim := range table {
+		if claim.First != end {
+			return errMalformed
+		}
+		claim.Epoch, end = o.Mended, claim.Last+1
+		if next.addClaim(claim, m.state.keys.Version); claim.Group != o.Group {
+			others.Add(claim.First, claim.Last)
+		}
+	}
+	if end != cluster.Slots {
+		return errMalformed
+	}
+	if slices.ContainsFunc(o.Claims, func(c cluster.SlotRange) bool { return c.Epoch == o.Mended }) {
+		return nil // it is a second copy
+	}
+	if m.journal != nil {
+		m.eraseJournal()
+	}
+	keyspace.DropSlots(m.store, others)
+	m.setOwnership(next)
+	m.state.keys.Keys = 0
+	return m.store.Scan([]byte{keyspace.SpaceRecord}, []byte{keyspace.SpaceRecord + 1}, func(_, _ []byte) bool {
+		m.state.keys.Keys++
+		return true
+	})
+}

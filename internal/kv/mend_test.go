@@ -1,0 +1,41 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+func TestAMendEndsAMoveAtAnyStage(t *testing.T) {
+	for _, released := range []bool{false, true} {
+		h := newHandover(t)
+		h.source.want("OK", "SET", "{t}a", "1")
+		h.begin()
+		h.catchUp()
+		pack := h.Pack
+		if released {
+			pack = h.Release
+		}
+		last := h.parcel(pack(MoveProgress{}, MaxParcel))
+		h.target.submit(HaltMoves(h.To, h.Groups, 2))
+		h.report(HaltMoves(h.From, h.Groups, 2))
+		if h.target.submit(h.Open()); !h.target.machine.Ownership().IsIdle() {
+			t.Fatal("the halted move opened again")
+		}
+		h.target.submit(h.Deliver(last))
+		table := (&cluster.Config{Groups: h.Groups}).FirstSlots().Ranges()
+		if _, err := ReadMoveReport(h.source.submit(AssignSlots(h.From, 2, table[:1]))); err == nil {
+			t.Fatal("half a table was taken")
+		}
+		h.report(AssignSlots(h.From, 2, table))
+		h.target.submit(AssignSlots(h.To, 2, table))
+		h.source.want("2", "INCR", "{t}a")
+		h.source.checkInvariants()
+		h.target.checkInvariants()
+
+		h.run()
+		h.target.submit(HaltMoves(h.To, h.Groups, 2))
+		h.target.submit(AssignSlots(h.To, 2, table))
+		h.target.want(`"2"`, "GET", "{t}a")
+	}
+}
