@@ -146,7 +146,7 @@ Only making a removal wait for four of the five would close it, and then two dea
 | A census made a session between every pair. | It makes seven for each node. The catalog's voters have one with every node. |
 | Gossip chose any node, and sessions are never freed. | Beyond 32 nodes it chooses among about 2 log N contacts (`core/news.go`). |
 | A leader sent each change of members to every node. | It goes through the contacts. That is more messages, and no new session. |
-| A dead node costs N/3 messages every 3 s, from each leader of its groups. | Unchanged. |
+| A dead node costs N/3 messages every 3 s, from each leader of its groups. | They leave [in stages](idle-nodes.md). |
 | A differing digest is answered with every changed list. | Unchanged. |
 | The slot map is G × N/3, each node looks up every name, and a join is sent to every node and renews every session. | Not changed here. |
 
