@@ -100,7 +100,7 @@ func (o *Origin) waitsForLink(r *request, to cluster.NodeID) bool {
 // cannot be the cause: it is one of a few writes, or a small request in a flood of large writes.
 // The wait must leave time for a write to commit, unless it is in doubt already.
 func (o *Origin) mayOutwait(r *request) bool {
-	if o.mesh.InDoubt(o.node.Now()) && o.age(r) < o.deadline()*2/3 {
+	if o.mesh.InDoubt(o.node.Now()) && len(r.Body) < largeBytes && o.age(r) < o.deadline()*2/3 {
 		return true // the links have yet to find out whether there is any overload
 	}
 	oneOfFew := r.Write && o.writes.beside(r) <= fewBytes
