@@ -21,3 +21,67 @@ A *pass* of visits lasts at most 0.5 ms, and its calls go to the loop together.
 | macOS | kqueue, always beside the loop. It is compiled, and has never been run. | |
 
 `starvation.go` stays. It measures how late the *host* runs the process, which no poller changes.
+
+## Method
+
+Five nodes and their load ran over loopback on a fresh virtual machine with 32 cores, with default settings, for 2.5 s after 1.5 s of warming. **So the runs are short,** and hold few compactions.
+*Cost* is the nodes' processor µs a request, rates are thousands a second, and waits are ms. Each series had its own machine, so compare only within one.
+
+| Load | Is |
+| --- | --- |
+| Referee | Its peak of one group for 4 s, with 512 in flight. Every answer is checked, and every verdict was `ok` |
+| Hot | A generator in C with skewed keys, 79% reads and 512 in flight. It counts errors, and saw none, but checks no value |
+| Cell | The same over 40 groups, with 2,048 in flight |
+| Quiet | One group at 1,600 a second |
+
+Two loads ran side by side on 16 cores each, or four on 8. **The upper cores were about a tenth slower,** which we saw only after the first series. Figures marked *local* are from two cores of a crowded machine, where one build varies by a third.
+
+## What each change gains by itself
+
+**The poller alone gains about a sixth of the cost at a peak, and nothing when quiet.** These are single runs, except where two are given. The host disturbed the first row and the first figures of the third.
+
+| Build | Cores | Referee: rate; cost | Hot | Cell | Quiet: cost; switches |
+| --- | --- | --- | --- | --- | --- |
+| `60a7f46`, goroutines | lower | 89; 87 | 96; 95 | 115; 96 | 1086; 25 |
+| The poller | lower | 100; 73 | 123; 73 | 124; 87 | 1073; 24 |
+| **And the fix of [A31](bugs/A31-doze-leaves-the-bell-watched.md)** | upper | 86, 97; 77, 71 | 90, 121; 83, 67 | 112, 133; 90, 83 | 850, 830; 16 |
+| That, never on the loop | lower | 103; 69 | 132; 66 | 134; 81 | 877; 22 |
+| That, always on the loop | upper | 77; 69 | 75; 69 | 108; 86 | 901; 16 |
+| That, with a busy loop applying in place too | upper | 97; 67 | 108; 65 | 114; 84 | 763; 16 |
+| Both of the last two | lower | 82; 61 | 81; 55 | 99; 75 | 874; 16 |
+
+So a busy loop must give its clients up, or it loses a third of its rate. On a quiet loop they save six switches a request, but the cost that those stand for is within this series' noise.
+
+**Go's monitor.** It took 5 of 78 µs in a local profile. If it finds a thread in a system call on a processor that has not switched goroutines for 10 ms, it takes the processor, and then wakes about sixty times
+in quick succession. The loop's threads are just such, as they write the log. They now yield before a write, once in 7 ms. Locally the monitor fell from 11.8 to 2.0 µs at 8,000 a second, and from 34 to 10 when quiet.
+On 16 cores, hot cost 68.8 and 74.8 with that and 70.4 and 74.0 without, so **at a peak it gains nothing:** a busy loop yields in most turns anyway. On a saturated host the monitor still takes 7%.
+
+**Allocation.** Calls are reused. A short command that has come whole is parsed in place. A request holds its first attempt, three lists are reused, and a large entry keeps its message's buffer. A hot request fell from 22 allocations in the first series to 18
+in the second, which also has reads at followers. These were measured only together, and **their gain in time is below the noise.** A transaction that came at once is now answered in one write, where it took two; that was not timed alone.
+
+## What gained nothing
+
+Each differs from the build of that day by one change. The first figure is from the lower cores. [This patch](spikes/poller-variants.patch) has those that are more than a constant.
+
+| Change | Hot: rate | Cost | 50 in flight: rate | At 50,000: cost |
+| --- | --- | --- | --- | --- |
+| None | 119, 105 | 69, 75 | 27.7, - | -, 112 |
+| Turns at least 0.2 ms apart | 120, 108 | 69, 75 | 25.6, - | -, 116 |
+| Turns at least 0.5 ms apart | 108, 102 | 70, 70 | -, 18.8 | 100, - |
+| The poller's passes at least 0.15 ms apart | 119, 104 | 72, 74 | 27.1, - | -, 119 |
+| A helper for each 24 connections that wait | 122, 108 | 71, 75 | -, 22.3 | 128, - |
+| Passes of 0.2 ms | 126, 106 | 72, 78 | 27.6, - | -, 113 |
+| Leaving the loop at a load of 0.5 | 118, 103 | 71, 75 | -, 22.0 | 122, - |
+| Two more processors for Go | 118, 103 | 70, 74 | -, 21.5 | 125, - |
+
+A long gap saves a seventh at a fixed rate, and costs clients that wait for each reply as much, as [before](turns.md#gaps-by-cost-not-shipped). Two of ten runs at 50,000 had a write p99 over 200 ms, as had five of twelve in the first series,
+those all on the slowest eight cores. Their generator had one thread, which we suspect, but did not show, to be the cause.
+
+- **Huge pages** for Go's heap and C's. Locally hot cost 65, 63 and 66 with them, and 65, 57 and 64 without. The program asks for none, so it has no first touches to make early.
+- **Applying a group's few small requests in place on a busy loop,** to spare forty goroutines their wake-ups. Locally the cell cost 95, 91 and 107, against 88, 78 and 113.
+
+## Mistakes
+
+- The first fix of A31 could lose a ring ([A32](bugs/A32-doze-misses-its-ring.md)).
+- Dating input early made timeouts end early ([A33](bugs/A33-blocking-command-times-out-early.md)).
+- We took the 30% of waking to be the clients'. Most of it belongs to turns: at 50 in flight a request still takes 2.5 switches and 210 µs.
