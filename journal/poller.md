@@ -7,12 +7,13 @@ Go shares processors equally among goroutines, so a crowd of readers also starve
 
 ## What was built
 
-A connection has no goroutine, lock or timer of Go's. Whatever concerns it puts it in one line, and a worker *visits* it: takes its results, reads, parses, advances the session and writes.
+A connection has no goroutine, lock or timer of Go's. Whatever concerns it puts it in line, and a worker *visits* it: takes its results, reads, parses, advances the session and writes.
 A *pass* of visits lasts at most 0.5 ms, and its calls go to the loop together.
 
 | Question | Chosen | Not chosen, and why |
 | --- | --- | --- |
-| How does it use several cores? | One line and one epoll instance. A pass that leaves connections waiting starts a helper, which ends when none is. | A poller for each share of the connections. A quiet node would wait on all of them, and one large value would hold up its whole share. |
+| How does it use several cores? | One rotation and one epoll instance. A pass that leaves connections waiting starts a helper, which ends when none is. | A poller for each share of the connections. A quiet node would wait on all of them, and one large value would hold up its whole share. |
+| Who goes first? | Three connections with results for each other one. A command that has waited 0.5 s, and whose client has closed, is refused unrun. Both are reasoned, and tested on the fake clock. | One line, as at first. Under overload a request waited in it twice, the second time with its work done. |
 | Edges or levels? | Edges, registered once. A short read has emptied the socket, unless the event said that the peer is closing. | Levels, which need a system call for each pause and each full socket. |
 | What may run on the loop? | Connections that hold under 64 KiB. A session also says when its next command is slow: a new script takes up to 32 ms to compile, and one input can hold dozens. | Everything, with a check of the clock. That cannot interrupt one command. |
 | TLS | The handshake runs on a goroutine behind the turnstile, since package `tls` cannot resume one. Then the socket beneath it is swapped for one that never blocks. A read may fail with a temporary error; a write may not, so one sealed record is kept. | Keeping goroutines for TLS, which would be a second implementation. |

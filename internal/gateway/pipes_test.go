@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"net"
 	"sync"
 	"time"
@@ -21,7 +22,8 @@ type pipes struct {
 type pipe struct {
 	net.Conn
 	input             []byte
-	emptied, released chan struct{}
+	filled            chan struct{} // holds a token while there is input
+	released          chan struct{}
 	writing           bool
 	written           int // and not yet reported
 	readErr, writeErr error
@@ -34,7 +36,7 @@ func newOverPipes(b Backend, o Options) *Gateway {
 func (k *pipes) Take(conn net.Conn) (int, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.sockets = append(k.sockets, &pipe{Conn: conn, emptied: make(chan struct{}, 1), released: make(chan struct{})})
+	k.sockets = append(k.sockets, &pipe{Conn: conn, filled: make(chan struct{}, 1), released: make(chan struct{})})
 	return len(k.sockets) - 1, nil
 }
 
@@ -58,14 +60,16 @@ func (k *pipes) Watch(socket int) error {
 	go func() {
 		for buffer := make([]byte, 4<<10); ; {
 			n, err := p.Read(buffer)
-			if k.announce(poll.Event{Socket: socket, State: poll.Readable}, func() { p.input, p.readErr = buffer[:n], err }); err != nil {
+			if err != nil {
+				k.announce(poll.Event{Socket: socket, State: poll.Readable | poll.Closing}, func() { p.readErr = err })
 				return
 			}
 			if n > 0 {
 				select {
-				case <-p.emptied:
+				case p.filled <- struct{}{}:
 				case <-p.released:
 				}
+				k.announce(poll.Event{Socket: socket, State: poll.Readable}, func() { p.input = bytes.Clone(buffer[:n]) })
 			}
 		}
 	}()
@@ -75,15 +79,12 @@ func (k *pipes) Watch(socket int) error {
 func (k *pipes) Read(socket int, b []byte) (int, error) {
 	p := k.lock(socket)
 	defer k.mu.Unlock()
-	if p.readErr != nil {
-		return 0, p.readErr
-	}
 	if len(p.input) == 0 {
-		return 0, errWouldBlock
+		return 0, cmp.Or(p.readErr, errWouldBlock)
 	}
 	n := copy(b, p.input)
 	if p.input = p.input[n:]; len(p.input) == 0 {
-		p.emptied <- struct{}{}
+		<-p.filled
 	}
 	return n, nil
 }

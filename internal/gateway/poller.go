@@ -26,14 +26,15 @@ type poller struct {
 	gateway *Gateway
 	kernel  kernel
 
-	mu           sync.Mutex    // may be taken under any other lock
-	bySocket     []*connection // at their descriptors
-	light, heavy line
-	timers       timers
-	restsUntil   time.Duration // zero unless the lead must be woken for anything sooner
-	helpers      int
-	helperIsDue  bool // one has been started, and has yet to run
-	leaderless   bool // the Gateway has shut down
+	mu          sync.Mutex    // may be taken under any other lock
+	bySocket    []*connection // at their descriptors
+	light       rotation
+	heavy       line
+	timers      timers
+	restsUntil  time.Duration // zero unless the lead must be woken for anything sooner
+	helpers     int
+	helperIsDue bool // one has been started, and has yet to run
+	leaderless  bool // the Gateway has shut down
 }
 
 // worker is a goroutine that visits connections.
@@ -103,17 +104,18 @@ func (p *poller) enqueue(c *connection) {
 	if c.due = true; c.taken {
 		return
 	}
-	if p.lineOf(c).push(c); p.leaderless {
+	if p.push(c); p.leaderless {
 		p.startHelper()
 	}
 	p.wakeBefore(0)
 }
 
-func (p *poller) lineOf(c *connection) *line {
+func (p *poller) push(c *connection) {
 	if c.heavy {
-		return &p.heavy
+		p.heavy.push(c)
+	} else {
+		p.light.push(c)
 	}
-	return &p.light
 }
 
 // wakeBefore wakes the lead if it would rest beyond the given time.
@@ -132,7 +134,7 @@ func (p *poller) rest(now time.Duration) time.Duration {
 	if len(p.timers) > 0 {
 		until = min(until, p.timers[0].at)
 	}
-	if p.light.length > 0 || p.heavy.length > 0 && p.mayStartHelper() || until <= now {
+	if p.light.length() > 0 || p.heavy.length > 0 && p.mayStartHelper() || until <= now {
 		return 0
 	}
 	p.restsUntil = until
@@ -173,7 +175,7 @@ func (p *poller) pass(w *worker) (visits int) {
 		p.visit(c, w)
 	}
 	// The worker will itself come back for one of them, if it may.
-	if waiting := p.light.length + p.heavy.length; waiting > 1 || p.heavy.length > 0 && !w.isHelper {
+	if waiting := p.light.length() + p.heavy.length; waiting > 1 || p.heavy.length > 0 && !w.isHelper {
 		w.startedHelp = p.startHelper() || w.startedHelp
 	}
 	p.mu.Unlock()
@@ -209,7 +211,7 @@ func (p *poller) visit(c *connection, w *worker) {
 		p.wakeBefore(wakeAt)
 	}
 	if c.taken, c.heavy, c.due = false, heavy, c.due || again; c.due {
-		if p.lineOf(c).push(c); !heavy {
+		if p.push(c); !heavy {
 			p.wakeBefore(0) // since a helper may never get to it
 		}
 	}
@@ -234,7 +236,7 @@ func (p *poller) help() {
 	w := &worker{gateway: p.gateway, isHelper: true}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.helperIsDue = false; p.light.length+p.heavy.length > 0; p.mu.Lock() {
+	for p.helperIsDue = false; p.light.length()+p.heavy.length > 0; p.mu.Lock() {
 		p.mu.Unlock()
 		if p.pass(w); w.now >= w.until {
 			runtime.Gosched()

@@ -143,3 +143,47 @@ func TestTheFirstTimerIsAlwaysTheSoonest(t *testing.T) {
 		}
 	}
 }
+
+// crowdOut fills the rotation with a second's work. It must be called before the gateway has any.
+func crowdOut(t *testing.T, b *backend, g *Gateway) (begin func()) {
+	const crowd = 100
+	g.backend = costlyBackend{b, func() { time.Sleep(time.Second / crowd) }}
+	var clients []*client
+	for range crowd {
+		clients = append(clients, connect(t, g))
+		go io.Copy(io.Discard, clients[len(clients)-1])
+	}
+	synctest.Wait()
+	return func() {
+		for _, c := range clients {
+			c.sendAndStart("INFO")
+		}
+	}
+}
+
+func TestAReplyDoesNotWaitBehindACrowdOfNewRequests(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, c *client) {
+		defer occupyHelpers(g)()
+		beginCrowd, calls := crowdOut(t, b, g), make(chan *node.Call, 1)
+		b.intercept = func(call *node.Call) { calls <- call }
+		c.send("INCR k")
+		call := <-calls
+		beginCrowd()
+		time.Sleep(100 * time.Millisecond)
+		began := time.Now()
+		b.run(call)
+		if c.expect("1"); time.Since(began) > 100*time.Millisecond {
+			t.Errorf("it waited %v", time.Since(began))
+		}
+	})
+}
+
+func TestARequestWhoseClientLeftWhileItWaitedIsNotRun(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, c *client) {
+		defer occupyHelpers(g)()
+		crowdOut(t, b, g)()
+		c.sendAndStart("INCR k").Close()
+		time.Sleep(2 * time.Second)
+		connect(t, g).send("GET k").expect("nil")
+	})
+}

@@ -54,6 +54,35 @@ func (l *line) pop() *connection {
 	return c
 }
 
+// rotation is a line in which connections that have results pass the others. Under overload
+// a request then waits before any work is spent on it, and not while its client gives up on the reply.
+type rotation struct {
+	answered, others line
+	passed           int // since one of the others was last taken
+}
+
+// mostPassing is enough to keep up with the results of the others' requests.
+const mostPassing = 3
+
+func (r *rotation) length() int { return r.answered.length + r.others.length }
+
+func (r *rotation) push(c *connection) {
+	if c.results != nil {
+		r.answered.push(c)
+	} else {
+		r.others.push(c)
+	}
+}
+
+func (r *rotation) pop() *connection {
+	if r.others.length == 0 || r.answered.length > 0 && r.passed < mostPassing {
+		r.passed++
+		return r.answered.pop()
+	}
+	r.passed = 0
+	return r.others.pop()
+}
+
 // timers is a heap of the times at which connections must be visited. Each has at most one.
 type timers []timer
 
