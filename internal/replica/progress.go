@@ -25,8 +25,9 @@ type progress struct {
 
 	// queuedAt is when it began to wait in its peerQueue, or zero if it is not there.
 	queuedAt time.Duration
-	// needed says that the group cannot commit without it.
-	needed bool
+	// needed says that the group cannot commit without it, and spareAt is when it last could.
+	needed  bool
+	spareAt time.Duration
 	// resting says that it is sent entries only if it is needed; see rest.go.
 	resting bool
 }
@@ -82,6 +83,9 @@ func (l *Leader) markNeeded() {
 	for _, f := range slices.SortedStableFunc(slices.Values(l.followers), furthestFirst) {
 		if f.needed = wanted > 0 && l.members.IsVoter(f.id); f.needed && l.reliable(f) {
 			wanted--
+		}
+		if !f.needed {
+			f.spareAt = l.node.Awake()
 		}
 		f.flow.Awaited, f.earlier.Awaited = f.needed, f.needed
 	}

@@ -6,8 +6,9 @@ import "time"
 // missed went to the same keys again and again, the data is far smaller than they are. It is then
 // sent a snapshot, so the wait is bounded by the size of the data, however long it was away.
 const (
-	// A follower gets the time to show its pace first, and is left alone if it will be level within as long again.
-	shortcutAfter = 2 * time.Second
+	// Commits wait for so long first, and for as long again if the follower will be level by then. A snapshot
+	// is only for a wait that would otherwise pass the ten seconds of promise 5.
+	shortcutAfter = 4 * time.Second
 	// shortcutGain is how many times smaller the data must be. A snapshot also holds request IDs, and
 	// takes round trips and syncs of its own, which count as snapshotOverhead bytes.
 	shortcutGain     = 4
@@ -16,7 +17,7 @@ const (
 
 // snapshotIsQuicker reports whether commits wait for a follower that a snapshot would bring level much sooner.
 func (l *Leader) snapshotIsQuicker(f *follower) bool {
-	if !f.queued() || !f.needed || l.node.Awake()-f.queuedAt < shortcutAfter || f.snapshotFailures > 0 {
+	if !f.queued() || !f.needed || l.node.Awake()-max(f.queuedAt, f.spareAt) < shortcutAfter || f.snapshotFailures > 0 {
 		return false
 	}
 	if _, doneIn := l.pool.Lag(f.id); doneIn > 0 && doneIn <= shortcutAfter {

@@ -21,7 +21,7 @@ Case 1000000582 of `TestSchedules` shows that a small backlog is enough, if the 
 
 That is no regression. Staged directly with a long snapshot, 20 of 20 seeds fail at `3f89889` and at level 4 alike. With a short one, none does at either.
 
-**Fix.** A follower that commits have waited two seconds for is sent a snapshot, if the data is under a quarter of what it lacks (`replica/shortcut.go`). So the wait no longer grows with the time that
+**Fix.** A follower that commits have waited four seconds for, and would wait as long again, is sent a snapshot, if the data is under a quarter of what it lacks (`replica/shortcut.go`). So the wait no longer grows with the time that
 the node was away, but only with the size of the data. That covers a load that writes the same keys again and again. `00c8fe8` had taken away the race detector's page faults, which cured nothing for a real node.
 
 **What is left** is a backlog of new data, and the late start above. **Promise 1 forbids counting that node any sooner, as long as a leader is elected for its own log.** Say that A and B run, C and D
@@ -42,5 +42,7 @@ elections that etcd's Raft does not have. The rules for restarts, which ask whet
 **Test.** `go test ./internal/sim -v -run SlowReturningNode` has two tests. The first is the old one, whose writes all go to one key. It showed the bug, and now passes on 20 seeds without its mark. The simulator
 does not charge a snapshot to the disk; this one would take 0.3 s. The second spreads the same writes over 64 keys, and is marked as expected to fail. With the race detector in the nodes, `TestAbsences` in
 `test/promises` shows that on real processes. Only missed limits on time are marked there, and the final reads still judge every write.
+
+`TestAbsences/absence-rewrites` tests the fix on real processes.
 
 **Review.** Nobody else has tried to break it yet.

@@ -31,6 +31,7 @@ func TestAbsences(t *testing.T) {
 	runAll(t, fullRate, []scenario{
 		{"absence-long", nodes, longAbsence, nil},
 		{"absence-broken", nodes, brokenCatchUp, nil},
+		{"absence-rewrites", nodes, rewritesInAbsence, []string{"majority-commits"}},
 	})
 }
 

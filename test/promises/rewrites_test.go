@@ -1,0 +1,34 @@
+package promises
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// rewritesInAbsence keeps a node away while a few keys are written again and again. It returns behind lines that
+// need 40 s for those writes, and two others die. The data is small, so writes must commit within promise 5's time.
+func rewritesInAbsence(c *cluster, _ *rand.Rand) {
+	const keys, writes, mbits = 4, 1600, 20
+	members := c.members()
+	away, dead := members[4], members[2:4]
+	c.kill(away)
+	for i := range writes {
+		key, value := c.load.blob(i % keys)
+		c.ask(members[0], once(time.Now(), "SET", key, value))
+	}
+	c.setLinks("narrow lines to "+name(away), linksBy(func(_, to int) link {
+		if to != away {
+			return link{}
+		}
+		return link{Mbits: mbits, Buffer: 50 * millisecond, Ample: true}
+	}))
+	c.start(away)
+	c.kill(dead...)
+	hold(16)
+	if c.snapshotsSent() == 0 {
+		c.t.Error("no snapshot was sent")
+	}
+	c.heal()
+	c.start(dead...)
+	c.compareCopies()
+}
