@@ -23,7 +23,7 @@ func crowd(c *sim.Cluster, origin *sim.Node, clients int, length time.Duration) 
 }
 
 // The disks take a few thousand writes a second. The whole crowd would be in the log before any commit was late.
-func TestASuddenCrowdWaitsAtItsOriginAndIsRefusedAtAPace(t *testing.T) {
+func TestASuddenCrowdWaitsAtItsOriginAndIsNeverLeftInDoubt(t *testing.T) {
 	const clients, length = 12_000, 2 * time.Second
 	c := startSlowDisks(200 << 10)
 	e := endingsOf(crowd(c, c.Node(2), clients, length))
@@ -52,5 +52,20 @@ func TestSlowSyncsAloneCloseNoGate(t *testing.T) {
 	calls := flood(c, 2*time.Second, map[*sim.Node]int{follower: 8})
 	if e := endingsOf(calls); e.served != len(calls) {
 		t.Errorf("the writes ended as %+v", e)
+	}
+}
+
+func TestThousandsOfRefusalsAreSpreadOverTwoSeconds(t *testing.T) {
+	c := startSlowDisks(200 << 10)
+	c.Node(2).Ask("INCR", "x") // which shows how long a write takes alone
+	var calls []*sim.Call
+	for range 20_000 {
+		calls = append(calls, c.Node(2).Submit("INCR", "x"))
+	}
+	c.Run(1500 * time.Millisecond)
+	early := endingsOf(calls)
+	c.Run(600 * time.Millisecond)
+	if all := endingsOf(calls); early.refused == 0 || early.refused > all.refused/2 || all.unknown > 0 {
+		t.Errorf("after 1.5 s the writes stood at %+v, and after 2.1 s at %+v", early, all)
 	}
 }
