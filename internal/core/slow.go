@@ -54,14 +54,18 @@ type slowRequest struct {
 	bulk    bool
 }
 
-// slowKey is the same for all attempts at one request that reach one term's leader.
+// slowKey is the same for all attempts at one request that reach one group's leader in one term.
+// A request that follows its slot may wait in two groups.
 type slowKey struct {
+	group        cluster.GroupID
 	kind         slowKind
 	origin       cluster.NodeID
 	ticket, term uint64
 }
 
-func (r *slowRequest) key() slowKey { return slowKey{r.kind, r.route.Origin, r.route.Ticket, r.term} }
+func (r *slowRequest) key() slowKey {
+	return slowKey{r.group.id, r.kind, r.route.Origin, r.route.Ticket, r.term}
+}
 
 func (q *slowQueue) add(kind slowKind, g *group, route entry.Route, encoded []byte) {
 	q.counters.Costly++
