@@ -67,8 +67,9 @@ func (s moveStep) request() Request {
 	head := appendSlots(wire.Append(nil, uint64(s.verb), uint64(s.group), uint64(s.groups), uint64(s.peer), s.epoch, s.after, uint64(s.number)), s.slots)
 	req := Request{Write: s.verb != stepAsk, Body: appendItem(appendItem([]byte(moveStepPrefix), head), s.data)}
 	// A follower may act on a step before its leader knows it to be committed. So those which stop
-	// the group serving a slot must hold every read. The others name a key, so as to hold none.
-	if s.verb == stepPack || s.verb == stepDeliver || s.verb == stepPackNext || s.verb == stepForget {
+	// the group serving a slot must hold every read, as must an adoption, which may move its clock on.
+	// The others name a key, so as to hold none.
+	if s.verb == stepPack || s.verb == stepDeliver && s.number == 0 || s.verb == stepPackNext || s.verb == stepForget {
 		req.Scope, req.Keys = NamedKeys, []uint32{keyspace.Hash([]byte(moveStepPrefix))}
 	}
 	return req
