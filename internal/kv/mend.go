@@ -90,7 +90,11 @@ func (m *Machine) assign(o *Ownership, table []cluster.SlotRange) error {
 		m.eraseJournal()
 	}
 	keyspace.DropSlots(m.store, others)
-	m.setOwnership(next)
+	if m.setOwnership(next); o.Move != nil {
+		if err := keyspace.TakeBack(m.store, &m.state.keys, o.Move.Slots, m.state.clock); err != nil {
+			return err
+		}
+	}
 	m.state.keys.Keys = 0
 	return m.store.Scan([]byte{keyspace.SpaceRecord}, []byte{keyspace.SpaceRecord + 1}, func(_, _ []byte) bool {
 		m.state.keys.Keys++

@@ -122,15 +122,18 @@ func (all records) servers() [][]cluster.SlotRange {
 func (all records) mended(config *cluster.Config) *cluster.SlotTable {
 	servers, newest := all.servers(), all.newestClaims(config)
 	able := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(id int) bool { return all[id].Retired })
+	releasing := slices.DeleteFunc(slices.Clone(able), func(id int) bool { return all[id].Move == nil || all[id].Move.Stage != kv.Released })
 	return cluster.NewSlotTable(func(slot int) cluster.GroupID {
+		keeper := cluster.SlotRange{Group: cluster.GroupID(able[max(0, slices.Index(able, int(newest.GroupOf(slot))))])}
 		if len(servers[slot]) > 0 {
-			return servers[slot][0].Group
+			keeper = servers[slot][0]
 		}
-		choice := slices.IndexFunc(able, func(id int) bool { return all[id].Move != nil && all[id].Move.Slots.Has(slot) })
-		if choice < 0 {
-			choice = max(0, slices.Index(able, int(newest.GroupOf(slot))))
+		for _, id := range releasing { // a released copy is the latest, unless its target has adopted it
+			if move := all[id].Move; move.Slots.Has(slot) && move.Epoch > keeper.Epoch {
+				keeper.Group, keeper.Epoch = cluster.GroupID(id), move.Epoch
+			}
 		}
-		return cluster.GroupID(able[choice])
+		return keeper.Group
 	})
 }
 
