@@ -106,6 +106,11 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	if isOwn = isOwn || after == 0; err != nil || !isOwn && s.verb != stepRelease {
 		return nil, cmp.Or[error](err, ErrForeignCopy)
 	}
+	// A leader whose data differs has asked for the release, and may have made it. So this replica must too,
+	// whatever is left to send. That leader's place in its own journal means nothing in this one.
+	if !isOwn && from.InJournal() {
+		from = keyspace.JournalStart()
+	}
 	export := keyspace.Export{Cursor: from, IDsBefore: m.ownership.Move.idsBefore, Budget: size}
 	if !from.InJournal() {
 		export.Edits = make([]byte, 0, size+size/8)
@@ -113,7 +118,7 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	err = export.Read(m.journal)
 	if m.ownership.Move.Stage == Copying {
 		progress.clock = m.state.clock
-		if err == nil && s.verb == stepRelease && export.IsWhole(m.journal) {
+		if err == nil && s.verb == stepRelease && (export.IsWhole(m.journal) || !isOwn) {
 			err = m.release(&export)
 		}
 	}
@@ -124,9 +129,8 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 		after: after, To: export.Cursor, Left: export.Left(m.journal), Released: m.ownership.Move.Stage == Released,
 		Clock: progress.clock, version: m.state.keys.Version, idFloor: m.state.clientIDs.floor, level: m.level, edits: export.Edits,
 	}
-	if encoded, progress.sum = parcel.encode(); isOwn {
-		m.store.Set(packedKey(s.group, progress.sum), nil)
-	}
+	encoded, progress.sum = parcel.encode()
+	m.store.Set(packedKey(s.group, progress.sum), nil)
 	progress.Cursor, progress.Bytes = export.Cursor, progress.Bytes+int64(len(export.Edits))
 	m.store.Set(progressKey(s.group), progress.append(nil))
 	return encoded, nil

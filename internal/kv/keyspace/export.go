@@ -19,6 +19,9 @@ type Cursor []byte
 // InJournal reports whether the first pass is over.
 func (c Cursor) InJournal() bool { return len(c) == 1+8 && c[0] == SpaceJournal }
 
+// JournalStart returns the cursor at the end of the first pass.
+func JournalStart() Cursor { return journalKey(0) }
+
 func (c Cursor) offset() int64 { return int64(binary.BigEndian.Uint64(c[1:])) }
 
 // Beside its bytes, an Export pays these for the time that it takes, here and at the other end.
