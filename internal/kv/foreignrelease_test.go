@@ -39,3 +39,16 @@ func TestRightReplicasReleaseAlongWithALeaderWhoseJournalDiffers(t *testing.T) {
 		}
 	}
 }
+
+// How much is left depends on a replica's data, and who owns a slot must not.
+func TestAReleaseIsMadeHoweverMuchIsLeft(t *testing.T) {
+	h, value := newHandover(t), strings.Repeat("v", 5000)
+	h.begin()
+	h.catchUp()
+	h.source.want("OK", "MSET", "{t}a", value, "{t}b", value)
+	if parcel := h.parcel(h.Release(h.receipt.MoveProgress, 4000)); !parcel.Released || parcel.IsWhole() {
+		t.Fatalf("the parcel has %d bytes after it, and released is %v", parcel.Left, parcel.Released)
+	}
+	h.finish()
+	h.target.want("2", "EXISTS", "{t}a", "{t}b")
+}

@@ -106,23 +106,19 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	if isOwn = isOwn || after == 0; err != nil || !isOwn && s.verb != stepRelease {
 		return nil, cmp.Or[error](err, ErrForeignCopy)
 	}
-	// A leader whose data differs has asked for the release, and may have made it. So this replica must too,
-	// whatever is left to send. That leader's place in its own journal means nothing in this one.
-	if !isOwn && from.InJournal() {
+	if !isOwn && from.InJournal() { // that is a place in the journal of a leader whose data differs
 		from = keyspace.JournalStart()
 	}
 	export := keyspace.Export{Cursor: from, IDsBefore: m.ownership.Move.idsBefore, Budget: size}
 	if !from.InJournal() {
 		export.Edits = make([]byte, 0, size+size/8)
 	}
-	err = export.Read(m.journal)
 	if m.ownership.Move.Stage == Copying {
-		progress.clock = m.state.clock
-		if err == nil && s.verb == stepRelease && (export.IsWhole(m.journal) || !isOwn) {
-			err = m.release(&export)
+		if progress.clock = m.state.clock; s.verb == stepRelease {
+			err = m.release()
 		}
 	}
-	if err != nil {
+	if err = cmp.Or(err, export.Read(m.journal)); err != nil {
 		return nil, err
 	}
 	parcel := Parcel{
@@ -157,13 +153,10 @@ func rehearsePack(req *Request, store Store) {
 }
 
 // release gives the slots away. Nothing but the cleanup of deleted collections changes their pairs from now on.
-func (m *Machine) release(last *keyspace.Export) error {
+func (m *Machine) release() error {
 	move := m.ownership.Move
 	m.endCopying(m.ownership.withOwner(move.Slots, move.To, move.Epoch, 0), Released)
-	if err := m.journal.Close(m.state.keys.Cleanup); err != nil {
-		return err
-	}
-	return last.Read(m.journal)
+	return m.journal.Close(m.state.keys.Cleanup)
 }
 
 func (m *Machine) endCopying(next Ownership, stage MoveStage) {

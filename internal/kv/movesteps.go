@@ -206,7 +206,7 @@ func (h Handover) PackNext(after keyspace.Cursor, size int) Request {
 	return h.step(moveStep{verb: stepPackNext, data: after, number: int64(size)})
 }
 
-// Release is Pack, and also releases the slots if that parcel has every change so far. It refuses no copy,
+// Release releases the slots, and is then as Pack. It refuses no copy, and does not depend on how much is left to send,
 // since a replica that alone released the slots would give them two owners.
 func (h Handover) Release(from MoveProgress, size int) Request {
 	return h.step(moveStep{verb: stepRelease, after: from.sum, data: from.Cursor, number: int64(size)})

@@ -111,6 +111,7 @@ func (m *Mover) rest([]byte) { m.restUntil = m.now + restAfterFailure }
 // fail gives up the parcels under way. The target will be asked which it has.
 func (m *Mover) fail(format string, values ...any) {
 	m.obstacle, m.pipeline, m.isOpen = fmt.Sprintf(format, values...), nil, false
+	m.ending.isReady = false // the journal may be long again by the next try
 	m.pace.slowDown()
 	m.rest(nil)
 }

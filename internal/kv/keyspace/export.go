@@ -49,9 +49,6 @@ func (e *Export) Left(j *Journal) int64 {
 	return j.end - e.Cursor.offset()
 }
 
-// IsWhole reports whether the copy has every change so far.
-func (e *Export) IsWhole(j *Journal) bool { return e.Cursor.InJournal() && e.Left(j) == 0 }
-
 // Read goes on until the budget is spent or the copy is whole.
 func (e *Export) Read(j *Journal) error {
 	if !e.Cursor.InJournal() {

@@ -18,16 +18,28 @@ func AppendRestored(edits []byte, slots *cluster.SlotSet, key, value []byte) ([]
 	case key[0] == SpaceInternalID: // nobody will send those again
 	case key[0] == SpaceRecord && Inspect(key, value).Kind == None:
 		return nil, ErrCorrupt
+	case key[0] == SpaceRecord:
+		edits = appendEdit(edits, editSet, key, withTimelyExpiry(value))
 	default:
 		edits = appendEdit(edits, editSet, key, value)
 	}
 	return edits, nil
 }
 
+// withTimelyExpiry undoes passOver, which may have put a record's expiry entry after its deadline.
+func withTimelyExpiry(stored []byte) []byte {
+	var r Record
+	if !r.decode(stored) || r.end() == 0 || r.expiryAt <= r.end() {
+		return stored
+	}
+	r.expiryAt = r.end()
+	return r.encode(nil)
+}
+
 // RestoredCursor returns the cursor of a copy that comes from a backup, and so has no journal.
 func RestoredCursor(whole bool) Cursor {
 	if whole {
-		return journalKey(0)
+		return JournalStart()
 	}
 	return Cursor{SpaceRecord}
 }

@@ -103,7 +103,7 @@ inline pack(at, mayRelease) {
 	parcel[p].key = (at < PAIRS -> at : (at < END_OF(g) -> group[g].journal[at - PAIRS] : 0));
 	parcel[p].value = group[g].pair[parcel[p].key];
 	parcel[p].whole = parcel[p].to == END_OF(g);
-	WHEN(mayRelease && parcel[p].whole && group[g].stage == COPYING)
+	WHEN(mayRelease && group[g].stage == COPYING)
 		group[g].stage = RELEASED; group[g].serves = false; group[g].lateAtRelease = group[g].late;
 		group[g].leaderLags = BUG == ReleaseHoldsNoRead;
 		TRACE(("%c releases the slot\n", NAME(g)))
