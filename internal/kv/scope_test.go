@@ -65,3 +65,13 @@ func TestAnUnrecordedReplyLeavesTheClientsIDUnused(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWrongGroupNeitherAppliesNorRecords(t *testing.T) {
+	h, id := newHandover(t), clientID(testStart, 1)
+	if h.begin(); !h.target.refuses("GET", "{t}n") || !h.target.refuses("ONCE", id, "INCR", "{t}n") {
+		t.Fatal("a request for another group's slot was run")
+	}
+	h.target.want("0", "DBSIZE")
+	h.finish()
+	h.target.want("1", "ONCE", id, "INCR", "{t}n")
+}
