@@ -87,7 +87,7 @@ func (g *group) openRound() bool {
 	if f.gathering != nil || !g.fitToRead() {
 		return f.gathering != nil
 	}
-	// On a link that is lossy or slow, a read that is forwarded has the shorter tail. It depends on no append.
+	// On a lossy link a forwarded read has the shorter tail, since it depends on no append. On a slow one a detour costs too much.
 	anyLink := f.load.sparesLeader(node.Now())
 	poll, ok := g.Guard.PlanFollowerPoll(func(p *guard.Peer) bool {
 		return anyLink || p.RoundTrip() < node.Timing.Heartbeat && !g.core.losesPackets(p.ID)
