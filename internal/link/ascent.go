@@ -40,7 +40,7 @@ func (a *ascent) noteRound(sentAt, excess time.Duration) {
 	case excess > a.mark*5/4+leastStep:
 		a.mark, a.marked, a.below = excess, a.all, a.marked
 	}
-	if a.lastAt = sentAt; (excess - a.plateau).Abs() > excess/64 {
+	if a.lastAt = sentAt; (excess - a.plateau).Abs() > timerSlack { // a queue that is turning stays level too, but not as level as that
 		a.plateau, a.reachedAt, a.onPlateau = excess, sentAt, tally{}
 	}
 }
@@ -53,4 +53,10 @@ func (a *ascent) hasSettled() bool {
 		mostLoss = a.below.share() + overflowTarget
 	}
 	return a.plateau > dataTarget && a.lastAt-a.reachedAt > 2*overloadTime && a.onPlateau.share() <= mostLoss
+}
+
+// overflows reports that a short climb has ended in far more loss than it began with.
+func (a *ascent) overflows() bool {
+	top := tally{a.all.sent - a.marked.sent, a.all.lost - a.marked.lost}
+	return a.mark < deepQueue && top.share() > 2*(a.marked.share()+slightLoss)
 }
