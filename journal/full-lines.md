@@ -54,4 +54,29 @@ Requests refused, of about 9,000, when the delay climbs to 290 ms in 0.1 to 1.7 
 
 Accepting a level delay beyond the timeout was a mistake: a full buffer of 500 ms passed for one, and 561 requests were left in doubt where 13 are.
 
-The price is that in the first seconds of a real overload, a refusal can take 1.9 s and not 0.2.
+The price is that in the first seconds of a real overload, a refusal can take 1.9 s and not 0.2. The wait was at first granted too freely, and each of these was found by a failure:
+
+| Mistake | What it cost |
+| --- | --- |
+| It began again at each new queue, and lasted after a cut had drained one | Writes were first sent at 1.7 s and left in doubt, in 4 of 90 cases |
+| Large writes waited too | 6 of 733 were left in doubt |
+| It went on while a short buffer overflowed | On real processes, at a quarter of `too-narrow`'s scale on two busy cores, 0.2 to 5.9% failed in six runs, against 0 to 2.4% in three without any wait. Four runs with a first cure had 0 to 5.7%, so this may be noise |
+| "Level" meant within a 64th, which a queue also is as it turns. It now means within 1 ms | A sender flooded a deep buffer, in 1 of 100 cases |
+
+With those limits the last row above is 0 to 6, 0 to 59 and 0 to 380.
+
+## The first cut behind a deep buffer
+
+A sender that had sent any copies waited to see what stopping them did, before it cut its rate. Behind a buffer of 500 ms that news took 1.1 s, and the busiest link went uncut for 1.6. It no longer waits once the queue is 250 ms long.
+With five nodes and room for 30% of the load, 6 of 100 cases had a request in doubt before this and the last row above, and 1 after. Before any of this work it was none of 84 in one count, and 2 of 30 in another.
+
+## The rarer breaches of promise 5
+
+Cases that show each bug, before this work and at its first landing. K69, K79 and K82 have one named case each or none, and were not counted.
+
+| Test | Cases | Before | After |
+| --- | --- | --- | --- |
+| L2, `TestALeaderOnGrayLinks…` | 150 | 6 | 4 |
+| L6, `TestGrayLinksLeaveRoom…` | 100 | 0 | 1 |
+| L7 and K85, staged | 26 and 30 | 26 and 26 | 26 and 26 |
+| `TestGrayGraphs`; `TestJumpsInDelayCostNoWrite` | 500; 300 | 0; 0 | 0; 0 |

@@ -33,6 +33,18 @@ Five real nodes under the referee, 4,000 requests a second, eight cores for each
 So each cures one cause, and neither is enough. More copies are ten lines where the code is 330, and as quick where bytes are free. They send 60 to 80% more, and on a line with five times the room
 that the calm load needs, one run collapsed. Long lines are the ones that are paid for by the byte, so we took the code. **That adds rules and constants, and removes none.**
 
+The finished design against `cfbe5c5`, in the same way. The host was short of processors during every third run, and during the starred ones.
+
+| Scenario | Before | After | After, with an entry once into each zone |
+| --- | --- | --- | --- |
+| `wandering-delay` | as above | 208, 216, 218; 1,590 | 209, 223\*, 225; 1,330 |
+| `slow-lossy` | as above | 182, 191, 196; 2,440 | not run |
+| Long and narrow | 1,508, 1,983, 2,025; 2,220 | 185, 185, 206; 2,400 | not run |
+| `lossy-everywhere` | 10.3, 9.8, 26; 3,040 | 10.3, 10.2, 36; 3,000 | 10.0, 30\*, 43; 2,420 |
+| `narrow-lossy` | 22, 22, 50; 2,070 | 20, 23, 50; 2,080 | 20, 54\*, 50; 1,850 |
+| `too-narrow`, share failed | 0.2%, 2.0%, 0 | 3.6%, 1.6%, 0.03%; see [full-lines.md](full-lines.md) | 0.8%, 0.04%\*, 0 |
+| `collision`; `collision-in-order` | not run | 60, 70, 108; 246, 250, 264 | not run |
+
 ## Why a code earns its place now, and did not before
 
 The [first code](repairs.md) was for short lines, where a resend costs 3 ms and copies are good enough. It was a sliding code with arithmetic of its own. Here a block may last a sixteenth of a round trip, so
@@ -63,7 +75,11 @@ Write p99 in the simulator, one to three seeds.
 
 ## Once into each zone
 
-It has yet to be measured.
+The leader sends an append to one follower of a zone, which passes it to the other. The table has the figures: 5 to 16% fewer bytes in runs that were alike, and no shorter a p99 on any slow or lossy line.
+It does seem to help where a line is too narrow: `too-narrow` lost less in each of three runs, and in one no attempt failed at all.
+
+It is not shipped, because the patch is unsafe for promise 5. The second follower then depends on the first one's process and links, and the leader's link no longer knows what has become of its appends. The guard would
+count that follower as stuck, though the leader's own path to it is sound. It also lets any member speak for a leader, and has no level. The form to build next uses it only while the line's rate has been cut, and only for a follower that is spare.
 
 ## What is left
 

@@ -16,7 +16,7 @@ failed. With no proof by climb, 4 of 30 cases of lines that are really too narro
 A delay that does climb smoothly, by over 150 ms a second, is what a filling queue looks like, so the rate is still cut for it. But the requests that are shed
 now [wait at their origin](../full-lines.md#a-delay-that-climbs) until the links have found out, which they do sooner.
 
-**What is left.** A climb that goes on for about a second, to nearly the timeout, outlasts that wait: 3 of 10,000 requests were refused, or up to 3% with 20% loss. So may a second climb that
+**What is left.** A climb that goes on for about a second, to nearly the timeout, outlasts that wait: 6 of 10,000 requests were refused, or up to 4% with 20% loss, when a few writes are left in doubt too. So may a second climb that
 begins within six seconds of the first.
 
 **Cost.** Where the load does not fit, more requests fail than at `f3c4fdb`. In three runs of the referee's `hard/too-narrow` 1.7 to 2.5% failed,

@@ -17,7 +17,7 @@ against 5 without it.
 
 **What is left.** With room for 30% of the load behind 500 ms, a few writes still end as `UNKNOWN`. Of 90 fresh cases with that room
 (`go test ./internal/sim -run TestLinesTooNarrowForTheLoad -first 303 -cases 450 -shards 5`), 2 fail at 4b403ca (563 and 743; the first was confirmed at 3f89889) and 2 at level 4, all with that buffer. With the deadline of 2.85 s that 3f89889 had, 1 fails at level 4,
-and without the fix of L18, 2. The cause within the link has not been traced. Case 53 of that test showed it, and passes without its mark since [the loans](../full-lines.md).
+and without the fix of L18, 2. One cause was a [late first cut](../full-lines.md#the-first-cut-behind-a-deep-buffer), which is fixed. Case 53 of that test showed it, and passes without its mark since [the loans](../full-lines.md).
 With room for a fifth of the load the bug is plain, and was traced. Every sender is at its least rate, but acknowledgements, heartbeats and refusals are not paced, and take about half of the line. So the buffer needs over a second to drain,
 and a write that crosses it three times misses its deadline. `go test ./internal/sim -v -run FarTooNarrowLeavesNoWrite` shows that, and is marked. Such a line behind a buffer of 5 ms leaves a few in doubt too.
 
