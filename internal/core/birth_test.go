@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -59,4 +62,43 @@ func TestAnEmptyNodeTakesNothingFromAStrayThatAnswersFirst(t *testing.T) {
 			t.Errorf("n6 has the voters %v and the cluster %s; the stray's is %s", known.Members[0].Voters, empty.Register().Cluster, stray.Register().Cluster)
 		}
 	})
+}
+
+// The strays are a majority of the earlier cluster's catalog, whose third voter was n1. They return
+// when n1 has been elected in the new catalog, and that has yet to commit its birth.
+func TestAFounderTakesNoStraysIDWhileItsCatalogIsBorn(t *testing.T) {
+	c := sim.New(sim.Options{Nodes: 3, Replicas: 3, Spares: 2, Catalog: true})
+	c.ExpectRecovery(sim.SettleWithin)
+	c.Run(2 * time.Second)
+	founder, strays := c.Node(1), c.Nodes()[3:]
+	for i, stray := range strays {
+		for _, change := range []replica.Change{{Kind: replica.AddLearner, Node: stray.ID}, {Kind: replica.Promote, Node: stray.ID}, {Kind: replica.Remove, Node: cluster.NodeID(2 + i)}} {
+			change.Force = true
+			if err := cmp.Or(founder.Change(0, change), founder.Change(cluster.CatalogID, change), c.Err()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	founder.Crash()
+	c.Run(2 * time.Second)
+	for _, stray := range strays {
+		stray.Pause()
+	}
+	c.FoundAgain()
+	for led := false; !led; c.Run(time.Millisecond) {
+		status, _ := founder.Status(cluster.CatalogID)
+		if led = status.Leader != ""; c.Now() > time.Minute || c.Err() != nil {
+			t.Fatalf("the new catalog has no leader: %v", c.Err())
+		}
+	}
+	for i, stray := range strays {
+		c.SetLink(cluster.NodeID(2+i), founder.ID, sim.Link{Delay: 50 * time.Millisecond}) // which puts off the commit
+		stray.Resume()
+	}
+	c.Run(3 * time.Second)
+	var symptom error
+	if founder.Register().Cluster == strays[0].Register().Cluster {
+		symptom = fmt.Errorf("%s has taken the earlier cluster's ID", founder.Name)
+	}
+	knownbug.Expect(t, "C6", symptom)
 }

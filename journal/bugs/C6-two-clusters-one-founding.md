@@ -23,6 +23,8 @@ These forms remain. A new key for each new cluster, as the runbook asks, prevent
 - **The stray is heard before the new group has had a leader.** No fix is possible. In one run, n0, n1 and n2 are restored from a backup, n3, n4 and n5 replace them, and a write is acknowledged. A script
   then rebuilds the three machines and restores them, by mistake. They must take the others' list, or that write is lost ([C1b](C1b-former-founders-given-to-init.md)). In the other run, the operator does the same on purpose, and forgets to stop
   the others. Every disk, file and message is the same in both, and only the operator's wish differs.
+- **The stray is heard after a group's birth, but before the catalog's.** The two are milliseconds apart. The catalog's replica then has no birth to judge by, follows the earlier catalog, and takes its ID. The other founders refuse that node until it is emptied.
+  This failed a test on real processes once, with no wrong read. A rule that a founder whose catalog has a leader takes no peer's ID changed nothing, since the ID comes through the log. `TestAFounderTakesNoStraysIDWhileItsCatalogIsBorn` shows it.
 - **A node has no data of the group, and no cluster ID.** That is so before `finalize`. At level 4 it is so only of a new or emptied node whose first second passes with no answer from a voter of the catalog that has a leader, or
   that is answered first by such a voter of the earlier cluster. It takes the stray's list, and sends its clients' requests to those voters. It may take the stray's ID too, and is then refused by the others until it is emptied.
 - **Either cluster is below level 3**, and so has no birth.

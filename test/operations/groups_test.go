@@ -129,26 +129,35 @@ func TestNodesThatHaveJustJoinedFoundAGroup(t *testing.T) {
 }
 
 // The petition is all that a command which was killed at once would have left.
+// beginAdding leaves a group on some nodes, as a command does that is killed after its first step.
+func beginAdding(t *testing.T, c *lab.Cluster, id cluster.GroupID, on ...string) {
+	operator := api.NewClient(c.Password, nil)
+	asked, _ := c.Config().Named(on[0])
+	var founders []cluster.Founder
+	for _, name := range on {
+		n, _ := c.Config().Named(name)
+		eventually(t, func() error {
+			report, err := operator.Status(t.Context(), n)
+			if err != nil || report.FoundingToken == 0 {
+				return fmt.Errorf("the node has no token; error: %v", err)
+			}
+			founders = append(founders, cluster.Founder{Node: n.ID, Token: report.FoundingToken})
+			return nil
+		})
+	}
+	p := cluster.Petition{Kind: cluster.AddGroups, Groups: []cluster.GroupRecord{{ID: id, Founders: founders}}}
+	if _, err := api.NewClient("", nil).PetitionGroups(t.Context(), asked, p); !errors.Is(err, api.ErrDenied) {
+		t.Errorf("with no password, got %v", err)
+	}
+	_, err := operator.PetitionGroups(t.Context(), asked, p)
+	must(t, err)
+	awaitWords(t, c, "doctor", "still being added")
+}
+
 func TestAnInterruptedAddingOfGroupsIsFinished(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, lab.Options{Nodes: 1, Replicas: 1, Direct: true})
-	operator, only := api.NewClient(c.Password, nil), c.Config().Nodes[0]
-	founder := cluster.Founder{Node: only.ID}
-	eventually(t, func() error {
-		report, err := operator.Status(t.Context(), only)
-		if err != nil || report.FoundingToken == 0 {
-			return fmt.Errorf("the node has no token; error: %v", err)
-		}
-		founder.Token = report.FoundingToken
-		return nil
-	})
-	p := cluster.Petition{Kind: cluster.AddGroups, Groups: []cluster.GroupRecord{{ID: 1, Founders: []cluster.Founder{founder}}}}
-	if _, err := api.NewClient("", nil).PetitionGroups(t.Context(), only, p); !errors.Is(err, api.ErrDenied) {
-		t.Errorf("with no password, got %v", err)
-	}
-	_, err := operator.PetitionGroups(t.Context(), only, p)
-	must(t, err)
-	awaitWords(t, c, "doctor", "still being added")
+	beginAdding(t, c, 1, "n0")
 	operate(t, c, "add-groups", "2")
 	expectGroups(t, c, 0, 1, 2)
 	operate(t, c, "move-slots", "7", "--to", "1")

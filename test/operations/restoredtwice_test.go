@@ -94,7 +94,7 @@ func (r restored) restoreWithout(t *testing.T, strays ...*lab.Node) {
 	}
 }
 
-// write returns once a write is acknowledged, and every founder knows the birth.
+// write returns once a write is acknowledged, and every founder knows the group's birth and the catalog's.
 func (r restored) write(t *testing.T, value string) {
 	for _, n := range r.founders {
 		must(t, n.WaitReady(t.Context()))
@@ -103,7 +103,7 @@ func (r restored) write(t *testing.T, value string) {
 	eventually(t, func() error { return connection.Set(t.Context(), "key", value, 0).Err() })
 	for _, n := range r.founders {
 		eventually(t, func() error {
-			if nodeStatus(t, n).Groups[0].Birth == 0 {
+			if status := nodeStatus(t, n); status.Groups[0].Birth == 0 || status.FoundingToken == 0 {
 				return fmt.Errorf("%s knows of no birth", n.Name)
 			}
 			return nil

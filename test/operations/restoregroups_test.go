@@ -69,6 +69,8 @@ func TestLostGroupsAreRestoredWhileTheOthersServe(t *testing.T) {
 		t.Fatalf("refused commands have left the groups %v", groups)
 	}
 
+	beginAdding(t, c, 3, living...)
+
 	// A second command overtakes the first, as if that had been interrupted. The first must then give no slot another owner.
 	client := api.NewClient(c.Password, nil)
 	config, err := client.Discover(ctx, c.Config(), nil)

@@ -54,7 +54,7 @@ func (l *LostGroups) askLiving(ctx context.Context) (records, error) {
 	if err := cmp.Or(asking.Wait(), survey.CheckGroups()); err != nil {
 		return nil, err
 	} else if unfinished := l.Cluster.GroupsThatAre(cluster.GroupFounding); len(unfinished) > 0 { // they may have been opened since
-		return nil, fmt.Errorf("group %d is still being added; wait for that, or run `holdfast remove-group %[1]d`", unfinished[0])
+		return nil, fmt.Errorf("group %d is still being added; --accept-loss finishes that first", unfinished[0])
 	}
 	for _, o := range owners {
 		if slices.ContainsFunc(o.Claims, func(c cluster.SlotRange) bool { return int(c.Group) >= l.Cluster.NextGroupID() }) {

@@ -41,7 +41,12 @@ func (l *LostGroups) Check(ctx context.Context) error {
 }
 
 // Restore may be interrupted, and run again.
-func (l *LostGroups) Restore(ctx context.Context) error {
+func (l *LostGroups) Restore(ctx context.Context) (err error) {
+	if len(l.Cluster.GroupsThatAre(cluster.GroupFounding)) > 0 { // an interrupted run leaves such groups
+		if _, l.Cluster, err = groups.Add(ctx, l.Client, l.Cluster, groups.Wanted{}, l.Out); err != nil {
+			return err
+		}
+	}
 	m, owners, err := l.check(ctx)
 	if err != nil {
 		return err
