@@ -38,6 +38,7 @@ func (h host) Submit(call *session.Call) session.Flight {
 	}
 	f.owner, f.call, f.WakesNoGoroutine = h.c, call, true
 	f.Group, f.Request, f.Arrived = call.Group, call.Request, h.c.gateway.born.Add(call.Arrived)
+	h.c.greeting.over = true
 	h.c.visitor.calls = append(h.c.visitor.calls, &f.Call)
 	return f
 }

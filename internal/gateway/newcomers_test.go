@@ -54,3 +54,24 @@ func TestOnlyRefusalsForAFullLineSlowNewcomers(t *testing.T) {
 		}
 	}
 }
+
+// A34.
+func TestEveryNewcomerIsAnsweredInTimeWhileALineIsFull(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, _ *backend, g *Gateway, _ *client) {
+		go func() {
+			for range 200 {
+				g.acceptPace.refused.Add(1000)
+				time.Sleep(longestAcceptGap / 4)
+			}
+		}()
+		time.Sleep(time.Second)
+		const turns = int(startWithin / longestAcceptGap)
+		if got := crowd(t, g, 100, "PING"); got["PONG"] < turns/2 || got["PONG"] > turns+1 || got["PONG"]+got["TRYAGAIN"] != 100 {
+			t.Errorf("the greetings got %v", got)
+		}
+		began := time.Now()
+		if got := crowd(t, g, 100, "PING", "SET k v"); got["OK"] != 100 || time.Since(began) > 0 {
+			t.Errorf("commands that came with their greetings got %v after %v", got, time.Since(began))
+		}
+	})
+}

@@ -39,7 +39,7 @@ func (c *connection) write() (done bool) {
 	if err == errWouldBlock {
 		return false
 	}
-	if err != nil {
+	if err != nil || c.greeting.refused {
 		c.abort()
 	}
 	if o.buffer != nil {
@@ -64,11 +64,17 @@ func (c *connection) send() error {
 		return errWouldBlock
 	}
 	if o.buffer == nil {
+		if c.greetingWaits() {
+			return errWouldBlock
+		}
 		for word := range o.replies.ErrorWords() {
 			c.gateway.counts.countReply(word)
 		}
 		o.buffer, o.heldUntil = writeBuffers.Get().(*[session.WriteBytes]byte), 0
 		o.unsent, o.copied = o.replies.Encode(o.buffer[:0])
+		if c.greeting.refused {
+			o.unsent = replyNoPlace
+		}
 	}
 	n, err := c.stream.Write(o.unsent)
 	if o.unsent, o.sent = o.unsent[n:], o.sent+n; err != errWouldBlock {

@@ -11,7 +11,7 @@ type Stats struct {
 	Connections   int    `json:"connections"`    // open now
 	BufferedBytes int64  `json:"buffered_bytes"` // drawn from Options.BufferBytes now
 	Accepted      uint64 `json:"accepted"`
-	Rejected      uint64 `json:"rejected"` // for being over MaxClients
+	Rejected      uint64 `json:"rejected"` // for being over MaxClients, or while lines are full
 	Evicted       uint64 `json:"evicted"`  // for stalling, or to make room
 	// Replies is keyed by an error's first word, or "OK" for any other reply.
 	// The keys are always the same few.
