@@ -53,6 +53,7 @@ A load that starts from nothing is no burst.
 ## What it costs
 
 - While followers rest, a write is on three disks and not five. If one of those fails, the group commits nothing until another has caught up.
-- A node that refuses 5% of its requests while a line is full accepts five connections a second. An operator's new connection waits in the same queue as a crowd's.
+- A node that refuses 5% of its requests while a line is full accepts five connections a second. An operator's new connection waits with a crowd's.
+  The figures above are for a wait in the kernel's queue, which broke the three seconds. Now the reply to the greeting waits instead ([A34](bugs/A34-newcomers-wait-without-a-bound.md)).
   Refusals for a busy leader slow nobody: slow accepting gained nothing on starved processors, and made goodput swing.
 - Slow accepting does nothing about clients that already have their connections. The simulator's clients are of that kind, and L4 stays open for them.
