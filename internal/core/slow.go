@@ -72,7 +72,7 @@ func (q *slowQueue) add(kind slowKind, g *group, route entry.Route, encoded []by
 	request, _ := kv.DecodeRequest(encoded) // it was decoded when it came
 	q.insert(slowRequest{
 		kind: kind, group: g, term: g.leading().term, route: route, encoded: encoded,
-		since: q.node.Awake(), wide: request.WideWork() > 0, bulk: request.Bulk,
+		since: q.node.Awake(), wide: g.expectedWork(&request) > 0, bulk: request.Bulk,
 	})
 }
 
