@@ -50,6 +50,10 @@ caught up seconds late. Resting also cost an eighth of the writes under a load t
 So followers [rest only in a burst](../internal/replica/rest.go): while the node's leaders write half as much again as they did a few seconds before, and for at most 10 s.
 A load that starts from nothing is no burst.
 
+With that, and with the link's [later changes](slow-lines.md), three seeds on six cores failed 0, 0.12 and 0.04%. The longest freeze was 3.6 s, and no leader changed.
+`hard/too-narrow` failed 1.07, 3.05 and 0.42%, against a mark of 3%. `hard/wandering-delay` failed none, with headlines of 211 to 220 ms.
+Those runs were made before the wait of a new connection was bounded, when it was still in the kernel's queue.
+
 ## What it costs
 
 - While followers rest, a write is on three disks and not five. If one of those fails, the group commits nothing until another has caught up.

@@ -42,6 +42,37 @@ state machine showed a wait of nothing. They waited a little in each of many pla
 - A gate alone turns a flood of writes into a flood of refusals, which cost a read and a write each. It takes both.
 - Slow syncs look like a queue. The fourth row refused 29% of a load that fitted, on syncs of 200 ms. The last two rows refuse none of it. A gate that is at its floor and still late takes that time for the new usual one.
 
+## Scripts
+
+Three thousand clients of a slow script are no crowd at any one origin, and they stopped a group for seconds ([P20](bugs/P20-a-crowd-of-scripts-stops-a-group.md)).
+
+| Design | Goodput |
+| --- | --- |
+| As it was | 16 to 23% |
+| [Any shed shuts a gate](spikes/overload/gate-after-a-shed.patch) | 25 to 48%. The first burst is still logged whole |
+| Scripts count as wide, by the time that they took. This ships | 92%, 97% |
+
+Their metered work alone would not do, since these starved nodes took over ten times what the meter says.
+
+## The lab's scenarios
+
+These ran side by side on 32 cores, with clients that retry at once, and three seeds for each build in turn. "Before" has the one wait and the poller, but no gate and no pace of refusals.
+These runs and those of [crossing clients](crossing-clients.md) took about 7.5 core-hours.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `overload` on 12 cores: capacity, in thousands a second | 94, 104, 105 | 101, 107, 107 |
+| Goodput in the surge | 86, 74, 84% | 76, 80, 81% |
+| `TRYAGAIN`, in thousands | 321 to 462 | 96 to 104 |
+| Back to twice the usual p99, counted from when the clients give up the surge's last request | 1.8 to 4.5 s | 2.3 to 3.5 s |
+| `overload` on 6 cores: goodput in the surge | 52, 42, 34% | 42, 47, 54% |
+| Leader changes there | none | one, in one run |
+| `retry-at-once` at 40,000 a second, with 15 nodes and the lab on 8 cores: failed | 31, 14, 0.4% | 38, 5.8, 3.6% |
+| Leader changes there, of which 8 are needed | 8, 8, 8 | 32, 8, 16 |
+
+So the gate gains nothing for the lab's clients, which hang up after 500 ms. On 6 cores the lab itself took 2.3 and ran up to 2.5 s late. The extra leader changes were not traced, and three runs
+cannot tell them from chance. The time to recover includes the clients' own backlog, of up to 5 s of requests.
+
 ## What is not met
 
 Clients that hang up after 500 ms and connect again are another matter, once there are more of them than the cluster serves in 500 ms. On one core goodput was then 7 to 60%, with or without the gate,

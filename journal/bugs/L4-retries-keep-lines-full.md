@@ -9,7 +9,7 @@ clients that wait 3.5 s, 0.1% did.
 **Cause.** Clients give an attempt 500 ms, and then send its 4 KB again through another zone, over the same lines. That keeps the buffers full. The
 nodes give way, so nearly every request is late and is retried.
 
-**Fix.** In a burst each group sends over a full line only to one majority, so most of the burst fits. A node that refuses requests is slow to accept connections, which keeps
+**Fix.** In a burst each group sends over a full line only to one majority, so most of the burst fits. A node that refuses requests is slow to greet new connections, which keeps
 the excess off the lines. A repeat of a large write is answered without the log. [The journal](../crossing-clients.md) has the figures. Nothing holds back clients that
 have connections to spare, once a burst is too much even for a majority or comes with no steady load before it. Clients that wait and back off as [the guide](../../docs/clients.md) says avoid that.
 

@@ -9,6 +9,7 @@
 - {file: internal/gateway/poller.go, old: "w.until = w.now + passTime", new: "w.until = w.now + time.Hour"}
 - {file: internal/gateway/poller.go, old: "max(1, runtime.GOMAXPROCS(0)/2)", new: "runtime.GOMAXPROCS(0)<<20"}
 - {file: internal/gateway/admit.go, old: "maxUnvisited = 256", new: "maxUnvisited = DefaultMaxClients"}
+- {file: internal/core/attempts.go, old: "len(o.byTicket) > backlogRequests", new: "false"}
 # The node does not notice that a client has given up, or is asking again.
 - {file: internal/core/attempts.go, old: " || r.abandoned():", new: ":"}
 - {file: internal/core/origin.go, old: "; first != nil && ", new: "; false && "}
