@@ -21,8 +21,8 @@ A hot city is one hash tag, and so **one slot**. A slot map can give a slot to o
 ### Redirects must not loop
 
 An old leader and a new one would send clients to each other, and so would a hot leader and a follower that has just fallen sick. A connection is redirected for five timeouts after the reason has gone.
-So nobody redirects a hot group's clients until ten timeouts after it last learned of any change in hot leaders, members or health, and a leader stops when it loses the lead.
-A sick node's clients of a hot group therefore leave three seconds later than its others. This rests on times, not on order, and unlike the refuges of sick nodes no sweep checks it. A loop could cost a client an error, and no write.
+So nobody redirects a hot group's clients until ten timeouts after it last learned of any change in hot leaders, members, slots or health, and a leader stops when it loses the lead.
+A sick node's clients of a hot group therefore leave three seconds later than its others. This rests on times, not on order, and unlike the refuges of sick nodes no sweep checks it. A loop could cost a client an error, and no write. [U20](bugs/U20-moved-loops-after-a-move.md) was one.
 
 ## What was weighed
 

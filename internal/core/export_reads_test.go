@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/replica"
 )
@@ -15,5 +16,9 @@ func (c *Core) LogEndSince(stamp time.Duration) replica.Position {
 }
 
 func (c *Core) LeaderStamp() time.Duration { return c.Replicas.byID[0].Guard.LeaderStamp() }
+
+func (c *Core) LearnClaim(claim cluster.SlotRange) {
+	c.Directory.learnSlots([]cluster.SlotRange{claim})
+}
 
 func (c *Core) Reaches(end replica.Position) bool { return c.Replicas.byID[0].reaches(end) }

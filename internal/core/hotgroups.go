@@ -27,7 +27,7 @@ const (
 // HotGroup is what a node knows of a group that is hot.
 type HotGroup struct {
 	Leader cluster.NodeID
-	// Settled says that the node has lately learned of no change in leaders of hot groups, members or health.
+	// Settled says that the node has lately learned of no change in leaders of hot groups, members, slots or health.
 	// Until then it must redirect none of the group's clients, since another node might send them back.
 	Settled bool
 }
@@ -39,7 +39,7 @@ type hotGroups struct {
 	published map[cluster.GroupID]HotGroup
 
 	measuredAt time.Duration
-	version    uint64 // the directory's, as of the last tick
+	version    uint64 // the directory's, as of the last refresh
 	changedAt  time.Duration
 }
 
@@ -50,7 +50,10 @@ type heatNews struct {
 }
 
 // HotGroups returns a map that is never changed. Directory.Version changes with it.
-func (c *Core) HotGroups() map[cluster.GroupID]HotGroup { return c.hot.published }
+func (c *Core) HotGroups() map[cluster.GroupID]HotGroup {
+	c.hot.refresh() // the caller is about to pair it with the directory as that is now
+	return c.hot.published
+}
 
 func (h *hotGroups) tick() {
 	now := h.node.Now()
@@ -65,8 +68,12 @@ func (h *hotGroups) tick() {
 		h.measuredAt = now
 	}
 	maps.DeleteFunc(h.news, func(_ cluster.GroupID, news heatNews) bool { return now-news.heardAt > believeHeatFor })
+	h.refresh()
+}
+
+func (h *hotGroups) refresh() {
 	if h.version != h.Directory.version {
-		h.changedAt = now
+		h.changedAt = h.node.Now()
 	}
 	if len(h.news)+len(h.published) > 0 {
 		h.publish()

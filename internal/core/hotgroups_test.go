@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
@@ -58,6 +59,19 @@ func TestNobodyRedirectsAHotGroupsClientsJustAfterAChange(t *testing.T) {
 	c.Node(4).Crash()
 	readOften(t, c, c.Node(5), 200, time.Second)
 	mustAllBelieve(t, c, core.HotGroup{Leader: 2})
+}
+
+// The slot's old leader may still be sending its clients here. A node publishes its view after every turn, so the next tick is too late.
+func TestNobodyRedirectsInTheTurnInWhichASlotMoves(t *testing.T) {
+	c := readingCluster(t, sim.Options{Groups: 2, HotRate: 100})
+	readOften(t, c, c.Node(5), 200, 5*time.Second)
+	c.Leader(0).Do(func(node *core.Core) {
+		before := node.HotGroups()[0]
+		node.LearnClaim(cluster.SlotRange{First: cluster.Slots - 1, Last: cluster.Slots - 1, Group: 0, Epoch: 1})
+		if after := node.HotGroups()[0]; !before.Settled || after.Settled {
+			t.Errorf("the group was %+v, and is now %+v", before, after)
+		}
+	})
 }
 
 func TestNoGroupIsHotBelowTheFourthLevel(t *testing.T) {

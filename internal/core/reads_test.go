@@ -26,3 +26,15 @@ func TestAReadWaitsForTheWritesThatOverlapItsScope(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadWaitsForTheLastWriteAfterAnEarlierOneHasCommitted(t *testing.T) {
+	var u uncommitted
+	key := &kv.Request{Scope: kv.NamedKeys, Keys: []uint32{10}}
+	for index := uint64(1); index <= 2; index++ {
+		u.add(proposal{index: index, reach: reach{keys: key.Keys}})
+		u.lastWrite(key) // entries are indexed only for a read
+	}
+	if u.removeOldest(0); u.lastWrite(key) != 2 {
+		t.Errorf("it waits for entry %d", u.lastWrite(key))
+	}
+}
