@@ -44,9 +44,43 @@ Those that lost were reasoned about, and not built.
 | When are expiry entries made? | With each record | Afterwards would need a second pass, and a state in which keys have none. |
 | Which slots does a group have at birth? | The first step tells it | An entry at `finalize` would touch every group for the sake of few. |
 
+## Figures
+
+**The aims of 50 MB/s, and of a p99 within twice the usual, are not shown to be met.** `spikes/moving-slots/measure.py` moves 4,096 slots between two groups on ten processes, under 5,000 requests a second. These are six moves
+each, on 16 cores of a virtual machine, with the second pace below. Times are in milliseconds, for the worst of three probes.
+
+| Values | MB/s | p99 before | p99 meanwhile | Longest request |
+| --- | --- | --- | --- | --- |
+| 1,000 bytes, 314 MB | 22 to 27 | 4.4 to 8.1 | 12.3 to 16.3 | 16 to 32, and once 156 |
+| 100 bytes, 138 MB | 11 to 14 | 8.9 to 11.0 | 12.0 to 17.8 | 24 to 57 |
+
+No probe failed or got a wrong answer. With parcels of 32 KiB, no run finished in its 55 s. A second benchmark, of the present pace and of parcels of 256 KiB, gave nothing: every run passed its limit of 31 s, on a host that
+was oversubscribed. The two took 5.7 core-hours. **So the present pace has not been timed on a quiet machine.** On a very busy one, widening the window took one move from 11 to 21 MB/s, and the p99 from 32 ms to 49. A node spent about 20 ms of
+processor time on each megabyte, load included, and 30% of it in system calls.
+
+Three paces were built.
+
+1. Halve the window if a parcel takes 250 ms more than four times the quickest. Clients would wait in that queue.
+2. Also shrink it to one parcel while they take twice the quickest. Syncs alone vary by that much, so a trace showed it held at two parcels.
+3. **Chosen:** one rule, which allows 25 ms more than twice the quickest, with parcels that shrink with the window.
+
+In the simulator, which has no processor time, this is the p99 of writes to the target's own slots. It is 4 to 10 ms without a move, and 17 with loss. No request failed, and no leader changed.
+
+| Limit | Parcels of 128 KiB, and 25 ms | Chosen |
+| --- | --- | --- |
+| None | 5 | 5 |
+| 30% loss | 11 | 12 |
+| Target's disks, 10 MB/s | 79 | 41 |
+| Lines of 100 Mbit/s | 82 | 40 |
+| 10 Mbit/s | 477 | 53 |
+| 2 Mbit/s | 991 | 171 |
+
+There the longest request to a moving slot took 20 to 24 ms on links of 1 ms, with or without 30% loss, and 400 ms on links of 40 ms. On five real processes with 30% loss and 2,000 requests a second, the longest freeze was 63 ms.
+
 ## Wrong guesses
 
 - **A majority's running hash vouches for what was sent.** It vouches for what the present leader packed: [M30](bugs/M30-a-dead-leaders-wrong-parcel.md).
+- **A log never forgets.** An operator may let it: [M32](bugs/M32-a-group-forgets-a-move.md).
 - **The first pass ends by itself.** IDs are in order of date, so at a low rate it chased new ones for ever, while the journal grew. It now stops at the last date that was stored at Begin. A move whose journal outgrows
   what it has sent by 256 MiB also counts as stalled.
 - **Reading ahead is free.** With every parcel rehearsed six parcels ahead, that was 19% of all ten nodes' processor time. One in four, twelve ahead and with no copying, was 10%, on smaller values.

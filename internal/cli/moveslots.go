@@ -89,6 +89,7 @@ func (c *slotsCommand) Run(ctx context.Context) error {
 
 type mendSlotsCommand struct {
 	AcceptLoss bool `help:"Make the changes. A group that has an older copy of a slot deletes it."`
+	NoRestore  bool `help:"Give up an unfinished restore-groups, and leave its slots empty."`
 	privilegedFlags
 }
 
@@ -97,5 +98,5 @@ func (c *mendSlotsCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return moves.Mend(ctx, client, config, c.AcceptLoss, os.Stdout)
+	return moves.Mend(ctx, client, config, moves.Consent{Loss: c.AcceptLoss, NoRestore: c.NoRestore}, os.Stdout)
 }

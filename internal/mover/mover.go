@@ -88,6 +88,8 @@ func (m *Mover) Advance(now time.Duration, stage kv.MoveStage) {
 	case stage == kv.Aborted:
 		m.pipeline = nil
 		m.ask(m.move.To, m.move.Drop(), func(reply []byte) { m.isDropped = m.takeReceipt(reply) })
+	case stage == kv.Copying && m.host.WasRemoved(m.move.To):
+		m.ask(m.move.From, m.move.Abort(fmt.Sprintf("group %d has been removed", m.move.To)), m.rest)
 	case stage == kv.Copying && m.isHopeless:
 		m.ask(m.move.From, m.move.Abort(m.obstacle), m.rest)
 	case stage == kv.Copying && now-m.progress.at > GiveUpAfter:

@@ -122,3 +122,31 @@ func TestAMoveGetsUsedToALongerWay(t *testing.T) {
 	s := stage{T: t, delay: time.Millisecond}
 	s.move(10, 0, func() { s.delay = min(s.now, 50*time.Millisecond) })
 }
+
+// withoutTarget is a stage whose second group has been removed.
+type withoutTarget struct{ *stage }
+
+func (withoutTarget) WasRemoved(cluster.GroupID) bool { return true }
+
+func (s withoutTarget) Send(g cluster.GroupID, req kv.Request) *Call {
+	if g != 0 {
+		return &Call{Reply: []byte("-TRYAGAIN\r\n")}
+	}
+	return &Call{Reply: s.apply(g, req)}
+}
+
+func TestAMoveToARemovedGroupEndsAtOnce(t *testing.T) {
+	s := withoutTarget{&stage{T: t}}
+	source, _ := kv.Open(kv.NewStoreAt(level.Newest), time.Minute)
+	slots, _ := cluster.ParseSlots("5")
+	h := kv.Handover{Groups: 1, Move: kv.Move{To: 1, Slots: slots}}
+	s.machines[0] = source
+	s.apply(0, h.Begin())
+	h.Move = *source.Ownership().Move
+	for m := New(s, h, 0); source.Ownership().Move != nil && s.now < time.Second; s.now += time.Millisecond {
+		m.Advance(s.now, source.Ownership().Move.Stage)
+	}
+	if o := source.Ownership(); o.Move != nil || !o.Serves(5) {
+		t.Errorf("the source has the move %+v", o.Move)
+	}
+}

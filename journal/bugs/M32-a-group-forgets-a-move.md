@@ -8,6 +8,7 @@ A target that had gone back took writes for the slots until its next move, and t
 **Cause.** A move is a promise between two logs, and the operator had let one of them break it. Nothing looked for that, and nothing could undo it.
 
 **Fix.** `doctor` reports records that contradict each other, and `move-slots` refuses to go on from them. `mend-slots` halts every move, and then gives all groups one table at a new epoch. It is not automatic, since it deletes a copy.
+The first version also gave away, empty, the slots of an unfinished `restore-groups`. That now takes `--no-restore`.
 
 **Cost.** Between the loss and the mend, the slots may fail or give old answers. Of writes to a slot with two owners, only the later owner's are kept. A mend counts each group's keys in one entry.
 

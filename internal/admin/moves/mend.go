@@ -92,7 +92,25 @@ func (all records) contradictions(config *cluster.Config) (found []string) {
 			found = append(found, []string{"no group has", "two groups have", "a group has forgotten a move of"}[i]+" the slots "+slots.String())
 		}
 	}
+	if all.awaitRestore(config) {
+		return []string{UnfinishedRestore}
+	}
 	return found
+}
+
+// UnfinishedRestore is the one contradiction that a mend should not be run for.
+const UnfinishedRestore = "a removed group's slots have yet to be restored; run holdfast restore-groups again, unless it is still running"
+
+// awaitRestore reports whether some slot's last owner has been removed, and no other group has a whole copy.
+func (all records) awaitRestore(config *cluster.Config) bool {
+	newest, others := all.newestClaims(config), slices.Collect(maps.Values(all))
+	for slot := range cluster.Slots {
+		holds := func(o *kv.Ownership) bool { return o.Serves(slot) || o.Move != nil && o.Move.Slots.Has(slot) }
+		if config.Group(int(newest.GroupOf(slot))).State == cluster.GroupRemoved && !slices.ContainsFunc(others, holds) {
+			return true
+		}
+	}
+	return false
 }
 
 func (all records) newestClaims(config *cluster.Config) *cluster.SlotTable {
@@ -156,8 +174,14 @@ func (all records) showChanges(table *cluster.SlotTable, out io.Writer) {
 	}
 }
 
+// Consent is what an operator allows a mend to do.
+type Consent struct {
+	// Loss allows any change at all, and NoRestore also that slots which a backup could bring back are left empty.
+	Loss, NoRestore bool
+}
+
 // Mend gives every slot one owner again, if the groups' records contradict each other. Unless it may act, it only says how.
-func Mend(ctx context.Context, client *api.Client, config *cluster.Config, mayAct bool, out io.Writer) error {
+func Mend(ctx context.Context, client *api.Client, config *cluster.Config, consent Consent, out io.Writer) error {
 	gs := reach(ctx, client, config)
 	all, found, err := gs.contradictions(ctx)
 	if err != nil {
@@ -172,7 +196,9 @@ func Mend(ctx context.Context, client *api.Client, config *cluster.Config, mayAc
 		return nil
 	case !slices.ContainsFunc(slices.Collect(maps.Values(all)), func(o *kv.Ownership) bool { return !o.Retired }):
 		return errors.New("every group has been retired; run holdfast add-groups first")
-	case !mayAct:
+	case found[0] == UnfinishedRestore && !consent.NoRestore:
+		return errors.New("nothing was changed; add --no-restore only to leave those slots empty for good")
+	case !consent.Loss:
 		all.showChanges(all.mended(config), out)
 		return errors.New("nothing was changed; add --accept-loss to do that, and to abort every open move")
 	}

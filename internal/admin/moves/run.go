@@ -74,7 +74,7 @@ func (o Order) Run(ctx context.Context, client *api.Client, config *cluster.Conf
 	const goOn = "moves that have begun go on by themselves, and holdfast slots shows them"
 	for answeredAt, warnedAt := time.Now(), time.Now(); ; {
 		if r.isAstray(ctx) {
-			return errors.New("the groups disagree about their slots; run holdfast mend-slots")
+			return errors.New("the groups disagree about their slots; holdfast doctor says what to do")
 		}
 		switch done, err := r.round(ctx); {
 		case ctx.Err() != nil:
