@@ -108,7 +108,8 @@ const (
 	lossSample   = 1024 // the totals cover no more packets than about this
 	suddenSample = 16
 	// slightLoss is the most that a sound path loses.
-	slightLoss = 0.1
+	slightLoss    = 0.1
+	lastingLosses = 2
 )
 
 // note records a verdict, and returns its place for overturn.
@@ -152,6 +153,10 @@ func (m *lossMeter) share() float64 {
 	}
 	return steady
 }
+
+// lasting says that the loss is more than a sound path's, and no passing thing: a busy host's packets are often
+// judged lost for a moment, a few at a time.
+func (m *lossMeter) lasting() bool { return m.lost > slightLoss*m.sent+lastingLosses }
 
 // negligible says that the loss is too rare, or too long ago, to guard against.
 func (m *lossMeter) negligible() bool { return m.share() < 0.002 || m.lost < 0.25 }

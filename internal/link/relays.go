@@ -40,7 +40,7 @@ func (p *peer) mayRelay(now time.Duration, way *path) bool {
 // lossy, it most likely crosses the same line as the direct link. If that is next to cut, any way is better.
 func (p *peer) knownLoss(way *path) float64 {
 	first, direct := way.relay.routes.direct.loss.share(), p.routes.direct.loss.share()
-	if direct < mostRandomLoss && (first >= slightLoss || way.relay.lossyLinks.has(p.id)) {
+	if direct < mostRandomLoss && (way.relay.routes.direct.loss.lasting() || way.relay.lossyLinks.has(p.id)) {
 		return max(first, direct)
 	}
 	return first
@@ -105,7 +105,7 @@ func (s linkSet) has(id cluster.NodeID) bool { return s>>(id%linkSetSize)&1 != 0
 // linkTimes holds, for each bit of a linkSet, until when it is set.
 type linkTimes [linkSetSize]time.Duration
 
-func (t *linkTimes) add(now time.Duration, id cluster.NodeID) { t[id%linkSetSize] = now + memory }
+func (t *linkTimes) add(until time.Duration, id cluster.NodeID) { t[id%linkSetSize] = until }
 
 func (t *linkTimes) at(now time.Duration) (s linkSet) {
 	for bit, until := range t {
