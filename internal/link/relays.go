@@ -33,7 +33,13 @@ func (p *peer) mayRelay(now time.Duration, way *path) bool {
 	if way.relay.silence(now) > p.longSilence() && now-way.arrivedAt > p.longSilence() {
 		return false // the relay may be dead, and a path that is not in use gets no verdict to say so
 	}
-	return way.open() && (!direct.wasFull(now) || now-direct.arrivedAt > p.longSilence() || p.hasRoom(now, way))
+	return way.open() && (!direct.wasFull(now) || now-direct.arrivedAt > p.longSilence() || p.hasRoom(now, way) || p.avoidsLoss(now, way))
+}
+
+// avoidsLoss reports that a relayed path is sound where the direct link is lossy, and has not proved to be full.
+// A busy host gives both a short queue, which is no reason to go back to the loss.
+func (p *peer) avoidsLoss(now time.Duration, way *path) bool {
+	return way.relay != nil && way.sound(now) && way.loss.sent >= suddenSample && p.routes.direct.loss.lasting() && !p.mayBeFull(now)
 }
 
 // knownLoss is what a relayed path must be feared to lose, by what is known of its two links. If either is
