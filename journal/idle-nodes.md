@@ -83,3 +83,22 @@ Most simulated faults strike in a cluster's first two seconds, before anyone res
 - **Hosts.** Placement goes by each node's `host`. It cannot infer that from addresses, since a released cluster file must keep its founders. With four nodes on each of 150 hosts no group shared one, but 30 to 50 hosts led all 120 groups, and
   the catalog had two voters on one. Now no host leads more than two. The last group may take two nodes that already have a replica.
 - **The lab's connections** are shared by each node's expected requests, and a request that waits takes one that another node has freed. Before, it could wait out its 500 ms beside idle connections. This was not timed alone.
+
+## Is `full-rate-gray` only saturated?
+
+Its 15 nodes and 120 groups were run on two cores, with 1,250 clients and the proxy given priority. At 300 requests a second the nodes took 1.30 cores, and the release's 1.19, beside the lab's 0.4. So this build has a third less room there.
+At 2,000 a second its write p99 was 480 to 800 ms in three runs, and a fourth collapsed. The release's was 150 to 290 ms. Two runs each with one rule turned off were no better:
+
+| Turned off | Write p99, ms |
+| --- | --- |
+| Waiting in the kernel, so that the loop always dozes | 618, 837 |
+| The two extra processors | 874, 1,236 |
+| Both | 674, 456 |
+| Work in place | 933, 751 |
+| Symptoms of sickness | collapsed, 1,319 |
+| The catalog's own links, by giving it group 0's voters | 819, 996 |
+
+Yielding is off by default, and polls go to everyone under loss. So we found no rule to blame, but **a saturated machine is still worse off than under the release.** Without that priority for the proxy, one run at 800 a second fell into
+[H32](bugs/H32-searches-keep-a-shared-queue-full.md) and stayed there, where the release's one run passed.
+
+On 32 cores at 205,000 a second, the release failed 11 to 24% of requests, and `1cc2049` 15 to 50%. The host withheld up to a third of the time in that series, so it shows only that both collapse.
