@@ -38,6 +38,9 @@ state machine showed a wait of nothing. They waited a little in each of many pla
 | With "late" judged by one and a half times the gate's own quickest answer | 37% | 208 | 2.7 s |
 | With the quickest taken from before the crowd, and a floor of 256. This ships | 80%, 85% | 0 | 2.3 s, 2.4 s |
 
+Two later runs of the finished code gave 72 and 70%, with none in doubt and no answer after 2.4 s. In turn with them, the code from before all this work gave 17 and 14%, with 12,257 and 17,073 in doubt,
+and answers after 3.3 s. Steady clients were back to their usual latency within 1.5 s with either.
+
 - The first gate closed too late, since a sudden crowd is all under way before any answer is late.
 - A gate alone turns a flood of writes into a flood of refusals, which cost a read and a write each. It takes both.
 - Slow syncs look like a queue. The fourth row refused 29% of a load that fitted, on syncs of 200 ms. The last two rows refuse none of it. A gate that is at its floor and still late takes that time for the new usual one.
