@@ -149,9 +149,10 @@ func (c *Client) Discover(ctx context.Context, file *cluster.Config, seeds []str
 		}
 		return d, err
 	})
-	known.Register = Newest(append(answers, known)).Register
+	found := known // which a late answer may still read
+	found.Register = Newest(append(answers, known)).Register
 	for _, d := range answers {
-		known.MovedSlots = known.Config().Slots().With(d.MovedSlots).Moved()
+		found.MovedSlots = found.Config().Slots().With(d.MovedSlots).Moved()
 	}
-	return known.Config(), nil
+	return found.Config(), nil
 }
