@@ -37,9 +37,33 @@ Five nodes and their load ran over loopback on a fresh virtual machine with 32 c
 
 Two loads ran side by side on 16 cores each, or four on 8. **The upper cores were about a tenth slower,** which we saw only after the first series. Figures marked *local* are from two cores of a crowded machine, where one build varies by a third.
 
+## Against the release
+
+**A request costs 0.6 to 0.9 of what it does in `3f89889`, and the whole load costs the same. The aims were half the cost and twice the rate, and both are missed.** Pipelined reads are slower.
+`9e2e41f` also has reads at followers and the rest of that day's changes. The builds took turns, three times each, every load on the same cores. Ratios are of medians.
+
+| Load | Cores | Rate: `3f89889` | `9e2e41f` | Ratio | Cost: `3f89889` | `9e2e41f` | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Referee | 32 | 111, 105, 112 | 124, 132, 123 | 1.11 | 100, 102, 101 | 72, 68, 70 | 0.69 |
+| Hot, 2,048 in flight | 32 | 173, 180, 176 | 239, 253, 238 | 1.36 | 74, 72, 75 | 49, 47, 49 | 0.66 |
+| `full-rate`, 6 s | 32 | 190 | 190 | | 108, 105, 106 | 104, 104, 104 | **0.98** |
+| TLS | 16 | 98, 101, 91 | 115, 129, 121 | 1.23 | 100, 97, 104 | 73, 66, 71 | 0.70 |
+| `MULTI` | 16 | 42, 41, 40 | 41, 46, 42 | 1.04 | 251, 254, 255 | 203, 176, 183 | 0.72 |
+| `SET`, pipelines of 16 | 16 | 89, 98, 93 | 92, 109, 99 | 1.06 | 97, 89, 90 | 61, 55, 58 | 0.65 |
+| `GET`, pipelines of 16 | 16 | 305, 326, 330 | 242, 288, 248 | **0.76** | 12.6, 11.9, 11.3 | 10.9, 8.8, 10.3 | 0.87 |
+| 4 KB values | 10 | 46, 48, 47 | 54, 68, 64 | 1.37 | 147, 142, 140 | 126, 95, 101 | 0.71 |
+| 100 KB values | 10 | 3.7, 3.8, 3.9 | 3.4, 3.9, 3.7 | 0.98 | 1512, 1473, 1429 | 1350, 1078, 1196 | 0.81 |
+| Quiet | 10 | 1.6 | 1.6 | | 1270, 1262, 1251 | 770, 724, 739 | 0.59 |
+
+The pipelines are redis-benchmark's, on 64 connections to one node, and its reads find no key. The worst write p99 of `full-rate` fell from 632, 368 and 368 ms to 233, 219 and 290. The lab's `overload`, cut to 24 s, met all its marks in one run.
+The three series took about 10 core-hours.
+
+**What is left** is spread thinly. In a local profile of a hot group, clients' TCP takes 18%, most of it the write, which on loopback also runs the client's half. Waking takes 14%, the log and writing behind 13%, the link and UDP 12%,
+allocation with its collection and page faults 12%, the gateway 11% and applying 9%. With 40 groups a request takes 56 allocations, many of them Raft's for entries of one or two writes. We expect that is why `full-rate` did not move, but did not profile it.
+
 ## What each change gains by itself
 
-**The poller alone gains about a sixth of the cost at a peak, and nothing when quiet.** These are single runs, except where two are given. The host disturbed the first row and the first figures of the third.
+**The poller alone gains a tenth to a quarter of the cost at a peak, and nothing when quiet.** These are single runs, except where two are given. The host disturbed the first row and the first figures of the third.
 
 | Build | Cores | Referee: rate; cost | Hot | Cell | Quiet: cost; switches |
 | --- | --- | --- | --- | --- | --- |

@@ -129,7 +129,7 @@ AIO and how much from the filled segments, which spare each sync a change of the
 
 ## What is left
 
-- **Clients' sockets.** A request still wakes a reader, the loop and a sender. `link.Bell` is an epoll instance, so it can watch a poller of clients as it does the peers' socket.
+- **Clients' sockets** have since moved to [a poller](poller.md). That work also found that dozing did give back most of the gain above ([A31](bugs/A31-doze-leaves-the-bell-watched.md)).
 - **Packets.** A forwarded read could count as its origin's answer, which would save two more. That changes what confirms a read, so it needs the model first. The link also acknowledges a follower's
   acknowledgement with a packet of its own, if nothing else leaves within 2 ms.
 - **The log** takes an eighth of a quiet node's time, half in the write and half in the sync. One write with `RWF_DSYNC` was not tried.
