@@ -58,6 +58,9 @@ Two loads ran side by side on 16 cores each, or four on 8. **The upper cores wer
 The pipelines are redis-benchmark's, on 64 connections to one node, and its reads find no key. The worst write p99 of `full-rate` fell from 632, 368 and 368 ms to 233, 219 and 290. The lab's `overload`, cut to 24 s, met all its marks in one run.
 The three series took about 10 core-hours.
 
+**Why pipelined reads are slower is not shown.** Locally such a read costs the gateway 3.0 µs and the loop 2.7, as it did with goroutines. So one thread would stop near 300,000 a second, where goroutines spread that work over every core at once.
+A helper starts only after a whole pass. Try starting one when the waiting *results* are many, whatever the number of connections.
+
 **What is left** is spread thinly. In a local profile of a hot group, clients' TCP takes 18%, most of it the write, which on loopback also runs the client's half. Waking takes 14%, the log and writing behind 13%, the link and UDP 12%,
 allocation with its collection and page faults 12%, the gateway 11% and applying 9%. With 40 groups a request takes 56 allocations, many of them Raft's for entries of one or two writes. We expect that is why `full-rate` did not move, but did not profile it.
 
