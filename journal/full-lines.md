@@ -80,3 +80,7 @@ Cases that show each bug, before this work and at its first landing. K69, K79 an
 | L6, `TestGrayLinksLeaveRoom…` | 100 | 0 | 1 |
 | L7 and K85, staged | 26 and 30 | 26 and 26 | 26 and 26 |
 | `TestGrayGraphs`; `TestJumpsInDelayCostNoWrite` | 500; 300 | 0; 0 | 0; 0 |
+
+After the last change the same cases gave 4, 0, 32 of 32 and 32 of 36, and 0 and 0.
+
+`TestLinesTooNarrowForTheLoad` passes all its 90 cases, but any change draws them anew. Its last five draws had 1, 0, 1, 1 and 0 failing cases, each with room for 30% of the load and one to three requests in doubt. That is L8.

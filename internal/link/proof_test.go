@@ -81,3 +81,32 @@ func TestALuckyRelayAcrossTheSameLossyLineIsNotChosen(t *testing.T) {
 		}
 	}
 }
+
+// A busy host gives the direct link and the relay in use a short queue. The idle relays show none.
+func TestAShortQueueDoesNotDriveTrafficBackToALossyLine(t *testing.T) {
+	n := settled(1, 5)
+	n.harm(harm{loss: 0.3}, toZoneB)
+	sender := n.nodes[1]
+	n.arrivals(200, time.Minute, func() { sender.send(2, Data, make([]byte, 200)) })
+	n.run(3 * time.Second)
+	routes := &sender.mesh.peers[2].routes
+	for _, way := range []*path{routes.direct, routes.best} {
+		way.fullAt, way.queue.peak = sender.clock(), leastStep
+	}
+	if n.run(200 * ms); sender.status(2).Relay != 3 {
+		t.Errorf("the relay is node %d, want 3", sender.status(2).Relay)
+	}
+}
+
+func TestAFewLossesDoNotMarkALinkAsLossy(t *testing.T) {
+	n := settled(1, 3)
+	n.run(2 * time.Second)
+	for range 4 {
+		n.nodes[1].mesh.peers[2].routes.direct.loss.note(n.nodes[1].clock(), true)
+	}
+	for range 100 {
+		if n.run(10 * ms); n.nodes[3].mesh.peers[1].lossyLinks != 0 {
+			t.Fatal("node 1 has reported a lossy link")
+		}
+	}
+}
