@@ -57,6 +57,8 @@ type Commands struct {
 	RestoreGroups restoreGroupsCommand `cmd:"" group:"Keep a copy" help:"Restore lost groups from a backup, while the others serve."`
 	Salvage       salvageCommand       `cmd:"" group:"Keep a copy" help:"Make a backup that holds a copy which keep gave up."`
 
+	Import importCommand `cmd:"" group:"Move in" help:"Copy the data of a live Redis or Valkey, or of RDB files, into a cluster."`
+
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

@@ -1,0 +1,109 @@
+package importer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A ledger records what the import has written to each key. The import changes a key only if it is absent,
+// or holds what the ledger says, or was being written when the import stopped.
+type ledger struct{ db *pebble.DB }
+
+const (
+	headerRecord = "header"
+	keyPrefix    = "k" // with a key's name; the record holds a digest, or nothing during a write
+	keysEnd      = "l"
+)
+
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+// openLedger opens or makes the ledger of an import from source. Only one process can have it open.
+func openLedger(dir, source string) (*ledger, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	// A directory of its own keeps the store away from whatever else dir holds.
+	db, err := pebble.Open(dir+"/ledger", &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
+	if err != nil {
+		return nil, fmt.Errorf("cannot open the state in %s, which another import may be using: %w", dir, err)
+	}
+	l := &ledger{db}
+	was, found, err := l.get(headerRecord)
+	if err == nil && !found {
+		err = db.Set([]byte(headerRecord), []byte(source), pebble.Sync)
+	} else if err == nil && was != source {
+		err = fmt.Errorf("%s is the state of an import from %s; give each source its own --state", dir, was)
+	}
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return l, nil
+}
+
+func (l *ledger) get(name string) (record string, found bool, _ error) {
+	data, closer, err := l.db.Get([]byte(name))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return "", false, nil
+	} else if err != nil {
+		return "", false, err
+	}
+	record = string(data)
+	return record, true, closer.Close()
+}
+
+func recordOf(v *value) []byte { return binary.BigEndian.AppendUint64(nil, v.lastingDigest()) }
+
+// owns says whether the import wrote what the target has at key, and whether that write was left open.
+func (l *ledger) owns(key string, have *value) (owned, open bool, _ error) {
+	record, found, err := l.get(keyPrefix + key)
+	open = found && record == ""
+	return open || found && record == string(recordOf(have)), open, err
+}
+
+// begin records that keys are about to be written.
+func (l *ledger) begin(rewrites []*rewrite) error {
+	return l.update(rewrites, func(b *pebble.Batch, name []byte, _ *rewrite) error { return b.Set(name, nil, nil) })
+}
+
+// finish records what they hold now.
+func (l *ledger) finish(rewrites []*rewrite) error {
+	return l.update(rewrites, func(b *pebble.Batch, name []byte, w *rewrite) error {
+		if w.want.absent() || w.refusal != nil {
+			return b.Delete(name, nil)
+		}
+		return b.Set(name, recordOf(w.want), nil)
+	})
+}
+
+func (l *ledger) update(rewrites []*rewrite, edit func(b *pebble.Batch, name []byte, w *rewrite) error) error {
+	batch := l.db.NewBatch()
+	defer batch.Close()
+	for _, w := range rewrites {
+		if err := edit(batch, []byte(keyPrefix+w.key), w); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+// scan gives the recorded keys in batches.
+func (l *ledger) scan(take func(keys []string) error) error {
+	records, err := l.db.NewIter(&pebble.IterOptions{LowerBound: []byte(keyPrefix), UpperBound: []byte(keysEnd)})
+	if err != nil {
+		return err
+	}
+	for records.First(); records.Valid() && err == nil; {
+		var keys []string
+		for ; records.Valid() && len(keys) < batchKeys; records.Next() {
+			keys = append(keys, string(records.Key()[len(keyPrefix):]))
+		}
+		err = take(keys)
+	}
+	return errors.Join(err, records.Close())
+}
