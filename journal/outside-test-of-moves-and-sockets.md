@@ -26,7 +26,7 @@ an ID that ran twice, a short counter and another client's reply. None was plant
 | The same at 30% loss, with no needless election | 60 s, beside another cluster on the same cores | No election, but 3 `TRYAGAIN` |
 | Subscribers follow a move | 5,228 messages to six nodes over eight moves | None lost |
 | `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` cover each slot once | 246 flushes among moves; every other slot moved, which makes 16,384 runs | Held. `SCAN` then needs 16,384 calls |
-| A backup holds each slot once, and restores into any number of groups | Six backups among moves and removals; four restored into 1, 5 and 7 groups | Held. Two could not resume, which was [O50](bugs/O50-backup-after-a-removed-group.md) |
+| A backup holds each slot once, and restores into any number of groups | Twelve backups among moves and removals, half of them killed and resumed; ten restored into 1 to 7 groups | Held. Two could not resume, before the fix of [O50](bugs/O50-backup-after-a-removed-group.md) |
 | Full disks lose nothing | A move out of a full group, and into one that is too small | Held. Find 3 |
 | A group is founded once, and a removed one stays so | Founders killed or wiped; a zone down; all members of a removed group on old disks; added groups healed, rebooted and vouched for | Held. Find 1 |
 | The last resorts work | `vouch --accept-loss` across a move; `restore-groups`, also from a backup of `3f89889` | Finds 4, 6 and 8 |
