@@ -100,6 +100,7 @@ func TestAShortQueueDoesNotDriveTrafficBackToALossyLine(t *testing.T) {
 
 func TestAFewLossesDoNotMarkALinkAsLossy(t *testing.T) {
 	n := settled(1, 3)
+	n.steadily(200, func() { n.nodes[1].send(2, Data, make([]byte, 200)) })
 	n.run(2 * time.Second)
 	for range 4 {
 		n.nodes[1].mesh.peers[2].routes.direct.loss.note(n.nodes[1].clock(), true)
