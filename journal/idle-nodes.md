@@ -98,7 +98,25 @@ At 2,000 a second its write p99 was 480 to 800 ms in three runs, and a fourth co
 | Symptoms of sickness | collapsed, 1,319 |
 | The catalog's own links, by giving it group 0's voters | 819, 996 |
 
-Yielding is off by default, and polls go to everyone under loss. So we found no rule to blame, but **a saturated machine is still worse off than under the release.** Without that priority for the proxy, one run at 800 a second fell into
+Yielding is off by default, and polls go to everyone under loss. So we found no rule to blame, but **two saturated cores are still worse off than under the release.** Without that priority for the proxy, one run at 800 a second fell into
 [H32](bugs/H32-searches-keep-a-shared-queue-full.md) and stayed there, where the release's one run passed.
 
 On 32 cores at 205,000 a second, the release failed 11 to 24% of requests, and `1cc2049` 15 to 50%. The host withheld up to a third of the time in that series, so it shows only that both collapse.
+
+`f05b2b0`, with all the day's changes, then took turns with the release on 32 quiet cores, at the usual 190,000 a second for 8 s. Every verdict was `ok`, and no leader changed. Both builds' first runs lost 12 s to the host.
+
+| `full-rate-gray` | `3f89889` | `f05b2b0` |
+| --- | --- | --- |
+| Failed, of 1.52 million | 36,896, 11, 6,277 | 9,646, 0, 0 |
+| Write p99, ms | failed, 2,079, 3,982 | 4,535, 592, 1,062 |
+| µs a request | 104, 103, 104 | 101, 103, 104 |
+
+So there it is no longer worse, though it is far from the aim of 40 ms.
+
+## `full-layout` still fails
+
+In the same series `f05b2b0` had 65 s to form 600 nodes behind the proxy, and run for 10 s. Once it did not form. Twice it did, and served next to nothing by the load's seventh second, at 20,000 and at 40,000 a second, with 18 and 54 changes of leader.
+We stopped those runs before their answers were checked. The release was not run again; earlier it failed 94% of requests. With no proxy the same nodes form in 18 s, so suspect
+[H32](bugs/H32-searches-keep-a-shared-queue-full.md) first: searches for a relay should slow down when they find nothing. Even then, 40,000 requests at a quiet group's cost would take all 32 cores.
+
+The three series on this page took about 10 core-hours.
