@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """measure.py BINARY LOAD...: prints a short line of figures for each load.
 
-A load is idle:NODES, quiet:RATE, mixed or writes (the referee's peaks, also as mixed:etcd), or a lab scenario as
-NAME:SECONDS[:RATE]. With a trailing +, perf samples the nodes, and their time is split by part.
+A load is idle:NODES, quiet:RATE, pipelined:COMMAND:GROUPS:NODE, mixed or writes (the referee's peaks, also as mixed:etcd),
+or a lab scenario as NAME:SECONDS[:RATE]. With a trailing +, perf samples the nodes, and their time is split by part.
 The lab and the referee are taken from bin/ of this checkout, whichever build is measured.
 """
 import collections, json, os, pathlib, re, signal, subprocess, sys, tempfile, time
@@ -100,6 +100,10 @@ def profile(work, after):
             break
         before = ticks
     time.sleep(after)
+    sample(work)
+
+
+def sample(work):
     data = work / 'perf.data'
     subprocess.run(f'perf record -q -e cpu-clock -F 299 -g -o {data} -p {",".join(processes()[0])} sleep 4', shell=True)
 
@@ -107,8 +111,8 @@ def profile(work, after):
 def parts(work):
     split, own, nodes, loops = (collections.Counter() for _ in range(4))
     text = subprocess.getoutput(f'perf script -i {work}/perf.data -F pid,ip,sym --no-inline 2>/dev/null')
-    for sample in text.strip().split('\n\n'):
-        pid, *lines = sample.strip().split('\n')
+    for stack in text.strip().split('\n\n'):
+        pid, *lines = stack.strip().split('\n')
         frames = [line.split(None, 1)[-1] for line in lines]
         stack = ';'.join(frames)
         ours = next((f.split('/')[-1] for f in frames if 'holdfast/internal/' in f), 'other')
@@ -168,6 +172,26 @@ def quiet(work, rate):
         finish(lab, 0)
 
 
+def pipelined(work, command, groups, node, sampled=False):
+    """redis-benchmark on 64 connections to one of five nodes, 16 commands deep. Node 0 leads group 0. Its reads find no key."""
+    lab = start(work, LAB, 'up', '--lab', f'measure-{os.getpid()}', '--direct', '--binary', BINARY, '--dir', work, '--groups', groups)
+    try:
+        time.sleep(3)
+        password = next(work.glob('*/password')).read_text().strip()
+        port = re.findall(r'client = .*:(\d+)', next(work.glob('*/cluster.toml')).read_text())[int(node)]
+        load = ['redis-benchmark', '-p', port, '-a', password, '-c', '64', '-P', '16', '-r', '100000', '-t', command, '--csv', '-n']
+        count = int(os.getenv('REQUESTS', 1500000))
+        subprocess.check_output([*load, str(count // 4)], stderr=subprocess.STDOUT)
+        ticks, benchmark = total(processes()[0], 11, 12), start(work, *load, str(count))
+        if sampled:
+            sample(work)
+        finish(benchmark, 60)
+        ticks, figures = total(processes()[0], 11, 12) - ticks, (work / 'said').read_text().splitlines()[-1].replace('"', '').split(',')
+        return f'rate={figures[1]} p50={figures[4]} p99={figures[6]} cost={ticks * 1e4 / count:.1f}'
+    finally:
+        finish(lab, 0)
+
+
 def peak(work, name, system='holdfast', sampled=False):
     server = ['--bin', BINARY] if system == 'holdfast' else ['--system', system, '--etcd-once=false']
     referee = start(work, ROOT / 'bin/referee', *server, '--direct', '--closed', '512', '--seed', SEED,
@@ -198,6 +222,8 @@ for load in sys.argv[2:]:
         work = pathlib.Path(directory)
         if name in ('idle', 'quiet'):
             line = (idle if name == 'idle' else quiet)(work, *settings)
+        elif name == 'pipelined':
+            line = pipelined(work, *settings, sampled=sampled)
         else:
             line = (peak if name in ('mixed', 'writes') else scenario)(work, name, *settings, sampled=sampled)
         print(f'{load} ({time.time() - began:.0f}s) {line}{parts(work) if sampled else ""}', flush=True)
