@@ -136,3 +136,18 @@ func (*pipes) Peek(int, []byte) int  { return 0 }
 func (*pipes) Ending(int) poll.State { return 0 }
 func (*pipes) Descriptor() int       { return -1 }
 func (*pipes) Close()                {}
+
+// queuedPipe is a connection whose client sent its request before it was accepted.
+type queuedPipe struct {
+	net.Conn
+	sent time.Time
+}
+
+func (k *pipes) SinceInput(socket int) time.Duration {
+	p := k.lock(socket)
+	defer k.mu.Unlock()
+	if queued, is := p.Conn.(queuedPipe); is {
+		return time.Since(queued.sent)
+	}
+	return 0
+}

@@ -70,9 +70,10 @@ func (p *poller) add(c *connection, conn net.Conn) {
 		}
 		c.abort()
 	}
+	noticed := p.gateway.dateFirstInput(c)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c.taken, c.due = false, false
+	c.taken, c.due, c.noticed = false, false, noticed
 	c.state |= poll.Readable // TLS may have read beyond the handshake
 	p.enqueue(c)
 }
@@ -158,6 +159,7 @@ func (p *poller) collect(w *worker, noticed time.Duration) {
 	for len(p.timers) > 0 && p.timers[0].at <= w.now {
 		c := p.timers[0].owner
 		p.timers.set(c, 0)
+		c.timerRang = true
 		p.enqueue(c)
 	}
 }

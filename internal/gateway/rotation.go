@@ -23,6 +23,8 @@ type news struct {
 	results *flight // the calls that have ended, newest first
 	state   poll.State
 	noticed time.Duration // when state was first set
+
+	timerRang bool
 }
 
 // line is the connections that wait for a visit, oldest first.
@@ -56,6 +58,7 @@ func (l *line) pop() *connection {
 
 // rotation is a line in which connections that have results pass the others. Under overload
 // a request then waits before any work is spent on it, and not while its client gives up on the reply.
+// So do those whose timer has rung, which may be for a deadline.
 type rotation struct {
 	answered, others line
 	passed           int // since one of the others was last taken
@@ -67,7 +70,7 @@ const mostPassing = 3
 func (r *rotation) length() int { return r.answered.length + r.others.length }
 
 func (r *rotation) push(c *connection) {
-	if c.results != nil {
+	if c.results != nil || c.timerRang {
 		r.answered.push(c)
 	} else {
 		r.others.push(c)

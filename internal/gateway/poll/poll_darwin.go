@@ -61,6 +61,9 @@ func (*Queue) Ending(socket int) State {
 	return stateIf(polled[0].Revents != 0, Readable|Closing)
 }
 
+// SinceInput is zero, since this system does not say when a socket's input came.
+func (*Queue) SinceInput(int) time.Duration { return 0 }
+
 // Wake ends the present Poll, or else the next.
 func (q *Queue) Wake() {
 	_ = q.change(unix.Kevent_t{Ident: uint64(q.wakes), Filter: unix.EVFILT_USER, Fflags: unix.NOTE_TRIGGER}) // it cannot fail before Close

@@ -74,6 +74,15 @@ func (*Queue) Ending(socket int) State {
 	return stateOf(uint32(polled[0].Revents))
 }
 
+// SinceInput returns how long ago a socket's last input came, or else its connection was made, to within a few milliseconds.
+func (*Queue) SinceInput(socket int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
+
 // Wake ends the present Poll, or else the next.
 func (q *Queue) Wake() {
 	one := uint64(1)

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/node"
+)
+
+// costlyPipes takes time to read a blank line.
+type costlyPipes struct {
+	*pipes
+	cost time.Duration
+}
+
+func (k costlyPipes) Read(socket int, b []byte) (int, error) {
+	n, err := k.pipes.Read(socket, b)
+	if string(b[:n]) == "\n" {
+		time.Sleep(k.cost)
+	}
+	return n, err
+}
+
+// inLongRotations runs a test while a crowd makes each rotation take so long, and the node answers nothing.
+func inLongRotations(t *testing.T, lap time.Duration, test func(*testing.T, *Gateway, *client)) {
+	const crowd = 50
+	synctest.Test(t, func(t *testing.T) {
+		b := newBackend()
+		b.intercept = func(*node.Call) {}
+		g := newOver(costlyPipes{&pipes{woken: make(chan struct{}, 1)}, lap / crowd}, b, Options{})
+		g.options.MaxClients = DefaultMaxClients // pipes take no files
+		defer g.Shutdown(t.Context())
+		defer occupyHelpers(g)()
+		c := connect(t, g)
+		for range crowd {
+			go func(other *client) {
+				for err := error(nil); err == nil; {
+					_, err = io.WriteString(other, "\n")
+				}
+			}(connect(t, g))
+		}
+		time.Sleep(2 * lap)
+		test(t, g, c)
+	})
+}
+
+var longRotations = []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1200 * time.Millisecond}
+
+func expectAnswerInTime(t *testing.T, lap time.Duration, c *client) {
+	began := time.Now()
+	if c.send("GET k").expect("TRYAGAIN..."); time.Since(began) >= promised {
+		t.Errorf("with rotations of %v, the reply came %v after the request was sent", lap, time.Since(began))
+	}
+}
+
+// A35, as are the next two.
+func TestAnUnreadRequestIsAnsweredInTime(t *testing.T) {
+	for _, lap := range longRotations {
+		inLongRotations(t, lap, func(t *testing.T, _ *Gateway, c *client) { expectAnswerInTime(t, lap, c) })
+	}
+}
+
+func TestAnUnreadRequestOnANewConnectionIsAnsweredInTime(t *testing.T) {
+	for _, lap := range longRotations {
+		inLongRotations(t, lap, func(t *testing.T, g *Gateway, _ *client) { expectAnswerInTime(t, lap, connect(t, g)) })
+	}
+}
+
+func TestAnUnreadRequestAtTheEndOfAFullAcceptQueueIsAnsweredInTime(t *testing.T) {
+	const linuxBacklog = 4096
+	for _, lap := range longRotations {
+		inLongRotations(t, lap, func(t *testing.T, g *Gateway, _ *client) {
+			ours, theirs := net.Pipe()
+			go func(sent time.Time) {
+				for range linuxBacklog - 1 {
+					connect(t, g).Close()
+				}
+				g.admit(queuedPipe{theirs, sent})
+			}(time.Now())
+			expectAnswerInTime(t, lap, newClient(t, ours))
+		})
+	}
+}
