@@ -17,7 +17,7 @@ A *pass* of visits lasts at most 0.5 ms, and its calls go to the loop together.
 | Edges or levels? | Edges, registered once. A short read has emptied the socket, unless the event said that the peer is closing. | Levels, which need a system call for each pause and each full socket. |
 | What may run on the loop? | Connections that hold under 64 KiB. A session also says when its next command is slow: a new script takes up to 32 ms to compile, and one input can hold dozens. | Everything, with a check of the clock. That cannot interrupt one command. |
 | TLS | The handshake runs on a goroutine behind the turnstile, since package `tls` cannot resume one. Then the socket beneath it is swapped for one that never blocks. A read may fail with a temporary error; a write may not, so one sealed record is kept. | Keeping goroutines for TLS, which would be a second implementation. |
-| Accepting | A goroutine on the `net.Listener`, which stops when 256 new connections await their first visit. | Accepting in the poller. A listener moves with its address, and a full port waits out a grace. |
+| Accepting | A goroutine on the `net.Listener`, which pauses when 256 new connections await their first visit, but [not for long](bugs/A35-unread-requests-answered-late.md). | Accepting in the poller. A listener moves with its address, and a full port waits out a grace. |
 | A loop that is stuck | The gateway's tick takes the lead back, and dates the unread input from when the turn began. | A timer for each turn. |
 | macOS | kqueue, always beside the loop. It is compiled, and has never been run. | |
 
