@@ -40,21 +40,25 @@ Redis 8.8's streams, of type 27, stay unreadable. With `rdbchecksum no`, damage 
 
 At first a collection was always patched. In a run with skewed random writes, short lives, eight kills of the import and four of nodes, two keys were reported as not the import's own.
 The likely cause, found by reasoning and not traced: the target's copy expired between its read and its patch, while the source's had been given longer.
-A copy whose deadline changes is now built again. Four more such runs, of about 115,000 commands each, on Redis 7.0, Redis 8.8 and Valkey 9.1, ended equal.
+A copy whose deadline changes is now built again. Five more such runs, of about 115,000 commands each, on Redis 7.0, Redis 8.8 and Valkey 9.1, ended equal.
 
 ## Timings
 
-Three nodes, Redis and the import shared two cores of a busy machine. Four keys in five were strings of 100 bytes, and the rest small hashes. Each is one run.
+Three nodes, Redis and the import shared two cores of a busy machine. Four keys in five were strings of 100 bytes, and the rest small hashes. Each figure is one run.
 
 | Keys | Live | From a file |
 | --- | --- | --- |
-| 1,000 | 0.15 s | 0.11 s |
-| 300,000 | 21 s, of which 10 s verify | 26 s, of which 10 s verify |
+| 1,000 | 0.17 s | 0.11 s |
+| 300,000 | 20 s, of which 8 s verify | 19 s, of which 6 s verify |
+| 300,000, at first | 21 s, of which 10 s verify; 24 s | 26 s, of which 10 s verify; 25 s |
 
-The import used 85 MB, and 16 to 21 s of a processor, so it is itself the limit, and far from the roofline. It has not been profiled. A cache of 256 MB for the ledger
-gave 22 s and 20 s, which is no clear gain, and was left out.
+At first the import used 16 to 21 s of a processor, and a profile put 55% in lookups of the ledger. A cache of 256 MB for it left 15 s, and was dropped. Looking up only
+the keys that are about to be overwritten left 10 to 11 s. That is still far from the roofline. It used under 90 MB.
+
+A hash and a sorted set of 200,000 members each, with 60 strings of 1 MB, took 13.5 s at idle priority on shared cores.
 
 ## Tried by hand
 
 `HOLDFAST_REDIS=PROGRAM go test ./test/importing` passes on Valkey 9.1. On Redis 8.8 all passes but the files with streams. Only those two exercise fields' deadlines.
-TLS on both sides worked, and an unknown authority was refused. Not tried: a source's failover or resharding, a replica as the source, and a live module.
+TLS on both sides worked, and an unknown authority was refused. A cluster was followed, under writes, through a move of 500 slots and a failover, and ended equal.
+Not tried: a replica as the source, and a live module.

@@ -14,7 +14,7 @@ import (
 )
 
 type importCommand struct {
-	From   string     `placeholder:"HOST:PORT" help:"A Redis or Valkey, or any node of a cluster of them. Give this or --rdb."`
+	From   []string   `placeholder:"HOST:PORT" help:"A Redis or Valkey, or one or more nodes of a cluster of them. Give this or --rdb."`
 	Source loginFlags `embed:"" prefix:"from-" set:"side=source"`
 	RDB    []string   `name:"rdb" sep:"none" placeholder:"FILE" help:"An RDB file. Repeat it for each primary of a cluster."`
 
@@ -53,10 +53,10 @@ func (f loginFlags) endpoint(addresses ...string) (e importer.Endpoint, err erro
 func (c importCommand) Run(ctx context.Context) (err error) {
 	options := importer.Options{Files: c.RDB, State: c.State, Follow: c.Follow, VerifyOnly: c.VerifyOnly, Out: os.Stdout}
 	switch {
-	case (c.From == "") == (len(c.RDB) == 0):
+	case (len(c.From) == 0) == (len(c.RDB) == 0):
 		err = errors.New("give either --from or --rdb")
-	case c.From != "":
-		options.Source, err = c.Source.endpoint(c.From)
+	case len(c.From) > 0:
+		options.Source, err = c.Source.endpoint(c.From...)
 	case c.Follow:
 		err = errors.New("--follow needs --from, since a file does not change")
 	}

@@ -5,13 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
 // A ledger records what the import has written to each key. The import changes a key only if it is absent,
 // or holds what the ledger says, or was being written when the import stopped.
-type ledger struct{ db *pebble.DB }
+type ledger struct {
+	db   *pebble.DB
+	open sync.Map // the keys whose writes have not finished; it spares a lookup for each key that is verified
+}
 
 const (
 	headerRecord = "header"
@@ -33,17 +37,42 @@ func openLedger(dir, source string) (*ledger, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot open the state in %s, which another import may be using: %w", dir, err)
 	}
-	l := &ledger{db}
+	l := &ledger{db: db}
 	was, found, err := l.get(headerRecord)
 	if err == nil && !found {
 		err = db.Set([]byte(headerRecord), []byte(source), pebble.Sync)
 	} else if err == nil && was != source {
 		err = fmt.Errorf("%s is the state of an import from %s; give each source its own --state", dir, was)
 	}
+	if err == nil {
+		err = l.findOpen()
+	}
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return l, nil
+}
+
+func (l *ledger) records() (*pebble.Iterator, error) {
+	return l.db.NewIter(&pebble.IterOptions{LowerBound: []byte(keyPrefix), UpperBound: []byte(keysEnd)})
+}
+
+func (l *ledger) findOpen() error {
+	records, err := l.records()
+	if err != nil {
+		return err
+	}
+	for records.First(); records.Valid(); records.Next() {
+		if len(records.Value()) == 0 {
+			l.open.Store(string(records.Key()[len(keyPrefix):]), true)
+		}
+	}
+	return records.Close()
+}
+
+func (l *ledger) isOpen(key string) bool {
+	_, open := l.open.Load(key)
+	return open
 }
 
 func (l *ledger) get(name string) (record string, found bool, _ error) {
@@ -59,21 +88,24 @@ func (l *ledger) get(name string) (record string, found bool, _ error) {
 
 func recordOf(v *value) []byte { return binary.BigEndian.AppendUint64(nil, v.lastingDigest()) }
 
-// owns says whether the import wrote what the target has at key, and whether that write was left open.
-func (l *ledger) owns(key string, have *value) (owned, open bool, _ error) {
+// owns says whether the import wrote what the target has at key.
+func (l *ledger) owns(key string, have *value) (bool, error) {
 	record, found, err := l.get(keyPrefix + key)
-	open = found && record == ""
-	return open || found && record == string(recordOf(have)), open, err
+	return found && (record == "" || record == string(recordOf(have))), err
 }
 
 // begin records that keys are about to be written.
 func (l *ledger) begin(rewrites []*rewrite) error {
-	return l.update(rewrites, func(b *pebble.Batch, name []byte, _ *rewrite) error { return b.Set(name, nil, nil) })
+	return l.update(rewrites, func(b *pebble.Batch, name []byte, w *rewrite) error {
+		l.open.Store(w.key, true)
+		return b.Set(name, nil, nil)
+	})
 }
 
 // finish records what they hold now.
 func (l *ledger) finish(rewrites []*rewrite) error {
 	return l.update(rewrites, func(b *pebble.Batch, name []byte, w *rewrite) error {
+		l.open.Delete(w.key)
 		if w.want.absent() || w.refusal != nil {
 			return b.Delete(name, nil)
 		}
@@ -94,7 +126,7 @@ func (l *ledger) update(rewrites []*rewrite, edit func(b *pebble.Batch, name []b
 
 // scan gives the recorded keys in batches.
 func (l *ledger) scan(take func(keys []string) error) error {
-	records, err := l.db.NewIter(&pebble.IterOptions{LowerBound: []byte(keyPrefix), UpperBound: []byte(keysEnd)})
+	records, err := l.records()
 	if err != nil {
 		return err
 	}

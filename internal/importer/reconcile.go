@@ -118,15 +118,17 @@ func (im *importer) plan(key string, have, want *value) (*rewrite, error) {
 		}
 		return nil, nil
 	}
-	owned, open, err := im.ledger.owns(key, have)
 	switch {
-	case err != nil:
-		return nil, err
-	case equal && (open || want.absent()):
+	case equal && (want.absent() || im.ledger.isOpen(key)):
 		return &rewrite{key: key, want: want}, nil // only the ledger may be behind
 	case equal:
 		return nil, nil
-	case !owned && !have.absent():
+	case !have.absent():
+		if owned, err := im.ledger.owns(key, have); err != nil {
+			return nil, err
+		} else if owned {
+			break
+		}
 		if !want.absent() {
 			im.report.keyProblem(key, "the target has a value that this import did not write, which was left as it is")
 		}

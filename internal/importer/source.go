@@ -25,13 +25,16 @@ type source struct {
 func openSource(ctx context.Context, e Endpoint) (*source, error) {
 	s := &source{server{e.connect(), "source"}, e}
 	info, err := s.Info(ctx).Result()
+	clustered := strings.Contains(info, "cluster_enabled:1")
 	if regexp.MustCompile(`redis_version:[1-6]\.`).MatchString(info) {
 		err = errors.New("it is older than Redis 7.0; import its RDB file, or from a newer replica of it")
+	} else if err == nil && !clustered && len(e.Addresses) > 1 {
+		err = errors.New("it is no cluster, so it can have only one address")
 	}
 	if err != nil {
 		return nil, errors.Join(s.blame(err), s.Close())
 	}
-	if strings.Contains(info, "cluster_enabled:1") {
+	if clustered {
 		_ = s.Close() // it has only read
 		o := e.options("")
 		s.UniversalClient = redis.NewClusterClient(&redis.ClusterOptions{

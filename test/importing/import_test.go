@@ -130,6 +130,7 @@ func testRefusesBadInput(t *testing.T, s source, to target) {
 		to.start(t, nil, "--rdb", path, "--rdb", writeFile(t, content)).ends(t, false, phrase)
 	}
 	to.start(t, nil, "--rdb", path, "--rdb", path).ends(t, false, "in an earlier file too")
+	to.start(t, s.flags, "--from", s.Options().Addr).ends(t, false, "only one address")
 	wrong := writeFile(t, []byte("wrong"))
 	to.start(t, s.flags, "--from-password-file", wrong).ends(t, false, "the source", "WRONGPASS")
 	to.start(t, s.flags, "--to-password-file", wrong).ends(t, false, "the target", "WRONGPASS")
@@ -166,6 +167,7 @@ func testCluster(t *testing.T, _ source, to target) {
 	must(t, j.Process.Signal(os.Interrupt))
 	j.ends(t, true)
 	to.equals(t, a, b)
+	to.start(t, a.flags, "--from", b.Options().Addr).ends(t, true, " 0 written")
 
 	to = emptyTarget(t, to.cluster)
 	to.start(t, nil, "--rdb", a.save(t), "--rdb", b.save(t)).ends(t, true)
