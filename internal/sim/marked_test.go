@@ -35,6 +35,13 @@ func markSickSchedule(t *testing.T, seed int, f *faults) {
 	}
 }
 
+// markBlockedSchedule does the same for TestBlockedClientsUnderFaults.
+func markBlockedSchedule(t *testing.T, seed int, f *faults) {
+	if seed == 393 {
+		f.takeKnown = func(probes *[]*Call) { knownbug.Expect(t, "P7", takeFirstInDoubt(f.Cluster, probes)) }
+	}
+}
+
 // takeFirstInDoubt takes out those of the first round of probes that ended as UNKNOWN
 // after they were sent on. The other probes are judged as usual.
 func takeFirstInDoubt(c *Cluster, probes *[]*Call) (symptom error) {

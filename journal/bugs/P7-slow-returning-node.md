@@ -21,6 +21,26 @@ Case 1000000582 of `TestSchedules` shows that a small backlog is enough, if the 
 
 That is no regression. Staged directly with a long snapshot, 20 of 20 seeds fail at `3f89889` and at level 4 alike. With a short one, none does at either.
 
+Case 393 of `TestBlockedClientsUnderFaults` shows that a short snapshot is enough, if a write must wait for the failover too. The majority is n4 and n5, on links of about 240 ms, with the relay off.
+
+| Time | What happens |
+| --- | --- |
+| 1219.57 s | The leader, n1, loses its link to n4, whose log stays at entry 431. Nodes keep 4 KiB of log here, and no archive. |
+| 1223.70 s | n1 loses power. At 1223.79 s the ten seconds are over, and n4 and n5 each get a write. |
+| 1224.59 s | n5 is elected. A round trip later it begins to send n4 a snapshot at entry 471. |
+| 1225.79 s | n4 installs it. |
+| 1226.66 s | Both writes end as `UNKNOWN`. n4 has the entries after the snapshot 100 ms later, and every later write is served. |
+
+That is no regression either. This is how many of 40 seeds fail when that cut and that fall are staged directly:
+
+| Links | 200 ms | 230 ms | 260 ms |
+| --- | --- | --- | --- |
+| `3f89889` | 23 | 22 | 40 |
+| Level 4 | 26 | 25 | 40 |
+| Either, with an archive of 1 MiB, or the default length of log, or the relay on | 0 | 0 | 0 |
+
+At 230 ms, the seeds that pass commit about 260 ms after the snapshot has ended. The others lose at least 300 ms more there, in both programs. Why was not traced, and a fix could begin with that.
+
 **Fix.** A follower that commits have waited four seconds for, and would wait as long again, is sent a snapshot, if the data is under a quarter of what it lacks (`replica/shortcut.go`). So the wait no longer grows with the time that
 the node was away, but only with the size of the data. That covers a load that writes the same keys again and again. `00c8fe8` had taken away the race detector's page faults, which cured nothing for a real node.
 
