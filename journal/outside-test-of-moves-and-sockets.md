@@ -47,10 +47,10 @@ an ID that ran twice, a short counter and another client's reply. None was plant
 | 4 | After an accepted loss, slots had no owner or two, and later writes became unreachable | [M32](bugs/M32-a-group-forgets-a-move.md); confirmed |
 | 5 | A crowd of scripts got a third of the goodput, and none for seconds | [P20](bugs/P20-a-crowd-of-scripts-stops-a-group.md); confirmed |
 | 6 | An interrupted `restore-groups` refused to run again | [U17](bugs/U17-interrupted-restore-of-groups.md); a run that was killed four times then finished |
-| 7 | A move to a group that had just been removed stayed open | Fixed; not staged again |
-| 8 | After an interrupted `restore-groups`, `doctor` was silent, and `mend-slots` shut the backup out | Fixed; confirmed |
+| 7 | A move to a group that had just been removed stayed open | [U18](bugs/U18-move-to-a-removed-group.md); not staged again |
+| 8 | After an interrupted `restore-groups`, `doctor` was silent, and `mend-slots` shut the backup out | [U19](bugs/U19-mend-shuts-a-backup-out.md); confirmed |
 | 9 | `MOVED` looped for 1.5 s after a move | [U20](bugs/U20-moved-loops-after-a-move.md); confirmed |
-| 10 | The operator's commands had a data race when a node answered late | Fixed; not staged again |
+| 10 | The operator's commands had a data race when a node answered late | [U21](bugs/U21-late-answer-races-discovery.md); not staged again |
 
 Random faults found only the three mildest. The others came from putting two procedures, or a procedure and a limit, together.
 
