@@ -70,6 +70,17 @@ With those limits the last row above is 0 to 6, 0 to 59 and 0 to 380.
 A sender that had sent any copies waited to see what stopping them did, before it cut its rate. Behind a buffer of 500 ms that news took 1.1 s, and the busiest link went uncut for 1.6. It no longer waits once the queue is 250 ms long.
 With five nodes and room for 30% of the load, 6 of 100 cases had a request in doubt before this and the last row above, and 1 after. Before any of this work it was none of 84 in one count, and 2 of 30 in another.
 
+## On real processes, `too-narrow` is no better
+
+Twelve runs of each build, four for each of three seeds, on eight cores each. The later build also has the new shedding in the core. No leader changed.
+
+| | Failed: mean | Range | Runs over the mark of 3% | Longest freeze |
+| --- | --- | --- | --- | --- |
+| `cfbe5c5` | 1.3% | 0 to 3.8% | 1 | 851 ms |
+| After | 1.5% | 0 to 4.1% | 2 | 190 ms |
+
+Three runs cannot tell two builds apart here. The likely reason is that a client whose attempt fails goes to another zone, over the same lines, so the first few failures decide a run.
+
 ## The rarer breaches of promise 5
 
 Cases that show each bug, before this work and at its first landing. K69, K79 and K82 have one named case each or none, and were not counted.

@@ -45,6 +45,9 @@ The finished design against `cfbe5c5`, in the same way. The host was short of pr
 | `too-narrow`, share failed | 0.2%, 2.0%, 0 | 3.6%, 1.6%, 0.03%; see [full-lines.md](full-lines.md) | 0.8%, 0.04%\*, 0 |
 | `collision`; `collision-in-order` | not run | 60, 70, 108; 246, 250, 264 | not run |
 
+After the last change to the links, `wandering-delay` had 207, 270 and 207, `slow-lossy` 181, 182 and 182, and `narrow-lossy` 24, 21 and 18. `lossy-everywhere` had 13.1, 11.0 and 11.9 for 3,130 bytes. That is above the table's 10.3, but the host
+was busier, and no earlier build was run beside it. All these runs, with those of full lines, took about ten core-hours.
+
 ## Why a code earns its place now, and did not before
 
 The [first code](repairs.md) was for short lines, where a resend costs 3 ms and copies are good enough. It was a sliding code with arithmetic of its own. Here a block may last a sixteenth of a round trip, so
