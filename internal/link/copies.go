@@ -143,7 +143,7 @@ func (p *peer) choosePaths(now time.Duration, paths []*path, out *outgoing) (_ [
 	if (out.direct || out.search) && !slices.Contains(paths, r.direct) {
 		paths = append(paths, r.direct)
 	}
-	if out.search {
+	if out.search && !p.swamped(now) {
 		paths = p.addRelays(now, paths, out)
 	}
 	// A silence may hide loss as well as delay, and leaves nothing to plan by.

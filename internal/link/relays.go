@@ -73,7 +73,7 @@ func (p *peer) reroute(now time.Duration) {
 	if r.best != before && before.full(now) && !r.best.wasFull(now) {
 		p.pacer.hasten() // the limit was the old path's
 	}
-	queued := r.best.queue.standing > 0 && r.best.queue.lastRound > 2*copyTarget
+	queued := r.best.queue.standing > 0 && r.best.queue.lastRound > 2*copyTarget && !p.swamped(now)
 	if queued && now-p.searchedAt > p.mesh.config.Beat && slices.ContainsFunc(r.relayed, func(way *path) bool { return p.hasRoom(now, way) }) {
 		p.searchedAt = now
 		p.sendEmptyProbe(now, true)
