@@ -58,8 +58,19 @@ Two loads ran side by side on 16 cores each, or four on 8. **The upper cores wer
 The pipelines are redis-benchmark's, on 64 connections to one node, and its reads find no key. The worst write p99 of `full-rate` fell from 632, 368 and 368 ms to 233, 219 and 290. The lab's `overload`, cut to 24 s, met all its marks in one run.
 The three series took about 10 core-hours.
 
-**Why pipelined reads are slower is not shown.** Locally such a read costs the gateway 3.0 µs and the loop 2.7, as it did with goroutines. So one thread would stop near 300,000 a second, where goroutines spread that work over every core at once.
-A helper starts only after a whole pass. Try starting one when the waiting *results* are many, whatever the number of connections.
+**Why pipelined reads are slower is not shown, and it is not fixed.** We guessed that helpers start too late, or that clients leave the loop too late. Both guesses were wrong:
+[no variant](spikes/earlier-helpers.patch) is outside the noise. These are thousands a second, on 16 cores, at a node that leads one group. The host's own speed moved by a fifth during the series.
+
+| Build | The only group | One of three groups |
+| --- | --- | --- |
+| `3f89889` | 274, 315, 361 | 201, 222, 269 |
+| `302f2ff` | 263, 259, 298 | 243, 238, 285 |
+| A pass ends after 64 calls and results | 294, 268, 277 | 243, 237, 277 |
+| A helper for each 64 results that wait | 253, 267, 257 | 233, 241, 235 |
+| A helper for each 32, and passes of 48 calls | 246, 300, 251 | 235, 292, 230 |
+| Never on the loop | 253, 294, 251 | 245, 266, 237 |
+
+So only a node that leads every key that it is asked for is slower. The first two rows of the last column were sampled by `perf` as they ran.
 
 **What is left** is spread thinly. In a local profile of a hot group, clients' TCP takes 18%, most of it the write, which on loopback also runs the client's half. Waking takes 14%, the log and writing behind 13%, the link and UDP 12%,
 allocation with its collection and page faults 12%, the gateway 11% and applying 9%. With 40 groups a request takes 56 allocations, many of them Raft's for entries of one or two writes. We expect that is why `full-rate` did not move, but did not profile it.
