@@ -3,7 +3,7 @@
 **State:** open.
 
 **How it showed.** On saturated cores the lab's `retry-at-once` changed more leaders than its one kill needs. They come in eights, since a node gives up all the groups that it leads.
-In one run on two cores, `n12` handed over to `n14` for `poor-paths`, and 150 ms later `n14` handed over to `n12` for the same reason.
+[The runs](../leaders-on-saturated-cores.md) gave `poor-paths` as the reason. In one on two cores, `n12` handed over to `n14` for `poor-paths`, and 150 ms later `n14` handed over to `n12` for the same reason.
 
 **Cause.** `checkPaths` in `guard/fitness.go` hands over only to a voter that is `Preferred`, which means that its own paths are sound. But the news that it no longer is must cross the same slow links.
 The leader acts after half a second of trouble, or sooner in a second spell. If the delay has passed that by then, it acts on what the voter said before the trouble began.
