@@ -73,7 +73,7 @@ These runs and those of [crossing clients](crossing-clients.md) took about 7.5 c
 | `retry-at-once` at 40,000 a second, with 15 nodes and the lab on 8 cores: failed | 31, 14, 0.4% | 38, 5.8, 3.6% |
 | Leader changes there, of which 8 are needed | 8, 8, 8 | 32, 8, 16 |
 
-So the gate gains nothing for the lab's clients, which hang up after 500 ms. On 6 cores the lab itself took 2.3 and ran up to 2.5 s late. The extra leader changes were not traced, and three runs
+So the gate gains nothing for the lab's clients, which hang up after 500 ms. On 6 cores the lab itself took 2.3 and ran up to 2.5 s late. The extra leader changes were [traced later](leaders-on-saturated-cores.md), and three runs
 cannot tell them from chance. The time to recover includes the clients' own backlog, of up to 5 s of requests.
 
 ## What is not met
