@@ -105,5 +105,9 @@ func (o *Origin) mayOutwait(r *request) bool {
 	}
 	oneOfFew := r.Write && o.writes.beside(r) <= fewBytes
 	behindLarge := len(r.Body) < largeBytes && o.writes.large > maxGroupWindow
-	return (oneOfFew || behindLarge) && (o.age(r) < Deadline/2 || len(r.open) > 0)
+	longestWait := Deadline / 2
+	if o.node.Now() < o.linesFullUntil && !behindLarge {
+		longestWait /= 2 // over a full line, a commit can take more than the rest
+	}
+	return (oneOfFew || behindLarge) && (o.age(r) < longestWait || len(r.open) > 0)
 }
