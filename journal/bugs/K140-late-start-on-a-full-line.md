@@ -14,7 +14,7 @@ It looked like [L8](L8-deep-buffer-leaves-writes-in-doubt.md), but the release h
 | With a wait of 700 ms | 0 |
 
 **Cause.** An origin that holds few writes tries a shed one again for 1.4 s. Each of four traced writes had waited so for over a second before its last attempts. Its links were near their least rate and lost a third of their packets or more.
-There a write took 1.5 to 1.7 s from its start to its commit, and the deadline is 2.5 s.
+There a write took 1.3 to 1.7 s from its start to its commit, and the deadline is 2.5 s.
 
 **Fix.** While the origin finds a line full, such a write waits for half as long, and is then refused. A small request in a flood of large writes waits as before.
 
