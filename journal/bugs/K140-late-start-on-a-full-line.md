@@ -13,6 +13,8 @@ It looked like [L8](L8-deep-buffer-leaves-writes-in-doubt.md), but the release h
 | The same, with the release's deadline of 2.85 s | 1 |
 | With a wait of 700 ms | 0 |
 
+Of 56 fresh cases (`-first 3013`), 7 fail without the fix, and none with it.
+
 **Cause.** An origin that holds few writes tries a shed one again for 1.4 s. Each of four traced writes had waited so for over a second before its last attempts. Its links were near their least rate and lost a third of their packets or more.
 There a write took 1.3 to 1.7 s from its start to its commit, and the deadline is 2.5 s.
 
