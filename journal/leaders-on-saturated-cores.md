@@ -39,6 +39,23 @@ Through the proxy neither build finished within 75 s, in two runs each. That loo
 
 One handover of `1cc2049` gave times of only 104 to 143 ms. The evidence does not say whether a peer was late, intermittent or lossy, so we could not tell why. It should.
 
-## Not traced
+## Against the release
 
-The one change in `overload` on 6 cores, and why [two saturated cores](idle-nodes.md#is-full-rate-gray-only-saturated) have three times the write p99 of `3f89889`.
+`f99667d`, which has the fix of H32, took turns with `3f89889` on another machine, for about 2.5 core-hours. `overload` was cut to 12 s. The other scenarios had two cores, 2,000 requests a second for 8 s,
+1,250 clients, and nodes at the lowest priority. Every verdict was `ok`.
+
+| | `3f89889` | `f99667d` |
+| --- | --- | --- |
+| `overload` on 6 cores: changes, in six runs | none | none |
+| Failed, % | 46, 52, 55, 54, 60, 61 | 67, 71, 67, 72, 64, 59 |
+| The generator's lateness at p99, s | 0.2 to 0.4 | 1.5 to 4.2 |
+| `full-rate-gray`: changes | 41, 55, 0, 0, 32, 41 | 0, 40, 56, 56, 50, 42 |
+| Failed, % | 19, 4, 0, 0, 6, 9 | 0, 11, 44, 36, 22, 11 |
+| `fleet`, which has no fault: changes | 0, 0, 0 | 0, 0, 8 |
+| Write p99, ms | 1,134, 360, 784 | 392, failed 9%, 4,736 |
+| `fleet` with no proxy: write p99, ms | 401, 233, 456 | 1,787, 802, 352 |
+
+**Both builds lose dozens of leaders when gray links meet saturated cores,** mostly for `poor-paths` in the part of the output that was kept. The newer one fails more requests then.
+Its tail also tends to be longer with no fault and no proxy, so loss and relays are probably not the whole reason for [its longer tail](idle-nodes.md#is-full-rate-gray-only-saturated). **The cause was not found.**
+
+`overload` offers a multiple of each build's own capacity, which we did not record, so its shares of failures do not compare directly. Its one earlier change of leader did not come again.
