@@ -14,6 +14,8 @@ import (
 // markSchedule marks the cases of TestSchedules that draw an open bug. Each bug's file has the trace.
 func markSchedule(t *testing.T, seed int, f *faults) {
 	switch seed {
+	case 2092:
+		f.takeKnown = func(probes *[]*Call) { knownbug.Expect(t, "P7", takeInDoubt(f.Cluster, probes, 8)) }
 	case firstUpgraded + 582:
 		f.takeKnown = func(probes *[]*Call) { knownbug.Expect(t, "P7", takeFirstInDoubt(f.Cluster, probes)) }
 	}
@@ -30,7 +32,10 @@ func markCatalogSchedule(t *testing.T, seed int, f *faults) {
 
 // markSickSchedule does the same for TestSchedulesOfSickHosts.
 func markSickSchedule(t *testing.T, seed int, f *faults) {
-	if seed == 271 {
+	switch seed {
+	case 242:
+		f.takeKnown = func(probes *[]*Call) { knownbug.Expect(t, "L7", takeInDoubt(f.Cluster, probes, 2)) }
+	case 271:
 		f.takeKnownOnceHealed = func(probes *[]*Call) { knownbug.Expect(t, "L2", takeOne(f.Cluster, probes, "-TRYAGAIN overloaded")) }
 	}
 }
@@ -57,6 +62,14 @@ func takeFirstInDoubt(c *Cluster, probes *[]*Call) (symptom error) {
 		symptom = errors.Join(symptom, inDoubt)
 		return inDoubt != nil
 	})
+	return symptom
+}
+
+// takeInDoubt takes out at most so many probes, of any round, that ended in that way.
+func takeInDoubt(c *Cluster, probes *[]*Call, most int) (symptom error) {
+	for range most {
+		symptom = errors.Join(symptom, takeOne(c, probes, "-UNKNOWN the write was sent on"))
+	}
 	return symptom
 }
 

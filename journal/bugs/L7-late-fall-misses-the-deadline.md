@@ -22,6 +22,19 @@ Until it was drawn anew, which is no cure, case 4825 of `TestSchedules` showed i
 That is no regression. With the same change of links staged directly, 19 of 40 seeds leave writes unserved at `3f89889`, and 23 of 40 at level 4.
 The marked test stages only loss, so a fix must also be tried against heartbeats that come late.
 
+In case 242 of `TestSchedulesOfSickHosts`, two such leaders fall in a row. The majority is n1, n4 and n5, with the relay off. Nodes keep no applied log, so a follower that lags at all needs a snapshot.
+
+| Time | What happens |
+| --- | --- |
+| 21.60 s | The majority's links slow to as much as 285 ms. The leader, n2, no longer hears n1 and n5, and loses 60% of what n4 sends. |
+| 21.85 s | The write comes to n1. It reaches n2 through n4, at 22.19 s. |
+| 22.47 s | n2 resigns for poor paths. It hands over to n3, which cannot reach n1 or n4. |
+| 23.87 s | n3 answers the write, and resigns too. The reply goes back through n2, and reaches n4 only at 25.70 s. |
+| 24.22 s | n5 is elected, and has another attempt at the write. It can answer only after snapshots to n1 and n4, at 25.67 s. |
+| 24.71 s | The write ends as `UNKNOWN`, as one more does later. |
+
+With those links and the hosts' pauses staged directly, 2 of 60 seeds leave a write unserved at `3f89889`, and 3 of 60 at level 4. Those seeds were not traced.
+
 **Fix.** None has been tried. [The journal on late falls](../late-falls.md) has the earlier work on the time that a failover takes.
 
 **Cost.** None yet.
