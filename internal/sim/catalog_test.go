@@ -246,7 +246,6 @@ func TestSchedulesWithACatalog(t *testing.T) {
 			o.Nodes = 2*o.Replicas + 2
 		}
 		c, faults, clients := startSchedule(o, theme, trace)
-		markCatalogSchedule(t, seed, faults)
 		playSchedule(c, faults, clients)
 		return c.Err()
 	})

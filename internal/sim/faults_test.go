@@ -35,8 +35,6 @@ type faults struct {
 
 	// takeKnown, if set, takes the symptom of an open bug out of the probes of promise 5.
 	takeKnown func(probes *[]*Call)
-	// takeKnownOnceHealed does the same for the probes that follow the last fault.
-	takeKnownOnceHealed func(probes *[]*Call)
 }
 
 func newFaults(c *Cluster, theme theme) *faults {

@@ -1,16 +1,12 @@
 package sim
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // TestGrayGraphs checks promise 5 where it is hardest. A majority is connected,
@@ -25,30 +21,12 @@ func TestGrayGraphs(t *testing.T) {
 		faults.scramble()
 		c.Run(SettleWithin)
 		probes := watchMajority(c, 0, faults.spared, 8*time.Second)
-		if seed == 6226 {
-			knownbug.Expect(t, "L2", takeShedByAnOutsider(c, &probes, faults))
-		}
 		c.ExpectServed(0, probes)
 		c.HealLinks()
 		c.ExpectRecovery(SettleWithin)
 		clients.Audit()
 		return c.Err()
 	})
-}
-
-// takeShedByAnOutsider takes out of the probes the writes that were shed while the leader was
-// outside the majority. That is the symptom of L2. The other probes are judged as usual.
-func takeShedByAnOutsider(c *Cluster, probes *[]*Call, f *faults) (symptom error) {
-	*probes = slices.DeleteFunc(*probes, func(p *Call) bool {
-		c.RunUntil(AnswerWithin, func() bool { return p.Ended })
-		leader := c.Leader(0)
-		shed := p.Reply == string(core.ReplyBusy) && leader != nil && !f.isSpared(leader)
-		if shed {
-			symptom = errors.Join(symptom, fmt.Errorf("a write at %s at %.3f s was shed under %s", p.Node.Name, p.BeganAt.Seconds(), leader.Name))
-		}
-		return shed
-	})
-	return symptom
 }
 
 // TestLossOnSlowLinksMovesNoLeader is the other side of TestGrayGraphs. These links

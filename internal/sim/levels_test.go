@@ -1,17 +1,14 @@
 package sim
 
 import (
-	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -42,10 +39,6 @@ func TestSchedulesFromOlderLevels(t *testing.T) {
 		o.Level = []level.Level{level.Third, level.Third, level.First, level.Second}[seed%4]
 		c, faults, clients := startSchedule(o, theme, trace)
 		playSchedule(c, faults, clients)
-		if err := c.Err(); seed == 761 && errors.Is(err, ErrMiss) && strings.Contains(err.Error(), "was dated over a minute from") {
-			knownbug.Expect(t, "K102", err)
-			return nil
-		}
 		return c.Err()
 	})
 }

@@ -13,30 +13,15 @@ import (
 
 // markSchedule marks the cases of TestSchedules that draw an open bug. Each bug's file has the trace.
 func markSchedule(t *testing.T, seed int, f *faults) {
-	switch seed {
-	case 2092:
+	if seed == 2092 {
 		f.takeKnown = func(probes *[]*Call) { knownbug.Expect(t, "P7", takeInDoubt(f.Cluster, probes, 8)) }
-	case firstUpgraded + 582:
-		f.takeKnown = func(probes *[]*Call) { knownbug.Expect(t, "P7", takeFirstInDoubt(f.Cluster, probes)) }
-	}
-}
-
-// markCatalogSchedule does the same for TestSchedulesWithACatalog.
-func markCatalogSchedule(t *testing.T, seed int, f *faults) {
-	if seed == 741 {
-		f.takeKnown = func(probes *[]*Call) {
-			knownbug.Expect(t, "K102", takeOne(f.Cluster, probes, "-UNKNOWN the write was dated over a minute"))
-		}
 	}
 }
 
 // markSickSchedule does the same for TestSchedulesOfSickHosts.
 func markSickSchedule(t *testing.T, seed int, f *faults) {
-	switch seed {
-	case 242:
+	if seed == 242 {
 		f.takeKnown = func(probes *[]*Call) { knownbug.Expect(t, "L7", takeInDoubt(f.Cluster, probes, 2)) }
-	case 271:
-		f.takeKnownOnceHealed = func(probes *[]*Call) { knownbug.Expect(t, "L2", takeOne(f.Cluster, probes, "-TRYAGAIN overloaded")) }
 	}
 }
 

@@ -46,6 +46,6 @@ and the returning node in only the second: 10 of 240 writes to the first group f
 **Cost.** None yet.
 
 **Test.** `go test ./internal/core -v -run OutlastALeap` is marked as expected to fail, and shows the bug: 9 of 240 writes fail, on links of 40 ms. It fails as usual if one of those was applied, or if the next write is not served.
-Cases 761 and 741 are marked too, until this is fixed or they are [drawn anew](T3-simulator-passes-by-luck.md).
+Cases 761 and 741 were marked too, until they were [drawn anew](T3-simulator-passes-by-luck.md), which is no cure.
 
 **Review.** There is no fix to review. A model made the trace.

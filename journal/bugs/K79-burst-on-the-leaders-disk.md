@@ -15,7 +15,7 @@ It cured case 993 below, but the staged test still showed the bug, and so did on
 **Test.** `go test ./internal/sim -v -run BurstOnASlowDisk` is marked as expected to fail, and shows the bug. It limits the rate of the leader's disk
 alone, which the random outages do not.
 
-Case 993 of `TestOutages` shows it too, since `25719f9` drew that case anew, and is marked for that one resignation. With that case's load, lines and disks, 2 of 128 fresh draws fail,
+Case 993 of `TestOutages` showed it too, from `25719f9` until that case was drawn anew again. With that case's load, lines and disks, 2 of 128 fresh draws fail,
 against 5 of 128 at `ebed17e`. Of 204 fresh bursts on limited disks and lines with a buffer of 50 ms, none fails at either commit.
 
 **Review.** There is no fix to review.

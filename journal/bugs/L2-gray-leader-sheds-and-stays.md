@@ -12,7 +12,7 @@ takes a leader with lossy or relayed links to them, narrow lines, and 1,000 requ
 left is a direct link that is gray but not down: 5 of 240 simulated gray graphs on narrow lines. Not shedding for a link that shows no queue was
 tried, and cured one case of six. The next thing to try is to send a request through another voter when one link is congested and its line is not.
 
-Case 6226 of `TestGrayGraphs` shows the same without narrow lines, since `9a5352e` drew the cases anew. The leader is outside the majority, and its appends crawl. It sheds two writes for 1.5 s
+Case 6226 of `TestGrayGraphs` showed the same without narrow lines, from `9a5352e` until the cases were drawn anew again. The leader is outside the majority, and its appends crawl. It sheds two writes for 1.5 s
 each, although only 2 to 9 KB wait for its links, because `appendsCongested` also counts all that is uncommitted. Counting only the waiting bytes and other groups' uncommitted ones was tried.
 That case then passed, but case 53 of `TestLinesTooNarrowForTheLoad` left 15 writes in doubt, so it was not kept. The case is marked as expected to fail, for those writes alone.
 

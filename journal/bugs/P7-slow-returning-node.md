@@ -8,7 +8,7 @@ write ended as `UNKNOWN` until then. With the race detector it took about 40 s. 
 **Cause.** A follower acknowledges an entry only once it holds all before it. So a group that needs it waits for the whole backlog, which can take
 longer than the 10 s of promise 5. It is no livelock: the node gains steadily.
 
-Case 1000000582 of `TestSchedules` shows that a small backlog is enough, if the node can begin to take it only late. The majority is n1, n4 and n5, on links of 290 ms, with the relay off.
+Until it was drawn anew, case 1000000582 of `TestSchedules` showed that a small backlog is enough, if the node can begin to take it only late. The majority is n1, n4 and n5, on links of 290 ms, with the relay off.
 
 | Time | What happens |
 | --- | --- |
