@@ -71,6 +71,7 @@ The three series took about 10 core-hours.
 | Never on the loop | 253, 294, 251 | 245, 266, 237 |
 
 So only a node that leads every key that it is asked for is slower. The first two rows of the last column were sampled by `perf` as they ran.
+[The loss is older than the poller](speed-after-the-poller.md#pipelined-reads).
 
 **What is left** is spread thinly. In a local profile of a hot group, clients' TCP takes 18%, most of it the write, which on loopback also runs the client's half. Waking takes 14%, the log and writing behind 13%, the link and UDP 12%,
 allocation with its collection and page faults 12%, the gateway 11% and applying 9%. With 40 groups a request takes 56 allocations, many of them Raft's for entries of one or two writes. We expect that is why `full-rate` did not move, but did not profile it.
