@@ -82,6 +82,26 @@ The test runs alone, which would explain why no other failed. This cause is infe
 
 `model`, `fuzz`, `race_slow_units` and the jobs of mutants have not run since `fb9de24`. Each new mutant was run only by its writer, with narrow tests.
 
+## The runs after the poller and moves of slots
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `.ci/run full`, on 16 cores | `1cc2049` | **Stopped after 11 of its 21 jobs,** to give its cores to newer code. Six failed: one of the simulator's, for L10 and O44, both since fixed; the mutants' four, which [tried none](test-changes.md#mutants-meet-only-each-packages-sample); and `race_operations`. |
+| The gate, on 16 busy cores | `1737e4c` | Two failures: A34, which is fixed, and a form of C6, which now has a marked test. |
+| `simulator` | `8cc468f` | Four cases left writes in doubt. One was K140, which is fixed. Three are marked, for P7 and L7. |
+| `model`, and `TestAbsences` | `774df94`, `994e123` | They passed. |
+| `race_operations`, and `loads` | `78dcea7`, `17875b0` | Both were stopped before their ends, with no failure. `test/clients`, `test/heavy` and `test/stress` had passed. |
+| The gate, in a clean clone on 32 cores | `dae28b2` | It passed in 749 s. |
+| The whole simulator, as five jobs | `944c69f` | It passed in 1,365 s. Other jobs ran beside its last minutes. |
+| `fuzz`, `race_clients`, and the promise check's moves | `944c69f` | They passed. |
+| The mutants | `944c69f` | Stopped for lack of time, with 28 of about 780 caught and none missed. |
+
+In the first `race_operations`, the leader of `TestANodeThatWasAwayIsSeenToCatchUpFromTheArchive` listed no followers, so it had probably lost the lead. The test panicked, and ended the job. **That is not traced.**
+The test now prints the history in that case, and passed in the second run.
+
+Not run as jobs on the newer code: `units`, `slow_units`, `race_slow_units`, `race_promises` and the whole of `promises`. The mutants have had no whole run since `fb9de24`.
+`simulator -run ^Test[A-L]` takes 1,564 s of its 1,800 on eight cores.
+
 ## What can still fail the gate
 
 - A limit on time that is missed during a measured stall is `STARVED`, which fails with `HOLDFAST_FULL=1`, and so in the gate.
