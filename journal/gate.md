@@ -89,7 +89,7 @@ The test runs alone, which would explain why no other failed. This cause is infe
 | `.ci/run full`, on 16 cores | `1cc2049` | **Stopped after 11 of its 21 jobs,** to give its cores to newer code. Six failed: one of the simulator's, for L10 and O44, both since fixed; the mutants' four, which [tried none](test-changes.md#mutants-meet-only-each-packages-sample); and `race_operations`. |
 | The gate, on 16 busy cores | `1737e4c` | Two failures: A34, which is fixed, and a form of C6, which now has a marked test. |
 | `simulator` | `8cc468f` | Four cases left writes in doubt. One was K140, which is fixed. Three are marked, for P7 and L7. |
-| `model`, and `TestAbsences` | `774df94`, `994e123` | They passed. |
+| `model`, and `TestAbsences` | `774df94`, `8ac6142` | They passed. |
 | `race_operations`, and `loads` | `78dcea7`, `17875b0` | Both were stopped before their ends, with no failure. `test/clients`, `test/heavy` and `test/stress` had passed. |
 | The gate, in a clean clone on 32 cores | `dae28b2` | It passed in 749 s. |
 | The whole simulator, as five jobs | `944c69f` | It passed in 1,365 s. Other jobs ran beside its last minutes. |
