@@ -96,7 +96,7 @@ The test runs alone, which would explain why no other failed. This cause is infe
 | `fuzz`, `race_clients`, and the promise check's moves | `944c69f` | They passed. |
 | The mutants | `944c69f` | Stopped for lack of time, with 28 of about 780 caught and none missed. |
 
-In the first `race_operations`, the leader of `TestANodeThatWasAwayIsSeenToCatchUpFromTheArchive` listed no followers, so it had probably lost the lead. The test panicked, and ended the job. **That is not traced.**
+In the first `race_operations`, the leader of `TestANodeThatWasAwayIsSeenToCatchUpFromTheArchive` listed no followers, so it had probably lost the lead. The test panicked, and ended the job. **That is not traced** ([T13](bugs/T13-leader-lists-no-followers.md)).
 The test now prints the history in that case, and passed in the second run.
 
 Not run as jobs on the newer code: `units`, `slow_units`, `race_slow_units`, `race_promises` and the whole of `promises`. The mutants have had no whole run since `fb9de24`.
