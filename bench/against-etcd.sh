@@ -3,8 +3,9 @@
 # this machine. Every run has fresh data, syncs its writes, and has its answers checked.
 # etcd is spared request IDs, which Holdfast's writes all carry.
 #
-#   [RUNS=3] [IN_FLIGHT=512] [BASELINE=BINARY] bench/against-etcd.sh [WORKLOAD.json...]
+#   [RUNS=3] [IN_FLIGHT="512 1536"] [BASELINE=BINARY] bench/against-etcd.sh [WORKLOAD.json...]
 #
+# Each number of requests in flight gets its own rows. On 32 cores, 512 saturates neither system.
 # BASELINE names an earlier build of Holdfast, which then takes a turn too.
 # It needs Linux and Go, and no root. Leave the machine otherwise idle, and point TMPDIR
 # at a real disk if /tmp is in memory. Reports are kept in results/against-etcd.
@@ -18,15 +19,23 @@ go -C "$root/bench/referee" build -o "$bin/" ./cmd/referee ./cmd/etcdnode
 mkdir -p "$out"
 : >"$out/summary"
 
-for workload; do
+# take_turns WORKLOAD IN_FLIGHT
+take_turns() {
+  local workload=$1 in_flight=$2
   for run in $(seq "${RUNS:-3}"); do
     for system in holdfast ${BASELINE:+baseline} etcd; do
       server=(--system "$system")
       [[ $system != baseline ]] || server=(--bin "$BASELINE")
-      "$bin/referee" "${server[@]}" --direct --closed "${IN_FLIGHT:-512}" --etcd-once=false --seed "$run" \
-        --out "$out/$(basename "$workload" .json).$system.$run.json" "$workload" |
-        sed "s/ system=holdfast/ system=$system/" | tee -a "$out/summary" >&2
+      "$bin/referee" "${server[@]}" --direct --closed "$in_flight" --etcd-once=false --seed "$run" \
+        --out "$out/$(basename "$workload" .json).$in_flight.$system.$run.json" "$workload" |
+        sed "s/ system=holdfast/ system=$system/; s/ workload=[^ ]*/&@$in_flight/" | tee -a "$out/summary" >&2
     done
+  done
+}
+
+for workload; do
+  for in_flight in ${IN_FLIGHT:-512 1536}; do
+    take_turns "$workload" "$in_flight"
   done
 done
 

@@ -1,7 +1,7 @@
 # The baseline
 
 The first whole Holdfast is commit `22d91b2`, which tables call `baseline`. Later versions are measured against it
-in [../docs/results.md](../docs/results.md). Do not run it for anything else: it has the bugs listed in
+in [the results before 0.4.0](results-before-0.4.0/README.md). Do not run it for anything else: it has the bugs listed in
 [bugs.md](bugs.md).
 
 The referee on a quiet 32-core virtual machine (AMD EPYC), three runs each. The four one-group

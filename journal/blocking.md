@@ -19,8 +19,8 @@ Every reply comes from an ordinary read or write, so safety needs no new argumen
 
 - A shared look serves only clients that joined before it began. Otherwise a client could get a state from before its command.
 - A timeout's null is true of the last look or pop that found nothing, which lies within the command. A command whose first look fails gets that refusal, and never a null.
-- A command under `ONCE` begins with a pop, because only the log knows whether its ID has had an element. A pop that finds nothing leaves no record.
-  That went wrong twice: [A20](bugs/A20-retry-shares-an-empty-pop.md) and [A21](bugs/A21-retry-waits-beside-its-element.md).
+- A command under `ONCE` begins with a pop, because only the log knows whether its ID has had an element. A pop that finds nothing leaves that ID unused.
+  That went wrong three times: [A20](bugs/A20-retry-shares-an-empty-pop.md), [A21](bugs/A21-retry-waits-beside-its-element.md) and [P30](bugs/P30-empty-pop-in-a-failover.md).
 
 ## Options
 

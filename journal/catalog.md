@@ -37,7 +37,7 @@ Details that matter:
 - An empty replica still hears every node before it counts. It has no data to tell it the level.
 
 **Where it is weaker than `3f89889`.** Only with old cluster files, in a case that K9 already half covers. Suppose that the files of the five old voters list n6 and lack n7, that both have since joined, and that both are down.
-The five then look exactly like a cluster of six with one dead machine. `3f89889` waits for n6, and rule 4 elects a leader. No design can recover the one and wait in the other.
+The five then look exactly like a cluster of six with one dead machine. `3f89889` waits for n6, and rule 4 elects a leader. No design can recover the one and wait in the other, [nor keep a group out of that state](one-silent-spare.md).
 There is also one gap that no test stages. A node of `3f89889` that missed `finalize` stops when it applies the raise. If it were elected first, it might propose one removal by its own rule in the moment before that.
 
 ## The catalog
@@ -147,8 +147,35 @@ Only making a removal wait for four of the five would close it, and then two dea
 | Gossip chose any node, and sessions are never freed. | Beyond 32 nodes it chooses among about 2 log N contacts (`core/news.go`). |
 | A leader sent each change of members to every node. | It goes through the contacts. That is more messages, and no new session. |
 | A dead node costs N/3 messages every 3 s, from each leader of its groups. | They leave [in stages](idle-nodes.md). |
-| A differing digest is answered with every changed list. | Unchanged. |
-| The slot map is G × N/3, each node looks up every name, and a join is sent to every node and renews every session. | Not changed here. |
+| A differing digest is answered with every changed list. | Unchanged, since it costs little. See below. |
+| Each node looks up every name, and a join renews every session. | [Neither does now](joining.md). A join is still sent to every node. |
+| The slot map is G × N/3. | It is G + N, for hot groups and for groups with no voter in the zone too. |
+| Every tick visits all sessions, to count the nodes. | It does so only while some peer is refused. |
+| The first placement, which each node computes as it starts, moved the whole ring for each voter. | It moves the few nodes that were passed over. |
+| `operate.Run` surveys N nodes in each round. | Unchanged. `replace`, `add` and `drain` take rounds by one node's groups. `balance` may take a round for every eight groups, so it is G × N on the operator's machine. |
+| `DBSIZE`, `SCAN` and a backup visit G groups. | Unchanged, since they must. |
+
+What is still square in the cluster's total is news that every node must have: each death is told to a third of the nodes every 3 s until it is healed, and each join to all. That is linear for each event, and the events grow with N.
+Whoever tells it keeps a session with each, at 12 kB apiece. A census also asks every node if the catalog has not answered in two seconds.
+
+| On two cores, three runs of each in turn, in ms | 250 nodes | 1,000 | 4,000 |
+| --- | --: | --: | --: |
+| Slot map in twenty zones, with two groups for each node, before | 1.7 to 1.8 | 10.5 to 11.0 | 74 to 104 |
+| After | 1.2 to 1.5 | 5.4 to 6.4 | 21 to 24 |
+| First placement in three zones, before | 1.5 to 1.6 | 13.7 to 14.6 | 197 to 207 |
+| After | 0.7 to 1.1 | 4.2 to 4.7 | 29 to 47 |
+
+The machine was busy, and the benchmarks are `BenchmarkSlotMap` and `BenchmarkFirstPlacement`. In three zones, where every group has a voter in each, the slot map was linear already, and still takes 8 ms at 1,000 nodes.
+Both results are as before: a test pins a checksum of the slot maps, and 2,000 random layouts gave the same placements.
+
+The digests were measured in the simulator at their worst. Every group changed its members at once, with announcements taken out, so that gossip alone had to spread the lists.
+
+| Nodes and groups | Largest answer | Most that a node sends, on average over 5 s | All agree within |
+| --- | --: | --: | --: |
+| 250 and 500 | 9.9 kB | 1.7 kB/s | 55 s |
+| 1,000 and 2,000 | 44 kB | 8.5 kB/s | 70 s |
+
+So the cluster's total does grow with the square, but only while directories differ: once they agreed, no list was sent. No leader changed. A digest for each range of groups would need a new message, and would save a node a few kB/s for a minute, so it was not built.
 
 ## What remains
 

@@ -35,7 +35,7 @@ The referee's `recovery` scenarios, at `7f6c00b`, on eight-core machines, with s
 | `storm` | under 0.01% | 4.8 to 5.1 s, with 90 leader changes | met; `a71f69c` froze for 34 s, with 1,478 |
 | `crossing-clients` | 16 to 22% | 10 to 12 s, with no leader change | **missed**; `a71f69c` failed 23 to 47%, with 16 to 172 |
 
-The lab's `slow-disks` went from 7,935 failed requests to none. [Sixty machines](../docs/real-machines.md#two-zones-down-in-turn) caught up in 1.0 to 1.3 times the ideal.
+The lab's `slow-disks` went from 7,935 failed requests to none. [Sixty machines](results-before-0.4.0/real-machines.md#two-zones-down-in-turn) caught up in 1.0 to 1.3 times the ideal.
 
 What it costs elsewhere, against `a71f69c`:
 

@@ -72,8 +72,10 @@ Every history was linearizable. **Each figure is from one run.** The old program
 - Four experiments at 5.4 GB, side by side, did not finish in 300 s. Storing the stock alone takes 146 s. Nothing here is extrapolated to 2 TB, and the cost to data that fits in memory was not timed.
 - The measurements took about 7 core-hours.
 
+Later figures are in [two sizes](two-sizes.md).
+
 ## What is left
 
-- [S11](bugs/S11-deleted-fields-hold-a-group.md) is as it was. A read's scan could give up after some thousands of deleted keys, note the gap so far, and go round the queue again.
-- A hot read still waits behind a committed write whose fetch has not ended. It could overtake entries that do not touch its keys.
-- A read that blocks holds one of Go's processors until the runtime takes it back. One node on two cores served 10,100 a second with `GOMAXPROCS=32`, against 8,600 and 9,300.
+- [S11](bugs/S11-deleted-fields-hold-a-group.md) has since been fixed for reads.
+- A hot read still waits behind a committed write whose fetch has not ended. For writes of many keys, see [cold writes](cold-writes.md).
+- A read that blocks holds one of Go's processors until the runtime takes it back. One node on two cores served 10,100 a second with `GOMAXPROCS=32`, against 8,600 and 9,300. On Linux it now [gives that up](blocking-reads.md).

@@ -140,3 +140,41 @@ It does not try `XADD *`, trimming with `~` that removes anything, `OBJECT` or `
 
 `XINFO`, `XSETID` and `SORT`; `WITHSCORE` for `ZRANK`, from Redis 7.2. A stream's header already keeps the highest deleted and trimmed IDs, for a reader that wants to know of a gap.
 Writes [reuse their pages' arrays](dispatch.md); reads still allocate theirs.
+
+## Figures that the manual used to carry
+
+These figures are of `c49f07b`. `holdfast-lab run big-city` times the [dispatch example](../examples/README.md#find-claim-and-tell-the-nearest-driver)'s claim among 100,000 drivers
+who have each moved 100 times, at 200 claims and 1,000 moves a second. Five nodes shared 32 idle cores, with 2 ms round trips between zones. This is one run, of 2,000 claims a row.
+
+| Links between nodes | Median | p99 |
+| --- | --- | --- |
+| Healthy | 6.6 ms | 10.0 ms |
+| 30% loss from the leader's zone to another | 7.5 ms | 9.9 ms |
+| 30% loss on all | 8.3 ms | 12.9 ms |
+
+`REQUESTS=5000 bench/collections.sh` gives thousands of requests a second from 50 clients, with 100 and with 100,000 elements. Redis 7.0 had `appendfsync always`, a Unix socket and no replica.
+**All five nodes and the client shared two cores of a busy machine,** as did Redis in its turn, so read only the larger ratios. Each cell has two short runs.
+
+| Command | Holdfast, 100 | Redis, 100 | Holdfast, 100,000 | Redis, 100,000 |
+| --- | --- | --- | --- | --- |
+| `SET` | 16.0, 11.3 | 45.0, 21.7 | 11.9, 14.4 | 18.4, 26.6 |
+| `GET` | 33.3, 23.4 | 125.0, 86.2 | 27.6, 27.3 | 74.6, 72.5 |
+| `HSET` | 13.7, 11.0 | 40.6, 26.3 | 11.2, 12.3 | 20.7, 20.7 |
+| `HGET` | 34.7, 29.1 | 128.2, 89.3 | 27.6, 32.5 | 100.0, 125.0 |
+| `ZADD` | 8.5, 8.0 | 40.3, 21.6 | 5.5, 5.3 | 16.4, 18.3 |
+| `ZADD`, pipelines of 16 | 23.4, 15.1 | 125.2, 178.9 | 16.1, 11.1 | 39.4, 91.1 |
+| `ZSCORE` | 20.1, 22.9 | 76.9, 89.3 | 25.4, 23.8 | 79.4, 74.6 |
+| `ZRANK` | 22.6, 25.6 | 92.6, 94.3 | 18.1, 16.5 | 83.3, 63.3 |
+| `ZRANGE` of ten | 21.2, 24.5 | 87.7, 76.9 | 16.2, 16.6 | 60.2, 50.5 |
+| `GEOADD` | 7.8, 7.9 | 29.2, 13.0 | 5.1, 5.8 | 14.2, 24.4 |
+| `GEOSEARCH`, nearest within 1 km | 16.1, 18.9 | 45.5, 39.4 | 10.1, 12.0 | 22.4, 23.3 |
+| `GEOSEARCH`, nearest within 10 km | 13.9, 16.1 | 40.0, 35.7 | 8.9, 10.0 | 0.3, 0.4 |
+| `SADD` | 10.2, 10.7 | 92.6, 70.4 | 7.4, 7.7 | 21.1, 21.6 |
+| `SISMEMBER` | 24.2, 23.6 | 125.0, 98.0 | 19.2, 20.2 | 76.9, 90.9 |
+| `RPOPLPUSH` | 10.2, 8.5 | 35.7, 27.5 | 7.3, 9.3 | 17.7, 17.4 |
+| `BRPOPLPUSH` that need not wait | 7.0, 6.7 | 38.2, 23.7 | 6.1, 5.2 | 19.9, 17.4 |
+| `LRANGE` of ten | 21.4, 23.6 | 66.7, 92.6 | 19.4, 18.7 | 90.9, 65.8 |
+| `XADD` with `MAXLEN` | 8.1, 8.8 | 24.8, 19.8 | 5.8, 5.0 | 13.2, 15.2 |
+| `XREVRANGE` of ten | 19.9, 24.4 | 43.5, 61.0 | 15.6, 16.7 | 57.5, 44.2 |
+| `EVAL` of one `ZINCRBY` | 5.6, 6.8 | 26.0, 20.6 | 5.3, 5.6 | 12.3, 16.0 |
+| `PUBLISH` to nobody | 34.5, 26.0 | 111.1, 84.7 | 15.3, 27.2 | 41.3, 64.9 |

@@ -97,6 +97,6 @@ and [the simulator](simulator.md) has the rate for promise 5.
 
 - **It is one signal, but not few constants.** The rule has three thresholds. Telling a queue from a route, jitter or a busy host takes
   some thirty more, and they were tuned on the scenarios that judge them.
-- Fifteen nodes with little room do worse than plain resends, as above, and so did [60 machines](../docs/real-machines.md#narrow-lines-on-60-machines).
+- Fifteen nodes with little room do worse than plain resends, as above, and so did [60 machines](results-before-0.4.0/real-machines.md#narrow-lines-on-60-machines).
 - Traffic that has left for a relay stays there for some seconds after the fault, at a cost of one more hop.
 - Collision, with jitter of 124 ms each way, took 67 to 110 ms, against 65 before. Jitter is not taken for a queue, so its copies stay.

@@ -44,10 +44,12 @@ At full scale, on seven cores of a quiet machine, with three seeds:
 
 ## When to rest
 
+[A later rule](too-narrow.md#the-design) has replaced this one, and needs no burst.
+
 That last build rested for 1 to 5 s after any full line. It failed 18 of 85 cases of `TestOutages`: the backlog after a pause fills a line for a moment, and the followers then
 caught up seconds late. Resting also cost an eighth of the writes under a load that never fits, where nothing that is put off can be made up.
 
-So followers [rest only in a burst](../internal/replica/rest.go): while the node's leaders write half as much again as they did a few seconds before, and for at most 10 s.
+So followers rested only in a burst: while the node's leaders write half as much again as they did a few seconds before, and for at most 10 s.
 A load that starts from nothing is no burst.
 
 With that, and with the link's [later changes](slow-lines.md), three seeds on six cores failed 0, 0.12 and 0.04%. The longest freeze was 3.6 s, and no leader changed.

@@ -25,7 +25,7 @@ BullMQ runs through the same three kills as asynq, on ioredis's cluster client. 
 
 ## Claims in a large city
 
-The aim was a p99 of 15 ms, healthy and under 30% loss. [docs/collections.md](../docs/collections.md#speed) has the one run after 100 moves of each driver, which met it. Those ten million moves took 130 s, in batches of 200.
+The aim was a p99 of 15 ms, healthy and under 30% loss. [collections.md](collections.md#figures-that-the-manual-used-to-carry) has the one run after 100 moves of each driver, which met it. Those ten million moves took 130 s, in batches of 200.
 Each goes to a new random place, most often near the centre. Claims are timed from when they were due, and go to any of the five nodes. Clients' own links lose nothing.
 Five more runs, of half the length, followed only one move of each driver. Ageing shows no cost. Every offer was right in all six, and no leader changed.
 

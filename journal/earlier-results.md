@@ -182,7 +182,7 @@ with only writes, which missed the aim of 2.5.
 | | only writes | Holdfast | 116,535 (115,683-121,991) | 109 (109-114) | 11.5 (11.2-12.0) |
 | | | etcd 3.7 | 49,005 (47,505-49,700) | 363 (360-378) | 26.6 (26.6-27.3) |
 
-**[Narrow lines on 60 machines](../docs/real-machines.md#narrow-lines-on-60-machines),** with builds between `fe333b2` and `ea20cd5`. Figures are the worst group and
+**[Narrow lines on 60 machines](results-before-0.4.0/real-machines.md#narrow-lines-on-60-machines),** with builds between `fe333b2` and `ea20cd5`. Figures are the worst group and
 zone's write p99 in ms, as the range over the twelve load machines.
 
 | Condition | `94cc91b` | With the [congestion controller](../docs/congestion.md) | The same without copies |

@@ -43,6 +43,7 @@ Each read that is passed on sends the next 256 straight to the leader, for a sec
 **That was wrong under overload, and the simulator could not show it,** since it has no processor time. In the first real run at 200,000 a second, followers served 18,000 reads a second of 158,000. A leader that is
 overloaded sends its appends late, so its followers gave it their reads, which kept it overloaded. Now a follower with over 5,000 reads a second times the leader's answers. While those take 10 ms more than
 two round trips, it ignores the state of the links, waits twice as long as the leader takes, and sends the next reads away only if its log is behind.
+From 15,000 reads a second it [does so without timing the leader](surges.md).
 
 ## In the simulator
 

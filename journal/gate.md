@@ -102,6 +102,17 @@ The test now prints the history in that case, and passed in the second run.
 Not run as jobs on the newer code: `units`, `slow_units`, `race_slow_units`, `race_promises` and the whole of `promises`. The mutants have had no whole run since `fb9de24`.
 `simulator -run ^Test[A-L]` takes 1,564 s of its 1,800 on eight cores.
 
+## The gate on shared cores
+
+A gate on `7f1ec8e` shared its cores with other work, at a load average of about 90. Two schedules of the promise check failed as `STARVED`, and it was stopped.
+
+- In `moves-single-relay`, two answers were late, by 21 ms at most, beside stalls of up to 371 ms.
+- In `leases-single-relay`, n2 resigned from a bare majority, having had no support from n3 for 420 ms. Their link took 250 ms one way and up to 250 ms the other, which leaves 50 ms to spare.
+  In the 450 ms before that, the checker, which carries every packet, stood still for 77, 110 and 122 ms, and n3 waited 116 ms for a processor. That is enough to explain it, though no packet was traced.
+  The stall that the message names, three seconds earlier, is only the first that was long enough.
+
+The gate needs cores of its own.
+
 ## What can still fail the gate
 
 - A limit on time that is missed during a measured stall is `STARVED`, which fails with `HOLDFAST_FULL=1`, and so in the gate.

@@ -1,5 +1,7 @@
 # Importing from Redis and Valkey
 
+This is the first version. [A review](import-reviewed.md) then changed its handling of files, large values and restarts, and has newer timings.
+
 ## The problem
 
 A new user could not bring data: `redis-cli --cluster import`, `REPLICAOF` and RDB files all failed, and a hand-written copier needed the writers stopped.

@@ -53,9 +53,8 @@ Safety does not rest on either: the second is an empty replica, and holders alre
 | --- | --- |
 | From the first peer that has one | A stray captures it, now for good. A spare left over from an earlier cluster could split a new one at its birth. |
 | From the leader of its own group | In cells of five, most leaders share no group with the catalog. |
-| From its own replica of the catalog, or from a voter of the catalog that has a leader | **Chosen.** For its first second it ignores peers that have an ID, so that the voters answer first. |
-
-An emptied node whose peers have all joined since its file was written cannot find the catalog. So after that second it takes the ID with the register from any peer that has one.
+| From its own replica of the catalog, or from a voter of the catalog that has a leader, and after a second from any peer | It was chosen first. A lone stray could still capture a node whose own cluster was silent. |
+| Only on evidence that a minority cannot give | **Chosen.** [which-cluster.md](which-cluster.md) has the rule. |
 
 ## Figures
 
@@ -68,8 +67,8 @@ The floor is the 1.5 s that a node is given to answer. `doctor`'s looks are now 
 
 - A node that moves needs the catalog to have a leader. If the catalog needs that very node, give all the nodes a cluster file with its new address.
 - A node with no file takes its settings from the file that was last edited *under a running node*. An edit made while every node with a file is off does not reach it.
-- An emptied node whose cluster file names no node that still runs needs `--seed`, since it knows none of the names that call it. The simulator found that, with clusters of one founder.
+- An emptied node whose cluster file names no node that still runs needs `--seed`, since it knows none of the names that call it ([U10](bugs/U10-wiped-founder-needs-a-seed.md)). The simulator found that, with clusters of one founder.
 - `retired = true` in a file does not reach nodes that have none. `holdfast forget` does.
-- No file need list the joined nodes. So if *all* the founders were replaced and are then given to `init` by mistake, they found a second, empty cluster. It has another ID, and the first is unharmed, but it serves the clients that reach it.
+- No file need list the joined nodes. So if *all* the founders were replaced and are then given to `init` by mistake, they found a second, empty cluster, unless [a joined node calls them](bugs/C1b-former-founders-given-to-init.md). It has another ID, and the first is unharmed, but it serves the clients that reach it.
 - The seed announces each revision to all N nodes, as a leader does a change of members.
 - The catalog keeps every revision, about 200 bytes each after the first.

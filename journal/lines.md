@@ -28,7 +28,7 @@ It has no fair queueing, no active queue management, and no policer that drops w
 
 ## The sweep
 
-[docs/narrow-lines.md](../docs/narrow-lines.md) has the method and the results: 77 of 120 points were worse than
+[narrow-lines.md](results-before-0.4.0/narrow-lines.md) has the method and the results: 77 of 120 points were worse than
 plain resends in the simulator before, and 8 after. On real processes 13 are worse, and some are still storms.
 
 - **The control is an edit to the source,** not a setting, so that nothing that ships can turn the defence off. It

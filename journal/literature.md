@@ -35,7 +35,7 @@ leader watches its entries, and not only its heartbeats.
 
 **A minority can still depose a leader.** A node stranded at a higher term did so in 200 staged runs of
 200, though never by chance in 4,000 graphs. The prototype's leader re-elected itself, for a gap of 9 ms.
-The build [rewinds the stranded node](../docs/design.md#where-the-build-left-the-first-design) instead.
+The build [rewinds the stranded node](structure.md#where-the-build-left-the-first-design) instead.
 
 **Slow is not dead.** A jump to a 580 ms round trip deposed stock in 48 runs of 50, and it then could not
 elect anyone. Tying step-down to the lease needs a promise of 750 ms to survive that, and a crash then

@@ -77,5 +77,5 @@ when many cores miss the cache at once.
 
 The backlog of 128 MiB, and the 256 MiB of log kept during a snapshot, are for each group. A node with several groups
 that all lag at once can pass 1 GB. With three groups we saw 773 MB, but the slow node led one of them, which paced the
-load. Nothing yet slows a leader for a slow follower. The 17 GB fill [on real machines](../docs/real-machines.md#a-replica-of-real-size)
+load. Nothing yet slows a leader for a slow follower. The 17 GB fill [on real machines](results-before-0.4.0/real-machines.md#a-replica-of-real-size)
 now peaks at 0.95 GB.

@@ -98,3 +98,35 @@ A wrong guess cost some time. The first collapses that we saw were the lab's own
 
 We counted the named numeric constants of `core` and of `gateway` with its subpackages, leaving out enumerations and tests. The plan had counted 134, at `a71f69c`. When this work began there were 177.
 The files of this design had 55 of those, and now have 39. Features that landed beside it brought the whole to 189, so the aim of fewer than 134 is missed by far.
+
+### A second count
+
+A new count, by a program that also takes in constants inside functions, finds 193 where the paragraph above has 189. It finds 104 at `a71f69c`, or 132 with enumerations, so the plan's 134 probably included those.
+On 2027-01-09 it found 197, and 200 an hour later. This is the 197, which a model sorted by purpose:
+
+| Purpose | Constants |
+| --- | --- |
+| Limits and timings of overload, in the core | 36 |
+| The same in the gateway, most of them for memory and stalled clients | 30 |
+| Features: sick nodes, hot groups and follower reads; the catalog, moves and disputes; blocking and messages; further commands; cold keys | 23 + 18 + 15 + 11 + 4 = 71 |
+| Guarding the port against strangers | 18 |
+| Sizes of buffers and steps, the poller, sweeps, gossip, and marker values | 42 |
+
+**Fewer than 134 would take deleting 64 of the 66 that concern overload.** The aim is missed, and this design cannot reach it.
+
+### What is left in the core beside the four
+
+We looked for rules that the four mechanisms had made needless. Two went. The rows marked "read" were judged from the code and the journal, and were not turned off.
+
+| Rule | What it protects | Outcome |
+| --- | --- | --- |
+| At most 64 costly writes share a permit | Logging writes in vain | **Deleted.** An entry's 16 KiB bounds that. In `TestACrowdOfCostlyWrites…` 400 writes took 732 ms with it and 496 without, in as many entries |
+| Recognising a burst, and its longest rest (in `replica`) | Catching up after an outage | **Deleted**; see [too-narrow.md](too-narrow.md) |
+| Tiny replies pass a link's queue | Writes whose reply stands behind those of reads | Kept. Without it 33 cases of narrow lines were no worse. But at a node outside the group, under a flood of 8 KB replies, writes ended in doubt on 2 of 6 seeds, and on none with it. No test pins that |
+| A write of over 256 bytes that has arrived is not hedged | Lines, beside a slow disk | Kept (read). The budget of hedges counts requests and not bytes. The script `write_joined` pins it |
+| The window's range, its three shares, and its bytes in a turn | Heartbeats and small writes | Kept (read); [each was measured](long-turns.md) |
+| Permits for each node, their lapse, and the memory of costly reads | Small requests, with 120 groups | Kept (read); [measured](work-bounds.md#wrong-guesses) |
+| The backlog of costly replies | A link's memory, since only small messages make it count as congested | Kept (read) |
+| Replies to recent large writes | Lines, against retries | Kept (read). In a collapse they gave up to two thirds of the answers |
+| Bounds on the slow queue, on copies of a write, and on unconfirmed answers | The loop and memory | Kept (read) |
+| New connections are slowed (in the gateway) | Lines, against clients of other zones | Kept. Without it one run of `too-narrow` failed 16% |

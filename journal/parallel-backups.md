@@ -60,7 +60,7 @@ beside a parallel backup was not measured; each node's pacing is unchanged.
 ## Limits
 
 - All data still passes through one machine. 2 TB in 15 minutes is 2.2 GB/s, or 18 Gbit/s, for its line and its disks. **That aim has not been shown.**
-- Each file is read again after it is saved. Files larger than the page cache cost the disk a read for every write.
+- Each file was read again after it was saved, which cost the disk a read for every write. It is now [checked as it arrives](real-size.md#backups).
 - An election costs a group all that it had sent.
 - The salvage of a copy, and the rebuild of a node, are as they were.
 - Locks were tested on a local disk only. `--rate` was timed by hand: 12 MB at `--rate 2` took 5.75 s.

@@ -154,7 +154,7 @@ with the new schedules `repeats` and `absence` (promises 21 and 22) and a part o
 
 ## Runs of the independent check between `f3c4fdb` and `d83d34c`
 
-Rows are those of [the list of promises](../docs/promises.md#the-list), and that page has the first run and the latest ones.
+Rows are those of [the list of promises](frozen-promises.md#the-list), and that page has the first run and the latest ones.
 
 | Program | Seed | Held | Broken | Undecided | Lost writes and wrong answers |
 | --- | --- | --- | --- | --- | --- |

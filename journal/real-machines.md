@@ -1,6 +1,6 @@
 # Real machines
 
-The results are in [docs/real-machines.md](../docs/real-machines.md). This is what went wrong on the
+The results are in [real-machines.md](results-before-0.4.0/real-machines.md). This is what went wrong on the
 way, and what it taught.
 
 ## A power cut that proves something

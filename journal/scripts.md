@@ -80,6 +80,6 @@ close to where a pipeline starts to be refused. `clean` of all 1,035 in one scri
 - **An error undoes the script,** even one that it returns. Clients here are promised that an error means "not applied".
 - **A script's scope is its slot.** Refusing keys that are not declared would break BullMQ and asynq. The scope is encoded as a count of no keys written in two bytes, which level 3 reads as the whole group. So no node needs to know a group's level to send it.
   A flag that enforces declared keys, and so spares the slot's reads their wait, was not built.
-- **Only a client's ID is left unused** by an unrecorded reply. An internal ID is used up, or a hedged copy of the `EVALSHA` could run after the client had been told `NOSCRIPT`. For the same reason the origin says `UNKNOWN` if another attempt is open.
+- **Only a client's ID is left unused** by an unrecorded reply. An internal ID is used up. The origin used to say `UNKNOWN` if another attempt was open, which [was needless](bugs/P30-empty-pop-in-a-failover.md).
 - **Rights are not in the log.** The node turns the script of a user who may not write into `EVAL_RO`, and no script may call what needs any other right.
 - **Nothing calls `Machine.SetOwnership` yet.** It and the outcome `wrongGroup` are there for moving slots. The origin's retry after that outcome has no test.

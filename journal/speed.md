@@ -1,6 +1,6 @@
 # Following the bottleneck
 
-The final figures are in [../docs/results.md](../docs/results.md). This is how we got there. All runs
+The final figures are in [the results before 0.4.0](results-before-0.4.0/README.md). This is how we got there. All runs
 had syncs, encryption and request IDs on, and checked their answers. Tables marked *survey* have one
 run a row, on a 32-core virtual machine that ran nothing else, though its host was sometimes busy.
 

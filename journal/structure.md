@@ -47,3 +47,13 @@ A reader who knew Raft and Redis, and had only the tour and the glossary, follow
 
 - A `group` holds a pointer to its `Core`, and through it can reach any part. The parts that it uses are few, but only a reader enforces that.
 - A `Replica`'s parts share one `state`, because each must be able to step the same Raft node.
+
+## Where the build left the first design
+
+| First design | As built | Why |
+| --- | --- | --- |
+| Package `node` wires groups to links and storage, and routes requests. | A pure package, `core`, makes all of a node's decisions. `node` only gives it sockets, disks and clocks. | Forwarding is where other Raft stores went wrong, so the simulator must run it too. |
+| The leader learns of a commit, applies, and replies to the origin. | **Early commit.** Replicas also tell the origin when they have synced an entry. It counts the majority, applies, and answers. | It saves two of a forwarded write's four hops. The price: a leader holds a read until its own pending writes to the same keys have committed, and a script counts as using every key of its slot. |
+| A node stranded at a higher term makes the leader re-elect itself above it. | **The stranded node rewinds its term**, once the leader has committed an entry made after it saw that term. | That entry kills every vote that the node had cast, so forgetting them is safe. The leader's term and writes are not disturbed, and the same proof readmits a distrusted disk. |
+| Pad some heartbeats, so that a link that drops large packets looks bad. | **Packets shrink** to what each path carries, down to 220 bytes. | Such a link stays usable, and costs no leader. See [packet size](packet-size.md). |
+| The lease is checked after the value is read. | It is checked **before**, on a clock read after the request arrived. | If no other leader existed at that moment, this log holds every write answered before the read, and any later state is as good. So reads may run on the group's own goroutine, with no second trip to the loop. |

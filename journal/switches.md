@@ -1,6 +1,6 @@
 # Switches that are off by default
 
-Each has a comment beside it that says what it gains, why it is off and when to turn it on. `--lease-reads` trades safety for speed. Only its gain has been measured.
+Each has a comment beside it that says what it gains, why it is off and when to turn it on. `--lease-reads` trades safety for speed. Its gain has been measured, as have those of `redirect` and `yield_when_slow`.
 
 | Switch | Why it is off | Entry |
 | --- | --- | --- |
@@ -9,6 +9,11 @@ Each has a comment beside it that says what it gains, why it is off and when to 
 | `serve --allow-no-password` | Anyone who reaches the port could read and change everything. | this one |
 | `serve --allow-flushall` | One mistaken command would empty every group, on every replica. | this one |
 | `vouch --accept-loss`, `vouch --current-file` | They end a wait that protects acknowledged writes. | [C2](bugs/C2-known-old-disks-elect.md), [C5](bugs/C5-old-cluster-files.md) |
+| `redirect` and `yield_when_slow` in the cluster file | Plain clients take `MOVED` for an error, and promise 5 keeps a slow leader. | [sick-nodes](sick-nodes.md) |
+| `vouch --yes`, `rebalance --apply`, and `--accept-loss` of `mend-slots` and `restore-groups` | The operator should first read what would happen. | [vouching](vouching.md), [rebalancing](rebalancing.md), [restoring-one-group](restoring-one-group.md) |
+| `mend-slots --no-restore` | The slots of the unfinished restore stay empty. | this one |
+| `upgrade --same-level` | A program of a lower level cannot start after `finalize`. | [U2](bugs/U2-advice-after-finalize.md) |
+| `import --new-source` | It deletes the copies of keys that the source lacks, which may be the only ones left. Its field still needs its comment. | [U22](bugs/U22-import-mirrors-an-emptied-source.md) |
 | `drain --force` | It leaves groups short of voters. | [regrown-groups](regrown-groups.md) |
 | `key --without`, `finalize --without` | The nodes that are left out cannot return as they are. | [secrets](secrets.md), [upgrades](upgrades.md) |
 | The lab's `--direct`, `--client-proxy`, `--faulty` and `--no-relay` | Each changes what the lab can stage, or what it measures. | [lab](lab.md), [relay](relay.md) |

@@ -131,6 +131,7 @@ type labLoadCommand struct {
 	Zone         string    `group:"Another cluster" help:"Play only this zone's share of the clients and the rate. Needs --name and --out."`
 	Name         string    `group:"Another cluster" help:"A new word, the same for all zones, that goes into every key."`
 	Start        time.Time `group:"Another cluster" placeholder:"TIME" help:"Begin at this RFC 3339 time, so that the zones begin together."`
+	Stocked      bool      `group:"Another cluster" help:"Skip the storing of the stock. The cluster must hold it under the same --name, with no write since."`
 
 	Workload load.Workload `embed:"" group:"Workload"`
 	evidenceFlags
@@ -158,7 +159,7 @@ func (c *labLoadCommand) Run(ctx context.Context) error {
 	if half := c.Pace.Duration / 2; c.HotRate > 0 {
 		c.Pace.Surges = []load.Surge{{At: half, For: half, Rate: c.HotRate, Hot: true}}
 	}
-	drive := scenario.Drive{Target: target, Workload: c.Workload, Pace: c.Pace, Start: c.Start}
+	drive := scenario.Drive{Target: target, Workload: c.Workload, Pace: c.Pace, Start: c.Start, Stocked: c.Stocked}
 	return c.conduct(ctx, func(dir string) (*scenario.Report, error) { return drive.Run(ctx, dir, labOutput) })
 }
 

@@ -18,7 +18,8 @@ import (
 func Connect(nodes []string, password string, connections int) *redis.Client {
 	dialer := net.Dialer{Timeout: time.Second}
 	return redis.NewClient(&redis.Options{
-		Password: password, PoolSize: connections, ReadTimeout: 3500 * time.Millisecond, MaxRetries: -1,
+		Password: password, PoolSize: connections, MaxRetries: -1, // Retry does the retrying
+		DialTimeout: time.Second, ReadTimeout: 3500 * time.Millisecond, ContextTimeoutEnabled: true,
 		Dialer: func(ctx context.Context, network, _ string) (conn net.Conn, err error) {
 			for _, i := range rand.Perm(len(nodes)) {
 				if conn, err = dialer.DialContext(ctx, network, nodes[i]); err == nil {

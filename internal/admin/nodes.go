@@ -57,7 +57,7 @@ func (h *handler) join(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *handler) forget(w http.ResponseWriter, r *http.Request) {
-	h.petition(w, r, cluster.Petition{Kind: cluster.Forget, Node: cluster.Node{Name: r.PathValue("name")}})
+	h.petition(w, r, cluster.Petition{Kind: cluster.Forget, Node: cluster.Node{Name: r.PathValue("name")}, FileIsCurrent: r.URL.Query().Get("file") == "current"})
 }
 
 // petition reports whether a petition was granted, and otherwise answers the request.

@@ -18,7 +18,7 @@ import (
 // Commands are the subcommands that run a node, or look at or change a cluster.
 type Commands struct {
 	Keygen keygenCommand `cmd:"" group:"Run a node" help:"Write a new cluster key, the secret that nodes use to trust each other."`
-	Init   initCommand   `cmd:"" group:"Run a node" help:"Prepare a founding node's data directory, once, at the cluster's birth."`
+	Init   initCommand   `cmd:"" group:"Run a node" help:"Prepare a founding node's data directory, once, when the cluster is created."`
 	Serve  ServeCommand  `cmd:"" group:"Run a node" help:"Run a node until SIGTERM."`
 	Vouch  vouchCommand  `cmd:"" group:"Run a node" help:"Declare that rebooted nodes' disks have lost nothing, so that they may vote at once."`
 
@@ -45,7 +45,7 @@ type Commands struct {
 	RemoveGroup removeGroupCommand `cmd:"" group:"Change a cluster" help:"Move a group's slots to others, and remove it for good."`
 
 	Upgrade  upgradeCommand  `cmd:"" group:"Change the program" help:"Say which nodes may now be restarted with this program."`
-	Finalize finalizeCommand `cmd:"" group:"Change the program" help:"End an upgrade: turn on what is new, and give up the way back."`
+	Finalize finalizeCommand `cmd:"" group:"Change the program" help:"End an upgrade: turn on the new features. There is no rollback afterwards."`
 
 	Key     keyCommand     `cmd:"" group:"Change secrets" help:"Change the cluster key, one round at a time."`
 	Passgen passgenCommand `cmd:"" group:"Change secrets" help:"Write a new password, and print its hash for the users file."`
@@ -55,7 +55,7 @@ type Commands struct {
 	Verify        verifyCommand        `cmd:"" group:"Keep a copy" help:"Check that a backup is whole, without restoring it."`
 	Restore       restoreCommand       `cmd:"" group:"Keep a copy" help:"Prepare a node of a new cluster from a backup."`
 	RestoreGroups restoreGroupsCommand `cmd:"" group:"Keep a copy" help:"Restore lost groups from a backup, while the others serve."`
-	Salvage       salvageCommand       `cmd:"" group:"Keep a copy" help:"Make a backup that holds a copy which keep gave up."`
+	Salvage       salvageCommand       `cmd:"" group:"Keep a copy" help:"Make a backup from a replica's data that was set aside, by keep or as damaged."`
 
 	Import importCommand `cmd:"" group:"Move in" help:"Copy the data of a live Redis or Valkey, or of RDB files, into a cluster."`
 

@@ -12,14 +12,14 @@ import (
 
 type addGroupsCommand struct {
 	Count int      `arg:"" optional:"" help:"How many groups to add. Give this or --total."`
-	Total int      `placeholder:"N" help:"Add as many as it takes to have so many. This may safely be repeated."`
+	Total int      `placeholder:"N" help:"Add groups until there are this many. This may safely be repeated."`
 	On    []string `placeholder:"NODE" help:"Choose among these nodes. By default any but an idle spare may be chosen."`
 	privilegedFlags
 }
 
 func (*addGroupsCommand) Help() string {
 	return "The groups go on the nodes that hold the fewest replicas, spread over zones, racks and hosts. They have no slots until " +
-		"move-slots or rebalance gives them some. Leave the cluster file as it is: its groups is the number at the cluster's birth."
+		"move-slots or rebalance gives them some. Leave the cluster file as it is: its groups setting is only the initial number."
 }
 
 func (c *addGroupsCommand) Run(ctx context.Context) error {

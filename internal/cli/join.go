@@ -35,7 +35,8 @@ type forgetCommand struct {
 
 func (*forgetCommand) Help() string {
 	return "The node must hold no replica, so replace or drain it first. Nothing waits for it afterwards, and it stops if it " +
-		"is running. Another node may take its addresses, but its name is never used again."
+		"is running. Another node may take its addresses, but its name is never used again. Once nodes have joined by a seed, " +
+		"the last founders are forgotten only if --cluster gives a file that lists those nodes, as `holdfast nodes` prints it."
 }
 
 func (c *forgetCommand) Run(ctx context.Context) error {
@@ -55,10 +56,28 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 		return errors.New("no group's leader answers; see holdfast doctor")
 	}
 	leader, err := config.Named(survey.Groups[led].Leader)
-	if err = cmp.Or(err, client.Forget(ctx, leader, c.Node)); err == nil {
+	if err = cmp.Or(err, client.Forget(ctx, leader, c.Node, c.fileLists(config))); err == nil {
+		c.warnOfFirstFile(config, c.Node)
 		_, err = fmt.Println("done: the cluster has forgotten", c.Node)
 	}
 	return err
+}
+
+// fileLists reports whether the operator has given a cluster file that lists every node which may still run.
+func (f clusterFlags) fileLists(config *cluster.Config) bool {
+	file, err := cluster.Load(f.Cluster)
+	return err == nil && !slices.ContainsFunc(config.Nodes, func(n cluster.Node) bool {
+		_, err := file.Named(n.Name)
+		return err != nil && !n.Retired
+	})
+}
+
+// warnOfFirstFile is for the commands that take a founder out of service. See journal/bugs/C1b-former-founders-given-to-init.md.
+func (f clusterFlags) warnOfFirstFile(config *cluster.Config, leaving string) {
+	if n, err := config.Named(leaving); err == nil && !n.Added && len(config.Founders()) < len(config.Nodes) && !f.fileLists(config) {
+		fmt.Printf("warning: %s was a founder. If the founders' machines are ever given to init again, with a cluster file that lacks the later nodes and while "+
+			"those are down, they serve a second, empty cluster. So replace every copy of that file with what `holdfast nodes` prints.\n", leaving)
+	}
 }
 
 type nodesCommand struct {

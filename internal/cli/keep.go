@@ -50,7 +50,7 @@ type salvageCommand struct {
 }
 
 func (*salvageCommand) Help() string {
-	return "This undoes a mistaken keep, or a vote of the program of level 1. In the new backup the group's data is the copy, which is as old as the " +
+	return "It recovers data that was set aside by a mistaken keep, as damaged, or by a level 1 release. In the new backup, that group is as old as the " +
 		"moment when it was set aside. Restore that backup to read it."
 }
 

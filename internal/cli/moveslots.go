@@ -88,8 +88,12 @@ func (c *slotsCommand) Run(ctx context.Context) error {
 }
 
 type mendSlotsCommand struct {
+	// AcceptLoss makes slots with no owner or two usable again. It is off because it deletes the older copy of a slot.
+	// Give it once you have read what the command would do. See journal/bugs/M32-a-group-forgets-a-move.md.
 	AcceptLoss bool `help:"Make the changes. A group that has an older copy of a slot deletes it."`
-	NoRestore  bool `help:"Give up an unfinished restore-groups, and leave its slots empty."`
+	// NoRestore lets the command go on beside an unfinished restore-groups. It is off because those slots then
+	// stay empty. Give it only if that restore cannot be finished. See journal/switches.md.
+	NoRestore bool `help:"Give up an unfinished restore-groups, and leave its slots empty."`
 	privilegedFlags
 }
 

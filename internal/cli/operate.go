@@ -51,6 +51,7 @@ func (f operationFlags) reachEmptying(ctx context.Context, emptied string, goal 
 	if err := operator.Run(ctx, goal); err != nil {
 		return err
 	}
+	f.warnOfFirstFile(operator.Cluster, emptied)
 	_, err = fmt.Println("done:", done)
 	return err
 }

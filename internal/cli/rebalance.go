@@ -14,14 +14,14 @@ import (
 type rebalanceCommand struct {
 	// Apply is off so that an operator sees a plan before anything moves. See journal/rebalancing.md.
 	Apply   bool     `help:"Carry the plan out. Without this, nothing changes."`
-	Groups  *int     `placeholder:"N" help:"Add groups until there are so many."`
+	Groups  *int     `placeholder:"N" help:"Add groups until there are this many."`
 	Isolate []string `sep:"none" placeholder:"KEY" help:"Give the slot of this key or hash tag, such as '{lisbon}', a group to itself even if it is not hot."`
 	// Recent answers a city that has just become hot, minutes sooner. It is off because a passing burst would
 	// then move slots; give it when the present load is known to last. See journal/rebalancing.md.
 	Recent   bool          `help:"Plan for the load of the last five seconds, and not of the last five minutes."`
 	Parallel parallelism   `default:"4" placeholder:"N" help:"How many groups give slots away at once (default ${default})."`
 	Rate     *float64      `placeholder:"MB" help:"Megabytes a second from each group, 64 by default. 0 is no limit."`
-	Patience time.Duration `default:"1m" placeholder:"DURATION" help:"Give up moving a replica or a lead after this long without progress (default ${default})."`
+	Patience time.Duration `default:"1m" placeholder:"DURATION" help:"Give up moving a replica or a leadership after this long without progress (default ${default})."`
 	privilegedFlags
 }
 

@@ -13,8 +13,10 @@ import (
 
 type upgradeCommand struct {
 	clusterFlags
-	Back      bool `help:"Name the nodes that run this program, to be restarted with the one from before."`
-	SameLevel bool `help:"With --back: the program from before knows this one's newest level too, so it can start after finalize."`
+	Back bool `help:"Name the nodes that run this program, to be restarted with the previous one."`
+	// SameLevel allows a way back after finalize. It is off because a program of a lower level could not start there.
+	// Give it when the earlier program has the same newest level. See journal/bugs/U2-advice-after-finalize.md.
+	SameLevel bool `help:"With --back: the previous program knows this one's newest level too, so it can start after finalize."`
 	JSON      bool `name:"json" help:"Print JSON."`
 }
 

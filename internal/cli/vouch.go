@@ -16,7 +16,9 @@ type vouchFlags struct {
 	clusterFlags
 	PasswordFile string `group:"For a running cluster" env:"HOLDFAST_PASSWORD_FILE" placeholder:"FILE" help:"Holds the nodes' password, or the password of --user."`
 	User         string `group:"For a running cluster" default:"default" env:"HOLDFAST_USER" placeholder:"NAME" help:"A user of the nodes' users file."`
-	Yes          bool   `group:"For a running cluster" help:"Give the word. Without this, the command only says what it would do and what may be lost."`
+	// Yes ends the wait of every group that lacks trusted voters. It is off because vouching for an old disk can
+	// lose writes. Give it once you know that the disks which the command lists are current. See journal/vouching.md.
+	Yes bool `group:"For a running cluster" help:"Vouch for the disks. Without this, the command only says what it would do and what may be lost."`
 
 	Name    string `group:"For a stopped node" and:"stopped" placeholder:"NAME" help:"The node's name."`
 	Data    string `group:"For a stopped node" and:"stopped" placeholder:"DIR" help:"The node's data directory."`

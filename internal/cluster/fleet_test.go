@@ -37,3 +37,17 @@ func TestSixHundredNodesOnAHundredAndFiftyHosts(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkFirstPlacement(b *testing.B) {
+	for _, nodes := range []int{250, 1000, 4000} {
+		c := &Config{Groups: 2 * nodes, Replicas: 5}
+		for i := range nodes {
+			c.Nodes = append(c.Nodes, Node{ID: NodeID(i + 1), Name: fmt.Sprint("n", i+1), Zone: fmt.Sprint(i % 3)})
+		}
+		b.Run(fmt.Sprint(nodes, " nodes"), func(b *testing.B) {
+			for b.Loop() {
+				c.FirstPlacement()
+			}
+		})
+	}
+}

@@ -13,6 +13,8 @@ type Petition struct {
 	// After is the Record.Joined that the petitioner saw. So of two joins under one name only one
 	// succeeds, and a petition that is delayed or replayed undoes no later join.
 	After uint64 `json:"after,omitempty"`
+	// FileIsCurrent is for Forget. It says that the operator's cluster file lists the nodes that have joined.
+	FileIsCurrent bool `json:"file_is_current,omitempty"`
 	// Settings is for Configure.
 	Settings string `json:"settings,omitempty"`
 	// Groups is for the petitions about groups. Only AddGroups needs more of them than their IDs.

@@ -91,7 +91,8 @@ func (c *Config) FirstPlacement() []Members {
 				}
 			}
 			n := ring[best]
-			ring = append(slices.Delete(ring, best, best+1), n)
+			copy(ring[1:], ring[:best]) // it is near the front, and moving the rest would cost groups times nodes
+			ring = append(ring[1:], n)
 			voters = append(voters, n.ID)
 			held[n.ID]++
 			inZone[n.Zone]++

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -96,9 +95,9 @@ func TestAFounderTakesNoStraysIDWhileItsCatalogIsBorn(t *testing.T) {
 		stray.Resume()
 	}
 	c.Run(3 * time.Second)
-	var symptom error
-	if founder.Register().Cluster == strays[0].Register().Cluster {
-		symptom = fmt.Errorf("%s has taken the earlier cluster's ID", founder.Name)
+	for _, n := range c.Nodes()[:3] {
+		if id := n.Register().Cluster; id == 0 || id == strays[0].Register().Cluster || c.Err() != nil {
+			t.Errorf("%s has the ID %s, and the earlier cluster's is %s; error: %v", n.Name, id, strays[0].Register().Cluster, c.Err())
+		}
 	}
-	knownbug.Expect(t, "C6", symptom)
 }

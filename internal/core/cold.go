@@ -22,7 +22,7 @@ const (
 	reasonStuckRead = "stuck-read"
 )
 
-// coldReads holds the reads that a node's leaders have parked.
+// coldReads holds the reads that a node's leaders have parked, and their fetches. Some writes use those too: see coldwrites.go.
 type coldReads struct {
 	*shared
 	byRead       map[fetchKey]*fetch
@@ -42,6 +42,8 @@ type fetchKey struct {
 
 type fetch struct {
 	fetchKey
+	request kv.Request
+	ended   bool
 	reads   []Read
 	since   time.Duration // when the first of those came
 	movedAt time.Duration // when it was last seen to make progress
@@ -56,16 +58,15 @@ func (c *coldReads) init(s *shared) {
 
 func (c *coldReads) park(g *group, reads []Read) {
 	for _, read := range reads {
+		if read.reruns > 0 {
+			g.rerun(read)
+			continue
+		}
 		if c.counters.ColdReads++; c.reads == maxHeld || c.bytes+len(read.request.Body) > maxHeldBytes {
 			g.turnAway(read, busy)
 			continue
 		}
-		key := fetchKey{g, read.term, xxhash.Sum64(read.request.Body), read.permitted}
-		f := c.byRead[key]
-		if f == nil {
-			f = &fetch{fetchKey: key}
-			c.byRead[key], c.queued = f, append(c.queued, f)
-		}
+		f := c.fetchOf(g, read.term, &read.request, read.permitted)
 		if len(f.reads) == 0 {
 			f.since = c.node.Awake()
 		}
@@ -74,34 +75,66 @@ func (c *coldReads) park(g *group, reads []Read) {
 	}
 }
 
+// maxReruns makes a read that passes deleted keys for some milliseconds at a time end at about its deadline.
+const maxReruns = 500
+
+// rerun puts a read behind the group's other work. It has given up among deleted keys, and will not pass those again.
+func (g *group) rerun(read Read) {
+	switch {
+	case !g.leadsIn(read.term):
+		g.turnAway(read, noLeader)
+	case read.reruns > maxReruns:
+		g.turnAway(read, busy)
+	default:
+		g.markDirty().apply.addRead(read)
+	}
+}
+
+// fetchOf returns the fetch for a request, and queues one if there is none.
+func (c *coldReads) fetchOf(g *group, term uint64, request *kv.Request, permitted bool) *fetch {
+	key := fetchKey{g, term, xxhash.Sum64(request.Body), permitted}
+	f := c.byRead[key]
+	if f == nil {
+		f = &fetch{fetchKey: key, request: *request, since: c.node.Awake()}
+		c.byRead[key], c.queued = f, append(c.queued, f)
+	}
+	return f
+}
+
+func (c *coldReads) end(f *fetch) {
+	f.ended, f.request = true, kv.Request{}
+	delete(c.byRead, f.fetchKey)
+}
+
 // begin gives the free lanes to the oldest fetches, and sheds those that have waited too long for one.
 func (c *coldReads) begin() {
 	for now := c.node.Awake(); len(c.queued) > 0; c.queued[0], c.queued = nil, c.queued[1:] {
 		switch f, last := c.queued[0], len(c.freeLanes)-1; {
 		case !f.stillLed() || now-f.since > maxSlowWait:
-			delete(c.byRead, f.fetchKey)
+			c.end(f)
 			c.giveUp(f)
 		case last < 0:
 			return
 		default:
 			lane := c.freeLanes[last]
 			c.running[lane], c.freeLanes, f.movedAt = f, c.freeLanes[:last], now
-			c.world.Fetch(f.group.id, lane, kv.Rehearsal{Request: f.reads[0].request, UnixMilli: f.group.Guard.Clock.Time(), Permitted: f.permitted})
+			c.world.Fetch(f.group.id, lane, kv.Rehearsal{Request: f.request, UnixMilli: f.group.Guard.Clock.Time(), Permitted: f.permitted})
 		}
 	}
 }
 
 // stillLed reports whether the replica has led ever since the reads were cleared. Any
 // other may since have been removed, or have had its data replaced.
-func (f *fetch) stillLed() bool { return f.group.Guard.Leads() && f.group.Term() == f.term }
+func (f *fetch) stillLed() bool { return f.group.leadsIn(f.term) }
+
+func (g *group) leadsIn(term uint64) bool { return g.Guard.Leads() && g.Term() == term }
 
 // Fetched records that World.Fetch is done.
 func (rs *Replicas) Fetched(lane int) {
 	c := &rs.core.cold
 	f := c.running[lane]
 	c.running[lane], c.freeLanes = nil, append(c.freeLanes, lane)
-	delete(c.byRead, f.fetchKey)
-	if !f.stillLed() {
+	if c.end(f); !f.stillLed() {
 		c.giveUp(f)
 	}
 	for _, read := range c.take(f) {

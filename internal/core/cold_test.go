@@ -161,3 +161,28 @@ func TestEntriesThatStopAtAMissAreAppliedExactlyOnce(t *testing.T) {
 		t.Errorf("the total is %q, and the last key %q; %v", total.Reply, last.Reply, c.Err())
 	}
 }
+
+func setScansGiveUp(n *sim.Node, chance float64) {
+	disk := n.Disk()
+	disk.ScansGiveUp = chance
+	n.SetDisk(disk)
+}
+
+func TestAReadThatGivesUpAmongDeletedKeysGoesBehindTheOthers(t *testing.T) {
+	c, leader, follower := startCold(time.Millisecond)
+	leader.Ask("HSET", "hash", "f", strings.Repeat("v", 5000))
+	setScansGiveUp(leader, 1)
+	listing := follower.Submit("HKEYS", "hash")
+	c.Run(5 * time.Millisecond)
+	if write := leader.Ask("SET", "hot", "w"); !write.Served() || listing.Ended {
+		t.Fatalf("a write got %q, and the listing %q", write.Reply, listing.Reply)
+	}
+	setScansGiveUp(leader, 0.5)
+	if c.Run(100 * time.Millisecond); listing.Reply != "*1\r\n$1\r\nf\r\n" {
+		t.Errorf("the listing got %q", listing.Reply)
+	}
+	setScansGiveUp(leader, 1)
+	if endless := leader.Ask("HKEYS", "hash"); endless.Reply != string(core.ReplyBusy) || c.Err() != nil {
+		t.Errorf("a listing that never gets through got %q; %v", endless.Reply, c.Err())
+	}
+}

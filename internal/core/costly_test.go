@@ -64,6 +64,18 @@ func TestCostlyWritesTakeTurnsAndSmallOnesPassThem(t *testing.T) {
 	}
 }
 
+// An entry has the work for only a few of them, so the others that share its permit are logged in vain.
+func TestACrowdOfCostlyWritesIsServedWithinASecond(t *testing.T) {
+	c, leader, _ := startSlowLeader(t, 10*time.Millisecond)
+	leader.Ask("SETRANGE", "large", fmt.Sprint(largeBytes-1), "x")
+	c.Run(100 * time.Millisecond)
+	calls := appendToLarge(c, 80)
+	c.Run(time.Second)
+	if served := expectAppends(t, c, calls); served != len(calls) {
+		t.Errorf("%d of %d costly writes were served", served, len(calls))
+	}
+}
+
 func TestCostlyWritesRunOnceThroughAHandover(t *testing.T) {
 	for wait := time.Duration(0); wait < 2*time.Millisecond; wait += 250 * time.Microsecond {
 		c, leader, heir := startSlowLeader(t, sim.HealthyDisk.Apply)

@@ -171,6 +171,19 @@ func TestANodeOutsideAGroupLosesLittleTimeToADeath(t *testing.T) {
 	}
 }
 
+// A node that has not yet learned who leads sends through a member, which passes the write on to the dead leader.
+func TestAWriteThatAMemberPassedOnToADeadLeaderIsRepeatedAtOnce(t *testing.T) {
+	for seed := range uint64(10) {
+		for after := time.Duration(0); after < 2*time.Millisecond; after += 500 * time.Microsecond {
+			c := ledCluster(t, sim.Options{Seed: 3 * seed})
+			c.After(after, c.Node(1).Kill)
+			if took := timeWrite(t, c.Node(6)); took > 45*time.Millisecond {
+				t.Errorf("seed %d, killed after %v: a write took %v", seed, after, took)
+			}
+		}
+	}
+}
+
 func TestTheFirstWriteFromOutsideAGroupWithNoMajorityIsRefused(t *testing.T) {
 	for name, die := range map[string]func(*sim.Node){"killed": (*sim.Node).Kill, "silent": (*sim.Node).Crash} {
 		for _, dead := range [][]cluster.NodeID{{1, 2, 3}, {1, 2, 4}, {3, 4, 5}} {

@@ -90,6 +90,9 @@ func (g *group) openRound() bool {
 	// On a lossy link a forwarded read has the shorter tail, since it depends on no append. On a slow one a detour costs too much.
 	anyLink := f.load.sparesLeader(node.Now())
 	poll, ok := g.Guard.PlanFollowerPoll(func(p *guard.Peer) bool {
+		if f.load.lineIsFull && p.RoundTrip() < node.Timing.Timeout/2 {
+			return true // its loss and delay are the queue's
+		}
 		return anyLink || p.RoundTrip() < node.Timing.Heartbeat && !g.core.losesPackets(p.ID)
 	})
 	if ok && g.keepsUp(poll.RoundTrip) {

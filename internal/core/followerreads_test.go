@@ -284,6 +284,54 @@ func TestAFollowerWithManyReadsKeepsThemFromAStrainedLeader(t *testing.T) {
 	}
 }
 
+// A surge makes every node late for a moment. A leader that was then given all the reads would stay late.
+func TestAFollowerInASurgeKeepsItsReadsThroughABriefDelay(t *testing.T) {
+	c := readingCluster(t, sim.Options{})
+	follower, slow := c.Node(2), sim.HealthyDisk
+	slow.Apply = 5 * time.Millisecond
+	c.After(100*time.Millisecond, func() { follower.SetDisk(slow) })
+	c.After(105*time.Millisecond, func() { follower.SetDisk(sim.HealthyDisk) })
+	readOften(t, c, follower, 40_000, 200*time.Millisecond)
+	if forwarded := readCounters(follower).Forwarded; forwarded > 0 {
+		t.Errorf("the follower gave its leader %d reads", forwarded)
+	}
+}
+
+func TestAStuckFollowerPassesOnEvenASurgeOfReads(t *testing.T) {
+	c := readingCluster(t, sim.Options{})
+	follower, stuck := c.Node(2), sim.HealthyDisk
+	stuck.DataStalled = true
+	c.After(100*time.Millisecond, func() { follower.SetDisk(stuck) })
+	waits := readOften(t, c, follower, 40_000, 500*time.Millisecond)
+	if p90, worst := waits[len(waits)*9/10], slices.Max(waits); p90 > 5*time.Millisecond || worst > 35*time.Millisecond {
+		t.Errorf("the 90th percentile is %v, and the longest wait %v; through the leader a read takes 4.5ms", p90, worst)
+	}
+}
+
+// The replies would take four times the line, and the reads are too few to be served here for their number.
+func TestAFollowerServesTheReadsThatTheLeadersLineHasNoRoomFor(t *testing.T) {
+	c := clusterWithDelay(sim.Options{NoRelay: true}, level.Newest, time.Millisecond)
+	follower := c.Node(2)
+	mustReply(t, c, c.Node(1), "+OK\r\n", "SET", "large", strings.Repeat("x", 1000))
+	c.SetLines(func(_, _ string) sim.Line { return sim.Line{Mbits: 2, Buffer: 50 * time.Millisecond} })
+	var reads []*sim.Call
+	for range 3000 {
+		reads = append(reads, follower.Submit("GET", "large"))
+		c.Run(time.Millisecond)
+	}
+	c.Run(time.Second)
+	if e := endingsOf(reads[1500:]); e.refused+e.unknown > 0 || c.Err() != nil {
+		t.Errorf("once the line had proved full, the reads ended as %+v; %v", e, c.Err())
+	}
+
+	c.SetLines(func(_, _ string) sim.Line { return sim.Line{} })
+	c.Run(5 * time.Second)
+	before := readCounters(follower).FollowerReads
+	if follower.Ask("GET", "large"); readCounters(follower).FollowerReads > before {
+		t.Error("the follower still serves reads long after the line was full")
+	}
+}
+
 func TestASlowFollowerDelaysFewReadsAndThoseBriefly(t *testing.T) {
 	slowDisk := func(change func(*sim.Disk)) func(*sim.Cluster) {
 		return func(c *sim.Cluster) {

@@ -10,6 +10,10 @@ const (
 	defaultBusyReads = 2000
 	// heavyReads is the rate from which one follower's reads could overload a leader.
 	heavyReads = 5000
+	// From overwhelmingReads the leader counts as strained without being timed. Timing shows the strain
+	// only once the leader has a backlog, which so many reads give it at once. See journal/surges.md.
+	overwhelmingReads = 15_000
+
 	rateWindow = 100 * time.Millisecond
 
 	// restPerMiss is how many reads go straight to the leader for each that had to be passed on.
@@ -30,6 +34,8 @@ type readLoad struct {
 	timed         *request      // one that the leader is to answer
 	leaderTakes   time.Duration // smoothed
 	strainedUntil time.Duration
+	// lineIsFull says that the leader's link to this node is. A read that stays here then saves it a reply.
+	lineIsFull bool
 
 	// Until restUntil, so many reads go to the leader, and all do while the log ends before an index.
 	restFor   int
@@ -37,7 +43,7 @@ type readLoad struct {
 	restUntil time.Duration
 }
 
-// countRead reports whether reads are frequent enough to be served here.
+// countRead reports whether reads are worth serving here.
 func (l *readLoad) countRead(now time.Duration, busyRate int) bool {
 	if now-l.countedFrom > rateWindow {
 		l.counted, l.countedFrom = 0, now
@@ -50,7 +56,10 @@ func (l *readLoad) countRead(now time.Duration, busyRate int) bool {
 	if rate >= heavyReads {
 		l.heavyUntil = now + 3*rateWindow
 	}
-	return now < l.busyUntil
+	if rate >= overwhelmingReads {
+		l.strainedUntil = max(l.strainedUntil, l.heavyUntil)
+	}
+	return now < l.busyUntil || l.lineIsFull
 }
 
 // time offers a request that goes to the leader.
@@ -79,6 +88,9 @@ func (l *readLoad) sparesLeader(now time.Duration) bool { return now < l.straine
 
 // grace is how much longer they may then wait.
 func (l *readLoad) grace(now time.Duration) time.Duration {
+	if l.lineIsFull {
+		return refuseAfter / 2 // the leader's answer and its entries wait in the same queue
+	}
 	if !l.sparesLeader(now) {
 		return 0
 	}
@@ -94,5 +106,8 @@ func (l *readLoad) missed(now time.Duration) {
 }
 
 func (l *readLoad) rests(now time.Duration, lastIndex uint64) bool {
+	if l.lineIsFull {
+		return lastIndex < l.lacked
+	}
 	return now < l.restUntil && (lastIndex < l.lacked || l.restFor > 0 && !l.sparesLeader(now))
 }

@@ -17,37 +17,62 @@ type Refusal struct {
 	Reason string `json:"reason"`
 	// Unlisted means that this node does not know the peer. That is so for a moment of any that has just joined.
 	Unlisted bool `json:"-"`
+	// NeedsSeed means that this node has no cluster ID, and would accept the peer if a seed gave it that peer's.
+	NeedsSeed bool `json:"needs_seed,omitempty"`
 }
 
 // Refusals lists the peers that this node has lately refused.
 func (c *Core) Refusals() (refusals []Refusal) {
 	for _, r := range c.refusedPeers() {
 		_, listed := c.known.Node(r.Peer)
-		refusals = append(refusals, Refusal{Node: c.name(r.Peer), Cause: r.Cause, Reason: c.explain(r), Unlisted: !listed})
+		refusals = append(refusals, Refusal{Node: c.name(r.Peer), Cause: r.Cause, Reason: c.explain(r), Unlisted: !listed, NeedsSeed: c.needsSeed(r)})
 	}
 	return refusals
 }
 
-// refusedPeers adds to the link's refusals the strays.
+// Stranger is the cause for a peer that has a cluster ID, while this node has none and no evidence for that one. See clusterid.go.
+const Stranger link.Cause = "stranger"
+
+// refusedPeers adds to the link's refusals the strays and the strangers.
 func (c *Core) refusedPeers() []link.Refusal {
 	refusals := c.mesh.Refusals(c.node.Now())
-	for id, heard := range c.foundings.strays {
-		if c.node.Now()-heard < strayListedFor && !slices.ContainsFunc(refusals, func(r link.Refusal) bool { return r.Peer == id }) {
-			refusals = append(refusals, link.Refusal{Peer: id, Cause: link.OtherBirth})
+	add := func(id cluster.NodeID, cause link.Cause) {
+		if !slices.ContainsFunc(refusals, func(r link.Refusal) bool { return r.Peer == id }) {
+			refusals = append(refusals, link.Refusal{Peer: id, Cause: cause})
 		}
+	}
+	for id, heard := range c.foundings.strays {
+		if c.node.Now()-heard < strayListedFor {
+			add(id, link.OtherBirth)
+		}
+	}
+	for _, id := range c.registrar.lastingStrangers() {
+		add(id, Stranger)
 	}
 	slices.SortFunc(refusals, func(a, b link.Refusal) int { return int(a.Peer) - int(b.Peer) })
 	return refusals
 }
 
+// needsSeed reports whether only an operator can say that a peer is of this node's cluster. An emptied node has
+// lost the names of those that joined, and cannot tell them from an earlier cluster's (journal/bugs/K160-earlier-cluster-offers-a-seed.md).
+func (c *Core) needsSeed(r link.Refusal) bool {
+	return r.Cause == Stranger || r.Cause == link.OtherNames && c.config.Register.Cluster == 0 && c.config.Founding == cluster.FoundingUnknown
+}
+
 func (c *Core) explain(r link.Refusal) string {
 	const mend = "give every node the same file, and empty the data directory of a node that then refuses to start"
+	const giveSeed = "start this node again with the same flags, and --seed with the http address of a running node of its cluster"
 	switch _, listed := c.known.Node(r.Peer); {
 	case r.Cause == link.OtherFounding:
 		return fmt.Sprintf("whose data is from %s and not from %s; stop the nodes that are wrong, and empty their data directories before they start again",
 			r.Founding, c.config.Founding)
 	case r.Cause == link.OtherBirth:
 		return "whose data is from another run of init or restore; stop the nodes of the cluster that is not wanted, and empty their data directories before they start again"
+	case r.Cause == Stranger:
+		return "which is of a cluster that already exists, and nothing shows that to be this node's; if it is an earlier one, stop its nodes, " +
+			"empty their data directories, and run any init or restore here again; otherwise " + giveSeed
+	case c.needsSeed(r):
+		return "which the cluster file here lacks or numbers differently, and this node's disk is empty; copy the newest file here, or if nodes have joined by a seed, " + giveSeed
 	case r.Cause == link.OtherRoster:
 		return "whose cluster file gives some position to another node; " + mend
 	case r.Cause == link.NoCommonLevel:
@@ -71,12 +96,16 @@ func (g *group) describeRefusals() string {
 	var reason string
 	var ids []cluster.NodeID
 	for _, r := range c.refusedPeers() {
-		if g.Members().Has(r.Peer) && (reason == "" || reason == c.explain(r)) {
+		if (g.Members().Has(r.Peer) || c.needsSeed(r)) && (reason == "" || reason == c.explain(r)) {
 			reason, ids = c.explain(r), append(ids, r.Peer)
 		}
 	}
 	if reason == "" {
 		return ""
 	}
-	return "refuses " + strings.Join(c.names(ids), ", ") + ", " + reason
+	sentence := "refuses " + strings.Join(c.names(ids), ", ") + ", " + reason
+	if reason == c.explain(link.Refusal{Cause: Stranger}) {
+		return g.Guard.Waiting() + ". It also " + sentence // which ends by itself if the absent nodes return
+	}
+	return sentence
 }

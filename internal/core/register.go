@@ -19,13 +19,21 @@ import (
 // to each other, so one that is behind catches up while the catalog has no leader.
 type registrar struct {
 	*Core
-	writing bool
-	writeAt time.Duration
-	seeker  seeker
-	news    []byte
-	untold  canvass
+	writing   bool
+	writeAt   time.Duration
+	callAt    time.Duration
+	backingAt time.Duration
+	seeker    seeker
+	news      []byte
+	untold    canvass
 
 	retirements map[cluster.GroupID]*retirement
+}
+
+func (r *registrar) tick() {
+	r.seekID()
+	r.spreadNews()
+	r.callFormerFounders()
 }
 
 // Description returns what the node knows of its cluster's settings and nodes. It should be kept on disk.
@@ -66,6 +74,8 @@ func (r *registrar) objection(p cluster.Petition) error {
 	switch {
 	case r.config.Register.Cluster == 0:
 		return ErrNoCatalog
+	case p.Kind == cluster.Forget && !p.FileIsCurrent && r.mustGoOnCalling(subject):
+		return errLastFounders(subject.Name)
 	case r.config.Register.Revision == 0 && max(int(r.Directory.inUse), len(r.config.Roster)) > len(r.known.Nodes):
 		return fmt.Errorf("the cluster file on %s lacks a node that was appended to it; copy the newest there, or use another seed", r.name(r.config.Self))
 	}
@@ -105,7 +115,7 @@ func (r *registrar) take(id cluster.ID, changes cluster.Changes) (news bool) {
 		return false
 	}
 	next.Cluster = id
-	r.config.Register = next
+	r.config.Register, r.seeker = next, seeker{}
 	if file := r.Description().FileInForce(); file != r.config.Cluster {
 		r.SetCluster(file)
 	}
@@ -127,7 +137,7 @@ func (c *Core) listNodes() {
 // changesSince returns the message that brings a node up to date from a revision.
 func (r *registrar) changesSince(revision uint64) []byte {
 	own := r.config.Register
-	header := wire.Append(nil, kindRegister, uint64(own.Cluster), revision, wire.Flags(r.catalogIsLed()))
+	header := wire.Append(nil, kindRegister, uint64(own.Cluster), revision, wire.Flags(r.isBacked()))
 	return append(header, own.Since(revision).Encode()...)
 }
 
@@ -179,15 +189,18 @@ func (r *registrar) receiveRevision(from cluster.NodeID, reader *wire.Reader) {
 	case reader.Close() != nil:
 	case revision > own.Revision:
 		r.tell(from)
-	case revision < own.Revision || id == 0 && own.Cluster != 0:
+	case id == 0 && own.Cluster != 0:
+		r.seekBacking()
+		fallthrough
+	case revision < own.Revision:
 		r.send(from, link.Data, r.changesSince(revision))
 	}
 }
 
 func (r *registrar) receiveChanges(from cluster.NodeID, reader *wire.Reader) {
-	var led bool
+	var backed bool
 	id, base := cluster.ID(reader.UpTo(math.MaxUint32)), reader.Uint()
-	reader.Flags(&led)
+	reader.Flags(&backed)
 	changes, ok := cluster.DecodeChanges(reader.Rest())
 	if !ok {
 		return
@@ -195,7 +208,10 @@ func (r *registrar) receiveChanges(from cluster.NodeID, reader *wire.Reader) {
 	switch own := r.config.Register; {
 	case base > own.Revision:
 		r.tell(from)
-	case own.Cluster != 0 || r.mayTakeIDFrom(from, led, !changes.IsEmpty()):
+	case own.Cluster != 0:
+		r.take(id, changes)
+	case id != 0 && r.mayTakeID(from, id, backed):
+		r.foundings.takeFromLed(from)
 		r.take(id, changes)
 	}
 }

@@ -24,7 +24,8 @@ type slowKind uint8
 const (
 	costlyRead  slowKind = iota // a permit; see costly.go
 	costlyWrite                 // likewise
-	pacedWrite                  // a follower, or the state machine; see bulk.go
+	pacedWrite                  // a follower, the store or the state machine; see bulk.go
+	coldWrite                   // its data; see coldwrites.go
 	slowKinds
 )
 
@@ -41,6 +42,8 @@ type slowQueue struct {
 	count, bytes [slowKinds]int // so that a flood of one kind leaves room for the others
 
 	readPermits, writePermits permits
+	costlyFetch               *fetch // the last for a costly write
+	allowance                 bulkAllowance
 }
 
 type slowRequest struct {
@@ -52,6 +55,7 @@ type slowRequest struct {
 	since   time.Duration
 	wide    bool // see maxWideWork
 	bulk    bool
+	fetch   *fetch // that it waits for, if any
 }
 
 // slowKey is the same for all attempts at one request that reach one group's leader in one term.
@@ -68,7 +72,9 @@ func (r *slowRequest) key() slowKey {
 }
 
 func (q *slowQueue) add(kind slowKind, g *group, route entry.Route, encoded []byte) {
-	q.counters.Costly++
+	if kind != coldWrite {
+		q.counters.Costly++
+	}
 	request, _ := kv.DecodeRequest(encoded) // it was decoded when it came
 	q.insert(slowRequest{
 		kind: kind, group: g, term: g.leading().term, route: route, encoded: encoded,
@@ -87,6 +93,7 @@ func (q *slowQueue) insert(r slowRequest) {
 	case q.count[r.kind] == maxSlowRequests || q.bytes[r.kind]+len(r.encoded) > maxHeldBytes:
 		r.group.shed(r.route)
 	default:
+		q.beginFetch(&r)
 		at, _ := slices.BinarySearchFunc(q.waiting, r.since+1, func(w slowRequest, since time.Duration) int {
 			return cmp.Compare(w.since, since)
 		})
@@ -113,6 +120,8 @@ func (q *slowQueue) release() {
 			g.reply(r.route, noLeader, nil)
 		case waited > StartWithin, waited > maxSlowWait && r.kind == costlyRead:
 			g.shed(r.route)
+		case r.awaitsFetch():
+			return false
 		case r.kind == costlyRead:
 			return q.permitRead(r)
 		case r.kind == costlyWrite:

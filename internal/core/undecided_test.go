@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
 // The nearest follower's data goes wrong, so the leader is undecided until the others' hashes arrive.
 // Meanwhile each write is sent through two nodes, and the second is too large to be hedged.
+// The second goes through the node whose data is wrong, so that only the leader can answer it.
 func TestALeaderThatWasUndecidedAnswersEveryCopyOfAWrite(t *testing.T) {
 	c := writtenCluster(sim.Options{NoRelay: true}, level.Newest)
 	nodes, leader := c.Nodes(), c.Leader(0)
@@ -32,20 +32,15 @@ func TestALeaderThatWasUndecidedAnswersEveryCopyOfAWrite(t *testing.T) {
 	for i := range writes {
 		write := []string{"ONCE", requestID(c.Wall(), fmt.Sprint(i)), "APPEND", "log", strings.Repeat("x", size)}
 		calls = append(calls, nodes[1].Submit(write...))
-		c.Run(10 * time.Millisecond)
-		calls = append(calls, nodes[2].Submit(write...))
-		c.Run(10 * time.Millisecond)
+		c.After(110*time.Millisecond, func() { calls = append(calls, near.Submit(write...)) }) // just after the first arrives
+		c.Run(20 * time.Millisecond)
 	}
 	c.Run(sim.AnswerWithin)
 	mustReply(t, c, leader, fmt.Sprintf(":%d\r\n", writes*size), "STRLEN", "log")
 
-	var symptom error
 	for _, call := range calls {
-		if call.InDoubt() {
-			symptom = fmt.Errorf("%s answered %q after %v", call.Node.Name, call.Reply, call.EndedAt-call.BeganAt)
-		} else if !call.Served() {
-			t.Errorf("%s answered %q", call.Node.Name, call.Reply)
+		if !call.Served() {
+			t.Errorf("%s answered %q after %v", call.Node.Name, call.Reply, call.EndedAt-call.BeganAt)
 		}
 	}
-	knownbug.Expect(t, "K69", symptom)
 }

@@ -32,13 +32,13 @@ func doubtOnSlowLinks(t *testing.T, want string, command ...string) (doubt error
 	return doubt
 }
 
-func TestAnEmptyPopWaitsForItsOtherAttempts(t *testing.T) {
+func TestAnEmptyPopIsSureDespiteItsOtherAttempts(t *testing.T) {
 	if err := doubtOnSlowLinks(t, "_\r\n", "BLPOP", "jobs", "0.001"); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestAMissingScriptWaitsForItsOtherAttempts(t *testing.T) {
+func TestAMissingScriptIsSureDespiteItsOtherAttempts(t *testing.T) {
 	if err := doubtOnSlowLinks(t, "-NOSCRIPT", "EVALSHA", strings.Repeat("0", 40), "1", "jobs"); err != nil {
 		t.Error(err)
 	}

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -34,4 +35,33 @@ func TestARetryDoesNotShareThePopThatFoundNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A leader that falls silent never says what became of the copy that it was sent.
+func TestATryThatFindsNothingOutlastsAFailover(t *testing.T) {
+	for want, command := range map[string][]string{"_\r\n": {"BLPOP", "jobs", "0.001"}, "-NOSCRIPT": {"EVALSHA", strings.Repeat("0", 40), "1", "jobs"}} {
+		c := writtenCluster(sim.Options{}, level.Newest)
+		c.Node(1).Pause()
+		call := c.Node(2).Ask(append([]string{"ONCE", requestID(c.Wall(), "try")}, command...)...)
+		if !strings.HasPrefix(call.Reply, want) || c.Err() != nil {
+			t.Errorf("%s got %q; %v", command[0], call.Reply, c.Err())
+		}
+	}
+}
+
+// The first copy is held up on its way to the leader, and the null comes from a second that went by another member.
+func TestALateCopyOfAPopThatFoundNothingTakesNothing(t *testing.T) {
+	const delay = 2 * time.Second
+	c := writtenCluster(sim.Options{NoRelay: true}, level.Newest)
+	leader, origin, pusher := c.Node(1), c.Node(2), c.Node(3)
+	pop, sent := []string{"ONCE", requestID(c.Wall(), "pop"), "BLPOP", "jobs", "0.001"}, c.Wall()
+	c.SetLink(origin.ID, leader.ID, sim.Link{Delay: delay})
+	mustReply(t, c, origin, "_\r\n", pop...)
+	mustReply(t, c, pusher, ":1\r\n", "RPUSH", "jobs", "job")
+	if took := c.Wall().Sub(sent); took >= delay {
+		t.Fatalf("the push came after %v, which is too late for the first copy", took)
+	}
+	c.Run(delay)
+	mustReply(t, c, pusher, ":1\r\n", "LLEN", "jobs")
+	mustReply(t, c, pusher, "*2\r\n$4\r\njobs\r\n$3\r\njob\r\n", pop...)
 }

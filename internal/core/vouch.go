@@ -24,8 +24,10 @@ func (rs *Replicas) Doubts() (doubts []Doubt) {
 	return doubts
 }
 
+// vouchable is false for a founder that has met a stranger, which may hold the group's true history.
 func (g *group) vouchable() bool {
-	return slices.Contains(g.core.config.Unsealed, g.id) && g.Guard.LacksOnlySeal()
+	mayBeRebuilt := g.Last().Term == cluster.FoundingIndex && g.core.registrar.hasMetStranger()
+	return slices.Contains(g.core.config.Unsealed, g.id) && g.Guard.LacksOnlySeal() && !mayBeRebuilt
 }
 
 // Vouch gives an operator's word for a running replica. It may be repeated.

@@ -7,7 +7,7 @@
 // Raft's own entries are empty, or are changes of members, and have none of this. An entry may
 // also end after its watchers. It then does nothing, but lets them learn early of the commits before it.
 //
-// The package has no I/O, clock or goroutine. It imports level, cluster and wire.
+// The package has no I/O, clock or goroutine. It imports kv, level, cluster and wire.
 package entry
 
 import (
@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -113,8 +114,8 @@ func HasWrites(e *raftpb.Entry) bool {
 }
 
 // AppendRequest appends one request to a payload.
-func AppendRequest(b []byte, route Route, encoded []byte) []byte {
-	return wire.AppendBytes(route.Append(b), encoded)
+func AppendRequest(b []byte, route Route, request *kv.Request) []byte {
+	return request.Append(wire.Append(route.Append(b), uint64(request.Size())))
 }
 
 // ReadRequest reads what AppendRequest wrote. The result aliases the reader's bytes.

@@ -22,10 +22,11 @@ type host struct{ c *connection }
 // flight is a session's call while the Backend has it.
 type flight struct {
 	node.Call
-	owner *connection
-	call  *session.Call
-	reply []byte
-	next  *flight // in owner.results
+	owner   *connection
+	call    *session.Call
+	reply   []byte
+	counted bool    // in the poller's demand
+	next    *flight // in owner.results
 }
 
 var spareFlights sync.Pool
@@ -39,6 +40,9 @@ func (h host) Submit(call *session.Call) session.Flight {
 	f.owner, f.call, f.WakesNoGoroutine = h.c, call, true
 	f.Group, f.Request, f.Arrived = call.Group, call.Request, h.c.gateway.born.Add(call.Arrived)
 	h.c.greeting.over = true
+	if f.counted = !call.Request.IsLook(); f.counted {
+		h.c.visitor.demand.calls++
+	}
 	h.c.visitor.calls = append(h.c.visitor.calls, &f.Call)
 	return f
 }
@@ -54,6 +58,9 @@ func (f *flight) land(reply []byte) {
 
 // complete gives the session the result. The flight is used again if nothing can still refer to it.
 func (f *flight) complete(now time.Duration) {
+	if f.counted {
+		f.owner.visitor.demand.noteAnswer(now - f.call.Arrived)
+	}
 	forgotten := f.call.ForgetsFlight()
 	if f.owner.session.Complete(f.call, f.reply, f.Ending, now); forgotten {
 		*f = flight{Call: node.Call{Done: f.Done}}

@@ -26,6 +26,8 @@ type Loop interface {
 	Carry(node.Clients) bool
 	// Load returns the share of its time that the loop has lately worked.
 	Load() float64
+	// StarvedGap returns the gap that the loop leaves between turns because processors are short, or zero.
+	StarvedGap() time.Duration
 }
 
 // lead decides who waits for the clients' events.
@@ -103,8 +105,20 @@ func (l *lead) serve(w *worker) (load float64) {
 			w.startedHelp = false
 			runtime.Gosched() // the helper is queued on the processor that this goroutine is about to keep
 		}
+		if visits > 0 && w.now < w.until && l.loop != nil {
+			l.gather(w, woke, hasProcessor)
+		}
 	}
 	return float64(worked) / float64(w.now-began+1)
+}
+
+// gather follows a pass that began at a time, and left no connection waiting. While processors are short, it lets
+// requests and results gather for the next, so that no client's write and no result has to wake a thread.
+func (l *lead) gather(w *worker, began time.Duration, keepProcessor bool) {
+	if pause := began + l.loop.StarvedGap()*2/3 - w.now; pause > 0 {
+		l.kernel.Pause(pause, keepProcessor)
+		w.now = l.gateway.now()
+	}
 }
 
 // stop ends the goroutine. Results that come later are left to helpers.

@@ -17,7 +17,10 @@ import (
 type handLoop struct {
 	carried chan node.Clients
 	busy    atomic.Bool
+	gap     atomic.Int64
 }
+
+func (l *handLoop) StarvedGap() time.Duration { return time.Duration(l.gap.Load()) }
 
 func (l *handLoop) Carry(clients node.Clients) bool {
 	l.carried <- clients
@@ -70,7 +73,7 @@ func TestACrowdCannotMakeATurnLongOrTakeAllProcessors(t *testing.T) {
 			working.Add(-1)
 		}}
 		var crowd []*client
-		for range maxUnvisited {
+		for range 256 {
 			crowd = append(crowd, connect(t, g).sendAndStart("INFO"))
 		}
 		began := time.Now()
@@ -99,6 +102,26 @@ func TestClientsLeaveABusyLoopAndReturnToAQuietOne(t *testing.T) {
 		loop.busy.Store(false)
 		if time.Sleep(quietTime + longestRest); len(loop.carried) == 0 {
 			t.Error("they did not return")
+		}
+	})
+}
+
+func TestRequestsGatherOnlyWhileTheLoopIsStarved(t *testing.T) {
+	onALoop(t, func(t *testing.T, _ *backend, g *Gateway, loop *handLoop, clients node.Clients) {
+		const after = 100 * time.Microsecond
+		loop.busy.Store(true)
+		clients.BeginTurn()
+		clients.EndTurn(loop.Load())
+		for gap, wait := range map[time.Duration]time.Duration{0: 0, 3 * time.Millisecond: 2*time.Millisecond - after} {
+			first, second := connect(t, g), connect(t, g)
+			time.Sleep(quietTime)
+			loop.gap.Store(int64(gap))
+			began := time.Now()
+			first.send("PING").expect("PONG")
+			time.Sleep(after)
+			if second.send("PING").expect("PONG"); time.Since(began) != after+wait {
+				t.Errorf("with a gap of %v, a request that followed another waited %v", gap, time.Since(began)-after)
+			}
 		}
 	})
 }

@@ -85,11 +85,17 @@ func (b *budget) smallHoldingsExceedTheirShare() bool {
 	return b.usedWith(draw{})-b.usedByLarge.Load() > b.limit-b.largeLimit
 }
 
+// add leaves alone the counters that do not change, which for a short pipeline is all but one.
 func (b *budget) add(d draw) {
-	b.used.Add(d.bytes)
-	b.usedByLarge.Add(d.large)
-	b.surplus.Add(d.surplus)
-	b.allowed.Add(d.allowed)
+	add := func(counter *atomic.Int64, change int64) {
+		if change != 0 {
+			counter.Add(change)
+		}
+	}
+	add(&b.used, d.bytes)
+	add(&b.usedByLarge, d.large)
+	add(&b.surplus, d.surplus)
+	add(&b.allowed, d.allowed)
 }
 
 // join queues a claim. It may be granted at once.

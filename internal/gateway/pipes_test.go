@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"net"
 	"sync"
 	"time"
@@ -125,6 +126,8 @@ func (k *pipes) Poll(events []poll.Event, timeout time.Duration, _ bool) []poll.
 	return events
 }
 
+func (*pipes) Pause(d time.Duration, _ bool) { time.Sleep(d) }
+
 func (k *pipes) Wake() {
 	select {
 	case k.woken <- struct{}{}:
@@ -137,17 +140,6 @@ func (*pipes) Ending(int) poll.State { return 0 }
 func (*pipes) Descriptor() int       { return -1 }
 func (*pipes) Close()                {}
 
-// queuedPipe is a connection whose client sent its request before it was accepted.
-type queuedPipe struct {
-	net.Conn
-	sent time.Time
-}
-
-func (k *pipes) SinceInput(socket int) time.Duration {
-	p := k.lock(socket)
-	defer k.mu.Unlock()
-	if queued, is := p.Conn.(queuedPipe); is {
-		return time.Since(queued.sent)
-	}
-	return 0
-}
+// Pipes come from no listener, and so never wait in a lobby.
+func (*pipes) AcceptAll(net.Listener, int) ([]int, error) { return nil, errors.ErrUnsupported }
+func (*pipes) Adopt(int) (net.Conn, error)                { return nil, errors.ErrUnsupported }

@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// passTime is how long a worker visits connections before it submits their calls, and lets other work go on.
+	// passTime is how long a worker visits connections before it lets other work go on.
 	passTime = 500 * time.Microsecond
+	// A worker beside the loop submits callsPerSubmit calls without waiting for the end of its pass, so that the
+	// loop starts on a crowd of pipelines while the rest are parsed. See journal/less-garbage.md.
+	callsPerSubmit = 128
 	// longestRest bounds the lead's wait when no timer is set.
 	longestRest = time.Second
 )
@@ -31,6 +34,7 @@ type poller struct {
 	light       rotation
 	heavy       line
 	timers      timers
+	demand      demand
 	restsUntil  time.Duration // zero unless the lead must be woken for anything sooner
 	helpers     int
 	helperIsDue bool // one has been started, and has yet to run
@@ -41,8 +45,10 @@ type poller struct {
 type worker struct {
 	gateway     *Gateway
 	isHelper    bool
+	isLoop      bool
 	now, until  time.Duration // the last reading of the clock, and the end of the pass
 	calls       []*node.Call  // that the pass has gathered
+	demand      demand        // how the pass has changed the poller's
 	events      []poll.Event
 	startedHelp bool
 }
@@ -52,8 +58,8 @@ func (w *worker) hasTime() bool {
 	return w.now < w.until
 }
 
-// add takes over a new connection, and the socket of conn.
-func (p *poller) add(c *connection, conn net.Conn) {
+// add takes over a new connection, and the socket of conn. Any input that waits there is dated as given.
+func (p *poller) add(c *connection, conn net.Conn, noticed time.Duration) {
 	fd, err := p.kernel.Take(conn)
 	if err == nil {
 		c.socket.fd, c.socket.open = fd, true
@@ -70,7 +76,6 @@ func (p *poller) add(c *connection, conn net.Conn) {
 		}
 		c.abort()
 	}
-	noticed := p.gateway.dateFirstInput(c)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c.taken, c.due, c.noticed = false, false, noticed
@@ -164,7 +169,7 @@ func (p *poller) collect(w *worker, noticed time.Duration) {
 	}
 }
 
-// pass visits connections until none waits or passTime is up, and submits their calls together. It returns the number of visits.
+// pass visits connections until none waits or passTime is up, and submits their calls. It returns the number of visits.
 func (p *poller) pass(w *worker) (visits int) {
 	w.now = p.gateway.now()
 	w.until = w.now + passTime
@@ -176,17 +181,22 @@ func (p *poller) pass(w *worker) (visits int) {
 		}
 		p.visit(c, w)
 	}
+	p.demand.take(&w.demand)
 	// The worker will itself come back for one of them, if it may.
 	if waiting := p.light.length() + p.heavy.length; waiting > 1 || p.heavy.length > 0 && !w.isHelper {
 		w.startedHelp = p.startHelper() || w.startedHelp
 	}
 	p.mu.Unlock()
+	w.submit()
+	return visits
+}
+
+func (w *worker) submit() {
 	if len(w.calls) > 0 {
-		p.gateway.backend.Submit(w.calls...)
+		w.gateway.backend.Submit(w.calls...)
 		clear(w.calls)
 		w.calls = w.calls[:0]
 	}
-	return visits
 }
 
 func (p *poller) next(w *worker) *connection {
@@ -201,12 +211,11 @@ func (p *poller) visit(c *connection, w *worker) {
 	latest := c.news
 	c.news, c.due, c.taken = news{}, false, true
 	p.mu.Unlock()
-	if c.newcomer {
-		c.newcomer = false
-		<-p.gateway.newcomers
-	}
 	again := c.visit(w, latest)
 	heavy, wakeAt := c.isHeavy(), c.wakeAt()
+	if len(w.calls) >= callsPerSubmit && !w.isLoop {
+		w.submit()
+	}
 	w.now = p.gateway.now()
 	p.mu.Lock()
 	if p.timers.set(c, wakeAt); wakeAt != 0 {

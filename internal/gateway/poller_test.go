@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"runtime"
@@ -108,25 +109,6 @@ func TestAShortInputOfManyCommandsTakesTurnsWithOthers(t *testing.T) {
 	})
 }
 
-func TestAcceptingWaitsForTheRotation(t *testing.T) {
-	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, c *client) {
-		g.backend = costlyBackend{b, func() { time.Sleep(time.Second) }}
-		c.sendAndStart("INFO")
-		go func() {
-			for range 2 * maxUnvisited {
-				connect(t, g)
-			}
-		}()
-		if synctest.Wait(); g.Stats().Accepted > maxUnvisited+2 {
-			t.Errorf("%d connections were accepted while none was served", g.Stats().Accepted)
-		}
-		c.expect("# Server...")
-		if synctest.Wait(); g.Stats().Connections != 2*maxUnvisited+1 {
-			t.Errorf("only %d connections are open", g.Stats().Connections)
-		}
-	})
-}
-
 func TestTheFirstTimerIsAlwaysTheSoonest(t *testing.T) {
 	var heap timers
 	connections, want := make([]connection, 20), map[*connection]time.Duration{}
@@ -185,5 +167,43 @@ func TestARequestWhoseClientLeftWhileItWaitedIsNotRun(t *testing.T) {
 		c.sendAndStart("INCR k").Close()
 		time.Sleep(2 * time.Second)
 		connect(t, g).send("GET k").expect("nil")
+	})
+}
+
+// batchCounter notes how many calls each Submit has.
+type batchCounter struct {
+	Backend
+	sizes chan int
+}
+
+func (b batchCounter) Submit(calls ...*node.Call) {
+	b.sizes <- len(calls)
+	b.Backend.Submit(calls...)
+}
+
+func TestACrowdOfPipelinesReachesTheLoopInParts(t *testing.T) {
+	const depth, crowd = 16, 2 * callsPerSubmit / 16
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, first *client) {
+		defer occupyHelpers(g)()
+		sizes, allSent := make(chan int, crowd*depth), make(chan struct{})
+		g.backend = batchCounter{costlyBackend{b, func() { <-allSent }}, sizes}
+		var clients []*client
+		for range crowd {
+			clients = append(clients, connect(t, g))
+		}
+		synctest.Wait()
+		first.sendAndStart("INFO") // the others gather behind it, and so share a pass
+		for i, c := range clients {
+			var reads []string
+			for j := range depth {
+				reads = append(reads, fmt.Sprint("GET ", i*depth+j))
+			}
+			go io.Copy(io.Discard, c.sendAndStart(reads...))
+		}
+		close(allSent)
+		if size := <-sizes; size != callsPerSubmit {
+			t.Errorf("the first part had %d of %d calls, want %d", size, crowd*depth, callsPerSubmit)
+		}
+		first.expect("# Server...")
 	})
 }

@@ -3,10 +3,13 @@ package gateway
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/node"
 )
 
 func TestSlotMapStaysInTheZoneAndFollowsHealth(t *testing.T) {
@@ -107,5 +110,41 @@ func TestSlotMapLeavesOutSickNodesUnlessMostAre(t *testing.T) {
 		if !slices.Equal(named, test.named) || (m.view.Redirects != nil) != test.redirects {
 			t.Errorf("%s: the map names %v, with the redirects %v", name, named, m.view.Redirects)
 		}
+	}
+}
+
+// sparseTopology is a cluster of twenty zones, so that most groups have no voter in the asked node's. Every tenth group is hot.
+func sparseTopology(nodes int) *node.Topology {
+	t := topologyOf(nodes, 2*nodes, 1, 21)
+	for i := range t.Cluster.Nodes {
+		t.Cluster.Nodes[i].Zone = fmt.Sprint("z", i%20)
+	}
+	t.Directory, t.Hot = t.Cluster.FirstDirectory(), map[cluster.GroupID]core.HotGroup{}
+	for g := 0; g < len(t.Members); g += 10 {
+		t.Hot[cluster.GroupID(g)] = core.HotGroup{Leader: t.Members[g].Voters[g/10%5]}
+	}
+	return t
+}
+
+// The nodes of a zone must agree, and may run different releases.
+func TestSlotMapsOfALargeClusterStayAsTheyWere(t *testing.T) {
+	topology := sparseTopology(400)
+	sum := crc32.NewIEEE()
+	for variant := range variants {
+		sum.Write(newVariant(topology, variant).slots)
+	}
+	if got := sum.Sum32(); got != 0xbbda9820 {
+		t.Errorf("the maps have the checksum %#x", got)
+	}
+}
+
+func BenchmarkSlotMap(b *testing.B) {
+	for _, nodes := range []int{250, 1000, 4000} {
+		topology := sparseTopology(nodes)
+		b.Run(fmt.Sprint(nodes, " nodes"), func(b *testing.B) {
+			for b.Loop() {
+				newSlotMap(topology)
+			}
+		})
 	}
 }

@@ -11,17 +11,19 @@ import (
 
 // kernel is a *poll.Queue. Tests on a fake clock put pipes in its place.
 type kernel interface {
+	AcceptAll(l net.Listener, most int) (sockets []int, err error)
+	Adopt(socket int) (net.Conn, error)
 	Take(net.Conn) (socket int, err error)
 	Watch(socket int) error
 	Read(socket int, b []byte) (int, error)
 	Write(socket int, b []byte) (int, error)
 	Peek(socket int, b []byte) int
 	Ending(socket int) poll.State
-	SinceInput(socket int) time.Duration
 	Release(socket int)
 
 	Descriptor() int
 	Poll(events []poll.Event, timeout time.Duration, keepProcessor bool) []poll.Event
+	Pause(d time.Duration, keepProcessor bool)
 	Wake()
 	Close()
 }

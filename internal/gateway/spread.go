@@ -56,22 +56,23 @@ func (m *slotMap) spreadHotGroups(variant int) {
 // chooseSharers returns the zone's followers, since those also take the reads off the leader. If the
 // leader is the zone's only voter, other nodes can at least take its clients' sockets.
 func (m *slotMap) chooseSharers(g cluster.GroupID, leader cluster.NodeID) []*entry {
-	var followers, others []*entry
-	members, leaderIsHere := m.topology.MembersOf(g), false
-	for i := range m.entries {
-		switch e := m.entries[(i+maxSharers*int(g))%len(m.entries)]; {
-		case e.ID == leader:
-			leaderIsHere = true
-		case members.IsVoter(e.ID):
-			followers = append(followers, e)
-		case len(others) < maxSharers && m.topology.IsWatched(e.ID):
-			others = append(others, e)
+	first, count := maxSharers*int(g)%len(m.entries), len(m.entries)
+	var sharers []*entry
+	for _, id := range m.topology.MembersOf(g).Voters {
+		if e := m.byID[id]; e != nil && id != leader {
+			sharers = append(sharers, e)
 		}
 	}
-	if len(followers) == 0 && leaderIsHere {
-		return others
+	if len(sharers) > 0 || m.byID[leader] == nil {
+		slices.SortFunc(sharers, func(a, b *entry) int { return (a.place+count-first)%count - (b.place+count-first)%count })
+		return sharers[:min(len(sharers), maxSharers)]
 	}
-	return followers[:min(len(followers), maxSharers)]
+	for i := 0; i < count && len(sharers) < maxSharers; i++ {
+		if e := m.entries[(first+i)%count]; e.watched && e.ID != leader {
+			sharers = append(sharers, e)
+		}
+	}
+	return sharers
 }
 
 // describeSharers returns what Redis calls the networking metadata of a group's owner.

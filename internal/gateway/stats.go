@@ -12,6 +12,7 @@ type Stats struct {
 	BufferedBytes int64  `json:"buffered_bytes"` // drawn from Options.BufferBytes now
 	Accepted      uint64 `json:"accepted"`
 	Rejected      uint64 `json:"rejected"` // for being over MaxClients, or while lines are full
+	Delayed       uint64 `json:"delayed"`  // in the lobby
 	Evicted       uint64 `json:"evicted"`  // for stalling, or to make room
 	// Replies is keyed by an error's first word, or "OK" for any other reply.
 	// The keys are always the same few.
@@ -45,7 +46,7 @@ var replyWords = [...]string{
 }
 
 type counters struct {
-	accepted, rejected, evicted atomic.Uint64
+	accepted, rejected, delayed, evicted atomic.Uint64
 
 	replies       [len(replyWords)]atomic.Uint64
 	reads, writes latencies
@@ -86,7 +87,7 @@ func (g *Gateway) Stats() Stats {
 	s := Stats{
 		Connections: open, BufferedBytes: g.commands.usedWith(draw{}) + g.replies.usedWith(draw{}),
 		Accepted: g.counts.accepted.Load(), Rejected: g.counts.rejected.Load(), Evicted: g.counts.evicted.Load(),
-		Replies: map[string]uint64{}, Reads: g.counts.reads.histogram(), Writes: g.counts.writes.histogram(),
+		Delayed: g.counts.delayed.Load(), Replies: map[string]uint64{}, Reads: g.counts.reads.histogram(), Writes: g.counts.writes.histogram(),
 	}
 	for i, word := range replyWords {
 		s.Replies[word] = g.counts.replies[i].Load()

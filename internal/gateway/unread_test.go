@@ -74,12 +74,12 @@ func TestAnUnreadRequestAtTheEndOfAFullAcceptQueueIsAnsweredInTime(t *testing.T)
 	for _, lap := range longRotations {
 		inLongRotations(t, lap, func(t *testing.T, g *Gateway, _ *client) {
 			ours, theirs := net.Pipe()
-			go func(sent time.Time) {
+			go func() {
 				for range linuxBacklog - 1 {
 					connect(t, g).Close()
 				}
-				g.admit(queuedPipe{theirs, sent})
-			}(time.Now())
+				g.admit(theirs)
+			}()
 			expectAnswerInTime(t, lap, newClient(t, ours))
 		})
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"sync"
 	"time"
 )
@@ -14,8 +13,10 @@ import (
 type Options struct {
 	Source     Endpoint // unless there are Files
 	Files      []string // RDB files
+	Database   *uint16  // the one to copy; if nil, it is 0 and any other is a problem
 	Target     Endpoint
 	State      string // the ledger's directory
+	NewSource  bool   // resume although the source has another address, or has lost its keys
 	Follow     bool   // follow the source until the context ends, and then finish
 	VerifyOnly bool   // compare, and write nothing
 	Out        io.Writer
@@ -23,42 +24,19 @@ type Options struct {
 
 type importer struct {
 	Options
-	source  *source // nil for files
-	target  server
-	ledger  *ledger // nil with VerifyOnly
-	report  *report
-	streams sync.Map // the keys that have held streams
-	inFiles int64    // how many keys the files have
+	source   *source    // nil for files
+	files    []*rdbFile // nil for a live source
+	target   *server
+	ledger   *ledger // nil with VerifyOnly
+	report   *report
+	streams  sync.Map // their names, while following, since changes to consumer groups are not announced
+	inFiles  int64    // how many keys the files have
+	setbacks int      // in a row
 }
 
 // Run carries out an import. It succeeds only if a whole pass found all of the source's data in the target.
-func Run(ctx context.Context, o Options) (err error) {
-	im := &importer{
-		Options: o,
-		target:  server{o.Target.connect(), "target"},
-		report:  &report{out: o.Out, began: time.Now(), phase: "starting", problems: map[string]string{}},
-	}
-	defer im.target.Close()
-	if err := im.checkTarget(ctx); err != nil {
-		return im.target.blame(err)
-	}
-	origin := "RDB files"
-	if len(o.Files) == 0 {
-		if im.source, err = openSource(ctx, o.Source); err != nil {
-			return err
-		}
-		defer im.source.Close()
-		origin = o.Source.Addresses[0]
-	} else if im.inFiles, err = checkFiles(ctx, o.Files, im.report); err != nil {
-		return err
-	}
-	if !o.VerifyOnly {
-		if im.ledger, err = openLedger(o.State, origin); err != nil {
-			return err
-		}
-		defer func() { err = errors.Join(err, im.ledger.db.Close()) }()
-	}
-
+func Run(ctx context.Context, o Options) error {
+	im := &importer{Options: o, report: &report{out: o.Out, began: time.Now(), phase: "starting", problems: map[string]string{}}}
 	ticking, stop := context.WithCancel(context.Background())
 	var ticker sync.WaitGroup
 	ticker.Go(func() {
@@ -66,7 +44,11 @@ func Run(ctx context.Context, o Options) (err error) {
 			im.report.progress()
 		}
 	})
-	err = im.run(ctx)
+	err := im.open(ctx)
+	if err == nil {
+		err = im.run(ctx)
+	}
+	err = errors.Join(err, im.close())
 	stop()
 	ticker.Wait()
 
@@ -82,129 +64,114 @@ func Run(ctx context.Context, o Options) (err error) {
 	return nil
 }
 
-// checkTarget makes sure that the target is Holdfast, so that swapped addresses cannot write to a Redis.
-func (im *importer) checkTarget(ctx context.Context) error {
-	known, err := im.target.Do(ctx, "COMMAND", "INFO", "ONCE").Slice()
-	if err == nil && at(known, 0) == nil {
-		return errors.New("it is not a Holdfast node")
+func (im *importer) open(ctx context.Context) (err error) {
+	spillDir, origin := im.State, "RDB files"
+	if im.VerifyOnly {
+		spillDir = "" // the system's
+	}
+	if im.Database != nil {
+		im.Source.database = int(*im.Database)
+	}
+	im.target = &server{UniversalClient: im.Target.connect(), role: "target", report: im.report, spillDir: spillDir}
+	if err := im.checkTarget(ctx); err != nil {
+		return err
+	}
+	if len(im.Files) > 0 {
+		err = im.openFiles(ctx)
+	} else {
+		origin = im.Source.Addresses[0]
+		im.source, err = openSource(ctx, im.Source, &server{role: "source", report: im.report, spillDir: spillDir})
+	}
+	if im.Source.database != 0 {
+		origin = fmt.Sprintf("database %d of %s", im.Source.database, origin)
+	}
+	if err == nil && !im.VerifyOnly {
+		im.ledger, err = openLedger(im.State, origin, im.NewSource)
 	}
 	return err
 }
 
+func (im *importer) close() error {
+	_ = im.target.Close() // every write has had its reply
+	for _, f := range im.files {
+		_ = f.file.Close() // it was only read
+	}
+	if im.source != nil {
+		im.source.close()
+	}
+	if im.ledger == nil {
+		return nil
+	}
+	return im.ledger.db.Close()
+}
+
+// checkTarget makes sure that the target is Holdfast, so that swapped addresses cannot write to a Redis,
+// and that it has every type.
+func (im *importer) checkTarget(ctx context.Context) (err error) {
+	var known []any
+	for range im.Target.Addresses {
+		if known, err = im.target.Do(ctx, "COMMAND", "INFO", "ONCE").Slice(); err == nil || !passing(err) {
+			break
+		}
+	}
+	if err != nil {
+		return im.target.greetingFailed(err, "--to")
+	} else if at(known, 0) == nil {
+		return errors.New("the target is not a Holdfast node")
+	}
+	if err := im.target.LLen(ctx, "").Err(); hasCode(err, "ERR") {
+		return fmt.Errorf("the target must be at level 4; finish its upgrade first: %w", err)
+	}
+	return nil
+}
+
 func (im *importer) run(ctx context.Context) (err error) {
+	passes := 3
 	switch {
 	case im.VerifyOnly:
-		return im.pass(ctx, "verifying")
+		passes = 1
 	case im.Follow:
 		err = im.follow(ctx)
 		ctx = context.WithoutCancel(ctx)
 	default:
-		err = im.pass(ctx, "copying")
+		_, err = im.compareAll(ctx, "copying")
 	}
 	if err != nil {
 		return err
 	}
-	for range 3 {
-		if err := im.pass(ctx, "verifying"); err != nil || im.report.unequal.Load() == 0 {
+	var change string
+	for range passes {
+		if change != "" {
+			im.report.say("Verifying again, since %s.", change)
+		}
+		if change, err = im.compareAll(ctx, "verifying"); err != nil || change == "" {
 			return err
 		}
 	}
-	return fmt.Errorf("not verified: %d keys changed during the last pass; resume with --follow, and stop the source's writers before you end it", im.report.unequal.Load())
+	return fmt.Errorf("not verified: during the last pass, %s; stop the source's writers and run the import again, or use --follow until you can", change)
 }
 
-// pass reconciles every key of the source, and every key that was copied from a live source and has left it.
-func (im *importer) pass(ctx context.Context, phase string) error {
+// compareAll makes a whole pass, and says what changed during it, if anything did.
+func (im *importer) compareAll(ctx context.Context, phase string) (change string, err error) {
+	if im.source == nil {
+		err = im.pass(ctx, phase, im.submitFiles)
+	} else {
+		err = im.persist(ctx, func(view survey) (err error) {
+			if err = im.livePass(ctx, phase, view); err == nil {
+				change, err = im.source.changeSince(ctx, view)
+			}
+			return err
+		})
+	}
+	if unequal := im.report.unequal.Load(); unequal > 0 {
+		change = fmt.Sprintf("%d keys changed, such as %.200q", unequal, im.report.example)
+	}
+	return change, err
+}
+
+func (im *importer) pass(ctx context.Context, phase string, list func(submitter) error) error {
 	im.report.enter(phase)
 	im.report.forgetProblems()
-	im.report.expected.Store(im.inFiles)
 	defer im.report.progress()
-	return im.reconcileAll(ctx, func(submit func(string, *value) error) error {
-		if im.source == nil {
-			return readFiles(im.Files, im.report, submit)
-		}
-		if err := im.source.survey(ctx, im.report); err != nil {
-			return err
-		}
-		if im.ledger != nil {
-			if err := im.ledger.scan(func(keys []string) error { return im.submitDeleted(ctx, keys, submit) }); err != nil {
-				return err
-			}
-		}
-		return im.source.scan(ctx, func(keys []string) error { return submitEach(keys, submit) })
-	})
-}
-
-func submitEach(keys []string, submit func(string, *value) error) error {
-	for _, key := range keys {
-		if err := submit(key, nil); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (im *importer) submitDeleted(ctx context.Context, keys []string, submit func(string, *value) error) error {
-	units := make([][]command, len(keys))
-	for i, key := range keys {
-		units[i] = []command{{"TYPE", key}}
-	}
-	kinds, err := im.source.exchange(ctx, units)
-	for i, kind := range kinds {
-		if err == nil && (kind.Err() != nil || kind.Val() == "none") {
-			im.report.expected.Add(1)
-			err = submit(keys[i], nil)
-		}
-	}
-	return err
-}
-
-var errFeedBroken = errors.New("the source was flushed, lost a connection or moved slots")
-
-// follow copies the source and then its changes, until ctx ends. It begins again whenever it may have missed some.
-func (im *importer) follow(ctx context.Context) error {
-	var lastFollowed time.Time
-	for {
-		f, err := im.source.subscribe(ctx)
-		if err == nil {
-			if err = im.pass(ctx, "copying"); err == nil {
-				err = im.followFeed(ctx, f)
-				lastFollowed = time.Now()
-			}
-			f.close()
-		}
-		if err == nil || !passing(err) || time.Since(lastFollowed) > patience {
-			return err
-		}
-		im.report.say("Comparing every key again: %v.", err)
-		if sleep(ctx, time.Second) != nil {
-			return nil // the passes that verify make up for what was missed
-		}
-	}
-}
-
-func (im *importer) followFeed(ctx context.Context, f *feed) error {
-	im.report.list()
-	im.report.enter("following")
-	im.report.say("Following changes. To switch: stop the source's writers, press Ctrl-C once, and wait for the result.")
-	work := context.WithoutCancel(ctx)
-	for last := false; !last; {
-		last = sleep(ctx, 100*time.Millisecond) != nil
-		primaries, err := im.source.primaries(work)
-		if err != nil {
-			return err
-		} else if f.broken.Load() || !maps.Equal(primaries, f.primaries) {
-			return errFeedBroken
-		}
-		keys := f.take()
-		if last {
-			for key := range im.streams.Range { // for their consumer groups
-				keys = append(keys, text(key))
-			}
-		}
-		im.report.expected.Add(int64(len(keys)))
-		if err := im.reconcileAll(work, func(submit func(string, *value) error) error { return submitEach(keys, submit) }); err != nil {
-			return err
-		}
-	}
-	return nil
+	return im.reconcileAll(ctx, list)
 }

@@ -2,18 +2,18 @@ package importer
 
 import (
 	"bufio"
-	"context"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"os"
-	"strconv"
 	"strings"
+	"time"
 
-	"github.com/hdt3213/rdb/core"
 	"github.com/hdt3213/rdb/crc64jones"
-	"github.com/hdt3213/rdb/model"
+	"github.com/hdt3213/rdb/lzf"
 )
 
 // The first bytes of an RDB file's records. Any other is the type of a key.
@@ -31,75 +31,43 @@ const (
 	opEnd       = 255
 )
 
-// Each of these is a type and an empty name. Put before a part of a file, it makes the parser take that for a key.
-const (
-	asString   = "\x00\x00"
-	asModule   = "\x07\x00"
-	asListpack = "\x14\x00"
-)
+const headerSize = 9
 
-// An rdbFile steps through a file's records, and has the parser decode each value. Left to read a whole file,
-// the parser would accept some damaged ones, and refuse those of recent clusters. See journal/import.md.
+// An rdbFile is an open file whose header and checksum are right.
 type rdbFile struct {
-	file        *os.File
-	offset, end int64
-	dialect     string // the header that the parser is shown
-	buffer      *bufio.Reader
-	err         error // the first one; after it, reads give zeros
+	file   *os.File
+	end    int64 // where the checksum begins
+	valkey bool
 }
 
-// checkFiles reads all of the files before anything is written, and counts their keys.
-func checkFiles(ctx context.Context, paths []string, r *report) (keys int64, err error) {
-	seen := map[[2]uint64]bool{}
-	err = readFiles(paths, r, func(key string, _ *value) error {
-		if keys++; len(paths) > 1 {
-			name := [2]uint64{hashOf(0, key), hashOf(1, key)}
-			if seen[name] {
-				return fmt.Errorf("key %q is in an earlier file too; give one file for each primary", key)
-			}
-			seen[name] = true
-		}
-		return ctx.Err()
-	})
-	return keys, err
-}
-
-func readFiles(paths []string, r *report, take func(string, *value) error) error {
-	for _, path := range paths {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		f := &rdbFile{file: file, buffer: bufio.NewReader(nil)}
-		if err = f.checkEnds(); err == nil {
-			err = f.readRecords(r, take)
-		}
-		if err = errors.Join(err, file.Close()); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
+func openRDB(path string) (*rdbFile, error) {
+	if about, err := os.Stat(path); err == nil && !about.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s: it is a directory or a pipe; give an ordinary file, which can be read more than once", path)
 	}
-	return nil
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &rdbFile{file: file}
+	if err := f.checkEnds(); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	return f, nil
 }
 
-// checkEnds checks the header and the checksum.
 func (f *rdbFile) checkEnds() (err error) {
-	if f.end, err = f.file.Seek(0, io.SeekEnd); err != nil {
-		return err
-	}
-	switch header := string(f.bytes(9)); {
-	case strings.HasPrefix(header, "VALKEY"):
-		f.dialect = "VALKEY080"
-	case strings.HasPrefix(header, "REDIS") && header >= "REDIS0005":
-		f.dialect = "REDIS0012"
-	default:
+	header, _ := readString(bufio.NewReader(f.file), headerSize) // it is empty if the file is shorter
+	if f.valkey = strings.HasPrefix(header, "VALKEY"); !f.valkey && (!strings.HasPrefix(header, "REDIS") || header < "REDIS0005") {
 		return errors.New("it is not an RDB file of Valkey, or of Redis 2.6 or later")
 	}
-	f.end -= 8
+	if f.end, err = f.file.Seek(-8, io.SeekEnd); err != nil {
+		return err
+	}
 	var tail [9]byte
 	if _, err := f.file.ReadAt(tail[:], f.end-1); err != nil {
 		return err
 	}
-	if tail[0] != opEnd {
+	if tail[0] != opEnd || f.end <= headerSize {
 		return errors.New("the file is truncated or damaged: it lacks its end mark")
 	}
 	sum := crc64jones.New()
@@ -112,22 +80,37 @@ func (f *rdbFile) checkEnds() (err error) {
 	return nil
 }
 
-func (f *rdbFile) readRecords(r *report, take func(string, *value) error) error {
-	var database uint64
-	var deadline int64
+// An rdbReader steps through a file's records and their elements, so that no large value is held in memory.
+type rdbReader struct {
+	*rdbFile
+	buffer   *bufio.Reader
+	offset   int64
+	spillDir string
+	longAgo  int64  // what had expired by then is left out
+	value    *value // the one that is being read
+	err      error  // the first one; after it, reads give zeros
+}
+
+// read gives take each key of the database that im copies. With checkOnly, their values are left empty.
+func (file *rdbFile) read(im *importer, checkOnly bool, take submitter) error {
+	f := &rdbReader{rdbFile: file, offset: headerSize, spillDir: im.target.spillDir, value: new(value)}
+	// The target refuses request IDs from a clock that is over a minute ahead, so this has passed there too.
+	f.longAgo = time.Now().Add(-time.Minute).UnixMilli()
+	f.buffer = bufio.NewReaderSize(io.NewSectionReader(f.file, headerSize, f.end-headerSize), 64<<10)
+	database := 0
 	for f.err == nil {
-		switch op := f.bytes(1)[0]; op {
+		switch op := f.fixed(1); op {
 		case opEnd:
 			if f.offset == f.end {
 				return nil
 			}
-			f.err = errors.New("an end mark comes early")
+			f.fail(errors.New("an end mark comes early"))
 		case opSelect:
-			database = f.length()
+			database = int(f.length())
 		case opExpire:
-			deadline = 1000 * int64(binary.LittleEndian.Uint32(f.bytes(4)))
+			f.value.deadline = 1000 * int64(f.fixed(4))
 		case opExpireMs:
-			deadline = int64(binary.LittleEndian.Uint64(f.bytes(8)))
+			f.value.deadline = int64(f.fixed(8))
 		case opSlotInfo:
 			_, _, _ = f.length(), f.length(), f.length()
 		case opResize:
@@ -135,66 +118,115 @@ func (f *rdbFile) readRecords(r *report, take func(string, *value) error) error 
 		case opIdle:
 			f.length()
 		case opFrequency:
-			f.bytes(1)
+			f.fixed(1)
 		case opAux:
-			_, _ = f.decode(asString), f.decode(asString)
+			name, _ := f.textUpTo(maxKey)
+			if text, _ := f.textUpTo(maxKey); name == "aof-base" && text == "1" {
+				im.report.problem("the writes after "+f.file.Name(), "it is only the base of an append-only log; start a server on the log, and import from that")
+			}
 		case opModuleAux:
-			f.decode(asModule)
+			f.skipModule()
 		case opFunction:
-			f.decode(asString)
-			r.functions()
+			f.textUpTo(0)
+			im.report.functions()
 		default:
-			key, v := f.readKey(op)
-			v.deadline, deadline = deadline, 0
+			taken := im.takes(database)
+			key, v := f.readKey(byte(op), checkOnly || !taken)
 			if f.err != nil {
-				f.err = fmt.Errorf("a record of type %d: %w", op, f.err)
-			} else if database != 0 {
-				r.otherDatabase(strconv.FormatUint(database, 10))
-			} else if err := take(key, v); err != nil {
-				return err
+				f.err = fmt.Errorf("key %.100q of type %d: %w", key, op, f.err)
+			} else if taken {
+				if err := take(key, v); err != nil {
+					return err
+				}
 			}
 		}
 	}
-	return fmt.Errorf("the file is damaged, or its format is too new and it must be imported from a running server: near byte %d: %w", f.offset, f.err)
+	return fmt.Errorf("%s: the file is damaged, or its format is too new and it must be imported from a running server: near byte %d: %w", f.file.Name(), f.offset, f.err)
 }
 
-func (f *rdbFile) bytes(n int) []byte {
-	data := make([]byte, n)
-	if f.err == nil {
-		_, f.err = f.file.ReadAt(data, f.offset)
-		f.offset += int64(n)
+func (f *rdbReader) fail(err error) { f.err = cmp.Or(f.err, err) }
+
+// has says whether size more bytes can be read, and counts them as read.
+func (f *rdbReader) has(size uint64) bool {
+	if f.err == nil && size > uint64(f.end-f.offset) {
+		f.err = errors.New("it runs past the end of the file")
+	} else if f.err == nil {
+		f.offset += int64(size)
 	}
-	return data
+	return f.err == nil
 }
 
-func (f *rdbFile) length() uint64 {
-	switch first := uint64(f.bytes(1)[0]); {
+func (f *rdbReader) raw(size uint64) (text string) {
+	if f.has(size) {
+		text, f.err = readString(f.buffer, int(size))
+	}
+	return text
+}
+
+func (f *rdbReader) skip(size uint64) {
+	if f.has(size) {
+		_, f.err = f.buffer.Discard(int(size))
+	}
+}
+
+// fixed reads a little-endian number of size bytes.
+func (f *rdbReader) fixed(size int) (n uint64) {
+	for i := 0; i < size && f.has(1); i++ {
+		var b byte
+		b, f.err = f.buffer.ReadByte()
+		n |= uint64(b) << (8 * i)
+	}
+	return n
+}
+
+func (f *rdbReader) length() uint64 { return f.lengthAfter(f.fixed(1)) }
+
+func (f *rdbReader) lengthAfter(first uint64) uint64 {
+	switch {
 	case first < 0x40:
 		return first
 	case first < 0x80:
-		return first&0x3f<<8 | uint64(f.bytes(1)[0])
+		return first&0x3f<<8 | f.fixed(1)
 	case first == 0x80:
-		return uint64(binary.BigEndian.Uint32(f.bytes(4)))
-	default:
-		return binary.BigEndian.Uint64(f.bytes(8))
+		return bits.ReverseBytes64(f.fixed(4)) >> 32
+	case first == 0x81:
+		return bits.ReverseBytes64(f.fixed(8))
+	}
+	f.fail(errors.New("a length has an unknown form"))
+	return 0
+}
+
+// counted reads a count, and runs a loop's body that often, or until there is an error.
+func (f *rdbReader) counted(body func() bool) {
+	for count := f.length(); count > 0 && f.err == nil && body(); count-- {
 	}
 }
 
-// decode has the parser read one key, which begins with prefix and goes on in the file.
-func (f *rdbFile) decode(prefix string) (object model.RedisObject) {
-	if f.err != nil {
-		return nil
+// textUpTo reads a string, or skips one that is over limit bytes long.
+func (f *rdbReader) textUpTo(limit uint64) (_ string, fits bool) {
+	const asInteger, compressed = 0xc0, 0xc3
+	first := f.fixed(1)
+	if first >= asInteger && first < compressed {
+		size := 1 << (first - asInteger)
+		return signedText(f.fixed(size), 8*uint64(size)), true
 	}
-	prefix = f.dialect + prefix
-	f.buffer.Reset(io.MultiReader(strings.NewReader(prefix), io.NewSectionReader(f.file, f.offset, f.end-f.offset)))
-	parser := core.NewDecoder(f.buffer)
-	f.err = parser.Parse(func(o model.RedisObject) bool {
-		object = o
-		f.offset += int64(parser.GetReadCount() - len(prefix))
-		return false
-	})
-	if f.err == nil && object == nil {
-		f.err = io.ErrUnexpectedEOF
+	var stored, size uint64
+	if first == compressed {
+		stored, size = f.length(), f.length()
+	} else {
+		stored = f.lengthAfter(first)
 	}
-	return object
+	if max(stored, size) > limit {
+		f.skip(stored)
+		return "", false
+	}
+	if first != compressed {
+		return f.raw(stored), true
+	}
+	data := []byte(f.raw(stored))
+	data, err := lzf.Decompress(data, len(data), int(size))
+	if err != nil || len(data) != int(size) {
+		f.fail(errors.New("a string cannot be decompressed"))
+	}
+	return string(data), true
 }

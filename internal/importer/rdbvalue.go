@@ -2,129 +2,253 @@ package importer
 
 import (
 	"errors"
-	"fmt"
-	"maps"
-	"slices"
+	"math"
 	"strconv"
+)
 
-	"github.com/hdt3213/rdb/core"
-	"github.com/hdt3213/rdb/model"
+// The types of keys in an RDB file.
+const (
+	typeString             = 0
+	typeList               = 1
+	typeSet                = 2
+	typeSortedTexts        = 3
+	typeHash               = 4
+	typeSorted             = 5
+	typeModule             = 7
+	typeListZiplist        = 10
+	typeIntset             = 11
+	typeSortedZiplist      = 12
+	typeHashZiplist        = 13
+	typeListOfZiplists     = 14
+	typeStream1            = 15
+	typeHashListpack       = 16
+	typeSortedListpack     = 17
+	typeListOfListpacks    = 18
+	typeStream2            = 19
+	typeSetListpack        = 20
+	typeStream3            = 21
+	typeValkeyMortalHash   = 22
+	typeMortalHash         = 24
+	typeMortalHashListpack = 25
+	typeStream4            = 26
+	typeStream5            = 27
+	typeArray              = 28
 )
 
 // readKey reads the rest of a key's record, after its type.
-func (f *rdbFile) readKey(kind byte) (string, *value) {
-	start, v := f.offset, new(value)
-	if kind >= 0x80 { // the parser would skip it, and what is recorded about the next key
-		f.err = errors.New("it is not known")
+func (f *rdbReader) readKey(kind byte, checkOnly bool) (string, *value) {
+	v := f.value
+	if checkOnly {
+		v.flaw = "it was only checked"
 	}
-	object := f.decode(string([]byte{kind}))
-	if f.err != nil {
-		return "", v
+	key, fits := f.textUpTo(maxPacked)
+	if !fits {
+		f.fail(errors.New("its name is over 64 MiB"))
 	}
-	v.kind = object.GetType()
-	switch o := object.(type) {
-	case *model.StringObject:
-		v.items = []item{{text: string(o.Value)}}
-	case *model.ListObject:
-		for _, element := range o.Values {
-			v.items = append(v.items, item{text: string(element)})
-		}
-	case *model.SetObject:
-		for _, member := range o.Members {
-			v.items = append(v.items, item{name: string(member)})
-		}
-	case *model.ZSetObject:
-		for _, e := range o.Entries {
-			v.items = append(v.items, item{name: e.Member, text: scoreText(e.Score)})
-		}
-	case *model.HashObject:
-		for _, field := range slices.Sorted(maps.Keys(o.Hash)) {
-			v.items = append(v.items, item{field, string(o.Hash[field]), o.FieldExpirations[field]})
-		}
-	case *model.StreamObject:
-		again := *f
-		again.offset = start
-		v.stream = streamOf(o)
-		v.stream.entries = again.readEntries(o)
-		f.err = again.err
+	if shared := kind <= typeStream3; !shared && f.valkey != (kind == typeValkeyMortalHash) {
+		kind = opEnd // the two servers number their later types differently
 	}
-	return object.GetKey(), v
+	switch kind {
+	case typeString:
+		v.kind = "string"
+		f.add(item{text: f.element()})
+	case typeList, typeListZiplist, typeListOfZiplists, typeListOfListpacks:
+		v.kind = "list"
+		f.readList(kind)
+	case typeSet, typeIntset, typeSetListpack:
+		v.kind = "set"
+		f.readSet(kind)
+	case typeSortedTexts, typeSorted, typeSortedZiplist, typeSortedListpack:
+		v.kind = "zset"
+		f.readSorted(kind)
+	case typeHash, typeHashZiplist, typeHashListpack, typeValkeyMortalHash, typeMortalHash, typeMortalHashListpack:
+		v.kind = "hash"
+		f.readHash(kind)
+	case typeStream1, typeStream2, typeStream3, typeStream4, typeStream5:
+		v.kind = "stream"
+		f.readStream(kind)
+	case typeModule:
+		v.kind = f.skipModule()
+	case typeArray:
+		v.kind = "array"
+		f.skipArray()
+	default:
+		f.fail(errors.New("the type is not known"))
+	}
+	if emptied := v.kind == "hash" && v.items.count == 0 && v.flaw == ""; !checkOnly && (emptied || f.expired(v.deadline)) {
+		v.discard()
+	}
+	f.value = new(value)
+	return key, v
 }
 
-func idText(id *model.StreamId) string {
-	if id == nil {
-		return zeroID
+func (f *rdbReader) add(i item) {
+	if !f.expired(i.deadline) {
+		f.value.add(i, f.spillDir)
 	}
-	return fmt.Sprintf("%d-%d", id.Ms, id.Sequence)
 }
 
-// streamOf gives all of a stream but its entries.
-func streamOf(o *model.StreamObject) stream {
-	s := stream{lastID: idText(o.LastId), maxDeleted: idText(o.MaxDeletedId), added: int64(max(o.AddedEntriesCount, o.Length))}
-	for _, group := range o.Groups {
-		g := &consumerGroup{name: group.Name, lastID: idText(group.LastId), read: int64(group.EntriesRead)}
-		if o.Version < 2 {
-			g.read = -1
-		}
-		holders := map[model.StreamId]string{}
-		for _, consumer := range group.Consumers {
-			g.consumers = append(g.consumers, consumer.Name)
-			for _, id := range consumer.Pending {
-				holders[*id] = consumer.Name
-			}
-		}
-		for _, p := range group.Pending {
-			g.pending = append(g.pending, delivery{idText(p.Id), holders[*p.Id], int64(p.DeliveryTime), int64(p.DeliveryCount)})
-		}
-		s.groups = append(s.groups, g)
+func (f *rdbReader) expired(deadline int64) bool { return deadline != 0 && deadline < f.longAgo }
+
+func (f *rdbReader) element() string {
+	text, fits := f.textUpTo(maxElement)
+	if !fits {
+		f.value.flaw = tooLong
 	}
-	return s
+	return text
 }
 
-// readEntries reads a stream's record again for its fields. The parser puts those in a map, which loses
-// their order and any that share a name.
-func (f *rdbFile) readEntries(o *model.StreamObject) (entries []streamEntry) {
-	var cells [][]byte
-	next := func() (cell string) {
-		if len(cells) == 0 {
-			f.err = fmt.Errorf("stream %q has an entry with too many fields", o.Key)
-			return ""
+// addPacked takes items that each have width cells: a name, then a text, then a deadline.
+func (f *rdbReader) addPacked(p *pack, width int) {
+	for p.more() {
+		switch {
+		case f.value.kind == "list":
+			f.add(item{text: p.next()})
+		case f.value.kind == "zset":
+			f.add(item{name: p.next(), text: respell(p.next())})
+		case width == 1:
+			f.add(item{name: p.next()})
+		case width == 2:
+			f.add(item{name: p.next(), text: p.next()})
+		default:
+			f.add(item{p.next(), p.next(), f.integer(p.next())})
 		}
-		cell, cells = string(cells[0]), cells[1:]
-		return cell
 	}
-	nextNumber := func() int {
-		n, _ := strconv.Atoi(next()) // the parser has checked it
-		return n
+}
+
+func (f *rdbReader) integer(cell string) int64 {
+	n, err := strconv.ParseInt(cell, 10, 64)
+	if err != nil {
+		f.fail(errors.New("a number is missing"))
 	}
-	_, _ = f.decode(asString), f.length() // the key, and the number of nodes
-	for _, node := range o.Entries {
-		f.decode(asString) // the first ID
-		listpack, ok := f.decode(asListpack).(*model.SetObject)
-		if !ok {
-			return nil
+	return n
+}
+
+func (f *rdbReader) readList(kind byte) {
+	const plainNode = 1
+	if kind == typeListZiplist {
+		f.addPacked(f.ziplist(), 1)
+		return
+	}
+	for range f.counted {
+		switch {
+		case kind == typeListOfZiplists:
+			f.addPacked(f.ziplist(), 1)
+		case kind == typeList || f.length() == plainNode:
+			f.add(item{text: f.element()})
+		default:
+			f.addPacked(f.listpack(), 1)
 		}
-		cells = listpack.Members
-		for range 3 + len(node.Fields) + 1 { // three counts, the shared names and an end mark
-			next()
+	}
+}
+
+func (f *rdbReader) readSet(kind byte) {
+	switch kind {
+	case typeIntset:
+		f.addPacked(f.intset(), 1)
+	case typeSetListpack:
+		f.addPacked(f.listpack(), 1)
+	default:
+		for range f.counted {
+			f.add(item{name: f.element()})
 		}
-		for _, message := range node.Msgs {
-			entry := streamEntry{id: idText(message.Id)}
-			flags, _, _ := nextNumber(), next(), next() // the ID follows the flags
-			if flags&core.StreamItemFlagSameFields != 0 {
-				for _, name := range node.Fields {
-					entry.fields = append(entry.fields, name, next())
-				}
-			} else {
-				for range 2 * nextNumber() {
-					entry.fields = append(entry.fields, next())
-				}
+	}
+}
+
+func (f *rdbReader) readSorted(kind byte) {
+	switch kind {
+	case typeSortedZiplist:
+		f.addPacked(f.ziplist(), 2)
+	case typeSortedListpack:
+		f.addPacked(f.listpack(), 2)
+	default:
+		for range f.counted {
+			f.add(item{name: f.element(), text: f.score(kind)})
+		}
+	}
+}
+
+func (f *rdbReader) score(kind byte) string {
+	if kind == typeSorted {
+		return scoreText(math.Float64frombits(f.fixed(8)))
+	}
+	switch size := f.fixed(1); size {
+	case 254:
+		return scoreText(math.Inf(1))
+	case 255:
+		return scoreText(math.Inf(-1))
+	default:
+		return respell(f.raw(size))
+	}
+}
+
+func (f *rdbReader) readHash(kind byte) {
+	switch kind {
+	case typeHashZiplist:
+		f.addPacked(f.ziplist(), 2)
+	case typeHashListpack:
+		f.addPacked(f.listpack(), 2)
+	case typeMortalHashListpack:
+		f.skip(8) // the earliest deadline
+		f.addPacked(f.listpack(), 3)
+	case typeHash:
+		for range f.counted {
+			f.add(item{name: f.element(), text: f.element()})
+		}
+	case typeValkeyMortalHash:
+		for range f.counted {
+			f.add(item{f.element(), f.element(), max(int64(f.fixed(8)), 0)})
+		}
+	case typeMortalHash:
+		earliest := f.fixed(8)
+		for range f.counted {
+			deadline := f.length()
+			if deadline != 0 {
+				deadline += earliest - 1
 			}
-			next() // the entry's number of cells
-			if !message.Deleted {
-				entries = append(entries, entry)
-			}
+			f.add(item{f.element(), f.element(), int64(deadline)})
 		}
 	}
-	return entries
+}
+
+// skipModule passes over a module's data, and gives the name of its type.
+func (f *rdbReader) skipModule() string {
+	const letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
+	const end, signed, unsigned, float, double, text = 0, 1, 2, 3, 4, 5
+	id, name := f.length(), make([]byte, 9)
+	for i := range name {
+		name[i] = letters[id>>(58-6*i)&63]
+	}
+	for {
+		switch f.length() {
+		case end:
+			return string(name)
+		case signed, unsigned:
+			f.length()
+		case float:
+			f.skip(4)
+		case double:
+			f.skip(8)
+		case text:
+			f.textUpTo(0)
+		default:
+			f.fail(errors.New("a module's data has an unknown form"))
+		}
+	}
+}
+
+func (f *rdbReader) skipArray() {
+	const integer, float = 1, 2
+	count := f.length()
+	if hasCursor := f.length(); hasCursor != 0 {
+		f.length()
+	}
+	for ; count > 0 && f.err == nil; count-- {
+		f.length() // the index
+		if tag := f.length(); tag == integer || tag == float {
+			f.skip(8)
+		} else {
+			f.textUpTo(0)
+		}
+	}
 }

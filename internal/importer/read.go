@@ -2,89 +2,145 @@ package importer
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"strconv"
+
+	"github.com/redis/go-redis/v9"
 )
 
-const pageSize = 1000
+// A page of a collection has up to pageSize rows, and about pageBytes.
+const (
+	pageSize  = 1000
+	pageBytes = 128 << 10
+)
 
-// A question is a read, and what to do with its reply, which may be to ask more.
+// A reading is the questions about many keys, which share pipelines.
+type reading struct {
+	*server
+	commands  []command
+	questions []question // one for each command
+	vanished  []*value
+	retyped   map[*value]keyReader // those that are not of the type that they were taken for
+}
+
+// A question says what to do with the reply to a read, which may be to ask more.
 type question struct {
-	command command
-	about   *value
-	take    func(reply any)
-	excuse  func(error) bool // if set, it may deal with an error
+	keyReader
+	take   func(r keyReader, reply any)
+	excuse func(r keyReader, err error) bool // if set, it may deal with an error
 }
 
-// A keyReader fills in one value. Its questions share pipelines with those of other keys.
+// A keyReader fills in one value.
 type keyReader struct {
-	key   string
+	key   any // a string
 	value *value
-	queue *[]*question
+	*reading
 }
 
-// read gives the values of keys. One that changes meanwhile may come out as a mix of old and new, or as absent.
-// That is put right when the change is announced, or by the next pass.
-func (s server) read(ctx context.Context, keys []string) ([]*value, error) {
-	var queue []*question
-	var values, vanished []*value
-	for _, key := range keys {
-		r := keyReader{key, new(value), &queue}
-		values = append(values, r.value)
-		if s.role == "source" || len(key) <= maxKey {
-			r.ask(command{"TYPE", key}, r.readKind)
-		}
+// askEach asks about one side of each rewrite. A value that changes meanwhile may come out as a mix of old
+// and new, or as absent. That is put right when the change is announced, or by the next pass.
+func (s *server) askEach(ctx context.Context, rewrites []*rewrite, side func(*rewrite) *value, ask func(keyReader)) error {
+	r := &reading{server: s, retyped: map[*value]keyReader{}}
+	r.commands, r.questions = make([]command, 0, 2*len(rewrites)), make([]question, 0, 2*len(rewrites))
+	for _, w := range rewrites {
+		ask(keyReader{w.key, side(w), r})
 	}
-	for len(queue) > 0 {
-		asked, units := queue, make([][]command, len(queue))
-		queue = nil
-		for i, q := range asked {
-			units[i] = []command{q.command}
-		}
-		outcomes, err := s.exchange(ctx, units)
+	if err := r.run(ctx); err != nil {
+		return err
+	}
+	for v, again := range r.retyped {
+		v.discard()
+		again.ask(command{"TYPE", again.key}, func(r keyReader, kind any) {
+			r.takeKind(kind)
+			r.value.estimate = heldBytes
+			r.read()
+		})
+	}
+	r.retyped = nil // one that changes its type again counts as absent
+	return r.run(ctx)
+}
+
+func (r *reading) run(ctx context.Context) error {
+	for len(r.questions) > 0 {
+		commands, asked := r.commands, r.questions
+		r.commands, r.questions = nil, nil
+		outcomes, err := r.exchange(ctx, len(commands), func(i int) []command { return commands[i : i+1] })
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for i, q := range asked {
 			switch err := outcomes[i].Err(); {
 			case err == nil:
-				q.take(outcomes[i].Val())
-			case failure(outcomes[i]) == nil, hasCode(err, "WRONGTYPE", "NOGROUP", "ERR no such key"):
-				vanished = append(vanished, q.about)
-			case q.excuse == nil || !q.excuse(err):
-				return nil, s.blame(fmt.Errorf("%.100q: %w", q.command[:2], err))
+				q.take(q.keyReader, outcomes[i].Val())
+			case failure(outcomes[i]) == nil, hasCode(err, "ERR no such key"), r.retyped == nil && hasCode(err, "WRONGTYPE", "NOGROUP"):
+				q.vanish()
+			case hasCode(err, "WRONGTYPE", "NOGROUP"):
+				r.retyped[q.value] = q.keyReader
+			case q.excuse == nil || !q.excuse(q.keyReader, err):
+				return r.blameCall(outcomes[i])
 			}
 		}
 	}
-	for _, v := range vanished {
-		*v = value{}
+	for _, v := range r.vanished {
+		v.discard()
 	}
-	for _, v := range values {
-		v.items = slices.DeleteFunc(v.items, func(i item) bool { return i.deadline < 0 })
-		if v.deadline < 0 || len(v.items) == 0 && (v.unordered() || v.kind == "list") {
-			*v = value{}
-		}
-	}
-	return values, nil
+	r.vanished = nil
+	return nil
 }
 
-func (r keyReader) ask(c command, take func(reply any)) *question {
-	q := &question{command: c, about: r.value, take: take}
-	*r.queue = append(*r.queue, q)
-	return q
+// ask gives a question that may be amended until the next is asked.
+func (r keyReader) ask(c command, take func(r keyReader, reply any)) *question {
+	r.commands, r.questions = append(r.commands, c), append(r.questions, question{keyReader: r, take: take})
+	return &r.questions[len(r.questions)-1]
 }
 
-// askPage asks for size rows, or for fewer if the reply would be too large.
-func (r keyReader) askPage(size int, page func(size int) command, take func(rows []any, full bool)) {
-	q := r.ask(page(size), func(reply any) { take(array(reply), len(array(reply)) == size) })
-	q.excuse = func(error) bool {
-		if size > 1 {
-			r.askPage(max(size/6, 1), page, take)
-		}
-		return size > 1
+func (r keyReader) vanish() { r.vanished = append(r.vanished, r.value) }
+
+// inspect learns the key's type, and roughly its size.
+func (r keyReader) inspect() {
+	r.ask(command{"TYPE", r.key}, keyReader.takeKind)
+	q := r.ask(command{"MEMORY", "USAGE", r.key}, func(r keyReader, bytes any) { r.value.estimate = int(number(bytes)) })
+	q.excuse = func(r keyReader, _ error) bool { // some services lack the command
+		r.value.estimate = shareBytes / 64
+		return true
 	}
 }
+
+func (r keyReader) takeKind(kind any) {
+	if kind != "none" {
+		r.value.kind = text(kind)
+	}
+}
+
+// read fills in a value whose type is known or guessed.
+func (r keyReader) read() {
+	switch r.value.kind {
+	case "string":
+		get := command{"GET", r.key}
+		if r.value.estimate > maxElement {
+			get = command{"GETRANGE", r.key, 0, maxElement} // one byte more than fits
+		}
+		r.ask(get, func(r keyReader, reply any) { r.add(item{text: text(reply)}) })
+	case "list":
+		r.readList(0, r.firstPage())
+	case "set":
+		r.readMembers("SSCAN", 1, "0", r.firstPage())
+	case "hash":
+		r.readMembers("HSCAN", 2, "0", r.firstPage())
+	case "zset":
+		r.readMembers("ZSCAN", 2, "0", r.firstPage())
+	case "stream":
+		r.readStream()
+	default:
+		return
+	}
+	r.ask(command{"PEXPIRETIME", r.key}, func(r keyReader, reply any) {
+		if r.value.deadline = deadlineOf(reply); r.value.deadline < 0 {
+			r.vanish()
+		}
+	})
+}
+
+func (r keyReader) add(i item) { r.value.add(i, r.spillDir) }
 
 // deadlineOf reads a reply of PEXPIRETIME. It is negative for something that is gone.
 func deadlineOf(reply any) int64 {
@@ -94,77 +150,119 @@ func deadlineOf(reply any) int64 {
 	return number(reply)
 }
 
-func (r keyReader) readKind(kind any) {
-	if kind == "none" {
-		return
+// firstPage is short for a large value, whose rows may be long.
+func (r keyReader) firstPage() int {
+	if r.value.estimate > pageBytes {
+		return 4
 	}
-	r.value.kind = text(kind)
-	r.ask(command{"PEXPIRETIME", r.key}, func(reply any) { r.value.deadline = deadlineOf(reply) })
-	switch kind {
-	case "string":
-		r.ask(command{"GET", r.key}, func(reply any) { r.value.items = []item{{text: text(reply)}} })
-	case "list":
-		r.readList()
-	case "set":
-		r.readMembers("SSCAN", 1, "0", map[string]bool{})
-	case "hash":
-		r.readMembers("HSCAN", 2, "0", map[string]bool{})
-	case "zset":
-		r.readMembers("ZSCAN", 2, "0", map[string]bool{})
-	case "stream":
-		r.readStream()
+	return pageSize
+}
+
+// nextPage gives the size of the page that follows a reply to one of size rows.
+func nextPage(size int, reply any) int {
+	return max(1, min(pageSize, 16*size, size*pageBytes/(bytesIn(reply)+1)))
+}
+
+func bytesIn(reply any) int {
+	bytes := len(text(reply))
+	for _, part := range array(reply) {
+		bytes += bytesIn(part)
+	}
+	return bytes
+}
+
+// askPage asks for size rows, or for fewer if the reply would be too large. It gives take the size of
+// the next page, or 0 after the last.
+func (r keyReader) askPage(size int, page func(size int) command, take func(rows []any, next int)) {
+	q := r.ask(page(size), func(r keyReader, reply any) {
+		if len(array(reply)) < size || r.value.flaw != "" {
+			take(array(reply), 0)
+		} else {
+			take(array(reply), nextPage(size, reply))
+		}
+	})
+	q.excuse = func(r keyReader, _ error) bool {
+		if size > 1 {
+			r.askPage(max(size/6, 1), page, take)
+		}
+		return size > 1
 	}
 }
 
-func (r keyReader) readList() {
-	from := len(r.value.items)
+func (r keyReader) readList(from, size int) {
 	page := func(size int) command { return command{"LRANGE", r.key, from, from + size - 1} }
-	r.askPage(pageSize, page, func(rows []any, full bool) {
+	r.askPage(size, page, func(rows []any, next int) {
 		for _, row := range rows {
-			r.value.items = append(r.value.items, item{text: text(row)})
+			r.add(item{text: text(row)})
 		}
-		if full {
-			r.readList()
+		if next > 0 {
+			r.readList(from+len(rows), next)
+		} else {
+			r.endCollection()
 		}
 	})
+}
+
+func (r keyReader) endCollection() {
+	if r.value.items.count == 0 && r.value.flaw == "" {
+		r.vanish()
+	}
 }
 
 // readMembers scans a collection whose members each take width places in a reply.
-func (r keyReader) readMembers(scan string, width int, cursor string, seen map[string]bool) {
-	v := r.value
-	r.ask(command{scan, r.key, cursor, "COUNT", pageSize}, func(reply any) {
-		first := len(v.items)
-		for row := range slices.Chunk(array(at(array(reply), 1)), width) {
+func (r keyReader) readMembers(scan string, width int, cursor string, size int) {
+	r.ask(command{scan, r.key, cursor, "COUNT", size}, func(r keyReader, reply any) {
+		next, rows := text(at(array(reply), 0)), array(at(array(reply), 1))
+		members := make([]item, 0, len(rows)/width)
+		for row := range slices.Chunk(rows, width) {
 			member := item{name: text(row[0]), text: text(at(row, 1))}
-			if v.kind == "zset" {
-				if score, err := strconv.ParseFloat(member.text, 64); err == nil {
-					member.text = scoreText(score)
-				}
+			if r.value.kind == "zset" {
+				member.text = respell(member.text)
 			}
-			if !seen[member.name] {
-				seen[member.name] = true
-				v.items = append(v.items, member)
-			}
+			members = append(members, member)
 		}
-		if v.kind == "hash" && len(v.items) > first {
-			r.readFieldDeadlines(first)
+		if r.value.kind == "hash" && len(members) > 0 && !r.noFieldDeadlines.Load() {
+			r.readFieldDeadlines(members, cursor, next)
+		} else {
+			r.addMembers(members, cursor, next)
 		}
-		if next := text(at(array(reply), 0)); next != "0" {
-			r.readMembers(scan, width, next, seen)
+		if next != "0" && r.value.flaw == "" {
+			r.readMembers(scan, width, next, nextPage(size, reply))
 		}
 	})
 }
 
-func (r keyReader) readFieldDeadlines(first int) {
-	fields := r.value.items[first:]
-	c := command{"HPEXPIRETIME", r.key, "FIELDS", len(fields)}
+// addMembers takes the page that lies between two cursors.
+func (r keyReader) addMembers(members []item, cursor, next string) {
+	for _, member := range members {
+		if member.deadline >= 0 {
+			r.add(member)
+		}
+	}
+	if next != "0" {
+		return
+	}
+	if r.endCollection(); cursor != "0" { // a small hash comes in one page, and keeps its order
+		r.value.items.sortByName()
+	}
+}
+
+func (r keyReader) readFieldDeadlines(fields []item, cursor, next string) {
+	c := append(make(command, 0, 4+len(fields)), "HPEXPIRETIME", r.key, "FIELDS", len(fields))
 	for _, field := range fields {
 		c = append(c, field.name)
 	}
-	q := r.ask(c, func(reply any) {
+	q := r.ask(c, func(r keyReader, reply any) {
 		for i := range fields {
-			r.value.items[first+i].deadline = deadlineOf(at(array(reply), i))
+			fields[i].deadline = deadlineOf(at(array(reply), i))
 		}
+		r.addMembers(fields, cursor, next)
 	})
-	q.excuse = func(err error) bool { return hasCode(err, "ERR unknown command") } // before Redis 7.4 and Valkey 9
+	q.excuse = func(r keyReader, err error) bool {
+		_, single := r.UniversalClient.(*redis.Client) // a cluster may mix versions
+		unknown := hasCode(err, "ERR unknown command")
+		r.noFieldDeadlines.Store(single && unknown)
+		r.addMembers(fields, cursor, next)
+		return unknown
+	}
 }

@@ -1,151 +1,166 @@
 package importer
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
-	workers   = 8
-	batchKeys = 500
-
 	// clockSlack is how far apart the two sides may see something expire without counting as unequal.
 	clockSlack = 2 * time.Second
+
+	// shareBytes is roughly how much of each side's data a worker holds at a time.
+	shareBytes = 1 << 20
 )
 
-// A batch holds keys with their values in the source. These are nil if they must be read from a live source.
-type batch map[string]*value
-
-// reconcileAll reconciles each key that list submits. A key always goes to the same worker, so it is never
-// in two writes at once.
-func (im *importer) reconcileAll(ctx context.Context, list func(submit func(string, *value) error) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	var queues [workers]chan batch
-	var filling [workers]batch
-	for i := range queues {
-		queues[i], filling[i] = make(chan batch, 1), batch{}
-		group.Go(func() error {
-			for b := range queues[i] {
-				if err := im.reconcile(ctx, b); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	flush := func(i int) {
-		select {
-		case queues[i] <- filling[i]:
-		case <-ctx.Done():
-		}
-		filling[i] = batch{}
-	}
-	group.Go(func() error {
-		err := list(func(key string, want *value) error {
-			i := int(xxhash.Sum64String(key) % workers)
-			if filling[i][key] = want; len(filling[i]) == batchKeys {
-				flush(i)
-			}
-			return ctx.Err()
-		})
-		for i := range queues {
-			if err == nil && len(filling[i]) > 0 {
-				flush(i)
-				err = ctx.Err()
-			}
-			close(queues[i])
-		}
-		return err
-	})
-	return group.Wait()
+// A rewrite is the work on one key.
+type rewrite struct {
+	task
+	have     *value    // its value in the target
+	settled  bool      // the two sides differ only in what is about to expire
+	commands []command // those not yet sent
+	alone    bool      // it shares no transaction with other keys
+	refusal  error
 }
 
+func wanted(w *rewrite) *value { return w.want }
+func held(w *rewrite) *value   { return w.have }
+
 // reconcile makes a batch of keys in the target what they are in the source.
-func (im *importer) reconcile(ctx context.Context, b batch) error {
-	keys := slices.Collect(maps.Keys(b))
-	if im.source != nil {
-		wanted, err := im.source.read(ctx, keys)
-		if err != nil {
-			return err
-		}
-		for i, key := range keys {
-			b[key] = wanted[i]
-		}
-	}
-	held, err := im.target.read(ctx, keys)
-	if err != nil {
+func (im *importer) reconcile(ctx context.Context, batch []task) error {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	var rewrites []*rewrite
-	for i, key := range keys {
-		if w, err := im.plan(key, held[i], b[key]); err != nil {
-			return err
-		} else if w != nil {
-			rewrites = append(rewrites, w)
+	rest, err := im.inspect(ctx, batch)
+	for len(rest) > 0 && err == nil {
+		count := 0
+		for size := 0; count < len(rest) && size < shareBytes; count++ {
+			size += max(rest[count].want.weight(), rest[count].have.weight())
+		}
+		err = im.reconcileShare(ctx, rest[:count])
+		for _, w := range rest[:count] {
+			w.want.discard()
+			w.have.discard()
+			w.commands = nil // even an empty slice would keep those that were sent in memory
+		}
+		rest = rest[count:]
+	}
+	return err
+}
+
+// inspect learns the keys' types and sizes. It takes the target's for the same as the source's, where there are any.
+func (im *importer) inspect(ctx context.Context, batch []task) ([]*rewrite, error) {
+	rewrites := make([]*rewrite, len(batch))
+	for i, t := range batch {
+		if rewrites[i] = (&rewrite{task: t, have: new(value)}); t.want == nil {
+			rewrites[i].want = new(value)
 		}
 	}
-	defer im.report.compared.Add(int64(len(keys)))
-	if len(rewrites) == 0 {
+	if im.source != nil {
+		if err := im.source.askEach(ctx, rewrites, wanted, keyReader.inspect); err != nil {
+			return nil, err
+		}
+	}
+	var unknown []*rewrite
+	for _, w := range rewrites {
+		switch {
+		case len(w.key) > maxKey:
+		case w.want.absent() || w.want.obstacle(w.key) != "":
+			unknown = append(unknown, w)
+		default:
+			w.have.kind, w.have.estimate = w.want.kind, w.want.weight()
+		}
+	}
+	return rewrites, im.target.askEach(ctx, unknown, held, keyReader.inspect)
+}
+
+func (im *importer) reconcileShare(ctx context.Context, share []*rewrite) error {
+	if im.source != nil {
+		if err := im.source.askEach(ctx, share, wanted, keyReader.read); err != nil {
+			return err
+		}
+	}
+	if err := im.target.askEach(ctx, share, held, keyReader.read); err != nil {
+		return err
+	}
+	var writes, records []*rewrite
+	soon := time.Now().Add(clockSlack).UnixMilli()
+	for _, w := range share {
+		step, err := im.plan(w, soon)
+		if err = cmp.Or(err, w.want.failure(), w.have.failure()); err != nil {
+			return err
+		}
+		if step == writeKey {
+			writes = append(writes, w)
+		}
+		if step != leaveKey {
+			records = append(records, w)
+		}
+	}
+	defer im.report.compared.Add(int64(len(share)))
+	if len(records) == 0 {
 		return nil
 	}
 	// An interrupt lets these writes end, so that it leaves no key half written.
-	return im.apply(context.WithoutCancel(ctx), rewrites)
+	if err := im.apply(context.WithoutCancel(ctx), writes); err != nil {
+		im.ledger.abandon(writes)
+		return err
+	}
+	return im.ledger.finish(records)
 }
 
-// plan decides what to do with one key, if anything.
-func (im *importer) plan(key string, have, want *value) (*rewrite, error) {
-	if want.kind == "stream" {
+// A step is what a key needs.
+type step int
+
+const (
+	leaveKey  step = iota
+	recordKey      // only the ledger may be behind
+	writeKey
+)
+
+func (im *importer) plan(w *rewrite, soon int64) (step, error) {
+	key, have, want := w.key, w.have, w.want
+	if im.Follow && want.stream != nil {
 		im.streams.Store(key, true)
+	} else if have.stream != nil {
+		im.streams.Delete(key)
 	}
-	obstacle := want.obstacle(key)
-	if obstacle != "" {
+	if obstacle := want.obstacle(key); obstacle != "" {
 		defer im.report.keyProblem(key, obstacle)
-		want = new(value) // an earlier copy of it would be stale
+		want.discard() // an earlier copy of it would be stale
 	}
-	soon := time.Now().Add(clockSlack).UnixMilli()
+	want.admitDeletions()
 	equal := have.digest() == want.digest()
-	settled := equal || have.digestAt(soon) == want.digestAt(soon)
-	if im.VerifyOnly {
-		if !settled && have.absent() {
-			im.report.keyProblem(key, "the target lacks it")
-		} else if !settled {
-			im.report.keyProblem(key, "the target has another value or deadline")
-		}
-		return nil, nil
-	}
+	w.settled = equal || have.digestAt(soon) == want.digestAt(soon)
 	switch {
+	case im.VerifyOnly && w.settled:
+	case im.VerifyOnly && have.absent():
+		im.report.keyProblem(key, "the target lacks it")
+	case im.VerifyOnly:
+		im.report.keyProblem(key, "the target has another value or deadline")
 	case equal && (want.absent() || im.ledger.isOpen(key)):
-		return &rewrite{key: key, want: want}, nil // only the ledger may be behind
+		return recordKey, nil
 	case equal:
-		return nil, nil
-	case !have.absent():
-		if owned, err := im.ledger.owns(key, have); err != nil {
-			return nil, err
-		} else if owned {
-			break
+	case have.absent():
+		return writeKey, nil
+	default:
+		if owned, err := im.ledger.owns(key, have); owned || err != nil {
+			return writeKey, err
 		}
 		if !want.absent() {
 			im.report.keyProblem(key, "the target has a value that this import did not write, which was left as it is")
 		}
-		return nil, nil
 	}
-	return &rewrite{key: key, want: want, commands: changes(key, have, want), settled: settled}, nil
+	return leaveKey, nil
 }
 
-func (im *importer) apply(ctx context.Context, rewrites []*rewrite) error {
-	writes := slices.DeleteFunc(slices.Clone(rewrites), func(w *rewrite) bool { return len(w.commands) == 0 })
+func (im *importer) apply(ctx context.Context, writes []*rewrite) error {
 	if err := im.ledger.begin(writes); err != nil {
 		return err
 	}
 	if err := im.target.write(ctx, writes); err != nil {
-		return err
-	}
-	if err := im.readBackStreams(ctx, writes); err != nil {
 		return err
 	}
 	for _, w := range writes {
@@ -158,25 +173,24 @@ func (im *importer) apply(ctx context.Context, rewrites []*rewrite) error {
 			im.report.written.Add(1)
 		}
 		if w.refusal == nil && !w.settled {
-			im.report.unequal.Add(1)
+			im.report.differed(w.key)
 		}
 	}
-	return im.ledger.finish(rewrites)
+	return im.readBackStreams(ctx, writes)
 }
 
 // readBackStreams lets the ledger record streams as the target has them. One that changed while it was read
-// may contradict itself, say by a delivery to a consumer that it does not list, and the target mends that.
+// may contradict itself, say by entries beyond its last ID, and the target mends that.
 func (im *importer) readBackStreams(ctx context.Context, writes []*rewrite) error {
-	var streams []*rewrite
-	var keys []string
-	for _, w := range writes {
-		if w.want.kind == "stream" {
-			streams, keys = append(streams, w), append(keys, w.key)
-		}
+	streams := slices.DeleteFunc(slices.Clone(writes), func(w *rewrite) bool { return w.want.stream == nil })
+	for _, w := range streams {
+		w.have.discard()
+		w.have.kind, w.have.estimate = "stream", w.want.weight()
+		w.want, w.have = w.have, w.want
 	}
-	values, err := im.target.read(ctx, keys)
-	for i, v := range values {
-		streams[i].want = v
+	err := im.target.askEach(ctx, streams, wanted, keyReader.read)
+	for _, w := range streams {
+		err = cmp.Or(err, w.want.failure())
 	}
 	return err
 }

@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// heldProblems is how many problems are kept for the list at the end. Others are told as they are found.
+const heldProblems = 10000
+
 // A report tells the user of progress, and of all that is not in the target as it is in the source.
 type report struct {
 	expected, compared, unequal atomic.Int64 // keys, in this pass
@@ -20,6 +23,9 @@ type report struct {
 	began    time.Time
 	phase    string
 	problems map[string]string // why, by subject
+	told     int               // the problems beyond those
+	example  string            // one of the unequal keys
+	delay    error             // what has held the import up since the last line of progress
 }
 
 func (r *report) say(format string, args ...any) {
@@ -42,29 +48,55 @@ func (r *report) forgetProblems() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	clear(r.problems)
+	r.told = 0
 }
 
 func (r *report) progress() {
 	r.mu.Lock()
-	phase, problems, total := r.phase, len(r.problems), ""
+	phase, problems, total, delay := r.phase, len(r.problems)+r.told, "", ""
+	if r.delay != nil {
+		delay, r.delay = "; waiting for "+r.delay.Error(), nil
+	}
 	r.mu.Unlock()
 	if expected := r.expected.Load(); expected > 0 {
 		total = fmt.Sprint(" of ", expected)
 	}
-	r.say("%s: %d%s keys compared; in all %d written, %d deleted, %d not copied",
-		phase, r.compared.Load(), total, r.written.Load(), r.deleted.Load(), problems)
+	r.say("%s: %d%s keys compared; in all %d written, %d deleted, %d not copied%s",
+		phase, r.compared.Load(), total, r.written.Load(), r.deleted.Load(), problems, delay)
 }
 
 func (r *report) problem(subject, why string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.problems[subject] = why
+	if _, known := r.problems[subject]; known || len(r.problems) < heldProblems {
+		r.problems[subject] = why
+		return
+	}
+	r.tell(subject, why)
+	r.told++
+}
+
+func (r *report) tell(subject, why string) { fmt.Fprintf(r.out, "Not copied: %s: %s\n", subject, why) }
+
+func (r *report) waitingFor(fault error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.delay = fault
+}
+
+// differed counts a key that had to be written.
+func (r *report) differed(key string) {
+	if r.unequal.Add(1) == 1 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.example = key
+	}
 }
 
 func (r *report) keyProblem(key, why string) { r.problem(fmt.Sprintf("key %q", key), why) }
 
 func (r *report) otherDatabase(number string) {
-	r.problem("database "+number, "Holdfast has only database 0")
+	r.problem("database "+number, "Holdfast has one database; choose which to copy with --database")
 }
 
 func (r *report) functions() { r.problem("function libraries", "Holdfast has EVAL, but no FCALL") }
@@ -74,7 +106,7 @@ func (r *report) list() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, subject := range slices.Sorted(maps.Keys(r.problems)) {
-		fmt.Fprintf(r.out, "Not copied: %s: %s\n", subject, r.problems[subject])
+		r.tell(subject, r.problems[subject])
 	}
-	return len(r.problems)
+	return len(r.problems) + r.told
 }

@@ -22,11 +22,14 @@ type Endpoint struct {
 	Addresses      []string
 	User, Password string
 	TLS            *tls.Config
+
+	database int
+	admit    func(context.Context, *redis.Conn) error // if set, it may refuse a new connection
 }
 
 func (e Endpoint) options(address string) *redis.Options {
 	return &redis.Options{
-		Addr: address, Username: e.User, Password: e.Password, TLSConfig: e.TLS,
+		Addr: address, Username: e.User, Password: e.Password, TLSConfig: e.TLS, DB: e.database, OnConnect: e.admit,
 		Protocol: 2, MaxRetries: -1, PoolSize: 2 * workers, ReadTimeout: 15 * time.Second, DisableIdentity: true,
 	}
 }
@@ -34,7 +37,9 @@ func (e Endpoint) options(address string) *redis.Options {
 // connect gives a client whose connections take the addresses in turn.
 func (e Endpoint) connect() *redis.Client {
 	options := e.options(e.Addresses[0])
-	options.DialTimeout = 3 * time.Second
+	options.DialTimeout, options.DialerRetries = 3*time.Second, 1
+	// A node that is cut off from the others keeps its connections, and refuses all that they bring.
+	options.PoolFIFO, options.ConnMaxLifetime = true, patience/3
 	dial := redis.NewDialer(options)
 	var turn atomic.Uint64
 	options.Dialer = func(ctx context.Context, network, _ string) (conn net.Conn, err error) {
@@ -54,66 +59,87 @@ type command = []any
 // A server is the source or the target.
 type server struct {
 	redis.UniversalClient
-	role string
+	role             string
+	report           *report
+	spillDir         string      // where its large values are kept while they are compared
+	noFieldDeadlines atomic.Bool // as before Redis 7.4 and Valkey 9
 }
 
-// exchange sends units of commands in pipelines, and gives each unit's outcome: its first error, or else
+// exchange sends count units of commands in pipelines, and gives each unit's outcome: its first error, or else
 // its last reply. It repeats the units that meet a passing fault, so each must be a read or have a request ID.
 // An error is left in an outcome only if it concerns that unit's key.
-func (s server) exchange(ctx context.Context, units [][]command) ([]*redis.Cmd, error) {
-	outcomes := make([]*redis.Cmd, len(units))
-	window, pause, progressed := len(units), time.Duration(0), time.Now()
-	for slices.Contains(outcomes, nil) {
-		faults := 0
-		for i, outcome := range s.send(ctx, units, outcomes, window) {
+func (s *server) exchange(ctx context.Context, count int, unit func(i int) []command) ([]*redis.Cmd, error) {
+	outcomes, waiting := make([]*redis.Cmd, count), make([]int, count)
+	for i := range waiting {
+		waiting[i] = i
+	}
+	window, pause, progressed := count, time.Duration(0), time.Now()
+	for len(waiting) > 0 {
+		var again []int
+		var fault error
+		tried := s.send(ctx, waiting[:min(window, len(waiting))], unit)
+		for n, outcome := range tried {
 			switch err := failure(outcome); {
+			case err != nil && passing(err):
+				again, fault = append(again, waiting[n]), err
 			case err == nil, hasCode(err, "ERR", "WRONGTYPE", "NOGROUP"):
-				outcomes[i], progressed = outcome, time.Now()
-			case passing(err) && time.Since(progressed) < patience:
-				faults++
+				outcomes[waiting[n]] = outcome
+			case hasCode(err, "NOPERM"):
+				return nil, s.blameCall(outcome)
 			default:
 				return nil, s.blame(err)
 			}
 		}
-		if faults == 0 {
-			window, pause = min(2*window, len(units)), 0
+		if waiting = append(again, waiting[len(tried):]...); len(again) < len(tried) {
+			progressed = time.Now()
+		}
+		if fault == nil {
+			window, pause = min(2*window, count), 0
 			continue
 		}
 		window, pause = max(window/4, 1), min(2*pause+10*time.Millisecond, time.Second)
-		if err := sleep(ctx, pause); err != nil {
+		if err := s.waitOut(ctx, fault, progressed, pause); err != nil {
 			return nil, err
 		}
 	}
 	return outcomes, nil
 }
 
-// send tries up to window of the units that have no outcome yet, in one pipeline.
-func (s server) send(ctx context.Context, units [][]command, outcomes []*redis.Cmd, window int) map[int]*redis.Cmd {
+// waitOut pauses after a fault, unless the server has been failing for too long.
+func (s *server) waitOut(ctx context.Context, fault error, since time.Time, pause time.Duration) error {
+	if time.Since(since) > patience {
+		return fmt.Errorf("gave up after a minute; run the same command to resume: %w", s.blame(fault))
+	} else if time.Since(since) > time.Second {
+		s.report.waitingFor(s.blame(fault))
+	}
+	return sleep(ctx, pause)
+}
+
+// send tries as many of the chosen units as fit in one pipeline, and gives their outcomes.
+func (s *server) send(ctx context.Context, chosen []int, unit func(i int) []command) []*redis.Cmd {
 	const fullPipeline = 1 << 20
-	pipeline, sent, size := s.Pipeline(), map[int][]*redis.Cmd{}, 0
-	for i, unit := range units {
-		if outcomes[i] != nil || len(sent) == window || size >= fullPipeline {
-			continue
-		}
-		for _, args := range unit {
+	pipeline, calls, ends := s.Pipeline(), make([]*redis.Cmd, 0, len(chosen)), make([]int, 0, len(chosen))
+	for size := 0; len(ends) < len(chosen) && size < fullPipeline; ends = append(ends, len(calls)) {
+		for _, args := range unit(chosen[len(ends)]) {
 			call := pipeline.Do(ctx, args...)
-			if args[0] == "XINFO" {
+			if args[0] == "XINFO" || args[0] == "MEMORY" {
 				call.SetFirstKeyPos(2)
 			}
-			sent[i], size = append(sent[i], call), size+sizeOf(args)
+			calls, size = append(calls, call), size+sizeOf(args)
 		}
 	}
 	_, broken := pipeline.Exec(ctx)
-	results := make(map[int]*redis.Cmd, len(sent))
-	for i, calls := range sent {
-		results[i] = calls[len(calls)-1]
-		if first := slices.IndexFunc(calls, func(c *redis.Cmd) bool { return failure(c) != nil }); first >= 0 {
-			results[i] = calls[first]
-		} else if results[i].Err() == nil && results[i].Val() == nil {
-			results[i].SetErr(broken) // it was never sent
+	outcomes, start := make([]*redis.Cmd, len(ends)), 0
+	for n, end := range ends {
+		outcomes[n] = calls[end-1]
+		if first := slices.IndexFunc(calls[start:end], func(c *redis.Cmd) bool { return failure(c) != nil }); first >= 0 {
+			outcomes[n] = calls[start+first]
+		} else if outcomes[n].Err() == nil && outcomes[n].Val() == nil {
+			outcomes[n].SetErr(broken) // it was never sent
 		}
+		start = end
 	}
-	return results
+	return outcomes
 }
 
 func sizeOf(c command) (bytes int) {
@@ -123,11 +149,28 @@ func sizeOf(c command) (bytes int) {
 	return bytes
 }
 
-func (s server) blame(err error) error {
+func (s *server) blame(err error) error {
 	if err == nil {
 		return nil
 	}
 	return fmt.Errorf("the %s: %w", s.role, err)
+}
+
+func (s *server) blameCall(call *redis.Cmd) error {
+	return s.blame(fmt.Errorf("%.100q: %w", texts(call.Args()[:min(3, len(call.Args()))]), call.Err()))
+}
+
+// greetingFailed adds the likely cause to the error of a first command.
+func (s *server) greetingFailed(err error, flagPrefix string) error {
+	_, replied := errors.AsType[redis.Error](err)
+	network, _ := errors.AsType[*net.OpError](err)
+	switch {
+	case hasCode(err, "NOAUTH"):
+		err = fmt.Errorf("%w; give %s-password-file", err, flagPrefix)
+	case err != nil && !replied && (network == nil || network.Op != "dial"):
+		err = fmt.Errorf("%w; check that it is running, and that the %s-tls flags suit it", err, flagPrefix)
+	}
+	return s.blame(err)
 }
 
 // failure is a call's error, where a nil reply is none.
@@ -145,7 +188,8 @@ func hasCode(err error, codes ...string) bool {
 
 func passing(err error) bool {
 	_, replied := errors.AsType[redis.Error](err)
-	return !replied || hasCode(err, "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "LOADING", "BUSY ", "MASTERDOWN", "MOVED", "ASK")
+	return !replied && !errors.Is(err, errUnknownServer) ||
+		hasCode(err, "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "LOADING", "BUSY ", "MASTERDOWN", "MOVED", "ASK", "ERR max number of clients")
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

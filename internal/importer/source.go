@@ -1,190 +1,306 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"os"
-	"regexp"
+	"net"
+	"reflect"
 	"slices"
+	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 )
 
+const slotCount = 16384
+
 // A source is a live Redis or Valkey, single or cluster.
 type source struct {
-	server
-	endpoint Endpoint
+	*server
+	endpoint  Endpoint
+	clustered bool
+	directory *redis.Client // it reaches whichever node is up
 }
 
-func openSource(ctx context.Context, e Endpoint) (*source, error) {
-	s := &source{server{e.connect(), "source"}, e}
-	info, err := s.Info(ctx).Result()
-	clustered := strings.Contains(info, "cluster_enabled:1")
-	if regexp.MustCompile(`redis_version:[1-6]\.`).MatchString(info) {
-		err = errors.New("it is older than Redis 7.0; import its RDB file, or from a newer replica of it")
-	} else if err == nil && !clustered && len(e.Addresses) > 1 {
-		err = errors.New("it is no cluster, so it can have only one address")
+// errUnknownServer refuses a connection. A restarted server may have lost keys, and it does not know a scan's cursor.
+var errUnknownServer = errors.New("a server has restarted or taken over")
+
+// A setback is a change in the source after which every key must be compared again.
+type setback struct{ error }
+
+func isSetback(err error) bool {
+	_, ok := errors.AsType[setback](err)
+	return ok || errors.Is(err, errUnknownServer)
+}
+
+func (s *source) setback(err error) error {
+	if err != nil && passing(err) && !errors.Is(err, context.Canceled) {
+		return setback{s.blame(err)}
 	}
-	if err != nil {
-		return nil, errors.Join(s.blame(err), s.Close())
+	return s.blame(err)
+}
+
+// An info is a reply to INFO.
+type info map[string]string
+
+func parseInfo(reply string, err error) (info, error) {
+	fields := info{}
+	for line := range strings.Lines(reply) {
+		name, text, _ := strings.Cut(strings.TrimSpace(line), ":")
+		fields[name] = text
 	}
-	if clustered {
-		_ = s.Close() // it has only read
-		o := e.options("")
-		s.UniversalClient = redis.NewClusterClient(&redis.ClusterOptions{
-			Addrs: e.Addresses, Username: e.User, Password: e.Password, TLSConfig: e.TLS,
-			Protocol: o.Protocol, PoolSize: o.PoolSize, ReadTimeout: o.ReadTimeout, DisableIdentity: true,
+	return fields, err
+}
+
+// databases gives the number of keys in each database that has any.
+func (i info) databases() map[int]int64 {
+	found := map[int]int64{}
+	for name, text := range i {
+		var number int
+		var keys int64
+		if _, err := fmt.Sscanf(name+" "+text, "db%d keys=%d", &number, &keys); err == nil && keys > 0 {
+			found[number] = keys
+		}
+	}
+	return found
+}
+
+func openSource(ctx context.Context, e Endpoint, reader *server) (*source, error) {
+	s := &source{server: reader, endpoint: e, directory: e.connect()}
+	about, err := parseInfo(s.directory.Info(ctx).Result())
+	major, _, _ := strings.Cut(about["redis_version"], ".")
+	s.clustered = about["cluster_enabled"] == "1"
+	switch {
+	case err != nil:
+		err = s.greetingFailed(err, "--from")
+	case len(major) == 1 && major < "7":
+		err = errors.New("the source is older than Redis 7.0; import its RDB file, or from a newer replica of it")
+	case !s.clustered && len(e.Addresses) > 1:
+		err = errors.New("the source is no cluster, so it can have only one address")
+	case about["sentinel_masters"] != "":
+		err = errors.New("the source is a Sentinel; give the address of the primary itself")
+	default:
+		return s, nil
+	}
+	s.close()
+	return nil, err
+}
+
+func (s *source) close() {
+	if _ = s.directory.Close(); s.UniversalClient != nil { // they have only read
+		_ = s.Close()
+	}
+}
+
+// A survey is what the source said of itself at one time.
+type survey struct {
+	slots     []redis.ClusterSlot // in order, each with its primary alone
+	nodes     []string            // the addresses of all that have slots, and of their replicas
+	primaries map[string]info     // by address
+}
+
+func (v survey) primaryOf(slot int) string {
+	place, _ := slices.BinarySearchFunc(v.slots, slot, func(r redis.ClusterSlot, slot int) int { return r.End - slot })
+	return v.slots[place].Nodes[0].Addr
+}
+
+// reachable completes the address of a node that has met no other, and so does not know its own host.
+func (s *source) reachable(address string) string {
+	if port, hostless := strings.CutPrefix(address, ":"); hostless {
+		host, _, _ := net.SplitHostPort(s.endpoint.Addresses[0])
+		return net.JoinHostPort(host, port)
+	}
+	return address
+}
+
+// surveySlots leaves out the survey's primaries.
+func (s *source) surveySlots(ctx context.Context) (v survey, err error) {
+	if !s.clustered {
+		return survey{slots: []redis.ClusterSlot{{End: slotCount - 1, Nodes: []redis.ClusterNode{{Addr: s.endpoint.Addresses[0]}}}}}, nil
+	}
+	return s.askSlots(ctx, s.directory)
+}
+
+func (s *source) askSlots(ctx context.Context, directory *redis.Client) (v survey, _ error) {
+	//lint:ignore SA1019 The library's router takes this form.
+	ranges, err := directory.ClusterSlots(ctx).Result()
+	covered := 0
+	for _, r := range ranges {
+		for i, node := range r.Nodes {
+			address := s.reachable(node.Addr)
+			if v.nodes = append(v.nodes, address); i == 0 {
+				v.slots = append(v.slots, redis.ClusterSlot{Start: r.Start, End: r.End, Nodes: []redis.ClusterNode{{Addr: address}}})
+				covered += r.End - r.Start + 1
+			}
+		}
+	}
+	slices.SortFunc(v.slots, func(a, b redis.ClusterSlot) int { return a.Start - b.Start })
+	if err == nil && covered != slotCount {
+		err = fmt.Errorf("only %d of its %d slots are served", covered, slotCount)
+	}
+	return v, err
+}
+
+// newPrimaries gives those that have no slot yet. They hold keys while their first slot is being moved to them.
+func (s *source) newPrimaries(ctx context.Context) (addresses []string, _ error) {
+	shards, err := s.directory.Do(ctx, "CLUSTER", "SHARDS").Slice()
+	for _, row := range shards {
+		shard := properties(row)
+		for _, row := range array(shard["nodes"]) {
+			node := properties(row)
+			port := number(node["port"])
+			if s.endpoint.TLS != nil {
+				port = cmp.Or(number(node["tls-port"]), port)
+			}
+			if len(array(shard["slots"])) == 0 && node["role"] == "master" && node["health"] == "online" {
+				addresses = append(addresses, s.reachable(net.JoinHostPort(text(node["endpoint"]), strconv.FormatInt(port, 10))))
+			}
+		}
+	}
+	return addresses, err
+}
+
+func (s *source) surveyOnce(ctx context.Context) (survey, error) {
+	var addresses []string
+	v, err := s.surveySlots(ctx)
+	if err == nil && s.clustered {
+		addresses, err = s.newPrimaries(ctx)
+	}
+	for _, r := range v.slots {
+		addresses = append(addresses, r.Nodes[0].Addr)
+	}
+	v.primaries = map[string]info{}
+	for _, address := range addresses {
+		if err != nil || v.primaries[address] != nil {
+			continue
+		}
+		client := redis.NewClient(s.endpoint.options(address))
+		v.primaries[address], err = parseInfo(client.Info(ctx).Result())
+		if _ = client.Close(); v.primaries[address]["loading"] == "1" {
+			err = fmt.Errorf("%s is loading its data", address)
+		}
+	}
+	return v, err
+}
+
+// survey waits until every primary answers.
+func (s *source) survey(ctx context.Context) (survey, error) {
+	for began := time.Now(); ; {
+		v, err := s.surveyOnce(ctx)
+		if err == nil || !passing(err) {
+			return v, s.blame(err)
+		}
+		if err := s.waitOut(ctx, err, began, 250*time.Millisecond); err != nil {
+			return v, err
+		}
+	}
+}
+
+// pinned gives an endpoint that connects only to the very processes that were surveyed.
+func (s *source) pinned(v survey) Endpoint {
+	e := s.endpoint
+	e.admit = func(ctx context.Context, conn *redis.Conn) error {
+		about, err := parseInfo(conn.Info(ctx, "server").Result())
+		for _, primary := range v.primaries {
+			if err != nil || primary["run_id"] == about["run_id"] {
+				return err
+			}
+		}
+		return errUnknownServer
+	}
+	return e
+}
+
+// readFrom makes all further reads go to the servers of a survey. None may be under way.
+func (s *source) readFrom(v survey) {
+	s.close()
+	s.noFieldDeadlines.Store(false)
+	everyNode := s.endpoint
+	everyNode.Addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.endpoint.Addresses, v.nodes))))
+	directory, e := everyNode.connect(), s.pinned(v)
+	if s.directory = directory; !s.clustered {
+		s.UniversalClient = e.connect()
+		return
+	}
+	o := e.options("")
+	s.UniversalClient = redis.NewClusterClient(&redis.ClusterOptions{
+		Username: e.User, Password: e.Password, TLSConfig: e.TLS, OnConnect: e.admit,
+		Protocol: o.Protocol, PoolSize: o.PoolSize, ReadTimeout: o.ReadTimeout, DisableIdentity: true,
+		ClusterStateReloadInterval: time.Second,
+		ClusterSlots: func(ctx context.Context) ([]redis.ClusterSlot, error) {
+			now, err := s.askSlots(ctx, directory)
+			return now.slots, err
+		},
+	})
+}
+
+// changeSince says how the source has changed since a survey, as far as its counters show.
+func (s *source) changeSince(ctx context.Context, before survey) (string, error) {
+	now, err := s.survey(ctx)
+	if err != nil || !reflect.DeepEqual(now.slots, before.slots) {
+		return "the source's slots moved", err
+	}
+	for address, primary := range now.primaries {
+		const writes = "rdb_changes_since_last_save"
+		others := primary.databases()
+		delete(others, s.endpoint.database)
+		switch was := before.primaries[address]; {
+		case primary["run_id"] != was["run_id"]:
+			return address + " started", nil
+		case primary["role"] != "master", len(others) > 0: // it also counts expiry, or writes that do not matter
+		case primary[writes] != was[writes] && primary[writes] != "0":
+			return address + " took writes", nil
+		}
+	}
+	return "", nil
+}
+
+// scan gives the keys of a survey's servers in batches. A key may come twice.
+func (s *source) scan(ctx context.Context, v survey, take func(keys []string) error) error {
+	for address := range v.primaries {
+		if err := s.scanPrimary(ctx, s.pinned(v).options(address), take); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *source) scanPrimary(ctx context.Context, options *redis.Options, take func(keys []string) error) error {
+	options.MaxRetries = 3 // but no long wait, since another server may have taken over
+	primary := redis.NewClient(options)
+	defer primary.Close()
+	for cursor := uint64(0); ; {
+		keys, next, err := primary.Scan(ctx, cursor, "", pageSize).Result()
+		if err != nil {
+			return s.setback(err)
+		}
+		if err := take(keys); err != nil || next == 0 {
+			return err
+		}
+		cursor = next
+	}
+}
+
+// lacks gives those of keys that the server does not have.
+func (s *server) lacks(ctx context.Context, keys []string) (missing []string, _ error) {
+	r := &reading{server: s}
+	for _, key := range keys {
+		keyReader{key, nil, r}.ask(command{"EXISTS", key}, func(_ keyReader, reply any) {
+			if number(reply) == 0 {
+				missing = append(missing, key)
+			}
 		})
 	}
-	return s, nil
+	err := r.run(ctx)
+	return missing, err
 }
 
-// primaries gives the address of each server that has keys, with a digest of its slots.
-func (s *source) primaries(ctx context.Context) (map[string]uint64, error) {
-	cluster, ok := s.UniversalClient.(*redis.ClusterClient)
-	if !ok {
-		return map[string]uint64{s.endpoint.Addresses[0]: 0}, nil
+func (s *source) lacks(ctx context.Context, keys []string) ([]string, error) {
+	if !s.clustered && s.Exists(ctx, keys...).Val() == int64(len(keys)) {
+		return nil, nil
 	}
-	cluster.ReloadState(ctx)
-	//lint:ignore SA1019 The library routes by this same command, so the addresses agree.
-	ranges, err := cluster.ClusterSlots(ctx).Result()
-	found, covered := map[string]uint64{}, 0
-	for _, r := range ranges {
-		if len(r.Nodes) > 0 {
-			found[r.Nodes[0].Addr] += hashOf(0, fmt.Sprint(r.Start, r.End))
-			covered += r.End - r.Start + 1
-		}
-	}
-	if err == nil && covered != 16384 {
-		err = fmt.Errorf("only %d of its 16384 slots are served", covered)
-	}
-	return found, s.blame(err)
-}
-
-// onPrimaries visits each primary in turn.
-func (s *source) onPrimaries(ctx context.Context, visit func(server) error) error {
-	primaries, err := s.primaries(ctx)
-	for address := range primaries {
-		if err == nil {
-			primary := server{redis.NewClient(s.endpoint.options(address)), s.role}
-			err = errors.Join(visit(primary), primary.Close())
-		}
-	}
-	return err
-}
-
-// scan gives the keys of database 0 in batches. A key may come twice.
-func (s *source) scan(ctx context.Context, take func(keys []string) error) error {
-	return s.onPrimaries(ctx, func(primary server) error {
-		for cursor := uint64(0); ; {
-			// It is not retried, since a cursor means nothing to a server that has restarted.
-			keys, next, err := primary.Scan(ctx, cursor, "", batchKeys).Result()
-			if err != nil {
-				return s.blame(err)
-			}
-			if err := take(keys); err != nil || next == 0 {
-				return err
-			}
-			cursor = next
-		}
-	})
-}
-
-var keyspaceLine = regexp.MustCompile(`db(\d+):keys=(\d+)`)
-
-// survey reports what the source holds besides database 0, and how many keys that has.
-func (s *source) survey(ctx context.Context, r *report) error {
-	return s.onPrimaries(ctx, func(primary server) error {
-		info, err := primary.Info(ctx, "keyspace").Result()
-		for _, line := range keyspaceLine.FindAllStringSubmatch(info, -1) {
-			if line[1] != "0" {
-				r.otherDatabase(line[1])
-			}
-		}
-		// A user who may not ask these two can still copy every key.
-		r.expected.Add(primary.DBSize(ctx).Val())
-		if len(array(primary.Do(ctx, "FUNCTION", "LIST").Val())) > 0 {
-			r.functions()
-		}
-		return s.blame(err)
-	})
-}
-
-// A feed collects the names of the keys that change in the source, which announces them as it does to
-// client-side caches. It does not announce changes to consumer groups.
-type feed struct {
-	primaries     map[string]uint64
-	clients       []*redis.Client
-	subscriptions []*redis.PubSub
-	broken        atomic.Bool
-
-	mu      sync.Mutex
-	changed map[string]bool
-}
-
-func (s *source) subscribe(ctx context.Context) (*feed, error) {
-	primaries, err := s.primaries(ctx)
-	if err != nil {
-		return nil, err
-	}
-	f := &feed{primaries: primaries, changed: map[string]bool{}}
-	for address := range primaries {
-		options := s.endpoint.options(address)
-		options.OnConnect = func(ctx context.Context, conn *redis.Conn) error {
-			id, err := conn.ClientID(ctx).Result()
-			if err != nil {
-				return err
-			}
-			return conn.Do(ctx, "CLIENT", "TRACKING", "ON", "REDIRECT", id, "BCAST").Err()
-		}
-		client := redis.NewClient(options)
-		subscription := client.Subscribe(ctx, "__redis__:invalidate")
-		f.clients, f.subscriptions = append(f.clients, client), append(f.subscriptions, subscription)
-		if _, err := subscription.ReceiveTimeout(ctx, options.ReadTimeout); err != nil {
-			f.close()
-			return nil, s.blame(fmt.Errorf("cannot follow its changes: %w", err))
-		}
-		go f.listen(context.WithoutCancel(ctx), subscription)
-	}
-	return f, nil
-}
-
-// listen ends when announcements may have been missed. The library gives an error for a flush too, which names no key.
-func (f *feed) listen(ctx context.Context, subscription *redis.PubSub) {
-	defer f.broken.Store(true)
-	for pinged := false; ; {
-		received, err := subscription.ReceiveTimeout(ctx, 5*time.Second)
-		if err != nil && (pinged || !errors.Is(err, os.ErrDeadlineExceeded) || subscription.Ping(ctx) != nil) {
-			return
-		}
-		pinged = err != nil
-		if message, ok := received.(*redis.Message); ok {
-			f.mu.Lock()
-			for _, key := range message.PayloadSlice {
-				f.changed[key] = true
-			}
-			f.mu.Unlock()
-		}
-	}
-}
-
-// take gives the keys that have changed since it was last called.
-func (f *feed) take() []string {
-	f.mu.Lock()
-	changed := f.changed
-	f.changed = map[string]bool{}
-	f.mu.Unlock()
-	return slices.Collect(maps.Keys(changed))
-}
-
-func (f *feed) close() {
-	for i, client := range f.clients {
-		_, _ = f.subscriptions[i].Close(), client.Close() // they have only read
-	}
+	return s.server.lacks(ctx, keys)
 }

@@ -1,60 +1,129 @@
 package importer
 
 import (
-	"cmp"
-	"maps"
+	"encoding/binary"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
 
+// A stream is what a stream has besides its entries. Those are its value's items, each named by its ID.
+// An ID is held as 16 bytes, which sort as IDs do.
 type stream struct {
-	entries            []streamEntry
 	lastID, maxDeleted string
 	added              int64
-	groups             []*consumerGroup
-}
-
-type streamEntry struct {
-	id     string
-	fields []string // names and texts in turn
+	groups             map[string]*consumerGroup
+	pending            items // deliveries, each named by its ID and its group
 }
 
 type consumerGroup struct {
-	name, lastID string
-	read         int64 // or -1 if it is unknown
-	consumers    []string
-	pending      []delivery
+	lastID    string
+	read      int64 // or -1 if it is unknown
+	consumers map[string]bool
 }
 
 type delivery struct {
-	id, consumer string
-	time, count  int64
+	id, group, consumer string
+	time, count         int64
 }
 
-const zeroID = "0-0"
+const idSize = 16
 
-// compareIDs orders stream IDs, whose two numbers have no leading zeros.
-func compareIDs(a, b string) int {
-	aTime, _, _ := strings.Cut(a, "-")
-	bTime, _, _ := strings.Cut(b, "-")
-	return cmp.Or(len(aTime)-len(bTime), cmp.Compare(aTime, bTime), len(a)-len(b), cmp.Compare(a, b))
+var zeroID = streamID(0, 0)
+
+func newStream() *stream {
+	return &stream{lastID: zeroID, maxDeleted: zeroID, groups: map[string]*consumerGroup{}}
+}
+
+func (s *stream) addGroup(name, lastID string, read int64) *consumerGroup {
+	s.groups[name] = &consumerGroup{lastID, read, map[string]bool{}}
+	return s.groups[name]
+}
+
+// streamID packs two numbers, and halves gives them back.
+func streamID(time, sequence uint64) string {
+	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, idSize), time), sequence))
+}
+
+func halves(id string) (uint64, uint64) {
+	return binary.BigEndian.Uint64([]byte(id[:8])), binary.BigEndian.Uint64([]byte(id[8:idSize]))
+}
+
+func parseID(reply any) string {
+	before, after, _ := strings.Cut(text(reply), "-")
+	time, _ := strconv.ParseUint(before, 10, 64) // a server gives only valid ones
+	sequence, _ := strconv.ParseUint(after, 10, 64)
+	return streamID(time, sequence)
+}
+
+func idText(id string) string {
+	time, sequence := halves(id)
+	return strconv.FormatUint(time, 10) + "-" + strconv.FormatUint(sequence, 10)
+}
+
+// addEntry takes an entry, whose fields are names and texts in turn.
+func (v *value) addEntry(id string, fields []string, dir string) {
+	packed := appendTexts(make([]byte, 0, 128), fields...)
+	if slices.ContainsFunc(fields, func(field string) bool { return len(field) > maxElement }) {
+		v.flaw = tooLong
+	} else if len(packed) > maxEntry || len(fields) > maxArguments-5 {
+		v.flaw = "it has an entry of over 4 MiB, or of over 32,765 fields"
+	}
+	v.add(item{name: id, text: string(packed)}, dir)
+}
+
+// appendFields puts an entry's names and texts at the end of a command.
+func appendFields(c command, packed string) command {
+	for packed != "" {
+		size, width := binary.Uvarint([]byte(packed[:min(len(packed), binary.MaxVarintLen32)]))
+		c, packed = append(c, packed[width:][:size]), packed[width:][size:]
+	}
+	return c
+}
+
+// addDelivery also adds its consumer. That has an empty name for an entry that was released by XNACK,
+// since Holdfast has no pending entries without an owner.
+func (s *stream) addDelivery(d delivery, dir string) {
+	s.groups[d.group].consumers[d.consumer] = true
+	s.pending.add(item{name: d.id + d.group, text: streamID(uint64(d.time), uint64(d.count)) + d.consumer})
+	s.pending.spillIfFull(dir, true)
+}
+
+// admitDeletions raises a stream's greatest deleted ID to cover the gaps that are still pending, as making them
+// in the target will. Redis kept no such ID before version 7.
+func (v *value) admitDeletions() {
+	s := v.stream
+	if s == nil || s.maxDeleted != zeroID || s.pending.count == 0 {
+		return
+	}
+	s.pending.sortByName()
+	first, some := v.items.cursor()()
+	exists := v.items.finder()
+	for i := range s.pending.all {
+		if id := i.name[:idSize]; some && id > first.name && !exists(id) {
+			s.maxDeleted = id
+		}
+	}
+}
+
+func deliveryOf(i item) delivery {
+	time, count := halves(i.text)
+	return delivery{i.name[:idSize], i.name[idSize:], i.text[idSize:], int64(time), int64(count)}
 }
 
 // digest leaves out the times of deliveries, which a server gives only as ages.
 func (s *stream) digest() uint64 {
 	sum := hashOf(uint64(s.added), s.lastID, s.maxDeleted)
-	for _, e := range s.entries {
-		sum = hashOf(hashOf(sum, e.id), e.fields...)
+	for name, g := range s.groups {
+		sum += hashOf(uint64(g.read), "group", name, g.lastID)
+		for consumer := range g.consumers {
+			sum += hashOf(0, "consumer", name, consumer)
+		}
 	}
-	for _, g := range s.groups {
-		sum += hashOf(uint64(g.read), "group", g.name, g.lastID)
-		for _, consumer := range g.consumers {
-			sum += hashOf(0, "consumer", g.name, consumer)
-		}
-		for _, d := range g.pending {
-			sum += hashOf(uint64(d.count), "delivery", g.name, d.id, d.consumer)
-		}
+	for i := range s.pending.all {
+		d := deliveryOf(i)
+		sum += hashOf(uint64(d.count), "delivery", i.name, d.consumer)
 	}
 	return sum
 }
@@ -69,95 +138,54 @@ func properties(reply any) map[string]any {
 }
 
 func (r keyReader) readStream() {
-	s := &r.value.stream
-	r.ask(command{"XINFO", "STREAM", r.key}, func(reply any) {
+	s := newStream()
+	r.value.stream = s
+	r.ask(command{"XINFO", "STREAM", r.key}, func(_ keyReader, reply any) {
 		info := properties(reply)
-		s.lastID, s.maxDeleted = text(info["last-generated-id"]), text(info["max-deleted-entry-id"])
+		s.lastID, s.maxDeleted = parseID(info["last-generated-id"]), parseID(info["max-deleted-entry-id"])
 		s.added = number(info["entries-added"])
 	})
-	r.askRange(command{"XRANGE", r.key}, "-", command{"+", "COUNT"}, func(row []any) {
-		s.entries = append(s.entries, streamEntry{text(at(row, 0)), texts(at(row, 1))})
+	r.askRange(command{"XRANGE", r.key}, "-", command{"+", "COUNT"}, r.firstPage(), func(row []any) {
+		r.value.addEntry(parseID(at(row, 0)), texts(at(row, 1)), r.spillDir)
 	})
-	r.ask(command{"XINFO", "GROUPS", r.key}, func(reply any) {
+	r.ask(command{"XINFO", "GROUPS", r.key}, func(r keyReader, reply any) {
 		for _, row := range array(reply) {
-			s.groups = append(s.groups, r.readGroup(properties(row)))
+			r.readGroup(s, properties(row))
 		}
 	})
 }
 
-func (r keyReader) readGroup(info map[string]any) *consumerGroup {
-	g := &consumerGroup{name: text(info["name"]), lastID: text(info["last-delivered-id"]), read: -1}
+func (r keyReader) readGroup(s *stream, info map[string]any) {
+	name := text(info["name"])
+	g := s.addGroup(name, parseID(info["last-delivered-id"]), -1)
 	if read, known := info["entries-read"].(int64); known {
 		g.read = read
 	}
-	r.ask(command{"XINFO", "CONSUMERS", r.key, g.name}, func(reply any) {
+	r.ask(command{"XINFO", "CONSUMERS", r.key, name}, func(_ keyReader, reply any) {
 		for _, row := range array(reply) {
-			g.consumers = append(g.consumers, text(properties(row)["name"]))
+			g.consumers[text(properties(row)["name"])] = true
 		}
 	})
-	r.askRange(command{"XPENDING", r.key, g.name}, "-", command{"+"}, func(row []any) {
-		delivered := time.Now().UnixMilli() - number(at(row, 2))
-		g.pending = append(g.pending, delivery{text(at(row, 0)), text(at(row, 1)), delivered, number(at(row, 3))})
+	r.askRange(command{"XPENDING", r.key, name}, "-", command{"+"}, pageSize, func(row []any) {
+		d := delivery{id: parseID(at(row, 0)), group: name, consumer: text(at(row, 1)), count: number(at(row, 3))}
+		if idle := number(at(row, 2)); idle >= 0 { // a released entry has been idle for ever
+			d.time = time.Now().UnixMilli() - idle
+		}
+		s.addDelivery(d, r.spillDir)
 	})
-	return g
 }
 
 // askRange pages through rows that each begin with a stream ID.
-func (r keyReader) askRange(before command, from string, after command, take func(row []any)) {
+func (r keyReader) askRange(before command, from string, after command, size int, take func(row []any)) {
 	const greatestID = "18446744073709551615-18446744073709551615"
 	page := func(size int) command { return slices.Concat(before, command{from}, after, command{size}) }
-	r.askPage(pageSize, page, func(rows []any, full bool) {
+	r.askPage(size, page, func(rows []any, next int) {
 		for _, row := range rows {
 			take(array(row))
 			from = text(at(array(row), 0))
 		}
-		if full && from != greatestID {
-			r.askRange(before, "("+from, after, take)
+		if next > 0 && from != greatestID {
+			r.askRange(before, "("+from, after, next, take)
 		}
 	})
-}
-
-// build gives the commands that make the stream at an absent key.
-func (s *stream) build(key string) []command {
-	// Only a group can make a stream that never had an entry.
-	commands := []command{{"XGROUP", "CREATE", key, "import", "0", "MKSTREAM"}, {"XGROUP", "DESTROY", key, "import"}}
-
-	// An entry may be gone and still pending. XCLAIM needs it to exist, so a placeholder stands in for it.
-	fields := map[string][]string{}
-	for _, g := range s.groups {
-		for _, d := range g.pending {
-			fields[d.id] = nil
-		}
-	}
-	for _, e := range s.entries {
-		fields[e.id] = e.fields
-	}
-	var removals []command
-	lastID := s.lastID // entries that were added during the read lie beyond it
-	for _, id := range slices.SortedFunc(maps.Keys(fields), compareIDs) {
-		add := command{"XADD", key, id}
-		for _, field := range fields[id] {
-			add = append(add, field)
-		}
-		if fields[id] == nil {
-			add = append(add, "", "")
-			if len(s.entries) > 0 && compareIDs(id, s.entries[0].id) > 0 {
-				removals = append(removals, command{"XDEL", key, id})
-			}
-		}
-		commands, lastID = append(commands, add), slices.MaxFunc([]string{lastID, id}, compareIDs)
-	}
-	for _, g := range s.groups {
-		commands = append(commands, command{"XGROUP", "CREATE", key, g.name, g.lastID, "ENTRIESREAD", g.read})
-		for _, consumer := range g.consumers {
-			commands = append(commands, command{"XGROUP", "CREATECONSUMER", key, g.name, consumer})
-		}
-		for _, d := range g.pending {
-			commands = append(commands, command{"XCLAIM", key, g.name, d.consumer, 0, d.id, "TIME", d.time, "RETRYCOUNT", d.count, "FORCE", "JUSTID"})
-		}
-	}
-	// Placeholders at the front are trimmed, since XDEL would leave a greatest deleted ID that XSETID cannot clear.
-	return append(append(commands, removals...),
-		command{"XTRIM", key, "MAXLEN", len(s.entries)},
-		command{"XSETID", key, lastID, "ENTRIESADDED", max(s.added, int64(len(s.entries))), "MAXDELETEDID", s.maxDeleted})
 }

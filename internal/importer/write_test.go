@@ -16,9 +16,11 @@ func TestACopyThatMayExpireEarlyIsNotPatched(t *testing.T) {
 		{5, 0, "[[DEL k] [SADD k a b]]"},
 		{5, 9, "[[DEL k] [SADD k a b] [PEXPIREAT k 9]]"},
 	} {
-		have := &value{kind: "set", deadline: c.have, items: []item{{name: "a"}}}
-		want := &value{kind: "set", deadline: c.want, items: []item{{name: "a"}, {name: "b"}}}
-		if got := fmt.Sprint(changes("k", have, want)); got != c.commands {
+		have := &value{kind: "set", deadline: c.have, items: items{held: []item{{name: "a"}}}}
+		want := &value{kind: "set", deadline: c.want, items: items{held: []item{{name: "a"}, {name: "b"}}}}
+		var commands []command
+		changes("k", have, want, func(c command) { commands = append(commands, c) })
+		if got := fmt.Sprint(commands); got != c.commands {
 			t.Errorf("from deadline %d to %d: got %s, want %s", c.have, c.want, got, c.commands)
 		}
 	}

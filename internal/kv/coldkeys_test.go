@@ -102,6 +102,15 @@ func TestOneCommandOnColdKeysDoesNotHoldItsGroupPastTheDeadline(t *testing.T) {
 	}
 }
 
+// A follower has no time to fetch the keys of such a write before it applies it.
+func TestAWriteOfAHundredColdKeysFetchesThemSideBySide(t *testing.T) {
+	g := newGroup(t)
+	g.want("OK", numbered("MSET", 100, "v")...)
+	if cold, reply := onColdKeys(t, g, mustPrepare(t, numbered("DEL", 100)...)); cold.waits != 1+(100+gentleReadsAtOnce-1)/gentleReadsAtOnce || string(reply) != ":100\r\n" {
+		t.Errorf("it waited %d times in a row, and gave %q", cold.waits, reply)
+	}
+}
+
 func TestNoMoreIsPrefetchedThanARequestCouldRead(t *testing.T) {
 	g := newHeavyGroup(t)
 	command := append(numbered("EXISTS", 128), slices.Repeat([]string{"{t}large"}, 10_000)...)

@@ -6,11 +6,11 @@ import (
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 )
 
-// The machine's state in a backup of 94cc91b has the first fields of the present one.
-// That commit wrote format 2, and earlier ones format 1.
+// The machine's state in a backup of format 2 has the first fields of the present one.
+// How many depends on the state's own format, which is numbered apart.
 var oldStateFields = map[byte]int{1: 12, 2: 13}
 
-// Convert writes one key and value of a backup of 94cc91b to a new store, as this
+// Convert writes one key and value of a backup of format 2 to a new store, as this
 // version lays them out. Given the whole backup, the store has the same keys, deadlines,
 // versions and request IDs, and is the same on every replica.
 func Convert(store Store, key, value []byte) error {

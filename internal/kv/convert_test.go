@@ -8,7 +8,7 @@ import (
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 )
 
-// oldRecord encodes a record with no deadline as 94cc91b did.
+// oldRecord encodes a record with no deadline as a backup of format 2 has it.
 func oldRecord(key string, kind, version byte, value []byte) pair {
 	position := binary.BigEndian.AppendUint32([]byte{'k'}, keyspace.Hash([]byte(key)))
 	return pair{append(position, key...), append([]byte{kind, version, 0, 0}, value...)}

@@ -83,6 +83,9 @@ func FuzzRequest(f *testing.F) {
 		if again, err := DecodeRequest(req.Append(nil)); err != nil || !reflect.DeepEqual(req, again) {
 			t.Fatalf("%+v came back as %+v, %v", req, again, err)
 		}
+		if size := len(req.Append(nil)); req.Size() != size {
+			t.Fatalf("%+v takes %d bytes, and Size says %d", req, size, req.Size())
+		}
 		g := seededGroup(t)
 		before := g.records()
 		_, err = g.machine.Read(g.now, 0, &req)

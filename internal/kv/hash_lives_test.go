@@ -136,3 +136,79 @@ func TestDeletingALongFieldThatHasExpiredLeavesTheHashWhole(t *testing.T) {
 	g.settle()
 	g.checkInvariants()
 }
+
+// addBriefFields gives a hash fields that expire in a minute.
+func (g *group) addBriefFields(key string, count, size int) {
+	value, atOnce := strings.Repeat("v", size), max(1, 100_000/size)
+	for first := 0; first < count; first += atOnce {
+		set, names := []string{"HSET", key}, []string(nil)
+		for n := first; n < min(count, first+atOnce); n++ {
+			set, names = append(set, fmt.Sprint(n), value), append(names, fmt.Sprint(n))
+		}
+		g.want(fmt.Sprint(len(names)), set...)
+		g.do(append([]string{"HEXPIRE", key, "60", "FIELDS", fmt.Sprint(len(names))}, names...)...)
+	}
+}
+
+func TestTheSweepFreesTheExpiredFieldsOfALargeHash(t *testing.T) {
+	for count, size := range map[int]int{20_000: 4000, 100: 900_000} {
+		g := newGroup(t)
+		g.want("1", "HSET", "{h}old", "lasting", "1")
+		g.addBriefFields("{h}old", count, size)
+		g.want("OK", "RENAME", "{h}old", "h")
+		g.want("1", "EXPIRE", "h", "10")
+		g.want("1", "PERSIST", "h")
+		g.now += 40_000
+		g.settle() // this visit comes too early
+		g.now += 40_000
+		g.want(`["lasting"]`, "HKEYS", "h")
+		t.Logf("%d fields took %d sweeps", count, g.settle())
+		g.want(`{"lasting", "1"}`, "HGETALL", "h")
+		if g.checkInvariants(); g.count(keyspace.SpaceMember) > maxUnsweptFields || g.count(keyspace.SpaceExpiry) > 0 {
+			t.Errorf("of %d fields, the sweep has left %d members and %d expiry entries", count, g.count(keyspace.SpaceMember), g.count(keyspace.SpaceExpiry))
+		}
+	}
+}
+
+func TestListingAHashCostsNothingForItsExpiredFields(t *testing.T) {
+	const live = 3000
+	g := newGroup(t)
+	g.addBriefFields("h", 150_000, 300)
+	for n := range live {
+		if g.want("1", "HSET", "h", fmt.Sprint("live", n), "v"); n%2 == 0 {
+			g.want("[1]", "HEXPIRE", "h", fmt.Sprint(1000+n), "FIELDS", "1", fmt.Sprint("live", n))
+		}
+	}
+	g.now += 80_000
+	for command, want := range map[string]int{"HKEYS h": live, "HGETALL h": 2 * live, "HRANDFIELD h 10": 10} {
+		got := texts(decodeReply(t, g.submit(mustPrepare(t, strings.Fields(command)...))))
+		if spent := g.machine.alone.Spent(); len(got) != want || spent > MaxWork/20 {
+			t.Errorf("%s gave %d texts, %.3q, for %d units of work", command, len(got), got, spent)
+		}
+	}
+	if g.count(keyspace.SpaceMember) < 140_000 {
+		t.Fatal("the sweep came first")
+	}
+}
+
+func TestWatchSeesFieldsExpireButNotTheirSweep(t *testing.T) {
+	for _, expiredFirst := range []bool{false, true} {
+		g := newGroup(t)
+		g.want("1", "HSET", "h", "lasting", "1")
+		if g.addBriefFields("h", 1000, 10); expiredFirst {
+			g.now += 70_000
+		}
+		c := connection{submit: g.submit}
+		for _, command := range []string{"WATCH h", "MULTI", "SET {h}other 1"} {
+			c.do(strings.Fields(command))
+		}
+		stored := g.count(keyspace.SpaceMember)
+		g.now += 70_000
+		if g.settle(); g.count(keyspace.SpaceMember) >= stored {
+			t.Fatal("the sweep has freed nothing")
+		}
+		if aborted := IsNull(c.do([]string{"EXEC"})); aborted == expiredFirst {
+			t.Errorf("the fields expired before WATCH: %v; EXEC aborted: %v", expiredFirst, aborted)
+		}
+	}
+}

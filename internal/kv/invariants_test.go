@@ -47,6 +47,10 @@ func (g *group) checkInvariants() {
 			if emptied := binary.BigEndian.Uint64(s.Value[1:]); emptied != 0 {
 				times[0] = min(emptied, cmp.Or(times[0], emptied))
 			}
+			if isSwept := s.Value[0] == 16; isSwept {
+				due := max(binary.BigEndian.Uint64(s.Value[9:]), uint64(g.machine.Clock()))
+				times[0] = min(due, cmp.Or(times[0], due))
+			}
 		}
 		if hasDiscards := p.value[0]&0x40 != 0; hasDiscards {
 			now := uint64(g.machine.Clock())

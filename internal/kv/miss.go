@@ -8,7 +8,12 @@ type Tiered interface {
 	Peek(key []byte) (value []byte, found, known bool)
 	// IsSlow reports whether reads have lately had to wait for the disk.
 	IsSlow() bool
+	// Hurry, while it is on, lets Scan fail with ErrManyDeleted.
+	Hurry(on bool)
 }
+
+// ErrManyDeleted says that a scan has been passing deleted keys for long. The same scan will get further next time.
+var ErrManyDeleted = errors.New("the scan has given up among deleted keys")
 
 // Miss says why a request could not be run from memory. It changed nothing, and left no record.
 type Miss uint8
@@ -18,6 +23,8 @@ const (
 	MissedKey Miss = iota + 1
 	// MissedRange means that it reads a range, which a store cannot do without risking a wait.
 	MissedRange
+	// MissedEnd means that it gave up among deleted keys, which the meter cannot count. It needs no fetch, only another run.
+	MissedEnd
 )
 
 var errMissed = errors.New("the data is not in memory")
@@ -62,7 +69,20 @@ func (m *Machine) TryRead(meter *Meter, unixMilli, uncertainty int64, req *Reque
 	return m.fromMemory(meter, func() (Result, error) { return m.ReadWithin(meter, unixMilli, uncertainty, req) })
 }
 
-// TryApply is the same for ApplyWithin. Replicas differ in what they miss, so after a miss the
+// ReadBriefly is ReadWithin, except that it reports MissedEnd where that might take far longer than its meter shows.
+func (m *Machine) ReadBriefly(meter *Meter, unixMilli, uncertainty int64, req *Request) (Result, error) {
+	if tiers, ok := m.hashed.Store.(Tiered); ok && !req.IsMoveStep() {
+		tiers.Hurry(true)
+		defer tiers.Hurry(false)
+	}
+	result, err := m.ReadWithin(meter, unixMilli, uncertainty, req)
+	if errors.Is(err, ErrManyDeleted) {
+		return Result{Missed: MissedEnd}, nil
+	}
+	return result, err
+}
+
+// TryApply is TryRead for ApplyWithin. Replicas differ in what they miss, so after a miss the
 // request must be applied next, with the same meter. It then does just what it would have done.
 func (m *Machine) TryApply(meter *Meter, req *Request) (Result, error) {
 	before := m.state

@@ -16,6 +16,8 @@ type tieredStore struct {
 
 func (s *tieredStore) IsSlow() bool { return true }
 
+func (s *tieredStore) Hurry(bool) {}
+
 func (s *tieredStore) Peek(key []byte) (value []byte, found, known bool) {
 	if known = s.peeksLeft > 0 || s.peeksLeft < 0 && s.cached[string(key)]; known {
 		value, found, _ = s.Store.Get(key)

@@ -58,9 +58,8 @@ func (x *execution) drawFields(h hash, count int64) (drawn []field, err error) {
 		return x.probe(large, count), nil
 	}
 	if expiring, ok := h.(*expiringHash); ok && expiring.expired() == 0 {
-		fields := expiring.fields()
-		for _, rank := range x.drawRanks(count, fields.Len()) {
-			drawn = append(drawn, decodeField(expiring.tree.At(fields.From+rank)).field)
+		for _, rank := range x.drawRanks(count, expiring.stored()) {
+			drawn = append(drawn, expiring.at(rank))
 		}
 		return drawn, nil
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 // The meter prices a read as if its data were in memory. From a slow disk, the thousands that one
-// request may make in a row would hold its group for seconds. So once a wide request has met a
-// slow read, all that it may yet read is fetched into the store's cache, many reads at a time.
+// request may make in a row would hold its group for seconds. So once a request of many
+// arguments has met a slow read, all that it may yet read is fetched into the store's cache, many reads at a time.
 // That changes no reply, write or price, so replicas may differ in whether they do it.
 
 // Prefetcher is a Store whose reads may have to wait for a disk.
@@ -24,6 +24,9 @@ type Prefetcher interface {
 
 const (
 	readsAtOnce = 32
+	// A write's records are fetched fewer at a time, if that takes only about gentleRounds. Every replica fetches them, and
+	// the bursts of a mass deletion would take the processors from other requests. See journal/cold-writes.md.
+	gentleReadsAtOnce, gentleRounds = 8, 16
 	// maxReads is the most that the meter allows one request.
 	maxReads = work.Max / work.PriceGet
 )
@@ -44,18 +47,18 @@ func membersFromStart(all Read, _ [][]byte) iter.Seq[Read] { return slices.Value
 
 // readAheadIfSlow readies a request for a store that turns out to be slow.
 func (x *execution) readAheadIfSlow(req *Request) {
-	if store, ok := x.machine.hashed.Store.(Prefetcher); ok && req.WideWork() > 0 {
-		x.readAheadOnceSlow(req.Body, store)
+	if store, ok := x.machine.hashed.Store.(Prefetcher); ok && req.NamesMany() {
+		x.readAheadOnceSlow(req, store)
 	}
 }
 
-func (x *execution) readAheadOnceSlow(body []byte, store Prefetcher) {
-	before := store.SlowReads()
+func (x *execution) readAheadOnceSlow(req *Request, store Prefetcher) {
+	before, body, write := store.SlowReads(), req.Body, req.Write
 	x.BeforeRead = func() {
 		if store.SlowReads() > before {
 			x.BeforeRead = nil
 			ahead := readAhead{x: x, store: store, bytesLeft: work.Max}
-			ahead.run(body)
+			ahead.run(body, write)
 		}
 	}
 }
@@ -81,15 +84,20 @@ type readAhead struct {
 }
 
 // run takes several rounds, since it is a collection's record that says where its members are, and a member's score says which page it is on.
-func (a *readAhead) run(body []byte) {
-	a.list(body)
-	a.fetch(a.records)
+func (a *readAhead) run(body []byte, write bool) {
+	if a.list(body); write {
+		a.fetchInRounds(a.records, min(max(len(a.records)/gentleRounds, gentleReadsAtOnce), readsAtOnce))
+	} else {
+		a.fetch(a.records)
+	}
 	a.fetch(a.members())
 	a.fetchPages()
 }
 
-func (a *readAhead) fetch(reads []Read) {
-	for some := range slices.Chunk(reads, readsAtOnce) {
+func (a *readAhead) fetch(reads []Read) { a.fetchInRounds(reads, readsAtOnce) }
+
+func (a *readAhead) fetchInRounds(reads []Read, atOnce int) {
+	for some := range slices.Chunk(reads, atOnce) {
 		if a.bytesLeft > 0 {
 			a.bytesLeft -= a.store.Prefetch(some)
 		}

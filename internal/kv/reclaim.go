@@ -5,7 +5,8 @@ import (
 	"github.com/tarrow/holdfast/internal/kv/tree"
 )
 
-// reclaim frees some of what a removal by range has left in a tree, for the sweep. It leaves a damaged tree as it is.
+// reclaim frees some of what a removal by range or the expiry of fields has left in a tree, for the sweep.
+// It leaves a damaged tree as it is.
 func (x *execution) reclaim(key []byte, kind keyspace.Kind) {
 	undo := x.savepoint()
 	err := tree.Guard(func() error {
@@ -16,6 +17,8 @@ func (x *execution) reclaim(key []byte, kind keyspace.Kind) {
 			return saveAgain(openSortedSet(x, key))
 		case keyspace.KindStream:
 			return saveAgain(openStream(x, key))
+		case keyspace.KindExpiringHash:
+			return saveAgain(x.openExpiringHash(x.Load(key)), nil)
 		}
 		return nil
 	})
@@ -24,7 +27,7 @@ func (x *execution) reclaim(key []byte, kind keyspace.Kind) {
 	}
 }
 
-// reclaimer is a kind whose save reclaims some discards.
+// reclaimer is a kind whose save reclaims some of that.
 type reclaimer interface {
 	Sweep()
 	save()

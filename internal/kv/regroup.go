@@ -30,7 +30,7 @@ type gathering struct {
 	trueTime int64 // the latest of the sources' clocks, each less its lag
 }
 
-// Take adds some slots of a backup, which must be none that were taken before. Old says that the backup is of 94cc91b.
+// Take adds some slots of a backup, which must be none that were taken before. Old says that the backup has format 2.
 func (g *gathering) Take(slots *cluster.SlotSet, old bool, pairs Pairs) error {
 	source := &gatheredSource{Store: NewMemoryStore(), slots: slots, passOn: g.passOn}
 	err := pairs(func(key, value []byte) error {

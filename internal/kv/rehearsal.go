@@ -79,7 +79,7 @@ func (x *execution) rehearse(req *Request, source Source) {
 	}
 	x.writable = req.Write
 	x.decode(req)
-	x.readAheadOnceSlow(req.Body, source)
+	x.readAheadOnceSlow(req, source)
 	if req.Write && x.machine.idsOf(req).recall(x, req) {
 		return
 	}

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"testing"
 )
 
@@ -22,12 +23,16 @@ func TestAScopeSurvivesEncodingAndMerging(t *testing.T) {
 	}{
 		"keys": {named, NamedKeys}, "a slot": {slot, WholeSlot}, "a group": {mustPrepare(t, "DBSIZE"), WholeGroup},
 		"a batch of keys":           {Batch([]Request{named, named}), NamedKeys},
+		"a batch of many keys":      {Batch(slices.Repeat([]Request{named}, 200)), NamedKeys},
 		"a batch with a slot":       {Batch([]Request{named, slot, named}), WholeSlot},
 		"a transaction with a slot": {exec, WholeSlot},
 	} {
 		got, err := DecodeRequest(c.req.Append(nil))
 		if err != nil || got.Scope != c.want || (len(got.Keys) > 0) != (c.want == NamedKeys) || !bytes.Equal(got.Body, c.req.Body) {
 			t.Errorf("%s: scope %d with %d keys, and the error %v", name, got.Scope, len(got.Keys), err)
+		}
+		if size := len(c.req.Append(nil)); c.req.Size() != size {
+			t.Errorf("%s: it takes %d bytes, and Size says %d", name, size, c.req.Size())
 		}
 	}
 	if count, size := binary.Uvarint([]byte(wholeSlotCount)); count != 0 || size != len(wholeSlotCount) {

@@ -17,6 +17,10 @@ type arrivals struct {
 	timings [maxTimings]timing
 	timed   int
 
+	// untoldAt is when each word last changed, or zero if it has since been quoted on the direct link.
+	untoldAt [windowWords]time.Duration
+	quoted   []uint64 // the words of the last acknowledgement
+
 	unreported int // packets since the last acknowledgement
 	dueAt      time.Duration
 	scatter    bool // the next acknowledgement goes by several paths
@@ -45,6 +49,7 @@ func (a *arrivals) admit(now time.Duration, number uint64) bool {
 	if !a.mark(number) {
 		return false
 	}
+	a.untoldAt[number/64%windowWords] = now
 	if a.timed < maxTimings {
 		a.timings[a.timed] = timing{number, now}
 		a.timed++
@@ -59,7 +64,7 @@ func (a *arrivals) admit(now time.Duration, number uint64) bool {
 func (a *arrivals) mark(number uint64) bool {
 	word, bit := number/64, uint64(1)<<(number%64)
 	for w := a.top + 1; w <= min(word, a.top+windowWords); w++ {
-		a.words[w%windowWords], a.quotes[w%windowWords] = 0, 0
+		a.words[w%windowWords], a.quotes[w%windowWords], a.untoldAt[w%windowWords] = 0, 0, 0
 	}
 	a.top = max(a.top, word)
 	if word < a.oldest(windowWords) || a.words[word%windowWords]&bit != 0 {
@@ -101,6 +106,7 @@ func (a *arrivals) appendAck(b []byte, now, clock, lateness time.Duration, maxWo
 		b = appendDuration(binary.AppendUvarint(b, a.top*64+63-t.number), now-t.at)
 	}
 	a.timed, a.unreported, a.dueAt, a.scatter = 0, 0, never, false
+	a.quoted = a.quoted[:0]
 
 	news := 0
 	for w := a.bottom; w <= a.top; w++ {
@@ -122,6 +128,7 @@ func (a *arrivals) appendAck(b []byte, now, clock, lateness time.Duration, maxWo
 			repeats--
 		}
 		*left--
+		a.quoted = append(a.quoted, w)
 		b[countAt]++
 		b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, a.top-w), a.words[w%windowWords])
 	}

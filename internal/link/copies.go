@@ -158,6 +158,9 @@ func (p *peer) choosePaths(now time.Duration, paths []*path, out *outgoing) (_ [
 func (p *peer) sendCopies(now time.Duration, out *outgoing) {
 	var space [maxCopies + searchWidth + 1]*path
 	paths, risk := p.choosePaths(now, space[:0], out)
+	if out.ackSize > 0 && slices.Contains(paths, p.routes.direct) {
+		p.arrivals.noteToldDirectly()
+	}
 	why := useful
 	if b := out.bundle; b != nil {
 		// A packet that may well be lost needs a quick verdict. Any other can leave its

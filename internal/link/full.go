@@ -17,3 +17,10 @@ func (m *Mesh) Full(now time.Duration, to cluster.NodeID) bool {
 	return p != nil && now-max(p.provenAt, m.provenNearbyAt()) < proofLife && p.routes.direct.queue.pressure() > spareTarget &&
 		(m.trickle.level <= 0 || p.pacer.cutLately(now))
 }
+
+// FullFrom reports whether a peer has lately said that its direct link to this node is full. What this
+// node does about that relieves the link, so the answer outlasts the peer's reports.
+func (m *Mesh) FullFrom(now time.Duration, from cluster.NodeID) bool {
+	p := m.peers[from]
+	return p != nil && now-p.saidFullAt < memory
+}

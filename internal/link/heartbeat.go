@@ -61,7 +61,8 @@ func (p *peer) survey(now time.Duration, out *outgoing, space int) {
 	case p.surveys%raceEvery == 1 && p.roundTrip.sampled && p.roundTrip.smoothed > slowLink:
 		out.search = true
 	}
-	if p.surveys%padEvery == 0 && len(out.plain)+maxReportSize <= space {
+	justCut := now-p.pacer.cutAt < 3*p.mesh.config.Beat // the peer must hear of that before it refuses a read; see FullFrom
+	if (p.surveys%padEvery == 0 || justCut) && len(out.plain)+maxReportSize <= space {
 		out.plain = p.directReport(now).append(out.plain)
 		if lossy := p.mesh.lossyLinks.at(now); lossy != 0 && p.keys.level >= level.Fourth && len(out.plain)+binary.MaxVarintLen64 < space {
 			out.plain = binary.AppendUvarint(append(out.plain, frameLossyLinks), uint64(lossy))

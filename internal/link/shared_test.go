@@ -99,7 +99,8 @@ func TestManySendersGiveUpCopiesBeforeMessages(t *testing.T) {
 			t.Parallel()
 			c := s.begin()
 			c.watch(time.Second)
-			if t.Log(c); c.refused > 0 || percentile(c.waits, 0.99) > 80*ms || c.longestBeatGap() > 400*ms {
+			t.Log(c)
+			if c.refused > 0 || percentile(c.waits, 0.99) > 80*ms || c.longestBeatGap() > 400*ms {
 				t.Error("want no refusal, a p99 within 80ms, and no heartbeat later than a promise lasts")
 			}
 		})

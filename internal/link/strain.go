@@ -1,6 +1,10 @@
 package link
 
-import "time"
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
 
 // strain tells when this node is short of processor time, by how late its timers
 // run. Extra packets then lengthen the very waits that they are meant to avoid,
@@ -51,6 +55,14 @@ func (p *peer) hostDelay(way *path) time.Duration {
 	return delay
 }
 
+// Starved reports that the hosts on the path to a peer are short of processor time. One pause of each is not enough.
+func (m *Mesh) Starved(to cluster.NodeID) bool {
+	p := m.peers[to]
+	return p != nil && p.starved()
+}
+
+func (p *peer) starved() bool { return p.hostDelay(p.routes.best) > countedAtMost/2 }
+
 func (s *strain) high() bool { return s.level > highStrain }
 
 // strained reports whether to spare this node's processor the extra packets for a peer.
@@ -58,5 +70,5 @@ func (s *strain) high() bool { return s.level > highStrain }
 // write would then wait a long round trip more, and its client would send it again.
 func (p *peer) strained(now time.Duration) bool {
 	best := p.routes.best
-	return p.mesh.strain.high() && best.spread(now) <= max(countedAtMost, p.hostDelay(best))
+	return p.mesh.gap(now) > 0 || p.mesh.strain.high() && best.spread(now) <= max(countedAtMost, p.hostDelay(best))
 }

@@ -38,5 +38,5 @@ func (s *swamp) noteAnswer(now time.Duration, prompt bool) {
 
 // swamped reports that the peer still answers, through a queue that a search could only lengthen.
 func (p *peer) swamped(now time.Duration) bool {
-	return now < p.mesh.swamp.until && (now-p.outlivedAt < swampProof || now-p.routes.direct.arrivedAt <= p.patience())
+	return p.answersGathered(now) || now < p.mesh.swamp.until && (now-p.outlivedAt < swampProof || now-p.routes.direct.arrivedAt <= p.patience())
 }

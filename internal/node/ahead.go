@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -23,15 +24,22 @@ const (
 	maxCredit           = 1 << 30
 )
 
+// maxKeysAhead is how far rehearsals may lead the machine. What is fetched much earlier may be evicted
+// before it is applied. The machine would then read one key at a time, and fall ever further behind them.
+const maxKeysAhead = 16 * maxFetchesAhead
+
 // ahead is the entries that a machine has yet to apply, and whose data may be fetched meanwhile. Any goroutine may use it.
 type ahead struct {
-	credit   atomic.Int64
-	applied  atomic.Uint64
-	sweeping atomic.Bool // a sweep is being rehearsed
-	sweptAt  int64       // in Unix milliseconds; only the machine's steps use it
+	credit    atomic.Int64
+	applied   atomic.Uint64
+	sweeping  atomic.Bool   // a sweep is being rehearsed
+	sweptAt   int64         // in Unix milliseconds; only the machine's steps use it
+	nextProbe time.Duration // only the loop uses it
 
 	mu      sync.Mutex
 	entries []*raftpb.Entry // not yet rehearsed, in order
+	// rehearsed holds the entry's index for each key of a write that has been rehearsed and not applied, in order.
+	rehearsed []uint64
 	// appendedFrom is the first index that was appended since the data was opened or replaced, or zero.
 	appendedFrom uint64
 	feeding      bool
@@ -54,6 +62,7 @@ func countBefore(entries []*raftpb.Entry, index uint64) int {
 func (a *ahead) append(entries []*raftpb.Entry) {
 	first := entries[0].GetIndex()
 	a.entries = append(slices.Delete(a.entries, countBefore(a.entries, first), len(a.entries)), entries...)
+	a.rehearsed = a.rehearsed[:a.rehearsedBefore(first)]
 	if a.appendedFrom == 0 || first < a.appendedFrom {
 		a.appendedFrom = first
 	}
@@ -78,13 +87,33 @@ func (a *ahead) forgetUpTo(index uint64) {
 	} else {
 		a.entries = a.entries[count:]
 	}
+	a.rehearsed = a.rehearsed[a.rehearsedBefore(index+1):]
 	a.applied.Store(index)
 }
 
 // forgetAll follows a change of the whole of the data.
 func (a *ahead) forgetAll() {
-	a.entries, a.appendedFrom = nil, 0
+	a.entries, a.rehearsed, a.appendedFrom = nil, nil, 0
 	a.applied.Store(0)
+}
+
+func (a *ahead) rehearsedBefore(index uint64) int {
+	count, _ := slices.BinarySearch(a.rehearsed, index)
+	return count
+}
+
+func (a *ahead) noteRehearsed(index uint64, write *kv.Request) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if index > a.applied.Load() {
+		keys := slices.Repeat([]uint64{index}, min(max(1, len(write.Keys)), maxKeysAhead))
+		a.rehearsed = slices.Insert(a.rehearsed, a.rehearsedBefore(index+1), keys...)
+	}
+}
+
+// hasNext reports whether an entry should be rehearsed now.
+func (a *ahead) hasNext() bool {
+	return len(a.entries) > 0 && a.hasCredit() && a.rehearsedBefore(a.entries[0].GetIndex()) < maxKeysAhead
 }
 
 func (a *ahead) hasCredit() bool { return a.credit.Load() > 0 }
@@ -109,7 +138,7 @@ func (m *machine) changeAhead(change func(*ahead)) {
 	a := &m.ahead
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if change(a); !a.feeding && len(a.entries) > 0 && a.hasCredit() {
+	if change(a); !a.feeding && a.hasNext() {
 		a.feeding = true
 		m.node.goroutines.Go(m.feed)
 	}
@@ -119,7 +148,7 @@ func (m *machine) changeAhead(change func(*ahead)) {
 func (a *ahead) next() (e *raftpb.Entry) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.feeding = len(a.entries) > 0 && a.hasCredit(); a.feeding {
+	if a.feeding = a.hasNext(); a.feeding {
 		e, a.entries[0], a.entries = a.entries[0], nil, a.entries[1:]
 	}
 	return e
@@ -131,6 +160,7 @@ func (m *machine) feed() {
 	for e := a.next(); e != nil; e = a.next() {
 		index := e.GetIndex()
 		for write := range core.Rehearsals(e) {
+			a.noteRehearsed(index, &write.Request)
 			running := n.fetchers.ahead.run(n, maxFetchesAhead, func() {
 				if index > a.applied.Load() {
 					m.rehearse(&write, new(diskCalls))

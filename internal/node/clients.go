@@ -30,6 +30,9 @@ func (n *Node) Carry(clients Clients) bool {
 // Load returns the share of its time that the loop has lately worked.
 func (n *Node) Load() float64 { return math.Float64frombits(n.loop.load.Load()) }
 
+// StarvedGap returns the gap that the loop leaves between turns because processors are short, or zero.
+func (n *Node) StarvedGap() time.Duration { return time.Duration(n.loop.starvedGap.Load()) }
+
 func (l *loop) readClients() {
 	if l.clients != nil {
 		l.bell.MuteFile()

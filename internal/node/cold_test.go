@@ -18,6 +18,7 @@ import (
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage"
@@ -88,18 +89,23 @@ func (r *coldRig) delay(op errorfs.Op) error {
 	return nil
 }
 
+func prepare(words []string) kv.Request {
+	var args [][]byte
+	for _, word := range words {
+		args = append(args, []byte(word))
+	}
+	request, _ := kv.Prepare(args)
+	return request
+}
+
 // work returns the next entry.
 func (r *coldRig) work(commands ...[]string) core.Work {
 	data := entry.Header{Type: entry.Writes, Version: level.First, UnixMilli: testDate}.Append(entry.AppendWatchers(nil, nil))
 	for _, words := range commands {
-		var args [][]byte
-		for _, word := range words {
-			args = append(args, []byte(word))
-		}
-		request, _ := kv.Prepare(args)
+		request := prepare(words)
 		r.tickets++
 		request.ID = kv.InternalID(testDate+int64(r.tickets), 1, r.tickets)
-		data = entry.AppendRequest(data, entry.Route{Origin: 1, Ticket: r.tickets}, request.Append(nil))
+		data = entry.AppendRequest(data, entry.Route{Origin: 1, Ticket: r.tickets}, &request)
 	}
 	r.index++
 	return core.Work{Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(r.index), Data: data}}, Members: founders, Leading: true}
@@ -147,6 +153,15 @@ func TestAWriteIsFetchedForWhenItIsAppended(t *testing.T) {
 	r.jobs.put(job{work: r.work([]string{"APPEND", "7", "x"})})
 	if bytes := r.settle(); bytes != len(":8193\r\n") || r.keyCount.Load() != coldKeys+1 {
 		t.Errorf("an entry that never committed has changed the data: the reply has %d bytes, and there are %d keys", bytes, r.keyCount.Load())
+	}
+}
+
+func TestAKeyThatIsReadBesideOthersGetsARow(t *testing.T) {
+	r := startColdRig(t)
+	read := keyspace.ReadOfRecord([]byte("7"))
+	bytes := (&reader{machine: r.machine, calls: new(diskCalls)}).Prefetch([]kv.Read{read})
+	if _, found, _ := r.data.Peek(read.Key); !found || bytes < 8<<10 {
+		t.Errorf("%d bytes were read, and the key has a row: %v", bytes, found)
 	}
 }
 

@@ -8,9 +8,22 @@ import (
 )
 
 // Handing work to a machine's goroutine costs two wake-ups and another turn, far more than a small read or
-// write does. So the loop does such work itself, and answers it in the same turn. A busy loop hands all work
-// over, since it then comes in large pieces, and other processors can share it.
-const maxInPlacePerTurn = time.Millisecond
+// write does. So the loop does such work itself, and answers it in the same turn. A busy loop hands over all but
+// the smallest pieces, so that other processors can share the work.
+const (
+	maxInPlacePerTurn = time.Millisecond
+	// A busy loop keeps a piece of up to smallPiece reads. Each bytesPerRead of its entries count as one more.
+	smallPiece   = 8
+	bytesPerRead = 512
+)
+
+func isSmall(work *core.Work) bool {
+	size := len(work.Reads) * bytesPerRead
+	for _, e := range work.Entries {
+		size += len(e.Data)
+	}
+	return size <= smallPiece*bytesPerRead
+}
 
 // execution is the loop's account of the work that the core has given to machines.
 type execution struct {
@@ -23,7 +36,7 @@ func (w *world) Execute(g cluster.GroupID, work core.Work) {
 	e, m, clock := &w.loop.execution, (*Node)(w).machine(g), w.options.Clock
 	e.unfinished[g]++
 	// A result that is still in the inbox must not be overtaken.
-	if e.unfinished[g] > 1 || e.spent >= maxInPlacePerTurn || w.loop.pace.busy() {
+	if e.unfinished[g] > 1 || e.spent >= maxInPlacePerTurn || w.loop.pace.busy() && !isSmall(&work) {
 		w.loop.wokeOthers = true
 		m.jobs.put(job{work: work})
 		return

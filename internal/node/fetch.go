@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
@@ -66,6 +67,23 @@ func (w *world) Fetch(g cluster.GroupID, lane int, read kv.Rehearsal) {
 }
 
 func (w *world) Fetching(lane int) bool { return w.fetchers.lanes[lane].moved() }
+
+// probeEvery is how often a wide write is fetched for although the disk has not been slow. It
+// may be the first of a mass deletion, in a group whose other requests are all for hot keys.
+const probeEvery = time.Second
+
+func (w *world) MayBeCold(g cluster.GroupID, write *kv.Request) bool {
+	a := &(*Node)(w).machine(g).ahead
+	if a.hasCredit() {
+		return true
+	}
+	now := w.options.Clock.Monotonic()
+	if now < a.nextProbe || write.WideWork() == 0 {
+		return false
+	}
+	a.nextProbe = now + probeEvery
+	return true
+}
 
 // rehearse may run on any goroutine.
 func (m *machine) rehearse(r *kv.Rehearsal, calls *diskCalls) {

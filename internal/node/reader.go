@@ -58,7 +58,7 @@ func (r *reader) Prefetch(reads []kv.Read) (bytes int) {
 	for _, read := range reads {
 		n.fetchers.sideReads.run(n, maxSideReads, func() {
 			var size int
-			r.read(func() { size = r.machine.fetcher.Load().Warm(read) })
+			r.read(func() { size = r.machine.warm(read) })
 			sizes <- size
 		})
 	}
@@ -74,6 +74,16 @@ func (r *reader) Prefetch(reads []kv.Read) (bytes int) {
 	return bytes
 }
 
+// warm makes a read, and returns the size of the value. A key gets a row, so that Pebble is asked for it only once.
+func (m *machine) warm(read kv.Read) (bytes int) {
+	fetcher := m.fetcher.Load()
+	if read.End != nil {
+		return fetcher.Warm(read)
+	}
+	value, _, _ := fetcher.Get(read.Key, nil) // the machine will meet any error that matters
+	return len(value)
+}
+
 // watchedStore is a group's data as its machine uses it. Writes touch no disk until WriteBatch.
 type watchedStore struct{ reader }
 
@@ -86,6 +96,7 @@ var _ interface {
 func (s *watchedStore) Set(key, value []byte)         { s.machine.data.Set(key, value) }
 func (s *watchedStore) Delete(key []byte)             { s.machine.data.Delete(key) }
 func (s *watchedStore) DeleteRange(start, end []byte) { s.machine.data.DeleteRange(start, end) }
+func (s *watchedStore) Hurry(on bool)                 { s.machine.data.Hurry(on) }
 func (s *watchedStore) IsSlow() bool                  { return s.machine.ahead.hasCredit() }
 
 func (s *watchedStore) Peek(key []byte) (value []byte, found, known bool) {

@@ -28,12 +28,7 @@ func (t *Topology) ForClients() (usable []cluster.Node) {
 	return slices.DeleteFunc(usable, func(n cluster.Node) bool { return t.Sick[n.ID] && sick <= well })
 }
 
-// IsWatched reports whether this node would hear of another's death. Nobody watches a node that is in no group.
-func (t *Topology) IsWatched(id cluster.NodeID) bool {
-	return slices.ContainsFunc(t.Members, func(members cluster.Members) bool { return members.Has(id) })
-}
-
-// Watched returns all the nodes for which IsWatched holds.
+// Watched returns the nodes of whose deaths this one would hear. Nobody watches a node that is in no group.
 func (t *Topology) Watched() map[cluster.NodeID]bool {
 	watched := map[cluster.NodeID]bool{}
 	for _, members := range t.Members {

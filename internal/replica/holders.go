@@ -55,9 +55,22 @@ func (s *state) commitHolders(named cluster.Holders) {
 }
 
 func (s *state) takeBirth(named cluster.Holders) {
-	if s.members.Birth == 0 && len(named) > 0 {
-		s.members.Birth = cluster.Birth(named[0].Epoch)
+	s.members.Birth = cmp.Or(s.members.Birth, birthFrom(named))
+}
+
+// PendingBirth returns the birth that the group has if this replica's log is committed, or zero.
+func (r *Replica) PendingBirth() cluster.Birth {
+	if r.members.Birth != 0 || len(r.naming) == 0 {
+		return r.members.Birth
 	}
+	return birthFrom(entry.Holders(r.naming[0]))
+}
+
+func birthFrom(named cluster.Holders) cluster.Birth {
+	if len(named) == 0 {
+		return 0
+	}
+	return cluster.Birth(named[0].Epoch)
 }
 
 // recoverBirth finds the birth in a snapshot that replaces lost data, or in the entries after it. Until then the

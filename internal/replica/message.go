@@ -28,6 +28,25 @@ const (
 	wireDurableAck
 )
 
+// fields is the numbers of a Raft message.
+type fields struct {
+	kind                                     raftpb.MessageType
+	reject                                   bool
+	from, term, logTerm, index, commit, hint uint64
+}
+
+// newRaftMessage takes one allocation, although each of Raft's fields is a pointer.
+func newRaftMessage(values fields) *raftpb.Message {
+	f := &struct {
+		message raftpb.Message
+		fields
+	}{fields: values}
+	m := &f.message
+	m.Type, m.From, m.Term, m.LogTerm, m.Index, m.Commit = &f.kind, &f.from, &f.term, &f.logTerm, &f.index, &f.commit
+	m.Reject, m.RejectHint = &f.reject, &f.hint
+	return m
+}
+
 // Size is about the length of the wire form.
 func (m Message) Size() int {
 	size := 64
@@ -69,18 +88,10 @@ func ReadMessage(r *wire.Reader) Message {
 	case wireDurableAck:
 		return Message{DurableAck: Position{Term: r.Uint(), Index: r.Uint()}}
 	}
-	// Raft's fields are all pointers; this makes them with one allocation.
-	f := &struct {
-		message                            raftpb.Message
-		kind                               raftpb.MessageType
-		term, logTerm, index, commit, hint uint64
-		reject                             bool
-	}{kind: raftpb.MessageType(kind), term: r.Uint(), logTerm: r.Uint(), index: r.Uint(), commit: r.Uint()}
+	f := fields{kind: raftpb.MessageType(kind), term: r.Uint(), logTerm: r.Uint(), index: r.Uint(), commit: r.Uint()}
 	trustAndReject := r.UpTo(uint64(guard.Proven)<<1 | 1)
 	f.reject, f.hint = trustAndReject&1 == 1, r.Uint()
-	campaign, m := r.Uint(), &f.message
-	m.Type, m.Term, m.LogTerm, m.Index, m.Commit = &f.kind, &f.term, &f.logTerm, &f.index, &f.commit
-	m.Reject, m.RejectHint = &f.reject, &f.hint
+	campaign, m := r.Uint(), newRaftMessage(f)
 	for i := range r.Count() {
 		if !r.More() {
 			r.Fail() // the count was a lie

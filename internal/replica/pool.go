@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 type PoolConfig struct {
 	// TailBytes is how much log to keep in memory when no follower needs more.
 	TailBytes int
+	// MostBytes, unless it is zero, lowers LogMemoryBytes as the bound on the logs, for a node with little memory.
+	MostBytes int
 	// ArchiveBytes is the budget of the archive, or zero if there is none.
 	ArchiveBytes int
 	Zone         func(cluster.NodeID) string
@@ -38,7 +41,8 @@ type Pool struct {
 	config   PoolConfig
 	replicas []*Replica
 	peers    []*peerQueue
-	burst    burst
+	// fullLines has the zones whose lines have been full since the last tick, each with the longest queue at a link to it.
+	fullLines map[string]time.Duration
 
 	// Each log is trimmed to usualBytes as far as no follower needs it, and to mostBytes in any case.
 	usualBytes, mostBytes int
@@ -53,7 +57,8 @@ type Pool struct {
 
 // NewPool returns a pool with no replicas.
 func NewPool(node *guard.Node, config PoolConfig) *Pool {
-	return &Pool{node: node, config: config, usualBytes: config.TailBytes, mostBytes: LogMemoryBytes}
+	config.MostBytes = cmp.Or(config.MostBytes, LogMemoryBytes)
+	return &Pool{node: node, config: config, fullLines: map[string]time.Duration{}, usualBytes: config.TailBytes, mostBytes: config.MostBytes}
 }
 
 // Remove takes out a replica that has stopped.
@@ -92,9 +97,13 @@ func (p *Pool) Tick() {
 	p.allowArchiving()
 	p.chooseResting()
 	slices.Sort(p.sizes)
-	p.usualBytes, p.mostBytes = fairShare(p.sizes, p.config.TailBytes), fairShare(p.sizes, LogMemoryBytes-p.early)
+	most := max(p.config.MostBytes-p.early, p.config.MostBytes/2)
+	p.usualBytes, p.mostBytes = fairShare(p.sizes, p.config.TailBytes), fairShare(p.sizes, most)
 	for _, q := range p.peers {
 		q.gain.note(q.lacks, p.node.Awake())
+		if peer := p.node.Peer(q.id); peer != nil && peer.TwoWay() && q.lacks <= fewEntriesBytes {
+			q.keptUpAt = p.node.Awake()
+		}
 		if peer := p.node.Peer(q.id); peer != nil && q.window.empty() && (len(q.waiting) == 0 || !peer.TwoWay()) {
 			q.window.restart(min(peer.RoundTrip(), p.node.Timing.SlowRoundTrip))
 		}
@@ -121,7 +130,7 @@ func (q *peerQueue) noteCarried(env Env, awake time.Duration) {
 
 // lagLimit is half of the log that the node can count on keeping for a follower.
 func (p *Pool) lagLimit() int {
-	return max(min(3*p.config.TailBytes, LogMemoryBytes)/2+p.config.ArchiveBytes/2, minLagLimit)
+	return max(min(3*p.config.TailBytes, p.config.MostBytes)/2+p.config.ArchiveBytes/2, minLagLimit)
 }
 
 // MemoryBytes is the log that the node holds in memory. Waiting is the part that has yet to be applied.

@@ -28,8 +28,8 @@ type progress struct {
 	// needed says that the group cannot commit without it, and spareAt is when it last could.
 	needed  bool
 	spareAt time.Duration
-	// resting says that it is sent entries only if it is needed; see rest.go.
-	resting bool
+	// Until restsUntil it is sent entries only if it is needed; see rest.go. That is zero once it has caught up.
+	restsUntil time.Duration
 }
 
 func (p *progress) queued() bool { return p.queuedAt != 0 }

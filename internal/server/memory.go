@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tarrow/holdfast/internal/node"
+	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage"
 )
 
@@ -34,6 +35,12 @@ func memoryBytes() int64 {
 
 // shrunkTo scales a size that suits usualMemory down for a smaller machine.
 func shrunkTo(memory, bytes int64) int64 { return bytes * min(memory, usualMemory) / usualMemory }
+
+// sizeLog shrinks the log faster than a small machine's memory, since the program and its buffers do not shrink at all.
+// A larger machine would gain nothing by more, as the archive serves followers. See journal/real-size.md.
+func sizeLog(o *node.Options, memory int64) {
+	o.LogBytes = shrunkTo(memory, shrunkTo(memory, replica.LogMemoryBytes))
+}
 
 // sizeCaches bounds the caches by a machine's memory, unless an operator has chosen their size. They take
 // memory only as they fill. Many nodes may share the machine, so rows also give way when it runs short.

@@ -18,3 +18,19 @@ func TestCachesAreSizedFromMemoryUnlessAnOperatorChose(t *testing.T) {
 		t.Errorf("a chosen size became %d, with %d for rows", chosen.CacheBytes, chosen.Rows.Bytes)
 	}
 }
+
+// Buffers, requests and garbage need two thirds as much again. With cgo, the blocks are off the heap.
+func TestWhatANodeMayKeepFitsUnderTheLimitOfItsHeap(t *testing.T) {
+	for _, memoryMiB := range []int64{256, 410, 1024, 4096, 65536} {
+		var o node.Options
+		memory := memoryMiB << 20
+		sizeCaches(&o, memory)
+		sizeLog(&o, memory)
+		for _, offHeap := range []int64{0, o.CacheBytes} {
+			kept, limit := o.CacheBytes-offHeap+o.Rows.Bytes+o.LogBytes, heapLimit(memory, offHeap)
+			if kept*5/3 > limit || limit+offHeap > memory*7/8 {
+				t.Errorf("with %d MiB, of which %d off the heap, the heap keeps %d and is limited to %d", memoryMiB, offHeap>>20, kept>>20, limit>>20)
+			}
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -27,7 +28,7 @@ type port struct {
 	address netip.AddrPort // only follow changes it
 
 	mu       sync.Mutex
-	listener net.Listener
+	listener *net.TCPListener
 	closed   bool
 }
 
@@ -49,7 +50,7 @@ func (p *port) listen(address netip.AddrPort) error {
 	return nil
 }
 
-func (p *port) current() net.Listener {
+func (p *port) current() *net.TCPListener {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.listener
@@ -63,6 +64,9 @@ func (p *port) Accept() (net.Conn, error) {
 		}
 	}
 }
+
+// SyscallConn lets the gateway accept bare sockets.
+func (p *port) SyscallConn() (syscall.RawConn, error) { return p.current().SyscallConn() }
 
 func (p *port) Addr() net.Addr { return p.current().Addr() }
 

@@ -19,23 +19,46 @@ var fromBirth = theme{
 func TestSchedulesFromBirth(t *testing.T) {
 	run := func(seed int, trace io.Writer) error {
 		o, theme := drawSchedule(seed, fromBirth)
-		o.Unvouched = true
-		c, f, clients := startSchedule(o, theme, trace)
-		clients.UseAllCommands()
-		f.begin()
-		for _, n := range c.nodes {
-			if c.chance(0.3) {
-				pick(c.random, f.crash, f.powerOff)(n)
-			}
-		}
-		c.Run(c.about(12 * time.Second))
-		f.end()
-		c.ExpectRecovery(SettleWithin)
-		clients.Audit()
-		return c.Err()
+		return playFromBirth(o, theme, trace).Err()
 	}
 	sweep(t, 1000, 20, run)
 	sweepUpgrades(t, 1000, run)
+}
+
+// With a catalog, every node must also come by the cluster's ID with no operator, whenever it was away and whatever it lost.
+func TestTheClusterIDSpreadsUnderFaultsFromBirth(t *testing.T) {
+	sweep(t, 1000, 8, func(seed int, trace io.Writer) error {
+		o, theme := drawSchedule(seed, fromBirth)
+		if o.Catalog = true; seed%2 == 1 {
+			o.Nodes = 2*o.Replicas + 2
+		}
+		c := playFromBirth(o, theme, trace)
+		if waitsByC20(t, seed, c) {
+			return nil
+		}
+		lacksID := func(n *Node) bool { return n.Register().Cluster == 0 }
+		if !c.RunUntil(SettleWithin, func() bool { return !slices.ContainsFunc(c.nodes, lacksID) }) && c.Err() == nil {
+			c.Failf("%s has no cluster ID", c.nodes[slices.IndexFunc(c.nodes, lacksID)].Name)
+		}
+		return c.Err()
+	})
+}
+
+func playFromBirth(o Options, theme theme, trace io.Writer) *Cluster {
+	o.Unvouched = true
+	c, f, clients := startSchedule(o, theme, trace)
+	clients.UseAllCommands()
+	f.begin()
+	for _, n := range c.nodes {
+		if c.chance(0.3) {
+			pick(c.random, f.crash, f.powerOff)(n)
+		}
+	}
+	c.Run(c.about(12 * time.Second))
+	f.end()
+	c.ExpectRecovery(SettleWithin)
+	clients.Audit()
+	return c
 }
 
 // initAgain counts as a rollback, to the birth.

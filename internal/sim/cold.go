@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -13,6 +14,7 @@ const (
 	maxWarmKeys = 12
 	// A fetch takes about usualFetch, and now and then long enough for the lead to pass.
 	usualFetch, longFetch, longFetchChance = time.Millisecond, 200 * time.Millisecond, 0.01
+	scansGiveUp                            = 0.25
 )
 
 // coldStore has only a few keys in memory. It is both the machine's store and the source of its rehearsals.
@@ -20,6 +22,7 @@ type coldStore struct {
 	kv.Store
 	machine *machine
 	warm    map[string]bool
+	hurried bool
 }
 
 // openStore returns the machine's data as its Executor should see it.
@@ -42,6 +45,16 @@ func (m *machine) step(work *core.Work) (core.Result, error) {
 
 // IsSlow differs between replicas, and over time.
 func (s *coldStore) IsSlow() bool { return s.machine.diskReads/100%2 == 0 }
+
+func (s *coldStore) Hurry(on bool) { s.hurried = on }
+
+// Scan gives up as if among deleted keys, now and then or as often as the disk says.
+func (s *coldStore) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	if s.hurried && s.machine.cluster.chance(cmp.Or(s.machine.disk.ScansGiveUp, scansGiveUp)) {
+		return kv.ErrManyDeleted
+	}
+	return s.Store.Scan(start, end, visit)
+}
 
 func (s *coldStore) SlowReads() int { return s.machine.diskReads }
 
@@ -97,3 +110,12 @@ func (p *process) Fetch(g cluster.GroupID, lane int, read kv.Rehearsal) {
 
 // Fetching implements core.World. A fetch is one call to the disk.
 func (p *process) Fetching(int) bool { return false }
+
+// MayBeCold implements core.World.
+func (p *process) MayBeCold(g cluster.GroupID, _ *kv.Request) bool {
+	if !p.cluster.options.ColdKeys {
+		return false
+	}
+	cold := p.machine(g).cold
+	return cold != nil && cold.IsSlow()
+}

@@ -189,6 +189,34 @@ func TestFormerMembersWhoseFilesLackOneLaterMemberElectNobodyWhileBothAreDown(t 
 func TestFormerMembersWhoKnewOneLaterMemberAsASpareElectNobodyWhileBothAreDown(t *testing.T) {
 	c := replacedUnseen(t)
 	crashSpares(c)
+	knownbug.Expect(t, "K9", electsNobodyBesideTheFirstSpare(t, c))
+}
+
+// As above, with the catalog, and with both dead voters replaced first. Every node that has not been replaced then holds
+// each change before a live voter goes, so no rule on changes could have done more. Still only three disks are rolled back.
+func TestFormerMembersWhoKnewOneLaterMemberAsASpareElectNobodyThoughAllOthersRecordedEachChange(t *testing.T) {
+	c := New(Options{Seed: 1, Spares: 3, Catalog: true})
+	c.ExpectRecovery(SettleWithin)
+	c.Run(time.Second)
+	c.Node(3).Crash()
+	c.Node(4).Crash()
+	images := map[cluster.NodeID]Image{1: c.Node(1).Image(), 2: c.Node(2).Image(), 5: c.Node(5).Image()}
+	for old := cluster.NodeID(3); old <= 5; old++ {
+		for g := range c.groups {
+			for _, change := range append(joining(old+3), replica.Change{Kind: replica.Remove, Node: old}) {
+				c.Run(2 * time.Second)
+				changeGroup(c, g, change)
+			}
+		}
+	}
+	mustWrite(t, c)
+	cutAllPower(c)
+	rollBack(c, images, 1, 2, 5)
+	knownbug.Expect(t, "K9", electsNobodyBesideTheFirstSpare(t, c))
+}
+
+// electsNobodyBesideTheFirstSpare starts the founders as if they had always run with a file that ends with n6.
+func electsNobodyBesideTheFirstSpare(t *testing.T, c *Cluster) error {
 	old := *c.Config
 	old.Nodes = old.Nodes[:6]
 	c.Config = &old
@@ -196,7 +224,7 @@ func TestFormerMembersWhoKnewOneLaterMemberAsASpareElectNobodyWhileBothAreDown(t
 		n.VouchForFile()
 	}
 	startFounders(c)
-	knownbug.Expect(t, "K9", electsNobody(t, c))
+	return electsNobody(t, c)
 }
 
 // The disk of n5 is put back without a reboot, so the extent beside its seal still shows that there is a sixth node.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ func grayGraphOnNarrowLines(leaderInside bool) staging {
 		}
 		load, clients := c.StartLoad(1000), c.StartClients(200*time.Millisecond)
 		busiest, _, _ := c.runCountingBytes(time.Second)
+		*c.random = *rand.New(rand.NewPCG(uint64(number), 2)) // so that a case keeps its graph through changes of timing
 		faults := &faults{Cluster: c, spared: chooseMajority(c, 0)}
 		line := Line{Mbits: 4 * mbits(busiest, time.Second), Buffer: faults.anyBuffer()}
 		c.SetLines(func(_, _ string) Line { return line })
@@ -46,11 +48,11 @@ func grayGraphOnNarrowLines(leaderInside bool) staging {
 }
 
 func TestALeaderOnGrayLinksShedsNoRequestOfTheMajority(t *testing.T) {
-	knownbug.Expect(t, "L2", firstSymptom(t, grayGraphOnNarrowLines(false), 40, 70, 144, 167, 183, 233, 290))
+	knownbug.Expect(t, "L2", firstSymptom(t, grayGraphOnNarrowLines(false), 42, 16, 99, 135))
 }
 
 func TestGrayLinksLeaveRoomForTheMajoritysOwn(t *testing.T) {
-	knownbug.Expect(t, "L6", firstSymptom(t, grayGraphOnNarrowLines(true), 68, 8, 17, 123))
+	knownbug.Expect(t, "L6", firstSymptom(t, grayGraphOnNarrowLines(true), 340, 46))
 }
 
 // slowFall has the slowest links that count as connected, and a majority that lacks the leader. Once

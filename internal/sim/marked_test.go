@@ -32,6 +32,26 @@ func markBlockedSchedule(t *testing.T, seed int, f *faults) {
 	}
 }
 
+// markJoinSchedule does the same for TestNodesJoinUnderFaults.
+func markJoinSchedule(t *testing.T, seed int, f *faults) {
+	if seed == 321 {
+		f.takeKnown = func(probes *[]*Call) { knownbug.Expect(t, "L2", takeOne(f.Cluster, probes, "-TRYAGAIN overloaded")) }
+	}
+}
+
+// waitsByC20 marks the case of TestTheClusterIDSpreadsUnderFaultsFromBirth that ends in that bug's wait. Any other failure of it counts.
+func waitsByC20(t *testing.T, seed int, c *Cluster) bool {
+	if seed != 785 {
+		return false
+	}
+	symptom := c.Err()
+	if text := fmt.Sprint(symptom); !strings.Contains(text, "group 0 has not recovered") || !strings.Contains(text, "the disks of n2, n3 are empty or known to be old") {
+		symptom = nil
+	}
+	knownbug.Expect(t, "C20", symptom)
+	return symptom != nil
+}
+
 // takeFirstInDoubt takes out those of the first round of probes that ended as UNKNOWN
 // after they were sent on. The other probes are judged as usual.
 func takeFirstInDoubt(c *Cluster, probes *[]*Call) (symptom error) {

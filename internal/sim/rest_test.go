@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -30,4 +31,17 @@ func TestABurstThatAMajorityCanCarryCostsNoWrite(t *testing.T) {
 	if err := healAndAudit(c, clients); err != nil {
 		t.Error(err)
 	}
+}
+
+// The busiest line has a third of the room that the load took. Most of that was for a follower
+// that no commit needs, and for replies that a follower can give itself.
+func TestALineThatIsFullCarriesOnlyWhatItMust(t *testing.T) {
+	sweep(t, 6, 1, func(number int, trace io.Writer) error {
+		e := narrowCase(6*number, trace, mode{}) // 5 nodes, and buffers of 50 ms
+		e.Room, e.Lasts = 1.0/3, 6*time.Second
+		return e.judge(func(r NarrowRun, require func(bool, string, ...any)) {
+			reads, writes := r.Goodput(r.Ended-2*time.Second, r.Ended) // the first seconds go on finding the rate
+			require(reads+writes >= 0.85*e.Rate, "%.0f reads and %.0f writes a second were served, of %.0f requests", reads, writes, e.Rate)
+		})
+	})
 }

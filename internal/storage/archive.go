@@ -149,6 +149,10 @@ func (a *Archive) write(group cluster.GroupID, to *archiveFile, prev replica.Pos
 	payload := r.append(nil)
 	header := frameHeader(to.after, a.markOf(group), func(visit func([]byte)) { visit(payload) })
 	written, err := file.WriteAt(append(header, payload...), to.bytes)
+	// The system would otherwise write half a minute's files at once, ahead of the log's syncs.
+	if end := to.bytes + int64(written); err == nil && end/writeBackBytes > to.bytes/writeBackBytes {
+		_, err = file.SyncTo(end)
+	}
 	to.bytes += int64(written)
 	a.count(a.groups[group], int64(written))
 	a.store.disk.space.wrote(written)

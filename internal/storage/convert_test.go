@@ -13,7 +13,7 @@ import (
 
 // The backup is the one that test/operations restores on real nodes, where its request
 // ID has long expired. Here the log's clock stays where the backup left it.
-func TestABackupOf94cc91bKeepsItsRequestIDsAndDeadlines(t *testing.T) {
+func TestABackupOfFormat2KeepsItsRequestIDsAndDeadlines(t *testing.T) {
 	const offerDeadline = 4102444800000
 	o := newOptions(t)
 	check(t, Restore(o, cluster.FoundingFrom([32]byte{1}), twoGroups, func(g cluster.GroupID) (io.ReadCloser, error) {

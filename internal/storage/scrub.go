@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -100,15 +99,7 @@ func (c *scrubber) check(t table) error {
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, c.store.tableOptions.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return readTable(file, c.store.tableOptions.MakeReaderOptions(), (*sstable.Reader).ValidateBlockChecksums)
 }
 
 func (c *scrubber) open(path string) (*scrubbedFile, error) {

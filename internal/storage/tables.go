@@ -1,9 +1,12 @@
 package storage
 
 import (
+	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 )
@@ -50,6 +53,19 @@ func (s *Store) tables() (tables []table, err error) {
 		return err
 	})
 	return tables, err
+}
+
+// readTable reads a table's file outside Pebble, and closes it.
+func readTable(file sstable.ReadableFile, options sstable.ReaderOptions, read func(*sstable.Reader) error) error {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, options)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return errors.Join(read(reader), reader.Close())
 }
 
 // usage is the space that some tables take, and about how much of it holds only

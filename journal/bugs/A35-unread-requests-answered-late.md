@@ -13,7 +13,9 @@ On the fake clock, with rotations of 0.3 s and a node that answers nothing, the 
 | A new connection's input was dated from its first visit. | It is dated from when it was accepted. |
 | The kernel's queue of 4,096 took sixteen rotations to empty, and no deadline counted that. | Accepting pauses for at most 0.1 s in each 256 connections. After a pause, the kernel is asked when a connection's input came. |
 
-**What is left.** A rotation of over 1.4 s together with a full accept queue is still too long. So is any wait for a TLS handshake, or for a place in that queue. macOS does not date input.
+The pause has since gone, and with it the question to the kernel. Newcomers wait in [a lobby](../lobby.md), which dates them itself.
+
+**What is left.** No deadline counts a wait for a TLS handshake, or in the kernel's queue.
 A connection that is already in line for new input keeps its place there when an earlier request's deadline rings, so a client that sends without waiting can be answered up to one rotation late.
 
 **Test.** `go test ./internal/gateway -run AnUnreadRequest`. All three cases fail without the fix.

@@ -1,6 +1,6 @@
 # C1b. Founders that were all replaced, and are given to `init` again, form the group anew
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** A group's three founders were replaced one by one, and a write was acknowledged. The three machines were rebuilt by a script that runs `init`, and
 started while the group's members were down. They elected a leader, and the key read as absent. It showed on real processes in every run, also with the fix for C1.
@@ -16,12 +16,27 @@ A restored cluster does not wait for a node that it refuses for its founding (`3
 If the founders also have a cluster file that lacks the members, and none of those calls them, no fix is possible. Their disks, files and messages are then exactly those of a new cluster.
 Joining by a seed makes that easier to reach, since no file need list a node that joined. It is one of [the limits of promise 6](../../docs/guarantees.md#6-an-old-or-empty-disk-costs-time-never-an-answer).
 
+So each voter of the catalog that joined by a seed calls two founders outside the catalog, twice a second (`core/formerfounders.go`). A call from beyond the file stops every census, and so the birth. Before that only gossip called them, every few seconds and at random, and a birth takes one.
+One such voter that runs is enough.
+
+A forgotten founder has given up its address, which may be a stranger's by now, so it is not called. That used to leave a form in which the members all ran, and nobody was called.
+Now the catalog refuses to forget the last two founders, or the last one where every founder is in every group, unless the operator gives `forget` a cluster file that lists the joined nodes. That is the file which `3f89889` made every operator keep.
+
+**One form is left in which `3f89889`, with its newest file, would have waited:** the joined voters of the catalog are all down or out of reach, and the founders are given the first file. No node can close it.
+In one run an operator writes a file, makes a key, and runs `init` and `serve` on three blank machines. In the other, those machines served for a year, joined nodes replaced them and are down, and a script blanks them and runs the same commands with the same file and key.
+Whatever the cluster recorded is on disks that are blank or off, and whatever `init` draws is drawn alike in both. The first run must serve, so the second does. Only a change of the file or the key could tell them apart, and a join changes neither.
+
+A rule on changes could keep a cluster out of that state: founders would stay a majority of some group until the file was renewed. But in a cluster of five that stops the third healing until an operator comes, which risks more than it saves.
+So the commands say it instead. `replace`, `drain` and `forget` warn when they take out a founder and were not given a current file, and `init` says that it prepares a new, empty cluster. [which-cluster.md](../which-cluster.md) lists the other options.
+
 **Cost.** A birth needs every node of the cluster file that is not marked `retired`, and each group's first voter must reach them all. `status` names the nodes that have not
 answered. A node of an earlier cluster that the file does not list, and that calls under the same key, holds the birth up until it is stopped. In the simulator the first leaders come after 1.3 s in the place of 1.1 s, with 60 nodes and with 600. Simulating the birth of 600 nodes and 120 groups took 42 s of one processor
 and 1.2 GB in all, against 3 s and 0.2 GB with disks that were vouched for. It was not run on 600 real processes. No format or message changes.
 
 **Test.** The script `members_former_founders` of `internal/core`. A mutant takes the rule out, and the script catches it. The first reproduction, on real processes, lost
 the write at `c24f2e9` and holds with the fix. `TestSchedulesFromBirth` and `TestFoundersThatStartSecondsApartNeedNoOperator` in `internal/sim` check that a true birth needs no operator.
+`TestFoundersThatJoinedNodesReplacedFoundNoSecondCluster` in `internal/core` fails without the calls. `TestFoundersThatJoinedNodesReplacedFoundNoSecondClusterWhileThoseAreDown` shows what is left, and is expected to fail.
+`TestEnoughFoundersToStopASecondClusterAreNotForgotten` and `TestTheLastFounderIsForgottenOnlyWithAFileThatListsTheJoinedNodes` fail without the rule on `forget`. No second reader has seen the calls.
 
 **Review.** A second model found that the write was still lost if one founder had been replaced while it was down, and only the others were given to `init`.
 That founder has the longest log, which is not the one that `init` wrote, so it stood with no census. Its record of their syncs usually stops them, but not after

@@ -14,31 +14,32 @@ of its nodes then read the earlier cluster's value. With three strays, the new n
 snapshots carry it and a restore drops it. Lists of members and messages between replicas name it. A node ignores a list that contradicts the birth in its own data. If a peer's
 replica does, the node ignores that whole process, and `status` and `doctor` say so. `/status` shows each replica's birth. Nothing is drawn before a leader commits, and a node without data judges nobody, so one that was away, emptied or given to `init` learns as before.
 
-At level 4 the catalog's birth is also the *cluster ID*. Every node keeps that on disk, and a handshake refuses any other, so a node without a replica is protected too. [joining.md](../joining.md#where-an-empty-node-gets-the-clusters-id) says where an empty node gets it.
+At level 4 the catalog's birth is also the *cluster ID*. Every node keeps that on disk, and a handshake refuses any other, so a node without a replica is protected too.
+
+A node that has no ID ignores every peer that had one when they met, until it has evidence that a minority of an earlier cluster cannot give ([which-cluster.md](../which-cluster.md)). Meanwhile it founds nothing, and `status` and `doctor` say what to do.
+That closed three forms: a stray that is heard before the new group has had a leader, a founder of both clusters that is heard before the catalog's birth, and a lone stray that captures an empty node. A restore now waits even for an earlier cluster that has a leader.
+This file used to say that the first of those could not be fixed, since the founders must take the others' list if they were rebuilt by mistake. That overlooked a third choice, which is to wait.
 
 An earlier attempt had the first founder draw the bits, and put them in the founding. It did more harm than the bug (see Review), and was left out.
 
 These forms remain. A new key for each new cluster, as the runbook asks, prevents them all.
 
-- **The stray is heard before the new group has had a leader.** No fix is possible. In one run, n0, n1 and n2 are restored from a backup, n3, n4 and n5 replace them, and a write is acknowledged. A script
-  then rebuilds the three machines and restores them, by mistake. They must take the others' list, or that write is lost ([C1b](C1b-former-founders-given-to-init.md)). In the other run, the operator does the same on purpose, and forgets to stop
-  the others. Every disk, file and message is the same in both, and only the operator's wish differs.
-- **The stray is heard after a group's birth, but before the catalog's.** The two are milliseconds apart. The catalog's replica then has no birth to judge by, follows the earlier catalog, and takes its ID. The other founders refuse that node until it is emptied.
-  This failed a test on real processes once, with no wrong read. A rule that a founder whose catalog has a leader takes no peer's ID changed nothing, since the ID comes through the log. `TestAFounderTakesNoStraysIDWhileItsCatalogIsBorn` shows it.
-- **A node has no data of the group, and no cluster ID.** That is so before `finalize`. At level 4 it is so only of a new or emptied node whose first second passes with no answer from a voter of the catalog that has a leader, or
-  that is answered first by such a voter of the earlier cluster. It takes the stray's list, and sends its clients' requests to those voters. It may take the stray's ID too, and is then refused by the others until it is emptied.
-- **Either cluster is below level 3**, and so has no birth.
+- **The earlier cluster still has a majority of its catalog or of some group, and reaches a node that is empty or as `init` left it.** That node joins it, unless it also hears its own cluster. [No fix is possible](../which-cluster.md#what-no-rule-can-close).
+  If the strays are most of the new catalog's founders, any node without an ID joins them. The new cluster can have served by then only if an operator vouched for it.
+- **A founder is empty, or a stray has shown it to be old, before the new catalog is born,** and every node runs. It takes the stray's ID, as it would a survivor's. A restored founder does not.
+- **Either cluster is below level 4**, and so has no ID. Births then protect the nodes that have data, as in `3f89889`, and below level 3 nothing does.
 
 A client that talks to strays which have a leader is served by the earlier cluster, which is whole and knows of no other. A lone stray refused its client.
 
 **Cost.** About five bytes in each message between replicas, and in each list of members. There is no new message or round trip.
 
-A founder that was left out of the new cluster may have seen the other founders' logs further along. Its heartbeats then accuse them before it is known for a stray, and the group waits for `vouch --accept-loss`. It refused reads in that case without the fix, too.
+A founder that was left out of the new cluster may have seen the other founders' logs further along. Below level 4, or before they have committed anything, its heartbeats then accuse them, and the group waits for `vouch --accept-loss`. It refused reads in that case without the fix, too.
 A stray that the cluster file lists does not count in a census until it is emptied, or marked `retired`.
 
 **Test.** The script `founding_other_birth` of `internal/core`, which catches three mutants, and `go test ./test/operations -run OfAnEarlierRestore`. The script, and the tests of one and of two strays that
 return after the birth, fail without the fix. The run with three strays was repeated with the fix, and the write stayed. `TestANodeWithoutAReplicaTakesNoListOfAnotherBirth` and
-`TestAnEmptyNodeTakesNothingFromAStrayThatAnswersFirst` fail without the cluster ID. `TestANodeOfAnEarlierRestoreOfTheSameBackupIsRefused` shows the first form that remains, and is expected to fail. No test stages the second.
+`TestAnEmptyNodeTakesNothingFromAStrayThatAnswersFirst` fail without the cluster ID. `TestANodeOfAnEarlierRestoreOfTheSameBackupIsRefused` was expected to fail, and now passes.
+`TestARestoreIsNotUndoneByAnEarlierClusterThatHasALeader` follows the advice on real processes. `TestAnEmptyNodeJoinsNoEarlierClusterThatIsAliveWhileItsOwnIsSilent` shows the first form that remains, and `TestAStrayThatAccusesTheOthersMakesThemWaitAtWorst` a cluster with no ID. Both are expected to fail.
 
 **Review, by models.** A reviewer found three faults in the earlier attempt. `f3c4fdb` took the wider founding for damage, and set all the data aside (X6).
 `init` on a rebuilt first founder drew a second birth (X2). `doctor` told the operator of a sound cluster to empty nodes (X8).

@@ -13,6 +13,6 @@ back to a backup, which loses more. Where a peer's disk does hold evidence, it i
 
 **Cost.** None.
 
-**Test.** None, since a test could only require the loss. The reproduction was run again, and still loses the write.
+**Test.** `TestAVouchForAnOldDiskElectsNobody` stages it in the simulator, and is marked as expected to fail.
 
 **Review, by a model.** A second reader checked the argument.

@@ -15,6 +15,7 @@ It does not help a disk that takes only one read at a time, or an entry of many 
 work](../work-bounds.md#what-is-not-bounded) also names a sweep over deleted deadlines, and Pebble's own stalls, which no test shows and which this does not change.
 
 **Since then,** a cold read of any width waits alone, an entry's writes are fetched when it is appended, and the read-ahead begins after one slow read. See [cold reads](../cold-reads.md).
+The read-ahead now begins at 16 arguments, and a leader fetches such a write, or a script, [before it proposes it](../cold-writes.md).
 
 **Cost.** Each read of a table is timed. A wide request on a slow disk looks each key up twice.
 

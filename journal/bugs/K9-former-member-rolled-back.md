@@ -32,6 +32,7 @@ doubt, that one withholds its vote. It must, since the candidate may be n5, whic
 - Three of that list's disks are rolled back with nothing to show it, at least one of them a former member's. The list's other voters missed every change.
 - All of that list's voters run, with cluster files that lack the later members, and no extent beside a seal says otherwise. So does every other node of those files that runs.
   From level 4 it is enough that the files lack all later members *but one*, which the asker had known of, since a census may leave one dead node out ([M1](M1-one-dead-machine-stops-every-group.md)). `3f89889` waits in that case.
+  It too takes exactly three rolled-back disks, and [no rule on changes can close it](../one-silent-spare.md).
 - No later member runs and calls them, and no replica of the catalog that they reach holds a later list.
 
 No rule can close that and spare an ordinary power cut. In one run a cluster of five never grows, n3 and n4 are killed, and the other three lose power. In the other, n6 replaces n3 and

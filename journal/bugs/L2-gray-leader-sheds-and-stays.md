@@ -29,11 +29,21 @@ At `d1623d5`, case 271 of `TestSchedulesOfSickHosts` has the same cause in a mil
 Promise 5 is not broken, since `n1` had been well connected for only 0.1 s of its ten. Only that one probe is marked. The pacer, its proof and `attempts.go` are as at `fb9de24`, and the case fails alike with no vitals sent.
 The test is newer than that commit, so the case could not be run there.
 
+At `b119a3b9`, case 321 of `TestNodesJoinUnderFaults` draws it, and does break promise 5. The connected majority is `n1`, `n2` and `n5`, and `n3` leads. No line is narrow.
+
+| Time | What happens |
+| --- | --- |
+| 133.01 s | The links from `n3` to `n1` and `n5` are cut. Its only way out is to `n2`, and drops packets of over 200 bytes |
+| 133.08 s | `n3` takes the loss on its direct links together for proof of a full line. `proveByLoss` has that rule in `3f89889` too |
+| 133.15 to 133.98 s | `n3` measures 80 to 99% loss on its relayed paths, with no queue. It cuts the rate to `n5` six times, to 12 kB/s |
+| 134.06 and 134.37 s | About 20 KB are held back, so `linksAreFull` sheds a probe of 2,451 bytes from `n5` |
+| 134.59 s | The links heal, before `n3` has handed over. At 134.61 s the probe gets `TRYAGAIN overloaded` |
+
 **Cost.** An overload that meets a cut link may cost a handover.
 
 **Test.** `go test ./internal/sim -v -run RelayIsChoked` was seen to fail without `8b6bcb3`, and passes with it, on 40 other seeds too. What is left
 is shown by `go test ./internal/sim -v -run OnGrayLinksSheds`, which is marked as expected to fail. It tells this bug from
-[L6](L6-gray-links-fill-the-line.md) only by where the leader is.
+[L6](L6-gray-links-fill-the-line.md) only by where the leader is. A case keeps its graph through changes of timing, and graphs 42 and 16 each showed the bug with each of six random draws.
 
 **Review, by a model.** A reviewer traced case 6226 again, and ran its graph with other random draws. Writes were shed in 8 of 150 draws, and in 4 of 50 at `ebed17e`, so later fixes did not cause it. More often that graph gives the majority
 `UNKNOWN`: in 43 of those 150, and in 21 of those 50. That was not traced, and no test shows it. Nobody else has tried to break `8b6bcb3`.

@@ -30,4 +30,6 @@ We first blamed its burst, which comes after only 2 s of load. Varying the marke
 
 Nearly all of those at level 4 fail most of their writes. A likely reason, which was not traced: a request crosses full lines several times, and three waits of 200 ms outlast a client's 500.
 
+It has since been [traced](../too-narrow.md#l4-retries-behind-deep-buffers): the clients alone then offer more than two of the lines carry. Three more rules were tried, and none cured it. Followers now rest on any full line, and not only in a burst.
+
 **Review.** There has been none.

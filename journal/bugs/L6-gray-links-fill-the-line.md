@@ -16,4 +16,7 @@ real.
 **Test.** `go test ./internal/sim -v -run GrayLinksLeaveRoom` is marked as expected to fail, and shows the bug. It tells this bug from
 [L2](L2-gray-leader-sheds-and-stays.md) only by where the leader is.
 
+It shows by chance, so a change of timing may hide it again. Two of about 600 graphs showed it, 46 and 340, each with only one of six random draws.
+A fixed staging was tried, in which all links to the two other voters are bad in one way. None of 54 showed it: nine kinds of fault, with three sizes of buffer, with and without relays.
+
 **Review.** There is no fix to review.

@@ -68,4 +68,5 @@ does not charge a snapshot to the disk; this one would take 0.3 s. The second sp
 
 `TestAbsences/absence-rewrites` tests the fix on real processes.
 
-**Review.** Nobody else has tried to break it yet.
+**Review.** A second model read the argument, and found its three steps sound. It proves less than its bold sentence suggests at a glance. Promise 1 forbids counting R only together with Raft's elections, so a design that merges logs is not ruled out.
+Nor does it cover the late start: there a voter with a link to the lagging node could have fed it in time, and no promise forbids that. Nobody has tried to break the fix.

@@ -1,11 +1,39 @@
 # U9. A hash of one live field cannot be listed while it holds many expired ones
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** A hash had one lasting field, and 150,000 of 300 bytes that had expired. `HLEN` gave 1, but `HGETALL`, `HKEYS` and `HRANDFIELD` were refused as too much work, and `MEMORY USAGE` gave 67 MB. No answer was wrong.
 
-**Cause.** Only writes to a hash free its expired fields, about 32 each. The sweep does not visit a hash that has a live field, and `expiringHash.each` reads every stored row.
+**Cause.** Only writes to a hash freed its expired fields, about 32 each. The sweep did not visit a hash that had a live field, and `expiringHash.each` reads every stored row.
 
-**Fix.** None yet; the manual states the limit. `HSCAN` bounds the work of each page, and so gets through. A cure would have the sweep visit a hash at its earliest field's deadline, which changes the index of deadlines and what an entry does.
+**First fix.** A hash of over 256 fields or 256 KiB keeps its earliest deadline in its header. The sweep visits it then, frees fields for about 2 ms, and comes back while any are due. The time is in the value, so `RENAME`, `COPY`, `PERSIST`,
+moves and restores keep it. Smaller hashes are stored as before: their expired fields cost little to keep or to pass over. Lives for fields are of level 4, so no released log changes its meaning.
 
-**Test.** None.
+The mark of `WATCH` counted the expired fields that were still stored. A sweep would have brought that back to its old value, and so hidden an expiry. The mark now counts the live fields.
+
+That left a refusal until the sweep had caught up, which took 919 sweeps for the 150,000 fields.
+
+**Second fix.** The value of a field with a life is now stored in the row that is ordered by deadline, and the row that is ordered by name only gives that deadline. Lasting fields follow the others.
+So the live fields are one span of ranks, and a listing or a random draw never meets an expired one. A listing sorts the timed fields by name's hash: in order of deadline, the simulator's checker, which knows deadlines only roughly, called the replies wrong.
+Level 4 had not been published, so it was recorded again.
+
+| Option | Verdict |
+| --- | --- |
+| Read each deadline from its page, and skip the value | No new format, but an expired field still costs about 450 units, by estimate, so 150,000 are still too many. |
+| Index the lasting fields by deadline too, and look each live field up | A page for each live field, so a few thousand among many expired ones are still too many. |
+| Keep every value in order of deadline | The least code, but it doubles the rows of lasting fields, and so shrinks the hash that can be given its first TTL. |
+| **Keep only the timed values in order of deadline** | Chosen. No field has more rows than before. |
+
+**Cost.** A large hash whose fields expire all the time is written up to four times a second by the sweep. A lookup by name searches the tree twice. These are the meter's units, for 20,000 short fields of which half have lives:
+
+| | Before | After |
+| --- | --- | --- |
+| `HGET` | 25,800 | 43,300 |
+| `HSET` of a new field | 80,100 | 92,400 |
+| `HEXPIRE` of one field | 111,200 | 121,200 |
+| `HSCAN` of 100 fields | 47,100 | 414,300 |
+| `HGETALL` | 4,254,000 | 4,274,000 |
+
+`HSCAN` pays most, since it looks up each timed field, and on a slow disk it fetches their pages one after another. The first TTL still works on 25,000 short fields, and not on 30,000.
+
+**Test.** `go test ./internal/kv -run 'TestListingAHashCosts|TestTheSweepFreesTheExpired|TestWatchSeesFields'`. The first has the size at which the bug was found. Each was seen to fail without its fix.

@@ -94,7 +94,7 @@ func (r recording) log() (entries []*raftpb.Entry) {
 			request.ID = kv.InternalID(header.UnixMilli, 2, uint64(i))
 		}
 		route := entry.Route{Origin: 2, Ticket: uint64(i), Via: [2]cluster.NodeID{3}}
-		add(entry.AppendRequest(header.Append(entry.AppendWatchers(nil, []cluster.NodeID{2})), route, request.Append(nil)))
+		add(entry.AppendRequest(header.Append(entry.AppendWatchers(nil, []cluster.NodeID{2})), route, &request))
 	}
 	return entries
 }

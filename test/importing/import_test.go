@@ -23,6 +23,18 @@ func TestImport(t *testing.T) {
 		{"names what it cannot take", testNamesWhatIsLeft},
 		{"refuses bad input", testRefusesBadInput},
 		{"cluster", testCluster},
+		{"keeps what a restarted source has lost", testSourceLosesKeys},
+		{"keeps what an old file of a primary lacks", testSourceRestartsFromAnOldFile},
+		{"resumes from a promoted replica", testSourceMoves},
+		{"does not verify a source that takes writes", testBusySource},
+		{"finds keys on a node that has no slot yet", testHalfMovedSlot},
+		{"outlives lost connections", testLostConnections},
+		{"another database", testAnotherDatabase},
+		{"client certificates", testClientCertificate},
+		{"edits large values", testEditsLargeValues},
+		{"edits streams and lists", testEditsAtRandom},
+		{"files of other versions", testFilesOfOtherVersions},
+		{"files that it cannot take whole", testIncompleteFiles},
 		{"resumes through kills", testResumes},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, startSource(t), emptyTarget(t, c)) })

@@ -53,24 +53,36 @@ type source struct {
 	*redis.Client
 	dir, port string
 	flags     []string // they name a user who cannot write
+	process   *exec.Cmd
 }
 
 func startSource(t *testing.T, flags ...string) source {
+	return startSourceAt(t, t.TempDir(), freePort(t), flags...)
+}
+
+// restart kills the source, which comes back with what it last saved.
+func (s source) restart(t *testing.T) source {
+	_, _ = s.process.Process.Kill(), s.process.Wait()
+	return startSourceAt(t, s.dir, s.port)
+}
+
+func startSourceAt(t *testing.T, dir, port string, flags ...string) source {
+	flags = append(strings.Fields("--user reader on >secret ~* &__redis__:invalidate +@read +@connection +info +subscribe +cluster|slots +cluster|shards +function|list"), flags...)
 	program, err := exec.LookPath(cmp.Or(os.Getenv("HOLDFAST_REDIS"), "redis-server"))
 	if err != nil && os.Getenv("HOLDFAST_FULL") != "1" {
 		t.Skip("this test needs redis-server")
 	}
 	must(t, err)
-	s := source{dir: t.TempDir(), port: freePort(t)}
+	s := source{dir: dir, port: port}
 	server := exec.CommandContext(t.Context(), program, append([]string{
 		"--bind", "127.0.0.1", "--port", s.port, "--dir", s.dir, "--save", "", "--requirepass", sourcePassword,
 	}, flags...)...)
 	must(t, server.Start())
+	s.process = server
 	address := "127.0.0.1:" + s.port
 	s.Client = redis.NewClient(&redis.Options{Addr: address, Password: sourcePassword, Protocol: 2, ReadTimeout: time.Minute})
 	t.Cleanup(func() { _, _ = s.Close(), server.Wait() }) // the context has killed it
 	await(t, "the source", func() bool { return s.Ping(t.Context()).Err() == nil })
-	run(t, s, "ACL SETUSER reader on >secret ~* &__redis__:invalidate +@read +@connection +info +subscribe +cluster|slots +function|list")
 	s.flags = []string{"--from", address, "--from-user", "reader", "--from-password-file", writeFile(t, []byte("secret\r\n"))}
 	return s
 }

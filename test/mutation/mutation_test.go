@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
@@ -9,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/lab/labtest"
@@ -16,7 +18,7 @@ import (
 )
 
 // packages are those whose tests may catch a mutant.
-var packages = []string{"internal/guard", "internal/replica", "internal/core", "internal/resp", "internal/gateway", "internal/gateway/session", "internal/kv", "internal/transfer", "internal/dispute", "internal/link", "internal/storage/rows", "internal/heal", "internal/cluster", "internal/sim"}
+var packages = []string{"internal/guard", "internal/replica", "internal/core", "internal/resp", "internal/gateway", "internal/gateway/session", "internal/kv", "internal/transfer", "internal/dispute", "internal/link", "internal/storage/rows", "internal/heal", "internal/cluster", "internal/sim", "internal/storage"}
 
 type rule struct {
 	statement string
@@ -81,50 +83,90 @@ func TestEveryEditApplies(t *testing.T) {
 func TestEveryRuleIsMissed(t *testing.T) {
 	labtest.FullOnly(t)
 	root, rules := readRules(t)
-	if failed := failures(t, root, rule{}); failed != nil {
-		t.Fatalf("with no edit at all these fail, so a failure would prove nothing: %v", failed)
+	known := readCatchers(t, rules)
+	unedited := map[string]func() (suite, error){}
+	for _, pkg := range packages {
+		unedited[pkg] = sync.OnceValues(func() (suite, error) { return build(t, root, pkg, nil) })
 	}
+	var controls sync.Map // for each catcher, a function that runs it once with no edit
 	for _, r := range rules {
 		t.Run(r.statement, func(t *testing.T) {
 			t.Parallel()
-			if failed := failures(t, root, r); failed == nil {
-				t.Error("no test fails without this rule; stage a case that needs it")
-			} else {
-				t.Log("caught by", strings.Join(failed, ", "))
+			c, found := search(t, root, r, known.of(r))
+			if !found {
+				t.Fatal("no test fails without this rule; stage a case that needs it")
 			}
+			control, _ := controls.LoadOrStore(c, sync.OnceValues(func() (string, error) {
+				s, err := unedited[c.pkg]()
+				if err != nil {
+					return "", err
+				}
+				return s.firstFailure(t.Context(), c.pattern())
+			}))
+			if failed, err := control.(func() (string, error))(); failed != "" || err != nil {
+				t.Fatalf("with no edit at all %v does not pass, so its failure proves nothing: %v", c, err)
+			}
+			t.Log("caught by", c)
+			known.set(r, c)
 		})
 	}
 }
 
-var failedTest = regexp.MustCompile(`--- FAIL: (\S+)`)
+// stagedInTheSimulator are the simulator's staged cases that need many nodes.
+const stagedInTheSimulator = "Catalog|ManyDeadMachines|LargeCluster|FormerMembersWhose|OfASlot|AMoveBetween|TestRouting|TestResharding|Resting|GetEveryHeartbeat"
 
-// failures returns the tests that fail in the first package that has any. It
-// starts with the rule's home, which is the likeliest.
-func failures(t *testing.T, root string, r rule) (failed []string) {
-	first := max(0, slices.Index(packages, r.home))
-	for _, pkg := range slices.Concat(packages[first:first+1], packages[:first], packages[first+1:]) {
-		binary := filepath.Join(t.TempDir(), "mutant.test")
-		if err := mutant.BuildTest(t.Context(), root, r.edits, "./"+pkg, binary); err != nil {
+// search finds a test that fails without the rule. It tries the one that did so
+// last, if there is one, then the rule's home, and then the other packages.
+func search(t *testing.T, root string, r rule, last catcher) (_ catcher, found bool) {
+	try := func(pkg, pattern string) catcher {
+		s, err := build(t, root, pkg, r.edits)
+		if err != nil {
 			t.Fatal(err)
 		}
-		command := exec.CommandContext(t.Context(), binary, "-test.timeout=5m", "-test.failfast")
-		command.Dir = filepath.Join(root, pkg)
+		failed, err := s.firstFailure(t.Context(), pattern)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return catcher{pkg, failed}
+	}
+	if last.test != "" && try(last.pkg, last.pattern()) == last {
+		return last, true
+	}
+	home := slices.Index(packages, r.home)
+	for _, pkg := range slices.Concat(packages[home:home+1], packages[:home], packages[home+1:]) {
+		pattern := ""
 		if pkg == "internal/sim" {
-			command.Args = append(command.Args, "-test.run=Catalog|ManyDeadMachines|LargeCluster|FormerMembersWhose|OfASlot|AMoveBetween|TestRouting|TestResharding") // the staged cases that need many nodes
+			pattern = stagedInTheSimulator
 		}
-		// Full sweeps take minutes, so a mutant must be caught by a package's sample.
-		command.Env = append(command.Environ(), "HOLDFAST_FULL=")
-		out, err := command.CombinedOutput()
-		for _, match := range failedTest.FindAllSubmatch(out, -1) {
-			failed = append(failed, string(match[1]))
-		}
-		switch {
-		case failed != nil:
-			return failed
-		case err != nil:
-			// A time-out or a lack of memory says nothing about the rule.
-			t.Fatal(errors.Join(err, errors.New(string(out))))
+		if c := try(pkg, pattern); c.test != "" {
+			return c, true
 		}
 	}
-	return nil
+	return catcher{}, false
+}
+
+// suite is a package's compiled tests.
+type suite struct{ binary, dir string }
+
+func build(t *testing.T, root, pkg string, edits []mutant.Edit) (suite, error) {
+	s := suite{filepath.Join(t.TempDir(), "mutant.test"), filepath.Join(root, pkg)}
+	return s, mutant.BuildTest(t.Context(), root, edits, "./"+pkg, s.binary)
+}
+
+var failedTest = regexp.MustCompile(`--- FAIL: ([^\s/]+)`)
+
+// firstFailure runs the tests that match, and names the first that fails, if any does.
+func (s suite) firstFailure(ctx context.Context, pattern string) (string, error) {
+	command := exec.CommandContext(ctx, s.binary, "-test.timeout=5m", "-test.failfast", "-test.run="+pattern)
+	command.Dir = s.dir
+	// Full sweeps take minutes, so a mutant must be caught by a package's sample.
+	command.Env = append(command.Environ(), "HOLDFAST_FULL=")
+	out, err := command.CombinedOutput()
+	if match := failedTest.FindSubmatch(out); match != nil {
+		return string(match[1]), nil
+	}
+	if err != nil { // A time-out or a lack of memory says nothing about the rule.
+		return "", errors.Join(err, errors.New(string(out)))
+	}
+	return "", nil
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // smallTail lets a short absence outlast the log in memory.
-var smallTail = []mutant.Edit{{File: "internal/node/node.go", Old: "tailBytes = 64 << 20", New: "tailBytes = 1 << 20"}}
+var smallTail = []mutant.Edit{{File: "internal/node/node.go", Old: "TailBytes: logBytes / tailShare", New: "TailBytes: 1 << 20"}}
 
 const (
 	// The load writes 3 MiB a second, and the line to the returning node carries 7. So it takes

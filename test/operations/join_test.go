@@ -246,3 +246,23 @@ func TestANodeDoesNotJoinAnotherClusterWithItsData(t *testing.T) {
 	program(labtest.Binary(t)).fails(t, "it is of another cluster", append(serveArguments(c, n), moved.ExtraFlags...)...)
 	expectNodes(t, other, "n0")
 }
+
+// While a founder's address is still called, the first cluster file can found no second cluster.
+func TestTheLastFounderIsForgottenOnlyWithAFileThatListsTheJoinedNodes(t *testing.T) {
+	t.Parallel()
+	c := withOneFounderLeft(t, joinThird)
+	last, password, p := newJoiner(t, c, "a", "n0"), "--password-file="+c.PasswordFile, program(labtest.Binary(t))
+	startAndAwait(t, last)
+	if output := bySeed(t, c, last, "replace", "n0", last.Name, password); !strings.Contains(output, "they serve a second, empty cluster") {
+		t.Errorf("replace gives no warning:\n%s", output)
+	}
+	must(t, c.Node("n0").Kill())
+	p.fails(t, "among the last founders", "forget", "n0", "--seed", last.HTTP, password)
+	p.fails(t, "among the last founders", "forget", "n0", "--seed", last.HTTP, "--cluster", c.ClusterFile, password)
+
+	current := filepath.Join(t.TempDir(), "cluster.toml")
+	must(t, os.WriteFile(current, []byte(bySeed(t, c, last, "nodes")), 0o600))
+	if output, _ := p.succeeds(t, "forget", "n0", "--cluster", current, password); strings.Contains(output, "warning") {
+		t.Errorf("forget warns an operator who has the current file:\n%s", output)
+	}
+}

@@ -97,3 +97,19 @@ func TestSlotsAreFoundThoughTheGroupThatHadThemIsGone(t *testing.T) {
 	must(t, moves.Run(ctx, api.NewClient(c.Password, nil), c.Config(), []int{5}, 2, io.Discard)) // the file knows only the slots of birth
 	awaitSlots(t, c, "slots: 5,10923-16383")
 }
+
+// U41.
+func TestAMoveThatIsOrderedDuringAnOutageBeginsAfterIt(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 3, Replicas: 3, Groups: 2, Direct: true})
+	onNodes(t, c, (*lab.Node).Kill, "n0", "n1", "n2")
+	ended := make(chan error, 1)
+	go func() {
+		_, err := c.Run(t.Context(), privileged(c, "move-slots", "0-99", "--to", "1")...)
+		ended <- err
+	}()
+	time.Sleep(2 * time.Second) // for the command to find that no node answers
+	onNodes(t, c, (*lab.Node).Start, "n0", "n1", "n2")
+	must(t, <-ended)
+	awaitSlots(t, c, "group 0: 8092 slots: 100-8191")
+}

@@ -21,7 +21,7 @@ import (
 // the group writes 25 MiB: three times the log that the leader may keep, since it has no archive.
 var smallLog = []mutant.Edit{
 	{File: "internal/replica/pool.go", Old: "LogMemoryBytes = 256 << 20", New: "LogMemoryBytes = 8 << 20"},
-	{File: "internal/node/node.go", Old: "tailBytes = 64 << 20", New: "tailBytes = 1 << 20"},
+	{File: "internal/node/node.go", Old: "TailBytes: logBytes / tailShare", New: "TailBytes: 1 << 20"},
 }
 
 const (

@@ -1,13 +1,16 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
@@ -18,7 +21,37 @@ func TestANodeOfAnEarlierRestoreOfTheSameBackupIsRefused(t *testing.T) {
 	r := restoreOnce(t)
 	stray := r.replace(t, "n2")
 	r.restore(t, false)
-	knownbug.Expect(t, "C6", awaitRefusalOrList(t, r.founders[0], stray))
+	must(t, awaitRefusalOrList(t, r.founders[0], stray))
+}
+
+// The strays are a majority of the earlier cluster, and run throughout. The restore waits, and is whole once the operator has done as it says.
+func TestARestoreIsNotUndoneByAnEarlierClusterThatHasALeader(t *testing.T) {
+	t.Parallel()
+	r := restoreOnce(t)
+	strays := []*lab.Node{r.replace(t, "n1"), r.replace(t, "n2")}
+	r.restore(t, false)
+	founder := r.founders[0]
+	must(t, awaitRefusalOrList(t, founder, strays[0]))
+	if got, err := redisClient(t, r.Cluster, founder).Get(t.Context(), "key").Result(); err == nil || errors.Is(err, redis.Nil) {
+		t.Fatalf("%s reads %q while two clusters claim it", founder.Name, got)
+	}
+	if waiting := nodeStatus(t, founder).Groups[0].Waiting; !strings.Contains(waiting, "stop its nodes, empty their data directories, and run any init or restore here again") {
+		t.Fatalf("%s says %q", founder.Name, waiting)
+	}
+	for _, n := range slices.Concat(strays, r.founders) {
+		must(t, errors.Join(n.PowerCut(), n.Wipe()))
+	}
+	r.restore(t, false)
+	for _, n := range strays {
+		must(t, n.Start())
+	}
+	eventually(t, func() error {
+		got, err := redisClient(t, r.Cluster, founder).Get(t.Context(), "key").Result()
+		if errors.Is(err, redis.Nil) {
+			return nil // the backup is from before the key
+		}
+		return fmt.Errorf("%s reads %q: %v", founder.Name, got, err)
+	})
 }
 
 // The node is paused until the new cluster has had a leader, so the founders know that it is of another birth.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,8 @@ type layout struct {
 	relay         bool
 	flags         []string // more flags for serve
 	largeHashes   bool     // the load also makes hashes that are stored by member
+	features      bool     // the load also uses collections, scripts, blocking commands and messages
+	joins         bool     // added nodes join by a seed, and no cluster file lists them
 	heals         bool     // added nodes are spares, which replace a node that is silent for 5 s
 	lastRelease   bool     // the last release founds the cluster
 	slowDisks     int      // how many nodes, from node 0, take slowSync over every sync
@@ -58,6 +61,7 @@ type cluster struct {
 	lines      [zones * zones]line // by sending zone, then receiving zone
 	size       atomic.Int32        // the founders, and the nodes added since
 	load       *load               // for a schedule that adds work of its own
+	afterwards func()              // for a schedule that has more to read once the load has ended
 	programs   [maxNodes]string    // for a schedule that changes them
 
 	mutex     sync.Mutex
@@ -71,6 +75,7 @@ type cluster struct {
 // newCluster writes the files of a cluster, and starts its proxy.
 func newCluster(t *testing.T, l layout) *cluster {
 	c := &cluster{layout: l, t: t, epoch: time.Now(), record: record{Worlds: []world{{}}}}
+	c.record.LeaseReads = slices.Contains(l.flags, "--lease-reads")
 	var err error
 	c.dir, err = os.MkdirTemp("", "promises-")
 	c.must(err)
@@ -190,7 +195,12 @@ func (c *cluster) must(err error) {
 // identity returns the flags that say which node a command is about.
 func (c *cluster) identity(node int) []string {
 	c.must(os.MkdirAll(c.seal(node), 0o700))
-	return []string{"--cluster", c.path("cluster.toml"), "--name", name(node), "--data", c.data(node), "--seal-dir", c.seal(node)}
+	flags := []string{"--name", name(node), "--data", c.data(node), "--seal-dir", c.seal(node)}
+	if c.joins && node >= c.nodes {
+		return append(flags, "--seed", c.address(httpPort, 0), "--zone", fmt.Sprint("z", c.zone(node)),
+			"--peer", c.address(proxyPort, node), "--client", c.address(clientPort, node), "--http", c.address(httpPort, node))
+	}
+	return append(flags, "--cluster", c.path("cluster.toml"))
 }
 
 func (c *cluster) programOf(node int) string { return cmp.Or(c.programs[node], binaryPath) }
@@ -216,6 +226,7 @@ func (c *cluster) change(why string, edit func(*world)) {
 	next.At, next.Why = c.now(), why
 	edit(&next)
 	c.network.Store(&next.Links)
+	next.InForce = c.now()
 	c.record.Worlds = append(c.record.Worlds, next)
 }
 

@@ -7,7 +7,7 @@
 // the results.
 //
 //	go test ./test/promises                                   a sample, in about 20 s
-//	HOLDFAST_FULL=1 go test -count=1 -v ./test/promises       everything, in about 6 minutes
+//	HOLDFAST_FULL=1 go test -count=1 -v ./test/promises       everything, in about 10 minutes
 //
 // HOLDFAST_SEED picks other fault schedules, and HOLDFAST_BINARY names a binary to check in place of
 // the working tree's. A run that fails keeps its record and the nodes' logs, and says where.

@@ -92,7 +92,28 @@ func startLoad(ctx context.Context, c *cluster, perSecond int) *load {
 			})
 		}
 	})
+	if c.features {
+		l.useFeatures()
+	}
 	return l
+}
+
+func (l *load) useFeatures() {
+	l.keepDoing(4, l.useDepot)
+	l.keepDoing(3, l.publish)
+	for node := range 5 {
+		l.keepDoing(1, func() { l.subscribe(node, "SUBSCRIBE", plainChannel) })
+		l.keepDoing(1, func() { l.subscribe(node, "SSUBSCRIBE", l.shardChannel()) })
+	}
+}
+
+// keepDoing has several clients each do some work over and over, until the load ends.
+func (l *load) keepDoing(clients int, work func()) {
+	stop := l.repeat(clients, work)
+	l.running.Go(func() {
+		<-l.ctx.Done()
+		stop()
+	})
 }
 
 func (l *load) doSomething() {
@@ -303,11 +324,14 @@ func (l *load) audit(nodes []int) {
 		if result := o.outcome(); o.Commands[0][0] == "ONCE" && o.After == "" && !result.refused() && rand.N(10) == 0 {
 			again = append(again, o)
 		}
-		if o.Kind != expiring && !seen[o.Key] {
+		if o.Kind != expiring && o.Kind != message && !seen[o.Key] {
 			seen[o.Key] = true
 			final := &operation{Kind: o.Kind, Key: o.Key, Group: o.Group, Final: true, Commands: readBundle(o.Key)}
-			if o.Kind == ledger {
+			switch o.Kind {
+			case ledger:
 				final.Commands = []command{{"GETRANGE", o.Key, "0", "-1"}}
+			case depot:
+				final.Commands = readDepot(o.Key)
 			}
 			finals = append(finals, final)
 		}

@@ -7,14 +7,16 @@ import (
 	"sync/atomic"
 )
 
-func init() {
-	everything = append(everything,
-		scenario{"moves-single-relay", single, slotsMove, nil},
-		scenario{"moves-large-hashes", largeHashes, slotsMove, nil})
+// whileSlotsMove adds moves to a schedule of faults.
+func whileSlotsMove(faults func(*cluster, *rand.Rand)) func(*cluster, *rand.Rand) {
+	return func(c *cluster, random *rand.Rand) {
+		defer c.keepMovingSlots()()
+		faults(c, random)
+	}
 }
 
-// slotsMove has one operator for each group's share of the slots, who sends it from group to group while anything fails.
-func slotsMove(c *cluster, random *rand.Rand) {
+// keepMovingSlots has one operator for each group's share of the slots, who sends it from group to group.
+func (c *cluster) keepMovingSlots() (finish func()) {
 	c.change("slots move", func(w *world) { w.SlotsMove = true })
 	var operators sync.WaitGroup
 	var stop atomic.Bool
@@ -31,11 +33,10 @@ func slotsMove(c *cluster, random *rand.Rand) {
 			}
 		})
 	}
-	defer func() {
+	return func() {
 		stop.Store(true)
 		c.heal()
 		operators.Wait()
 		c.t.Logf("%d moves", moves.Load())
-	}()
-	randomFaults(c, random)
+	}
 }

@@ -50,7 +50,13 @@ func (c *cluster) ready(node int) bool {
 
 // requireCounted fails a schedule that never reached the mechanism that it is meant to test.
 func (c *cluster) requireCounted(metric string) {
-	var total float64
+	if c.counted(metric) == 0 {
+		c.t.Errorf("the schedule did not raise %s", metric)
+	}
+}
+
+// counted adds up a counter over all nodes.
+func (c *cluster) counted(metric string) (total float64) {
 	for _, node := range c.everyNode() {
 		response, err := (&http.Client{Timeout: patience}).Get("http://" + c.address(httpPort, node) + "/metrics")
 		c.must(err)
@@ -66,9 +72,7 @@ func (c *cluster) requireCounted(metric string) {
 		}
 	}
 	c.t.Logf("%s is %v", metric, total)
-	if total == 0 {
-		c.t.Errorf("the schedule did not raise %s", metric)
-	}
+	return total
 }
 
 // await has a limit far beyond any promise: it only keeps a stuck run from hanging.

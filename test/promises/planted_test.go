@@ -27,7 +27,7 @@ func (p *plant) add(o operation, node int, start, end float64, reply string) *op
 }
 
 func newPlant() *plant {
-	p := &plant{}
+	p := &plant{record: record{LeaseReads: true}}
 	whole := world{States: [maxNodes]state{up, up, up, up, up}, Voters: [][]int{{0, 1, 2, 3, 4}}}
 	split := whole
 	split.At, split.Links = seconds(20), around([]int{0}, cut, cut)
@@ -67,10 +67,12 @@ func (p *plant) shiftWall(at, by float64) {
 func (p *plant) expireEarly(by float64) { p.alive.runs(3, 3.1); p.gone.runs(3.5, 4-by) }
 func (p *plant) expireLate(by float64)  { p.alive.runs(4.1+by, 4.2+by); p.gone.runs(5+by, 5.1+by) }
 
-var spoilers = []struct {
+type spoiler struct {
 	name, check string
 	spoil       func(*plant)
-}{
+}
+
+var spoilers = []spoiler{
 	{"nothing", "", func(*plant) {}},
 	{"an acknowledged write is lost", "no-lost-write", func(p *plant) { p.final.replies("t0000001") }},
 	{"a read saw a write that is lost", "no-lost-write", func(p *plant) { p.look.replies("t0000003") }},
@@ -140,7 +142,7 @@ var spoilers = []struct {
 }
 
 func TestEachCheckCanFail(t *testing.T) {
-	for _, s := range spoilers {
+	for _, s := range slices.Concat(spoilers, featureSpoilers) {
 		p := newPlant()
 		s.spoil(p)
 		if broken := slices.Sorted(maps.Keys(judge(&p.record).broken)); !slices.Equal(broken, elementsOf(s.check)) {

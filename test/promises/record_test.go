@@ -16,16 +16,21 @@ type record struct {
 	Sightings  []sighting
 	Stalls     []stall
 	Shifts     []shift
+
+	LeaseReads    bool
+	Subscriptions []subscription
+	Restored      restoration
 }
 
 // A world is the state that the faults left things in, from At until the next world.
 type world struct {
-	At     time.Duration
-	Why    string
-	States [maxNodes]state
-	Links  links
-	Voters [][]int // of each group; nil while an operator is changing members or leaders
-	// SlotsMove says that no operation's group is known, so neither is whether a node can reach it.
+	At      time.Duration
+	InForce time.Duration // a moment later, when the proxy is sure to have the links
+	Why     string
+	States  [maxNodes]state
+	Links   links
+	Voters  [][]int // of each group; nil while an operator is changing members or leaders
+	// SlotsMove says that no operation's group is known, so a promise binds only if it does for every group.
 	SlotsMove bool
 }
 
@@ -58,6 +63,8 @@ const (
 	ledger   kind = "ledger"   // a string that only grows, by unique tokens
 	bundle   kind = "bundle"   // two strings and a hash in one slot
 	expiring kind = "expiring" // a key with a deadline
+	depot    kind = "depot"    // collections and a stream in one slot
+	message  kind = "message"  // a channel
 )
 
 // An operation is one thing that a client wanted done. It has several attempts only under ONCE.
@@ -73,6 +80,7 @@ type operation struct {
 	Rival    string        `json:",omitempty"` // the token of another append under the same ID
 	Bulk     bool          `json:",omitempty"` // that pipeline is a bulk load
 	Lifetime time.Duration `json:",omitempty"` // of an expiring key
+	Blocks   time.Duration `json:",omitempty"` // the timeout of a blocking command, which adds to every limit on time
 	Final    bool          `json:",omitempty"` // reads the whole of the key, after all faults and load
 	Attempts []attempt
 }
@@ -168,6 +176,9 @@ func judge(r *record) *verdict {
 	checkReplies(r, v)
 	checkLedgers(r, v)
 	checkBundles(r, v, 30*time.Second)
+	checkHistories(r.byKey(depot), v, "depots-linearizable", depotModel, 30*time.Second)
+	checkMessages(r, v)
+	checkRestored(r, v)
 	checkExpiry(r, v)
 	checkAnswerTime(r, v)
 	checkBulkLoads(r, v)

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -9,12 +10,17 @@ import (
 // need 40 s for those writes, and two others die. The data is small, so writes must commit within promise 5's time.
 func rewritesInAbsence(c *cluster, _ *rand.Rand) {
 	const keys, writes, mbits = 4, 1600, 20
-	members := c.members()
-	away, dead := members[4], members[2:4]
+	// Only lines between zones can be narrow, so a node in the same zone could pass on the writes at any rate.
+	const away = 2
+	others := slices.DeleteFunc(c.members(), func(node int) bool { return node == away })
+	if slices.ContainsFunc(others, func(node int) bool { return c.line(node, away) == nil }) {
+		c.t.Fatalf("%s must be alone in its zone", name(away))
+	}
+	dead := others[2:]
 	c.kill(away)
 	for i := range writes {
 		key, value := c.load.blob(i % keys)
-		c.ask(members[0], once(time.Now(), "SET", key, value))
+		c.ask(others[0], once(time.Now(), "SET", key, value))
 	}
 	c.setLinks("narrow lines to "+name(away), linksBy(func(_, to int) link {
 		if to != away {

@@ -16,7 +16,7 @@ func checkReplies(r *record, v *verdict) {
 	for _, o := range r.Operations {
 		first := o.outcome()
 		for _, a := range o.Attempts {
-			v.require("error-words", slices.Contains(allowed, a.word()) || o.lostToRival(a), "%v", o)
+			v.require("error-words", slices.Contains(allowed, a.word()) || o.lostToRival(a) || o.declined(a), "%v", o)
 			if a.answered() && a.End != first.end {
 				v.require("same-reply", a.Reply == first.reply, "%v", o)
 			}
@@ -211,20 +211,30 @@ var bundleModel = porcupine.Model{
 		if o.Watched != "" && (result.reply == null || o.Watched != cmp.Or(s.a, null)) {
 			return result.reply == null || !result.answered(), s
 		}
-		var replies []string
-		for _, c := range o.Commands {
-			replies = append(replies, s.apply(c))
-		}
-		if len(replies) > 1 {
-			replies[0] = array(replies...)
-		}
-		return !result.answered() || sameReply(o.Commands, result.reply, replies[0]), s
+		reply := replyOf(o, s.apply)
+		return !result.answered() || sameReply(o.Commands, result.reply, reply), s
 	},
 }
 
-// checkBundles leaves refused writes out of the history, so any trace of one makes it illegal.
+// replyOf applies an operation to a model, and returns what its command or its transaction must reply.
+func replyOf(o *operation, apply func(command) string) string {
+	var replies []string
+	for _, c := range o.Commands {
+		replies = append(replies, apply(c))
+	}
+	if len(replies) > 1 {
+		return array(replies...)
+	}
+	return replies[0]
+}
+
 func checkBundles(r *record, v *verdict, limit time.Duration) {
-	for key, operations := range r.byKey(bundle) {
+	checkHistories(r.byKey(bundle), v, "linearizable", bundleModel, limit)
+}
+
+// checkHistories leaves refused writes out of each key's history, so any trace of one makes it illegal.
+func checkHistories(keys map[string][]*operation, v *verdict, check string, model porcupine.Model, limit time.Duration) {
+	for key, operations := range keys {
 		var history []porcupine.Operation
 		for _, o := range operations {
 			if result := o.outcome(); result.answered() || o.Write && !result.refused() {
@@ -232,8 +242,8 @@ func checkBundles(r *record, v *verdict, limit time.Duration) {
 			}
 		}
 		// A search that runs out of time gives Unknown, and that fails like Illegal.
-		result := porcupine.CheckOperationsTimeout(bundleModel, history, limit)
-		v.require("linearizable", result == porcupine.Ok, "%s is %s: %v", key, result, operations)
+		result := porcupine.CheckOperationsTimeout(model, history, limit)
+		v.require(check, result == porcupine.Ok, "%s is %s: %v", key, result, operations)
 	}
 }
 

@@ -15,10 +15,12 @@ var (
 	manyDirect   = layout{nodes: 5, groups: 12}
 	spreadDirect = layout{nodes: 7, groups: 14}
 	manyByQuorum = layout{nodes: 5, groups: 12, relay: true, flags: []string{"--quorum-reads"}}
+	few          = layout{nodes: 5, groups: 3, relay: true}
 	largeHashes  = layout{nodes: 5, groups: 3, relay: true, largeHashes: true}
 
 	promise4 = []string{"stranded-serves-nothing", "stranded-refuses", "refused-never-applied"}
 	promise5 = []string{"majority-commits", "leader-stays"}
+	features = []string{"depots-linearizable", "message-at-most-once", "message-was-published", "message-order"}
 )
 
 // withLeases has leaders answer reads under their leases. Otherwise every read asks a majority.
@@ -77,6 +79,16 @@ var everything = []scenario{
 	{"jumps-leases", many.withLeases(), delayJumps, slices.Concat(promise5, []string{"ttl-is-left"})},
 	{"sleepers-many-relay", many, sleepingLeaders, nil},
 	{"sleepers-leases", many.withLeases(), sleepingLeaders, nil},
+	{"moves-single-relay", single, whileSlotsMove(randomFaults), nil},
+	{"moves-large-hashes", largeHashes, whileSlotsMove(randomFaults), nil},
+	{"moves-stranded", few.withFeatures(), whileSlotsMove(strandLeaders), slices.Concat(features, promise4)},
+	{"moves-majority", few.withFeatures(), whileSlotsMove(fastMajority), slices.Concat(features, promise5)},
+	{"features-repeats", few.withFeatures(), whileSlotsMove(repeatedIDs), append([]string{"one-write-an-id"}, features...)},
+	{"features-random", layout{nodes: 7, groups: 2, features: true}, whileSlotsMove(randomFaults), features},
+	{"features-healing", layout{nodes: 5, groups: 3, relay: true, heals: true, features: true}, whileSlotsMove(machinesDie), features},
+	{"features-outages", few.withFeatures(), outages, slices.Concat(features, promise4, promise5)},
+	{"features-regroup", layout{nodes: 5, groups: 3, relay: true, joins: true, features: true}, regroup, append([]string{"backup-is-whole"}, features...)},
+	{"features-followers", layout{nodes: 5, groups: 1, relay: true, features: true}, busyFollowers, slices.Concat(features, promise4, []string{"no-read-after-a-cut"})},
 	{"contract", many, contract, nil},
 }
 
@@ -147,6 +159,12 @@ func sampleFailures(c *cluster, _ *rand.Rand) {
 	hold(1.5)
 	c.resume(leader)
 	forgetOnce(c, (*cluster).rollBack)
+}
+
+// fastMajority spares a majority on links where a write has time to wait for a move as well as an election.
+// They have some delay, so that requests meet the pause at the end of each move.
+func fastMajority(c *cluster, random *rand.Rand) {
+	harass(c, random, c.members()[:3], linksBy(func(int, int) link { return link{Delay: 20 * millisecond} }), 26)
 }
 
 // steadyMajorities first spares a majority around the leader, whose links turn slow once it has
@@ -359,19 +377,26 @@ func randomFaults(c *cluster, random *rand.Rand) {
 	}
 }
 
-// operate runs an operator's command during a fault. The runbook says to run an interrupted command
-// again, so it may fail once, but not after the fault is over.
+// operate changes members during a fault, and heals the links.
 func operate(c *cluster, fault func(), arguments ...string) {
 	c.change(fmt.Sprint(arguments), func(w *world) { w.Voters = nil })
+	c.runThrough(func() {
+		fault()
+		c.heal()
+	}, arguments...)
+	c.learnVoters()
+}
+
+// runThrough runs an operator's command during a fault. The runbook says to run an interrupted command
+// again, so it may fail once, but not after the fault is over.
+func (c *cluster) runThrough(fault func(), arguments ...string) {
 	first := make(chan error, 1)
 	go func() { first <- c.run(arguments...) }()
 	fault()
-	c.heal()
 	if err := <-first; err != nil {
 		c.t.Logf("running again after: %v", err)
 		c.must(c.run(arguments...))
 	}
-	c.learnVoters()
 }
 
 // prepareSuccessors adds a node in the zone of node 0 and one in that of node 1, and copies the disk of node 0.

@@ -57,7 +57,7 @@ func (v *verdict) requireUnlessStarved(r *record, check string, holds bool, from
 func checkAnswerTime(r *record, v *verdict) {
 	for _, o := range r.Operations {
 		for _, a := range o.Attempts {
-			due := a.Start + answerLimit
+			due := a.Start + answerLimit + o.Blocks
 			worlds := r.Worlds[r.worldAt(a.Start) : r.worldAt(min(a.End, due))+1]
 			// The attempt may be on a connection to a process that died just before it.
 			worlds = slices.Concat(worlds, r.Worlds[max(0, r.worldAt(a.Start-time.Second)):r.worldAt(a.Start)])
@@ -65,7 +65,7 @@ func checkAnswerTime(r *record, v *verdict) {
 				continue
 			}
 			replied := a.word() != "LOST" && a.word() != "UNSENT"
-			v.measure("answer", a.End-a.Start)
+			v.measure("answer", a.End-a.Start-o.Blocks)
 			v.requireUnlessStarved(r, "answer-in-3s", replied && a.End <= due, a.Start, a.End, max(a.End-due, 50*time.Millisecond), o)
 		}
 	}
@@ -98,9 +98,19 @@ func (w *world) reach(node int, sending bool) []int {
 	return reached
 }
 
+// forGroupOf is true if something holds for every group that may have an operation's slot, and the voters are known.
+func (w *world) forGroupOf(o *operation, holds func(group int) bool) bool {
+	for group := range w.Voters {
+		if (w.SlotsMove || group == o.Group) && !holds(group) {
+			return false
+		}
+	}
+	return w.Voters != nil
+}
+
 // stranded is true if no majority of the group can hear the node, or none can be heard by it.
 func (w *world) stranded(node, group int) bool {
-	return w.Voters != nil && !w.SlotsMove && slices.ContainsFunc([]bool{true, false}, func(sending bool) bool {
+	return slices.ContainsFunc([]bool{true, false}, func(sending bool) bool {
 		voters := w.Voters[group]
 		reached := slices.DeleteFunc(w.reach(node, sending), func(other int) bool { return !slices.Contains(voters, other) })
 		return len(reached) <= len(voters)/2
@@ -121,8 +131,9 @@ func (r *record) firstSlowed() time.Duration {
 }
 
 // checkStranded looks at the first attempts that began and ended while their node was stranded.
-// None may be served once a lease has passed. After another, a voter has had time to notice, and
-// must refuse outright where before it might have forwarded a write and answered UNKNOWN.
+// None may be served once a lease has passed, and no read at all if leases are off. After another
+// lease, a voter has had time to notice, and must refuse outright where before it might have
+// forwarded a write and answered UNKNOWN.
 func checkStranded(r *record, v *verdict) {
 	slowed := r.firstSlowed()
 	for _, o := range r.Operations {
@@ -132,7 +143,9 @@ func checkStranded(r *record, v *verdict) {
 		a := o.Attempts[0]
 		index := r.worldAt(a.Start)
 		w := &r.Worlds[index]
-		if a.End > r.endOf(index) || w.States[a.Node] != up || !w.stranded(a.Node, o.Group) || o.Watched != "" && a.Reply == null {
+		stranded := func(group int) bool { return w.stranded(a.Node, group) }
+		votes := func(group int) bool { return slices.Contains(w.Voters[group], a.Node) }
+		if a.End > r.endOf(index) || w.States[a.Node] != up || !w.forGroupOf(o, stranded) || o.Watched != "" && a.Reply == null {
 			continue
 		}
 		since := a.Start - w.At
@@ -142,7 +155,11 @@ func checkStranded(r *record, v *verdict) {
 		if since > longestLease || since > shortestLease && w.At < slowed {
 			v.require("stranded-serves-nothing", !a.answered() && !o.lostToRival(a), "%v after %q: %v", since, w.Why, o)
 		}
-		if since > 2*longestLease && o.Write && slices.Contains(w.Voters[o.Group], a.Node) {
+		// A signal takes a while to stop a process, so this is judged only after a change of links.
+		if a.Start > w.InForce && !o.Write && !r.LeaseReads && w.States == r.Worlds[index-1].States {
+			v.require("no-read-after-a-cut", !a.answered(), "%v after %q: %v", since, w.Why, o)
+		}
+		if since > 2*longestLease && o.Write && w.forGroupOf(o, votes) {
 			v.require("stranded-refuses", a.word() != "UNKNOWN", "%v after %q: %v", since, w.Why, o)
 		}
 	}
@@ -233,29 +250,34 @@ func checkMajorities(r *record, v *verdict) {
 	for _, w := range r.Worlds {
 		groups = max(groups, len(w.Voters))
 	}
+	reigns := make([][]reign, groups)
 	for group := range groups {
-		reigns := r.reigns(group)
-		checkCommits(r, v, group, reigns)
-		checkLeaders(r, v, group, reigns)
+		reigns[group] = r.reigns(group)
+		checkLeaders(r, v, group, reigns[group])
 	}
+	checkCommits(r, v, reigns)
 }
 
-func checkCommits(r *record, v *verdict, group int, reigns []reign) {
+// checkCommits is given the reigns of each group.
+func checkCommits(r *record, v *verdict, reigns [][]reign) {
 	for _, o := range r.Operations {
-		if o.Group != group || !o.Write {
+		if !o.Write {
 			continue
 		}
 		for _, a := range o.Attempts {
-			if i := slices.IndexFunc(reigns, func(g reign) bool {
-				return !r.Worlds[r.worldAt(a.Start)].SlotsMove && slices.Contains(g.members, a.Node) && g.from <= a.Start && min(a.End, a.Start+answerLimit) <= g.to
-			}); i >= 0 {
-				v.measure("write in a majority", a.End-a.Start)
+			due := a.Start + answerLimit + o.Blocks
+			covers := func(g reign) bool {
+				return slices.Contains(g.members, a.Node) && g.from <= a.Start && min(a.End, due) <= g.to
+			}
+			if r.Worlds[r.worldAt(a.Start)].forGroupOf(o, func(group int) bool { return slices.ContainsFunc(reigns[group], covers) }) {
+				g := reigns[o.Group][slices.IndexFunc(reigns[o.Group], covers)]
+				v.measure("write in a majority", a.End-a.Start-o.Blocks)
 				check := "majority-commits"
 				if o.After != "" {
 					check = "majority-commits-pipelined"
 				}
-				v.requireUnlessStarved(r, check, (a.answered() || o.lostToRival(a)) && a.End-a.Start <= answerLimit,
-					a.Start-answerLimit, a.End, r.margin(reigns[i].members, min(a.End, reigns[i].to-1)), o)
+				v.requireUnlessStarved(r, check, (a.answered() || o.lostToRival(a)) && a.End <= due,
+					a.Start-answerLimit, a.End, r.margin(g.members, min(a.End, g.to-1)), o)
 			}
 		}
 	}

@@ -80,11 +80,15 @@ func (c *Client) Join(ctx context.Context, seed cluster.Node, key link.Key, requ
 	return d, json.Unmarshal(reply.Body, &d)
 }
 
-// Forget asks a node to have the cluster forget another, and returns once it has.
-func (c *Client) Forget(ctx context.Context, asked cluster.Node, name string) error {
+// Forget asks a node to have the cluster forget another, and returns once it has. See cluster.Petition for fileIsCurrent.
+func (c *Client) Forget(ctx context.Context, asked cluster.Node, name string, fileIsCurrent bool) error {
+	path := "/nodes/" + url.PathEscape(name)
+	if fileIsCurrent {
+		path += "?file=current"
+	}
 	ctx, cancel := context.WithTimeout(ctx, StepLimit+reportLimit)
 	defer cancel()
-	body, err := c.call(ctx, asked, http.MethodDelete, "/nodes/"+url.PathEscape(name), nil, c.password)
+	body, err := c.call(ctx, asked, http.MethodDelete, path, nil, c.password)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"time"
@@ -215,7 +214,7 @@ func (l *LostGroups) pack(ctx context.Context, m *manifest, slots *cluster.SlotS
 		if p.slots.Shared(slots) == 0 {
 			continue
 		}
-		if err := verify(p.path(l.Dir), p.contents, func(io.Reader) error { return nil }); err != nil {
+		if err := verify(p.path(l.Dir), p.contents, unread); err != nil {
 			return err
 		}
 		if err := p.piece(l.Dir, slots).GiveTo(restoring); err != nil {

@@ -33,7 +33,7 @@ func Restore(o node.Options, dir string, progress io.Writer) error {
 		return !slices.ContainsFunc(groups, func(group int) bool { return p.slots.Shared(&slots[group]) > 0 })
 	})
 	for i, p := range needed {
-		if err := verify(p.path(dir), p.contents, func(io.Reader) error { return nil }); err != nil {
+		if err := verify(p.path(dir), p.contents, unread); err != nil {
 			return err
 		}
 		fmt.Fprintf(progress, "[%d/%d] group %d: checksum matches\n", i+1, len(needed), p.group)

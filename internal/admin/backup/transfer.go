@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
@@ -36,27 +35,22 @@ func (t *taking) transfer(ctx context.Context, survey *api.Survey, p *part) (beg
 		return false, err
 	}
 	defer stream.Close()
-	p.contents, err = save(p.path(t.dir), observed{stream, func(bytes int) error {
+	arriving := observed{stream, func(bytes int) error {
 		watchdog.Reset(stallLimit)
 		t.progress.received.Add(int64(bytes))
 		return t.limiter.WaitN(ctx, bytes)
-	}})
-	if err != nil {
-		return true, err
-	}
-	return true, p.checkSaved(t.dir, t.Groups)
+	}}
+	// The manifest's checksum is made here, so only the leader's can show what happened on the way.
+	p.contents, err = saveInspected(p.path(t.dir), arriving, func(stream io.Reader) error { return p.inspect(stream, t.Groups) })
+	return true, err
 }
 
-// checkSaved holds a file against the checksums that its leader made, and describes it. The manifest's checksum
-// is made here, so it cannot show what happened on the way.
-func (p *part) checkSaved(dir string, foundedGroups int) error {
-	file, err := os.Open(p.path(dir))
-	if err != nil {
-		return err
+// inspect holds a stream against the checksums that its leader made, and describes it.
+func (p *part) inspect(stream io.Reader, foundedGroups int) error {
+	record, err := storage.CheckSnapshot(stream, cluster.GroupID(p.group))
+	if err == nil {
+		p.describe(record, foundedGroups)
 	}
-	defer file.Close()
-	record, err := storage.CheckSnapshot(file, cluster.GroupID(p.group))
-	p.describe(record, foundedGroups)
 	return err
 }
 

@@ -10,9 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/storage"
 )
 
 // Verify reads the whole backup in dir, and names every file that is missing or damaged. It writes
@@ -52,11 +49,9 @@ func Verify(ctx context.Context, dir string, out io.Writer) error {
 // verify holds the part's file against its SHA-256 and against its leader's checksums, and describes it, in one pass.
 func (p *part) verify(ctx context.Context, dir string, foundedGroups int) error {
 	return verify(p.path(dir), p.contents, func(file io.Reader) error {
-		record, err := storage.CheckSnapshot(observed{file, func(int) error { return ctx.Err() }}, cluster.GroupID(p.group))
-		if err != nil {
+		if err := p.inspect(observed{file, func(int) error { return ctx.Err() }}, foundedGroups); err != nil {
 			return fmt.Errorf("%s: %w", p.path(dir), err)
 		}
-		p.describe(record, foundedGroups)
 		return nil
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/link"
 )
 
 // Finding is one thing that is wrong.
@@ -25,8 +26,31 @@ const (
 
 // Examine looks at a cluster a few times, and returns the latest findings of
 // each kind that it saw more than once, and the state and traffic of the lines
-// between zones. It takes under two seconds, even if some machines are dead.
+// between zones. It takes under two seconds, even if some machines are dead, or
+// about six if a link seems full.
 func Examine(ctx context.Context, client *api.Client, config *cluster.Config) ([]Finding, []Line) {
+	return confirmFull(ctx, func() ([]Finding, []Line) { return examineOnce(ctx, client, config) })
+}
+
+// confirmFull repeats an examination that finds a link full, and believes the first only if the second does too. A host
+// that stutters for a moment makes its links seem full for longer than one examination takes.
+func confirmFull(ctx context.Context, examine func() ([]Finding, []Line)) ([]Finding, []Line) {
+	saysFull := func(f Finding) bool { return f.Kind == linkFull }
+	findings, lines := examine()
+	if !slices.ContainsFunc(findings, saysFull) {
+		return findings, lines
+	}
+	select {
+	case <-time.After(link.FullFor - lookGap): // what the middle look saw has then lapsed
+		if later, laterLines := examine(); !slices.ContainsFunc(later, saysFull) {
+			return later, laterLines
+		}
+	case <-ctx.Done():
+	}
+	return findings, lines
+}
+
+func examineOnce(ctx context.Context, client *api.Client, config *cluster.Config) ([]Finding, []Line) {
 	// Nodes that answer at all do so at once, so a survey's start is its time.
 	surveys, elapsed := client.SurveyRepeatedly(ctx, config, looks, lookGap), (looks-1)*lookGap
 	first, latest := surveys[0], surveys[looks-1]

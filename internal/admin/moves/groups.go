@@ -50,7 +50,7 @@ func (gs *groups) via(group, newFailures int) (cluster.Node, error) {
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return gs.survey.Statuses[name] == nil })
 	if names = slices.Compact(append(names, slices.Sorted(maps.Keys(gs.survey.Statuses))...)); len(names) == 0 {
-		return cluster.Node{}, errors.New("no node answers")
+		return cluster.Node{}, fmt.Errorf("group %d: no node answers", group)
 	}
 	return gs.survey.Cluster.Nodes.Named(names[gs.failures[group]%len(names)])
 }

@@ -86,8 +86,11 @@ func (o Order) Run(ctx context.Context, client *api.Client, config *cluster.Conf
 		case time.Since(answeredAt) > patience:
 			return fmt.Errorf("%w; %s", err, goOn)
 		case time.Since(warnedAt) > showEvery:
-			warnedAt = time.Now()
 			fmt.Fprintln(out, "waiting for", err)
+			r.groups, warnedAt = reach(ctx, client, config), time.Now() // nodes that were down may be back
+			if err := r.checkGroups(); err != nil {
+				return err
+			}
 		}
 		select {
 		case <-ctx.Done():

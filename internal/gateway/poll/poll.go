@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -43,16 +44,49 @@ func (q *Queue) Descriptor() int { return q.fd }
 // Take closes a connection, and returns its socket, which stays open.
 func (*Queue) Take(conn net.Conn) (socket int, err error) {
 	defer conn.Close()
-	file, is := conn.(syscall.Conn)
+	failure := withSocket(conn, func(fd uintptr) { socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return socket, errors.Join(failure, err)
+}
+
+// Adopt undoes Take. It closes the socket, even if it fails.
+func (*Queue) Adopt(socket int) (net.Conn, error) {
+	file := os.NewFile(uintptr(socket), "client")
+	defer file.Close()
+	conn, err := net.FileConn(file)
+	if err == nil && conn.RemoteAddr() == nil {
+		return nil, errors.Join(syscall.ENOTCONN, conn.Close())
+	}
+	return conn, err
+}
+
+// AcceptAll takes up to most of the connections that wait at a listener, as bare sockets. It does not wait for any.
+func (*Queue) AcceptAll(l net.Listener, most int) (sockets []int, err error) {
+	failure := withSocket(l, func(listener uintptr) {
+		for len(sockets) < most && err == nil {
+			switch socket, cause := accept(listener); cause {
+			case nil:
+				sockets = append(sockets, socket)
+			case syscall.EAGAIN:
+				return
+			case syscall.ECONNABORTED, syscall.EINTR:
+			default:
+				err = cause
+			}
+		}
+	})
+	return sockets, errors.Join(failure, err)
+}
+
+func withSocket(owner any, use func(fd uintptr)) error {
+	file, is := owner.(syscall.Conn)
 	if !is {
-		return 0, fmt.Errorf("a %T has no socket", conn)
+		return fmt.Errorf("a %T has no socket", owner)
 	}
 	raw, err := file.SyscallConn()
 	if err != nil {
-		return 0, err
+		return err
 	}
-	failure := raw.Control(func(fd uintptr) { socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	return socket, errors.Join(failure, err)
+	return raw.Control(use)
 }
 
 // Release closes a socket, which also ends its events.

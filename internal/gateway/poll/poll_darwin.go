@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -61,8 +62,16 @@ func (*Queue) Ending(socket int) State {
 	return stateIf(polled[0].Revents != 0, Readable|Closing)
 }
 
-// SinceInput is zero, since this system does not say when a socket's input came.
-func (*Queue) SinceInput(int) time.Duration { return 0 }
+// accept returns a socket that does not block, since the listener does not.
+func accept(listener uintptr) (int, error) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	socket, _, err := unix.Accept(int(listener))
+	if err == nil {
+		unix.CloseOnExec(socket)
+	}
+	return socket, err
+}
 
 // Wake ends the present Poll, or else the next.
 func (q *Queue) Wake() {
@@ -83,3 +92,6 @@ func (*Queue) Write(socket int, b []byte) (int, error) {
 
 // Close frees a Queue that nobody uses, but not its sockets.
 func (q *Queue) Close() { q.Release(q.fd) }
+
+// Pause waits for so long, whatever events come.
+func (*Queue) Pause(d time.Duration, _ bool) { time.Sleep(d) }

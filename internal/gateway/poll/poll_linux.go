@@ -60,6 +60,16 @@ func (q *Queue) Poll(events []Event, timeout time.Duration, keepProcessor bool) 
 	return events
 }
 
+// Pause waits for about so long, whatever events come. The caller may keep its processor, as in Poll.
+func (*Queue) Pause(d time.Duration, keepProcessor bool) {
+	if !keepProcessor {
+		time.Sleep(d)
+		return
+	}
+	span := unix.NsecToTimespec(int64(d))
+	unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0) // a signal only shortens it
+}
+
 // stateOf takes the events of epoll or of poll, which have the same numbers.
 func stateOf(events uint32) State {
 	return stateIf(events&unix.EPOLLIN != 0, Readable) |
@@ -74,13 +84,12 @@ func (*Queue) Ending(socket int) State {
 	return stateOf(uint32(polled[0].Revents))
 }
 
-// SinceInput returns how long ago a socket's last input came, or else its connection was made, to within a few milliseconds.
-func (*Queue) SinceInput(socket int) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
+func accept(listener uintptr) (int, error) {
+	socket, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, listener, 0, 0, unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0, 0)
+	if errno != 0 {
+		return 0, errno
 	}
-	return time.Duration(info.Last_data_recv) * time.Millisecond
+	return int(socket), nil
 }
 
 // Wake ends the present Poll, or else the next.

@@ -1,10 +1,10 @@
 package keyspace
 
-// Backups of 94cc91b keep each record under the key's hash and the key, with no slot
+// Backups of format 2 keep each record under the key's hash and the key, with no slot
 // and no members. Their other spaces are as now, but for the machine's state.
 const oldRecordPrefixSize = 1 + hashSize
 
-// ReadOldRecord decodes a key and value of SpaceRecord from a backup of 94cc91b.
+// ReadOldRecord decodes a key and value of SpaceRecord from a backup of format 2.
 func ReadOldRecord(key, value []byte) (Record, error) {
 	if len(key) < oldRecordPrefixSize {
 		return Record{}, ErrCorrupt

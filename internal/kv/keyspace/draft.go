@@ -10,6 +10,8 @@ const (
 	changesBeforeIndex = 8
 	// draftBlock is how much a draft allocates at a time for small keys and values.
 	draftBlock = 16 << 10
+	// maxReused is the size of the largest value whose buffer a draft keeps for the next request.
+	maxReused = 128 << 10
 )
 
 // Draft holds a request's changes back from the Store under it, so that those of
@@ -20,6 +22,7 @@ type Draft struct {
 	changes []change
 	latest  map[string]int // each key's last place in changes, or -1; nil while there are few
 	block   []byte
+	large   []byte // the first value that was too large for block
 }
 
 type change struct {
@@ -77,7 +80,11 @@ func (d *Draft) add(c change) {
 // keep returns a copy of data that lasts until commit.
 func (d *Draft) keep(data []byte) []byte {
 	if len(data) > draftBlock/4 {
-		return bytes.Clone(data)
+		if len(d.large) > 0 || len(data) > maxReused {
+			return bytes.Clone(data)
+		}
+		d.large = append(d.large, data...)
+		return slices.Clip(d.large)
 	}
 	if len(data) > cap(d.block)-len(d.block) {
 		d.block = make([]byte, 0, draftBlock)
@@ -150,5 +157,5 @@ func (d *Draft) commit() {
 		}
 	}
 	clear(d.changes)
-	d.changes, d.latest, d.block = d.changes[:0], nil, d.block[:0]
+	d.changes, d.latest, d.block, d.large = d.changes[:0], nil, d.block[:0], d.large[:0]
 }

@@ -1,23 +1,56 @@
 package keyspace
 
-import "encoding/binary"
+import (
+	"cmp"
+	"encoding/binary"
+)
 
 // The value of a KindExpiringHash begins with a byte that gives the size of a header, and then that header.
-// It says when the last field expires, or is zero if some field never does.
-const emptiedAtSize = 8
+// It says when the last field expires, or is zero if some field never does. If the sweep is to
+// free single fields, it goes on to say when the first expires.
+const emptiedAtSize, fieldsDueSize = 8, 8
 
-// EmptiedAt returns such a header.
-func EmptiedAt(deadline int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(deadline)) }
+// ExpiringHeader returns such a header. With a zero for fieldsDue, the sweep frees no single fields.
+func ExpiringHeader(emptiedAt, fieldsDue int64) []byte {
+	header := binary.BigEndian.AppendUint64(nil, uint64(emptiedAt))
+	if fieldsDue == 0 {
+		return header
+	}
+	return binary.BigEndian.AppendUint64(header, uint64(fieldsDue))
+}
+
+// fieldsDue is the time from which the sweep has fields to free. It is 0 for never.
+func (r *Record) fieldsDue() int64 {
+	const size = emptiedAtSize + fieldsDueSize
+	if r.Kind != KindExpiringHash || len(r.Value) <= size || r.Value[0] != size {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(r.Value[1+emptiedAtSize:]))
+}
+
+// earlier compares two times, of which 0 means never.
+func earlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// nextVisit is when the sweep next has something to do for a key. It is 0 for never.
+func (v *View) nextVisit(r *Record) int64 {
+	if v.hasGarbage(r) {
+		return v.Now
+	}
+	return earlier(r.end(), r.fieldsDue())
+}
+
+// hasGarbage reports whether a collection has discards or expired fields for the sweep to free.
+func (v *View) hasGarbage(r *Record) bool {
+	due := r.fieldsDue()
+	return r.members.discards || due != 0 && due <= v.Now
+}
 
 // end is when the key goes, by its own deadline or with its last field. It is 0 for never.
 func (r *Record) end() int64 {
 	if r.Kind != KindExpiringHash || len(r.Value) <= emptiedAtSize {
 		return r.Deadline
 	}
-	if emptied := int64(binary.BigEndian.Uint64(r.Value[1:])); emptied != 0 && (r.Deadline == 0 || emptied < r.Deadline) {
-		return emptied
-	}
-	return r.Deadline
+	return earlier(r.Deadline, int64(binary.BigEndian.Uint64(r.Value[1:])))
 }
 
 // HasPassed reports whether something with a deadline has expired. Only the log may declare that. If a

@@ -9,6 +9,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/tarrow/holdfast/internal/storage/osfs"
 )
 
 const (
@@ -78,26 +80,26 @@ func (t *table) load(offset, size int64) (missed bool) {
 }
 
 // wait holds its thread in a system call, as a real read does. A sleep would be kinder to Go's scheduler.
-func (t *table) wait() {
+func (t *table) wait(call func(time.Duration)) {
 	end := time.Now().Add(time.Duration(t.disk.delay.Load()))
 	for left := time.Until(end); left > 0; left = time.Until(end) {
-		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(left)))) // a signal may end it early
+		call(left) // a signal may end it early
 	}
 }
 
 func (t *table) ReadAt(data []byte, offset int64) (int, error) {
 	if t.load(offset, int64(len(data))) {
-		if t.wait(); t.sequential {
+		if t.wait(osfs.Wait); t.sequential {
 			t.load(offset, readAheadBytes)
 		}
 	}
 	return t.File.ReadAt(data, offset)
 }
 
-// Prefetch takes the time that the read which follows it would.
+// Prefetch takes the time that the read which follows it would. Like the real call, it keeps its Go processor.
 func (t *table) Prefetch(offset, size int64) error {
 	if t.load(offset, size) {
-		t.wait()
+		t.wait(func(d time.Duration) { _, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(d)))) })
 	}
 	return nil
 }

@@ -15,25 +15,54 @@ const (
 	stockConnections = 8
 	stockPipeline    = 256
 	stockPatience    = time.Minute
+	keysPerDeletion  = 100
 )
 
-// Stock stores the workload's expiring keys and its stock, and returns when the former expire. Call it before Run.
-func (g *Generator) Stock(ctx context.Context) (expiry time.Time, err error) {
+// stockClient does the work that is not part of the load, and that the history leaves out.
+func (g *Generator) stockClient() *redis.Client {
+	return redis.NewClient(&redis.Options{Addr: g.Cluster.Nodes[0].Client, Password: g.Password, PoolSize: stockConnections, ReadTimeout: patience})
+}
+
+// StoreExpiring stores the workload's expiring keys, and returns when they expire. Call it before Run.
+func (g *Generator) StoreExpiring(ctx context.Context) (expiry time.Time, err error) {
 	w := &g.workload
-	client := redis.NewClient(&redis.Options{Addr: g.Cluster.Nodes[0].Client, Password: g.Password, PoolSize: stockConnections, ReadTimeout: patience})
-	defer client.Close()
 	expiry = time.Now().Add(w.ExpireIn)
-	err = g.storeAll(ctx, client, w.Expiring, func(c *codec, city, number int) []any {
+	return expiry, g.storeAll(ctx, w.Expiring, func(c *codec, city, number int) []any {
 		k := check.Key{City: uint16(city), Index: uint32(w.indexes() + number)}
 		return append(c.stocking(k), "PXAT", expiry.UnixMilli())
 	})
-	if err == nil {
-		err = g.storeAll(ctx, client, w.Stock, func(c *codec, city, number int) []any { return c.stocking(w.stockKey(city, number)) })
+}
+
+// Stock stores the workload's stock. Call it before Run.
+func (g *Generator) Stock(ctx context.Context) error {
+	w := &g.workload
+	return g.storeAll(ctx, w.Stock, func(c *codec, city, number int) []any { return c.stocking(w.stockKey(city, number)) })
+}
+
+// DeleteStock deletes the part of the stock that the workload says, as a script would: it sends each
+// DEL as soon as the last has been answered. It may be called during Run.
+func (g *Generator) DeleteStock(ctx context.Context) error {
+	w, c, client := &g.workload, g.newCodec(), g.stockClient()
+	defer client.Close()
+	for first := 0; first < w.Deleting; first += keysPerDeletion {
+		for city := range w.Cities {
+			var names []string
+			for number := first; number < min(w.Deleting, first+keysPerDeletion); number++ {
+				names = append(names, string(c.nameOf(w.stockKey(city, number), false)))
+			}
+			if err := sendUntilDone(ctx, client, func(p redis.Pipeliner) error { return p.Del(ctx, names...).Err() }); err != nil {
+				return fmt.Errorf("delete the stock: %w", err)
+			}
+		}
 	}
-	if err != nil {
-		return expiry, fmt.Errorf("store the stock: %w", err)
-	}
-	return expiry, nil
+	return nil
+}
+
+// CountKeys includes those that have expired and are still stored. It may be called during Run.
+func (g *Generator) CountKeys(ctx context.Context) (int64, error) {
+	client := g.stockClient()
+	defer client.Close()
+	return client.DBSize(ctx).Result()
 }
 
 // stocking returns the command that gives a key its first value.
@@ -47,7 +76,9 @@ func (c *codec) stocking(k check.Key) []any {
 }
 
 // storeAll sends so many commands for each city. The cities take turns, as they would in life.
-func (g *Generator) storeAll(ctx context.Context, client *redis.Client, each int, command func(c *codec, city, number int) []any) error {
+func (g *Generator) storeAll(ctx context.Context, each int, command func(c *codec, city, number int) []any) error {
+	client := g.stockClient()
+	defer client.Close()
 	storing, ctx := errgroup.WithContext(ctx)
 	storing.SetLimit(stockConnections)
 	for first := 0; first < each && ctx.Err() == nil; first += stockPipeline {
@@ -63,7 +94,10 @@ func (g *Generator) storeAll(ctx context.Context, client *redis.Client, each int
 			})
 		}
 	}
-	return storing.Wait()
+	if err := storing.Wait(); err != nil {
+		return fmt.Errorf("store the stock: %w", err)
+	}
+	return nil
 }
 
 func sendUntilDone(ctx context.Context, client *redis.Client, fill func(redis.Pipeliner) error) (err error) {

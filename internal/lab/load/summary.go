@@ -56,7 +56,13 @@ type Moment struct {
 	// Offered and P99 are of the requests that fell due in the slice.
 	Offered float64 `json:"offered_per_s"`
 	P99     Latency `json:"p99_ms"`
+	// TooLate and Queued are as in Slice.
+	TooLate float64 `json:"too_late_per_s,omitempty"`
+	Queued  uint64  `json:"queued,omitempty"`
 }
+
+// At is when the slice began.
+func (m Moment) At() time.Duration { return time.Duration(m.Second * float64(time.Second)) }
 
 func spread(parts ...Histogram) Spread {
 	var h Histogram
@@ -117,6 +123,8 @@ func (t *Tally) timeline() (moments []Moment) {
 			Goodput: float64(slice.Completed) / width.Seconds(),
 			Offered: float64(slice.Due.count()) / width.Seconds(),
 			P99:     slice.Due.quantile(0.99),
+			TooLate: float64(slice.TooLate) / width.Seconds(),
+			Queued:  slice.Queued,
 		})
 	}
 	return moments

@@ -35,6 +35,8 @@ type Cell struct {
 type Slice struct {
 	Due       Histogram // the latencies of requests that fell due in it
 	Completed uint64    // the requests that were answered in it
+	TooLate   uint64    // those that were answered in it, but after their deadlines
+	Queued    uint64    // the attempts that found no free connection in it
 }
 
 func newTally(duration time.Duration) *Tally {
@@ -88,6 +90,8 @@ func (t *Tally) Merge(other *Tally) {
 		sum := at(&t.Slices, i)
 		sum.Due.merge(slice.Due)
 		sum.Completed += slice.Completed
+		sum.TooLate += slice.TooLate
+		sum.Queued += slice.Queued
 	}
 	for cause, count := range other.Errors {
 		t.Errors[cause] += count

@@ -9,6 +9,9 @@ type batch struct {
 	buffer [largestPacket]byte
 }
 
+// takeRuns does nothing, since only Linux carries a run of packets as one.
+func takeRuns(int) {}
+
 // receive visits up to a batch of the packets that wait at fd.
 func (b *batch) receive(fd int, visit func(from uint16, data []byte)) {
 	for range batchSize {

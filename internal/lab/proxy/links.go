@@ -73,6 +73,7 @@ func (l *Links) Add(frontPort, nodePort uint16) error {
 	if err != nil {
 		return fmt.Errorf("open proxy port %d: %w", frontPort, err)
 	}
+	takeRuns(front)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	targets := append(slices.Clone(*l.targets.Load()), target{front, nodePort})

@@ -23,6 +23,8 @@ type Drive struct {
 	Pace     load.Pace
 	// Start is when to begin, so that several machines can begin together.
 	Start time.Time
+	// Stocked says that the cluster already holds the workload's stock under the target's name, and no other key of that name.
+	Stocked bool
 }
 
 // Run leaves the history and the raw figures in dir. One zone's history makes
@@ -49,7 +51,12 @@ func (d Drive) play(ctx context.Context, recorder *check.Recorder, report *Repor
 		return err
 	}
 	defer clients.Close()
-	if _, err := clients.Stock(ctx); err != nil {
+	if _, err := clients.StoreExpiring(ctx); err != nil {
+		return err
+	}
+	if d.Stocked {
+		clients.Warm(ctx)
+	} else if err := storeStock(ctx, clients, out); err != nil {
 		return err
 	}
 	lab.Sleep(ctx, time.Until(d.Start))

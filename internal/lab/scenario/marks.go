@@ -126,11 +126,7 @@ func (m *misses) recovery(pass Marks, timeline []load.Moment, fault, end time.Du
 }
 
 func (m *misses) surge(pass Marks, r *Report, surge load.Surge) {
-	var goodput float64
-	moments := between(r.Load.Timeline, surge.At, surge.At+surge.For)
-	for _, moment := range moments {
-		goodput += moment.Goodput / float64(len(moments))
-	}
+	goodput := mean(between(r.Load.Timeline, surge.At, surge.At+surge.For), goodputOf)
 	m.when(goodput < pass.SurgeGoodput*r.Capacity, "goodput in the surge was %.0f against a capacity of %.0f", goodput, r.Capacity)
 	m.when(r.Load.Errors["TRYAGAIN"] == 0, "no request was answered TRYAGAIN")
 }

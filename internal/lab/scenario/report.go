@@ -33,6 +33,7 @@ type Report struct {
 	Events       []Event       `json:"events"`
 	StartSeconds float64       `json:"start_s,omitempty"`
 	Capacity     float64       `json:"capacity_per_s,omitempty"`
+	Surge        *SurgeReport  `json:"surge,omitempty"`
 	// CatchUp is measured only if it has a mark.
 	CatchUp load.Latency `json:"catch_up_ms,omitempty"`
 	// Reshuffles counts the drains and adds that were finished.
@@ -94,6 +95,9 @@ func (r *Report) Print(p *Printer) {
 	p.row("longest freeze", "%s", l.Freeze)
 	for _, cause := range slices.Sorted(maps.Keys(l.Errors)) {
 		p.row("failed attempts", "%d: %s", l.Errors[cause], cause)
+	}
+	if r.Surge != nil {
+		r.Surge.print(p)
 	}
 	if r.CatchUp > 0 {
 		p.row("caught up", "%s after the last fault, under load", r.CatchUp)

@@ -60,7 +60,7 @@ type trial struct {
 
 func (t *trial) conduct(ctx context.Context, recorder *check.Recorder) (err error) {
 	began := time.Now()
-	t.Cluster.LimitLater = t.Workload.Stock+t.Workload.Expiring > 0
+	t.planStock()
 	if t.cluster, err = lab.Start(ctx, t.Cluster); err != nil {
 		return err
 	}
@@ -74,6 +74,9 @@ func (t *trial) conduct(ctx context.Context, recorder *check.Recorder) (err erro
 		heaviest = capacityProbe
 	}
 	target := load.Target{Cluster: config, Password: t.cluster.Password}
+	if t.Image != "" {
+		target.Name = imageLoadName
+	}
 	if t.clients, err = load.Connect(ctx, target, t.Workload, heaviest, recorder); err != nil {
 		return err
 	}
@@ -125,7 +128,7 @@ func (t *trial) prepare(ctx context.Context) error {
 
 // loadAndHarm returns once the load has ended and every fault has been healed.
 func (t *trial) loadAndHarm(ctx context.Context) (errFaults error) {
-	var errCommands error
+	var errCommands, errRemoval error
 	var running sync.WaitGroup
 	t.report.measure(ctx, t.clients, t.Pace, t.out, func(loading context.Context) {
 		d := &director{cluster: t.cluster, clients: t.clients, out: t.out, start: time.Now()}
@@ -134,7 +137,7 @@ func (t *trial) loadAndHarm(ctx context.Context) (errFaults error) {
 			t.report.Events = d.events
 			t.timeCatchUp(loading)
 		})
-		running.Go(func() { t.markExpiry(loading) })
+		running.Go(func() { errRemoval = t.removeKeys(loading) })
 		running.Go(func() { t.runTown(ctx) })
 		running.Go(func() { errCommands = t.runCommands(loading) })
 		if t.Reshuffle {
@@ -142,12 +145,15 @@ func (t *trial) loadAndHarm(ctx context.Context) (errFaults error) {
 		}
 		t.report.Usage = watchUsage(loading, t.cluster.Nodes())
 	})
+	if t.report.Capacity > 0 && len(t.Pace.Surges) > 0 {
+		t.report.Surge = reportSurge(t.report.Load.Timeline, t.Pace.Surges[0], t.Pace.Duration, t.report.Capacity)
+	}
 	t.report.Packets = t.cluster.Packets()
 	if goodput := t.report.Load.Goodput; goodput > 0 {
 		t.report.Usage.MicrosPerOp = t.report.Usage.NodeCores * 1e6 / goodput
 	}
 	running.Wait()
-	return errors.Join(errFaults, errCommands)
+	return errors.Join(errFaults, errCommands, errRemoval)
 }
 
 // measure runs the load and watches the leaders. It calls meanwhile with a

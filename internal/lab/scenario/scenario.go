@@ -33,6 +33,11 @@ type Scenario struct {
 	Rides rides.Options
 	// Rest is how long the cluster is left to compact, after the workload's stock has been stored.
 	Rest time.Duration
+	// Image names a directory that keeps the disks once the stock is stored. If it exists the run begins with those
+	// disks, and must have the same nodes and stock. Runs share its tables, so none of them may corrupt a disk.
+	Image string
+	// UntilGone ends the fault window of a mass expiry or deletion with the keys, so that no calm seconds dilute its figures.
+	UntilGone bool `yaml:"until-gone"`
 	// Relative means that rates are multiples of the cluster's capacity, which a
 	// closed loop measures first.
 	Relative bool

@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tarrow/holdfast/internal/storage/osfs"
 )
 
 // FS is a filesystem with faults. Its methods may be called from any goroutine.
@@ -28,7 +30,7 @@ type FS struct {
 
 // New returns the real filesystem, with no fault switched on.
 func New() *FS {
-	f := &FS{FS: vfs.Default, files: map[*file]struct{}{}}
+	f := &FS{FS: osfs.FS, files: map[*file]struct{}{}}
 	f.resumed.L = &f.mu
 	return f
 }

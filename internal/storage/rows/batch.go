@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 )
 
@@ -72,6 +73,22 @@ func (t *Table) Seal() *Batch {
 
 // Bytes is a little more than the size of the batch's keys and values.
 func (b *Batch) Bytes() int { return b.bytes }
+
+// LastingKeys visits those that a sealed batch sets, outside the transient spaces. Any goroutine may call it before Finish.
+func (b *Batch) LastingKeys() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, changes := range b.spaces {
+			if b.table.pool.transient[changes.space] {
+				continue
+			}
+			for _, r := range changes.rows {
+				if r.is(foundAt) && !yield(r.key()) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // Write gives a sealed batch to a writer. Any goroutine may call it, and it takes no lock.
 func (b *Batch) Write(w Writer) error { return b.write(Range{}, w) }

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"hash/maphash"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -105,11 +106,24 @@ func (p *Pool) Evict() {
 			return
 		}
 		c.table.inBackground(func() {
-			if c.table.evictFrom(c) {
+			if c.table.freeSparse() || c.table.evictFrom(c) {
 				passed = 0
 			}
 		})
 	}
+}
+
+// freeSparse frees a chunk that is mostly dead, if there is one. Left until the next batch is
+// written, those of a mass deletion would push out every row that is not used in the meantime.
+func (t *Table) freeSparse() (freed bool) {
+	for i, number := range slices.Backward(t.untidy) {
+		if c := t.chunks[number]; c != nil && c.class == lasting && c.sparse() {
+			t.untidy = slices.Delete(t.untidy, i, i+1)
+			t.vacate(c, func(row) bool { return true })
+			return true
+		}
+	}
+	return false
 }
 
 // evictFrom frees a chunk, unless so much of it must stay that moving that would gain little.

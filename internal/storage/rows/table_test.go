@@ -200,6 +200,24 @@ func TestMemoryIsBoundedAndGoesToBusyKeys(t *testing.T) {
 	}
 }
 
+func TestAMassDeletionPushesOutNoOtherRows(t *testing.T) {
+	const limit, others, deleted = 4 << 20, 1000, 8000
+	pool, value := NewPool(limit), make([]byte, 1000)
+	table := pool.NewTable(nil)
+	for i := range others + deleted {
+		key := fmt.Append(nil, "k", i)
+		if table.Admit(table.Ticket(), key, value, true); i >= others {
+			table.Put(key, nil, false)
+		}
+		pool.Evict()
+	}
+	for i := range others {
+		if _, _, known, _ := table.Get(fmt.Append(nil, "k", i)); !known || pool.Used() > limit {
+			t.Fatalf("row %d is known: %v; the pool holds %d bytes", i, known, pool.Used())
+		}
+	}
+}
+
 func TestMemoryIsGivenBackLongBeforeTheLimit(t *testing.T) {
 	pool, disk := NewPool(1<<30, 'i'), store{}
 	table := pool.NewTable(nil)

@@ -3,6 +3,8 @@
 
 A load is idle:NODES, quiet:RATE, pipelined:COMMAND:GROUPS:NODE, mixed or writes (the referee's peaks, also as mixed:etcd),
 or a lab scenario as NAME:SECONDS[:RATE]. With a trailing +, perf samples the nodes, and their time is split by part.
+VIEW says to which function a sample is charged: own (the innermost of Holdfast's), leaf, total (each in the stack) or malloc (who allocates).
+IN_FLIGHT is for the referee, and SHAPE replaces redis-benchmark's options for connections, keys and values.
 The lab and the referee are taken from bin/ of this checkout, whichever build is measured.
 """
 import collections, json, os, pathlib, re, signal, subprocess, sys, tempfile, time
@@ -108,6 +110,12 @@ def sample(work):
     subprocess.run(f'perf record -q -e cpu-clock -F 299 -g -o {data} -p {",".join(processes()[0])} sleep 4', shell=True)
 
 
+def charged(frames):
+    ours = [f for f in frames if 'holdfast/internal/' in f]
+    return {'own': ours[:1] or frames[-2:-1], 'leaf': frames[:1], 'total': ours,
+            'malloc': [f for f in frames if '/' in f and not f.startswith('internal/')][:'runtime.mallocgc' in frames]}[os.getenv('VIEW', 'own')]
+
+
 def parts(work):
     split, own, nodes, loops = (collections.Counter() for _ in range(4))
     text = subprocess.getoutput(f'perf script -i {work}/perf.data -F pid,ip,sym --no-inline 2>/dev/null')
@@ -117,7 +125,7 @@ def parts(work):
         stack = ';'.join(frames)
         ours = next((f.split('/')[-1] for f in frames if 'holdfast/internal/' in f), 'other')
         split[next((part for part, pattern in PARTS.items() if re.search(pattern, stack)), ours.split('.')[0])] += 1
-        own[re.sub(r'[(*)]', '', ours)[:40]] += 1
+        own.update({re.sub(r'[(*)]|\[.*\]', '', name).split('/')[-1][-32:] for name in charged(frames)})
         nodes[pid] += 1
         loops[pid] += bool(re.search(r'node\.\(\*\w+\)\.(runTurns|turn|loop)\b', stack))
     shares = lambda count, most: ' '.join(f'{name}={100 * n / nodes.total():.1f}' for name, n in count.most_common(most))
@@ -179,7 +187,7 @@ def pipelined(work, command, groups, node, sampled=False):
         time.sleep(3)
         password = next(work.glob('*/password')).read_text().strip()
         port = re.findall(r'client = .*:(\d+)', next(work.glob('*/cluster.toml')).read_text())[int(node)]
-        load = ['redis-benchmark', '-p', port, '-a', password, '-c', '64', '-P', '16', '-r', '100000', '-t', command, '--csv', '-n']
+        load = ['redis-benchmark', '-p', port, '-a', password, *os.getenv('SHAPE', '-c 64 -P 16 -r 100000').split(), '-t', command, '--csv', '-n']
         count = int(os.getenv('REQUESTS', 1500000))
         subprocess.check_output([*load, str(count // 4)], stderr=subprocess.STDOUT)
         ticks, benchmark = total(processes()[0], 11, 12), start(work, *load, str(count))
@@ -194,7 +202,7 @@ def pipelined(work, command, groups, node, sampled=False):
 
 def peak(work, name, system='holdfast', sampled=False):
     server = ['--bin', BINARY] if system == 'holdfast' else ['--system', system, '--etcd-once=false']
-    referee = start(work, ROOT / 'bin/referee', *server, '--direct', '--closed', '512', '--seed', SEED,
+    referee = start(work, ROOT / 'bin/referee', *server, '--direct', '--closed', os.getenv('IN_FLIGHT', '512'), '--seed', SEED,
                     '--out', '/dev/null', ROOT / f'bench/referee/scenarios/peak/{name}.json')
     if sampled:
         profile(work, 3)

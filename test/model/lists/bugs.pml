@@ -14,6 +14,7 @@ mtype = {
 	ShortListSparesOne,       /* The census for a list that is short of voters may lack an answer too. */
 	DrainsToOne,              /* A group may shrink to one voter though the cluster has more nodes than a full list. */
 	BirthSparesThree,         /* The founders' list needs only most of the other nodes, and here may lack three. */
+	OneMoreOldDisk,           /* The files list only one later member, and one more disk is old than OLD_DISKS. This is the limit. */
 
 	/* The census of the catalog */
 	NoVeto,                   /* A census of nodes does not hear what a small catalog holds. */

@@ -50,10 +50,14 @@ inline promote() {
 #define ENOUGH_STAY (2 * SIZE(HOLDERS(committed) & PRESENT & ~ONLY(self)) > SIZE(PRESENT) - (SIZE(PRESENT) == 2 || BUG == FewerStay))
 #define TWO_STAY    (SIZE(PRESENT) > 2 || NODES == FULL || FULL == 1 || BUG == DrainsToOne)
 
+/* The choices for MUST_HOLD. */
+#define ALL_THAT_STAY (PRESENT & ~ONLY(self))
+#define ALL_EVER      everVoters
+
 inline remove() {
 	d_step {
 		MAY_APPEND && last < CHANGES && HAS(PRESENT, self) && NEXT_TO_LEAVE && SIZE(PRESENT) > MIN_VOTERS &&
-		ENOUGH_STAY && TWO_STAY && RECORDED_FOR_REMOVAL ->
+		ENOUGH_STAY && TWO_STAY && RECORDED_FOR_REMOVAL && (MUST_HOLD & ~HOLDERS(committed)) == 0 ->
 		everLeft = (everLeft | ONLY(self)) & FOUNDERS;
 		append(PRESENT & ~ONLY(self));
 		TRACE(("a leader removes %c in entry %d\n", NAME(self), last))
@@ -88,7 +92,7 @@ inline commit() {
 /* rollBack is an old disk, an empty one, or one that was given to init again. The first can do all that the others can. */
 inline rollBack() {
 	d_step {
-		HAS(everVoters, self) && FEW(old | ONLY(self), PRESENT) ->
+		HAS(everVoters, self) && FEW(old | ONLY(self), PRESENT) && SIZE(old | ONLY(self)) <= OLD_DISKS + (BUG == OneMoreOldDisk) ->
 		old = old | ONLY(self);
 		restartCensuses();
 		TRACE(("%c is rolled back\n", NAME(self)))

@@ -5,6 +5,8 @@
  *   WITHOUT_CENSUS  No census finds anything, as when every cluster file is old.
  *   CATALOG         The set of the catalog's voters, as a bit mask. Its census is then the only one.
  *   LISTED          The nodes that an old list's cluster files have, as a bit mask, if that is not all of them.
+ *   OLD_DISKS       No more disks than this are old at a time, those of former members included.
+ *   MUST_HOLD       A set of nodes that must all hold the present list before a voter is removed. The code has no such rule.
  *   VETO            The voters of a catalog that cannot answer, all of which hold its records. A census of nodes hears them.
  *   IS_CATALOG      The group is the catalog, and what is checked is that a census can follow its changes.
  */
@@ -17,6 +19,12 @@
 #endif
 #ifndef LISTED
 #define LISTED EVERYONE
+#endif
+#ifndef OLD_DISKS
+#define OLD_DISKS NODES
+#endif
+#ifndef MUST_HOLD
+#define MUST_HOLD 0
 #endif
 #ifndef MIN_VOTERS
 #define MIN_VOTERS VOTERS

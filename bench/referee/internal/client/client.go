@@ -95,9 +95,7 @@ func (c *Clients) warm(ctx context.Context, n *system.Node) error {
 		return err
 	}
 	c.routes[n.Index] = make([]atomic.Int64, len(routes))
-	for g, node := range routes {
-		c.routes[n.Index][g].Store(int64(node))
-	}
+	c.setRoutes(n, routes)
 	for _, pools := range c.pools {
 		for range warmPerPool {
 			conn, err := pools[n.Index].connect(ctx)
@@ -108,6 +106,12 @@ func (c *Clients) warm(ctx context.Context, n *system.Node) error {
 		}
 	}
 	return nil
+}
+
+func (c *Clients) setRoutes(n *system.Node, routes []int) {
+	for g, node := range routes {
+		c.routes[n.Index][g].Store(int64(node))
+	}
 }
 
 // Close drops the idle connections.

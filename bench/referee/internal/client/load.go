@@ -34,6 +34,8 @@ func (c *Clients) ClosedLoop(ctx context.Context, gen *workload.Generator, clk c
 	var wg sync.WaitGroup
 	for i := range workers {
 		wg.Go(func() {
+			ctx, cancel := context.WithCancel(ctx) // or every attempt would take the lock of one shared context
+			defer cancel()
 			rng := rand.New(rand.NewPCG(uint64(c.w.Seed), uint64(i)))
 			for clk.Now() < clock.Seconds(c.w.DurationS) && ctx.Err() == nil {
 				op := gen.Next(rng)
@@ -42,7 +44,21 @@ func (c *Clients) ClosedLoop(ctx context.Context, gen *workload.Generator, clk c
 			}
 		})
 	}
+	for _, n := range c.nodes {
+		wg.Go(func() { c.followRoutes(ctx, n) })
+	}
 	wg.Wait()
+}
+
+// followRoutes reads a node's map again each second, until the load ends. Cluster clients do so less often,
+// but a peak is meant to show the state that they would settle in.
+func (c *Clients) followRoutes(ctx context.Context, n *system.Node) {
+	ctx, cancel := context.WithDeadline(ctx, c.clock.At(clock.Seconds(c.w.DurationS)))
+	defer cancel()
+	for clock.Sleep(ctx, time.Second) {
+		routes, _ := c.sys.Routes(ctx, n) // after a failure the old map stands
+		c.setRoutes(n, routes)
+	}
 }
 
 // FinalReads reads every key that any op tried to write, from the nodes' own

@@ -1,0 +1,68 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/core"
+)
+
+// coldWrites each delete the key cold, and say so.
+func coldWrites() map[string][]string {
+	deletion := []string{"DEL", "cold"}
+	for i := range 99 {
+		deletion = append(deletion, fmt.Sprint("{cold}", i))
+	}
+	return map[string][]string{"many keys": deletion, "a script": {"EVAL", "return redis.call('DEL', KEYS[1])", "1", "cold"}}
+}
+
+func TestAWriteThatMayReadMuchWaitsAloneForItsData(t *testing.T) {
+	for name, words := range coldWrites() {
+		t.Run(name, func(t *testing.T) {
+			c, leader, follower := startCold(200 * time.Millisecond)
+			leader.Ask("APPEND", "cold", "er")
+			write := follower.Submit(words...)
+			c.Run(20 * time.Millisecond)
+			before, hot := follower.Ask("GET", "cold"), follower.Ask("SET", "hot", "w")
+			if before.Reply != "$5\r\nolder\r\n" || !hot.Served() || write.Ended {
+				t.Fatalf("a read of its key got %q, another write %q, and the write itself %q", before.Reply, hot.Reply, write.Reply)
+			}
+			c.Run(200 * time.Millisecond)
+			if write.Reply != ":1\r\n" || follower.Ask("EXISTS", "cold").Reply != ":0\r\n" || c.Err() != nil {
+				t.Errorf("the write got %q; %v", write.Reply, c.Err())
+			}
+		})
+	}
+}
+
+func TestAWriteWhoseFetchIsStuckGoesAhead(t *testing.T) {
+	c, leader, _ := startCold(time.Hour)
+	if write := leader.Ask(coldWrites()["many keys"]...); write.Reply != ":1\r\n" || c.Leader(0) != leader {
+		t.Errorf("the write got %q, and %s leads", write.Reply, c.Leader(0).Name)
+	}
+}
+
+func TestAWriteThatWaitsForItsDataGoesToTheNextLeader(t *testing.T) {
+	c, leader, heir := startCold(time.Hour)
+	setFetch(heir, time.Millisecond)
+	write := leader.Submit(coldWrites()["many keys"]...)
+	c.Run(20 * time.Millisecond)
+	leader.Do(func(h *core.Core) { _ = h.Replicas.MoveLeader(0, heir.ID) })
+	if c.Run(300 * time.Millisecond); write.Reply != ":1\r\n" || c.Err() != nil {
+		t.Errorf("the write got %q; %v", write.Reply, c.Err())
+	}
+}
+
+// Its first fetch, if it has one, has no permit and stops early.
+func TestOneCostlyWriteAtATimeWaitsForItsData(t *testing.T) {
+	c, leader, _ := startCold(200 * time.Millisecond)
+	first := leader.Submit("APPEND", "large", "1")
+	c.Run(20 * time.Millisecond)
+	if second := leader.Ask("APPEND", "large", "2"); !second.Served() || first.Ended {
+		t.Fatalf("the first write got %q, and the second %q", first.Reply, second.Reply)
+	}
+	if c.Run(250 * time.Millisecond); first.Reply != fmt.Sprintf(":%d\r\n", largeBytes+2) || c.Err() != nil {
+		t.Errorf("the first write got %q; %v", first.Reply, c.Err())
+	}
+}

@@ -1,0 +1,35 @@
+package guard
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALeaderWaitsForNewsThatIsAsRecentAsItsTrouble(t *testing.T) {
+	const quickTrip, slowTrip = 20 * time.Millisecond, 700 * time.Millisecond
+	for name, c := range map[string]struct {
+		stayedPreferred, drained bool // since an earlier spell
+		lasted, echoAge          time.Duration
+		goes                     bool
+	}{
+		"a slow link":                       {echoAge: slowTrip},
+		"a quick link":                      {echoAge: quickTrip, goes: true},
+		"a round trip into the spell":       {lasted: slowTrip, echoAge: slowTrip, goes: true},
+		"a link too slow to wait for":       {lasted: 2 * time.Second, echoAge: 5 * time.Second, goes: true},
+		"an earlier spell was not shared":   {stayedPreferred: true, echoAge: slowTrip, goes: true},
+		"that spell has long been forgiven": {stayedPreferred: true, drained: true, echoAge: slowTrip},
+	} {
+		m, shared := &member{Peer: newPeer()}, sharedTrouble{}
+		n, bucket := m.node, pathTrouble{level: timing.Patience / 2}
+		shared.note(n, pathTrouble{}, true, true)
+		shared.note(n, bucket, false, c.stayedPreferred)
+		if m.listen(5 * time.Second); c.drained {
+			bucket.level = 0
+		}
+		shared.note(n, bucket, true, true)
+		m.listen(c.lasted)
+		if m.heard.Echo = n.now - c.echoAge; shared.ruledOutBy(m) != c.goes {
+			t.Errorf("%s: the leader may hand over: %v, want %v", name, !c.goes, c.goes)
+		}
+	}
+}

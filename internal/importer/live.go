@@ -1,0 +1,184 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// meetSource waits for the source, and makes sure that it still holds the data that was being copied.
+func (im *importer) meetSource(ctx context.Context) (survey, error) {
+	view, err := im.source.survey(ctx)
+	if err != nil {
+		return view, err
+	}
+	if im.source.readFrom(view); im.ledger == nil {
+		return view, nil
+	}
+	known, err := im.ledger.histories()
+	if err != nil {
+		return view, err
+	}
+	// A history is one process under one replication ID. A replica that is filled anew changes
+	// only the second, and a server that restarts from an old file may change only the first.
+	var current []string
+	strangers, ended := map[string]bool{}, slices.Clone(known)
+	for address, primary := range view.primaries {
+		history := primary["run_id"] + "/" + primary["master_replid"]
+		current, ended = append(current, history), slices.DeleteFunc(ended, func(id string) bool { return id == history })
+		strangers[address] = !slices.Contains(known, history)
+	}
+	if len(ended) > 0 && !im.NewSource {
+		if err := im.checkForLoss(ctx, view, strangers); err != nil {
+			return view, err
+		}
+	}
+	im.NewSource = false // the user has accepted this change, and no later one
+	return view, im.ledger.setHistories(current)
+}
+
+// checkForLoss fails if one of the suspect primaries lacks most of the keys that were copied from its slots.
+func (im *importer) checkForLoss(ctx context.Context, view survey, suspects map[string]bool) error {
+	copied, lost := map[string]int{}, map[string]int{}
+	count := func(counts map[string]int, keys []string, step int) {
+		for _, key := range keys {
+			counts[view.primaryOf(cluster.Slot([]byte(key)))] += step
+		}
+	}
+	err := im.ledger.scan(func(keys []string) error {
+		gone, err := im.source.lacks(ctx, keys)
+		if err != nil {
+			return err
+		}
+		expired, err := im.target.lacks(ctx, gone)
+		count(copied, keys, 1)
+		count(copied, expired, -1)
+		count(lost, gone, 1)
+		count(lost, expired, -1)
+		return err
+	})
+	for address := range lost {
+		if err == nil && suspects[address] && 2*lost[address] > copied[address] {
+			err = fmt.Errorf("the source %s has restarted or been replaced, and lacks %d of the %d keys that were copied. Holdfast may have their only copy, so they were kept. "+
+				"Restore the source and resume, or add --new-source to delete them", address, lost[address], copied[address])
+		}
+	}
+	return err
+}
+
+// livePass reconciles every key of the source, and every key that was copied from it and has left it.
+func (im *importer) livePass(ctx context.Context, phase string, view survey) error {
+	return im.pass(ctx, phase, func(submit submitter) error {
+		im.describe(ctx, view)
+		if im.ledger != nil {
+			err := im.ledger.scan(func(keys []string) error {
+				gone, err := im.source.lacks(ctx, keys)
+				if err != nil {
+					return err
+				}
+				im.report.expected.Add(int64(len(gone)))
+				return submit.each(gone)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return im.source.scan(ctx, view, submit.each)
+	})
+}
+
+// describe reports how many keys there are to copy, and what else the source holds.
+func (im *importer) describe(ctx context.Context, view survey) {
+	for _, primary := range view.primaries {
+		for database, keys := range primary.databases() {
+			if im.takes(database) {
+				im.report.expected.Add(keys)
+			}
+		}
+	}
+	// A user who may not ask this can still copy every key.
+	if len(array(im.source.directory.Do(ctx, "FUNCTION", "LIST").Val())) > 0 {
+		im.report.functions()
+	}
+}
+
+// takes says whether a database is the one to copy, and reports one that the user may have overlooked.
+func (im *importer) takes(database int) bool {
+	if im.Database == nil && database != 0 {
+		im.report.otherDatabase(strconv.Itoa(database))
+	}
+	return database == im.Source.database
+}
+
+// persist meets the source and makes an attempt, and does both again after each setback. It gives up after
+// several in a row, unless the attempt has reset their count.
+func (im *importer) persist(ctx context.Context, attempt func(survey) error) error {
+	const mostSetbacks = 10
+	for im.setbacks = 0; ; im.setbacks++ {
+		view, err := im.meetSource(ctx)
+		if err == nil {
+			err = attempt(view)
+		}
+		if !isSetback(err) || im.setbacks == mostSetbacks {
+			return err
+		}
+		im.report.say("Comparing every key again: %v.", err)
+		if err := sleep(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+}
+
+// follow copies the source and then its changes, until ctx ends. It begins again whenever it may have missed some.
+func (im *importer) follow(ctx context.Context) error {
+	invited := false // to switch
+	err := im.persist(ctx, func(view survey) error {
+		f, err := im.source.subscribe(ctx, view)
+		if err != nil {
+			return err
+		}
+		defer f.close()
+		if err := im.livePass(ctx, "copying", view); err != nil {
+			return err
+		}
+		invited, im.setbacks = true, 0
+		return im.followFeed(ctx, f)
+	})
+	if invited && errors.Is(err, context.Canceled) {
+		return nil // the passes that verify make up for what was missed
+	}
+	return err
+}
+
+func (im *importer) followFeed(ctx context.Context, f *feed) error {
+	im.report.list()
+	im.report.enter("following")
+	im.report.say("Following changes. To switch: stop the source's writers, press Ctrl-C once, and wait for the result.")
+	work := context.WithoutCancel(ctx)
+	for last := false; !last; {
+		last = sleep(ctx, 100*time.Millisecond) != nil
+		now, err := im.source.surveySlots(work)
+		if err != nil {
+			return im.source.setback(err)
+		} else if f.broken.Load() || !reflect.DeepEqual(now.slots, f.slots) {
+			return setback{errors.New("the source was flushed, lost a connection or moved slots")}
+		}
+		keys := f.take()
+		if last {
+			for key := range im.streams.Range {
+				keys = append(keys, text(key))
+			}
+		}
+		im.report.expected.Add(int64(len(keys)))
+		if err := im.reconcileAll(work, func(submit submitter) error { return submit.each(keys) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}

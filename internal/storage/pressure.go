@@ -1,0 +1,61 @@
+package storage
+
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Pebble takes writes at full speed until its write buffers or its top level are full. It then stops those of
+// every group, for seconds on a slow disk, and their leaders hand over. The log does not slow down before that,
+// since it writes each byte once, and Pebble about ten times. So the store says how near Pebble is to stopping,
+// as a rate at which leaders may propose bulk writes. See journal/slow-disks.md.
+const (
+	// Pebble stops at maxSublevels in its top level. A load that a fast disk can carry stays below easySublevels.
+	easySublevels, maxSublevels = 32, 100
+	// The rate falls from the first of these to the second, in bytes a second.
+	firstBulkRate, leastBulkRate = 64 << 20, 256 << 10
+)
+
+// pressure follows how far Pebble is behind. Any goroutine may use it.
+type pressure struct {
+	applied   atomic.Int64 // bytes of entries, ever
+	sublevels atomic.Int64
+	flush     atomic.Pointer[runningFlush] // nil between flushes
+}
+
+type runningFlush struct {
+	appliedBefore int64
+	ended         chan struct{}
+}
+
+// beginFlush and endFlush alternate, since flushes run one at a time.
+func (p *pressure) beginFlush(pebble.FlushInfo) {
+	p.flush.Store(&runningFlush{p.applied.Load(), make(chan struct{})})
+}
+
+func (p *pressure) endFlush() {
+	if running := p.flush.Swap(nil); running != nil {
+		close(running.ended)
+	}
+}
+
+// BulkRate returns how many bytes a second this node's leaders should propose, or zero if Pebble keeps up. It never blocks.
+func (s *Store) BulkRate() float64 {
+	p := &s.pressure
+	nearness := between(p.sublevels.Load(), easySublevels, maxSublevels)
+	if running := p.flush.Load(); running != nil {
+		// Of the four write buffers, two may be in this flush, and one is slack for slower followers.
+		buffer := int64(s.tableOptions.MemTableSize)
+		nearness = max(nearness, between(p.applied.Load()-running.appliedBefore, buffer/4, buffer*5/4))
+	}
+	if nearness <= 0 {
+		return 0
+	}
+	// With the cube, disks of very different speeds all settle well short of the end.
+	room := 1 - nearness
+	return max(firstBulkRate*room*room*room, leastBulkRate)
+}
+
+// between is 0 at low and 1 at high.
+func between(value, low, high int64) float64 { return float64(value-low) / float64(high-low) }

@@ -1,0 +1,12 @@
+# T41. Two tests of clients fail under the race detector
+
+**State:** open.
+
+**How it showed.** Once each, in `race_clients` of the full run on `b119a3b9`. The host withheld about a tenth of the processor time. No race was reported, and both tests passed without the detector in the same run.
+
+- In `TestManyClientsOfLargeValues`, two of six groups had an election during `writes`, and four during `pipelined_reads`. Nearly all large requests got `TRYAGAIN`, and small writes took up to a second.
+- `TestCompanionOutlivesItsOnlySeed` ended after two minutes with "the companion never went to the other node".
+
+**Cause.** Neither was traced, and they may be unrelated. The job passed on `871da08`, so either may be a regression.
+
+**Test.** Neither is marked. `.ci/run race_clients` runs them.

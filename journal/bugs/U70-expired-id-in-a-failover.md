@@ -1,0 +1,20 @@
+# U70. An ID that has expired gets `UNKNOWN` in a failover, and not `EXPIRED`
+
+**State:** open.
+
+**How it showed.** In the independent check's `once-few-relay`, three repeats of old IDs got `UNKNOWN` from a connected majority after about a second. That check accepts `EXPIRED` there, and counts `UNKNOWN` as a breach of promise 5.
+Nothing is lost, and no answer is wrong. Such a write could not have run anyway, and the client's retry gets `EXPIRED`.
+
+**Cause.** The origin sends one copy towards a leader that then falls silent, and a second by another way. The second is refused as expired. `Origin.fail` turns every refusal into `UNKNOWN` while another copy is open,
+since that one may have run just before the ID expired. It does so at once, and however old the ID is.
+
+The first record was not kept. A build that names the hidden refusal in each `UNKNOWN` ran the same schedule, and 472 of its 671 hid `EXPIRED`. The others hid `CLUSTERDOWN`. In 357 of the 472 the open copy was of an earlier term.
+They took 60 to 1,385 ms. The check seldom objects, because promise 5 seldom binds in that schedule.
+
+| Option | Why not |
+| --- | --- |
+| Always pass `EXPIRED` on | It promises that this attempt was not applied, which would be false if the first copy had run. |
+| Wait for the open copy | A silent leader never closes it, so the same `UNKNOWN` would come later, as in [P30](P30-empty-pop-in-a-failover.md). |
+| Pass it on if the ID had surely expired before the first copy left | It is one more rule about clocks, to save one retry. Not built. |
+
+**Test.** `go test ./internal/core -v -run TestAnExpiredIDGetsExpiredThroughAFailover`.
