@@ -17,7 +17,7 @@ func (c *Catalog) canAnswerFor(g *group) bool {
 
 // recordsLists reports whether the group has had the catalog record every removal since this replica's data.
 func (g *group) recordsLists() bool {
-	return g.level >= level.Fourth || g.core.config.Founding == cluster.FoundingAt(level.Fourth) || g.core.wasAdded(g.id)
+	return g.level >= level.Fourth || g.core.config.Founding.ByInitSince(level.Fourth) || g.core.wasAdded(g.id)
 }
 
 // takeCensus asks the catalog about a replica that needs a census, and tells its guard once enough voters know no newer list.

@@ -65,3 +65,13 @@ func TestALateCopyOfAPopThatFoundNothingTakesNothing(t *testing.T) {
 	mustReply(t, c, pusher, ":1\r\n", "LLEN", "jobs")
 	mustReply(t, c, pusher, "*2\r\n$4\r\njobs\r\n$3\r\njob\r\n", pop...)
 }
+
+// Below the fifth level the log keeps no record of such a try, so a null would be no more than a guess.
+func TestAPopOfTheFourthLevelGivesNoNullWhileACopyIsLate(t *testing.T) {
+	c := writtenCluster(sim.Options{NoRelay: true}, level.Fourth)
+	leader, origin := c.Node(1), c.Node(2)
+	c.SetLink(origin.ID, leader.ID, sim.Link{Delay: 4 * time.Second})
+	if call := origin.Ask("ONCE", requestID(c.Wall(), "pop"), "BLPOP", "jobs", "0.001"); !call.InDoubt() {
+		t.Errorf("the pop got %q, though its first copy may yet take an element", call.Reply)
+	}
+}

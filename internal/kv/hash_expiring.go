@@ -11,16 +11,15 @@ import (
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/kv/tree"
 	"github.com/tarrow/holdfast/internal/kv/work"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // expiringHash is a hash in which some field has been given a life. It is a tree with these rows:
 //
-//	tagDeadline, a deadline in 8 bytes, and then as a row of tagField: a field that has a life
-//	tagField, a hash of the name, the name as an item, the value: a field that has none
-//	tagTimed, a hash of the name, the name as an item, the deadline: the way to a field of the first kind
+//	tagDeadline, a deadline in 8 bytes, the key of that field's row
+//	tagField, a hash of the name, the name as an item; then the deadline or 0, and the value
 //
-// A field counts as gone from its deadline on. Its rows stay until a later write or the sweep frees them, or
-// the key goes. They sort before those of all live fields, so listing those costs nothing for the others.
+// A field counts as gone from its deadline on. Its rows stay until a later write or the sweep frees them, or the key goes.
 type expiringHash struct {
 	x     *execution
 	tree  *tree.Tree
@@ -29,11 +28,11 @@ type expiringHash struct {
 }
 
 const (
-	tagDeadline, tagField, tagTimed = 'd', 'f', 'n'
-	deadlineKeySize                 = 1 + 8
+	tagDeadline, tagField = 'd', 'f'
+	deadlineKeySize       = 1 + 8
 	// Each write frees so many expired fields, and one more for each that it has stored.
 	fieldsFreed = 32
-	// The sweep frees them too, unless the hash is so small that they cost little to keep and to pass over.
+	// From the fifth level the sweep frees them too, unless the hash is so small that they cost little to keep and to pass over.
 	maxUnsweptFields, maxUnsweptBytes = 256, 256 << 10
 	sweptFieldsWork                   = 2 << 20 // in each visit
 )
@@ -51,7 +50,7 @@ func (x *execution) asExpiring(h hash, key []byte) (*expiringHash, error) {
 		return already, nil
 	}
 	var rows [][]byte
-	if err := h.each(func(name, value []byte) { rows = append(rows, append(x.fieldKey(name), value...)) }); err != nil {
+	if err := h.each(func(name, value []byte) { rows = append(rows, slices.Concat(x.fieldKey(name), []byte{0}, value)) }); err != nil {
 		return nil, errTooMuchWork
 	}
 	x.charge(len(rows) * work.PriceEntryGathered)
@@ -65,15 +64,10 @@ func (x *execution) asExpiring(h hash, key []byte) (*expiringHash, error) {
 
 func (x *execution) fieldKey(name []byte) []byte {
 	x.Meter.Charge(work.PriceNameIndexed + len(name)*work.PriceByteHashed)
-	return appendItem(rowsFrom(tagField, keyspace.Hash(name)), name)
+	return appendItem(fieldsFrom(keyspace.Hash(name)), name)
 }
 
-func rowsFrom(tag byte, cursor uint32) []byte {
-	return binary.BigEndian.AppendUint32([]byte{tag}, cursor)
-}
-
-// withTag turns a field's key into the key of its row of tagTimed, or back.
-func withTag(tag byte, key []byte) []byte { return append([]byte{tag}, key[1:]...) }
+func fieldsFrom(cursor uint32) []byte { return binary.BigEndian.AppendUint32([]byte{tagField}, cursor) }
 
 func deadlineKey(deadline int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{tagDeadline}, uint64(deadline))
@@ -82,93 +76,70 @@ func deadlineKey(deadline int64) []byte {
 // expiringField is a field's row, taken apart.
 type expiringField struct {
 	field
-	key      []byte // as fieldKey makes it
+	cursor   uint32
 	deadline int64
 }
 
 func decodeField(row []byte) (f expiringField) {
-	if len(row) > deadlineKeySize && row[0] == tagDeadline {
-		f.deadline, row = int64(binary.BigEndian.Uint64(row[1:])), row[deadlineKeySize:]
-	}
 	tree.Expect(len(row) > fieldPrefixSize)
+	f.cursor = binary.BigEndian.Uint32(row[1:])
 	f.name, f.value = cutItem(row[fieldPrefixSize:])
-	f.key = row[:len(row)-len(f.value)]
+	f.deadline = int64(cutNumber(&f.value))
 	return f
 }
 
-// decodeName takes apart a row of tagTimed.
-func decodeName(row []byte) (key []byte, deadline int64) {
-	f := decodeField(row)
-	return withTag(tagField, f.key), int64(cutNumber(&f.value))
+// fields includes those that have expired.
+func (h *expiringHash) fields() tree.Span {
+	return tree.Span{From: h.tree.Rank([]byte{tagField}), To: h.tree.Len()}
 }
 
-// stored counts the fields, with those that have expired.
-func (h *expiringHash) stored() int64 { return h.tree.Rank([]byte{tagTimed}) }
-
-func (h *expiringHash) live() tree.Span { return tree.Span{From: h.expired(), To: h.stored()} }
-
-// deadlineAt takes the rank of a row of tagDeadline.
-func (h *expiringHash) deadlineAt(rank int64) int64 {
-	head := h.tree.Head(rank)
-	tree.Expect(len(head) > deadlineKeySize)
-	return int64(binary.BigEndian.Uint64(head[1:]))
+// deadlineAt takes apart the row of some rank, which is one of tagDeadline.
+func (h *expiringHash) deadlineAt(rank int64) (deadline int64, fieldKey []byte) {
+	row := h.tree.At(rank)
+	tree.Expect(len(row) > deadlineKeySize)
+	return int64(binary.BigEndian.Uint64(row[1:])), row[deadlineKeySize:]
 }
 
 // expired counts the fields that are stored but gone.
 func (h *expiringHash) expired() int64 {
 	count := h.tree.Rank(deadlineKey(h.x.Now + 1))
 	if count > 0 {
-		h.x.HasPassed(h.deadlineAt(count - 1)) // for a read, the log's clock must have passed it too
+		latest, _ := h.deadlineAt(count - 1)
+		h.x.HasPassed(latest) // for a read, the log's clock must have passed it too
 	}
 	return count
 }
 
-// timedRow returns the row of a field that is known to have a deadline.
-func (h *expiringHash) timedRow(key []byte, deadline int64) (rank int64, row []byte) {
-	rank, row = h.tree.First(append(deadlineKey(deadline), key...))
-	tree.Expect(row != nil)
-	return rank, row
-}
-
 func (h *expiringHash) find(name []byte) (_ expiringField, found bool) {
-	key := h.x.fieldKey(name)
-	_, row := h.tree.First(withTag(tagTimed, key))
-	if row == nil {
-		_, row = h.tree.First(key)
-	} else if _, deadline := decodeName(row); h.x.HasPassed(deadline) {
-		row = nil
-	} else {
-		_, row = h.timedRow(key, deadline)
+	if _, row := h.tree.First(h.x.fieldKey(name)); row != nil {
+		if f := decodeField(row); !h.x.HasPassed(f.deadline) {
+			return f, true
+		}
 	}
-	if row == nil {
-		return expiringField{}, false
-	}
-	return decodeField(row), true
+	return expiringField{}, false
 }
 
 // erase removes a field's rows, and reports whether it was there and had not expired.
 func (h *expiringHash) erase(key []byte) (found bool) {
-	var deadline int64
-	rank, row := h.tree.First(withTag(tagTimed, key))
-	if row != nil {
-		_, deadline = decodeName(row)
-		h.tree.Delete(only(rank))
-		rank, _ = h.timedRow(key, deadline)
-	} else if rank, row = h.tree.First(key); row == nil {
+	rank, row := h.tree.First(key)
+	if row == nil {
 		return false
 	}
-	h.tree.Delete(only(rank))
+	deadline := decodeField(row).deadline
+	if h.tree.Delete(only(rank)); deadline != 0 {
+		rank, listed := h.tree.Find(append(deadlineKey(deadline), key...))
+		tree.Expect(listed)
+		h.tree.Delete(only(rank))
+	}
 	return !h.x.HasPassed(deadline)
 }
 
 func (h *expiringHash) put(name, value []byte, deadline int64) (added bool) {
 	key := h.x.fieldKey(name)
 	added, h.puts = !h.erase(key), h.puts+1
-	if h.x.charge(len(value) * work.PriceByteRead); deadline == 0 {
-		h.tree.Add(append(key, value...))
-	} else {
-		h.tree.Add(slices.Concat(deadlineKey(deadline), key, value))
-		h.tree.Add(withNumbers(withTag(tagTimed, key), uint64(deadline)))
+	h.x.charge(len(value) * work.PriceByteRead)
+	if h.tree.Add(append(withNumbers(key, uint64(deadline)), value...)); deadline != 0 {
+		h.tree.Add(append(deadlineKey(deadline), key...))
 	}
 	return added
 }
@@ -188,7 +159,7 @@ func (h *expiringHash) delete(name []byte) (found bool) {
 	return found && h.erase(h.x.fieldKey(name))
 }
 
-func (h *expiringHash) length() int64 { return h.live().Len() }
+func (h *expiringHash) length() int64 { return h.fields().Len() - h.expired() }
 
 func (h *expiringHash) save() {
 	if h.length() == 0 {
@@ -197,13 +168,12 @@ func (h *expiringHash) save() {
 	}
 	h.free()
 	var emptied, due int64
-	stored := h.stored()
-	timed := h.tree.Len() - stored
-	if timed == stored {
-		emptied = h.deadlineAt(timed - 1)
+	fields := h.fields()
+	if fields.From == fields.Len() { // each has a deadline
+		emptied, _ = h.deadlineAt(fields.From - 1)
 	}
-	if timed > 0 && (stored > maxUnsweptFields || h.tree.Members().Bytes() > maxUnsweptBytes) {
-		due = h.deadlineAt(0)
+	if h.x.machine.level >= level.Fifth && fields.From > 0 && (fields.Len() > maxUnsweptFields || h.tree.Members().Bytes() > maxUnsweptBytes) {
+		due, _ = h.deadlineAt(0)
 	}
 	h.tree.Header = keyspace.ExpiringHeader(emptied, due)
 	h.tree.Save(keyspace.KindExpiringHash)
@@ -216,83 +186,36 @@ func (h *expiringHash) free() {
 		most, stopAt = keyspace.SweepBatch, h.x.Meter.Spent()+sweptFieldsWork
 	}
 	for left := min(h.expired(), int64(most)); left > 0 && h.x.Meter.Spent() < stopAt; left-- {
-		rank, listed := h.tree.First(withTag(tagTimed, decodeField(h.tree.At(0)).key))
-		tree.Expect(listed != nil)
-		h.tree.Delete(only(rank))
-		h.tree.Delete(only(0))
+		_, key := h.deadlineAt(0)
+		h.erase(key)
 	}
 }
 
 // Sweep is for a save that is there only to free fields.
 func (h *expiringHash) Sweep() { h.swept = true }
 
-// each visits the lasting fields and then the others, both in order of cursor, so that a deadline's exact time changes no reply.
 func (h *expiringHash) each(visit func(name, value []byte)) error {
-	live := h.live()
-	lasting := tree.Span{From: h.tree.Len() - live.To, To: live.To}
-	for row := range h.tree.Entries(lasting, ascending) {
-		f := decodeField(row)
-		visit(f.name, f.value)
-	}
-	var timed [][]byte
-	var order []uint64 // a cursor, and then a place in timed
-	for row := range h.tree.Entries(tree.Span{From: live.From, To: lasting.From}, ascending) {
-		h.x.charge(work.PriceNameIndexed)
-		cursor := binary.BigEndian.Uint32(decodeField(row).key[1:])
-		timed, order = append(timed, row), append(order, uint64(cursor)<<32|uint64(len(timed)))
-	}
-	slices.Sort(order)
-	for _, place := range order {
-		f := decodeField(timed[uint32(place)])
-		visit(f.name, f.value)
+	for row := range h.tree.Entries(h.fields(), ascending) {
+		if f := decodeField(row); !h.x.HasPassed(f.deadline) {
+			visit(f.name, f.value)
+		}
 	}
 	return nil
 }
 
-// at returns the field that each visits in some place, if none has expired.
-func (h *expiringHash) at(place int64) field {
-	row := h.tree.At(h.tree.Len() - h.stored() + place)
-	if bytes.HasPrefix(row, []byte{tagTimed}) {
-		_, row = h.timedRow(decodeName(row))
-	}
-	return decodeField(row).field
-}
-
-// page merges the rows of tagField and of tagTimed, which are each in order of cursor.
 func (h *expiringHash) page(cursor uint32, count int64, visit func(name, value []byte)) (next uint32) {
 	const enoughBytes = MaxValue
 	size, enoughWork := 0, h.x.Meter.Spent()+work.Max/4
-	lasting := tree.Span{From: h.tree.Rank(rowsFrom(tagField, cursor)), To: h.stored()}
-	timed := tree.Span{From: h.tree.Rank(rowsFrom(tagTimed, cursor)), To: h.tree.Len()}
-	for lasting.Len()+timed.Len() > 0 {
-		first := &lasting
-		if lasting.Len() == 0 || timed.Len() > 0 && h.cursorAt(timed.From) < h.cursorAt(lasting.From) {
-			first = &timed
-		}
-		next = h.cursorAt(first.From)
-		if full := count <= 0 || size >= enoughBytes || h.x.Meter.Spent() > enoughWork; full && size > 0 && next != cursor {
-			return next
-		}
-		row := h.tree.At(first.From)
-		if first.From, cursor, count, size = first.From+1, next, count-1, size+1; first == &timed {
-			key, deadline := decodeName(row)
-			if h.x.HasPassed(deadline) {
-				continue
-			}
-			_, row = h.timedRow(key, deadline)
-		}
+	for row := range h.tree.Entries(tree.Span{From: h.tree.Rank(fieldsFrom(cursor)), To: h.tree.Len()}, ascending) {
 		f := decodeField(row)
-		visit(f.name, f.value)
-		size += len(row)
+		if full := count <= 0 || size >= enoughBytes || h.x.Meter.Spent() > enoughWork; full && size > 0 && f.cursor != cursor {
+			return f.cursor
+		}
+		if cursor, count, size = f.cursor, count-1, size+len(row); !h.x.HasPassed(f.deadline) {
+			visit(f.name, f.value)
+		}
 	}
 	return 0
-}
-
-// cursorAt takes the rank of a row of tagField or tagTimed.
-func (h *expiringHash) cursorAt(rank int64) uint32 {
-	head := h.tree.Head(rank)
-	tree.Expect(len(head) > fieldPrefixSize)
-	return binary.BigEndian.Uint32(head[1:])
 }
 
 // lifeOf returns 0 for a field that never expires.
@@ -315,16 +238,21 @@ func setKeepingLife(h hash, name, value []byte) {
 	}
 }
 
-// markOf is what WATCH remembers of a live key. A field's expiry changes no version, so the live fields
-// are counted in. Under one version they only become fewer, and the sweep leaves their number as it is.
+// markOf is what WATCH remembers of a live key. A field's expiry changes no version, so a count of fields is part of the mark.
+// From the fifth level that is of the live ones, whose number the sweep leaves as it is. It is negated,
+// so that it never equals a count of expired ones that was taken before the group was raised.
 func (x *execution) markOf(r keyspace.Record) mark {
 	if r.Kind != keyspace.KindExpiringHash {
 		return mark(r.Version)
 	}
-	live := x.Now // a damaged hash never seems unchanged for long
+	count := x.Now // a damaged hash never seems unchanged for long
 	_ = tree.Guard(func() error {
-		live = x.openExpiringHash(r).length()
+		if h := x.openExpiringHash(r); x.machine.level >= level.Fifth {
+			count = -1 - h.length()
+		} else {
+			count = h.expired()
+		}
 		return nil
 	})
-	return mark(xxhash.Sum64(withNumbers(nil, uint64(r.Version), uint64(live)))>>1 | 1)
+	return mark(xxhash.Sum64(withNumbers(nil, uint64(r.Version), uint64(count)))>>1 | 1)
 }

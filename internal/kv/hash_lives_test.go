@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -8,7 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // Redis 7.0 has no lives for fields, so these tests hold them to a model.
@@ -161,7 +164,7 @@ func TestTheSweepFreesTheExpiredFieldsOfALargeHash(t *testing.T) {
 		g.now += 40_000
 		g.settle() // this visit comes too early
 		g.now += 40_000
-		g.want(`["lasting"]`, "HKEYS", "h")
+		g.want("1", "HLEN", "h")
 		t.Logf("%d fields took %d sweeps", count, g.settle())
 		g.want(`{"lasting", "1"}`, "HGETALL", "h")
 		if g.checkInvariants(); g.count(keyspace.SpaceMember) > maxUnsweptFields || g.count(keyspace.SpaceExpiry) > 0 {
@@ -180,12 +183,16 @@ func TestListingAHashCostsNothingForItsExpiredFields(t *testing.T) {
 		}
 	}
 	g.now += 80_000
+	var refusal error
 	for command, want := range map[string]int{"HKEYS h": live, "HGETALL h": 2 * live, "HRANDFIELD h 10": 10} {
-		got := texts(decodeReply(t, g.submit(mustPrepare(t, strings.Fields(command)...))))
-		if spent := g.machine.alone.Spent(); len(got) != want || spent > MaxWork/20 {
+		reply := g.submit(mustPrepare(t, strings.Fields(command)...))
+		if bytes.Equal(reply, errorReply(errTooMuchWork)) {
+			refusal = fmt.Errorf("%s was refused before the sweep had freed the expired fields", command)
+		} else if got, spent := texts(decodeReply(t, reply)), g.machine.alone.Spent(); len(got) != want || spent > MaxWork/20 {
 			t.Errorf("%s gave %d texts, %.3q, for %d units of work", command, len(got), got, spent)
 		}
 	}
+	knownbug.Expect(t, "U9", refusal)
 	if g.count(keyspace.SpaceMember) < 140_000 {
 		t.Fatal("the sweep came first")
 	}
@@ -210,5 +217,22 @@ func TestWatchSeesFieldsExpireButNotTheirSweep(t *testing.T) {
 		if aborted := IsNull(c.do([]string{"EXEC"})); aborted == expiredFirst {
 			t.Errorf("the fields expired before WATCH: %v; EXEC aborted: %v", expiredFirst, aborted)
 		}
+	}
+}
+
+// One field has expired at WATCH, and one is left at EXEC, so the two levels count the same number.
+func TestWatchSeesAFieldExpireWhileTheGroupIsRaised(t *testing.T) {
+	g := newGroupAt(t, level.Fourth)
+	g.want("3", "HSET", "h", "first", "1", "second", "1", "lasting", "1")
+	g.want("[1]", "HEXPIRE", "h", "10", "FIELDS", "1", "first")
+	g.want("[1]", "HEXPIRE", "h", "20", "FIELDS", "1", "second")
+	g.now += 15_000
+	c := connection{submit: g.submit}
+	for _, command := range []string{"WATCH h", "MULTI", "SET {h}other 1"} {
+		c.do(strings.Fields(command))
+	}
+	g.now += 10_000
+	if err := g.machine.Raise(level.Fifth); err != nil || !IsNull(c.do([]string{"EXEC"})) {
+		t.Errorf("EXEC was not aborted; %v", err)
 	}
 }

@@ -58,8 +58,9 @@ func (x *execution) drawFields(h hash, count int64) (drawn []field, err error) {
 		return x.probe(large, count), nil
 	}
 	if expiring, ok := h.(*expiringHash); ok && expiring.expired() == 0 {
-		for _, rank := range x.drawRanks(count, expiring.stored()) {
-			drawn = append(drawn, expiring.at(rank))
+		fields := expiring.fields()
+		for _, rank := range x.drawRanks(count, fields.Len()) {
+			drawn = append(drawn, decodeField(expiring.tree.At(fields.From+rank)).field)
 		}
 		return drawn, nil
 	}

@@ -14,7 +14,7 @@ func (w *world) Found(g cluster.GroupID, founders cluster.Members) {
 	founding, extent := n.core.Founding(), n.core.Extent()
 	n.machine(g).replace(func(data *storage.Group) error {
 		// This may be the first data in the directory of a node that has joined.
-		if err := errors.Join(n.store.RaiseLevel(level.Newest), n.store.AdoptFounding(founding), n.store.RaiseExtent(extent)); err != nil {
+		if err := errors.Join(n.store.RaiseLevel(level.Fourth), n.store.AdoptFounding(founding), n.store.RaiseExtent(extent)); err != nil {
 			return err
 		}
 		return data.Found(founders)

@@ -42,3 +42,14 @@ func TestSchedulesFromOlderLevels(t *testing.T) {
 		return c.Err()
 	})
 }
+
+// TestSchedulesFromTheLastRelease does the same for its level, while some nodes still have its links.
+func TestSchedulesFromTheLastRelease(t *testing.T) {
+	sweep(t, 300, 4, func(seed int, trace io.Writer) error {
+		o, theme := drawSchedule(firstUpgraded+seed, anything, changingMembers, lostState)
+		o.Level = level.Newest - 1
+		c, faults, clients := startSchedule(o, theme, trace)
+		playSchedule(c, faults, clients)
+		return c.Err()
+	})
+}

@@ -1,21 +1,22 @@
 # U9. A hash of one live field cannot be listed while it holds many expired ones
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** A hash had one lasting field, and 150,000 of 300 bytes that had expired. `HLEN` gave 1, but `HGETALL`, `HKEYS` and `HRANDFIELD` were refused as too much work, and `MEMORY USAGE` gave 67 MB. No answer was wrong.
 
 **Cause.** Only writes to a hash freed its expired fields, about 32 each. The sweep did not visit a hash that had a live field, and `expiringHash.each` reads every stored row.
 
 **First fix.** A hash of over 256 fields or 256 KiB keeps its earliest deadline in its header. The sweep visits it then, frees fields for about 2 ms, and comes back while any are due. The time is in the value, so `RENAME`, `COPY`, `PERSIST`,
-moves and restores keep it. Smaller hashes are stored as before: their expired fields cost little to keep or to pass over. Lives for fields are of level 4, so no released log changes its meaning.
+moves and restores keep it. Smaller hashes are stored as before: their expired fields cost little to keep or to pass over. This needs level 5, and a hash that was stored before is swept only once it has been written again.
 
-The mark of `WATCH` counted the expired fields that were still stored. A sweep would have brought that back to its old value, and so hidden an expiry. The mark now counts the live fields.
+The mark of `WATCH` counted the expired fields that were still stored. A sweep would have brought that back to its old value, and so hidden an expiry. At level 5 the mark counts the live fields.
 
 That left a refusal until the sweep had caught up, which took 919 sweeps for the 150,000 fields.
 
-**Second fix.** The value of a field with a life is now stored in the row that is ordered by deadline, and the row that is ordered by name only gives that deadline. Lasting fields follow the others.
+**Second fix, which was taken out.** The value of a field with a life was stored in the row that is ordered by deadline, and the row that is ordered by name only gives that deadline. Lasting fields follow the others.
 So the live fields are one span of ranks, and a listing or a random draw never meets an expired one. A listing sorts the timed fields by name's hash: in order of deadline, the simulator's checker, which knows deadlines only roughly, called the replies wrong.
-Level 4 had not been published, so it was recorded again.
+It was made within level 4, and so misread the hashes of the release ([V1](V1-level-four-changed-after-its-release.md)). Keeping it would have meant two layouts and a conversion between them, for ever.
+It is [a patch](../spikes/live-fields-in-one-span.patch) now, and the refusal until the sweep has caught up is open again. These were its options and its cost.
 
 | Option | Verdict |
 | --- | --- |
@@ -36,4 +37,4 @@ Level 4 had not been published, so it was recorded again.
 
 `HSCAN` pays most, since it looks up each timed field, and on a slow disk it fetches their pages one after another. The first TTL still works on 25,000 short fields, and not on 30,000.
 
-**Test.** `go test ./internal/kv -run 'TestListingAHashCosts|TestTheSweepFreesTheExpired|TestWatchSeesFields'`. The first has the size at which the bug was found. Each was seen to fail without its fix.
+**Test.** `go test ./internal/kv -run 'TestListingAHashCosts|TestTheSweepFreesTheExpired|TestWatchSeesFields'`. The first has the size at which the bug was found, and is expected to fail. The others were seen to fail without their fix.

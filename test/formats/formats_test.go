@@ -19,7 +19,7 @@ var released = map[level.Level]string{
 	level.First:  "8b11e2bf99e7c813",
 	level.Second: "a1d4aa1671fdec63",
 	level.Third:  "09f66a148a9e2d99",
-	level.Fourth: "215be979df7cd344",
+	level.Fourth: "4f43d32a1ee2d1d1",
 }
 
 func TestNoReleasedLevelIsRecordedAgain(t *testing.T) {

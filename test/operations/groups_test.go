@@ -163,10 +163,10 @@ func TestAnInterruptedAddingOfGroupsIsFinished(t *testing.T) {
 	operate(t, c, "move-slots", "7", "--to", "1")
 }
 
-func TestGroupsAreAddedToAClusterOfTheLastReleaseOnceItIsFinalized(t *testing.T) {
+func TestGroupsAreAddedToAClusterOfTheThirdLevelOnceItIsFinalized(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	c, newest := buildLastRelease(t).found(t, lab.Options{Nodes: 3, Replicas: 3}), program(labtest.Binary(t))
+	c, newest := buildOlderRelease(t, releaseOfThirdLevel).found(t, lab.Options{Nodes: 3, Replicas: 3}), program(labtest.Binary(t))
 	storeEveryKind(t, c)
 	newest.fails(t, "run holdfast finalize", privileged(c, "add-groups", "1")...)
 	newest.roll(t, c)

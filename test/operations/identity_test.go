@@ -50,10 +50,10 @@ func TestANodeOfAnEarlierFoundingCannotStopARestoredGroup(t *testing.T) {
 	restoreBesideAStray(t, program(labtest.Binary(t)))
 }
 
-func TestANodeOfTheLastReleaseCannotStopARestoredGroup(t *testing.T) {
+func TestANodeOfTheThirdLevelCannotStopARestoredGroup(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	restoreBesideAStray(t, buildLastRelease(t))
+	restoreBesideAStray(t, buildOlderRelease(t, releaseOfThirdLevel))
 }
 
 // restoreBesideAStray restores a cluster under its old key, while one node of it still runs the earlier program.
@@ -116,7 +116,7 @@ func TestTwoClusterFilesCannotGiveOneIDToTwoMachinesWithoutACatalog(t *testing.T
 	labtest.FullOnly(t)
 	t.Parallel()
 	present := program(labtest.Binary(t))
-	c := buildLastRelease(t).found(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true})
+	c := buildOlderRelease(t, releaseOfThirdLevel).found(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true})
 	present.restart(t, c, "n0", "n1", "n2")
 	giveOnePositionToTwoMachines(t, c, func(first, misled, rightful, _ *lab.Node) {
 		awaitRefusal(t, present, c, first, misled.Name, "whose cluster file gives some position to another node")
@@ -161,10 +161,10 @@ func giveOnePositionToTwoMachines(t *testing.T, c *lab.Cluster, expect func(firs
 }
 
 // A new node must be able to join under an old leader, and a removed one must learn that it may erase its data.
-func TestARestoredClusterChangesMembersBesideTheLastRelease(t *testing.T) {
+func TestARestoredClusterChangesMembersBesideTheThirdLevel(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	old, present := buildLastRelease(t), program(labtest.Binary(t))
+	old, present := buildOlderRelease(t, releaseOfThirdLevel), program(labtest.Binary(t))
 	c, err := lab.Start(t.Context(), lab.Options{Binary: string(old), Nodes: 3, Replicas: 3, Direct: true})
 	must(t, err)
 	defer c.Close()

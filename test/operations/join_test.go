@@ -139,11 +139,11 @@ func TestAnEditOfTheClusterFileReachesANodeThatHasNone(t *testing.T) {
 	})
 }
 
-func TestANodeJoinsAClusterOfTheLastReleaseOnceThatIsFinalized(t *testing.T) {
+func TestANodeJoinsAClusterOfTheThirdLevelOnceThatIsFinalized(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
 	present := program(labtest.Binary(t))
-	c := buildLastRelease(t).found(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true})
+	c := buildOlderRelease(t, releaseOfThirdLevel).found(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true})
 	operate(t, c, "replace", "n1", addNode(t, c, "b").Name)
 	n := newJoiner(t, c, "c", "n0")
 	present.fails(t, "older than level 4", append(serveArguments(c, n), n.ExtraFlags...)...)

@@ -50,11 +50,11 @@ func TestAClusterRollsFromTheLastRelease(t *testing.T) {
 	rollFrom(t, old.found(t, lab.Options{Groups: 3}), old)
 }
 
-// The first new leader of each group raises it to the third level, among nodes of the last release.
-func TestAClusterThatWasNeverFinalizedRollsFromTheLastRelease(t *testing.T) {
+// The first new leader of each group raises it to the third level, among nodes of that level's release.
+func TestAClusterThatWasNeverFinalizedRollsFromTheThirdLevel(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	c, old := buildOlderRelease(t, releaseOfSecondLevel).found(t, lab.Options{Groups: 3}), buildLastRelease(t)
+	c, old := buildOlderRelease(t, releaseOfSecondLevel).found(t, lab.Options{Groups: 3}), buildOlderRelease(t, releaseOfThirdLevel)
 	old.roll(t, c)
 	must(t, c.WaitReady(t.Context()))
 	rollFrom(t, c, old)
@@ -113,7 +113,10 @@ func (p program) awaitSilentDoctor(t *testing.T, c *lab.Cluster) {
 
 func expectLevel(t *testing.T, c *lab.Cluster, want level.Level) {
 	t.Helper()
-	for _, g := range api.NewClient("", nil).Survey(t.Context(), c.Config()).Groups {
+	client := api.NewClient("", nil)
+	config, err := client.Discover(t.Context(), c.Config(), nil)
+	must(t, err)
+	for _, g := range client.Survey(t.Context(), config).All() {
 		if g.Level != want {
 			t.Errorf("group %d is at level %d; want %d", g.ID, g.Level, want)
 		}

@@ -14,17 +14,16 @@ import (
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
-	"github.com/tarrow/holdfast/internal/lab/mutant"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
-// newCommands returns the uses of the newest level's commands that test/formats records.
+// newCommands returns the uses of the fourth level's commands that test/formats records.
 func newCommands(t *testing.T) (commands [][]any) {
-	text, err := os.ReadFile(fmt.Sprintf("../formats/testdata/level-%d/commands.txt", level.Newest))
+	text, err := os.ReadFile(fmt.Sprintf("../formats/testdata/level-%d/commands.txt", level.Fourth))
 	must(t, err)
 	for command := range strings.FieldsFuncSeq(string(text), func(r rune) bool { return strings.ContainsRune("\n;|", r) }) {
 		words := strings.Fields(command)
-		if slices.ContainsFunc(kv.Specs(), func(s kv.Spec) bool { return s.Since == level.Newest && strings.EqualFold(s.Name, words[0]) }) {
+		if slices.ContainsFunc(kv.Specs(), func(s kv.Spec) bool { return s.Since == level.Fourth && strings.EqualFold(s.Name, words[0]) }) {
 			var arguments []any
 			for _, word := range words {
 				arguments = append(arguments, word)
@@ -54,12 +53,12 @@ func sendInEveryWay(t *testing.T, connection *redis.Client, command []any) (errs
 }
 
 // Either program may take a new command from a client, and either may lead. None may run it, or apply its entry differently.
-func TestNewCommandsAreRefusedBesideTheLastRelease(t *testing.T) {
+func TestNewCommandsAreRefusedBesideTheThirdLevel(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	old, newest, commands := buildOlderRelease(t, mutant.LastRelease), program(labtest.Binary(t)), newCommands(t)
+	old, newest, commands := buildOlderRelease(t, releaseOfThirdLevel), program(labtest.Binary(t)), newCommands(t)
 	if len(commands) == 0 {
-		t.Skip("the newest level has no commands yet")
+		t.Fatal("no command of the level is recorded")
 	}
 	c := old.found(t, lab.Options{})
 	newest.restartInTurn(t, c, allNodes[:3])

@@ -20,6 +20,9 @@ import (
 // These releases cannot run beside this program, but all that they stored must open.
 const releaseOfFirstLevel, releaseOfSecondLevel = "a71f69c", "f3c4fdb"
 
+// releaseOfThirdLevel is the oldest that can run beside this program. It has no catalog.
+const releaseOfThirdLevel = "3f89889"
+
 // buildOlderRelease is for a test that would show nothing with the working tree in the release's place.
 func buildOlderRelease(t *testing.T, commit string, edits ...mutant.Edit) program {
 	built, err := buildRelease(t, commit, edits...)
@@ -47,7 +50,10 @@ func (p program) takeOver(t *testing.T, c *lab.Cluster, rebooted ...string) {
 func TestTheDirectoriesOfAnOlderReleaseOpenWhole(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	for _, commit := range []string{releaseOfFirstLevel, releaseOfSecondLevel} {
+	servesAt := map[string]level.Level{
+		releaseOfFirstLevel: level.Third, releaseOfSecondLevel: level.Third, releaseOfThirdLevel: level.Third, mutant.LastRelease: level.Fourth,
+	}
+	for commit, at := range servesAt {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			old, newest := buildOlderRelease(t, commit), program(labtest.Binary(t))
@@ -67,9 +73,11 @@ func TestTheDirectoriesOfAnOlderReleaseOpenWhole(t *testing.T) {
 
 			newest.takeOver(t, c, allNodes[:3]...)
 			expectContents("after the start")
-			expectLevel(t, c, level.OldestLink)
+			expectLevel(t, c, at)
 			load := startCounters(t, c, lab.Zones...)
-			awaitChecksums(t, c.Node("n0"))
+			if commit == releaseOfFirstLevel || commit == releaseOfSecondLevel {
+				awaitChecksums(t, c.Node("n0"))
+			}
 			newest.succeeds(t, privileged(c, "finalize")...)
 			expectLevel(t, c, level.Newest)
 			newest.succeeds(t, privileged(c, "compare")...)
@@ -108,10 +116,10 @@ func TestANodeAmongThoseOfAnOlderReleaseCanGoBack(t *testing.T) {
 func TestDirectoriesThatWereLeftInADisputeAtTheFirstLevelOpenWhole(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	last, newest := buildOlderRelease(t, mutant.LastRelease), program(labtest.Binary(t))
+	last, newest := buildOlderRelease(t, releaseOfThirdLevel), program(labtest.Binary(t))
 	c := buildOlderRelease(t, releaseOfFirstLevel).found(t, lab.Options{})
 	last.restartInTurn(t, c, rightNodes[:1])
-	buildOlderRelease(t, mutant.LastRelease, faultyDecrement("-2")).disputeTheStock(t, c)
+	buildOlderRelease(t, releaseOfThirdLevel, faultyDecrement("-2")).disputeTheStock(t, c)
 	_, err := os.Stat(filepath.Join(c.Node(faultyNodes[0]).DataDir, "BARRED"))
 	must(t, err)
 

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/admin/operate"
 	"github.com/tarrow/holdfast/internal/cluster"
 )
 
@@ -162,10 +164,27 @@ func (o *operator) open(ctx context.Context, ids []int) (opened []int, err error
 			o.say("group %d: elected no leader, so it is abandoned", id)
 		}
 	}
+	if err := o.raise(ctx, opened); err != nil {
+		return nil, err
+	}
 	if err := o.petition(ctx, about(cluster.OpenGroups, opened...)); err != nil {
 		return nil, err
 	}
 	return opened, o.petition(ctx, about(cluster.AbandonGroups, unborn...))
+}
+
+// raise brings new groups, which are founded at the fourth level, to that of the catalog.
+func (o *operator) raise(ctx context.Context, ids []int) error {
+	steps := operate.Operator{Nodes: o.client, Cluster: o.config, Parallel: foundedAtOnce, Patience: patience, Progress: io.Discard}
+	return steps.Run(ctx, func(s *api.Survey) ([]operate.Task, error) {
+		catalog := s.Group(api.CatalogID)
+		if !catalog.Led || catalog.Level == 0 {
+			return []operate.Task{{Group: api.CatalogID, Wait: "it has no leader; see holdfast doctor"}}, nil
+		}
+		// A silent founder holds up nothing, since finalize has already vouched for every node's program.
+		tasks, err := operate.RaiseLevel(catalog.Level, slices.Collect(maps.Keys(s.Unreachable)))(s)
+		return slices.DeleteFunc(tasks, func(task operate.Task) bool { return !slices.Contains(ids, task.Group) }), err
+	})
 }
 
 func isBorn(g api.Group) bool { return g.Led && g.Birth != 0 }

@@ -79,15 +79,6 @@ func (t *Tree) At(rank int64) (entry []byte) {
 	return entry
 }
 
-// Head is At for a caller that needs no more than an entry's first spilledHead bytes. It reads no spilled text.
-func (t *Tree) Head(rank int64) (head []byte) {
-	t.walk(t.root, 0, Span{rank, rank + 1}, false, func(_ int64, s text) bool {
-		head = s.head
-		return false
-	})
-	return head
-}
-
 // Entries yields the entries of a span, from its end if backward is set. The tree must not change meanwhile.
 func (t *Tree) Entries(span Span, backward bool) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
