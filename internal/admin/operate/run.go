@@ -41,6 +41,7 @@ type Operator struct {
 // Run takes steps until the goal is met.
 func (o Operator) Run(ctx context.Context, goal Goal) error {
 	lastProgress, lastLine := time.Now(), time.Now()
+	moved := newHandovers()
 	for ctx.Err() == nil {
 		survey := o.Nodes.Survey(ctx, o.Cluster)
 		if err := cmp.Or(survey.CheckLevel(level.Newest), survey.CheckGroups()); err != nil {
@@ -50,13 +51,14 @@ func (o Operator) Run(ctx context.Context, goal Goal) error {
 		if err != nil || len(tasks) == 0 {
 			return err
 		}
-		if err := checkJoiners(survey, tasks); err != nil {
+		if err := cmp.Or(checkJoiners(survey, tasks), moved.review(survey, tasks)); err != nil {
 			return err
 		}
 		round := o.work(ctx, survey, tasks)
 		if round.denied != nil {
 			return round.denied
 		}
+		moved.note(survey, round.taken)
 		for _, step := range round.taken {
 			fmt.Fprintf(o.Progress, "[%d to go] %s\n", len(tasks), step)
 		}
