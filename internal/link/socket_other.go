@@ -57,7 +57,10 @@ func (e *endpoint) ringIfUnread() {
 
 func (e *endpoint) close() error { return e.conn.Close() }
 
-func (e *endpoint) write(runs []run) {
+// sendBuffer reports an empty buffer, since only Linux charges a socket for packets that wait for a dead host.
+func (e *endpoint) sendBuffer() (held, size int) { return 0, socketBuffer }
+
+func (e *endpoint) write(runs []run, _ bool) {
 	for _, r := range runs {
 		for packet := range slices.Chunk(r.data, r.size) {
 			_, err := e.conn.WriteToUDPAddrPort(packet, r.to)

@@ -155,6 +155,12 @@ func (b *addressBook) isRelay(source netip.AddrPort) bool {
 	return taken && b.links.Reach(owner).Answering
 }
 
+// answers reports whether a peer has lately acknowledged a packet that was sent straight to an address.
+func (b *addressBook) answers(address netip.AddrPort) bool {
+	owner, taken := b.owners[address]
+	return taken && b.links.Reach(owner).Recent
+}
+
 // challenge tries an address, unless that was done within gap.
 func (b *addressBook) challenge(now time.Duration, id cluster.NodeID, address netip.AddrPort, gap time.Duration) {
 	p := b.peer(id)

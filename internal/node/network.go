@@ -59,6 +59,7 @@ func (n *Node) startNetwork(bound netip.AddrPort) {
 			}
 		},
 	}}
+	n.socket.Answers = n.network.book.answers
 	if n.network.book.grow(len(n.config.Nodes)); n.options.ListenPeer == "" {
 		n.network.book.list(0, n.self.ID, bound)
 	}
@@ -214,7 +215,7 @@ func (n *Node) listenAt(address netip.AddrPort) {
 			trouble = ListenTrouble("peers", address.String(), w.bound.String(), err)
 		} else {
 			old := n.socket
-			n.socket = socket
+			n.socket, socket.Answers = socket, old.Answers
 			old.Flush()
 			_ = old.Close() // nothing is left to lose with it
 			w.bound = address
