@@ -9,7 +9,7 @@ A cut between two zones did the same. It took a node with no privileges, and `ne
 
 **Cause.** All peers share one socket. Linux keeps a packet in the send buffer while it waits for ARP, up to 212,992 bytes for each address, and the buffer had twice that. The kernel refused 278,000 sends, and the node took that for loss.
 
-**Fix.** `link/unanswered.go`. Before the socket sends to an address that has acknowledged nothing for a second, it asks the kernel how much of the buffer is taken. Such addresses share half of it, and each may take only as much as it leaves free.
+**Fix.** `link/socketration.go`. Before the socket sends to an address that has acknowledged nothing for a second, it asks the kernel how much of the buffer is taken. Such addresses share half of it, and each may take only as much as it leaves free.
 The first packets to an address may use a further quarter. Peers that answer are not rationed. It covers relayed packets and handshakes too, since it sits below the mesh.
 
 | Other design | Why not |
