@@ -13,3 +13,4 @@
 **Cost.** None was seen.
 
 **Test.** `TestTheKernelKeepsTheHardwareAddressOfAPeerThatAnswers` asks the real kernel, and fails without the flag.
+The tester's script now runs its 150 s with no lost entry, new term or failed request.
