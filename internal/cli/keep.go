@@ -47,11 +47,15 @@ type salvageCommand struct {
 	From   string `required:"" placeholder:"DIR" help:"A given-up-group-*, disputed-group-* or damaged-group-* directory."`
 	Backup string `required:"" placeholder:"DIR" help:"A backup of the same cluster, which gives the other groups. It is not changed."`
 	Out    string `required:"" placeholder:"DIR" help:"An empty or missing directory for the new backup."`
+
+	OtherCluster bool `help:"Use a backup that nothing shows to be of the copy's cluster, such as the one that it was restored from."`
 }
 
 func (*salvageCommand) Help() string {
-	return "It recovers data that was set aside by a mistaken keep, as damaged, or by a level 1 release. In the new backup, that group is as old as the " +
+	return "It recovers data that was set aside by a mistaken keep or restore-groups, as damaged, or by a level 1 release. In the new backup, that group is as old as the " +
 		"moment when it was set aside. Restore that backup to read it."
 }
 
-func (c *salvageCommand) Run() error { return backup.Salvage(c.From, c.Backup, c.Out, os.Stdout) }
+func (c *salvageCommand) Run() error {
+	return backup.Salvage(c.From, c.Backup, c.Out, c.OtherCluster, os.Stdout)
+}

@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 )
@@ -20,8 +19,8 @@ import (
 //
 //  1. Whoever meets the damage, be it a read, a compaction or the scrub, condemns
 //     the group. From then on its reads fail with ErrDamaged.
-//  2. The group's goroutine calls SetAside, which takes all of the group's tables
-//     out of Pebble without reading them. The data is now lost.
+//  2. The group's goroutine calls SetAside, which keeps a copy, and takes all of the
+//     group's tables out of Pebble without reading them. The data is now lost.
 //  3. Install puts a peer's snapshot in its place.
 //
 // The group's log and vote state play no part, and go on being written throughout.
@@ -127,6 +126,7 @@ func isDamage(err error) bool { return errors.Is(err, ErrDamaged) || pebble.IsCo
 
 // SetAside takes a condemned group's data out of use, and does nothing to any
 // other group. Until the next Install, reads fail and WriteBatch notes only progress.
+// If no copy can be kept the store fails, and the next start tries again.
 func (g *Group) SetAside() error {
 	if !g.health.condemned.Load() {
 		return nil
@@ -136,9 +136,12 @@ func (g *Group) SetAside() error {
 		if err := g.store.flush(); err != nil {
 			return err
 		}
-		if !g.health.lost.Swap(true) && !g.displaced.Swap(false) {
-			g.keepCopy()
+		if !g.health.lost.Load() && !g.displaced.Swap(false) {
+			if _, err := g.linkAside(damagedGroupPrefix); err != nil {
+				return err
+			}
 		}
+		g.health.lost.Store(true)
 		if err := g.store.excise(keysOf(g.id)); err != nil {
 			return err
 		}
@@ -151,21 +154,6 @@ func (g *Group) SetAside() error {
 }
 
 func (g *Group) copyPrefix() string { return fmt.Sprint(damagedGroupPrefix, g.id, "-") }
-
-func (g *Group) keepCopy() {
-	if err := g.linkTables(g.store.path(g.copyPrefix() + timestamp())); err != nil {
-		g.store.options.Logger.Warn("could not keep a copy of the damaged data", "group", g.id, "error", err)
-	}
-}
-
-// linkTables links the group's tables into a Pebble database of their own. That takes no
-// more space, and even if some are damaged, most of their keys can still be read.
-func (g *Group) linkTables(dir string) error {
-	keys := keysOf(g.id)
-	return g.store.db.Checkpoint(dir, pebble.WithRestrictToSpans([]pebble.CheckpointSpan{{Start: keys.Start, End: keys.End}}))
-}
-
-func timestamp() string { return time.Now().UTC().Format("20060102T150405.000000") }
 
 // recovered records that the group has data again.
 func (g *Group) recovered() {
@@ -182,21 +170,21 @@ func (g *Group) forgetLoss() (wasLost bool) {
 	s := g.store
 	s.removeCopies(g.copyPrefix())
 	s.removeCopies(g.mismatchFiles())
-	if s.countLost() == 0 {
+	if len(s.lostGroups()) == 0 {
 		s.removeCopies(damagedDataPrefix)
 	}
 	return true
 }
 
-func (s *Store) countLost() (count int) {
+func (s *Store) lostGroups() (lost []*Group) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, g := range s.groups {
 		if g.health.lost.Load() {
-			count++
+			lost = append(lost, g)
 		}
 	}
-	return count
+	return lost
 }
 
 // removeCopies deletes the damaged data whose name has a prefix.
@@ -212,6 +200,47 @@ func (s *Store) removeCopies(prefix string) {
 	}
 }
 
+// removeFromDamagedData deletes the group's part of the damaged data of all groups. The rest may be the others' last copies.
+func (g *Group) removeFromDamagedData() {
+	s := g.store
+	if len(s.lostGroups()) <= 1 {
+		s.removeCopies(damagedDataPrefix)
+		return
+	}
+	dirs, _ := s.disk.List(s.options.Dir) // whatever fails here only leaves less room
+	for _, dir := range dirs {
+		if !strings.HasPrefix(dir, damagedDataPrefix) {
+			continue
+		}
+		names, _ := s.disk.List(s.path(dir))
+		for _, name := range names {
+			if path := s.disk.PathJoin(s.path(dir), name); strings.HasSuffix(name, ".sst") && g.ownsTable(path) {
+				_ = s.disk.Remove(path)
+			}
+		}
+	}
+}
+
+// ownsTable reports whether a table's first key can be read, and is the group's.
+func (g *Group) ownsTable(path string) (owns bool) {
+	file, err := g.store.disk.FS.Open(path)
+	if err != nil {
+		return false
+	}
+	err = readTable(file, g.store.tableOptions.MakeReaderOptions(), func(table *sstable.Reader) error {
+		keys, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+		if err != nil {
+			return err
+		}
+		if first := keys.First(); first != nil {
+			group, _, err := placeOf(first.K.UserKey)
+			owns = err == nil && group == g.id
+		}
+		return keys.Close()
+	})
+	return owns && err == nil
+}
+
 // recallCondemned condemns again the groups that an earlier process had no time
 // to set aside.
 func (s *Store) recallCondemned() error {
@@ -223,35 +252,4 @@ func (s *Store) recallCondemned() error {
 		}
 	}
 	return err
-}
-
-// condemnIncomplete condemns the groups that have a table missing or of the wrong
-// size, which Pebble would refuse to open. It must not be open yet.
-func (s *Store) condemnIncomplete() error {
-	options := s.pebbleOptions()
-	options.ReadOnly, options.DisableTableStats = true, true
-	db, err := pebble.Open(s.path(dataDir), options)
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	for _, level := range db.DebugCurrentVersion().Levels {
-		for table := range level.All() {
-			path := s.tablePath(uint64(table.TableBacking.DiskFileNum))
-			info, err := s.disk.Stat(path)
-			if err == nil && uint64(info.Size()) == table.TableBacking.Size {
-				continue
-			} else if err != nil && !errors.Is(err, os.ErrNotExist) {
-				return err
-			}
-			s.noteDamage(table.Smallest().UserKey, fmt.Errorf("%s is missing, or has the wrong size", path))
-			// Pebble cannot list or remove a table that has no file.
-			if err != nil {
-				if err := s.disk.createEmpty(path); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return nil
 }

@@ -17,7 +17,8 @@
 //	MISMATCH-* a value that an earlier process found changed in its memory
 //	COPIES-*   for one group: where its data came from, and any dispute about it
 //	BALLOT-*   for one group: this node's part in the agreement on how to settle a dispute
-//	given-up-* a copy that an operator did not keep, until the operator deletes it
+//	unlisted-* tables that Pebble's manifest lacks, until a start has shown that no group needs them
+//	given-up-* a copy that an operator did not keep, or whose group was given up, until the operator deletes it
 //	disputed-* a copy that an earlier release made in a dispute, until the operator deletes it
 //	damaged-*  what failed a check, kept for as long as it may be the last copy
 //
@@ -30,7 +31,7 @@
 //     the log has lost nothing. If its data is damaged, or does not reach the start
 //     of the log, it comes back with DataLost.
 //   - Nothing that fails a checksum is returned. A damaged table costs one group its
-//     data, and no group its log or vote state. Damaged data is deleted only once a peer's
+//     data, and no group its log or vote state. Damaged data is kept with the end of its log, and is deleted only once a peer's
 //     snapshot has replaced it, or has begun to arrive and needs the room.
 //   - A full disk makes writes wait. A failed sync ends all writing for good.
 //

@@ -2,25 +2,40 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// GivenUp is a copy that Group.GiveUp set aside, that was made as a dispute began, or that was found damaged, open for reading.
+// GivenUp is a copy of a group's data that was set aside. It is a kv.Store whose changes stay in memory, so the copy is only read.
 type GivenUp struct {
-	Group   cluster.GroupID
+	Group cluster.GroupID
+	Birth cluster.Birth
+	// Applied is the last entry that the data reflects. Whoever applies later ones sets it.
 	Applied replica.Position
+	// Later are the entries that followed in the replica's log. HasLog is false if they are not known.
+	Later  []*raftpb.Entry
+	HasLog bool
+	// IDRetention and FoundedGroups are as in Options, or zero if an earlier release made the copy.
+	IDRetention   time.Duration
+	FoundedGroups int
 
-	db   *pebble.DB
-	root root
+	db      *pebble.DB
+	root    root
+	changes *batchWriter
+	failure error // the first, of a change
 }
 
 // OpenGivenUp opens a directory that still has the name which the store gave it.
@@ -41,7 +56,29 @@ func OpenGivenUp(dir string) (*GivenUp, error) {
 	if err := c.readRoot(); err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), c.Close())
 	}
+	c.changes = &batchWriter{c.db.NewIndexedBatch(), keysIn(c.Group, c.root.section), c.root.checked, func(err error) { c.failure = cmp.Or(c.failure, err) }}
+	if err := c.readSequel(filepath.Join(dir, sequelFile)); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
 	return c, nil
+}
+
+func (c *GivenUp) readSequel(path string) error {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	q, sound := decodeSequel(content)
+	if !sound {
+		return fmt.Errorf("%s, which holds the latest writes, is damaged; salvage another replica's copy, or move that file away to do without them", path)
+	}
+	c.IDRetention, c.FoundedGroups, c.HasLog = q.idRetention, q.foundedGroups, q.holds(c.Applied)
+	if c.HasLog {
+		c.Later = q.entries[c.Applied.Index-q.prev.Index:]
+	}
+	return nil
 }
 
 type quietLogger struct{ pebble.Logger }
@@ -58,23 +95,77 @@ func (c *GivenUp) readRoot() error {
 		return errors.Join(fmt.Errorf("it holds no data of group %d", c.Group), keys.Close())
 	}
 	c.root, err = readRoot(keys)
-	c.Applied = c.root.applied
+	c.Applied, c.Birth = c.root.applied, c.root.members.Birth
 	return errors.Join(err, keys.Close())
 }
 
-// Scan visits the pairs in order, until a call returns an error. One that fails its checksum goes to lost.
-func (c *GivenUp) Scan(sound func(key, value []byte) error, lost func(key []byte) error) error {
-	data := keysIn(c.Group, c.root.section)
-	keys, err := c.db.NewIter(&pebble.IterOptions{LowerBound: data.Start, UpperBound: data.End})
+// Get implements kv.Store.
+func (c *GivenUp) Get(key []byte) (value []byte, found bool, err error) {
+	err = c.Scan(key, successor(key), func(_, stored []byte) bool {
+		value, found = bytes.Clone(stored), true
+		return false
+	})
+	return value, found, err
+}
+
+// maxChangedBytes is well below the size at which a Pebble batch panics.
+const maxChangedBytes = 3 << 30
+
+func (c *GivenUp) hasRoom() bool {
+	if int64(c.changes.batch.Len()) > maxChangedBytes {
+		c.changes.check(errors.New("the changes to the copy do not fit in memory"))
+	}
+	return c.failure == nil
+}
+
+// Set implements kv.Store.
+func (c *GivenUp) Set(key, value []byte) {
+	if c.hasRoom() {
+		c.changes.Set(key, appendChecked(nil, key, c.root.mask.flip(key, value)))
+	}
+}
+
+// Delete implements kv.Store.
+func (c *GivenUp) Delete(key []byte) {
+	if c.hasRoom() {
+		c.changes.Delete(key)
+	}
+}
+
+// DeleteRange implements kv.Store.
+func (c *GivenUp) DeleteRange(start, end []byte) { c.changes.DeleteRange(start, end) }
+
+// Scan implements kv.Store.
+func (c *GivenUp) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return c.scan(start, end, visit, func([]byte) error { return ErrDamaged })
+}
+
+// ScanSome implements kv.Store. Nobody waits behind it, so it never gives up.
+func (c *GivenUp) ScanSome(start, end []byte, _ int, visit func(key, value []byte) bool) (resume []byte, err error) {
+	return nil, c.Scan(start, end, visit)
+}
+
+// Each visits in order the pairs that the copy has at the call, so both functions may change
+// it. A pair that fails its checksum goes to lost, which may end the visit with an error.
+func (c *GivenUp) Each(sound func(key, value []byte), lost func(key []byte) error) error {
+	return c.scan(nil, nil, func(key, value []byte) bool { sound(key, value); return true }, lost)
+}
+
+func (c *GivenUp) scan(start, end []byte, sound func(key, value []byte) bool, lost func(key []byte) error) error {
+	data := c.changes.section
+	if end != nil {
+		data.End = slices.Concat(data.Start, end)
+	}
+	keys, err := c.changes.batch.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(data.Start, start), UpperBound: data.End})
 	if err != nil {
 		return err
 	}
 	defer keys.Close()
-	for keys.First(); keys.Valid(); keys.Next() {
+	for more := keys.First(); more; more = more && keys.Next() {
 		key := keys.Key()[keyPrefixBytes:]
 		value, err := c.root.checked.valueAt(keys)
 		if err == nil {
-			err = sound(key, c.root.mask.flip(key, value))
+			more = sound(key, c.root.mask.flip(key, value))
 		} else if errors.As(err, new(mismatch)) {
 			err = lost(key)
 		}
@@ -82,31 +173,28 @@ func (c *GivenUp) Scan(sound func(key, value []byte) error, lost func(key []byte
 			return err
 		}
 	}
-	return keys.Error()
+	return cmp.Or(keys.Error(), c.failure)
 }
 
-// WriteSnapshot writes what Snapshot.WriteTo would have written, but with each value as correct returns it.
-// It leaves out the pairs that correct does not keep, and those that fail their checksums.
-func (c *GivenUp) WriteSnapshot(w io.Writer, correct func(key, value []byte) (corrected []byte, kept bool)) error {
+// WriteSnapshot writes what Snapshot.WriteTo would have written. Any pairs that fail their checksums must have been deleted.
+func (c *GivenUp) WriteSnapshot(w io.Writer) error {
 	stream, chunk := &chunkWriter{w: w}, []byte(nil)
 	flush := func() error {
 		err := stream.write(chunk)
 		chunk = chunk[:0]
 		return err
 	}
-	if err := stream.write(appendSnapshotHeader(nil, c.Group, c.root.progress)); err != nil {
+	if err := stream.write(appendSnapshotHeader(nil, c.Group, progress{c.Applied, c.root.members})); err != nil {
 		return err
 	}
-	err := c.Scan(func(key, value []byte) error {
-		if value, kept := correct(key, value); kept {
-			chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), value)
+	var unwritten error
+	err := c.Scan(nil, nil, func(key, value []byte) bool {
+		if chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), value); len(chunk) >= chunkBytes {
+			unwritten = flush()
 		}
-		if len(chunk) < chunkBytes {
-			return nil
-		}
-		return flush()
-	}, func([]byte) error { return nil })
-	if err == nil && len(chunk) > 0 {
+		return unwritten == nil
+	})
+	if err = cmp.Or(err, unwritten); err == nil && len(chunk) > 0 {
 		err = flush()
 	}
 	if err != nil {

@@ -62,7 +62,7 @@ func TestADirectoryThatAnEarlierReleaseLeftInDisputeOpensWhole(t *testing.T) {
 	kept := must(OpenGivenUp(copied))
 	defer kept.Close()
 	var stream bytes.Buffer
-	if check(t, kept.WriteSnapshot(&stream, func(_, value []byte) ([]byte, bool) { return value, true })); !bytes.Contains(stream.Bytes(), levelAndHash) {
+	if check(t, kept.WriteSnapshot(&stream)); !bytes.Contains(stream.Bytes(), levelAndHash) {
 		t.Error("the copy that was set aside does not give its true hash")
 	}
 }

@@ -59,8 +59,14 @@ func (c *scrubber) pass() error {
 		return err
 	}
 	for _, t := range tables {
-		if c.check(t) == nil {
+		failure := c.check(t)
+		if failure == nil {
 			continue
+		}
+		if unreadable(failure) {
+			if err := c.store.awaitSecondRead(c.store.tablePath(t.file), failure); err != nil {
+				return c.store.disk.breakWith(err)
+			}
 		}
 		// The table is read again, so that a passing read error does not cost the replica its data.
 		if err := c.condemnOwner(t, c.check(t)); err != nil {

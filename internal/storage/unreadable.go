@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -20,13 +21,42 @@ func (s *Store) readWhatIsLeft(name string) (content []byte, whole bool, err err
 	return content, true, err
 }
 
-// awaitSecondRead follows a failed read, and returns an error if a start must end.
+// awaitSecondRead follows a failed read of a file, and returns an error if the whole disk is to blame.
 //
 // Damage costs data, so it must be told from a disk that is failing for a while, as those of several
-// nodes may at once. A file must fail twice, and at a start the disk must read something else in between.
+// nodes may at once. A file must fail twice, and the disk must read other files in between.
 func (s *Store) awaitSecondRead(name string, cause error) error {
-	if time.Sleep(retryPause); !s.disk.opened.Load() && s.otherSegmentsFail(name) {
-		return fmt.Errorf("%w, and the log cannot be read either; check the disk and restart the node, or empty the directory to rebuild the node from its peers", cause)
+	if time.Sleep(retryPause); s.otherTablesFail(name) || s.otherSegmentsFail(name) {
+		return fmt.Errorf("%w, and other files cannot be read either; check the disk and restart the node; if only this disk has failed for good, give the node an empty one", cause)
+	}
+	return nil
+}
+
+// otherTablesFail reports whether at least half of a sample of the tables beside a file cannot be read.
+func (s *Store) otherTablesFail(name string) bool {
+	const sample = 8
+	names, err := s.disk.List(s.path(dataDir))
+	tried, failed := 0, 0
+	for _, other := range names {
+		if path := s.disk.PathJoin(s.path(dataDir), other); path != name && strings.HasSuffix(path, ".sst") && tried < sample {
+			if tried++; unreadable(s.readFirstBlock(path)) {
+				failed++
+			}
+		}
+	}
+	return failed > 0 && 2*failed >= tried || unreadable(err)
+}
+
+// readFirstBlock asks the disk itself, since the page cache goes on answering while that fails.
+func (s *Store) readFirstBlock(path string) error {
+	file, err := s.disk.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	bypassPageCache(file)
+	if read, err := file.Read(alignedBuffer(blockBytes)[:blockBytes]); read == 0 {
+		return err
 	}
 	return nil
 }
@@ -37,9 +67,9 @@ func (s *Store) otherSegmentsFail(name string) (failed bool) {
 	for _, number := range slices.Backward(numbers) {
 		if path := s.log.path(number); path == name {
 			continue
-		} else if content, err := s.disk.readFile(path); err != nil {
+		} else if err := s.readFirstBlock(path); unreadable(err) {
 			failed = true
-		} else if len(content) > 0 {
+		} else if err == nil {
 			return false
 		}
 	}

@@ -68,7 +68,7 @@ func salvage(t *testing.T, from string) (saved []byte, said string, err error) {
 	base, out := t.TempDir(), t.TempDir()
 	check(t, (&manifest{foundedGroups: 1, parts: []*part{{slots: slotsAtBirth(1)[0]}}}).write(base))
 	var progress strings.Builder
-	if err := Salvage(from, base, out, &progress); err != nil {
+	if err := Salvage(from, base, out, false, &progress); err != nil {
 		return nil, progress.String(), err
 	}
 	saved, err = os.ReadFile(groupPath(out, 0))
@@ -170,7 +170,7 @@ func TestSalvageKeepsFromTheBackupTheSlotsThatTheCopyLacks(t *testing.T) {
 		p.contents, err = save(p.path(base), strings.NewReader(p.slots.String()))
 		check(t, err)
 	}
-	check(t, errors.Join(m.write(base), Salvage(giveUp(t, map[string]string{recordKey("k"): "1"}), base, out, io.Discard)))
+	check(t, errors.Join(m.write(base), Salvage(giveUp(t, map[string]string{recordKey("k"): "1"}), base, out, false, io.Discard)))
 	m, err := readManifest(out)
 	check(t, err)
 	var listed []string

@@ -1,0 +1,126 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// A group's data leaves Pebble without a replacement only after linkAside has kept a copy, which GivenUp reads.
+
+// sequelFile is in such a copy, beside Pebble's files. Earlier releases ignore it, so it waits for no level.
+const sequelFile = "SEQUEL"
+
+// sequel is the end of a group's log, and the cluster's settings that give it its meaning. Writes are
+// acknowledged long before they reach a table, so the tables alone are not all of the data.
+type sequel struct {
+	tail
+	idRetention   time.Duration
+	foundedGroups int
+}
+
+func (q sequel) encode() []byte {
+	entries := record{kind: recordEntries, Write: replica.Write{Prev: q.prev, Entries: q.entries}}
+	return withChecksum(wire.AppendBytes(wire.Append(nil, uint64(q.idRetention), uint64(q.foundedGroups)), entries.append(nil)))
+}
+
+func decodeSequel(content []byte) (q sequel, sound bool) {
+	body, sound := withoutChecksum(content)
+	r := wire.NewReader(body)
+	q.idRetention, q.foundedGroups = time.Duration(r.Uint()), int(r.UpTo(cluster.GroupIDs))
+	records, err := decodeRecords(r.Bytes())
+	if !sound || err != nil || r.Close() != nil || len(records) != 1 {
+		return sequel{}, false
+	}
+	q.tail = tail{records[0].Prev, records[0].Entries}
+	return q, true
+}
+
+// tailOf returns a group's entries from its last batch on, and perhaps some earlier ones.
+func (l *sharedLog) tailOf(group cluster.GroupID) tail {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if log := l.groups[group]; log != nil {
+		return tail{log.prev, slices.Clone(log.entries)}
+	}
+	return tail{}
+}
+
+// linkAside durably keeps a copy of the group's data in a new directory, whose name begins with a prefix.
+// The copy is made among the staged files, which a start deletes, so that a crash leaves no half of one.
+func (g *Group) linkAside(prefix string) (dir string, err error) {
+	s, name := g.store, fmt.Sprint(prefix, g.id, "-", timestamp())
+	draft := s.disk.PathJoin(s.path(stagingDir), name)
+	if err := s.flush(); err != nil {
+		return "", err
+	}
+	if err := g.linkTables(draft); errors.Is(err, ErrClosed) {
+		return "", err
+	} else if err != nil {
+		// The cause is not wrapped, since a store goes on after an error that is damage.
+		return "", fmt.Errorf("could not keep a copy of the data of group %d, which therefore stays in place: %v; check the disk, then restart the node", g.id, err)
+	}
+	rest := sequel{s.log.tailOf(g.id), s.options.IDRetention, s.options.FoundedGroups}
+	if err := s.disk.replaceFile(s.disk.PathJoin(draft, sequelFile), rest.encode()); err != nil {
+		return "", err
+	}
+	return s.path(name), s.disk.move(draft, s.path(name))
+}
+
+// linkTables links the group's tables into a Pebble database of their own. That takes no
+// more space, and even if some are damaged, most of their keys can still be read.
+func (g *Group) linkTables(dir string) error {
+	s, keys := g.store, keysOf(g.id)
+	tables, err := s.tables()
+	for _, t := range tables {
+		if t.group == g.id && err == nil {
+			err = s.disk.createIfMissing(s.tablePath(t.file))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.db.Checkpoint(dir, pebble.WithRestrictToSpans([]pebble.CheckpointSpan{{Start: keys.Start, End: keys.End}}))
+}
+
+func timestamp() string { return time.Now().UTC().Format("20060102T150405.000000") }
+
+// KeepAside comes before the Drop of a replica whose data may have no replacement anywhere. The data, and
+// any that was set aside as damaged, then stays in the directory until an operator deletes it.
+func (g *Group) KeepAside(reason string) error {
+	s := g.store
+	g.awaitWrite()
+	if err := g.SetAside(); err != nil || s.log.reachedBy(g.id).applied.Index == 0 {
+		return err
+	}
+	return s.use(func() (err error) {
+		if g.health.lost.Load() {
+			err = errors.Join(s.renameCopies(g.copyPrefix(), fmt.Sprint(givenUpPrefix, g.id, "-")), s.renameCopies(damagedDataPrefix, givenUpDataPrefix))
+		} else {
+			_, err = g.linkAside(givenUpPrefix)
+		}
+		if err == nil {
+			s.options.Logger.Warn("a removed replica's data stays in given-up-* until it is deleted by hand", "group", g.id, "reason", reason)
+		}
+		return err
+	})
+}
+
+// renameCopies gives another prefix to the names in the data directory that have one.
+func (s *Store) renameCopies(prefix, other string) error {
+	names, err := s.disk.List(s.options.Dir)
+	for _, name := range names {
+		if rest, has := strings.CutPrefix(name, prefix); has {
+			err = errors.Join(err, s.disk.move(s.path(name), s.path(other+rest)))
+		}
+	}
+	return err
+}
