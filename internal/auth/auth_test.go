@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/bubble"
 )
 
 func userWith(rights Rights, passwords ...string) User {
@@ -110,7 +112,7 @@ func (l lines) Write(line []byte) (int, error) {
 }
 
 func TestWrongPasswordsAreAllCountedAndSeldomLogged(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		log := make(lines, 1000)
 		u := NewUsers(slog.New(slog.NewTextHandler(log, nil)))
 		u.SetPassword("secret")
@@ -138,7 +140,7 @@ func get(handler http.Handler, user, password string) (code int, took time.Durat
 }
 
 func TestOverHTTPOnlyWrongPasswordsWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		u := WithPassword("secret")
 		handler := u.Identify(Require(Backup, func(http.ResponseWriter, *http.Request) {}))
 		expect := func(user, password string, wantCode int, wantWait time.Duration) {

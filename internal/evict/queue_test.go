@@ -3,12 +3,13 @@ package evict
 import (
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/bubble"
 )
 
 func TestTheOldestConnectionOfTheBusiestAddressGoesFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var q Queue[string]
 		for port, name := range []string{"a1", "b1", "b2", "b3", "a2"} {
 			q.Add(name, &net.TCPAddr{IP: net.IPv4(192, 0, 2, name[0]), Port: port})

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/bubble"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
@@ -36,7 +36,7 @@ func (l *handLoop) Load() float64 {
 
 // onALoop runs a test on the fake clock, with a loop that has been given the lead.
 func onALoop(t *testing.T, test func(*testing.T, *backend, *Gateway, *handLoop, node.Clients)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b, loop := newBackend(), &handLoop{carried: make(chan node.Clients, 1)}
 		g := newOverPipes(b, Options{Loop: loop})
 		defer g.Shutdown(t.Context())

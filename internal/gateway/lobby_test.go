@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/bubble"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/node"
 )
@@ -196,7 +197,7 @@ func (k filledPipes) Watch(socket int) error {
 }
 
 func TestAWaitInTheLobbyCountsTowardsTheFirstCommandsDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newBackend()
 		b.intercept = func(*node.Call) {}
 		g := newOver(filledPipes{&pipes{woken: make(chan struct{}, 1)}}, b, Options{})

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/bubble"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/node"
 )
@@ -21,7 +22,7 @@ import (
 // onFakeClock runs a test with one client, on a pipe and synctest's clock, so
 // that the times it sees are exact.
 func onFakeClock(t *testing.T, o Options, test func(*testing.T, *backend, *Gateway, *client)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newBackend()
 		g := newOverPipes(b, o)
 		ours, theirs := net.Pipe()

@@ -4,9 +4,9 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/bubble"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
@@ -27,7 +27,7 @@ func (k costlyPipes) Read(socket int, b []byte) (int, error) {
 // inLongRotations runs a test while a crowd makes each rotation take so long, and the node answers nothing.
 func inLongRotations(t *testing.T, lap time.Duration, test func(*testing.T, *Gateway, *client)) {
 	const crowd = 50
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newBackend()
 		b.intercept = func(*node.Call) {}
 		g := newOver(costlyPipes{&pipes{woken: make(chan struct{}, 1)}, lap / crowd}, b, Options{})

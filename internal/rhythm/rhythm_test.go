@@ -2,12 +2,13 @@ package rhythm
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/bubble"
 )
 
 func TestChoresThatStartApartWakeTogether(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		time.Sleep(123 * time.Millisecond)
 		Begin()
 		for begun, late := time.Now(), time.Duration(0); late < 2*time.Second; late += 70 * time.Millisecond {

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tarrow/holdfast/internal/bubble"
 )
 
 // Pebble renumbers its tables before it writes a change to its manifest. If it learns that the write
@@ -32,7 +34,7 @@ func TestAFailedWriteOfTheManifestStopsTheStoreAndCostsNothing(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { failManifest(t, change) })
+			bubble.Test(t, func(t *testing.T) { failManifest(t, change) })
 		})
 	}
 }

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tarrow/holdfast/internal/bubble"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/storage/faultfs"
 	"github.com/tarrow/holdfast/internal/transfer"
@@ -43,7 +43,7 @@ const (
 
 func withTransfer(t *testing.T, name string, test func(*testing.T, *twoNodes)) {
 	t.Run(name, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			x := &twoNodes{t: t, ended: make(chan error, 8), random: rand.New(rand.NewPCG(1, 1))}
 			t.Cleanup(func() { time.Sleep(time.Second) }) // for messages in flight
 			for _, store := range []**Store{&x.source, &x.target} {

@@ -65,22 +65,11 @@ func TestOpenBugsAreVisible(t *testing.T) {
 		}
 	}
 
-	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return err
-		case entry.IsDir() && name != "." && outsideModule(root, name):
-			return fs.SkipDir
-		case strings.HasSuffix(name, "_test.go"):
-			for _, mark := range markedBug.FindAllStringSubmatch(read(name), -1) {
-				if !open[mark[1]] {
-					t.Errorf("%s expects %s to show, but journal/bugs has no such open bug", name, mark[1])
-				}
+	eachTestFile(t, func(name, source string) {
+		for _, mark := range markedBug.FindAllStringSubmatch(source, -1) {
+			if !open[mark[1]] {
+				t.Errorf("%s expects %s to show, but journal/bugs has no such open bug", name, mark[1])
 			}
 		}
-		return nil
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
 }

@@ -6,15 +6,15 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/bubble"
 	"github.com/tarrow/holdfast/internal/cluster"
 )
 
 // onTwelveGroups works on groups of which each four in a row burden one node.
 func onTwelveGroups(t *testing.T, atOnce, perNode int, do func(context.Context, *Survey, int) error) (took time.Duration, err error) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		err = NewClient("", nil).EachGroup(t.Context(), NewSurvey(&cluster.Config{Groups: 12}, nil, nil), GroupWork{
 			Groups: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, AtOnce: atOnce, PerNode: perNode, Do: do,

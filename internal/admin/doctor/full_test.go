@@ -2,10 +2,10 @@ package doctor
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/bubble"
 	"github.com/tarrow/holdfast/internal/link"
 )
 
@@ -19,7 +19,7 @@ func TestALinkIsFullOnlyIfItOutlastsAStutter(t *testing.T) {
 		"at the middle look": {lookGap, 7 * time.Second, ""},
 		"never":              {time.Hour, 7 * time.Second, "everything sent to n3 is full: packets queue for 40ms"},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			began := time.Now()
 			look := func(after time.Duration) *api.Survey {
 				w := newWorld(5, 1)

@@ -4,8 +4,9 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/bubble"
 )
 
 // roundsWaited counts how often a busy goroutine gets the one processor while a connection passes so many times.
@@ -26,7 +27,7 @@ func roundsWaited(c *Conn, passes int) int64 {
 
 func TestOnlyACrowdWaitsForRoundsOfTheRunQueue(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const periods, crowd = 100, 1000
 		c := new(Turnstile).Wrap(nil)
 		if rounds := roundsWaited(c, crowd); rounds < crowd/2 {

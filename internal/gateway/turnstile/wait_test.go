@@ -2,12 +2,13 @@ package turnstile
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/bubble"
 )
 
 func TestOnlyTheFirstWaitsInLineAreCounted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var line Turnstile
 		c := line.Wrap(nil)
 		for pass := range 2 * countedPasses {

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tarrow/holdfast/internal/bubble"
 )
 
 func TestOnlySyncedDataIsSafe(t *testing.T) {
@@ -46,7 +48,7 @@ func TestOnlySyncedDataIsSafe(t *testing.T) {
 
 func TestFilesShareALimitedThroughput(t *testing.T) {
 	dir := t.TempDir()
-	synctest.Test(t, func(t *testing.T) { // whose clock moves only in sleeps
+	bubble.Test(t, func(t *testing.T) { // whose clock moves only in sleeps
 		disk := New()
 		// save writes a file, and returns how long that took.
 		save := func(name string, size int) time.Duration {
