@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -19,7 +20,27 @@ type clusterFlags struct {
 	TLSCA string `name:"tls-ca" env:"HOLDFAST_TLS_CA" placeholder:"FILE" help:"The nodes serve TLS; trust this authority."`
 }
 
-func (f clusterFlags) connectAs(user, password string) (config *cluster.Config, _ *api.Client, _ error) {
+// silencePatience is how long a command waits for any node to answer. After that, the addresses or flags are likely wrong.
+const silencePatience = 10 * time.Second
+
+func (f clusterFlags) connectAs(user, password string) (*cluster.Config, *api.Client, error) {
+	for began := time.Now(); ; time.Sleep(silencePatience / 50) {
+		if config, client, err := f.discover(user, password); !errors.Is(err, api.ErrSilent) || time.Since(began) > silencePatience {
+			return config, client, err
+		}
+	}
+}
+
+// inspect is connect for the commands that report on each node. They go on with a cluster file that no node has confirmed.
+func (f clusterFlags) inspect() (*cluster.Config, *api.Client, error) {
+	config, client, err := f.discover("", "")
+	if errors.Is(err, api.ErrSilent) || errors.Is(err, api.ErrOtherFile) {
+		err = nil
+	}
+	return config, client, err
+}
+
+func (f clusterFlags) discover(user, password string) (config *cluster.Config, _ *api.Client, _ error) {
 	seeds, err := api.ParseSeeds(f.Seed)
 	if err == nil && f.Cluster != "" {
 		config, err = cluster.Load(f.Cluster)

@@ -29,7 +29,7 @@ type statusCommand struct {
 func (c *statusCommand) connect() (*cluster.Config, *api.Client, error) {
 	switch {
 	case !c.Keys:
-		return c.clusterFlags.connect()
+		return c.inspect()
 	case c.PasswordFile == "":
 		return nil, nil, errors.New("give --password-file with --keys, since the names of keys may be private")
 	}
@@ -72,7 +72,7 @@ func (*doctorCommand) Help() string {
 }
 
 func (c *doctorCommand) Run(ctx context.Context) error {
-	config, client, err := c.connect()
+	config, client, err := c.inspect()
 	if err != nil {
 		return err
 	}
@@ -114,7 +114,7 @@ func (*historyCommand) Help() string {
 }
 
 func (c *historyCommand) Run(ctx context.Context) error {
-	config, client, err := c.connect()
+	config, client, err := c.inspect()
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,10 @@ func TestNoCommandPassesOverAMemberThatTheClusterFileLacks(t *testing.T) {
 	status.Node, status.Levels, status.Disk.Level, status.Keys = "n0", level.Own(), level.Newest, node.DescribeKeys(keys)
 	status.Groups = []core.GroupStatus{{Role: "leader", Leader: "n0", Voters: []string{"n0", "added"}, Ready: true, Level: level.Newest}}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/cluster" { // only a node below the fourth level leaves a command with no more than its file
+			http.NotFound(w, r)
+			return
+		}
 		if r.URL.Path != "/status" {
 			http.Error(w, "the command should not have come this far", http.StatusUnauthorized)
 			return

@@ -14,7 +14,7 @@ type restoreGroupsCommand struct {
 	Gone   []string `placeholder:"NODE" help:"Every node that does not answer. You declare that none will ever run again on its present disk."`
 	// OtherCluster is off so that a mistaken directory is refused. Give it if this cluster was restored
 	// from that backup, and has none of its own yet. See journal/restoring-one-group.md.
-	OtherCluster bool `help:"Allow a backup that was taken of another cluster."`
+	OtherCluster bool `help:"Allow a backup that was taken of another cluster, or that does not show which."`
 	// AcceptLoss is off because the step cannot be undone. Give it once no copy can be found. See journal/restoring-one-group.md.
 	AcceptLoss bool `help:"Give the groups up, with their writes since the backup. Without this, nothing changes."`
 	privilegedFlags

@@ -154,7 +154,7 @@ func TestABackupStandsInForALostGroupAndNoLostVersionReturns(t *testing.T) {
 		}
 		return nil
 	})
-	h.target.check(errors.Join(restoring.Take(h.Slots, false, saved.backUp), restoring.Finish()))
+	h.target.check(errors.Join(restoring.Take(h.Slots, false, saved.backUp), restoring.Finish(0)))
 	h.target.want("1", "ONCE", id, "INCR", "{t}n")
 	h.target.want("4", "DBSIZE")
 	if h.target.checkInvariants(); h.target.machine.state.keys.Version <= h.source.machine.state.keys.Version {

@@ -36,11 +36,12 @@ func (r *Restoring) pack(p Parcel) error {
 }
 
 // Finish sends the parcel with which the target adopts the slots. A client may still be watching a
-// version that was lost, so the target must never give that out again.
-func (r *Restoring) Finish() error {
+// version that was lost, so the target must never give that out again. The lost group may itself have been
+// restored, from this backup or any other, so a random number sets the versions of the two restores apart.
+func (r *Restoring) Finish(random uint64) error {
 	return r.pack(Parcel{
 		To: keyspace.RestoredCursor(true), Released: true,
-		Clock: r.trueTime, version: r.state.keys.Version + lostVersions, idFloor: r.state.clientIDs.floor,
+		Clock: r.trueTime, version: r.state.keys.Version + lostVersions + int64(random%lostVersions), idFloor: r.state.clientIDs.floor,
 	})
 }
 

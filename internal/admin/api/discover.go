@@ -28,6 +28,13 @@ const (
 // ErrOldProgram is the answer of a seed that knows nothing of seeds.
 var ErrOldProgram = errors.New("it is no node's HTTP port, or its program is older than level 4; upgrade the cluster and run holdfast finalize, and until then use the cluster file")
 
+// Discover gives these with the config that it was told of, since that is enough to ask each node what is wrong.
+var (
+	ErrOtherFile = errors.New("the nodes use another cluster file, with other groups, replicas, election_timeout, id_retention or first nodes. " +
+		"Those never change, even when groups are added or removed; give the file that the nodes use, or give only --seed")
+	ErrSilent = errors.New("no node answers")
+)
+
 // ParseSeeds returns the host:port of each seed, which may lack the port, or be written as a URL.
 func ParseSeeds(seeds []string) (addresses []string, err error) {
 	for _, seed := range seeds {
@@ -102,7 +109,8 @@ func blameSeed(address string, err error) error {
 
 // IsFinal reports whether a seed has refused in a way that asking again would not change.
 func IsFinal(err error) bool {
-	return errors.Is(err, ErrDenied) || errors.Is(err, ErrOldProgram) || RefusedWith(err, http.StatusConflict) || RefusedWith(err, http.StatusBadRequest)
+	return errors.Is(err, ErrDenied) || errors.Is(err, ErrOldProgram) || errors.Is(err, ErrOtherFile) ||
+		RefusedWith(err, http.StatusConflict) || RefusedWith(err, http.StatusBadRequest)
 }
 
 func (c *Client) describe(ctx context.Context, seed cluster.Node) (d cluster.Description, err error) {
@@ -127,6 +135,7 @@ func Newest(answers []cluster.Description) cluster.Description {
 
 // Discover returns a running cluster's settings and all its nodes. It needs a cluster file, or seeds, or both.
 // A file lacks the nodes that have joined, and one seed may have missed a join, so it also asks a few of the nodes that they name.
+// Unless one of those confirms the file, nothing may be concluded from it: it decides which group has which slots.
 func (c *Client) Discover(ctx context.Context, file *cluster.Config, seeds []string) (*cluster.Config, error) {
 	known := cluster.Description{File: file}
 	if len(seeds) > 0 {
@@ -141,14 +150,23 @@ func (c *Client) Discover(ctx context.Context, file *cluster.Config, seeds []str
 			known.File, known.FileIsCopy = file, false
 		}
 	}
-	// If none answers, the survey that follows will say why.
-	answers, _ := AskAny(ctx, Seeds(known.Config().Nodes, ""), func(ctx context.Context, seed cluster.Node) (cluster.Description, error) {
+	answers, failure := AskAny(ctx, Seeds(known.Config().Nodes, ""), func(ctx context.Context, seed cluster.Node) (cluster.Description, error) {
 		d, err := c.describe(ctx, seed)
-		if errors.Is(err, ErrOldProgram) || err == nil && !known.Admits(d) {
+		switch {
+		case errors.Is(err, ErrOldProgram):
 			return known, nil
+		case err == nil && !known.Admits(d):
+			return d, ErrOtherFile
 		}
 		return d, err
 	})
+	switch {
+	case failure == nil || len(seeds) > 0:
+	case errors.Is(failure, ErrOtherFile):
+		return file, ErrOtherFile
+	default:
+		return file, fmt.Errorf("%w (%w); check the cluster file and the network", ErrSilent, failure)
+	}
 	found := known // which a late answer may still read
 	found.Register = Newest(append(answers, known)).Register
 	for _, d := range answers {

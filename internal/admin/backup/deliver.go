@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 const (
 	// lostEpochs is more moves than lost groups can have made among themselves, unknown to the living.
 	lostEpochs = 1 << 20
+	// epochsPerRevision leaves room for a thousand such leaps between two revisions of the register.
+	epochsPerRevision = 1 << 30
 	// stepPatience is how long a living group may fail to answer, and stepPause the time between tries.
 	stepPatience, stepPause = 20 * time.Second, 100 * time.Millisecond
 	maxAsked                = 64
@@ -140,7 +143,12 @@ func (l *LostGroups) handover(from cluster.GroupID, move kv.Move) kv.Handover {
 	return kv.Handover{From: from, Groups: l.Cluster.Groups, Move: move}
 }
 
+// lastEpoch cannot go by claims alone, since those of an earlier restore may have been lost with its group.
+// Each restore gives a group up at a later revision of the register, and that is never lost.
 func (l *LostGroups) lastEpoch(owners records) (last uint64) {
+	for _, record := range l.Cluster.GroupRecords {
+		last = max(last, record.Revision*epochsPerRevision)
+	}
 	claims := slices.Clone(l.Cluster.MovedSlots)
 	for _, o := range owners {
 		claims = append(claims, o.Claims...)
@@ -221,5 +229,5 @@ func (l *LostGroups) pack(ctx context.Context, m *manifest, slots *cluster.SlotS
 			return err
 		}
 	}
-	return restoring.Finish()
+	return restoring.Finish(rand.Uint64())
 }

@@ -35,3 +35,14 @@ func TestNoGroupIsGivenUpWhileALivingOneMayWaitForIt(t *testing.T) {
 		}
 	}
 }
+
+// The group that took the slots at the first restore is lost too, and no living node remembers its claim.
+func TestASecondRestoreHasALaterEpochThanTheFirst(t *testing.T) {
+	lost := &LostGroups{Cluster: &cluster.Config{Groups: 2}}
+	lost.Cluster.GroupRecords = []cluster.GroupRecord{{ID: 0, Revision: 3, State: cluster.GroupRemoved}}
+	first := lost.lastEpoch(nil) + lostEpochs
+	lost.Cluster.GroupRecords = append(lost.Cluster.GroupRecords, cluster.GroupRecord{ID: 2, Revision: 4, State: cluster.GroupRemoved})
+	if last := lost.lastEpoch(nil); last < first {
+		t.Errorf("the last epoch is taken to be %d, though the first restore used %d", last, first)
+	}
+}

@@ -36,7 +36,7 @@ func (l *layout) current(ctx context.Context) *cluster.Config {
 }
 
 func (l *layout) ask(ctx context.Context) {
-	// If no node answers, the result has only the groups of the cluster's birth.
+	// The nodes that answer may have missed the latest groups.
 	if config, err := l.client.Discover(ctx, l.config, nil); err == nil && len(config.GroupRecords) >= len(l.config.GroupRecords) {
 		l.config, l.asked = config, time.Now()
 	}

@@ -26,7 +26,7 @@ type LostGroups struct {
 	Client  *api.Client
 	Cluster *cluster.Config
 	Groups  []int
-	// Dir holds the backup. OfOtherCluster allows one whose groups have other births than this cluster's.
+	// Dir holds the backup. OfOtherCluster allows one that is not known to be of this cluster.
 	Dir            string
 	OfOtherCluster bool
 	// Gone names the silent nodes, of which the operator says that they will never run again on their present disks.
@@ -85,7 +85,7 @@ func (l *LostGroups) check(ctx context.Context) (*manifest, records, error) {
 		return nil, nil, err
 	}
 	owners, err := l.askLiving(ctx)
-	if err = cmp.Or(err, l.checkMoves(owners), l.checkBirths(m, survey)); err != nil {
+	if err = cmp.Or(err, l.checkMoves(owners), l.checkOrigin(m, survey)); err != nil {
 		return nil, nil, err
 	}
 	orphans := l.orphans(owners)
@@ -159,12 +159,28 @@ func (l *LostGroups) checkMoves(owners records) error {
 	return nil
 }
 
-// checkBirths passes over files that are missing, since only those of the lost slots need be there.
-func (l *LostGroups) checkBirths(m *manifest, s *api.Survey) error {
+// checkOrigin needs evidence that the backup is of this cluster: its ID, or else the birth of a living group.
+// It passes over files that are missing, since only those of the lost slots need be there.
+func (l *LostGroups) checkOrigin(m *manifest, s *api.Survey) error {
+	const advice = "give --other-cluster if this one was restored from it"
+	if l.OfOtherCluster {
+		return nil
+	}
+	own := cluster.ID(s.Catalog.Birth)
+	if !own.Admits(m.cluster) {
+		return errors.New("the backup is of another cluster, since it has another ID; " + advice)
+	}
+	confirmed := own != 0 && own == m.cluster
 	for _, p := range m.parts {
-		if birth, err := p.piece(l.Dir, &p.slots).Birth(); err == nil && !l.OfOtherCluster && !birth.Admits(s.Group(p.group).Birth) {
-			return fmt.Errorf("the backup is of another cluster, since group %d has another birth; give --other-cluster if this one was restored from it", p.group)
+		birth, err := p.piece(l.Dir, &p.slots).Birth()
+		if err == nil && !birth.Admits(s.Group(p.group).Birth) {
+			return fmt.Errorf("the backup is of another cluster, since group %d has another birth; %s", p.group, advice)
 		}
+		confirmed = confirmed || err == nil && birth != 0 && birth == s.Group(p.group).Birth
+	}
+	if !confirmed {
+		return fmt.Errorf("nothing shows that the backup is of this cluster, since it names none and %s has no file of a living group; "+
+			"fetch such a file too, or make sure of the directory and give --other-cluster", l.Dir)
 	}
 	return nil
 }

@@ -39,13 +39,13 @@ func (o *origin) check(survey *api.Survey) error {
 	if survey == o.passed {
 		return nil
 	}
-	for _, g := range survey.Groups {
+	for _, g := range survey.All() {
 		group := g.ID
 		if !g.Led || g.Birth == 0 {
 			continue
 		}
 		if !o.births[group].Admits(g.Birth) {
-			return fmt.Errorf("the backup was begun on another cluster, since group %d has another birth; check the cluster file, or use an empty directory", group)
+			return fmt.Errorf("the backup was begun on another cluster, since %s has another birth; check the cluster file, or use an empty directory", api.GroupName(group))
 		}
 		o.births[group] = g.Birth
 	}
