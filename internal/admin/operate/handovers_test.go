@@ -4,10 +4,10 @@ import (
 	"context"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/bubble"
 	"github.com/tarrow/holdfast/internal/cluster"
 )
 
@@ -64,7 +64,7 @@ func afterRestart(t *testing.T) *fakeCluster {
 }
 
 func TestBalanceMakesNoNeedlessMoveWhenElectionsTakeTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := afterRestart(t)
 		err := runWithSlowElections(f, BalanceLeaders, func(_, heir string) string { return heir })
 		if _, led := f.settled(); err != nil || f.steps != 4 || led["n4"] != 4 {
@@ -75,7 +75,7 @@ func TestBalanceMakesNoNeedlessMoveWhenElectionsTakeTime(t *testing.T) {
 
 func TestALeadThatKeepsComingBackEndsTheCommand(t *testing.T) {
 	for name, goal := range map[string]Goal{"balance": BalanceLeaders, "move-leader": MoveLeader(0, "n4")} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			f := afterRestart(t)
 			err := runWithSlowElections(f, goal, func(resigned, _ string) string { return resigned })
 			if err == nil || !strings.Contains(err.Error(), "has it again") || f.steps > maxHandovers*f.operator().Parallel {
