@@ -135,10 +135,11 @@ func (k *pipes) Wake() {
 	}
 }
 
-func (*pipes) Peek(int, []byte) int  { return 0 }
-func (*pipes) Ending(int) poll.State { return 0 }
-func (*pipes) Descriptor() int       { return -1 }
-func (*pipes) Close()                {}
+func (*pipes) Peek(int, []byte) int         { return 0 }
+func (*pipes) Ending(int) poll.State        { return 0 }
+func (*pipes) SinceInput(int) time.Duration { return 0 }
+func (*pipes) Descriptor() int              { return -1 }
+func (*pipes) Close()                       {}
 
 // Pipes come from no listener, and so never wait in a lobby.
 func (*pipes) AcceptAll(net.Listener, int) ([]int, error) { return nil, errors.ErrUnsupported }

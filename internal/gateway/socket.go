@@ -19,6 +19,7 @@ type kernel interface {
 	Write(socket int, b []byte) (int, error)
 	Peek(socket int, b []byte) int
 	Ending(socket int) poll.State
+	SinceInput(socket int) time.Duration
 	Release(socket int)
 
 	Descriptor() int

@@ -19,8 +19,9 @@ const (
 	postedOverhead = 128
 
 	// A look's reply ends once it has this many messages, or bytes.
-	maxFetched      = 4096
-	maxFetchedBytes = 256 << 10
+	maxFetched        = 4096
+	maxFetchedBytes   = 256 << 10
+	maxCheaplyFetched = 512
 )
 
 // Board has the messages that were lately published through one replica, while it led. It is only in
@@ -131,11 +132,28 @@ func (b *Board) Trim(unixMilli int64) {
 	}
 }
 
+func (b *Board) since(after Mark, topic Topic) []*posted {
+	list := b.byTopic[topic]
+	return list[sort.Search(len(list), func(i int) bool { return list[i].Mark > after }):]
+}
+
+// IsCostly reports whether a request that IsForBoard is a look with a long backlog, which must wait for a permit as any costly read does.
+func (b *Board) IsCostly(req *Request) bool {
+	if req.IsPost() || len(b.all) <= maxCheaplyFetched {
+		return false
+	}
+	args, _ := splitItems(nil, req.Body)
+	backlog := 0
+	for i := 3; i < len(args) && len(args[2]) > 0 && backlog <= maxCheaplyFetched; i++ {
+		backlog += len(b.since(Mark(args[2]), Topic(args[i])))
+	}
+	return backlog > maxCheaplyFetched
+}
+
 func (b *Board) fetch(after Mark, topics [][]byte) (reply []byte, considered int) {
 	var found []*posted
 	for i := 0; after != "" && i < len(topics); i++ {
-		list := b.byTopic[Topic(topics[i])]
-		list = list[sort.Search(len(list), func(i int) bool { return list[i].Mark > after }):]
+		list := b.since(after, Topic(topics[i]))
 		found = append(found, list[:min(len(list), maxFetched)]...)
 	}
 	if len(found) == 0 {

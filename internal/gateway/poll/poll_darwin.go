@@ -73,6 +73,9 @@ func accept(listener uintptr) (int, error) {
 	return socket, err
 }
 
+// SinceInput is zero, since this system does not say when a socket's input came.
+func (*Queue) SinceInput(int) time.Duration { return 0 }
+
 // Wake ends the present Poll, or else the next.
 func (q *Queue) Wake() {
 	_ = q.change(unix.Kevent_t{Ident: uint64(q.wakes), Filter: unix.EVFILT_USER, Fflags: unix.NOTE_TRIGGER}) // it cannot fail before Close

@@ -84,6 +84,15 @@ func (*Queue) Ending(socket int) State {
 	return stateOf(uint32(polled[0].Revents))
 }
 
+// SinceInput returns how long ago a socket's last input came, to within a few milliseconds.
+func (*Queue) SinceInput(socket int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
+
 func accept(listener uintptr) (int, error) {
 	socket, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, listener, 0, 0, unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0, 0)
 	if errno != 0 {

@@ -1,21 +1,26 @@
 package session
 
 import (
+	"cmp"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
 // announcements are the messages of scripts and transactions that have committed. A write's reply does not
-// wait for them, since the channel's group may be down. They are sent one call at a time, to keep their order.
+// wait for them, since the channel's group may be down. They keep the order of their requests: each waits, as
+// PUBLISH does, until all earlier requests are answered, and they are sent one call at a time.
 type announcements struct {
 	waiting []announcement
 	sending bool
 }
 
 type announcement struct {
-	post      kv.Request
-	committed time.Duration
+	post     kv.Request
+	request  uint64        // the number of the one that made it
+	released time.Duration // zero while it waits for an earlier request
 }
 
 func (a announcement) size() int { return requestOverhead + len(a.post.Body) }
@@ -23,27 +28,46 @@ func (a announcement) size() int { return requestOverhead + len(a.post.Body) }
 func (a *announcements) areDone() bool { return !a.sending && len(a.waiting) == 0 }
 
 // keepPosts takes the cluster's reply to a command or transaction, and returns the client's.
-func (p *pipeline) keepPosts(reply []byte) []byte {
+func (p *pipeline) keepPosts(r *request, reply []byte) []byte {
 	reply, posts := kv.DetachPosts(reply)
 	for _, post := range posts {
-		if a := (announcement{post, p.now}); p.replies.MayKeep(a.size()) {
+		if a := (announcement{post: post, request: r.number}); p.replies.MayKeep(a.size()) {
 			p.replies.Add(a.size())
-			p.announced.waiting = append(p.announced.waiting, a)
+			p.announced.insert(a)
 		}
 	}
 	return reply
 }
 
+func (a *announcements) insert(next announcement) {
+	place := sort.Search(len(a.waiting), func(i int) bool { return a.waiting[i].request > next.request })
+	a.waiting = slices.Insert(a.waiting, place, next)
+}
+
+// releasePosts dates the messages that no unanswered request precedes.
+func (p *pipeline) releasePosts() {
+	oldest, waiting := p.first, p.announced.waiting
+	for oldest != nil && oldest.state == answered {
+		oldest = oldest.next
+	}
+	for i := 0; i < len(waiting) && (oldest == nil || waiting[i].request < oldest.number); i++ {
+		waiting[i].released = cmp.Or(waiting[i].released, max(p.now, 1))
+	}
+}
+
 // sendPosts drops those that have waited too long, so that a group which is down holds neither memory nor the connection.
 func (p *pipeline) sendPosts() {
 	a := &p.announced
-	if a.sending || len(a.waiting) == 0 {
+	if len(a.waiting) == 0 {
+		return
+	}
+	if p.releasePosts(); a.sending {
 		return
 	}
 	var joined kv.Request
-	for len(a.waiting) > 0 && len(joined.Body) < maxPostBytes && (joined.Body == nil || joined.Slot == a.waiting[0].post.Slot) {
+	for len(a.waiting) > 0 && a.waiting[0].released != 0 && len(joined.Body) < maxPostBytes && (joined.Body == nil || joined.Slot == a.waiting[0].post.Slot) {
 		next := &a.waiting[0]
-		if p.replies.Add(-next.size()); p.now-next.committed <= StartWithin {
+		if p.replies.Add(-next.size()); p.now-next.released <= StartWithin {
 			joined.JoinPost(&next.post)
 		}
 		*next, a.waiting = announcement{}, a.waiting[1:]

@@ -21,7 +21,7 @@ func (p *pipeline) fillBatch(b *slotBatch) (count int) {
 		if size += len(r.data.Body); size > maxBatchBytes && count > 0 {
 			break
 		}
-		r.state, count = started, count+1
+		r.state, r.precedesWrite, count = started, false, count+1
 		b.requests.push(b.waiting.pop())
 	}
 	return count
@@ -31,7 +31,10 @@ func (p *pipeline) submitBatch(b *slotBatch, count int) {
 	b.call = Call{Request: b.requests.head.data, Arrived: b.requests.tail.arrived, batch: b}
 	if count > 1 {
 		parts := make([]kv.Request, 0, count)
-		for r := b.requests.head; r != nil; r = r.behind {
+		for r, read := b.requests.head, b.requests.head; r != nil; r = r.behind {
+			for ; r.data.Write && read != r; read = read.behind {
+				read.precedesWrite = !read.data.Write
+			}
 			parts = append(parts, r.data)
 		}
 		b.call.Request = kv.Batch(parts)
@@ -46,7 +49,8 @@ func (p *pipeline) answerBatch(b *slotBatch, reply []byte) {
 	word := string(errorWord(reply))
 	if word == "" {
 		for element := range resp.Elements(reply) {
-			p.answer(b.requests.pop(), p.keepPosts(element))
+			r := b.requests.pop()
+			p.answer(r, p.keepPosts(r, element))
 		}
 	}
 	refused := kv.Removes
@@ -57,6 +61,8 @@ func (p *pipeline) answerBatch(b *slotBatch, reply []byte) {
 		switch {
 		case word == "":
 		case word == "OOM" && (!r.data.Write || r.data.Growth() < refused): // full disks serve reads, and may take deletions
+		case word == "UNKNOWN" && r.precedesWrite:
+			p.answer(r, replyReadOvertaken)
 		case word == "UNKNOWN" && !r.data.Write:
 			p.answer(r, replyReadLate)
 		default:

@@ -134,8 +134,7 @@ func (s *Session) park(b *blocked) {
 	s.call(b, parked, look, b.began, s.looked)
 }
 
-// reasonToUnpark returns the reply of a command that may wait no longer, or nil. The null is true
-// of the moment at which the command last found nothing.
+// reasonToUnpark returns the reply of a command that may wait no longer, or nil.
 func (s *Session) reasonToUnpark(b *blocked) []byte {
 	switch {
 	case b.Timeout > 0 && s.now >= b.began+b.Timeout:
@@ -164,13 +163,18 @@ func (s *Session) advanceBlocked() {
 			s.planCheck(b)
 			return
 		}
-		s.unpark(b)
-		s.finishTask(r, reply)
+		if s.unpark(b); kv.IsNull(reply) { // the node may have been cut off, or missed a hint, since its last look
+			s.call(b, looking, b.Look, s.now, s.looked)
+		} else {
+			s.finishTask(r, reply)
+		}
 	} else if b.flight != nil && (s.abandoned || b.step == popping && s.inputEnded) {
 		b.flight.Abandon()
 	}
 	if r.state == answered {
-		s.blocked = nil
+		if s.blocked = nil; b.waited && s.Paused() { // the commands behind it are about to get their time anew
+			s.isClosing()
+		}
 	}
 }
 

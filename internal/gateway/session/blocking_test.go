@@ -35,8 +35,13 @@ func TestCommandsBehindAWaitGetTheirOwnTime(t *testing.T) {
 	d.wait(10*time.Second - 1)
 	d.expect("")
 	d.wait(d.session.WakeAt() - d.now)
-	d.expect("*-1")
-	if d.complete(always(":1")); len(d.calls) != 0 {
+	d.complete(func(look *Call) string {
+		if look.Request.Parks {
+			return ":1"
+		}
+		return "+"
+	})
+	if d.expect("*-1"); len(d.calls) != 0 {
 		t.Fatal("a command that had timed out went on to pop")
 	}
 	d.parse(NeedsInput)

@@ -50,6 +50,8 @@ func (p *pipeline) failOverdue(overdue func(*request) bool) *request {
 			p.answer(r, replyNotStarted)
 		case p.blocked.isAt(r, looking):
 			p.answer(r, replyReadLate)
+		case r.precedesWrite && !p.withdraw(r, overdue):
+			p.answer(r, replyReadOvertaken)
 		case r.data.Write && p.withdraw(r, overdue):
 			p.answer(r, replyWithdrawn)
 		case r.data.Write:

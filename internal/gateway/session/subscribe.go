@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -37,15 +38,6 @@ type subscriptions struct {
 
 	subscribing      *request      // later commands wait unread for it, since it decides which are allowed
 	checkSubscribeAt time.Duration // set while the topics draw on shared memory
-}
-
-// listener fetches the messages of one slot.
-type listener struct {
-	topics   []kv.Topic // sorted
-	patterns []kv.Topic // the part of those that are patterns
-	after    kv.Mark
-	flight   Flight
-	changes  int // of its topics; a look from before the last is void
 }
 
 func sizeOfTopic(topic kv.Topic) int { return topicOverhead + len(topic.Name()) }
@@ -139,6 +131,7 @@ func (s *Session) subscribe(r *request, topics []kv.Topic, looked []byte) (reply
 	for _, topic := range topics {
 		if s.since[topic] == "" {
 			s.since[topic], l.topics = mark, append(l.topics, topic)
+			l.upTo = min(cmp.Or(l.upTo, mark), mark)
 			s.count(topic, 1)
 		}
 		reply = s.appendCount(s.appendPush(reply, 1, wordFor(topic.Kind(), "subscribe"), topic.Name()), topic.Kind())
@@ -195,82 +188,6 @@ func (s *Session) unsubscribeAll() {
 	if len(s.since) > 0 {
 		s.unsubscribe(slices.Collect(maps.Keys(s.since)), func(kv.Topic) {})
 	}
-}
-
-// relisten follows a change of a slot's topics.
-func (s *Session) relisten(slot uint16) {
-	l := s.listeners[slot]
-	if l.changes++; l.flight != nil {
-		l.flight.Abandon()
-	}
-	l.topics = slices.DeleteFunc(l.topics, func(topic kv.Topic) bool { return s.since[topic] == "" })
-	l.patterns = slices.DeleteFunc(slices.Clone(l.topics), func(topic kv.Topic) bool { return topic.Kind() != kv.AnyPattern })
-	if len(l.topics) == 0 {
-		delete(s.listeners, slot)
-	} else {
-		s.listen(l)
-	}
-}
-
-func (s *Session) listen(l *listener) {
-	topics := slices.Clone(l.topics)
-	for i, topic := range topics {
-		if topic.Kind() == kv.AnyPattern {
-			topics[i] = kv.AnyPattern
-		}
-	}
-	look, changes := kv.LookForMessages(l.after, slices.Compact(topics)), l.changes
-	look.Parks = true
-	l.flight = s.host.Submit(&Call{Request: look, Arrived: s.now, done: func(reply []byte) {
-		switch {
-		case changes != l.changes:
-		case errorWord(reply) != nil || !s.mayHear(l):
-			s.dismiss(false)
-		case !s.deliver(l, reply):
-			s.dismiss(true)
-		default:
-			s.listen(l)
-		}
-	}})
-}
-
-func (s *Session) mayHear(l *listener) bool {
-	rights := s.credential.Rights()
-	return rights.Has(auth.Read) && (len(l.patterns) == 0 || rights.Has(rightsToHear(kv.AnyPattern)))
-}
-
-// deliver reports whether the subscriber has kept up.
-func (s *Session) deliver(l *listener, reply []byte) (keptUp bool) {
-	var pushes []byte
-	room, budget := MaxUnsentMessages-s.replies.Held(), matchBudget
-	for m := range kv.MessagesIn(reply) {
-		kind, channel := m.Topic.Kind(), m.Topic.Name()
-		if since := s.since[m.Topic]; since != "" && m.Mark > since {
-			pushes = resp.AppendBulk(s.appendPush(pushes, 1, wordFor(kind, "message"), channel), m.Text)
-		}
-		for _, pattern := range l.patterns {
-			if len(pushes) <= room && kind == kv.PlainChannel && pattern.Matches(channel, &budget) && m.Mark > s.since[pattern] {
-				pushes = resp.AppendBulk(s.appendPush(pushes, 1, "pmessage", pattern.Name(), channel), m.Text)
-			}
-		}
-		if l.after = m.Mark; len(pushes) > room || budget < 0 {
-			return false
-		}
-		if budget < matchBudget/2 { // the rest are fetched again, so that other clients get their turns
-			break
-		}
-	}
-	if len(pushes) == 0 {
-		return true
-	}
-	if !s.replies.MayKeep(requestOverhead + len(pushes)) {
-		return false
-	}
-	r := &request{arrived: s.now, protocol: s.protocol, replyReserved: len(pushes)}
-	s.replies.Add(len(pushes))
-	s.enqueue(r)
-	s.answer(r, pushes)
-	return true
 }
 
 // dismiss closes the connection, which is the one way to tell a subscriber that it gets no more. Libraries then subscribe anew.

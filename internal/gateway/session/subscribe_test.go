@@ -1,6 +1,9 @@
 package session
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,6 +65,7 @@ func TestANewChannelGetsNoEarlierMessage(t *testing.T) {
 	d.send(NeedsInput, "SUBSCRIBE b")
 	d.answer()
 	d.post("b", "late")
+	d.answer()
 	d.answer()
 	if got := d.output(); strings.Contains(got, "early") || strings.Count(got, "late") != 1 {
 		t.Errorf("got %q", got)
@@ -132,5 +136,73 @@ func TestRightsBindPublishersAndSubscribers(t *testing.T) {
 	d.post("a", "secret")
 	if d.answer(); strings.Contains(d.output(), "secret") || !d.closed {
 		t.Error("a user who has lost the right still listens")
+	}
+}
+
+// Each look is served before a change, and its reply comes after it.
+func TestMessagesArriveWhileTheSubscriptionsKeepChanging(t *testing.T) {
+	d := subscribed(t, "SUBSCRIBE steady 0 1 2")
+	d.post("steady", "news")
+	for i := range 3 {
+		calls := d.calls
+		d.calls = nil
+		d.send(NeedsInput, fmt.Sprint("UNSUBSCRIBE ", i))
+		for _, call := range calls {
+			d.session.Complete(call, d.serve(call.Request), core.Answered, d.now)
+		}
+	}
+	if got := d.output(); strings.Count(got, "news") != 1 {
+		t.Errorf("got %q", got)
+	}
+}
+
+// Looks are served and answered at random moments, among posts and changes.
+func TestASubscriberThatChangesChannelsGetsEachMessageOnceAndInOrder(t *testing.T) {
+	for seed := range uint64(200) {
+		random, d := rand.New(rand.NewPCG(seed, 0)), subscribed(t, "SUBSCRIBE 0")
+		served, confirmed, asked, posted, got := map[*Call][]byte{}, 1, 1, 0, ""
+		for range 300 {
+			switch step := random.IntN(5); {
+			case step == 0:
+				d.post(fmt.Sprint(random.IntN(confirmed)), fmt.Sprint("#", posted))
+				posted++
+			case step == 1 && asked == confirmed:
+				d.send(NeedsInput, fmt.Sprint("SUBSCRIBE ", asked))
+				asked++
+			default:
+				i := random.IntN(len(d.calls))
+				if call := d.calls[i]; served[call] == nil || call.Request.Parks && kv.Takers(served[call]) == 0 {
+					served[call] = d.serve(call.Request)
+				} else {
+					d.calls = slices.Delete(d.calls, i, i+1)
+					d.session.Complete(call, served[call], core.Answered, d.now)
+					d.wait(0)
+				}
+			}
+			got += d.output()
+			confirmed = 1 + strings.Count(got, "subscribe")
+		}
+		d.answer()
+		d.answer()
+		messages := strings.Split(got+d.output(), "#")[1:]
+		for i := range max(posted, len(messages)) {
+			if i >= len(messages) || !strings.HasPrefix(messages[i], fmt.Sprint(i, "\r")) {
+				t.Fatalf("with seed %d, message %d of %d is missing or out of place", seed, i, posted)
+			}
+		}
+	}
+}
+
+func TestANewChannelsEarlierMessagesAreNotFetched(t *testing.T) {
+	d := subscribed(t, "SUBSCRIBE quiet")
+	d.post("busy", "early")
+	d.send(NeedsInput, "SUBSCRIBE busy")
+	for range 3 {
+		d.answer()
+		for _, call := range d.calls {
+			if reply := d.serve(call.Request); kv.Takers(reply) > 0 {
+				t.Fatalf("a look fetches %q", reply)
+			}
+		}
 	}
 }

@@ -28,5 +28,5 @@ func (p *pipeline) ask(r *request, group *cluster.GroupID, data kv.Request, done
 
 // finishWith ends a task with the reply to one last call.
 func (p *pipeline) finishWith(r *request, group *cluster.GroupID, data kv.Request) {
-	p.ask(r, group, data, func(reply []byte) { p.finishTask(r, p.keepPosts(reply)) })
+	p.ask(r, group, data, func(reply []byte) { p.finishTask(r, p.keepPosts(r, reply)) })
 }

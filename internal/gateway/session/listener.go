@@ -1,0 +1,118 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// listener fetches the messages of one slot.
+type listener struct {
+	topics   []kv.Topic // sorted
+	patterns []kv.Topic // the part of those that are patterns
+	after    kv.Mark
+
+	call   *Call // the look that is under way; the reply to any other is void
+	flight Flight
+	// upTo is the mark of the first topic that was added since that look was made, or empty. Beyond it, the reply may have gaps.
+	upTo kv.Mark
+}
+
+// relisten follows a change of a slot's topics. A parked look is exchanged for one that is answered whatever it finds, and
+// no further change gives that up. So the listener advances however often the topics change, and fetches no new topic's past.
+func (s *Session) relisten(slot uint16) {
+	l := s.listeners[slot]
+	l.topics = slices.DeleteFunc(l.topics, func(topic kv.Topic) bool { return s.since[topic] == "" })
+	l.patterns = slices.DeleteFunc(slices.Clone(l.topics), func(topic kv.Topic) bool { return topic.Kind() != kv.AnyPattern })
+	switch {
+	case l.call == nil:
+		s.listen(l)
+	case len(l.topics) == 0:
+		l.flight.Abandon()
+		l.call = nil
+		delete(s.listeners, slot)
+	case l.call.Request.Parks:
+		l.flight.Abandon()
+		s.fetch(l, l.call.Request, false)
+	}
+}
+
+func (s *Session) listen(l *listener) {
+	topics := slices.Clone(l.topics)
+	for i, topic := range topics {
+		if topic.Kind() == kv.AnyPattern {
+			topics[i] = kv.AnyPattern
+		}
+	}
+	l.upTo = ""
+	s.fetch(l, kv.LookForMessages(l.after, slices.Compact(topics)), true)
+}
+
+func (s *Session) fetch(l *listener, look kv.Request, parks bool) {
+	look.Parks = parks
+	call := &Call{Request: look, Arrived: s.now}
+	call.done = func(reply []byte) {
+		switch failed := errorWord(reply) != nil; {
+		case call != l.call:
+		case failed && parks || !s.mayHear(l):
+			s.dismiss(false)
+		case failed: // a parked look outlasts a failover
+			s.listen(l)
+		case kv.Takers(reply) == 0:
+			mark := kv.MarkOf(reply)
+			l.after = max(l.after, min(mark, cmp.Or(l.upTo, mark)))
+			s.listen(l)
+		case !s.deliver(l, reply):
+			s.dismiss(true)
+		default:
+			s.listen(l)
+		}
+	}
+	l.call, l.flight = call, s.host.Submit(call)
+}
+
+func (s *Session) mayHear(l *listener) bool {
+	rights := s.credential.Rights()
+	return rights.Has(auth.Read) && (len(l.patterns) == 0 || rights.Has(rightsToHear(kv.AnyPattern)))
+}
+
+// deliver reports whether the subscriber has kept up.
+func (s *Session) deliver(l *listener, reply []byte) (keptUp bool) {
+	var pushes []byte
+	room, budget := MaxUnsentMessages-s.replies.Held(), matchBudget
+	for m := range kv.MessagesIn(reply) {
+		if l.upTo != "" && m.Mark > l.upTo {
+			l.after = max(l.after, l.upTo)
+			break
+		}
+		kind, channel := m.Topic.Kind(), m.Topic.Name()
+		if since := s.since[m.Topic]; since != "" && m.Mark > since {
+			pushes = resp.AppendBulk(s.appendPush(pushes, 1, wordFor(kind, "message"), channel), m.Text)
+		}
+		for _, pattern := range l.patterns {
+			if len(pushes) <= room && kind == kv.PlainChannel && pattern.Matches(channel, &budget) && m.Mark > s.since[pattern] {
+				pushes = resp.AppendBulk(s.appendPush(pushes, 1, "pmessage", pattern.Name(), channel), m.Text)
+			}
+		}
+		if l.after = m.Mark; len(pushes) > room || budget < 0 {
+			return false
+		}
+		if budget < matchBudget/2 { // the rest are fetched again, so that other clients get their turns
+			break
+		}
+	}
+	if len(pushes) == 0 {
+		return true
+	}
+	if !s.replies.MayKeep(requestOverhead + len(pushes)) {
+		return false
+	}
+	r := &request{arrived: s.now, protocol: s.protocol, replyReserved: len(pushes)}
+	s.replies.Add(len(pushes))
+	s.enqueue(r)
+	s.answer(r, pushes)
+	return true
+}
