@@ -167,10 +167,10 @@ func TestABatchThatEndsEarlyIsContinuedInOrder(t *testing.T) {
 	})
 }
 
-func TestABatchInDoubtLeavesOnlyItsWritesInDoubt(t *testing.T) {
+func TestABatchInDoubtRefusesTheReadsAfterItsLastWrite(t *testing.T) {
 	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
 		b.intercept = func(call *node.Call) { call.Done(errorf("UNKNOWN lost")) }
-		c.send("INCR n", "GET n", "INCR n").expect("UNKNOWN lost", "TRYAGAIN...", "UNKNOWN lost")
+		c.send("INCR n", "GET n", "INCR n", "GET n").expect("UNKNOWN lost", "UNKNOWN the read...", "UNKNOWN lost", "TRYAGAIN...")
 	})
 }
 
