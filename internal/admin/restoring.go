@@ -8,7 +8,7 @@ import (
 )
 
 func (h *handler) restoreStep(w http.ResponseWriter, r *http.Request) {
-	step, err := io.ReadAll(http.MaxBytesReader(w, r.Body, kv.MaxRequest))
+	step, err := io.ReadAll(http.MaxBytesReader(w, r.Body, kv.MaxMoveStep))
 	if err != nil {
 		http.Error(w, "read the step: "+err.Error(), http.StatusBadRequest)
 		return

@@ -48,7 +48,7 @@ func (m *Machine) runMend(o *Ownership, s moveStep) (answer []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return m.runAtSource(m.ownership, moveStep{verb: stepAsk})
+	return m.runAtSource(o, moveStep{verb: stepAsk})
 }
 
 // halt leaves released slots as they are, since theirs may be the only copy.

@@ -45,6 +45,9 @@ const (
 	MaxMoveRuns = 128
 	// MaxParcel bounds the size that a parcel may be asked to have.
 	MaxParcel = 1 << 20
+	// MaxMoveStep bounds an encoded step. A full parcel may end with the largest pair, which is the stored reply
+	// of a batch, and that is well within MaxParcel of MaxReply.
+	MaxMoveStep = MaxReply + 2*MaxParcel
 	// moveStepWork is what the meter is charged for a step, so that a replay does not do many in one go.
 	moveStepWork = 1 << 20
 )
@@ -141,6 +144,10 @@ func (m *Machine) runMoveStep(meter *Meter, req *Request, writable bool) (Result
 
 // ErrNoMoves is what the reply to a step reads as, if its group is below the fourth level.
 var ErrNoMoves = errors.New("slots cannot move below level 4; finish the upgrade, and run holdfast finalize")
+
+// ErrLargeParcel refuses a step that only a group of the fifth level can take.
+const ErrLargeParcel replyError = "ERR a write in these slots lately had a reply of nearly 8 MiB, which cannot move below level 5; " +
+	"run holdfast finalize, or wait until its request ID has expired"
 
 // readAnswer returns what a step answered. It aliases the reply.
 func readAnswer(reply []byte) ([]byte, error) {

@@ -12,6 +12,8 @@ const (
 	errRetired    replyError = "ERR the group has been retired, and takes no slots"
 	errSlotsInUse replyError = "ERR the group has yet to finish an earlier move of those slots"
 	errLowerLevel replyError = "ERR the group is at a lower level than the one that the slots come from; run holdfast finalize"
+
+	errForeignParcel replyError = "ERR a parcel holds something other than the data of its move's slots; see holdfast doctor"
 )
 
 func (m *Machine) runAtTarget(o *Ownership, s moveStep) (answer []byte, err error) {
@@ -94,7 +96,9 @@ func (m *Machine) takeParcel(in Import, encoded []byte) error {
 		return err
 	}
 	copied := keyspace.Import{Store: &m.hashed, State: &m.state.keys, Slots: in.Slots, Keys: progress.Keys, TakeID: m.takeID}
-	if err := copied.Apply(parcel.edits, !parcel.To.InJournal()); err != nil {
+	if err := copied.Apply(parcel.edits, !parcel.To.InJournal()); err == keyspace.ErrForeignEdits {
+		return errForeignParcel
+	} else if err != nil {
 		return err
 	}
 	progress.Cursor, progress.sum, progress.Keys = parcel.To, parcel.sum, copied.Keys

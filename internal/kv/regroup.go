@@ -23,6 +23,8 @@ type Pairs func(visit func(key, value []byte) error) error
 type gathering struct {
 	passOn    func(slots *cluster.SlotSet, edits []byte) error
 	retention time.Duration
+	// smallSteps leaves out the stored replies that a group below the fifth level could not be sent.
+	smallSteps bool
 
 	level    level.Level
 	state    state
@@ -34,6 +36,9 @@ type gathering struct {
 func (g *gathering) Take(slots *cluster.SlotSet, old bool, pairs Pairs) error {
 	source := &gatheredSource{Store: NewMemoryStore(), slots: slots, passOn: g.passOn}
 	err := pairs(func(key, value []byte) error {
+		if g.smallSteps {
+			value = withinSmallStep(key, value)
+		}
 		if !old {
 			source.Set(key, value)
 		} else if err := Convert(source, key, value); err != nil {

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -19,13 +20,24 @@ type Restoring struct {
 	sum  uint64
 }
 
-// NewRestoring calls send with each parcel, in order. idRetention is as in Open.
-func NewRestoring(idRetention time.Duration, send func(*Parcel) error) *Restoring {
+// NewRestoring calls send with each parcel, in order, for a group of at least some level. idRetention is as in Open.
+func NewRestoring(target level.Level, idRetention time.Duration, send func(*Parcel) error) *Restoring {
 	r := &Restoring{send: send}
-	r.gathering = gathering{retention: idRetention, passOn: func(_ *cluster.SlotSet, edits []byte) error {
+	r.gathering = gathering{retention: idRetention, smallSteps: target < level.Fifth, passOn: func(_ *cluster.SlotSet, edits []byte) error {
 		return r.pack(Parcel{To: keyspace.RestoredCursor(false), edits: edits})
 	}}
 	return r
+}
+
+// withinSmallStep returns a pair's value, or what takes its place if a step of MaxRequest could not carry it. Only a
+// stored reply is that large. Its ID stays used, and a retry is told EXPIRED, which leaves the outcome open.
+// To refuse would leave no way on, since a cluster that has lost a group cannot be raised.
+func withinSmallStep(key, value []byte) []byte {
+	const stepOverhead = 512
+	if len(value) <= MaxRequest-stepOverhead || key[0] != keyspace.SpaceClientID {
+		return value
+	}
+	return slices.Concat(value[:digestSize], errorReply(errIDExpired))
 }
 
 func (r *Restoring) pack(p Parcel) error {

@@ -2,6 +2,7 @@ package mover
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	GiveUpAfter = time.Minute
 	// restAfterFailure keeps a refusal from being asked for again at once.
 	restAfterFailure = 20 * time.Millisecond
+	// restAfterLargeParcel is longer, since released slots must send those megabytes until the target takes them.
+	restAfterLargeParcel = time.Second
 )
 
 // Host is the node on which a Mover runs, and its replica of the source.
@@ -123,6 +126,9 @@ func (m *Mover) takeReceipt(reply []byte) (ok bool) {
 	if err != nil {
 		m.fail("group %d answered %v", m.move.To, err)
 		m.isHopeless = bytes.HasPrefix(reply, []byte("-OOM")) // and its copy takes room that the target needs
+		if errors.Is(err, kv.ErrLargeParcel) {
+			m.isHopeless, m.restUntil = true, m.now+restAfterLargeParcel
+		}
 		return false
 	}
 	if len(receipt.Cursor) == 0 && len(m.receipt.Cursor) > 0 { // the target has been flushed

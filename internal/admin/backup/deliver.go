@@ -15,6 +15,7 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 const (
@@ -177,7 +178,7 @@ func (l *LostGroups) deliver(ctx context.Context, survey *api.Survey, m *manifes
 	}
 	fmt.Fprintf(l.Out, "group %d: sending its slots to group %d\n", h.From, h.To)
 	sent, shown := 0, time.Now()
-	return l.pack(ctx, m, h.Slots, func(parcel *kv.Parcel) error {
+	return l.pack(ctx, survey, m, h.Slots, func(parcel *kv.Parcel) error {
 		receipt, err := l.step(ctx, survey, h.Deliver(parcel))
 		switch sent += parcel.Size(); {
 		case err != nil:
@@ -216,8 +217,12 @@ func (l *LostGroups) isAlone(owners records, h kv.Handover) bool {
 }
 
 // pack turns some slots of a backup into parcels. It checks each file's checksum first.
-func (l *LostGroups) pack(ctx context.Context, m *manifest, slots *cluster.SlotSet, send func(*kv.Parcel) error) error {
-	restoring := kv.NewRestoring(l.Cluster.IDRetention, func(p *kv.Parcel) error { return cmp.Or(send(p), ctx.Err()) })
+func (l *LostGroups) pack(ctx context.Context, survey *api.Survey, m *manifest, slots *cluster.SlotSet, send func(*kv.Parcel) error) error {
+	target := level.Fourth
+	if survey.Catalog != nil { // added groups follow the catalog's level
+		target = survey.Catalog.Level
+	}
+	restoring := kv.NewRestoring(target, l.Cluster.IDRetention, func(p *kv.Parcel) error { return cmp.Or(send(p), ctx.Err()) })
 	for _, p := range m.parts {
 		if p.slots.Shared(slots) == 0 {
 			continue

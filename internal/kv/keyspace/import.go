@@ -1,9 +1,15 @@
 package keyspace
 
 import (
+	"bytes"
+	"errors"
+
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/wire"
 )
+
+// ErrForeignEdits means that an Import has made none of a list of edits, since one is malformed or is about another slot.
+var ErrForeignEdits = errors.New("the data is malformed, or is that of other slots")
 
 // Import makes the edits that another group's Export has read.
 type Import struct {
@@ -18,20 +24,19 @@ type Import struct {
 
 // Apply makes a list of edits. FirstPass says that none of their keys can be in the store, which saves looking.
 func (in *Import) Apply(edits []byte, firstPass bool) (err error) {
+	for r := wire.NewReader(edits); r.More(); {
+		if kind, key, value := readEdit(r); r.Failed() || !in.admits(kind, key, value) {
+			return ErrForeignEdits
+		}
+	}
 	for r := wire.NewReader(edits); r.More() && err == nil; {
-		kind, key, value := readEdit(r)
-		slot, travels := SlotOf(key)
-		switch {
-		case r.Failed():
-			return ErrCorrupt
+		switch kind, key, value := readEdit(r); {
 		case kind == editFlush:
 			dropSpaces(in.Store, in.Slots, SpaceRecord, SpaceMember)
 			in.Keys = 0
 		case kind == editDiscard:
 			in.Store.Set(appendCleanupKey(nil, in.State.Cleanup.End), value)
 			in.State.Cleanup.End++
-		case !travels || !in.Slots.Has(slot):
-			return ErrCorrupt
 		case kind == editDropRange:
 			in.Store.DeleteRange(key, value)
 		case key[0] == SpaceClientID || key[0] == SpaceInternalID:
@@ -43,6 +48,25 @@ func (in *Import) Apply(edits []byte, firstPass bool) (err error) {
 		}
 	}
 	return err
+}
+
+// admits reports whether an Export of the same slots could have made an edit.
+func (in *Import) admits(kind uint64, key, value []byte) bool {
+	slot, travels := SlotOf(key)
+	switch {
+	case kind == editFlush:
+		return true
+	case kind == editDiscard:
+		slot, _, ok := readDiscarded(value)
+		return ok && in.Slots.Has(slot)
+	case !travels || !in.Slots.Has(slot):
+		return false
+	case kind == editDropRange:
+		return key[0] == SpaceMember && bytes.HasPrefix(value, key[:1+2]) && bytes.Compare(key, value) <= 0
+	case key[0] == SpaceRecord:
+		return len(key) >= 1+positionSize && (kind == editDelete || new(Record).decode(value))
+	}
+	return true
 }
 
 func (in *Import) change(key, value []byte, present, isNew bool) error {

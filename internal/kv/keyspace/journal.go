@@ -118,8 +118,7 @@ func (j *Journal) Commit() {
 // owner would otherwise keep for ever. Nothing may be listed after it.
 func (j *Journal) Close(queue CleanupState) error {
 	err := j.Scan(appendCleanupKey(nil, queue.First), appendCleanupKey(nil, queue.End), func(_, item []byte) bool {
-		var slot int64
-		if _, ok := readNumbers(item, &slot); ok && j.slots.Has(int(slot)) {
+		if slot, _, ok := readDiscarded(item); ok && j.slots.Has(slot) {
 			j.pending = appendEdit(j.pending, editDiscard, nil, item)
 		}
 		return true

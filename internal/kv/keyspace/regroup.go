@@ -6,10 +6,9 @@ import "github.com/tarrow/holdfast/internal/cluster"
 // by which an Import restores it. Expiry entries are left out, since an Import makes them from the records.
 func AppendRestored(edits []byte, slots *cluster.SlotSet, key, value []byte) ([]byte, error) {
 	if key[0] == SpaceCleanup {
-		var slot int64
-		if _, ok := readNumbers(value, &slot); !ok {
+		if slot, _, ok := readDiscarded(value); !ok {
 			return nil, ErrCorrupt
-		} else if slots.Has(int(slot)) {
+		} else if slots.Has(slot) {
 			return appendEdit(edits, editDiscard, nil, value), nil
 		}
 	}
