@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 )
@@ -14,6 +15,8 @@ import (
 // outcome is what one attempt tells the client to do.
 type outcome struct {
 	retry, elsewhere, inDoubt bool
+	// noMajority says that the node cannot reach the group. It may serve other groups, and other nodes may do no better.
+	noMajority bool
 	// once says that asking the same node again would not help.
 	once bool
 }
@@ -31,10 +34,14 @@ func (w *watchedWord) MarshalBinary() ([]byte, error) {
 }
 
 // try sends a command once. Its second word must be a string.
-func (n *node) try(ctx context.Context, args []any) (*redis.Cmd, outcome) {
+func (n *node) try(ctx context.Context, args []any, blocks time.Duration) (*redis.Cmd, outcome) {
 	word := &watchedWord{text: args[1].(string)}
 	args[1] = word
-	cmd := n.redis.Do(ctx, args...)
+	connections := n.redis
+	if blocks > 0 {
+		connections = n.redis.WithTimeout(n.redis.Options().ReadTimeout + blocks)
+	}
+	cmd := connections.Do(ctx, args...)
 	args[1] = word.text
 	if answered(cmd.Err()) {
 		n.replies.Add(1)
@@ -62,7 +69,9 @@ func classify(err error) outcome {
 			return outcome{retry: true}
 		case word == "UNKNOWN":
 			return outcome{retry: true, inDoubt: true}
-		case word == "CLUSTERDOWN", word == "MOVED", redis.IsMaxClientsError(err):
+		case word == "CLUSTERDOWN":
+			return outcome{retry: true, noMajority: true}
+		case word == "MOVED", redis.IsMaxClientsError(err):
 			return outcome{retry: true, elsewhere: true}
 		}
 		return outcome{}

@@ -6,15 +6,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/redis/go-redis/v9"
-
-	"github.com/tarrow/holdfast/internal/cluster"
 )
 
-// ErrUnknown marks a failed Write that may or may not have been applied. Read
+// ErrUnknown marks a failed Write or PUBLISH that may or may not have been applied. Read
 // the keys to find out. After any other failure the write was not applied.
 //
 // redis.Nil is no failure. It is how go-redis gives the reply nil, so the command has run.
@@ -30,6 +28,7 @@ type Options struct {
 	Password  string
 	TLSConfig *tls.Config
 	// Timeout bounds one Read or Write with all its retries. The default is 10 s.
+	// The time for which a blocking command waits counts neither here nor in AttemptTimeout.
 	Timeout time.Duration
 	// AttemptTimeout is how long a silent node is waited for. The default is a
 	// little over the 3 s in which a live node always answers. A shorter one is
@@ -61,10 +60,9 @@ func New(o Options) (*Client, error) {
 // Close closes every connection.
 func (c *Client) Close() error { return c.router.close() }
 
-// Read runs a command that changes nothing, such as GET, MGET or HGETALL.
+// Read runs a command that changes no key, such as GET, MGET, XREAD or PUBLISH.
 func (c *Client) Read(ctx context.Context, command, key string, args ...any) *redis.Cmd {
-	cmd, _ := c.run(ctx, key, newRequest(command, false, append([]any{command, key}, args...)))
-	return cmd
+	return c.do(ctx, append([]any{command, key}, args...), false)
 }
 
 // Write runs a command, such as SET, INCR or MCAS, at most once.
@@ -72,11 +70,22 @@ func (c *Client) Read(ctx context.Context, command, key string, args ...any) *re
 // If the command's reply is nil, the error is redis.Nil. That means what nil means for the
 // command: SET NX did not set its key, but GETSET did, and found no old value.
 func (c *Client) Write(ctx context.Context, command, key string, args ...any) *redis.Cmd {
-	id := uuid.Must(uuid.NewV7()) // fails only if crypto/rand does, which never returns an error
-	cmd, inDoubt := c.run(ctx, key, newRequest(command, true, append([]any{"ONCE", id.String(), command, key}, args...)))
+	return c.do(ctx, append([]any{command, key}, args...), true)
+}
+
+func (c *Client) do(ctx context.Context, words []any, write bool) (cmd *redis.Cmd) {
+	var inDoubt bool
+	timeout := findTimeout(words)
+	if parts, each := timeout.split(words); parts == 0 {
+		cmd, inDoubt = c.run(ctx, newRequest(words, write))
+	} else if failed := c.resolveLastIDs(ctx, words, timeout.firstKey); failed != nil {
+		return failed
+	} else {
+		cmd, inDoubt = c.block(ctx, words, write, parts, each)
+	}
 	// An error speaks only of its own attempt, so it cannot settle a doubt that
 	// an earlier attempt left.
-	if inDoubt && !answered(cmd.Err()) {
+	if inDoubt && !answered(cmd.Err()) && (write || publishes(words)) {
 		cmd.SetErr(fmt.Errorf("%w: %w", ErrUnknown, cmd.Err()))
 	}
 	return cmd
@@ -84,23 +93,32 @@ func (c *Client) Write(ctx context.Context, command, key string, args ...any) *r
 
 // run sends a command until an attempt is final or time runs out. inDoubt says
 // that some attempt may have taken effect without our hearing of it.
-func (c *Client) run(ctx context.Context, key string, r request) (cmd *redis.Cmd, inDoubt bool) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+func (c *Client) run(ctx context.Context, r request) (cmd *redis.Cmd, inDoubt bool) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout+r.blocks)
 	defer cancel()
-	slot := cluster.Slot([]byte(key))
+	var refusing []*node // these could not reach the group, which may be no fault of theirs
 	for attempt := 0; ; attempt++ {
-		node, hadTime := c.router.pick(slot), ctx.Err() == nil
+		node, hadTime := c.router.pick(r.slot, refusing...), ctx.Err() == nil
 		outcome := c.attempt(ctx, node, r)
 		cmd, inDoubt = outcome.cmd, inDoubt || outcome.inDoubt
-		if !outcome.retry {
+		switch {
+		case !outcome.retry:
 			c.budget.earn()
+			for _, other := range refusing {
+				if answered(cmd.Err()) && other != outcome.node {
+					c.router.avoid(other)
+				}
+			}
 			return cmd, inDoubt
-		}
-		// A node that used up the caller's time is avoided too, for the sake of the next caller.
-		if outcome.elsewhere && hadTime {
+		case outcome.noMajority && !slices.Contains(refusing, node):
+			refusing = append(refusing, node)
+		case outcome.elsewhere && hadTime: // a node that used up the caller's time is avoided too, for the sake of the next caller
 			if others := c.router.avoid(node); !others && outcome.once {
 				return cmd, inDoubt
 			}
+		}
+		if inDoubt && publishes(r.args) { // a message has no ID, so a second copy would be delivered too
+			return cmd, inDoubt
 		}
 		if err := c.budget.wait(ctx, attempt); err != nil {
 			cmd.SetErr(fmt.Errorf("holdfast: %w; attempt %d ended with: %w", err, attempt+1, cmd.Err()))

@@ -1,10 +1,8 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,9 +15,6 @@ const (
 	// maxHedgedBytes leaves out requests that are slow because they are large.
 	maxHedgedBytes = 64 << 10
 )
-
-// neverHedged are the commands that wait on purpose, or that a second copy would repeat.
-var neverHedged = []string{"BLPOP", "BRPOP", "BLMOVE", "BRPOPLPUSH", "BLMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP", "XREAD", "XREADGROUP", "PUBLISH", "SPUBLISH"}
 
 // latency follows the 95th percentile of the times that it is given. It steps up nineteen times as far as it steps down.
 type latency struct{ beyondFirst atomic.Int64 }
@@ -38,33 +33,6 @@ func (l *latency) note(took time.Duration) {
 
 func (l *latency) hedgeWait() time.Duration { return max(leastHedgeWait, 2*l.estimate()) }
 
-// request is a command as every attempt sends it.
-type request struct {
-	args           []any
-	write, hedging bool
-}
-
-// newRequest lets a command be hedged only if the caller cannot change its
-// arguments, since the attempt that loses may outlive the call.
-func newRequest(command string, write bool, args []any) request {
-	r, size := request{args: args, write: write}, 0
-	for i, arg := range args {
-		switch arg := arg.(type) {
-		case string:
-			size += len(arg)
-		case []byte:
-			if size += len(arg); size <= maxHedgedBytes {
-				args[i] = bytes.Clone(arg)
-			}
-		case nil, bool, int, int8, int16, int32, int64, uint, uint8, uint16, uint32, uint64, float32, float64, time.Duration, time.Time:
-		default:
-			return r
-		}
-	}
-	r.hedging = size <= maxHedgedBytes && !slices.ContainsFunc(neverHedged, func(name string) bool { return strings.EqualFold(name, command) })
-	return r
-}
-
 // result is how an attempt ended.
 type result struct {
 	node *node
@@ -78,7 +46,7 @@ func (r result) settles(write bool) bool { return answered(r.cmd.Err()) || !writ
 // attempt sends a request to a node, and to a second if the first is late. Both have the same ID, so at most one takes effect.
 func (c *Client) attempt(ctx context.Context, first *node, r request) result {
 	try := func(n *node) result {
-		cmd, outcome := n.try(ctx, slices.Clone(r.args))
+		cmd, outcome := n.try(ctx, slices.Clone(r.args), r.blocks)
 		return result{n, cmd, outcome}
 	}
 	if !r.hedging || c.router.knowsOneNode() {

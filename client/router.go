@@ -72,19 +72,21 @@ func (r *router) close() (err error) {
 }
 
 // pick returns one of the slot's owners that is not being avoided, and otherwise a
-// random node, one that is not being avoided if possible.
-func (r *router) pick(slot int) *node {
+// random node, one that is not being avoided if possible. It passes over some, unless they are all that are in use.
+func (r *router) pick(slot int, except ...*node) *node {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	i, _ := slices.BinarySearchFunc(r.ranges, slot, func(s slotRange, slot int) int { return cmp.Compare(s.last, slot) })
 	if i < len(r.ranges) {
-		if owner := r.pickAmong(r.ranges[i].owners, nil); owner != nil {
+		if owner := r.pickAmong(r.ranges[i].owners, except...); owner != nil {
 			return owner
 		}
 	}
-	choices := slices.DeleteFunc(slices.Clone(r.nodes), r.avoids)
-	if len(choices) == 0 {
-		choices = r.nodes
+	choices := r.nodes
+	for _, unwanted := range []func(*node) bool{r.avoids, func(n *node) bool { return slices.Contains(except, n) }} {
+		if rest := slices.DeleteFunc(slices.Clone(choices), unwanted); len(rest) > 0 {
+			choices = rest
+		}
 	}
 	return choices[rand.N(len(choices))]
 }
@@ -96,9 +98,9 @@ func (r *router) pickOther(than *node) *node {
 	return r.pickAmong(r.nodes, than)
 }
 
-func (r *router) pickAmong(nodes []*node, except *node) *node {
+func (r *router) pickAmong(nodes []*node, except ...*node) *node {
 	for i, start := 0, rand.N(len(nodes)); i < len(nodes); i++ {
-		if n := nodes[(start+i)%len(nodes)]; n != except && !r.avoids(n) {
+		if n := nodes[(start+i)%len(nodes)]; !slices.Contains(except, n) && !r.avoids(n) {
 			return n
 		}
 	}
@@ -134,7 +136,7 @@ func (r *router) avoids(n *node) bool {
 }
 
 func (r *router) ping(n *node, pingAt *time.Time) {
-	if _, outcome := n.try(r.running, []any{"PING", "back"}); !outcome.elsewhere {
+	if _, outcome := n.try(r.running, []any{"PING", "back"}, 0); !outcome.elsewhere && !outcome.noMajority {
 		n.pingAt.CompareAndSwap(pingAt, nil)
 	}
 }

@@ -13,6 +13,12 @@ import (
 //go:embed claim.lua
 var claimScript string
 
+// A driver holds an offer from her claim until she is free again, and may accept only that one.
+const (
+	freeScript   = `redis.call('HDEL', KEYS[1], ARGV[1]); return redis.call('GEOADD', KEYS[2], ARGV[2], ARGV[3], ARGV[1])`
+	acceptScript = `return redis.call('HGET', KEYS[1], ARGV[1]) == ARGV[2] and redis.call('ZREM', KEYS[2], ARGV[2]) or 0`
+)
+
 // Place is a point on the map, in degrees.
 type Place struct{ Lon, Lat float64 }
 
@@ -41,8 +47,9 @@ type City struct {
 func (c City) Key(name string) string { return "{" + c.Name + "}" + name }
 
 // Free says that a driver wants a trip. Call it as a shift begins, and after each offer is dealt with.
+// It declines an offer that is still open, which goes to the next driver when its time is up.
 func (c City) Free(ctx context.Context, driver string, at Place) error {
-	return Once(ctx, c.Redis, "GEOADD", c.Key("free"), at.Lon, at.Lat, driver).Err()
+	return Once(ctx, c.Redis, "EVAL", freeScript, 2, c.Key("held"), c.Key("free"), driver, at.Lon, at.Lat).Err()
 }
 
 // Move reports where a driver is. XX keeps it from freeing one who has been claimed.
@@ -63,7 +70,7 @@ func (c City) Claim(ctx context.Context, trip Trip) ([]Offer, error) {
 func (c City) Reoffer(ctx context.Context) ([]Offer, error) { return c.runScript(ctx) }
 
 func (c City) runScript(ctx context.Context, trip ...any) ([]Offer, error) {
-	call := []any{"EVAL", claimScript, 3, c.Key("free"), c.Key("timers"), c.Key("inbox:"), c.Patience.Milliseconds()}
+	call := []any{"EVAL", claimScript, 4, c.Key("free"), c.Key("timers"), c.Key("held"), c.Key("inbox:"), c.Patience.Milliseconds()}
 	texts, err := Once(ctx, c.Redis, append(call, trip...)...).StringSlice()
 	offers := make([]Offer, len(texts))
 	for i, text := range texts {
@@ -89,9 +96,9 @@ func (c City) Await(ctx context.Context, driver, cursor string) (offer Offer, ne
 	}
 }
 
-// Accept stops the offer's timer. It reports false if the trip has gone to another driver.
+// Accept stops the offer's timer. It reports false if the trip has gone to another driver, or this one has been free since.
 func (c City) Accept(ctx context.Context, offer Offer) (bool, error) {
-	return Once(ctx, c.Redis, "ZREM", c.Key("timers"), offer.text).Bool()
+	return Once(ctx, c.Redis, "EVAL", acceptScript, 2, c.Key("held"), c.Key("timers"), offer.Driver, offer.text).Bool()
 }
 
 func (o *Offer) parse(text string) error {

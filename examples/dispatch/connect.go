@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -23,12 +24,23 @@ func Connect(nodes []string, password string, connections int) *redis.Client {
 		Dialer: func(ctx context.Context, network, _ string) (conn net.Conn, err error) {
 			for _, i := range rand.Perm(len(nodes)) {
 				if conn, err = dialer.DialContext(ctx, network, nodes[i]); err == nil {
-					break
+					return leaving{conn}, nil
 				}
 			}
-			return conn, err
+			return nil, err
 		},
 	})
+}
+
+// leaving is a connection that ends when its node is cut off. go-redis would keep it, and send every retry there.
+type leaving struct{ net.Conn }
+
+func (c leaving) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if bytes.HasPrefix(b[:n], []byte("-CLUSTERDOWN")) {
+		return 0, io.EOF
+	}
+	return n, err
 }
 
 // Once sends a write under one request ID until it is answered. If ctx ends first, it may or may not have been applied.

@@ -24,6 +24,7 @@ func claimInSteps(ctx context.Context, city dispatch.City, trip dispatch.Trip) (
 	text, err := json.Marshal(offer)
 	for _, write := range [][]any{
 		{"ZREM", city.Key("free"), offer.Driver},
+		{"HSET", city.Key("held"), offer.Driver, text},
 		{"ZADD", city.Key("timers"), "+inf", text},
 		{"XADD", city.Key("inbox:" + offer.Driver), "*", "offer", text},
 	} {

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// longestWait is the most that one attempt blocks for. A longer wait is made in equal parts, so that a frozen node
+// or a cancelled context is noticed. They must be equal, because a retry under one ID must be the same command.
+const longestWait = 3 * time.Second
+
+var errMayYetPop = errors.New("the wait timed out, but an earlier attempt may still take an element")
+
+// timeoutArgument describes the timeout of a blocking command.
+type timeoutArgument struct {
+	place int // among the command's words, or zero if it does not block
+	unit  time.Duration
+	// firstKey is the place of the first stream's key, if the command reads streams.
+	firstKey int
+}
+
+func textOf(word any) string {
+	if bytes, is := word.([]byte); is {
+		return string(bytes)
+	}
+	return fmt.Sprint(word)
+}
+
+func findTimeout(words []any) (t timeoutArgument) {
+	switch strings.ToUpper(words[0].(string)) {
+	case "BLPOP", "BRPOP", "BLMOVE", "BRPOPLPUSH", "BZPOPMIN", "BZPOPMAX":
+		return timeoutArgument{place: len(words) - 1, unit: time.Second}
+	case "BLMPOP", "BZMPOP":
+		return timeoutArgument{place: 1, unit: time.Second}
+	case "XREAD", "XREADGROUP":
+		for i := 1; i+1 < len(words) && t.firstKey == 0; i++ {
+			switch strings.ToUpper(textOf(words[i])) {
+			case "GROUP":
+				i += 2
+			case "COUNT":
+				i++
+			case "BLOCK":
+				i++
+				t.place, t.unit = i, time.Millisecond
+			case "STREAMS":
+				t.firstKey = i + 1
+			}
+		}
+	}
+	return t
+}
+
+// split puts the length of one part in the place of the timeout. There are no
+// parts if the command does not block, or if the node will refuse its timeout.
+func (t timeoutArgument) split(words []any) (parts float64, each time.Duration) {
+	if t.place == 0 {
+		return 0, 0
+	}
+	given, err := strconv.ParseFloat(textOf(words[t.place]), 64)
+	if err != nil || !(given >= 0) || math.IsInf(given, 0) {
+		return 0, 0
+	}
+	parts, each = math.Inf(1), longestWait
+	if whole := given * float64(t.unit); whole > 0 && whole < math.MaxInt64 {
+		parts = math.Ceil(whole / float64(longestWait))
+		each = time.Duration(math.Ceil(whole/parts/float64(time.Millisecond))) * time.Millisecond
+	}
+	words[t.place] = strconv.FormatFloat(float64(each)/float64(t.unit), 'f', -1, 64)
+	return parts, each
+}
+
+// block makes the parts of a wait until one finds something.
+func (c *Client) block(ctx context.Context, words []any, write bool, parts float64, each time.Duration) (cmd *redis.Cmd, inDoubt bool) {
+	var r request
+	for ; parts > 0; parts-- {
+		if !inDoubt { // otherwise the ID is kept, since only it can fetch what an earlier attempt takes
+			r = newRequest(words, write)
+			r.blocks = each
+		}
+		var doubted bool
+		cmd, doubted = c.run(ctx, r)
+		if inDoubt = inDoubt || doubted; cmd.Err() != redis.Nil {
+			return cmd, inDoubt
+		}
+	}
+	if write && inDoubt {
+		cmd.SetErr(errMayYetPop)
+	}
+	return cmd, inDoubt
+}
+
+// resolveLastIDs replaces each $ among the keys and IDs of an XREAD, which would
+// otherwise mean a later ID in each attempt. It returns the read that failed, if one did.
+func (c *Client) resolveLastIDs(ctx context.Context, words []any, firstKey int) (failed *redis.Cmd) {
+	if firstKey == 0 || !isOneOf(words, "XREAD") {
+		return nil
+	}
+	streams := words[firstKey:]
+	keys, ids := streams[:len(streams)/2], streams[len(streams)/2:]
+	for i, key := range keys {
+		if textOf(ids[i]) != "$" {
+			continue
+		}
+		cmd := c.Read(ctx, "XREVRANGE", textOf(key), "+", "-", "COUNT", 1)
+		entries, err := cmd.Slice()
+		if err != nil {
+			return cmd
+		}
+		if ids[i] = "0"; len(entries) > 0 {
+			ids[i] = entries[0].([]any)[0]
+		}
+	}
+	return nil
+}
