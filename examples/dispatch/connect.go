@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -18,13 +19,18 @@ import (
 // Each driver who waits for an offer uses one.
 func Connect(nodes []string, password string, connections int) *redis.Client {
 	dialer := net.Dialer{Timeout: time.Second}
+	var cutOff atomic.Value // the node that last said so
 	return redis.NewClient(&redis.Options{
 		Password: password, PoolSize: connections, MaxRetries: -1, // Retry does the retrying
 		DialTimeout: time.Second, ReadTimeout: 3500 * time.Millisecond, ContextTimeoutEnabled: true,
 		Dialer: func(ctx context.Context, network, _ string) (conn net.Conn, err error) {
-			for _, i := range rand.Perm(len(nodes)) {
+			order := rand.Perm(len(nodes))
+			if len(order) > 1 && nodes[order[0]] == cutOff.Load() {
+				slices.Reverse(order)
+			}
+			for _, i := range order {
 				if conn, err = dialer.DialContext(ctx, network, nodes[i]); err == nil {
-					return leaving{conn}, nil
+					return leaving{conn, func() { cutOff.Store(nodes[i]) }}, nil
 				}
 			}
 			return nil, err
@@ -33,11 +39,15 @@ func Connect(nodes []string, password string, connections int) *redis.Client {
 }
 
 // leaving is a connection that ends when its node is cut off. go-redis would keep it, and send every retry there.
-type leaving struct{ net.Conn }
+type leaving struct {
+	net.Conn
+	onLeaving func()
+}
 
 func (c leaving) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	if bytes.HasPrefix(b[:n], []byte("-CLUSTERDOWN")) {
+		c.onLeaving()
 		return 0, io.EOF
 	}
 	return n, err

@@ -11,8 +11,8 @@
 **Cause.** The second offer had the first's text, so removing the old timer removed the new one. Nothing recorded whether a driver still held her offer. And go-redis keeps a connection after `CLUSTERDOWN`, and uses it for the retry.
 The lab's drivers always call `Accept` before `Free`, on many connections, so its checker met none of this.
 
-**Fix.** The old timer goes before the new one is set, and an offer lists the drivers who have been asked. A hash has the offer that each driver holds, which `Free` clears and `Accept` checks. A connection ends at `CLUSTERDOWN`.
-A client for each node would have changed the package's functions.
+**Fix.** The old timer goes before the new one is set, and an offer lists the drivers who have been asked. A hash has the offer that each driver holds, which `Free` clears and `Accept` checks. A connection ends at `CLUSTERDOWN`, and the next prefers another node.
+With a random node for the next, 2 claims of 752 still ran out of time. A client for each node would have changed the package's functions.
 
 **Cost.** `Free` and `Accept` are scripts.
 
