@@ -7,6 +7,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 )
 
 // Options describe an import.
@@ -27,7 +29,8 @@ type importer struct {
 	source   *source    // nil for files
 	files    []*rdbFile // nil for a live source
 	target   *server
-	ledger   *ledger // nil with VerifyOnly
+	watchers *redis.Client // more connections to the target, which are kept apart since they may hold old watches
+	ledger   *ledger       // nil with VerifyOnly
 	report   *report
 	streams  sync.Map // their names, while following, since changes to consumer groups are not announced
 	inFiles  int64    // how many keys the files have
@@ -73,6 +76,7 @@ func (im *importer) open(ctx context.Context) (err error) {
 		im.Source.database = int(*im.Database)
 	}
 	im.target = &server{UniversalClient: im.Target.connect(), role: "target", report: im.report, spillDir: spillDir}
+	im.watchers = im.Target.connect()
 	if err := im.checkTarget(ctx); err != nil {
 		return err
 	}
@@ -85,14 +89,17 @@ func (im *importer) open(ctx context.Context) (err error) {
 	if im.Source.database != 0 {
 		origin = fmt.Sprintf("database %d of %s", im.Source.database, origin)
 	}
-	if err == nil && !im.VerifyOnly {
-		im.ledger, err = openLedger(im.State, origin, im.NewSource)
+	if err != nil || im.VerifyOnly {
+		return err
 	}
-	return err
+	if im.ledger, err = openLedger(im.State, origin, im.NewSource); err != nil {
+		return err
+	}
+	return im.revokeEarlierWrites(ctx)
 }
 
 func (im *importer) close() error {
-	_ = im.target.Close() // every write has had its reply
+	_, _ = im.target.Close(), im.watchers.Close() // every write has had its reply, or is in the ledger
 	for _, f := range im.files {
 		_ = f.file.Close() // it was only read
 	}
@@ -133,8 +140,10 @@ func (im *importer) run(ctx context.Context) (err error) {
 	case im.Follow:
 		err = im.follow(ctx)
 		ctx = context.WithoutCancel(ctx)
+	case im.source == nil:
+		err = im.pass(ctx, "copying", im.submitFiles)
 	default:
-		_, err = im.compareAll(ctx, "copying")
+		err = im.persist(ctx, func(view survey) error { return im.livePass(ctx, "copying", view) })
 	}
 	if err != nil {
 		return err
@@ -144,21 +153,26 @@ func (im *importer) run(ctx context.Context) (err error) {
 		if change != "" {
 			im.report.say("Verifying again, since %s.", change)
 		}
-		if change, err = im.compareAll(ctx, "verifying"); err != nil || change == "" {
+		if change, err = im.verify(ctx); err != nil || change == "" {
 			return err
 		}
 	}
 	return fmt.Errorf("not verified: during the last pass, %s; stop the source's writers and run the import again, or use --follow until you can", change)
 }
 
-// compareAll makes a whole pass, and says what changed during it, if anything did.
-func (im *importer) compareAll(ctx context.Context, phase string) (change string, err error) {
+// verify makes a whole pass, and says what changed during it, if anything did.
+func (im *importer) verify(ctx context.Context) (change string, err error) {
+	const phase = "verifying"
 	if im.source == nil {
 		err = im.pass(ctx, phase, im.submitFiles)
 	} else {
-		err = im.persist(ctx, func(view survey) (err error) {
-			if err = im.livePass(ctx, phase, view); err == nil {
-				change, err = im.source.changeSince(ctx, view)
+		err = im.persist(ctx, func(view survey) error {
+			origins, err := im.source.origins(ctx, view)
+			if err == nil {
+				err = im.livePass(ctx, phase, view)
+			}
+			if err == nil {
+				change, err = im.source.changeSince(ctx, view, origins)
 			}
 			return err
 		})
@@ -173,5 +187,8 @@ func (im *importer) pass(ctx context.Context, phase string, list func(submitter)
 	im.report.enter(phase)
 	im.report.forgetProblems()
 	defer im.report.progress()
-	return im.reconcileAll(ctx, list)
+	if err := im.reconcileAll(ctx, list); err != nil || im.ledger == nil {
+		return err
+	}
+	return im.ledger.sync()
 }

@@ -18,6 +18,8 @@ type item struct {
 
 func (i item) expires() bool { return i.deadline != 0 }
 
+func (i item) digest() uint64 { return hashOf(uint64(i.deadline), i.name, i.text) }
+
 // size is roughly the memory that the item takes.
 func (i item) size() int { return 48 + len(i.name) + len(i.text) }
 

@@ -1,30 +1,28 @@
 package importer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 )
 
-// A ledger records what the import has written to each key. The import changes a key only if it is absent,
-// or holds what the ledger says, or was being written when the import stopped.
-type ledger struct {
-	db   *pebble.DB
-	open sync.Map // the keys whose writes were left unfinished; it spares a lookup for each key that is verified
-}
+// A ledger has a record for each key that the import has met on both sides, and an intent for each write that
+// may be in flight. The import changes a key only if its record explains what the target holds.
+type ledger struct{ db *pebble.DB }
 
 const (
 	headerRecord    = "header"
 	historiesRecord = "histories"
-	keyPrefix       = "k" // with a key's slot and name; the record holds a digest, or nothing during a write
-	keysEnd         = "l"
+	keyPrefix       = "r" // with a key's slot and name, for its record
+	intentPrefix    = "w" // with a scratch key, for a request ID
+	digestPrefix    = "k" // with a key's name, for the digest that the last release kept in place of a record
 )
 
 // recordName begins with the slot, since keys are written in that order, and the store takes sorted writes fastest.
@@ -59,7 +57,7 @@ func openLedger(dir, source string, takeOver bool) (*ledger, error) {
 		err = fmt.Errorf("%s is the state of an import from %s; give each source its own --state, or add --new-source if this one has taken its place", dir, was)
 	}
 	if err == nil {
-		err = l.findOpen()
+		err = l.convertDigests()
 	}
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
@@ -67,82 +65,106 @@ func openLedger(dir, source string, takeOver bool) (*ledger, error) {
 	return l, nil
 }
 
-func (l *ledger) records() (*pebble.Iterator, error) {
-	return l.db.NewIter(&pebble.IterOptions{LowerBound: []byte(keyPrefix), UpperBound: []byte(keysEnd)})
-}
-
-func (l *ledger) findOpen() error {
-	records, err := l.records()
+// each visits the entries under a prefix, which is one byte long.
+func (l *ledger) each(prefix string, visit func(name, content []byte) error) error {
+	entries, err := l.db.NewIter(&pebble.IterOptions{LowerBound: []byte(prefix), UpperBound: []byte{prefix[0] + 1}})
 	if err != nil {
 		return err
 	}
-	for records.First(); records.Valid(); records.Next() {
-		if len(records.Value()) == 0 {
-			l.open.Store(keyOf(records.Key()), true)
-		}
+	for entries.First(); entries.Valid() && err == nil; entries.Next() {
+		err = visit(entries.Key(), entries.Value())
 	}
-	return records.Close()
+	return errors.Join(err, entries.Close())
 }
 
-func (l *ledger) isOpen(key string) bool {
-	_, open := l.open.Load(key)
-	return open
+// convertDigests resumes the last release's import. A key that it left half written has no digest, and is disowned.
+func (l *ledger) convertDigests() error {
+	return l.each(digestPrefix, func(name, digest []byte) error {
+		r := recordOf(new(value))
+		if len(digest) == 8 {
+			r = r.with(0, binary.BigEndian.Uint64(digest))
+		}
+		if err := l.db.Set(recordName(string(name[len(digestPrefix):])), r, pebble.NoSync); err != nil {
+			return err
+		}
+		return l.db.Delete(name, pebble.NoSync)
+	})
 }
 
-func (l *ledger) get(name string) (record string, found bool, _ error) {
+func (l *ledger) get(name string) (content string, found bool, _ error) {
 	data, closer, err := l.db.Get([]byte(name))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return "", false, nil
 	} else if err != nil {
 		return "", false, err
 	}
-	record = string(data)
-	return record, true, closer.Close()
+	content = string(data)
+	return content, true, closer.Close()
 }
 
-func recordOf(v *value) []byte { return binary.BigEndian.AppendUint64(nil, v.lastingDigest()) }
-
-// owns says whether the import wrote what the target has at key.
-func (l *ledger) owns(key string, have *value) (bool, error) {
-	record, found, err := l.get(string(recordName(key)))
-	return found && (record == "" || record == string(recordOf(have))), err
-}
-
-// begin records that keys are about to be written.
-func (l *ledger) begin(rewrites []*rewrite) error {
-	return l.update(rewrites, func(b *pebble.Batch, name []byte, _ *rewrite) error { return b.Set(name, nil, nil) })
-}
-
-// abandon notes that their writes failed.
-func (l *ledger) abandon(rewrites []*rewrite) {
-	for _, w := range rewrites {
-		l.open.Store(w.key, true)
+// record is nil for a key that has none.
+func (l *ledger) record(key string) (record, error) {
+	content, found, err := l.get(string(recordName(key)))
+	if !found {
+		return nil, err
 	}
+	return append(record{}, content...), err
 }
 
-// finish records what they hold now.
-func (l *ledger) finish(rewrites []*rewrite) error {
-	return l.update(rewrites, func(b *pebble.Batch, name []byte, w *rewrite) error {
-		l.open.Delete(w.key)
-		if w.want.absent() || w.refusal != nil {
-			return b.Delete(name, nil)
+// setRecord does not wait for the disk; sync does. A nil record removes the key's.
+func (l *ledger) setRecord(key string, r record) error {
+	if r == nil {
+		return l.db.Delete(recordName(key), pebble.NoSync)
+	}
+	return l.db.Set(recordName(key), r, pebble.NoSync)
+}
+
+func (l *ledger) sync() error { return l.db.LogData(nil, pebble.Sync) }
+
+// begin records that transactions are about to be sent. Each key will then hold its old value or its new one.
+func (l *ledger) begin(transactions []*transaction) (err error) {
+	for _, t := range transactions {
+		err = cmp.Or(err, l.db.Set([]byte(intentPrefix+t.scratch), []byte(t.id), pebble.NoSync))
+		for _, w := range t.rewrites {
+			err = cmp.Or(err, l.setRecord(w.key, append(recordOf(w.have), recordOf(w.want)...)))
 		}
-		return b.Set(name, recordOf(w.want), nil)
+	}
+	return cmp.Or(err, l.sync())
+}
+
+// finish records what became of them.
+func (l *ledger) finish(transactions []*transaction) (err error) {
+	for _, t := range transactions {
+		for _, w := range t.rewrites {
+			if w.applied && w.want.absent() {
+				err = cmp.Or(err, l.setRecord(w.key, nil))
+			} else if w.applied {
+				err = cmp.Or(err, l.setRecord(w.key, recordOf(w.want)))
+			}
+		}
+		err = cmp.Or(err, l.dropIntent(t.scratch))
+	}
+	return cmp.Or(err, l.sync())
+}
+
+func (l *ledger) setIntent(i intent) error {
+	return l.db.Set([]byte(intentPrefix+i.scratch), []byte(i.id), pebble.Sync)
+}
+
+// dropIntent need not reach the disk, since revoking a write twice does no harm.
+func (l *ledger) dropIntent(scratch string) error {
+	return l.db.Delete([]byte(intentPrefix+scratch), pebble.NoSync)
+}
+
+func (l *ledger) intents() (all []intent, _ error) {
+	err := l.each(intentPrefix, func(name, id []byte) error {
+		all = append(all, intent{string(id), string(name[len(intentPrefix):])})
+		return nil
 	})
+	return all, err
 }
 
-func (l *ledger) update(rewrites []*rewrite, edit func(b *pebble.Batch, name []byte, w *rewrite) error) error {
-	batch := l.db.NewBatch()
-	defer batch.Close()
-	for _, w := range rewrites {
-		if err := edit(batch, recordName(w.key), w); err != nil {
-			return err
-		}
-	}
-	return batch.Commit(pebble.Sync)
-}
-
-// histories gives the run and replication IDs of the primaries that were last copied from.
+// histories gives those of the primaries that were last copied from.
 func (l *ledger) histories() ([]string, error) {
 	record, _, err := l.get(historiesRecord)
 	return strings.Fields(record), err
@@ -154,16 +176,17 @@ func (l *ledger) setHistories(ids []string) error {
 
 // scan gives the recorded keys in batches.
 func (l *ledger) scan(take func(keys []string) error) error {
-	records, err := l.records()
-	if err != nil {
+	var keys []string
+	err := l.each(keyPrefix, func(name, _ []byte) error {
+		if keys = append(keys, keyOf(name)); len(keys) < batchKeys {
+			return nil
+		}
+		batch := keys
+		keys = nil
+		return take(batch)
+	})
+	if err != nil || len(keys) == 0 {
 		return err
 	}
-	for records.First(); records.Valid() && err == nil; {
-		var keys []string
-		for ; records.Valid() && len(keys) < batchKeys; records.Next() {
-			keys = append(keys, keyOf(records.Key()))
-		}
-		err = take(keys)
-	}
-	return errors.Join(err, records.Close())
+	return take(keys)
 }

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -18,33 +19,45 @@ func (im *importer) meetSource(ctx context.Context) (survey, error) {
 	if err != nil {
 		return view, err
 	}
-	if im.source.readFrom(view); im.ledger == nil {
+	budget, err := view.readBudget()
+	if err != nil {
+		return view, err
+	}
+	if im.source.readFrom(view, budget); im.ledger == nil {
 		return view, nil
 	}
 	known, err := im.ledger.histories()
 	if err != nil {
 		return view, err
 	}
-	// A history is one process under one replication ID. A replica that is filled anew changes
-	// only the second, and a server that restarts from an old file may change only the first.
-	var current []string
-	strangers, ended := map[string]bool{}, slices.Clone(known)
-	for address, primary := range view.primaries {
-		history := primary["run_id"] + "/" + primary["master_replid"]
-		current, ended = append(current, history), slices.DeleteFunc(ended, func(id string) bool { return id == history })
-		strangers[address] = !slices.Contains(known, history)
-	}
-	if len(ended) > 0 && !im.NewSource {
-		if err := im.checkForLoss(ctx, view, strangers); err != nil {
+	ended := slices.ContainsFunc(known, func(history string) bool { return !slices.Contains(im.source.histories, history) })
+	if ended && !im.NewSource {
+		if err := im.checkForLoss(ctx, view, known); err != nil {
 			return view, err
 		}
 	}
 	im.NewSource = false // the user has accepted this change, and no later one
-	return view, im.ledger.setHistories(current)
+	return view, im.ledger.setHistories(im.source.histories)
 }
 
-// checkForLoss fails if one of the suspect primaries lacks most of the keys that were copied from its slots.
-func (im *importer) checkForLoss(ctx context.Context, view survey, suspects map[string]bool) error {
+// mishap says how a primary has come to lack some of the keys that were copied from it, unless its clients are
+// taken to have deleted them.
+func mishap(primary info, known []string, lost, copied int) string {
+	knows := func(prefix string) bool {
+		return slices.ContainsFunc(known, func(history string) bool { return strings.HasPrefix(history, prefix) })
+	}
+	switch process := primary["run_id"]; {
+	case lost == 0 || knows(primary.history()):
+	case knows(process) && primary.losses() > 0 && !knows(fmt.Sprintf("%s/%d/", process, primary.losses())):
+		return "has been flushed or has evicted keys"
+	case 2*lost > copied:
+		return "has restarted or been replaced"
+	}
+	return ""
+}
+
+// checkForLoss fails if a primary has lost keys that were copied from its slots.
+func (im *importer) checkForLoss(ctx context.Context, view survey, known []string) error {
 	copied, lost := map[string]int{}, map[string]int{}
 	count := func(counts map[string]int, keys []string, step int) {
 		for _, key := range keys {
@@ -64,9 +77,9 @@ func (im *importer) checkForLoss(ctx context.Context, view survey, suspects map[
 		return err
 	})
 	for address := range lost {
-		if err == nil && suspects[address] && 2*lost[address] > copied[address] {
-			err = fmt.Errorf("the source %s has restarted or been replaced, and lacks %d of the %d keys that were copied. Holdfast may have their only copy, so they were kept. "+
-				"Restore the source and resume, or add --new-source to delete them", address, lost[address], copied[address])
+		if how := mishap(view.primaries[address], known, lost[address], copied[address]); err == nil && how != "" {
+			err = fmt.Errorf("the source %s %s, and lacks %d of the %d keys that were copied. Holdfast may have their only copy, so they were kept. "+
+				"Restore the source and resume, or add --new-source to delete them", address, how, lost[address], copied[address])
 		}
 	}
 	return err

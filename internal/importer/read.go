@@ -76,12 +76,14 @@ func (r *reading) run(ctx context.Context) error {
 			case hasCode(err, "WRONGTYPE", "NOGROUP"):
 				r.retyped[q.value] = q.keyReader
 			case q.excuse == nil || !q.excuse(q.keyReader, err):
-				return r.blameCall(outcomes[i])
+				q.value.unread = r.blameCall(outcomes[i])
 			}
 		}
 	}
 	for _, v := range r.vanished {
-		v.discard()
+		if v.unread == nil {
+			v.discard()
+		}
 	}
 	r.vanished = nil
 	return nil
@@ -101,6 +103,9 @@ func (r keyReader) inspect() {
 	q := r.ask(command{"MEMORY", "USAGE", r.key}, func(r keyReader, bytes any) { r.value.estimate = int(number(bytes)) })
 	q.excuse = func(r keyReader, _ error) bool { // some services lack the command
 		r.value.estimate = shareBytes / 64
+		if r.hasMemoryLimit {
+			r.value.estimate = maxElement
+		}
 		return true
 	}
 }

@@ -20,9 +20,19 @@ type rewrite struct {
 	task
 	have     *value    // its value in the target
 	settled  bool      // the two sides differ only in what is about to expire
-	commands []command // those not yet sent
+	commands []command // those of its transaction
 	alone    bool      // it shares no transaction with other keys
+	bulky    bool      // its changes do not fit in one transaction
+	scratch  string    // where its value has been built, if it is bulky
+	attempts int       // those that met no fault, and yet were not applied
+	tried    bool      // a write of it may have been applied
+	applied  bool
 	refusal  error
+}
+
+// guess gives a value into which to read the target's again.
+func (w *rewrite) guess() *value {
+	return &value{kind: cmp.Or(w.have.kind, w.want.kind), estimate: max(w.have.weight(), w.want.weight())}
 }
 
 func wanted(w *rewrite) *value { return w.want }
@@ -78,119 +88,92 @@ func (im *importer) inspect(ctx context.Context, batch []task) ([]*rewrite, erro
 
 func (im *importer) reconcileShare(ctx context.Context, share []*rewrite) error {
 	if im.source != nil {
-		if err := im.source.askEach(ctx, share, wanted, keyReader.read); err != nil {
+		if err := im.source.read(ctx, share); err != nil {
 			return err
-		}
-	}
-	if err := im.target.askEach(ctx, share, held, keyReader.read); err != nil {
-		return err
-	}
-	var writes, records []*rewrite
-	soon := time.Now().Add(clockSlack).UnixMilli()
-	for _, w := range share {
-		step, err := im.plan(w, soon)
-		if err = cmp.Or(err, w.want.failure(), w.have.failure()); err != nil {
-			return err
-		}
-		if step == writeKey {
-			writes = append(writes, w)
-		}
-		if step != leaveKey {
-			records = append(records, w)
 		}
 	}
 	defer im.report.compared.Add(int64(len(share)))
-	if len(records) == 0 {
-		return nil
-	}
-	// An interrupt lets these writes end, so that it leaves no key half written.
-	if err := im.apply(context.WithoutCancel(ctx), writes); err != nil {
-		im.ledger.abandon(writes)
+	writes, err := im.compare(ctx, share)
+	if err != nil {
 		return err
 	}
-	return im.ledger.finish(records)
-}
-
-// A step is what a key needs.
-type step int
-
-const (
-	leaveKey  step = iota
-	recordKey      // only the ledger may be behind
-	writeKey
-)
-
-func (im *importer) plan(w *rewrite, soon int64) (step, error) {
-	key, have, want := w.key, w.have, w.want
-	if im.Follow && want.stream != nil {
-		im.streams.Store(key, true)
-	} else if have.stream != nil {
-		im.streams.Delete(key)
-	}
-	if obstacle := want.obstacle(key); obstacle != "" {
-		defer im.report.keyProblem(key, obstacle)
-		want.discard() // an earlier copy of it would be stale
-	}
-	want.admitDeletions()
-	equal := have.digest() == want.digest()
-	w.settled = equal || have.digestAt(soon) == want.digestAt(soon)
-	switch {
-	case im.VerifyOnly && w.settled:
-	case im.VerifyOnly && have.absent():
-		im.report.keyProblem(key, "the target lacks it")
-	case im.VerifyOnly:
-		im.report.keyProblem(key, "the target has another value or deadline")
-	case equal && (want.absent() || im.ledger.isOpen(key)):
-		return recordKey, nil
-	case equal:
-	case have.absent():
-		return writeKey, nil
-	default:
-		if owned, err := im.ledger.owns(key, have); owned || err != nil {
-			return writeKey, err
-		}
-		if !want.absent() {
-			im.report.keyProblem(key, "the target has a value that this import did not write, which was left as it is")
+	if im.source != nil {
+		if err := im.source.confirmHistory(ctx, writes); err != nil {
+			return err
 		}
 	}
-	return leaveKey, nil
+	// An interrupt lets these writes end, so that it leaves none in flight.
+	ctx = context.WithoutCancel(ctx)
+	if err := im.apply(ctx, slices.Clone(writes)); err != nil {
+		return err
+	}
+	built := slices.DeleteFunc(writes, func(w *rewrite) bool { return w.scratch == "" })
+	return sideBySide(built, func(w *rewrite) error { return im.dropScratch(ctx, w.scratch) })
 }
 
+// compare reads keys from the target, and gives those that are to be written.
+func (im *importer) compare(ctx context.Context, rewrites []*rewrite) (writes []*rewrite, _ error) {
+	if err := im.target.askEach(ctx, rewrites, held, keyReader.read); err != nil {
+		return nil, err
+	}
+	for _, w := range rewrites {
+		write, err := im.plan(w)
+		if err = cmp.Or(err, w.want.failure(), w.have.failure()); err != nil {
+			return nil, err
+		}
+		if write {
+			writes = append(writes, w)
+		}
+	}
+	return writes, nil
+}
+
+// apply writes keys. One that has changed in the target meanwhile, or whose write is in doubt, is compared again.
 func (im *importer) apply(ctx context.Context, writes []*rewrite) error {
-	if err := im.ledger.begin(writes); err != nil {
-		return err
-	}
-	if err := im.target.write(ctx, writes); err != nil {
-		return err
-	}
-	for _, w := range writes {
-		switch {
-		case w.refusal != nil:
-			im.report.keyProblem(w.key, "the target refused it: "+w.refusal.Error())
-		case w.want.absent():
-			im.report.deleted.Add(1)
-		default:
-			im.report.written.Add(1)
+	for progressed, pause := time.Now(), time.Duration(0); len(writes) > 0; {
+		fault, err := im.write(ctx, writes)
+		if err != nil {
+			return err
 		}
-		if w.refusal == nil && !w.settled {
-			im.report.differed(w.key)
+		before := len(writes)
+		if writes = slices.DeleteFunc(writes, im.reportOutcome); len(writes) < before || fault == nil || pause == 0 {
+			progressed, pause = time.Now(), 0
+		}
+		if fault != nil {
+			pause = min(2*pause+10*time.Millisecond, time.Second)
+			if err := im.target.waitOut(ctx, fault, progressed, pause); err != nil {
+				return err
+			}
+		}
+		for _, w := range writes {
+			if w.tried = true; fault == nil {
+				w.attempts++
+			}
+			again := w.guess()
+			w.have.discard()
+			w.have = again
+		}
+		if writes, err = im.compare(ctx, writes); err != nil {
+			return err
 		}
 	}
-	return im.readBackStreams(ctx, writes)
+	return nil
 }
 
-// readBackStreams lets the ledger record streams as the target has them. One that changed while it was read
-// may contradict itself, say by entries beyond its last ID, and the target mends that.
-func (im *importer) readBackStreams(ctx context.Context, writes []*rewrite) error {
-	streams := slices.DeleteFunc(slices.Clone(writes), func(w *rewrite) bool { return w.want.stream == nil })
-	for _, w := range streams {
-		w.have.discard()
-		w.have.kind, w.have.estimate = "stream", w.want.weight()
-		w.want, w.have = w.have, w.want
+// reportOutcome says whether a key's write has one.
+func (im *importer) reportOutcome(w *rewrite) bool {
+	switch {
+	case w.refusal != nil:
+		im.report.keyProblem(w.key, "the target refused it: "+w.refusal.Error())
+	case !w.applied:
+		return false
+	case w.want.absent():
+		im.report.deleted.Add(1)
+	default:
+		im.report.written.Add(1)
 	}
-	err := im.target.askEach(ctx, streams, wanted, keyReader.read)
-	for _, w := range streams {
-		err = cmp.Or(err, w.want.failure())
+	if w.applied && !w.settled {
+		im.report.differed(w.key)
 	}
-	return err
+	return true
 }

@@ -30,7 +30,7 @@ type Endpoint struct {
 func (e Endpoint) options(address string) *redis.Options {
 	return &redis.Options{
 		Addr: address, Username: e.User, Password: e.Password, TLSConfig: e.TLS, DB: e.database, OnConnect: e.admit,
-		Protocol: 2, MaxRetries: -1, PoolSize: 2 * workers, ReadTimeout: 15 * time.Second, DisableIdentity: true,
+		Protocol: 2, MaxRetries: -1, PoolSize: workers * writers, ReadTimeout: 15 * time.Second, DisableIdentity: true,
 	}
 }
 
@@ -61,7 +61,8 @@ type server struct {
 	redis.UniversalClient
 	role             string
 	report           *report
-	spillDir         string      // where its large values are kept while they are compared
+	spillDir         string // where its large values are kept while they are compared
+	hasMemoryLimit   bool
 	noFieldDeadlines atomic.Bool // as before Redis 7.4 and Valkey 9
 }
 
@@ -77,7 +78,7 @@ func (s *server) exchange(ctx context.Context, count int, unit func(i int) []com
 	for len(waiting) > 0 {
 		var again []int
 		var fault error
-		tried := s.send(ctx, waiting[:min(window, len(waiting))], unit)
+		tried := send(ctx, s.Pipeline(), waiting[:min(window, len(waiting))], unit)
 		for n, outcome := range tried {
 			switch err := failure(outcome); {
 			case err != nil && passing(err):
@@ -116,9 +117,9 @@ func (s *server) waitOut(ctx context.Context, fault error, since time.Time, paus
 }
 
 // send tries as many of the chosen units as fit in one pipeline, and gives their outcomes.
-func (s *server) send(ctx context.Context, chosen []int, unit func(i int) []command) []*redis.Cmd {
+func send(ctx context.Context, pipeline redis.Pipeliner, chosen []int, unit func(i int) []command) []*redis.Cmd {
 	const fullPipeline = 1 << 20
-	pipeline, calls, ends := s.Pipeline(), make([]*redis.Cmd, 0, len(chosen)), make([]int, 0, len(chosen))
+	calls, ends := make([]*redis.Cmd, 0, len(chosen)), make([]int, 0, len(chosen))
 	for size := 0; len(ends) < len(chosen) && size < fullPipeline; ends = append(ends, len(calls)) {
 		for _, args := range unit(chosen[len(ends)]) {
 			call := pipeline.Do(ctx, args...)
@@ -188,8 +189,9 @@ func hasCode(err error, codes ...string) bool {
 
 func passing(err error) bool {
 	_, replied := errors.AsType[redis.Error](err)
-	return !replied && !errors.Is(err, errUnknownServer) ||
-		hasCode(err, "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "LOADING", "BUSY ", "MASTERDOWN", "MOVED", "ASK", "ERR max number of clients")
+	return !replied && !errors.Is(err, errUnknownServer) && !errors.Is(err, errStranger) ||
+		hasCode(err, "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "LOADING", "BUSY ", "MASTERDOWN", "MOVED", "ASK",
+			"ERR max number of clients", "ERR this node has no memory to spare")
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

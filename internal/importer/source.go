@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/semaphore"
 )
 
 const slotCount = 16384
@@ -23,10 +24,17 @@ type source struct {
 	endpoint  Endpoint
 	clustered bool
 	directory *redis.Client // it reaches whichever node is up
+
+	histories []string            // of the primaries that are being read
+	evicted   map[string]int64    // how many keys each had evicted, by run ID
+	budget    int                 // how many bytes may be asked for at a time
+	inFlight  *semaphore.Weighted // holds that many
 }
 
 // errUnknownServer refuses a connection. A restarted server may have lost keys, and it does not know a scan's cursor.
 var errUnknownServer = errors.New("a server has restarted or taken over")
+
+var errStranger = errors.New("where this machine finds a server of another cluster")
 
 // A setback is a change in the source after which every key must be compared again.
 type setback struct{ error }
@@ -55,6 +63,31 @@ func parseInfo(reply string, err error) (info, error) {
 	return fields, err
 }
 
+func askInfo(ctx context.Context, server redis.Cmdable) (info, error) {
+	return parseInfo(server.Info(ctx, "all").Result())
+}
+
+func (s *source) infoAt(ctx context.Context, address string) (info, error) {
+	client := redis.NewClient(s.endpoint.options(address))
+	defer client.Close()
+	return askInfo(ctx, client)
+}
+
+// number is 0 for a field that the server does not give.
+func (i info) number(name string) int64 {
+	parsed, _ := strconv.ParseInt(i[name], 10, 64)
+	return parsed
+}
+
+// history stays the same for as long as a server loses no data. A server that restarts from an old file may
+// change only its run ID, and a replica that is filled anew only its replication ID.
+func (i info) history() string {
+	return fmt.Sprintf("%s/%d/%s", i["run_id"], i.losses(), i["master_replid"])
+}
+
+// writes changes with each write. A server counts them only since its last save, so it changes with each save too.
+func (i info) writes() string { return i["rdb_saves"] + "/" + i["rdb_changes_since_last_save"] }
+
 // databases gives the number of keys in each database that has any.
 func (i info) databases() map[int]int64 {
 	found := map[int]int64{}
@@ -69,7 +102,7 @@ func (i info) databases() map[int]int64 {
 }
 
 func openSource(ctx context.Context, e Endpoint, reader *server) (*source, error) {
-	s := &source{server: reader, endpoint: e, directory: e.connect()}
+	s := &source{server: reader, endpoint: e, directory: e.connect(), evicted: map[string]int64{}}
 	about, err := parseInfo(s.directory.Info(ctx).Result())
 	major, _, _ := strings.Cut(about["redis_version"], ".")
 	s.clustered = about["cluster_enabled"] == "1"
@@ -99,6 +132,7 @@ func (s *source) close() {
 type survey struct {
 	slots     []redis.ClusterSlot // in order, each with its primary alone
 	nodes     []string            // the addresses of all that have slots, and of their replicas
+	nodeIDs   []string            // of those nodes
 	primaries map[string]info     // by address
 }
 
@@ -131,6 +165,7 @@ func (s *source) askSlots(ctx context.Context, directory *redis.Client) (v surve
 	for _, r := range ranges {
 		for i, node := range r.Nodes {
 			address := s.reachable(node.Addr)
+			v.nodeIDs = append(v.nodeIDs, node.ID)
 			if v.nodes = append(v.nodes, address); i == 0 {
 				v.slots = append(v.slots, redis.ClusterSlot{Start: r.Start, End: r.End, Nodes: []redis.ClusterNode{{Addr: address}}})
 				covered += r.End - r.Start + 1
@@ -177,20 +212,39 @@ func (s *source) surveyOnce(ctx context.Context) (survey, error) {
 		if err != nil || v.primaries[address] != nil {
 			continue
 		}
-		client := redis.NewClient(s.endpoint.options(address))
-		v.primaries[address], err = parseInfo(client.Info(ctx).Result())
-		if _ = client.Close(); v.primaries[address]["loading"] == "1" {
+		if v.primaries[address], err = s.infoAt(ctx, address); v.primaries[address]["loading"] == "1" {
 			err = fmt.Errorf("%s is loading its data", address)
+		} else if err == nil && s.clustered {
+			err = s.checkMember(ctx, address, v)
 		}
 	}
 	return v, err
+}
+
+// checkMember makes sure that an address which a cluster announces leads, from this machine, to a primary of that
+// cluster. Another server would be scanned without an error, and the real one's keys overlooked.
+func (s *source) checkMember(ctx context.Context, address string, v survey) error {
+	client := redis.NewClient(s.endpoint.options(address))
+	defer client.Close()
+	own, err := s.askSlots(ctx, client)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w", address, err)
+	case !slices.ContainsFunc(own.nodeIDs, func(id string) bool { return slices.Contains(v.nodeIDs, id) }):
+		return fmt.Errorf("it announces %s, %w; check its cluster-announce-ip and cluster-announce-port", address, errStranger)
+	case v.primaries[address].isReplica():
+		return fmt.Errorf("%s is no longer a primary", address)
+	}
+	return nil
 }
 
 // survey waits until every primary answers.
 func (s *source) survey(ctx context.Context) (survey, error) {
 	for began := time.Now(); ; {
 		v, err := s.surveyOnce(ctx)
-		if err == nil || !passing(err) {
+		if err == nil {
+			return v, s.checkEvictions(v)
+		} else if !passing(err) {
 			return v, s.blame(err)
 		}
 		if err := s.waitOut(ctx, err, began, 250*time.Millisecond); err != nil {
@@ -215,8 +269,14 @@ func (s *source) pinned(v survey) Endpoint {
 }
 
 // readFrom makes all further reads go to the servers of a survey. None may be under way.
-func (s *source) readFrom(v survey) {
+func (s *source) readFrom(v survey, budget int) {
 	s.close()
+	s.budget, s.inFlight = budget, semaphore.NewWeighted(int64(budget))
+	s.histories, s.hasMemoryLimit = nil, false
+	for _, primary := range v.primaries {
+		_, limited := primary.room()
+		s.histories, s.hasMemoryLimit = append(s.histories, primary.history()), s.hasMemoryLimit || limited
+	}
 	s.noFieldDeadlines.Store(false)
 	everyNode := s.endpoint
 	everyNode.Addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.endpoint.Addresses, v.nodes))))
@@ -238,21 +298,20 @@ func (s *source) readFrom(v survey) {
 }
 
 // changeSince says how the source has changed since a survey, as far as its counters show.
-func (s *source) changeSince(ctx context.Context, before survey) (string, error) {
+func (s *source) changeSince(ctx context.Context, before survey, origins map[string]info) (string, error) {
 	now, err := s.survey(ctx)
 	if err != nil || !reflect.DeepEqual(now.slots, before.slots) {
 		return "the source's slots moved", err
 	}
 	for address, primary := range now.primaries {
-		const writes = "rdb_changes_since_last_save"
-		others := primary.databases()
+		if primary.history() != before.primaries[address].history() {
+			return address + " started, was flushed or changed its role", nil
+		}
+		origin, err := s.origin(ctx, address, primary)
+		others := origin.databases() // the count includes their writes, which do not matter
 		delete(others, s.endpoint.database)
-		switch was := before.primaries[address]; {
-		case primary["run_id"] != was["run_id"]:
-			return address + " started", nil
-		case primary["role"] != "master", len(others) > 0: // it also counts expiry, or writes that do not matter
-		case primary[writes] != was[writes] && primary[writes] != "0":
-			return address + " took writes", nil
+		if err != nil || len(others) == 0 && origin.writes() != origins[address].writes() {
+			return address + " took writes or saved", err
 		}
 	}
 	return "", nil

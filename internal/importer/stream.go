@@ -90,19 +90,26 @@ func (s *stream) addDelivery(d delivery, dir string) {
 	s.pending.spillIfFull(dir, true)
 }
 
-// admitDeletions raises a stream's greatest deleted ID to cover the gaps that are still pending, as making them
-// in the target will. Redis kept no such ID before version 7.
-func (v *value) admitDeletions() {
+// mendStream makes a stream what its copy will be, so that the ledger can record that before it is written. One that
+// changed while it was read may contradict itself, say by entries beyond its last ID. And a gap that is still
+// pending is made by a deletion, which leaves a greatest deleted ID, where Redis kept none before version 7.
+func (v *value) mendStream() {
 	s := v.stream
-	if s == nil || s.maxDeleted != zeroID || s.pending.count == 0 {
+	if s == nil {
 		return
+	}
+	s.added = max(s.added, int64(v.items.count))
+	for i := range v.items.all {
+		s.lastID = max(s.lastID, i.name)
 	}
 	s.pending.sortByName()
 	first, some := v.items.cursor()()
-	exists := v.items.finder()
+	exists, noneDeleted := v.items.finder(), s.maxDeleted == zeroID
 	for i := range s.pending.all {
 		if id := i.name[:idSize]; some && id > first.name && !exists(id) {
-			s.maxDeleted = id
+			if s.lastID = max(s.lastID, id); noneDeleted {
+				s.maxDeleted = id
+			}
 		}
 	}
 }

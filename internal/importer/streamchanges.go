@@ -50,7 +50,7 @@ func (e editor) editStream() {
 		e.have = &value{kind: "stream", stream: newStream()}
 	}
 	want, length := e.want.stream, e.want.items.count
-	lastID := max(want.lastID, e.appendEntries()) // entries that were added during the read lie beyond it
+	e.appendEntries()
 	e.addGroups()
 	for p := range e.deliveryChanges {
 		if p.wanted {
@@ -63,7 +63,7 @@ func (e editor) editStream() {
 	e.removeGroups()
 	e.removeEntries()
 	e.emit(command{"XTRIM", e.key, "MAXLEN", length})
-	e.emit(command{"XSETID", e.key, idText(lastID), "ENTRIESADDED", max(want.added, int64(length)), "MAXDELETEDID", idText(want.maxDeleted)})
+	e.emit(command{"XSETID", e.key, idText(want.lastID), "ENTRIESADDED", want.added, "MAXDELETEDID", idText(want.maxDeleted)})
 }
 
 // newEntries gives what lies beyond the end of the target's stream. An entry may be gone and still pending.
@@ -83,15 +83,14 @@ func (e editor) newEntries(yield func(pair) bool) {
 	join(pendingIDs, e.want.items.cursor())(func(p pair) bool { return p.name <= e.have.stream.lastID || yield(p) })
 }
 
-func (e editor) appendEntries() (lastID string) {
+func (e editor) appendEntries() {
 	for p := range e.newEntries {
-		if lastID = p.name; p.wanted {
+		if p.wanted {
 			e.emit(appendFields(command{"XADD", e.key, idText(p.name)}, p.want.text))
 		} else {
 			e.emit(command{"XADD", e.key, idText(p.name), "", ""})
 		}
 	}
-	return lastID
 }
 
 // removeEntries leaves those at the front to be trimmed.

@@ -26,6 +26,8 @@ type value struct {
 	items    items  // a string has one
 	stream   *stream
 	flaw     string // why it was not read whole, if it was not
+	unread   error  // a server's refusal to give a part of it
+	paged    bool   // it took more than one scan to read
 	estimate int    // a server's, of its bytes
 	sum      uint64 // the digest of its contents, if that is known and none of them expires
 }
@@ -131,6 +133,10 @@ func (v *value) digestOfItemsAfter(when int64) uint64 {
 			v.sum = sum
 		}
 	}
+	return v.digestOfSum(sum)
+}
+
+func (v *value) digestOfSum(sum uint64) uint64 {
 	if sum == 0 {
 		return 0 // an empty collection is an absent key
 	}
@@ -144,7 +150,7 @@ func (v *value) sumItemsAfter(when int64) (sum uint64) {
 		case v.kind == "list":
 			sum = hashOf(sum, i.text)
 		default:
-			sum += hashOf(uint64(i.deadline), i.name, i.text)
+			sum += i.digest()
 		}
 	}
 	if v.stream != nil {

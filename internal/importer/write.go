@@ -3,122 +3,215 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
-	"github.com/google/uuid"
 	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
 )
 
-// A command, and then a transaction, is closed once it has this much. Twice as much is within the target's limits.
+// A key of the target changes only by one transaction, under a WATCH that was answered before the key was last
+// compared. So a write can undo no other client's, however late it arrives. A value that does not fit in one
+// transaction is first built under a scratch key, and the transaction renames it.
+
 const (
+	// A command, and then a transaction, is closed once it has this much.
 	fullArguments = 600
 	fullBytes     = 256 << 10
-)
 
-// write carries out rewrites. The commands for a large value are sent as they are made.
-func (s *server) write(ctx context.Context, rewrites []*rewrite) (err error) {
-	for _, w := range rewrites {
-		var unsent load
-		large := w.want.large() || w.have.large()
-		changes(w.key, w.have, w.want, func(c command) {
-			if err != nil || w.refusal != nil {
-				return
-			}
-			w.commands = append(w.commands, c)
-			if unsent.add(c); large && unsent.full() {
-				unsent, err = load{}, s.sendCommands(ctx, []*rewrite{w})
-			}
-		})
-		if err = cmp.Or(err, w.want.failure(), w.have.failure()); err != nil {
-			return err
-		}
-	}
-	return s.sendCommands(ctx, rewrites)
-}
+	// patchTransactions is how many times as much may go into one that edits a key, which spares building it anew.
+	patchTransactions = 8
+
+	// writers is how many transactions a worker has in flight. Each takes a connection, since it watches one slot.
+	writers = 8
+)
 
 // A load is the size of some commands.
 type load struct{ arguments, bytes int }
 
 func (l *load) add(c command) { l.arguments, l.bytes = l.arguments+len(c), l.bytes+sizeOf(c) }
-func (l *load) full() bool    { return l.arguments >= fullArguments || l.bytes >= fullBytes }
 
-// A transaction has the next commands of one or more keys of a slot, under one request ID.
+func (l *load) fills(transactions int) bool {
+	return l.arguments >= transactions*fullArguments || l.bytes >= transactions*fullBytes
+}
+
+// A transaction has all the commands of one or more keys of a slot.
 type transaction struct {
 	load
-	id       string
+	intent
 	rewrites []*rewrite
-	counts   []int // of each one's commands
+	fault    error // a passing one, after which it may or may not have run
 }
 
-func (t *transaction) take(w *rewrite) {
-	count := 0
-	for ; count < len(w.commands) && !t.full(); count++ {
-		t.add(w.commands[count])
+// write makes one attempt at each rewrite, and marks those that were applied or refused. It gives one of the
+// passing faults that it met. Unless it fails, nothing that it sent can take effect afterwards.
+func (im *importer) write(ctx context.Context, rewrites []*rewrite) (fault, err error) {
+	if err := sideBySide(rewrites, func(w *rewrite) error { return im.prepare(ctx, w) }); err != nil {
+		return nil, err
 	}
-	t.rewrites, t.counts = append(t.rewrites, w), append(t.counts, count)
+	transactions := gather(rewrites)
+	if err := im.ledger.begin(transactions); err != nil {
+		return nil, err
+	}
+	if err := sideBySide(transactions, func(t *transaction) error { return im.commit(ctx, t) }); err != nil {
+		return nil, err
+	}
+	for _, t := range transactions {
+		fault = cmp.Or(fault, t.fault)
+	}
+	return fault, im.ledger.finish(transactions)
 }
 
-func (t *transaction) commands() []command {
-	commands := []command{{"MULTI"}}
-	for i, w := range t.rewrites {
-		commands = append(commands, w.commands[:t.counts[i]]...)
-	}
-	commands[1] = append(command{"ONCE", t.id}, commands[1]...)
-	if len(commands) == 2 {
-		return commands[1:]
-	}
-	return append(commands, command{"EXEC"})
-}
-
-// sendCommands works on keys side by side. Each has one transaction in flight, so a retry cannot reorder them.
-func (s *server) sendCommands(ctx context.Context, rewrites []*rewrite) error {
-	for open := slices.Clone(rewrites); ; {
-		if open = slices.DeleteFunc(open, func(w *rewrite) bool { return len(w.commands) == 0 }); len(open) == 0 {
-			return nil
+func sideBySide[T any](all []T, work func(T) error) error {
+	group, failed := errgroup.WithContext(context.Background())
+	group.SetLimit(writers)
+	for _, each := range all {
+		if failed.Err() == nil {
+			group.Go(func() error { return work(each) })
 		}
-		var round []*transaction
-		for i, w := range open {
-			if i == 0 || w.slot != open[i-1].slot || w.alone || open[i-1].alone || round[len(round)-1].full() {
-				round = append(round, &transaction{id: uuid.Must(uuid.NewV7()).String()})
+	}
+	return group.Wait()
+}
+
+// prepare works out the commands of a key's transaction.
+func (im *importer) prepare(ctx context.Context, w *rewrite) error {
+	if !w.bulky {
+		var size load
+		room := patchTransactions
+		if w.have.absent() {
+			room = 1
+		}
+		w.commands = nil
+		changes(w.key, w.have, w.want, func(c command) {
+			if w.bulky = size.fills(room); !w.bulky {
+				size.add(c)
+				w.commands = append(w.commands, c)
 			}
-			round[len(round)-1].take(w)
-		}
-		outcomes, err := s.exchange(ctx, len(round), func(i int) []command { return round[i].commands() })
-		if err != nil {
-			return err
-		}
-		for i, t := range round {
-			if err := t.settle(outcomes[i]); err != nil {
-				return s.blame(err)
-			}
-		}
+		})
 	}
+	if err := cmp.Or(w.want.failure(), w.have.failure()); err != nil || !w.bulky || w.scratch != "" {
+		return err
+	}
+	return im.build(ctx, w)
 }
 
-// settle gives each key its share of the transaction's outcome.
-func (t *transaction) settle(outcome *redis.Cmd) error {
-	replies := array(outcome.Val())
-	for i, w := range t.rewrites {
-		refusal := failure(outcome)
-		if refusal != nil && len(t.rewrites) > 1 {
-			w.alone = true // nothing was applied, and any of the keys may be the cause
+// gather puts rewrites, which are in order of slot, into transactions.
+func gather(rewrites []*rewrite) (transactions []*transaction) {
+	var open *transaction
+	for _, w := range rewrites {
+		if w.refusal != nil {
 			continue
 		}
-		own := replies[:min(t.counts[i], len(replies))]
-		replies, w.commands = replies[len(own):], w.commands[t.counts[i]:]
-		for _, reply := range own {
-			if err, failed := reply.(error); failed && refusal == nil {
-				refusal = err
-			}
+		if open == nil || open.fills(1) || w.alone || open.rewrites[0].alone || open.rewrites[0].slot != w.slot {
+			open = &transaction{intent: newIntent(scratchKey(w.slot))}
+			transactions = append(transactions, open)
 		}
+		open.rewrites = append(open.rewrites, w)
+		for _, c := range w.commands {
+			open.add(c)
+		}
+	}
+	return transactions
+}
+
+// underID makes commands into a transaction that runs at most once.
+func underID(id string, commands []command) []command {
+	return slices.Concat([]command{{"MULTI"}, append(command{"ONCE", id}, commands[0]...)}, commands[1:], []command{{"EXEC"}})
+}
+
+func (im *importer) commit(ctx context.Context, t *transaction) error {
+	conn := im.watchers.Conn()
+	defer conn.Close()
+	ask := func(commands ...command) *redis.Cmd {
+		return send(ctx, conn.Pipeline(), []int{0}, func(int) []command { return commands })[0]
+	}
+	watch := command{"WATCH"}
+	for _, w := range t.rewrites {
+		watch = append(watch, w.key)
+	}
+	if err := ask(command{"UNWATCH"}, watch).Err(); err != nil {
+		return im.failed(ctx, t, err)
+	}
+	ready, err := im.target.unchanged(ctx, t.rewrites)
+	if err != nil || len(ready) == 0 {
+		return err
+	}
+	var commands []command
+	for _, w := range ready {
+		commands = append(commands, w.commands...)
+	}
+	replies, err := ask(underID(t.id, commands)...).Slice()
+	if err != nil {
+		return im.failed(ctx, t, err)
+	}
+	for _, w := range ready {
+		w.takeReplies(replies[:len(w.commands)], im.report)
+		replies = replies[len(w.commands):]
+	}
+	return nil
+}
+
+// failed deals with a transaction that is not known to have run.
+func (im *importer) failed(ctx context.Context, t *transaction, err error) error {
+	switch {
+	case errors.Is(err, redis.Nil), !passing(err) && hasCode(err, "ERR"):
+		t.notRun(err)
+	case passing(err), hasCode(err, "EXECABORT"):
+		t.fault = err
+		return im.target.revoke(ctx, t.intent)
+	default:
+		return im.target.blame(err)
+	}
+	return nil
+}
+
+// unchanged reads keys again, and gives the rewrites whose commands still suit them.
+func (s *server) unchanged(ctx context.Context, rewrites []*rewrite) (same []*rewrite, _ error) {
+	again := make([]*rewrite, len(rewrites))
+	for i, w := range rewrites {
+		again[i] = &rewrite{task: w.task, have: w.guess()}
+	}
+	err := s.askEach(ctx, again, held, keyReader.read)
+	for i, w := range rewrites {
+		now := again[i].have
+		if now.unread == nil && now.digest() == w.have.digest() {
+			same = append(same, w)
+		}
+		err = cmp.Or(err, now.failure())
+		now.discard()
+	}
+	return same, err
+}
+
+// notRun deals with an abort, or with a refusal of the whole transaction.
+func (t *transaction) notRun(why error) {
+	for _, w := range t.rewrites {
 		switch {
-		case refusal == nil:
-		case w.refusal != nil:
-			return refusal
-		case hasCode(refusal, "WRONGTYPE"): // another client has just taken the key
-			w.refusal, w.commands = refusal, nil
-		default: // no part of the value is left behind
-			w.refusal, w.commands = refusal, []command{{"DEL", w.key}}
+		case len(t.rewrites) > 1, errors.Is(why, redis.Nil):
+			w.alone = true // any of the keys may be the cause
+		case !w.bulky && !w.want.absent():
+			w.bulky = true // it may have been too much work
+		default:
+			w.refusal = why
+		}
+	}
+}
+
+// takeReplies takes the key's share of the reply to a transaction that ran.
+func (w *rewrite) takeReplies(replies []any, report *report) {
+	w.refusal = firstError(replies)
+	if w.bulky && hasCode(w.refusal, "ERR no such key") {
+		w.refusal = nil // all that was built has expired
+	}
+	if w.applied = w.refusal == nil; !w.applied {
+		report.say("The target refused a part of key %q, and may hold the rest: %v.", w.key, w.refusal)
+	}
+}
+
+func firstError(replies []any) error {
+	for _, reply := range replies {
+		if err, failed := reply.(error); failed {
+			return err
 		}
 	}
 	return nil

@@ -1,6 +1,6 @@
 # U40. The import changed a stream's values, and said `Verified`
 
-**State:** fixed. It was never released.
+**State:** fixed by e5802c59. A model tester showed it on 9e828116 too, with a file of Valkey 9.1.
 
 **How it showed.** A file of Redis 8.8 or Valkey 9.1, with default settings, held `XADD x 1-1 f VALUE g h`, where the value was exactly 16,378 bytes long.
 The import stored `104` in place of `h`, and exited with 0. With other neighbours it refused the whole file as damaged. Imports from a running server were right.

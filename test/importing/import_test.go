@@ -35,6 +35,17 @@ func TestImport(t *testing.T) {
 		{"edits streams and lists", testEditsAtRandom},
 		{"files of other versions", testFilesOfOtherVersions},
 		{"files that it cannot take whole", testIncompleteFiles},
+		{"stays within the source's memory", testSourceNearItsLimit},
+		{"keeps what the source has evicted or flushed", testSourceDropsKeys},
+		{"revokes a killed run's writes", testLateWrites},
+		{"undoes no write that comes just before its own", testRacingWrites},
+		{"spares what was changed after the switch", testRunAgainAfterTheSwitch},
+		{"lists a dropped key that it found equal", testDroppedEqualKey},
+		{"verifies a replica only if it has caught up", testLaggingReplica},
+		{"scans no server of another cluster", testMisleadingAnnouncement},
+		{"scans again after a restart", testRestartBetweenScans},
+		{"lists a stream that it cannot compare", testUnreadableStream},
+		{"copies a stream whose last ID was set back", testStreamSetBack},
 		{"resumes through kills", testResumes},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, startSource(t), emptyTarget(t, c)) })
@@ -80,10 +91,12 @@ func testEveryType(t *testing.T, s source, to target, fromFile bool) {
 
 func testFollows(t *testing.T, s source, to target) {
 	ctx := t.Context()
-	run(t, s, "SET flushed 1")
+	run(t, s, "SET dropped 1")
 	j := to.start(t, s.flags, "--follow")
 	j.awaitFollowing(t, 1)
 	to.start(t, s.flags).ends(t, false, "another import")
+	run(t, s, "DEL dropped")
+	await(t, "the deletion", func() bool { return strings.Contains(j.output(), " 1 deleted") })
 	run(t, s, "FLUSHALL; SET a 1; SET b 1; HSET h old 1 kept 1; EXPIRE h 5000; SET retyped 1; XGROUP CREATE jobs g $ MKSTREAM")
 	j.awaitFollowing(t, 2)
 	run(t, s, "CLIENT KILL USER reader; DEL b")

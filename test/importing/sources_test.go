@@ -1,6 +1,7 @@
 package importing
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -141,31 +142,46 @@ func testClientCertificate(t *testing.T, _ source, to target) {
 // through gives flags that reach the source by a relay. That asks pass about whatever the import sends,
 // in capitals, and drops the connection if it says no.
 func (s source) through(t *testing.T, pass func(request string) bool) []string {
+	return append([]string{"--from", startRelay(t, s.Options().Addr, pass)}, s.flags[2:]...)
+}
+
+func startRelay(t *testing.T, address string, pass func(request string) bool) string {
+	return startTwoWayRelay(t, address, pass, func(string) bool { return true })
+}
+
+func startTwoWayRelay(t *testing.T, address string, passRequest, passReply func(string) bool) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	relay := func(client net.Conn) {
 		defer client.Close()
-		server, err := net.Dial("tcp", s.Options().Addr)
+		server, err := net.Dial("tcp", address)
 		if err != nil {
 			return
 		}
-		defer server.Close()
-		go func() { _, _ = io.Copy(client, server) }()
-		for request := make([]byte, 1<<16); ; {
-			size, err := client.Read(request)
-			if err != nil || !pass(strings.ToUpper(string(request[:size]))) {
-				return
-			}
-			_, _ = server.Write(request[:size])
-		}
+		context.AfterFunc(t.Context(), func() { _ = server.Close() }) // the server does not learn that a client has died
+		go func() {
+			defer client.Close()
+			forward(server, client, passReply)
+		}()
+		forward(client, server, passRequest)
 	}
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
 			go relay(client)
 		}
 	}()
-	return append([]string{"--from", listener.Addr().String()}, s.flags[2:]...)
+	return listener.Addr().String()
+}
+
+func forward(from io.Reader, to io.Writer, pass func(string) bool) {
+	for data := make([]byte, 1<<16); ; {
+		size, err := from.Read(data)
+		if err != nil || !pass(strings.ToUpper(string(data[:size]))) {
+			return
+		}
+		_, _ = to.Write(data[:size])
+	}
 }
 
 // A primary that has a replica saves its replication ID, and after a restart presents it as a promoted replica would.

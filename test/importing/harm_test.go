@@ -1,0 +1,118 @@
+package importing
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+func (s source) counter(t *testing.T, section, name string) int {
+	count, err := strconv.Atoi(s.InfoMap(t.Context()).Item(section, name))
+	must(t, err)
+	return count
+}
+
+// startThrough starts an import that reaches the target by a relay.
+func (to target) startThrough(t *testing.T, flags []string, pass func(request string) bool) job {
+	relay := startRelay(t, to.Options().Addr, pass)
+	return startJob(t, slices.Concat([]string{"import", "--state", to.state, "--to-password-file", to.cluster.PasswordFile, "--to", relay}, flags)...)
+}
+
+func (to target) answers(t *testing.T, want string, command ...any) {
+	t.Helper()
+	if got, err := to.Do(t.Context(), command...).Result(); fmt.Sprint(got) != want {
+		t.Errorf("%v gives %.100v (%v), want %s", command, got, err, want)
+	}
+}
+
+func testSourceNearItsLimit(t *testing.T, s source, to target) {
+	const keys = 1000
+	must(t, s.Eval(t.Context(), "for i = 1, ARGV[1] do redis.call('SET', i, string.rep('x', 40000)) end return 1", nil, keys).Err())
+	used := s.counter(t, "Memory", "used_memory")
+	run(t, s, fmt.Sprint("CONFIG SET maxmemory-policy allkeys-lru maxmemory ", used+1<<20))
+	to.start(t, s.flags).ends(t, false, "raise its maxmemory")
+	run(t, s, fmt.Sprint("CONFIG SET maxmemory ", used+5<<20))
+	to.start(t, s.flags).ends(t, true)
+	if evicted := s.counter(t, "Stats", "evicted_keys"); evicted > 0 {
+		t.Errorf("the source evicted %d keys", evicted)
+	}
+	to.answers(t, fmt.Sprint(keys), "DBSIZE", "ALL")
+}
+
+func testSourceDropsKeys(t *testing.T, _ source, to target) {
+	for _, mishap := range []string{"FLUSHALL", "CONFIG SET maxmemory-policy volatile-lru maxmemory 1; PING; CONFIG SET maxmemory 0"} {
+		s, to := startSource(t), emptyTarget(t, to.cluster)
+		run(t, s, "MSET a 1 b 2; SET mortal 3 EX 5000")
+		j := to.start(t, s.flags, "--follow")
+		j.awaitFollowing(t, 1)
+		run(t, s, mishap)
+		await(t, "the import to notice", func() bool {
+			return strings.Contains(j.output(), "error") || to.Exists(t.Context(), "mortal").Val() == 0
+		})
+		if to.answers(t, "3", "GET", "mortal"); t.Failed() {
+			return
+		}
+		j.ends(t, false, "were kept")
+		to.start(t, s.flags).ends(t, false, "were kept")
+		to.answers(t, "3", "DBSIZE", "ALL")
+		to.start(t, s.flags, "--new-source").ends(t, true)
+		to.answers(t, "0", "EXISTS", "mortal")
+	}
+}
+
+// The network holds a write back until its import has been killed, and another has ended.
+func testLateWrites(t *testing.T, s source, to target) {
+	for _, meanwhile := range []string{"PING", "DEL list"} {
+		to := emptyTarget(t, to.cluster)
+		run(t, s, "DEL list; RPUSH list a b")
+		held, release := make(chan struct{}, 1), make(chan struct{})
+		j := to.startThrough(t, s.flags, func(request string) bool {
+			if strings.Contains(request, "RPUSH") {
+				held <- struct{}{}
+				<-release
+			}
+			return true
+		})
+		await(t, "the write", func() bool { return len(held) > 0 })
+		_, _ = j.Process.Kill(), j.Wait()
+		run(t, s, meanwhile)
+		to.start(t, s.flags).ends(t, true)
+		close(release)
+		time.Sleep(500 * time.Millisecond)
+		to.answers(t, fmt.Sprint(s.LRange(t.Context(), "list", 0, -1).Val()), "LRANGE", "list", 0, -1)
+	}
+}
+
+func testRacingWrites(t *testing.T, s source, to target) {
+	for _, fields := range []int{1, 3000} { // the second takes many transactions
+		to := emptyTarget(t, to.cluster)
+		must(t, s.Eval(t.Context(), "for i = 1, ARGV[1] do redis.call('HSET', 'hash', i, 'theirs') end return 1", nil, fields).Err())
+		var once sync.Once
+		to.startThrough(t, s.flags, func(request string) bool {
+			if strings.Contains(request, "HSET") {
+				once.Do(func() { to.HSet(t.Context(), "hash", 1, "mine") })
+			}
+			return true
+		}).ends(t, false, `key "hash": the target has a value that this import did not write`)
+		to.answers(t, "[1 mine]", "HGETALL", "hash")
+		to.answers(t, "[hash]", "KEYS", "*")
+	}
+}
+
+func testRunAgainAfterTheSwitch(t *testing.T, s source, to target) {
+	run(t, s, "MSET revoked 1 edited 1; HSET hash a 1")
+	to.start(t, s.flags).ends(t, true)
+	run(t, to, "DEL revoked; SET edited 2; HSET hash lease 1; HEXPIRE hash 5000 FIELDS 1 lease")
+	to.start(t, s.flags).ends(t, false, `key "revoked": its copy was deleted`, `key "hash"`, "3 not copied, as listed")
+	to.answers(t, "0", "EXISTS", "revoked")
+	to.answers(t, "1", "HGET", "hash", "lease")
+
+	run(t, to, "DEL edited; DEL hash")
+	run(t, s, "DEL revoked")
+	to.start(t, s.flags).ends(t, true)
+	to.equals(t, s)
+}

@@ -1,0 +1,105 @@
+package importing
+
+import (
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+func testDroppedEqualKey(t *testing.T, s source, to target) {
+	run(t, s, "MSET token valid other 1")
+	run(t, to, "SET token valid")
+	to.start(t, s.flags).ends(t, true)
+	run(t, s, "DEL token")
+	to.start(t, s.flags).ends(t, false, `key "token": the source has dropped it`)
+	to.answers(t, "valid", "GETDEL", "token")
+	to.start(t, s.flags).ends(t, true)
+}
+
+// A link leads to a primary. While it is locked, it holds back the writes that the primary sends to a replica.
+type link struct {
+	sync.Mutex
+	port string
+}
+
+func startLink(t *testing.T, primary string) *link {
+	l := new(link)
+	address := startTwoWayRelay(t, primary, func(string) bool { return true }, func(sent string) bool {
+		if strings.Contains(sent, "\r\nSET\r\n") {
+			l.Lock()
+			defer l.Unlock()
+		}
+		return true
+	})
+	_, l.port, _ = net.SplitHostPort(address)
+	return l
+}
+
+func testLaggingReplica(t *testing.T, s source, to target) {
+	link := startLink(t, s.Options().Addr)
+	run(t, s, "SET a old; CONFIG SET repl-diskless-sync-delay 0")
+	replica := startSource(t, "--masterauth", sourcePassword, "--replicaof", "127.0.0.1", link.port)
+	await(t, "the replica", func() bool { return strings.Contains(replica.Info(t.Context()).Val(), "master_link_status:up") })
+
+	link.Lock()
+	run(t, s, "SET a new")
+	j := to.start(t, replica.flags)
+	await(t, "the import to wait", func() bool {
+		return strings.Contains(j.output(), "behind its primary") || strings.Contains(j.output(), "Verified")
+	})
+	link.Unlock()
+	j.ends(t, true)
+	to.equals(t, s)
+
+	run(t, replica, "CONFIG SET masterauth wrong; CLIENT KILL TYPE master")
+	run(t, s, "SET a newer")
+	to.start(t, replica.flags).ends(t, false, "link to its primary is down")
+}
+
+func testMisleadingAnnouncement(t *testing.T, _ source, to target) {
+	other := startSource(t, "--cluster-enabled", "yes", "--cluster-port", freePort(t))
+	s := startSource(t, "--cluster-enabled", "yes", "--cluster-port", freePort(t), "--cluster-announce-port", other.port)
+	for _, node := range []source{other, s} {
+		run(t, node, "CLUSTER ADDSLOTSRANGE 0 16383")
+	}
+	await(t, "both clusters", func() bool {
+		return strings.Count(s.ClusterInfo(t.Context()).Val()+other.ClusterInfo(t.Context()).Val(), "cluster_state:ok") == 2
+	})
+	run(t, s, "SET a 1")
+	to.start(t, s.flags).ends(t, false, "a server of another cluster")
+}
+
+// A cursor means nothing to a server that has restarted.
+func testRestartBetweenScans(t *testing.T, s source, to target) {
+	must(t, s.Eval(t.Context(), "for i = 1, 3000 do redis.call('SET', i, i) end return 1", nil).Err())
+	s.save(t)
+	var scans atomic.Int32
+	restarted := make(chan struct{})
+	j := to.start(t, s.through(t, func(request string) bool {
+		if strings.Contains(request, "SCAN") && scans.Add(1) == 2 {
+			<-restarted
+			return false
+		}
+		return true
+	}), "--verify-only")
+	await(t, "the second scan", func() bool { return scans.Load() >= 2 })
+	s.restart(t)
+	close(restarted)
+	j.ends(t, false, "3000 not copied, as listed")
+}
+
+// The target takes these entries, but cannot give both in the one reply that describes the stream.
+func testUnreadableStream(t *testing.T, s source, to target) {
+	entry := "XADD jobs *" + strings.Repeat(" f "+strings.Repeat("x", 1<<20-20), 4)
+	run(t, s, entry+";"+entry+"; MSET a 1 b 2")
+	to.start(t, s.flags).ends(t, false, `key "jobs": it cannot be compared`, "1 not copied, as listed")
+	to.answers(t, "3", "DBSIZE", "ALL")
+}
+
+func testStreamSetBack(t *testing.T, s source, to target) {
+	run(t, s, "XADD jobs 9-0 a 1; XGROUP CREATE jobs g 0; XREADGROUP GROUP g ann STREAMS jobs >; XTRIM jobs MAXLEN 0; XSETID jobs 5-0")
+	to.start(t, s.flags).ends(t, true)
+	to.equals(t, s)
+}
