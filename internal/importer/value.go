@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -114,9 +113,6 @@ func hashOf(seed uint64, texts ...string) uint64 {
 
 // digest is the same for equal values.
 func (v *value) digest() uint64 { return v.digestOfItemsAfter(0) }
-
-// lastingDigest leaves out the fields that expire, so time alone does not change it while the key exists.
-func (v *value) lastingDigest() uint64 { return v.digestOfItemsAfter(math.MaxInt64) }
 
 // digestAt covers what will be left of the value at a time.
 func (v *value) digestAt(when int64) uint64 {
