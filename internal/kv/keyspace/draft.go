@@ -131,6 +131,18 @@ func (d *Draft) scan(start, end []byte, pending []change, visit func(key, value 
 // Len counts the changes so far.
 func (d *Draft) Len() int { return len(d.changes) }
 
+// GrowthSince returns the bytes that all but the first count changes add to what will reach the store.
+func (d *Draft) GrowthSince(count int) (bytes int) {
+	for _, c := range d.changes[count:] {
+		if c.replaces < 0 {
+			bytes += len(c.key) + len(c.value)
+		} else {
+			bytes += max(0, len(c.value)-len(d.changes[c.replaces].value))
+		}
+	}
+	return bytes
+}
+
 // Undo forgets all but the first count changes.
 func (d *Draft) Undo(count int) {
 	for _, c := range slices.Backward(d.changes[count:]) {
