@@ -176,7 +176,7 @@ func TestABatchPaysOnceToCompileAScript(t *testing.T) {
 func TestScriptsThatAreSlowToCompileAreWide(t *testing.T) {
 	small := mustPrepare(t, "EVAL", incrementScript+strings.Repeat(" ", wideItems), "1", "n")
 	source := strings.Repeat("x = function() end ", 1000)
-	slow, price := mustPrepare(t, "EVAL_RO", source, "1", "n"), script.Load([]byte(source)).Price
+	slow, price := mustPrepare(t, "EVAL_RO", source, "1", "n"), script.Load([]byte(source), level.Newest).Price
 	if batch := Batch([]Request{small, slow}); small.WideWork() != 0 || slow.WideWork() < price || batch.WideWork() < price {
 		t.Errorf("for a price of %d, the work is %d, %d and %d", price, small.WideWork(), slow.WideWork(), batch.WideWork())
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 	"github.com/tarrow/holdfast/internal/script"
 )
@@ -109,7 +110,7 @@ func (s *Scripts) Command(args [][]byte) (reply []byte) {
 		if len(rest[0]) > script.MaxSource {
 			return errorReply(errScriptSize)
 		}
-		if err := script.Load(rest[0]).Err; err != nil {
+		if err := script.Load(rest[0], level.Newest).Err; err != nil {
 			return errorReply(err)
 		}
 		return resp.AppendBulkString(nil, s.remember(rest[0]))

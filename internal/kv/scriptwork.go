@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/kv/work"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/script"
 )
 
@@ -34,7 +35,7 @@ func withPrice(args [][]byte) ([][]byte, error) {
 		return nil, errScriptSize
 	}
 	args, source := slices.Clone(args), args[1]
-	args[1] = append(binary.BigEndian.AppendUint32(make([]byte, 0, priceSize+len(source)), uint32(script.Load(source).Price)), source...)
+	args[1] = append(binary.BigEndian.AppendUint32(make([]byte, 0, priceSize+len(source)), uint32(script.Load(source, level.Newest).Price)), source...)
 	return args, nil
 }
 
@@ -65,7 +66,7 @@ func (x *execution) loadScript(source []byte) *script.Script {
 	if i := slices.IndexFunc(kept, func(s *script.Script) bool { return s.Is(source) }); i >= 0 {
 		return kept[i]
 	}
-	s := script.Load(source)
+	s := script.Load(source, x.machine.level)
 	if x.Meter.ChargeCall(s.Price, 0); len(kept) < maxScriptsKept {
 		x.scripts.loaded = append(kept, s)
 	}

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // cacheBytes is the size of each of a Cache's two generations.
@@ -73,9 +75,10 @@ type Budget struct {
 	at    time.Duration
 }
 
-// IsCompiled reports whether Load has a source at hand.
+// IsCompiled reports whether Load has a source at hand for the newest level, by which a node judges its
+// clients' scripts.
 func IsCompiled(source []byte) bool {
-	_, found := compiled.Get(source)
+	_, found := compiled[level.Newest].Get(source)
 	return found
 }
 
@@ -93,7 +96,7 @@ func (b *Budget) Admit(source []byte, now time.Duration) bool {
 	if !b.spend(deposit, limit, now) {
 		return false
 	}
-	return b.spend(Load(source).Price-deposit, math.MaxInt, now)
+	return b.spend(Load(source, level.Newest).Price-deposit, math.MaxInt, now)
 }
 
 // spend does nothing if a limit has been reached already.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/kv/work"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -25,7 +26,11 @@ func (h *echoHost) Permits([]byte) (exists, permitted bool) { return true, true 
 
 // run compiles a source afresh and runs it. Its outcome is the reply, or the error.
 func run(source string, limit int) (outcome string, spent int) {
-	s := compile([]byte(source))
+	return runAt(level.Newest, source, limit)
+}
+
+func runAt(at level.Level, source string, limit int) (outcome string, spent int) {
+	s := compile([]byte(source), at)
 	if s.Err != nil {
 		return "-" + s.Err.Error(), s.Price
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/script/library"
 	"github.com/tarrow/holdfast/internal/script/sandbox"
 )
@@ -25,6 +26,7 @@ type Script struct {
 	Header
 
 	source  string
+	level   level.Level
 	program *sandbox.Program
 }
 
@@ -34,26 +36,27 @@ func Name(source []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// compiled goes by the whole source, since SHA-1 has collisions.
-var compiled Cache[*Script]
+// compiled has a cache for each level, since the same source may do something else at another.
+// Each goes by the whole source, since SHA-1 has collisions.
+var compiled [level.Newest + 1]Cache[*Script]
 
-// Load compiles a source, unless this process has done so lately.
-func Load(source []byte) *Script {
-	s, found := compiled.Get(source)
+// Load compiles a source for a level, unless this process has done so lately.
+func Load(source []byte, at level.Level) *Script {
+	s, found := compiled[at].Get(source)
 	if !found {
-		s = compile(source)
+		s = compile(source, at)
 		const pricePerByteKept = 8
-		compiled.Add(s.source, s, s.Price/pricePerByteKept)
+		compiled[at].Add(s.source, s, s.Price/pricePerByteKept)
 	}
 	return s
 }
 
-func compile(source []byte) *Script {
-	s := &Script{source: string(source), Price: len(source) * sandbox.PriceSourceByte}
+func compile(source []byte, at level.Level) *Script {
+	s := &Script{source: string(source), level: at, Price: len(source) * sandbox.PriceSourceByte}
 	if s.Header, s.Err = ReadHeader(source); s.Err != nil {
 		return s
 	}
-	if s.program, s.Price, s.Err = sandbox.Compile(s.source[s.Header.size:]); s.Err != nil {
+	if s.program, s.Price, s.Err = sandbox.Compile(s.source[s.Header.size:], at); s.Err != nil {
 		s.Err = fmt.Errorf("ERR Error compiling script (new function): %w", s.Err)
 	}
 	s.Price += s.Header.size * sandbox.PriceSourceByte
@@ -138,7 +141,7 @@ var environment = func() *sandbox.Environment {
 // raised it or returned it, Run returns the error instead.
 func (s *Script) Run(host Host, in Input, reply []byte) (_ []byte, err error) {
 	c := &call{host: host, protocol: 2, reply: reply}
-	limit := environment.Do(host, func(r *sandbox.Run) {
+	limit := environment.Do(s.level, host, func(r *sandbox.Run) {
 		r.Host, r.Random, c.Run = c, in.Seed, r
 		r.SetGlobal("KEYS", c.listOf(in.Keys))
 		r.SetGlobal("ARGV", c.listOf(in.Arguments))

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tarrow/holdfast/internal/kv/work"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // samples are the scripts that package kv compares with Redis, and some whose digits could depend on the processor.
@@ -41,10 +42,27 @@ func outcomeOf(source string) string {
 // A replica that replays an old log must get the same replies and prices, on any processor. If this
 // digest changes once the level has been released, the change needs a new level. New samples change it too.
 func TestRepliesAndPricesAreFixed(t *testing.T) {
-	const want = 0x6296ef4a14bc3710
+	for at, want := range map[level.Level]uint64{level.Fourth: 0x6296ef4a14bc3710, level.Fifth: } {
+		digest := xxhash.New()
+		for _, source := range samples(t) {
+			digest.WriteString(fmt.Sprint(runAt(at, source, work.Max)))
+		}
+		if got := digest.Sum64(); got != want {
+			t.Errorf("the digest of level %d is %#x", at, got)
+		}
+	}
+}
+
+// The digest is what the release of the fourth level gives. A process has groups at both levels during an upgrade.
+func TestTheFourthLevelKeepsItsFaults(t *testing.T) {
+	const want = 0xc7d41dfe986d5047
 	digest := xxhash.New()
-	for _, source := range samples(t) {
-		digest.WriteString(outcomeOf(source))
+	for _, line := range linesOf(t, "../kv/testdata/lua/mended.lua") {
+		source := []byte("local show = cmsgpack.pack " + line)
+		if Load(source, level.Fifth) == Load(source, level.Fourth) {
+			t.Fatal("two levels share a compiled script")
+		}
+		digest.WriteString(fmt.Sprint(runAt(level.Fourth, string(source), work.Max)))
 	}
 	if got := digest.Sum64(); got != want {
 		t.Errorf("the digest is %#x", got)
@@ -81,7 +99,7 @@ func TestAPanicOfTheHostIsPassedOn(t *testing.T) {
 			t.Errorf("the panic was %v", got)
 		}
 	}()
-	_, _ = Load([]byte("return pcall(redis.pcall, 'get', 'k')")).Run(&failingHost{echoHost{limit: work.Max}}, Input{}, nil)
+	_, _ = Load([]byte("return pcall(redis.pcall, 'get', 'k')"), level.Newest).Run(&failingHost{echoHost{limit: work.Max}}, Input{}, nil)
 }
 
 func TestTheCacheKeepsWhatIsUsedAndIsBounded(t *testing.T) {
@@ -103,7 +121,7 @@ func BenchmarkUnlock(b *testing.B) {
 	in, host := Input{Keys: [][]byte{[]byte("lock")}, Arguments: [][]byte{[]byte("lock")}}, &echoHost{limit: 1 << 60}
 	b.ReportAllocs()
 	for b.Loop() {
-		if reply, err := Load(source).Run(host, in, nil); err != nil || !strings.Contains(string(reply), "lock") {
+		if reply, err := Load(source).Run(host, in, nil); err != nil || !strings.Contains(string(reply), "lock", level.Newest) {
 			b.Fatal(reply, err)
 		}
 	}

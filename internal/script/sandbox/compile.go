@@ -8,6 +8,8 @@ import (
 
 	lua "github.com/yuin/gopher-lua"
 	"github.com/yuin/gopher-lua/parse"
+
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // ChunkName is what errors call a script.
@@ -22,6 +24,7 @@ const (
 	PriceSourceByte = 30
 	priceToken      = 250
 	priceNode       = 400
+	priceVariable   = 200
 	priceFunction   = 8000
 	priceNesting    = 20 // for each level that a node is under
 	priceConstant   = 4  // for each one that a node may be compared with
@@ -43,12 +46,12 @@ type syntaxError struct {
 
 func (e syntaxError) Error() string { return fmt.Sprintf("%s:%d: %s", ChunkName, e.line, e.why) }
 
-// Compile also returns the price of what it did, which depends on the source alone.
-func Compile(source string) (_ *Program, price int, err error) {
+// Compile also returns the price of what it did, which depends on the source and the level alone.
+func Compile(source string, at level.Level) (_ *Program, price int, err error) {
 	if len(source) > MaxSource {
 		return nil, 0, errors.New("script is longer than 256 KiB")
 	}
-	w := &rewriter{price: priceFunction + len(source)*PriceSourceByte, constants: map[string]bool{}}
+	w := &rewriter{level: at, price: priceFunction + len(source)*PriceSourceByte, constants: map[string]bool{}}
 	defer func() {
 		switch failure := recover().(type) {
 		case nil:
@@ -58,6 +61,9 @@ func Compile(source string) (_ *Program, price int, err error) {
 			price, err = w.price, errMachine
 		}
 	}()
+	if at >= level.Fifth {
+		source = respell(source)
+	}
 	w.survey(source)
 	statements, err := parse.Parse(strings.NewReader(source), ChunkName)
 	if err != nil {

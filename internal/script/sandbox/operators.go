@@ -7,6 +7,7 @@ import (
 
 	lua "github.com/yuin/gopher-lua"
 
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/portable"
 )
 
@@ -21,28 +22,32 @@ func init() {
 	operators = machineTable(map[string]Builtin{
 		"__index":    func(r *Run) int { return r.Return(r.Index(r.Arg(1), r.Arg(2))) },
 		"__newindex": assign, "__call": callValue, "__len": length,
-		"__add": arithmetic("__add", func(a, b float64) float64 { return a + b }),
-		"__sub": arithmetic("__sub", func(a, b float64) float64 { return a - b }),
-		"__mul": arithmetic("__mul", func(a, b float64) float64 { return a * b }),
-		"__div": arithmetic("__div", func(a, b float64) float64 { return a / b }),
-		"__unm": arithmetic("__unm", func(a, _ float64) float64 { return -a }),
+		"__add": arithmetic("__add", func(a, b float64) float64 { return a + b }).inOrder,
+		"__sub": arithmetic("__sub", func(a, b float64) float64 { return a - b }).inOrder,
+		"__mul": arithmetic("__mul", func(a, b float64) float64 { return a * b }).inOrder,
+		"__div": arithmetic("__div", func(a, b float64) float64 { return a / b }).inOrder,
+		"__unm": arithmetic("__unm", func(a, _ float64) float64 { return -a }).inOrder,
 	})
-	power := arithmetic("__pow", portable.Pow)
-	helpers = machineTable(map[string]Builtin{
-		"%":  arithmetic("__mod", func(a, b float64) float64 { return a - float64(math.Floor(a/b)*b) }),
-		"^":  func(r *Run) int { r.Charge(PriceMath); return power(r) },
-		"..": concatenate,
-		"==": func(r *Run) int { return r.Return(Bool(r.equal(r.Arg(1), r.Arg(2)))) },
-		"~=": func(r *Run) int { return r.Return(Bool(!r.equal(r.Arg(1), r.Arg(2)))) },
-		"<":  func(r *Run) int { return r.Return(Bool(r.Less(r.Arg(1), r.Arg(2)))) },
-		">":  func(r *Run) int { return r.Return(Bool(r.Less(r.Arg(2), r.Arg(1)))) },
-		"<=": func(r *Run) int { return r.Return(Bool(r.atMost(r.Arg(1), r.Arg(2)))) },
-		">=": func(r *Run) int { return r.Return(Bool(r.atMost(r.Arg(2), r.Arg(1)))) },
-
+	builtins := map[string]Builtin{
+		"..":          concatenate,
 		helperTable:   func(r *Run) int { return construct(r, r.NewTable(), nil) },
 		helperClosure: noteClosure,
 		helperBound:   loopBound,
-	})
+	}
+	power := arithmetic("__pow", portable.Pow)
+	for name, operate := range map[string]operator{
+		"%":  arithmetic("__mod", func(a, b float64) float64 { return a - float64(math.Floor(a/b)*b) }),
+		"^":  func(r *Run, a, b Value) Value { r.Charge(PriceMath); return power(r, a, b) },
+		"==": func(r *Run, a, b Value) Value { return Bool(r.equal(a, b)) },
+		"~=": func(r *Run, a, b Value) Value { return Bool(!r.equal(a, b)) },
+		"<":  func(r *Run, a, b Value) Value { return Bool(r.Less(a, b)) },
+		">":  func(r *Run, a, b Value) Value { return Bool(r.Less(b, a)) },
+		"<=": func(r *Run, a, b Value) Value { return Bool(r.atMost(a, b)) },
+		">=": func(r *Run, a, b Value) Value { return Bool(r.atMost(b, a)) },
+	} {
+		builtins[name], builtins[name+rightFirst] = operate.inOrder, operate.reversed
+	}
+	helpers = machineTable(builtins)
 	helpers.Metatable = machineTable(map[string]Builtin{
 		"__index":    global,
 		"__newindex": func(r *Run) int { r.fault(readOnly); return 0 },
@@ -50,6 +55,16 @@ func init() {
 }
 
 const helperTable, helperClosure, helperBound = "(table)", "(closure)", "(bound)"
+
+// rightFirst ends the name of a helper that is given its right operand first: see locals.go.
+const rightFirst = "(right first)"
+
+// An operator becomes a builtin by one of its methods.
+type operator func(r *Run, left, right Value) Value
+
+// inOrder also serves negation, which has one operand.
+func (o operator) inOrder(r *Run) int  { return r.Return(o(r, r.Arg(1), r.Arg(r.Count()))) }
+func (o operator) reversed(r *Run) int { return r.Return(o(r, r.Arg(2), r.Arg(1))) }
 
 // anOperator is the name of every builtin that stands for one.
 const anOperator = ""
@@ -80,10 +95,22 @@ func global(r *Run) int {
 		value = r.allGlobals()
 	}
 	if value == Nil {
-		r.fault("Script attempted to access nonexistent global variable '%s'", name.String())
+		r.fault(missingGlobal, name.String())
 	}
 	return r.Return(value)
 }
+
+const missingGlobal = "Script attempted to access nonexistent global variable '%s'"
+
+var globalsMetatable = Library{"__index": func(r *Run) int {
+	message := "Second argument to luaProtectedTableError must be a string or number" // as Redis words it
+	if name, isText := r.ToString(r.Arg(2)); isText {
+		r.ChargeString(len(missingGlobal) + 2*len(name))
+		message = fmt.Sprintf(missingGlobal, name)
+	}
+	r.Raise(String(r.Where(2) + message)) // past the builtin that indexes
+	return 0
+}}.Table()
 
 // allGlobals makes _G, for the rare script that asks for it.
 func (r *Run) allGlobals() *Table {
@@ -94,7 +121,9 @@ func (r *Run) allGlobals() *Table {
 		}
 	}
 	r.SetGlobal("_G", t)
-	t.frozen = true
+	if t.frozen = true; r.level >= level.Fifth {
+		t.meta = globalsMetatable
+	}
 	return t
 }
 
@@ -189,13 +218,12 @@ func length(r *Run) int {
 	return r.Return(Number(t.Len()))
 }
 
-func arithmetic(event String, operate func(a, b float64) float64) Builtin {
-	return func(r *Run) int {
-		left, right := r.Arg(1), r.Arg(r.Count()) // negation has one operand
+func arithmetic(event String, operate func(a, b float64) float64) operator {
+	return func(r *Run, left, right Value) Value {
 		a, leftOK := r.ToNumber(left)
 		b, rightOK := r.ToNumber(right)
 		if leftOK && rightOK {
-			return r.Return(Number(operate(a, b)))
+			return Number(operate(a, b))
 		}
 		method := r.eitherMetamethod(left, right, event)
 		if method == Nil && leftOK {
@@ -203,7 +231,7 @@ func arithmetic(event String, operate func(a, b float64) float64) Builtin {
 		} else if method == Nil {
 			r.cannot("perform arithmetic on", left)
 		}
-		return r.Return(r.Call(method, left, right))
+		return r.Call(method, left, right)
 	}
 }
 
@@ -321,6 +349,7 @@ func (r *Run) cannotCompare(a, b Value) {
 // A constructor's shape has one of these for each field, up to its last with a key.
 const (
 	shapeKeyed      = 'k'
+	shapeKeyLast    = 'l' // the value comes before its key
 	shapePositional = 'p'
 	// shapeMore ends a shape if more fields follow, in a call to the result.
 	shapeMore = "+"
@@ -336,6 +365,9 @@ func construct(r *Run, t *Table, list []Value) int {
 	for field, i := 0, 2; i <= r.Count(); field, i = field+1, i+1 {
 		if field < len(shape) && shape[field] == shapeKeyed {
 			t.setEntry(r, r.Arg(i), r.Arg(i+1))
+			i++
+		} else if field < len(shape) && shape[field] == shapeKeyLast {
+			t.setEntry(r, r.Arg(i+1), r.Arg(i))
 			i++
 		} else {
 			list = append(list, r.Arg(i))

@@ -5,12 +5,16 @@ import (
 	"strconv"
 
 	"github.com/yuin/gopher-lua/ast"
+
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // rewriter readies a syntax tree for the compiler. It turns what must be metered into calls of
 // helpers, keeps clear of the forms that the compiler gets wrong, and counts the price of compiling.
 // It also bounds the tree's depth: the parser does not recurse, but the compiler does.
 type rewriter struct {
+	level        level.Level
+	locals       scope
 	price, depth int
 	line         int             // of the node in hand, and so of those that are made for it
 	constants    map[string]bool // of the function in hand, or a few more
@@ -94,7 +98,7 @@ func (w *rewriter) expression(e ast.Expr) ast.Expr {
 		}
 		w.list(e.Args)
 	case *ast.LogicalOpExpr:
-		e.Lhs, e.Rhs = w.expression(e.Lhs), w.expression(e.Rhs)
+		return w.logical(e)
 	case *ast.UnaryMinusOpExpr:
 		e.Expr = w.expression(e.Expr)
 	case *ast.UnaryNotOpExpr:
@@ -103,12 +107,12 @@ func (w *rewriter) expression(e ast.Expr) ast.Expr {
 		e.Expr = w.expression(e.Expr)
 	case *ast.ArithmeticOpExpr:
 		if e.Lhs, e.Rhs = w.expression(e.Lhs), w.expression(e.Rhs); e.Operator == "%" || e.Operator == "^" {
-			return w.call(w.name(e.Operator), e.Lhs, single(e.Rhs))
+			return w.operation(e.Operator, e.Lhs, e.Rhs)
 		}
 	case *ast.RelationalOpExpr:
 		e.Lhs, e.Rhs = w.expression(e.Lhs), w.expression(e.Rhs)
 		if isEquality := e.Operator == "==" || e.Operator == "~="; !isEquality || !isSmall(e.Lhs) && !isSmall(e.Rhs) {
-			return w.call(w.name(e.Operator), e.Lhs, single(e.Rhs))
+			return w.operation(e.Operator, e.Lhs, e.Rhs)
 		}
 	case *ast.StringConcatOpExpr:
 		return w.concatenation(e)
@@ -163,21 +167,26 @@ func (w *rewriter) constructor(fields []*ast.Field) ast.Expr {
 	for i, field := range fields {
 		if field.Key == nil {
 			shape, values = append(shape, shapePositional), append(values, w.expression(field.Value))
+		} else if key, value := w.expression(field.Key), single(w.expression(field.Value)); w.isReadLate(key) {
+			shape, values = append(shape, shapeKeyLast), append(values, value, key)
 		} else {
-			shape, values = append(shape, shapeKeyed), append(values, w.expression(field.Key), single(w.expression(field.Value)))
+			shape, values = append(shape, shapeKeyed), append(values, key, value)
 		}
 		if len(values) >= maxJoined && i < len(fields)-1 {
 			single(values[len(values)-1])
 			chain, shape, values = w.call(chain, slices.Insert(values, 0, w.text(string(shape)+shapeMore))...), nil, nil
 		}
 	}
-	if !slices.Contains(shape, shapeKeyed) {
+	if len(values) == len(shape) {
 		shape = nil
 	}
 	return w.call(chain, slices.Insert(values, 0, w.text(string(shape)))...)
 }
 
 func (w *rewriter) function(e *ast.FunctionExpr) ast.Expr {
+	defer w.restore(w.locals)
+	w.locals = nil
+	w.declare(e.ParList.Names...)
 	outer := w.constants
 	w.constants, w.closures = map[string]bool{}, w.closures+1
 	w.price += priceFunction + len(e.ParList.Names)*priceNode

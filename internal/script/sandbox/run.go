@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // Meter pays for a run's work, and reports whether it may go on.
@@ -37,6 +39,7 @@ type Run struct {
 	Random uint64
 
 	*Environment
+	level  level.Level
 	state  *lua.LState
 	meter  Meter
 	unpaid int
@@ -206,8 +209,8 @@ func (r *Run) Start(p *Program) *Function { return &Function{Proto: p.proto, Env
 
 // Do starts a run, and gives it to body. The error is a limit that was passed. Body must
 // Protect whatever may raise an error.
-func (e *Environment) Do(meter Meter, body func(r *Run)) error {
-	r := &Run{Environment: e, meter: meter, state: interpreters.Get().(*lua.LState)}
+func (e *Environment) Do(at level.Level, meter Meter, body func(r *Run)) error {
+	r := &Run{Environment: e, level: at, meter: meter, state: interpreters.Get().(*lua.LState)}
 	r.state.SetContext(r)
 	r.unpaid = priceRun - 2*priceClosure // nothing may be refused outside a protected call
 	if r.Protect(func() { body(r); r.Settle() }) != nil {

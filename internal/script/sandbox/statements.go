@@ -4,11 +4,19 @@ import (
 	"strconv"
 
 	"github.com/yuin/gopher-lua/ast"
+
+	"github.com/tarrow/holdfast/internal/level"
 )
 
-// testdata/lua/language.lua in package kv has a case for each fault of the compiler that this file avoids.
+// testdata/lua in package kv has a case for each fault of the compiler that this file avoids, and
+// TestRandomScriptsDoTheSameAsInRedis there looks for more.
 
-func (w *rewriter) block(statements []ast.Stmt) (rewritten []ast.Stmt) {
+func (w *rewriter) block(statements []ast.Stmt) []ast.Stmt {
+	defer w.restore(w.locals)
+	return w.statements(statements)
+}
+
+func (w *rewriter) statements(statements []ast.Stmt) (rewritten []ast.Stmt) {
 	for _, s := range statements {
 		rewritten = append(rewritten, w.statement(s)...)
 	}
@@ -20,7 +28,7 @@ func (w *rewriter) do(statements ...ast.Stmt) ast.Stmt {
 }
 
 func (w *rewriter) local(names []string, values ...ast.Expr) ast.Stmt {
-	w.price += len(names) * priceNode / 2
+	w.price += len(names) * priceVariable
 	return place(w, &ast.LocalAssignStmt{Names: names, Exprs: values})
 }
 
@@ -31,9 +39,12 @@ func (w *rewriter) statement(s ast.Stmt) []ast.Stmt {
 		return w.assignment(s.Lhs, s.Rhs)
 	case *ast.LocalAssignStmt:
 		if s.LastLine() != 0 { // only "local function" has one, and its name is in scope in its body
+			w.declare(s.Names...)
 			return append([]ast.Stmt{w.local(s.Names)}, w.assignment([]ast.Expr{w.name(s.Names[0])}, s.Exprs)...)
 		}
-		return []ast.Stmt{w.local(s.Names, w.list(s.Exprs)...)}
+		values := w.list(s.Exprs)
+		w.declare(s.Names...)
+		return []ast.Stmt{w.local(s.Names, values...)}
 	case *ast.FuncDefStmt:
 		target := s.Name.Func
 		if target == nil {
@@ -66,44 +77,68 @@ func (w *rewriter) assignment(targets, values []ast.Expr) []ast.Stmt {
 		names = append(names, "("+strconv.Itoa(len(names))+")")
 		return w.name(names[len(names)-1])
 	}
-	for _, target := range w.list(targets) {
-		if field, is := target.(*ast.AttrGetExpr); is {
-			if _, isName := field.Object.(*ast.IdentExpr); !isName || len(targets) > 1 {
-				first, field.Object = append(first, field.Object), temporary()
-			}
-			if !isSmall(field.Key) {
-				first, field.Key = append(first, field.Key), temporary()
-			}
+	keep := func(e ast.Expr) ast.Expr {
+		first = append(first, e)
+		return temporary()
+	}
+	// The price is the same at each level, because a node works it out without knowing the group's.
+	parts := partsKeptAtFourthLevel(w.list(targets))
+	if w.level >= level.Fifth {
+		w.keepParts(targets, keep)
+	} else {
+		for _, part := range parts {
+			*part = keep(*part)
 		}
 	}
 	steps := make([]ast.Stmt, 1+len(targets))
 	for i, target := range targets { // from right to left, as Lua does
 		steps[len(targets)-i] = place(w, &ast.AssignStmt{Lhs: []ast.Expr{target}, Rhs: []ast.Expr{temporary()}})
 	}
-	steps[0] = w.local(names, append(first, w.list(values)...)...)
+	steps[0] = place(w, &ast.LocalAssignStmt{Names: names, Exprs: append(first, w.list(values)...)})
+	w.price += (len(parts) + len(targets)) * priceVariable
 	return []ast.Stmt{w.do(steps...)}
 }
 
+// partsKeptAtFourthLevel gives the tables and keys of an assignment's targets that the fourth level copies.
+func partsKeptAtFourthLevel(targets []ast.Expr) (parts []*ast.Expr) {
+	for _, target := range targets {
+		if field, is := target.(*ast.AttrGetExpr); is {
+			if _, isName := field.Object.(*ast.IdentExpr); !isName || len(targets) > 1 {
+				parts = append(parts, &field.Object)
+			}
+			if !isSmall(field.Key) {
+				parts = append(parts, &field.Key)
+			}
+		}
+	}
+	return parts
+}
+
 func (w *rewriter) loop(s ast.Stmt) []ast.Stmt {
+	defer w.restore(w.locals)
 	closures := w.closures
 	// The compiler misdirects a jump back to another jump, so a loop must begin with something else.
 	start := w.do(w.local([]string{"(start)"}))
 	switch s := s.(type) {
 	case *ast.WhileStmt:
-		if s.Condition, s.Stmts = w.expression(s.Condition), w.block(s.Stmts); beginsWithLiteral(s.Condition) {
+		if s.Condition, s.Stmts = w.expression(s.Condition), w.block(s.Stmts); w.level >= level.Fifth || beginsWithLiteral(s.Condition) {
 			leave := place(w, &ast.IfStmt{Condition: place(w, &ast.UnaryNotOpExpr{Expr: s.Condition}), Then: []ast.Stmt{place(w, &ast.BreakStmt{})}})
 			s.Condition, s.Stmts = place(w, &ast.TrueExpr{}), append([]ast.Stmt{start, leave}, s.Stmts...)
 		}
 	case *ast.RepeatStmt:
-		s.Stmts, s.Condition = append([]ast.Stmt{start}, w.block(s.Stmts)...), w.expression(s.Condition)
+		s.Stmts, s.Condition = append([]ast.Stmt{start}, w.statements(s.Stmts)...), w.expression(s.Condition)
 	case *ast.NumberForStmt:
 		s.Init, s.Limit, s.Step = w.bound(s.Init, "initial value"), w.bound(s.Limit, "limit"), w.bound(s.Step, "step")
-		s.Stmts = w.block(s.Stmts)
+		w.declare(s.Name)
+		if s.Stmts = w.block(s.Stmts); w.level >= level.Fifth {
+			return w.closing(closures, w.controlsFirst(s))
+		}
 	case *ast.GenericForStmt:
 		// The compiler sets only as many of the three controls as the loop has names.
 		controls := []string{"(next)", "(state)", "(control)"}
 		setUp := w.local(controls, w.list(s.Exprs)...)
 		w.price += len(s.Names) * priceNode
+		w.declare(s.Names...)
 		s.Exprs = []ast.Expr{w.name(controls[0]), w.name(controls[1]), w.name(controls[2])}
 		s.Stmts = append([]ast.Stmt{start}, w.block(s.Stmts)...)
 		return w.closing(closures, w.do(setUp, s))
@@ -122,6 +157,7 @@ func (w *rewriter) closing(closuresBefore int, loop ast.Stmt) []ast.Stmt {
 	return []ast.Stmt{w.do(w.local([]string{"(captured)"}), w.do(w.local([]string{"(closure of it)"}, capture)), loop)}
 }
 
+// beginsWithLiteral is how the fourth level guesses that a condition begins with a jump. It misses some.
 func beginsWithLiteral(condition ast.Expr) bool {
 	switch e := condition.(type) {
 	case *ast.LogicalOpExpr:
@@ -142,4 +178,23 @@ func (w *rewriter) bound(e ast.Expr, role string) ast.Expr {
 		return w.expression(e)
 	}
 	return w.call(w.name(helperBound), w.expression(e), w.text(role))
+}
+
+// controlsFirst works out all of a loop's controls before any is converted, which may fail.
+func (w *rewriter) controlsFirst(s *ast.NumberForStmt) ast.Stmt {
+	var conversions []*ast.FuncCallExpr
+	for _, control := range []ast.Expr{s.Init, s.Limit, s.Step} {
+		if call, is := control.(*ast.FuncCallExpr); is {
+			conversions = append(conversions, call)
+		}
+	}
+	if len(conversions) < 2 {
+		return s
+	}
+	setUp := place(w, &ast.LocalAssignStmt{})
+	for i, call := range conversions {
+		name := "(control " + strconv.Itoa(i) + ")"
+		setUp.Names, setUp.Exprs, call.Args[0] = append(setUp.Names, name), append(setUp.Exprs, single(call.Args[0])), w.name(name)
+	}
+	return w.do(setUp, s)
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // The types of value, besides Table and that of Null.
@@ -94,6 +96,9 @@ func (r *Run) ToNumber(v Value) (_ float64, ok bool) {
 		return float64(v), true
 	case String:
 		r.Charge(priceOfParsing(string(v)))
+		if r.level >= level.Fifth && (strings.EqualFold(string(v), "-nan") || strings.EqualFold(string(v), "+nan")) {
+			v = v[1:] // Go takes no sign before it
+		}
 		return parseNumber(string(v))
 	}
 	return 0, false
