@@ -42,7 +42,7 @@ func outcomeOf(source string) string {
 // A replica that replays an old log must get the same replies and prices, on any processor. If this
 // digest changes once the level has been released, the change needs a new level. New samples change it too.
 func TestRepliesAndPricesAreFixed(t *testing.T) {
-	for at, want := range map[level.Level]uint64{level.Fourth: 0x6296ef4a14bc3710, level.Fifth: } {
+	for at, want := range map[level.Level]uint64{level.Fourth: 0x6296ef4a14bc3710, level.Fifth: 0x62cabf75a9298b9e} {
 		digest := xxhash.New()
 		for _, source := range samples(t) {
 			digest.WriteString(fmt.Sprint(runAt(at, source, work.Max)))
@@ -121,7 +121,7 @@ func BenchmarkUnlock(b *testing.B) {
 	in, host := Input{Keys: [][]byte{[]byte("lock")}, Arguments: [][]byte{[]byte("lock")}}, &echoHost{limit: 1 << 60}
 	b.ReportAllocs()
 	for b.Loop() {
-		if reply, err := Load(source).Run(host, in, nil); err != nil || !strings.Contains(string(reply), "lock", level.Newest) {
+		if reply, err := Load(source, level.Newest).Run(host, in, nil); err != nil || !strings.Contains(string(reply), "lock") {
 			b.Fatal(reply, err)
 		}
 	}

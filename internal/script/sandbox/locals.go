@@ -42,10 +42,15 @@ func (w *rewriter) operation(operator string, left, right ast.Expr) ast.Expr {
 // logical drops a constant that cannot decide the result, as Lua does, which leaves "true and n" a bare local.
 func (w *rewriter) logical(e *ast.LogicalOpExpr) ast.Expr {
 	e.Lhs, e.Rhs = w.expression(e.Lhs), w.expression(e.Rhs)
-	if truth, known := constantTruth(e.Lhs); w.level >= level.Fifth && known && truth == (e.Operator == "and") {
-		return single(e.Rhs)
+	if w.isReadLate(e.Rhs) && isItsRightSide(e) {
+		return e.Rhs
 	}
 	return e
+}
+
+func isItsRightSide(e *ast.LogicalOpExpr) bool {
+	truth, known := constantTruth(e.Lhs)
+	return known && truth == (e.Operator == "and")
 }
 
 func constantTruth(e ast.Expr) (truth, known bool) {
@@ -57,6 +62,9 @@ func constantTruth(e ast.Expr) (truth, known bool) {
 	case *ast.UnaryNotOpExpr:
 		truth, known = constantTruth(e.Expr)
 		return !truth, known
+	case *ast.LogicalOpExpr:
+		truth, known = constantTruth(e.Rhs)
+		return truth, known && isItsRightSide(e)
 	}
 	return true, isConstantNumber(e)
 }
