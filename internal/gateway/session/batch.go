@@ -49,8 +49,7 @@ func (p *pipeline) answerBatch(b *slotBatch, reply []byte) {
 	word := string(errorWord(reply))
 	if word == "" {
 		for element := range resp.Elements(reply) {
-			r := b.requests.pop()
-			p.answer(r, p.keepPosts(r, element))
+			p.answerRun(b.requests.pop(), element)
 		}
 	}
 	refused := kv.Removes
@@ -71,6 +70,14 @@ func (p *pipeline) answerBatch(b *slotBatch, reply []byte) {
 	}
 	b.requeue()
 }
+
+// answerRun gives a request that has run its own reply.
+func (p *pipeline) answerRun(r *request, reply []byte) {
+	r.scripted = r.hasScript()
+	p.answer(r, p.keepPosts(r, reply))
+}
+
+func (r *request) hasScript() bool { return r.data.Scope == kv.WholeSlot }
 
 // refuseSlot refuses a batch, and with it the requests that wait for its slot. If those
 // ran, a client that resends what was refused would have its commands land out of order.

@@ -48,7 +48,7 @@ func (s *Session) TakeReplies() Output {
 	for more := true; more; {
 		r := s.first
 		r.final = s.finalReply(r)
-		allRefused = allRefused && isRefusal(errorWord(r.reply)) // however it is worded
+		allRefused = allRefused && r.refusal() != nil // however it is worded
 		size, out.Held, s.first = size+len(r.reply), out.Held+requestOverhead+len(r.reply), r.next
 		if more = s.firstIsAnswered() && size+len(s.first.reply) <= WriteBytes; !more {
 			r.next = nil

@@ -113,7 +113,7 @@ func (o *outbox) uncount(r *request) {
 // finalReply is called as a request leaves the outbox, and returns what its client is told.
 func (o *outbox) finalReply(r *request) []byte {
 	o.uncount(r)
-	word, followed := errorWord(r.reply), r.next != nil || o.midInput
+	word, followed := r.refusal(), r.next != nil || o.midInput
 	switch {
 	case !invitesResend(word):
 	case r.queuing:
