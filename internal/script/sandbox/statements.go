@@ -82,7 +82,8 @@ func (w *rewriter) assignment(targets, values []ast.Expr) []ast.Stmt {
 		return temporary()
 	}
 	// The price is the same at each level, because a node works it out without knowing the group's.
-	parts := partsKeptAtFourthLevel(w.list(targets))
+	parts := partsKeptAtFourthLevel(targets)
+	w.list(targets)
 	if w.level >= level.Fifth {
 		w.keepParts(targets, keep)
 	} else {
