@@ -8,6 +8,7 @@ func TestAScriptsOwnErrorRefusesNoOtherCommand(t *testing.T) {
 		sendScript := func() {
 			d.send(Paused, "EVAL return 1 {q}lock")
 			d.grantUntilParsed()
+			d.parse(NeedsInput)
 		}
 		sendScript()
 		d.send(NeedsInput, "INCR {q}n")
