@@ -32,14 +32,6 @@ func (c *Catalog) takeCensus(g *group, round uint64) {
 	}
 }
 
-// heardAllBut reports whether every other voter of the catalog has said what it holds, whether or not that counts.
-func (c *Catalog) heardAllBut(silent cluster.NodeID, g *group, round uint64) bool {
-	return !slices.ContainsFunc(c.known.Catalog.Voters, func(id cluster.NodeID) bool {
-		answer, any := g.inquiry.answers[id]
-		return id != silent && (!any || answer.round != round)
-	})
-}
-
 // describeCensus adds the catalog to the sentence that says what a replica's census waits for.
 func (c *Catalog) describeCensus(g *group) string {
 	if !c.canAnswerFor(g) || !g.recordsLists() || c.node.FileIsShort {

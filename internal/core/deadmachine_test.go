@@ -31,12 +31,24 @@ func electsWithin(c *sim.Cluster, limit time.Duration, nodes []*sim.Node) bool {
 	return c.RunUntil(limit, func() bool { return c.Leader(0) != nil })
 }
 
-// The power fails, and n6 does not return. It has no part in the group.
-func TestADeadMachineStopsNoGroupInWhichItHasNoPart(t *testing.T) {
-	c := afterPowerCut(t, sim.Options{Spares: 1, Catalog: true})
-	if !electsWithin(c, 5*time.Second, c.Nodes()[:5]) {
-		t.Fatalf("the group has no leader, although all its voters run\n%s", c.Describe(0))
+// expectWaitFor checks that group 0 elects nobody while a node is down, that it names that node, and that it goes on once that is back.
+func expectWaitFor(t *testing.T, c *sim.Cluster, dead *sim.Node, starting []*sim.Node) {
+	t.Helper()
+	if electsWithin(c, 20*time.Second, starting) {
+		t.Fatalf("a leader was elected, although %s might know of newer members", dead.Name)
 	}
+	if status, _ := c.Node(1).Status(0); !strings.Contains(status.Waiting, "hear from every node") || !strings.Contains(status.Waiting, dead.Name) {
+		t.Errorf("n1 says %q, which should name the node that it waits for", status.Waiting)
+	}
+	if !electsWithin(c, 5*time.Second, []*sim.Node{dead}) {
+		t.Fatalf("the group has no leader, although every node runs\n%s", c.Describe(0))
+	}
+}
+
+// The power fails, and n6 is slow to return. Only it can say that it has no part in the group.
+func TestACensusOfNodesWaitsForADeadMachine(t *testing.T) {
+	c := afterPowerCut(t, sim.Options{Spares: 1, Catalog: true})
+	expectWaitFor(t, c, c.Node(6), c.Nodes()[:5])
 	mustReply(t, c, c.Node(1), "$1\r\nv\r\n", "GET", "k")
 }
 
@@ -47,17 +59,16 @@ func TestTwoDeadMachinesStopNoGroupInWhichTheyHaveNoPart(t *testing.T) {
 	}
 }
 
-func TestADeadMachineStopsTheBirthOfNoOtherGroup(t *testing.T) {
+func TestABirthWaitsForADeadMachine(t *testing.T) {
 	c := sim.New(sim.Options{Nodes: 6, Unvouched: true})
 	c.Node(6).Crash()
-	if !electsWithin(c, 5*time.Second, nil) {
-		t.Fatalf("the group has no leader, although all its founders run\n%s", c.Describe(0))
-	}
+	expectWaitFor(t, c, c.Node(6), nil)
 	mustReply(t, c, c.Node(1), "+OK\r\n", "SET", "k", "v")
 }
 
-func TestACensusLeavesNoNodeOutUnlessTwoWouldRemember(t *testing.T) {
+func TestACensusLeavesNoNodeOut(t *testing.T) {
 	for why, o := range map[string]sim.Options{
+		"one node is dead":                         {Spares: 1},
 		"two nodes are dead":                       {Spares: 2},
 		"an older program may have made a removal": {Spares: 1, Level: level.Third},
 		"a group of one has only one to remember":  {Replicas: 1, Spares: 1},
@@ -109,7 +120,7 @@ func TestAGroupShrinksToOneVoterOnlyIfTheClusterHasNoOtherNode(t *testing.T) {
 }
 
 // The census for the founders' list finds the two replacements, whichever of the new members is dead.
-func TestACensusThatLeavesOneNodeOutStillFindsANewerList(t *testing.T) {
+func TestACensusFindsANewerListThoughANewMemberIsDead(t *testing.T) {
 	for _, dead := range []cluster.NodeID{6, 7} {
 		c := sim.New(sim.Options{Spares: 2})
 		c.ExpectRecovery(sim.SettleWithin)
@@ -143,11 +154,11 @@ func TestACensusDoesNotLeaveOutANodeWithALongerFile(t *testing.T) {
 	}
 }
 
-// n6 answers, and dies. Once n5 has restarted, that answer is too old, and two nodes are silent.
-func TestACensusThatLeftOneNodeOutEndsWhenANewProcessAppears(t *testing.T) {
+// n6 answers, and dies. Once n5 has restarted, that answer is too old.
+func TestACensusEndsWhenANewProcessAppears(t *testing.T) {
 	c := afterPowerCut(t, sim.Options{Spares: 2, NoRelay: true})
 	c.Node(5).SetDisk(sim.Disk{LogStalled: true}) // so that the census ends, and the election does not
-	if electsWithin(c, 5*time.Second, c.Nodes()[:6]) {
+	if electsWithin(c, 5*time.Second, c.Nodes()) {
 		t.Fatal("a leader was elected without the vote of n5")
 	}
 	c.Node(6).Crash()

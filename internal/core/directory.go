@@ -38,8 +38,7 @@ type Directory struct {
 func (d *Directory) init(s *shared, replicas *Replicas, origin *Origin, foundings *foundings) {
 	*d = Directory{shared: s, replicas: replicas, origin: origin, version: 1}
 	d.health = newHealth(d)
-	d.census = census{shared: s, directory: d, replicas: replicas, foundings: foundings, answered: map[cluster.NodeID]bool{}, saidUnsure: map[cluster.NodeID]bool{}, saidLonger: map[cluster.NodeID]bool{}}
-	d.census.addedUnseen = s.nodesAddedUnseen()
+	d.census = census{shared: s, directory: d, replicas: replicas, foundings: foundings, answered: map[cluster.NodeID]bool{}, saidUnsure: map[cluster.NodeID]bool{}}
 	d.inUse = max(s.config.Self, cluster.NodeID(len(s.config.Cluster.Founders())))
 	if s.config.HasCatalog {
 		d.record(cluster.CatalogID, s.config.Cluster.FirstCatalog(s.known.Members))

@@ -12,7 +12,7 @@ import (
 
 // TestFormerMembersAreRolledBackWhileAMachineIsDead replaces voters while a minority sleeps. Then the power fails, every
 // former member and a minority of the present ones return from before the changes, and one machine, or every new
-// member, stays down. No write may be lost, and if only one is down, and is no member, the group must recover without it.
+// member, stays down. No write may be lost, and the group must recover once all are back.
 func TestFormerMembersAreRolledBackWhileAMachineIsDead(t *testing.T) {
 	sweep(t, 1000, 20, func(seed int, trace io.Writer) error {
 		c := New(Options{Seed: uint64(seed), Replicas: 3 + 2*(seed%2), Spares: 1 + seed/2%4, Trace: trace})
@@ -47,8 +47,8 @@ func TestFormerMembersAreRolledBackWhileAMachineIsDead(t *testing.T) {
 				c.Run(c.upTo(pick(c.random, time.Millisecond, time.Second)))
 			}
 		}
-		if c.Run(5 * time.Second); len(dead) == 1 && !c.Members(0).Has(dead[0].ID) {
-			c.ExpectServed(0, c.Probe(0, voters(c, 0)))
+		if c.Run(5 * time.Second); c.Leader(0) != nil {
+			c.Failf("a leader was elected, although %s has answered no census", dead[0].Name)
 		}
 		for _, n := range dead {
 			n.Start()

@@ -189,7 +189,9 @@ func TestFormerMembersWhoseFilesLackOneLaterMemberElectNobodyWhileBothAreDown(t 
 func TestFormerMembersWhoKnewOneLaterMemberAsASpareElectNobodyWhileBothAreDown(t *testing.T) {
 	c := replacedUnseen(t)
 	crashSpares(c)
-	knownbug.Expect(t, "K9", electsNobodyBesideTheFirstSpare(t, c))
+	if err := electsNobodyBesideTheFirstSpare(t, c); err != nil {
+		t.Error(err)
+	}
 }
 
 // As above, with the catalog, and with both dead voters replaced first. Every node that has not been replaced then holds
@@ -212,7 +214,9 @@ func TestFormerMembersWhoKnewOneLaterMemberAsASpareElectNobodyThoughAllOthersRec
 	mustWrite(t, c)
 	cutAllPower(c)
 	rollBack(c, images, 1, 2, 5)
-	knownbug.Expect(t, "K9", electsNobodyBesideTheFirstSpare(t, c))
+	if err := electsNobodyBesideTheFirstSpare(t, c); err != nil {
+		t.Error(err)
+	}
 }
 
 // electsNobodyBesideTheFirstSpare starts the founders as if they had always run with a file that ends with n6.

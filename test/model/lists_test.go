@@ -29,7 +29,7 @@ var searchesOfLists = []search{{
 	name:    "three_with_no_other_node",
 	bounds:  "FULL=3 NODES=3 CHANGES=5 MIN_VOTERS=1 MAX_VOTERS=3",
 	reaches: "WriteAfterEveryChange OnlyTheCensusStopsIt",
-	catches: "ShortListSparesOne",
+	catches: "CensusSparesOne",
 }, {
 	name:    "two_changed_in_any_way",
 	bounds:  "FULL=2 NODES=4 CHANGES=5 MIN_VOTERS=1 MAX_VOTERS=4",
@@ -68,12 +68,12 @@ var searchesOfLists = []search{{
 }, {
 	// The files list the founders and the first spare, and lack the second. These two searches find the limit of bug K9.
 	name:    "five_and_one_listed_spare",
-	bounds:  "FULL=5 NODES=7 CHANGES=4 LISTED=63 OLD_DISKS=2",
+	bounds:  "FULL=5 NODES=7 CHANGES=4 LISTED=63 OLD_DISKS=3",
 	reaches: "WriteAfterEveryChange",
-	catches: "OneMoreOldDisk",
+	catches: "CensusSparesOne OneMoreOldDisk",
 }, {
 	name:    "three_and_one_listed_spare_that_all_record",
-	bounds:  "FULL=3 NODES=5 CHANGES=4 LISTED=15 OLD_DISKS=2 MUST_HOLD=ALL_EVER",
+	bounds:  "FULL=3 NODES=5 CHANGES=4 LISTED=15 OLD_DISKS=3 MUST_HOLD=ALL_EVER",
 	reaches: "WriteAfterEveryChange",
 	catches: "OneMoreOldDisk",
 }, {

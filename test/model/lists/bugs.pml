@@ -9,10 +9,10 @@ mtype = {
 
 	/* The census of nodes */
 	NoCensus,                 /* A unanimous quorum needs none. */
+	CensusSparesOne,          /* It may lack the answer of one node. */
 	CensusSparesTwo,          /* It may lack the answers of two nodes. */
 	CensusOutlivesVoters,     /* It still counts when a voter has a new process. */
-	ShortListSparesOne,       /* The census for a list that is short of voters may lack an answer too. */
-	DrainsToOne,              /* A group may shrink to one voter though the cluster has more nodes than a full list. */
+	DrainsToOne,              /* It may lack one answer, and a group may shrink to one voter beside other nodes. */
 	BirthSparesThree,         /* The founders' list needs only most of the other nodes, and here may lack three. */
 	OneMoreOldDisk,           /* The files list only one later member, and one more disk is old than OLD_DISKS. This is the limit. */
 

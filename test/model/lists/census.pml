@@ -6,10 +6,10 @@
 /* A node knows that a list is committed once it holds the entry after it. An old disk knows nothing. */
 #define KNOW_NEWER(list) (HOLDERS((list) + 2) & ~old)
 
-/* The census of nodes may lack one answer, if the asker's list is of the full size. */
+/* How many answers the census of nodes may lack: none, unless a bug is planted. */
 #define SPARED(list) ( \
 	BUG == BirthSparesThree && (list) == 0 -> 3 : \
-	(SIZE(voters[list]) < FULL && BUG != ShortListSparesOne -> 0 : 1 + (BUG == CensusSparesTwo)))
+	(BUG == CensusSparesTwo -> 2 : (BUG == CensusSparesOne || BUG == DrainsToOne)))
 
 /* Any two such parts of the catalog share more voters than a group may lose. */
 #define ENOUGH_OF(catalog) (BUG == MajorityRecords -> SIZE(catalog) / 2 + 1 : (SIZE(catalog) + MAY_LOSE + 2) / 2)
