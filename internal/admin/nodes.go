@@ -70,8 +70,10 @@ func (h *handler) petition(w http.ResponseWriter, r *http.Request, p cluster.Pet
 		h.Logger.Info("the catalog has recorded a change of the cluster's nodes or groups", "change", p.Kind, "subject", p.Subject(), "from", r.RemoteAddr)
 	case refused:
 		http.Error(w, err.Error(), http.StatusConflict)
+	case errors.Is(err, cluster.ErrInDoubt):
+		http.Error(w, err.Error(), http.StatusGatewayTimeout)
 	default:
-		http.Error(w, "the catalog, which records the cluster's nodes and groups, has no leader within reach; see holdfast doctor, and try again", http.StatusServiceUnavailable)
+		http.Error(w, err.Error()+"; nothing was changed. See holdfast doctor, and try again", http.StatusServiceUnavailable)
 	}
 	return err == nil
 }

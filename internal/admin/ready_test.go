@@ -4,8 +4,10 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
@@ -26,6 +28,21 @@ func TestANodeWithoutReplicasIsNotReadyWhileItIsCutOff(t *testing.T) {
 		h := handlerWithUsers(spareNode{&fakeNode{}, cutOff}, auth.WithPassword(""))
 		if response := ask(h, "GET", "/readyz", "", ""); response.Code != want {
 			t.Errorf("cut off = %t: got %d %s", cutOff, response.Code, response.Body)
+		}
+	}
+}
+
+func TestANodeIsNotReadyWithoutItsReplicaOfTheCatalogOrWhileItMayLackOthers(t *testing.T) {
+	topology := &node.Topology{Self: 1, Directory: cluster.Directory{Catalog: cluster.Members{Index: 1, Voters: []cluster.NodeID{1}}}}
+	sound, behind := &core.GroupStatus{ID: api.CatalogID, Ready: true}, &core.GroupStatus{ID: api.CatalogID, Waiting: "catching up"}
+	for want, status := range map[string]node.Status{
+		"": {Catalog: sound},
+		"replicas not ready: 1; the catalog: its replica is not running": {},
+		"replicas not ready: 1; the catalog: catching up":                {Catalog: behind},
+		"a group is silent": {Catalog: sound, Unready: "a group is silent"},
+	} {
+		if got := whyUnready(&api.Status{Status: status}, topology); got != want {
+			t.Errorf("got %q; want %q", got, want)
 		}
 	}
 }

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/node"
 )
 
 // sampleGap is the least time between two looks at the node's state.
@@ -65,33 +67,43 @@ func (h *handler) status(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (h *handler) ready(w http.ResponseWriter, _ *http.Request) {
-	topology := h.Node.Topology()
-	if topology.Incomplete {
-		http.Error(w, "no peer has yet said which replicas belong here; check that every node has the new cluster file", http.StatusServiceUnavailable)
+	// The topology is taken second, so that it has every group that the status vouches for.
+	status := h.sample().status
+	if reason := whyUnready(status, h.Node.Topology()); reason != "" {
+		http.Error(w, reason, http.StatusServiceUnavailable)
 		return
 	}
+	fmt.Fprintln(w, "ready")
+}
+
+func whyUnready(status *api.Status, topology *node.Topology) string {
+	if topology.Incomplete {
+		return "no peer has yet said which replicas belong here; check that every node has the new cluster file"
+	}
 	// A replica that ought to be here and is not, is not ready either.
-	waiting := map[int]string{}
-	for group, members := range topology.Members {
+	waiting := map[cluster.GroupID]string{}
+	for group, members := range topology.AllGroups() {
 		if members.Has(topology.Self) {
 			waiting[group] = "its replica is not running"
 		}
 	}
-	for _, g := range h.sample().status.Groups {
-		if waiting[g.ID] = g.Waiting; g.Ready {
-			delete(waiting, g.ID)
+	replicas := status.Groups
+	if status.Catalog != nil {
+		replicas = append(slices.Clip(replicas), *status.Catalog)
+	}
+	for _, g := range replicas {
+		if waiting[cluster.GroupID(g.ID)] = g.Waiting; g.Ready {
+			delete(waiting, cluster.GroupID(g.ID))
 		}
 	}
-	if len(waiting) == 0 && topology.Down[topology.Self] {
-		http.Error(w, "this node hears from no other, so it can pass on no request; check the network", http.StatusServiceUnavailable)
-		return
+	switch {
+	case len(waiting) > 0:
+		first := slices.Min(slices.Collect(maps.Keys(waiting)))
+		return fmt.Sprintf("replicas not ready: %d; %s: %s", len(waiting), first.Title(), waiting[first])
+	case topology.Down[topology.Self]:
+		return "this node hears from no other, so it can pass on no request; check the network"
 	}
-	if len(waiting) == 0 {
-		fmt.Fprintln(w, "ready")
-		return
-	}
-	first := slices.Min(slices.Collect(maps.Keys(waiting)))
-	http.Error(w, fmt.Sprintf("replicas not ready: %d; group %d: %s", len(waiting), first, waiting[first]), http.StatusServiceUnavailable)
+	return status.Unready
 }
 
 // history takes an age and not a date, because the caller's clock may differ

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -34,7 +32,8 @@ type forgetCommand struct {
 }
 
 func (*forgetCommand) Help() string {
-	return "The node must hold no replica, so replace or drain it first. Nothing waits for it afterwards, and it stops if it " +
+	return "The node must hold no replica, so replace or drain it first, and every group must have a leader to confirm that. " +
+		"Nothing waits for it afterwards, and it stops if it " +
 		"is running. Another node may take its addresses, but its name is never used again. Once nodes have joined by a seed, " +
 		"the last founders are forgotten only if --cluster gives a file that lists those nodes, as `holdfast nodes` prints it."
 }
@@ -50,13 +49,21 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 			return cluster.ErrMember(c.Node, cluster.GroupID(g.ID))
 		}
 	}
-	// A node that leads a group is in touch with others, which any one that answers need not be.
-	led := slices.IndexFunc(survey.Groups, func(g api.Group) bool { return g.Led })
-	if led < 0 {
-		return errors.New("no group's leader answers; see holdfast doctor")
+	for _, g := range survey.All() {
+		if !g.Led {
+			return fmt.Errorf("no leader of %s answers, so %s may still be one of its members; nothing was changed. "+
+				"Start that group's nodes, or see holdfast doctor", cluster.GroupID(g.ID).Title(), c.Node)
+		}
 	}
-	leader, err := config.Named(survey.Groups[led].Leader)
-	if err = cmp.Or(err, client.Forget(ctx, leader, c.Node, c.fileLists(config))); err == nil {
+	// A node that leads a group is in touch with others, which any one that answers need not be. It checks all this again.
+	leader, err := config.Named(survey.Groups[0].Leader)
+	if err != nil {
+		return err
+	}
+	switch err = client.Forget(ctx, leader, c.Node, c.fileLists(config)); {
+	case api.LeavesInDoubt(err):
+		return cluster.ErrInDoubt
+	case err == nil:
 		c.warnOfFirstFile(config, c.Node)
 		_, err = fmt.Println("done: the cluster has forgotten", c.Node)
 	}

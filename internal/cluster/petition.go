@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -52,12 +53,20 @@ func ErrOtherZone(n Node, zone string) error {
 
 // ErrMember is why a node may not be forgotten.
 func ErrMember(name string, g GroupID) error {
-	group := fmt.Sprint("group ", g)
-	if g == CatalogID {
-		group = "the catalog"
-	}
-	return fmt.Errorf("%s is still a member of %s; move its replicas with holdfast replace or drain first", name, group)
+	return fmt.Errorf("%s is still a member of %s; move its replicas with holdfast replace or drain first", name, g.Title())
 }
+
+// Title names a group in a sentence.
+func (g GroupID) Title() string {
+	if g == CatalogID {
+		return "the catalog"
+	}
+	return fmt.Sprint("group ", g)
+}
+
+// ErrInDoubt is the error of a petition that was put to the catalog, and got no answer.
+var ErrInDoubt = errors.New("the change was proposed and not confirmed, so it may yet take effect, as soon as the catalog has a leader; " +
+	"treat it as made, see holdfast doctor, and run the command again to finish it")
 
 // maxLeft bounds Record.Left. The first place is always kept, since the oldest cluster files give it.
 const maxLeft = 16

@@ -24,12 +24,13 @@ type Directory struct {
 	replicas *Replicas
 	origin   *Origin
 
-	digest      uint64         // grows with every change learned
-	version     uint64         // grows whenever Snapshot would give something new
-	inUse       cluster.NodeID // the highest ID among the founders, this node, and all the members that it has known
-	gossipAt    time.Duration
-	askTheWayAt time.Duration
-	copied      bool // from another node's, in full, since this process started
+	digest       uint64         // grows with every change learned
+	version      uint64         // grows whenever Snapshot would give something new
+	inUse        cluster.NodeID // the highest ID among the founders, this node, and all the members that it has known
+	gossipAt     time.Duration
+	askTheWayAt  time.Duration
+	askForCopyAt time.Duration
+	copied       bool // from another node's, in full, since this process started
 
 	health health
 	census census
@@ -89,15 +90,23 @@ func (d *Directory) committed(id cluster.GroupID, members cluster.Members, leads
 }
 
 func (d *Directory) gossip() {
-	awake := d.node.Awake()
-	if awake < d.gossipAt {
-		return
-	}
-	message := wire.Append(nil, kindDigest, d.digest)
-	d.gossipAt = awake + gossipEvery
 	if d.Incomplete() {
-		d.gossipAt, message = awake+d.config.Cluster.ElectionTimeout, d.census.question()
+		d.askForCopy()
+	} else if awake := d.node.Awake(); awake >= d.gossipAt {
+		d.gossipAt = awake + gossipEvery
+		d.sendToAnyContact(wire.Append(nil, kindDigest, d.digest))
 	}
+}
+
+// askForCopy asks some other node for its directory, unless it has only just done so.
+func (d *Directory) askForCopy() {
+	if awake := d.node.Awake(); awake >= d.askForCopyAt {
+		d.askForCopyAt = awake + d.config.Cluster.ElectionTimeout
+		d.sendToAnyContact(d.census.question())
+	}
+}
+
+func (d *Directory) sendToAnyContact(message []byte) {
 	contacts := d.contacts()
 	if other := contacts[d.random.IntN(len(contacts))]; other != d.config.Self {
 		d.send(other, link.Data, message)

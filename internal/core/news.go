@@ -19,7 +19,7 @@ const fewNodes = 32
 func (d *Directory) contacts() (ids []cluster.NodeID) {
 	var ring []cluster.NodeID
 	for _, n := range d.known.Nodes {
-		if !n.Retired || n.ID == d.config.Self || len(d.known.Nodes) <= fewNodes {
+		if !n.Retired || n.ID == d.config.Self || len(d.known.Nodes) <= fewNodes && !n.Forgotten {
 			ring = append(ring, n.ID)
 		}
 	}

@@ -1,14 +1,12 @@
 package core
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/link"
-	"github.com/tarrow/holdfast/internal/resp"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
@@ -19,19 +17,26 @@ import (
 // to each other, so one that is behind catches up while the catalog has no leader.
 type registrar struct {
 	*Core
-	writing   bool
-	writeAt   time.Duration
 	callAt    time.Duration
 	backingAt time.Duration
 	seeker    seeker
 	news      []byte
 	untold    canvass
 
+	// These are for petition.go.
+	asking        bool // a request to the catalog is under way
+	retryAt       time.Duration
+	hasRead       bool   // the catalog has said, since the node started, that it has no later revision
+	readThrough   uint64 // the catalog's log has no later revision up to this index
+	mayWriteUntil time.Duration
+	inDoubt       []string // the petitions that this node has proposed as the next revision
+
 	retirements map[cluster.GroupID]*retirement
 }
 
 func (r *registrar) tick() {
 	r.seekID()
+	r.followCatalog()
 	r.spreadNews()
 	r.callFormerFounders()
 }
@@ -39,67 +44,6 @@ func (r *registrar) tick() {
 // Description returns what the node knows of its cluster's settings and nodes. It should be kept on disk.
 func (c *Core) Description() cluster.Description {
 	return cluster.Description{File: c.config.Cluster, Register: c.config.Register, MovedSlots: c.known.Slots.Moved(), FileIsCopy: c.config.FileIsCopy}
-}
-
-// Petition has the catalog decide a change of the cluster's nodes or groups. Call it again until it reports that this is done.
-func (c *Core) Petition(p cluster.Petition) (done bool, err error) {
-	if c.config.Register.Cluster == 0 && c.known.HasCatalog() {
-		return false, nil
-	}
-	changes, err := c.Description().Decide(p)
-	if err == nil && !changes.IsEmpty() {
-		err = c.registrar.objection(p)
-	}
-	ready := true
-	for i := 0; p.Kind == cluster.RemoveGroups && i < len(changes.Groups) && ready && err == nil; i++ {
-		ready, err = c.registrar.retire(changes.Groups[i].ID)
-	}
-	if err != nil {
-		return false, cluster.Refused{Reason: err}
-	}
-	// A group of an earlier release may be using an ID that this node's cluster file lacks.
-	if ready && !changes.IsEmpty() && !c.Directory.Incomplete() {
-		c.registrar.write(changes)
-	}
-	return changes.IsEmpty(), nil
-}
-
-func (r *registrar) objection(p cluster.Petition) error {
-	subject, _ := r.known.Named(p.Node.Name)
-	for g, members := range r.known.AllGroups() {
-		if p.Kind == cluster.Forget && members.Has(subject.ID) {
-			return cluster.ErrMember(subject.Name, g)
-		}
-	}
-	switch {
-	case r.config.Register.Cluster == 0:
-		return ErrNoCatalog
-	case p.Kind == cluster.Forget && !p.FileIsCurrent && r.mustGoOnCalling(subject):
-		return errLastFounders(subject.Name)
-	case r.config.Register.Revision == 0 && max(int(r.Directory.inUse), len(r.config.Roster)) > len(r.known.Nodes):
-		return fmt.Errorf("the cluster file on %s lacks a node that was appended to it; copy the newest there, or use another seed", r.name(r.config.Self))
-	}
-	return nil
-}
-
-// write proposes the next revision, unless a proposal is under way or has only just failed.
-func (r *registrar) write(changes cluster.Changes) {
-	if r.writing || r.node.Awake() < r.writeAt {
-		return
-	}
-	r.writing = true
-	base := r.config.Register.Revision
-	r.Catalog.Do(func(earlier resp.Reply, err error) {
-		decided, ok := changes, err == nil
-		if earlier.Kind == resp.Bulk {
-			decided, ok = cluster.DecodeChanges([]byte(earlier.Text))
-		}
-		if r.writing = false; !ok {
-			r.writeAt = r.node.Awake() + r.node.Timing.Timeout
-		} else if r.take(r.config.Register.Cluster, decided) {
-			r.announce(base) // whoever wrote it may have died before it told anyone
-		}
-	}, "SET", fmt.Sprint("nodes:", base+1), string(changes.Encode()), "NX", "GET")
 }
 
 // LearnRegister takes a register that a seed has given.
@@ -115,7 +59,7 @@ func (r *registrar) take(id cluster.ID, changes cluster.Changes) (news bool) {
 		return false
 	}
 	next.Cluster = id
-	r.config.Register, r.seeker = next, seeker{}
+	r.config.Register, r.seeker, r.inDoubt = next, seeker{}, nil
 	if file := r.Description().FileInForce(); file != r.config.Cluster {
 		r.SetCluster(file)
 	}

@@ -75,8 +75,12 @@ func (g *group) reachesZoneWell(zone string) bool {
 
 func (o *Origin) receiveLeader(from cluster.NodeID, r *wire.Reader) {
 	g, named, term := o.readGroup(r), cluster.NodeID(r.UpTo(uint64(len(o.known.Nodes)))), r.Uint()
+	if r.Close() != nil {
+		return
+	}
+	o.replicas.core.confirmation.hearOfLeader(g, named)
 	leader, asked := o.leaders[g]
-	if r.Close() != nil || !asked {
+	if !asked {
 		return
 	}
 	if named != 0 && term > leader.term {

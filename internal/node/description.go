@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,10 +111,17 @@ func checkPlace(self cluster.Node, before, after cluster.Description) error {
 
 // Petition has the catalog decide a change of the cluster's nodes, and returns once it has. It may safely be repeated.
 func (n *Node) Petition(ctx context.Context, p cluster.Petition) error {
-	return n.until(ctx, func() (bool, error) {
+	var undecided error
+	err := n.until(ctx, func() (bool, error) {
 		defer n.publishTopology() // so that the caller finds the decision in Description
-		return n.core.Petition(p)
+		done, err := n.core.Petition(p)
+		undecided = n.core.Undecided(p)
+		return done, err
 	})
+	if _, refused := errors.AsType[cluster.Refused](err); err == nil || refused {
+		return err
+	}
+	return cmp.Or(undecided, err)
 }
 
 // LearnRegister takes a register that has come by another way than the links.

@@ -19,6 +19,8 @@ type Status struct {
 	Groups []core.GroupStatus `json:"groups"`
 	// Catalog describes the node's replica of the catalog, if it has one.
 	Catalog *core.GroupStatus `json:"catalog,omitempty"`
+	// Unready says why the node is not ready, if that is not for the state of a replica that it runs.
+	Unready string `json:"unready,omitempty"`
 	// Revision is that of the node's register, and FoundingToken is how a record there may name its process as a group's founder.
 	Revision      uint64 `json:"register_revision,omitempty"`
 	FoundingToken uint64 `json:"founding_token,string,omitempty"`
@@ -80,7 +82,7 @@ func (n *Node) Status() Status {
 		s.Groups, s.Peers, s.Links = n.core.Replicas.Status(), n.core.Peers(), n.core.Links()
 		s.Counters, s.Disk.Stall, s.Kept = n.core.Counters(), n.core.Disk.Stall(), n.core.Replicas.Kept()
 		s.Revision, s.FoundingToken = n.core.Description().Register.Revision, n.core.FoundingToken()
-		s.Catalog = n.core.Catalog.Status()
+		s.Catalog, s.Unready = n.core.Catalog.Status(), n.core.Unready()
 		s.Healing, s.Holds = n.core.Healing.Status()
 		s.Doubts = n.core.Replicas.Doubts()
 		s.Keys, s.Refused = n.keyStatus(), n.core.Refusals()

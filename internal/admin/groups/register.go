@@ -63,21 +63,23 @@ func (o *operator) petition(ctx context.Context, p cluster.Petition) error {
 		return nil
 	}
 	var granted cluster.Description
+	var inDoubt bool
 	refusal := errors.New("no node answers; see holdfast doctor")
-	if _, err := o.await(ctx, patience, func(s *api.Survey) bool {
+	_, err := o.await(ctx, patience, func(s *api.Survey) bool {
 		if asked, found := bestInformed(s); found {
 			granted, refusal = o.client.PetitionGroups(ctx, asked, p)
+			inDoubt = inDoubt || api.LeavesInDoubt(refusal)
 		}
 		return refusal == nil || api.IsFinal(refusal)
-	}); err != nil {
+	})
+	if err = cmp.Or(err, refusal); err != nil && inDoubt && !api.IsFinal(refusal) {
+		return cluster.ErrInDoubt // a later attempt that changed nothing does not take back an earlier one
+	} else if err != nil {
 		return err
-	}
-	if refusal != nil {
-		return refusal
 	}
 	config := *o.config
 	config.GroupRecords, config.MovedSlots, o.config = granted.Register.Groups, granted.MovedSlots, &config
-	_, err := o.await(ctx, stragglersWait, func(s *api.Survey) bool {
+	_, err = o.await(ctx, stragglersWait, func(s *api.Survey) bool {
 		return !slices.ContainsFunc(s.Answers(), func(status *api.Status) bool { return status.Revision < granted.Register.Revision })
 	})
 	return err

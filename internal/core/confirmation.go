@@ -1,0 +1,107 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/link"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// confirmation has each group's leader confirm the members in this node's directory. The directory starts from
+// the first placement, and a peer's may be no newer, so only a leader can say that a node is not in its group.
+//
+// A member names the leader, and the leader then sends its directory. Groups name no leader to outsiders
+// before the cluster has a catalog, so there each is asked whether it is whole.
+type confirmation struct {
+	*Core
+	confirmedAt map[cluster.GroupID]time.Duration
+	named       map[cluster.GroupID]cluster.NodeID // leaders that have yet to send their directories
+	asked       map[cluster.GroupID]int            // how often each group has been asked since it last answered
+	leaderSeen  time.Duration                      // when some group was last known to have a leader
+	askAt       time.Duration
+}
+
+func newConfirmation(c *Core) confirmation {
+	return confirmation{
+		Core: c, confirmedAt: map[cluster.GroupID]time.Duration{}, named: map[cluster.GroupID]cluster.NodeID{}, asked: map[cluster.GroupID]int{},
+	}
+}
+
+// unconfirmed lists the groups, the catalog among them, whose leaders have not been heard since a time.
+func (c *confirmation) unconfirmed(since time.Duration) (groups []cluster.GroupID) {
+	for id := range c.known.AllGroups() {
+		if g := c.Replicas.find(id); g != nil && g.Guard.Leader() != 0 {
+			c.confirm(id)
+		}
+		if at, ever := c.confirmedAt[id]; (!ever || at < since) && !c.known.WasRemoved(id) {
+			groups = append(groups, id)
+		}
+	}
+	return groups
+}
+
+// lasts is how long a confirmation counts as recent. It allows for asking every group, and several voters of each.
+func (c *confirmation) lasts() time.Duration {
+	return 2*c.node.Timing.Patience + c.node.Timing.Timeout*time.Duration(len(c.known.Members)/canvassedAtOnce)
+}
+
+func (c *confirmation) confirm(g cluster.GroupID) {
+	c.confirmedAt[g], c.leaderSeen = c.node.Now(), c.node.Now()
+	delete(c.named, g)
+}
+
+// ask puts the question to a few groups, unless it has only just asked. Those that have been asked least go first.
+func (c *confirmation) ask(groups []cluster.GroupID) {
+	if len(groups) == 0 || c.node.Awake() < c.askAt {
+		return
+	}
+	c.askAt = c.node.Awake() + c.node.Timing.Timeout/2
+	groups = slices.SortedStableFunc(slices.Values(groups), func(a, b cluster.GroupID) int { return c.asked[a] - c.asked[b] })
+	for _, g := range groups[:min(len(groups), canvassedAtOnce)] {
+		c.askGroup(g)
+	}
+	if c.asked[groups[0]] > 1 {
+		c.Directory.askTheWay() // the voters that this node knows of may all have been replaced
+	}
+}
+
+func (c *confirmation) askGroup(g cluster.GroupID) {
+	voters := c.Directory.votersByNearness(g)
+	if !c.known.HasCatalog() {
+		for _, id := range voters {
+			c.send(id, link.Data, wire.Append(nil, kindAskWhole, uint64(g)))
+		}
+	} else if len(voters) > 0 {
+		c.send(voters[c.asked[g]%len(voters)], link.Data, wire.Append(nil, kindAskLeader, uint64(g)))
+	}
+	c.asked[g]++
+}
+
+// hearOfLeader takes a member's word on who leads its group.
+func (c *confirmation) hearOfLeader(g cluster.GroupID, leader cluster.NodeID) {
+	if leader != 0 && leader != c.config.Self && c.asked[g] > 0 {
+		delete(c.asked, g)
+		c.named[g] = leader
+		c.send(leader, link.Data, c.Directory.census.question())
+	}
+}
+
+// tookDirectory notes that the directory has learned all that a peer's holds.
+func (c *confirmation) tookDirectory(from cluster.NodeID) {
+	for g, leader := range c.named {
+		if leader == from {
+			c.confirm(g)
+		}
+	}
+}
+
+// describeSilent ends a sentence about groups that are unconfirmed.
+func describeSilent(groups []cluster.GroupID) string {
+	if len(groups) == 1 {
+		return fmt.Sprintf("no leader of %s has answered", groups[0].Title())
+	}
+	return fmt.Sprintf("no leader of %s, or of %d other groups, has answered", groups[0].Title(), len(groups)-1)
+}

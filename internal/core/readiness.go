@@ -1,0 +1,99 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// readiness decides whether a node knows of every replica that it should hold. An operator goes on to the
+// next node once this one is ready, so a node that has lost a replica must not be ready merely because it has yet to hear of it.
+//
+// At every start the node reads the register from the catalog, and has each group's leader confirm its members. A node whose disk
+// still has its replicas waits only briefly for that, so that one group without a leader does not take every restarted node out of service.
+type readiness struct {
+	*Core
+	keptReplicas bool // the node started with replicas that had run, and none was known to be old
+	wanted       bool // somebody has asked; until then a node of a large cluster spares itself a session with every leader
+	confirmed    bool
+	turn         int // of the groups that a node without replicas asks
+}
+
+// confirmationPatience is for how many times Timing.Patience a node that has kept its replicas waits.
+const confirmationPatience = 3
+
+func newReadiness(c *Core, found []replica.Saved) readiness {
+	hasRun := func(saved replica.Saved) bool { return saved.VoteState.Term > cluster.FoundingIndex }
+	return readiness{Core: c, keptReplicas: slices.ContainsFunc(found, hasRun) && !c.config.Fresh && len(c.config.Old) == 0}
+}
+
+// Unready says why the node is not ready, whatever the state of the replicas that it runs. It is empty if there is no such reason.
+func (c *Core) Unready() string {
+	r := &c.readiness
+	r.wanted = true
+	const unsure = "this node cannot yet tell which replicas belong on it, because "
+	switch {
+	case !r.mustConfirm():
+	case r.lacksDirectory():
+		return unsure + "no other node has answered; check the network and the cluster files"
+	case r.lacksRegister():
+		return unsure + describeSilent([]cluster.GroupID{cluster.CatalogID}) + "; see holdfast doctor"
+	default:
+		if silent := r.silentGroups(); len(silent) > 0 {
+			return unsure + describeSilent(silent) + "; see holdfast doctor"
+		}
+	}
+	if r.hasSeenNoLeaderFor(cutOffAfterSilence) {
+		return "this node has no replica, and reaches no group that has a leader; check the network, and see holdfast doctor"
+	}
+	return ""
+}
+
+func (r *readiness) mustConfirm() bool {
+	excused := r.keptReplicas && !r.node.RolledBack() && r.node.Age() >= confirmationPatience*r.node.Timing.Patience
+	return !r.confirmed && !excused
+}
+
+// lacksDirectory reports whether the node has yet to learn whether its cluster has a catalog.
+func (r *readiness) lacksDirectory() bool {
+	return !r.known.HasCatalog() && (r.config.Register.Cluster != 0 || !r.Directory.copied && r.confirmation.leaderSeen == 0)
+}
+
+func (r *readiness) lacksRegister() bool { return r.known.HasCatalog() && !r.registrar.hasRead }
+
+func (r *readiness) silentGroups() []cluster.GroupID { return r.confirmation.unconfirmed(0) }
+
+// hasSeenNoLeaderFor reports whether a node without replicas has found no leader for so many times Timing.Patience.
+func (r *readiness) hasSeenNoLeaderFor(patiences int) bool {
+	silence := r.node.Now() - r.confirmation.leaderSeen
+	return len(r.Replicas.held) == 0 && r.known.HasCatalog() && int(silence/r.node.Timing.Patience) >= patiences
+}
+
+func (r *readiness) tick() {
+	if r.mustConfirm() && (r.wanted || len(r.known.Nodes) <= fewNodes) {
+		r.seekConfirmation()
+	} else if r.hasSeenNoLeaderFor(callAfterSilence) && r.node.Awake() >= r.confirmation.askAt {
+		r.seekLeader()
+	}
+}
+
+func (r *readiness) seekConfirmation() {
+	silent := r.silentGroups()
+	if r.confirmed = len(silent) == 0 && !r.lacksDirectory() && !r.lacksRegister(); r.lacksDirectory() {
+		r.Directory.askForCopy()
+	}
+	if r.lacksRegister() {
+		r.registrar.read(nil)
+	}
+	r.confirmation.ask(slices.DeleteFunc(silent, func(g cluster.GroupID) bool { return r.Replicas.find(g) != nil }))
+}
+
+// seekLeader keeps to one group for as long as that answers.
+func (r *readiness) seekLeader() {
+	current := func() cluster.GroupID { return cluster.GroupID(r.known.Open[r.turn%len(r.known.Open)]) }
+	if r.confirmation.asked[current()] > 0 || r.confirmation.named[current()] != 0 {
+		r.turn++
+	}
+	r.confirmation.ask([]cluster.GroupID{current()})
+}

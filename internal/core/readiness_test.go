@@ -1,0 +1,102 @@
+package core_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+func whyUnready(n *sim.Node) (reason string) {
+	n.Do(func(h *core.Core) { reason = h.Unready() })
+	return reason
+}
+
+func isReadyWithin(c *sim.Cluster, n *sim.Node, limit time.Duration) bool {
+	for end := c.Now() + limit; c.Now() < end && c.Err() == nil; c.Run(10 * time.Millisecond) {
+		if whyUnready(n) == "" {
+			return true
+		}
+	}
+	return false
+}
+
+// withIdleFounderAsVoter returns a cluster in which a founder that began with no replica has taken the
+// place of n5. The catalog keeps its majority without the other four voters, which it returns too.
+func withIdleFounderAsVoter(t *testing.T) (c *sim.Cluster, founder *sim.Node, others []*sim.Node) {
+	c = settledCluster(t, sim.Options{Nodes: 15})
+	founder = idleNodes(c)[0]
+	replace(t, c, 5, founder.ID)
+	c.Run(time.Second)
+	return c, founder, c.Nodes()[:4]
+}
+
+func idleNodes(c *sim.Cluster) []*sim.Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes()[5:]), func(n *sim.Node) bool {
+		return c.Members(0).Has(n.ID) || c.Members(cluster.CatalogID).Has(n.ID)
+	})
+}
+
+// restartAllBut makes every other node forget its directory, and leaves some nodes down.
+func restartAllBut(c *sim.Cluster, down ...*sim.Node) {
+	for _, n := range c.Nodes() {
+		n.Crash()
+	}
+	for _, n := range c.Nodes() {
+		if !slices.Contains(down, n) {
+			n.Start()
+		}
+	}
+}
+
+func TestAnEmptiedFounderIsNotReadyUntilItHasFoundItsGroup(t *testing.T) {
+	c, founder, others := withIdleFounderAsVoter(t)
+	founder.Wipe()
+	restartAllBut(c, others...)
+	if isReadyWithin(c, founder, 20*time.Second) || !strings.Contains(whyUnready(founder), "no leader of group 0 has answered") {
+		t.Fatalf("while only silent nodes know of its replica, the node gives %q as why it is not ready", whyUnready(founder))
+	}
+	for _, n := range others {
+		n.Start()
+	}
+	if !isReadyWithin(c, founder, 10*time.Second) {
+		t.Fatal(whyUnready(founder))
+	}
+	if _, found := founder.Status(0); !found {
+		t.Error("the node is ready, and runs no replica of its group")
+	}
+}
+
+func TestANodeThatKeptItsReplicasIsReadyThoughAnotherGroupIsDown(t *testing.T) {
+	c, founder, others := withIdleFounderAsVoter(t)
+	restartAllBut(c, append(slices.Clone(others), founder)...)
+	if voter := c.Node(slices.Max(c.Members(cluster.CatalogID).Voters)); !isReadyWithin(c, voter, 5*time.Second) {
+		t.Error(whyUnready(voter))
+	}
+}
+
+func TestANodeWithoutReplicasIsNotReadyAmongNodesThatAreCutOff(t *testing.T) {
+	c := settledCluster(t, sim.Options{Spares: 1})
+	spare := c.Node(6)
+	for range 200 {
+		if c.Run(100 * time.Millisecond); whyUnready(spare) != "" {
+			t.Fatalf("with no fault: %s", whyUnready(spare))
+		}
+	}
+	c.SetLinks(func(from, to cluster.NodeID) sim.Link {
+		if (from == 1 || from == 6) != (to == 1 || to == 6) {
+			return sim.Cut
+		}
+		return sim.Healthy
+	})
+	if c.Run(8 * time.Second); isReadyWithin(c, spare, 10*time.Second) {
+		t.Error("the spare is ready, though it hears only a node that has no majority")
+	}
+	if c.HealLinks(); !isReadyWithin(c, spare, 5*time.Second) {
+		t.Error(whyUnready(spare))
+	}
+}
