@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -32,7 +33,7 @@ type forgetCommand struct {
 }
 
 func (*forgetCommand) Help() string {
-	return "The node must hold no replica, so replace or drain it first, and every group must have a leader to confirm that. " +
+	return "The node must hold no replica, so replace or drain it first, and each group's leader, or all its voters, must confirm that. " +
 		"Nothing waits for it afterwards, and it stops if it " +
 		"is running. Another node may take its addresses, but its name is never used again. Once nodes have joined by a seed, " +
 		"the last founders are forgotten only if --cluster gives a file that lists those nodes, as `holdfast nodes` prints it."
@@ -50,13 +51,18 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 		}
 	}
 	for _, g := range survey.All() {
-		if !g.Led {
+		silent := func(voter string) bool { _, answered := g.Replicas[voter]; return !answered }
+		if !g.Led && (len(g.Voters) == 0 || slices.ContainsFunc(g.Voters, silent)) {
 			return fmt.Errorf("no leader of %s answers, so %s may still be one of its members; nothing was changed. "+
 				"Start that group's nodes, or see holdfast doctor", cluster.GroupID(g.ID).Title(), c.Node)
 		}
 	}
 	// A node that leads a group is in touch with others, which any one that answers need not be. It checks all this again.
-	leader, err := config.Named(survey.Groups[0].Leader)
+	led := slices.IndexFunc(survey.All(), func(g api.Group) bool { return g.Led })
+	if led < 0 {
+		return errors.New("no group's leader answers; see holdfast doctor")
+	}
+	leader, err := config.Named(survey.All()[led].Leader)
 	if err != nil {
 		return err
 	}

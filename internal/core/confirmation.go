@@ -20,6 +20,7 @@ type confirmation struct {
 	confirmedAt map[cluster.GroupID]time.Duration
 	named       map[cluster.GroupID]cluster.NodeID // leaders that have yet to send their directories
 	asked       map[cluster.GroupID]int            // how often each group has been asked since it last answered
+	copiedAt    map[cluster.NodeID]time.Duration   // when each peer last sent its directory
 	leaderSeen  time.Duration                      // when some group was last known to have a leader
 	askAt       time.Duration
 }
@@ -27,6 +28,7 @@ type confirmation struct {
 func newConfirmation(c *Core) confirmation {
 	return confirmation{
 		Core: c, confirmedAt: map[cluster.GroupID]time.Duration{}, named: map[cluster.GroupID]cluster.NodeID{}, asked: map[cluster.GroupID]int{},
+		copiedAt: map[cluster.NodeID]time.Duration{},
 	}
 }
 
@@ -53,31 +55,44 @@ func (c *confirmation) confirm(g cluster.GroupID) {
 	delete(c.named, g)
 }
 
-// ask puts the question to a few groups, unless it has only just asked. Those that have been asked least go first.
-func (c *confirmation) ask(groups []cluster.GroupID) {
+// ask puts a question to a few groups, unless it has only just asked. Those that have been asked least go first.
+func (c *confirmation) ask(groups []cluster.GroupID, question func(cluster.GroupID)) {
 	if len(groups) == 0 || c.node.Awake() < c.askAt {
 		return
 	}
 	c.askAt = c.node.Awake() + c.node.Timing.Timeout/2
 	groups = slices.SortedStableFunc(slices.Values(groups), func(a, b cluster.GroupID) int { return c.asked[a] - c.asked[b] })
 	for _, g := range groups[:min(len(groups), canvassedAtOnce)] {
-		c.askGroup(g)
+		c.asked[g]++
+		question(g)
 	}
 	if c.asked[groups[0]] > 1 {
 		c.Directory.askTheWay() // the voters that this node knows of may all have been replaced
 	}
 }
 
-func (c *confirmation) askGroup(g cluster.GroupID) {
+func (c *confirmation) askForLeader(g cluster.GroupID) {
 	voters := c.Directory.votersByNearness(g)
 	if !c.known.HasCatalog() {
 		for _, id := range voters {
 			c.send(id, link.Data, wire.Append(nil, kindAskWhole, uint64(g)))
 		}
 	} else if len(voters) > 0 {
-		c.send(voters[c.asked[g]%len(voters)], link.Data, wire.Append(nil, kindAskLeader, uint64(g)))
+		c.send(voters[(c.asked[g]-1)%len(voters)], link.Data, wire.Append(nil, kindAskLeader, uint64(g)))
 	}
-	c.asked[g]++
+}
+
+// askVoters has every voter of a group send its directory, and asks for the leader too.
+func (c *confirmation) askVoters(g cluster.GroupID) {
+	c.askForLeader(g)
+	for _, id := range c.Directory.votersByNearness(g) {
+		c.send(id, link.Data, c.Directory.census.question())
+	}
+}
+
+// heardAllVoters reports whether every voter of a group has sent its directory since a time.
+func (c *confirmation) heardAllVoters(g cluster.GroupID, since time.Duration) bool {
+	return !slices.ContainsFunc(c.Directory.votersByNearness(g), func(id cluster.NodeID) bool { return c.copiedAt[id] <= max(since, 0) })
 }
 
 // hearOfLeader takes a member's word on who leads its group.
@@ -89,10 +104,11 @@ func (c *confirmation) hearOfLeader(g cluster.GroupID, leader cluster.NodeID) {
 	}
 }
 
-// tookDirectory notes that the directory has learned all that a peer's holds.
-func (c *confirmation) tookDirectory(from cluster.NodeID) {
+// tookDirectory notes that the directory has learned all that a peer's holds. Led says that one of its groups has a leader.
+func (c *confirmation) tookDirectory(from cluster.NodeID, led bool) {
+	c.copiedAt[from] = c.node.Now()
 	for g, leader := range c.named {
-		if leader == from {
+		if leader == from && led {
 			c.confirm(g)
 		}
 	}

@@ -31,7 +31,7 @@ func (c *Core) Petition(p cluster.Petition) (done bool, err error) {
 		return false, cluster.Refused{Reason: err}
 	}
 	silent := c.registrar.yetToConfirm(p)
-	c.confirmation.ask(silent)
+	c.confirmation.ask(silent, c.confirmation.askVoters)
 	// A group of an earlier release may be using an ID that this node's cluster file lacks.
 	if ready && len(silent) == 0 && !changes.IsEmpty() && !c.Directory.Incomplete() {
 		c.registrar.write(p, changes)
@@ -52,12 +52,14 @@ func (c *Core) Undecided(p cluster.Petition) error {
 
 func petitionKey(p cluster.Petition) string { return fmt.Sprint(p.Kind, " ", p.Subject()) }
 
-// yetToConfirm lists the groups whose leaders must say who their members are before a node is forgotten, which cannot be undone.
+// yetToConfirm lists the groups that must say who their members are before a node is forgotten, which cannot be undone.
+// All of a group's voters will do in the place of its leader, since its election may be waiting for the very node that is gone.
 func (r *registrar) yetToConfirm(p cluster.Petition) []cluster.GroupID {
 	if p.Kind != cluster.Forget {
 		return nil
 	}
-	return r.confirmation.unconfirmed(r.node.Now() - r.confirmation.lasts())
+	since := r.node.Now() - r.confirmation.lasts()
+	return slices.DeleteFunc(r.confirmation.unconfirmed(since), func(g cluster.GroupID) bool { return r.confirmation.heardAllVoters(g, since) })
 }
 
 func (r *registrar) objection(p cluster.Petition) error {

@@ -83,3 +83,16 @@ func TestAVoterOfAGroupThatIsDownIsNotForgotten(t *testing.T) {
 	expectPetition(t, asked, forget(voter.Name), "still a member of group 0")
 	expectPetition(t, asked, forget(idleNodes(c)[1].Name), "")
 }
+
+func TestADeadSpareThatACensusWaitsForCanBeForgotten(t *testing.T) {
+	c := settledCluster(t, sim.Options{Nodes: 7, Spares: 1})
+	for _, n := range c.Nodes() {
+		n.PowerOff()
+	}
+	if electsWithin(c, 5*time.Second, c.Nodes()[:7]) {
+		t.Fatal("the group did not wait for the spare")
+	}
+	if expectPetition(t, c.Node(1), forget("n8"), ""); !electsWithin(c, 5*time.Second, nil) {
+		t.Errorf("the group still waits\n%s", c.Describe(0))
+	}
+}

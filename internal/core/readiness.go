@@ -80,13 +80,16 @@ func (r *readiness) tick() {
 
 func (r *readiness) seekConfirmation() {
 	silent := r.silentGroups()
-	if r.confirmed = len(silent) == 0 && !r.lacksDirectory() && !r.lacksRegister(); r.lacksDirectory() {
+	r.confirmed = len(silent) == 0 && !r.lacksDirectory() && !r.lacksRegister()
+	// The node's own replicas find their leaders unasked.
+	silent = slices.DeleteFunc(silent, func(g cluster.GroupID) bool { return r.Replicas.find(g) != nil })
+	if len(silent) > 0 && !r.known.HasCatalog() {
 		r.Directory.askForCopy()
 	}
 	if r.lacksRegister() {
 		r.registrar.read(nil)
 	}
-	r.confirmation.ask(slices.DeleteFunc(silent, func(g cluster.GroupID) bool { return r.Replicas.find(g) != nil }))
+	r.confirmation.ask(silent, r.confirmation.askForLeader)
 }
 
 // seekLeader keeps to one group for as long as that answers.
@@ -95,5 +98,5 @@ func (r *readiness) seekLeader() {
 	if r.confirmation.asked[current()] > 0 || r.confirmation.named[current()] != 0 {
 		r.turn++
 	}
-	r.confirmation.ask([]cluster.GroupID{current()})
+	r.confirmation.ask([]cluster.GroupID{current()}, r.confirmation.askForLeader)
 }

@@ -28,7 +28,7 @@ func isReadyWithin(c *sim.Cluster, n *sim.Node, limit time.Duration) bool {
 // withIdleFounderAsVoter returns a cluster in which a founder that began with no replica has taken the
 // place of n5. The catalog keeps its majority without the other four voters, which it returns too.
 func withIdleFounderAsVoter(t *testing.T) (c *sim.Cluster, founder *sim.Node, others []*sim.Node) {
-	c = settledCluster(t, sim.Options{Nodes: 15})
+	c = settledCluster(t, sim.Options{Nodes: 30})
 	founder = idleNodes(c)[0]
 	replace(t, c, 5, founder.ID)
 	c.Run(time.Second)
@@ -56,9 +56,9 @@ func restartAllBut(c *sim.Cluster, down ...*sim.Node) {
 func TestAnEmptiedFounderIsNotReadyUntilItHasFoundItsGroup(t *testing.T) {
 	c, founder, others := withIdleFounderAsVoter(t)
 	founder.Wipe()
-	restartAllBut(c, others...)
+	restartAllBut(c, c.Nodes()[:5]...)
 	if isReadyWithin(c, founder, 20*time.Second) || !strings.Contains(whyUnready(founder), "no leader of group 0 has answered") {
-		t.Fatalf("while only silent nodes know of its replica, the node gives %q as why it is not ready", whyUnready(founder))
+		t.Fatalf("while only silent nodes know of its replica, the node gives %q as why it is not ready\n%s", whyUnready(founder), c.Describe(cluster.CatalogID))
 	}
 	for _, n := range others {
 		n.Start()

@@ -9,7 +9,7 @@ import (
 
 // After a power cut nothing is in memory. One of the catalog's voters stays dead, so it has no leader to warm the others.
 func TestACatalogWithNothingInMemoryAnswersACensus(t *testing.T) {
-	c := withCatalog(Options{Nodes: 15, Groups: 3, ColdKeys: true})
+	c := withCatalog(Options{Nodes: 35, Groups: 3, ColdKeys: true})
 	cutAllPower(c)
 	const g = cluster.GroupID(0)
 	startAllBut(c, outsideOf(c, g, voters(c, theCatalog))[0])

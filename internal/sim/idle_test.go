@@ -13,35 +13,46 @@ func sessionsOf(n *Node) (sessions int) {
 	return sessions
 }
 
-// foundInWaves starts a new cluster's 90 nodes ten at a time, but for one that stays dead. It returns once every group without that one has a leader.
-func foundInWaves(t *testing.T, dead cluster.NodeID) *Cluster {
+// foundInWaves starts a new cluster's 90 nodes ten at a time, but for one that is late, and which every group must wait for.
+// It returns once every group has a leader.
+func foundInWaves(t *testing.T, late cluster.NodeID) *Cluster {
 	c := New(Options{Nodes: 90, Groups: 18, Zones: 3, Unvouched: true, Catalog: true, Grain: time.Millisecond})
 	for _, n := range c.nodes {
-		if n.Kill(); n.ID != dead {
+		if n.Kill(); n.ID != late {
 			c.After(time.Duration((n.ID+40)%90/10)*time.Second, n.Start)
 		}
 	}
 	c.Run(8 * time.Second)
+	if late != 0 {
+		c.Run(8 * time.Second)
+		for g := range c.groups {
+			if c.Leader(g) != nil {
+				t.Fatalf("group %d was born, although n%d might know that it exists already", g, late)
+			}
+		}
+		c.Node(late).Start()
+	}
+	deadline := c.Now() + 8*time.Second
 	for g := range c.groups {
-		if !c.Members(g).Has(dead) && !c.RunUntil(16*time.Second-c.Now(), func() bool { return c.Leader(g) != nil }) {
-			t.Fatalf("with n%d dead, group %d has no leader; error: %v\n%s", dead, g, c.Err(), c.Describe(g))
+		if !c.RunUntil(deadline-c.Now(), func() bool { return c.Leader(g) != nil }) {
+			t.Fatalf("with n%d late, group %d has no leader; error: %v\n%s", late, g, c.Err(), c.Describe(g))
 		}
 	}
 	return c
 }
 
 func TestNodesThatStartInWavesDoNotAllMeet(t *testing.T) {
-	for _, dead := range []cluster.NodeID{0, 77} {
-		c := foundInWaves(t, dead)
+	for _, late := range []cluster.NodeID{0, 77} {
+		c := foundInWaves(t, late)
 		for _, n := range c.nodes {
 			if sessions := sessionsOf(n); sessions > 25 && !c.Members(theCatalog).Has(n.ID) {
-				t.Fatalf("with n%d dead, %s has met %d nodes", dead, n.Name, sessions)
+				t.Fatalf("with n%d late, %s has met %d nodes", late, n.Name, sessions)
 			}
 		}
 	}
 }
 
-func TestALargeClusterIsBornWithoutOneOfTheCatalogsFounders(t *testing.T) {
+func TestALargeClusterWaitsForTheLastOfTheCatalogsFounders(t *testing.T) {
 	if c := foundInWaves(t, 1); !c.Members(theCatalog).Has(1) {
 		t.Fatal("n1 is no founder of the catalog")
 	}

@@ -8,4 +8,4 @@
 
 **Fix.** In a cluster of over 32 nodes, a founder [waits for the catalog](../idle-nodes.md) for up to a minute. It still asks every node if exactly one of the catalog's founders has been absent for three seconds.
 
-**Test.** `TestNodesThatStartInWavesDoNotAllMeet` and `TestALargeClusterIsBornWithoutOneOfTheCatalogsFounders`.
+**Test.** `TestNodesThatStartInWavesDoNotAllMeet` and `TestALargeClusterWaitsForTheLastOfTheCatalogsFounders`.

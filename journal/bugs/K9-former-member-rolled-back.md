@@ -31,8 +31,6 @@ doubt, that one withholds its vote. It must, since the candidate may be n5, whic
 - Since some list of five, the group has promoted at least two nodes and removed one of the five. Two replacements are the usual way. A list of four must have grown by two and lost one.
 - Three of that list's disks are rolled back with nothing to show it, at least one of them a former member's. The list's other voters missed every change.
 - All of that list's voters run, with cluster files that lack the later members, and no extent beside a seal says otherwise. So does every other node of those files that runs.
-  From level 4 it is enough that the files lack all later members *but one*, which the asker had known of, since a census may leave one dead node out ([M1](M1-one-dead-machine-stops-every-group.md)). `3f89889` waits in that case.
-  It too takes exactly three rolled-back disks, and [no rule on changes can close it](../one-silent-spare.md).
 - No later member runs and calls them, and no replica of the catalog that they reach holds a later list.
 
 No rule can close that and spare an ordinary power cut. In one run a cluster of five never grows, n3 and n4 are killed, and the other three lose power. In the other, n6 replaces n3 and
@@ -43,7 +41,7 @@ operator. If n3 or n4 saw the three further along than their copies, the group d
 three of five voters needs `vouch` once reboots leave it without a trusted majority.
 
 As for the census, a cluster whose nodes are all voters of every group pays nothing. In any other, once most of a group's voters have rebooted together,
-the group waits for the catalog, or else for all but one of the nodes that are not marked `retired`, and not only for its own voters. `status` names the silent nodes. The ways on are
+the group waits for the catalog, or else for all the nodes that are not marked `retired`, and not only for its own voters. `status` names the silent nodes. The ways on are
 to start them, to mark them as retired, or to `vouch`. With all nodes up, the census costs a session between each such voter and every
 node, and some tenths of a second.
 
@@ -55,7 +53,7 @@ rules, and each has a planted bug in the [model](../../test/model/README.md). `T
 **Review.** A model that had not written the three rules read them against their argument, and **did not break them**. It wrote `TestOneReplacementNeedsNoCensus`, which replaces any founder, in either order, while others are cut off,
 rolls it and two members back to any earlier step, and starts the five with old files. Its 1,000 cases pass. Without the second rule about one in twenty fails. It does not need the first rule, nor did a variant that cut a voter off in mid-promotion,
 so that rule rests on its staged test and the model. The reviewer did not run the model, or any group with members of both releases.
-The case in which the files lack *one* later member is not part of the old bug. It came with the fix of [M1](M1-one-dead-machine-stops-every-group.md), and `TestFormerMembersWhoKnewOneLaterMemberAsASpareElectNobodyWhileBothAreDown` shows it.
+The case in which the files lack *one* later member is not part of the old bug. It came with the fix of [M1](M1-one-dead-machine-stops-every-group.md), and `TestFormerMembersWhoKnewOneLaterMemberAsASpareElectNobodyWhileBothAreDown` showed it. It is fixed, as [K9b](K9b-census-leaves-a-node-out.md).
 
 An earlier reader read the rule of the census, and ran the sweeps of schedules at level 3, which include power cuts with spares and changes of members.
 It staged no case of its own. It notes that the cost also falls on a cluster whose dead node was replaced, and never marked as retired.

@@ -1,6 +1,6 @@
 # M1. After a power cut, one dead machine stops every group
 
-**State:** fixed.
+**State:** partly fixed. The census of the catalog stays. The census that left one node out, which this page describes, was withdrawn because it could lose a write. [K9b](K9b-census-leaves-a-node-out.md) says what waits now.
 
 **How it showed.** In a cluster of 600 nodes, one stayed dead after a power cut, and none of the 120 groups had a leader. In the simulator, 29 of 30 nodes restarted, and no group had one after 60 s.
 
