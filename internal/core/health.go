@@ -37,8 +37,11 @@ func newHealth(d *Directory) health {
 	}
 }
 
-// cutOff reports whether this node has replicas, and none can reach a majority.
-func (h *health) cutOff() bool {
+// cutOff reports whether this node has replicas, and reaches neither their groups nor any other.
+func (h *health) cutOff() bool { return h.node.Now() >= h.contact.inTouchUntil && h.deserted() }
+
+// deserted reports whether this node has replicas, and hears no other member of their groups.
+func (h *health) deserted() bool {
 	return len(h.replicas.held) > 0 && !slices.ContainsFunc(h.replicas.held, func(g *group) bool { return !g.Guard.Isolated() }) && h.node.Deaf()
 }
 

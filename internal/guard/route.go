@@ -39,6 +39,15 @@ func (g *Group) NextHop(choice int) Hop {
 	return hops[choice%len(hops)]
 }
 
+// LastHop is NextHop for a request that no other member may pass on. It is the leader, however
+// poor the path to it, since two followers with poor paths each take the other for the better way.
+func (g *Group) LastHop() Hop {
+	if m := g.member(g.following.Leader); m != nil && g.leadsTo(m) != 0 {
+		return Hop{Node: m.ID, Term: g.following.Term}
+	}
+	return g.NextHop(0)
+}
+
 // leadsTo returns the term of the leader that m is or follows, or zero if m is of
 // no use for reaching the latest one.
 func (g *Group) leadsTo(m *member) uint64 {
