@@ -68,6 +68,16 @@ func (e *Election) couldElect(m *member) bool {
 	return m.TwoWay() && (m.CanVote || m.SupportEnding) && m.Last.Compare(e.raft.Last()) <= 0
 }
 
+// takesPart reports whether an election should allow for m. One that is Late is left out whenever the
+// others could elect this replica, so that it costs them no more than if it were cut off.
+func (e *Election) takesPart(m *member) bool {
+	punctual := func(m *member) bool { return m.Health() > Late }
+	return punctual(m) || m.TwoWay() && !e.quorum(func(other *member) bool { return punctual(other) && e.couldElect(other) })
+}
+
+// roundTrip is the time for a message and its answer, between this replica and any member that takes part.
+func (e *Election) roundTrip() time.Duration { return e.slowestAmong(e.takesPart) }
+
 // considerCampaign starts one once this replica has been electable for long enough that
 // the better candidates have had their chance.
 func (e *Election) considerCampaign() {
@@ -105,7 +115,7 @@ func (e *Election) considerCampaign() {
 // states, and only in a term that had a leader, or once more after a split: if
 // they mislead it, it must win a real pre-vote to go any higher.
 func (e *Election) impliedPreVotes(term uint64) (granted []cluster.NodeID) {
-	if e.outranked() || term != e.following.leaderTerm && term != e.vacancy.splitIn || e.SlowestRoundTrip() < e.node.Timing.Heartbeat {
+	if e.outranked() || term != e.following.leaderTerm && term != e.vacancy.splitIn || e.roundTrip() < e.node.Timing.Heartbeat {
 		return nil
 	}
 	for _, m := range e.others {
@@ -124,7 +134,7 @@ func (e *Election) Extend() { e.campaign.askedAt, e.campaign.patience = e.node.a
 // patience is the time for a round of messages. It doubles with each failure, so
 // slow disks delay an election but cannot prevent it.
 func (e *Election) patience() time.Duration {
-	return 2*e.SlowestRoundTrip() + e.node.Timing.Timeout/2<<min(e.vacancy.failures, 4)
+	return 2*e.roundTrip() + e.node.Timing.Timeout/2<<min(e.vacancy.failures, 4)
 }
 
 // overdue reports whether the present round has had its time. That time grows if the links
@@ -161,7 +171,7 @@ func (e *Election) Defeated() {
 // backOff ends the campaign, and puts the next off by a random time, so that two
 // candidates that gave up together do not start together again.
 func (e *Election) backOff() {
-	round := e.SlowestRoundTrip() + e.node.Timing.Heartbeat
+	round := e.roundTrip() + e.node.Timing.Heartbeat
 	e.abandon()
 	e.notBefore = e.node.awake + round + time.Duration(e.node.random.Int64N(int64(2*round)))
 }

@@ -104,9 +104,11 @@ func (v *view) Restarted(id cluster.NodeID) {
 
 // SlowestRoundTrip is taken over all members in contact, since the nearest may
 // be the ones that refuse.
-func (v *view) SlowestRoundTrip() (slowest time.Duration) {
+func (v *view) SlowestRoundTrip() time.Duration { return v.slowestAmong((*member).TwoWay) }
+
+func (v *view) slowestAmong(counts func(*member) bool) (slowest time.Duration) {
 	for _, m := range v.others {
-		if m.TwoWay() {
+		if counts(m) {
 			slowest = max(slowest, m.roundTrip)
 		}
 	}

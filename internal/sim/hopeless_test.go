@@ -8,13 +8,12 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // The links among three followers are late for a moment, so only the fourth is preferred.
 // That one misses the leader's last entries, so it cannot win, and nobody should wait for it.
 func TestAnElectionDoesNotWaitForAVoterThatCannotWin(t *testing.T) {
-	knownbug.Expect(t, "U72", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	expectNoSymptom(t, firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
 		const ms = time.Millisecond
 		c := New(Options{Seed: uint64(number), NoRelay: true, Grain: ms, Trace: trace})
 		if c.ExpectRecovery(SettleWithin); c.Err() != nil {

@@ -1,6 +1,6 @@
 # U72. An election on links of 250 ms took a second too long
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** Once, in the independent check's `failover-single-relay`, on `b119a3b9` with seed 833711120. Ten nodes shared three cores. A leader was killed outright, and 46 writes to the connected majority
 ended as `UNKNOWN`. They had begun within about half a second of the kill. Nothing was lost, and no answer was wrong.
@@ -30,11 +30,13 @@ In a majority that has been connected for ten seconds, all are preferred unless 
 | The leader crashes | 10 | 1.51 s | 1.51 s |
 | Nodes and links first stall at random, for up to 110 ms | 60 | 1.51 to 1.77 s | 1.51 to 1.70 s |
 | The links among three followers are late for 0.7 s, and only two of those get the last entry | 10 | 2.54 s | 2.54 s |
-| The same, with the patch | 10 | | 1.51 s |
+| The same, with the fix | 10 | | 1.51 s |
 
 The real run had no leader for 2.66 s.
 
-**Fix.** [A patch of one line](../spikes/absent-voters-elect-nobody.patch) counts a voter that is out of contact as a refusal. It has not landed, since the code was frozen, and no sweep has run on it.
-A voter that this node cannot reach may still vote for the other, so the patch could split more votes on partial networks.
+**Fix.** `goesFirst` counts a voter that is out of contact as a refusal.
 
-**Test.** `TestAnElectionDoesNotWaitForAVoterThatCannotWin` in `internal/sim` is the third row, and is marked as expected to fail.
+**Cost.** A voter that this node cannot reach may still vote for the other, so votes could split more often on partial networks. That is narrower than it first seemed. A replica that could be elected is in contact with a quorum whose logs are no longer than its own.
+So the fix changes nothing for a member whose log is at least as long, and matters only for one that is preferred in spite of a shorter log.
+
+**Test.** `TestAnElectionDoesNotWaitForAVoterThatCannotWin` in `internal/sim` is the third row. It fails without the fix, and passes 48 cases of 48 with it. The bug was seen only once on real processes, and has not been staged there.

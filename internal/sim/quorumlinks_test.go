@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// L203. These links are as slow and as lossy as a connected majority's may be.
+func TestSteadyLossOnTheSlowestLinksMovesNoLeader(t *testing.T) {
+	sweep(t, 48, 8, func(seed int, trace io.Writer) error {
+		const ms = time.Millisecond
+		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Grain: ms, Trace: trace})
+		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+			return c.Err()
+		}
+		leader := c.Leader(0)
+		term, followers := leader.Leads(0), slices.DeleteFunc(voters(c, 0), func(n *Node) bool { return n == leader })
+		sound := Link{Delay: 200*ms + c.upTo(70*ms), Jitter: pick(c.random, 0, 20*ms)}
+		lossy := sound
+		lossy.Loss = 0.3
+		// Either the leader needs every link that is left, or its own are the only ones that lose packets.
+		bare := seed%4 < 2
+		if bare {
+			followers[0].Crash()
+			followers[1].Crash()
+		}
+		c.SetLinks(func(from, to cluster.NodeID) Link {
+			if bare || from == leader.ID || to == leader.ID {
+				return lossy
+			}
+			return sound
+		})
+		c.Run(SettleWithin)
+		for range 8 { // the writes come and go
+			c.ExpectServed(0, watchMajority(c, 0, append(followers[2:], leader), 8*time.Second))
+			c.Run(8 * time.Second)
+		}
+		c.ExpectToLead(0, leader, term)
+		return c.Err()
+	})
+}
+
+// L204. A voter that is too slow to take part must cost a failover no more than one that is cut off.
+func TestOneSlowVoterDoesNotDelayAFailover(t *testing.T) {
+	sweep(t, 80, 8, func(seed int, trace io.Writer) error {
+		const ms = time.Millisecond
+		c := New(Options{Seed: uint64(seed), NoRelay: seed%4 < 2, Grain: ms, Trace: trace})
+		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+			return c.Err()
+		}
+		leader := c.Leader(0)
+		followers := slices.DeleteFunc(voters(c, 0), func(n *Node) bool { return n == leader })
+		slow, delay, usualVacancy := pick(c.random, followers...), ms, 600*ms
+		if seed%2 == 0 {
+			delay, usualVacancy = 285*ms, 2*time.Second
+		}
+		c.SetLinks(func(from, to cluster.NodeID) Link {
+			if from == slow.ID || to == slow.ID {
+				return Link{Delay: time.Second}
+			}
+			return Link{Delay: delay}
+		})
+		c.Run(SettleWithin)
+		majority := slices.DeleteFunc(followers, func(n *Node) bool { return n == slow })
+		leader.Crash()
+		probes := c.Probe(0, majority)
+		if !c.RunUntil(usualVacancy, func() bool { return c.Leader(0) != nil }) {
+			c.Missf("on links of %v, the group has had no leader for %v", delay, usualVacancy)
+		}
+		c.ExpectServed(0, probes)
+		return c.Err()
+	})
+}
