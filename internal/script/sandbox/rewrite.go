@@ -3,6 +3,7 @@ package sandbox
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/yuin/gopher-lua/ast"
 
@@ -174,13 +175,19 @@ func (w *rewriter) constructor(fields []*ast.Field) ast.Expr {
 		}
 		if len(values) >= maxJoined && i < len(fields)-1 {
 			single(values[len(values)-1])
-			chain, shape, values = w.call(chain, slices.Insert(values, 0, w.text(string(shape)+shapeMore))...), nil, nil
+			chain, shape, values = w.call(chain, slices.Insert(values, 0, w.shape(string(shape)+shapeMore))...), nil, nil
 		}
 	}
 	if len(values) == len(shape) {
 		shape = nil
 	}
-	return w.call(chain, slices.Insert(values, 0, w.text(string(shape)))...)
+	return w.call(chain, slices.Insert(values, 0, w.shape(string(shape)))...)
+}
+
+// shape counts both kinds of keyed field as one, so that the price is the same at each level.
+func (w *rewriter) shape(shape string) ast.Expr {
+	w.constants[strings.ReplaceAll(shape, string(shapeKeyLast), string(shapeKeyed))] = true
+	return place(w, &ast.StringExpr{Value: shape})
 }
 
 func (w *rewriter) function(e *ast.FunctionExpr) ast.Expr {
