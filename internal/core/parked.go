@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"container/list"
 	"encoding/binary"
 	"slices"
@@ -37,13 +38,20 @@ var replyTooManyParked = resp.AppendError(nil, "TRYAGAIN this node has too many 
 type parking struct {
 	origin *Origin
 
-	byLook map[string]*feed
-	byKey  map[uint32]*list.List // of feeds, by the hash of each of their keys
+	byLook  map[string]*feed
+	byKey   map[uint32]*list.List // of feeds, by the hash of each of their keys
+	queues  []*lookQueue
+	looking int
+	bytes   int
+}
+
+// lookQueue has the feeds of one group, so that a group which does not answer holds up no other's.
+type lookQueue struct {
+	group  cluster.GroupID
+	leader leadership // as of the last tick
 	// A feed is in one of these, unless its look is under way. Resting is in order of feed.due.
 	hinted, resting list.List
 	looking         int
-	bytes           int
-	leaders         map[cluster.GroupID]leadership // as of the last tick
 }
 
 type leadership struct {
@@ -58,6 +66,7 @@ type feed struct {
 	clients []parkedClient  // the longest waiting first
 	inKeys  []*list.Element // one for each of look.Keys
 
+	of      *lookQueue
 	queue   *list.List // nil while its look is under way
 	inQueue *list.Element
 	due     time.Duration
@@ -76,7 +85,7 @@ type parkedClient struct {
 }
 
 func (p *parking) init(o *Origin) {
-	p.origin, p.byLook, p.byKey, p.leaders = o, map[string]*feed{}, map[uint32]*list.List{}, map[cluster.GroupID]leadership{}
+	p.origin, p.byLook, p.byKey = o, map[string]*feed{}, map[uint32]*list.List{}
 }
 
 func costOfParking(look *kv.Request) int {
@@ -114,8 +123,18 @@ func (p *parking) open(look kv.Request) *feed {
 		}
 		f.inKeys = append(f.inKeys, p.byKey[key].PushBack(f))
 	}
-	f.moveTo(&p.hinted)
+	f.of = p.queueFor(f)
+	f.moveTo(&f.of.hinted)
 	return f
+}
+
+func (p *parking) queueFor(f *feed) *lookQueue {
+	group := p.origin.known.Slots.GroupOf(int(f.look.Slot))
+	i, found := slices.BinarySearchFunc(p.queues, group, func(q *lookQueue, group cluster.GroupID) int { return cmp.Compare(q.group, group) })
+	if !found {
+		p.queues = slices.Insert(p.queues, i, &lookQueue{group: group})
+	}
+	return p.queues[i]
 }
 
 func (p *parking) close(f *feed) {
@@ -151,41 +170,41 @@ func (p *parking) hint(key []byte) {
 }
 
 func (f *feed) lookSoon() {
-	if f.again = true; f.queue == &f.parking.resting {
-		f.moveTo(&f.parking.hinted)
+	if f.again = true; f.queue == &f.of.resting {
+		f.moveTo(&f.of.hinted)
 	}
 }
 
 // tick makes the looks at a group due if it has a new leader, which has no notes. A node
 // outside the group does not learn of that, and goes on at its routine pace.
 func (p *parking) tick() {
-	if len(p.byLook) == 0 {
-		clear(p.leaders)
-		return
-	}
-	for _, g := range p.origin.replicas.held {
-		was, known := p.leaders[g.id]
-		now := leadership{g.Guard.Leader(), g.Term()}
-		if p.leaders[g.id] = now; !known || now == was || now.node == 0 {
+	p.queues = slices.DeleteFunc(p.queues, func(q *lookQueue) bool { return q.looking+q.hinted.Len()+q.resting.Len() == 0 })
+	for _, q := range p.queues {
+		g := p.origin.replicas.find(q.group)
+		if g == nil {
 			continue
 		}
-		for e := p.resting.Front(); e != nil; {
-			f := e.Value.(*feed)
-			if e = e.Next(); p.origin.known.Slots.GroupOf(int(f.look.Slot)) == g.id {
-				f.due = 0
-				p.resting.MoveToFront(f.inQueue)
-			}
+		was := q.leader
+		if q.leader = (leadership{g.Guard.Leader(), g.Term()}); was.term == 0 || q.leader == was || q.leader.node == 0 {
+			continue
+		}
+		for e := q.resting.Front(); e != nil; e = e.Next() {
+			e.Value.(*feed).due = 0
 		}
 	}
 }
 
-// next returns a feed whose look should begin now, or nil.
+// next returns a feed whose look should begin now, or nil. A group has its
+// share of each limit even while others have taken all, so up to twice as many may be under way.
 func (p *parking) next() *feed {
-	if e := p.hinted.Front(); e != nil && p.looking < maxLooks {
-		return e.Value.(*feed)
-	}
-	if e := p.resting.Front(); e != nil && p.looking < maxRoutineLooks && e.Value.(*feed).due <= p.origin.node.Now() {
-		return e.Value.(*feed)
+	for _, q := range p.queues {
+		hasRoom := func(limit int) bool { return p.looking < limit || q.looking*len(p.queues) < limit }
+		if e := q.hinted.Front(); e != nil && hasRoom(maxLooks) {
+			return e.Value.(*feed)
+		}
+		if e := q.resting.Front(); e != nil && hasRoom(maxRoutineLooks) && e.Value.(*feed).due <= p.origin.node.Now() {
+			return e.Value.(*feed)
+		}
 	}
 	return nil
 }
@@ -198,7 +217,7 @@ func (p *parking) look() {
 			p.close(f)
 			continue
 		}
-		f.looks, f.again, p.looking = f.looks+1, false, p.looking+1
+		f.looks, f.again, p.looking, f.of.looking = f.looks+1, false, p.looking+1, f.of.looking+1
 		p.origin.hold(f.look, bySlot, f)
 	}
 }
@@ -245,6 +264,8 @@ func (f *feed) refuse(refusal []byte, ending Ending, now time.Duration) {
 
 func (f *feed) Answer(reply []byte, ending Ending) {
 	p, now := f.parking, f.parking.origin.node.Now()
+	f.of.looking--
+	f.of = p.queueFor(f) // its slot may have moved
 	if p.looking--; ending == Answered {
 		f.sawAt = now
 		f.share(reply)
@@ -255,10 +276,10 @@ func (f *feed) Answer(reply []byte, ending Ending) {
 	case len(f.clients) == 0:
 		p.close(f)
 	case f.again && ending == Answered:
-		f.moveTo(&p.hinted)
+		f.moveTo(&f.of.hinted)
 	default:
 		f.due = now + LookEvery
-		f.moveTo(&p.resting)
+		f.moveTo(&f.of.resting)
 	}
 }
 
@@ -267,9 +288,11 @@ func (f *feed) Waited() time.Duration { return 0 }
 
 // stop answers every client. No look may be under way.
 func (p *parking) stop() {
-	for _, queue := range []*list.List{&p.hinted, &p.resting} {
-		for e := queue.Front(); e != nil; e = e.Next() {
-			e.Value.(*feed).release(ReplyStopping, Refused, func(parkedClient) bool { return true })
+	for _, q := range p.queues {
+		for _, queue := range []*list.List{&q.hinted, &q.resting} {
+			for e := queue.Front(); e != nil; e = e.Next() {
+				e.Value.(*feed).release(ReplyStopping, Refused, func(parkedClient) bool { return true })
+			}
 		}
 	}
 }

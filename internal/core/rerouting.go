@@ -141,10 +141,12 @@ func (o *Origin) nextReroute() (next time.Duration) {
 
 // lookAgainAt repeats the looks at some slots, whose new group has no notes of them, and so would send no hint.
 func (p *parking) lookAgainAt(moved func(slot uint16) bool) {
-	for e := p.resting.Front(); e != nil; {
-		f := e.Value.(*feed)
-		if e = e.Next(); moved(f.look.Slot) {
-			f.lookSoon()
+	for _, q := range p.queues {
+		for e := q.resting.Front(); e != nil; {
+			f := e.Value.(*feed)
+			if e = e.Next(); moved(f.look.Slot) {
+				f.lookSoon()
+			}
 		}
 	}
 	for _, f := range p.byLook { // those under way, which the old group may yet answer

@@ -40,8 +40,18 @@ func newWindow(s *shared) window {
 	return window{shared: s, share: minGroupWindow, byGroup: map[cluster.GroupID]int{}, movedAt: map[cluster.GroupID]time.Duration{}}
 }
 
+// full leaves out the groups that are stuck, since one request of theirs may be larger than the whole window.
 func (w *window) full(g cluster.GroupID) bool {
-	return w.bytes >= sharesPerWindow*w.share || w.byGroup[g] >= w.share
+	if w.byGroup[g] >= w.share || w.bytes < sharesPerWindow*w.share {
+		return w.byGroup[g] >= w.share
+	}
+	moving := w.bytes
+	for other, bytes := range w.byGroup {
+		if w.isStuck(other) {
+			moving -= bytes
+		}
+	}
+	return moving >= sharesPerWindow*w.share
 }
 
 // admit reports whether a request may be sent. The last may overfill the window.

@@ -225,3 +225,13 @@ func TestAClientWaitsInTheLobbyBeforeItsTLSHandshake(t *testing.T) {
 	newClient(t, tls.Client(s.dial().Conn, &tls.Config{InsecureSkipVerify: true})).send("PING").expect("PONG")
 	s.awaitDelayed(1)
 }
+
+func TestANodeThatStopsSendsItsLobbyToAnotherNode(t *testing.T) {
+	s := serve(t, newBackend(), Options{})
+	s.swamp()
+	l, clients := inLobby(t, s, 1)
+	s.Shutdown(t.Context())
+	l.listener.Close()
+	l.usher()
+	clients[0].expect("CLUSTERDOWN...")
+}
