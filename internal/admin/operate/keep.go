@@ -31,7 +31,11 @@ func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error)
 		return k, fmt.Errorf("%s is not known to vote in group %d; choose one of %v", node, group, g.Voters)
 	}
 	var kept []string
+	last := &core.VerdictStatus{}
 	for _, replica := range g.Replicas {
+		if v := replica.Verdict; v != nil && v.Dispute > last.Dispute {
+			last = v
+		}
 		k.commit = max(k.commit, replica.Commit)
 		if d := replica.Dispute; d != nil && (d.Number > k.Dispute || d.Number == k.Dispute && d.Kept == nil) {
 			k.Dispute, kept = d.Number, d.Kept
@@ -44,6 +48,8 @@ func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error)
 		return k, err
 	}
 	switch {
+	case k.Dispute == 0 && last.Dispute != 0 && !slices.Contains(last.Chosen, node):
+		return k, k.settledOtherwise(last)
 	case number > k.Dispute && k.Dispute != 0:
 		return k, fmt.Errorf("group %d has no dispute %d; the present one is number %d", group, number, k.Dispute)
 	case number != 0 && k.Dispute != 0:
@@ -54,6 +60,10 @@ func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error)
 		return k, fmt.Errorf("group %d has been told to keep the copies of %v; if those are lost for good, overrule that with --dispute %d", group, kept, k.Dispute)
 	}
 	return k, nil
+}
+
+func (k Keep) settledOtherwise(v *core.VerdictStatus) error {
+	return fmt.Errorf("dispute %d of group %d has been settled by another order, which kept %v; if that was wrong, see holdfast salvage", v.Dispute, k.Group, v.Chosen)
 }
 
 // Goal is met when the leader has this order's verdict in force, and every replica that answers has a copy that was kept.
@@ -72,7 +82,7 @@ func (k Keep) Goal(s *api.Survey) ([]Task, error) {
 		copying = copying || slices.ContainsFunc(replica.Followers, func(f core.FollowerStatus) bool { return f.Snapshot })
 	}
 	if v := g.Verdict; v != nil && v.Dispute >= k.Dispute && !slices.Contains(v.Chosen, k.Node) {
-		return nil, fmt.Errorf("dispute %d of group %d has been settled by another order, which kept %v; run holdfast doctor", v.Dispute, k.Group, v.Chosen)
+		return nil, k.settledOtherwise(v)
 	}
 	switch named, answers := g.Replicas[k.Node]; {
 	case !answers:

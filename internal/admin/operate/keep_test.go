@@ -68,3 +68,17 @@ func TestKeep(t *testing.T) {
 		}
 	}
 }
+
+func TestKeepFailsOnceAnotherCopyHasBeenKept(t *testing.T) {
+	s := disputed(nil, nil, nil)
+	s.Groups[0].Replicas["b"] = core.GroupStatus{Verdict: &core.VerdictStatus{Dispute: 1, Chosen: []string{"a"}}}
+	s.Groups[0].Replicas["c"] = core.GroupStatus{Verdict: &core.VerdictStatus{Dispute: 2, Chosen: []string{"c"}}}
+	for _, number := range []uint64{0, 2} {
+		if _, err := NewKeep(s, 0, "a", number); err == nil || !strings.Contains(err.Error(), "kept [c]") {
+			t.Errorf("with the number %d, keeping a copy that was given up ended with %v", number, err)
+		}
+		if order, err := NewKeep(s, 0, "c", number); err != nil || order.Dispute != 0 {
+			t.Errorf("with the number %d, repeating the order gave %+v and %v", number, order, err)
+		}
+	}
+}
