@@ -63,12 +63,12 @@ func (r *Rehearsal) Run(source Source) (spent int) {
 		m.state.keys = *r.sweep
 	}
 	x := m.begin(r.UnixMilli, &m.alone)
-	defer x.end()
 	if r.sweep != nil {
 		x.sweep(sweepsAhead * keyspace.SweepBatch)
 	} else {
 		x.rehearse(&r.Request, source)
 	}
+	x.end() // not after a panic, which may leave anything in it for the request that would use it next
 	return m.alone.Spent()
 }
 
@@ -89,7 +89,7 @@ func (x *execution) rehearse(req *Request, source Source) {
 // newUnderstudy returns a machine that knows every command, honours every old ID, and starts no collection where one exists.
 func newUnderstudy(source Source, unixMilli int64) *Machine {
 	m := &Machine{level: level.Newest, state: state{clock: unixMilli, keys: keyspace.NewState()}}
-	m.hashed.Store, m.state.keys.Version = readOnly{source}, math.MaxInt64/2
+	m.hashed.Store, m.state.keys.Version = &readOnly{Source: source}, math.MaxInt64/2
 	m.store = m.hashed.Store
 	latest := newLatestDates(unixMilli - freshIDMilli)
 	m.clientIDs = idTable{space: keyspace.SpaceClientID, retention: unixMilli, span: &m.state.clientIDs, latest: latest}
@@ -98,13 +98,26 @@ func newUnderstudy(source Source, unixMilli int64) *Machine {
 }
 
 // readOnly is a Store that drops all changes.
-type readOnly struct{ Source }
+type readOnly struct {
+	Source
+	failure error // of a scan
+}
 
-func (readOnly) Set(_, _ []byte)         {}
-func (readOnly) Delete([]byte)           {}
-func (readOnly) DeleteRange(_, _ []byte) {}
+func (*readOnly) Set(_, _ []byte)         {}
+func (*readOnly) Delete([]byte)           {}
+func (*readOnly) DeleteRange(_, _ []byte) {}
 
-func (s readOnly) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+// ScanSome fails from the first long run of deleted keys on. A source remembers none, and a request may scan thousands of times.
+func (s *readOnly) ScanSome(start, end []byte, steps int, visit func(key, value []byte) bool) (resume []byte, err error) {
+	if s.failure == nil {
+		if resume, s.failure = s.Source.ScanSome(start, end, steps, visit); resume != nil {
+			s.failure = ErrManyDeleted
+		}
+	}
+	return nil, s.failure
+}
+
+func (s *readOnly) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	_, err := s.ScanSome(start, end, maxRehearsedSteps, visit)
 	return err
 }

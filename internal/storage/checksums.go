@@ -133,7 +133,7 @@ func (g *Group) reclaimRewritten() {
 // rewriteSome puts the next values that have no checksum into a batch, and returns the coverage after it.
 func (g *Group) rewriteSome(batch *pebble.Batch) (coverage, error) {
 	var next, checked []byte
-	resume, err := g.scanSome(g.store.db, []byte(g.checked.below), nil, rewriteSteps, func(key, value []byte) bool {
+	resume, err := g.scanStored([]byte(g.checked.below), nil, rewriteSteps, func(key, value []byte) bool {
 		if batch.Len() >= batchBytes {
 			next = slices.Clone(key)
 			return false

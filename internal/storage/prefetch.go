@@ -44,7 +44,7 @@ func (g *Group) Prefetch(reads []kv.Read) (bytes int) {
 func (g *Group) fetch(read kv.Read) (bytes int, err error) {
 	if read.End != nil {
 		// Nothing meters this, so it leaves a long run of deleted keys to Scan, which passes each only once.
-		_, err = g.scanSome(g.store.db, read.Key, read.End, minGapKeys, func(_, value []byte) bool {
+		_, err = g.scanStored(read.Key, read.End, minGapKeys, func(_, value []byte) bool {
 			bytes = len(value)
 			return false
 		})

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -33,27 +34,36 @@ func (g *Group) Hurry(on bool) { g.hurry = hurry{on: on} }
 // Scan visits the keys from start up to, but not including, end, in order,
 // until visit returns false. Visit must not write, nor keep its arguments.
 func (g *Group) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	s := scan{group: g, visit: visit}
+	_, err := g.ScanSome(start, end, math.MaxInt, visit)
+	return err
+}
+
+// ScanSome is Scan, except that it gives up once it has passed so many keys, deleted
+// ones included. It then returns the key to go on from.
+func (g *Group) ScanSome(start, end []byte, steps int, visit func(key, value []byte) bool) (resume []byte, err error) {
+	s := scan{group: g, visit: visit, steps: steps}
 	for {
 		if start, _ = g.gaps.skip(start); end != nil && bytes.Compare(start, end) >= 0 {
-			return g.read(func() error { return nil }) // damaged data must not seem empty
+			return nil, g.read(func() error { return nil }) // damaged data must not seem empty
 		}
-		reader, resume := g.ordered(start, end)
-		switch err := g.read(func() error { return s.read(reader, start, firstOf(resume, end)) }); {
-		case err == nil && s.gaveUp:
-			return kv.ErrManyDeleted
-		case err != nil || s.stopped || resume == nil:
-			return err
+		reader, cut := g.ordered(start, end)
+		switch err := g.read(func() error { return s.read(reader, start, firstOf(cut, end)) }); {
+		case err == nil && s.resume != nil && s.steps > 0:
+			return nil, kv.ErrManyDeleted
+		case err != nil || s.stopped || s.resume != nil || cut == nil:
+			return s.resume, err
 		}
-		start = resume
+		start = cut
 	}
 }
 
-// scan is one call of Scan.
+// scan is one call of ScanSome.
 type scan struct {
-	group           *Group
-	visit           func(key, value []byte) bool
-	stopped, gaveUp bool
+	group   *Group
+	visit   func(key, value []byte) bool
+	steps   int    // that are left
+	stopped bool   // by visit
+	resume  []byte // where it gave up, for want of steps or of time
 
 	keys   *pebble.Iterator
 	passed int     // since the last live key
@@ -64,9 +74,9 @@ type scan struct {
 // beyondAll is a limit after the keys of every group.
 const beyondAll = 0xff
 
-// pass is the iterator's SkipPoint. As in scanSome it skips nothing, but makes Pebble pause in a run of deleted keys.
+// pass is the iterator's SkipPoint. As in scanStored it skips nothing, but makes Pebble pause in a run of deleted keys.
 func (s *scan) pass(key []byte) (skip bool) {
-	if s.passed++; s.passed%minGapKeys == 0 {
+	if s.passed, s.steps = s.passed+1, s.steps-1; s.passed%minGapKeys == 0 || s.steps <= 0 {
 		s.limit[0], s.pause = 0, append(append(s.pause[:0], key[keyPrefixBytes:]...), 0)
 	}
 	return false
@@ -81,15 +91,15 @@ func (s *scan) read(reader pebble.Reader, start, end []byte) (err error) {
 	for from, first := slices.Clone(start), true; !s.stopped; first = false {
 		next := end
 		state := s.nextLive(from, first)
-		if s.gaveUp = state == pebble.IterAtLimit; s.gaveUp {
-			next = s.pause
+		if state == pebble.IterAtLimit {
+			next, s.resume = s.pause, s.pause
 		} else if state == pebble.IterValid {
 			next = s.keys.Key()[keyPrefixBytes:]
 		}
-		if s.passed >= minGapKeys && next != nil && s.keys.Error() == nil && !g.gaps.add(from, next) {
-			g.hurry.on, s.gaveUp = false, false // the next scan would have to begin again
+		if s.passed >= minGapKeys && next != nil && s.keys.Error() == nil && !g.gaps.add(from, next) && s.steps > 0 {
+			g.hurry.on, s.resume = false, nil // the next scan would have to begin again
 		}
-		if state == pebble.IterExhausted || s.gaveUp {
+		if state == pebble.IterExhausted || s.resume != nil {
 			break
 		} else if state == pebble.IterAtLimit {
 			from = append(from[:0], next...)
@@ -100,6 +110,10 @@ func (s *scan) read(reader pebble.Reader, start, end []byte) (err error) {
 			return errors.Join(err, s.keys.Close())
 		}
 		s.stopped, from = !s.visit(next, value), append(append(from[:0], next...), 0)
+		if !s.stopped && s.steps <= 0 {
+			s.resume = from
+			break
+		}
 	}
 	return s.keys.Close() // returns the iterator's error, if any
 }
@@ -115,7 +129,7 @@ func (s *scan) nextLive(from []byte, seek bool) (state pebble.IterValidityState)
 		} else {
 			state = s.keys.NextWithLimit(s.limit[:])
 		}
-		if state != pebble.IterAtLimit || g.hurry.isOver() {
+		if state != pebble.IterAtLimit || s.steps <= 0 || g.hurry.isOver() {
 			return state
 		}
 	}
