@@ -71,9 +71,13 @@ func (l *Leader) takesNoEntries(f *follower) bool {
 }
 
 // needsSmallerCopy reports whether it is time to offer a snapshot to a follower that is full.
+// One that has every entry may still need it, since it may have no room to apply them.
 func (l *Leader) needsSmallerCopy(f *follower) bool {
-	awake := l.node.Awake()
-	stuck := f.acked < l.released.Index && awake-f.progressAt > offerSnapshotAfter*l.node.Timing.Patience
+	awake, patience := l.node.Awake(), offerSnapshotAfter*l.node.Timing.Patience
+	if !l.takesNoEntries(f) || f.hadRoomAt == 0 {
+		f.hadRoomAt = awake
+	}
+	stuck := f.acked < l.released.Index && awake-f.progressAt > patience || awake-f.hadRoomAt > 3*patience
 	return l.takesNoEntries(f) && stuck
 }
 

@@ -29,6 +29,8 @@ type transfer struct {
 	snapshotAfter    time.Duration
 	snapshotFailures int    // in a row
 	pin              uint64 // the log after this index is kept while it catches up
+	// hadRoomAt is when its disk last took entries, as far as this leader knows.
+	hadRoomAt time.Duration
 }
 
 // paused reports whether appends wait for a snapshot to arrive.
