@@ -184,8 +184,7 @@ func (c *coldReads) tick() {
 		}
 		if !f.stillLed() || now-f.since > Deadline {
 			c.giveUp(f)
-		}
-		if stuck := now - f.movedAt; len(f.reads) > 0 && stuck >= c.node.Timing.Patience {
+		} else if stuck := now - f.movedAt; stuck >= c.node.Timing.Patience {
 			if next := f.group.upheldVoter(); next != 0 {
 				evidence := fmt.Sprintf("a read from the disk of %s has taken %s", c.name(c.config.Self), stuck.Round(time.Millisecond))
 				f.group.Guard.Leadership.HandOver(next, reasonStuckRead, evidence)

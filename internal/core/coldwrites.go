@@ -22,6 +22,8 @@ func (q *slowQueue) beginFetch(r *slowRequest) {
 	g, c := r.group, &r.group.core.cold
 	request, _ := kv.DecodeRequest(r.encoded) // it was decoded when it came
 	switch {
+	case len(c.freeLanes) == 0: // the write may well be of hot keys, and must not wait behind cold reads
+		return
 	case r.kind == coldWrite, r.kind == pacedWrite && g.worthFetching(&request):
 		r.fetch = c.fetchOf(g, r.term, &request, false)
 	case r.kind == costlyWrite && r.fetch == nil && q.mayFetchCostly() && !request.IsMoveStep() && q.world.MayBeCold(g.id, &request):
@@ -36,6 +38,12 @@ func (q *slowQueue) beginFetch(r *slowRequest) {
 // mayFetchCostly allows a node one such fetch at a time, since it may take as much work and memory as a permit allows.
 func (q *slowQueue) mayFetchCostly() bool { return q.costlyFetch == nil || q.costlyFetch.ended }
 
+// nearlyStuck comes a little before a fetch moves the lead. A write must be in the log by then, or it would begin its wait again at the next leader.
+func (f *fetch) nearlyStuck() bool {
+	node := f.group.core.node
+	return node.Awake()-f.movedAt >= node.Timing.Patience*4/5
+}
+
 func (r *slowRequest) awaitsFetch() bool {
-	return r.fetch != nil && !r.fetch.ended && r.group.core.node.Awake()-r.since < maxFetchWait
+	return r.fetch != nil && !r.fetch.ended && !r.fetch.nearlyStuck() && r.group.core.node.Awake()-r.since < maxFetchWait
 }

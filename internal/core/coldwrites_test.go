@@ -38,8 +38,13 @@ func TestAWriteThatMayReadMuchWaitsAloneForItsData(t *testing.T) {
 
 func TestAWriteWhoseFetchIsStuckGoesAhead(t *testing.T) {
 	c, leader, _ := startCold(time.Hour)
-	if write := leader.Ask(coldWrites()["many keys"]...); write.Reply != ":1\r\n" || c.Leader(0) != leader {
-		t.Errorf("the write got %q, and %s leads", write.Reply, c.Leader(0).Name)
+	for _, n := range c.Nodes() { // so no other leader would do better
+		n.Evict()
+		setFetch(n, time.Hour)
+	}
+	write := leader.Ask(coldWrites()["many keys"]...)
+	if took := write.EndedAt - write.BeganAt; write.Reply != ":1\r\n" || took > core.StartWithin*3/5 {
+		t.Errorf("the write got %q after %v", write.Reply, took)
 	}
 }
 
@@ -64,5 +69,26 @@ func TestOneCostlyWriteAtATimeWaitsForItsData(t *testing.T) {
 	}
 	if c.Run(250 * time.Millisecond); first.Reply != fmt.Sprintf(":%d\r\n", largeBytes+2) || c.Err() != nil {
 		t.Errorf("the first write got %q; %v", first.Reply, c.Err())
+	}
+}
+
+// The second that the write has waited must count, or a stalled disk would keep the lead for two.
+func TestAStuckFetchOfAWriteMovesItsGroup(t *testing.T) {
+	c, leader, follower := startCold(time.Hour)
+	write := follower.Submit(coldWrites()["a script"]...)
+	if c.Run(1300 * time.Millisecond); write.Reply != ":1\r\n" || c.Leader(0) == leader || c.Err() != nil {
+		t.Errorf("the write got %q, and whether the leader is the same is %v; %v", write.Reply, c.Leader(0) == leader, c.Err())
+	}
+}
+
+func TestColdReadsDelayNoScript(t *testing.T) {
+	c, leader, _ := startCold(200 * time.Millisecond)
+	for i := range 2 * core.MaxFetches {
+		leader.Submit("GET", fmt.Sprint(i))
+	}
+	c.Run(20 * time.Millisecond)
+	script := leader.Ask("EVAL", "return redis.call('DEL', KEYS[1])", "1", "hot")
+	if took := script.EndedAt - script.BeganAt; script.Reply != ":1\r\n" || took > 20*time.Millisecond {
+		t.Errorf("the script got %q after %v", script.Reply, took)
 	}
 }
