@@ -23,3 +23,7 @@ In a pipeline the node panicked as it split the replies.
 **Review.** A model that had not written the fix **did not break it**. It took each stored member in turn from a sorted set, a set, a list and a stream of 800 elements, recounted, and ran 52 commands on what was left.
 Each gave the reply of the whole collection, or the error that a part is missing. None panicked or was malformed, and `DEL` always worked. So `ZCARD` and `XLEN` still count what was lost, and `COPY` copies the damage.
 A hash with a life that lost its record, or all its fields, left nothing that expired a later key of its name. The reviewer only read the changes to `resp` and `storage`.
+
+**Why trees are not recounted.** That was looked at again, as a possible wrong answer. `ZCARD`, `XLEN`, `LLEN` and `SCARD` give what the acknowledged writes add up to, which is the right answer, and a command that needs the lost part says so.
+A recount would turn both into a collection that is silently shorter, with other ranks and indexes. A `COPY` behaves just as its source does. `TestASalvagedCollectionAnswersRightlyOrSaysWhatItLacks` in `admin/backup` holds that for each kind, and for copies.
+The counts that an earlier release's `salvage` left in hashes and in `DBSIZE` were not mended.

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/kv/tree"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage"
@@ -65,7 +67,7 @@ func (h history) setAside(t *testing.T) (dir string) {
 }
 
 // spoil flips a bit in each pair of a copy that a function chooses.
-func spoil(t *testing.T, dir string, chosen func(keyspace.Stored) bool) (spoilt int) {
+func spoil(t *testing.T, dir string, chosen func(keyspace.Stored) bool) {
 	source, err := storage.OpenGivenUp(dir)
 	check(t, err)
 	var keys []string
@@ -78,7 +80,6 @@ func spoil(t *testing.T, dir string, chosen func(keyspace.Stored) bool) (spoilt 
 	for _, key := range keys {
 		flipBit(t, dir, key)
 	}
-	return len(keys)
 }
 
 // mended returns a function that runs commands on a mended copy, and what was printed.
@@ -146,4 +147,34 @@ func TestSalvageRefusesTheBackupOfAnotherCluster(t *testing.T) {
 	expect("with other slots and the operator's word", history{inTables: writes, birth: 8, foundedGroups: 2}.setAside(t), true, false)
 	check(t, os.Remove(groupPath(base, 0)))
 	expect("with no birth to compare", own, false, false)
+}
+
+func TestASalvagedCollectionAnswersRightlyOrSaysWhatItLacks(t *testing.T) {
+	const elements = 600
+	for add, reads := range map[string][2]string{
+		"RPUSH {k} element-of-the-list-%d": {"LLEN %s", "LRANGE %s 0 -1"},
+		"SADD {k} member-of-the-set-%d":    {"SCARD %s", "SMEMBERS %s"},
+		"ZADD {k} %d member-%[1]d":         {"ZCARD %s", "ZRANGE %s 0 -1"},
+		"XADD {k} 1-%d field value-%[1]d":  {"XLEN %s", "XRANGE %s - +"},
+	} {
+		h := history{inLog: []string{"COPY {k} {k}copy"}}
+		for i := range elements {
+			h.inTables = append(h.inTables, fmt.Sprintf(add, i))
+		}
+		dir, pages := h.setAside(t), 0
+		spoil(t, dir, func(s keyspace.Stored) bool {
+			_, isPage := tree.DescribeMember(s.Member)
+			if isPage {
+				pages++
+			}
+			return isPage && pages == 1
+		})
+		run, _ := mended(t, dir)
+		for _, key := range []string{"{k}", "{k}copy"} {
+			count, all := run(fmt.Sprintf(reads[0], key)), run(fmt.Sprintf(reads[1], key))
+			if count != fmt.Sprint(":", elements) || !strings.Contains(all, "a part of this collection is missing") {
+				t.Errorf("after %s, %s has the count %s and the contents %.80s", add, key, count, all)
+			}
+		}
+	}
 }
