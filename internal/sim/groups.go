@@ -47,7 +47,7 @@ func (c *Cluster) firstStore(g cluster.GroupID) *kv.MemoryStore {
 	if int(g) < c.Config.Groups || g == cluster.CatalogID {
 		return firstStore(g, c.options.Level)
 	}
-	store := kv.NewStoreAt(level.Fourth)
+	store := kv.NewStoreAt(level.Newest) // as it is once add-groups has raised it
 	kv.FoundWithoutSlots(store, g)
 	return store
 }

@@ -56,7 +56,7 @@ func TestCommandsRefuseAFileWithTooFewGroups(t *testing.T) {
 	wrong.Groups = 1
 	must(t, os.WriteFile(file, wrong.Marshal(), 0o644))
 	for _, command := range [][]string{{"backup", "--out", t.TempDir()}, {"drain", "n2", "--force"}} {
-		program(labtest.Binary(t)).fails(t, "holds group 1, but the cluster file says groups = 1",
+		program(labtest.Binary(t)).fails(t, "the nodes use another cluster file",
 			append(command, "--cluster", file, "--password-file", c.PasswordFile)...)
 	}
 }

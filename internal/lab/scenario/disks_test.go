@@ -19,5 +19,5 @@ func TestSlowDisksRecoverFromAPause(t *testing.T) {
 
 func TestColdAndNewKeysOutlastKillsAndAPowerCut(t *testing.T) {
 	labtest.FullOnly(t)
-	passes(t, find(t, "cold-faults", "pace: {rate: 1500}"), Run)
+	passes(t, find(t, "cold-faults"), Run)
 }
