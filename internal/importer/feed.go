@@ -21,6 +21,7 @@ type feed struct {
 	clients       []*redis.Client
 	subscriptions []*redis.PubSub
 	broken        atomic.Bool
+	drained       atomic.Int64 // how many servers have answered the ping of drain
 
 	mu      sync.Mutex
 	changed map[string]bool
@@ -58,6 +59,9 @@ func (f *feed) listen(ctx context.Context, subscription *redis.PubSub) {
 			return
 		}
 		pinged = err != nil
+		if pong, ok := received.(*redis.Pong); ok && pong.Payload == drainMark {
+			f.drained.Add(1)
+		}
 		if message, ok := received.(*redis.Message); ok {
 			f.mu.Lock()
 			for _, key := range message.PayloadSlice {
@@ -66,6 +70,23 @@ func (f *feed) listen(ctx context.Context, subscription *redis.PubSub) {
 			f.mu.Unlock()
 		}
 	}
+}
+
+const drainMark = "drain"
+
+// drain waits for all that has been announced so far, and reports whether none was missed. It may be called once.
+func (f *feed) drain(ctx context.Context) bool {
+	for _, subscription := range f.subscriptions {
+		if subscription.Ping(ctx, drainMark) != nil {
+			return false
+		}
+	}
+	for f.drained.Load() < int64(len(f.subscriptions)) {
+		if f.broken.Load() || sleep(ctx, time.Millisecond) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // take gives the keys that have changed since it was last called.

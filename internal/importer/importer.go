@@ -166,14 +166,8 @@ func (im *importer) verify(ctx context.Context) (change string, err error) {
 	if im.source == nil {
 		err = im.pass(ctx, phase, im.submitFiles)
 	} else {
-		err = im.persist(ctx, func(view survey) error {
-			origins, err := im.source.origins(ctx, view)
-			if err == nil {
-				err = im.livePass(ctx, phase, view)
-			}
-			if err == nil {
-				change, err = im.source.changeSince(ctx, view, origins)
-			}
+		err = im.persist(ctx, func(view survey) (err error) {
+			change, err = im.verifyLive(ctx, phase, view)
 			return err
 		})
 	}

@@ -106,6 +106,37 @@ func (im *importer) livePass(ctx context.Context, phase string, view survey) err
 	})
 }
 
+// verifyLive makes a pass, and says how the source changed during it. A server's count of writes says nothing if
+// it has other databases, so the keys that it has announced meanwhile are then compared again.
+func (im *importer) verifyLive(ctx context.Context, phase string, view survey) (change string, _ error) {
+	origins, err := im.source.origins(ctx, view)
+	if err != nil {
+		return "", err
+	}
+	var announced *feed
+	if im.source.hasOtherDatabases(view) {
+		if announced, err = im.source.subscribe(ctx, view); err != nil {
+			return "", err
+		}
+		defer announced.close()
+	}
+	if err := im.livePass(ctx, phase, view); err != nil {
+		return "", err
+	}
+	if change, err = im.source.changeSince(ctx, view, origins); err != nil || announced == nil {
+		return change, err
+	}
+	if !announced.drain(ctx) {
+		return "the source stopped announcing its changes", nil
+	}
+	return change, im.reconcileKeys(ctx, announced.take())
+}
+
+func (im *importer) reconcileKeys(ctx context.Context, keys []string) error {
+	im.report.expected.Add(int64(len(keys)))
+	return im.reconcileAll(ctx, func(submit submitter) error { return submit.each(keys) })
+}
+
 // describe reports how many keys there are to copy, and what else the source holds.
 func (im *importer) describe(ctx context.Context, view survey) {
 	for _, primary := range view.primaries {
@@ -188,8 +219,7 @@ func (im *importer) followFeed(ctx context.Context, f *feed) error {
 				keys = append(keys, text(key))
 			}
 		}
-		im.report.expected.Add(int64(len(keys)))
-		if err := im.reconcileAll(work, func(submit submitter) error { return submit.each(keys) }); err != nil {
+		if err := im.reconcileKeys(work, keys); err != nil {
 			return err
 		}
 	}

@@ -308,13 +308,22 @@ func (s *source) changeSince(ctx context.Context, before survey, origins map[str
 			return address + " started, was flushed or changed its role", nil
 		}
 		origin, err := s.origin(ctx, address, primary)
-		others := origin.databases() // the count includes their writes, which do not matter
-		delete(others, s.endpoint.database)
-		if err != nil || len(others) == 0 && origin.writes() != origins[address].writes() {
+		if err != nil || !s.hasOtherDatabases(before) && origin.writes() != origins[address].writes() {
 			return address + " took writes or saved", err
 		}
 	}
 	return "", nil
+}
+
+func (s *source) hasOtherDatabases(v survey) bool {
+	for _, primary := range v.primaries {
+		for database := range primary.databases() {
+			if database != s.endpoint.database {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // scan gives the keys of a survey's servers in batches. A key may come twice.

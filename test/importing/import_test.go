@@ -46,6 +46,7 @@ func TestImport(t *testing.T) {
 		{"scans again after a restart", testRestartBetweenScans},
 		{"lists a stream that it cannot compare", testUnreadableStream},
 		{"copies a stream whose last ID was set back", testStreamSetBack},
+		{"notices a late write beside other databases", testLateWriteBesideOtherDatabases},
 		{"resumes through kills", testResumes},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, startSource(t), emptyTarget(t, c)) })

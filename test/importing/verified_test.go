@@ -103,3 +103,15 @@ func testStreamSetBack(t *testing.T, s source, to target) {
 	to.start(t, s.flags).ends(t, true)
 	to.equals(t, s)
 }
+
+func testLateWriteBesideOtherDatabases(t *testing.T, s source, to target) {
+	run(t, s, "SET other 1; MOVE other 3; SET early 1")
+	to.start(t, s.flags, "--database", "0").ends(t, true)
+	flags := s.through(t, func(request string) bool {
+		if strings.Contains(request, "PEXPIRETIME") {
+			s.SetNX(t.Context(), "late", 1, 0)
+		}
+		return true
+	})
+	to.start(t, flags, "--database", "0", "--verify-only").ends(t, false, `key "late": the target lacks it`)
+}
