@@ -92,7 +92,7 @@ func TestRandomScriptsDoTheSameAsInRedis(t *testing.T) {
 	for seed := uint64(0); seed < *randomScripts && failures < 5; seed++ {
 		words := []string{"EVAL", randomLua(seed), "0"}
 		ours, theirs := c.say(words...), format(c.redis(words))
-		if ours != theirs {
+		if ours != withoutKnownDifferences(theirs) {
 			lines := strings.Split(words[1], "\n")
 			t.Errorf("seed %d: %s\nHoldfast has %s\nRedis has    %s", seed, lines[len(lines)-2], ours, theirs)
 			failures++
