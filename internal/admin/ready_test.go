@@ -37,8 +37,9 @@ func TestANodeIsNotReadyWithoutItsReplicaOfTheCatalogOrWhileItMayLackOthers(t *t
 	sound, behind := &core.GroupStatus{ID: api.CatalogID, Ready: true}, &core.GroupStatus{ID: api.CatalogID, Waiting: "catching up"}
 	for want, status := range map[string]node.Status{
 		"": {Catalog: sound},
-		"replicas not ready: 1; the catalog: its replica is not running": {},
-		"replicas not ready: 1; the catalog: catching up":                {Catalog: behind},
+		"replicas not ready: 1; the catalog: its replica is not running":                            {},
+		"replicas not ready: 1; the catalog: catching up":                                           {Catalog: behind},
+		"replicas not ready: 1; the catalog: its copy differs from the others; see holdfast doctor": {Catalog: &core.GroupStatus{ID: api.CatalogID, Ready: true, Dispute: &core.DisputeStatus{}}},
 		"a group is silent": {Catalog: sound, Unready: "a group is silent"},
 	} {
 		if got := whyUnready(&api.Status{Status: status}, topology); got != want {

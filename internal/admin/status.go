@@ -92,8 +92,13 @@ func whyUnready(status *api.Status, topology *node.Topology) string {
 		replicas = append(slices.Clip(replicas), *status.Catalog)
 	}
 	for _, g := range replicas {
-		if waiting[cluster.GroupID(g.ID)] = g.Waiting; g.Ready {
-			delete(waiting, cluster.GroupID(g.ID))
+		switch id := cluster.GroupID(g.ID); {
+		case !g.Ready:
+			waiting[id] = g.Waiting
+		case g.Dispute != nil && !g.Dispute.Answers: // so that the rollout of a faulty release stops at its first node
+			waiting[id] = "its copy differs from the others; see holdfast doctor"
+		default:
+			delete(waiting, id)
 		}
 	}
 	switch {

@@ -31,3 +31,15 @@ func TestNoUpgradeGoesOnWhileTheCatalogIsInDoubt(t *testing.T) {
 		t.Errorf("the upgrade ended with %v", err)
 	}
 }
+
+func TestASpareThatJoinedLaterLeavesTheClusterFinalized(t *testing.T) {
+	s := healthySurvey()
+	install(s, newProgram, "abcdef")
+	s.Groups, s.Groups[0].Level = s.Groups[:1], 2
+	for _, name := range s.Groups[0].Voters {
+		s.Statuses[name].Disk.Level = 2
+	}
+	if wave, err := NextWave(s, newProgram); !wave.Finalized {
+		t.Errorf("the wave is %+v; %v", wave, err)
+	}
+}
