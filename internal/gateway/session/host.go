@@ -44,6 +44,9 @@ type Host interface {
 	Origin() kv.Watcher
 	// NextWatchNumber returns a number that no other watch of this process has.
 	NextWatchNumber() uint64
+	// DisownWatches changes the Process that Origin returns for this client's host. Groups then take
+	// that host's earlier watches for another node's, and so check its transactions against them.
+	DisownWatches()
 
 	// Anyone returns the credential of a client that has given no password, which may be nil.
 	Anyone() *auth.Credential
@@ -82,6 +85,8 @@ type Cluster struct {
 	Groups int
 	// SharesZone means that a client's slot map may name another node beside this one.
 	SharesZone bool
+	// Owns says, for each group, whether the slot map gives its slots to this node.
+	Owns []bool
 	// Redirects is nil unless the node is sending its clients away.
 	Redirects *Redirects
 	// Replies has the reply to each subcommand of CLUSTER that takes no argument, by its name in lower case.

@@ -14,6 +14,8 @@ type listener struct {
 	topics   []kv.Topic // sorted
 	patterns []kv.Topic // the part of those that are patterns
 	after    kv.Mark
+	// misplaced says that the slot was another node's when the client last subscribed: see slotHasLeft.
+	misplaced bool
 
 	call   *Call // the look that is under way; the reply to any other is void
 	flight Flight
@@ -57,7 +59,7 @@ func (s *Session) fetch(l *listener, look kv.Request, parks bool) {
 	call.done = func(reply []byte) {
 		switch failed := errorWord(reply) != nil; {
 		case call != l.call:
-		case failed && parks || !s.mayHear(l):
+		case failed && parks || !s.mayHear(l) || s.slotHasLeft(l):
 			s.dismiss(false)
 		case failed: // a parked look outlasts a failover
 			s.listen(l)

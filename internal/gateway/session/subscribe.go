@@ -37,7 +37,7 @@ type subscriptions struct {
 	listeners map[uint16]*listener // by slot
 
 	subscribing      *request      // later commands wait unread for it, since it decides which are allowed
-	checkSubscribeAt time.Duration // set while the topics draw on shared memory
+	checkSubscribeAt time.Duration // set while the topics draw on shared memory, or follow the slot map
 }
 
 func sizeOfTopic(topic kv.Topic) int { return topicOverhead + len(topic.Name()) }
@@ -137,6 +137,7 @@ func (s *Session) subscribe(r *request, topics []kv.Topic, looked []byte) (reply
 		reply = s.appendCount(s.appendPush(reply, 1, wordFor(topic.Kind(), "subscribe"), topic.Name()), topic.Kind())
 	}
 	slices.Sort(l.topics)
+	l.misplaced = s.listensElsewhere(slot)
 	s.relisten(slot)
 	return reply
 }
@@ -209,10 +210,10 @@ func (s *Session) advanceSubscriptions() {
 		s.checkSubscribeAt = 0
 	case s.stopped || s.inputEnded:
 		s.unsubscribeAll()
-	case s.bytes <= s.memory.Allowance():
+	case s.bytes <= s.memory.Allowance() && !s.followsSlotMap():
 		s.checkSubscribeAt = 0
 	case s.now < s.checkSubscribeAt:
-	case s.memory.Short() && s.memory.OthersLack(s.bytes):
+	case s.bytes > s.memory.Allowance() && s.memory.Short() && s.memory.OthersLack(s.bytes), s.checkSubscribeAt != 0 && s.hasSlotElsewhere():
 		s.dismiss(false)
 	default:
 		s.checkSubscribeAt = s.now + checkBlockedEvery
