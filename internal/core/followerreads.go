@@ -68,7 +68,7 @@ func (g *group) takeRead(r *request) bool {
 	f, now := &g.following, g.core.node.Now()
 	f.load.checkTimed(now, g.core.node.WidestRoundTrip())
 	busy := !r.Write && r.SuitsFollower() && f.load.countRead(now, cmp.Or(g.core.config.BusyReads, defaultBusyReads))
-	if !busy || f.load.rests(now, g.Last().Index) || !g.openRound() {
+	if !busy || g.missedMove(&r.Request) != nil || f.load.rests(now, g.Last().Index) || !g.openRound() {
 		f.load.time(r)
 		return false
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/mover"
 )
 
@@ -57,6 +58,14 @@ func (d *drivenMove) Send(g cluster.GroupID, req kv.Request) *mover.Call {
 func (d *drivenMove) Applied() uint64 { return d.group.AppliedIndex() }
 func (d *drivenMove) Agreed() uint64  { return d.agreed }
 func (d *drivenMove) InDispute() bool { return d.group.record.Unsettled() }
+
+// Hashed is zero below the fifth level, where no hash follows a release.
+func (d *drivenMove) Hashed() uint64 {
+	if d.group.level < level.Fifth {
+		return 0
+	}
+	return d.group.hashed.index
+}
 
 func (d *drivenMove) WasRemoved(g cluster.GroupID) bool { return d.group.core.known.WasRemoved(g) }
 

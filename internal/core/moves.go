@@ -1,6 +1,9 @@
 package core
 
-import "github.com/tarrow/holdfast/internal/kv"
+import (
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+)
 
 // noteOwnership takes what the replica's data says of its slots, after each step of the state machine.
 func (g *group) noteOwnership(o *kv.Ownership) {
@@ -8,4 +11,18 @@ func (g *group) noteOwnership(o *kv.Ownership) {
 		g.ownership = o
 		g.shareClaims(o.Claims)
 	}
+}
+
+// missedMove returns the node's claim for a request's slot, if that comes from a move which the replica's data
+// lacks. Usually the replica is about to apply it. But a group whose disks have gone back never will, and would
+// answer from an old copy of the slot or, if it has no record at all, from none.
+func (g *group) missedMove(req *kv.Request) (claim []cluster.SlotRange) {
+	slot, table := int(req.Slot), g.core.known.Slots
+	if slot >= cluster.Slots || !g.ownership.Serves(slot) || table.GroupOf(slot) == g.id && table.EpochOf(slot) <= g.ownership.EpochOf(slot) {
+		return nil
+	}
+	if !req.GoesBySlot() || req.IsMoveStep() || req.IsForBoard() { // a board keeps the messages of slots that have left
+		return nil
+	}
+	return []cluster.SlotRange{{First: slot, Last: slot, Group: table.GroupOf(slot), Epoch: table.EpochOf(slot)}}
 }

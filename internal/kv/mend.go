@@ -5,6 +5,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
@@ -51,7 +52,8 @@ func (m *Machine) runMend(o *Ownership, s moveStep) (answer []byte, err error) {
 	return m.runAtSource(o, moveStep{verb: stepAsk})
 }
 
-// halt leaves released slots as they are, since theirs may be the only copy.
+// halt leaves released slots as they are, since theirs may be the only copy. From the fifth level on it leaves
+// unfinished imports too, for the same reason. No step of their moves is taken after it.
 func (m *Machine) halt(next Ownership, epoch uint64) {
 	if next.Move != nil && next.Move.Stage == Copying {
 		next.Failure, m.store = "an operator mended the slots", &m.hashed
@@ -60,23 +62,23 @@ func (m *Machine) halt(next Ownership, epoch uint64) {
 	if next.Move != nil && next.Move.Stage != Released {
 		next.Move = nil
 	}
-	for _, in := range next.Imports {
-		if in.Slots != nil {
+	next.Imports, next.Mended = next.OpenImports(), epoch
+	if m.level < level.Fifth {
+		for _, in := range next.Imports {
 			keyspace.DropSlots(m.store, in.Slots)
 		}
+		next.Imports = nil
 	}
-	next.Imports, next.Mended = nil, epoch
 	m.setOwnership(next)
 }
 
 func (m *Machine) assign(o *Ownership, table []cluster.SlotRange) error {
-	next, others, end := Ownership{Group: o.Group, Epoch: o.Epoch, Failure: o.Failure, Mended: o.Mended, Retired: o.Retired}, new(cluster.SlotSet), 0
+	others, end := new(cluster.SlotSet), 0
 	for _, claim := range table {
 		if claim.First != end {
 			return errMalformed
 		}
-		claim.Epoch, end = o.Mended, claim.Last+1
-		if next.addClaim(claim, m.state.keys.Version); claim.Group != o.Group {
+		if end = claim.Last + 1; claim.Group != o.Group {
 			others.Add(claim.First, claim.Last)
 		}
 	}
@@ -85,6 +87,18 @@ func (m *Machine) assign(o *Ownership, table []cluster.SlotRange) error {
 	}
 	if slices.ContainsFunc(o.Claims, func(c cluster.SlotRange) bool { return c.Epoch == o.Mended }) {
 		return nil // it is a second copy
+	}
+	for _, in := range o.OpenImports() {
+		if in.Slots.Shared(others) < in.Slots.Len() && m.level >= level.Fifth {
+			if err := m.keepImport(in); err != nil {
+				return err
+			}
+		}
+	}
+	next := Ownership{Group: o.Group, Epoch: o.Epoch, Failure: o.Failure, Mended: o.Mended, Retired: o.Retired}
+	for _, claim := range table {
+		claim.Epoch = o.Mended
+		next.addClaim(claim, m.state.keys.Version)
 	}
 	if m.journal != nil {
 		m.eraseJournal()
@@ -100,4 +114,18 @@ func (m *Machine) assign(o *Ownership, table []cluster.SlotRange) error {
 		m.state.keys.Keys++
 		return true
 	})
+}
+
+// keepImport does for an unfinished copy what adopt does for a whole one. The last parcel is missing, so it
+// rules out every version and every request ID that the source may have used.
+func (m *Machine) keepImport(in Import) error {
+	progress, err := m.progressFrom(in.From)
+	if err != nil {
+		return err
+	}
+	copied := keyspace.Import{Store: m.store, State: &m.state.keys, Slots: in.Slots}
+	version, err := copied.KeepWhole(progress.clock != 0)
+	m.state.keys.Version = max(m.state.keys.Version, version) + lostVersions
+	m.state.clientIDs.raiseFloor(m.state.clock)
+	return err
 }

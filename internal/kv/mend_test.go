@@ -19,10 +19,12 @@ func TestAMendEndsAMoveAtAnyStage(t *testing.T) {
 		last := h.parcel(pack(MoveProgress{}, MaxParcel))
 		h.target.submit(HaltMoves(h.To, h.Groups, 2))
 		h.report(HaltMoves(h.From, h.Groups, 2))
-		if h.target.submit(h.Open()); !h.target.machine.Ownership().IsIdle() {
+		if _, err := ReadReceipt(h.target.submit(h.Open())); err != errNoSuchMove {
 			t.Fatal("the halted move opened again")
 		}
-		h.target.submit(h.Deliver(last))
+		if h.target.submit(h.Deliver(last)); !h.target.refuses("GET", "{t}a") {
+			t.Fatal("the halted move was finished")
+		}
 		table := (&cluster.Config{Groups: h.Groups}).FirstSlots().Ranges()
 		if _, err := ReadMoveReport(h.source.submit(AssignSlots(h.From, 2, table[:1]))); err == nil {
 			t.Fatal("half a table was taken")

@@ -66,7 +66,14 @@ func (h *handover) catchUp() {
 
 func (h *handover) finish() {
 	for !h.receipt.Adopted {
-		h.toTarget(h.Deliver(h.parcel(h.Release(h.receipt.MoveProgress, 4000))))
+		parcel := h.parcel(h.Release(h.receipt.MoveProgress, 4000))
+		receipt, err := ReadReceipt(h.target.submit(h.Deliver(parcel)))
+		if err == ErrClockBehind {
+			h.target.now = parcel.Clock
+			continue
+		}
+		h.target.check(err)
+		h.receipt = receipt
 	}
 	h.report(h.Forget(h.receipt.Keys))
 }
@@ -154,13 +161,16 @@ func TestAWriteRunsOnceAcrossAMove(t *testing.T) {
 }
 
 func TestWhatHasExpiredStaysSoUnderASlowerClock(t *testing.T) {
-	h := newHandover(t)
-	h.source.want("2", "HSET", "{t}h", "brief", "1", "lasting", "2")
-	h.source.want("[1]", "HPEXPIRE", "{t}h", "500", "FIELDS", "1", "brief")
-	h.source.now += 600
-	h.source.want("0", "HEXISTS", "{t}h", "brief")
-	h.run()
-	h.target.want("0", "HEXISTS", "{t}h", "brief")
+	for _, at := range []level.Level{level.Fourth, level.Newest} {
+		h := newHandover(t)
+		h.source, h.target = newGroupAt(t, at), newGroupAt(t, at)
+		h.source.want("2", "HSET", "{t}h", "brief", "1", "lasting", "2")
+		h.source.want("[1]", "HPEXPIRE", "{t}h", "500", "FIELDS", "1", "brief")
+		h.source.now += 600
+		h.source.want("0", "HEXISTS", "{t}h", "brief")
+		h.run()
+		h.target.want("0", "HEXISTS", "{t}h", "brief")
+	}
 }
 
 func TestAnIDThatTheSourceForgotIsRefusedByTheTarget(t *testing.T) {

@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // A follower may apply the step before its leader does. If a read could overtake it, a key that was seen expired would return.
 func TestAnAdoptionThatExpiresTheTargetsOwnKeyHoldsEveryRead(t *testing.T) {
 	h := newHandover(t)
+	h.source, h.target = newGroupAt(t, level.Fourth), newGroupAt(t, level.Fourth) // no later level moves its clock on
 	h.target.want("OK", "SET", "{b}", "1", "PX", "500")
 	h.source.now += 900
 	h.begin()

@@ -104,6 +104,15 @@ func (r *Request) EndsPause() bool {
 	return s.verb == stepDeliver && s.number == 1
 }
 
+// IsRelease reports whether the request is a step that may pack the last parcel of a move.
+func (r *Request) IsRelease() bool {
+	if !r.IsMoveStep() {
+		return false
+	}
+	s, _ := r.moveStep()
+	return s.verb == stepRelease
+}
+
 // growthOfMoveStep lets a full disk give slots away, and take those that nobody else may serve any more.
 func (r *Request) growthOfMoveStep() Growth {
 	if s, _ := r.moveStep(); s.verb == stepDeliver && s.number == 0 {

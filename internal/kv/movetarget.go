@@ -5,6 +5,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
@@ -16,10 +17,16 @@ const (
 	errForeignParcel replyError = "ERR a parcel holds something other than the data of its move's slots; see holdfast doctor"
 )
 
+// ErrClockBehind refuses the last parcel until the target's clock has reached the source's. To adopt the slots by an
+// earlier clock would bring their expired keys back, and to move the clock on would expire the target's own keys early.
+const ErrClockBehind replyError = "TRYAGAIN the group's clock has yet to reach that of the group which the slots come from"
+
 func (m *Machine) runAtTarget(o *Ownership, s moveStep) (answer []byte, err error) {
 	switch in := o.importFrom(s.peer); {
 	case s.epoch <= o.Mended || s.epoch < in.Epoch:
 		err = errNoSuchMove
+	case in.Slots != nil && in.Epoch <= o.Mended: // only the mend's second round may decide about that copy
+		err = errSlotsInUse
 	case s.verb == stepDrop:
 		m.dropImport(*o, in, s.epoch)
 	case s.verb == stepOpen && s.epoch > in.Epoch:
@@ -95,6 +102,9 @@ func (m *Machine) takeParcel(in Import, encoded []byte) error {
 	if err != nil || parcel.after != progress.sum {
 		return err
 	}
+	if parcel.IsLast() && parcel.Clock > m.state.clock && m.level >= level.Fifth && m.ownership.served.Len() > 0 {
+		return ErrClockBehind
+	}
 	copied := keyspace.Import{Store: &m.hashed, State: &m.state.keys, Slots: in.Slots, Keys: progress.Keys, TakeID: m.takeID}
 	if err := copied.Apply(parcel.edits, !parcel.To.InJournal()); err == keyspace.ErrForeignEdits {
 		return errForeignParcel
@@ -102,8 +112,11 @@ func (m *Machine) takeParcel(in Import, encoded []byte) error {
 		return err
 	}
 	progress.Cursor, progress.sum, progress.Keys = parcel.To, parcel.sum, copied.Keys
+	if progress.clock = 0; parcel.Left == 0 && m.level >= level.Fifth {
+		progress.clock = parcel.Clock
+	}
 	m.store.Set(progressKey(in.From), progress.append(nil))
-	if parcel.Released && parcel.IsWhole() {
+	if parcel.IsLast() {
 		m.adopt(in, parcel, copied.Keys)
 	}
 	return nil

@@ -113,7 +113,23 @@ func (o *Ownership) Awaits(slot int) bool {
 
 // IsIdle reports whether the group has no open move, in or out.
 func (o *Ownership) IsIdle() bool {
-	return o == nil || o.Move == nil && !slices.ContainsFunc(o.Imports, func(in Import) bool { return in.Slots != nil })
+	return o == nil || o.Move == nil && len(o.OpenImports()) == 0
+}
+
+// OpenImports returns those of which the group holds an unfinished copy.
+func (o *Ownership) OpenImports() []Import {
+	if o == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(o.Imports), func(in Import) bool { return in.Slots == nil })
+}
+
+// EpochOf returns the epoch of the last move of a slot that the group knows of, or zero.
+func (o *Ownership) EpochOf(slot int) uint64 {
+	if place, found := o.findClaim(slot); found {
+		return o.Claims[place].Epoch
+	}
+	return 0
 }
 
 func (o *Ownership) findClaim(slot int) (place int, found bool) {
@@ -142,8 +158,11 @@ func (m *Machine) Redirect(req *Request) (_ Result, wrong bool) {
 	return m.ownership.redirect(req)
 }
 
+// GoesBySlot reports whether only the owner of the request's slot may run it.
+func (r *Request) GoesBySlot() bool { return r.Scope != WholeGroup || r.isScan() }
+
 func (o *Ownership) redirect(req *Request) (_ Result, wrong bool) {
-	if req.Scope == WholeGroup && !req.isScan() {
+	if !req.GoesBySlot() {
 		if o.Move == nil || o.Move.Stage != Released {
 			return Result{}, false
 		}

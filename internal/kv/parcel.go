@@ -34,6 +34,9 @@ const errSpoiltParcel replyError = "ERR a parcel of slots does not match its che
 // IsWhole reports whether the parcel completes a copy of the slots as they were when it was packed.
 func (p *Parcel) IsWhole() bool { return p.To.InJournal() && p.Left == 0 }
 
+// IsLast reports whether the target adopts the slots with this parcel.
+func (p *Parcel) IsLast() bool { return p.Released && p.IsWhole() }
+
 // Size is in bytes.
 func (p *Parcel) Size() int { return len(p.encoded) }
 
@@ -78,7 +81,7 @@ type MoveProgress struct {
 	Bytes, Keys int64
 
 	sum   uint64 // of the last parcel; zero before the first
-	clock int64  // the source's, at the release
+	clock int64  // the source's, at the release; at a target, that of the last parcel if it left no change behind
 }
 
 // EndsWith reports whether a parcel was the last.

@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,11 +12,15 @@ const (
 	// Nobody serves the slots while the last parcel travels, which takes about as long as the one
 	// before. So the release waits for one to be quick, but on slow links not for ever.
 	quickParcel, awaitQuickParcel = 30 * time.Millisecond, 3 * time.Second
-	// maxSkew is how far the two logs' clocks may differ. The later one holds after the move, so
-	// keys that are under the other may expire early by as much.
+	// maxSkew is how far the two logs' clocks may differ. If the source's is the later, the
+	// released slots wait for the target's to reach it.
 	maxSkew = time.Second
 	// restInEnding is the time between parcels while the release waits.
 	restInEnding = 20 * time.Millisecond
+	// After awaitConfirmation the last parcel is packed again, so that the replicas send new hashes.
+	awaitConfirmation = 3 * time.Second
+
+	unconfirmed = "too few replicas of group %d have confirmed what was sent"
 )
 
 // ending is the last part of a move, when the copy keeps up with the journal.
@@ -26,6 +31,9 @@ type ending struct {
 	// These are as of the first parcel with every change.
 	since time.Duration
 	index uint64
+	clock int64
+
+	repeatAt time.Duration // see awaitsClock
 }
 
 func (m *Mover) nextOfEnding() kv.Request {
@@ -43,13 +51,13 @@ func (m *Mover) judgeEnding(t *transfer) {
 		return
 	}
 	if e.index == 0 {
-		e.since, e.index = m.now, m.host.Applied()
+		e.since, e.index, e.clock = m.now, m.host.Applied(), t.parcel.Clock
 	}
 	took, ahead := m.now-t.began, time.Duration(m.receipt.Clock-t.parcel.Clock)*time.Millisecond
 	switch {
 	case m.host.Agreed() < e.index: // the hash covers the checksum of every parcel
-		m.obstacle = fmt.Sprintf("too few replicas of group %d have confirmed what was sent", m.move.From)
-	case ahead < -maxSkew || ahead > maxSkew+took:
+		m.obstacle = fmt.Sprintf(unconfirmed, m.move.From)
+	case ahead < -maxSkew || ahead > maxSkew+took || m.receipt.Clock < e.clock: // a clock that has run ahead may stand still
 		m.obstacle = fmt.Sprintf("the clocks of groups %d and %d differ by %s; check the nodes' clocks", m.move.From, m.move.To, ahead.Abs())
 	case took > quickParcel && m.now-e.since < awaitQuickParcel:
 	default:
@@ -57,4 +65,16 @@ func (m *Mover) judgeEnding(t *transfer) {
 		return
 	}
 	m.restUntil = m.now + restInEnding
+}
+
+// awaitsClock reports whether the target has put off the last parcel for the sake of its clock. It
+// sends that again at once the first time, since the clocks usually differ by less than a commit takes.
+func (m *Mover) awaitsClock(t *transfer) bool {
+	if _, err := kv.ReadReceipt(t.deliver.Reply); !errors.Is(err, kv.ErrClockBehind) {
+		return false
+	}
+	if e := &m.ending; m.now >= e.repeatAt {
+		t.deliver, e.repeatAt = m.host.Send(m.move.To, m.move.Deliver(t.parcel)), m.now+min(maxSkew, (m.now-t.began)/4)
+	}
+	return true
 }

@@ -28,6 +28,8 @@ type Host interface {
 	// the last after which a majority are known to have had the same running hash.
 	Applied() uint64
 	Agreed() uint64
+	// Hashed is the index of the replica's latest running hash, which covers every release that it has answered.
+	Hashed() uint64
 	InDispute() bool
 	WasRemoved(g cluster.GroupID) bool
 }

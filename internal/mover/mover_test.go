@@ -31,6 +31,7 @@ func (s *stage) Send(g cluster.GroupID, req kv.Request) *Call {
 
 func (*stage) Applied() uint64                 { return 1 }
 func (*stage) Agreed() uint64                  { return 1 }
+func (*stage) Hashed() uint64                  { return 1 }
 func (*stage) InDispute() bool                 { return false }
 func (*stage) WasRemoved(cluster.GroupID) bool { return false }
 

@@ -40,8 +40,16 @@ func (p *pace) admit(now time.Duration, underWay int, inJournal bool) bool {
 	if now < p.nextAt {
 		return false
 	}
-	p.nextAt = max(p.nextAt, now-burst) + time.Duration(int64(p.parcelSize())*int64(time.Second)/p.rate)
+	p.nextAt = max(p.nextAt, now-burst)
+	p.charge(p.parcelSize())
 	return true
+}
+
+// charge puts off the next parcel of the first pass by the time that some bytes take.
+func (p *pace) charge(bytes int) {
+	if p.rate != 0 {
+		p.nextAt += time.Duration(int64(bytes) * int64(time.Second) / p.rate)
+	}
 }
 
 func (p *pace) noteArrival(took time.Duration, inJournal bool) {

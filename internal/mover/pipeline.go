@@ -12,9 +12,11 @@ import (
 // through two logs, so several must be under way to keep either busy.
 type transfer struct {
 	began    time.Duration
+	charged  int // the bytes that the pace was told of when it began, if any
 	pack     *Call
 	parcel   *kv.Parcel // nil until it is packed
-	deliver  *Call
+	hashed   uint64     // for the last parcel, the index of the hash that must confirm it
+	deliver  *Call      // nil until it is sent on
 	repeated bool
 }
 
@@ -22,39 +24,51 @@ type transfer struct {
 func (m *Mover) fill() {
 	if m.move.Stage == kv.Released || m.ending.isNear {
 		if len(m.pipeline) == 0 {
-			m.begin(m.nextOfEnding())
+			m.begin(m.nextOfEnding(), 0)
 		}
 		return
 	}
 	for size := m.pace.parcelSize(); m.pace.admit(m.now, len(m.pipeline), m.receipt.Cursor.InJournal()); {
 		if len(m.pipeline) == 0 {
-			m.begin(m.move.Pack(m.receipt.MoveProgress, size))
+			m.begin(m.move.Pack(m.receipt.MoveProgress, size), size)
 		} else {
-			m.begin(m.move.PackNext(m.receipt.Cursor, size))
+			m.begin(m.move.PackNext(m.receipt.Cursor, size), size)
 		}
 	}
 }
 
-func (m *Mover) begin(pack kv.Request) {
-	m.pipeline = append(m.pipeline, &transfer{began: m.now, pack: m.host.Send(m.move.From, pack)})
+func (m *Mover) begin(pack kv.Request, charged int) {
+	m.pipeline = append(m.pipeline, &transfer{began: m.now, charged: charged, pack: m.host.Send(m.move.From, pack)})
 }
 
 // collect acts on the calls of transfers that have ended, in order.
 func (m *Mover) collect() {
 	for _, t := range m.pipeline {
-		if t.parcel == nil && !m.sendOn(t) {
+		if t.deliver == nil && !m.sendOn(t) {
 			break
 		}
 	}
 	for len(m.pipeline) > 0 {
-		if t := m.pipeline[0]; t.parcel == nil || t.deliver.Reply == nil || !m.takeReceipt(t.deliver.Reply) || !m.settle(t) {
+		if t := m.pipeline[0]; t.deliver == nil || t.deliver.Reply == nil || m.awaitsClock(t) || !m.takeReceipt(t.deliver.Reply) || !m.settle(t) {
 			return
 		}
 		m.pipeline = m.pipeline[1:]
 	}
 }
 
+// sendOn holds the last parcel back until a majority have packed the same, since the target can give back no wrong value after it.
 func (m *Mover) sendOn(t *transfer) (sent bool) {
+	switch {
+	case t.parcel == nil && !m.takeParcel(t):
+	case m.host.Agreed() >= t.hashed:
+		t.deliver = m.host.Send(m.move.To, m.move.Deliver(t.parcel))
+	case m.now-t.began > awaitConfirmation:
+		m.fail(unconfirmed, m.move.From)
+	}
+	return t.deliver != nil
+}
+
+func (m *Mover) takeParcel(t *transfer) (packed bool) {
 	if t.pack.Reply == nil {
 		return false
 	}
@@ -64,7 +78,12 @@ func (m *Mover) sendOn(t *transfer) (sent bool) {
 		m.isHopeless = errors.Is(err, kv.ErrForeignCopy)
 		return false
 	}
-	t.parcel, t.deliver = parcel, m.host.Send(m.move.To, m.move.Deliver(parcel))
+	if t.charged > 0 && !m.receipt.Cursor.InJournal() { // a parcel takes whole values, however large
+		m.pace.charge(max(0, parcel.Size()-t.charged))
+	}
+	if t.parcel = parcel; parcel.IsLast() {
+		t.hashed = m.host.Hashed()
+	}
 	m.ending.isNear = parcel.IsWhole()
 	return true
 }
@@ -74,7 +93,7 @@ func (m *Mover) settle(t *transfer) bool {
 	switch {
 	case m.receipt.Adopted || m.receipt.EndsWith(t.parcel) || bytes.Compare(m.receipt.Cursor, t.parcel.To) > 0:
 		m.pace.noteArrival(m.now-t.began, t.parcel.To.InJournal())
-		m.progress.note(t.parcel, m.now)
+		m.progress.note(t.parcel, max(m.now, m.pace.nextAt)) // to wait for the rate is not to be stuck
 		m.obstacle = "the slots change faster than they are sent"
 		m.judgeEnding(t)
 		return true

@@ -13,6 +13,7 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
@@ -103,14 +104,58 @@ const UnfinishedRestore = "a removed group's slots have yet to be restored; run 
 
 // awaitRestore reports whether some slot's last owner has been removed, and no other group has a whole copy.
 func (all records) awaitRestore(config *cluster.Config) bool {
-	newest, others := all.newestClaims(config), slices.Collect(maps.Values(all))
+	newest := all.newestClaims(config)
 	for slot := range cluster.Slots {
-		holds := func(o *kv.Ownership) bool { return o.Serves(slot) || o.Move != nil && o.Move.Slots.Has(slot) }
-		if config.Group(int(newest.GroupOf(slot))).State == cluster.GroupRemoved && !slices.ContainsFunc(others, holds) {
+		if config.Group(int(newest.GroupOf(slot))).State == cluster.GroupRemoved && !all.hold(slot) {
 			return true
 		}
 	}
 	return false
+}
+
+// hold reports whether some group has a whole copy of a slot.
+func (all records) hold(slot int) bool {
+	for _, o := range all {
+		if o.Serves(slot) || o.Move != nil && o.Move.Slots.Has(slot) {
+			return true
+		}
+	}
+	return false
+}
+
+func (all records) holdAll(slots *cluster.SlotSet) bool {
+	for slot := range cluster.Slots {
+		if slots.Has(slot) && !all.hold(slot) {
+			return false
+		}
+	}
+	return true
+}
+
+// onlyCopies returns, by slot, the group with the newest unfinished copy of each slot that has no whole one.
+func (all records) onlyCopies() map[int]cluster.SlotRange {
+	copies := map[int]cluster.SlotRange{}
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		for _, in := range all[id].OpenImports() {
+			for slot := range cluster.Slots {
+				if in.Slots.Has(slot) && in.Epoch > copies[slot].Epoch && !all.hold(slot) {
+					copies[slot] = cluster.SlotRange{First: slot, Last: slot, Group: cluster.GroupID(id), Epoch: in.Epoch}
+				}
+			}
+		}
+	}
+	return copies
+}
+
+// checkLevels refuses a mend whose first round would delete the only copy of a slot.
+func (all records) checkLevels(levelOf func(group int) level.Level) error {
+	copies := all.onlyCopies()
+	for _, slot := range slices.Sorted(maps.Keys(copies)) {
+		if id := int(copies[slot].Group); levelOf(id) < level.Fifth {
+			return fmt.Errorf("nothing was changed; group %d has the only copy of slot %d, an unfinished one, which a mend would delete below level 5; run holdfast finalize first", id, slot)
+		}
+	}
+	return nil
 }
 
 func (all records) newestClaims(config *cluster.Config) *cluster.SlotTable {
@@ -138,13 +183,15 @@ func (all records) servers() [][]cluster.SlotRange {
 
 // mended gives each slot to the group that is likeliest to have its latest keys.
 func (all records) mended(config *cluster.Config) *cluster.SlotTable {
-	servers, newest := all.servers(), all.newestClaims(config)
+	servers, newest, onlyCopies := all.servers(), all.newestClaims(config), all.onlyCopies()
 	able := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(id int) bool { return all[id].Retired })
 	releasing := slices.DeleteFunc(slices.Clone(able), func(id int) bool { return all[id].Move == nil || all[id].Move.Stage != kv.Released })
 	return cluster.NewSlotTable(func(slot int) cluster.GroupID {
 		keeper := cluster.SlotRange{Group: cluster.GroupID(able[max(0, slices.Index(able, int(newest.GroupOf(slot))))])}
 		if len(servers[slot]) > 0 {
 			keeper = servers[slot][0]
+		} else if only, found := onlyCopies[slot]; found {
+			keeper = only
 		}
 		for _, id := range releasing { // a released copy is the latest, unless its target has adopted it
 			if move := all[id].Move; move.Slots.Has(slot) && move.Epoch > keeper.Epoch {
@@ -156,14 +203,22 @@ func (all records) mended(config *cluster.Config) *cluster.SlotTable {
 }
 
 func (all records) showChanges(table *cluster.SlotTable, out io.Writer) {
+	onlyCopies := all.onlyCopies()
 	for _, id := range slices.Sorted(maps.Keys(all)) {
-		var gained, lost cluster.SlotSet
+		var unfinished, gained, lost cluster.SlotSet
 		for slot := range cluster.Slots {
-			if serves, will := all[id].Serves(slot), int(table.GroupOf(slot)) == id; will && !serves {
+			switch serves, will := all[id].Serves(slot), int(table.GroupOf(slot)) == id; {
+			case will && onlyCopies[slot].Epoch != 0:
+				unfinished.Add(slot, slot)
+			case will && !serves:
 				gained.Add(slot, slot)
-			} else if serves && !will {
+			case serves && !will:
 				lost.Add(slot, slot)
 			}
+		}
+		if unfinished.Len() > 0 {
+			fmt.Fprintf(out, "group %d takes %s from an unfinished copy, the only one left: keys may be missing or out of date, "+
+				"and it deletes each large collection that it cannot show to be whole\n", id, &unfinished)
 		}
 		if gained.Len() > 0 {
 			fmt.Fprintf(out, "group %d takes %s, with whatever keys of those it has\n", id, &gained)
@@ -190,7 +245,7 @@ func Mend(ctx context.Context, client *api.Client, config *cluster.Config, conse
 	for _, contradiction := range found {
 		fmt.Fprintln(out, contradiction)
 	}
-	switch {
+	switch errLevel := all.checkLevels(func(group int) level.Level { return gs.survey.Group(group).Level }); {
 	case len(found) == 0:
 		fmt.Fprintln(out, "every slot has one owner; there is nothing to mend")
 		return nil
@@ -198,6 +253,8 @@ func Mend(ctx context.Context, client *api.Client, config *cluster.Config, conse
 		return errors.New("every group has been retired; run holdfast add-groups first")
 	case found[0] == UnfinishedRestore && !consent.NoRestore:
 		return errors.New("nothing was changed; add --no-restore only to leave those slots empty for good")
+	case errLevel != nil && found[0] != UnfinishedRestore: // the backup is a copy too
+		return errLevel
 	case !consent.Loss:
 		all.showChanges(all.mended(config), out)
 		return errors.New("nothing was changed; add --accept-loss to do that, and to abort every open move")

@@ -201,8 +201,8 @@ func (r *run) follow(source int, report kv.MoveReport) error {
 	r.table = r.table.With(o.Claims)
 	switch {
 	case f == nil:
-	case f.isOrdered && f.Epoch == o.Epoch && o.Failure != "":
-		return fmt.Errorf("the move of %s from group %d was aborted, and they stay there: %s", countSlots(f.Slots), source, o.Failure)
+	case f.isOrdered && f.failure(o) != "":
+		return fmt.Errorf("the move of %s from group %d was aborted, and they stay there: %s", countSlots(f.Slots), source, f.failure(o))
 	case o.Move == nil || f.Epoch != o.Epoch:
 		if f.isOrdered && f.Epoch == o.Epoch {
 			fmt.Fprintf(r.out, "group %d: moved %s to group %d: %s in %.1f s\n", source, countSlots(f.Slots), f.To, megabytes(report.Bytes), time.Since(f.began).Seconds())
@@ -217,6 +217,20 @@ func (r *run) follow(source int, report kv.MoveReport) error {
 		r.beginFollowing(source, report)
 	}
 	return nil
+}
+
+// failure says why a move was aborted, by its source's record, or is empty. The next move clears the reason,
+// but a release would have left the slots with a claim of this move's epoch at least.
+func (f *followed) failure(o *kv.Ownership) string {
+	if o.Epoch == f.Epoch {
+		return o.Failure
+	}
+	for first := range f.Slots.Runs() {
+		if o.EpochOf(first) < f.Epoch {
+			return "the group has begun another move since, and no longer knows why"
+		}
+	}
+	return ""
 }
 
 func (r *run) beginFollowing(source int, report kv.MoveReport) {
@@ -234,14 +248,16 @@ func (r *run) beginFollowing(source int, report kv.MoveReport) {
 func Abort(ctx context.Context, client *api.Client, config *cluster.Config, slots *cluster.SlotSet, out io.Writer) error {
 	gs := reach(ctx, client, config)
 	reports, err := gs.each(ctx, config.GroupIDs(), gs.ask)
+	if recordsOf(reports).holdAll(slots) {
+		err = nil // a target that does not answer is the usual reason to abort
+	} else if err != nil {
+		err = fmt.Errorf("%w; a move from that group may go on", err)
+	}
 	maps.DeleteFunc(reports, func(_ int, r kv.MoveReport) bool {
 		return r.Ownership.Move == nil || r.Ownership.Move.Slots.Shared(slots) == 0
 	})
 	if len(reports) == 0 && err == nil {
 		fmt.Fprintln(out, "none of those slots is being moved")
-	}
-	if len(reports) > 0 {
-		err = nil // a target that does not answer is the usual reason to abort
 	}
 	for _, id := range slices.Sorted(maps.Keys(reports)) {
 		move := reports[id].Ownership.Move

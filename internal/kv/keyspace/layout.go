@@ -61,6 +61,10 @@ func appendMemberKey(b []byte, slot int, generation int64, name []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(b, uint64(generation)), name...)
 }
 
+func ownerOfMember(key []byte) (slot int, generation int64) {
+	return int(binary.BigEndian.Uint16(key[1:])), int64(binary.BigEndian.Uint64(key[1+2:]))
+}
+
 const expiryPrefixSize = 1 + 8 + hashSize
 
 func appendExpiryKey(b []byte, at int64, hash uint32, key []byte) []byte {
