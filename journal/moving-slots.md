@@ -92,5 +92,5 @@ There the longest request to a moving slot took 20 to 24 ms on links of 1 ms, wi
 - A watch on an absent key aborts if its slot moves before `EXEC`. Notes of removals are shared by all of a group's slots, so exactness would mean sending and keeping all 65,536 with each move.
 - The source's expiry entries and request IDs for the slots stay until their time comes. So do a target's after an abort.
 - An aborted move keeps its source from beginning another until the target has answered, or has been removed.
-- Adopting may move the target's clock on by up to a second. A key expires early by that only if most of the source's clocks are fast.
-- The parcels of the last second are not confirmed before the release. They hold only values that were just written.
+- Below level 5 ([X3](bugs/X3-a-move-takes-the-targets-clock-ahead.md)), adopting may move the target's clock on by up to a second. A key expires early by that only if most of the source's clocks are fast.
+- Below level 5 ([X19](bugs/X19-a-moves-last-parcels-are-unconfirmed.md)), the parcels of the last second are not confirmed before the release. They hold only values that were just written.

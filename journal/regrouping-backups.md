@@ -36,7 +36,7 @@ times. Instead there is one rule: the new cluster's file says how many groups th
 | The clock | The latest, after each has had its lag taken off. The plain latest was the first guess: one group that had once run a year ahead would then have expired its neighbours' keys. |
 | The running hash | That of everything written, so replicas that were given anything different open a dispute. |
 
-One limit follows from the clock. A key that had expired only by a clock that ran ahead, and was not yet swept, can be live again after a merge.
+One limit follows from the clock. A key that had expired only by a clock that ran ahead, and was not yet swept, can be live again after a merge. [X18](bugs/X18-an-expired-key-returns-in-a-restore.md) ends that at level 5.
 
 The pairs go through Pebble's write buffers, since expiry entries come out of order. Each file is read once for every new group on the node that has slots of it.
 On two cores, 24 files with 116 MB of 4 KB values went into one group in 1.0 s. A third of them went into 16 of 48 groups in 0.5 s. Nothing larger was timed.

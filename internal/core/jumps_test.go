@@ -218,7 +218,12 @@ func TestRequestIDsAreHonouredAfterAJumpThatClientsShared(t *testing.T) {
 	if reply := c.Leader(0).Ask("ONCE", ahead, "INCR", "n").Reply; gist(reply) != "EXPIRED" {
 		t.Fatalf("an ID that was forgotten gets %q", reply)
 	}
-	knownbug.Expect(t, "K59", symptomOf(t, c, c.Leader(0), ":2\r\n", "-EXPIRED", "ONCE", requestID(c.Wall(), "after"), "INCR", "n"))
+	mustReply(t, c, c.Leader(0), ":2\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
+
+	// An hour later, the right time reaches the dates that the clients used during the jump.
+	reached := c.Wall().Add(time.Hour - 2*retention - 10*time.Second)
+	outage(c, c.Nodes(), func(n *sim.Node) { n.PowerOff(); n.SetWallError(reached.Sub(c.Wall())) }, time.Second)
+	knownbug.Expect(t, "K59", symptomOf(t, c, c.Leader(0), ":3\r\n", "-EXPIRED", "ONCE", requestID(reached.Add(3*time.Second), "later"), "INCR", "n"))
 }
 
 // The machines boot with their clocks far behind, and the time service then steps them. The log shows

@@ -3,6 +3,8 @@ package guard
 import (
 	"slices"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
 )
 
 // A majority of wall clocks can jump together, as when one time service steps them. So each node also
@@ -12,7 +14,10 @@ import (
 //
 // A wall clock that steps ahead may be right, if the monotonic clock had stopped. One voter whose
 // monotonic clock ran on is proof of that. Without one no node can tell, and the group holds to its
-// steady time. The rules below only move steady times, so no mistake in them can make the bounds
+// steady time. Only what dates from before the jump counts as proof, since all else may come from
+// the jump itself, by way of a group that has believed it.
+//
+// The rules below only move steady times, so no mistake in them can make the bounds
 // closer than the wall clocks alone would.
 
 const (
@@ -31,6 +36,24 @@ type steadyClock struct {
 	set      bool
 	jump     time.Duration // wall time less steady time
 	jumpedAt time.Duration // the real time at which the two last agreed
+
+	// These are as of before a jump ahead.
+	reached   time.Duration                    // the latest time that any of the node's groups had reached
+	witnesses map[cluster.NodeID]time.Duration // the metAt of each peer's process that had a steady time
+}
+
+func (s *steadyClock) noteWitnesses(n *Node) {
+	s.witnesses = map[cluster.NodeID]time.Duration{}
+	for _, p := range n.peers {
+		if p != nil && p.heard.Steady {
+			s.witnesses[p.ID] = p.metAt
+		}
+	}
+}
+
+func (s *steadyClock) isWitness(p *Peer) bool {
+	metAt, listed := s.witnesses[p.ID]
+	return listed && metAt == p.metAt
 }
 
 // advance takes the change of the wall clock's offset over some real time that has just ended.
@@ -39,6 +62,9 @@ func (s *steadyClock) advance(n *Node, change, elapsed time.Duration) {
 		s.jumpedAt = n.now
 	}
 	if s.set && change.Abs() > n.Timing.Heartbeat+elapsed/driftDivisor {
+		if s.jump <= 0 {
+			s.noteWitnesses(n)
+		}
 		s.jump += change
 	}
 	if s.jump.Abs() <= max(n.Timing.Heartbeat, (n.now-s.jumpedAt)/jumpPatience) {
@@ -98,13 +124,16 @@ func (p *Peer) steady() timeBounds {
 func (c *Clock) settle(agreed timeBounds) {
 	s, wall := &c.node.steady, c.node.wall()
 	steady := wall - s.jump
+	if s.jump <= 0 {
+		s.reached = max(s.reached, c.bounds.earliest)
+	}
 	switch {
 	case s.jump > 0:
-		// A monotonic clock can stop, but not run ahead. So the furthest steady time is the best,
-		// and none is earlier than a time that the group is known to have reached.
-		s.jump = max(0, min(s.jump, wall-max(0, c.bounds.earliest)))
+		// A monotonic clock can stop, but not run ahead. So the furthest steady time of a witness is the best,
+		// and none is earlier than a time that a group had reached before.
+		s.jump = max(0, min(s.jump, wall-s.reached))
 		for _, m := range c.others {
-			if m.Heard() && m.heard.Steady && c.newest.IsVoter(m.ID) {
+			if m.Heard() && s.isWitness(m.Peer) && c.newest.IsVoter(m.ID) {
 				s.jump = max(0, min(s.jump, wall-m.steady().earliest))
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 const errNoSuchMove replyError = "ERR that move of slots is not open"
@@ -113,6 +114,9 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	if !from.InJournal() {
 		export.Edits = make([]byte, 0, size+size/8)
 	}
+	if !isOwn && m.level >= level.Fifth { // that leader may have sent keys which are not in this journal
+		export.Restart()
+	}
 	if m.ownership.Move.Stage == Copying {
 		if progress.clock = m.state.clock; s.verb == stepRelease {
 			err = m.release()
@@ -123,7 +127,7 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	}
 	parcel := Parcel{
 		after: after, To: export.Cursor, Left: export.Left(m.journal), Released: m.ownership.Move.Stage == Released,
-		Clock: progress.clock, version: m.state.keys.Version, idFloor: m.state.clientIDs.floor, level: m.level, edits: export.Edits,
+		Clock: progress.clock, version: m.state.keys.Version, idFloor: m.state.clientIDs.ruledOutUntil(), level: m.level, edits: export.Edits,
 	}
 	encoded, progress.sum = parcel.encode()
 	m.store.Set(packedKey(s.group, progress.sum), nil)

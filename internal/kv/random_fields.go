@@ -64,6 +64,9 @@ func (x *execution) drawFields(h hash, count int64) (drawn []field, err error) {
 		}
 		return drawn, nil
 	}
+	if expiring, ok := h.(*expiringHash); ok && x.machine.level >= level.Fifth && max(count, -count) < h.length()/probeFields {
+		return x.drawLive(expiring, count), nil
+	}
 	var all []field
 	if err := h.each(func(name, value []byte) { all = append(all, x.keepField(name, value)) }); err != nil {
 		return nil, err
@@ -72,6 +75,19 @@ func (x *execution) drawFields(h hash, count int64) (drawn []field, err error) {
 		drawn = append(drawn, all[rank])
 	}
 	return drawn, nil
+}
+
+// drawLive draws again whenever it meets a field that has expired. It must be asked for few of those that have not.
+func (x *execution) drawLive(h *expiringHash, count int64) (drawn []field) {
+	d, fields, seen := x.newDice(), h.fields(), map[int64]bool{}
+	for int64(len(drawn)) < max(count, -count) {
+		rank := fields.From + d.below(fields.Len())
+		x.charge(work.PriceNameIndexed)
+		if f := decodeField(h.tree.At(rank)); !x.HasPassed(f.deadline) && (count < 0 || !seen[rank]) {
+			drawn, seen[rank] = append(drawn, f.field), true
+		}
+	}
+	return drawn
 }
 
 // A large hash has no ranks. The first field after a random place would be likelier the wider the

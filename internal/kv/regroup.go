@@ -55,26 +55,36 @@ func (g *gathering) Take(slots *cluster.SlotSet, old bool, pairs Pairs) error {
 	} else if m.ownership != nil && m.ownership.served.Shared(slots) != slots.Len() {
 		return errNotServed
 	}
+	if err := source.passOnHeld(m); err != nil {
+		return err
+	}
 	g.merge(m)
 	return nil
 }
 
-// gatheredSource sorts a backup's pairs. Its Store keeps those that describe the whole group.
+// gatheredSource sorts a backup's pairs. Its Store keeps those that describe the whole group, and those that are held back.
 type gatheredSource struct {
 	Store
 	slots  *cluster.SlotSet
 	passOn func(slots *cluster.SlotSet, edits []byte) error
 	edits  []byte
 	err    error
+	held   heldBack
 }
 
 func (s *gatheredSource) Set(key, value []byte) {
+	if len(key) <= 1 || s.holdsBack(key, value) {
+		s.Store.Set(key, value)
+	} else {
+		s.add(key, value)
+	}
+}
+
+func (s *gatheredSource) add(key, value []byte) {
 	if len(s.edits)+len(value) > restoredEditBytes {
 		s.flush()
 	}
-	if len(key) <= 1 {
-		s.Store.Set(key, value)
-	} else if s.err == nil {
+	if s.err == nil {
 		s.edits, s.err = keyspace.AppendRestored(s.edits, s.slots, key, value)
 	}
 }
@@ -96,7 +106,7 @@ func (g *gathering) merge(source *Machine) {
 	source.beginFloor()
 	ours, theirs := &g.state, &source.state
 	ours.keys.Version = max(ours.keys.Version, theirs.keys.Version)
-	ours.clientIDs.floor = max(ours.clientIDs.floor, theirs.clientIDs.floor)
+	ours.clientIDs.floor = max(ours.clientIDs.floor, theirs.clientIDs.ruledOutUntil())
 	if g.sources++; g.sources == 1 || theirs.clientIDs.lag < ours.clientIDs.lag {
 		ours.clientIDs.lag = theirs.clientIDs.lag
 	}

@@ -23,23 +23,23 @@ func groupRead(x *execution, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	start, sections := len(x.reply), 0
+	page := x.beginStreamPage(r.count > 0)
 	for i, key := range r.keys {
 		g, err := openGroupToRead(x, key, r.group)
 		if err != nil {
 			return err
 		}
 		fresh := g.stream.after(g.lastDelivered)
-		if !asksForHistory(r.ids[i]) && fresh.Len() == 0 {
+		if page.hasEnded || !asksForHistory(r.ids[i]) && fresh.Len() == 0 {
 			continue
 		}
-		sections++
-		x.reply = resp.AppendSection(x.reply)
-		x.bulk(key)
+		if !page.mayEnd {
+			page.addWhole(key)
+		}
 		if consumer := g.see(r.consumer, x.Now); asksForHistory(r.ids[i]) {
-			err = x.deliverAgain(g, consumer, r.ids[i], r.countOr(math.MaxInt64))
+			err = page.deliverAgain(key, g, consumer, r.ids[i], r.countOr(math.MaxInt64))
 		} else {
-			err = x.deliver(g, consumer, endOf(fresh, r.countOr(defaultDeliveries), ascending), r.noAck)
+			err = page.deliver(key, g, consumer, endOf(fresh, r.countOr(defaultDeliveries), ascending), r.noAck)
 		}
 		if err != nil {
 			return err
@@ -47,49 +47,73 @@ func groupRead(x *execution, args [][]byte) error {
 		g.stream.save()
 	}
 	switch {
-	case sections > 0:
-		x.reply = slices.Insert(x.reply, start, resp.AppendSections(nil, sections)...)
-		return nil
+	case page.sections > 0:
+		return page.finish()
 	case r.blocks:
 		return unrecorded(resp.AppendNullArray(nil))
 	}
 	return x.nullArray()
 }
 
-func (x *execution) deliver(g *consumerGroup, consumer uint64, entries tree.Span, noAck bool) error {
-	progress := g.stream.progress()
-	for rank := entries.From; rank < entries.To; rank++ {
+func (p *streamPage) deliver(key []byte, g *consumerGroup, consumer uint64, entries tree.Span, noAck bool) error {
+	x, progress := p.x, g.stream.progress()
+	take := func(rank int64) {
 		id := g.stream.idAt(nil, rank)
 		if progress.advance(g, id); !noAck {
 			g.assign(g.delivery(id), consumer, x.Now, 1)
 		}
+	}
+	if p.mayEnd {
+		err := p.add(key, entries, func(rank int64) error { return x.entries(g.stream, only(rank), ascending) }, take)
+		g.put()
+		return err
+	}
+	for rank := entries.From; rank < entries.To; rank++ {
+		take(rank)
 	}
 	g.put()
 	return x.listEntries(g.stream, entries, ascending)
 }
 
 // deliverAgain lists a consumer's pending entries after an ID. One that has left the stream has a null for its fields.
-func (x *execution) deliverAgain(g *consumerGroup, consumer uint64, after []byte, count int64) error {
+func (p *streamPage) deliverAgain(key []byte, g *consumerGroup, consumer uint64, after []byte, count int64) error {
 	if string(after) == "$" {
 		return replyError("ERR The $ ID is meaningless in the context of XREADGROUP: you want to read the history of this consumer " +
 			"by specifying a proper ID, or use the > ID to get new messages. The $ ID would just return an empty result set.")
 	}
 	from, err := parseStreamID(after, 0)
-	s, prefix := g.stream, g.key(tagOwned, consumer)
+	x, s, prefix := p.x, g.stream, g.key(tagOwned, consumer)
 	owned := endOf(s.rowsBetween(prefix, from.keyAfter(), lastPossibleID.keyAfter()), count, ascending)
-	x.arrayOf(owned.Len())
-	for rank := owned.From; rank < owned.To && err == nil; rank++ {
-		d := g.delivery(s.idAt(prefix, rank))
-		if entry := s.entry(d.id); entry.Len() > 0 {
+	var d delivery
+	var entry tree.Span
+	find := func(rank int64) {
+		d = g.delivery(s.idAt(prefix, rank))
+		entry = s.entry(d.id)
+	}
+	take := func(int64) {
+		if entry.Len() > 0 {
 			g.assign(d, consumer, x.Now, d.count+1)
-			err = x.entries(s, entry, ascending)
-		} else {
-			x.arrayOf(2)
-			x.streamID(d.id)
-			x.nullArray()
 		}
 	}
+	if p.mayEnd && err == nil {
+		return p.add(key, owned, func(rank int64) error { find(rank); return x.pendingEntry(s, d.id, entry) }, take)
+	}
+	x.arrayOf(owned.Len())
+	for rank := owned.From; rank < owned.To && err == nil; rank++ {
+		find(rank)
+		take(rank)
+		err = x.pendingEntry(s, d.id, entry)
+	}
 	return err
+}
+
+func (x *execution) pendingEntry(s *stream, id streamID, entry tree.Span) error {
+	if entry.Len() > 0 {
+		return x.entries(s, entry, ascending)
+	}
+	x.arrayOf(2)
+	x.streamID(id)
+	return x.nullArray()
 }
 
 // rowsBetween takes bounds as parseStreamBound gives them, for rows whose keys are a prefix and an ID.

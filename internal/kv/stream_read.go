@@ -1,12 +1,12 @@
 package kv
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/kv/tree"
 	"github.com/tarrow/holdfast/internal/kv/work"
-	"github.com/tarrow/holdfast/internal/resp"
 )
 
 func (x *execution) listEntries(s *stream, span tree.Span, backward bool) error {
@@ -163,13 +163,14 @@ func streamRead(x *execution, args [][]byte) error {
 	if len(found) == 0 {
 		return x.nullArray()
 	}
-	x.reply = resp.AppendSections(x.reply, len(found))
-	for _, n := range found {
-		x.reply = resp.AppendSection(x.reply)
-		x.bulk(n.key)
-		if err := x.listEntries(n.stream, n.span, ascending); err != nil {
-			return err
+	page := x.beginStreamPage(r.count > 0 && string(args[0]) != streamsWord) // a look's count may be its node's
+	for i := 0; i < len(found) && err == nil && !page.hasEnded; i++ {
+		if n := found[i]; page.mayEnd {
+			err = page.add(n.key, n.span, func(rank int64) error { return x.entries(n.stream, only(rank), ascending) }, func(int64) {})
+		} else {
+			page.addWhole(n.key)
+			err = x.listEntries(n.stream, n.span, ascending)
 		}
 	}
-	return nil
+	return cmp.Or(err, page.finish())
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/kv/tree"
 	"github.com/tarrow/holdfast/internal/kv/work"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // sortedSet is a sorted set while a command works on it. Each entry of its tree is a score and
@@ -171,7 +172,22 @@ func (z *sortedSet) each() iter.Seq[scored] { return z.within(z.All(), false) }
 
 // add takes a member that is not there.
 func (z *sortedSet) add(s scored) {
-	switch z.Add(s.entry()); {
+	z.Add(s.entry())
+	z.addRow(s)
+}
+
+// addLast is add for a member that sorts after all the others. It saves comparisons, each of which may read a long member.
+func (z *sortedSet) addLast(s scored) {
+	if z.x.machine.level < level.Fifth {
+		z.add(s)
+		return
+	}
+	z.Insert(z.Len(), s.entry())
+	z.addRow(s)
+}
+
+func (z *sortedSet) addRow(s scored) {
+	switch {
 	case !z.indexed:
 		z.indexIfLarge()
 	case z.stale == 0:
@@ -205,11 +221,11 @@ func (z *sortedSet) remove(span tree.Span) {
 	if staying, cleared := z.ClearIfFewStay(around(z.Tree, span)...); cleared {
 		z.indexed, z.stale = false, 0
 		for _, entry := range staying {
-			z.add(decodeScored(entry))
+			z.addLast(decodeScored(entry))
 		}
 		return
 	}
-	if span.Len() >= tree.ManyEntries {
+	if span.Len() >= tree.ManyEntries || z.isBulky(span) {
 		z.Discard(span)
 		z.stale += span.Len()
 		return
@@ -221,4 +237,10 @@ func (z *sortedSet) remove(span tree.Span) {
 		}
 	}
 	z.Delete(span)
+}
+
+// isBulky reports whether a short span is better discarded too, since each member must be read and hashed to find its row.
+func (z *sortedSet) isBulky(span tree.Span) bool {
+	const manyBytes = 2 * MaxValue
+	return z.x.machine.level >= level.Fifth && span.Len() > 1 && z.Bytes(span) > manyBytes
 }

@@ -15,7 +15,7 @@ type transfer struct {
 	charged  int // the bytes that the pace was told of when it began, if any
 	pack     *Call
 	parcel   *kv.Parcel // nil until it is packed
-	hashed   uint64     // for the last parcel, the index of the hash that must confirm it
+	hashed   uint64     // after the release, the index of the hash that must confirm it
 	deliver  *Call      // nil until it is sent on
 	repeated bool
 }
@@ -56,7 +56,7 @@ func (m *Mover) collect() {
 	}
 }
 
-// sendOn holds the last parcel back until a majority have packed the same, since the target can give back no wrong value after it.
+// sendOn holds a parcel of released slots back until a majority have packed the same, since such a move can no longer be aborted.
 func (m *Mover) sendOn(t *transfer) (sent bool) {
 	switch {
 	case t.parcel == nil && !m.takeParcel(t):
@@ -81,7 +81,7 @@ func (m *Mover) takeParcel(t *transfer) (packed bool) {
 	if t.charged > 0 && !m.receipt.Cursor.InJournal() { // a parcel takes whole values, however large
 		m.pace.charge(max(0, parcel.Size()-t.charged))
 	}
-	if t.parcel = parcel; parcel.IsLast() {
+	if t.parcel = parcel; parcel.Released {
 		t.hashed = m.host.Hashed()
 	}
 	m.ending.isNear = parcel.IsWhole()

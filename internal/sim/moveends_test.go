@@ -29,12 +29,12 @@ func TestAMoveFromFastClocksExpiresNoKeyOfTheTargetEarly(t *testing.T) {
 	}
 }
 
-// The leader goes wrong at each moment before the release in turn. The last come after the hash that allows it.
+// The leader goes wrong shortly before the release, and so after the hash that allows it.
 func TestAWrongValueInTheLastParcelsIsNotAdopted(t *testing.T) {
 	rehearsal := newCalmMove(t, Link{Delay: time.Millisecond})
 	rehearsal.begin()
 	rehearsal.RunUntil(SettleWithin, func() bool { return rehearsal.Ownership(0).Move.Stage == kv.Released })
-	for _, before := range []time.Duration{time.Millisecond, 3 * time.Millisecond, 8 * time.Millisecond} {
+	for _, before := range []time.Duration{time.Millisecond, 3 * time.Millisecond, 8 * time.Millisecond, 15 * time.Millisecond} {
 		m := newCalmMove(t, Link{Delay: time.Millisecond})
 		m.begin()
 		m.Run(rehearsal.Now() - before - m.Now())

@@ -6,8 +6,10 @@
 
 **Cause.** The release waited for one hash that a majority shared. Parcels after that hash were sent on unchecked.
 
-**Fix.** From level 5 every replica takes a hash after each release, and the last parcel waits until a majority share it. Its checksum covers all earlier parcels. If they differ, the next leader sends the whole journal again, as it already did.
+**Fix.** From level 5 every replica takes a hash after each release, and each parcel from then on waits until a majority share it. Its checksum covers all earlier parcels. If they differ, the next leader replaces the whole copy.
 
-**Cost.** The pause of a handover grows by about one round trip within the source.
+**A wrong guess.** At first it only sent the journal again, as at level 4. The test then found a wrong key that was in the faulty leader's journal alone.
+
+**Cost.** The pause of a handover grows by about one round trip within the source. After such a fault, the slots wait for a whole new copy.
 
 **Test.** `go test ./internal/sim -run AWrongValueInTheLastParcels`, which failed without the fix.

@@ -30,7 +30,11 @@ func TestSlotsAreMendedAfterAGroupHasForgottenAMove(t *testing.T) {
 			must(t, err)
 			must(t, n.Start())
 			awaitFindings(t, c, want.finding)
-			must(t, redisClient(t, c, c.Node("n1")).Set(t.Context(), "{c}after", 1, 0).Err())
+			write := func() error { return redisClient(t, c, c.Node("n1")).Set(t.Context(), "{c}after", 1, 0).Err() }
+			hasOwner := group == 0
+			if err := write(); (err == nil) != hasOwner {
+				t.Fatalf("before the mend, a write got %v", err)
+			}
 
 			for _, refused := range [][]string{{"move-slots", "0", "--to", "1"}, {"mend-slots"}} {
 				if _, err := c.Run(t.Context(), privileged(c, refused...)...); err == nil {
@@ -38,6 +42,9 @@ func TestSlotsAreMendedAfterAGroupHasForgottenAMove(t *testing.T) {
 				}
 			}
 			operate(t, c, "mend-slots", "--accept-loss")
+			if !hasOwner {
+				must(t, write())
+			}
 			operate(t, c, "move-slots", "7365", "--to", "0")
 			operate(t, c, "move-slots", "0-7500", "--to", "1")
 			operate(t, c, "backup", "--out", filepath.Join(t.TempDir(), "backup"))

@@ -41,6 +41,11 @@ type Export struct {
 	OnlyReads bool
 }
 
+// Restart makes the piece the first of a new copy, which replaces the one so far.
+func (e *Export) Restart() {
+	e.Cursor, e.Edits = nil, appendEdit(e.Edits, editFlush, nil, nil)
+}
+
 // Left returns how many bytes of a journal lie after the cursor.
 func (e *Export) Left(j *Journal) int64 {
 	if !e.Cursor.InJournal() {

@@ -133,7 +133,7 @@ func (t *Tree) ClearIfFewStay(spans ...Span) (entries [][]byte, cleared bool) {
 		return nil, false
 	}
 	for _, span := range spans {
-		t.walk(t.root, 0, span, false, func(_ int64, s text) bool { bytes += int64(s.size); return true })
+		bytes += t.Bytes(span)
 	}
 	if stay > 0 && (bytes > fewBytes || t.meter.Spent() > work.Max/8) { // putting them back may take most of the rest
 		return nil, false

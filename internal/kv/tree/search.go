@@ -79,6 +79,12 @@ func (t *Tree) At(rank int64) (entry []byte) {
 	return entry
 }
 
+// Bytes is the size of a span's entries. It reads only their pages.
+func (t *Tree) Bytes(span Span) (size int64) {
+	t.walk(t.root, 0, span, false, func(_ int64, s text) bool { size += int64(s.size); return true })
+	return size
+}
+
 // Entries yields the entries of a span, from its end if backward is set. The tree must not change meanwhile.
 func (t *Tree) Entries(span Span, backward bool) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
