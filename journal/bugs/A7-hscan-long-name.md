@@ -1,6 +1,6 @@
 # A7. `HSCAN` can fail, where a shorter page is promised
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** A hash had a field whose name was 200,000 times `a`. `HSCAN` with `MATCH` of `*`, thirty `a` and `b` got `ERR ... too much work` at that field, every time, so the scan could not go on.
 With a name of 20,000 bytes it worked.
@@ -11,6 +11,8 @@ With a name of 20,000 bytes it worked.
 The longest name then costs about two fifths of a command's work. `HSCAN` may be part of a logged transaction, so the old price stays for the first two levels.
 
 A page still cannot end between names with the same 32-bit hash. Several names of a megabyte that were made to collide would not fit in one, with or without a pattern.
+Nor would eight such fields with values of a megabyte. `TestHSCANGetsPastLargeFieldsWhoseNamesCollide` shows that, and is expected to fail. No fix has been tried. A count of fields to skip, in the cursor's spare bits,
+would miss a field when an earlier one is deleted. More bits of the name would only make the collision dearer.
 
 **Cost.** A match that backtracks only a little more than its name is long costs up to twice what it did.
 
