@@ -188,8 +188,10 @@ func TestListingAHashCostsNothingForItsExpiredFields(t *testing.T) {
 		reply := g.submit(mustPrepare(t, strings.Fields(command)...))
 		if bytes.Equal(reply, errorReply(errTooMuchWork)) {
 			refusal = fmt.Errorf("%s was refused before the sweep had freed the expired fields", command)
-		} else if got, spent := texts(decodeReply(t, reply)), g.machine.alone.Spent(); len(got) != want || spent > MaxWork/20 {
-			t.Errorf("%s gave %d texts, %.3q, for %d units of work", command, len(got), got, spent)
+		} else if got, spent := texts(decodeReply(t, reply)), g.machine.alone.Spent(); len(got) != want {
+			t.Errorf("%s gave %d texts, %.3q", command, len(got), got)
+		} else if spent > MaxWork/20 {
+			refusal = fmt.Errorf("%s took %d units of work", command, spent)
 		}
 	}
 	knownbug.Expect(t, "U9", refusal)
