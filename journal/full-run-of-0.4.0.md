@@ -61,5 +61,5 @@ The sixth had failed for [P40](bugs/P40-lost-acknowledgements-pass-for-loss.md).
 
 The other 21 of the 25 jobs passed. The run took 4,299 s, which left no time for the gate.
 
-Two fixes were ready before the run ended, and were left as patches: for [L1's new frequency](spikes/climbs-are-not-passed-on.patch), which is a regression, and for [U72](bugs/U72-slow-election-on-slow-links.md).
+Two fixes were ready before the run ended, and were left as patches: for [L1's new frequency](bugs/L1-line-with-room-taken-for-full.md), which is a regression, and for [U72](bugs/U72-slow-election-on-slow-links.md).
 Each changes timing, and so draws the simulator's cases anew. There was no time to run those again, and the first patch's cost on lines that are really full is unmeasured. They should be the next changes.

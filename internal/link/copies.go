@@ -41,8 +41,10 @@ const (
 	shareDoubling = 200 * time.Millisecond
 )
 
-// copyTarget is longer on a long line, where a resend costs far more than a short queue.
-func (p *peer) copyTarget() time.Duration { return max(copyTarget, p.roundTrip.base()/8) }
+// copyTargetFor is longer on a long line, where a resend costs far more than a short queue.
+func copyTargetFor(roundTrip time.Duration) time.Duration { return max(copyTarget, roundTrip/8) }
+
+func (p *peer) copyTarget() time.Duration { return copyTargetFor(p.roundTrip.base()) }
 
 // adjust acts on a round. A small share outlasts what may be a longer route, and the short
 // queue that the sender's own large messages keep, which would fill the room anyway.

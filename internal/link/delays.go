@@ -37,11 +37,14 @@ func near(delay, level time.Duration) bool {
 // mayBeStalled reports whether a delay could be a level with a host's stall added to it.
 func mayBeStalled(delay, level time.Duration) bool { return level < delay && delay <= level*3/2 }
 
-func (s *stepDetector) notePacket(sentAt, before, excess time.Duration) {
+// notePacket takes a packet's excess delay, that of the packet before it, and the path's own round trip.
+func (s *stepDetector) notePacket(sentAt, before, excess, roundTrip time.Duration) {
 	if before <= copyTarget {
 		s.first = excess
 	}
-	if gap := sentAt - s.lastSentAt; gap > 0 && before <= copyTarget && excess-before > max(leastStep, fastestFill*gap) {
+	// On a long line, a rise that is too small to be a jump or to stop the copies stays for seconds. It must not hide the next jump.
+	wasClear := before <= min(copyTargetFor(roundTrip), leastStep)
+	if gap := sentAt - s.lastSentAt; gap > 0 && wasClear && excess-before > max(leastStep, fastestFill*gap) {
 		s.jump = excess
 	} else if !near(excess, s.jump) {
 		s.jump = 0

@@ -24,12 +24,29 @@ func TestAStallHidesNoLongerRoute(t *testing.T) {
 		now, before := time.Second, time.Duration(0)
 		for _, excess := range test.rounds {
 			now, excess = now+10*time.Millisecond, excess*time.Millisecond
-			s.notePacket(now, before, excess)
+			s.notePacket(now, before, excess, 0)
 			s.noteRound(now, excess, before, before == 0)
 			before = excess
 		}
 		if s.stepped != test.stepped || s.stalled {
 			t.Errorf("after %s, stepped is %v and stalled is %v", name, s.stepped, s.stalled)
+		}
+	}
+}
+
+// On a short line, such a rise is a queue, and what follows it may be a neighbour's burst.
+func TestASmallRiseHidesNoJumpOnALongLine(t *testing.T) {
+	for roundTrip, jumped := range map[time.Duration]bool{110 * ms: true, 2 * ms: false} {
+		var s stepDetector
+		now, before := time.Second, time.Duration(0)
+		for _, excess := range []time.Duration{0, 5 * ms, 5 * ms, 32 * ms, 32 * ms} {
+			now += ms
+			s.notePacket(now, before, excess, roundTrip)
+			s.noteRound(now, excess, before, before == 0)
+			before = excess
+		}
+		if s.jumped != jumped {
+			t.Errorf("with a round trip of %v, jumped is %v", roundTrip, s.jumped)
 		}
 	}
 }

@@ -36,12 +36,30 @@ func TestAProofIsSharedButNotPassedOn(t *testing.T) {
 	if mayCut() {
 		t.Fatal("loss alone was taken for a proof")
 	}
-	n.nodes[1].mesh.provenAt = n.nodes[1].clock()
+	n.nodes[1].mesh.overflowedAt = n.nodes[1].clock()
 	if n.run(time.Second); !mayCut() {
 		t.Error("a link that loses packets did not heed a peer's proof")
 	}
 	if n.run(proofLife + memory); mayCut() {
 		t.Error("the proof did not lapse")
+	}
+}
+
+func TestAClimbIsNoProofForOtherNodes(t *testing.T) {
+	n := newNetwork(1, 3, false) // a relay would take the traffic off the link that climbs
+	n.run(200 * ms)
+	n.link(2, 3).harm = harm{loss: 0.2}
+	n.steadily(500, func() { n.nodes[1].send(2, Data, make([]byte, 1000)) })
+	n.run(2 * time.Second)
+	for range 100 {
+		n.link(1, 2).delay += ms / 2
+		n.run(ms)
+	}
+	if n.run(time.Second); !n.nodes[1].mesh.peers[2].mayBeFull(n.nodes[1].clock()) {
+		t.Fatal("the climb was no proof for its own link")
+	}
+	if n.nodes[2].mesh.peers[3].mayBeFull(n.nodes[2].clock()) {
+		t.Error("a link that only loses packets heeded another node's climb")
 	}
 }
 

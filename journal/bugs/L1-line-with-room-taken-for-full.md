@@ -17,7 +17,7 @@ A delay that does climb smoothly, by over 150 ms a second, is what a filling que
 now [wait at their origin](../full-lines.md#a-delay-that-climbs) until the links have found out, which they do sooner.
 
 **What is left.** A climb that goes on for about a second, to nearly the timeout, outlasts that wait: 6 of 10,000 requests were refused, or up to 4% with 20% loss, when a few writes are left in doubt too. So may a second climb that
-begins within six seconds of the first. On a lossy line whose delay keeps drifting, [one false proof renews itself](#a-drifting-delay-keeps-a-false-proof-alive), and that is more frequent than in the level 3 release.
+begins within six seconds of the first. On a lossy line whose delay keeps drifting, [one false proof renews itself](#a-drifting-delay-keeps-a-false-proof-alive). That no longer spreads to other nodes.
 
 **Cost.** Where the load does not fit, more requests fail than at `f3c4fdb`. In three runs of the referee's `hard/too-narrow` 1.7 to 2.5% failed,
 against at most 0.1%. On another line that is too narrow 9 to 40% failed, against 5 to 9%. Those runs also had quorum reads, which send more, and the
@@ -32,7 +32,7 @@ and now gets none. What is left is shown by `-run ClimbsForLong`, which is marke
 ## A drifting delay keeps a false proof alive
 
 The independent check's `wander-many` on `b119a3b9` refused 1,094 of 26,472 requests, all within ten seconds, in which that was about a sixth. Its lines have no limit, lose 5%, and drift up to 120 ms.
-**The cause is as old as the level 3 release, `3f89889`, but it now shows more often. That is a regression.**
+**The cause is as old as the level 3 release, `3f89889`, but it showed more often. That regression is fixed, as the end of this page tells.**
 
 **The record.** The first refusals came six seconds into the drift, all between one node and the zone of the busiest leader. A second and a half later all five nodes refused. They stopped two seconds after the drift did.
 None came sooner than 200 ms, which marks them as those of `reviewShed` in `core/shedding.go`. The nodes do not log proofs, so the rest is from the simulator, which shows the same pattern.
@@ -42,12 +42,12 @@ None came sooner than 200 ms, which marks them as those of `reviewShed` in `core
 3. They do not outwait it. `InDoubt` covers only the first 3 s of a queue, and a drifting delay never leaves the 2 s without one that would begin that time anew.
 4. After a cut, half as much of a climb renews the proof, and the drift supplies that again and again.
 5. New since the release: [a node tells its peers of its proofs](../full-lines.md#proof-for-a-mild-overload-and-for-every-sender). Their lossy links are then cut too, so by step 4 they get proofs of their own, and tell those.
-   The comment in `link/proof.go` that a proof cannot go round in a circle is therefore wrong.
+   The comment in `link/proof.go` that a proof cannot go round in a circle was therefore wrong.
 
 Real processes ran that schedule ten at a time, on three cores each, with two builds alternating for three rounds. A crowded run shared its cores with twelve processes that spun for 300 ms in every 700.
 The table counts runs with any `TRYAGAIN`, and gives their refusals, of about 22,000 requests.
 
-| | `3f89889` | `b119a3b9` | With the patch below |
+| | `3f89889` | `b119a3b9` | With the fix below |
 | --- | --- | --- | --- |
 | Cores of its own | 0 of 15 | 0 of 15 | |
 | Crowded | 1 of 15: 280 | 6 of 15: 7, 15, 86, 325, 382, 416 | |
@@ -61,10 +61,18 @@ The simulator ran the same drift for 14 s. The table counts cases with any refus
 | `b119a3b9` | 25 of 96: 14, 245 | 32 of 32: 568, 881 |
 | The same without step 4 | 26 of 96: 10, 124 | 32 of 32: 338, 614 |
 | The same without step 5 | 7 of 96: 2, 138 | 29 of 32: 310, 681 |
-| With the patch | 7 of 96: 2, 138 | 29 of 32: 310, 681 |
+| With the fix | 7 of 96: 2, 138 | 29 of 32: 310, 681 |
 
 Resting followers were the first suspect. They may be why two followers fell 3 s behind, but the release has none, and refuses as long. The new proof at a buffer's brim was another, but it began at most one of these episodes.
 
-**A fix for the regression, which has not landed.** [The patch](../spikes/climbs-are-not-passed-on.patch) tells peers only of proofs that rest on loss. It changes no format, and leaves steps 1 to 4.
-It came after the code was frozen, and it redraws the simulator's cases. **Its cost on lines that are really full was not measured:** run the whole simulator and `too-narrow` before taking it.
-It adds `TestAClimbIsNoProofForOtherNodes`, which fails without it, and has an older test plant its proof in the new field. It also adds `TestOneSteepClimbInADriftingDelayCostsNoRequest`, which is marked, and shows what is left.
+**The fix of the regression.** A node tells its peers only of proofs that rest on loss. That changes no format, and leaves steps 1 to 4.
+
+**Its cost.** On a line that is really full, the quieter senders give way a little later. The lab's `too-narrow` ran with the two builds in turn, on four cores, with seeds 1 to 3. No request failed, and no leader changed.
+One run before and two after missed the mark for recovery, with a p99 of 27 to 40 ms where 25 is allowed.
+
+| | Before | After |
+| --- | --- | --- |
+| Attempts that got `TRYAGAIN`, for 80,000 requests | 1,368; 1,234; 1,400 | 1,992; 1,542; 1,730 |
+| The worst p99 of writes, in ms | 735, 618, 751 | 933, 913, 802 |
+
+**Its tests.** `TestAClimbIsNoProofForOtherNodes` fails without it. `TestOneSteepClimbInADriftingDelayCostsNoRequest` is marked as expected to fail, and shows what is left.
