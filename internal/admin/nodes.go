@@ -18,6 +18,7 @@ const maxJoinBytes = 4 << 10
 type Registry interface {
 	Description() cluster.Description
 	Petition(context.Context, cluster.Petition) error
+	LearnRegister(cluster.Register)
 }
 
 func (h *handler) describe(w http.ResponseWriter, _ *http.Request) {
@@ -41,6 +42,7 @@ func (h *handler) join(w http.ResponseWriter, r *http.Request) {
 	}
 	switch p := request.Petition; {
 	case p == nil:
+		h.takeOffer(r.Context(), request, keys[used])
 	case request.Cluster != h.Registry.Description().Register.Cluster:
 		http.Error(w, "the request names another cluster than this node now knows of", http.StatusServiceUnavailable)
 		return
@@ -54,6 +56,18 @@ func (h *handler) join(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	json.NewEncoder(w).Encode(reply)
+}
+
+// takeOffer fetches a newer register of this node's own cluster. A node that has no cluster ID takes none, since the caller may be left from an earlier cluster.
+func (h *handler) takeOffer(ctx context.Context, request api.JoinRequest, key link.Key) {
+	own, offer := h.Registry.Description().Register, request.Offer
+	if offer == nil || own.Cluster == 0 || request.Cluster != own.Cluster || offer.Revision <= own.Revision {
+		return
+	}
+	// If that fails, the caller offers it again.
+	if described, err := h.Peers.Join(ctx, cluster.Node{Name: offer.Seed, HTTP: offer.Seed}, key, api.JoinRequest{}); err == nil {
+		h.Registry.LearnRegister(described.Register)
+	}
 }
 
 func (h *handler) forget(w http.ResponseWriter, r *http.Request) {

@@ -27,6 +27,7 @@ type Directory struct {
 	digest       uint64         // grows with every change learned
 	version      uint64         // grows whenever Snapshot would give something new
 	inUse        cluster.NodeID // the highest ID among the founders, this node, and all the members that it has known
+	mostNodes    int            // that any peer has said that it knows of
 	gossipAt     time.Duration
 	askTheWayAt  time.Duration
 	askForCopyAt time.Duration
@@ -146,6 +147,9 @@ func (d *Directory) Incomplete() bool {
 	self, _ := d.known.Node(d.config.Self)
 	return self.Added && !d.copied
 }
+
+// LacksNodes reports that some peer knows of more nodes than this one.
+func (d *Directory) LacksNodes() bool { return d.mostNodes > len(d.known.Nodes) }
 
 func (d *Directory) sendPlacement(to cluster.NodeID, g cluster.GroupID) {
 	d.send(to, link.Data, d.appendList(wire.Append(nil, kindPlacement, uint64(g)), g, d.known.MembersOf(g)))

@@ -16,6 +16,8 @@ func (h *Healing) receive(from cluster.NodeID, r *wire.Reader) {
 		return
 	}
 	if verdict == 0 {
+		h.relayFor(question)
+		h.passToSpares(from, question)
 		h.send(from, link.Data, question.Append(wire.Append(nil, kindHealing), h.answer(question)))
 	} else if repair := h.find(question.Group, question.Dead); repair != nil {
 		repair.Hear(from, verdict, h.node.Awake())
@@ -87,7 +89,8 @@ func (h *Healing) watch() {
 		}
 	}
 	voters := slices.DeleteFunc(slices.Clone(h.known.Nodes), func(n cluster.Node) bool { return !votes[n.ID] })
-	for _, id := range h.spare.Tick(h.spareView(), voters, h.silence) {
+	missed := h.spare.Tick(h.spareView(), voters, h.silenceAllowingForBridges())
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(append(h.parties(), missed)...)))) {
 		h.mesh.Ping(h.node.Now(), id)
 	}
 }

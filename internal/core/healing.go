@@ -26,6 +26,7 @@ type Healing struct {
 	roundAt  time.Duration
 	repairs  []*repair
 	spare    heal.Spare
+	overdue  map[overdueRepair]time.Duration // when each was last asked about; see healrelays.go
 }
 
 // repair is the case of one silent voter, in a group that this node leads.
@@ -46,6 +47,7 @@ func (h *Healing) tick() {
 		return
 	}
 	h.roundAt = h.node.Awake() + heal.AskEvery
+	h.dropRelays()
 	h.watch()
 
 	var open []*repair
@@ -94,12 +96,18 @@ func (h *Healing) advance(g *group, r *repair, choice spareChoice) {
 	view := h.viewOf(g)
 	spares := slices.DeleteFunc(slices.Clone(choice.spares), view.Members.Has)
 	r.Hear(h.config.Self, h.testify(r.Dead), view.Now)
+	for _, id := range spares {
+		if spare, _ := h.known.Node(id); h.Holds.Cover(spare, h.node.Wall()) {
+			r.Hear(id, heal.Held, view.Now) // it may have been down when the hold was given
+		}
+	}
 	r.step, r.refusal = r.Next(view, spares, choice.begun), nil
 	if change, needed := r.step.Change(r.Dead); needed {
 		_, r.refusal = h.replicas.ChangeWithinZones(g.id, change)
 	}
 	if view.Finalized && len(spares) > 0 {
 		question := heal.Question{Group: g.id, Dead: r.Dead, Place: view.Members.PlaceOf(r.Dead), Unrelated: h.unrelatedTo(r.Dead, view.Members.Voters)}
+		h.relayFor(question)
 		for _, id := range slices.Concat(view.Witnesses, spares) {
 			question.Claim = r.step == heal.Step{State: heal.Claiming, Node: id}
 			h.send(id, link.Data, question.Append(wire.Append(nil, kindHealing), 0))

@@ -186,3 +186,19 @@ func TestALeaderCountsItselfAmongThoseThatStayOnlyOnceItHasSynced(t *testing.T) 
 		t.Errorf("the removal got %v", err)
 	}
 }
+
+// Of the voters, only the leader syncs the write that follows the promotion, and its disk is lost.
+func TestAPowerCutDuringAPromotionNeedsNoOperatorThoughTheLeadersDiskIsLost(t *testing.T) {
+	c := stalledPromotion(t, 3, 4, 5)
+	c.Node(1).SetDisk(sim.HealthyDisk)
+	c.Run(50 * time.Millisecond)
+	c.Node(1).Wipe()
+	for _, n := range c.Nodes()[1:] {
+		n.PowerOff()
+		n.SetDisk(sim.HealthyDisk)
+	}
+	startNodes(c, 1, 2, 3, 4, 5, 6, 7)
+	if c.ExpectRecovery(sim.SettleWithin); c.Err() != nil {
+		t.Error(c.Err())
+	}
+}

@@ -41,3 +41,6 @@ func (rs *Replicas) Vouch(id cluster.GroupID) error {
 	}
 	return nil
 }
+
+// RollbackStored reports that the disk now says what RolledBack does.
+func (d *Disk) RollbackStored() { d.node.RollbackStored = true }

@@ -113,3 +113,25 @@ func TestABlankNodeTellsNoCount(t *testing.T) {
 		t.Error("a peer that has heard no count passes for a witness")
 	}
 }
+
+// The witness saw the log at 100, which its old copy has jumped over.
+func TestAWitnessKeepsItsEvidenceUntilTheOldDiskHasStoredTheVerdict(t *testing.T) {
+	witness, old := hearCounts(100), newPeer()
+	n := old.node
+	n.Skips, n.syncedAtBirth, n.synced, n.startedSuspect = []Skip{{From: 50, To: 500}}, 501, 600, true
+	n.tellCount()
+	exchange := func() {
+		for range 3 {
+			n.stamp, witness.node.stamp = n.nextStamp(), witness.node.nextStamp()
+			witness.Receive(old.heartbeat())
+			old.Receive(witness.heartbeat())
+		}
+	}
+	if exchange(); !n.RolledBack() || witness.recorded != 100 || witness.heard.Synced != 0 || old.isWitness() {
+		t.Fatalf("accused: %t; the witness has recorded %d, and heard %d", n.RolledBack(), witness.recorded, witness.heard.Synced)
+	}
+	n.RollbackStored = true
+	if exchange(); witness.recorded != 600 || !old.isWitness() {
+		t.Errorf("once the verdict is stored, the witness has recorded %d", witness.recorded)
+	}
+}

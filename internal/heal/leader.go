@@ -121,9 +121,12 @@ func (c *Case) chooseSpare(v View, spares, begun []cluster.NodeID) Step {
 }
 
 // Unfinished reports whether a group is part of the way through replacing one of its voters.
+//
+// Voters are listed in the order of their promotion. A spare within the full size has only filled a group that
+// was short, and a voter too many is then the work of some later change, which has its own to remove.
 func Unfinished(members cluster.Members, voter cluster.NodeID, fullSize int) bool {
 	spare := members.StandInFor(voter)
-	return spare != 0 && (!members.IsVoter(spare) || len(members.Voters) > fullSize)
+	return spare != 0 && (!members.IsVoter(spare) || slices.Index(members.Voters, spare) >= fullSize)
 }
 
 // finish goes on from what the members say, whichever leader began it.

@@ -79,4 +79,6 @@ type Topology struct {
 	Hot map[cluster.GroupID]core.HotGroup
 	// Incomplete means that Members may lack groups that this node belongs to.
 	Incomplete bool
+	// LacksNodes means that some peer knows of more nodes than this one.
+	LacksNodes bool
 }

@@ -126,3 +126,13 @@ func (n *Node) Petition(ctx context.Context, p cluster.Petition) error {
 
 // LearnRegister takes a register that has come by another way than the links.
 func (n *Node) LearnRegister(r cluster.Register) { n.post(func() { n.core.LearnRegister(r) }) }
+
+// LearnFile takes another node's cluster file in the place of a copy that lists fewer nodes.
+func (n *Node) LearnFile(file *cluster.Config) {
+	n.post(func() {
+		known := n.core.Description()
+		if next, err := known.WithFile(file); err == nil && known.FileIsCopy && len(next.Config().Nodes) > len(known.Config().Nodes) {
+			n.core.SetCluster(file)
+		}
+	})
+}

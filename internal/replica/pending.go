@@ -45,11 +45,11 @@ func (v *voting) askPendingVoters(own Message) {
 	}
 }
 
-// sendable returns the last index that a follower may be sent. Beyond its promotion, a pending voter gets only what the
-// leader has synced. Otherwise a power cut could leave it the longest log, with which it would elect nobody and could not stand.
+// sendable returns the last index that a follower may be sent. Beyond its promotion, a pending voter gets only what a majority of
+// the voters have synced. Otherwise a power cut and a lost disk could leave it the longest log, with which it would elect nobody and could not stand.
 func (l *Leader) sendable(f *follower) uint64 {
 	if slices.Contains(l.pending, f.id) {
-		return max(l.own.acked, l.log.lastChange)
+		return max(l.heldByMajorityWithData(l.log.last().Index), l.log.lastChange)
 	}
 	return l.log.last().Index
 }

@@ -20,7 +20,7 @@ import (
 // TestSlotsMoveAmongFaults moves the clients' slots from group to group without a break, and strikes at each step.
 func TestSlotsMoveAmongFaults(t *testing.T) {
 	var adopted, aborted atomic.Int64
-	sweep(t, 220, 4, func(seed int, trace io.Writer) error {
+	sweep(t, 1500, 12, func(seed int, trace io.Writer) error {
 		o, theme := drawSchedule(seed, anything, anything, changingMembers, lostState)
 		random := rand.New(rand.NewPCG(uint64(seed), 2))
 		o.Groups, o.Nodes, o.Spares = pick(random, 2, 3), max(o.Nodes, o.Replicas+o.Spares), 0

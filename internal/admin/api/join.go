@@ -23,6 +23,14 @@ type JoinRequest struct {
 	// Without a Petition, the request only asks for the description. With one, it must name the cluster.
 	Petition *cluster.Petition `json:"petition,omitempty"`
 	Cluster  cluster.ID        `json:"cluster,omitempty"`
+	// Offer is for a node that may have missed changes of the register. It too must name the cluster.
+	Offer *Offer `json:"offer,omitempty"`
+}
+
+// Offer says at which HTTP address a revision of the register can be had.
+type Offer struct {
+	Seed     string `json:"seed"`
+	Revision uint64 `json:"revision"`
 }
 
 // Signed is JSON whose sender has the cluster key. The key itself never travels.

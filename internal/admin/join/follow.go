@@ -37,8 +37,9 @@ func (a Applicant) confirm(ctx context.Context, known cluster.Description, self 
 	return known
 }
 
-// Follow does two things for a running node, until ctx ends. It has the catalog record what only the node's cluster file says.
-// And while the node is out of touch it asks the seeds for news, which no link can bring if its peers have moved or it was replaced.
+// Follow keeps a running node's list of nodes in step with the others', until ctx ends. It has the catalog record what only the node's cluster file says.
+// While the node is out of touch it asks the seeds for news, which no link can bring if its peers have moved or it was replaced.
+// It does the same for its silent peers, and renews its copy of the cluster file while a census may need that.
 func (a Applicant) Follow(ctx context.Context, n *node.Node) {
 	published := published{settings: n.Description().File.Settings()}
 	for {
@@ -57,6 +58,8 @@ func (a Applicant) Follow(ctx context.Context, n *node.Node) {
 				n.LearnRegister(described.Register)
 			}
 		}
+		a.offerRegister(ctx, known.Register, self, topology)
+		a.renewCopy(ctx, n)
 		select {
 		case <-ctx.Done():
 			return

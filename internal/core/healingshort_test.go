@@ -1,0 +1,53 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/heal"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+// A spare fills a short group while n3 is away. Later an operator promotes n7, as the first half of a replacement.
+func TestHealingRemovesNoLiveVoterFromAGroupThatItOnceFilled(t *testing.T) {
+	c := healingCluster(1, 1)
+	makeChanges(t, c, replica.Change{Kind: replica.Remove, Node: 4, Force: true})
+	c.Node(3).Crash()
+	awaitMembers(c, func(m cluster.Members) bool { return m.IsVoter(6) })
+	c.Node(3).Start()
+	c.Run(5 * time.Second)
+	makeChanges(t, c, replica.Change{Kind: replica.AddLearner, Node: 7}, replica.Change{Kind: replica.Promote, Node: 7})
+	if c.Run(5 * time.Second); len(c.Members(0).Voters) != 6 || c.Err() != nil {
+		t.Errorf("the voters are %v, and nobody should have been removed; error: %v", c.Members(0).Voters, c.Err())
+	}
+}
+
+func TestHealingUsesNoSpareThatMissedTheHoldOnItself(t *testing.T) {
+	c := healingCluster(1, 1)
+	forEver := time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
+	setHolds(heal.Holds{{Node: "n6", Purpose: heal.Maintenance, Until: forEver}}, c.Nodes()[:5]...)
+	c.Node(3).Crash()
+	if expectMembers(c, 4*replaceAfter, 1, 2, 4, 5, 9); c.Err() != nil {
+		t.Error(c.Err())
+	}
+}
+
+// The leader is in z1, and the dead voter and its spares are in z3.
+func TestHealingGoesOnWhileTwoZonesMeetOnlyThroughTheThird(t *testing.T) {
+	for _, o := range []sim.Options{{Nodes: 5, Groups: 1}, {Nodes: 20, Groups: 4}} {
+		o.Catalog, o.Zones, o.Spares, o.ReplaceAfter = true, 3, 3, replaceAfter
+		c := sim.New(o)
+		c.ExpectRecovery(sim.SettleWithin)
+		zone := func(id cluster.NodeID) string { return c.Config.Nodes[id-1].Zone }
+		c.SetLinks(func(from, to cluster.NodeID) sim.Link {
+			return linkIf(zone(from) != zone(to) && zone(from) != "z2" && zone(to) != "z2", sim.Cut)
+		})
+		c.Run(3 * time.Second)
+		c.Node(3).Crash()
+		if awaitMembers(c, func(m cluster.Members) bool { return !m.Has(3) }); c.Err() != nil {
+			t.Errorf("with %d nodes: %v", o.Nodes, c.Err())
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package storage
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+)
+
+// shownOld returns a directory that has rebooted, and that a peer has then shown to be old.
+func shownOld(t *testing.T) Options {
+	o := used(t)
+	o.Roster = []string{o.Node}
+	reboot(t, o)
+	s, _ := open(t, o)
+	vote := replica.VoteState{Term: 2, Suspect: true}
+	check(t, errors.Join(s.Append([]replica.Write{{Group: 0, VoteState: vote}}), s.RecordRollback(), s.Close()))
+	return o
+}
+
+func TestDeletingTheRecordOfDoubtMakesNoOldDiskCount(t *testing.T) {
+	o := shownOld(t)
+	check(t, os.Remove(filepath.Join(o.Dir, doubtFile)))
+	if len(inspect(t, o).Old) == 0 {
+		t.Fatal("no replica is known to be old any more")
+	}
+	if check(t, AcceptLoss(o)); len(inspect(t, o).Old) > 0 {
+		t.Error("the loss cannot be accepted")
+	}
+}
+
+func TestThereIsNoLossToAcceptOnceLeadersHaveMadeItGood(t *testing.T) {
+	o := shownOld(t)
+	s, found := open(t, o)
+	for _, saved := range found.Replicas {
+		check(t, s.Append([]replica.Write{trusting(saved)}))
+	}
+	check(t, errors.Join(s.setExtent(1), s.Close()))
+	if err := AcceptLoss(o); !errors.Is(err, ErrNoLoss) {
+		t.Errorf("accepting the loss of a sound disk got the error %v", err)
+	}
+}
+
+func TestATornWriteIsAcceptedOnlyInAGroupThatIsTooShortToRecover(t *testing.T) {
+	for fullSize, accepted := range map[int]bool{1: false, 9: true} {
+		o := used(t)
+		damageEntry(t, o, 20)
+		reboot(t, o)
+		groups, err := AcceptTornWrite(o, func(cluster.GroupID) int { return fullSize })
+		if err != nil || len(groups) > 0 != accepted {
+			t.Errorf("with a full size of %d, it vouched in the groups %v; error: %v", fullSize, groups, err)
+		}
+		expectSuspect(t, inspect(t, o), !accepted)
+	}
+}
