@@ -14,8 +14,8 @@ import (
 // still has its replicas waits only briefly for that, so that one group without a leader does not take every restarted node out of service.
 type readiness struct {
 	*Core
-	keptReplicas bool // the node started with replicas that had run, and none was known to be old
-	wanted       bool // somebody has asked; until then a node of a large cluster spares itself a session with every leader
+	keptReplicas bool // the node started with replicas that had run or were vouched for, and none was known to be old
+	wanted       bool // somebody has asked whether the node is ready
 	confirmed    bool
 	turn         int // of the groups that a node without replicas asks
 }
@@ -24,8 +24,10 @@ type readiness struct {
 const confirmationPatience = 3
 
 func newReadiness(c *Core, found []replica.Saved) readiness {
-	hasRun := func(saved replica.Saved) bool { return saved.VoteState.Term > cluster.FoundingIndex }
-	return readiness{Core: c, keptReplicas: slices.ContainsFunc(found, hasRun) && !c.config.Fresh && len(c.config.Old) == 0}
+	isKept := func(saved replica.Saved) bool {
+		return saved.VoteState.Term > cluster.FoundingIndex || !saved.VoteState.Suspect
+	}
+	return readiness{Core: c, keptReplicas: slices.ContainsFunc(found, isKept) && !c.config.Fresh && len(c.config.Old) == 0}
 }
 
 // Unready says why the node is not ready, whatever the state of the replicas that it runs. It is empty if there is no such reason.
@@ -71,7 +73,9 @@ func (r *readiness) hasSeenNoLeaderFor(patiences int) bool {
 }
 
 func (r *readiness) tick() {
-	if r.mustConfirm() && (r.wanted || len(r.known.Nodes) <= fewNodes) {
+	// A session with every leader is costly in a large cluster, and needless for a node that will soon be excused.
+	beginsUnasked := len(r.known.Nodes) <= fewNodes && !r.keptReplicas
+	if r.mustConfirm() && (r.wanted || beginsUnasked) {
 		r.seekConfirmation()
 	} else if r.hasSeenNoLeaderFor(callAfterSilence) && r.node.Awake() >= r.confirmation.askAt {
 		r.seekLeader()

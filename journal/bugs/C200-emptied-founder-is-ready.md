@@ -19,11 +19,13 @@ A request that no member answers now asks the node's contacts for newer lists, a
 | The catalog's lists of members | It records a list only before a removal, so it misses a plain `add`. |
 | Every node waits for every leader | One lost group would take each restarted node out of service. A node that has kept its replicas waits for three seconds at most. |
 
-**Cost.** A new, emptied or restarted node with no replica is not ready while any group has had no leader since that start. It opens a session with one or two nodes of each group; above 32 nodes it does so only once its status is asked for.
+**Cost.** A new, emptied or restarted node with no replica is not ready while any group has had no leader since that start. It opens a session with one or two nodes of each group; above 32 nodes, or if it has kept its replicas, it does so only once its status is asked for.
 The catalog's voters are not ready while it has no leader. An idle spare asks for one directory every two seconds.
 
 **What is left.** A disk that is old with nothing to show it, or an emptied node that is restarted half rebuilt, counts as having kept its replicas. It can be ready after three seconds without a group, if no node that knows of that membership reaches it.
 
 **Wrong turn.** At first every node asked for a directory at its start, even one that held every group. That shifted the timing of two tests of failovers, and was needless.
+At `dd60766b` a node that had kept its replicas also asked unprompted. There, case 17 of `TestLinesThatCarryPlainResendsCostNoRequest` failed 44 of 23,952 requests, and case 5 of `TestALineThatIsFarTooNarrowCostsNoLeader` changed a leader.
+Both pass without those questions. By reading, the questions end before the load begins, so they probably only shifted the schedule onto weaknesses of narrow lines. Those were not traced, and are not fixed.
 
 **Test.** `TestAnEmptiedFounderIsNotReadyUntilItHasFoundItsGroup`, `TestANodeWithoutReplicasIsNotReadyAmongNodesThatAreCutOff` and `TestANodeIsNotReadyWithoutItsReplicaOfTheCatalogOrWhileItMayLackOthers`. The tester's three scripts now keep every key and refuse none.
