@@ -38,12 +38,17 @@ func (l *Leader) ackedWithData(id cluster.NodeID) uint64 { return l.acknowledger
 
 // heldByMajorityWithData lowers an index to what a majority of the voters acknowledged while they had data.
 func (l *Leader) heldByMajorityWithData(index uint64) uint64 {
+	return min(index, l.heldWithDataBy(l.members.Quorum()))
+}
+
+// heldWithDataBy returns the highest index that so many voters acknowledged while they had data.
+func (l *Leader) heldWithDataBy(voters int) uint64 {
 	acked := make([]uint64, 0, 2*cluster.MaxReplicas)
 	for _, id := range l.members.Voters {
 		acked = append(acked, l.ackedWithData(id))
 	}
 	slices.Sort(acked)
-	return min(index, acked[len(acked)-l.members.Quorum()])
+	return acked[len(acked)-voters]
 }
 
 // ShortOfData reports whether a majority of the voters in contact would need one that has no data.

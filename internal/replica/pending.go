@@ -45,11 +45,11 @@ func (v *voting) askPendingVoters(own Message) {
 	}
 }
 
-// sendable returns the last index that a follower may be sent. Beyond its promotion, a pending voter gets only what a majority of
-// the voters have synced. Otherwise a power cut and a lost disk could leave it the longest log, with which it would elect nobody and could not stand.
+// sendable returns the last index that a follower may be sent. Beyond its promotion, a pending voter gets only what some voter of
+// every majority has synced. Otherwise a power cut and a lost disk could leave it the longest log, with which it would elect nobody and could not stand.
 func (l *Leader) sendable(f *follower) uint64 {
 	if slices.Contains(l.pending, f.id) {
-		return max(l.heldByMajorityWithData(l.log.last().Index), l.log.lastChange)
+		return max(l.heldWithDataBy(len(l.members.Voters)-l.members.Quorum()+1), l.log.lastChange)
 	}
 	return l.log.last().Index
 }

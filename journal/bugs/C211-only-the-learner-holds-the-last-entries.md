@@ -8,7 +8,7 @@
 
 **Cause.** A unanimous election needs the vote of a learner whose promotion is in the log. It was sent whatever its leader had synced. If the leader's disk was then lost, the learner had the longest log, refused every candidate, and could not stand.
 
-**Fix.** Beyond its promotion, a learner is sent only what a majority of the voters have synced. The sweep has its 1,500 cases again.
+**Fix.** Beyond its promotion, a learner is sent only what some voter of every majority has synced. A first version waited for a whole majority, which is more than a list of even length needs, and a script caught that. The sweep has its 1,500 cases again.
 
 **Cost.** Until its promotion is applied, a learner gets each entry one round trip later.
 
