@@ -26,6 +26,6 @@ The catalog's voters are not ready while it has no leader. An idle spare asks fo
 
 **Wrong turn.** At first every node asked for a directory at its start, even one that held every group. That shifted the timing of two tests of failovers, and was needless.
 At `dd60766b` a node that had kept its replicas also asked unprompted. There, case 17 of `TestLinesThatCarryPlainResendsCostNoRequest` failed 44 of 23,952 requests, and case 5 of `TestALineThatIsFarTooNarrowCostsNoLeader` changed a leader.
-Both pass without those questions. By reading, the questions end before the load begins, so they probably only shifted the schedule onto weaknesses of narrow lines. Those were not traced, and are not fixed.
+Case 1 of `TestAWanderingDelayDoesNotStopTheCopies` had a p99 of 364 ms. All three pass without those questions. By reading, the questions end before the load begins, so they probably only shifted the schedule onto weaknesses of narrow lines. Those were not traced, and are not fixed.
 
 **Test.** `TestAnEmptiedFounderIsNotReadyUntilItHasFoundItsGroup`, `TestANodeWithoutReplicasIsNotReadyAmongNodesThatAreCutOff` and `TestANodeIsNotReadyWithoutItsReplicaOfTheCatalogOrWhileItMayLackOthers`. The tester's three scripts now keep every key and refuse none.
