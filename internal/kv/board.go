@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tarrow/holdfast/internal/kv/work"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -22,6 +24,11 @@ const (
 	maxFetched        = 4096
 	maxFetchedBytes   = 256 << 10
 	maxCheaplyFetched = 512
+
+	// maxForgottenTopics ends a generation of Board.forgotten.
+	maxForgottenTopics = 1 << 14
+
+	errFallenBehind replyError = "ERR the subscriber has fallen behind, and has lost messages"
 )
 
 // Board has the messages that were lately published through one replica, while it led. It is only in
@@ -34,6 +41,9 @@ type Board struct {
 	all         []*posted // oldest first, as each list of byTopic is
 	byTopic     map[Topic][]*posted
 	bytes       int
+
+	// forgotten has the last mark that Trim dropped of each topic, by its hash. The newer generation is first.
+	forgotten [2]map[uint64]Mark
 }
 
 type posted struct {
@@ -88,7 +98,7 @@ func (b *Board) ServeIfOwner(o *Ownership, req *Request, term uint64, unixMilli 
 	if serves || !req.IsPost() {
 		result.Reply, spent = b.Serve(req, term, unixMilli, changed)
 	}
-	if !serves && (req.IsPost() || resp.Kind(result.Reply[0]) != resp.Bulk) {
+	if !serves && (req.IsPost() || resp.Kind(result.Reply[0]) == resp.Simple) {
 		result, _ = o.redirect(req)
 	}
 	return result, spent
@@ -121,6 +131,7 @@ func (b *Board) Trim(unixMilli int64) {
 		oldest := b.all[0]
 		b.all[0], b.all, b.bytes = nil, b.all[1:], b.bytes-oldest.size()
 		for _, topic := range oldest.topics() {
+			b.noteForgotten(topic, oldest.Mark)
 			list := b.byTopic[topic]
 			if list[0], b.byTopic[topic] = nil, list[1:]; len(list) == 1 {
 				delete(b.byTopic, topic)
@@ -130,6 +141,19 @@ func (b *Board) Trim(unixMilli int64) {
 	if len(b.all) == 0 {
 		b.all, b.byTopic = nil, nil // an emptied map would keep its memory
 	}
+}
+
+func (b *Board) noteForgotten(topic Topic, mark Mark) {
+	if b.forgotten[0] == nil || len(b.forgotten[0]) == maxForgottenTopics {
+		b.forgotten = [2]map[uint64]Mark{{}, b.forgotten[0]}
+	}
+	b.forgotten[0][xxhash.Sum64String(string(topic))] = mark
+}
+
+// hasForgotten reports whether a subscriber that is at a mark has lost a message of a topic.
+func (b *Board) hasForgotten(after Mark, topic []byte) bool {
+	hash := xxhash.Sum64(topic)
+	return max(b.forgotten[0][hash], b.forgotten[1][hash]) > after
 }
 
 func (b *Board) since(after Mark, topic Topic) []*posted {
@@ -153,6 +177,9 @@ func (b *Board) IsCostly(req *Request) bool {
 func (b *Board) fetch(after Mark, topics [][]byte) (reply []byte, considered int) {
 	var found []*posted
 	for i := 0; after != "" && i < len(topics); i++ {
+		if b.hasForgotten(after, topics[i]) {
+			return errorReply(errFallenBehind), 0
+		}
 		list := b.since(after, Topic(topics[i]))
 		found = append(found, list[:min(len(list), maxFetched)]...)
 	}

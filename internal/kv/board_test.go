@@ -17,6 +17,10 @@ func TestABoardIsBoundedAndKeepsOrder(t *testing.T) {
 	for i := range posts {
 		serve(Post([]Topic{PlainChannel + "a", PlainChannel + "b", ShardChannel}[i%3], bytes.Repeat([]byte{byte(i)}, size)))
 	}
+	if reply := serve(LookForMessages(after, topics)); !bytes.Equal(reply, errorReply(errFallenBehind)) {
+		t.Fatalf("a look from before the oldest message got %.40q", reply)
+	}
+	after = (&Board{term: 1, count: uint64(posts - len(b.all))}).mark()
 	var got []byte
 	for reply := serve(LookForMessages(after, topics)); Takers(reply) > 0; reply = serve(LookForMessages(after, topics)) {
 		if len(reply) > maxFetchedBytes+2*size {
