@@ -73,9 +73,12 @@ type timeAnswer struct {
 	unixMilli int64
 }
 
-// covers reports whether the answer was given after a ticket was issued. Each process counts its
-// tickets up from a random start, so a ticket that is far from this one is of another process.
-func (a timeAnswer) covers(ticket uint64) bool { return a.ticket-ticket < 1<<24 }
+// covers reports whether the answer was given after a ticket was issued.
+func (a timeAnswer) covers(ticket uint64) bool { return isRecentTicket(ticket, a.ticket) }
+
+// isRecentTicket reports whether a ticket is no later than another. Each process counts its
+// tickets up from a random start, so one that is far from the other is of another process.
+func isRecentTicket(ticket, newest uint64) bool { return newest-ticket < 1<<24 }
 
 // receiveTime keeps each voter's newest answer to each origin. It may come before the write does.
 func (g *group) receiveTime(voter, origin cluster.NodeID, answer timeAnswer) {

@@ -52,6 +52,7 @@ type lookQueue struct {
 	// A feed is in one of these, unless its look is under way. Resting is in order of feed.due.
 	hinted, resting list.List
 	looking         int
+	ends            logEnds
 }
 
 type leadership struct {
@@ -82,6 +83,10 @@ type parkedClient struct {
 	// an earlier one might show what was deleted before its command began.
 	looks uint64
 	parks bool
+
+	// These are for a look with a "$": see dollar.go. The ticket was the origin's newest when the client joined.
+	ticket          uint64
+	joined, boundAt time.Duration
 }
 
 func (p *parking) init(o *Origin) {
@@ -98,12 +103,16 @@ func (p *parking) park(look kv.Request, w Waiter) {
 		w.Answer(replyTooManyParked, Refused)
 		return
 	}
+	now := p.origin.node.Now()
+	p.join(look, parkedClient{Waiter: w, since: now - w.Waited(), parks: look.Parks, ticket: p.origin.nextTicket, joined: now})
+}
+
+func (p *parking) join(look kv.Request, client parkedClient) {
 	f := p.byLook[string(look.Body)]
 	if f == nil {
 		f = p.open(look)
 	}
-	client := parkedClient{w, p.origin.node.Now() - w.Waited(), f.looks, look.Parks}
-	if !client.parks {
+	if client.looks = f.looks; !client.parks {
 		f.lookSoon()
 	}
 	place := len(f.clients)
@@ -123,7 +132,9 @@ func (p *parking) open(look kv.Request) *feed {
 		}
 		f.inKeys = append(f.inKeys, p.byKey[key].PushBack(f))
 	}
-	f.of = p.queueFor(f)
+	if f.of = p.queueFor(f); look.HasDollar() {
+		f.of.ends.feeds = append(f.of.ends.feeds, f)
+	}
 	f.moveTo(&f.of.hinted)
 	return f
 }
@@ -179,7 +190,8 @@ func (f *feed) lookSoon() {
 // outside the group does not learn of that, and goes on at its routine pace.
 func (p *parking) tick() {
 	p.queues = slices.DeleteFunc(p.queues, func(q *lookQueue) bool { return q.looking+q.hinted.Len()+q.resting.Len() == 0 })
-	for _, q := range p.queues {
+	for _, q := range slices.Clone(p.queues) { // a client that gets its bound may add one
+		p.askForEnds(q)
 		g := p.origin.replicas.find(q.group)
 		if g == nil {
 			continue
@@ -229,7 +241,11 @@ func (f *feed) release(reply []byte, ending Ending, chosen func(parkedClient) bo
 			return false
 		}
 		f.parking.bytes -= costOfParking(&f.look)
-		c.Answer(reply, ending)
+		if f.missesEntry(c, reply) {
+			c.Answer(kv.ReplyMayHaveMissed, Refused)
+		} else {
+			c.Answer(reply, ending)
+		}
 		return true
 	})
 }

@@ -51,7 +51,9 @@ func look(x *execution, args [][]byte) error {
 	case sortedSetsWord:
 		return countElements(x, args[2:], openSortedSet)
 	case streamsWord:
-		return lookAtStreams(x, args[1:])
+		return lookAtStreams(x, args[1:], noBound)
+	case boundedWord:
+		return lookWithBound(x, args[2:])
 	case groupWord:
 		return lookAtGroup(x, args[2:len(args)-1], args[len(args)-1])
 	case idWord:
@@ -74,23 +76,6 @@ func countElements[T sized](x *execution, keys [][]byte, open func(*execution, [
 		return x.status("")
 	}
 	return x.integer(count)
-}
-
-func lookAtStreams(x *execution, args [][]byte) error {
-	if err := streamRead(x, args); err != nil || !IsNull(x.reply) {
-		return err
-	}
-	r, _ := parseStreamReading(args)
-	var ids []byte
-	for i, key := range r.keys {
-		id, _ := parseStreamID(r.ids[i], 0)
-		if s, err := openStream(x, key); err == nil && string(r.ids[i]) == "$" {
-			id = s.last
-		}
-		ids = append(id.appendText(ids), ' ')
-	}
-	x.reply = x.reply[:0]
-	return x.status(string(ids))
 }
 
 func lookAtID(x *execution, id []byte) error {
@@ -193,14 +178,18 @@ func lookBody(kind string, args [][]byte) []byte {
 }
 
 // Resolve takes the reply to a look that found nothing. The first fixes the IDs that XREAD reads after.
-func (b *Blocking) Resolve(reply []byte) {
+// It reports whether those are of an earlier moment, so that there may be entries after them already.
+func (b *Blocking) Resolve(reply []byte) (lookAgain bool) {
 	if !b.unresolved {
-		return
+		return false
 	}
 	args, _ := splitItems(nil, b.Look.Body)
 	r, _ := parseStreamReading(args[1:])
 	options := [][]byte{[]byte("count"), strconv.AppendInt(nil, r.countOr(blockedCount), 10), []byte("streams")}
-	b.Look.Body, b.unresolved = lookBody(streamsWord, slices.Concat(options, r.keys, bytes.Fields(reply[1:]))), false
+	ids, _, _ := bytes.Cut(reply[1:], []byte(passedWord))
+	b.Look.Body, b.unresolved = lookBody(streamsWord, slices.Concat(options, r.keys, bytes.Fields(ids))), false
+	passed, _ := PassedBy(reply)
+	return passed.Bounded
 }
 
 func waitForStreams(args [][]byte) (waiting, error) {

@@ -246,6 +246,7 @@ func streamAdd(x *execution, args [][]byte) error {
 	} else if a.onlyIfThere && !s.exists() {
 		return x.null()
 	}
+	follows := s.last
 	if s.last, err = a.id.after(s.last, x.Now); err != nil {
 		return err
 	}
@@ -261,6 +262,7 @@ func streamAdd(x *execution, args [][]byte) error {
 	s.added++
 	s.trim(a.trimming)
 	s.save()
+	x.noteAddition(args[1], follows)
 	return x.streamID(s.last)
 }
 

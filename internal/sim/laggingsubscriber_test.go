@@ -46,3 +46,20 @@ func TestAPublishOutlastsAFailover(t *testing.T) {
 	}
 	knownbug.Expect(t, "A223", symptom)
 }
+
+func TestASubscriberIsToldOfAMessageThatWasLostWithItsLeader(t *testing.T) {
+	c := withOutsider(t)
+	leader, s := c.Leader(0), c.Node(4).subscribe("SUBSCRIBE", "news")
+	c.Run(500 * time.Millisecond)
+	c.Node(4).Pause()
+	if call := leader.Ask("PUBLISH", "news", "<m1>"); !call.Served() {
+		t.Fatalf("the PUBLISH got %q", call.Reply)
+	}
+	leader.Crash()
+	c.Node(4).Resume()
+	var symptom error
+	if c.Run(4 * time.Second); len(s.got) == 0 && !s.gone() {
+		symptom = errors.New("the subscriber lost an acknowledged message, and is still connected")
+	}
+	knownbug.Expect(t, "X12", symptom)
+}

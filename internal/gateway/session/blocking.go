@@ -89,8 +89,9 @@ func (s *Session) looked(b *blocked, reply []byte) {
 	switch {
 	case !s.credential.Rights().Has(b.needs):
 		s.finishTask(b.request, replyNoRights)
+	case kv.Takers(reply) == 0 && b.Resolve(reply):
+		s.call(b, looking, b.Look, b.request.arrived, s.looked)
 	case kv.Takers(reply) == 0:
-		b.Resolve(reply)
 		s.park(b)
 	case resp.Kind(reply[0]) == resp.Integer:
 		s.pop(b)
@@ -110,7 +111,10 @@ func (s *Session) pop(b *blocked) {
 		return
 	}
 	s.call(b, popping, b.try, b.request.arrived, func(b *blocked, reply []byte) {
-		if kv.IsNull(reply) {
+		if round, stale := kv.RoundIn(reply); stale {
+			b.try.Round = round
+			s.pop(b)
+		} else if kv.IsNull(reply) {
 			s.park(b)
 		} else {
 			s.finishTask(b.request, reply)
@@ -125,13 +129,28 @@ func (s *Session) isClosing() bool {
 }
 
 func (s *Session) park(b *blocked) {
-	if reply := s.reasonToUnpark(b); reply != nil {
+	switch reply := s.reasonToUnpark(b); {
+	case kv.IsNull(reply) && b.try.Once:
+		s.call(b, looking, kv.EndWait(&b.try), b.request.arrived, s.endedWait)
+	case reply != nil:
 		s.finishTask(b.request, reply)
-		return
+	default:
+		look := b.Look
+		look.Parks, b.waited = true, true
+		s.call(b, parked, look, b.began, s.looked)
 	}
-	look := b.Look
-	look.Parks, b.waited = true, true
-	s.call(b, parked, look, b.began, s.looked)
+}
+
+// endedWait gives the null, now that no other copy of the command can take an element, unless one has.
+func (s *Session) endedWait(b *blocked, reply []byte) {
+	switch {
+	case resp.Kind(reply[0]) == resp.Integer:
+		s.pop(b)
+	case kv.NoteFailed(reply):
+		s.finishTask(b.request, reply)
+	default:
+		s.finishTask(b.request, replyTimedOut)
+	}
 }
 
 // reasonToUnpark returns the reply of a command that may wait no longer, or nil.

@@ -1,0 +1,70 @@
+package kv
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// A machine remembers an addition until it is this old, which is longer than any request is held, or until it has this many.
+	additionLifeMilli = 5000
+	maxAdditions      = 1 << 16
+)
+
+// additions is a machine's short history of the entries that were added to streams, by which it tells what "$" stood
+// for at an earlier place in the log. It is only in memory, and only looks read it.
+type additions struct {
+	list []addedEntry // oldest first
+	// index is that of the log entry in hand, and first that of the earliest from which the list is complete.
+	index, first uint64
+}
+
+type addedEntry struct {
+	key       uint64 // its hash
+	index     uint64
+	unixMilli int64
+	follows   streamID // the stream's last ID until then
+}
+
+// BeginEntry tells the machine which entry of the log it is about to apply.
+func (m *Machine) BeginEntry(index uint64) {
+	a := &m.additions
+	if a.index = index; a.first == 0 {
+		a.first = index
+	}
+	for len(a.list) > maxAdditions || len(a.list) > 0 && m.state.clock-a.list[0].unixMilli > additionLifeMilli {
+		a.first, a.list = a.list[0].index+1, a.list[1:]
+	}
+	if len(a.list) == 0 {
+		a.list = nil
+	}
+}
+
+func (x *execution) noteAddition(key []byte, follows streamID) {
+	if a := &x.machine.additions; a.index != 0 {
+		a.list = append(a.list, addedEntry{xxhash.Sum64(key), a.index, x.Now, follows})
+	}
+}
+
+// count and undo serve a request that is undone. It may have deleted a stream, and then have followed an ID that was never its last.
+func (a *additions) count() int     { return len(a.list) }
+func (a *additions) undo(count int) { a.list = a.list[:count] }
+
+// rewind takes the last IDs of some streams, by the hashes of their keys, back to what they were at an index.
+// It returns the time of the newest addition to any of them up to there, or zero.
+func (a *additions) rewind(lastIDs map[uint64]streamID, index uint64) (unixMilli int64, known bool) {
+	if len(lastIDs) == 0 {
+		return 0, true
+	}
+	for _, added := range slices.Backward(a.list) {
+		switch _, wanted := lastIDs[added.key]; {
+		case !wanted:
+		case added.index <= index:
+			return added.unixMilli, true
+		default:
+			lastIDs[added.key] = added.follows
+		}
+	}
+	return 0, index >= a.first-1
+}
