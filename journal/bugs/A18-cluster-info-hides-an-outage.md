@@ -1,6 +1,6 @@
 # A18. `CLUSTER INFO` says ok with no majority
 
-**State:** fixed.
+**State:** partly fixed. The two cases at the end of the fix remain.
 
 **How it showed.** With three of five nodes killed, `GET` answered `CLUSTERDOWN`, and `CLUSTER INFO` gave `cluster_state:ok` with 16,384 healthy slots.
 

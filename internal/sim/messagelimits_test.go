@@ -63,3 +63,19 @@ func TestASubscriberIsToldOfAMessageThatWasLostWithItsLeader(t *testing.T) {
 	}
 	knownbug.Expect(t, "X12", symptom)
 }
+
+func TestNumSubCountsTheSubscribersOfOtherNodes(t *testing.T) {
+	c := withOutsider(t)
+	c.Node(1).subscribe("SUBSCRIBE", "news")
+	c.Node(2).subscribe("SUBSCRIBE", "news")
+	c.Run(500 * time.Millisecond)
+	var symptom error
+	switch reply := c.Node(1).Ask("PUBSUB", "NUMSUB", "news").Reply; reply {
+	case "*2\r\n$4\r\nnews\r\n:2\r\n":
+	case "*2\r\n$4\r\nnews\r\n:1\r\n":
+		symptom = errors.New("one of two subscribers was counted")
+	default:
+		t.Errorf("PUBSUB NUMSUB got %q", reply)
+	}
+	knownbug.Expect(t, "X23", symptom)
+}
