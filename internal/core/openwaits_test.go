@@ -1,0 +1,116 @@
+package core_test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+// These tests show open bugs that cost time and no answer.
+
+// Reads must go on meanwhile, and writes once the machine is back.
+func TestFourCopiesThatAgreeTakeWritesWhileTheOutvotedOneIsDown(t *testing.T) {
+	c := steadyCluster(sim.Options{})
+	leader, outvoted := c.Leader(0), c.Node(5)
+	outvoted.Diverge(0)
+	c.Run(time.Second)
+	mustReply(t, c, leader, "+OK\r\n", "SET", "key", "v")
+	c.Run(2 * time.Second)
+	outvoted.Pause()
+	c.Run(sim.SettleWithin)
+	knownbug.Expect(t, "X27", symptomOf(t, c, leader, "+OK\r\n", "-TRYAGAIN", "SET", "key", "v"))
+	mustReply(t, c, leader, ":1\r\n", "EXISTS", "key")
+	outvoted.Resume()
+	c.Run(3 * time.Second)
+	mustReply(t, c, leader, "+OK\r\n", "SET", "key", "v")
+}
+
+// TestABurstOfSlowScriptsPutsFewInTheLogAtOnce is the control, in which the group has run the script before.
+func TestAGroupsFirstBurstOfSlowScriptsPutsFewInTheLogAtOnce(t *testing.T) {
+	const scripts = 1500
+	c, leader, _ := startSlowLeader(t, 40*time.Millisecond)
+	for _, n := range c.Nodes() {
+		n.SetDisk(leader.Disk()) // so that the test ends before any replica has run them
+	}
+	for range scripts {
+		leader.Submit("EVAL", "for i = 1, 20000 do end return redis.call('INCR', KEYS[1])", "1", "n")
+		c.Run(10 * time.Microsecond)
+	}
+	if c.Run(5 * time.Millisecond); c.Err() != nil {
+		t.Fatal(c.Err())
+	}
+	var symptom error
+	if paced := countersOf(leader).Costly; paced < scripts/4 {
+		symptom = fmt.Errorf("only %d of %d slow scripts wait in the slow queue", paced, scripts)
+	}
+	knownbug.Expect(t, "N210", symptom)
+}
+
+// The wait must end once all five are up.
+func TestAMajorityWithSoundDisksServesAfterOneOfThemReboots(t *testing.T) {
+	c := steadyCluster(sim.Options{})
+	c.Node(4).Crash()
+	c.Node(5).Crash()
+	outage(c, c.Nodes()[2:3], (*sim.Node).PowerOff, time.Second)
+	c.Run(sim.SettleWithin)
+	knownbug.Expect(t, "X38", symptomOf(t, c, c.Node(1), "+OK\r\n", "-TRYAGAIN", "SET", "key", "v"))
+	c.Node(4).Start()
+	c.Node(5).Start()
+	c.ExpectRecovery(sim.SettleWithin)
+	mustReply(t, c, c.Node(1), "+OK\r\n", "SET", "key", "v")
+}
+
+// The wait must end once the operator has vouched for the emptied node's cluster file.
+func TestAGroupRecoversAloneFromAPowerCutThatKillsOneDisk(t *testing.T) {
+	c := steadyCluster(sim.Options{})
+	emptied := c.Node(5)
+	emptied.Wipe()
+	outage(c, c.Nodes(), (*sim.Node).PowerOff, time.Second)
+	var symptom error
+	if c.Run(2 * sim.SettleWithin); c.Leader(0) == nil {
+		symptom = errors.New("all five nodes are up, four with sound disks, and the group has no leader")
+	}
+	emptied.Crash()
+	emptied.VouchForFile()
+	emptied.Start()
+	c.ExpectRecovery(sim.SettleWithin)
+	mustReply(t, c, emptied, "+OK\r\n", "SET", "key", "v")
+	knownbug.Expect(t, "X39", symptom)
+}
+
+// The leader dies near the end of the write's wait for the time. Most moments of death must cost nothing.
+func TestALifeOutlastsAFailoverOnTheSlowestLinks(t *testing.T) {
+	var symptoms []error
+	const moments, gap = 16, 40 * time.Millisecond
+	for moment := range time.Duration(moments) {
+		c := clusterWithDelay(sim.Options{}, level.Newest, 299*time.Millisecond)
+		c.After((moment+1)*gap, c.Leader(0).Crash)
+		if symptom := symptomOf(t, c, c.Node(c.Leader(0).ID%5+1), "+OK\r\n", "-UNKNOWN", "SET", "k", "v", "EX", "9"); symptom != nil {
+			symptoms = append(symptoms, symptom)
+		}
+	}
+	if len(symptoms) > moments/4 {
+		t.Errorf("%d of %d writes were left in doubt", len(symptoms), moments)
+	}
+	knownbug.Expect(t, "X44", cmp.Or(symptoms...))
+}
+
+func TestTheRepeatOfAWriteGetsItsFirstReplyOnFullDisks(t *testing.T) {
+	c := steadyCluster(sim.Options{})
+	id := requestID(c.Wall(), "id")
+	mustReply(t, c, c.Node(2), ":1\r\n", "ONCE", id, "INCR", "n")
+	full := sim.HealthyDisk
+	full.Full = true
+	for _, n := range c.Nodes() {
+		n.SetDisk(full)
+	}
+	c.Run(5 * time.Second)
+	knownbug.Expect(t, "N234", symptomOf(t, c, c.Node(2), ":1\r\n", "-OOM", "ONCE", id, "INCR", "n"))
+	mustReply(t, c, c.Node(2), "$1\r\n1\r\n", "GET", "n")
+}

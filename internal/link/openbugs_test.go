@@ -1,0 +1,66 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/knownbug"
+)
+
+// The two must meet again once the replaying stops.
+func TestRecordedHellosCannotKeepApartNodesThatNeedARelay(t *testing.T) {
+	hellos := recordHellos(newNetwork(2, 2, true), 3*maxOffered)
+	n := newNetwork(1, 3, true)
+	n.harm(harm{delay: 20 * ms}, everyLink)
+	n.link(1, 2).harm, n.link(2, 1).harm = cut, cut
+	for i := range 11_000 {
+		if i == 1000 {
+			n.boot(2, Key{1})
+		}
+		replay(n, hellos, i)
+		n.run(ms)
+	}
+	var symptom error
+	if n.now-n.nodes[2].lastBeat[1] > time.Second {
+		symptom = errors.New("a restarted node does not hear its peer after ten seconds")
+	}
+	if n.run(10 * time.Second); n.now-n.nodes[2].lastBeat[1] > time.Second {
+		t.Error("the node does not hear its peer, though nothing is replayed")
+	}
+	knownbug.Expect(t, "N220", symptom)
+}
+
+// Node 2 has a key file and a disk from before the old key was removed, and node 3 has only that key.
+// TestANodeLearnsFromAPeerThatAKeyWasRemoved shows that this ends once node 2 has met node 1.
+func TestARestoredNodeRefusesARemovedKeyBeforeItMeetsAPeer(t *testing.T) {
+	n := newNetwork(1, 3, true)
+	n.link(1, 2).harm, n.link(2, 1).harm = cut, cut
+	current := n.boot(1, newKey)
+	current.setKeys(keyRemoved)
+	restored := n.boot(2, keyUsed.Current)
+	restored.setKeys(keyUsed)
+	n.boot(3, oldKey)
+	if n.run(time.Second); len(current.met) > 0 {
+		t.Errorf("the node with the newest file met %v", current.met)
+	}
+	var symptom error
+	if len(restored.met) > 0 {
+		symptom = errors.New("the node accepted a peer that has only the removed key")
+	}
+	knownbug.Expect(t, "N221", symptom)
+}
+
+// With room for twice the usual packets, the queue of a stall should be gone in as long again.
+// TestSearchesLetASharedQueueDrain is the ceiling: it gives the same queue 25 s.
+func TestSearchesDoNotLengthenASharedQueue(t *testing.T) {
+	const stall = 300 * ms
+	n, device := stalledDevice(2, stall)
+	n.run(3 * time.Second)
+	var symptom error
+	if wait := device.Wait(n.now); wait > stall {
+		symptom = fmt.Errorf("three seconds after a stall of %v, the queue is %v long", stall, wait)
+	}
+	knownbug.Expect(t, "N231", symptom)
+}

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// These tests show open bugs that cost time or memory, and no answer.
+
+func liveMebibytes() int {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	return int(memory.HeapAlloc >> 20)
+}
+
+// Each group is sent twice the 8 MiB that its board may keep.
+func TestTheMessagesOfAllANodesGroupsShareOneBudget(t *testing.T) {
+	const groups = 16
+	c := New(Options{Replicas: 1, Groups: groups})
+	c.ExpectRecovery(SettleWithin)
+	before, text := liveMebibytes(), strings.Repeat("m", 512<<10)
+	for g := range cluster.GroupID(groups) {
+		for range 32 {
+			c.ExpectServed(g, []*Call{c.Node(1).Submit("SPUBLISH", c.Tag(g), text)})
+		}
+	}
+	kept := liveMebibytes() - before
+	if kept > 12*groups || c.Err() != nil {
+		t.Fatalf("the node keeps %d MiB; error: %v", kept, c.Err())
+	}
+	var symptom error
+	if kept > 6*groups {
+		symptom = fmt.Errorf("a node that leads %d groups keeps %d MiB of messages", groups, kept)
+	}
+	knownbug.Expect(t, "X28", symptom)
+}
+
+// The source must serve its slots meanwhile.
+func TestAMoveThatWasAbortedBesideADeadTargetBlocksNoOther(t *testing.T) {
+	c := New(Options{Groups: 3, Nodes: 9, Replicas: 3})
+	moves := c.WatchMoves()
+	c.ExpectRecovery(SettleWithin)
+	for _, n := range voters(c, 1) {
+		n.Crash()
+	}
+	source, slot, slots := c.Leader(0), c.slotOfTag(0), new(cluster.SlotSet)
+	slots.Add(slot, slot)
+	moves.Begin(source, 0, 1, slots)
+	if c.Run(time.Second); moves.AreOver() {
+		t.Fatal("the first move did not begin")
+	}
+	moves.Abort(source, 0)
+	c.Run(SettleWithin)
+	moves.Begin(source, 0, 2, slots)
+	c.Run(SettleWithin)
+	if write := source.Ask("SET", c.Tag(0), "v"); !write.Served() || c.Err() != nil {
+		t.Fatalf("a write got %q; error: %v", write.Reply, c.Err())
+	}
+	var symptom error
+	if moves.Adopted == 0 {
+		symptom = errors.New("a move between two healthy groups did not run")
+	}
+	knownbug.Expect(t, "X33", symptom)
+}
+
+// A write that is sent at the same moment must be served.
+func TestAPublishIsAnsweredAsSoonAsAWriteInAFailover(t *testing.T) {
+	c := withOutsider(t)
+	leader := c.Leader(0)
+	origin := c.Node(leader.ID%3 + 1)
+	leader.Crash()
+	post, write := origin.Submit("PUBLISH", "news", "text"), origin.Submit("SET", "key", "v")
+	c.ExpectServed(0, []*Call{write})
+	c.Run(AnswerWithin)
+	var symptom error
+	if late := post.EndedAt - write.EndedAt; late > time.Second {
+		symptom = fmt.Errorf("it got %q, %v after the write was served", post.Reply, late)
+	}
+	knownbug.Expect(t, "X35", symptom)
+}
+
+// Its first two commands must be served.
+func TestAPipelineOfWritesAndMessagesIsServedOnSlowLinks(t *testing.T) {
+	c := withOutsider(t)
+	c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 250 * time.Millisecond} })
+	c.Run(SettleWithin)
+	write, post := []string{"SET", "{trip}state", "v"}, []string{"PUBLISH", "{trip}news", "text"}
+	call := c.Node(c.Leader(0).ID%3+1).submit(0, operation{commands: [][]string{write, post, write, post}})
+	c.Run(AnswerWithin)
+	if !call.InDoubt() && !strings.HasPrefix(call.Reply, "*4\r\n+OK\r\n:0\r\n") || c.Leader(0).Ask("EXISTS", "{trip}state").Reply != ":1\r\n" {
+		t.Fatalf("the pipeline got %q", call.Reply)
+	}
+	var symptom error
+	if call.Reply != "*4\r\n+OK\r\n:0\r\n+OK\r\n:0\r\n" {
+		symptom = fmt.Errorf("with no fault, the pipeline got %q", call.Reply)
+	}
+	knownbug.Expect(t, "X45", symptom)
+}
+
+// Every node is sent a write just as its slot is released. The next one through each must be served.
+func TestTheEndOfAMoveOnSlowLinksFailsNoWrite(t *testing.T) {
+	m := newCalmMove(t, Link{Delay: 290 * time.Millisecond})
+	m.Leader(0).Ask("FLUSHALL") // so that the move is soon at its end
+	m.Run(SettleWithin)
+	m.begin()
+	if !m.RunUntil(time.Minute, func() bool { return m.Ownership(0).Move.Stage == kv.Released }) {
+		t.Fatal("the slots were never released")
+	}
+	writeThroughAll := func() (writes []*Call) {
+		for _, n := range m.nodes {
+			writes = append(writes, n.Submit("INCR", m.key))
+		}
+		m.Run(AnswerWithin)
+		return writes
+	}
+	var symptom error
+	for _, write := range writeThroughAll() {
+		if !write.Served() {
+			symptom = fmt.Errorf("the write at %s got %q", write.Node.Name, write.Reply)
+		}
+	}
+	m.ExpectServed(1, writeThroughAll())
+	knownbug.Expect(t, "N235", symptom)
+}

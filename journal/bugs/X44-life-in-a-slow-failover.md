@@ -1,0 +1,13 @@
+# X44. A write that gives a key a life ends in doubt in a failover on the slowest links
+
+**State:** open.
+
+**How it showed.** It came with the fix of [K26](K26-stopped-leader-shortens-lives.md). At 299 ms, 36 of 68 simulated deaths in the worst stretch cost the write.
+
+**Cause.** Such a write spends one more one-way delay before it is proposed, and a failover on those links has less than that to spare.
+
+**What was tried.** [Asking for the time](../asking-the-time.md) compares the designs that were run. This one cost least.
+
+**Left to try.** That page describes two designs with no extra delay, which were not built. The sound one makes a life provisional until a later entry confirms its date.
+
+**Test.** `TestALifeOutlastsAFailoverOnTheSlowestLinks` in `internal/core` is expected to fail.

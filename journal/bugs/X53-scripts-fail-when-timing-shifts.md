@@ -1,0 +1,13 @@
+# X53. Some scripts of the core fail when timing shifts
+
+**State:** partly fixed.
+
+**How it showed.** [Five scripts](../scripts-and-timing.md) failed in 32 draws of the seed and the heartbeat. On `4b7d17db`, with the seeds 1 to 32 alone, `members_census_outlived` failed at 2 and 25, and `route_patchy` at 8. The other three passed, but the heartbeat was not varied.
+
+**Cause.** In the earlier draws the first printed another term. The second is [X46](X46-leader-resigns-before-the-relay.md).
+
+**What was tried.** That page has what was done for the other scripts.
+
+**Left to try.** Stage the first script's election so that only one candidate can win.
+
+**Test.** `TestScripts` with `-script-seed`, which is not marked.

@@ -1,0 +1,46 @@
+package importing
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/knownbug"
+)
+
+// The source comes back from a file that lacks one key of four. The other three must stay.
+func TestAnImportKeepsWhatASourceLostWithAFewOfItsKeys(t *testing.T) {
+	s, to := startSource(t), emptyTarget(t, startCluster(t))
+	run(t, s, "MSET a 1 b 2 c 3; SAVE; SET unsaved 4")
+	j := to.start(t, s.flags, "--follow")
+	j.awaitFollowing(t, 1)
+	to.answers(t, "4", "GET", "unsaved")
+	s.restart(t)
+	var symptom error
+	await(t, "the import to notice", func() bool {
+		if count, err := to.Exists(t.Context(), "unsaved").Result(); err == nil && count == 0 {
+			symptom = errors.New("the import deleted the only copy of a key that the source had lost")
+		}
+		return symptom != nil || strings.Contains(j.output(), "were kept")
+	})
+	to.answers(t, "1", "GET", "a")
+	to.answers(t, "2", "GET", "b")
+	to.answers(t, "3", "GET", "c")
+	knownbug.Expect(t, "N202", symptom)
+}
+
+// The stream must be copied all the same.
+func TestAnImportVerifiesAStreamOfTwoLargeEntries(t *testing.T) {
+	s, to := startSource(t), emptyTarget(t, startCluster(t))
+	entry := "XADD jobs *" + strings.Repeat(" f "+strings.Repeat("x", 1<<20-20), 4)
+	run(t, s, entry+";"+entry)
+	var symptom error
+	if j := to.start(t, s.flags); j.Wait() != nil {
+		if !strings.Contains(j.output(), `key "jobs": it cannot be compared`) {
+			t.Fatal(j.output())
+		}
+		symptom = errors.New("the import lists the stream as one that it cannot compare")
+	}
+	to.answers(t, "2", "XLEN", "jobs")
+	knownbug.Expect(t, "N215", symptom)
+}
