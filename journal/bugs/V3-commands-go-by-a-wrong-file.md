@@ -11,8 +11,10 @@ With the same slip after `add-groups`, `restore-groups` also restored slots of a
 **Fix.** `Discover` fails unless some node confirms the file. Only `status`, `doctor` and `history` go on, since they report on each node and change nothing.
 Silence counts too, because nodes that start a moment later would otherwise meet an unchecked file. A command waits 10 s for an answer, and that replaces the backup's own rule of 5 s.
 
+At first any node could confirm. A second tester started one new machine with the wrong file, and lost the same keys. Now a node without a cluster ID counts only if none that has one answers.
+
 Comparing each status's roster with the file was considered. It would refuse a file that only lacks a spare, which the manual allows.
 
 **Cost.** A command that is given while no node at all answers now ends after 10 s. Some waited for their `--patience`. A backup that was already taken with such a file is not mended, and nothing in it shows the slip.
 
-**Test.** `TestNoCommandGoesByAClusterFileThatTheNodesDoNotConfirm` in `test/operations`. The tester's two scripts now pass, both by the refusal.
+**Test.** `TestNoCommandGoesByAClusterFileThatTheNodesDoNotConfirm` in `test/operations`, and `TestANodeWithNoClusterIDDoesNotOutvoteOneThatHasIt`. The three scripts pass, by the refusal.

@@ -34,9 +34,11 @@ func TestAClusterThatIsMadeAgainStartsButIsNotVouchedFor(t *testing.T) {
 
 // This program leaves a marker at the end of each log, at every level.
 func TestTheLastReleaseVouchesForALogOfThisProgram(t *testing.T) {
-	labtest.FullOnly(t)
-	t.Parallel()
-	last := buildLastRelease(t)
+	besideEachRelease(t, vouchWithARelease)
+}
+
+func vouchWithARelease(t *testing.T, release program) {
+	last := release
 	c := last.found(t, lab.Options{Direct: true, Nodes: 3, Replicas: 3})
 	program(labtest.Binary(t)).roll(t, c)
 	must(t, c.WaitReady(t.Context()))

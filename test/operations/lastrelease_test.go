@@ -27,6 +27,18 @@ func buildLastRelease(t *testing.T) program {
 	return built
 }
 
+// besideEachRelease runs a test with each release that can run beside this program.
+func besideEachRelease(t *testing.T, test func(*testing.T, program)) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	for _, commit := range []string{releaseOfThirdLevel, mutant.LastRelease} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, buildOlderRelease(t, commit))
+		})
+	}
+}
+
 func buildRelease(t *testing.T, commit string, edits ...mutant.Edit) (program, error) {
 	root, err := mutant.Root()
 	must(t, err)
@@ -179,11 +191,13 @@ func TestANodeOfTheLastReleaseIsNotAddedToAFinalizedCluster(t *testing.T) {
 
 // Three nodes of five run a faulty build of this program, and go back before the dispute is settled.
 func TestTheLastReleaseSettlesADisputeThatThisProgramOpened(t *testing.T) {
-	labtest.FullOnly(t)
-	t.Parallel()
+	besideEachRelease(t, settleWithARelease)
+}
+
+func settleWithARelease(t *testing.T, release program) {
 	root, err := mutant.Root()
 	must(t, err)
-	old, faulty := buildLastRelease(t), program(filepath.Join(t.TempDir(), "holdfast"))
+	old, faulty := release, program(filepath.Join(t.TempDir(), "holdfast"))
 	must(t, mutant.Build(t.Context(), root, []mutant.Edit{faultyDecrement("-2")}, "./cmd/holdfast", string(faulty)))
 	c := old.found(t, lab.Options{})
 	faulty.disputeTheStock(t, c)

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -150,27 +151,38 @@ func (c *Client) Discover(ctx context.Context, file *cluster.Config, seeds []str
 			known.File, known.FileIsCopy = file, false
 		}
 	}
+	answers, err := c.confirm(ctx, known)
+	if err != nil && (len(seeds) == 0 || known.Register.Cluster == 0 && errors.Is(err, ErrOtherFile)) {
+		return known.Config(), err
+	}
+	known.Register = Newest(append(answers, known)).Register
+	for _, d := range answers {
+		known.MovedSlots = known.Config().Slots().With(d.MovedSlots).Moved()
+	}
+	return known.Config(), nil
+}
+
+// confirm returns what some of the nodes that a description lists know. One that has no cluster ID may have just been started
+// with the same wrong file. So its word counts only if no node has an ID, as in a new cluster or one of the third level.
+func (c *Client) confirm(ctx context.Context, known cluster.Description) ([]cluster.Description, error) {
+	var contradicted, seconded atomic.Bool
 	answers, failure := AskAny(ctx, Seeds(known.Config().Nodes, ""), func(ctx context.Context, seed cluster.Node) (cluster.Description, error) {
 		d, err := c.describe(ctx, seed)
-		switch {
-		case errors.Is(err, ErrOldProgram):
-			return known, nil
+		switch hasID := d.Register.Cluster != 0; {
 		case err == nil && !known.Admits(d):
+			contradicted.CompareAndSwap(false, hasID)
 			return d, ErrOtherFile
+		case err == nil && !hasID, errors.Is(err, ErrOldProgram):
+			seconded.Store(true)
+			return d, errors.New("it has no cluster ID")
 		}
 		return d, err
 	})
 	switch {
-	case failure == nil || len(seeds) > 0:
-	case errors.Is(failure, ErrOtherFile):
-		return file, ErrOtherFile
-	default:
-		return file, fmt.Errorf("%w (%w); check the cluster file and the network", ErrSilent, failure)
+	case failure == nil, seconded.Load() && !contradicted.Load():
+		return answers, nil
+	case contradicted.Load(), errors.Is(failure, ErrOtherFile):
+		return nil, ErrOtherFile
 	}
-	found := known // which a late answer may still read
-	found.Register = Newest(append(answers, known)).Register
-	for _, d := range answers {
-		found.MovedSlots = found.Config().Slots().With(d.MovedSlots).Moved()
-	}
-	return found.Config(), nil
+	return nil, fmt.Errorf("%w (%w); check the cluster file and the network", ErrSilent, failure)
 }
