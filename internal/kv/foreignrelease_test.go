@@ -42,7 +42,7 @@ func TestRightReplicasReleaseAlongWithALeaderWhoseJournalDiffers(t *testing.T) {
 
 // How much is left depends on a replica's data, and who owns a slot must not.
 func TestAReleaseIsMadeHoweverMuchIsLeft(t *testing.T) {
-	h, value := newHandover(t), strings.Repeat("v", 5000)
+	h, value := newHandover(t), strings.Repeat("v", MaxValue)
 	h.begin()
 	h.catchUp()
 	h.source.want("OK", "MSET", "{t}a", value, "{t}b", value)

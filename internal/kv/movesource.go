@@ -110,7 +110,7 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	if !isOwn && from.InJournal() { // that is a place in the journal of a leader whose data differs
 		from = keyspace.JournalStart()
 	}
-	export := keyspace.Export{Cursor: from, IDsBefore: m.ownership.Move.idsBefore, Budget: size}
+	export := keyspace.Export{Cursor: from, IDsBefore: m.ownership.Move.idsBefore, Budget: size, SendsOnce: m.level >= level.Fifth}
 	if !from.InJournal() {
 		export.Edits = make([]byte, 0, size+size/8)
 	}

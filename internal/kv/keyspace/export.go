@@ -37,6 +37,8 @@ type Export struct {
 	Budget int
 	// Edits is what has been read, for an Import.
 	Edits []byte
+	// SendsOnce passes over a listed change if the same key is soon listed again. It is set from the fifth level on.
+	SendsOnce bool
 	// OnlyReads leaves Edits empty.
 	OnlyReads bool
 }
@@ -63,6 +65,9 @@ func (e *Export) Read(j *Journal) error {
 			}
 		}
 		e.Cursor = journalKey(0)
+	}
+	if e.SendsOnce {
+		return e.replayOnce(j)
 	}
 	return e.replay(j)
 }
@@ -138,12 +143,16 @@ func (e *Export) replay(j *Journal) error {
 
 func (e *Export) addPresent(store Store, key []byte) error {
 	value, found, err := store.Get(key)
+	e.addChange(key, value, found)
+	return err
+}
+
+func (e *Export) addChange(key, value []byte, found bool) {
 	if found {
 		e.add(editSet, key, value)
 	} else {
 		e.add(editDelete, key, nil)
 	}
-	return err
 }
 
 // read returns the edits from an offset to the end of a row: at least so many bytes, if there are as many.
