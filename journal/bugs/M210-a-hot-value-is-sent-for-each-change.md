@@ -12,4 +12,5 @@
 
 **Cost.** Each parcel of the journal reads up to 64 KiB more of it, and may be up to 1 MiB larger. A slot with more hot values than that may still abort its move.
 
-**Test.** `go test ./internal/kv -run ALargeValueIsSentOnce`, which failed without the fix.
+**Test.** `go test ./internal/kv -run ALargeValueIsSentOnce`, which failed without the fix. The tester's hot value now moves in 3.4 s. Its script for the burst could not
+stage its case, since no burst held up a release in eight tries.
