@@ -27,7 +27,7 @@ type importCommand struct {
 	Database *uint16 `placeholder:"NUMBER" help:"Copy this database, and skip the others. Without it, database 0 is copied and any other is an error."`
 	// NewSource lets an import go on from a source that has moved or been emptied on purpose; set it only then. It is off
 	// because the copies may be all that is left of what the source has lost. See journal/import-reviewed.md.
-	NewSource  bool   `help:"Resume although the source has another address, or has lost most of its keys. The copies of keys that it lacks are deleted."`
+	NewSource  bool   `help:"Resume although the source has another address, or may have lost data. Copies that differ from it are replaced or deleted."`
 	State      string `default:"holdfast-import" placeholder:"DIR" help:"Where the import records what it has written, so that it can resume (default: ${default})."`
 	Follow     bool   `xor:"mode" help:"After copying, follow the source's changes until Ctrl-C or SIGTERM, and then verify."`
 	VerifyOnly bool   `xor:"mode" help:"Write nothing, and name each key of the source that is not the same in the target."`

@@ -18,7 +18,7 @@ type Options struct {
 	Database   *uint16  // the one to copy; if nil, it is 0 and any other is a problem
 	Target     Endpoint
 	State      string // the ledger's directory
-	NewSource  bool   // resume although the source has another address, or has lost its keys
+	NewSource  bool   // resume although the source has another address, or may have lost data
 	Follow     bool   // follow the source until the context ends, and then finish
 	VerifyOnly bool   // compare, and write nothing
 	Out        io.Writer
@@ -31,6 +31,7 @@ type importer struct {
 	target   *server
 	watchers *redis.Client // more connections to the target, which are kept apart since they may hold old watches
 	ledger   *ledger       // nil with VerifyOnly
+	audit    *audit        // while it is set, keys are counted there, and none is written
 	report   *report
 	streams  sync.Map // their names, while following, since changes to consumer groups are not announced
 	inFiles  int64    // how many keys the files have

@@ -3,10 +3,10 @@ package importer
 import (
 	"cmp"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -82,7 +82,7 @@ func (l *ledger) convertDigests() error {
 	return l.each(digestPrefix, func(name, digest []byte) error {
 		r := recordOf(new(value))
 		if len(digest) == 8 {
-			r = r.with(0, binary.BigEndian.Uint64(digest))
+			r = append(record{}.with(formerDigestMark, binary.BigEndian.Uint64(digest)), r...)
 		}
 		if err := l.db.Set(recordName(string(name[len(digestPrefix):])), r, pebble.NoSync); err != nil {
 			return err
@@ -165,13 +165,20 @@ func (l *ledger) intents() (all []intent, _ error) {
 }
 
 // histories gives those of the primaries that were last copied from.
-func (l *ledger) histories() ([]string, error) {
-	record, _, err := l.get(historiesRecord)
-	return strings.Fields(record), err
+func (l *ledger) histories() (all []history, _ error) {
+	content, found, err := l.get(historiesRecord)
+	if found && err == nil {
+		err = json.Unmarshal([]byte(content), &all)
+	}
+	return all, err
 }
 
-func (l *ledger) setHistories(ids []string) error {
-	return l.db.Set([]byte(historiesRecord), []byte(strings.Join(ids, " ")), pebble.Sync)
+func (l *ledger) setHistories(all []history) error {
+	content, err := json.Marshal(all)
+	if err != nil {
+		return err
+	}
+	return l.db.Set([]byte(historiesRecord), content, pebble.Sync)
 }
 
 // scan gives the recorded keys in batches.

@@ -3,14 +3,9 @@ package importer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"reflect"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
-
-	"github.com/tarrow/holdfast/internal/cluster"
 )
 
 // meetSource waits for the source, and makes sure that it still holds the data that was being copied.
@@ -23,66 +18,10 @@ func (im *importer) meetSource(ctx context.Context) (survey, error) {
 	if err != nil {
 		return view, err
 	}
-	if im.source.readFrom(view, budget); im.ledger == nil {
+	if im.source.readFrom(ctx, view, budget); im.ledger == nil {
 		return view, nil
 	}
-	known, err := im.ledger.histories()
-	if err != nil {
-		return view, err
-	}
-	ended := slices.ContainsFunc(known, func(history string) bool { return !slices.Contains(im.source.histories, history) })
-	if ended && !im.NewSource {
-		if err := im.checkForLoss(ctx, view, known); err != nil {
-			return view, err
-		}
-	}
-	im.NewSource = false // the user has accepted this change, and no later one
-	return view, im.ledger.setHistories(im.source.histories)
-}
-
-// mishap says how a primary has come to lack some of the keys that were copied from it, unless its clients are
-// taken to have deleted them.
-func mishap(primary info, known []string, lost, copied int) string {
-	knows := func(prefix string) bool {
-		return slices.ContainsFunc(known, func(history string) bool { return strings.HasPrefix(history, prefix) })
-	}
-	switch process := primary["run_id"]; {
-	case lost == 0 || knows(primary.history()):
-	case knows(process) && primary.losses() > 0 && !knows(fmt.Sprintf("%s/%d/", process, primary.losses())):
-		return "has been flushed or has evicted keys"
-	case 2*lost > copied:
-		return "has restarted or been replaced"
-	}
-	return ""
-}
-
-// checkForLoss fails if a primary has lost keys that were copied from its slots.
-func (im *importer) checkForLoss(ctx context.Context, view survey, known []string) error {
-	copied, lost := map[string]int{}, map[string]int{}
-	count := func(counts map[string]int, keys []string, step int) {
-		for _, key := range keys {
-			counts[view.primaryOf(cluster.Slot([]byte(key)))] += step
-		}
-	}
-	err := im.ledger.scan(func(keys []string) error {
-		gone, err := im.source.lacks(ctx, keys)
-		if err != nil {
-			return err
-		}
-		expired, err := im.target.lacks(ctx, gone)
-		count(copied, keys, 1)
-		count(copied, expired, -1)
-		count(lost, gone, 1)
-		count(lost, expired, -1)
-		return err
-	})
-	for address := range lost {
-		if how := mishap(view.primaries[address], known, lost[address], copied[address]); err == nil && how != "" {
-			err = fmt.Errorf("the source %s %s, and lacks %d of the %d keys that were copied. Holdfast may have their only copy, so they were kept. "+
-				"Restore the source and resume, or add --new-source to delete them", address, how, lost[address], copied[address])
-		}
-	}
-	return err
+	return view, im.adoptHistories(ctx, view)
 }
 
 // livePass reconciles every key of the source, and every key that was copied from it and has left it.

@@ -2,10 +2,8 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
-
-	"github.com/redis/go-redis/v9"
 )
 
 // A server counts the replies that wait for a client against its maxmemory. Past that it evicts keys, or refuses
@@ -49,55 +47,30 @@ func (s *source) read(ctx context.Context, share []*rewrite) error {
 		return err
 	}
 	defer s.inFlight.Release(taken)
+	if err := s.askServersOf(ctx, share, s.checkRoom); err != nil {
+		return err
+	}
 	return s.askEach(ctx, share, wanted, keyReader.read)
 }
 
-// losses counts the events by which a server drops keys that no client has named.
-func (i info) losses() int64 {
-	count := i.number("evicted_keys")
-	for _, name := range []string{"flushall", "flushdb", "swapdb"} {
-		var calls int64
-		_, _ = fmt.Sscanf(i["cmdstat_"+name], "calls=%d", &calls) // one that was never called has no line
-		count += calls
-	}
-	return count
-}
-
-// confirmHistory comes between reading keys and replacing their copies. It gives a setback if their servers have
-// lost data since they were surveyed, since the copies may then be all that is left.
-func (s *source) confirmHistory(ctx context.Context, writes []*rewrite) error {
-	var asked []redis.Cmdable
-	for _, w := range writes {
-		if w.have.absent() {
-			continue
-		}
-		var primary redis.Cmdable = s.UniversalClient
-		if router, clustered := primary.(*redis.ClusterClient); clustered {
-			var err error
-			if primary, err = router.MasterForKey(ctx, w.key); err != nil {
-				return s.setback(err)
-			}
-		}
-		if slices.Contains(asked, primary) {
-			continue
-		}
-		asked = append(asked, primary)
-		if now, err := askInfo(ctx, primary); err != nil {
-			return s.setback(err)
-		} else if !slices.Contains(s.histories, now.history()) {
-			return setback{fmt.Errorf("the server of key %q was flushed or replaced, or has evicted keys", w.key)}
-		}
+// checkRoom gives a setback if a server has filled up, or been given a limit, since the budget was set.
+func (s *source) checkRoom(now info) error {
+	if room, limited := now.room(); limited && (!s.hasMemoryLimit || room < int64(s.budget)*roomPerByte/2) {
+		return setback{errors.New("the source has less free memory than it had")}
 	}
 	return nil
 }
 
 // checkEvictions fails if a server has evicted keys since this run first met it. They may not have been copied.
-func (s *source) checkEvictions(v survey) error {
+func (s *source) checkEvictions(ctx context.Context, v survey) error {
 	for address, primary := range v.primaries {
+		if origin, err := s.origin(ctx, address, primary); err == nil { // nothing is verified without it
+			primary = origin
+		}
 		process, count := primary["run_id"], primary.number("evicted_keys")
 		if before, met := s.evicted[process]; met && count > before {
 			return fmt.Errorf("the source %s has evicted %d keys during the import. The copies that Holdfast has were kept. "+
-				"Raise its maxmemory and resume, or import its RDB file", address, count-before)
+				"Raise its maxmemory and resume; the import will then say whether any of them is the only one", address, count-before)
 		}
 		s.evicted[process] = count
 	}

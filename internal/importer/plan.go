@@ -54,8 +54,13 @@ func (im *importer) planByRecord(w *rewrite, equal bool) (write bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	untouched := known.explains(w.have) || known == nil && w.have.absent()
+	untouched := known.explains(w.have) || known.explainsFormerly(w.have, w.want) || known == nil && w.have.absent()
 	switch {
+	case im.audit != nil:
+		if untouched && !w.have.absent() {
+			im.audit.count(w)
+		}
+		return false, nil
 	case equal:
 		return false, im.noteEqual(w, known, untouched)
 	case untouched && w.attempts < mostAttempts:

@@ -56,7 +56,7 @@ func (r record) explains(have *value) bool {
 		digest = have.digestOfItemsAfter(soon)
 	}
 	for state := range slices.Chunk(r, stateSize) {
-		if int64(binary.BigEndian.Uint64(state)) <= soon && binary.BigEndian.Uint64(state[8:]) == digest {
+		if from := int64(binary.BigEndian.Uint64(state)); from != formerDigestMark && from <= soon && binary.BigEndian.Uint64(state[8:]) == digest {
 			return true
 		}
 	}

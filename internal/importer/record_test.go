@@ -2,6 +2,7 @@ package importer
 
 import (
 	"encoding/binary"
+	"io"
 	"testing"
 	"time"
 
@@ -38,20 +39,44 @@ func TestARecordExplainsOnlyWhatExpiryDoes(t *testing.T) {
 }
 
 func TestTheLastReleasesLedgerIsResumed(t *testing.T) {
-	dir, written := t.TempDir(), hashWith(item{name: "a"})
+	dir := t.TempDir()
+	text, log := &value{kind: "string"}, &value{kind: "stream", stream: newStream()}
+	text.add(item{text: "1"}, "")
+	log.addEntry(streamID(1, 0), []string{"f", "v"}, "")
+	log.stream.lastID, log.stream.added = streamID(1, 0), 1
+	log.stream.addGroup("g", streamID(1, 0), 1)
+	log.stream.addDelivery(delivery{id: streamID(1, 0), group: "g", consumer: "c", count: 1}, "")
+	lasting, mortal := item{"a", "1", 0}, item{"b", "1", 1 << 50}
 	l, err := openLedger(dir, "source", false)
 	if err != nil {
 		t.Fatal(err)
 	}
-	_ = l.db.Set([]byte("kwhole"), binary.BigEndian.AppendUint64(nil, written.digest()), pebble.Sync)
-	_, _ = l.db.Set([]byte("k"), nil, pebble.Sync), l.db.Close()
+	// The code of 9e828116 gave these digests.
+	for key, digest := range map[string]uint64{"text": 0xaabe33093993341c, "log": 0x182c34aba23c1b0c, "hash": 0x97b1dbbf6c71bdb6} {
+		_ = l.db.Set([]byte(digestPrefix+key), binary.BigEndian.AppendUint64(nil, digest), pebble.Sync)
+	}
+	_, _ = l.db.Set([]byte(digestPrefix+"half written"), nil, pebble.Sync), l.db.Close()
 	if l, err = openLedger(dir, "source", false); err != nil {
 		t.Fatal(err)
 	}
 	defer l.db.Close()
-	for key, owned := range map[string]bool{"whole": true, "": false} {
-		if r, err := l.record(key); r == nil || r.explains(written) != owned {
-			t.Errorf("the record of %q is %x (%v)", key, r, err)
+	im := &importer{ledger: l, report: &report{out: io.Discard, problems: map[string]string{}}}
+	for _, c := range []struct {
+		key   string
+		have  *value
+		owned bool
+	}{
+		{"text", text, true},
+		{"log", log, true},
+		{"hash", hashWith(lasting), true},
+		{"hash", hashWith(lasting, mortal), true},
+		{"hash", hashWith(lasting, item{"another client's", "1", 1 << 50}), false},
+		{"log", text, false},
+		{"half written", text, false},
+	} {
+		w := &rewrite{task: task{key: c.key, want: hashWith(lasting, mortal, item{name: "new"})}, have: c.have}
+		if write, err := im.plan(w); write != c.owned || err != nil {
+			t.Errorf("%q with %v: the write is %v (%v)", c.key, c.have.items.held, write, err)
 		}
 	}
 }

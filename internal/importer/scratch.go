@@ -76,6 +76,20 @@ func (im *importer) dropScratch(ctx context.Context, scratch string) error {
 	return im.ledger.dropIntent(scratch)
 }
 
+// forgetSpentScratch has a key's write worked out anew if its scratch key is gone, as after a rename whose reply
+// was lost. That attempt has been revoked, so a scratch key that is still there will stay.
+func (im *importer) forgetSpentScratch(ctx context.Context, w *rewrite) error {
+	if w.scratch == "" {
+		return nil
+	}
+	gone, err := im.target.lacks(ctx, []string{w.scratch})
+	if err != nil || len(gone) == 0 {
+		return err
+	}
+	w.scratch, w.bulky = "", false
+	return im.ledger.dropIntent(gone[0])
+}
+
 // build writes the wanted value under a scratch key, and leaves the commands that put it in place.
 func (im *importer) build(ctx context.Context, w *rewrite) (err error) {
 	w.scratch = scratchKey(w.slot)

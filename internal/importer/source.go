@@ -25,7 +25,7 @@ type source struct {
 	clustered bool
 	directory *redis.Client // it reaches whichever node is up
 
-	histories []string            // of the primaries that are being read
+	histories []history           // of the primaries that are being read
 	evicted   map[string]int64    // how many keys each had evicted, by run ID
 	budget    int                 // how many bytes may be asked for at a time
 	inFlight  *semaphore.Weighted // holds that many
@@ -79,12 +79,6 @@ func (i info) number(name string) int64 {
 	return parsed
 }
 
-// history stays the same for as long as a server loses no data. A server that restarts from an old file may
-// change only its run ID, and a replica that is filled anew only its replication ID.
-func (i info) history() string {
-	return fmt.Sprintf("%s/%d/%s", i["run_id"], i.losses(), i["master_replid"])
-}
-
 // writes changes with each write. A server counts them only since its last save, so it changes with each save too.
 func (i info) writes() string { return i["rdb_saves"] + "/" + i["rdb_changes_since_last_save"] }
 
@@ -134,11 +128,6 @@ type survey struct {
 	nodes     []string            // the addresses of all that have slots, and of their replicas
 	nodeIDs   []string            // of those nodes
 	primaries map[string]info     // by address
-}
-
-func (v survey) primaryOf(slot int) string {
-	place, _ := slices.BinarySearchFunc(v.slots, slot, func(r redis.ClusterSlot, slot int) int { return r.End - slot })
-	return v.slots[place].Nodes[0].Addr
 }
 
 // reachable completes the address of a node that has met no other, and so does not know its own host.
@@ -243,7 +232,7 @@ func (s *source) survey(ctx context.Context) (survey, error) {
 	for began := time.Now(); ; {
 		v, err := s.surveyOnce(ctx)
 		if err == nil {
-			return v, s.checkEvictions(v)
+			return v, s.checkEvictions(ctx, v)
 		} else if !passing(err) {
 			return v, s.blame(err)
 		}
@@ -269,13 +258,13 @@ func (s *source) pinned(v survey) Endpoint {
 }
 
 // readFrom makes all further reads go to the servers of a survey. None may be under way.
-func (s *source) readFrom(v survey, budget int) {
+func (s *source) readFrom(ctx context.Context, v survey, budget int) {
 	s.close()
 	s.budget, s.inFlight = budget, semaphore.NewWeighted(int64(budget))
 	s.histories, s.hasMemoryLimit = nil, false
 	for _, primary := range v.primaries {
 		_, limited := primary.room()
-		s.histories, s.hasMemoryLimit = append(s.histories, primary.history()), s.hasMemoryLimit || limited
+		s.histories, s.hasMemoryLimit = append(s.histories, s.historyOf(ctx, primary)), s.hasMemoryLimit || limited
 	}
 	s.noFieldDeadlines.Store(false)
 	everyNode := s.endpoint
@@ -304,7 +293,7 @@ func (s *source) changeSince(ctx context.Context, before survey, origins map[str
 		return "the source's slots moved", err
 	}
 	for address, primary := range now.primaries {
-		if primary.history() != before.primaries[address].history() {
+		if primary.historyName() != before.primaries[address].historyName() {
 			return address + " started, was flushed or changed its role", nil
 		}
 		origin, err := s.origin(ctx, address, primary)

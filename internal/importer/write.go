@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
@@ -75,6 +76,9 @@ func sideBySide[T any](all []T, work func(T) error) error {
 
 // prepare works out the commands of a key's transaction.
 func (im *importer) prepare(ctx context.Context, w *rewrite) error {
+	if err := im.forgetSpentScratch(ctx, w); err != nil {
+		return err
+	}
 	if !w.bulky {
 		var size load
 		room := patchTransactions
@@ -200,7 +204,7 @@ func (t *transaction) notRun(why error) {
 // takeReplies takes the key's share of the reply to a transaction that ran.
 func (w *rewrite) takeReplies(replies []any, report *report) {
 	w.refusal = firstError(replies)
-	if w.bulky && hasCode(w.refusal, "ERR no such key") {
+	if w.bulky && hasCode(w.refusal, "ERR no such key") && w.want.digestAt(time.Now().Add(clockSlack).UnixMilli()) == 0 {
 		w.refusal = nil // all that was built has expired
 	}
 	if w.applied = w.refusal == nil; !w.applied {

@@ -8,8 +8,8 @@
 
 **Cause.** Replies that wait count against `maxmemory`, and 4,000 whole values were asked for at once. [U25](U25-import-memory.md) cut that to about 8 MiB, which was enough for the tester's script, but not for a fuller source.
 
-**Fix.** The import asks for at most a quarter of the source's free room at a time, and refuses a source with under 4 MiB. If `evicted_keys` rises all the same, it stops. It looks at that counter between reading a key and replacing its copy, so an eviction is never mirrored.
+**Fix.** The import asks for at most a quarter of the source's free room at a time, and refuses a source with under 4 MiB. If `evicted_keys` rises all the same, it stops. An eviction is never mirrored: see [X11](X11-import-mirrors-a-flush.md). At first the room was measured only when a pass began, which a model tester noticed. It is now asked for before each batch.
 
 **Cost.** A cache that lives at its limit cannot be imported live until its `maxmemory` is raised. Sizes come from `MEMORY USAGE`, which samples, so a collection of very uneven elements can still exceed the bound; the import then stops.
 
-**Test.** `TestImport/stays_within_the_source's_memory` in `test/importing`, and `keeps_what_the_source_has_evicted_or_flushed` there.
+**Test.** `TestImport/stays_within_the_source's_memory` in `test/importing`, `stops_reading_a_source_that_has_filled_up` and `keeps_what_the_source_has_evicted_or_flushed` there.

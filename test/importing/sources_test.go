@@ -37,7 +37,8 @@ func testSourceLosesKeys(t *testing.T, s source, to target) {
 	to.start(t, s.flags).ends(t, true)
 	run(t, s, "DEL a; SAVE")
 	s = s.restart(t)
-	to.start(t, s.flags).ends(t, true, "1 deleted")
+	to.start(t, s.flags).ends(t, false, "lacks 1 of the 3 keys")
+	to.start(t, s.flags, "--new-source").ends(t, true, "1 deleted")
 	to.equals(t, s)
 }
 

@@ -1,0 +1,183 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// A copy is replaced or deleted only on evidence that the source's clients changed its key. That evidence is a
+// history with no break since the copy was last the same as the source. After a break, any difference may be a
+// loss, and only the user can tell. See journal/bugs/X11-import-mirrors-a-flush.md.
+
+// A history is a time in which a server has lost no data.
+type history struct {
+	Name     string // it changes with each event that may lose some
+	Commands int64  // how many the server had run; a lower count shows that its counters were reset
+}
+
+func (h history) continues(earlier history) bool {
+	return h.Name == earlier.Name && h.Commands >= earlier.Commands
+}
+
+// losses describes the events by which a server has dropped keys that no client named, or has hidden that it did.
+// It is empty if there were none.
+func (i info) losses() (events string) {
+	if count := i.number("evicted_keys"); count > 0 {
+		events = fmt.Sprint(count)
+	}
+	for _, name := range []string{"flushall", "flushdb", "swapdb", "config|resetstat"} {
+		if calls := i["cmdstat_"+name]; calls != "" && !strings.HasPrefix(calls, "calls=0,") {
+			events += "/" + name + ":" + calls
+		}
+	}
+	return events
+}
+
+func (i info) wasEverReplica() bool { return i["total_net_repl_input_bytes"] != "0" }
+
+// historyName has the replication ID of a server that may have been filled anew from another. That of any other
+// changes harmlessly, when it gets its first replica.
+func (i info) historyName() string {
+	name := i["run_id"] + "/" + i.losses()
+	if i.wasEverReplica() {
+		name += "/" + i["master_replid"]
+	}
+	return name
+}
+
+// holdsOnlyItsClientsWrites says whether a server has neither lost a key nor loaded one from elsewhere.
+func (i info) holdsOnlyItsClientsWrites() bool {
+	return i.losses() == "" && !i.wasEverReplica() && i["rdb_last_load_keys_loaded"] == "0" && i["aof_enabled"] == "0"
+}
+
+// historyOf includes a replica's primary, whose evictions reach the replica as plain deletions. While that
+// cannot be asked, whatever it sends is a break.
+func (s *source) historyOf(ctx context.Context, about info) history {
+	h := history{about.historyName(), about.number("total_commands_processed")}
+	if !about.isReplica() {
+		return h
+	}
+	origin, err := s.origin(ctx, "", about)
+	if err != nil {
+		return history{h.Name + " at " + about["master_repl_offset"], h.Commands}
+	}
+	return history{h.Name + " of " + origin.historyName(), origin.number("total_commands_processed")}
+}
+
+// confirmHistory comes between reading keys and replacing their copies. It gives a setback if their servers may
+// have lost data since they were surveyed.
+func (s *source) confirmHistory(ctx context.Context, writes []*rewrite) error {
+	replacements := slices.DeleteFunc(slices.Clone(writes), func(w *rewrite) bool { return w.have.absent() })
+	return s.askServersOf(ctx, replacements, func(now info) error {
+		if !slices.ContainsFunc(s.histories, s.historyOf(ctx, now).continues) {
+			return setback{errors.New("a server was flushed or replaced, or has evicted keys")}
+		}
+		return nil
+	})
+}
+
+// askServersOf checks the INFO of each server that has one of some keys.
+func (s *source) askServersOf(ctx context.Context, keys []*rewrite, check func(info) error) error {
+	servers := map[redis.Cmdable]bool{}
+	for _, w := range keys {
+		var server redis.Cmdable = s.UniversalClient
+		if router, clustered := server.(*redis.ClusterClient); clustered {
+			var err error
+			if server, err = router.MasterForKey(ctx, w.key); err != nil {
+				return s.setback(err)
+			}
+		}
+		servers[server] = true
+	}
+	for server := range servers {
+		now, err := askInfo(ctx, server)
+		if err != nil {
+			return s.setback(err)
+		}
+		if err := check(now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adoptHistories records the histories of the servers that have been met, unless that would put a copy at risk.
+func (im *importer) adoptHistories(ctx context.Context, view survey) error {
+	known, err := im.ledger.histories()
+	if err != nil {
+		return err
+	}
+	isNew := func(h history) bool { return !slices.ContainsFunc(known, h.continues) }
+	broken := len(known) != len(im.source.histories) || slices.ContainsFunc(im.source.histories, isNew)
+	if broken && !im.NewSource {
+		if err := im.noteResets(known); err != nil {
+			return err
+		}
+		// The last release recorded no history, so the evidence for its copies is what the servers remember.
+		valuesAreNewer := known == nil
+		for _, primary := range view.primaries {
+			valuesAreNewer = valuesAreNewer && primary.holdsOnlyItsClientsWrites()
+		}
+		if err := im.checkForLoss(ctx, valuesAreNewer); err != nil {
+			return err
+		}
+	}
+	im.NewSource = false // the user has accepted this break, and no later one
+	return im.ledger.setHistories(im.source.histories)
+}
+
+// noteResets ends for good each history whose count of commands has fallen, since that count will rise again.
+func (im *importer) noteResets(known []history) error {
+	for i, earlier := range known {
+		if slices.ContainsFunc(im.source.histories, func(h history) bool { return h.Name == earlier.Name && !h.continues(earlier) }) {
+			known[i] = history{}
+		}
+	}
+	return im.ledger.setHistories(known)
+}
+
+// An audit counts the copies that the import owns, and those that it would delete or replace.
+type audit struct {
+	copies, missing, different atomic.Int64
+	example                    atomic.Value // the name of one of the latter
+}
+
+func (a *audit) count(w *rewrite) {
+	a.copies.Add(1)
+	switch {
+	case w.settled:
+		return
+	case w.want.absent():
+		a.missing.Add(1)
+	default:
+		a.different.Add(1)
+	}
+	a.example.Store(w.key)
+}
+
+// checkForLoss compares every copy with the source, and writes nothing.
+func (im *importer) checkForLoss(ctx context.Context, valuesAreNewer bool) error {
+	found := new(audit)
+	im.audit = found
+	defer func() { im.audit = nil }()
+	err := im.reconcileAll(ctx, func(submit submitter) error {
+		return im.ledger.scan(func(keys []string) error {
+			im.report.expected.Add(int64(len(keys)))
+			return submit.each(keys)
+		})
+	})
+	missing, different := found.missing.Load(), found.different.Load()
+	if err != nil || missing == 0 && (different == 0 || valuesAreNewer) {
+		return err
+	}
+	return fmt.Errorf("the source lacks %d of the %d keys that were copied, and has other values for %d; one is %.200q. "+
+		"It may have lost them by a restart, a change of servers, a flush or an eviction, so Holdfast's copies were kept. "+
+		"Restore the source and resume, or if the source is right, add --new-source to delete and replace them",
+		missing, found.copies.Load(), different, found.example.Load())
+}
