@@ -17,12 +17,11 @@ import (
 var randomScripts = flag.Uint64("random-scripts", 1000, "how many random Lua programs to compare with Redis")
 
 // luaPrelude gives a random program its variables, and functions that change them. All that the program sees goes
-// into its reply. Loops and calls use up fuel, so each program ends. It leaves out the sign of a zero, which
-// docs/scripts.md lists as a difference.
+// into its reply. Loops and calls use up fuel, so each program ends.
 const luaPrelude = `local log, fuel, a, b, c, t, u = {}, 60, 1, 2, 3, {1, 2, 3}, {4, x = 5}
 local function note(...) local all = {...}
   for i = 1, select('#', ...) do local v = all[i]
-    log[#log + 1] = v ~= v and 'nan' or v == 0 and '0' or (type(v) == 'table' or type(v) == 'function') and type(v) or tostring(v)
+    log[#log + 1] = v ~= v and 'nan' or (type(v) == 'table' or type(v) == 'function') and type(v) or tostring(v)
   end return ... end
 local function burn() fuel = fuel - 1 if fuel < 0 then error('spent') end end
 local function bump() a, b, c = b % 5 + 1, c % 5 + 1, a % 5 + 2 return a end

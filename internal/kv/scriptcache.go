@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 	"github.com/tarrow/holdfast/internal/script"
 )
@@ -55,10 +54,10 @@ func (s *Scripts) Resolve(spec *Spec, args [][]byte, mayWrite bool) (resolved []
 }
 
 // Admit takes a command that Resolve has returned as a script, or else SCRIPT. It reports false if that
-// has a new source, and the node has compiled too much lately. The time is by any one steady clock.
-func (s *Scripts) Admit(args [][]byte, now time.Duration) bool {
+// has a new source, and the node has compiled too much for its user lately. The time is by any one steady clock.
+func (s *Scripts) Admit(user string, args [][]byte, now time.Duration) bool {
 	source := uncompiledSource(args)
-	return source == nil || s.budget.Admit(source, now)
+	return source == nil || s.budget.Admit(user, source, now)
 }
 
 // IsNew reports whether Admit may have to compile, which can take tens of milliseconds.
@@ -110,7 +109,7 @@ func (s *Scripts) Command(args [][]byte) (reply []byte) {
 		if len(rest[0]) > script.MaxSource {
 			return errorReply(errScriptSize)
 		}
-		if err := script.Load(rest[0], level.Newest).Err; err != nil {
+		if err := script.Judge(rest[0]).Err; err != nil {
 			return errorReply(err)
 		}
 		return resp.AppendBulkString(nil, s.remember(rest[0]))

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/kv/work"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/script"
 )
 
@@ -35,7 +34,7 @@ func withPrice(args [][]byte) ([][]byte, error) {
 		return nil, errScriptSize
 	}
 	args, source := slices.Clone(args), args[1]
-	args[1] = append(binary.BigEndian.AppendUint32(make([]byte, 0, priceSize+len(source)), uint32(script.Load(source, level.Newest).Price)), source...)
+	args[1] = append(binary.BigEndian.AppendUint32(make([]byte, 0, priceSize+len(source)), uint32(script.Judge(source).Price)), source...)
 	return args, nil
 }
 

@@ -59,7 +59,7 @@ func (c *Cache[V]) Clear() {
 	c.young, c.old = nil, nil
 }
 
-// A node compiles its clients' new scripts for about a quarter of one core's time, after a burst.
+// A node compiles its clients' new scripts for about a quarter of one core's time, after a burst for each user.
 const (
 	compileBurst = 200 << 20
 	compileShare = 4
@@ -68,22 +68,39 @@ const (
 )
 
 // Budget bounds the compiling that a node does for its own clients. Other commands wait while it does,
-// so a script that is over the budget is refused, and not queued. It is safe for concurrent use, and its zero value is full.
+// so a script that is over the budget is refused, and not queued. Each user has an account, so that none can use
+// up another's. It is safe for concurrent use, and its zero value is full.
 type Budget struct {
 	mu    sync.Mutex
-	spent int // in units of price, less what time has paid back
+	spent map[string]int // by user, in units of price, less what time has paid back
 	at    time.Duration
 }
 
-// IsCompiled reports whether Load has a source at hand for the newest level, by which a node judges its
-// clients' scripts.
+// Judge is Load for a node, which does not know the level of the group that will run a script. It goes by the
+// newest level at which the source compiles.
+func Judge(source []byte) *Script {
+	newest := Load(source, level.Newest)
+	if newest.Err == nil {
+		return newest
+	}
+	older := Load(source, level.Fourth)
+	if older.Err == nil {
+		return older
+	}
+	return &Script{Err: newest.Err, Price: max(newest.Price, older.Price)}
+}
+
+// IsCompiled reports whether Judge has a source at hand.
 func IsCompiled(source []byte) bool {
-	_, found := compiled[level.Newest].Get(source)
+	s, found := compiled[level.Newest].Get(source)
+	if found && s.Err != nil {
+		_, found = compiled[level.Fourth].Get(source)
+	}
 	return found
 }
 
-// Admit compiles a source if it is new and the budget allows, and reports whether Load now has it at hand.
-func (b *Budget) Admit(source []byte, now time.Duration) bool {
+// Admit compiles a source if it is new and a user's account allows, and reports whether Judge now has it at hand.
+func (b *Budget) Admit(user string, source []byte, now time.Duration) bool {
 	if IsCompiled(source) {
 		return true
 	}
@@ -93,22 +110,40 @@ func (b *Budget) Admit(source []byte, now time.Duration) bool {
 	if len(source) <= shortSource {
 		limit *= 2
 	}
-	if !b.spend(deposit, limit, now) {
+	if !b.spend(user, deposit, limit, now) {
 		return false
 	}
-	return b.spend(Load(source, level.Newest).Price-deposit, math.MaxInt, now)
+	price := Judge(source).Price
+	if newest := Load(source, level.Newest); newest.Err != nil { // it was compiled twice
+		price += newest.Price
+	}
+	return b.spend(user, price-deposit, math.MaxInt, now)
 }
 
 // spend does nothing if a limit has been reached already.
-func (b *Budget) spend(price, limit int, now time.Duration) bool {
+func (b *Budget) spend(user string, price, limit int, now time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if now > b.at {
-		b.spent, b.at = max(0, b.spent-int(now-b.at)/compileShare), now
+		b.payBack(int(now-b.at) / compileShare)
+		b.at = now
 	}
-	if b.spent >= limit {
+	if b.spent[user] >= limit {
 		return false
 	}
-	b.spent += price
+	if b.spent == nil {
+		b.spent = map[string]int{}
+	}
+	b.spent[user] += price
 	return true
+}
+
+// payBack shares an amount equally among the users who have spent any.
+func (b *Budget) payBack(amount int) {
+	share := amount / max(1, len(b.spent))
+	for user := range b.spent {
+		if b.spent[user] -= share; b.spent[user] <= 0 {
+			delete(b.spent, user)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package script
 import (
 	"strings"
 
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 	"github.com/tarrow/holdfast/internal/script/sandbox"
 )
@@ -17,6 +18,7 @@ const (
 type call struct {
 	*sandbox.Run
 	host     Host
+	level    level.Level
 	protocol int // in which the script sees replies
 	reply    []byte
 	// hostPanic is passed on once the run has ended. It may be one replica's alone, so it must not become a reply.
@@ -81,6 +83,9 @@ func (c *call) command() (result sandbox.Value, failed bool) {
 	for i := range args {
 		text, isText := c.Arg(i + 1).(sandbox.String)
 		if n, isNumber := c.Arg(i + 1).(sandbox.Number); isNumber {
+			if n == 0 && c.level >= level.Fifth {
+				n = 0 // a command gets no "-0", which is not an integer; Redis 8 and Valkey do the same
+			}
 			text = sandbox.String(c.FormatNumber(float64(n), 17))
 		} else if !isText {
 			return c.failure("ERR Lua redis lib command arguments must be strings or integers"), true

@@ -140,7 +140,7 @@ var environment = func() *sandbox.Environment {
 // Run runs a script that has no Err, and appends its reply. If that would be an error, whether the script
 // raised it or returned it, Run returns the error instead.
 func (s *Script) Run(host Host, in Input, reply []byte) (_ []byte, err error) {
-	c := &call{host: host, protocol: 2, reply: reply}
+	c := &call{host: host, level: s.level, protocol: 2, reply: reply}
 	limit := environment.Do(s.level, host, func(r *sandbox.Run) {
 		r.Host, r.Random, c.Run = c, in.Seed, r
 		r.SetGlobal("KEYS", c.listOf(in.Keys))

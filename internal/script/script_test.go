@@ -42,7 +42,7 @@ func outcomeOf(source string) string {
 // A replica that replays an old log must get the same replies and prices, on any processor. If this
 // digest changes once the level has been released, the change needs a new level. New samples change it too.
 func TestRepliesAndPricesAreFixed(t *testing.T) {
-	for at, want := range map[level.Level]uint64{level.Fourth: 0x6296ef4a14bc3710, level.Fifth: 0x62cabf75a9298b9e} {
+	for at, want := range map[level.Level]uint64{level.Fourth: 0x6296ef4a14bc3710, level.Fifth: 0x8df35498b33e6bf2} {
 		digest := xxhash.New()
 		for _, source := range samples(t) {
 			digest.WriteString(fmt.Sprint(runAt(at, source, work.Max)))

@@ -39,7 +39,7 @@ func (s *Session) admitScript(args [][]byte) bool {
 	if s.host.Scripts().IsNew(args) && s.putOffAsSlow() {
 		return false
 	}
-	admitted := s.host.Scripts().Admit(args, s.now)
+	admitted := s.host.Scripts().Admit(s.credential.User(), args, s.now)
 	if !admitted {
 		s.refuse(args[0], replyCompiling)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
+	"github.com/yuin/gopher-lua/ast"
 	"github.com/yuin/gopher-lua/parse"
 
 	"github.com/tarrow/holdfast/internal/level"
@@ -51,7 +52,7 @@ func Compile(source string, at level.Level) (_ *Program, price int, err error) {
 	if len(source) > MaxSource {
 		return nil, 0, errors.New("script is longer than 256 KiB")
 	}
-	w := &rewriter{level: at, price: priceFunction + len(source)*PriceSourceByte, constants: map[string]bool{}}
+	w := &rewriter{level: at, price: priceFunction + len(source)*PriceSourceByte, constants: map[string]bool{}, folded: map[ast.Expr]float64{}}
 	defer func() {
 		switch failure := recover().(type) {
 		case nil:
@@ -129,7 +130,6 @@ func finish(proto *lua.FunctionProto) {
 	}
 	proto.Code, proto.DbgSourcePositions = slices.Clone(proto.Code), slices.Clone(proto.DbgSourcePositions)
 	proto.DbgLocals, proto.DbgCalls = nil, nil
-	const opcodeShift = 26
 	for i, instruction := range proto.Code {
 		if int(instruction>>opcodeShift) == lua.OP_MOVEN {
 			proto.Code[i] = uint32(lua.OP_MOVE)<<opcodeShift | instruction&(1<<opcodeShift-1)

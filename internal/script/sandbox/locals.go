@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"math"
 	"slices"
 
 	"github.com/yuin/gopher-lua/ast"
@@ -42,42 +43,43 @@ func (w *rewriter) operation(operator string, left, right ast.Expr) ast.Expr {
 // logical drops a constant that cannot decide the result, as Lua does, which leaves "true and n" a bare local.
 func (w *rewriter) logical(e *ast.LogicalOpExpr) ast.Expr {
 	e.Lhs, e.Rhs = w.expression(e.Lhs), w.expression(e.Rhs)
-	if w.isReadLate(e.Rhs) && isItsRightSide(e) {
+	if w.isReadLate(e.Rhs) && w.isItsRightSide(e) {
 		return e.Rhs
 	}
 	return e
 }
 
-func isItsRightSide(e *ast.LogicalOpExpr) bool {
-	truth, known := constantTruth(e.Lhs)
+func (w *rewriter) isItsRightSide(e *ast.LogicalOpExpr) bool {
+	truth, known := w.constantTruth(e.Lhs)
 	return known && truth == (e.Operator == "and")
 }
 
-func constantTruth(e ast.Expr) (truth, known bool) {
+func (w *rewriter) constantTruth(e ast.Expr) (truth, known bool) {
 	switch e := e.(type) {
 	case *ast.NilExpr, *ast.FalseExpr:
 		return false, true
 	case *ast.TrueExpr, *ast.StringExpr:
 		return true, true
 	case *ast.UnaryNotOpExpr:
-		truth, known = constantTruth(e.Expr)
+		truth, known = w.constantTruth(e.Expr)
 		return !truth, known
 	case *ast.LogicalOpExpr:
-		truth, known = constantTruth(e.Rhs)
-		return truth, known && isItsRightSide(e)
+		truth, known = w.constantTruth(e.Rhs)
+		return truth, known && w.isItsRightSide(e)
 	}
-	return true, isConstantNumber(e)
+	_, known = w.folded[e]
+	return true, known
 }
 
-func isConstantNumber(e ast.Expr) bool {
-	switch e := e.(type) {
-	case *ast.UnaryMinusOpExpr:
-		return isConstantNumber(e.Expr)
-	case *ast.ArithmeticOpExpr:
-		return isConstantNumber(e.Lhs) && isConstantNumber(e.Rhs)
+// fold works an operation on constants out, as Lua's compiler does. That leaves a division by zero, and a NaN.
+func (w *rewriter) fold(e *ast.ArithmeticOpExpr) (result float64, folds bool) {
+	left, leftIsConstant := w.folded[e.Lhs]
+	right, rightIsConstant := w.folded[e.Rhs]
+	if !leftIsConstant || !rightIsConstant || e.Operator == "/" && right == 0 {
+		return 0, false
 	}
-	_, is := e.(*ast.NumberExpr)
-	return is
+	result = calculate(e.Operator[0], left, right)
+	return result, !math.IsNaN(result)
 }
 
 // keepParts has the tables and keys of an assignment's targets copied when Lua does. Targets are assigned from

@@ -22,21 +22,23 @@ func init() {
 	operators = machineTable(map[string]Builtin{
 		"__index":    func(r *Run) int { return r.Return(r.Index(r.Arg(1), r.Arg(2))) },
 		"__newindex": assign, "__call": callValue, "__len": length,
-		"__add": arithmetic("__add", func(a, b float64) float64 { return a + b }).inOrder,
-		"__sub": arithmetic("__sub", func(a, b float64) float64 { return a - b }).inOrder,
-		"__mul": arithmetic("__mul", func(a, b float64) float64 { return a * b }).inOrder,
-		"__div": arithmetic("__div", func(a, b float64) float64 { return a / b }).inOrder,
-		"__unm": arithmetic("__unm", func(a, _ float64) float64 { return -a }).inOrder,
+		"__add": arithmetic("__add", '+').inOrder,
+		"__sub": arithmetic("__sub", '-').inOrder,
+		"__mul": arithmetic("__mul", '*').inOrder,
+		"__div": arithmetic("__div", '/').inOrder,
+		"__unm": arithmetic("__unm", negation).inOrder,
 	})
 	builtins := map[string]Builtin{
-		"..":          concatenate,
-		helperTable:   func(r *Run) int { return construct(r, r.NewTable(), nil) },
-		helperClosure: noteClosure,
-		helperBound:   loopBound,
+		"..":            concatenate,
+		helperTable:     func(r *Run) int { return construct(r, r.NewTable(), nil) },
+		helperClosure:   noteClosure,
+		helperBound:     loopBound,
+		helperBounds:    loopBounds,
+		helperNextBound: nextLoopBound,
 	}
-	power := arithmetic("__pow", portable.Pow)
+	power := arithmetic("__pow", '^')
 	for name, operate := range map[string]operator{
-		"%":  arithmetic("__mod", func(a, b float64) float64 { return a - float64(math.Floor(a/b)*b) }),
+		"%":  arithmetic("__mod", '%'),
 		"^":  func(r *Run, a, b Value) Value { r.Charge(PriceMath); return power(r, a, b) },
 		"==": func(r *Run, a, b Value) Value { return Bool(r.equal(a, b)) },
 		"~=": func(r *Run, a, b Value) Value { return Bool(!r.equal(a, b)) },
@@ -54,7 +56,10 @@ func init() {
 	})
 }
 
-const helperTable, helperClosure, helperBound = "(table)", "(closure)", "(bound)"
+const (
+	helperTable, helperClosure                 = "(table)", "(closure)"
+	helperBound, helperBounds, helperNextBound = "(bound)", "(bounds)", "(next bound)"
+)
 
 // rightFirst ends the name of a helper that is given its right operand first: see locals.go.
 const rightFirst = "(right first)"
@@ -218,12 +223,33 @@ func length(r *Run) int {
 	return r.Return(Number(t.Len()))
 }
 
-func arithmetic(event String, operate func(a, b float64) float64) operator {
+// negation is the sign of that operation, which has no right operand.
+const negation = 'n'
+
+func calculate(sign byte, a, b float64) float64 {
+	switch sign {
+	case '+':
+		return a + b
+	case '-':
+		return a - b
+	case '*':
+		return a * b
+	case '/':
+		return a / b
+	case '%':
+		return a - float64(math.Floor(a/b)*b)
+	case '^':
+		return portable.Pow(a, b)
+	}
+	return -a
+}
+
+func arithmetic(event String, sign byte) operator {
 	return func(r *Run, left, right Value) Value {
 		a, leftOK := r.ToNumber(left)
 		b, rightOK := r.ToNumber(right)
 		if leftOK && rightOK {
-			return Number(operate(a, b))
+			return Number(calculate(sign, a, b))
 		}
 		method := r.eitherMetamethod(left, right, event)
 		if method == Nil && leftOK {
@@ -379,12 +405,4 @@ func construct(r *Run, t *Table, list []Value) int {
 	}
 	t.adopt(r, list)
 	return r.Return(t)
-}
-
-func loopBound(r *Run) int {
-	n, ok := r.ToNumber(r.Arg(1))
-	if !ok {
-		r.fault("'for' %s must be a number", r.Arg(2).String())
-	}
-	return r.Return(Number(n))
 }

@@ -17,9 +17,10 @@ type rewriter struct {
 	level        level.Level
 	locals       scope
 	price, depth int
-	line         int             // of the node in hand, and so of those that are made for it
-	constants    map[string]bool // of the function in hand, or a few more
-	closures     int             // so far
+	line         int                  // of the node in hand, and so of those that are made for it
+	constants    map[string]bool      // of the function in hand, or a few more
+	folded       map[ast.Expr]float64 // the rewritten expressions that Lua would have made constants
+	closures     int                  // so far
 }
 
 // enter must be followed by leave.
@@ -102,14 +103,15 @@ func (w *rewriter) expression(e ast.Expr) ast.Expr {
 		return w.logical(e)
 	case *ast.UnaryMinusOpExpr:
 		e.Expr = w.expression(e.Expr)
+		if n, is := w.folded[e.Expr]; is {
+			w.folded[e] = -n
+		}
 	case *ast.UnaryNotOpExpr:
 		e.Expr = w.expression(e.Expr)
 	case *ast.UnaryLenOpExpr:
 		e.Expr = w.expression(e.Expr)
 	case *ast.ArithmeticOpExpr:
-		if e.Lhs, e.Rhs = w.expression(e.Lhs), w.expression(e.Rhs); e.Operator == "%" || e.Operator == "^" {
-			return w.operation(e.Operator, e.Lhs, e.Rhs)
-		}
+		return w.arithmetic(e)
 	case *ast.RelationalOpExpr:
 		e.Lhs, e.Rhs = w.expression(e.Lhs), w.expression(e.Rhs)
 		if isEquality := e.Operator == "==" || e.Operator == "~="; !isEquality || !isSmall(e.Lhs) && !isSmall(e.Rhs) {
@@ -125,6 +127,17 @@ func (w *rewriter) expression(e ast.Expr) ast.Expr {
 	return e
 }
 
+func (w *rewriter) arithmetic(e *ast.ArithmeticOpExpr) (rewritten ast.Expr) {
+	e.Lhs, e.Rhs = w.expression(e.Lhs), w.expression(e.Rhs)
+	if rewritten = e; e.Operator == "%" || e.Operator == "^" {
+		rewritten = w.operation(e.Operator, e.Lhs, e.Rhs)
+	}
+	if n, is := w.fold(e); is {
+		w.folded[rewritten] = n
+	}
+	return rewritten
+}
+
 // number spells a literal in a way that the compiler cannot take for octal, or for an error.
 func (w *rewriter) number(e *ast.NumberExpr) {
 	w.price += priceOfParsing(e.Value) * 4
@@ -132,7 +145,7 @@ func (w *rewriter) number(e *ast.NumberExpr) {
 	if !ok {
 		w.fail("malformed number")
 	}
-	e.Value = strconv.FormatFloat(n, 'x', -1, 64)
+	e.Value, w.folded[e] = strconv.FormatFloat(n, 'x', -1, 64), n
 	w.constants[e.Value] = true
 }
 

@@ -48,10 +48,13 @@ type Run struct {
 	// builtin is the name of the one that is running.
 	builtin   string
 	described map[Value]int
+	bounds    []Value // those of a numeric loop that it has yet to fetch
 
 	// See closures.go.
 	open      []openUpvalue
 	protected int
+
+	negativeZeroAt int // the register, counted from 1, that the last instruction should have left -0 in: see zero.go
 }
 
 // settleAt spares the meter most calls. A run may so overdraw by this much.
@@ -85,6 +88,9 @@ func (r *Run) Done() <-chan struct{} {
 		registers *= PriceValue
 	}
 	r.Charge(priceStep + registers + len(r.open)/2)
+	if r.level >= level.Fifth {
+		r.keepSignOfZero()
+	}
 	return nil
 }
 

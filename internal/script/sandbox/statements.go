@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/yuin/gopher-lua/ast"
 
@@ -122,7 +123,8 @@ func (w *rewriter) loop(s ast.Stmt) []ast.Stmt {
 	start := w.do(w.local([]string{"(start)"}))
 	switch s := s.(type) {
 	case *ast.WhileStmt:
-		if s.Condition, s.Stmts = w.expression(s.Condition), w.block(s.Stmts); w.level >= level.Fifth || beginsWithLiteral(s.Condition) {
+		if s.Condition, s.Stmts = w.expression(s.Condition), w.block(s.Stmts); beginsWithLiteral(s.Condition) ||
+			w.level >= level.Fifth && mayBeginWithJump(s.Condition) {
 			leave := place(w, &ast.IfStmt{Condition: place(w, &ast.UnaryNotOpExpr{Expr: s.Condition}), Then: []ast.Stmt{place(w, &ast.BreakStmt{})}})
 			s.Condition, s.Stmts = place(w, &ast.TrueExpr{}), append([]ast.Stmt{start, leave}, s.Stmts...)
 		}
@@ -170,6 +172,30 @@ func beginsWithLiteral(condition ast.Expr) bool {
 	return is
 }
 
+// mayBeginWithJump finds the others, in which a literal decides an "and" or an "or" inside an operand. It looks at
+// right operands too, since a local or a constant on the left takes no instruction.
+func mayBeginWithJump(e ast.Expr) bool {
+	switch e := e.(type) {
+	case *ast.LogicalOpExpr:
+		return beginsWithLiteral(e.Lhs) || mayBeginWithJump(e.Lhs)
+	case *ast.UnaryNotOpExpr:
+		return mayBeginWithJump(e.Expr)
+	case *ast.UnaryMinusOpExpr:
+		return mayBeginWithJump(e.Expr)
+	case *ast.UnaryLenOpExpr:
+		return mayBeginWithJump(e.Expr)
+	case *ast.ArithmeticOpExpr:
+		return mayBeginWithJump(e.Lhs) || mayBeginWithJump(e.Rhs)
+	case *ast.RelationalOpExpr:
+		return mayBeginWithJump(e.Lhs) || mayBeginWithJump(e.Rhs)
+	case *ast.AttrGetExpr:
+		return mayBeginWithJump(e.Object) || mayBeginWithJump(e.Key)
+	case *ast.FuncCallExpr:
+		return mayBeginWithJump(e.Func) || mayBeginWithJump(e.Receiver)
+	}
+	return false
+}
+
 // bound converts one of a numeric loop's controls, which the virtual machine would not.
 func (w *rewriter) bound(e ast.Expr, role string) ast.Expr {
 	switch e.(type) {
@@ -181,7 +207,8 @@ func (w *rewriter) bound(e ast.Expr, role string) ast.Expr {
 	return w.call(w.name(helperBound), w.expression(e), w.text(role))
 }
 
-// controlsFirst works out all of a loop's controls before any is converted, which may fail.
+// controlsFirst works out all of a loop's controls before any is converted, which may fail. It declares no
+// variables, since the function may have none to spare.
 func (w *rewriter) controlsFirst(s *ast.NumberForStmt) ast.Stmt {
 	var conversions []*ast.FuncCallExpr
 	for _, control := range []ast.Expr{s.Init, s.Limit, s.Step} {
@@ -192,10 +219,13 @@ func (w *rewriter) controlsFirst(s *ast.NumberForStmt) ast.Stmt {
 	if len(conversions) < 2 {
 		return s
 	}
-	setUp := place(w, &ast.LocalAssignStmt{})
-	for i, call := range conversions {
-		name := "(control " + strconv.Itoa(i) + ")"
-		setUp.Names, setUp.Exprs, call.Args[0] = append(setUp.Names, name), append(setUp.Exprs, single(call.Args[0])), w.name(name)
+	var controls []ast.Expr
+	var roles []string
+	for _, call := range conversions {
+		controls, roles = append(controls, call.Args[0]), append(roles, call.Args[1].(*ast.StringExpr).Value)
+		call.Func, call.Args = w.name(helperNextBound), nil
 	}
-	return w.do(setUp, s)
+	conversions[0].Func = w.name(helperBounds)
+	conversions[0].Args = append(controls, place(w, &ast.StringExpr{Value: strings.Join(roles, ",")}))
+	return s
 }

@@ -1,0 +1,60 @@
+package script
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/kv/work"
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+func TestWhatFitsAtTheFourthLevelFitsAtTheFifth(t *testing.T) {
+	locals := "local a, b, c" + strings.Repeat(", _", 191) + " = 1, '2' "
+	for _, source := range []string{
+		"local n = 0 while n ~= 900000 do n = n + 1 end return n",
+		"local n = 0 while n < 240000 do n = n + 1 end return n",
+		locals + "for i = a, b, a do c = i end return c",
+		locals + "for i = a, #b + 1, -(-a) do c = i end return c",
+	} {
+		was, paid := runAt(level.Fourth, source, work.Max)
+		if got, price := runAt(level.Fifth, source, work.Max); got != was || was[0] != ':' || price > paid {
+			t.Errorf("...%s gives %q for %d, and gave %q for %d", source[len(source)-50:], got, price, was, paid)
+		}
+	}
+}
+
+// The replies are those of Redis 7.0.
+func TestConstantsAndZerosAreAsInLua(t *testing.T) {
+	for expression, want := range map[string]string{
+		"(1/0 and a) < f()": "true", "(1%0 and a) - f()": "-4", "(2^2 and a) - f()": "4", "(-(5%2) and a) - f()": "4",
+		"((-1)^0.5 and a) - f()": "-4", "(1/(1-1) and a) - f()": "-4",
+		"-a * 0": "-0", "zero * -a": "-0", "zero / -a": "-0", "-zero - zero": "-0", "-zero + -zero": "-0",
+		"-a * 1e-300 * 1e-300": "-0", "a / (-a * 0)": "-inf", "a - a": "0", "-zero + zero": "0", "-a * '2'": "-2",
+	} {
+		source := "local a, zero = 1, 0 local function f() a = 9 return 5 end return tostring(" + expression + ")"
+		if got, _ := runAt(level.Fifth, source, work.Max); got != fmt.Sprintf("$%d\r\n%s\r\n", len(want), want) {
+			t.Errorf("%s gives %q, want %s", expression, got, want)
+		}
+	}
+	if got, _ := runAt(level.Fourth, "local a = -5 return tostring(a * 0)", work.Max); got != "$1\r\n0\r\n" {
+		t.Errorf("the fourth level gives %q", got)
+	}
+}
+
+func TestANodeAcceptsWhatOnlyTheFourthLevelCompiles(t *testing.T) {
+	source := []byte(`return '\303'`)
+	if s := Judge(source); s.Err != nil || s.Price != Load(source, level.Fourth).Price {
+		t.Errorf("it is judged at a price of %d, with %v", s.Price, s.Err)
+	}
+	if Judge([]byte("return return")).Err == nil {
+		t.Error("a script that no level compiles is accepted")
+	}
+}
+
+func TestACommandGetsNoNegativeZero(t *testing.T) {
+	want, _ := runAt(level.Fifth, "return redis.call('echo', '0')", work.Max)
+	if got, _ := runAt(level.Fifth, "local n = 0 return redis.call('echo', n * -1)", work.Max); got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
