@@ -83,6 +83,5 @@ func TestAGroupsReadFromTheGreatestIDAnswersAsRedisDoes(t *testing.T) {
 
 func TestAScriptsArithmeticKeepsTheSignOfZero(t *testing.T) {
 	c := steadyCluster(sim.Options{})
-	knownbug.Expect(t, "N206", symptomOf(t, c, c.Leader(0), "$2\r\n-0\r\n", "$1\r\n0\r\n",
-		"EVAL", "return tostring(tonumber(ARGV[1]) * 0)", "1", "key", "-5"))
+	mustReply(t, c, c.Leader(0), "$2\r\n-0\r\n", "EVAL", "return tostring(tonumber(ARGV[1]) * 0)", "1", "key", "-5")
 }

@@ -57,7 +57,7 @@ func (s *Scripts) Resolve(spec *Spec, args [][]byte, mayWrite bool) (resolved []
 // has a new source, and the node has compiled too much for its user lately. The time is by any one steady clock.
 func (s *Scripts) Admit(user string, args [][]byte, now time.Duration) bool {
 	source := uncompiledSource(args)
-	return source == nil || s.budget.Admit(user, source, now)
+	return source == nil || s.budget.Admit(script.Account{User: user, ReadOnly: is(args[0], evalReadName)}, source, now)
 }
 
 // IsNew reports whether Admit may have to compile, which can take tens of milliseconds.

@@ -11,7 +11,7 @@ import (
 func TestOneUsersFloodRefusesNoOtherUsersScript(t *testing.T) {
 	var b Budget
 	flood := func(user string, now time.Duration) (admitted int) {
-		for b.Admit(user, []byte(strings.Repeat("x = function() end ", 200)+"--"+uuid.NewString()), now) {
+		for b.Admit(Account{User: user}, []byte(strings.Repeat("x = function() end ", 200)+"--"+uuid.NewString()), now) {
 			admitted++
 		}
 		return admitted

@@ -59,7 +59,7 @@ func (c *Cache[V]) Clear() {
 	c.young, c.old = nil, nil
 }
 
-// A node compiles its clients' new scripts for about a quarter of one core's time, after a burst for each user.
+// A node compiles its clients' new scripts for about a quarter of one core's time, after a burst for each account.
 const (
 	compileBurst = 200 << 20
 	compileShare = 4
@@ -67,12 +67,18 @@ const (
 	shortSource = 4 << 10
 )
 
+// Account is who pays for compiling. Scripts that only read are counted apart, so that they keep out no lock.
+type Account struct {
+	User     string
+	ReadOnly bool
+}
+
 // Budget bounds the compiling that a node does for its own clients. Other commands wait while it does,
-// so a script that is over the budget is refused, and not queued. Each user has an account, so that none can use
-// up another's. It is safe for concurrent use, and its zero value is full.
+// so a script that is over the budget is refused, and not queued. No account can use
+// up another's share. It is safe for concurrent use, and its zero value is full.
 type Budget struct {
 	mu    sync.Mutex
-	spent map[string]int // by user, in units of price, less what time has paid back
+	spent map[Account]int // in units of price, less what time has paid back
 	at    time.Duration
 }
 
@@ -99,8 +105,8 @@ func IsCompiled(source []byte) bool {
 	return found
 }
 
-// Admit compiles a source if it is new and a user's account allows, and reports whether Judge now has it at hand.
-func (b *Budget) Admit(user string, source []byte, now time.Duration) bool {
+// Admit compiles a source if it is new and an account allows, and reports whether Judge now has it at hand.
+func (b *Budget) Admit(account Account, source []byte, now time.Duration) bool {
 	if IsCompiled(source) {
 		return true
 	}
@@ -110,40 +116,40 @@ func (b *Budget) Admit(user string, source []byte, now time.Duration) bool {
 	if len(source) <= shortSource {
 		limit *= 2
 	}
-	if !b.spend(user, deposit, limit, now) {
+	if !b.spend(account, deposit, limit, now) {
 		return false
 	}
 	price := Judge(source).Price
 	if newest := Load(source, level.Newest); newest.Err != nil { // it was compiled twice
 		price += newest.Price
 	}
-	return b.spend(user, price-deposit, math.MaxInt, now)
+	return b.spend(account, price-deposit, math.MaxInt, now)
 }
 
 // spend does nothing if a limit has been reached already.
-func (b *Budget) spend(user string, price, limit int, now time.Duration) bool {
+func (b *Budget) spend(account Account, price, limit int, now time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if now > b.at {
 		b.payBack(int(now-b.at) / compileShare)
 		b.at = now
 	}
-	if b.spent[user] >= limit {
+	if b.spent[account] >= limit {
 		return false
 	}
 	if b.spent == nil {
-		b.spent = map[string]int{}
+		b.spent = map[Account]int{}
 	}
-	b.spent[user] += price
+	b.spent[account] += price
 	return true
 }
 
-// payBack shares an amount equally among the users who have spent any.
+// payBack shares an amount equally among the accounts that have spent any.
 func (b *Budget) payBack(amount int) {
 	share := amount / max(1, len(b.spent))
-	for user := range b.spent {
-		if b.spent[user] -= share; b.spent[user] <= 0 {
-			delete(b.spent, user)
+	for account := range b.spent {
+		if b.spent[account] -= share; b.spent[account] <= 0 {
+			delete(b.spent, account)
 		}
 	}
 }

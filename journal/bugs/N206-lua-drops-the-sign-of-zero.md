@@ -1,13 +1,17 @@
 # N206. A script's arithmetic gives 0 where Redis gives -0
 
-**State:** open.
+**State:** fixed at level 5.
 
-**How it showed.** A model tester saw it on `9e828116`, and the fix of [U210](U210-scripts-do-other-things-than-in-redis.md) left it. With the argument -5, `tostring(tonumber(ARGV[1]) * 0)` gives `0`.
+**Found by** a model tester, on 9e828116.
 
-**Cause.** The virtual machine keeps small whole numbers in a table, which has one zero.
+**How it showed.** With `a = -5`, `tostring(a * 0)` was `0`, and `1 / (a * 0)` had the wrong sign.
 
-**What was tried.** Nothing was built. Keeping the sign in the rewriter would turn every operation into a call, at about ten times its price.
+**Cause.** The virtual machine takes small whole numbers from a table, and -0 passes for one.
 
-**Left to try.** Mend that table in the interpreter, behind a new level.
+**Fix.** The hook that meters each instruction also looks whether it will give -0, and puts that in the register before the next. It reads the machine's private frame for this, so the program stops at its start if a new version of the interpreter changes those fields. Turning each operation into a call was rejected: at ten times the price, it would stop scripts that fit today.
 
-**Test.** `TestAScriptsArithmeticKeepsTheSignOfZero` in `internal/core` is expected to fail.
+A command gets `0` for it, as in Redis 8 and Valkey. Redis 7.0 passes `-0`, which would have made `INCRBY` by `n * -1` fail where it works today.
+
+**Cost.** Prices are unchanged, but time is not. Endless loops reached the limit in 89 to 140 ms against 72 to 125, and one that makes nothing but -0 in 159 against 91. Those are the best of seven runs in one process.
+
+**Test.** `TestConstantsAndZerosAreAsInLua` and `TestACommandGetsNoNegativeZero` in `internal/script`. The random programs in `internal/kv` no longer hide the sign.

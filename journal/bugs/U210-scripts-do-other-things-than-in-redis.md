@@ -15,6 +15,6 @@ The cache of compiled scripts is kept for each level. The price of compiling is 
 
 **Cost.** One more instruction in each turn of a `while`.
 
-**Later.** [U242](U242-level-five-stops-scripts-that-ran.md) mends what this fix broke, and [U243](U243-arithmetic-loses-the-sign-of-zero.md) what it left.
+**Later.** [U242](U242-level-five-stops-scripts-that-ran.md) mends what this fix broke, and [N206](N206-lua-drops-the-sign-of-zero.md) what it left.
 
 **Test.** `testdata/lua/mended.lua` and `TestRandomScriptsDoTheSameAsInRedis` in `internal/kv`, both against a real Redis. `TestTheFourthLevelKeepsItsFaults` in `internal/script` holds the old level.

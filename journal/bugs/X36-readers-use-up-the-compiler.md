@@ -1,13 +1,15 @@
 # X36. A user who may only read can keep other users' scripts from compiling
 
-**State:** open.
+**State:** fixed.
 
-**How it showed.** [The page on scripts](../scripts.md) notes it. In the test, a flood of `EVAL_RO` gets a short `EVAL` refused.
+**Found by** a model that read the journal, which admitted it.
 
-**Cause.** All users share one budget for compiling, one reserve for short scripts, and one cache.
+**How it showed.** A user who may only read could use up the node's budget for compiling, reserve and all, and drive other scripts out of the cache. Those then got `TRYAGAIN`.
 
-**What was tried.** That reserve was the fix for a flood of long scripts. Nothing was tried for short ones.
+**Cause.** All users shared one account.
 
-**Left to try.** Give each user a share of the budget.
+**Fix.** Each user has two accounts, one of them for read-only scripts, and those that have spent any share the node's quarter of a core equally. A script that was driven out is compiled again on its own user's account. It can still get `NOSCRIPT` first, which every client handles.
 
-**Test.** `TestAFloodOfShortScriptsThatReadKeepsOutNoScriptThatWrites` in `internal/gateway` is expected to fail.
+**Cost.** Each account has a burst, so several can make a longer one together. Applications that share a user still share its accounts.
+
+**Test.** `TestOneUsersFloodRefusesNoOtherUsersScript` in `internal/script`, and `TestAFloodOfShortScriptsThatReadKeepsOutNoScriptThatWrites` in `internal/gateway`.

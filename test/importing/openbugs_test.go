@@ -26,7 +26,7 @@ func TestAnImportKeepsWhatASourceLostWithAFewOfItsKeys(t *testing.T) {
 	to.answers(t, "1", "GET", "a")
 	to.answers(t, "2", "GET", "b")
 	to.answers(t, "3", "GET", "c")
-	knownbug.Expect(t, "N202", symptom)
+	must(t, symptom)
 }
 
 // The stream must be copied all the same.
