@@ -50,6 +50,7 @@ type sickness struct {
 	own                  Sickness
 	cause                vital
 	since, until, tellAt time.Duration
+	probeAt              time.Duration
 	relapses             int
 	untold               canvass
 
@@ -85,6 +86,7 @@ func (s *sickness) tick() {
 		s.askAboutSymptoms()
 	}
 	s.judge()
+	s.probeLoss()
 	if s.isSick() != wasSick || wasSick && now >= s.tellAt {
 		s.tellAt, s.untold = now+s.rounds(repeatSickness), s.restOfZone(s.config.Self)
 	}
@@ -111,6 +113,22 @@ func (s *sickness) askAboutSymptoms() {
 	slices.Sort(asked)
 	for _, id := range slices.Compact(asked) {
 		s.tell(id, 0)
+	}
+}
+
+// probeLoss gives the links to the nodes that a loss is compared with enough packets to show it. One with no heartbeats
+// would otherwise carry two in a round, and a link that loses half of its packets often passes several in a row.
+func (s *sickness) probeLoss() {
+	const probesPerRound = 8
+	now := s.node.Now()
+	if now < s.probeAt || s.isSick() || !s.hasSymptom(deafness) {
+		return
+	}
+	s.probeAt = now + s.rounds(1)/probesPerRound
+	for _, id := range s.comparedFor(deafness) {
+		if s.node.Peer(id) == nil {
+			s.tell(id, 0)
+		}
 	}
 }
 
@@ -145,6 +163,9 @@ func (s *sickness) standsOut(v vital) bool {
 		}
 		// A fault of the host spoils its links within the zone too, which no line does.
 		out, in, _ := s.mesh.Loss(s.node.Now(), id)
+		if s.node.Peer(id) == nil {
+			in = s.mesh.Missed(id)
+		}
 		if v == delay && r.took < floor || v == deafness && shareOfRound(max(out, in), s.node.Timing) < floor {
 			return false
 		}

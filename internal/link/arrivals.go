@@ -2,6 +2,7 @@ package link
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"time"
 )
 
@@ -74,6 +75,15 @@ func (a *arrivals) mark(number uint64) bool {
 	a.quotes[word%windowWords] = timesQuoted
 	a.bottom = max(min(a.bottom, word), a.oldest(windowWords))
 	return true
+}
+
+// missing returns the share of the last few packet numbers that have not arrived, from the oldest of them that has.
+func (a *arrivals) missing() float64 {
+	newest := a.words[a.top%windowWords]
+	unused := bits.LeadingZeros64(newest)
+	recent := uint32((newest<<unused | a.words[(a.top-1)%windowWords]>>(64-unused)) >> 32)
+	span := 32 - bits.TrailingZeros32(recent)
+	return float64(span-bits.OnesCount32(recent)) / float64(max(span, 1))
 }
 
 // oldest returns the first of the newest count words.

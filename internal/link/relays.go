@@ -42,6 +42,13 @@ func (p *peer) avoidsLoss(now time.Duration, way *path) bool {
 	return way.relay != nil && way.sound(now) && way.loss.sent >= suddenSample && p.routes.direct.loss.lasting() && !p.mayBeFull(now)
 }
 
+// onlyRelayIsLossy reports that the path in use is relayed and has no queue, while the direct link works and has room.
+// Its loss is then no reason to send less. Two links that each lose half lose as much together as a flooded line.
+func (p *peer) onlyRelayIsLossy(now time.Duration) bool {
+	way, direct := p.routes.best, p.routes.direct
+	return way != direct && way.queue.standing <= copyTarget && direct.measured(now) && direct.queue.pressure() <= copyTarget
+}
+
 // knownLoss is what a relayed path must be feared to lose, by what is known of its two links. If either is
 // lossy, it most likely crosses the same line as the direct link. If that is next to cut, any way is better.
 func (p *peer) knownLoss(way *path) float64 {

@@ -16,7 +16,7 @@
 Handing over only to a voter with less loss was considered, and not built. It would still depose a leader whose own links are the only lossy ones, which the promise forbids, and half of the test's cases are of that kind.
 More copies of heartbeats would cost bandwidth on narrow lines, and leave the second rule.
 
-**Cost.** A leader whose slow links lose 45 to 50% hands over up to two seconds later. One whose slow links break for 100 to 200 ms at a time, and lose under 40% in all, now stays.
+**Cost.** A leader whose slow links lose 45 to 50% hands over a few seconds later. One whose slow links break for 100 to 200 ms at a time, and lose under 40% in all, now stays.
 A link that both loses packets and jumps by over 200 ms twice in four seconds still counts as `Intermittent`. A node of the previous release still reports heavy loss by the old rule.
 
 **Test.** `TestSteadyLossOnTheSlowestLinksMovesNoLeader` in `internal/sim` now fails in none of those 48 cases. Both testers' scripts keep their leaders, in 560 s together, and no write fails.
