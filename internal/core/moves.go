@@ -2,7 +2,9 @@ package core
 
 import (
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // noteOwnership takes what the replica's data says of its slots, after each step of the state machine.
@@ -25,4 +27,21 @@ func (g *group) missedMove(req *kv.Request) (claim []cluster.SlotRange) {
 		return nil
 	}
 	return []cluster.SlotRange{{First: slot, Last: slot, Group: table.GroupOf(slot), Epoch: table.EpochOf(slot)}}
+}
+
+// refusesStep keeps out of the log a step that would harm a group below the fifth level. That takes a record
+// which has all of the earlier leaders' entries.
+func (g *group) refusesStep(route entry.Route, req *kv.Request) bool {
+	if g.level >= level.Fifth || !req.Write || !req.IsMoveStep() {
+		return false
+	}
+	if g.AppliedIndex() < g.Leader.FirstIndex() {
+		g.reply(route, noLeader, nil)
+		return true
+	}
+	refusal := g.ownership.CheckStep(req)
+	if refusal != nil {
+		g.reply(route, refused, refusal)
+	}
+	return refusal != nil
 }

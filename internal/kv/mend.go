@@ -3,6 +3,8 @@ package kv
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/level"
@@ -125,7 +127,7 @@ func (m *Machine) keepImport(in Import) error {
 	}
 	copied := keyspace.Import{Store: m.store, State: &m.state.keys, Slots: in.Slots}
 	version, err := copied.KeepWhole(progress.clock != 0)
-	m.state.keys.Version = max(m.state.keys.Version, version) + lostVersions
+	m.state.keys.Version = max(m.state.keys.Version, version) + leapOverLost(xxhash.Sum64(m.state.append(nil))) // the clock sets two mends apart
 	m.state.clientIDs.raiseFloor(m.state.clock)
 	return err
 }

@@ -25,7 +25,7 @@ func (m *Machine) runAtTarget(o *Ownership, s moveStep) (answer []byte, err erro
 	switch in := o.importFrom(s.peer); {
 	case s.epoch <= o.Mended || s.epoch < in.Epoch:
 		err = errNoSuchMove
-	case in.Slots != nil && in.Epoch <= o.Mended: // only the mend's second round may decide about that copy
+	case o.wouldOverwriteCopy(s) && m.level >= level.Fifth:
 		err = errSlotsInUse
 	case s.verb == stepDrop:
 		m.dropImport(*o, in, s.epoch)
@@ -41,6 +41,24 @@ func (m *Machine) runAtTarget(o *Ownership, s moveStep) (answer []byte, err erro
 	}
 	progress, err := m.progressFrom(s.peer)
 	return progress.append(wire.Append(nil, wire.Flags(m.ownership.importFrom(s.peer).Adopted), uint64(m.state.clock))), err
+}
+
+// wouldOverwriteCopy reports whether a target's step is of a later move than one from the same source that is still open.
+// The target has then lost the end of the earlier move, and its copy may be the only one. Only a mend may decide about that.
+func (o *Ownership) wouldOverwriteCopy(s moveStep) bool {
+	in := o.importFrom(s.peer)
+	return (s.verb == stepOpen || s.verb == stepDrop) && in.Slots != nil && s.epoch > in.Epoch
+}
+
+// CheckStep returns the reply that refuses such a step. Below the fifth level, that must come before the log.
+func (o *Ownership) CheckStep(req *Request) (errReply []byte) {
+	if o == nil || !req.IsMoveStep() {
+		return nil
+	}
+	if s, _ := req.moveStep(); o.wouldOverwriteCopy(s) {
+		return errorReply(errSlotsInUse)
+	}
+	return nil
 }
 
 func (o *Ownership) importFrom(source cluster.GroupID) Import {

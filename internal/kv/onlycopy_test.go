@@ -39,3 +39,21 @@ func TestAMendKeepsWhatIsWholeOfAnUnfinishedCopy(t *testing.T) {
 		}
 	}
 }
+
+// The source has finished the first move, and the target has gone back to before its end.
+func TestTheNextMoveLeavesAnUnfinishedCopyToTheMend(t *testing.T) {
+	for _, step := range []func(Handover) Request{Handover.Open, Handover.Drop} {
+		h := newHandover(t)
+		h.source.want("OK", "SET", "{t}", "1")
+		h.begin()
+		h.catchUp()
+		h.Epoch, h.Slots = h.Epoch+1, slotsOfTags("a")
+		next, before := step(h.Handover), h.target.machine.Ownership()
+		if before.CheckStep(&next) == nil {
+			t.Error("a leader would log the step")
+		}
+		if h.target.submit(next); h.target.machine.Ownership() != before || h.target.count(keyspace.SpaceRecord) != 1 {
+			t.Error("the step has deleted the copy, or the record of it")
+		}
+	}
+}

@@ -12,6 +12,8 @@ import (
 // lostVersions is more versions than a lost group can have given out since its backup: a year's, at a million writes a second.
 const lostVersions = 1 << 45
 
+func leapOverLost(random uint64) int64 { return lostVersions + int64(random%lostVersions) }
+
 // Restoring packs what it is given to Take into parcels. So a backup can stand in for a lost
 // group as the source of a move. See journal/restoring-one-group.md.
 type Restoring struct {
@@ -53,7 +55,7 @@ func (r *Restoring) pack(p Parcel) error {
 func (r *Restoring) Finish(random uint64) error {
 	return r.pack(Parcel{
 		To: keyspace.RestoredCursor(true), Released: true,
-		Clock: r.trueTime, version: r.state.keys.Version + lostVersions + int64(random%lostVersions), idFloor: r.state.clientIDs.floor,
+		Clock: r.trueTime, version: r.state.keys.Version + leapOverLost(random), idFloor: r.state.clientIDs.floor,
 	})
 }
 
