@@ -12,3 +12,5 @@ This is decided before the log, and so holds at level 4 too. It also narrows [M3
 **Cost.** While a mend has reached only some groups, the others refuse their keys.
 
 **Test.** `go test ./internal/core -run ForgottenAMove`, which failed without the fix. The tester's script passes.
+
+The first version also refused a slot that had never moved, if it was another group's. The simulator scans each group from slot 0, so `TestClientsUseEveryCommand` and several sweeps failed until the rule asked for a move.
