@@ -15,6 +15,8 @@ import (
 // other copies unable to catch up with these members' logs, and so unable to be elected.
 //
 // Such a member still takes entries and votes. A group that needs it waits for its snapshot.
+//
+// The same goes for a member whose copy an operator has rejected, since an entry may have another effect there.
 
 // hasData is what a replica knows of itself, or has last heard of another.
 func (s *state) hasData(id cluster.NodeID) bool {
@@ -27,7 +29,7 @@ func (s *state) hasData(id cluster.NodeID) bool {
 // markIfWithoutData has an acknowledgement say so itself, since it may overtake the member's update. It
 // uses a field that only a rejection has a use for.
 func (s *state) markIfWithoutData(m *raftpb.Message) {
-	if isAck(m) && !s.hasData(s.node.Self) {
+	if isAck(m) && (!s.hasData(s.node.Self) || s.Guard.Recovery.Superseded) {
 		m.RejectHint = new(uint64(1))
 	}
 }
@@ -51,11 +53,14 @@ func (l *Leader) heldWithDataBy(voters int) uint64 {
 	return acked[len(acked)-voters]
 }
 
+// Supersede names the members whose data this leader's is to replace.
+func (l *Leader) Supersede(ids []cluster.NodeID) { l.superseded = ids }
+
 // ShortOfData reports whether a majority of the voters in contact would need one that has no data.
 func (l *Leader) ShortOfData() bool {
 	withData, without := 0, 0
 	for _, id := range l.members.Voters {
-		if !l.hasData(id) {
+		if !l.hasData(id) || slices.Contains(l.superseded, id) {
 			without++
 		} else if id == l.node.Self || !l.outOfContact(id) {
 			withData++

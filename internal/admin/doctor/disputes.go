@@ -52,7 +52,8 @@ func (r *report) dispute(g api.Group) {
 		r.add("dispute", "group %d has had different data on its replicas since entry %d (dispute %d): %s; %s; find the right copy with `holdfast compare`, and name it in `holdfast keep %[1]d NODE`",
 			g.ID, fullest.Index, fullest.Number, describeSides(fullest), describeAnswering(answering))
 	case named != "":
-		r.add("dispute", "group %d has been told to keep the copy of %s, and %s to be rebuilt from it; that needs %[2]s to lead, so if it cannot, name another in `holdfast keep %[1]d NODE`",
+		r.add("dispute", "group %d has been told to keep the copy of %s, and %s to be rebuilt from it; that needs %[2]s to lead, so if it cannot, name another in `holdfast keep %[1]d NODE`; "+
+			"one rebuild may wait for another to end, so stop any node that cannot take its snapshot",
 			g.ID, named, r.nodesThat(rejected, "has yet", "have yet"))
 	case len(rejected) > 0:
 		r.add("dispute", "group %d has been told which copies to keep, and %s to be rebuilt from one; that needs a kept copy to lead", g.ID, r.nodesThat(rejected, "has yet", "have yet"))
