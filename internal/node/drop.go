@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/storage"
 )
@@ -20,9 +21,24 @@ func (w *world) Drop(g cluster.GroupID) {
 // that was given up for lost is removed too, and its replicas may hold writes that no backup does.
 func dropWithItsGroup(data *storage.Group) error {
 	if ownership, err := kv.OwnershipOf(data); err != nil || ownership == nil || !ownership.Retired {
-		if err := data.KeepAside("its group was removed before this replica had seen it give its slots away"); err != nil {
+		if err := data.KeepAsideUnless("its group was removed before this replica had seen it give its slots away", endsWithoutSlots); err != nil {
 			return err
 		}
 	}
 	return data.Drop()
+}
+
+// endsWithoutSlots reports whether a copy has no slot and no open move once all of its log is applied. Those
+// entries need not have been committed, since a leader proposes the end of a move only after the target has adopted its slots.
+func endsWithoutSlots(dir string) bool {
+	kept, err := storage.OpenGivenUp(dir)
+	if err != nil {
+		return false
+	}
+	defer kept.Close()
+	if !kept.HasLog || core.ApplyAll(kept, kept.Later, kept.IDRetention) != nil {
+		return false
+	}
+	ownership, err := kv.OwnershipOf(kept)
+	return err == nil && ownership != nil && ownership.IsIdle() && len(ownership.Served()) == 0
 }

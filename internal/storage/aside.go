@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -25,17 +26,19 @@ type sequel struct {
 	tail
 	idRetention   time.Duration
 	foundedGroups int
+	cluster       cluster.ID // zero if the node knew of none
 }
 
 func (q sequel) encode() []byte {
 	entries := record{kind: recordEntries, Write: replica.Write{Prev: q.prev, Entries: q.entries}}
-	return withChecksum(wire.AppendBytes(wire.Append(nil, uint64(q.idRetention), uint64(q.foundedGroups)), entries.append(nil)))
+	return withChecksum(wire.AppendBytes(wire.Append(nil, uint64(q.idRetention), uint64(q.foundedGroups), uint64(q.cluster)), entries.append(nil)))
 }
 
 func decodeSequel(content []byte) (q sequel, sound bool) {
 	body, sound := withoutChecksum(content)
 	r := wire.NewReader(body)
 	q.idRetention, q.foundedGroups = time.Duration(r.Uint()), int(r.UpTo(cluster.GroupIDs))
+	q.cluster = cluster.ID(r.UpTo(math.MaxUint32))
 	records, err := decodeRecords(r.Bytes())
 	if !sound || err != nil || r.Close() != nil || len(records) != 1 {
 		return sequel{}, false
@@ -68,7 +71,8 @@ func (g *Group) linkAside(prefix string) (dir string, err error) {
 		// The cause is not wrapped, since a store goes on after an error that is damage.
 		return "", fmt.Errorf("could not keep a copy of the data of group %d, which therefore stays in place: %v; check the disk, then restart the node", g.id, err)
 	}
-	rest := sequel{s.log.tailOf(g.id), s.options.IDRetention, s.options.FoundedGroups}
+	described, _ := RecallDescription(s.disk.FS, s.options.Dir)
+	rest := sequel{s.log.tailOf(g.id), s.options.IDRetention, s.options.FoundedGroups, described.Register.Cluster}
 	if err := s.disk.replaceFile(s.disk.PathJoin(draft, sequelFile), rest.encode()); err != nil {
 		return "", err
 	}
@@ -96,6 +100,11 @@ func timestamp() string { return time.Now().UTC().Format("20060102T150405.000000
 // KeepAside comes before the Drop of a replica whose data may have no replacement anywhere. The data, and
 // any that was set aside as damaged, then stays in the directory until an operator deletes it.
 func (g *Group) KeepAside(reason string) error {
+	return g.KeepAsideUnless(reason, func(string) bool { return false })
+}
+
+// KeepAsideUnless is KeepAside, but deletes the copy of sound data again if a function, given its directory, finds it needless.
+func (g *Group) KeepAsideUnless(reason string, isNeedless func(dir string) bool) error {
 	s := g.store
 	g.awaitWrite()
 	if err := g.SetAside(); err != nil || s.log.reachedBy(g.id).applied.Index == 0 {
@@ -105,7 +114,10 @@ func (g *Group) KeepAside(reason string) error {
 		if g.health.lost.Load() {
 			err = errors.Join(s.renameCopies(g.copyPrefix(), fmt.Sprint(givenUpPrefix, g.id, "-")), s.renameCopies(damagedDataPrefix, givenUpDataPrefix))
 		} else {
-			_, err = g.linkAside(givenUpPrefix)
+			var dir string
+			if dir, err = g.linkAside(givenUpPrefix); err == nil && isNeedless(dir) {
+				return s.disk.RemoveAll(dir)
+			}
 		}
 		if err == nil {
 			s.options.Logger.Warn("a removed replica's data stays in given-up-* until it is deleted by hand", "group", g.id, "reason", reason)

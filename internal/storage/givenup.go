@@ -23,6 +23,8 @@ import (
 type GivenUp struct {
 	Group cluster.GroupID
 	Birth cluster.Birth
+	// Cluster is zero if it is not known.
+	Cluster cluster.ID
 	// Applied is the last entry that the data reflects. Whoever applies later ones sets it.
 	Applied replica.Position
 	// Later are the entries that followed in the replica's log. HasLog is false if they are not known.
@@ -50,7 +52,8 @@ func OpenGivenUp(dir string) (*GivenUp, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a copy that was set aside; those have names that begin with %s, %s or %s", dir, givenUpPrefix, disputedPrefix, damagedGroupPrefix)
 	}
-	if c.db, err = pebble.Open(dir, &pebble.Options{ReadOnly: true, ErrorIfNotExists: true, Logger: quietLogger{pebble.DefaultLogger}}); err != nil {
+	events := &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // the read fails, and Pebble would also end the process
+	if c.db, err = pebble.Open(dir, &pebble.Options{EventListener: events, ReadOnly: true, ErrorIfNotExists: true, Logger: quietLogger{pebble.DefaultLogger}}); err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
 	if err := c.readRoot(); err != nil {
@@ -74,7 +77,7 @@ func (c *GivenUp) readSequel(path string) error {
 	if !sound {
 		return fmt.Errorf("%s, which holds the latest writes, is damaged; salvage another replica's copy, or move that file away to do without them", path)
 	}
-	c.IDRetention, c.FoundedGroups, c.HasLog = q.idRetention, q.foundedGroups, q.holds(c.Applied)
+	c.IDRetention, c.FoundedGroups, c.Cluster, c.HasLog = q.idRetention, q.foundedGroups, q.cluster, q.holds(c.Applied)
 	if c.HasLog {
 		c.Later = q.entries[c.Applied.Index-q.prev.Index:]
 	}

@@ -71,18 +71,14 @@ func (c *mendedCopy) recount(chosen func(keyspace.Stored) bool) error {
 // whether its last entries were committed, and any of them may have been acknowledged.
 func (c *mendedCopy) applyLog() error {
 	c.doubted = map[string]bool{}
-	executor, err := core.NewExecutor(0, c, c.IDRetention)
-	for work := (core.Work{Entries: c.Later}); err == nil && len(work.Entries) > 0; {
-		_, err = executor.Step(&work)
-	}
-	if err != nil {
+	if err := core.ApplyAll(c, c.Later, c.IDRetention); err != nil {
 		return fmt.Errorf("%w; salvage another replica's copy, or move the file SEQUEL out of this one to do without the writes after entry %d", err, c.Applied.Index)
 	}
 	for _, key := range slices.Sorted(maps.Keys(c.doubted)) {
 		fmt.Fprintf(c.progress, "check the key %q, whose last writes were applied without a skipped value of its slot\n", key)
 	}
 	c.Applied = replica.PositionOf(c.Later[len(c.Later)-1])
-	_, err = fmt.Fprintf(c.progress, "applied entries %d to %d, which were only in the replica's log\n", c.Later[0].GetIndex(), c.Applied.Index)
+	_, err := fmt.Fprintf(c.progress, "applied entries %d to %d, which were only in the replica's log\n", c.Later[0].GetIndex(), c.Applied.Index)
 	return err
 }
 

@@ -37,6 +37,7 @@ type history struct {
 	inTables, inLog []string
 	birth           cluster.Birth
 	foundedGroups   int
+	cluster         cluster.ID
 }
 
 func (h history) setAside(t *testing.T) (dir string) {
@@ -48,6 +49,9 @@ func (h history) setAside(t *testing.T) (dir string) {
 	check(t, storage.Init(o, map[cluster.GroupID]cluster.Members{0: members}))
 	s, found, err := storage.Open(o)
 	check(t, err)
+	file, err := cluster.Parse([]byte("groups = 1\nreplicas = 1\n" + `node = [{name = "a1", zone = "a", peer = "a1:1", client = "a1:2", http = "a1:3"}]`))
+	check(t, err)
+	check(t, s.RecordDescription(cluster.Description{File: file, Register: cluster.Register{Cluster: h.cluster}}))
 	write := replica.Write{Prev: found.Replicas[0].Applied, VoteState: replica.VoteState{Term: 2}}
 	for i, command := range append(h.inTables, h.inLog...) {
 		request, index := requestOf(command), write.Prev.Index+1+uint64(i)
@@ -133,7 +137,7 @@ func TestSalvageRefusesTheBackupOfAnotherCluster(t *testing.T) {
 	base := t.TempDir()
 	source, err := storage.OpenGivenUp(own)
 	check(t, err)
-	saved, err := saveGivenUp(groupPath(base, 0), source, io.Discard)
+	saved, err := saveGivenUp(groupPath(base, 0), source)
 	check(t, errors.Join(err, source.Close(), (&manifest{foundedGroups: 1, parts: []*part{{contents: saved, slots: slotsAtBirth(1)[0]}}}).write(base)))
 	expect := func(what, from string, ofOtherCluster, taken bool) {
 		if err := Salvage(from, base, t.TempDir(), ofOtherCluster, io.Discard); (err == nil) != taken {

@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/storage"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// backupOf returns the backup of a cluster whose only group has the data of a copy.
+func backupOf(t *testing.T, id cluster.ID, dir string) (base string) {
+	base = t.TempDir()
+	source, err := storage.OpenGivenUp(dir)
+	check(t, err)
+	var snapshot bytes.Buffer
+	check(t, errors.Join(source.WriteSnapshot(&snapshot), source.Close()))
+	saved, err := save(groupPath(base, 0), &snapshot)
+	check(t, errors.Join(err, (&manifest{cluster: id, foundedGroups: 1, parts: []*part{{contents: saved, slots: slotsAtBirth(1)[0]}}}).write(base)))
+	return base
+}
+
+func TestSalvageReportsTheTermOfTheLastEntry(t *testing.T) {
+	_, said, err := salvage(t, history{inTables: []string{"SET a 1"}, inLog: []string{"SET b 2"}}.setAside(t))
+	if err != nil || !strings.Contains(said, "term 2, entry 3") {
+		t.Errorf("it ended with %v, and said:\n%s", err, said)
+	}
+}
+
+func TestSalvageKnowsItsClustersBackupWithoutTheCopysGroup(t *testing.T) {
+	dir := history{inTables: []string{"SET a 1"}, birth: 7, cluster: 5}.setAside(t)
+	for id, taken := range map[cluster.ID]bool{0: false, 5: true, 6: false} {
+		base := backupOf(t, id, dir)
+		check(t, os.Remove(groupPath(base, 0)))
+		if err := Salvage(dir, base, t.TempDir(), false, io.Discard); (err == nil) != taken {
+			t.Errorf("with a backup of cluster %v, salvage ended with %v", id, err)
+		}
+	}
+}
+
+// withFirstSlotAt returns a copy of group 0 that serves every slot but perhaps the first. That one went to an
+// owner in some epoch. If that is another group, the slot is released, and its move is still open.
+func withFirstSlotAt(t *testing.T, owner cluster.GroupID, epoch uint64, value string) string {
+	claims := []cluster.SlotRange{{Group: owner, Epoch: epoch}, {First: 1, Last: cluster.Slots - 1}}
+	record := wire.AppendBytes(wire.Append(nil, 1, 0, epoch, wire.Flags(false, owner != 0)), nil)
+	record = wire.Append(wire.AppendBytes(record, wire.AppendSlotRanges(nil, claims)), 0, 0)
+	if owner != 0 {
+		record = wire.AppendBytes(wire.Append(record, uint64(owner), 0, 0, uint64(kv.Released)), wire.AppendSlotRanges(nil, []cluster.SlotRange{{}}))
+	}
+	return giveUp(t, map[string]string{string(keyspace.SpaceOwnership): string(record), recordKey("k"): value})
+}
+
+func TestSalvageTakesReleasedSlotsFromWhicheverHasThemLater(t *testing.T) {
+	released := withFirstSlotAt(t, 1, 3, "from the copy")
+	for epochInBackup, want := range map[uint64]string{2: "from the copy", 4: "from the backup"} {
+		base, out := backupOf(t, 0, withFirstSlotAt(t, 0, epochInBackup, "from the backup")), t.TempDir()
+		var said strings.Builder
+		check(t, errors.Join(Salvage(released, base, out, false, &said), Verify(t.Context(), out, io.Discard)))
+		m, err := readManifest(out)
+		check(t, err)
+		for _, p := range m.parts {
+			saved, err := os.ReadFile(p.path(out))
+			if check(t, err); p.slots.Has(0) && !(bytes.Contains(saved, []byte(want)) && strings.Contains(said.String(), want)) {
+				t.Errorf("the released slot should come %s, and salvage said:\n%s", want, &said)
+			}
+		}
+	}
+}
