@@ -17,6 +17,9 @@
 
 **A wrong first draft** corrected the counts of all collections before it applied the log. That would have spoilt a collection of which a move had copied only half. Now only damaged slots are corrected beforehand.
 
+**A full disk.** A model tester suspected that the file could keep damaged data from being set aside. It may use the reserve, against which entries count until they are in a batch.
+On a disk with no byte left it waits for room, as the flush and the checkpoint before it do. `TestDamagedDataIsSetAsideWithinTheReserve` tries both with a short log, and passed with no change.
+
 **Cost.** A copy takes the space of those entries, usually under 64 MB. `salvage` reads the copy five times and not twice, and holds its changes in memory, up to 3 GiB.
 
 **Test.** `TestACopyHasTheEntriesThatItsTablesLack` in `internal/storage`, and `TestSalvageHasTheWritesThatWereOnlyInTheLog` and `TestSalvageIsNotSilentAboutALogThatIsDamagedOrMissing` in `internal/admin/backup`, fail with the fix taken out. The tester's script now finds all 300 keys.

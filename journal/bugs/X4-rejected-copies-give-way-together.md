@@ -12,6 +12,8 @@ The simulator shows that in every run.
 **Fix.** While the leader has the only kept copy among the voters in contact, the rejected voter with the lowest ID waits until another voter has been rebuilt. It goes on applying the log.
 If the kept disk dies, the operator runs `keep` for that node, and the group goes on with every entry. The rule is local, so it needs no level.
 
+That first fix let the waiting copy help to commit, and wait for a full disk, which lost a write. See [S240](S240-rejected-copy-that-waits-counts.md).
+
 The copies that are set aside now also hold the end of their logs ([S203](S203-salvage-omits-the-last-writes.md)).
 
 **Rejected.** Rebuilding one at a time protects no more, and delays the majority that writes need. Keeping every copy in use until its snapshot has arrived would need a new way to ask for a snapshot.

@@ -17,6 +17,6 @@ Any other is first set aside in `given-up-group-*`, with the end of its log, whe
 Take two runs in which a group's nodes are cut off from all others. In one nothing else happens, and promise 5 requires them to serve. In the other an operator declares them gone. They receive the same messages in both, whether or not they restart.
 So only a group that needs the catalog's leave to serve could be stopped, and then a catalog without a majority would stop every group. That was not built. Asking for leave only at a start would cover the nodes that restart, at the same price after each power cut.
 
-**Cost.** A replica that was down or behind during an ordinary `remove-group` leaves a needless copy, which the log names.
+**Cost.** A replica that missed the last move of an ordinary `remove-group` leaves a needless copy, which the log names. At first others did too ([S242](S242-remove-group-leaves-copies.md)).
 
 **Test.** `TestTheDataOfAGroupThatWasGivenUpCanBeSalvaged` in `test/operations` fails with the fix taken out, and marks the old answer as expected. `TestDamagedDataThatIsKeptAsideOutlastsItsReplica` in `internal/storage` covers damaged data.
