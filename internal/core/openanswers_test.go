@@ -2,9 +2,11 @@ package core_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
@@ -84,4 +86,28 @@ func TestAGroupsReadFromTheGreatestIDAnswersAsRedisDoes(t *testing.T) {
 func TestAScriptsArithmeticKeepsTheSignOfZero(t *testing.T) {
 	c := steadyCluster(sim.Options{})
 	mustReply(t, c, c.Leader(0), "$2\r\n-0\r\n", "EVAL", "return tostring(tonumber(ARGV[1]) * 0)", "1", "key", "-5")
+}
+
+// A voter of the catalog is given a replica, and then comes back from a reboot with a disk from before that.
+// It must find the replica once that group's other members return.
+func TestANodeWhoseOldDiskLacksAReplicaIsNotReady(t *testing.T) {
+	c := settledCluster(t, sim.Options{Nodes: 30})
+	restored, others := c.Node(slices.Max(c.Members(cluster.CatalogID).Voters)), c.Nodes()[:5]
+	old := restored.Image()
+	replace(t, c, 5, restored.ID)
+	restored.PowerOff()
+	restored.RollBack(old)
+	restartAllBut(c, others...)
+	holdsReplica := func() bool { _, found := restored.Status(0); return found }
+	var symptom error
+	if isReadyWithin(c, restored, sim.SettleWithin) && !holdsReplica() {
+		symptom = errors.New("the node is ready, and runs no replica of a group in which it votes")
+	}
+	for _, n := range others {
+		n.Start()
+	}
+	if !c.RunUntil(sim.SettleWithin, holdsReplica) {
+		t.Errorf("the node never found its group; error: %v", c.Err())
+	}
+	knownbug.Expect(t, "N209", symptom)
 }
