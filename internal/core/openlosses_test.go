@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,4 +60,21 @@ func TestARightCopyThatFellBehindBeforeAnyDisputeIsNotOverwritten(t *testing.T) 
 		symptom = fmt.Errorf("the only right copy, on %s, was replaced by a wrong one", right.Name)
 	}
 	knownbug.Expect(t, "X5", symptom)
+}
+
+// As TestAGroupThatBelievesAJumpExpiresNoKeyOfAnother, but the first group's clocks jump only once the second
+// has believed it. No key may be earlier than the jump.
+func TestAGroupThatBelievedAJumpSoonerExpiresNoKeyOfAnother(t *testing.T) {
+	c := steadyCluster(sim.Options{Seed: 1, Groups: 2, Nodes: 8})
+	restarted := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *sim.Node) bool { return c.Members(0).Has(n.ID) })
+	offer, later := c.Tag(0)+"offer", c.Tag(0)+"later"
+	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", offer, "v", "EX", "600")
+	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", later, "v", "EX", "3700")
+	setWalls(restarted, time.Hour)
+	outage(c, restarted, (*sim.Node).PowerOff, 3*time.Second)
+	c.Run(5 * time.Second)
+	setWalls(c.Nodes(), time.Hour)
+	c.Run(5 * time.Second)
+	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", later)
+	knownbug.Expect(t, "N217", symptomOf(t, c, c.Leader(0), ":1\r\n", ":0\r\n", "EXISTS", offer))
 }

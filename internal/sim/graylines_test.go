@@ -52,7 +52,7 @@ func TestALeaderOnGrayLinksShedsNoRequestOfTheMajority(t *testing.T) {
 }
 
 func TestGrayLinksLeaveRoomForTheMajoritysOwn(t *testing.T) {
-	knownbug.Expect(t, "L6", firstSymptom(t, grayGraphOnNarrowLines(true), 340, 46))
+	knownbug.Expect(t, "L6", firstSymptom(t, grayGraphOnNarrowLines(true), 150, 155, 340, 46))
 }
 
 // slowFall has the slowest links that count as connected, and a majority that lacks the leader. Once

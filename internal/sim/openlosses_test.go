@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
+	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
@@ -25,4 +28,29 @@ func TestThreeOldDisksThatNobodySawFurtherAlongElectNobody(t *testing.T) {
 	}
 	c.Node(5).Start()
 	knownbug.Expect(t, "X2", electsNobody(t, c))
+}
+
+// The client hangs up once its pop is committed, and before the reply has reached its node.
+// At most one element may go.
+func TestAPopThatIsUnderWayTakesNothingForAClientThatHangsUp(t *testing.T) {
+	c := withOutsider(t)
+	leader := c.Leader(0)
+	leader.Ask("RPUSH", "jobs", "first", "second")
+	c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 50 * time.Millisecond} })
+	pop := c.Node(4).block("BLPOP", "jobs", "0")
+	before := lastIndex(c)
+	if c.RunUntil(AnswerWithin, func() bool { return lastIndex(c) > before }); pop.Ended {
+		t.Fatalf("the pop has had its reply already: %q", pop.Reply)
+	}
+	pop.HungUp = true
+	c.Run(AnswerWithin)
+	var symptom error
+	switch left := leader.Ask("LLEN", "jobs").Reply; left {
+	case ":2\r\n":
+	case ":1\r\n":
+		symptom = errors.New("an element was popped for nobody")
+	default:
+		t.Errorf("LLEN gives %q", left)
+	}
+	knownbug.Expect(t, "N219", symptom)
 }
