@@ -10,4 +10,4 @@
 
 **Left to try.** Let a node offer no link below its directory's level. Refusing only the old node's requests would leave it in censuses and elections ([X7](X7-an-old-leader-removes-a-voter.md)).
 
-**Test.** None.
+**Test.** `TestAnOlderNodeWithNoReplicaGivesNoWrongAnswerAfterFinalize` in `test/operations` is expected to fail.

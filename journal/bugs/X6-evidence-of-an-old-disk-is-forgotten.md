@@ -14,4 +14,4 @@
 
 **Cost.** A sound replica in doubt whose file is deleted counts as old, until a leader proves it or an operator accepts the loss.
 
-**Test.** `TestDeletingTheRecordOfDoubtMakesNoOldDiskCount`. No test shows the forms that are left.
+**Test.** `TestDeletingTheRecordOfDoubtMakesNoOldDiskCount`. `TestTheSkipThatBeganASecondDoubtIsKept` in `internal/storage` shows the first form that is left, and is expected to fail.
