@@ -47,6 +47,9 @@ func TestANodeAcceptsWhatOnlyTheFourthLevelCompiles(t *testing.T) {
 	if s := Judge(source); s.Err != nil || s.Price != Load(source, level.Fourth).Price {
 		t.Errorf("it is judged at a price of %d, with %v", s.Price, s.Err)
 	}
+	if err := Load(source, level.Fifth).Err; !strings.HasSuffix(fmt.Sprint(err), "escape sequence too large near '''") {
+		t.Errorf("the fifth level gives %v", err)
+	}
 	if Judge([]byte("return return")).Err == nil {
 		t.Error("a script that no level compiles is accepted")
 	}

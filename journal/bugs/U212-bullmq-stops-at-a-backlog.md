@@ -22,4 +22,15 @@ The work is real, and one script can both remove and promote. Lower prices would
 
 **Cost.** One script can hold its group for about 200 ms in place of 50, and allocate four times as much. Such scripts still run one at a time. A script whose batch has no bound, as BullMQ's `clean` with no limit, can still be refused.
 
+A crowd ran scripts of about 15,000 writes for 9 s, beside clients that set small keys of the same group. Three nodes and all clients shared three cores. 9e828116 ran each script up to its limit, and refused it. No leader changed in any run.
+
+| Clients with scripts | Small writes' median, ms: 9e828116 | Now | Scripts in doubt: 9e828116 | Now |
+| --- | --- | --- | --- | --- |
+| 64 | 19 | 109 | 0 | 0 |
+| 256, after Lua of the slowest kind | 112 | 237 | 67 | 287 |
+| 400 | 37 | 110 | 5 | 288 |
+| 1,500, five runs | 133 to 223 | 175 to 278 | 1,969 to 2,854 | 2,643 to 3,043 |
+
+The slowest small write took 665 ms, against 396. Four got `TRYAGAIN` in one run of 1,500, and no other failed on either version. The crowd's own doubt was not mended: see [N210](N210-first-crowd-of-scripts.md).
+
 **Test.** `TestAScriptTakesTwoThousandJobsAtOnce` and `TestWhatTheExtensionForScriptsLeavesOut` in `internal/kv`.

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 )
@@ -68,7 +69,7 @@ func quotedSize(source string, start int) int {
 		case '\\':
 			at++
 			if code := source[at:min(at+3, len(source))]; spanOf(code, isDigit) == 3 && code > "255" {
-				panic(syntaxError{1 + strings.Count(source[:at], "\n"), "escape sequence too large"})
+				panic(syntaxError{1 + strings.Count(source[:at], "\n"), fmt.Sprintf("escape sequence too large near '%.40s'", source[start:at-1])})
 			}
 		}
 	}
