@@ -12,8 +12,30 @@ import (
 // These leave room for the largest entry to be tried, and for the reply's headers.
 const maxStreamPageWork, maxStreamPageBytes = work.Max * 2 / 3, MaxReply - 1<<10
 
-// streamPage builds the reply of XREAD or XREADGROUP, which has a section for each stream. If the reader named no
-// count, the page ends before it is too large or too much work, or one that had fallen behind could never catch up.
+// paging says whether a request may be answered with only the first of the entries that it asks for.
+type paging uint8
+
+const (
+	wholeOnly paging = iota
+	wholeFirst
+	firstPage
+)
+
+// retryAsPage follows a request that failed and was undone. A reader that named no count gets as much as fits in
+// place of a refusal, or one that had fallen behind could never catch up. Only a try shows whether all of it fits.
+func (x *execution) retryAsPage() {
+	if x.paging != wholeFirst || x.postponed != 0 || x.failure != errReplySize && x.failure != errTooMuchWork {
+		return
+	}
+	if !x.Meter.StartOver(x.spentBefore) {
+		x.postponed = Costly
+		return
+	}
+	x.paging, x.reply, x.failure = firstPage, x.reply[:0], nil
+	x.run()
+}
+
+// streamPage builds the reply of XREAD or XREADGROUP, which has a section for each stream.
 type streamPage struct {
 	x        *execution
 	mayEnd   bool
@@ -24,7 +46,12 @@ type streamPage struct {
 }
 
 func (x *execution) beginStreamPage(hasCount bool) *streamPage {
-	return &streamPage{x: x, mayEnd: !hasCount && x.machine.level >= level.Fifth, start: len(x.reply)}
+	// A script or transaction would go on as if it had read everything, so it gets the error.
+	isAlone := !x.isTransaction() && !isScript(string(x.args[0]))
+	if x.paging == wholeOnly && isAlone && !hasCount && x.machine.level >= level.Fifth {
+		x.paging = wholeFirst
+	}
+	return &streamPage{x: x, mayEnd: x.paging == firstPage, start: len(x.reply)}
 }
 
 func (p *streamPage) isOverfull() bool {

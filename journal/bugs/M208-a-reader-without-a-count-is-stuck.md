@@ -6,7 +6,7 @@
 
 **Cause.** The defaults counted entries and not bytes, and a first read or one of history had none.
 
-**Fix.** From level 5 such a reply ends before it passes 8 MiB or two thirds of a command's work. It always has one entry, and streams that it has no room for are left out.
+**Fix.** From level 5, a lone read that would be refused ([A260](A260-a-short-read-of-a-stream.md)) gets a reply that ends before it passes 8 MiB or two thirds of a command's work. It always has one entry, and streams that it has no room for are left out.
 
 **Cost.** A program that takes one `XREAD` for a whole stream must read on until it gets nil, or use `XRANGE`. The tester's script still reports a difference from Redis, which sends all 10 MB at once.
 
