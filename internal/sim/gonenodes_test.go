@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// The other nodes have restarted since, so none of them calls those that were declared gone.
+func TestAGroupThatWasGivenUpElectsNobodyAfterARestart(t *testing.T) {
+	for seed := range uint64(6) {
+		c := newGrowing(t, Options{Nodes: 24, Replicas: 3, Seed: seed})
+		apart := outsideOf(c.Cluster, theCatalog, outsideOf(c.Cluster, 0, c.nodes))
+		gone, via := apart[:3], apart[3]
+		c.add(1, gone...)
+		c.Run(time.Second)
+		for _, n := range gone {
+			n.Kill()
+		}
+		c.grant(via, aboutGroup(cluster.GiveUpGroups, 1))
+		c.Run(time.Second)
+		for _, n := range c.nodes {
+			if n.Running() {
+				n.Kill()
+			}
+		}
+		for _, n := range c.nodes {
+			if c.Members(0).Has(n.ID) || c.Members(theCatalog).Has(n.ID) {
+				n.Start()
+			}
+		}
+		c.Run(time.Second)
+		term := c.records.of(1).term
+		for _, n := range gone {
+			n.Start()
+		}
+		c.Run(4 * time.Second)
+		if err := c.Err(); err != nil || c.records.of(1).term != term {
+			t.Errorf("seed %d: the group went from term %d to %d, with the catalog in reach; error: %v", seed, term, c.records.of(1).term, err)
+		}
+	}
+}
