@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -96,13 +97,33 @@ func (c *Client) block(ctx context.Context, words []any, write bool, parts float
 	return cmd, inDoubt
 }
 
+func (t timeoutArgument) readsFromLastID(words []any) bool {
+	return t.firstKey != 0 && isOneOf(words, "XREAD") &&
+		slices.ContainsFunc(words[(t.firstKey+len(words))/2:], func(id any) bool { return textOf(id) == "$" })
+}
+
+// blockFromLastIDs is block for an XREAD with $. Its first attempt keeps the $, since only a node can hold that through
+// a failover. The IDs for later attempts are read beside it. A TRYAGAIN is final, since it may mean that entries were passed over.
+func (c *Client) blockFromLastIDs(ctx context.Context, words []any, firstKey int, parts float64, each time.Duration) *redis.Cmd {
+	r, ended := newRequest(slices.Clone(words), false), make(chan result, 1)
+	r.blocks = each
+	go func() { ended <- c.attempt(ctx, c.router.pick(r.slot), r) }()
+	failed, first := c.resolveLastIDs(ctx, words[firstKey:]), <-ended
+	if first.cmd.Err() == redis.Nil && parts > 1 {
+		parts--
+	} else if !first.elsewhere && !first.noMajority {
+		return first.cmd
+	}
+	if failed != nil {
+		return failed
+	}
+	cmd, _ := c.block(ctx, words, false, parts, each)
+	return cmd
+}
+
 // resolveLastIDs replaces each $ among the keys and IDs of an XREAD, which would
 // otherwise mean a later ID in each attempt. It returns the read that failed, if one did.
-func (c *Client) resolveLastIDs(ctx context.Context, words []any, firstKey int) (failed *redis.Cmd) {
-	if firstKey == 0 || !isOneOf(words, "XREAD") {
-		return nil
-	}
-	streams := words[firstKey:]
+func (c *Client) resolveLastIDs(ctx context.Context, streams []any) (failed *redis.Cmd) {
 	keys, ids := streams[:len(streams)/2], streams[len(streams)/2:]
 	for i, key := range keys {
 		if textOf(ids[i]) != "$" {

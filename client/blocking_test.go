@@ -81,10 +81,13 @@ func TestARetryOfXREADReadsAfterTheSameID(t *testing.T) {
 		case words[0] == "XREVRANGE":
 			return "*0"
 		case words[0] != "XREAD":
-		case !slices.Equal(words[3:], []string{"STREAMS", "$", "new", "old", "5-1", "0", "3-0"}):
-			t.Errorf("the command was sent as %q", words)
 		case reads.Add(1) == 1:
+			if !slices.Equal(words[7:], []string{"$", "$", "3-0"}) {
+				t.Errorf("the first attempt was %q, though only a node can hold $ through a failover", words)
+			}
 			return hangUp
+		case !slices.Equal(words[3:], []string{"STREAMS", "$", "new", "old", "5-1", "0", "3-0"}):
+			t.Errorf("the command was sent again as %q", words)
 		}
 		return "+entries"
 	})}})

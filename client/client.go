@@ -78,8 +78,8 @@ func (c *Client) do(ctx context.Context, words []any, write bool) (cmd *redis.Cm
 	timeout := findTimeout(words)
 	if parts, each := timeout.split(words); parts == 0 {
 		cmd, inDoubt = c.run(ctx, newRequest(words, write))
-	} else if failed := c.resolveLastIDs(ctx, words, timeout.firstKey); failed != nil {
-		return failed
+	} else if timeout.readsFromLastID(words) {
+		return c.blockFromLastIDs(ctx, words, timeout.firstKey, parts, each)
 	} else {
 		cmd, inDoubt = c.block(ctx, words, write, parts, each)
 	}

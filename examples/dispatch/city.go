@@ -91,8 +91,14 @@ func (c City) Await(ctx context.Context, driver, cursor string) (offer Offer, ne
 		}
 		entry := streams[0].Messages[0]
 		text, _ := entry.Values["offer"].(string)
-		err = offer.parse(text)
-		return offer, entry.ID, err
+		held, err := Retry(ctx, func() *redis.StringCmd { return c.Redis.HGet(ctx, c.Key("held"), driver) }).Result()
+		if held == text {
+			err = offer.parse(text)
+			return offer, entry.ID, err
+		} else if err != nil && !errors.Is(err, redis.Nil) {
+			return offer, cursor, err
+		}
+		read.Streams[1] = entry.ID // she has been free since that offer
 	}
 }
 

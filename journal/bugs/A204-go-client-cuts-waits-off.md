@@ -6,7 +6,10 @@
 
 **Cause.** Every attempt had the same read timeout of 3.5 s. A wait that outlasted it counted as a broken node, and its retry took a new `$`.
 
-**Fix.** The client reads a blocking command's timeout, and adds it to its own limits. It waits in equal parts of at most 3 s, and replaces `$` by the stream's last ID before the first.
+**Fix.** The client reads a blocking command's timeout, and adds it to its own limits. It waits in equal parts of at most 3 s, and replaces `$` by the stream's last ID in all but the first attempt.
+
+At first it replaced `$` there too. A second tester showed that this bypassed [A220](A220-dollar-misses-entries.md): the read of the ID was held through a failover, and 20 of 20 entries were missed.
+That can still happen if the client's own node fails during that first attempt, within a failover.
 
 One attempt with a longer read timeout was the first idea. But go-redis does not end a read when its context is cancelled, so a timeout of 0 could then never be called off, nor a frozen node left.
 

@@ -14,6 +14,8 @@ The lab's drivers always call `Accept` before `Free`, on many connections, so it
 **Fix.** The old timer goes before the new one is set, and an offer lists the drivers who have been asked. A hash has the offer that each driver holds, which `Free` clears and `Accept` checks. A connection ends at `CLUSTERDOWN`, and the next prefers another node.
 With a random node for the next, 2 claims of 752 still ran out of time. A client for each node would have changed the package's functions.
 
-**Cost.** `Free` and `Accept` are scripts.
+A second tester found that one stale offer in an inbox then kept a driver one offer behind for ever, since each `Free` declined the next. So `Await` skips the offers that she no longer holds (`TestADriverHearsOnlyOfTheOfferThatSheHolds`).
+
+**Cost.** `Free` and `Accept` are scripts, and `Await` makes one more read.
 
 **Test.** `TestADeclinedOfferGoesToEveryDriverInTurnAndCannotBeAccepted` and `TestTheDispatcherLeavesAConnectionOnWhichItGetsClusterDown` in `test/clients`. The three scripts pass.

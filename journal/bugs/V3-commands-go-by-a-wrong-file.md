@@ -12,6 +12,7 @@ With the same slip after `add-groups`, `restore-groups` also restored slots of a
 Silence counts too, because nodes that start a moment later would otherwise meet an unchecked file. A command waits 10 s for an answer, and that replaces the backup's own rule of 5 s.
 
 At first any node could confirm. A second tester started one new machine with the wrong file, and lost the same keys. Now a node without a cluster ID counts only if none that has one answers.
+That first asked all nodes of a cluster with no ID, and `status` of 600 took 3.9 s. Five such answers now end the search.
 
 Comparing each status's roster with the file was considered. It would refuse a file that only lacks a spare, which the manual allows.
 

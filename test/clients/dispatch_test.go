@@ -75,3 +75,17 @@ func TestTheDispatcherLeavesAConnectionOnWhichItGetsClusterDown(t *testing.T) {
 	defer cancel()
 	must(t, dispatch.Once(ctx, client, "INCR", "n").Err())
 }
+
+func TestADriverHearsOnlyOfTheOfferThatSheHolds(t *testing.T) {
+	c, ctx := labtest.Start(t, lab.Options{Nodes: 1, Direct: true}), t.Context()
+	city := dispatch.City{Redis: dispatch.Connect([]string{c.Node("n0").Client}, c.Password, 1), Name: "city"}
+	defer city.Redis.Close()
+	for _, trip := range []string{"stale", "open"} {
+		must(t, city.Free(ctx, "ana", dispatch.Place{}))
+		_, err := city.Claim(ctx, dispatch.Trip{ID: trip})
+		must(t, err)
+	}
+	if offer, _, err := city.Await(ctx, "ana", "0"); offer.Trip.ID != "open" {
+		t.Errorf("she hears of %v; %v", offer, err)
+	}
+}

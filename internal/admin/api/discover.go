@@ -163,9 +163,10 @@ func (c *Client) Discover(ctx context.Context, file *cluster.Config, seeds []str
 }
 
 // confirm returns what some of the nodes that a description lists know. One that has no cluster ID may have just been started
-// with the same wrong file. So its word counts only if no node has an ID, as in a new cluster or one of the third level.
+// with the same wrong file. So its word counts only if no node that is asked has an ID, as in a new cluster or one of the third level.
 func (c *Client) confirm(ctx context.Context, known cluster.Description) ([]cluster.Description, error) {
-	var contradicted, seconded atomic.Bool
+	var contradicted atomic.Bool
+	var seconded atomic.Int64
 	answers, failure := AskAny(ctx, Seeds(known.Config().Nodes, ""), func(ctx context.Context, seed cluster.Node) (cluster.Description, error) {
 		d, err := c.describe(ctx, seed)
 		switch hasID := d.Register.Cluster != 0; {
@@ -173,13 +174,15 @@ func (c *Client) confirm(ctx context.Context, known cluster.Description) ([]clus
 			contradicted.CompareAndSwap(false, hasID)
 			return d, ErrOtherFile
 		case err == nil && !hasID, errors.Is(err, ErrOldProgram):
-			seconded.Store(true)
-			return d, errors.New("it has no cluster ID")
+			if seconded.Add(1) < firstAsked {
+				return d, errors.New("it has no cluster ID")
+			}
+			return cluster.Description{}, nil // which ends the search
 		}
 		return d, err
 	})
 	switch {
-	case failure == nil, seconded.Load() && !contradicted.Load():
+	case failure == nil && Newest(answers).Register.Cluster != 0, seconded.Load() > 0 && !contradicted.Load():
 		return answers, nil
 	case contradicted.Load(), errors.Is(failure, ErrOtherFile):
 		return nil, ErrOtherFile
