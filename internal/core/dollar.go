@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
@@ -13,7 +14,7 @@ import (
 
 // XREAD's "$" is the stream's last ID when the command arrives, but the look that fixes it may be held through a failover.
 // So if that look is late, its origin asks the voters where their logs end, which needs no leader. Every entry that had been
-// committed is in the log of one of any majority of trusted voters. Whatever follows the longest of those logs is therefore
+// committed is in the log of one of any majority of trusted voters. Whatever follows the latest of their ends is therefore
 // newer than the command, and the look is made again as of there. The leader checks that the majority was of its own list.
 //
 // An origin that hears no majority has only clocks to go by. They never make it return an entry, which might be an old one.
@@ -26,8 +27,21 @@ type logEnds struct {
 	answers map[cluster.NodeID]logEnd
 }
 
-// logEnd is the last index of a voter's log, at some time after its origin issued a ticket.
-type logEnd struct{ ticket, index uint64 }
+// logEnd is the last entry of a voter's log, at some time after its origin issued a ticket.
+type logEnd struct {
+	ticket uint64
+	last   guard.Position
+}
+
+// QuestionAboutLast is the message that asks a voter where its log ends.
+func QuestionAboutLast(id cluster.GroupID, ticket uint64) []byte {
+	return wire.Append(nil, kindAskLast, uint64(id), ticket)
+}
+
+// AnswerAboutLast is the voter's reply.
+func AnswerAboutLast(id cluster.GroupID, ticket uint64, last guard.Position) []byte {
+	return wire.Append(nil, kindLast, uint64(id), ticket, last.Term, last.Index)
+}
 
 // askForEnds is called at each tick.
 func (p *parking) askForEnds(q *lookQueue) {
@@ -43,24 +57,24 @@ func (p *parking) askForEnds(q *lookQueue) {
 	for _, voter := range o.known.MembersOf(q.group).Voters {
 		switch {
 		case voter == o.config.Self:
-			if index, sure := o.replicas.byID[q.group].sureEnd(); sure {
-				p.receiveEnd(voter, q.group, logEnd{o.nextTicket, index})
+			if last, sure := o.replicas.byID[q.group].sureEnd(); sure {
+				p.receiveEnd(voter, q.group, logEnd{o.nextTicket, last})
 			}
 		case o.pingIfUnreachable(voter):
 		case !o.mesh.Connected(voter):
 			o.ping(voter) // the link has yet to learn its level
 		case o.mesh.Level(voter) >= level.Fifth:
-			o.send(voter, link.Data, wire.Append(nil, kindAskLast, uint64(q.group), o.nextTicket))
+			o.send(voter, link.Data, QuestionAboutLast(q.group, o.nextTicket))
 		}
 	}
 }
 
-// sureEnd returns the last index of a replica, which may be nil, if it has forgotten no entry and its group takes bounds.
-func (g *group) sureEnd() (index uint64, sure bool) {
+// sureEnd returns the last position of a replica, which may be nil, if it has forgotten no entry and its group takes bounds.
+func (g *group) sureEnd() (last guard.Position, sure bool) {
 	if g == nil || g.level < level.Fifth || !g.Guard.Recovery.Trust().Trusted() {
-		return 0, false
+		return last, false
 	}
-	return g.Last().Index, true
+	return g.Last(), true
 }
 
 func (c *Core) receiveAboutLast(from cluster.NodeID, kind uint64, r *wire.Reader) {
@@ -69,11 +83,11 @@ func (c *Core) receiveAboutLast(from cluster.NodeID, kind uint64, r *wire.Reader
 		return
 	}
 	if kind == kindLast {
-		if index := r.Uint(); r.Close() == nil {
-			c.Origin.parking.receiveEnd(from, id, logEnd{ticket, index})
+		if last := (guard.Position{Term: r.Uint(), Index: r.Uint()}); r.Close() == nil {
+			c.Origin.parking.receiveEnd(from, id, logEnd{ticket, last})
 		}
-	} else if index, sure := c.Replicas.byID[id].sureEnd(); sure && r.Close() == nil {
-		c.send(from, link.Data, wire.Append(nil, kindLast, uint64(id), ticket, index))
+	} else if last, sure := c.Replicas.byID[id].sureEnd(); sure && r.Close() == nil {
+		c.send(from, link.Data, AnswerAboutLast(id, ticket, last))
 	}
 }
 
@@ -92,25 +106,27 @@ func (p *parking) receiveEnd(voter cluster.NodeID, id cluster.GroupID, end logEn
 	}
 	for _, f := range ends.feeds {
 		f.clients = slices.DeleteFunc(f.clients, func(c parkedClient) bool {
-			index, known := ends.after(c.ticket, members)
+			last, known := ends.after(c.ticket, members)
 			if known {
 				c.boundAt, p.bytes = p.origin.node.Now(), p.bytes-costOfParking(&f.look)
-				p.join(f.look.WithBound(kv.Bound{Group: uint64(id), MembersIndex: members.Index, Index: index}), c)
+				p.join(f.look.WithBound(kv.Bound{Group: uint64(id), MembersIndex: members.Index, End: kv.Place(last)}), c)
 			}
 			return known
 		})
 	}
 }
 
-// after returns the end of the longest log, if a majority has answered questions that followed a ticket.
-func (e *logEnds) after(ticket uint64, members cluster.Members) (index uint64, known bool) {
+// after returns the latest end of a log, by term and then index, if a majority has answered questions that followed a ticket.
+func (e *logEnds) after(ticket uint64, members cluster.Members) (last guard.Position, known bool) {
 	count := 0
 	for _, voter := range members.Voters {
 		if end := e.answers[voter]; end.ticket > ticket {
-			index, count = max(index, end.index), count+1
+			if count++; end.last.Compare(last) > 0 {
+				last = end.last
+			}
 		}
 	}
-	return index, count >= members.Quorum()
+	return last, count >= members.Quorum()
 }
 
 // dropForeignBound is for the leader. A bound says nothing once the slot has moved, or if former members gave it.

@@ -16,25 +16,26 @@ const (
 // for at an earlier place in the log. It is only in memory, and only looks read it.
 type additions struct {
 	list []addedEntry // oldest first
-	// index is that of the log entry in hand, and first that of the earliest from which the list is complete.
-	index, first uint64
+	// The list is complete for the log's entries after forgotten, up to the one in hand.
+	forgotten, inHand Place
 }
 
 type addedEntry struct {
 	key       uint64 // its hash
-	index     uint64
+	place     Place
 	unixMilli int64
 	follows   streamID // the stream's last ID until then
 }
 
 // BeginEntry tells the machine which entry of the log it is about to apply.
-func (m *Machine) BeginEntry(index uint64) {
+func (m *Machine) BeginEntry(place Place) {
 	a := &m.additions
-	if a.index = index; a.first == 0 {
-		a.first = index
+	if a.inHand.Index == 0 {
+		a.forgotten = Place{place.Term, place.Index - 1} // its true term may be earlier
 	}
+	a.inHand = place
 	for len(a.list) > maxAdditions || len(a.list) > 0 && m.state.clock-a.list[0].unixMilli > additionLifeMilli {
-		a.first, a.list = a.list[0].index+1, a.list[1:]
+		a.forgotten, a.list = a.list[0].place, a.list[1:]
 	}
 	if len(a.list) == 0 {
 		a.list = nil
@@ -42,8 +43,8 @@ func (m *Machine) BeginEntry(index uint64) {
 }
 
 func (x *execution) noteAddition(key []byte, follows streamID) {
-	if a := &x.machine.additions; a.index != 0 {
-		a.list = append(a.list, addedEntry{xxhash.Sum64(key), a.index, x.Now, follows})
+	if a := &x.machine.additions; a.inHand.Index != 0 {
+		a.list = append(a.list, addedEntry{xxhash.Sum64(key), a.inHand, x.Now, follows})
 	}
 }
 
@@ -51,20 +52,20 @@ func (x *execution) noteAddition(key []byte, follows streamID) {
 func (a *additions) count() int     { return len(a.list) }
 func (a *additions) undo(count int) { a.list = a.list[:count] }
 
-// rewind takes the last IDs of some streams, by the hashes of their keys, back to what they were at an index.
+// rewind takes the last IDs of some streams, by the hashes of their keys, back to what they were at a place in the log.
 // It returns the time of the newest addition to any of them up to there, or zero.
-func (a *additions) rewind(lastIDs map[uint64]streamID, index uint64) (unixMilli int64, known bool) {
+func (a *additions) rewind(lastIDs map[uint64]streamID, to Place) (unixMilli int64, known bool) {
 	if len(lastIDs) == 0 {
 		return 0, true
 	}
 	for _, added := range slices.Backward(a.list) {
 		switch _, wanted := lastIDs[added.key]; {
 		case !wanted:
-		case added.index <= index:
+		case !added.place.follows(to):
 			return added.unixMilli, true
 		default:
 			lastIDs[added.key] = added.follows
 		}
 	}
-	return 0, index >= a.first-1
+	return 0, to == noBound || a.inHand.Index != 0 && (to.Index == a.forgotten.Index || to.follows(a.forgotten))
 }

@@ -30,9 +30,19 @@ const (
 // ReplyMayHaveMissed refuses an XREAD whose "$" could not be fixed in time.
 var ReplyMayHaveMissed = errorReply(errMayHaveMissed)
 
-// Bound says that no entry of a group's log after Index had been committed when some command
+// Place is that of an entry in a log. An index alone would not do: a new leader uses again those that were never committed.
+type Place struct{ Term, Index uint64 }
+
+func (p Place) follows(other Place) bool {
+	return p.Term > other.Term || p.Term == other.Term && p.Index > other.Index
+}
+
+// Bound says that no entry of a group's log after End had been committed when some command
 // arrived. That is the word of a majority of the list of members that has MembersIndex.
-type Bound struct{ Group, MembersIndex, Index uint64 }
+type Bound struct {
+	Group, MembersIndex uint64
+	End                 Place
+}
 
 // HasDollar reports whether the request is a look at streams that has a "$", and no Bound.
 func (r *Request) HasDollar() bool {
@@ -50,7 +60,7 @@ func isDollar(id []byte) bool { return string(id) == "$" }
 // WithBound takes a look that HasDollar.
 func (r Request) WithBound(b Bound) Request {
 	_, rest := cutItem(r.Body)
-	r.Body = append(lookBody(boundedWord, [][]byte{wire.Append(nil, b.Group, b.MembersIndex, b.Index)}), rest...)
+	r.Body = append(lookBody(boundedWord, [][]byte{wire.Append(nil, b.Group, b.MembersIndex, b.End.Term, b.End.Index)}), rest...)
 	return r
 }
 
@@ -70,7 +80,7 @@ func (r *Request) CutBound() (_ Bound, body []byte, found bool) {
 
 func decodeBound(encoded []byte) Bound {
 	r := wire.NewReader(encoded)
-	return Bound{r.Uint(), r.Uint(), r.Uint()}
+	return Bound{r.Uint(), r.Uint(), Place{r.Uint(), r.Uint()}}
 }
 
 // Passed says how a look fixed "$".
@@ -92,18 +102,18 @@ func PassedBy(reply []byte) (p Passed, found bool) {
 	return Passed{string(bounded) == "true", time.Duration(milli) * time.Millisecond}, found
 }
 
-const noBound = math.MaxUint64
+var noBound = Place{math.MaxUint64, math.MaxUint64}
 
 func lookWithBound(x *execution, args [][]byte) error {
 	if x.machine.level < level.Fifth || len(args) < 2 {
 		return errMalformed
 	}
-	return lookAtStreams(x, args[1:], decodeBound(args[0]).Index)
+	return lookAtStreams(x, args[1:], decodeBound(args[0]).End)
 }
 
-// lookAtStreams fixes "$" as of an index of the log. The work that it is charged does not depend on the
+// lookAtStreams fixes "$" as of a place in the log. The work that it is charged does not depend on the
 // additions, in which replicas differ, since a look may have to go through the log.
-func lookAtStreams(x *execution, args [][]byte, index uint64) error {
+func lookAtStreams(x *execution, args [][]byte, end Place) error {
 	if err := streamRead(x, args); err != nil || !IsNull(x.reply) {
 		return err
 	}
@@ -114,7 +124,7 @@ func lookAtStreams(x *execution, args [][]byte, index uint64) error {
 			lastIDs[xxhash.Sum64(key)] = s.last
 		}
 	}
-	passedAt, known := x.machine.additions.rewind(lastIDs, index)
+	passedAt, known := x.machine.additions.rewind(lastIDs, end)
 	if !known {
 		return errMayHaveMissed
 	}
@@ -126,8 +136,8 @@ func lookAtStreams(x *execution, args [][]byte, index uint64) error {
 		}
 		text = append(id.appendText(text), ' ')
 	}
-	if x.machine.level >= level.Fifth && (index != noBound || passedAt != 0) {
-		text = fmt.Appendf(text, "%s%t %d", passedWord, index != noBound, min(x.Now-passedAt, additionLifeMilli))
+	if x.machine.level >= level.Fifth && (end != noBound || passedAt != 0) {
+		text = fmt.Appendf(text, "%s%t %d", passedWord, end != noBound, min(x.Now-passedAt, additionLifeMilli))
 	}
 	x.reply = x.reply[:0]
 	return x.status(string(text))

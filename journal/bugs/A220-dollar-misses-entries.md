@@ -6,7 +6,7 @@
 
 **Cause.** `$` was fixed when the first look ran, which was after the fault, and after the writes that had been held with it.
 
-**Fix.** If that look has taken 30 ms, the reader's node asks the voters where their logs end. That needs no leader. Nothing beyond the longest log of a trusted majority had been committed when the command arrived,
+**Fix.** If that look has taken 30 ms, the reader's node asks the voters where their logs end. That needs no leader. Nothing beyond the latest log ([A263](A263-an-uncommitted-tail-moves-dollar.md)) of a trusted majority had been committed when the command arrived,
 so the node looks again as of that index. Each replica remembers the last five seconds of additions to streams in memory, and so can tell what the last ID then was. No clock takes part.
 
 A node that is cut off hears no majority. It gets the same messages whether the entry came just before the command or just after, so only a clock could tell the two apart. There the clocks are used only to refuse:
