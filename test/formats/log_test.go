@@ -47,6 +47,8 @@ func (r recording) prepare(line string) (request kv.Request) {
 		request = watcher.Note(bytes.Fields([]byte(line))[1:])
 	case strings.HasPrefix(line, "MOVE "):
 		request = r.moveStep(strings.TrimPrefix(line, "MOVE "))
+	case strings.HasPrefix(line, "ENDWAIT "):
+		request = kv.EndWait(new(r.prepare(strings.TrimPrefix(line, "ENDWAIT "))))
 	case line == "ENDWATCH":
 		request = watcher.End()
 	case strings.Contains(line, ";"):

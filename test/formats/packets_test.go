@@ -12,8 +12,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/replica"
@@ -114,7 +116,7 @@ func TestMessagesHaveTheSameBytes(t *testing.T) {
 			fmt.Sprintf("append %x", raft(raftpb.MsgApp, r.log()[0])),
 			fmt.Sprintf("rejection %x", raft(raftpb.MsgAppResp)),
 			fmt.Sprintf("vote %x", raft(raftpb.MsgVote)),
-		}, slices.Concat(messagesWithHolders(update), heartbeatsWithSteadyTime(heartbeat))...))
+		}, slices.Concat(messagesWithHolders(update), heartbeatsWithSteadyTime(heartbeat), r.messagesAboutDollar())...))
 	})
 }
 
@@ -134,4 +136,18 @@ func heartbeatsWithSteadyTime(heartbeat guard.Heartbeat) []string {
 	jumped := heartbeat
 	jumped.Jump = -time.Hour
 	return []string{fmt.Sprintf("heartbeat-steady %x", heartbeat.Append(nil)), fmt.Sprintf("heartbeat-jumped %x", jumped.Append(nil))}
+}
+
+func (r recording) messagesAboutDollar() []string {
+	if r.level < level.Fifth {
+		return nil
+	}
+	const command = "XREAD BLOCK 1 STREAMS x $"
+	last, args, read := guard.Position{Term: 3, Index: 4}, bytes.Fields([]byte(command)), r.prepare(command)
+	blocking, _ := kv.PrepareBlocking(kv.Lookup(args[0]), args, &read)
+	return []string{
+		fmt.Sprintf("ask-last %x", core.QuestionAboutLast(1, 2)),
+		fmt.Sprintf("last %x", core.AnswerAboutLast(1, 2, last)),
+		fmt.Sprintf("bounded-look %x", blocking.Look.WithBound(kv.Bound{Group: 1, MembersIndex: 2, End: kv.Place(last)}).Body),
+	}
 }
