@@ -36,16 +36,23 @@ type steadyClock struct {
 	set      bool
 	jump     time.Duration // wall time less steady time
 	jumpedAt time.Duration // the real time at which the two last agreed
+	mended   time.Duration // the largest jump ahead from which the wall clock has stepped back
 
 	// These are as of before a jump ahead.
 	reached   time.Duration                    // the latest time that any of the node's groups had reached
 	witnesses map[cluster.NodeID]time.Duration // the metAt of each peer's process that had a steady time
 }
 
-func (s *steadyClock) noteWitnesses(n *Node) {
+// mayStemFromJump takes the lead of another's time over this steady time. Those who
+// believed a jump stay ahead after it has been mended, and would vouch for the next.
+func (s *steadyClock) mayStemFromJump(lead time.Duration) bool {
+	return closeAgreement < lead && lead <= s.mended+closeAgreement
+}
+
+func (s *steadyClock) noteWitnesses(n *Node, steady time.Duration) {
 	s.witnesses = map[cluster.NodeID]time.Duration{}
 	for _, p := range n.peers {
-		if p != nil && p.heard.Steady {
+		if p != nil && p.heard.Steady && !s.mayStemFromJump(p.steady().earliest-steady) {
 			s.witnesses[p.ID] = p.metAt
 		}
 	}
@@ -63,7 +70,9 @@ func (s *steadyClock) advance(n *Node, change, elapsed time.Duration) {
 	}
 	if s.set && change.Abs() > n.Timing.Heartbeat+elapsed/driftDivisor {
 		if s.jump <= 0 {
-			s.noteWitnesses(n)
+			s.noteWitnesses(n, n.wall()-s.jump) // the node has yet to take the change
+		} else if change < 0 {
+			s.mended = max(s.mended, s.jump)
 		}
 		s.jump += change
 	}
@@ -124,7 +133,7 @@ func (p *Peer) steady() timeBounds {
 func (c *Clock) settle(agreed timeBounds) {
 	s, wall := &c.node.steady, c.node.wall()
 	steady := wall - s.jump
-	if s.jump <= 0 {
+	if s.jump <= 0 && !s.mayStemFromJump(c.bounds.earliest-steady) {
 		s.reached = max(s.reached, c.bounds.earliest)
 	}
 	switch {
