@@ -31,7 +31,10 @@ func (h *health) aloneAndUnheard() bool {
 		*c = contact{since: now, turn: c.turn}
 		return false
 	}
-	if heard := h.mesh.LastHeard(); heard > c.since {
+	// A whole zone can be cut off, so its other nodes' answers show nothing unless they could serve a group by themselves.
+	anyCounts, home := alone || h.zoneHasMajority(), h.zone(h.config.Self)
+	counts := func(id cluster.NodeID) bool { return anyCounts || h.zone(id) != home }
+	if heard := h.mesh.LastHeard(counts); heard > c.since {
 		if c.callAt != 0 || now < c.inTouchUntil { // the last packets of its dying peers show nothing
 			c.inTouchUntil = heard + callAfterSilence*timing.Patience
 		}
@@ -44,13 +47,29 @@ func (h *health) aloneAndUnheard() bool {
 		silence = timing.Timeout
 	}
 	if now >= c.since+silence && now >= c.callAt {
-		h.call()
+		h.call(counts)
 	}
 	return alone && now >= c.since+cutOffAfterSilence*timing.Patience
 }
 
+// zoneHasMajority reports whether most of some group's voters are in this node's zone.
+func (h *health) zoneHasMajority() bool {
+	for _, id := range h.known.Open {
+		members, count := h.known.MembersOf(cluster.GroupID(id)), 0
+		for _, voter := range members.Voters {
+			if h.zone(voter) == h.zone(h.config.Self) {
+				count++
+			}
+		}
+		if count >= members.Quorum() {
+			return true
+		}
+	}
+	return false
+}
+
 // call passes over this node's own peers, whose heartbeats have shown that they are silent.
-func (h *health) call() {
+func (h *health) call(counts func(cluster.NodeID) bool) {
 	c := &h.contact
 	if c.callAt != 0 { // the last call was not answered
 		c.turn++
@@ -58,7 +77,7 @@ func (h *health) call() {
 	c.callAt = h.node.Now() + h.node.Timing.Timeout
 	for range len(h.known.Open) * cluster.MaxReplicas {
 		voters := h.directory.votersByNearness(cluster.GroupID(h.known.Open[c.turn/cluster.MaxReplicas%len(h.known.Open)]))
-		if len(voters) > 0 && h.node.Peer(voters[c.turn%len(voters)]) == nil {
+		if len(voters) > 0 && h.node.Peer(voters[c.turn%len(voters)]) == nil && counts(voters[c.turn%len(voters)]) {
 			h.send(voters[c.turn%len(voters)], link.Data, wire.Append(nil, kindDigest, h.directory.digest))
 			return
 		}

@@ -6,11 +6,13 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 )
 
-// LastHeard returns when a packet last came from any node, whether or not that is a neighbour.
-func (m *Mesh) LastHeard() time.Duration {
+// LastHeard returns when a packet last came from any node that counts, whether or not that is a neighbour.
+func (m *Mesh) LastHeard(counts func(cluster.NodeID) bool) time.Duration {
 	last := longAgo
-	for _, p := range m.peers {
-		last = max(last, p.heardAt)
+	for id, p := range m.peers {
+		if counts(id) {
+			last = max(last, p.heardAt)
+		}
 	}
 	return last
 }
