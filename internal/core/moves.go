@@ -20,7 +20,7 @@ func (g *group) noteOwnership(o *kv.Ownership) {
 // answer from an old copy of the slot or, if it has no record at all, from none.
 func (g *group) missedMove(req *kv.Request) (claim []cluster.SlotRange) {
 	slot, table := int(req.Slot), g.core.known.Slots
-	if slot >= cluster.Slots || table.EpochOf(slot) == 0 || !g.ownership.Serves(slot) || table.GroupOf(slot) == g.id && table.EpochOf(slot) <= g.ownership.EpochOf(slot) {
+	if slot >= cluster.Slots || !g.ownership.Serves(slot) || table.GroupOf(slot) == g.id && table.EpochOf(slot) <= g.ownership.EpochOf(slot) {
 		return nil
 	}
 	if g.id == cluster.CatalogID || !req.GoesBySlot() || req.IsMoveStep() || req.IsForBoard() { // a board keeps the messages of slots that have left

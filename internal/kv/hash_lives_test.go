@@ -190,8 +190,10 @@ func TestListingAHashCostsNothingForItsExpiredFields(t *testing.T) {
 			refusal = fmt.Errorf("%s was refused before the sweep had freed the expired fields", command)
 		} else if got, spent := texts(decodeReply(t, reply)), g.machine.alone.Spent(); len(got) != want {
 			t.Errorf("%s gave %d texts, %.3q", command, len(got), got)
-		} else if spent > MaxWork/20 {
+		} else if spent > MaxWork/20 && want < live {
 			refusal = fmt.Errorf("%s took %d units of work", command, spent)
+		} else if spent > MaxWork/20 {
+			t.Errorf("%s took %d units of work", command, spent)
 		}
 	}
 	knownbug.Expect(t, "U9", refusal)

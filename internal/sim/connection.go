@@ -150,7 +150,11 @@ func (k *connection) submitCalls() {
 	for _, f := range flights {
 		switch {
 		case k.group != everyGroup && f.request.Request.Scope == kv.WholeGroup:
-			origin.SubmitTo(k.group, f.request.Request, f)
+			request := f.request.Request
+			if request.GoesBySlot() && k.group != 0 { // the session takes its group for the only one, and so scans from another's slot
+				request.Slot = uint16(cluster.Slot([]byte(k.node.cluster.Tag(k.group))))
+			}
+			origin.SubmitTo(k.group, request, f)
 		case f.request.Group != nil:
 			origin.SubmitTo(*f.request.Group, f.request.Request, f)
 		default:

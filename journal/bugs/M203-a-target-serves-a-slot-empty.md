@@ -13,4 +13,4 @@ This is decided before the log, and so holds at level 4 too. It also narrows [M3
 
 **Test.** `go test ./internal/core -run ForgottenAMove`, which failed without the fix. The tester's script passes.
 
-The first version also refused a slot that had never moved, if it was another group's. The simulator scans each group from slot 0, so `TestClientsUseEveryCommand` and several sweeps failed until the rule asked for a move.
+The simulator's clients scanned each group from slot 0, which no node does, and the rule refused that. Excusing slots that had never moved was the wrong cure: a target that has forgotten its only move then served the slot again. Those scans now name a slot of their group.
