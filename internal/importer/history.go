@@ -11,8 +11,8 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// A copy is replaced or deleted only on evidence that the source's clients changed its key. That evidence is a
-// history with no break since the copy was last the same as the source. After a break, any difference may be a
+// A copy is replaced, deleted or brought back only on evidence that the source's clients changed its key. That is a
+// history with no break since the key was last the same on both sides. After a break, any difference may be a
 // loss, and only the user can tell. See journal/bugs/X11-import-mirrors-a-flush.md.
 
 // A history is a time in which a server has lost no data.
@@ -57,25 +57,39 @@ func (i info) holdsOnlyItsClientsWrites() bool {
 }
 
 // historyOf includes a replica's primary, whose evictions reach the replica as plain deletions. While that
-// cannot be asked, whatever it sends is a break.
-func (s *source) historyOf(ctx context.Context, about info) history {
+// cannot be asked, whatever it sends is a break. It also gives the INFO at which the history ends.
+func (s *source) historyOf(ctx context.Context, about info) (history, info) {
 	h := history{about.historyName(), about.number("total_commands_processed")}
 	if !about.isReplica() {
-		return h
+		return h, about
 	}
 	origin, err := s.origin(ctx, "", about)
 	if err != nil {
-		return history{h.Name + " at " + about["master_repl_offset"], h.Commands}
+		return history{h.Name + " at " + about["master_repl_offset"], h.Commands}, about
 	}
-	return history{h.Name + " of " + origin.historyName(), origin.number("total_commands_processed")}
+	return history{h.Name + " of " + origin.historyName(), origin.number("total_commands_processed")}, origin
+}
+
+// learnHistories returns once each server's data shows all of its history. A replica that lags would pass the
+// check for loss, and only then drop the keys that its primary had evicted.
+func (s *source) learnHistories(ctx context.Context, v survey) error {
+	s.histories = nil
+	for address, about := range v.primaries {
+		h, origin := s.historyOf(ctx, about)
+		if err := s.awaitOrigin(ctx, address, about, origin); err != nil {
+			return err
+		}
+		s.histories = append(s.histories, h)
+	}
+	return nil
 }
 
 // confirmHistory comes between reading keys and replacing their copies. It gives a setback if their servers may
 // have lost data since they were surveyed.
 func (s *source) confirmHistory(ctx context.Context, writes []*rewrite) error {
-	replacements := slices.DeleteFunc(slices.Clone(writes), func(w *rewrite) bool { return w.have.absent() })
+	replacements := slices.DeleteFunc(slices.Clone(writes), func(w *rewrite) bool { return w.have.absent() && !w.dropped })
 	return s.askServersOf(ctx, replacements, func(now info) error {
-		if !slices.ContainsFunc(s.histories, s.historyOf(ctx, now).continues) {
+		if h, _ := s.historyOf(ctx, now); !slices.ContainsFunc(s.histories, h.continues) {
 			return setback{errors.New("a server was flushed or replaced, or has evicted keys")}
 		}
 		return nil
@@ -109,6 +123,9 @@ func (s *source) askServersOf(ctx context.Context, keys []*rewrite, check func(i
 
 // adoptHistories records the histories of the servers that have been met, unless that would put a copy at risk.
 func (im *importer) adoptHistories(ctx context.Context, view survey) error {
+	if err := im.source.learnHistories(ctx, view); err != nil {
+		return err
+	}
 	known, err := im.ledger.histories()
 	if err != nil {
 		return err
@@ -142,17 +159,21 @@ func (im *importer) noteResets(known []history) error {
 	return im.ledger.setHistories(known)
 }
 
-// An audit counts the copies that the import owns, and those that it would delete or replace.
+// An audit counts the copies that the import owns, and those that it would delete, replace or bring back.
 type audit struct {
-	copies, missing, different atomic.Int64
-	example                    atomic.Value // the name of one of the latter
+	copies, missing, different, revived atomic.Int64
+	example                             atomic.Value // the name of one of the latter
 }
 
 func (a *audit) count(w *rewrite) {
-	a.copies.Add(1)
+	if !w.dropped {
+		a.copies.Add(1)
+	}
 	switch {
 	case w.settled:
 		return
+	case w.dropped:
+		a.revived.Add(1)
 	case w.want.absent():
 		a.missing.Add(1)
 	default:
@@ -161,23 +182,27 @@ func (a *audit) count(w *rewrite) {
 	a.example.Store(w.key)
 }
 
-// checkForLoss compares every copy with the source, and writes nothing.
+// checkForLoss compares every copy and every deletion with the source, and writes nothing.
 func (im *importer) checkForLoss(ctx context.Context, valuesAreNewer bool) error {
 	found := new(audit)
 	im.audit = found
 	defer func() { im.audit = nil }()
 	err := im.reconcileAll(ctx, func(submit submitter) error {
-		return im.ledger.scan(func(keys []string) error {
+		take := func(keys []string) error {
 			im.report.expected.Add(int64(len(keys)))
 			return submit.each(keys)
-		})
+		}
+		if err := im.ledger.scan(keyPrefix, take); err != nil {
+			return err
+		}
+		return im.ledger.scanDeleted(take)
 	})
-	missing, different := found.missing.Load(), found.different.Load()
-	if err != nil || missing == 0 && (different == 0 || valuesAreNewer) {
+	missing, different, revived := found.missing.Load(), found.different.Load(), found.revived.Load()
+	if err != nil || missing == 0 && (different+revived == 0 || valuesAreNewer) {
 		return err
 	}
-	return fmt.Errorf("the source lacks %d of the %d keys that were copied, and has other values for %d; one is %.200q. "+
-		"It may have lost them by a restart, a change of servers, a flush or an eviction, so Holdfast's copies were kept. "+
-		"Restore the source and resume, or if the source is right, add --new-source to delete and replace them",
-		missing, found.copies.Load(), different, found.example.Load())
+	return fmt.Errorf("the source lacks %d of the %d keys that were copied, has other values for %d, and has %d that it had deleted; one is %.200q. "+
+		"It may have lost data by a restart, a change of servers, a flush or an eviction, so Holdfast's copies were kept. "+
+		"Restore the source and resume, or if the source is right, add --new-source to make Holdfast the same",
+		missing, found.copies.Load(), different, revived, found.example.Load())
 }

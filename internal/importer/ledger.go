@@ -15,24 +15,28 @@ import (
 
 // A ledger has a record for each key that the import has met on both sides, and an intent for each write that
 // may be in flight. The import changes a key only if its record explains what the target holds.
+// It has a tombstone for each key that it has seen leave both sides. A later record overrides that.
 type ledger struct{ db *pebble.DB }
 
 const (
 	headerRecord    = "header"
 	historiesRecord = "histories"
 	keyPrefix       = "r" // with a key's slot and name, for its record
+	tombstonePrefix = "t" // likewise, for its tombstone
 	intentPrefix    = "w" // with a scratch key, for a request ID
 	digestPrefix    = "k" // with a key's name, for the digest that the last release kept in place of a record
 )
 
-// recordName begins with the slot, since keys are written in that order, and the store takes sorted writes fastest.
-func recordName(key string) []byte {
-	name := append(append(make([]byte, 0, len(keyPrefix)+2+len(key)), keyPrefix+"\x00\x00"...), key...)
-	binary.BigEndian.PutUint16(name[len(keyPrefix):], uint16(cluster.Slot(name[len(keyPrefix)+2:])))
+// entryName begins with the slot, since keys are written in that order, and the store takes sorted writes fastest.
+func entryName(prefix, key string) []byte {
+	name := append(append(make([]byte, 0, len(prefix)+2+len(key)), prefix+"\x00\x00"...), key...)
+	binary.BigEndian.PutUint16(name[len(prefix):], uint16(cluster.Slot(name[len(prefix)+2:])))
 	return name
 }
 
-func keyOf(recordName []byte) string { return string(recordName[len(keyPrefix)+2:]) }
+func recordName(key string) []byte { return entryName(keyPrefix, key) }
+
+func keyOf(prefix string, name []byte) string { return string(name[len(prefix)+2:]) }
 
 type quietLogger struct{ pebble.Logger }
 
@@ -111,9 +115,17 @@ func (l *ledger) record(key string) (record, error) {
 	return append(record{}, content...), err
 }
 
-// setRecord does not wait for the disk; sync does. A nil record removes the key's.
+func (l *ledger) hasTombstone(key string) (bool, error) {
+	_, found, err := l.get(string(entryName(tombstonePrefix, key)))
+	return found, err
+}
+
+// setRecord does not wait for the disk; sync does. A nil record leaves a tombstone in place of the key's.
 func (l *ledger) setRecord(key string, r record) error {
 	if r == nil {
+		if err := l.db.Set(entryName(tombstonePrefix, key), nil, pebble.NoSync); err != nil {
+			return err
+		}
 		return l.db.Delete(recordName(key), pebble.NoSync)
 	}
 	return l.db.Set(recordName(key), r, pebble.NoSync)
@@ -181,11 +193,26 @@ func (l *ledger) setHistories(all []history) error {
 	return l.db.Set([]byte(historiesRecord), content, pebble.Sync)
 }
 
-// scan gives the recorded keys in batches.
-func (l *ledger) scan(take func(keys []string) error) error {
+// scanDeleted gives the keys that have a tombstone and no record, in batches.
+func (l *ledger) scanDeleted(take func(keys []string) error) error {
+	return l.scan(tombstonePrefix, func(keys []string) error {
+		var deleted []string
+		for _, key := range keys {
+			if known, err := l.record(key); err != nil {
+				return err
+			} else if known == nil {
+				deleted = append(deleted, key)
+			}
+		}
+		return take(deleted)
+	})
+}
+
+// scan gives the keys that have an entry under a prefix, in batches.
+func (l *ledger) scan(prefix string, take func(keys []string) error) error {
 	var keys []string
-	err := l.each(keyPrefix, func(name, _ []byte) error {
-		if keys = append(keys, keyOf(name)); len(keys) < batchKeys {
+	err := l.each(prefix, func(name, _ []byte) error {
+		if keys = append(keys, keyOf(prefix, name)); len(keys) < batchKeys {
 			return nil
 		}
 		batch := keys

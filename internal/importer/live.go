@@ -18,7 +18,7 @@ func (im *importer) meetSource(ctx context.Context) (survey, error) {
 	if err != nil {
 		return view, err
 	}
-	if im.source.readFrom(ctx, view, budget); im.ledger == nil {
+	if im.source.readFrom(view, budget); im.ledger == nil {
 		return view, nil
 	}
 	return view, im.adoptHistories(ctx, view)
@@ -29,7 +29,7 @@ func (im *importer) livePass(ctx context.Context, phase string, view survey) err
 	return im.pass(ctx, phase, func(submit submitter) error {
 		im.describe(ctx, view)
 		if im.ledger != nil {
-			err := im.ledger.scan(func(keys []string) error {
+			err := im.ledger.scan(keyPrefix, func(keys []string) error {
 				gone, err := im.source.lacks(ctx, keys)
 				if err != nil {
 					return err

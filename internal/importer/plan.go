@@ -55,9 +55,16 @@ func (im *importer) planByRecord(w *rewrite, equal bool) (write bool, _ error) {
 		return false, err
 	}
 	untouched := known.explains(w.have) || known.explainsFormerly(w.have, w.want) || known == nil && w.have.absent()
+	if w.dropped = false; untouched && w.have.absent() {
+		deleted, err := im.ledger.hasTombstone(w.key)
+		if err != nil {
+			return false, err
+		}
+		w.dropped = deleted || known.beginsWithCopy()
+	}
 	switch {
 	case im.audit != nil:
-		if untouched && !w.have.absent() {
+		if untouched && !w.have.absent() || w.dropped {
 			im.audit.count(w)
 		}
 		return false, nil
@@ -95,7 +102,7 @@ func (im *importer) noteEqual(w *rewrite, known record, untouched bool) error {
 			now = now.disowned()
 		}
 	}
-	if bytes.Equal(now, known) && (now == nil) == (known == nil) {
+	if now != nil && known != nil && bytes.Equal(now, known) {
 		return nil
 	}
 	return im.ledger.setRecord(w.key, now)

@@ -20,6 +20,7 @@ type rewrite struct {
 	task
 	have     *value    // its value in the target
 	settled  bool      // the two sides differ only in what is about to expire
+	dropped  bool      // the target lacks it since the source deleted it, or had it expire
 	commands []command // those of its transaction
 	alone    bool      // it shares no transaction with other keys
 	bulky    bool      // its changes do not fit in one transaction

@@ -49,6 +49,10 @@ func (r record) disowned() record {
 	return kept
 }
 
+// beginsWithCopy says whether the key had a copy when the record was made. If it has none now, and the record
+// explains that, then the copy has expired, or the import was killed while it deleted it.
+func (r record) beginsWithCopy() bool { return len(r) > 0 && binary.BigEndian.Uint64(r[8:]) != 0 }
+
 // explains says whether a value that has just been read from the target is one of the record's states.
 func (r record) explains(have *value) bool {
 	soon, digest := time.Now().Add(clockSlack).UnixMilli(), have.digest()

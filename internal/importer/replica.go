@@ -40,15 +40,23 @@ func (s *source) origins(ctx context.Context, v survey) (map[string]info, error)
 			return nil, err
 		}
 		origins[address] = origin
-		const offset = "master_repl_offset"
-		for began := time.Now(); about.number(offset) < origin.number(offset); {
-			if err := s.waitOut(ctx, fmt.Errorf("the replica %s is behind its primary", address), began, 50*time.Millisecond); err != nil {
-				return nil, err
-			}
-			if about, err = s.infoAt(ctx, address); err != nil {
-				return nil, s.setback(err)
-			}
+		if err := s.awaitOrigin(ctx, address, about, origin); err != nil {
+			return nil, err
 		}
 	}
 	return origins, nil
+}
+
+// awaitOrigin waits until a server has all that its origin had when it gave that INFO.
+func (s *source) awaitOrigin(ctx context.Context, address string, about, origin info) (err error) {
+	const offset = "master_repl_offset"
+	for began := time.Now(); about.number(offset) < origin.number(offset); {
+		if err := s.waitOut(ctx, fmt.Errorf("the replica %s is behind its primary", address), began, 50*time.Millisecond); err != nil {
+			return err
+		}
+		if about, err = s.infoAt(ctx, address); err != nil {
+			return s.setback(err)
+		}
+	}
+	return nil
 }

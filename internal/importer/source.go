@@ -258,13 +258,13 @@ func (s *source) pinned(v survey) Endpoint {
 }
 
 // readFrom makes all further reads go to the servers of a survey. None may be under way.
-func (s *source) readFrom(ctx context.Context, v survey, budget int) {
+func (s *source) readFrom(v survey, budget int) {
 	s.close()
 	s.budget, s.inFlight = budget, semaphore.NewWeighted(int64(budget))
-	s.histories, s.hasMemoryLimit = nil, false
+	s.hasMemoryLimit = false
 	for _, primary := range v.primaries {
 		_, limited := primary.room()
-		s.histories, s.hasMemoryLimit = append(s.histories, s.historyOf(ctx, primary)), s.hasMemoryLimit || limited
+		s.hasMemoryLimit = s.hasMemoryLimit || limited
 	}
 	s.noFieldDeadlines.Store(false)
 	everyNode := s.endpoint

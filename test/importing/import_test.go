@@ -40,6 +40,8 @@ func TestImport(t *testing.T) {
 		{"mirrors no loss, however it is hidden", testHiddenLosses},
 		{"goes on after a break that lost nothing", testHarmlessBreaks},
 		{"keeps what a replica's primary has evicted", testEvictionBehindAReplica},
+		{"keeps what was evicted behind a lagging replica", testEvictionBehindALaggingReplica},
+		{"undoes no deletion that the source has lost", testLostDeletions},
 		{"stops reading a source that has filled up", testSourceFillsUp},
 		{"renames a large value only once", testLostReplyToRename},
 		{"revokes a killed run's writes", testLateWrites},
