@@ -66,7 +66,7 @@ var searchesOfLists = []search{{
 	reaches: "WriteAfterEveryChange OnlyTheCensusStopsIt",
 	catches: "NoVeto",
 }, {
-	// The files list the founders and the first spare, and lack the second. These two searches find the limit of bug K9.
+	// The files list the founders and the first spare, and lack the second. The first search finds the limit of bug K9.
 	name:    "five_and_one_listed_spare",
 	bounds:  "FULL=5 NODES=7 CHANGES=4 LISTED=63 OLD_DISKS=3",
 	reaches: "WriteAfterEveryChange",
@@ -75,7 +75,7 @@ var searchesOfLists = []search{{
 	name:    "three_and_one_listed_spare_that_all_record",
 	bounds:  "FULL=3 NODES=5 CHANGES=4 LISTED=15 OLD_DISKS=3 MUST_HOLD=ALL_EVER",
 	reaches: "WriteAfterEveryChange",
-	catches: "OneMoreOldDisk",
+	catches: "CensusSparesOne",
 }, {
 	name:    "catalog_changes",
 	bounds:  "FULL=3 VOTERS=5 NODES=6 CHANGES=3 IS_CATALOG",
