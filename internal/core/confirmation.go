@@ -21,6 +21,7 @@ type confirmation struct {
 	named       map[cluster.GroupID]cluster.NodeID // leaders that have yet to send their directories
 	asked       map[cluster.GroupID]int            // how often each group has been asked since it last answered
 	copiedAt    map[cluster.NodeID]time.Duration   // when each peer last sent its directory
+	ledAt       map[cluster.NodeID]time.Duration   // and when it last did so while it had a leader
 	leaderSeen  time.Duration                      // when some group was last known to have a leader
 	askAt       time.Duration
 }
@@ -28,7 +29,7 @@ type confirmation struct {
 func newConfirmation(c *Core) confirmation {
 	return confirmation{
 		Core: c, confirmedAt: map[cluster.GroupID]time.Duration{}, named: map[cluster.GroupID]cluster.NodeID{}, asked: map[cluster.GroupID]int{},
-		copiedAt: map[cluster.NodeID]time.Duration{},
+		copiedAt: map[cluster.NodeID]time.Duration{}, ledAt: map[cluster.NodeID]time.Duration{},
 	}
 }
 
@@ -95,6 +96,13 @@ func (c *confirmation) heardAllVoters(g cluster.GroupID, since time.Duration) bo
 	return !slices.ContainsFunc(c.Directory.votersByNearness(g), func(id cluster.NodeID) bool { return c.copiedAt[id] <= max(since, 0) })
 }
 
+// heardLedMajority reports whether most voters of a group have sent their directories since a time, and had a leader then.
+// That may be another group's, so where groups name their leaders, this one must have done so.
+func (c *confirmation) heardLedMajority(g cluster.GroupID, since time.Duration) bool {
+	heard := slices.DeleteFunc(c.Directory.votersByNearness(g), func(id cluster.NodeID) bool { return c.ledAt[id] <= max(since, 0) })
+	return len(heard) >= c.known.MembersOf(g).Quorum() && (c.named[g] != 0 && c.asked[g] == 0 || !c.known.HasCatalog())
+}
+
 // hearOfLeader takes a member's word on who leads its group.
 func (c *confirmation) hearOfLeader(g cluster.GroupID, leader cluster.NodeID) {
 	if leader != 0 && leader != c.config.Self && c.asked[g] > 0 {
@@ -107,8 +115,12 @@ func (c *confirmation) hearOfLeader(g cluster.GroupID, leader cluster.NodeID) {
 // tookDirectory notes that the directory has learned all that a peer's holds. Led says that one of its groups has a leader.
 func (c *confirmation) tookDirectory(from cluster.NodeID, led bool) {
 	c.copiedAt[from] = c.node.Now()
+	if !led {
+		return
+	}
+	c.ledAt[from] = c.node.Now()
 	for g, leader := range c.named {
-		if leader == from && led {
+		if leader == from {
 			c.confirm(g)
 		}
 	}

@@ -1,7 +1,9 @@
 package core
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
@@ -12,12 +14,17 @@ import (
 //
 // At every start the node reads the register from the catalog, and has each group's leader confirm its members. A node whose disk
 // still has its replicas waits only briefly for that, so that one group without a leader does not take every restarted node out of service.
+//
+// A leader may be out of this node's reach, or say nothing because its group is not whole. Most of its voters then answer in its place.
 type readiness struct {
 	*Core
 	keptReplicas bool // the node started with replicas that had run or were vouched for, and none was known to be old
 	wanted       bool // somebody has asked whether the node is ready
 	confirmed    bool
 	turn         int // of the groups that a node without replicas asks
+
+	askedSince time.Duration            // when it began to seek confirmation, by the node's time awake
+	byVoters   map[cluster.GroupID]bool // the groups whose voters have answered in the place of their leaders
 }
 
 // confirmationPatience is for how many times Timing.Patience a node that has kept its replicas waits.
@@ -27,7 +34,8 @@ func newReadiness(c *Core, found []replica.Saved) readiness {
 	isKept := func(saved replica.Saved) bool {
 		return saved.VoteState.Term > cluster.FoundingIndex || !saved.VoteState.Suspect
 	}
-	return readiness{Core: c, keptReplicas: slices.ContainsFunc(found, isKept) && !c.config.Fresh && len(c.config.Old) == 0}
+	kept := slices.ContainsFunc(found, isKept) && !c.config.Fresh && len(c.config.Old) == 0
+	return readiness{Core: c, keptReplicas: kept, byVoters: map[cluster.GroupID]bool{}}
 }
 
 // Unready says why the node is not ready, whatever the state of the replicas that it runs. It is empty if there is no such reason.
@@ -64,7 +72,9 @@ func (r *readiness) lacksDirectory() bool {
 
 func (r *readiness) lacksRegister() bool { return r.known.HasCatalog() && !r.registrar.hasRead }
 
-func (r *readiness) silentGroups() []cluster.GroupID { return r.confirmation.unconfirmed(0) }
+func (r *readiness) silentGroups() []cluster.GroupID {
+	return slices.DeleteFunc(r.confirmation.unconfirmed(0), func(g cluster.GroupID) bool { return r.byVoters[g] })
+}
 
 // hasSeenNoLeaderFor reports whether a node without replicas has found no leader for so many times Timing.Patience.
 func (r *readiness) hasSeenNoLeaderFor(patiences int) bool {
@@ -93,7 +103,23 @@ func (r *readiness) seekConfirmation() {
 	if r.lacksRegister() {
 		r.registrar.read(nil)
 	}
-	r.confirmation.ask(silent, r.confirmation.askForLeader)
+	r.askedSince = cmp.Or(r.askedSince, r.node.Awake())
+	r.ask(silent, r.node.Awake()-r.askedSince >= r.confirmation.lasts())
+}
+
+// ask turns to the groups' voters too once their leaders are overdue, if anybody wants to know.
+func (r *readiness) ask(groups []cluster.GroupID, overdue bool) {
+	c := &r.confirmation
+	if !overdue || !r.wanted {
+		c.ask(groups, c.askForLeader)
+		return
+	}
+	for _, g := range groups {
+		if c.heardLedMajority(g, r.node.Now()-r.node.Timing.Patience) {
+			r.byVoters[g], c.leaderSeen = true, r.node.Now()
+		}
+	}
+	c.ask(groups, c.askVoters)
 }
 
 // seekLeader keeps to one group for as long as that answers.
@@ -102,5 +128,5 @@ func (r *readiness) seekLeader() {
 	if r.confirmation.asked[current()] > 0 || r.confirmation.named[current()] != 0 {
 		r.turn++
 	}
-	r.confirmation.ask([]cluster.GroupID{current()}, r.confirmation.askForLeader)
+	r.ask([]cluster.GroupID{current()}, r.hasSeenNoLeaderFor(callAfterSilence+1))
 }

@@ -44,15 +44,18 @@ func TestThereIsNoLossToAcceptOnceLeadersHaveMadeItGood(t *testing.T) {
 	}
 }
 
-func TestATornWriteIsAcceptedOnlyInAGroupThatIsTooShortToRecover(t *testing.T) {
-	for fullSize, accepted := range map[int]bool{1: false, 9: true} {
+func TestATornWriteIsAcceptedInAGroupOfAnySize(t *testing.T) {
+	for _, fullSize := range []int{1, 9} {
 		o := used(t)
 		damageEntry(t, o, 20)
 		reboot(t, o)
+		if Vouch(o) == nil {
+			t.Fatal("plain vouching accepted a torn write")
+		}
 		groups, err := AcceptTornWrite(o, func(cluster.GroupID) int { return fullSize })
-		if err != nil || len(groups) > 0 != accepted {
+		if err != nil || len(groups) == 0 {
 			t.Errorf("with a full size of %d, it vouched in the groups %v; error: %v", fullSize, groups, err)
 		}
-		expectSuspect(t, inspect(t, o), !accepted)
+		expectSuspect(t, inspect(t, o), false)
 	}
 }

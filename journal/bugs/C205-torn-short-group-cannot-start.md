@@ -13,4 +13,4 @@ Letting a short list be unanimous would reopen [K9](K9-former-member-rolled-back
 
 **Cost.** None. A short group most of whose disks are known to be old must still be restored from a backup.
 
-**Test.** `TestATornWriteIsAcceptedOnlyInAGroupThatIsTooShortToRecover`. Both forms of the tester's script now end with a leader.
+**Test.** `TestATornWriteIsAcceptedInAGroupOfAnySize`. Both forms of the tester's script now end with a leader.

@@ -53,7 +53,10 @@ func Remove(ctx context.Context, client *api.Client, config *cluster.Config, id 
 			return err
 		}
 	}
-	return o.petition(ctx, about(cluster.RemoveGroups, id))
+	if err = o.petition(ctx, about(cluster.RemoveGroups, id)); err != nil && len(shares) > 0 {
+		return fmt.Errorf("the slots of group %d have moved, and stay moved; run the command again to finish. In the last step, which removes the empty group: %w", id, err)
+	}
+	return err
 }
 
 // share returns, by heir, the slots of a group that is leaving. Each gets a run of them, so that they end as even as they can.
