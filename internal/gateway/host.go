@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -119,15 +118,7 @@ func (h host) Addresses() (remote, local string) {
 
 func (h host) Origin() kv.Watcher {
 	address, _, _ := net.SplitHostPort(h.c.remote.String())
-	client := xxhash.Sum64String(address)
-	return kv.Watcher{Host: client, Process: h.c.gateway.process + h.disowned(client).Load()}
-}
-
-func (h host) DisownWatches() { h.disowned(h.Origin().Host).Add(1) }
-
-func (h host) disowned(client uint64) *atomic.Uint64 {
-	counts := &h.c.gateway.disowned
-	return &counts[client%uint64(len(counts))]
+	return kv.Watcher{Host: xxhash.Sum64String(address), Process: h.c.gateway.process}
 }
 
 func (h host) NextWatchNumber() uint64 { return h.c.gateway.lastWatch.Add(1) }

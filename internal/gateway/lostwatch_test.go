@@ -1,10 +1,11 @@
 package gateway
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
-	"time"
 
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -13,58 +14,65 @@ func (c *client) hangUpAndWait() {
 	synctest.Wait()
 }
 
-func TestAClientThatReconnectsAfterWatchIsRefused(t *testing.T) {
-	for name, dial := range map[string]func(zone, *Gateway) *client{
-		"ioredis, cluster": zone.ioredis,
-		"ioredis, plain": func(z zone, g *Gateway) *client {
-			return z.ioredis(g).send("CLIENT MAINT_NOTIFICATIONS ON").expect("ERR unknown subcommand...")
-		},
-		"redis-py": func(z zone, g *Gateway) *client { return z.dialFrom("10.0.0.1", g, "redis-py") },
+// resendTransaction is for a client whose WATCH went on another connection, and whose key has changed.
+func (c *client) resendTransaction() (symptom error) {
+	if c.send("MULTI", "SET k ours", "EXEC").expect("OK", "QUEUED").next() == "[OK]" {
+		return errors.New("the transaction ran, although its watched key had changed")
+	}
+	return nil
+}
+
+func (z zone) crowdTheSlot() {
+	for range 400 {
+		z.dialFrom("10.0.0.2", z.first, "ioredis").send("WATCH {k}other").expect("OK").Close()
+	}
+}
+
+func (z zone) abortAndHangUp() {
+	watching := z.ioredis(z.first).send("WATCH k").expect("OK")
+	z.change("k")
+	watching.transact("nil").hangUpAndWait()
+}
+
+func TestWhatOthersLeaveBehindAbortsNoPlainTransaction(t *testing.T) {
+	for name, leave := range map[string]func(zone){
+		"a watch":             func(z zone) { z.ioredis(z.first).send("WATCH k", "QUIT").expect("OK", "OK").hangUpAndWait() },
+		"an abort":            zone.abortAndHangUp,
+		"hundreds of watches": zone.crowdTheSlot,
 	} {
-		for place, where := range []string{"the same node", "another node"} {
-			t.Run(name+", at "+where, func(t *testing.T) {
-				inZone(t, level.Newest, func(z zone) {
-					dial(z, z.first).send("WATCH k").expect("OK").hangUpAndWait()
-					z.change("k")
-					dial(z, []*Gateway{z.first, z.second}[place]).transact(lostWatch).send("WATCH k").expect("OK").transact("[OK]")
-				})
+		t.Run(name, func(t *testing.T) {
+			inZone(t, level.Newest, func(z zone) {
+				leave(z)
+				z.change("k")
+				z.ioredis(z.first).transact("[OK]")
+				z.dialFrom("10.0.0.1", z.second, "redis-py").transact("[OK]")
 			})
-		}
+		})
+	}
+}
+
+func TestAClientThatReconnectsAfterWatchIsRefused(t *testing.T) {
+	for _, library := range []string{"ioredis", "redis-py"} {
+		inZone(t, level.Newest, func(z zone) {
+			z.dialFrom("10.0.0.1", z.first, library).send("WATCH k").expect("OK").hangUpAndWait()
+			z.change("k")
+			knownbug.Expect(t, "X14", z.dialFrom("10.0.0.1", z.first, library).resendTransaction())
+		})
 	}
 }
 
 func TestTheNoteOfAnAbortStaysUntilTheClientHasReadIt(t *testing.T) {
-	for name, test := range map[string]struct {
-		end  func(*client)
-		want string
-	}{
-		"it sends nothing more": {func(c *client) { c.transact("nil") }, lostWatch},
-		"it had pipelined more": {func(c *client) { c.send("MULTI", "SET k ours", "EXEC", "PING").expect("OK", "QUEUED", "nil", "PONG") }, lostWatch},
-		"it goes on":            {func(c *client) { c.transact("nil").send("PING").expect("PONG") }, "[OK]"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inZone(t, level.Newest, func(z zone) {
-				watching := z.ioredis(z.first).send("WATCH k").expect("OK")
-				z.change("k")
-				test.end(watching)
-				watching.hangUpAndWait()
-				z.ioredis(z.first).transact(test.want)
-			})
-		})
-	}
+	inZone(t, level.Newest, func(z zone) {
+		z.abortAndHangUp()
+		knownbug.Expect(t, "X13", z.ioredis(z.second).resendTransaction())
+	})
 }
 
 func TestASlotRemembersThatItDisplacedANote(t *testing.T) {
-	for at, want := range map[level.Level]string{level.Fourth: "[OK]", level.Fifth: lostWatch} {
-		inZone(t, at, func(z zone) {
-			z.ioredis(z.first).send("WATCH k").expect("OK")
-			for range 400 {
-				z.dialFrom("10.0.0.2", z.first, "ioredis").send("WATCH {k}other").expect("OK").Close()
-			}
-			z.change("k")
-			z.ioredis(z.second).transact(want).transact("[OK]")
-			time.Sleep(11 * time.Minute)
-			z.ioredis(z.second).transact("[OK]")
-		})
-	}
+	inZone(t, level.Newest, func(z zone) {
+		z.ioredis(z.first).send("WATCH k").expect("OK")
+		z.crowdTheSlot()
+		z.change("k")
+		knownbug.Expect(t, "A10", z.ioredis(z.second).resendTransaction())
+	})
 }

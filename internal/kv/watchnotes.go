@@ -22,7 +22,7 @@ import (
 
 const (
 	noteRetention = int64(10 * time.Minute / time.Millisecond)
-	// maxNoteBytes bounds a slot's notes together. The oldest make room: see storeNotes.
+	// maxNoteBytes bounds a slot's notes together. The oldest make room.
 	maxNoteBytes = 16 << 10
 	// maxNotedBytes bounds the keys and marks of one note. Keys that do not fit count as changed.
 	maxNotedBytes = 1 << 10
@@ -30,10 +30,6 @@ const (
 	// guardMark stands beside a Watcher in a transaction's watches. To the earlier levels that
 	// is a key which was absent at the last version that there can be, and so is unchanged.
 	guardMark mark = -math.MaxInt64
-
-	// errMayHaveLostWatch takes the place of errLostWatch from the fifth level on.
-	errMayHaveLostWatch replyError = "EXECABORT this host sent WATCH to another node or on a lost connection, and a watched key may have changed; " +
-		"begin again at WATCH, or retry if there was none"
 )
 
 // These commands are made by a Watcher; clients cannot send them as they are.
@@ -140,24 +136,13 @@ func (x *execution) loadNotes(slot uint16) (notes []note) {
 	return notes
 }
 
-// isDisplaced reports whether the note stands for watches that there was no room for. Those may be any host's, and count as changed.
-func (n *note) isDisplaced() bool { return !n.isRefusal && n.Watcher == Watcher{} }
-
-// storeNotes drops the oldest notes that do not fit. From the fifth level on, one note then
-// stands for the dropped watches, until the last of them would have expired.
 func (x *execution) storeNotes(slot uint16, notes []note) {
 	var list []byte
 	for _, n := range notes {
 		list = appendItem(list, n.encode())
 	}
-	var displaced note
-	for ; len(list) > maxNoteBytes; notes = notes[1:] {
-		if _, list = cutItem(list); !notes[0].isRefusal {
-			displaced.made = max(displaced.made, notes[0].made)
-		}
-	}
-	if displaced.made != 0 && x.machine.level >= level.Fifth {
-		list = append(appendItem(nil, displaced.encode()), list...)
+	for len(list) > maxNoteBytes {
+		_, list = cutItem(list)
 	}
 	x.SetWatches(slot, list)
 }
@@ -205,11 +190,7 @@ func (x *execution) execGuarded(w Watcher, commands [][]byte) error {
 		return x.runAll(commands)
 	}
 	x.storeNotes(w.Slot, append(notes, note{Watcher: w, made: x.latest, isRefusal: true}))
-	refusal := errMayHaveLostWatch
-	if x.machine.level < level.Fifth {
-		refusal = errLostWatch
-	}
-	x.reply = resp.AppendError(x.reply, refusal.Error()) // to return it would undo the note
+	x.reply = resp.AppendError(x.reply, errLostWatch.Error()) // to return it would undo the note
 	return nil
 }
 
@@ -218,8 +199,6 @@ func (x *execution) mayHaveLostWatch(w Watcher, notes []note) bool {
 		switch {
 		case n.isRefusal && n.Watcher == w:
 			return false
-		case n.isDisplaced() && x.machine.level >= level.Fifth:
-			return true
 		case n.isRefusal || n.Host != w.Host || n.Process == w.Process:
 		default:
 			watches, _ := splitItems(nil, n.watches)

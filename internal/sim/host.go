@@ -66,12 +66,10 @@ func (h host) Info() session.Info { return session.Info{Node: h.k.node.Name} }
 
 func (h host) Addresses() (remote, local string) { return "client", h.k.node.Name }
 
-// Origin, NextWatchNumber and DisownWatches matter only to a client that names its library, which none here does.
+// Origin and NextWatchNumber matter only to a client that names itself ioredis, which none here does.
 func (host) Origin() kv.Watcher { return kv.Watcher{} }
 
 func (host) NextWatchNumber() uint64 { return 0 }
-
-func (host) DisownWatches() {}
 
 func (host) Anyone() *auth.Credential { return noPasswords.Anyone() }
 

@@ -14,18 +14,18 @@ A command that finds no memory gets `ERR`.
 A map that never changes would not help with the rest: it must drop a dead node, and ioredis leaves that node even before the map does. The new node sees the same bytes as from a client that never watched.
 So the group is told (`a104abd`). For a `WATCH` of ioredis's cluster client it keeps a note of the client's host, the node's process and the keys' versions, until the reply that ends the transaction has been sent.
 It answers `EXECABORT` to an unwatched transaction that writes, if the same host has a note in that slot from another process, and a noted key has changed. The refusal leaves the note, which may be
-another client's, and is not repeated on that connection. [X14](X14-reconnect-loses-a-watch.md) extended this to ioredis's plain client and to redis-py.
+another client's, and is not repeated on that connection. ioredis's plain client is left alone. It is known by `CLIENT MAINT_NOTIFICATIONS`, which the cluster client never sends.
 
 A transaction still runs unguarded where no note can be matched to it. In each case a client that never watched sends the same bytes, and must be served.
 
 1. The client gives no name, or reaches the two nodes from different addresses. Nothing then connects its two connections.
-2. The transaction reaches the same running node on a new connection, before that node has seen the old one break. The old one then looks like a neighbour that still watches.
-3. The `WATCH` is over ten minutes old.
+2. The connection is lost, and the transaction reaches the same running node on a new one. Redis behaves the same. Refusing would also hit every client on a host where a program has ended with a watch open.
+3. The `WATCH` is over ten minutes old, or 16 KiB of later notes in its slot, about 300, have displaced it.
 4. The client sent a further `WATCH` to the new node. Only that one counts then, since it looks like a client that began again.
 
 **Cost.** A refused `EXEC` looks like an abort, so the client learns of an overload only at its next `WATCH`. For ioredis's cluster client a `WATCH` is now a write as well as a read, side by side, and the note's removal is
 another write, which nobody waits for. Below level 3 those two are logged too, and do nothing. A transaction that never had a `WATCH` can get `EXECABORT` while other clients on its host watch keys of its slot through another node.
-In the run below that was 21 of 1,765 with three kills, and none of 1,000 with no fault.
+In the run below that was 21 of 1,765 with three kills, and none of 1,000 with no fault. ioredis's plain client counts as a cluster client if it speaks RESP2, or has those notifications off.
 A group so full that it takes no deletions takes no notes either, and the `WATCH` then gets `TRYAGAIN`. Expired notes stay until their slot's next note, and take at most 16 KiB for each slot.
 
 **Test.** `go test ./internal/gateway -run 'ClientsResendAfter|ThatHasFailedStill|IORedisOverlooks'` covers the resend. Each of the three failed with its part of the fix taken out.

@@ -1,6 +1,6 @@
 # A10. Other clients' watches displace the note of one that ioredis has lost
 
-**State:** fixed, from level 5. It was a case of [A1](A1-resent-exec.md), and Redis Cluster, which keeps no notes, runs the same transaction.
+**State:** open. Its fix caused [A261](A261-leftover-watches-abort-others.md) and was undone. The patch is [kept](../spikes/notes-of-every-watch.patch). It was a case of [A1](A1-resent-exec.md), and Redis Cluster, which keeps no notes, runs the same transaction.
 
 **How it showed.** An earlier fix of three bugs, A10, A12 and A14, was lost with its tests. All that is known of them is that they concerned ioredis's resent transactions and the notes of watches, that
 "plain clients' notes can displace another's, so a write can be overwritten", and that the fixes cost ioredis needless aborts. This page is a short second search, by reading, for a watched transaction that runs on a changed key.
@@ -13,13 +13,13 @@ The search found one more way, which was not staged. A note is removed once the 
 It found none in which `WATCH` and `EXEC` share a connection. We followed a `WATCH` that is refused, late, too large, without rights, across slots or inside `MULTI`; an `EXEC` that is refused, late or malformed; a transaction that
 gives up its memory; and `RESET`, `HELLO` and `AUTH` in between. Each either aborts, or ends the watch where Redis does. We could not tell what A12 and A14 were.
 
-**Fix.** A slot that drops the notes of watches keeps one note in their place, until the last of them would have expired. It counts as a changed watch of every host. The second way is [X13](X13-unread-abort-loses-its-note.md).
+**The fix that was undone.** A slot that drops the notes of watches keeps one note in their place, until the last of them would have expired. It counts as a changed watch of every host. The second way is [X13](X13-unread-abort-loses-its-note.md).
 
 That fix was rejected at first, as follows. Both ways need the library to send the transaction on another connection than its `WATCH`. docs/guarantees.md now says that the promise ends there. A slot could remember that it has dropped a note, and refuse every unwatched
 transaction of ioredis for ten minutes. That changes what an entry does, lets one client's leftovers abort all others', and leaves A1's other cases, so `MCAS` would still be the advice.
 
-**Cost.** After a slot has overflowed, each connection of ioredis or redis-py has its next unwatched transaction in that slot aborted.
+**Its cost.** After a slot has overflowed, each connection of ioredis or redis-py has its next unwatched transaction in that slot aborted.
 
-**Test.** `TestASlotRemembersThatItDisplacedANote` in `internal/gateway` failed before the fix.
+**Test.** `TestASlotRemembersThatItDisplacedANote` in `internal/gateway` shows the bug, and is marked as expected to fail.
 
 **Review.** None yet.

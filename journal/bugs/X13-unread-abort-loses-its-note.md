@@ -1,14 +1,14 @@
 # X13. A transaction whose abort was never read is sent again, and runs
 
-**State:** fixed.
+**State:** open. Its fix caused [A261](A261-leftover-watches-abort-others.md) and was undone. The patch is [kept](../spikes/notes-of-every-watch.patch).
 
 **How it showed.** A model found it by reading, in the search for [A10](A10-displaced-watch-notes.md). It was staged in the gateway's tests, and not on real processes.
 
 **Cause.** A watch's note was removed once the kernel had taken the reply to `EXEC`. If the connection broke before the client read an abort, ioredis sent the transaction again with nothing to stop it.
 
-**Fix.** After an abort or an error, the note stays until the client sends more. Commands that came before the reply left do not count, though one that crosses it on the wire does, since the protocol has no acknowledgements.
+**The fix that was undone.** After an abort or an error, the note stays until the client sends more. Commands that came before the reply left do not count, though one that crosses it on the wire does, since the protocol has no acknowledgements.
 After a success the note goes at once, as before: the transaction has usually changed its own key, so that note would abort its neighbours' transactions for as long as the connection was idle.
 
-**Cost.** A client that falls silent after an abort leaves its note for ten minutes.
+**Its cost.** A client that falls silent after an abort leaves its note for ten minutes.
 
-**Test.** `TestTheNoteOfAnAbortStaysUntilTheClientHasReadIt` in `internal/gateway` failed before the fix.
+**Test.** `TestTheNoteOfAnAbortStaysUntilTheClientHasReadIt` in `internal/gateway` shows the bug, and is marked as expected to fail.

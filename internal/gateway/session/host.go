@@ -44,9 +44,6 @@ type Host interface {
 	Origin() kv.Watcher
 	// NextWatchNumber returns a number that no other watch of this process has.
 	NextWatchNumber() uint64
-	// DisownWatches changes the Process that Origin returns for this client's host. Groups then take
-	// that host's earlier watches for another node's, and so check its transactions against them.
-	DisownWatches()
 
 	// Anyone returns the credential of a client that has given no password, which may be nil.
 	Anyone() *auth.Credential

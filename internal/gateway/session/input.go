@@ -63,7 +63,6 @@ func (s *Session) Receive(input []byte, at time.Duration) {
 	s.unparsed, s.size, s.received, s.arrived = input, len(input), at, at-s.waited
 	s.midInput = true
 	s.notePace(len(input))
-	s.endNotesOfAborts()
 }
 
 // Expected returns how many bytes of the present argument have yet to arrive.

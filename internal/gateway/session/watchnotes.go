@@ -6,18 +6,11 @@ import (
 )
 
 // ioredis's cluster client sends a transaction to whichever node it now has for the slot, wherever
-// the WATCH went. Its plain client, and redis-py's cluster client, connect again after WATCH and say nothing.
-// So the group is told of their watches, and checks their transactions that come with none (kv.Watcher).
+// the WATCH went. So the group is told of its watches, and checks its transactions that come with
+// none (kv.Watcher).
 
-// watchNotes is a session's part of that.
-type watchNotes struct {
-	noted     *kv.Watcher   // of the present transaction, if its group has been told of its watches
-	aborted   []*kv.Watcher // of the transactions whose aborts have been sent since the last input
-	openNotes int           // how many watchers have yet to be ended or disowned
-}
-
-// mayLoseWatches reports whether the client is ioredis or redis-py.
-func (s *Session) mayLoseWatches() bool { return s.habit.resendsSingly() }
+// mayLoseWatches reports whether the client may be ioredis's cluster client.
+func (s *Session) mayLoseWatches() bool { return s.habit == scattersCommands && !s.standalone }
 
 func (s *Session) watcher(number uint64) kv.Watcher {
 	watcher := s.host.Origin()
@@ -34,7 +27,7 @@ func (s *Session) watchTask(w *watch, keys [][]byte) task {
 	}
 	if s.noted == nil {
 		watcher := s.watcher(s.host.NextWatchNumber())
-		watcher.Slot, s.noted, s.openNotes = data.Slot, &watcher, s.openNotes+1
+		watcher.Slot, s.noted = data.Slot, &watcher
 	}
 	note := s.noted.Note(keys)
 	// The note takes marks of its own, so the two need no order: both precede the client's next read.
@@ -62,33 +55,7 @@ func (s *Session) attachEndedNotes(r *request) {
 	}
 }
 
-// sentEndOfWatch keeps the notes of an EXEC that did not run until the client sends more. The
-// kernel has taken the reply, but a client whose connection breaks before it reads that sends the transaction again.
-func (s *Session) sentEndOfWatch(r *request) {
-	if kv.IsNull(r.final) || errorWord(r.final) != nil {
-		s.aborted = append(s.aborted, r.ends)
-	} else {
-		s.endNotes(r.ends)
-	}
-}
-
-func (s *Session) endNotesOfAborts() {
-	for _, watcher := range s.aborted {
-		s.endNotes(watcher)
-	}
-	s.aborted = nil
-}
-
-// disownNotes is for a connection that has ended. Its client may come back to this same node.
-func (s *Session) disownNotes() {
-	if s.openNotes > 0 {
-		s.openNotes = 0
-		s.host.DisownWatches()
-	}
-}
-
 // endNotes does not wait for the outcome. A note that stays costs at most a needless refusal, and expires.
 func (s *Session) endNotes(watcher *kv.Watcher) {
-	s.openNotes = max(0, s.openNotes-1)
 	s.host.Submit(&Call{Request: watcher.End(), Arrived: s.now})
 }
