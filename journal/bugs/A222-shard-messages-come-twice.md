@@ -1,6 +1,6 @@
 # A222. ioredis's cluster client gets shard messages twice after the slot map changes
 
-**State:** fixed.
+**State:** partly fixed. It remains for ioredis before 5.11, and for one that does not give its version: see [A262](A262-an-older-ioredis-loses-shard-messages.md).
 
 **How it showed.** A model tester stopped a node for 12 s. After its return, ten of a subscriber's twenty channels gave every message twice, and went on doing so.
 

@@ -1,14 +1,23 @@
 package session
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+)
 
 // ioredis's cluster client subscribes to a shard channel at each new owner of its slot, and never unsubscribes at the
 // former one. So the former owner closes the connection, after which the client fetches the map and subscribes anew.
 // Redis pushes sunsubscribe instead, but ioredis does nothing about that unless it happens to see the map change.
 
-// followsSlotMap reports whether this is one of that client's connections for shard channels.
+// followsSlotMap reports whether this is one of that client's connections for shard channels, from version 5.11 on.
+// An older one may come back to the same node with the same channels, so closing it would only lose messages.
 func (s *Session) followsSlotMap() bool {
-	return s.shards > 0 && strings.HasPrefix(s.name, "ioredis-cluster(ssubscriber)")
+	if s.shards == 0 || !strings.HasPrefix(s.name, "ioredis-cluster(ssubscriber)") {
+		return false
+	}
+	var major, minor int
+	_, err := fmt.Sscanf(s.libraryVersion, "%d.%d", &major, &minor)
+	return err == nil && (major > 5 || major == 5 && minor >= 11)
 }
 
 // listensElsewhere reports whether the client will subscribe to a slot's channels at another node.

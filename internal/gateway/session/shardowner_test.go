@@ -1,8 +1,10 @@
 package session
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -18,17 +20,24 @@ func (d *mappedDriver) Cluster() *Cluster {
 	return view
 }
 
+// subscribe returns the function by which the group's board serves a call.
+func (d *mappedDriver) subscribe(name, version string) (serve func(*Call) string) {
+	var board kv.Board
+	serve = func(call *Call) string {
+		reply, _ := board.Serve(&call.Request, 1, 0, func(uint32) {})
+		return string(reply[:len(reply)-2])
+	}
+	d.groups, d.session = 1, New(d, d, Options{}, d.now)
+	d.send(NeedsInput, "CLIENT SETNAME "+name, "CLIENT SETINFO LIB-VER "+version, "SSUBSCRIBE city")
+	d.complete(serve)
+	return serve
+}
+
 func TestASubscriberThatFollowsTheSlotMapIsClosedWhenItsSlotLeaves(t *testing.T) {
 	for name, wantClosed := range map[string]bool{"ioredis-cluster(ssubscriber)": true, "ioredis-cluster(ssubscriber):app": true, "other": false} {
 		for _, getsMessage := range []bool{false, true} {
-			d, board := &mappedDriver{driver: drive(t)}, kv.Board{}
-			serve := func(call *Call) string {
-				reply, _ := board.Serve(&call.Request, 1, 0, func(uint32) {})
-				return string(reply[:len(reply)-2])
-			}
-			d.groups, d.session = 1, New(d, d, Options{}, d.now)
-			d.send(NeedsInput, "CLIENT SETNAME "+name, "SSUBSCRIBE city")
-			d.complete(serve)
+			d := &mappedDriver{driver: drive(t)}
+			serve := d.subscribe(name, "6.2.0")
 			if d.wait(checkBlockedEvery); d.closed {
 				t.Fatalf("%s was closed at the slot's owner", name)
 			}
@@ -43,4 +52,27 @@ func TestASubscriberThatFollowsTheSlotMapIsClosedWhenItsSlotLeaves(t *testing.T)
 			}
 		}
 	}
+}
+
+func TestAnOlderIORedisKeepsItsSubscriptionsAtAFormerOwner(t *testing.T) {
+	for version, wantClosed := range map[string]bool{"unknown": false, "5.8.2": false, "5.11.1": true, "6.0.0": true} {
+		d := &mappedDriver{driver: drive(t)}
+		d.subscribe("ioredis-cluster(ssubscriber)", version)
+		d.elsewhere = true
+		if d.wait(checkBlockedEvery); d.closed != wantClosed {
+			t.Errorf("for version %s, closed is %t", version, d.closed)
+		}
+	}
+}
+
+func TestAnOlderIORedisGetsNoMessageFromAFormerOwner(t *testing.T) {
+	d := &mappedDriver{driver: drive(t)}
+	serve := d.subscribe("ioredis-cluster(ssubscriber)", "5.8.2")
+	d.elsewhere = true
+	serve(&Call{Request: kv.Post(kv.ShardChannel+"city", []byte("text"))})
+	var symptom error
+	if d.complete(serve); !d.closed && d.session.shards > 0 {
+		symptom = errors.New("the former owner goes on delivering, beside the new one")
+	}
+	knownbug.Expect(t, "A222", symptom)
 }
