@@ -60,3 +60,7 @@ A third reader tried to break `65b42c2`, and found one small effect. The wait no
 In the simulator, clocks that had been an hour behind for 300 s were stepped to 250 ms ahead, and were believed. Keys can be early by that much.
 A model that had not written the record beside the seal read it, and found no fault: a wrong record only widens the bounds, and none outlasts a boot or an `init`. It staged no case of its own.
 The time that a process is down counts as a pause, so a jump of under 3% of it is still believed: 108 s, after an hour down.
+
+**It can spread in a restore.** A model tester took a backup while one group believed a jump, and restored it with another number of groups. The other group's 100 keys with lives were gone, since a merged group takes the latest clock,
+and no lag marks that one as wrong yet. No fix was tried. To take the earliest clock would bring expired keys back, unless every source were first swept as in [X18](X18-an-expired-key-returns-in-a-restore.md).
+`TestABackupDuringABelievedJumpExpiresNoOtherGroupsKeys` in `internal/kv` is expected to fail.
