@@ -9,13 +9,14 @@ import (
 )
 
 func TestKeysExpireWhenOnlyTheDataRemembersAJump(t *testing.T) {
-	c := sim.New(sim.Options{Seed: 1})
-	c.ExpectRecovery(sim.SettleWithin)
-	outage(c, c.Nodes(), func(n *sim.Node) { n.PowerOff(); n.SetWallError(10 * time.Minute) }, time.Second)
-	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "k", "v")
-	c.Run(30 * time.Second)
-	outage(c, c.Nodes(), func(n *sim.Node) { n.PowerOff(); n.SetWallError(0) }, time.Second)
-	c.Run(3 * time.Second)
+	c := steadyCluster(sim.Options{})
+	for _, n := range c.Nodes() {
+		disk := n.Disk()
+		disk.Flush = 1
+		n.SetDisk(disk)
+	}
+	rebootAhead(t, c)
+	outage(c, c.Nodes(), (*sim.Node).PowerOff, time.Minute)
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "lock", "v", "PX", "1000")
 	c.Run(10 * time.Second)
 	knownbug.Expect(t, "A266", symptomOf(t, c, c.Leader(0), ":0\r\n", ":1", "EXISTS", "lock"))
