@@ -1,7 +1,7 @@
 package session
 
 import (
-	"fmt"
+	"strconv"
 	"strings"
 )
 
@@ -15,9 +15,11 @@ func (s *Session) followsSlotMap() bool {
 	if s.shards == 0 || !strings.HasPrefix(s.name, "ioredis-cluster(ssubscriber)") {
 		return false
 	}
-	var major, minor int
-	_, err := fmt.Sscanf(s.libraryVersion, "%d.%d", &major, &minor)
-	return err == nil && (major > 5 || major == 5 && minor >= 11)
+	first, rest, _ := strings.Cut(s.libraryVersion, ".")
+	second, _, _ := strings.Cut(rest, ".")
+	major, _ := strconv.Atoi(first) // zero if it is no number
+	minor, _ := strconv.Atoi(second)
+	return major > 5 || major == 5 && minor >= 11
 }
 
 // listensElsewhere reports whether the client will subscribe to a slot's channels at another node.
