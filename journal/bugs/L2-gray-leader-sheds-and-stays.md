@@ -39,6 +39,18 @@ At `b119a3b9`, case 321 of `TestNodesJoinUnderFaults` draws it, and does break p
 | 134.06 and 134.37 s | About 20 KB are held back, so `linksAreFull` sheds a probe of 2,451 bytes from `n5` |
 | 134.59 s | The links heal, before `n3` has handed over. At 134.61 s the probe gets `TRYAGAIN overloaded` |
 
+At `ab977c13`, case 286 of `TestSchedulesWithACatalog` draws it. `1742c45e` drew that case anew, which is no cure. The connected majority is `n3`, `n4` and `n5`, and no line is narrow.
+
+| Time | What happens |
+| --- | --- |
+| 13.75 s | The link from `n2` to `n3` is cut. That to `n4` loses 90%, that to `n5` drops packets of over 200 bytes, and that to `n1` has long bursts of loss |
+| 18.65 s | `n1` resigns for poor paths, and hands over to `n2`, which is outside the majority too |
+| 22.0 to 25.2 s | `n2` measures 74 to 94% loss on its relayed paths to `n3`, and cuts that rate to as little as 18 kB/s. Its rate to `n4` stays at 107 kB/s. It does not hand over |
+| 23.75 to 25.17 s | With 22 to 50 KB uncommitted, `linksAreFull` sheds a probe from `n3` six times |
+| 25.26 s | The probe gets `TRYAGAIN overloaded` |
+
+The fixes of L1, L203, L207 and L208 did not cause it. With other random draws from 13.75 s on, 4 of 12 runs fail with their rules for loss and delay, and 3 of 12 with those switched off. One failure of each set was an `UNKNOWN`, and was not traced.
+
 **Cost.** An overload that meets a cut link may cost a handover.
 
 **Test.** `go test ./internal/sim -v -run RelayIsChoked` was seen to fail without `8b6bcb3`, and passes with it, on 40 other seeds too. What is left
