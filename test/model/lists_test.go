@@ -66,11 +66,11 @@ var searchesOfLists = []search{{
 	reaches: "WriteAfterEveryChange OnlyTheCensusStopsIt",
 	catches: "NoVeto",
 }, {
-	// The files list the founders and the first spare, and lack the second. The first search finds the limit of bug K9.
+	// The files list the founders and the first spare, and lack the second. These two searches find bug K9b.
 	name:    "five_and_one_listed_spare",
-	bounds:  "FULL=5 NODES=7 CHANGES=4 LISTED=63 OLD_DISKS=3",
+	bounds:  "FULL=5 NODES=7 CHANGES=4 LISTED=63 OLD_DISKS=4",
 	reaches: "WriteAfterEveryChange",
-	catches: "CensusSparesOne OneMoreOldDisk",
+	catches: "CensusSparesOne",
 }, {
 	name:    "three_and_one_listed_spare_that_all_record",
 	bounds:  "FULL=3 NODES=5 CHANGES=4 LISTED=15 OLD_DISKS=3 MUST_HOLD=ALL_EVER",

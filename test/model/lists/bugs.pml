@@ -14,10 +14,9 @@ mtype = {
 	CensusOutlivesVoters,     /* It still counts when a voter has a new process. */
 	DrainsToOne,              /* It may lack one answer, and a group may shrink to one voter beside other nodes. */
 	BirthSparesThree,         /* The founders' list needs only most of the other nodes, and here may lack three. */
-	OneMoreOldDisk,           /* The files list only one later member, and one more disk is old than OLD_DISKS. This is the limit. */
 
 	/* The census of the catalog */
-	NoVeto,                   /* A census of nodes does not hear what a small catalog holds. */
+	NoVeto,                   /* A census of nodes may lack one answer, and does not hear what a small catalog holds. */
 	RemovalUnrecorded,        /* A removal does not wait for the catalog to record the present list. */
 	MajorityRecords,          /* A majority of the catalog is enough, both to hold a record and to answer. */
 	OwnVotersAnswer,          /* The voters of the asker's own list count among the catalog's answers. */

@@ -9,7 +9,7 @@
 /* How many answers the census of nodes may lack: none, unless a bug is planted. */
 #define SPARED(list) ( \
 	BUG == BirthSparesThree && (list) == 0 -> 3 : \
-	(BUG == CensusSparesTwo -> 2 : (BUG == CensusSparesOne || BUG == DrainsToOne)))
+	(BUG == CensusSparesTwo -> 2 : (BUG == CensusSparesOne || BUG == DrainsToOne || BUG == NoVeto)))
 
 /* Any two such parts of the catalog share more voters than a group may lose. */
 #define ENOUGH_OF(catalog) (BUG == MajorityRecords -> SIZE(catalog) / 2 + 1 : (SIZE(catalog) + MAY_LOSE + 2) / 2)

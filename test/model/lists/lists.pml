@@ -92,7 +92,7 @@ inline commit() {
 /* rollBack is an old disk, an empty one, or one that was given to init again. The first can do all that the others can. */
 inline rollBack() {
 	d_step {
-		HAS(everVoters, self) && FEW(old | ONLY(self), PRESENT) && SIZE(old | ONLY(self)) <= OLD_DISKS + (BUG == OneMoreOldDisk) ->
+		HAS(everVoters, self) && FEW(old | ONLY(self), PRESENT) && SIZE(old | ONLY(self)) <= OLD_DISKS ->
 		old = old | ONLY(self);
 		restartCensuses();
 		TRACE(("%c is rolled back\n", NAME(self)))
