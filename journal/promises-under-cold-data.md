@@ -109,3 +109,13 @@ No write was lost and no answer was wrong. [The manual](../docs/promises.md#the-
 
 The schedules that did not hold were not run again.
 
+
+## The schedules that did not hold on `b119a3b9`
+
+| Schedule | What happened | Bug |
+| --- | --- | --- |
+| `wander-many` | With 5% loss and a delay that wandered up to 120 ms, a sixth of requests got `TRYAGAIN` for ten seconds, or 4% of the whole run. The three other schedules with such a delay held. | [L1](bugs/L1-line-with-room-taken-for-full.md), which is more frequent than in the previous release |
+| `ref-crossing-clients` | In a burst, with clients that retry through other zones, 6.8% of requests failed, where 1% may. The load generator was short of CPU. | Probably [L4](bugs/L4-retries-keep-lines-full.md) or [L46](bugs/L46-refusals-send-clients-across-a-full-line.md) |
+| `absence-race` | A returning node, slowed by the race detector, took 38 s to catch up. The majority needed it, and 5,362 writes failed. | [P7](bugs/P7-slow-returning-node.md) |
+| `failover-single-relay` | On links of 250 ms, 46 writes got `UNKNOWN` when their leader was killed. Nodes had just waited for CPU, so this is undecided. | [U72](bugs/U72-slow-election-on-slow-links.md) |
+| `power-sealed` | After a power cut of all five nodes, three waited for the other two. The schedule stops there, which leaves five promises undecided. | None: [that promise was withdrawn](bugs/P1-lasting-seal-vouches.md). |

@@ -13,4 +13,4 @@ The notes of those refusals displaced the watch, after which every other host wa
 To refuse only a transaction that names a watched key still stops correct programs, and misses those that watch one key and write another. To refuse only once for each note lets a neighbour use up the refusal.
 A resend and a new program's transaction are the same bytes from the same address, so no rule stops all of the first and none of the second.
 
-**Test.** `TestWhatOthersLeaveBehindAbortsNoPlainTransaction` in `internal/gateway` failed before, in all three cases. The tester's script passes in both forms.
+**Test.** `TestWhatOthersLeaveBehindAbortsNoPlainTransaction` in `internal/gateway`, which was not run on the faulty code. The tester's script failed there, and now passes in both forms.
