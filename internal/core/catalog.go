@@ -2,7 +2,6 @@ package core
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/tarrow/holdfast/internal/catalog"
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -32,15 +31,6 @@ func (c *Catalog) Do(done func(resp.Reply, error), words ...string) {
 		return
 	}
 	c.core.Origin.SubmitTo(cluster.CatalogID, request, ownWaiter(func(reply []byte) { done(catalog.ParseReply(reply)) }))
-}
-
-// tick holds back the proof of an empty replica of the catalog while the node has other replicas, and none of those has a leader. The
-// node's volume may only be unmounted, like those of its peers. A proof would make all those volumes old, and their group could not recover with them.
-func (c *Catalog) tick() {
-	held := c.core.Replicas.held
-	if own := c.core.Replicas.find(cluster.CatalogID); own != nil {
-		own.Guard.Recovery.ProlongsBlankRun = len(held) > 1 && !slices.ContainsFunc(held, func(g *group) bool { return g != own && g.Guard.Leader() != 0 })
-	}
 }
 
 // Status describes this node's replica of the catalog, or is nil if it has none.

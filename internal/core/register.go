@@ -36,7 +36,6 @@ type registrar struct {
 
 func (r *registrar) tick() {
 	r.seekID()
-	r.Catalog.tick()
 	r.followCatalog()
 	r.spreadNews()
 	r.callFormerFounders()

@@ -2,10 +2,8 @@ package guard
 
 import "github.com/tarrow/holdfast/internal/cluster"
 
-// ShortOfTrust reports whether this leader's trusted followers that take entries are too few for a commit.
-func (l *Leadership) ShortOfTrust() bool {
-	return l.active() && !l.trustedMajority(func(m *member) bool { return l.followedBy(m) && m.Fullness() < NoEntries })
-}
+// ShortOfTrust reports whether this leader's trusted followers are too few for a commit.
+func (l *Leadership) ShortOfTrust() bool { return l.active() && !l.trustedMajority(l.followedBy) }
 
 // From the third level on, a commit by consent may name a holder, and so prove a process. That is safe only if no
 // voter without the entry can join an earlier process of that node in a trusted majority (holders.go). So there
@@ -27,51 +25,6 @@ func (m *member) asksConsent() bool { return m.update.acked < m.question }
 func (r *Recovery) noteConsent(last Position) {
 	if last.Compare(r.consented) > 0 {
 		r.consented = last
-	}
-}
-
-// A trusted voter may first give up its trust, which leaves it as a reboot would. It says so only once that is on its
-// disk, or a restart could bring back the trust beside the consent.
-
-// yieldTrustIfNeeded waits a while first. A voter that has just died still seems to be in contact, and
-// without that one the group would need this replica's trust, and have no use for its consent.
-func (g *Group) yieldTrustIfNeeded() {
-	switch r := &g.Recovery; {
-	case !g.trustBarsCommit():
-		r.barsCommitSince = 0
-	case r.barsCommitSince == 0:
-		r.barsCommitSince = g.node.awake
-	case g.node.awake-r.barsCommitSince >= 2*g.node.Timing.Patience:
-		r.yielding = true
-	}
-}
-
-// trustBarsCommit reports whether this replica has been asked for its consent, and nothing else keeps the group from a commit.
-func (g *Group) trustBarsCommit() bool {
-	r := &g.Recovery
-	if g.node.fullness < NoEntries || !g.usesHolders || !r.trust.Trusted() || g.Leads() || g.raft.Last().Compare(r.consented) >= 0 {
-		return false
-	}
-	hasRoom := func(m *member) bool { return m.Fullness() < NoEntries && !m.DataLost }
-	absent := g.countVoters(func(m *member) bool { return !m.TwoWay() || m.Trust < Suspect })
-	trusted := g.countVoters(func(m *member) bool { return hasRoom(m) && m.Trust.Trusted() })
-	return absent == 0 && trusted < g.members.Quorum() && g.countVoters(hasRoom) >= g.members.Quorum()
-}
-
-// TrustToSave is what the disk must say of the replica's trust.
-func (r *Recovery) TrustToSave() Trust {
-	if r.yielding {
-		return min(r.trust, Suspect)
-	}
-	return r.trust
-}
-
-// TrustSaved records that the disk durably says so.
-func (r *Recovery) TrustSaved() {
-	if r.yielding {
-		r.trust = r.TrustToSave()
-		r.yielding, r.provenAt = false, 0
-		r.VoteChanged()
 	}
 }
 

@@ -28,7 +28,7 @@ func (s *state) takeHolders(entries []*raftpb.Entry) {
 	}
 	if changed {
 		s.showHolders()
-		s.vote = s.vote.withTrust(s.Guard.Recovery.TrustToSave())
+		s.vote = s.vote.withTrust(s.Guard.Recovery.Trust())
 	}
 }
 

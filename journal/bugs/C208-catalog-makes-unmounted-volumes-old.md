@@ -1,6 +1,6 @@
 # C208. The catalog turns volumes that were only not mounted into old disks
 
-**State:** fixed.
+**State:** open.
 
 **Found by** a model tester, on real processes.
 
@@ -8,9 +8,10 @@
 
 **Cause.** The catalog had kept four of its seven voters, and proved the empty runs. A node has one count of syncs, so that made each whole volume old.
 
-**Fix.** The catalog does not prove an empty run while the node has other replicas and none of those has a leader.
-Counts for each group, as the tester suggested, would change the seal and the heartbeat. So the limit of [C2](C2-known-old-disks-elect.md) stays: if another group of keys proves the run, or the node records a removal, its volume is old.
+**What was tried.** The catalog did not prove an empty run while the node had other replicas and none of those had a leader ([the patch](../spikes/catalog-holds-back-empty-runs.patch)).
+The tester's script then passed. But where the disks really were lost, the catalog was lost too ([C240](C240-restoring-a-group-costs-the-catalog.md)), so it was withdrawn.
+Counts for each group, as the tester suggested, would change the seal and the heartbeat. That is left to try, and would also lift the limit of [C2](C2-known-old-disks-elect.md).
 
-**Cost.** While a group has lost most of its disks, its emptied nodes do not count in the catalog either, just as if they were still down.
+**Way out.** Run `vouch --accept-loss` on those volumes, and start all five voters.
 
-**Test.** `TestVolumesThatWereOnlyUnmountedAreNotMadeOldByTheCatalog`. Its first form passed without the fix, since the simulator's disks record no skips, so it also checks that the runs are not proved. In the tester's script the group now recovers by itself.
+**Test.** `TestVolumesThatWereOnlyUnmountedAreNotMadeOldByTheCatalog` is expected to fail. Its first form passed without the fix, since the simulator's disks record no skips, so it also checks that the runs are not proved.

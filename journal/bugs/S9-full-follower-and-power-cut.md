@@ -1,6 +1,6 @@
 # S9. One full follower and a power cut stop a group
 
-**State:** fixed.
+**State:** partly fixed.
 
 **How it showed.** One follower's disk is too full for entries, and then all five nodes lose power. All come back, and four have room, but the group
 serves nothing, not even the deletions that would help. It recovers once that disk has room, and nothing is lost.
@@ -19,21 +19,19 @@ So a consent counts only for an entry that was made after the last change of mem
 From level 3 a commit may also name the [holder](C3-earlier-process-votes.md) of a node's place, and no voter that lacks that entry may be trusted beside an earlier process. So there a trusted voter cannot consent,
 and one that was asked is not proven until its log has got as far as the leader's had (`cd66eb2`).
 
-**Second fix.** That left a full voter that kept its trust, while so many others rebooted that no trusted majority had room. The group waited until that disk had room.
-Now the leader asks for consent whenever its trusted followers *with room* are too few. The full voter then gives up its trust, which leaves it as a reboot would, and consents like any rebooted voter. No message or stored byte is new.
+What is left is a full voter that kept its trust, while so many others rebooted that no trusted majority has room. The group waits until that disk has room. At levels 1 and 2 it waits only if the full voter
+completes a trusted majority, since the leader then asks for no consent.
 
-- It says so only once its disk does. Otherwise a restart would bring back the trust beside the consent.
-- It does so only if every other voter has been in contact for two seconds, and a majority has room. The first draft did not wait. A voter that had just died still seemed to be in contact, and the group then lacked the very trust that would have let it recover alone.
-
-The full voter stays in doubt until it has room. Should another voter die in the moment between its consent and the commit, the group waits for that one, or for `vouch`. A full voter that runs `9e828116` does not give way.
-On five real processes, with one disk full and two seals removed, there was no write in 15 s before, and one after 2.1 s with the fix. `TestDisksTooFullForEntries` passes all 2,000 schedules. The model was not changed or run for this, and the fix has had no second reader.
+**A second fix was withdrawn.** In `c15fb99e` such a voter gave up its trust, durably, and then consented ([the patch](../spikes/full-voter-yields-its-trust.patch)). On five real processes the group then took a write after 2.1 s.
+Its first draft gave way at once, even when another voter had just died and the group needed that trust, so it was made to wait two seconds. We took the result to be the same as a reboot. It was not, which caused [C241](C241-yielded-trust-is-worse-than-a-reboot.md).
+Left to try: record the yielded group as unsealed in `DOUBT` before the log says so, and stop applying a rollback that was since made good.
 
 **Cost.** The first commit after such a power cut waits for one more exchange of updates. The full voter must be up, and stays in doubt until it has room. The model's searches take about 100 s more of one core, on top of about 1,200 s.
 
 **Test.** `go test ./internal/core -run 'OneFullFollowerDoesNotStop|TestScripts/disk_full_power_cut'`. The first showed the bug before the fix, and both pass with it. With five processes on small file systems, all killed and their seals removed,
 `f3c4fdb` answered `TRYAGAIN` and the fix served reads and writes. `TestDisksTooFullForEntries` in `internal/sim` passes its 1,000 schedules. The model's `full_disks` searches are safe, and catch three planted bugs.
 The model tests the rule about changes of members in groups of up to three voters and a spare; a search in which four grow to five was stopped unfinished. `go test ./internal/replica -run AConsent` tests its arithmetic.
-The model does not cover an earlier process that still runs; `consent_test.go` in `internal/sim` does. There `TestATrustedVoterThatIsFullDoesNotStopAGroupAfterTwoReboots` failed before the second fix. Each of the two tests in `yieldtrust_test.go` fails without its rule.
+The model does not cover an earlier process that still runs; `consent_test.go` in `internal/sim` does. There `TestATrustedVoterThatIsFullDoesNotStopAGroupAfterTwoReboots` shows what is left, and is expected to fail.
 
 **Review.** A reviewing model lost a write in the simulator at level 3. Two trusted voters consented to the entry that named a second machine, and later elected a leader with the first machine.
 In a second case a voter was proven by an earlier entry than the one it had consented to. Both tests failed before `cd66eb2`. The reviewer also staged what is left, and ran 400 schedules with full disks at level 3, which passed.
