@@ -15,3 +15,5 @@ A command gets `0` for it, as in Redis 8 and Valkey. Redis 7.0 passes `-0`, whic
 **Cost.** Prices are unchanged, but time is not. Endless loops reached the limit in 89 to 140 ms against 72 to 125, and one that makes nothing but -0 in 159 against 91. Those are the best of seven runs in one process.
 
 **Test.** `TestConstantsAndZerosAreAsInLua` and `TestACommandGetsNoNegativeZero` in `internal/script`. The random programs in `internal/kv` no longer hide the sign.
+
+A later tester saw 193 of 3,475 scripts differ from a newer Redis. The seven that it read concern the sign of a literal zero. That is not traced.
