@@ -24,3 +24,21 @@ seems to come from quorum reads, which send more: in one run with `--lease-reads
 against 0.3 s for `f3c4fdb`, and one run failed 0.02% of its requests. So quorum reads cost more where processors are short.
 
 To measure one row again, build `bench/referee` and run `referee --bin PROGRAM` on that scenario, with `--direct --closed 512` for a peak.
+
+## The fixes of `9e828116`
+
+2027-01-09. `9e828116` and `cb9601fa` took turns in the same way, three runs each. The second also has the speed work of `e5802c59`, so the fixes' own share is not known.
+
+| Workload | Figure | `9e828116` | `cb9601fa` |
+| --- | --- | --- | --- |
+| `healthy` | Writes, p99 | 5.2 to 5.5 ms | 5.3 to 5.5 ms |
+| | Processor time for 1,000 requests | 0.75 to 0.80 s | 0.78 to 0.80 s |
+| `lossy` | Writes during the fault, p99 | 5.8 to 6.1 ms | 5.9 to 6.1 ms |
+| `kill-leader` | Writes during the fault, p99 | 5.2 to 5.4 ms | 5.2 to 5.6 ms |
+| `peak/mixed` | Requests a second | 114,000 to 128,000 | 125,000 to 134,000 |
+| `peak/writes` | Requests a second | 74,000 to 81,000 | 77,000 to 80,000 |
+
+Every answer was right, and no request failed. These workloads have no scripts, waits or imports, where the costs are. Those were timed on a busy machine, and are in the bugs' files:
+an import takes 2.3 times as long, a Lua loop 12 to 28% longer, and a script can hold its group for 200 ms and not 50. A line that is too narrow gives about 30% more `TRYAGAIN`.
+
+The largest costs are waits. A census waits for every node (K9b), and an emptied node is not ready until every group's leader has answered it (C200).

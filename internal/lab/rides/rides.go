@@ -211,7 +211,7 @@ func (t *Town) succeeded(ctx context.Context, err error) bool {
 // drive plays one driver until a request fails.
 func (t *Town) drive(ctx context.Context, driver string) (err error) {
 	for cursor := "0"; ; {
-		var offer dispatch.Offer
+		offer, previous := dispatch.Offer{}, cursor
 		if offer, cursor, err = t.phones.Await(ctx, driver, cursor); err != nil {
 			return err
 		}
@@ -223,10 +223,10 @@ func (t *Town) drive(ctx context.Context, driver string) (err error) {
 			return err
 		}
 		lab.Sleep(ctx, tripTime)
-		// The driver has not been free since this offer, so it must still be the last in the stream.
-		later, err := read(ctx, t.phones, "XRANGE", t.phones.Key("inbox:"+driver), "("+cursor, "+").Slice()
-		if len(later) > 0 {
-			t.ledger.noteFault("a driver had two trips: %s was busy with %s, and was sent %v", driver, offer.Trip.ID, later[0])
+		// The driver has not been free since this offer, so it must be the only one after the previous.
+		sent, err := read(ctx, t.phones, "XRANGE", t.phones.Key("inbox:"+driver), "("+previous, "+").Slice()
+		if len(sent) > 1 {
+			t.ledger.noteFault("a driver had two trips: %s was busy with %s, and was sent %v", driver, offer.Trip.ID, sent[:2])
 		}
 		if err := errors.Join(err, t.phones.Free(ctx, driver, somewhere())); err != nil {
 			return err
