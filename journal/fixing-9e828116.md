@@ -24,6 +24,20 @@ The first three each stopped after about 47 minutes. Most of the last 33 were fa
 
 Nobody has yet tried to break the second fixes: S240 to S244, C242 to C244, A260 to A265, U270, U271, L240, and the last changes for V3, M202, X8, A204 and A207.
 
+## The full run did not finish
+
+Its jobs ran one by one while the fixes were made, each on the commit of its moment, and on two to four cores where they should have eight.
+
+| Job | Result |
+| --- | --- |
+| `release`, `loads`, `fuzz`, and the gate's `operations` and `lint` | They passed. |
+| `units`, `slow_units`, `race_sample` | One test of each failed, through a change for V3, M203 or A207. Each is mended, but the timed test of 600 nodes has not run since. |
+| `model` | Every search was safe. Three planted bugs no longer showed after K9b's fix, and [were changed](test-changes.md#the-census-and-membership). |
+| `race_clients` | **It failed, and is not traced:** `TestHostileScripts`, `TestStockClients` and T41's `TestCompanionOutlivesItsOnlySeed`. Too few cores may be the cause, or for the first, U212's longer scripts. |
+| `simulator`, `promises`, `mutants`, and the other race jobs | Only the gate's share ran. |
+
+Four simulated cases failed for liveness on commits in between, and pass only because they were drawn anew. The files of L2, N230 and C200 have them.
+
 ## What is left to try first
 
 1. End links of level 3, and offer none below a directory's level. That should close X7, N204 and N205, and deletes the code that only `3f89889` needs.
