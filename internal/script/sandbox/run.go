@@ -61,6 +61,8 @@ type Run struct {
 const settleAt = 4096
 
 // Charge pays for work, or ends the run.
+//
+//go:norace
 func (r *Run) Charge(work int) {
 	if r.unpaid += work; r.unpaid >= settleAt {
 		r.Settle()
@@ -79,6 +81,11 @@ func (r *Run) Settle() {
 //
 // An instruction may copy all the registers in use. They are few, unless a call or "..." has just
 // yielded a long list. It may also walk through the open upvalues.
+//
+// The race detector's checks would make this three quarters of a script's time, and hold the group for seconds. It
+// changes only the run and its interpreter, where the instruction itself would show a second goroutine.
+//
+//go:norace
 func (r *Run) Done() <-chan struct{} {
 	const mostDeclared = 200
 	registers := r.state.GetTop()

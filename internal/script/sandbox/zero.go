@@ -30,12 +30,17 @@ const (
 	constantFlag                         = 0x100 // the operand is a constant, and no register
 )
 
+//go:nocheckptr
+//go:norace
 func (r *Run) nextInstruction() (*lua.FunctionProto, uint32) {
 	frame := *(*unsafe.Pointer)(unsafe.Add(unsafe.Pointer(r.state), frameOffset))
 	proto := (*(**Function)(unsafe.Add(frame, functionOffset))).Proto
 	return proto, proto.Code[*(*int)(unsafe.Add(frame, counterOffset))-1]
 }
 
+// keepSignOfZero is part of Done, which says why the race detector leaves it out.
+//
+//go:norace
 func (r *Run) keepSignOfZero() {
 	if r.negativeZeroAt != 0 {
 		r.state.Replace(r.negativeZeroAt, negativeZero)
@@ -58,6 +63,7 @@ func (r *Run) keepSignOfZero() {
 
 var negativeZero Value = Number(math.Copysign(0, -1))
 
+//go:norace
 func (r *Run) operand(proto *lua.FunctionProto, field uint32) Value {
 	if field&constantFlag != 0 {
 		return proto.Constants[field&registerMask]
