@@ -32,7 +32,6 @@ type Directory struct {
 	askTheWayAt  time.Duration
 	askForCopyAt time.Duration
 	copied       bool // from another node's, in full, since this process started
-	greeted      bool // see greetContacts
 
 	health health
 	census census
@@ -91,24 +90,7 @@ func (d *Directory) committed(id cluster.GroupID, members cluster.Members, leads
 	}
 }
 
-// greetContacts meets every contact once after a restart, and so hears if one of this node's groups was given up meanwhile. Heartbeats reach only
-// the fellow members, who may have missed that too. Nothing waits for the answers, but no replica votes until its node has run for Timing.MaxSupport.
-func (d *Directory) greetContacts() {
-	if d.config.Fresh || !d.known.HasCatalog() || len(d.replicas.held) == 0 {
-		return
-	}
-	for _, id := range d.contacts() {
-		if id != d.config.Self && d.node.Peer(id) == nil {
-			d.send(id, link.Data, wire.Append(nil, kindDigest, d.digest))
-		}
-	}
-}
-
 func (d *Directory) gossip() {
-	if !d.greeted {
-		d.greeted = true
-		d.greetContacts()
-	}
 	if d.Incomplete() {
 		d.askForCopy()
 	} else if awake := d.node.Awake(); awake >= d.gossipAt {

@@ -92,6 +92,9 @@ func (v *view) mayName(m *member) bool {
 
 // holdersToName lists the processes that a leader's next entry should name, its own included.
 func (l *Leadership) holdersToName() (names cluster.Holders) {
+	if l.AwaitsClaims() {
+		return nil
+	}
 	if own := l.node.process(); l.usesHolders && l.holders.Of(l.node.Self).Process != own {
 		names = append(names, cluster.Holder{Node: l.node.Self, Process: own})
 	}

@@ -53,6 +53,7 @@ type MemberState struct {
 	CanCampaign   bool // it would campaign, if it had the votes
 	Preferred     bool // a majority's disks, and its paths to them, have worked for a while
 	DataLost      bool // it needs a snapshot, whatever its log holds
+	WentBack      bool // it counts only because its loss was accepted; a program of level 4 ignores this
 	// Relief is a leader's question whether another voter could commit in its place, and its follower's answer that it could.
 	Relief bool
 	// Resigned is the latest resignation that it has heard of.
@@ -81,7 +82,7 @@ func (u StateUpdate) Append(b []byte) []byte {
 		uint64(u.Trust), u.Serial, u.Resigned.Term, uint64(u.Resigned.Transferee),
 		u.Version, u.Ack, u.Proof.Serial, u.Proof.Index,
 		wire.Flags(u.Leads, u.Campaigning, u.CanVote, u.CanCampaign, u.Preferred, u.Settled, u.SupportEnding, u.DataLost, u.Relief,
-			u.Named, hasProcess, u.AsksConsent))
+			u.Named, hasProcess, u.AsksConsent, u.WentBack))
 	if hasProcess {
 		b = wire.Append(b, u.Process.Epoch, u.Process.Start)
 	}
@@ -98,7 +99,7 @@ func ReadStateUpdate(r *wire.Reader) (u StateUpdate) {
 	u.Version, u.Ack, u.Proof = r.Uint(), r.Uint(), Proof{Serial: r.Uint(), Index: r.Uint()}
 	var hasProcess bool
 	r.Flags(&u.Leads, &u.Campaigning, &u.CanVote, &u.CanCampaign, &u.Preferred, &u.Settled, &u.SupportEnding, &u.DataLost, &u.Relief,
-		&u.Named, &hasProcess, &u.AsksConsent)
+		&u.Named, &hasProcess, &u.AsksConsent, &u.WentBack)
 	if hasProcess {
 		u.Process = cluster.Process{Epoch: r.Uint(), Start: r.Uint()}
 	}

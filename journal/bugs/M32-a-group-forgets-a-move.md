@@ -1,6 +1,6 @@
 # M32. After a loss is accepted across a move, slots have no owner or two
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** A model that tested from outside put all the disks of a source, or of a target, back to before a move, and ran `vouch --accept-loss`. `DBSIZE`, backups and later moves then failed for ever, and `doctor` said nothing.
 A target that had gone back took writes for the slots until its next move, and then refused them. No release had it.
@@ -13,11 +13,17 @@ The first version also gave away, empty, the slots of an unfinished `restore-gro
 A model that audited the journal pointed out that the earlier owner still gave old answers until the mend, and acknowledged writes that the mend deleted. Since [M203](M203-a-target-serves-a-slot-empty.md)
 it refuses the slots as soon as its node hears of the move, which any node that knows of it tells it on contact.
 
-**What is left** is the time until then, which is long if all those nodes are down or cut off. `TestASourceThatHasForgottenAMoveWaitsWhileNoNodeCanRemindIt` shows it, and is expected to fail.
-The fix that is left to try is to record an accepted loss in each group's log, and serve no slot until every other group has shown its claims.
+That left the time until then, which has no bound if no running node knows of the move. Now a leader that is elected without a trusted majority, beside a voter whose loss was accepted, serves no key until it has read
+every other open group's record of its slots (`core/wentback.go`). So the earlier owner takes no write that a mend could delete.
 
-**Cost.** Between the loss and the mend, the slots may fail. Of writes to a slot with two owners, only the later owner's are kept. A mend counts each group's keys in one entry.
+Recording the loss in the group's log proved needless. The disk already shows it: the replica is suspect for more than a seal, and no evidence stands. It tells its peers by a flag, and the leader proves nobody until the wait is over.
+So every later election needs that voter too, and the wait outlasts any restart (`guard/wentback.go`). A leader that runs `9e828116` ignores the flag.
 
-**Test.** `go test ./test/operations -run SlotsAreMended`, and `go test ./internal/kv -run AMend`. Neither the model nor the simulator has a mend.
+**A wrong guess** was that a waiting group could answer such reads as usual. It has too few trusted voters to confirm one, so two would have waited for each other. It answers them through its log.
+
+**Cost.** A group that went back serves nothing while any other group has no leader, until that one is mended or given up by `restore-groups`. It needs all its voters meanwhile.
+Between the loss and the mend, the slots that moved may fail. A mend counts each group's keys in one entry.
+
+**Test.** `go test ./test/operations -run 'SlotsAreMended|ForgottenAMove|WentBack'`, and `go test ./internal/kv -run AMend`. Neither the model nor the simulator has a mend, or an accepted loss.
 
 **Review.** The model that wrote moves fixed it. Nobody else has read the fix.

@@ -16,15 +16,19 @@ Any other is first set aside in `given-up-group-*`, with the end of its log, whe
 On real processes they did within milliseconds while other nodes were still calling them, and those that had been forgotten exited.
 
 But once the others had restarted too, nobody called. Heartbeats go only to fellow members, and gossip to one random node every five seconds. With most of 24 nodes down and the catalog in reach, the group acknowledged 144 writes in one run of four.
-A restarted node now greets all its contacts at once: every node of a cluster of up to 32, and about 20 of a thousand. It does not wait for their answers, so a restart takes no longer and needs no catalog.
+A restarted node now greets all its contacts at once: every node of a cluster of up to 32, and about 20 of a thousand.
 
-**What is left.** A majority of those nodes that hears from no informed node still gives old answers, and acknowledges writes that the restored group lacks. Those can be salvaged, but do not reappear by themselves.
-That takes nodes that never stopped and are cut off, or ones that restart while all their informed contacts are down, cut off or slower than an election. A group of one voter elects itself at once, and so may serve before any answer comes.
+That was still a race, which the group won if it had one voter, or if its own links were faster than those to the rest. Nodes that had only been paused greeted nobody.
+So after a restart, or a pause of two seconds, a node also reads the register from the catalog, and its leaders serve no key until the answer has come (`core/absence.go`). They give up after three seconds, which is enough on links of 300 ms.
 
-Take two runs in which a group's nodes are cut off from all others. In one nothing else happens, and a connected majority must serve. In the other an operator declares them gone. They have the same disks and receive the same messages in both, whether or not they restart.
-So they do the same in both, and any wait with a limit only delays that. Only a group that needs the catalog's leave to serve could be stopped, and then a catalog without a majority would stop every group that restarts. That was not built.
+**What is left has no fix:** most of the group's nodes run, and for three seconds reach neither the catalog's leader nor an informed contact. They give old answers, and acknowledge writes that the restored group lacks. Those can be salvaged.
 
-**Cost.** A restart makes up to about 30 more handshakes. A replica that missed the last move of an ordinary `remove-group` leaves a needless copy, which the log names. At first others did too ([S242](S242-remove-group-leaves-copies.md)).
+Take two runs in which a group's nodes are cut off from all others. In one nothing else happens, and promise 5 says that they serve within 10 s. In the other an operator declares them gone. They have the same disks and receive the same messages in both, whether or not they restart.
+So they serve in both. Nor can the command refuse the second run: to the rest of the cluster it looks exactly like a third, in which those machines have burnt, and that is the case which the command is for.
+Only a lease from the catalog could stop the group, and then a catalog without a majority would stop every group, which breaks promise 5 with no mistake by any operator.
+
+**Cost.** A restart makes up to about 30 more handshakes, and one read of the catalog. While that has no leader, a group whose leader has just restarted serves after 3 s, and not 1.1 s. A replica that missed the last move of an ordinary `remove-group` leaves a needless copy, which the log names. At first others did too ([S242](S242-remove-group-leaves-copies.md)).
 
 **Test.** `TestTheDataOfAGroupThatWasGivenUpCanBeSalvaged` in `test/operations` fails with the fix taken out, and marks the old answer as expected. `TestDamagedDataThatIsKeptAsideOutlastsItsReplica` in `internal/storage` covers damaged data.
 `TestAGroupThatWasGivenUpElectsNobodyAfterARestart` in `internal/sim` fails without the greeting.
+`TestAGroupThatWasGivenUpServesNothingWhileTheNewsIsOnItsWay` fails without the wait, for a restart and for a pause.

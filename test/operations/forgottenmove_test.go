@@ -2,13 +2,14 @@ package operations
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
 
+// The target runs without its volume, so it answers the census, and knows nothing of the move.
 func TestASourceThatHasForgottenAMoveWaitsWhileNoNodeCanRemindIt(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, lab.Options{Nodes: 2, Groups: 2, Replicas: 1, Direct: true})
@@ -25,14 +26,58 @@ func TestASourceThatHasForgottenAMoveWaitsWhileNoNodeCanRemindIt(t *testing.T) {
 	must(t, rollBack())
 	_, err = c.Run(t.Context(), append([]string{"vouch", "--accept-loss"}, source.Flags()...)...)
 	must(t, err)
-	must(t, target.Wipe()) // so that it answers the census, and knows nothing
+	volume := target.DataDir + ".unmounted"
+	must(t, os.Rename(target.DataDir, volume))
 	must(t, target.Start())
-	must(t, source.Start())
-	eventually(t, func() error { return redisClient(t, c, source).Set(t.Context(), "{b}", "never moved", 0).Err() })
 
-	var symptom error
-	if value, err := redisClient(t, c, source).Get(t.Context(), "{c}").Result(); err == nil {
-		symptom = fmt.Errorf("the slot's earlier owner answered %q", value)
+	for range 2 { // the wait must outlast a restart
+		must(t, source.Kill())
+		must(t, source.Start())
+		awaitOutput(t, "no leader of group 1 has answered", func() string {
+			output, err := c.Run(t.Context(), "doctor", "--cluster", c.ClusterFile)
+			return fmt.Sprint(output, err)
+		})
+		for range 2 { // these outlast the brief wait of any restart
+			if value, err := redisClient(t, c, source).Get(t.Context(), "{c}").Result(); err == nil {
+				t.Fatalf("the slot's earlier owner answered %q", value)
+			}
+		}
 	}
-	knownbug.Expect(t, "M32", symptom)
+
+	must(t, target.Wipe())
+	must(t, os.Rename(volume, target.DataDir))
+	must(t, target.Start())
+	eventually(t, func() error { return redisClient(t, c, source).Set(t.Context(), "{b}", "never moved", 0).Err() })
+	if value, err := redisClient(t, c, source).Get(t.Context(), "{c}").Result(); value != "new" {
+		t.Errorf("the key that moved is %q, with error %v", value, err)
+	}
+}
+
+// Each must answer the other, and the command, while it serves no key.
+func TestTwoGroupsThatWentBackServeOnceALostOneIsRestored(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c, backup := labtest.Start(t, lab.Options{Nodes: 9, Groups: 3, Replicas: 1, Direct: true}), t.TempDir()
+	groups := status(t, c).Groups
+	must(t, plainClient(t, c).Set(t.Context(), "{b}", "old", 0).Err())
+	operate(t, c, "backup", "--out", backup)
+	lost := c.Node(groups[2].Voters[0])
+	must(t, lost.Wipe())
+	must(t, lost.Start())
+	for _, g := range groups[:2] {
+		n := c.Node(g.Voters[0])
+		rollBack, err := n.CopyDisk()
+		must(t, err)
+		must(t, redisClient(t, c, n).Set(t.Context(), []string{"{b}", "{c}"}[g.ID], "lost", 0).Err())
+		must(t, rollBack())
+		_, err = c.Run(t.Context(), append([]string{"vouch", "--accept-loss"}, n.Flags()...)...)
+		must(t, err)
+		must(t, n.Start())
+	}
+	awaitOutput(t, "<nil>$", func() string {
+		output, err := c.Run(t.Context(), privileged(c, "restore-groups", "2", "--from", backup, "--accept-loss")...)
+		return fmt.Sprint(output, err)
+	})
+	awaitOutput(t, "^old$", func() string { return plainClient(t, c).Get(t.Context(), "{b}").Val() })
+	eventually(t, func() error { return plainClient(t, c).Set(t.Context(), "{c}", "new", 0).Err() })
 }

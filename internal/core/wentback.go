@@ -1,0 +1,97 @@
+package core
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// A group that goes on from old logs may have forgotten that it gave slots away. The nodes' tables cannot rule that
+// out, since they may be as old. So its leader reads every other group's own record before it serves any key. See guard/wentback.go.
+
+// gatheredClaims is a leader's progress with those reads.
+type gatheredClaims struct {
+	answered map[cluster.GroupID]bool // false while the read is under way
+	askAt    time.Duration
+}
+
+// mayHaveLostSlots reports whether the leader has yet to rule out that other groups serve its slots.
+func (g *group) mayHaveLostSlots() bool {
+	return g.id != cluster.CatalogID && g.core.absence.awaitsNews() || g.Guard.Leadership.AwaitsClaims()
+}
+
+// holdsBack sees to a request that arrives meanwhile. The group's own record is still read, or two groups that went
+// back would wait for each other. That takes an entry, since too few voters are trusted to confirm a read.
+func (g *group) holdsBack(route entry.Route, req *kv.Request) bool {
+	switch {
+	case g.Guard.Leadership.AwaitsClaims() && req.IsMoveStep() && !req.Write:
+		g.write(route, req)
+	case g.mayHaveLostSlots() && !req.IsMoveStep():
+		g.reply(route, noLeader, nil)
+	default:
+		return false
+	}
+	return true
+}
+
+// gatherClaims runs at every tick.
+func (g *group) gatherClaims() {
+	if !g.Guard.Leadership.AwaitsClaims() {
+		return
+	}
+	c, claims := g.core, &g.leading().claims
+	silent := g.yetToShowClaims()
+	if len(silent) == 0 && !c.absence.awaitsNews() { // the register may list further groups
+		g.Guard.Leadership.TookClaims()
+	}
+	if c.node.Awake() < claims.askAt {
+		return
+	}
+	claims.askAt = c.node.Awake() + c.node.Timing.Timeout
+	if claims.answered == nil {
+		claims.answered = map[cluster.GroupID]bool{}
+	}
+	for _, other := range silent {
+		if _, asked := claims.answered[other]; !asked {
+			c.readClaims(other, claims.answered)
+		}
+	}
+}
+
+func (c *Core) readClaims(g cluster.GroupID, answered map[cluster.GroupID]bool) {
+	answered[g] = false
+	c.Origin.SubmitTo(g, kv.AskOwnership(g, c.config.Cluster.Groups), ownWaiter(func(reply []byte) {
+		switch report, err := kv.ReadMoveReport(bytes.Clone(reply)); {
+		case err == nil:
+			c.Directory.learnSlots(report.Ownership.Claims)
+			answered[g] = true
+		case errors.Is(err, kv.ErrNoMoves):
+			answered[g] = true
+		default:
+			delete(answered, g)
+		}
+	}))
+}
+
+// yetToShowClaims lists the groups that the leader waits for. No slot can move in a cluster that has no catalog.
+func (g *group) yetToShowClaims() (groups []cluster.GroupID) {
+	for _, id := range g.core.known.Open {
+		if other := cluster.GroupID(id); other != g.id && !g.leader.claims.answered[other] && g.core.known.HasCatalog() {
+			groups = append(groups, other)
+		}
+	}
+	return groups
+}
+
+// describeClaims says why the leader serves no key, if that is the reason.
+func (g *group) describeClaims() string {
+	if !g.Guard.Leadership.AwaitsClaims() || len(g.yetToShowClaims()) == 0 {
+		return ""
+	}
+	return "it has gone back to an old log, and must first hear which slots every other group has; " +
+		describeSilent(g.yetToShowClaims()) + ", so mend that, or run `holdfast restore-groups` if it is lost"
+}

@@ -1,0 +1,22 @@
+package guard
+
+// Once an operator has accepted a loss, a group can elect a leader that lacks committed entries. Some may have been
+// promises to other groups, so the caller must learn those groups' claims before the leader serves.
+//
+// Only the voters whose loss was accepted know of it, and only until they are proved. So the leader names no holder
+// meanwhile, and nobody is proved. Every election then still needs all the voters, so every later leader hears of it too.
+
+// wentBack reports whether the replica counts only because its loss was accepted.
+func (r *Recovery) wentBack() bool { return r.WentBack && !r.trust.Trusted() }
+
+// restsOnLoss reports whether the group has a voter that went back, and no trusted majority.
+func (v *view) restsOnLoss() bool {
+	anyWentBack := v.self.wentBack() || v.countVoters(func(m *member) bool { return m.WentBack }) > 0
+	return anyWentBack && !v.trustedMajority(func(*member) bool { return true })
+}
+
+// AwaitsClaims reports whether this replica was elected in that state, and TookClaims is still due.
+func (l *Leadership) AwaitsClaims() bool { return l.self.electedOnLoss && l.active() }
+
+// TookClaims ends that wait.
+func (l *Leadership) TookClaims() { l.self.electedOnLoss = false }
