@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"context"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
@@ -66,6 +67,24 @@ func (n *Node) PowerCut() error {
 
 // Wipe kills the node and empties its disk.
 func (n *Node) Wipe() error { return cmp.Or(n.Kill(), os.RemoveAll(n.DataDir)) }
+
+// RemembersTheNodes reports whether the node would still know how many nodes its cluster has if it
+// lost its disk now. After a power cut it would not, until it has started again.
+func (n *Node) RemembersTheNodes() bool {
+	extents, _ := fs.Glob(os.DirFS(n.SealDir), "*.extent") // the pattern is well formed
+	return len(extents) > 0
+}
+
+// VouchForFile stops the node, declares as its operator that its cluster file is current, and starts it.
+func (n *Node) VouchForFile(ctx context.Context) error {
+	if err := n.Stop(); err != nil {
+		return err
+	}
+	if _, err := n.cluster.Run(ctx, append([]string{"vouch", "--current-file"}, n.Flags()...)...); err != nil {
+		return err
+	}
+	return n.Start()
+}
 
 // CopyDisk copies the node's disk, freezing the node meanwhile. The function
 // that it returns kills the node and puts the copy back.

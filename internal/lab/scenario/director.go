@@ -17,6 +17,8 @@ import (
 const (
 	// respite lets a restarted node install its signal handlers before its next fault.
 	respite = 500 * time.Millisecond
+	// operatorDelay is how long a node that may need an operator is left to recover alone.
+	operatorDelay = 10 * time.Second
 	// rollbackWindow is how long a rollback, which strikes as it ends, counts as a fault.
 	rollbackWindow = 10 * time.Second
 )
@@ -81,16 +83,32 @@ func (d *director) takeTurn(ctx, loading context.Context, f Timed) error {
 	if loading.Err() != nil {
 		return nil
 	}
+	justRebooted := slices.DeleteFunc(slices.Clone(nodes), (*lab.Node).RemembersTheNodes)
 	if err := d.inflict(ctx, loading, f); err != nil {
 		return err
 	}
 	if f.Kind.DestroysDisk() {
+		for _, n := range justRebooted {
+			err = errors.Join(err, d.vouchIfItWaits(ctx, n))
+		}
 		for _, n := range nodes {
 			err = errors.Join(err, n.WaitReady(ctx))
 		}
 	}
 	lab.Sleep(loading, respite)
 	return err
+}
+
+// vouchIfItWaits plays the operator for a node that has both rebooted and lost its disk. Unless
+// its groups have leaders, they wait until someone vouches for its cluster file.
+func (d *director) vouchIfItWaits(ctx context.Context, n *lab.Node) error {
+	patient, cancel := context.WithTimeout(ctx, operatorDelay)
+	defer cancel()
+	if n.WaitReady(patient) == nil {
+		return nil
+	}
+	d.note(time.Now(), "vouch --current-file on "+n.Name)
+	return n.VouchForFile(ctx)
 }
 
 func (d *director) inflict(ctx, loading context.Context, f Timed) error {
