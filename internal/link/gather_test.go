@@ -52,7 +52,7 @@ func TestASuddenLoadOnADeviceWithNoRoomToSpareLeavesNoQueue(t *testing.T) {
 	n.run(10 * time.Second)
 	var symptom error
 	if wait := device.Wait(n.now); wait > 250*ms {
-		symptom = fmt.Errorf("after 10s the queue is %v", wait)
+		symptom = knownbug.UpTo(7*time.Second, wait, fmt.Errorf("after 10s the queue is %v", wait))
 	}
 	knownbug.Expect(t, "H50", symptom)
 }

@@ -33,9 +33,6 @@ func TestTheClusterIDSpreadsUnderFaultsFromBirth(t *testing.T) {
 			o.Nodes = 2*o.Replicas + 2
 		}
 		c := playFromBirth(o, theme, trace)
-		if waitsByC20(t, seed, c) {
-			return nil
-		}
 		lacksID := func(n *Node) bool { return n.Register().Cluster == 0 }
 		if !c.RunUntil(SettleWithin, func() bool { return !slices.ContainsFunc(c.nodes, lacksID) }) && c.Err() == nil {
 			c.Failf("%s has no cluster ID", c.nodes[slices.IndexFunc(c.nodes, lacksID)].Name)

@@ -19,7 +19,6 @@ func TestNodesJoinUnderFaults(t *testing.T) {
 		o.Spares = max(o.Spares, 2)
 		o.Joiners, o.Catalog = o.Spares, true
 		c, faults, clients := startSchedule(o, theme, trace)
-		markJoinSchedule(t, seed, faults)
 		racing := true
 		var race func()
 		race = func() {

@@ -19,7 +19,6 @@ func TestSchedulesOfSickHosts(t *testing.T) {
 	run := func(seed int, trace io.Writer, m mode) error {
 		c, faults, clients := m.newSchedule(seed, trace, sickHosts)
 		keepCheckingRefuges(c)
-		markSickSchedule(t, seed, faults)
 		if c.Config.YieldWhenSlow = seed%3 == 0; c.Config.YieldWhenSlow {
 			playWithoutPromise5(c, faults, clients)
 			return c.Err()

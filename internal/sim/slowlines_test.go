@@ -40,7 +40,7 @@ func lateHostsOnSlowLines(nodes, zones int) staging {
 		c.Run(2 * time.Second)
 		load.Stop()
 		if wait := load.Between(began, c.Now()).WriteP99; wait > 4*delay {
-			symptom = fmt.Errorf("the p99 of writes is %v, and a round trip takes %v", wait.Round(time.Millisecond), 2*delay)
+			symptom = knownbug.UpTo(14*delay, wait, fmt.Errorf("the p99 of writes is %v, and a round trip takes %v", wait.Round(time.Millisecond), 2*delay))
 		}
 		return symptom, healAndAudit(c, clients)
 	}

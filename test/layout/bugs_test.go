@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	markedBug = regexp.MustCompile(`knownbug\.Expect\(\w+, "(\w+)"`)
+	markedBug = regexp.MustCompile(`knownbug\.(?:Expect|Allow)\(\w+, "(\w+)"`)
 	bugState  = regexp.MustCompile(`(?m)^\*\*State:\*\* (fixed|partly fixed|open|no fix is possible|not reproduced|never released)\b`)
 	bugRow    = regexp.MustCompile(`(?m)^\| \[\w+\].*`)
 )

@@ -59,5 +59,5 @@ func (c *cluster) markMissedTimes(v *verdict) {
 	if len(c.missed) > 0 {
 		symptom = fmt.Errorf("%d findings about time, of which the last is: %s", len(c.missed), c.missed[len(c.missed)-1])
 	}
-	knownbug.Expect(c.t, "P7", symptom)
+	knownbug.Allow(c.t, "P7", symptom)
 }
