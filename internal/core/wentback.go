@@ -67,7 +67,9 @@ func (c *Core) readClaims(g cluster.GroupID, answered map[cluster.GroupID]bool) 
 	c.Origin.SubmitTo(g, kv.AskOwnership(g, c.config.Cluster.Groups), ownWaiter(func(reply []byte) {
 		switch report, err := kv.ReadMoveReport(bytes.Clone(reply)); {
 		case err == nil:
-			c.Directory.learnSlots(report.Ownership.Claims)
+			if claims := report.Ownership.Claims; c.Directory.learnSlots(claims) {
+				c.Directory.announceSlots(claims) // the next leader does not ask again
+			}
 			answered[g] = true
 		case errors.Is(err, kv.ErrNoMoves):
 			answered[g] = true

@@ -16,6 +16,7 @@ import (
 //     recorded or forged packet moves a peer, and a relay is not taken for the node behind it.
 //   - A process that is not yet known is answered only on the listed host. So an operator who gives a
 //     node's place to another machine still shuts out the former one, and the strays of an earlier cluster.
+//   - A forgotten node has no listed host, and no place to take. It is answered wherever it calls from, or it would never learn to stop.
 //
 // journal/sick-hosts.md has the alternatives.
 
@@ -53,7 +54,7 @@ type peerAddress struct {
 	challenges    []challenge // oldest first
 	// Since the peer's name was last looked up, there has been a packet for it, or a hello of its from another address.
 	wanted, calledElsewhere bool
-	stirred                 bool
+	stirred, forgotten      bool
 }
 
 type challenge struct {
@@ -120,7 +121,7 @@ func (b *addressBook) forget(id cluster.NodeID) {
 	if b.owners[p.inUse] == id {
 		delete(b.owners, p.inUse)
 	}
-	*p = peerAddress{wanted: true} // so that no packet for it asks for a lookup
+	*p = peerAddress{forgotten: true, wanted: true} // so that no packet for it asks for a lookup
 }
 
 // heard learns from the source of a packet.
@@ -139,7 +140,7 @@ func (b *addressBook) heard(now time.Duration, arrival link.Arrival, source neti
 	case arrival.Hello:
 		b.lacksAddress = b.lacksAddress || !p.calledElsewhere && !p.listed.IsValid()
 		p.calledElsewhere = true
-		if source == p.listed || source.Addr() == p.listed.Addr() && !reach.Recent {
+		if p.forgotten || source == p.listed || source.Addr() == p.listed.Addr() && !reach.Recent {
 			b.hellos = append(b.hellos, strayHello{arrival, source})
 		}
 	case source == p.listed && !reach.Answering:

@@ -29,7 +29,7 @@ func (o Options) Describe() (cluster.Description, error) {
 	if err != nil {
 		return cluster.Description{}, err
 	}
-	d := cluster.Description{File: file, Register: recalled.Register}
+	d := cluster.Description{File: file, Register: recalled.Register, MovedSlots: recalled.MovedSlots}
 	return d, d.CheckFile()
 }
 

@@ -136,12 +136,15 @@ func (n *Node) reviewName(now time.Duration, node cluster.Node, reach link.Reach
 	}
 }
 
-// reviewForgotten stops sending to a forgotten node, once it has had the time to hear of that.
+// reviewForgotten stops sending to a forgotten node, once it has had the time to hear of that. One that calls later is given as long.
 func (n *Node) reviewForgotten(now time.Duration, node cluster.Node) {
-	if h := &n.network.hosts[node.ID]; h.given != "" {
+	h, p := &n.network.hosts[node.ID], n.network.book.peer(node.ID)
+	if p.forgotten = true; h.given != "" {
 		*h = host{lookedAt: now}
 		n.SetTrouble("name of "+node.Name, "")
 		n.SetTrouble("sending to "+node.Name, "")
+	} else if p.calledElsewhere || len(p.challenges) > 0 && now-p.challenges[0].sentAt < forgetAfter {
+		h.lookedAt, p.calledElsewhere = now, false
 	} else if now-h.lookedAt > forgetAfter {
 		n.network.book.forget(node.ID)
 	}

@@ -19,6 +19,8 @@ every other open group's record of its slots (`core/wentback.go`). So the earlie
 Recording the loss in the group's log proved needless. The disk already shows it: the replica is suspect for more than a seal, and no evidence stands. It tells its peers by a flag, and the leader proves nobody until the wait is over.
 So every later election needs that voter too, and the wait outlasts any restart (`guard/wentback.go`). A leader that runs `9e828116` ignores the flag.
 
+Until the mend, only the nodes' tables keep the group from those slots. A node that had a cluster file dropped its table at each start, and now keeps it.
+
 **A wrong guess** was that a waiting group could answer such reads as usual. It has too few trusted voters to confirm one, so two would have waited for each other. It answers them through its log.
 
 **Cost.** A group that went back serves nothing while any other group has no leader, until that one is mended or given up by `restore-groups`. It needs all its voters meanwhile.

@@ -5,12 +5,15 @@ import (
 	"os"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
 
 // The target runs without its volume, so it answers the census, and knows nothing of the move.
 func TestASourceThatHasForgottenAMoveWaitsWhileNoNodeCanRemindIt(t *testing.T) {
+	labtest.FullOnly(t)
 	t.Parallel()
 	c := labtest.Start(t, lab.Options{Nodes: 2, Groups: 2, Replicas: 1, Direct: true})
 	source, _, err := c.Leader(t.Context(), 0)
@@ -30,6 +33,15 @@ func TestASourceThatHasForgottenAMoveWaitsWhileNoNodeCanRemindIt(t *testing.T) {
 	must(t, os.Rename(target.DataDir, volume))
 	must(t, target.Start())
 
+	client := redis.NewClient(&redis.Options{Addr: source.Client, Password: c.Password, MaxRetries: -1})
+	defer client.Close()
+	expectRefusal := func() {
+		t.Helper()
+		eventually(t, func() error { return client.Ping(t.Context()).Err() })
+		if value, err := client.Get(t.Context(), "{c}").Result(); err == nil {
+			t.Fatalf("the slot's earlier owner answered %q", value)
+		}
+	}
 	for range 2 { // the wait must outlast a restart
 		must(t, source.Kill())
 		must(t, source.Start())
@@ -37,11 +49,8 @@ func TestASourceThatHasForgottenAMoveWaitsWhileNoNodeCanRemindIt(t *testing.T) {
 			output, err := c.Run(t.Context(), "doctor", "--cluster", c.ClusterFile)
 			return fmt.Sprint(output, err)
 		})
-		for range 2 { // these outlast the brief wait of any restart
-			if value, err := redisClient(t, c, source).Get(t.Context(), "{c}").Result(); err == nil {
-				t.Fatalf("the slot's earlier owner answered %q", value)
-			}
-		}
+		expectRefusal()
+		expectRefusal() // which outlasts the brief wait of any restart
 	}
 
 	must(t, target.Wipe())
@@ -51,6 +60,12 @@ func TestASourceThatHasForgottenAMoveWaitsWhileNoNodeCanRemindIt(t *testing.T) {
 	if value, err := redisClient(t, c, source).Get(t.Context(), "{c}").Result(); value != "new" {
 		t.Errorf("the key that moved is %q, with error %v", value, err)
 	}
+
+	must(t, target.Stop())
+	must(t, source.Stop())
+	must(t, source.Start())
+	eventually(t, func() error { return redisClient(t, c, source).Get(t.Context(), "{b}").Err() })
+	expectRefusal() // the table has outlasted the restart
 }
 
 // Each must answer the other, and the command, while it serves no key.

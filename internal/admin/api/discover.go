@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 )
 
 const (
@@ -163,7 +164,8 @@ func (c *Client) Discover(ctx context.Context, file *cluster.Config, seeds []str
 }
 
 // confirm returns what some of the nodes that a description lists know. One that has no cluster ID may have just been started
-// with the same wrong file. So its word counts only if no node that is asked has an ID, as in a new cluster or one of the third level.
+// with the same wrong file. So its word counts only if it holds data, which ties it to its file, and no node that is asked has an ID,
+// as in a new cluster or one of the third level.
 func (c *Client) confirm(ctx context.Context, known cluster.Description) ([]cluster.Description, error) {
 	var contradicted atomic.Bool
 	var seconded atomic.Int64
@@ -174,6 +176,9 @@ func (c *Client) confirm(ctx context.Context, known cluster.Description) ([]clus
 			contradicted.CompareAndSwap(false, hasID)
 			return d, ErrOtherFile
 		case err == nil && !hasID, errors.Is(err, ErrOldProgram):
+			if !c.holdsData(ctx, seed) {
+				return d, errors.New("it is empty, and so cannot confirm the cluster file")
+			}
 			if seconded.Add(1) < firstAsked {
 				return d, errors.New("it has no cluster ID")
 			}
@@ -188,4 +193,11 @@ func (c *Client) confirm(ctx context.Context, known cluster.Description) ([]clus
 		return nil, ErrOtherFile
 	}
 	return nil, fmt.Errorf("%w (%w); check the cluster file and the network", ErrSilent, failure)
+}
+
+func (c *Client) holdsData(ctx context.Context, seed cluster.Node) bool {
+	var status Status
+	hasData := func(g core.GroupStatus) bool { return g.Applied > 0 || g.Ready }
+	return c.report(ctx, seed, "/status", "", &status) == nil &&
+		(slices.ContainsFunc(status.Groups, hasData) || status.Catalog != nil && hasData(*status.Catalog))
 }

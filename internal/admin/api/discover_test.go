@@ -37,6 +37,10 @@ func TestANodeWithNoClusterIDDoesNotOutvoteOneThatHasIt(t *testing.T) {
 			t.Errorf("a file of %d groups gave %v", groups, err)
 		}
 	}
+	servers[0].Close()
+	if _, err := NewClient("", nil).Discover(t.Context(), fileWith(3), nil); !errors.Is(err, ErrSilent) {
+		t.Errorf("while only the empty node answers, its file gave %v", err)
+	}
 }
 
 // Nodes of the third level cannot confirm a file, so this is their only guard.
