@@ -18,7 +18,8 @@ func (im *importer) meetSource(ctx context.Context) (survey, error) {
 	if err != nil {
 		return view, err
 	}
-	if im.source.readFrom(view, budget); im.ledger == nil {
+	im.source.readFrom(view, budget)
+	if im.source.boundReplies(ctx, view); im.ledger == nil {
 		return view, nil
 	}
 	return view, im.adoptHistories(ctx, view)

@@ -40,7 +40,11 @@ func (v survey) readBudget() (int, error) {
 func (s *source) read(ctx context.Context, share []*rewrite) error {
 	size := 0
 	for _, w := range share {
-		size += w.want.weight()
+		if s.refusesScripts {
+			size += s.admitWithoutScripts(w.want)
+		} else {
+			size += w.want.weight()
+		}
 	}
 	taken := int64(min(size, s.budget))
 	if err := s.inFlight.Acquire(ctx, taken); err != nil {
@@ -55,7 +59,12 @@ func (s *source) read(ctx context.Context, share []*rewrite) error {
 
 // checkRoom gives a setback if a server has filled up, or been given a limit, since the budget was set.
 func (s *source) checkRoom(now info) error {
-	if room, limited := now.room(); limited && (!s.hasMemoryLimit || room < int64(s.budget)*roomPerByte/2) {
+	room, limited := now.room()
+	needed := s.budget * roomPerByte / 2
+	if now.mayEvictForReplies() {
+		needed = max(needed, s.budget+s.largestReply)
+	}
+	if limited && (!s.hasMemoryLimit || room < int64(needed)) || now.mayEvictForReplies() && s.largestReply == 0 {
 		return setback{errors.New("the source has less free memory than it had")}
 	}
 	return nil

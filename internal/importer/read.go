@@ -63,7 +63,7 @@ func (r *reading) run(ctx context.Context) error {
 	for len(r.questions) > 0 {
 		commands, asked := r.commands, r.questions
 		r.commands, r.questions = nil, nil
-		outcomes, err := r.exchange(ctx, len(commands), func(i int) []command { return commands[i : i+1] })
+		outcomes, err := r.exchangeAll(ctx, commands, asked)
 		if err != nil {
 			return err
 		}
@@ -89,6 +89,13 @@ func (r *reading) run(ctx context.Context) error {
 	return nil
 }
 
+func (r *reading) exchangeAll(ctx context.Context, commands []command, asked []question) ([]*redis.Cmd, error) {
+	if r.largestReply > 0 && !r.refusesScripts {
+		return r.exchangeBounded(ctx, commands, asked)
+	}
+	return r.exchange(ctx, len(commands), func(i int) []command { return commands[i : i+1] })
+}
+
 // ask gives a question that may be amended until the next is asked.
 func (r keyReader) ask(c command, take func(r keyReader, reply any)) *question {
 	r.commands, r.questions = append(r.commands, c), append(r.questions, question{keyReader: r, take: take})
@@ -100,7 +107,11 @@ func (r keyReader) vanish() { r.vanished = append(r.vanished, r.value) }
 // inspect learns the key's type, and roughly its size.
 func (r keyReader) inspect() {
 	r.ask(command{"TYPE", r.key}, keyReader.takeKind)
-	q := r.ask(command{"MEMORY", "USAGE", r.key}, func(r keyReader, bytes any) { r.value.estimate = int(number(bytes)) })
+	usage := command{"MEMORY", "USAGE", r.key}
+	if r.refusesScripts {
+		usage = append(usage, "SAMPLES", 0)
+	}
+	q := r.ask(usage, func(r keyReader, bytes any) { r.value.estimate = int(number(bytes)) })
 	q.excuse = func(r keyReader, _ error) bool { // some services lack the command
 		r.value.estimate = shareBytes / 64
 		if r.hasMemoryLimit {
@@ -118,6 +129,9 @@ func (r keyReader) takeKind(kind any) {
 
 // read fills in a value whose type is known or guessed.
 func (r keyReader) read() {
+	if r.value.unread != nil {
+		return
+	}
 	switch r.value.kind {
 	case "string":
 		get := command{"GET", r.key}
@@ -186,9 +200,14 @@ func (r keyReader) askPage(size int, page func(size int) command, take func(rows
 			take(array(reply), nextPage(size, reply))
 		}
 	})
-	q.excuse = func(r keyReader, _ error) bool {
+	q.retrySmaller(size, func(size int) { r.askPage(size, page, take) })
+}
+
+// retrySmaller deals with the failure of a page of several rows by asking for fewer.
+func (q *question) retrySmaller(size int, ask func(size int)) {
+	q.excuse = func(keyReader, error) bool {
 		if size > 1 {
-			r.askPage(max(size/6, 1), page, take)
+			ask(max(size/6, 1))
 		}
 		return size > 1
 	}
@@ -216,7 +235,7 @@ func (r keyReader) endCollection() {
 
 // readMembers scans a collection whose members each take width places in a reply.
 func (r keyReader) readMembers(scan string, width int, cursor string, size int) {
-	r.ask(command{scan, r.key, cursor, "COUNT", size}, func(r keyReader, reply any) {
+	q := r.ask(command{scan, r.key, cursor, "COUNT", size}, func(r keyReader, reply any) {
 		next, rows := text(at(array(reply), 0)), array(at(array(reply), 1))
 		members := make([]item, 0, len(rows)/width)
 		for row := range slices.Chunk(rows, width) {
@@ -235,6 +254,7 @@ func (r keyReader) readMembers(scan string, width int, cursor string, size int) 
 			r.readMembers(scan, width, next, nextPage(size, reply))
 		}
 	})
+	q.retrySmaller(size, func(size int) { r.readMembers(scan, width, cursor, size) })
 }
 
 // addMembers takes the page that lies between two cursors.

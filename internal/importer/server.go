@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,6 +65,11 @@ type server struct {
 	spillDir         string // where its large values are kept while they are compared
 	hasMemoryLimit   bool
 	noFieldDeadlines atomic.Bool // as before Redis 7.4 and Valkey 9
+
+	// See bounded.go.
+	largestReply   int // zero if replies need no bound
+	largeReplies   sync.Mutex
+	refusesScripts bool // although its replies need one
 }
 
 // exchange sends count units of commands in pipelines, and gives each unit's outcome: its first error, or else
@@ -158,7 +164,11 @@ func (s *server) blame(err error) error {
 }
 
 func (s *server) blameCall(call *redis.Cmd) error {
-	return s.blame(fmt.Errorf("%.100q: %w", texts(call.Args()[:min(3, len(call.Args()))]), call.Err()))
+	args := call.Args()
+	if args[0] == "EVAL_RO" {
+		args = args[5:] // the read that bounded has wrapped
+	}
+	return s.blame(fmt.Errorf("%.100q: %w", texts(args[:min(3, len(args))]), call.Err()))
 }
 
 // greetingFailed adds the likely cause to the error of a first command.

@@ -345,7 +345,7 @@ func (s *source) scanPrimary(ctx context.Context, options *redis.Options, take f
 func (s *server) lacks(ctx context.Context, keys []string) (missing []string, _ error) {
 	r := &reading{server: s}
 	for _, key := range keys {
-		keyReader{key, nil, r}.ask(command{"EXISTS", key}, func(_ keyReader, reply any) {
+		keyReader{key, new(value), r}.ask(command{"EXISTS", key}, func(_ keyReader, reply any) {
 			if number(reply) == 0 {
 				missing = append(missing, key)
 			}

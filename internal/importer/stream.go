@@ -147,11 +147,15 @@ func properties(reply any) map[string]any {
 func (r keyReader) readStream() {
 	s := newStream()
 	r.value.stream = s
-	r.ask(command{"XINFO", "STREAM", r.key}, func(_ keyReader, reply any) {
+	takeCounters := func(_ keyReader, reply any) {
 		info := properties(reply)
 		s.lastID, s.maxDeleted = parseID(info["last-generated-id"]), parseID(info["max-deleted-entry-id"])
 		s.added = number(info["entries-added"])
-	})
+	}
+	r.ask(command{"XINFO", "STREAM", r.key}, takeCounters).excuse = func(r keyReader, _ error) bool {
+		r.ask(command{"XINFO", "STREAM", r.key, "FULL", "COUNT", 1}, takeCounters) // it has one entry, where two may be too large
+		return true
+	}
 	r.askRange(command{"XRANGE", r.key}, "-", command{"+", "COUNT"}, r.firstPage(), func(row []any) {
 		r.value.addEntry(parseID(at(row, 0)), texts(at(row, 1)), r.spillDir)
 	})

@@ -43,6 +43,26 @@ func testSourceNearItsLimit(t *testing.T, s source, to target) {
 	to.answers(t, fmt.Sprint(keys), "DBSIZE", "ALL")
 }
 
+// The source estimates a list by its first elements, and those also make the import ask for long pages.
+func testUnevenValuesNearTheLimit(t *testing.T, s source, to target) {
+	must(t, s.Eval(t.Context(), `for i = 1, 1000 do redis.call('SET', i, i); redis.call('RPUSH', 'list', string.rep('x', 50)) end
+		for i = 1, 100 do redis.call('RPUSH', 'list', string.rep('x', 100000)) end
+		for i = 1, 500 do redis.call('SADD', 'numbers', i); redis.call('HSET', 'hash', i, string.rep('x', i % 50 == 0 and 300000 or 1)) end
+		return redis.call('SET', 'largest', string.rep('x', 2^20))`, nil).Err())
+	run(t, s, "XADD jobs 1-0 a 1; XGROUP CREATE jobs g 0; XREADGROUP GROUP g ann STREAMS jobs >; XGROUP CREATE unused g $ MKSTREAM; ZADD sorted 0.1 a")
+	run(t, s, fmt.Sprint("CONFIG SET maxmemory-policy allkeys-lru maxmemory ", s.counter(t, "Memory", "used_memory")+5<<20))
+	to.start(t, s.flags).ends(t, false, `key "list": it cannot be compared`, "allow EVAL_RO")
+	run(t, s, "ACL SETUSER reader +eval_ro")
+	to.start(t, s.flags).ends(t, true)
+	if evicted := s.counter(t, "Stats", "evicted_keys"); evicted > 0 {
+		t.Fatalf("the source evicted %d keys", evicted)
+	}
+	to.answers(t, "1100", "LLEN", "list")
+	to.answers(t, "1", "DEL", "list") // it does not fit in one reply
+	run(t, s, "CONFIG SET maxmemory 0; DEL list")
+	to.equals(t, s)
+}
+
 func testSourceDropsKeys(t *testing.T, _ source, to target) {
 	for _, mishap := range []string{"FLUSHALL", "CONFIG SET maxmemory-policy volatile-lru maxmemory 1; PING; CONFIG SET maxmemory 0"} {
 		s, to := startSource(t), emptyTarget(t, to.cluster)

@@ -91,9 +91,23 @@ func testRestartBetweenScans(t *testing.T, s source, to target) {
 }
 
 // The target takes these entries, but cannot give both in the one reply that describes the stream.
-func testUnreadableStream(t *testing.T, s source, to target) {
+// addCrowdedStream makes one whose consumers' names do not fit in a reply of Holdfast.
+func addCrowdedStream(t *testing.T, s source) {
+	run(t, s, "XADD jobs * a 1; XADD jobs * a 2; XGROUP CREATE jobs g 0")
+	must(t, s.Eval(t.Context(), "for i = 1, 9000 do redis.call('XGROUP', 'CREATECONSUMER', 'jobs', 'g', i .. string.rep('x', 1000)) end return 1", nil).Err())
+}
+
+// XINFO STREAM gives the first and the last entry, which do not fit in one reply of Holdfast.
+func testStreamOfLargeEntries(t *testing.T, s source, to target) {
 	entry := "XADD jobs *" + strings.Repeat(" f "+strings.Repeat("x", 1<<20-20), 4)
-	run(t, s, entry+";"+entry+"; MSET a 1 b 2")
+	run(t, s, entry+";"+entry)
+	to.start(t, s.flags).ends(t, true)
+	to.answers(t, "2", "XLEN", "jobs")
+}
+
+func testUnreadableStream(t *testing.T, s source, to target) {
+	addCrowdedStream(t, s)
+	run(t, s, "MSET a 1 b 2")
 	to.start(t, s.flags).ends(t, false, `key "jobs": it cannot be compared`, "1 not copied, as listed")
 	to.answers(t, "3", "DBSIZE", "ALL")
 }
