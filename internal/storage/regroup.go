@@ -68,6 +68,9 @@ func Regroup(o Options, founding cluster.Founding, groups map[cluster.GroupID]cl
 			}
 		}
 		regrouping.Finish()
-		return at.applied.Index, g.WriteBatch(at.applied, at.members)
+		if err := g.WriteBatch(at.applied, at.members); err != nil {
+			return 0, err
+		}
+		return at.applied.Index, g.mendCounts(at)
 	})
 }

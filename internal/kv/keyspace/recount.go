@@ -48,6 +48,12 @@ func (r *Recount) KindOf(member Stored) Kind {
 	return None
 }
 
+// Agrees reports whether a record's counts are those of its members.
+func (r *Recount) Agrees(record Stored) bool {
+	t := r.tallyOf(record)
+	return t == nil || t.count == record.Members && t.bytes == record.MemberBytes
+}
+
 // Keys counts the keys that are left.
 func (r *Recount) Keys() int64 {
 	keys := r.keys
