@@ -14,6 +14,9 @@ A mismatch ends the process (`e1ce235`, `9262170`), which first hands over its g
 written to a table, that process finds it wrong as it starts, by the key that the first noted in a file (`6a65f86`), and only then condemns the replica's data. `salvage` leaves such a value out and names it, and reads
 `damaged-group-*` too (`b00a8db`). It refuses only if the value is one without which no group can run: its counters, its level, or an entry of its queue of removed collections.
 
+The index of the rows in memory had no check either, and no comparison looked at it. A bit there could hide a key, or uncover its older value in Pebble. Each slot now has a bit of parity, which is checked wherever a slot is searched or moved, and a fault ends the process.
+`TestAFlippedBitInTheIndexHidesNoRow` flips every bit of 64 slots in turn, and fails without that. It costs one count of bits for each slot that is probed, which was not timed.
+
 What is left is a bit that flips in a key, or in the structures by which Pebble finds one. A scan that meets such a key fails its checksum, but a `Get` finds nothing, or an older value, and so has nothing to check.
 No check on one machine can cover a fault in a register, or in a reply on its way out. Two cures were tried on a real store, and neither was kept.
 

@@ -9,7 +9,7 @@
 //   - A table's answer reflects every change that it was given. If it has no answer, the store's is right.
 //   - A dirty row is never evicted, and what was read from the store never replaces anything newer.
 //   - A batch holds the changes up to the moment that it was sealed, whatever follows.
-//   - No row that fails its checksum is returned or written.
+//   - No row that fails its checksum is returned or written, and no flipped bit in the index hides a row.
 //   - A table's lock is held for work in memory only.
 //
 // Rows lie in large byte slices and are indexed by numbers, so the garbage collector has a pointer
