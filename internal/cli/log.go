@@ -23,7 +23,7 @@ var nodeLog *logqueue.Queue
 func (c *ServeCommand) startLog() *slog.Logger {
 	signal.Ignore(syscall.SIGPIPE) // or the node would die with the reader of its log
 	var logger *slog.Logger
-	nodeLog = logqueue.New(os.Stderr, func(lines uint64) {
+	nodeLog = logqueue.New(logqueue.Stderr(), func(lines uint64) {
 		logger.Error("dropped lines of this log, because standard error took them too slowly", "lines", lines)
 	})
 	logger = slog.New(c.logHandler(nodeLog)).With("node", c.Name)
