@@ -71,8 +71,11 @@ func AppendSlot(ranges []SlotRange, slot int, g GroupID, epoch uint64) []SlotRan
 
 // FirstSlots returns the table at the cluster's birth, when the slots are split evenly.
 func (c *Config) FirstSlots() *SlotTable {
-	return NewSlotTable(func(slot int) GroupID { return GroupID(slot * c.Groups / Slots) })
+	return NewSlotTable(func(slot int) GroupID { return FirstGroupOf(slot, c.Groups) })
 }
+
+// FirstGroupOf returns the group that had a slot at the birth of a cluster of so many.
+func FirstGroupOf(slot, groups int) GroupID { return GroupID(slot * groups / Slots) }
 
 // FirstRange returns the slots with which a group was born, in a cluster of so many.
 func FirstRange(g GroupID, groups int) SlotRange {

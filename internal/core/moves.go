@@ -23,7 +23,7 @@ func (g *group) missedMove(req *kv.Request) (claim []cluster.SlotRange) {
 	if slot >= cluster.Slots || !g.ownership.Serves(slot) || table.GroupOf(slot) == g.id && table.EpochOf(slot) <= g.ownership.EpochOf(slot) {
 		return nil
 	}
-	if g.id == cluster.CatalogID || !req.GoesBySlot() || req.IsMoveStep() || req.IsForBoard() { // a board keeps the messages of slots that have left
+	if g.id == cluster.CatalogID || !req.GoesBySlot() || req.IsMoveStep() || req.IsForBoard() && !req.Write { // a board keeps the messages of slots that have left
 		return nil
 	}
 	return []cluster.SlotRange{{First: slot, Last: slot, Group: table.GroupOf(slot), Epoch: table.EpochOf(slot)}}

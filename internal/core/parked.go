@@ -64,6 +64,7 @@ type leadership struct {
 type feed struct {
 	parking *parking
 	look    kv.Request
+	next    kv.Request      // the look as it is sent: see SkipAhead
 	clients []parkedClient  // the longest waiting first
 	inKeys  []*list.Element // one for each of look.Keys
 
@@ -124,7 +125,7 @@ func (p *parking) join(look kv.Request, client parkedClient) {
 
 // open begins with a look, since a hint may have come after the client's own.
 func (p *parking) open(look kv.Request) *feed {
-	f := &feed{parking: p, look: look, sawAt: p.origin.node.Now()}
+	f := &feed{parking: p, look: look, next: look, sawAt: p.origin.node.Now()}
 	p.byLook[string(look.Body)] = f
 	for _, key := range look.Keys {
 		if p.byKey[key] == nil {
@@ -230,7 +231,7 @@ func (p *parking) look() {
 			continue
 		}
 		f.looks, f.again, p.looking, f.of.looking = f.looks+1, false, p.looking+1, f.of.looking+1
-		p.origin.hold(f.look, bySlot, f)
+		p.origin.hold(f.next, bySlot, f)
 	}
 }
 
@@ -283,7 +284,7 @@ func (f *feed) Answer(reply []byte, ending Ending) {
 	f.of.looking--
 	f.of = p.queueFor(f) // its slot may have moved
 	if p.looking--; ending == Answered {
-		f.sawAt = now
+		f.sawAt, f.again = now, f.next.SkipAhead(reply) || f.again
 		f.share(reply)
 	} else {
 		f.refuse(reply, ending, now)

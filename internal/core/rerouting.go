@@ -32,7 +32,8 @@ type rerouting struct {
 }
 
 // formerTable is one that the node had until lately. Published messages stay on the board of the group that
-// took them, so a subscriber that is up to LookEvery behind must still look there first.
+// took them, so a subscriber that is up to LookEvery behind must still look there first. From the fifth
+// level on its mark names that group, however far behind it is.
 type formerTable struct {
 	*cluster.SlotTable
 	until time.Duration
@@ -63,6 +64,12 @@ func (o *Origin) followSlot(r *request) {
 
 func (o *Origin) groupFor(r *request) cluster.GroupID {
 	g := o.known.Slots.GroupOf(int(r.Slot))
+	if after, _ := r.LooksAfter(); after.IsLogged() {
+		if was := after.Group(r.Slot, o.config.Cluster.Groups); after.Epoch() < o.known.Slots.EpochOf(int(r.Slot)) && o.known.HasGroup(int(was)) {
+			return was
+		}
+		return g
+	}
 	if len(o.rerouting.former) == 0 || r.redirected || !r.IsLook() || !r.IsForBoard() || o.node.Now()-r.arrived >= o.node.Timing.Timeout {
 		return g
 	}

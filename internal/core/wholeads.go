@@ -30,11 +30,11 @@ type knownLeader struct {
 }
 
 // directLeader returns the leader that an attempt may go straight to, or zero. As with any member,
-// a write must not go to one that has been quiet. A post gets only one attempt, so it takes the safer way.
+// a write must not go to one that has been quiet. An unlogged post gets only one attempt, so it takes the safer way.
 func (o *Origin) directLeader(r *request) cluster.NodeID {
 	leader, now := o.leaders[r.group], o.node.Now()
 	switch id := leader.node; {
-	case id == 0, now >= leader.until, r.attempts > 0, r.IsPost():
+	case id == 0, now >= leader.until, r.attempts > 0, r.isUnloggedPost():
 	case now < o.avoidUntil[id], o.directory.health.down[id], !o.mesh.Connected(id), o.mesh.Unreachable(now, id):
 	case r.Write && !o.mesh.HeardSince(id, now-o.node.Timing.MinSupport):
 	default:

@@ -3,12 +3,8 @@ package kv
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
-	"encoding/hex"
 	"slices"
 	"sort"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/tarrow/holdfast/internal/kv/work"
 	"github.com/tarrow/holdfast/internal/resp"
@@ -25,30 +21,37 @@ const (
 	maxFetchedBytes   = 256 << 10
 	maxCheaplyFetched = 512
 
-	// maxForgottenTopics ends a generation of Board.forgotten.
-	maxForgottenTopics = 1 << 14
-
 	errFallenBehind replyError = "ERR the subscriber has fallen behind, and has lost messages"
 )
 
-// Board has the messages that were lately published through one replica, while it led. It is only in
-// memory, so they may be lost. The zero value is ready.
+// Board has the messages that were lately published in one replica's group. It is only in memory. Below the fifth
+// level it has only those that the replica took while it led. One goroutine uses it at a time.
 type Board struct {
-	// epoch is that of the slot of the request in hand. It leads each mark, so that marks still rise when the slot moves.
-	epoch uint64
+	shared *Boards
+	inUse  bool // it may have messages
 
-	term, count uint64
-	all         []*posted // oldest first, as each list of byTopic is
-	byTopic     map[Topic][]*posted
-	bytes       int
+	term, count uint64 // of the last message below the fifth level
 
-	// forgotten has the last mark that Trim dropped of each topic, by its hash. The newer generation is first.
-	forgotten [2]map[uint64]Mark
+	// See boardlog.go.
+	inHand      Place
+	inEntry     uint32
+	spells      []spell // oldest first
+	sawUnlogged bool    // it has seen the group below the fifth level, and so every post of its log
+
+	// Another board's message may push these out, so they need the mutex of Boards.
+	all     []*posted // oldest first, as each list of byTopic is
+	byTopic map[Topic][]*posted
+	bytes   int
+	blurred map[uint64]Mark // by epoch, the last that was dropped and whose topic is no longer known
 }
+
+// NewBoard returns an empty board that draws on a node's memory, or on its own if that is nil.
+func NewBoard(shared *Boards) *Board { return &Board{shared: cmp.Or(shared, new(Boards))} }
 
 type posted struct {
 	Message
 	unixMilli int64
+	number    uint64 // among those of all the node's boards
 }
 
 func (p *posted) size() int { return postedOverhead + len(p.Topic) + len(p.Text) }
@@ -70,90 +73,56 @@ func (r *Request) IsForBoard() bool {
 	return string(name) == postName
 }
 
-// Serve runs a request that IsForBoard, and that the leader of a term has cleared as it would a read. It
-// calls changed with the hash of each topic that gets a message, and returns about how much work it did.
-func (b *Board) Serve(req *Request, term uint64, unixMilli int64, changed func(uint32)) (reply []byte, spent int) {
+// Serve runs a request that IsForBoard, and that the leader of a term has cleared as it would a read, at the fourth level.
+// It calls changed with the hash of each topic that gets a message, and returns about how much work it did.
+// A group that has lost the request's slot still gives out the messages that it took while it had.
+func (b *Board) Serve(o *Ownership, req *Request, term uint64, unixMilli int64, changed func(uint32)) (result Result, spent int) {
+	serves, epoch := o.Serves(int(req.Slot)), o.EpochOf(int(req.Slot))
 	b.term = max(b.term, term)
-	args, ok := splitItems(nil, req.Body)
-	spent = len(args)*work.PriceCommand + len(req.Body)*work.PriceByteReplied
-	switch {
-	case !ok || len(args) < 3:
-		return errorReply(errMalformed), spent
-	case req.IsPost():
-		for args = args[1:]; len(args) >= 2 && len(args[0]) > 0; args = args[2:] {
-			b.post(Topic(args[0]), args[1], unixMilli, changed)
-		}
-		return resp.AppendSimple(nil, "OK"), spent
+	if !req.IsPost() {
+		after, topics := req.soughtMessages()
+		result.Reply, spent = b.fetch(after, leadersMark(epoch, b.term, b.count), topics)
+	} else if result.Reply = resp.AppendSimple(nil, "OK"); serves {
+		b.post(req, unixMilli, changed, func() Mark {
+			b.count++
+			return leadersMark(epoch, b.term, b.count)
+		})
 	}
-	reply, considered := b.fetch(Mark(args[2]), args[3:])
-	return reply, spent + considered*work.PriceCommand + len(reply)*work.PriceByteReplied
-}
-
-// ServeIfOwner is Serve for a group that may not have the request's slot. It then still gives out the messages that it took while it had.
-func (b *Board) ServeIfOwner(o *Ownership, req *Request, term uint64, unixMilli int64, changed func(uint32)) (result Result, spent int) {
-	serves := o.Serves(int(req.Slot))
-	if place, found := o.findClaim(int(req.Slot)); found {
-		b.epoch = o.Claims[place].Epoch
-	}
-	if serves || !req.IsPost() {
-		result.Reply, spent = b.Serve(req, term, unixMilli, changed)
-	}
-	if !serves && (req.IsPost() || resp.Kind(result.Reply[0]) == resp.Simple) {
+	if !serves && resp.Kind(result.Reply[0]) == resp.Simple {
 		result, _ = o.redirect(req)
 	}
-	return result, spent
+	return result, spent + priceOf(req)
 }
 
-func (b *Board) mark() Mark {
-	mark := make([]byte, 0, 24)
-	for _, part := range [...]uint64{b.epoch, b.term, b.count} {
-		mark = binary.BigEndian.AppendUint64(mark, part)
-	}
-	return Mark(mark)
+func priceOf(req *Request) int {
+	return (3+len(req.Keys))*work.PriceCommand + len(req.Body)*work.PriceByteReplied
 }
 
-func (b *Board) post(topic Topic, text []byte, unixMilli int64, changed func(uint32)) {
-	if b.count++; b.byTopic == nil {
-		b.byTopic = map[Topic][]*posted{}
-	}
-	p := &posted{Message{b.mark(), topic, bytes.Clone(text)}, unixMilli}
-	b.all, b.bytes = append(b.all, p), b.bytes+p.size()
-	for _, topic := range p.topics() {
-		b.byTopic[topic] = append(b.byTopic[topic], p)
-		changed(topic.hash())
-	}
-	b.Trim(unixMilli)
-}
-
-// Trim forgets the messages that are too old, or too many.
-func (b *Board) Trim(unixMilli int64) {
-	for len(b.all) > 0 && (b.bytes > boardBytes || unixMilli-b.all[0].unixMilli > boardLifeMilli) {
-		oldest := b.all[0]
-		b.all[0], b.all, b.bytes = nil, b.all[1:], b.bytes-oldest.size()
-		for _, topic := range oldest.topics() {
-			b.noteForgotten(topic, oldest.Mark)
-			list := b.byTopic[topic]
-			if list[0], b.byTopic[topic] = nil, list[1:]; len(list) == 1 {
-				delete(b.byTopic, topic)
-			}
+func (b *Board) post(req *Request, unixMilli int64, changed func(uint32), nextMark func() Mark) {
+	b.shared.mutex.Lock()
+	defer b.shared.mutex.Unlock()
+	args, _ := splitItems(nil, req.Body)
+	for args = args[1:]; len(args) >= 2 && len(args[0]) > 0; args = args[2:] {
+		p := &posted{Message: Message{nextMark(), Topic(args[0]), bytes.Clone(args[1])}, unixMilli: unixMilli}
+		b.inUse = true
+		b.shared.add(b, p)
+		for _, topic := range p.topics() {
+			changed(topic.hash())
 		}
 	}
-	if len(b.all) == 0 {
-		b.all, b.byTopic = nil, nil // an emptied map would keep its memory
-	}
 }
 
-func (b *Board) noteForgotten(topic Topic, mark Mark) {
-	if b.forgotten[0] == nil || len(b.forgotten[0]) == maxForgottenTopics {
-		b.forgotten = [2]map[uint64]Mark{{}, b.forgotten[0]}
+// Trim forgets the messages that are too old.
+func (b *Board) Trim(unixMilli int64) {
+	if !b.inUse {
+		return
 	}
-	b.forgotten[0][xxhash.Sum64String(string(topic))] = mark
-}
-
-// hasForgotten reports whether a subscriber that is at a mark has lost a message of a topic.
-func (b *Board) hasForgotten(after Mark, topic []byte) bool {
-	hash := xxhash.Sum64(topic)
-	return max(b.forgotten[0][hash], b.forgotten[1][hash]) > after
+	b.shared.mutex.Lock()
+	defer b.shared.mutex.Unlock()
+	for len(b.all) > 0 && unixMilli-b.all[0].unixMilli > boardLifeMilli {
+		b.shared.dropOldest(b)
+	}
+	b.inUse = len(b.all) > 0
 }
 
 func (b *Board) since(after Mark, topic Topic) []*posted {
@@ -163,30 +132,29 @@ func (b *Board) since(after Mark, topic Topic) []*posted {
 
 // IsCostly reports whether a request that IsForBoard is a look with a long backlog, which must wait for a permit as any costly read does.
 func (b *Board) IsCostly(req *Request) bool {
-	if req.IsPost() || len(b.all) <= maxCheaplyFetched {
+	b.shared.mutex.Lock()
+	defer b.shared.mutex.Unlock()
+	if len(b.all) <= maxCheaplyFetched {
 		return false
 	}
-	args, _ := splitItems(nil, req.Body)
+	after, topics := req.soughtMessages()
 	backlog := 0
-	for i := 3; i < len(args) && len(args[2]) > 0 && backlog <= maxCheaplyFetched; i++ {
-		backlog += len(b.since(Mark(args[2]), Topic(args[i])))
+	for i := 0; after != "" && i < len(topics) && backlog <= maxCheaplyFetched; i++ {
+		backlog += len(b.since(after, Topic(topics[i])))
 	}
 	return backlog > maxCheaplyFetched
 }
 
-func (b *Board) fetch(after Mark, topics [][]byte) (reply []byte, considered int) {
-	var found []*posted
-	for i := 0; after != "" && i < len(topics); i++ {
-		if b.hasForgotten(after, topics[i]) {
-			return errorReply(errFallenBehind), 0
-		}
-		list := b.since(after, Topic(topics[i]))
-		found = append(found, list[:min(len(list), maxFetched)]...)
+// fetch replies with the messages after one mark and up to another, or else with that other.
+func (b *Board) fetch(after, end Mark, topics [][]byte) (reply []byte, spent int) {
+	found, complete := b.find(after, end, topics)
+	switch {
+	case !complete:
+		return errorReply(errFallenBehind), 0
+	case len(found) == 0:
+		return replyWithMark(end), 0
 	}
-	if len(found) == 0 {
-		return resp.AppendSimple(nil, hex.EncodeToString([]byte(b.mark()))), 0
-	}
-	considered = len(found)
+	spent = len(found) * work.PriceCommand
 	slices.SortFunc(found, func(x, y *posted) int { return cmp.Compare(x.Mark, y.Mark) })
 	found = slices.Compact(found)
 	var items []byte
@@ -195,5 +163,18 @@ func (b *Board) fetch(after Mark, topics [][]byte) (reply []byte, considered int
 			break
 		}
 	}
-	return resp.AppendBulk(nil, items), considered
+	return resp.AppendBulk(nil, items), spent + len(items)*work.PriceByteReplied
+}
+
+func (b *Board) find(after, end Mark, topics [][]byte) (found []*posted, complete bool) {
+	b.shared.mutex.Lock()
+	defer b.shared.mutex.Unlock()
+	for i := 0; after != "" && i < len(topics); i++ {
+		if b.shared.hasForgotten(b, after, topics[i]) {
+			return nil, false
+		}
+		list := b.since(after, Topic(topics[i]))
+		found = append(found, list[:min(len(list), maxFetched)]...)
+	}
+	return slices.DeleteFunc(found, func(p *posted) bool { return p.Mark > end }), true
 }

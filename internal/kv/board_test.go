@@ -6,10 +6,10 @@ import (
 )
 
 func TestABoardIsBoundedAndKeepsOrder(t *testing.T) {
-	var b Board
+	b := NewBoard(nil)
 	serve := func(req Request) []byte {
-		reply, _ := b.Serve(&req, 1, 0, func(uint32) {})
-		return reply
+		result, _ := b.Serve(nil, &req, 1, 0, func(uint32) {})
+		return result.Reply
 	}
 	topics := []Topic{PlainChannel + "a", AnyPattern, ShardChannel}
 	after := MarkOf(serve(LookForMessages("", topics)))
@@ -20,7 +20,7 @@ func TestABoardIsBoundedAndKeepsOrder(t *testing.T) {
 	if reply := serve(LookForMessages(after, topics)); !bytes.Equal(reply, errorReply(errFallenBehind)) {
 		t.Fatalf("a look from before the oldest message got %.40q", reply)
 	}
-	after = (&Board{term: 1, count: uint64(posts - len(b.all))}).mark()
+	after = leadersMark(0, 1, uint64(posts-len(b.all)))
 	var got []byte
 	for reply := serve(LookForMessages(after, topics)); Takers(reply) > 0; reply = serve(LookForMessages(after, topics)) {
 		if len(reply) > maxFetchedBytes+2*size {

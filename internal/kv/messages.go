@@ -10,12 +10,20 @@ import (
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// Published messages never reach a Machine or the log. A post puts them on the Board of a group's leader, and
-// subscribers fetch them from there with looks, as blocked readers do from a stream. This file has those requests.
+// A post puts published messages on a group's Board, and subscribers fetch them from there with looks,
+// as blocked readers do from a stream. They are never part of the data. This file has those requests.
 const (
 	postName     = "post"     // then a topic and a message, any number of times
 	messagesWord = "messages" // in a look, before a Mark and any number of topics
+
+	errMustBeLogged replyError = "TRYAGAIN the group now takes messages through its log; upgrade this node if that persists"
 )
+
+// postSpec is a post as a write. The machine only sees to its ID: see Result.Posted.
+var postSpec = writes(postName, -3, func(x *execution, _ [][]byte) error {
+	x.posted = true
+	return x.status("OK")
+})
 
 // Topic is what can be subscribed to: a kind, and then a name.
 type Topic string
@@ -57,19 +65,24 @@ func (t Topic) Matches(channel string, budget *int) bool {
 	return matched && *budget >= 0
 }
 
-// Mark is a place among a group's messages. A later one is a greater string, also across leaders.
-type Mark string
-
 // Post returns the request that publishes a message.
 func Post(topic Topic, message []byte) Request {
 	body := appendItem(appendItem(appendItem(nil, postName), string(topic)), message)
 	return Request{Slot: topic.Slot(), Scope: NamedKeys, Keys: []uint32{topic.hash()}, Body: body}
 }
 
-// IsPost reports whether the request publishes. It travels as a read does, but must not run twice.
+// IsPost reports whether the request publishes. Its origin makes it a write, if the group's level allows.
 func (r *Request) IsPost() bool {
 	name, _ := cutItem(r.Body)
 	return string(name) == postName
+}
+
+// WantsOtherForm reports whether a reply says that a post did nothing, since it was a write and must be a read, or the reverse.
+func (r *Request) WantsOtherForm(reply []byte) bool {
+	if r.Write {
+		return bytes.Equal(reply, errorReply(errMalformed))
+	}
+	return bytes.Equal(reply, errorReply(errMustBeLogged))
 }
 
 // JoinPost adds the message of a post for the same slot, and returns its topic. The zero Request is an empty post.
@@ -92,6 +105,53 @@ func LookForMessages(after Mark, topics []Topic) Request {
 	}
 	return look
 }
+
+// LookAtBoard returns a look with no mark, at the board that a post is for.
+func (r *Request) LookAtBoard() Request {
+	_, rest := cutItem(r.Body)
+	topic, _ := cutItem(rest)
+	return LookForMessages("", []Topic{Topic(topic)})
+}
+
+// cutMark returns the mark of a look for messages, and the list of its topics.
+func (r *Request) cutMark() (after Mark, topics []byte, isLook bool) {
+	if !r.IsLook() || !r.IsForBoard() {
+		return "", nil, false
+	}
+	_, rest := cutItem(r.Body)
+	_, rest = cutItem(rest)
+	mark, topics := cutItem(rest)
+	return Mark(mark), topics, true
+}
+
+func (r *Request) soughtMessages() (after Mark, topics [][]byte) {
+	after, list, _ := r.cutMark()
+	topics, _ = splitItems(nil, list)
+	return after, topics
+}
+
+// LooksAfter returns the request's mark, if it is a look for messages.
+func (r *Request) LooksAfter() (after Mark, isLook bool) {
+	after, _, isLook = r.cutMark()
+	return after, isLook
+}
+
+// SkipAhead takes the reply to a look. If that found no messages, the look will begin where the reply
+// ended, and so stays within what any board remembers. It reports whether the slot's next owner is now to be asked.
+func (r *Request) SkipAhead(reply []byte) (passedOn bool) {
+	after, topics, _ := r.cutMark()
+	if after == "" || Takers(reply) != 0 {
+		return false
+	}
+	end := MarkOf(reply)
+	if !end.IsLogged() || end <= after {
+		return false
+	}
+	r.Body = append(lookBody(messagesWord, [][]byte{[]byte(end)}), topics...)
+	return end.Epoch() != after.Epoch()
+}
+
+func replyWithMark(m Mark) []byte { return resp.AppendSimple(nil, hex.EncodeToString([]byte(m))) }
 
 // MarkOf takes the reply to a look that found no messages, and returns the mark that all later ones will follow.
 func MarkOf(reply []byte) Mark {

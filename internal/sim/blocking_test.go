@@ -38,8 +38,10 @@ func TestBlockedClientsUnderFaults(t *testing.T) {
 }
 
 // withOutsider has a leader, two followers, and a fourth node outside the group.
-func withOutsider(t *testing.T) *Cluster {
-	c := New(Options{Seed: 1, Replicas: 3, Spares: 1})
+func withOutsider(t *testing.T) *Cluster { return withOutsiderAt(t, level.Newest) }
+
+func withOutsiderAt(t *testing.T, at level.Level) *Cluster {
+	c := New(Options{Seed: 1, Replicas: 3, Spares: 1, Level: at})
 	c.ExpectRecovery(SettleWithin)
 	c.Run(2 * time.Second)
 	t.Cleanup(func() {

@@ -2,11 +2,17 @@ package sim
 
 import (
 	"errors"
+	"fmt"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 func TestASubscriberThatHasFallenBehindTheBoardIsClosed(t *testing.T) {
@@ -35,33 +41,134 @@ func TestASubscriberThatHasFallenBehindTheBoardIsClosed(t *testing.T) {
 
 // socket.io's adapter does not catch the error, which so ends its process.
 func TestAPublishOutlastsAFailover(t *testing.T) {
-	c := withOutsider(t)
-	leader := c.Leader(0)
-	leader.Pause()
-	var symptom error
-	if call := c.Node(leader.ID%3+1).Ask("PUBLISH", "news", "<m1>"); call.InDoubt() {
-		symptom = errors.New("a PUBLISH at a node of the majority got UNKNOWN")
-	} else if !call.Served() {
-		t.Errorf("the PUBLISH got %q", call.Reply)
+	for name, fault := range map[string]func(*Node){"pause": (*Node).Pause, "crash": (*Node).Crash} {
+		for after := time.Duration(0); after < 4*time.Millisecond; after += 250 * time.Microsecond {
+			c := withOutsider(t)
+			leader := c.Leader(0)
+			member := c.Node(leader.ID%3 + 1)
+			s := member.subscribe("SUBSCRIBE", "news")
+			c.Run(500 * time.Millisecond)
+			posts := []*Call{member.Submit("PUBLISH", "news", "<m1>"), c.Node(4).Submit("PUBLISH", "news", "<m2>")}
+			c.Run(after)
+			fault(leader)
+			c.Run(AnswerWithin)
+			for _, post := range posts {
+				if took := post.EndedAt - post.BeganAt; !post.Served() || took > time.Second {
+					t.Errorf("%s after %v: the PUBLISH at %s got %q in %v", name, after, post.Node.Name, post.Reply, took)
+				}
+			}
+			if slices.Sort(s.got); !slices.Equal(s.got, []int{1, 2}) {
+				t.Errorf("%s after %v: the subscriber got %v", name, after, s.got)
+			}
+		}
 	}
-	knownbug.Expect(t, "A223", symptom)
 }
 
-func TestASubscriberIsToldOfAMessageThatWasLostWithItsLeader(t *testing.T) {
+func TestAMessageOutlivesItsLeader(t *testing.T) {
 	c := withOutsider(t)
 	leader, s := c.Leader(0), c.Node(4).subscribe("SUBSCRIBE", "news")
 	c.Run(500 * time.Millisecond)
 	c.Node(4).Pause()
-	if call := leader.Ask("PUBLISH", "news", "<m1>"); !call.Served() {
-		t.Fatalf("the PUBLISH got %q", call.Reply)
-	}
+	c.ExpectServed(0, []*Call{leader.Submit("PUBLISH", "news", "<m1>")})
 	leader.Crash()
 	c.Node(4).Resume()
-	var symptom error
-	if c.Run(4 * time.Second); len(s.got) == 0 && !s.gone() {
-		symptom = errors.New("the subscriber lost an acknowledged message, and is still connected")
+	if c.Run(4 * time.Second); !slices.Equal(s.got, []int{1}) || s.gone() {
+		t.Errorf("the subscriber got %v; closed is %t", s.got, s.gone())
 	}
-	knownbug.Expect(t, "X12", symptom)
+}
+
+func TestASubscriberIsToldOfAMessageThatEveryReplicaHasForgotten(t *testing.T) {
+	c := withOutsider(t)
+	s := c.Node(4).subscribe("SUBSCRIBE", "news")
+	c.Run(500 * time.Millisecond)
+	c.Node(4).Pause()
+	c.ExpectServed(0, []*Call{c.Leader(0).Submit("PUBLISH", "news", "<m1>")})
+	c.Run(2 * time.Second)
+	for _, n := range voters(c, 0) {
+		n.Stop()
+		n.Start()
+	}
+	c.Node(4).Resume()
+	if c.Run(SettleWithin); len(s.got) == 0 && !s.gone() {
+		t.Error("the subscriber lost an acknowledged message, and is still connected")
+	}
+}
+
+func TestAQuietSubscriberOutlastsARollingRestart(t *testing.T) {
+	c := withOutsider(t)
+	s := c.Node(4).subscribe("SUBSCRIBE", "news")
+	for _, n := range voters(c, 0) {
+		c.Leader(0).Ask("PUBLISH", "other", "text")
+		c.Run(3 * time.Second)
+		n.Stop()
+		n.Start()
+		c.ExpectRecovery(SettleWithin)
+	}
+	c.Leader(0).Ask("PUBLISH", "news", "<m1>")
+	if c.Run(3 * time.Second); !slices.Equal(s.got, []int{1}) || s.gone() {
+		t.Errorf("the subscriber got %v; closed is %t", s.got, s.gone())
+	}
+}
+
+func TestASubscriberThatIsBehindFollowsItsSlotThroughSeveralMoves(t *testing.T) {
+	c := newGrowing(t, Options{Groups: 2, Nodes: 11})
+	channel, slot, outsider := c.Tag(0)+"news", c.slotOfTag(0), outsideOf(c.Cluster, 0, outsideOf(c.Cluster, 1, c.nodes))[0]
+	s := outsider.subscribe("SSUBSCRIBE", channel)
+	c.Run(500 * time.Millisecond)
+	outsider.Pause()
+	for i := range cluster.GroupID(3) {
+		c.want(c.Leader(0), ":0", "SPUBLISH", channel, fmt.Sprint("<m", i, ">"))
+		c.move(i%2, 1-i%2, slot, slot)
+	}
+	c.want(c.Leader(0), ":0", "SPUBLISH", channel, "<m3>")
+	outsider.Resume()
+	if c.Run(3 * time.Second); !slices.Equal(s.got, []int{0, 1, 2, 3}) || s.gone() {
+		t.Errorf("the subscriber got %v; closed is %t", s.got, s.gone())
+	}
+}
+
+func TestMessagesPassWhileTheLevelRises(t *testing.T) {
+	c := withOutsiderAt(t, level.Fourth)
+	a := &audience{Clients: &Clients{cluster: c}, publish: "PUBLISH"}
+	for _, n := range c.nodes {
+		a.subscribers = append(a.subscribers, n.subscribe("SUBSCRIBE", c.Tag(0)+"news"))
+	}
+	a.keepPublishing()
+	c.Run(time.Second)
+	c.Leader(0).Do(func(node *core.Core) {
+		if _, err := node.Replicas.RaiseLevel(0, level.Fifth, true); err != nil {
+			t.Fatal(err)
+		}
+	})
+	c.Run(time.Second)
+	a.stopped = true
+	c.Run(AnswerWithin)
+	if a.audit(0) == 0 || slices.ContainsFunc(a.subscribers, (*subscriber).gone) || slices.ContainsFunc(a.calls, func(c *Call) bool { return !c.Served() }) {
+		t.Error("a subscriber or a publisher was turned away")
+	}
+}
+
+func liveMebibytes() int {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	return int(memory.HeapAlloc >> 20)
+}
+
+// Each group is sent twice the 8 MiB that its board may keep. At the fifth level the simulated disks would be counted too.
+func TestTheMessagesOfAllANodesGroupsShareOneBudget(t *testing.T) {
+	const groups = 16
+	c := New(Options{Replicas: 1, Groups: groups, Level: level.Fourth})
+	c.ExpectRecovery(SettleWithin)
+	before, text := liveMebibytes(), strings.Repeat("m", 512<<10)
+	for g := range cluster.GroupID(groups) {
+		for range 32 {
+			c.ExpectServed(g, []*Call{c.Node(1).Submit("SPUBLISH", c.Tag(g), text)})
+		}
+	}
+	if kept := liveMebibytes() - before; kept > 6*groups || c.Err() != nil {
+		t.Errorf("a node that leads %d groups keeps %d MiB of messages; error: %v", groups, kept, c.Err())
+	}
 }
 
 func TestNumSubCountsTheSubscribersOfOtherNodes(t *testing.T) {

@@ -126,8 +126,14 @@ func TestMessagesUnderFaults(t *testing.T) {
 	}
 }
 
-func TestMessagesPassOutsideTheLogAndThroughAFailover(t *testing.T) {
-	c := withOutsider(t)
+func TestMessagesPassThroughAFailover(t *testing.T) {
+	for _, at := range []level.Level{level.Fourth, level.Fifth} {
+		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { passMessagesThroughAFailover(t, at) })
+	}
+}
+
+func passMessagesThroughAFailover(t *testing.T, at level.Level) {
+	c := withOutsiderAt(t, at)
 	old, before := c.Leader(0), lastIndex(c)
 	var subscribers []*subscriber
 	c.Node(1).Ask("PUBLISH", "news", "<m0>")
@@ -139,8 +145,8 @@ func TestMessagesPassOutsideTheLogAndThroughAFailover(t *testing.T) {
 	c.Run(time.Second)
 	c.Node(4).Ask("PUBLISH", "news", "<m1>")
 	c.Node(4).Ask("SPUBLISH", "news", "<m9>")
-	if c.Run(10 * time.Millisecond); lastIndex(c) != before {
-		t.Error("a message was logged")
+	if c.Run(10 * time.Millisecond); (lastIndex(c) != before) != (at >= level.Fifth) {
+		t.Errorf("the log went from %d to %d", before, lastIndex(c))
 	}
 	old.Crash()
 	c.RunUntil(SettleWithin, func() bool { return c.Leader(0) != nil })

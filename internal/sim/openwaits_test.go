@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -14,35 +13,6 @@ import (
 )
 
 // These tests show open bugs that cost time or memory, and no answer.
-
-func liveMebibytes() int {
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
-	return int(memory.HeapAlloc >> 20)
-}
-
-// Each group is sent twice the 8 MiB that its board may keep.
-func TestTheMessagesOfAllANodesGroupsShareOneBudget(t *testing.T) {
-	const groups = 16
-	c := New(Options{Replicas: 1, Groups: groups})
-	c.ExpectRecovery(SettleWithin)
-	before, text := liveMebibytes(), strings.Repeat("m", 512<<10)
-	for g := range cluster.GroupID(groups) {
-		for range 32 {
-			c.ExpectServed(g, []*Call{c.Node(1).Submit("SPUBLISH", c.Tag(g), text)})
-		}
-	}
-	kept := liveMebibytes() - before
-	if kept > 12*groups || c.Err() != nil {
-		t.Fatalf("the node keeps %d MiB; error: %v", kept, c.Err())
-	}
-	var symptom error
-	if kept > 6*groups {
-		symptom = fmt.Errorf("a node that leads %d groups keeps %d MiB of messages", groups, kept)
-	}
-	knownbug.Expect(t, "X28", symptom)
-}
 
 // The source must serve its slots meanwhile.
 func TestAMoveThatWasAbortedBesideADeadTargetBlocksNoOther(t *testing.T) {
@@ -70,22 +40,6 @@ func TestAMoveThatWasAbortedBesideADeadTargetBlocksNoOther(t *testing.T) {
 		symptom = errors.New("a move between two healthy groups did not run")
 	}
 	knownbug.Expect(t, "X33", symptom)
-}
-
-// A write that is sent at the same moment must be served.
-func TestAPublishIsAnsweredAsSoonAsAWriteInAFailover(t *testing.T) {
-	c := withOutsider(t)
-	leader := c.Leader(0)
-	origin := c.Node(leader.ID%3 + 1)
-	leader.Crash()
-	post, write := origin.Submit("PUBLISH", "news", "text"), origin.Submit("SET", "key", "v")
-	c.ExpectServed(0, []*Call{write})
-	c.Run(AnswerWithin)
-	var symptom error
-	if late := post.EndedAt - write.EndedAt; late > time.Second {
-		symptom = fmt.Errorf("it got %q, %v after the write was served", post.Reply, late)
-	}
-	knownbug.Expect(t, "X35", symptom)
 }
 
 // Its first two commands must be served.
