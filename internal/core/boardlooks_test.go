@@ -4,14 +4,30 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
 func TestALookWithALongBacklogOfMessagesWaitsForAPermit(t *testing.T) {
-	executor, _ := NewExecutor(1, kv.NewStoreAt(level.Newest), time.Minute)
+	lookAtALongBacklog(t, level.Fourth)
+	lookAtALongBacklog(t, level.Newest)
+}
+
+func lookAtALongBacklog(t *testing.T, at level.Level) {
+	executor, _ := NewExecutor(1, kv.NewStoreAt(at), time.Minute)
+	index := uint64(1)
 	run := func(read Read) Result {
-		out, err := executor.Step(&Work{Reads: []Read{read}})
+		index++
+		var next draft
+		work := Work{Reads: []Read{read}}
+		if post := read.request; post.IsPost() && at >= level.Fifth {
+			post.Write, post.ID, work.Reads = true, kv.InternalID(1, 1, index), nil
+			next.add(read.route, &post)
+		}
+		work.Entries = []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index), Data: next.encode(1, 0)}}
+		out, err := executor.Step(&work)
 		if err != nil {
 			t.Fatal(err)
 		}

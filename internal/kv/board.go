@@ -28,6 +28,7 @@ const (
 // level it has only those that the replica took while it led. One goroutine uses it at a time.
 type Board struct {
 	shared *Boards
+	lock   Lock
 	inUse  bool // it may have messages
 
 	term, count uint64 // of the last message below the fifth level
@@ -38,15 +39,18 @@ type Board struct {
 	spells      []spell // oldest first
 	sawUnlogged bool    // it has seen the group below the fifth level, and so every post of its log
 
-	// Another board's message may push these out, so they need the mutex of Boards.
+	// Another board's message may push these out, so they need the lock.
 	all     []*posted // oldest first, as each list of byTopic is
 	byTopic map[Topic][]*posted
 	bytes   int
 	blurred map[uint64]Mark // by epoch, the last that was dropped and whose topic is no longer known
 }
 
-// NewBoard returns an empty board that draws on a node's memory, or on its own if that is nil.
-func NewBoard(shared *Boards) *Board { return &Board{shared: cmp.Or(shared, new(Boards))} }
+// NewBoard returns an empty board that draws on a node's memory, or on its own if that is nil. The lock
+// may be nil if one goroutine uses all the boards.
+func NewBoard(shared *Boards, lock Lock) *Board {
+	return &Board{shared: cmp.Or(shared, new(Boards)), lock: cmp.Or(lock, Lock(noLock{}))}
+}
 
 type posted struct {
 	Message
@@ -99,8 +103,8 @@ func priceOf(req *Request) int {
 }
 
 func (b *Board) post(req *Request, unixMilli int64, changed func(uint32), nextMark func() Mark) {
-	b.shared.mutex.Lock()
-	defer b.shared.mutex.Unlock()
+	b.lock.Lock()
+	defer b.lock.Unlock()
 	args, _ := splitItems(nil, req.Body)
 	for args = args[1:]; len(args) >= 2 && len(args[0]) > 0; args = args[2:] {
 		p := &posted{Message: Message{nextMark(), Topic(args[0]), bytes.Clone(args[1])}, unixMilli: unixMilli}
@@ -117,8 +121,8 @@ func (b *Board) Trim(unixMilli int64) {
 	if !b.inUse {
 		return
 	}
-	b.shared.mutex.Lock()
-	defer b.shared.mutex.Unlock()
+	b.lock.Lock()
+	defer b.lock.Unlock()
 	for len(b.all) > 0 && unixMilli-b.all[0].unixMilli > boardLifeMilli {
 		b.shared.dropOldest(b)
 	}
@@ -132,8 +136,8 @@ func (b *Board) since(after Mark, topic Topic) []*posted {
 
 // IsCostly reports whether a request that IsForBoard is a look with a long backlog, which must wait for a permit as any costly read does.
 func (b *Board) IsCostly(req *Request) bool {
-	b.shared.mutex.Lock()
-	defer b.shared.mutex.Unlock()
+	b.lock.Lock()
+	defer b.lock.Unlock()
 	if len(b.all) <= maxCheaplyFetched {
 		return false
 	}
@@ -167,8 +171,8 @@ func (b *Board) fetch(after, end Mark, topics [][]byte) (reply []byte, spent int
 }
 
 func (b *Board) find(after, end Mark, topics [][]byte) (found []*posted, complete bool) {
-	b.shared.mutex.Lock()
-	defer b.shared.mutex.Unlock()
+	b.lock.Lock()
+	defer b.lock.Unlock()
 	for i := 0; after != "" && i < len(topics); i++ {
 		if b.shared.hasForgotten(b, after, topics[i]) {
 			return nil, false

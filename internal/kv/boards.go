@@ -3,7 +3,6 @@ package kv
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -15,10 +14,20 @@ const (
 	maxForgottenTopics = 1 << 15
 )
 
+// Lock keeps a node's boards from using Boards, or each other's messages, at the same time.
+type Lock interface {
+	Lock()
+	Unlock()
+}
+
+type noLock struct{}
+
+func (noLock) Lock()   {}
+func (noLock) Unlock() {}
+
 // Boards is the memory that all of a node's boards share. The zero value is ready.
 type Boards struct {
-	mutex  sync.Mutex // also guards the messages of each board
-	filled []*Board   // those that have messages
+	filled []*Board // those that have messages
 	bytes  int
 	posts  uint64
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -30,11 +31,13 @@ type execution struct {
 	unfinished map[cluster.GroupID]int // pieces of work whose last result the core has yet to see
 	outcomes   []outcome               // of work done in place, until the core can take them
 	spent      time.Duration           // on such work, in this turn
+	boardsLock sync.Mutex              // see core.Work
 }
 
 func (w *world) Execute(g cluster.GroupID, work core.Work) {
 	e, m, clock := &w.loop.execution, (*Node)(w).machine(g), w.options.Clock
 	e.unfinished[g]++
+	work.BoardsLock = &e.boardsLock
 	// A result that is still in the inbox must not be overtaken.
 	if e.unfinished[g] > 1 || e.spent >= maxInPlacePerTurn || w.loop.pace.busy() && !isSmall(&work) {
 		w.loop.wokeOthers = true

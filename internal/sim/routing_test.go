@@ -13,6 +13,7 @@ import (
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 func (n *Node) groupOf(slot int) cluster.GroupID {
@@ -107,8 +108,16 @@ func TestRoutingCommandsAboutAllKeysCoverEachMovingSlotOnce(t *testing.T) {
 }
 
 func TestRoutingSubscribersMissNothingWhileTheirSlotMoves(t *testing.T) {
+	moveUnderSubscribers(t, 0)
+}
+
+func TestRoutingSubscribersMissNothingWhileTheirSlotMovesAtTheFourthLevel(t *testing.T) {
+	moveUnderSubscribers(t, level.Fourth)
+}
+
+func moveUnderSubscribers(t *testing.T, at level.Level) {
 	sweep(t, 100, 3, func(seed int, trace io.Writer) error {
-		c := New(Options{Seed: uint64(seed), Groups: 2, Nodes: 10, Spares: 1, Trace: trace})
+		c := New(Options{Seed: uint64(seed), Groups: 2, Nodes: 10, Spares: 1, Trace: trace, Level: at})
 		moves, channel := c.WatchMoves(), c.Tag(0)+"news"
 		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: c.upTo(10 * time.Millisecond)} })
 		c.ExpectRecovery(SettleWithin)

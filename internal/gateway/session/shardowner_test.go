@@ -22,10 +22,10 @@ func (d *mappedDriver) Cluster() *Cluster {
 
 // subscribe returns the function by which the group's board serves a call.
 func (d *mappedDriver) subscribe(name, version string) (serve func(*Call) string) {
-	var board kv.Board
+	board := kv.NewBoard(nil, nil)
 	serve = func(call *Call) string {
-		reply, _ := board.Serve(&call.Request, 1, 0, func(uint32) {})
-		return string(reply[:len(reply)-2])
+		result, _ := board.Serve(nil, &call.Request, 1, 0, func(uint32) {})
+		return string(result.Reply[:len(result.Reply)-2])
 	}
 	d.groups, d.session = 1, New(d, d, Options{}, d.now)
 	d.send(NeedsInput, "CLIENT SETNAME "+name, "CLIENT SETINFO LIB-VER "+version, "SSUBSCRIBE city")

@@ -15,12 +15,12 @@ import (
 // boardDriver answers its session's calls from a board.
 type boardDriver struct {
 	*driver
-	board kv.Board
+	board *kv.Board
 }
 
 func (d *boardDriver) serve(req kv.Request) []byte {
-	reply, _ := d.board.Serve(&req, 1, 0, func(uint32) {})
-	return reply
+	result, _ := d.board.Serve(nil, &req, 1, 0, func(uint32) {})
+	return result.Reply
 }
 
 // answer leaves the looks that park and find nothing.
@@ -52,7 +52,7 @@ func (d *driver) output() (text string) {
 }
 
 func subscribed(t *testing.T, commands ...string) *boardDriver {
-	d := &boardDriver{driver: drive(t)}
+	d := &boardDriver{driver: drive(t), board: kv.NewBoard(nil, nil)}
 	d.send(NeedsInput, commands...)
 	d.answer()
 	d.output()
@@ -128,7 +128,7 @@ func TestRightsBindPublishersAndSubscribers(t *testing.T) {
 			}
 		}
 	}
-	d := &boardDriver{driver: drive(t)}
+	d := &boardDriver{driver: drive(t), board: kv.NewBoard(nil, nil)}
 	login(d.driver, auth.Read)
 	d.send(NeedsInput, "AUTH u p", "SUBSCRIBE a")
 	d.answer()
