@@ -52,3 +52,7 @@ In one run, with six nodes and Python clients on two busy cores, one publisher's
 | The same under `ONCE`, but with the messages left out of the record | Retries that wait together share the first reply, so both would post. `ONCE` refuses to publish instead. |
 
 The write's reply does not wait for the post. If it did, a committed write would become `UNKNOWN` whenever the channel's group was down.
+
+## From level 5
+
+Posts go through the log after all, since nothing else settles a post whose leader has died. [X12](bugs/X12-messages-lost-in-silence.md) has the design. It closes the first three points that were left.
