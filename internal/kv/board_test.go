@@ -6,7 +6,7 @@ import (
 )
 
 func TestABoardIsBoundedAndKeepsOrder(t *testing.T) {
-	b := NewBoard(nil)
+	b := NewBoard(nil, nil)
 	serve := func(req Request) []byte {
 		result, _ := b.Serve(nil, &req, 1, 0, func(uint32) {})
 		return result.Reply

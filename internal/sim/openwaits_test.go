@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,19 +43,19 @@ func TestAMoveThatWasAbortedBesideADeadTargetBlocksNoOther(t *testing.T) {
 	knownbug.Expect(t, "X33", symptom)
 }
 
-// Its first two commands must be served.
+// Its first four commands must be served.
 func TestAPipelineOfWritesAndMessagesIsServedOnSlowLinks(t *testing.T) {
 	c := withOutsider(t)
 	c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 250 * time.Millisecond} })
 	c.Run(SettleWithin)
 	write, post := []string{"SET", "{trip}state", "v"}, []string{"PUBLISH", "{trip}news", "text"}
-	call := c.Node(c.Leader(0).ID%3+1).submit(0, operation{commands: [][]string{write, post, write, post}})
+	call := c.Node(c.Leader(0).ID%3+1).submit(0, operation{commands: slices.Repeat([][]string{write, post}, 3)})
 	c.Run(AnswerWithin)
-	if !call.InDoubt() && !strings.HasPrefix(call.Reply, "*4\r\n+OK\r\n:0\r\n") || c.Leader(0).Ask("EXISTS", "{trip}state").Reply != ":1\r\n" {
+	if !call.InDoubt() && !strings.HasPrefix(call.Reply, "*6\r\n+OK\r\n:0\r\n+OK\r\n:0\r\n") || c.Leader(0).Ask("EXISTS", "{trip}state").Reply != ":1\r\n" {
 		t.Fatalf("the pipeline got %q", call.Reply)
 	}
 	var symptom error
-	if call.Reply != "*4\r\n+OK\r\n:0\r\n+OK\r\n:0\r\n" {
+	if call.Reply != "*6\r\n"+strings.Repeat("+OK\r\n:0\r\n", 3) {
 		symptom = fmt.Errorf("with no fault, the pipeline got %q", call.Reply)
 	}
 	knownbug.Expect(t, "X45", symptom)
