@@ -35,6 +35,9 @@ func (p *peer) excuseForeignDelay(now time.Duration, way *path) {
 		f.allowed, f.before = max(q.standing, f.before)+p.roundTrip.smoothed/2, 0
 		way.copyShare, way.fullAt = fullShare/4, longAgo
 	}
+	if f.allowed > 0 && way == p.routes.direct {
+		p.mesh.wanderedAt = now
+	}
 	if f.allowed > 0 {
 		q.standing, q.lastRound, q.lastPacket = 0, max(0, q.lastRound-f.allowed), max(0, q.lastPacket-f.allowed)
 		q.explained, q.peakAt = q.explained+f.allowed, longAgo

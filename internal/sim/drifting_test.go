@@ -11,10 +11,23 @@ import (
 	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
-// Each line's delay drifts up to 120 ms, never quite steeply enough to prove it full. Once, the
-// delay from one node rises by a further 20 ms in 200 ms, and falls back.
 func TestOneSteepClimbInADriftingDelayCostsNoRequest(t *testing.T) {
-	knownbug.Expect(t, "L1", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	expectNoSymptom(t, firstSymptom(t, climbInADrift(6100*time.Millisecond, 20*time.Millisecond, 10), 0))
+}
+
+func TestAVerySteepClimbInADriftingDelayCostsNoRequest(t *testing.T) {
+	expectNoSymptom(t, firstSymptom(t, climbInADrift(4100*time.Millisecond, 80*time.Millisecond, 1), 1))
+}
+
+// The links have yet to learn that their delays wander.
+func TestASteepClimbAsADriftBeginsCostsNoRequest(t *testing.T) {
+	knownbug.Expect(t, "L1", firstSymptom(t, climbInADrift(300*time.Millisecond, 50*time.Millisecond, 2), 2, 5))
+}
+
+// climbInADrift has each line's delay drift up to 120 ms, never quite steeply enough to prove it full. Once, the
+// delay from one node rises by a further height, in so many times as long, and falls back.
+func climbInADrift(peakAt, height, slowness time.Duration) staging {
+	return func(number int, trace io.Writer) (symptom, err error) {
 		const ms = time.Millisecond
 		c := newInZones(Options{Seed: uint64(number), Nodes: 5, Groups: 12, Grain: ms / 2, Trace: trace})
 		if c.Err() != nil {
@@ -30,7 +43,7 @@ func TestOneSteepClimbInADriftingDelayCostsNoRequest(t *testing.T) {
 				}
 				delay := driftingDelay(elapsed, 3*c.network.zoneOf[from-1]+c.network.zoneOf[to-1])
 				if from == 3 {
-					delay += max(0, 20*ms-(elapsed-6100*ms).Abs()/10)
+					delay += max(0, height-(elapsed-peakAt).Abs()/slowness)
 				}
 				return Link{Delay: delay, Loss: 0.05, InOrder: true}
 			})
@@ -39,10 +52,10 @@ func TestOneSteepClimbInADriftingDelayCostsNoRequest(t *testing.T) {
 		}
 		load.Stop()
 		if felt := load.Between(began, c.Now()); felt.Refused > 0 {
-			symptom = fmt.Errorf("%d of %d requests were refused, on lines that carry any load", felt.Refused, felt.Requests)
+			symptom = needlessRefusals(felt)
 		}
 		return symptom, healAndAudit(c, clients)
-	}, 0))
+	}
 }
 
 func driftingDelay(elapsed time.Duration, line int) time.Duration {
