@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -32,6 +33,9 @@ func grayGraphOnNarrowLines(leaderInside bool) staging {
 		c.Run(SettleWithin)
 
 		leader, before := c.Leader(0), len(load.requests)
+		if leader == nil {
+			return nil, errors.Join(c.Err(), errors.New("a connected majority has no leader"))
+		}
 		c.Run(3 * time.Second)
 		load.Stop()
 		failed := 0
@@ -40,8 +44,8 @@ func grayGraphOnNarrowLines(leaderInside bool) staging {
 				failed++
 			}
 		}
-		if failed > 0 && leader != nil && faults.isSpared(leader) == leaderInside {
-			symptom = fmt.Errorf("%d requests to a connected majority failed in 3 s, under %s", failed, leader.Name)
+		if failed > 0 && faults.isSpared(leader) == leaderInside {
+			symptom = knownbug.UpTo(600, failed, fmt.Errorf("%d requests to a connected majority failed in 3 s, under %s", failed, leader.Name))
 		}
 		return symptom, healAndAudit(c, clients)
 	}

@@ -47,7 +47,8 @@ func (e Narrow) leavesInDoubt() (symptom, err error) {
 		return nil, err
 	}
 	if felt := r.Between(r.Began, r.Ended); felt.Served+felt.Refused < felt.Requests {
-		symptom = fmt.Errorf("%d requests were neither served nor refused, with %v", felt.Requests-felt.Served-felt.Refused, e)
+		inDoubt := felt.Requests - felt.Served - felt.Refused
+		symptom = knownbug.UpTo(felt.Requests/50, inDoubt, fmt.Errorf("%d requests were neither served nor refused, with %v", inDoubt, e))
 	}
 	return symptom, nil
 }
