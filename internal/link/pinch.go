@@ -1,0 +1,27 @@
+package link
+
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
+
+// A path may pass heartbeats, and yet drop the smallest packets that messages are cut into. A relayed one
+// is the likelier, since its envelope takes room too. It loses nothing while it is idle, so it is
+// chosen again and again, and fails each time that there is something to send.
+
+// pinchMemory outlasts the spells in which such a path is idle, or another is tried.
+const pinchMemory = 2 * memory
+
+func (p *peer) notePinch(now time.Duration) {
+	if best := p.routes.best; best.size.rung == 0 && best.loss.lasting() && best.loss.share() > heavyLoss {
+		p.pinchedAt = now
+	}
+}
+
+// Pinched reports that the direct link to a peer is not sound, and that messages to it have lately
+// taken a path that passes no packets but the smallest, and loses many of those.
+func (m *Mesh) Pinched(now time.Duration, to cluster.NodeID) bool {
+	p := m.peers[to]
+	return p != nil && now-p.pinchedAt < pinchMemory && !p.routes.direct.sound(now)
+}
