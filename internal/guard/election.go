@@ -54,8 +54,19 @@ func (e *Election) tick() {
 
 // canCampaign reports whether this replica is fit to be a candidate.
 func (e *Election) canCampaign() bool {
-	willing := !e.node.Retiring && e.node.awake >= e.leadership.penalty.until
+	willing := !e.node.Retiring && !e.penalized()
 	return willing && e.members.IsVoter(e.node.Self) && (e.self.trust.Trusted() || e.everyone((*member).TwoWay))
+}
+
+func (e *Election) penalized() bool {
+	p, awake := e.leadership.penalty, e.node.awake
+	return awake < p.until && (p.shortUntil == 0 || awake < p.shortUntil || !e.indispensable())
+}
+
+// indispensable reports whether this replica has good paths to a majority that has no leader, and that no other could lead.
+func (e *Election) indispensable() bool {
+	rivals := e.countVoters(func(m *member) bool { return m.TwoWay() && m.CanCampaign && e.logCouldWin(m) })
+	return rivals == 0 && e.majority(func(m *member) bool { return m.Timely() && e.couldElect(m) })
 }
 
 // electable reports whether a quorum that this replica talks with both ways

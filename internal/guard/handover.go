@@ -12,6 +12,7 @@ type handover struct {
 	deadline         time.Duration
 	mark             time.Duration // of the poll that it began with
 	reason, evidence string
+	slow             bool // the election that follows may be
 }
 
 // ReasonOperator is the reason for a handover that nothing but an operator
@@ -58,7 +59,9 @@ func (l *Leadership) tickHandover() {
 	case !ready && h.reason == ReasonOperator:
 		l.handover = handover{}
 	default:
-		if h.reason != ReasonOperator {
+		if h.slow {
+			l.penalty.imposeForPaths(l.node)
+		} else if h.reason != ReasonOperator {
 			l.penalty.impose(l.node)
 		}
 		l.resign(Resignation{Term: l.term, Transferee: h.transferee}, h.reason, h.evidence)
@@ -68,7 +71,7 @@ func (l *Leadership) tickHandover() {
 // bestTransferee returns the voter that should lead next, or nil if none could.
 func (l *Leadership) bestTransferee() (best *member) {
 	score := func(m *member) int {
-		return rankBy(m.DiskOK(), m.Fullness() < NoDeletions, m.Preferred, l.raft.Stuck(m.ID) < l.node.Timing.MinSupport)
+		return rankBy(m.DiskOK(), m.DiskOK() || l.outworks(m), m.Fullness() < NoDeletions, m.Preferred, l.raft.Stuck(m.ID) < l.node.Timing.MinSupport)
 	}
 	for _, m := range l.others {
 		if l.mayTakeOver(m) && (best == nil || score(m) > score(best)) {

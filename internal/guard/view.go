@@ -46,6 +46,7 @@ type member struct {
 	polled  pollAnswer // its answer to this replica's latest poll as a follower
 
 	supportAt time.Duration // on a leader: when its support last arrived
+	disk      diskProgress  // on a leader
 	proving   Proof         // on a leader: the proof being made for it
 	proved    bool
 	question  uint64 // on a leader: the version of its state that last asked for consent

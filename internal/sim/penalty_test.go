@@ -7,14 +7,12 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // A leader hands over for poor paths. Its paths then mend, and its successor dies. The third voter lacks
-// entries, so only the former leader can be elected, and its penalty keeps it from campaigning.
+// entries, so only the former leader can be elected, and its penalty must give way.
 func TestALeaderThatLeftForPoorPathsReturnsIfNoOtherCanWin(t *testing.T) {
-	knownbug.Expect(t, "K82", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	expectNoSymptom(t, firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
 		c := New(Options{Seed: uint64(number), Replicas: 3, NoRelay: true, Grain: time.Millisecond, Trace: trace})
 		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
 			return nil, c.Err()
@@ -44,5 +42,5 @@ func TestALeaderThatLeftForPoorPathsReturnsIfNoOtherCanWin(t *testing.T) {
 			symptom = fmt.Errorf("a majority on healthy links had no leader for %.1f s", vacant.Seconds())
 		}
 		return symptom, healAndAudit(c, clients)
-	}, 0))
+	}, 0, 1, 2))
 }
