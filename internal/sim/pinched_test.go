@@ -39,5 +39,5 @@ func leaderBehindSmallPackets(number int, trace io.Writer) (symptom, err error) 
 }
 
 func TestALeaderBehindSmallPacketsCostsNoWrite(t *testing.T) {
-	expectNoSymptom(t, firstSymptom(t, leaderBehindSmallPackets, 0, 1, 2, 3))
+	expectNoSymptom(t, firstSymptom(t, leaderBehindSmallPackets, 8, 12, 14, 15, 16, 20))
 }

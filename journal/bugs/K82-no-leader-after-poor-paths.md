@@ -1,6 +1,6 @@
 # K82. Five seconds without a leader, after a resignation for poor paths
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** A review of catching up saw it once in the simulator, as [the journal](../catching-up.md#what-still-fails) says. The seed was lost
 when the timing changed. In 1,500 simulated gray graphs, no resignation for poor paths was followed by even 3 s without a leader.
@@ -11,10 +11,9 @@ its entries, nobody can be elected until the penalty ends. The length fits the f
 
 Promise 5 is kept, since it allows a new majority ten seconds.
 
-**Fix.** None has been tried. The penalty could end once the former leader is preferred again, and no voter in contact has a log that could win.
+**Fix.** That penalty ends after a second and two round trips, if the former leader has good paths to a majority with no leader, and no voter in contact has a log that could win (`indispensable` in `guard/election.go`).
+The long penalty is also imposed only when the handover ends. It used to be armed as the handover began.
 
-**Cost.** None yet.
+**Cost.** A former leader whose paths have mended may stand against a candidate that it cannot hear.
 
-**Test.** `go test ./internal/sim -v -run LeftForPoorPaths` is marked as expected to fail. The group had no leader for 5.2 s in each of ten seeds.
-
-**Review.** There is no fix to review.
+**Test.** `TestALeaderThatLeftForPoorPathsReturnsIfNoOtherCanWin` in `internal/sim`. Without the fix the group had no leader for 5.2 s in each of ten seeds. With it, all ten pass.

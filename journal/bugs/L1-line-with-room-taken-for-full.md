@@ -75,4 +75,33 @@ One run before and two after missed the mark for recovery, with a p99 of 27 to 4
 | Attempts that got `TRYAGAIN`, for 80,000 requests | 1,368; 1,234; 1,400 | 1,992; 1,542; 1,730 |
 | The worst p99 of writes, in ms | 735, 618, 751 | 933, 913, 802 |
 
-**Its tests.** `TestAClimbIsNoProofForOtherNodes` fails without it. `TestOneSteepClimbInADriftingDelayCostsNoRequest` is marked as expected to fail, and shows what is left.
+**Its tests.** `TestAClimbIsNoProofForOtherNodes` fails without it.
+
+## A climb proves nothing where delays wander
+
+The links already find out by experiment that a delay is not of their making (`link/foreign.go`). For six seconds after any direct link of a node has found that, a climb no longer begins a proof there. It still renews one.
+
+These are the refusals of about 6,300 requests in a drift of 9 s, in two simulated cases each:
+
+| The climb | Before | After |
+| --- | --- | --- |
+| 20 ms in 200 ms, in the seventh second | 32, 35 | 0, 0 |
+| 80 ms in 80 ms, in the fifth | 51, 57 | 0, 0 |
+| 50 ms in 100 ms, as the drift begins | 426, 376 | 175, 279 |
+
+**Its cost.** A line whose delay wanders, and which then really fills, is cut only once it overflows or its queue passes the timeout. The last column below shows what that can cost.
+
+**Attempts that failed** for what is left:
+
+- **Revoke the proof when a delay is accepted after cuts.** The last row fell only to 118 and 237.
+- **Demand a steeper climb for a first proof, or allow none.** [The patch](../spikes/steeper-first-proofs.patch) cured the first row, but harmed lines that are really full, on 15 nodes with buffers of 500 ms.
+  It also made the long climb worse, with 997 to 3,163 refusals against 153 to 269. With no cut, a lossy line's new delay is not accepted, so its copies stay off.
+
+| Requests left in doubt | As it is | From 500 ms a second | No first proof by a climb |
+| --- | --- | --- | --- |
+| Room for half the load | 0 | 4 | 2 |
+| For 30% | 0 | 0 | 159 |
+| For 70%, with 10% loss | 0 | 12 | 12 |
+| For all, with 30% loss | 0 | 0 | 113 |
+
+**Tests.** `TestOneSteepClimbInADriftingDelayCostsNoRequest` and `TestAVerySteepClimbInADriftingDelayCostsNoRequest` are the first two rows. `TestASteepClimbAsADriftBeginsCostsNoRequest` is the third, and is expected to fail.
