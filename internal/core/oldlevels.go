@@ -16,3 +16,7 @@ func (g *group) raiseOldLevel() {
 		_, _ = g.core.Replicas.RaiseLevel(g.id, level.Third, true) // it cannot be refused, and the next tick asks again
 	}
 }
+
+// SetDirectoryLevel says what level the node's directory has reached. A program that does not know that level gets no
+// link, so it can neither vote, lead nor answer for this cluster, even if its own directory has missed the raise.
+func (c *Core) SetDirectoryLevel(l level.Level) { c.mesh.RequireLevel(l) }

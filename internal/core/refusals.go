@@ -76,7 +76,9 @@ func (c *Core) explain(r link.Refusal) string {
 	case r.Cause == link.OtherRoster:
 		return "whose cluster file gives some position to another node; " + mend
 	case r.Cause == link.NoCommonLevel:
-		return "whose program has no level in common with the one here; stop every node and then start the newer program on each, or go back and upgrade one release at a time"
+		return fmt.Sprintf("whose program has no level in common with the one here, which needs at least level %d; if the cluster has been finalized, "+
+			"start the newer program on the node that lacks it; otherwise go back and upgrade one release at a time, "+
+			"or stop every node and then start the newer program on each", c.mesh.Levels().Oldest)
 	case !listed:
 		return "which is not in the cluster file here; copy the newest file to every node, or if it has joined by a seed, start this one with --seed"
 	}

@@ -36,31 +36,19 @@ func (g *group) unsettledAnywhere() bool {
 func (g *group) checkOrder(node cluster.NodeID) error {
 	c := g.core
 	inContact := func(id cluster.NodeID) bool { return c.node.Peer(id) != nil && c.node.Peer(id).TwoWay() }
-	switch self, state, old := node == c.config.Self, g.Guard.StateOf(node), g.memberOfLastRelease(); {
+	switch self, state := node == c.config.Self, g.Guard.StateOf(node); {
 	case !g.Members().IsVoter(node):
 		return fmt.Errorf("%s does not vote in group %d; name one of %v", c.name(node), g.id, c.names(g.Members().Voters))
 	case !self && !inContact(node):
 		return fmt.Errorf("%s is out of contact; start it, or name a node that agrees with it", c.name(node))
 	case self && (!g.hasData() || g.conduct.givingUp), !self && (state.DataLost || state.Last.Index == 0):
 		return fmt.Errorf("%s has no data of group %d; name a node that has", c.name(node), g.id)
-	case old != 0:
-		return fmt.Errorf("%s runs an older program, which cannot agree on a verdict; all running members of group %d need the same one", c.name(old), g.id)
 	case !g.Guard.Leads():
 		return replica.ErrNotLeader
 	case !g.Guard.QuorumWith(inContact):
 		return fmt.Errorf("too few voters of group %d are in contact and trusted to agree on a verdict; start those that are down", g.id)
 	}
 	return nil
-}
-
-// memberOfLastRelease returns a member in contact whose program knows nothing of ballots or of questions for the time, or zero.
-func (g *group) memberOfLastRelease() cluster.NodeID {
-	for _, id := range g.Guard.Others() {
-		if peer := g.core.node.Peer(id); peer != nil && peer.TwoWay() && g.core.mesh.Level(id) < level.Fourth {
-			return id
-		}
-	}
-	return 0
 }
 
 // needsBallots is false for a group that has never had a dispute, which so stores and sends nothing.
@@ -80,10 +68,10 @@ func (g *group) quorumHas(test func(dispute.Ballot) bool) bool {
 }
 
 // ballotBarsChange reports whether a change of voters must wait, so that the next quorum meets one
-// that holds the ballot. Beside an older program no order is taken, and a change need not wait.
+// that holds the ballot.
 func (g *group) ballotBarsChange(c replica.Change) bool {
 	changesVoters := c.Kind == replica.Promote || c.Kind == replica.Remove && g.Members().IsVoter(c.Node)
-	return changesVoters && g.needsBallots() && !g.ballotChosen() && g.memberOfLastRelease() == 0
+	return changesVoters && g.needsBallots() && !g.ballotChosen()
 }
 
 // leadAgreement takes whichever of a leader's steps is due.

@@ -37,7 +37,7 @@ type Record struct {
 
 // Verdict is an operator's choice of the copies to keep.
 type Verdict struct {
-	// Term is that of the leader which took the order. It is zero if a program of level 3 took it.
+	// Term is at least that of the leader which took the order. It is zero if a program of level 3 took it.
 	Term uint64
 	// Number counts the group's disputes, up to and including the one that this settled.
 	Number uint64
@@ -65,6 +65,10 @@ func (v Verdict) rank() uint64 { return v.Term*ranksPerTerm + v.Number }
 func verdictOfRank(rank uint64) Verdict {
 	return Verdict{Term: rank / ranksPerTerm, Number: rank % ranksPerTerm}
 }
+
+// NextTerm is the Term of the verdict that a leader gives after this one. A program of level 3 takes an order alone,
+// under the next rank, and may have left one in a member's directory. The leader's must outrank that.
+func (v Verdict) NextTerm(leaderTerm uint64) uint64 { return max(leaderTerm, v.Term+1) }
 
 // Keeps reports whether a member's copy is among those chosen.
 func (v Verdict) Keeps(node cluster.NodeID) bool { return slices.Contains(v.Kept, node) }

@@ -24,3 +24,24 @@ func TestALinkRunsAtTheHighestLevelOfBothEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLinkRunsBelowARequiredLevel(t *testing.T) {
+	n := newNetwork(1, 3, true)
+	n.nodes[2].mesh.config.Levels = level.Range{Oldest: level.Third, Newest: level.Fourth}
+	n.run(time.Second)
+	raised := n.nodes[1].mesh
+	if raised.peers[2].keys.current() == nil {
+		t.Fatal("before the raise there is no link to the older program")
+	}
+	kept := raised.peers[3].keys.current()
+	raised.RequireLevel(level.Fifth)
+	for range 300 {
+		if raised.peers[2].keys.current() != nil || raised.peers[3].keys.current() != kept {
+			t.Fatal("the older program has a link, or the newer one has lost its own")
+		}
+		n.run(10 * time.Millisecond)
+	}
+	if here, there := raised.peers[2].refusal.Cause, n.nodes[2].mesh.peers[1].refusal.Cause; here != NoCommonLevel || there != NoCommonLevel {
+		t.Errorf("the ends give the causes %q and %q", here, there)
+	}
+}

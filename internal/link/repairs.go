@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
@@ -43,7 +42,7 @@ type openBlock struct {
 // remain better where a block would hold few packets, where they win races against jitter, and
 // where losses come in runs, which call for another path.
 func (p *peer) codes(now time.Duration) bool {
-	if p.routes.calm || p.keys.level < level.Fourth || p.pathTrip() < longTrip {
+	if p.routes.calm || p.keys.level == 0 || p.pathTrip() < longTrip {
 		return false
 	}
 	best := p.routes.best

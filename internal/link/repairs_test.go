@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // The bytes of a repair are part of the format, whatever version of the library makes them.
@@ -86,16 +85,6 @@ func TestRepairsHideLossOnALongLineForFewBytes(t *testing.T) {
 		if wait := percentile(waits, 0.999); wait > 95*ms || cost > 4 {
 			t.Errorf("at %.0f a second, one message in 1,000 takes %v, and each byte costs %.1f", perSecond, wait, cost)
 		}
-	}
-}
-
-func TestAPeerOfLevel3GetsCopiesAndNoRepairs(t *testing.T) {
-	n := newNetwork(1, 2, true)
-	n.boot(2, n.nodes[1].mesh.config.Key).mesh.config.Levels = level.Range{Oldest: level.Third, Newest: level.Third}
-	n.run(time.Second)
-	waits, _ := sendOverLongLine(t, n, 1000)
-	if p := n.nodes[2].mesh.peers[1]; len(p.blocks) > 0 || p.lossyLinks != 0 || percentile(waits, 0.99) > 85*ms {
-		t.Errorf("it got %d blocks and the lossy links %b, and its p99 is %v", len(p.blocks), p.lossyLinks, percentile(waits, 0.99))
 	}
 }
 

@@ -5,16 +5,15 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // restingPatience is how many periods a resting neighbour's heartbeat may wait for its acknowledgement.
 const restingPatience = 4
 
-// Calm reports whether the direct link to a neighbour has no fault in either direction, and is of a level that lets it rest.
+// Calm reports whether the direct link to a neighbour has no fault in either direction.
 func (m *Mesh) Calm(now time.Duration, to cluster.NodeID) bool {
 	p := m.peers[to]
-	if p == nil || p.keys.level < level.Fourth {
+	if p == nil || p.keys.level == 0 {
 		return false
 	}
 	in := p.inbound(now)

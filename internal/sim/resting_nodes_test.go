@@ -7,7 +7,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // packetsPerSecond runs a cluster for three seconds, and counts what its nodes send to their neighbours.
@@ -35,14 +34,6 @@ func restingGroup(t *testing.T, seed uint64) *Cluster {
 		t.Fatalf("an idle group sends %d packets a second", packets)
 	}
 	return c
-}
-
-func TestNodesOfTheLastReleaseGetEveryHeartbeat(t *testing.T) {
-	c := New(Options{Level: level.Third, Unupgraded: []cluster.NodeID{2, 3, 4}})
-	c.Run(4 * time.Second)
-	if packets := packetsPerSecond(c); packets < 660 || packets > 680 {
-		t.Errorf("the group sends %d packets a second", packets)
-	}
 }
 
 func TestRestingFollowersKeepContactThroughASuddenFault(t *testing.T) {

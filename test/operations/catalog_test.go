@@ -65,7 +65,7 @@ func TestTheCatalogShrinksWithItsClusterAndGrowsAgain(t *testing.T) {
 func TestFinalizeFoundsACatalogThatAnswersForDeadMachines(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	c, newest := buildOlderRelease(t, releaseOfThirdLevel).found(t, lab.Options{Nodes: 15, Groups: 1}), program(labtest.Binary(t))
+	c, newest := buildLastRelease(t).inheritThirdLevel(t, lab.Options{Nodes: 15, Groups: 1}), program(labtest.Binary(t))
 	load := startCounters(t, c, lab.Zones...)
 	newest.roll(t, c)
 	must(t, c.WaitReady(t.Context()))

@@ -166,7 +166,7 @@ func TestAnInterruptedAddingOfGroupsIsFinished(t *testing.T) {
 func TestGroupsAreAddedToAClusterOfTheThirdLevelOnceItIsFinalized(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	c, newest := buildOlderRelease(t, releaseOfThirdLevel).found(t, lab.Options{Nodes: 3, Replicas: 3}), program(labtest.Binary(t))
+	c, newest := buildLastRelease(t).inheritThirdLevel(t, lab.Options{Nodes: 3, Replicas: 3}), program(labtest.Binary(t))
 	storeEveryKind(t, c)
 	newest.fails(t, "run holdfast finalize", privileged(c, "add-groups", "1")...)
 	newest.roll(t, c)

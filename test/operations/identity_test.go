@@ -161,10 +161,10 @@ func giveOnePositionToTwoMachines(t *testing.T, c *lab.Cluster, expect func(firs
 }
 
 // A new node must be able to join under an old leader, and a removed one must learn that it may erase its data.
-func TestARestoredClusterChangesMembersBesideTheThirdLevel(t *testing.T) {
+func TestARestoredClusterChangesMembersBesideTheLastRelease(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	old, present := buildOlderRelease(t, releaseOfThirdLevel), program(labtest.Binary(t))
+	old, present := buildLastRelease(t), program(labtest.Binary(t))
 	c, err := lab.Start(t.Context(), lab.Options{Binary: string(old), Nodes: 3, Replicas: 3, Direct: true})
 	must(t, err)
 	defer c.Close()

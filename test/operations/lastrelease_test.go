@@ -27,16 +27,11 @@ func buildLastRelease(t *testing.T) program {
 	return built
 }
 
-// besideEachRelease runs a test with each release that can run beside this program.
+// besideEachRelease runs a test with each release that can run beside this program, which is only the last.
 func besideEachRelease(t *testing.T, test func(*testing.T, program)) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	for _, commit := range []string{releaseOfThirdLevel, mutant.LastRelease} {
-		t.Run(commit, func(t *testing.T) {
-			t.Parallel()
-			test(t, buildOlderRelease(t, commit))
-		})
-	}
+	test(t, buildOlderRelease(t, mutant.LastRelease))
 }
 
 func buildRelease(t *testing.T, commit string, edits ...mutant.Edit) (program, error) {
@@ -62,14 +57,16 @@ func TestAClusterRollsFromTheLastRelease(t *testing.T) {
 	rollFrom(t, old.found(t, lab.Options{Groups: 3}), old)
 }
 
-// The first new leader of each group raises it to the third level, among nodes of that level's release.
-func TestAClusterThatWasNeverFinalizedRollsFromTheThirdLevel(t *testing.T) {
+// The cluster has rolled through two releases, and its groups are at the third level.
+func TestAClusterThatWasNeverFinalizedRollsFromTheLastRelease(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	c, old := buildOlderRelease(t, releaseOfSecondLevel).found(t, lab.Options{Groups: 3}), buildOlderRelease(t, releaseOfThirdLevel)
-	old.roll(t, c)
-	must(t, c.WaitReady(t.Context()))
-	rollFrom(t, c, old)
+	c, last := buildOlderRelease(t, releaseOfSecondLevel).found(t, lab.Options{Groups: 3}), buildOlderRelease(t, mutant.LastRelease)
+	for _, release := range []program{buildOlderRelease(t, releaseOfThirdLevel), last} {
+		release.roll(t, c)
+		must(t, c.WaitReady(t.Context()))
+	}
+	rollFrom(t, c, last)
 }
 
 // rollFrom takes a cluster from an old program to this one, back, and on again, under load.
@@ -175,7 +172,7 @@ func expectEveryKind(t *testing.T, c *lab.Cluster) {
 	}
 }
 
-// Such a node would stop at the group's first snapshot, and leave a learner behind.
+// Such a node would get no link, and leave a learner behind.
 func TestANodeOfTheLastReleaseIsNotAddedToAFinalizedCluster(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
@@ -183,7 +180,7 @@ func TestANodeOfTheLastReleaseIsNotAddedToAFinalizedCluster(t *testing.T) {
 	c := newest.found(t, lab.Options{Nodes: 3, Replicas: 3})
 	spare := addNode(t, c, c.Node("n2").Zone)
 	old.restart(t, c, spare.Name)
-	must(t, spare.WaitReady(t.Context()))
+	awaitRefusal(t, newest, c, spare, "n0", noCommonLevel)
 	newest.fails(t, "does not know level", privileged(c, "replace", "n2", spare.Name)...)
 	newest.roll(t, c)
 	newest.succeeds(t, privileged(c, "replace", "n2", spare.Name)...)

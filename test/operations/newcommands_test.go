@@ -53,14 +53,14 @@ func sendInEveryWay(t *testing.T, connection *redis.Client, command []any) (errs
 }
 
 // Either program may take a new command from a client, and either may lead. None may run it, or apply its entry differently.
-func TestNewCommandsAreRefusedBesideTheThirdLevel(t *testing.T) {
+func TestNewCommandsAreRefusedAtTheThirdLevel(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	old, newest, commands := buildOlderRelease(t, releaseOfThirdLevel), program(labtest.Binary(t)), newCommands(t)
+	old, newest, commands := buildLastRelease(t), program(labtest.Binary(t)), newCommands(t)
 	if len(commands) == 0 {
 		t.Fatal("no command of the level is recorded")
 	}
-	c := old.found(t, lab.Options{})
+	c := old.inheritThirdLevel(t, lab.Options{})
 	newest.restartInTurn(t, c, allNodes[:3])
 	for _, leader := range []string{"n0", "n4"} {
 		old.succeeds(t, privileged(c, "move-leader", "0", leader)...)

@@ -18,10 +18,9 @@ import (
 )
 
 // These releases cannot run beside this program, but all that they stored must open.
-const releaseOfFirstLevel, releaseOfSecondLevel = "a71f69c", "f3c4fdb"
+const releaseOfFirstLevel, releaseOfSecondLevel, releaseOfThirdLevel = "a71f69c", "f3c4fdb", "3f89889"
 
-// releaseOfThirdLevel is the oldest that can run beside this program. It has no catalog.
-const releaseOfThirdLevel = "3f89889"
+const noCommonLevel = "whose program has no level in common"
 
 // buildOlderRelease is for a test that would show nothing with the working tree in the release's place.
 func buildOlderRelease(t *testing.T, commit string, edits ...mutant.Edit) program {
@@ -45,6 +44,14 @@ func (p program) takeOver(t *testing.T, c *lab.Cluster, rebooted ...string) {
 		n.Binary = string(p)
 		must(t, n.Start())
 	}
+}
+
+// inheritThirdLevel starts the program on a cluster that the release of the third level has founded, and so has no catalog.
+func (p program) inheritThirdLevel(t *testing.T, o lab.Options) *lab.Cluster {
+	c := buildOlderRelease(t, releaseOfThirdLevel).found(t, o)
+	p.takeOver(t, c)
+	must(t, c.WaitReady(t.Context()))
+	return c
 }
 
 func TestTheDirectoriesOfAnOlderReleaseOpenWhole(t *testing.T) {
@@ -99,12 +106,20 @@ func TestTheDirectoriesOfAnOlderReleaseOpenWhole(t *testing.T) {
 func TestANodeAmongThoseOfAnOlderReleaseCanGoBack(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	old, newest := buildOlderRelease(t, releaseOfSecondLevel), program(labtest.Binary(t))
-	c := old.found(t, lab.Options{})
+	for _, commit := range []string{releaseOfSecondLevel, releaseOfThirdLevel} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			goBackTo(t, buildOlderRelease(t, commit))
+		})
+	}
+}
+
+func goBackTo(t *testing.T, old program) {
+	c, newest := old.found(t, lab.Options{}), program(labtest.Binary(t))
 	storeEveryKind(t, c)
 	newest.fails(t, "stop every node", "upgrade", "--cluster", c.ClusterFile)
 	newest.restart(t, c, "n4")
-	awaitRefusal(t, newest, c, c.Node("n4"), "n0", "whose program has no level in common")
+	awaitRefusal(t, newest, c, c.Node("n4"), "n0", noCommonLevel)
 	old.restartInTurn(t, c, []string{"n4"})
 	for group := range c.Config().Groups {
 		old.succeeds(t, privileged(c, "move-leader", fmt.Sprint(group), "n4")...)
@@ -112,7 +127,7 @@ func TestANodeAmongThoseOfAnOlderReleaseCanGoBack(t *testing.T) {
 	expectEveryKind(t, c)
 }
 
-// The last release, in a dispute at the first level, masks hashes, bars directories and keeps copies aside.
+// The release of the third level, in a dispute at the first level, masks hashes, bars directories and keeps copies aside.
 func TestDirectoriesThatWereLeftInADisputeAtTheFirstLevelOpenWhole(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()

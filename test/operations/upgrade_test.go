@@ -136,9 +136,16 @@ func TestAnUpgradeRollsBothWaysUntilItIsFinalized(t *testing.T) {
 	}
 
 	// The old program cannot return: not to a directory that missed finalize, an empty one, or a finalized one.
-	old.fails(t, "cannot understand", serveArguments(c, absent)...)
-	must(t, os.RemoveAll(absent.DataDir))
-	old.fails(t, "cannot understand", serveArguments(c, absent)...)
+	absent.Binary = string(old)
+	for range 2 {
+		must(t, absent.Start())
+		awaitRefusal(t, next, c, absent, "n1", noCommonLevel)
+		if got, err := redisClient(t, c, absent).Get(t.Context(), "bumped").Result(); err == nil || !strings.HasPrefix(err.Error(), "CLUSTERDOWN") {
+			t.Errorf("the old program answered %q, %v", got, err)
+		}
+		must(t, errors.Join(absent.Stop(), os.RemoveAll(absent.DataDir)))
+	}
+	absent.Binary = string(next)
 	must(t, absent.Start())
 	eventually(t, func() error {
 		if wave := next.nextWave(t, c); !wave.Finalized {
