@@ -34,6 +34,7 @@ type Node interface {
 	RaiseLevel(ctx context.Context, g cluster.GroupID, to level.Level, force bool) error
 	Keep(ctx context.Context, g cluster.GroupID, kept cluster.NodeID, dispute uint64) error
 	RaiseDirectoryLevel(level.Level) error
+	AcceptClock() error
 	FoundCatalog(ctx context.Context, founders []string) error
 	Backup(context.Context, cluster.GroupID, io.Writer) error
 	Compare(context.Context, cluster.GroupID) (index uint64, err error)

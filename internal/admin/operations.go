@@ -46,6 +46,9 @@ func (h *handler) take(ctx context.Context, step api.Step) error {
 	if step.Action == api.RaiseDirectory {
 		return h.Node.RaiseDirectoryLevel(step.Level)
 	}
+	if step.Action == api.AcceptClock {
+		return h.Node.AcceptClock()
+	}
 	if step.Action == api.FoundCatalog {
 		return h.Node.FoundCatalog(ctx, step.Founders)
 	}

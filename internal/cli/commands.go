@@ -41,6 +41,8 @@ type Commands struct {
 	Hold       holdCommand       `cmd:"" group:"Change a cluster" help:"Suspend healing for a node, a zone or the whole cluster."`
 	Keep       keepCommand       `cmd:"" group:"Change a cluster" help:"Settle a dispute: name the copy of a group's data that is right."`
 
+	AcceptClocks acceptClocksCommand `cmd:"" group:"Change a cluster" help:"Declare that the wall clocks are right, after they have jumped."`
+
 	AddGroups   addGroupsCommand   `cmd:"" group:"Change a cluster" help:"Add groups, which have no slots at first."`
 	RemoveGroup removeGroupCommand `cmd:"" group:"Change a cluster" help:"Move a group's slots to others, and remove it for good."`
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
@@ -115,7 +116,7 @@ func TestOnlyClocksThatAgreeGiveASteadyTime(t *testing.T) {
 	expectOnTime(t, c)
 }
 
-// No node can tell this from a jump of all five wall clocks. A restart of all is the operator's way on.
+// No node can tell this from a jump of all five wall clocks. Only an operator can.
 func TestAGroupThatFrozeWholeHoldsToItsSteadyTime(t *testing.T) {
 	for _, leases := range []bool{false, true} {
 		c := steadyCluster(sim.Options{LeaseReads: leases})
@@ -123,7 +124,10 @@ func TestAGroupThatFrozeWholeHoldsToItsSteadyTime(t *testing.T) {
 		expectJump(t, c, 5*time.Minute)
 		mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "meanwhile"), "INCR", "n")
 		mustReply(t, c, c.Nodes()[3], "+OK\r\n", "SET", "offer", "v", "EX", "60")
-		outage(c, c.Nodes(), (*sim.Node).Stop, 0)
+		for _, n := range c.Nodes() {
+			n.Do((*core.Core).AcceptWall)
+		}
+		c.Run(5 * time.Second)
 		expectJump(t, c, 0)
 		mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
 		expectOnTime(t, c)

@@ -24,3 +24,27 @@ func TestAGroupThatBelievesAJumpExpiresNoKeyOfAnother(t *testing.T) {
 	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", c.Tag(0))
 	expectJump(t, c, time.Hour)
 }
+
+// The first group's clocks jump only once the second has believed it. Its processes may restart before, during or after their jump.
+func TestAGroupThatBelievedAJumpSoonerExpiresNoKeyOfAnother(t *testing.T) {
+	for _, restart := range []string{"never", "before", "during", "after"} {
+		t.Run(restart, func(t *testing.T) {
+			c := steadyCluster(sim.Options{Seed: 1, Groups: 2, Nodes: 8, Grain: time.Millisecond})
+			first := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *sim.Node) bool { return !c.Members(0).Has(n.ID) })
+			others := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *sim.Node) bool { return c.Members(0).Has(n.ID) })
+			mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", c.Tag(0), "v", "EX", "600")
+			setWalls(others, time.Hour)
+			outage(c, others, (*sim.Node).PowerOff, 3*time.Second)
+			for _, stage := range []string{"before", "during", "after"} {
+				if stage == "during" {
+					setWalls(c.Nodes(), time.Hour)
+				}
+				if stage == restart {
+					outage(c, first, (*sim.Node).Crash, time.Second)
+				}
+				c.Run(5 * time.Second)
+			}
+			mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", c.Tag(0))
+		})
+	}
+}

@@ -1,13 +1,10 @@
 package core_test
 
 import (
-	"fmt"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -38,19 +35,14 @@ func TestWritesThatAreUnderWayOutlastALeapOfTheLogsClock(t *testing.T) {
 	c.Run(3 * time.Second)
 	expectJump(t, c, 0)
 
-	misdated := 0
 	for _, w := range writes {
-		if strings.Contains(w.Reply, "dated over a minute") {
-			misdated++
-		} else if !w.Served() {
+		if !w.Served() {
 			t.Fatalf("a write got %q", w.Reply)
 		}
 	}
-	// Exactly the writes that were acknowledged took effect, and the next one is served.
-	mustReply(t, c, frozen[0], ":"+strconv.Itoa(len(writes)-misdated+1)+"\r\n", "INCR", "n")
-	var symptom error
-	if misdated > 0 {
-		symptom = fmt.Errorf("%d of %d writes to a connected majority were taken for misdated", misdated, len(writes))
-	}
-	knownbug.Expect(t, "K102", symptom)
+	mustReply(t, c, frozen[0], ":"+strconv.Itoa(len(writes)+1)+"\r\n", "INCR", "n")
+	c.Run(2 * time.Second)
+	c.HealLinks()
+	c.Run(time.Second)
+	expectOnTime(t, c)
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -19,5 +18,5 @@ func TestKeysExpireWhenOnlyTheDataRemembersAJump(t *testing.T) {
 	outage(c, c.Nodes(), (*sim.Node).PowerOff, time.Minute)
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "lock", "v", "PX", "1000")
 	c.Run(10 * time.Second)
-	knownbug.Expect(t, "A266", symptomOf(t, c, c.Leader(0), ":0\r\n", ":1", "EXISTS", "lock"))
+	mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "lock")
 }

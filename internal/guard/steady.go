@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,15 +15,14 @@ import (
 //
 // A wall clock that steps ahead may be right, if the monotonic clock had stopped. One voter whose
 // monotonic clock ran on is proof of that. Without one no node can tell, and the group holds to its
-// steady time. Only what dates from before the jump counts as proof, since all else may come from
-// the jump itself, by way of a group that has believed it.
+// steady time. The proof is what that clock has counted since the two nodes last agreed. The voter's
+// steady time alone is none, since it may come from the jump itself, by way of a group that has believed it.
 //
 // The rules below only move steady times, so no mistake in them can make the bounds
 // closer than the wall clocks alone would.
 
 const (
-	// closeAgreement is how far apart a majority's clocks may seem, flights included, and still
-	// give a new process its steady time.
+	// closeAgreement is how far apart clocks may seem, flights included, and still agree.
 	closeAgreement = time.Second
 	// A jump is believed once it has stood for this many times its size, since the error of a good
 	// oscillator would explain it by then. Small corrections thus do not add up for ever.
@@ -31,73 +31,111 @@ const (
 
 // steadyClock is how a node's steady time differs from its wall clock.
 type steadyClock struct {
-	// set says that a majority has agreed on the time since this process started, or one that crashed before it. Until then
-	// the wall clock stands in, so that a restart of a minority changes no majority's steady time.
+	// set says that a majority has agreed on the time since the machine booted. Until then
+	// the wall clock stands in, so that a reboot of a minority changes no majority's steady time.
 	set      bool
 	jump     time.Duration // wall time less steady time
 	jumpedAt time.Duration // the real time at which the two last agreed
-	mended   time.Duration // the largest jump ahead from which the wall clock has stepped back
+	finder   jumpFinder
 
-	// These are as of before a jump ahead.
-	reached   time.Duration                    // the latest time that any of the node's groups had reached
-	witnesses map[cluster.NodeID]time.Duration // the metAt of each peer's process that had a steady time
+	// boots holds the steady time at which each peer's monotonic clock read zero, as of when the two nodes last agreed.
+	boots map[cluster.NodeID]time.Duration
+	// outrun says that a peer has claimed a later time than it could prove. A group may have believed that one.
+	outrun bool
+	// reached is the latest time that any of the node's groups had reached before that, and before any jump ahead.
+	reached time.Duration
 }
 
-// mayStemFromJump takes the lead of another's time over this steady time. Those who
-// believed a jump stay ahead after it has been mended, and would vouch for the next.
-func (s *steadyClock) mayStemFromJump(lead time.Duration) bool {
-	return closeAgreement < lead && lead <= s.mended+closeAgreement
+// jumpFinder tells a jump from drift. A jump is more than drift can explain in some span, be it one step, many, or a fast slew.
+type jumpFinder struct {
+	gained, lost time.Duration // beyond drift, in the spans that make those largest
+	uncounted    time.Duration // the whole change since both were zero
 }
 
-func (s *steadyClock) noteWitnesses(n *Node, steady time.Duration) {
-	s.witnesses = map[cluster.NodeID]time.Duration{}
-	for _, p := range n.peers {
-		if p != nil && p.heard.Steady && !s.mayStemFromJump(p.steady().earliest-steady) {
-			s.witnesses[p.ID] = p.metAt
-		}
+// add takes a change of the wall clock's offset, and returns what has now proved to be a jump.
+func (f *jumpFinder) add(change, elapsed, noise time.Duration) (jump time.Duration) {
+	drift := elapsed / driftDivisor
+	f.gained, f.lost, f.uncounted = max(0, f.gained+change-drift), max(0, f.lost-change-drift), f.uncounted+change
+	switch {
+	case max(f.gained, f.lost) > noise:
+		jump, *f = f.uncounted, jumpFinder{gained: min(f.gained, noise), lost: min(f.lost, noise)}
+	case f.isCalm():
+		f.uncounted = 0
 	}
+	return jump
 }
 
-func (s *steadyClock) isWitness(p *Peer) bool {
-	metAt, listed := s.witnesses[p.ID]
-	return listed && metAt == p.metAt
-}
+func (f *jumpFinder) isCalm() bool { return f.gained == 0 && f.lost == 0 }
 
 // advance takes the change of the wall clock's offset over some real time that has just ended.
 func (s *steadyClock) advance(n *Node, change, elapsed time.Duration) {
 	if s.jump == 0 {
 		s.jumpedAt = n.now
 	}
-	if s.set && change.Abs() > n.Timing.Heartbeat+elapsed/driftDivisor {
-		if s.jump <= 0 {
-			s.noteWitnesses(n, n.wall()-s.jump) // the node has yet to take the change
-		} else if change < 0 {
-			s.mended = max(s.mended, s.jump)
-		}
-		s.jump += change
+	noise := n.Timing.Heartbeat
+	if s.set {
+		s.jump += s.finder.add(change, elapsed, noise)
 	}
-	if s.jump.Abs() <= max(n.Timing.Heartbeat, (n.now-s.jumpedAt)/jumpPatience) {
+	slewing := !s.finder.isCalm() && change.Abs() <= noise
+	if !slewing && s.jump.Abs() <= max(noise, (n.now-s.jumpedAt)/jumpPatience) {
 		s.jump = 0
 	}
 }
 
-// SteadyRecord passes a steady time on to the next process of the same boot. It is zero if there is none.
+// hear compares the steady time in a peer's newest heartbeat with this node's. A machine that
+// has been up for longer is believed when it is first met, since this one may have booted with a slow clock.
+func (s *steadyClock) hear(p *Peer) {
+	n := p.node
+	own, theirs := n.wall()-s.jump, p.steady()
+	_, met := s.boots[p.ID]
+	if p.heard.Steady && (theirs.latest <= own+closeAgreement && s.set || !met && p.heard.Stamp > n.now+closeAgreement) {
+		if s.boots == nil {
+			s.boots = map[cluster.NodeID]time.Duration{}
+		}
+		s.boots[p.ID] = p.boot()
+	}
+	if s.set && theirs.earliest > own+closeAgreement && theirs.earliest > s.provedBy(p)+closeAgreement {
+		s.outrun = true
+	}
+}
+
+// provedBy returns the peer's steady time, less any leap that it has made since it last agreed with this node's.
+func (s *steadyClock) provedBy(p *Peer) time.Duration {
+	boot, met := s.boots[p.ID]
+	if !met {
+		return never
+	}
+	return p.steady().earliest - max(0, p.boot()-boot)
+}
+
+// boot is the time at which the peer's monotonic clock read zero, by its present steady time.
+func (p *Peer) boot() time.Duration {
+	return time.Duration(p.heard.Wall)*time.Microsecond - p.heard.Jump - p.heard.Stamp
+}
+
+// AcceptWall takes an operator's word that the wall clock is right.
+func (n *Node) AcceptWall() { n.steady = steadyClock{set: true, boots: n.steady.boots} }
+
+// SteadyRecord passes a steady time on to the next process of the same boot. At is zero if there is none.
 type SteadyRecord struct {
 	At, WallOffset, Jump, JumpedAt time.Duration
+	Outrun                         bool
+	Boots                          map[cluster.NodeID]time.Duration
 }
 
 // SteadyRecord returns the node's steady time as of now.
 func (n *Node) SteadyRecord() SteadyRecord {
-	if !n.steady.set {
+	s := &n.steady
+	if !s.set {
 		return SteadyRecord{}
 	}
-	return SteadyRecord{At: n.now, WallOffset: n.wallOffset, Jump: n.steady.jump, JumpedAt: n.steady.jumpedAt}
+	return SteadyRecord{At: n.now, WallOffset: n.wallOffset, Jump: s.jump, JumpedAt: s.jumpedAt, Outrun: s.outrun, Boots: maps.Clone(s.boots)}
 }
 
-// RecallSteady takes the record of a process that crashed. The monotonic clock has run on since, so the time between counts as a pause.
+// RecallSteady takes the record of an earlier process. The monotonic clock has run on since, so the time between counts as a pause.
 func (n *Node) RecallSteady(r SteadyRecord) {
 	if r.At > 0 && r.At <= n.now {
-		n.steady = steadyClock{set: true, jump: r.Jump, jumpedAt: r.JumpedAt}
+		n.steady = steadyClock{set: true, jump: r.Jump, jumpedAt: r.JumpedAt, outrun: r.Outrun, boots: maps.Clone(r.Boots)}
 		n.steady.advance(n, n.wallOffset-r.WallOffset, n.now-r.At)
 	}
 }
@@ -133,21 +171,25 @@ func (p *Peer) steady() timeBounds {
 func (c *Clock) settle(agreed timeBounds) {
 	s, wall := &c.node.steady, c.node.wall()
 	steady := wall - s.jump
-	if s.jump <= 0 && !s.mayStemFromJump(c.bounds.earliest-steady) {
+	if s.jump <= 0 && !s.outrun {
 		s.reached = max(s.reached, c.bounds.earliest)
 	}
 	switch {
 	case s.jump > 0:
-		// A monotonic clock can stop, but not run ahead. So the furthest steady time of a witness is the best,
+		// A monotonic clock can stop, but not run ahead. So the furthest time that a voter proves is the best,
 		// and none is earlier than a time that a group had reached before.
 		s.jump = max(0, min(s.jump, wall-s.reached))
 		for _, m := range c.others {
-			if m.Heard() && s.isWitness(m.Peer) && c.newest.IsVoter(m.ID) {
-				s.jump = max(0, min(s.jump, wall-m.steady().earliest))
+			if m.Heard() && c.newest.IsVoter(m.ID) {
+				s.jump = max(0, min(s.jump, wall-max(steady, s.provedBy(m.Peer))))
 			}
 		}
 	case s.set && s.jump == 0, agreed.latest == noBound, agreed.latest-agreed.earliest > closeAgreement:
+	case s.outrun && steady+closeAgreement < agreed.earliest: // this group has believed a jump
 	case steady < agreed.earliest || steady > agreed.latest:
+		if s.set && steady > agreed.latest+closeAgreement {
+			clear(s.boots) // those that agreed with this node were as far ahead
+		}
 		s.set, s.jump, s.jumpedAt = true, wall-agreed.earliest, c.node.now
 	default:
 		s.set = true

@@ -1,10 +1,6 @@
 package node
 
-import (
-	"time"
-
-	"golang.org/x/sys/unix"
-)
+import "time"
 
 // Clock is a node's source of time.
 type Clock interface {
@@ -34,12 +30,6 @@ type systemClock struct{}
 
 // Monotonic asks the kernel, because Go's own monotonic clock stops during a
 // suspend, and a lease would then outlive the support behind it.
-func (systemClock) Monotonic() time.Duration {
-	var now unix.Timespec
-	if err := readClock(&now); err != nil {
-		panic("read the monotonic clock: " + err.Error())
-	}
-	return time.Duration(now.Nano())
-}
+func (systemClock) Monotonic() time.Duration { return readMonotonic() }
 
 func (systemClock) Wall() time.Time { return time.Now() }

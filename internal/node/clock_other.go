@@ -2,6 +2,16 @@
 
 package node
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
 
-func readClock(now *unix.Timespec) error { return unix.ClockGettime(unix.CLOCK_MONOTONIC, now) }
+	"golang.org/x/sys/unix"
+)
+
+func readMonotonic() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
+		panic("read the monotonic clock: " + err.Error())
+	}
+	return time.Duration(now.Nano())
+}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -15,8 +14,8 @@ type clockAhead struct{ systemClock }
 
 func (clockAhead) Wall() time.Time { return time.Now().Add(time.Hour) }
 
-// The wall clock jumps while the node is down. An orderly stop is the operator's word that it is right.
-func TestTheSteadyTimeOutlastsAFailureButNotAStop(t *testing.T) {
+// The wall clock jumps while the node is down. Only an operator can say that it is right.
+func TestTheSteadyTimeOutlastsAFailureAndAStop(t *testing.T) {
 	o := optionsAlone(t, SystemClock())
 	var err error
 	if o.SealDir, err = os.MkdirTemp("/dev/shm", "seals"); err != nil {
@@ -26,6 +25,7 @@ func TestTheSteadyTimeOutlastsAFailureButNotAStop(t *testing.T) {
 	if err := Init(o); err != nil {
 		t.Fatal(err)
 	}
+	accepts := false
 	run := func(command, want string, fails bool) {
 		t.Helper()
 		n, err := Start(o)
@@ -33,6 +33,11 @@ func TestTheSteadyTimeOutlastsAFailureButNotAStop(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer n.Close()
+		if accepts {
+			if err := n.AcceptClock(); err != nil {
+				t.Fatal(err)
+			}
+		}
 		request, _ := kv.Prepare(bytes.Fields([]byte(command)))
 		for reply := "-"; reply != want; { // an error says that a slow machine has yet to elect its leader
 			if reply[0] != '-' {
@@ -42,7 +47,7 @@ func TestTheSteadyTimeOutlastsAFailureButNotAStop(t *testing.T) {
 			n.Submit(&Call{Request: request, Done: func(reply []byte) { replies <- string(reply) }})
 			reply = <-replies
 		}
-		for fails && n.store.SteadyRecord() == (guard.SteadyRecord{}) {
+		for fails && n.store.SteadyRecord().At == 0 {
 			time.Sleep(10 * time.Millisecond)
 		}
 		if fails {
@@ -53,5 +58,9 @@ func TestTheSteadyTimeOutlastsAFailureButNotAStop(t *testing.T) {
 	run("SET offer v EX 600", "+OK\r\n", true)
 	o.Clock = clockAhead{}
 	run("EXISTS offer", ":1\r\n", false)
+	run("EXISTS offer", ":1\r\n", false)
+	accepts = true
+	run("EXISTS other", ":0\r\n", false)
+	accepts = false
 	run("EXISTS offer", ":0\r\n", false)
 }

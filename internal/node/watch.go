@@ -38,6 +38,10 @@ func (n *Node) keepSteady() {
 	for {
 		select {
 		case <-n.stop:
+			n.loop.mu.Lock()
+			record := n.core.SteadyRecord()
+			n.loop.mu.Unlock()
+			n.store.RecordSteady(record)
 			return
 		case <-rhythm.After(watchEvery):
 		}
@@ -46,6 +50,11 @@ func (n *Node) keepSteady() {
 			n.store.RecordSteady(record)
 		}
 	}
+}
+
+// AcceptClock takes an operator's word that the wall clock is right.
+func (n *Node) AcceptClock() error {
+	return n.ask(func() error { n.core.AcceptWall(); return nil })
 }
 
 // followClusterFile applies each change of the cluster file, until the node stops.

@@ -80,7 +80,7 @@ func (n *Node) Crash() {
 	}
 }
 
-// Stop is Crash, and also forgets the steady time, as a process does that is told to stop.
+// Stop is Crash, and also forgets the steady time, as a process does whose seal is not in memory.
 func (n *Node) Stop() {
 	n.Crash()
 	n.steady = guard.SteadyRecord{}

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
 )
 
@@ -21,24 +23,54 @@ func (s *seal) steadyFile() string {
 	return s.file.Name() + steadySuffix
 }
 
+// steadyHeader begins the file, and a steadyBoot for each peer follows it.
+type steadyHeader struct {
+	// Zero is where the last release, whose monotonic clock is another, has At. So neither program takes the other's record.
+	Zero, At, WallOffset, Jump, JumpedAt time.Duration
+	Outrun                               bool
+	Peers                                uint16
+}
+
+type steadyBoot struct {
+	Peer cluster.NodeID
+	At   time.Duration
+}
+
 // SteadyRecord returns the last that RecordSteady was given since the machine booted.
-func (s *Store) SteadyRecord() (r guard.SteadyRecord) {
+func (s *Store) SteadyRecord() guard.SteadyRecord {
 	content, _ := os.ReadFile(s.log.seal.steadyFile())
-	if binary.Read(bytes.NewReader(content), binary.LittleEndian, &r) != nil {
+	from := bytes.NewReader(content)
+	var h steadyHeader
+	if binary.Read(from, binary.LittleEndian, &h) != nil || h.Zero != 0 {
 		return guard.SteadyRecord{}
 	}
-	return r
+	boots := map[cluster.NodeID]time.Duration{}
+	for range h.Peers {
+		var boot steadyBoot
+		if binary.Read(from, binary.LittleEndian, &boot) == nil {
+			boots[boot.Peer] = boot.At
+		}
+	}
+	return guard.SteadyRecord{At: h.At, WallOffset: h.WallOffset, Jump: h.Jump, JumpedAt: h.JumpedAt, Outrun: h.Outrun, Boots: boots}
+}
+
+func encodeSteady(r guard.SteadyRecord) []byte {
+	content, _ := binary.Append(nil, binary.LittleEndian, steadyHeader{0, r.At, r.WallOffset, r.Jump, r.JumpedAt, r.Outrun, uint16(len(r.Boots))})
+	for peer, at := range r.Boots {
+		content, _ = binary.Append(content, binary.LittleEndian, steadyBoot{peer, at}) // it fails only for a type of no fixed size
+	}
+	return content
 }
 
 // RecordSteady keeps a steady time for the next process, or removes it if it is zero. It touches no disk.
 // A failure costs no more than a reboot or a crash would, so it is not reported.
 func (s *Store) RecordSteady(r guard.SteadyRecord) {
-	if r == (guard.SteadyRecord{}) {
+	if r.At == 0 {
 		_ = os.Remove(s.log.seal.steadyFile())
 		return
 	}
 	// It is overwritten in one call, and not truncated first, so no crash leaves it empty.
 	if file, err := os.OpenFile(s.log.seal.steadyFile(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		_ = errors.Join(binary.Write(file, binary.LittleEndian, r), file.Close())
+		_ = errors.Join(binary.Write(file, binary.LittleEndian, encodeSteady(r)), file.Close())
 	}
 }
