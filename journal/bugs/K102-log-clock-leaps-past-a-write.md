@@ -1,6 +1,6 @@
 # K102. When the log's clock leaps ahead, plain writes that are under way fail
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** At `012f8aa` and `8e19aa2`, case 761 of `TestSchedulesFromOlderLevels` fails: a plain write to a connected majority gets `UNKNOWN the write was dated over a minute from one
 replica's clock`. Every wall clock is right. The write is not applied, and nothing is lost or runs twice.
@@ -36,16 +36,14 @@ The catalog is new, and is the path that this leap took. If its voters do not fo
 The fault does not need it. The code that keeps the time and dates writes is as at `fb9de24`, which has no catalog. There the staged test was run once with two groups of three that share one voter,
 and the returning node in only the second: 10 of 240 writes to the first group failed.
 
-**Fix.** None has been tried. These were considered, and none is both small and safe.
+**Fix.** New writes take the later time at once, and the earliest bound makes a leap of over 30 s only when the old ones have ended (`guard/leap.go`). The latest bound already covers the new dates.
+The wait is 4 s, or as long as the bounds had been wide if that is less. Since the fix of [N217](N217-a-jump-spreads-to-later-clocks.md), a leap also does not spread from group to group. These options lost:
 
 - *A new ID after the refusal.* One replica's refusal does not prove that the others refused (S21), and an earlier attempt may have been applied before the leap. The write could run twice.
 - *Dating by the latest bound.* That outlasts this leap. But the bound falls when clocks that were ahead are mended, and writes are then refused as dated ahead.
 - *Letting the log's clock catch up in steps,* of well under a minute in the time that a write may take. This looks best, since an earliest bound may always be lower. But keys would expire late meanwhile, also after every long power cut
   unless that is told apart, and entries would be dated differently in many schedules.
 
-**Cost.** None yet.
+**Cost.** Keys that were late already stay for up to 4 s more.
 
-**Test.** `go test ./internal/core -v -run OutlastALeap` is marked as expected to fail, and shows the bug: 9 of 240 writes fail, on links of 40 ms. It fails as usual if one of those was applied, or if the next write is not served.
-Cases 761 and 741 were marked too, until they were [drawn anew](T3-simulator-passes-by-luck.md), which is no cure.
-
-**Review.** There is no fix to review. A model made the trace.
+**Test.** `TestWritesThatAreUnderWayOutlastALeapOfTheLogsClock` in `internal/core`. Without the fix, 9 of its 240 writes fail.

@@ -64,3 +64,7 @@ The time that a process is down counts as a pause, so a jump of under 3% of it i
 **It can spread in a restore.** A model tester took a backup while one group believed a jump, and restored it with another number of groups. The other group's 100 keys with lives were gone, since a merged group takes the latest clock,
 and no lag marks that one as wrong yet. No fix was tried. To take the earliest clock would bring expired keys back, unless every source were first swept as in [X18](X18-an-expired-key-returns-in-a-restore.md).
 `TestABackupDuringABelievedJumpExpiresNoOtherGroupsKeys` in `internal/kv` is expected to fail.
+
+**An orderly stop is fixed.** It no longer removes the steady time, so a restart or a rolling upgrade during a jump expires nothing. The operator's word is now a command, `holdfast accept-clocks`, which needs no stop.
+The cost is that a right step of stopped nodes' clocks is held against until then. A node whose seal is not in memory keeps no record, so its restart still counts as a reboot. So does the first start after `9e828116`, whose record is by another clock.
+`TestTheSteadyTimeOutlastsAFailureAndAStop` in `internal/node` shows the fix, and `TestKeysExpireByClocksThatJumpedOnceAnOperatorAcceptsThem` in `test/operations` the command.

@@ -1,13 +1,13 @@
 # X17. While the log's clock is ahead, request IDs are judged a little wrongly
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** [K59](K59-ids-expired-after-a-jump.md) lists it among its costs. In the simulator the log's clock is an hour ahead, and a write runs under an ID that is dated half an hour ahead. The early expiry was not staged.
 
 **Cause.** An ID's age is judged by the log's clock less a stored lag, which is right only to a second. Whether it is dated ahead is judged by the log's clock alone.
 
-**What was tried.** Nothing was tried.
+**Fix.** The leader sets the lag anew whenever it is too small by any amount, so IDs expire late and not early. For the heartbeat and the commit that follow the mending of the clocks, the old lag stands.
 
-**Left to try.** Take the lag off in the second judgement too, and round the lag up, so that IDs can only expire late.
+**Left to try.** Take the lag off in the second judgement too.
 
-**Test.** `TestAnIDThatIsDatedAheadIsRefusedWhileTheLogIsAhead` in `internal/core` is expected to fail.
+**Test.** `TestNoIDExpiresEarlyWhileTheLogIsALittleAhead` in `internal/core`. `TestAnIDThatIsDatedAheadIsRefusedWhileTheLogIsAhead` is expected to fail.
