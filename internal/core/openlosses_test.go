@@ -35,4 +35,3 @@ func TestARightCopyThatFellBehindBeforeAnyDisputeIsNotOverwritten(t *testing.T) 
 	}
 	knownbug.Expect(t, "X5", symptom)
 }
-

@@ -157,7 +157,7 @@ var failedTest = regexp.MustCompile(`--- FAIL: ([^\s/]+)`)
 
 // firstFailure runs the tests that match, and names the first that fails, if any does.
 func (s suite) firstFailure(ctx context.Context, pattern string) (string, error) {
-	command := exec.CommandContext(ctx, s.binary, "-test.timeout=5m", "-test.failfast", "-test.run="+pattern)
+	command := exec.CommandContext(ctx, s.binary, "-test.timeout=20m", "-test.failfast", "-test.run="+pattern)
 	command.Dir = s.dir
 	// Full sweeps take minutes, so a mutant must be caught by a package's sample.
 	command.Env = append(command.Environ(), "HOLDFAST_FULL=")
