@@ -3,11 +3,9 @@ package libraries
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
@@ -40,9 +38,7 @@ func TestBullMQCompletesAJobThatEndsWhileItsNodeIsCutOff(t *testing.T) {
 		_, err := fmt.Fprintln(input)
 		must(t, err)
 	}
-	var symptom error
 	if lines.Scan(); lines.Text() != "completed" {
-		symptom = errors.New("a job that succeeded was not completed, but " + lines.Text())
+		t.Errorf("a job that succeeded was not completed, but %s", lines.Text())
 	}
-	knownbug.Expect(t, "A224", symptom)
 }

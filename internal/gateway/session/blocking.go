@@ -56,7 +56,7 @@ func (s *Session) block(blocking *kv.Blocking, try kv.Request, needs auth.Rights
 			s.call(b, looking, b.Look, b.request.arrived, s.looked)
 		}
 	}}
-	s.blocked = b
+	s.blocked, b.request.fromDollar = b, s.named && b.Look.HasDollar()
 	s.submit(b.request)
 }
 

@@ -43,7 +43,7 @@ func (p *pipeline) failOverdue(overdue func(*request) bool) *request {
 	defer p.refuseFollowers()
 	for r := p.first; r != nil; r = r.next {
 		switch {
-		case r.state == answered, p.blocked.isAt(r, parked):
+		case r.state == answered, p.blocked.isAt(r, parked), r.patient && !p.abandoned:
 		case !overdue(r):
 			return r
 		case r.state == waiting:

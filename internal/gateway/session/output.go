@@ -47,7 +47,12 @@ func (s *Session) TakeReplies() Output {
 	out, size, allRefused := Output{first: s.first}, 0, true
 	for more := true; more; {
 		r := s.first
-		r.final = s.finalReply(r)
+		switch r.final = s.finalReply(r); {
+		case s.withholds(r):
+			r.final = nil
+		case r.completesJob && !r.scripted && isTransient(r.final):
+			r.final = asBrokenConnection(r.final)
+		}
 		allRefused = allRefused && r.refusal() != nil // however it is worded
 		size, out.Held, s.first = size+len(r.reply), out.Held+requestOverhead+len(r.reply), r.next
 		if more = s.firstIsAnswered() && size+len(s.first.reply) <= WriteBytes; !more {
@@ -105,7 +110,7 @@ func (o Output) Encode(buffer []byte) (encoded []byte, copied int) {
 // ErrorWords yields the first word of each reply that is an error, and nil for each other reply.
 func (o Output) ErrorWords() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for r := o.first; r != nil && yield(errorWord(r.final)); r = r.next {
+		for r := o.first; r != nil && r.final != nil && yield(errorWord(r.final)); r = r.next {
 		}
 	}
 }

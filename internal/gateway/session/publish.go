@@ -32,9 +32,10 @@ func publishing(kind kv.Topic) func(*Session, [][]byte) []byte {
 		case len(args[2]) > kv.MaxValue:
 			s.refuse(args[0], replyLongMessage)
 		case !s.inMulti():
-			data := kv.Post(kind+kv.Topic(args[1]), args[2])
+			topic := kind + kv.Topic(args[1])
+			data := kv.Post(topic, args[2])
 			data.Write = true // to the outbox, for which a late one is in doubt
-			s.submit(&request{data: data, task: s.publish})
+			s.submit(&request{data: data, task: s.publish, patient: isSocketIOs(topic)})
 		case s.makeRoomInMulti(sizeOf(args)):
 			s.transaction.needs |= auth.Write
 			s.queued(s.transaction.QueuePost(args))
@@ -49,12 +50,12 @@ func (s *Session) publish(first *request) {
 	requests, topics := []*request{first}, []kv.Topic{joined.JoinPost(&first.data)}
 	for len(joined.Body) < maxPostBytes {
 		r := s.unsorted.head
-		if r == nil || !r.data.IsPost() || r.data.Slot != joined.Slot || !s.mayStart(r) {
+		if r == nil || !r.data.IsPost() || r.data.Slot != joined.Slot || r.patient != first.patient || !s.mayStart(r) {
 			break
 		}
 		r.state, requests, topics = started, append(requests, s.unsorted.pop()), append(topics, joined.JoinPost(&r.data))
 	}
-	s.ask(first, nil, joined, func(reply []byte) {
+	s.askAboutTopics(first, joined, func(reply []byte) {
 		if string(errorWord(reply)) == "UNKNOWN" {
 			reply = replyPostInDoubt
 		}

@@ -12,7 +12,8 @@ type resendHabit uint8
 const (
 	resendsNothing resendHabit = iota // as far as we know
 	// resendsPipelines sends a whole pipeline again if its first reply begins with
-	// "TRYAGAIN " or "CLUSTERDOWN ", whatever became of the other commands.
+	// "TRYAGAIN " or "CLUSTERDOWN ", whatever became of the other commands. Its
+	// full-duplex pipeliner resends any one command.
 	resendsPipelines
 	// resendsCommands sends a refused command again, although later ones have run. After
 	// "CLUSTERDOWN " it sends the whole pipeline again, also the parts that ran at other nodes.
@@ -57,7 +58,7 @@ const anySlot = cluster.Slots
 type resends struct {
 	habit resendHabit
 	// bySlot counts the outbox's commands that could overtake an earlier one. It is
-	// kept only for a habit that resendsSingly.
+	// kept only for a habit that resends.
 	bySlot map[uint16]commandCount
 	// midInput is set while the session holds input that is not in the outbox yet.
 	midInput bool
@@ -71,6 +72,8 @@ type place struct {
 	counted bool // in bySlot
 	opens   bool // no earlier reply was outstanding, so it may be a pipeline's first command
 	queuing bool // it came inside MULTI, so it is resent only with its whole transaction
+	// fromDollar marks a named library's XREAD from "$", whose resend would begin after the entries that came meanwhile.
+	fromDollar bool
 }
 
 // notePlace is called as a request joins the outbox.
@@ -79,7 +82,7 @@ func (o *outbox) notePlace(r *request) {
 	if r.task == nil && r.data.Body != nil || r.notRun != nil {
 		r.slot = r.data.Slot
 	}
-	if r.counted = o.habit.resendsSingly() && (r.task != nil || r.data.Body != nil); r.counted {
+	if r.counted = o.habit != resendsNothing && (r.task != nil || r.data.Body != nil); r.counted {
 		o.countInSlot(r, 1)
 	}
 }
@@ -117,10 +120,10 @@ func (o *outbox) finalReply(r *request) []byte {
 	switch {
 	case !invitesResend(word):
 	case r.queuing:
-	case o.habit == resendsCommands && string(word) == "CLUSTERDOWN" && !r.isTransaction && (followed || !r.opens):
+	case r.fromDollar, o.habit == resendsCommands && string(word) == "CLUSTERDOWN" && !r.isTransaction && (followed || !r.opens):
 		return bytes.Replace(r.reply, []byte(" "), []byte("\t"), 1) // the library looks for a space
 	case !followed:
-	case o.habit == resendsPipelines && r.opens:
+	case o.habit == resendsPipelines && (r.opens || o.mayBeOvertaken(r)):
 		return errorf("%s", word) // with no text, and so no space
 	case o.habit.resendsSingly() && o.mayBeOvertaken(r):
 		return replyOutOfOrder // it says less than we know, but no library resends after it

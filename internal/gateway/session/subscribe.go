@@ -103,8 +103,8 @@ func subscribing(kind kv.Topic) func(*Session, [][]byte) []byte {
 			}
 		}
 		look := kv.LookForMessages("", topics[:1])
-		s.subscribing = &request{data: look, held: asked, task: func(r *request) {
-			s.ask(r, nil, look, func(reply []byte) { s.finishTask(r, s.subscribe(r, topics, reply)) })
+		s.subscribing = &request{data: look, held: asked, patient: isSocketIOs(topics[0]), task: func(r *request) {
+			s.askAboutTopics(r, look, func(reply []byte) { s.finishTask(r, s.subscribe(r, topics, reply)) })
 		}}
 		s.commands.Add(asked)
 		s.submit(s.subscribing)

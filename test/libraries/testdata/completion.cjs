@@ -8,13 +8,13 @@ async function main() {
   const queue = new Queue("{completion}", { connection });
   // BullMQ asks for a backoff once it has taken the job for failed. This one waits for the fault's end, and allows no retry.
   const backoffStrategy = async () => {
-    console.log("refused");
     await once(process.stdin, "data");
     return -1;
   };
   const run = async () => {
     console.log("running");
     await once(process.stdin, "data");
+    setTimeout(() => console.log("refused"), 3500); // the node has answered the completion by then
   };
   const worker = new Worker("{completion}", run, { connection, settings: { backoffStrategy }, lockDuration: 600_000 });
   for (const part of [queue, worker]) part.on("error", (error) => console.error(error.message));

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/node"
+)
+
+// failFor has a backend give an error for some time, and OK from then on.
+func (b *backend) failFor(d time.Duration, word string) {
+	until := time.Now().Add(d)
+	b.intercept = func(call *node.Call) {
+		if time.Now().Before(until) {
+			call.End(errorf(word+" for a while"), core.Refused)
+		} else {
+			call.Done([]byte("+OK\r\n"))
+		}
+	}
+}
+
+func TestSocketIOsMessagesWaitOutACut(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		b.failFor(4*time.Second, "CLUSTERDOWN")
+		c.send("PUBLISH news text").expect("CLUSTERDOWN...")
+		c.sendAndStart("PUBLISH socket.io#/# a").send("SPUBLISH socket.io#/#room# b", "PING").expect("0", "0", "PONG")
+	})
+}
+
+func TestSocketIOIsDisconnectedRatherThanRefused(t *testing.T) {
+	for _, word := range []string{"UNKNOWN", "CLUSTERDOWN"} {
+		onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, c *client) {
+			b.failFor(time.Hour, word)
+			c.send("PING", "PUBLISH socket.io#/# a", "INCR k").expect("PONG")
+			if word == "CLUSTERDOWN" {
+				g.Shutdown(context.Background())
+			}
+			if rest, err := io.ReadAll(c.reader); len(rest) > 0 || err != nil {
+				t.Errorf("after %s the client got %q, %v", word, rest, err)
+			}
+		})
+	}
+}
+
+func TestBullMQIsToldToRetryACompletion(t *testing.T) {
+	for _, word := range []string{"UNKNOWN", "CLUSTERDOWN", "TRYAGAIN"} {
+		onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+			b.failFor(time.Hour, word)
+			for key, want := range map[string]bool{"{q}:completed": true, "{q}:active": false} {
+				got := c.send("EVAL return 2 {q}:stalled " + key).next()
+				if !strings.HasPrefix(got, word) || strings.Contains(got, "ECONNREFUSED") != want {
+					t.Errorf("a script on %s got %q", key, got)
+				}
+			}
+		})
+	}
+}
+
+func TestNoLibraryIsInvitedToResendAReadFromDollar(t *testing.T) {
+	for _, library := range []string{"go-redis", "ioredis", "redis-py"} {
+		onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+			b.failFor(time.Hour, "TRYAGAIN")
+			c.send("CLIENT SETINFO LIB-NAME " + library).expect("OK")
+			c.send("XREAD BLOCK 10 STREAMS s $").expect("TRYAGAIN\tfor a while")
+			c.send("XREAD BLOCK 10 STREAMS s 5").expect("TRYAGAIN for a while")
+		})
+	}
+}
+
+func TestGoRedisIsNotInvitedToResendAWriteThatOthersFollow(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		b.failFor(time.Hour, "CLUSTERDOWN")
+		c.send("CLIENT SETINFO LIB-NAME go-redis").expect("OK")
+		c.send("PING", "RPUSH k 1", "RPUSH k 2").expect("PONG", "CLUSTERDOWN", "CLUSTERDOWN for a while")
+	})
+}
