@@ -11,6 +11,10 @@
 - To repeat it under an ID, which subscribers check, prevents a second delivery. But a subscriber that had it from the old leader, and one that gets the repeat, may see it on different sides of another message, and all are promised one order.
 - To answer with a count turns an error into a silent loss, for every message that is sent to a leader which is already dead. Probing the leader first would narrow that, at a round trip for every message, and would still be a guess.
 
-**Cost.** That of X12. A node with no replica, in a cluster that was upgraded, first asks a group for its level, which takes a round trip once.
+The adapter also exited at any refusal, as when its own node was cut off. Its commands are known by the shape of their channels, and now have no deadline. The node tries again after a refusal, and keeps a post that is in doubt under its ID for 40 s.
+After that, or when the node stops, it closes the connection without the reply, and ioredis sends the command again. To close at every error was simpler, but would repeat a message at each short cut.
+
+**Cost.** Those commands, and the replies behind them, may take over 3 s. After a cut of 40 s a broadcast may arrive twice. There is also the cost of X12. A node with no replica, in a cluster that was upgraded, first asks a group for its level, which takes a round trip once.
 
 **Test.** `TestAPublishOutlastsAFailover` in `internal/sim` failed before the fix.
+`TestSocketIOsMessagesWaitOutACut` and `TestSocketIOIsDisconnectedRatherThanRefused` in `internal/gateway` test the wait. The tester's script passes, as does one that cuts off and restarts the server's own node.

@@ -20,6 +20,9 @@ ioredis and redis-py resend each command that got `TRYAGAIN`. ioredis sends each
 - For a library that gives no name, such as redis-py before version 5, a refusal takes along every command of its slot that the node has read and not started. The slot of a command that found no memory
   is not known, so that refusal takes along the input that follows without a pause, up to 256 KiB. Resent in order, the commands land in order.
 
+go-redis's full-duplex pipeliner resends any one command, as a model tester found. So go-redis also gets the bare word for a command that another may overtake (`TestGoRedisIsNotInvitedToResendAWriteThatOthersFollow`).
+Commands that it sends one at a time are the first case below.
+
 Three cases remain. In each, two runs that need different answers look the same to the node.
 
 1. The rest of a pipeline reaches the node only after the refusal has left, and no command had begun to arrive by then. For go-redis the break must fall exactly behind the first command.
