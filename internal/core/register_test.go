@@ -86,6 +86,21 @@ func TestASeedThatHasMissedAJoinDoesNotGiveItsIDAgain(t *testing.T) {
 	}
 }
 
+func TestANewProcessTellsANodeThatMissedAJoin(t *testing.T) {
+	c := settledCluster(t, sim.Options{})
+	cutOff(c, 5)
+	expectPetition(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
+	c.Run(5 * time.Second)
+	c.Node(4).Crash()
+	c.Node(4).Start()
+	c.Run(5 * time.Second)
+	c.SetLink(4, 5, c.Link(1, 2))
+	c.SetLink(5, 4, c.Link(1, 2))
+	if !c.RunUntil(time.Second, func() bool { return c.Node(5).Register().Revision == 1 }) {
+		t.Error("the node is not told as it meets the new process")
+	}
+}
+
 func TestANodeThatMissedAJoinLearnsOfIt(t *testing.T) {
 	c := settledCluster(t, sim.Options{})
 	c.Node(4).Crash()

@@ -23,8 +23,10 @@ type handover struct {
 	receipt        Receipt
 }
 
-func newHandover(t *testing.T) *handover {
-	h := &handover{source: newGroup(t), target: newGroup(t), Handover: Handover{From: 1, Groups: 2, Move: Move{Slots: new(cluster.SlotSet)}}}
+func newHandover(t *testing.T) *handover { return newHandoverAt(t, level.Newest) }
+
+func newHandoverAt(t *testing.T, l level.Level) *handover {
+	h := &handover{source: newGroupAt(t, l), target: newGroupAt(t, l), Handover: Handover{From: 1, Groups: 2, Move: Move{Slots: new(cluster.SlotSet)}}}
 	h.Slots.Add(movedSlot, movedSlot)
 	h.target.tickets = 1 << 40 // internal IDs travel, so the groups must not make the same
 	return h
@@ -239,7 +241,11 @@ func TestOnlyASlotsOwnerSweepsIt(t *testing.T) {
 }
 
 func TestAFlushDuringAMoveIsOfOneGroupsSlots(t *testing.T) {
-	h := newHandover(t)
+	flushDuringAMove(newHandoverAt(t, level.Fourth))
+	flushDuringAMove(newHandover(t))
+}
+
+func flushDuringAMove(h *handover) {
 	h.source.want("OK", "SET", "{t}old", "1")
 	h.begin()
 	h.catchUp()
