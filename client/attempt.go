@@ -39,7 +39,7 @@ func (n *node) try(ctx context.Context, args []any, blocks time.Duration) (*redi
 	args[1] = word
 	connections := n.redis
 	if blocks > 0 {
-		connections = n.redis.WithTimeout(n.redis.Options().ReadTimeout + blocks)
+		connections = n.waiting().WithTimeout(n.redis.Options().ReadTimeout + blocks)
 	}
 	cmd := connections.Do(ctx, args...)
 	args[1] = word.text

@@ -17,7 +17,16 @@ import (
 // or a cancelled context is noticed. They must be equal, because a retry under one ID must be the same command.
 const longestWait = 3 * time.Second
 
-var errMayYetPop = errors.New("the wait timed out, but an earlier attempt may still take an element")
+// mostWaits is more connections than one address can open to a node.
+const mostWaits = 1 << 16
+
+// An entry that is added within dollarMargin and three usual reads of an XREAD's start may fall on either side of its $.
+const dollarMargin = 150 * time.Millisecond
+
+var (
+	errMayYetPop     = errors.New("the wait timed out, but an earlier attempt may still take an element")
+	errMayHaveMissed = errors.New("holdfast: entries may have been added while no node answered, so $ has no sure meaning; read after an explicit ID")
+)
 
 // timeoutArgument describes the timeout of a blocking command.
 type timeoutArgument struct {
@@ -102,14 +111,22 @@ func (t timeoutArgument) readsFromLastID(words []any) bool {
 		slices.ContainsFunc(words[(t.firstKey+len(words))/2:], func(id any) bool { return textOf(id) == "$" })
 }
 
-// blockFromLastIDs is block for an XREAD with $. Its first attempt keeps the $, since only a node can hold that through
+// blockFromLastIDs is block for an XREAD with $. Its first part keeps the $, since only a node can hold that through
 // a failover. The IDs for later attempts are read beside it. A TRYAGAIN is final, since it may mean that entries were passed over.
 func (c *Client) blockFromLastIDs(ctx context.Context, words []any, firstKey int, parts float64, each time.Duration) *redis.Cmd {
-	r, ended := newRequest(slices.Clone(words), false), make(chan result, 1)
+	r, margin := newRequest(slices.Clone(words), false), dollarMargin+3*c.readLatency.estimate()
 	r.blocks = each
-	go func() { ended <- c.attempt(ctx, c.router.pick(r.slot), r) }()
-	failed, first := c.resolveLastIDs(ctx, words[firstKey:]), <-ended
-	if first.cmd.Err() == redis.Nil && parts > 1 {
+	var first result
+	quietUntil, ended := time.Now(), make(chan struct{}) // no entry that the caller should get is older
+	go func() {
+		defer close(ended)
+		if first = c.attemptAnywhere(ctx, r, margin); first.cmd.Err() == redis.Nil {
+			quietUntil = time.Now()
+		}
+	}()
+	passed, failed := c.resolveLastIDs(ctx, words[firstKey:])
+	resolved := time.Now()
+	if <-ended; first.cmd.Err() == redis.Nil && parts > 1 {
 		parts--
 	} else if !first.elsewhere && !first.noMajority {
 		return first.cmd
@@ -117,13 +134,32 @@ func (c *Client) blockFromLastIDs(ctx context.Context, words []any, firstKey int
 	if failed != nil {
 		return failed
 	}
+	if passed && resolved.Sub(quietUntil) > margin {
+		first.cmd.SetErr(errMayHaveMissed)
+		return first.cmd
+	}
 	cmd, _ := c.block(ctx, words, false, parts, each)
 	return cmd
 }
 
-// resolveLastIDs replaces each $ among the keys and IDs of an XREAD, which would
-// otherwise mean a later ID in each attempt. It returns the read that failed, if one did.
-func (c *Client) resolveLastIDs(ctx context.Context, streams []any) (failed *redis.Cmd) {
+// attemptAnywhere turns from a node that cannot take a request to the next, for a time.
+func (c *Client) attemptAnywhere(ctx context.Context, r request, within time.Duration) result {
+	began, tried := time.Now(), []*node(nil)
+	for next := c.router.pick(r.slot); ; {
+		last := c.attempt(ctx, next, r)
+		if !last.elsewhere && !last.noMajority || time.Since(began) > within {
+			return last
+		}
+		tried = append(tried, next)
+		if next = c.router.pick(r.slot, tried...); slices.Contains(tried, next) {
+			return last
+		}
+	}
+}
+
+// resolveLastIDs replaces each $ among the keys and IDs of an XREAD, which would otherwise mean a later ID in
+// each attempt. It reports whether that passes over any entry, and returns the read that failed, if one did.
+func (c *Client) resolveLastIDs(ctx context.Context, streams []any) (passed bool, failed *redis.Cmd) {
 	keys, ids := streams[:len(streams)/2], streams[len(streams)/2:]
 	for i, key := range keys {
 		if textOf(ids[i]) != "$" {
@@ -132,11 +168,11 @@ func (c *Client) resolveLastIDs(ctx context.Context, streams []any) (failed *red
 		cmd := c.Read(ctx, "XREVRANGE", textOf(key), "+", "-", "COUNT", 1)
 		entries, err := cmd.Slice()
 		if err != nil {
-			return cmd
+			return false, cmd
 		}
 		if ids[i] = "0"; len(entries) > 0 {
-			ids[i] = entries[0].([]any)[0]
+			ids[i], passed = entries[0].([]any)[0], true
 		}
 	}
-	return nil
+	return passed, nil
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -91,9 +92,69 @@ func TestARetryOfXREADReadsAfterTheSameID(t *testing.T) {
 		}
 		return "+entries"
 	})}})
+	c.readLatency.beyondFirst.Store(int64(time.Hour)) // so that no read is late
 	if got, err := c.Read(t.Context(), "XREAD", "BLOCK", 100, "STREAMS", "$", "new", "old", "$", []byte("$"), "3-0").Text(); got != "entries" {
 		t.Errorf("got %q, %v", got, err)
 	}
+}
+
+func TestALastIDThatWasReadLateDoesNotStandForDollar(t *testing.T) {
+	c := ownedByFirst(t, Options{Addrs: []string{playNode(t, func(words []string) string {
+		switch {
+		case words[0] == "XREVRANGE":
+			time.Sleep(2 * dollarMargin)
+			return "*1\r\n*2\r\n+5-1\r\n*0"
+		case slices.Contains(words, "$"):
+			return hangUp
+		}
+		return "*-1"
+	})}})
+	if err := c.Read(t.Context(), "XREAD", "BLOCK", 100, "STREAMS", "offers", "$").Err(); err != errMayHaveMissed {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestADollarThatIsRefusedAtOnceGoesToAnotherNode(t *testing.T) {
+	refusing := playNode(t, func([]string) string { return "-CLUSTERDOWN no majority" })
+	c := ownedByFirst(t, Options{Addrs: []string{refusing, playNode(t, func(words []string) string {
+		if slices.Contains(words, "$") {
+			return "+entries"
+		}
+		return "*0"
+	})}})
+	c.readLatency.beyondFirst.Store(int64(time.Hour)) // so that no refusal is late
+	if got, err := c.Read(t.Context(), "XREAD", "BLOCK", 100, "STREAMS", "offers", "$").Text(); got != "entries" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestBlockingCommandsDoNotWaitForThePool(t *testing.T) {
+	const readers = 5
+	var waiting atomic.Int64
+	all := make(chan struct{})
+	c := ownedByFirst(t, Options{PoolSize: 1, Addrs: []string{playNode(t, func(words []string) string {
+		if !slices.Contains(words, "$") {
+			return "*0"
+		}
+		if waiting.Add(1) == readers {
+			close(all)
+		}
+		select {
+		case <-all:
+			return "+entries"
+		case <-time.After(longestWait):
+			return "*-1"
+		}
+	})}})
+	var reading sync.WaitGroup
+	for range readers {
+		reading.Go(func() {
+			if got, err := c.Read(t.Context(), "XREAD", "BLOCK", 3000, "STREAMS", "offers", "$").Text(); got != "entries" {
+				t.Errorf("got %q, %v", got, err)
+			}
+		})
+	}
+	reading.Wait()
 }
 
 func TestANullDoesNotSettleAPopInDoubt(t *testing.T) {

@@ -34,7 +34,7 @@ type Options struct {
 	// little over the 3 s in which a live node always answers. A shorter one is
 	// safe: it leaves a frozen node sooner, at the price of more retries.
 	AttemptTimeout time.Duration
-	// PoolSize is the most connections to each node. The default is go-redis's.
+	// PoolSize is the most connections to each node, beside one for each blocking command that waits. The default is go-redis's.
 	PoolSize int
 }
 

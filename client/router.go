@@ -41,7 +41,9 @@ type router struct {
 }
 
 type node struct {
-	redis   *redis.Client
+	redis *redis.Client
+	// waiting has the connections of blocking commands, which must hold up neither other requests nor each other.
+	waiting func() *redis.Client
 	replies atomic.Uint64
 	// pingAt is nil for a node in use. Otherwise the node is avoided, and may be tried with a PING from then on.
 	pingAt atomic.Pointer[time.Time]
@@ -66,7 +68,7 @@ func (r *router) close() (err error) {
 	r.stop()
 	<-r.stopped
 	for _, n := range r.nodes {
-		err = errors.Join(err, n.redis.Close())
+		err = errors.Join(err, n.redis.Close(), n.waiting().Close())
 	}
 	return err
 }
@@ -198,13 +200,16 @@ func (r *router) nodeAt(address string) *node {
 			return n
 		}
 	}
-	n := &node{redis: redis.NewClient(&redis.Options{
+	options := redis.Options{
 		Addr: address, Username: r.options.Username, Password: r.options.Password, TLSConfig: r.options.TLSConfig, PoolSize: r.options.PoolSize,
 		ReadTimeout: r.options.AttemptTimeout, DialTimeout: min(dialTimeout, r.options.AttemptTimeout), ContextTimeoutEnabled: true,
 		// Retries are ours alone: go-redis's would escape the budget and hide doubtful attempts.
 		MaxRetries: -1, DialerRetries: 1,
 		DisableIdentity: true, MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
-	})}
+	}
+	forWaits := options
+	forWaits.PoolSize = mostWaits
+	n := &node{redis: redis.NewClient(&options), waiting: sync.OnceValue(func() *redis.Client { return redis.NewClient(&forWaits) })}
 	r.nodes = append(r.nodes, n)
 	return n
 }

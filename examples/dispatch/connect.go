@@ -30,7 +30,7 @@ func Connect(nodes []string, password string, connections int) *redis.Client {
 			}
 			for _, i := range order {
 				if conn, err = dialer.DialContext(ctx, network, nodes[i]); err == nil {
-					return leaving{conn, func() { cutOff.Store(nodes[i]) }}, nil
+					return leaving{conn.(*net.TCPConn), func() { cutOff.Store(nodes[i]) }}, nil
 				}
 			}
 			return nil, err
@@ -40,12 +40,12 @@ func Connect(nodes []string, password string, connections int) *redis.Client {
 
 // leaving is a connection that ends when its node is cut off. go-redis would keep it, and send every retry there.
 type leaving struct {
-	net.Conn
-	onLeaving func()
+	*net.TCPConn // by whose socket go-redis tells that an idle connection has been closed
+	onLeaving    func()
 }
 
 func (c leaving) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
+	n, err := c.TCPConn.Read(b)
 	if bytes.HasPrefix(b[:n], []byte("-CLUSTERDOWN")) {
 		c.onLeaving()
 		return 0, io.EOF

@@ -144,14 +144,25 @@ func (f *feed) missesEntry(c parkedClient, reply []byte) bool {
 		return false
 	}
 	o := f.parking.origin
-	addedBy, roundTrip := o.node.Now()-passed.Age, time.Duration(0)
+	addedBy := o.node.Now() - passed.Age
 	if passed.Bounded {
 		addedBy = min(addedBy, c.boundAt)
 	}
-	if o.known.HasGroup(int(f.of.group)) {
-		for _, voter := range o.known.MembersOf(f.of.group).Voters {
-			roundTrip = max(roundTrip, o.mesh.MeasuredRoundTrip(voter))
-		}
+	return addedBy-c.joined > o.node.Timing.Timeout/2+3*o.roundTripToMajority(f.of.group)
+}
+
+// roundTripToMajority is how long the quickest majority of a group's voters usually take to answer.
+func (o *Origin) roundTripToMajority(id cluster.GroupID) time.Duration {
+	if !o.known.HasGroup(int(id)) {
+		return 0
 	}
-	return addedBy-c.joined > o.node.Timing.Timeout/2+3*roundTrip
+	members := o.known.MembersOf(id)
+	var roundTrips []time.Duration
+	for _, voter := range members.Voters {
+		roundTrips = append(roundTrips, o.mesh.MeasuredRoundTrip(voter))
+	}
+	if slices.Sort(roundTrips); len(roundTrips) < members.Quorum() {
+		return 0
+	}
+	return roundTrips[members.Quorum()-1]
 }

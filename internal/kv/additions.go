@@ -18,6 +18,8 @@ type additions struct {
 	list []addedEntry // oldest first
 	// The list is complete for the log's entries after forgotten, up to the one in hand.
 	forgotten, inHand Place
+	// unlistedUntil is the latest time of an addition that the list may lack, such as one that came with a slot or a snapshot.
+	unlistedUntil int64
 }
 
 type addedEntry struct {
@@ -32,9 +34,11 @@ func (m *Machine) BeginEntry(place Place) {
 	a := &m.additions
 	if a.inHand.Index == 0 {
 		a.forgotten = Place{place.Term, place.Index - 1} // its true term may be earlier
+		a.unlistedUntil = m.state.clock
 	}
 	a.inHand = place
 	for len(a.list) > maxAdditions || len(a.list) > 0 && m.state.clock-a.list[0].unixMilli > additionLifeMilli {
+		a.unlistedUntil = max(a.unlistedUntil, a.list[0].unixMilli)
 		a.forgotten, a.list = a.list[0].place, a.list[1:]
 	}
 	if len(a.list) == 0 {
@@ -53,7 +57,7 @@ func (a *additions) count() int     { return len(a.list) }
 func (a *additions) undo(count int) { a.list = a.list[:count] }
 
 // rewind takes the last IDs of some streams, by the hashes of their keys, back to what they were at a place in the log.
-// It returns the time of the newest addition to any of them up to there, or zero.
+// It returns the latest time at which any of them may have been added to up to there, or zero.
 func (a *additions) rewind(lastIDs map[uint64]streamID, to Place) (unixMilli int64, known bool) {
 	if len(lastIDs) == 0 {
 		return 0, true
@@ -62,10 +66,15 @@ func (a *additions) rewind(lastIDs map[uint64]streamID, to Place) (unixMilli int
 		switch _, wanted := lastIDs[added.key]; {
 		case !wanted:
 		case !added.place.follows(to):
-			return added.unixMilli, true
+			return max(added.unixMilli, a.unlistedUntil), true
 		default:
 			lastIDs[added.key] = added.follows
 		}
 	}
-	return 0, to == noBound || a.inHand.Index != 0 && (to.Index == a.forgotten.Index || to.follows(a.forgotten))
+	for _, id := range lastIDs {
+		if id != (streamID{}) {
+			unixMilli = a.unlistedUntil
+		}
+	}
+	return unixMilli, to == noBound || a.inHand.Index != 0 && (to.Index == a.forgotten.Index || to.follows(a.forgotten))
 }

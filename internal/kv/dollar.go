@@ -136,7 +136,7 @@ func lookAtStreams(x *execution, args [][]byte, end Place) error {
 		}
 		text = append(id.appendText(text), ' ')
 	}
-	if x.machine.level >= level.Fifth && (end != noBound || passedAt != 0) {
+	if x.machine.level >= level.Fifth && (end != noBound || x.Now-passedAt < additionLifeMilli) {
 		text = fmt.Appendf(text, "%s%t %d", passedWord, end != noBound, min(x.Now-passedAt, additionLifeMilli))
 	}
 	x.reply = x.reply[:0]

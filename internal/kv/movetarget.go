@@ -158,6 +158,7 @@ func (m *Machine) takeID(key, value []byte) {
 // adopt begins to serve slots. Whatever the source had declared to be past must stay so here: keys
 // that have expired, IDs that it forgot or refused, and the versions that watches and generations hold.
 func (m *Machine) adopt(in Import, last *Parcel, keys int64) {
+	m.additions.unlistedUntil = m.state.clock
 	s := &m.state
 	latest := s.clock + s.uncertainty
 	s.clock, m.clockCopy = max(s.clock, last.Clock), max(m.clockCopy, last.Clock)

@@ -58,6 +58,45 @@ func TestAReaderThatWasCutOffIsToldOfAnEntryThatItMayHaveMissed(t *testing.T) {
 	}
 }
 
+func TestADistantVoterHidesNoMissedEntry(t *testing.T) {
+	c := New(Options{Seed: 1})
+	c.ExpectRecovery(SettleWithin)
+	leader := c.Leader(0)
+	near := c.Node(leader.ID%5 + 1)
+	changeLinksOf(c, c.Node(near.ID%5+1), func(l *Link) { l.Delay = 280 * time.Millisecond })
+	c.Run(SettleWithin)
+	changeLinksOf(c, near, func(l *Link) { l.Loss = 1 })
+	reader := near.block(readFromDollar...)
+	c.Run(250 * time.Millisecond)
+	leader.Ask("XADD", "x", "*", "event", "<new>")
+	changeLinksOf(c, near, func(l *Link) { l.Loss = 0 })
+	if c.Run(5 * time.Second); !strings.Contains(reader.Reply, "no sure meaning") {
+		t.Errorf("the reader got %q", reader.Reply)
+	}
+}
+
+func TestAMoveHidesNoMissedEntry(t *testing.T) {
+	c := New(Options{Seed: 1, Groups: 2, Nodes: 10, NoRelay: true})
+	moves, key, slot := c.WatchMoves(), c.Tag(0)+"x", c.slotOfTag(0)
+	c.ExpectRecovery(SettleWithin)
+	source := c.Leader(0)
+	near := slices.DeleteFunc(voters(c, 1), func(n *Node) bool { return slices.Contains(voters(c, 0), n) })[0]
+	for _, n := range voters(c, 0) {
+		c.SetLink(near.ID, n.ID, Cut)
+	}
+	reader := near.block("XREAD", "BLOCK", "4000", "STREAMS", key, "$")
+	c.Run(200 * time.Millisecond)
+	source.Ask("XADD", key, "*", "event", "<new>")
+	moves.Begin(source, 0, 1, slotsBetween(slot, slot))
+	if !c.RunUntil(AnswerWithin, func() bool { return moves.Adopted == 1 }) || reader.Ended {
+		t.Fatalf("the reader was not held until the move had ended, but got %q", reader.Reply)
+	}
+	c.HealLinks()
+	if c.Run(5 * time.Second); !strings.Contains(reader.Reply, "no sure meaning") || c.Err() != nil {
+		t.Errorf("the reader got %q; error: %v", reader.Reply, c.Err())
+	}
+}
+
 func TestDollarNeverGivesAnEntryThatWasAcknowledgedBeforeIt(t *testing.T) {
 	sweepModes(t, 30, 3, 30, func(seed int, trace io.Writer, m mode) error {
 		c, faults, clients := m.newSchedule(seed, trace, anything, anything, changingMembers, lostState)
