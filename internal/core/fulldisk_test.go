@@ -86,3 +86,24 @@ func TestALeaderWhoseDiskHasRoomShedsNothingForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRepeatOfAWriteGetsItsFirstReplyOnFullDisks(t *testing.T) {
+	for fuller := range guard.NoEntries {
+		c := steadyCluster(sim.Options{})
+		id := requestID(c.Wall(), "id")
+		mustReply(t, c, c.Node(2), ":1\r\n", "ONCE", id, "INCR", "n")
+		full := sim.HealthyDisk
+		full.Full, full.Fuller = true, fuller
+		for _, n := range c.Nodes() {
+			n.SetDisk(full)
+		}
+		c.Run(5 * time.Second)
+		for _, n := range c.Nodes() {
+			mustReply(t, c, n, ":1\r\n", "ONCE", id, "INCR", "n")
+			if reply := n.Ask("ONCE", requestID(c.Wall(), "new"), "INCR", "n").Reply; !strings.HasPrefix(reply, "-OOM") {
+				t.Errorf("a new write got %q", reply)
+			}
+		}
+		mustReply(t, c, c.Node(2), "$1\r\n1\r\n", "GET", "n")
+	}
+}

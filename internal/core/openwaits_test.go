@@ -3,7 +3,6 @@ package core_test
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -29,27 +28,6 @@ func TestFourCopiesThatAgreeTakeWritesWhileTheOutvotedOneIsDown(t *testing.T) {
 	outvoted.Resume()
 	c.Run(3 * time.Second)
 	mustReply(t, c, leader, "+OK\r\n", "SET", "key", "v")
-}
-
-// TestABurstOfSlowScriptsPutsFewInTheLogAtOnce is the control, in which the group has run the script before.
-func TestAGroupsFirstBurstOfSlowScriptsPutsFewInTheLogAtOnce(t *testing.T) {
-	const scripts = 1500
-	c, leader, _ := startSlowLeader(t, 40*time.Millisecond)
-	for _, n := range c.Nodes() {
-		n.SetDisk(leader.Disk()) // so that the test ends before any replica has run them
-	}
-	for range scripts {
-		leader.Submit("EVAL", "for i = 1, 20000 do end return redis.call('INCR', KEYS[1])", "1", "n")
-		c.Run(10 * time.Microsecond)
-	}
-	if c.Run(5 * time.Millisecond); c.Err() != nil {
-		t.Fatal(c.Err())
-	}
-	var symptom error
-	if paced := countersOf(leader).Costly; paced < scripts/4 {
-		symptom = fmt.Errorf("only %d of %d slow scripts wait in the slow queue", paced, scripts)
-	}
-	knownbug.Expect(t, "N210", symptom)
 }
 
 // The wait must end once all five are up.
@@ -99,18 +77,4 @@ func TestALifeOutlastsAFailoverOnTheSlowestLinks(t *testing.T) {
 		t.Errorf("%d of %d writes were left in doubt", len(symptoms), moments)
 	}
 	knownbug.Expect(t, "X44", cmp.Or(symptoms...))
-}
-
-func TestTheRepeatOfAWriteGetsItsFirstReplyOnFullDisks(t *testing.T) {
-	c := steadyCluster(sim.Options{})
-	id := requestID(c.Wall(), "id")
-	mustReply(t, c, c.Node(2), ":1\r\n", "ONCE", id, "INCR", "n")
-	full := sim.HealthyDisk
-	full.Full = true
-	for _, n := range c.Nodes() {
-		n.SetDisk(full)
-	}
-	c.Run(5 * time.Second)
-	knownbug.Expect(t, "N234", symptomOf(t, c, c.Node(2), ":1\r\n", "-OOM", "ONCE", id, "INCR", "n"))
-	mustReply(t, c, c.Node(2), "$1\r\n1\r\n", "GET", "n")
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tarrow/holdfast/internal/kv/work"
 	"github.com/tarrow/holdfast/internal/script"
 )
@@ -21,6 +23,9 @@ const (
 	maxScriptsKept = 8
 	priceSize      = 4
 )
+
+// ScriptAllowance is about the most that a request's scripts can do without a permit.
+const ScriptAllowance = sharedAllowance
 
 // scriptWork is what the scripts of one request have done so far.
 type scriptWork struct {
@@ -55,6 +60,17 @@ func workOfScripts(body []byte) (most int) {
 		}
 	}
 	return most
+}
+
+// ScriptsHash is the same for requests that run the same scripts, whatever their arguments.
+func (r *Request) ScriptsHash() (sum uint64) {
+	for c := range commandsIn(r.Body) {
+		if isScript(c.name) {
+			priced, _ := cutItem(c.rest)
+			sum += xxhash.Sum64(priced)
+		}
+	}
+	return sum
 }
 
 // loadScript pays for compiling a script even if it is cached, since replicas differ in that. The

@@ -1,13 +1,13 @@
 # N234. On full disks, the repeat of an applied `ONCE` gets `OOM`
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** A model tester saw it on real processes of `9e828116`, in two runs of two. `ONCE id INCR k` answered 1, its repeat answered `OOM`, and the key held 1.
 
-**Cause.** The leader refuses for space before the log is asked, and only the log looks up an ID.
+**Cause.** The leader refused for space before the log was asked, and only the log looked up an ID.
 
-**What was tried.** Nothing was tried.
+**Fix.** Wherever the leader refuses a write for space, its state machine first looks up any client's ID, outside the log. That includes the parts of a pipeline's batch.
 
-**Left to try.** Before refusing a `ONCE` for space, read its ID, as a blocked pop does.
+**Cost.** The refusal of a `ONCE` waits for the state machine.
 
-**Test.** `TestTheRepeatOfAWriteGetsItsFirstReplyOnFullDisks` in `internal/core` is expected to fail.
+**Test.** `TestTheRepeatOfAWriteGetsItsFirstReplyOnFullDisks` in `internal/core` used to be expected to fail.
