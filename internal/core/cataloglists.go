@@ -23,6 +23,7 @@ type inquiry struct {
 
 	recording bool   // a record of the group's list is on its way
 	recorded  uint64 // the index of the last list that the catalog committed for this replica
+	promoted  uint64 // and of the last from which this replica was asked to promote a learner
 }
 
 type listAnswer struct {
@@ -55,9 +56,13 @@ func (c *Catalog) ask(g *group, pause time.Duration) {
 		return
 	}
 	g.inquiry.askAt = c.node.Awake() + pause
+	c.askVoters(g.id)
+}
+
+func (c *Catalog) askVoters(g cluster.GroupID) {
 	round := c.core.Directory.census.round
 	for _, id := range c.known.Catalog.Voters {
-		c.deliver(id, wire.Append(nil, kindAskList, uint64(g.id), round))
+		c.deliver(id, wire.Append(nil, kindAskList, uint64(g), round))
 	}
 }
 
@@ -111,6 +116,9 @@ func (c *Catalog) receiveAnswer(from cluster.NodeID, r *wire.Reader) {
 	}
 	d.learn(cluster.CatalogID, voters)
 	d.learn(id, list)
+	if answer.counts {
+		c.core.readiness.tookList(from, id)
+	}
 	if g := c.core.Replicas.find(id); g != nil {
 		answer.index = list.Index
 		g.inquiry.answers[from] = answer

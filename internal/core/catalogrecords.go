@@ -24,6 +24,9 @@ func (c *Catalog) awaitRecord(g *group, change replica.Change) error {
 	members := g.Members()
 	removesVoter := change.Kind == replica.Remove && members.IsVoter(change.Node)
 	growsCatalog := change.Kind == replica.Promote && g.id == cluster.CatalogID && !members.IsVoter(change.Node)
+	if change.Kind == replica.Promote {
+		g.inquiry.promoted = members.Index
+	}
 	switch {
 	case !removesVoter && !growsCatalog, members.Term <= cluster.FoundingIndex, !c.config.ExpectsCatalog, g.surelyBelow(level.Fourth):
 		return nil
@@ -53,6 +56,15 @@ func (c *Catalog) awaitRecord(g *group, change replica.Change) error {
 	})
 	return unrecorded(fmt.Sprintf("%d of the catalog's voters must hold the present members, and %d do; start or mend %s, "+
 		"or take those that are gone for good out of the catalog with holdfast drain --force", needed, holders, strings.Join(c.names(lacking), ", ")))
+}
+
+// recordVoters has a leader record the list with a new voter, which may come back with a disk from before it joined. Nothing waits for that.
+func (c *Catalog) recordVoters() {
+	for _, g := range c.core.Replicas.held {
+		if g.inquiry.promoted > g.inquiry.recorded && g.Guard.Leads() && c.known.HasCatalog() {
+			c.record(g)
+		}
+	}
 }
 
 func (c *Catalog) record(g *group) {

@@ -105,6 +105,9 @@ func (c *confirmation) heardLedMajority(g cluster.GroupID, since time.Duration) 
 
 // hearOfLeader takes a member's word on who leads its group.
 func (c *confirmation) hearOfLeader(g cluster.GroupID, leader cluster.NodeID) {
+	if leader != 0 {
+		c.Directory.outages.sawLeader(g)
+	}
 	if leader != 0 && leader != c.config.Self && c.asked[g] > 0 {
 		delete(c.asked, g)
 		c.named[g] = leader

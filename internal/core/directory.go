@@ -33,14 +33,16 @@ type Directory struct {
 	askForCopyAt time.Duration
 	copied       bool // from another node's, in full, since this process started
 
-	health health
-	census census
+	health  health
+	census  census
+	outages outages
 }
 
 func (d *Directory) init(s *shared, replicas *Replicas, origin *Origin, foundings *foundings) {
 	*d = Directory{shared: s, replicas: replicas, origin: origin, version: 1}
 	d.health = newHealth(d)
 	d.census = census{shared: s, directory: d, replicas: replicas, foundings: foundings, answered: map[cluster.NodeID]bool{}, saidUnsure: map[cluster.NodeID]bool{}}
+	d.outages = outages{shared: s, directory: d, stopped: map[cluster.GroupID]bool{}, watches: map[cluster.GroupID]*watch{}}
 	d.inUse = max(s.config.Self, cluster.NodeID(len(s.config.Cluster.Founders())))
 	if s.config.HasCatalog {
 		d.record(cluster.CatalogID, s.config.Cluster.FirstCatalog(s.known.Members))

@@ -19,15 +19,15 @@ import (
 // file too short, however many have lost their disks since.
 //
 // A node that has lost both its disk and its memory has no extent, and init gives it none, since a script
-// may run that on a rebuilt machine. It gets one when leaders have caught up all its replicas, or from an
-// operator who vouches for its file. A birth needs none (see guard.Node.FileInDoubt).
+// may run that on a rebuilt machine. It gets one when leaders have caught up all its replicas, or have confirmed that it has
+// none, or from an operator who vouches for its file. A birth needs none (see guard.Node.FileInDoubt).
 
 // Extent returns how many nodes this one has ever known the cluster to have, or zero if it may have
 // forgotten some. It must be on disk no later than anything that the core saves.
 func (c *Core) Extent() int { return c.Directory.census.extent() }
 
 func (c *census) extent() int {
-	if c.config.Extent > 0 || c.noneRebuilt() {
+	if c.config.Extent > 0 || c.noneRebuilt() || c.isInNoGroup() {
 		c.config.Extent = max(c.config.Extent, len(c.known.Nodes), len(c.config.Roster), int(c.directory.inUse))
 	}
 	return c.config.Extent
@@ -39,6 +39,11 @@ func (c *census) noneRebuilt() bool {
 		return g.Guard.Recovery.Trust() == guard.Unplaced || g.Last().Term <= cluster.FoundingIndex
 	}
 	return len(c.replicas.held) > 0 && !c.directory.Incomplete() && !slices.ContainsFunc(c.replicas.held, rebuilt)
+}
+
+// isInNoGroup reports whether the node has no replica, has read the register, and has had every group confirm its members.
+func (c *census) isInNoGroup() bool {
+	return len(c.replicas.held) == 0 && c.known.HasCatalog() && c.replicas.core.readiness.confirmed
 }
 
 // fileCoversExtent reports whether the cluster file is known to list every node that this one has known of.

@@ -50,6 +50,7 @@ func (h *health) tick() {
 	if h.node.Age() < h.node.Timing.Patience {
 		return
 	}
+	h.directory.outages.tick()
 	down := map[cluster.NodeID]bool{}
 	maps.DeleteFunc(h.reported, func(_ cluster.NodeID, until time.Duration) bool { return awake >= until })
 	for id := range h.reported {

@@ -13,7 +13,8 @@ import (
 // next node once this one is ready, so a node that has lost a replica must not be ready merely because it has yet to hear of it.
 //
 // At every start the node reads the register from the catalog, and has each group's leader confirm its members. A node whose disk
-// still has its replicas waits only briefly for that, so that one group without a leader does not take every restarted node out of service.
+// still has replicas waits only briefly for that, so that one group without a leader does not take every restarted node out of service.
+// But that disk may be old or half rebuilt, so most of the catalog's voters must then say which members they have recorded for such a group.
 //
 // A leader may be out of this node's reach, or say nothing because its group is not whole. Most of its voters then answer in its place.
 type readiness struct {
@@ -25,6 +26,9 @@ type readiness struct {
 
 	askedSince time.Duration            // when it began to seek confirmation, by the node's time awake
 	byVoters   map[cluster.GroupID]bool // the groups whose voters have answered in the place of their leaders
+
+	listed     map[cluster.GroupID][]cluster.NodeID // the catalog's voters that have given their lists of each group
+	askListsAt time.Duration
 }
 
 // confirmationPatience is for how many times Timing.Patience a node that has kept its replicas waits.
@@ -35,7 +39,7 @@ func newReadiness(c *Core, found []replica.Saved) readiness {
 		return saved.VoteState.Term > cluster.FoundingIndex || !saved.VoteState.Suspect
 	}
 	kept := slices.ContainsFunc(found, isKept) && !c.config.Fresh && len(c.config.Old) == 0
-	return readiness{Core: c, keptReplicas: kept, byVoters: map[cluster.GroupID]bool{}}
+	return readiness{Core: c, keptReplicas: kept, byVoters: map[cluster.GroupID]bool{}, listed: map[cluster.GroupID][]cluster.NodeID{}}
 }
 
 // Unready says why the node is not ready, whatever the state of the replicas that it runs. It is empty if there is no such reason.
@@ -61,8 +65,38 @@ func (c *Core) Unready() string {
 }
 
 func (r *readiness) mustConfirm() bool {
-	excused := r.keptReplicas && !r.node.RolledBack() && r.node.Age() >= confirmationPatience*r.node.Timing.Patience
-	return !r.confirmed && !excused
+	return !r.confirmed && (!r.hasWaitedForLeaders() || len(r.unlistedGroups()) > 0)
+}
+
+func (r *readiness) hasWaitedForLeaders() bool {
+	return r.keptReplicas && !r.node.RolledBack() && r.node.Age() >= confirmationPatience*r.node.Timing.Patience
+}
+
+// unlistedGroups lists the silent groups that may have this node as a member, though it has no replica of them.
+func (r *readiness) unlistedGroups() []cluster.GroupID {
+	return slices.DeleteFunc(r.silentGroups(), func(g cluster.GroupID) bool {
+		return !r.known.HasCatalog() || r.Replicas.find(g) != nil || len(r.listed[g]) >= r.known.Catalog.Quorum()
+	})
+}
+
+// tookList notes that the directory has learned a voter's record of a group's members, and its list of the catalog's.
+func (r *readiness) tookList(from cluster.NodeID, group cluster.GroupID) {
+	for _, g := range []cluster.GroupID{group, cluster.CatalogID} {
+		if r.known.Catalog.IsVoter(from) && !slices.Contains(r.listed[g], from) {
+			r.listed[g] = append(r.listed[g], from)
+		}
+	}
+}
+
+func (r *readiness) askForLists() {
+	if !r.hasWaitedForLeaders() || r.node.Awake() < r.askListsAt {
+		return
+	}
+	r.askListsAt = r.node.Awake() + r.node.Timing.Timeout
+	groups := r.unlistedGroups()
+	for _, g := range groups[:min(len(groups), canvassedAtOnce)] {
+		r.Catalog.askVoters(g)
+	}
 }
 
 // lacksDirectory reports whether the node has yet to learn whether its cluster has a catalog.
@@ -79,14 +113,15 @@ func (r *readiness) silentGroups() []cluster.GroupID {
 // hasSeenNoLeaderFor reports whether a node without replicas has found no leader for so many times Timing.Patience.
 func (r *readiness) hasSeenNoLeaderFor(patiences int) bool {
 	silence := r.node.Now() - r.confirmation.leaderSeen
-	return len(r.Replicas.held) == 0 && r.known.HasCatalog() && int(silence/r.node.Timing.Patience) >= patiences
+	return len(r.Replicas.held) == 0 && (r.wanted || r.known.HasCatalog()) && len(r.known.Open) > 0 && int(silence/r.node.Timing.Patience) >= patiences
 }
 
 func (r *readiness) tick() {
-	// A session with every leader is costly in a large cluster, and needless for a node that will soon be excused.
+	// A session with every leader is costly in a large cluster, and needless unless somebody wants to know.
 	beginsUnasked := len(r.known.Nodes) <= fewNodes && !r.keptReplicas
-	if r.mustConfirm() && (r.wanted || beginsUnasked) {
+	if (r.wanted || beginsUnasked) && r.mustConfirm() {
 		r.seekConfirmation()
+		r.askForLists()
 	} else if r.hasSeenNoLeaderFor(callAfterSilence) && r.node.Awake() >= r.confirmation.askAt {
 		r.seekLeader()
 	}

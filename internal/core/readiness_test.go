@@ -100,3 +100,47 @@ func TestANodeWithoutReplicasIsNotReadyAmongNodesThatAreCutOff(t *testing.T) {
 		t.Error(whyUnready(spare))
 	}
 }
+
+func TestANodeThatHearsOnlyACutOffVoterIsNotReady(t *testing.T) {
+	for _, catalog := range []bool{true, false} {
+		c := steadyCluster(sim.Options{Spares: 1, Catalog: catalog})
+		voter, spare := c.Node(5), c.Node(6)
+		cutOff(c, voter.ID, spare.ID)
+		c.SetLink(voter.ID, spare.ID, sim.Healthy)
+		c.SetLink(spare.ID, voter.ID, sim.Healthy)
+		c.Run(20 * time.Second)
+		if read := spare.Ask("GET", "key"); !read.Refused() || isReadyWithin(c, spare, 10*time.Second) {
+			t.Errorf("with catalog = %v, a read got %q, and the node gives %q as why it is not ready", catalog, read.Reply, whyUnready(spare))
+		}
+		voter.Crash() // the group need not be whole
+		if c.HealLinks(); !isReadyWithin(c, spare, 10*time.Second) {
+			t.Fatalf("with catalog = %v: %s", catalog, whyUnready(spare))
+		}
+		for range 200 {
+			if c.Run(100 * time.Millisecond); whyUnready(spare) != "" {
+				t.Fatalf("with catalog = %v, and a majority in reach: %s", catalog, whyUnready(spare))
+			}
+		}
+	}
+}
+
+// A voter of the catalog is given a replica, and then comes back from a reboot with a disk from before that.
+func TestANodeWhoseOldDiskLacksAReplicaIsNotReady(t *testing.T) {
+	c := settledCluster(t, sim.Options{Nodes: 30})
+	restored, others := c.Node(slices.Max(c.Members(cluster.CatalogID).Voters)), c.Nodes()[:5]
+	old := restored.Image()
+	replace(t, c, 5, restored.ID)
+	restored.PowerOff()
+	restored.RollBack(old)
+	restartAllBut(c, others...)
+	holdsReplica := func() bool { _, found := restored.Status(0); return found }
+	if isReadyWithin(c, restored, sim.SettleWithin) && !holdsReplica() {
+		t.Error("the node is ready, and runs no replica of a group in which it votes")
+	}
+	for _, n := range others {
+		n.Start()
+	}
+	if !c.RunUntil(sim.SettleWithin, holdsReplica) {
+		t.Errorf("the node never found its group; error: %v", c.Err())
+	}
+}

@@ -37,6 +37,7 @@ type registrar struct {
 func (r *registrar) tick() {
 	r.seekID()
 	r.followCatalog()
+	r.Catalog.recordVoters()
 	r.spreadNews()
 	r.callFormerFounders()
 }

@@ -9,8 +9,8 @@ package guard
 // wentBack reports whether the replica counts only because its loss was accepted.
 func (r *Recovery) wentBack() bool { return r.WentBack && !r.trust.Trusted() }
 
-// restsOnLoss reports whether the group has a voter that went back, and no trusted majority.
-func (v *view) restsOnLoss() bool {
+// RestsOnLoss reports whether the group has a voter that went back, and no trusted majority.
+func (v *view) RestsOnLoss() bool {
 	anyWentBack := v.self.wentBack() || v.countVoters(func(m *member) bool { return m.WentBack }) > 0
 	return anyWentBack && !v.trustedMajority(func(*member) bool { return true })
 }

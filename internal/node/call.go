@@ -77,6 +77,8 @@ type Topology struct {
 	Sick, Refuges map[cluster.NodeID]bool
 	// Hot holds the groups whose clients are to be kept away from their leaders.
 	Hot map[cluster.GroupID]core.HotGroup
+	// Stopped holds the groups that this node finds to have no leader.
+	Stopped map[cluster.GroupID]bool
 	// Incomplete means that Members may lack groups that this node belongs to.
 	Incomplete bool
 	// LacksNodes means that some peer knows of more nodes than this one.

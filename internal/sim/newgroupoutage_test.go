@@ -1,24 +1,19 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // Two founders of an added group have made their replicas, but have no entry yet, when every node loses power.
-// No disk is lost, so the group should recover once all are back. It does if the cluster has no spare.
+// No disk is lost, so the group should recover once all are back.
 func TestAGroupThatIsBeingAddedOutlivesAPowerCutBesideASpare(t *testing.T) {
 	if !newGroupOutlivesPowerCut(t, 0) {
 		t.Error("the group has no leader, even without a spare")
 	}
-	var symptom error
 	if !newGroupOutlivesPowerCut(t, 1) {
-		symptom = errors.New("the group has no leader, though every node is back")
+		t.Error("the group has no leader, though every node is back")
 	}
-	knownbug.Expect(t, "U71", symptom)
 }
 
 func newGroupOutlivesPowerCut(t *testing.T, spares int) bool {

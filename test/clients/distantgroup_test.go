@@ -1,13 +1,12 @@
 package clients
 
 import (
-	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
@@ -27,11 +26,18 @@ func TestClusterInfoCountsTheSlotsOfADistantGroup(t *testing.T) {
 	if err := outsider.Exists(t.Context(), "k").Err(); err == nil {
 		t.Fatal("a group with no living member served a read")
 	}
-	info, err := outsider.ClusterInfo(t.Context()).Result()
-	must(t, err)
-	var symptom error
-	if strings.HasPrefix(info, "cluster_state:ok") {
-		symptom = errors.New("CLUSTER INFO says ok, just after a read of the only group has failed")
+	awaitState := func(state string) {
+		t.Helper()
+		for began := time.Now(); !strings.HasPrefix(outsider.ClusterInfo(t.Context()).Val(), "cluster_state:"+state); time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > 20*time.Second {
+				t.Fatalf("CLUSTER INFO does not say %s", state)
+			}
+		}
 	}
-	knownbug.Expect(t, "A18", symptom)
+	awaitState("fail")
+	for _, id := range members.Voters {
+		must(t, c.Nodes()[id-1].Start())
+	}
+	must(t, c.WaitReady(t.Context()))
+	awaitState("ok")
 }
