@@ -79,11 +79,18 @@ func (s *Store) sealsOfSameName(present, former string) (others []foundSeal) {
 
 // checkNoOtherLife is for vouch. A directory that init has made matches its own seal, so no start heeds a seal that
 // may be a namesake's. But it may as well be of this node's earlier life, whose directory was still there when init ran.
-func (s *Store) checkNoOtherLife(present, former string) error {
+// For a log that has no seal and ends at last, any seal that is further along may be, though its directory has only known other keys.
+func (s *Store) checkNoOtherLife(last mark, unsealed bool, present, former string) error {
 	for _, other := range s.sealsOfSameName(present, former) {
-		if other.sequence > 1 && s.isThisNode(other.dataDir, true) {
+		theirs, _ := s.identityOf(other.dataDir)
+		mayBeLater := other.sequence > last.sequence && theirs.Cluster == s.identity.Cluster && !sealInUse(other.file)
+		if unsealed && mayBeLater || !unsealed && other.sequence > 1 && s.isThisNode(other.dataDir, true) {
+			advice := "delete the seal " + other.file
+			if !unsealed {
+				advice = "start this node once, so that its key shows that, or " + advice
+			}
 			return fmt.Errorf("refusing to vouch for it, since it may lack acknowledged writes: a node of this name has run from %s; "+
-				"if that was of another cluster, start this node once, so that its key shows that, or delete the seal %s", other.dataDir, other.file)
+				"if that was of another cluster, %s", other.dataDir, advice)
 		}
 	}
 	return nil
