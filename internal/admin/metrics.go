@@ -96,6 +96,10 @@ func (s scrape) replicas(status *api.Status, fullSize int) {
 			lag = max(lag, follower.Lag)
 		}
 	}
+	if catalog := status.Catalog; catalog != nil {
+		lost += oneIf(catalog.DataLost)
+		disputed += oneIf(catalog.Dispute != nil)
+	}
 	for role, count := range roles {
 		s.with("role", role).gauge("replicas", "Replicas on this node.", count)
 	}

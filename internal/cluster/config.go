@@ -75,6 +75,9 @@ type Config struct {
 	YieldWhenSlow bool
 	// ReplaceAfter is zero unless the file gives it. See ReplacesAfter.
 	ReplaceAfter time.Duration
+	// AddressesAsOf is the operator's word that the file's addresses are newer than the joins up to that revision of the register.
+	// Marshal leaves it out, since the addresses in a copy never count.
+	AddressesAsOf uint64
 	Nodes
 	// GroupRecords and MovedSlots are in no file. Description.Config fills them in.
 	GroupRecords []GroupRecord
@@ -94,6 +97,7 @@ type file struct {
 	Relay           bool    `toml:"relay"`
 	Redirect        bool    `toml:"redirect,omitempty"`
 	YieldWhenSlow   bool    `toml:"yield_when_slow,omitempty"`
+	AddressesAsOf   uint64  `toml:"addresses_as_of,omitempty"`
 	Nodes           []Node  `toml:"node"`
 }
 
@@ -132,7 +136,7 @@ func Parse(text []byte) (*Config, error) {
 	retention, errRetention := parseDuration("id_retention", f.IDRetention, 10*time.Second, 7*24*time.Hour)
 	c := &Config{
 		Groups: f.Groups, Replicas: f.Replicas, Relay: f.Relay, Redirect: f.Redirect, YieldWhenSlow: f.YieldWhenSlow, Nodes: f.Nodes,
-		ElectionTimeout: timeout, IDRetention: retention,
+		ElectionTimeout: timeout, IDRetention: retention, AddressesAsOf: f.AddressesAsOf,
 	}
 	var errReplace error
 	if f.ReplaceAfter != nil {

@@ -22,7 +22,7 @@ type Description struct {
 // Config returns the file's settings with all the cluster's nodes, groups and slots. See Register.Merge.
 func (d Description) Config() *Config {
 	config := *d.File
-	config.Nodes = d.Register.Merge(d.File.Nodes, d.FileIsCopy)
+	config.Nodes = d.Register.asOf(d.File.AddressesAsOf).Merge(d.File.Nodes, d.FileIsCopy)
 	config.GroupRecords, config.MovedSlots = d.Register.Groups, d.MovedSlots
 	return &config
 }
@@ -95,6 +95,19 @@ func (d Description) CheckFile() error {
 		}
 	}
 	return nil
+}
+
+// CheckPlace says why the addresses that the operator's file gives a node are passed over, if they are.
+func (d Description) CheckPlace(name string) error {
+	if d.File == nil || d.FileIsCopy {
+		return nil
+	}
+	given, err := d.File.Named(name)
+	if merged, _ := d.Config().Named(name); err != nil || merged.Forgotten || merged.SamePlace(given) {
+		return nil
+	}
+	return fmt.Errorf("%s has left %s, so a cluster file that gives it is taken to be out of date; if the node has gone back there, "+
+		"begin every node's file with the line addresses_as_of = %d", name, given.Peer, d.Register.Revision)
 }
 
 // FileInForce returns File, and if that is a copy, gives it the settings that the register has recorded.

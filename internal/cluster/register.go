@@ -168,6 +168,19 @@ func (r Register) Merge(file Nodes, isCopy bool) Nodes {
 	return nodes
 }
 
+// asOf returns the register without the places that nodes left up to a revision. A file that is newer may give one of those again.
+func (r Register) asOf(revision uint64) Register {
+	if revision > 0 {
+		r.Records = slices.Clone(r.Records)
+		for i := range r.Records {
+			if r.Records[i].Joined <= revision {
+				r.Records[i].Left = nil
+			}
+		}
+	}
+	return r
+}
+
 // AppendNames returns some names, followed by those of the others that are not among them.
 func AppendNames(names, others []string) []string {
 	has := make(map[string]bool, len(names))

@@ -25,6 +25,9 @@ In one run n4 and n5 are cut off, n3 is paused, n1 and n2 crash, and n3 resumes,
 at that pause, acknowledges a write with n1 and n2, and is restored. The three have the same states and get the same messages. A cluster that
 has not been finalized at level 3 also keeps the two cases above.
 
+The clocks do not tell the two runs apart either. A machine that resumes from a pause and one that resumes from a copy of that pause see the same leap, or the same lack of one. To withdraw trust at every leap would stop a group whenever three clocks are stepped,
+and would miss a guest whose clock is corrected late. Only the hypervisor knows. Some tell the guest's kernel by a generation ID, which would narrow the bug on those alone. That was not tried, since no virtual machine was at hand.
+
 **Cost.** Each accusation costs one more proof. With the relay off, a rebooted node needs links to three of the other four before it counts,
 and its status names those that it lacks. While two machines run under one name, each keeps losing its proof, so a group that needs that
 node refuses writes. At level 3 there is a new type of entry, which takes the place of the empty one that a proof already had. Each update

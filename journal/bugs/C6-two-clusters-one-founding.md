@@ -27,7 +27,9 @@ These forms remain. A new key for each new cluster, as the runbook asks, prevent
 - **The earlier cluster still has a majority of its catalog or of some group, and reaches a node that is empty or as `init` left it.** That node joins it, unless it also hears its own cluster. [No fix is possible](../which-cluster.md#what-no-rule-can-close).
   If the strays are most of the new catalog's founders, any node without an ID joins them. The new cluster can have served by then only if an operator vouched for it.
 - **A founder is empty, or a stray has shown it to be old, before the new catalog is born,** and every node runs. It takes the stray's ID, as it would a survivor's. A restored founder does not.
+  No rule can tell: it has the same disk and messages if there is only one cluster, whose other founders a script has given to `init` again. The ID alone elects nobody, since its replicas are empty and the other founders ignore it.
 - **Either cluster is below level 4**, and so has no ID. Births then protect the nodes that have data, as in `3f89889`, and below level 3 nothing does.
+  An empty node then hears nothing that differs between the two clusters but their births, and has none of its own to compare. So this is the first form again.
 
 A client that talks to strays which have a leader is served by the earlier cluster, which is whole and knows of no other. A lone stray refused its client.
 

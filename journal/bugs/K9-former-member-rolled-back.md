@@ -37,6 +37,9 @@ No rule can close that and spare an ordinary power cut. In one run a cluster of 
 n7 replaces n5 in between, and the three are restored from images of that moment. The five have the same disks, seals and files, and get the same messages, and the first must recover with no
 operator. If n3 or n4 saw the three further along than their copies, the group does wait ([C2](C2-known-old-disks-elect.md), [K4](K4-restarted-witness-and-vouch.md)). So erase a machine's images when it is replaced.
 
+Nor can a stricter rule on removals keep a group out of that state, such as waiting for four of five. A group must be able to replace two dead voters, and later a third. All that the three survivors store about that is on disks which are then rolled back,
+all that the new members store is on machines which are down, and the two dead ones were never told anything.
+
 **Cost.** A live voter cannot be replaced while two others of the five are down; the dead ones can. A power cut during a promotion waits for the learner too. A group that was forced down to
 three of five voters needs `vouch` once reboots leave it without a trusted majority.
 

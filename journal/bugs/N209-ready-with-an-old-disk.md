@@ -1,13 +1,16 @@
 # N209. A node whose disk is old can be ready without one of its replicas
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** The fix of [C200](C200-emptied-founder-is-ready.md) left it. In the simulator, a node comes back from a reboot with a disk from before it was given a replica, while that group's other members are down. It is ready without that replica.
 
 **Cause.** A node that starts with some replicas waits only briefly for the others to be confirmed. Otherwise one group with no leader would take every restarted node out of service.
 
-**What was tried.** Nothing was tried for this form.
+**Fix.** That wait now ends only once most of the catalog's voters have said which members they have recorded for each silent group. They need no leader for that. A node that is among those members starts its replica, and so is not ready.
+The catalog held a list only from just before each removal, so a leader now also records the list in which it promotes a learner. Nothing waits for that record, so a promotion is missed if the catalog has no leader for as long as that leader lasts.
 
-**Left to try.** An emptied node could record that it is unconfirmed, so that a restart does not end its wait. Any node could ask the catalog which groups list it.
+A mark on the disk of an emptied node was the other idea. It would not have covered an old disk.
 
-**Test.** `TestANodeWhoseOldDiskLacksAReplicaIsNotReady` in `internal/core` is expected to fail.
+**Cost.** A restarted node is not ready while most of the catalog's voters are down or empty, though it serves. One more write to the catalog for each promotion.
+
+**Test.** `TestANodeWhoseOldDiskLacksAReplicaIsNotReady` in `internal/core`, which was expected to fail.

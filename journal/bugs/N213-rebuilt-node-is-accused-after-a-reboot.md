@@ -10,4 +10,4 @@
 
 **Left to try.** Stage it first, with a clock that is still ahead of the time of the reboot.
 
-**Test.** None.
+**Test.** `TestAClockThatWasOnceAheadAccusesNobodyAfterAReboot` in `internal/guard`, since the simulator has no skips, is expected to fail.

@@ -2,7 +2,7 @@
 
 **State:** open.
 
-**How it showed.** The review of [O43](O43-named-copy-lacks-a-census.md) found it by reading. It was not staged.
+**How it showed.** The review of [O43](O43-named-copy-lacks-a-census.md) found it by reading.
 
 **Cause.** The rejected replica takes a snapshot only from the named copy. That copy must lead to send it, and cannot campaign without a census.
 
@@ -10,4 +10,4 @@
 
 **Left to try.** Let the named copy send its snapshot as a follower.
 
-**Test.** None.
+**Test.** `TestANamedCopyRebuildsARejectedOneBesideASilentSpare` in `internal/core` is expected to fail.

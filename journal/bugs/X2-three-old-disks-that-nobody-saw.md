@@ -6,8 +6,10 @@
 
 **Cause.** Every node then holds just what it would if the power had failed before the write. A power cut of all five must need no operator, so the group goes on.
 
-**What was tried.** Nothing was tried, since no node can tell those two runs apart.
+**Why no fix is possible.** In one run n4 and n5 lose power, and then the other three do. In the other, the three take a write in between, and their disks are put back to before it. No seal survives either, and all five disks are the same, so every later message is too.
+Promise 1 says that the first run recovers with no operator, so the second does. To wait for an operator after every power cut would not help, since that operator is shown the same in both, which is [C8](C8-vouch-for-an-old-disk.md).
 
-**Left to try.** One form has a fix left to try. A witness that has restarted may have forgotten the last minute of what it saw. Storing its record sooner would narrow that, at the cost of more syncs.
+**What was narrowed.** A witness that restarted could forget the last minute of what it had seen. It now stores its record every five seconds, if that has changed, which is one small file each time.
+One that loses power sooner holds what it would if it had lost power five seconds earlier, which is the first run above. Only a sync for every heartbeat would end that lag, and a witness that is down would still see nothing.
 
 **Test.** `TestThreeOldDisksThatNobodySawFurtherAlongElectNobody` in `internal/sim` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Left to try.** A leader could move past a stored promise's term at once. A kept copy could stay in office while only rejected ones could take over.
 
-**Test.** None.
+**Test.** `TestAKeptCopyOnAFullDiskCostsFewElections` in `internal/core` shows 14 elections, and is expected to fail.

@@ -10,4 +10,4 @@
 
 **Left to try.** A command that founds a later catalog from the groups' own lists of members, once every node has answered or been given up.
 
-**Test.** None.
+**Test.** `TestACatalogThatHasLostMostOfItsDisksIsFoundedAgain` in `internal/core` is expected to fail.

@@ -1,13 +1,13 @@
 # X31. `restore-groups` refuses if the lost group was just being given slots
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** [Restoring one group](../restoring-one-group.md) notes it. It was not run on real processes.
 
 **Cause.** A source that has released slots waits for its target for ever.
 
-**What was tried.** Nothing was tried.
+**Fix.** The source still has those slots' data, which is newer than the backup's. So the command restores only the lost group's other slots, and ends by saying to run `mend-slots`, which already gave released slots back to their source. No new step of a move was needed.
 
-**Left to try.** The source still has those slots' data, and could send it to the new group. That needs a new step of a move.
+**Cost.** Those slots are not served between the two commands.
 
-**Test.** None. `TestNoGroupIsGivenUpWhileALivingOneMayWaitForIt` demands the refusal.
+**Test.** `TestSlotsThatWereReleasedToALostGroupAreLeftToAMend`.

@@ -10,8 +10,16 @@
 
 **Fix.** From level 4, a missing file counts as evidence if some replica is suspect and has run, since a start has then written the file.
 
-**What is left,** and was not attempted: overlapping doubts through more than 32 reboots ([K4](K4-restarted-witness-and-vouch.md)), two directories with no key in common (O4), and a wiped last frame below level 4 (S14). Each needs three old disks or a mistaken `vouch` to lose a write.
+A node also kept only 32 of the jumps in its count of syncs, so overlapping doubts could lose the one that showed a rollback ([K4](K4-restarted-witness-and-vouch.md)). Three rules had been tried for which to keep, and each had a gap.
+Now none is dropped while a replica is in doubt. At 1,024, the dropping itself counts as evidence.
 
-**Cost.** A sound replica in doubt whose file is deleted counts as old, until a leader proves it or an operator accepts the loss.
+`vouch` for a directory without a seal now heeds any later seal of its name and cluster file, even if the two directories have no key in common (O4). It says which seal to delete if that was a namesake's.
 
-**Test.** `TestDeletingTheRecordOfDoubtMakesNoOldDiskCount`. `TestTheSkipThatBeganASecondDoubtIsKept` in `internal/storage` shows the first form that is left, and is expected to fail.
+**What is left has no fix.** A start cannot heed such a seal. The machine holds just what it would if two clusters with one file and different keys shared it, and the manual asks for a new key for each new cluster.
+Each would then call the other's sound disk old. Below level 4, a log whose last frame was wiped is byte for byte one that `3f89889` wrote without that frame (S14).
+In both, the disk is one of which nothing shows that it is old, so a loss takes [X2](X2-three-old-disks-that-nobody-saw.md) or [C8](C8-vouch-for-an-old-disk.md) as well.
+
+**Cost.** A sound replica in doubt counts as old if its file is deleted, or if it starts 1,024 times without a seal, until a leader proves it or an operator accepts the loss.
+
+**Test.** `TestDeletingTheRecordOfDoubtMakesNoOldDiskCount`, `TestTheSkipThatBeganASecondDoubtIsKept` and `TestSkipsThatAreDroppedInDoubtCountAsEvidence` in `internal/storage`.
+`TestADirectoryThatWasLeftForOneWithAnotherKeyIsOld` demands the refusal, and marks the start as expected to fail.

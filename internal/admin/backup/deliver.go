@@ -89,7 +89,7 @@ func (l *LostGroups) orphans(owners records) map[int]*cluster.SlotSet {
 	}
 	known, hinted, orphans := l.Cluster.FirstSlots().With(claims), l.Cluster.Slots(), map[int]*cluster.SlotSet{}
 	for slot := range cluster.Slots {
-		if l.isLiving(known.GroupOf(slot)) {
+		if l.isLiving(known.GroupOf(slot)) || owners.keepReleased(slot) {
 			continue
 		}
 		group := l.Groups[max(0, slices.Index(l.Groups, int(hinted.GroupOf(slot))))]
@@ -97,6 +97,13 @@ func (l *LostGroups) orphans(owners records) map[int]*cluster.SlotSet {
 		orphans[group].Add(slot, slot)
 	}
 	return orphans
+}
+
+// keepReleased reports whether some group still has its copy of a slot that it has released.
+func (owners records) keepReleased(slot int) bool {
+	return slices.ContainsFunc(owners, func(o *kv.Ownership) bool {
+		return o.Move != nil && o.Move.Stage == kv.Released && o.Move.Slots.Has(slot)
+	})
 }
 
 // emptyGroups lists those that have no slots, and are being sent none by a living group.

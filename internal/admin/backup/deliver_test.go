@@ -28,11 +28,23 @@ func TestARestoreGoesOnOnlyIfNobodyElseHasOrAwaitsItsSlots(t *testing.T) {
 }
 
 func TestNoGroupIsGivenUpWhileALivingOneMayWaitForIt(t *testing.T) {
-	for stage, allowed := range map[kv.MoveStage]bool{kv.Copying: false, kv.Released: false, kv.Aborted: true} {
+	for stage, allowed := range map[kv.MoveStage]bool{kv.Copying: false, kv.Released: true, kv.Aborted: true} {
 		source := &kv.Ownership{Group: 1, Move: &kv.Move{Stage: stage, Slots: &slotsAtBirth(4)[1]}}
 		if err := (&LostGroups{Groups: []int{0}}).checkMoves(records{source}); (err == nil) != allowed {
 			t.Errorf("at stage %d of a move to it: %v", stage, err)
 		}
+	}
+}
+
+func TestSlotsThatWereReleasedToALostGroupAreLeftToAMend(t *testing.T) {
+	released := new(cluster.SlotSet)
+	released.Add(9000, 9000)
+	source := &kv.Ownership{
+		Group: 1, Claims: []cluster.SlotRange{{First: 9000, Last: 9000, Group: 0, Epoch: 1}}, Move: &kv.Move{Stage: kv.Released, Epoch: 1, Slots: released},
+	}
+	lost := &LostGroups{Groups: []int{0}, Cluster: &cluster.Config{Groups: 2}}
+	if orphans := lost.orphans(records{source})[0]; orphans.Has(9000) || !orphans.Has(0) || lost.checkReleased(records{source}) == nil {
+		t.Errorf("the backup would give the slots %s, and what is left is %v", orphans, lost.checkReleased(records{source}))
 	}
 }
 

@@ -67,6 +67,9 @@ func (l *LostGroups) Restore(ctx context.Context) (err error) {
 	if err := l.deliverAll(ctx, m); err != nil {
 		return fmt.Errorf("%w; run the command again, since some slots may have no group until it has finished", err)
 	}
+	if err := l.checkReleased(owners); err != nil {
+		return fmt.Errorf("the restore is done, but %w", err)
+	}
 	return nil
 }
 
@@ -100,6 +103,9 @@ func (l *LostGroups) check(ctx context.Context) (*manifest, records, error) {
 		fmt.Fprintln(l.Out, "every slot has another group, so nothing needs to be restored")
 	} else {
 		fmt.Fprintf(l.Out, "writes to those slots since %s may be lost\n", m.begun.Format(time.RFC3339))
+	}
+	if left := l.checkReleased(owners); left != nil {
+		fmt.Fprintln(l.Out, left)
 	}
 	return m, owners, nil
 }
@@ -145,15 +151,22 @@ func (l *LostGroups) checkLost(ctx context.Context) (*api.Survey, error) {
 	return s, cmp.Or(s.CheckLevel(level.Newest), s.CheckGroups())
 }
 
-// checkMoves refuses while a living group could release slots to a lost one, or has, since it would then wait for that for ever.
+// checkMoves refuses while a living group could yet release slots to a lost one.
 func (l *LostGroups) checkMoves(owners records) error {
 	for _, o := range owners {
-		switch {
-		case o.Move == nil || !slices.Contains(l.Groups, int(o.Move.To)):
-		case o.Move.Stage == kv.Copying:
+		if o.Move != nil && o.Move.Stage == kv.Copying && slices.Contains(l.Groups, int(o.Move.To)) {
 			return fmt.Errorf("group %d is moving slots to group %d; end that with `holdfast move-slots %s --abort`", o.Group, o.Move.To, o.Move.Slots)
-		case o.Move.Stage == kv.Released:
-			return fmt.Errorf("group %d was lost just as group %d gave it slots, which this cannot mend; restore the whole backup into a new cluster", o.Move.To, o.Group)
+		}
+	}
+	return nil
+}
+
+// checkReleased says what is left to do if one has. It still has those slots' data, so the backup's is not used.
+func (l *LostGroups) checkReleased(owners records) error {
+	for _, o := range owners {
+		if o.Move != nil && o.Move.Stage == kv.Released && !l.isLiving(o.Move.To) {
+			return fmt.Errorf("group %d had released the slots %s to group %d, and still has their keys; "+
+				"once that is given up, take them back with `holdfast mend-slots --accept-loss`", o.Group, o.Move.Slots, o.Move.To)
 		}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 )
 
 // The rival begins while the command surveys the cluster, which is after it has found the directory empty.
@@ -38,5 +39,14 @@ func TestABackupKeepsOutOfADirectoryThatAnotherHasTaken(t *testing.T) {
 				t.Fatalf("it ended with %v, and left %v", err, entries)
 			}
 		})
+	}
+}
+
+func TestAnEarlierRunsFileIsNotKeptOnceItsGroupHasHadADispute(t *testing.T) {
+	for _, since := range []core.GroupStatus{{Dispute: &core.DisputeStatus{}}, {Verdict: &core.VerdictStatus{Dispute: 1}}, {}} {
+		g := api.Group{Replicas: map[string]core.GroupStatus{"leader": {}, "follower": since}}
+		if hasHadDispute(g) != (since.Dispute != nil || since.Verdict != nil) {
+			t.Errorf("beside %+v, the file is judged wrongly", since)
+		}
 	}
 }

@@ -16,8 +16,8 @@ func (r *report) catalog() {
 	switch {
 	case alone(func(g api.Group) bool { return g.Leader == "" }):
 		r.add("catalog", "the catalog has no leader, so no node can join and no replica can move, though requests go on: it %s", r.Catalog.Waiting)
-	case alone(api.Group.InDispute):
-		r.add("catalog", "the copies of the catalog differ; name the one to keep with `holdfast keep %d NODE`", api.CatalogID)
+	case r.Catalog.InDispute():
+		r.add("catalog", "the copies of the catalog differ; find the right one with `holdfast compare`, and name it in `holdfast keep %d NODE`", api.CatalogID)
 	case alone(func(g api.Group) bool { return api.HasBareMajority(g.GroupStatus) }):
 		r.add("catalog", "the catalog is down to a bare majority; start or replace those of %s that are down", list(r.Catalog.Voters))
 	case alone(func(g api.Group) bool { return len(g.Voters) < min(r.FullSize(g), len(held)) }):

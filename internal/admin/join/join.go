@@ -41,6 +41,9 @@ type Applicant struct {
 // Enrol returns a description of the cluster that lists the node at its addresses. Known is what
 // the node's disk and its cluster file say, and has no File if they say nothing.
 func (a Applicant) Enrol(ctx context.Context, known cluster.Description) (cluster.Description, error) {
+	if err := known.CheckPlace(a.Wanted.Name); err != nil {
+		a.Logger.Warn("passing over this node's addresses in the cluster file", "reason", err)
+	}
 	listed, err := a.find(known)
 	if err != nil && len(a.Seeds) == 0 {
 		return known, err
@@ -121,7 +124,7 @@ func (a Applicant) join(ctx context.Context, known cluster.Description) (cluster
 	listed, _ := a.find(described)
 	self, err := a.place(listed, described)
 	if err == nil {
-		err = a.Check(described, self)
+		err = cmp.Or(a.checkFamily(self, described.Config().Nodes), a.Check(described, self))
 	}
 	if err != nil {
 		return known, refusal(err)

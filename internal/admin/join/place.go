@@ -63,6 +63,24 @@ func (a Applicant) place(listed cluster.Node, d cluster.Description) (cluster.No
 	return self, nil
 }
 
+// checkFamily refuses a peer address that no other node could send to. A host name may be of either family.
+func (a Applicant) checkFamily(self cluster.Node, nodes cluster.Nodes) error {
+	own, err := netip.ParseAddrPort(self.Peer)
+	if err != nil || a.BehindNAT {
+		return nil
+	}
+	for _, n := range nodes {
+		if n.Retired || n.Name == self.Name {
+			continue
+		}
+		if theirs, notLiteral := netip.ParseAddrPort(n.Peer); notLiteral != nil || theirs.Addr().Unmap().Is4() == own.Addr().Unmap().Is4() {
+			return nil
+		}
+		err = fmt.Errorf("the other nodes, such as %s at %s, could not reach %s; give a --peer address of their family, IPv4 or IPv6", n.Name, n.Peer, self.Peer)
+	}
+	return err
+}
+
 // split takes a host, a port, or both.
 func split(address string) (host, port string) {
 	if host, port, err := net.SplitHostPort(address); err == nil {

@@ -61,6 +61,9 @@ func (all records) contradictions(config *cluster.Config) (found []string) {
 		return all[int(g)] == nil && config.Group(int(g)).State != cluster.GroupRemoved
 	}
 	for _, id := range slices.Sorted(maps.Keys(all)) {
+		if isOnlyHalted(all[id]) {
+			found = append(found, fmt.Sprintf("a mend has begun in group %d, and has not been finished", id))
+		}
 		if move := all[id].Move; move != nil && move.Stage == kv.Released {
 			if target := all[int(move.To)]; !isNew(move.To) && (target == nil || target.Mended >= move.Epoch) {
 				found = append(found, fmt.Sprintf("group %d cannot finish its move to group %d", id, move.To))
@@ -97,6 +100,11 @@ func (all records) contradictions(config *cluster.Config) (found []string) {
 		return []string{UnfinishedRestore}
 	}
 	return found
+}
+
+// isOnlyHalted reports whether a group has had a mend's first round and not its second. It refuses the moves of any group that had neither.
+func isOnlyHalted(o *kv.Ownership) bool {
+	return o.Mended > 0 && (len(o.Claims) == 0 || slices.ContainsFunc(o.Claims, func(c cluster.SlotRange) bool { return c.Epoch < o.Mended }))
 }
 
 // UnfinishedRestore is the one contradiction that a mend should not be run for.
@@ -238,6 +246,9 @@ type Consent struct {
 // Mend gives every slot one owner again, if the groups' records contradict each other. Unless it may act, it only says how.
 func Mend(ctx context.Context, client *api.Client, config *cluster.Config, consent Consent, out io.Writer) error {
 	gs := reach(ctx, client, config)
+	if err := gs.survey.CheckLevel(level.Newest); err != nil {
+		return err
+	}
 	all, found, err := gs.contradictions(ctx)
 	if err != nil {
 		return fmt.Errorf("every group must answer: %w", err)

@@ -85,3 +85,19 @@ func TestAMendPrefersAnAdoptedCopyToTheReleasedOne(t *testing.T) {
 		t.Errorf("group %d keeps the slot", keeper)
 	}
 }
+
+func TestAMendThatStoppedInItsFirstRoundIsNoticed(t *testing.T) {
+	s, config := &staged{T: t}, &cluster.Config{Groups: stagedGroups}
+	s.reset(0, 1, 2)
+	contradictions := func() []string { return records{0: s.record(0), 1: s.record(1), 2: s.record(2)}.contradictions(config) }
+	if s.apply(0, kv.HaltMoves(0, stagedGroups, 5)); len(contradictions()) == 0 {
+		t.Error("there seems to be nothing to mend")
+	}
+	for g := range cluster.GroupID(stagedGroups) {
+		s.apply(g, kv.HaltMoves(g, stagedGroups, 6))
+		s.apply(g, kv.AssignSlots(g, 6, config.FirstSlots().Ranges()))
+	}
+	if found := contradictions(); len(found) > 0 {
+		t.Errorf("after a whole mend: %v", found)
+	}
+}

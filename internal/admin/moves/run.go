@@ -68,7 +68,7 @@ func (o Order) Run(ctx context.Context, client *api.Client, config *cluster.Conf
 		return err
 	}
 	r := &run{Order: o, groups: reach(ctx, client, config), out: out, table: config.Slots(), followed: map[int]*followed{}}
-	if err := r.checkGroups(); err != nil {
+	if err := errors.Join(r.survey.CheckLevel(level.Newest), r.checkGroups()); err != nil {
 		return err
 	}
 	const goOn = "moves that have begun go on by themselves, and holdfast slots shows them"

@@ -81,3 +81,15 @@ func TestASilentSpareIsWaitedForUnlessItIsMarkedRetired(t *testing.T) {
 		}
 	}
 }
+
+func TestNoNodeGoesBackWhileASilentOneMayHaveBeenRaised(t *testing.T) {
+	s := upgradedSurvey()
+	s.Cluster.Nodes = append(s.Cluster.Nodes, cluster.Node{Name: "spare", Added: true})
+	silence(s, "spare")
+	w, err := WaveBack(s, newProgram, false)
+	expectAdvice(t, "only spare can say", w, err)
+
+	install(s, oldProgram, "c")
+	w, err = WaveBack(s, newProgram, false)
+	expectAdvice(t, "restart now", w, err)
+}
