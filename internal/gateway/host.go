@@ -101,6 +101,13 @@ func (h host) UseAudience(use func(*session.Audience)) {
 	use(&g.audience)
 }
 
+func (h host) UseOrphans(use func(*session.Orphans)) {
+	g := h.c.gateway
+	g.orphansMu.Lock()
+	defer g.orphansMu.Unlock()
+	use(&g.orphans)
+}
+
 func (h host) Close(atOnce bool) {
 	if atOnce {
 		h.c.gateway.counts.evicted.Add(1)

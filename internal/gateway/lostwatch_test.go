@@ -2,8 +2,12 @@ package gateway
 
 import (
 	"errors"
+	"io"
+	"net"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
@@ -51,14 +55,84 @@ func TestWhatOthersLeaveBehindAbortsNoPlainTransaction(t *testing.T) {
 	}
 }
 
-func TestAClientThatReconnectsAfterWatchIsRefused(t *testing.T) {
-	for _, library := range []string{"ioredis", "redis-py"} {
-		inZone(t, level.Newest, func(z zone) {
-			z.dialFrom("10.0.0.1", z.first, library).send("WATCH k").expect("OK").hangUpAndWait()
-			z.change("k")
-			knownbug.Expect(t, "X14", z.dialFrom("10.0.0.1", z.first, library).resendTransaction())
+// resetting is a connection whose end the node sees as a reset.
+type resetting struct{ net.Conn }
+
+func (r resetting) Read(b []byte) (n int, err error) {
+	if n, err = r.Conn.Read(b); err == io.EOF {
+		err = syscall.ECONNRESET
+	}
+	return n, err
+}
+
+// forEachReconnector gives a test a way to dial as each client that connects again in silence.
+func forEachReconnector(t *testing.T, test func(z zone, dial func(g *Gateway, resets bool) *client)) {
+	for name, library := range map[string]string{"cluster": "ioredis", "plain": "ioredis", "python": "redis-py"} {
+		t.Run(name, func(t *testing.T) {
+			inZone(t, level.Newest, func(z zone) {
+				test(z, func(g *Gateway, resets bool) *client {
+					ours, theirs := net.Pipe()
+					if resets {
+						theirs = resetting{theirs}
+					}
+					g.admit(pipeFrom{theirs, "10.0.0.1"})
+					c := newClient(z.t, ours).send("CLIENT SETINFO LIB-NAME " + library).expect("OK")
+					if name == "plain" {
+						c.send("CLIENT MAINT_NOTIFICATIONS ON").next()
+					}
+					return c
+				})
+			})
 		})
 	}
+}
+
+func TestAClientThatReconnectsAfterWatchIsRefused(t *testing.T) {
+	forEachReconnector(t, func(z zone, dial func(*Gateway, bool) *client) {
+		neighbour := dial(z.first, false)
+		time.Sleep(time.Minute)
+		dial(z.first, false).send("WATCH k").expect("OK").hangUpAndWait()
+		z.change("k")
+		neighbour.transact("[OK]")
+		dial(z.first, false).transact(lostWatch).transact("[OK]")
+		dial(z.first, false).transact("[OK]")
+	})
+}
+
+func TestABrokenConnectionsWatchGuardsAllThatMayReplaceIt(t *testing.T) {
+	for _, leave := range []func(zone, *client){
+		func(z zone, c *client) { c.hangUpAndWait(); z.change("k") },
+		func(z zone, c *client) { z.change("k"); c.transact("nil").hangUpAndWait() },
+	} {
+		forEachReconnector(t, func(z zone, dial func(*Gateway, bool) *client) {
+			leave(z, dial(z.first, true).send("WATCH k").expect("OK"))
+			time.Sleep(5 * time.Second)
+			for range 2 {
+				dial(z.first, false).transact(lostWatch).transact("[OK]")
+			}
+			time.Sleep(6 * time.Second)
+			dial(z.first, false).transact("[OK]")
+		})
+	}
+}
+
+// The zone's two gateways have one name, as a node's processes do.
+func TestAWatchOutlivesItsNodesRestart(t *testing.T) {
+	forEachReconnector(t, func(z zone, dial func(*Gateway, bool) *client) {
+		dial(z.first, false).send("WATCH k").expect("OK")
+		z.change("k")
+		time.Sleep(time.Minute)
+		dial(z.second, false).transact(lostWatch).transact("[OK]")
+	})
+}
+
+func TestANeighbourDoesNotUseUpTheRefusalOfAClientThatAProxyDropped(t *testing.T) {
+	inZone(t, level.Newest, func(z zone) {
+		z.ioredis(z.first).send("WATCH k").expect("OK").hangUpAndWait()
+		z.change("k")
+		z.ioredis(z.first).transact(lostWatch)
+		knownbug.Expect(z.t, "X14", z.ioredis(z.first).resendTransaction())
+	})
 }
 
 func TestTheNoteOfAnAbortStaysUntilTheClientHasReadIt(t *testing.T) {
@@ -73,6 +147,7 @@ func TestASlotRemembersThatItDisplacedANote(t *testing.T) {
 		z.ioredis(z.first).send("WATCH k").expect("OK")
 		z.crowdTheSlot()
 		z.change("k")
-		knownbug.Expect(t, "A10", z.ioredis(z.second).resendTransaction())
+		z.ioredis(z.second).transact(lostWatch).transact("[OK]")
+		z.dialFrom("10.0.0.3", z.second, "ioredis").transact("[OK]")
 	})
 }

@@ -22,7 +22,7 @@ import (
 
 const (
 	noteRetention = int64(10 * time.Minute / time.Millisecond)
-	// maxNoteBytes bounds a slot's notes together. The oldest make room.
+	// maxNoteBytes bounds a slot's notes together. The oldest make room: see storeNotes.
 	maxNoteBytes = 16 << 10
 	// maxNotedBytes bounds the keys and marks of one note. Keys that do not fit count as changed.
 	maxNotedBytes = 1 << 10
@@ -95,6 +95,9 @@ func (w Watcher) request(spec *Spec, keys [][]byte) Request {
 	return Request{Slot: w.Slot, Write: true, Scope: NamedKeys, Keys: []uint32{keyspace.Hash(encoded)}, Body: body}
 }
 
+// Target returns the transaction's slot, and whether it writes.
+func (t *Transaction) Target() (slot uint16, writes bool) { return t.request.Slot, t.request.Write }
+
 // Guard has the group check a transaction that had no WATCH against its notes, if it writes.
 func (t *Transaction) Guard(w Watcher) {
 	if w.Slot = t.request.Slot; t.request.Write {
@@ -136,15 +139,29 @@ func (x *execution) loadNotes(slot uint16) (notes []note) {
 	return notes
 }
 
+// storeNotes drops the oldest notes that do not fit. From the fifth level on, the dropped watches of each host and process
+// leave one stub: a note with no number and no keys, which counts as changed. Stubs may take half of the room.
 func (x *execution) storeNotes(slot uint16, notes []note) {
-	var list []byte
+	const stubSize = 1 + noteHeaderSize
+	var stubs []note
+	list := encodeNotes(notes)
+	for ; len(list)+len(stubs)*stubSize > maxNoteBytes; notes = notes[1:] {
+		if _, list = cutItem(list); notes[0].isRefusal || x.machine.level < level.Fifth {
+			continue
+		}
+		stub := note{Watcher: notes[0].Watcher, made: notes[0].made}
+		stub.Number = 0
+		stubs = append(slices.DeleteFunc(stubs, func(n note) bool { return n.Watcher == stub.Watcher }), stub)
+		stubs = stubs[max(0, len(stubs)-maxNoteBytes/2/stubSize):]
+	}
+	x.SetWatches(slot, append(encodeNotes(stubs), list...))
+}
+
+func encodeNotes(notes []note) (list []byte) {
 	for _, n := range notes {
 		list = appendItem(list, n.encode())
 	}
-	for len(list) > maxNoteBytes {
-		_, list = cutItem(list)
-	}
-	x.SetWatches(slot, list)
+	return list
 }
 
 // noteCommand returns a Watcher's command, or nil if there is none of that name at the group's level.

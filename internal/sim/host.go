@@ -66,8 +66,10 @@ func (h host) Info() session.Info { return session.Info{Node: h.k.node.Name} }
 
 func (h host) Addresses() (remote, local string) { return "client", h.k.node.Name }
 
-// Origin and NextWatchNumber matter only to a client that names itself ioredis, which none here does.
+// Origin, NextWatchNumber and UseOrphans matter only to a client that names its library, which none here does.
 func (host) Origin() kv.Watcher { return kv.Watcher{} }
+
+func (host) UseOrphans(use func(*session.Orphans)) { use(new(session.Orphans)) }
 
 func (host) NextWatchNumber() uint64 { return 0 }
 

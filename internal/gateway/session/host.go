@@ -28,6 +28,8 @@ type Host interface {
 	Close(atOnce bool)
 	// UseAudience lends the one that all the node's sessions share, to one at a time.
 	UseAudience(func(*Audience))
+	// UseOrphans does the same for those.
+	UseOrphans(func(*Orphans))
 
 	// Wall reads the node's own clock, and Scripts returns its cache of them.
 	Wall() time.Time

@@ -61,7 +61,7 @@ type input struct {
 // NeedsInput or Ended, and must be given no more before that.
 func (s *Session) Receive(input []byte, at time.Duration) {
 	s.unparsed, s.size, s.received, s.arrived = input, len(input), at, at-s.waited
-	s.midInput = true
+	s.midInput, s.unread = true, nil
 	s.notePace(len(input))
 }
 

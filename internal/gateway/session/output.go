@@ -90,7 +90,7 @@ func (s *Session) Sent(out Output, delivered bool, now time.Duration) {
 	}
 	for r := out.first; r != nil; r, r.next = r.next, nil { // a transaction keeps its WATCH, but not what follows
 		if r.ends != nil && delivered {
-			s.endNotes(r.ends)
+			s.endNotes(r)
 		}
 	}
 }

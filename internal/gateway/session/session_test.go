@@ -255,3 +255,5 @@ func TestStopEndsTheWaitAfterAWrongPassword(t *testing.T) {
 	d.parse(Ended)
 	d.expect("-WRONGPASS")
 }
+
+func (*driver) UseOrphans(use func(*Orphans)) { use(new(Orphans)) }

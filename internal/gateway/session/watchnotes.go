@@ -1,33 +1,77 @@
 package session
 
 import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
 // ioredis's cluster client sends a transaction to whichever node it now has for the slot, wherever
 // the WATCH went. So the group is told of its watches, and checks its transactions that come with
-// none (kv.Watcher).
+// none (kv.Watcher). Other clients lose a watch only with their connection: see orphans.go.
 
-// mayLoseWatches reports whether the client may be ioredis's cluster client.
-func (s *Session) mayLoseWatches() bool { return s.habit == scattersCommands && !s.standalone }
+// watchNotes is a session's part of this.
+type watchNotes struct {
+	noted *kv.Watcher   // of the present transaction, if its group has been told of its watches
+	open  []*kv.Watcher // all whose notes have yet to be ended
+	// unread is that of an abort which was sent at unreadAt, if no input has followed.
+	unread   *kv.Watcher
+	unreadAt time.Duration
 
-func (s *Session) watcher(number uint64) kv.Watcher {
+	opened time.Duration
+	// settled says that the client has sent WATCH or EXEC here, and so continues no watch of an earlier connection.
+	settled bool
+}
+
+// mayLoseWatches reports whether the client is ioredis or redis-py.
+func (s *Session) mayLoseWatches() bool { return s.habit.resendsSingly() }
+
+// mayChangeNodes reports whether the client may be ioredis's cluster client.
+func (s *Session) mayChangeNodes() bool { return s.habit == scattersCommands && !s.standalone }
+
+// watcher gives the other clients a Host for each node and library, so that no neighbour's open watch aborts their transactions.
+func (s *Session) watcher(slot uint16, number uint64) kv.Watcher {
 	watcher := s.host.Origin()
-	watcher.Number = number
+	if watcher.Slot, watcher.Number = slot, number; !s.mayChangeNodes() {
+		watcher.Host += xxhash.Sum64(s.host.Cluster().Replies["myid"]) + uint64(s.habit)
+	}
 	return watcher
+}
+
+// guard has the group check a transaction that came with no WATCH, if it may have lost one.
+func (s *Session) guard(t *transaction) {
+	slot, writes := t.Target()
+	first := !s.settled
+	if s.settled = true; !writes || !s.mayLoseWatches() {
+		return
+	}
+	watcher, orphaned := s.watcher(slot, s.options.ID), false
+	if first {
+		s.host.UseOrphans(func(o *Orphans) { orphaned = o.claim(watcher, s.opened) })
+	}
+	if orphaned {
+		watcher.Process++ // so that this process's own notes count too
+	}
+	if orphaned || s.mayChangeNodes() || first && s.opened-s.options.FirstOpened < reconnectWithin {
+		t.Guard(watcher)
+	}
 }
 
 // watchTask returns the work of a WATCH, which leaves the cluster's reply in w.
 func (s *Session) watchTask(w *watch, keys [][]byte) task {
 	data := w.data
+	s.settled = true
 	// A user who may not write has no transaction to guard, and must not add to the log or abort the writes of others.
 	if !s.mayLoseWatches() || !s.credential.Rights().Has(auth.Write) {
 		return func(r *request) { s.ask(r, nil, data, func(marks []byte) { s.finishTask(r, w.take(marks)) }) }
 	}
 	if s.noted == nil {
-		watcher := s.watcher(s.host.NextWatchNumber())
-		watcher.Slot, s.noted = data.Slot, &watcher
+		watcher := s.watcher(data.Slot, s.host.NextWatchNumber())
+		s.noted, s.open = &watcher, append(s.open, &watcher)
 	}
 	note := s.noted.Note(keys)
 	// The note takes marks of its own, so the two need no order: both precede the client's next read.
@@ -55,7 +99,27 @@ func (s *Session) attachEndedNotes(r *request) {
 	}
 }
 
-// endNotes does not wait for the outcome. A note that stays costs at most a needless refusal, and expires.
-func (s *Session) endNotes(watcher *kv.Watcher) {
-	s.host.Submit(&Call{Request: watcher.End(), Arrived: s.now})
+// endNotes follows the reply that ends a watch. It does not wait for the outcome: a note that stays costs at most a needless refusal, and expires.
+func (s *Session) endNotes(r *request) {
+	place := slices.Index(s.open, r.ends)
+	if place < 0 {
+		return // the client had gone
+	}
+	if s.open = slices.Delete(s.open, place, place+1); kv.IsNull(r.reply) || errorWord(r.reply) != nil {
+		s.unread, s.unreadAt = r.ends, s.now
+	}
+	s.host.Submit(&Call{Request: r.ends.End(), Arrived: s.now})
+}
+
+// orphanNotes is for a connection that has ended. If it broke, the client may not have read its last abort, and so may send that transaction again.
+func (s *Session) orphanNotes(orderly bool) {
+	if s.unread != nil && !orderly && s.now-s.unreadAt < reconnectWithin {
+		watcher := s.watcher(s.unread.Slot, s.host.NextWatchNumber())
+		s.host.Submit(&Call{Request: watcher.Note(nil), Arrived: s.now})
+		s.open = append(s.open, &watcher)
+	}
+	for _, watcher := range s.open {
+		s.host.UseOrphans(func(o *Orphans) { o.add(orphan{*watcher, s.now, orderly}) })
+	}
+	s.open, s.unread = nil, nil
 }
