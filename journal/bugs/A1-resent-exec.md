@@ -19,8 +19,8 @@ another client's, and is not repeated on that connection. ioredis's plain client
 A transaction still runs unguarded where no note can be matched to it. In each case a client that never watched sends the same bytes, and must be served.
 
 1. The client gives no name, or reaches the two nodes from different addresses. Nothing then connects its two connections.
-2. The connection is lost, and the transaction reaches the same running node on a new one. Redis behaves the same. Refusing would also hit every client on a host where a program has ended with a watch open.
-3. The `WATCH` is over ten minutes old, or 16 KiB of later notes in its slot, about 300, have displaced it.
+2. The connection is lost, and the transaction reaches the same running node on a new one, in the cases that [X14](X14-reconnect-loses-a-watch.md) leaves.
+3. The `WATCH` is over ten minutes old, or the leftovers of over 200 other hosts [have displaced it](A10-displaced-watch-notes.md). Notes that never went would abort a host's programs for ever.
 4. The client sent a further `WATCH` to the new node. Only that one counts then, since it looks like a client that began again.
 
 **Cost.** A refused `EXEC` looks like an abort, so the client learns of an overload only at its next `WATCH`. For ioredis's cluster client a `WATCH` is now a write as well as a read, side by side, and the note's removal is

@@ -1,6 +1,6 @@
 # A10. Other clients' watches displace the note of one that ioredis has lost
 
-**State:** open. Its fix caused [A261](A261-leftover-watches-abort-others.md) and was undone. The patch is [kept](../spikes/notes-of-every-watch.patch). It was a case of [A1](A1-resent-exec.md), and Redis Cluster, which keeps no notes, runs the same transaction.
+**State:** fixed at level 5. The first fix caused [A261](A261-leftover-watches-abort-others.md) and was undone. The patch is [kept](../spikes/notes-of-every-watch.patch). It was a case of [A1](A1-resent-exec.md), and Redis Cluster, which keeps no notes, runs the same transaction.
 
 **How it showed.** An earlier fix of three bugs, A10, A12 and A14, was lost with its tests. All that is known of them is that they concerned ioredis's resent transactions and the notes of watches, that
 "plain clients' notes can displace another's, so a write can be overwritten", and that the fixes cost ioredis needless aborts. This page is a short second search, by reading, for a watched transaction that runs on a changed key.
@@ -20,6 +20,11 @@ transaction of ioredis for ten minutes. That changes what an entry does, lets on
 
 **Its cost.** After a slot has overflowed, each connection of ioredis or redis-py has its next unwatched transaction in that slot aborted.
 
-**Test.** `TestASlotRemembersThatItDisplacedANote` in `internal/gateway` shows the bug, and is marked as expected to fail.
+**The second fix.** Displaced watches leave one stub for each host and process, which counts as a changed watch of that host alone. Refusals leave none.
+A slot has room for 227 stubs. More hosts than that, all with leftovers in one slot, are a case of [A1](A1-resent-exec.md).
+
+**Cost.** For ten minutes, each cluster connection of such a host at another node has one unwatched transaction in that slot aborted.
+
+**Test.** `TestASlotRemembersThatItDisplacedANote` in `internal/gateway` failed before the fix.
 
 **Review.** None yet.
