@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -171,8 +172,25 @@ func (g *group) turnAway(read Read, why outcome) {
 	}
 }
 
-// tick deals with fetches that are stuck. One bad sector says nothing of the rest of the disk, so
-// only the group that needs it passes on its lead, to a replica that has a copy of its own.
+// SnapshotStuck records that a transfer begun by World.SendSnapshot has waited so long for one read of the disk.
+func (rs *Replicas) SnapshotStuck(id cluster.GroupID, stuck time.Duration) {
+	if g := rs.find(id); g != nil && g.Guard.Leads() {
+		g.markDirty().yieldIfStuck(stuck)
+	}
+}
+
+// yieldIfStuck takes the time for which a leader has waited for one read. One bad sector says nothing of the rest
+// of the disk, so only the group that needs it passes on its lead, to a replica that has a copy of its own.
+func (g *group) yieldIfStuck(stuck time.Duration) {
+	if c := g.core; stuck >= c.node.Timing.Patience {
+		if next := g.upheldVoter(); next != 0 {
+			evidence := fmt.Sprintf("a read from the disk of %s has taken %s", c.name(c.config.Self), stuck.Round(time.Millisecond))
+			g.Guard.Leadership.HandOver(next, reasonStuckRead, evidence)
+		}
+	}
+}
+
+// tick deals with fetches that are stuck.
 func (c *coldReads) tick() {
 	now := c.node.Awake()
 	for lane, f := range &c.running {
@@ -184,11 +202,8 @@ func (c *coldReads) tick() {
 		}
 		if !f.stillLed() || now-f.since > Deadline {
 			c.giveUp(f)
-		} else if stuck := now - f.movedAt; stuck >= c.node.Timing.Patience {
-			if next := f.group.upheldVoter(); next != 0 {
-				evidence := fmt.Sprintf("a read from the disk of %s has taken %s", c.name(c.config.Self), stuck.Round(time.Millisecond))
-				f.group.Guard.Leadership.HandOver(next, reasonStuckRead, evidence)
-			}
+		} else {
+			f.group.yieldIfStuck(now - f.movedAt)
 		}
 	}
 	c.begin()

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -10,6 +12,9 @@ import (
 // maxArchiveQueueBytes bounds the entries that wait for a slow disk to archive them. The rest are
 // left out, which costs the member that lacks them a snapshot.
 const maxArchiveQueueBytes = replica.LogMemoryBytes / 4
+
+// archivePatience is how long a read may take, with the additions before it, until it counts as having found nothing.
+const archivePatience = 5 * time.Second
 
 // runArchive does the archive's jobs, in order, so that a read sees all that was added before it.
 func runArchive(jobs []func()) error {
@@ -34,9 +39,19 @@ func (w *world) Archive(g cluster.GroupID, prev replica.Position, entries []*raf
 }
 
 func (w *world) ReadArchive(g cluster.GroupID, to cluster.NodeID, after uint64) {
-	w.archive.put(func() {
-		prev, entries := w.store.Archive().Read(g, after)
+	answer := func(prev replica.Position, entries []*raftpb.Entry) {
 		(*Node)(w).post(func() { w.core.Replicas.ArchiveRead(g, to, after, prev, entries) })
+	}
+	late := time.AfterFunc(archivePatience, func() {
+		w.options.Logger.Warn("a read of the archive is stuck, so a member will need a snapshot; check the disk", "group", g)
+		answer(replica.Position{}, nil)
+	})
+	w.archive.put(func() {
+		w.goroutines.Go(func() {
+			if prev, entries := w.store.Archive().Read(g, after); late.Stop() {
+				answer(prev, entries)
+			}
+		})
 	})
 }
 

@@ -160,20 +160,30 @@ func (a *Archive) write(group cluster.GroupID, to *archiveFile, prev replica.Pos
 }
 
 // Read returns some of the entries that follow an index, and the position of that index.
-// It returns none if it does not have the first of them.
+// It returns none if it does not have the first of them. It holds no lock while it reads, so a read that is
+// stuck holds up nothing else. Whatever is added or removed meanwhile is either whole or fails its checksum.
 func (a *Archive) Read(group cluster.GroupID, after uint64) (prev replica.Position, entries []*raftpb.Entry) {
+	file, found := a.fileFor(group, after)
+	if !found {
+		return prev, nil
+	}
+	run := a.readFile(group, file.after)
+	if run.trim(after); run.prev.Index != after {
+		return prev, nil
+	}
+	return run.prev, run.entries
+}
+
+// fileFor returns the only file that may have the entry after an index.
+func (a *Archive) fileFor(group cluster.GroupID, after uint64) (_ archiveFile, found bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	files := a.logOf(group).files
 	next, _ := slices.BinarySearchFunc(files, after+1, func(f archiveFile, index uint64) int { return cmp.Compare(f.after, index) })
 	if next == 0 {
-		return prev, nil
+		return archiveFile{}, false
 	}
-	run := a.readFile(group, files[next-1].after)
-	if run.trim(after); run.prev.Index != after {
-		return prev, nil
-	}
-	return run.prev, run.entries
+	return files[next-1], true
 }
 
 // readFile returns the entries of a file, as far as they are sound.
