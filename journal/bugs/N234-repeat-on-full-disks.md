@@ -6,8 +6,9 @@
 
 **Cause.** The leader refused for space before the log was asked, and only the log looked up an ID.
 
-**Fix.** Wherever the leader refuses a write for space, its state machine first looks up any client's ID, outside the log. That includes the parts of a pipeline's batch.
+**Fix.** Wherever the leader refuses a write for space, its state machine first looks up any client's ID, outside the log. That includes the parts of a pipeline's batch. The lookup ends at a read or a deletion, which full disks
+still serve, so the client's node sends a `ONCE` that follows one again, at the head of a new batch.
 
-**Cost.** The refusal of a `ONCE` waits for the state machine.
+**Cost.** The refusal of a `ONCE` waits for the state machine. On full disks, a pipeline takes a round trip for each turn from a read to a `ONCE`.
 
-**Test.** `TestTheRepeatOfAWriteGetsItsFirstReplyOnFullDisks` in `internal/core` used to be expected to fail.
+**Test.** `TestTheRepeatOfAWriteGetsItsFirstReplyOnFullDisks` in `internal/core` used to be expected to fail. `TestAPipelineOnFullDisksGetsTheRepliesOfItsRepeats` in `internal/gateway/session` covers batches.

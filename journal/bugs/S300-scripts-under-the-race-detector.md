@@ -21,4 +21,4 @@ These are the milliseconds that a script took to reach the limit, in one run eac
 
 **Cost.** None for a node without the detector. The test still needs a core for each of its five replicas: on two cores, five runs of 1.6 s cannot end within a write's three seconds, and it fails there as before.
 
-**Test.** `TestHostileScripts` in `test/clients`, under the detector. It is unchanged.
+**Test.** `TestHostileScripts` in `test/clients`, under the detector. It is unchanged, and passed with the rest of `race_clients` in one run on eight cores.

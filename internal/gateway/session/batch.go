@@ -18,7 +18,7 @@ func (p *pipeline) fillBatch(b *slotBatch) (count int) {
 			b.waiting.pop()
 			continue
 		}
-		if size += len(r.data.Body); size > maxBatchBytes && count > 0 {
+		if size += len(r.data.Body); (size > maxBatchBytes || r.leadsBatch) && count > 0 {
 			break
 		}
 		r.state, r.precedesWrite, count = started, false, count+1
@@ -52,7 +52,7 @@ func (p *pipeline) answerBatch(b *slotBatch, reply []byte) {
 			p.answerRun(b.requests.pop(), element)
 		}
 	}
-	refused := kv.Removes
+	refused, skipped, justSkipped := kv.Removes, false, false
 	if word == "OOM" {
 		refused = b.call.Request.Growth()
 	}
@@ -60,6 +60,9 @@ func (p *pipeline) answerBatch(b *slotBatch, reply []byte) {
 		switch {
 		case word == "":
 		case word == "OOM" && (!r.data.Write || r.data.Growth() < refused): // full disks serve reads, and may take deletions
+			skipped, justSkipped = true, true
+		case skipped && r.data.Once:
+			r.leadsBatch, justSkipped = justSkipped, false
 		case word == "UNKNOWN" && r.precedesWrite:
 			p.answer(r, replyReadOvertaken)
 		case word == "UNKNOWN" && !r.data.Write:
