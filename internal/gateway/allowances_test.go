@@ -93,6 +93,6 @@ func TestAPortFullOfIdleTLSClientsHoldsUnderAGigabyte(t *testing.T) {
 		if full := (memoryInUse() - before) / clients * DefaultMaxClients; full > 1<<30 {
 			symptom = fmt.Errorf("a port that is full of idle clients would hold over a gigabyte (%d MiB)", full>>20)
 		}
-		knownbug.Allow(t, "K64", symptom) // what earlier tests still held may be freed meanwhile
+		knownbug.Expect(t, "K64", symptom)
 	})
 }
