@@ -14,6 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -168,6 +169,15 @@ func TestANullDoesNotSettleAPopInDoubt(t *testing.T) {
 	if ids := slices.Compact(s.ids); len(ids) != 1 {
 		t.Errorf("the pop went under the IDs %v", ids)
 	}
+}
+
+func TestAnEndlessPopOutlastsALostConnection(t *testing.T) {
+	s := &script{steps: []string{hangUp, "*-1", "-EXPIRED old", "+job"}}
+	err := ownedByFirst(t, Options{Addrs: []string{s.listen(t)}}).Write(t.Context(), "BLPOP", "jobs", 0).Err()
+	if err != nil && !errors.Is(err, ErrUnknown) {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "Q303", err)
 }
 
 func TestAMessageInDoubtIsNotPublishedAgain(t *testing.T) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 var readFromDollar = strings.Fields("XREAD BLOCK 4000 STREAMS x $")
@@ -95,6 +97,22 @@ func TestAMoveHidesNoMissedEntry(t *testing.T) {
 	if c.Run(5 * time.Second); !strings.Contains(reader.Reply, "no sure meaning") || c.Err() != nil {
 		t.Errorf("the reader got %q; error: %v", reader.Reply, c.Err())
 	}
+}
+
+func TestDollarOnSlowLinksMissesNoLaterEntry(t *testing.T) {
+	c := withOutsider(t)
+	leader := c.Leader(0)
+	far := c.Node(leader.ID%3 + 1)
+	changeLinksOf(c, far, func(l *Link) { l.Delay = 290 * time.Millisecond })
+	c.Run(SettleWithin)
+	reader := far.block(readFromDollar...)
+	c.Run(250 * time.Millisecond)
+	leader.Ask("XADD", "x", "*", "event", "<new>")
+	var symptom error
+	if c.Run(6 * time.Second); reader.Reply == "_\r\n" {
+		symptom = errors.New("the reader missed an entry that was sent 250 ms after its command")
+	}
+	knownbug.Expect(t, "Q304", symptom)
 }
 
 func TestDollarNeverGivesAnEntryThatWasAcknowledgedBeforeIt(t *testing.T) {
