@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
@@ -100,7 +101,7 @@ func removeUnlisted(dir string, parts []*part) error {
 		listed[p.path("")] = true
 	}
 	for _, name := range occupants(dir) {
-		if ours, _ := filepath.Match("group-*.snapshot", name); ours && !listed[name] {
+		if ours, _ := filepath.Match("group-*.snapshot", strings.TrimSuffix(name, partialSuffix)); ours && !listed[name] {
 			if err := os.Remove(filepath.Join(dir, name)); err != nil {
 				return err
 			}

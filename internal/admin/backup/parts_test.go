@@ -26,6 +26,27 @@ func TestEachSlotIsTakenFromItsLatestOwner(t *testing.T) {
 	}
 }
 
+func TestAManifestMayHaveAByteOrderMark(t *testing.T) {
+	dir := t.TempDir()
+	text := "\ufeff" + `{"format": 2, "founded_groups": 1, "groups": [{"slots": "0-16383"}]}` + "\r\n"
+	if err := os.WriteFile(filepath.Join(dir, manifestName), []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := readManifest(dir); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFinishedBackupKeepsNoPartialFileOfARemovedGroup(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, "group-3.snapshot.partial"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := removeUnlisted(dir, nil); err != nil || len(occupants(dir)) > 0 {
+		t.Errorf("%v is left; error: %v", occupants(dir), err)
+	}
+}
+
 func TestAManifestMustListEachSlotOnce(t *testing.T) {
 	for slots, want := range map[string]string{
 		"100-16383": "<nil>", "99-16383": "a slot twice", "101-16383": "16383 of the 16384 slots", "": "neither a slot", "100-16384": "neither a slot",

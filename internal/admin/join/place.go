@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -56,6 +57,9 @@ func (a Applicant) place(listed cluster.Node, d cluster.Description) (cluster.No
 	self.Client = complete(wanted.Client, listed.Client, defaultClientPort)
 	self.HTTP = complete(wanted.HTTP, listed.HTTP, api.DefaultHTTPPort)
 	for _, address := range []string{wanted.Peer, wanted.Client, wanted.HTTP} {
+		if strings.ContainsFunc(address, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) }) {
+			return self, fmt.Errorf("the address %q has a blank or a control character in it; remove that", address)
+		}
 		if host, _ := split(address); net.ParseIP(host).IsUnspecified() {
 			return self, fmt.Errorf("no other machine can reach %s; give this machine's address, and bind others with --listen-peer, --listen-client or --listen-http", address)
 		}

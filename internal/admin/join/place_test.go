@@ -17,6 +17,16 @@ func TestAJoinWithTheOtherFamilyOfAddressesIsRefused(t *testing.T) {
 	}
 }
 
+func TestAJoinWithBlanksInAnAddressIsRefused(t *testing.T) {
+	file := &cluster.Config{Nodes: cluster.Nodes{{ID: 1, Name: "n1", Zone: "west"}}}
+	for client, allowed := range map[string]bool{"n2.example": true, "n2 example": false, "n2.example\r": false, "n2\nexample:6379": false} {
+		_, err := Applicant{Wanted: cluster.Node{Name: "n2", Zone: "west", Peer: "192.0.2.2", Client: client}}.place(cluster.Node{}, cluster.Description{File: file})
+		if (err == nil) != allowed {
+			t.Errorf("%q: %v", client, err)
+		}
+	}
+}
+
 func TestAJoinWithAMistypedZoneIsRefused(t *testing.T) {
 	file := &cluster.Config{Nodes: cluster.Nodes{{ID: 1, Name: "n1", Zone: "west"}}}
 	var symptom error
