@@ -26,10 +26,11 @@ type gathering struct {
 	// smallSteps leaves out the stored replies that a group below the fifth level could not be sent.
 	smallSteps bool
 
-	level    level.Level
-	state    state
-	sources  int
-	trueTime int64 // the latest of the sources' clocks, each less its lag
+	level   level.Level
+	state   state
+	sources int
+	// These are of the sources' clocks, each less its lag: the earliest of all, and the latest of those that are not swept.
+	earliest, latestUnswept int64
 }
 
 // Take adds some slots of a backup, which must be none that were taken before. Old says that the backup has format 2.
@@ -73,9 +74,9 @@ type gatheredSource struct {
 }
 
 func (s *gatheredSource) Set(key, value []byte) {
-	if len(key) <= 1 || s.holdsBack(key, value) {
+	if len(key) <= 1 {
 		s.Store.Set(key, value)
-	} else {
+	} else if !s.holdBack(key, value) {
 		s.add(key, value)
 	}
 }
@@ -96,10 +97,8 @@ func (s *gatheredSource) flush() {
 }
 
 // merge keeps past whatever a source had declared to be: its versions, and the IDs that it forgot or refused.
-//
-// Its clock counts without its lag, which is how far it is known to have run ahead. Otherwise one group that
-// once followed wrong wall clocks would expire the keys of all those that it is merged with.
 func (g *gathering) merge(source *Machine) {
+	isSwept := source.isSweptInRestore()
 	// Only the third level has a floor for request IDs. A leader would raise any group to it at once.
 	g.level = max(g.level, source.level, level.Third)
 	source.level = g.level
@@ -110,8 +109,18 @@ func (g *gathering) merge(source *Machine) {
 	if g.sources++; g.sources == 1 || theirs.clientIDs.lag < ours.clientIDs.lag {
 		ours.clientIDs.lag = theirs.clientIDs.lag
 	}
-	g.trueTime = max(g.trueTime, theirs.clock-theirs.clientIDs.lag)
+	clock := theirs.clock - theirs.clientIDs.lag
+	if g.sources == 1 || clock < g.earliest {
+		g.earliest = clock
+	}
+	if !isSwept {
+		g.latestUnswept = max(g.latestUnswept, clock)
+	}
 }
+
+// trueTime is as early as it can be with no expired key coming back. Otherwise one group that
+// has followed wrong wall clocks would expire the keys of all those that it is merged with.
+func (g *gathering) trueTime() int64 { return max(g.earliest, g.latestUnswept) }
 
 // Regrouping makes a new group's data out of what it is given to Take. The result depends on
 // nothing else, so it is the same on every replica. It has no trace of any move.
@@ -144,7 +153,7 @@ func (r *Regrouping) takeID(key, value []byte) {
 // Finish writes the group's state.
 func (r *Regrouping) Finish() {
 	s := &r.state
-	s.clock = r.trueTime + s.clientIDs.lag
+	s.clock = r.trueTime() + s.clientIDs.lag
 	s.keys.Version++
 	s.keys.Flushed = s.keys.Version // since the notes of removed keys are not kept
 	r.store.Store.Set(stateKey, s.append(nil))

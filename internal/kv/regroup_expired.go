@@ -3,60 +3,104 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/kv/tree"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
-// A restored group does not take on a clock that is known to have run ahead. Whatever had expired by such a
-// clock, and had yet to be swept, would then be live again. So those keys are held back, and swept by it first.
+// A restored group takes the earliest of its sources' clocks, since any of them may have run ahead. Whatever had expired by
+// a later one, and had yet to be swept, would then be live again. So those keys are held back, and swept by their own clock first.
 
-// heldBack lists the keys of a backup that may have something to sweep.
+// heldBack is the keys of a backup that may have something to sweep. Each is passed on as soon as it is whole.
 type heldBack struct {
 	isRead      bool
-	clock       int64 // the backup's, if it had run ahead
-	keys        [][]byte
-	collections map[[2]int64]bool // by slot and generation
+	sweeper     *Machine            // over the source's Store; nil if its level has nothing held back
+	collections map[[2]int64][]byte // the store keys of their records, by slot and generation
+
+	// These are of the collection whose members are being read.
+	current                 [2]int64
+	firstMember, lastMember []byte
 }
 
-// holdsBack relies on the order of a backup: the group's state, then all records, and then all members.
-func (s *gatheredSource) holdsBack(key, value []byte) bool {
+// isSweptInRestore is false of the levels whose backups may be in another order.
+func (m *Machine) isSweptInRestore() bool { return m.level >= level.Fourth }
+
+// holdBack reports whether it has taken a pair. It relies on the order of a backup: the group's state, then all records, and then all members.
+func (s *gatheredSource) holdBack(key, value []byte) bool {
 	h := &s.held
 	if !h.isRead && key[0] == keyspace.SpaceRecord {
-		h.isRead, h.collections = true, map[[2]int64]bool{}
-		if m, err := Open(s.Store, 0); err == nil && m.level >= level.Fifth && m.IDLag() > 0 { // Take reports an error
-			h.clock = m.Clock()
+		h.isRead, h.collections = true, map[[2]int64][]byte{}
+		if m, err := Open(s.Store, 0); err == nil && m.isSweptInRestore() { // Take reports an error
+			h.sweeper = m
 		}
 	}
-	if h.clock == 0 {
+	if h.sweeper == nil {
 		return false
 	}
 	pair := keyspace.Inspect(key, value)
 	collection := [2]int64{int64(pair.Slot), pair.Generation}
-	if pair.Space != keyspace.SpaceRecord || !s.slots.Has(pair.Slot) {
-		return pair.Space == keyspace.SpaceMember && h.collections[collection]
-	}
-	if pair.Kind != keyspace.KindExpiringHash && (pair.Deadline == 0 || pair.Deadline > h.clock) {
+	switch {
+	case pair.Space == keyspace.SpaceMember && h.collections[collection] != nil:
+		if h.firstMember == nil || collection != h.current {
+			s.passOnCurrent()
+			h.current, h.firstMember = collection, bytes.Clone(key)
+		}
+		h.lastMember = append(h.lastMember[:0], key...)
+		s.Store.Set(key, value)
+	case pair.Space != keyspace.SpaceRecord || !s.slots.Has(pair.Slot):
 		return false
+	case pair.Kind != keyspace.KindExpiringHash && (pair.Deadline == 0 || pair.Deadline > h.sweeper.Clock()):
+		return false
+	case pair.Members > 0:
+		s.Store.Set(key, value)
+		h.collections[collection] = bytes.Clone(key)
+	default:
+		s.Store.Set(key, value)
+		s.passOnSwept(key)
 	}
-	h.keys, h.collections[collection] = append(h.keys, bytes.Clone(pair.Key)), true
 	return true
 }
 
-// passOnHeld takes a machine over the source's Store.
-func (s *gatheredSource) passOnHeld(m *Machine) (err error) {
-	for _, key := range s.held.keys {
-		for more := true; more && err == nil; {
-			more, err = m.sweepKey(key)
-		}
+// passOnCurrent follows the last member of a collection.
+func (s *gatheredSource) passOnCurrent() {
+	if h := &s.held; h.firstMember != nil {
+		s.passOnSwept(h.collections[h.current])
+		s.passOnRange(h.firstMember, append(h.lastMember, 0))
+		delete(h.collections, h.current)
 	}
-	err = cmp.Or(err, s.Store.Scan([]byte{keyspace.SpaceCleanup}, []byte{keyspace.SpaceMember + 1}, func(key, value []byte) bool {
+}
+
+func (s *gatheredSource) passOnSwept(recordKey []byte) {
+	for more := true; more && s.err == nil; {
+		more, s.err = s.held.sweeper.sweepKey(keyspace.Inspect(recordKey, nil).Key)
+	}
+	s.passOnRange(recordKey, append(bytes.Clone(recordKey), 0))
+}
+
+func (s *gatheredSource) passOnRange(start, end []byte) {
+	err := s.Store.Scan(start, end, func(key, value []byte) bool {
 		s.add(key, value)
 		return s.err == nil
-	}))
+	})
+	s.err = cmp.Or(s.err, err)
+	s.Store.DeleteRange(start, end)
+}
+
+// passOnHeld follows the last pair. It gives the source's machine the versions that the sweep has used.
+func (s *gatheredSource) passOnHeld(m *Machine) error {
+	if h := &s.held; h.sweeper != nil {
+		s.passOnCurrent()
+		for _, recordKey := range slices.SortedFunc(maps.Values(h.collections), bytes.Compare) { // these have lost their members
+			s.passOnSwept(recordKey)
+		}
+		m.state.keys.Version = h.sweeper.state.keys.Version
+	}
+	s.passOnRange([]byte{keyspace.SpaceCleanup}, []byte{keyspace.SpaceMember + 1})
 	s.flush()
-	return cmp.Or(err, s.err)
+	return s.err
 }
 
 // sweepKey removes a key that has expired, or else some of its fields that have.

@@ -1,11 +1,10 @@
 package kv
 
 import (
-	"errors"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
-
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // The clocks have yet to be mended, so the group that believed them has no lag.
@@ -14,9 +13,21 @@ func TestABackupDuringABelievedJumpExpiresNoOtherGroupsKeys(t *testing.T) {
 	sound.want("OK", "SET", "{t}offer", "open", "EX", "600")
 	ahead.now += time.Hour.Milliseconds()
 	ahead.want("OK", "SET", "{b}", "kept")
-	var symptom error
-	if regrouped(sound, ahead).do("EXISTS", "{t}offer") != "1" {
-		symptom = errors.New("a key with ten minutes to live is gone")
+	ahead.want("OK", "SET", "{b}gone", "v", "PX", "10")
+	for _, key := range []string{"{b}small", "{b}large", "{b}larger"} {
+		for i := range map[string]int{"{b}small": 2, "{b}large": 150, "{b}larger": 250}[key] {
+			ahead.want("1", "HSET", key, strconv.Itoa(i), strings.Repeat("v", 100))
+		}
+		ahead.do("HPEXPIRE", key, "10", "FIELDS", "1", "0")
 	}
-	knownbug.Expect(t, "K25", symptom)
+	ahead.now += 100
+	ahead.want("OK", "SET", "{b}", "kept")
+	merged := regrouped(sound, ahead)
+	merged.want("1", "EXISTS", "{t}offer")
+	merged.want("0", "EXISTS", "{b}gone")
+	for key, fields := range map[string]string{"{b}small": "1", "{b}large": "149", "{b}larger": "249"} {
+		merged.want(fields, "HLEN", key)
+		merged.want("0", "HEXISTS", key, "0")
+		merged.want("1", "HEXISTS", key, fields)
+	}
 }
