@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -214,7 +215,8 @@ func TestRequestIDsAreHonouredAfterAJumpThatClientsShared(t *testing.T) {
 	const retention = 10 * time.Second
 	c := steadyCluster(sim.Options{IDRetention: retention})
 	outage(c, c.Nodes(), func(n *sim.Node) { n.PowerOff(); n.SetWallError(time.Hour) }, time.Second)
-	ahead := requestID(c.Wall().Add(time.Hour), "ahead")
+	used := c.Wall().Add(time.Hour)
+	ahead := requestID(used, "ahead")
 	mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", ahead, "INCR", "n")
 	c.Run(2 * retention)
 	setWalls(c.Nodes(), 0)
@@ -225,9 +227,22 @@ func TestRequestIDsAreHonouredAfterAJumpThatClientsShared(t *testing.T) {
 	mustReply(t, c, c.Leader(0), ":2\r\n", "ONCE", requestID(c.Wall(), "after"), "INCR", "n")
 
 	// An hour later, the right time reaches the dates that the clients used during the jump.
-	reached := c.Wall().Add(time.Hour - 2*retention - 10*time.Second)
-	outage(c, c.Nodes(), func(n *sim.Node) { n.PowerOff(); n.SetWallError(reached.Sub(c.Wall())) }, time.Second)
-	knownbug.Expect(t, "K59", symptomOf(t, c, c.Leader(0), ":3\r\n", "-EXPIRED", "ONCE", requestID(reached.Add(3*time.Second), "later"), "INCR", "n"))
+	outage(c, c.Nodes(), func(n *sim.Node) { n.PowerOff(); n.SetWallError(used.Sub(c.Wall()) - 5*time.Second) }, time.Second)
+	mustReply(t, c, c.Leader(0), ":3\r\n", "ONCE", requestID(used.Add(-time.Second), "just before"), "INCR", "n")
+	knownbug.Expect(t, "K59", symptomOf(t, c, c.Leader(0), ":4\r\n", "-EXPIRED", "ONCE", requestID(used, "later"), "INCR", "n"))
+}
+
+func TestRequestIDsAreHonouredAfterASecondJumpThatClientsShared(t *testing.T) {
+	const retention = 10 * time.Second
+	c := steadyCluster(sim.Options{IDRetention: retention, Grain: time.Millisecond})
+	for round, lasts := range []time.Duration{time.Second, 2 * retention} {
+		outage(c, c.Nodes(), func(n *sim.Node) { n.PowerOff(); n.SetWallError(time.Hour) }, time.Second)
+		mustReply(t, c, c.Leader(0), "+OK\r\n", "ONCE", requestID(c.Wall().Add(time.Hour), fmt.Sprint("ahead", round)), "SET", "k", "v")
+		c.Run(lasts)
+		setWalls(c.Nodes(), 0)
+		c.Run(2 * time.Second)
+		mustReply(t, c, c.Leader(0), "+OK\r\n", "ONCE", requestID(c.Wall(), fmt.Sprint("after", round)), "SET", "k", "v")
+	}
 }
 
 // The machines boot with their clocks far behind, and the time service then steps them. The log shows

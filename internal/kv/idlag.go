@@ -1,6 +1,9 @@
 package kv
 
-import "github.com/tarrow/holdfast/internal/level"
+import (
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
+)
 
 // The log's clock never goes back, or expired keys would return. So if it has followed wall clocks that
 // were far ahead, rightly dated IDs look too old by it once those are mended. The ages of clients' IDs
@@ -31,12 +34,37 @@ func (t *idTable) ruleOut(from, until int64, at level.Level) {
 	switch s := t.span; {
 	case at < level.Fifth || s.floor == 0 || from <= s.floor+t.retention || from < s.shutFrom-t.retention:
 		s.raiseFloor(until)
-	case from > s.shutUntil+t.retention:
+	case from > s.shutUntil+2*t.retention:
 		s.raiseFloor(s.shutUntil)
 		s.shutFrom, s.shutUntil = from, until
 	default:
 		s.shutFrom, s.shutUntil = min(s.shutFrom, from), max(s.shutUntil, until)
 	}
+}
+
+// ruleOutStored rules out the stored IDs that are dated before a date. From the fifth level
+// it looks up where they are, so that the dates between the right time and a jump stay open.
+func (t *idTable) ruleOutStored(store Store, until int64, at level.Level) error {
+	if at < level.Fifth || t.span.floor == 0 {
+		t.span.raiseFloor(until)
+		return nil
+	}
+	const seeksPerRetention = 64
+	for from := t.span.start; from < until; {
+		first := until
+		err := store.Scan(keyspace.IDsFrom(t.space, from), keyspace.IDsFrom(t.space, until), func(key, _ []byte) bool {
+			var id ID
+			copy(id[:], key[1:])
+			first = id.date()
+			return false
+		})
+		if err != nil || first == until {
+			return err
+		}
+		from = min(first+1+t.retention/seeksPerRetention, until)
+		t.ruleOut(first, from, at)
+	}
+	return nil
 }
 
 func (s *span) isShut(date int64) bool { return s.shutFrom <= date && date < s.shutUntil }
