@@ -82,7 +82,7 @@ func (c *Core) SetShortOfRoom(short bool) { c.shortOfRoom = short }
 func (g *group) lacksRoomForParcel(write *kv.Request) bool {
 	isFull := func(id cluster.NodeID) bool {
 		peer := g.core.node.Peer(id)
-		return peer != nil && peer.TwoWay() && peer.Fullness() >= guard.Full
+		return peer != nil && peer.TwoWay() && (peer.Fullness() >= guard.Full || peer.ShortOfRoom())
 	}
 	return write.IsMoveStep() && write.Growth() == kv.Adds && (g.core.shortOfRoom || slices.ContainsFunc(g.Guard.Others(), isFull))
 }

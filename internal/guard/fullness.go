@@ -42,6 +42,9 @@ func (n *Node) SetFullness(f Fullness) {
 // Fullness is what the peer last said of its disk.
 func (p *Peer) Fullness() Fullness { return p.heard.Fullness }
 
+// ShortOfRoom reports whether the peer last said that its disk is too full to take in slots.
+func (p *Peer) ShortOfRoom() bool { return p.heard.ShortOfRoom }
+
 // OutOfSpace reports whether a new entry would need a disk that is as full as the limit:
 // this one, or one of any majority that could commit it. A member that is down or stuck
 // cannot stand in for a full one.

@@ -53,6 +53,8 @@ type Heartbeat struct {
 	TakesPolls bool
 	// Rests says that the sender would exchange fewer heartbeats (rest.go). It is false below level 4.
 	Rests bool
+	// ShortOfRoom says that the sender's disk is too full to take in slots. The caller sets it, from level 5.
+	ShortOfRoom bool
 }
 
 // Append appends the heartbeat's wire form.
@@ -62,7 +64,7 @@ func (b Heartbeat) Append(to []byte) []byte {
 		b.Epoch, uint64(b.Granted), uint64(b.Length),
 		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.Fullness >= Full, b.Hurry, b.Lossy, b.HeavyLoss,
 			b.Fullness >= NoRewrites, b.Fullness >= NoDeletions, b.Fullness >= NoEntries, b.AsksRecord, b.HasRecord, b.TakesPolls,
-			b.Steady, b.Jump != 0, b.Rests))
+			b.Steady, b.Jump != 0, b.Rests, b.ShortOfRoom))
 	if b.HasRecord {
 		to = wire.Append(to, b.Recorded)
 	}
@@ -80,7 +82,7 @@ func ReadHeartbeat(r *wire.Reader) (b Heartbeat) {
 	b.Wall, b.Synced, b.Witnessed = int64(r.Uint()), r.Uint(), r.Uint()
 	var full, noRewrites, noDeletions, noEntries, jumped bool
 	r.Flags(&b.DiskOK, &full, &b.Hurry, &b.Lossy, &b.HeavyLoss, &noRewrites, &noDeletions, &noEntries, &b.AsksRecord, &b.HasRecord, &b.TakesPolls,
-		&b.Steady, &jumped, &b.Rests)
+		&b.Steady, &jumped, &b.Rests, &b.ShortOfRoom)
 	if b.HasRecord {
 		b.Recorded = r.Uint()
 	}

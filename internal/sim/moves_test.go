@@ -228,13 +228,17 @@ func TestAWrongCopyOfASlotIsNotAdoptedOnceItsLeaderHasDied(t *testing.T) {
 }
 
 func TestAMoveIntoAGroupThatIsShortOfRoomIsAbortedAtOnce(t *testing.T) {
-	for _, atLeader := range []bool{true, false} {
+	for _, lack := range []string{"short leader", "short follower", "full follower"} {
 		m := newCalmMove(t, Link{Delay: time.Millisecond})
-		if leader, full := m.Leader(1), HealthyDisk; atLeader {
+		leader, full := m.Leader(1), HealthyDisk
+		follower := slices.DeleteFunc(voters(m.Cluster, 1), func(n *Node) bool { return n == leader })[0]
+		switch full.Full = true; lack {
+		case "short leader":
 			leader.Do(func(c *core.Core) { c.SetShortOfRoom(true) })
-		} else {
-			full.Full = true
-			slices.DeleteFunc(voters(m.Cluster, 1), func(n *Node) bool { return n == leader })[0].SetDisk(full)
+		case "short follower":
+			follower.Do(func(c *core.Core) { c.SetShortOfRoom(true) })
+		default:
+			follower.SetDisk(full)
 		}
 		m.Run(time.Second)
 		m.begin()

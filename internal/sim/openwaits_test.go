@@ -10,7 +10,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/knownbug"
-	"github.com/tarrow/holdfast/internal/kv"
 )
 
 // These tests show open bugs that cost time or memory, and no answer.
@@ -59,30 +58,4 @@ func TestAPipelineOfWritesAndMessagesIsServedOnSlowLinks(t *testing.T) {
 		symptom = fmt.Errorf("with no fault, the pipeline got %q", call.Reply)
 	}
 	knownbug.Expect(t, "X45", symptom)
-}
-
-// Every node is sent a write just as its slot is released. The next one through each must be served.
-func TestTheEndOfAMoveOnSlowLinksFailsNoWrite(t *testing.T) {
-	m := newCalmMove(t, Link{Delay: 290 * time.Millisecond})
-	m.Leader(0).Ask("FLUSHALL") // so that the move is soon at its end
-	m.Run(SettleWithin)
-	m.begin()
-	if !m.RunUntil(time.Minute, func() bool { return m.Ownership(0).Move.Stage == kv.Released }) {
-		t.Fatal("the slots were never released")
-	}
-	writeThroughAll := func() (writes []*Call) {
-		for _, n := range m.nodes {
-			writes = append(writes, n.Submit("INCR", m.key))
-		}
-		m.Run(AnswerWithin)
-		return writes
-	}
-	var symptom error
-	for _, write := range writeThroughAll() {
-		if !write.Served() {
-			symptom = fmt.Errorf("the write at %s got %q", write.Node.Name, write.Reply)
-		}
-	}
-	m.ExpectServed(1, writeThroughAll())
-	knownbug.Expect(t, "N235", symptom)
 }

@@ -1,0 +1,67 @@
+package core
+
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// Requests follow a released slot faster than its last parcel does. On slow links they have no time to be refused
+// and come again. So the target's leader keeps them until that parcel arrives, and logs them right behind it.
+
+// adoption is a leader's part of that. Its times are awake times.
+type adoption struct {
+	early    candidateQueue
+	endsAt   time.Duration // the wait of the oldest of those
+	loggedBy time.Duration // until then, the last parcel is taken to be in the log
+}
+
+// awaitsAdoption reports whether it has seen to a request, whose slot the group is about to adopt.
+func (l *leaderState) awaitsAdoption(route entry.Route, req *kv.Request, arrivedBy int64) bool {
+	g, a := l.group, &l.adoption
+	if !g.isAboutToAdopt(req) {
+		return false
+	}
+	switch now := g.core.node.Awake(); {
+	case now < a.loggedBy && req.Write:
+		return false
+	case now < a.loggedBy && l.mustShed(route, true, req.Size()):
+		g.shed(route)
+	case now < a.loggedBy:
+		g.write(route, req) // any other read would run before the parcel is applied
+	case !a.early.add(0, route, req.Append(nil), arrivedBy):
+		g.shed(route)
+	case len(a.early.waiting) == 1:
+		a.endsAt = now + g.adoptionTime()
+	}
+	return true
+}
+
+func (g *group) isAboutToAdopt(req *kv.Request) bool {
+	return g.ownership != nil && req.GoesBySlot() && g.ownership.Awaits(int(req.Slot)) && !req.IsMoveStep() && !req.IsForBoard() && !req.IsLook() &&
+		g.Guard.SlowestRoundTrip() > g.core.node.Timing.Heartbeat
+}
+
+// adoptionTime is ample for the last parcel to arrive, or to be committed.
+func (g *group) adoptionTime() time.Duration { return 2 * g.Guard.SlowestRoundTrip() }
+
+// followLastParcel is called once the parcel is in the draft.
+func (l *leaderState) followLastParcel() {
+	g := l.group
+	l.adoption.loggedBy = g.core.node.Awake() + g.adoptionTime()
+	for _, r := range l.adoption.early.takeAll() {
+		if request, err := kv.DecodeRequest(r.encoded); err == nil {
+			g.serve(r.route, &request, byLeader, r.arrivedBy)
+		}
+	}
+}
+
+// endLateAdoption sends the requests back if the parcel is late, so that they do not end in doubt.
+func (g *group) endLateAdoption() {
+	if a := &g.leader.adoption; g.core.node.Awake() >= a.endsAt {
+		for _, r := range a.early.takeAll() {
+			g.reply(r.route, wrongGroup, nil)
+		}
+	}
+}
