@@ -68,3 +68,6 @@ and no lag marks that one as wrong yet. No fix was tried. To take the earliest c
 **An orderly stop is fixed.** It no longer removes the steady time, so a restart or a rolling upgrade during a jump expires nothing. The operator's word is now a command, `holdfast accept-clocks`, which needs no stop.
 The cost is that a right step of stopped nodes' clocks is held against until then. A node whose seal is not in memory keeps no record, so its restart still counts as a reboot. So does the first start after `9e828116`, whose record is by another clock.
 `TestTheSteadyTimeOutlastsAFailureAndAStop` in `internal/node` shows the fix, and `TestKeysExpireByClocksThatJumpedOnceAnOperatorAcceptsThem` in `test/operations` the command.
+
+**The spread through a restore is fixed,** for backups of levels 4 and 5. A merged group takes the *earliest* of its sources' clocks, and each source is first swept by its own. That replaces the rule for sources with a lag.
+The sweep now holds one collection's members in memory at a time. Backups of levels 1 to 3 are merged as before. `TestABackupDuringABelievedJumpExpiresNoOtherGroupsKeys` has lost its mark.

@@ -13,3 +13,5 @@
 **Cost.** Those keys are held in memory while such a group's file is read.
 
 **Test.** `go test ./internal/kv -run StaysSoInARestore`, which failed without the fix.
+
+Since [K25](K25-three-clocks-jump-ahead.md), every backup of level 4 or 5 is swept in this way, with or without a lag.
