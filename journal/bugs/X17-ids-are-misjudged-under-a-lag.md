@@ -9,7 +9,7 @@
 **Fix.** The leader sets the lag anew whenever it is too small by any amount, so IDs expire late and not early. For the heartbeat and the commit that follow the mending of the clocks, the old lag stands.
 
 **What was tried for IDs that are dated ahead.** [A patch](../spikes/x17-lag-in-both-judgements.patch) takes the lag off in that judgement too. It gives the `ERR`, but then every rightly dated `ONCE` fails while most clocks are wrongly behind (`TestAJumpIsRememberedThroughARollingReboot`).
-No rule can serve both. In one run the clocks boot an hour ahead and are mended, and in the other they boot right and jump an hour back. The nodes see the same in both, and an ID half an hour ahead of their clocks must get `ERR` in the first, and run in the second if the retention allows.
+No rule can serve both. In one run the clocks boot an hour ahead and are mended, and in the other they boot right and jump an hour back. The nodes see the same in both, and an ID that is an hour ahead of their clocks must get `ERR` in the first, and run in the second.
 To run it harms nobody, so that stays.
 
 **Test.** `TestNoIDExpiresEarlyWhileTheLogIsALittleAhead` in `internal/core`. `TestAnIDThatIsDatedAheadIsRefusedWhileTheLogIsAhead` is expected to fail.
