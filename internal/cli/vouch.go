@@ -31,8 +31,8 @@ func (f vouchFlags) directory() directoryFlags {
 
 // vouchForRunningNodes ends the wait of every group that lacks only seals.
 func (c *vouchCommand) vouchForRunningNodes(ctx context.Context) error {
-	if c.AcceptLoss || c.CurrentFile || c.SealDir != "" {
-		return errors.New("--accept-loss, --current-file and --seal-dir are for a stopped node; give its --name and --data too")
+	if c.AcceptLoss || c.Torn || c.CurrentFile || c.SealDir != "" {
+		return errors.New("--torn, --accept-loss, --current-file and --seal-dir are for a stopped node; give its --name and --data too")
 	}
 	if c.PasswordFile == "" {
 		return errors.New("give --password-file for a running cluster, or --name and --data for a stopped node")

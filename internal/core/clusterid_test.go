@@ -297,3 +297,39 @@ func TestEmptyNodesTakeTheIDOfTheSurvivorsOnceAllHaveMet(t *testing.T) {
 		t.Errorf("n1 has the cluster ID %s", idOf(c.Node(1)))
 	}
 }
+
+// No census waits for a retired node, so only the meeting itself stops the founders.
+func TestAFounderThatHasMetARetiredStrangerFoundsNothing(t *testing.T) {
+	c := settledCluster(t, sim.Options{Nodes: 3, Replicas: 3, Spares: 1, NoRelay: true})
+	rebuilt, survivor := c.Nodes()[:3], c.Node(4)
+	for _, n := range rebuilt {
+		n.PowerOff()
+		n.InitAgain()
+	}
+	c.Config.Nodes[survivor.ID-1].Retired = true
+	rebuilt[0].Start()
+	if !c.RunUntil(time.Minute, func() bool { status, _ := rebuilt[0].Status(0); return strings.Contains(status.Waiting, "--seed") }) {
+		t.Fatal("the two never met")
+	}
+	survivor.Crash()
+	if electsWithin(c, 15*time.Second, rebuilt) || c.Err() != nil {
+		t.Errorf("the founders made a second cluster; error: %v", c.Err())
+	}
+}
+
+// n1 reaches only a spare, which hears from no majority unless it calls one.
+func TestASpareCallsTheCatalogSoThatAnEmptyNodeCanTakeItsID(t *testing.T) {
+	c := settledCluster(t, sim.Options{Spares: 1, NoRelay: true})
+	emptied, spare := c.Node(1), c.Node(6)
+	emptied.PowerOff()
+	emptied.Wipe()
+	for _, n := range c.Nodes()[1:5] {
+		c.SetLink(n.ID, emptied.ID, sim.Cut)
+		c.SetLink(emptied.ID, n.ID, sim.Cut)
+	}
+	c.Run(5 * time.Second)
+	emptied.Start()
+	if !c.RunUntil(30*time.Second, func() bool { return idOf(emptied) == idOf(spare) }) {
+		t.Errorf("n1 has the cluster ID %s", idOf(emptied))
+	}
+}

@@ -57,7 +57,7 @@ func (m *Machine) runAtSource(o *Ownership, s moveStep) (answer []byte, err erro
 		m.endCopying(next, Aborted)
 		m.eraseJournal()
 	case s.verb == stepForget && isOpen && o.Move.Stage != Copying:
-		m.forgetMove(*o, s.number)
+		err = m.forgetUnlessDifferent(o, s)
 	case s.verb == stepRetire && o.IsIdle() && o.served.Len() == 0:
 		next := *o
 		next.Retired = true
@@ -174,6 +174,22 @@ func (m *Machine) eraseJournal() {
 	m.journal = nil
 	m.store.DeleteRange(packedKey(m.ownership.Group, 0), progressKey(m.ownership.Group+1))
 }
+
+// ErrOtherParcels is the reply of a replica that keeps its copy of released slots, which may be the only right one.
+const ErrOtherParcels replyError = "ERR this copy of the slots differs from the one that was adopted"
+
+func (m *Machine) forgetUnlessDifferent(o *Ownership, s moveStep) error {
+	if s.after != 0 {
+		if _, isOwn, err := m.store.Get(packedKey(s.group, s.after)); err != nil || !isOwn {
+			return cmp.Or[error](err, ErrOtherParcels)
+		}
+	}
+	m.forgetMove(*o, s.number)
+	return nil
+}
+
+// KeptOtherCopy reports whether a reply is ErrOtherParcels.
+func KeptOtherCopy(reply []byte) bool { return string(reply) == "-"+string(ErrOtherParcels)+"\r\n" }
 
 func (m *Machine) forgetMove(next Ownership, keys int64) {
 	if next.Move.Stage == Released {

@@ -211,6 +211,12 @@ func (h Handover) Abort(reason string) Request {
 // Forget closes the move, once the target has adopted the slots with so many keys, or has dropped them.
 func (h Handover) Forget(keys int64) Request { return h.step(moveStep{verb: stepForget, number: keys}) }
 
+// ForgetAdopted is Forget, but does nothing on a replica that packed other parcels than those which the target adopted.
+// Such a replica's data differs already, so the step is the same at every level.
+func (h Handover) ForgetAdopted(r Receipt) Request {
+	return h.step(moveStep{verb: stepForget, number: r.Keys, after: r.sum})
+}
+
 // Pack asks the source for a Parcel of about some size, which continues the target's copy. The source
 // refuses with ErrForeignCopy unless its own data made every parcel of that.
 func (h Handover) Pack(from MoveProgress, size int) Request {

@@ -44,18 +44,18 @@ func TestThereIsNoLossToAcceptOnceLeadersHaveMadeItGood(t *testing.T) {
 	}
 }
 
-func TestATornWriteIsAcceptedInAGroupOfAnySize(t *testing.T) {
-	for _, fullSize := range []int{1, 9} {
+func TestATornWriteIsAcceptedOnlyInTheChosenGroups(t *testing.T) {
+	for _, chosen := range []bool{true, false} {
 		o := used(t)
 		damageEntry(t, o, 20)
 		reboot(t, o)
 		if Vouch(o) == nil {
 			t.Fatal("plain vouching accepted a torn write")
 		}
-		groups, err := AcceptTornWrite(o, func(cluster.GroupID) int { return fullSize })
-		if err != nil || len(groups) == 0 {
-			t.Errorf("with a full size of %d, it vouched in the groups %v; error: %v", fullSize, groups, err)
+		groups, err := AcceptTornWrite(o, func(cluster.GroupID, cluster.Members) bool { return chosen })
+		if err != nil || (len(groups) > 0) != chosen {
+			t.Errorf("with chosen = %v, it vouched in the groups %v; error: %v", chosen, groups, err)
 		}
-		expectSuspect(t, inspect(t, o), false)
+		expectSuspect(t, inspect(t, o), !chosen)
 	}
 }

@@ -12,6 +12,8 @@
 The tester's script then passed. But where the disks really were lost, the catalog was lost too ([C240](C240-restoring-a-group-costs-the-catalog.md)), so it was withdrawn.
 Counts for each group, as the tester suggested, would change the seal and the heartbeat. That is left to try, and would also lift the limit of [C2](C2-known-old-disks-elect.md).
 
+Having witnesses forget a run that only the catalog has proved would need no format. It was not built, since three such volumes and one lost disk could then roll the catalog back unnoticed.
+
 **Way out.** Run `vouch --accept-loss` on those volumes, and start all five voters.
 
 **Test.** `TestVolumesThatWereOnlyUnmountedAreNotMadeOldByTheCatalog` is expected to fail. Its first form passed without the fix, since the simulator's disks record no skips, so it also checks that the runs are not proved.

@@ -8,8 +8,8 @@
 
 **Cause.** The way past a census is to vouch. But `vouch` refuses a torn log, and `--accept-loss` overruled that only in a group that was short of voters.
 
-**Fix.** `--accept-loss` overrules it in a group of any size, and the refusal says so. On a disk that also has old replicas the flag may be meant for those alone, so there the narrower rule stays. The census still waits.
+**Fix.** `--torn` overrules it in a group of any size, and the refusal says so. At first `--accept-loss` did, which [lost writes](C307-accept-loss-vouches-for-an-old-disk.md). The census still waits.
 
-**Cost.** It takes an operator's word, and the flag no longer fails where waiting would have done. If the last write was damaged and not torn, it can be lost.
+**Cost.** It takes an operator's word. If the last write was damaged and not torn, it can be lost.
 
-**Test.** `TestATornWriteIsAcceptedInAGroupOfAnySize`.
+**Test.** `TestATornWriteIsAcceptedOnlyInTheChosenGroups`.

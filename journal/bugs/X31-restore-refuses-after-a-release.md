@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** [Restoring one group](../restoring-one-group.md) notes it. It was not run on real processes.
+**How it showed.** [Restoring one group](../restoring-one-group.md) notes it.
 
 **Cause.** A source that has released slots waits for its target for ever.
 
@@ -11,3 +11,4 @@
 **Cost.** Those slots are not served between the two commands.
 
 **Test.** `TestSlotsThatWereReleasedToALostGroupAreLeftToAMend`.
+It was also staged once on real processes, with slow links to the target. Both commands ran, and no key was lost.

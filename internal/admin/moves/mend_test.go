@@ -101,3 +101,20 @@ func TestAMendThatStoppedInItsFirstRoundIsNoticed(t *testing.T) {
 		t.Errorf("after a whole mend: %v", found)
 	}
 }
+
+// The second cluster's source stands for a replica of the first one's that has other data.
+func TestAReplicaThatPackedOtherParcelsKeepsItsCopy(t *testing.T) {
+	majority, other := &staged{T: t}, &staged{T: t}
+	majority.reset(0, 1)
+	other.reset(0, 1)
+	other.check(other.machines[0].Advance(1, 0))
+	other.release(0, 1)
+	receipt, err := kv.ReadReceipt(majority.apply(1, majority.release(0, 1)))
+	majority.check(err)
+	forget := kv.Handover{Groups: stagedGroups, Move: *majority.record(0).Move}.ForgetAdopted(receipt)
+	for s, keeps := range map[*staged]bool{majority: false, other: true} {
+		if reply := s.apply(0, forget); kv.KeptOtherCopy(reply) != keeps || (s.record(0).Move != nil) != keeps {
+			t.Errorf("with keeps = %v, the reply is %q", keeps, reply)
+		}
+	}
+}

@@ -1,0 +1,16 @@
+# C308. A move erases the right copies of a minority that was away
+
+**State:** fixed.
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** Three replicas shared a wrong value. The two right ones were paused while its slot moved, and then applied the end of the move, which deleted it.
+
+**Cause.** A move needs only a majority's hash, and a replica that catches up learns that it differs only afterwards.
+
+**Fix.** The last step now names the checksum of the parcels that the target adopted. A replica that packed others does not take the step, and copies its data to `disputed-group-*`, which `salvage` reads.
+Its data differed already, so no level is needed. The target still serves the majority's value, as after any fault that a majority shares, so the tester's script still reports that.
+
+Waiting for every voter's hash would stop all moves while one node is down. Setting a copy aside whenever a replica catches up through a move would pin the disks of sound ones.
+
+**Test.** `TestAReplicaThatPackedOtherParcelsKeepsItsCopy`. With a `salvage` added, the tester's script got the right value back.
