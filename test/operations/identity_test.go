@@ -127,7 +127,15 @@ func TestTwoClusterFilesCannotGiveOneIDToTwoMachinesWithoutACatalog(t *testing.T
 
 func giveOnePositionToTwoMachines(t *testing.T, c *lab.Cluster, expect func(first, misled, rightful, impostor *lab.Node)) {
 	first, replaced, misled := c.Node("n0"), c.Node("n1"), c.Node("n2")
-	rightful, impostor := addNode(t, c, replaced.Zone), addNode(t, c, replaced.Zone)
+	add := func() *lab.Node { // the program that founded the cluster may have no link with this one
+		n, err := c.AddNode(replaced.Zone)
+		must(t, err)
+		must(t, n.Kill())
+		program(labtest.Binary(t)).restart(t, c, n.Name)
+		must(t, n.WaitReady(t.Context()))
+		return n
+	}
+	rightful, impostor := add(), add()
 	operate(t, c, "replace", replaced.Name, rightful.Name)
 	must(t, errors.Join(replaced.Kill(), misled.Wipe(), impostor.Wipe()))
 
