@@ -11,7 +11,7 @@ import (
 // A node without replicas has no heartbeats to tell it that it is cut off. So after a silence it calls on
 // the voters in turn, whose links acknowledge that. Both spans are multiples of Timing.Patience.
 //
-// A deserted node does the same, since it may be its peers that are down. But it is more likely to be
+// A deserted or stranded node does the same, since it may be its peers that are down. But it is more likely to be
 // cut off, so it calls sooner, and counts as cut off unless those calls are being answered.
 const callAfterSilence, cutOffAfterSilence = 2, 6
 
@@ -27,13 +27,15 @@ type contact struct {
 func (h *health) aloneAndUnheard() bool {
 	c, now, timing := &h.contact, h.node.Now(), h.node.Timing
 	alone := len(h.replicas.held) == 0
-	if !alone && !h.deserted() || c.since == 0 {
+	if !alone && !h.deserted() && !h.stranded() || c.since == 0 {
 		*c = contact{since: now, turn: c.turn}
 		return false
 	}
 	// A whole zone can be cut off, so its other nodes' answers show nothing unless they could serve a group by themselves.
 	anyCounts, home := alone || h.zoneHasMajority(), h.zone(h.config.Self)
-	counts := func(id cluster.NodeID) bool { return anyCounts || h.zone(id) != home }
+	counts := func(id cluster.NodeID) bool {
+		return (anyCounts || h.zone(id) != home) && (h.node.Peer(id) == nil || h.node.Deaf())
+	}
 	if heard := h.mesh.LastHeard(counts); heard > c.since {
 		if c.callAt != 0 || now < c.inTouchUntil { // the last packets of its dying peers show nothing
 			c.inTouchUntil = heard + callAfterSilence*timing.Patience

@@ -16,6 +16,9 @@ const (
 	believeDownFor    = 8 * time.Second
 )
 
+// strandedAfter is a multiple of Timing.Patience.
+const strandedAfter = 3
+
 // health is what a node knows of which nodes can serve, so that its slot map
 // steers clients away from those that cannot. It watches only its own peers. Of
 // the rest of its zone it hears from the leaders of their groups.
@@ -28,6 +31,7 @@ type health struct {
 	reported  map[cluster.NodeID]time.Duration // until when another's word is believed
 	announced map[cluster.NodeID]announcement
 	contact   contact
+	servedAt  time.Duration // when some replica last had a way to a majority
 }
 
 func newHealth(d *Directory) health {
@@ -41,12 +45,22 @@ func newHealth(d *Directory) health {
 func (h *health) cutOff() bool { return h.node.Now() >= h.contact.inTouchUntil && h.deserted() }
 
 // deserted reports whether this node has replicas, and hears no other member of their groups.
-func (h *health) deserted() bool {
-	return len(h.replicas.held) > 0 && !slices.ContainsFunc(h.replicas.held, func(g *group) bool { return !g.Guard.Isolated() }) && h.node.Deaf()
+func (h *health) deserted() bool { return h.isolated() && h.node.Deaf() }
+
+func (h *health) isolated() bool {
+	return len(h.replicas.held) > 0 && !slices.ContainsFunc(h.replicas.held, func(g *group) bool { return !g.Guard.Isolated() })
+}
+
+// stranded reports whether none of this node's replicas has had a way to a majority for some seconds, whichever peers it hears.
+func (h *health) stranded() bool {
+	return h.node.Awake()-h.servedAt > strandedAfter*h.node.Timing.Patience && h.isolated()
 }
 
 func (h *health) tick() {
 	awake := h.node.Awake()
+	if !h.isolated() {
+		h.servedAt = awake
+	}
 	if h.node.Age() < h.node.Timing.Patience {
 		return
 	}
@@ -64,9 +78,14 @@ func (h *health) tick() {
 		}
 		h.announce(p.ID, !p.TwoWay())
 	}
-	if h.aloneAndUnheard() || h.cutOff() {
-		// Its peers are no more down than before; it is this node that is.
+	if h.aloneAndUnheard() || h.cutOff() || h.stranded() && h.node.Now() >= h.contact.inTouchUntil {
+		// Its peers are no more down than before; it is this node that is, with those that it still hears.
 		down = map[cluster.NodeID]bool{h.config.Self: true}
+		for _, p := range h.node.Peers() {
+			if p.Heard() && p.TwoWay() {
+				down[p.ID] = true
+			}
+		}
 	}
 	if !maps.Equal(down, h.down) {
 		h.down = down

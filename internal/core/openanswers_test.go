@@ -50,8 +50,8 @@ func TestAGroupsReadFromTheGreatestIDAnswersAsRedisDoes(t *testing.T) {
 	mustReply(t, c, leader, "$3\r\n1-0\r\n", "XADD", "jobs", "1-0", "f", "v")
 	mustReply(t, c, leader, "+OK\r\n", "XGROUP", "CREATE", "jobs", "workers", "0")
 	const stream, entry = "%1\r\n$4\r\njobs\r\n", "*1\r\n*2\r\n$3\r\n1-0\r\n*2\r\n$1\r\nf\r\n$1\r\nv\r\n"
-	knownbug.Expect(t, "X25", symptomOf(t, c, leader, stream+entry, stream+"*0\r\n",
-		"XREADGROUP", "GROUP", "workers", "ann", "STREAMS", "jobs", "18446744073709551615-18446744073709551615"))
+	mustReply(t, c, leader, stream+entry,
+		"XREADGROUP", "GROUP", "workers", "ann", "STREAMS", "jobs", "18446744073709551615-18446744073709551615")
 }
 
 func TestAScriptsArithmeticKeepsTheSignOfZero(t *testing.T) {

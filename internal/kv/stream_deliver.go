@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/kv/tree"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -14,6 +15,17 @@ const defaultDeliveries = 1000
 
 func asksForHistory(id []byte) bool { return string(id) != ">" }
 
+// withNewEntriesMarked puts ">" in the place of the greatest ID, which Redis takes for it.
+func withNewEntriesMarked(ids [][]byte) [][]byte {
+	ids = slices.Clone(ids)
+	for i, text := range ids {
+		if id, err := parseStreamID(text, 0); err == nil && id == lastPossibleID {
+			ids[i] = []byte(">")
+		}
+	}
+	return ids
+}
+
 func openGroupToRead(x *execution, key, name []byte) (*consumerGroup, error) {
 	return openGroup(x, key, name, " in XREADGROUP with GROUP option")
 }
@@ -22,6 +34,9 @@ func groupRead(x *execution, args [][]byte) error {
 	r, err := parseStreamReading(args)
 	if err != nil {
 		return err
+	}
+	if x.machine.level >= level.Fifth && slices.ContainsFunc(r.ids, asksForHistory) {
+		r.ids = withNewEntriesMarked(r.ids)
 	}
 	page := x.beginStreamPage(r.count > 0)
 	for i, key := range r.keys {
@@ -151,7 +166,7 @@ func acknowledgeAll(x *execution, s *stream, args [][]byte) error {
 // waitForGroup leaves the consumer out of the look, so that a group's consumers share one. A read of history never waits.
 func waitForGroup(args [][]byte) (waiting, error) {
 	r, err := parseStreamReading(args)
-	blocks := r.blocks && !slices.ContainsFunc(r.ids, asksForHistory)
+	blocks := r.blocks && !slices.ContainsFunc(withNewEntriesMarked(r.ids), asksForHistory)
 	return waiting{blocks, r.timeout, groupWord, append(slices.Clip(r.keys), r.group)}, err
 }
 

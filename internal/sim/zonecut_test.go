@@ -26,3 +26,20 @@ func TestAnswersFromItsOwnZoneDoNotPutANodeInTouch(t *testing.T) {
 		t.Error(c.Err())
 	}
 }
+
+func TestTwoNodesThatAreCutOffTogetherSteerClientsAway(t *testing.T) {
+	c := New(Options{Seed: 1})
+	c.ExpectRecovery(SettleWithin)
+	expectDown := func(want int) {
+		c.Run(8 * time.Second)
+		c.Node(1).Do(func(h *core.Core) {
+			if _, down := h.Directory.Snapshot(); len(down) != want || want > 0 && !(down[1] && down[2]) {
+				t.Errorf("the node takes %v for down", down)
+			}
+		})
+	}
+	c.SetLinks(func(from, to cluster.NodeID) Link { return linkIf((from <= 2) != (to <= 2), Cut) })
+	expectDown(2)
+	c.HealLinks()
+	expectDown(0)
+}

@@ -1,12 +1,10 @@
 package clients
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 	"github.com/tarrow/holdfast/internal/resp"
@@ -24,11 +22,7 @@ func TestANodeThatWasPausedRunsNothingForAClientWhoseCloseIsDelayed(t *testing.T
 	must(t, node.Resume())
 	reply, err := resp.ReadReply(client.replies)
 	must(t, err)
-	var symptom error
-	if reply.Text == "OK" {
-		symptom = errors.New("a write ran four seconds after it was sent")
-	} else if !strings.HasPrefix(reply.Text, "TRYAGAIN") {
-		t.Errorf("the write got %q", reply.Text)
+	if !strings.HasPrefix(reply.Text, "TRYAGAIN") {
+		t.Errorf("four seconds after it was sent, the write got %q", reply.Text)
 	}
-	knownbug.Expect(t, "N203", symptom)
 }
