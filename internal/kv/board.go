@@ -39,6 +39,9 @@ type Board struct {
 	spells      []spell // oldest first
 	sawUnlogged bool    // it has seen the group below the fifth level, and so every post of its log
 
+	attendance attendance
+	now        int64 // as of the last Trim
+
 	// Another board's message may push these out, so they need the lock.
 	all     []*posted // oldest first, as each list of byTopic is
 	byTopic map[Topic][]*posted
@@ -67,14 +70,14 @@ func (p *posted) topics() []Topic {
 	return []Topic{p.Topic}
 }
 
-// IsForBoard reports whether the request is a post, or a look for messages.
+// IsForBoard reports whether the request is a post, a look for messages, or an Attendee's.
 func (r *Request) IsForBoard() bool {
 	name, rest := cutItem(r.Body)
 	if string(name) == lookName {
 		name, _ = cutItem(rest)
 		return string(name) == messagesWord
 	}
-	return string(name) == postName
+	return string(name) == postName || string(name) == attendName
 }
 
 // Serve runs a request that IsForBoard, and that the leader of a term has cleared as it would a read, at the fourth level.
@@ -118,7 +121,7 @@ func (b *Board) post(req *Request, unixMilli int64, changed func(uint32), nextMa
 
 // Trim forgets the messages that are too old.
 func (b *Board) Trim(unixMilli int64) {
-	if !b.inUse {
+	if b.now = unixMilli; !b.inUse {
 		return
 	}
 	b.lock.Lock()

@@ -31,6 +31,7 @@ func (b *Board) Follow(m *Machine) {
 		b.spells[last].ownership = o
 		return
 	}
+	b.attendance.since = m.state.clock // those of a slot that has come are not listed yet
 	b.spells = append(slices.Delete(b.spells, 0, max(0, len(b.spells)+1-maxSpells)), spell{inHand, o})
 }
 
@@ -57,6 +58,8 @@ func (b *Board) ServeLogged(o *Ownership, req *Request) (result Result, spent in
 		result, _ = o.redirect(req)
 	case req.IsPost():
 		result = Result{Reply: errorReply(errMustBeLogged), Refused: true}
+	case req.isAttendance():
+		result.Reply, spent = b.attendance.serve(req, b.inHand.Term, b.now)
 	case after == "":
 		result.Reply = replyWithMark(held.mark(b.inHand, math.MaxUint32))
 	default:

@@ -62,6 +62,8 @@ func (r *Request) Words() iter.Seq[[]byte] {
 			yield([]byte(execName))
 		case r.IsPost():
 			yield([]byte("publish"))
+		case r.isAttendance():
+			yield([]byte("pubsub"))
 		case r.IsLook():
 			yield([]byte("subscribe"))
 		default:

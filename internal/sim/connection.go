@@ -117,7 +117,7 @@ func (k *connection) step() {
 
 func (k *connection) wake() {
 	switch p := k.process; {
-	case k.session.Idle():
+	case k.session.Idle() && k.pushed == nil:
 		k.timerAt = 0
 	case p.paused || !p.alive():
 		p.post(k.wake)

@@ -66,9 +66,9 @@ func (h host) Info() session.Info { return session.Info{Node: h.k.node.Name} }
 
 func (h host) Addresses() (remote, local string) { return "client", h.k.node.Name }
 
-// Origin, NextWatchNumber and UseOrphans matter only to a client that names its library, which none here does.
-func (host) Origin() kv.Watcher { return kv.Watcher{} }
+func (h host) Origin() kv.Watcher { return kv.Watcher{Process: uint64(h.k.node.ID)} }
 
+// UseOrphans and NextWatchNumber matter only to the watches of a client that names its library, which none here has.
 func (host) UseOrphans(use func(*session.Orphans)) { use(new(session.Orphans)) }
 
 func (host) NextWatchNumber() uint64 { return 0 }

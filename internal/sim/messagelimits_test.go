@@ -186,3 +186,55 @@ func TestNumSubCountsTheSubscribersOfOtherNodes(t *testing.T) {
 	}
 	knownbug.Expect(t, "X23", symptom)
 }
+
+func TestSocketIOCountsItsServersAtEveryNode(t *testing.T) {
+	const channel = "socket.io-request#/#"
+	c := withOutsider(t)
+	join := func(n *Node, name string) *connection {
+		k := n.connect(0)
+		k.pushed = func([]byte) {}
+		for _, command := range [][]string{{"CLIENT", "SETINFO", "LIB-NAME", "ioredis"}, {"CLIENT", "SETNAME", name}, {"SUBSCRIBE", channel}} {
+			k.send(operation{commands: [][]string{command}, blocks: true})
+			c.Run(100 * time.Millisecond)
+		}
+		return k
+	}
+	expect := func(when string, want int) {
+		if reply := c.Node(4).Ask("PUBSUB", "NUMSUB", channel).Reply; !strings.HasSuffix(reply, fmt.Sprintf(":%d\r\n", want)) {
+			t.Errorf("%s the reply is %q; want %d", when, reply, want)
+		}
+	}
+	leader := c.Leader(0)
+	member := c.Node(leader.ID%3 + 1)
+	join(c.Node(4), "own")
+	join(leader, "doomed")
+	join(member, "ioredis-cluster(subscriber)")
+	leaving := join(member, "leaving")
+	expect("at first", 3)
+	c.Run(10 * time.Second)
+	expect("later", 3)
+	leader.Crash()
+	expect("in a failover", 2)
+	leaving.send(operation{commands: [][]string{{"UNSUBSCRIBE"}}, blocks: true})
+	c.Run(100 * time.Millisecond)
+	expect("after one has left", 1)
+}
+
+func TestAScriptsMessageOutlivesItsWritersNode(t *testing.T) {
+	c := withOutsider(t)
+	s := c.Leader(0).subscribe("SUBSCRIBE", "news")
+	c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 20 * time.Millisecond} })
+	c.Run(time.Second)
+	before := lastIndex(c)
+	c.Node(4).Submit("EVAL", "redis.call('SET', KEYS[1], 'v') redis.call('PUBLISH', 'news', '<m1>')", "1", "k")
+	c.RunUntil(AnswerWithin, func() bool { return lastIndex(c) > before })
+	c.Node(4).Crash()
+	if c.Run(AnswerWithin); c.Leader(0).Ask("EXISTS", "k").Reply != ":1\r\n" {
+		t.Fatal("the script did not run")
+	}
+	var symptom error
+	if len(s.got) == 0 && !s.gone() {
+		symptom = errors.New("the subscriber lost a committed script's message, and is still connected")
+	}
+	knownbug.Expect(t, "X12", symptom)
+}

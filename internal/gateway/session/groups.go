@@ -42,5 +42,5 @@ func (s *Session) submitUnless(refusal []byte, data kv.Request, task task) {
 // mayAddUpCounts reports whether the client may be a cluster client. On a connection that did not fetch the map,
 // one sends the same bytes as its library's plain client, so any library counts. Only ioredis's plain client can be told apart.
 func (s *Session) mayAddUpCounts() bool {
-	return s.usesSlotMap || s.named && !(s.habit == scattersCommands && s.standalone)
+	return s.usesSlotMap || s.greetsAsGo && !s.named || s.named && !(s.habit == scattersCommands && s.standalone)
 }

@@ -56,7 +56,7 @@ func (s *Session) hasLostPatience() bool { return s.stopped || s.abandoned }
 
 func (s *Session) advancePatience() {
 	p := &s.patience
-	if retry := p.retry; retry != nil && s.now >= p.retryAt {
+	if retry := p.retry; retry != nil && (s.now >= p.retryAt || s.abandoned) { // a connection that has closed gets no timer
 		p.retry, p.retryAt = nil, 0
 		retry()
 	}

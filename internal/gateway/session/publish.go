@@ -111,6 +111,10 @@ func runPubSub(s *Session, args [][]byte) (reply []byte) {
 	if !s.permits(args[0], needs) || word == "channels" && s.putOffAsSlow() {
 		return nil
 	}
+	if word == "numsub" && len(args) == 3 && len(args[2]) <= kv.MaxChannel && isNamespaces(kind+kv.Topic(args[2])) {
+		s.countEverywhere(kind + kv.Topic(args[2]))
+		return nil
+	}
 	s.host.UseAudience(func(a *Audience) { reply = a.report(word, kind, args) })
 	return reply
 }

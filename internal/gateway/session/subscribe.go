@@ -149,6 +149,7 @@ func (s *Session) count(topic kv.Topic, change int) {
 	s.bytes += change * sizeOfTopic(topic)
 	s.commands.Add(change * sizeOfTopic(topic))
 	s.host.UseAudience(func(a *Audience) { a.add(topic, int64(change)) })
+	s.attend(topic, change > 0)
 }
 
 func unsubscribing(kind kv.Topic) func(*Session, [][]byte) []byte {

@@ -1,0 +1,82 @@
+package session
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// socket.io's adapter counts its servers by the subscribers of a namespace's channel. With a plain client it asks only
+// one node, which must therefore count those at the others too. A cluster client adds up the nodes' counts, so its
+// subscribers must not be counted elsewhere. Only ioredis shows which of the two a subscriber belongs to.
+
+const attendEvery = time.Second
+
+// attendance is the topics for which a session is counted at other nodes.
+type attendance struct {
+	attended []kv.Topic
+	attendAt time.Duration // zero if there are none
+}
+
+func isNamespaces(topic kv.Topic) bool {
+	return topic.Kind() != kv.AnyPattern && isSocketIOs(topic) && strings.Count(topic.Name(), "#") == 2
+}
+
+func (s *Session) attendee() kv.Attendee {
+	return kv.Attendee{Process: s.host.Origin().Process, Number: s.options.ID}
+}
+
+// attend follows a change of a subscription.
+func (s *Session) attend(topic kv.Topic, present bool) {
+	switch place := slices.Index(s.attended, topic); {
+	case place >= 0:
+		s.attended = slices.Delete(s.attended, place, place+1)
+	case present && s.habit == scattersCommands && !strings.HasPrefix(s.name, "ioredis-cluster(") && isNamespaces(topic):
+		s.attended = append(s.attended, topic)
+	default:
+		return
+	}
+	s.host.Submit(&Call{Request: s.attendee().Attend(topic, present), Arrived: s.now})
+}
+
+func (s *Session) advanceAttendance() {
+	switch {
+	case len(s.attended) == 0:
+		s.attendAt = 0
+	case s.attendAt == 0:
+		s.attendAt = s.now + attendEvery
+	case s.now >= s.attendAt:
+		s.attendAt = s.now + attendEvery
+		for _, topic := range s.attended {
+			s.host.Submit(&Call{Request: s.attendee().Attend(topic, true), Arrived: s.now})
+		}
+	}
+}
+
+// countEverywhere is PUBSUB NUMSUB for one channel of a namespace. It waits a little for a new leader to hear from everyone.
+func (s *Session) countEverywhere(topic kv.Topic) {
+	data := s.attendee().CountOthers(topic)
+	var ask task
+	ask = func(r *request) {
+		s.ask(r, nil, data, func(reply []byte) {
+			others := 0 // below the fifth level
+			if resp.Kind(reply[0]) == resp.Integer {
+				others = kv.Takers(reply)
+			}
+			if others < 0 && s.now+2*patientPause < r.arrived+StartWithin && !s.hasLostPatience() {
+				s.patience.retryAt, s.patience.retry = s.now+patientPause, func() { ask(r) }
+				return
+			}
+			if !isTransient(reply) {
+				count := int64(max(others, ^others))
+				s.host.UseAudience(func(a *Audience) { count += a.byKind[topic.Kind()][topic] })
+				reply = resp.AppendInt(resp.AppendBulkString(resp.AppendArray(nil, 2), topic.Name()), count)
+			}
+			s.finishTask(r, reply)
+		})
+	}
+	s.submit(&request{data: data, task: ask})
+}
