@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 func TestAMalformedXREADIsQueuedAsInRedis(t *testing.T) {
@@ -32,5 +33,19 @@ func TestAStrangerAtAFullPortClosesNoIdleClient(t *testing.T) {
 			symptom = errors.New("a client that had logged in made room for one that never did")
 		}
 		knownbug.Expect(t, "N223", symptom)
+	})
+}
+
+// The test plays a proxy that has taken a command, and passes it on after its client has given up.
+func TestAWriteThatWasHeldOnItsWayOverwritesNothing(t *testing.T) {
+	inZone(t, level.Newest, func(z zone) {
+		proxy := z.ioredis(z.first)
+		time.Sleep(10 * time.Second)
+		z.change("k")
+		var symptom error
+		if proxy.send("SET k stale").next() == "OK" {
+			symptom = errors.New("the write ran ten seconds after its client had sent it")
+		}
+		knownbug.Expect(z.t, "N203", symptom)
 	})
 }

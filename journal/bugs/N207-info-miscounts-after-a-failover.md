@@ -6,8 +6,7 @@
 
 **Cause.** Once a second each node adds up the groups that it leads, and nodes do so at different moments.
 
-**What was tried.** Nothing was tried.
+**Why no fix is possible.** In calm, exactly one living node must count each key. When that node dies, another must take the key over. A tool that asks the first before the death, and the second after the takeover,
+gets two answers that are each right for a calm cluster, and counts the key twice. Counting again at each change of leader would only shorten the second in which that is likely, and was not built.
 
-**Left to try.** Count again at each change of leader. That narrows the gap and cannot close it, since a tool asks the nodes one after another.
-
-**Test.** None.
+**Test.** `TestInfoCountsAKeyOnceThroughAFailover` in `test/clients` is expected to fail.

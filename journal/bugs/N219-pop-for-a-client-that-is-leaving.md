@@ -6,8 +6,8 @@
 
 **Cause.** A pop is a write, and the protocol has no acknowledgement of a reply.
 
-**What was tried.** Nothing was tried for this form.
-
-**Left to try.** A node that knows that the reply never left could push the element back, though that would reorder the list. It cannot know that of a connection which is dead and still open.
+**Why no fix is possible.** A pop must commit before its reply leaves, or a crash could give the element to two clients. From the commit on, others see the list without it: one may pop the next element, or find the list empty and be told so.
+To put it back would be a push that no client made, which no order of the clients' commands explains. The client can always hang up after the node's last check and before that commit.
+If the reply has left, a client that read it and then died looks the same as one that died just before. The element must stay gone for the first.
 
 **Test.** `TestAPopThatIsUnderWayTakesNothingForAClientThatHangsUp` in `internal/sim` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Left to try.** Keep places apart for newcomers, and close an idle client only once one has logged in.
 
-**Test.** None.
+**Test.** `TestAStrangerAtAFullPortClosesNoIdleClient` in `internal/gateway` is expected to fail.

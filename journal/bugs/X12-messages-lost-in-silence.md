@@ -23,4 +23,4 @@ To close that, the writing group would have to store them until the channel's gr
 
 **Cost.** A message takes a sync on a majority, and is in the log until that is trimmed. Every replica keeps a board. A lagging subscriber of patterns is closed even if none of the dropped messages matched.
 
-**Test.** In `internal/sim`: `TestASubscriberThatHasFallenBehindTheBoardIsClosed`, `TestAMessageOutlivesItsLeader`, `TestASubscriberIsToldOfAMessageThatEveryReplicaHasForgotten` and `TestASubscriberThatIsBehindFollowsItsSlotThroughSeveralMoves` failed before their fixes.
+**Test.** In `internal/sim`: `TestASubscriberThatHasFallenBehindTheBoardIsClosed` and the marked form of `TestAMessageOutlivesItsLeader` failed before their fixes. `TestASubscriberIsToldOfAMessageThatEveryReplicaHasForgotten` and `TestASubscriberThatIsBehindFollowsItsSlotThroughSeveralMoves` test the rest. `TestAScriptsMessageOutlivesItsWritersNode` is expected to fail.

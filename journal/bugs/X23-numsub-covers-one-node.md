@@ -1,13 +1,17 @@
 # X23. socket.io's `fetchSockets` misses servers at other nodes
 
-**State:** open.
+**State:** partly fixed. At level 5, socket.io's servers that use ioredis's plain client are counted at every node.
 
 **How it showed.** A model tester listed it from the manual. The adapter waits for as many answers as `PUBSUB NUMSUB` counts subscribers.
 
 **Cause.** That command counts one node's subscribers, as in Redis Cluster. A plain client takes the node for the whole server.
 
-**Fix.** None was tried. A whole count needs the leader to know of every subscriber, and it only sees the looks that nodes share among theirs. A cluster client that adds up the nodes' counts would then be wrong instead, as in [K35](K35-dbsize-added-up.md).
+**Fix.** Such a subscriber of a namespace's channel tells the leader of itself once a second. A node adds those of other processes to its own count. A new leader is given 1.3 s to hear from all.
 
-**Cost.** None.
+**What remains.** Other subscribers are counted only at their own node. node-redis does not show whether it is a cluster client, which adds up the nodes' counts and would then be wrong instead, as in [K35](K35-dbsize-added-up.md).
+A cluster client also asks only its own zone. Nothing was tried for that.
 
-**Test.** `TestNumSubCountsTheSubscribersOfOtherNodes` in `internal/sim` is expected to fail.
+**Cost.** One read a second for each server and namespace. A server whose node dies is counted for 4 s more, so a call that gathers answers then times out. One whose node is cut off for that long is not counted.
+
+**Test.** `TestSocketIOCountsItsServersAtEveryNode` in `internal/sim`. On real nodes, `serverSideEmitWithAck` got no answer of three before the fix and all three after it, with both adapters.
+`TestNumSubCountsTheSubscribersOfOtherNodes` is expected to fail.

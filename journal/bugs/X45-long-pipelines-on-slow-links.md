@@ -6,7 +6,7 @@
 
 **Cause.** Each of those commands takes a round of its own, and all their deadlines begin when they are read.
 
-**What was tried.** Nothing was tried.
+**What was tried.** From level 5 a post takes one trip and not two ([X12](X12-messages-lost-in-silence.md)). Those four commands are now served, and six are not. Nothing else was tried.
 
 **Left to try.** Send such commands to the leader together, and keep their order there.
 
