@@ -67,6 +67,10 @@ func TestNoLibraryIsInvitedToResendAReadFromDollar(t *testing.T) {
 			c.send("CLIENT SETINFO LIB-NAME " + library).expect("OK")
 			c.send("XREAD BLOCK 10 STREAMS s $").expect("TRYAGAIN\tfor a while")
 			c.send("XREAD BLOCK 10 STREAMS s 5").expect("TRYAGAIN for a while")
+			b.failFor(time.Hour, "CLUSTERDOWN")
+			for _, gap := range []string{"\t", " ", "\t"} { // only the usual wording makes a cluster client leave the node
+				c.send("XREAD BLOCK 10 STREAMS s $").expect("CLUSTERDOWN" + gap + "for a while")
+			}
 		})
 	}
 }

@@ -61,7 +61,8 @@ type resends struct {
 	// kept only for a habit that resends.
 	bySlot map[uint16]commandCount
 	// midInput is set while the session holds input that is not in the outbox yet.
-	midInput bool
+	midInput  bool
+	toldOfGap bool // see hidesFromLibrary
 }
 
 type commandCount struct{ reads, writes int }
@@ -118,10 +119,12 @@ func (o *outbox) finalReply(r *request) []byte {
 	o.uncount(r)
 	word, followed := r.refusal(), r.next != nil || o.midInput
 	switch {
+	case o.hidesFromLibrary(r, word):
+		return withTab(r.reply)
 	case !invitesResend(word):
 	case r.queuing:
-	case r.fromDollar, o.habit == resendsCommands && string(word) == "CLUSTERDOWN" && !r.isTransaction && (followed || !r.opens):
-		return bytes.Replace(r.reply, []byte(" "), []byte("\t"), 1) // the library looks for a space
+	case o.habit == resendsCommands && string(word) == "CLUSTERDOWN" && !r.isTransaction && (followed || !r.opens):
+		return withTab(r.reply)
 	case !followed:
 	case o.habit == resendsPipelines && (r.opens || o.mayBeOvertaken(r)):
 		return errorf("%s", word) // with no text, and so no space
@@ -129,6 +132,22 @@ func (o *outbox) finalReply(r *request) []byte {
 		return replyOutOfOrder // it says less than we know, but no library resends after it
 	}
 	return r.reply
+}
+
+// withTab hides a refusal from libraries, which look for a space.
+func withTab(refusal []byte) []byte { return bytes.Replace(refusal, []byte(" "), []byte("\t"), 1) }
+
+// hidesFromLibrary reports whether r is a refused read from "$" that the application must hear of. Once that
+// has heard of a CLUSTERDOWN, the next keeps its wording, or a cluster client would never leave the node.
+func (o *outbox) hidesFromLibrary(r *request, word []byte) bool {
+	switch {
+	case r.fromDollar && string(word) == "CLUSTERDOWN":
+		o.toldOfGap = !o.toldOfGap
+		return o.toldOfGap
+	case word == nil && (r.fromDollar || r.slot != anySlot):
+		o.toldOfGap = false
+	}
+	return r.fromDollar && invitesResend(word)
 }
 
 // mayBeOvertaken reports whether the order of r and some later command may matter.
