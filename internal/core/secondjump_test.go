@@ -16,6 +16,8 @@ func TestAJumpThatWasMendedProvesNoLaterOne(t *testing.T) {
 	setWalls(c.Nodes(), time.Hour)
 	outage(c, slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *sim.Node) bool { return c.Members(0).Has(n.ID) }), (*sim.Node).PowerOff, 3*time.Second)
 	c.Run(5 * time.Second)
+	setWalls(c.Nodes(), -5*time.Second) // the correction overshoots
+	c.Run(2 * time.Second)
 	setWalls(c.Nodes(), 0)
 	c.Run(5 * time.Second)
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", c.Tag(0), "v", "EX", "600")

@@ -28,6 +28,7 @@ func (rs *Replicas) Installed(id cluster.GroupID) {
 	g.apply.steppedAt = rs.node.Awake()
 	g.Installed()
 	g.noteInstalled()
+	g.skippedAt = rs.node.Now()
 }
 
 // SnapshotReached records that a transfer begun by World.SendSnapshot has sent the data

@@ -33,3 +33,24 @@ func TestAParcelKeepsToItsSizeWhateverTheValues(t *testing.T) {
 	}
 	knownbug.Expect(t, "M211", symptom)
 }
+
+// A move ends only after a parcel that has every change.
+func TestOneParcelCatchesUpWithSmallChangesToManyLargeValues(t *testing.T) {
+	const values = 6
+	h := newHandover(t)
+	for i := range values {
+		h.source.want("OK", "SET", fmt.Sprint("{t}", i), strings.Repeat("v", 200_000))
+	}
+	h.begin()
+	h.catchUp()
+	for i := range values {
+		h.source.do("APPEND", fmt.Sprint("{t}", i), "v")
+	}
+	var symptom error
+	if parcel := h.parcel(h.Pack(h.receipt.MoveProgress, 128<<10)); !parcel.IsWhole() {
+		symptom = fmt.Errorf("%d bytes have changed, and a parcel of %d lacks some", values, parcel.Size())
+	}
+	h.finish()
+	h.target.want("200001", "STRLEN", "{t}5")
+	knownbug.Expect(t, "N224", symptom)
+}

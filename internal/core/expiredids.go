@@ -1,0 +1,25 @@
+package core
+
+import (
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// One attempt's EXPIRED leaves the others in doubt, since one may have run just before. But a replica answers its own node's
+// attempts in the order of the log. If it comes to that refusal first, none has run, and the ID is now ruled out for the rest.
+
+// seesEveryAttempt reports whether this node's replica will have applied every attempt at a request that was logged.
+func (o *Origin) seesEveryAttempt(r *request) bool {
+	g := o.replicas.byID[r.group]
+	return g != nil && r.earlierAttempts == 0 && r.arrived > g.skippedAt && !r.Persists
+}
+
+// closeIfExpired takes an answer of this node's replica.
+func (g *group) closeIfExpired(a Answer) {
+	o := &g.core.Origin
+	if a.outcome != refused || a.route.Origin != o.config.Self || !kv.IsExpiredID(a.reply) {
+		return
+	}
+	if r := o.byTicket[a.route.Ticket]; r != nil && r.group == g.id && o.seesEveryAttempt(r) {
+		o.finish(r, a.reply, Refused)
+	}
+}
