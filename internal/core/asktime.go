@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -50,7 +49,7 @@ func (r *router) askForTime() (next time.Duration) {
 			q.spacing = 0 // it has no heartbeats to measure the links by
 		}
 		for _, voter := range r.known.MembersOf(id).Voters {
-			if voter != r.config.Self && voter != leader && r.mesh.Level(voter) >= level.Fourth {
+			if voter != r.config.Self && voter != leader && r.mesh.HasMet(voter) {
 				r.send(voter, link.Data, wire.Append(nil, kindAskTime, uint64(id), r.origin.nextTicket))
 			}
 		}
@@ -62,7 +61,7 @@ func (r *router) askForTime() (next time.Duration) {
 // tellTime answers an origin's question, to the leader that this replica follows.
 func (g *group) tellTime(origin cluster.NodeID, ticket uint64) {
 	c := g.core
-	if leader := g.Guard.Leader(); leader != 0 && leader != c.config.Self && c.mesh.Level(leader) >= level.Fourth {
+	if leader := g.Guard.Leader(); leader != 0 && leader != c.config.Self && c.mesh.HasMet(leader) {
 		c.send(leader, link.Data, wire.Append(nil, kindTime, uint64(g.id), uint64(origin), ticket, uint64(g.Guard.Clock.Reading())))
 	}
 }

@@ -2,7 +2,6 @@ package core
 
 import (
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -20,7 +19,7 @@ func (c *Core) DeathNotice() (packet []byte, to []cluster.NodeID) {
 	var others []cluster.NodeID
 	for _, n := range c.known.Nodes {
 		switch {
-		case c.mesh.Level(n.ID) < level.Fourth:
+		case !c.mesh.HasMet(n.ID):
 		case c.node.Peer(n.ID) != nil:
 			to = append(to, n.ID)
 		default:
@@ -48,7 +47,7 @@ func (c *Core) heedNotice(n link.Notice) {
 	// may have sent requests through this one, to a leader that it has never met.
 	message := append(wire.Append(nil, kindDeath), n.Packet()...)
 	for _, other := range c.known.Nodes {
-		if c.mesh.HeardSince(other.ID, c.node.Now()-Deadline) && c.mesh.Level(other.ID) >= level.Fourth {
+		if c.mesh.HeardSince(other.ID, c.node.Now()-Deadline) && c.mesh.HasMet(other.ID) {
 			c.send(other.ID, link.Control, message)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -160,7 +159,7 @@ func (d *Directory) sendPlacement(to cluster.NodeID, g cluster.GroupID) {
 // appendChangedPlacements appends the members of each group that are not its founders, and the catalog's in any case.
 func (d *Directory) appendChangedPlacements(b []byte, to cluster.NodeID) []byte {
 	for g, members := range d.known.AllGroups() {
-		if g != cluster.CatalogID && members.Index > cluster.FoundingIndex || g == cluster.CatalogID && d.mesh.Level(to) >= level.Fourth {
+		if g != cluster.CatalogID && members.Index > cluster.FoundingIndex || g == cluster.CatalogID && d.mesh.HasMet(to) {
 			b = d.appendList(wire.Append(b, uint64(g)), g, members)
 		}
 	}

@@ -4,27 +4,21 @@ import (
 	"math"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
 // Each message between replicas begins with an envelope, which names their group and its birth.
 //
-// On a link of the third level the two share one number, birth × groups + ID, where groups is the
-// cluster file's count. A group beyond that count would be read as another, so from the fourth level
-// each has its own number. No such group can exist until every node is at that level.
+// Until it has met a peer, the last release packs the two into one number: birth × groups + ID, where groups is
+// the cluster file's count. That form is only read.
 
 // appendEnvelope begins a message to a peer's replica, which is an update or else any other.
-func (g *group) appendEnvelope(b []byte, to cluster.NodeID, isUpdate bool) []byte {
-	id, birth, groups := uint64(g.id), uint64(g.Members().Birth), uint64(g.core.config.Cluster.Groups)
-	kind, packedKind := uint64(kindReplica), uint64(kindPackedReplica)
+func (g *group) appendEnvelope(b []byte, isUpdate bool) []byte {
+	kind := uint64(kindReplica)
 	if isUpdate {
-		kind, packedKind = kindUpdate, kindPackedUpdate
+		kind = kindUpdate
 	}
-	if g.core.mesh.Level(to) < level.Fourth && id < groups {
-		return wire.Append(b, packedKind, uint64(g.core.config.Founding), birth*groups+id)
-	}
-	return wire.Append(b, kind, id, birth)
+	return wire.Append(b, kind, uint64(g.id), uint64(g.Members().Birth))
 }
 
 // readEnvelope reads the rest of the envelope of a message of the given kind.

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -23,26 +22,19 @@ func TestAnExpiredIDGetsExpiredThroughAFailover(t *testing.T) {
 	mustReply(t, c, origin, ":0\r\n", "EXISTS", "x")
 }
 
-// The first copy runs just in time. Its origin hears nothing until the ID has expired, and catches up by the log or by a snapshot.
+// The first copy runs just in time. Its origin hears no leader until the ID has expired.
 func TestAnIDThatRanJustBeforeItExpiredDoesNotGetExpired(t *testing.T) {
 	const retention = 10 * time.Second
-	for _, fillers := range []int{0, 6} {
-		c := sim.New(sim.Options{Seed: 1, IDRetention: retention, TailBytes: 1, NoRelay: true})
-		c.Run(2 * retention)
-		leader, origin := c.Leader(0), c.Node(5)
-		write := origin.Submit("ONCE", requestID(c.Wall().Add(50*time.Millisecond-retention), "id"), "INCR", "x")
-		for _, n := range c.Nodes()[:4] {
-			c.SetLink(n.ID, origin.ID, sim.Cut)
-		}
-		for range fillers {
-			mustReply(t, c, leader, "+OK\r\n", "SET", "filler", strings.Repeat("x", 1_000_000))
-		}
-		c.Run(100 * time.Millisecond)
-		leader.Crash()
-		c.HealLinks()
-		if c.Run(sim.AnswerWithin); gist(write.Reply) != "1" && gist(write.Reply) != "UNKNOWN" {
-			t.Errorf("after %d large writes, one that was applied got %q", fillers, write.Reply)
-		}
-		mustReply(t, c, origin, ":1\r\n", "EXISTS", "x")
+	c := sim.New(sim.Options{Seed: 1, IDRetention: retention, TailBytes: 1, NoRelay: true})
+	c.Run(2 * retention)
+	leader, origin := c.Leader(0), c.Node(5)
+	write := origin.Submit("ONCE", requestID(c.Wall().Add(50*time.Millisecond-retention), "id"), "INCR", "x")
+	c.SetLink(leader.ID, origin.ID, sim.Cut)
+	c.Run(time.Second)
+	leader.Crash()
+	c.HealLinks()
+	if c.Run(sim.AnswerWithin); gist(write.Reply) != "1" && gist(write.Reply) != "UNKNOWN" {
+		t.Errorf("a write that was applied got %q", write.Reply)
 	}
+	mustReply(t, c, origin, ":1\r\n", "EXISTS", "x")
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -36,7 +35,7 @@ func (c *Core) sendRecalls() {
 	for _, to := range slices.Sorted(maps.Keys(c.Origin.recalls)) {
 		if tickets := c.Origin.recalls[to]; to == c.config.Self {
 			c.slow.recall(to, tickets)
-		} else if c.mesh.Level(to) >= level.Fourth {
+		} else if c.mesh.HasMet(to) {
 			c.send(to, link.Data, wire.Append(wire.Append(nil, kindRecall), tickets...))
 		}
 	}

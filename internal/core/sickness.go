@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -196,16 +195,15 @@ func (s *sickness) comparedFor(v vital) (ids []cluster.NodeID) {
 
 // tell sends this node's vitals. If that answers no question it is one, and the other's come back.
 func (s *sickness) tell(to cluster.NodeID, question time.Duration) {
-	switch at := s.mesh.Level(to); {
-	case at == 0:
+	if !s.mesh.HasMet(to) {
 		s.mesh.Ping(s.node.Now(), to) // met will follow
-	case at >= level.Fourth:
-		message := wire.Append(nil, kindVitals, uint64(s.node.Now()), uint64(question), wire.Flags(s.isSick()))
-		for _, value := range s.meter.worst {
-			message = wire.Append(message, uint64(value))
-		}
-		s.send(to, link.Control, message)
+		return
 	}
+	message := wire.Append(nil, kindVitals, uint64(s.node.Now()), uint64(question), wire.Flags(s.isSick()))
+	for _, value := range s.meter.worst {
+		message = wire.Append(message, uint64(value))
+	}
+	s.send(to, link.Control, message)
 }
 
 // met forgets what an earlier process of a node said, and tells the new one what it has missed.

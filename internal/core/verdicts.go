@@ -8,7 +8,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/wire"
@@ -137,7 +136,7 @@ func (rs *Replicas) BallotStored(id cluster.GroupID, ballot dispute.Ballot) {
 }
 
 func (g *group) sendBallot(to cluster.NodeID, asks bool) {
-	if c := g.core; c.node.Peer(to) != nil && c.node.Peer(to).TwoWay() && c.mesh.Level(to) >= level.Fourth {
+	if c := g.core; c.node.Peer(to) != nil && c.node.Peer(to).TwoWay() {
 		c.send(to, link.Data, EncodeBallot(c.config.Founding, g.id, asks, g.record.Ballot, g.record.Verdict))
 	}
 }

@@ -45,7 +45,7 @@ func (o *Origin) directLeader(r *request) cluster.NodeID {
 
 // askWhoLeads follows a request to a node, if a question is due.
 func (o *Origin) askWhoLeads(g cluster.GroupID, to cluster.NodeID, every time.Duration) {
-	if leader := o.leaders[g]; o.node.Now()-leader.askedAt >= every && o.mesh.Level(to) >= level.Fourth {
+	if leader := o.leaders[g]; o.node.Now()-leader.askedAt >= every && o.mesh.HasMet(to) {
 		leader.askedAt, leader.referred = o.node.Now(), false
 		o.leaders[g] = leader
 		o.send(to, link.Data, wire.Append(nil, kindAskLeader, uint64(g)))

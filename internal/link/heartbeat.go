@@ -3,8 +3,6 @@ package link
 import (
 	"encoding/binary"
 	"time"
-
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // Once in so many periods a heartbeat is padded to full size, a busy or idle
@@ -64,7 +62,7 @@ func (p *peer) survey(now time.Duration, out *outgoing, space int) {
 	justCut := now-p.pacer.cutAt < 3*p.mesh.config.Beat // the peer must hear of that before it refuses a read; see FullFrom
 	if (p.surveys%padEvery == 0 || justCut) && len(out.plain)+maxReportSize <= space {
 		out.plain = p.directReport(now).append(out.plain)
-		if lossy := p.mesh.lossyLinks.at(now); lossy != 0 && p.keys.level >= level.Fourth && len(out.plain)+binary.MaxVarintLen64 < space {
+		if lossy := p.mesh.lossyLinks.at(now); lossy != 0 && len(out.plain)+binary.MaxVarintLen64 < space {
 			out.plain = binary.AppendUvarint(append(out.plain, frameLossyLinks), uint64(lossy))
 		}
 		if p.routes.calm && !unanswered && !p.routes.direct.wasFull(now) {

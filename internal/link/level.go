@@ -3,6 +3,7 @@ package link
 import (
 	"slices"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -20,3 +21,6 @@ func (m *Mesh) RequireLevel(least level.Level) {
 
 // Levels returns those at which this node offers links.
 func (m *Mesh) Levels() level.Range { return m.config.Levels }
+
+// HasMet reports whether a handshake with any process of a peer has succeeded.
+func (m *Mesh) HasMet(id cluster.NodeID) bool { return m.Level(id) != 0 }

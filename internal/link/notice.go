@@ -5,7 +5,6 @@ import (
 	"io"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // Notice says that one process of a node has died. It reveals the secret of which that process's ID
@@ -22,15 +21,11 @@ func newNotice(self cluster.NodeID, random io.Reader) Notice {
 	return n
 }
 
-// processAt returns the ID of the notice's process, if that can run links of the
-// given level. Before there were notices, an ID was the random bytes themselves.
-func (n Notice) processAt(newest level.Level) processID {
-	id := processID(n.secret)
-	if sum := sha256.Sum256(n.Packet()); newest >= level.Fourth {
-		id = processID(sum[:])
-	}
-	id[0] |= 1 // zero means no process
-	return id
+// process returns the ID of the notice's process.
+func (n Notice) process() processID {
+	sum := sha256.Sum256(n.Packet())
+	sum[0] |= 1 // zero means no process
+	return processID(sum[:])
 }
 
 // Packet returns the notice as it travels.
@@ -57,7 +52,7 @@ func (m *Mesh) OwnNotice() Notice { return m.ownNotice }
 // it left off, and the same notice does nothing a second time.
 func (m *Mesh) Heed(n Notice) bool {
 	p := m.peers[n.Node]
-	if p == nil || p.keys.reportedDead == p.keys.process || n.processAt(level.Fourth) != p.keys.process {
+	if p == nil || p.keys.reportedDead == p.keys.process || n.process() != p.keys.process {
 		return false
 	}
 	p.keys.endSessions()

@@ -29,15 +29,23 @@ func TestOneReplicasFalseReleaseFailsNoRequest(t *testing.T) {
 			return err
 		}
 		move.Epoch = m.Ownership().Epoch
-		return apply(move.Release(kv.MoveProgress{}, kv.MaxParcel))
+		if err := apply(move.Release(kv.MoveProgress{}, kv.MaxParcel)); err != nil || m.Ownership().Serves(0) {
+			return fmt.Errorf("the replica released nothing; error: %v", err)
+		}
+		return nil
 	})
 	leader.Ask("SET", c.Tag(0), "v")
 	c.Run(SettleWithin)
+	if c.Err() != nil {
+		t.Fatal(c.Err())
+	}
 	var symptom error
-	if read := leader.Ask("GET", c.Tag(0)); read.Refused() {
-		symptom = fmt.Errorf("a read at the leader got %q", read.Reply)
-	} else if read.Reply != "$1\r\nv\r\n" {
-		t.Fatalf("a read got %q; %v", read.Reply, c.Err())
+	for _, n := range c.nodes {
+		if read := n.Ask("GET", c.Tag(0)); read.Refused() {
+			symptom = fmt.Errorf("a read at %s got %q", n.Name, read.Reply)
+		} else if read.Reply != "$1\r\nv\r\n" {
+			t.Fatalf("a read at %s got %q; %v", n.Name, read.Reply, c.Err())
+		}
 	}
 	knownbug.Expect(t, "X32", symptom)
 }

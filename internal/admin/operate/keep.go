@@ -7,7 +7,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // Keep is an order to settle one dispute. It is fixed when the command starts, so that the command
@@ -43,9 +42,6 @@ func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error)
 				kept = []string{d.Named} // to name another of the kept copies is a new order
 			}
 		}
-	}
-	if err := checkPrograms(s, g); err != nil && k.Dispute != 0 {
-		return k, err
 	}
 	switch {
 	case k.Dispute == 0 && last.Dispute != 0 && !slices.Contains(last.Chosen, node):
@@ -97,16 +93,4 @@ func (k Keep) Goal(s *api.Survey) ([]Task, error) {
 		return []Task{{Group: k.Group, Wait: k.Node + " lacks writes that were acknowledged, and cannot be kept until it has caught up"}}, nil
 	}
 	return []Task{{Group: k.Group, Step: api.Step{Group: k.Group, Action: api.Keep, Node: k.Node, Dispute: k.Dispute}}}, nil
-}
-
-// checkPrograms refuses a group in dispute that has a member with a program of level 3. That
-// one takes no part in the agreement on a verdict, and numbers disputes in another way.
-func checkPrograms(s *api.Survey, g api.Group) error {
-	for _, name := range slices.Sorted(maps.Keys(g.Replicas)) {
-		if s.Statuses[name].Levels.Newest < level.Fourth {
-			return fmt.Errorf("%s runs an older program, which cannot agree on a verdict; either restart or stop each such member of group %d, "+
-				"or go back with holdfast upgrade --back and use that program's keep", name, g.ID)
-		}
-	}
-	return nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // disputed returns a survey of one group, whose three voters report the given disputes.
@@ -16,7 +15,6 @@ func disputed(disputes ...*core.DisputeStatus) *api.Survey {
 	s := &api.Survey{Groups: []api.Group{g}, Statuses: map[string]*api.Status{}}
 	for i, name := range g.Voters {
 		g.Replicas[name], s.Statuses[name] = core.GroupStatus{Commit: 9, Applied: 9, Dispute: disputes[i]}, &api.Status{}
-		s.Statuses[name].Levels = level.Own()
 	}
 	return s
 }
@@ -31,9 +29,8 @@ func TestKeep(t *testing.T) {
 	first, second := &core.DisputeStatus{Number: 1}, &core.DisputeStatus{Number: 2}
 	rejected := &core.DisputeStatus{Number: 2, Kept: []string{"a"}}
 	named := &core.DisputeStatus{Number: 2, Kept: []string{"a", "c"}, Named: "a"}
-	open, behind, old := disputed(first, first, first), disputed(first, first, first), disputed(nil, first, first)
+	open, behind := disputed(first, first, first), disputed(first, first, first)
 	behind.Groups[0].Replicas["a"] = core.GroupStatus{Commit: 5, Applied: 5, Dispute: first}
-	old.Statuses["a"].Levels.Newest = level.Third
 	leaderless := disputed(first, first, first)
 	leaderless.Groups[0].Led = false
 	for _, c := range []struct {
@@ -43,7 +40,6 @@ func TestKeep(t *testing.T) {
 	}{
 		{"the leader takes the order", "a", open, open, "b takes dispute 1"},
 		{"nobody else does", "a", leaderless, leaderless, "no leader"},
-		{"an old program cannot agree", "a", old, old, "a runs an older program"},
 		{"a rival's verdict is no success", "a", open, settled(disputed(nil, nil, nil), "c"), "settled by another order"},
 		{"a copy that is behind must catch up", "a", behind, behind, "lacks writes"},
 		{"a second run only waits", "a", disputed(nil, rejected, nil), settled(disputed(nil, rejected, nil), "a"), "[b] must still"},
