@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -37,4 +38,15 @@ func TestAnIDThatRanJustBeforeItExpiredDoesNotGetExpired(t *testing.T) {
 		t.Errorf("a write that was applied got %q", write.Reply)
 	}
 	mustReply(t, c, origin, ":1\r\n", "EXISTS", "x")
+}
+
+func TestAnExpiredIDGetsExpiredThroughAFailoverAtASpare(t *testing.T) {
+	const retention = 10 * time.Second
+	c := sim.New(sim.Options{Seed: 1, IDRetention: retention, Spares: 1})
+	id, spare := requestID(c.Wall(), "id"), c.Node(6)
+	c.Run(2 * retention)
+	mustReply(t, c, spare, ":0\r\n", "EXISTS", "x")
+	c.Leader(0).Pause()
+	knownbug.Expect(t, "U70", symptomOf(t, c, spare, "-EXPIRED", "-UNKNOWN", "ONCE", id, "INCR", "x"))
+	mustReply(t, c, spare, ":0\r\n", "EXISTS", "x")
 }

@@ -2,7 +2,7 @@
 
 **State:** open.
 
-**How it showed.** [M210](M210-a-hot-value-is-sent-for-each-change.md) lists it among its costs. It was not staged.
+**How it showed.** [M210](M210-a-hot-value-is-sent-for-each-change.md) lists it among its costs. A unit test shows the cause.
 
 **Cause.** Each change sends its whole value again, and a parcel has room for only four large ones beyond its budget.
 
@@ -10,4 +10,4 @@
 
 **Left to try.** Send the change itself, and not the value, where that is smaller.
 
-**Test.** None.
+**Test.** `TestOneParcelCatchesUpWithSmallChangesToManyLargeValues` in `internal/kv` is expected to fail.

@@ -1,6 +1,6 @@
 # U70. An ID that has expired gets `UNKNOWN` in a failover, and not `EXPIRED`
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** In the independent check's `once-few-relay`, three repeats of old IDs got `UNKNOWN` from a connected majority after about a second. That check accepts `EXPIRED` there, and counts `UNKNOWN` as a breach of promise 5.
 Nothing is lost, and no answer is wrong. Such a write could not have run anyway, and the client's retry gets `EXPIRED`.
@@ -17,4 +17,9 @@ They took 60 to 1,385 ms. The check seldom objects, because promise 5 seldom bin
 | Wait for the open copy | A silent leader never closes it, so the same `UNKNOWN` would come later, as in [P30](P30-empty-pop-in-a-failover.md). |
 | Pass it on if the ID had surely expired before the first copy left | It is one more rule about clocks, to save one retry. Not built. |
 
-**Test.** `go test ./internal/core -v -run TestAnExpiredIDGetsExpiredThroughAFailover`.
+**Fix.** None of those was needed at a member. Its replica answers its own node's attempts in the order of the log. If it comes to an `EXPIRED` first, no attempt has run, and the floor rules out the rest (`core/expiredids.go`).
+So the origin waits for its own replica, unless that has skipped entries since the request arrived. A node with no replica has no such evidence, and still says `UNKNOWN`. So does a blocking pop.
+
+**Cost.** If the own replica lags, the `UNKNOWN` comes at the deadline, and not at once.
+
+**Test.** `internal/core/expiredfailover_test.go`, of which the test at a spare is expected to fail. None stages a snapshot between two attempts.

@@ -2,12 +2,12 @@
 
 **State:** open.
 
-**How it showed.** [Routing moves](../routing-moves.md) notes it, by reading. It was not staged.
+**How it showed.** [Routing moves](../routing-moves.md) notes it, by reading. In the simulator, a follower was made to release slots alone, and reads of them then got `TRYAGAIN`.
 
 **Cause.** A node spreads its own replica's claim before any other replica has confirmed it.
 
-**What was tried.** Since the fix of [K123](K123-a-wrong-leaders-release.md), a release no longer depends on a replica's data. That may have closed it, but nobody has checked.
+**What was tried.** Since the fix of [K123](K123-a-wrong-leaders-release.md), a release no longer depends on a replica's data. That did not close it, and no other fix was tried.
 
-**Left to try.** Stage it with a spoilt record of ownership. If it shows, spread a claim only once a majority shares its hash.
+**Left to try.** Spread a claim only once a majority shares its hash, in refusals too. That would add a round trip to the end of every move ([N235](N235-end-of-a-move-on-slow-links.md)).
 
-**Test.** None.
+**Test.** `TestOneReplicasFalseReleaseFailsNoRequest` in `internal/sim` is expected to fail.
