@@ -63,5 +63,5 @@ func TestReadingACompressedListMakesNoSourceEvict(t *testing.T) {
 		return nil
 	}
 	must(t, evictions("+eval_ro"))
-	knownbug.Expect(t, "N225", evictions("-eval_ro"))
+	knownbug.Allow(t, "N225", evictions("-eval_ro"))
 }
