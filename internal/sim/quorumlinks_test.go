@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -73,5 +74,27 @@ func TestOneSlowVoterDoesNotDelayAFailover(t *testing.T) {
 		}
 		c.ExpectServed(0, probes)
 		return c.Err()
+	})
+}
+
+// L301. That voter hears the dead leader for longer than the others do, and is quick to tell them so.
+func TestOneSlowLinkToTheLeaderDoesNotDelayAFailover(t *testing.T) {
+	sweep(t, 80, 8, func(seed int, trace io.Writer) error {
+		const ms = time.Millisecond
+		c := New(Options{Seed: uint64(seed), NoRelay: true, Grain: ms, Trace: trace})
+		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+			return c.Err()
+		}
+		leader := c.Leader(0)
+		followers := slices.DeleteFunc(voters(c, 0), func(n *Node) bool { return n == leader })
+		slow, slowLink := pick(c.random, followers...), Link{Delay: 350*ms + c.upTo(1200*ms)}
+		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 270 * ms} })
+		if c.SetLink(leader.ID, slow.ID, slowLink); seed%2 == 0 {
+			c.SetLink(slow.ID, leader.ID, slowLink)
+		}
+		c.Run(SettleWithin)
+		c.After(500*ms, leader.Crash)
+		majority := slices.DeleteFunc(followers, func(n *Node) bool { return n == slow })
+		return errors.Join(probeFor(c, majority, time.Second, 50*ms), c.Err())
 	})
 }
