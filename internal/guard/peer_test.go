@@ -91,9 +91,9 @@ func TestGapsDoNotCountWhileAWayRoundANewFaultIsFound(t *testing.T) {
 	p := newPeer()
 	p.listen(timing.Patience)
 	p.SetLoss(0.5, 0, false)
-	for stamp, want := range []bool{false, true} {
+	for _, want := range []bool{false, true} {
 		p.listen(timing.Patience * 3 / 4)
-		p.Receive(Heartbeat{Stamp: time.Duration(stamp + 1), Ask: timing.MinSupport})
+		p.Receive(Heartbeat{Stamp: p.node.now, Ask: timing.MinSupport})
 		if counted := p.gaps.latest != 0; counted != want {
 			t.Errorf("after %v of loss, counted is %v", p.gaps.losingFor(p.node), counted)
 		}

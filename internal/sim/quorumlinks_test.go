@@ -92,9 +92,34 @@ func TestOneSlowLinkToTheLeaderDoesNotDelayAFailover(t *testing.T) {
 		if c.SetLink(leader.ID, slow.ID, slowLink); seed%2 == 0 {
 			c.SetLink(slow.ID, leader.ID, slowLink)
 		}
+		majority := slices.DeleteFunc(followers, func(n *Node) bool { return n == slow })
+		for _, i := range c.random.Perm(len(majority))[:max(0, seed%4-1)] { // it may be far from some of those too
+			c.SetLink(slow.ID, majority[i].ID, Link{Delay: time.Second})
+			c.SetLink(majority[i].ID, slow.ID, Link{Delay: time.Second})
+		}
 		c.Run(SettleWithin)
 		c.After(500*ms, leader.Crash)
-		majority := slices.DeleteFunc(followers, func(n *Node) bool { return n == slow })
 		return errors.Join(probeFor(c, majority, time.Second, 50*ms), c.Err())
+	})
+}
+
+// N236. The leader's links lose a tenth, and their delay keeps jumping by 230 ms and falling back.
+func TestJumpsOnLossyLinksMoveNoLeader(t *testing.T) {
+	sweep(t, 60, 6, func(seed int, trace io.Writer) error {
+		const ms = time.Millisecond
+		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Grain: ms, Trace: trace})
+		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+			return c.Err()
+		}
+		leader := c.Leader(0)
+		term := leader.Leads(0)
+c.Run(c.upTo(time.Second))
+		c.StartClients(200 * ms)
+		for step := range 16 {
+			changeLinksOf(c, leader, func(l *Link) { *l = Link{Delay: 55*ms + time.Duration(step%2)*230*ms, Loss: 0.1} })
+			c.Run(c.about(1500 * ms))
+		}
+		c.ExpectToLead(0, leader, term)
+		return c.Err()
 	})
 }
