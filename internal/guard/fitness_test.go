@@ -33,3 +33,23 @@ func TestALeaderWaitsForNewsThatIsAsRecentAsItsTrouble(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStuttersOfOneFaultAreOneSpell(t *testing.T) {
+	for name, c := range map[string]struct {
+		beats string // an x for each heartbeat's time of trouble
+		goes  bool
+	}{
+		"a search for a relay":      {"xx........xxx", false},
+		"a stutter that goes on":    {"xx........xxx.....xx", true},
+		"two spells that lie apart": {"xxx.................xxx", true},
+	} {
+		var bucket pathTrouble
+		goes := false
+		for i, beat := range c.beats {
+			goes = bucket.record(beat == 'x', time.Minute+time.Duration(i)*timing.Heartbeat, timing.Patience) || goes
+		}
+		if goes != c.goes {
+			t.Errorf("%s: the leader goes: %v, want %v", name, goes, c.goes)
+		}
+	}
+}
