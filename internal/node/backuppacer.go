@@ -31,6 +31,8 @@ type contention struct {
 	// linkQueue is the longest queue of the last two seconds on any link out of the node.
 	// It changes only when a queue is measured, so a new value is a queue that stands now.
 	linkQueue time.Duration
+	// linksFull says that some link has lately held back requests, whose giving way would hide a backup's queue.
+	linksFull bool
 	// diskStall is how long the disk has had work and finished none.
 	diskStall time.Duration
 	// The log has been synced so many times since the node started, in so much time.
@@ -40,9 +42,10 @@ type contention struct {
 
 // backupPacer sets one rate for all the backups that a node sends. It has no clock of its own.
 type backupPacer struct {
-	bytesPerSecond float64
-	nextAt         time.Duration // when the next bytes may leave
-	usualSync      time.Duration // the mean before these backups began
+	bytesPerSecond  float64
+	nextAt          time.Duration // when the next bytes may leave
+	usualSync       time.Duration // the mean before these backups began
+	onLinks, onDisk foreignQueue
 
 	reviewedAt time.Duration
 	seen       contention // at that review
@@ -60,9 +63,14 @@ func (p *backupPacer) review(now time.Duration, c contention) {
 		*p = backupPacer{bytesPerSecond: firstBackupRate, usualSync: c.meanSyncSince(contention{}), reviewedAt: now, seen: c}
 		return
 	}
-	linkQueued := c.linkQueue > backupLinkQueue
+	crawling := p.bytesPerSecond == leastBackupRate
+	if c.linksFull {
+		p.onLinks = foreignQueue{}
+	}
+	linkQueued := p.onLinks.deduct(now, c.linkQueue, crawling) > backupLinkQueue
+	diskQueued := p.onDisk.deduct(now, p.diskQueue(c), crawling) > backupDiskQueue
 	switch {
-	case p.diskQueued(c) || linkQueued && c.linkQueue != p.seen.linkQueue:
+	case diskQueued || linkQueued && c.linkQueue != p.seen.linkQueue:
 		p.bytesPerSecond = max(p.bytesPerSecond*backupCut, leastBackupRate)
 	case linkQueued:
 		// That queue was answered already, and may be gone. The rate waits for news.
@@ -72,8 +80,8 @@ func (p *backupPacer) review(now time.Duration, c contention) {
 	p.reviewedAt, p.seen, p.sent = now, c, 0
 }
 
-func (p *backupPacer) diskQueued(c contention) bool {
-	return max(c.diskStall, c.meanSyncSince(p.seen)) > 2*p.usualSync+backupDiskQueue
+func (p *backupPacer) diskQueue(c contention) time.Duration {
+	return max(0, max(c.diskStall, c.meanSyncSince(p.seen))-2*p.usualSync)
 }
 
 func (c contention) meanSyncSince(earlier contention) time.Duration {

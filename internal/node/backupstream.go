@@ -59,7 +59,7 @@ func (n *Node) contention() (contention, error) {
 	var c contention
 	err := n.ask(func() error {
 		for _, link := range n.core.Links() {
-			c.linkQueue = max(c.linkQueue, link.RecentQueue)
+			c.linkQueue, c.linksFull = max(c.linkQueue, link.RecentQueue), c.linksFull || link.Out.Full
 		}
 		c.diskStall = n.core.Disk.Stall()
 		c.syncs, c.syncTime = n.store.Syncs()
