@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -9,8 +10,20 @@ import (
 	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
-// The two must meet again once the replaying stops.
 func TestRecordedHellosCannotKeepApartNodesThatNeedARelay(t *testing.T) {
+	if err := restartBehindARelay(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+// A relay passes on only so many handshakes in a second, whoever sent them.
+func TestAFloodOfRecordedHellosCannotUseUpARelay(t *testing.T) {
+	knownbug.Expect(t, "N220", restartBehindARelay(t, true))
+}
+
+// restartBehindARelay replays a hello in each millisecond, and in a flood sends the relay ten more.
+// The two nodes must meet again once the replaying stops.
+func restartBehindARelay(t *testing.T, flood bool) (symptom error) {
 	hellos := recordHellos(newNetwork(2, 2, true), 3*maxOffered)
 	n := newNetwork(1, 3, true)
 	n.harm(harm{delay: 20 * ms}, everyLink)
@@ -20,16 +33,20 @@ func TestRecordedHellosCannotKeepApartNodesThatNeedARelay(t *testing.T) {
 			n.boot(2, Key{1})
 		}
 		replay(n, hellos, i)
-		n.run(ms)
+		for range 10 {
+			if flood {
+				n.nodes[3].receive(bytes.Clone(hellos[0].packet))
+			}
+			n.run(ms / 10)
+		}
 	}
-	var symptom error
 	if n.now-n.nodes[2].lastBeat[1] > time.Second {
 		symptom = errors.New("a restarted node does not hear its peer after ten seconds")
 	}
 	if n.run(10 * time.Second); n.now-n.nodes[2].lastBeat[1] > time.Second {
 		t.Error("the node does not hear its peer, though nothing is replayed")
 	}
-	knownbug.Expect(t, "N220", symptom)
+	return symptom
 }
 
 // Node 2 has a key file and a disk from before the old key was removed, and node 3 has only that key.

@@ -37,7 +37,7 @@ func (p *peer) ticket() uint64 {
 func (p *peer) turnAway(now time.Duration, key *clusterKey, attempt uint32) {
 	m, t := p.mesh, &p.keys.tickets
 	if t.turnedAway++; t.turnedAway > crowdedAfter && m.ticketPackets.take(now) {
-		m.post(p.id, p.handshakePacket(key, kindTicket, attempt, binary.BigEndian.AppendUint64(nil, p.ticket())))
+		p.postBothWays(now, p.handshakePacket(key, kindTicket, attempt, binary.BigEndian.AppendUint64(nil, p.ticket())))
 	}
 }
 
@@ -48,7 +48,17 @@ func (p *peer) receiveTicket(now time.Duration, attempt uint32, ticket []byte) {
 		return
 	}
 	message := c.hello[handshakeHeaderSize : len(c.hello)-macSize]
-	p.mesh.post(p.id, p.handshakePacket(c.key, kindTicketedHello, attempt, append(ticket[:ticketSize:ticketSize], message...)))
+	p.postBothWays(now, p.handshakePacket(c.key, kindTicketedHello, attempt, append(ticket[:ticketSize:ticketSize], message...)))
+}
+
+// postBothWays sends a packet directly and through one relay, since a hello does not say which way it came.
+func (p *peer) postBothWays(now time.Duration, packet []byte) {
+	p.mesh.post(p.id, packet)
+	for _, way := range p.routes.widen(nil, 1, (*path).open) {
+		if p.mesh.ticketPackets.take(now) {
+			p.mesh.post(way.relay.id, packet)
+		}
+	}
 }
 
 // redeem reports whether a ticket is good, and uses it up if so.
