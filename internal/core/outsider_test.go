@@ -1,11 +1,14 @@
 package core_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -104,4 +107,39 @@ func TestAWriteThroughANodeOutsideAQuietGroupWaitsOnlyForAPing(t *testing.T) {
 		}
 		c.Run(2 * time.Second)
 	}
+}
+
+// firstWriteOfAnOutsider is its reply to a write that follows a quiet spell, in which so many of the five members were cut off.
+func firstWriteOfAnOutsider(t *testing.T, delay time.Duration, gone int) string {
+	c := sim.New(sim.Options{Nodes: 6, Zones: 3, Groups: 1})
+	c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Link{Delay: delay} })
+	c.Run(6 * time.Second)
+	outsider := c.Nodes()[slices.IndexFunc(c.Nodes(), func(n *sim.Node) bool { return !c.Members(0).Has(n.ID) })]
+	if reply := outsider.Ask("INCR", "k").Reply; reply != ":1\r\n" {
+		t.Fatalf("before the fault, a write got %q", reply)
+	}
+	for _, id := range c.Members(0).Voters[:gone] {
+		for _, other := range c.Nodes() {
+			c.SetLink(id, other.ID, sim.Cut)
+			c.SetLink(other.ID, id, sim.Cut)
+		}
+	}
+	c.Run(1500 * time.Millisecond)
+	return outsider.Ask("INCR", "k").Reply
+}
+
+func TestAnOutsiderSendsNoWriteToANearMemberThatAnswersNoPing(t *testing.T) {
+	if reply := firstWriteOfAnOutsider(t, time.Millisecond, 5); !strings.HasPrefix(reply, "-TRYAGAIN") {
+		t.Errorf("the write got %q, want TRYAGAIN", reply)
+	}
+}
+
+func TestAnOutsiderRefusesItsFirstWriteOnSlowLinks(t *testing.T) {
+	var symptom error
+	if reply := firstWriteOfAnOutsider(t, 100*time.Millisecond, 4); strings.HasPrefix(reply, "-UNKNOWN") {
+		symptom = errors.New("the write was left in doubt")
+	} else if !strings.HasPrefix(reply, "-CLUSTERDOWN") {
+		t.Errorf("the write got %q, want CLUSTERDOWN", reply)
+	}
+	knownbug.Expect(t, "N233", symptom)
 }
