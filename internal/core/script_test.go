@@ -39,6 +39,7 @@ type stage struct {
 	born     time.Time
 	reported int
 	winners  []string // as of the verb of that name
+	anyTerms bool     // likewise
 	backups  map[cluster.NodeID]sim.Image
 	calls    map[string]*sim.Call
 	counted  map[cluster.NodeID]work // as of "recount"
@@ -82,7 +83,11 @@ func (s *stage) step() error {
 		if slices.Contains(s.winners, winner) {
 			winner = strings.Join(s.winners, "|")
 		}
-		fmt.Fprintf(s.out, "%s is elected in term %d\n", winner, event.Term)
+		term := fmt.Sprint("term ", event.Term)
+		if s.anyTerms {
+			term = "a later term"
+		}
+		fmt.Fprintf(s.out, "%s is elected in %s\n", winner, term)
 	}
 	s.reported = len(s.Events)
 	return s.Err()
@@ -207,6 +212,8 @@ func (s *stage) clientVerbs() verbs {
 		"replace": s.eachNode(s.replace), "join": s.eachNode(s.join),
 		// "winners n2|n3" says that timing alone decides among those, so later reports do not tell them apart.
 		"winners": func(l *script.Line) { s.winners = strings.Split(l.Word(), "|") },
+		// "any-terms" says that timing alone decides whether a campaign that cannot win uses up a term.
+		"any-terms": func(*script.Line) { s.anyTerms = true },
 		"why": s.eachNode(func(n *sim.Node, _ *script.Line) {
 			status, _ := n.Status(0)
 			fmt.Fprintf(s.out, "%s %s\n", n.Name, toWholeSeconds(status.Waiting))

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -37,9 +38,14 @@ func TestCompanionOutlivesItsOnlySeed(t *testing.T) {
 			}
 		}
 	}
-	for deadline := time.Now().Add(patience); observer.InfoMap(t.Context(), "clients").Item("Clients", "connected_clients") != "2"; write() {
+	connections := func() int {
+		count, err := strconv.Atoi(observer.InfoMap(t.Context(), "clients").Item("Clients", "connected_clients"))
+		must(t, err)
+		return count - 1 // the observer's own
+	}
+	for deadline := time.Now().Add(patience); connections() == 0; write() {
 		if time.Now().After(deadline) {
-			t.Fatal("the companion never went to the other node")
+			t.Fatalf("the companion never went to the other node, which has this map:\n%s", observer.ClusterNodes(t.Context()).Val())
 		}
 	}
 	must(t, seed.Kill())
