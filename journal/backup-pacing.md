@@ -42,5 +42,5 @@ fails, and all 16 MB leave.
 ## Limits
 
 - The rate finds the limit by passing it, so requests meet a short queue every few seconds. That is the p99 above.
-- A queue that never ends, on any one of a node's links, holds its backups at 128 KiB/s, even if they take another line. A group of 17 GB would then take a day and a half.
+- [A line that stays full](bugs/X34-backup-crawls-for-another-queue.md), on any one of a node's links, holds its backups at 128 KiB/s, even if they take another line. A group of 17 GB would then take a day and a half.
 - Only the response to a slow disk was tested on real processes. A disk that the backup's own reads slow down was tested on a model, since reads from the lab's disks are free.

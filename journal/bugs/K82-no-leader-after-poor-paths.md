@@ -17,3 +17,4 @@ The long penalty is also imposed only when the handover ends. It used to be arme
 **Cost.** A former leader whose paths have mended may stand against a candidate that it cannot hear.
 
 **Test.** `TestALeaderThatLeftForPoorPathsReturnsIfNoOtherCanWin` in `internal/sim`. Without the fix the group had no leader for 5.2 s in each of ten seeds. With it, all ten pass.
+On real processes the group lacked a leader for 2.2 s in both of two runs. Without the fix one run took 5.2 s, and the other 0.6 s.

@@ -105,3 +105,4 @@ These are the refusals of about 6,300 requests in a drift of 9 s, in two simulat
 | For all, with 30% loss | 0 | 0 | 113 |
 
 **Tests.** `TestOneSteepClimbInADriftingDelayCostsNoRequest` and `TestAVerySteepClimbInADriftingDelayCostsNoRequest` are the first two rows. `TestASteepClimbAsADriftBeginsCostsNoRequest` is the third, and is expected to fail.
+This fix was not shown on real processes.

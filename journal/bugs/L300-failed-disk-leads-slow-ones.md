@@ -17,3 +17,4 @@ The first form also handed over as soon as disks that had stopped together began
 **Cost.** None was seen. With slow followers a stalled leader leaves after 3 s, and not after 1 s. One whose log works while its data is stuck still stays, if the disks that would replace it never once catch up.
 
 **Test.** `TestALeaderWhoseDiskHasFailedHandsOverToSlowOnes` in `internal/sim`. `TestALeaderStaysWhenSlowDisksFailWithItsOwn` is the other side.
+All four cases of the first failed without the fix. The tester's script no longer shows the bug with a full disk, a stalled one, or a dead voter.

@@ -29,4 +29,18 @@ Some cases show none of these. In the one that was read, the loans that the pace
 
 [The patch](../spikes/full-lines-are-not-forgotten.patch) has all four, and has not landed. It only halves the bug. R and A also make a false proof last longer, which is [L1](L1-line-with-room-taken-for-full.md), and that was not measured.
 
+**A second attempt cured it, and did more harm.** [That patch](../spikes/surely-full-lines.patch) has one idea: a link with proof, whose node has seen a long queue drop a fifth of its packets, is *surely* full.
+It then believes no jump, excuses no delay, and cuts without hesitating. Its rate grows past what fitted only while it is in use. That closes a fifth cause: an idle link's rate grew to six times the line's, and a paused host then spent it at once.
+
+| | As it is | With the patch |
+| --- | --- | --- |
+| Cases of this bug | 29 of 200, up to 5.3 Mbit/s | 1 of 150 other cases, at 2.8 |
+| Seeds of `TestABurstThatAMajorityCanCarryCostsNoWrite` that fail | 7 of 16 | 5 of 16, with the test's own |
+| Requests that fail in [L46](L46-refusals-send-clients-across-a-full-line.md)'s staging, in ten cases | 20 to 31%, mean 25 | 19 to 37%, mean 28 |
+
+Five more forms began 2 s later, and most left out one or two of the rules. They failed a mean of 28 to 31% of those requests, in eight cases each. The likely reason is that nodes which give way properly leave the line to clients that do not.
+Failed requests are worse than dropped packets, so the patch has not landed. It should be tried again once L46 is fixed.
+
+The middle row also shows that the burst's test passes by the luck of its seed.
+
 **Test.** `TestLateHostsDoNotFloodANarrowedLine` in `internal/sim` is marked as expected to fail. The doctor's test is not marked, and is part of the gate.

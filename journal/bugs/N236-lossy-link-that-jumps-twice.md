@@ -1,13 +1,13 @@
 # N236. A lossy link whose delay jumps twice counts against its leader
 
-**State:** open.
+**State:** fixed.
 
-**How it showed.** The fix of [L203](L203-leaders-resign-on-slow-lossy-links.md) left it. It was not staged.
+**How it showed.** The fix of [L203](L203-leaders-resign-on-slow-lossy-links.md) left it. Once it was staged, with 10% loss and a delay that alternates between 55 and 285 ms, the leader resigned in 20 of 20 simulated cases.
 
-**Cause.** Such a link looks like one that is cut now and then, and is judged `Intermittent`.
+**Cause.** Any silence of 200 ms on a lossy link counted as a break in contact, and two made the peer `Intermittent`. A rise in delay makes such a silence too.
 
-**What was tried.** Nothing was tried for this form.
+**Fix.** The heartbeat that ends a silence shows by its stamp whether any were skipped, and the echo shows that for the other direction. A silence counts only if two thirds of the limit were.
 
-**Left to try.** Stage it first. Late packets still arrive after a jump, which could tell it from a cut.
+**Cost.** A break in the outward direction is noticed when it ends, and no longer while it lasts. A peer that pauses still makes a gap.
 
-**Test.** None.
+**Test.** `TestJumpsOnLossyLinksMoveNoLeader` in `internal/sim` now passes 80 of 80 cases. So did 500 fresh cases of `TestGrayGraphs`.

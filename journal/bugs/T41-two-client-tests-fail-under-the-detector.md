@@ -9,4 +9,7 @@
 
 **Cause.** Neither was traced, and they may be unrelated. The job passed on `871da08`, so either may be a regression.
 
+**What was tried.** The second test passed 13 runs with the detector in the test alone, seven of them begun beside six busy loops on two cores, and four runs in which the other node was paused again and again.
+It waited for exactly one connection from the client, so a client that opened two at once would have failed it in just this way. It now accepts any number, and prints the node's map if it fails. That this was the cause is a guess.
+
 **Test.** Neither is marked. `.ci/run race_clients` runs them.

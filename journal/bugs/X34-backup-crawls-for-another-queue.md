@@ -1,13 +1,16 @@
 # X34. A backup crawls for a queue that it has no part in
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** [The page on pacing](../backup-pacing.md) notes it. An outside test saw a backup of 9 MB take 70 s on starved cores.
 
 **Cause.** The pacer gives way to the longest queue on any of its node's links, whichever line the backup takes.
 
-**What was tried.** Nothing was tried.
+**Fix.** A queue that is still there after the backup has crawled for 4 s, and has not grown, is not the backup's. The pacer then gives way only to what exceeds it (`node/foreignqueue.go`). That holds for links and for the disk.
 
-**Left to try.** Raise the rate again if cutting it has not shortened the queue.
+**What is left.** Where requests give way, they keep a queue level whatever the backup takes, and it would starve them unseen. So the rule stops at a link that is full, and at queues of 100 ms.
+To go further, the node would have to know which line the backup takes.
 
-**Test.** `TestABackupDoesNotCrawlForAQueueThatItHasNoPartIn` in `internal/node` is expected to fail.
+**Cost.** Beside such a queue, requests may wait up to its recent peak before the backup gives way.
+
+**Test.** `TestABackupDoesNotCrawlForAQueueThatItHasNoPartIn` in `internal/node` was marked, and now demands 5 MB a second. It uses a model, and the fix was not shown on real processes. `TestABackupDoesNotCrawlForAFullLineThatItDoesNotTake` is expected to fail.
