@@ -113,7 +113,7 @@ func TestJumpsOnLossyLinksMoveNoLeader(t *testing.T) {
 		}
 		leader := c.Leader(0)
 		term := leader.Leads(0)
-c.Run(c.upTo(time.Second))
+		c.Run(c.upTo(time.Second))
 		c.StartClients(200 * ms)
 		for step := range 16 {
 			changeLinksOf(c, leader, func(l *Link) { *l = Link{Delay: 55*ms + time.Duration(step%2)*230*ms, Loss: 0.1} })
