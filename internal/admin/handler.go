@@ -35,6 +35,7 @@ type Node interface {
 	Keep(ctx context.Context, g cluster.GroupID, kept cluster.NodeID, dispute uint64) error
 	RaiseDirectoryLevel(level.Level) error
 	AcceptClock() error
+	ServeWithoutClaims(cluster.GroupID) error
 	FoundCatalog(ctx context.Context, founders []string) error
 	Backup(context.Context, cluster.GroupID, io.Writer) error
 	Compare(context.Context, cluster.GroupID) (index uint64, err error)

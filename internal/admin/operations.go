@@ -60,6 +60,9 @@ func (h *handler) take(ctx context.Context, step api.Step) error {
 	if step.Action != api.Keep && topology.MembersOf(group).Index != step.MembersIndex {
 		return replica.ErrStalePlan // the leader checks again as it proposes a change
 	}
+	if step.Action == api.ServeWithoutClaims {
+		return h.Node.ServeWithoutClaims(group)
+	}
 	if step.Action == api.RaiseLevel {
 		return h.Node.RaiseLevel(ctx, group, step.Level, step.Force)
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/admin/operate"
 )
 
@@ -31,8 +32,8 @@ func (f vouchFlags) directory() directoryFlags {
 
 // vouchForRunningNodes ends the wait of every group that lacks only seals.
 func (c *vouchCommand) vouchForRunningNodes(ctx context.Context) error {
-	if c.AcceptLoss || c.Torn || c.CurrentFile || c.SealDir != "" {
-		return errors.New("--torn, --accept-loss, --current-file and --seal-dir are for a stopped node; give its --name and --data too")
+	if c.Torn || c.CurrentFile || c.SealDir != "" {
+		return errors.New("--torn, --current-file and --seal-dir are for a stopped node; give its --name and --data too")
 	}
 	if c.PasswordFile == "" {
 		return errors.New("give --password-file for a running cluster, or --name and --data for a stopped node")
@@ -40,6 +41,9 @@ func (c *vouchCommand) vouchForRunningNodes(ctx context.Context) error {
 	config, client, err := privilegedFlags{c.clusterFlags, c.PasswordFile, c.User}.connect()
 	if err != nil {
 		return err
+	}
+	if c.AcceptLoss {
+		return c.acceptLossOfOtherGroups(ctx, client, client.Survey(ctx, config))
 	}
 	plan := operate.PlanVouch(client.Survey(ctx, config))
 	var failures []error
@@ -62,4 +66,29 @@ func (c *vouchCommand) vouchForRunningNodes(ctx context.Context) error {
 		fmt.Println("done: vouched; those groups now elect their leaders")
 	}
 	return errors.Join(failures...)
+}
+
+// acceptLossOfOtherGroups is for groups that went back, and wait for one that can be neither mended nor given up.
+func (c *vouchCommand) acceptLossOfOtherGroups(ctx context.Context, client *api.Client, survey *api.Survey) error {
+	waiting := slices.DeleteFunc(slices.Clone(survey.Groups), func(g api.Group) bool { return !g.AwaitsClaims })
+	if len(waiting) == 0 {
+		return errors.New("no group waits for another's slots; otherwise --accept-loss is for a stopped node, so give its --name and --data too")
+	}
+	for _, g := range waiting {
+		fmt.Printf("group %d goes on without the groups that do not answer; if one returns with slots that it was given, writes to those are lost\n", g.ID)
+		if !c.Yes {
+			continue
+		}
+		leader, err := survey.Cluster.Named(g.Leader)
+		if err == nil {
+			err = client.Take(ctx, leader, api.Step{Group: g.ID, Action: api.ServeWithoutClaims, MembersIndex: g.MembersIndex})
+		}
+		if err != nil {
+			return fmt.Errorf("group %d: %w; run the command again", g.ID, err)
+		}
+	}
+	if !c.Yes {
+		return errors.New("nothing was changed; to give that word, run the command again with --yes")
+	}
+	return nil
 }

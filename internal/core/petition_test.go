@@ -69,7 +69,7 @@ func TestAPetitionInDoubtSaysSoAndIsSettledWithoutItsProposer(t *testing.T) {
 }
 
 func TestAVoterOfAGroupThatIsDownIsNotForgotten(t *testing.T) {
-	c, voter, others := withIdleFounderAsVoter(t)
+	c, voter, others := withIdleFounderAsVoterAmong(t, 35) // fewer would learn the members from the catalog unasked
 	asked := idleNodes(c)[0]
 	restartAllBut(c, append(slices.Clone(others), voter, c.Node(5))...)
 	c.Run(3 * time.Second)

@@ -121,9 +121,11 @@ func (r *readiness) tick() {
 	beginsUnasked := len(r.known.Nodes) <= fewNodes && !r.keptReplicas
 	if (r.wanted || beginsUnasked) && r.mustConfirm() {
 		r.seekConfirmation()
-		r.askForLists()
 	} else if r.hasSeenNoLeaderFor(callAfterSilence) && r.node.Awake() >= r.confirmation.askAt {
 		r.seekLeader()
+	}
+	if !r.confirmed && (r.wanted || len(r.known.Nodes) <= fewNodes) {
+		r.askForLists()
 	}
 }
 

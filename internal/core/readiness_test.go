@@ -28,7 +28,11 @@ func isReadyWithin(c *sim.Cluster, n *sim.Node, limit time.Duration) bool {
 // withIdleFounderAsVoter returns a cluster in which a founder that began with no replica has taken the
 // place of n5. The catalog keeps its majority without the other four voters, which it returns too.
 func withIdleFounderAsVoter(t *testing.T) (c *sim.Cluster, founder *sim.Node, others []*sim.Node) {
-	c = settledCluster(t, sim.Options{Nodes: 30})
+	return withIdleFounderAsVoterAmong(t, 30)
+}
+
+func withIdleFounderAsVoterAmong(t *testing.T, nodes int) (c *sim.Cluster, founder *sim.Node, others []*sim.Node) {
+	c = settledCluster(t, sim.Options{Nodes: nodes})
 	founder = idleNodes(c)[0]
 	replace(t, c, 5, founder.ID)
 	c.Run(time.Second)

@@ -8,6 +8,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/replica"
 )
 
 // A group that goes on from old logs may have forgotten that it gave slots away. The nodes' tables cannot rule that
@@ -95,5 +96,16 @@ func (g *group) describeClaims() string {
 		return ""
 	}
 	return "it has gone back to an old log, and must first hear which slots every other group has; " +
-		describeSilent(g.yetToShowClaims()) + ", so mend that, or run `holdfast restore-groups` if it is lost"
+		describeSilent(g.yetToShowClaims()) + ", so mend that, or run `holdfast restore-groups` if it is lost, " +
+		"or `holdfast vouch --accept-loss` if the catalog is lost too"
+}
+
+// ServeWithoutClaims gives an operator's word that the groups which a leader waits for are lost for good. It may be repeated.
+func (rs *Replicas) ServeWithoutClaims(id cluster.GroupID) error {
+	g := rs.find(id)
+	if g == nil || !g.Guard.Leads() {
+		return replica.ErrNotLeader
+	}
+	g.markDirty().Guard.Leadership.TookClaims()
+	return nil
 }

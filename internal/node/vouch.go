@@ -16,3 +16,8 @@ func (n *Node) Vouch(groups []cluster.GroupID) error {
 		return first
 	})
 }
+
+// ServeWithoutClaims is that of core.Replicas.
+func (n *Node) ServeWithoutClaims(g cluster.GroupID) error {
+	return n.ask(func() error { return n.core.Replicas.ServeWithoutClaims(g) })
+}

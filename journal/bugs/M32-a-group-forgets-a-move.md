@@ -23,6 +23,8 @@ Until the mend, only the nodes' tables keep the group from those slots. A node t
 
 **A wrong guess** was that a waiting group could answer such reads as usual. It has too few trusted voters to confirm one, so two would have waited for each other. It answers them through its log.
 
+A tester found that this left no way on if the catalog was lost along with another group, since `restore-groups` then refuses. `vouch --accept-loss --yes` on the running cluster now ends the wait.
+
 **Cost.** A group that went back serves nothing while any other group has no leader, until that one is mended or given up by `restore-groups`. It needs all its voters meanwhile.
 Between the loss and the mend, the slots that moved may fail. A mend counts each group's keys in one entry.
 

@@ -11,6 +11,6 @@ The catalog held a list only from just before each removal, so a leader now also
 
 A mark on the disk of an emptied node was the other idea. It would not have covered an old disk.
 
-**Cost.** A restarted node is not ready while most of the catalog's voters are down or empty, though it serves. One more write to the catalog for each promotion.
+**Cost.** A restarted node is not ready while most of the catalog's voters are down or empty, though it serves. In a cluster of over 32 nodes it asks only once it has been asked itself, so its first `/readyz` is 503; a tester found that small ones did the same at first. One more write to the catalog for each promotion.
 
 **Test.** `TestANodeWhoseOldDiskLacksAReplicaIsNotReady` in `internal/core`, which was expected to fail.

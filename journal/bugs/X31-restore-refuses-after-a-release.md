@@ -8,6 +8,8 @@
 
 **Fix.** The source still has those slots' data, which is newer than the backup's. So the command restores only the lost group's other slots, and ends by saying to run `mend-slots`, which already gave released slots back to their source. No new step of a move was needed.
 
+A tester showed that the backup can be the newer, if the source never heard of the adoption. Those slots are then restored from it too.
+
 **Cost.** Those slots are not served between the two commands.
 
 **Test.** `TestSlotsThatWereReleasedToALostGroupAreLeftToAMend`.

@@ -96,3 +96,24 @@ func TestTwoGroupsThatWentBackServeOnceALostOneIsRestored(t *testing.T) {
 	awaitOutput(t, "^old$", func() string { return plainClient(t, c).Get(t.Context(), "{b}").Val() })
 	eventually(t, func() error { return plainClient(t, c).Set(t.Context(), "{c}", "new", 0).Err() })
 }
+
+func TestAGroupThatWentBackServesBesideALostOneOnTheOperatorsWord(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 2, Groups: 2, Replicas: 1, Direct: true})
+	groups := status(t, c).Groups
+	old, lost := c.Node(groups[0].Voters[0]), c.Node(groups[1].Voters[0])
+	must(t, redisClient(t, c, old).Set(t.Context(), "{b}", "kept", 0).Err())
+	rollBack, err := old.CopyDisk()
+	must(t, err)
+	must(t, redisClient(t, c, old).Set(t.Context(), "{b}", "lost", 0).Err())
+	must(t, lost.Wipe())
+	must(t, rollBack())
+	_, err = c.Run(t.Context(), append([]string{"vouch", "--accept-loss"}, old.Flags()...)...)
+	must(t, err)
+	must(t, lost.Start())
+	must(t, old.Start())
+	awaitOutput(t, "again with --yes", func() string { return fmt.Sprint(c.Run(t.Context(), privileged(c, "vouch", "--accept-loss")...)) })
+	operate(t, c, "vouch", "--accept-loss", "--yes")
+	awaitOutput(t, "^kept$", func() string { return redisClient(t, c, old).Get(t.Context(), "{b}").Val() })
+}

@@ -59,6 +59,8 @@ const (
 	RaiseLevel Action = "raise-level"
 	// Keep settles a dispute. Any member of the group can take it.
 	Keep Action = "keep"
+	// ServeWithoutClaims ends the wait of a group that has gone back to an old log.
+	ServeWithoutClaims Action = "serve-without-claims"
 	// RaiseDirectory is about the node that is asked, and not about a group.
 	RaiseDirectory Action = "raise-directory"
 )

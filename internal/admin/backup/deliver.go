@@ -89,7 +89,7 @@ func (l *LostGroups) orphans(owners records) map[int]*cluster.SlotSet {
 	}
 	known, hinted, orphans := l.Cluster.FirstSlots().With(claims), l.Cluster.Slots(), map[int]*cluster.SlotSet{}
 	for slot := range cluster.Slots {
-		if l.isLiving(known.GroupOf(slot)) || owners.keepReleased(slot) {
+		if l.isLiving(known.GroupOf(slot)) || owners.keepReleased(slot) && !l.savedSinceRelease.Has(slot) {
 			continue
 		}
 		group := l.Groups[max(0, slices.Index(l.Groups, int(hinted.GroupOf(slot))))]

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -32,6 +33,8 @@ type LostGroups struct {
 	// Gone names the silent nodes, of which the operator says that they will never run again on their present disks.
 	Gone []string
 	Out  io.Writer // which must be safe for concurrent use
+
+	savedSinceRelease cluster.SlotSet // the slots of which the backup has a later copy than the group that released them
 }
 
 // Check says what Restore would do, or why it must not. It changes nothing.
@@ -88,7 +91,7 @@ func (l *LostGroups) check(ctx context.Context) (*manifest, records, error) {
 		return nil, nil, err
 	}
 	owners, err := l.askLiving(ctx)
-	if err = cmp.Or(err, l.checkMoves(owners), l.checkOrigin(m, survey)); err != nil {
+	if err = cmp.Or(err, l.checkMoves(owners), l.checkOrigin(m, survey), l.findSavedSinceRelease(m, owners)); err != nil {
 		return nil, nil, err
 	}
 	orphans := l.orphans(owners)
@@ -161,12 +164,29 @@ func (l *LostGroups) checkMoves(owners records) error {
 	return nil
 }
 
-// checkReleased says what is left to do if one has. It still has those slots' data, so the backup's is not used.
+// checkReleased says what is left to do if one has. It still has those slots' data, so the backup's is used only if that is later.
 func (l *LostGroups) checkReleased(owners records) error {
 	for _, o := range owners {
 		if o.Move != nil && o.Move.Stage == kv.Released && !l.isLiving(o.Move.To) {
 			return fmt.Errorf("group %d had released the slots %s to group %d, and still has their keys; "+
-				"once that is given up, take them back with `holdfast mend-slots --accept-loss`", o.Group, o.Move.Slots, o.Move.To)
+				"once that is given up, settle that with `holdfast mend-slots --accept-loss`", o.Group, o.Move.Slots, o.Move.To)
+		}
+	}
+	return nil
+}
+
+// findSavedSinceRelease passes over a file that is missing, since a living source's need not be there.
+func (l *LostGroups) findSavedSinceRelease(m *manifest, owners records) error {
+	for _, o := range owners {
+		if o.Move == nil || o.Move.Stage != kv.Released {
+			continue
+		}
+		saved, err := m.adoptedSince(o.Move, l.Dir)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for first, last := range saved.Runs() {
+			l.savedSinceRelease.Add(first, last)
 		}
 	}
 	return nil
