@@ -23,7 +23,7 @@ const partsToSettle = 10
 // mostWaits is more connections than one address can open to a node.
 const mostWaits = 1 << 16
 
-// An entry that is added within dollarMargin and three usual reads of an XREAD's start may fall on either side of its $.
+// An entry that is added within dollarMargin of an XREAD's start may fall on either side of its $.
 const dollarMargin = 150 * time.Millisecond
 
 var (
@@ -125,13 +125,13 @@ func (t timeoutArgument) readsFromLastID(words []any) bool {
 // blockFromLastIDs is block for an XREAD with $. Its first part keeps the $, since only a node can hold that through
 // a failover. The IDs for later attempts are read beside it. A TRYAGAIN is final, since it may mean that entries were passed over.
 func (c *Client) blockFromLastIDs(ctx context.Context, words []any, firstKey int, parts float64, each time.Duration) *redis.Cmd {
-	r, margin := newRequest(slices.Clone(words), false), dollarMargin+3*c.readLatency.estimate()
+	r := newRequest(slices.Clone(words), false)
 	r.blocks = each
 	var first result
 	quietUntil, ended := time.Now(), make(chan struct{}) // no entry that the caller should get is older
 	go func() {
 		defer close(ended)
-		if first = c.attemptAnywhere(ctx, r, margin); first.cmd.Err() == redis.Nil {
+		if first = c.attemptAnywhere(ctx, r); first.cmd.Err() == redis.Nil {
 			quietUntil = time.Now()
 		}
 	}()
@@ -145,7 +145,7 @@ func (c *Client) blockFromLastIDs(ctx context.Context, words []any, firstKey int
 	if failed != nil {
 		return failed
 	}
-	if passed && resolved.Sub(quietUntil) > margin {
+	if passed && resolved.Sub(quietUntil) > c.dollarMargin {
 		first.cmd.SetErr(errMayHaveMissed)
 		return first.cmd
 	}
@@ -153,12 +153,12 @@ func (c *Client) blockFromLastIDs(ctx context.Context, words []any, firstKey int
 	return cmd
 }
 
-// attemptAnywhere turns from a node that cannot take a request to the next, for a time.
-func (c *Client) attemptAnywhere(ctx context.Context, r request, within time.Duration) result {
+// attemptAnywhere turns from a node that cannot take a request to the next, while a $ would still be in time.
+func (c *Client) attemptAnywhere(ctx context.Context, r request) result {
 	began, tried := time.Now(), []*node(nil)
 	for next := c.router.pick(r.slot); ; {
 		last := c.attempt(ctx, next, r)
-		if !last.elsewhere && !last.noMajority || time.Since(began) > within {
+		if !last.elsewhere && !last.noMajority || time.Since(began) > c.dollarMargin {
 			return last
 		}
 		tried = append(tried, next)

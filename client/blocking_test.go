@@ -93,7 +93,7 @@ func TestARetryOfXREADReadsAfterTheSameID(t *testing.T) {
 		}
 		return "+entries"
 	})}})
-	c.readLatency.beyondFirst.Store(int64(time.Hour)) // so that no read is late
+	c.dollarMargin = time.Hour // so that no read is late
 	if got, err := c.Read(t.Context(), "XREAD", "BLOCK", 100, "STREAMS", "$", "new", "old", "$", []byte("$"), "3-0").Text(); got != "entries" {
 		t.Errorf("got %q, %v", got, err)
 	}
@@ -110,6 +110,7 @@ func TestALastIDThatWasReadLateDoesNotStandForDollar(t *testing.T) {
 		}
 		return "*-1"
 	})}})
+	c.readLatency.beyondFirst.Store(int64(time.Second)) // as after an earlier stall
 	if err := c.Read(t.Context(), "XREAD", "BLOCK", 100, "STREAMS", "offers", "$").Err(); err != errMayHaveMissed {
 		t.Errorf("got %v", err)
 	}
@@ -123,7 +124,7 @@ func TestADollarThatIsRefusedAtOnceGoesToAnotherNode(t *testing.T) {
 		}
 		return "*0"
 	})}})
-	c.readLatency.beyondFirst.Store(int64(time.Hour)) // so that no refusal is late
+	c.dollarMargin = time.Hour // so that no refusal is late
 	if got, err := c.Read(t.Context(), "XREAD", "BLOCK", 100, "STREAMS", "offers", "$").Text(); got != "entries" {
 		t.Errorf("got %q, %v", got, err)
 	}

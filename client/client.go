@@ -42,6 +42,7 @@ type Options struct {
 // callers share one retry budget.
 type Client struct {
 	timeout        time.Duration
+	dollarMargin   time.Duration
 	router         *router
 	budget, hedges *budget
 
@@ -54,7 +55,10 @@ func New(o Options) (*Client, error) {
 		return nil, errors.New("holdfast: Options.Addrs is empty; name a node in this zone")
 	}
 	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, 3500*time.Millisecond)
-	return &Client{timeout: cmp.Or(o.Timeout, 10*time.Second), router: newRouter(o), budget: newBudget(time.Now()), hedges: newBudget(time.Now())}, nil
+	return &Client{
+		timeout: cmp.Or(o.Timeout, 10*time.Second), dollarMargin: dollarMargin,
+		router: newRouter(o), budget: newBudget(time.Now()), hedges: newBudget(time.Now()),
+	}, nil
 }
 
 // Close closes every connection.

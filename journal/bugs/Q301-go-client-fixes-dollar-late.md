@@ -11,6 +11,8 @@ And blocking commands shared the pool of connections, so a caller that waited fo
 **Fix.** A `$` that a node refuses at once goes to the next node, which can hold it. The ID that was read stands for `$` only if it came promptly, or while a node was known to be watching. Otherwise the call fails, unless the streams are empty.
 Blocking commands have connections of their own.
 
+At first, "promptly" allowed for three usual reads. A second tester showed that one earlier stall inflates that estimate to seconds, and 20 of 20 callers missed their entry again. The margin is now a fixed 150 ms, so a client that is further than that from its nodes gets the error whenever its first attempt fails.
+
 **Rejected.** To keep one pool, and check the first answer against the ID, would not do: the read of the ID waits for the same pool. To count the time for dialling as lateness would fail a distant client's first call.
 
 **Cost.** A reader whose node is frozen or cut off as the call begins gets an error, even if nothing was added. A process may have more connections than `PoolSize`.

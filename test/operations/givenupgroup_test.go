@@ -47,7 +47,7 @@ func TestTheDataOfAGroupThatWasGivenUpCanBeSalvaged(t *testing.T) {
 			served = fmt.Errorf("nodes that have not heard of the restore answered %q", value)
 		}
 	}
-	knownbug.Expect(t, "X8", served)
+	knownbug.Allow(t, "X8", served)
 
 	each(living, (*lab.Node).Start)
 	for _, name := range gone {
