@@ -66,14 +66,14 @@ func TestAKeptCopyOnAFullDiskCostsFewElections(t *testing.T) {
 	mustKeep(t, kept, 1)
 	c.Run(3 * sim.SettleWithin)
 	after, _ := c.Node(1).Status(0)
-	if after.Term > before.Term+30 || c.Err() != nil {
-		t.Fatalf("the term is %d; error: %v", after.Term, c.Err())
+	if after.Term > before.Term+2 || c.Err() != nil {
+		t.Fatalf("the term went from %d to %d; error: %v", before.Term, after.Term, c.Err())
 	}
-	var symptom error
-	if after.Term > before.Term+2 {
-		symptom = fmt.Errorf("the term went from %d to %d", before.Term, after.Term)
+	for _, n := range c.Nodes()[:4] {
+		n.SetDisk(sim.HealthyDisk)
 	}
-	knownbug.Expect(t, "X29", symptom)
+	c.Run(3 * sim.SettleWithin)
+	mustReply(t, c, c.Node(1), "+OK\r\n", "SET", "x", "1")
 }
 
 // The group of keys must go on serving.

@@ -46,6 +46,9 @@ func TestSlotsThatWereReleasedToALostGroupAreLeftToAMend(t *testing.T) {
 	if orphans := lost.orphans(records{source})[0]; orphans.Has(9000) || !orphans.Has(0) || lost.checkReleased(records{source}) == nil {
 		t.Errorf("the backup would give the slots %s, and what is left is %v", orphans, lost.checkReleased(records{source}))
 	}
+	if lost.savedSinceRelease = *released; !lost.orphans(records{source})[0].Has(9000) {
+		t.Error("the backup has the slot from after the move, and would not be used")
+	}
 }
 
 // The group that took the slots at the first restore is lost too, and no living node remembers its claim.
