@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -46,5 +47,23 @@ func TestAGroupThatBelievedAJumpSoonerExpiresNoKeyOfAnother(t *testing.T) {
 			}
 			mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", c.Tag(0))
 		})
+	}
+}
+
+// All of one group's machines reboot during a jump, two of the other's voters among them. The rest then reboot one at a time.
+func TestABelievedJumpDoesNotSpreadThroughARollingReboot(t *testing.T) {
+	for believer := range cluster.GroupID(2) {
+		c, other := steadyCluster(sim.Options{Seed: 1, Groups: 2, Nodes: 8, Grain: time.Millisecond}), 1-believer
+		mustReply(t, c, c.Leader(other), "+OK\r\n", "SET", c.Tag(other), "v", "EX", "600")
+		setWalls(c.Nodes(), time.Hour)
+		outside := func(n *sim.Node) bool { return !c.Members(believer).Has(n.ID) }
+		outage(c, slices.DeleteFunc(slices.Clone(c.Nodes()), outside), (*sim.Node).PowerOff, time.Second)
+		for i, n := range c.Nodes() {
+			if outside(n) {
+				outage(c, c.Nodes()[i:i+1], (*sim.Node).PowerOff, time.Second)
+			}
+		}
+		c.ExpectRecovery(sim.SettleWithin)
+		mustReply(t, c, c.Leader(other), ":1\r\n", "EXISTS", c.Tag(other))
 	}
 }

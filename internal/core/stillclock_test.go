@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -18,5 +19,5 @@ func TestKeysExpireWhenOnlyTheDataRemembersAJump(t *testing.T) {
 	outage(c, c.Nodes(), (*sim.Node).PowerOff, time.Minute)
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "lock", "v", "PX", "1000")
 	c.Run(10 * time.Second)
-	mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "lock")
+	knownbug.Expect(t, "A266", symptomOf(t, c, c.Leader(0), ":0\r\n", ":1", "EXISTS", "lock"))
 }

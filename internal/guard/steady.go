@@ -37,6 +37,8 @@ type steadyClock struct {
 	jump     time.Duration // wall time less steady time
 	jumpedAt time.Duration // the real time at which the two last agreed
 	finder   jumpFinder
+	// borrowed says that this process took its steady time from whichever of its groups agreed first.
+	borrowed bool
 
 	// boots holds the steady time at which each peer's monotonic clock read zero, as of when the two nodes last agreed.
 	boots map[cluster.NodeID]time.Duration
@@ -88,7 +90,7 @@ func (s *steadyClock) hear(p *Peer) {
 	n := p.node
 	own, theirs := n.wall()-s.jump, p.steady()
 	_, met := s.boots[p.ID]
-	if p.heard.Steady && (theirs.latest <= own+closeAgreement && s.set || !met && p.heard.Stamp > n.now+closeAgreement) {
+	if p.heard.Steady && (theirs.latest <= own+closeAgreement && s.set || !met && !s.outrun && p.heard.Stamp > n.now+closeAgreement) {
 		if s.boots == nil {
 			s.boots = map[cluster.NodeID]time.Duration{}
 		}
@@ -174,7 +176,13 @@ func (c *Clock) settle(agreed timeBounds) {
 	if s.jump <= 0 && !s.outrun {
 		s.reached = max(s.reached, c.bounds.earliest)
 	}
+	isClose := agreed.latest != noBound && agreed.latest-agreed.earliest <= closeAgreement
+	isFirst := isClose && !c.hasAgreed
+	c.hasAgreed, s.borrowed = c.hasAgreed || isClose, s.borrowed || !s.set
 	switch {
+	case isFirst && s.borrowed && steady > agreed.latest+closeAgreement:
+		// Another of its groups may have believed a jump that this one has not, so nothing that it has heard yet is proof.
+		*s = steadyClock{set: true, borrowed: true, outrun: true, jump: wall - agreed.earliest, jumpedAt: c.node.now}
 	case s.jump > 0:
 		// A monotonic clock can stop, but not run ahead. So the furthest time that a voter proves is the best,
 		// and none is earlier than a time that a group had reached before.
@@ -184,7 +192,7 @@ func (c *Clock) settle(agreed timeBounds) {
 				s.jump = max(0, min(s.jump, wall-max(steady, s.provedBy(m.Peer))))
 			}
 		}
-	case s.set && s.jump == 0, agreed.latest == noBound, agreed.latest-agreed.earliest > closeAgreement:
+	case s.set && s.jump == 0, !isClose:
 	case s.outrun && steady+closeAgreement < agreed.earliest: // this group has believed a jump
 	case steady < agreed.earliest || steady > agreed.latest:
 		if s.set && steady > agreed.latest+closeAgreement {
