@@ -1,15 +1,18 @@
 # A266. After fast clocks are corrected across a restart, a group's time stands still
 
-**State:** partly fixed.
+**State:** open.
 
 **How it showed.** A model tester stopped idle nodes whose clocks were ten minutes fast, corrected those, and started the nodes. A lock of one second was still there a minute later.
 Since a move now waits for its target's clock to reach its source's, moves between two such groups also aborted, although their clocks differed by 53 ms.
 
 **Cause.** By reading: with no entry to replay, only the data knows how far the log's clock has gone, and the leader dates entries earlier than that.
 
-**Fix.** The guard's clock takes up the data's, once a majority has confirmed it (`confirmedClock`). The time then runs on, 3% slow, so keys expire and a move's target reaches its source's clock.
+**What was tried.** [A patch](../spikes/time-takes-up-the-datas-clock.patch) has the guard's clock take up the data's, once a majority has confirmed it. Keys then expired, and it was merged.
+But the time ran on only 3% slow, so it stayed ahead for 33 times the clocks' error. A model tester showed keys with `PXAT` gone at once for all that while, where a time that stands still is soon right. That loss is worse than late keys, so the patch was undone.
+To run at half speed would not be safe: a replica that hears no majority would run on at full speed, and shorten lives once it leads.
 
-**What is left.** Each group goes on from its own last entry. If two were over a second apart, a move between them aborts until real time has caught up, as after any jump that was believed. That now takes 33 times the clocks' error, where a time that stood still took it once.
-To let the slots move would expire keys early in one direction, and bring expired keys back in the other. Nothing was tried for that.
+Since an orderly stop keeps the steady time ([K25](K25-three-clocks-jump-ahead.md)), this takes a reboot.
 
-**Test.** `TestKeysExpireWhenOnlyTheDataRemembersAJump` in `internal/core`. `TestGroupsThatRanAheadByDifferentAmountsAgreeOnTheTime` shows what is left, and is expected to fail.
+**Left to try.** A slower time that all replicas derive from one logged pair of the log's clock and the wall clocks.
+
+**Test.** `TestKeysExpireWhenOnlyTheDataRemembersAJump` and `TestGroupsThatRanAheadByDifferentAmountsAgreeOnTheTime` in `internal/core` are expected to fail.

@@ -10,9 +10,12 @@
 Linux slews its usual monotonic clocks along with the wall clock, so a node now reads the raw one, and adds the time suspended. That also keeps a slew out of leases.
 No real slew was staged, since that would change the clock of a shared host.
 
-**What has no fix.** Monotonic clocks are allowed to be 3% slow. Take a run in which they are 2.5% slow and the wall clocks are right, and one in which they are right and the wall clocks gain 2.5%. Every node makes the same readings in both.
+**What is left.** Monotonic clocks are allowed to be 3% slow. Take a run in which they are 2.5% slow and the wall clocks are right, and one in which they are right and the wall clocks gain 2.5%. Every node makes the same readings in both.
 Keys must go on time in the first, so they go early in the second. A jump of under 3% of a pause, or a last step that leaves under 3% of a wrong spell, ends in the same readings as that first run too.
-A smaller allowance would only move the line. Below it, a slow oscillator would make every key later by the day, without limit.
+Absolute deadlines are early by the whole error.
+
+**Left to try.** A model tester pointed out that a sound raw clock drifts by under 0.1%, so the allowance could be 30 times smaller. Only the part under that has no fix.
+With it, machines whose oscillators are slower than that would make every key later by the day, until an operator accepts the clocks.
 
 **Cost.** A second system call for each reading of the clock. A right fast slew of most clocks is held against, as a right step is.
 
