@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // coldWrites each delete the key cold, and say so.
@@ -91,4 +92,18 @@ func TestColdReadsDelayNoScript(t *testing.T) {
 	if took := script.EndedAt - script.BeganAt; script.Reply != ":1\r\n" || took > 20*time.Millisecond {
 		t.Errorf("the script got %q after %v", script.Reply, took)
 	}
+}
+
+// The simulator's state machines never wait for the disk, so this shows the write going ahead, and not the stall that follows.
+func TestAWriteIsNotLoggedWhileItsDataIsStillCold(t *testing.T) {
+	const fetch = core.StartWithin * 9 / 10
+	c, leader, _ := startCold(fetch)
+	write := leader.Ask(coldWrites()["many keys"]...)
+	var symptom error
+	if took := write.EndedAt - write.BeganAt; took < fetch/3 || c.Err() != nil {
+		t.Errorf("the write got %q after only %v; %v", write.Reply, took, c.Err())
+	} else if write.Served() && took < fetch {
+		symptom = fmt.Errorf("the write ran after %v, and its data came after %v", took, fetch)
+	}
+	knownbug.Expect(t, "N211", symptom)
 }

@@ -11,6 +11,9 @@ import (
 //
 // Such a leader asks for relief, and a follower that could commit offers it. Both go by couldCommitWith, and
 // the follower by the stricter test of its paths. So the new leader asks for none, and the lead stays there.
+//
+// In a dispute, that voter may be cut off from the leader, and so lack entries. It then offers relief unasked, and
+// the lead goes first to a follower that hears the offer.
 
 // couldCommitWith reports whether this replica could commit with the voters that pass a test.
 func (v *view) couldCommitWith(test func(*member) bool) bool {
@@ -35,19 +38,28 @@ func (g *Group) relief() bool {
 	if g.Leads() {
 		return g.Leadership.needsRelief() || g.node.awake < g.Leadership.askingUntil
 	}
-	asked := g.following.Leader != 0 && g.StateOf(g.following.Leader).Relief
-	return asked && g.Election.preferred() && g.couldCommitWith((*member).Timely)
+	return (g.askedForRelief() || g.following.Leader == 0 && len(g.Sides) > 0) && g.Election.preferred() && g.couldCommitWith((*member).Timely)
+}
+
+func (g *Group) askedForRelief() bool {
+	return !g.Leads() && g.following.Leader != 0 && g.StateOf(g.following.Leader).Relief
+}
+
+// knowsRelief is what this replica says in MemberState.KnowsRelief.
+func (g *Group) knowsRelief() bool {
+	offers := func(m *member) bool { return m.Relief && !m.Leads && m.Follows.Leader == 0 && m.Timely() }
+	return g.askedForRelief() && g.countVoters(offers) > 0
 }
 
 // checkData hands over to a voter that could commit, if this leader cannot.
 func (l *Leadership) checkData() {
 	var next *member
 	for _, m := range l.others {
-		if m.Relief && l.followedBy(m) && l.mayTakeOver(m) && l.needsRelief() {
+		if (m.Relief || m.KnowsRelief && next == nil) && l.followedBy(m) && l.mayTakeOver(m) && l.needsRelief() {
 			next = m
 		}
 	}
 	if l.dataPaths.record(next != nil, l.node.awake, l.node.Timing.Patience) {
-		l.HandOver(next.ID, "poor-paths", "a commit needs voters that are out of contact, and "+l.node.Name(next.ID)+" reaches them")
+		l.HandOver(next.ID, "poor-paths", "a commit needs voters that are out of contact, and "+l.node.Name(next.ID)+" has a way to them")
 	}
 }

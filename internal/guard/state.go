@@ -56,6 +56,8 @@ type MemberState struct {
 	WentBack      bool // it counts only because its loss was accepted; a program of level 4 ignores this
 	// Relief is a leader's question whether another voter could commit in its place, and its follower's answer that it could.
 	Relief bool
+	// KnowsRelief is a follower's answer that it reaches a voter that could, and that has no leader. A program of level 4 ignores this.
+	KnowsRelief bool
 	// Resigned is the latest resignation that it has heard of.
 	Resigned Resignation
 }
@@ -82,7 +84,7 @@ func (u StateUpdate) Append(b []byte) []byte {
 		uint64(u.Trust), u.Serial, u.Resigned.Term, uint64(u.Resigned.Transferee),
 		u.Version, u.Ack, u.Proof.Serial, u.Proof.Index,
 		wire.Flags(u.Leads, u.Campaigning, u.CanVote, u.CanCampaign, u.Preferred, u.Settled, u.SupportEnding, u.DataLost, u.Relief,
-			u.Named, hasProcess, u.AsksConsent, u.WentBack))
+			u.Named, hasProcess, u.AsksConsent, u.WentBack, u.KnowsRelief))
 	if hasProcess {
 		b = wire.Append(b, u.Process.Epoch, u.Process.Start)
 	}
@@ -99,7 +101,7 @@ func ReadStateUpdate(r *wire.Reader) (u StateUpdate) {
 	u.Version, u.Ack, u.Proof = r.Uint(), r.Uint(), Proof{Serial: r.Uint(), Index: r.Uint()}
 	var hasProcess bool
 	r.Flags(&u.Leads, &u.Campaigning, &u.CanVote, &u.CanCampaign, &u.Preferred, &u.Settled, &u.SupportEnding, &u.DataLost, &u.Relief,
-		&u.Named, &hasProcess, &u.AsksConsent, &u.WentBack)
+		&u.Named, &hasProcess, &u.AsksConsent, &u.WentBack, &u.KnowsRelief)
 	if hasProcess {
 		u.Process = cluster.Process{Epoch: r.Uint(), Start: r.Uint()}
 	}

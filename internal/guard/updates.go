@@ -30,7 +30,7 @@ func (g *Group) currentState() MemberState {
 		Trust: g.Recovery.trust, Serial: g.Recovery.serial, DataLost: g.Recovery.DataLost && !g.raft.Installing(),
 		Leads: g.Leads(), Campaigning: e.Campaign() != 0, Resigned: g.following.resigned,
 		CanVote: e.canVote(), SupportEnding: g.following.ending(), CanCampaign: e.canCampaign(), Preferred: e.preferred(),
-		Relief: g.relief(), WentBack: g.Recovery.wentBack(),
+		Relief: g.relief(), KnowsRelief: g.knowsRelief(), WentBack: g.Recovery.wentBack(),
 	}
 	if g.usesHolders {
 		state.Process, state.Named = g.node.process(), g.Recovery.named

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // hindrance is a group of five with the relay off, some links cut, and either voters without data or a dispute.
@@ -71,17 +70,13 @@ func (h *hindrance) highestTerm() (term uint64) {
 }
 
 // The lead must reach a voter that can commit, if there is one, and must come to rest whether or not there is.
-// In a dispute that voter must be in contact with the leader; the next test shows what happens otherwise.
 func TestALeaderThatCannotCommitGivesWay(t *testing.T) {
 	sweep(t, 400, 20, func(seed int, trace io.Writer) error {
 		h := newHindrance(seed, trace)
 		h.Run(SettleWithin)
 		term := h.highestTerm()
 		leader := h.Leader(0)
-		heir := func(n *Node) bool {
-			return h.couldCommit(n) && (leader == nil || len(h.differs) == 0 || h.reaches(leader, n))
-		}
-		if slices.ContainsFunc(h.nodes, heir) {
+		if slices.ContainsFunc(h.nodes, h.couldCommit) {
 			if leader == nil {
 				h.Failf("nobody leads\n%s", h.Describe(0))
 			} else if write := leader.Ask("SET", "key", "1"); !write.Served() {
@@ -95,8 +90,8 @@ func TestALeaderThatCannotCommitGivesWay(t *testing.T) {
 	})
 }
 
-// n5 is a side by itself, and only n4 reaches it. n4 could commit with n2 and n3, but is cut off from the leader.
-func TestALeaderGivesWayToAVoterThatItCannotReach(t *testing.T) {
+// writeInDispute makes n5 a side by itself, cuts some links under the leader n1, and writes through n2.
+func writeInDispute(t *testing.T, cut ...[2]cluster.NodeID) (refusal error) {
 	c := New(Options{Seed: 1, NoRelay: true})
 	c.ExpectRecovery(SettleWithin)
 	c.Node(5).Diverge(0)
@@ -107,17 +102,23 @@ func TestALeaderGivesWayToAVoterThatItCannotReach(t *testing.T) {
 		t.Fatal("the staging went wrong")
 	}
 
-	for _, link := range [][2]cluster.NodeID{{1, 4}, {1, 5}, {2, 5}, {3, 5}} {
+	for _, link := range cut {
 		c.SetLink(link[0], link[1], Cut)
 		c.SetLink(link[1], link[0], Cut)
 	}
 	c.Run(SettleWithin)
-	var symptom error
 	if write := c.Node(2).Ask("SET", "key", "1"); !write.Served() {
-		symptom = fmt.Errorf("n4 reaches every side, and a write got %q", write.Reply)
+		refusal = fmt.Errorf("n4 reaches every side, and a write got %q", write.Reply)
 	}
 	if c.Err() != nil {
 		t.Fatal(c.Err())
 	}
-	knownbug.Expect(t, "S17", symptom)
+	return refusal
+}
+
+// Only n4 reaches n5. It could commit with n2 and n3, but is cut off from the leader.
+func TestALeaderGivesWayToAVoterThatItCannotReach(t *testing.T) {
+	if refusal := writeInDispute(t, [][2]cluster.NodeID{{1, 4}, {1, 5}, {2, 5}, {3, 5}}...); refusal != nil {
+		t.Error(refusal)
+	}
 }

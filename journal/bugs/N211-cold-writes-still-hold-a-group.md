@@ -10,4 +10,4 @@
 
 **Left to try.** Refuse a write whose fetch has not ended in time, and let the fetch go on for its retry.
 
-**Test.** None.
+**Test.** `TestAWriteIsNotLoggedWhileItsDataIsStillCold` in `internal/core` is expected to fail. It shows only the first form.

@@ -8,6 +8,9 @@
 
 **What was tried.** Nothing was built. Keeping the entries in the archive was weighed, and is not sound: the archive gives way on a full disk.
 
-**Left to try.** Go on committing while the log itself, untrimmed, still reaches the absent side. That would put the wait off, and not end it.
+**Why the wait cannot be ended.** If the operator keeps the absent copy, it must apply every entry that was acknowledged meanwhile, since the others' data is then wrong. So each such entry must be kept until that machine returns or an operator decides.
+Nothing bounds that time, and disks are finite. So the group must at some point either refuse writes or risk acknowledged ones.
+
+**Left to try.** Go on committing while the log itself, untrimmed, still reaches the absent side. That would put the wait off, and not end it. The log on the disk ends at the last batch of data, so it would first have to keep those entries through a restart.
 
 **Test.** `TestFourCopiesThatAgreeTakeWritesWhileTheOutvotedOneIsDown` in `internal/core` is expected to fail.
