@@ -172,9 +172,12 @@ func (g *group) turnAway(read Read, why outcome) {
 	}
 }
 
+// snapshotPatience is how many times the usual a snapshot has, since a handover throws all of it away.
+const snapshotPatience = 8
+
 // SnapshotStuck records that a transfer begun by World.SendSnapshot has waited so long for one read of the disk.
 func (rs *Replicas) SnapshotStuck(id cluster.GroupID, stuck time.Duration) {
-	if g := rs.find(id); g != nil && g.Guard.Leads() {
+	if g := rs.find(id); g != nil && g.Guard.Leads() && stuck >= snapshotPatience*rs.node.Timing.Patience {
 		g.markDirty().yieldIfStuck(stuck)
 	}
 }

@@ -12,6 +12,7 @@ package entry
 
 import (
 	"fmt"
+	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -67,6 +68,8 @@ const (
 	NameHolders
 	// SetIDLag says how far behind the log's clock the ages of clients' IDs are judged. It is of the third level.
 	SetIDLag
+	// LastDeletion is CostlyWrites for one small deletion, which even the fullest disk takes. It is of the fifth level.
+	LastDeletion
 )
 
 // lastType returns the highest type that entries of a level can have.
@@ -77,7 +80,10 @@ func lastType(l level.Level) Type {
 	if l < level.Third {
 		return Compare
 	}
-	return SetIDLag
+	if l < level.Fifth {
+		return SetIDLag
+	}
+	return LastDeletion
 }
 
 // Header begins a payload. Its first two numbers, and the watchers before them, can never move.
@@ -104,13 +110,21 @@ func ReadHeader(r *wire.Reader) (Header, error) {
 	return Header{Type: Type(kind), Version: level.Level(version), UnixMilli: int64(r.Uint()), Uncertainty: int64(r.Uint())}, nil
 }
 
-// IsCostly reports whether an entry is of the type CostlyWrites.
-func IsCostly(e *raftpb.Entry) bool { return wire.NewReader(Payload(e)).Uint() == uint64(CostlyWrites) }
+// IsCostly reports whether the requests of such an entry have a permit.
+func (t Type) IsCostly() bool { return t == CostlyWrites || t == LastDeletion }
+
+func typeOf(e *raftpb.Entry) Type { return Type(min(wire.NewReader(Payload(e)).Uint(), math.MaxUint8)) }
+
+// IsCostly reports whether an entry's type is.
+func IsCostly(e *raftpb.Entry) bool { return typeOf(e).IsCostly() }
+
+// NeedsRoom reports whether an entry is one that the fullest disks refuse.
+func NeedsRoom(e *raftpb.Entry) bool { return HasWrites(e) && typeOf(e) != LastDeletion }
 
 // HasWrites reports whether an entry holds clients' requests.
 func HasWrites(e *raftpb.Entry) bool {
-	payload := Payload(e)
-	return len(payload) > 0 && wire.NewReader(payload).Uint() <= uint64(CostlyWrites)
+	t := typeOf(e)
+	return t.IsCostly() || t == Writes && len(Payload(e)) > 0
 }
 
 // AppendRequest appends one request to a payload.

@@ -14,10 +14,11 @@ import (
 // A server evicts nothing while a script runs. One that refuses scripts is asked for exact sizes instead.
 // See journal/bugs/N225-uneven-values-make-the-source-evict.md.
 
-// boundedRead takes a number of bytes, and then a command. It withholds a number that Lua would round, too.
-const boundedRead = `local function size(part)
+// boundedRead takes a number of bytes, and then a command.
+const boundedRead = `local inexact = false
+local function size(part)
 	if type(part) == 'string' then return #part + 8 end
-	if type(part) == 'number' and part >= 2^53 then return 2^40 end
+	if type(part) == 'number' and part >= 2^53 then inexact = true end
 	local sum = 8
 	if type(part) == 'table' then for _, inner in ipairs(part) do sum = sum + size(inner) end end
 	return sum
@@ -25,9 +26,13 @@ end
 local reply = redis.pcall(unpack(ARGV, 2))
 local bytes = size(reply)
 if bytes > tonumber(ARGV[1]) then return redis.error_reply(string.format('` + withheld + `', bytes)) end
+if inexact then return redis.error_reply('` + inexact + `') end
 return reply`
 
 const withheld = "ERR a reply of %d bytes could make it evict keys; raise its maxmemory, or import its RDB file"
+
+// inexact stands for a reply that is small enough, and has a number that Lua would round.
+const inexact = "ERR inexact"
 
 // mayEvictForReplies reports whether a server evicts keys, and has too little room to give all its data at once.
 func (i info) mayEvictForReplies() bool {
@@ -91,6 +96,13 @@ func (r *reading) exchangeBounded(ctx context.Context, commands []command, asked
 			}
 		}
 		larger = larger[count:]
+	}
+	for i, outcome := range outcomes {
+		if err == nil && hasCode(outcome.Err(), inexact) {
+			var plain []*redis.Cmd
+			plain, err = r.exchange(ctx, 1, func(int) []command { return commands[i : i+1] })
+			copy(outcomes[i:], plain)
+		}
 	}
 	return outcomes, err
 }

@@ -40,6 +40,16 @@ func (r *Request) IsFlush() bool {
 	return string(name) == "flushall"
 }
 
+// OnlyDeletesKeys reports whether each of the request's commands deletes whole keys, and so stores only a short reply.
+func (r *Request) OnlyDeletesKeys() bool {
+	for c := range commandsIn(r.Body) {
+		if name := string(c.name); name != "del" && name != "unlink" && name != "flushall" {
+			return false
+		}
+	}
+	return true
+}
+
 // compareAndSetGrowth lets a full disk take an MCAS that only deletes.
 func compareAndSetGrowth(args [][]byte) Growth {
 	for i := 3; i < len(args); i += 3 {

@@ -13,7 +13,8 @@ import (
 // A follower whose disk fills before the others stops taking clients' writes while it still
 // has the room to free itself. To Raft, its appends are merely lost. It goes on taking the
 // entries that have no writes, so a new leader can still commit its first, and keys expire.
-// For the same reason it takes a few uncommitted writes that lie before that first entry.
+// For the same reason it takes a few uncommitted writes that lie before that first entry. It also
+// takes the rare deletions of a group that can commit nothing without it: see entry.LastDeletion.
 //
 // It comes back by the log if it gains some room. But the deletions that would free its disk
 // lie behind the writes that it cannot take, so its leader also keeps offering it a snapshot,
@@ -35,7 +36,7 @@ func cutAtFirstWrite(m *raftpb.Message) (emptied bool) {
 	if onlyInheritedWrites(m) {
 		return false
 	}
-	first := slices.IndexFunc(m.Entries, entry.HasWrites)
+	first := slices.IndexFunc(m.Entries, entry.NeedsRoom)
 	if first >= 0 {
 		m.Entries = m.Entries[:first]
 	}
@@ -49,7 +50,7 @@ func onlyInheritedWrites(m *raftpb.Message) bool {
 		return false
 	}
 	return !slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool {
-		return entry.HasWrites(e) && (e.GetTerm() == m.GetTerm() || e.GetIndex() <= m.GetCommit())
+		return entry.NeedsRoom(e) && (e.GetTerm() == m.GetTerm() || e.GetIndex() <= m.GetCommit())
 	})
 }
 

@@ -64,3 +64,15 @@ func TestAStuckReadOfTheArchiveHoldsUpNoOther(t *testing.T) {
 	}()
 	eventually(t, "the other group's entries", found.Load)
 }
+
+func TestAReadIsNotStuckIfAnotherEndedAfterAsLong(t *testing.T) {
+	for ended, stuck := range map[time.Duration]bool{0: true, 20 * time.Second: false} {
+		var reads readsUnderWay
+		reads.end(reads.begin(), time.Now().Add(-ended))
+		reads.begin()
+		reads.longest()
+		if reads.turnedAt = reads.turnedAt.Add(-20 * time.Second); reads.longest() > 0 != stuck {
+			t.Errorf("after a read of %v, one of 20 s counts as stuck for %v", ended, reads.longest())
+		}
+	}
+}

@@ -1,6 +1,6 @@
 # X26. A group that needs a nearly full node commits nothing, not even a deletion
 
-**State:** open.
+**State:** partly fixed.
 
 **Found by** a model that reviewed the code ([code review](../code-review.md)).
 
@@ -8,7 +8,12 @@
 
 **Cause.** Such a node takes no entry with writes, so that it keeps the room to compact. A deletion is an entry, and it also lies behind every write that the node has already missed.
 
-**Fix.** None was tried. Where the node lacks more of the log than it has room for, promise 1 forbids the commit. Where it lacks little or nothing, it could take deletions until a quarter of the reserve is left.
-But a follower would have to judge each entry's requests, and the leader would need a further degree of fullness in heartbeats, and so a level. [S206](S206-short-commands-overrun-the-reserve.md) removed the easiest way for clients to bring a majority to this state.
+**Fix.** From level 5, a group that has refused deletions for five seconds takes one `DEL`, `UNLINK` or `FLUSHALL` a second, of under 16 KiB. Its entry has a type of its own, which a full follower accepts as it does a sweep.
+Letting followers accept any deletion was rejected, since a flood of them would use up the reserve of a node that the group does not need.
 
-**Test.** `TestAGroupThatNeedsAFullNodeTakesADeletion` in `internal/sim` is expected to fail.
+**What is left** is a needed node that lacks earlier writes. A deletion commits only once a majority holds all before it, so that node would first have to store those writes. Where they do not fit, no fix is possible, short of acknowledging a write that only a minority has.
+It is offered a snapshot, which helps if the data has shrunk. Where they are few, it could take them from what is left of its reserve, and that was not tried. The deletion gets `OOM`, and is not left in doubt.
+
+**Cost.** A new type of entry. Such a group's disks may lose up to 16 KiB a second, for as long as clients delete.
+
+**Test.** `TestAGroupThatNeedsAFullNodeTakesADeletion` in `internal/sim` used to be expected to fail. Five real processes behaved alike, in one run. `TestAGroupThatNeedsAFullNodeWhichLacksWritesTakesADeletion` is expected to fail.

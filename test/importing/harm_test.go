@@ -50,6 +50,7 @@ func testUnevenValuesNearTheLimit(t *testing.T, s source, to target) {
 		for i = 1, 500 do redis.call('SADD', 'numbers', i); redis.call('HSET', 'hash', i, string.rep('x', i % 50 == 0 and 300000 or 1)) end
 		return redis.call('SET', 'largest', string.rep('x', 2^20))`, nil).Err())
 	run(t, s, "XADD jobs 1-0 a 1; XGROUP CREATE jobs g 0; XREADGROUP GROUP g ann STREAMS jobs >; XGROUP CREATE unused g $ MKSTREAM; ZADD sorted 0.1 a")
+	run(t, s, "XADD counted 1-0 a 1; XSETID counted 1-0 ENTRIESADDED 9007199254740993")
 	run(t, s, fmt.Sprint("CONFIG SET maxmemory-policy allkeys-lru maxmemory ", s.counter(t, "Memory", "used_memory")+5<<20))
 	to.start(t, s.flags).ends(t, false, `key "list": it cannot be compared`, "allow EVAL_RO")
 	run(t, s, "ACL SETUSER reader +eval_ro")
