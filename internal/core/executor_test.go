@@ -42,7 +42,8 @@ func TestAReplicaStopsAtAnEntryThatItCannotUnderstand(t *testing.T) {
 		{Type: entry.Raise, Version: level.Newest + 1},
 		{Type: entry.Writes, Version: level.Newest + 1},
 		{Type: entry.Raise + 1, Version: level.First},
-		{Type: entry.SetIDLag + 1, Version: level.Newest},
+		{Type: entry.SetIDLag + 1, Version: level.Fourth},
+		{Type: entry.LastDeletion + 1, Version: level.Newest},
 	} {
 		executor, _ := NewExecutor(1, kv.NewStoreAt(level.Newest), time.Minute)
 		data := header.Append(entry.AppendWatchers(nil, nil))
