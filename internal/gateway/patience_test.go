@@ -82,3 +82,25 @@ func TestGoRedisIsNotInvitedToResendAWriteThatOthersFollow(t *testing.T) {
 		c.send("PING", "RPUSH k 1", "RPUSH k 2").expect("PONG", "CLUSTERDOWN", "CLUSTERDOWN for a while")
 	})
 }
+
+func TestSocketIOWaitsOutFullDisksAndHoldsLittleMeanwhile(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		b.failFor(4*time.Second, "OOM")
+		c.sendAndStart("PUBLISH socket.io#/# a")
+		began := time.Now()
+		if c.send("PUBLISH socket.io#/# " + strings.Repeat("b", 50<<10)); time.Since(began) < 3*time.Second {
+			t.Error("the node read on behind a message that had been refused")
+		}
+		c.expect("0", "0")
+	})
+}
+
+func TestSocketIOsClusterClientIsSentAwayFromANodeThatIsCutOff(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		b.failFor(4*time.Second, "CLUSTERDOWN")
+		c.send("CLIENT SETINFO LIB-NAME ioredis", "PUBLISH socket.io#/# a").expect("OK")
+		if next, err := c.reader.ReadByte(); err != io.EOF {
+			t.Errorf("the client got %q, %v", next, err)
+		}
+	})
+}

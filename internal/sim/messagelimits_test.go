@@ -200,7 +200,12 @@ func TestSocketIOCountsItsServersAtEveryNode(t *testing.T) {
 		return k
 	}
 	expect := func(when string, want int) {
-		if reply := c.Node(4).Ask("PUBSUB", "NUMSUB", channel).Reply; !strings.HasSuffix(reply, fmt.Sprintf(":%d\r\n", want)) {
+		if reply := c.Node(4).Ask("PUBSUB", "NUMSUB", channel).Reply; !strings.HasSuffix(reply, ":1\r\n") {
+			t.Errorf("%s a client that may add up the nodes' counts got %q", when, reply)
+		}
+		call := c.Node(4).submit(0, operation{commands: [][]string{{"CLIENT", "SETINFO", "LIB-NAME", "ioredis"}, {"PUBSUB", "NUMSUB", channel}}})
+		c.RunUntil(AnswerWithin, func() bool { return call.Ended })
+		if reply := call.Reply; !strings.HasSuffix(reply, fmt.Sprintf(":%d\r\n", want)) {
 			t.Errorf("%s the reply is %q; want %d", when, reply, want)
 		}
 	}

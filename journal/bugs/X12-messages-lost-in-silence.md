@@ -21,6 +21,6 @@ To close all subscribers at each failover would lose more messages while they re
 **What remains.** A script's messages ride back with its reply, and the client's node posts them. They are lost if that node dies just then, or cannot reach the channel's group for 2 s.
 To close that, the writing group would have to store them until the channel's group has taken them. That was not built.
 
-**Cost.** A message takes a sync on a majority, and is in the log until that is trimmed. Every replica keeps a board. A lagging subscriber of patterns is closed even if none of the dropped messages matched.
+**Cost.** A message takes a sync on a majority, and is in the log until that is trimmed. Full disks refuse it with `OOM`. At first it could use the space that is kept for deletions, as a second tester found. Every replica keeps a board. A lagging subscriber of patterns is closed even if none of the dropped messages matched.
 
 **Test.** In `internal/sim`: `TestASubscriberThatHasFallenBehindTheBoardIsClosed` and the marked form of `TestAMessageOutlivesItsLeader` failed before their fixes. `TestASubscriberIsToldOfAMessageThatEveryReplicaHasForgotten` and `TestASubscriberThatIsBehindFollowsItsSlotThroughSeveralMoves` test the rest. `TestAScriptsMessageOutlivesItsWritersNode` is expected to fail.

@@ -24,6 +24,7 @@ if their host has left a watch open in that slot, or holds one through another n
 **What remains.** In each of these a correct program sends the same bytes at the same times, so to refuse more brings back a part of A261. The spans are a choice, and no proof.
 
 - A proxy closed in good order, and a neighbour's new connection took the one refusal, or the client came back later than the table says.
+- The client sends a further `WATCH` on the new connection, and so looks like one that began again. To check its transaction too is left to try.
 - The node has not seen the old connection break. The watch then looks like a living neighbour's.
 - A plain client, or redis-py's cluster client, comes back at another node. There too it looks like a neighbour's.
 

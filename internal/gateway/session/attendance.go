@@ -39,7 +39,27 @@ func (s *Session) attend(topic kv.Topic, present bool) {
 	default:
 		return
 	}
+	s.host.UseAudience(func(a *Audience) { a.noteAttendee(s.host.Origin().Host, present) })
 	s.host.Submit(&Call{Request: s.attendee().Attend(topic, present), Arrived: s.now})
+}
+
+func (a *Audience) noteAttendee(host uint64, present bool) {
+	if a.attended == nil {
+		a.attended = map[uint64]int{}
+	}
+	if present {
+		a.attended[host]++
+	} else if a.attended[host]--; a.attended[host] == 0 {
+		delete(a.attended, host)
+	}
+}
+
+// asksOneNode reports whether the client is ioredis's plain one. In RESP2 only its host's subscribers show that.
+func (s *Session) asksOneNode() (plain bool) {
+	if s.protocol == 2 && !s.usesSlotMap {
+		s.host.UseAudience(func(a *Audience) { plain = a.attended[s.host.Origin().Host] > 0 })
+	}
+	return s.habit == scattersCommands && (plain || s.standalone)
 }
 
 func (s *Session) advanceAttendance() {

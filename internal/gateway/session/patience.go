@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -11,14 +12,25 @@ import (
 // commands are patient: they have no deadline, and wait out a fault as they would behind a stalled Redis.
 // If one must be given up, the connection closes without its reply, and the library connects again.
 
-// patientPause is the time between a refusal and the next try.
-const patientPause = 100 * time.Millisecond
+const (
+	// patientPause is the time between a refusal and the next try.
+	patientPause = 100 * time.Millisecond
+	// leaveAfter is how long a cluster client's command is tried at one node.
+	leaveAfter = 3 * time.Second
+)
 
 // patience is the state of the patient task, if one is running.
 type patience struct {
+	began   time.Duration // zero if there is none
+	refused bool
 	flight  Flight // nil unless a try is under way
 	retry   func() // nil unless the next try is due at retryAt
 	retryAt time.Duration
+}
+
+// isHeldUp reports whether later commands should stay unread, so that they pin no memory.
+func (p *patience) isHeldUp(now time.Duration) bool {
+	return p.refused || p.began != 0 && now-p.began > time.Second
 }
 
 // isSocketIOs reports whether a topic has the adapter's shape: a prefix, "#", a namespace such as "/", perhaps a room, and "#".
@@ -27,8 +39,13 @@ func isSocketIOs(topic kv.Topic) bool {
 	return strings.HasSuffix(name, "#") && strings.Contains(name, "#/")
 }
 
+// isWorthRetrying reports whether a reply says that the request did nothing, and may yet succeed.
+func isWorthRetrying(reply []byte) bool {
+	return invitesResend(errorWord(reply)) || string(errorWord(reply)) == "OOM"
+}
+
 func isTransient(reply []byte) bool {
-	return invitesResend(errorWord(reply)) || string(errorWord(reply)) == "UNKNOWN"
+	return isWorthRetrying(reply) || string(errorWord(reply)) == "UNKNOWN"
 }
 
 // askAboutTopics is ask for a request that may be patient.
@@ -37,22 +54,26 @@ func (s *Session) askAboutTopics(r *request, data kv.Request, done func(reply []
 		s.ask(r, nil, data, done)
 		return
 	}
-	data.Persists = true
-	s.patience.flight = s.host.Submit(&Call{Request: data, Arrived: s.now, done: func(reply []byte) {
-		switch s.patience.flight = nil; {
-		case !isTransient(reply):
-			done(reply)
-		case invitesResend(errorWord(reply)) && !s.hasLostPatience():
-			s.patience.retryAt, s.patience.retry = s.now+patientPause, func() { s.askAboutTopics(r, data, done) }
-		default:
+	p := &s.patience
+	data.Persists, p.began = true, cmp.Or(p.began, max(s.now, 1))
+	p.flight = s.host.Submit(&Call{Request: data, Arrived: s.now, done: func(reply []byte) {
+		if p.flight = nil; isWorthRetrying(reply) && !s.hasLostPatience() {
+			p.refused, p.retryAt, p.retry = true, s.now+patientPause, func() { s.askAboutTopics(r, data, done) }
+			return
+		}
+		if *p = (patience{}); isTransient(reply) {
 			s.abandon()
 			s.dismiss(false)
-			done(reply)
 		}
+		done(reply)
 	}})
 }
 
-func (s *Session) hasLostPatience() bool { return s.stopped || s.abandoned }
+// hasLostPatience is also true if others need the session's memory, or if its client may do better at another node.
+func (s *Session) hasLostPatience() bool {
+	return s.abandoned || s.isClosing() || s.memory.Short() && s.commands.Held() > s.memory.Allowance() ||
+		s.mayChangeNodes() && s.patience.began != 0 && s.now-s.patience.began >= leaveAfter
+}
 
 func (s *Session) advancePatience() {
 	p := &s.patience

@@ -73,7 +73,8 @@ func (s *Session) publish(first *request) {
 // Audience counts the subscriptions of one node's clients. As in Redis Cluster, those are all that PUBLISH
 // and PUBSUB report. Delivery does not depend on it. The zero value is ready.
 type Audience struct {
-	byKind map[kv.Topic]map[kv.Topic]int64
+	byKind   map[kv.Topic]map[kv.Topic]int64
+	attended map[uint64]int // the topics that each host attends: see attendance.go
 }
 
 func (a *Audience) add(topic kv.Topic, change int64) {
@@ -111,7 +112,7 @@ func runPubSub(s *Session, args [][]byte) (reply []byte) {
 	if !s.permits(args[0], needs) || word == "channels" && s.putOffAsSlow() {
 		return nil
 	}
-	if word == "numsub" && len(args) == 3 && len(args[2]) <= kv.MaxChannel && isNamespaces(kind+kv.Topic(args[2])) {
+	if word == "numsub" && len(args) == 3 && len(args[2]) <= kv.MaxChannel && isNamespaces(kind+kv.Topic(args[2])) && s.asksOneNode() {
 		s.countEverywhere(kind + kv.Topic(args[2]))
 		return nil
 	}
