@@ -71,6 +71,8 @@ func TestNoLibraryIsInvitedToResendAReadFromDollar(t *testing.T) {
 			for _, gap := range []string{"\t", " ", "\t"} { // only the usual wording makes a cluster client leave the node
 				c.send("XREAD BLOCK 10 STREAMS s $").expect("CLUSTERDOWN" + gap + "for a while")
 			}
+			time.Sleep(16 * time.Second)
+			c.send("XREAD BLOCK 10 STREAMS s $").expect("CLUSTERDOWN\tfor a while")
 		})
 	}
 }

@@ -203,7 +203,7 @@ func TestSocketIOCountsItsServersAtEveryNode(t *testing.T) {
 		if reply := c.Node(4).Ask("PUBSUB", "NUMSUB", channel).Reply; !strings.HasSuffix(reply, ":1\r\n") {
 			t.Errorf("%s a client that may add up the nodes' counts got %q", when, reply)
 		}
-		call := c.Node(4).submit(0, operation{commands: [][]string{{"CLIENT", "SETINFO", "LIB-NAME", "ioredis"}, {"PUBSUB", "NUMSUB", channel}}})
+		call := c.Node(4).submit(0, operation{commands: [][]string{{"CLIENT", "SETINFO", "LIB-NAME", "ioredis"}, {"CLIENT", "MAINT_NOTIFICATIONS", "ON"}, {"PUBSUB", "NUMSUB", channel}}})
 		c.RunUntil(AnswerWithin, func() bool { return call.Ended })
 		if reply := call.Reply; !strings.HasSuffix(reply, fmt.Sprintf(":%d\r\n", want)) {
 			t.Errorf("%s the reply is %q; want %d", when, reply, want)

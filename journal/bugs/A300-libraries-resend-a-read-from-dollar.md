@@ -8,7 +8,7 @@
 
 **Fix.** For a library that gives its name, a tab follows the first word of such a refusal. Libraries look for a space.
 
-A second tester showed that this kept cluster clients at a node that was cut off. So a `CLUSTERDOWN` that directly follows such a one keeps its space. By then the application knows that it has a gap.
+A second tester showed that this kept cluster clients at a node that was cut off. So a `CLUSTERDOWN` that directly follows such a one, within 15 s, keeps its space. By then the application knows that it has a gap.
 
 **Cost.** The application sees refusals that its library used to retry.
 

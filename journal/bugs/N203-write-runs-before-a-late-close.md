@@ -14,3 +14,5 @@ The kernel also dates only a socket's last bytes, and macOS none.
 **Cost.** A system call for each read in those 3 s. A patient client gets `TRYAGAIN` after a long pause, where it got a late answer.
 
 **Test.** `TestANodeThatWasPausedRunsNothingForAClientWhoseCloseIsDelayed` in `test/clients` failed before the fix. `TestAWriteThatWasHeldOnItsWayOverwritesNothing` in `internal/gateway` is expected to fail.
+
+**Review, by a model.** It finds that the argument for what remains stands.

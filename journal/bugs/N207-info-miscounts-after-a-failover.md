@@ -10,3 +10,5 @@
 gets two answers that are each right for a calm cluster, and counts the key twice. Counting again at each change of leader would only shorten the second in which that is likely, and was not built.
 
 **Test.** `TestInfoCountsAKeyOnceThroughAFailover` in `test/clients` is expected to fail.
+
+**Review, by a model.** It finds that the argument for what remains stands.

@@ -11,3 +11,5 @@ To put it back would be a push that no client made, which no order of the client
 If the reply has left, a client that read it and then died looks the same as one that died just before. The element must stay gone for the first.
 
 **Test.** `TestAPopThatIsUnderWayTakesNothingForAClientThatHangsUp` in `internal/sim` is expected to fail.
+
+**Review, by a model.** It finds that the argument for what remains stands.

@@ -18,3 +18,5 @@ A socket that is closed with the abort unread sends such a reset. A note also st
 exactly a new program's transaction. To refuse that was A261.
 
 **Test.** In `internal/gateway`, `TestABrokenConnectionsWatchGuardsAllThatMayReplaceIt` tests the fix, which was not run on real processes. `TestTheNoteOfAnAbortStaysUntilTheClientHasReadIt` is expected to fail.
+
+**Review, by a model.** It finds that the argument for what remains stands.

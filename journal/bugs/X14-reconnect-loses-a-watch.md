@@ -32,3 +32,5 @@ if their host has left a watch open in that slot, or holds one through another n
 
 **Test.** In `internal/gateway`, `TestAClientThatReconnectsAfterWatchIsRefused` failed before the fix, and `TestANeighbourDoesNotUseUpTheRefusalOfAClientThatAProxyDropped` is expected to fail.
 On real nodes, ioredis's plain client overwrote the key after a close, a reset, a kill and an orderly restart. With the fix all four aborted. redis-py itself was not run.
+
+**Review, by a model.** It finds the argument weak where the node has not seen the break, since the node could probe the old connection. That is left to try.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 )
@@ -61,8 +62,8 @@ type resends struct {
 	// kept only for a habit that resends.
 	bySlot map[uint16]commandCount
 	// midInput is set while the session holds input that is not in the outbox yet.
-	midInput  bool
-	toldOfGap bool // see hidesFromLibrary
+	midInput      bool
+	gapKnownUntil time.Duration // see hidesFromLibrary
 }
 
 type commandCount struct{ reads, writes int }
@@ -140,12 +141,16 @@ func withTab(refusal []byte) []byte { return bytes.Replace(refusal, []byte(" "),
 // hidesFromLibrary reports whether r is a refused read from "$" that the application must hear of. Once that
 // has heard of a CLUSTERDOWN, the next keeps its wording, or a cluster client would never leave the node.
 func (o *outbox) hidesFromLibrary(r *request, word []byte) bool {
+	const sameOutage = 15 * time.Second
 	switch {
 	case r.fromDollar && string(word) == "CLUSTERDOWN":
-		o.toldOfGap = !o.toldOfGap
-		return o.toldOfGap
+		if o.now < o.gapKnownUntil {
+			o.gapKnownUntil = 0
+			return false
+		}
+		o.gapKnownUntil = o.now + sameOutage
 	case word == nil && (r.fromDollar || r.slot != anySlot):
-		o.toldOfGap = false
+		o.gapKnownUntil = 0
 	}
 	return r.fromDollar && invitesResend(word)
 }
