@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -23,21 +24,30 @@ func TestAnExpiredIDGetsExpiredThroughAFailover(t *testing.T) {
 	mustReply(t, c, origin, ":0\r\n", "EXISTS", "x")
 }
 
-// The first copy runs just in time. Its origin hears no leader until the ID has expired.
+// The first copy runs just in time. Its origin hears no leader, or nobody, until the ID has expired, and may fall far behind.
 func TestAnIDThatRanJustBeforeItExpiredDoesNotGetExpired(t *testing.T) {
 	const retention = 10 * time.Second
-	c := sim.New(sim.Options{Seed: 1, IDRetention: retention, TailBytes: 1, NoRelay: true})
-	c.Run(2 * retention)
-	leader, origin := c.Leader(0), c.Node(5)
-	write := origin.Submit("ONCE", requestID(c.Wall().Add(50*time.Millisecond-retention), "id"), "INCR", "x")
-	c.SetLink(leader.ID, origin.ID, sim.Cut)
-	c.Run(time.Second)
-	leader.Crash()
-	c.HealLinks()
-	if c.Run(sim.AnswerWithin); gist(write.Reply) != "1" && gist(write.Reply) != "UNKNOWN" {
-		t.Errorf("a write that was applied got %q", write.Reply)
+	for _, stage := range []struct{ unheard, fillers int }{{1, 0}, {1, 6}, {4, 0}, {4, 6}} {
+		c := sim.New(sim.Options{Seed: 1, IDRetention: retention, TailBytes: 1, NoRelay: true})
+		c.Run(2 * retention)
+		leader, origin := c.Leader(0), c.Node(5)
+		write := origin.Submit("ONCE", requestID(c.Wall().Add(50*time.Millisecond-retention), "id"), "INCR", "x")
+		for _, n := range c.Nodes()[:stage.unheard] {
+			c.SetLink(n.ID, origin.ID, sim.Cut)
+		}
+		for range stage.fillers {
+			mustReply(t, c, leader, "+OK\r\n", "SET", "filler", strings.Repeat("x", 1_000_000))
+		}
+		if c.Run(100 * time.Millisecond); stage.unheard == 1 {
+			c.Run(900 * time.Millisecond) // for a second attempt, through another member
+		}
+		leader.Crash()
+		c.HealLinks()
+		if c.Run(sim.AnswerWithin); gist(write.Reply) != "1" && gist(write.Reply) != "UNKNOWN" {
+			t.Errorf("with %+v, a write that was applied got %q", stage, write.Reply)
+		}
+		mustReply(t, c, origin, ":1\r\n", "EXISTS", "x")
 	}
-	mustReply(t, c, origin, ":1\r\n", "EXISTS", "x")
 }
 
 func TestAnExpiredIDGetsExpiredThroughAFailoverAtASpare(t *testing.T) {

@@ -31,7 +31,10 @@ func repeatAsTheIDExpires(t *testing.T, spares int, originsError time.Duration) 
 			c.SetLink(n.ID, origin.ID, link)
 		}
 	}
-	c.Run(retention - 100*time.Millisecond)
+	if c.Run(retention - 150*time.Millisecond); spares > 0 {
+		origin.Submit("GET", "x") // a spare sends a write only to a member that it has just heard
+	}
+	c.Run(50 * time.Millisecond)
 	setLinksToOrigin(sim.Cut)
 	first := origin.Submit("ONCE", id, "INCR", "x")
 	c.Run(200 * time.Millisecond)
