@@ -42,3 +42,9 @@ func TestABoardIsBoundedAndKeepsOrder(t *testing.T) {
 		t.Errorf("%d bytes have outlived their time", b.bytes)
 	}
 }
+
+func TestAFullDiskRefusesPostsBeforeDeletions(t *testing.T) {
+	if post := Post(PlainChannel+"news", nil); post.Growth() == Removes {
+		t.Error("a post may use the space that is kept for deletions")
+	}
+}

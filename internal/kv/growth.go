@@ -18,6 +18,9 @@ func (r *Request) Growth() (most Growth) {
 	if r.IsMoveStep() {
 		return r.growthOfMoveStep()
 	}
+	if r.IsPost() {
+		return Rewrites // it leaves no data, but takes room in the log
+	}
 	var args [][]byte
 	for c := range commandsIn(r.Body) {
 		switch spec := c.spec(); {
