@@ -67,3 +67,5 @@ With no room even for the empty file, the read waited and returned nothing, the 
 The reviewer added the hand-over's test (`4e7fbb0`), in which the leader of three nodes meets a write error. A node that has no request in hand may end before it has handed over, and its groups then hold an election, as after a crash.
 What a failed node can still answer or acknowledge, faults on all replicas at once, and `salvage` were only read, and no fault was found. No salvaged backup was restored.
 Another reader only read `5d46273`, and found no fault in what is stored. They note that a disk which hovers at the limit has a whole group compacted after each short spell of rewriting. That was not measured.
+
+A later model accepted that no fix is possible only for registers and for replies on their way out. Pebble's structures stay open.

@@ -20,3 +20,5 @@ In the second run the fifth replica lacks acknowledged writes, and must take the
 None was built. A fault that most replicas share is beyond what replication can mask, and a backup is the remedy.
 
 **Test.** `TestARightCopyThatFellBehindBeforeAnyDisputeIsNotOverwritten` in `internal/core` is expected to fail.
+
+**Review.** A model tester read the argument, and found that it holds.
