@@ -17,9 +17,6 @@ import (
 // or a cancelled context is noticed. They must be equal, because a retry under one ID must be the same command.
 const longestWait = 3 * time.Second
 
-// partsToSettle is how many parts must find nothing under an ID that was in doubt, for a wait to go on when that ID expires.
-const partsToSettle = 10
-
 // mostWaits is more connections than one address can open to a node.
 const mostWaits = 1 << 16
 
@@ -92,7 +89,6 @@ func (t timeoutArgument) split(words []any) (parts float64, each time.Duration) 
 // block makes the parts of a wait until one finds something.
 func (c *Client) block(ctx context.Context, words []any, write bool, parts float64, each time.Duration) (cmd *redis.Cmd, inDoubt bool) {
 	var r request
-	var quietParts int // since the last attempt in doubt
 	for ; parts > 0; parts-- {
 		if !inDoubt { // otherwise the ID is kept, since only it can fetch what an earlier attempt takes
 			r = newRequest(words, write)
@@ -100,13 +96,6 @@ func (c *Client) block(ctx context.Context, words []any, write bool, parts float
 		}
 		var doubted bool
 		cmd, doubted = c.run(ctx, r)
-		if quietParts++; doubted {
-			quietParts = 0
-		}
-		if inDoubt && quietParts > partsToSettle && redis.HasErrorPrefix(cmd.Err(), "EXPIRED") {
-			inDoubt, parts = false, parts+1
-			continue
-		}
 		if inDoubt = inDoubt || doubted; cmd.Err() != redis.Nil {
 			return cmd, inDoubt
 		}

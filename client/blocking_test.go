@@ -181,16 +181,6 @@ func TestAnEndlessPopOutlastsALostConnection(t *testing.T) {
 	knownbug.Expect(t, "Q303", err)
 }
 
-func TestAnEndlessWaitOutlastsAnIDThatWasOnceInDoubt(t *testing.T) {
-	for nulls, wantDoubt := range map[int]bool{2: true, 2 * partsToSettle: false} {
-		s := &script{steps: slices.Concat([]string{"-UNKNOWN lost"}, slices.Repeat([]string{"*-1"}, nulls), []string{"-EXPIRED old", "+job"})}
-		got, err := ownedByFirst(t, Options{Addrs: []string{s.listen(t)}}).Write(t.Context(), "BLPOP", "jobs", 0).Text()
-		if errors.Is(err, ErrUnknown) != wantDoubt || (got == "job") == wantDoubt {
-			t.Errorf("after %d nulls: %q, %v", nulls, got, err)
-		}
-	}
-}
-
 func TestAMessageInDoubtIsNotPublishedAgain(t *testing.T) {
 	var messages atomic.Int64
 	c := ownedByFirst(t, Options{Addrs: []string{playNode(t, func(words []string) string {

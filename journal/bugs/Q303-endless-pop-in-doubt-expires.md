@@ -6,7 +6,7 @@
 
 **Cause.** The attempt whose connection broke may yet take an element, and only its ID can fetch that ([X58](X58-go-client-takes-a-null-for-settled.md)). So the client keeps the ID for the rest of the wait, and the ID expires.
 
-**What was tried.** Nothing was built. To go on under a new ID after `EXPIRED` would hide a real doubt: a node that was frozen could run the old attempt between the last null and the expiry, and that element would be lost in silence.
+**What was tried.** [A patch](../spikes/endless-pop-takes-a-new-id.patch) went on under a new ID after `EXPIRED`, if ten parts had found nothing. It was undone, since it hides a real doubt: a node that was frozen could run the old attempt between the last null and the expiry, and that element would be lost in silence.
 
 **Left to try.** A request that uses up an ID, unless it has already taken something, would settle the doubt. That is a new entry.
 
