@@ -11,10 +11,10 @@ import (
 	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
-// markBlockedSchedule does the same for TestBlockedClientsUnderFaults.
+// markBlockedSchedule marks the case of TestBlockedClientsUnderFaults that draws an open bug. The bug's file has the trace.
 func markBlockedSchedule(t *testing.T, seed int, f *faults) {
-	if seed == 393 {
-		f.takeKnown = func(probes *[]*Call) { knownbug.Expect(t, "P7", takeFirstInDoubt(f.Cluster, probes)) }
+	if seed == 28 {
+		f.takeKnown = func(probes *[]*Call) { knownbug.Expect(t, "L302", takeFirstInDoubt(f.Cluster, probes)) }
 	}
 }
 

@@ -11,3 +11,4 @@
 **Cost.** A break in the outward direction is noticed when it ends, and no longer while it lasts. A peer that pauses still makes a gap.
 
 **Test.** `TestJumpsOnLossyLinksMoveNoLeader` in `internal/sim` now passes 80 of 80 cases. So did 500 fresh cases of `TestGrayGraphs`.
+On real processes the leader changed in three of three runs without the fix, and in neither of two with it. A third run's cluster did not start.

@@ -21,7 +21,7 @@ Until it was drawn anew, case 1000000582 of `TestSchedules` showed that a small 
 
 That is no regression. Staged directly with a long snapshot, 20 of 20 seeds fail at `3f89889` and at level 4 alike. With a short one, none does at either.
 
-Case 393 of `TestBlockedClientsUnderFaults` shows that a short snapshot is enough, if a write must wait for the failover too. The majority is n4 and n5, on links of about 240 ms, with the relay off.
+Until it was drawn anew, case 393 of `TestBlockedClientsUnderFaults` showed that a short snapshot is enough, if a write must wait for the failover too. The majority is n4 and n5, on links of about 240 ms, with the relay off.
 
 | Time | What happens |
 | --- | --- |

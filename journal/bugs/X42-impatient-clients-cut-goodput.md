@@ -10,4 +10,4 @@
 
 **Left to try.** Letting the kernel drop new connections was about ten points better on nodes with cores of their own, but drops operators' connections too. It would need a port of their own.
 
-**Test.** None. The lab's scenarios `overload` and `retry-at-once` show it.
+**Test.** `TestImpatientClientsLeaveMostOfTheGoodput` in `internal/lab/scenario` is marked. On two cores its goodput was 56%.

@@ -8,6 +8,16 @@
 
 **What was tried.** The fix of [H50](H50-starved-fleet-collapses.md) may bear on it.
 
-**Left to try.** Repeat the comparison on this code. If the gap remains, bisect the speed work between the two.
+The comparison was repeated with `6c5fe2a2`, in turns, on two cores with no other work. The first two seeds had 2,000 requests a second for 8 s, and the other three 5,000. Every verdict was `ok`.
 
-**Test.** None.
+| | `3f89889` | `6c5fe2a2` |
+| --- | --- | --- |
+| Failed, % | 0, 0, 0, 0, 14.3 | 0, 0, 0, 0.1, 0 |
+| Changes of leader | 0, 0, 0, 0, 92 | none |
+| The lab's headline p99, ms | 180, 58, 165, 176, none | 151, 260, 214, 3,897, 1,017 |
+
+So the newer build did not fail more, though its tail still tends to be longer. Five runs do not show that the collapse is gone.
+
+**Left to try.** Repeat it with other work on the same cores. If the gap returns, bisect the speed work between the two.
+
+**Test.** `TestLossyLinksOnSaturatedCoresFailNoWrite` in `internal/lab/scenario` is marked. It failed 15 of 13,416 writes on two cores.
