@@ -57,7 +57,7 @@ func (m *Machine) runAtSource(o *Ownership, s moveStep) (answer []byte, err erro
 		m.endCopying(next, Aborted)
 		m.eraseJournal()
 	case s.verb == stepForget && isOpen && o.Move.Stage != Copying:
-		err = m.forgetUnlessDifferent(o, s)
+		m.forgetMove(*o, s.number)
 	case s.verb == stepRetire && o.IsIdle() && o.served.Len() == 0:
 		next := *o
 		next.Retired = true
@@ -175,21 +175,22 @@ func (m *Machine) eraseJournal() {
 	m.store.DeleteRange(packedKey(m.ownership.Group, 0), progressKey(m.ownership.Group+1))
 }
 
-// ErrOtherParcels is the reply of a replica that keeps its copy of released slots, which may be the only right one.
-const ErrOtherParcels replyError = "ERR this copy of the slots differs from the one that was adopted"
-
-func (m *Machine) forgetUnlessDifferent(o *Ownership, s moveStep) error {
-	if s.after != 0 {
-		if _, isOwn, err := m.store.Get(packedKey(s.group, s.after)); err != nil || !isOwn {
-			return cmp.Or[error](err, ErrOtherParcels)
-		}
+// ErasesOtherCopy reports whether a request would delete this replica's copy of released slots, although the
+// target has adopted other parcels than it packed. That copy may be the only right one.
+func (m *Machine) ErasesOtherCopy(req *Request) (bool, error) {
+	if !req.IsMoveStep() || !m.ownership.HasReleased() {
+		return false, nil
 	}
-	m.forgetMove(*o, s.number)
-	return nil
+	s, _ := req.moveStep()
+	if s.verb != stepForget || s.epoch != m.ownership.Move.Epoch || s.after == 0 {
+		return false, nil
+	}
+	_, isOwn, err := m.store.Get(packedKey(s.group, s.after))
+	return !isOwn, err
 }
 
-// KeptOtherCopy reports whether a reply is ErrOtherParcels.
-func KeptOtherCopy(reply []byte) bool { return string(reply) == "-"+string(ErrOtherParcels)+"\r\n" }
+// HasReleased reports whether the group still has its copy of slots that it has released.
+func (o *Ownership) HasReleased() bool { return o != nil && o.Move != nil && o.Move.Stage == Released }
 
 func (m *Machine) forgetMove(next Ownership, keys int64) {
 	if next.Move.Stage == Released {

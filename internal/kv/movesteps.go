@@ -211,8 +211,8 @@ func (h Handover) Abort(reason string) Request {
 // Forget closes the move, once the target has adopted the slots with so many keys, or has dropped them.
 func (h Handover) Forget(keys int64) Request { return h.step(moveStep{verb: stepForget, number: keys}) }
 
-// ForgetAdopted is Forget, but does nothing on a replica that packed other parcels than those which the target adopted.
-// Such a replica's data differs already, so the step is the same at every level.
+// ForgetAdopted is Forget, and also names the parcels that the target adopted. That changes nothing
+// in what the step does, at any level: see Machine.ErasesOtherCopy.
 func (h Handover) ForgetAdopted(r Receipt) Request {
 	return h.step(moveStep{verb: stepForget, number: r.Keys, after: r.sum})
 }

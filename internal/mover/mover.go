@@ -55,7 +55,6 @@ type Mover struct {
 	receipt   kv.Receipt
 	isOpen    bool
 	isDropped bool
-	differs   bool // the source's copy is not the one that was adopted, and its replicas have set it aside
 
 	pipeline []*transfer
 	pace     pace
@@ -89,9 +88,9 @@ func (m *Mover) Advance(now time.Duration, stage kv.MoveStage) {
 	m.collect()
 	switch {
 	case now < m.restUntil:
-	case m.receipt.Adopted && !m.differs:
-		m.ask(m.move.From, m.move.ForgetAdopted(m.receipt), func(reply []byte) { m.differs = kv.KeptOtherCopy(reply); m.rest(reply) })
-	case m.receipt.Adopted, stage == kv.Aborted && (m.isDropped || m.host.WasRemoved(m.move.To)):
+	case m.receipt.Adopted:
+		m.ask(m.move.From, m.move.ForgetAdopted(m.receipt), m.rest)
+	case stage == kv.Aborted && (m.isDropped || m.host.WasRemoved(m.move.To)):
 		m.ask(m.move.From, m.move.Forget(m.receipt.Keys), m.rest)
 	case stage == kv.Aborted:
 		m.pipeline = nil

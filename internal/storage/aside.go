@@ -73,6 +73,9 @@ func (g *Group) linkAside(prefix string) (dir string, err error) {
 	}
 	described, _ := RecallDescription(s.disk.FS, s.options.Dir)
 	rest := sequel{s.log.tailOf(g.id), s.options.IDRetention, s.options.FoundedGroups, described.Register.Cluster}
+	if prefix == disputedPrefix { // the next entry deletes what the copy is made for
+		rest.tail = tail{prev: s.log.reachedBy(g.id).applied}
+	}
 	if err := s.disk.replaceFile(s.disk.PathJoin(draft, sequelFile), rest.encode()); err != nil {
 		return "", err
 	}

@@ -8,9 +8,10 @@
 
 **Cause.** A move needs only a majority's hash, and a replica that catches up learns that it differs only afterwards.
 
-**Fix.** The last step now names the checksum of the parcels that the target adopted. A replica that packed others does not take the step, and copies its data to `disputed-group-*`, which `salvage` reads.
-Its data differed already, so no level is needed. The target still serves the majority's value, as after any fault that a majority shares, so the tester's script still reports that.
+**Fix.** The last step now names the checksum of the parcels that the target adopted. A replica that packed others first copies its data to `disputed-group-*`, which `salvage` reads.
+The step does what it did, so no level is needed. The target still serves the majority's value, as after any fault that a majority shares, so the tester's script still reports that.
 
+At first such a replica skipped the step. A second tester showed that it then missed later moves too, so that keeping it lost a whole slot.
 Waiting for every voter's hash would stop all moves while one node is down. Setting a copy aside whenever a replica catches up through a move would pin the disks of sound ones.
 
 **Test.** `TestAReplicaThatPackedOtherParcelsKeepsItsCopy`. With a `salvage` added, the tester's script got the right value back.

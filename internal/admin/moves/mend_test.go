@@ -113,8 +113,9 @@ func TestAReplicaThatPackedOtherParcelsKeepsItsCopy(t *testing.T) {
 	majority.check(err)
 	forget := kv.Handover{Groups: stagedGroups, Move: *majority.record(0).Move}.ForgetAdopted(receipt)
 	for s, keeps := range map[*staged]bool{majority: false, other: true} {
-		if reply := s.apply(0, forget); kv.KeptOtherCopy(reply) != keeps || (s.record(0).Move != nil) != keeps {
-			t.Errorf("with keeps = %v, the reply is %q", keeps, reply)
+		erases, err := s.machines[0].ErasesOtherCopy(&forget)
+		if s.apply(0, forget); err != nil || erases != keeps || s.record(0).Move != nil {
+			t.Errorf("a copy is asked for: %v, want %v; the move is then %+v; error: %v", erases, keeps, s.record(0).Move, err)
 		}
 	}
 }
