@@ -24,7 +24,7 @@ Now the catalog refuses to forget the last two founders, or the last one where e
 
 **One form is left in which `3f89889`, with its newest file, would have waited:** the joined voters of the catalog are all down or out of reach, and the founders are given the first file. No node can close it.
 In one run an operator writes a file, makes a key, and runs `init` and `serve` on three blank machines. In the other, those machines served for a year, joined nodes replaced them and are down, and a script blanks them and runs the same commands with the same file and key.
-Whatever the cluster recorded is on disks that are blank or off, and whatever `init` draws is drawn alike in both. The first run must serve, so the second does. Only a change of the file or the key could tell them apart, and a join changes neither.
+Whatever the cluster recorded is on disks that are blank or off, and whatever `init` draws is drawn alike in both. The first run must serve, so the second does. Only a change of the file or the key could tell them apart, and a join changes neither. So this holds only for as long as `init` takes a file and a key that have been used before.
 
 A rule on changes could keep a cluster out of that state: founders would stay a majority of some group until the file was renewed. But in a cluster of five that stops the third healing until an operator comes, which risks more than it saves.
 So the commands say it instead. `replace`, `drain` and `forget` warn when they take out a founder and were not given a current file, and `init` says that it prepares a new, empty cluster. [which-cluster.md](../which-cluster.md) lists the other options.

@@ -10,6 +10,6 @@
 Promise 1 says that the first run recovers with no operator, so the second does. To wait for an operator after every power cut would not help, since that operator is shown the same in both, which is [C8](C8-vouch-for-an-old-disk.md).
 
 **What was narrowed.** A witness that restarted could forget the last minute of what it had seen. It now stores its record every five seconds, if that has changed, which is one small file each time.
-One that loses power sooner holds what it would if it had lost power five seconds earlier, which is the first run above. Only a sync for every heartbeat would end that lag, and a witness that is down would still see nothing.
+One that loses power sooner holds what it would if it had lost power five seconds earlier, which is the first run above. That lag is a trade against syncs, and not a limit. Only a sync for every heartbeat would end that lag, and a witness that is down would still see nothing.
 
 **Test.** `TestThreeOldDisksThatNobodySawFurtherAlongElectNobody` in `internal/sim` is expected to fail.

@@ -27,7 +27,7 @@ Take two runs in which a group's nodes are cut off from all others. In one nothi
 So they serve in both. Nor can the command refuse the second run: to the rest of the cluster it looks exactly like a third, in which those machines have burnt, and that is the case which the command is for.
 Only a lease from the catalog could stop the group, and then a catalog without a majority would stop every group, which breaks promise 5 with no mistake by any operator.
 
-**Cost.** A restart makes up to about 30 more handshakes, and one read of the catalog. While that has no leader, a group whose leader has just restarted serves after 3 s, and not 1.1 s. A replica that missed the last move of an ordinary `remove-group` leaves a needless copy, which the log names. At first others did too ([S242](S242-remove-group-leaves-copies.md)).
+**Cost.** A restart makes up to about 30 more handshakes, and one read of the catalog. While that has no leader, a group whose leader has just restarted serves after 3 s, and not 1.1 s. A leader that outlasts a pause of two seconds then adds 3 s to it. A replica that missed the last move of an ordinary `remove-group` leaves a needless copy, which the log names. At first others did too ([S242](S242-remove-group-leaves-copies.md)).
 
 **Test.** `TestTheDataOfAGroupThatWasGivenUpCanBeSalvaged` in `test/operations` fails with the fix taken out, and marks the old answer as expected. `TestDamagedDataThatIsKeptAsideOutlastsItsReplica` in `internal/storage` covers damaged data.
 `TestAGroupThatWasGivenUpElectsNobodyAfterARestart` in `internal/sim` fails without the greeting.
