@@ -106,3 +106,11 @@ func TestSocketIOsClusterClientIsSentAwayFromANodeThatIsCutOff(t *testing.T) {
 		}
 	})
 }
+
+func TestSocketIOsCountOfServersWaitsOutACut(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		b.failFor(4*time.Second, "CLUSTERDOWN")
+		c.send("CLIENT SETINFO LIB-NAME ioredis", "CLIENT MAINT_NOTIFICATIONS ON").expect("OK").next()
+		c.send("PUBSUB NUMSUB socket.io-request#/#").expect("[socket.io-request#/# 0]")
+	})
+}

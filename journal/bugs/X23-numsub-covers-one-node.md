@@ -10,6 +10,8 @@
 
 At first every asker got that count. A second tester showed that a cluster client beside a plain one then counted too many. Now only ioredis's plain client gets it. In RESP2 that is judged by its host's subscribers, so the two kinds must not share a host.
 
+A third tester showed that a refusal of the count ended the adapter. It now waits out a fault, as its `PUBLISH` does.
+
 **What remains.** Other subscribers are counted only at their own node. node-redis does not show whether it is a cluster client, which adds up the nodes' counts and would then be wrong instead, as in [K35](K35-dbsize-added-up.md).
 A cluster client also asks only its own zone. Nothing was tried for that.
 

@@ -80,13 +80,15 @@ func (s *Session) advanceAttendance() {
 func (s *Session) countEverywhere(topic kv.Topic) {
 	data := s.attendee().CountOthers(topic)
 	var ask task
+	var waited time.Duration
 	ask = func(r *request) {
-		s.ask(r, nil, data, func(reply []byte) {
+		s.askAboutTopics(r, data, func(reply []byte) {
 			others := 0 // below the fifth level
 			if resp.Kind(reply[0]) == resp.Integer {
 				others = kv.Takers(reply)
 			}
-			if others < 0 && s.now+2*patientPause < r.arrived+StartWithin && !s.hasLostPatience() {
+			if others < 0 && waited < StartWithin && !s.hasLostPatience() {
+				waited += patientPause
 				s.patience.retryAt, s.patience.retry = s.now+patientPause, func() { ask(r) }
 				return
 			}
@@ -98,5 +100,5 @@ func (s *Session) countEverywhere(topic kv.Topic) {
 			s.finishTask(r, reply)
 		})
 	}
-	s.submit(&request{data: data, task: ask})
+	s.submit(&request{data: data, task: ask, patient: true})
 }
