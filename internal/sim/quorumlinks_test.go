@@ -123,3 +123,24 @@ func TestJumpsOnLossyLinksMoveNoLeader(t *testing.T) {
 		return c.Err()
 	})
 }
+
+// The slow link of a voter of the majority leads to the fifth voter, which reaches no other but perhaps the leader.
+func TestASlowLinkToAnotherVoterCostsNoCandidateItsTurn(t *testing.T) {
+	sweep(t, 60, 12, func(seed int, trace io.Writer) error {
+		const ms = time.Millisecond
+		c := New(Options{Seed: uint64(seed), NoRelay: true, Grain: ms, Trace: trace})
+		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+			return c.Err()
+		}
+		leader, majority, fifth := c.nodes[0], c.nodes[1:4], c.nodes[4]
+		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 280 * ms} })
+		changeLinksOf(c, fifth, func(l *Link) { *l = Cut })
+		for _, n := range []*Node{majority[0], leader}[:1+seed%2] {
+			c.SetLink(fifth.ID, n.ID, Link{Delay: 500 * ms})
+			c.SetLink(n.ID, fifth.ID, Link{Delay: 500 * ms})
+		}
+		c.Run(SettleWithin)
+		c.After(500*ms, leader.Crash)
+		return errors.Join(probeFor(c, majority, time.Second, 50*ms), c.Err())
+	})
+}
