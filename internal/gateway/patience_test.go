@@ -114,3 +114,12 @@ func TestSocketIOsCountOfServersWaitsOutACut(t *testing.T) {
 		c.send("PUBSUB NUMSUB socket.io-request#/#").expect("[socket.io-request#/# 0]")
 	})
 }
+
+func TestAWriteThatWaitedUnreadBehindSocketIOIsRefused(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
+		b.failFor(4*time.Second, "CLUSTERDOWN")
+		c.sendAndStart("PUBLISH socket.io#/# a").send("SET k stale").expect("0", "TRYAGAIN...")
+		time.Sleep(time.Second)
+		c.send("SET k new").expect("OK")
+	})
+}

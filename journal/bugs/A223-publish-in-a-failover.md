@@ -16,6 +16,7 @@ After that, or when the node stops, it closes the connection without the reply, 
 
 A second tester found three faults in that. A cluster client stayed at a node that was cut off, waiting commands pinned the node's memory, and `OOM` still ended the adapter.
 So ioredis's cluster client is closed after 3 s of refusals, and any client in a shortage of memory. Later commands stay unread meanwhile, and `OOM` is waited out too.
+A third tester found that a write on the same connection then ran ten seconds late. So for half a second after a long wait, that connection's other commands are refused.
 A post that is in doubt still holds its client for up to 40 s, since to leave sooner could repeat it. The adapter still exits if a large command finds no memory, or after 16 such closes of its cluster client.
 
 **Cost.** Those commands, and the replies behind them, may take over 3 s. After a cut of 40 s a broadcast may arrive twice. There is also the cost of X12. A node with no replica, in a cluster that was upgraded, first asks a group for its level, which takes a round trip once.

@@ -17,6 +17,8 @@ const (
 	patientPause = 100 * time.Millisecond
 	// leaveAfter is how long a cluster client's command is tried at one node.
 	leaveAfter = 3 * time.Second
+	// catchUpWithin is ample time to read what has gathered in a socket.
+	catchUpWithin = 500 * time.Millisecond
 )
 
 // patience is the state of the patient task, if one is running.
@@ -60,6 +62,9 @@ func (s *Session) askAboutTopics(r *request, data kv.Request, done func(reply []
 		if p.flight = nil; isWorthRetrying(reply) && !s.hasLostPatience() {
 			p.refused, p.retryAt, p.retry = true, s.now+patientPause, func() { s.askAboutTopics(r, data, done) }
 			return
+		}
+		if s.Paused() && s.now-p.began > StartWithin {
+			s.staleUntil = s.now + catchUpWithin
 		}
 		if *p = (patience{}); isTransient(reply) {
 			s.abandon()
