@@ -138,11 +138,13 @@ func (s *keyOwner) newLife() int {
 type model struct {
 	store    *kv.MemoryStore
 	commands uint64
+	// between are the states that the pipeline which led here may have passed through, the earliest first.
+	between []model
 }
 
 // run returns the operation's reply, and the model after it.
 func (m model) run(c *Cluster, op operation) (reply string, after model) {
-	now, after := birth.UnixMilli(), model{m.store.Clone(), m.commands}
+	now, after := birth.UnixMilli(), model{store: m.store.Clone(), commands: m.commands}
 	machine, err := kv.Open(after.store, c.Config.IDRetention)
 	if err == nil {
 		err = machine.Advance(now, 0)

@@ -119,6 +119,13 @@ func (s *keyOwner) read(n *Node, op operation) {
 		}
 		var wanted []string
 		for i := floor; i < len(s.states); i++ {
+			if i > floor && slices.ContainsFunc(s.states[i].between, func(m model) bool {
+				want, _ := m.run(s.cluster, op)
+				return op.sameReply(call.Reply, want)
+			}) {
+				s.floor = max(s.floor, i-1)
+				return
+			}
 			want, _ := s.states[i].run(s.cluster, op)
 			if wanted = append(wanted, want); op.sameReply(call.Reply, want) {
 				s.floor = max(s.floor, i)
@@ -179,6 +186,7 @@ func (s *keyOwner) write(op operation, mayAbort bool, then func()) {
 	if op.isTooMuchWork() {
 		want, after = tooMuchWork, s.latest()
 	}
+	after.between = s.firstRounds(op)
 	s.begin(&ownerWrite{operation: op, want: want, mayAbort: mayAbort}, after, then)
 }
 
@@ -226,19 +234,28 @@ func (s *keyOwner) retry(w *ownerWrite, last *Call, then func()) {
 		s.settle(w, then)
 	case w.inDoubt:
 		s.inDoubt = true
-		s.allowFirstRounds(w.operation)
+		s.allowFirstRounds()
 	default:
 		s.takeBack(last)
 	}
 }
 
-// allowFirstRounds adds the states that a pipeline in doubt may have stopped in. Its batch can end only once a heavy script has run.
-func (s *keyOwner) allowFirstRounds(op operation) {
-	last := len(s.states) - 1
+// firstRounds returns the states that a pipeline may stop in. Its batch can end only once a heavy script has run.
+func (s *keyOwner) firstRounds(op operation) (states []model) {
 	heavy := slices.IndexFunc(op.commands, func(args []string) bool { return slices.Contains(args, heavyScript) })
-	for count := len(op.commands) - 1; op.isPipeline() && s.floor < last && heavy >= 0 && count > heavy; count-- {
-		_, between := s.states[last-1].run(s.cluster, operation{commands: op.commands[:count]})
-		s.states = slices.Insert(s.states, last, between)
+	for count := heavy + 1; op.isPipeline() && heavy >= 0 && count < len(op.commands); count++ {
+		_, between := s.latest().run(s.cluster, operation{commands: op.commands[:count]})
+		states = append(states, between)
+	}
+	return states
+}
+
+// allowFirstRounds adds those states for a pipeline that is left in doubt.
+func (s *keyOwner) allowFirstRounds() {
+	if last := len(s.states) - 1; s.floor < last {
+		between := s.states[last].between
+		s.states[last].between = nil
+		s.states = slices.Insert(s.states, last, between...)
 	}
 }
 
@@ -286,7 +303,7 @@ func (s *keyOwner) takeBack(call *Call) {
 // repeatWrite sends an old write again. If that ran it again, later reads would tell.
 func (s *keyOwner) repeatWrite(w *ownerWrite) {
 	s.await(s.sendAgain(w), func(call *Call) {
-		if call.answered() && call.Reply != w.want {
+		if call.answered() && call.Reply != w.want && !w.cutShort(call.Reply, w.want) {
 			s.cluster.Failf("%s answered a repeat of %v with %q, and not %q again", call.Node.Name, call, call.Reply, w.want)
 		}
 	})
