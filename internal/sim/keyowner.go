@@ -119,11 +119,7 @@ func (s *keyOwner) read(n *Node, op operation) {
 		}
 		var wanted []string
 		for i := floor; i < len(s.states); i++ {
-			if i > floor && slices.ContainsFunc(s.states[i].between, func(m model) bool {
-				want, _ := m.run(s.cluster, op)
-				return op.sameReply(call.Reply, want)
-			}) {
-				s.floor = max(s.floor, i-1)
+			if i > floor && s.sawRoundOf(i, op, call.Reply) {
 				return
 			}
 			want, _ := s.states[i].run(s.cluster, op)
@@ -186,12 +182,12 @@ func (s *keyOwner) write(op operation, mayAbort bool, then func()) {
 	if op.isTooMuchWork() {
 		want, after = tooMuchWork, s.latest()
 	}
-	after.between = s.firstRounds(op)
 	s.begin(&ownerWrite{operation: op, want: want, mayAbort: mayAbort}, after, then)
 }
 
 // begin sends a write that leads to the given state, and calls then once it is answered.
 func (s *keyOwner) begin(w *ownerWrite, after model, then func()) {
+	after.between = s.firstRounds(w.operation)
 	if !s.stopped {
 		s.states, s.writing = append(s.states, after), true
 		s.attempt(w, then)
@@ -250,7 +246,20 @@ func (s *keyOwner) firstRounds(op operation) (states []model) {
 	return states
 }
 
-// allowFirstRounds adds those states for a pipeline that is left in doubt.
+// sawRoundOf reports whether a read saw a pipeline on its way to a state. No later read may then see less of it.
+func (s *keyOwner) sawRoundOf(state int, read operation, reply string) bool {
+	round := slices.IndexFunc(s.states[state].between, func(m model) bool {
+		want, _ := m.run(s.cluster, read)
+		return read.sameReply(reply, want)
+	})
+	if round >= 0 && state == len(s.states)-1 && s.floor < state {
+		s.allowFirstRounds()
+		s.floor = state + round
+	}
+	return round >= 0
+}
+
+// allowFirstRounds adds those states for the last pipeline, once it has been seen in one or is left in doubt.
 func (s *keyOwner) allowFirstRounds() {
 	if last := len(s.states) - 1; s.floor < last {
 		between := s.states[last].between

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/lab"
@@ -42,12 +43,12 @@ func TestTheDataOfAGroupThatWasGivenUpCanBeSalvaged(t *testing.T) {
 	each(living, (*lab.Node).Kill)
 	each(gone, (*lab.Node).Start)
 	var served error
-	for try := 0; try < 5 && served == nil; try++ {
+	for began := time.Now(); served == nil && time.Since(began) < 30*time.Second; time.Sleep(100 * time.Millisecond) {
 		if value, err := redisClient(t, c, c.Node(gone[0])).Get(ctx, "newer").Result(); err == nil {
 			served = fmt.Errorf("nodes that have not heard of the restore answered %q", value)
 		}
 	}
-	knownbug.Allow(t, "X8", served)
+	knownbug.Expect(t, "X8", served)
 
 	each(living, (*lab.Node).Start)
 	for _, name := range gone {

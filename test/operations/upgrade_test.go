@@ -153,6 +153,7 @@ func TestAnUpgradeRollsBothWaysUntilItIsFinalized(t *testing.T) {
 		}
 		return nil
 	})
+	must(t, absent.WaitReady(t.Context())) // an empty directory rises with its first replica
 	must(t, absent.Stop())
 	old.fails(t, "run a newer holdfast", serveArguments(c, absent)...)
 	old.fails(t, "the only way back is a backup", "upgrade", "--cluster", c.ClusterFile)
