@@ -42,3 +42,6 @@ Every answer was right, and no request failed. These workloads have no scripts, 
 an import takes 2.3 times as long, a Lua loop 12 to 28% longer, and a script can hold its group for 200 ms and not 50. A line that is too narrow gives about 30% more `TRYAGAIN`.
 
 The largest costs are waits. A census waits for every node (K9b), and an emptied node is not ready until every group's leader has answered it (C200).
+
+Later that day `9e828116` and `e7ae0084` took turns at `peak/mixed`, on a machine that other tenants disturbed. They served 98,000 to 108,000 and 106,000 to 120,000 requests a second, and every answer was right.
+That workload has no messages. **The cost of logging and syncing each `PUBLISH` (X12) has not been measured,** nor that of the further notes of `WATCH` (X14).

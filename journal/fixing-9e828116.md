@@ -22,25 +22,46 @@ The first three each stopped after about 47 minutes. Most of the last 33 were fa
 - **Two fixes of one symptom can cancel.** The Go client resolved `$` itself, and so bypassed the node's fix ([A204](bugs/A204-go-client-cuts-waits-off.md)).
 - **Some cures were worse, and were undone.** Wider notes of watches aborted correct programs (A261). The fixes of C208 and of the rest of S9 stopped groups that the release recovers (C240, C241). Their patches are in [spikes](spikes).
 
-Nobody has yet tried to break the second fixes: S240 to S244, C242 to C244, A260 to A265, U270, U271, L240, and the last changes for V3, M202, X8, A204 and A207.
+## The second search, from `efe1643a`
 
-## The full run did not finish
+| Testers | On | Reports |
+| --- | --- | --- |
+| The core, clients, and the operator's tools, for an hour each | `efe1643a` | 6, 11 and 8, of which two were one bug. The last also listed a few small faults. |
+| Three who tried to break the fixes | The fixes | 7, 5 and 5, of which two were one bug |
+| Two who tried the later fixes | Those | 2 and 2 |
 
-Its jobs ran one by one while the fixes were made, each on the commit of its moment, and on two to four cores where they should have eight.
+Most of the later reports were regressions, and three of those lost data. Each is mended or undone, but the last testers still found bugs, so the search is not over.
+
+- **A refusal is also a signal.** Hiding or rewording one kept a library from resending, and also from leaving a node that was cut off (A223, A300).
+- **A margin that follows the worst case switches its check off** (Q300, Q301).
+- **Where a test dropped a demand, a bug came through** (M32, X31).
+- **Level 5 hides level 4 from tests.** A test that runs at the newest level stops covering the older rule. Eight mutants survived, for that and like reasons, and each now has a test.
+- **One promise was given up for another.** Messages now pass through the log, so that none is lost in a failover. They therefore reach the disks, which the manual had ruled out (X12).
+- The fixes of A266 and Q303 were undone, as worse than their bugs.
+
+### What was not checked
+
+- Many new tests were never seen to fail without their fixes: those of X7, N204, N205, K59, X17, C213, C301, C305, C307, X50, parts of K25 and X6, and most of the gateway's, where "failed before the fix" mostly means the marked test that came before. Few were repeated thirty times, and those of links and elections did not run under the race detector on their own.
+- The script of C308 still exits with 1, since the fix only keeps a copy for `salvage`. That of C213 passes only with a new line in the file. C308's stop in the executor, and the first `/readyz` after a restart, have no test.
+- No tester has tried the last changes for L301, A223, N217 and S301, or X26 and S17.
+- The formats of level 5 were recorded anew, with no second reader.
+
+### The full run
+
+Its jobs ran one by one on seven or eight cores, each on the commit of its moment, and not all of them ran.
 
 | Job | Result |
 | --- | --- |
-| `release`, `loads`, `fuzz`, and the gate's `operations` and `lint` | They passed. |
-| `units`, `slow_units`, `race_sample` | One test of each failed, through a change for V3, M203 or A207. Each is mended. |
-| `model` | Every search was safe. Three planted bugs no longer showed after K9b's fix, and [were changed](test-changes.md#the-census-and-membership). |
-| `race_clients` | **It failed, and is not traced:** `TestHostileScripts`, `TestStockClients` and T41's `TestCompanionOutlivesItsOnlySeed`. Too few cores may be the cause, or for the first, U212's longer scripts. |
-| `simulator`, `promises`, `mutants`, and the other race jobs | Only the gate's share ran. |
-
-Four simulated cases failed for liveness on commits in between, and pass only because they were drawn anew. The files of L2, N230 and C200 have them.
+| `race_operations`, `race_clients`, `units`, `slow_units`, `lint` | They passed. `TestHostileScripts` was S300. |
+| `mutants` | Eight survived, one of which was still being searched at the job's limit. They ran before most of the fixes. |
+| `promises` | One schedule, `disks-many-relay`, was `STARVED` by a stall of 578 ms (X54). It ran before the fixes. |
+| `simulator` | Five of its six jobs ran. Four cases were faults of [the checker](test-changes.md#pipelines-in-several-rounds-and-late-changes), one is L302, and **six still fail** ([Q306](bugs/Q306-six-simulated-cases-fail.md)). |
+| `loads`, `release`, `model`, `fuzz`, `race_promises`, `race_simulator`, `race_slow_units` | They did not run. |
 
 ## What is left to try first
 
-1. End links of level 3, and offer none below a directory's level. That should close X7, N204 and N205, and deletes the code that only `3f89889` needs.
-2. The regressions that two fixes left: moves fail requests from 190 ms and not 250 (N235), and abort while a group's time stands still (A266).
-3. The losses with no attempt yet, such as N201 and a jump that spreads through a restore (K25), and the libraries' failures, A223 and A224.
-4. Make a deterministic marked test fail once it stops showing its bug, give the older marks ceilings, and write tests for the known issues that have none.
+1. Q306, and the jobs that did not run. The lab's tests of X41 to X43 are new in `loads`.
+2. Losses and wrong answers with a fix left to try: K59, N200, K25, X14, X12's messages from scripts, X23, Q304, S21 and X16.
+3. What the last record left untraced, which [the promises](../docs/promises.md#the-last-check) list. Check its skips of `$` against Q304's margin.
+4. Bugs with no attempt in this search, among them C208, S9, U9, U10, X33, K64, K99, L2, L4 and P7.
+5. Leads: `/readyz` and `/healthz` hang when a disk's metadata calls stall. X23 may undercount just after a move. A message of 1 MiB closed half of 2,000 subscribers. `TestABurstThatAMajorityCanCarryCostsNoWrite` fails 7 of 16 other seeds, L46's ceiling lies inside its usual range, and L80's mark has none.

@@ -13,10 +13,11 @@
 The first form left out the candidate's own links. A node that is slow to everyone then made all the others pass over each other, and L204's test failed.
 
 A model tester then showed that the second form was a regression. The best candidate's slow link led to a fifth voter that reached nobody else, so the others passed over it, and the votes split. Up to 42 of 60 writes failed.
-Now the leader must have had a slow link too, and a member that has lost contact with it keeps its turn if another voter could be the far end.
+The third form still passed over a member that had lost contact, if no other voter could be the far end. The tester put the far ends outside the group, and writes failed in 9 rounds of 15.
+Now the leader must have had a slow link too, and a member that has lost contact with it always keeps its turn. Only the tester's script stages that last form.
 `TestASlowLinkToAnotherVoterCostsNoCandidateItsTurn` failed 20 of 20 cases with that form, and now fails none of 60.
 
-**Cost.** If a voter and its leader both have slow links to nodes outside the group, that voter may still be passed over, and then campaign at the same time as another.
+**Cost.** If a voter and its leader both have slow links to nodes outside the group, that voter may still be passed over while it follows that leader, and then campaign at the same time as another.
 
 **Test.** `TestOneSlowLinkToTheLeaderDoesNotDelayAFailover` in `internal/sim`. With one slow link, it failed in 25 of 39 cases without the fix. In both forms of the tester's script the successor now leads after 1.6 s, and no write fails.
 
