@@ -10,7 +10,8 @@ import (
 // are therefore judged by a time of their own: the log's clock less a lag, which the leader sets.
 //
 // That time can go back, so safety does not rest on it, but on a floor that only rises. The floor is
-// above every ID that has been forgotten or was refused as expired, and no ID below it is honoured. ruleOut makes one exception.
+// above every ID that has been forgotten or was refused as expired, and no ID below it is honoured. From the
+// fifth level, runs of dates do that above the floor: see shutdates.go.
 // Whatever the lag is, then, no ID runs twice, and none runs after it has got EXPIRED.
 
 // beginFloor sets the first floor. Nothing says which IDs a lower level forgot or refused, so it is above all that it may have.
@@ -27,18 +28,12 @@ func (s *span) raiseFloor(date int64) {
 	}
 }
 
-// ruleOut rules out for good the IDs from one date up to another. If those are far above all that were ruled out before,
-// it leaves the gap open: they may be those of clients that shared a jump, and the right time is then in that gap.
-// Only the latest gap is kept.
+// ruleOut rules out for good the IDs from one date up to another.
 func (t *idTable) ruleOut(from, until int64, at level.Level) {
-	switch s := t.span; {
-	case at < level.Fifth || s.floor == 0 || from <= s.floor+t.retention || from < s.shutFrom-t.retention:
-		s.raiseFloor(until)
-	case from > s.shutUntil+2*t.retention:
-		s.raiseFloor(s.shutUntil)
-		s.shutFrom, s.shutUntil = from, until
-	default:
-		s.shutFrom, s.shutUntil = min(s.shutFrom, from), max(s.shutUntil, until)
+	if at < level.Fifth || t.span.floor == 0 {
+		t.span.raiseFloor(until)
+	} else {
+		t.span.shutOut(t.retention, dateRun{from, until})
 	}
 }
 
@@ -66,11 +61,6 @@ func (t *idTable) ruleOutStored(store Store, until int64, at level.Level) error 
 	}
 	return nil
 }
-
-func (s *span) isShut(date int64) bool { return s.shutFrom <= date && date < s.shutUntil }
-
-// ruledOutUntil is the floor that another group must take on with these IDs.
-func (s *span) ruledOutUntil() int64 { return max(s.floor, s.shutUntil) }
 
 // SetIDLag applies an entry that sets the lag, in milliseconds. Below the third level it does nothing.
 func (m *Machine) SetIDLag(lag int64) {

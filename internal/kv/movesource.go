@@ -127,7 +127,8 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	}
 	parcel := Parcel{
 		after: after, To: export.Cursor, Left: export.Left(m.journal), Released: m.ownership.Move.Stage == Released,
-		Clock: progress.clock, version: m.state.keys.Version, idFloor: m.state.clientIDs.ruledOutUntil(), level: m.level, edits: export.Edits,
+		Clock: progress.clock, version: m.state.keys.Version, idFloor: m.state.clientIDs.floor, shutIDs: m.state.clientIDs.shut,
+		level: m.level, edits: export.Edits,
 	}
 	encoded, progress.sum = parcel.encode()
 	m.store.Set(packedKey(s.group, progress.sum), nil)

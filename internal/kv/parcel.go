@@ -24,6 +24,7 @@ type Parcel struct {
 	// Clock is that of the source's log, as of the release if that has come.
 	Clock            int64
 	version, idFloor int64
+	shutIDs          []dateRun // from the fifth level on
 
 	level          level.Level
 	edits, encoded []byte
@@ -37,13 +38,18 @@ func (p *Parcel) IsWhole() bool { return p.To.InJournal() && p.Left == 0 }
 // IsLast reports whether the target adopts the slots with this parcel.
 func (p *Parcel) IsLast() bool { return p.Released && p.IsWhole() }
 
+func (p *Parcel) hasShutIDs() bool { return p.level >= level.Fifth && p.IsLast() }
+
 // Size is in bytes.
 func (p *Parcel) Size() int { return len(p.encoded) }
 
 func (p *Parcel) encode() (encoded []byte, sum uint64) {
 	b := make([]byte, 0, len(p.edits)+len(p.To)+9*binary.MaxVarintLen64)
 	b = wire.Append(b, uint64(p.level), uint64(p.Left), wire.Flags(p.Released), uint64(p.Clock), uint64(p.version), uint64(p.idFloor))
-	b = append(wire.AppendBytes(wire.Append(b, p.after), p.To), p.edits...)
+	if b = wire.AppendBytes(wire.Append(b, p.after), p.To); p.hasShutIDs() {
+		b = appendRuns(b, p.shutIDs)
+	}
+	b = append(b, p.edits...)
 	sum = xxhash.Sum64(b)
 	return binary.BigEndian.AppendUint64(b, sum), sum
 }
@@ -56,9 +62,12 @@ func decodeParcel(b []byte) (*Parcel, error) {
 	r := wire.NewReader(b[:end])
 	p := &Parcel{
 		level: level.Level(r.Uint()), Left: int64(r.Uint()), Released: r.Uint() == 1, Clock: int64(r.Uint()), version: int64(r.Uint()), idFloor: int64(r.Uint()),
-		after: r.Uint(), sum: binary.BigEndian.Uint64(b[end:]), To: r.Bytes(), edits: r.Rest(), encoded: b,
+		after: r.Uint(), sum: binary.BigEndian.Uint64(b[end:]), To: r.Bytes(), encoded: b,
 	}
-	if r.Failed() {
+	if p.hasShutIDs() {
+		p.shutIDs = readRuns(r)
+	}
+	if p.edits = r.Rest(); r.Failed() {
 		return nil, errSpoiltParcel
 	}
 	return p, nil
