@@ -29,8 +29,9 @@ type gathering struct {
 	level   level.Level
 	state   state
 	sources int
-	// These are of the sources' clocks, each less its lag: the earliest of all, and the latest of those that are not swept.
-	earliest, latestUnswept int64
+	// earliest is of the sources' clocks, each less its lag. Otherwise one group that has
+	// followed wrong wall clocks would expire the keys of all those that it is merged with.
+	earliest int64
 }
 
 // Take adds some slots of a backup, which must be none that were taken before. Old says that the backup has format 2.
@@ -98,7 +99,6 @@ func (s *gatheredSource) flush() {
 
 // merge keeps past whatever a source had declared to be: its versions, and the IDs that it forgot or refused.
 func (g *gathering) merge(source *Machine) {
-	isSwept := source.isSweptInRestore()
 	// Only the third level has a floor for request IDs. A leader would raise any group to it at once.
 	g.level = max(g.level, source.level, level.Third)
 	source.level = g.level
@@ -114,14 +114,7 @@ func (g *gathering) merge(source *Machine) {
 	if g.sources == 1 || clock < g.earliest {
 		g.earliest = clock
 	}
-	if !isSwept {
-		g.latestUnswept = max(g.latestUnswept, clock)
-	}
 }
-
-// trueTime is as early as it can be with no expired key coming back. Otherwise one group that
-// has followed wrong wall clocks would expire the keys of all those that it is merged with.
-func (g *gathering) trueTime() int64 { return max(g.earliest, g.latestUnswept) }
 
 // Regrouping makes a new group's data out of what it is given to Take. The result depends on
 // nothing else, so it is the same on every replica. It has no trace of any move.
@@ -154,7 +147,7 @@ func (r *Regrouping) takeID(key, value []byte) {
 // Finish writes the group's state.
 func (r *Regrouping) Finish() {
 	s := &r.state
-	s.clock = r.trueTime() + s.clientIDs.lag
+	s.clock = r.earliest + s.clientIDs.lag
 	s.keys.Version++
 	s.keys.Flushed = s.keys.Version // since the notes of removed keys are not kept
 	r.store.Store.Set(stateKey, s.append(nil))

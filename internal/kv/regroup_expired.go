@@ -8,7 +8,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/kv/tree"
-	"github.com/tarrow/holdfast/internal/level"
 )
 
 // A restored group takes the earliest of its sources' clocks, since any of them may have run ahead. Whatever had expired by
@@ -17,7 +16,7 @@ import (
 // heldBack is the keys of a backup that may have something to sweep. Each is passed on as soon as it is whole.
 type heldBack struct {
 	isRead      bool
-	sweeper     *Machine            // over the source's Store; nil if its level has nothing held back
+	sweeper     *Machine            // over the source's Store; nil before the first record
 	collections map[[2]int64][]byte // the store keys of their records, by slot and generation
 
 	// These are of the collection whose members are being read.
@@ -25,15 +24,13 @@ type heldBack struct {
 	firstMember, lastMember []byte
 }
 
-// isSweptInRestore is false of the levels whose backups may be in another order.
-func (m *Machine) isSweptInRestore() bool { return m.level >= level.Fourth }
-
 // holdBack reports whether it has taken a pair. It relies on the order of a backup: the group's state, then all records, and then all members.
+// In format 2 a hash's members come before its record, and are passed on at once. None of them has a life of its own.
 func (s *gatheredSource) holdBack(key, value []byte) bool {
 	h := &s.held
 	if !h.isRead && key[0] == keyspace.SpaceRecord {
 		h.isRead, h.collections = true, map[[2]int64][]byte{}
-		if m, err := Open(s.Store, 0); err == nil && m.isSweptInRestore() { // Take reports an error
+		if m, err := Open(s.Store, 0); err == nil { // Take reports an error
 			h.sweeper = m
 		}
 	}

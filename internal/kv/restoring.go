@@ -55,7 +55,7 @@ func (r *Restoring) pack(p Parcel) error {
 func (r *Restoring) Finish(random uint64) error {
 	return r.pack(Parcel{
 		To: keyspace.RestoredCursor(true), Released: true,
-		Clock: r.trueTime(), version: r.state.keys.Version + leapOverLost(random),
+		Clock: r.earliest, version: r.state.keys.Version + leapOverLost(random),
 		idFloor: r.state.clientIDs.floor, shutIDs: r.state.clientIDs.shut,
 	})
 }
