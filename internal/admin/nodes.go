@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/link"
 )
 
@@ -19,6 +20,7 @@ type Registry interface {
 	Description() cluster.Description
 	Petition(context.Context, cluster.Petition) error
 	LearnRegister(cluster.Register)
+	Testify() (core.Testimony, error)
 }
 
 func (h *handler) describe(w http.ResponseWriter, _ *http.Request) {
@@ -49,13 +51,24 @@ func (h *handler) join(w http.ResponseWriter, r *http.Request) {
 	case !h.petition(w, r, *p):
 		return
 	}
-	reply, err := api.Sign(keys[used], h.Registry.Description(), signed.MAC)
+	reply, err := h.answerJoin(request, keys[used], signed.MAC)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
 	json.NewEncoder(w).Encode(reply)
+}
+
+func (h *handler) answerJoin(request api.JoinRequest, key link.Key, mac []byte) (api.Signed, error) {
+	if !request.Testify {
+		return api.Sign(key, h.Registry.Description(), mac)
+	}
+	testimony, err := h.Registry.Testify()
+	if err != nil {
+		return api.Signed{}, err
+	}
+	return api.Sign(key, testimony, mac)
 }
 
 // takeOffer fetches a newer register of this node's own cluster. A node that has no cluster ID takes none, since the caller may be left from an earlier cluster.

@@ -152,6 +152,42 @@ func (r *registrar) mayTakeID(peer cluster.NodeID, id cluster.ID, backed bool) b
 	return voters >= r.known.Catalog.Quorum() || mayJoinAny && (staysBacked && !contested || r.isAllThatIsLeft(id))
 }
 
+// Testimony is a node's answer to an emptied one that asks which cluster it is of, by another way than the links.
+type Testimony struct {
+	Node        string              `json:"node"`
+	Description cluster.Description `json:"description"`
+	// Backed says that the node has just heard from a majority of the catalog, or of one of its groups.
+	Backed bool `json:"backed"`
+}
+
+// Testify returns this node's Testimony.
+func (c *Core) Testify() Testimony {
+	t := Testimony{Node: c.name(c.config.Self), Description: c.Description()}
+	if c.config.Register.Cluster != 0 {
+		c.registrar.seekBacking()
+		t.Backed = c.registrar.isBacked()
+	}
+	return t
+}
+
+// isEmptied reports whether the node has neither a cluster ID nor any data that says where it is from.
+func (c *Core) isEmptied() bool {
+	return c.config.Register.Cluster == 0 && c.config.Founding == cluster.FoundingUnknown
+}
+
+// HearTestimony weighs an answer as if the links had brought it. They refuse a node of the cluster file if joins have
+// given it another ID than its position there, and the register that says so was lost with this node's disk.
+func (c *Core) HearTestimony(t Testimony) {
+	register := t.Description.Register
+	witness, err := c.Description().Config().Named(t.Node)
+	if err != nil || witness.Retired || witness.ID == c.config.Self || !c.isEmptied() || register.Cluster == 0 || !c.Description().Admits(t.Description) {
+		return
+	}
+	if c.registrar.mayTakeID(witness.ID, register.Cluster, t.Backed) {
+		c.LearnRegister(register)
+	}
+}
+
 // isAllThatIsLeft reports whether this node has lost its replicas, and no node has another ID. If most have lost theirs, the survivors have no backing.
 func (r *registrar) isAllThatIsLeft(id cluster.ID) bool {
 	mayCount := func(g *group) bool { return g.Guard.Recovery.Trust() > guard.Blank }

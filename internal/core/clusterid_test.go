@@ -82,6 +82,61 @@ func TestAnEmptyNodeJoinsNoEarlierClusterThatIsAliveWhileItsOwnIsSilent(t *testi
 	knownbug.Expect(t, "C6", symptom)
 }
 
+// The links bring n1 nothing, so it has only the answers that it is given.
+func TestAnEmptyNodeWeighsTestimonyAsItDoesTheAnswersOfItsLinks(t *testing.T) {
+	for name, test := range map[string]struct {
+		alter func(round int, own core.Testimony) []core.Testimony
+		takes bool
+	}{
+		"a node of the file stays backed": {func(_ int, own core.Testimony) []core.Testimony { return []core.Testimony{own} }, true},
+		"it is backed only once": {func(round int, own core.Testimony) []core.Testimony {
+			own.Backed = round == 0
+			return []core.Testimony{own}
+		}, false},
+		"the file lacks it": {func(_ int, own core.Testimony) []core.Testimony {
+			own.Node = "joined"
+			return []core.Testimony{own}
+		}, false},
+		"another cluster is backed too": {func(_ int, own core.Testimony) []core.Testimony {
+			other := own
+			other.Node, other.Description.Register.Cluster = "n3", own.Description.Register.Cluster+1
+			return []core.Testimony{own, other}
+		}, false},
+	} {
+		c := settledCluster(t, sim.Options{})
+		emptied, witness := c.Node(1), c.Node(2)
+		var own core.Testimony
+		witness.Do(func(h *core.Core) { own = h.Testify() })
+		for _, n := range c.Nodes() {
+			n.PowerOff()
+		}
+		emptied.Wipe()
+		emptied.Start()
+		for round := range 3 {
+			c.Run(2 * time.Second)
+			for _, testimony := range test.alter(round, own) {
+				emptied.Do(func(h *core.Core) { h.HearTestimony(testimony) })
+			}
+		}
+		if took := idOf(emptied) != 0; took != test.takes {
+			t.Errorf("%s: n1 has the cluster ID %s", name, idOf(emptied))
+		}
+	}
+}
+
+func TestANodeThatHearsNoMajorityTestifiesThatItIsNotBacked(t *testing.T) {
+	c := settledCluster(t, sim.Options{})
+	for _, n := range c.Nodes()[2:] {
+		n.Crash()
+	}
+	c.Run(2 * time.Second)
+	c.Node(1).Do(func(h *core.Core) {
+		if h.Testify().Backed {
+			t.Error("n1 hears only n2, and says that it is backed")
+		}
+	})
+}
+
 // betweenTwoClusters returns n1, which is empty and stopped. It is a voter of two clusters, with n2 and n3 and with n4 and n5.
 func betweenTwoClusters(t *testing.T) (*sim.Cluster, *sim.Node) {
 	c := settledCluster(t, sim.Options{Nodes: 3, Replicas: 3, Spares: 2})

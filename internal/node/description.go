@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/storage"
 )
 
@@ -126,6 +127,18 @@ func (n *Node) Petition(ctx context.Context, p cluster.Petition) error {
 
 // LearnRegister takes a register that has come by another way than the links.
 func (n *Node) LearnRegister(r cluster.Register) { n.post(func() { n.core.LearnRegister(r) }) }
+
+// Testify is core.Core.Testify.
+func (n *Node) Testify() (t core.Testimony, err error) {
+	err = n.ask(func() error {
+		t = n.core.Testify()
+		return nil
+	})
+	return t, err
+}
+
+// HearTestimony is core.Core.HearTestimony.
+func (n *Node) HearTestimony(t core.Testimony) { n.post(func() { n.core.HearTestimony(t) }) }
 
 // LearnFile takes another node's cluster file in the place of a copy that lists fewer nodes.
 func (n *Node) LearnFile(file *cluster.Config) {

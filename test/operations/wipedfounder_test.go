@@ -39,46 +39,55 @@ func withOneFounderLeft(t *testing.T, third func(*testing.T, *lab.Cluster) *lab.
 	return c
 }
 
+func hasRebuilt(t *testing.T, n *lab.Node) error {
+	s, err := statusOf(t, n)
+	if err == nil && (len(s.Groups) == 0 || !s.Groups[0].Ready) {
+		err = fmt.Errorf("%s has not rebuilt", n.Name)
+	}
+	return err
+}
+
+func expectRebuild(t *testing.T, c *lab.Cluster, n *lab.Node) {
+	t.Helper()
+	eventually(t, func() error { return hasRebuilt(t, n) })
+	if driver, err := redisClient(t, c, n).Get(t.Context(), "driver").Result(); driver != "kept" {
+		t.Fatalf("%s reads %q: %v", n.Name, driver, err)
+	}
+}
+
+// n4 is the fourth node of the file, and has the fifth ID.
+func TestAWipedFounderRebuildsFromANodeThatWasAppendedAfterAJoin(t *testing.T) {
+	t.Parallel()
+	c := withOneFounderLeft(t, func(t *testing.T, c *lab.Cluster) *lab.Node { return addNode(t, c, "c") })
+	founder := c.Node("n0")
+	must(t, founder.Wipe())
+	must(t, founder.Start())
+	expectRebuild(t, c, founder)
+}
+
+// Its peers have both joined, so no node of its file runs.
 func TestAWipedFounderRebuildsWithoutASeed(t *testing.T) {
 	t.Parallel()
-	for name, third := range map[string]func(*testing.T, *lab.Cluster) *lab.Node{
-		"its peers both joined":         joinThird,
-		"one was appended after a join": func(t *testing.T, c *lab.Cluster) *lab.Node { return addNode(t, c, "c") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := withOneFounderLeft(t, third)
-			founder := c.Node("n0")
-			hasRebuilt := func() error {
-				s, err := statusOf(t, founder)
-				if err == nil && (len(s.Groups) == 0 || !s.Groups[0].Ready) {
-					err = fmt.Errorf("%s has not rebuilt", founder.Name)
-				}
-				return err
-			}
-			must(t, founder.Wipe())
-			must(t, founder.Start())
-			time.Sleep(aloneFor)
-			symptom := hasRebuilt()
+	c := withOneFounderLeft(t, joinThird)
+	founder := c.Node("n0")
+	must(t, founder.Wipe())
+	must(t, founder.Start())
+	time.Sleep(aloneFor)
+	symptom := hasRebuilt(t, founder)
 
-			const advice = "start this node again with the same flags, and --seed with the http address of a running node"
-			eventually(t, func() error {
-				if s, err := statusOf(t, founder); err != nil || len(s.Groups) == 0 || !strings.Contains(s.Groups[0].Waiting, advice) {
-					return fmt.Errorf("%s does not ask for a seed: %+v, %v", founder.Name, s.Groups, err)
-				}
-				return nil
-			})
-			seed := seedThatDoctorNames(t, c)
-			must(t, founder.Kill())
-			founder.ExtraFlags = append(founder.ExtraFlags, "--seed", seed)
-			must(t, founder.Start())
-			eventually(t, hasRebuilt)
-			if driver, err := redisClient(t, c, founder).Get(t.Context(), "driver").Result(); driver != "kept" {
-				t.Fatalf("with the seed %s, %s reads %q: %v", seed, founder.Name, driver, err)
-			}
-			knownbug.Expect(t, "U10", symptom)
-		})
-	}
+	const advice = "start this node again with the same flags, and --seed with the http address of a running node"
+	eventually(t, func() error {
+		if s, err := statusOf(t, founder); err != nil || len(s.Groups) == 0 || !strings.Contains(s.Groups[0].Waiting, advice) {
+			return fmt.Errorf("%s does not ask for a seed: %+v, %v", founder.Name, s.Groups, err)
+		}
+		return nil
+	})
+	seed := seedThatDoctorNames(t, c)
+	must(t, founder.Kill())
+	founder.ExtraFlags = append(founder.ExtraFlags, "--seed", seed)
+	must(t, founder.Start())
+	expectRebuild(t, c, founder)
+	knownbug.Expect(t, "U10", symptom)
 }
 
 func seedThatDoctorNames(t *testing.T, c *lab.Cluster) (seed string) {

@@ -13,6 +13,7 @@ import (
 	"net/url"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/link"
 )
 
@@ -25,6 +26,8 @@ type JoinRequest struct {
 	Cluster  cluster.ID        `json:"cluster,omitempty"`
 	// Offer is for a node that may have missed changes of the register. It too must name the cluster.
 	Offer *Offer `json:"offer,omitempty"`
+	// Testify asks for a core.Testimony in the place of the description.
+	Testify bool `json:"testify,omitempty"`
 }
 
 // Offer says at which HTTP address a revision of the register can be had.
@@ -60,6 +63,17 @@ func (s Signed) macUnder(key link.Key, inReplyTo []byte) []byte {
 
 // Join sends a request to a seed, and returns the seed's description once any petition is granted.
 func (c *Client) Join(ctx context.Context, seed cluster.Node, key link.Key, request JoinRequest) (d cluster.Description, err error) {
+	err = c.callSigned(ctx, seed, key, request, &d)
+	return d, err
+}
+
+// Testimony asks a node which cluster it is of. The answer of a program that does not know the question names no node.
+func (c *Client) Testimony(ctx context.Context, asked cluster.Node, key link.Key) (t core.Testimony, err error) {
+	err = c.callSigned(ctx, asked, key, JoinRequest{Testify: true}, &t)
+	return t, err
+}
+
+func (c *Client) callSigned(ctx context.Context, seed cluster.Node, key link.Key, request JoinRequest, answer any) error {
 	limit := reportLimit
 	if request.Nonce = rand.Text(); request.Petition != nil {
 		limit += StepLimit
@@ -69,23 +83,23 @@ func (c *Client) Join(ctx context.Context, seed cluster.Node, key link.Key, requ
 	signed, err := Sign(key, request, nil)
 	text, errText := json.Marshal(signed)
 	if err := errors.Join(err, errText); err != nil {
-		return d, err
+		return err
 	}
 	body, err := c.call(ctx, seed, http.MethodPost, "/join", text, "")
 	if RefusedWith(err, http.StatusNotFound) {
-		return d, ErrOldProgram
+		return ErrOldProgram
 	} else if err != nil {
-		return d, err
+		return err
 	}
 	defer body.Close()
 	var reply Signed
 	if err := json.NewDecoder(io.LimitReader(body, maxReportBytes)).Decode(&reply); err != nil {
-		return d, err
+		return err
 	}
 	if !reply.SignedWith(key, signed.MAC) {
-		return d, fmt.Errorf("%w: its reply was not made with the cluster key", ErrDenied)
+		return fmt.Errorf("%w: its reply was not made with the cluster key", ErrDenied)
 	}
-	return d, json.Unmarshal(reply.Body, &d)
+	return json.Unmarshal(reply.Body, answer)
 }
 
 // Forget asks a node to have the cluster forget another, and returns once it has. See cluster.Petition for fileIsCurrent.

@@ -17,14 +17,9 @@ func (a Applicant) offerRegister(ctx context.Context, register cluster.Register,
 		return
 	}
 	request := api.JoinRequest{Cluster: register.Cluster, Offer: &api.Offer{Seed: self.HTTP, Revision: register.Revision}}
-	addresses := api.Seeds(silentPeers(topology), self.Name)
-	var calls sync.WaitGroup
-	for _, address := range addresses[:min(len(addresses), mostFollowed)] {
-		calls.Go(func() {
-			_, _ = a.Client.Join(ctx, cluster.Node{Name: address, HTTP: address}, a.Key(), request) // most such peers are simply down
-		})
-	}
-	calls.Wait()
+	callSome(api.Seeds(silentPeers(topology), self.Name), func(peer cluster.Node) {
+		_, _ = a.Client.Join(ctx, peer, a.Key(), request) // most such peers are simply down
+	})
 }
 
 func silentPeers(topology *node.Topology) cluster.Nodes {
@@ -37,6 +32,24 @@ func silentPeers(topology *node.Topology) cluster.Nodes {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(topology.Nodes), func(n cluster.Node) bool { return !silent[n.ID] })
+}
+
+// seekTestimony is for a node that has no cluster ID, in a cluster whose nodes may have other IDs than its file gives them.
+func (a Applicant) seekTestimony(ctx context.Context, n *node.Node, known cluster.Description) {
+	callSome(api.Seeds(known.Config().Nodes, a.Wanted.Name), func(peer cluster.Node) {
+		if testimony, err := a.Client.Testimony(ctx, peer, a.Key()); err == nil {
+			n.HearTestimony(testimony)
+		}
+	})
+}
+
+// callSome calls the first few of some HTTP addresses, side by side.
+func callSome(addresses []string, call func(peer cluster.Node)) {
+	var calls sync.WaitGroup
+	for _, address := range addresses[:min(len(addresses), mostFollowed)] {
+		calls.Go(func() { call(cluster.Node{Name: address, HTTP: address}) })
+	}
+	calls.Wait()
 }
 
 // renewCopy fetches the cluster file for a node that has none of its own, once a peer has been found to know of more nodes. The
