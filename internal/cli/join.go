@@ -13,14 +13,15 @@ import (
 
 // joinFlags let a node run with no cluster file.
 type joinFlags struct {
-	Seed   []string `group:"Joining" placeholder:"ADDRESS" help:"The HTTP address of any node of the cluster, or of several. It is needed only to join, to move, or after the loss of the disk."`
-	Zone   string   `group:"Joining" placeholder:"NAME" help:"A new node's zone."`
-	Host   string   `group:"Joining" placeholder:"NAME" help:"The machine that it shares with other nodes of its zone, if any."`
-	Rack   string   `group:"Joining" placeholder:"NAME" help:"Its rack. A group's voters avoid sharing a host or a rack."`
-	Spare  *bool    `group:"Joining" negatable:"" help:"Whether it may take a dead node's place while it holds nothing. By default a new node may."`
-	Peer   string   `group:"Joining" placeholder:"ADDRESS" help:"Where other nodes reach this one. The default is as before, or else this machine's address toward them, and port 7100."`
-	Client string   `group:"Joining" placeholder:"ADDRESS" help:"Where clients reach it. The default is as before, or else the host of --peer, and port 6379."`
-	HTTP   string   `group:"Joining" name:"http" placeholder:"ADDRESS" help:"Where operators reach it. The default is as before, or else the host of --peer, and port 7200."`
+	Seed    []string `group:"Joining" placeholder:"ADDRESS" help:"The HTTP address of any node of the cluster, or of several. It is needed only to join, to move, or after the loss of the disk."`
+	Zone    string   `group:"Joining" placeholder:"NAME" help:"A new node's zone."`
+	NewZone bool     `group:"Joining" help:"Accept a new zone although its name looks like a slip for another's."`
+	Host    string   `group:"Joining" placeholder:"NAME" help:"The machine that it shares with other nodes of its zone, if any."`
+	Rack    string   `group:"Joining" placeholder:"NAME" help:"Its rack. A group's voters avoid sharing a host or a rack."`
+	Spare   *bool    `group:"Joining" negatable:"" help:"Whether it may take a dead node's place while it holds nothing. By default a new node may."`
+	Peer    string   `group:"Joining" placeholder:"ADDRESS" help:"Where other nodes reach this one. The default is as before, or else this machine's address toward them, and port 7100."`
+	Client  string   `group:"Joining" placeholder:"ADDRESS" help:"Where clients reach it. The default is as before, or else the host of --peer, and port 6379."`
+	HTTP    string   `group:"Joining" name:"http" placeholder:"ADDRESS" help:"Where operators reach it. The default is as before, or else the host of --peer, and port 7200."`
 }
 
 func (f joinFlags) wanted() cluster.Node {

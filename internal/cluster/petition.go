@@ -32,6 +32,8 @@ const (
 	Publish PetitionKind = "publish"
 	// Configure records the settings of an edited cluster file, for the nodes that have none. It names no node.
 	Configure PetitionKind = "configure"
+	// Retire records whether an edited cluster file marks a node as retired, for the nodes that have none.
+	Retire PetitionKind = "retire"
 	// Forget says that a node is gone for good. Its name and ID are never used again, but its addresses may be.
 	Forget PetitionKind = "forget"
 )
@@ -94,7 +96,7 @@ func (r Register) decideNode(next Register, nodes Nodes, p Petition) ([]Record, 
 		record, known = next.Records[0], true
 	}
 	if !known {
-		if p.Kind == Forget {
+		if p.Kind == Forget || p.Kind == Retire {
 			return nil, fmt.Errorf("the cluster has no node named %q", p.Node.Name)
 		}
 		record.Node, record.Revision = p.Node, next.Revision
@@ -126,6 +128,10 @@ func (record *Record) grant(p Petition, listed Node, revision uint64) (changed b
 		return changed, nil
 	case p.Kind == Configure:
 		changed, record.Settings = record.Settings != p.Settings, p.Settings
+		return changed, nil
+	case p.Kind == Retire:
+		retired := p.Node.Retired || record.Forgotten
+		changed, record.Retired = record.Retired != retired, retired
 		return changed, nil
 	case p.Kind != Join && p.Kind != Publish:
 		return false, fmt.Errorf("there is no petition %q", p.Kind)

@@ -200,7 +200,21 @@ func (h *Healing) Status() (repairs []RepairStatus, holds heal.Holds) {
 	for _, r := range h.repairs {
 		repairs = append(repairs, h.statusOf(r))
 	}
-	return repairs, h.Holds.InForce(h.node.Wall())
+	return repairs, slices.DeleteFunc(h.Holds.InForce(h.node.Wall()), h.isMoot)
+}
+
+// isMoot reports whether a hold is for a drained node that is gone for good, or that is no spare and has replicas again.
+func (h *Healing) isMoot(hold heal.Hold) bool {
+	if hold.Purpose != heal.Drained {
+		return false
+	}
+	n, _ := h.known.Named(hold.Node)
+	for g, members := range h.known.AllGroups() {
+		if g != cluster.CatalogID && !n.Spare && members.Has(n.ID) {
+			return true
+		}
+	}
+	return n.Retired
 }
 
 func (h *Healing) statusOf(r *repair) RepairStatus {

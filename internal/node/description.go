@@ -22,7 +22,7 @@ func (o Options) Describe() (cluster.Description, error) {
 	if o.Described.File != nil {
 		return o.Described, nil
 	}
-	recalled, _ := storage.RecallDescription(o.FS, o.DataDir)
+	recalled := o.Recall()
 	if o.ClusterFile == "" {
 		return recalled, nil
 	}
@@ -32,6 +32,12 @@ func (o Options) Describe() (cluster.Description, error) {
 	}
 	d := cluster.Description{File: file, Register: recalled.Register, MovedSlots: recalled.MovedSlots}
 	return d, d.CheckFile()
+}
+
+// Recall returns what the data directory alone says of the cluster.
+func (o Options) Recall() cluster.Description {
+	recalled, _ := storage.RecallDescription(o.FS, o.DataDir)
+	return recalled
 }
 
 // CheckDirectory says why the data directory cannot be this node's in a cluster, if it cannot.

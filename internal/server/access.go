@@ -31,7 +31,8 @@ func loadAccess(ctx context.Context, o Options) (*access, error) {
 	}
 	o.Keys, o.Wanted.Name = *a.keys.Load(), o.Name
 	a.applicant = join.Applicant{
-		Wanted: o.Wanted, Spare: o.Spare, Seeds: o.Seeds, BehindNAT: o.ListenPeer != "", Client: a.peers, Logger: a.logger,
+		Wanted: o.Wanted, Spare: o.Spare, NewZone: o.NewZone, Seeds: o.Seeds, BehindNAT: o.ListenPeer != "",
+		LastFile: o.Recall().File, Client: a.peers, Logger: a.logger,
 		Key: func() link.Key { return a.keys.Load().Current },
 		Check: func(d cluster.Description, self cluster.Node) error {
 			return cmp.Or(a.choosePorts(ctx, o, self), o.CheckDirectory(d))

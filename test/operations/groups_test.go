@@ -176,3 +176,16 @@ func TestGroupsAreAddedToAClusterOfTheThirdLevelOnceItIsFinalized(t *testing.T) 
 	}
 	expectEveryKind(t, c)
 }
+
+func TestADrainedNodeIsGivenNoNewGroup(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 4, Groups: 2, Replicas: 3, Direct: true})
+	operate(t, c, "drain", "n3")
+	if output := bySeed(t, c, c.Node("n0"), "add-groups", "1", "--password-file="+c.PasswordFile); strings.Contains(output, "n3") {
+		t.Errorf("after n3 was drained, add-groups said:\n%s", output)
+	}
+	operate(t, c, "hold", "n3", "--release")
+	if output := bySeed(t, c, c.Node("n0"), "add-groups", "1", "--password-file="+c.PasswordFile); !strings.Contains(output, "n3") {
+		t.Errorf("after n3 was released, add-groups said:\n%s", output)
+	}
+}

@@ -266,3 +266,27 @@ func TestTheLastFounderIsForgottenOnlyWithAFileThatListsTheJoinedNodes(t *testin
 		t.Errorf("forget warns an operator who has the current file:\n%s", output)
 	}
 }
+
+func TestAnEditThatIsMadeWhileANodeIsOffReachesANodeThatHasNoFile(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 1, Replicas: 1, Direct: true})
+	founder, gone, joined := c.Node("n0"), addNode(t, c, "c"), newJoiner(t, c, "b", "n0")
+	edited := *c.Config()
+	startAndAwait(t, joined)
+	expectNodes(t, c, founder.Name, gone.Name, joined.Name)
+	must(t, gone.Kill())
+	for _, retired := range []bool{true, false} {
+		must(t, founder.Stop())
+		edited.Relay, edited.Nodes = !edited.Relay, slices.Clone(edited.Nodes)
+		edited.Nodes[1].Retired = retired
+		must(t, os.WriteFile(c.ClusterFile, edited.Marshal(), 0o644))
+		must(t, founder.Start())
+		eventually(t, func() error {
+			known, err := cluster.Parse([]byte(bySeed(t, c, joined, "nodes")))
+			if err == nil && (known.Relay != edited.Relay || known.Nodes[1].Retired != retired) {
+				err = fmt.Errorf("the joined node has the file:\n%s", known.Marshal())
+			}
+			return err
+		})
+	}
+}

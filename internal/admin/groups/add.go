@@ -21,7 +21,7 @@ const foundedAtOnce = 64
 type Wanted struct {
 	// Count includes those that an earlier command has left unfinished.
 	Count int
-	// On names the nodes to choose among. By default those are all that can take a replica, but for idle spares.
+	// On names the nodes to choose among. By default those are all that can take a replica, but for idle spares and drained nodes.
 	On []string
 	// Load, which may be nil, is each node's measured load by its name, in any unit. It counts as much as the number of replicas does.
 	Load map[string]float64
@@ -120,8 +120,10 @@ func candidates(s *api.Survey, named []string) (nodes []cluster.Node, err error)
 		}
 	}
 	held, _ := s.Load()
+	holds := s.Holds()
 	for _, n := range s.Cluster.Nodes {
-		if slices.Contains(named, n.Name) || len(named) == 0 && unfit(n, s.Statuses[n.Name]) == "" && (!n.Spare || held[n.Name] > 0) {
+		inService := held[n.Name] > 0 || !n.Spare && !holds.Drained(n)
+		if slices.Contains(named, n.Name) || len(named) == 0 && unfit(n, s.Statuses[n.Name]) == "" && inService {
 			nodes = append(nodes, n)
 		}
 	}

@@ -41,7 +41,7 @@ func (a Applicant) confirm(ctx context.Context, known cluster.Description, self 
 // While the node is out of touch it asks the seeds for news, which no link can bring if its peers have moved or it was replaced.
 // It does the same for its silent peers, and renews its copy of the cluster file while a census may need that.
 func (a Applicant) Follow(ctx context.Context, n *node.Node) {
-	published := published{settings: n.Description().File.Settings()}
+	published := publishedOf(cmp.Or(a.LastFile, n.Description().File))
 	for {
 		known, topology := n.Description(), n.Topology()
 		self, _ := a.find(known)
@@ -83,10 +83,19 @@ func (a Applicant) petitionInOrder(ctx context.Context, known cluster.Descriptio
 }
 
 // published is what of its cluster file a process need not have recorded again. So two nodes
-// whose files differ do not take turns, and one that starts with an old file undoes no settings.
+// whose files differ do not take turns, and one that starts with the old file that it last ran with undoes no edit.
 type published struct {
 	self     cluster.Node
 	settings string
+	retired  map[string]bool // by name
+}
+
+func publishedOf(file *cluster.Config) published {
+	p := published{settings: file.Settings(), retired: map[string]bool{}}
+	for _, n := range file.Nodes {
+		p.retired[n.Name] = n.Retired
+	}
+	return p
 }
 
 func (p published) next(known cluster.Description, self cluster.Node) (_ cluster.Petition, due bool) {
@@ -94,10 +103,30 @@ func (p published) next(known cluster.Description, self cluster.Node) (_ cluster
 	if self != p.self && (provisional(known, self) || recorded && record.Like(self) != record.Node) {
 		return cluster.Petition{Kind: cluster.Publish, Node: self}, true
 	}
-	settings := known.File.Settings()
-	return cluster.Petition{Kind: cluster.Configure, Settings: settings}, recorded && !known.FileIsCopy && settings != p.settings
+	if !recorded || known.FileIsCopy {
+		return cluster.Petition{}, false
+	}
+	if settings := known.File.Settings(); settings != p.settings {
+		return cluster.Petition{Kind: cluster.Configure, Settings: settings}, true
+	}
+	for _, n := range known.File.Nodes {
+		if n.Retired == p.retired[n.Name] {
+			continue
+		}
+		if _, recorded := known.Register.Named(n.Name); recorded {
+			return cluster.Petition{Kind: cluster.Retire, Node: cluster.Node{Name: n.Name, Retired: n.Retired}}, true
+		}
+	}
+	return cluster.Petition{}, false
 }
 
 func (p *published) note(granted cluster.Petition) {
-	p.self, p.settings = cmp.Or(granted.Node, p.self), cmp.Or(granted.Settings, p.settings)
+	switch granted.Kind {
+	case cluster.Publish:
+		p.self = granted.Node
+	case cluster.Configure:
+		p.settings = granted.Settings
+	case cluster.Retire:
+		p.retired[granted.Node.Name] = granted.Node.Retired
+	}
 }

@@ -27,6 +27,10 @@ type Applicant struct {
 	Wanted cluster.Node
 	// Spare, unless it is nil, says whether the node is one. By default a new node is.
 	Spare *bool
+	// NewZone says that the zone is meant, although its name is much like another's.
+	NewZone bool
+	// LastFile is the cluster file that the node last ran with, or nil if its disk does not say.
+	LastFile *cluster.Config
 	// Seeds are the HTTP addresses that the operator gave. The nodes that are known already serve as seeds too.
 	Seeds []string
 	// BehindNAT says that the node's addresses need not be the machine's own.

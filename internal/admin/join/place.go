@@ -38,6 +38,11 @@ func (a Applicant) place(listed cluster.Node, d cluster.Description) (cluster.No
 	case isFounder && self != listed:
 		return self, fmt.Errorf("%s is a founder, so its host and rack cannot change; leave out --host and --rack, or join under a new name", self.Name)
 	}
+	if listed.ID == 0 && !a.NewZone {
+		if err := checkZone(self.Zone, d.Config().Nodes); err != nil {
+			return self, err
+		}
+	}
 	host, _ := split(wanted.Peer)
 	if host == "" && (listed.ID == 0 || len(a.Seeds) > 0 && !a.BehindNAT && isElsewhere(listed.Peer)) {
 		if host = hostToward(api.Seeds(d.Config().Nodes, self.Name)); host == "" {

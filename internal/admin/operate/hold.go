@@ -38,20 +38,20 @@ func Hold(ctx context.Context, client *api.Client, config *cluster.Config, order
 // movingHold is how long healing stays away after a command that moves replicas has been killed.
 const movingHold = time.Minute
 
-// HoldWhileMoving keeps healing away from the named nodes until release is called. If emptied is a spare, it
-// stops being one. Both are a courtesy: with a node that misses them, healing only shares the work.
+// HoldWhileMoving keeps healing away from the named nodes until release is called. Emptied, if it is given, is
+// marked as drained. Both are a courtesy: with a node that misses them, healing only shares the work.
 func HoldWhileMoving(ctx context.Context, client *api.Client, config *cluster.Config, emptied string, names []string) (release func()) {
+	ctx = context.WithoutCancel(ctx)
+	if emptied != "" {
+		client.Hold(ctx, config.Nodes, node.HoldOrder{Hold: heal.Hold{Node: emptied, Purpose: heal.Drained}})
+	}
 	if !slices.ContainsFunc(config.Nodes, func(n cluster.Node) bool { return n.Spare }) {
 		return func() {}
 	}
-	ctx = context.WithoutCancel(ctx)
 	hold := func(span time.Duration) {
 		for _, name := range names {
 			client.Hold(ctx, config.Nodes, node.HoldOrder{Hold: heal.Hold{Node: name, Purpose: heal.Moving}, For: span})
 		}
-	}
-	if n, _ := config.Named(emptied); n.Spare {
-		client.Hold(ctx, config.Nodes, node.HoldOrder{Hold: heal.Hold{Node: emptied, Purpose: heal.Drained}})
 	}
 	hold(movingHold)
 	ended := make(chan struct{})
