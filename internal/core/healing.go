@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/heal"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
@@ -138,8 +139,18 @@ func (h *Healing) viewOf(g *group) heal.View {
 		Self: h.config.Self, Members: g.Members(), FullSize: g.Guard.FullSize,
 		Now: h.node.Awake(), ReplaceAfter: h.config.Cluster.ReplacesAfter(),
 		Disputed: g.record.Unsettled(), Finalized: g.level >= level.Fourth,
-		Witnesses: slices.DeleteFunc(slices.Clone(g.Members().Voters), outOfContact), Silence: h.silence,
+		Witnesses: slices.DeleteFunc(slices.Clone(g.Members().Voters), outOfContact), Silence: h.silence, Troubled: h.troubledDisks(g.Members().Learners),
 	}
+}
+
+func (h *Healing) troubledDisks(ids []cluster.NodeID) map[cluster.NodeID]heal.Disk {
+	disks := map[cluster.NodeID]heal.Disk{}
+	for _, id := range ids {
+		if peer := h.node.Peer(id); peer != nil && peer.TwoWay() && !peer.DiskOK() {
+			disks[id] = heal.Disk{IsFull: peer.Fullness() >= guard.Full, Syncs: peer.Synced()}
+		}
+	}
+	return disks
 }
 
 // spareChoice lists the spares that could take a node's place, best first, and those of them that have begun to.

@@ -51,3 +51,23 @@ func TestHealingGoesOnWhileTwoZonesMeetOnlyThroughTheThird(t *testing.T) {
 		}
 	}
 }
+
+// The first spare's disk fails as it joins its first groups. It goes on answering.
+func TestHealingGivesUpASpareWhoseDiskTakesNothing(t *testing.T) {
+	for name, disk := range map[string]sim.Disk{
+		"stalled": {LogStalled: true, DataStalled: true, StagingStalled: true},
+		"full":    {Full: true, LogStalled: true, StagingStalled: true},
+	} {
+		c := healingCluster(0, 6)
+		c.Node(3).Crash()
+		var first cluster.NodeID
+		c.RunUntil(4*replaceAfter, func() bool {
+			first = c.Members(cluster.CatalogID).StandInFor(3)
+			return first != 0
+		})
+		c.Node(first).SetDisk(disk)
+		if expectMembers(c, 8*replaceAfter, 1, 2, 4, 5, 6+9-first); c.Err() != nil {
+			t.Errorf("%s: %v", name, c.Err())
+		}
+	}
+}

@@ -32,6 +32,9 @@ func (d *diskProgress) note(n *Node, synced uint64, ok bool, fullness Fullness) 
 	d.synced, d.late = synced, !ok && fullness == NotFull
 }
 
+// Synced is the count of syncs that the peer last gave.
+func (p *Peer) Synced() uint64 { return p.heard.Synced }
+
 func (l *Leadership) watchDisks() {
 	n := l.node
 	l.ownDisk.note(n, n.synced, n.DiskOK(), n.fullness)

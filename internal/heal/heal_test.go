@@ -151,6 +151,36 @@ func TestAVoterThatReturnsAfterThePromotionStaysIfItLeadsOrTheSpareIsSilent(t *t
 	}
 }
 
+func TestALearnerIsKeptWhileItsDiskWorksOrNoOtherSpareIsLeft(t *testing.T) {
+	members := cluster.Members{Voters: []cluster.NodeID{1, 2, 3}, Learners: []cluster.NodeID{4}, StandIns: []cluster.StandIn{{Node: 4, For: 3}}}
+	for name, test := range map[string]struct {
+		isFull, syncs bool
+		others        []cluster.NodeID
+		want          State
+	}{
+		"slow":           {false, true, []cluster.NodeID{5}, Filling},
+		"stalled":        {false, false, []cluster.NodeID{5}, SpareStuck},
+		"full":           {true, true, []cluster.NodeID{5}, SpareStuck},
+		"the only spare": {false, false, nil, Filling},
+	} {
+		silences := map[cluster.NodeID]time.Duration{3: time.Hour}
+		v := View{Self: 1, Members: members, FullSize: 3, ReplaceAfter: time.Minute, Silence: func(id cluster.NodeID) time.Duration { return silences[id] }}
+		c, disk, step := Open(3, 0), Disk{IsFull: test.isFull}, Step{}
+		for v.Now = time.Second; v.Now < 2*time.Minute; v.Now += time.Second {
+			if test.syncs {
+				disk.Syncs++
+			}
+			v.Troubled = map[cluster.NodeID]Disk{4: disk}
+			if step = c.Next(v, test.others, nil); v.Now < time.Minute && step.State != Filling {
+				t.Fatalf("%s: after %v the step is %v", name, v.Now, step)
+			}
+		}
+		if step.State != test.want {
+			t.Errorf("%s: the step is %v", name, step)
+		}
+	}
+}
+
 func TestAHoldCoversItsSubjectUntilItEndsOrIsReleased(t *testing.T) {
 	now, n := time.Unix(1e9, 0), cluster.Node{Name: "n1", Zone: "a"}
 	for hold, covers := range map[Hold]bool{{}: true, {Node: "n1"}: true, {Zone: "a"}: true, {Node: "n2"}: false, {Zone: "b"}: false} {

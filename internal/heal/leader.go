@@ -21,6 +21,14 @@ type View struct {
 	Witnesses []cluster.NodeID
 	// Silence is how long ago a member was last heard, and for ever if this process has never heard it.
 	Silence func(cluster.NodeID) time.Duration
+	// Troubled has the learners that last said that their disks are full or late.
+	Troubled map[cluster.NodeID]Disk
+}
+
+// Disk is what a member says of a disk in trouble.
+type Disk struct {
+	IsFull bool
+	Syncs  uint64
 }
 
 // Case is a leader's inquiry into one silent voter.
@@ -30,11 +38,15 @@ type Case struct {
 	answers map[cluster.NodeID]answer
 	// fillingSince is when this leader first saw a spare as a learner in the voter's place, or zero.
 	fillingSince time.Duration
+	// workedAt is when that learner's disk was last seen to take data, however slowly, and syncs is its latest count.
+	workedAt time.Duration
+	syncs    uint64
 }
 
 type answer struct {
 	verdict Verdict
-	at      time.Duration
+	// since is when it began to give this verdict, and at is when it last did.
+	since, at time.Duration
 }
 
 // Open begins a case.
@@ -44,7 +56,11 @@ func Open(dead cluster.NodeID, now time.Duration) *Case {
 
 // Hear takes the verdict of a voter, the leader included, or of a spare.
 func (c *Case) Hear(from cluster.NodeID, verdict Verdict, now time.Duration) {
-	c.answers[from] = answer{verdict, now}
+	next := answer{verdict: verdict, since: now, at: now}
+	if last := c.answers[from]; last.verdict == verdict {
+		next.since = last.since
+	}
+	c.answers[from] = next
 }
 
 func (c *Case) verdictOf(id cluster.NodeID, v View) Verdict {
@@ -58,7 +74,7 @@ func (c *Case) verdictOf(id cluster.NodeID, v View) Verdict {
 // begun are those that hold its place in some other group.
 func (c *Case) Next(v View, spares, begun []cluster.NodeID) Step {
 	if Unfinished(v.Members, c.Dead, v.FullSize) {
-		return c.finish(v, v.Members.StandInFor(c.Dead))
+		return c.finish(v, v.Members.StandInFor(c.Dead), len(spares) > 0)
 	}
 	c.fillingSince = 0
 	if wait, must := c.obstacle(v, spares); must {
@@ -102,7 +118,8 @@ var waitsFor = [Granted + 1]State{
 func (c *Case) chooseSpare(v View, spares, begun []cluster.NodeID) Step {
 	begun = slices.DeleteFunc(slices.Clone(begun), func(id cluster.NodeID) bool {
 		last := c.answers[id]
-		return !slices.Contains(spares, id) || last.verdict == Taken || v.Now-max(last.at, c.opened) >= v.ReplaceAfter
+		staysUnfit := last.verdict == Unfit && last.at-last.since >= v.ReplaceAfter
+		return !slices.Contains(spares, id) || last.verdict == Taken || staysUnfit || v.Now-max(last.at, c.opened) >= v.ReplaceAfter
 	})
 	if len(begun) > 0 {
 		spares = begun
@@ -129,10 +146,13 @@ func Unfinished(members cluster.Members, voter cluster.NodeID, fullSize int) boo
 	return spare != 0 && (!members.IsVoter(spare) || slices.Index(members.Voters, spare) >= fullSize)
 }
 
-// finish goes on from what the members say, whichever leader began it.
-func (c *Case) finish(v View, spare cluster.NodeID) Step {
+// finish goes on from what the members say, whichever leader began it. HasOthers says that the zone has another spare.
+func (c *Case) finish(v View, spare cluster.NodeID, hasOthers bool) Step {
 	if c.fillingSince == 0 {
-		c.fillingSince = v.Now
+		c.fillingSince, c.workedAt = v.Now, v.Now
+	}
+	if disk, troubled := v.Troubled[spare]; !troubled || !disk.IsFull && disk.Syncs != c.syncs {
+		c.workedAt, c.syncs = v.Now, disk.Syncs
 	}
 	c.answers[spare] = answer{at: v.Now - min(v.Now, v.Silence(spare))} // a grant is good once
 	returned := v.Silence(c.Dead) < SuspectAfter
@@ -142,6 +162,8 @@ func (c *Case) finish(v View, spare cluster.NodeID) Step {
 		return Step{Returned, spare}
 	case learning && min(v.Silence(spare), v.Now-c.fillingSince) >= v.ReplaceAfter:
 		return Step{SpareDied, spare}
+	case learning && hasOthers && v.Now-c.workedAt >= v.ReplaceAfter:
+		return Step{SpareStuck, spare}
 	case v.Disputed:
 		return Step{State: InDispute}
 	case learning:

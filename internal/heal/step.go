@@ -14,12 +14,13 @@ type State string
 
 // In these states a replacement goes forward, in this order, or is called off.
 const (
-	Claiming  State = "queued"
-	Adding    State = "adding"
-	Filling   State = "copying"
-	Removing  State = "removing"
-	Returned  State = "returned"
-	SpareDied State = "spare-died"
+	Claiming   State = "queued"
+	Adding     State = "adding"
+	Filling    State = "copying"
+	Removing   State = "removing"
+	Returned   State = "returned"
+	SpareDied  State = "spare-died"
+	SpareStuck State = "spare-stuck"
 )
 
 // In these it waits.
@@ -52,7 +53,7 @@ func (s Step) Change(dead cluster.NodeID) (change replica.Change, needed bool) {
 		return replica.Change{Kind: replica.Promote, Node: s.Node}, true
 	case Removing:
 		return replica.Change{Kind: replica.Remove, Node: dead}, true
-	case Returned, SpareDied:
+	case Returned, SpareDied, SpareStuck:
 		return replica.Change{Kind: replica.Remove, Node: s.Node}, true
 	}
 	return change, false
@@ -65,6 +66,7 @@ var descriptions = map[State]string{
 	Removing:     "{node} votes now, so {dead} is being removed",
 	Returned:     "{dead} has returned, so {node} is being removed",
 	SpareDied:    "{node} fell silent before it could take the place of {dead}, and is being removed",
+	SpareStuck:   "{node} cannot take the place of {dead}, since its disk stays full or stalled, and is being removed",
 	TooSoon:      "{dead} will be replaced if it stays silent for replace_after",
 	StillHeard:   "{dead} is not replaced, because {node} has heard it lately; mend its links",
 	Unanswered:   "{dead} is not replaced, because {node} does not answer; start it, or mend its links",
