@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -73,6 +74,7 @@ type handler struct {
 	goMetrics prometheus.Collector
 	sampling  sync.Mutex
 	latest    *sample
+	firstLook time.Time // when the first sample was begun
 }
 
 // NewHandler returns the HTTP interface of a node.

@@ -47,3 +47,26 @@ func TestANodeIsNotReadyWithoutItsReplicaOfTheCatalogOrWhileItMayLackOthers(t *t
 		}
 	}
 }
+
+// unsureNode cannot tell which replicas belong on it until it has been looked at some number of times.
+type unsureNode struct {
+	spareNode
+	looksNeeded uint64
+}
+
+func (n unsureNode) Status() node.Status {
+	status := n.spareNode.Status()
+	if n.looks.Load() < n.looksNeeded {
+		status.Unready = "a group is silent"
+	}
+	return status
+}
+
+func TestTheFirstReadyzWaitsBrieflyForTheAnswersThatItSetsOff(t *testing.T) {
+	for looksNeeded, want := range map[uint64]int{2: http.StatusOK, 1000: http.StatusServiceUnavailable} {
+		h := handlerWithUsers(unsureNode{spareNode{fakeNode: &fakeNode{}}, looksNeeded}, auth.WithPassword(""))
+		if response := ask(h, "GET", "/readyz", "", ""); response.Code != want {
+			t.Errorf("with %d looks needed, got %d %s", looksNeeded, response.Code, response.Body)
+		}
+	}
+}

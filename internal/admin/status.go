@@ -20,10 +20,15 @@ import (
 // sampleGap is the least time between two looks at the node's state.
 const sampleGap = 20 * time.Millisecond
 
+// confirmationTime is how long after the first look /readyz waits for a node to learn which replicas belong on
+// it. In a large cluster that look is what makes it ask. It is under the usual timeout of a probe.
+const confirmationTime = 750 * time.Millisecond
+
 // sample is one look at the node's state, shared by the requests that waited for it.
 type sample struct {
-	begun  time.Time
-	status *api.Status
+	begun   time.Time
+	isEarly bool // within confirmationTime of the first
+	status  *api.Status
 	// These encode status, once.
 	json, metrics func() ([]byte, error)
 }
@@ -40,6 +45,8 @@ func (h *handler) sample() *sample {
 	}
 	time.Sleep(sampleGap - time.Since(h.latest.begun))
 	s := &sample{begun: time.Now()}
+	h.firstLook = cmp.Or(h.firstLook, s.begun)
+	s.isEarly = s.begun.Sub(h.firstLook) < confirmationTime
 	s.status = &api.Status{
 		Status: h.Node.Status(), Clients: h.ClientStats(), Secrets: h.Secrets(),
 		Version: h.Version, Roster: api.Roster(h.Node.Topology().Cluster),
@@ -67,9 +74,12 @@ func (h *handler) status(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (h *handler) ready(w http.ResponseWriter, _ *http.Request) {
+	s := h.sample()
+	for s.isEarly && s.status.Unready != "" {
+		s = h.sample()
+	}
 	// The topology is taken second, so that it has every group that the status vouches for.
-	status := h.sample().status
-	if reason := whyUnready(status, h.Node.Topology()); reason != "" {
+	if reason := whyUnready(s.status, h.Node.Topology()); reason != "" {
 		http.Error(w, reason, http.StatusServiceUnavailable)
 		return
 	}

@@ -83,6 +83,36 @@ func TestANodeThatKeptItsReplicasIsReadyThoughAnotherGroupIsDown(t *testing.T) {
 	}
 }
 
+// The node holds no replica of some groups, and nobody asks it anything until ten seconds after its start.
+func TestTheFirstQuestionAfterARestartFindsASoundNodeReady(t *testing.T) {
+	for _, catalogStops := range []bool{false, true} {
+		c := settledCluster(t, sim.Options{Nodes: 15, Groups: 5, Replicas: 3})
+		catalog := c.Members(cluster.CatalogID)
+		restarted := c.Nodes()[slices.IndexFunc(c.Nodes(), func(n *sim.Node) bool { return !catalog.Has(n.ID) })]
+		restarted.Crash()
+		restarted.Start()
+		if c.Run(10 * time.Second); catalogStops {
+			for _, id := range catalog.Voters {
+				c.Node(id).Crash()
+			}
+		}
+		if reason := whyUnready(restarted); reason != "" {
+			t.Errorf("with catalogStops = %v: %s", catalogStops, reason)
+		}
+	}
+}
+
+// The admin package holds the first /readyz for 750 ms.
+func TestARestartedNodeOfALargeClusterIsReadySoonAfterTheFirstQuestion(t *testing.T) {
+	c := settledCluster(t, sim.Options{Nodes: 36, Groups: 12, Replicas: 3})
+	restarted := c.Node(c.Members(0).Voters[1])
+	restarted.Crash()
+	restarted.Start()
+	if c.Run(10 * time.Second); !isReadyWithin(c, restarted, 500*time.Millisecond) {
+		t.Error(whyUnready(restarted))
+	}
+}
+
 func TestANodeWithoutReplicasIsNotReadyAmongNodesThatAreCutOff(t *testing.T) {
 	c := settledCluster(t, sim.Options{Spares: 1})
 	spare := c.Node(6)
