@@ -4,21 +4,21 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
 
-// The target runs without its volume, so it answers the census, and knows nothing of the move.
-func TestASourceThatHasForgottenAMoveWaitsWhileNoNodeCanRemindIt(t *testing.T) {
-	labtest.FullOnly(t)
-	t.Parallel()
-	c := labtest.Start(t, lab.Options{Nodes: 2, Groups: 2, Replicas: 1, Direct: true})
+// withForgottenMove returns two groups of one node each, both stopped. The source has gone back to before it gave the slot of {c} to the target.
+func withForgottenMove(t *testing.T) (c *lab.Cluster, source, target *lab.Node) {
+	c = labtest.Start(t, lab.Options{Nodes: 2, Groups: 2, Replicas: 1, Direct: true})
 	source, _, err := c.Leader(t.Context(), 0)
 	must(t, err)
-	target, _, err := c.Leader(t.Context(), 1)
+	target, _, err = c.Leader(t.Context(), 1)
 	must(t, err)
 	must(t, plainClient(t, c).Set(t.Context(), "{c}", "old", 0).Err())
 	rollBack, err := source.CopyDisk()
@@ -29,6 +29,34 @@ func TestASourceThatHasForgottenAMoveWaitsWhileNoNodeCanRemindIt(t *testing.T) {
 	must(t, rollBack())
 	_, err = c.Run(t.Context(), append([]string{"vouch", "--accept-loss"}, source.Flags()...)...)
 	must(t, err)
+	return c, source, target
+}
+
+// The target has lost its disk for good. The key {b} never moved.
+func TestASourceThatHasForgottenAMoveServesItsOtherSlotsBesideAnEmptyTarget(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c, source, target := withForgottenMove(t)
+	must(t, target.Wipe())
+	must(t, target.Start())
+	must(t, source.Start())
+	write := func() error { return redisClient(t, c, source).Set(t.Context(), "{b}", "never moved", 0).Err() }
+	awaitOutput(t, "again with --yes", func() string { return fmt.Sprint(c.Run(t.Context(), privileged(c, "vouch", "--accept-loss")...)) })
+	time.Sleep(aloneFor)
+	symptom := write()
+	if value, err := redisClient(t, c, source).Get(t.Context(), "{c}").Result(); err == nil {
+		t.Fatalf("the slot's earlier owner answered %q", value)
+	}
+	operate(t, c, "vouch", "--accept-loss", "--yes")
+	eventually(t, write)
+	knownbug.Expect(t, "M400", symptom)
+}
+
+// The target runs without its volume, so it answers the census, and knows nothing of the move.
+func TestASourceThatHasForgottenAMoveWaitsWhileNoNodeCanRemindIt(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c, source, target := withForgottenMove(t)
 	volume := target.DataDir + ".unmounted"
 	must(t, os.Rename(target.DataDir, volume))
 	must(t, target.Start())

@@ -40,7 +40,7 @@ func Remove(ctx context.Context, client *api.Client, config *cluster.Config, id 
 	}
 	owners, err := moves.Owners(ctx, client, config) // a group that does not answer is no heir
 	if owners[id] == nil {
-		return fmt.Errorf("only group %d itself can say which slots it has, so it needs a leader: %w", id, err)
+		return fmt.Errorf("only group %d itself can say which slots it has, so it needs a leader; if it is lost for good, give it up with holdfast restore-groups: %w", id, err)
 	}
 	shares, err := share(owners, id, slices.DeleteFunc(config.GroupsThatAre(cluster.GroupOpen), func(g int) bool {
 		return len(heirs) > 0 && !slices.Contains(heirs, g)
