@@ -10,6 +10,6 @@ It answered `GETSET` with the earlier cluster's value, and acknowledged the writ
 
 **Fix.** The offers were taken back, and U10 is open again. They are kept in [leaders-offer-seeds.patch](../spikes/leaders-offer-seeds.patch).
 No check could have saved U10's first run. There too the node is empty, its file's nodes are silent, and an unlisted leader with the key calls it. Only the operator knows which cluster is meant, and `--seed` says so.
-Taking an offer only when a node of the file confirms its cluster might mend the second run. That was not tried.
+Taking an offer only when a node of the file confirms its cluster was not tried. The second run was mended by asking the file's own nodes.
 
 **Test.** `TestAWipedFounderDoesNotServeAnEarlierClusterThatItsFileLacks` in `test/operations`, with `HOLDFAST_FULL=1`. It fails with that patch, and passes without it.

@@ -25,7 +25,7 @@ Until the mend, only the nodes' tables keep the group from those slots. A node t
 
 A tester found that this left no way on if the catalog was lost along with another group, since `restore-groups` then refuses. `vouch --accept-loss --yes` on the running cluster now ends the wait.
 
-**Cost.** A group that went back serves nothing while any other group has no leader, until that one is mended or given up by `restore-groups`. It needs all its voters meanwhile.
+**Cost.** A group that went back serves nothing while any other group has no leader, until that one is mended or given up by `restore-groups`. It needs all its voters meanwhile. That wait is [M400](M400-a-group-that-went-back-waits-for-all.md).
 Between the loss and the mend, the slots that moved may fail. A mend counts each group's keys in one entry.
 
 **Test.** `go test ./test/operations -run 'SlotsAreMended|ForgottenAMove|WentBack'`, and `go test ./internal/kv -run AMend`. Neither the model nor the simulator has a mend, or an accepted loss.

@@ -11,6 +11,8 @@ The catalog held a list only from just before each removal, so a leader now also
 
 A mark on the disk of an emptied node was the other idea. It would not have covered an old disk.
 
-**Cost.** A restarted node is not ready while most of the catalog's voters are down or empty, though it serves. In a cluster of over 32 nodes it asks only once it has been asked itself, so its first `/readyz` is 503; a tester found that small ones did the same at first. One more write to the catalog for each promotion.
+**Cost.** A restarted node is not ready while most of the catalog's voters are down or empty, though it serves. In a cluster of over 32 nodes it asks only once it has been asked itself, so `/readyz` waits up to 750 ms after that for the answers. A tester found that the first one was 503 at first, in small clusters too. One more write to the catalog for each promotion.
 
 **Test.** `TestANodeWhoseOldDiskLacksAReplicaIsNotReady` in `internal/core`, which was expected to fail.
+`TestTheFirstQuestionAfterARestartFindsASoundNodeReady` fails with "this node cannot yet tell which replicas belong on it" if a small cluster's node waits to be asked.
+`TestTheFirstReadyzWaitsBrieflyForTheAnswersThatItSetsOff` in `internal/admin` failed with "got 503 a group is silent" without the wait.

@@ -13,4 +13,4 @@ A tester showed that the backup can be the newer, if the source never heard of t
 **Cost.** Those slots are not served between the two commands.
 
 **Test.** `TestSlotsThatWereReleasedToALostGroupAreLeftToAMend`.
-It was also staged once on real processes, with slow links to the target. Both commands ran, and no key was lost.
+`TestALivingGroupThatWaitsForOneThatIsGivenUpLosesNothing` in `test/operations` runs both commands on real processes. It demands what the old refusal protected: the source does not go on waiting, and its keys are neither lost nor answered from the backup.

@@ -1,9 +1,11 @@
 package join
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 func TestAJoinWithTheOtherFamilyOfAddressesIsRefused(t *testing.T) {
@@ -49,4 +51,13 @@ func TestAJoinWithAMistypedZoneIsRefused(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The operator meant c.
+func TestAJoinWithASlipThatCouldNameANewZoneIsRefused(t *testing.T) {
+	var symptom error
+	if checkZone("v", cluster.Nodes{{Zone: "a"}, {Zone: "b"}, {Zone: "c"}}) == nil {
+		symptom = errors.New("the node would be the only one of a fourth zone")
+	}
+	knownbug.Expect(t, "X50", symptom)
 }
