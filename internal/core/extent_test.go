@@ -38,3 +38,18 @@ func TestAnExtentBeyondTheClusterFileHoldsUpVotersInDoubt(t *testing.T) {
 		t.Error(c.Err())
 	}
 }
+
+func TestARosterBeyondTheClusterFileHoldsUpVotersInDoubt(t *testing.T) {
+	c := sim.New(sim.Options{Seed: 1})
+	c.ExpectRecovery(sim.SettleWithin)
+	for _, n := range c.Nodes() {
+		n.PowerOff()
+	}
+	c.Node(5).Roster = append(c.Config.Names(), "n6")
+	for _, n := range c.Nodes() {
+		n.Start()
+	}
+	if c.RunUntil(10*time.Second, func() bool { return c.Leader(0) != nil }); c.Leader(0) != nil {
+		t.Error("a leader was elected, though the disk of n5 names a node that the file lacks")
+	}
+}

@@ -14,6 +14,8 @@ import (
 type Node struct {
 	ID   cluster.NodeID
 	Name string
+	// Roster is the names that the disk has recorded, if a test sets them.
+	Roster []string
 
 	cluster      *Cluster
 	clock        clock

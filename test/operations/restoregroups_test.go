@@ -78,6 +78,10 @@ func TestLostGroupsAreRestoredWhileTheOthersServe(t *testing.T) {
 	first, stop := context.WithCancel(ctx)
 	defer stop()
 	overtaken := &backup.LostGroups{Client: client, Cluster: config, Groups: []int{0, 2}, Dir: dir, Gone: doomed, Out: &afterLine{text: "group 0: sending", step: func() {
+		awaitOutput(t, "run holdfast restore-groups again", func() string { return fmt.Sprint(look(t, c, "doctor")) })
+		if _, err := c.Run(ctx, privileged(c, "mend-slots", "--accept-loss")...); !strings.Contains(fmt.Sprint(err), "add --no-restore") {
+			t.Errorf("a mend beside the unfinished restore ended with %v", err)
+		}
 		if _, err := c.Run(ctx, privileged(c, "restore-groups", "2", "0", "--from", dir, "--gone", gone, "--accept-loss")...); err != nil {
 			t.Error(err)
 		}

@@ -182,3 +182,22 @@ func TestSalvageKeepsFromTheBackupTheSlotsThatTheCopyLacks(t *testing.T) {
 		t.Errorf("the new backup has %s", got)
 	}
 }
+
+type writerFunc func()
+
+func (f writerFunc) Write(p []byte) (int, error) {
+	f()
+	return len(p), nil
+}
+
+// Salvage names the damaged key before it has saved anything.
+func TestSalvageKeepsABackupOutOfItsDirectory(t *testing.T) {
+	from, base, out := giveUp(t, map[string]string{recordKey("payee"): "2"}), t.TempDir(), t.TempDir()
+	flipBit(t, from, recordKey("payee"))
+	check(t, (&manifest{foundedGroups: 1, parts: []*part{{slots: slotsAtBirth(1)[0]}}}).write(base))
+	var rivals []error
+	check(t, Salvage(from, base, out, false, writerFunc(func() { rivals = append(rivals, claim(out)) })))
+	if len(rivals) < 2 || slices.Contains(rivals, nil) {
+		t.Errorf("commands that wanted the directory meanwhile got %v", rivals)
+	}
+}

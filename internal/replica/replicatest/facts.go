@@ -19,6 +19,7 @@ var processFacts = map[string]func(*process, *script.Line) bool{
 	"confirmed":  func(p *process, _ *script.Line) bool { return p.replica.Guard.Leadership.Confirmed(p.mark) }, // since "poll"
 	"campaigns":  func(p *process, _ *script.Line) bool { return p.replica.Guard.Election.Campaign() != 0 },
 	"isolated":   func(p *process, _ *script.Line) bool { return p.replica.Guard.Isolated() },
+	"settled":    func(p *process, _ *script.Line) bool { return p.replica.Settled() },
 	"removed":    func(p *process, _ *script.Line) bool { return p.replica.Removed() },
 	"installing": func(p *process, _ *script.Line) bool { return p.installing != nil },
 	"throttled":  func(p *process, _ *script.Line) bool { return p.replica.Leader.HeldBackBytes() > 0 },
