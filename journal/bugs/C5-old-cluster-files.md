@@ -26,7 +26,7 @@ A group that needs all its voters now waits for an operator if one of them lost 
 is empty and any other node has no extent, such as an added node that has never held a replica. Below level 3 no extent is recorded, so there any emptied disk is enough. No row of
 [the promises](../../docs/promises.md) covers those cases. Level 3 has one more file, written once and at each growth of the cluster, and one more flag in the answer to a census.
 
-**Test.** `TestACallFromBeyondTheClusterFileStopsACensus` fails without the first fix; no test covers the longer roster on the disk. `TestFoundersWithOldFilesElectNobodyWhileTheNewMemberIsDown` in `internal/sim`
+**Test.** `TestACallFromBeyondTheClusterFileStopsACensus` fails without the first fix; `TestARosterBeyondTheClusterFileHoldsUpVotersInDoubt` covers the longer roster on the disk. `TestFoundersWithOldFilesElectNobodyWhileTheNewMemberIsDown` in `internal/sim`
 failed before the second. The script `members_extent` of `internal/core` has each way to wait and to go on, and `TestVouchingForTheFileEndsTheWaitThatDoctorNames` runs the runbook's steps on real processes.
 The first reproduction was staged again on real processes, with n6 down and images that no witness can accuse. n5 was emptied and rebooted, emptied alone, or given to `init`. All three lost the write at `d9ed994`, and hold with the fix.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The command checked that the directory was empty, surveyed the cluster, and only then wrote.
 
-**Fix.** It claims the directory by making `IN-PROGRESS` there, which only one can do, and checks again that nothing else is there. The review of this fix found the same gap in `salvage`, which now claims its directory too; that has no test of its own.
+**Fix.** It claims the directory by making `IN-PROGRESS` there, which only one can do, and checks again that nothing else is there. The review of this fix found the same gap in `salvage`, which now claims its directory too (`TestSalvageKeepsABackupOutOfItsDirectory`).
 
 **Cost.** A command that is killed leaves `IN-PROGRESS` in its unfinished backup.
 

@@ -11,6 +11,6 @@
 **Cost.** One more read of each file.
 
 **Test.** `go test ./test/operations -run TestABackupThatIsDamagedOnItsWay` (`a050c18`) was seen to fail without the fix. The first reproduction was run again, and its backup restores.
-No test covers the syncing of the directories.
+`TestABackupSyncsTheDirectoriesThatItMakes` covers the syncing of the directories.
 
 **Review, by a model.** Two reviewers read it and found no fault. The second wrote the test, which the fix had lacked.

@@ -9,4 +9,4 @@
 
 **Fix.** `doctor` also compares them if a group has been removed. If a slot's last owner is removed and no other group holds it, both commands say to run `restore-groups` again. The mend then refuses without `--no-restore`.
 
-**Test.** `TestTheSlotsOfARemovedGroupAreLeftToARestore` in `internal/admin/moves` covers the finding, but not the two commands. The tester confirmed the fix on real processes.
+**Test.** `TestTheSlotsOfARemovedGroupAreLeftToARestore` in `internal/admin/moves` covers the finding, and `TestLostGroupsAreRestoredWhileTheOthersServe` the two commands. The tester confirmed the fix on real processes.
