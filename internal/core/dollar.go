@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,24 +14,37 @@ import (
 )
 
 // XREAD's "$" is the stream's last ID when the command arrives, but the look that fixes it may be held through a failover.
-// So if that look is late, its origin asks the voters where their logs end, which needs no leader. Every entry that had been
-// committed is in the log of one of any majority of trusted voters. Whatever follows the latest of their ends is therefore
+// So if that look is late, or links are slow, its origin asks the voters where their logs end, which needs no leader. Every entry
+// that had been committed is in the log of one of any majority of trusted voters. Whatever follows the latest of their ends is therefore
 // newer than the command, and the look is made again as of there. The leader checks that the majority was of its own list.
 //
-// An origin that hears no majority has only clocks to go by. They never make it return an entry, which might be an old one.
-// They make it refuse the command, if an entry that was passed over seems to be clearly newer.
+// Where the questions themselves are slow or lost, the origin has only clocks to go by. They never make it return an entry, which
+// might be an old one. They make it refuse the command, unless all that was passed over is known to be hardly newer than that.
 
 // logEnds is a lookQueue's part of this.
 type logEnds struct {
 	feeds   []*feed // whose looks have a "$"
 	askedAt time.Duration
-	answers map[cluster.NodeID]logEnd
+	owed    bool // a client has joined for which the voters are to be asked at once
 }
 
 // logEnd is the last entry of a voter's log, at some time after its origin issued a ticket.
 type logEnd struct {
+	voter  cluster.NodeID
 	ticket uint64
 	last   guard.Position
+}
+
+// dollarState is a parked client's part of this.
+type dollarState struct {
+	ticket  uint64 // the origin's newest, when the client joined
+	joined  time.Duration
+	group   cluster.GroupID // whose voters gave the ends
+	ends    []logEnd        // each voter's first answer to a later question, lowest first
+	boundAt time.Duration   // when those first came to a majority
+
+	timely        guard.Position // nothing up to here was added later than the margin allows
+	boundIsTimely bool
 }
 
 // QuestionAboutLast is the message that asks a voter where its log ends.
@@ -43,14 +57,68 @@ func AnswerAboutLast(id cluster.GroupID, ticket uint64, last guard.Position) []b
 	return wire.Append(nil, kindLast, uint64(id), ticket, last.Term, last.Index)
 }
 
-// askForEnds is called at each tick.
+// awaitEnds follows the arrival of a client with a "$". On slow links its look is sure to be late.
+func (p *parking) awaitEnds(f *feed) {
+	q := f.of
+	if f.endsOf != q {
+		f.endsOf, q.ends.feeds = q, append(q.ends.feeds, f)
+	}
+	q.ends.owed = q.ends.owed || p.origin.roundTripToMajority(q.group) > p.origin.node.Timing.Heartbeat
+}
+
+// tickEnds moves clients on to looks with their bounds, and asks again for those that are still without.
+func (p *parking) tickEnds(q *lookQueue) {
+	due, anyLate := p.origin.node.Now()-p.origin.node.Timing.Heartbeat, false
+	q.ends.feeds = slices.DeleteFunc(q.ends.feeds, func(f *feed) bool {
+		if f.endsOf == q && len(f.clients) == 0 { // it may yet be joined, if its look is under way
+			f.endsOf = nil
+		}
+		return f.endsOf != q
+	})
+	for _, f := range q.ends.feeds {
+		f.noteOwnEnd(q.group)
+		f.applyBounds(q.group, due) // until then, further answers may lower them
+		anyLate = anyLate || slices.ContainsFunc(f.clients, func(c parkedClient) bool { return c.joined <= due })
+	}
+	if anyLate && q.ends.askedAt <= due {
+		p.askForEnds(q)
+	}
+}
+
+// noteOwnEnd dates entries without the group's clock: all up to the end of this node's log have been made by now.
+func (f *feed) noteOwnEnd(id cluster.GroupID) {
+	o := f.parking.origin
+	last, sure := o.replicas.byID[id].sureEnd()
+	since := o.node.Now() - o.dollarMargin(id)
+	for i := range f.clients {
+		if c := &f.clients[i]; sure && c.joined >= since {
+			c.turnTo(id)
+			c.timely = last
+		}
+	}
+}
+
+// applyBounds moves each client for which a majority had answered by some time to a look with that bound.
+func (f *feed) applyBounds(id cluster.GroupID, by time.Duration) {
+	p := f.parking
+	if !p.origin.known.HasGroup(int(id)) {
+		return
+	}
+	members := p.origin.known.MembersOf(id)
+	f.clients = slices.DeleteFunc(f.clients, func(c parkedClient) bool {
+		last, known := c.bound(members)
+		if !known || c.group != id || c.boundAt > by {
+			return false
+		}
+		p.bytes, c.boundIsTimely = p.bytes-costOfParking(&f.look), last.Compare(c.timely) <= 0
+		p.join(f.look.WithBound(kv.Bound{Group: uint64(id), MembersIndex: members.Index, End: kv.Place(last)}), c)
+		return true
+	})
+}
+
 func (p *parking) askForEnds(q *lookQueue) {
 	o := p.origin
-	due := o.node.Now() - o.node.Timing.Heartbeat
-	q.ends.feeds = slices.DeleteFunc(q.ends.feeds, func(f *feed) bool { return len(f.clients) == 0 })
-	isLate := func(c parkedClient) bool { return c.joined <= due }
-	if q.ends.askedAt > due || !o.known.HasGroup(int(q.group)) ||
-		!slices.ContainsFunc(q.ends.feeds, func(f *feed) bool { return slices.ContainsFunc(f.clients, isLate) }) {
+	if q.ends.owed = false; !o.known.HasGroup(int(q.group)) {
 		return
 	}
 	q.ends.askedAt, o.nextTicket = o.node.Now(), o.nextTicket+1
@@ -58,7 +126,7 @@ func (p *parking) askForEnds(q *lookQueue) {
 		switch {
 		case voter == o.config.Self:
 			if last, sure := o.replicas.byID[q.group].sureEnd(); sure {
-				p.receiveEnd(voter, q.group, logEnd{o.nextTicket, last})
+				p.receiveEnd(q.group, logEnd{voter, o.nextTicket, last})
 			}
 		case o.pingIfUnreachable(voter):
 		case !o.mesh.Connected(voter):
@@ -84,63 +152,76 @@ func (c *Core) receiveAboutLast(from cluster.NodeID, kind uint64, r *wire.Reader
 	}
 	if kind == kindLast {
 		if last := (guard.Position{Term: r.Uint(), Index: r.Uint()}); r.Close() == nil {
-			c.Origin.parking.receiveEnd(from, id, logEnd{ticket, last})
+			c.Origin.parking.receiveEnd(id, logEnd{from, ticket, last})
 		}
 	} else if last, sure := c.Replicas.byID[id].sureEnd(); sure && r.Close() == nil {
 		c.send(from, link.Data, AnswerAboutLast(id, ticket, last))
 	}
 }
 
-// receiveEnd moves each client for which a majority has now answered to a look with that bound.
-func (p *parking) receiveEnd(voter cluster.NodeID, id cluster.GroupID, end logEnd) {
+// receiveEnd gives an answer to each client that was there before the question.
+func (p *parking) receiveEnd(id cluster.GroupID, end logEnd) {
 	place := slices.IndexFunc(p.queues, func(q *lookQueue) bool { return q.group == id })
 	if place < 0 || !p.origin.known.HasGroup(int(id)) || !isRecentTicket(end.ticket, p.origin.nextTicket) {
 		return
 	}
-	ends, members := &p.queues[place].ends, p.origin.known.MembersOf(id)
-	if ends.answers == nil {
-		ends.answers = map[cluster.NodeID]logEnd{}
-	}
-	if end.ticket > ends.answers[voter].ticket {
-		ends.answers[voter] = end
-	}
-	for _, f := range ends.feeds {
-		f.clients = slices.DeleteFunc(f.clients, func(c parkedClient) bool {
-			last, known := ends.after(c.ticket, members)
-			if known {
-				c.boundAt, p.bytes = p.origin.node.Now(), p.bytes-costOfParking(&f.look)
-				p.join(f.look.WithBound(kv.Bound{Group: uint64(id), MembersIndex: members.Index, End: kv.Place(last)}), c)
-			}
-			return known
-		})
+	members := p.origin.known.MembersOf(id)
+	for _, f := range p.queues[place].ends.feeds {
+		for i := range f.clients {
+			f.clients[i].noteEnd(id, end, members, p.origin.node.Now())
+		}
 	}
 }
 
-// after returns the latest end of a log, by term and then index, if a majority has answered questions that followed a ticket.
-func (e *logEnds) after(ticket uint64, members cluster.Members) (last guard.Position, known bool) {
+// turnTo forgets what was known of another group's log, since the slot has moved.
+func (d *dollarState) turnTo(id cluster.GroupID) {
+	if d.group != id {
+		d.group, d.ends, d.timely = id, nil, guard.Position{}
+	}
+}
+
+func (d *dollarState) noteEnd(id cluster.GroupID, end logEnd, members cluster.Members, now time.Duration) {
+	d.turnTo(id)
+	if end.ticket <= d.ticket || slices.ContainsFunc(d.ends, func(e logEnd) bool { return e.voter == end.voter }) {
+		return
+	}
+	if _, known := d.bound(members); !known {
+		d.boundAt = now
+	}
+	place, _ := slices.BinarySearchFunc(d.ends, end, func(a, b logEnd) int { return a.last.Compare(b.last) })
+	d.ends = slices.Insert(d.ends, place, end)
+}
+
+// bound returns the latest end, by term and then index, of the majority whose logs were the shortest.
+// An entry that had reached only the leader is so left out.
+func (d *dollarState) bound(members cluster.Members) (last guard.Position, known bool) {
 	count := 0
-	for _, voter := range members.Voters {
-		if end := e.answers[voter]; end.ticket > ticket {
-			if count++; end.last.Compare(last) > 0 {
-				last = end.last
+	for _, end := range d.ends {
+		if members.IsVoter(end.voter) {
+			if count++; count == members.Quorum() {
+				return end.last, true
 			}
 		}
 	}
-	return last, count >= members.Quorum()
+	return last, false
 }
 
-// dropForeignBound is for the leader. A bound says nothing once the slot has moved, or if former members gave it.
-func (g *group) dropForeignBound(read *kv.Request) {
-	if bound, body, found := read.CutBound(); found && (bound.Group != uint64(g.id) || bound.MembersIndex != g.Members().Index) {
+// checkBound is for the leader. It returns an index beyond which no entry of this term had been committed when a read began.
+// It drops a bound that says nothing, since the slot has moved or former members gave it.
+func (g *group) checkBound(read *kv.Request) (index uint64) {
+	bound, body, found := read.CutBound()
+	if found && bound.Group == uint64(g.id) && bound.MembersIndex == g.Members().Index {
+		return bound.End.Index
+	} else if found {
 		read.Body = body
 	}
+	return math.MaxUint64
 }
 
-// missesEntry reports whether a reply has fixed "$" after an entry that was added well after the client's command
-// arrived. One that is added while the command is on its usual way may fall on either side, as in Redis.
+// missesEntry reports whether a reply has fixed "$" after an entry that may have been added well after the client's command arrived.
 func (f *feed) missesEntry(c parkedClient, reply []byte) bool {
 	passed, found := kv.PassedBy(reply)
-	if !found {
+	if !found || passed.Bounded && c.boundIsTimely {
 		return false
 	}
 	o := f.parking.origin
@@ -148,7 +229,12 @@ func (f *feed) missesEntry(c parkedClient, reply []byte) bool {
 	if passed.Bounded {
 		addedBy = min(addedBy, c.boundAt)
 	}
-	return addedBy-c.joined > o.node.Timing.Timeout/2+3*o.roundTripToMajority(f.of.group)
+	return addedBy-c.joined > o.dollarMargin(f.of.group)
+}
+
+// dollarMargin is how long after a command an entry may yet fall on either side of its "$". No link stretches it past the timeout.
+func (o *Origin) dollarMargin(id cluster.GroupID) time.Duration {
+	return min(o.node.Timing.Timeout/2+o.roundTripToMajority(id), o.node.Timing.Timeout)
 }
 
 // roundTripToMajority is how long the quickest majority of a group's voters usually take to answer.

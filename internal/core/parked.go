@@ -75,6 +75,10 @@ type feed struct {
 	looks   uint64        // how many it has begun
 	again   bool          // a hint has come since the last one began
 	sawAt   time.Duration // when one was last answered
+
+	// See dollar.go.
+	hasDollar bool
+	endsOf    *lookQueue // whose ends list it
 }
 
 type parkedClient struct {
@@ -85,9 +89,7 @@ type parkedClient struct {
 	looks uint64
 	parks bool
 
-	// These are for a look with a "$": see dollar.go. The ticket was the origin's newest when the client joined.
-	ticket          uint64
-	joined, boundAt time.Duration
+	dollarState
 }
 
 func (p *parking) init(o *Origin) {
@@ -105,10 +107,13 @@ func (p *parking) park(look kv.Request, w Waiter) {
 		return
 	}
 	now := p.origin.node.Now()
-	p.join(look, parkedClient{Waiter: w, since: now - w.Waited(), parks: look.Parks, ticket: p.origin.nextTicket, joined: now})
+	client := parkedClient{Waiter: w, since: now - w.Waited(), parks: look.Parks, dollarState: dollarState{ticket: p.origin.nextTicket, joined: now}}
+	if f := p.join(look, client); f.hasDollar {
+		p.awaitEnds(f)
+	}
 }
 
-func (p *parking) join(look kv.Request, client parkedClient) {
+func (p *parking) join(look kv.Request, client parkedClient) *feed {
 	f := p.byLook[string(look.Body)]
 	if f == nil {
 		f = p.open(look)
@@ -121,11 +126,12 @@ func (p *parking) join(look kv.Request, client parkedClient) {
 		place--
 	}
 	f.clients, p.bytes = slices.Insert(f.clients, place, client), p.bytes+costOfParking(&f.look)
+	return f
 }
 
 // open begins with a look, since a hint may have come after the client's own.
 func (p *parking) open(look kv.Request) *feed {
-	f := &feed{parking: p, look: look, next: look, sawAt: p.origin.node.Now()}
+	f := &feed{parking: p, look: look, next: look, sawAt: p.origin.node.Now(), hasDollar: look.HasDollar()}
 	p.byLook[string(look.Body)] = f
 	for _, key := range look.Keys {
 		if p.byKey[key] == nil {
@@ -133,9 +139,7 @@ func (p *parking) open(look kv.Request) *feed {
 		}
 		f.inKeys = append(f.inKeys, p.byKey[key].PushBack(f))
 	}
-	if f.of = p.queueFor(f); look.HasDollar() {
-		f.of.ends.feeds = append(f.of.ends.feeds, f)
-	}
+	f.of = p.queueFor(f)
 	f.moveTo(&f.of.hinted)
 	return f
 }
@@ -192,7 +196,7 @@ func (f *feed) lookSoon() {
 func (p *parking) tick() {
 	p.queues = slices.DeleteFunc(p.queues, func(q *lookQueue) bool { return q.looking+q.hinted.Len()+q.resting.Len() == 0 })
 	for _, q := range slices.Clone(p.queues) { // a client that gets its bound may add one
-		p.askForEnds(q)
+		p.tickEnds(q)
 		g := p.origin.replicas.find(q.group)
 		if g == nil {
 			continue
@@ -224,6 +228,11 @@ func (p *parking) next() *feed {
 
 // look begins the looks that are due.
 func (p *parking) look() {
+	for _, q := range p.queues {
+		if q.ends.owed {
+			p.askForEnds(q)
+		}
+	}
 	for f := p.next(); f != nil; f = p.next() {
 		f.moveTo(nil)
 		if f.release(replyNoLeader, Refused, parkedClient.Abandoned); len(f.clients) == 0 {
@@ -253,6 +262,9 @@ func (f *feed) release(reply []byte, ending Ending, chosen func(parkedClient) bo
 
 // share wakes only as many parked clients as there are elements to pop, so that few tries are logged in vain.
 func (f *feed) share(reply []byte) {
+	if _, passed := kv.PassedBy(reply); passed && f.hasDollar {
+		f.applyBounds(f.of.group, f.sawAt)
+	}
 	takers := kv.Takers(reply)
 	f.release(reply, Answered, func(c parkedClient) bool {
 		switch {

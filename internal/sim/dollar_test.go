@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -60,6 +61,25 @@ func TestAReaderThatWasCutOffIsToldOfAnEntryThatItMayHaveMissed(t *testing.T) {
 	}
 }
 
+// The first reader has its bound, and leaves behind a look that is still held. The second shares that look.
+func TestDollarIsFixedForEachReaderOfAFailover(t *testing.T) {
+	c := withOutsider(t)
+	old := c.Leader(0)
+	near := c.Node(old.ID%3 + 1)
+	old.Pause()
+	first := near.block(readFromDollar...)
+	c.Run(120 * time.Millisecond)
+	second := near.block(readFromDollar...)
+	c.Run(50 * time.Millisecond)
+	near.Submit("XADD", "x", "1-2", "event", "<new>")
+	c.Run(5 * time.Second)
+	for i, r := range []*Call{first, second} {
+		if !slices.Equal(tokensIn(r.Reply), []string{"<new>"}) {
+			t.Errorf("reader %d got %q", i, r.Reply)
+		}
+	}
+}
+
 func TestADistantVoterHidesNoMissedEntry(t *testing.T) {
 	c := New(Options{Seed: 1})
 	c.ExpectRecovery(SettleWithin)
@@ -99,20 +119,84 @@ func TestAMoveHidesNoMissedEntry(t *testing.T) {
 	}
 }
 
-func TestDollarOnSlowLinksMissesNoLaterEntry(t *testing.T) {
+// readFarAway returns the reply to a reader whose node is so far from the others, which take an entry a while after its command.
+func readFarAway(t *testing.T, delay, entryAfter time.Duration) string {
 	c := withOutsider(t)
 	leader := c.Leader(0)
 	far := c.Node(leader.ID%3 + 1)
-	changeLinksOf(c, far, func(l *Link) { l.Delay = 290 * time.Millisecond })
+	changeLinksOf(c, far, func(l *Link) { l.Delay = delay })
 	c.Run(SettleWithin)
 	reader := far.block(readFromDollar...)
-	c.Run(250 * time.Millisecond)
+	c.Run(entryAfter)
 	leader.Ask("XADD", "x", "*", "event", "<new>")
+	c.Run(7 * time.Second)
+	return reader.Reply
+}
+
+func isNewOrRefusal(reply string) bool {
+	return slices.Equal(tokensIn(reply), []string{"<new>"}) || strings.Contains(reply, "no sure meaning")
+}
+
+func TestDollarOnSlowLinksMissesNoLaterEntry(t *testing.T) {
+	if reply := readFarAway(t, 290*time.Millisecond, 250*time.Millisecond); !isNewOrRefusal(reply) {
+		t.Errorf("the reader got %q", reply)
+	}
+}
+
+func TestDollarMissesNoEntryThatOvertakesItsQuestion(t *testing.T) {
 	var symptom error
-	if c.Run(6 * time.Second); reader.Reply == "_\r\n" {
-		symptom = errors.New("the reader missed an entry that was sent 250 ms after its command")
+	if reply := readFarAway(t, 50*time.Millisecond, 20*time.Millisecond); reply == "_\r\n" {
+		symptom = errors.New("the reader missed an entry that was sent 20 ms after its command")
+	} else if !isNewOrRefusal(reply) {
+		t.Errorf("the reader got %q", reply)
 	}
 	knownbug.Expect(t, "Q304", symptom)
+}
+
+// Readers at a voter get every entry that is sent after their commands, since none is in a majority's logs before those are asked.
+func TestDollarIsExactOnEvenLinksHoweverSlow(t *testing.T) {
+	for _, delay := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond} {
+		c := New(Options{Seed: 1})
+		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: delay} })
+		c.ExpectRecovery(SettleWithin)
+		c.Run(SettleWithin)
+		leader := c.Leader(0)
+		readers := map[int]*Call{}
+		for i := range 600 {
+			if i >= 100 && i < 200 && i%7 == 0 {
+				readers[i] = c.nodes[i%5].block("XREAD", "COUNT", "1", "BLOCK", "4000", "STREAMS", "x", "$")
+			}
+			c.Run(5 * time.Millisecond)
+			leader.Submit("XADD", "x", "*", "event", fmt.Sprintf("<%d>", i))
+			c.Run(5 * time.Millisecond)
+		}
+		c.Run(5 * time.Second)
+		for next, r := range readers {
+			first := next + 1
+			if fmt.Sscanf(strings.Join(tokensIn(r.Reply), ""), "<%d>", &first); first > next {
+				t.Errorf("on links of %v, the reader at %s that began before entry %d got %q", delay, r.Node.Name, next, r.Reply)
+			}
+		}
+		if c.Err() != nil {
+			t.Error(c.Err())
+		}
+	}
+}
+
+func TestSlowLinksHideNoMissedEntry(t *testing.T) {
+	c := withOutsider(t)
+	leader := c.Leader(0)
+	far := c.Node(leader.ID%3 + 1)
+	changeLinksOf(c, far, func(l *Link) { l.Delay = 200 * time.Millisecond })
+	c.Run(SettleWithin)
+	changeLinksOf(c, far, func(l *Link) { l.Loss = 1 })
+	reader := far.block(readFromDollar...)
+	c.Run(310 * time.Millisecond)
+	leader.Ask("XADD", "x", "*", "event", "<new>")
+	changeLinksOf(c, far, func(l *Link) { l.Loss = 0 })
+	if c.Run(7 * time.Second); !isNewOrRefusal(reader.Reply) {
+		t.Errorf("the reader got %q", reader.Reply)
+	}
 }
 
 func TestDollarNeverGivesAnEntryThatWasAcknowledgedBeforeIt(t *testing.T) {
