@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
@@ -66,6 +67,19 @@ func (p *post) Answer(reply []byte, ending Ending) {
 	o := p.origin
 	o.posting.logged[o.known.Slots.GroupOf(int(p.request.Slot))] = p.request.Write
 	o.hold(p.request, bySlot, p)
+}
+
+// refusesPost keeps a post out of the log unless that is known to be of the fifth level, where no disk gets its text.
+func (g *group) refusesPost(route entry.Route, req *kv.Request) bool {
+	switch {
+	case !req.Write || g.level >= level.Fifth || !req.IsPost():
+		return false
+	case g.level == 0:
+		g.reply(route, noLeader, nil)
+	default:
+		g.reply(route, refused, kv.RefuseAsWrite())
+	}
+	return true
 }
 
 // isUnloggedPost reports whether the request has no ID, though it must not run twice.

@@ -135,6 +135,24 @@ func AppendRequest(b []byte, route Route, request *kv.Request) []byte {
 // ReadRequest reads what AppendRequest wrote. The result aliases the reader's bytes.
 func ReadRequest(r *wire.Reader) (route Route, encoded []byte) { return ReadRoute(r), r.Bytes() }
 
+// EraseMessages takes bytes for a disk that end with a copy of an entry's data, and removes the texts of its posts in place.
+// An entry that has posts is of the fifth level. Earlier ones must stay as they are, since their texts enter a hash.
+func EraseMessages(e *raftpb.Entry, copied []byte) {
+	r := wire.NewReader(copied[len(copied)-len(Payload(e)):])
+	if !r.More() {
+		return
+	}
+	if header, err := ReadHeader(r); err != nil || header.Version < level.Fifth || header.Type != Writes && !header.Type.IsCostly() {
+		return
+	}
+	for r.More() {
+		_, encoded := ReadRequest(r)
+		if request, err := kv.DecodeRequest(encoded); err == nil && request.IsPost() {
+			request.Erase()
+		}
+	}
+}
+
 // NewComparison returns the data of an entry of the type Compare. In the place of requests, it
 // says whether an operator asked for it.
 func NewComparison(unixMilli int64, requested bool) []byte {

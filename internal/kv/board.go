@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sort"
@@ -59,6 +58,7 @@ type posted struct {
 	Message
 	unixMilli int64
 	number    uint64 // among those of all the node's boards
+	erased    bool   // its text is not known: see erasure.go
 }
 
 func (p *posted) size() int { return postedOverhead + len(p.Topic) + len(p.Text) }
@@ -110,8 +110,9 @@ func (b *Board) post(req *Request, unixMilli int64, changed func(uint32), nextMa
 	defer b.lock.Unlock()
 	args, _ := splitItems(nil, req.Body)
 	for args = args[1:]; len(args) >= 2 && len(args[0]) > 0; args = args[2:] {
-		p := &posted{Message: Message{nextMark(), Topic(args[0]), bytes.Clone(args[1])}, unixMilli: unixMilli}
-		b.inUse = true
+		p := &posted{unixMilli: unixMilli}
+		p.Message, p.erased = readMessage(args[0], args[1])
+		p.Mark, b.inUse = nextMark(), true
 		b.shared.add(b, p)
 		for _, topic := range p.topics() {
 			changed(topic.hash())
@@ -183,5 +184,6 @@ func (b *Board) find(after, end Mark, topics [][]byte) (found []*posted, complet
 		list := b.since(after, Topic(topics[i]))
 		found = append(found, list[:min(len(list), maxFetched)]...)
 	}
-	return slices.DeleteFunc(found, func(p *posted) bool { return p.Mark > end }), true
+	found = slices.DeleteFunc(found, func(p *posted) bool { return p.Mark > end })
+	return found, !slices.ContainsFunc(found, func(p *posted) bool { return p.erased })
 }

@@ -80,10 +80,13 @@ func (r *Request) IsPost() bool {
 // WantsOtherForm reports whether a reply says that a post did nothing, since it was a write and must be a read, or the reverse.
 func (r *Request) WantsOtherForm(reply []byte) bool {
 	if r.Write {
-		return bytes.Equal(reply, errorReply(errMalformed))
+		return bytes.Equal(reply, RefuseAsWrite())
 	}
 	return bytes.Equal(reply, errorReply(errMustBeLogged))
 }
+
+// RefuseAsWrite is the reply to a post that has come as a write, to a group below the fifth level.
+func RefuseAsWrite() []byte { return errorReply(errMalformed) }
 
 // JoinPost adds the message of a post for the same slot, and returns its topic. The zero Request is an empty post.
 func (r *Request) JoinPost(other *Request) Topic {

@@ -33,7 +33,7 @@ func (p *process) Archive(g cluster.GroupID, prev replica.Position, entries []*r
 	}
 	a := p.archives.of(g)
 	a.remove(func(run archivedRun) bool { return run.prev.Index >= prev.Index })
-	a.runs, a.bytes = append(a.runs, archivedRun{prev, entries}), a.bytes+sizeOf(entries)
+	a.runs, a.bytes = append(a.runs, archivedRun{prev, asStored(entries)}), a.bytes+sizeOf(entries)
 	p.unwritten += sizeOf(entries)
 	for p.archivedBytes() > p.cluster.options.ArchiveBytes {
 		largest := &p.archives[0]

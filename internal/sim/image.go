@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
+	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
@@ -127,7 +129,19 @@ func (s *stored) write(w replica.Write) {
 	if w.Prev.Index < s.prev.Index || w.Prev.Index > s.last().Index || s.at(w.Prev.Index) != w.Prev {
 		s.prev = w.Prev
 	}
-	s.entries = append(s.entries[:w.Prev.Index-s.prev.Index], w.Entries...)
+	s.entries = append(s.entries[:w.Prev.Index-s.prev.Index], asStored(w.Entries)...)
+}
+
+// asStored returns entries as a disk gives them back.
+func asStored(entries []*raftpb.Entry) []*raftpb.Entry {
+	stored := slices.Clone(entries)
+	for i, e := range entries {
+		data := bytes.Clone(e.Data)
+		if entry.EraseMessages(e, data); !bytes.Equal(data, e.Data) {
+			stored[i] = &raftpb.Entry{Term: e.Term, Index: e.Index, Type: e.Type, Data: data}
+		}
+	}
+	return stored
 }
 
 // flush makes data durable, and drops the log that the flush before made needless.

@@ -94,6 +94,34 @@ func TestASubscriberIsToldOfAMessageThatEveryReplicaHasForgotten(t *testing.T) {
 	}
 }
 
+// The voters apply the post again from their disks, which lack its text.
+func TestAnErasedMessageClosesOnlyThoseWhoLackIt(t *testing.T) {
+	c := withOutsider(t)
+	leader, lagging := c.Leader(0), c.Node(4)
+	behind, matching := lagging.subscribe("SUBSCRIBE", "news"), lagging.subscribe("PSUBSCRIBE", "n*")
+	c.Run(500 * time.Millisecond)
+	lagging.Pause()
+	c.ExpectServed(0, []*Call{leader.Submit("PUBLISH", "news", "<m1>")})
+	for _, n := range voters(c, 0) {
+		n.Crash()
+		n.Start()
+	}
+	c.RunUntil(SettleWithin, func() bool { return c.Leader(0) != nil })
+	later := c.Leader(0).subscribe("SUBSCRIBE", "news")
+	lagging.Resume()
+	c.Run(2 * time.Second)
+	c.Leader(0).Ask("PUBLISH", "news", "<m2>")
+	c.Run(2 * time.Second)
+	for _, s := range []*subscriber{behind, matching} {
+		if !s.gone() || len(s.got) > 0 {
+			t.Errorf("a subscriber that lost the first message got %v; closed is %t", s.got, s.gone())
+		}
+	}
+	if !slices.Equal(later.got, []int{2}) || later.gone() {
+		t.Errorf("a later subscriber got %v; closed is %t", later.got, later.gone())
+	}
+}
+
 func TestAQuietSubscriberOutlastsARollingRestart(t *testing.T) {
 	c := withOutsider(t)
 	s := c.Node(4).subscribe("SUBSCRIBE", "news")

@@ -72,7 +72,7 @@ func (p *process) checkEntries(g cluster.GroupID, work *core.Work) {
 			p.checkDurable(g, at, work.Members)
 			r.applied = append(r.applied, e)
 			p.reach(committed)
-		} else if first := r.applied[at.Index-cluster.FoundingIndex-1]; positionOf(first) != at || !bytes.Equal(first.Data, e.Data) {
+		} else if first := r.applied[at.Index-cluster.FoundingIndex-1]; positionOf(first) != at || !sameData(first, e) {
 			p.cluster.Failf("group %d diverged: %s applies entry %v where another replica applied %v", g, p.Name, at, positionOf(first))
 		}
 	}
@@ -84,6 +84,15 @@ func (p *process) checkEntries(g cluster.GroupID, work *core.Work) {
 	if work.Members.Index == r.members.Index && r.switchedAt[p] == 0 {
 		r.switchedAt[p] = r.lastSynced
 	}
+}
+
+// sameData allows for the texts of messages, which an entry that has been on a disk lacks.
+func sameData(a, b *raftpb.Entry) bool {
+	if bytes.Equal(a.Data, b.Data) {
+		return true
+	}
+	stored := asStored([]*raftpb.Entry{a, b})
+	return bytes.Equal(stored[0].Data, b.Data) || bytes.Equal(stored[1].Data, a.Data)
 }
 
 // underPrevious reports whether some leader could have committed an entry before

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -69,8 +70,11 @@ func (r *record) appendHead(b []byte) []byte {
 	return b
 }
 
-func appendEntry(b []byte, entry *raftpb.Entry) []byte {
-	return wire.AppendBytes(wire.Append(b, entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
+// appendEntry is the one way from an entry to a disk, for the log and the archive alike.
+func appendEntry(b []byte, e *raftpb.Entry) []byte {
+	b = wire.AppendBytes(wire.Append(b, e.GetTerm(), uint64(e.GetType())), e.GetData())
+	entry.EraseMessages(e, b)
+	return b
 }
 
 // decodeRecords reads a frame's payload. The result does not alias it.
