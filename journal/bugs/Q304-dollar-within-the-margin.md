@@ -1,13 +1,44 @@
-# Q304. On slow links, `XREAD ... $` passes over an entry that was sent a moment after it
+# Q304. `XREAD ... $` passes over an entry that was sent a moment after it
 
-**State:** open.
+**State:** partly fixed. No link or fault stretches the margin beyond the election timeout any more. For an entry that overtakes the reader's questions, no fix is possible but a refusal, and that attempt failed.
 
-**How it showed.** A model tester's record, with links of up to 290 ms, had 2 of 21,888 reads that skipped an `XADD` which was sent 300 to 370 ms after them. They were not traced. The history is linearizable, since the two commands overlap.
+**How it showed.** A model tester's record, with links of up to 290 ms, had 2 of 21,888 reads that skipped an `XADD` which was sent 300 to 370 ms after them. A later record had 18 of 25,756. The history is linearizable, since the two commands overlap.
 
-**Cause.** A node learns where the log ends only from the voters, half a round trip after it asks. [A220](A220-dollar-misses-entries.md) refuses a read that passed over a clearly newer entry, but allows 150 ms and three round trips before it calls one so.
+**The 18, traced.** The record names nine of them. Eight readers were at a node whose links lost up to all packets or delayed them by 0.2 to 1.5 s, or whose links to its majority lost 30%. The faults around the ninth were not read. Each entry was sent 0.3 to 0.6 s after its reader.
 
-**What was tried.** [Q300](Q300-dollar-check-has-gaps.md) took the round trip from the quickest majority, and not the slowest voter. With no margin at all, every reader of a busy stream would be refused.
+**Causes.** There were three.
 
-**Left to try.** One round trip should do for a node whose links to the voters are already up.
+1. The margin of [A220](A220-dollar-misses-entries.md) was 150 ms and three *measured* round trips. Gray links made that seconds.
+2. A reader that shared a look whose earlier readers had all left never had the voters asked for it, so only that margin covered it. This was found while a test of the third cause failed for every second reader.
+3. On slow links the first look was simply accepted. It waits for the writes that are under way, and so passed over up to one and a half round trips of newer entries.
 
-**Test.** `TestDollarOnSlowLinksMissesNoLaterEntry` in `internal/sim` is expected to fail.
+**Fix.**
+
+- Every reader has the voters asked. If a majority is over a heartbeat away, that is at once.
+- The bound comes from the majority with the *shortest* logs, by each voter's first answer. Any majority will do for safety, and this one leaves out what had reached only the leader.
+  An entry is then passed over only if it reached a majority's logs before the questions did. On even links, however slow, none that was sent after the command can.
+- The margin is 150 ms and one round trip, and at most the election timeout. The age of an entry is judged by the node's own log where that shows it, and otherwise by the group's clock.
+- A look with a bound does not wait for later writes. Without that, three looks on links of 290 ms took over 3 s.
+
+**What remains.** The reader's questions are slower than the entry's way to a majority, or are lost or sent late, and the entry comes within the margin.
+
+Take a reader's node that is 50 ms from the others. In one run an `XADD` is sent and acknowledged 20 ms after the `XREAD` arrives. In another, all else happens 40 ms earlier, packets from the reader's node take 10 ms, and those to it 90 ms.
+The entry is now acknowledged before the `XREAD` begins. Every process gets the same packets at the same readings of its clocks, whose offsets nobody knows. So the reader gets the same reply in both.
+The entry is wrong in the second run, where it would break linearizability, and passing over it is wrong in the first. Only a refusal is right in both.
+The argument leaves one way out, which is to hold each `XADD` until every node that might have a reader has answered. Then one dead node stops all writes, against the fifth promise.
+
+**The attempt that failed.** [A patch](../spikes/dollar-without-a-margin.patch) refuses whenever an entry that was passed over *may* be newer than the command. In the simulator, with no fault and 250 entries a second,
+it refused 77 of the 100 readers away from the leader on links of 0.25 ms, and all of them from 2 ms on. A retry fares the same, so nobody could follow a busy stream from `$`. Those runs came before the node's own log was used.
+
+**Cost.** A reader of a *busy* stream now gets `TRYAGAIN`, with no fault, if its node is over 150 ms from a majority that is close together: 120 of 120 at 200 ms, and none at 140 ms. On even links, voters refused none at 250 ms and about half at 290 ms.
+A node outside the group refused 15 of 20 at 200 ms. Reading after an explicit ID is not affected. On slow links each such command sends each voter a question.
+
+**Test.** These are in `internal/sim`, which is deterministic, and failed before the fix.
+
+| Test | It said |
+| --- | --- |
+| `TestDollarOnSlowLinksMissesNoLaterEntry`, `TestSlowLinksHideNoMissedEntry` | `the reader got "_\r\n"` |
+| `TestDollarIsExactOnEvenLinksHoweverSlow` | `on links of 100ms, the reader at n5 that began before entry 189 got` entry 209 |
+| `TestDollarIsFixedForEachReaderOfAFailover` | `reader 1 got "-TRYAGAIN entries may have been added` |
+
+`TestDollarMissesNoEntryThatOvertakesItsQuestion` is expected to fail. The tester's checker ran on real processes with the same two seeds and faults, and only the load of streams. It found no skip in 11,400 reads.
