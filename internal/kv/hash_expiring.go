@@ -18,6 +18,9 @@ import (
 //
 //	tagDeadline, a deadline in 8 bytes, the key of that field's row
 //	tagField, a hash of the name, the name as an item; then the deadline or 0, and the value
+//	tagLasting, and then as a row of tagField whose deadline is 0
+//
+// Only a hash that is split has rows of the last kind, or a remainder: see hash_split.go.
 //
 // A field counts as gone from its deadline on. Its rows stay until a later write or the sweep frees them, or the key goes.
 type expiringHash struct {
@@ -25,11 +28,14 @@ type expiringHash struct {
 	tree  *tree.Tree
 	puts  int
 	swept bool
+
+	split     bool
+	remainder int64 // counts its fields
 }
 
 const (
-	tagDeadline, tagField = 'd', 'f'
-	deadlineKeySize       = 1 + 8
+	tagDeadline, tagField, tagLasting = 'd', 'f', 'g'
+	deadlineKeySize                   = 1 + 8
 	// Each write frees so many expired fields, and one more for each that it has stored.
 	fieldsFreed = 32
 	// From the fifth level the sweep frees them too, unless the hash is so small that they cost little to keep and to pass over.
@@ -41,7 +47,13 @@ const (
 var errNeedsGuard = errors.New("ERR the command met a tree")
 
 func (x *execution) openExpiringHash(r keyspace.Record) *expiringHash {
-	return &expiringHash{x: x, tree: tree.Open(x.View, r, tree.ByBytes)}
+	h := x.expiringHashIn(tree.Open(x.View, r, tree.ByBytes))
+	h.readLayout(keyspace.ExpiringLayout(h.tree.Header))
+	return h
+}
+
+func (x *execution) expiringHashIn(t *tree.Tree) *expiringHash {
+	return &expiringHash{x: x, tree: t, split: x.machine.level >= level.Fifth}
 }
 
 // asExpiring turns any hash into an expiringHash, for good once that is saved.
@@ -49,25 +61,38 @@ func (x *execution) asExpiring(h hash, key []byte) (*expiringHash, error) {
 	if already, is := h.(*expiringHash); is {
 		return already, nil
 	}
+	if large, is := h.(*largeHash); is && x.machine.level >= level.Fifth && !large.canBeRewritten() {
+		return large.asRemainder(), nil
+	}
 	var rows [][]byte
 	if err := h.each(func(name, value []byte) { rows = append(rows, slices.Concat(x.fieldKey(name), []byte{0}, value)) }); err != nil {
 		return nil, errTooMuchWork
 	}
 	x.charge(len(rows) * work.PriceEntryGathered)
 	slices.SortFunc(rows, bytes.Compare)
-	converted := &expiringHash{x: x, tree: tree.Converting(x.View, x.Load(key), tree.ByBytes)}
+	converted := x.expiringHashIn(tree.Converting(x.View, x.Load(key), tree.ByBytes))
 	for _, row := range rows {
-		converted.tree.Add(row)
+		converted.addRow(row, 0)
 	}
 	return converted, nil
 }
 
-func (x *execution) fieldKey(name []byte) []byte {
-	x.Meter.Charge(work.PriceNameIndexed + len(name)*work.PriceByteHashed)
-	return appendItem(fieldsFrom(keyspace.Hash(name)), name)
+// addRow takes a row of tagField, which it keeps.
+func (h *expiringHash) addRow(row []byte, deadline int64) {
+	if h.split && deadline == 0 {
+		row[0] = tagLasting
+	}
+	h.tree.Add(row)
 }
 
-func fieldsFrom(cursor uint32) []byte { return binary.BigEndian.AppendUint32([]byte{tagField}, cursor) }
+func (x *execution) fieldKey(name []byte) []byte {
+	x.Meter.Charge(work.PriceNameIndexed + len(name)*work.PriceByteHashed)
+	return appendItem(rowsFrom(tagField, keyspace.Hash(name)), name)
+}
+
+func rowsFrom(tag byte, cursor uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte{tag}, cursor)
+}
 
 func deadlineKey(deadline int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{tagDeadline}, uint64(deadline))
@@ -88,7 +113,7 @@ func decodeField(row []byte) (f expiringField) {
 	return f
 }
 
-// fields includes those that have expired.
+// fields is the rows of tagField and tagLasting, with those that have expired.
 func (h *expiringHash) fields() tree.Span {
 	return tree.Span{From: h.tree.Rank([]byte{tagField}), To: h.tree.Len()}
 }
@@ -110,8 +135,22 @@ func (h *expiringHash) expired() int64 {
 	return count
 }
 
+// rowOf takes what fieldKey returns. The row is nil if the tree does not store the field.
+func (h *expiringHash) rowOf(key []byte) (rank int64, row []byte) {
+	if !h.split {
+		return h.tree.First(key)
+	}
+	if rank, row = h.tree.Seek(key); row == nil {
+		return h.tree.Seek(append([]byte{tagLasting}, key[1:]...))
+	}
+	return rank, row
+}
+
 func (h *expiringHash) find(name []byte) (_ expiringField, found bool) {
-	if _, row := h.tree.First(h.x.fieldKey(name)); row != nil {
+	if value, found := h.findInRemainder(name); found {
+		return expiringField{field: field{name, value}}, true
+	}
+	if _, row := h.rowOf(h.x.fieldKey(name)); row != nil {
 		if f := decodeField(row); !h.x.HasPassed(f.deadline) {
 			return f, true
 		}
@@ -121,7 +160,7 @@ func (h *expiringHash) find(name []byte) (_ expiringField, found bool) {
 
 // erase removes a field's rows, and reports whether it was there and had not expired.
 func (h *expiringHash) erase(key []byte) (found bool) {
-	rank, row := h.tree.First(key)
+	rank, row := h.rowOf(key)
 	if row == nil {
 		return false
 	}
@@ -136,9 +175,9 @@ func (h *expiringHash) erase(key []byte) (found bool) {
 
 func (h *expiringHash) put(name, value []byte, deadline int64) (added bool) {
 	key := h.x.fieldKey(name)
-	added, h.puts = !h.erase(key), h.puts+1
+	added, h.puts = !h.deleteFromRemainder(name) && !h.erase(key), h.puts+1
 	h.x.charge(len(value) * work.PriceByteRead)
-	if h.tree.Add(append(withNumbers(key, uint64(deadline)), value...)); deadline != 0 {
+	if h.addRow(append(withNumbers(key, uint64(deadline)), value...), deadline); deadline != 0 {
 		h.tree.Add(append(deadlineKey(deadline), key...))
 	}
 	return added
@@ -156,10 +195,16 @@ func (h *expiringHash) set(name, value []byte) (added bool) { return h.put(name,
 // delete leaves an expired field for save to free, since a caller that finds nothing does not save.
 func (h *expiringHash) delete(name []byte) (found bool) {
 	_, found = h.find(name)
-	return found && h.erase(h.x.fieldKey(name))
+	return found && (h.deleteFromRemainder(name) || h.erase(h.x.fieldKey(name)))
 }
 
-func (h *expiringHash) length() int64 { return h.fields().Len() - h.expired() }
+// length halts if a salvage has dropped a member of a hash with a remainder. HGET and HSCAN can still rescue the rest.
+func (h *expiringHash) length() int64 {
+	if h.remainder > 0 {
+		h.tree.ExpectMembers(h.remainder)
+	}
+	return h.fields().Len() - h.expired() + h.remainder
+}
 
 func (h *expiringHash) save() {
 	if h.length() == 0 {
@@ -169,13 +214,13 @@ func (h *expiringHash) save() {
 	h.free()
 	var emptied, due int64
 	fields := h.fields()
-	if fields.From == fields.Len() { // each has a deadline
+	if fields.From == fields.Len() && h.remainder == 0 { // each has a deadline
 		emptied, _ = h.deadlineAt(fields.From - 1)
 	}
 	if h.x.machine.level >= level.Fifth && fields.From > 0 && (fields.Len() > maxUnsweptFields || h.tree.Members().Bytes() > maxUnsweptBytes) {
 		due, _ = h.deadlineAt(0)
 	}
-	h.tree.Header = keyspace.ExpiringHeader(emptied, due)
+	h.tree.Header = keyspace.ExpiringHeader(emptied, due, h.layout())
 	h.tree.Save(keyspace.KindExpiringHash)
 }
 
@@ -193,30 +238,6 @@ func (h *expiringHash) free() {
 
 // Sweep is for a save that is there only to free fields.
 func (h *expiringHash) Sweep() { h.swept = true }
-
-func (h *expiringHash) each(visit func(name, value []byte)) error {
-	for row := range h.tree.Entries(h.fields(), ascending) {
-		if f := decodeField(row); !h.x.HasPassed(f.deadline) {
-			visit(f.name, f.value)
-		}
-	}
-	return nil
-}
-
-func (h *expiringHash) page(cursor uint32, count int64, visit func(name, value []byte)) (next uint32) {
-	const enoughBytes = MaxValue
-	size, enoughWork := 0, h.x.Meter.Spent()+work.Max/4
-	for row := range h.tree.Entries(tree.Span{From: h.tree.Rank(fieldsFrom(cursor)), To: h.tree.Len()}, ascending) {
-		f := decodeField(row)
-		if full := count <= 0 || size >= enoughBytes || h.x.Meter.Spent() > enoughWork; full && size > 0 && f.cursor != cursor {
-			return f.cursor
-		}
-		if cursor, count, size = f.cursor, count-1, size+len(row); !h.x.HasPassed(f.deadline) {
-			visit(f.name, f.value)
-		}
-	}
-	return 0
-}
 
 // lifeOf returns 0 for a field that never expires.
 func lifeOf(h hash, name []byte) (deadline int64, found bool) {

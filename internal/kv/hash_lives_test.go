@@ -17,8 +17,13 @@ import (
 // Redis 7.0 has no lives for fields, so these tests hold them to a model.
 func TestFieldsExpireAsInAModel(t *testing.T) {
 	type modelField struct{ value, deadline int64 }
-	for _, names := range []int{3, 600} {
-		g, random, model := newGroup(t), rand.New(rand.NewPCG(1, 2)), map[string]modelField{}
+	const steps = 6000
+	for _, c := range []struct {
+		names, raisedAt int
+		hasRemainder    bool
+	}{{3, 0, false}, {600, 0, false}, {3, steps / 2, false}, {600, steps / 3, false}, {3, 0, true}, {600, 0, true}} {
+		names := c.names
+		g, random, model := newGroupAt(t, level.Fourth), rand.New(rand.NewPCG(1, 2)), map[string]modelField{}
 		expect := func(want any, words ...any) {
 			t.Helper()
 			g.want(fmt.Sprint(want), strings.Fields(fmt.Sprintln(words...))...)
@@ -28,7 +33,13 @@ func TestFieldsExpireAsInAModel(t *testing.T) {
 			model[nameOf(n)] = modelField{}
 			expect(1, "HSET h", nameOf(n), 0)
 		}
-		for step := range 6000 {
+		for step := range steps {
+			if step == c.raisedAt {
+				g.check(g.machine.Raise(level.Newest))
+			}
+			if step == c.raisedAt && c.hasRemainder {
+				g.makeRemainder("h")
+			}
 			g.now += random.Int64N(20)
 			maps.DeleteFunc(model, func(_ string, f modelField) bool { return f.deadline != 0 && f.deadline <= g.now })
 			name := nameOf(random.IntN(names))
@@ -173,33 +184,49 @@ func TestTheSweepFreesTheExpiredFieldsOfALargeHash(t *testing.T) {
 	}
 }
 
-func TestListingAHashCostsNothingForItsExpiredFields(t *testing.T) {
-	const live = 3000
-	g := newGroup(t)
-	g.addBriefFields("h", 150_000, 300)
+// listAmongExpired gives a hash live fields, of which half have lives, and then lets 150,000 others expire.
+// It returns the most work that a listing took, or else its refusal.
+func (g *group) listAmongExpired(live int) (most int, refusal error) {
+	g.t.Helper()
 	for n := range live {
-		if g.want("1", "HSET", "h", fmt.Sprint("live", n), "v"); n%2 == 0 {
+		if g.want("1", "HSET", "h", fmt.Sprint("live", n), "v"); n%2 == 1 {
 			g.want("[1]", "HEXPIRE", "h", fmt.Sprint(1000+n), "FIELDS", "1", fmt.Sprint("live", n))
 		}
 	}
+	g.addBriefFields("h", 150_000, 300)
 	g.now += 80_000
-	var refusal error
-	for command, want := range map[string]int{"HKEYS h": live, "HGETALL h": 2 * live, "HRANDFIELD h 10": 10} {
-		reply := g.submit(mustPrepare(t, strings.Fields(command)...))
+	for command, want := range map[string]int{"HKEYS h": live, "HGETALL h": 2 * live, "HRANDFIELD h 10": min(live, 10)} {
+		reply := g.submit(mustPrepare(g.t, strings.Fields(command)...))
 		if bytes.Equal(reply, errorReply(errTooMuchWork)) {
 			refusal = fmt.Errorf("%s was refused before the sweep had freed the expired fields", command)
-		} else if got, spent := texts(decodeReply(t, reply)), g.machine.alone.Spent(); len(got) != want {
-			t.Errorf("%s gave %d texts, %.3q", command, len(got), got)
-		} else if spent > MaxWork/20 && want < live {
-			refusal = fmt.Errorf("%s took %d units of work", command, spent)
-		} else if spent > MaxWork/20 {
-			t.Errorf("%s took %d units of work", command, spent)
+		} else if got := texts(decodeReply(g.t, reply)); len(got) != want {
+			g.t.Errorf("%s gave %d texts, %.3q", command, len(got), got)
 		}
+		most = max(most, g.machine.alone.Spent())
 	}
-	knownbug.Expect(t, "U9", refusal)
 	if g.count(keyspace.SpaceMember) < 140_000 {
-		t.Fatal("the sweep came first")
+		g.t.Fatal("the sweep came first")
 	}
+	return most, refusal
+}
+
+func TestOneLiveFieldIsListedAmongVeryManyExpiredOnes(t *testing.T) {
+	if most, refusal := newGroup(t).listAmongExpired(1); refusal != nil || most > MaxWork/200 {
+		t.Errorf("a listing took %d units of work; %v", most, refusal)
+	}
+}
+
+// Each live field that has a life is on a page of its own, among expired ones. Some thousands of pages are too much work.
+func TestListingAHashCostsNothingForItsExpiredFields(t *testing.T) {
+	most, refusal := newGroup(t).listAmongExpired(3000)
+	if refusal != nil || most > MaxWork/3 {
+		t.Fatalf("a listing took %d units of work; %v", most, refusal)
+	}
+	var symptom error
+	if most > MaxWork/20 {
+		symptom = fmt.Errorf("a listing took %d units of work", most)
+	}
+	knownbug.Expect(t, "U9", symptom)
 }
 
 func TestWatchSeesFieldsExpireButNotTheirSweep(t *testing.T) {

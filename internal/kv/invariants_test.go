@@ -47,7 +47,7 @@ func (g *group) checkInvariants() {
 			if emptied := binary.BigEndian.Uint64(s.Value[1:]); emptied != 0 {
 				times[0] = min(emptied, cmp.Or(times[0], emptied))
 			}
-			if isSwept := s.Value[0] == 16; isSwept {
+			if isSwept := s.Value[0] >= 16 && binary.BigEndian.Uint64(s.Value[9:]) != 0; isSwept {
 				due := max(binary.BigEndian.Uint64(s.Value[9:]), uint64(g.machine.Clock()))
 				times[0] = min(due, cmp.Or(times[0], due))
 			}

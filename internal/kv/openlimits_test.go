@@ -31,12 +31,14 @@ func (g *group) refusalOf(words ...string) error {
 	return nil
 }
 
-func TestAFieldOfAVeryLargeHashCanBeGivenALife(t *testing.T) {
+func TestAConsumerWithVeryScatteredEntriesCanBeDeleted(t *testing.T) {
 	g := newGroup(t)
-	for field := range 50_000 {
-		g.do("HSET", "h", fmt.Sprint(field), strings.Repeat("v", 100))
+	g.want("OK", "XGROUP", "CREATE", "s", "g", "0", "MKSTREAM")
+	for n := range 20_000 {
+		g.do("XADD", "s", "*", "f", "v")
+		g.do("XREADGROUP", "GROUP", "g", fmt.Sprint(n%2), "STREAMS", "s", ">")
 	}
-	knownbug.Expect(t, "X49", g.refusalOf("HEXPIRE", "h", "100", "FIELDS", "1", "0"))
+	knownbug.Expect(t, "X49", g.refusalOf("XGROUP", "DELCONSUMER", "s", "g", "0"))
 }
 
 // nameWithHash runs XXH64 backwards, for a name of eight bytes.

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -57,6 +58,9 @@ func (x *execution) drawFields(h hash, count int64) (drawn []field, err error) {
 	if large, ok := h.(*largeHash); ok && max(count, -count) < h.length()/probeFields {
 		return x.probe(large, count), nil
 	}
+	if expiring, ok := h.(*expiringHash); ok && expiring.remainder > 0 {
+		return x.drawWithRemainder(expiring, count)
+	}
 	if expiring, ok := h.(*expiringHash); ok && expiring.expired() == 0 {
 		fields := expiring.fields()
 		for _, rank := range x.drawRanks(count, fields.Len()) {
@@ -77,8 +81,40 @@ func (x *execution) drawFields(h hash, count int64) (drawn []field, err error) {
 	return drawn, nil
 }
 
-// drawLive draws again whenever it meets a field that has expired. It must be asked for few of those that have not.
+// drawWithRemainder draws for each field whether it comes from the remainder or from the tree, and then draws from each.
+func (x *execution) drawWithRemainder(h *expiringHash, count int64) (drawn []field, err error) {
+	inTree := *h
+	inTree.remainder = 0
+	partOf := func(rank int64) int64 { return min(rank/h.remainder, 1) }
+	ranks, counts, parts := x.drawRanks(count, h.length()), [2]int64{}, [2][]field{}
+	for _, rank := range ranks {
+		counts[partOf(rank)] += int64(cmp.Compare(count, 0))
+	}
+	for i, part := range [...]hash{h.fieldsOfRemainder(), &inTree} {
+		if counts[i] == 0 {
+			continue
+		}
+		if parts[i], err = x.drawFields(part, counts[i]); err != nil {
+			return nil, err
+		}
+	}
+	for _, rank := range ranks {
+		if part := &parts[partOf(rank)]; len(*part) > 0 { // an old salvage may have left too high a count
+			drawn, *part = append(drawn, (*part)[0]), (*part)[1:]
+		}
+	}
+	return drawn, nil
+}
+
+// drawLive must be asked for few of the fields that have not expired. If those have no ranks
+// of their own, it draws again whenever it meets one that has.
 func (x *execution) drawLive(h *expiringHash, count int64) (drawn []field) {
+	if rows := h.rowSpans(); rows.listsAllLive() {
+		for _, rank := range x.drawRanks(count, rows.live.Len()+rows.lasting.Len()) {
+			drawn = append(drawn, h.liveAt(rows, rank))
+		}
+		return drawn
+	}
 	d, fields, seen := x.newDice(), h.fields(), map[int64]bool{}
 	for int64(len(drawn)) < max(count, -count) {
 		rank := fields.From + d.below(fields.Len())

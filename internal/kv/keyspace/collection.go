@@ -27,6 +27,7 @@ type Collection struct {
 	view    *View
 	record  Record
 	members members
+	before  []byte // see Before
 }
 
 // Collection returns the members of a record that has them. For any other it starts an
@@ -37,6 +38,20 @@ func (v *View) Collection(r Record) *Collection {
 		c.members = members{}
 	}
 	return c
+}
+
+// Before returns the members that sort before a name, given how many they are. It is only
+// for reading, and its Bytes is zero.
+func (c *Collection) Before(name []byte, count int64) *Collection {
+	return &Collection{view: c.view, record: c.record, members: members{generation: c.members.generation, count: count}, before: name}
+}
+
+// end is the key of the store at which the members end.
+func (c *Collection) end() []byte {
+	if c.before != nil {
+		return c.appendKey(nil, c.before)
+	}
+	return appendMemberKey(nil, c.record.position.Slot(), c.members.generation+1, nil)
 }
 
 // begin gives a new collection its generation. That waits for its first member, since a read must change nothing.
@@ -141,8 +156,7 @@ func (c *Collection) uncount(name []byte) (found bool) {
 // Scan visits the members from a name on, in order, until visit returns false. Visit
 // must not use the View, nor keep what it is given.
 func (c *Collection) Scan(from []byte, visit func(name, value []byte) bool) {
-	end := appendMemberKey(nil, c.record.position.Slot(), c.members.generation+1, nil)
-	c.view.scan(c.appendKey(nil, from), end, func(key, value []byte) bool {
+	c.view.scan(c.appendKey(nil, from), c.end(), func(key, value []byte) bool {
 		name := key[memberPrefixSize:]
 		return c.view.Meter.Charge(work.PriceNext+(len(name)+len(value))*work.PriceByteRead) && visit(name, value)
 	})
@@ -151,7 +165,7 @@ func (c *Collection) Scan(from []byte, visit func(name, value []byte) bool) {
 // Page is View.Page for a collection whose names each begin with a Hash, big-endian.
 // It returns the hash to go on from, or zero at the end.
 func (c *Collection) Page(from uint32, count int64, visit func(name, value []byte)) (next uint32) {
-	return c.page(c.appendKey(nil, nil), appendMemberKey(nil, c.record.position.Slot(), c.members.generation+1, nil), from, count, visit)
+	return c.page(c.appendKey(nil, nil), c.end(), from, count, visit)
 }
 
 // PageUnder is Page for the names that begin with tag, and then a Hash. Visit gets them without the tag.

@@ -7,22 +7,28 @@ import (
 
 // The value of a KindExpiringHash begins with a byte that gives the size of a header, and then that header.
 // It says when the last field expires, or is zero if some field never does. If the sweep is to
-// free single fields, it goes on to say when the first expires.
+// free single fields, it goes on to say when the first expires. From the fifth level it always has both
+// times, and the hash's layout follows them.
 const emptiedAtSize, fieldsDueSize = 8, 8
 
 // ExpiringHeader returns such a header. With a zero for fieldsDue, the sweep frees no single fields.
-func ExpiringHeader(emptiedAt, fieldsDue int64) []byte {
+func ExpiringHeader(emptiedAt, fieldsDue int64, layout []byte) []byte {
 	header := binary.BigEndian.AppendUint64(nil, uint64(emptiedAt))
-	if fieldsDue == 0 {
+	if fieldsDue == 0 && len(layout) == 0 {
 		return header
 	}
-	return binary.BigEndian.AppendUint64(header, uint64(fieldsDue))
+	return append(binary.BigEndian.AppendUint64(header, uint64(fieldsDue)), layout...)
+}
+
+// ExpiringLayout returns the layout in such a header, which is empty if it has none.
+func ExpiringLayout(header []byte) []byte {
+	return header[min(len(header), emptiedAtSize+fieldsDueSize):]
 }
 
 // fieldsDue is the time from which the sweep has fields to free. It is 0 for never.
 func (r *Record) fieldsDue() int64 {
 	const size = emptiedAtSize + fieldsDueSize
-	if r.Kind != KindExpiringHash || len(r.Value) <= size || r.Value[0] != size {
+	if r.Kind != KindExpiringHash || len(r.Value) <= size || r.Value[0] < size {
 		return 0
 	}
 	return int64(binary.BigEndian.Uint64(r.Value[1+emptiedAtSize:]))

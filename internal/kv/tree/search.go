@@ -55,6 +55,18 @@ func (t *Tree) First(prefix []byte) (rank int64, entry []byte) {
 	return rank, nil
 }
 
+// Seek is First at a lower price, since it does not read a long entry whose head shows that it is another.
+func (t *Tree) Seek(prefix []byte) (rank int64, entry []byte) {
+	rank = t.Rank(prefix)
+	mayMatch := func(head []byte) bool { return bytes.HasPrefix(head, prefix) || bytes.HasPrefix(prefix, head) }
+	for next := range t.EntriesIf(Span{rank, min(rank+1, t.Len())}, mayMatch) {
+		if bytes.HasPrefix(next, prefix) {
+			entry = next
+		}
+	}
+	return rank, entry
+}
+
 func (t *Tree) equal(s text, entry []byte) bool {
 	return s.size == len(entry) && t.compare(s, entry) == 0
 }
@@ -89,6 +101,13 @@ func (t *Tree) Bytes(span Span) (size int64) {
 func (t *Tree) Entries(span Span, backward bool) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		t.walk(t.root, 0, span, backward, func(_ int64, s text) bool { return yield(t.whole(s)) })
+	}
+}
+
+// EntriesIf is Entries for those that are wanted. It asks by their heads, which cost no read: all of a short entry, or the start of a long one.
+func (t *Tree) EntriesIf(span Span, wanted func(head []byte) bool) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		t.walk(t.root, 0, span, false, func(_ int64, s text) bool { return !wanted(s.head) || yield(t.whole(s)) })
 	}
 }
 
