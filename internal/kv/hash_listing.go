@@ -12,7 +12,8 @@ import (
 	"github.com/tarrow/holdfast/internal/kv/work"
 )
 
-// This file lists the fields of an expiringHash. Their order does not depend on their deadlines.
+// This file lists the fields of an expiringHash. The remainder comes first. The others are in the order of their
+// keys, whatever their tags and deadlines, so raising the level changes no reply.
 
 // rowSpans is where a hash's rows are.
 type rowSpans struct {
@@ -38,13 +39,14 @@ func (h *expiringHash) liveAt(rows rowSpans, rank int64) field {
 		return decodeField(h.tree.At(rows.lasting.From + rank - rows.live.Len())).field
 	}
 	_, key := h.deadlineAt(rows.live.From + rank)
-	return h.timedField(key)
+	return decodeField(h.timedRow(key)).field
 }
 
-// timedField takes the key that a row of tagDeadline has.
-func (h *expiringHash) timedField(key []byte) field {
+// timedRow takes the key that a row of tagDeadline has.
+func (h *expiringHash) timedRow(key []byte) []byte {
 	_, row := h.tree.Seek(key)
-	return decodeField(row).field
+	tree.Expect(row != nil)
+	return row
 }
 
 // passedPerLookUp is about how many rows can be passed for the price of looking one up.
@@ -61,13 +63,29 @@ func (h *expiringHash) each(visit func(name, value []byte)) error {
 		}
 	}
 	rows := h.rowSpans()
+	timed := h.tree.EntriesIf(rows.timed, h.mayBeLive)
 	if rows.listsAllLive() && rows.live.Len()*passedPerLookUp < rows.expired.Len() {
-		h.lookUpEach(rows.live, visit)
-	} else {
-		h.eachLive(h.tree.EntriesIf(rows.timed, h.mayBeLive), visit)
+		timed = h.lookUpEach(rows.live)
 	}
-	h.eachLive(h.tree.Entries(rows.lasting, ascending), visit)
+	h.eachLive(mergeRows(timed, slices.Collect(h.tree.Entries(rows.lasting, ascending))), visit)
 	return nil
+}
+
+// mergeRows passes over the rows' tags.
+func mergeRows(some iter.Seq[[]byte], others [][]byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for row := range some {
+			for ; len(others) > 0 && bytes.Compare(others[0][1:], row[1:]) < 0; others = others[1:] {
+				if !yield(others[0]) {
+					return
+				}
+			}
+			if !yield(row) {
+				return
+			}
+		}
+		slices.Values(others)(yield)
+	}
 }
 
 func (h *expiringHash) eachLive(rows iter.Seq[[]byte], visit func(name, value []byte)) {
@@ -89,8 +107,8 @@ func (h *expiringHash) mayBeLive(head []byte) bool {
 	return n <= 0 || !h.x.HasPassed(int64(deadline))
 }
 
-// lookUpEach visits the fields that some rows of tagDeadline name.
-func (h *expiringHash) lookUpEach(deadlines tree.Span, visit func(name, value []byte)) {
+// lookUpEach yields the rows that some rows of tagDeadline name.
+func (h *expiringHash) lookUpEach(deadlines tree.Span) iter.Seq[[]byte] {
 	var keys [][]byte
 	for row := range h.tree.Entries(deadlines, ascending) {
 		tree.Expect(len(row) > deadlineKeySize)
@@ -98,9 +116,12 @@ func (h *expiringHash) lookUpEach(deadlines tree.Span, visit func(name, value []
 		keys = append(keys, row[deadlineKeySize:])
 	}
 	slices.SortFunc(keys, bytes.Compare)
-	for _, key := range keys {
-		f := h.timedField(key)
-		visit(f.name, f.value)
+	return func(yield func([]byte) bool) {
+		for _, key := range keys {
+			if !yield(h.timedRow(key)) {
+				return
+			}
+		}
 	}
 }
 

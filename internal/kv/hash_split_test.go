@@ -90,6 +90,24 @@ func TestBelowTheFifthLevelAFirstLifeRewritesTheHash(t *testing.T) {
 	g.want("-"+string(errTooMuchWork), "HEXPIRE", "h", "100", "FIELDS", "1", "0")
 }
 
+func TestAHashIsListedInTheSameOrderAtEitherLevel(t *testing.T) {
+	var listings [][]string
+	for _, l := range []level.Level{level.Fourth, level.Fifth} {
+		g := newGroupAt(t, l)
+		for n, name := range g.addFields("h", 1000, "v") {
+			if n%100 != 0 {
+				g.want("[1]", "HEXPIRE", "h", fmt.Sprint(2000-n), "FIELDS", "1", name)
+			}
+		}
+		listing := g.list("HKEYS", "h")
+		g.now += 1_980_000
+		listings = append(listings, append(listing, g.list("HKEYS", "h")...))
+	}
+	if !slices.Equal(listings[0], listings[1]) {
+		t.Errorf("level 4 listed %.5q, and level 5 %.5q", listings[0], listings[1])
+	}
+}
+
 func TestHSCANVisitsOnceEachFieldThatMovesBetweenPages(t *testing.T) {
 	g, random := newGroup(t), rand.New(rand.NewPCG(1, 2))
 	names := g.addFields("h", 2000, "v")
