@@ -36,3 +36,32 @@ func TestStatsDoNotWaitForAManifestThatHangs(t *testing.T) {
 		t.Error("Stats waits for the disk")
 	}
 }
+
+func TestStatsDoNotWaitForAVolumeThatDescribesNothing(t *testing.T) {
+	for name, kind := range map[string]errorfs.OpKind{"statfs": errorfs.OpGetDiskUsage, "stat": errorfs.OpStat, "list": errorfs.OpList} {
+		t.Run(name, func(t *testing.T) {
+			var hangs atomic.Bool
+			o := initialized(t)
+			o.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == kind && hangs.Load() {
+					<-t.Context().Done()
+				}
+				return nil
+			}))
+			s, _ := open(t, o)
+			for s.Stats().FreeBytes == 0 { // a busy machine may miss the first figures
+			}
+			hangs.Store(true)
+			answer := make(chan Stats, 1)
+			go func() { answer <- s.Stats() }()
+			select {
+			case stats := <-answer:
+				if stats.FreeBytes == 0 {
+					t.Error("Stats has forgotten the last free space")
+				}
+			case <-time.After(10 * time.Second):
+				t.Error("Stats waits for the disk")
+			}
+		})
+	}
+}
