@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // Each connection may hold a little of each budget without drawing on it. A node aims to need under 1 GB in all.
@@ -70,29 +68,79 @@ func TestBeyondAllAllowancesIdleTransactionsCannotKeepCommandsOut(t *testing.T) 
 	})
 }
 
-// No budget covers the buffers of TLS, which grow to the longest record and never shrink.
+// No budget covers the buffers of TLS, which grow to the longest record. The sockets
+// are real, since the stand-in for one holds as much as a connection does.
 func TestAPortFullOfIdleTLSClientsHoldsUnderAGigabyte(t *testing.T) {
 	const clients = 500
-	server := selfSigned(t)
+	s, config := serve(t, newBackend(), Options{}), selfSigned(t)
+	before := memoryInUse()
+	for range clients {
+		ours, theirs := socketPair(t)
+		s.admit(s.secure(theirs, config))
+		secured := tls.Client(ours, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
+		if _, err := fmt.Fprintf(secured, "SET k %s\r\n", strings.Repeat("v", 16<<10)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := secured.Read(make([]byte, 16)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	full := (memoryInUse() - before) / clients * DefaultMaxClients
+	if t.Logf("a port that is full of idle clients would hold %d MiB", full>>20); full > 1<<30 {
+		t.Error("that is over a gigabyte")
+	}
+}
+
+// withheld is a connection that, once it is armed, keeps back the last byte of a write until the next.
+type withheld struct {
+	net.Conn
+	armed bool
+	last  []byte
+}
+
+func (w *withheld) Write(b []byte) (int, error) {
+	sent := append(w.last, b...)
+	if w.last = nil; w.armed {
+		sent, w.last = sent[:len(sent)-1], sent[len(sent)-1:]
+	}
+	_, err := w.Conn.Write(sent)
+	return len(b), err
+}
+
+func TestOnlySoManyTLSClientsMayStopWithinALongRecord(t *testing.T) {
+	server, value := selfSigned(t), strings.Repeat("v", 3<<10)
 	onFakeClock(t, Options{}, func(t *testing.T, _ *backend, g *Gateway, _ *client) {
 		g.options.MaxClients = DefaultMaxClients // pipes need no files
-		before := memoryInUse()
-		for range clients {
+		stopInRecord := func() (*withheld, *tls.Conn) {
 			ours, theirs := net.Pipe()
 			g.admit(g.secure(theirs, server))
-			secured := tls.Client(ours, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
-			if _, err := fmt.Fprintf(secured, "SET k %s\r\n", strings.Repeat("v", 16<<10)); err != nil {
-				t.Error(err)
+			slow := &withheld{Conn: ours}
+			secured := tls.Client(slow, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true, CurvePreferences: []tls.CurveID{tls.X25519}})
+			if err := secured.Handshake(); err != nil {
+				t.Fatal(err)
 			}
-			if _, err := secured.Read(make([]byte, 16)); err != nil {
-				t.Error(err)
+			slow.armed = true
+			if _, err := fmt.Fprintf(secured, "ECHO %s\r\n", value); err != nil {
+				t.Fatal(err)
 			}
+			return slow, secured
 		}
-		synctest.Wait()
-		var symptom error
-		if full := (memoryInUse() - before) / clients * DefaultMaxClients; full > 1<<30 {
-			symptom = fmt.Errorf("a port that is full of idle clients would hold over a gigabyte (%d MiB)", full>>20)
+		slow, secured := stopInRecord()
+		time.Sleep(10 * halfRecordPatience)
+		slow.armed = false
+		if _, err := slow.Write(nil); err != nil {
+			t.Fatal(err)
 		}
-		knownbug.Expect(t, "K64", symptom)
+		want := fmt.Sprintf("$%d\r\n%s\r\n", len(value), value)
+		if reply, err := io.ReadAll(io.LimitReader(secured, int64(len(want)))); string(reply) != want {
+			t.Fatalf("a slow client got %.20q, %v", reply, err)
+		}
+		for range maxHalfRecords + 10 {
+			stopInRecord()
+		}
+		time.Sleep(halfRecordPatience + 2*stallCheckEvery)
+		if closed := g.counts.evicted.Load(); closed != 10 {
+			t.Errorf("%d connections were closed", closed)
+		}
 	})
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"net"
 	"testing"
 	"time"
 
@@ -21,16 +20,16 @@ func TestAMalformedXREADIsQueuedAsInRedis(t *testing.T) {
 	})
 }
 
-func TestAStrangerAtAFullPortClosesNoIdleClient(t *testing.T) {
-	onFakeClock(t, Options{Users: auth.WithPassword("secret"), MaxClients: 1}, func(t *testing.T, _ *backend, g *Gateway, c *client) {
-		c.send("AUTH secret").expect("OK")
-		time.Sleep(leakedAfter + time.Second)
-		stranger, theirs := net.Pipe()
-		defer stranger.Close()
-		g.admit(theirs)
+// Nothing tells such a client from the strangers around it.
+func TestACrowdOfStrangersClosesNoSlowTLSClient(t *testing.T) {
+	onFakeClock(t, Options{Users: auth.WithPassword("secret")}, func(t *testing.T, _ *backend, g *Gateway, _ *client) {
+		admitSilent(g, maxStrangers+1)
+		time.Sleep(strangerPatience + stallCheckEvery + time.Millisecond)
 		var symptom error
-		if g.counts.evicted.Load() == 1 {
-			symptom = errors.New("a client that had logged in made room for one that never did")
+		if closed := g.counts.evicted.Load(); closed > 2 {
+			t.Fatalf("%d connections were closed", closed)
+		} else if closed > 0 {
+			symptom = errors.New("a connection was closed that might yet have logged in")
 		}
 		knownbug.Expect(t, "N223", symptom)
 	})

@@ -26,6 +26,8 @@ type secured struct {
 	// taken is how much of what Write was last given has been sealed, and is not yet reported as written.
 	taken        int
 	endHandshake context.CancelFunc
+	// halfRecordSince is when the node began to wait for the rest of a long record.
+	halfRecordSince timestamp
 }
 
 // records is what package tls takes for the network.

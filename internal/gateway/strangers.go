@@ -20,9 +20,7 @@ func (g *Gateway) thinStrangers() {
 	now := g.now()
 	for _, c := range g.unauthenticated.Ranked() {
 		if g.unauthenticated.Len() > maxStrangers && c.keptUsWaiting(now) >= patienceWith(g.unauthenticated.Len()) {
-			g.counts.evicted.Add(1)
-			g.forget(c)
-			c.abort()
+			g.evict(c)
 		}
 	}
 }
