@@ -8,6 +8,11 @@
 
 **What was tried.** Making newcomers wait instead was G6, and the first version of G13's fix. It kept honest clients out.
 
-**Left to try.** Keep places apart for newcomers, and close an idle client only once one has logged in.
+**Fix.** A full node lends a newcomer one of up to 1,024 further places, and closes an idle client only once that newcomer has logged in. If none is idle by then, the place stays lent.
 
-**Test.** `TestAStrangerAtAFullPortClosesNoIdleClient` in `internal/gateway` is expected to fail.
+**What is left** is the crowd of over 10,000 TLS connections that have yet to log in. Until its password comes, an honest client that is slow sends just what a stranger can, from the same address.
+So a node with bounded memory must close such a client or keep newcomers out, and no fix is possible for that form.
+
+**Cost.** A node may have 1,024 connections more than its limit. If open files set the limit, it borrows a tenth of their reserve, which is at most 512, and a full port then accepts 5,000 strangers a second and not 10,000.
+
+**Test.** `TestAStrangerAtAFullPortClosesNoIdleClient` in `internal/gateway` failed without the fix, with `of 1 clients, a stranger left 0`. It passed 30 times, and 10 under the race detector. No real node was staged. `TestACrowdOfStrangersClosesNoSlowTLSClient` is expected to fail.

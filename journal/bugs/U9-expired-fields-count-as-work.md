@@ -37,4 +37,16 @@ It is [a patch](../spikes/live-fields-in-one-span.patch) now, and the refusal un
 
 `HSCAN` pays most, since it looks up each timed field, and on a slow disk it fetches their pages one after another. The first TTL still works on 25,000 short fields, and not on 30,000.
 
-**Test.** `go test ./internal/kv -run 'TestListingAHashCosts|TestTheSweepFreesTheExpired|TestWatchSeesFields'`. The first has the size at which the bug was found, and is expected to fail. The others were seen to fail without their fix.
+**Third fix.** From level 5 a field with no life has a row under a tag of its own, and timed fields are stored as before. So the rows in order of deadline and the lasting rows name every live field between them.
+A listing looks the live timed fields up if they are under a sixteenth of the expired ones, and otherwise passes the expired ones without reading long values. `HRANDFIELD` draws by rank from both.
+Rows of level 4 stay where they are, so there is one layout and no conversion. The first draft listed the lasting fields last, and the simulator's checker caught that a reply changed with the level. They are merged now.
+
+Copying short values into the rows of deadlines would remove the look-ups, but doubles what such fields store, for good, against a refusal of seconds. That was not built.
+
+**Its cost.** A lookup of a lasting or absent field searches the tree twice, which is a second page only if the hash has many fields of both kinds. `HSCAN` reads a page of each kind. Level 5's recorded formats changed.
+
+**What is left.** Each look-up may cost a page, about 8,000 units. So a listing is still refused, until the sweep catches up, if over about 6,000 live fields with lives are among over 100,000 expired ones.
+A hash that keeps a lasting field from level 4 gains only the cheaper passing.
+
+**Test.** `go test ./internal/kv -run 'OneLiveField|TestListingAHashCosts|SameOrder|AsInAModel|TestTheSweepFreesTheExpired|TestWatchSeesFields'`. Without the third fix the first two failed with `HGETALL h was refused before the sweep had freed the expired fields`.
+The second is still marked, for the work of its look-ups. They use no goroutine or clock, and were not repeated. On three real nodes, `HGETALL` of one field just after 60,000 had expired was refused before the fix, and answered with it.

@@ -9,8 +9,13 @@ A waiter behind a `BLMOVE` that fails waited up to 1.4 s.
 
 **Fix.** A blocking command that fails now gives the hint, which is no part of the log's effects and so needs no level.
 
-**What is left** is the first two, for which no fix has been tried. Each needs a stored form that can be converted a part at a time.
+**Second fix.** From level 5, a hash that is too large to be rewritten keeps its members, as a remainder beside the tree, and each field moves when it is next written. The tree's pages get names above every field's.
+A field has the same cursor in both places, so `HSCAN` still visits it once. The first draft kept a remainder for every large hash. That would have cut the fields that one `HEXPIRE` can name by two thirds, in hashes that work today, so a hash that surely fits is still rewritten.
 
-**Cost.** One more look after each such failure.
+**What is left** is `DELCONSUMER`, for which no fix has been tried. Its pending rows could be left for the sweep, but every count and range of them would then have to pass over those. `XACK` in parts is the way round.
 
-**Test.** `go test ./internal/kv -run AFailedBlockingMove`, which failed without the fix. `TestAFieldOfAVeryLargeHashCanBeGivenALife` is expected to fail.
+**Cost.** One more look after each failed blocking command. While a hash has a remainder, a lookup makes one more read. If `salvage` drops any part of it, only lookups and `HSCAN` work, since its count of fields is in doubt.
+
+**Test.** `go test ./internal/kv -run AFailedBlockingMove`, which failed without the fix. Without the second, `TestAFieldOfAVeryLargeHashCanBeGivenALife` failed with `got -ERR command or transaction is too much work`.
+The rest of `hash_split_test.go`, and `TestFieldsExpireAsInAModel`, cover the remainder. They use no goroutine or clock, and were not repeated. Three real nodes gave a life to one of 50,000 fields, were killed, and then agreed.
+`TestAConsumerWithVeryScatteredEntriesCanBeDeleted` is expected to fail.
