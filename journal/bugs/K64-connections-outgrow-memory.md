@@ -1,6 +1,6 @@
 # K64. Connections can hold a gigabyte beyond a node's budgets
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** The journal on connections admitted it. A node aims to need under 1 GB, but its 65,536 connections may hold 1 GiB between them
 while both of the gateway's budgets are spent. No node was seen to die of it. The journal on memory also says that the log is not bounded when several

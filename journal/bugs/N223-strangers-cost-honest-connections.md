@@ -1,6 +1,6 @@
 # N223. A crowd of strangers can get honest clients closed
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** [G6](G6-full-port-accepts-slowly.md) and [G13](G13-tls-strangers-hold-gigabytes.md) list these as the costs of their fixes.
 
