@@ -16,18 +16,17 @@ func TestSchedulesWithFollowerReads(t *testing.T) {
 		o, theme := drawSchedule(seed, anything, anything, changingMembers, lostState)
 		o.BusyReads, o.LeaseReads, o.ColdKeys = 1, false, seed%4 == 3
 		c, faults, clients := startSchedule(o, theme, trace)
-		(&readersEverywhere{Clients: clients, key: c.Tag(0) + "counter"}).repeat()
+		readers := &readersEverywhere{Clients: clients, key: c.Tag(0) + "counter", asFollower: map[*process]uint64{}}
+		readers.repeat()
 		playSchedule(c, faults, clients)
-		for _, n := range c.nodes {
-			if n.process != nil {
-				served.Add(n.process.core.Counters().FollowerReads)
-			}
+		for _, reads := range readers.asFollower {
+			served.Add(reads)
 		}
 		return c.Err()
 	}
 	sweep(t, 800, 8, run)
 	sweepUpgrades(t, 100, run)
-	if summarize(t, "the last processes ran %d reads as followers", served.Load()); served.Load() == 0 && *replay < 0 {
+	if summarize(t, "followers ran at least %d reads", served.Load()); served.Load() == 0 && *replay < 0 {
 		t.Error("no follower ran a read, so nothing was tested")
 	}
 }
@@ -37,6 +36,8 @@ type readersEverywhere struct {
 	*Clients
 	key  string
 	seen int
+	// asFollower is how many reads each process had run as a follower when it last answered. It includes those that have ended.
+	asFollower map[*process]uint64
 }
 
 func (r *readersEverywhere) repeat() {
@@ -49,6 +50,9 @@ func (r *readersEverywhere) repeat() {
 }
 
 func (r *readersEverywhere) note(call *Call) {
+	if p := call.Node.process; p != nil {
+		r.asFollower[p] = p.core.Counters().FollowerReads
+	}
 	value := counterIn(call)
 	if value <= r.seen {
 		return
