@@ -88,22 +88,44 @@ func (t timeoutArgument) split(words []any) (parts float64, each time.Duration) 
 
 // block makes the parts of a wait until one finds something.
 func (c *Client) block(ctx context.Context, words []any, write bool, parts float64, each time.Duration) (cmd *redis.Cmd, inDoubt bool) {
-	var r request
 	for ; parts > 0; parts-- {
-		if !inDoubt { // otherwise the ID is kept, since only it can fetch what an earlier attempt takes
-			r = newRequest(words, write)
-			r.blocks = each
+		r := newRequest(words, write)
+		r.blocks = each
+		if cmd, inDoubt = c.run(ctx, r); write && inDoubt && cmd.Err() == redis.Nil {
+			cmd, inDoubt = c.settle(ctx, r, cmd)
 		}
-		var doubted bool
-		cmd, doubted = c.run(ctx, r)
-		if inDoubt = inDoubt || doubted; cmd.Err() != redis.Nil {
-			return cmd, inDoubt
+		if cmd.Err() != redis.Nil {
+			break
 		}
-	}
-	if write && inDoubt {
-		cmd.SetErr(errMayYetPop)
 	}
 	return cmd, inDoubt
+}
+
+// settle takes a pop that has given a null, although an earlier attempt may yet take an element. It uses up
+// the pop's ID on a write that changes nothing. Only one of the two can run, so the null then holds, or the ID has an element.
+func (c *Client) settle(ctx context.Context, pop request, null *redis.Cmd) (cmd *redis.Cmd, inDoubt bool) {
+	once, words := pop.args[:2:2], pop.args[2:]
+	cmd, _ = c.run(ctx, request{args: append(once, "LPOP", firstAwaitedKey(words), 0), slot: pop.slot, write: true})
+	switch err := cmd.Err(); {
+	case answered(err), strings.HasPrefix(err.Error(), "WRONGTYPE "):
+		return null, false
+	case strings.HasPrefix(err.Error(), "ERR request ID was already used"):
+		if cmd, _ = c.run(ctx, pop); cmd.Err() == redis.Nil {
+			cmd.SetErr(errMayYetPop)
+		}
+		return cmd, true
+	default:
+		null.SetErr(fmt.Errorf("%w: %w", errMayYetPop, err))
+		return null, true
+	}
+}
+
+// firstAwaitedKey takes a blocking command that a node has accepted.
+func firstAwaitedKey(words []any) any {
+	if isOneOf(words, "BLMPOP", "BZMPOP") {
+		return words[3]
+	}
+	return words[max(1, findTimeout(words).firstKey)]
 }
 
 func (t timeoutArgument) readsFromLastID(words []any) bool {

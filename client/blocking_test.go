@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -159,26 +159,53 @@ func TestBlockingCommandsDoNotWaitForThePool(t *testing.T) {
 	reading.Wait()
 }
 
-func TestANullDoesNotSettleAPopInDoubt(t *testing.T) {
-	s := &script{steps: []string{"-UNKNOWN lost", "*-1"}}
-	err := ownedByFirst(t, Options{Addrs: []string{s.listen(t)}}).Write(t.Context(), "BLPOP", "jobs", 5).Err()
-	if !errors.Is(err, ErrUnknown) || errors.Is(err, redis.Nil) {
-		t.Errorf("got %v", err)
-	}
+// popInDoubt plays a node that breaks the first attempt at a pop, and then gives some replies. It returns the pop's result, and the requests' IDs.
+func popInDoubt(t *testing.T, seconds float64, replies ...string) (*redis.Cmd, []string) {
+	s := &script{steps: append([]string{hangUp}, replies...)}
+	cmd := ownedByFirst(t, Options{Addrs: []string{s.listen(t)}}).Write(t.Context(), "BLPOP", "jobs", seconds)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if ids := slices.Compact(s.ids); len(ids) != 1 {
-		t.Errorf("the pop went under the IDs %v", ids)
+	return cmd, slices.Clone(s.ids)
+}
+
+func TestANullDoesNotSettleAPopInDoubt(t *testing.T) {
+	cmd, ids := popInDoubt(t, 5, "*-1", "-EXPIRED old")
+	if err := cmd.Err(); !errors.Is(err, ErrUnknown) || errors.Is(err, redis.Nil) || len(slices.Compact(ids)) != 1 {
+		t.Errorf("got %v, under the IDs %v", err, ids)
 	}
 }
 
 func TestAnEndlessPopOutlastsALostConnection(t *testing.T) {
-	s := &script{steps: []string{hangUp, "*-1", "-EXPIRED old", "+job"}}
-	err := ownedByFirst(t, Options{Addrs: []string{s.listen(t)}}).Write(t.Context(), "BLPOP", "jobs", 0).Err()
-	if err != nil && !errors.Is(err, ErrUnknown) {
-		t.Fatal(err)
+	for _, usedUp := range []string{"*-1", "*0", "-WRONGTYPE no list"} {
+		cmd, ids := popInDoubt(t, 0, "*-1", usedUp, "+job")
+		if cmd.Val() != "job" || len(ids) != 4 || ids[2] != ids[0] || ids[3] == ids[0] {
+			t.Errorf("after %s the pop got %v, under the IDs %v", usedUp, cmd, ids)
+		}
 	}
-	knownbug.Expect(t, "Q303", err)
+}
+
+func TestAPopInDoubtFetchesWhatItsEarlierAttemptTook(t *testing.T) {
+	cmd, ids := popInDoubt(t, 1, "*-1", "-ERR request ID was already used with other arguments", "+job")
+	if cmd.Val() != "job" || len(slices.Compact(ids)) != 1 {
+		t.Errorf("the pop got %v, under the IDs %v", cmd, ids)
+	}
+}
+
+func TestAnIDIsUsedUpInTheSlotOfItsPop(t *testing.T) {
+	for _, pop := range [][]any{{"BLPOP", "jobs", 0.01}, {"BLMPOP", "0.01", 1, "jobs", "LEFT"}, {"XREADGROUP", "GROUP", "g", "c", "BLOCK", 10, "STREAMS", "jobs", ">"}} {
+		var attempts, settled atomic.Int64
+		c := ownedByFirst(t, Options{Addrs: []string{playNode(t, func(words []string) string {
+			if strings.Join(words, " ") == "LPOP jobs 0" {
+				settled.Add(1)
+			} else if words[0] == pop[0] && attempts.Add(1) == 1 {
+				return hangUp
+			}
+			return "*-1"
+		})}})
+		if err := c.Write(t.Context(), pop[0].(string), pop[1].(string), pop[2:]...).Err(); err != redis.Nil || settled.Load() != 1 {
+			t.Errorf("%v got %v, and its ID was used up %d times", pop, err, settled.Load())
+		}
+	}
 }
 
 func TestAMessageInDoubtIsNotPublishedAgain(t *testing.T) {
