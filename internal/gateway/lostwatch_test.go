@@ -126,6 +126,34 @@ func TestAWatchOutlivesItsNodesRestart(t *testing.T) {
 	})
 }
 
+func TestAFurtherWatchHidesNoLostOne(t *testing.T) {
+	for further, want := range map[string]string{"{k}other": "nil", "k": "[OK]"} {
+		forEachReconnector(t, func(z zone, dial func(*Gateway, bool) *client) {
+			time.Sleep(time.Minute)
+			dial(z.first, false)
+			time.Sleep(time.Minute)
+			dial(z.first, true).send("WATCH k").expect("OK").hangUpAndWait()
+			z.change("k")
+			c := dial(z.first, false).send("WATCH " + further).expect("OK").transact(want)
+			c.send("WATCH {k}other").expect("OK").transact("[OK]")
+		})
+	}
+}
+
+func TestAFurtherWatchAtAnotherNodeHidesNoLostOne(t *testing.T) {
+	for at, want := range map[level.Level]string{level.Fourth: "[OK]", level.Fifth: "nil"} {
+		inZone(t, at, func(z zone) {
+			z.ioredis(z.first).send("WATCH k").expect("OK")
+			z.change("k")
+			c := z.ioredis(z.second).send("WATCH {k}other").expect("OK").transact(want)
+			c.send("WATCH {k}other").expect("OK").transact("[OK]")
+			c.send("WATCH k").expect("OK")
+			z.change("k")
+			c.transact("nil")
+		})
+	}
+}
+
 func TestANeighbourDoesNotUseUpTheRefusalOfAClientThatAProxyDropped(t *testing.T) {
 	inZone(t, level.Newest, func(z zone) {
 		z.ioredis(z.first).send("WATCH k").expect("OK").hangUpAndWait()

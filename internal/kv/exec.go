@@ -53,8 +53,9 @@ func (x *execution) exec(watchList []byte, commands [][]byte) error {
 	if !ok {
 		return errMalformed
 	}
-	if w, guarded := x.guardOf(watches); guarded {
-		return x.execGuarded(w, commands)
+	w, guarded := x.guardOf(watches)
+	if guarded {
+		watches = watches[2:]
 	}
 	switch changed, err := x.anyChanged(watches); {
 	case err != nil:
@@ -62,6 +63,8 @@ func (x *execution) exec(watchList []byte, commands [][]byte) error {
 	case changed:
 		x.reply = resp.AppendNullArray(x.reply)
 		return nil
+	case guarded:
+		return x.execGuarded(w, watches, commands)
 	}
 	return x.runAll(commands)
 }

@@ -15,7 +15,8 @@ import (
 // that never had a WATCH. The first node may have died, so only the group can connect the two.
 // From the third level on, it keeps a note of each such WATCH until its transaction has ended.
 // It refuses an unwatched transaction if the same host has a note in the same slot, made through
-// another node, and a key of that note has changed.
+// another node, and a key of that note has changed. From the fifth level on it also aborts one that has
+// watched other keys since.
 //
 // The transaction may be that of another client on the host. So a refusal leaves the note for its
 // owner, and is not repeated for the same connection, whose application has now been told.
@@ -98,7 +99,8 @@ func (w Watcher) request(spec *Spec, keys [][]byte) Request {
 // Target returns the transaction's slot, and whether it writes.
 func (t *Transaction) Target() (slot uint16, writes bool) { return t.request.Slot, t.request.Write }
 
-// Guard has the group check a transaction that had no WATCH against its notes, if it writes.
+// Guard has the group check a transaction against its notes, if it writes. It must precede Watched.
+// Below the fifth level, one that has watches of its own is not checked.
 func (t *Transaction) Guard(w Watcher) {
 	if w.Slot = t.request.Slot; t.request.Write {
 		t.watches = appendItem(appendItem(t.watches, w.encode()), guardMark.encode())
@@ -192,37 +194,57 @@ func endWatch(x *execution, args [][]byte) error {
 	return x.status("OK")
 }
 
-// guardOf returns the Watcher that Guard put in a transaction's watches, if it did and the group keeps notes.
+// guardOf returns the Watcher that Guard put in a transaction's watches, if it did and the group heeds it.
 func (x *execution) guardOf(watches [][]byte) (_ Watcher, guarded bool) {
-	if x.machine.level < level.Third || !x.writable || len(watches) != 2 || !slices.Equal(watches[1], guardMark.encode()) {
+	if x.machine.level < level.Third || !x.writable || len(watches) < 2 || !slices.Equal(watches[1], guardMark.encode()) ||
+		len(watches) > 2 && x.machine.level < level.Fifth {
 		return Watcher{}, false
 	}
 	return decodeWatcher(watches[0])
 }
 
-// execGuarded runs a transaction unless it may have lost its WATCH.
-func (x *execution) execGuarded(w Watcher, commands [][]byte) error {
+// execGuarded runs a transaction, whose own watches hold, unless it may have lost another.
+func (x *execution) execGuarded(w Watcher, own, commands [][]byte) error {
 	notes := x.loadNotes(w.Slot)
-	if !x.mayHaveLostWatch(w, notes) {
+	if !x.mayHaveLostWatch(w, own, notes) {
 		return x.runAll(commands)
 	}
 	x.storeNotes(w.Slot, append(notes, note{Watcher: w, made: x.latest, isRefusal: true}))
+	if len(own) > 0 {
+		return x.nullArray()
+	}
 	x.reply = resp.AppendError(x.reply, errLostWatch.Error()) // to return it would undo the note
 	return nil
 }
 
-func (x *execution) mayHaveLostWatch(w Watcher, notes []note) bool {
+func (x *execution) mayHaveLostWatch(w Watcher, own [][]byte, notes []note) bool {
 	for _, n := range slices.Backward(notes) {
 		switch {
 		case n.isRefusal && n.Watcher == w:
 			return false
 		case n.isRefusal || n.Host != w.Host || n.Process == w.Process:
 		default:
-			watches, _ := splitItems(nil, n.watches)
-			if changed, err := x.anyChanged(watches); changed || err != nil || len(watches) == 0 {
+			noted, _ := splitItems(nil, n.watches)
+			if changed, err := x.anyChanged(notWatchedAgain(noted, own)); changed || err != nil || len(noted) == 0 {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// notWatchedAgain takes two lists of keys and marks. A client that has watched a key again has begun anew with it.
+// It looks at only as many of a transaction's keys as a note can hold, so that its work is bounded.
+func notWatchedAgain(noted, own [][]byte) (rest [][]byte) {
+	own = own[:min(len(own), 2*maxNotedBytes/markSize)]
+	for watch := range slices.Chunk(noted, 2) {
+		again := false
+		for i := 0; i < len(own) && !again; i += 2 {
+			again = slices.Equal(own[i], watch[0])
+		}
+		if !again {
+			rest = append(rest, watch...)
+		}
+	}
+	return rest
 }

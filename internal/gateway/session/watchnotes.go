@@ -23,7 +23,7 @@ type watchNotes struct {
 	unreadAt time.Duration
 
 	opened time.Duration
-	// settled says that the client has sent WATCH or EXEC here, and so continues no watch of an earlier connection.
+	// settled says that the client has sent WATCH or EXEC here, so no transaction that begins now continues a watch of an earlier connection.
 	settled bool
 }
 
@@ -42,10 +42,10 @@ func (s *Session) watcher(slot uint16, number uint64) kv.Watcher {
 	return watcher
 }
 
-// guard has the group check a transaction that came with no WATCH, if it may have lost one.
+// guard has the group check a transaction, if it may have lost a WATCH.
 func (s *Session) guard(t *transaction) {
 	slot, writes := t.Target()
-	first := !s.settled
+	first := !s.settled || t.isFirst
 	if s.settled = true; !writes || !s.mayLoseWatches() {
 		return
 	}
@@ -64,7 +64,7 @@ func (s *Session) guard(t *transaction) {
 // watchTask returns the work of a WATCH, which leaves the cluster's reply in w.
 func (s *Session) watchTask(w *watch, keys [][]byte) task {
 	data := w.data
-	s.settled = true
+	s.transaction.isFirst, s.settled = s.transaction.isFirst || !s.settled, true
 	// A user who may not write has no transaction to guard, and must not add to the log or abort the writes of others.
 	if !s.mayLoseWatches() || !s.credential.Rights().Has(auth.Write) {
 		return func(r *request) { s.ask(r, nil, data, func(marks []byte) { s.finishTask(r, w.take(marks)) }) }
