@@ -3,15 +3,18 @@ package kv
 import (
 	"encoding/binary"
 	"maps"
+	"slices"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/work"
 	"github.com/tarrow/holdfast/internal/resp"
+	"github.com/tarrow/holdfast/internal/wire"
 )
 
 // Some subscribers must be counted at every node. From the fifth level on, each of those tells its group's leader of
 // itself once a second. That travels as a read, and is kept only in the leader's memory.
 const (
-	attendName = "attend" // then one of the words below, a topic and an Attendee
+	attendName = "attend" // then one of the words below, a topic, an Attendee and the nodes that a count leaves out
 
 	presentWord, goneWord, countWord = "present", "gone", "count"
 
@@ -22,23 +25,32 @@ const (
 )
 
 // Attendee is one connection of one process.
-type Attendee struct{ Process, Number uint64 }
+type Attendee struct {
+	Node            cluster.NodeID
+	Process, Number uint64
+}
+
+const attendeeSize = 2 + 8 + 8
 
 // Attend returns the request that says whether the Attendee subscribes to a topic.
 func (a Attendee) Attend(topic Topic, present bool) Request {
 	if present {
-		return a.request(presentWord, topic)
+		return a.request(presentWord, topic, nil)
 	}
-	return a.request(goneWord, topic)
+	return a.request(goneWord, topic, nil)
 }
 
-// CountOthers returns the request that counts a topic's attendees at other processes. A leader that
-// may have yet to hear from some gives the count's complement, which is negative.
-func (a Attendee) CountOthers(topic Topic) Request { return a.request(countWord, topic) }
+// CountOthers returns the request that counts a topic's attendees at other processes, except those of some nodes.
+// A leader that may have yet to hear from some gives the count's complement, which is negative.
+func (a Attendee) CountOthers(topic Topic, except []cluster.NodeID) Request {
+	return a.request(countWord, topic, except)
+}
 
-func (a Attendee) request(word string, topic Topic) Request {
-	who := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a.Process), a.Number)
+func (a Attendee) request(word string, topic Topic, except []cluster.NodeID) Request {
+	order := binary.BigEndian
+	who := order.AppendUint64(order.AppendUint64(order.AppendUint16(nil, uint16(a.Node)), a.Process), a.Number)
 	body := appendItem(appendItem(appendItem(appendItem(nil, attendName), word), string(topic)), who)
+	body = appendItem(body, wire.AppendNodes(nil, except))
 	return Request{Slot: topic.Slot(), Scope: NamedKeys, Keys: []uint32{topic.hash()}, Body: body}
 }
 
@@ -52,7 +64,7 @@ type attendance struct {
 
 func (a *attendance) serve(req *Request, term uint64, now int64) (reply []byte, spent int) {
 	args, _ := splitItems(nil, req.Body)
-	if len(args) != 4 || len(args[3]) != 16 {
+	if len(args) != 5 || len(args[3]) != attendeeSize {
 		return errorReply(errMalformed), 0
 	}
 	if a.byTopic == nil || a.term != term {
@@ -64,7 +76,8 @@ func (a *attendance) serve(req *Request, term uint64, now int64) (reply []byte, 
 			spent += a.drop(topic, func(_ Attendee, heard int64) bool { return now-heard > attendanceLifeMilli })
 		}
 	}
-	topic, who := Topic(args[2]), Attendee{binary.BigEndian.Uint64(args[3]), binary.BigEndian.Uint64(args[3][8:])}
+	order := binary.BigEndian
+	topic, who := Topic(args[2]), Attendee{cluster.NodeID(order.Uint16(args[3])), order.Uint64(args[3][2:]), order.Uint64(args[3][10:])}
 	var others int64
 	switch string(args[1]) {
 	case presentWord:
@@ -72,8 +85,9 @@ func (a *attendance) serve(req *Request, term uint64, now int64) (reply []byte, 
 	case goneWord:
 		spent += a.drop(topic, func(other Attendee, _ int64) bool { return other == who })
 	default:
+		except := wire.NewReader(args[4]).Nodes()
 		for other := range a.byTopic[topic] {
-			if spent += work.PriceElement; other.Process != who.Process {
+			if spent += work.PriceElement + len(except); other.Process != who.Process && !slices.Contains(except, other.Node) {
 				others++
 			}
 		}

@@ -73,7 +73,7 @@ func (k *connection) read(op operation, call *Call) {
 	var input []byte
 	commands := op.onTheWire()
 	if k.session == nil {
-		k.session = session.New(host{k}, &session.Unlimited{}, session.Options{AllowFlushAll: true}, k.now())
+		k.session = session.New(host{k}, &session.Unlimited{}, session.Options{ID: uint64(k.now()), AllowFlushAll: true}, k.now())
 		commands = append([][]string{{"HELLO", "3"}}, commands...)
 	}
 	for _, args := range commands {

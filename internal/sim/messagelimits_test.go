@@ -243,14 +243,14 @@ func TestSocketIOCountsItsServersAtEveryNode(t *testing.T) {
 	join(leader, "doomed")
 	join(member, "ioredis-cluster(subscriber)")
 	leaving := join(member, "leaving")
-	expect("at first", 3)
+	expect("at first", 4)
 	c.Run(10 * time.Second)
-	expect("later", 3)
+	expect("later", 4)
 	leader.Crash()
-	expect("in a failover", 2)
+	expect("in a failover", 3)
 	leaving.send(operation{commands: [][]string{{"UNSUBSCRIBE"}}, blocks: true})
 	c.Run(100 * time.Millisecond)
-	expect("after one has left", 1)
+	expect("after one has left", 2)
 }
 
 func TestAScriptsMessageOutlivesItsWritersNode(t *testing.T) {

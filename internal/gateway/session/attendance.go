@@ -5,20 +5,22 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// socket.io's adapter counts its servers by the subscribers of a namespace's channel. With a plain client it asks only
-// one node, which must therefore count those at the others too. A cluster client adds up the nodes' counts, so its
-// subscribers must not be counted elsewhere. Only ioredis shows which of the two a subscriber belongs to.
+// socket.io's adapter counts its servers by the subscribers of a namespace's channel, so each of those tells the channel's leader of itself.
+// A cluster client adds up the counts of the nodes in its slot map, and one of those adds the subscribers at all other nodes to its own.
+// A plain client asks only one node, which must count everyone. Only ioredis shows which of the two kinds a client is.
 
 const attendEvery = time.Second
 
 // attendance is the topics for which a session is counted at other nodes.
 type attendance struct {
-	attended []kv.Topic
-	attendAt time.Duration // zero if there are none
+	attended       []kv.Topic
+	attendAt       time.Duration // zero if there are none
+	attendsAsPlain bool          // it was ioredis's plain client when the first of them was added
 }
 
 func isNamespaces(topic kv.Topic) bool {
@@ -26,7 +28,7 @@ func isNamespaces(topic kv.Topic) bool {
 }
 
 func (s *Session) attendee() kv.Attendee {
-	return kv.Attendee{Process: s.host.Origin().Process, Number: s.options.ID}
+	return kv.Attendee{Node: s.host.Cluster().Self, Process: s.host.Origin().Process, Number: s.options.ID}
 }
 
 // attend follows a change of a subscription.
@@ -34,12 +36,16 @@ func (s *Session) attend(topic kv.Topic, present bool) {
 	switch place := slices.Index(s.attended, topic); {
 	case place >= 0:
 		s.attended = slices.Delete(s.attended, place, place+1)
-	case present && s.habit == scattersCommands && !strings.HasPrefix(s.name, "ioredis-cluster(") && isNamespaces(topic):
-		s.attended = append(s.attended, topic)
+	case present && isNamespaces(topic):
+		if s.attended = append(s.attended, topic); len(s.attended) == 1 {
+			s.attendsAsPlain = s.habit == scattersCommands && !strings.HasPrefix(s.name, "ioredis-cluster(")
+		}
 	default:
 		return
 	}
-	s.host.UseAudience(func(a *Audience) { a.noteAttendee(s.host.Origin().Host, present) })
+	if s.attendsAsPlain {
+		s.host.UseAudience(func(a *Audience) { a.noteAttendee(s.host.Origin().Host, present) })
+	}
 	s.host.Submit(&Call{Request: s.attendee().Attend(topic, present), Arrived: s.now})
 }
 
@@ -76,9 +82,24 @@ func (s *Session) advanceAttendance() {
 	}
 }
 
-// countEverywhere is PUBSUB NUMSUB for one channel of a namespace. It waits a little for a new leader to hear from everyone.
-func (s *Session) countEverywhere(topic kv.Topic) {
-	data := s.attendee().CountOthers(topic)
+// countsServers takes PUBSUB NUMSUB for one channel, if this node's own count would not do.
+func (s *Session) countsServers(topic kv.Topic) bool {
+	switch {
+	case !isNamespaces(topic):
+		return false
+	case s.asksOneNode():
+		s.countEverywhere(topic, nil)
+	case s.host.Cluster().CountsUnlisted:
+		s.countEverywhere(topic, s.host.Cluster().Listed)
+	default:
+		return false
+	}
+	return true
+}
+
+// countEverywhere leaves out some other nodes. It waits a little for a new leader to hear from everyone.
+func (s *Session) countEverywhere(topic kv.Topic, except []cluster.NodeID) {
+	data := s.attendee().CountOthers(topic, except)
 	var ask task
 	var waited time.Duration
 	ask = func(r *request) {

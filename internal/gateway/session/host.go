@@ -86,6 +86,10 @@ type Cluster struct {
 	SharesZone bool
 	// Owns says, for each group, whether the slot map gives its slots to this node.
 	Owns []bool
+	// Self is this node, and Listed those that a client's slot map may name. Of those, one CountsUnlisted: see attendance.go.
+	Self           cluster.NodeID
+	Listed         []cluster.NodeID
+	CountsUnlisted bool
 	// Redirects is nil unless the node is sending its clients away.
 	Redirects *Redirects
 	// Replies has the reply to each subcommand of CLUSTER that takes no argument, by its name in lower case.

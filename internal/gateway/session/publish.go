@@ -74,7 +74,7 @@ func (s *Session) publish(first *request) {
 // and PUBSUB report. Delivery does not depend on it. The zero value is ready.
 type Audience struct {
 	byKind   map[kv.Topic]map[kv.Topic]int64
-	attended map[uint64]int // the topics that each host attends: see attendance.go
+	attended map[uint64]int // the topics that each host's plain ioredis clients attend: see attendance.go
 }
 
 func (a *Audience) add(topic kv.Topic, change int64) {
@@ -112,8 +112,7 @@ func runPubSub(s *Session, args [][]byte) (reply []byte) {
 	if !s.permits(args[0], needs) || word == "channels" && s.putOffAsSlow() {
 		return nil
 	}
-	if word == "numsub" && len(args) == 3 && len(args[2]) <= kv.MaxChannel && isNamespaces(kind+kv.Topic(args[2])) && s.asksOneNode() {
-		s.countEverywhere(kind + kv.Topic(args[2]))
+	if word == "numsub" && len(args) == 3 && len(args[2]) <= kv.MaxChannel && s.countsServers(kind+kv.Topic(args[2])) {
 		return nil
 	}
 	s.host.UseAudience(func(a *Audience) { reply = a.report(word, kind, args) })
