@@ -25,6 +25,7 @@ func (w *world) Report(e core.LeaderEvent) {
 	} else {
 		w.options.Logger.Info("leader "+e.Kind, "group", e.Group, "term", e.Term,
 			"leader", e.Leader, "previous", e.Previous, "reason", e.Reason, "evidence", e.Evidence)
+		w.load.leadersChanged()
 	}
 	l := &w.events
 	l.mu.Lock()

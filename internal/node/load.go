@@ -71,6 +71,7 @@ type loadMeter struct {
 	status   atomic.Pointer[LoadStatus]
 	totals   atomic.Pointer[Totals]
 	sizes    sync.Map // a *measurement for each group that the node leads
+	outdated chan struct{}
 }
 
 // meteredReplica is a replica of a group of keys, as the loop last saw it.
@@ -100,21 +101,36 @@ func (l *loadMeter) counterOf(g cluster.GroupID) func(kv.Request) {
 }
 
 func (l *loadMeter) init() {
+	l.outdated = make(chan struct{}, 1)
 	l.replicas.Store(new([]meteredReplica))
 	l.status.Store(&LoadStatus{})
 	l.totals.Store(&Totals{})
 }
 
-// meterLoad brings the figures up to date once a second.
-func (n *Node) meterLoad() error {
-	for last := time.Now(); n.rest(watchEvery); {
-		now := time.Now()
-		n.load.tracker.Tick(now.Sub(last))
-		last = now
-		_ = n.ask(n.listReplicas) // it fails only once the node has stopped
-		n.publishLoad(now)
+// leadersChanged has the figures made anew, since the keys of a group are counted by its leader.
+func (l *loadMeter) leadersChanged() {
+	select {
+	case l.outdated <- struct{}{}:
+	default:
 	}
-	return nil
+}
+
+// meterLoad brings the figures up to date once a second, and at each change of a leader.
+func (n *Node) meterLoad() error {
+	last, due := time.Now(), time.After(watchEvery)
+	for {
+		select {
+		case <-n.stop:
+			return nil
+		case <-n.load.outdated:
+		case <-due:
+			now := time.Now()
+			n.load.tracker.Tick(now.Sub(last))
+			last, due = now, time.After(watchEvery)
+		}
+		_ = n.ask(n.listReplicas) // it fails only once the node has stopped
+		n.publishLoad(time.Now())
+	}
 }
 
 // rest reports false if the node stopped first.
