@@ -37,6 +37,7 @@ type blocked struct {
 	needs   auth.Rights
 	try     kv.Request
 	began   time.Duration
+	read    time.Duration // when its request first arrived
 
 	step     blockedStep
 	flight   Flight        // of that step
@@ -48,7 +49,7 @@ type blocked struct {
 
 // block takes a command whose single try is given.
 func (s *Session) block(blocking *kv.Blocking, try kv.Request, needs auth.Rights) {
-	b := &blocked{Blocking: blocking, needs: needs, try: try, began: s.now} // arrived may be too early
+	b := &blocked{Blocking: blocking, needs: needs, try: try, began: s.now, read: s.arrived} // arrived may be too early
 	b.request = &request{data: try, task: func(*request) {
 		if try.Once { // only the log knows whether the ID has popped already
 			s.pop(b)
@@ -77,10 +78,15 @@ func (s *Session) call(b *blocked, step blockedStep, data kv.Request, arrived ti
 	}})
 }
 
-// restartClock gives a command that was parked three seconds anew.
+// restartClock gives the next step three seconds anew. Time that was not spent parked counts as part of the
+// command's wait, as far as its timeout goes, since on slow links the steps together can take longer than that.
 func (s *Session) restartClock(b *blocked) {
-	if b.step == parked {
-		b.request.arrived = s.now
+	arrived := s.now
+	if b.step != parked && b.Timeout > 0 {
+		arrived = min(arrived, b.read+b.Timeout)
+	}
+	if arrived > b.request.arrived || b.step == parked {
+		b.request.arrived = arrived
 		s.watchDeadline(b.request)
 	}
 }
