@@ -1,12 +1,11 @@
 package core_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -43,19 +42,48 @@ func TestEveryNodeOfASmallClusterFindsAGroupThatWaitsForAnOperator(t *testing.T)
 }
 
 func TestAnIdleNodeOfALargeClusterFindsAStoppedGroup(t *testing.T) {
-	c := settledCluster(t, sim.Options{Nodes: 35})
-	outsider := idleNodes(c)[0]
-	findsStopped(outsider)
-	for _, id := range c.Members(0).Voters[:3] {
-		c.Node(id).Crash()
+	for name, others := range map[string]int{"alone": 0, "with two voters of the catalog": 2, "with the whole catalog": 5} {
+		c := settledCluster(t, sim.Options{Nodes: 35})
+		outsider := idleNodes(c)[0]
+		expect := func(want bool, when string) {
+			t.Helper()
+			for range 60 {
+				if c.Run(100 * time.Millisecond); findsStopped(outsider) != want {
+					t.Fatalf("%s, %s: the idle node does not find that stopped = %v", name, when, want)
+				}
+			}
+		}
+		group := c.Members(0).Voters[:3]
+		for _, id := range c.Members(cluster.CatalogID).Voters[:others] {
+			c.Node(id).Crash()
+		}
+		expect(false, "at first")
+		for _, id := range group {
+			c.Node(id).Crash()
+		}
+		c.Run(6 * time.Second)
+		expect(true, "after the crash")
+		for _, id := range group {
+			c.Node(id).Start()
+		}
+		c.Run(8 * time.Second)
+		expect(false, "after the restart")
 	}
-	var symptom error
-	if c.Run(6 * time.Second); !findsStopped(outsider) {
-		symptom = errors.New("a node that has sent the group no request takes it for healthy")
-	}
-	knownbug.Expect(t, "A18", symptom)
-	read := outsider.Ask("GET", "key")
-	if c.Run(6 * time.Second); !findsStopped(outsider) {
-		t.Errorf("a read got %q, and the node still takes the group for healthy", read.Reply)
+}
+
+func TestAGroupCountsAsStoppedOnceItHasFailedARead(t *testing.T) {
+	for _, nodes := range []int{12, 35} {
+		for crashed := 3; crashed <= 5; crashed++ {
+			c := settledCluster(t, sim.Options{Nodes: nodes})
+			outsider := idleNodes(c)[0]
+			findsStopped(outsider)
+			c.Run(5 * time.Second)
+			for _, id := range c.Members(0).Voters[:crashed] {
+				c.Node(id).Crash()
+			}
+			if read := outsider.Ask("GET", "key"); read.Served() || !findsStopped(outsider) {
+				t.Errorf("with %d of %d nodes down a read got %q, and the node takes the group for healthy", crashed, nodes, read.Reply)
+			}
+		}
 	}
 }

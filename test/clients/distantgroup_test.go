@@ -26,18 +26,19 @@ func TestClusterInfoCountsTheSlotsOfADistantGroup(t *testing.T) {
 	if err := outsider.Exists(t.Context(), "k").Err(); err == nil {
 		t.Fatal("a group with no living member served a read")
 	}
-	awaitState := func(state string) {
-		t.Helper()
-		for began := time.Now(); !strings.HasPrefix(outsider.ClusterInfo(t.Context()).Val(), "cluster_state:"+state); time.Sleep(10 * time.Millisecond) {
-			if time.Since(began) > 20*time.Second {
-				t.Fatalf("CLUSTER INFO does not say %s", state)
-			}
-		}
+	says := func(state string) bool {
+		return strings.HasPrefix(outsider.ClusterInfo(t.Context()).Val(), "cluster_state:"+state)
 	}
-	awaitState("fail")
+	if !says("fail") {
+		t.Error("CLUSTER INFO says ok, just after a read of the only group has failed")
+	}
 	for _, id := range members.Voters {
 		must(t, c.Nodes()[id-1].Start())
 	}
 	must(t, c.WaitReady(t.Context()))
-	awaitState("ok")
+	for began := time.Now(); !says("ok"); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 20*time.Second {
+			t.Fatal("CLUSTER INFO still says fail, long after the group has returned")
+		}
+	}
 }
