@@ -1,6 +1,6 @@
 # A1. ioredis sends `EXEC` where nothing is watched
 
-**State:** partly fixed. The resend after a refusal is fixed, and from level 3 so is the change of the slot map. Four narrower cases are open.
+**State:** partly fixed. The resend after a refusal is fixed, from level 3 so is the change of the slot map, and from level 5 a further `WATCH`. For the three cases that remain, no fix is possible.
 
 **How it showed.** Dispatcher A watched a driver and found it free. B took the driver. A's transaction then succeeded and overwrote B, and neither saw an error.
 It took ioredis's cluster client, and either one `TRYAGAIN` or `CLUSTERDOWN` in answer to `EXEC`, or a change of the slot map between `WATCH` and `EXEC`.
@@ -20,8 +20,10 @@ A transaction still runs unguarded where no note can be matched to it. In each c
 
 1. The client gives no name, or reaches the two nodes from different addresses. Nothing then connects its two connections.
 2. The connection is lost, and the transaction reaches the same running node on a new one, in the cases that [X14](X14-reconnect-loses-a-watch.md) leaves.
-3. The `WATCH` is over ten minutes old, or the leftovers of over 200 other hosts [have displaced it](A10-displaced-watch-notes.md). Notes that never went would abort a host's programs for ever.
-4. The client sent a further `WATCH` to the new node. Only that one counts then, since it looks like a client that began again.
+3. The `WATCH` is over ten minutes old, or the leftovers of over 200 other hosts [have displaced it](A10-displaced-watch-notes.md). A program that ended with a watch open leaves the same note, and nothing ever ends that.
+   So notes must go at some age or number, or they fill the disks and abort a host's programs for ever. Whatever the bound is, a client can wait beyond it.
+
+A further `WATCH` at the new node used to hide the first. From level 5 it does so only for the keys that it names: see X14.
 
 **Cost.** A refused `EXEC` looks like an abort, so the client learns of an overload only at its next `WATCH`. For ioredis's cluster client a `WATCH` is now a write as well as a read, side by side, and the note's removal is
 another write, which nobody waits for. Below level 3 those two are logged too, and do nothing. A transaction that never had a `WATCH` can get `EXECABORT` while other clients on its host watch keys of its slot through another node.
@@ -32,7 +34,7 @@ A group so full that it takes no deletions takes no notes either, and the `WATCH
 `go test ./test/clients -run KeepsAWatch` kills the watching node, and showed the bug until `a104abd`. `go test ./internal/gateway ./internal/kv -run 'LostItsWatch|Note'` tests the rules, and `test/mutation` has two mutants.
 The first reproduction, in which a node returns and takes the slot, was run again: it failed on `f3c4fdb` and held on `a104abd`. Then five ioredis processes raised one counter under `WATCH`, and a sixth sent unwatched transactions to its slot,
 while the slot's owner was killed three times. On `f3c4fdb` a value was won twice 24 times, and on `dc1d232` never. The same load, with no kills, ran without an error on a level 2 cluster of both programs.
-`go test ./internal/gateway -run LeavesNoNote` shows the first three open cases, and is expected to fail.
+`go test ./internal/gateway -run LeavesNoNote` shows the open cases, and is expected to fail.
 
 **Review, by models.** Two reviewers each found a fault. A large transaction that failed gave up its watches, and then got `TRYAGAIN` after all (Y7, `990bb8c`).
 And ioredis overlooks Redis's usual text of `EXECABORT` when it decides to resend a pipeline. So a watched transaction with an ID, followed by a refused `GET`, still ran unguarded on real nodes.

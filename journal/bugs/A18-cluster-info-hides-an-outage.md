@@ -1,6 +1,6 @@
 # A18. `CLUSTER INFO` says ok with no majority
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** With three of five nodes killed, `GET` answered `CLUSTERDOWN`, and `CLUSTER INFO` gave `cluster_state:ok` with 16,384 healthy slots.
 
@@ -12,12 +12,22 @@ Failing for one group of many would keep ioredis from the healthy ones, and Redi
 That missed a group whose voters the node does not watch, and one whose voters are up and wait for an operator. So a group now also counts as failed after five seconds with no sign of a leader (`core/outages.go`).
 A node's own replicas tell it that. It asks one voter of each other group every two seconds.
 
-**What is left.** In a cluster of over 32 nodes it asks only while a request of its own to that group goes unanswered, so an idle node still says ok. Asking always would add a session from every node to every group, 72,000 for 600 nodes.
-One node could ask and spread its findings, as hot groups are spread. That needs a new message, and was not built.
+That still missed the idle nodes of a cluster of over 32, and a node said ok for up to five seconds after its own request had failed.
 
-**Cost.** ioredis's cluster client does not become ready through a node that says `fail`.
+**The third fix.** A group counts as stopped once its members have all refused a request, or one has waited 2 s with no sign of a leader in the last second. In a large cluster the catalog's voters watch every group.
+Each other node asks one of them once a second when it last knew each group to have a leader, and turns to another if it hears nothing, or nothing of some group. A node that has had no report for 2 s asks the groups itself.
 
-**Test.** `go test ./internal/gateway -run ClusterInfoCounts`, and on six real nodes `go test ./test/clients -run InfoCounts`. `TestEveryNodeOfASmallClusterFindsAGroupThatWaitsForAnOperator` is in `internal/core`,
-where `TestAnIdleNodeOfALargeClusterFindsAStoppedGroup` shows what is left, and is expected to fail.
+**Rejected, by reasoning alone.** To ask every group from every node takes 72,000 sessions for 600 nodes. To flood the news that a group has stopped takes silence for health whenever the watchers are down too.
 
-**Review.** None yet.
+**Cost.** ioredis's cluster client does not become ready through a node that says `fail`. In a large cluster each node sends one more message a second, and each voter of the catalog has a session with every group and with a fifth of the nodes.
+While no voter of the catalog answers, every node asks every group. Until the catalog's voters are upgraded, nodes behave as before. None of this was measured above 35 nodes.
+
+**Test.** These failed before the third fix. The first two are in `internal/core`, which is deterministic.
+
+| Test | It said |
+| --- | --- |
+| `TestAnIdleNodeOfALargeClusterFindsAStoppedGroup` | `after the crash: the idle node does not find that stopped = true` |
+| `TestAGroupCountsAsStoppedOnceItHasFailedARead` | `a read got "-TRYAGAIN ...", and the node takes the group for healthy` |
+| `TestClusterInfoCountsTheSlotsOfADistantGroup`, on real nodes | `CLUSTER INFO says ok, just after a read of the only group has failed` |
+
+`TestEveryNodeOfASmallClusterFindsAGroupThatWaitsForAnOperator`, `go test ./internal/gateway -run ClusterInfoCounts` and `go test ./test/clients -run InfoCounts` test the earlier fixes.

@@ -1,6 +1,6 @@
 # A8. A partly refused pipeline is sent again, and writes land twice or out of order
 
-**State:** partly fixed.
+**State:** partly fixed. For the three cases that remain, no fix is possible: each has its pair of runs below.
 
 **How it showed.** A pipeline set `k` to `old` and then to `new`, both under `ONCE`, and ended with a plain `INCR`. The first command was refused. go-redis reported no error,
 `k` held `old`, and the `INCR` had run twice. The cluster clients of ioredis and redis-py lost the order too.
@@ -33,6 +33,9 @@ Three cases remain. In each, two runs that need different answers look the same 
 3. A library that gives no name gets the usual `CLUSTERDOWN`, so redis-py before version 5 still repeats a pipeline. In the other run the client is one that reads the first word up to a space, as the `client` package does.
    We also tried `UNKNOWN` for every connection. It broke the documented `TRYAGAIN` for overload and for late commands, in three tests of the gateway.
    And a nameless bulk load can still be overtaken, as can a pipeline that goes on for over 256 KiB behind a command that found no memory. The same bytes come from a loader that resends nothing, whose every command is promised 2 s of tries.
+
+In each pair, the second run is a program that works with `9e828116` by its manual, and needs the usual refusal. A reply that stops the first run's resend therefore breaks the second.
+To hold a refusal back until the pipeline has surely ended is no way out. The protocol marks no end, a client that waits for the reply sends nothing more, and the reply is due within 3 s.
 
 All three happen on Redis Cluster too. We ran Redis 7.0.15 on three nodes, with a slot half migrated, so that `MSET` of a present and an absent key got `TRYAGAIN`.
 

@@ -1,14 +1,17 @@
-# N207. For a second after a change of leader, the nodes' counts of keys do not add up
+# N207. Around a change of leader, the nodes' counts of keys do not add up
 
-**State:** open.
+**State:** partly fixed. Nodes count anew at each change of a leader. For a sum whose questions straddle the change, no fix is possible.
 
 **How it showed.** [A19](A19-info-counts-no-keys.md) lists it among its costs. It was not staged.
 
 **Cause.** Once a second each node adds up the groups that it leads, and nodes do so at different moments.
 
-**Why no fix is possible.** In calm, exactly one living node must count each key. When that node dies, another must take the key over. A tool that asks the first before the death, and the second after the takeover,
-gets two answers that are each right for a calm cluster, and counts the key twice. Counting again at each change of leader would only shorten the second in which that is likely, and was not built.
+**Fix.** A node also counts as soon as it sees a leader come or go.
 
-**Test.** `TestInfoCountsAKeyOnceThroughAFailover` in `test/clients` is expected to fail.
+**Why no fix is possible for the rest.** In calm, exactly one living node must count each key. When that node dies, another must take the key over. A tool that asks the first before the death, and the second after the takeover,
+gets two answers that are each right for a calm cluster, and counts the key twice.
+One that asks the second before the takeover, and cannot reach the first, misses the key. No node can answer for the whole cluster, since the tool adds up the answers.
+
+**Test.** `TestInfoCountsAGroupAsSoonAsItHasALeader` tests the fix. `TestInfoCountsAKeyOnceThroughAFailover` in `test/clients` is expected to fail.
 
 **Review, by a model.** It finds that the argument for what remains stands.

@@ -1,6 +1,6 @@
 # Q303. After one lost connection, the Go client's endless pop ends with `ErrUnknown`
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** A model tester killed the client's node during `BLPOP q 0`, and left the queue empty. When `id_retention` had passed, the call failed with `ErrUnknown` and `EXPIRED` (2 runs of 2).
 
@@ -8,6 +8,10 @@
 
 **What was tried.** [A patch](../spikes/endless-pop-takes-a-new-id.patch) went on under a new ID after `EXPIRED`, if ten parts had found nothing. It was undone, since it hides a real doubt: a node that was frozen could run the old attempt between the last null and the expiry, and that element would be lost in silence.
 
-**Left to try.** A request that uses up an ID, unless it has already taken something, would settle the doubt. That is a new entry.
+**Fix.** After a null in doubt, the client sends `LPOP key 0` under the same ID. That changes nothing, whatever the key holds, and uses up the ID. If it runs, the earlier attempt never can, so the null stands and the wait goes on under a new ID.
+If the ID was used already, the client sends the pop again, and gets its element. We had thought that this needed a new entry, but any write will do, at level 4 too.
 
-**Test.** `TestAnEndlessPopOutlastsALostConnection` in `client` is expected to fail. It plays the node's replies.
+**Cost.** One more write after such a null. A pop with a timeout now ends with `redis.Nil` in that case, where it gave `ErrUnknown`.
+
+**Test.** These are in `client`, play the node's replies, and failed before the fix: `TestAnEndlessPopOutlastsALostConnection` (every request went under one ID), `TestAPopInDoubtFetchesWhatItsEarlierAttemptTook`
+(`the wait timed out, but an earlier attempt may still take an element`) and `TestAnIDIsUsedUpInTheSlotOfItsPop`.

@@ -1,6 +1,6 @@
 # X13. A transaction whose abort was never read is sent again, and runs
 
-**State:** partly fixed. The first fix caused [A261](A261-leftover-watches-abort-others.md) and was undone. Its patch is [kept](../spikes/notes-of-every-watch.patch).
+**State:** partly fixed. For the rest an attempt failed, and no fix is possible. That attempt caused [A261](A261-leftover-watches-abort-others.md) and was undone. Its patch is [kept](../spikes/notes-of-every-watch.patch).
 
 **How it showed.** A model found it by reading, in the search for [A10](A10-displaced-watch-notes.md). It was staged in the gateway's tests, and not on real processes.
 
@@ -15,7 +15,7 @@ After a success the note goes at once, as before: the transaction has usually ch
 A socket that is closed with the abort unread sends such a reset. A note also stays if its client closed before the reply left.
 
 **What remains.** A proxy takes the abort, drops it, and closes in good order, or the node never hears of the break. The node then sees exactly what it sees of a client that read the abort and left or fell silent, and the resend is
-exactly a new program's transaction. To refuse that was A261.
+exactly a new program's transaction. TCP acknowledges the abort in both runs, since the proxy took it, and the protocol has no acknowledgement of its own. So a node that refuses the resend also refuses the new program, which was A261.
 
 **Test.** In `internal/gateway`, `TestABrokenConnectionsWatchGuardsAllThatMayReplaceIt` tests the fix, which was not run on real processes. `TestTheNoteOfAnAbortStaysUntilTheClientHasReadIt` is expected to fail.
 

@@ -1,6 +1,6 @@
 # X14. A client that reconnects after `WATCH` runs its transaction unguarded
 
-**State:** partly fixed. The first fix caused [A261](A261-leftover-watches-abort-others.md) and was undone. Its patch is [kept](../spikes/notes-of-every-watch.patch).
+**State:** partly fixed. What remains is argued below, form by form. The first fix caused [A261](A261-leftover-watches-abort-others.md) and was undone. Its patch is [kept](../spikes/notes-of-every-watch.patch).
 
 **How it showed.** A model tester listed it from the manual. On real processes, ioredis's plain client watched a key and lost its connection, once by a drop and once by its node's restart. Another client changed the key, and both transactions overwrote that change.
 
@@ -21,16 +21,25 @@ if their host has left a watch open in that slot, or holds one through another n
 | An orderly close by the other side, with such a watch | 2 s | One |
 | `QUIT` | | None |
 
-**What remains.** In each of these a correct program sends the same bytes at the same times, so to refuse more brings back a part of A261. The spans are a choice, and no proof.
+**The third fix, at level 5.** A further `WATCH` on the new connection used to switch the check off. Now that transaction is checked too, but not for the keys that it has watched again. It gets a null, as for any abort.
 
-- A proxy closed in good order, and a neighbour's new connection took the one refusal, or the client came back later than the table says.
-- The client sends a further `WATCH` on the new connection, and so looks like one that began again. To check its transaction too is left to try.
-- The node has not seen the old connection break. The watch then looks like a living neighbour's.
-- A plain client, or redis-py's cluster client, comes back at another node. There too it looks like a neighbour's.
+**What remains, and why no fix is possible.** In each form a correct program sends the same bytes from the same host at the same times. A node must run that one's transaction, so it runs the other's too.
+
+| The watch is lost, and | The correct run that looks the same |
+| --- | --- |
+| a proxy closed in good order, and a neighbour's new connection took the one refusal | A program ended with a watch open, and two others then connected. |
+| the client comes back later than the table says | The same, for any span: to suspect for ever was A261. |
+| the client watches the same key again, and does not read it again | It began anew, and writes a value that needs no read. |
+| a plain client, or redis-py's cluster client, comes back at another node | A neighbour on the host uses that node, while the first keeps its watch. |
+| the old connection still seems alive, as behind a proxy or while no packet passes | A neighbour holds a watch, and is thinking. |
+
+**The attempt that failed.** [A patch](../spikes/every-open-watch-is-suspected.patch) checks each connection's first transaction against all of its host's watches at the node. It refuses correct programs with no fault:
+`TestWhatOthersLeaveBehindAbortsNoPlainTransaction` and `TestOtherTransactionsRunBesideANotedWatch` fail.
 
 **Cost.** For ioredis's plain client, and redis-py from version 5, `WATCH` adds two writes, and gets `TRYAGAIN` on a group too full for deletions. In those spans a transaction that never had a `WATCH` can get one needless `EXECABORT`.
 
 **Test.** In `internal/gateway`, `TestAClientThatReconnectsAfterWatchIsRefused` failed before the fix, and `TestANeighbourDoesNotUseUpTheRefusalOfAClientThatAProxyDropped` is expected to fail.
+`TestAFurtherWatchHidesNoLostOne` and `TestAFurtherWatchAtAnotherNodeHidesNoLostOne` said `reply 2 is "[OK]"; want "nil"` before the third fix.
 On real nodes, ioredis's plain client overwrote the key after a close, a reset, a kill and an orderly restart. With the fix all four aborted. redis-py itself was not run.
 
-**Review, by a model.** It finds the argument weak where the node has not seen the break, since the node could probe the old connection. That is left to try.
+**Review, by a model.** It finds the argument weak where the node has not seen the break, since the node could probe the old connection. A probe tells only where no proxy stands between the two, and the client's kernel answers it with a reset. It has not been built.
