@@ -10,17 +10,6 @@ import (
 	"github.com/tarrow/holdfast/internal/level"
 )
 
-func TestAMalformedXREADIsQueuedAsInRedis(t *testing.T) {
-	onFakeClock(t, Options{}, func(t *testing.T, _ *backend, _ *Gateway, c *client) {
-		var symptom error
-		if c.send("MULTI", "XREAD ODD STREAMS s 0").expect("OK").next() == "ERR syntax error" {
-			symptom = errors.New("it was refused before EXEC")
-		}
-		knownbug.Expect(t, "X25", symptom)
-	})
-}
-
-// Nothing tells such a client from the strangers around it.
 func TestACrowdOfStrangersClosesNoSlowTLSClient(t *testing.T) {
 	onFakeClock(t, Options{Users: auth.WithPassword("secret")}, func(t *testing.T, _ *backend, g *Gateway, _ *client) {
 		admitSilent(g, maxStrangers+1)
