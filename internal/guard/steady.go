@@ -125,6 +125,13 @@ type SteadyRecord struct {
 	Boots                          map[cluster.NodeID]time.Duration
 }
 
+// Supersedes reports whether a record tells a new process more than an earlier one does, with its allowance for drift.
+func (r SteadyRecord) Supersedes(earlier SteadyRecord) bool {
+	const noise, stale = 10 * time.Millisecond, time.Minute
+	moved := max((r.WallOffset - earlier.WallOffset).Abs(), (r.Jump - earlier.Jump).Abs())
+	return r.At != 0 && (earlier.At == 0 || r.At-earlier.At >= stale || moved > noise || r.Outrun != earlier.Outrun)
+}
+
 // SteadyRecord returns the node's steady time as of now.
 func (n *Node) SteadyRecord() SteadyRecord {
 	s := &n.steady

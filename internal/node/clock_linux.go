@@ -21,6 +21,9 @@ func readMonotonic() time.Duration {
 	return suspended.total(readClock(unix.CLOCK_BOOTTIME), monotonicThen+time.Since(processBegan)) + readClock(unix.CLOCK_MONOTONIC_RAW)
 }
 
+// releasedClockLead is how far the last release's monotonic clock is ahead of this one's.
+func releasedClockLead() time.Duration { return readClock(unix.CLOCK_BOOTTIME) - readMonotonic() }
+
 // suspension is how long the machine has been suspended since it booted.
 type suspension struct{ most atomic.Int64 }
 

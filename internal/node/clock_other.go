@@ -15,3 +15,5 @@ func readMonotonic() time.Duration {
 	}
 	return time.Duration(now.Nano())
 }
+
+func releasedClockLead() time.Duration { return 0 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -13,6 +14,28 @@ import (
 type clockAhead struct{ systemClock }
 
 func (clockAhead) Wall() time.Time { return time.Now().Add(time.Hour) }
+
+// runOnce starts a node, and stops it once a command has had its reply. The function is given the node after that reply.
+func runOnce(t *testing.T, o Options, command, want string, then func(*Node)) {
+	t.Helper()
+	n, err := Start(o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer n.Close()
+	request, _ := kv.Prepare(bytes.Fields([]byte(command)))
+	for reply := "-"; reply != want; { // an error says that a slow machine has yet to elect its leader
+		if reply[0] != '-' {
+			t.Fatalf("%s gave %q, want %q", command, reply, want)
+		}
+		replies := make(chan string, 1)
+		n.Submit(&Call{Request: request, Done: func(reply []byte) { replies <- string(reply) }})
+		reply = <-replies
+	}
+	if then != nil {
+		then(n)
+	}
+}
 
 // The wall clock jumps while the node is down. Only an operator can say that it is right.
 func TestTheSteadyTimeOutlastsAFailureAndAStop(t *testing.T) {
@@ -25,42 +48,38 @@ func TestTheSteadyTimeOutlastsAFailureAndAStop(t *testing.T) {
 	if err := Init(o); err != nil {
 		t.Fatal(err)
 	}
-	accepts := false
-	run := func(command, want string, fails bool) {
-		t.Helper()
-		n, err := Start(o)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer n.Close()
-		if accepts {
-			if err := n.AcceptClock(); err != nil {
-				t.Fatal(err)
-			}
-		}
-		request, _ := kv.Prepare(bytes.Fields([]byte(command)))
-		for reply := "-"; reply != want; { // an error says that a slow machine has yet to elect its leader
-			if reply[0] != '-' {
-				t.Fatalf("%s gave %q, want %q", command, reply, want)
-			}
-			replies := make(chan string, 1)
-			n.Submit(&Call{Request: request, Done: func(reply []byte) { replies <- string(reply) }})
-			reply = <-replies
-		}
-		for fails && n.store.SteadyRecord().At == 0 {
+	runOnce(t, o, "SET offer v EX 600", "+OK\r\n", func(n *Node) {
+		for n.store.SteadyRecord(0).At == 0 {
 			time.Sleep(10 * time.Millisecond)
 		}
-		if fails {
-			n.spawn(func() error { return errors.New("a staged failure") })
-			<-n.Failed()
-		}
-	}
-	run("SET offer v EX 600", "+OK\r\n", true)
+		n.spawn(func() error { return errors.New("a staged failure") })
+		<-n.Failed()
+	})
 	o.Clock = clockAhead{}
-	run("EXISTS offer", ":1\r\n", false)
-	run("EXISTS offer", ":1\r\n", false)
-	accepts = true
-	run("EXISTS other", ":0\r\n", false)
-	accepts = false
-	run("EXISTS offer", ":0\r\n", false)
+	runOnce(t, o, "EXISTS offer", ":1\r\n", nil)
+	runOnce(t, o, "EXISTS offer", ":1\r\n", nil)
+	runOnce(t, o, "EXISTS other", ":0\r\n", func(n *Node) {
+		if err := n.AcceptClock(); err != nil {
+			t.Fatal(err)
+		}
+	})
+	runOnce(t, o, "EXISTS offer", ":0\r\n", nil)
+}
+
+// A container that is made anew has lost its seal, though its machine has not rebooted.
+func TestTheSteadyTimeOutlastsTheLossOfTheSeal(t *testing.T) {
+	o := optionsAlone(t, SystemClock())
+	o.SealDir = t.TempDir()
+	if err := Init(o); err != nil {
+		t.Fatal(err)
+	}
+	runOnce(t, o, "SET offer v EX 600", "+OK\r\n", func(*Node) {
+		for began := time.Now(); time.Since(began) < 10*watchEvery; time.Sleep(10 * time.Millisecond) {
+			if _, err := os.Stat(filepath.Join(o.DataDir, "STEADY")); err == nil {
+				return
+			}
+		}
+	})
+	o.Clock, o.SealDir = clockAhead{}, t.TempDir()
+	runOnce(t, o, "EXISTS offer", ":1\r\n", nil)
 }

@@ -52,6 +52,25 @@ func (n *Node) keepSteady() {
 	}
 }
 
+// saveSteady keeps the steady time on the disk too, whenever a new process would learn anything from it.
+func (n *Node) saveSteady() error {
+	for saved := (guard.SteadyRecord{}); ; {
+		select {
+		case <-n.stop:
+			return nil
+		case <-rhythm.After(watchEvery):
+		}
+		var record guard.SteadyRecord
+		if n.ask(func() error { record = n.core.SteadyRecord(); return nil }) != nil || !record.Supersedes(saved) {
+			continue
+		}
+		if err := n.store.SaveSteady(record); err != nil {
+			return err
+		}
+		saved = record
+	}
+}
+
 // AcceptClock takes an operator's word that the wall clock is right.
 func (n *Node) AcceptClock() error {
 	return n.ask(func() error { n.core.AcceptWall(); return nil })

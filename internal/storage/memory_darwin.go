@@ -7,3 +7,8 @@ func inMemory(dir string) bool {
 	var stat unix.Statfs_t
 	return unix.Statfs(dir, &stat) == nil && unix.ByteSliceToString(stat.Fstypename[:]) == "tmpfs"
 }
+
+func bootName() string {
+	boot, _ := unix.Sysctl("kern.bootsessionuuid") // it is empty after an error
+	return boot
+}

@@ -3,3 +3,5 @@
 package storage
 
 func inMemory(string) bool { return false }
+
+func bootName() string { return "" }

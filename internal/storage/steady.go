@@ -11,10 +11,13 @@ import (
 	"github.com/tarrow/holdfast/internal/guard"
 )
 
-// steadySuffix follows the name of a seal's file, for the node's steady time. That is measured by the monotonic
-// clock of one boot, so it is kept only beside a seal in memory. It needs no level, since a program that does
-// not know it ignores it, and no checksum, since a wrong steady time can only make keys expire late.
-const steadySuffix = ".steady"
+// A node's steady time is measured by the monotonic clock of one boot. It is kept beside a seal in memory, and less often in
+// the data directory, under the boot's name, for a process that finds no such memory. It needs no level, since a program
+// that does not know it ignores it, and no checksum, since a wrong steady time can only make keys expire late.
+const (
+	steadySuffix = ".steady" // follows the name of a seal's file
+	steadyFile   = "STEADY"
+)
 
 func (s *seal) steadyFile() string {
 	if s == nil || s.durable {
@@ -25,7 +28,7 @@ func (s *seal) steadyFile() string {
 
 // steadyHeader begins the file, and a steadyBoot for each peer follows it.
 type steadyHeader struct {
-	// Zero is where the last release, whose monotonic clock is another, has At. So neither program takes the other's record.
+	// Zero is where the last release, whose monotonic clock is another, has At. So that program takes no record of this one's.
 	Zero, At, WallOffset, Jump, JumpedAt time.Duration
 	Outrun                               bool
 	Peers                                uint16
@@ -36,9 +39,33 @@ type steadyBoot struct {
 	At   time.Duration
 }
 
-// SteadyRecord returns the last that RecordSteady was given since the machine booted.
-func (s *Store) SteadyRecord() guard.SteadyRecord {
-	content, _ := os.ReadFile(s.log.seal.steadyFile())
+// SteadyRecord returns the latest that RecordSteady or SaveSteady was given since the machine booted.
+// Lead is how far the last release's monotonic clock is ahead of this one's.
+func (s *Store) SteadyRecord(lead time.Duration) guard.SteadyRecord {
+	inMemory, _ := os.ReadFile(s.log.seal.steadyFile())
+	record := decodeSteady(inMemory)
+	if record.At == 0 {
+		record = decodeReleasedSteady(inMemory, lead)
+	}
+	onDisk, _ := s.disk.readFile(s.path(steadyFile))
+	if boot := bootName(); boot != "" && bytes.HasPrefix(onDisk, []byte(boot)) {
+		if saved := decodeSteady(onDisk[len(boot):]); saved.At > record.At {
+			return saved
+		}
+	}
+	return record
+}
+
+// decodeReleasedSteady reads what the last release leaves when it crashes.
+func decodeReleasedSteady(content []byte, lead time.Duration) guard.SteadyRecord {
+	var r struct{ At, WallOffset, Jump, JumpedAt time.Duration }
+	if _, err := binary.Decode(content, binary.LittleEndian, &r); err != nil || r.At == 0 {
+		return guard.SteadyRecord{}
+	}
+	return guard.SteadyRecord{At: r.At - lead, WallOffset: r.WallOffset + lead, Jump: r.Jump, JumpedAt: r.JumpedAt - lead}
+}
+
+func decodeSteady(content []byte) guard.SteadyRecord {
 	from := bytes.NewReader(content)
 	var h steadyHeader
 	if binary.Read(from, binary.LittleEndian, &h) != nil || h.Zero != 0 {
@@ -73,4 +100,13 @@ func (s *Store) RecordSteady(r guard.SteadyRecord) {
 	if file, err := os.OpenFile(s.log.seal.steadyFile(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		_ = errors.Join(binary.Write(file, binary.LittleEndian, encodeSteady(r)), file.Close())
 	}
+}
+
+// SaveSteady keeps a steady time on the disk, if the system has a name for this boot. Calls must not overlap.
+func (s *Store) SaveSteady(r guard.SteadyRecord) error {
+	boot := bootName()
+	if boot == "" {
+		return nil
+	}
+	return s.use(func() error { return s.disk.replaceFile(s.path(steadyFile), append([]byte(boot), encodeSteady(r)...)) })
 }
