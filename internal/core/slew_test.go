@@ -1,9 +1,11 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -22,13 +24,46 @@ func TestClocksThatAreAllSlewedAheadExpireNoKey(t *testing.T) {
 	expectJump(t, c, 2*time.Second)
 }
 
-func TestMonotonicClocksThatAreAllSlowMakeNoJump(t *testing.T) {
+func TestMonotonicClocksThatAreAllALittleSlowMakeNoJump(t *testing.T) {
+	for _, rate := range []float64{0.9992, 1.0008} {
+		c := steadyCluster(sim.Options{Grain: time.Millisecond})
+		for _, n := range c.Nodes() {
+			n.SetClockRate(rate)
+		}
+		c.Run(4 * time.Minute)
+		expectOnTime(t, c)
+	}
+}
+
+// Each node sees just what it does in TestClocksThatAreSlewedSlowlyExpireNoKey, so the group must say that it holds against a jump.
+func TestMonotonicClocksThatAreAllFaultyAreReportedAsAJump(t *testing.T) {
 	c := steadyCluster(sim.Options{Grain: time.Millisecond})
 	for _, n := range c.Nodes() {
 		n.SetClockRate(0.975)
 	}
-	c.Run(time.Minute)
+	c.Run(2 * time.Minute)
+	expectJump(t, c, 3*time.Second)
+	for _, n := range c.Nodes() {
+		n.Do((*core.Core).AcceptWall)
+	}
+	c.Run(200 * time.Millisecond)
 	expectOnTime(t, c)
+}
+
+// A bare majority includes one such clock, and later two.
+func TestAMinorityOfFaultyMonotonicClocksMakesNoKeyLate(t *testing.T) {
+	for _, rate := range []float64{0.975, 1.025} {
+		c := steadyCluster(sim.Options{Grain: time.Millisecond})
+		c.Node(1).SetClockRate(rate)
+		c.Node(2).SetClockRate(rate)
+		c.Run(2 * time.Minute)
+		expectOnTime(t, c)
+		for _, n := range c.Nodes()[3:] {
+			n.PowerOff()
+			c.Run(30 * time.Second)
+			expectOnTime(t, c)
+		}
+	}
 }
 
 // One machine after another stands still while its process is down, and its wall clock is then put right.
@@ -60,15 +95,46 @@ func TestClocksThatAreSlewedAheadExpireNoKey(t *testing.T) {
 	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
 }
 
-// They gain a fortieth, so each node sees just what it does in TestMonotonicClocksThatAreAllSlowMakeNoJump. No key may be earlier than that.
-func TestClocksThatAreSlewedSlowlyExpireNoKey(t *testing.T) {
+// slewAhead has every wall clock gain a millisecond in each period, until it is half a second ahead.
+// By then one key has 200 ms of its life left, and another 600.
+func slewAhead(t *testing.T, period time.Duration) *sim.Cluster {
 	c := steadyCluster(sim.Options{Grain: time.Millisecond})
-	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "PX", "20200")
-	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "later", "v", "PX", "20600")
+	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "PX", fmt.Sprint(500*period.Milliseconds()+200))
+	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "later", "v", "PX", fmt.Sprint(500*period.Milliseconds()+600))
 	for ahead := time.Duration(0); ahead < 500*time.Millisecond; ahead += time.Millisecond {
 		setWalls(c.Nodes(), ahead)
-		c.Run(40 * time.Millisecond)
+		c.Run(period)
 	}
 	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "later")
+	return c
+}
+
+func TestClocksThatAreSlewedSlowlyExpireNoKey(t *testing.T) {
+	for _, period := range []time.Duration{40 * time.Millisecond, 400 * time.Millisecond} {
+		c := slewAhead(t, period)
+		mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
+	}
+}
+
+func TestASlewThatIsUndoneLeavesNoKeyLate(t *testing.T) {
+	c := slewAhead(t, 100*time.Millisecond)
+	for ahead := 500 * time.Millisecond; ahead >= 0; ahead -= time.Millisecond {
+		setWalls(c.Nodes(), ahead)
+		c.Run(100 * time.Millisecond)
+	}
+	expectOnTime(t, c)
+}
+
+func TestASmallJumpWithinALongStopExpiresNoKey(t *testing.T) {
+	c := steadyCluster(sim.Options{})
+	c.Run(time.Second)
+	outage(c, c.Nodes(), func(n *sim.Node) { n.Crash(); n.SetWallError(1100 * time.Millisecond) }, 40*time.Second)
+	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "PXAT", fmt.Sprint(c.Wall().Add(time.Second).UnixMilli()))
+	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
+}
+
+// Each node sees just what it does in TestMonotonicClocksThatAreAllALittleSlowMakeNoJump.
+func TestClocksThatGainNoMoreThanOscillatorsMayExpireNoKey(t *testing.T) {
+	c := slewAhead(t, 1250*time.Millisecond)
 	knownbug.Expect(t, "N200", symptomOf(t, c, c.Leader(0), ":1\r\n", ":0\r\n", "EXISTS", "offer"))
 }

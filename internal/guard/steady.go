@@ -24,8 +24,8 @@ import (
 const (
 	// closeAgreement is how far apart clocks may seem, flights included, and still agree.
 	closeAgreement = time.Second
-	// A jump is believed once it has stood for this many times its size, since the error of a good
-	// oscillator would explain it by then. Small corrections thus do not add up for ever.
+	// A sound oscillator is out by less than one part in this many, so more than that is a jump. And a jump is
+	// believed once it has stood for this many times its size. Small corrections thus do not add up for ever.
 	jumpPatience = 1000
 )
 
@@ -55,9 +55,14 @@ type jumpFinder struct {
 }
 
 // add takes a change of the wall clock's offset, and returns what has now proved to be a jump.
-func (f *jumpFinder) add(change, elapsed, noise time.Duration) (jump time.Duration) {
-	drift := elapsed / driftDivisor
-	f.gained, f.lost, f.uncounted = max(0, f.gained+change-drift), max(0, f.lost-change-drift), f.uncounted+change
+// To follow a slow loss makes no key early. So unless it may be undoing a jump ahead, it is put down to a
+// faulty oscillator, whose steady time no peer could bring back.
+func (f *jumpFinder) add(change, elapsed, noise time.Duration, isAhead bool) (jump time.Duration) {
+	mayGain, mayLose := elapsed/jumpPatience, elapsed/driftDivisor
+	if isAhead {
+		mayLose = mayGain
+	}
+	f.gained, f.lost, f.uncounted = max(0, f.gained+change-mayGain), max(0, f.lost-change-mayLose), f.uncounted+change
 	switch {
 	case max(f.gained, f.lost) > noise:
 		jump, *f = f.uncounted, jumpFinder{gained: min(f.gained, noise), lost: min(f.lost, noise)}
@@ -76,7 +81,7 @@ func (s *steadyClock) advance(n *Node, change, elapsed time.Duration) {
 	}
 	noise := n.Timing.Heartbeat
 	if s.set {
-		s.jump += s.finder.add(change, elapsed, noise)
+		s.jump += s.finder.add(change, elapsed, noise, s.jump > 0)
 	}
 	slewing := !s.finder.isCalm() && change.Abs() <= noise
 	if !slewing && s.jump.Abs() <= max(noise, (n.now-s.jumpedAt)/jumpPatience) {
