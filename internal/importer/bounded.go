@@ -2,16 +2,16 @@ package importer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/redis/go-redis/v9"
 )
 
-// A server only samples the size of a collection, and any value may grow before it is read. So where a reply could
-// make the source evict keys, a script makes each read there, and withholds a reply that is larger than was allowed for.
-// A server evicts nothing while a script runs. One that refuses scripts is asked for exact sizes instead.
+// A server only samples the size of a collection, and any value may grow before it is read. So if the source
+// may evict keys, a script makes each read there, and withholds a reply that is larger than was allowed for.
+// A server evicts nothing while a script runs. No plain command bounds a reply in bytes, so one that refuses scripts is not read.
 // See journal/bugs/N225-uneven-values-make-the-source-evict.md.
 
 // boundedRead takes a number of bytes, and then a command.
@@ -34,32 +34,46 @@ const withheld = "ERR a reply of %d bytes could make it evict keys; raise its ma
 // inexact stands for a reply that is small enough, and has a number that Lua would round.
 const inexact = "ERR inexact"
 
-// mayEvictForReplies reports whether a server evicts keys, and has too little room to give all its data at once.
-func (i info) mayEvictForReplies() bool {
-	room, limited := i.room()
-	return limited && i["maxmemory_policy"] != "noeviction" && room < roomPerByte*i.number("used_memory")
+// mayEvict reports whether a server evicts keys when it is full. No amount of room rules that out
+// for a reply, since a compressed list gives up to ninety times its size, and a stream far more.
+func (i info) mayEvict() bool {
+	_, limited := i.room()
+	return limited && i["maxmemory_policy"] != "noeviction"
 }
 
 // boundReplies sets the source's largestReply, if a server of the survey needs one.
-func (s *source) boundReplies(ctx context.Context, v survey) {
+func (s *source) boundReplies(ctx context.Context, v survey) error {
 	s.largestReply = 0
 	for _, primary := range v.primaries {
-		if room, _ := primary.room(); primary.mayEvictForReplies() && (s.largestReply == 0 || int(room/2) < s.largestReply) {
+		if room, _ := primary.room(); primary.mayEvict() && (s.largestReply == 0 || int(room/2) < s.largestReply) {
 			s.largestReply = int(room / 2)
 		}
 	}
-	s.refusesScripts = s.largestReply > 0 && hasCode(s.Do(ctx, "EVAL_RO", "return 1", 0).Err(), "NOPERM", "ERR")
+	if s.largestReply == 0 {
+		return nil
+	}
+	if err := s.Do(ctx, "EVAL_RO", "return 1", 0).Err(); hasCode(err, "NOPERM", "ERR") {
+		return s.blame(fmt.Errorf("it may evict keys to make room for a reply, and refuses the script that prevents that (%w); "+
+			"allow EVAL_RO, set its maxmemory-policy to noeviction, or import its RDB file", err))
+	}
+	return nil
 }
 
-// admitWithoutScripts gives the exact bytes of a value that may be read. It marks one that may not.
-func (s *source) admitWithoutScripts(v *value) (bytes int) {
-	if v.kind == "string" || v.estimate <= heldBytes {
-		return v.weight()
-	} else if v.estimate <= s.largestReply {
-		return v.estimate
+// scanPage asks for fewer keys if their names would take too much of the room.
+func (s *source) scanPage(ctx context.Context, primary *redis.Client, cursor uint64) (keys []string, next uint64, err error) {
+	if s.largestReply == 0 {
+		return primary.Scan(ctx, cursor, "", pageSize).Result()
 	}
-	v.unread = s.blame(errors.New("reading so large a value could make it evict keys; allow EVAL_RO, raise its maxmemory, or import its RDB file"))
-	return 0
+	for count := pageSize; ; count = max(1, count/6) {
+		page := primary.Do(ctx, "EVAL_RO", boundedRead, 0, s.budget/2, "SCAN", cursor, "COUNT", count)
+		if withheldSize(page) > 0 && count > 1 {
+			continue
+		} else if page.Err() != nil {
+			return nil, 0, page.Err()
+		}
+		next, err = strconv.ParseUint(text(at(array(page.Val()), 0)), 10, 64)
+		return texts(at(array(page.Val()), 1)), next, err
+	}
 }
 
 // exchangeBounded first allows each reply the size by which its value was admitted. It asks again for those

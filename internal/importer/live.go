@@ -19,8 +19,8 @@ func (im *importer) meetSource(ctx context.Context) (survey, error) {
 		return view, err
 	}
 	im.source.readFrom(view, budget)
-	if im.source.boundReplies(ctx, view); im.ledger == nil {
-		return view, nil
+	if err := im.source.boundReplies(ctx, view); err != nil || im.ledger == nil {
+		return view, err
 	}
 	return view, im.adoptHistories(ctx, view)
 }

@@ -40,11 +40,7 @@ func (v survey) readBudget() (int, error) {
 func (s *source) read(ctx context.Context, share []*rewrite) error {
 	size := 0
 	for _, w := range share {
-		if s.refusesScripts {
-			size += s.admitWithoutScripts(w.want)
-		} else {
-			size += w.want.weight()
-		}
+		size += w.want.weight()
 	}
 	taken := int64(min(size, s.budget))
 	if err := s.inFlight.Acquire(ctx, taken); err != nil {
@@ -61,10 +57,10 @@ func (s *source) read(ctx context.Context, share []*rewrite) error {
 func (s *source) checkRoom(now info) error {
 	room, limited := now.room()
 	needed := s.budget * roomPerByte / 2
-	if now.mayEvictForReplies() {
+	if now.mayEvict() {
 		needed = max(needed, s.budget+s.largestReply)
 	}
-	if limited && (!s.hasMemoryLimit || room < int64(needed)) || now.mayEvictForReplies() && s.largestReply == 0 {
+	if limited && (!s.hasMemoryLimit || room < int64(needed)) || now.mayEvict() && s.largestReply == 0 {
 		return setback{errors.New("the source has less free memory than it had")}
 	}
 	return nil

@@ -90,7 +90,7 @@ func (r *reading) run(ctx context.Context) error {
 }
 
 func (r *reading) exchangeAll(ctx context.Context, commands []command, asked []question) ([]*redis.Cmd, error) {
-	if r.largestReply > 0 && !r.refusesScripts {
+	if r.largestReply > 0 {
 		return r.exchangeBounded(ctx, commands, asked)
 	}
 	return r.exchange(ctx, len(commands), func(i int) []command { return commands[i : i+1] })
@@ -107,11 +107,7 @@ func (r keyReader) vanish() { r.vanished = append(r.vanished, r.value) }
 // inspect learns the key's type, and roughly its size.
 func (r keyReader) inspect() {
 	r.ask(command{"TYPE", r.key}, keyReader.takeKind)
-	usage := command{"MEMORY", "USAGE", r.key}
-	if r.refusesScripts {
-		usage = append(usage, "SAMPLES", 0)
-	}
-	q := r.ask(usage, func(r keyReader, bytes any) { r.value.estimate = int(number(bytes)) })
+	q := r.ask(command{"MEMORY", "USAGE", r.key}, func(r keyReader, bytes any) { r.value.estimate = int(number(bytes)) })
 	q.excuse = func(r keyReader, _ error) bool { // some services lack the command
 		r.value.estimate = shareBytes / 64
 		if r.hasMemoryLimit {

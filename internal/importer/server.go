@@ -67,9 +67,8 @@ type server struct {
 	noFieldDeadlines atomic.Bool // as before Redis 7.4 and Valkey 9
 
 	// See bounded.go.
-	largestReply   int // zero if replies need no bound
-	largeReplies   sync.Mutex
-	refusesScripts bool // although its replies need one
+	largestReply int // zero if replies need no bound
+	largeReplies sync.Mutex
 }
 
 // exchange sends count units of commands in pipelines, and gives each unit's outcome: its first error, or else

@@ -330,7 +330,7 @@ func (s *source) scanPrimary(ctx context.Context, options *redis.Options, take f
 	primary := redis.NewClient(options)
 	defer primary.Close()
 	for cursor := uint64(0); ; {
-		keys, next, err := primary.Scan(ctx, cursor, "", pageSize).Result()
+		keys, next, err := s.scanPage(ctx, primary, cursor)
 		if err != nil {
 			return s.setback(err)
 		}

@@ -35,7 +35,7 @@ func testSourceNearItsLimit(t *testing.T, s source, to target) {
 	used := s.counter(t, "Memory", "used_memory")
 	run(t, s, fmt.Sprint("CONFIG SET maxmemory-policy allkeys-lru maxmemory ", used+1<<20))
 	to.start(t, s.flags).ends(t, false, "raise its maxmemory")
-	run(t, s, fmt.Sprint("CONFIG SET maxmemory ", used+5<<20))
+	run(t, s, fmt.Sprint("ACL SETUSER reader +eval_ro; CONFIG SET maxmemory ", used+5<<20))
 	to.start(t, s.flags).ends(t, true)
 	if evicted := s.counter(t, "Stats", "evicted_keys"); evicted > 0 {
 		t.Errorf("the source evicted %d keys", evicted)
@@ -52,7 +52,7 @@ func testUnevenValuesNearTheLimit(t *testing.T, s source, to target) {
 	run(t, s, "XADD jobs 1-0 a 1; XGROUP CREATE jobs g 0; XREADGROUP GROUP g ann STREAMS jobs >; XGROUP CREATE unused g $ MKSTREAM; ZADD sorted 0.1 a")
 	run(t, s, "XADD counted 1-0 a 1; XSETID counted 1-0 ENTRIESADDED 9007199254740993")
 	run(t, s, fmt.Sprint("CONFIG SET maxmemory-policy allkeys-lru maxmemory ", s.counter(t, "Memory", "used_memory")+5<<20))
-	to.start(t, s.flags).ends(t, false, `key "list": it cannot be compared`, "allow EVAL_RO")
+	to.start(t, s.flags).ends(t, false, "allow EVAL_RO")
 	run(t, s, "ACL SETUSER reader +eval_ro")
 	to.start(t, s.flags).ends(t, true)
 	if evicted := s.counter(t, "Stats", "evicted_keys"); evicted > 0 {
@@ -62,6 +62,38 @@ func testUnevenValuesNearTheLimit(t *testing.T, s source, to target) {
 	to.answers(t, "1", "DEL", "list") // it does not fit in one reply
 	run(t, s, "CONFIG SET maxmemory 0; DEL list")
 	to.equals(t, s)
+}
+
+// Even the exact size of a value says nothing of its replies, and neither does ample room beside the data.
+func TestNoReplyMakesTheSourceEvict(t *testing.T) {
+	c := startCluster(t)
+	const shortKeys = `for i = 1, 1000 do redis.call('SET', i, i); redis.call('RPUSH', 'list', i) end `
+	for name, stage := range map[string]struct {
+		script string
+		room   int
+		ending string // with EVAL_RO
+	}{
+		"a compressed list":    {shortKeys + `for i = 1, 100 do redis.call('RPUSH', 'list', string.rep('x', 100000)) end`, 5 << 20, "Verified"},
+		"the same, with room":  {shortKeys + `for i = 1, 100 do redis.call('RPUSH', 'list', string.rep('x', 300000)) end`, 12 << 20, "Verified"},
+		"keys with long names": {`for i = 1, 4000 do redis.call('SET', string.rep('k', 10000)..i, i) end`, 6 << 20, "4000 not copied"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, to := startSource(t), emptyTarget(t, c)
+			run(t, s, "CONFIG SET list-compress-depth 1")
+			must(t, s.Eval(t.Context(), stage.script+" return 1", nil).Err())
+			run(t, s, fmt.Sprint("CONFIG SET maxmemory-policy allkeys-lru maxmemory ", s.counter(t, "Memory", "used_memory")+stage.room))
+			for _, try := range [][2]string{{"-eval_ro", "allow EVAL_RO"}, {"+eval_ro", stage.ending}} {
+				run(t, s, "ACL SETUSER reader "+try[0])
+				j := to.start(t, s.flags)
+				ended := j.Wait()
+				if evicted := s.counter(t, "Stats", "evicted_keys"); evicted > 0 {
+					t.Fatalf("with %s the source evicted %d keys", try[0], evicted)
+				} else if !strings.Contains(j.output(), try[1]) || (ended == nil) != (try[1] == "Verified") {
+					t.Errorf("with %s the import ended with %v, want %q", try[0], ended, try[1])
+				}
+			}
+		})
+	}
 }
 
 func testSourceDropsKeys(t *testing.T, _ source, to target) {

@@ -2,7 +2,6 @@ package importing
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -43,25 +42,4 @@ func TestAnImportVerifiesAStreamOfVeryManyConsumers(t *testing.T) {
 	}
 	to.answers(t, "2", "XLEN", "jobs")
 	knownbug.Expect(t, "N215", symptom)
-}
-
-// Even the exact size of a compressed list says nothing of its replies. With EVAL_RO no key may be evicted.
-func TestReadingACompressedListMakesNoSourceEvict(t *testing.T) {
-	c := startCluster(t)
-	evictions := func(right string) error {
-		s, to := startSource(t), emptyTarget(t, c)
-		run(t, s, "CONFIG SET list-compress-depth 1; ACL SETUSER reader "+right)
-		must(t, s.Eval(t.Context(), `for i = 1, 1000 do redis.call('SET', i, i); redis.call('RPUSH', 'list', i) end
-			for i = 1, 100 do redis.call('RPUSH', 'list', string.rep('x', 100000)) end return 1`, nil).Err())
-		run(t, s, fmt.Sprint("CONFIG SET maxmemory-policy allkeys-lru maxmemory ", s.counter(t, "Memory", "used_memory")+5<<20))
-		ended := to.start(t, s.flags).Wait()
-		if evicted := s.counter(t, "Stats", "evicted_keys"); evicted > 0 && ended != nil {
-			return fmt.Errorf("the source evicted %d keys", evicted)
-		} else if evicted > 0 || ended != nil {
-			t.Fatalf("the source evicted %d keys, and the import ended with %v", evicted, ended)
-		}
-		return nil
-	}
-	must(t, evictions("+eval_ro"))
-	knownbug.Allow(t, "N225", evictions("-eval_ro"))
 }
