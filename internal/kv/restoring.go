@@ -31,6 +31,14 @@ func NewRestoring(target level.Level, idRetention time.Duration, send func(*Parc
 	return r
 }
 
+// Take adds some slots of a backup, which must be none that were taken before. Old says that the backup has format 2, which has no counts.
+func (r *Restoring) Take(slots *cluster.SlotSet, old bool, pairs Pairs) error {
+	if !old {
+		pairs = recounted(pairs)
+	}
+	return r.gathering.Take(slots, old, pairs)
+}
+
 // withinSmallStep returns a pair's value, or what takes its place if a step of MaxRequest could not carry it. Only a
 // stored reply is that large. Its ID stays used, and a retry is told EXPIRED, which leaves the outcome open.
 // To refuse would leave no way on, since a cluster that has lost a group cannot be raised.
