@@ -19,15 +19,19 @@ type drivenMove struct {
 	agreed uint64
 }
 
-// takeUpMove starts a mover, if the replica leads a group whose open move has none here.
+// takeUpMove starts a mover for each open move that has none here, if the replica leads its group.
 func (g *group) takeUpMove() {
-	c, o := g.core, g.ownership
-	if o == nil || o.Move == nil || !g.Guard.Leads() || slices.ContainsFunc(c.moves, func(d *drivenMove) bool { return d.group == g && d.isOpen() }) {
+	if !g.Guard.Leads() {
 		return
 	}
-	d := &drivenMove{group: g}
-	d.mover = mover.New(d, kv.Handover{From: g.id, Groups: c.config.Cluster.Groups, Move: *o.Move}, c.node.Awake())
-	c.moves = append(c.moves, d)
+	c := g.core
+	for _, move := range g.ownership.OpenMoves() {
+		if !slices.ContainsFunc(c.moves, func(d *drivenMove) bool { return d.group == g && d.mover.Epoch() == move.Epoch }) {
+			d := &drivenMove{group: g}
+			d.mover = mover.New(d, kv.Handover{From: g.id, Groups: c.config.Cluster.Groups, Move: move}, c.node.Awake())
+			c.moves = append(c.moves, d)
+		}
+	}
 }
 
 // driveMoves is called in every turn.
@@ -40,13 +44,15 @@ func (c *Core) driveMoves() {
 		if g := d.group; g.hashed.index > d.agreed && g.majoritySharesHash(g.hashed.index) {
 			d.agreed = g.hashed.index
 		}
-		d.mover.Advance(c.node.Awake(), d.group.ownership.Move.Stage)
+		stage, _ := d.group.ownership.StageOf(d.mover.Epoch())
+		d.mover.Advance(c.node.Awake(), stage)
 	}
 }
 
 func (d *drivenMove) isOpen() bool {
 	g := d.group
-	return g.core.Replicas.find(g.id) == g && g.Guard.Leads() && g.ownership.Move != nil && g.ownership.Move.Epoch == d.mover.Epoch()
+	_, isOpen := g.ownership.StageOf(d.mover.Epoch())
+	return isOpen && g.core.Replicas.find(g.id) == g && g.Guard.Leads()
 }
 
 func (d *drivenMove) Send(g cluster.GroupID, req kv.Request) *mover.Call {

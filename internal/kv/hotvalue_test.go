@@ -5,7 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 func TestALargeValueIsSentOnceForABurstOfSmallChanges(t *testing.T) {
@@ -23,34 +24,81 @@ func TestALargeValueIsSentOnceForABurstOfSmallChanges(t *testing.T) {
 	h.target.want("200020", "STRLEN", "{t}")
 }
 
-func TestAParcelKeepsToItsSizeWhateverTheValues(t *testing.T) {
-	h := newHandover(t)
-	h.source.want("OK", "SET", "{t}", strings.Repeat("v", MaxValue))
-	h.begin()
-	var symptom error
-	if size := h.parcel(h.Pack(MoveProgress{}, 8<<10)).Size(); size > 16<<10 {
-		symptom = fmt.Errorf("a parcel that was to have 8 KiB has %d bytes", size)
-	}
-	knownbug.Expect(t, "M211", symptom)
+// countPieces returns how many pieces of parcels the target holds.
+func (h *handover) countPieces() (count int) {
+	h.target.check(h.target.machine.store.Scan(pieceKey(h.From, 0, 0), progressKey(h.From+1), func(_, _ []byte) bool {
+		count++
+		return true
+	}))
+	return count
 }
 
-// A move ends only after a parcel that has every change.
-func TestOneParcelCatchesUpWithSmallChangesToManyLargeValues(t *testing.T) {
-	const values = 6
-	h := newHandover(t)
-	for i := range values {
-		h.source.want("OK", "SET", fmt.Sprint("{t}", i), strings.Repeat("v", 200_000))
-	}
+func withLargeParcel(t *testing.T, l level.Level) (*handover, *Parcel) {
+	h := newHandoverAt(t, l)
+	h.source.want("OK", "SET", "{t}", strings.Repeat("v", MaxValue))
 	h.begin()
-	h.catchUp()
-	for i := range values {
-		h.source.do("APPEND", fmt.Sprint("{t}", i), "v")
+	return h, h.parcel(h.Pack(MoveProgress{}, 8<<10))
+}
+
+func TestAParcelIsTakenOnlyOnceAllItsPiecesAreThere(t *testing.T) {
+	h, parcel := withLargeParcel(t, level.Newest)
+	for _, piece := range [][2]int{{600_000, parcel.Size()}, {0, 300_000}, {100, 200}, {250_000, 599_999}, {500_000, 700_000}} {
+		if h.toTarget(h.DeliverStaged(parcel)); h.receipt.EndsWith(parcel) {
+			t.Fatalf("the parcel was taken without the piece %v", piece)
+		}
+		h.toTarget(h.StagePiece(parcel, piece[0], piece[1]))
+		h.target.open(h.target.snapshot())
 	}
-	var symptom error
-	if parcel := h.parcel(h.Pack(h.receipt.MoveProgress, 128<<10)); !parcel.IsWhole() {
-		symptom = fmt.Errorf("%d bytes have changed, and a parcel of %d lacks some", values, parcel.Size())
+	h.toTarget(h.DeliverStaged(parcel))
+	if h.toTarget(h.StagePiece(parcel, 0, 100)); !h.receipt.EndsWith(parcel) || h.countPieces() > 0 {
+		t.Fatalf("the parcel was taken: %t; %d pieces are left", h.receipt.EndsWith(parcel), h.countPieces())
 	}
 	h.finish()
-	h.target.want("200001", "STRLEN", "{t}5")
-	knownbug.Expect(t, "N224", symptom)
+	h.target.want(fmt.Sprint(MaxValue), "STRLEN", "{t}")
+}
+
+func TestNoPieceOutlastsItsMove(t *testing.T) {
+	for name, end := range map[string]func(*handover){
+		"an adoption": (*handover).finish,
+		"a drop":      func(h *handover) { h.toTarget(h.Drop()) },
+		"a mend": func(h *handover) {
+			h.target.submit(HaltMoves(h.To, h.Groups, 9))
+			h.target.submit(AssignSlots(h.To, 9, []cluster.SlotRange{{Last: cluster.Slots - 1, Group: h.From}}))
+		},
+	} {
+		h, parcel := withLargeParcel(t, level.Newest)
+		if h.toTarget(h.StagePiece(parcel, 0, 100)); h.countPieces() != 1 {
+			t.Fatal("the piece was not stored")
+		}
+		if end(h); h.countPieces() > 0 {
+			t.Errorf("a piece is left after %s", name)
+		}
+	}
+}
+
+func TestTheFourthLevelTakesNoPieces(t *testing.T) {
+	h, parcel := withLargeParcel(t, level.Fourth)
+	if _, err := ReadReceipt(h.target.submit(h.StagePiece(parcel, 0, 100))); err == nil || parcel.MayGoInPieces() || h.countPieces() > 0 {
+		t.Errorf("a piece got %v", err)
+	}
+}
+
+func TestAParcelSaysHowMuchItLeavesBehind(t *testing.T) {
+	const values, size = 6, 200_000
+	for l, left := range map[level.Level]int64{level.Fourth: 0, level.Newest: 2} {
+		h := newHandoverAt(t, l)
+		for i := range values {
+			h.source.want("OK", "SET", fmt.Sprint("{t}", i), strings.Repeat("v", size))
+		}
+		h.begin()
+		h.catchUp()
+		for i := range 3 * values {
+			h.source.do("APPEND", fmt.Sprint("{t}", i%values), "v")
+		}
+		if backlog := h.parcel(h.Pack(h.receipt.MoveProgress, 128<<10)).Backlog; backlog < left*size || backlog > left*(size+1000) {
+			t.Errorf("at level %d, the backlog is %d", l, backlog)
+		}
+		h.finish()
+		h.target.want("200003", "STRLEN", "{t}5")
+	}
 }

@@ -64,7 +64,7 @@ func (m *Machine) halt(next Ownership, epoch uint64) {
 	if next.Move != nil && next.Move.Stage != Released {
 		next.Move = nil
 	}
-	next.Imports, next.Mended = next.OpenImports(), epoch
+	next.Imports, next.Undropped, next.Mended = next.OpenImports(), nil, epoch
 	if m.level < level.Fifth {
 		for _, in := range next.Imports {
 			keyspace.DropSlots(m.store, in.Slots)
@@ -91,6 +91,9 @@ func (m *Machine) assign(o *Ownership, table []cluster.SlotRange) error {
 		return nil // it is a second copy
 	}
 	for _, in := range o.OpenImports() {
+		if err := m.dropPieces(in.From); err != nil {
+			return err
+		}
 		if in.Slots.Shared(others) < in.Slots.Len() && m.level >= level.Fifth {
 			if err := m.keepImport(in); err != nil {
 				return err

@@ -78,7 +78,13 @@ func (s *shuttle) carry() {
 	if s.w.IntN(6) == 0 {
 		pack = s.Release
 	}
-	if parcel, err := ReadParcel(s.send(s.source, pack(receipt.MoveProgress, 1<<(4+s.w.IntN(15))))); err == nil {
+	switch parcel, err := ReadParcel(s.send(s.source, pack(receipt.MoveProgress, 1<<(4+s.w.IntN(15))))); {
+	case err != nil:
+	case parcel.MayGoInPieces() && parcel.Size()%4 == 0:
+		s.send(s.target, s.StagePiece(parcel, parcel.Size()/2, parcel.Size()))
+		s.send(s.target, s.StagePiece(parcel, 0, parcel.Size()/2))
+		s.send(s.target, s.DeliverStaged(parcel))
+	default:
 		s.send(s.target, s.Deliver(parcel))
 	}
 }

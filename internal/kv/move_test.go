@@ -366,3 +366,32 @@ func TestAParcelThatHasChangedIsRefused(t *testing.T) {
 		t.Error("the target took it")
 	}
 }
+
+func TestAnAbortedMoveHoldsUpOnlyThoseToItsTarget(t *testing.T) {
+	for l, isFree := range map[level.Level]bool{level.Fourth: false, level.Newest: true} {
+		h := newHandoverAt(t, l)
+		h.begin()
+		first, second := h.Handover, h.Handover
+		h.report(first.Abort("a test"))
+		if h.report(first.Begin()).Epoch != first.Epoch {
+			t.Fatalf("at level %d, a second move began while the target had its copy of the first", l)
+		}
+		second.To = 2
+		if second.Epoch = h.report(second.Begin()).Epoch; (second.Epoch > first.Epoch) != isFree {
+			t.Fatalf("at level %d, a move to another group has the epoch %d", l, second.Epoch)
+		} else if !isFree {
+			continue
+		}
+		h.report(second.Abort("a test"))
+		h.report(second.Forget(0))
+		h.source.open(h.source.snapshot())
+		third := first
+		third.Epoch = second.Epoch
+		if o := h.report(third.Begin()); o.Move != nil || o.IsIdle() {
+			t.Fatalf("the first move is still open, and the record is %+v", o)
+		}
+		if o := h.report(first.Forget(0)); !o.IsIdle() || h.report(third.Begin()).Move == nil {
+			t.Errorf("the first move is over, and the record is %+v", o)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package kv
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
@@ -49,7 +50,7 @@ func (m *Machine) runAtSource(o *Ownership, s moveStep) (answer []byte, err erro
 			return nil, errNoSuchMove
 		}
 		return m.pack(s)
-	case s.verb == stepBegin && o.Move == nil && o.Epoch == s.epoch:
+	case s.verb == stepBegin && o.MayBegin(s.peer, m.level) && o.Epoch == s.epoch:
 		err = m.beginMove(*o, s)
 	case s.verb == stepAbort && isOpen && o.Move.Stage == Copying:
 		next := *o
@@ -58,6 +59,8 @@ func (m *Machine) runAtSource(o *Ownership, s moveStep) (answer []byte, err erro
 		m.eraseJournal()
 	case s.verb == stepForget && isOpen && o.Move.Stage != Copying:
 		m.forgetMove(*o, s.number)
+	case s.verb == stepForget && !isOpen:
+		m.forgetUndropped(*o, s.epoch)
 	case s.verb == stepRetire && o.IsIdle() && o.served.Len() == 0:
 		next := *o
 		next.Retired = true
@@ -83,6 +86,9 @@ func (m *Machine) beginMove(next Ownership, s moveStep) error {
 	}
 	for _, claim := range next.Claims {
 		next.Epoch = max(next.Epoch, claim.Epoch)
+	}
+	if aborted := next.Move; aborted != nil {
+		next.Undropped = append(slices.Clip(next.Undropped), Move{To: aborted.To, Epoch: aborted.Epoch, Stage: Aborted})
 	}
 	next.Epoch = max(next.Epoch, next.Mended) + 1
 	next.Move, next.Failure = &Move{To: s.peer, Epoch: next.Epoch, Slots: s.slots, Rate: s.number}, ""
@@ -128,7 +134,7 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	parcel := Parcel{
 		after: after, To: export.Cursor, Left: export.Left(m.journal), Released: m.ownership.Move.Stage == Released,
 		Clock: progress.clock, version: m.state.keys.Version, idFloor: m.state.clientIDs.floor, shutIDs: m.state.clientIDs.shut,
-		level: m.level, edits: export.Edits,
+		Backlog: int64(export.Backlog), level: m.level, edits: export.Edits,
 	}
 	encoded, progress.sum = parcel.encode()
 	m.store.Set(packedKey(s.group, progress.sum), nil)
@@ -201,4 +207,11 @@ func (m *Machine) forgetMove(next Ownership, keys int64) {
 	}
 	next.Move = nil
 	m.setOwnership(next)
+}
+
+func (m *Machine) forgetUndropped(next Ownership, epoch uint64) {
+	if _, isOpen := next.StageOf(epoch); isOpen {
+		next.Undropped = slices.DeleteFunc(slices.Clone(next.Undropped), func(move Move) bool { return move.Epoch == epoch })
+		m.setOwnership(next)
+	}
 }

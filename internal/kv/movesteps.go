@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -36,6 +37,7 @@ const (
 	stepDrop
 	stepHalt
 	stepAssign
+	stepStage // from the fifth level on
 )
 
 const (
@@ -61,9 +63,9 @@ type moveStep struct {
 	peer   cluster.GroupID
 	epoch  uint64
 	slots  *cluster.SlotSet
-	number int64  // Begin's rate, a parcel's size, or Forget's count of keys; for Deliver, 1 after the release
-	after  uint64 // the checksum of the parcel to continue
-	data   []byte // a cursor, a parcel, or Abort's reason
+	number int64  // Begin's rate, a parcel's size, a piece's offset, or Forget's count of keys; for Deliver, 1 after the release
+	after  uint64 // the checksum of the parcel to continue; for Deliver, that of a staged one
+	data   []byte // a cursor, a parcel, a piece, or Abort's reason
 }
 
 func (s moveStep) request() Request {
@@ -72,10 +74,15 @@ func (s moveStep) request() Request {
 	// A follower may act on a step before its leader knows it to be committed. So those which stop
 	// the group serving a slot must hold every read, as must an adoption, which may move its clock on.
 	// The others name a key, so as to hold none.
-	if s.verb == stepPack || s.verb == stepDeliver && s.number == 0 || s.verb == stepPackNext || s.verb == stepForget {
+	if s.verb == stepPack || s.addsToCopy() || s.verb == stepPackNext || s.verb == stepForget {
 		req.Scope, req.Keys = NamedKeys, []uint32{keyspace.Hash([]byte(moveStepPrefix))}
 	}
 	return req
+}
+
+// addsToCopy reports whether the step brings the target data of slots that the source still serves.
+func (s moveStep) addsToCopy() bool {
+	return s.verb == stepStage || s.verb == stepDeliver && s.number == 0
 }
 
 // IsMoveStep reports whether the request is about a move of slots, and so is no client's.
@@ -87,7 +94,7 @@ func (r *Request) moveStep() (_ moveStep, ok bool) {
 	body := wire.NewReader(r.Body[len(moveStepPrefix):])
 	head := wire.NewReader(body.Bytes())
 	s := moveStep{
-		verb: moveVerb(head.UpTo(uint64(stepAssign))), group: readGroup(head), groups: int(head.UpTo(cluster.Slots)),
+		verb: moveVerb(head.UpTo(uint64(stepStage))), group: readGroup(head), groups: int(head.UpTo(cluster.Slots)),
 		peer: readGroup(head), epoch: head.Uint(), after: head.Uint(), number: int64(head.UpTo(1 << 62)), slots: readSlots(head), data: body.Bytes(),
 	}
 	needsSlots := s.verb == stepBegin || s.verb == stepOpen
@@ -115,7 +122,7 @@ func (r *Request) IsRelease() bool {
 
 // growthOfMoveStep lets a full disk give slots away, and take those that nobody else may serve any more.
 func (r *Request) growthOfMoveStep() Growth {
-	if s, _ := r.moveStep(); s.verb == stepDeliver && s.number == 0 {
+	if s, _ := r.moveStep(); s.addsToCopy() {
 		return Adds
 	}
 	return Removes
@@ -135,11 +142,11 @@ func (m *Machine) runMoveStep(meter *Meter, req *Request, writable bool) (Result
 	if ok && o == nil {
 		o = FirstOwnership(s.group, s.groups)
 	}
-	if !ok || s.group != o.Group || s.verb != stepAsk && !writable {
+	if !ok || s.group != o.Group || s.verb != stepAsk && !writable || s.verb == stepStage && m.level < level.Fifth {
 		return Result{Reply: errorReply(errMalformed)}, nil
 	}
 	run := m.runAtSource
-	if s.verb >= stepHalt {
+	if s.verb == stepHalt || s.verb == stepAssign {
 		run = m.runMend
 	} else if s.verb >= stepOpen {
 		run = m.runAtTarget
@@ -196,7 +203,7 @@ func (h Handover) step(s moveStep) Request {
 	return s.request()
 }
 
-// Begin opens a move, if the source serves the slots and has no other. The move has no epoch yet:
+// Begin opens a move, if the source serves the slots and MayBegin. The move has no epoch yet:
 // the Handover's must be that of the source's record, so that a late copy does nothing. The
 // reply is a MoveReport, as for Abort and Forget.
 func (h Handover) Begin() Request {

@@ -28,12 +28,17 @@ func (m *Machine) runAtTarget(o *Ownership, s moveStep) (answer []byte, err erro
 	case o.wouldOverwriteCopy(s) && m.level >= level.Fifth:
 		err = errSlotsInUse
 	case s.verb == stepDrop:
-		m.dropImport(*o, in, s.epoch)
+		err = m.dropImport(*o, in, s.epoch)
 	case s.verb == stepOpen && s.epoch > in.Epoch:
 		err = m.openImport(*o, s)
 	case s.epoch > in.Epoch || in.Slots == nil && !in.Adopted:
 		err = errNoSuchMove
-	case s.verb == stepDeliver && !in.Adopted:
+	case in.Adopted:
+	case s.verb == stepStage:
+		err = m.stagePiece(s)
+	case s.verb == stepDeliver && s.after != 0 && m.level >= level.Fifth:
+		err = m.takeStaged(in, s.after)
+	case s.verb == stepDeliver:
 		err = m.takeParcel(in, s.data)
 	}
 	if err != nil {
@@ -88,7 +93,7 @@ func (m *Machine) openImport(o Ownership, s moveStep) error {
 }
 
 // dropImport also records a move that never opened here, so that a late Open does nothing.
-func (m *Machine) dropImport(o Ownership, in Import, epoch uint64) {
+func (m *Machine) dropImport(o Ownership, in Import, epoch uint64) error {
 	if in.Slots != nil {
 		keyspace.DropSlots(&m.hashed, in.Slots) // past the journal, which would take it for a flush
 	}
@@ -96,6 +101,7 @@ func (m *Machine) dropImport(o Ownership, in Import, epoch uint64) {
 		m.store.Delete(progressKey(in.From))
 		m.setImport(o, Import{From: in.From, Epoch: epoch})
 	}
+	return m.dropPieces(in.From)
 }
 
 // restartImports follows a flush, which has deleted the copies too. Their sources still have
@@ -134,10 +140,11 @@ func (m *Machine) takeParcel(in Import, encoded []byte) error {
 		progress.clock = parcel.Clock
 	}
 	m.store.Set(progressKey(in.From), progress.append(nil))
-	if parcel.IsLast() {
-		m.adopt(in, parcel, copied.Keys)
+	if !parcel.IsLast() {
+		return nil
 	}
-	return nil
+	m.adopt(in, parcel, copied.Keys)
+	return m.dropPieces(in.From)
 }
 
 // takeID stores the reply that another group gave to a write.

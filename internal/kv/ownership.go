@@ -6,6 +6,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
@@ -21,6 +22,9 @@ type Ownership struct {
 	Move  *Move
 	// Failure says why that move was aborted, if it was.
 	Failure string
+	// Undropped lists earlier moves that were aborted, and whose targets have yet to drop their copies. They have only
+	// a target, an epoch and a stage. No two open moves have one target. It is empty below the fifth level.
+	Undropped []Move
 	// Imports has the last move from each other group.
 	Imports []Import
 	// Retired says that the group has no slots, and will never take any.
@@ -113,7 +117,32 @@ func (o *Ownership) Awaits(slot int) bool {
 
 // IsIdle reports whether the group has no open move, in or out.
 func (o *Ownership) IsIdle() bool {
-	return o == nil || o.Move == nil && len(o.OpenImports()) == 0
+	return len(o.OpenMoves()) == 0 && len(o.OpenImports()) == 0
+}
+
+// OpenMoves returns the moves out of the group that it has yet to close, the oldest first.
+func (o *Ownership) OpenMoves() []Move {
+	switch {
+	case o == nil:
+		return nil
+	case o.Move == nil:
+		return o.Undropped
+	}
+	return append(slices.Clip(o.Undropped), *o.Move)
+}
+
+// StageOf returns the stage of the move with an epoch, if that is open.
+func (o *Ownership) StageOf(epoch uint64) (_ MoveStage, isOpen bool) {
+	if o != nil && o.Move != nil && o.Move.Epoch == epoch {
+		return o.Move.Stage, true
+	}
+	return Aborted, o != nil && slices.ContainsFunc(o.Undropped, func(m Move) bool { return m.Epoch == epoch })
+}
+
+// MayBegin reports whether a group at some level can begin a move to another. From the fifth on, one
+// that was aborted holds up only those to the same target, which would take a later one for a sign of lost entries.
+func (o *Ownership) MayBegin(to cluster.GroupID, at level.Level) bool {
+	return !slices.ContainsFunc(o.OpenMoves(), func(m Move) bool { return m.Stage != Aborted || m.To == to || at < level.Fifth })
 }
 
 // OpenImports returns those of which the group holds an unfinished copy.
@@ -210,9 +239,15 @@ func (o *Ownership) withOwner(slots *cluster.SlotSet, owner cluster.GroupID, epo
 const ownershipFormat = 1
 
 func (o *Ownership) append(b []byte) []byte {
-	b = wire.Append(b, ownershipFormat, uint64(o.Group), o.Epoch, wire.Flags(o.Retired, o.Move != nil, o.Mended != 0))
+	b = wire.Append(b, ownershipFormat, uint64(o.Group), o.Epoch, wire.Flags(o.Retired, o.Move != nil, o.Mended != 0, len(o.Undropped) > 0))
 	if o.Mended != 0 {
 		b = wire.Append(b, o.Mended)
+	}
+	if len(o.Undropped) > 0 {
+		b = wire.Append(b, uint64(len(o.Undropped)))
+	}
+	for _, move := range o.Undropped {
+		b = wire.Append(b, uint64(move.To), move.Epoch)
 	}
 	b = appendRanges(wire.AppendBytes(b, []byte(o.Failure)), o.Claims)
 	for _, version := range o.versions {
@@ -230,9 +265,15 @@ func (o *Ownership) append(b []byte) []byte {
 // DecodeOwnership reads a stored record.
 func DecodeOwnership(b []byte) (*Ownership, error) {
 	r := wire.NewReader(b)
-	format, o, moving, mended := r.Uint(), &Ownership{Group: readGroup(r), Epoch: r.Uint()}, false, false
-	if r.Flags(&o.Retired, &moving, &mended); mended {
+	format, o := r.Uint(), &Ownership{Group: readGroup(r), Epoch: r.Uint()}
+	var moving, mended, hasUndropped bool
+	if r.Flags(&o.Retired, &moving, &mended, &hasUndropped); mended {
 		o.Mended = r.Uint()
+	}
+	if hasUndropped {
+		for range r.UpTo(uint64(cluster.CatalogID)) {
+			o.Undropped = append(o.Undropped, Move{To: readGroup(r), Epoch: r.Uint(), Stage: Aborted})
+		}
 	}
 	o.Failure = string(r.Bytes())
 	for _, c := range readRanges(r) {

@@ -19,6 +19,8 @@ type Parcel struct {
 	To         keyspace.Cursor
 	// Left is how many bytes of the journal lay after it.
 	Left int64
+	// Backlog is about how many bytes it would take to send those, or zero if that is not known.
+	Backlog int64
 	// Released says that the source had stopped serving the slots.
 	Released bool
 	// Clock is that of the source's log, as of the release if that has come.
@@ -45,9 +47,12 @@ func (p *Parcel) Size() int { return len(p.encoded) }
 
 func (p *Parcel) encode() (encoded []byte, sum uint64) {
 	b := make([]byte, 0, len(p.edits)+len(p.To)+9*binary.MaxVarintLen64)
-	b = wire.Append(b, uint64(p.level), uint64(p.Left), wire.Flags(p.Released), uint64(p.Clock), uint64(p.version), uint64(p.idFloor))
+	b = wire.Append(b, uint64(p.level), uint64(p.Left), wire.Flags(p.Released, p.Backlog > 0), uint64(p.Clock), uint64(p.version), uint64(p.idFloor))
 	if b = wire.AppendBytes(wire.Append(b, p.after), p.To); p.hasShutIDs() {
 		b = appendRuns(b, p.shutIDs)
+	}
+	if p.Backlog > 0 {
+		b = wire.Append(b, uint64(p.Backlog))
 	}
 	b = append(b, p.edits...)
 	sum = xxhash.Sum64(b)
@@ -60,12 +65,14 @@ func decodeParcel(b []byte) (*Parcel, error) {
 		return nil, errSpoiltParcel
 	}
 	r := wire.NewReader(b[:end])
-	p := &Parcel{
-		level: level.Level(r.Uint()), Left: int64(r.Uint()), Released: r.Uint() == 1, Clock: int64(r.Uint()), version: int64(r.Uint()), idFloor: int64(r.Uint()),
-		after: r.Uint(), sum: binary.BigEndian.Uint64(b[end:]), To: r.Bytes(), encoded: b,
-	}
+	p, hasBacklog := &Parcel{level: level.Level(r.Uint()), Left: int64(r.Uint()), sum: binary.BigEndian.Uint64(b[end:]), encoded: b}, false
+	r.Flags(&p.Released, &hasBacklog)
+	p.Clock, p.version, p.idFloor, p.after, p.To = int64(r.Uint()), int64(r.Uint()), int64(r.Uint()), r.Uint(), r.Bytes()
 	if p.hasShutIDs() {
 		p.shutIDs = readRuns(r)
+	}
+	if hasBacklog {
+		p.Backlog = int64(r.Uint())
 	}
 	if p.edits = r.Rest(); r.Failed() {
 		return nil, errSpoiltParcel

@@ -19,21 +19,47 @@ const (
 	restInEnding = 20 * time.Millisecond
 	// After awaitConfirmation the last parcel is packed again, so that the replicas send new hashes.
 	awaitConfirmation = 3 * time.Second
+	// Large values may change so often that no parcel has every change. If none has for awaitWholeParcel, though
+	// the journal's end was in sight, the slots may be released with a backlog that takes up to longestPause to send.
+	awaitWholeParcel, longestPause = 3 * time.Second, time.Second
 
 	unconfirmed = "too few replicas of group %d have confirmed what was sent"
 )
 
 // ending is the last part of a move, when the copy keeps up with the journal.
 type ending struct {
-	isNear  bool // the last parcel to be packed had every change
+	isNear  bool // the last parcel to be packed had every change, or as many as can be hoped for
 	isReady bool // the next may release the slots
 
-	// These are as of the first parcel with every change.
+	// wasLarge says that the last parcel had the journal's end in sight, and was too large to go whole. If the next is too, large
+	// values keep changing. The release's parcel will carry them whole, so these do too, and show how long that takes.
+	wasLarge bool
+
+	behindSince time.Duration // when parcels began to leave a known backlog, or zero
+
+	// These are as of the first parcel that left little enough.
 	since time.Duration
 	index uint64
 	clock int64
 
 	repeatAt time.Duration // see awaitsClock
+}
+
+func (e *ending) notePacked(p *kv.Parcel, isLarge bool, now time.Duration) {
+	if p.Backlog == 0 {
+		e.behindSince = 0
+	} else if e.behindSince == 0 {
+		e.behindSince = now
+	}
+	e.isNear = p.IsWhole() || p.Backlog > 0 && now-e.behindSince > awaitWholeParcel
+	e.wasLarge = isLarge && (p.IsWhole() || p.Backlog > 0)
+}
+
+// leavesLittle reports whether the pause would be short after a transfer that has just ended. Near the
+// end parcels go one at a time, as they do after the release, so this one's time stands for theirs.
+func (m *Mover) leavesLittle(t *transfer) bool {
+	parcels := 2 + t.parcel.Backlog/int64(t.parcel.Size())
+	return t.parcel.IsWhole() || m.ending.isNear && t.parcel.Backlog > 0 && time.Duration(parcels)*(m.now-t.began) <= longestPause
 }
 
 func (m *Mover) nextOfEnding() kv.Request {
@@ -47,7 +73,7 @@ func (m *Mover) nextOfEnding() kv.Request {
 // judgeEnding decides, after each transfer, whether to release the slots with the next.
 func (m *Mover) judgeEnding(t *transfer) {
 	e := &m.ending
-	if e.isReady = false; !t.parcel.IsWhole() || t.parcel.Released || !m.receipt.EndsWith(t.parcel) {
+	if e.isReady = false; t.staging != nil || !m.leavesLittle(t) || t.parcel.Released || !m.receipt.EndsWith(t.parcel) {
 		return
 	}
 	if e.index == 0 {
@@ -74,7 +100,8 @@ func (m *Mover) awaitsClock(t *transfer) bool {
 		return false
 	}
 	if e := &m.ending; m.now >= e.repeatAt {
-		t.deliver, e.repeatAt = m.host.Send(m.move.To, m.move.Deliver(t.parcel)), m.now+min(maxSkew, (m.now-t.began)/4)
+		e.repeatAt = m.now + min(maxSkew, (m.now-t.began)/4)
+		m.deliver(t)
 	}
 	return true
 }

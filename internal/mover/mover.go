@@ -18,6 +18,8 @@ const (
 	restAfterFailure = 20 * time.Millisecond
 	// restAfterLargeParcel is longer, since released slots must send those megabytes until the target takes them.
 	restAfterLargeParcel = time.Second
+
+	answered = "group %d answered %v"
 )
 
 // Host is the node on which a Mover runs, and its replica of the source.
@@ -58,7 +60,10 @@ type Mover struct {
 
 	pipeline []*transfer
 	pace     pace
-	ending   ending
+	// piecePace is apart, since a piece passes through one log, and a parcel through two. StagedAt is when any was last under way.
+	piecePace pace
+	stagedAt  time.Duration
+	ending    ending
 
 	progress   progress
 	obstacle   string // what last stood in the way
@@ -67,7 +72,7 @@ type Mover struct {
 
 // New returns a mover for a move that has begun.
 func New(host Host, move kv.Handover, now time.Duration) *Mover {
-	return &Mover{host: host, move: move, progress: newProgress(now), pace: newPace(move.Rate)}
+	return &Mover{host: host, move: move, progress: newProgress(now), pace: newPace(move.Rate), piecePace: newPace(0)}
 }
 
 // Epoch is that of the move.
@@ -122,13 +127,14 @@ func (m *Mover) fail(format string, values ...any) {
 	m.obstacle, m.pipeline, m.isOpen = fmt.Sprintf(format, values...), nil, false
 	m.ending.isReady = false // the journal may be long again by the next try
 	m.pace.slowDown()
+	m.piecePace.slowDown()
 	m.rest(nil)
 }
 
 func (m *Mover) takeReceipt(reply []byte) (ok bool) {
 	receipt, err := kv.ReadReceipt(reply)
 	if err != nil {
-		m.fail("group %d answered %v", m.move.To, err)
+		m.fail(answered, m.move.To, err)
 		m.isHopeless = bytes.HasPrefix(reply, []byte("-OOM")) // and its copy takes room that the target needs
 		if errors.Is(err, kv.ErrLargeParcel) {
 			m.isHopeless, m.restUntil = true, m.now+restAfterLargeParcel

@@ -151,3 +151,27 @@ func TestAMoveToARemovedGroupEndsAtOnce(t *testing.T) {
 		t.Errorf("the source has the move %+v", o.Move)
 	}
 }
+
+func TestSlotsAreNotReleasedWithABacklogThatWouldTakeLong(t *testing.T) {
+	m := &Mover{now: 300 * time.Millisecond, ending: ending{isNear: true}}
+	for backlog, want := range map[int64]bool{0: false, 1: true, 1 << 20: false} {
+		parcel := packedParcel(t)
+		if parcel.Left, parcel.Backlog = 1, backlog; m.leavesLittle(&transfer{parcel: parcel}) != want {
+			t.Errorf("with a backlog of %d, the answer should be %t", backlog, want)
+		}
+	}
+}
+
+func packedParcel(t *testing.T) *kv.Parcel {
+	s := stage{T: t}
+	s.machines[0], _ = kv.Open(kv.NewStoreAt(level.Newest), time.Minute)
+	slots, _ := cluster.ParseSlots("5")
+	h := kv.Handover{Groups: 1, Move: kv.Move{To: 1, Slots: slots}}
+	s.apply(0, h.Begin())
+	h.Move = *s.machines[0].Ownership().Move
+	parcel, err := kv.ReadParcel(s.apply(0, h.Pack(kv.MoveProgress{}, kv.MaxParcel)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return parcel
+}

@@ -16,6 +16,7 @@ type transfer struct {
 	pack     *Call
 	parcel   *kv.Parcel // nil until it is packed
 	hashed   uint64     // after the release, the index of the hash that must confirm it
+	staging  *staging   // nil unless it goes in pieces
 	deliver  *Call      // nil until it is sent on
 	repeated bool
 }
@@ -60,12 +61,24 @@ func (m *Mover) collect() {
 func (m *Mover) sendOn(t *transfer) (sent bool) {
 	switch {
 	case t.parcel == nil && !m.takeParcel(t):
+	case t.staging != nil:
+		if t == m.pipeline[0] && m.stage(t) {
+			m.deliver(t)
+		}
 	case m.host.Agreed() >= t.hashed:
-		t.deliver = m.host.Send(m.move.To, m.move.Deliver(t.parcel))
+		m.deliver(t)
 	case m.now-t.began > awaitConfirmation:
 		m.fail(unconfirmed, m.move.From)
 	}
 	return t.deliver != nil
+}
+
+func (m *Mover) deliver(t *transfer) {
+	if t.staging != nil {
+		t.deliver = m.host.Send(m.move.To, m.move.DeliverStaged(t.parcel))
+	} else {
+		t.deliver = m.host.Send(m.move.To, m.move.Deliver(t.parcel))
+	}
 }
 
 func (m *Mover) takeParcel(t *transfer) (packed bool) {
@@ -74,7 +87,7 @@ func (m *Mover) takeParcel(t *transfer) (packed bool) {
 	}
 	parcel, err := kv.ReadParcel(t.pack.Reply)
 	if err != nil {
-		m.fail("group %d answered %v", m.move.From, err)
+		m.fail(answered, m.move.From, err)
 		m.isHopeless = errors.Is(err, kv.ErrForeignCopy)
 		return false
 	}
@@ -84,7 +97,11 @@ func (m *Mover) takeParcel(t *transfer) (packed bool) {
 	if t.parcel = parcel; parcel.Released {
 		t.hashed = m.host.Hashed()
 	}
-	m.ending.isNear = parcel.IsWhole()
+	isLarge := m.isTooLarge(parcel)
+	if isLarge && !m.ending.wasLarge {
+		t.staging = new(staging)
+	}
+	m.ending.notePacked(parcel, isLarge, m.now)
 	return true
 }
 
@@ -92,13 +109,16 @@ func (m *Mover) takeParcel(t *transfer) (packed bool) {
 func (m *Mover) settle(t *transfer) bool {
 	switch {
 	case m.receipt.Adopted || m.receipt.EndsWith(t.parcel) || bytes.Compare(m.receipt.Cursor, t.parcel.To) > 0:
-		m.pace.noteArrival(m.now-t.began, t.parcel.To.InJournal())
+		if t.began >= m.stagedAt { // or else it has waited for pieces, which says nothing of the way
+			m.pace.noteArrival(m.now-t.began, t.parcel.To.InJournal())
+		}
 		m.progress.note(t.parcel, max(m.now, m.pace.nextAt)) // to wait for the rate is not to be stuck
 		m.obstacle = "the slots change faster than they are sent"
 		m.judgeEnding(t)
 		return true
 	case !t.repeated: // links keep no order, so it may have overtaken the one before
-		t.repeated, t.deliver = true, m.host.Send(m.move.To, m.move.Deliver(t.parcel))
+		t.repeated = true
+		m.deliver(t)
 	default:
 		m.fail("group %d takes no parcel", m.move.To)
 	}

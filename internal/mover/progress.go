@@ -18,6 +18,7 @@ type progress struct {
 	furthest   []byte
 	mostListed int64 // that the journal may have by now
 	leastLeft  int64
+	mostStaged int // of any parcel since the last that got further
 }
 
 func newProgress(now time.Duration) progress { return progress{at: now, leastLeft: math.MaxInt64} }
@@ -26,14 +27,21 @@ func newProgress(now time.Duration) progress { return progress{at: now, leastLef
 func (p *progress) note(parcel *kv.Parcel, now time.Duration) {
 	switch {
 	case parcel.To.InJournal() && parcel.Left < p.leastLeft:
-		p.leastLeft, p.at = parcel.Left, now
+		p.leastLeft, p.mostStaged, p.at = parcel.Left, 0, now
 	case !parcel.To.InJournal() && bytes.Compare(parcel.To, p.furthest) > 0:
 		if p.furthest == nil {
 			p.mostListed = parcel.Left + maxJournalLead
 		}
 		p.furthest, p.mostListed = bytes.Clone(parcel.To), p.mostListed+int64(parcel.Size())
 		if parcel.Left <= p.mostListed {
-			p.at = now
+			p.mostStaged, p.at = 0, now
 		}
+	}
+}
+
+// notePiece takes the offset at which a piece that the target has ends.
+func (p *progress) notePiece(end int, now time.Duration) {
+	if end > p.mostStaged {
+		p.mostStaged, p.at = end, max(p.at, now)
 	}
 }

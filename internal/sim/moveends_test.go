@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -43,5 +44,38 @@ func TestAWrongValueInTheLastParcelsIsNotAdopted(t *testing.T) {
 		if reply := m.Leader(1).Ask("STRLEN", m.key+"1").Reply; reply != ":10000\r\n" {
 			t.Errorf("with a fault %v before the release, %d moves finished, and the key's length is %q", before, m.Adopted, reply)
 		}
+	}
+}
+
+// The source must serve its slots meanwhile.
+func TestAMoveThatWasAbortedBesideADeadTargetBlocksNoOther(t *testing.T) {
+	c := New(Options{Groups: 3, Nodes: 9, Replicas: 3})
+	moves := c.WatchMoves()
+	c.ExpectRecovery(SettleWithin)
+	for _, n := range voters(c, 1) {
+		n.Crash()
+	}
+	source, slot, slots := c.Leader(0), c.slotOfTag(0), new(cluster.SlotSet)
+	slots.Add(slot, slot)
+	moves.Begin(source, 0, 1, slots)
+	if c.Run(time.Second); moves.AreOver() {
+		t.Fatal("the first move did not begin")
+	}
+	moves.Abort(source, 0)
+	c.Run(SettleWithin)
+	moves.Begin(source, 0, 2, slots)
+	c.Run(SettleWithin)
+	if write := source.Ask("SET", c.Tag(0), "v"); !write.Served() || c.Err() != nil {
+		t.Fatalf("a write got %q; error: %v", write.Reply, c.Err())
+	}
+	if moves.Adopted == 0 {
+		t.Fatal("a move between two healthy groups did not run")
+	}
+	source.Crash() // the next leader must find the aborted move in the group's data
+	for _, n := range voters(c, 1) {
+		n.Start()
+	}
+	if !c.RunUntil(2*SettleWithin, moves.AreOver) || c.Err() != nil {
+		t.Errorf("the target is back, and the source has the moves %+v; error: %v", moves.Ownership(0).OpenMoves(), c.Err())
 	}
 }

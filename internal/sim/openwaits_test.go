@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,34 +12,6 @@ import (
 )
 
 // These tests show open bugs that cost time or memory, and no answer.
-
-// The source must serve its slots meanwhile.
-func TestAMoveThatWasAbortedBesideADeadTargetBlocksNoOther(t *testing.T) {
-	c := New(Options{Groups: 3, Nodes: 9, Replicas: 3})
-	moves := c.WatchMoves()
-	c.ExpectRecovery(SettleWithin)
-	for _, n := range voters(c, 1) {
-		n.Crash()
-	}
-	source, slot, slots := c.Leader(0), c.slotOfTag(0), new(cluster.SlotSet)
-	slots.Add(slot, slot)
-	moves.Begin(source, 0, 1, slots)
-	if c.Run(time.Second); moves.AreOver() {
-		t.Fatal("the first move did not begin")
-	}
-	moves.Abort(source, 0)
-	c.Run(SettleWithin)
-	moves.Begin(source, 0, 2, slots)
-	c.Run(SettleWithin)
-	if write := source.Ask("SET", c.Tag(0), "v"); !write.Served() || c.Err() != nil {
-		t.Fatalf("a write got %q; error: %v", write.Reply, c.Err())
-	}
-	var symptom error
-	if moves.Adopted == 0 {
-		symptom = errors.New("a move between two healthy groups did not run")
-	}
-	knownbug.Expect(t, "X33", symptom)
-}
 
 // Its first four commands must be served.
 func TestAPipelineOfWritesAndMessagesIsServedOnSlowLinks(t *testing.T) {

@@ -74,7 +74,7 @@ func (all records) contradictions(config *cluster.Config) (found []string) {
 		}
 		for _, in := range all[id].Imports {
 			source := all[int(in.From)]
-			isOpen := source != nil && source.Move != nil && source.Epoch == in.Epoch
+			_, isOpen := source.StageOf(in.Epoch)
 			if in.Slots != nil && !isOpen && !isNew(in.From) || source != nil && source.Epoch < in.Epoch {
 				found = append(found, fmt.Sprintf("group %d has forgotten a move to group %d", in.From, id))
 			}

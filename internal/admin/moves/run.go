@@ -149,7 +149,7 @@ func (r *run) round(ctx context.Context) (done bool, err error) {
 		if failure := r.follow(id, reports[id]); failure != nil {
 			return true, failure
 		}
-		if o := reports[id].Ownership; id != r.To && targetAnswers && o.Move == nil && r.nextSlots(o).Len() > 0 {
+		if o := reports[id].Ownership; id != r.To && targetAnswers && r.mayBegin(o) && r.nextSlots(o).Len() > 0 {
 			idle = append(idle, id)
 		}
 	}
@@ -167,6 +167,14 @@ func (r *run) round(ctx context.Context) (done bool, err error) {
 		return false, err
 	}
 	return len(r.followed) == 0 && servedBy(target.Ownership).Shared(r.Slots) == r.Slots.Len(), nil
+}
+
+func (r *run) mayBegin(source *kv.Ownership) bool {
+	var at level.Level
+	if id := int(source.Group); r.survey.HasGroup(id) {
+		at = r.survey.Group(id).Level
+	}
+	return source.MayBegin(cluster.GroupID(r.To), at)
 }
 
 // lookEverywhere is for when a group that had some of the slots has been removed, and so cannot point to their owner.
@@ -213,7 +221,7 @@ func (r *run) follow(source int, report kv.MoveReport) error {
 		fmt.Fprintf(r.out, "group %d: %s, %s/s\n", source, describe(report), megabytes(perSecond))
 		f.shownAt, f.shownBytes = time.Now(), report.Bytes
 	}
-	if o.Move != nil && r.followed[source] == nil && (r.Slots.Shared(o.Move.Slots) > 0 || source != r.To && r.nextSlots(o).Len() > 0) {
+	if o.Move != nil && !r.mayBegin(o) && r.followed[source] == nil && (r.Slots.Shared(o.Move.Slots) > 0 || source != r.To && r.nextSlots(o).Len() > 0) {
 		r.beginFollowing(source, report)
 	}
 	return nil

@@ -24,6 +24,9 @@ func Show(ctx context.Context, client *api.Client, config *cluster.Config, out i
 		} else {
 			fmt.Fprintf(out, "group %d: %s: %s\n", id, countSlots(served), served)
 		}
+		for _, move := range o.Undropped {
+			fmt.Fprintf(out, "  an earlier move was aborted; waiting for group %d to drop its copy\n", move.To)
+		}
 		if o.Move != nil {
 			fmt.Fprintf(out, "  move of %s to group %d: %s\n", o.Move.Slots, o.Move.To, describe(reports[id]))
 		}

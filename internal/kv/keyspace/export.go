@@ -41,6 +41,8 @@ type Export struct {
 	SendsOnce bool
 	// OnlyReads leaves Edits empty.
 	OnlyReads bool
+	// Backlog is about how many more bytes would make the copy whole. It is zero unless SendsOnce has had the journal's end in sight.
+	Backlog int
 }
 
 // Restart makes the piece the first of a new copy, which replaces the one so far.

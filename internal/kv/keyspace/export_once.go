@@ -7,6 +7,8 @@ const (
 	lookAhead = 64 << 10
 	// These bound the values that overdraw one piece's budget. The first may have any size.
 	maxOverdrafts, maxOverdrawn = 4, 1 << 20
+	// maxBacklog bounds what is read to measure a backlog.
+	maxBacklog = 32 << 20
 )
 
 // replayOnce is replay that sends a key only for the last change in sight. A value that overdraws the budget
@@ -15,8 +17,20 @@ func (e *Export) replayOnce(j *Journal) error {
 	if e.Budget <= 0 {
 		return nil
 	}
-	offset, large, overdrafts, overdrawn := e.Cursor.offset(), e.Budget/2, 0, 0
+	offset := e.Cursor.offset()
 	listed, err := j.read(offset, e.Budget+lookAhead)
+	if err == nil {
+		err = e.addLastChanges(j, listed)
+	}
+	if err == nil && offset+int64(len(listed)) == j.end {
+		e.Backlog, err = measure(j, listed[e.Cursor.offset()-offset:])
+	}
+	return err
+}
+
+// addLastChanges takes the journal from the cursor on.
+func (e *Export) addLastChanges(j *Journal, listed []byte) (err error) {
+	offset, large, overdrafts, overdrawn := e.Cursor.offset(), e.Budget/2, 0, 0
 	changes := countChanges(listed)
 	for r := wire.NewReader(listed); err == nil && r.More() && e.Budget > 0; {
 		switch kind, key, value := readEdit(r); {
@@ -41,6 +55,25 @@ func (e *Export) replayOnce(j *Journal) error {
 		e.Cursor = journalKey(offset + int64(len(listed)-len(r.Peek())))
 	}
 	return err
+}
+
+// measure returns the cost of sending a part of the journal, or zero if that is over maxBacklog.
+func measure(store Store, listed []byte) (cost int, _ error) {
+	seen := map[string]bool{}
+	for r := wire.NewReader(listed); r.More() && !r.Failed(); {
+		kind, key, value := readEdit(r)
+		if kind == editSet && !seen[string(key)] {
+			var err error
+			if value, _, err = store.Get(key); err != nil {
+				return 0, err
+			}
+			seen[string(key)], cost = true, cost+len(key)+pairCost
+		}
+		if cost += len(value) + skipCost; cost > maxBacklog {
+			return 0, nil
+		}
+	}
+	return cost, nil
 }
 
 // countChanges returns how often a part of the journal lists each key.
