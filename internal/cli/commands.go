@@ -79,7 +79,18 @@ func Main(name, description string, commands any) {
 		kong.ShortUsageOnError(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+	parsed.FatalIfErrorf(checkDirectories(parsed))
 	finish(parsed, parsed.Run())
+}
+
+// checkDirectories refuses an empty path for a directory that a command needs. It is usually a variable that was not set, and would mean the current one.
+func checkDirectories(parsed *kong.Context) error {
+	for _, flag := range parsed.Flags() {
+		if flag.PlaceHolder == "DIR" && (flag.Required || flag.HasDefault) && parsed.FlagValue(flag) == "" {
+			return fmt.Errorf("--%s is empty; give a directory, or . for the current one", flag.Name)
+		}
+	}
+	return nil
 }
 
 type versionCommand struct{}

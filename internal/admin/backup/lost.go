@@ -181,12 +181,12 @@ func (l *LostGroups) findSavedSinceRelease(m *manifest, owners records) error {
 		if o.Move == nil || o.Move.Stage != kv.Released {
 			continue
 		}
-		saved, err := m.adoptedSince(o.Move, l.Dir)
+		later, err := m.claimsSince(o.Move, l.Dir)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		for first, last := range saved.Runs() {
-			l.savedSinceRelease.Add(first, last)
+		for _, claim := range later {
+			l.savedSinceRelease.Add(claim.First, claim.Last)
 		}
 	}
 	return nil

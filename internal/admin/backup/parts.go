@@ -23,6 +23,8 @@ type part struct {
 	moved bool
 	// claims are what the file says of slots. The manifest does not keep them.
 	claims []cluster.SlotRange
+	// mended is the epoch of the last mend that the file's group took part in. Nor does it keep that.
+	mended uint64
 }
 
 func groupPath(dir string, group int) string { return (&part{group: group}).path(dir) }
@@ -39,7 +41,7 @@ func (p *part) describe(record *kv.Ownership, foundedGroups int) {
 	if p.moved = record != nil; record == nil {
 		record = kv.FirstOwnership(cluster.GroupID(p.group), foundedGroups)
 	}
-	p.claims, p.slots = record.Claims, cluster.SlotSet{}
+	p.claims, p.mended, p.slots = record.Claims, record.Mended, cluster.SlotSet{}
 	for _, served := range record.Served() {
 		p.slots.Add(served.First, served.Last)
 	}
@@ -100,12 +102,13 @@ func removeUnlisted(dir string, parts []*part) error {
 	for _, p := range parts {
 		listed[p.path("")] = true
 	}
-	for _, name := range occupants(dir) {
+	names, err := occupants(dir)
+	for _, name := range names {
 		if ours, _ := filepath.Match("group-*.snapshot", strings.TrimSuffix(name, partialSuffix)); ours && !listed[name] {
 			if err := os.Remove(filepath.Join(dir, name)); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	return err
 }

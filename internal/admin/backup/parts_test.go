@@ -42,8 +42,8 @@ func TestAFinishedBackupKeepsNoPartialFileOfARemovedGroup(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(dir, "group-3.snapshot.partial"), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if err := removeUnlisted(dir, nil); err != nil || len(occupants(dir)) > 0 {
-		t.Errorf("%v is left; error: %v", occupants(dir), err)
+	if err := removeUnlisted(dir, nil); err != nil || checkEmpty(dir) != nil {
+		t.Errorf("%v; error: %v", checkEmpty(dir), err)
 	}
 }
 

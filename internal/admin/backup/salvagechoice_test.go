@@ -48,8 +48,16 @@ func TestSalvageKnowsItsClustersBackupWithoutTheCopysGroup(t *testing.T) {
 // withFirstSlotAt returns a copy of group 0 that serves every slot but perhaps the first. That one went to an
 // owner in some epoch. If that is another group, the slot is released, and its move is still open.
 func withFirstSlotAt(t *testing.T, owner cluster.GroupID, epoch uint64, value string) string {
+	return withFirstSlotMendedAt(t, owner, epoch, 0, value)
+}
+
+func withFirstSlotMendedAt(t *testing.T, owner cluster.GroupID, epoch, mended uint64, value string) string {
 	claims := []cluster.SlotRange{{Group: owner, Epoch: epoch}, {First: 1, Last: cluster.Slots - 1}}
-	record := wire.AppendBytes(wire.Append(nil, 1, 0, epoch, wire.Flags(false, owner != 0)), nil)
+	record := wire.Append(nil, 1, 0, epoch, wire.Flags(false, owner != 0, mended != 0))
+	if mended != 0 {
+		record = wire.Append(record, mended)
+	}
+	record = wire.AppendBytes(record, nil)
 	record = wire.Append(wire.AppendBytes(record, wire.AppendSlotRanges(nil, claims)), 0, 0)
 	if owner != 0 {
 		record = wire.AppendBytes(wire.Append(record, uint64(owner), 0, 0, uint64(kv.Released)), wire.AppendSlotRanges(nil, []cluster.SlotRange{{}}))
@@ -59,8 +67,11 @@ func withFirstSlotAt(t *testing.T, owner cluster.GroupID, epoch uint64, value st
 
 func TestSalvageTakesReleasedSlotsFromWhicheverHasThemLater(t *testing.T) {
 	released := withFirstSlotAt(t, 1, 3, "from the copy")
-	for epochInBackup, want := range map[uint64]string{2: "from the copy", 4: "from the backup"} {
-		base, out := backupOf(t, 0, withFirstSlotAt(t, 0, epochInBackup, "from the backup")), t.TempDir()
+	for inBackup, want := range map[struct{ epoch, mended uint64 }]string{
+		{2, 0}: "from the copy", {4, 0}: "from the backup", {4, 2}: "from the backup",
+		{3 + lostEpochs, 0}: "from the copy", {4, 4}: "from the copy", {5, 4}: "from the copy",
+	} {
+		base, out := backupOf(t, 0, withFirstSlotMendedAt(t, 0, inBackup.epoch, inBackup.mended, "from the backup")), t.TempDir()
 		var said strings.Builder
 		check(t, errors.Join(Salvage(released, base, out, false, &said), Verify(t.Context(), out, io.Discard)))
 		m, err := readManifest(out)
@@ -68,8 +79,18 @@ func TestSalvageTakesReleasedSlotsFromWhicheverHasThemLater(t *testing.T) {
 		for _, p := range m.parts {
 			saved, err := os.ReadFile(p.path(out))
 			if check(t, err); p.slots.Has(0) && !(bytes.Contains(saved, []byte(want)) && strings.Contains(said.String(), want)) {
-				t.Errorf("the released slot should come %s, and salvage said:\n%s", want, &said)
+				t.Errorf("with %+v, the released slot should come %s, and salvage said:\n%s", inBackup, want, &said)
 			}
+		}
+	}
+}
+
+func TestSalvageOverwritesNoBackupUnderAnotherName(t *testing.T) {
+	base := backupOf(t, 0, withFirstSlotAt(t, 0, 2, "from the backup"))
+	t.Chdir(base)
+	for _, out := range []string{"", "missing/.."} {
+		if err := Salvage(withFirstSlotAt(t, 0, 3, "from the copy"), base, out, false, io.Discard); err == nil || !strings.Contains(err.Error(), "is not empty") {
+			t.Errorf("with the directory %q, salvage ended with %v", out, err)
 		}
 	}
 }

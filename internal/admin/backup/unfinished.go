@@ -17,17 +17,21 @@ import (
 	"github.com/tarrow/holdfast/internal/storage"
 )
 
-// occupants returns the names that keep dir from counting as empty.
-func occupants(dir string) []string {
-	names, _ := vfs.Default.List(dir) // any trouble shows in makeDir or save
-	return storage.Contents(names)
+// occupants returns the names that keep dir from counting as empty. It cleans the path as filepath.Join does for the files.
+func occupants(dir string) ([]string, error) {
+	names, err := vfs.Default.List(filepath.Clean(dir))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("cannot tell whether %s is empty: %w", dir, err)
+	}
+	return storage.Contents(names), nil
 }
 
 func checkEmpty(dir string) error {
-	if len(occupants(dir)) > 0 {
-		return fmt.Errorf("%s is not empty; give each backup a directory of its own", dir)
+	names, err := occupants(dir)
+	if len(names) > 0 {
+		return fmt.Errorf("%s is not empty; give each backup a directory of its own", filepath.Clean(dir))
 	}
-	return nil
+	return err
 }
 
 func claimPath(dir string) string { return filepath.Join(dir, "IN-PROGRESS") }
@@ -40,8 +44,8 @@ func claim(dir string) error {
 	if err := os.Mkdir(claimPath(dir), 0o700); err != nil {
 		return cmp.Or(checkEmpty(dir), err)
 	}
-	if len(occupants(dir)) > 1 {
-		return errors.Join(checkEmpty(dir), os.Remove(claimPath(dir)))
+	if names, err := occupants(dir); err != nil || len(names) > 1 {
+		return errors.Join(cmp.Or(err, checkEmpty(dir)), os.Remove(claimPath(dir)))
 	}
 	return nil
 }
@@ -127,7 +131,7 @@ func (u *unfinished) receipts(groups []int) map[int]receipt {
 // close unlocks the directory. It removes the claim if there is nothing to resume, so that a
 // run which saved nothing can simply be repeated.
 func (u *unfinished) close() {
-	names := occupants(u.dir)
+	names, _ := occupants(u.dir) // if that fails, the claim stays
 	if len(names) == 1 || slices.Contains(names, manifestName) {
 		// Without a plan nobody can resume. The rest waits for the lock to close, since NFS keeps an open file's directory.
 		_ = os.Remove(planPath(u.dir))
