@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -101,4 +102,25 @@ func TestAParcelSaysHowMuchItLeavesBehind(t *testing.T) {
 		h.finish()
 		h.target.want("200003", "STRLEN", "{t}5")
 	}
+}
+
+// The released slots wait for whatever is left, and a move aborts if that would take long.
+func TestOneParcelCatchesUpWithSmallChangesToManyLargeValues(t *testing.T) {
+	const values = 6
+	h := newHandover(t)
+	for i := range values {
+		h.source.want("OK", "SET", fmt.Sprint("{t}", i), strings.Repeat("v", 200_000))
+	}
+	h.begin()
+	h.catchUp()
+	for i := range values {
+		h.source.do("APPEND", fmt.Sprint("{t}", i), "v")
+	}
+	var symptom error
+	if parcel := h.parcel(h.Pack(h.receipt.MoveProgress, 128<<10)); !parcel.IsWhole() {
+		symptom = fmt.Errorf("%d bytes have changed, and a parcel of %d lacks some", values, parcel.Size())
+	}
+	h.finish()
+	h.target.want("200001", "STRLEN", "{t}5")
+	knownbug.Expect(t, "N224", symptom)
 }

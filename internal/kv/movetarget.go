@@ -140,11 +140,11 @@ func (m *Machine) takeParcel(in Import, encoded []byte) error {
 		progress.clock = parcel.Clock
 	}
 	m.store.Set(progressKey(in.From), progress.append(nil))
-	if !parcel.IsLast() {
-		return nil
+	if parcel.IsLast() {
+		m.adopt(in, parcel, copied.Keys)
+		return m.dropPieces(in.From)
 	}
-	m.adopt(in, parcel, copied.Keys)
-	return m.dropPieces(in.From)
+	return nil
 }
 
 // takeID stores the reply that another group gave to a write.

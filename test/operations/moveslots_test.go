@@ -113,3 +113,28 @@ func TestAMoveThatIsOrderedDuringAnOutageBeginsAfterIt(t *testing.T) {
 	must(t, <-ended)
 	awaitSlots(t, c, "group 0: 8092 slots: 100-8191")
 }
+
+func TestSlotsMoveElsewhereWhileTheTargetOfAnAbortedMoveIsDown(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 3, Groups: 3, Replicas: 1, Direct: true})
+	groups := status(t, c).Groups
+	source, target := c.Node(groups[0].Voters[0]), c.Node(groups[1].Voters[0])
+	for i := range 100 { // so that the first move takes a hundred seconds
+		must(t, redisClient(t, c, source).Set(t.Context(), fmt.Sprint("{b}", i), strings.Repeat("v", 100_000), 0).Err())
+	}
+	killAfter(t, c, "MB/s", "move-slots", "--key", "{b}", "--to", "1", "--rate", "0.1")
+	must(t, target.Kill())
+	operate(t, c, "move-slots", "--key", "{b}", "--abort")
+	operate(t, c, "move-slots", "--key", "{b}", "--to", "2")
+	slots := func() string { return fmt.Sprint(c.Run(t.Context(), "slots", "--seed", source.HTTP)) }
+	awaitOutput(t, "waiting for group 1 to drop its copy", slots)
+
+	must(t, target.Start())
+	awaitOutput(t, `^(group \d: [^\n]*\n){3}<nil>$`, slots)
+	awaitSilentDoctor(t, c)
+	operate(t, c, "move-slots", "--key", "{b}", "--to", "1")
+	if keys, err := redisClient(t, c, source).Do(t.Context(), "DBSIZE", "ALL").Int(); keys != 100 {
+		t.Errorf("the cluster has %d keys: %v", keys, err)
+	}
+}

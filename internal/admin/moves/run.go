@@ -221,7 +221,7 @@ func (r *run) follow(source int, report kv.MoveReport) error {
 		fmt.Fprintf(r.out, "group %d: %s, %s/s\n", source, describe(report), megabytes(perSecond))
 		f.shownAt, f.shownBytes = time.Now(), report.Bytes
 	}
-	if o.Move != nil && !r.mayBegin(o) && r.followed[source] == nil && (r.Slots.Shared(o.Move.Slots) > 0 || source != r.To && r.nextSlots(o).Len() > 0) {
+	if o.Move != nil && (o.Move.Stage != kv.Aborted || !r.mayBegin(o)) && r.followed[source] == nil && (r.Slots.Shared(o.Move.Slots) > 0 || source != r.To && r.nextSlots(o).Len() > 0) {
 		r.beginFollowing(source, report)
 	}
 	return nil
