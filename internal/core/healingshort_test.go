@@ -1,11 +1,13 @@
 package core_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/heal"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -70,4 +72,20 @@ func TestHealingGivesUpASpareWhoseDiskTakesNothing(t *testing.T) {
 			t.Errorf("%s: %v", name, c.Err())
 		}
 	}
+}
+
+// The first spare's disk reports no trouble.
+func TestHealingGivesUpASpareThatGetsNoSnapshot(t *testing.T) {
+	c := healingCluster(0, 2)
+	c.Node(6).SetDisk(sim.Disk{StagingStalled: true})
+	c.Node(3).Crash()
+	c.Run(8 * replaceAfter)
+	if mustReply(t, c, c.Node(1), "+OK\r\n", "SET", "k", "v"); c.Err() != nil {
+		t.Fatal(c.Err())
+	}
+	var symptom error
+	if members := c.Members(0); members.Has(6) && !members.IsVoter(6) {
+		symptom = errors.New("n6 is still a learner, and n9 is free")
+	}
+	knownbug.Expect(t, "X33", symptom)
 }
