@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"iter"
 
@@ -19,8 +20,9 @@ const (
 	errMustBeLogged replyError = "TRYAGAIN the group now takes messages through its log; upgrade this node if that persists"
 )
 
-// postSpec is a post as a write. The machine only sees to its ID: see Result.Posted.
-var postSpec = writes(postName, -3, func(x *execution, _ [][]byte) error {
+// postSpec is a post as a write. The machine only sees to its ID and its receipts: see Result.Posted.
+var postSpec = writes(postName, -3, func(x *execution, args [][]byte) error {
+	x.storeReceipts(args[1:])
 	x.posted = true
 	return x.status("OK")
 })
@@ -51,6 +53,9 @@ func (t Topic) Name() string { return string(t[1:]) }
 func (t Topic) Slot() uint16 {
 	if t.Kind() == ShardChannel {
 		return uint16(cluster.Slot([]byte(t.Name())))
+	}
+	if t.Kind() == receiptKind {
+		return binary.BigEndian.Uint16([]byte(t.Name()))
 	}
 	return 0
 }
@@ -113,7 +118,9 @@ func LookForMessages(after Mark, topics []Topic) Request {
 func (r *Request) LookAtBoard() Request {
 	_, rest := cutItem(r.Body)
 	topic, _ := cutItem(rest)
-	return LookForMessages("", []Topic{Topic(topic)})
+	look := LookForMessages("", []Topic{Topic(topic)})
+	look.Slot = r.Slot // an erased topic does not show it
+	return look
 }
 
 // cutMark returns the mark of a look for messages, and the list of its topics.
