@@ -63,10 +63,8 @@ func (c *scrubber) pass() error {
 		if failure == nil {
 			continue
 		}
-		if unreadable(failure) {
-			if err := c.store.awaitSecondRead(c.store.tablePath(t.file), failure); err != nil {
-				return c.store.disk.breakWith(err)
-			}
+		if err := c.store.failedWith(); err != nil {
+			return err
 		}
 		// The table is read again, so that a passing read error does not cost the replica its data.
 		if err := c.condemnOwner(t, c.check(t)); err != nil {
@@ -109,7 +107,7 @@ func (c *scrubber) check(t table) error {
 }
 
 func (c *scrubber) open(path string) (*scrubbedFile, error) {
-	file, err := c.store.disk.FS.Open(path)
+	file, err := c.store.disk.openPatiently(path)
 	if err != nil {
 		return nil, err
 	}

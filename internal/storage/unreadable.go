@@ -1,50 +1,133 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// readWhatIsLeft reads a file up to its first lost sector, which may be that of its inode.
-func (s *Store) readWhatIsLeft(name string) (content []byte, whole bool, err error) {
-	if content, err = s.disk.readFile(name); unreadable(err) {
-		if err := s.awaitSecondRead(name, err); err != nil {
-			return nil, false, err
+// Damage costs data, so a lost sector must be told from a disk that is failing for a while, as those of several nodes
+// may at once. A lost sector fails every time, and nothing else does. So the very call that failed is made again, and never
+// a larger step, which could meet another passing error. And a disk that has lately failed a call and then answered
+// it is not believed at all: among thousands of calls that fail at random, some would fail every time.
+const (
+	readTries     = 5
+	rereadPause   = 50 * time.Millisecond
+	falterLingers = time.Minute
+)
+
+// lostSector is the error of a call that has failed every time, on a disk that is otherwise sound.
+type lostSector struct{ error }
+
+func (e lostSector) Unwrap() error { return e.error }
+
+func isLost(err error) bool {
+	_, is := errors.AsType[lostSector](err)
+	return is
+}
+
+// reread makes one call that reads a file. If the call goes on saying that bytes are lost, it
+// returns a lostSector, or else breaks the disk.
+func (s *Store) reread(name string, call func() error) error {
+	err := call()
+	for tries := 1; unreadable(err); tries++ {
+		time.Sleep(rereadPause)
+		switch {
+		case s.otherTablesFail(name) || s.otherSegmentsFail(name):
+			return s.blameDisk(err, "other files cannot be read either")
+		case tries == readTries && s.hasFaltered():
+			return s.blameDisk(err, "other reads fail now and then")
+		case tries == readTries:
+			return lostSector{err}
 		}
-		content, err = s.disk.readFile(name)
+		err = s.secondTry(call)
 	}
-	if unreadable(err) {
+	return err
+}
+
+// secondTry repeats a call that has failed.
+func (s *Store) secondTry(call func() error) error {
+	err := call()
+	if !unreadable(err) {
+		s.falteredAt.Store(new(time.Now()))
+	}
+	return err
+}
+
+func (s *Store) hasFaltered() bool {
+	at := s.falteredAt.Load()
+	return at != nil && time.Since(*at) < falterLingers
+}
+
+func (s *Store) blameDisk(cause error, evidence string) error {
+	return s.disk.breakWith(fmt.Errorf("%w, and %s; check the disk and restart the node; if only this disk has failed for good, give the node an empty one", cause, evidence))
+}
+
+// patientFile is a file whose reads go through reread.
+type patientFile struct {
+	vfs.File
+	disk *disk
+	name string
+}
+
+func (d *disk) openPatiently(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file := patientFile{disk: d, name: name}
+	if err := d.reread(name, func() (err error) { file.File, err = d.FS.Open(name, options...); return err }); err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (f patientFile) Read(data []byte) (read int, err error) {
+	err = f.disk.reread(f.name, func() (err error) {
+		if read, err = f.File.Read(data); read > 0 && unreadable(err) {
+			return nil // the next read meets it
+		}
+		return err
+	})
+	return read, err
+}
+
+func (f patientFile) ReadAt(data []byte, offset int64) (read int, err error) {
+	err = f.disk.reread(f.name, func() (err error) { read, err = f.File.ReadAt(data, offset); return err })
+	return read, err
+}
+
+// readWhatIsLeft reads a file at a start, up to its first lost sector, which may be that of its inode.
+func (s *Store) readWhatIsLeft(name string) (content []byte, whole bool, err error) {
+	if content, err = s.disk.readFile(name); isLost(err) {
 		return content, false, nil
 	}
 	return content, true, err
 }
 
-// awaitSecondRead follows a failed read of a file, and returns an error if the whole disk is to blame.
-//
-// Damage costs data, so it must be told from a disk that is failing for a while, as those of several
-// nodes may at once. A file must fail twice, and the disk must read other files in between.
-func (s *Store) awaitSecondRead(name string, cause error) error {
-	if time.Sleep(retryPause); s.otherTablesFail(name) || s.otherSegmentsFail(name) {
-		return fmt.Errorf("%w, and other files cannot be read either; check the disk and restart the node; if only this disk has failed for good, give the node an empty one", cause)
-	}
-	return nil
-}
-
 // otherTablesFail reports whether at least half of a sample of the tables beside a file cannot be read.
 func (s *Store) otherTablesFail(name string) bool {
-	const sample = 8
+	const most = 8
 	names, err := s.disk.List(s.path(dataDir))
 	tried, failed := 0, 0
 	for _, other := range names {
-		if path := s.disk.PathJoin(s.path(dataDir), other); path != name && strings.HasSuffix(path, ".sst") && tried < sample {
-			if tried++; unreadable(s.readFirstBlock(path)) {
+		if path := s.disk.PathJoin(s.path(dataDir), other); path != name && strings.HasSuffix(path, ".sst") && tried < most {
+			if tried++; unreadable(s.sample(path)) {
 				failed++
 			}
 		}
 	}
 	return failed > 0 && 2*failed >= tried || unreadable(err)
+}
+
+// sample returns the error of a first read of a file. It makes a second only to learn whether the disk falters.
+func (s *Store) sample(path string) error {
+	read := func() error { return s.readFirstBlock(path) }
+	err := read()
+	if unreadable(err) {
+		_ = s.secondTry(read)
+	}
+	return err
 }
 
 // readFirstBlock asks the disk itself, since the page cache goes on answering while that fails.
@@ -67,7 +150,7 @@ func (s *Store) otherSegmentsFail(name string) (failed bool) {
 	for _, number := range slices.Backward(numbers) {
 		if path := s.log.path(number); path == name {
 			continue
-		} else if err := s.readFirstBlock(path); unreadable(err) {
+		} else if err := s.sample(path); unreadable(err) {
 			failed = true
 		} else if err == nil {
 			return false
