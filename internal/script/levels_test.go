@@ -61,3 +61,17 @@ func TestACommandGetsNoNegativeZero(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+// The replies of the fifth level are those of Redis 7.0.
+func TestATableWithVeryLargeKeysIsAnObjectInJSON(t *testing.T) {
+	const sparse = "excessively sparse array"
+	for table, want := range map[string]string{
+		"{[1799520202123] = 1}": `{"1799520202123":1}`, "{7, [2^31] = 1}": `{"1":7,"2147483648":1}`, "{[2^31 - 1] = 1}": sparse,
+	} {
+		for at, want := range map[level.Level]string{level.Fourth: sparse, level.Fifth: want} {
+			if got, _ := runAt(at, "return cjson.encode("+table+")", work.Max); !strings.Contains(got, want) {
+				t.Errorf("at level %d, %s gives %q, want %s", at, table, got, want)
+			}
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/script/sandbox"
 )
 
@@ -78,6 +79,9 @@ func indexes(r *run, t *table) (count int, highest number, only bool) {
 // arrayLength is zero for a table that is to be an object.
 func (e jsonEncoder) arrayLength(t *table) int {
 	count, highest, _ := indexes(e.run, t)
+	if highest > math.MaxInt32 && e.run.Level() >= level.Fifth {
+		return 0 // as in Redis, where such a length overflows
+	}
 	if highest > number(max(10, 2*count)) {
 		e.refuse(t, "excessively sparse array")
 	}

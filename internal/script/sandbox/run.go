@@ -266,3 +266,6 @@ var registersField = func() []int {
 	array, _ := registry.Type.Elem().FieldByName("array")
 	return slices.Concat(registry.Index, array.Index)
 }()
+
+// Level is that of the group which runs the script.
+func (r *Run) Level() level.Level { return r.level }
