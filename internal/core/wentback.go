@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/replica"
 )
@@ -18,6 +19,21 @@ import (
 type gatheredClaims struct {
 	answered map[cluster.GroupID]bool // false while the read is under way
 	askAt    time.Duration
+}
+
+// AcceptEmpty gives an operator's word that the groups in which this process finds itself an empty voter may go on without what it held.
+func (rs *Replicas) AcceptEmpty() {
+	rs.acceptsEmpty = true
+	for _, g := range rs.held {
+		g.markDirty().offerEmpty()
+	}
+}
+
+// offerEmpty is for a replica that has just started.
+func (g *group) offerEmpty() {
+	if r := &g.Guard.Recovery; g.core.Replicas.acceptsEmpty && r.Trust() == guard.Unplaced && g.core.known.MembersOf(g.id).IsVoter(g.core.config.Self) {
+		r.WentBack = true
+	}
 }
 
 // mayHaveLostSlots reports whether the leader has yet to rule out that other groups serve its slots.
@@ -46,8 +62,9 @@ func (g *group) gatherClaims() {
 	}
 	c, claims := g.core, &g.leading().claims
 	silent := g.yetToShowClaims()
-	if len(silent) == 0 && !c.absence.awaitsNews() { // the register may list further groups
+	if g.id == cluster.CatalogID || len(silent) == 0 && !c.absence.awaitsNews() { // the register may list further groups
 		g.Guard.Leadership.TookClaims()
+		return
 	}
 	if c.node.Awake() < claims.askAt {
 		return

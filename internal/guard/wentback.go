@@ -1,5 +1,7 @@
 package guard
 
+import "github.com/tarrow/holdfast/internal/cluster"
+
 // Once an operator has accepted a loss, a group can elect a leader that lacks committed entries. Some may have been
 // promises to other groups, so the caller must learn those groups' claims before the leader serves.
 //
@@ -8,6 +10,14 @@ package guard
 
 // wentBack reports whether the replica counts only because its loss was accepted.
 func (r *Recovery) wentBack() bool { return r.WentBack && !r.trust.Trusted() }
+
+// isExcused reports whether a voter is blank, and an operator has accepted that.
+func (v *view) isExcused(id cluster.NodeID) bool {
+	if id == v.node.Self {
+		return v.self.trust == Blank && v.self.WentBack
+	}
+	return v.member(id).Trust == Blank && v.member(id).WentBack
+}
 
 // RestsOnLoss reports whether the group has a voter that went back, and no trusted majority.
 func (v *view) RestsOnLoss() bool {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"os"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/replica"
@@ -24,4 +25,24 @@ func TestAnAcceptedLossLeavesNothingToAccuseAndNothingToVouchFor(t *testing.T) {
 	check(t, s.Close())
 	expectSuspect(t, found, true)
 	expectRefusal(t, o, "has not caught up")
+}
+
+func TestTheLossOfEmptyReplicasIsAcceptedForOneStart(t *testing.T) {
+	o := used(t)
+	if done, err := AcceptEmpty(o); done || err != nil {
+		t.Fatalf("a sound disk was taken for an empty one: %v", err)
+	}
+	check(t, os.RemoveAll(o.Dir))
+	for _, accepts := range []bool{false, true, false, true} {
+		if accepts {
+			if done, err := AcceptEmpty(o); !done || err != nil {
+				t.Fatalf("the loss was not accepted: %v", err)
+			}
+		}
+		s, _ := open(t, o)
+		if s.TakeAcceptedLoss() != accepts {
+			t.Errorf("the start should find the word: %t", accepts)
+		}
+		check(t, s.Close())
+	}
 }

@@ -37,7 +37,7 @@ func (s *Store) isLeftover(name string) bool {
 		inside, err := s.disk.List(s.path(name))
 		return err == nil && len(inside) == 0
 	}
-	files := []string{lockFile, identityFile, unfinishedFile, damagedFile, doubtFile, witnessFile, steadyFile, extentFile, barFile, descriptionFile, knownKeysFile, retiredKeysFile}
+	files := []string{lockFile, identityFile, unfinishedFile, damagedFile, doubtFile, acceptedFile, witnessFile, steadyFile, extentFile, barFile, descriptionFile, knownKeysFile, retiredKeysFile}
 	prefixes := []string{"damaged-", givenUpPrefix, givenUpDataPrefix, unlistedPrefix, disputedPrefix, condemnedPrefix, mismatchPrefix, recordPrefix, ballotPrefix}
 	return slices.Contains(files, strings.TrimSuffix(name, ".new")) ||
 		slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
