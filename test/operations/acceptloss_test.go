@@ -56,7 +56,9 @@ func TestAGroupGoesOnFromTwoDisksOnceTheLossOfThreeIsAccepted(t *testing.T) {
 			accept := func(n *lab.Node) error {
 				must(t, n.Kill())
 				_, err := c.Run(t.Context(), append([]string{"vouch", "--accept-loss"}, n.Flags()...)...)
-				return errors.Join(err, n.Start())
+				must(t, errors.Join(err, n.Start()))
+				eventually(t, func() error { _, err := statusOf(t, n); return err })
+				return nil
 			}
 			onNodes(t, c, (*lab.Node).Start, emptied...)
 			awaitFindings(t, c, "(--current-file|--accept-loss)")
