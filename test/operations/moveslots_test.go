@@ -96,6 +96,9 @@ func TestSlotsAreFoundThoughTheGroupThatHadThemIsGone(t *testing.T) {
 	defer cancel()
 	must(t, moves.Run(ctx, api.NewClient(c.Password, nil), c.Config(), []int{5}, 2, io.Discard)) // the file knows only the slots of birth
 	awaitSlots(t, c, "slots: 5,10923-16383")
+	if err := moves.Run(ctx, api.NewClient(c.Password, nil), c.Config(), []int{5}, 0, io.Discard); err == nil || !strings.Contains(err.Error(), "has been removed") {
+		t.Errorf("a move to the group that is gone ended with %v", err)
+	}
 }
 
 // U41.

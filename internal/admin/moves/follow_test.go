@@ -23,7 +23,7 @@ func TestAnAbortIsNoticedAfterTheNextMoveHasBegun(t *testing.T) {
 		s := &staged{T: t}
 		s.reset(0)
 		h := s.begin(0)
-		r := &run{Order: Order{Slots: h.Slots, To: 1}, out: io.Discard, table: (&cluster.Config{Groups: stagedGroups}).Slots(), followed: map[int]*followed{}}
+		r := &run{Order: Order{Slots: h.Slots, To: 1}, out: io.Discard, table: (&cluster.Config{Groups: stagedGroups}).Slots(), followed: map[int]*followed{}, arrivedAt: map[int]uint64{}}
 		s.check(r.follow(0, kv.MoveReport{Ownership: s.record(0)}))
 		if aborted {
 			s.apply(0, h.Abort("an operator aborted it"))
@@ -53,6 +53,34 @@ func TestAMendNamesAnUnfinishedCopyAndNeverDeletesIt(t *testing.T) {
 	for _, at := range []level.Level{level.Fourth, level.Fifth} {
 		if err := all.checkLevels(func(int) level.Level { return at }); (err == nil) != (at == level.Fifth) {
 			t.Errorf("at level %d the mend gets %v", at, err)
+		}
+	}
+}
+
+func TestACommandStopsOnceAnotherTakesASlotFromItsTarget(t *testing.T) {
+	for _, seenAtTarget := range []bool{true, false} {
+		s := &staged{T: t}
+		s.reset(0, 1, 2)
+		slots, _ := cluster.ParseSlots("0")
+		r := &run{Order: Order{Slots: slots, To: 1}, out: io.Discard, table: (&cluster.Config{Groups: stagedGroups}).Slots(), followed: map[int]*followed{}, arrivedAt: map[int]uint64{}}
+		look := func() error {
+			reports := map[int]kv.MoveReport{}
+			for g := range 3 {
+				reports[g] = kv.MoveReport{Ownership: s.record(cluster.GroupID(g))}
+				s.check(r.follow(g, reports[g]))
+			}
+			return r.checkRivals(reports)
+		}
+		adopt := s.release(0, 1)
+		s.check(look())
+		s.apply(1, adopt)
+		s.apply(0, kv.Handover{Groups: stagedGroups, Move: *s.record(0).Move}.Forget(0))
+		if seenAtTarget {
+			s.check(look())
+		}
+		s.apply(2, s.release(1, 2))
+		if look() == nil {
+			t.Errorf("with seenAtTarget = %t, the command would take the slot back", seenAtTarget)
 		}
 	}
 }

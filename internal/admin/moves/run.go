@@ -52,6 +52,8 @@ type run struct {
 	table     *cluster.SlotTable
 	followed  map[int]*followed // by source
 	checkedAt time.Time
+	// arrivedAt has, for each slot that is known to have reached the target, the epoch of that move.
+	arrivedAt map[int]uint64
 }
 
 // followed is an open move that has some of the order's slots, or keeps them waiting.
@@ -67,7 +69,7 @@ func (o Order) Run(ctx context.Context, client *api.Client, config *cluster.Conf
 	if err := config.CheckGroup(o.To); err != nil {
 		return err
 	}
-	r := &run{Order: o, groups: reach(ctx, client, config), out: out, table: config.Slots(), followed: map[int]*followed{}}
+	r := &run{Order: o, groups: reach(ctx, client, config), out: out, table: config.Slots(), followed: map[int]*followed{}, arrivedAt: map[int]uint64{}}
 	if err := errors.Join(r.survey.CheckLevel(level.Newest), r.checkGroups()); err != nil {
 		return err
 	}
@@ -141,6 +143,9 @@ func (r *run) involved() []int {
 func (r *run) round(ctx context.Context) (done bool, err error) {
 	reports, err := r.each(ctx, r.involved(), r.ask)
 	if api.RefusedWith(err, http.StatusConflict) {
+		if r.hasLostTarget(ctx, reports) {
+			return true, fmt.Errorf("group %d has been removed; name another", r.To)
+		}
 		r.lookEverywhere(ctx, reports)
 	}
 	target, targetAnswers := reports[r.To]
@@ -155,6 +160,9 @@ func (r *run) round(ctx context.Context) (done bool, err error) {
 	}
 	if targetAnswers && target.Ownership.Retired {
 		return true, fmt.Errorf("group %d has been retired, and takes no slots", r.To)
+	}
+	if failure := r.checkRivals(reports); failure != nil {
+		return true, failure
 	}
 	begun, errBegin := r.each(ctx, idle, func(ctx context.Context, id int) (kv.MoveReport, error) {
 		o := reports[id].Ownership
@@ -175,6 +183,35 @@ func (r *run) mayBegin(source *kv.Ownership) bool {
 		at = r.survey.Group(id).Level
 	}
 	return source.MayBegin(cluster.GroupID(r.To), at)
+}
+
+// hasLostTarget asks the cluster, since a node also refuses a group that it has yet to hear of.
+func (r *run) hasLostTarget(ctx context.Context, answered map[int]kv.MoveReport) bool {
+	if answered[r.To].Ownership != nil {
+		return false
+	}
+	config, err := r.client.Discover(ctx, r.survey.Cluster, nil)
+	return err == nil && config.Group(r.To).State == cluster.GroupRemoved
+}
+
+// checkRivals fails if a slot has left the target again. Two commands that each took it back would never end.
+func (r *run) checkRivals(reports map[int]kv.MoveReport) error {
+	var left cluster.SlotSet
+	for slot := range cluster.Slots {
+		if !r.Slots.Has(slot) {
+			continue
+		}
+		if target := reports[r.To].Ownership; target != nil && target.Serves(slot) {
+			r.arrivedAt[slot] = target.EpochOf(slot)
+		}
+		if epoch, arrived := r.arrivedAt[slot]; arrived && int(r.table.GroupOf(slot)) != r.To && r.table.EpochOf(slot) > epoch {
+			left.Add(slot, slot)
+		}
+	}
+	if left.Len() > 0 {
+		return fmt.Errorf("another command has moved %s away from group %d again; let it end first, and see holdfast slots", countSlots(&left), r.To)
+	}
+	return nil
 }
 
 // lookEverywhere is for when a group that had some of the slots has been removed, and so cannot point to their owner.
@@ -214,6 +251,11 @@ func (r *run) follow(source int, report kv.MoveReport) error {
 	case o.Move == nil || f.Epoch != o.Epoch:
 		if f.isOrdered && f.Epoch == o.Epoch {
 			fmt.Fprintf(r.out, "group %d: moved %s to group %d: %s in %.1f s\n", source, countSlots(f.Slots), f.To, megabytes(report.Bytes), time.Since(f.began).Seconds())
+		}
+		for slot := range cluster.Slots { // it may be gone again before the target is next asked
+			if f.isOrdered && f.Slots.Has(slot) {
+				r.arrivedAt[slot] = f.Epoch
+			}
 		}
 		delete(r.followed, source)
 	case time.Since(f.shownAt) >= showEvery:
