@@ -12,6 +12,10 @@ The tester's script now fails 0 of 2,634 requests at 230 ms, and 3 of 2,681 at 2
 
 **What is left.** A request that reaches the source just after the release needs nine one-way delays or more. One that gives a life, or that goes through a member, needs up to twelve.
 
-**Left to try.** Have the source's leader refuse such requests as soon as it has proposed the release, and not through the log.
+**An attempt that failed.** Nearly all that fail give a life, and were sent about a second before the release was committed. So the source's leader refused those as soon as it had proposed the release, with a hint that sent them to the target ([the patch](../spikes/lives-go-ahead-of-a-release.patch)).
+They then began the target's wait for the last parcel early, so it ran out, and every waiting request was sent back. Runs at 230 and 240 ms, which had failed none, failed dozens.
+With that wait half as long again, as the patch has it, the runs from 250 to 280 ms failed about as many as before, and that at 290 ms 27 against 3. Each figure is one simulated run.
+
+**Left to try.** The pause itself is five or six one-way delays, of which two confirm the last parcel. The followers could send their hashes to the target directly, which would save one.
 
 **Test.** `TestTheEndOfAMoveOnSlowLinksFailsNoWrite` in `internal/sim` fails without the fix. `TestTheEndOfAMoveOnTheSlowestLinksFailsNoWrite` is expected to fail.
