@@ -39,6 +39,17 @@ func (g *Group) NextHop(choice int) Hop {
 	return hops[choice%len(hops)]
 }
 
+// OnwardHop is the best way to the leader for a request that a member has passed to this one. It never leads back to that
+// member: where both have poor paths to the leader, each takes the other for the better way.
+func (g *Group) OnwardHop(from cluster.NodeID) Hop {
+	for choice := range len(g.others) {
+		if hop := g.NextHop(choice); hop.Node != from {
+			return hop
+		}
+	}
+	return Hop{}
+}
+
 // LastHop is NextHop for a request that no other member may pass on. It is the leader, however
 // poor the path to it, since two followers with poor paths each take the other for the better way.
 func (g *Group) LastHop() Hop {

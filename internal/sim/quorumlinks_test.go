@@ -144,3 +144,55 @@ func TestASlowLinkToAnotherVoterCostsNoCandidateItsTurn(t *testing.T) {
 		return errors.Join(probeFor(c, majority, time.Second, 50*ms), c.Err())
 	})
 }
+
+// Q306. The delay jumps while the votes are on their way, so the winner's first support is later than any round trip that it knows.
+func TestAJumpInDelayDuringAnElectionCostsNoLeader(t *testing.T) {
+	sweep(t, 40, 8, func(seed int, trace io.Writer) error {
+		const ms = time.Millisecond
+		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Grain: ms, Trace: trace})
+		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 20 * ms} })
+		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+			return c.Err()
+		}
+		c.Leader(0).Crash()
+		c.RunUntil(SettleWithin, func() bool {
+			return slices.ContainsFunc(c.nodes, func(n *Node) bool { return standsForElection(n, 0) })
+		})
+		c.Run(28*ms + c.upTo(10*ms))
+		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: maxGoodDelay} })
+		if !c.RunUntil(20*ms, func() bool { return c.Leader(0) != nil }) {
+			return errors.New("the votes were not on their way when the delay jumped")
+		}
+		winner := c.Leader(0)
+		term := winner.Leads(0)
+		c.Run(3 * time.Second)
+		c.ExpectToLead(0, winner, term)
+		return c.Err()
+	})
+}
+
+// Q306. Two voters reach only each other and the leader, and each takes the other for the better way
+// to it. The first one's own link passes nothing but heartbeats.
+func TestAVoterWithAPoorPathPassesOnAnothersWrites(t *testing.T) {
+	sweep(t, 20, 4, func(seed int, trace io.Writer) error {
+		c := New(Options{Seed: uint64(seed), NoRelay: true, Grain: time.Millisecond, Trace: trace})
+		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+			return c.Err()
+		}
+		leader := c.Leader(0)
+		pair := slices.DeleteFunc(voters(c, 0), func(n *Node) bool { return n == leader })[seed%3:][:2]
+		c.SetLinks(func(from, to cluster.NodeID) Link {
+			switch {
+			case slices.Contains(pair, c.Node(from)) == slices.Contains(pair, c.Node(to)):
+				return Healthy
+			case from == pair[0].ID && to == leader.ID:
+				return Link{Delay: 400 * time.Millisecond, MTU: 160}
+			case from == leader.ID || to == leader.ID:
+				return Link{Delay: 400 * time.Millisecond}
+			}
+			return Cut
+		})
+		c.Run(SettleWithin)
+		return errors.Join(probeFor(c, pair, 2*time.Second, 200*time.Millisecond), c.Err())
+	})
+}
