@@ -47,8 +47,8 @@ func (p *peer) survey(now time.Duration, out *outgoing, space int) {
 	p.surveyedAt = now
 	p.surveys++
 	out.direct, out.heartbeat = true, true
-	if best := p.routes.best; best.full(now) && (!best.loss.negligible() || p.silent(now)) {
-		p.beatAgainAt = now + time.Duration(p.mesh.order.Int64N(int64(p.mesh.config.Beat)))
+	if best := p.routes.best; best.full(now) && (!best.loss.negligible() || p.silent(now)) || p.flooded(now) {
+		p.planRepeat(now)
 	}
 	unanswered := p.silent(now) || p.probedAt > p.waitingSince
 	switch {
@@ -89,4 +89,23 @@ func (p *peer) repeatBeat(now time.Duration) {
 		p.counters.Copies++
 		p.emit(plain, redundant, record{sentAt: now, path: p.routes.best, rung: rungFor(len(plain))})
 	}
+	if p.flooded(now) {
+		p.planRepeat(now)
+	}
+}
+
+func (p *peer) planRepeat(now time.Duration) {
+	span := p.mesh.config.Beat
+	if p.flooded(now) {
+		span /= 2
+	}
+	p.beatAgainAt = now + time.Duration(p.mesh.order.Int64N(int64(span)))
+}
+
+// flooded reports that a quick, busy path passes only a few of its packets. So does a shallow buffer in the first moments of a
+// great overload, when too little gets through to show the queue. A heartbeat is then repeated until the next is due.
+func (p *peer) flooded(now time.Duration) bool {
+	m, best := p.mesh, p.routes.best
+	works := now-best.arrivedAt < 2*m.timeout() && p.roundTrip.smoothed < m.config.Beat
+	return works && best.loss.share() > policedLoss && p.outbox.inFlight > maxPacket
 }
