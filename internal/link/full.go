@@ -10,11 +10,11 @@ import (
 // of dataTarget, since that may be enough, and the rate of requests need then not be cut.
 const spareTarget = 2 * dataTarget / 3
 
-// Full reports whether a queue stands on the direct link to a peer, and some line nearby has proved to be full.
-// It is false at a node that sends too little to make a difference.
+// Full reports whether a queue stands on the path that messages take to a peer, and some line nearby has proved to be
+// full. It is false where they have left that line for a relay with room, and at a node that sends too little to make a difference.
 func (m *Mesh) Full(now time.Duration, to cluster.NodeID) bool {
 	p := m.peers[to]
-	return p != nil && now-max(p.provenAt, m.provenNearbyAt()) < proofLife && p.routes.direct.queue.pressure() > spareTarget &&
+	return p != nil && now-max(p.provenAt, m.provenNearbyAt()) < proofLife && p.routes.best.queue.pressure() > spareTarget &&
 		(m.trickle.level <= 0 || p.pacer.cutLately(now))
 }
 

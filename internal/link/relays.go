@@ -19,10 +19,16 @@ func (p *path) full(now time.Duration) bool { return now-p.fullAt < memory }
 // path try it with copies, which shows whether they would fill it again.
 func (p *path) wasFull(now time.Duration) bool { return now-p.fullAt < 2*memory }
 
+// startsClear reports that the last packet on a relayed path's first link met no queue.
+func (p *path) startsClear() bool { return p.relay.routes.direct.queue.lastPacket <= copyTarget }
+
 // hasRoom reports whether a relayed path is clearly better off than the direct link. Neither
-// of its links may be overloaded, nor have a queue anywhere near as long.
+// of its links may be overloaded, nor keep a queue anywhere near as long. One burst is not that.
 func (p *peer) hasRoom(now time.Duration, way *path) bool {
-	crowded := func(part *path) bool { return part.full(now) && part.queue.peak > p.routes.direct.queue.peak/4 }
+	direct := &p.routes.direct.queue
+	crowded := func(part *path) bool {
+		return part.full(now) && part.queue.peak > direct.peak/4 && part.queue.usual >= min(direct.usual, direct.pressure())/4
+	}
 	return !crowded(way) && !crowded(way.relay.routes.direct) && !way.relay.fullLinks.has(p.id)
 }
 
@@ -77,11 +83,12 @@ func (p *peer) suddenSilence(now time.Duration) bool {
 func (p *peer) reroute(now time.Duration) {
 	r, before := &p.routes, p.routes.best
 	r.update(now, p.roundTrip.smoothed, p.pathTrip(), func(way *path) (bool, float64) { return p.mayRelay(now, way), p.knownLoss(way) })
-	if r.best != before && before.full(now) && !r.best.wasFull(now) {
+	if r.best != before && before.full(now) && (!r.best.wasFull(now) || r.best != r.direct && p.hasRoom(now, r.best)) {
 		p.pacer.hasten() // the limit was the old path's
 	}
 	queued := r.best.queue.standing > 0 && r.best.queue.lastRound > 2*copyTarget && !p.swamped(now)
-	if queued && now-p.searchedAt > p.mesh.config.Beat && slices.ContainsFunc(r.relayed, func(way *path) bool { return p.hasRoom(now, way) }) {
+	worthTrying := func(way *path) bool { return p.hasRoom(now, way) && way.startsClear() }
+	if queued && now-p.searchedAt > p.mesh.config.Beat && slices.ContainsFunc(r.relayed, worthTrying) {
 		p.searchedAt = now
 		p.sendEmptyProbe(now, true)
 	}
@@ -96,7 +103,7 @@ func (p *peer) addRelays(now time.Duration, paths []*path, out *outgoing) []*pat
 	}
 	if !p.lostTouch(now) {
 		return r.widen(paths, width, func(way *path) bool {
-			return p.mayRelay(now, way) && (out.heartbeat || way.relay.routes.direct.queue.lastPacket <= copyTarget)
+			return p.mayRelay(now, way) && (out.heartbeat || way.startsClear())
 		})
 	}
 	// A relay that answers is the likelier, but on one-way links only a silent one may work.
