@@ -73,7 +73,7 @@ func (w *crossingWriters) cross(from, to, bytes int, over *bool, arrive func()) 
 
 // The usual load fills the busiest line to 60%, and is four times as high for four seconds.
 func TestABurstDoesNotOutlastItselfThroughRetries(t *testing.T) {
-	knownbug.Expect(t, "L4", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	failed := meanOf(measureCases(t, 12, func(number int, trace io.Writer) (failedShare float64, err error) {
 		const perSecond = 200
 		c := newInZones(Options{Seed: uint64(number), Nodes: 5, Groups: 15, Grain: time.Millisecond, Trace: trace})
 		w, clients := &crossingWriters{Cluster: c, value: strings.Repeat("x", 3500)}, c.StartClients(200*time.Millisecond)
@@ -92,11 +92,13 @@ func TestABurstDoesNotOutlastItselfThroughRetries(t *testing.T) {
 				failed++
 			}
 		}
-		if failed > 0 {
-			symptom = knownbug.UpTo(len(judged)*3/4, failed, fmt.Errorf("%d of the %d writes that began 5 to 8 s after the burst failed", failed, len(judged)))
-		}
 		c.HealLinks()
 		c.Run(time.Second)
-		return symptom, healAndAudit(c, clients)
-	}, 1, 4))
+		return float64(failed) / float64(len(judged)), healAndAudit(c, clients)
+	}))
+	var symptom error
+	if failed > 0 {
+		symptom = knownbug.UpTo(0.75, failed, fmt.Errorf("%.0f%% of the writes that began 5 to 8 s after the burst failed", 100*failed))
+	}
+	knownbug.Expect(t, "L4", symptom)
 }

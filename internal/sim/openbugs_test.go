@@ -41,6 +41,38 @@ func firstSymptom(t *testing.T, stage staging, named ...int) error {
 	return nil
 }
 
+// measureCases is for a bug whose size varies so much by chance that no one case can hold it to a ceiling. It
+// measures the first few cases, on all cores. The flags -case and -cases choose others, and list their measures.
+func measureCases(t *testing.T, count int, measure func(number int, trace io.Writer) (float64, error)) []float64 {
+	if *cases > 0 || *replay >= 0 {
+		sweep(t, 1, 1, func(number int, trace io.Writer) error {
+			size, err := measure(number, trace)
+			fmt.Printf("case %d measures %.3g\n", number, size)
+			return err
+		})
+		t.SkipNow()
+	}
+	if raceDetector() && os.Getenv("HOLDFAST_FULL") != "1" {
+		t.Skip("a run has one goroutine, so the race detector can only slow it")
+	}
+	sizes := make([]float64, count)
+	runCases(t, 0, count, 1, func(number int, _ io.Writer) (err error) {
+		sizes[number], err = measure(number, nil)
+		return err
+	})
+	if t.Failed() {
+		t.FailNow()
+	}
+	return sizes
+}
+
+func meanOf(sizes []float64) (mean float64) {
+	for _, size := range sizes {
+		mean += size / float64(len(sizes))
+	}
+	return mean
+}
+
 // healAndAudit ends a staging. Whatever was refused meanwhile, no answer may be wrong and no write lost.
 func healAndAudit(c *Cluster, clients *Clients) error {
 	c.HealLinks()
