@@ -46,3 +46,23 @@ func TestTheLossOfEmptyReplicasIsAcceptedForOneStart(t *testing.T) {
 		check(t, s.Close())
 	}
 }
+
+func TestTheMarkOfAnAcceptedLossLastsUntilItsReplicasAreProved(t *testing.T) {
+	o := shownOld(t)
+	check(t, AcceptLoss(o))
+	for start := range 4 {
+		if start == 1 {
+			reboot(t, o)
+		}
+		s, found := open(t, o)
+		if s.doubt.Accepted != (start < 3) {
+			t.Errorf("at start %d the record is %+v", start, s.doubt)
+		}
+		for _, saved := range found.Replicas {
+			if start == 2 {
+				check(t, s.Append([]replica.Write{trusting(saved)}))
+			}
+		}
+		check(t, s.Close())
+	}
+}
