@@ -9,7 +9,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
@@ -75,8 +74,12 @@ func TestTheLastReleaseDoesNotGoOnFromALossThatThisOneAccepted(t *testing.T) {
 	})
 }
 
-func TestALeaderOfTheLastReleaseWaitsAfterAnAcceptedLoss(t *testing.T) {
+func TestNoVoterOfTheLastReleaseLeadsAfterAnAcceptedLoss(t *testing.T) {
 	besideEachRelease(t, func(t *testing.T, old program) {
-		knownbug.Allow(t, "M405", newSourceThatWentBack(t, old).oldAnswer(t))
+		s := newSourceThatWentBack(t, old)
+		must(t, s.oldAnswer(t))
+		awaitFindings(t, s.Cluster, "restart "+s.absent+" with this release")
+		program(labtest.Binary(t)).restart(t, s.Cluster, s.absent)
+		awaitFindings(t, s.Cluster, "no leader of group 1 has answered")
 	})
 }
