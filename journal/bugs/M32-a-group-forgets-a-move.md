@@ -17,7 +17,7 @@ That left the time until then, which has no bound if no running node knows of th
 every other open group's record of its slots (`core/wentback.go`). So the earlier owner takes no write that a mend could delete.
 
 Recording the loss in the group's log proved needless. The disk already shows it: the replica is suspect for more than a seal, and no evidence stands. It tells its peers by a flag, and the leader proves nobody until the wait is over.
-So every later election needs that voter too, and the wait outlasts any restart (`guard/wentback.go`). A leader that runs `9e828116` ignores the flag.
+So every later election needs that voter too, and the wait outlasts any restart (`guard/wentback.go`). A leader that runs `9e828116` would ignore the flag, so none is elected ([M405](M405-last-release-ignores-an-accepted-loss.md)).
 
 Until the mend, only the nodes' tables keep the group from those slots. A node that had a cluster file dropped its table at each start, and now keeps it.
 

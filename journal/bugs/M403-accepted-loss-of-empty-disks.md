@@ -14,7 +14,7 @@ A replica that a peer accuses again loses the flag.
 
 **Options that lost.** A field in `DOUBT` would have outlasted the loss that it was given for, and changed a format. An empty replica that has not voted is not on the disk at all, so the command cannot mark it there, or even tell whether there is one.
 
-**Cost.** If a node restarts before its group has gone on, the command must be run there again. It succeeds on any directory that once began empty, though it says that it found nothing old. A voter that runs `9e828116` does not count the empty ones.
+**Cost.** If a node restarts before its group has gone on, the command must be run there again. It succeeds on any directory that once began empty, though it says that it found nothing old. All the voters must run this release.
 The model has no accepted loss, and was not changed.
 
 **Test.** `TestEmptyVotersCountOnlyOnTheOperatorsWordAndBesideOneWithData` and `TestAnAcceptedLossOfEmptyVotersWaitsForTheLongestLog` in `internal/core` are deterministic, and failed without the fix with "TRYAGAIN no answer from the group's leader".
