@@ -17,8 +17,6 @@ import (
 const (
 	// noticeDueMilli is about the longest that a client's node takes to post a message.
 	noticeDueMilli = 5000
-	// noticeOldMilli is half of the time for which receipts are kept.
-	noticeOldMilli = 30_000
 	// A batch of notices ends once it has this many, or bytes.
 	maxNotices, maxNoticeBytes = 2048, 256 << 10
 
@@ -39,7 +37,6 @@ type Notice struct {
 	Slot    uint16
 	receipt ID
 	topics  []byte // a list
-	isOld   bool
 }
 
 const noticeHeaderSize = 2 + len(ID{})
@@ -48,13 +45,11 @@ func (n *Notice) encode() []byte {
 	return slices.Concat(binary.BigEndian.AppendUint16(nil, n.Slot), n.receipt[:], n.topics)
 }
 
-func decodeNotice(b []byte, now int64) (n Notice, ok bool) {
+func decodeNotice(b []byte) (n Notice, ok bool) {
 	if len(b) <= noticeHeaderSize {
 		return n, false
 	}
-	n = Notice{Slot: binary.BigEndian.Uint16(b), receipt: ID(b[2:]), topics: slices.Clone(b[noticeHeaderSize:])}
-	n.isOld = now-n.receipt.date() >= noticeOldMilli
-	return n, true
+	return Notice{Slot: binary.BigEndian.Uint16(b), receipt: ID(b[2:]), topics: slices.Clone(b[noticeHeaderSize:])}, true
 }
 
 // outbox is the places of the notices in the queue: from first, and before end. It is not stored while there are none.
@@ -105,7 +100,7 @@ func (x *execution) pushNotice(o *outbox, n *Notice) {
 // loadNotice reports false if the request cannot go on.
 func (x *execution) loadNotice(place uint64) (_ Notice, ok bool) {
 	stored, _, err := x.Draft.Get(noticeKey(place))
-	n, ok := decodeNotice(stored, x.Now)
+	n, ok := decodeNotice(stored)
 	if err != nil {
 		x.Fail(err)
 	} else if !ok {
@@ -152,13 +147,13 @@ func (x *execution) outboxCommand(name []byte) *Spec {
 // DueNotices returns the read of a whole group whose reply is for NoticesIn.
 func DueNotices() Request { return Request{Body: appendItem(nil, dueNoticesName)} }
 
-// dueNotices replies with a list: the place of the first notice and the time, and then the notices.
+// dueNotices replies with a list: the place of the first notice, and then the notices.
 func dueNotices(x *execution, _ [][]byte) error {
 	o := x.loadOutbox()
 	if o.first == o.end && x.Err == nil {
 		x.machine.mayHaveNotices = false
 	}
-	list := appendItem(nil, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, o.first), uint64(x.Now)))
+	list := appendItem(nil, binary.BigEndian.AppendUint64(nil, o.first))
 	for place := o.first; place < min(o.end, o.first+maxNotices) && len(list) < maxNoticeBytes; place++ {
 		n, ok := x.loadNotice(place)
 		if !ok || x.Now-n.receipt.date() < noticeDueMilli {
@@ -184,12 +179,12 @@ func NoticesIn(reply []byte) (batch NoticeBatch) {
 	}
 	list, _ := bulkContents(reply)
 	items, _ := splitItems(nil, list)
-	if len(items) == 0 || len(items[0]) != 16 {
+	if len(items) == 0 || len(items[0]) != 8 {
 		return batch
 	}
 	batch.first, batch.IsFull = binary.BigEndian.Uint64(items[0]), len(items) > maxNotices || len(list) >= maxNoticeBytes
 	for _, item := range items[1:] {
-		n, _ := decodeNotice(item, int64(binary.BigEndian.Uint64(items[0][8:])))
+		n, _ := decodeNotice(item)
 		batch.Notices = append(batch.Notices, n)
 	}
 	return batch
@@ -210,12 +205,12 @@ func (b *NoticeBatch) Settle(seenTo map[uint16]bool) Request {
 	return Request{Write: true, Body: appendItem(appendItem(appendItem(nil, settleNoticesName), head), stay)}
 }
 
-// settleNotices does nothing if another leader has settled the batch. Of old notices that stay, one stands for all with the same topics.
+// settleNotices does nothing if another leader has settled the batch.
 func settleNotices(x *execution, args [][]byte) error {
 	if len(args[1]) != 8+len(ID{}) || len(args[2]) > maxNotices {
 		return errMalformed
 	}
-	o, kept := x.loadOutbox(), map[string]bool{}
+	o, merged := x.loadOutbox(), map[string]bool{}
 	if o.first != binary.BigEndian.Uint64(args[1]) || o.end-o.first < uint64(len(args[2])) {
 		return x.integer(0)
 	}
@@ -227,10 +222,8 @@ func settleNotices(x *execution, args [][]byte) error {
 			} else if i == 0 && n.receipt != ID(args[1][8:]) {
 				return x.integer(0)
 			}
-			isForgotten := x.Now-n.receipt.date() > 2*x.machine.internalIDs.retention
-			if stays != 0 && !(isForgotten && kept[string(n.topics)]) {
-				kept[string(n.topics)] = kept[string(n.topics)] || isForgotten
-				x.pushNotice(&o, &n)
+			if stays != 0 {
+				x.keepNotice(&o, &n, merged)
 			}
 		}
 		x.Meter.Charge(work.PriceChange)
@@ -239,4 +232,15 @@ func settleNotices(x *execution, args [][]byte) error {
 	}
 	x.storeOutbox(o)
 	return x.integer(1)
+}
+
+// keepNotice puts one back in the queue. Once its receipt would be forgotten, one with no receipt stands for all that have the same topics.
+func (x *execution) keepNotice(o *outbox, n *Notice, merged map[string]bool) {
+	if x.Now-n.receipt.date() > (receiptPeriods+1)*receiptPeriodMilli {
+		if merged[string(n.topics)] {
+			return
+		}
+		merged[string(n.topics)], n.receipt = true, ID{}
+	}
+	x.pushNotice(o, n)
 }

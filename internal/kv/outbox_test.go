@@ -30,6 +30,8 @@ func TestAMessageIsLostOnlyIfItsReceiptIsMissing(t *testing.T) {
 		"not posted":              {false, 0, noticeDueMilli, true},
 		"posted, clock ahead":     {true, hour, noticeDueMilli, false},
 		"posted, clock behind":    {true, -hour, noticeDueMilli, false},
+		"not posted, clock ahead": {false, hour, noticeDueMilli, true},
+		"posted, a minute later":  {true, 0, 59_000, false},
 		"not posted, asked later": {false, 0, hour, true},
 	} {
 		writer, channel := newGroup(t), newGroup(t)
@@ -41,6 +43,7 @@ func TestAMessageIsLostOnlyIfItsReceiptIsMissing(t *testing.T) {
 			t.Errorf("%s: a notice is due at once", name)
 		}
 		writer.now, channel.now = writer.now+c.after, channel.now+c.after
+		channel.settle()
 		notices := writer.dueNotices().Notices
 		if losses, answered := PostOfLosses(notices, channel.submit(FindReceipts(notices))); !answered || (losses.Body != nil) != c.lost {
 			t.Errorf("%s: answered is %t, and the losses are %q", name, answered, losses.Body)

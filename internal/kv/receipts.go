@@ -25,11 +25,11 @@ const (
 )
 
 // What a group says of a receipt.
-const (
-	receiptAbsent  = '0'
-	receiptPresent = '1'
-	receiptTooOld  = '?' // it would have been forgotten by now, or never stored
-)
+const receiptAbsent, receiptPresent = '0', '1'
+
+// A receipt is stored under the end of the period in which it came, by its own group's clock, so the two groups' clocks need
+// not agree. One that came before the last few periods counts as absent.
+const receiptPeriodMilli, receiptPeriods = 30_000, 3
 
 var findReceiptsSpec = Spec{Name: findReceiptsName, Arity: -2, run: findReceipts}
 
@@ -56,21 +56,19 @@ func (r *Request) IsReceipt() bool {
 	return isReceipt(topic)
 }
 
-func (x *execution) receiptKey(id ID) (key []byte, isKept bool) {
-	ids := &x.machine.internalIDs
-	return ids.key(x, &Request{ID: id, Slot: x.slot}), id.date() >= ids.oldest(x.Now)
+// storedReceipt returns the ID under which a receipt is stored, if it came so many periods ago.
+func (x *execution) storedReceipt(id []byte, periodsAgo int64) *Request {
+	date := (x.Now/receiptPeriodMilli + 1 - periodsAgo) * receiptPeriodMilli
+	return &Request{ID: InternalID(date, 0, xxhash.Sum64(id)), Slot: x.slot}
 }
 
 // storeReceipts takes a post's topics and texts.
 func (x *execution) storeReceipts(items [][]byte) {
-	for ; len(items) >= 2; items = items[2:] {
-		if !isReceipt(items[0]) {
-			continue
-		}
-		id := ID(items[0][receiptSize-len(ID{}):])
-		if key, isKept := x.receiptKey(id); isKept && x.Meter.Charge(work.PriceChange) {
-			x.Draft.Set(key, make([]byte, digestSize))
-			x.machine.internalIDs.note(id, x.Now)
+	for ids := &x.machine.internalIDs; len(items) >= 2; items = items[2:] {
+		if isReceipt(items[0]) && x.Meter.Charge(work.PriceChange) {
+			stored := x.storedReceipt(items[0][receiptSize-len(ID{}):], 0)
+			x.Draft.Set(ids.key(x, stored), make([]byte, digestSize))
+			ids.note(stored.ID, x.Now)
 		}
 	}
 }
@@ -85,23 +83,17 @@ func FindReceipts(notices []Notice) Request {
 }
 
 func findReceipts(x *execution, args [][]byte) error {
-	var found []byte
-	for _, id := range args[1:] {
-		if len(id) != len(ID{}) {
-			return errMalformed
-		} else if !x.Meter.Charge(work.PriceGet) {
-			return errTooMuchWork
-		}
-		key, isKept := x.receiptKey(ID(id))
-		switch _, stored, err := x.Draft.Get(key); {
-		case err != nil:
-			x.Fail(err)
-		case stored:
-			found = append(found, receiptPresent)
-		case isKept:
-			found = append(found, receiptAbsent)
-		default:
-			found = append(found, receiptTooOld)
+	found := bytes.Repeat([]byte{receiptAbsent}, len(args)-1)
+	for i, id := range args[1:] {
+		for ago := int64(0); ago < receiptPeriods && found[i] == receiptAbsent; ago++ {
+			if !x.Meter.Charge(work.PriceGet) {
+				return errTooMuchWork
+			}
+			if _, stored, err := x.Draft.Get(x.machine.internalIDs.key(x, x.storedReceipt(id, ago))); err != nil {
+				x.Fail(err)
+			} else if stored {
+				found[i] = receiptPresent
+			}
 		}
 	}
 	return x.status(string(found))
@@ -109,9 +101,6 @@ func findReceipts(x *execution, args [][]byte) error {
 
 // PostOfLosses takes the reply to FindReceipts. It returns a post with an erased message for each topic that may have lost
 // one, which closes that topic's subscribers. The post has no body if there is none.
-//
-// A receipt that is too old for its group counts as absent only if the notice is old too. Otherwise the groups' clocks differ,
-// and every message would close its subscribers.
 func PostOfLosses(notices []Notice, reply []byte) (post Request, answered bool) {
 	found := bytes.TrimSpace(reply[1:])
 	if resp.Kind(reply[0]) != resp.Simple || len(found) != len(notices) {
@@ -119,7 +108,7 @@ func PostOfLosses(notices []Notice, reply []byte) (post Request, answered bool) 
 	}
 	posted := map[string]bool{}
 	for i, n := range notices {
-		if found[i] == receiptPresent || found[i] == receiptTooOld && !n.isOld {
+		if found[i] == receiptPresent {
 			continue
 		}
 		topics, _ := splitItems(nil, n.topics)

@@ -33,7 +33,8 @@ So does the text of a script's or transaction's message, as part of that write a
 To have that leader deliver the text itself would close nobody. But the message would come seconds after its connection's later ones, against the promised order, and twice if the receipt had been forgotten.
 
 **Limits.** A subscriber is told some seconds after the loss, and may get later messages first. One that subscribed since is closed too, and so are all if a notice waits for over a minute, when its receipt is forgotten.
-A notice is lost with its group's data, as when the group is removed or restored within those seconds. If the channel's group has a clock a minute ahead of the writer's, it can keep no receipt, and a loss is silent unless the notice is 30 s old.
+A notice is lost with its group's data, as when the group is removed or restored within those seconds.
+Receipts were first stored under the writer's date, which a group whose clock was a minute ahead could not keep. They now go by their own group's clock.
 
 **Cost.** A message takes a sync on a majority, and takes room in the log until that is trimmed. Full disks refuse it with `OOM`. At first it could use the space that is kept for deletions, as a second tester found. Every replica keeps a board. A lagging subscriber of patterns is closed even if none of the dropped messages matched.
 On five real nodes and two busy cores, one pipeline of scripts that publish ran 15,700 a second after the fourth fix, and 19,800 before, in one run each. Each slot that a script publishes to costs it as much work as setting a key.
