@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
@@ -104,6 +106,53 @@ func TestSocketIOsClusterClientIsSentAwayFromANodeThatIsCutOff(t *testing.T) {
 		if next, err := c.reader.ReadByte(); err != io.EOF {
 			t.Errorf("the client got %q, %v", next, err)
 		}
+	})
+}
+
+func TestSocketIOsLargeMessageWaitsOutAShortageOfMemory(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, c *client) {
+		b.failFor(0, "")
+		shortage := 2 * g.commands.limit
+		g.commands.add(draw{bytes: shortage})
+		time.AfterFunc(4*time.Second, func() { g.commands.add(draw{bytes: -shortage}) })
+		go c.send("PUBLISH socket.io#/# " + strings.Repeat("m", 100_000))
+		c.expect("0")
+		time.Sleep(5 * time.Second)
+		g.commands.add(draw{bytes: shortage})
+		go c.send("PUBLISH news " + strings.Repeat("m", 100_000))
+		c.expect("TRYAGAIN this node has no memory...")
+	})
+}
+
+func TestAMessageThatWaitsForMemoryHoldsUpNoShutdown(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, _ *backend, g *Gateway, c *client) {
+		g.commands.add(draw{bytes: 2 * g.commands.limit})
+		go io.WriteString(c, "*3\r\n$7\r\nPUBLISH\r\n$12\r\nsocket.io#/#\r\n$100000\r\nmm")
+		go io.Copy(io.Discard, c.reader)
+		time.Sleep(10 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), promised)
+		defer cancel()
+		if g.Shutdown(ctx); ctx.Err() != nil {
+			t.Error("the gateway waited for the message")
+		}
+	})
+}
+
+// ioredis's cluster client tries a command sixteen times.
+func TestSocketIOsClusterClientOutlastsALongOutage(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, _ *client) {
+		b.failFor(time.Minute, "CLUSTERDOWN")
+		symptom := errors.New("the client has used up its tries")
+		for tries := 0; tries < 16 && symptom != nil; tries++ {
+			c := connect(t, g).send("CLIENT SETINFO LIB-NAME ioredis", "PUBLISH socket.io#/# a").expect("OK")
+			if reply, _ := c.reader.ReadString('\n'); reply == ":0\r\n" {
+				symptom = nil
+			} else if reply != "" {
+				t.Errorf("the client got %q", reply)
+			}
+			c.Close()
+		}
+		knownbug.Expect(t, "Q307", symptom)
 	})
 }
 

@@ -165,6 +165,7 @@ func (p *poller) collect(w *worker, noticed time.Duration) {
 		c := p.timers[0].owner
 		p.timers.set(c, 0)
 		c.timerRang = true
+		p.light.hurry(c)
 		p.enqueue(c)
 	}
 }

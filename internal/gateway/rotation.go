@@ -13,7 +13,9 @@ type place struct {
 	due   bool // it needs a visit, and is in a line unless it is taken
 	taken bool // by a worker
 	heavy bool // when it was last visited
-	next  *connection
+	// line is the one that it waits in, between previous and next, or nil.
+	line           *line
+	previous, next *connection
 
 	timer int // one more than its index in timers, or zero
 }
@@ -39,21 +41,32 @@ func (l *line) push(c *connection) {
 	} else {
 		l.last.next = c
 	}
-	l.last = c
+	c.line, c.previous, l.last = l, l.last, c
 	l.length++
 }
 
 // pop returns nil if the line is empty.
 func (l *line) pop() *connection {
 	c := l.first
-	if c == nil {
-		return nil
+	if c != nil {
+		l.remove(c)
 	}
-	if l.first, c.next = c.next, nil; l.first == nil {
-		l.last = nil
-	}
-	l.length--
 	return c
+}
+
+func (l *line) remove(c *connection) {
+	if c.previous == nil {
+		l.first = c.next
+	} else {
+		c.previous.next = c.next
+	}
+	if c.next == nil {
+		l.last = c.previous
+	} else {
+		c.next.previous = c.previous
+	}
+	c.line, c.previous, c.next = nil, nil, nil
+	l.length--
 }
 
 // rotation is a line in which connections that have results pass the others. Under overload
@@ -74,6 +87,14 @@ func (r *rotation) push(c *connection) {
 		r.answered.push(c)
 	} else {
 		r.others.push(c)
+	}
+}
+
+// hurry lets a connection whose timer has rung pass the others, if it was already among them.
+func (r *rotation) hurry(c *connection) {
+	if c.line == &r.others {
+		r.others.remove(c)
+		r.answered.push(c)
 	}
 }
 

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/bubble"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
@@ -61,6 +63,47 @@ func TestAnUnreadRequestIsAnsweredInTime(t *testing.T) {
 	for _, lap := range longRotations {
 		inLongRotations(t, lap, func(t *testing.T, _ *Gateway, c *client) { expectAnswerInTime(t, lap, c) })
 	}
+}
+
+// The client's further input keeps it in line, where its deadline finds it.
+func TestARequestIsAnsweredInTimeThoughItsClientSendsOn(t *testing.T) {
+	for _, lap := range longRotations {
+		inLongRotations(t, lap, func(t *testing.T, _ *Gateway, c *client) {
+			began := time.Now()
+			c.send("GET k")
+			go func() {
+				for err := error(nil); err == nil; {
+					_, err = io.WriteString(c, "\n")
+				}
+			}()
+			if c.expect("TRYAGAIN..."); time.Since(began) >= promised {
+				t.Errorf("with rotations of %v, the reply came %v after the request was sent", lap, time.Since(began))
+			}
+		})
+	}
+}
+
+// One visit stalls the whole node, as the system may at any moment.
+func TestAStallAtTheDeadlineDelaysNoAnswer(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := newBackend()
+		b.intercept = func(*node.Call) {}
+		g := newOver(costlyPipes{&pipes{woken: make(chan struct{}, 1)}, 600 * time.Millisecond}, b, Options{})
+		defer g.Shutdown(t.Context())
+		defer occupyHelpers(g)()
+		c, other, began := connect(t, g), connect(t, g), time.Now()
+		c.send("GET k")
+		time.Sleep(2800 * time.Millisecond)
+		io.WriteString(other, "\n")
+		var symptom error
+		switch c.expect("TRYAGAIN..."); {
+		case time.Since(began) > promised+500*time.Millisecond:
+			t.Errorf("the reply came after %v, which the stall does not explain", time.Since(began))
+		case time.Since(began) > promised:
+			symptom = fmt.Errorf("the reply came after %v", time.Since(began))
+		}
+		knownbug.Expect(t, "N232", symptom)
+	})
 }
 
 func TestAnUnreadRequestOnANewConnectionIsAnsweredInTime(t *testing.T) {

@@ -130,6 +130,14 @@ func (p *Parser) Name() []byte {
 	return p.name
 }
 
+// FirstArgument returns the word after the name of a command that has yet to end, or nil if that is not whole.
+func (p *Parser) FirstArgument() []byte {
+	if len(p.ends) < 2 {
+		return nil
+	}
+	return p.data[p.ends[0]:p.ends[1]]
+}
+
 func (p *Parser) addToName(part []byte) {
 	if p.name == nil {
 		p.name = make([]byte, 0, maxName)

@@ -41,6 +41,13 @@ func isSocketIOs(topic kv.Topic) bool {
 	return strings.HasSuffix(name, "#") && strings.Contains(name, "#/")
 }
 
+// readsPatientMessage reports whether the command that is being read is a patient PUBLISH, which also waits out a shortage of memory.
+func (s *Session) readsPatientMessage() bool {
+	name := s.parser.Name()
+	return s.parser.Partial() && (is(name, "publish") || is(name, "spublish")) && s.transaction == nil &&
+		isSocketIOs(kv.PlainChannel+kv.Topic(s.parser.FirstArgument())) && s.parser.Held() <= s.memory.Allowance() && !s.isClosing()
+}
+
 // isWorthRetrying reports whether a reply says that the request did nothing, and may yet succeed.
 func isWorthRetrying(reply []byte) bool {
 	return invitesResend(errorWord(reply)) || string(errorWord(reply)) == "OOM"

@@ -110,6 +110,10 @@ func (s *Session) reserve(r *reservation, total int) error {
 	case s.now < until:
 		s.pause(wait{reason: forMemory, until: until, claimant: r, bytes: more})
 		return resp.ErrWait
+	case r == &s.forCommand && s.readsPatientMessage():
+		s.pause(wait{reason: forMemory, until: s.now + maxMemoryWait, claimant: r, bytes: more})
+		s.staleUntil = s.wait.until + catchUpWithin
+		return resp.ErrWait
 	case !r.account.Withdraw():
 		return resp.ErrNoMemory
 	}
