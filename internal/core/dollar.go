@@ -237,18 +237,24 @@ func (o *Origin) dollarMargin(id cluster.GroupID) time.Duration {
 	return min(o.node.Timing.Timeout/2+o.roundTripToMajority(id), o.node.Timing.Timeout)
 }
 
-// roundTripToMajority is how long the quickest majority of a group's voters usually take to answer.
+// roundTripToMajority is how long the quickest majority of a group's voters usually take to answer. It goes by those
+// that have lately been heard, if they are enough, since a dead one keeps the round trip that it last had.
 func (o *Origin) roundTripToMajority(id cluster.GroupID) time.Duration {
 	if !o.known.HasGroup(int(id)) {
 		return 0
 	}
-	members := o.known.MembersOf(id)
-	var roundTrips []time.Duration
+	members, since := o.known.MembersOf(id), o.node.Now()-o.node.Timing.Patience
+	var all, heard []time.Duration
 	for _, voter := range members.Voters {
-		roundTrips = append(roundTrips, o.mesh.MeasuredRoundTrip(voter))
+		roundTrip := o.mesh.MeasuredRoundTrip(voter)
+		if all = append(all, roundTrip); voter == o.config.Self || o.mesh.HeardSince(voter, since) {
+			heard = append(heard, roundTrip)
+		}
 	}
-	if slices.Sort(roundTrips); len(roundTrips) < members.Quorum() {
-		return 0
+	for _, roundTrips := range [][]time.Duration{heard, all} {
+		if slices.Sort(roundTrips); len(roundTrips) >= members.Quorum() {
+			return roundTrips[members.Quorum()-1]
+		}
 	}
-	return roundTrips[members.Quorum()-1]
+	return 0
 }

@@ -183,6 +183,29 @@ func TestDollarIsExactOnEvenLinksHoweverSlow(t *testing.T) {
 	}
 }
 
+func TestVotersThatDiedOnQuickLinksRefuseNoReader(t *testing.T) {
+	c := New(Options{Seed: 1})
+	c.ExpectRecovery(SettleWithin)
+	leader := c.Leader(0)
+	near := c.Node(leader.ID%5 + 1)
+	c.Node(near.ID%5 + 1).Crash()
+	c.Node((near.ID+1)%5 + 1).Crash()
+	c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 100 * time.Millisecond} })
+	c.Run(SettleWithin)
+	var readers []*Call
+	for i := range 200 {
+		if leader.Submit("XADD", "x", "*", "event", "<new>"); i >= 50 && i < 100 && i%5 == 0 {
+			readers = append(readers, near.block(readFromDollar...))
+		}
+		c.Run(20 * time.Millisecond)
+	}
+	for _, r := range readers {
+		if len(tokensIn(r.Reply)) == 0 {
+			t.Errorf("a reader got %q", r.Reply)
+		}
+	}
+}
+
 func TestSlowLinksHideNoMissedEntry(t *testing.T) {
 	c := withOutsider(t)
 	leader := c.Leader(0)
