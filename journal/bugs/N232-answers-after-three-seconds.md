@@ -1,13 +1,15 @@
 # N232. An answer can come after the promised three seconds
 
-**State:** open.
+**State:** partly fixed. For a node that does not run, or has yet to be given a connection, no fix is possible.
 
 **How it showed.** The fixes of [P8](P8-starved-node-answers-late.md) and [A35](A35-unread-requests-answered-late.md) left these forms. The first was seen on real processes, and the others were found by reading.
 
 **Cause.** A process that does not run cannot answer. No deadline counts a wait before a connection is read, and a connection that is in line for input keeps its place when a deadline rings.
 
-**What was tried.** Those two files have what was done. Nothing more was tried.
+**Fix.** A connection whose deadline rings now leaves its place in line, and passes the others.
 
-**Left to try.** Let a connection whose deadline rings pass the others in every case, and date TLS connections from when they were accepted. No margin covers every stall.
+**Why no fix is possible for the rest.** A stall may begin just before any moment at which the node means to answer, and last beyond any margin. Only an answer at once would be safe from that.
+A connection in the kernel's queue is unknown to the node. A client cannot send a command before its TLS handshake has ended, so that wait precedes the request. To count it would refuse commands that have not waited at all.
 
-**Test.** None.
+**Test.** In `internal/gateway`, `TestARequestIsAnsweredInTimeThoughItsClientSendsOn` said `with rotations of 300ms, the reply came 3.066s after the request was sent` before the fix. `TestAStallAtTheDeadlineDelaysNoAnswer` is expected to fail.
+Both ran 30 times under the race detector, on the fake clock.

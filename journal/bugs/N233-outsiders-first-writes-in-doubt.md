@@ -1,6 +1,6 @@
 # N233. A node outside a group with no majority leaves its first writes in doubt
 
-**State:** partly fixed.
+**State:** partly fixed. For slow links an attempt failed. For a member that went a moment ago, no fix is possible.
 
 **How it showed.** [O41](O41-outsider-never-refuses.md) lists it among its costs, and the guarantees admit it. Three attempts to stage it, with a spare beside five simulated voters, did not show it.
 
@@ -10,7 +10,11 @@ A write did first ping the members that had been quiet, but went to one of them 
 
 **Fix.** A write goes to a member that has not answered only if the round trip to it has been over a heartbeat, or was never measured.
 
-**What is left.** On slow links a write has no round trip to spare for the ping, if it is to outlast a failover. A member that was heard in the last 400 ms is not pinged.
+**The attempt that failed.** [A patch](../spikes/outsiders-always-ping-first.patch) always waits for the ping. It cures the marked test, and in the simulator it failed no more writes in failovers, which we had expected it to.
+But with no fault, a write after a quiet spell took 801 ms in place of 580 on links of 100 ms, and 1,751 in place of 1,340 at 250 ms. At 20 ms it cost nothing, and at 200 ms it happened to be quicker.
+That is every sparse writer's price, to turn a true `UNKNOWN` into a refusal while a group is down, so we did not keep it.
+
+**Why no fix is possible for the rest.** However lately a member has answered, it may go before the write reaches it. The node cannot tell that from a member that passed the write on and then went, so `UNKNOWN` is the only true reply.
 
 **Cost.** If all links turn slow during a quiet spell, the next write waits for a ping.
 

@@ -20,6 +20,9 @@
 - The margin is 150 ms and one round trip, and at most the election timeout. The age of an entry is judged by the node's own log where that shows it, and otherwise by the group's clock.
 - A look with a bound does not wait for later writes. Without that, three looks on links of 290 ms took over 3 s.
 
+A tester then showed that the margin followed the round trips of dead voters, so a majority on links of 100 ms refused most readers of a busy stream. It now goes by the voters that have lately been heard.
+`TestVotersThatDiedOnQuickLinksRefuseNoReader` failed before that. The tester's script went from 32 refusals of 39 to 1 of 26, in a run whose proxy was 45 ms late.
+
 **What remains.** The reader's questions are slower than the entry's way to a majority, or are lost or sent late, and the entry comes within the margin.
 
 Take a reader's node that is 50 ms from the others. In one run an `XADD` is sent and acknowledged 20 ms after the `XREAD` arrives. In another, all else happens 40 ms earlier, packets from the reader's node take 10 ms, and those to it 90 ms.

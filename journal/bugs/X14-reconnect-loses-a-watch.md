@@ -1,6 +1,6 @@
 # X14. A client that reconnects after `WATCH` runs its transaction unguarded
 
-**State:** partly fixed. What remains is argued below, form by form. The first fix caused [A261](A261-leftover-watches-abort-others.md) and was undone. Its patch is [kept](../spikes/notes-of-every-watch.patch).
+**State:** partly fixed. For what remains, three attempts failed, and each form has its argument below. The first fix caused [A261](A261-leftover-watches-abort-others.md) and was undone. Its patch is [kept](../spikes/notes-of-every-watch.patch).
 
 **How it showed.** A model tester listed it from the manual. On real processes, ioredis's plain client watched a key and lost its connection, once by a drop and once by its node's restart. Another client changed the key, and both transactions overwrote that change.
 
@@ -42,4 +42,6 @@ if their host has left a watch open in that slot, or holds one through another n
 `TestAFurtherWatchHidesNoLostOne` and `TestAFurtherWatchAtAnotherNodeHidesNoLostOne` said `reply 2 is "[OK]"; want "nil"` before the third fix.
 On real nodes, ioredis's plain client overwrote the key after a close, a reset, a kill and an orderly restart. With the fix all four aborted. redis-py itself was not run.
 
-**Review, by a model.** It finds the argument weak where the node has not seen the break, since the node could probe the old connection. A probe tells only where no proxy stands between the two, and the client's kernel answers it with a reset. It has not been built.
+**Review, by a model.** It finds the argument weak where the node has not seen the break, since the node could probe the old connection. [That attempt](../spikes/old-connections-are-probed.patch) failed. It sends a TCP keepalive on the watching connection, and holds the new one's first `EXEC` for 300 ms.
+On a real node we dropped the old connection's packets while its client left, twice by a reset and twice by a close. The probe caught one of the four, a reset, and we did not trace why it missed the other. A closed socket can still answer a keepalive.
+It also delayed the transaction of a correct neighbour by those 300 ms, as it would for every new connection beside one idle watch.
