@@ -12,8 +12,11 @@ that connection.
 That broke the promise that wrong passwords never delay a right one, and with it the promise that a write commits in 3 s. It also gained little: a guesser who held 2,500 connections open got as many guesses as before.
 `4631409` undid it.
 
-Nothing tells a guesser's connections from an honest client's at the same address. So while a right password is answered at once, silence tells the guesser as much. Left to try: a hash that is costly for a wrong password
-and remembered for a right one, or refusing weak passwords at a start. The first loads the node, and the second refuses files that work today.
+**No fix is possible** for the rate, while wrong passwords never delay or lock out a right one. A guess that happens to be right is, byte for byte, an honest client's login from the same address, so the node must answer it as quickly
+as if there had been no guesser. The guesser waits that long and hangs up. So it gets as many guesses as the node would take honest logins.
+
+- A hash that is costly for a wrong password, and remembered for a right one, changes nothing: the quick answer to the right one is the signal. If the right one must be hashed too, it waits behind the guesses.
+- Refusing weak passwords leaves the rate as it is. It cannot know which passwords are on a guesser's list, and a node would refuse at its upgrade a file that works today.
 
 **Cost.** None.
 
