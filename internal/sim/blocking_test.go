@@ -18,7 +18,6 @@ func TestBlockedClientsUnderFaults(t *testing.T) {
 	var events, pops atomic.Int64
 	run := func(seed int, trace io.Writer, m mode) error {
 		c, faults, clients := m.newSchedule(seed, trace, anything, anything, changingMembers, lostState)
-		markBlockedSchedule(t, seed, faults)
 		blocked := startBlockedClients(c, clients)
 		c.ExpectRecovery(SettleWithin)
 		spareNothing(c, faults)
