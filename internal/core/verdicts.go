@@ -75,12 +75,11 @@ func (g *group) ballotBarsChange(c replica.Change) bool {
 
 // leadAgreement takes whichever of a leader's steps is due.
 func (g *group) leadAgreement() {
-	if !g.Guard.Leads() || !g.needsBallots() {
+	if g.passLaterPromises(); !g.Guard.Leads() || !g.needsBallots() {
 		return
 	}
 	own, term := g.record.Ballot, g.Term()
 	switch promised := func(b dispute.Ballot) bool { return b.Promised == term }; {
-	case own.Promised > term: // a later leader has been here
 	case own.Promised < term:
 		own.Promised = term
 		g.propose(own)
@@ -97,6 +96,18 @@ func (g *group) leadAgreement() {
 		g.judge()
 	case g.core.node.Awake() >= g.conduct.agreement.askAt:
 		g.propose(own)
+	}
+}
+
+// passLaterPromises makes sure that this replica leads no term below one that a member has promised. A leader of that term
+// has usually replaced it already. But if the logs have gone back, no election would pass that term for a long time.
+func (g *group) passLaterPromises() {
+	promised := g.record.Ballot.Promised
+	for _, peer := range g.evidence.peers {
+		promised = max(promised, peer.ballot.Promised)
+	}
+	if g.Guard.Election.Above = promised; promised > g.Term() && g.Guard.Leads() {
+		g.markDirty().Guard.Leadership.Resign("superseded", fmt.Sprintf("a member has answered a leader of term %d", promised))
 	}
 }
 

@@ -155,3 +155,24 @@ func TestAVerdictBearsTheTermOfItsOrder(t *testing.T) {
 		t.Fatalf("the verdict is of term %d, want %d", got, want)
 	}
 }
+
+// The logs have gone back by many terms, and some members keep the promises that they made in those.
+func TestAnOrderIsTakenAfterTheTermsHaveGoneBack(t *testing.T) {
+	for _, promisers := range [][]cluster.NodeID{{1, 2, 3, 4, 5}, {3, 4, 5}, {1}} {
+		c := disputedAt(t, sim.Options{}, level.Newest)
+		for _, id := range promisers {
+			c.Node(id).Promise(0, 1000+uint64(id))
+			c.Node(id).Start()
+			c.Run(3 * time.Second)
+		}
+		if err := c.Node(2).Keep(0, 2, 1); err != nil {
+			t.Errorf("with later promises on %v: %v", promisers, err)
+			continue
+		}
+		if c.Run(sim.SettleWithin); c.Node(5).Diverged(0) {
+			t.Errorf("with later promises on %v, the rejected copy was not rebuilt", promisers)
+		}
+		expectVerdict(t, c, "n2", 1, 2, 3, 4, 5)
+		mustReply(t, c, c.Node(5), "+OK\r\n", "SET", "x", "1")
+	}
+}

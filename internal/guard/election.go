@@ -9,6 +9,9 @@ import (
 // Election is a replica's part in choosing a leader, as a candidate and as a voter.
 type Election struct {
 	*view
+	// Above is a term that has had a leader, though no log may remember it. Campaigns are for later ones.
+	Above uint64
+
 	following  *following
 	leadership *Leadership
 
@@ -106,7 +109,7 @@ func (e *Election) considerCampaign() {
 	}
 	// A voter repeats its vote for the same candidate, so a replica that has forgotten
 	// winning a term could win it again. Some voter of the quorum that it hears knows of that term.
-	above := e.raft.Term()
+	above := max(e.raft.Term(), e.Above)
 	for _, m := range e.others {
 		if m.TwoWay() {
 			above = max(above, m.Term)
