@@ -9,16 +9,28 @@ import (
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
-// Hashes are compared only at an entry, so the wrong answers must end with the next write.
-func TestAWrongReplicaOfAnIdleGroupStopsAnswering(t *testing.T) {
+// withWrongLeader returns a leader that has misapplied its last entry, which was not the first of its second.
+func withWrongLeader(t *testing.T) (*sim.Cluster, *sim.Node) {
 	c := steadyCluster(sim.Options{})
 	leader := c.Leader(0)
+	awaitQuietSecond(t, c, leader)
 	mustReply(t, c, leader, "+OK\r\n", "SET", "fare", "right")
 	leader.DivergeBy(0, "SET", "fare", "wrong")
-	c.Run(5 * time.Second)
+	return c, leader
+}
+
+func TestAWrongReplicaOfAnIdleGroupStopsAnswering(t *testing.T) {
+	c, leader := withWrongLeader(t)
+	c.Run(1500 * time.Millisecond)
+	mustReply(t, c, leader, "$5\r\nright\r\n", "GET", "fare")
+}
+
+// The wrong answers must end within two seconds.
+func TestAWrongReplicaGivesNoAnswerBeforeItIsCompared(t *testing.T) {
+	c, leader := withWrongLeader(t)
+	c.Run(10 * time.Millisecond)
 	knownbug.Expect(t, "X16", symptomOf(t, c, leader, "$5\r\nright\r\n", "wrong", "GET", "fare"))
-	mustReply(t, c, leader, "+OK\r\n", "SET", "other", "v")
-	c.Run(3 * time.Second)
+	c.Run(2 * time.Second)
 	mustReply(t, c, leader, "$5\r\nright\r\n", "GET", "fare")
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -19,7 +20,8 @@ import (
 // Each report is whole in itself, and hashes that have once differed always will. So any may be lost.
 const (
 	// A hash is taken after each entry whose date is in another such period than that of the entry
-	// before. That depends on the log alone, and an idle group sends nothing.
+	// before. That depends on the log alone. A group that has been idle for a period takes one more if its last
+	// entry had none, and then sends nothing.
 	hashEveryMilli = 1000
 	// roundsKept is how many periods a replica may lag, and still be compared.
 	roundsKept = 16
@@ -42,6 +44,8 @@ type evidence struct {
 	peers    map[cluster.NodeID]*peerCopy
 	reportAt time.Duration // when to repeat the report
 	missedAt time.Duration // when missing hashes were last counted
+
+	unhashedAt time.Duration // when the last entry was applied, if it left changes that no hash covers
 }
 
 // peerCopy is what another member has reported.
@@ -89,6 +93,26 @@ func (e *evidence) round(kind dispute.Kind, index uint64) dispute.Round {
 		}
 	}
 	return round
+}
+
+// hashIfIdle covers the last entries before a pause, at which all replicas come to rest alike.
+// Below the fifth level, the others may run a program that takes no such hash.
+func (g *group) hashIfIdle() {
+	e := &g.evidence
+	due := e.unhashedAt != 0 && g.core.node.Awake() >= e.unhashedAt+hashEveryMilli*time.Millisecond
+	if due && g.level >= level.Fifth && len(g.apply.gathered.Entries) == 0 && g.hasData() && !g.Installing() {
+		e.unhashedAt, g.apply.gathered.hashAt, g.apply.evenIfEmpty = 0, g.Released(), true
+		g.execute()
+	}
+}
+
+func (e *evidence) noteApplied(result *Result, awake time.Duration) {
+	if len(result.Entries) == 0 {
+		return
+	}
+	if e.unhashedAt = 0; result.Unhashed {
+		e.unhashedAt = max(awake, 1)
+	}
 }
 
 // Digested takes the digest of a replica's stored data as of an entry.
