@@ -71,3 +71,31 @@ The cost is that a right step of stopped nodes' clocks is held against until the
 
 **The spread through a restore is fixed,** for backups of levels 4 and 5. A merged group takes the *earliest* of its sources' clocks, and each source is first swept by its own. That replaces the rule for sources with a lag.
 The sweep now holds one collection's members in memory at a time. Backups of levels 1 to 3 are merged as before. `TestABackupDuringABelievedJumpExpiresNoOtherGroupsKeys` has lost its mark.
+
+## The other forms
+
+**A lost seal is fixed.** A container that was made anew, or whose seal was on a volume, believed a jump as if it had rebooted. The steady time is now also in the file `STEADY`, under the kernel's name for the boot and the offsets of the time namespace.
+That costs one small synced file a minute, and another whenever the wall clock moves by 10 ms. A seal that is lost within a second of `accept-clocks` may bring the jump back, which makes keys late. The name of a boot on macOS has never been read.
+Without it, `TestTheSteadyTimeOutlastsTheLossOfTheSeal` failed with `EXISTS offer gave ":0\r\n", want ":1\r\n"`. Five real processes that lost their seals during a jump of an hour lost a key before the fix, and kept it after, once each.
+
+**The first start after a crash of `9e828116` is fixed,** by converting its record. `TestTheLatestSteadyTimeOfThisBootIsRecalled` failed without that, with `it recalls {At:20ns ...}, want the record of 40ns`. The released program itself was not run for it.
+After its orderly stop there is no fix: it has deleted its record, so the machine holds what it would after a reboot. A rolling upgrade is safe.
+
+**Backups of levels 1 to 3 are fixed.** They are swept and merged as later ones are, which removes a rule. Without that, `TestABackupOfAnEarlyLevelSpreadsNoJump` and `TestABackupOfTheOldFormatSpreadsNoJump` failed with `["EXISTS" "{t}offer"]: got 0, want 1`.
+
+**An attempt at absolute deadlines failed.** After a believed jump the log's clock stays ahead, so a new key with `PXAT` goes early too. [A patch](../spikes/lag-in-absolute-deadlines.patch) adds the lag of IDs to such a deadline. The key then stayed,
+but `PEXPIRETIME` was an hour out. And if the clocks merely jumped back for a second, which does no harm today, a lock of one second was held for an hour. The patch has both tests.
+The two runs are those of [X17](X17-ids-are-misjudged-under-a-lag.md), so no rule serves both. A slower log's clock would only shorten the spell, and [A266](A266-a-groups-time-stands-still.md) says how that shortens other lives.
+
+**A majority that reboots has no fix,** by the first pair of runs above. A clock that counts through a power cut is the wall clock's own source, and so is no second witness.
+
+## The older tests, with their fixes taken out
+
+| Taken out | What failed |
+| --- | --- |
+| Steady times in the bounds | `TestThreeClocksThatJumpAheadExpireNoKey`, with `n1 answered ["EXISTS" "offer"] with ":0\r\n"`, and at least seven more |
+| The recall of the record | `TestASteadyTimeOutlastsACrash`, with the same line |
+| The record at an orderly stop | `TestTheSteadyTimeOutlastsAFailureAndAStop`, with `EXISTS offer gave ":0\r\n", want ":1\r\n"` |
+| The effect of `accept-clocks` | The same test, with `gave ":1\r\n", want ":0\r\n"`. The test in `test/operations` was not run so. |
+| The earliest clock in a restore | `TestABackupDuringABelievedJumpExpiresNoOtherGroupsKeys`, with `["EXISTS" "{t}offer"]: got 0, want 1` |
+| The sweep in a restore | The same test, with `["HLEN" "{b}small"]: got 2, want 1` |

@@ -1,6 +1,6 @@
 # L302. A leader whose wall clock keeps stepping turns a write away until it is too late
 
-**State:** open.
+**State:** partly fixed.
 
 **Found by** the simulator, in case 28 of `TestBlockedClientsUnderFaults`. A model traced it. It was not staged on real processes.
 
@@ -17,6 +17,11 @@
 **Cause.** A step may mean that the monotonic clock was frozen, so the leader knows no latest time until a majority has answered a later heartbeat. Meanwhile `propose` in `core/leader.go` refuses its draft.
 That was traced for the first attempt, and the other two also came within a round trip of a step. The origin takes each refusal for a bad way, and tries a longer one. That rule is older than the changes of timing that drew this case.
 
-**Left to try.** Nothing has been tried. The leader could keep the draft until it knows the time, and an origin could ask a healthy leader again directly.
+**Fix.** The leader keeps such a write among those that wait for the time (`awaitDate`), and proposes it as soon as it can date an entry. On links of 290 ms, one step used to cost a write 0.9 s, and now costs up to 0.3 s.
 
-**Test.** That one write of case 28 is marked as expected to fail.
+**What is left** is a clock that goes on stepping, more often than once a round trip, for about as long as a request may take.
+
+**Left to try.** Such a leader could hand over. To date the write by the last known bounds was weighed and not built: after a freeze they would refuse a right ID as dated ahead.
+
+**Test.** Without the fix, `TestALeaderWhoseClockStepsForAWhileCostsNoWrite` in `internal/core` failed with `n2 answered ["SET" "k" "v"] with "-UNKNOWN ..."`. Case 28 has lost its mark.
+`TestALeaderWhoseClockKeepsSteppingCostsNoWrite` is expected to fail. Both are simulated.

@@ -18,7 +18,7 @@ The index of the rows in memory had no check either, and no comparison looked at
 `TestAFlippedBitInTheIndexHidesNoRow` flips every bit of 64 slots in turn, and fails without that. It costs one count of bits for each slot that is probed, which was not timed.
 
 What is left is a bit that flips in a key, or in the structures by which Pebble finds one. A scan that meets such a key fails its checksum, but a `Get` finds nothing, or an older value, and so has nothing to check.
-No check on one machine can cover a fault in a register, or in a reply on its way out. Two cures were tried on a real store, and neither was kept.
+No check on one machine can cover a fault in a register, or in a reply on its way out. Three cures were tried on a real store, and none was kept.
 
 *Checking the neighbours.* A checksum covers its key, so after a miss an iterator checked the pairs on either side of the missing key, and that it did not find the key itself. In each of six layouts, 500 random
 bits of 500 keys were flipped one at a time, and all those keys were read after each. Every flip gave a wrong answer without the check. These are the shares of flips whose wrong answers were all caught:
@@ -41,7 +41,11 @@ Among 200,000 deleted keys one check took 24 ms, which would bring [S11](S11-del
 At that pace the 10,000 keys of one command hold a group for half a second, which the meter does not allow for. It leaves the write buffers as they were. And it moves the blocks to the system's page cache,
 where a flipped bit looks like a damaged table, and so condemns a replica whose disk is sound. That is so already for a block that Pebble reads.
 
-Left to try is a change inside Pebble: a checksum for each node of a skip list, checked by each search and by the flush, and a check of a cached block at each use.
+*Checksums inside Pebble.* [A patch](../spikes/checksums-inside-pebble.patch) to Pebble 2.1.7 gives each node of a skip list a checksum, which every search and iterator checks, and checks a cached block at each use. The marked test's flip was then caught.
+A hot read of a million keys took 3.8 µs in place of 2.4 to 3.7, on a busy machine. But a flipped bit in a link still hid a key unnoticed, at 53 of 499 nodes, and the patch covers neither the lists of tables nor the cache's own index.
+It would also take a fork of Pebble, so it was not kept. No further check can close the bug, since a bit may flip between any check and the use of what was checked.
+
+*Asking other replicas* is the only design that closes it. [S21](S21-spoilt-clock-refuses-applied-writes.md) has that patch, and why it failed. It was not run against a flipped key.
 
 **Cost.** Four bytes for each stored pair, and one checksum for each read and write, whose time was not measured. An upgraded node rewrites all its data once, at 4 MiB/s, and until then its older values are unchecked.
 The rewrite pauses while less than 2 GiB, or a quarter of a smaller disk, is free.
@@ -67,5 +71,3 @@ With no room even for the empty file, the read waited and returned nothing, the 
 The reviewer added the hand-over's test (`4e7fbb0`), in which the leader of three nodes meets a write error. A node that has no request in hand may end before it has handed over, and its groups then hold an election, as after a crash.
 What a failed node can still answer or acknowledge, faults on all replicas at once, and `salvage` were only read, and no fault was found. No salvaged backup was restored.
 Another reader only read `5d46273`, and found no fault in what is stored. They note that a disk which hovers at the limit has a whole group compacted after each short spell of rewriting. That was not measured.
-
-A later model accepted that no fix is possible only for registers and for replies on their way out. Pebble's structures stay open.

@@ -23,3 +23,12 @@ In both, the disk is one of which nothing shows that it is old, so a loss takes 
 
 **Test.** `TestDeletingTheRecordOfDoubtMakesNoOldDiskCount`, `TestTheSkipThatBeganASecondDoubtIsKept` and `TestSkipsThatAreDroppedInDoubtCountAsEvidence` in `internal/storage`.
 `TestADirectoryThatWasLeftForOneWithAnotherKeyIsOld` demands the refusal, and marks the start as expected to fail.
+
+Each was run with its fix taken out, and failed:
+
+| Taken out | Test | It said |
+| --- | --- | --- |
+| A missing file counts | The first | `no replica is known to be old any more` |
+| No skip is dropped in doubt; 32 are kept, the oldest or the middle giving way | The second | `... is not among the skips`, and `the skip that might show it to be old ... is forgotten` |
+| The dropping counts as evidence | The third | `only the replica that was in doubt should be old` |
+| `vouch` heeds a seal with another key | The fourth | `vouching gave <nil>, want a refusal` |
