@@ -99,8 +99,12 @@ func (e *evidence) round(kind dispute.Kind, index uint64) dispute.Round {
 // Below the fifth level, the others may run a program that takes no such hash.
 func (g *group) hashIfIdle() {
 	e := &g.evidence
-	due := e.unhashedAt != 0 && g.core.node.Awake() >= e.unhashedAt+hashEveryMilli*time.Millisecond
-	if due && g.level >= level.Fifth && len(g.apply.gathered.Entries) == 0 && g.hasData() && !g.Installing() {
+	if e.unhashedAt == 0 || g.core.node.Awake() < e.unhashedAt+hashEveryMilli*time.Millisecond || g.level < level.Fifth {
+		return
+	}
+	// One that merely lags would hash an entry that no other does. Behind a full line it cannot tell.
+	atRest := g.Released() >= max(g.Last().Index, g.GroupCommit()) && len(g.apply.gathered.Entries) == 0 && !g.following.load.lineIsFull
+	if atRest && g.hasData() && !g.Installing() {
 		e.unhashedAt, g.apply.gathered.hashAt, g.apply.evenIfEmpty = 0, g.Released(), true
 		g.execute()
 	}

@@ -8,11 +8,13 @@
 
 **Fix.** From level 5, a replica takes one more hash a second after its last entry, unless that entry had one (`hashIfIdle`). It needs no entry. So a wrong write is noticed within about a second, in an idle group too.
 
-Three earlier forms went wrong.
+Four earlier forms went wrong.
 
 - [The first](../spikes/hash-when-idle.patch) was given up because its test failed. That test staged its fault after an entry's hash, where no real one falls. It now follows an entry that has none.
 - The second took the hash in any case. A second sum for one index was then compared with the peers' first, and four scripts of disputes had a needless election.
 - The third also took one after entries that change no data, as at every start, and went by the applied index. That index runs ahead of the data just after a snapshot, which by reading could have opened a false dispute.
+- The fourth also took one on a follower that lagged behind a full line. Those useless reports shifted the draws of L46's test, which then failed 33.5% of its requests against a ceiling of 30%.
+  That ceiling lies within the test's usual range. It is unchanged, and no idle hash falls in its run now.
 
 `TestAFollowerWithManyReadsKeepsThemFromAStrainedLeader` failed under those, by the change of draws alone: without any of them it fails 9 of 20 other seeds, as its overloaded leader sheds a read. It is unchanged.
 `TestALifeCostsNoTimeInAFailover` [was changed](../test-changes.md#clocks-and-an-evicting-source).
