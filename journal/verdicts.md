@@ -43,7 +43,7 @@ The argument is at the top of `internal/dispute/ballot.go`.
 - `keep` needs a leader and a quorum. Without those the group could commit nothing after the verdict either.
 - A group with a running member of level 3 refuses `keep`. After going back, the old program's `keep` has the old fault.
 - A group that has had a dispute writes two small files on each member at each election. Other groups store and send nothing.
-- `vouch --accept-loss` can take a group back to a term below a stored promise. `keep` would then wait until elections have passed that term. This was not staged.
+- `vouch --accept-loss` can take a group back to a term below a stored promise. Campaigns then pass that term at once ([X29](bugs/X29-keep-waits-for-elections.md)).
 
 ## How it is checked
 
