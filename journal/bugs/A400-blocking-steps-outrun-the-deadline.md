@@ -10,4 +10,4 @@
 
 **Limits.** A command with a timeout of a few hundred milliseconds gains only that much.
 
-**Test.** `TestBlockingCommandsOnABusyKeyAreServedOnSlowLinks` in `internal/sim` said `a pop got "-UNKNOWN ..." after 2.8601s` for 11 of 34 pops before the fix.
+**Test.** `TestBlockingCommandsOnABusyKeyAreServedOnSlowLinks` in `internal/sim` said `a pop got "-UNKNOWN ..." after 2.8601s` for 11 of 34 pops before the fix. The tester's script passes.

@@ -14,4 +14,4 @@ If the ID was used already, the client sends the pop again, and gets its element
 **Cost.** One more write after such a null. A pop with a timeout now ends with `redis.Nil` in that case, where it gave `ErrUnknown`.
 
 **Test.** These are in `client`, play the node's replies, and failed before the fix: `TestAnEndlessPopOutlastsALostConnection` (every request went under one ID), `TestAPopInDoubtFetchesWhatItsEarlierAttemptTook`
-(`the wait timed out, but an earlier attempt may still take an element`) and `TestAnIDIsUsedUpInTheSlotOfItsPop`.
+(`the wait timed out, but an earlier attempt may still take an element`) and `TestAnIDIsUsedUpInTheSlotOfItsPop`. They passed 30 times under the race detector, and the tester's script passes on real nodes.

@@ -21,7 +21,7 @@
 - A look with a bound does not wait for later writes. Without that, three looks on links of 290 ms took over 3 s.
 
 A tester then showed that the margin followed the round trips of dead voters, so a majority on links of 100 ms refused most readers of a busy stream. It now goes by the voters that have lately been heard.
-`TestVotersThatDiedOnQuickLinksRefuseNoReader` failed before that. The tester's script went from 32 refusals of 39 to 1 of 26, in a run whose proxy was 45 ms late.
+`TestVotersThatDiedOnQuickLinksRefuseNoReader` failed before that. The tester's script went from 32 refusals of 39 to 1 of 26, in a run whose proxy was 45 ms late, and none of 28 in the next.
 
 **What remains.** The reader's questions are slower than the entry's way to a majority, or are lost or sent late, and the entry comes within the margin.
 

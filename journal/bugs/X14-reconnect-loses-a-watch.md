@@ -39,7 +39,7 @@ if their host has left a watch open in that slot, or holds one through another n
 **Cost.** For ioredis's plain client, and redis-py from version 5, `WATCH` adds two writes, and gets `TRYAGAIN` on a group too full for deletions. In those spans a transaction that never had a `WATCH` can get one needless `EXECABORT`.
 
 **Test.** In `internal/gateway`, `TestAClientThatReconnectsAfterWatchIsRefused` failed before the fix, and `TestANeighbourDoesNotUseUpTheRefusalOfAClientThatAProxyDropped` is expected to fail.
-`TestAFurtherWatchHidesNoLostOne` and `TestAFurtherWatchAtAnotherNodeHidesNoLostOne` said `reply 2 is "[OK]"; want "nil"` before the third fix.
+`TestAFurtherWatchHidesNoLostOne` and `TestAFurtherWatchAtAnotherNodeHidesNoLostOne` said `reply 2 is "[OK]"; want "nil"` before the third fix, and passed 30 times under the race detector. The tester's script, with ioredis, now gets its null.
 On real nodes, ioredis's plain client overwrote the key after a close, a reset, a kill and an orderly restart. With the fix all four aborted. redis-py itself was not run.
 
 **Review, by a model.** It finds the argument weak where the node has not seen the break, since the node could probe the old connection. [That attempt](../spikes/old-connections-are-probed.patch) failed. It sends a TCP keepalive on the watching connection, and holds the new one's first `EXEC` for 300 ms.
