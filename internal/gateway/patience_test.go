@@ -62,6 +62,17 @@ func TestBullMQIsToldToRetryACompletion(t *testing.T) {
 	}
 }
 
+func TestBullMQIsToldToRetryACompletionThatWasTooMuchWork(t *testing.T) {
+	onFakeClock(t, Options{}, func(t *testing.T, _ *backend, _ *Gateway, c *client) {
+		for key, want := range map[string]bool{"{q}:completed": true, "{q}:active": false} {
+			got := c.send("EVAL repeat(redis.sha1hex)('')until(false) 2 {q}:stalled " + key).next()
+			if !strings.Contains(got, "too much work") || strings.Contains(got, "ECONNREFUSED") != want {
+				t.Errorf("a script on %s got %q", key, got)
+			}
+		}
+	})
+}
+
 func TestNoLibraryIsInvitedToResendAReadFromDollar(t *testing.T) {
 	for _, library := range []string{"go-redis", "ioredis", "redis-py"} {
 		onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {

@@ -66,3 +66,6 @@ func errorReply(err error) []byte {
 	}
 	return resp.AppendError(nil, err.Error())
 }
+
+// IsTooMuchWork reports whether a reply says that a request passed the limit on work.
+func IsTooMuchWork(reply []byte) bool { return string(reply) == "-"+string(errTooMuchWork)+"\r\n" }

@@ -14,12 +14,9 @@ import (
 // only a cache, and a client that is told NOSCRIPT sends the source again. It is safe for concurrent use,
 // and its zero value is empty.
 type Scripts struct {
-	sources script.Cache[keptSource]
+	sources script.Cache[[]byte]
 	budget  script.Budget
 }
-
-// keptSource is a script as it was given, and as inBatches returns it.
-type keptSource struct{ given, bounded []byte }
 
 const nameLength = 40
 
@@ -34,16 +31,11 @@ func (s *Scripts) Resolve(spec *Spec, args [][]byte, mayWrite bool) (resolved []
 	if spec == nil || !isScript(spec.Name) || !spec.accepts(len(args)-at) || len(args[at+1]) > script.MaxSource {
 		return args, false
 	}
-	source, kept, known := args[at+1], keptSource{}, true
+	source, known := args[at+1], true
 	if spec.Name == evalName || spec.Name == evalReadName {
-		_, kept = s.remember(source)
-	} else {
-		kept, known = s.find(source)
-	}
-	if known && once { // its retries must have the same source at every node
-		source = kept.given
-	} else if known {
-		source = kept.bounded
+		s.remember(source)
+	} else if source, known = s.find(source); !known {
+		source = args[at+1]
 	}
 	header, _ := script.ReadHeader(source)
 	name := evalName
@@ -87,23 +79,17 @@ func uncompiledSource(args [][]byte) []byte {
 	return source
 }
 
-func (s *Scripts) remember(source []byte) (name string, _ keptSource) {
+func (s *Scripts) remember(source []byte) (name string) {
 	name = script.Name(source)
-	kept, known := s.sources.Get([]byte(name))
-	if !known {
-		kept.given = bytes.Clone(source)
-		size := len(source)
-		if kept.bounded = inBatches(kept.given); len(kept.bounded) != size {
-			size += len(kept.bounded)
-		}
-		s.sources.Add(name, kept, size)
+	if _, known := s.sources.Get([]byte(name)); !known {
+		s.sources.Add(name, bytes.Clone(source), len(source))
 	}
-	return name, kept
+	return name
 }
 
-func (s *Scripts) find(name []byte) (_ keptSource, known bool) {
+func (s *Scripts) find(name []byte) (source []byte, known bool) {
 	if len(name) != nameLength {
-		return keptSource{}, false
+		return nil, false
 	}
 	return s.sources.Get(bytes.ToLower(name))
 }
@@ -126,8 +112,7 @@ func (s *Scripts) Command(args [][]byte) (reply []byte) {
 		if err := script.Judge(rest[0]).Err; err != nil {
 			return errorReply(err)
 		}
-		name, _ := s.remember(rest[0])
-		return resp.AppendBulkString(nil, name)
+		return resp.AppendBulkString(nil, s.remember(rest[0]))
 	case is(word, "exists") && len(rest) > 0:
 		reply = resp.AppendArray(nil, len(rest))
 		for _, name := range rest {

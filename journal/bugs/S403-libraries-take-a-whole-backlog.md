@@ -8,13 +8,15 @@
 
 **Cause.** Three scripts have no bound and no option for one. They were too much work and were undone, so the next call met the same backlog.
 
-**Fix.** No limit fits a script without a bound, and a higher one holds the group for longer. So the node that a client talks to changes one line of each, which it knows by the script's words, and the chore takes a batch. The libraries repeat all three.
-The log carries the changed source, so that needs no level. The limit of level 4 is lower, and may still refuse a batch of stalled jobs.
+**What was tried.** No limit fits a script without a bound, and a higher one holds the group for longer. So the node that a client talks to changed one line of each script, which it knew by the script's words, and the chore took a batch
+([the patch](../spikes/libraries-take-batches.patch)). BullMQ then worked off 6,000 old jobs and 4,000 stalled ones, and asynq recovered its tasks 4 MB at a time.
+It was undone. Running another source than the client sent commits other data than Redis and the release do, as with 501 to 4,000 old jobs, and that is a wrong answer. It also tied the product to other projects' text.
 
-The first draft took a random batch of BullMQ's marked jobs. With long locks nearly all of those are alive, so a dead one would have waited far longer than today. It now takes a batch of those that have lost their locks.
+**Fix,** in part. A completion that is too much work is worded so that BullMQ tries it again, and so a job that succeeded no longer ends as failed. It stays active until the old jobs have been removed.
 
-**Cost.** These three scripts no longer do exactly what they do on Redis. Old jobs go 500 with each completion. A check recovers up to 1,000 stalled jobs, and only 100 if 20,000 are active. asynq recovers 4 MB or 2,000 tasks a minute.
-A release of a library that rewords its script loses the bound, as does a call under `ONCE`. Any other script without a bound is refused as before.
+**What is left** is the refusal of all three. [The manual](../../docs/scripts.md#libraries-that-work) has a way out of each, which the tests take.
 
-**Test.** `TestBullMQWorksOffBacklogsThatItWouldTakeAtOnce` and `TestAsynqRecoversLargeTasksOfADeadWorker` in `test/libraries` run the libraries, and each passed twice or more. The first one's program failed on the earlier binary, with `too much work`.
-The second was not run without the fix. `scriptbatches_test.go` in `internal/kv` covers the bounds. Both forms of the tester's script for BullMQ passed with the first draft.
+**Cost.** Each such job holds one of its worker's places, and runs the refused script again every 15 s, which takes its group about 200 ms.
+
+**Test.** `TestBullMQIsToldToRetryACompletionThatWasTooMuchWork` in `internal/gateway` failed while the wording did not apply, with `got "ERR command or transaction is too much work`, and so did the BullMQ test below, since its job failed.
+`TestBullMQWorksOffBacklogsThatItWouldTakeAtOnce` and `TestAsynqRecoversLargeTasksOfADeadWorker` in `test/libraries` are expected to fail. Each ran twice as it now is.

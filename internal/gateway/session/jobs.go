@@ -3,6 +3,8 @@ package session
 import (
 	"bytes"
 	"slices"
+
+	"github.com/tarrow/holdfast/internal/kv"
 )
 
 // BullMQ takes an error of the script that completes a job for the job's own failure, unless the
@@ -14,6 +16,11 @@ func completesJob(args [][]byte) bool {
 		return slices.ContainsFunc(args, func(arg []byte) bool { return bytes.HasSuffix(arg, []byte(suffix)) })
 	}
 	return has(":stalled") && has(":completed")
+}
+
+// failedThroughNoFaultOfTheJob includes too much work, which comes of the old jobs that the script removes.
+func (r *request) failedThroughNoFaultOfTheJob() bool {
+	return !r.scripted && isTransient(r.final) || kv.IsTooMuchWork(r.final)
 }
 
 func asBrokenConnection(errReply []byte) []byte {

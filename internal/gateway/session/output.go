@@ -50,7 +50,7 @@ func (s *Session) TakeReplies() Output {
 		switch r.final = s.finalReply(r); {
 		case s.withholds(r):
 			r.final = nil
-		case r.completesJob && !r.scripted && isTransient(r.final):
+		case r.completesJob && r.failedThroughNoFaultOfTheJob():
 			r.final = asBrokenConnection(r.final)
 		}
 		allRefused = allRefused && r.refusal() != nil // however it is worded

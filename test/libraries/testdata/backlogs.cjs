@@ -1,6 +1,7 @@
 // Gives BullMQ two backlogs that its own scripts would take at once: old jobs to remove, and the jobs of a dead worker.
+// It prints each that is refused, and then takes the way out that docs/scripts.md gives.
 const assert = require("node:assert");
-const { once } = require("node:events");
+const { setTimeout: sleep } = require("node:timers/promises");
 const Redis = require("ioredis");
 const { Queue, Worker } = require("bullmq");
 
@@ -24,23 +25,35 @@ function fail(error) {
   process.exit(1);
 }
 
-function work(name, options) {
-  return new Worker(name, async () => {}, { connection, ...options }).on("error", fail).on("failed", (_, error) => fail(error));
+function work(name, options, onError) {
+  return new Worker(name, async () => {}, { connection, ...options }).on("error", onError).on("failed", (_, error) => fail(error));
 }
 
 async function removeOldJobs() {
   const queue = await queueWith("{old}", 6000, (queue, ids) => redis.zadd(queue.toKey("completed"), ids.flatMap((id) => [id, id])));
-  const worker = work("{old}", { removeOnComplete: { count: 100 } });
-  for (let jobs = 0; jobs < 12; jobs++) await Promise.all([once(worker, "completed"), queue.add("new", {})]);
-  assert.equal(await queue.getCompletedCount(), 100);
-  assert.ok((await queue.getJob("5913")) && !(await queue.getJob("5912")), "the newest jobs are kept, and the others are gone");
+  work("{old}", { removeOnComplete: { count: 100 }, runRetryDelay: 500 }, fail);
+  const job = await queue.add("new", {});
+  await sleep(3000);
+  if (!(await job.isCompleted())) console.log("a job that succeeded was not completed");
+  while ((await queue.getCompletedCount()) > 1000) await queue.clean(0, 1000, "completed");
+  while (!(await job.isCompleted())) await sleep(100);
+  assert.ok((await queue.getCompletedCount()) <= 100);
 }
 
 async function recoverStalledJobs() {
   const jobs = 4000;
   const queue = await queueWith("{stalled}", jobs, (queue, ids) => redis.lpush(queue.toKey("active"), ids));
-  work("{stalled}", { stalledInterval: 200, maxStalledCount: 10, concurrency: 20 });
-  while ((await queue.getCompletedCount()) < jobs) await new Promise((resolve) => setTimeout(resolve, 100));
+  let refused = false;
+  work("{stalled}", { stalledInterval: 1000, maxStalledCount: 10, concurrency: 20 }, (error) => {
+    if (!error.message.includes("too much work")) fail(error);
+    if (!refused) console.log("the check for stalled jobs was refused");
+    refused = true;
+  });
+  while ((await queue.getCompletedCount()) < jobs) {
+    const excess = (await redis.scard(queue.toKey("stalled"))) - 500;
+    if (refused && excess > 0) await redis.spop(queue.toKey("stalled"), Math.min(excess, 1000));
+    await sleep(50);
+  }
 }
 
 removeOldJobs().then(recoverStalledJobs).then(() => process.exit(0));
