@@ -1,6 +1,6 @@
 # S403. BullMQ and asynq stop for good at a backlog that one script takes whole
 
-**State:** fixed.
+**State:** partly fixed.
 
 **Found by** a model tester, on real processes. The release has it too, and [U212](U212-bullmq-stops-at-a-backlog.md) had left it.
 
