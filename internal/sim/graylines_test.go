@@ -55,6 +55,28 @@ func TestALeaderOnGrayLinksShedsNoRequestOfTheMajority(t *testing.T) {
 	knownbug.Expect(t, "L2", firstSymptom(t, grayGraphOnNarrowLines(false), 42, 16, 99, 135))
 }
 
+// L2. The only bad link is one of the leader's, which loses as much as a flooded line. No line is narrow.
+func TestAVeryLossyLinkIsNotTakenForAFullLine(t *testing.T) {
+	sweep(t, 24, 3, func(seed int, trace io.Writer) error {
+		c := New(Options{Seed: uint64(seed), Zones: 3, NoRelay: true, Grain: time.Millisecond, Trace: trace})
+		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+			return c.Err()
+		}
+		load, leader := c.StartLoad(1000), c.Leader(0)
+		c.SetLinks(func(from, to cluster.NodeID) Link {
+			return linkIf(from == leader.ID && to == leader.ID%5+1, Link{Loss: 0.8})
+		})
+		c.Run(SettleWithin)
+		began := c.now
+		c.Run(5 * time.Second)
+		load.Stop()
+		if felt := load.Between(began, c.now); felt.Served < felt.Requests {
+			c.Missf("%d of %d requests failed, on lines that carry any load", felt.Requests-felt.Served, felt.Requests)
+		}
+		return c.Err()
+	})
+}
+
 func TestGrayLinksLeaveRoomForTheMajoritysOwn(t *testing.T) {
 	knownbug.Expect(t, "L6", firstSymptom(t, grayGraphOnNarrowLines(true), 150, 155, 340, 46))
 }
