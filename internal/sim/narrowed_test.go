@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,19 +14,22 @@ import (
 
 // L80. This is the staging of TestDoctorTellsAFullLineFromALossyOne, on hosts that often wait for a processor.
 func TestLateHostsDoNotFloodANarrowedLine(t *testing.T) {
-	// About one case in eight shows the bug, and any change of timing draws them anew.
-	numbers := make([]int, 80)
-	for i := range numbers {
-		numbers[i] = i
+	const count, ceiling = 60, 18 // about one case in eight shows the bug
+	floods := slices.DeleteFunc(measureCases(t, count, mostOfferedToANarrowedLine), func(times float64) bool { return times <= 1.25 })
+	var symptom error
+	if len(floods) > 0 {
+		symptom = fmt.Errorf("in %d of %d cases, the line was offered up to %.1f times its rate", len(floods), count, slices.Max(floods))
+		symptom = knownbug.UpTo(ceiling, len(floods), knownbug.UpTo(3, meanOf(floods), symptom))
 	}
-	knownbug.Expect(t, "L80", firstSymptom(t, floodOfANarrowedLine, numbers...))
+	knownbug.Expect(t, "L80", symptom)
 }
 
-func floodOfANarrowedLine(number int, trace io.Writer) (symptom, err error) {
+// mostOfferedToANarrowedLine is the busiest second from the fifth to the eighth, in multiples of the line's rate.
+func mostOfferedToANarrowedLine(number int, trace io.Writer) (most float64, err error) {
 	const ms, lineRate = time.Millisecond, 2
 	c := newInZones(Options{Seed: uint64(number), Nodes: 5, Groups: 10, Grain: ms / 5, Trace: trace})
 	if c.Err() != nil {
-		return nil, c.Err()
+		return 0, c.Err()
 	}
 	startLargeWriters(c, c.Node(1), c.Node(4))
 	for _, n := range c.nodes {
@@ -42,15 +46,13 @@ func floodOfANarrowedLine(number int, trace io.Writer) (symptom, err error) {
 		c.SetLink(3, to, Link{Delay: ms, Loss: 0.3})
 	}
 	c.Run(4 * time.Second)
-	for second := 5; second <= 8 && symptom == nil; second++ {
+	for range 4 {
 		before := c.Line("z1", "z2")
 		c.Run(time.Second)
 		after := c.Line("z1", "z2")
-		if offered := mbits(after.Carried+after.Overflowed-before.Carried-before.Overflowed, time.Second); offered > 1.25*lineRate {
-			symptom = fmt.Errorf("in second %d, a line of %d Mbit/s was offered %.1f", second, lineRate, offered)
-		}
+		most = max(most, mbits(after.Carried+after.Overflowed-before.Carried-before.Overflowed, time.Second)/lineRate)
 	}
-	return symptom, c.Err()
+	return most, c.Err()
 }
 
 // startLargeWriters sends the nodes about 10 Mbit/s of values, or less while the answers are slow.

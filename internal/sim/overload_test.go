@@ -23,6 +23,19 @@ func TestALineThatIsFarTooNarrowCostsNoLeader(t *testing.T) {
 	}, 8, 6, 5))
 }
 
+// Lines have room for a tenth of the load, and lose 30% besides.
+func TestTheNarrowestLinesCostNoLeader(t *testing.T) {
+	knownbug.Expect(t, "N230", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+		e := narrowCase(1+6*number, trace, mode{leases: true}) // 15 nodes, and buffers of 5 ms
+		e.Room, e.Loss, e.RetryFor, e.Lasts = 0.1, 0.3, 5*time.Second, 2*time.Second
+		r, err := e.Run()
+		if r.LeaderChanges > 0 {
+			symptom = knownbug.UpTo(20, r.LeaderChanges, fmt.Errorf("%d leaders changed, with %v", r.LeaderChanges, e))
+		}
+		return symptom, err
+	}, 0))
+}
+
 // Lines have room for a fifth of the load, behind a buffer of 500 ms.
 func TestALineThatIsFarTooNarrowLeavesNoWriteInDoubt(t *testing.T) {
 	knownbug.Expect(t, "L8", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {

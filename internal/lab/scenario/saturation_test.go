@@ -41,6 +41,18 @@ func TestLossyLinksOnSaturatedCoresFailNoWrite(t *testing.T) {
 	knownbug.Allow(t, "X43", knownbug.UpTo(writes.Count/2, writes.Failed, symptom))
 }
 
+// The load is the scenario's own, so this shows the bug only where processors are few.
+func TestMovesOnLossyLinksFailNoRequest(t *testing.T) {
+	labtest.FullOnly(t)
+	load := passes(t, find(t, "grow", `pass: {may-fail: true, leader-changes: -1, headline: 0s, freeze: 0s}`), Run).Load
+	failed, count := load.Reads.Failed+load.Writes.Failed, load.Reads.Count+load.Writes.Count
+	var symptom error
+	if failed > 0 {
+		symptom = fmt.Errorf("%d of %d requests failed", failed, count)
+	}
+	knownbug.Allow(t, "X47", knownbug.UpTo(count/100, failed, symptom))
+}
+
 func TestImpatientClientsLeaveMostOfTheGoodput(t *testing.T) {
 	labtest.FullOnly(t)
 	surge := passes(t, find(t, "overload", `
