@@ -89,6 +89,8 @@ These are the refusals of about 6,300 requests in a drift of 9 s, in two simulat
 | 80 ms in 80 ms, in the fifth | 51, 57 | 0, 0 |
 | 50 ms in 100 ms, as the drift begins | 426, 376 | 175, 279 |
 
+A climb of 100 ms has since become a proof again, for [what this did to a lossy line](Q306-six-simulated-cases-fail.md).
+
 **Its cost.** A line whose delay wanders, and which then really fills, is cut only once it overflows or its queue passes the timeout. The last column below shows what that can cost.
 
 **Attempts that failed** for what is left:

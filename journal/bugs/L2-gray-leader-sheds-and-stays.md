@@ -59,3 +59,18 @@ is shown by `go test ./internal/sim -v -run OnGrayLinksSheds`, which is marked a
 
 **Review, by a model.** A reviewer traced case 6226 again, and ran its graph with other random draws. Writes were shed in 8 of 150 draws, and in 4 of 50 at `ebed17e`, so later fixes did not cause it. More often that graph gives the majority
 `UNKNOWN`: in 43 of those 150, and in 21 of those 50. That was not traced, and no test shows it. Nobody else has tried to break `8b6bcb3`.
+
+## A link that loses 80% was taken for a flooded line
+
+The independent check's `graphs-many-relay` once refused four writes. Its record is gone, and it did not repeat. The simulator ran that schedule's kinds of link, with 12 groups and late hosts: 15 of 80 graphs refused a connected majority's reads, and one a write.
+The four that were read each had a link that loses 80%, to or from a leader outside the majority. So that breach was very probably this bug, and not L1.
+
+**Cause.** Loss with no queue counts as overflow from about that share, since a policer has no queue. So chance cut the rate again and again, and the loss never fell.
+
+**Fix.** A loss of over 55% that has lasted two seconds with no queue is the line's own, up to 90%. A policer's falls with the first cuts. Counting vain cuts instead left 3 of the 15 graphs, because the cuts came by chance, and so late. Now none of those fails, nor any of 60 others.
+
+**Cost.** A policer that has dropped 55 to 80% for two seconds is then given way to only from about 92%, and no longer from 85%. No test has a policer.
+
+**Test.** `TestAVeryLossyLinkIsNotTakenForAFullLine` failed 24 of 24 cases without the fix (`1313 of 5057 requests failed, on lines that carry any load`), and none of 24 with it. On real processes, 431 of 1,375 requests were refused before, and none of 3,428 now, in one run each.
+
+On narrow lines the bug remains. In graph 42, the copies for the gray links overflow a shallow buffer, as in L6.

@@ -33,3 +33,9 @@ Nearly all of those at level 4 fail most of their writes. A likely reason, which
 It has since been [traced](../too-narrow.md#l4-retries-behind-deep-buffers): the clients alone then offer more than two of the lines carry. Three more rules were tried, and none cured it. Followers now rest on any full line, and not only in a burst.
 
 **Review.** There has been none.
+
+## Shallow buffers too
+
+With buffers of 50 ms, about half of the cases lose writes: 11 of 24, both before and after the fixes of Q306. The first refusals send clients across the lines, and the nodes then give way to them.
+Three attempts changed nothing: [rests that end at different times](../spikes/staggered-rests.patch), rests of 4 s, and the smallest window for catching up on a full line. In each, at least 6 of 12 cases lost writes.
+Both tests now [judge twelve cases](../test-changes.md#bursts-and-narrow-lines).

@@ -18,3 +18,5 @@
 against 0.1 to 5.7% if the clients stay in their zones. Real processes failed 29 to 38%. These clients need no connections, so their requests and replies alone are enough for the spiral. The test runs at half that rate, to save time, and fails 26% against none.
 
 **Review.** There has been none.
+
+That test now judges the mean of eight cases. Single cases fail 20 to 43%, and the mean of 16 was 29% both before and after the fixes of Q306.

@@ -8,8 +8,8 @@ leader of its own, in 3 of 240 simulated gray graphs on narrow lines. In one ear
 **Cause.** The resends and copies that nodes spend on their bad links share those lines. The sound links are then cut, for a queue or a loss that is
 real.
 
-**Fix.** None has been tried. A node could send no copies on a link that loses over 42% while any of its links has
-[proof](L1-line-with-room-taken-for-full.md) of a full line.
+**An attempt that failed.** [The patch](../spikes/no-copies-on-gray-links.patch) sends no copies on a link that loses over 42% while the node has
+[proof](L1-line-with-room-taken-for-full.md) of a full line, and has seen a queue. Of the eight graphs that the tests of L2 and L6 name, four failed without it and three with it.
 
 **Cost.** None yet.
 

@@ -43,4 +43,4 @@ Failed requests are worse than dropped packets, so the patch has not landed. It 
 
 The middle row also shows that the burst's test passes by the luck of its seed.
 
-**Test.** `TestLateHostsDoNotFloodANarrowedLine` in `internal/sim` is marked as expected to fail. The doctor's test is not marked, and is part of the gate.
+**Test.** `TestLateHostsDoNotFloodANarrowedLine` in `internal/sim` is marked as expected to fail. It allows 18 of 60 cases, which may offer a mean of three times the line's rate. Eight do so now. The doctor's test is not marked, and is part of the gate.

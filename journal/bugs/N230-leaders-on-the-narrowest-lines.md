@@ -1,6 +1,6 @@
 # N230. Leaders are lost on lines that are very narrow, or narrow and lossy
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** The fix of [L5](L5-too-narrow-line-costs-leaders.md) holds only above a fifth, and the guarantees admit the second form. An older sweep counted 90 to 290 changes. Three simulated cases on this code, with room for 15% and 30% loss for four seconds, changed no leader.
 
@@ -9,8 +9,13 @@ Those followers had yet to cut their rates, and one still sent all its copies. T
 
 **Cause.** Heartbeats share the line that overflows, and are lost with the rest.
 
-**What was tried.** [Full lines](../full-lines.md) has what was tried for L5. Nothing more was.
+In those first moments the line is offered up to 26 times its rate, and so little gets through that the links measure no queue. So they did not repeat their heartbeats, as they do on a full line.
 
-**Left to try.** Run the whole sweep again, and keep a case that shows it.
+**Fix.** On a quick, busy path that loses over 80%, a heartbeat is repeated at random moments until the next is due. In the first second of twelve cases at a fifth of the room, followers lost their leaders 49 times before, and 14 times with it.
+Stopping the copies on such a path made no difference by itself, and was not kept.
 
-**Test.** None.
+**Cost.** Such a path carries about four more small packets in every 30 ms.
+
+**What is left.** With a tenth of the room and 30% loss, 7 to 13 leaders still change in two seconds, as before.
+
+**Test.** Case 5 of `TestALineThatIsFarTooNarrowCostsNoLeader` had drawn the bug again, and failed without the fix (`1 leaders changed, with 15 nodes, room 0.2`). That depends on the draw. The fix was not shown on real processes. `TestTheNarrowestLinesCostNoLeader` is marked.

@@ -8,6 +8,10 @@
 
 **What was tried.** Spacing the probes by the round trip did not end it. [H50](H50-starved-fleet-collapses.md) ends it sooner only where hosts also report that they are late.
 
+[A patch](../spikes/no-searches-while-all-links-queue.patch) that tries no relay while all of a node's links have a queue lowered the peak only from 2.7 to 2.6 s. The storm begins during the stall, which no node can tell from a cut. Its packets are relayed heartbeats and new handshakes.
+
+Smaller storms of up to 400 ms come back every six seconds or so, long after the stall. `TestSearchesLetASharedQueueDrain` looks at one moment, so a change of timing can make it meet one.
+
 **Left to try.** A lower threshold, which must be checked on slow and narrow lines.
 
 **Test.** `TestSearchesDoNotLengthenASharedQueue` in `internal/link` is expected to fail.
