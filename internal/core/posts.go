@@ -20,8 +20,6 @@ const persistFor = 40 * time.Second
 type posting struct {
 	boards kv.Boards                // lent to its executors
 	logged map[cluster.GroupID]bool // as each group last said
-	// noticeSteps are to begin at the next tick: see notices.go.
-	noticeSteps []func()
 }
 
 // post is the Waiter of each try at a post.

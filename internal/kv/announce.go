@@ -4,15 +4,13 @@ import (
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/kv/work"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
 // A script or a transaction cannot publish by itself, since every replica runs it, and the channel may be another
 // group's. Its messages ride back with its reply, in a push of two elements: a list of topics and texts, and then
 // the reply itself. The client's session posts them. Only one session ever gets that reply, and only after the
-// commit. That is not so under a client's ID, so nothing may be published there. If they are
-// never posted, their subscribers are closed: see outbox.go.
+// commit. That is not so under a client's ID, so nothing may be published there.
 
 const (
 	maxAnnounced = 2 * MaxValue
@@ -45,9 +43,6 @@ func noKeys([][]byte) ([][]byte, int, error) { return nil, 1, nil }
 
 // attachAnnounced wraps the reply of a request that has published.
 func (x *execution) attachAnnounced() error {
-	if x.machine.level >= level.Fifth {
-		x.leaveNotices()
-	}
 	x.reply = slices.Insert(x.reply, 0, resp.AppendBulk([]byte(">2\r\n"), x.announced)...)
 	if len(x.reply) > MaxReply {
 		return errReplySize

@@ -110,9 +110,6 @@ func (b *Board) post(req *Request, unixMilli int64, changed func(uint32), nextMa
 	defer b.lock.Unlock()
 	args, _ := splitItems(nil, req.Body)
 	for args = args[1:]; len(args) >= 2 && len(args[0]) > 0; args = args[2:] {
-		if isReceipt(args[0]) {
-			continue
-		}
 		p := &posted{unixMilli: unixMilli}
 		p.Message, p.erased = readMessage(args[0], args[1])
 		p.Mark, b.inUse = nextMark(), true

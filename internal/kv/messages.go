@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/hex"
 	"iter"
 
@@ -20,9 +19,8 @@ const (
 	errMustBeLogged replyError = "TRYAGAIN the group now takes messages through its log; upgrade this node if that persists"
 )
 
-// postSpec is a post as a write. The machine only sees to its ID and its receipts: see Result.Posted.
-var postSpec = writes(postName, -3, func(x *execution, args [][]byte) error {
-	x.storeReceipts(args[1:])
+// postSpec is a post as a write. The machine only sees to its ID: see Result.Posted.
+var postSpec = writes(postName, -3, func(x *execution, _ [][]byte) error {
 	x.posted = true
 	return x.status("OK")
 })
@@ -53,9 +51,6 @@ func (t Topic) Name() string { return string(t[1:]) }
 func (t Topic) Slot() uint16 {
 	if t.Kind() == ShardChannel {
 		return uint16(cluster.Slot([]byte(t.Name())))
-	}
-	if t.Kind() == receiptKind {
-		return binary.BigEndian.Uint16([]byte(t.Name()))
 	}
 	return 0
 }
@@ -118,9 +113,7 @@ func LookForMessages(after Mark, topics []Topic) Request {
 func (r *Request) LookAtBoard() Request {
 	_, rest := cutItem(r.Body)
 	topic, _ := cutItem(rest)
-	look := LookForMessages("", []Topic{Topic(topic)})
-	look.Slot = r.Slot // an erased topic does not show it
-	return look
+	return LookForMessages("", []Topic{Topic(topic)})
 }
 
 // cutMark returns the mark of a look for messages, and the list of its topics.

@@ -15,8 +15,6 @@ import (
 type announcements struct {
 	waiting []announcement
 	sending bool
-	// A message of the request before the number soundFrom may have been lost, so none of its receipts may follow.
-	soundFrom uint64
 }
 
 type announcement struct {
@@ -33,12 +31,10 @@ func (a *announcements) areDone() bool { return !a.sending && len(a.waiting) == 
 func (p *pipeline) keepPosts(r *request, reply []byte) []byte {
 	reply, posts := kv.DetachPosts(reply)
 	for _, post := range posts {
-		a := announcement{post: post, request: r.number}
-		if !p.replies.MayKeep(a.size()) {
-			break // the receipts come last
+		if a := (announcement{post: post, request: r.number}); p.replies.MayKeep(a.size()) {
+			p.replies.Add(a.size())
+			p.announced.insert(a)
 		}
-		p.replies.Add(a.size())
-		p.announced.insert(a)
 	}
 	return reply
 }
@@ -69,15 +65,10 @@ func (p *pipeline) sendPosts() {
 		return
 	}
 	var joined kv.Request
-	var last uint64 // of the requests that have a part in it
 	for len(a.waiting) > 0 && a.waiting[0].released != 0 && len(joined.Body) < maxPostBytes && (joined.Body == nil || joined.Slot == a.waiting[0].post.Slot) {
 		next := &a.waiting[0]
-		switch p.replies.Add(-next.size()); {
-		case p.now-next.released > StartWithin:
-			a.soundFrom = next.request + 1
-		case next.request >= a.soundFrom || !next.post.IsReceipt():
+		if p.replies.Add(-next.size()); p.now-next.released <= StartWithin {
 			joined.JoinPost(&next.post)
-			last = next.request
 		}
 		*next, a.waiting = announcement{}, a.waiting[1:]
 	}
@@ -85,10 +76,6 @@ func (p *pipeline) sendPosts() {
 		a.waiting = nil
 	}
 	if a.sending = joined.Body != nil; a.sending {
-		p.host.Submit(&Call{Request: joined, Arrived: p.now, done: func(reply []byte) {
-			if a.sending = false; errorWord(reply) != nil {
-				a.soundFrom = max(a.soundFrom, last+1)
-			}
-		}})
+		p.host.Submit(&Call{Request: joined, Arrived: p.now, done: func([]byte) { a.sending = false }})
 	}
 }

@@ -20,7 +20,6 @@ const (
 	SpaceInternalID = 'i' // ID, slot: a digest of the request, and its reply
 	SpaceRecord     = 'k' // slot, key's hash, key: a record
 	SpaceMember     = 'm' // slot, generation, member's name: its value
-	SpaceOutbox     = 'n' // from the fifth level on; alone: the ends of a queue; place in that: a notice of messages
 	SpaceClientID   = 'o' // as SpaceInternalID
 	SpaceProgress   = 'p' // a move's source, from the fourth level on: how far the move has come
 	SpaceOwnership  = 's' // alone, from the fourth level on: the group's slots and open moves
