@@ -13,9 +13,13 @@ import (
 // wait for them, since the channel's group may be down. They keep the order of their requests: each waits, as
 // PUBLISH does, until all earlier requests are answered, and they are sent one call at a time.
 type announcements struct {
-	waiting []announcement
-	sending bool
+	waiting  []announcement
+	sending  bool
+	postedAt time.Duration // when a call last succeeded
 }
+
+// maxWaitingPosts pauses a session, since its writes share their calls, and messages for slots in turn do not.
+const maxWaitingPosts = 4096
 
 type announcement struct {
 	post     kv.Request
@@ -55,7 +59,7 @@ func (p *pipeline) releasePosts() {
 	}
 }
 
-// sendPosts drops those that have waited too long, so that a group which is down holds neither memory nor the connection.
+// sendPosts drops those that have waited too long with none getting through, so that a group which is down holds neither memory nor the connection.
 func (p *pipeline) sendPosts() {
 	a := &p.announced
 	if len(a.waiting) == 0 {
@@ -67,7 +71,7 @@ func (p *pipeline) sendPosts() {
 	var joined kv.Request
 	for len(a.waiting) > 0 && a.waiting[0].released != 0 && len(joined.Body) < maxPostBytes && (joined.Body == nil || joined.Slot == a.waiting[0].post.Slot) {
 		next := &a.waiting[0]
-		if p.replies.Add(-next.size()); p.now-next.released <= StartWithin {
+		if p.replies.Add(-next.size()); p.now-max(next.released, a.postedAt) <= StartWithin {
 			joined.JoinPost(&next.post)
 		}
 		*next, a.waiting = announcement{}, a.waiting[1:]
@@ -76,6 +80,10 @@ func (p *pipeline) sendPosts() {
 		a.waiting = nil
 	}
 	if a.sending = joined.Body != nil; a.sending {
-		p.host.Submit(&Call{Request: joined, Arrived: p.now, done: func([]byte) { a.sending = false }})
+		p.host.Submit(&Call{Request: joined, Arrived: p.now, done: func(reply []byte) {
+			if a.sending = false; errorWord(reply) == nil {
+				a.postedAt = p.now
+			}
+		}})
 	}
 }
