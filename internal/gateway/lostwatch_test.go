@@ -140,18 +140,26 @@ func TestAFurtherWatchHidesNoLostOne(t *testing.T) {
 	}
 }
 
-func TestAFurtherWatchAtAnotherNodeHidesNoLostOne(t *testing.T) {
+func TestAFurtherWatchHidesNoneFromBeforeARestart(t *testing.T) {
 	for at, want := range map[level.Level]string{level.Fourth: "[OK]", level.Fifth: "nil"} {
 		inZone(t, at, func(z zone) {
-			z.ioredis(z.first).send("WATCH k").expect("OK")
+			z.dialFrom("10.0.0.1", z.first, "redis-py").send("WATCH k").expect("OK")
 			z.change("k")
-			c := z.ioredis(z.second).send("WATCH {k}other").expect("OK").transact(want)
+			c := z.dialFrom("10.0.0.1", z.second, "redis-py").send("WATCH {k}other").expect("OK").transact(want)
 			c.send("WATCH {k}other").expect("OK").transact("[OK]")
 			c.send("WATCH k").expect("OK")
 			z.change("k")
 			c.transact("nil")
 		})
 	}
+}
+
+func TestAFurtherWatchAtAnotherNodeHidesNoLostOne(t *testing.T) {
+	inZone(t, level.Newest, func(z zone) {
+		z.ioredis(z.first).send("WATCH k").expect("OK")
+		z.change("k")
+		knownbug.Expect(t, "A1", z.ioredis(z.second).send("WATCH {k}other").expect("OK").resendTransaction())
+	})
 }
 
 func TestANeighbourDoesNotUseUpTheRefusalOfAClientThatAProxyDropped(t *testing.T) {
@@ -177,5 +185,15 @@ func TestASlotRemembersThatItDisplacedANote(t *testing.T) {
 		z.change("k")
 		z.ioredis(z.second).transact(lostWatch).transact("[OK]")
 		z.dialFrom("10.0.0.3", z.second, "ioredis").transact("[OK]")
+	})
+}
+
+// In RESP2, ioredis's plain client looks like its cluster client.
+func TestWatchesOfOtherKeysAtOtherNodesAbortNothing(t *testing.T) {
+	inZone(t, level.Newest, func(z zone) {
+		z.ioredis(z.first).send("WATCH {k}own").expect("OK")
+		z.ioredis(z.second).send("WATCH {k}own").expect("OK").hangUpAndWait()
+		z.change("{k}own")
+		z.ioredis(z.second).send("WATCH k").expect("OK").transact("[OK]")
 	})
 }

@@ -38,10 +38,10 @@ func (o *Orphans) add(left orphan) {
 }
 
 // claim reports whether a transaction, on a connection that was opened at some time, may be that of an orphan.
-func (o *Orphans) claim(from kv.Watcher, opened time.Duration) bool {
+func (o *Orphans) claim(from kv.Watcher, opened time.Duration, onlyBroken bool) bool {
 	place := slices.IndexFunc(o.list, func(left orphan) bool {
 		after := opened - left.lost
-		return left.Host == from.Host && left.Slot == from.Slot &&
+		return left.Host == from.Host && left.Slot == from.Slot && !(onlyBroken && left.orderly) &&
 			after >= -noticeWithin && (after <= replaceWithin || after <= reconnectWithin && !left.orderly)
 	})
 	if place >= 0 && o.list[place].orderly {

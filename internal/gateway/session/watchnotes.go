@@ -49,14 +49,16 @@ func (s *Session) guard(t *transaction) {
 	if s.settled = true; !writes || !s.mayLoseWatches() {
 		return
 	}
-	watcher, orphaned := s.watcher(slot, s.options.ID), false
+	watcher, orphaned, watched := s.watcher(slot, s.options.ID), false, len(t.watches) > 0
 	if first {
-		s.host.UseOrphans(func(o *Orphans) { orphaned = o.claim(watcher, s.opened) })
+		s.host.UseOrphans(func(o *Orphans) { orphaned = o.claim(watcher, s.opened, watched) })
 	}
 	if orphaned {
 		watcher.Process++ // so that this process's own notes count too
 	}
-	if orphaned || s.mayChangeNodes() || first && s.opened-s.options.FirstOpened < reconnectWithin {
+	// One with watches of its own is checked only after a fault. A cluster client's would meet the notes of living neighbours at other nodes.
+	restarted := first && s.opened-s.options.FirstOpened < reconnectWithin
+	if orphaned || s.mayChangeNodes() && !watched || !s.mayChangeNodes() && restarted {
 		t.Guard(watcher)
 	}
 }
