@@ -1,6 +1,6 @@
 # A1. ioredis sends `EXEC` where nothing is watched
 
-**State:** partly fixed. The resend after a refusal is fixed, from level 3 so is the change of the slot map, and from level 5 a further `WATCH`. For the three cases that remain, no fix is possible.
+**State:** partly fixed. The resend after a refusal is fixed, and from level 3 so is the change of the slot map. For the four cases that remain, no fix is possible.
 
 **How it showed.** Dispatcher A watched a driver and found it free. B took the driver. A's transaction then succeeded and overwrote B, and neither saw an error.
 It took ioredis's cluster client, and either one `TRYAGAIN` or `CLUSTERDOWN` in answer to `EXEC`, or a change of the slot map between `WATCH` and `EXEC`.
@@ -22,8 +22,7 @@ A transaction still runs unguarded where no note can be matched to it. In each c
 2. The connection is lost, and the transaction reaches the same running node on a new one, in the cases that [X14](X14-reconnect-loses-a-watch.md) leaves.
 3. The `WATCH` is over ten minutes old, or the leftovers of over 200 other hosts [have displaced it](A10-displaced-watch-notes.md). A program that ended with a watch open leaves the same note, and nothing ever ends that.
    So notes must go at some age or number, or they fill the disks and abort a host's programs for ever. Whatever the bound is, a client can wait beyond it.
-
-A further `WATCH` at the new node used to hide the first. From level 5 it does so only for the keys that it names: see X14.
+4. The client sent a further `WATCH` to the new node. A neighbour that wants only that key sends the same, and is promised no abort. [The attempt](../spikes/every-watched-transaction-is-checked.patch) to check it broke that: see X14.
 
 **Cost.** A refused `EXEC` looks like an abort, so the client learns of an overload only at its next `WATCH`. For ioredis's cluster client a `WATCH` is now a write as well as a read, side by side, and the note's removal is
 another write, which nobody waits for. Below level 3 those two are logged too, and do nothing. A transaction that never had a `WATCH` can get `EXECABORT` while other clients on its host watch keys of its slot through another node.

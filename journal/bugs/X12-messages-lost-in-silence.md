@@ -1,6 +1,6 @@
 # X12. A subscriber loses messages and is not told
 
-**State:** fixed, from level 5. A subscriber gets every message, or is closed.
+**State:** partly fixed. At level 5 a subscriber gets every message of a `PUBLISH`, or is closed. For those of a committed script or transaction, an attempt failed.
 
 **How it showed.** A model tester listed it from the manual. In the simulator, a subscriber whose node was paused for 12 s missed a message, and got the next.
 
@@ -24,20 +24,19 @@ A machine is only ever given the erased form, so replicas agree whichever form t
 We first meant to log only a number, and keep the text at the leader. But then every failover would close the subscribers of busy channels. The channel's name and the message's length do reach the disk.
 So does the text of a script's or transaction's message, as part of that write and its stored reply, as in `9e828116`.
 
-**The fourth fix: scripts and transactions.** Their messages ride back with the reply, and the client's node posts them. They were lost in silence if that node died, or could not reach the channel's group.
+**What remains.** A script's messages ride back with its reply, and the client's node posts them. They are lost in silence if that node dies just then, or gets none through for 2 s.
 
-- The write now leaves a *notice* in its group's data, for each slot that it has messages for. The node posts a *receipt* behind that slot's last message, if none of them failed. The channel's group stores it as it does an internal ID, so it moves with the slot.
-- After 5 s the writing group's leader asks for the receipt. If there is none, it posts an erased message on each topic, which closes the subscribers. Only then does the notice go.
-- Notices for a group that is down go to the back of the queue, where old ones for the same topics are merged.
+**The attempt that failed.** In [a patch](../spikes/outbox-of-scripts-messages.patch), the write leaves a *notice* in its group's data, and the node posts a *receipt* behind the messages. After 5 s the writing group's leader asks the channel's group for the receipt,
+and has the subscribers closed if there is none. On real nodes a subscriber that had lost 100 messages was closed after 5.5 s, and one pipeline of scripts ran a fifth slower. It was merged, and undone within the half hour, for what a tester found.
 
-To have that leader deliver the text itself would close nobody. But the message would come seconds after its connection's later ones, against the promised order, and twice if the receipt had been forgotten.
+- With no fault, a script that published to 60 slots had 27 subscribers closed, though all had their messages. The receipts took further rounds, and came too late.
+- While one group was down, the notices of healthy groups waited until their receipts were forgotten, and their subscribers were closed again and again. Scripts that merely outrun the checks do the same, and the queue then has no bound.
+- `remove-group` took the notices with it, so that loss stayed silent.
 
-**Limits.** A subscriber is told some seconds after the loss, and may get later messages first. One that subscribed since is closed too, and so are all if a notice waits for over a minute, when its receipt is forgotten.
-A notice is lost with its group's data, as when the group is removed or restored within those seconds.
-Receipts were first stored under the writer's date, which a group whose clock was a minute ahead could not keep. They now go by their own group's clock.
+The first and last can be mended. The second is the design's own: a bound on the notices must either refuse writes while another group is down, which the manual of `9e828116` rules out, or drop notices, which is the bug again, or close subscribers who lost nothing.
+Each such close loses more messages than the one that it reports. To have that leader deliver the text instead needs the same queue, and breaks the order of a connection's messages.
 
 **Cost.** A message takes a sync on a majority, and takes room in the log until that is trimmed. Full disks refuse it with `OOM`. At first it could use the space that is kept for deletions, as a second tester found. Every replica keeps a board. A lagging subscriber of patterns is closed even if none of the dropped messages matched.
-On five real nodes and two busy cores, one pipeline of scripts that publish ran 15,700 a second after the fourth fix, and 19,800 before, in one run each. Each slot that a script publishes to costs it as much work as setting a key.
 
 **Test.** In `internal/sim`: `TestASubscriberThatHasFallenBehindTheBoardIsClosed` and the marked form of `TestAMessageOutlivesItsLeader` failed before their fixes. `TestASubscriberIsToldOfAMessageThatEveryReplicaHasForgotten` and `TestASubscriberThatIsBehindFollowsItsSlotThroughSeveralMoves` test the rest.
 
@@ -45,7 +44,5 @@ On five real nodes and two busy cores, one pipeline of scripts that publish ran 
 | --- | --- | --- |
 | `TestAMessageReachesNoDisk`, on real nodes | the third fix | `the message is in` the logs. With only the erasure, `its copy differs from the others` |
 | `TestAnErasedMessageClosesOnlyThoseWhoLackIt` | the board's check | `a subscriber that lost the first message got [2]; closed is false` |
-| `TestTheSubscribersOfAScriptsLostMessageAreClosed`, and three more beside it | the leader's rounds | `lost a committed script's message: it got [], and closed is false` |
-| `TestAReceiptFollowsOnlyMessagesThatWereAllPosted` | that rule | `1 calls followed the second; want 0 receipts` |
 
-The first passed four times of four, without the race detector, and the others are deterministic. On real nodes, we killed the writer's node under a pipeline. The subscriber lost 100 messages and stayed connected before the fourth fix, and was closed after 5.5 s with it.
+The first passed four times of four, without the race detector, and the second is deterministic. `TestAScriptsMessageOutlivesItsWritersNode` is expected to fail.

@@ -1,6 +1,6 @@
 # X14. A client that reconnects after `WATCH` runs its transaction unguarded
 
-**State:** partly fixed. For what remains, three attempts failed, and each form has its argument below. The first fix caused [A261](A261-leftover-watches-abort-others.md) and was undone. Its patch is [kept](../spikes/notes-of-every-watch.patch).
+**State:** partly fixed. For what remains, four attempts failed, and each form has its argument below. The first fix caused [A261](A261-leftover-watches-abort-others.md) and was undone. Its patch is [kept](../spikes/notes-of-every-watch.patch).
 
 **How it showed.** A model tester listed it from the manual. On real processes, ioredis's plain client watched a key and lost its connection, once by a drop and once by its node's restart. Another client changed the key, and both transactions overwrote that change.
 
@@ -22,6 +22,9 @@ if their host has left a watch open in that slot, or holds one through another n
 | `QUIT` | | None |
 
 **The third fix, at level 5.** A further `WATCH` on the new connection used to switch the check off. Now that transaction is checked too, but not for the keys that it has watched again. It gets a null, as for any abort.
+That is only after a reset or a restart, and after a restart not for a client that may be ioredis's cluster client.
+
+[At first](../spikes/every-watched-transaction-is-checked.patch) it was checked whenever one without a `WATCH` is. A tester showed that two plain clients in RESP2, at two nodes and with keys of their own, then lost 28% of their transactions with no fault.
 
 **What remains, and why no fix is possible.** In each form a correct program sends the same bytes from the same host at the same times. A node must run that one's transaction, so it runs the other's too.
 
@@ -30,6 +33,7 @@ if their host has left a watch open in that slot, or holds one through another n
 | a proxy closed in good order, and a neighbour's new connection took the one refusal | A program ended with a watch open, and two others then connected. |
 | the client comes back later than the table says | The same, for any span: to suspect for ever was A261. |
 | the client watches the same key again, and does not read it again | It began anew, and writes a value that needs no read. |
+| the client watches another key, after an orderly close or at another node | A neighbour has a watch open, or has left one, and this program wants only its own key. |
 | a plain client, or redis-py's cluster client, comes back at another node | A neighbour on the host uses that node, while the first keeps its watch. |
 | the old connection still seems alive, as behind a proxy or while no packet passes | A neighbour holds a watch, and is thinking. |
 
@@ -39,7 +43,7 @@ if their host has left a watch open in that slot, or holds one through another n
 **Cost.** For ioredis's plain client, and redis-py from version 5, `WATCH` adds two writes, and gets `TRYAGAIN` on a group too full for deletions. In those spans a transaction that never had a `WATCH` can get one needless `EXECABORT`.
 
 **Test.** In `internal/gateway`, `TestAClientThatReconnectsAfterWatchIsRefused` failed before the fix, and `TestANeighbourDoesNotUseUpTheRefusalOfAClientThatAProxyDropped` is expected to fail.
-`TestAFurtherWatchHidesNoLostOne` and `TestAFurtherWatchAtAnotherNodeHidesNoLostOne` said `reply 2 is "[OK]"; want "nil"` before the third fix, and passed 30 times under the race detector. The tester's script, with ioredis, now gets its null.
+`TestWatchesOfOtherKeysAtOtherNodesAbortNothing` failed with the wider check. `TestAFurtherWatchHidesNoLostOne` said `reply 2 is "[OK]"; want "nil"` before the third fix, and passed 30 times under the race detector. The tester's script, with ioredis, now gets its null.
 On real nodes, ioredis's plain client overwrote the key after a close, a reset, a kill and an orderly restart. With the fix all four aborted. redis-py itself was not run.
 
 **Review, by a model.** It finds the argument weak where the node has not seen the break, since the node could probe the old connection. [That attempt](../spikes/old-connections-are-probed.patch) failed. It sends a TCP keepalive on the watching connection, and holds the new one's first `EXEC` for 300 ms.
