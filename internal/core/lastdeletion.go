@@ -24,7 +24,7 @@ func (g *group) watchRoom() {
 	}
 }
 
-// mayDeleteWithoutRoom wants a majority that lacks no entry. Otherwise the deletion would lie behind writes that a full
+// mayDeleteWithoutRoom wants a majority that lacks little. Otherwise the deletion would lie behind writes that a full
 // follower refuses, and would leave its client in doubt and hold up the reads of its keys.
 func (g *group) mayDeleteWithoutRoom(write *kv.Request) bool {
 	l, members := g.leading(), g.Members()
@@ -34,7 +34,7 @@ func (g *group) mayDeleteWithoutRoom(write *kv.Request) bool {
 	}
 	caughtUp := 0
 	for _, id := range members.Voters {
-		if acked, _ := g.Leader.Progress(id); id == g.core.config.Self || acked == g.Last().Index && g.core.node.Peer(id).TwoWay() {
+		if id == g.core.config.Self || g.Leader.LacksLittle(id) && g.core.node.Peer(id).TwoWay() {
 			caughtUp++
 		}
 	}

@@ -119,7 +119,10 @@ func typeOf(e *raftpb.Entry) Type { return Type(min(wire.NewReader(Payload(e)).U
 func IsCostly(e *raftpb.Entry) bool { return typeOf(e).IsCostly() }
 
 // NeedsRoom reports whether an entry is one that the fullest disks refuse.
-func NeedsRoom(e *raftpb.Entry) bool { return HasWrites(e) && typeOf(e) != LastDeletion }
+func NeedsRoom(e *raftpb.Entry) bool { return HasWrites(e) && !IsLastDeletion(e) }
+
+// IsLastDeletion reports whether an entry is of that type.
+func IsLastDeletion(e *raftpb.Entry) bool { return HasWrites(e) && typeOf(e) == LastDeletion }
 
 // HasWrites reports whether an entry holds clients' requests.
 func HasWrites(e *raftpb.Entry) bool {

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/link"
@@ -14,7 +15,8 @@ import (
 // has the room to free itself. To Raft, its appends are merely lost. It goes on taking the
 // entries that have no writes, so a new leader can still commit its first, and keys expire.
 // For the same reason it takes a few uncommitted writes that lie before that first entry. It also
-// takes the rare deletions of a group that can commit nothing without it: see entry.LastDeletion.
+// takes the rare deletions of a group that can commit nothing without it, with a few writes
+// that it lacks before one: see entry.LastDeletion.
 //
 // It comes back by the log if it gains some room. But the deletions that would free its disk
 // lie behind the writes that it cannot take, so its leader also keeps offering it a snapshot,
@@ -28,19 +30,43 @@ const (
 	fullSnapshotDoublings = 2
 	// maxInheritedBytes is the most that a full follower takes of the writes that a new leader has inherited.
 	maxInheritedBytes = 64 << 10
+	// maxLackedBytes is the most that it may lack before a last deletion, which must fit in the same append.
+	maxLackedBytes = maxInheritedBytes / 2
 )
 
 // cutAtFirstWrite ends an append before its first entry with writes, and reports whether
-// that has taken all of its entries. It spares a few inherited writes.
+// that has taken all of its entries. It spares a few inherited writes, and a few before a last deletion.
 func cutAtFirstWrite(m *raftpb.Message) (emptied bool) {
 	if onlyInheritedWrites(m) {
 		return false
 	}
-	first := slices.IndexFunc(m.Entries, entry.NeedsRoom)
+	spared := upToLastDeletion(m)
+	first := slices.IndexFunc(m.Entries[spared:], entry.NeedsRoom)
 	if first >= 0 {
-		m.Entries = m.Entries[:first]
+		m.Entries = m.Entries[:spared+first]
 	}
-	return first == 0
+	return first == 0 && spared == 0
+}
+
+// upToLastDeletion counts the entries up to a last deletion that has yet to commit, if they are small. Otherwise it is zero.
+func upToLastDeletion(m *raftpb.Message) (count int) {
+	size := 0
+	for i, e := range m.Entries {
+		if size += sizeOf(e); size > maxInheritedBytes {
+			break
+		}
+		if e.GetIndex() > m.GetCommit() && entry.IsLastDeletion(e) {
+			count = i + 1
+		}
+	}
+	return count
+}
+
+// LacksLittle reports whether a follower could take a last deletion, however full it is.
+func (l *Leader) LacksLittle(id cluster.NodeID) bool {
+	f := l.follower(id)
+	return f != nil && (f.acked == l.log.last().Index ||
+		!f.asking && !f.inSnapshot && f.acked >= l.log.base.Index && l.log.bytesAfter(f.acked) <= maxLackedBytes)
 }
 
 // onlyInheritedWrites reports whether an append is small, reaches the leader's own term, and has no writes

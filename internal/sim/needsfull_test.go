@@ -37,26 +37,52 @@ func TestAGroupThatNeedsAFullNodeTakesADeletion(t *testing.T) {
 	}
 }
 
-// The deletion must be refused, and not left in doubt, and reads must go on.
-func TestAGroupThatNeedsAFullNodeWhichLacksWritesTakesADeletion(t *testing.T) {
+// deleteBesideFullNode lets a full node miss some writes, and then makes the group need it. A deletion may be
+// refused, but not left in doubt, and reads must go on.
+func deleteBesideFullNode(t *testing.T, writes, size int, wait time.Duration) (refusal error) {
+	t.Helper()
 	c := idleCluster()
 	c.Node(5).SetDisk(fullForEntries())
 	c.Run(time.Second)
-	c.Node(1).Ask("SET", "key", "v")
+	for range writes {
+		c.Node(1).Ask("SET", "key", strings.Repeat("v", size))
+	}
 	c.Node(2).Crash()
 	c.Node(3).Crash()
-	c.Run(SettleWithin)
-	var symptom error
-	if deletion := c.Node(1).Ask("DEL", "key"); strings.HasPrefix(deletion.Reply, "-OOM") {
-		symptom = fmt.Errorf("the deletion that would free the disk got %q", deletion.Reply)
+	c.Run(wait)
+	deletion := c.Node(1).Ask("DEL", "key")
+	for tries := 1; tries < 5 && strings.HasPrefix(deletion.Reply, "-OOM"); tries++ { // the node may just have been offered a snapshot
+		c.Run(time.Second)
+		deletion = c.Node(1).Ask("DEL", "key")
+	}
+	if strings.HasPrefix(deletion.Reply, "-OOM") {
+		refusal = fmt.Errorf("the deletion that would free the disk got %q", deletion.Reply)
 	} else if !deletion.Served() {
-		t.Errorf("the deletion got %q", deletion.Reply)
+		t.Errorf("after %d writes and %v, the deletion got %q", writes, wait, deletion.Reply)
 	}
 	if read := c.Node(1).Ask("GET", "key"); !read.Served() {
-		t.Errorf("a read got %q", read.Reply)
+		t.Errorf("after %d writes and %v, a read got %q", writes, wait, read.Reply)
 	}
 	c.Node(5).SetDisk(HealthyDisk)
 	c.Run(SettleWithin)
 	mustWrite(t, c)
+	return refusal
+}
+
+func TestAGroupThatNeedsAFullNodeWhichLacksAFewWritesTakesADeletion(t *testing.T) {
+	for _, writes := range []int{1, 20, 100} {
+		for wait := SettleWithin; wait < SettleWithin+2*time.Minute; wait += 17300 * time.Millisecond {
+			if err := deleteBesideFullNode(t, writes, 1, wait); err != nil {
+				t.Errorf("after %d writes and %v, %v", writes, wait, err)
+			}
+		}
+	}
+}
+
+func TestAGroupThatNeedsAFullNodeWhichLacksWritesTakesADeletion(t *testing.T) {
+	var symptom error
+	for writes := 20; writes <= 80; writes += 4 { // on both sides of what the node may take
+		symptom = deleteBesideFullNode(t, writes, 1000, SettleWithin)
+	}
 	knownbug.Expect(t, "X26", symptom)
 }

@@ -11,9 +11,15 @@
 **Fix.** From level 5, a group that has refused deletions for five seconds takes one `DEL`, `UNLINK` or `FLUSHALL` a second, of under 16 KiB. Its entry has a type of its own, which a full follower accepts as it does a sweep.
 Letting followers accept any deletion was rejected, since a flood of them would use up the reserve of a node that the group does not need.
 
-**What is left** is a needed node that lacks earlier writes. A deletion commits only once a majority holds all before it, so that node would first have to store those writes. Where they do not fit, no fix is possible, short of acknowledging a write that only a minority has.
-It is offered a snapshot, which helps if the data has shrunk. Where they are few, it could take them from what is left of its reserve, and that was not tried. The deletion gets `OOM`, and is not left in doubt.
+**Second fix.** A full follower also takes up to 32 KiB of writes that it has missed, if they come in one append with such a deletion, and that has yet to commit. So it spends its reserve on them only while the group has no room and is deleting.
+The leader logs the deletion only if a majority lacks no more than that. It does not count a follower that is being offered a snapshot, since the deletion would wait for that and end in doubt.
 
-**Cost.** A new type of entry. Such a group's disks may lose up to 16 KiB a second, for as long as clients delete.
+**What is left** is a needed node that lacks more. A deletion commits only once a majority holds all before it, so that node would first have to store those writes. Where they do not fit, no fix is possible, short of acknowledging a write that only a minority has.
+It is offered a snapshot, which helps if the data has shrunk. Between 32 KiB and what would fit, nothing was tried: the follower would have to tell its leader how much room it has. The deletion gets `OOM`, and is not left in doubt.
+In one run of real nodes in that state, `DBSIZE` got `TRYAGAIN`. That was not traced.
 
-**Test.** `TestAGroupThatNeedsAFullNodeTakesADeletion` in `internal/sim` used to be expected to fail. Five real processes behaved alike, in one run. `TestAGroupThatNeedsAFullNodeWhichLacksWritesTakesADeletion` is expected to fail.
+**Cost.** A new type of entry. Such a group's disks may lose up to 16 KiB a second, for as long as clients delete, and a follower's 32 KiB once.
+
+**Test.** `TestAGroupThatNeedsAFullNodeTakesADeletion` in `internal/sim` used to be expected to fail. Without the second fix, `TestAGroupThatNeedsAFullNodeWhichLacksAFewWritesTakesADeletion` failed with `the deletion that would free the disk got "-OOM`.
+Both are simulated, and were not repeated. The whole sweep of `TestDisksTooFullForEntries` passes. Five real nodes, of which the full one had missed 30 writes, refused 20 deletions of 20 before the second fix, and took all with it.
+`TestAGroupThatNeedsAFullNodeWhichLacksWritesTakesADeletion` is expected to fail.
