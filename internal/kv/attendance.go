@@ -17,6 +17,7 @@ const (
 	attendName = "attend" // then one of the words below, a topic, an Attendee and the nodes that a count leaves out
 
 	presentWord, goneWord, countWord = "present", "gone", "count"
+	hostWord, hostOrCountWord        = "host", "hostorcount" // see CountByHost
 
 	attendanceLifeMilli = 3500
 	// gatherMilli is how long a new leader takes to hear from everyone.
@@ -28,9 +29,10 @@ const (
 type Attendee struct {
 	Node            cluster.NodeID
 	Process, Number uint64
+	Host            uint64 // its client's
 }
 
-const attendeeSize = 2 + 8 + 8
+const attendeeSize = 2 + 3*8
 
 // Attend returns the request that says whether the Attendee subscribes to a topic.
 func (a Attendee) Attend(topic Topic, present bool) Request {
@@ -46,9 +48,22 @@ func (a Attendee) CountOthers(topic Topic, except []cluster.NodeID) Request {
 	return a.request(countWord, topic, except)
 }
 
+// ReplyCountedElsewhere answers CountByHost at a node that must count nobody, not even its own subscribers.
+var ReplyCountedElsewhere = resp.AppendSimple(nil, "elsewhere")
+
+// CountByHost is for a client that may ask one node or all those that are listed. If its host has only one attendee, that one's
+// node counts everyone, which is right for both. Otherwise the node that countsUnlisted does as in CountOthers, and the rest add nothing.
+func (a Attendee) CountByHost(topic Topic, listed []cluster.NodeID, countsUnlisted bool) Request {
+	if countsUnlisted {
+		return a.request(hostOrCountWord, topic, listed)
+	}
+	return a.request(hostWord, topic, listed)
+}
+
 func (a Attendee) request(word string, topic Topic, except []cluster.NodeID) Request {
 	order := binary.BigEndian
 	who := order.AppendUint64(order.AppendUint64(order.AppendUint16(nil, uint16(a.Node)), a.Process), a.Number)
+	who = order.AppendUint64(who, a.Host)
 	body := appendItem(appendItem(appendItem(appendItem(nil, attendName), word), string(topic)), who)
 	body = appendItem(body, wire.AppendNodes(nil, except))
 	return Request{Slot: topic.Slot(), Scope: NamedKeys, Keys: []uint32{topic.hash()}, Body: body}
@@ -77,25 +92,49 @@ func (a *attendance) serve(req *Request, term uint64, now int64) (reply []byte, 
 		}
 	}
 	order := binary.BigEndian
-	topic, who := Topic(args[2]), Attendee{cluster.NodeID(order.Uint16(args[3])), order.Uint64(args[3][2:]), order.Uint64(args[3][10:])}
+	topic, who := Topic(args[2]), Attendee{cluster.NodeID(order.Uint16(args[3])), order.Uint64(args[3][2:]), order.Uint64(args[3][10:]), order.Uint64(args[3][18:])}
 	var others int64
+	var elsewhere bool
 	switch string(args[1]) {
 	case presentWord:
 		a.add(topic, who, now)
 	case goneWord:
 		spent += a.drop(topic, func(other Attendee, _ int64) bool { return other == who })
 	default:
-		except := wire.NewReader(args[4]).Nodes()
-		for other := range a.byTopic[topic] {
-			if spent += work.PriceElement + len(except); other.Process != who.Process && !slices.Contains(except, other.Node) {
-				others++
-			}
+		listed := wire.NewReader(args[4]).Nodes()
+		spent += len(a.byTopic[topic]) * (work.PriceElement + len(listed))
+		if others, elsewhere = a.countFor(who, string(args[1]), topic, listed); elsewhere && now-a.since >= gatherMilli {
+			return ReplyCountedElsewhere, spent
 		}
 	}
 	if now-a.since < gatherMilli {
 		others = ^others
 	}
 	return resp.AppendInt(nil, others), spent
+}
+
+func (a *attendance) countFor(who Attendee, word string, topic Topic, listed []cluster.NodeID) (others int64, elsewhere bool) {
+	var unlisted int64
+	var own []Attendee
+	for other := range a.byTopic[topic] {
+		if other.Host == who.Host {
+			own = append(own, other)
+		}
+		if other.Process != who.Process {
+			if others++; !slices.Contains(listed, other.Node) {
+				unlisted++
+			}
+		}
+	}
+	switch alone := word != countWord && len(own) == 1; {
+	case alone && own[0].Node == who.Node:
+		return others, false
+	case alone && slices.Contains(listed, own[0].Node):
+		return 0, true
+	case word == hostWord:
+		return 0, false
+	}
+	return unlisted, false
 }
 
 func (a *attendance) add(topic Topic, who Attendee, now int64) {

@@ -1,7 +1,12 @@
 package clients
 
 import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -50,4 +55,43 @@ func countAt(t *testing.T, c *lab.Cluster, n *lab.Node, command string) int64 {
 		return 0
 	}
 	return replies[2].Elements[1].Int
+}
+
+// node-redis's plain client asks one node, and its cluster client adds up all those of its zone.
+func TestNodeRedisCountsEveryServerIfEachHasItsOwnHost(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	const channel = " socket.io-request#/#"
+	dial := func(host int, n *lab.Node) rawClient {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(2+host))}}
+		conn, err := dialer.Dial("tcp", n.Client)
+		if errors.Is(err, syscall.EADDRNOTAVAIL) {
+			t.Skip("this system has only one loopback address")
+		}
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		r := rawClient{conn, t, bufio.NewReader(conn)}
+		r.send("AUTH "+c.Password, "CLIENT SETINFO LIB-NAME node-redis")
+		r.expect("OK", "OK")
+		return r
+	}
+	for host, n := range c.Nodes() {
+		server := dial(host, n)
+		server.send("SUBSCRIBE" + channel)
+		server.expect("subscribe" + channel + " 1")
+	}
+	time.Sleep(settle)
+	for host, own := range c.Nodes() {
+		for _, n := range c.Nodes() {
+			want := " 0"
+			if n == own {
+				want = fmt.Sprint(" ", len(c.Nodes()))
+			}
+			if n.Zone == own.Zone {
+				asker := dial(host, n)
+				asker.send("PUBSUB NUMSUB" + channel)
+				asker.expect(channel[1:] + want)
+			}
+		}
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -13,6 +12,7 @@ import (
 // socket.io's adapter counts its servers by the subscribers of a namespace's channel, so each of those tells the channel's leader of itself.
 // A cluster client adds up the counts of the nodes in its slot map, and one of those adds the subscribers at all other nodes to its own.
 // A plain client asks only one node, which must count everyone. Only ioredis shows which of the two kinds a client is.
+// For node-redis, one node gives the whole count if the client's host has only one server.
 
 const attendEvery = time.Second
 
@@ -28,7 +28,7 @@ func isNamespaces(topic kv.Topic) bool {
 }
 
 func (s *Session) attendee() kv.Attendee {
-	return kv.Attendee{Node: s.host.Cluster().Self, Process: s.host.Origin().Process, Number: s.options.ID}
+	return kv.Attendee{Node: s.host.Cluster().Self, Process: s.host.Origin().Process, Host: s.host.Origin().Host, Number: s.options.ID}
 }
 
 // attend follows a change of a subscription.
@@ -84,22 +84,23 @@ func (s *Session) advanceAttendance() {
 
 // countsServers takes PUBSUB NUMSUB for one channel, if this node's own count would not do.
 func (s *Session) countsServers(topic kv.Topic) bool {
-	switch {
+	switch view := s.host.Cluster(); {
 	case !isNamespaces(topic):
 		return false
 	case s.asksOneNode():
-		s.countEverywhere(topic, nil)
-	case s.host.Cluster().CountsUnlisted:
-		s.countEverywhere(topic, s.host.Cluster().Listed)
+		s.countEverywhere(topic, s.attendee().CountOthers(topic, nil))
+	case strings.HasPrefix(s.library, "node-redis"):
+		s.countEverywhere(topic, s.attendee().CountByHost(topic, view.Listed, view.CountsUnlisted))
+	case view.CountsUnlisted:
+		s.countEverywhere(topic, s.attendee().CountOthers(topic, view.Listed))
 	default:
 		return false
 	}
 	return true
 }
 
-// countEverywhere leaves out some other nodes. It waits a little for a new leader to hear from everyone.
-func (s *Session) countEverywhere(topic kv.Topic, except []cluster.NodeID) {
-	data := s.attendee().CountOthers(topic, except)
+// countEverywhere adds this node's subscribers to the leader's count. It waits a little for a new leader to hear from everyone.
+func (s *Session) countEverywhere(topic kv.Topic, data kv.Request) {
 	var ask task
 	var waited time.Duration
 	ask = func(r *request) {
@@ -115,7 +116,9 @@ func (s *Session) countEverywhere(topic kv.Topic, except []cluster.NodeID) {
 			}
 			if !isTransient(reply) {
 				count := int64(max(others, ^others))
-				s.host.UseAudience(func(a *Audience) { count += a.byKind[topic.Kind()][topic] })
+				if !slices.Equal(reply, kv.ReplyCountedElsewhere) {
+					s.host.UseAudience(func(a *Audience) { count += a.byKind[topic.Kind()][topic] })
+				}
 				reply = resp.AppendInt(resp.AppendBulkString(resp.AppendArray(nil, 2), topic.Name()), count)
 			}
 			s.finishTask(r, reply)
