@@ -99,9 +99,12 @@ func TestAHashIsListedInTheSameOrderAtEitherLevel(t *testing.T) {
 				g.want("[1]", "HEXPIRE", "h", fmt.Sprint(2000-n), "FIELDS", "1", name)
 			}
 		}
-		listing := g.list("HKEYS", "h")
-		g.now += 1_980_000
-		listings = append(listings, append(listing, g.list("HKEYS", "h")...))
+		var listing []string
+		for range 2 {
+			listing = slices.Concat(listing, g.list("HKEYS", "h"), g.list("HRANDFIELD", "h", "1000"), g.list("HSCAN", "h", "0", "COUNT", "1000"))
+			g.now += 1_980_000
+		}
+		listings = append(listings, listing)
 	}
 	if !slices.Equal(listings[0], listings[1]) {
 		t.Errorf("level 4 listed %.5q, and level 5 %.5q", listings[0], listings[1])

@@ -61,7 +61,8 @@ func (x *execution) drawFields(h hash, count int64) (drawn []field, err error) {
 	if expiring, ok := h.(*expiringHash); ok && expiring.remainder > 0 {
 		return x.drawWithRemainder(expiring, count)
 	}
-	if expiring, ok := h.(*expiringHash); ok && expiring.expired() == 0 {
+	// A draw of every field lists them in order, and the rows of a split hash are in another.
+	if expiring, ok := h.(*expiringHash); ok && expiring.expired() == 0 && (!expiring.split || count < h.length()) {
 		fields := expiring.fields()
 		for _, rank := range x.drawRanks(count, fields.Len()) {
 			drawn = append(drawn, decodeField(expiring.tree.At(fields.From+rank)).field)

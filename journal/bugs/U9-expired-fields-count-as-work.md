@@ -39,7 +39,7 @@ It is [a patch](../spikes/live-fields-in-one-span.patch) now, and the refusal un
 
 **Third fix.** From level 5 a field with no life has a row under a tag of its own, and timed fields are stored as before. So the rows in order of deadline and the lasting rows name every live field between them.
 A listing looks the live timed fields up if they are under a sixteenth of the expired ones, and otherwise passes the expired ones without reading long values. `HRANDFIELD` draws by rank from both.
-Rows of level 4 stay where they are, so there is one layout and no conversion. The first draft listed the lasting fields last, and the simulator's checker caught that a reply changed with the level. They are merged now.
+Rows of level 4 stay where they are, so there is one layout and no conversion. The first draft listed the lasting fields last, and the simulator's checker caught that a reply changed with the level. They are merged now. `HRANDFIELD` of every field had the same fault, which only the full run found. Level 4 was not changed by it, and replicas did not differ.
 
 Copying short values into the rows of deadlines would remove the look-ups, but doubles what such fields store, for good, against a refusal of seconds. That was not built.
 
