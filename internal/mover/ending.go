@@ -22,6 +22,8 @@ const (
 	// Large values may change so often that no parcel has every change. If none has for awaitWholeParcel, though
 	// the journal's end was in sight, the slots may be released with a backlog that takes up to longestPause to send.
 	awaitWholeParcel, longestPause = 3 * time.Second, time.Second
+	// mostChurn is explained at ending.churn.
+	mostChurn = 2
 
 	unconfirmed = "too few replicas of group %d have confirmed what was sent"
 )
@@ -31,9 +33,11 @@ type ending struct {
 	isNear  bool // the last parcel to be packed had every change, or as many as can be hoped for
 	isReady bool // the next may release the slots
 
-	// wasLarge says that the last parcel had the journal's end in sight, and was too large to go whole. If the next is too, large
-	// values keep changing. The release's parcel will carry them whole, so these do too, and show how long that takes.
-	wasLarge bool
+	// churn rises with each large parcel that gains nothing on the journal, and falls with one that does. At mostChurn, large values
+	// keep changing. The release's parcel will carry them whole, so the next ones go whole too, and show how long that takes.
+	churn    int
+	wasLarge bool  // the last parcel was, and had the journal's end in sight
+	backlog  int64 // which it left
 
 	behindSince time.Duration // when parcels began to leave a known backlog, or zero
 
@@ -52,7 +56,15 @@ func (e *ending) notePacked(p *kv.Parcel, isLarge bool, now time.Duration) {
 		e.behindSince = now
 	}
 	e.isNear = p.IsWhole() || p.Backlog > 0 && now-e.behindSince > awaitWholeParcel
-	e.wasLarge = isLarge && (p.IsWhole() || p.Backlog > 0)
+	switch isLarge = isLarge && (p.IsWhole() || p.Backlog > 0); {
+	case !isLarge || !e.wasLarge:
+		e.churn = 0
+	case p.Backlog+int64(p.Size())/2 > e.backlog:
+		e.churn = min(e.churn+1, mostChurn)
+	default:
+		e.churn = max(e.churn-1, 0)
+	}
+	e.wasLarge, e.backlog = isLarge, p.Backlog
 }
 
 // leavesLittle reports whether the pause would be short after a transfer that has just ended. Near the

@@ -125,7 +125,8 @@ func (m *Mover) rest([]byte) { m.restUntil = m.now + restAfterFailure }
 // fail gives up the parcels under way. The target will be asked which it has.
 func (m *Mover) fail(format string, values ...any) {
 	m.obstacle, m.pipeline, m.isOpen = fmt.Sprintf(format, values...), nil, false
-	m.ending.isReady = false // the journal may be long again by the next try
+	m.ending.isReady = false  // the journal may be long again by the next try
+	m.ending.wasLarge = false // or a parcel that has failed whole would go whole again
 	m.pace.slowDown()
 	m.piecePace.slowDown()
 	m.rest(nil)

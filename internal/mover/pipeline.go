@@ -98,10 +98,9 @@ func (m *Mover) takeParcel(t *transfer) (packed bool) {
 		t.hashed = m.host.Hashed()
 	}
 	isLarge := m.isTooLarge(parcel)
-	if isLarge && !m.ending.wasLarge {
+	if m.ending.notePacked(parcel, isLarge, m.now); isLarge && m.ending.churn < mostChurn {
 		t.staging = new(staging)
 	}
-	m.ending.notePacked(parcel, isLarge, m.now)
 	return true
 }
 

@@ -76,3 +76,27 @@ func TestManyLargeValuesMoveWhileTheyAllKeepChanging(t *testing.T) {
 		t.Errorf("a request took %v", longest)
 	}
 }
+
+// The values are in the journal, and nothing touches them again.
+func TestLargeValuesThatAreWrittenDuringAMoveGoInPiecesToo(t *testing.T) {
+	t.Parallel()
+	m := newCalmMove(t, Link{Delay: time.Millisecond})
+	for _, n := range voters(m.Cluster, 1) { // so that the move cannot end meanwhile
+		n.Pause()
+	}
+	m.begin()
+	for i := range 4 {
+		m.Leader(0).Ask("SET", fmt.Sprint(m.key, "large", i), strings.Repeat("x", kv.MaxValue))
+	}
+	m.Run(time.Second)
+	m.SetLines(func(_, _ string) Line { return Line{Mbits: 10, Buffer: 200 * time.Millisecond} })
+	for _, n := range voters(m.Cluster, 1) {
+		n.Resume()
+	}
+	m.RunUntil(SettleWithin, func() bool { return m.Leader(1) != nil })
+	m.Run(time.Second)
+	longest := m.moveUnder(t, 50*time.Millisecond, func() []*Call { return []*Call{pick(m.random, m.nodes...).Submit("INCR", m.Tag(1))} })
+	if longest > 500*time.Millisecond {
+		t.Errorf("a request took %v", longest)
+	}
+}
