@@ -66,3 +66,21 @@ func TestTheMarkOfAnAcceptedLossLastsUntilItsReplicasAreProved(t *testing.T) {
 		check(t, s.Close())
 	}
 }
+
+func TestTheLossOfEmptyReplicasCanBeAcceptedAgainBesideOldOnes(t *testing.T) {
+	o := shownOld(t)
+	if done, err := AcceptEmpty(o); done || err != nil {
+		t.Fatalf("an old log was taken for an empty one: %v", err)
+	}
+	check(t, AcceptLoss(o))
+	for range 2 {
+		s, _ := open(t, o)
+		if !s.TakeAcceptedLoss() || s.TakeAcceptedLoss() {
+			t.Error("the start should find the word once")
+		}
+		check(t, s.Close())
+		if done, err := AcceptEmpty(o); !done || err != nil {
+			t.Fatalf("the loss was not accepted again: %v", err)
+		}
+	}
+}
