@@ -103,21 +103,28 @@ func (p published) next(known cluster.Description, self cluster.Node) (_ cluster
 	if self != p.self && (provisional(known, self) || recorded && record.Like(self) != record.Node) {
 		return cluster.Petition{Kind: cluster.Publish, Node: self}, true
 	}
-	if !recorded || known.FileIsCopy {
-		return cluster.Petition{}, false
+	var marked map[string]bool
+	if !known.FileIsCopy {
+		marked = publishedOf(known.File).retired
 	}
-	if settings := known.File.Settings(); settings != p.settings {
+	switch settings := known.File.Settings(); {
+	case record.Retired && !record.Forgotten && !marked[self.Name]: // it runs, so it is not gone
+		return retiring(self.Name, false), true
+	case !recorded || known.FileIsCopy:
+		return cluster.Petition{}, false
+	case settings != p.settings:
 		return cluster.Petition{Kind: cluster.Configure, Settings: settings}, true
 	}
-	for _, n := range known.File.Nodes {
-		if n.Retired == p.retired[n.Name] {
-			continue
-		}
-		if _, recorded := known.Register.Named(n.Name); recorded {
-			return cluster.Petition{Kind: cluster.Retire, Node: cluster.Node{Name: n.Name, Retired: n.Retired}}, true
+	for _, record := range known.Register.Records { // an entry that has left the file takes its mark along
+		if marked[record.Name] != p.retired[record.Name] {
+			return retiring(record.Name, marked[record.Name]), true
 		}
 	}
 	return cluster.Petition{}, false
+}
+
+func retiring(name string, retired bool) cluster.Petition {
+	return cluster.Petition{Kind: cluster.Retire, Node: cluster.Node{Name: name, Retired: retired}}
 }
 
 func (p *published) note(granted cluster.Petition) {

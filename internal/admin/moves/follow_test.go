@@ -84,3 +84,16 @@ func TestACommandStopsOnceAnotherTakesASlotFromItsTarget(t *testing.T) {
 		}
 	}
 }
+
+func TestACommandTakesBackASlotThatWasLeavingItsTargetBeforeItBegan(t *testing.T) {
+	s := &staged{T: t}
+	s.reset(0, 1)
+	h := s.begin(0)
+	r := &run{Order: Order{Slots: h.Slots, To: 0}, out: io.Discard, table: (&cluster.Config{Groups: stagedGroups}).Slots(), followed: map[int]*followed{}, arrivedAt: map[int]uint64{}}
+	for range 2 {
+		report := kv.MoveReport{Ownership: s.record(0)}
+		s.check(r.follow(0, report))
+		s.check(r.checkRivals(map[int]kv.MoveReport{0: report}))
+		s.apply(0, h.Release(kv.MoveProgress{}, kv.MaxParcel))
+	}
+}

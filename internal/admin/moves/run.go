@@ -201,7 +201,7 @@ func (r *run) checkRivals(reports map[int]kv.MoveReport) error {
 		if !r.Slots.Has(slot) {
 			continue
 		}
-		if target := reports[r.To].Ownership; target != nil && target.Serves(slot) {
+		if target := reports[r.To].Ownership; target != nil && target.Serves(slot) && !isLeaving(target, slot) {
 			r.arrivedAt[slot] = target.EpochOf(slot)
 		}
 		if epoch, arrived := r.arrivedAt[slot]; arrived && int(r.table.GroupOf(slot)) != r.To && r.table.EpochOf(slot) > epoch {
@@ -212,6 +212,10 @@ func (r *run) checkRivals(reports map[int]kv.MoveReport) error {
 		return fmt.Errorf("another command has moved %s away from group %d again; let it end first, and see holdfast slots", countSlots(&left), r.To)
 	}
 	return nil
+}
+
+func isLeaving(o *kv.Ownership, slot int) bool {
+	return o.Move != nil && o.Move.Stage != kv.Aborted && o.Move.Slots.Has(slot)
 }
 
 // lookEverywhere is for when a group that had some of the slots has been removed, and so cannot point to their owner.
