@@ -170,8 +170,8 @@ func (c *Core) Testify() Testimony {
 	return t
 }
 
-// isEmptied reports whether the node has neither a cluster ID nor any data that says where it is from.
-func (c *Core) isEmptied() bool {
+// IsEmptied reports whether the node has neither a cluster ID nor any data that says where it is from.
+func (c *Core) IsEmptied() bool {
 	return c.config.Register.Cluster == 0 && c.config.Founding == cluster.FoundingUnknown
 }
 
@@ -180,7 +180,7 @@ func (c *Core) isEmptied() bool {
 func (c *Core) HearTestimony(t Testimony) {
 	register := t.Description.Register
 	witness, err := c.Description().Config().Named(t.Node)
-	if err != nil || witness.Retired || witness.ID == c.config.Self || !c.isEmptied() || register.Cluster == 0 || !c.Description().Admits(t.Description) {
+	if err != nil || witness.Retired || witness.ID == c.config.Self || !c.IsEmptied() || register.Cluster == 0 || !c.Description().Admits(t.Description) {
 		return
 	}
 	if c.registrar.mayTakeID(witness.ID, register.Cluster, t.Backed) {

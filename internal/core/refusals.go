@@ -56,7 +56,7 @@ func (c *Core) refusedPeers() []link.Refusal {
 // needsSeed reports whether only an operator can say that a peer is of this node's cluster. An emptied node has
 // lost the names of those that joined, and cannot tell them from an earlier cluster's (journal/bugs/K160-earlier-cluster-offers-a-seed.md).
 func (c *Core) needsSeed(r link.Refusal) bool {
-	return r.Cause == Stranger || r.Cause == link.OtherNames && c.isEmptied()
+	return r.Cause == Stranger || r.Cause == link.OtherNames && c.IsEmptied()
 }
 
 func (c *Core) explain(r link.Refusal) string {

@@ -143,6 +143,12 @@ func (n *Node) Testify() (t core.Testimony, err error) {
 	return t, err
 }
 
+// IsEmptied is core.Core.IsEmptied, and is false once the node has stopped.
+func (n *Node) IsEmptied() bool {
+	var emptied bool
+	return n.ask(func() error { emptied = n.core.IsEmptied(); return nil }) == nil && emptied
+}
+
 // HearTestimony is core.Core.HearTestimony.
 func (n *Node) HearTestimony(t core.Testimony) { n.post(func() { n.core.HearTestimony(t) }) }
 

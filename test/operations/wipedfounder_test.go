@@ -65,6 +65,20 @@ func TestAWipedFounderRebuildsFromANodeThatWasAppendedAfterAJoin(t *testing.T) {
 	expectRebuild(t, c, founder)
 }
 
+// The three founders hear each other, and by their file they are the whole group.
+func TestWipedFoundersRebuildThoughTheyHearEachOther(t *testing.T) {
+	labtest.FullOnly(t)
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true})
+	setKey(t, c, "driver", "kept")
+	startAndAwait(t, newJoiner(t, c, "a", "n0"))
+	operate(t, c, "replace", "n1", addNode(t, c, "b").Name)
+	operate(t, c, "replace", "n2", addNode(t, c, "c").Name)
+	onNodes(t, c, (*lab.Node).Wipe, "n0", "n1", "n2")
+	onNodes(t, c, (*lab.Node).Start, "n0", "n1", "n2")
+	expectRebuild(t, c, c.Node("n0"))
+}
+
 // Its peers have both joined, so no node of its file runs.
 func TestAWipedFounderRebuildsWithoutASeed(t *testing.T) {
 	t.Parallel()

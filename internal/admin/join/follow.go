@@ -56,10 +56,9 @@ func (a Applicant) Follow(ctx context.Context, n *node.Node) {
 			}
 			if listed, _ := a.find(described); known.Register.Cluster != 0 || len(a.Seeds) > 0 || listed != self {
 				n.LearnRegister(described.Register)
-			} else if described.Register.Revision > 0 {
-				a.seekTestimony(ctx, n, known)
 			}
 		}
+		a.seekTestimony(ctx, n, known)
 		a.offerRegister(ctx, known.Register, self, topology)
 		a.renewCopy(ctx, n)
 		select {

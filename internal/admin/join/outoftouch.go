@@ -34,10 +34,13 @@ func silentPeers(topology *node.Topology) cluster.Nodes {
 	return slices.DeleteFunc(slices.Clone(topology.Nodes), func(n cluster.Node) bool { return !silent[n.ID] })
 }
 
-// seekTestimony is for a node that has no cluster ID, in a cluster whose nodes may have other IDs than its file gives them.
+// seekTestimony is for an emptied node. Once the cluster's register has changed, its nodes may have other IDs than the file gives them.
 func (a Applicant) seekTestimony(ctx context.Context, n *node.Node, known cluster.Description) {
+	if known.Register.Cluster != 0 || !n.IsEmptied() {
+		return
+	}
 	callSome(api.Seeds(known.Config().Nodes, a.Wanted.Name), func(peer cluster.Node) {
-		if testimony, err := a.Client.Testimony(ctx, peer, a.Key()); err == nil {
+		if testimony, err := a.Client.Testimony(ctx, peer, a.Key()); err == nil && testimony.Description.Register.Revision > 0 {
 			n.HearTestimony(testimony)
 		}
 	})
