@@ -14,6 +14,7 @@ import (
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/resp"
 )
 
 // A group that goes on from old logs may have forgotten that it gave slots away. The nodes' tables cannot rule that
@@ -62,18 +63,37 @@ func (g *group) mayHaveLostSlots() bool {
 	return g.id != cluster.CatalogID && g.core.absence.awaitsNews() || g.Guard.Leadership.AwaitsClaims()
 }
 
-// holdsBack sees to a request that arrives meanwhile. The group's own record is still read, or two groups that went
-// back would wait for each other. That takes an entry, since too few voters are trusted to confirm a read.
+// holdsBack sees to a request that arrives meanwhile, or that would give away slots which are known to be lost.
+// The group's own record is still read, or two groups that went back would wait for each other. That takes an entry, since
+// too few voters are trusted to confirm a read. A release is held even if it only packs again, since the target adopts by it.
 func (g *group) holdsBack(route entry.Route, req *kv.Request) bool {
 	switch {
 	case g.Guard.Leadership.AwaitsClaims() && req.IsMoveStep() && !req.Write:
 		g.write(route, req)
-	case g.mayHaveLostSlots() && !req.IsMoveStep():
+	case g.mayHaveLostSlots() && (!req.IsMoveStep() || req.IsRelease() || req.SlotsToGive(g.ownership) != nil):
 		g.reply(route, noLeader, nil)
+	case g.lacksLatestClaim(req.SlotsToGive(g.ownership)):
+		g.reply(route, refused, resp.AppendError(nil, kv.ErrClaimedElsewhere.Error()))
 	default:
 		return false
 	}
 	return true
+}
+
+// lacksLatestClaim reports whether the node knows of a later move of any of some slots than the replica's data does.
+// To give those away would hand on an old copy, under an epoch that a mend might prefer to their true owner's.
+func (g *group) lacksLatestClaim(slots *cluster.SlotSet) bool {
+	if slots == nil {
+		return false
+	}
+	for first, last := range slots.Runs() {
+		for slot := first; slot <= last; slot++ {
+			if table := g.core.known.Slots; table.GroupOf(slot) != g.id && table.EpochOf(slot) > g.ownership.EpochOf(slot) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // gatherClaims runs at every tick.

@@ -15,6 +15,9 @@ const errNoSuchMove replyError = "ERR that move of slots is not open"
 // ErrForeignCopy means that a move must be aborted: a replica with other data has sent some of its parcels.
 const ErrForeignCopy replyError = "ERR the group's copies differed during the move; run holdfast compare"
 
+// ErrClaimedElsewhere is a leader's refusal of a step that would give away slots which its group had lost already.
+const ErrClaimedElsewhere replyError = "ERR another group has a later claim to some of those slots; see holdfast doctor"
+
 func (m *Machine) openOwnership() (err error) {
 	if m.ownership, err = OwnershipOf(&m.hashed); err != nil || m.ownership == nil {
 		return err

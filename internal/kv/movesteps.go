@@ -120,6 +120,20 @@ func (r *Request) IsRelease() bool {
 	return s.verb == stepRelease
 }
 
+// SlotsToGive returns the slots that a request would begin to move or would release, by a source's record. It is nil for any other request.
+func (r *Request) SlotsToGive(o *Ownership) *cluster.SlotSet {
+	if !r.IsMoveStep() {
+		return nil
+	}
+	switch s, _ := r.moveStep(); {
+	case s.verb == stepBegin:
+		return s.slots
+	case s.verb == stepRelease && o != nil && o.Move != nil:
+		return o.Move.Slots
+	}
+	return nil
+}
+
 // growthOfMoveStep lets a full disk give slots away, and take those that nobody else may serve any more.
 func (r *Request) growthOfMoveStep() Growth {
 	if s, _ := r.moveStep(); s.addsToCopy() {

@@ -88,7 +88,7 @@ func (m *Mover) takeParcel(t *transfer) (packed bool) {
 	parcel, err := kv.ReadParcel(t.pack.Reply)
 	if err != nil {
 		m.fail(answered, m.move.From, err)
-		m.isHopeless = errors.Is(err, kv.ErrForeignCopy)
+		m.isHopeless = errors.Is(err, kv.ErrForeignCopy) || errors.Is(err, kv.ErrClaimedElsewhere)
 		return false
 	}
 	if t.charged > 0 && !m.receipt.Cursor.InJournal() { // a parcel takes whole values, however large
