@@ -83,13 +83,10 @@ func persist[T any](ctx context.Context, s *api.Survey, group int, call func(via
 
 // orphans returns the slots that no living group has or is about to be handed, by the lost group that stands for them.
 func (l *LostGroups) orphans(owners records) map[int]*cluster.SlotSet {
-	var claims []cluster.SlotRange
-	for _, o := range owners {
-		claims = append(claims, o.Claims...)
-	}
-	known, hinted, orphans := l.Cluster.FirstSlots().With(claims), l.Cluster.Slots(), map[int]*cluster.SlotSet{}
+	known, hinted, forgotten, orphans := l.tableOf(owners), l.Cluster.Slots(), l.forgotten(owners), map[int]*cluster.SlotSet{}
 	for slot := range cluster.Slots {
-		if l.isLiving(known.GroupOf(slot)) || owners.keepReleased(slot) && !l.savedSinceRelease.Has(slot) {
+		hasOlderCopy := forgotten.Has(slot) || owners.keepReleased(slot)
+		if l.isLiving(known.GroupOf(slot)) && !forgotten.Has(slot) || hasOlderCopy && !l.savedSinceRelease.Has(slot) {
 			continue
 		}
 		group := l.Groups[max(0, slices.Index(l.Groups, int(hinted.GroupOf(slot))))]
@@ -97,6 +94,27 @@ func (l *LostGroups) orphans(owners records) map[int]*cluster.SlotSet {
 		orphans[group].Add(slot, slot)
 	}
 	return orphans
+}
+
+// tableOf returns what the living groups' records say of each slot.
+func (l *LostGroups) tableOf(owners records) *cluster.SlotTable {
+	var claims []cluster.SlotRange
+	for _, o := range owners {
+		claims = append(claims, o.Claims...)
+	}
+	return l.Cluster.FirstSlots().With(claims)
+}
+
+// forgotten returns the slots that a living group takes for its own, though the nodes know that a lost one had them later.
+// That group has gone back to an old log.
+func (l *LostGroups) forgotten(owners records) (slots cluster.SlotSet) {
+	known, hinted := l.tableOf(owners), l.Cluster.Slots()
+	for slot := range cluster.Slots {
+		if l.isLiving(known.GroupOf(slot)) && !l.isLiving(hinted.GroupOf(slot)) && hinted.EpochOf(slot) > known.EpochOf(slot) {
+			slots.Add(slot, slot)
+		}
+	}
+	return slots
 }
 
 // keepReleased reports whether some group still has its copy of a slot that it has released.

@@ -91,7 +91,7 @@ func (l *LostGroups) check(ctx context.Context) (*manifest, records, error) {
 		return nil, nil, err
 	}
 	owners, err := l.askLiving(ctx)
-	if err = cmp.Or(err, l.checkMoves(owners), l.checkOrigin(m, survey), l.findSavedSinceRelease(m, owners)); err != nil {
+	if err = cmp.Or(err, l.checkMoves(owners), l.checkOrigin(m, survey), l.findSavedSinceRelease(m, owners), l.findSavedSinceForgottenMove(m, owners)); err != nil {
 		return nil, nil, err
 	}
 	orphans := l.orphans(owners)
@@ -188,6 +188,26 @@ func (l *LostGroups) findSavedSinceRelease(m *manifest, owners records) error {
 		for _, claim := range later {
 			l.savedSinceRelease.Add(claim.First, claim.Last)
 		}
+	}
+	return nil
+}
+
+// findSavedSinceForgottenMove is the same for slots whose release a living group has forgotten. If the backup is from before
+// that too, nothing shows which copy is the later, and the living one stays.
+func (l *LostGroups) findSavedSinceForgottenMove(m *manifest, owners records) error {
+	known, forgotten := l.tableOf(owners), l.forgotten(owners)
+	saved, err := m.claimsSince(&kv.Move{Slots: &forgotten}, l.Dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, claim := range saved {
+		if claim.Epoch > known.EpochOf(claim.First) {
+			l.savedSinceRelease.Add(claim.First, claim.Last)
+		}
+	}
+	if forgotten.Len() > 0 {
+		fmt.Fprintf(l.Out, "a living group has forgotten that it gave away the slots %s; it keeps those that the backup does not have from "+
+			"after that, and `holdfast mend-slots` must follow\n", &forgotten)
 	}
 	return nil
 }

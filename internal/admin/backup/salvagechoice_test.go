@@ -94,3 +94,23 @@ func TestSalvageOverwritesNoBackupUnderAnotherName(t *testing.T) {
 		}
 	}
 }
+
+// Group 0 has gone back to before it gave the first slot to group 1, which is lost.
+func TestASlotWhoseEarlierOwnerWentBackIsRestoredIfTheBackupIsLater(t *testing.T) {
+	owners := records{kv.FirstOwnership(0, 2)}
+	for epochInBackup, restored := range map[uint64]bool{0: false, 3: true} {
+		base := backupOf(t, 0, withFirstSlotAt(t, 0, epochInBackup, "from the backup"))
+		m, err := readManifest(base)
+		check(t, err)
+		config := &cluster.Config{Groups: 2, MovedSlots: []cluster.SlotRange{{Group: 1, Epoch: 3}}}
+		lost := &LostGroups{Groups: []int{1}, Cluster: config, Dir: base, Out: io.Discard}
+		check(t, lost.findSavedSinceForgottenMove(m, owners))
+		if orphans := lost.orphans(owners)[1]; orphans.Has(0) != restored || orphans.Has(1) {
+			t.Errorf("with the epoch %d in the backup, it would give the slots %s", epochInBackup, orphans)
+		}
+		heir := &kv.Ownership{Group: 0, Claims: []cluster.SlotRange{{Group: 0, Epoch: 3 + lostEpochs}}}
+		if lost.orphans(records{heir})[1].Has(0) {
+			t.Error("the slot would be restored a second time")
+		}
+	}
+}
