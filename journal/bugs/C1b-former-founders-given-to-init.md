@@ -27,7 +27,10 @@ In one run an operator writes a file, makes a key, and runs `init` and `serve` o
 Whatever the cluster recorded is on disks that are blank or off, and whatever `init` draws is drawn alike in both. The first run must serve, so the second does. Only a change of the file or the key could tell them apart, and a join changes neither. So this holds only for as long as `init` takes a file and a key that have been used before.
 
 A rule on changes could keep a cluster out of that state: founders would stay a majority of some group until the file was renewed. But it would close nothing. The same script would then blank most of a group's disks, the blank founders would have the same disks, files and messages, and they would serve just the same. It would also stop the third healing of a cluster of five.
-Nor can a node mark the file or the key as used, since the script brings its own copies. So no fix is left to try.
+Nor can a node mark the file or the key as used, since the script brings its own copies.
+
+**Left to try.** A model tester noted that the two runs differ in the key's age. `keygen` could date the key, a birth under an older key than some limit could wait for `vouch`, and the catalog could keep the founders in their groups until the key is that old.
+It was not built. It trusts the wall clocks, covers no key that exists today, stops a true first start whose key was made earlier, and holds up the healing of a young cluster.
 So the commands say it instead. `replace`, `drain` and `forget` warn when they take out a founder and were not given a current file, and `init` says that it prepares a new, empty cluster. [which-cluster.md](../which-cluster.md) lists the other options.
 
 **Cost.** A birth needs every node of the cluster file that is not marked `retired`, and each group's first voter must reach them all. `status` names the nodes that have not

@@ -22,7 +22,7 @@ This file used to say that the first of those could not be fixed, since the foun
 
 An earlier attempt had the first founder draw the bits, and put them in the founding. It did more harm than the bug (see Review), and was left out.
 
-These forms remain, and no fix is left to try for any. A new key for each new cluster, as the runbook asks, prevents them all.
+These forms remain. A dated key, as in [C1b](C1b-former-founders-given-to-init.md), would catch most reuses of a key, and closes none within its limit. A new key for each new cluster, as the runbook asks, prevents them all.
 
 - **The earlier cluster still has a majority of its catalog or of some group, and reaches a node that is empty or as `init` left it.** That node joins it, unless it also hears its own cluster. [No fix is possible](../which-cluster.md#what-no-rule-can-close).
   If the strays are most of the new catalog's founders, any node without an ID joins them. The new cluster can have served by then only if an operator vouched for it.

@@ -11,7 +11,8 @@ The pieces have their own pace, and one that fails is sent again alone. Parcels 
 
 **An option that lost.** Cutting the value itself over several parcels needs a cursor inside a value that may change meanwhile. Cutting the packed parcel needs no new rule of safety.
 
-**A wrong guess** was that the last parcels before the release could go in pieces too. Pieces are gentle and so slow, and more changes gathered for the release, whose parcel then failed 11 of 48 requests. So a second large parcel in a row near the end goes whole, as before.
+**A wrong guess** was that the last parcels before the release could go in pieces too. Pieces are gentle and so slow, and more changes gathered for the release, whose parcel then failed 11 of 48 requests. So parcels go whole again once two large ones in a row have gained nothing on the journal.
+At first any second large parcel did. A model tester then saw a move of six values that were written once abort after a minute, which `TestLargeValuesThatAreWrittenDuringAMoveGoInPiecesToo` now covers. It failed with "a request took 2.043s".
 A large value that keeps changing on a narrow line is thus still [N224](N224-many-hot-values-abort-a-move.md).
 
 **Cost.** The target writes such a parcel twice, and moves of large values are slower on long or lossy links. Each row is one simulated run with values of 1 MiB.

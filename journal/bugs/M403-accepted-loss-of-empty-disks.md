@@ -8,13 +8,15 @@
 
 **Cause.** The command only cleared the evidence against an old log. An empty replica has no log, and a quorum of all the voters needs a majority that have one.
 
-**Fix.** The command leaves a file, which the next start takes and deletes. That process's empty voters then tell their peers that their loss is accepted, by the flag that old ones use. They count toward that majority, if at least one voter has a log that is not known to be old.
+**Fix.** The command leaves a file, which the next start takes and marks as taken. That process's empty voters then tell their peers that their loss is accepted, by the flag that old ones use. They count toward that majority, if at least one voter has a log that is not known to be old.
 All the voters must still answer, so the longest log wins. As after any accepted loss, the leader first reads the other groups' slots ([M32](M32-a-group-forgets-a-move.md)). The catalog has none, and skips that.
 A replica that a peer accuses again loses the flag.
 
 **Options that lost.** A field in `DOUBT` would have outlasted the loss that it was given for, and changed a format. An empty replica that has not voted is not on the disk at all, so the command cannot mark it there, or even tell whether there is one.
 
-**Cost.** If a node restarts before its group has gone on, the command must be run there again. It succeeds on any directory that once began empty, though it says that it found nothing old. All the voters must run this release.
+At first the start deleted the file, and a model tester found that the command could then be repeated only on a disk that began empty. `TestTheLossOfEmptyReplicasCanBeAcceptedAgainBesideOldOnes` failed with "the loss was not accepted again".
+
+**Cost.** If a node restarts before its group has gone on, the command must be run there again. It succeeds on any directory that has ever had a loss, though it says that it found nothing old. All the voters must run this release.
 The model has no accepted loss, and was not changed.
 
 **Test.** `TestEmptyVotersCountOnlyOnTheOperatorsWordAndBesideOneWithData` and `TestAnAcceptedLossOfEmptyVotersWaitsForTheLongestLog` in `internal/core` are deterministic, and failed without the fix with "TRYAGAIN no answer from the group's leader".

@@ -17,6 +17,8 @@ A seal that outlived the disk could name the cluster, but is no evidence either:
 In the second run a node of the file does answer. The emptied node now asks such nodes over HTTP for their *testimony*: their names, their registers, and whether they have just heard from a majority.
 It weighs that by the very rule that its links use (`mayTakeID`), so it takes nothing from a node that its file lacks, from a minority, or while two clusters are alive. A node of `9e828116` gives no testimony, so beside only those it still needs the seed.
 
+At first it asked only while it heard nobody, so three emptied founders that heard each other never did. A model tester found that, and `TestWipedFoundersRebuildThoughTheyHearEachOther` failed with "n0 has not rebuilt".
+
 **Cost.** [C6](C6-two-clusters-one-founding.md)'s first form now also reaches a listed node of an earlier cluster that has another ID. Only the numbering kept that one out.
 
 **Test.** `TestAWipedFounderRebuildsFromANodeThatWasAppendedAfterAJoin` in `test/operations` has the second run. Without the fix it failed with "n0 has not rebuilt". It passed 10 times of 10.

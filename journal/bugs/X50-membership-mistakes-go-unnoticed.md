@@ -14,6 +14,8 @@ It is refused too if its zone is new, and differs from another only in case, in 
 
 A node compares its cluster file with the one that it last ran with, which its disk already held, and has the catalog record what differs. That now includes marks of `retired`. A node whose file has not changed records nothing, so an old file undoes no edit.
 
+A model tester found that a mark then outlived the entry which gave it. Now it is withdrawn when the entry leaves the file, and a node that runs withdraws its own unless its file has it. Both tests in `follow_test.go` failed before that.
+
 **What is left.** A slip that could be the name of a new zone, such as `v` for `c`, is accepted. Asking for the flag with every new zone would catch it, but [the contract](../../docs/contract.md) promises that the same command adds a node in a new zone, and the two runs differ only in what the operator meant.
 An edit is not passed on if every node that has the file restarts once more before the catalog has had a leader, or while all the seeds run `9e828116`, for `retired`.
 
