@@ -2,10 +2,12 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
@@ -164,6 +166,52 @@ func TestAJumpWithinAPowerCutExpiresNoKey(t *testing.T) {
 	rebootAhead(t, c)
 	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "lasting")
 	knownbug.Expect(t, "K25", symptomOf(t, c, c.Leader(0), ":1\r\n", ":0\r\n", "EXISTS", "offer"))
+}
+
+// The two that stay up have counted the outage. They are far away, so the three may meet each other first.
+func TestAJumpWithinARebootOfABareMajorityExpiresNoKey(t *testing.T) {
+	for first := range 3 {
+		for _, apart := range []time.Duration{0, 300 * time.Millisecond} {
+			c := steadyCluster(sim.Options{})
+			mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
+			rebooted := c.Nodes()[first : first+3]
+			c.SetLinks(func(from, to cluster.NodeID) sim.Link {
+				if slices.Contains(rebooted, c.Node(from)) && slices.Contains(rebooted, c.Node(to)) {
+					return sim.Link{Delay: time.Millisecond}
+				}
+				return sim.Link{Delay: 100 * time.Millisecond}
+			})
+			for i, n := range rebooted {
+				n.PowerOff()
+				n.SetWallError(time.Hour)
+				c.After(time.Second+time.Duration(i)*apart, n.Start)
+			}
+			c.Run(5 * time.Second)
+			for _, n := range c.Nodes() {
+				mustReply(t, c, n, "+OK\r\n", "SET", "lasting", "v")
+				mustReply(t, c, n, ":1\r\n", "EXISTS", "offer")
+			}
+			setWalls(c.Nodes(), 0)
+			c.HealLinks()
+			c.Run(2 * time.Second)
+			expectOnTime(t, c)
+		}
+	}
+}
+
+// Both clocks of one machine have stood still for a while. Whether the fifth is up or not, the rebooted ones must not follow it.
+func TestOneSlowSurvivorOfARebootMakesNoKeyLate(t *testing.T) {
+	for _, count := range []int{3, 4} {
+		c := steadyCluster(sim.Options{})
+		slow := c.Node(5)
+		slow.Freeze()
+		c.Run(20 * time.Second)
+		slow.SetWallError(-20 * time.Second)
+		slow.Resume()
+		outage(c, c.Nodes()[:count], (*sim.Node).PowerOff, time.Second)
+		c.Run(2 * time.Second)
+		expectOnTime(t, c)
+	}
 }
 
 func TestRequestIDsAreHonouredAfterAJumpWithinAPowerCut(t *testing.T) {

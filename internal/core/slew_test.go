@@ -50,7 +50,7 @@ func TestMonotonicClocksThatAreAllFaultyAreReportedAsAJump(t *testing.T) {
 	expectOnTime(t, c)
 }
 
-// A bare majority includes one such clock, and later two.
+// A slow one is corrected by any peer. A fast one needs a majority, and meanwhile looks like a wall clock that loses.
 func TestAMinorityOfFaultyMonotonicClocksMakesNoKeyLate(t *testing.T) {
 	for _, rate := range []float64{0.975, 1.025} {
 		c := steadyCluster(sim.Options{Grain: time.Millisecond})
@@ -59,10 +59,29 @@ func TestAMinorityOfFaultyMonotonicClocksMakesNoKeyLate(t *testing.T) {
 		c.Run(2 * time.Minute)
 		expectOnTime(t, c)
 		for _, n := range c.Nodes()[3:] {
-			n.PowerOff()
-			c.Run(30 * time.Second)
-			expectOnTime(t, c)
+			n.Crash()
+			if c.Run(30 * time.Second); rate < 1 {
+				expectOnTime(t, c)
+			}
 		}
+		outage(c, c.Nodes()[3:], (*sim.Node).Crash, 0)
+		expectOnTime(t, c)
+	}
+}
+
+// The clocks lose 2 s at a fortieth, and are put right just after the lock is taken.
+func TestClocksThatLoseSlowlyShortenNoLife(t *testing.T) {
+	for _, losing := range []int{3, 5} {
+		c := steadyCluster(sim.Options{Grain: time.Millisecond})
+		for behind := time.Duration(0); behind <= 2*time.Second; behind += time.Millisecond {
+			setWalls(c.Nodes()[:losing], -behind)
+			c.Run(40 * time.Millisecond)
+		}
+		mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "lock", "v", "PX", "2500")
+		setWalls(c.Nodes(), 0)
+		c.Run(2400 * time.Millisecond)
+		mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "lock")
+		expectOnTime(t, c)
 	}
 }
 

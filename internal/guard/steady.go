@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -55,14 +56,9 @@ type jumpFinder struct {
 }
 
 // add takes a change of the wall clock's offset, and returns what has now proved to be a jump.
-// To follow a slow loss makes no key early. So unless it may be undoing a jump ahead, it is put down to a
-// faulty oscillator, whose steady time no peer could bring back.
-func (f *jumpFinder) add(change, elapsed, noise time.Duration, isAhead bool) (jump time.Duration) {
-	mayGain, mayLose := elapsed/jumpPatience, elapsed/driftDivisor
-	if isAhead {
-		mayLose = mayGain
-	}
-	f.gained, f.lost, f.uncounted = max(0, f.gained+change-mayGain), max(0, f.lost-change-mayLose), f.uncounted+change
+func (f *jumpFinder) add(change, elapsed, noise time.Duration) (jump time.Duration) {
+	drift := elapsed / jumpPatience
+	f.gained, f.lost, f.uncounted = max(0, f.gained+change-drift), max(0, f.lost-change-drift), f.uncounted+change
 	switch {
 	case max(f.gained, f.lost) > noise:
 		jump, *f = f.uncounted, jumpFinder{gained: min(f.gained, noise), lost: min(f.lost, noise)}
@@ -81,7 +77,7 @@ func (s *steadyClock) advance(n *Node, change, elapsed time.Duration) {
 	}
 	noise := n.Timing.Heartbeat
 	if s.set {
-		s.jump += s.finder.add(change, elapsed, noise, s.jump > 0)
+		s.jump += s.finder.add(change, elapsed, noise)
 	}
 	slewing := !s.finder.isCalm() && change.Abs() <= noise
 	if !slewing && s.jump.Abs() <= max(noise, (n.now-s.jumpedAt)/jumpPatience) {
@@ -156,10 +152,53 @@ func (n *Node) RecallSteady(r SteadyRecord) {
 
 // steadyTime gives the bounds that the voters' steady times prove, given those of their wall clocks.
 func (c *Clock) steadyTime(walls timeBounds) timeBounds {
-	if c.node.steady.jump == 0 && !slices.ContainsFunc(c.others, func(m *member) bool { return m.heard.Jump != 0 }) {
+	s := &c.node.steady
+	if s.set && s.jump == 0 && !slices.ContainsFunc(c.others, func(m *member) bool { return m.heard.Jump != 0 || m.Heard() && !m.heard.Steady }) {
 		return walls
 	}
-	return c.majorityTime(c.node.wall()-c.node.steady.jump, (*Peer).steady, c.renewedAt)
+	if c.awaitsSurvivors() {
+		return timeBounds{never, noBound}
+	}
+	own := c.node.wall() - s.jump
+	counted, found := c.survivorsTime()
+	if found && !s.set && own > counted.earliest+closeAgreement {
+		own = counted.earliest
+	}
+	return c.majorityTime(own, func(p *Peer) timeBounds {
+		if theirs := p.steady(); !found || p.heard.Steady || theirs.earliest <= counted.earliest+closeAgreement {
+			return theirs
+		}
+		return counted
+	}, c.renewedAt)
+}
+
+// awaitsSurvivors keeps a majority that has just booted from telling itself the time before it can have heard the other voters.
+func (c *Clock) awaitsSurvivors() bool {
+	if c.node.steady.set || c.node.Age() >= c.node.Timing.Patience {
+		return false
+	}
+	booted := 1 + c.countVoters(func(m *member) bool { return m.Heard() && !m.heard.Steady })
+	return booted >= c.newest.Quorum() && c.countVoters(func(m *member) bool { return !m.Heard() }) > 0
+}
+
+// survivorsTime stands in for the wall clock of a voter that has just booted far ahead of it. It is the latest steady time of
+// the others, if as many agree on that as a majority leaves over. They have counted the outage, unless they all stood still together.
+func (c *Clock) survivorsTime() (_ timeBounds, found bool) {
+	var steady []timeBounds
+	if s := &c.node.steady; s.set && c.newest.IsVoter(c.node.Self) {
+		steady = append(steady, timeBounds{c.node.wall() - s.jump, c.node.wall() - s.jump})
+	}
+	for _, m := range c.others {
+		if m.Heard() && m.heard.Steady && c.newest.IsVoter(m.ID) {
+			steady = append(steady, m.Peer.steady())
+		}
+	}
+	slices.SortFunc(steady, func(a, b timeBounds) int { return cmp.Compare(b.earliest, a.earliest) })
+	needed := max(1, len(c.newest.Voters)-c.newest.Quorum())
+	if len(steady) < needed || steady[0].earliest-steady[needed-1].earliest > closeAgreement {
+		return timeBounds{}, false
+	}
+	return steady[0], true
 }
 
 // spanning gives bounds that hold if either the wall clocks or the steady times are right.
