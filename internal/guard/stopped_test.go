@@ -13,7 +13,7 @@ func tellTime(g *Group, ahead time.Duration, voters ...*member) {
 	n.Advance(n.now+time.Millisecond, n.Wall().Add(time.Millisecond))
 	n.SendHeartbeats(func(cluster.NodeID, Heartbeat) {})
 	for _, m := range voters {
-		m.Receive(Heartbeat{Stamp: n.now, Echo: n.stamp, Wall: (n.wall() + ahead).Microseconds()})
+		m.Receive(Heartbeat{Stamp: n.now, Echo: n.stamp, Wall: (n.wall() + ahead).Microseconds(), Steady: true})
 	}
 }
 

@@ -87,7 +87,16 @@ After its orderly stop there is no fix: it has deleted its record, so the machin
 but `PEXPIRETIME` was an hour out. And if the clocks merely jumped back for a second, which does no harm today, a lock of one second was held for an hour. The patch has both tests.
 The two runs are those of [X17](X17-ids-are-misjudged-under-a-lag.md), so no rule serves both. A slower log's clock would only shorten the spell, and [A266](A266-a-groups-time-stands-still.md) says how that shortens other lives.
 
-**A majority that reboots has no fix,** by the first pair of runs above. A clock that counts through a power cut is the wall clock's own source, and so is no second witness.
+**A bare majority that reboots is fixed.** A model tester showed that the first pair of runs needs *all* the voters to reboot: two that stay up have counted the outage, and were outvoted all the same.
+A voter that has no steady time, and is over a second ahead, now counts with the time of the survivors, if as many agree as a majority leaves over (`survivorsTime`). A majority that has just booted also waits up to a second to hear them.
+`TestAJumpWithinARebootOfABareMajorityExpiresNoKey` failed without either half, with `n1 answered ["EXISTS" "offer"] with ":0\r\n"`. With the first half alone, the tester's script kept its keys in five runs of five.
+The cost is that two survivors whose clocks are slow alike, as after they stood still together, make keys late until `accept-clocks`.
+
+**What is left** is a reboot that leaves fewer survivors in reach.
+
+- With none heard in the first second there is no fix, by the first pair of runs. A longer wait only moves that limit, since the others may be gone for good.
+- To follow *one* survivor of five was tried, by setting `needed` to 1 ([the patch](../spikes/one-survivor-tells-the-time.patch)). One machine whose clock is slow, as any without a time service may be, then makes all of a group's keys late by its error
+  after an ordinary reboot of the others, and for a thousand times as long. `TestOneSlowSurvivorOfARebootMakesNoKeyLate` fails with it. That one wrong clock looks just like one right clock beside four wrong ones, and is far more likely.
 
 ## The older tests, with their fixes taken out
 
