@@ -37,19 +37,32 @@ func runOnce(t *testing.T, o Options, command, want string, then func(*Node)) {
 	}
 }
 
-// The wall clock jumps while the node is down. Only an operator can say that it is right.
-func TestTheSteadyTimeOutlastsAFailureAndAStop(t *testing.T) {
+func initializedWithSeal(t *testing.T) Options {
 	o := optionsAlone(t, SystemClock())
 	var err error
 	if o.SealDir, err = os.MkdirTemp("/dev/shm", "seals"); err != nil {
 		t.Skip("there is no memory for a seal:", err)
 	}
-	defer os.RemoveAll(o.SealDir)
+	t.Cleanup(func() { _ = os.RemoveAll(o.SealDir) })
 	if err := Init(o); err != nil {
 		t.Fatal(err)
 	}
+	return o
+}
+
+func awaitSavedSteady(n *Node) {
+	for began := time.Now(); time.Since(began) < 10*watchEvery; time.Sleep(10 * time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(n.options.DataDir, "STEADY")); err == nil {
+			return
+		}
+	}
+}
+
+// The wall clock jumps while the node is down. Only an operator can say that it is right.
+func TestTheSteadyTimeOutlastsAFailureAndAStop(t *testing.T) {
+	o := initializedWithSeal(t)
 	runOnce(t, o, "SET offer v EX 600", "+OK\r\n", func(n *Node) {
-		for n.store.SteadyRecord(0).At == 0 {
+		for n.store.SteadyRecord(0, true).At == 0 {
 			time.Sleep(10 * time.Millisecond)
 		}
 		n.spawn(func() error { return errors.New("a staged failure") })
@@ -73,13 +86,19 @@ func TestTheSteadyTimeOutlastsTheLossOfTheSeal(t *testing.T) {
 	if err := Init(o); err != nil {
 		t.Fatal(err)
 	}
-	runOnce(t, o, "SET offer v EX 600", "+OK\r\n", func(*Node) {
-		for began := time.Now(); time.Since(began) < 10*watchEvery; time.Sleep(10 * time.Millisecond) {
-			if _, err := os.Stat(filepath.Join(o.DataDir, "STEADY")); err == nil {
-				return
-			}
-		}
-	})
+	runOnce(t, o, "SET offer v EX 600", "+OK\r\n", awaitSavedSteady)
 	o.Clock, o.SealDir = clockAhead{}, t.TempDir()
 	runOnce(t, o, "EXISTS offer", ":1\r\n", nil)
+}
+
+// The last release accepts the clocks at an orderly stop, by removing the record beside the seal.
+func TestClocksThatTheLastReleaseAcceptedStaySo(t *testing.T) {
+	o := initializedWithSeal(t)
+	runOnce(t, o, "SET offer v EX 600", "+OK\r\n", awaitSavedSteady)
+	records, _ := filepath.Glob(filepath.Join(o.SealDir, "*.steady"))
+	if len(records) != 1 || os.Remove(records[0]) != nil {
+		t.Fatalf("the records beside the seal are %v", records)
+	}
+	o.Clock = clockAhead{}
+	runOnce(t, o, "EXISTS offer", ":0\r\n", nil)
 }

@@ -40,15 +40,16 @@ type steadyBoot struct {
 }
 
 // SteadyRecord returns the latest that RecordSteady or SaveSteady was given since the machine booted.
-// Lead is how far the last release's monotonic clock is ahead of this one's.
-func (s *Store) SteadyRecord(lead time.Duration) guard.SteadyRecord {
+// Lead is how far the last release's monotonic clock is ahead of this one's. If the seal has lasted, the memory
+// beside it has too, and decides alone: the last release removes its record there to accept the clocks.
+func (s *Store) SteadyRecord(lead time.Duration, sealLasted bool) guard.SteadyRecord {
 	inMemory, _ := os.ReadFile(s.log.seal.steadyFile())
 	record := decodeSteady(inMemory)
 	if record.At == 0 {
 		record = decodeReleasedSteady(inMemory, lead)
 	}
 	onDisk, _ := s.disk.readFile(s.path(steadyFile))
-	if boot := bootName(); boot != "" && bytes.HasPrefix(onDisk, []byte(boot)) {
+	if boot := bootName(); !sealLasted && boot != "" && bytes.HasPrefix(onDisk, []byte(boot)) {
 		if saved := decodeSteady(onDisk[len(boot):]); saved.At > record.At {
 			return saved
 		}

@@ -19,7 +19,7 @@ func TestTheLatestSteadyTimeOfThisBootIsRecalled(t *testing.T) {
 	}
 	want := func(at, wallOffset time.Duration) {
 		t.Helper()
-		if got := s.SteadyRecord(5); got.At != at || got.WallOffset != wallOffset {
+		if got := s.SteadyRecord(5, false); got.At != at || got.WallOffset != wallOffset {
 			t.Errorf("it recalls %+v, want the record of %v with the offset %v", got, at, wallOffset)
 		}
 	}

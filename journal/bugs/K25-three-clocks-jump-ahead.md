@@ -78,6 +78,9 @@ The sweep now holds one collection's members in memory at a time. Backups of lev
 That costs one small synced file a minute, and another whenever the wall clock moves by 10 ms. A seal that is lost within a second of `accept-clocks` may bring the jump back, which makes keys late. The name of a boot on macOS has never been read.
 Without it, `TestTheSteadyTimeOutlastsTheLossOfTheSeal` failed with `EXISTS offer gave ":0\r\n", want ":1\r\n"`. Five real processes that lost their seals during a jump of an hour lost a key before the fix, and kept it after, once each.
 
+A model tester then went back to `9e828116`, accepted a step there, and upgraded again. The stale file revived the step, and keys were late. The file now counts only if the seal has not lasted.
+`TestClocksThatTheLastReleaseAcceptedStaySo` failed before that, with `EXISTS offer gave ":1\r\n", want ":0\r\n"`. A node that also loses its seal at that upgrade still needs `accept-clocks`.
+
 **The first start after a crash of `9e828116` is fixed,** by converting its record. `TestTheLatestSteadyTimeOfThisBootIsRecalled` failed without that, with `it recalls {At:20ns ...}, want the record of 40ns`. The released program itself was not run for it.
 After its orderly stop there is no fix: it has deleted its record, so the machine holds what it would after a reboot. A rolling upgrade is safe.
 
