@@ -8,6 +8,9 @@
 
 **Fix.** The 2 s count from the last call that succeeded. A session reads no more while over 4,096 messages wait.
 
+At first a node that was told to stop went on posting, for 52 s in a tester's run. It now drops what is left when its time for draining ends, as [X12](X12-messages-lost-in-silence.md) admits for a node that dies.
+To join each slot's messages would save more of them, but break a connection's order. `TestABacklogOfMessagesHoldsUpNoShutdown` in `internal/gateway` failed before that.
+
 **Cost.** Such messages can come many seconds after their scripts. A `PUBLISH` behind them, or a command that waits in the pause, can get `TRYAGAIN`.
 
 **Test.** In `internal/gateway/session`, `TestMessagesAreNotDroppedWhileEarlierOnesAreBeingPosted` said `3 messages were sent; want 20` without the fix, and `TestASessionReadsNoMoreWhileManyMessagesWait` also failed. Neither has a goroutine. The tester's script passes.

@@ -87,3 +87,11 @@ func (p *pipeline) sendPosts() {
 		}})
 	}
 }
+
+// DropPosts gives up the messages of committed writes that have yet to be sent. It is for a node that must stop.
+func (s *Session) DropPosts() {
+	for _, a := range s.announced.waiting {
+		s.replies.Add(-a.size())
+	}
+	s.announced.waiting = nil
+}
