@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/node"
 )
 
 func (c *client) hangUpAndWait() {
@@ -142,20 +144,41 @@ func TestAFurtherWatchHidesNoLostOne(t *testing.T) {
 
 func TestAFurtherWatchHidesNoneFromBeforeARestart(t *testing.T) {
 	for at, want := range map[level.Level]string{level.Fourth: "[OK]", level.Fifth: "nil"} {
-		inZone(t, at, func(z zone) {
-			z.dialFrom("10.0.0.1", z.first, "redis-py").send("WATCH k").expect("OK")
-			z.change("k")
-			c := z.dialFrom("10.0.0.1", z.second, "redis-py").send("WATCH {k}other").expect("OK").transact(want)
-			c.send("WATCH {k}other").expect("OK").transact("[OK]")
-			c.send("WATCH k").expect("OK")
-			z.change("k")
-			c.transact("nil")
-		})
+		for _, library := range []string{"redis-py", "ioredis"} {
+			inZone(t, at, func(z zone) {
+				z.dialFrom("10.0.0.1", z.first, library).send("WATCH k").expect("OK")
+				z.change("k")
+				c := z.dialFrom("10.0.0.1", z.second, library).send("WATCH {k}other").expect("OK").transact(want)
+				c.send("WATCH {k}other").expect("OK").transact("[OK]")
+				c.send("WATCH k").expect("OK")
+				z.change("k")
+				c.transact("nil")
+			})
+		}
 	}
 }
 
-func TestAFurtherWatchAtAnotherNodeHidesNoLostOne(t *testing.T) {
+// otherNode is a backend as a second node has it.
+type otherNode struct {
+	*backend
+	topology *node.Topology
+}
+
+func (o otherNode) Topology() *node.Topology { return o.topology }
+
+// atTwoNodes is inZone for gateways that have different names.
+func atTwoNodes(t *testing.T, test func(zone)) {
 	inZone(t, level.Newest, func(z zone) {
+		topology := *z.backend.Topology()
+		topology.Self++
+		z.second = newOverPipes(otherNode{z.backend, &topology}, Options{})
+		defer z.second.Shutdown(context.Background())
+		test(z)
+	})
+}
+
+func TestAFurtherWatchAtAnotherNodeHidesNoLostOne(t *testing.T) {
+	atTwoNodes(t, func(z zone) {
 		z.ioredis(z.first).send("WATCH k").expect("OK")
 		z.change("k")
 		knownbug.Expect(t, "A1", z.ioredis(z.second).send("WATCH {k}other").expect("OK").resendTransaction())
@@ -190,7 +213,7 @@ func TestASlotRemembersThatItDisplacedANote(t *testing.T) {
 
 // In RESP2, ioredis's plain client looks like its cluster client.
 func TestWatchesOfOtherKeysAtOtherNodesAbortNothing(t *testing.T) {
-	inZone(t, level.Newest, func(z zone) {
+	atTwoNodes(t, func(z zone) {
 		z.ioredis(z.first).send("WATCH {k}own").expect("OK")
 		z.ioredis(z.second).send("WATCH {k}own").expect("OK").hangUpAndWait()
 		z.change("{k}own")

@@ -16,7 +16,7 @@ import (
 // From the third level on, it keeps a note of each such WATCH until its transaction has ended.
 // It refuses an unwatched transaction if the same host has a note in the same slot, made through
 // another node, and a key of that note has changed. From the fifth level on it also aborts one that has
-// watched other keys since.
+// watched other keys since, but only for a note of the same node.
 //
 // The transaction may be that of another client on the host. So a refusal leaves the note for its
 // owner, and is not repeated for the same connection, whose application has now been told.
@@ -46,6 +46,12 @@ type Watcher struct {
 	Host, Process uint64
 	// Number tells apart a process's watches or, in Transaction.Guard, its connections.
 	Number uint64
+}
+
+// AtNode puts a hash of the node's name in the upper half of Process, so that a group can tell the processes of one node from others.
+func (w Watcher) AtNode(name uint64) Watcher {
+	w.Process = name<<32 | w.Process>>33 // the spare bit keeps Process+1 at that node
+	return w
 }
 
 const watcherSize = 2 + 3*8
@@ -223,6 +229,7 @@ func (x *execution) mayHaveLostWatch(w Watcher, own [][]byte, notes []note) bool
 		case n.isRefusal && n.Watcher == w:
 			return false
 		case n.isRefusal || n.Host != w.Host || n.Process == w.Process:
+		case len(own) > 0 && n.Process>>32 != w.Process>>32: // it is far more likely a living neighbour's
 		default:
 			noted, _ := splitItems(nil, n.watches)
 			if changed, err := x.anyChanged(notWatchedAgain(noted, own)); changed || err != nil || len(noted) == 0 {

@@ -35,9 +35,10 @@ func (s *Session) mayChangeNodes() bool { return s.habit == scattersCommands && 
 
 // watcher gives the other clients a Host for each node and library, so that no neighbour's open watch aborts their transactions.
 func (s *Session) watcher(slot uint16, number uint64) kv.Watcher {
-	watcher := s.host.Origin()
+	node := xxhash.Sum64(s.host.Cluster().Replies["myid"])
+	watcher := s.host.Origin().AtNode(node)
 	if watcher.Slot, watcher.Number = slot, number; !s.mayChangeNodes() {
-		watcher.Host += xxhash.Sum64(s.host.Cluster().Replies["myid"]) + uint64(s.habit)
+		watcher.Host += node + uint64(s.habit)
 	}
 	return watcher
 }
@@ -56,9 +57,9 @@ func (s *Session) guard(t *transaction) {
 	if orphaned {
 		watcher.Process++ // so that this process's own notes count too
 	}
-	// One with watches of its own is checked only after a fault. A cluster client's would meet the notes of living neighbours at other nodes.
+	// One with watches of its own is checked only after a fault.
 	restarted := first && s.opened-s.options.FirstOpened < reconnectWithin
-	if orphaned || s.mayChangeNodes() && !watched || !s.mayChangeNodes() && restarted {
+	if orphaned || s.mayChangeNodes() && !watched || restarted {
 		t.Guard(watcher)
 	}
 }
