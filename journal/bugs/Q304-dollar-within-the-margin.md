@@ -44,4 +44,4 @@ A node outside the group refused 15 of 20 at 200 ms. Reading after an explicit I
 | `TestDollarIsExactOnEvenLinksHoweverSlow` | `on links of 100ms, the reader at n5 that began before entry 189 got` entry 209 |
 | `TestDollarIsFixedForEachReaderOfAFailover` | `reader 1 got "-TRYAGAIN entries may have been added` |
 
-`TestDollarMissesNoEntryThatOvertakesItsQuestion` is expected to fail. The tester's checker ran on real processes with the same two seeds and faults, and only the load of streams. It found no skip in 11,400 reads.
+`TestDollarMissesNoEntryThatOvertakesItsQuestion` is expected to fail. The tester's checker ran on real processes with the same two seeds and faults, and only the load of streams. It found no skip in 11,400 reads, nor in 5,463 of a later build. Without the fix, one of those seeds showed 12 in 6,479.

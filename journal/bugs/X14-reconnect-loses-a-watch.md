@@ -22,7 +22,7 @@ if their host has left a watch open in that slot, or holds one through another n
 | `QUIT` | | None |
 
 **The third fix, at level 5.** A further `WATCH` on the new connection used to switch the check off. Now that transaction is checked too, but not for the keys that it has watched again. It gets a null, as for any abort.
-That is only after a reset or a restart, and after a restart not for a client that may be ioredis's cluster client.
+That is only after a reset or a restart, and only against the notes of the same node. For a while it left out ioredis in RESP2 after a restart, as a tester showed. The tester's script now passes.
 
 [At first](../spikes/every-watched-transaction-is-checked.patch) it was checked whenever one without a `WATCH` is. A tester showed that two plain clients in RESP2, at two nodes and with keys of their own, then lost 28% of their transactions with no fault.
 
