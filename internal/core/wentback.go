@@ -51,7 +51,7 @@ func (g *group) shuns(id cluster.NodeID) bool {
 
 // describeShunned says why the group has no leader, if that is the reason.
 func (g *group) describeShunned() string {
-	shunned := slices.DeleteFunc(slices.Clone(g.Members().Voters), func(id cluster.NodeID) bool { return !g.shuns(id) })
+	shunned := slices.DeleteFunc(slices.Clone(g.core.known.MembersOf(g.id).Voters), func(id cluster.NodeID) bool { return !g.shuns(id) })
 	if len(shunned) == 0 {
 		return ""
 	}

@@ -83,3 +83,24 @@ func TestNoVoterOfTheLastReleaseLeadsAfterAnAcceptedLoss(t *testing.T) {
 		awaitFindings(t, s.Cluster, "no leader of group 1 has answered")
 	})
 }
+
+func TestDoctorNamesTheVotersToUpgradeAfterTheLossOfEmptyDisksIsAccepted(t *testing.T) {
+	besideEachRelease(t, func(t *testing.T, old program) {
+		c, newest := old.found(t, lab.Options{}), program(labtest.Binary(t))
+		setKey(t, c, "key", precious)
+		must(t, c.WaitCaughtUp(t.Context()))
+		emptied := []string{"n0", "n1", "n2"}
+		onNodes(t, c, (*lab.Node).Wipe, emptied...)
+		onNodes(t, c, func(n *lab.Node) error {
+			n.Binary = string(newest)
+			must(t, n.Start())
+			eventually(t, func() error { _, err := statusOf(t, n); return err })
+			must(t, n.Kill())
+			newest.succeeds(t, append([]string{"vouch", "--accept-loss"}, n.Flags()...)...)
+			return n.Start()
+		}, emptied...)
+		awaitFindings(t, c, "restart n[34], n[34] with this release")
+		newest.restart(t, c, "n3", "n4")
+		expectTheWriteOnceAllAreBack(t, c)
+	})
+}
