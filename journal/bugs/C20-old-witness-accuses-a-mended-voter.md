@@ -10,4 +10,7 @@ So the comment in `guard/witness.go`, that a stale record can only accuse less, 
 
 **Fix.** None yet. The node cannot tell that count from one of a later process, which it must believe. Having `init` start the count from the wall clock would end this, but the small count is what lets peers expose a second `init` ([C1](C1-init-on-a-rebuilt-machine.md)).
 
+**Left to try.** The node could keep on disk the highest count that it was accused with and then proved against, and disregard jumped counts up to that one. It was not built. If the earlier life's clock was ahead, a later life's counts lie in that range too, and true evidence of an old disk would be lost.
+Simply jumping at the next start does not do: with a skip the old record accuses again, and without one a disk that is restored with its seal escapes its witnesses.
+
 **Test.** `TestTwoOldDisksDoNotStopAGroupByAccusingAMendedVoter` in `internal/core` stages it with five voters and no catalog, and is expected to fail. It fails in the same way at `7f1ec8e1`. Case 785 is marked too.

@@ -15,3 +15,4 @@ That goes by the operator's word, and not by the flag alone, which a founder tha
 **Cost.** In the middle of an upgrade, a group goes on from an accepted loss only once all its voters run this release. After a rollback the loss must be accepted again. If that is done with `9e828116`, its own bug M32 applies.
 
 **Test.** `TestTheLastReleaseDoesNotGoOnFromALossThatThisOneAccepted` and `TestNoVoterOfTheLastReleaseLeadsAfterAnAcceptedLoss` in `test/operations` run the real release, with `HOLDFAST_FULL=1`. Each failed without its part of the fix with "the slot's earlier owner answered", and passed twice with it.
+At first an empty replica named nobody, since it went by its own list of members. A model tester's script showed that, and `TestDoctorNamesTheVotersToUpgradeAfterTheLossOfEmptyDisksIsAccepted` now covers it.
