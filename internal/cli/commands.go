@@ -86,7 +86,8 @@ func Main(name, description string, commands any) {
 // checkDirectories refuses an empty path for a directory that a command needs. It is usually a variable that was not set, and would mean the current one.
 func checkDirectories(parsed *kong.Context) error {
 	for _, flag := range parsed.Flags() {
-		if flag.PlaceHolder == "DIR" && (flag.Required || flag.HasDefault) && parsed.FlagValue(flag) == "" {
+		isNeeded := flag.Required || flag.HasDefault || flag.Set && len(flag.And) > 0
+		if flag.PlaceHolder == "DIR" && isNeeded && parsed.FlagValue(flag) == "" {
 			return fmt.Errorf("--%s is empty; give a directory, or . for the current one", flag.Name)
 		}
 	}

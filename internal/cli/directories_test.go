@@ -11,6 +11,8 @@ func TestAnEmptyPathIsNotTakenForTheCurrentDirectory(t *testing.T) {
 	for command, allowed := range map[string]bool{
 		"salvage --from=a --backup=b --out=":   false,
 		"salvage --from=a --backup=b --out=c":  true,
+		"vouch --name=n0 --data=":              false,
+		"vouch":                                true,
 		"init --name=n0 --data=":               false,
 		"init --name=n0 --data=d --seal-dir=":  true,
 		"import --state= --rdb=a --to=address": false,

@@ -92,7 +92,7 @@ func (s *Survey) Holds() (holds heal.Holds) {
 func DescribeHold(h heal.Hold) string {
 	switch h.Purpose {
 	case heal.Drained:
-		return fmt.Sprintf("%s was drained, and is no spare and gets no new group until `holdfast hold --release %[1]s`.", h.Subject())
+		return fmt.Sprintf("%s was drained. While it holds no replica it is no spare and gets no new group, until `holdfast hold --release %[1]s`.", h.Subject())
 	case heal.Moving:
 		return fmt.Sprintf("Healing leaves %s alone while a command moves its replicas.", h.Subject())
 	}
