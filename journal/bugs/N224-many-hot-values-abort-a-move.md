@@ -16,6 +16,6 @@ The steps after a release already allowed for any number of parcels. In the simu
 **Left to try.** List the change itself in the journal, with the version that it applies to. The target may be ahead of the journal, and would pass over a change to another version.
 It was not built. The journal would have to read each old value, which in a rehearsed write may not be in memory, and the target would rewrite the value for each change.
 
-**Cost.** A parcel near the journal's end reads the values that it leaves behind, up to 32 MiB of them.
+**Cost.** A parcel near the journal's end reads the values that it leaves behind, up to 32 MiB of them. One marginal case got worse with M211's pieces: four values of 300 KB that all change every 2 s, on lines of 5 Mbit/s, now abort the move. Before, it ended after 20 s with a pause of 2.2 s. At 3 s between changes it ends in 9 s.
 
 **Test.** `TestManyLargeValuesMoveWhileTheyAllKeepChanging` in `internal/sim` failed without the fix with "the move has not ended". It is deterministic. `TestOneParcelCatchesUpWithSmallChangesToManyLargeValues` in `internal/kv` shows what is left, and is expected to fail.
