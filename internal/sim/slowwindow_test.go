@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -39,4 +41,25 @@ func TestARiseInDelayLeavesRoomForLargeWrites(t *testing.T) {
 		}
 		return symptom, c.Err()
 	}, 0, 1, 2, 3))
+}
+
+// markShutWindow marks a schedule that draws L401, for the probes that end as UNKNOWN. Call the result once it has been played.
+func markShutWindow(t *testing.T, f *faults) (judge func()) {
+	inDoubt := 0
+	f.takeKnown = func(probes []*Call) []*Call {
+		return slices.DeleteFunc(probes, func(p *Call) bool {
+			if f.RunUntil(AnswerWithin, func() bool { return p.Ended }); !strings.HasPrefix(p.Reply, "-UNKNOWN") {
+				return false
+			}
+			inDoubt++
+			return true
+		})
+	}
+	return func() {
+		var symptom error
+		if inDoubt > 0 {
+			symptom = knownbug.UpTo(15, inDoubt, fmt.Errorf("%d writes to a connected majority ended as UNKNOWN", inDoubt))
+		}
+		knownbug.Expect(t, "L401", symptom)
+	}
 }
