@@ -44,6 +44,8 @@ At 230 ms, the seeds that pass commit about 260 ms after the snapshot has ended.
 Case 2092 of `TestSchedules` is the same with five voters, on links of 290 ms. The leader, n5, has no link to n2 from 139.14 s, and loses power at 150.37 s, as does n1. n3 is elected at 152.22 s, and its snapshot to n2
 ends at 153.98 s. Eight writes end as `UNKNOWN`. Staged directly, 60 of 60 seeds fail in both programs: 315 of 720 writes at `3f89889`, and 306 at level 4.
 
+Case 619 of `TestSchedulesWithFollowerReads` drew it at `eb45b44f`. A new leader's snapshot to a voter that it needed took 3.2 s, and a write ended as `UNKNOWN`. Later changes drew that case anew, which is no cure.
+
 **Fix.** A follower that commits have waited four seconds for, and would wait as long again, is sent a snapshot, if the data is under a quarter of what it lacks (`replica/shortcut.go`). So the wait no longer grows with the time that
 the node was away, but only with the size of the data. That covers a load that writes the same keys again and again. `00c8fe8` had taken away the race detector's page faults, which cured nothing for a real node.
 

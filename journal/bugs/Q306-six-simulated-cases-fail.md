@@ -54,4 +54,8 @@ The case that is left was a burst of catching up. Ending the rests at different 
 
 This is L8, at a room of 30%. The write's second attempt waited 1.1 s at two paced links, and its commit then took 1.2 s. **Nothing was done for it.** The changes above drew the case anew.
 
+## What the new timing drew
+
+All 126 cases of the two tests of lines pass. The sweeps of schedules drew [L401](L401-a-rise-in-delay-shuts-the-window.md) and [P7](P7-slow-returning-node.md), once each.
+
 The simulator's runs repeat exactly, so its tests were repeated over cases, and not under the race detector.

@@ -12,4 +12,4 @@
 
 **Left to try.** Repeat the first runs with other work on the same cores, and read the reason for each election.
 
-**Test.** `TestSaturatedCoresMoveNoLeader` in `internal/lab/scenario` is marked. Its one run so far, on two cores, did not show the bug.
+**Test.** `TestSaturatedCoresMoveNoLeader` in `internal/lab/scenario` is marked. Three runs on two cores did not show the bug.

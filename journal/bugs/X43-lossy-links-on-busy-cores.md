@@ -18,6 +18,10 @@ The comparison was repeated with `6c5fe2a2`, in turns, on two cores with no othe
 
 So the newer build did not fail more, though its tail still tends to be longer. Five runs do not show that the collapse is gone.
 
+The collapse is not gone. On two cores, at 9,000 requests a second, `full-rate-gray` ran seven times each with and without the links' fixes for Q306, in turns.
+Without them four runs failed requests, up to 31%, and one changed 32 leaders. With them three did, up to 17%, and one changed 112. At 8,000, two of six runs with them failed requests, 3% and 38%, against none of four at `4fc21d22`.
+So few runs cannot tell the builds apart. The collapses were not traced.
+
 **Left to try.** Repeat it with other work on the same cores. If the gap returns, bisect the speed work between the two.
 
 **Test.** `TestLossyLinksOnSaturatedCoresFailNoWrite` in `internal/lab/scenario` is marked. It failed 15 of 13,416 writes on two cores.

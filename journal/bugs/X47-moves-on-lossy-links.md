@@ -10,4 +10,4 @@
 
 **Left to try.** Judge promises 4 and 5 during moves on real processes with cores to spare.
 
-**Test.** `TestMovesOnLossyLinksFailNoRequest` in `internal/lab/scenario` runs `grow`, and is marked. It shows the bug only by chance.
+**Test.** `TestMovesOnLossyLinksFailNoRequest` in `internal/lab/scenario` runs `grow`, and is marked. It shows the bug only by chance, and one run on two cores did not.
