@@ -39,8 +39,8 @@ func TestTheLossOfEmptyReplicasIsAcceptedForOneStart(t *testing.T) {
 				t.Fatalf("the loss was not accepted: %v", err)
 			}
 		}
-		s, _ := open(t, o)
-		if s.TakeAcceptedLoss() != accepts {
+		s, found := open(t, o)
+		if s.TakeAcceptedLoss(found) != accepts {
 			t.Errorf("the start should find the word: %t", accepts)
 		}
 		check(t, s.Close())
@@ -74,13 +74,31 @@ func TestTheLossOfEmptyReplicasCanBeAcceptedAgainBesideOldOnes(t *testing.T) {
 	}
 	check(t, AcceptLoss(o))
 	for range 2 {
-		s, _ := open(t, o)
-		if !s.TakeAcceptedLoss() || s.TakeAcceptedLoss() {
+		s, found := open(t, o)
+		if !s.TakeAcceptedLoss(found) || s.TakeAcceptedLoss(found) {
 			t.Error("the start should find the word once")
 		}
 		check(t, s.Close())
 		if done, err := AcceptEmpty(o); !done || err != nil {
 			t.Fatalf("the loss was not accepted again: %v", err)
 		}
+	}
+}
+
+func TestAnImageOfTheDiskCarriesNoAcceptedLoss(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		o, image := shownOld(t), t.TempDir()
+		check(t, AcceptLoss(o))
+		check(t, os.CopyFS(image, os.DirFS(o.Dir)))
+		s, found := open(t, o)
+		check(t, errors.Join(s.Append([]replica.Write{trusting(found.Replicas[0])}), s.Close()))
+		check(t, os.RemoveAll(o.Dir))
+		if check(t, os.CopyFS(o.Dir, os.DirFS(image))); reboots {
+			reboot(t, o)
+		}
+		if s, found = open(t, o); s.TakeAcceptedLoss(found) {
+			t.Errorf("with reboots = %t, the image's word counts", reboots)
+		}
+		check(t, s.Close())
 	}
 }

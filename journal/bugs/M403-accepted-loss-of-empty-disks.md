@@ -16,7 +16,9 @@ A replica that a peer accuses again loses the flag.
 
 At first the start deleted the file, and a model tester found that the command could then be repeated only on a disk that began empty. `TestTheLossOfEmptyReplicasCanBeAcceptedAgainBesideOldOnes` failed with "the loss was not accepted again".
 
-**Cost.** If a node restarts before its group has gone on, the command must be run there again. It succeeds on any directory that has ever had a loss, though it says that it found nothing old. All the voters must run this release.
+Another found that an image from between the command and the next start carried the word, and excused a later loss. So it now counts only if the seal vouches for that start. `TestAnImageOfTheDiskCarriesNoAcceptedLoss` failed with "the image's word counts".
+
+**Cost.** A node with no seal in memory cannot have the loss of empty replicas accepted. If a node reboots or restarts before its group has gone on, the command must be run there again. It succeeds on any directory that has ever had a loss, though it says that it found nothing old. All the voters must run this release.
 A model tester suspects that the word, which lasts as long as the process, could excuse a later loss. By reading it cannot: it applies only to a voter's replica that starts with no log, and a log is lost only with a restart. That was not staged.
 The model has no accepted loss, and was not changed.
 
