@@ -214,6 +214,48 @@ func TestOneSlowSurvivorOfARebootMakesNoKeyLate(t *testing.T) {
 	}
 }
 
+// withTwoClocksLongBehind returns a cluster in which n4 and n5 take their wrong wall clocks for their steady times.
+func withTwoClocksLongBehind(t *testing.T, behind time.Duration) *sim.Cluster {
+	c := steadyCluster(sim.Options{})
+	setWalls(c.Nodes()[3:], -behind)
+	c.Run(time.Second)
+	for _, n := range c.Nodes() {
+		n.Do((*core.Core).AcceptWall)
+	}
+	c.Run(time.Second)
+	expectOnTime(t, c)
+	return c
+}
+
+// It hears the two wrong ones first. If it took their time, the three would be a majority.
+func TestOneVoterThatRebootsFollowsNoTwoSlowClocks(t *testing.T) {
+	c := withTwoClocksLongBehind(t, 8*time.Second)
+	c.Node(2).Pause()
+	c.Node(3).Pause()
+	outage(c, c.Nodes()[:1], (*sim.Node).PowerOff, 10*time.Second)
+	c.Node(2).Resume()
+	c.Node(3).Resume()
+	c.Run(10 * time.Second)
+	expectJump(t, c, 0)
+	expectOnTime(t, c)
+}
+
+// Every node sees much what it does in TestAJumpWithinARebootOfABareMajorityExpiresNoKey. The operator's word must end it.
+func TestThreeVotersThatRebootFollowNoTwoSlowClocks(t *testing.T) {
+	c := withTwoClocksLongBehind(t, 8*time.Second)
+	outage(c, c.Nodes()[:3], (*sim.Node).PowerOff, 10*time.Second)
+	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "lock", "v", "PX", "1000")
+	c.Run(2 * time.Second)
+	knownbug.Expect(t, "K400", symptomOf(t, c, c.Leader(0), ":0\r\n", ":1\r\n", "EXISTS", "lock"))
+	c.Run(9 * time.Second)
+	mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "lock")
+	for _, n := range c.Nodes() {
+		n.Do((*core.Core).AcceptWall)
+	}
+	c.Run(time.Second)
+	expectOnTime(t, c)
+}
+
 func TestRequestIDsAreHonouredAfterAJumpWithinAPowerCut(t *testing.T) {
 	c := steadyCluster(sim.Options{})
 	before := requestID(c.Wall(), "before")

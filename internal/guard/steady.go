@@ -156,11 +156,15 @@ func (c *Clock) steadyTime(walls timeBounds) timeBounds {
 	if s.set && s.jump == 0 && !slices.ContainsFunc(c.others, func(m *member) bool { return m.heard.Jump != 0 || m.Heard() && !m.heard.Steady }) {
 		return walls
 	}
-	if c.awaitsSurvivors() {
-		return timeBounds{never, noBound}
+	counted, found := timeBounds{}, false
+	if c.majorityHasBooted() {
+		// It must not tell itself the time before it can have heard the other voters.
+		if !s.set && c.node.Age() < c.node.Timing.Patience && c.countVoters(func(m *member) bool { return !m.Heard() }) > 0 {
+			return timeBounds{never, noBound}
+		}
+		counted, found = c.survivorsTime()
 	}
 	own := c.node.wall() - s.jump
-	counted, found := c.survivorsTime()
 	if found && !s.set && own > counted.earliest+closeAgreement {
 		own = counted.earliest
 	}
@@ -172,13 +176,13 @@ func (c *Clock) steadyTime(walls timeBounds) timeBounds {
 	}, c.renewedAt)
 }
 
-// awaitsSurvivors keeps a majority that has just booted from telling itself the time before it can have heard the other voters.
-func (c *Clock) awaitsSurvivors() bool {
-	if c.node.steady.set || c.node.Age() >= c.node.Timing.Patience {
-		return false
+// majorityHasBooted reports whether the voters that have no steady time could outvote all the others.
+func (c *Clock) majorityHasBooted() bool {
+	booted := c.countVoters(func(m *member) bool { return m.Heard() && !m.heard.Steady })
+	if !c.node.steady.set && c.newest.IsVoter(c.node.Self) {
+		booted++
 	}
-	booted := 1 + c.countVoters(func(m *member) bool { return m.Heard() && !m.heard.Steady })
-	return booted >= c.newest.Quorum() && c.countVoters(func(m *member) bool { return !m.Heard() }) > 0
+	return booted >= c.newest.Quorum()
 }
 
 // survivorsTime stands in for the wall clock of a voter that has just booted far ahead of it. It is the latest steady time of

@@ -80,6 +80,7 @@ Without it, `TestTheSteadyTimeOutlastsTheLossOfTheSeal` failed with `EXISTS offe
 
 A model tester then went back to `9e828116`, accepted a step there, and upgraded again. The stale file revived the step, and keys were late. The file now counts only if the seal has not lasted.
 `TestClocksThatTheLastReleaseAcceptedStaySo` failed before that, with `EXISTS offer gave ":1\r\n", want ":0\r\n"`. A node that also loses its seal at that upgrade still needs `accept-clocks`.
+The tests of the steady time in `internal/node` and `internal/storage` passed 30 times under the race detector, and all but that last one 30 times without.
 
 **The first start after a crash of `9e828116` is fixed,** by converting its record. `TestTheLatestSteadyTimeOfThisBootIsRecalled` failed without that, with `it recalls {At:20ns ...}, want the record of 40ns`. The released program itself was not run for it.
 After its orderly stop there is no fix: it has deleted its record, so the machine holds what it would after a reboot. A rolling upgrade is safe.
@@ -91,9 +92,9 @@ but `PEXPIRETIME` was an hour out. And if the clocks merely jumped back for a se
 The two runs are those of [X17](X17-ids-are-misjudged-under-a-lag.md), so no rule serves both. A slower log's clock would only shorten the spell, and [A266](A266-a-groups-time-stands-still.md) says how that shortens other lives.
 
 **A bare majority that reboots is fixed.** A model tester showed that the first pair of runs needs *all* the voters to reboot: two that stay up have counted the outage, and were outvoted all the same.
-A voter that has no steady time, and is over a second ahead, now counts with the time of the survivors, if as many agree as a majority leaves over (`survivorsTime`). A majority that has just booted also waits up to a second to hear them.
+If a majority has no steady time, each of those that is over a second ahead now counts with the time of the survivors, if as many agree as a majority leaves over (`survivorsTime`). A majority that has just booted also waits up to a second to hear them.
 `TestAJumpWithinARebootOfABareMajorityExpiresNoKey` failed without either half, with `n1 answered ["EXISTS" "offer"] with ":0\r\n"`. With the first half alone, the tester's script kept its keys in five runs of five.
-The cost is that two survivors whose clocks are slow alike, as after they stood still together, make keys late until `accept-clocks`.
+The cost is that two survivors whose clocks are slow alike, as after they stood still together, make keys late until `accept-clocks` ([K400](K400-rebooted-voters-follow-two-slow-clocks.md)).
 
 **What is left** is a reboot that leaves fewer survivors in reach.
 

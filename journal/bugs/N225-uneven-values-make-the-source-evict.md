@@ -21,3 +21,4 @@ With `--follow`, the names of changed keys wait in the source while the import i
 **Cost.** Such a source runs a script for each read, which was not timed. The user that the last release's manual gave needs `+eval_ro` for it, however much room it has.
 
 **Test.** `TestNoReplyMakesTheSourceEvict` in `test/importing`, on a real Redis. Without the fix it failed with `with -eval_ro the source evicted 1001 keys`, and with only the bound on `SCAN` taken out, `with +eval_ro the source evicted 321 keys`.
+With the fix it passed 30 times, none under the race detector.
