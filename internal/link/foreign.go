@@ -34,6 +34,9 @@ func (p *peer) excuseForeignDelay(now time.Duration, way *path) {
 	case f.allowed == 0 && p.gaveWayInVain(now, way):
 		f.allowed, f.before = max(q.standing, f.before)+p.roundTrip.smoothed/2, 0
 		way.copyShare, way.fullAt = fullShare/4, longAgo
+		if way == p.routes.best {
+			p.window.restore(p.roundTrip.base(), q.standing)
+		}
 	}
 	if f.allowed > 0 && way == p.routes.direct {
 		p.mesh.wanderedAt = now

@@ -32,9 +32,6 @@ type faults struct {
 
 	operators
 	losses
-
-	// takeKnown, if set, takes the symptom of an open bug out of the probes of promise 5.
-	takeKnown func(probes []*Call) (others []*Call)
 }
 
 func newFaults(c *Cluster, theme theme) *faults {

@@ -49,9 +49,6 @@ func TestSchedulesFromTheLastRelease(t *testing.T) {
 		o, theme := drawSchedule(firstUpgraded+seed, anything, changingMembers, lostState)
 		o.Level = level.Newest - 1
 		c, faults, clients := startSchedule(o, theme, trace)
-		if seed == 262 {
-			defer markShutWindow(t, faults)()
-		}
 		playSchedule(c, faults, clients)
 		return c.Err()
 	})

@@ -14,11 +14,12 @@ import (
 
 // The links jitter for a second, and then settle at the longest delay, while large values are written.
 func TestARiseInDelayLeavesRoomForLargeWrites(t *testing.T) {
-	knownbug.Expect(t, "L401", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	const count, ceiling = 30, 9
+	failures := measureCases(t, count, func(number int, trace io.Writer) (failed float64, err error) {
 		const ms = time.Millisecond
 		c := New(Options{Seed: uint64(number), Replicas: 3, NoRelay: true, Grain: ms, Trace: trace})
 		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
-			return nil, c.Err()
+			return 0, c.Err()
 		}
 		leader, value, writing := c.Leader(0), strings.Repeat("x", 40<<10), true
 		var write func()
@@ -33,33 +34,19 @@ func TestARiseInDelayLeavesRoomForLargeWrites(t *testing.T) {
 		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 130 * ms, Jitter: 130 * ms} })
 		c.Run(time.Second)
 		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: maxGoodDelay} })
-		symptom = probeFor(c, []*Node{leader}, 8*time.Second, 400*ms)
+		if probeFor(c, []*Node{leader}, 8*time.Second, 400*ms) != nil {
+			failed = 1
+		}
 		writing = false
 		c.Run(2 * SettleWithin)
 		if err := probeFor(c, voters(c, 0), time.Second, 400*ms); err != nil {
-			return nil, err // the backlog must have gone by now
+			return 0, err // the backlog must have gone by now
 		}
-		return symptom, c.Err()
-	}, 0, 1, 2, 3))
-}
-
-// markShutWindow marks a schedule that draws L401, for the probes that end as UNKNOWN. Call the result once it has been played.
-func markShutWindow(t *testing.T, f *faults) (judge func()) {
-	inDoubt := 0
-	f.takeKnown = func(probes []*Call) []*Call {
-		return slices.DeleteFunc(probes, func(p *Call) bool {
-			if f.RunUntil(AnswerWithin, func() bool { return p.Ended }); !strings.HasPrefix(p.Reply, "-UNKNOWN") {
-				return false
-			}
-			inDoubt++
-			return true
-		})
+		return failed, c.Err()
+	})
+	var symptom error
+	if failed := len(slices.DeleteFunc(failures, func(failed float64) bool { return failed == 0 })); failed > 0 {
+		symptom = knownbug.UpTo(ceiling, failed, fmt.Errorf("a write failed in %d of %d cases", failed, count))
 	}
-	return func() {
-		var symptom error
-		if inDoubt > 0 {
-			symptom = knownbug.UpTo(15, inDoubt, fmt.Errorf("%d writes to a connected majority ended as UNKNOWN", inDoubt))
-		}
-		knownbug.Expect(t, "L401", symptom)
-	}
+	knownbug.Expect(t, "L401", symptom)
 }
