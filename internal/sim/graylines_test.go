@@ -25,7 +25,7 @@ func grayGraphOnNarrowLines(leaderInside bool) staging {
 		}
 		load, clients := c.StartLoad(1000), c.StartClients(200*time.Millisecond)
 		busiest, _, _ := c.runCountingBytes(time.Second)
-		*c.random = *rand.New(rand.NewPCG(uint64(number), 2)) // so that a case keeps its graph through changes of timing
+		*c.random = *rand.New(rand.NewPCG(uint64(number%1000), 2)) // a case keeps its graph through changes of timing, and every thousandth shares it
 		faults := &faults{Cluster: c, spared: chooseMajority(c, 0)}
 		line := Line{Mbits: 4 * mbits(busiest, time.Second), Buffer: faults.anyBuffer()}
 		c.SetLines(func(_, _ string) Line { return line })
@@ -78,7 +78,11 @@ func TestAVeryLossyLinkIsNotTakenForAFullLine(t *testing.T) {
 }
 
 func TestGrayLinksLeaveRoomForTheMajoritysOwn(t *testing.T) {
-	knownbug.Expect(t, "L6", firstSymptom(t, grayGraphOnNarrowLines(true), 150, 155, 340, 46))
+	var draws []int // about one in four shows the bug
+	for draw := range 12 {
+		draws = append(draws, 1000*draw+155, 1000*draw+150)
+	}
+	knownbug.Expect(t, "L6", firstSymptom(t, grayGraphOnNarrowLines(true), draws...))
 }
 
 // slowFall has the slowest links that count as connected, and a majority that lacks the leader. Once

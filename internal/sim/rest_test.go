@@ -14,7 +14,7 @@ import (
 // The usual load fills the busiest line to 60%. Four times as much fits only if each write crosses no more lines than a majority needs.
 // It does so in about half of the cases. In the rest, the first refusals send clients across the lines, which is L4.
 func TestABurstThatAMajorityCanCarryCostsNoWrite(t *testing.T) {
-	const count, leastUnharmed = 12, 3
+	const count, leastUnharmed = 48, 20
 	shares := measureCases(t, count, failedShareOfABurst)
 	failed, harmed := meanOf(shares), len(slices.DeleteFunc(shares, func(share float64) bool { return share == 0 }))
 	if count-harmed < leastUnharmed {

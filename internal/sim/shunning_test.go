@@ -119,9 +119,10 @@ func failedShareOnNarrowLines(number int, trace io.Writer, mayCross bool) (float
 // Clients that stay in their zones show what the lines have no room for. The slack is the referee's mark.
 func TestClientsThatTurnToOtherZonesLoseOnlyTheExcess(t *testing.T) {
 	const slack = 0.03
-	failed := meanOf(measureCases(t, 8, func(number int, trace io.Writer) (float64, error) {
+	shares := measureCases(t, 8, func(number int, trace io.Writer) (float64, error) {
 		return failedShareOnNarrowLines(number, trace, true)
-	}))
+	})
+	failed := meanOf(shares)
 	excess, err := failedShareOnNarrowLines(0, nil, false)
 	if err != nil {
 		t.Fatal(err)
@@ -129,6 +130,7 @@ func TestClientsThatTurnToOtherZonesLoseOnlyTheExcess(t *testing.T) {
 	var symptom error
 	if failed > excess+slack {
 		symptom = knownbug.UpTo(0.35, failed, fmt.Errorf("%.1f%% of requests failed, against %.1f%% if clients stay in their zones", 100*failed, 100*excess))
+		symptom = knownbug.UpTo(0.3, shares[0], symptom)
 	}
 	knownbug.Expect(t, "L46", symptom)
 }

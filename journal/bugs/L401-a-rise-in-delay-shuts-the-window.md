@@ -1,6 +1,6 @@
 # L401. A rise in delay shuts the window for large messages, and it stays shut
 
-**State:** open.
+**State:** partly fixed.
 
 **Found by** the simulator, in case 262 of `TestSchedulesFromTheLastRelease`. A model traced it. It was not staged on real processes.
 
@@ -13,11 +13,12 @@
 | 131.6 s | The delay is excused as foreign. The copies return, but the window does not |
 | To 135 s | n4 gets only tens of kilobytes in a round trip, and a commit takes over four seconds |
 
-**Cause.** `acceptDelay` restores the window, and `excuseForeignDelay` does not. It is no regression of the fixes of Q306: the staged test fails 26 of 28 cases with and without them.
+**Cause.** `acceptDelay` restored the window, and `excuseForeignDelay` did not. It is no regression of the fixes of Q306: the staged test fails 26 of 28 cases with and without them.
 
-**What was tried.** [A patch](../spikes/window-returns-with-the-copies.patch) restores the window there too. Case 262 then passes, and 4 of 30 staged cases fail. It came too late for a run of the whole simulator, so it has not landed.
-It may also worsen cause W of [L80](L80-narrowed-line-is-offered-too-much.md), which was not measured.
+**Fix.** The window is restored there too. Case 262 then passes.
 
-**Left to try.** Run the sweeps of narrow lines with that patch. For the rest, a delay that stays exactly level after one cut of the window could be accepted at once.
+**Cost.** A full buffer that is wrongly excused now gets the window back as well, which is cause W of [L80](L80-narrowed-line-is-offered-too-much.md). That bug's test floods in 10 of 60 cases, against 8. The whole simulator had not run on this fix when it landed.
 
-**Test.** `TestARiseInDelayLeavesRoomForLargeWrites` in `internal/sim` is marked. So are the 15 writes of case 262.
+**What is left.** The window stays small until the delay is excused, which takes seconds. A delay that stays exactly level after one cut of the window could be accepted at once.
+
+**Test.** `TestARiseInDelayLeavesRoomForLargeWrites` in `internal/sim` is marked for what is left, which is 4 of 30 cases. Without the fix it failed: `a write failed in 27 of 30 cases; that is worse than the known bug, whose ceiling is 9`.

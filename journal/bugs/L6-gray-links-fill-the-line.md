@@ -17,6 +17,7 @@ real.
 [L2](L2-gray-leader-sheds-and-stays.md) only by where the leader is.
 
 It shows by chance, so a change of timing may hide it again. Two of about 600 graphs showed it, 46 and 340, each with only one of six random draws.
+It was hidden again, so the test now tries up to twelve draws each of graphs 155 and 150. About one in four shows it.
 A fixed staging was tried, in which all links to the two other voters are bad in one way. None of 54 showed it: nine kinds of fault, with three sizes of buffer, with and without relays.
 
 **Review.** There is no fix to review.

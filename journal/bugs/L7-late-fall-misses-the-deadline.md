@@ -35,6 +35,9 @@ In case 242 of `TestSchedulesOfSickHosts`, two such leaders fall in a row. The m
 
 With those links and the hosts' pauses staged directly, 2 of 60 seeds leave a write unserved at `3f89889`, and 3 of 60 at level 4. Those seeds were not traced.
 
+Case 2071 of `TestGrayGraphs` has two such falls too, and is marked for its six writes. The leader lasts on gray links until 14.79 s, and names a successor in the majority. But another voter outside it wins, at 16.12 s, and resigns at 17.40 s.
+In 60 draws of that graph, one fails without the links' fixes for Q306 and L2, and two with them. With them the last leader is more often outside the majority: in 39 draws, against 24. Why was not traced.
+
 **Fix.** None has been tried. [The journal on late falls](../late-falls.md) has the earlier work on the time that a failover takes.
 
 **Cost.** None yet.

@@ -56,6 +56,6 @@ This is L8, at a room of 30%. The write's second attempt waited 1.1 s at two pac
 
 ## What the new timing drew
 
-All 126 cases of the two tests of lines pass. The sweeps of schedules drew [L401](L401-a-rise-in-delay-shuts-the-window.md) and [P7](P7-slow-returning-node.md), once each.
+All 126 cases of the two tests of lines pass. Other sweeps drew [L401](L401-a-rise-in-delay-shuts-the-window.md), [P7](P7-slow-returning-node.md) and [L7](L7-late-fall-misses-the-deadline.md), once each.
 
 The simulator's runs repeat exactly, so its tests were repeated over cases, and not under the race detector.
