@@ -62,7 +62,13 @@ func TestAMinorityOfFaultyMonotonicClocksMakesNoKeyLate(t *testing.T) {
 			n.Crash()
 			if c.Run(30 * time.Second); rate < 1 {
 				expectOnTime(t, c)
+				continue
 			}
+			mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "brief", "v", "PX", "1000")
+			c.Run(1100 * time.Millisecond)
+			knownbug.Expect(t, "N200", symptomOf(t, c, c.Leader(0), ":0\r\n", ":1\r\n", "EXISTS", "brief"))
+			c.Run(3 * time.Second)
+			mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "brief")
 		}
 		outage(c, c.Nodes()[3:], (*sim.Node).Crash, 0)
 		expectOnTime(t, c)
