@@ -1,16 +1,18 @@
 # A401. A pipeline of scripts that publish loses messages, with no fault
 
-**State:** fixed.
+**State:** fixed, for backlogs of up to 4,096 messages. Longer ones are a form of [X12](X12-messages-lost-in-silence.md).
 
 **How it showed.** A model tester sent 1,000 scripts in one pipeline, each with a `PUBLISH` and an `SPUBLISH`. Of the 2,000 messages, `9e828116` delivered 1,943, and level 5 only 1,323.
 
 **Cause.** Scripts commit in batches. Their messages keep their order, so those for slots in turn take a call each, and from level 5 a sync. Whatever had waited 2 s was dropped, though every call succeeded.
 
-**Fix.** The 2 s count from the last call that succeeded. A session reads no more while over 4,096 messages wait.
+**Fix.** The 2 s count from the last call that succeeded. That holds for the newest 4,096 of a connection, which bounds their memory.
+
+The first form lost none, since its session read no more while over 4,096 waited. A second tester then saw a command wait for 21 s, and a write run long after its client had closed. That was worse, so the pause is gone.
 
 At first a node that was told to stop went on posting, for 52 s in a tester's run. It now drops what is left when its time for draining ends, as [X12](X12-messages-lost-in-silence.md) admits for a node that dies.
 To join each slot's messages would save more of them, but break a connection's order. `TestABacklogOfMessagesHoldsUpNoShutdown` in `internal/gateway` failed before that.
 
-**Cost.** Such messages can come many seconds after their scripts. A `PUBLISH` behind them, or a command that waits in the pause, can get `TRYAGAIN`.
+**Cost.** Such messages can come many seconds after their scripts. A `PUBLISH` behind them can get `TRYAGAIN`.
 
-**Test.** In `internal/gateway/session`, `TestMessagesAreNotDroppedWhileEarlierOnesAreBeingPosted` said `3 messages were sent; want 20` without the fix, and `TestASessionReadsNoMoreWhileManyMessagesWait` also failed. Neither has a goroutine. The tester's script passes.
+**Test.** In `internal/gateway/session`, `TestMessagesAreNotDroppedWhileEarlierOnesAreBeingPosted` said `3 messages were sent; want 20` without the fix. `TestManyWaitingMessagesHoldUpNoCommand` and `TestOnlySoManyMessagesWaitForLong` replace the test of the pause. With it, the first never ended, and so the second did not run. None has a goroutine. The tester's script passes.

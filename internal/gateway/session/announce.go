@@ -18,7 +18,8 @@ type announcements struct {
 	postedAt time.Duration // when a call last succeeded
 }
 
-// maxWaitingPosts pauses a session, since its writes share their calls, and messages for slots in turn do not.
+// maxWaitingPosts is how many messages may wait beyond StartWithin. A session's writes share their calls, and messages
+// for slots in turn do not, so a backlog could otherwise hold the node's memory for minutes.
 const maxWaitingPosts = 4096
 
 type announcement struct {
@@ -71,7 +72,11 @@ func (p *pipeline) sendPosts() {
 	var joined kv.Request
 	for len(a.waiting) > 0 && a.waiting[0].released != 0 && len(joined.Body) < maxPostBytes && (joined.Body == nil || joined.Slot == a.waiting[0].post.Slot) {
 		next := &a.waiting[0]
-		if p.replies.Add(-next.size()); p.now-max(next.released, a.postedAt) <= StartWithin {
+		since := next.released
+		if len(a.waiting) <= maxWaitingPosts {
+			since = max(since, a.postedAt)
+		}
+		if p.replies.Add(-next.size()); p.now-since <= StartWithin {
 			joined.JoinPost(&next.post)
 		}
 		*next, a.waiting = announcement{}, a.waiting[1:]

@@ -34,16 +34,19 @@ func TestMessagesAreNotDroppedWhileEarlierOnesAreBeingPosted(t *testing.T) {
 	}
 }
 
-func TestASessionReadsNoMoreWhileManyMessagesWait(t *testing.T) {
-	d := announcing(t, maxWaitingPosts/2)
-	d.send(Paused, "MULTI", "SET k 1", "PUBLISH news a", "SPUBLISH other b", "EXEC")
-	d.grantUntilParsed()
-	d.commit(d.calls[1])
-	d.calls = d.calls[:1]
-	d.output()
-	d.send(Paused, "PING", "PING")
-	for range 3 {
-		d.complete(always("+OK"))
+func TestManyWaitingMessagesHoldUpNoCommand(t *testing.T) {
+	d := announcing(t, maxWaitingPosts)
+	d.send(NeedsInput, "PING", "PING")
+	d.expect("+PONG +PONG")
+}
+
+func TestOnlySoManyMessagesWaitForLong(t *testing.T) {
+	d, posts := announcing(t, maxWaitingPosts), 0
+	for d.wait(StartWithin + time.Second); len(d.calls) > 0; {
+		posts += d.complete(always("+OK"))
 	}
-	d.parse(NeedsInput)
+	if want := 1 + maxWaitingPosts; posts != want { // one was already under way
+		t.Errorf("%d messages were sent; want %d", posts, want)
+	}
+	d.expectNothingHeld()
 }

@@ -163,9 +163,6 @@ func (s *Session) isFull() bool {
 	if s.unanswered > 0 && (s.unanswered >= MaxUnanswered || !s.commands.HasRoom(0)) {
 		return true
 	}
-	if len(s.announced.waiting) > maxWaitingPosts {
-		return true
-	}
 	limit := maxReplyBytes
 	if !s.authenticated() {
 		limit = maxUnauthenticatedReplyBytes
