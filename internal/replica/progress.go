@@ -30,6 +30,8 @@ type progress struct {
 	spareAt time.Duration
 	// Until restsUntil it is sent entries only if it is needed; see rest.go. That is zero once it has caught up.
 	restsUntil time.Duration
+	// restedUntil is the end of its last rest, or zero.
+	restedUntil time.Duration
 }
 
 func (p *progress) queued() bool { return p.queuedAt != 0 }

@@ -40,7 +40,7 @@ func (p *Pool) chooseResting() {
 				case slices.Contains(majority, f):
 					f.restsUntil = 0
 				case full && f.mayRest(queue):
-					f.restsUntil = p.node.Awake() + restFor
+					f.restsUntil, f.restedUntil = p.node.Awake()+restFor, p.node.Awake()+restFor
 				}
 			}
 			turn++
@@ -51,7 +51,8 @@ func (p *Pool) chooseResting() {
 
 // mayRest takes the queue at the links to its zone. A line takes a moment to prove full, in which its followers fall behind.
 func (f *follower) mayRest(queue time.Duration) bool {
-	if f.restsUntil != 0 {
+	// Just after a rest, what fills the line is the catching up that it left to do.
+	if f.restsUntil != 0 || f.restedUntil != 0 && f.leader.node.Awake() < f.restedUntil+restFor/2 {
 		return queue > spareQueue
 	}
 	return f.leader.node.Awake()-f.peer.keptUpAt < restFor/2

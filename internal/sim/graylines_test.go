@@ -17,11 +17,11 @@ import (
 // bad in every way. The lines have four times the room that the load needs, so only what the nodes spend
 // on the bad links could break the majority. Its requests are judged if the group had its leader on the
 // given side of that majority when promise 5 began to bind.
-func grayGraphOnNarrowLines(leaderInside bool) staging {
-	return func(number int, trace io.Writer) (symptom, err error) {
+func grayGraphOnNarrowLines(leaderInside bool) func(int, io.Writer) (failed float64, err error) {
+	return func(number int, trace io.Writer) (failed float64, err error) {
 		c := New(Options{Seed: uint64(number), Zones: 3, NoRelay: number%2 == 1, Grain: 500 * time.Microsecond, Trace: trace})
 		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
-			return nil, c.Err()
+			return 0, c.Err()
 		}
 		load, clients := c.StartLoad(1000), c.StartClients(200*time.Millisecond)
 		busiest, _, _ := c.runCountingBytes(time.Second)
@@ -34,25 +34,30 @@ func grayGraphOnNarrowLines(leaderInside bool) staging {
 
 		leader, before := c.Leader(0), len(load.requests)
 		if leader == nil {
-			return nil, errors.Join(c.Err(), errors.New("a connected majority has no leader"))
+			return 0, errors.Join(c.Err(), errors.New("a connected majority has no leader"))
 		}
 		c.Run(3 * time.Second)
 		load.Stop()
-		failed := 0
 		for _, r := range load.requests[before:] {
-			if !r.served && faults.isSpared(load.entry(r)) {
+			if !r.served && faults.isSpared(load.entry(r)) && faults.isSpared(leader) == leaderInside {
 				failed++
 			}
 		}
-		if failed > 0 && faults.isSpared(leader) == leaderInside {
-			symptom = knownbug.UpTo(600, failed, fmt.Errorf("%d requests to a connected majority failed in 3 s, under %s", failed, leader.Name))
-		}
-		return symptom, healAndAudit(c, clients)
+		return failed, healAndAudit(c, clients)
 	}
 }
 
+func majorityRefused(failed float64) error {
+	if failed == 0 {
+		return nil
+	}
+	return knownbug.UpTo(600, failed, fmt.Errorf("%.0f requests to a connected majority failed in 3 s", failed))
+}
+
 func TestALeaderOnGrayLinksShedsNoRequestOfTheMajority(t *testing.T) {
-	knownbug.Expect(t, "L2", firstSymptom(t, grayGraphOnNarrowLines(false), 42, 16, 99, 135))
+	knownbug.Expect(t, "L2", majorityRefused(meanOf(measureCases(t, 10, func(draw int, trace io.Writer) (float64, error) {
+		return grayGraphOnNarrowLines(false)(1000*draw+42, trace)
+	}))))
 }
 
 // L2. The only bad link is one of the leader's, which loses as much as a flooded line. No line is narrow.
@@ -82,7 +87,10 @@ func TestGrayLinksLeaveRoomForTheMajoritysOwn(t *testing.T) {
 	for draw := range 12 {
 		draws = append(draws, 1000*draw+155, 1000*draw+150)
 	}
-	knownbug.Expect(t, "L6", firstSymptom(t, grayGraphOnNarrowLines(true), draws...))
+	knownbug.Expect(t, "L6", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+		failed, err := grayGraphOnNarrowLines(true)(number, trace)
+		return majorityRefused(failed), err
+	}, draws...))
 }
 
 // slowFall has the slowest links that count as connected, and a majority that lacks the leader. Once
