@@ -44,4 +44,18 @@ an import takes 2.3 times as long, a Lua loop 12 to 28% longer, and a script can
 The largest costs are waits. A census waits for every node (K9b), and an emptied node is not ready until every group's leader has answered it (C200).
 
 Later that day `9e828116` and `e7ae0084` took turns at `peak/mixed`, on a machine that other tenants disturbed. They served 98,000 to 108,000 and 106,000 to 120,000 requests a second, and every answer was right.
-That workload has no messages. **The cost of logging and syncing each `PUBLISH` (X12) has not been measured,** nor that of the further notes of `WATCH` (X14).
+That workload has no messages. The cost of the further notes of `WATCH` (X14) has not been measured.
+
+### Messages and lives
+
+`9e828116` and `a09de9ac` took turns on an idle machine, three runs each. `redis-benchmark` called one node of `holdfast-lab up`, with one subscriber, which heard all 51,000 messages in every run. The replies were not checked.
+
+| Command | Clients | Figure | `9e828116` | `a09de9ac` |
+| --- | --- | --- | --- | --- |
+| `PUBLISH` | 1 | Median | 2.8 ms | **3.4 to 3.5 ms** |
+| | 64 | Requests a second | 15,900 to 16,400 | **12,700 to 13,200** |
+| | 64 | p99 | 5.4 to 5.6 ms | **7.0 to 7.6 ms** |
+| `SET` with `PX` | 1 | Median | 4.0 to 4.1 ms | 3.9 to 4.2 ms |
+| | 64 | Requests a second | 9,000 to 9,600 | 9,500 to 9,900 |
+
+So to log and sync each message (X12) costs about a fifth of their rate. The fixes of the clocks cost a write with a life nothing that shows.

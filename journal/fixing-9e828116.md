@@ -58,10 +58,52 @@ Its jobs ran one by one on seven or eight cores, each on the commit of its momen
 | `simulator` | Five of its six jobs ran. Four cases were faults of [the checker](test-changes.md#pipelines-in-several-rounds-and-late-changes), one is L302, and **six still fail** ([Q306](bugs/Q306-six-simulated-cases-fail.md)). |
 | `loads`, `release`, `model`, `fuzz`, `race_promises`, `race_simulator`, `race_slow_units` | They did not run. |
 
+## The third search, from `4fc21d22`
+
+| Testers | On | Reports |
+| --- | --- | --- |
+| The core, clients, and the operator's tools, for an hour each | `4fc21d22` | 3, 4 and 6 |
+| Three who tried to break the fixes | The fixes | 4, 8 and 8 |
+| One who tried the later fixes | Those | 4 |
+
+About half of the later reports were faults in that day's fixes. The last tester still found some, so the search is not over.
+
+- **Passing errors must not add up to damage.** Two failed reads of different files set all of a node's data aside (S401).
+- **Three cures were undone.** An outbox for scripts' messages closed subscribers that had lost nothing (X12). Rewriting libraries' scripts ran other code than the client had sent (S403). A pause for waiting messages had no end (A401).
+- **Arguments that no fix is possible often fall.** Testers broke those of K25, N200, M400, C1b and X23.
+- **Each change of timing draws new failures from the sweeps.** Q306's six went, and L401, L402, K401 and S406 came. So the full run has yet to pass as a whole.
+
+### What was not checked
+
+- A reader compared the changed tests with the old ones. Two tests of bursts were too lax, and were tightened. They now judge several cases by a mean, so they are still not the tests that they were. N200's fix gave up timely keys for oscillators that are 2.5% out.
+- The marks of K401 and of `TestGrayGraphs` 2071, the restaging of L6, and the count in `TestSchedulesWithFollowerReads` have had no second reader. Nor have the arguments of K99, U10's first form and N223.
+- No tester has tried L401, L402, the last form of A401, or M407. X16 and N218's fixes ran on real processes only in testers' soaks.
+- Tests on real processes were mostly repeated five or ten times. Three new tests of the gateway and the Go client, and some of membership, were never seen to fail.
+- K64's fix reaches two private fields of `tls.Conn` through `unsafe`. Its gain was not measured on a real node.
+- One commit, `9075907f`, was merged past failing tests, and made every node panic until `0fbbc86c`.
+
+### The full run
+
+Its jobs ran one by one on eight cores, each on the commit of its moment. Not all of them ran, and none ran on the last commit.
+
+| Job | Result |
+| --- | --- |
+| `loads`, `race_slow_units`, half of `race_promises`, one of `simulator` | They passed, before most of the fixes. |
+| `units`, `slow_units`, `operations`, `lint` | They passed, before the last fixes. |
+| The other half of `race_promises` | One schedule was `STARVED` by a stall of 1.3 s, as a process of 54 GB was ended beside it. It was not run again. |
+| `race_simulator` | One test was wrong about [its own coverage](test-changes.md#follower-reads-are-counted-in-every-process). The job was not run again. |
+| Five of `simulator` | Each failed. The causes were the order of `HRANDFIELD` after X49's fix, which is mended; L402, which is fixed; L6's mark; and one case each of P7, L7, K401 and S406. |
+| `promises` | PROMISES_RESULT |
+| `mutants`, `release`, `model`, `fuzz`, `race_operations`, `race_clients`, the rest of `race_promises` | They did not run to their ends. |
+
 ## What is left to try first
 
-1. Q306, and the jobs that did not run. The lab's tests of X41 to X43 are new in `loads`.
-2. Losses and wrong answers with a fix left to try: K59, N200, K25, X14, X12's messages from scripts, X23, Q304, S21 and X16.
-3. What the last record left untraced, which [the promises](../docs/promises.md#the-last-check) list. Check its skips of `$` against Q304's margin.
-4. Bugs with no attempt in this search, among them C208, S9, U9, U10, X33, K64, K99, L2, L4 and P7.
-5. Leads: `/readyz` and `/healthz` hang when a disk's metadata calls stall. X23 may undercount just after a move. A message of 1 MiB closed half of 2,000 subscribers. `TestABurstThatAMajorityCanCarryCostsNoWrite` fails 7 of 16 other seeds, L46's ceiling lies inside its usual range, and L80's mark has none.
+1. The whole full run, mutants included, before any further change of timing. S406 is not marked.
+2. Losses and wrong answers with a fix left to try: dated keys for C1b and C6, and N218's recount in a running cluster, which is written and was held back. X12's outbox failed for faults that may be mendable.
+3. K400, which a fix caused; S405; and M400, for which the catalog could record moves.
+4. Bugs with no attempt in this search: C208, C20, S9, S11, A7, S101, N215, A266, X44, U70, X27, X32, N213, N214, X41 and X43. N222, T13, X51 and X57 have no test.
+5. Leads, each seen once or only read:
+   - In a dispute after an accepted loss, elections never end, and `keep` takes only the outvoted copy. The release does that too.
+   - One failed post to a group that is down may drop a connection's messages for healthy groups.
+   - An `add` failed after three handovers during `finalize`. A restore with a longer `id_retention` may close K59's gaps.
+   - A node that runs out of inodes refuses even deletions. A message of 1 MiB closed half of 2,000 subscribers.
