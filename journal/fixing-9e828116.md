@@ -76,8 +76,9 @@ About half of the later reports were faults in that day's fixes. The last tester
 ### What was not checked
 
 - A reader compared the changed tests with the old ones. Two tests of bursts were too lax, and were tightened. They now judge several cases by a mean, so they are still not the tests that they were. N200's fix gave up timely keys for oscillators that are 2.5% out.
-- The marks of K401 and of `TestGrayGraphs` 2071, the restaging of L6, and the count in `TestSchedulesWithFollowerReads` have had no second reader. Nor have the arguments of K99, U10's first form and N223.
+- The marks of K401 and of `TestGrayGraphs` 2071, the restaging of L6, L2's ceiling, which now holds a mean of ten draws, and the count in `TestSchedulesWithFollowerReads` have had no second reader. Nor have the arguments of K99, U10's first form and N223.
 - No tester has tried L401, L402, the last form of A401, or M407. X16 and N218's fixes ran on real processes only in testers' soaks.
+- L401 and L402 changed timing, and no whole sweep has run since. The fixes of Q306 leave the leader of gray graph 2071 outside its majority in 39 of 60 draws, against 24.
 - Tests on real processes were mostly repeated five or ten times. Three new tests of the gateway and the Go client, and some of membership, were never seen to fail.
 - K64's fix reaches two private fields of `tls.Conn` through `unsafe`. Its gain was not measured on a real node.
 - One commit, `9075907f`, was merged past failing tests, and made every node panic until `0fbbc86c`.
@@ -89,11 +90,10 @@ Its jobs ran one by one on eight cores, each on the commit of its moment. Not al
 | Job | Result |
 | --- | --- |
 | `loads`, `race_slow_units`, half of `race_promises`, one of `simulator` | They passed, before most of the fixes. |
-| `units`, `slow_units`, `operations`, `lint` | They passed, before the last fixes. |
+| `promises`, `units`, `slow_units`, `operations`, `lint` | They passed, before the last fixes. |
 | The other half of `race_promises` | One schedule was `STARVED` by a stall of 1.3 s, as a process of 54 GB was ended beside it. It was not run again. |
 | `race_simulator` | One test was wrong about [its own coverage](test-changes.md#follower-reads-are-counted-in-every-process). The job was not run again. |
 | Five of `simulator` | Each failed. The causes were the order of `HRANDFIELD` after X49's fix, which is mended; L402, which is fixed; L6's mark; and one case each of P7, L7, K401 and S406. |
-| `promises` | PROMISES_RESULT |
 | `mutants`, `release`, `model`, `fuzz`, `race_operations`, `race_clients`, the rest of `race_promises` | They did not run to their ends. |
 
 ## What is left to try first
@@ -102,7 +102,8 @@ Its jobs ran one by one on eight cores, each on the commit of its moment. Not al
 2. Losses and wrong answers with a fix left to try: dated keys for C1b and C6, and N218's recount in a running cluster, which is written and was held back. X12's outbox failed for faults that may be mendable.
 3. K400, which a fix caused; S405; and M400, for which the catalog could record moves.
 4. Bugs with no attempt in this search: C208, C20, S9, S11, A7, S101, N215, A266, X44, U70, X27, X32, N213, N214, X41 and X43. N222, T13, X51 and X57 have no test.
-5. Leads, each seen once or only read:
+5. The untraced alarms of [the last check](../docs/promises.md#the-last-check). X43 still collapses in 3 of 7 runs.
+6. Leads, each seen once or only read:
    - In a dispute after an accepted loss, elections never end, and `keep` takes only the outvoted copy. The release does that too.
    - One failed post to a group that is down may drop a connection's messages for healthy groups.
    - An `add` failed after three handovers during `finalize`. A restore with a longer `id_retention` may close K59's gaps.
