@@ -98,7 +98,7 @@ Its jobs ran one by one on eight cores, each on the commit of its moment. Not al
 
 ## What is left to try first
 
-1. The whole full run, mutants included, before any further change of timing. S406 is not marked.
+1. The whole full run, mutants included, before any further change of timing. S406 still fails it, and has a patch that needs a second reader.
 2. Losses and wrong answers with a fix left to try: dated keys for C1b and C6, and N218's recount in a running cluster, which is written and was held back. X12's outbox failed for faults that may be mendable.
 3. K400, which a fix caused; S405; and M400, for which the catalog could record moves.
 4. Bugs with no attempt in this search: C208, C20, S9, S11, A7, S101, N215, A266, X44, U70, X27, X32, N213, N214, X41 and X43. N222, T13, X51 and X57 have no test.

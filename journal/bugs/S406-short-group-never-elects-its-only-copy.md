@@ -22,3 +22,8 @@ In a staged form the group stops in 3 of 3 seeds, with or without an archive. It
 
 **Wrong guesses.** X26's change to `replica/full.go` was suspected, but case 434 fails before `1181d91f` too. The case passes at `4fc21d22`, but the staged form stops there as well, so new timing drew an older bug.
 A first staging with `replicas` at three recovered, which pointed to the short list.
+
+**Left to try.** [A patch](../spikes/short-group-elects-a-copy-in-doubt.patch) lets a replica in doubt stand if its list is too short, another voter has no data, and it is in contact with a trusted majority. Votes are counted as before.
+With it the staged form recovers. All 2,000 cases of this sweep pass, as do 200 of `TestDamagedData`, the tests of `guard` and `replica`, and the scripts of `core`. It changes who may be elected, and has had no second reader and no other sweep, so it is not merged.
+
+**Test.** `TestAShortGroupElectsItsOnlyCurrentCopyAfterAReboot` in `internal/sim` is expected to fail, and demands that `vouch` ends the wait with the data whole. Case 434 is not marked, so it fails `.ci/run full`. The gate does not draw it.
