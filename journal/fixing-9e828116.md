@@ -66,7 +66,7 @@ Its jobs ran one by one on seven or eight cores, each on the commit of its momen
 | Three who tried to break the fixes | The fixes | 4, 8 and 8 |
 | One who tried the later fixes | Those | 4 |
 
-About half of the later reports were faults in that day's fixes. The last tester still found some, so the search is not over.
+The 29 scripts of the release's worst finds all passed on the last code. About half of the later reports were faults in that day's fixes. The last tester still found some, so the search is not over.
 
 - **Passing errors must not add up to damage.** Two failed reads of different files set all of a node's data aside (S401).
 - **Three cures were undone.** An outbox for scripts' messages closed subscribers that had lost nothing (X12). Rewriting libraries' scripts ran other code than the client had sent (S403). A pause for waiting messages had no end (A401).
@@ -78,7 +78,7 @@ About half of the later reports were faults in that day's fixes. The last tester
 - A reader compared the changed tests with the old ones. Two tests of bursts were too lax, and were tightened. They now judge several cases by a mean, so they are still not the tests that they were. N200's fix gave up timely keys for oscillators that are 2.5% out.
 - The marks of K401 and of `TestGrayGraphs` 2071, the restaging of L6, L2's ceiling, which now holds a mean of ten draws, and the count in `TestSchedulesWithFollowerReads` have had no second reader. Nor have the arguments of K99, U10's first form and N223.
 - No tester has tried L401, L402, the last form of A401, or M407. X16 and N218's fixes ran on real processes only in testers' soaks.
-- L401 and L402 changed timing, and no whole sweep has run since. The fixes of Q306 leave the leader of gray graph 2071 outside its majority in 39 of 60 draws, against 24.
+- L401 and L402 changed timing, and since then only every eleventh case of each sweep has run. The fixes of Q306 leave the leader of gray graph 2071 outside its majority in 39 of 60 draws, against 24.
 - Tests on real processes were mostly repeated five or ten times. Three new tests of the gateway and the Go client, and some of membership, were never seen to fail.
 - K64's fix reaches two private fields of `tls.Conn` through `unsafe`. Its gain was not measured on a real node.
 - One commit, `9075907f`, was merged past failing tests, and made every node panic until `0fbbc86c`.
