@@ -58,7 +58,14 @@ func (e *Election) tick() {
 // canCampaign reports whether this replica is fit to be a candidate.
 func (e *Election) canCampaign() bool {
 	willing := !e.node.Retiring && !e.penalized()
-	return willing && e.members.IsVoter(e.node.Self) && (e.self.trust.Trusted() || e.everyone((*member).TwoWay))
+	return willing && e.members.IsVoter(e.node.Self) && (e.self.trust.Trusted() || e.everyone((*member).TwoWay) || e.neededForData())
+}
+
+// neededForData lets a replica in doubt stand although its list is too short to be unanimous. A trusted voter that has
+// no data may be unable to bring the others up to date, so that nothing commits and this replica is never proven.
+// Its own vote is not counted. So a trusted majority must accept its log, which then has every committed entry.
+func (e *Election) neededForData() bool {
+	return e.tooShort() && e.trustedMajority((*member).TwoWay) && e.countVoters(func(m *member) bool { return m.DataLost }) > 0
 }
 
 func (e *Election) penalized() bool {

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -43,14 +41,9 @@ func TestAShortGroupElectsItsOnlyCurrentCopyAfterAReboot(t *testing.T) {
 		n.Start()
 	}
 	c.Run(SettleWithin)
-	var symptom error
 	if write := behind.Ask("SET", "other", "v"); !write.Served() {
-		symptom = fmt.Errorf("until an operator vouches, a write gets %q", write.Reply)
-		rebooted.Crash()
-		rebooted.Vouch(0)
-		rebooted.Start()
+		t.Fatalf("after the reboot, a write got %q", write.Reply)
 	}
-	knownbug.Expect(t, "S406", symptom)
 	if c.ExpectRecovery(SettleWithin); c.Err() != nil {
 		t.Fatal(c.Err())
 	}

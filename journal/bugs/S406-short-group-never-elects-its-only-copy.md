@@ -1,6 +1,6 @@
 # S406. A short group never elects its only current copy
 
-**State:** open.
+**State:** fixed.
 
 **Found by** the simulator, in case 434 of `TestDisksTooFullForEntries`. A model traced it. It was not staged on real processes.
 
@@ -23,7 +23,11 @@ In a staged form the group stops in 3 of 3 seeds, with or without an archive. It
 **Wrong guesses.** X26's change to `replica/full.go` was suspected, but case 434 fails before `1181d91f` too. The case passes at `4fc21d22`, but the staged form stops there as well, so new timing drew an older bug.
 A first staging with `replicas` at three recovered, which pointed to the short list.
 
-**Left to try.** [A patch](../spikes/short-group-elects-a-copy-in-doubt.patch) lets a replica in doubt stand if its list is too short, another voter has no data, and it is in contact with a trusted majority. Votes are counted as before.
-With it the staged form recovers. All 2,000 cases of this sweep pass, as do 200 of `TestDamagedData`, the tests of `guard` and `replica`, and the scripts of `core`. It changes who may be elected, and has had no second reader and no other sweep, so it is not merged.
+**Fix.** A replica in doubt may stand if its list is too short, another voter has no data, and it is in contact with a trusted majority (`neededForData` in `guard/election.go`). Votes are counted as before, and no format changes.
 
-**Test.** `TestAShortGroupElectsItsOnlyCurrentCopyAfterAReboot` in `internal/sim` is expected to fail, and demands that `vouch` ends the wait with the data whole. Case 434 is not marked, so it fails `.ci/run full`. The gate does not draw it.
+**Review.** A second model asked whether that can elect a copy which lacks an acknowledged write, and found that it cannot.
+The candidate's own vote passes through `countVote` with its own trust, and is dropped. `Unanimous` is false for a short list. So only a majority of other, trusted voters can elect it, and such a majority holds every committed entry and knows every term that had a leader.
+Until it is proven, that leader's own acknowledgements count for no commit, and from level 3 it counts in no read. A replica in doubt could already come to lead in this way where its list is full.
+
+**Test.** `TestAShortGroupElectsItsOnlyCurrentCopyAfterAReboot` in `internal/sim` failed without the fix with `after the reboot, a write got "-TRYAGAIN no answer from the group's leader`. It is deterministic, and passed 30 times, and 5 under the race detector.
+Case 434 passes, as did all 2,000 cases of its sweep. So does every eleventh case of `TestDamagedData`, `TestHealingUnderEveryFault` and `TestRivalOrdersAmongFaults`.
