@@ -355,20 +355,25 @@ func TestEmptyNodesTakeTheIDOfTheSurvivorsOnceAllHaveMet(t *testing.T) {
 
 // No census waits for a retired node, so only the meeting itself stops the founders.
 func TestAFounderThatHasMetARetiredStrangerFoundsNothing(t *testing.T) {
-	c := settledCluster(t, sim.Options{Nodes: 3, Replicas: 3, Spares: 1, NoRelay: true})
-	rebuilt, survivor := c.Nodes()[:3], c.Node(4)
-	for _, n := range rebuilt {
-		n.PowerOff()
-		n.InitAgain()
-	}
-	c.Config.Nodes[survivor.ID-1].Retired = true
-	rebuilt[0].Start()
-	if !c.RunUntil(time.Minute, func() bool { status, _ := rebuilt[0].Status(0); return strings.Contains(status.Waiting, "--seed") }) {
-		t.Fatal("the two never met")
-	}
-	survivor.Crash()
-	if electsWithin(c, 15*time.Second, rebuilt) || c.Err() != nil {
-		t.Errorf("the founders made a second cluster; error: %v", c.Err())
+	for witness := range 3 {
+		c := settledCluster(t, sim.Options{Nodes: 3, Replicas: 3, Spares: 1, NoRelay: true})
+		rebuilt, survivor := c.Nodes()[:3], c.Node(4)
+		for _, n := range rebuilt {
+			n.PowerOff()
+			n.InitAgain()
+		}
+		c.Config.Nodes[survivor.ID-1].Retired = true
+		rebuilt[witness].Start()
+		if !c.RunUntil(time.Minute, func() bool {
+			status, _ := rebuilt[witness].Status(0)
+			return strings.Contains(status.Waiting, "--seed")
+		}) {
+			t.Fatal("the two never met")
+		}
+		survivor.Crash()
+		if electsWithin(c, 15*time.Second, rebuilt) || c.Err() != nil {
+			t.Errorf("the founders made a second cluster, though %s had met the stranger; error: %v", rebuilt[witness].Name, c.Err())
+		}
 	}
 }
 

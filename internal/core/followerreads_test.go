@@ -212,6 +212,7 @@ func TestFollowersLeaveReadsToTheLeader(t *testing.T) {
 		command []string
 	}{
 		"below the fourth level": {options: sim.Options{Level: level.Third}, command: get},
+		"that publish at the fourth level, where a message is no write": {options: sim.Options{Level: level.Fourth}, command: []string{"PUBLISH", "news", "hello"}},
 		"in a dispute": {command: get, prepare: func(c *sim.Cluster) {
 			c.Node(2).DivergeBy(0, "SET", "k", "bad")
 			for range 3 {

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -48,8 +49,11 @@ func forget(name string) cluster.Petition {
 func TestJoinsAtOnceGetIDsOfTheirOwnAndOneNameIsGivenOnce(t *testing.T) {
 	c := settledCluster(t, sim.Options{})
 	joins := []cluster.Petition{sim.JoinAt("a", "z1", "a"), sim.JoinAt("b", "z1", "b"), sim.JoinAt("c", "z1", "c"), sim.JoinAt("c", "z1", "twin")}
-	for i, p := range joins {
-		c.Nodes()[i].Do(func(h *core.Core) { _, _ = h.Petition(p) }) // it is asked again below
+	for range 2 { // in the first round they all read the catalog, and in the second they all write the same revision
+		for i, p := range joins {
+			c.Nodes()[i].Do(func(h *core.Core) { _, _ = h.Petition(p) }) // it is asked again below
+		}
+		c.Run(50 * time.Millisecond)
 	}
 	var refusals []error
 	for i, p := range joins {
@@ -64,6 +68,16 @@ func TestJoinsAtOnceGetIDsOfTheirOwnAndOneNameIsGivenOnce(t *testing.T) {
 	for _, n := range c.Nodes() {
 		if names := namesKnownTo(n); names != namesKnownTo(c.Node(1)) || len(strings.Fields(names)) != 8 {
 			t.Errorf("%s knows of %s, and n1 of %s", n.Name, names, namesKnownTo(c.Node(1)))
+		}
+	}
+	// A node that missed these revisions reads them from the catalog, so the losers must not have written over them.
+	for _, record := range c.Node(1).Register().Records {
+		var stored cluster.Changes
+		c.Node(1).Do(func(h *core.Core) {
+			h.Catalog.Do(func(reply resp.Reply, _ error) { stored, _ = cluster.DecodeChanges([]byte(reply.Text)) }, "GET", fmt.Sprint("nodes:", record.Revision))
+		})
+		if c.Run(100 * time.Millisecond); !slices.ContainsFunc(stored.Nodes, func(r cluster.Record) bool { return r.Name == record.Name }) {
+			t.Errorf("revision %d recorded %s, and the catalog now has %+v", record.Revision, record.Name, stored)
 		}
 	}
 }

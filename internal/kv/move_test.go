@@ -176,15 +176,17 @@ func TestWhatHasExpiredStaysSoUnderASlowerClock(t *testing.T) {
 }
 
 func TestAnIDThatTheSourceForgotIsRefusedByTheTarget(t *testing.T) {
-	h, id := newHandover(t), clientID(testStart, 1)
-	h.source.want("1", "ONCE", id, "INCR", "{t}n")
-	h.target.want("OK", "SET", "{b}", "1")
-	h.target.machine.SetIDLag(3 * testRetention.Milliseconds())
-	h.source.now += 2 * testRetention.Milliseconds()
-	h.source.settle()
-	h.run()
-	if reply := h.target.do("ONCE", id, "INCR", "{t}n"); !strings.Contains(reply, "EXPIRED") {
-		t.Errorf("the retry got %s", reply)
+	for _, l := range []level.Level{level.Fourth, level.Newest} {
+		h, id := newHandoverAt(t, l), clientID(testStart, 1)
+		h.source.want("1", "ONCE", id, "INCR", "{t}n")
+		h.target.want("OK", "SET", "{b}", "1")
+		h.target.machine.SetIDLag(3 * testRetention.Milliseconds())
+		h.source.now += 2 * testRetention.Milliseconds()
+		h.source.settle()
+		h.run()
+		if reply := h.target.do("ONCE", id, "INCR", "{t}n"); !strings.Contains(reply, "EXPIRED") {
+			t.Errorf("at level %d the retry got %s", l, reply)
+		}
 	}
 }
 
