@@ -240,10 +240,51 @@ func TestOneVoterThatRebootsFollowsNoTwoSlowClocks(t *testing.T) {
 	expectOnTime(t, c)
 }
 
-// Every node sees much what it does in TestAJumpWithinARebootOfABareMajorityExpiresNoKey. The operator's word must end it.
+// The two know that they were behind their group. So they can count the outage, whether the three boot with right clocks or not.
 func TestThreeVotersThatRebootFollowNoTwoSlowClocks(t *testing.T) {
-	c := withTwoClocksLongBehind(t, 8*time.Second)
-	outage(c, c.Nodes()[:3], (*sim.Node).PowerOff, 10*time.Second)
+	for name, stop := range map[string]func(*sim.Cluster){
+		"together": func(*sim.Cluster) {},
+		"one by one": func(c *sim.Cluster) {
+			for _, n := range c.Nodes()[:3] {
+				n.PowerOff()
+				c.Run(3 * time.Second)
+			}
+		},
+		"and the two restart meanwhile": func(c *sim.Cluster) {
+			for _, n := range c.Nodes()[:3] {
+				n.PowerOff()
+			}
+			for range 2 {
+				outage(c, c.Nodes()[3:], (*sim.Node).Crash, time.Second)
+			}
+		},
+	} {
+		for _, ahead := range []time.Duration{0, time.Hour} {
+			t.Run(fmt.Sprintf("%s, %v ahead", name, ahead), func(t *testing.T) {
+				c := withTwoClocksLongBehind(t, 8*time.Second)
+				mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
+				stop(c)
+				outage(c, c.Nodes()[:3], func(n *sim.Node) { n.PowerOff(); n.SetWallError(ahead) }, 10*time.Second)
+				for _, n := range c.Nodes() {
+					mustReply(t, c, n, ":1\r\n", "EXISTS", "offer")
+				}
+				expectJump(t, c, ahead)
+				setWalls(c.Nodes()[:3], 0)
+				c.Run(2 * time.Second)
+				expectOnTime(t, c)
+			})
+		}
+	}
+}
+
+// Every node sees just what it would if the three had booted 8 s ahead, after an outage of 2 s. The operator's word must end it.
+func TestThreeVotersThatRebootFollowNoTwoClocksThatStoodStillMeanwhile(t *testing.T) {
+	c := steadyCluster(sim.Options{})
+	for _, n := range c.Nodes()[:3] {
+		n.PowerOff()
+	}
+	outage(c, c.Nodes()[3:], func(n *sim.Node) { n.Freeze(); n.SetWallError(-8 * time.Second) }, 8*time.Second)
+	outage(c, c.Nodes()[:3], (*sim.Node).PowerOff, 0)
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "lock", "v", "PX", "1000")
 	c.Run(2 * time.Second)
 	knownbug.Expect(t, "K400", symptomOf(t, c, c.Leader(0), ":0\r\n", ":1\r\n", "EXISTS", "lock"))

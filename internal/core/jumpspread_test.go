@@ -67,3 +67,33 @@ func TestABelievedJumpDoesNotSpreadThroughARollingReboot(t *testing.T) {
 		mustReply(t, c, c.Leader(other), ":1\r\n", "EXISTS", c.Tag(other))
 	}
 }
+
+// Two nodes are in both groups, and are paused while one believes a jump. They are then behind that
+// group, but must not count an outage of the other from its time.
+func TestABelievedJumpDoesNotSpreadThroughTheSurvivorsOfAReboot(t *testing.T) {
+	for believer := range cluster.GroupID(2) {
+		c, other := steadyCluster(sim.Options{Seed: 1, Groups: 2, Nodes: 8, Grain: time.Millisecond}), 1-believer
+		mustReply(t, c, c.Leader(other), "+OK\r\n", "SET", c.Tag(other), "v", "EX", "600")
+		nodesOf := func(inBeliever, inOther bool) []*sim.Node {
+			return slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *sim.Node) bool {
+				return c.Members(believer).Has(n.ID) != inBeliever || c.Members(other).Has(n.ID) != inOther
+			})
+		}
+		shared, first, second := nodesOf(true, true), nodesOf(true, false), nodesOf(false, true)
+		if len(shared) != 2 {
+			t.Fatalf("the groups share %d nodes, want 2", len(shared))
+		}
+		bootAhead := func(n *sim.Node) { n.PowerOff(); n.SetWallError(time.Hour) }
+		for _, n := range shared {
+			n.Pause()
+		}
+		outage(c, first, bootAhead, time.Second)
+		for _, n := range shared {
+			n.Resume()
+		}
+		c.ExpectRecovery(sim.SettleWithin)
+		outage(c, second, bootAhead, time.Second)
+		c.ExpectRecovery(sim.SettleWithin)
+		mustReply(t, c, c.Leader(other), ":1\r\n", "EXISTS", c.Tag(other))
+	}
+}

@@ -39,7 +39,7 @@ func fuzzDecoder[M interface {
 func FuzzReadHeartbeat(f *testing.F) {
 	fuzzDecoder(f, ReadHeartbeat, Heartbeat{
 		Stamp: time.Hour, Echo: 2, Held: 3, Ask: 4, Farthest: 11, Epoch: 5, Granted: 6, Length: 7,
-		Wall: -8, Steady: true, Jump: -13, Synced: 9, Witnessed: 10, HasRecord: true, Recorded: 12, DiskOK: true, Hurry: true,
+		Wall: -8, Steady: true, Jump: -13, Lag: 14, Synced: 9, Witnessed: 10, HasRecord: true, Recorded: 12, DiskOK: true, Hurry: true,
 	})
 }
 

@@ -29,6 +29,9 @@ type Heartbeat struct {
 	// Jump takes no room while it is zero.
 	Steady bool
 	Jump   time.Duration
+	// Lag is how far the steady time is behind that of the sender's groups (lag.go). It too takes no room while it is zero,
+	// as the caller must make it below level 5.
+	Lag time.Duration
 	// Synced is how far the sender's log has been synced, or zero if it is blank. Witnessed is how far
 	// the sender saw the receiver's get before the receiver last restarted.
 	Synced, Witnessed uint64
@@ -64,12 +67,15 @@ func (b Heartbeat) Append(to []byte) []byte {
 		b.Epoch, uint64(b.Granted), uint64(b.Length),
 		uint64(b.Wall), b.Synced, b.Witnessed, wire.Flags(b.DiskOK, b.Fullness >= Full, b.Hurry, b.Lossy, b.HeavyLoss,
 			b.Fullness >= NoRewrites, b.Fullness >= NoDeletions, b.Fullness >= NoEntries, b.AsksRecord, b.HasRecord, b.TakesPolls,
-			b.Steady, b.Jump != 0, b.Rests, b.ShortOfRoom))
+			b.Steady, b.Jump != 0, b.Rests, b.ShortOfRoom, b.Lag != 0))
 	if b.HasRecord {
 		to = wire.Append(to, b.Recorded)
 	}
 	if b.Jump != 0 {
 		to = wire.Append(to, uint64(b.Jump))
+	}
+	if b.Lag != 0 {
+		to = wire.Append(to, uint64(b.Lag))
 	}
 	return to
 }
@@ -80,14 +86,17 @@ func ReadHeartbeat(r *wire.Reader) (b Heartbeat) {
 	b.Stamp, b.Echo, b.Held, b.Ask, b.Farthest = duration(), duration(), duration(), duration(), duration()
 	b.Epoch, b.Granted, b.Length = r.Uint(), duration(), duration()
 	b.Wall, b.Synced, b.Witnessed = int64(r.Uint()), r.Uint(), r.Uint()
-	var full, noRewrites, noDeletions, noEntries, jumped bool
+	var full, noRewrites, noDeletions, noEntries, jumped, lags bool
 	r.Flags(&b.DiskOK, &full, &b.Hurry, &b.Lossy, &b.HeavyLoss, &noRewrites, &noDeletions, &noEntries, &b.AsksRecord, &b.HasRecord, &b.TakesPolls,
-		&b.Steady, &jumped, &b.Rests, &b.ShortOfRoom)
+		&b.Steady, &jumped, &b.Rests, &b.ShortOfRoom, &lags)
 	if b.HasRecord {
 		b.Recorded = r.Uint()
 	}
 	if jumped {
 		b.Jump = time.Duration(r.Uint())
+	}
+	if lags {
+		b.Lag = time.Duration(r.Uint())
 	}
 	b.Fullness = fullnessOf(full, noRewrites, noDeletions, noEntries)
 	return b

@@ -121,16 +121,17 @@ func (n *Node) AcceptWall() { n.steady = steadyClock{set: true, boots: n.steady.
 
 // SteadyRecord passes a steady time on to the next process of the same boot. At is zero if there is none.
 type SteadyRecord struct {
-	At, WallOffset, Jump, JumpedAt time.Duration
-	Outrun                         bool
-	Boots                          map[cluster.NodeID]time.Duration
+	At, WallOffset, Jump, JumpedAt, Lag time.Duration
+	Outrun                              bool
+	Boots                               map[cluster.NodeID]time.Duration
 }
 
 // Supersedes reports whether a record tells a new process more than an earlier one does, with its allowance for drift.
 func (r SteadyRecord) Supersedes(earlier SteadyRecord) bool {
 	const noise, stale = 10 * time.Millisecond, time.Minute
 	moved := max((r.WallOffset - earlier.WallOffset).Abs(), (r.Jump - earlier.Jump).Abs())
-	return r.At != 0 && (earlier.At == 0 || r.At-earlier.At >= stale || moved > noise || r.Outrun != earlier.Outrun)
+	lagMoved := (r.Lag - earlier.Lag).Abs() > leastLag
+	return r.At != 0 && (earlier.At == 0 || r.At-earlier.At >= stale || moved > noise || lagMoved || r.Outrun != earlier.Outrun)
 }
 
 // SteadyRecord returns the node's steady time as of now.
@@ -139,13 +140,14 @@ func (n *Node) SteadyRecord() SteadyRecord {
 	if !s.set {
 		return SteadyRecord{}
 	}
-	return SteadyRecord{At: n.now, WallOffset: n.wallOffset, Jump: s.jump, JumpedAt: s.jumpedAt, Outrun: s.outrun, Boots: maps.Clone(s.boots)}
+	return SteadyRecord{At: n.now, WallOffset: n.wallOffset, Jump: s.jump, JumpedAt: s.jumpedAt, Lag: n.lag(), Outrun: s.outrun, Boots: maps.Clone(s.boots)}
 }
 
 // RecallSteady takes the record of an earlier process. The monotonic clock has run on since, so the time between counts as a pause.
 func (n *Node) RecallSteady(r SteadyRecord) {
 	if r.At > 0 && r.At <= n.now {
 		n.steady = steadyClock{set: true, jump: r.Jump, jumpedAt: r.JumpedAt, outrun: r.Outrun, boots: maps.Clone(r.Boots)}
+		n.groupsTime.offset = r.WallOffset - r.Jump + r.Lag
 		n.steady.advance(n, n.wallOffset-r.WallOffset, n.now-r.At)
 	}
 }
@@ -185,16 +187,17 @@ func (c *Clock) majorityHasBooted() bool {
 	return booted >= c.newest.Quorum()
 }
 
-// survivorsTime stands in for the wall clock of a voter that has just booted far ahead of it. It is the latest steady time of
-// the others, if as many agree on that as a majority leaves over. They have counted the outage, unless they all stood still together.
+// survivorsTime stands in for the wall clock of a voter that has just booted far ahead of it. It is the latest time that the
+// others have counted, if as many agree on that as a majority leaves over. It is right unless they all lost time in the outage.
 func (c *Clock) survivorsTime() (_ timeBounds, found bool) {
 	var steady []timeBounds
 	if s := &c.node.steady; s.set && c.newest.IsVoter(c.node.Self) {
-		steady = append(steady, timeBounds{c.node.wall() - s.jump, c.node.wall() - s.jump})
+		own := c.node.wall() - s.jump + c.node.lag()
+		steady = append(steady, timeBounds{own, own})
 	}
 	for _, m := range c.others {
 		if m.Heard() && m.heard.Steady && c.newest.IsVoter(m.ID) {
-			steady = append(steady, m.Peer.steady())
+			steady = append(steady, m.Peer.counted())
 		}
 	}
 	slices.SortFunc(steady, func(a, b timeBounds) int { return cmp.Compare(b.earliest, a.earliest) })
@@ -214,14 +217,7 @@ func spanning(walls, steady timeBounds) timeBounds {
 }
 
 // steady bounds what the peer's steady time is now.
-func (p *Peer) steady() timeBounds {
-	bounds := p.wall()
-	bounds.earliest -= p.heard.Jump
-	if bounds.latest != noBound {
-		bounds.latest -= p.heard.Jump
-	}
-	return bounds
-}
+func (p *Peer) steady() timeBounds { return p.wall().plus(-p.heard.Jump) }
 
 // settle corrects this node's steady time by the other voters'. Agreed is what a majority of those prove.
 // It takes only earliest bounds, so that steady times never creep ahead by being copied.

@@ -29,9 +29,9 @@ func (s *seal) steadyFile() string {
 // steadyHeader begins the file, and a steadyBoot for each peer follows it.
 type steadyHeader struct {
 	// Zero is where the last release, whose monotonic clock is another, has At. So that program takes no record of this one's.
-	Zero, At, WallOffset, Jump, JumpedAt time.Duration
-	Outrun                               bool
-	Peers                                uint16
+	Zero, At, WallOffset, Jump, JumpedAt, Lag time.Duration
+	Outrun                                    bool
+	Peers                                     uint16
 }
 
 type steadyBoot struct {
@@ -79,11 +79,11 @@ func decodeSteady(content []byte) guard.SteadyRecord {
 			boots[boot.Peer] = boot.At
 		}
 	}
-	return guard.SteadyRecord{At: h.At, WallOffset: h.WallOffset, Jump: h.Jump, JumpedAt: h.JumpedAt, Outrun: h.Outrun, Boots: boots}
+	return guard.SteadyRecord{At: h.At, WallOffset: h.WallOffset, Jump: h.Jump, JumpedAt: h.JumpedAt, Lag: h.Lag, Outrun: h.Outrun, Boots: boots}
 }
 
 func encodeSteady(r guard.SteadyRecord) []byte {
-	content, _ := binary.Append(nil, binary.LittleEndian, steadyHeader{0, r.At, r.WallOffset, r.Jump, r.JumpedAt, r.Outrun, uint16(len(r.Boots))})
+	content, _ := binary.Append(nil, binary.LittleEndian, steadyHeader{0, r.At, r.WallOffset, r.Jump, r.JumpedAt, r.Lag, r.Outrun, uint16(len(r.Boots))})
 	for peer, at := range r.Boots {
 		content, _ = binary.Append(content, binary.LittleEndian, steadyBoot{peer, at}) // it fails only for a type of no fixed size
 	}
