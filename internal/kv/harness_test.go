@@ -3,6 +3,7 @@ package kv
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"strconv"
@@ -84,6 +85,7 @@ func (s *strictStore) ScanSome(start, end []byte, _ int, visit func(key, value [
 
 // group plays a leader: it owns the wall clock, and puts each write in its own entry.
 type group struct {
+	retention   time.Duration // unless it is testRetention
 	t           testing.TB
 	store       *strictStore
 	machine     *Machine
@@ -111,7 +113,7 @@ func (g *group) check(err error) {
 func (g *group) open(store *MemoryStore) {
 	var err error
 	g.store = &strictStore{MemoryStore: store}
-	g.machine, err = Open(g.store, testRetention)
+	g.machine, err = Open(g.store, cmp.Or(g.retention, testRetention))
 	g.check(err)
 }
 

@@ -33,7 +33,7 @@ func (t *idTable) ruleOut(from, until int64, at level.Level) {
 	if at < level.Fifth || t.span.floor == 0 {
 		t.span.raiseFloor(until)
 	} else {
-		t.span.shutOut(t.retention, dateRun{from, until})
+		t.span.shutOutExpired(t.retention, dateRun{from, until})
 	}
 }
 

@@ -171,7 +171,7 @@ func (m *Machine) adopt(in Import, last *Parcel, keys int64) {
 	s.clock, m.clockCopy = max(s.clock, last.Clock), max(m.clockCopy, last.Clock)
 	s.uncertainty = max(0, latest-s.clock)
 	s.clientIDs.raiseFloor(last.idFloor)
-	s.clientIDs.shutOut(m.clientIDs.retention, last.shutIDs...)
+	s.clientIDs.shutOut(last.shutIDs...)
 	s.keys.Version = max(s.keys.Version, last.version) + 1
 	s.keys.Keys += keys
 	next := m.ownership.withOwner(in.Slots, m.ownership.Group, in.Epoch, s.keys.Version)

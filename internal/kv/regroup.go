@@ -106,7 +106,7 @@ func (g *gathering) merge(source *Machine) {
 	ours, theirs := &g.state, &source.state
 	ours.keys.Version = max(ours.keys.Version, theirs.keys.Version)
 	ours.clientIDs.floor = max(ours.clientIDs.floor, theirs.clientIDs.floor)
-	ours.clientIDs.shutOut(g.retention.Milliseconds(), theirs.clientIDs.shut...)
+	ours.clientIDs.shutOut(theirs.clientIDs.shut...)
 	if g.sources++; g.sources == 1 || theirs.clientIDs.lag < ours.clientIDs.lag {
 		ours.clientIDs.lag = theirs.clientIDs.lag
 	}

@@ -27,18 +27,32 @@ func (s *span) isShut(date int64) bool {
 	return false
 }
 
-// shutOut rules out some runs for good. It keeps no gap that is within the retention, since a jump
-// of that size has no ID forgotten before the right time has passed it.
-func (s *span) shutOut(retention int64, runs ...dateRun) {
+// placeOf returns how many runs begin no later than a date.
+func (s *span) placeOf(date int64) int {
+	at := len(s.shut)
+	for at > 0 && s.shut[at-1].from > date {
+		at--
+	}
+	return at
+}
+
+// shutOutExpired rules out dates that the group has itself found too old. It keeps no gap below them that is within the
+// retention, since a jump of that size has no ID forgotten before the right time has passed it. That is not so of
+// any other gap: its dates may have been forgotten under a shorter retention, before a restore.
+func (s *span) shutOutExpired(retention int64, run dateRun) {
+	if end := *s.endBelow(s.placeOf(run.from)); run.from-end <= retention {
+		run.from = min(run.from, end)
+	}
+	s.shutOut(run)
+}
+
+// shutOut rules out some runs for good.
+func (s *span) shutOut(runs ...dateRun) {
 	for _, run := range runs {
-		at := len(s.shut)
-		for at > 0 && s.shut[at-1].from > run.from {
-			at--
-		}
-		s.shut = slices.Insert(s.shut, at, run)
+		s.shut = slices.Insert(s.shut, s.placeOf(run.from), run)
 	}
 	for i := len(s.shut) - 1; i >= 0; i-- {
-		for i < len(s.shut) && s.gapBelow(i) <= retention {
+		for i < len(s.shut) && s.gapBelow(i) <= 0 {
 			s.closeGapBelow(i)
 		}
 	}

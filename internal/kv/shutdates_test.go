@@ -2,6 +2,7 @@ package kv
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -114,7 +115,8 @@ func TestADateThatWasRuledOutStaysSoAndTheRunsAreBounded(t *testing.T) {
 			if random.IntN(20) == 0 {
 				s.raiseFloor(random.Int64N(3000))
 			}
-			s.shutOut(retention, added...)
+			s.shutOut(added[1:]...)
+			s.shutOutExpired(retention, added[0])
 			all = append(all, added...)
 			for _, run := range all {
 				if slices.ContainsFunc([]int64{run.from, (run.from + run.until) / 2, run.until - 1}, func(date int64) bool { return date >= s.floor && !s.isShut(date) }) {
@@ -122,10 +124,54 @@ func TestADateThatWasRuledOutStaysSoAndTheRunsAreBounded(t *testing.T) {
 				}
 			}
 			for i := range s.shut {
-				if i >= maxShutRuns || s.gapBelow(i) <= retention {
+				if i >= maxShutRuns || s.gapBelow(i) <= 0 {
 					t.Fatalf("seed %d: the runs are too many or too close: %+v", seed, s)
 				}
 			}
+		}
+	}
+}
+
+// The new retention is longer than the jump. The right time is still in its gap, as the group learns before or after its first sweep.
+func TestARestoreWithALongerRetentionKeepsTheGapOfAJump(t *testing.T) {
+	const retention = 12 * testRetention
+	for name, restore := range map[string]func(*group) *MemoryStore{
+		"as founded": (*group).snapshot,
+		"regrouped": func(g *group) *MemoryStore {
+			store := NewMemoryStore()
+			r := NewRegrouping(store, retention)
+			g.check(r.Take(slotsOfTags("t"), false, g.backUp))
+			r.Finish()
+			return store
+		},
+	} {
+		for _, knowsLag := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", knowsLag), func(t *testing.T) {
+				j := newSharedJump(newGroup(t))
+				j.want("OK", "ONCE", clientID(j.now, 4), "SET", "{t}k", "v")
+				j.forgotten = append(j.forgotten, clientID(j.now, 4))
+				if j.jump(time.Hour); !knowsLag {
+					j.machine.SetIDLag(0)
+				}
+				store := restore(j.group)
+				j.retention = retention
+				j.open(store)
+				j.settle()
+				for range 2 {
+					j.wantJudgedBy(j.group)
+					j.right++
+				}
+			})
+		}
+	}
+}
+
+func TestIDsThatAreUsedSteadilyLeaveNoGaps(t *testing.T) {
+	const retention = 10
+	s := span{floor: 1}
+	for date := int64(1); date < 1000; date += retention + 1 {
+		if s.shutOutExpired(retention, dateRun{date, date + 1}); len(s.shut) > 0 || s.floor != date+1 {
+			t.Fatalf("after an ID dated %d, the dates that are ruled out are %+v", date, s)
 		}
 	}
 }
