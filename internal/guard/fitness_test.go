@@ -53,3 +53,29 @@ func TestTheStuttersOfOneFaultAreOneSpell(t *testing.T) {
 		}
 	}
 }
+
+func TestAPenaltyForPoorPathsIsPardonedButNotAfterARelapse(t *testing.T) {
+	peer, p := newPeer(), penalty{}
+	n := peer.node
+	for i, step := range []struct {
+		after    time.Duration
+		impose   func(*Node)
+		pardoned bool
+	}{
+		{0, p.imposeForPaths, true},
+		{5 * time.Second, p.imposeForPaths, false},
+		{5 * time.Second, p.imposeForPaths, false},
+		{time.Minute, p.imposeForPaths, true},
+		{5 * time.Second, p.impose, false},
+	} {
+		peer.listen(step.after)
+		step.impose(n)
+		if p.pardon(n); n.awake >= p.until {
+			t.Fatalf("penalty %d ended before a successor could be elected", i)
+		}
+		peer.listen(2 * time.Second)
+		if p.pardon(n); n.awake >= p.until != step.pardoned {
+			t.Errorf("penalty %d has ended after 2 s: %v, want %v", i, !step.pardoned, step.pardoned)
+		}
+	}
+}

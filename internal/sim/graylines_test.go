@@ -83,14 +83,14 @@ func TestAVeryLossyLinkIsNotTakenForAFullLine(t *testing.T) {
 }
 
 func TestGrayLinksLeaveRoomForTheMajoritysOwn(t *testing.T) {
-	var draws []int // about one in four shows the bug
-	for draw := range 12 {
-		draws = append(draws, 1000*draw+155, 1000*draw+150)
+	failed := measureCases(t, 24, func(draw int, trace io.Writer) (float64, error) {
+		return grayGraphOnNarrowLines(true)(1000*(draw/2)+[]int{155, 150}[draw%2], trace)
+	})
+	symptom := majorityRefused(slices.Max(failed))
+	if showed := len(slices.DeleteFunc(failed, func(f float64) bool { return f == 0 })); showed > 0 { // about one in three does
+		symptom = knownbug.UpTo(14, showed, fmt.Errorf("it showed in %d draws, and in the worst %w", showed, symptom))
 	}
-	knownbug.Expect(t, "L6", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
-		failed, err := grayGraphOnNarrowLines(true)(number, trace)
-		return majorityRefused(failed), err
-	}, draws...))
+	knownbug.Expect(t, "L6", symptom)
 }
 
 // slowFall has the slowest links that count as connected, and a majority that lacks the leader. Once

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // A leader hands over for poor paths. They mend at once, and an operator names its copy.
@@ -30,7 +28,6 @@ func TestANamedCopyThatLeftForPoorPathsRebuildsPromptly(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.awaitRebuilding()
-	markLateRebuilding(t, c, 0)
 	c.judgeCopies(0)
 	if clients.Audit(); c.Err() != nil {
 		t.Fatal(c.Err())
@@ -39,19 +36,4 @@ func TestANamedCopyThatLeftForPoorPathsRebuildsPromptly(t *testing.T) {
 
 func (c *Cluster) leftForPoorPaths(id cluster.NodeID) bool {
 	return slices.ContainsFunc(c.Events, func(e Event) bool { return e.Node == id && e.Kind == "resigned" && e.Reason == "poor-paths" })
-}
-
-// markLateRebuilding marks K401. It covers only a wrong copy that answers nobody, and waits for a named
-// copy that has left the lead for poor paths. Its ceiling is the time that it grants before the copies are judged.
-func markLateRebuilding(t *testing.T, c *Cluster, g cluster.GroupID) {
-	const ceiling = time.Second
-	var symptom error
-	for _, n := range c.nodes {
-		if s, _ := n.Status(g); n.Diverged(g) && s.Dispute != nil && !s.Dispute.Answers && c.leftForPoorPaths(c.Verdict(g, 1).Named) {
-			symptom = fmt.Errorf("%s still waits to be rebuilt from the copy of %s", n.Name, s.Dispute.Named)
-		}
-	}
-	if knownbug.Expect(t, "K401", symptom); symptom != nil {
-		c.Run(ceiling)
-	}
 }

@@ -31,9 +31,6 @@ func TestADivergentReplicaIsRebuilt(t *testing.T) {
 		f.end()
 		c.settleDispute(g, c.appliedAnywhere)
 		c.awaitRebuilding()
-		if seed == 82 {
-			markLateRebuilding(t, c, g)
-		}
 		c.judgeCopies(g)
 		clients.Audit()
 		return c.Err()
