@@ -57,7 +57,15 @@ func TestABelievedJumpDoesNotSpreadThroughARollingReboot(t *testing.T) {
 		mustReply(t, c, c.Leader(other), "+OK\r\n", "SET", c.Tag(other), "v", "EX", "600")
 		setWalls(c.Nodes(), time.Hour)
 		outside := func(n *sim.Node) bool { return !c.Members(believer).Has(n.ID) }
+		rest := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *sim.Node) bool { return !outside(n) })
+		for _, n := range rest {
+			n.Pause() // or they would count the outage
+		}
 		outage(c, slices.DeleteFunc(slices.Clone(c.Nodes()), outside), (*sim.Node).PowerOff, time.Second)
+		for _, n := range rest {
+			n.Resume()
+		}
+		c.Run(2 * time.Second)
 		for i, n := range c.Nodes() {
 			if outside(n) {
 				outage(c, c.Nodes()[i:i+1], (*sim.Node).PowerOff, time.Second)
@@ -95,5 +103,43 @@ func TestABelievedJumpDoesNotSpreadThroughTheSurvivorsOfAReboot(t *testing.T) {
 		outage(c, second, bootAhead, time.Second)
 		c.ExpectRecovery(sim.SettleWithin)
 		mustReply(t, c, c.Leader(other), ":1\r\n", "EXISTS", c.Tag(other))
+	}
+}
+
+// Two zones of three lose power. Some groups have only one voter in the third, but its other nodes have counted the outage too.
+func TestAJumpWithinARebootOfTwoZonesExpiresNoKey(t *testing.T) {
+	const groups = 12
+	for _, apart := range []time.Duration{0, 50 * time.Millisecond, time.Second} {
+		c := steadyCluster(sim.Options{Seed: 1, Groups: groups, Nodes: 9, Zones: 3, Grain: time.Millisecond})
+		for g := range cluster.GroupID(groups) {
+			mustReply(t, c, c.Leader(g), "+OK\r\n", "SET", c.Tag(g), "v", "EX", "600")
+		}
+		stays := func(n *sim.Node) bool { return c.Config.Nodes[n.ID-1].Zone == c.Config.Nodes[0].Zone }
+		c.SetLinks(func(from, to cluster.NodeID) sim.Link {
+			if stays(c.Node(from)) != stays(c.Node(to)) {
+				return sim.Link{Delay: 100 * time.Millisecond}
+			}
+			return sim.Link{Delay: time.Millisecond}
+		})
+		for i, n := range slices.DeleteFunc(slices.Clone(c.Nodes()), stays) {
+			n.PowerOff()
+			n.SetWallError(time.Hour)
+			c.After(time.Second+time.Duration(i)*apart, n.Start)
+		}
+		c.Run(8 * time.Second)
+		c.ExpectRecovery(sim.SettleWithin)
+		for g := range cluster.GroupID(groups) {
+			for _, n := range c.Nodes() {
+				mustReply(t, c, n, ":1\r\n", "EXISTS", c.Tag(g))
+			}
+		}
+		setWalls(c.Nodes(), 0)
+		c.HealLinks()
+		c.Run(2 * time.Second)
+		for g := range cluster.GroupID(groups) {
+			mustReply(t, c, c.Leader(g), "+OK\r\n", "SET", c.Tag(g), "v", "PX", "1000")
+			c.Run(1100 * time.Millisecond)
+			mustReply(t, c, c.Leader(g), ":0\r\n", "EXISTS", c.Tag(g))
+		}
 	}
 }

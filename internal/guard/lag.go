@@ -44,6 +44,3 @@ func (n *Node) lag() time.Duration {
 	}
 	return 0
 }
-
-// counted bounds what the time is by the peer's count: its steady time, and its lag.
-func (p *Peer) counted() timeBounds { return p.steady().plus(p.heard.Lag) }

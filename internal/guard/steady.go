@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -160,11 +159,9 @@ func (c *Clock) steadyTime(walls timeBounds) timeBounds {
 	}
 	counted, found := timeBounds{}, false
 	if c.majorityHasBooted() {
-		// It must not tell itself the time before it can have heard the other voters.
-		if !s.set && c.node.Age() < c.node.Timing.Patience && c.countVoters(func(m *member) bool { return !m.Heard() }) > 0 {
+		if counted, found = c.survivorsTime(); c.awaitsSurvivors(found) {
 			return timeBounds{never, noBound}
 		}
-		counted, found = c.survivorsTime()
 	}
 	own := c.node.wall() - s.jump
 	if found && !s.set && own > counted.earliest+closeAgreement {
@@ -176,36 +173,6 @@ func (c *Clock) steadyTime(walls timeBounds) timeBounds {
 		}
 		return counted
 	}, c.renewedAt)
-}
-
-// majorityHasBooted reports whether the voters that have no steady time could outvote all the others.
-func (c *Clock) majorityHasBooted() bool {
-	booted := c.countVoters(func(m *member) bool { return m.Heard() && !m.heard.Steady })
-	if !c.node.steady.set && c.newest.IsVoter(c.node.Self) {
-		booted++
-	}
-	return booted >= c.newest.Quorum()
-}
-
-// survivorsTime stands in for the wall clock of a voter that has just booted far ahead of it. It is the latest time that the
-// others have counted, if as many agree on that as a majority leaves over. It is right unless they all lost time in the outage.
-func (c *Clock) survivorsTime() (_ timeBounds, found bool) {
-	var steady []timeBounds
-	if s := &c.node.steady; s.set && c.newest.IsVoter(c.node.Self) {
-		own := c.node.wall() - s.jump + c.node.lag()
-		steady = append(steady, timeBounds{own, own})
-	}
-	for _, m := range c.others {
-		if m.Heard() && m.heard.Steady && c.newest.IsVoter(m.ID) {
-			steady = append(steady, m.Peer.counted())
-		}
-	}
-	slices.SortFunc(steady, func(a, b timeBounds) int { return cmp.Compare(b.earliest, a.earliest) })
-	needed := max(1, len(c.newest.Voters)-c.newest.Quorum())
-	if len(steady) < needed || steady[0].earliest-steady[needed-1].earliest > closeAgreement {
-		return timeBounds{}, false
-	}
-	return steady[0], true
 }
 
 // spanning gives bounds that hold if either the wall clocks or the steady times are right.
