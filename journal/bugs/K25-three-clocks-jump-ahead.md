@@ -112,3 +112,15 @@ The cost is that two survivors whose clocks are slow alike, as after they stood 
 | The effect of `accept-clocks` | The same test, with `gave ":1\r\n", want ":0\r\n"`. The test in `test/operations` was not run so. |
 | The earliest clock in a restore | `TestABackupDuringABelievedJumpExpiresNoOtherGroupsKeys`, with `["EXISTS" "{t}offer"]: got 0, want 1` |
 | The sweep in a restore | The same test, with `["HLEN" "{b}small"]: got 2, want 1` |
+
+## A second reading of what has no fix
+
+A model that had written none of these arguments tried to break them.
+
+**The first pair of runs fell again.** It looked only at the group's own voters. When two zones of three lose power, a third of the groups have one voter left, but the other nodes of that zone have counted the outage as well.
+If too few voters agree, any peers that do now count, and at least two are needed (`guard/survivors.go`). A majority that has just booted waits up to a second to hear them.
+Without either half, `TestAJumpWithinARebootOfTwoZonesExpiresNoKey` failed with `n1 answered ["EXISTS" "{10}"] with ":0\r\n", want ":1\r\n"`. It is simulated.
+The cost is that [what is left of K400](K400-rebooted-voters-follow-two-slow-clocks.md) can come from any two peers, if no other that stayed up is ahead of them. So can the time of a group that booted first, with most of its clocks slow.
+
+**What stands** is a reboot after which the voters hear no two such peers that agree. A node's peers are those with which it shares a group. Nodes further off could tell the time too, in a cluster with few groups for its size;
+that would take a new message, and was not tried. The second pair of runs stands as written, and so does the argument on absolute deadlines.

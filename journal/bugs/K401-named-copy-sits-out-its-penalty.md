@@ -1,6 +1,6 @@
 # K401. A named copy sits out its penalty before it rebuilds the others
 
-**State:** open.
+**State:** fixed.
 
 **Found by** the simulator, in case 82 of `TestADivergentReplicaIsRebuilt`. A model traced it. It was not staged on real processes.
 
@@ -20,10 +20,10 @@ That penalty gives way if nobody else can be elected, but not if nobody else can
 **Wrong guesses.** The idle hashes of X16, the terms of X29 and the accepted losses were suspected. The staged test shows the same wait at `4fc21d22`, before all of them.
 Case 82 has the same resignation there, but just before the faults end, and the lead returns after 4.05 s, which is in time.
 
-**What was tried.** No fix was tried. It would change the timing of elections, and there was no time to run the whole simulator on that.
+**Fix.** The penalty of a named copy that others wait for ends as soon as its paths have been good for two seconds, though not before a successor has had its time (`pardon`).
 
-**Left to try.** Let the penalty end at `shortUntil` for a named copy that others wait for. Or let the named copy send its snapshot as a follower, which would also mend [N214](N214-named-copy-waits-for-a-census.md).
-If a minority was kept, writes wait for the rebuilding; that form was not staged.
+**Cost.** Some faults show only under the lead, as when heartbeats pass and entries do not. A copy with such a fault leads once more before it serves the whole penalty: one that leaves for poor paths again within half a minute is not pardoned.
+That wait is deliberate, since its group would otherwise spend most of its time under a leader that cannot commit.
 
-**Test.** `TestANamedCopyThatLeftForPoorPathsRebuildsPromptly` in `internal/sim` is expected to fail, and so is case 82. The mark covers only a copy that answers nobody,
-after the named one has left for poor paths, and for one more second.
+**Test.** `TestANamedCopyThatLeftForPoorPathsRebuildsPromptly` in `internal/sim` and case 82 showed the bug before the fix, as `n5 still has wrong data`, and have lost their marks. Every eleventh case of the sweeps of disputes passed.
+`TestAPenaltyForPoorPathsIsPardonedButNotAfterARelapse` in `internal/guard` has the relapse. All repeat exactly. It was not staged on real processes.

@@ -28,3 +28,6 @@ A minority of oscillators that are that *fast* makes keys late only while the gr
 
 **Test.** `internal/core/slew_test.go`. With 3%, `TestClocksThatAreSlewedSlowlyExpireNoKey` and `TestASmallJumpWithinALongStopExpiresNoKey` failed with `n1 answered ["EXISTS" "offer"] with ":0\r\n", want ":1\r\n"`. They are simulated, and so repeat exactly.
 A model tester's script for the jump within a stop lost its key on real processes before the fix, and kept it after, once each. `TestClocksThatGainNoMoreThanOscillatorsMayExpireNoKey` shows what is left, and is expected to fail.
+
+**A second reader,** a model, tried to break the argument, and could not. If only three wall clocks gain, the other two agree with all five oscillators, which looks like evidence.
+But those are also the readings of three right clocks, five oscillators that are a little slow, and two machines with no time service, and in that run keys must be on time.

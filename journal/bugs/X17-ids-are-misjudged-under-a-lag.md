@@ -15,3 +15,6 @@ To run it harms nobody, so that stays. **What is left has no fix.** A later rebo
 
 **Test.** `TestNoIDExpiresEarlyWhileTheLogIsALittleAhead` in `internal/core`. With the fix taken out, so that the lag may be a second too small, it failed with `n1 answered ["ONCE" ... "INCR" "n"] with "-EXPIRED ...", want ":1\r\n"`.
 `TestAnIDThatIsDatedAheadIsRefusedWhileTheLogIsAhead` is expected to fail.
+
+**A second reader,** a model, tried to break the argument. Nodes outside the group can tell the two runs apart if they stayed up, and they now keep the group from [believing the jump](K25-three-clocks-jump-ahead.md#a-second-reading-of-what-has-no-fix) at all.
+Once it is believed, the argument stands. Clients' dates are no witness, since the ID to be judged is one of them.
