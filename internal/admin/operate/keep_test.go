@@ -33,6 +33,8 @@ func TestKeep(t *testing.T) {
 	behind.Groups[0].Replicas["a"] = core.GroupStatus{Commit: 5, Applied: 5, Dispute: first}
 	leaderless := disputed(first, first, first)
 	leaderless.Groups[0].Led = false
+	behindLeaderless := disputed(first, first, first)
+	behindLeaderless.Groups[0].Replicas["a"], behindLeaderless.Groups[0].Led = behind.Groups[0].Replicas["a"], false
 	for _, c := range []struct {
 		name, node  string
 		began, then *api.Survey
@@ -42,6 +44,7 @@ func TestKeep(t *testing.T) {
 		{"nobody else does", "a", leaderless, leaderless, "no leader"},
 		{"a rival's verdict is no success", "a", open, settled(disputed(nil, nil, nil), "c"), "settled by another order"},
 		{"a copy that is behind must catch up", "a", behind, behind, "lacks writes"},
+		{"that is said between leaders too", "a", behind, behindLeaderless, "keep another side"},
 		{"a second run only waits", "a", disputed(nil, rejected, nil), settled(disputed(nil, rejected, nil), "a"), "[b] must still"},
 		{"a contrary order needs its number", "b", disputed(nil, rejected, nil), nil, "--dispute 2"},
 		{"so does another kept copy than the named one", "c", disputed(nil, named, nil), nil, "--dispute 2"},
