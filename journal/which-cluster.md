@@ -13,7 +13,7 @@ give a new cluster its list of members, capture an emptied node, or fill the unb
 | `init` and `restore` draw an ID for each directory, and the cluster records those of its founders | It shows that a directory is new to the cluster. But so is that of a founder which a script gave to `init` again, and that must rejoin with no operator. The draw says nothing of which is meant. |
 | The first founder draws a number for all | It was tried, and did [more harm than the bug](bugs/C6-two-clusters-one-founding.md). |
 | The operator puts a random value in the cluster file | The key is that value already. Whoever reuses the one reuses the other. |
-| `keygen` dates the key, and an old key founds nothing without `vouch` | It would catch most replays, since founders are replaced over months. But it rests on wall clocks, closes nothing inside its window, and stops a true first start whose key was made a week earlier. |
+| `keygen` dates the key, and an old key founds nothing without `vouch` | It was built, and [failed](bugs/C1b-former-founders-given-to-init.md). It closes nothing inside its window, and stops a true first start whose key was made earlier, against the contract. |
 | No group is born before the catalog | It removes the worst form. But one dead founder of the catalog would then stop every group's birth. |
 | **Ignore a peer that already had an ID when the two met, until there is evidence that a minority cannot give** | **Chosen.** It needs no new message and no stored format. |
 

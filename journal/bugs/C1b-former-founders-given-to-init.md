@@ -29,8 +29,17 @@ Whatever the cluster recorded is on disks that are blank or off, and whatever `i
 A rule on changes could keep a cluster out of that state: founders would stay a majority of some group until the file was renewed. But it would close nothing. The same script would then blank most of a group's disks, the blank founders would have the same disks, files and messages, and they would serve just the same. It would also stop the third healing of a cluster of five.
 Nor can a node mark the file or the key as used, since the script brings its own copies.
 
-**Left to try.** A model tester noted that the two runs differ in the key's age. `keygen` could date the key, a birth under an older key than some limit could wait for `vouch`, and the catalog could keep the founders in their groups until the key is that old.
-It was not built. It trusts the wall clocks, covers no key that exists today, stops a true first start whose key was made earlier, and holds up the healing of a young cluster.
+**Dated keys were tried, and failed.** A model tester noted that the two runs may differ in the key's age. In [the patch](../spikes/dated-keys.patch), `keygen` dates the key in a comment, and a birth under a key that is over a day old waits for `vouch`. Its tests gave this:
+
+| Run | With the patch |
+| --- | --- |
+| The former founders start under a key that is two days old | They elect nobody. |
+| They start under a key that is an hour old | They still found a second cluster: "n1 is elected in term 2, which n1 has already led". |
+| A true first start, under a key that is two days old | It waits for an operator. On real processes a write got `TRYAGAIN` after 15 s, and `OK` with a new key. |
+
+The third row breaks [the contract](../../docs/contract.md), under which `keygen`, `init` and `serve` make a cluster that serves, however long ago the key was made. The patch was therefore not merged. Keeping the founders in their groups for the key's first day would cover the second row and not mend the third, so it was not added.
+
+**No fix is left to try.** No other limit or date does better. Whatever the key's age in the second run, the operator of the first may have made the key just as long before using it. The two then agree in every file, date and clock as well, and the contract has the first one serve.
 So the commands say it instead. `replace`, `drain` and `forget` warn when they take out a founder and were not given a current file, and `init` says that it prepares a new, empty cluster. [which-cluster.md](../which-cluster.md) lists the other options.
 
 **Cost.** A birth needs every node of the cluster file that is not marked `retired`, and each group's first voter must reach them all. `status` names the nodes that have not

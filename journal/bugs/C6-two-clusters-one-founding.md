@@ -22,7 +22,11 @@ This file used to say that the first of those could not be fixed, since the foun
 
 An earlier attempt had the first founder draw the bits, and put them in the founding. It did more harm than the bug (see Review), and was left out.
 
-These forms remain. A dated key, as in [C1b](C1b-former-founders-given-to-init.md), would catch most reuses of a key, and closes none within its limit. A new key for each new cluster, as the runbook asks, prevents them all.
+These forms remain, with no fix left to try. A new key for each new cluster, as the runbook asks, prevents them all.
+
+[Dated keys](../spikes/dated-keys.patch) were tried, and failed. An old key makes the second founding wait for `vouch`, but the two clusters are as alike afterwards as before: the patch's test ends with "n1 has taken the ID of the earlier cluster".
+A date cannot help the emptied node itself, since it has the same key file whichever cluster it is from. The patch also stops a true first start ([C1b](C1b-former-founders-given-to-init.md)).
+Refusing a used key outright fails likewise. `init` cannot know that a key has been used, and `9e828116` documents a restore under the same key.
 
 - **The earlier cluster still has a majority of its catalog or of some group, and reaches a node that is empty or as `init` left it.** That node joins it, unless it also hears its own cluster. [No fix is possible](../which-cluster.md#what-no-rule-can-close).
   If the strays are most of the new catalog's founders, any node without an ID joins them. The new cluster can have served by then only if an operator vouched for it.
