@@ -140,6 +140,7 @@ func (h *Healing) viewOf(g *group) heal.View {
 		Now: h.node.Awake(), ReplaceAfter: h.config.Cluster.ReplacesAfter(),
 		Disputed: g.record.Unsettled(), Finalized: g.level >= level.Fourth,
 		Witnesses: slices.DeleteFunc(slices.Clone(g.Members().Voters), outOfContact), Silence: h.silence, Troubled: h.troubledDisks(g.Members().Learners),
+		Unfillable: slices.DeleteFunc(slices.Clone(g.Members().Learners), func(id cluster.NodeID) bool { return !g.Leader.TakesNoSnapshot(id) }),
 	}
 }
 

@@ -1,13 +1,12 @@
 package core_test
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/heal"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -74,18 +73,33 @@ func TestHealingGivesUpASpareWhoseDiskTakesNothing(t *testing.T) {
 	}
 }
 
+// The first spare has room for the catalog, and so has begun to take the place, but for no group of keys.
+func TestHealingGivesUpASpareThatIsTooSmall(t *testing.T) {
+	for _, bothAreSmall := range []bool{false, true} {
+		c := healingCluster(0, 6)
+		small := sim.HealthyDisk
+		small.TooSmall = true
+		c.Node(3).Crash()
+		c.RunUntil(4*replaceAfter, func() bool { return c.Members(cluster.CatalogID).IsVoter(6) })
+		if c.Node(6).SetDisk(small); bothAreSmall {
+			c.Node(9).SetDisk(small)
+			c.Run(8 * replaceAfter)
+			c.Node(9).SetDisk(sim.HealthyDisk)
+		}
+		unhealed := func(m cluster.Members) bool { return m.Has(3) || len(m.Voters) != 5 || len(m.Learners) > 0 }
+		if !c.RunUntil(20*replaceAfter, func() bool { return !slices.ContainsFunc(c.AllMembers(), unhealed) }) || c.Err() != nil {
+			t.Errorf("the groups are %+v; error: %v", c.AllMembers(), c.Err())
+		}
+	}
+}
+
 // The first spare's disk reports no trouble.
 func TestHealingGivesUpASpareThatGetsNoSnapshot(t *testing.T) {
 	c := healingCluster(0, 2)
 	c.Node(6).SetDisk(sim.Disk{StagingStalled: true})
 	c.Node(3).Crash()
-	c.Run(8 * replaceAfter)
+	expectMembers(c, 8*replaceAfter, 1, 2, 4, 5, 9)
 	if mustReply(t, c, c.Node(1), "+OK\r\n", "SET", "k", "v"); c.Err() != nil {
 		t.Fatal(c.Err())
 	}
-	var symptom error
-	if members := c.Members(0); members.Has(6) && !members.IsVoter(6) {
-		symptom = errors.New("n6 is still a learner, and n9 is free")
-	}
-	knownbug.Expect(t, "X33", symptom)
 }

@@ -23,6 +23,8 @@ type View struct {
 	Silence func(cluster.NodeID) time.Duration
 	// Troubled has the learners that last said that their disks are full or late.
 	Troubled map[cluster.NodeID]Disk
+	// Unfillable are the learners whose snapshots keep failing, as they do if a disk is too small.
+	Unfillable []cluster.NodeID
 }
 
 // Disk is what a member says of a disk in trouble.
@@ -41,6 +43,8 @@ type Case struct {
 	// workedAt is when that learner's disk was last seen to take data, however slowly, and syncs is its latest count.
 	workedAt time.Duration
 	syncs    uint64
+	// unfilled are the spares that were given up as Unfillable, the latest last. They cannot tell that themselves.
+	unfilled []cluster.NodeID
 }
 
 type answer struct {
@@ -119,11 +123,13 @@ func (c *Case) chooseSpare(v View, spares, begun []cluster.NodeID) Step {
 	begun = slices.DeleteFunc(slices.Clone(begun), func(id cluster.NodeID) bool {
 		last := c.answers[id]
 		staysUnfit := last.verdict == Unfit && last.at-last.since >= v.ReplaceAfter
-		return !slices.Contains(spares, id) || last.verdict == Taken || staysUnfit || v.Now-max(last.at, c.opened) >= v.ReplaceAfter
+		return !slices.Contains(spares, id) || last.verdict == Taken || staysUnfit || v.Now-max(last.at, c.opened) >= v.ReplaceAfter ||
+			slices.Contains(c.unfilled, id)
 	})
 	if len(begun) > 0 {
 		spares = begun
 	}
+	spares = slices.SortedStableFunc(slices.Values(spares), func(a, b cluster.NodeID) int { return slices.Index(c.unfilled, a) - slices.Index(c.unfilled, b) })
 	wait := Step{State: NoSpare}
 	for _, id := range spares {
 		switch verdict := c.verdictOf(id, v); {
@@ -166,6 +172,9 @@ func (c *Case) finish(v View, spare cluster.NodeID, hasOthers bool) Step {
 		return Step{SpareStuck, spare}
 	case v.Disputed:
 		return Step{State: InDispute}
+	case learning && hasOthers && v.Now-c.fillingSince >= v.ReplaceAfter && slices.Contains(v.Unfillable, spare):
+		c.unfilled = append(slices.DeleteFunc(c.unfilled, func(id cluster.NodeID) bool { return id == spare }), spare)
+		return Step{SpareStuck, spare}
 	case learning:
 		return Step{Filling, spare}
 	case returned && (c.Dead == v.Self || v.Silence(spare) >= SuspectAfter):

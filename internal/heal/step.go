@@ -66,7 +66,7 @@ var descriptions = map[State]string{
 	Removing:     "{node} votes now, so {dead} is being removed",
 	Returned:     "{dead} has returned, so {node} is being removed",
 	SpareDied:    "{node} fell silent before it could take the place of {dead}, and is being removed",
-	SpareStuck:   "{node} cannot take the place of {dead}, since its disk stays full or stalled, and is being removed",
+	SpareStuck:   "{node} cannot take the place of {dead}, since its disk stays full or stalled or takes no snapshot, and is being removed",
 	TooSoon:      "{dead} will be replaced if it stays silent for replace_after",
 	StillHeard:   "{dead} is not replaced, because {node} has heard it lately; mend its links",
 	Unanswered:   "{dead} is not replaced, because {node} does not answer; start it, or mend its links",

@@ -19,6 +19,9 @@ func describeSnapshot(at Position, members cluster.Members) *raftpb.Snapshot {
 // maxSnapshotDoublings bounds the wait after failed transfers, at 64 times the first.
 const maxSnapshotDoublings = 6
 
+// hopelessFailures is how many transfers in a row must fail before the next is expected to.
+const hopelessFailures = 3
+
 // transfer is the state of a follower's snapshots.
 type transfer struct {
 	inSnapshot bool
@@ -116,6 +119,12 @@ func (l *Leader) SnapshotSent(to cluster.NodeID, term uint64, arrived bool) {
 			f.ask() // it may have arrived all the same
 		}
 	}
+}
+
+// TakesNoSnapshot reports whether a follower still needs a snapshot after several have failed, and none is under way.
+func (l *Leader) TakesNoSnapshot(id cluster.NodeID) bool {
+	f := l.follower(id)
+	return f != nil && f.beyondLog && !f.inSnapshot && f.snapshotFailures >= hopelessFailures
 }
 
 // Offer presents a snapshot that has arrived whole from the leader of a term.

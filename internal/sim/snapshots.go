@@ -190,6 +190,9 @@ func (p *process) readSnapshot(r *snapshotReader) {
 		switch {
 		case s.to != p.ID || !bytes.HasPrefix(s.stream, r.read):
 			p.cluster.Failf("%s has read a snapshot of group %d that differs from what was sent", p.Name, s.group)
+		case p.disk.TooSmall:
+			r.incoming.Finish(errors.New("the snapshot does not fit"))
+			r.ended = true
 		case s.whole && len(r.read) == len(s.stream):
 			p.core.Replicas.SnapshotArrived(s.group, r.incoming.From, r.incoming.Offer.Term, s.data.applied, s.data.members, s.data)
 			r.incoming.Finish(nil)

@@ -11,12 +11,15 @@ Letting the source forget, and the target clean up by itself, would have needed 
 
 Healing removes a learner whose disk has been full, or has finished no sync, for `replace_after`, if the zone has another spare. A disk that is only slow is kept, or two slow spares would take turns for ever.
 
-An empty group that has no majority is not removed, since only its log can say that it has adopted no slot. The other groups' records cannot, because a move to it may be released at any moment. `restore-groups` gives it up on the operator's word, and `remove-group` now says so.
+It also removes a learner that has waited for `replace_after`, and whose last three snapshots have failed, as they do if its disk is too small and yet not full. A transfer that is under way is never cut short, however slow.
+Such a spare takes itself for fit, so the leader puts it last in its order. If no other will do, it is tried again.
 
-**What is left.** A spare whose disk reports no trouble, and that never catches up, stays a learner until it is drained. The leader would have to tell a transfer that is slow from one that starts again for ever.
+**What is left.** An empty group that has no majority is not removed, and no fix is possible. Only its log can say that it has adopted no slot. The other groups' records cannot, because a move to it may be released at any moment.
+`restore-groups` gives it up on the operator's word, and `remove-group` says so.
 
 **Cost.** A group with such a list cannot be removed until those targets answer, or are given up.
 
 **Test.** `TestAMoveThatWasAbortedBesideADeadTargetBlocksNoOther` in `internal/sim` was expected to fail, with "a move between two healthy groups did not run". It now also demands that the next leader ends the aborted move.
 `TestSlotsMoveElsewhereWhileTheTargetOfAnAbortedMoveIsDown` does the same on real processes. `TestHealingGivesUpASpareWhoseDiskTakesNothing` in `internal/core` failed without the fix with "the voters should be [1 2 4 5 9]". The simulated tests are deterministic.
-`TestHealingGivesUpASpareThatGetsNoSnapshot` is expected to fail.
+`TestHealingGivesUpASpareThatIsTooSmall` failed without the last fix with "group 0 has the voters [1 2 3 4 5] and the learners [6]", and `TestHealingGivesUpASpareThatGetsNoSnapshot` was expected to fail. Both passed 30 times, and twice under the race detector.
+All 400 cases of `TestHealingUnderEveryFault` pass. `TestAnEmptyGroupIsRemovedWithoutItsMajority` in `internal/sim` is expected to fail.
