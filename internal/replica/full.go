@@ -63,10 +63,11 @@ func upToLastDeletion(m *raftpb.Message) (count int) {
 }
 
 // LacksLittle reports whether a follower could take a last deletion, however full it is.
+// One that is asked where its log ends answers within a moment, unless a snapshot holds up the question.
 func (l *Leader) LacksLittle(id cluster.NodeID) bool {
 	f := l.follower(id)
 	return f != nil && (f.acked == l.log.last().Index ||
-		!f.asking && !f.inSnapshot && f.acked >= l.log.base.Index && l.log.bytesAfter(f.acked) <= maxLackedBytes)
+		!(f.asking && f.inSnapshot) && f.acked >= l.log.base.Index && l.log.bytesAfter(f.acked) <= maxLackedBytes)
 }
 
 // onlyInheritedWrites reports whether an append is small, reaches the leader's own term, and has no writes
@@ -108,11 +109,26 @@ func (l *Leader) needsSmallerCopy(f *follower) bool {
 	return l.takesNoEntries(f) && stuck
 }
 
-// feedFullDisk sends a follower that is full the entries that it can take.
-func (l *Leader) feedFullDisk(f *follower) {
+// appendForFullDisk returns the next entries that a follower which is full can take, or nil.
+func (l *Leader) appendForFullDisk(f *follower) *raftpb.Message {
 	if l.takesNoEntries(f) && !f.asking && f.sent.Index >= l.log.base.Index && f.sent.Index < l.log.last().Index {
 		if m := l.nextAppend(f, maxInheritedBytes); !cutAtFirstWrite(m) {
-			l.sendAppend(f, m, link.Data)
+			return m
 		}
+	}
+	return nil
+}
+
+func (l *Leader) feedFullDisk(f *follower) {
+	if m := l.appendForFullDisk(f); m != nil {
+		l.sendAppend(f, m, link.Data)
+	}
+}
+
+// feedLastDeletion does not wait for the end of an offer, which a full disk will probably refuse.
+// If the snapshot arrives all the same, Raft ignores it once the follower's log passes through it.
+func (l *Leader) feedLastDeletion(f *follower) {
+	if m := l.appendForFullDisk(f); m != nil && upToLastDeletion(m) > 0 {
+		l.sendAppend(f, m, link.Data)
 	}
 }

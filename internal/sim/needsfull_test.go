@@ -51,10 +51,6 @@ func deleteBesideFullNode(t *testing.T, writes, size int, wait time.Duration) (r
 	c.Node(3).Crash()
 	c.Run(wait)
 	deletion := c.Node(1).Ask("DEL", "key")
-	for tries := 1; tries < 5 && strings.HasPrefix(deletion.Reply, "-OOM"); tries++ { // the node may just have been offered a snapshot
-		c.Run(time.Second)
-		deletion = c.Node(1).Ask("DEL", "key")
-	}
 	if strings.HasPrefix(deletion.Reply, "-OOM") {
 		refusal = fmt.Errorf("the deletion that would free the disk got %q", deletion.Reply)
 	} else if !deletion.Served() {
@@ -75,6 +71,15 @@ func TestAGroupThatNeedsAFullNodeWhichLacksAFewWritesTakesADeletion(t *testing.T
 			if err := deleteBesideFullNode(t, writes, 1, wait); err != nil {
 				t.Errorf("after %d writes and %v, %v", writes, wait, err)
 			}
+		}
+	}
+}
+
+// The leader offers that node a snapshot again and again. These deletions come before, during and after an offer.
+func TestAnOfferOfASnapshotHoldsUpNoDeletion(t *testing.T) {
+	for wait := SettleWithin + 2*time.Second; wait < SettleWithin+7*time.Second; wait += 100 * time.Millisecond {
+		if err := deleteBesideFullNode(t, 1, 1, wait); err != nil {
+			t.Errorf("after %v, %v", wait, err)
 		}
 	}
 }

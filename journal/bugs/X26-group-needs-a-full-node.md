@@ -12,7 +12,10 @@
 Letting followers accept any deletion was rejected, since a flood of them would use up the reserve of a node that the group does not need.
 
 **Second fix.** A full follower also takes up to 32 KiB of writes that it has missed, if they come in one append with such a deletion, and that has yet to commit. So it spends its reserve on them only while the group has no room and is deleting.
-The leader logs the deletion only if a majority lacks no more than that. It does not count a follower that is being offered a snapshot, since the deletion would wait for that and end in doubt.
+The leader logs the deletion only if a majority lacks no more than that.
+
+**Third fix.** The leader offers such a follower a snapshot every few seconds, and sent it no entries meanwhile. So a deletion got `OOM` during an offer, and was left in doubt if an offer began just after it. The tests hid the first by trying five times.
+The leader now sends a last deletion during an offer too. That is safe, since Raft ignores a snapshot that the follower's log passes through. A real disk refuses an offer at once, so the gap was short there. A simulated one lets it time out, and refused 61 deletions of 120.
 
 **What is left** is a needed node that lacks more. A deletion commits only once a majority holds all before it, so that node would first have to store those writes. Where they do not fit, no fix is possible, short of acknowledging a write that only a minority has.
 It is offered a snapshot, which helps if the data has shrunk. Between 32 KiB and what would fit, nothing was tried: the follower would have to tell its leader how much room it has. The deletion gets `OOM`, and is not left in doubt.
@@ -22,4 +25,5 @@ In one run of real nodes in that state, `DBSIZE` got `TRYAGAIN`. That was not tr
 
 **Test.** `TestAGroupThatNeedsAFullNodeTakesADeletion` in `internal/sim` used to be expected to fail. Without the second fix, `TestAGroupThatNeedsAFullNodeWhichLacksAFewWritesTakesADeletion` failed with `the deletion that would free the disk got "-OOM`.
 Both are simulated, and were not repeated. The whole sweep of `TestDisksTooFullForEntries` passes. Five real nodes, of which the full one had missed 30 writes, refused 20 deletions of 20 before the second fix, and took all with it.
-`TestAGroupThatNeedsAFullNodeWhichLacksWritesTakesADeletion` is expected to fail.
+Without the third fix, `TestAnOfferOfASnapshotHoldsUpNoDeletion` failed with `after 1 writes and 13s, the deletion got "-UNKNOWN`, and with `OOM` for the next three seconds. It is deterministic, and that fix was not tried on real nodes.
+No test retries a deletion now. `TestAGroupThatNeedsAFullNodeWhichLacksWritesTakesADeletion` is expected to fail.
