@@ -113,6 +113,16 @@ A gate on `7f1ec8e` shared its cores with other work, at a load average of about
 
 The gate needs cores of its own.
 
+## Hazards that were removed before they failed a gate
+
+CI once refused a change for [T500](bugs/T500-rebalance-is-tested-under-a-rising-load.md). A model then read the tests of `test/operations`, and the newer ones of other packages that start real processes, for what else could fail by chance. None of these three was seen to fail a gate.
+
+| Hazard | Remedy |
+| --- | --- |
+| Tests compile older releases while others time their clusters. With a cold cache, four such builds ran at once, and each compiled the same packages. | They run one at a time, at a low priority. |
+| `CopyDisk` gave a node 10 ms to stop. A thread that is in a sync stops only after it, and a file that vanishes fails the copy. | It waits until every thread has stopped. |
+| The import's tests gave Redis a port that the system had just handed out, and could hand out again. | The lab reserves the port. |
+
 ## What can still fail the gate
 
 - A limit on time that is missed during a measured stall is `STARVED`, which fails with `HOLDFAST_FULL=1`, and so in the gate.

@@ -96,8 +96,7 @@ func (n *Node) CopyDisk() (rollBack func() error, err error) {
 	if err := n.Pause(); err != nil {
 		return nil, err
 	}
-	time.Sleep(10 * time.Millisecond) // for system calls under way to finish
-	if err := errors.Join(os.CopyFS(copied, os.DirFS(n.DataDir)), n.Resume()); err != nil {
+	if err := errors.Join(n.awaitFrozen(), os.CopyFS(copied, os.DirFS(n.DataDir)), n.Resume()); err != nil {
 		return nil, err
 	}
 	return func() error { return cmp.Or(n.Wipe(), os.Rename(copied, n.DataDir)) }, nil

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -218,6 +219,22 @@ func (n *Node) waitForEnd(p *process) error {
 
 // Pause freezes the node with SIGSTOP, if it is running.
 func (n *Node) Pause() error { return n.signal(syscall.SIGSTOP) }
+
+// awaitFrozen waits until every thread of a paused node has stopped. That takes as long as a sync that one
+// of them is in, and the others may run meanwhile. Where the system has no /proc, it only waits a moment.
+func (n *Node) awaitFrozen() error {
+	runs := func(thread string) bool {
+		stat, err := os.ReadFile(thread)
+		return err == nil && !bytes.Contains(stat, []byte(") T "))
+	}
+	for began := time.Now(); time.Since(began) < stopTimeout; {
+		time.Sleep(10 * time.Millisecond)
+		if threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", n.PID())); !slices.ContainsFunc(threads, runs) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is still running %s after it was paused", n.Name, stopTimeout)
+}
 
 // Resume wakes a paused node.
 func (n *Node) Resume() error { return n.signal(syscall.SIGCONT) }

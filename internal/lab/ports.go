@@ -26,6 +26,13 @@ type ports struct {
 	next, end uint16
 }
 
+// ReservePort returns a port for some other program, which no lab and no outgoing connection takes until it is released.
+func ReservePort() (port uint16, release func(), _ error) {
+	var p ports
+	port, err := p.take()
+	return port, p.release, err
+}
+
 func (p *ports) take() (uint16, error) {
 	for {
 		if p.next == p.end && !p.claim() {

@@ -3,7 +3,6 @@ package importing
 import (
 	"cmp"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -43,10 +42,10 @@ func writeFile(t *testing.T, content []byte) string {
 }
 
 func freePort(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, release, err := lab.ReservePort()
+	t.Cleanup(release)
 	must(t, err)
-	defer listener.Close()
-	return fmt.Sprint(listener.Addr().(*net.TCPAddr).Port)
+	return fmt.Sprint(port)
 }
 
 type source struct {

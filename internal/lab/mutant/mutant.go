@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // Edit replaces the one occurrence of Old in a source file with New.
@@ -55,17 +56,27 @@ func Apply(root string, edits []Edit) (map[string]string, error) {
 
 // Build compiles a main package, such as ./cmd/holdfast, into the given file.
 func Build(ctx context.Context, root string, edits []Edit, pkg, binary string) error {
-	return compile(ctx, root, edits, binary, pkg, "build")
+	return buildProgram(ctx, root, edits, binary, pkg)
+}
+
+var building sync.Mutex
+
+// buildProgram is called by tests while others time their clusters, and a compiler takes every core that it is given.
+// So it runs at a low priority, and alone: builds that run at once each compile all that the cache lacks.
+func buildProgram(ctx context.Context, root string, edits []Edit, binary, pkg string, flags ...string) error {
+	building.Lock()
+	defer building.Unlock()
+	return compile(ctx, root, edits, binary, pkg, append([]string{"nice", "go", "build"}, flags...)...)
 }
 
 // BuildTest compiles a package's tests into the given file, which must then be
 // run in the package's directory. Compiling apart from running keeps an edit
 // that does not compile from passing for one that a test has caught.
 func BuildTest(ctx context.Context, root string, edits []Edit, pkg, binary string) error {
-	return compile(ctx, root, edits, binary, pkg, "test", "-c", "-vet=off")
+	return compile(ctx, root, edits, binary, pkg, "go", "test", "-c", "-vet=off")
 }
 
-func compile(ctx context.Context, root string, edits []Edit, binary, pkg string, verb ...string) error {
+func compile(ctx context.Context, root string, edits []Edit, binary, pkg string, tool ...string) error {
 	texts, err := Apply(root, edits)
 	if err != nil {
 		return err
@@ -82,7 +93,7 @@ func compile(ctx context.Context, root string, edits []Edit, binary, pkg string,
 	if err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, "go", append(verb, "-overlay", overlay, "-ldflags=-s -w", "-o", binary, pkg)...)
+	command := exec.CommandContext(ctx, tool[0], append(tool[1:], "-overlay", overlay, "-ldflags=-s -w", "-o", binary, pkg)...)
 	command.Dir = root
 	if out, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("compile %s with edits: %w\n%s", pkg, err, out)

@@ -31,7 +31,7 @@ func BuildRelease(ctx context.Context, root, commit string, edits []Edit, binary
 		return fmt.Errorf("extract %s: %w\n%s", commit, err, out)
 	}
 	// Without its path, which is new each time, the build finds its packages in the cache.
-	return compile(ctx, source, edits, binary, "./cmd/holdfast", "build", "-trimpath", "-buildvcs=false")
+	return buildProgram(ctx, source, edits, binary, "./cmd/holdfast", "-trimpath", "-buildvcs=false")
 }
 
 // NextRelease makes a program with one more level than this one. The new level brings
