@@ -7,6 +7,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -34,6 +35,11 @@ type comparisonState struct {
 	// copied means that this replica has sent a snapshot since it last proposed one. Its
 	// mistakes must be found before they have been copied to a majority.
 	copied bool
+	// wanted means that the last correction may have left counts for the next audit.
+	wanted bool
+
+	correction *kv.Correction // that has yet to be proposed
+	auditedAt  uint64         // the index of the comparison that found it
 }
 
 // comparer paces the comparisons of all the groups that a node leads.
@@ -45,6 +51,9 @@ type comparer struct {
 
 // tick proposes one comparison at most, and none while the node is still at work on another.
 func (c *comparer) tick() {
+	for _, g := range c.replicas.held {
+		g.proposeCorrection()
+	}
 	if c.node.Awake() < c.restUntil {
 		return
 	}
@@ -65,7 +74,7 @@ func (g *group) needsComparison() bool {
 		return false
 	}
 	state := g.comparison
-	overdue := state.lastAt != 0 && g.Guard.Clock.Time() >= state.lastAt+g.comparisonPeriod().Milliseconds()
+	overdue := state.wanted || state.lastAt != 0 && g.Guard.Clock.Time() >= state.lastAt+g.comparisonPeriod().Milliseconds()
 	return (overdue || state.copied) && !g.Guard.OutOfSpace(guard.Full)
 }
 
@@ -82,7 +91,7 @@ func (g *group) proposeComparison(requested bool) (index uint64) {
 		return 0
 	}
 	index = g.Propose(entry.NewComparison(g.Guard.Clock.Time(), requested))
-	g.leader.comparisonIndex, g.comparison.copied = index, false
+	g.leader.comparisonIndex, g.comparison.copied, g.comparison.wanted = index, false, false
 	return index
 }
 

@@ -70,6 +70,8 @@ const (
 	SetIDLag
 	// LastDeletion is CostlyWrites for one small deletion, which even the fullest disk takes. It is of the fifth level.
 	LastDeletion
+	// Correct subtracts what a comparison found to be too much in the counts of keys and fields. It is of the fifth level.
+	Correct
 )
 
 // lastType returns the highest type that entries of a level can have.
@@ -83,7 +85,7 @@ func lastType(l level.Level) Type {
 	if l < level.Fifth {
 		return SetIDLag
 	}
-	return LastDeletion
+	return Correct
 }
 
 // Header begins a payload. Its first two numbers, and the watchers before them, can never move.
@@ -168,6 +170,11 @@ func NewComparison(unixMilli int64, requested bool) []byte {
 
 // ReadComparison reads what NewComparison wrote after the header.
 func ReadComparison(r *wire.Reader) (requested bool) { return r.UpTo(1) == 1 }
+
+// NewCorrection returns the data of an entry of the type Correct.
+func NewCorrection(c *kv.Correction) []byte {
+	return c.Append(Header{Type: Correct, Version: level.Fifth}.Append(AppendWatchers(nil, nil)))
+}
 
 // NewIDLag returns the data of an entry of the type SetIDLag.
 func NewIDLag(unixMilli, lag int64) []byte {

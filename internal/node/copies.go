@@ -10,6 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/digest"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/storage"
 )
 
@@ -144,7 +145,7 @@ func (m *machine) compare(c core.Comparison) error {
 	n.goroutines.Go(func() {
 		ctx, cancel := context.WithTimeoutCause(ctx, maxViewAge, errViewTooOld)
 		defer cancel()
-		d, err := digestOf(ctx, held.view)
+		d, correction, err := digestOf(ctx, held.view)
 		defer n.copies.finish(held, err)
 		if err != nil {
 			if !errors.Is(err, errViewReplaced) && !errors.Is(err, storage.ErrClosed) {
@@ -152,10 +153,15 @@ func (m *machine) compare(c core.Comparison) error {
 			}
 			return
 		}
+		if correction != nil {
+			n.options.Logger.Warn("this replica counts keys or fields that it does not have; from level 5 its group corrects that, if a majority have the same data",
+				"group", m.group, "keys", correction.Keys, "hashes", correction.Hashes())
+		}
 		n.post(func() {
 			// The digest of data that has been given up says nothing of the data in its place.
 			if c.Index != 0 && replaced == m.replacementsQueued {
 				n.core.Replicas.Digested(m.group, core.StateHash{Index: c.Index, Sum: d.Sum})
+				n.core.Replicas.Audited(m.group, c.Index, correction)
 			}
 		})
 		if n.copies.digested(held, d); c.Requested {
@@ -165,15 +171,23 @@ func (m *machine) compare(c core.Comparison) error {
 	return nil
 }
 
-func digestOf(ctx context.Context, view *storage.View) (d digest.Digest, err error) {
+func digestOf(ctx context.Context, view *storage.View) (d digest.Digest, correction *kv.Correction, err error) {
 	if err := view.CheckCache(ctx); err != nil {
-		return d, err
+		return d, nil, err
 	}
-	err = view.Scan(ctx, digest.Range{}, func(key, value []byte) bool {
+	scan := func(start, end []byte, visit func(key, value []byte) bool) error {
+		return view.Scan(ctx, digest.Range{Start: start, End: end}, visit)
+	}
+	audit := new(kv.Audit)
+	err = scan(nil, nil, func(key, value []byte) bool {
 		d.Add(key, value)
+		audit.Saw(key, value)
 		return true
 	})
-	return d, err
+	if err == nil {
+		correction, err = audit.Correction(scan)
+	}
+	return d, correction, err
 }
 
 // holdView returns when the operator is done with a view, or it must end.

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/digest"
+	"github.com/tarrow/holdfast/internal/kv"
 )
 
 // digestTime is about how long a replica takes to digest its data.
@@ -30,6 +32,9 @@ func (m *machine) digest(index uint64) {
 	if !m.data.diverged {
 		m.checkDigest(*hash)
 	}
+	audit := new(kv.Audit)
+	_ = m.data.store.Scan(nil, nil, func(key, value []byte) bool { audit.Saw(key, value); return true })
+	correction, _ := audit.Correction(m.data.store.Scan)
 	m.digesting = hash
 	store, installs := m.data.store, m.installsDone
 	m.cluster.After(m.cluster.about(digestTime), func() {
@@ -41,6 +46,7 @@ func (m *machine) digest(index uint64) {
 			if r := m.cluster.records.of(m.group); m.data.store == store && m.installsQueued == installs {
 				r.digests = append(r.digests, Digest{*hash, m.ID, m.cluster.now})
 				m.core.Replicas.Digested(m.group, *hash)
+				m.core.Replicas.Audited(m.group, index, correction)
 			}
 		})
 	})
@@ -58,4 +64,17 @@ func (m *machine) checkDigest(hash core.StateHash) {
 // Digesting implements core.World.
 func (p *process) Digesting() bool {
 	return slices.ContainsFunc(p.machines, func(m *machine) bool { return m.digesting != nil })
+}
+
+// LosePairs takes the pairs that hold some text out of a running node's replica, and leaves its counts as they were.
+func (n *Node) LosePairs(g cluster.GroupID, text string) {
+	m := n.process.machine(g)
+	n.spoil(g, func(*kv.Machine) error {
+		return m.data.store.Clone().Scan(nil, nil, func(key, value []byte) bool {
+			if bytes.Contains(slices.Concat(key, value), []byte(text)) {
+				m.data.store.Delete(key)
+			}
+			return true
+		})
+	})
 }

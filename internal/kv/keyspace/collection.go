@@ -18,6 +18,9 @@ type members struct {
 	discards   bool  // some wait to be freed, so the sweep must visit the key
 }
 
+// Generation is that of the record's members, or 0 if it has none.
+func (r *Record) Generation() int64 { return r.members.generation }
+
 // Collection is the members of one key while a command works on them: short names
 // with values, in order of name. Each kind chooses what the names and values mean.
 //
@@ -148,9 +151,14 @@ func (c *Collection) Delete(name []byte) (found bool) {
 func (c *Collection) uncount(name []byte) (found bool) {
 	old, found := c.Get(name)
 	if found {
-		c.members.count, c.members.bytes = c.members.count-1, c.members.bytes-int64(len(name)+len(old))
+		c.Uncount(1, int64(len(name)+len(old)))
 	}
 	return found
+}
+
+// Uncount takes members out of the totals that the store no longer has.
+func (c *Collection) Uncount(count, bytes int64) {
+	c.members.count, c.members.bytes = c.members.count-count, c.members.bytes-bytes
 }
 
 // Scan visits the members from a name on, in order, until visit returns false. Visit

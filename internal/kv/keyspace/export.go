@@ -87,11 +87,16 @@ func (e *Export) travellingRanges(slots *cluster.SlotSet) (ranges []Read) {
 }
 
 func rangesOf(space byte, slots *cluster.SlotSet) (ranges []Read) {
-	start := func(slot int) []byte { return binary.BigEndian.AppendUint16([]byte{space}, uint16(slot)) }
 	for first, last := range slots.Runs() {
-		ranges = append(ranges, Read{start(first), start(last + 1)})
+		ranges = append(ranges, Read{RangeOf(space, first).Key, RangeOf(space, last).End})
 	}
 	return ranges
+}
+
+// RangeOf bounds the store keys that a slot has in a space which is in order of slot.
+func RangeOf(space byte, slot int) Read {
+	start := func(slot int) []byte { return binary.BigEndian.AppendUint16([]byte{space}, uint16(slot)) }
+	return Read{start(slot), start(slot + 1)}
 }
 
 func (e *Export) readRange(j *Journal, r Read) error {

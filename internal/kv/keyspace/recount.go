@@ -50,8 +50,16 @@ func (r *Recount) KindOf(member Stored) Kind {
 
 // Agrees reports whether a record's counts are those of its members.
 func (r *Recount) Agrees(record Stored) bool {
-	t := r.tallyOf(record)
-	return t == nil || t.count == record.Members && t.bytes == record.MemberBytes
+	count, bytes := r.Excess(record)
+	return count == 0 && bytes == 0
+}
+
+// Excess returns by how much a record's counts are above those of its members.
+func (r *Recount) Excess(record Stored) (count, bytes int64) {
+	if t := r.tallyOf(record); t != nil {
+		return record.Members - t.count, record.MemberBytes - t.bytes
+	}
+	return 0, 0
 }
 
 // Keys counts the keys that are left.

@@ -1,0 +1,70 @@
+package core_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+const auditEvery = 40 * time.Second
+
+// withLargeHashes returns a cluster with a string, and so many hashes of 200 fields. The string and one field of each hold the text "doomed".
+func withLargeHashes(t *testing.T, hashes int) *sim.Cluster {
+	c := writtenCluster(sim.Options{CompareEvery: auditEvery}, level.Newest)
+	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "s", "doomed")
+	for h := range hashes {
+		words := []string{"HSET", fmt.Sprint("h", h), "last", "doomed"}
+		for i := range 199 {
+			words = append(words, fmt.Sprint(i), "v")
+		}
+		mustReply(t, c, c.Leader(0), ":200\r\n", words...)
+	}
+	c.Run(time.Second)
+	return c
+}
+
+func TestARunningGroupCorrectsTheCountsOfAnEarlierSalvage(t *testing.T) {
+	const hashes = 260 // more than one correction takes
+	c := withLargeHashes(t, hashes)
+	for _, n := range c.Nodes() {
+		n.LosePairs(0, "doomed")
+	}
+	var symptom error
+	if c.Leader(0).Ask("HLEN", "h0").Reply == ":200\r\n" {
+		symptom = errors.New("HLEN counts a field that is gone, until the next comparison")
+	}
+	knownbug.Expect(t, "N218", symptom)
+	c.Run(auditEvery + 5*time.Second)
+	for range 2 { // each replica has found the same, and the next leader must not subtract it again
+		for h := range hashes {
+			mustReply(t, c, c.Leader(0), ":199\r\n", "HLEN", fmt.Sprint("h", h))
+		}
+		mustReply(t, c, c.Leader(0), fmt.Sprintf(":%d\r\n", hashes+1), "DBSIZE")
+		c.Leader(0).Crash()
+		c.Run(5 * time.Second)
+	}
+}
+
+func TestALeaderThatAloneLacksAFieldCorrectsNoCount(t *testing.T) {
+	c := withLargeHashes(t, 1)
+	leader := c.Leader(0)
+	leader.LosePairs(0, "doomed")
+	for _, n := range c.Nodes() {
+		disk := n.Disk()
+		disk.DigestsStalled = n != leader
+		n.SetDisk(disk)
+	}
+	c.Run(auditEvery + 5*time.Second)
+	if len(c.Digests(0)) != 1 {
+		t.Fatalf("the digests are %v", c.Digests(0))
+	}
+	leader.Crash()
+	c.Run(5 * time.Second)
+	mustReply(t, c, c.Leader(0), ":200\r\n", "HLEN", "h0")
+	mustReply(t, c, c.Leader(0), ":3\r\n", "DBSIZE")
+}
