@@ -44,6 +44,7 @@ type fetchKey struct {
 type fetch struct {
 	fetchKey
 	request kv.Request
+	scout   *kv.Scout // or else this: see drivenMove.Scout
 	ended   bool
 	reads   []Read
 	since   time.Duration // when the first of those came
@@ -119,7 +120,7 @@ func (c *coldReads) begin() {
 		default:
 			lane := c.freeLanes[last]
 			c.running[lane], c.freeLanes, f.movedAt = f, c.freeLanes[:last], now
-			c.world.Fetch(f.group.id, lane, kv.Rehearsal{Request: f.request, UnixMilli: f.group.Guard.Clock.Time(), Permitted: f.permitted})
+			c.world.Fetch(f.group.id, lane, kv.Rehearsal{Request: f.request, Scout: f.scout, UnixMilli: f.group.Guard.Clock.Time(), Permitted: f.permitted})
 		}
 	}
 }

@@ -119,7 +119,7 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	if !isOwn && from.InJournal() { // that is a place in the journal of a leader whose data differs
 		from = keyspace.JournalStart()
 	}
-	export := keyspace.Export{Cursor: from, IDsBefore: m.ownership.Move.idsBefore, Budget: size, SendsOnce: m.level >= level.Fifth}
+	export := keyspace.Export{Cursor: from, Until: s.until, IDsBefore: m.ownership.Move.idsBefore, Budget: size, SendsOnce: m.level >= level.Fifth}
 	if !from.InJournal() {
 		export.Edits = make([]byte, 0, size+size/8)
 	}
@@ -161,7 +161,7 @@ func rehearsePack(req *Request, store Store) {
 	}
 	if o, _ := OwnershipOf(store); o != nil && o.Move != nil { // the step itself will meet any error
 		journal, _ := keyspace.OpenJournal(store, o.Move.Slots)
-		export := keyspace.Export{Cursor: s.data, IDsBefore: o.Move.idsBefore, OnlyReads: true, Budget: parcelsAhead * int(min(s.number, MaxParcel))}
+		export := keyspace.Export{Cursor: s.data, Until: s.until, IDsBefore: o.Move.idsBefore, OnlyReads: true, Budget: parcelsAhead * int(min(s.number, MaxParcel))}
 		_ = export.Read(journal)
 	}
 }

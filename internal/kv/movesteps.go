@@ -66,11 +66,15 @@ type moveStep struct {
 	number int64  // Begin's rate, a parcel's size, a piece's offset, or Forget's count of keys; for Deliver, 1 after the release
 	after  uint64 // the checksum of the parcel to continue; for Deliver, that of a staged one
 	data   []byte // a cursor, a parcel, a piece, or Abort's reason
+	until  []byte // from the fifth level on, where a parcel of the first pass must end at the latest
 }
 
 func (s moveStep) request() Request {
 	head := appendSlots(wire.Append(nil, uint64(s.verb), uint64(s.group), uint64(s.groups), uint64(s.peer), s.epoch, s.after, uint64(s.number)), s.slots)
 	req := Request{Write: s.verb != stepAsk, Body: appendItem(appendItem([]byte(moveStepPrefix), head), s.data)}
+	if len(s.until) > 0 {
+		req.Body = appendItem(req.Body, s.until)
+	}
 	// A follower may act on a step before its leader knows it to be committed. So those which stop
 	// the group serving a slot must hold every read, as must an adoption, which may move its clock on.
 	// The others name a key, so as to hold none.
@@ -96,6 +100,11 @@ func (r *Request) moveStep() (_ moveStep, ok bool) {
 	s := moveStep{
 		verb: moveVerb(head.UpTo(uint64(stepStage))), group: readGroup(head), groups: int(head.UpTo(cluster.Slots)),
 		peer: readGroup(head), epoch: head.Uint(), after: head.Uint(), number: int64(head.UpTo(1 << 62)), slots: readSlots(head), data: body.Bytes(),
+	}
+	if body.More() {
+		if s.until = body.Bytes(); len(s.until) == 0 {
+			return s, false
+		}
 	}
 	needsSlots := s.verb == stepBegin || s.verb == stepOpen
 	return s, head.Close() == nil && body.Close() == nil && (s.slots != nil) == needsSlots
@@ -156,7 +165,7 @@ func (m *Machine) runMoveStep(meter *Meter, req *Request, writable bool) (Result
 	if ok && o == nil {
 		o = FirstOwnership(s.group, s.groups)
 	}
-	if !ok || s.group != o.Group || s.verb != stepAsk && !writable || s.verb == stepStage && m.level < level.Fifth {
+	if !ok || s.group != o.Group || s.verb != stepAsk && !writable || (s.verb == stepStage || s.until != nil) && m.level < level.Fifth {
 		return Result{Reply: errorReply(errMalformed)}, nil
 	}
 	run := m.runAtSource
@@ -207,6 +216,8 @@ type Handover struct {
 	// Groups is how many the cluster was founded with.
 	Groups int
 	Move
+	// Until, if set, is a horizon at which Pack and PackNext stop. The source must be of the fifth level.
+	Until keyspace.Cursor
 }
 
 func (h Handover) step(s moveStep) Request {
@@ -241,12 +252,12 @@ func (h Handover) ForgetAdopted(r Receipt) Request {
 // Pack asks the source for a Parcel of about some size, which continues the target's copy. The source
 // refuses with ErrForeignCopy unless its own data made every parcel of that.
 func (h Handover) Pack(from MoveProgress, size int) Request {
-	return h.step(moveStep{verb: stepPack, after: from.sum, data: from.Cursor, number: int64(size)})
+	return h.step(moveStep{verb: stepPack, after: from.sum, data: from.Cursor, until: h.Until, number: int64(size)})
 }
 
 // PackNext is Pack from wherever the source's last parcel ended. That is a few parcels after a cursor, which only guides reading ahead.
 func (h Handover) PackNext(after keyspace.Cursor, size int) Request {
-	return h.step(moveStep{verb: stepPackNext, data: after, number: int64(size)})
+	return h.step(moveStep{verb: stepPackNext, data: after, until: h.Until, number: int64(size)})
 }
 
 // Release releases the slots, and is then as Pack. It refuses no copy, and does not depend on how much is left to send,

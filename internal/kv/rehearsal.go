@@ -36,6 +36,8 @@ type Rehearsal struct {
 	Request   Request
 	UnixMilli int64
 	Permitted bool
+	// Scout, if set, runs in the place of a request.
+	Scout *Scout
 
 	sweep *keyspace.State
 }
@@ -56,6 +58,10 @@ func (m *Machine) NextSweep(unixMilli int64) (_ Rehearsal, place int64, soon boo
 func (r *Rehearsal) Run(source Source) (spent int) {
 	// Reads from different moments can make a collection that no real one could be.
 	defer func() { _ = recover() }()
+	if r.Scout != nil {
+		r.Scout.Run(source.ScanSome)
+		return 0
+	}
 	m := newUnderstudy(source, r.UnixMilli)
 	m.alone.Permitted = r.Permitted
 	m.alone.Allow(len(r.Request.Body))

@@ -5,5 +5,5 @@
 // point, and the next finds its place from the two groups' data. What a mover decides is how fast
 // to copy, when the pause of the handover will be short, and when to give up.
 //
-// It has no I/O, clock or goroutine. It imports kv and cluster.
+// It has no I/O, clock or goroutine. It imports kv, its keyspace, and cluster.
 package mover

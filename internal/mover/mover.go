@@ -32,6 +32,9 @@ type Host interface {
 	Agreed() uint64
 	// Hashed is the index of the replica's latest running hash, which covers every release that it has answered.
 	Hashed() uint64
+	// Scout runs one beside the state machine. The reply is its horizon, or is empty if it could not
+	// be run. The call is nil if the parcels need no horizon, or can have none.
+	Scout(*kv.Scout) *Call
 	InDispute() bool
 	WasRemoved(g cluster.GroupID) bool
 }
@@ -59,6 +62,7 @@ type Mover struct {
 	isDropped bool
 
 	pipeline []*transfer
+	horizon  horizon
 	pace     pace
 	// piecePace is apart, since a piece passes through one log, and a parcel through two. StagedAt is when any was last under way.
 	piecePace pace

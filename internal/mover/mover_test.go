@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -21,6 +23,27 @@ type stage struct {
 	machines      [2]*kv.Machine
 	due           map[time.Duration][]func()
 	writes        uint64
+	smallKeys     int // that the source has beside the megabytes
+	// scan, if set, is what scouts use on the source's store. Each takes as long as a call, and every fifth fails.
+	scan   keyspace.ScanSome
+	store  *kv.MemoryStore
+	scouts int
+	// applied, if set, is shown each request and its reply.
+	applied func(req kv.Request, reply []byte)
+}
+
+func (s *stage) Scout(scout *kv.Scout) *Call {
+	if s.scan == nil {
+		return nil
+	}
+	call, at := new(Call), s.now+s.delay
+	s.due[at] = append(s.due[at], func() {
+		if s.scouts++; s.scouts%5 != 0 {
+			scout.Run(s.scan)
+		}
+		call.Reply = append([]byte{}, scout.Horizon...)
+	})
+	return call
 }
 
 func (s *stage) Send(g cluster.GroupID, req kv.Request) *Call {
@@ -44,6 +67,9 @@ func (s *stage) apply(g cluster.GroupID, req kv.Request) []byte {
 	if errAdvance != nil || err != nil {
 		s.Fatal(errAdvance, err)
 	}
+	if s.applied != nil {
+		s.applied(req, result.Reply)
+	}
 	return result.Reply
 }
 
@@ -56,10 +82,15 @@ func (s *stage) set(key string, size int) {
 func (s *stage) move(megabytes int, rate int64, load func()) time.Duration {
 	s.random, s.due = rand.New(rand.NewPCG(1, 1)), map[time.Duration][]func(){}
 	for g := range s.machines {
-		s.machines[g], _ = kv.Open(kv.NewStoreAt(level.Newest), time.Minute)
+		store := kv.NewStoreAt(level.Newest)
+		s.machines[g], _ = kv.Open(store, time.Minute)
+		s.store = cmp.Or(s.store, store)
 	}
 	for i := range 100 * megabytes {
 		s.set(fmt.Sprint(i), 10_000)
+	}
+	for i := range s.smallKeys {
+		s.set(fmt.Sprint("small", i), 1)
 	}
 	slots, _ := cluster.ParseSlots("0-16383")
 	h := kv.Handover{Groups: 1, Move: kv.Move{To: 1, Slots: slots, Rate: rate}}

@@ -3,6 +3,7 @@ package mover
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/kv"
@@ -12,7 +13,8 @@ import (
 // through two logs, so several must be under way to keep either busy.
 type transfer struct {
 	began    time.Duration
-	charged  int // the bytes that the pace was told of when it began, if any
+	charged  int    // the bytes that the pace was told of when it began, if any
+	until    []byte // its horizon, if it has one
 	pack     *Call
 	parcel   *kv.Parcel // nil until it is packed
 	hashed   uint64     // after the release, the index of the hash that must confirm it
@@ -23,13 +25,20 @@ type transfer struct {
 
 // fill asks for more parcels.
 func (m *Mover) fill() {
+	if m.move.Stage != kv.Released && !m.lookAhead() {
+		if len(m.pipeline) == 0 {
+			m.obstacle = fmt.Sprintf("the leader of group %d is waiting for its disk", m.move.From)
+		}
+		return
+	}
 	if m.move.Stage == kv.Released || m.ending.isNear {
 		if len(m.pipeline) == 0 {
 			m.begin(m.nextOfEnding(), 0)
 		}
 		return
 	}
-	for size := m.pace.parcelSize(); m.pace.admit(m.now, len(m.pipeline), m.receipt.Cursor.InJournal()); {
+	hasTurn := func() bool { return len(m.pipeline) == 0 || !m.horizon.wasMet }
+	for size := m.pace.parcelSize(); hasTurn() && m.pace.admit(m.now, len(m.pipeline), m.receipt.Cursor.InJournal()); {
 		if len(m.pipeline) == 0 {
 			m.begin(m.move.Pack(m.receipt.MoveProgress, size), size)
 		} else {
@@ -39,7 +48,7 @@ func (m *Mover) fill() {
 }
 
 func (m *Mover) begin(pack kv.Request, charged int) {
-	m.pipeline = append(m.pipeline, &transfer{began: m.now, charged: charged, pack: m.host.Send(m.move.From, pack)})
+	m.pipeline = append(m.pipeline, &transfer{began: m.now, charged: charged, until: m.move.Until, pack: m.host.Send(m.move.From, pack)})
 }
 
 // collect acts on the calls of transfers that have ended, in order.
@@ -91,6 +100,7 @@ func (m *Mover) takeParcel(t *transfer) (packed bool) {
 		m.isHopeless = errors.Is(err, kv.ErrForeignCopy) || errors.Is(err, kv.ErrClaimedElsewhere)
 		return false
 	}
+	m.horizon.wasMet = t.until != nil && bytes.Equal(parcel.To, t.until)
 	if t.charged > 0 && !m.receipt.Cursor.InJournal() { // a parcel takes whole values, however large
 		m.pace.charge(max(0, parcel.Size()-t.charged))
 	}

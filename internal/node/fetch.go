@@ -74,7 +74,7 @@ const probeEvery = time.Second
 
 func (w *world) MayBeCold(g cluster.GroupID, write *kv.Request) bool {
 	a := &(*Node)(w).machine(g).ahead
-	if a.hasCredit() {
+	if a.hasCredit() || write.IsMoveStep() { // which may meet any number of deleted keys, on a fast disk too
 		return true
 	}
 	now := w.options.Clock.Monotonic()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -54,6 +55,20 @@ func (s *coldStore) Scan(start, end []byte, visit func(key, value []byte) bool) 
 		return kv.ErrManyDeleted
 	}
 	return s.Store.Scan(start, end, visit)
+}
+
+// ScanSome gives up after each key with DeletedKeys, as if a long run of those followed.
+func (s *coldStore) ScanSome(start, end []byte, steps int, visit func(key, value []byte) bool) (resume []byte, err error) {
+	if !s.machine.cluster.options.DeletedKeys {
+		return s.Store.ScanSome(start, end, steps, visit)
+	}
+	err = s.Store.Scan(start, end, func(key, value []byte) bool {
+		if visit(key, value) {
+			resume = append(slices.Clone(key), 0)
+		}
+		return false
+	})
+	return resume, err
 }
 
 func (s *coldStore) SlowReads() int { return s.machine.diskReads }
@@ -112,9 +127,11 @@ func (p *process) Fetch(g cluster.GroupID, lane int, read kv.Rehearsal) {
 func (p *process) Fetching(int) bool { return false }
 
 // MayBeCold implements core.World.
-func (p *process) MayBeCold(g cluster.GroupID, _ *kv.Request) bool {
+func (p *process) MayBeCold(g cluster.GroupID, write *kv.Request) bool {
 	if !p.cluster.options.ColdKeys {
 		return false
+	} else if write.IsMoveStep() {
+		return p.cluster.options.DeletedKeys
 	}
 	cold := p.machine(g).cold
 	return cold != nil && cold.IsSlow()

@@ -33,6 +33,8 @@ type Export struct {
 	// IDsBefore is after the date of every request ID that is older than the journal. Without it, a
 	// slow first pass would chase new IDs for ever.
 	IDsBefore int64
+	// Until, if set, is a key at which the first pass stops, however much is left of the budget.
+	Until Cursor
 	// Budget is about how many more bytes to read. The last pair may overdraw it.
 	Budget int
 	// Edits is what has been read, for an Import.
@@ -58,7 +60,7 @@ func (e *Export) Left(j *Journal) int64 {
 	return j.end - e.Cursor.offset()
 }
 
-// Read goes on until the budget is spent or the copy is whole.
+// Read goes on until the budget is spent, the cursor is at Until, or the copy is whole.
 func (e *Export) Read(j *Journal) error {
 	if !e.Cursor.InJournal() {
 		for _, r := range e.travellingRanges(j.slots) {
@@ -100,13 +102,15 @@ func RangeOf(space byte, slot int) Read {
 }
 
 func (e *Export) readRange(j *Journal, r Read) error {
+	if len(e.Until) > 0 && bytes.Compare(e.Until, r.End) < 0 {
+		r.End = e.Until
+	}
 	if e.Budget <= 0 || bytes.Compare(e.Cursor, r.End) >= 0 {
 		return nil
 	}
-	if bytes.Compare(e.Cursor, r.Key) > 0 {
-		r.Key = e.Cursor
+	if r.Key, e.Cursor = laterKey(r.Key, e.Cursor), r.End; bytes.Compare(r.Key, r.End) > 0 {
+		return nil
 	}
-	e.Cursor = r.End
 	err := j.Scan(r.Key, r.End, func(key, value []byte) bool {
 		if e.Budget -= skipCost; j.covers(key) {
 			e.add(editSet, key, value)

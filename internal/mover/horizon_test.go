@@ -1,0 +1,52 @@
+package mover
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+)
+
+// Scouts find that a long run of deleted keys follows each live one, so a stretch has nine of those at most.
+func TestNoParcelReachesBeyondTwoStretches(t *testing.T) {
+	for _, jitter := range []time.Duration{0, 5 * time.Millisecond} {
+		s := stage{T: t, delay: time.Millisecond, jitter: jitter, smallKeys: 1000}
+		s.scan = func(start, end []byte, _ int, visit func(key, value []byte) bool) (resume []byte, err error) {
+			err = s.store.Scan(start, end, func(key, value []byte) bool {
+				visit(key, value)
+				resume = append(bytes.Clone(key), 0)
+				return false
+			})
+			return resume, err
+		}
+		var last keyspace.Cursor
+		flushed, restarted, most := false, false, 0
+		s.applied = func(req kv.Request, reply []byte) {
+			parcel, err := kv.ReadParcel(reply)
+			if err != nil || !req.IsMoveStep() || parcel.Released {
+				return
+			}
+			keys := 0
+			_ = s.store.Scan(last, parcel.To, func(key, _ []byte) bool {
+				if key[0] == keyspace.SpaceRecord {
+					keys++
+				}
+				return true
+			})
+			restarted = restarted || bytes.Compare(parcel.To, last) < 0
+			last, most = parcel.To, max(most, keys)
+		}
+		s.move(0, 0, func() {
+			if !flushed && len(last) > 1 && last[0] == keyspace.SpaceRecord && last[1] > 0x20 {
+				flush, _ := kv.Prepare([][]byte{[]byte("FLUSHALL")})
+				s.apply(1, flush)
+				flushed = true
+			}
+		})
+		if keys := s.machines[1].KeyCount(); most > 2*9 || keys != 1000 || !restarted {
+			t.Errorf("a parcel passed %d keys; the target has %d, and whether the copy began again is %t", most, keys, restarted)
+		}
+	}
+}
