@@ -1,6 +1,6 @@
 # S405. Moving a slot whose keys were just deleted stops its group
 
-**State:** open.
+**State:** partly fixed.
 
 **Found by** a model tester, on real processes. The release has it too.
 
@@ -8,8 +8,22 @@
 
 **Cause,** by reading. A parcel's budget counts the pairs that a scan yields, and not the deleted keys that it passes. Every replica packs on its state machine. It is [S11](S11-deleted-fields-hold-a-group.md) in a move, with the disk's delay added.
 
-**What was tried.** Nothing. Replicas drop deleted keys at different times and must pack alike, so a scan cannot just give up.
+**Fix.** Replicas drop deleted keys at different times and must pack alike, so a scan cannot just give up. Instead the leader scouts ahead of the parcels, in a lane of the cold reads, and finds a *horizon*: the key after about
+1,000 deleted ones or 2 MiB of live ones (`keyspace/horizon.go`). From level 5 each step names a horizon, at which every replica stops. The mover keeps at most two stretches ahead of the target (`mover/horizon.go`).
+Any horizon is safe, since a parcel may end anywhere.
 
-**Left to try.** Let the leader find, away from its state machine, how far the next parcel may reach, and name that end in the step. That changes what a step does, and so needs a level.
+The first draft kept its window of parcels full, and seven of eight were then empty. After a parcel has met its horizon, they go one at a time.
 
-**Test.** `TestASmallParcelPassesFewDeletedKeys` in `internal/storage` is expected to fail. It counts comparisons of keys, and so shows the unbounded work and not the stall.
+| Other options | Why not |
+| --- | --- |
+| Note the runs of deleted keys first, as [S11](S11-deleted-fields-hold-a-group.md)'s reads do | Only the leader would gain, and one live key in thirty leaves no run to note. |
+| Compact the slots' ranges first | Every replica would have to finish before the first step, and to have room for it. |
+
+**What is left.** Before `finalize` a step cannot name a horizon, since the last release must be able to apply it. The release of the slots has none either, which matters only if the target is flushed just then.
+A follower that has kept more deleted keys than its leader passes them all, which holds only its own state machine.
+
+**Cost.** The leader reads the slots once more, which also warms its cache. A move takes one round of both logs for each thousand deleted keys.
+
+**Test.** The tester's script, run twice on real processes, lost no request. The slowest took 0.38 s, beside other tests on two cores, and the move 16 s. With no horizon, `TestASmallParcelPassesFewDeletedKeys` in `internal/storage` fails with
+`@1`. `TestAParcelWithNoHorizonPassesFewDeletedKeys` marks that for level 4. `TestNoParcelReachesBeyondTwoStretches` in `internal/mover` and `TestAScoutedMoveOutlastsItsLeader` in `internal/core` cover the rest.
+They are deterministic, and ran three times, once under the race detector. @2

@@ -45,7 +45,7 @@ where a flipped bit looks like a damaged table, and so condemns a replica whose 
 A hot read of a million keys took 3.8 µs in place of 2.4 to 3.7, on a busy machine. But a flipped bit in a link still hid a key unnoticed, at 53 of 499 nodes, and the patch covers neither the lists of tables nor the cache's own index.
 It would also take a fork of Pebble, so it was not kept. No further check can close the bug, since a bit may flip between any check and the use of what was checked.
 
-*Asking other replicas* is the only design that closes it. [S21](S21-spoilt-clock-refuses-applied-writes.md) has that patch, and why it failed. It was not run against a flipped key.
+*Asking other replicas* is the only design that closes it. [S21](S21-spoilt-clock-refuses-applied-writes.md) has that patch, and why it failed. It was not run against a flipped key, since it breaks promise 5 whatever it catches. No fix is left to try.
 
 **Cost.** Four bytes for each stored pair, and one checksum for each read and write, whose time was not measured. An upgraded node rewrites all its data once, at 4 MiB/s, and until then its older values are unchecked.
 The rewrite pauses while less than 2 GiB, or a quarter of a smaller disk, is free.

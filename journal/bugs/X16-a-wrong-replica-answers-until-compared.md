@@ -20,7 +20,7 @@ Four earlier forms went wrong.
 `TestALifeCostsNoTimeInAFailover` [was changed](../test-changes.md#clocks-and-an-evicting-source).
 
 **The attempt at the rest failed.** What is left is the second before a hash, a value that goes wrong later, and a fault that spoils only reads. Only running each request on several replicas closes those, and
-[S21](S21-spoilt-clock-refuses-applied-writes.md) has that patch and why it was not kept. More frequent comparisons, or an alarm for an overdue one, would prevent no first wrong answer.
+[S21](S21-spoilt-clock-refuses-applied-writes.md) has that patch and why it was not kept. More frequent comparisons, or an alarm for an overdue one, would prevent no first wrong answer. So no fix is left to try.
 
 **Cost.** One report to each other member, each time that a group falls idle.
 
