@@ -57,11 +57,8 @@ func (s *coldStore) Scan(start, end []byte, visit func(key, value []byte) bool) 
 	return s.Store.Scan(start, end, visit)
 }
 
-// ScanSome gives up after each key with DeletedKeys, as if a long run of those followed.
-func (s *coldStore) ScanSome(start, end []byte, steps int, visit func(key, value []byte) bool) (resume []byte, err error) {
-	if !s.machine.cluster.options.DeletedKeys {
-		return s.Store.ScanSome(start, end, steps, visit)
-	}
+// scanOne is a scout's scan. It gives up after each key, as if a long run of deleted ones followed.
+func (s *coldStore) scanOne(start, end []byte, _ int, visit func(key, value []byte) bool) (resume []byte, err error) {
 	err = s.Store.Scan(start, end, func(key, value []byte) bool {
 		if visit(key, value) {
 			resume = append(slices.Clone(key), 0)
@@ -117,7 +114,11 @@ func (p *process) Fetch(g cluster.GroupID, lane int, read kv.Rehearsal) {
 	}
 	c.After(took, func() {
 		if p.alive() {
-			read.Run(p.machine(g).cold)
+			if cold := p.machine(g).cold; read.Scout != nil {
+				read.Scout.Run(cold.scanOne)
+			} else {
+				read.Run(cold)
+			}
 			p.post(func() { p.core.Replicas.Fetched(lane) })
 		}
 	})
