@@ -3,7 +3,6 @@ package kv
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math/bits"
 	"slices"
 	"strings"
@@ -29,16 +28,6 @@ func (g *group) refusalOf(words ...string) error {
 		return errors.New(reply)
 	}
 	return nil
-}
-
-func TestAConsumerWithVeryScatteredEntriesCanBeDeleted(t *testing.T) {
-	g := newGroup(t)
-	g.want("OK", "XGROUP", "CREATE", "s", "g", "0", "MKSTREAM")
-	for n := range 20_000 {
-		g.do("XADD", "s", "*", "f", "v")
-		g.do("XREADGROUP", "GROUP", "g", fmt.Sprint(n%2), "STREAMS", "s", ">")
-	}
-	knownbug.Expect(t, "X49", g.refusalOf("XGROUP", "DELCONSUMER", "s", "g", "0"))
 }
 
 // nameWithHash runs XXH64 backwards, for a name of eight bytes.

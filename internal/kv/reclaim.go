@@ -16,7 +16,11 @@ func (x *execution) reclaim(key []byte, kind keyspace.Kind) {
 		case keyspace.KindSortedSet:
 			return saveAgain(openSortedSet(x, key))
 		case keyspace.KindStream:
-			return saveAgain(openStream(x, key))
+			s, err := openStream(x, key)
+			if err == nil {
+				s.sweepDeparted(x.Meter)
+			}
+			return saveAgain(s, err)
 		case keyspace.KindExpiringHash:
 			return saveAgain(x.openExpiringHash(x.Load(key)), nil)
 		}

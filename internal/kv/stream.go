@@ -34,6 +34,7 @@ type stream struct {
 	// These follow in the header of a stream that has ever had a consumer group: see stream_rows.go.
 	rows       int64
 	lastNumber uint64
+	departed   []departure // from the fifth level on
 
 	rowsChanged bool
 }
@@ -62,7 +63,9 @@ func openStream(x *execution, key []byte) (*stream, error) {
 		if s.added, header = binary.BigEndian.Uint64(header), header[8:]; len(header) > 0 {
 			s.rows, s.lastNumber = int64(cutNumber(&header)), cutNumber(&header)
 		}
-		tree.Expect(len(header) == 0)
+		for len(header) > 0 {
+			s.departed = append(s.departed, departure{cutNumber(&header), cutNumber(&header)})
+		}
 	}
 	return s, nil
 }
@@ -82,6 +85,10 @@ func (s *stream) save() {
 	if s.lastNumber > 0 {
 		s.Header = withNumbers(s.Header, uint64(s.rows), s.lastNumber)
 	}
+	for _, d := range s.departed {
+		s.Header = binary.AppendUvarint(binary.AppendUvarint(s.Header, d.group), d.consumer)
+	}
+	s.WantsSweep = len(s.departed) > 0
 	s.Reclaim(nil)
 	s.Save(keyspace.KindStream)
 }

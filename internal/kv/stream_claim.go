@@ -174,7 +174,7 @@ func claimIdle(x *execution, args [][]byte) (err error) {
 // nextPending returns the first pending ID from a bound on, or 0-0.
 func (g *consumerGroup) nextPending(from []byte) streamID {
 	prefix := g.key(tagPending)
-	if rest := g.stream.rowsBetween(prefix, from, lastPossibleID.keyAfter()); rest.Len() > 0 {
+	if rest := g.withoutDeparted(g.stream.rowsBetween(prefix, from, lastPossibleID.keyAfter()), ascending); rest.Len() > 0 {
 		return g.stream.idAt(prefix, rest.From)
 	}
 	return streamID{}

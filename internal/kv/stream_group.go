@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"github.com/tarrow/holdfast/internal/kv/tree"
@@ -95,13 +96,19 @@ type delivery struct {
 	id        streamID
 	owner     uint64 // 0 if the entry is not pending
 	at, count int64
+	// former is the departed consumer that still has rows for an entry which is not pending, or 0.
+	former uint64
 }
 
 func (d delivery) idle(now int64) int64 { return max(0, now-d.at) }
 
 func (g *consumerGroup) delivery(id streamID) delivery {
 	if at, value := g.stream.lookUp(withID(g.key(tagPending), id)); at.Len() > 0 {
-		return delivery{id, cutNumber(&value), int64(cutNumber(&value)), int64(cutNumber(&value))}
+		owner := cutNumber(&value)
+		if g.hasDeparted(owner) {
+			return delivery{id: id, former: owner}
+		}
+		return delivery{id: id, owner: owner, at: int64(cutNumber(&value)), count: int64(cutNumber(&value))}
 	}
 	return delivery{id: id}
 }
@@ -116,8 +123,8 @@ func (g *consumerGroup) assign(old delivery, owner uint64, at, count int64) {
 }
 
 func (g *consumerGroup) disown(d delivery) {
-	if d.owner != 0 {
-		g.stream.deleteRow(withID(g.key(tagOwned, d.owner), d.id))
+	if owner := cmp.Or(d.owner, d.former); owner != 0 {
+		g.stream.deleteRow(withID(g.key(tagOwned, owner), d.id))
 	}
 }
 

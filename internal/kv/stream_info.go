@@ -55,7 +55,10 @@ func listPending(x *execution, args [][]byte) (err error) {
 		prefix = g.key(tagOwned, number)
 	}
 	var found []delivery
-	for rows := g.stream.rowsBetween(prefix, q.from, q.to); rows.Len() > 0 && int64(len(found)) < q.count; rows.From++ {
+	for rows := g.stream.rowsBetween(prefix, q.from, q.to); int64(len(found)) < q.count; rows.From++ {
+		if rows = g.withoutDeparted(rows, ascending); rows.Len() == 0 {
+			break
+		}
 		if d := g.delivery(g.stream.idAt(prefix, rows.From)); d.idle(x.Now) >= q.minIdle {
 			found = append(found, d)
 		}
@@ -74,12 +77,14 @@ func listPending(x *execution, args [][]byte) (err error) {
 func (x *execution) summarizePending(g *consumerGroup) error {
 	s, prefix := g.stream, g.key(tagPending)
 	pending := s.rowsUnder(prefix)
+	count := g.countPending(pending)
 	x.arrayOf(4)
-	if x.integer(pending.Len()); pending.Len() == 0 {
+	if x.integer(count); count == 0 {
 		x.null()
 		x.null()
 		return x.nullArray()
 	}
+	pending = g.withoutDeparted(g.withoutDeparted(pending, ascending), descending)
 	x.streamID(s.idAt(prefix, pending.From))
 	x.streamID(s.idAt(prefix, pending.To-1))
 	var owners [][][]byte
@@ -159,7 +164,7 @@ func describeConsumers(x *execution, s *stream, args [][]byte) error {
 func describeGroups(x *execution, s *stream, _ [][]byte) error {
 	return x.listGroups(s, 6, func(g *consumerGroup) {
 		x.label("consumers").integer(g.countRows(tagConsumer))
-		x.label("pending").integer(g.countRows(tagPending))
+		x.label("pending").integer(g.countPending(s.rowsUnder(g.key(tagPending))))
 		x.describeProgress(g)
 	})
 }
@@ -237,11 +242,15 @@ func (x *execution) describeStreamInFull(s *stream, count int64) error {
 
 func (x *execution) describeDeliveries(g *consumerGroup, prefix []byte, count int64, withOwners bool) {
 	rows := g.stream.rowsUnder(prefix)
-	x.label("pel-count").integer(rows.Len())
-	rows = endOf(rows, count, ascending)
-	x.label("pending").arrayOf(rows.Len())
-	for rank := rows.From; rank < rows.To; rank++ {
-		d := g.delivery(g.stream.idAt(prefix, rank))
+	pending := rows.Len()
+	if withOwners {
+		pending = g.countPending(rows)
+	}
+	x.label("pel-count").integer(pending)
+	count = min(count, pending)
+	for x.label("pending").arrayOf(count); count > 0; count, rows.From = count-1, rows.From+1 {
+		rows = g.withoutDeparted(rows, ascending)
+		d := g.delivery(g.stream.idAt(prefix, rows.From))
 		if withOwners {
 			x.arrayOf(4)
 			x.streamID(d.id)

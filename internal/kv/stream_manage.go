@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tarrow/holdfast/internal/kv/tree"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -206,37 +205,11 @@ func deleteConsumer(x *execution, args [][]byte) error {
 	if number == 0 {
 		return x.integer(0)
 	}
-	s := g.stream
-	owned := s.rowsUnder(g.key(tagOwned, number))
-	g.forgetOwned(number, owned)
-	s.deleteRows(owned)
+	s, count := g.stream, g.dismiss(x, number)
 	s.deleteRow(g.key(tagName, number))
 	s.deleteRow(withName(g.key(tagConsumer), args[4]))
 	s.save()
-	return x.integer(owned.Len())
-}
-
-// forgetOwned deletes the deliveries that some of a consumer's rows name, a whole run of neighbours at a time.
-// The ranks of those rows hold meanwhile, since tagPending sorts after tagOwned.
-func (g *consumerGroup) forgetOwned(consumer uint64, owned tree.Span) {
-	if owned.Len() == 0 {
-		return
-	}
-	deliveryOf := func(rank int64) tree.Span {
-		at, _ := g.stream.lookUp(withID(g.key(tagPending), g.stream.idAt(g.key(tagOwned, consumer), rank)))
-		tree.Expect(at.Len() > 0)
-		return at
-	}
-	run := deliveryOf(owned.From)
-	if owned.Len() > 1 {
-		run.To = deliveryOf(owned.To - 1).To
-	}
-	if middle := owned.From + owned.Len()/2; run.Len() == owned.Len() {
-		g.stream.deleteRows(run)
-	} else {
-		g.forgetOwned(consumer, tree.Span{From: owned.From, To: middle})
-		g.forgetOwned(consumer, tree.Span{From: middle, To: owned.To})
-	}
+	return x.integer(count)
 }
 
 // streamPosition is the arguments of XSETID.
