@@ -12,10 +12,15 @@ A waiter behind a `BLMOVE` that fails waited up to 1.4 s.
 **Second fix.** From level 5, a hash that is too large to be rewritten keeps its members, as a remainder beside the tree, and each field moves when it is next written. The tree's pages get names above every field's.
 A field has the same cursor in both places, so `HSCAN` still visits it once. The first draft kept a remainder for every large hash. That would have cut the fields that one `HEXPIRE` can name by two thirds, in hashes that work today, so a hash that surely fits is still rewritten.
 
-**What is left** is `DELCONSUMER`, for which no fix has been tried. Its pending rows could be left for the sweep, but every count and range of them would then have to pass over those. `XACK` in parts is the way round.
+**Third fix.** From level 5, `DELCONSUMER` deletes runs for a quarter of a command's work. If any are left, it lists the consumer in the stream's header, and the sweep deletes the rest (`kv/stream_departed.go`).
+Meanwhile counts subtract that consumer's rows, ranges pass over them, and an entry that is claimed or delivered again takes its rows back. A stream with no such consumer is stored and priced as before.
+
+**What is left** is both refusals before `finalize`, where every replica must do as the last release does. No fix is possible for that.
 
 **Cost.** One more look after each failed blocking command. While a hash has a remainder, a lookup makes one more read. If `salvage` drops any part of it, only lookups and `HSCAN` work, since its count of fields is in doubt.
+Until the sweep is done, a command that must pass a deleted consumer's rows pays for each. By the prices, it is refused for that while if some hundreds of thousands lie in its way.
 
 **Test.** `go test ./internal/kv -run AFailedBlockingMove`, which failed without the fix. Without the second, `TestAFieldOfAVeryLargeHashCanBeGivenALife` failed with `got -ERR command or transaction is too much work`.
 The rest of `hash_split_test.go`, and `TestFieldsExpireAsInAModel`, cover the remainder. They use no goroutine or clock, and were not repeated. Three real nodes gave a life to one of 50,000 fields, were killed, and then agreed.
-`TestAConsumerWithVeryScatteredEntriesCanBeDeleted` is expected to fail.
+`TestAConsumerWithVeryScatteredEntriesCanBeDeleted` holds 900 random commands against a stream whose entries were acknowledged first. It marks level 4, where it gets `-ERR command or transaction is too much work to do at once`, as every level did.
+It uses no goroutine or clock, and ran three times, once under the race detector. @3
