@@ -23,4 +23,4 @@ Until the sweep is done, a command that must pass a deleted consumer's rows pays
 **Test.** `go test ./internal/kv -run AFailedBlockingMove`, which failed without the fix. Without the second, `TestAFieldOfAVeryLargeHashCanBeGivenALife` failed with `got -ERR command or transaction is too much work`.
 The rest of `hash_split_test.go`, and `TestFieldsExpireAsInAModel`, cover the remainder. They use no goroutine or clock, and were not repeated. Three real nodes gave a life to one of 50,000 fields, were killed, and then agreed.
 `TestAConsumerWithVeryScatteredEntriesCanBeDeleted` holds 900 random commands against a stream whose entries were acknowledged first. It marks level 4, where it gets `-ERR command or transaction is too much work to do at once`, as every level did.
-It uses no goroutine or clock, and ran three times, once under the race detector. @3
+It uses no goroutine or clock, and ran three times, once under the race detector. With every deletion left to the sweep, `TestSameConsumerGroupsAsRedis` still passed. It was not run on real processes.
