@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
@@ -12,6 +13,10 @@ func vacateCatalog(s *api.Survey, name, successor string) []Task {
 	g := s.Group(api.CatalogID)
 	if !g.Has(name) {
 		return nil
+	}
+	isSecondExtra := slices.Index(g.Voters, successor) > s.FullSize(g)
+	if g.Led && extraVoter(s, g) != "" && successor != "" && slices.Contains(g.Voters, name) && (isSecondExtra || !isSurplus(s, g, name)) {
+		return []Task{replaceBesideExtra(s, g, name, successor)}
 	}
 	if !g.Led || slices.Contains(g.Learners, name) || len(g.Voters) > s.FullSize(g) {
 		return []Task{remove(g, name)}
@@ -28,7 +33,7 @@ func vacateCatalog(s *api.Survey, name, successor string) []Task {
 }
 
 // catalogHeir prefers the successor, then the choice of an earlier round, and then the serving node that
-// shares fewest groups with the catalog's other voters. It returns "" if none keeps the zone rule.
+// shares fewest hosts and racks, and then fewest groups, with the catalog's other voters. It returns "" if none keeps the zone rule.
 func catalogHeir(s *api.Survey, catalog api.Group, name, successor string) string {
 	held, _ := s.Load()
 	var serving []string
@@ -45,7 +50,11 @@ func catalogHeir(s *api.Survey, catalog api.Group, name, successor string) strin
 			}
 		}
 	}
-	slices.SortStableFunc(serving, func(a, b string) int { return shared[a] - shared[b] })
+	crowded := map[string]int{}
+	for _, heir := range serving {
+		crowded[heir] = crowding(s, catalog, name, heir)
+	}
+	slices.SortStableFunc(serving, func(a, b string) int { return cmp.Or(crowded[a]-crowded[b], shared[a]-shared[b]) })
 	learners := slices.DeleteFunc(slices.Clone(catalog.Learners), func(learner string) bool { return s.Statuses[learner] == nil })
 	for _, heir := range slices.Concat([]string{successor}, learners, serving) {
 		if heir != "" && !slices.Contains(catalog.Voters, heir) && keepsZoneRule(s, catalog, name, heir) {

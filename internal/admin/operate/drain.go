@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,21 +10,23 @@ import (
 
 const anotherChange = "it is part of the way through another change; if that command is not running, run it again to finish it"
 
-// Drain is met when a node, live or dead, holds no replica. Each goes to the
-// least loaded node that the zone rule allows, and last of all to one that is shrinking too.
+// Drain is met when a node, live or dead, holds no replica. Each goes to the least loaded node that the zone rule
+// allows, of those that share fewest hosts and racks with the other voters, and last of all to one that is shrinking too.
 func Drain(name string) Goal {
 	history := newDrainHistory()
 	goal := vacate(name, "", func(s *api.Survey, g api.Group, held map[string]int) (string, error) {
+		isBetter := func(a, b string) bool {
+			if history.shrinking[a] != history.shrinking[b] {
+				return history.shrinking[b]
+			}
+			return cmp.Or(crowding(s, g, name, a)-crowding(s, g, name, b), held[a]-held[b]) < 0
+		}
 		best := ""
 		for _, status := range s.Answers() {
 			to := status.Node
 			// A node that holds nothing has been drained, perhaps to be switched off.
 			fits := held[to] > 0 && !g.Has(to) && keepsZoneRule(s, g, name, to)
-			better := held[to] < held[best]
-			if history.shrinking[to] != history.shrinking[best] {
-				better = history.shrinking[best]
-			}
-			if fits && (best == "" || better) {
+			if fits && (best == "" || isBetter(to, best)) {
 				best = to
 			}
 		}
@@ -90,7 +93,7 @@ func vacate(name, successor string, choose func(s *api.Survey, g api.Group, held
 				tasks = append(tasks, remove(g, name))
 			case len(g.Voters) > s.Cluster.Replicas && successor != "" && extraVoter(s, g) != successor:
 				// The extra voter stands in for some other node, whose place this one must not take.
-				tasks = append(tasks, Task{Group: g.ID, Wait: anotherChange})
+				tasks = append(tasks, replaceBesideExtra(s, g, name, successor))
 			case len(g.Voters) < s.Cluster.Replicas:
 				return nil, fmt.Errorf("group %d is short of voters; first run `holdfast add` with a node that can join it", g.ID)
 			case len(g.Voters) > s.Cluster.Replicas:
@@ -111,6 +114,20 @@ func vacate(name, successor string, choose func(s *api.Survey, g api.Group, held
 		}
 		return tasks, nil
 	}
+}
+
+// replaceBesideExtra waits for the other change of a group that has too many voters, unless that cannot end because this node has
+// failed. The successor is then promoted too, which lets the other change end, and then this one.
+func replaceBesideExtra(s *api.Survey, g api.Group, name, successor string) Task {
+	failed := failedVoters(g)
+	stuck := len(g.Voters) == s.FullSize(g)+1 && slices.Contains(failed, name) && !mayLoseOne(len(g.Voters), len(failed))
+	switch {
+	case stuck && isSurplus(s, g, name): // the other change may be a replacement of this very node
+		return Task{Group: g.ID, Wait: fmt.Sprintf("%s; or run `holdfast drain %s`, which leaves its place to %s", anotherChange, name, extraVoter(s, g))}
+	case stuck && s.Zones[successor] == s.Zones[name] && !slices.Contains(g.Voters, successor):
+		return moveUnlessRivalled(s, g, name, successor)
+	}
+	return Task{Group: g.ID, Wait: anotherChange}
 }
 
 // moveUnlessRivalled adds no learner beside another that may be there to take the same place. If that one were

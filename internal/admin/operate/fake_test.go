@@ -14,7 +14,7 @@ import (
 	"github.com/tarrow/holdfast/internal/core"
 )
 
-// fakeCluster takes any step at once, and fails the test on an unsafe one.
+// fakeCluster takes steps at once, and fails the test on an unsafe one.
 type fakeCluster struct {
 	t      *testing.T
 	config *cluster.Config
@@ -100,6 +100,9 @@ func (f *fakeCluster) Take(_ context.Context, leader cluster.Node, step api.Step
 	if leader.Name != g.Leader || step.MembersIndex != g.MembersIndex {
 		return errors.New("planned for another leader or other members")
 	}
+	if err := f.checkRemoval(g, step); err != nil {
+		return err
+	}
 	switch step.Action {
 	case api.MoveLeader:
 		if g.Leader = f.heir(g); step.Node != "" {
@@ -121,6 +124,15 @@ func (f *fakeCluster) Take(_ context.Context, leader cluster.Node, step api.Step
 	g.MembersIndex++
 	f.steps++
 	return f.afterStep()
+}
+
+// checkRemoval has a leader's rule that the live voters which stay are a majority of the present list.
+func (f *fakeCluster) checkRemoval(g *core.GroupStatus, step api.Step) error {
+	staying := slices.DeleteFunc(without(g.Voters, step.Node), func(name string) bool { return f.dead[name] })
+	if step.Action == api.Remove && slices.Contains(g.Voters, step.Node) && len(staying) <= len(g.Voters)/2 {
+		return errors.New("too few voters would know its present members")
+	}
+	return nil
 }
 
 func (f *fakeCluster) operator() Operator {

@@ -3,8 +3,10 @@ package operate
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
 )
 
 // A Goal works out what is left to do in a cluster. It does no I/O. An
@@ -47,7 +49,16 @@ func moveReplica(s *api.Survey, g api.Group, from, to string) Task {
 		return remove(g, from)
 	case s.Statuses[to] == nil:
 		return Task{Group: g.ID, Begun: g.Has(to), Wait: fmt.Sprintf("%s does not answer (%s); start it", to, s.Unreachable[to])}
-	case !g.Has(to):
+	}
+	// A promotion that no removal can follow leaves the group with a bare majority, and a learner holds up its healing.
+	if failed := without(failedVoters(g), from); from != "" && !mayLoseOne(len(g.Voters)+1, len(failed)) {
+		wait := fmt.Sprintf("too few of its voters work for %s to leave it; first start or replace %s", from, strings.Join(failed, " or "))
+		if g.Has(to) {
+			wait += fmt.Sprintf(", and if that waits for this change, undo this one with `holdfast drain %s`", to)
+		}
+		return Task{Group: g.ID, Begun: g.Has(to), Wait: wait}
+	}
+	if !g.Has(to) {
 		return addLearner(s, g, to)
 	}
 	for _, follower := range g.Followers {
@@ -60,6 +71,20 @@ func moveReplica(s *api.Survey, g api.Group, from, to string) Task {
 	}
 	return step(g, api.Promote, to)
 }
+
+// failedVoters lists the voters that do not support a group's leader.
+func failedVoters(g api.Group) (names []string) {
+	for _, follower := range g.Followers {
+		if !follower.Supporting && slices.Contains(g.Voters, follower.Node) {
+			names = append(names, follower.Node)
+		}
+	}
+	return names
+}
+
+// mayLoseOne reports whether a leader would let a voter go while some of the others have failed. Those
+// that stay and work must be a majority of the list, or all that is left of a list of two.
+func mayLoseOne(voters, failed int) bool { return voters-failed-1 >= min(voters/2+1, voters-1) }
 
 // addLearner first checks that every node means the same machine by the new
 // member's ID. A node that did not know it could not reach it, and clients of
@@ -90,6 +115,17 @@ func keepsZoneRule(s *api.Survey, g api.Group, from, to string) bool {
 	}
 	others := without(without(g.Voters, from), to)
 	return votersByZone(s, others)[s.Zones[to]] < s.Cluster.ZoneLimit(len(others)+1)
+}
+
+// crowding says how much a node would fail together with a group's voters, but for one that is leaving.
+func crowding(s *api.Survey, g api.Group, leaving, name string) int {
+	var staying []cluster.NodeID
+	for _, voter := range without(g.Voters, leaving) {
+		n, _ := s.Cluster.Named(voter)
+		staying = append(staying, n.ID)
+	}
+	n, _ := s.Cluster.Named(name)
+	return s.Cluster.Nodes.Crowding(n, staying)
 }
 
 func votersByZone(s *api.Survey, voters []string) map[string]int {
