@@ -52,10 +52,11 @@ func (o *Origin) askWhoLeads(g cluster.GroupID, to cluster.NodeID, every time.Du
 	}
 }
 
-// tellWhoLeads names no leader below the fourth level, where that one might not understand the question.
+// tellWhoLeads names no leader below the fourth level, where that one might not understand the question. Every
+// program in a cluster that has a catalog does, and a restore may leave such a cluster's groups at the third level.
 func (c *Core) tellWhoLeads(to cluster.NodeID, r *wire.Reader) {
 	g := c.Replicas.find(c.readGroup(r))
-	if r.Close() != nil || g == nil || g.level < level.Fourth || !c.foundings.heeds(to) {
+	if r.Close() != nil || g == nil || g.level < level.Fourth && !c.known.HasCatalog() || !c.foundings.heeds(to) {
 		return
 	}
 	leader := g.Guard.Leader()

@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/admin/operate"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // foundedAtOnce bounds the groups of one revision, since each replica costs its node some syncs.
@@ -175,7 +177,7 @@ func (o *operator) open(ctx context.Context, ids []int) (opened []int, err error
 	return opened, o.petition(ctx, about(cluster.AbandonGroups, unborn...))
 }
 
-// raise brings new groups, which are founded at the fourth level, to that of the catalog.
+// raise brings new groups, which are founded at the fourth level, to that of the cluster.
 func (o *operator) raise(ctx context.Context, ids []int) error {
 	steps := operate.Operator{Nodes: o.client, Cluster: o.config, Parallel: foundedAtOnce, Patience: patience, Progress: io.Discard}
 	return steps.Run(ctx, func(s *api.Survey) ([]operate.Task, error) {
@@ -184,9 +186,22 @@ func (o *operator) raise(ctx context.Context, ids []int) error {
 			return []operate.Task{{Group: api.CatalogID, Wait: "it has no leader; see holdfast doctor"}}, nil
 		}
 		// A silent founder holds up nothing, since finalize has already vouched for every node's program.
-		tasks, err := operate.RaiseLevel(catalog.Level, slices.Collect(maps.Keys(s.Unreachable)))(s)
+		tasks, err := operate.RaiseLevel(levelOf(s, ids), slices.Collect(maps.Keys(s.Unreachable)))(s)
 		return slices.DeleteFunc(tasks, func(task operate.Task) bool { return !slices.Contains(ids, task.Group) }), err
 	})
+}
+
+// levelOf returns the catalog's level, unless all the other groups are below that, as after the restore of an older backup.
+// Slots could move from those into a group of a higher level, and not back.
+func levelOf(s *api.Survey, added []int) level.Level {
+	var highest level.Level
+	for _, g := range s.Groups {
+		if !slices.Contains(added, g.ID) && s.Cluster.Group(g.ID).State != cluster.GroupFounding {
+			highest = max(highest, g.Level)
+		}
+	}
+	catalog := s.Group(api.CatalogID).Level
+	return min(cmp.Or(highest, catalog), catalog)
 }
 
 func isBorn(g api.Group) bool { return g.Led && g.Birth != 0 }

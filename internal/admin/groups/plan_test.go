@@ -10,6 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
@@ -81,5 +82,19 @@ func TestARemovedGroupsSlotsGoToTheSmallestButNotToAHotCitys(t *testing.T) {
 	}
 	if shares, err = share(owners, 0, []int{1}); len(shares[1]) != 3000 {
 		t.Errorf("the group that was named gets %d slots; error: %v", len(shares[1]), err)
+	}
+}
+
+func TestAddedGroupsGetTheLevelOfTheOthers(t *testing.T) {
+	for _, c := range []struct{ first, rest, catalog, want level.Level }{{4, 4, 5, 4}, {5, 4, 5, 5}, {5, 5, 4, 4}, {0, 5, 5, 5}, {0, 0, 5, 5}} {
+		s := surveyOf()
+		for i := range s.Groups {
+			s.Groups[i].Level = c.rest
+		}
+		s.Groups[0].Level, s.Groups[11].Level = c.first, level.Fourth
+		s.Catalog = &api.Group{GroupStatus: core.GroupStatus{Level: c.catalog}}
+		if got := levelOf(s, []int{11}); got != c.want {
+			t.Errorf("with the levels %+v, a new group gets %d", c, got)
+		}
 	}
 }

@@ -113,6 +113,7 @@ func (r *run) isAstray(ctx context.Context) bool {
 }
 
 func (r *run) checkGroups() error {
+	target := r.survey.Group(r.To)
 	for _, id := range r.involved() {
 		switch {
 		case !r.survey.HasGroup(id):
@@ -120,6 +121,8 @@ func (r *run) checkGroups() error {
 			return fmt.Errorf("the copies of group %d differ; settle that first, as holdfast doctor says", id)
 		case r.survey.Group(id).Level != 0 && r.survey.Group(id).Level < level.Fourth:
 			return kv.ErrNoMoves
+		case target.Led && target.Level >= level.Fourth && target.Level < r.survey.Group(id).Level:
+			return fmt.Errorf("slots cannot move from group %d, at level %d, to group %d, at level %d; run holdfast finalize", id, r.survey.Group(id).Level, r.To, target.Level)
 		}
 	}
 	return nil
