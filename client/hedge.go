@@ -59,31 +59,36 @@ func (c *Client) attempt(ctx context.Context, first *node, r request) result {
 	defer func() { usual.note(time.Since(began)) }()
 	go func() { results <- try(first) }()
 
-	wait, replies := usual.hedgeWait(), uint64(0)
-	timer := time.NewTimer(wait)
-	defer timer.Stop()
-	var second *node
-	for ; second == nil; timer.Reset(wait) {
-		select {
-		case only := <-results:
-			return only
-		case <-timer.C:
-			second, replies = c.hedgeTarget(first), first.replies.Load()
+	wait, inDoubt := usual.hedgeWait(), false
+	var earlier result
+	for {
+		second, replies := (*node)(nil), uint64(0)
+		for second == nil {
+			select {
+			case only := <-results:
+				only.inDoubt = only.inDoubt || inDoubt
+				return only
+			case <-time.After(wait):
+				second, replies = c.hedgeTarget(first), first.replies.Load()
+			}
 		}
-	}
-	hedged := time.Now()
-	go func() { results <- try(second) }()
+		hedged := time.Now()
+		go func() { results <- try(second) }()
 
-	earlier := <-results
-	if earlier.settles(r.write) {
-		// The cluster is quick, and the first node has answered nobody meanwhile.
-		if earlier.node == second && time.Since(hedged) < 4*wait && first.replies.Load() == replies {
-			c.router.avoid(first)
+		if earlier = <-results; earlier.settles(r.write) {
+			// The cluster is quick, and the first node has answered nobody meanwhile.
+			if earlier.node == second && time.Since(hedged) < 4*wait && first.replies.Load() == replies {
+				c.router.avoid(first)
+			}
+			return earlier
 		}
-		return earlier
+		if inDoubt = inDoubt || earlier.inDoubt; earlier.node != second || !earlier.elsewhere || ctx.Err() != nil {
+			break
+		}
+		c.router.avoid(second) // it was no hedge at all, so try another
 	}
 	later := <-results
-	inDoubt := earlier.inDoubt || later.inDoubt
+	inDoubt = inDoubt || later.inDoubt
 	if !later.settles(r.write) && earlier.node == first {
 		later = earlier
 	}

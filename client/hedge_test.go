@@ -103,3 +103,24 @@ func TestTheWaitFollowsTheLatency(t *testing.T) {
 		}
 	}
 }
+
+// The dead node is the only other one at first, so the first hedge goes there.
+func TestAHedgeThatFindsItsNodeDeadGoesToAnother(t *testing.T) {
+	owner, live := &slowNode{delay: time.Hour}, &slowNode{reply: ":7"}
+	address, clients := live.listen(t), make(chan *Client, 1)
+	learn := sync.OnceFunc(func() {
+		r := (<-clients).router
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.nodeAt(address)
+	})
+	dead := accept(t, func(conn net.Conn) {
+		if owner.writes.Load() > 0 {
+			learn()
+		}
+		conn.Close()
+	})
+	c := ownedByFirst(t, Options{Addrs: []string{owner.listen(t), dead}, Timeout: 20 * time.Second, AttemptTimeout: time.Hour})
+	clients <- c
+	writeAtOnce(t, c, 1)
+}

@@ -6,9 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/requestid"
 )
 
 // request is a command as every attempt sends it.
@@ -25,8 +24,7 @@ type request struct {
 func newRequest(words []any, write bool) request {
 	r, size := request{args: words, slot: cluster.Slot([]byte(words[1].(string))), write: write}, 0
 	if write {
-		id := uuid.Must(uuid.NewV7()) // fails only if crypto/rand does, which never returns an error
-		r.args = append([]any{"ONCE", id.String()}, words...)
+		r.args = append([]any{"ONCE", requestid.New()}, words...)
 	}
 	for i, arg := range r.args {
 		switch arg := arg.(type) {

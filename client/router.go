@@ -34,6 +34,8 @@ type router struct {
 	running context.Context
 	stop    context.CancelFunc
 	stopped chan struct{}
+	// clusterID is nil until a node has given one. See identity.go.
+	clusterID atomic.Pointer[string]
 
 	mu     sync.RWMutex
 	nodes  []*node
@@ -147,12 +149,7 @@ func (r *router) followSlotMap(ctx context.Context) {
 	defer close(r.stopped)
 	for ctx.Err() == nil {
 		pause := refreshEvery
-		asked := r.pick(rand.N(cluster.Slots))
-		//lint:ignore SA1019 CLUSTER SHARDS has no place for the nodes that share a hot group.
-		if slots, err := asked.redis.ClusterSlots(ctx).Result(); err == nil {
-			r.adopt(slots)
-			r.findSecondNode(ctx, asked)
-		} else {
+		if err := r.refresh(ctx); err != nil {
 			pause = maxBackoff
 		}
 		select {
@@ -160,6 +157,20 @@ func (r *router) followSlotMap(ctx context.Context) {
 		case <-time.After(pause/2 + rand.N(pause)):
 		}
 	}
+}
+
+func (r *router) refresh(ctx context.Context) error {
+	asked := r.pick(rand.N(cluster.Slots))
+	if err := r.learnClusterID(ctx, asked); err != nil {
+		return err
+	}
+	//lint:ignore SA1019 CLUSTER SHARDS has no place for the nodes that share a hot group.
+	slots, err := asked.redis.ClusterSlots(ctx).Result()
+	if err == nil {
+		r.adopt(slots)
+		r.findSecondNode(ctx, asked)
+	}
+	return err
 }
 
 func (r *router) adopt(slots []redis.ClusterSlot) {
@@ -206,6 +217,9 @@ func (r *router) nodeAt(address string) *node {
 		// Retries are ours alone: go-redis's would escape the budget and hide doubtful attempts.
 		MaxRetries: -1, DialerRetries: 1,
 		DisableIdentity: true, MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
+	}
+	if !slices.Contains(r.options.Addrs, address) {
+		options.OnConnect = r.refuseOtherClusters
 	}
 	forWaits := options
 	forWaits.PoolSize = mostWaits

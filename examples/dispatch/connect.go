@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -55,8 +56,14 @@ func (c leaving) Read(b []byte) (int, error) {
 
 // Once sends a write under one request ID until it is answered. If ctx ends first, it may or may not have been applied.
 func Once(ctx context.Context, client *redis.Client, write ...any) *redis.Cmd {
-	args := append([]any{"ONCE", uuid.Must(uuid.NewV7()).String()}, write...)
+	args := append([]any{"ONCE", newRequestID()}, write...)
 	return Retry(ctx, func() *redis.Cmd { return client.Do(ctx, args...) })
+}
+
+// newRequestID makes a UUIDv7. The dates of uuid.NewV7 never go back, so its IDs would still be refused after a fast clock was mended.
+func newRequestID() string {
+	date, random := fmt.Sprintf("%012x", time.Now().UnixMilli()), uuid.NewString()
+	return date[:8] + "-" + date[8:] + "-7" + random[15:]
 }
 
 // Retry repeats a request that is safe to repeat, until it is answered or ctx ends.

@@ -9,6 +9,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/requestid"
 )
 
 // An intent is in the ledger for as long as a transaction may be on its way to the target. The network can deliver
@@ -18,7 +19,7 @@ type intent struct {
 	scratch string // a key of its slot that only the import uses; it may hold a value that is being built
 }
 
-func newIntent(scratch string) intent { return intent{uuid.Must(uuid.NewV7()).String(), scratch} }
+func newIntent(scratch string) intent { return intent{requestid.New(), scratch} }
 
 // slotTags has a hash tag for each slot.
 var slotTags = sync.OnceValue(func() []string {

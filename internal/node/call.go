@@ -70,6 +70,8 @@ type Topology struct {
 	// Cluster gives the settings. Nodes, groups and slots are the Directory's to say.
 	Cluster *cluster.Config
 	Self    cluster.NodeID
+	// ClusterID is zero until the node has learnt it.
+	ClusterID cluster.ID
 	// Down holds the nodes known to be unable to serve, which may include Self.
 	Down map[cluster.NodeID]bool
 	// Sick holds the nodes of this zone that serve far worse than others, which may include

@@ -25,7 +25,7 @@ var layers = []string{
 	"cmd/holdfast", "internal/cli", "internal/importer", "internal/server", "internal/admin", "internal/gateway", "internal/node", "internal/storage", "internal/heat",
 	"internal/core", "internal/catalog", "internal/heal", "internal/mover", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer",
 	"internal/kv", "internal/kv/tree", "internal/kv/geo", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link",
-	"internal/netmodel", "internal/knownbug", "internal/bubble", "internal/digest", "internal/auth", "internal/reload", "internal/rhythm", "internal/logqueue", "internal/watcher", "internal/evict", "internal/invariant", "internal/resp", "internal/wire", "client", "internal/cluster", "internal/textfile", "internal/level",
+	"internal/netmodel", "internal/knownbug", "internal/bubble", "internal/digest", "internal/auth", "internal/reload", "internal/rhythm", "internal/logqueue", "internal/watcher", "internal/evict", "internal/invariant", "internal/resp", "internal/wire", "client", "internal/cluster", "internal/requestid", "internal/textfile", "internal/level",
 }
 
 var (
