@@ -20,6 +20,8 @@ const persistFor = 40 * time.Second
 type posting struct {
 	boards kv.Boards                // lent to its executors
 	logged map[cluster.GroupID]bool // as each group last said
+	// ledgers are in order of group: see notices.go.
+	ledgers []*ledger
 }
 
 // post is the Waiter of each try at a post.

@@ -4,13 +4,15 @@ import (
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/kv/work"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
 // A script or a transaction cannot publish by itself, since every replica runs it, and the channel may be another
 // group's. Its messages ride back with its reply, in a push of two elements: a list of topics and texts, and then
 // the reply itself. The client's session posts them. Only one session ever gets that reply, and only after the
-// commit. That is not so under a client's ID, so nothing may be published there.
+// commit. That is not so under a client's ID, so nothing may be published there. From the fifth level on
+// the list ends with the name of a notice, which has the subscribers closed if the messages are lost: see outbox.go.
 
 const (
 	maxAnnounced = 2 * MaxValue
@@ -43,6 +45,9 @@ func noKeys([][]byte) ([][]byte, int, error) { return nil, 1, nil }
 
 // attachAnnounced wraps the reply of a request that has published.
 func (x *execution) attachAnnounced() error {
+	if x.machine.level >= level.Fifth {
+		x.announced = appendItem(x.announced, x.leaveNotice().encode())
+	}
 	x.reply = slices.Insert(x.reply, 0, resp.AppendBulk([]byte(">2\r\n"), x.announced)...)
 	if len(x.reply) > MaxReply {
 		return errReplySize
@@ -50,17 +55,21 @@ func (x *execution) attachAnnounced() error {
 	return nil
 }
 
-// DetachPosts takes a machine's reply. It returns the client's, and the posts that are now to be sent.
-func DetachPosts(reply []byte) (_ []byte, posts []Request) {
+// DetachPosts takes a machine's reply. It returns the client's, the posts that are now to be sent, and their notice.
+func DetachPosts(reply []byte) (_ []byte, posts []Request, notice Notice) {
 	if len(reply) == 0 || resp.Kind(reply[0]) != resp.Push {
-		return reply, nil
+		return reply, nil, notice
 	}
 	parts := slices.Collect(resp.Elements(reply))
 	list, _ := bulkContents(parts[0])
-	for items, _ := splitItems(nil, list); len(items) >= 2; items = items[2:] {
+	items, _ := splitItems(nil, list)
+	for ; len(items) >= 2; items = items[2:] {
 		posts = append(posts, Post(Topic(items[0]), items[1]))
 	}
-	return slices.Clone(parts[1]), posts
+	if len(items) == 1 {
+		notice = decodeNotice(items[0])
+	}
+	return slices.Clone(parts[1]), posts, notice
 }
 
 // QueuePost is Queue for PUBLISH or SPUBLISH. The channel need not be in the transaction's slot.

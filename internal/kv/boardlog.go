@@ -67,7 +67,7 @@ func (b *Board) ServeLogged(o *Ownership, req *Request) (result Result, spent in
 		if !complete || after > end { // the second if the group's log has gone back
 			return Result{Reply: errorReply(errFallenBehind)}, priceOf(req)
 		}
-		result.Reply, spent = b.fetch(after, end, topics)
+		result.Reply, spent = b.fetch(after, end, append(topics, []byte(everyTopicOf(req.Slot))))
 	}
 	return result, spent + priceOf(req)
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"iter"
 
@@ -52,6 +53,9 @@ func (t Topic) Slot() uint16 {
 	if t.Kind() == ShardChannel {
 		return uint16(cluster.Slot([]byte(t.Name())))
 	}
+	if t.Kind() == wholeSlot && len(t.Name()) == 2 {
+		return binary.BigEndian.Uint16([]byte(t.Name()))
+	}
 	return 0
 }
 
@@ -95,8 +99,7 @@ func (r *Request) JoinPost(other *Request) Topic {
 	}
 	_, rest := cutItem(other.Body)
 	r.Body = append(r.Body, rest...)
-	topic, _ := cutItem(rest)
-	return Topic(topic)
+	return other.FirstTopic()
 }
 
 // LookForMessages returns a look for what was posted after a mark, on some topics of one slot. With
@@ -111,9 +114,14 @@ func LookForMessages(after Mark, topics []Topic) Request {
 
 // LookAtBoard returns a look with no mark, at the board that a post is for.
 func (r *Request) LookAtBoard() Request {
+	return LookForMessages("", []Topic{r.FirstTopic()})
+}
+
+// FirstTopic returns that of a post's first message.
+func (r *Request) FirstTopic() Topic {
 	_, rest := cutItem(r.Body)
 	topic, _ := cutItem(rest)
-	return LookForMessages("", []Topic{Topic(topic)})
+	return Topic(topic)
 }
 
 // cutMark returns the mark of a look for messages, and the list of its topics.

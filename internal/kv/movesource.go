@@ -65,9 +65,7 @@ func (m *Machine) runAtSource(o *Ownership, s moveStep) (answer []byte, err erro
 	case s.verb == stepForget && !isOpen:
 		m.forgetUndropped(*o, s.epoch)
 	case s.verb == stepRetire && o.IsIdle() && o.served.Len() == 0:
-		next := *o
-		next.Retired = true
-		m.setOwnership(next)
+		err = m.retire(*o)
 	}
 	if err != nil {
 		return nil, err
@@ -77,6 +75,18 @@ func (m *Machine) runAtSource(o *Ownership, s moveStep) (answer []byte, err erro
 	}
 	progress, err := m.progressFrom(o.Group)
 	return o.append(progress.append(nil)), err
+}
+
+// retire waits for the outbox to empty, since its notices would go with the group.
+func (m *Machine) retire(next Ownership) error {
+	if left, err := m.hasNotices(); err != nil {
+		return err
+	} else if left {
+		return errNoticesLeft
+	}
+	next.Retired = true
+	m.setOwnership(next)
+	return nil
 }
 
 func (m *Machine) beginMove(next Ownership, s moveStep) error {

@@ -188,11 +188,13 @@ func (m *Machine) Redirect(req *Request) (_ Result, wrong bool) {
 }
 
 // GoesBySlot reports whether only the owner of the request's slot may run it.
-func (r *Request) GoesBySlot() bool { return r.Scope != WholeGroup || r.isScan() }
+func (r *Request) GoesBySlot() bool {
+	return r.Scope != WholeGroup && !r.isForOutbox() || r.isScan()
+}
 
 func (o *Ownership) redirect(req *Request) (_ Result, wrong bool) {
 	if !req.GoesBySlot() {
-		if o.Move == nil || o.Move.Stage != Released {
+		if o.Move == nil || o.Move.Stage != Released || req.isForOutbox() {
 			return Result{}, false
 		}
 		return Result{WrongGroup: true, Reply: wire.AppendSlotRanges(nil, o.Claims)}, true

@@ -85,6 +85,12 @@ func (n *Node) HandOver(ctx context.Context) {
 	_ = n.until(ctx, func() (bool, error) { return n.core.Replicas.Retire() == 0 && n.core.Replicas.Leaderless() == 0, nil })
 }
 
+// SettleNotices waits until the groups know what has become of the messages of this node's scripts and transactions.
+// If it stopped before that, they would close subscribers who had lost nothing.
+func (n *Node) SettleNotices(ctx context.Context) {
+	_ = n.until(ctx, func() (bool, error) { return !n.core.Origin.OwesSettlements(), nil })
+}
+
 // Backup writes a snapshot of a group that this node leads. It holds every write
 // that was acknowledged before the call. It gives way to requests: see backupPacer.
 func (n *Node) Backup(ctx context.Context, g cluster.GroupID, w io.Writer) error {

@@ -252,22 +252,3 @@ func TestSocketIOCountsItsServersAtEveryNode(t *testing.T) {
 	c.Run(100 * time.Millisecond)
 	expect("after one has left", 2)
 }
-
-func TestAScriptsMessageOutlivesItsWritersNode(t *testing.T) {
-	c := withOutsider(t)
-	s := c.Leader(0).subscribe("SUBSCRIBE", "news")
-	c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 20 * time.Millisecond} })
-	c.Run(time.Second)
-	before := lastIndex(c)
-	c.Node(4).Submit("EVAL", "redis.call('SET', KEYS[1], 'v') redis.call('PUBLISH', 'news', '<m1>')", "1", "k")
-	c.RunUntil(AnswerWithin, func() bool { return lastIndex(c) > before })
-	c.Node(4).Crash()
-	if c.Run(AnswerWithin); c.Leader(0).Ask("EXISTS", "k").Reply != ":1\r\n" {
-		t.Fatal("the script did not run")
-	}
-	var symptom error
-	if len(s.got) == 0 && !s.gone() {
-		symptom = errors.New("the subscriber lost a committed script's message, and is still connected")
-	}
-	knownbug.Expect(t, "X12", symptom)
-}

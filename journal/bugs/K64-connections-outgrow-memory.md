@@ -14,6 +14,8 @@ is. A full port can now hold 256 MiB beyond the two budgets, in place of 1 GiB.
 
 **Second fix.** No budget covered the buffers of TLS, which grow to twice the longest record. A connection that runs out of input now replaces those of over 2 KiB. Package `tls` has no call for that, so the gateway finds two private fields by name and type,
 and a test fails if a release of Go changes them. A client could still hold a buffer by stopping within a record, so at most 4,096 may do that for over a second. A full port of idle clients comes to 0.6 GiB in place of 2.3, by extrapolation from 500.
+We looked again for a way through the public API of Go 1.26, and found none. A `tls.Conn` must buffer a whole record before it can check it, never shrinks that buffer, and cannot be rebuilt from its state. A server cannot ask for shorter records.
+So even if we fed it exact amounts, 65,536 clients that had each sent one record of 16 KiB would hold 1 GiB in those buffers alone. What is left is to close such clients, or to take the keys from `KeyLogWriter` and write our own record layer, and both are worse.
 A limit on connections that follows the machine's memory was rejected, since it would turn away clients that fit today.
 
 **Cost.** Only when over 9,000 connections use their whole allowance at once: a command of over 1 KiB may then wait for memory, and a transaction of that size is timed as a large one. Holding

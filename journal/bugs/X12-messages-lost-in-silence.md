@@ -1,6 +1,6 @@
 # X12. A subscriber loses messages and is not told
 
-**State:** partly fixed. At level 5 a subscriber gets every message of a `PUBLISH`, or is closed. For those of a committed script or transaction, an attempt failed.
+**State:** fixed at level 5. A subscriber gets every message, or is closed.
 
 **How it showed.** A model tester listed it from the manual. In the simulator, a subscriber whose node was paused for 12 s missed a message, and got the next.
 
@@ -24,25 +24,50 @@ A machine is only ever given the erased form, so replicas agree whichever form t
 We first meant to log only a number, and keep the text at the leader. But then every failover would close the subscribers of busy channels. The channel's name and the message's length do reach the disk.
 So does the text of a script's or transaction's message, as part of that write and its stored reply, as in `9e828116`.
 
-**What remains.** A script's messages ride back with its reply, and the client's node posts them. They are lost in silence if that node dies just then, or gets none through for 2 s.
+**What that left.** A script's messages ride back with its reply, and the client's node posts them. They were lost in silence if that node died just then, never got the reply, or gave them up.
 
-**The attempt that failed.** In [a patch](../spikes/outbox-of-scripts-messages.patch), the write leaves a *notice* in its group's data, and the node posts a *receipt* behind the messages. After 5 s the writing group's leader asks the channel's group for the receipt,
+**The attempt that failed.** In [the first outbox](../spikes/outbox-of-scripts-messages.patch), the write leaves a *notice* in its group's data, and the node posts a *receipt* behind the messages. After 5 s the writing group's leader asks the channel's group for the receipt,
 and has the subscribers closed if there is none. On real nodes a subscriber that had lost 100 messages was closed after 5.5 s, and one pipeline of scripts ran a fifth slower. It was merged, and undone within the half hour, for what a tester found.
 
 - With no fault, a script that published to 60 slots had 27 subscribers closed, though all had their messages. The receipts took further rounds, and came too late.
 - While one group was down, the notices of healthy groups waited until their receipts were forgotten, and their subscribers were closed again and again. Scripts that merely outrun the checks do the same, and the queue then has no bound.
 - `remove-group` took the notices with it, so that loss stayed silent.
 
-The first and last can be mended. The second is the design's own: a bound on the notices must either refuse writes while another group is down, which the manual of `9e828116` rules out, or drop notices, which is the bug again, or close subscribers who lost nothing.
-Each such close loses more messages than the one that it reports. To have that leader deliver the text instead needs the same queue, and breaks the order of a connection's messages.
+We took the second fault for the design's own. It came from having the leader check *every* notice, at the pace of its slowest group. To have that leader deliver the text instead would break the order of a connection's messages.
 
-**Cost.** A message takes a sync on a majority, and takes room in the log until that is trimmed. Full disks refuse it with `OOM`. At first it could use the space that is kept for deletions, as a second tester found. Every replica keeps a board. A lagging subscriber of patterns is closed even if none of the dropped messages matched.
+**The fourth fix: the node removes its own notices.** The write still leaves a notice of its topics in its group's data (`kv/outbox.go`). There are no receipts. The session tells its node when a write's messages are done, and the node removes the notice (`core/notices.go`).
 
-**Test.** In `internal/sim`: `TestASubscriberThatHasFallenBehindTheBoardIsClosed` and the marked form of `TestAMessageOutlivesItsLeader` failed before their fixes. `TestASubscriberIsToldOfAMessageThatEveryReplicaHasForgotten` and `TestASubscriberThatIsBehindFollowsItsSlotThroughSeveralMoves` test the rest.
+| The first outbox's fault | Now |
+| --- | --- |
+| Slow messages closed their subscribers | A session renews the notices of waiting messages. The leader takes one over only in the fourth of its 3 s rounds with no renewal. Rounds are entries, so no clock matters, and a group that is down ages nothing. |
+| A group that was down clogged the queue | Notices are removed as fast as they come. A node that gives a message up keeps only its topic, in a set, and posts an erased message there until that succeeds, for each group apart. One notice of its own holds the set, in case it dies. |
+| The queue had no bound | The set holds 128 KiB of names. A further topic stands for its whole slot. |
+| `remove-group` dropped notices | A group is not retired while it has any. |
+
+A leader that takes a notice over treats it as such a loss of its own. A node that is told to stop first settles its notices, for up to 3 s.
+We considered keeping notices only in the replicas' memory, which a restart of the group would lose, and keys in order of date, whose scan would pass every notice that was ever removed. They are listed in 256 fixed keys instead.
+
+**Cost of the fourth fix.** A write that publishes changes three more keys, and is followed by a third write, which a node's connections share. On three nodes and two cores, in three alternating runs, one client's scripts fell from 417 to 425 a second to 384 to 391, and pipelines of 100 from 20,000 to 20,800 to 15,300 to 16,800.
+A subscriber is told of a dead node's loss after 9 to 12 s, and may get later messages before that. One that lost nothing is closed only after a fault: its writer's node died, or could not reach the writing group for 9 s, between a post and the removal of its notice;
+a post stayed in doubt for 3 s; or it subscribed between a loss and its notice. With twelve busy writers on two cores, a kill closed most of the subscribers of that node's channels. To tell those apart would need the receipts again.
+
+The tester's five scripts against the first outbox pass on real processes. So does a rolling restart under 12 writers, with links of 0 and 100 ms, which closed nobody.
+
+| Test, in `internal/sim` | Without | It said |
+| --- | --- | --- |
+| `TestTheSubscribersOfAScriptsLostMessageAreClosed`, `TestANodeThatCannotPostLosesNoMessageInSilence` | notices | `subscriber 0 lost a committed script's message: it got [], and closed is false` |
+| `TestALossOfVeryManyChannelsClosesTheSubscribersOfTheirSlot` | the topic for a whole slot | the same |
+| `TestALongBacklogOfMessagesClosesNobody` | renewals | `subscriber 0 got 13 messages of 40, and closed is true` |
+
+They are deterministic, as are `TestMessagesThatWerePostedCloseNobody` and the tests of `kv/outbox_test.go` and `session/backlog_test.go`, which were not all seen to fail.
+
+**Cost of the earlier fixes.** A message takes a sync on a majority, and takes room in the log until that is trimmed. Full disks refuse it with `OOM`. At first it could use the space that is kept for deletions, as a second tester found. Every replica keeps a board. A lagging subscriber of patterns is closed even if none of the dropped messages matched.
+
+**Their tests.** In `internal/sim`: `TestASubscriberThatHasFallenBehindTheBoardIsClosed` and the marked form of `TestAMessageOutlivesItsLeader` failed before their fixes. `TestASubscriberIsToldOfAMessageThatEveryReplicaHasForgotten` and `TestASubscriberThatIsBehindFollowsItsSlotThroughSeveralMoves` test the rest.
 
 | Test | Without | It said |
 | --- | --- | --- |
 | `TestAMessageReachesNoDisk`, on real nodes | the third fix | `the message is in` the logs. With only the erasure, `its copy differs from the others` |
 | `TestAnErasedMessageClosesOnlyThoseWhoLackIt` | the board's check | `a subscriber that lost the first message got [2]; closed is false` |
 
-The first passed four times of four, without the race detector, and the second is deterministic. `TestAScriptsMessageOutlivesItsWritersNode` is expected to fail.
+The first passed four times of four, without the race detector, and the second is deterministic.

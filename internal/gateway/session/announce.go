@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -13,9 +14,15 @@ import (
 // wait for them, since the channel's group may be down. They keep the order of their requests: each waits, as
 // PUBLISH does, until all earlier requests are answered, and they are sent one call at a time.
 type announcements struct {
-	waiting  []announcement
-	sending  bool
-	postedAt time.Duration // when a call last succeeded
+	waiting []announcement
+	sending []announcement
+	flight  Flight // of those
+	// dueAt is when that is to be given up or, during the pause after a refusal, when the next may be sent. It may be zero.
+	dueAt time.Duration
+	// failingSince has each group whose last call failed, and when the first of those failures in a row was sent.
+	failingSince map[cluster.GroupID]time.Duration
+
+	settlements
 }
 
 // maxWaitingPosts is how many messages may wait beyond StartWithin. A session's writes share their calls, and messages
@@ -24,29 +31,38 @@ const maxWaitingPosts = 4096
 
 type announcement struct {
 	post     kv.Request
+	topic    kv.Topic
+	notice   kv.Notice
+	isLast   bool          // of its notice's
 	request  uint64        // the number of the one that made it
 	released time.Duration // zero while it waits for an earlier request
 }
 
-func (a announcement) size() int { return requestOverhead + len(a.post.Body) }
+func (a announcement) size() int { return requestOverhead + len(a.post.Body) + len(a.topic) }
 
-func (a *announcements) areDone() bool { return !a.sending && len(a.waiting) == 0 }
+func (a *announcements) areDone() bool { return len(a.sending)+len(a.waiting) == 0 }
 
 // keepPosts takes the cluster's reply to a command or transaction, and returns the client's.
 func (p *pipeline) keepPosts(r *request, reply []byte) []byte {
-	reply, posts := kv.DetachPosts(reply)
-	for _, post := range posts {
-		if a := (announcement{post: post, request: r.number}); p.replies.MayKeep(a.size()) {
+	reply, posts, notice := kv.DetachPosts(reply)
+	var kept []announcement
+	for i, post := range posts {
+		a := announcement{post: post, topic: post.FirstTopic(), notice: notice, request: r.number}
+		if p.replies.MayKeep(a.size()) {
 			p.replies.Add(a.size())
-			p.announced.insert(a)
+			kept = append(kept, a)
+		} else {
+			a.isLast = i == len(posts)-1 && len(kept) == 0
+			p.settle(&a, lost)
 		}
 	}
+	if len(kept) > 0 {
+		kept[len(kept)-1].isLast = true
+		waiting := p.announced.waiting
+		place := sort.Search(len(waiting), func(i int) bool { return waiting[i].request > r.number })
+		p.announced.waiting = slices.Insert(waiting, place, kept...)
+	}
 	return reply
-}
-
-func (a *announcements) insert(next announcement) {
-	place := sort.Search(len(a.waiting), func(i int) bool { return a.waiting[i].request > next.request })
-	a.waiting = slices.Insert(a.waiting, place, next)
 }
 
 // releasePosts dates the messages that no unanswered request precedes.
@@ -60,43 +76,84 @@ func (p *pipeline) releasePosts() {
 	}
 }
 
-// sendPosts drops those that have waited too long with none getting through, so that a group which is down holds neither memory nor the connection.
+// isGivenUp keeps a group which is down from holding memory, the connection, or the messages for other groups.
+func (p *pipeline) isGivenUp(next *announcement, g cluster.GroupID) bool {
+	since, failing := p.announced.failingSince[g]
+	return p.now-next.released > StartWithin && (len(p.announced.waiting) > maxWaitingPosts || failing && p.now-since > StartWithin)
+}
+
 func (p *pipeline) sendPosts() {
 	a := &p.announced
-	if len(a.waiting) == 0 {
+	if a.areDone() {
+		a.failingSince, a.dueAt = nil, 0
 		return
 	}
-	if p.releasePosts(); a.sending {
+	if p.releasePosts(); p.now < a.dueAt {
+		return
+	}
+	if a.dueAt = 0; len(a.sending) > 0 {
+		a.flight.Abandon()
 		return
 	}
 	var joined kv.Request
+	slots := p.host.Cluster().Slots
 	for len(a.waiting) > 0 && a.waiting[0].released != 0 && len(joined.Body) < maxPostBytes && (joined.Body == nil || joined.Slot == a.waiting[0].post.Slot) {
-		next := &a.waiting[0]
-		since := next.released
-		if len(a.waiting) <= maxWaitingPosts {
-			since = max(since, a.postedAt)
-		}
-		if p.replies.Add(-next.size()); p.now-since <= StartWithin {
+		next := a.waiting[0]
+		if p.isGivenUp(&next, slots.GroupOf(int(next.post.Slot))) {
+			p.dropPost(&next, lost)
+		} else {
 			joined.JoinPost(&next.post)
+			a.sending = append(a.sending, next)
 		}
-		*next, a.waiting = announcement{}, a.waiting[1:]
+		a.waiting[0], a.waiting = announcement{}, a.waiting[1:]
 	}
 	if len(a.waiting) == 0 {
 		a.waiting = nil
 	}
-	if a.sending = joined.Body != nil; a.sending {
-		p.host.Submit(&Call{Request: joined, Arrived: p.now, done: func(reply []byte) {
-			if a.sending = false; errorWord(reply) == nil {
-				a.postedAt = p.now
-			}
-		}})
+	if joined.Body == nil {
+		if a.areDone() {
+			a.failingSince = nil
+		}
+		return
 	}
+	g, sent := slots.GroupOf(int(joined.Slot)), p.now
+	joined.Persists, a.dueAt = true, sent+AnswerWithin // or a short outage would leave it in doubt at once
+	a.flight = p.host.Submit(&Call{Request: joined, Arrived: sent, done: func(reply []byte) { p.finishPosts(g, sent, reply) }})
 }
+
+// finishPosts takes a post that is in doubt for lost, since to send it again could repeat it.
+func (p *pipeline) finishPosts(g cluster.GroupID, sent time.Duration, reply []byte) {
+	a, outcome := &p.announced, posted
+	if a.flight, a.dueAt = nil, 0; errorWord(reply) == nil {
+		delete(a.failingSince, g)
+	} else {
+		if a.failingSince == nil {
+			a.failingSince = map[cluster.GroupID]time.Duration{}
+		}
+		a.failingSince[g], outcome = cmp.Or(a.failingSince[g], sent), lost
+	}
+	if invitesResend(errorWord(reply)) {
+		a.waiting, a.dueAt = slices.Insert(a.waiting, 0, a.sending...), p.now+patientPause
+	} else {
+		for i := range a.sending {
+			p.dropPost(&a.sending[i], outcome)
+		}
+	}
+	a.sending = nil
+}
+
+func (p *pipeline) dropPost(a *announcement, f fate) {
+	p.replies.Add(-a.size())
+	p.settle(a, f)
+}
+
+// PostsWakeAt is WakeAt for a session whose connection has closed, and which may yet have messages to send.
+func (s *Session) PostsWakeAt() time.Duration { return s.announced.dueAt }
 
 // DropPosts gives up the messages of committed writes that have yet to be sent. It is for a node that must stop.
 func (s *Session) DropPosts() {
-	for _, a := range s.announced.waiting {
-		s.replies.Add(-a.size())
+	for i := range s.announced.waiting {
+		s.dropPost(&s.announced.waiting[i], lost)
 	}
 	s.announced.waiting = nil
 }

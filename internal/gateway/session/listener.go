@@ -2,12 +2,17 @@ package session
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
+
+// A listener that waits for memory looks for some this often, and for as long as a board keeps messages.
+const checkMemoryEvery, waitForMemory = 20 * time.Millisecond, 10 * time.Second
 
 // listener fetches the messages of one slot.
 type listener struct {
@@ -21,6 +26,9 @@ type listener struct {
 	flight Flight
 	// upTo is the mark of the first topic that was added since that look was made, or empty. Beyond it, the reply may have gaps.
 	upTo kv.Mark
+	// needs is the memory that its next messages take, while it waits for that with no look. The board keeps them meanwhile.
+	needs      int
+	waitsSince time.Duration
 }
 
 // relisten follows a change of a slot's topics. A parked look is exchanged for one that is answered whatever it finds, and
@@ -30,12 +38,12 @@ func (s *Session) relisten(slot uint16) {
 	l.topics = slices.DeleteFunc(l.topics, func(topic kv.Topic) bool { return s.since[topic] == "" })
 	l.patterns = slices.DeleteFunc(slices.Clone(l.topics), func(topic kv.Topic) bool { return topic.Kind() != kv.AnyPattern })
 	switch {
-	case l.call == nil:
-		s.listen(l)
 	case len(l.topics) == 0:
 		l.flight.Abandon()
 		l.call = nil
 		delete(s.listeners, slot)
+	case l.call == nil:
+		s.listen(l)
 	case l.call.Request.Parks:
 		l.flight.Abandon()
 		s.fetch(l, l.call.Request, false)
@@ -49,7 +57,7 @@ func (s *Session) listen(l *listener) {
 			topics[i] = kv.AnyPattern
 		}
 	}
-	l.upTo = ""
+	l.upTo, l.needs = "", 0
 	s.fetch(l, kv.LookForMessages(l.after, slices.Compact(topics)), true)
 }
 
@@ -69,6 +77,8 @@ func (s *Session) fetch(l *listener, look kv.Request, parks bool) {
 			s.listen(l)
 		case !s.deliver(l, reply):
 			s.dismiss(true)
+		case l.needs > 0:
+			l.call, l.waitsSince, s.resumeAt = nil, s.now, cmp.Or(s.resumeAt, s.now+checkMemoryEvery)
 		default:
 			s.listen(l)
 		}
@@ -76,15 +86,39 @@ func (s *Session) fetch(l *listener, look kv.Request, parks bool) {
 	l.call, l.flight = call, s.host.Submit(call)
 }
 
+// resumeListeners has those that waited for memory fetch their messages again, if there is some now.
+func (s *Session) resumeListeners() {
+	if s.resumeAt == 0 || s.now < s.resumeAt {
+		return
+	}
+	s.resumeAt = 0
+	for _, slot := range slices.Sorted(maps.Keys(s.listeners)) {
+		switch l := s.listeners[slot]; {
+		case l.needs == 0:
+		case s.replies.MayKeep(l.needs):
+			s.listen(l)
+		case s.now-l.waitsSince >= waitForMemory:
+			s.dismiss(true)
+			return
+		default:
+			s.resumeAt = s.now + checkMemoryEvery
+		}
+	}
+}
+
 func (s *Session) mayHear(l *listener) bool {
 	rights := s.credential.Rights()
 	return rights.Has(auth.Read) && (len(l.patterns) == 0 || rights.Has(rightsToHear(kv.AnyPattern)))
 }
 
-// deliver reports whether the subscriber has kept up.
+// deliver reports whether the subscriber has kept up. If the node has no memory for the messages, it only sets l.needs.
 func (s *Session) deliver(l *listener, reply []byte) (keptUp bool) {
 	var pushes []byte
-	room, budget := MaxUnsentMessages-s.replies.Held(), matchBudget
+	room, budget, before := MaxUnsentMessages-s.replies.Held(), matchBudget, l.after
+	if len(l.patterns) == 0 && len(reply) <= room && !s.replies.MayKeep(len(reply)) { // which spares a copy
+		l.needs = requestOverhead + len(reply)
+		return true
+	}
 	for m := range kv.MessagesIn(reply) {
 		if l.upTo != "" && m.Mark > l.upTo {
 			l.after = max(l.after, l.upTo)
@@ -110,7 +144,8 @@ func (s *Session) deliver(l *listener, reply []byte) (keptUp bool) {
 		return true
 	}
 	if !s.replies.MayKeep(requestOverhead + len(pushes)) {
-		return false
+		l.after, l.needs = before, requestOverhead+len(pushes)
+		return true
 	}
 	r := &request{arrived: s.now, protocol: s.protocol, replyReserved: len(pushes)}
 	s.replies.Add(len(pushes))

@@ -25,12 +25,16 @@ type driver struct {
 	now      time.Duration
 	users    *auth.Users
 	groups   int
+	cluster  Cluster
 	account  scarceAccount
 	calls    []*Call
 	scripts  kv.Scripts
 	hungUp   bool
 	closed   bool
 	audience Audience
+
+	settling []*Call // are kept apart from calls, and answered by wait
+	settled  kv.Settlement
 }
 
 // scarceAccount leaves every claim to the test.
@@ -61,13 +65,21 @@ func (idleFlight) Withdraw() bool { return false }
 func (idleFlight) Abandon()       {}
 
 func (d *driver) Submit(call *Call) Flight {
-	d.calls = append(d.calls, call)
+	if s, is := call.Request.Settlement(); is {
+		d.settling, d.settled.Done = append(d.settling, call), append(d.settled.Done, s.Done...)
+		d.settled.Lost.Add(s.Lost.All()...)
+	} else {
+		d.calls = append(d.calls, call)
+	}
 	return idleFlight{}
 }
 
 func (d *driver) Commands() Account { return &d.account }
 func (d *driver) Cluster() *Cluster {
-	return &Cluster{Groups: d.groups, Slots: (&cluster.Config{Groups: d.groups}).FirstSlots()}
+	if groups := max(d.groups, 1); d.cluster.Groups != groups {
+		d.cluster = Cluster{Groups: groups, Slots: (&cluster.Config{Groups: groups}).FirstSlots()}
+	}
+	return &d.cluster
 }
 func (d *driver) HungUp() bool                     { return d.hungUp }
 func (d *driver) Backlogged() bool                 { return false }
@@ -113,7 +125,9 @@ func (d *driver) parse(want Progress) {
 
 func (d *driver) wait(time time.Duration) {
 	d.now += time
-	d.session.Advance(d.now)
+	for d.session.Advance(d.now); len(d.settling) > 0; d.settling = d.settling[1:] {
+		d.session.Complete(d.settling[0], []byte("+OK\r\n"), core.Answered, d.now)
+	}
 }
 
 // complete answers every call that has been made, newest first, and counts them.

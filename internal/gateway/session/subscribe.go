@@ -38,6 +38,7 @@ type subscriptions struct {
 
 	subscribing      *request      // later commands wait unread for it, since it decides which are allowed
 	checkSubscribeAt time.Duration // set while the topics draw on shared memory, or follow the slot map
+	resumeAt         time.Duration // set while a listener waits for memory
 }
 
 func sizeOfTopic(topic kv.Topic) int { return topicOverhead + len(topic.Name()) }

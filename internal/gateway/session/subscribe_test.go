@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/core"
@@ -204,5 +205,49 @@ func TestANewChannelsEarlierMessagesAreNotFetched(t *testing.T) {
 				t.Fatalf("a look fetches %q", reply)
 			}
 		}
+	}
+}
+
+// fullAccount has no memory while it is full.
+type fullAccount struct {
+	unlimitedAccount
+	full bool
+}
+
+func (a *fullAccount) MayKeep(int) bool { return !a.full }
+
+func TestASubscriberWaitsOutAShortageOfMemory(t *testing.T) {
+	for _, command := range []string{"SUBSCRIBE a", "PSUBSCRIBE a*"} {
+		for shortage, closed := range map[time.Duration]bool{time.Second: false, 2 * waitForMemory: true} {
+			d, memory := subscribed(t, command), &fullAccount{full: true}
+			d.session.replies = memory
+			d.post("a", "first")
+			d.answer()
+			d.post("a", "second")
+			for began := d.now; d.now-began < shortage && !d.closed; d.wait(d.session.WakeAt() - d.now) {
+				if len(d.calls) > 0 || d.session.WakeAt() == 0 {
+					t.Fatalf("%s: the session makes %d calls meanwhile, and wakes at %v", command, len(d.calls), d.session.WakeAt())
+				}
+			}
+			memory.full = false
+			d.wait(checkMemoryEvery)
+			d.answer()
+			if got := d.output(); d.closed != closed || !closed && (strings.Count(got, "first") != 1 || !strings.HasSuffix(got, "second\r\n")) {
+				t.Errorf("%s: after a shortage of %v the subscriber got %q; closed is %t", command, shortage, got, d.closed)
+			}
+		}
+	}
+}
+
+func TestASubscriberMayLeaveWhileItWaitsForMemory(t *testing.T) {
+	d, memory := subscribed(t, "SUBSCRIBE a"), &fullAccount{full: true}
+	d.session.replies = memory
+	d.post("a", "text")
+	d.answer()
+	memory.full = false
+	d.send(NeedsInput, "UNSUBSCRIBE")
+	d.wait(checkMemoryEvery)
+	if got := d.output(); len(d.calls) > 0 || strings.Contains(got, "text") || d.session.WakeAt() != 0 {
+		t.Errorf("it got %q, makes %d calls, and wakes at %v", got, len(d.calls), d.session.WakeAt())
 	}
 }

@@ -20,6 +20,7 @@ const (
 	SpaceInternalID = 'i' // ID, slot: a digest of the request, and its reply
 	SpaceRecord     = 'k' // slot, key's hash, key: a record
 	SpaceMember     = 'm' // slot, generation, member's name: its value
+	SpaceOutbox     = 'n' // from the fifth level on: the notices of messages that writes have published; see outbox.go
 	SpaceClientID   = 'o' // as SpaceInternalID
 	SpaceProgress   = 'p' // a move's source, from the fourth level on: how far the move has come
 	SpaceOwnership  = 's' // alone, from the fourth level on: the group's slots and open moves
