@@ -61,7 +61,7 @@ type input struct {
 // NeedsInput or Ended, and must be given no more before that.
 func (s *Session) Receive(input []byte, at time.Duration) {
 	s.unparsed, s.size, s.received, s.arrived = input, len(input), at, at-s.waited
-	s.midInput, s.unread = true, nil
+	s.midInput, s.unread, s.caughtUp = true, nil, nil
 	s.notePace(len(input))
 }
 
@@ -116,7 +116,7 @@ func (s *Session) Parse(now time.Duration) Progress {
 
 // holdsInput reports whether the last command must end before the next is read.
 func (s *Session) holdsInput() bool {
-	return s.blocked != nil || s.subscribing != nil || s.patience.isHeldUp(s.now)
+	return s.blocked != nil || s.subscribing != nil || s.leaving != nil || s.patience.isHeldUp(s.now)
 }
 
 // run dispatches a command. One that pauses the session, or finds that it is slow, has done nothing yet, and is run again afterwards.
@@ -178,6 +178,7 @@ func (s *Session) submit(r *request) {
 	size := requestOverhead + len(r.data.Body) + len(r.data.Keys)*4
 	s.commands.Add(size - s.forCommand.bytes)
 	r.held, s.forCommand.bytes = r.held+size, 0
+	s.caughtUp = nil
 	s.add(s.stamp(r))
 }
 

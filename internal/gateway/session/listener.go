@@ -26,10 +26,14 @@ type listener struct {
 	flight Flight
 	// upTo is the mark of the first topic that was added since that look was made, or empty. Beyond it, the reply may have gaps.
 	upTo kv.Mark
+	// until is a mark that it must reach before a subscription ends: see leaving.go. No look parks meanwhile.
+	until kv.Mark
 	// needs is the memory that its next messages take, while it waits for that with no look. The board keeps them meanwhile.
 	needs      int
 	waitsSince time.Duration
 }
+
+func (l *listener) isBehind() bool { return l.after < l.until }
 
 // relisten follows a change of a slot's topics. A parked look is exchanged for one that is answered whatever it finds, and
 // no further change gives that up. So the listener advances however often the topics change, and fetches no new topic's past.
@@ -58,7 +62,7 @@ func (s *Session) listen(l *listener) {
 		}
 	}
 	l.upTo, l.needs = "", 0
-	s.fetch(l, kv.LookForMessages(l.after, slices.Compact(topics)), true)
+	s.fetch(l, kv.LookForMessages(l.after, slices.Compact(topics)), !l.isBehind())
 }
 
 func (s *Session) fetch(l *listener, look kv.Request, parks bool) {
@@ -67,7 +71,7 @@ func (s *Session) fetch(l *listener, look kv.Request, parks bool) {
 	call.done = func(reply []byte) {
 		switch failed := errorWord(reply) != nil; {
 		case call != l.call:
-		case failed && parks || !s.mayHear(l) || s.slotHasLeft(l):
+		case failed && (parks || l.isBehind()) || !s.mayHear(l) || s.slotHasLeft(l):
 			s.dismiss(false)
 		case failed: // a parked look outlasts a failover
 			s.listen(l)

@@ -39,6 +39,10 @@ type subscriptions struct {
 	subscribing      *request      // later commands wait unread for it, since it decides which are allowed
 	checkSubscribeAt time.Duration // set while the topics draw on shared memory, or follow the slot map
 	resumeAt         time.Duration // set while a listener waits for memory
+
+	leaving *leaving
+	// caughtUp has the slots whose listeners have caught up since the last input came, and the last request was made.
+	caughtUp map[uint16]bool
 }
 
 func sizeOfTopic(topic kv.Topic) int { return topicOverhead + len(topic.Name()) }
@@ -154,7 +158,7 @@ func (s *Session) count(topic kv.Topic, change int) {
 }
 
 func unsubscribing(kind kv.Topic) func(*Session, [][]byte) []byte {
-	return func(s *Session, args [][]byte) (reply []byte) {
+	return func(s *Session, args [][]byte) []byte {
 		var topics []kv.Topic
 		for _, name := range args[1:] {
 			topics = append(topics, kind+kv.Topic(name))
@@ -166,8 +170,10 @@ func unsubscribing(kind kv.Topic) func(*Session, [][]byte) []byte {
 		if len(topics) == 0 {
 			return s.appendCount(resp.AppendNull(s.appendPush(nil, 2, word)), kind)
 		}
-		s.unsubscribe(topics, func(topic kv.Topic) { reply = s.appendCount(s.appendPush(reply, 1, word, topic.Name()), kind) })
-		return reply
+		return s.afterCatchingUp(topics, func() (reply []byte) {
+			s.unsubscribe(topics, func(topic kv.Topic) { reply = s.appendCount(s.appendPush(reply, 1, word, topic.Name()), kind) })
+			return reply
+		})
 	}
 }
 

@@ -142,12 +142,13 @@ func TestRightsBindPublishersAndSubscribers(t *testing.T) {
 
 // Each look is served before a change, and its reply comes after it.
 func TestMessagesArriveWhileTheSubscriptionsKeepChanging(t *testing.T) {
-	d := subscribed(t, "SUBSCRIBE steady 0 1 2")
+	d := subscribed(t, "SUBSCRIBE steady")
 	d.post("steady", "news")
 	for i := range 3 {
 		calls := d.calls
 		d.calls = nil
-		d.send(NeedsInput, fmt.Sprint("UNSUBSCRIBE ", i))
+		d.send(NeedsInput, fmt.Sprint("SUBSCRIBE ", i))
+		d.answer() // the command's own look
 		for _, call := range calls {
 			d.session.Complete(call, d.serve(call.Request), core.Answered, d.now)
 		}
@@ -245,7 +246,7 @@ func TestASubscriberMayLeaveWhileItWaitsForMemory(t *testing.T) {
 	d.post("a", "text")
 	d.answer()
 	memory.full = false
-	d.send(NeedsInput, "UNSUBSCRIBE")
+	d.send(NeedsInput, "RESET")
 	d.wait(checkMemoryEvery)
 	if got := d.output(); len(d.calls) > 0 || strings.Contains(got, "text") || d.session.WakeAt() != 0 {
 		t.Errorf("it got %q, makes %d calls, and wakes at %v", got, len(d.calls), d.session.WakeAt())

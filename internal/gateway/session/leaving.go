@@ -1,0 +1,92 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// A subscriber fetches its messages, so some that were published before an UNSUBSCRIBE have yet to reach it. The command
+// therefore takes each slot's present mark, and runs only once the listener has come that far. Later commands wait unread.
+// If that fails, the command still runs, and the connection is closed, since it may have lost messages.
+
+// leaving is a command that waits to end some subscriptions.
+type leaving struct {
+	run      func() (reply []byte)
+	held     int // of commands
+	slots    []uint16
+	deadline time.Duration
+
+	begun, failed bool
+	asking        int // for marks
+}
+
+// afterCatchingUp is for a command that ends the subscriptions to some topics. It returns nil if the reply comes later.
+func (s *Session) afterCatchingUp(topics []kv.Topic, run func() []byte) (reply []byte) {
+	l := &leaving{run: run, deadline: s.now + LeastAllowed}
+	for _, topic := range topics {
+		if l.held += sizeOfTopic(topic); s.since[topic] != "" && !s.caughtUp[topic.Slot()] {
+			l.slots = append(l.slots, topic.Slot())
+		}
+	}
+	if len(l.slots) == 0 {
+		return run()
+	}
+	slices.Sort(l.slots)
+	l.slots, s.leaving = slices.Compact(l.slots), l
+	s.commands.Add(l.held)
+	return nil
+}
+
+func (s *Session) advanceLeaving() {
+	l := s.leaving
+	if l == nil {
+		return
+	}
+	ended := len(s.since) == 0                   // as they do when the connection is closing
+	if !l.begun && !ended && s.unanswered == 0 { // an earlier command may have published
+		l.begun = true
+		for _, slot := range l.slots {
+			s.askForMark(l, slot)
+		}
+	}
+	caughtUp := ended || l.begun && !l.failed && l.asking == 0 && !slices.ContainsFunc(l.slots, func(slot uint16) bool { return s.listeners[slot].isBehind() })
+	if !caughtUp && !l.failed && s.now < l.deadline {
+		return
+	}
+	s.leaving = nil
+	s.commands.Add(-l.held)
+	if s.reply(l.run()); !caughtUp {
+		s.dismiss(false)
+		return
+	}
+	if s.caughtUp == nil {
+		s.caughtUp = map[uint16]bool{}
+	}
+	for _, slot := range l.slots {
+		s.caughtUp[slot] = true
+	}
+}
+
+func (s *Session) askForMark(l *leaving, slot uint16) {
+	l.asking++
+	listener := s.listeners[slot]
+	s.host.Submit(&Call{Request: kv.LookForMessages("", listener.topics[:1]), Arrived: s.now, done: func(reply []byte) {
+		switch l.asking--; {
+		case errorWord(reply) != nil:
+			l.failed = true
+		case s.leaving == l && s.listeners[slot] == listener:
+			if listener.until = kv.MarkOf(reply); listener.isBehind() {
+				s.relisten(slot)
+			}
+		}
+	}})
+}
+
+func (l *leaving) wakeAt() time.Duration {
+	if l == nil {
+		return 0
+	}
+	return l.deadline
+}

@@ -1,0 +1,80 @@
+package session
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/core"
+)
+
+// settleDown answers looks until only parked ones are left.
+func (d *boardDriver) settleDown() {
+	for range 8 {
+		d.answer()
+	}
+}
+
+func TestEarlierMessagesPrecedeTheEndOfASubscription(t *testing.T) {
+	for subscribe, unsubscribe := range map[string]string{"SUBSCRIBE a": "UNSUBSCRIBE a", "SUBSCRIBE a b": "UNSUBSCRIBE", "PSUBSCRIBE a*": "PUNSUBSCRIBE"} {
+		for _, count := range []int{0, 1, 5} { // five take several looks
+			d := subscribed(t, subscribe)
+			for range count {
+				d.post("a", "#"+strings.Repeat("x", 200<<10))
+			}
+			d.send(NeedsInput, unsubscribe)
+			d.settleDown()
+			before, after, confirmed := strings.Cut(d.output(), "unsubscribe")
+			if got := strings.Count(before, "#"); !confirmed || got != count || strings.Contains(after, "#") || d.closed {
+				t.Errorf("%s: %d messages of %d came first; confirmed is %t, and closed %t", unsubscribe, got, count, confirmed, d.closed)
+			}
+			d.expectNothingHeld()
+		}
+	}
+}
+
+func TestAPipelineOfUnsubscriptionsCatchesUpOnce(t *testing.T) {
+	d := subscribed(t, "SUBSCRIBE a b c d")
+	d.send(Paused, "UNSUBSCRIBE a", "UNSUBSCRIBE b", "UNSUBSCRIBE c", "PING")
+	d.settleDown()
+	d.parse(NeedsInput)
+	if got := d.output(); strings.Count(got, "unsubscribe") != 3 || !strings.Contains(got, "pong") {
+		t.Errorf("got %q", got)
+	}
+	d.settleDown()
+	d.post("d", "late")
+	d.send(NeedsInput, "UNSUBSCRIBE d")
+	if d.settleDown(); !strings.Contains(d.output(), "late") {
+		t.Error("a later command did not catch up")
+	}
+}
+
+func TestAnUnsubscriptionFollowsItsConnectionsOwnMessage(t *testing.T) {
+	d := subscribed(t, "HELLO 3", "SUBSCRIBE a")
+	d.send(NeedsInput, "PUBLISH a own", "UNSUBSCRIBE a")
+	d.settleDown()
+	if before, _, confirmed := strings.Cut(d.output(), "unsubscribe"); !confirmed || !strings.Contains(before, "own") {
+		t.Errorf("%q came first; confirmed is %t", before, confirmed)
+	}
+}
+
+func TestAnUnsubscriptionThatCannotCatchUpClosesItsConnection(t *testing.T) {
+	for name, fault := range map[string]func(*boardDriver){
+		"silence":   func(d *boardDriver) { d.wait(d.session.WakeAt() - d.now) },
+		"a refusal": func(d *boardDriver) { d.complete(always("-CLUSTERDOWN no majority")) },
+		"a refusal of the second look": func(d *boardDriver) {
+			mark := d.calls[len(d.calls)-1]
+			d.calls = nil
+			d.post("a", "text")
+			d.session.Complete(mark, d.serve(mark.Request), core.Answered, d.now)
+			d.complete(always("-CLUSTERDOWN no majority"))
+		},
+	} {
+		d := subscribed(t, "SUBSCRIBE a b")
+		began := d.now
+		d.send(NeedsInput, "UNSUBSCRIBE a")
+		if fault(d); !strings.Contains(d.output(), "unsubscribe") || !d.closed || d.now-began > AnswerWithin {
+			t.Errorf("after %s and %v, closed is %t", name, d.now-began, d.closed)
+		}
+		d.expectNothingHeld()
+	}
+}
