@@ -194,7 +194,10 @@ func (r *Request) GoesBySlot() bool {
 
 func (o *Ownership) redirect(req *Request) (_ Result, wrong bool) {
 	if !req.GoesBySlot() {
-		if o.Move == nil || o.Move.Stage != Released || req.isForOutbox() {
+		if req.isForOutbox() {
+			return Result{}, false
+		}
+		if o.Move == nil || o.Move.Stage != Released {
 			return Result{}, false
 		}
 		return Result{WrongGroup: true, Reply: wire.AppendSlotRanges(nil, o.Claims)}, true
