@@ -18,6 +18,8 @@ const (
 	minWindow   = 8 << 10
 	firstWindow = 128 << 10
 	maxWindow   = 16 << 20
+	// presumedRate is the bytes a second that a path is taken to carry until it has shown a queue.
+	presumedRate = 2 << 20
 )
 
 // adjust changes the window at most once in a round trip, and only if it is in use.
@@ -45,6 +47,12 @@ func (w *window) adjust(now time.Duration, q *queueMeter, trip *roundTrip) {
 	}
 	w.setSize(size)
 	w.limiting, w.delivered, w.changedAt = false, 0, now
+}
+
+// lends reports whether a message that is larger than the first window may go on beyond a full one. On a slow path
+// it would otherwise take more round trips than its request has time for. A path that has ever shown a queue gets no loan.
+func (w *window) lends(next *piece, inFlight int, base time.Duration) bool {
+	return next.total > firstWindow && w.queuedAt == longAgo && float64(inFlight) < presumedRate*base.Seconds()
 }
 
 // restore keeps the rate that the window allowed before the path became slower.

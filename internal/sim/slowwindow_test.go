@@ -50,3 +50,62 @@ func TestARiseInDelayLeavesRoomForLargeWrites(t *testing.T) {
 	}
 	knownbug.Expect(t, "L401", symptom)
 }
+
+// onSteadySlowLinks returns an idle cluster whose links have had one delay from the start, and a follower.
+func onSteadySlowLinks(t *testing.T, delay time.Duration) (*Cluster, *Node) {
+	c := New(Options{Seed: 1, Zones: 3, Grain: time.Millisecond})
+	c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: delay} })
+	c.ExpectRecovery(2 * SettleWithin)
+	if c.Run(SettleWithin); c.Err() != nil {
+		t.Fatal(c.Err())
+	}
+	return c, c.Node(c.Leader(0).ID%5 + 1)
+}
+
+func writeLargest(n *Node) *Call { return n.Submit("SET", "large", strings.Repeat("x", 1<<20)) }
+
+func TestTheFirstLargeWriteOnSlowLinksCommits(t *testing.T) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 250 * time.Millisecond, maxGoodDelay} {
+		c, follower := onSteadySlowLinks(t, delay)
+		if c.ExpectServed(0, append([]*Call{writeLargest(follower)}, c.Probe(0, c.nodes)...)); c.Err() != nil {
+			t.Errorf("at %v: %v", delay, c.Err())
+		}
+	}
+}
+
+// The line is far too narrow for it, and nothing has shown that yet.
+func TestTheFirstLargeWriteOnANarrowLineCostsNoLeader(t *testing.T) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, maxGoodDelay} {
+		c, follower := onSteadySlowLinks(t, delay)
+		c.SetLines(func(_, _ string) Line { return Line{Mbits: 5, Buffer: 500 * time.Millisecond} })
+		events := len(c.Events)
+		writeLargest(follower)
+		if c.Run(SettleWithin); electionsSince(c, events) > 0 || c.Err() != nil {
+			t.Errorf("at %v there were %d elections; %v", delay, electionsSince(c, events), c.Err())
+		}
+	}
+}
+
+// The lines were once too narrow, and have long had room again.
+func TestALargeWriteOnSlowLinksThatOnceQueuedCommits(t *testing.T) {
+	c, follower := onSteadySlowLinks(t, 200*time.Millisecond)
+	c.SetLines(func(_, _ string) Line { return Line{Mbits: 5, Buffer: 500 * time.Millisecond} })
+	writeLargest(follower)
+	c.Run(SettleWithin)
+	c.SetLines(func(_, _ string) Line { return Line{} })
+	c.Run(SettleWithin)
+	var symptom error
+	failed := 0
+	for ; failed < 10; failed++ {
+		call := writeLargest(follower)
+		if c.RunUntil(AnswerWithin, func() bool { return call.Ended }); call.Served() {
+			break
+		}
+		symptom = fmt.Errorf("large write %d got %q", failed+1, call.Reply)
+		c.Run(SettleWithin)
+	}
+	if c.Err() != nil {
+		t.Fatal(c.Err())
+	}
+	knownbug.Expect(t, "K500", knownbug.UpTo(2, failed, symptom))
+}

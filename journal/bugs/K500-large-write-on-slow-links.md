@@ -1,0 +1,32 @@
+# K500. A large write ends in doubt on steady, slow links
+
+**State:** partly fixed.
+
+**Found by** a model tester, on real processes. `9e828116` has it too.
+
+**How it showed.** On clean links of 200 ms with no limit on their rate, the first `SET` of 1 MB through a follower got `UNKNOWN`. Later ones committed.
+
+**Cause.** A link's window begins at 128 KiB whatever the round trip, and grows by half in each. So 1 MB took four round trips to the leader, and four more to its followers.
+
+**Fix.** Until a path has shown a queue, a message that is larger than the first window may have 2 MiB in flight for each second of the round trip (`lends` in `link/window.go`). That changes nothing below 62 ms of round trip, or for smaller messages and snapshots.
+No case in the simulator's usual sample of its older tests gets such a loan.
+
+These are the seconds that one write of 1,000 KiB took in the simulator, with buffers of 500 ms. Each is one case.
+
+| Lines | 100 ms, before and after | 200 ms | 299 ms |
+| --- | --- | --- | --- |
+| No limit | 1.8, 1.2 | failed, 1.5 | failed, 1.0 |
+| 20 Mbit/s | 2.6, 1.5 | failed, 1.8 | failed, 2.1 |
+| 5 Mbit/s | both failed | both failed | both failed |
+
+To double the window in each round was not built, since 1 MB would still take four. A loan to every large message did no better, and would have changed how members catch up.
+
+**Cost.** A line that is narrower than presumed gets one burst of up to 1.2 MiB from each link. At 5 Mbit/s and 100 ms, a first write of 512 KiB took 2.6 s, and now fails.
+On lines of 2 and 5 Mbit/s, 30 of 2,400 small writes beside such a burst failed, against 39 before. No leader changed, against two.
+
+**What is left.** A path that has once shown a queue gets no loan, and its window grows only while it is used. So the first large write after that can fail as before. So can several at once, since the loan is of a rate.
+
+**Left to try.** Lend again after a long time with no queue. On a line that really is narrow, each occasional large write would then overflow the buffer.
+
+**Test.** Without the fix, `TestTheFirstLargeWriteOnSlowLinksCommits` in `internal/sim` failed at three of its four delays, with `a write at n2 at 13.1000 s got "-UNKNOWN ..."`. `TestTheFirstLargeWriteOnANarrowLineCostsNoLeader` watches the cost, and passes without the fix too.
+`TestALargeWriteOnSlowLinksThatOnceQueuedCommits` is expected to fail. All repeat exactly.
