@@ -30,3 +30,4 @@ On lines of 2 and 5 Mbit/s, 30 of 2,400 small writes beside such a burst failed,
 
 **Test.** Without the fix, `TestTheFirstLargeWriteOnSlowLinksCommits` in `internal/sim` failed at three of its four delays, with `a write at n2 at 13.1000 s got "-UNKNOWN ..."`. `TestTheFirstLargeWriteOnANarrowLineCostsNoLeader` watches the cost, and passes without the fix too.
 `TestALargeWriteOnSlowLinksThatOnceQueuedCommits` is expected to fail. All repeat exactly.
+On real processes, once each, the tester's script then passed for one write at 200 and 250 ms, and for three at once at 150 ms. Of three at once at 200 ms one failed, where all had.
