@@ -15,4 +15,4 @@ Nodes of the last release still do not answer. A draft therefore also asked thos
 **Cost.** None.
 
 **Test.** Without the fix, `TestNodesAreReadyBesideACatalogAndGroupsOfTheThirdLevel` in `internal/core` failed with `n7: this node cannot yet tell which replicas belong on it, because no leader of group 0, or of 1 other groups, has answered`.
-It is simulated, and was not repeated. The tester's script passed, with the draft still in.
+It is simulated, and was not repeated. The tester's script passes.

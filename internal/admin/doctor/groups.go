@@ -67,6 +67,6 @@ func (r *report) membership() {
 	}
 	ids := r.groupsWhere(func(g api.Group) bool { return len(g.Learners) > 0 || len(g.Voters) > r.Cluster.Replicas })
 	if len(ids) > 0 {
-		r.add("moving", "%s moving a replica; if no add, drain or replace is running, run it again to finish", groupsThat(ids, "is", "are"))
+		r.add("moving", "%s moving a replica; if no add, drain, replace or rebalance is running, run it again to finish", groupsThat(ids, "is", "are"))
 	}
 }

@@ -37,6 +37,8 @@ type Group struct {
 	Heirs []string
 	// Joining names a member that has yet to take a voter's place. It is not among the Voters.
 	Joining string
+	// IsRepairing means that such a change is a repair's or a drain's.
+	IsRepairing bool
 	// Full means that a member's disk is, so that the group must be given no slots.
 	Full bool
 }
@@ -47,6 +49,8 @@ type Plan struct {
 	Moves      []Move
 	Leaders    []MemberMove
 	Replicas   []MemberMove
+	// Undone are the moves of replicas that were begun, and that the plan has no use for. They have no From.
+	Undone []MemberMove
 	// Notes say what the plan cannot or will not do.
 	Notes []string
 }
@@ -72,7 +76,7 @@ type MemberMove struct {
 }
 
 // IsEmpty reports whether there is nothing to do.
-func (p *Plan) IsEmpty() bool { return len(p.Moves)+len(p.Leaders)+len(p.Replicas) == 0 }
+func (p *Plan) IsEmpty() bool { return len(p.Moves)+len(p.Leaders)+len(p.Replicas)+len(p.Undone) == 0 }
 
 // planner changes a copy of a State into what it should be.
 type planner struct {
@@ -90,8 +94,22 @@ func NewPlan(before *State, isolate []int) (_ Plan, after *State, _ error) {
 	}
 	p.even(dedicated)
 	p.separateHotGroups()
+	p.undoUnusedMoves()
 	p.plan.Moves = movesBetween(before, &p.State)
 	return p.plan, &p.State, nil
+}
+
+// undoUnusedMoves follows a run that was interrupted while a group was hot. A group with a member too many is not healed.
+func (p *planner) undoUnusedMoves() {
+	for i := range p.Groups {
+		switch g := &p.Groups[i]; {
+		case g.Joining == "":
+		case g.IsRepairing:
+			p.note("group %d is moving a replica to %s, and has a voter that is missing, down or leaving; see `holdfast doctor`", g.ID, g.Joining)
+		default:
+			p.plan.Undone, g.Joining = append(p.plan.Undone, MemberMove{Group: g.ID, To: g.Joining}), ""
+		}
+	}
 }
 
 func (p *planner) note(format string, args ...any) {

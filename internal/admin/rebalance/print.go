@@ -31,6 +31,9 @@ func (p *Plan) print(w io.Writer, before, after *State) error {
 	for _, m := range p.Replicas {
 		fmt.Fprintf(w, "move a replica of group %d from %s, whose machine has another hot group, to %s\n", m.Group, m.From, m.To)
 	}
+	for _, m := range p.Undone {
+		fmt.Fprintf(w, "undo the unfinished move of a replica of group %d to %s, unless another command goes on with it\n", m.Group, m.To)
+	}
 	for _, note := range p.Notes {
 		fmt.Fprintln(w, "note:", note)
 	}

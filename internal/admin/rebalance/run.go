@@ -16,7 +16,11 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 )
 
-const askEvery = 500 * time.Millisecond
+const (
+	askEvery = 500 * time.Millisecond
+	// A move of a replica counts as abandoned once nobody has taken its next step for so long.
+	abandonedAfter = 5 * time.Second
+)
 
 // Command is one run of rebalance.
 type Command struct {
@@ -161,6 +165,12 @@ func (c Command) moveMembers(ctx context.Context, plan Plan) error {
 		release := operate.HoldWhileMoving(ctx, c.Client, c.Cluster, "", []string{m.From, m.To})
 		err := operator.Run(ctx, operate.MoveReplica(m.Group, m.From, m.To))
 		if release(); err != nil {
+			return err
+		}
+	}
+	operator.Patience += abandonedAfter
+	for _, m := range plan.Undone {
+		if err := operator.Run(ctx, operate.UndoIdleMove(m.Group, m.To, abandonedAfter)); err != nil {
 			return err
 		}
 	}
