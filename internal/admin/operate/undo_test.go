@@ -3,8 +3,9 @@ package operate
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/bubble"
 )
 
 func TestOnlyAnIdleMoveOfASoundGroupIsUndone(t *testing.T) {
@@ -24,7 +25,7 @@ func TestOnlyAnIdleMoveOfASoundGroupIsUndone(t *testing.T) {
 		"another command goes on": {meanwhile: promote},
 		"a voter dies":            {meanwhile: func(f *fakeCluster) { f.kill("n2") }, fails: true},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			f := newFakeCluster(t, 5, 1, "c")
 			if f.groups[0].Learners = []string{"n5"}; c.before != nil {
 				c.before(f)
