@@ -84,3 +84,43 @@ func TestALeadThatKeepsComingBackEndsTheCommand(t *testing.T) {
 		})
 	}
 }
+
+// catchingUp is a cluster in which n4 is behind in every group, for so many surveys.
+type catchingUp struct {
+	*fakeCluster
+	surveys int
+}
+
+func (c *catchingUp) Survey(ctx context.Context, config *cluster.Config) *api.Survey {
+	survey := c.fakeCluster.Survey(ctx, config)
+	c.surveys--
+	for _, g := range survey.Groups {
+		for i := range g.Followers {
+			g.Followers[i].Behind = c.surveys >= 0 && g.Followers[i].Node == "n4"
+		}
+	}
+	return survey
+}
+
+func TestBalanceWaitsForANodeThatIsCatchingUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		surveys, leads int
+		dead           bool
+		says           string
+	}{
+		"it catches up":  {surveys: 3, leads: 4},
+		"it never does":  {surveys: 1 << 30, says: "n4 is catching up"},
+		"it is not live": {surveys: 1 << 30, dead: true},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			f := afterRestart(t)
+			f.dead["n4"] = test.dead
+			operator := f.operator()
+			operator.Nodes, operator.Patience = &catchingUp{f, test.surveys}, time.Minute
+			err := operator.Run(t.Context(), BalanceLeaders)
+			if _, led := f.settled(); led["n4"] != test.leads || (err == nil) != (test.says == "") || err != nil && !strings.Contains(err.Error(), test.says) {
+				t.Errorf("if %s, the nodes lead %v, and balance says %v", name, led, err)
+			}
+		})
+	}
+}
