@@ -9,6 +9,7 @@
 **Fix.** If `XINFO STREAM` is refused, the import takes the counters from `XINFO STREAM FULL COUNT 1`, which has one entry and not two.
 
 **What is left** is a group with too many consumers, or with too long names, for one reply. That needs a new command which lists consumers in pages, and none was added.
+No other read shows a consumer that has no pending entry. `XGROUP CREATECONSUMER` would tell, but it is a write, which `--verify-only` must not make. To compare only their number would say "Verified" of names that differ.
 
 **Cost.** None.
 

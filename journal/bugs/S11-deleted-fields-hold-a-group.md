@@ -23,6 +23,7 @@ The listing took 103, 191 and 159 ms before, and 172, 278 and 178 ms after. What
 | Store every large hash as a tree, which never scans | It would end the bug for new hashes, but `HGET` of a large one would take about 26,000 units and not about 9,000. |
 | Let each deletion pay for a few steps of a scan | In random order, runs grow long only during the last thirtieth of the deletions, which would have to pay for all. |
 | Look at the neighbours of each deleted key | A seek in every level for each deletion, from the disk if it is cold. The store cannot tell a hash from a sorted set, so `ZREM` would pay too. A restart forgets it. |
+| Stop at a horizon, as [a move](S405-a-move-passes-deleted-keys.md) now does | A parcel may end anywhere, and a listing may not. |
 | Compact the range | See [G8](G8-deleted-fields.md). It does nothing for a listing that follows at once. |
 
 **Cost.** Up to 16,384 runs in memory for each group, and a search among them for each write.
