@@ -10,6 +10,8 @@ const (
 	strangerPatience = time.Second
 	// thinEvery is how many connections are accepted between two looks at all the strangers.
 	thinEvery = 1024
+	// sparedStrangers are those of the quietest addresses. A crowd whose own connections are all young must not get them closed.
+	sparedStrangers = 1024
 )
 
 // thinStrangers is called with the lock held.
@@ -17,8 +19,8 @@ func (g *Gateway) thinStrangers() {
 	if g.unauthenticated.Len() <= maxStrangers {
 		return
 	}
-	now := g.now()
-	for _, c := range g.unauthenticated.Ranked() {
+	now, ranked := g.now(), g.unauthenticated.Ranked()
+	for _, c := range ranked[:len(ranked)-sparedStrangers] {
 		if g.unauthenticated.Len() > maxStrangers && c.keptUsWaiting(now) >= patienceWith(g.unauthenticated.Len()) {
 			g.evict(c)
 		}
