@@ -72,6 +72,9 @@ func (s *Session) watchTask(w *watch, keys [][]byte) task {
 	if !s.mayLoseWatches() || !s.credential.Rights().Has(auth.Write) {
 		return func(r *request) { s.ask(r, nil, data, func(marks []byte) { s.finishTask(r, w.take(marks)) }) }
 	}
+	if s.noted != nil && s.noted.Slot != data.Slot { // see forgetFailedWatches
+		w.ends, s.noted = s.noted, nil
+	}
 	if s.noted == nil {
 		watcher := s.watcher(data.Slot, s.host.NextWatchNumber())
 		s.noted, s.open = &watcher, append(s.open, &watcher)
