@@ -34,3 +34,17 @@ func TestScriptsMessagesArriveInTheOrderOfTheirCommits(t *testing.T) {
 	}
 	knownbug.Expect(t, "A504", symptom)
 }
+
+func TestAScriptsMessageFollowsItsConnectionsWriteInAnotherGroup(t *testing.T) {
+	a := newAnnouncing(t, time.Millisecond)
+	channel := a.Tag(1) + "news"
+	s := a.listen(1, "SSUBSCRIBE", channel)
+	a.cutFrom(0, Link{Delay: 200 * time.Millisecond})
+	a.writer.submit(everyGroup, operation{blocks: true, commands: [][]string{
+		{"SET", a.Tag(0) + "k", "new"}, {"EVAL", publishing("SPUBLISH", channel, 1), "1", a.Tag(1) + "k"},
+	}})
+	a.RunUntil(AnswerWithin, func() bool { return len(s.got) > 0 })
+	if reply := a.Leader(0).Ask("GET", a.Tag(0)+"k").Reply; reply != "$3\r\nnew\r\n" {
+		t.Errorf("the subscriber got the message, and then read %q", reply)
+	}
+}

@@ -23,3 +23,6 @@ as if there had been no guesser. The guesser waits that long and hangs up. So it
 **Test.** `go test ./internal/gateway -run AGuesser`. `TestAGuesserThatHangsUp` shows the bug, and is expected to fail. `TestAGuesserCostsNoTime` failed with `4257be5`, and guards against another such fix.
 
 **Review, by a model.** A reader who did not write `4257be5` staged a client at the guesser's address that sent a write right behind its password. The write needed nearly all of its time, as in a failover on slow links, and ended as `UNKNOWN`.
+
+A second reader tried to break the argument with bounds on the checks of passwords, and could not. A bound for the node makes a right password wait behind the guesses. A bound for each address does so for whoever shares one with the guesser, as all do behind a load balancer.
+To exempt an address that has logged in before gives a guesser there the full rate. And a node that restarts has no such record, so a stranger behind the same balancer could then keep every client out, which is worse than the bug. Nothing was built.

@@ -10,6 +10,9 @@
 
 **Fix.** A full node lends a newcomer one of up to 1,024 further places, and closes an idle client only once that newcomer has logged in. If none is idle by then, the place stays lent.
 
+**The second fix.** A model who had not written the argument below found that it covers only the crowd's own address. A crowd that keeps replacing its connections has none old enough to be closed, so the node went on to slow clients of *other* addresses.
+It now spares the 1,024 strangers of the quietest addresses. `TestACrowdOfStrangersClosesNoSlowClientOfAQuietAddress` said `1 connections were closed` without that, and passed 30 times on the fake clock. It may cost 30 MiB.
+
 **What is left** is the crowd of over 10,000 TLS connections that have yet to log in. Until its password comes, an honest client that is slow sends just what a stranger can, from the same address.
 So a node with bounded memory must close such a client or keep newcomers out, and no fix is possible for that form.
 

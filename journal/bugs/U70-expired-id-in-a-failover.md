@@ -20,6 +20,8 @@ They took 60 to 1,385 ms. The check seldom objects, because promise 5 seldom bin
 **Fix.** None of those was needed at a member. Its replica answers its own node's attempts in the order of the log. If it comes to an `EXPIRED` first, no attempt has run, and the floor rules out the rest (`core/expiredids.go`).
 So the origin waits for its own replica, unless that has skipped entries since the request arrived. A node with no replica has no such evidence, and still says `UNKNOWN`. So does a blocking pop.
 
+A spare cannot take the third option either: it has no majority's time, and a wrong `EXPIRED` would deny a write that ran. A member could lend it its replica's evidence, by a new kind of answer. That was not built, since the `UNKNOWN` is true.
+
 **Cost.** If the own replica lags, the `UNKNOWN` comes at the deadline, and not at once.
 
 **Test.** `internal/core/expiredfailover_test.go`, of which the test at a spare is expected to fail. None stages a snapshot between two attempts.
