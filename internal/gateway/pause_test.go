@@ -2,8 +2,9 @@ package gateway
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/bubble"
 )
 
 func TestInputThatGatheredInALongPauseIsAsOldAsThePause(t *testing.T) {
@@ -13,7 +14,7 @@ func TestInputThatGatheredInALongPauseIsAsOldAsThePause(t *testing.T) {
 		{4 * time.Second, 3990 * time.Millisecond, 3990 * time.Millisecond}, // it may have come after the pause
 		{2 * time.Second, time.Second, time.Second},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			unnoticed, noted := &Gateway{born: time.Now()}, &Gateway{born: time.Now()}
 			time.Sleep(began + c.pause)
 			unnoticed.checkedAt.set(began)
