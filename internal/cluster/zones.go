@@ -1,6 +1,12 @@
 package cluster
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrZoneMajority ends every refusal of CheckZones.
+var ErrZoneMajority = errors.New("its loss would stop the group")
 
 // CheckZones refuses a change of voters that gives a zone a majority, unless the zone has one already or the
 // cluster has too few zones to avoid it. The group should have fullSize voters.
@@ -17,7 +23,7 @@ func (nodes Nodes) CheckZones(voters, next []NodeID, fullSize int) error {
 		}
 		for _, id := range list {
 			if n, _ := nodes.Node(id); counts[n.Zone] > allowed && before[n.Zone] <= fullSize/2 {
-				return fmt.Errorf("zone %s would have %d of %d votes, and its loss would stop the group", n.Zone, counts[n.Zone], len(list))
+				return fmt.Errorf("zone %s would have %d of %d votes, and %w", n.Zone, counts[n.Zone], len(list), ErrZoneMajority)
 			}
 		}
 	}

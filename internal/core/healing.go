@@ -57,6 +57,7 @@ func (h *Healing) tick() {
 		if !g.Guard.Leads() {
 			continue
 		}
+		h.promoteHeir(g)
 		for _, id := range g.Members().Voters {
 			if h.silence(id) < heal.SuspectAfter && !heal.Unfinished(g.Members(), id, g.Guard.FullSize) {
 				continue
@@ -104,6 +105,9 @@ func (h *Healing) advance(g *group, r *repair, choice spareChoice) {
 	}
 	r.step, r.refusal = r.Next(view, spares, choice.begun), nil
 	if change, needed := r.step.Change(r.Dead); needed {
+		if change.Kind == replica.Promote && h.mayLeaveFirst(g, change.Node) {
+			change = replica.Change{Kind: replica.Remove, Node: r.Dead, Force: true}
+		}
 		_, r.refusal = h.replicas.ChangeWithinZones(g.id, change)
 	}
 	if view.Finalized && len(spares) > 0 {
@@ -120,6 +124,25 @@ func (h *Healing) advance(g *group, r *repair, choice spareChoice) {
 			Time: h.node.Wall(), Group: int(g.id), Term: g.Term(), Kind: HealingEvent,
 			Leader: h.name(h.config.Self), Reason: string(r.step.State), Evidence: r.step.Describe(r.Dead, h.known.Nodes),
 		})
+	}
+}
+
+// mayLeaveFirst reports whether a dead voter goes before its spare is promoted, as in a catalog that has shrunk. There the
+// promotion could break the rule of zones, and would leave no voter too many to show that a removal is due. The
+// spare must have caught up, and the catalog keeps as many voters as the other groups have.
+func (h *Healing) mayLeaveFirst(g *group, spare cluster.NodeID) bool {
+	members := g.Members()
+	acked, _ := g.Leader.Progress(spare)
+	return len(members.Voters) > h.config.Cluster.Replicas && len(members.Voters) < g.Guard.FullSize && acked >= members.Index
+}
+
+// promoteHeir gives a spare the place that a dead voter has left already, in a group that is short of voters.
+func (h *Healing) promoteHeir(g *group) {
+	members := g.Members()
+	for _, s := range members.StandIns {
+		if !members.IsVoter(s.Node) && !members.Has(s.For) && len(members.Voters) < g.Guard.FullSize {
+			_, _ = h.replicas.ChangeWithinZones(g.id, replica.Change{Kind: replica.Promote, Node: s.Node}) // the next round tries again
+		}
 	}
 }
 
@@ -236,6 +259,8 @@ func (h *Healing) statusOf(r *repair) RepairStatus {
 	stuck := r.refusal != nil && h.node.Awake()-r.reportedAt > h.node.Timing.Patience
 	if stuck && (r.step.State != heal.Filling || errors.Is(r.refusal, replica.ErrBusy)) {
 		text += ", but " + r.refusal.Error()
+	} else if stuck && errors.Is(r.refusal, cluster.ErrZoneMajority) && r.group != cluster.CatalogID {
+		text += ", but " + r.refusal.Error() + "; if it is short of voters, first run `holdfast add` with a node of another zone"
 	}
 	return RepairStatus{Group: int(r.group), Node: h.name(r.Dead), State: r.step.State, Due: begun || overdue, Text: text}
 }

@@ -2,10 +2,12 @@ package core_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/heal"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
@@ -101,5 +103,50 @@ func TestHealingGivesUpASpareThatGetsNoSnapshot(t *testing.T) {
 	expectMembers(c, 8*replaceAfter, 1, 2, 4, 5, 9)
 	if mustReply(t, c, c.Node(1), "+OK\r\n", "SET", "k", "v"); c.Err() != nil {
 		t.Fatal(c.Err())
+	}
+}
+
+// shrink forces a voter out of a group.
+func shrink(t *testing.T, c *sim.Cluster, g cluster.GroupID, id cluster.NodeID) {
+	t.Helper()
+	if c.Leader(g).ID == id {
+		c.Node(id).Do(func(h *core.Core) { _ = h.Replicas.MoveLeader(g, 0) })
+		c.Run(time.Second)
+	}
+	if err := c.Leader(g).Change(g, replica.Change{Kind: replica.Remove, Node: id, Force: true}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The catalog is left with three voters in z1, two in z2 and one in z3. The spares n10 and n8 are in z1 and z2.
+func TestHealingReplacesAVoterOfAShortCatalog(t *testing.T) {
+	for dead, spare := range map[cluster.NodeID]cluster.NodeID{1: 10, 2: 8} {
+		c := sim.New(sim.Options{Nodes: 7, Catalog: true, Zones: 3, Spares: 3, ReplaceAfter: replaceAfter})
+		c.ExpectRecovery(sim.SettleWithin)
+		shrink(t, c, cluster.CatalogID, 6)
+		c.Node(dead).Crash()
+		c.Run(4 * replaceAfter)
+		if m := c.Members(cluster.CatalogID); m.Has(dead) || !m.IsVoter(spare) || len(m.Voters) != 6 || c.Err() != nil {
+			t.Errorf("after the death of n%d the catalog has the voters %v and the learners %v; error: %v", dead, m.Voters, m.Learners, c.Err())
+		}
+	}
+}
+
+func TestHealingSaysThatAShortGroupMustBeFilledFirst(t *testing.T) {
+	c := healingCluster(0, 1)
+	shrink(t, c, 0, 5)
+	c.Node(4).Crash()
+	c.Run(4 * replaceAfter)
+	advises := func(r core.RepairStatus) bool { return r.Group == 0 && strings.Contains(r.Text, "holdfast add") }
+	if !slices.ContainsFunc(c.Repairs(), advises) {
+		t.Fatalf("healing says %+v", c.Repairs())
+	}
+	for _, kind := range []replica.ChangeKind{replica.AddLearner, replica.Promote} {
+		if err := c.Leader(0).Change(0, replica.Change{Kind: kind, Node: 5}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if expectMembers(c, 4*replaceAfter, 1, 2, 3, 5, 7); c.Err() != nil {
+		t.Error(c.Err())
 	}
 }

@@ -12,6 +12,9 @@ import (
 func vacateCatalog(s *api.Survey, name, successor string) []Task {
 	g := s.Group(api.CatalogID)
 	if !g.Has(name) {
+		if slices.Contains(g.Learners, successor) && len(g.Voters) < s.FullSize(g) && !mustLeaveFirst(s, g, successor) {
+			return []Task{moveReplica(s, g, "", successor)}
+		}
 		return nil
 	}
 	isSecondExtra := slices.Index(g.Voters, successor) > s.FullSize(g)
@@ -22,7 +25,10 @@ func vacateCatalog(s *api.Survey, name, successor string) []Task {
 		return []Task{remove(g, name)}
 	}
 	if heir := catalogHeir(s, g, name, successor); heir != "" {
-		return []Task{moveUnlessRivalled(s, g, name, heir)}
+		task := moveUnlessRivalled(s, g, name, heir)
+		if task.Step.Action != api.Promote || !mustLeaveFirst(s, g, heir) {
+			return []Task{task}
+		}
 	}
 	if len(g.Voters) <= s.Cluster.Replicas {
 		return []Task{{Group: g.ID, Wait: "no node can take the place of " + name + "; start a new one in its zone, and use `holdfast replace`"}}
@@ -30,6 +36,13 @@ func vacateCatalog(s *api.Survey, name, successor string) []Task {
 	task := remove(g, name)
 	task.Step.Force = true
 	return []Task{task}
+}
+
+// mustLeaveFirst reports whether the rule of zones bars a promotion in a catalog that is short of voters. It allows
+// a zone a voter too many only in a list that is too long, so here the voter must go before its heir is promoted.
+func mustLeaveFirst(s *api.Survey, catalog api.Group, heir string) bool {
+	voters, full := catalog.Voters, s.FullSize(catalog)
+	return len(voters) < full && s.Cluster.Nodes.CheckZones(idsOf(s, voters), idsOf(s, slices.Concat(voters, []string{heir})), full) != nil
 }
 
 // catalogHeir prefers the successor, then the choice of an earlier round, and then the serving node that
@@ -57,7 +70,11 @@ func catalogHeir(s *api.Survey, catalog api.Group, name, successor string) strin
 	slices.SortStableFunc(serving, func(a, b string) int { return cmp.Or(crowded[a]-crowded[b], shared[a]-shared[b]) })
 	learners := slices.DeleteFunc(slices.Clone(catalog.Learners), func(learner string) bool { return s.Statuses[learner] == nil })
 	for _, heir := range slices.Concat([]string{successor}, learners, serving) {
-		if heir != "" && !slices.Contains(catalog.Voters, heir) && keepsZoneRule(s, catalog, name, heir) {
+		if heir == "" || slices.Contains(catalog.Voters, heir) || !keepsZoneRule(s, catalog, name, heir) {
+			continue
+		}
+		// Only the successor is still known for the heir once the voter has gone.
+		if heir == successor || !isFull(s, heir) && !mustLeaveFirst(s, catalog, heir) {
 			return heir
 		}
 	}

@@ -25,18 +25,18 @@ func Drain(name string) Goal {
 		for _, status := range s.Answers() {
 			to := status.Node
 			// A node that holds nothing has been drained, perhaps to be switched off.
-			fits := held[to] > 0 && !g.Has(to) && keepsZoneRule(s, g, name, to)
+			fits := held[to] > 0 && !g.Has(to) && !isFull(s, to) && keepsZoneRule(s, g, name, to)
 			if fits && (best == "" || isBetter(to, best)) {
 				best = to
 			}
 		}
 		for _, learner := range g.Learners {
-			if keepsZoneRule(s, g, name, learner) {
+			if !isFull(s, learner) && keepsZoneRule(s, g, name, learner) {
 				return learner, nil // the choice of an earlier round
 			}
 		}
 		if best == "" {
-			return "", fmt.Errorf("no serving node can take group %d from %s and keep the zone rule; start a new node in zone %s and use `holdfast replace`", g.ID, name, s.Zones[name])
+			return "", fmt.Errorf("no serving node can take group %d from %s, keep the zone rule and have room; start a new node in zone %s and use `holdfast replace`", g.ID, name, s.Zones[name])
 		}
 		return best, nil
 	})
@@ -131,10 +131,13 @@ func replaceBesideExtra(s *api.Survey, g api.Group, name, successor string) Task
 }
 
 // moveUnlessRivalled adds no learner beside another that may be there to take the same place. If that one were
-// promoted first, nothing would be left for this one to do, and no command would remove it.
+// promoted first, nothing would be left for this one to do, and no command would remove it. A rival whose disk is full gives way.
 func moveUnlessRivalled(s *api.Survey, g api.Group, from, to string) Task {
 	isRival := func(learner string) bool { return s.Statuses[learner] != nil && keepsZoneRule(s, g, from, learner) }
 	if i := slices.IndexFunc(g.Learners, isRival); i >= 0 && !g.Has(to) {
+		if isFull(s, g.Learners[i]) && !isFull(s, to) {
+			return remove(g, g.Learners[i])
+		}
 		return Task{Group: g.ID, Wait: anotherChange, Copying: moveReplica(s, g, from, g.Learners[i]).Copying}
 	}
 	return moveReplica(s, g, from, to)

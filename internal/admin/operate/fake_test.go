@@ -19,6 +19,7 @@ type fakeCluster struct {
 	t      *testing.T
 	config *cluster.Config
 	dead   map[string]bool
+	full   map[string]bool
 	// rosters overrides what a node says of its cluster file.
 	rosters map[string]string
 	// afterStep may turn a step's success into an error.
@@ -40,7 +41,7 @@ func newFakeCluster(t *testing.T, founders, groups int, addedZones ...string) *f
 		}
 		config.Nodes = append(config.Nodes, n)
 	}
-	f := &fakeCluster{t: t, config: config, dead: map[string]bool{}, rosters: map[string]string{}, afterStep: func() error { return nil }}
+	f := &fakeCluster{t: t, config: config, dead: map[string]bool{}, full: map[string]bool{}, rosters: map[string]string{}, afterStep: func() error { return nil }}
 	for id, members := range config.FirstPlacement() {
 		g := core.GroupStatus{ID: id, MembersIndex: 1, Applied: 1, Ready: true}
 		for _, voter := range members.Voters {
@@ -74,7 +75,7 @@ func (f *fakeCluster) Survey(context.Context, *cluster.Config) *api.Survey {
 			continue
 		}
 		statuses[n.Name] = &api.Status{Roster: roster + f.rosters[n.Name]}
-		statuses[n.Name].Node = n.Name
+		statuses[n.Name].Node, statuses[n.Name].Disk.Full = n.Name, f.full[n.Name]
 	}
 	for _, g := range f.groups {
 		members := slices.Concat(g.Voters, g.Learners)

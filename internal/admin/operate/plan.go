@@ -49,6 +49,8 @@ func moveReplica(s *api.Survey, g api.Group, from, to string) Task {
 		return remove(g, from)
 	case s.Statuses[to] == nil:
 		return Task{Group: g.ID, Begun: g.Has(to), Wait: fmt.Sprintf("%s does not answer (%s); start it", to, s.Unreachable[to])}
+	case isFull(s, to):
+		return Task{Group: g.ID, Begun: g.Has(to), Wait: "the disk of " + to + " is full; give it room, or choose another node"}
 	}
 	// A promotion that no removal can follow leaves the group with a bare majority, and a learner holds up its healing.
 	if failed := without(failedVoters(g), from); from != "" && !mayLoseOne(len(g.Voters)+1, len(failed)) {
@@ -67,9 +69,13 @@ func moveReplica(s *api.Survey, g api.Group, from, to string) Task {
 		}
 	}
 	if own := g.Replicas[to]; !own.Ready || own.Applied == 0 {
-		return Task{Group: g.ID, Begun: true, Wait: to + " is catching up"}
+		return Task{Group: g.ID, Begun: true, Wait: to + " is catching up; if that lasts, the log of " + g.Leader + " says why"}
 	}
 	return step(g, api.Promote, to)
+}
+
+func isFull(s *api.Survey, name string) bool {
+	return s.Statuses[name] != nil && s.Statuses[name].Disk.Full
 }
 
 // failedVoters lists the voters that do not support a group's leader.
@@ -119,13 +125,16 @@ func keepsZoneRule(s *api.Survey, g api.Group, from, to string) bool {
 
 // crowding says how much a node would fail together with a group's voters, but for one that is leaving.
 func crowding(s *api.Survey, g api.Group, leaving, name string) int {
-	var staying []cluster.NodeID
-	for _, voter := range without(g.Voters, leaving) {
-		n, _ := s.Cluster.Named(voter)
-		staying = append(staying, n.ID)
-	}
 	n, _ := s.Cluster.Named(name)
-	return s.Cluster.Nodes.Crowding(n, staying)
+	return s.Cluster.Nodes.Crowding(n, idsOf(s, without(g.Voters, leaving)))
+}
+
+func idsOf(s *api.Survey, names []string) (ids []cluster.NodeID) {
+	for _, name := range names {
+		n, _ := s.Cluster.Named(name)
+		ids = append(ids, n.ID)
+	}
+	return ids
 }
 
 func votersByZone(s *api.Survey, voters []string) map[string]int {
