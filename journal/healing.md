@@ -66,5 +66,4 @@ by their copying instead. Under the load of the promise check, two machines were
 
 - Two machines of five that die together look exactly like a partition, and wait for an operator. So do two that died apart, if every leader and spare that saw that has restarted.
 - A node that is paused, or heard by nobody, for `replace_after` is replaced.
-- A spare that answers but never catches up stays a learner until it is drained.
 - Holds end by each node's wall clock. A node that missed a release keeps the hold, and `status` shows it.

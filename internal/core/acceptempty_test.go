@@ -63,3 +63,32 @@ func TestACatalogGoesOnOnceTheLossOfMostOfItsDisksIsAccepted(t *testing.T) {
 	c.Run(sim.SettleWithin)
 	expectPetition(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
 }
+
+// The last voter keeps its disk, with or without its seal.
+func TestAShortGroupGoesOnOnceTheLossOfMostOfItsDisksIsAccepted(t *testing.T) {
+	for _, test := range []struct {
+		voters, emptied   int
+		reboots, accepted bool
+	}{{3, 2, false, false}, {3, 2, false, true}, {3, 2, true, true}, {2, 1, false, false}, {2, 1, false, true}} {
+		c := settledCluster(t, sim.Options{})
+		for _, n := range c.Nodes()[test.voters:] {
+			shrink(t, c, 0, n.ID)
+			shrink(t, c, cluster.CatalogID, n.ID)
+		}
+		survivor := c.Nodes()[test.emptied]
+		mustReply(t, c, survivor, "+OK\r\n", "SET", "k", "v")
+		c.Run(sim.AnswerWithin)
+		if restartEmpty(test.accepted, c.Nodes()[:test.emptied]...); test.reboots {
+			survivor.PowerOff()
+			survivor.Start()
+		}
+		c.Run(sim.SettleWithin)
+		read := survivor.Ask("GET", "k")
+		if test.accepted && read.Reply != "$1\r\nv\r\n" || !test.accepted && !read.Refused() || c.Err() != nil {
+			t.Errorf("%+v: a read got %q; error: %v\n%s", test, read.Reply, c.Err(), c.Describe(0))
+		}
+		if led := c.Leader(cluster.CatalogID) != nil; led != test.accepted {
+			t.Errorf("%+v: the catalog has a leader: %t", test, led)
+		}
+	}
+}

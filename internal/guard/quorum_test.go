@@ -33,3 +33,20 @@ func TestAllTheVotersIncludeAPendingOne(t *testing.T) {
 		t.Error("they are not unanimous with it")
 	}
 }
+
+// Three voters of five are left. This replica is in doubt, and the others have the states that are given.
+func TestAShortListIsUnanimousOnlyIfAnAcceptedLossCoversEveryMajority(t *testing.T) {
+	trusted, suspect, wentBack := MemberState{Trust: Proven}, MemberState{Trust: Suspect}, MemberState{Trust: Suspect, WentBack: true}
+	for others, want := range map[[2]MemberState]bool{
+		{trusted, trusted}: false, {suspect, suspect}: false, {wentBack, suspect}: false, {wentBack, trusted}: true, {wentBack, wentBack}: true,
+	} {
+		g := pollingFollower()
+		voters := cluster.Members{Voters: []cluster.NodeID{g.node.Self, g.others[0].ID, g.others[1].ID}}
+		g.SetMembers(voters, voters)
+		g.raft, g.FullSize, g.node.CensusComplete, g.Recovery.trust = raftWithLog{}, 5, true, Suspect
+		g.others[0].MemberState, g.others[1].MemberState = others[0], others[1]
+		if got := g.Unanimous(g.trustOf); got != want {
+			t.Errorf("beside %+v, the voters are unanimous: %t", others, got)
+		}
+	}
+}

@@ -19,6 +19,21 @@ func (v *view) isExcused(id cluster.NodeID) bool {
 	return v.member(id).Trust == Blank && v.member(id).WentBack
 }
 
+// lossCoversList reports whether a loss has been accepted, and every majority of the voters has one that is trusted or went
+// back. If a majority has forgotten a change of members, that is then part of the loss, however short the list.
+func (v *view) lossCoversList(answer func(cluster.NodeID) Trust) bool {
+	accepted, unexplained := 0, 0
+	for _, id := range v.members.Voters {
+		switch {
+		case id == v.node.Self && v.self.wentBack(), id != v.node.Self && v.member(id).WentBack:
+			accepted++
+		case !min(answer(id), v.trustOf(id)).Trusted():
+			unexplained++
+		}
+	}
+	return accepted > 0 && unexplained < v.members.Quorum()
+}
+
 // RestsOnLoss reports whether the group has a voter that went back, and no trusted majority.
 func (v *view) RestsOnLoss() bool {
 	anyWentBack := v.self.wentBack() || v.countVoters(func(m *member) bool { return m.WentBack }) > 0

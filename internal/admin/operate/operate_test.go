@@ -7,8 +7,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/core"
 )
 
 // reach runs an operation again and again, interrupting it after every step,
@@ -140,6 +142,19 @@ func TestRefusalsComeBeforeAnyStep(t *testing.T) {
 		}
 		if err := f.operator().Run(t.Context(), test.goal); err == nil || !strings.Contains(err.Error(), test.want) || f.steps > 0 {
 			t.Errorf("got %v after %d steps, want %q", err, f.steps, test.want)
+		}
+	}
+}
+
+// A node whose key has leaked is locked out, and so never hears of its successor's join.
+func TestTheClusterFileOfANodeThatNoPeerHearsHoldsNothingUp(t *testing.T) {
+	for silence, waits := range map[time.Duration]bool{0: true, time.Minute: false} {
+		f := newFakeCluster(t, 5, 1, "b")
+		f.rosters["n1"] = "older"
+		s := f.Survey(t.Context(), f.config)
+		s.Statuses["n0"].Peers = []core.PeerStatus{{Node: "n1", Silence: silence}}
+		if tasks, err := Replace("n1", "n5")(s); err != nil || len(tasks) != 1 || (tasks[0].Wait != "") != waits {
+			t.Errorf("after a silence of %v, replace plans %v and says %v", silence, tasks, err)
 		}
 	}
 }

@@ -94,11 +94,11 @@ func mayLoseOne(voters, failed int) bool { return voters-failed-1 >= min(voters/
 
 // addLearner first checks that every node means the same machine by the new
 // member's ID. A node that did not know it could not reach it, and clients of
-// that node would be sent astray.
+// that node would be sent astray. A node that its peers do not hear is passed over, as one that is down is.
 func addLearner(s *api.Survey, g api.Group, name string) Task {
-	roster := api.Roster(s.Cluster)
+	roster, heard := api.Roster(s.Cluster), s.Heard()
 	for _, status := range s.Answers() {
-		if status.Roster != roster {
+		if isHeard, isPeer := heard[status.Node]; status.Roster != roster && (isHeard || !isPeer) {
 			return Task{Group: g.ID, Wait: status.Node + " has a different cluster file; copy this one to every node"}
 		}
 	}
