@@ -120,6 +120,7 @@ A model that had written none of these arguments tried to break them.
 **The first pair of runs fell again.** It looked only at the group's own voters. When two zones of three lose power, a third of the groups have one voter left, but the other nodes of that zone have counted the outage as well.
 If too few voters agree, any peers that do now count, and at least two are needed (`guard/survivors.go`). A majority that has just booted waits up to a second to hear them.
 Without either half, `TestAJumpWithinARebootOfTwoZonesExpiresNoKey` failed with `n1 answered ["EXISTS" "{10}"] with ":0\r\n", want ":1\r\n"`. It is simulated.
+Nine real processes lost all 200 keys before the fix, and none after it, when the third zone was heard 0.7 s late. That ran once on each. When it was heard at once, three stagings lost nothing before the fix either, probably since the voters took the time from their other groups.
 The cost is that [what is left of K400](K400-rebooted-voters-follow-two-slow-clocks.md) can come from any two peers, if no other that stayed up is ahead of them. So can the time of a group that booted first, with most of its clocks slow.
 
 **What stands** is a reboot after which the voters hear no two such peers that agree. A node's peers are those with which it shares a group. Nodes further off could tell the time too, in a cluster with few groups for its size;

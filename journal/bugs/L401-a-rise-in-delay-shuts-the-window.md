@@ -21,4 +21,7 @@
 
 **What is left.** The window stays small until the delay is excused, which takes seconds. A delay that stays exactly level after one cut of the window could be accepted at once.
 
+A model tester later showed it on real processes, with no jitter. Six clients wrote values of 100 kB while all links climbed from 0 to 200 ms in 3 s. With three nodes up, four runs failed 4 to 55 requests, small ones too, for up to 11 s after the delay had settled.
+`9e828116` failed 20 in one run. A step, a slower climb and later climbs failed nothing. [K500](K500-large-write-on-slow-links.md)'s loan does not apply, since such a path has shown a queue. No further fix was tried, as any would change the timing of most simulated runs.
+
 **Test.** `TestARiseInDelayLeavesRoomForLargeWrites` in `internal/sim` is marked for what is left, which is 4 of 30 cases. Without the fix it failed: `a write failed in 27 of 30 cases; that is worse than the known bug, whose ceiling is 9`.

@@ -10,6 +10,10 @@
 
 [X46](X46-leader-resigns-before-the-relay.md)'s fix has since made two brief spells of trouble count as one. The five runs in [X43](X43-lossy-links-on-busy-cores.md), from before that, changed no leader.
 
-**Left to try.** Repeat the first runs with other work on the same cores, and read the reason for each election.
+In [later runs](X43-lossy-links-on-busy-cores.md#clients-that-hang-up-make-the-collapse) no leader changed under clients with the recommended timeout, where `3f89889` changed 19 to 105. With clients that hang up after 500 ms, up to 136 did.
+The reasons were read for four such runs, and every leader that resigned did so for `no-majority`. In the one whose evidence was read, nine nodes lost all their peers within a tenth of a second of each other.
+We take that for the lab's proxy, which carries every link, standing still for over 400 ms, but did not measure it. To the nodes that is a cut network.
+
+**Left to try.** Give the proxy a core of its own, and see whether any change is left.
 
 **Test.** `TestSaturatedCoresMoveNoLeader` in `internal/lab/scenario` is marked. Three runs on two cores did not show the bug.
