@@ -190,3 +190,12 @@ func MessagesIn(reply []byte) iter.Seq[Message] {
 		}
 	}
 }
+
+// LastMessage takes a look's reply that has some. Unless the reply was cut, its epoch had no later one for the look's topics.
+func LastMessage(reply []byte) (last Mark, cut bool) {
+	count := 0
+	for m := range MessagesIn(reply) {
+		last, count = m.Mark, count+1
+	}
+	return last, count >= maxFetched || len(reply) >= maxFetchedBytes
+}

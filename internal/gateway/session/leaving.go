@@ -19,12 +19,13 @@ type leaving struct {
 	deadline time.Duration
 
 	begun, failed bool
+	begunAt       time.Duration
 	asking        int // for marks
 }
 
 // afterCatchingUp is for a command that ends the subscriptions to some topics. It returns nil if the reply comes later.
 func (s *Session) afterCatchingUp(topics []kv.Topic, run func() []byte) (reply []byte) {
-	l := &leaving{run: run, deadline: s.now + LeastAllowed}
+	l := &leaving{run: run, deadline: s.now + s.host.TimeAllowed()}
 	for _, topic := range topics {
 		if l.held += sizeOfTopic(topic); s.since[topic] != "" && !s.caughtUp[topic.Slot()] {
 			l.slots = append(l.slots, topic.Slot())
@@ -46,9 +47,10 @@ func (s *Session) advanceLeaving() {
 	}
 	ended := len(s.since) == 0                   // as they do when the connection is closing
 	if !l.begun && !ended && s.unanswered == 0 { // an earlier command may have published
-		l.begun = true
+		l.begun, l.begunAt = true, s.now
 		for _, slot := range l.slots {
 			s.askForMark(l, slot)
+			s.lookAtOnce(s.listeners[slot])
 		}
 	}
 	caughtUp := ended || l.begun && !l.failed && l.asking == 0 && !slices.ContainsFunc(l.slots, func(slot uint16) bool { return s.listeners[slot].isBehind() })
@@ -72,6 +74,7 @@ func (s *Session) advanceLeaving() {
 func (s *Session) askForMark(l *leaving, slot uint16) {
 	l.asking++
 	listener := s.listeners[slot]
+	listener.until, listener.hasAll = "", false
 	s.host.Submit(&Call{Request: kv.LookForMessages("", listener.topics[:1]), Arrived: s.now, done: func(reply []byte) {
 		switch l.asking--; {
 		case errorWord(reply) != nil:
@@ -82,6 +85,24 @@ func (s *Session) askForMark(l *leaving, slot uint16) {
 			}
 		}
 	}})
+}
+
+// lookAtOnce usually finds all while the mark is on its way. It names a topic twice, since the node
+// would have it wait for an equal look that is under way, and on slow links there is no time for two.
+func (s *Session) lookAtOnce(l *listener) {
+	if l.call != nil && l.call.Request.Parks {
+		l.flight.Abandon()
+		topics := l.sought()
+		s.fetch(l, kv.LookForMessages(l.after, append(topics, topics[0])), false)
+	}
+}
+
+// noteFetched follows a look whose messages were delivered. It spares the further look that would only move the listener's mark on.
+func (s *Session) noteFetched(l *listener, look *Call, reply []byte) {
+	if s.leaving != nil && s.leaving.begun && look.Arrived >= s.leaving.begunAt && l.upTo == "" {
+		last, cut := kv.LastMessage(reply)
+		l.hasAll = l.hasAll || !cut && l.after == last
+	}
 }
 
 func (l *leaving) wakeAt() time.Duration {

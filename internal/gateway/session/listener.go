@@ -28,12 +28,16 @@ type listener struct {
 	upTo kv.Mark
 	// until is a mark that it must reach before a subscription ends: see leaving.go. No look parks meanwhile.
 	until kv.Mark
+	// hasAll says that a look which was made for that end has brought all of its epoch's messages, which is as good.
+	hasAll bool
 	// needs is the memory that its next messages take, while it waits for that with no look. The board keeps them meanwhile.
 	needs      int
 	waitsSince time.Duration
 }
 
-func (l *listener) isBehind() bool { return l.after < l.until }
+func (l *listener) isBehind() bool {
+	return l.after < l.until && (!l.hasAll || l.after.Epoch() != l.until.Epoch())
+}
 
 // relisten follows a change of a slot's topics. A parked look is exchanged for one that is answered whatever it finds, and
 // no further change gives that up. So the listener advances however often the topics change, and fetches no new topic's past.
@@ -54,15 +58,20 @@ func (s *Session) relisten(slot uint16) {
 	}
 }
 
-func (s *Session) listen(l *listener) {
+// sought returns the topics as a look has them.
+func (l *listener) sought() []kv.Topic {
 	topics := slices.Clone(l.topics)
 	for i, topic := range topics {
 		if topic.Kind() == kv.AnyPattern {
 			topics[i] = kv.AnyPattern
 		}
 	}
+	return slices.Compact(topics)
+}
+
+func (s *Session) listen(l *listener) {
 	l.upTo, l.needs = "", 0
-	s.fetch(l, kv.LookForMessages(l.after, slices.Compact(topics)), !l.isBehind())
+	s.fetch(l, kv.LookForMessages(l.after, l.sought()), !l.isBehind())
 }
 
 func (s *Session) fetch(l *listener, look kv.Request, parks bool) {
@@ -84,6 +93,7 @@ func (s *Session) fetch(l *listener, look kv.Request, parks bool) {
 		case l.needs > 0:
 			l.call, l.waitsSince, s.resumeAt = nil, s.now, cmp.Or(s.resumeAt, s.now+checkMemoryEvery)
 		default:
+			s.noteFetched(l, call, reply)
 			s.listen(l)
 		}
 	}
