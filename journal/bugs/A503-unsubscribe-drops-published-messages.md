@@ -6,9 +6,11 @@
 
 **Cause.** A subscriber fetches its messages, and the command ended the subscription as soon as it was read. From level 5 a message's hint leaves together with the reply to its `PUBLISH`, so the race was mostly lost.
 
-**Fix.** The command waits for the connection's earlier ones, takes the slot's present mark, and runs once the subscriber has fetched all up to there (`session/leaving.go`). If that fails or takes 2.3 s, it still runs, and the connection is closed.
+**Fix.** The command waits for the connection's earlier ones, takes the slot's present mark, and runs once the subscriber has fetched all up to there (`session/leaving.go`). If that fails or takes nearly 3 s, it still runs, and the connection is closed.
 The further unsubscriptions of a pipeline use the same mark. `RESET` does not wait, and the manual says so: it also ends the login, which only the parser may do.
 
-**Cost.** An unsubscription takes two round trips, and later commands wait unread. While the group is down it closes its connection, which would have been closed within 5 s if it had kept a channel there.
+At first the mark and the messages were fetched in turn, within 2.3 s. On links of 300 ms that closed connections with no fault, as `TestAnUnsubscriptionOnTheSlowestLinksClosesNothing` in `internal/sim` showed with `closed is true`. Now a look of its own goes beside the one for the mark.
+
+**Cost.** An unsubscription takes one or two reads in turn, and later commands wait unread. While the group is down it closes its connection, which would have been closed within 5 s if it had kept a channel there.
 
 **Test.** `TestEarlierMessagesPrecedeTheEndOfASubscription` in `internal/gateway/session` said `0 messages of 1 came first` without the fix, and the three other tests of `leaving_test.go` failed too. None has a goroutine or clock. The tester's script passes.
