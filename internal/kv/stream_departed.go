@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"github.com/tarrow/holdfast/internal/kv/tree"
 	"github.com/tarrow/holdfast/internal/kv/work"
@@ -21,6 +22,8 @@ const (
 	deletingUntil = work.Max / 4
 	// Each visit of the sweep spends so much.
 	sweptDeliveriesWork = 1 << 20
+	// To pass so many rows takes about as long as each departed consumer adds to a search.
+	walkedPerDeparture = 512
 )
 
 // dismiss deletes the deliveries of a consumer, now or later, and counts them.
@@ -100,7 +103,8 @@ func (g *consumerGroup) withoutDeparted(rows tree.Span, backward bool) tree.Span
 		return rows
 	}
 	prefix, left := g.key(tagPending), rows.Len()
-	for row := range g.stream.Entries(rows, backward) {
+	walked := endOf(rows, int64(len(g.stream.departed))*walkedPerDeparture, backward)
+	for row := range g.stream.Entries(walked, backward) {
 		rest, isDelivery := bytes.CutPrefix(row, prefix)
 		if !isDelivery {
 			break
@@ -110,5 +114,24 @@ func (g *consumerGroup) withoutDeparted(rows tree.Span, backward bool) tree.Span
 		}
 		left--
 	}
+	if left == rows.Len()-walked.Len() {
+		left -= g.countDepartedAtEnd(endOf(rows, left, !backward), backward)
+	}
 	return endOf(rows, left, !backward)
+}
+
+// countDepartedAtEnd takes rows of tagPending, and searches by halving. Some are all departed if
+// the departed consumers have as many rows of tagOwned between the first ID and the last.
+func (g *consumerGroup) countDepartedAtEnd(rows tree.Span, backward bool) int64 {
+	s, prefix := g.stream, g.key(tagPending)
+	return int64(sort.Search(int(rows.Len()), func(i int) bool {
+		some := endOf(rows, int64(i)+1, backward)
+		from, to, live := s.idAt(prefix, some.From).append(nil), s.idAt(prefix, some.To-1).keyAfter(), some.Len()
+		for _, d := range s.departed {
+			if d.group == g.number {
+				live -= s.rowsBetween(g.key(tagOwned, d.consumer), from, to).Len()
+			}
+		}
+		return live > 0
+	}))
 }

@@ -60,6 +60,7 @@ func TestAConsumerWithVeryScatteredEntriesCanBeDeleted(t *testing.T) {
 	knownbug.Expect(t, "X49", filled.copied().refusalOf("XGROUP", "DELCONSUMER", "s", "g", "0"))
 	filled.check(filled.machine.Raise(level.Fifth))
 	filled.copied().destroyDuringSweep()
+	filled.copied().findOneAmongDeparted()
 	for seed := range uint64(3) {
 		g, model, random := filled.copied(), filled.copied(), rand.New(rand.NewPCG(seed, 0))
 		for consumer := range 1 + int(seed) {
@@ -103,6 +104,18 @@ func commandOfGroup(random *rand.Rand) string {
 	}
 	id := scatteredEntries - random.IntN(40)
 	return strings.NewReplacer(" ID", fmt.Sprint(" ", id), "WHO", fmt.Sprint(random.IntN(4))).Replace(commands[random.IntN(len(commands))])
+}
+
+// The work must not grow with the rows that lie on either side of the one pending entry.
+func (g *group) findOneAmongDeparted() {
+	g.say("XCLAIM s g live 0 20001")
+	for consumer := range 3 {
+		g.say(fmt.Sprint("XGROUP DELCONSUMER s g ", consumer))
+	}
+	g.hear(`[1, "20001-0", "20001-0", [["live", "1"]]]`, "XPENDING s g")
+	if spent := g.machine.alone.Spent(); spent > 2<<20 || g.departures() != 3 {
+		g.t.Errorf("XPENDING took %d units beside %d departed consumers", spent, g.departures())
+	}
 }
 
 func (g *group) destroyDuringSweep() {

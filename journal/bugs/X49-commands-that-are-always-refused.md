@@ -18,9 +18,10 @@ Meanwhile counts subtract that consumer's rows, ranges pass over them, and an en
 **What is left** is both refusals before `finalize`, where every replica must do as the last release does. No fix is possible for that.
 
 **Cost.** One more look after each failed blocking command. While a hash has a remainder, a lookup makes one more read. If `salvage` drops any part of it, only lookups and `HSCAN` work, since its count of fields is in doubt.
-Until the sweep is done, a command that must pass a deleted consumer's rows pays for each. By the prices, it is refused for that while if some hundreds of thousands lie in its way.
+The first form passed a deleted consumer's rows one by one, and a tester showed `XPENDING` and `XAUTOCLAIM` refused for 44 s behind 300,000 of them. A long run is now searched by halving, at a cost for each deleted consumer that awaits the sweep.
+By the prices, hundreds of those at once could still be too much work for that while. The tester's script passes, and without the search the test below failed with `XPENDING took 5534914 units beside 3 departed consumers`.
 
 **Test.** `go test ./internal/kv -run AFailedBlockingMove`, which failed without the fix. Without the second, `TestAFieldOfAVeryLargeHashCanBeGivenALife` failed with `got -ERR command or transaction is too much work`.
 The rest of `hash_split_test.go`, and `TestFieldsExpireAsInAModel`, cover the remainder. They use no goroutine or clock, and were not repeated. Three real nodes gave a life to one of 50,000 fields, were killed, and then agreed.
 `TestAConsumerWithVeryScatteredEntriesCanBeDeleted` holds 900 random commands against a stream whose entries were acknowledged first. It marks level 4, where it gets `-ERR command or transaction is too much work to do at once`, as every level did.
-It uses no goroutine or clock, and ran three times, once under the race detector. With every deletion left to the sweep, `TestSameConsumerGroupsAsRedis` still passed. It was not run on real processes.
+It uses no goroutine or clock, and ran three times, once under the race detector. With every deletion left to the sweep, `TestSameConsumerGroupsAsRedis` still passed. Three real nodes deleted a consumer of 20,000 scattered entries, moved the stream twice through deaths of the leader, and agreed.
