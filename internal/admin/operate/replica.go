@@ -27,14 +27,27 @@ func MoveReplica(group int, from, to string) Goal {
 	}
 }
 
-// IsLeftToOthers reports whether a group's move of a replica may well be a repair or a drain, which must not be undone.
-func IsLeftToOthers(s *api.Survey, g api.Group) bool {
-	holds := s.Holds()
-	isShort := len(g.Voters) < s.FullSize(g) || len(without(failedVoters(g), Joining(s, g))) > 0
-	return isShort || slices.ContainsFunc(g.Voters, func(name string) bool {
+// ObstacleToUndoing says why a group's move of a replica may well be another command's or a repair, or is empty.
+func ObstacleToUndoing(s *api.Survey, g api.Group) string {
+	holds, joining := s.Holds(), Joining(s, g)
+	staying := without(g.Voters, joining)
+	isLeaving := func(name string) bool {
 		n, _ := s.Cluster.Named(name)
 		return n.Retired || holds.Drained(n)
-	})
+	}
+	crowdsZone := func(name string) bool {
+		return votersByZone(s, staying)[s.Zones[name]] > s.Cluster.ZoneLimit(len(staying))
+	}
+	switch {
+	case joining == "":
+	case len(staying) < s.FullSize(g) || len(without(failedVoters(g), joining)) > 0 || slices.ContainsFunc(staying, isLeaving):
+		return "a voter is missing, down or leaving; see `holdfast doctor`"
+	case len(staying) > s.FullSize(g) || slices.ContainsFunc(staying, crowdsZone):
+		return "the other voters are too many, or too many are in one zone; see `holdfast doctor`"
+	case s.Statuses[joining] != nil && moveReplica(s, g, "", joining).Wait != "":
+		return fmt.Sprintf("%s has yet to catch up; run this again once it has, or take its replicas away with `holdfast drain %[1]s`", joining)
+	}
+	return ""
 }
 
 // UndoIdleMove is met when a group's members have changed. It removes the one that is joining, if that has been ready for
@@ -51,12 +64,9 @@ func UndoIdleMove(group int, joining string, idle time.Duration) Goal {
 		if members = cmp.Or(members, present); present != members || Joining(s, g) != joining {
 			return nil, nil
 		}
-		if IsLeftToOthers(s, g) {
-			return []Task{{Group: group, Begun: true, Wait: "a voter is down or leaving; see `holdfast doctor`"}}, nil
-		}
-		if next := moveReplica(s, g, "", joining); next.Wait != "" && s.Statuses[joining] != nil {
+		if obstacle := ObstacleToUndoing(s, g); obstacle != "" {
 			readyAt = time.Now()
-			return []Task{next}, nil
+			return []Task{{Group: group, Begun: true, Wait: obstacle}}, nil
 		}
 		if time.Since(readyAt) < idle {
 			return []Task{{Group: group, Begun: true, Wait: "another command may still be moving a replica to " + joining}}, nil

@@ -2,6 +2,7 @@ package operate
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,5 +44,20 @@ func TestOnlyAnIdleMoveOfASoundGroupIsUndone(t *testing.T) {
 				t.Errorf("%s: the members are %v (error: %v)", name, members, err)
 			}
 		})
+	}
+}
+
+func TestAMoveIsNotUndoneWhileItCopiesOrIfAZoneWouldBeCrowded(t *testing.T) {
+	f := newFakeCluster(t, 5, 1, "c", "a")
+	f.groups[0].Learners = []string{"n5"}
+	s := f.Survey(t.Context(), f.config)
+	s.Groups[0].Followers[4].Snapshot = true
+	// A copy may never end, and a task that waits for one renews the patience.
+	if tasks, _ := UndoIdleMove(0, "n5", 0)(s); len(tasks) != 1 || tasks[0].Copying || !strings.Contains(tasks[0].Wait, "holdfast drain n5") {
+		t.Errorf("beside a copy the tasks are %+v", tasks)
+	}
+	f.groups[0].Voters, f.groups[0].Learners = []string{"n0", "n1", "n3", "n4", "n6", "n5"}, nil
+	if s = f.Survey(t.Context(), f.config); !strings.Contains(ObstacleToUndoing(s, s.Groups[0]), "in one zone") {
+		t.Error("the only voter of a zone would be removed")
 	}
 }

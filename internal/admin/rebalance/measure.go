@@ -87,7 +87,7 @@ func describeMembers(s *api.Survey) *State {
 		g, joining := s.Group(id), operate.Joining(s, s.Group(id))
 		isJoining := func(name string) bool { return name == joining }
 		state.Groups = append(state.Groups, Group{
-			ID: id, Leader: g.Leader, Joining: joining, IsRepairing: operate.IsLeftToOthers(s, g),
+			ID: id, Leader: g.Leader, Joining: joining, Obstacle: operate.ObstacleToUndoing(s, g),
 			Voters: slices.DeleteFunc(slices.Clone(g.Voters), isJoining), Heirs: slices.DeleteFunc(s.Heirs(g), isJoining),
 			Full: slices.ContainsFunc(g.Voters, func(name string) bool { return s.Statuses[name] != nil && s.Statuses[name].Disk.Full }),
 		})

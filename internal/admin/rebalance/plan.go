@@ -37,8 +37,8 @@ type Group struct {
 	Heirs []string
 	// Joining names a member that has yet to take a voter's place. It is not among the Voters.
 	Joining string
-	// IsRepairing means that such a change is a repair's or a drain's.
-	IsRepairing bool
+	// Obstacle says why that change must not be undone, or is empty.
+	Obstacle string
 	// Full means that a member's disk is, so that the group must be given no slots.
 	Full bool
 }
@@ -104,8 +104,8 @@ func (p *planner) undoUnusedMoves() {
 	for i := range p.Groups {
 		switch g := &p.Groups[i]; {
 		case g.Joining == "":
-		case g.IsRepairing:
-			p.note("group %d is moving a replica to %s, and has a voter that is missing, down or leaving; see `holdfast doctor`", g.ID, g.Joining)
+		case g.Obstacle != "":
+			p.note("group %d is moving a replica to %s, and %s", g.ID, g.Joining, g.Obstacle)
 		default:
 			p.plan.Undone, g.Joining = append(p.plan.Undone, MemberMove{Group: g.ID, To: g.Joining}), ""
 		}

@@ -212,7 +212,7 @@ func TestPlansDoNotOscillate(t *testing.T) {
 func TestAMoveOfAReplicaThatIsNoLongerWantedIsUndone(t *testing.T) {
 	s := founded(15, 12, 0)
 	s.Groups[0].Joining = "n12"
-	s.Groups[1].Joining, s.Groups[1].IsRepairing = "n13", true
+	s.Groups[1].Joining, s.Groups[1].Obstacle = "n13", "a voter is down"
 	plan, _ := settle(t, s)
 	if plan.IsEmpty() || fmt.Sprint(plan.Undone) != "[{0  n12}]" || !strings.Contains(fmt.Sprint(plan.Notes), "group 1 is moving a replica to n13") {
 		t.Errorf("the plan undoes %v, and notes %v", plan.Undone, plan.Notes)
