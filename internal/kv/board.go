@@ -167,7 +167,7 @@ func (b *Board) fetch(after, end Mark, topics [][]byte) (reply []byte, spent int
 	found = slices.Compact(found)
 	var items []byte
 	for _, p := range found[:min(len(found), maxFetched)] {
-		if items = appendItem(appendItem(appendItem(items, string(p.Mark)), string(p.Topic)), p.Text); len(items) >= maxFetchedBytes {
+		if items = appendItem(appendItem(appendItem(items, string(p.Mark)), string(p.sentTopic())), p.Text); len(items) >= maxFetchedBytes {
 			break
 		}
 	}
@@ -182,8 +182,15 @@ func (b *Board) find(after, end Mark, topics [][]byte) (found []*posted, complet
 			return nil, false
 		}
 		list := b.since(after, Topic(topics[i]))
-		found = append(found, list[:min(len(list), maxFetched)]...)
+		for _, p := range list[:min(len(list), maxFetched)] {
+			if p.Mark > end {
+				break
+			}
+			if p.erased && Topic(topics[i]) != AnyPattern { // only the subscriber's node can tell whether a pattern matches
+				return nil, false
+			}
+			found = append(found, p)
+		}
 	}
-	found = slices.DeleteFunc(found, func(p *posted) bool { return p.Mark > end })
-	return found, !slices.ContainsFunc(found, func(p *posted) bool { return p.erased })
+	return found, true
 }

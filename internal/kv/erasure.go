@@ -36,3 +36,14 @@ func readMessage(topic, text []byte) (_ Message, erased bool) {
 	}
 	return Message{Topic: Topic(append([]byte{topic[0] &^ erasedBit}, topic[1:]...))}, true
 }
+
+// sentTopic is the topic as a look's reply has it.
+func (p *posted) sentTopic() Topic {
+	if !p.erased {
+		return p.Topic
+	}
+	return Topic([]byte{p.Topic[0] | erasedBit}) + Topic(p.Topic.Name())
+}
+
+// IsErased reports whether a message of a look's reply has been lost. Only a look for AnyPattern gets such a one, and only with the channel's name.
+func (m Message) IsErased() bool { return m.Topic[0]&erasedBit != 0 }

@@ -118,13 +118,14 @@ func TestTheSubscribersOfAScriptsLostMessageAreClosed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			a := newAnnouncing(t, 5*time.Millisecond)
 			plain, matching, other := a.listen(0, "SUBSCRIBE", "news"), a.listen(0, "PSUBSCRIBE", "n*"), a.listen(0, "SUBSCRIBE", "other")
+			otherPattern := a.listen(0, "PSUBSCRIBE", "o*")
 			a.commitAndCrash(publishing("PUBLISH", "news", 1))
 			fault(a)
 			a.Run(toldWithin)
 			a.expectClosed(plain, matching)
 			later := a.listen(0, "SUBSCRIBE", "news")
 			a.Run(toldWithin)
-			a.expectHeard(nil, other, later)
+			a.expectHeard(nil, other, otherPattern, later)
 			a.expectNotices(0)
 		})
 	}
@@ -159,9 +160,10 @@ func TestANodeThatCannotPostLosesNoMessageInSilence(t *testing.T) {
 func TestALossOfVeryManyChannelsClosesTheSubscribersOfTheirSlot(t *testing.T) {
 	a := newAnnouncing(t, 5*time.Millisecond)
 	last, elsewhere := a.listen(0, "SUBSCRIBE", fmt.Sprintf("%0999d", 200)), a.listen(0, "SSUBSCRIBE", a.Tag(0)+"news")
+	matching := a.listen(0, "PSUBSCRIBE", "*200")
 	a.commitAndCrash("for i = 1, 200 do redis.call('PUBLISH', string.rep('0', 999 - #tostring(i)) .. i, '') end")
 	a.Run(toldWithin)
-	a.expectClosed(last)
+	a.expectClosed(last, matching)
 	a.expectHeard(nil, elsewhere)
 }
 

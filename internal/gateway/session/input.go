@@ -178,7 +178,9 @@ func (s *Session) submit(r *request) {
 	size := requestOverhead + len(r.data.Body) + len(r.data.Keys)*4
 	s.commands.Add(size - s.forCommand.bytes)
 	r.held, s.forCommand.bytes = r.held+size, 0
-	s.caughtUp = nil
+	if r != s.subscribing { // it may publish
+		s.caughtUp = nil
+	}
 	s.add(s.stamp(r))
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
 )
 
 // A subscriber fetches its messages, so some that were published before an UNSUBSCRIBE have yet to reach it. The command
@@ -26,18 +27,37 @@ type leaving struct {
 // afterCatchingUp is for a command that ends the subscriptions to some topics. It returns nil if the reply comes later.
 func (s *Session) afterCatchingUp(topics []kv.Topic, run func() []byte) (reply []byte) {
 	l := &leaving{run: run, deadline: s.now + s.host.TimeAllowed()}
-	for _, topic := range topics {
-		if l.held += sizeOfTopic(topic); s.since[topic] != "" && !s.caughtUp[topic.Slot()] {
-			l.slots = append(l.slots, topic.Slot())
-		}
-	}
-	if len(l.slots) == 0 {
+	if l.slots = s.slotsToCatchUp(topics); len(l.slots) == 0 {
 		return run()
 	}
+	for _, topic := range topics {
+		l.held += sizeOfTopic(topic)
+	}
+	l.slots = append(l.slots, s.slotsToCatchUp(s.shardsLeftLater())...)
 	slices.Sort(l.slots)
 	l.slots, s.leaving = slices.Compact(l.slots), l
 	s.commands.Add(l.held)
 	return nil
+}
+
+func (s *Session) slotsToCatchUp(topics []kv.Topic) (slots []uint16) {
+	for _, topic := range topics {
+		if s.since[topic] != "" && !s.caughtUp[topic.Slot()] {
+			slots = append(slots, topic.Slot())
+		}
+	}
+	return slots
+}
+
+// shardsLeftLater looks ahead in the input, so that a burst of SUNSUBSCRIBE waits once, and not once for each slot.
+func (s *Session) shardsLeftLater() (topics []kv.Topic) {
+	ahead := resp.Parser{Limits: resp.Limits{Arguments: len(s.unparsed), Bytes: len(s.unparsed)}}
+	for args, rest, _ := ahead.Next(s.unparsed); args != nil; args, rest, _ = ahead.Next(rest) {
+		for i := 1; i < len(args) && is(args[0], "sunsubscribe"); i++ {
+			topics = append(topics, kv.ShardChannel+kv.Topic(args[i]))
+		}
+	}
+	return topics
 }
 
 func (s *Session) advanceLeaving() {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/kv"
 )
 
 // settleDown answers looks until only parked ones are left.
@@ -76,5 +77,22 @@ func TestAnUnsubscriptionThatCannotCatchUpClosesItsConnection(t *testing.T) {
 			t.Errorf("after %s and %v, closed is %t", name, d.now-began, d.closed)
 		}
 		d.expectNothingHeld()
+	}
+}
+
+func TestAPipelineThatLeavesManySlotsCatchesUpWithAllAtOnce(t *testing.T) {
+	d := subscribed(t)
+	for _, channel := range []string{"a", "b", "c", "kept"} {
+		d.send(NeedsInput, "SSUBSCRIBE "+channel)
+		d.settleDown()
+	}
+	d.serve(kv.Post(kv.ShardChannel+"c", []byte("early")))
+	d.send(Paused, "SUNSUBSCRIBE a", "SUNSUBSCRIBE b", "SSUBSCRIBE new", "SUNSUBSCRIBE c", "PING")
+	d.settleDown()
+	d.parse(Paused) // behind the SSUBSCRIBE
+	d.settleDown()
+	d.parse(NeedsInput)
+	if got := d.output(); strings.Count(got, "sunsubscribe") != 3 || !strings.Contains(got, "early") || !strings.Contains(got, "pong") {
+		t.Errorf("got %q", got)
 	}
 }

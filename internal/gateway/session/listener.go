@@ -143,6 +143,9 @@ func (s *Session) deliver(l *listener, reply []byte) (keptUp bool) {
 			pushes = resp.AppendBulk(s.appendPush(pushes, 1, wordFor(kind, "message"), channel), m.Text)
 		}
 		for _, pattern := range l.patterns {
+			if m.IsErased() && pattern.Matches(channel, &budget) && m.Mark > s.since[pattern] {
+				return false
+			}
 			if len(pushes) <= room && kind == kv.PlainChannel && pattern.Matches(channel, &budget) && m.Mark > s.since[pattern] {
 				pushes = resp.AppendBulk(s.appendPush(pushes, 1, "pmessage", pattern.Name(), channel), m.Text)
 			}

@@ -41,7 +41,7 @@ type subscriptions struct {
 	resumeAt         time.Duration // set while a listener waits for memory
 
 	leaving *leaving
-	// caughtUp has the slots whose listeners have caught up since the last input came, and the last request was made.
+	// caughtUp has the slots whose listeners have caught up since the last input came, and the last request that might publish.
 	caughtUp map[uint16]bool
 }
 
