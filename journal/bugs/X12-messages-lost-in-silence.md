@@ -47,6 +47,10 @@ We took the second fault for the design's own. It came from having the leader ch
 A leader that takes a notice over treats it as such a loss of its own. A node that is told to stop first settles its notices, for up to 3 s.
 We considered keeping notices only in the replicas' memory, which a restart of the group would lose, and keys in order of date, whose scan would pass every notice that was ever removed. They are listed in 256 fixed keys instead.
 
+A model tester found that one lost message closed *every* subscriber of patterns, so a client that reset its connection behind a script cost all socket.io servers their broadcasts. A look for patterns now gets the erased message's channel, and only a match closes.
+`TestTheSubscribersOfAScriptsLostMessageAreClosed` said `subscriber 1 got 0 messages of 0, and closed is true` before that, and the tester's script passes.
+Such a reset still loses that script's messages, and closes their own subscribers. Its node gives the write up, so that it cannot run late ([A202](A202-closed-clients-commands-run.md)).
+
 **Cost of the fourth fix.** A write that publishes changes three more keys, and is followed by a third write, which a node's connections share. On three nodes and two cores, in three alternating runs, one client's scripts fell from 417 to 425 a second to 384 to 391, and pipelines of 100 from 20,000 to 20,800 to 15,300 to 16,800.
 A subscriber is told of a dead node's loss after 9 to 12 s, and may get later messages before that. One that lost nothing is closed only after a fault: its writer's node died, or could not reach the writing group for 9 s, between a post and the removal of its notice;
 a post stayed in doubt for 3 s; or it subscribed between a loss and its notice. With twelve busy writers on two cores, a kill closed most of the subscribers of that node's channels. To tell those apart would need the receipts again.
