@@ -4,6 +4,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/core"
 )
 
 // besideDeadVoters returns a cluster whose zone a is dead. The added n5 is in zone b, and n6 and n7 are in zone a.
@@ -96,6 +99,22 @@ func TestAReplacementThatMayBeARivalsNamesAWayOut(t *testing.T) {
 			mustStop(t, f, Replace("n2", "n5"), "`holdfast drain n5`")
 			mustRace(t, f, 0, Drain("n5"), Replace("n0", "n6"))
 			expectVoters(t, f, "n1", "n2", "n3", "n4", "n6")
+		}
+	}
+}
+
+// n0 is dead. n3 runs, and the leader is sending it a snapshot.
+func TestAReplacementWaitsPatientlyForAVoterThatIsBeingRebuilt(t *testing.T) {
+	for silence, want := range map[time.Duration]string{0: "n3 has caught up", time.Minute: "first start or replace"} {
+		f := newFakeCluster(t, 5, 1, "b")
+		f.kill("n0")
+		s := f.Survey(t.Context(), f.config)
+		s.Statuses["n1"].Peers = []core.PeerStatus{{Node: "n3", Silence: silence}}
+		followers := s.Groups[0].Followers
+		followers[slices.IndexFunc(followers, func(f core.FollowerStatus) bool { return f.Node == "n3" })] = core.FollowerStatus{Node: "n3", Recovering: true, Snapshot: true}
+		tasks, err := Replace("n1", "n5")(s)
+		if err != nil || len(tasks) != 1 || !strings.Contains(tasks[0].Wait, want) || tasks[0].Copying != (silence == 0) {
+			t.Errorf("after a silence of %v, replace plans %+v and says %v", silence, tasks, err)
 		}
 	}
 }

@@ -80,19 +80,17 @@ func (k Keep) Goal(s *api.Survey) ([]Task, error) {
 	if v := g.Verdict; v != nil && v.Dispute >= k.Dispute && !slices.Contains(v.Chosen, k.Node) {
 		return nil, k.settledOtherwise(v)
 	}
-	inForce := g.Verdict != nil && g.Verdict.Dispute >= k.Dispute
 	switch named, answers := g.Replicas[k.Node]; {
 	case !answers:
 		return []Task{{Group: k.Group, Wait: k.Node + " does not answer; start it, or name a node that agrees with it"}}, nil
-	case !inForce && named.Applied < k.commit: // a group whose voters are behind the log may seldom have a leader
-		return []Task{{Group: k.Group, Wait: k.Node + " lacks writes that were acknowledged, and cannot be kept until it has caught up; " +
-			"if it is behind the log it never will, so name another node of its side, or else save its data directory and keep another side"}}, nil
 	case !g.Led:
 		return []Task{{Group: k.Group, Wait: "it has no leader, and so cannot agree on a verdict; run holdfast doctor"}}, nil
-	case inForce && len(pending) == 0:
+	case g.Verdict != nil && g.Verdict.Dispute >= k.Dispute && len(pending) == 0:
 		return nil, nil
-	case inForce:
+	case g.Verdict != nil && g.Verdict.Dispute >= k.Dispute:
 		return []Task{{Group: k.Group, Copying: copying, Wait: fmt.Sprintf("%v must still take a copy that was kept", pending)}}, nil
+	case named.Applied < k.commit:
+		return []Task{{Group: k.Group, Wait: k.Node + " lacks writes that were acknowledged, and cannot be kept until it has caught up"}}, nil
 	}
 	return []Task{{Group: k.Group, Step: api.Step{Group: k.Group, Action: api.Keep, Node: k.Node, Dispute: k.Dispute}}}, nil
 }

@@ -44,7 +44,7 @@ func TestKeep(t *testing.T) {
 		{"nobody else does", "a", leaderless, leaderless, "no leader"},
 		{"a rival's verdict is no success", "a", open, settled(disputed(nil, nil, nil), "c"), "settled by another order"},
 		{"a copy that is behind must catch up", "a", behind, behind, "lacks writes"},
-		{"that is said between leaders too", "a", behind, behindLeaderless, "keep another side"},
+		{"but without a leader it may only have missed a commit", "a", behind, behindLeaderless, "no leader"},
 		{"a second run only waits", "a", disputed(nil, rejected, nil), settled(disputed(nil, rejected, nil), "a"), "[b] must still"},
 		{"a contrary order needs its number", "b", disputed(nil, rejected, nil), nil, "--dispute 2"},
 		{"so does another kept copy than the named one", "c", disputed(nil, named, nil), nil, "--dispute 2"},

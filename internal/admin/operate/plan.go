@@ -54,11 +54,7 @@ func moveReplica(s *api.Survey, g api.Group, from, to string) Task {
 	}
 	// A promotion that no removal can follow leaves the group with a bare majority, and a learner holds up its healing.
 	if failed := without(failedVoters(g), from); from != "" && !mayLoseOne(len(g.Voters)+1, len(failed)) {
-		wait := fmt.Sprintf("too few of its voters work for %s to leave it; first start or replace %s", from, strings.Join(failed, " or "))
-		if g.Has(to) {
-			wait += fmt.Sprintf(", and if that waits for this change, undo this one with `holdfast drain %s`", to)
-		}
-		return Task{Group: g.ID, Begun: g.Has(to), Wait: wait}
+		return awaitVoters(s, g, from, to, failed)
 	}
 	if !g.Has(to) {
 		return addLearner(s, g, to)
@@ -72,6 +68,27 @@ func moveReplica(s *api.Survey, g api.Group, from, to string) Task {
 		return Task{Group: g.ID, Begun: true, Wait: to + " is catching up; if that lasts, the log of " + g.Leader + " says why"}
 	}
 	return step(g, api.Promote, to)
+}
+
+// awaitVoters is the wait of a move for voters that have failed. One that is in contact and recovering needs only time.
+func awaitVoters(s *api.Survey, g api.Group, from, to string, failed []string) Task {
+	task, heard := Task{Group: g.ID, Begun: g.Has(to)}, s.Heard()
+	var recovering []string
+	copying := false
+	for _, f := range g.Followers {
+		if slices.Contains(failed, f.Node) && f.Recovering && heard[f.Node] && !isFull(s, f.Node) {
+			recovering, failed, copying = append(recovering, f.Node), without(failed, f.Node), copying || f.Snapshot
+		}
+	}
+	if mayLoseOne(len(g.Voters)+1, len(failed)) {
+		task.Wait, task.Copying = fmt.Sprintf("%s cannot leave it until %s has caught up", from, strings.Join(recovering, " or ")), copying
+		return task
+	}
+	task.Wait = fmt.Sprintf("too few of its voters work for %s to leave it; first start or replace %s", from, strings.Join(failed, " or "))
+	if g.Has(to) {
+		task.Wait += fmt.Sprintf(", and if that waits for this change, undo this one with `holdfast drain %s`", to)
+	}
+	return task
 }
 
 func isFull(s *api.Survey, name string) bool {
