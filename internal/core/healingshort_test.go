@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/heal"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -147,6 +149,26 @@ func TestHealingSaysThatAShortGroupMustBeFilledFirst(t *testing.T) {
 		}
 	}
 	if expectMembers(c, 4*replaceAfter, 1, 2, 3, 5, 7); c.Err() != nil {
+		t.Error(c.Err())
+	}
+}
+
+// Healing must go on once an operator has forced the dead voter out of the catalog.
+func TestHealingReplacesAVoterOfACatalogThatHasShrunkToThree(t *testing.T) {
+	c := sim.New(sim.Options{Nodes: 5, Replicas: 3, Catalog: true, Zones: 3, Spares: 3, ReplaceAfter: replaceAfter})
+	c.ExpectRecovery(sim.SettleWithin)
+	shrink(t, c, cluster.CatalogID, 4)
+	shrink(t, c, cluster.CatalogID, 5)
+	c.Node(1).Crash()
+	c.Run(4 * replaceAfter)
+	mustReply(t, c, c.Node(2), "+OK\r\n", "SET", "k", "v")
+	var symptom error
+	if c.Members(cluster.CatalogID).Has(1) {
+		symptom = fmt.Errorf("n1 is still a voter, and healing says %+v", c.Repairs())
+		shrink(t, c, cluster.CatalogID, 1)
+	}
+	knownbug.Expect(t, "M506", symptom)
+	if expectMembers(c, 4*replaceAfter, 2, 3, 7); c.Err() != nil {
 		t.Error(c.Err())
 	}
 }
