@@ -14,6 +14,8 @@ Healing finishes the promotion from the list of members alone, so a change of le
 
 A group of keys that `drain --force` has left short still waits, since to remove first would commit writes on fewer disks. `replace` refused there already, and healing now gives the same advice, which is `holdfast add`.
 
+A catalog that has no more voters than the other groups is [M506](M506-a-catalog-at-its-smallest-heals-nobody.md).
+
 **Cost.** For a moment the catalog has one voter fewer, though never fewer than the other groups.
 
 **Test.** Without the fix, `TestHealingReplacesAVoterOfAShortCatalog` failed with "after the death of n1 the catalog has the voters [1 7 2 3 4 5] and the learners [10]", `TestHealingSaysThatAShortGroupMustBeFilledFirst` with "n7 is catching up",
