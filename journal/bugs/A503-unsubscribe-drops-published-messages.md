@@ -1,12 +1,12 @@
 # A503. `UNSUBSCRIBE` drops messages that were published before it
 
-**State:** fixed.
+**State:** partly fixed. For an unsubscription that cannot catch up within its 3 s, an attempt failed.
 
 **How it showed.** A model tester sent `UNSUBSCRIBE` after a `PUBLISH` had been answered. Of 100 messages 83 never came, against 2 with `9e828116` and none with Redis. A subscriber that swapped a channel for a pattern, taking the new one first, lost 41 in 100 swaps.
 
 **Cause.** A subscriber fetches its messages, and the command ended the subscription as soon as it was read. From level 5 a message's hint leaves together with the reply to its `PUBLISH`, so the race was mostly lost.
 
-**Fix.** The command waits for the connection's earlier ones, takes the slot's present mark, and runs once the subscriber has fetched all up to there (`session/leaving.go`). If that fails or takes nearly 3 s, it still runs, and the connection is closed.
+**Fix.** The command waits for the connection's earlier ones, takes the slot's present mark, and runs once the subscriber has fetched all up to there (`session/leaving.go`). If that fails or takes nearly 3 s, it runs all the same.
 The further unsubscriptions of a pipeline use the same mark. `RESET` does not wait, and the manual says so: it also ends the login, which only the parser may do.
 
 At first the mark and the messages were fetched in turn, within 2.3 s. On links of 300 ms that closed connections with no fault, as `TestAnUnsubscriptionOnTheSlowestLinksClosesNothing` in `internal/sim` showed with `closed is true`. Now a look of its own goes beside the one for the mark.
@@ -14,6 +14,9 @@ At first the mark and the messages were fetched in turn, within 2.3 s. On links 
 A model tester then showed that 300 `SUNSUBSCRIBE`s of different slots waited in turn, for 7.3 s, while socket.io's sharded adapter lost a new room's messages behind them. The first now looks ahead in the input, and catches up with all those slots at once.
 `TestAPipelineThatLeavesManySlotsCatchesUpWithAllAtOnce` said `Parse gave 2; want 0` before that, and the tester's script passes.
 
-**Cost.** An unsubscription takes one or two reads in turn, and later commands wait unread. While the group is down it closes its connection, which would have been closed within 5 s if it had kept a channel there.
+**What remains, and the attempt that failed.** In a fault the earlier messages cannot be fetched within the 3 s in which every command is answered, and after the confirmation none may come. So they are dropped, or the connection is closed.
+We first closed it, which [a patch](../spikes/late-unsubscriptions-close.patch) restores. A tester showed that a move of slot 0 on links of 200 ms then closed 10 of 10 subscribers, who lost the messages of the channels that they wanted to keep. And in an outage of 2 s such a close ended a socket.io server on node-redis. Both of those scripts now pass. That was worse than losing the last ones of a channel that they were leaving.
 
-**Test.** `TestEarlierMessagesPrecedeTheEndOfASubscription` in `internal/gateway/session` said `0 messages of 1 came first` without the fix, and the three other tests of `leaving_test.go` failed too. None has a goroutine or clock. The tester's script passes.
+**Cost.** An unsubscription takes one or two reads in turn, and later commands wait unread.
+
+**Test.** `TestEarlierMessagesPrecedeTheEndOfASubscription` in `internal/gateway/session` said `0 messages of 1 came first` without the fix, and the three other tests of `leaving_test.go` failed too. None has a goroutine or clock. The tester's script passes. `TestAnUnsubscriptionInAFaultDropsNoEarlierMessage` is expected to fail.

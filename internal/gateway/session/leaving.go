@@ -10,7 +10,7 @@ import (
 
 // A subscriber fetches its messages, so some that were published before an UNSUBSCRIBE have yet to reach it. The command
 // therefore takes each slot's present mark, and runs only once the listener has come that far. Later commands wait unread.
-// If that fails, the command still runs, and the connection is closed, since it may have lost messages.
+// If a look fails, or its time is up, it runs all the same. To close the connection would cost its other channels more messages.
 
 // leaving is a command that waits to end some subscriptions.
 type leaving struct {
@@ -19,9 +19,9 @@ type leaving struct {
 	slots    []uint16
 	deadline time.Duration
 
-	begun, failed bool
-	begunAt       time.Duration
-	asking        int // for marks
+	begun   bool
+	begunAt time.Duration
+	asking  int // for marks
 }
 
 // afterCatchingUp is for a command that ends the subscriptions to some topics. It returns nil if the reply comes later.
@@ -73,22 +73,20 @@ func (s *Session) advanceLeaving() {
 			s.lookAtOnce(s.listeners[slot])
 		}
 	}
-	caughtUp := ended || l.begun && !l.failed && l.asking == 0 && !slices.ContainsFunc(l.slots, func(slot uint16) bool { return s.listeners[slot].isBehind() })
-	if !caughtUp && !l.failed && s.now < l.deadline {
+	isBehind := func(slot uint16) bool { return s.listeners[slot].isBehind() }
+	if !ended && s.now < l.deadline && (!l.begun || l.asking > 0 || slices.ContainsFunc(l.slots, isBehind)) {
 		return
 	}
-	s.leaving = nil
-	s.commands.Add(-l.held)
-	if s.reply(l.run()); !caughtUp {
-		s.dismiss(false)
-		return
-	}
-	if s.caughtUp == nil {
+	if s.leaving = nil; s.caughtUp == nil {
 		s.caughtUp = map[uint16]bool{}
 	}
 	for _, slot := range l.slots {
-		s.caughtUp[slot] = true
+		if s.caughtUp[slot] = true; !ended {
+			s.listeners[slot].until = ""
+		}
 	}
+	s.commands.Add(-l.held)
+	s.reply(l.run())
 }
 
 func (s *Session) askForMark(l *leaving, slot uint16) {
@@ -96,10 +94,7 @@ func (s *Session) askForMark(l *leaving, slot uint16) {
 	listener := s.listeners[slot]
 	listener.until, listener.hasAll = "", false
 	s.host.Submit(&Call{Request: kv.LookForMessages("", listener.topics[:1]), Arrived: s.now, done: func(reply []byte) {
-		switch l.asking--; {
-		case errorWord(reply) != nil:
-			l.failed = true
-		case s.leaving == l && s.listeners[slot] == listener:
+		if l.asking--; errorWord(reply) == nil && s.leaving == l && s.listeners[slot] == listener {
 			if listener.until = kv.MarkOf(reply); listener.isBehind() {
 				s.relisten(slot)
 			}

@@ -1,10 +1,12 @@
 package session
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -58,13 +60,13 @@ func TestAnUnsubscriptionFollowsItsConnectionsOwnMessage(t *testing.T) {
 	}
 }
 
-func TestAnUnsubscriptionThatCannotCatchUpClosesItsConnection(t *testing.T) {
+func TestAnUnsubscriptionThatCannotCatchUpIsAnsweredAndKeepsOtherChannels(t *testing.T) {
 	for name, fault := range map[string]func(*boardDriver){
 		"silence":   func(d *boardDriver) { d.wait(d.session.WakeAt() - d.now) },
 		"a refusal": func(d *boardDriver) { d.complete(always("-CLUSTERDOWN no majority")) },
 		"a refusal of the second look": func(d *boardDriver) {
-			mark := d.calls[len(d.calls)-1]
-			d.calls = nil
+			mark := d.calls[1] // behind the parked look, and before the one that replaces it
+			d.calls = d.calls[2:]
 			d.post("a", "text")
 			d.session.Complete(mark, d.serve(mark.Request), core.Answered, d.now)
 			d.complete(always("-CLUSTERDOWN no majority"))
@@ -73,9 +75,14 @@ func TestAnUnsubscriptionThatCannotCatchUpClosesItsConnection(t *testing.T) {
 		d := subscribed(t, "SUBSCRIBE a b")
 		began := d.now
 		d.send(NeedsInput, "UNSUBSCRIBE a")
-		if fault(d); !strings.Contains(d.output(), "unsubscribe") || !d.closed || d.now-began > AnswerWithin {
+		if fault(d); !strings.Contains(d.output(), "unsubscribe") || d.closed || d.now-began > AnswerWithin {
 			t.Errorf("after %s and %v, closed is %t", name, d.now-began, d.closed)
 		}
+		d.post("b", "kept")
+		if d.settleDown(); !strings.Contains(d.output(), "kept") {
+			t.Errorf("after %s, the other channel is silent", name)
+		}
+		d.session.EndInput(true, d.now)
 		d.expectNothingHeld()
 	}
 }
@@ -95,4 +102,19 @@ func TestAPipelineThatLeavesManySlotsCatchesUpWithAllAtOnce(t *testing.T) {
 	if got := d.output(); strings.Count(got, "sunsubscribe") != 3 || !strings.Contains(got, "early") || !strings.Contains(got, "pong") {
 		t.Errorf("got %q", got)
 	}
+}
+
+func TestAnUnsubscriptionInAFaultDropsNoEarlierMessage(t *testing.T) {
+	d := subscribed(t, "SUBSCRIBE a b")
+	d.post("a", "early")
+	d.send(NeedsInput, "UNSUBSCRIBE a")
+	d.wait(AnswerWithin)
+	d.settleDown()
+	var symptom error
+	if got := d.output(); !strings.Contains(got, "unsubscribe") {
+		t.Errorf("got %q", got)
+	} else if !strings.Contains(got, "early") && !d.closed {
+		symptom = errors.New("a message from before the command was dropped in silence")
+	}
+	knownbug.Expect(t, "A503", symptom)
 }

@@ -80,9 +80,10 @@ func (s *Session) fetch(l *listener, look kv.Request, parks bool) {
 	call.done = func(reply []byte) {
 		switch failed := errorWord(reply) != nil; {
 		case call != l.call:
-		case failed && (parks || l.isBehind()) || !s.mayHear(l) || s.slotHasLeft(l):
+		case failed && parks || !s.mayHear(l) || s.slotHasLeft(l):
 			s.dismiss(false)
 		case failed: // a parked look outlasts a failover
+			l.until = ""
 			s.listen(l)
 		case kv.Takers(reply) == 0:
 			mark := kv.MarkOf(reply)
