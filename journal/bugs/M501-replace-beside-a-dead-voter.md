@@ -16,8 +16,9 @@
 Where the extra voter or the learner could itself take the dead one's place, it may be a rival replacement, so the command waits and names the `drain` that ends the wait.
 Letting the dead voter go against the rule of zones would have been shorter, but two voters of one zone could then commit alone.
 
-A model tester found that the first form took a voter that was being rebuilt for a dead one, advised replacing it, and gave up during its copy. The command now waits for it.
-`TestAReplacementWaitsPatientlyForAVoterThatIsBeingRebuilt` failed before that with "first start or replace", and passed 30 times.
+A model tester found that the first form took a voter that was being rebuilt for a dead one, and advised replacing it. The command now says that it is catching up.
+Counting that voter's snapshot as progress was tried too, and made the command wait for ever beside a one-way cut. So it gives up after its patience, and must be run again once the voter has caught up.
+`TestAReplacementTellsAVoterThatIsBeingRebuiltFromADeadOne` failed under both earlier forms, and passed 30 times.
 
 **Cost.** Healing still waits for a change that is under way, so these cases need the operator. The second may take three commands.
 

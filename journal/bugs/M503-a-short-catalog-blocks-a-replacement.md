@@ -14,6 +14,9 @@ Healing finishes the promotion from the list of members alone, so a change of le
 
 A group of keys that `drain --force` has left short still waits, since to remove first would commit writes on fewer disks. `replace` refused there already, and healing now gives the same advice, which is `holdfast add`.
 
+A model tester found that the first form let a live voter leave beside a dead one, which left a bare majority. `replace` now first checks that a majority of the present list would stay and work.
+`TestNoLiveVoterLeavesAShortCatalogThatHasABareMajority` failed before that, with a plan to remove n0, and passed 30 times.
+
 A catalog that has no more voters than the other groups is [M506](M506-a-catalog-at-its-smallest-heals-nobody.md).
 
 **Cost.** For a moment the catalog has one voter fewer, though never fewer than the other groups.

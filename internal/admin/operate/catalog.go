@@ -25,8 +25,11 @@ func vacateCatalog(s *api.Survey, name, successor string) []Task {
 		return []Task{remove(g, name)}
 	}
 	if heir := catalogHeir(s, g, name, successor); heir != "" {
-		task := moveUnlessRivalled(s, g, name, heir)
-		if task.Step.Action != api.Promote || !mustLeaveFirst(s, g, heir) {
+		leavesFirst := mustLeaveFirst(s, g, heir)
+		if wait, must := awaitVoters(s, g, name, heir, len(g.Voters)); must && leavesFirst {
+			return []Task{wait}
+		}
+		if task := moveUnlessRivalled(s, g, name, heir); task.Step.Action != api.Promote || !leavesFirst {
 			return []Task{task}
 		}
 	}

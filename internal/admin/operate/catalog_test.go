@@ -2,6 +2,7 @@ package operate
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
@@ -35,6 +36,24 @@ func TestAVoterLeavesAShortCatalogBeforeItsHeirCouldGiveTheirZoneAMajority(t *te
 		}
 		if !slices.Equal(taken, want) {
 			t.Errorf("with the successor %q the steps are %v, want %v", successor, taken, want)
+		}
+	}
+}
+
+// The catalog has six of its seven voters, and two of them are dead.
+func TestNoLiveVoterLeavesAShortCatalogThatHasABareMajority(t *testing.T) {
+	for _, learners := range [][]string{nil, {"n9"}} {
+		f := newFakeCluster(t, 9, 1, "a")
+		s := f.Survey(t.Context(), f.config)
+		s.Catalog = &api.Group{
+			GroupStatus: core.GroupStatus{
+				ID: api.CatalogID, Leader: "n1", Voters: []string{"n0", "n1", "n2", "n3", "n4", "n6"}, Learners: learners,
+				Followers: []core.FollowerStatus{{Node: "n3"}, {Node: "n4"}},
+			},
+			Led: true, Replicas: map[string]core.GroupStatus{"n9": {Ready: true, Applied: 1}},
+		}
+		if tasks := vacateCatalog(s, "n0", "n9"); len(tasks) != 1 || !strings.Contains(tasks[0].Wait, "first start or replace n3 or n4") {
+			t.Errorf("with the learners %v, replace plans %+v", learners, tasks)
 		}
 	}
 }

@@ -103,8 +103,8 @@ func TestAReplacementThatMayBeARivalsNamesAWayOut(t *testing.T) {
 	}
 }
 
-// n0 is dead. n3 runs, and the leader is sending it a snapshot.
-func TestAReplacementWaitsPatientlyForAVoterThatIsBeingRebuilt(t *testing.T) {
+// n0 is dead. n3 runs, and the leader is sending it a snapshot, which may never arrive.
+func TestAReplacementTellsAVoterThatIsBeingRebuiltFromADeadOne(t *testing.T) {
 	for silence, want := range map[time.Duration]string{0: "n3 has caught up", time.Minute: "first start or replace"} {
 		f := newFakeCluster(t, 5, 1, "b")
 		f.kill("n0")
@@ -113,7 +113,7 @@ func TestAReplacementWaitsPatientlyForAVoterThatIsBeingRebuilt(t *testing.T) {
 		followers := s.Groups[0].Followers
 		followers[slices.IndexFunc(followers, func(f core.FollowerStatus) bool { return f.Node == "n3" })] = core.FollowerStatus{Node: "n3", Recovering: true, Snapshot: true}
 		tasks, err := Replace("n1", "n5")(s)
-		if err != nil || len(tasks) != 1 || !strings.Contains(tasks[0].Wait, want) || tasks[0].Copying != (silence == 0) {
+		if err != nil || len(tasks) != 1 || !strings.Contains(tasks[0].Wait, want) || tasks[0].Copying {
 			t.Errorf("after a silence of %v, replace plans %+v and says %v", silence, tasks, err)
 		}
 	}

@@ -53,8 +53,8 @@ func moveReplica(s *api.Survey, g api.Group, from, to string) Task {
 		return Task{Group: g.ID, Begun: g.Has(to), Wait: "the disk of " + to + " is full; give it room, or choose another node"}
 	}
 	// A promotion that no removal can follow leaves the group with a bare majority, and a learner holds up its healing.
-	if failed := without(failedVoters(g), from); from != "" && !mayLoseOne(len(g.Voters)+1, len(failed)) {
-		return awaitVoters(s, g, from, to, failed)
+	if wait, must := awaitVoters(s, g, from, to, len(g.Voters)+1); must && from != "" {
+		return wait
 	}
 	if !g.Has(to) {
 		return addLearner(s, g, to)
@@ -70,25 +70,30 @@ func moveReplica(s *api.Survey, g api.Group, from, to string) Task {
 	return step(g, api.Promote, to)
 }
 
-// awaitVoters is the wait of a move for voters that have failed. One that is in contact and recovering needs only time.
-func awaitVoters(s *api.Survey, g api.Group, from, to string, failed []string) Task {
-	task, heard := Task{Group: g.ID, Begun: g.Has(to)}, s.Heard()
+// awaitVoters reports whether a move must wait, since too few voters work for from to leave a list of so many. One that is in contact
+// and recovering needs only time. Its snapshot does not count as copying, since nothing here shows that it advances.
+func awaitVoters(s *api.Survey, g api.Group, from, to string, voters int) (task Task, must bool) {
+	failed := without(failedVoters(g), from)
+	if mayLoseOne(voters, len(failed)) {
+		return Task{}, false
+	}
+	task = Task{Group: g.ID, Begun: g.Has(to)}
+	heard := s.Heard()
 	var recovering []string
-	copying := false
 	for _, f := range g.Followers {
 		if slices.Contains(failed, f.Node) && f.Recovering && heard[f.Node] && !isFull(s, f.Node) {
-			recovering, failed, copying = append(recovering, f.Node), without(failed, f.Node), copying || f.Snapshot
+			recovering, failed = append(recovering, f.Node), without(failed, f.Node)
 		}
 	}
-	if mayLoseOne(len(g.Voters)+1, len(failed)) {
-		task.Wait, task.Copying = fmt.Sprintf("%s cannot leave it until %s has caught up", from, strings.Join(recovering, " or ")), copying
-		return task
+	if mayLoseOne(voters, len(failed)) {
+		task.Wait = fmt.Sprintf("%s cannot leave it until %s has caught up", from, strings.Join(recovering, " or "))
+		return task, true
 	}
 	task.Wait = fmt.Sprintf("too few of its voters work for %s to leave it; first start or replace %s", from, strings.Join(failed, " or "))
 	if g.Has(to) {
 		task.Wait += fmt.Sprintf(", and if that waits for this change, undo this one with `holdfast drain %s`", to)
 	}
-	return task
+	return task, true
 }
 
 func isFull(s *api.Survey, name string) bool {
