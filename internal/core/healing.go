@@ -105,7 +105,7 @@ func (h *Healing) advance(g *group, r *repair, choice spareChoice) {
 	}
 	r.step, r.refusal = r.Next(view, spares, choice.begun), nil
 	if change, needed := r.step.Change(r.Dead); needed {
-		if change.Kind == replica.Promote && h.mayLeaveFirst(g, change.Node) {
+		if change.Kind == replica.Promote && h.mayLeaveFirst(g, r.Dead, change.Node) {
 			change = replica.Change{Kind: replica.Remove, Node: r.Dead, Force: true}
 		}
 		_, r.refusal = h.replicas.ChangeWithinZones(g.id, change)
@@ -129,11 +129,13 @@ func (h *Healing) advance(g *group, r *repair, choice spareChoice) {
 
 // mayLeaveFirst reports whether a dead voter goes before its spare is promoted, as in a catalog that has shrunk. There the
 // promotion could break the rule of zones, and would leave no voter too many to show that a removal is due. The
-// spare must have caught up, and the catalog keeps as many voters as the other groups have.
-func (h *Healing) mayLeaveFirst(g *group, spare cluster.NodeID) bool {
+// spare must have caught up, and the catalog keeps as many voters as the other groups have. The removal is
+// forced only for its size, so the list must be recorded as for any other: healing cannot say that a voter is gone for good.
+func (h *Healing) mayLeaveFirst(g *group, dead, spare cluster.NodeID) bool {
 	members := g.Members()
 	acked, _ := g.Leader.Progress(spare)
-	return len(members.Voters) > h.config.Cluster.Replicas && len(members.Voters) < g.Guard.FullSize && acked >= members.Index
+	hasShrunk := len(members.Voters) > h.config.Cluster.Replicas && len(members.Voters) < g.Guard.FullSize
+	return hasShrunk && acked >= members.Index && g.core.Catalog.awaitRecord(g, replica.Change{Kind: replica.Remove, Node: dead}) == nil
 }
 
 // promoteHeir gives a spare the place that a dead voter has left already, in a group that is short of voters.

@@ -172,3 +172,17 @@ func TestHealingReplacesAVoterOfACatalogThatHasShrunkToThree(t *testing.T) {
 		t.Error(c.Err())
 	}
 }
+
+// Four of the catalog's six voters are left, and five must hold each list. Only an operator may say that one is gone for good.
+func TestHealingShedsNoVoterOfACatalogThatCannotRecordItsList(t *testing.T) {
+	c := sim.New(sim.Options{Nodes: 7, Catalog: true, Zones: 3, Spares: 1, ReplaceAfter: replaceAfter})
+	c.ExpectRecovery(sim.SettleWithin)
+	shrink(t, c, cluster.CatalogID, 6)
+	c.Node(1).Crash() // its zone has no spare
+	c.Run(2 * replaceAfter)
+	c.Node(2).Crash()
+	c.Run(4 * replaceAfter)
+	if m := c.Members(cluster.CatalogID); !m.IsVoter(2) || !m.Has(8) || c.Err() != nil {
+		t.Errorf("the catalog has the voters %v and the learners %v; error: %v", m.Voters, m.Learners, c.Err())
+	}
+}

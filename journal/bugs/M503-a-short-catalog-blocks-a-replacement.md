@@ -17,6 +17,9 @@ A group of keys that `drain --force` has left short still waits, since to remove
 A model tester found that the first form let a live voter leave beside a dead one, which left a bare majority. `replace` now first checks that a majority of the present list would stay and work.
 `TestNoLiveVoterLeavesAShortCatalogThatHasABareMajority` failed before that, with a plan to remove n0, and passed 30 times.
 
+The tester also saw that healing's forced removal took the exemption from recording the list which is meant for `drain --force`. Healing now waits for that record.
+`TestHealingShedsNoVoterOfACatalogThatCannotRecordItsList` failed before that, with n2 removed, and passed 30 times.
+
 A catalog that has no more voters than the other groups is [M506](M506-a-catalog-at-its-smallest-heals-nobody.md).
 
 **Cost.** For a moment the catalog has one voter fewer, though never fewer than the other groups.
