@@ -8,5 +8,6 @@
 
 **Fix.** `balance` waits for a running voter that is behind and is owed a lead. If its patience ends first, it fails and names that node. It makes every other move meanwhile.
 A snapshot does not renew the patience, as it does for `replace`: a voter that is cut off could then hold the command for ever.
+The first form also waited for a node that answered over HTTP and was cut off from its peers, as a second tester found. The voter must now be in touch with the leader both ways.
 
 **Test.** `TestBalanceWaitsForANodeThatIsCatchingUp` said `the nodes lead map[n0:5 n1:5 n2:5 n3:5], and balance says <nil>` without the fix. It passed 30 times under the race detector. With the tester's script, every node ends with two leads.

@@ -9,6 +9,7 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/bubble"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 )
 
 // slowElections is a cluster in which a group that was handed over has no leader in the next few surveys.
@@ -89,11 +90,15 @@ func TestALeadThatKeepsComingBackEndsTheCommand(t *testing.T) {
 type catchingUp struct {
 	*fakeCluster
 	surveys int
+	cutOff  bool
 }
 
 func (c *catchingUp) Survey(ctx context.Context, config *cluster.Config) *api.Survey {
 	survey := c.fakeCluster.Survey(ctx, config)
 	c.surveys--
+	for _, status := range survey.Statuses {
+		status.Peers = []core.PeerStatus{{Node: "n4", TwoWay: !c.cutOff}}
+	}
 	for _, g := range survey.Groups {
 		for i := range g.Followers {
 			g.Followers[i].Behind = c.surveys >= 0 && g.Followers[i].Node == "n4"
@@ -105,18 +110,19 @@ func (c *catchingUp) Survey(ctx context.Context, config *cluster.Config) *api.Su
 func TestBalanceWaitsForANodeThatIsCatchingUp(t *testing.T) {
 	for name, test := range map[string]struct {
 		surveys, leads int
-		dead           bool
+		dead, cutOff   bool
 		says           string
 	}{
 		"it catches up":  {surveys: 3, leads: 4},
 		"it never does":  {surveys: 1 << 30, says: "n4 is catching up"},
 		"it is not live": {surveys: 1 << 30, dead: true},
+		"it is cut off":  {surveys: 1 << 30, cutOff: true},
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			f := afterRestart(t)
 			f.dead["n4"] = test.dead
 			operator := f.operator()
-			operator.Nodes, operator.Patience = &catchingUp{f, test.surveys}, time.Minute
+			operator.Nodes, operator.Patience = &catchingUp{f, test.surveys, test.cutOff}, time.Minute
 			err := operator.Run(t.Context(), BalanceLeaders)
 			if _, led := f.settled(); led["n4"] != test.leads || (err == nil) != (test.says == "") || err != nil && !strings.Contains(err.Error(), test.says) {
 				t.Errorf("if %s, the nodes lead %v, and balance says %v", name, led, err)
