@@ -12,7 +12,7 @@ The further unsubscriptions of a pipeline use the same mark. `RESET` does not wa
 At first the mark and the messages were fetched in turn, within 2.3 s. On links of 300 ms that closed connections with no fault, as `TestAnUnsubscriptionOnTheSlowestLinksClosesNothing` in `internal/sim` showed with `closed is true`. Now a look of its own goes beside the one for the mark.
 
 A model tester then showed that 300 `SUNSUBSCRIBE`s of different slots waited in turn, for 7.3 s, while socket.io's sharded adapter lost a new room's messages behind them. The first now looks ahead in the input, and catches up with all those slots at once.
-`TestAPipelineThatLeavesManySlotsCatchesUpWithAllAtOnce` said `Parse gave 2; want 0` before that, and the tester's script passes.
+`TestAPipelineThatLeavesManySlotsCatchesUpWithAllAtOnce` said `Parse gave 2; want 0` before that, and the tester's script passes. The look ahead ends at any data command, since with those in between its cost was quadratic: 11.7 s for 1,000.
 
 **What remains, and the attempt that failed.** In a fault the earlier messages cannot be fetched within the 3 s in which every command is answered, and after the confirmation none may come. So they are dropped, or the connection is closed.
 We first closed it, which [a patch](../spikes/late-unsubscriptions-close.patch) restores. A tester showed that a move of slot 0 on links of 200 ms then closed 10 of 10 subscribers, who lost the messages of the channels that they wanted to keep. And in an outage of 2 s such a close ended a socket.io server on node-redis. Both of those scripts now pass. That was worse than losing the last ones of a channel that they were leaving.

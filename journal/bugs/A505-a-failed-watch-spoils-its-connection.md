@@ -6,7 +6,7 @@
 
 **Cause.** A `WATCH` fixes its transaction's slot before its reply is known. Those libraries send `UNWATCH` only after one that succeeded, and each later `WATCH` failed in turn.
 
-**Fix.** At the next `WATCH` or `MULTI`, a transaction whose every `WATCH` has failed gives up its slot, its memory and its note.
+**Fix.** At the next `WATCH` or `MULTI`, a transaction whose every `WATCH` has failed gives up its slot, and its note if the next is for another.
 
 **Cost.** The next `EXEC` still runs nothing, as the manual promises, so the failure costs one abort. The tester suggested forgetting it once the error has been sent. But a client that sends `WATCH` without awaiting it, and `EXEC` later, would then run unguarded.
 

@@ -53,6 +53,9 @@ func (s *Session) slotsToCatchUp(topics []kv.Topic) (slots []uint16) {
 func (s *Session) shardsLeftLater() (topics []kv.Topic) {
 	ahead := resp.Parser{Limits: resp.Limits{Arguments: len(s.unparsed), Bytes: len(s.unparsed)}}
 	for args, rest, _ := ahead.Next(s.unparsed); args != nil; args, rest, _ = ahead.Next(rest) {
+		if own := findCommand(args[0]); own == nil || !own.whileListening {
+			break // it may publish, and the slots would then have to catch up again
+		}
 		for i := 1; i < len(args) && is(args[0], "sunsubscribe"); i++ {
 			topics = append(topics, kv.ShardChannel+kv.Topic(args[i]))
 		}

@@ -118,3 +118,13 @@ func TestAnUnsubscriptionInAFaultDropsNoEarlierMessage(t *testing.T) {
 	}
 	knownbug.Expect(t, "A503", symptom)
 }
+
+func TestAnUnsubscriptionLooksNoFurtherAheadThanTheNextWrite(t *testing.T) {
+	d := subscribed(t, "HELLO 3", "SSUBSCRIBE a")
+	d.send(NeedsInput, "SSUBSCRIBE b")
+	d.settleDown()
+	d.send(Paused, "SUNSUBSCRIBE a", "SET k v", "SUNSUBSCRIBE b")
+	if slots := d.session.leaving.slots; len(slots) != 1 {
+		t.Errorf("it catches up with the slots %v", slots)
+	}
+}
