@@ -17,6 +17,9 @@ A model tester then showed that 300 `SUNSUBSCRIBE`s of different slots waited in
 **What remains, and the attempt that failed.** In a fault the earlier messages cannot be fetched within the 3 s in which every command is answered, and after the confirmation none may come. So they are dropped, or the connection is closed.
 We first closed it, which [a patch](../spikes/late-unsubscriptions-close.patch) restores. A tester showed that a move of slot 0 on links of 200 ms then closed 10 of 10 subscribers, who lost the messages of the channels that they wanted to keep. And in an outage of 2 s such a close ended a socket.io server on node-redis. Both of those scripts now pass. That was worse than losing the last ones of a channel that they were leaving.
 
+Any other close, as in a rolling restart, could still find unsubscriptions waiting, and so end that server. Channels of socket.io's shape therefore do not wait at all: its adapter leaves a room only once that is empty.
+`TestSocketIOsUnsubscriptionsAreAnsweredAtOnce` tests that. Only the tester's scripts were seen to fail without it, or without the end of the look ahead.
+
 **Cost.** An unsubscription takes one or two reads in turn, and later commands wait unread.
 
 **Test.** `TestEarlierMessagesPrecedeTheEndOfASubscription` in `internal/gateway/session` said `0 messages of 1 came first` without the fix, and the three other tests of `leaving_test.go` failed too. None has a goroutine or clock. The tester's script passes. `TestAnUnsubscriptionInAFaultDropsNoEarlierMessage` is expected to fail.

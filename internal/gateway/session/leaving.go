@@ -40,9 +40,10 @@ func (s *Session) afterCatchingUp(topics []kv.Topic, run func() []byte) (reply [
 	return nil
 }
 
+// slotsToCatchUp leaves out socket.io's channels. Its adapter leaves only empty rooms, and exits if a connection closes with a command unanswered.
 func (s *Session) slotsToCatchUp(topics []kv.Topic) (slots []uint16) {
 	for _, topic := range topics {
-		if s.since[topic] != "" && !s.caughtUp[topic.Slot()] {
+		if s.since[topic] != "" && !s.caughtUp[topic.Slot()] && !isSocketIOs(topic) {
 			slots = append(slots, topic.Slot())
 		}
 	}

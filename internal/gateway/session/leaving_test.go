@@ -128,3 +128,11 @@ func TestAnUnsubscriptionLooksNoFurtherAheadThanTheNextWrite(t *testing.T) {
 		t.Errorf("it catches up with the slots %v", slots)
 	}
 }
+
+func TestSocketIOsUnsubscriptionsAreAnsweredAtOnce(t *testing.T) {
+	d := subscribed(t, "SSUBSCRIBE socket.io#/#room#")
+	d.send(NeedsInput, "SUNSUBSCRIBE socket.io#/#room#")
+	if got := d.output(); !strings.Contains(got, "sunsubscribe") {
+		t.Errorf("got %q", got)
+	}
+}
