@@ -14,3 +14,5 @@ A busy disk, which that run also had, was not staged. A leader whose disk is wor
 
 **Read in the code.** At `1cc2049`, a node lists its followers exactly when it leads, so the lead was lost. Nothing shows why.
 The bug could be neither staged nor ruled out, and it has no test that is expected to fail.
+
+**Since then.** The test has passed in one more `race_operations`, and once on two cores that other work shared. Nothing more was learnt.

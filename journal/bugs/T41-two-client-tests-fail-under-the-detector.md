@@ -13,3 +13,6 @@
 It waited for exactly one connection from the client, so a client that opened two at once would have failed it in just this way. It now accepts any number, and prints the node's map if it fails. That this was the cause is a guess.
 
 **Test.** Neither is marked. `.ci/run race_clients` runs them.
+
+**Since then.** Both passed in `race_clients` on `12b2e9cf`. A third test failed there: in `TestStockClients`, `redis-cli --pipe` got `TRYAGAIN` for 211 of 2,000 writes, which had waited over 2 s behind the earlier ones.
+No leader changed, and the machine's load average was over 60 shortly before. That was not traced. It then passed five times of five under the detector on two cores. Without the detector, as the gate runs it, all of that subtest takes under a second.

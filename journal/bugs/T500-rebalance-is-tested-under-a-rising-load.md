@@ -18,3 +18,5 @@ Its printed plan had no move of a member, and the test failed with CI's very lin
 
 **Fix.** The hot load begins first, and both run for as long as the averages look back before anything is planned. Each hot slot then has about 41% of the load, and it would have 29% only if its reader ran at a third of its pace while the others kept theirs.
 The test now also demands that `--apply` itself prints those steps, and it logs what that said. It asks for the next plan while the load is still the same, where it used to stop the background load first.
+
+**Repeated** 30 times without the race detector, on two cores, most of them beside other clusters. It ran once with the detector, in `race_operations`. It never failed.
