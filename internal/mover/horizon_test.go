@@ -2,9 +2,11 @@ package mover
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 )
@@ -49,4 +51,36 @@ func TestNoParcelReachesBeyondTwoStretches(t *testing.T) {
 			t.Errorf("a parcel passed %d keys; the target has %d, and whether the copy began again is %t", most, keys, restarted)
 		}
 	}
+}
+
+// The disk takes 20 µs for a byte, so the largest stretch would take most of the time after which a move gives up.
+func TestScoutsOnASlowDiskLeaveNoLongWaitForAParcel(t *testing.T) {
+	s := stage{T: t, delay: time.Millisecond}
+	s.scan = func(start, end []byte, _ int, visit func(key, value []byte) bool) (resume []byte, err error) {
+		return nil, s.store.Scan(start, end, func(key, value []byte) bool {
+			s.scouting += time.Duration(len(value)) * 20 * time.Microsecond
+			return visit(key, value)
+		})
+	}
+	var last, longest time.Duration
+	s.applied = func(kv.Request, []byte) { last, longest = s.now, max(longest, s.now-last) }
+	var symptom error
+	if s.move(1, 0, func() {}); longest > GiveUpAfter/6 {
+		symptom = fmt.Errorf("no step was taken for %v", longest)
+	}
+	knownbug.Expect(t, "S504", knownbug.UpTo(GiveUpAfter/2, longest, symptom))
+}
+
+// Only the leader's cache is warmed by its scouts, so on slow disks the followers pack the same parcels much later.
+func TestAMoveWaitsForFollowersThatAreStillPacking(t *testing.T) {
+	s := stage{T: t, delay: time.Millisecond, behind: GiveUpAfter * 3 / 2}
+	s.attempt(1, 0, 2*GiveUpAfter, func() {})
+	var symptom error
+	switch source, target := s.machines[0].KeyCount(), s.machines[1].KeyCount(); {
+	case source == 100 && target == 0 && s.now > GiveUpAfter && s.now < s.behind:
+		symptom = fmt.Errorf("the move was aborted after %v", s.now)
+	case source != 0 || target != 100:
+		t.Fatalf("after %v the source has %d keys, and the target %d", s.now, source, target)
+	}
+	knownbug.Expect(t, "S504", symptom)
 }

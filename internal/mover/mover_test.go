@@ -23,11 +23,14 @@ type stage struct {
 	machines      [2]*kv.Machine
 	due           map[time.Duration][]func()
 	writes        uint64
-	smallKeys     int // that the source has beside the megabytes
+	behind        time.Duration // how long the followers take to apply what the leader has, at a steady pace
+	smallKeys     int           // that the source has beside the megabytes
 	// scan, if set, is what scouts use on the source's store. Each takes as long as a call, and every fifth fails.
 	scan   keyspace.ScanSome
 	store  *kv.MemoryStore
 	scouts int
+	// scouting is added to the time of the scout that is running.
+	scouting time.Duration
 	// applied, if set, is shown each request and its reply.
 	applied func(req kv.Request, reply []byte)
 }
@@ -41,7 +44,8 @@ func (s *stage) Scout(scout *kv.Scout) *Call {
 		if s.scouts++; s.scouts%5 != 0 {
 			scout.Run(s.scan)
 		}
-		call.Reply = append([]byte{}, scout.Horizon...)
+		end := (s.now + s.scouting).Truncate(time.Millisecond) + time.Millisecond
+		s.due[end], s.scouting = append(s.due[end], func() { call.Reply = append([]byte{}, scout.Horizon...) }), 0
 	})
 	return call
 }
@@ -52,8 +56,8 @@ func (s *stage) Send(g cluster.GroupID, req kv.Request) *Call {
 	return call
 }
 
-func (*stage) Applied() uint64                 { return 1 }
-func (*stage) Agreed() uint64                  { return 1 }
+func (s *stage) Applied() uint64               { return 1 + uint64(s.behind) }
+func (s *stage) Agreed() uint64                { return 1 + uint64(min(s.behind, s.now)) }
 func (*stage) Hashed() uint64                  { return 1 }
 func (*stage) InDispute() bool                 { return false }
 func (*stage) WasRemoved(cluster.GroupID) bool { return false }
@@ -78,8 +82,8 @@ func (s *stage) set(key string, size int) {
 	s.apply(0, req)
 }
 
-// move fills the first group, moves all its slots, and returns how long that took. It calls load every millisecond.
-func (s *stage) move(megabytes int, rate int64, load func()) time.Duration {
+// attempt fills the first group, and moves all its slots until that ends or the time is up. It calls load every millisecond.
+func (s *stage) attempt(megabytes int, rate int64, limit time.Duration, load func()) {
 	s.random, s.due = rand.New(rand.NewPCG(1, 1)), map[time.Duration][]func(){}
 	for g := range s.machines {
 		store := kv.NewStoreAt(level.Newest)
@@ -96,7 +100,7 @@ func (s *stage) move(megabytes int, rate int64, load func()) time.Duration {
 	h := kv.Handover{Groups: 1, Move: kv.Move{To: 1, Slots: slots, Rate: rate}}
 	s.apply(0, h.Begin())
 	h.Move = *s.machines[0].Ownership().Move
-	for m := New(s, h, 0); s.machines[0].Ownership().Move != nil && s.now < GiveUpAfter/2; {
+	for m := New(s, h, 0); s.machines[0].Ownership().Move != nil && s.now < limit; {
 		m.Advance(s.now, s.machines[0].Ownership().Move.Stage)
 		s.now += time.Millisecond
 		for _, arrive := range s.due[s.now] {
@@ -104,6 +108,11 @@ func (s *stage) move(megabytes int, rate int64, load func()) time.Duration {
 		}
 		load()
 	}
+}
+
+// move is an attempt that must succeed. It returns how long that took.
+func (s *stage) move(megabytes int, rate int64, load func()) time.Duration {
+	s.attempt(megabytes, rate, GiveUpAfter/2, load)
 	if keys := s.machines[1].KeyCount(); keys < int64(100*megabytes) || s.machines[0].KeyCount() != 0 {
 		s.Fatalf("after %v the target has %d keys", s.now, keys)
 	}
