@@ -23,9 +23,13 @@ func TestAFailedBlockingMoveWakesTheNextWaiter(t *testing.T) {
 	}
 }
 
-func (g *group) refusalOf(words ...string) error {
-	if reply := g.do(words...); strings.HasPrefix(reply, "-") {
+// refusalOf returns the known refusal, if a command gets it. Any other error fails the test.
+func (g *group) refusalOf(known replyError, words ...string) error {
+	g.t.Helper()
+	if reply := g.do(words...); reply == "-"+string(known) {
 		return errors.New(reply)
+	} else if strings.HasPrefix(reply, "-") {
+		g.t.Fatalf("%q got %s", words, reply)
 	}
 	return nil
 }
@@ -55,5 +59,5 @@ func TestHSCANGetsPastLargeFieldsWhoseNamesCollide(t *testing.T) {
 		}
 		g.want("1", "HSET", "h", name, strings.Repeat("v", MaxValue))
 	}
-	knownbug.Expect(t, "A7", g.refusalOf("HSCAN", "h", "0", "COUNT", "1"))
+	knownbug.Expect(t, "A7", g.refusalOf(errReplySize, "HSCAN", "h", "0", "COUNT", "1"))
 }

@@ -57,7 +57,7 @@ func (g *group) acknowledgeAllOf(consumer int) {
 // The model has acknowledged the entries first. The mark is for the fourth level.
 func TestAConsumerWithVeryScatteredEntriesCanBeDeleted(t *testing.T) {
 	filled := withScatteredConsumers(t)
-	knownbug.Expect(t, "X49", filled.copied().refusalOf("XGROUP", "DELCONSUMER", "s", "g", "0"))
+	knownbug.Expect(t, "X49", filled.copied().refusalOf(errTooMuchWork, "XGROUP", "DELCONSUMER", "s", "g", "0"))
 	filled.check(filled.machine.Raise(level.Fifth))
 	filled.copied().destroyDuringSweep()
 	filled.copied().findOneAmongDeparted()

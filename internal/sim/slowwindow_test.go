@@ -100,6 +100,8 @@ func TestALargeWriteOnSlowLinksThatOnceQueuedCommits(t *testing.T) {
 		call := writeLargest(follower)
 		if c.RunUntil(AnswerWithin, func() bool { return call.Ended }); call.Served() {
 			break
+		} else if !strings.HasPrefix(call.Reply, "-UNKNOWN") {
+			t.Fatalf("a large write got %q", call.Reply)
 		}
 		symptom = fmt.Errorf("large write %d got %q", failed+1, call.Reply)
 		c.Run(SettleWithin)

@@ -158,6 +158,24 @@ func TestMessagesArriveWhileTheSubscriptionsKeepChanging(t *testing.T) {
 	}
 }
 
+// So it is if channels are dropped, though each such command waits for a look of its own.
+func TestMessagesArriveWhileChannelsKeepBeingDropped(t *testing.T) {
+	d := subscribed(t, "SUBSCRIBE steady 0 1 2")
+	d.post("steady", "news")
+	for i := range 3 {
+		calls := d.calls
+		d.calls = nil
+		d.send(NeedsInput, fmt.Sprint("UNSUBSCRIBE ", i))
+		for _, call := range calls {
+			d.session.Complete(call, d.serve(call.Request), core.Answered, d.now)
+		}
+		d.answer()
+	}
+	if got := d.output(); strings.Count(got, "news") != 1 || strings.Count(got, "unsubscribe") != 3 {
+		t.Errorf("got %q", got)
+	}
+}
+
 // Looks are served and answered at random moments, among posts and changes.
 func TestASubscriberThatChangesChannelsGetsEachMessageOnceAndInOrder(t *testing.T) {
 	for seed := range uint64(200) {
