@@ -59,3 +59,18 @@ That workload has no messages. The cost of the further notes of `WATCH` (X14) ha
 | | 64 | Requests a second | 9,000 to 9,600 | 9,500 to 9,900 |
 
 So to log and sync each message (X12) costs about a fifth of their rate. The fixes of the clocks cost a write with a life nothing that shows.
+
+### After the last fixes
+
+`9e828116` and `30e2d370` took turns on 32 cores, three runs each. Other tenants delayed the first more than the second. The script counts and publishes, and `redis-benchmark` called it at one node of `holdfast-lab up`.
+In every run the referee found every answer right, the counter reached 20,500, and the subscriber heard as many messages.
+
+| Workload | Figure | `9e828116` | `30e2d370` |
+| --- | --- | --- | --- |
+| `peak/mixed` | Requests a second | 101,000 to 115,000 | 110,000 to 121,000 |
+| | Memory | 350 to 373 MiB | **402 to 409 MiB** |
+| A script that publishes, 1 client | Median | 4.0 to 4.1 ms | **4.2 to 4.3 ms** |
+| The same, 64 clients | Requests a second | 9,000 to 9,500 | **7,200 to 8,000** |
+| | p99 | 9.5 to 10.9 ms | **11.9 to 15.8 ms** |
+
+Such a script now pays for a logged message and for a notice of it (X12). The extra memory was not traced. Scouts halve the pace of some moves ([S504](bugs/S504-a-move-aborts-on-a-very-slow-disk.md)).
