@@ -80,3 +80,43 @@ For over a second, node 2 answered that group's reads and writes with `TRYAGAIN 
 
 - **A backup crawls on a machine whose processors are all busy.** On perfect links it stayed near its floor of 128 KiB/s for 90 s. Probably waits for a processor look like a queue to [its pacer](backup-pacing.md). That was not traced.
 - **A starved node refused a write after 89 ms,** with "no answer from the group's leader". It was sent just as a read of the same slot had run out of time at that node, probably on the same connection. A late batch keeps its slot, and the write seems to have shared its refusal. It was not applied.
+
+## Later checks
+
+These are of level 5, and were made by model testers that wrote none of the fixes. [The manual](../docs/promises.md#the-last-check) has the last one, and [another page](promises-under-cold-data.md) has runs with cold data.
+
+### On `36445445` and `9a19a4de`, and its alarms
+
+The independent check made 32 runs of 23 schedules (seeds 41001 to 41004). Thirty held, and the other two held when they had the cores to themselves. Thirteen further runs (41201 to 41213) recorded a million requests.
+No write was lost or doubled, and one history was undecided. The next tester followed up four alarms:
+
+| Seed | Alarm | Verdict | Evidence |
+| --- | --- | --- | --- |
+| 41204 | Two nulls at a deaf node, in a starved upgrade | [X20](bugs/X20-null-at-a-cut-off-node.md) of `9e828116`, by inference | The run's status shows that this node never ran the new code. It was not rerun. |
+| 41205 | A leader resigned under 30% loss | Probably the harness; not proved | It lost all four peers at once, and they went on hearing it. One goroutine of the proxy carries all that goes to a node, and holding that for 450 ms gives the same logs. A stall of the node's own reader ([X41](bugs/X41-leaders-flap-on-saturated-cores.md)) would too. Four minutes of that loss did not repeat it. |
+| 41208 | Eleven `TRYAGAIN overloaded` | The load saturates two cores. The first guess, [X47](bugs/X47-moves-on-lossy-links.md), was wrong. | Nine came with no link fault. The same loads give the same refusals with no fault (52019), and with no move either (52022, cores 99% busy). |
+| 41211 | `$` was refused while other slots moved | Most likely documented behaviour | `adopt` dates unknown additions for the whole group, so taking over any slot can refuse a late `$` on every stream. At a node 170 ms away, 33 of 83 reads of a quiet stream were refused, and none of 77 with no moves. The run's events were gone, so the moment was not matched. A date for each slot would spare those reads. |
+
+Two scripts that got `UNKNOWN` at old nodes before `finalize` remain untraced.
+
+### On `c5f86dd4`
+
+It had two cores, mostly for two clusters at a time. There were 39 recorded runs with 1.24 million requests (52001 to 52041), and 15 schedules of the independent check (52030, 52040), which all held.
+They covered changing delays under large writes, groups of three voters, sick disks, up to 120 groups, and up to 300 clients that retry under one ID. Upgrades, clocks, backups, imports and libraries were not judged, and the checkers' planted tests were not run.
+No write was lost or doubled, and every checked history was linearizable. One run could not be read to the end.
+
+| What broke | Why |
+| --- | --- |
+| `vouch --accept-loss` never ended the wait of a group cut to three or two voters. | New, and fixed in `cc0321b2` |
+| The first write of 1 MB on steady links of 200 ms ended as `UNKNOWN`. | New: [K500](bugs/K500-large-write-on-slow-links.md) |
+| Large writes failed while the delay climbed (52003, 52007, 52008, 52031, 52033). | [L401](bugs/L401-a-rise-in-delay-shuts-the-window.md), with a milder trigger than was listed |
+| A connected majority refused requests (52019, 52022). | Shedding on saturated cores, which is allowed |
+
+Two alarms were the harness's. In 52027 its operator raced a group down to two voters, and one was then rolled back, so the group rightly waited. In 52036 it counted a restarted node as dead.
+
+### Notes on the last check, of `fe4813df`
+
+The recording checker plants a fault in some of its real histories. It caught all 23 lost writes, and 21 of 23 refused writes that took effect. The other two were not looked into.
+
+The socket.io server that exits uses the sharded adapter, and its node gets SIGTERM. With a browser leaving every 10 ms, it exited in 1 run of 10. With one every millisecond it exited in 2 of 3, as it did on `9e828116`.
+By reading, `Gateway.Shutdown` stops reading while a `SUNSUBSCRIBE` is on its way, node-redis rejects that command, and the adapter ignores the promise. No fix was tried, and no test in the repository shows it.
