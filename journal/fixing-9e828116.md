@@ -96,15 +96,44 @@ Its jobs ran one by one on eight cores, each on the commit of its moment. Not al
 | Five of `simulator` | Each failed. The causes were the order of `HRANDFIELD` after X49's fix, which is mended; L402, which is fixed; L6's mark; and one case each of P7, L7, K401 and S406. |
 | `mutants`, `release`, `model`, `fuzz`, `race_operations`, `race_clients`, the rest of `race_promises` | They did not run to their ends. |
 
+## The fourth search, from `c5f86dd4`
+
+`c5f86dd4` had passed the gate, and then failed it elsewhere in one test that was wrong ([T500](bugs/T500-rebalance-is-tested-under-a-rising-load.md)). One pass says little about a test on real processes.
+
+| Testers | On | New bugs |
+| --- | --- | --- |
+| The core, clients, and the operator's tools, for an hour each | `c5f86dd4` | 2, 9 and 10 |
+| Three who tried to break the fixes | The fixes | 2, 6 and 8 |
+| One who checked the record last | `fe4813df` | 1 |
+
+Fifteen of the second row's sixteen were faults in that day's fixes. None of those lost a stored write. Two remain: [S504](bugs/S504-a-move-aborts-on-a-very-slow-disk.md), and a `replace` that must be run again if another voter's rebuild outlasts its patience ([M501](bugs/M501-replace-beside-a-dead-voter.md)).
+
+- **The worst find was in the client.** It trusted every address that it had ever learnt (A520). Three earlier searches had looked for losses in the nodes.
+- **A command that used to be answered at once is dangerous to delay.** To make `UNSUBSCRIBE` wait for earlier messages (A503) caused five further bugs, two of which ended socket.io's process.
+- **A wait needs a test of its end.** Three new waits of the operator's commands held on for a node that answered over HTTP and was cut off from its peers.
+- **Fixes silently take tests off their rules.** [Five mutants survived](test-changes.md#five-mutants-that-survived), each because its case had moved to another path.
+- **A retry in a test hid a fault.** X26's five tries covered a real refusal.
+
+### What was not checked
+
+- No tester tried the last forms of A505, M520 and M503's healing, or the change to N223 on real processes. X26's new rule ran only in the simulator.
+- The new deterministic tests mostly ran a few times. Several were never seen to fail, as their bugs' files say. No mutant was added for X12's notices, N218's corrections or S405's scouts.
+- K500's fix makes a first write of 512 KiB fail on one narrow, slow line where it used to commit. X12's closes subscribers that lost nothing, when a busy writer's node is killed.
+- No test notices if only the later of the two checks for a write without a time is removed. M505's rule is not in the model.
+- The gate can still fail on a machine that stalls (X54): five of its schedules answer within about 120 ms of their limit.
+
+### The full run
+
+FULLRUN
+
 ## What is left to try first
 
-1. The whole full run, mutants included, before any further change of timing. S406 still fails it, and has a patch that needs a second reader.
-2. Losses and wrong answers with a fix left to try: dated keys for C1b and C6, and N218's recount in a running cluster, which is written and was held back. X12's outbox failed for faults that may be mendable.
-3. K400, which a fix caused; S405; and M400, for which the catalog could record moves.
-4. Bugs with no attempt in this search: C208, C20, S9, S11, A7, S101, N215, A266, X44, U70, X27, X32, N213, N214, X41 and X43. N222, T13, X51 and X57 have no test.
-5. The untraced alarms of [the last check](../docs/promises.md#the-last-check). X43 still collapses in 3 of 7 runs.
-6. Leads, each seen once or only read:
-   - In a dispute after an accepted loss, elections never end, and `keep` takes only the outvoted copy. The release does that too.
-   - One failed post to a group that is down may drop a connection's messages for healthy groups.
-   - An `add` failed after three handovers during `finalize`. A restore with a longer `id_retention` may close K59's gaps.
-   - A node that runs out of inodes refuses even deletions. A message of 1 MiB closed half of 2,000 subscribers.
+1. The whole full run, on one commit.
+2. Losses and wrong answers with something left to try: asking nodes that share no group for the time (K25), a hypervisor's generation ID (C3), and unsubscriptions in a fault (A503).
+3. S504, M500, M506, A506 and the rest of K500, which are new. S101 and X32 have patches that come close.
+4. Bugs with no attempt in the last two searches: C208, C20, S9, S11, A7, N215, A266, X44, U70, X27, L1, L7, K79, K85 and P7. N222, T13, X51 and X57 have no test.
+5. Leads, each seen once or only read:
+   - A blocking pop may pass a refused write for its slot. A script's message that is left in doubt may land after later ones.
+   - `drain` may take another command's learner. One node with 16,384 groups was not ready within a minute.
+   - A restored backup closed a subscriber after 12 s. The Go client gave errors for a moment after its cluster was restored under a new ID.
+   - `doubtRecord.wentBack` does not look at whether the loss was accepted, so an image taken just after a `vouch` may count as one. A census still guards that.
