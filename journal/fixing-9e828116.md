@@ -124,7 +124,15 @@ Fifteen of the second row's sixteen were faults in that day's fixes. None of tho
 
 ### The full run
 
-FULLRUN
+Its jobs ran one by one on cores of their own, each on the commit of its moment. It has still not passed as a whole on one commit.
+
+| Job | Result |
+| --- | --- |
+| `operations`, `slow_units`, five of `simulator` | They passed, with all or nearly all of the fixes. |
+| `release`, `model`, `fuzz`, `race_operations`, two of `race_promises` | They passed, before most of the fixes. |
+| `mutants` | Both halves ran to their ends on `c5f86dd4`. Five survived, and are now caught. |
+| `race_clients` | `redis-cli --pipe` got `TRYAGAIN` once, before the fixes. That is not traced ([T41](bugs/T41-two-client-tests-fail-under-the-detector.md)). |
+| The others | They had no result when this was written, but for those that the gate shares. |
 
 ## What is left to try first
 
