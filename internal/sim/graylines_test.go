@@ -125,19 +125,19 @@ func changeLinksOf(c *Cluster, n *Node, change func(*Link)) {
 
 // The leader's links begin to lose packets, and it dies a second later.
 func TestALeaderThatFallsLateCostsNoWrite(t *testing.T) {
-	knownbug.Expect(t, "L7", firstSymptom(t, slowFall(func(c *Cluster, leader *Node) {
+	knownbug.Expect(t, "L7", searchSymptom(t, slowFall(func(c *Cluster, leader *Node) {
 		changeLinksOf(c, leader, func(l *Link) { l.Loss = 0.6 })
 		c.After(time.Second, leader.Crash)
-	}), 0, 1, 2, 3))
+	})))
 }
 
 // The leader's links lose a tenth more of their packets at each step, until they lose all.
 func TestALeaderThatFailsByDegreesCostsNoWrite(t *testing.T) {
-	knownbug.Expect(t, "K85", firstSymptom(t, slowFall(func(c *Cluster, leader *Node) {
+	knownbug.Expect(t, "K85", searchSymptom(t, slowFall(func(c *Cluster, leader *Node) {
 		for step := 1; step <= 10; step++ {
 			c.After(time.Duration(step)*250*time.Millisecond, func() {
 				changeLinksOf(c, leader, func(l *Link) { l.Loss = float64(step) / 10 })
 			})
 		}
-	}), 0, 1, 2, 3))
+	})))
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,21 +15,34 @@ import (
 // showed, apart from any other failure.
 type staging func(number int, trace io.Writer) (symptom, err error)
 
-// firstSymptom plays the named cases until one shows the bug. Any other failure ends the test.
-//
-// A change of timing draws the cases anew. With -cases it looks for ones that show the bug, and with
-// -case it traces one.
-func firstSymptom(t *testing.T, stage staging, named ...int) error {
-	if *cases > 0 || *replay >= 0 {
-		sweep(t, 1, 1, func(number int, trace io.Writer) error {
-			symptom, err := stage(number, trace)
-			return cmp.Or(err, symptom)
+// searchedCases is how many cases may hide an open bug. One that shows in half of all cases hides in
+// so many about once in a billion changes of timing. A rarer one needs a better staging, or measureCases.
+const searchedCases = 31
+
+// searchSymptom is for the mark of an open bug. A change of timing draws all cases anew, so it names none.
+// It plays them in order, in batches that double, until a batch shows the bug. It returns the symptoms of that
+// whole batch, so that each is held to its ceiling. Any other failure ends the test.
+func searchSymptom(t *testing.T, stage staging) error {
+	skipUnlessUsualRun(t, stage)
+	symptoms := make([]error, searchedCases)
+	for first := 0; first < searchedCases && errors.Join(symptoms...) == nil; first = 2*first + 1 {
+		runCases(t, first, first+1, 1, func(number int, _ io.Writer) error {
+			symptom, err := stage(number, nil)
+			if symptom != nil {
+				symptoms[number] = fmt.Errorf("in case %d, %w", number, symptom)
+			}
+			return err
 		})
-		t.SkipNow() // the sweep has said what showed
+		if t.Failed() {
+			t.FailNow()
+		}
 	}
-	if raceDetector() && os.Getenv("HOLDFAST_FULL") != "1" {
-		t.Skip("a run has one goroutine, so the race detector can only slow it")
-	}
+	return errors.Join(symptoms...)
+}
+
+// firstSymptom is for a bug that is fixed. It plays the named cases until one shows it. Any other failure ends the test.
+func firstSymptom(t *testing.T, stage staging, named ...int) error {
+	skipUnlessUsualRun(t, stage)
 	for _, number := range named {
 		symptom, err := stage(number, nil)
 		if err != nil {
@@ -39,6 +53,20 @@ func firstSymptom(t *testing.T, stage staging, named ...int) error {
 		}
 	}
 	return nil
+}
+
+// skipUnlessUsualRun serves the flags: -cases lists the cases that show a bug, and -case traces one.
+func skipUnlessUsualRun(t *testing.T, stage staging) {
+	if *cases > 0 || *replay >= 0 {
+		sweep(t, 1, 1, func(number int, trace io.Writer) error {
+			symptom, err := stage(number, trace)
+			return cmp.Or(err, symptom)
+		})
+		t.SkipNow() // the sweep has said what showed
+	}
+	if raceDetector() && os.Getenv("HOLDFAST_FULL") != "1" {
+		t.Skip("a run has one goroutine, so the race detector can only slow it")
+	}
 }
 
 // measureCases is for a bug whose size varies so much by chance that no one case can hold it to a ceiling. It

@@ -25,7 +25,7 @@ func TestALineThatIsFarTooNarrowCostsNoLeader(t *testing.T) {
 
 // Lines have room for a tenth of the load, and lose 30% besides.
 func TestTheNarrowestLinesCostNoLeader(t *testing.T) {
-	knownbug.Expect(t, "N230", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	knownbug.Expect(t, "N230", searchSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
 		e := narrowCase(1+6*number, trace, mode{leases: true}) // 15 nodes, and buffers of 5 ms
 		e.Room, e.Loss, e.RetryFor, e.Lasts = 0.1, 0.3, 5*time.Second, 2*time.Second
 		r, err := e.Run()
@@ -33,16 +33,16 @@ func TestTheNarrowestLinesCostNoLeader(t *testing.T) {
 			symptom = knownbug.UpTo(20, r.LeaderChanges, fmt.Errorf("%d leaders changed, with %v", r.LeaderChanges, e))
 		}
 		return symptom, err
-	}, 0))
+	}))
 }
 
 // Lines have room for a fifth of the load, behind a buffer of 500 ms.
 func TestALineThatIsFarTooNarrowLeavesNoWriteInDoubt(t *testing.T) {
-	knownbug.Expect(t, "L8", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	knownbug.Expect(t, "L8", searchSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
 		e := narrowCase(5+6*number, trace, mode{})
 		e.Room, e.Lasts = 0.2, 3*time.Second
 		return e.leavesInDoubt()
-	}, 5))
+	}))
 }
 
 // Lines have room for four fifths of the load, behind a buffer of 50 ms.
@@ -87,7 +87,7 @@ func TestBacklogsDoNotFloodALineThatIsFarTooNarrow(t *testing.T) {
 // The leader's disk has room for four times the load, which is eight times as high for three seconds.
 // Commits do not wait for that disk, so nothing is shed, and its queue is taken for a stall.
 func TestABurstOnASlowDiskCostsNoLeader(t *testing.T) {
-	knownbug.Expect(t, "K79", firstSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+	knownbug.Expect(t, "K79", searchSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
 		const perSecond, valueBytes = 200, 1900
 		c := newInZones(Options{Seed: uint64(number), Grain: time.Millisecond, Trace: trace})
 		if c.Err() != nil {
@@ -109,7 +109,7 @@ func TestABurstOnASlowDiskCostsNoLeader(t *testing.T) {
 		}
 		c.Run(giveUpAfter)
 		return symptom, healAndAudit(c, clients)
-	}, 0))
+	}))
 }
 
 func TestAGroupThatNeedsASlowReturningNodeCommits(t *testing.T) {
@@ -118,7 +118,7 @@ func TestAGroupThatNeedsASlowReturningNodeCommits(t *testing.T) {
 
 // The backlog is all new data, so a snapshot would take as long.
 func TestAGroupThatNeedsASlowReturningNodeWithMuchNewDataCommits(t *testing.T) {
-	knownbug.Expect(t, "P7", firstSymptom(t, slowReturn(64), 0))
+	knownbug.Expect(t, "P7", searchSymptom(t, slowReturn(64)))
 }
 
 // slowReturn has a node return with a backlog of writes to so many keys, which its disk needs

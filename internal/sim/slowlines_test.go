@@ -16,7 +16,7 @@ func TestLateHostsKeepTheCopiesOnSlowLines(t *testing.T) {
 
 // With five zones a group has one replica in each, so a node may have no link to the rest of its zone.
 func TestLateHostsWithNoLinkInTheirZonesKeepTheCopies(t *testing.T) {
-	knownbug.Expect(t, "L47", firstSymptom(t, lateHostsOnSlowLines(10, 5), 1, 2))
+	knownbug.Expect(t, "L47", searchSymptom(t, lateHostsOnSlowLines(10, 5)))
 }
 
 // lateHostsOnSlowLines has every host say that it is late, though none is. Copies must go on

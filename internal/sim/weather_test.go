@@ -115,7 +115,7 @@ func TestADelayThatClimbsOnALossyLineCostsNoRequest(t *testing.T) {
 }
 
 func TestADelayThatClimbsForLongCostsNoRequest(t *testing.T) {
-	knownbug.Expect(t, "L1", firstSymptom(t, climbingDelay(1000, 0.2), 0))
+	knownbug.Expect(t, "L1", searchSymptom(t, climbingDelay(1000, 0.2)))
 }
 
 // climbingDelay raises the delay smoothly to the longest that counts as connected, as a queue would, in steps of a millisecond.
