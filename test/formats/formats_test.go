@@ -20,6 +20,7 @@ var released = map[level.Level]string{
 	level.Second: "a1d4aa1671fdec63",
 	level.Third:  "09f66a148a9e2d99",
 	level.Fourth: "4f43d32a1ee2d1d1",
+	level.Fifth:  "bbe3eb8752b97b6b",
 }
 
 func TestNoReleasedLevelIsRecordedAgain(t *testing.T) {
