@@ -98,7 +98,7 @@ func Judge(source []byte) *Script {
 
 // IsCompiled reports whether Judge has a source at hand.
 func IsCompiled(source []byte) bool {
-	s, found := compiled[level.Newest].Get(source)
+	s, found := compiled[newestDialect].Get(source)
 	if found && s.Err != nil {
 		_, found = compiled[level.Fourth].Get(source)
 	}

@@ -75,3 +75,11 @@ func TestATableWithVeryLargeKeysIsAnObjectInJSON(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise a group that awaits finalize would compile each script again, and no budget would pay for that.
+func TestAScriptThatWasJudgedIsNotCompiledAgainAtTheFifthLevel(t *testing.T) {
+	source := []byte("return 'compiled once'")
+	if Judge(source) != Load(source, level.Fifth) {
+		t.Error("it was compiled twice")
+	}
+}

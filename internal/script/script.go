@@ -36,12 +36,17 @@ func Name(source []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
+// newestDialect is the last level that changed what a source does. Later levels share its scripts,
+// so that a script which a node has compiled and paid for is not compiled again by a group that awaits finalize.
+const newestDialect = level.Fifth
+
 // compiled has a cache for each level, since the same source may do something else at another.
 // Each goes by the whole source, since SHA-1 has collisions.
-var compiled [level.Newest + 1]Cache[*Script]
+var compiled [newestDialect + 1]Cache[*Script]
 
 // Load compiles a source for a level, unless this process has done so lately.
 func Load(source []byte, at level.Level) *Script {
+	at = min(at, newestDialect)
 	s, found := compiled[at].Get(source)
 	if !found {
 		s = compile(source, at)
