@@ -1,6 +1,7 @@
 // Package sim runs whole clusters of the code that ships (the gateway's session, core,
 // replica, guard, link, transfer and kv) in one goroutine, on a network, disks and clocks
-// that all draw from one seed. The same seed and the same calls give the same run.
+// that all draw from one seed. The same seed and the same calls give the same run,
+// and so the same [RunHash].
 //
 // A [Cluster] is driven by hand: set a [Link], crash a [Node], [Node.Submit] a
 // command, [Cluster.Run] for a while. Whatever is done to it, it checks that:
