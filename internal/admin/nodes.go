@@ -18,7 +18,7 @@ const maxJoinBytes = 4 << 10
 // Registry is the part of a *node.Node that knows the cluster's nodes.
 type Registry interface {
 	Description() cluster.Description
-	Petition(context.Context, cluster.Petition) error
+	ProposeChange(context.Context, cluster.Proposal) error
 	LearnRegister(cluster.Register)
 	Testify() (core.Testimony, error)
 }
@@ -42,13 +42,13 @@ func (h *handler) join(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "its cluster has another key; check --seed, and copy the key file from one of the cluster's nodes", http.StatusForbidden)
 		return
 	}
-	switch p := request.Petition; {
+	switch p := request.Proposal; {
 	case p == nil:
 		h.takeOffer(r.Context(), request, keys[used])
 	case request.Cluster != h.Registry.Description().Register.Cluster:
 		http.Error(w, "the request names another cluster than this node now knows of", http.StatusServiceUnavailable)
 		return
-	case !h.petition(w, r, *p):
+	case !h.proposeChange(w, r, *p):
 		return
 	}
 	reply, err := h.answerJoin(request, keys[used], signed.MAC)
@@ -84,14 +84,14 @@ func (h *handler) takeOffer(ctx context.Context, request api.JoinRequest, key li
 }
 
 func (h *handler) forget(w http.ResponseWriter, r *http.Request) {
-	h.petition(w, r, cluster.Petition{Kind: cluster.Forget, Node: cluster.Node{Name: r.PathValue("name")}, FileIsCurrent: r.URL.Query().Get("file") == "current"})
+	h.proposeChange(w, r, cluster.Proposal{Kind: cluster.Forget, Node: cluster.Node{Name: r.PathValue("name")}, FileIsCurrent: r.URL.Query().Get("file") == "current"})
 }
 
-// petition reports whether a petition was granted, and otherwise answers the request.
-func (h *handler) petition(w http.ResponseWriter, r *http.Request, p cluster.Petition) bool {
+// proposal reports whether a proposal was granted, and otherwise answers the request.
+func (h *handler) proposeChange(w http.ResponseWriter, r *http.Request, p cluster.Proposal) bool {
 	ctx, cancel := context.WithTimeout(r.Context(), api.StepLimit)
 	defer cancel()
-	err := h.Registry.Petition(ctx, p)
+	err := h.Registry.ProposeChange(ctx, p)
 	switch _, refused := errors.AsType[cluster.Refused](err); {
 	case err == nil:
 		h.Logger.Info("the catalog has recorded a change of the cluster's nodes or groups", "change", p.Kind, "subject", p.Subject(), "from", r.RemoteAddr)

@@ -39,22 +39,22 @@ const (
 	GroupRemoved GroupState = "removed"
 )
 
-// The petitions that name groups, and no node.
+// The proposals that name groups, and no node.
 const (
 	// AddGroups records groups with the next IDs, and their founders.
-	AddGroups PetitionKind = "add-groups"
+	AddGroups ProposalKind = "add-groups"
 	// OpenGroups lets groups take slots.
-	OpenGroups PetitionKind = "open-groups"
+	OpenGroups ProposalKind = "open-groups"
 	// AbandonGroups removes groups that were never opened.
-	AbandonGroups PetitionKind = "abandon-groups"
+	AbandonGroups ProposalKind = "abandon-groups"
 	// RemoveGroups removes groups whose own logs have said that they have no slots, and will take none.
-	RemoveGroups PetitionKind = "remove-groups"
+	RemoveGroups ProposalKind = "remove-groups"
 	// GiveUpGroups removes groups of which an operator says that no copy is left.
-	GiveUpGroups PetitionKind = "give-up-groups"
+	GiveUpGroups ProposalKind = "give-up-groups"
 )
 
-// transitions gives the state that each of those petitions needs, and the one that it leads to.
-var transitions = map[PetitionKind][2]GroupState{
+// transitions gives the state that each of those proposals needs, and the one that it leads to.
+var transitions = map[ProposalKind][2]GroupState{
 	AddGroups:     {"", GroupFounding},
 	OpenGroups:    {GroupFounding, GroupOpen},
 	AbandonGroups: {GroupFounding, GroupRemoved},
@@ -124,11 +124,11 @@ func (c *Config) CheckGroup(id int) error {
 	return nil
 }
 
-// IsAboutGroups reports whether the petition is for DecideGroups.
-func (p Petition) IsAboutGroups() bool { return transitions[p.Kind][1] != "" }
+// IsAboutGroups reports whether the proposal is for DecideGroups.
+func (p Proposal) IsAboutGroups() bool { return transitions[p.Kind][1] != "" }
 
-// DecideGroups returns the records that a revision must have to grant a petition, or none if it is granted already.
-func (c *Config) DecideGroups(p Petition, revision uint64) (changes []GroupRecord, err error) {
+// DecideGroups returns the records that a revision must have to grant a proposal, or none if it is granted already.
+func (c *Config) DecideGroups(p Proposal, revision uint64) (changes []GroupRecord, err error) {
 	from, to, nextID := transitions[p.Kind][0], transitions[p.Kind][1], c.NextGroupID()
 	for i, wanted := range p.Groups {
 		record := c.Group(int(wanted.ID))
@@ -184,8 +184,8 @@ func (c *Config) admitGroup(g GroupRecord, nextID int) error {
 	return nil
 }
 
-// Subject names the node or the groups that the petition is about.
-func (p Petition) Subject() string {
+// Subject names the node or the groups that the proposal is about.
+func (p Proposal) Subject() string {
 	if !p.IsAboutGroups() {
 		return p.Node.Name
 	}

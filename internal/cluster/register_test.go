@@ -28,18 +28,18 @@ func fileOf(names ...string) *Config {
 	return file
 }
 
-func (d *Description) petition(kind PetitionKind, n Node) error {
+func (d *Description) proposeChange(kind ProposalKind, n Node) error {
 	record, _ := d.Register.Named(n.Name)
-	changes, err := d.Decide(Petition{Kind: kind, Node: n, After: record.Joined})
+	changes, err := d.Decide(Proposal{Kind: kind, Node: n, After: record.Joined})
 	if err == nil {
 		d.Register, err = d.Register.With(changes)
 	}
 	return err
 }
 
-func (d *Description) grant(t *testing.T, kind PetitionKind, n Node) {
+func (d *Description) grant(t *testing.T, kind ProposalKind, n Node) {
 	t.Helper()
-	if err := d.petition(kind, n); err != nil {
+	if err := d.proposeChange(kind, n); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -82,7 +82,7 @@ func TestAFileGivesAddressesUnlessTheNodeHasLeftThem(t *testing.T) {
 	d.expect(t, "1:f@mended 2:g@")
 }
 
-func TestBadPetitionsAreRefusedAndRepeatedOnesChangeNothing(t *testing.T) {
+func TestBadProposalsAreRefusedAndRepeatedOnesChangeNothing(t *testing.T) {
 	d := Description{File: fileOf("f", "gone")}
 	for range 2 {
 		d.grant(t, Join, nodeOn("j", "j"))
@@ -98,11 +98,11 @@ func TestBadPetitionsAreRefusedAndRepeatedOnesChangeNothing(t *testing.T) {
 		"letters, digits":               nodeOn("<b>", "b"),
 		"as host:port":                  nodeOn("k", ""),
 	} {
-		if err := d.petition(Join, n); err == nil || !strings.Contains(err.Error(), want) {
+		if err := d.proposeChange(Join, n); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v got %v; want %q", n, err, want)
 		}
 	}
-	if d.petition(Forget, Node{Name: "nobody"}) == nil || d.Register.Revision != 2 {
+	if d.proposeChange(Forget, Node{Name: "nobody"}) == nil || d.Register.Revision != 2 {
 		t.Errorf("the register is %+v", d.Register)
 	}
 }

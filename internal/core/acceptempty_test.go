@@ -61,7 +61,7 @@ func TestACatalogGoesOnOnceTheLossOfMostOfItsDisksIsAccepted(t *testing.T) {
 		return !c.Members(cluster.CatalogID).Has(n.ID) || c.Members(0).Has(n.ID)
 	})...)
 	c.Run(sim.SettleWithin)
-	expectPetition(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
+	expectProposal(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
 }
 
 // The last voter keeps its disk, with or without its seal.

@@ -44,7 +44,7 @@ func TestAnEmptyNodeTakesNothingFromAStrayThatAnswersFirst(t *testing.T) {
 	c := settledCluster(t, sim.Options{Spares: 1})
 	stray, empty := c.Node(5), c.Node(6)
 	replace(t, c, 4, empty.ID)
-	expectPetition(t, stray, sim.JoinAt("a", "z1", "a"), "")
+	expectProposal(t, stray, sim.JoinAt("a", "z1", "a"), "")
 	c.Run(time.Second)
 	stray.Pause()
 	empty.Wipe()

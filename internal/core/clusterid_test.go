@@ -34,7 +34,7 @@ func resumeStrays(strays ...*sim.Node) {
 func TestAnEmptyNodeTakesNothingFromAStrayWhileItsOwnClusterIsSilent(t *testing.T) {
 	c := settledCluster(t, sim.Options{})
 	stray, emptied, others := c.Node(5), c.Node(1), c.Nodes()[1:4]
-	expectPetition(t, stray, sim.JoinAt("a", "z1", "a"), "")
+	expectProposal(t, stray, sim.JoinAt("a", "z1", "a"), "")
 	stray.Pause()
 	c.FoundAgain()
 	c.Run(5 * time.Second)

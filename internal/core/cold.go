@@ -43,12 +43,12 @@ type fetchKey struct {
 
 type fetch struct {
 	fetchKey
-	request kv.Request
-	scout   *kv.Scout // or else this: see drivenMove.Scout
-	ended   bool
-	reads   []Read
-	since   time.Duration // when the first of those came
-	movedAt time.Duration // when it was last seen to make progress
+	request   kv.Request
+	lookahead *kv.Lookahead // or else this: see drivenMove.Lookahead
+	ended     bool
+	reads     []Read
+	since     time.Duration // when the first of those came
+	movedAt   time.Duration // when it was last seen to make progress
 }
 
 func (c *coldReads) init(s *shared) {
@@ -120,7 +120,7 @@ func (c *coldReads) begin() {
 		default:
 			lane := c.freeLanes[last]
 			c.running[lane], c.freeLanes, f.movedAt = f, c.freeLanes[:last], now
-			c.world.Fetch(f.group.id, lane, kv.Rehearsal{Request: f.request, Scout: f.scout, UnixMilli: f.group.Guard.Clock.Time(), Permitted: f.permitted})
+			c.world.Fetch(f.group.id, lane, kv.Rehearsal{Request: f.request, Lookahead: f.lookahead, UnixMilli: f.group.Guard.Clock.Time(), Permitted: f.permitted})
 		}
 	}
 }

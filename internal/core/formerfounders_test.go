@@ -49,8 +49,8 @@ func TestFoundersThatJoinedNodesReplacedFoundNoSecondCluster(t *testing.T) {
 	for seed := range uint64(4) {
 		c := withoutItsFounders(t, seed, 3)
 		if seed%2 == 1 { // one caller is enough, and so is one founder that may be called
-			expectPetition(t, c.Node(4), forget("n1"), "")
-			expectPetition(t, c.Node(4), forget("n2"), "")
+			expectProposal(t, c.Node(4), forget("n1"), "")
+			expectProposal(t, c.Node(4), forget("n2"), "")
 			c.SetLink(4, 1, sim.Cut) // a real node drops their addresses
 			c.SetLink(4, 2, sim.Cut)
 			c.Node(5).Crash()
@@ -75,15 +75,15 @@ func TestFoundersThatAreGivenToInitAgainLearnFromTheMembersInTheirFile(t *testin
 
 func TestEnoughFoundersToStopASecondClusterAreNotForgotten(t *testing.T) {
 	c := withoutItsFounders(t, 0, 3)
-	expectPetition(t, c.Node(4), forget("n1"), "")
-	expectPetition(t, c.Node(5), forget("n2"), "")
-	expectPetition(t, c.Node(6), forget("n3"), "among the last founders")
+	expectProposal(t, c.Node(4), forget("n1"), "")
+	expectProposal(t, c.Node(5), forget("n2"), "")
+	expectProposal(t, c.Node(6), forget("n3"), "among the last founders")
 	if err := foundersElectNobody(t, c); err != nil {
 		t.Fatal(err)
 	}
 	withFile := forget("n3")
 	withFile.FileIsCurrent = true
-	expectPetition(t, c.Node(6), withFile, "")
+	expectProposal(t, c.Node(6), withFile, "")
 }
 
 // The census of three founders may leave out a fourth, so that one alone is too few to call.
@@ -92,9 +92,9 @@ func TestTwoFoundersAreKeptWhereACensusMayLeaveOneOut(t *testing.T) {
 	for _, g := range []cluster.GroupID{0, cluster.CatalogID} {
 		replaceVoters(t, c, g, c.Members(g).Voters, 5)
 	}
-	expectPetition(t, c.Node(5), forget("n1"), "")
-	expectPetition(t, c.Node(5), forget("n2"), "")
-	expectPetition(t, c.Node(5), forget("n3"), "among the last founders")
+	expectProposal(t, c.Node(5), forget("n1"), "")
+	expectProposal(t, c.Node(5), forget("n2"), "")
+	expectProposal(t, c.Node(5), forget("n3"), "among the last founders")
 }
 
 // The founders then have the disks, files and messages of a new cluster.

@@ -18,8 +18,8 @@ type drivenMove struct {
 	mover  *mover.Mover
 	agreed uint64
 
-	scouting *fetch
-	scouted  *mover.Call
+	scanning *fetch
+	scanned  *mover.Call
 }
 
 // takeUpMove starts a mover for each open move that has none here, if the replica leads its group.
@@ -47,8 +47,8 @@ func (c *Core) driveMoves() {
 		if g := d.group; g.hashed.index > d.agreed && g.majoritySharesHash(g.hashed.index) {
 			d.agreed = g.hashed.index
 		}
-		if f := d.scouting; f != nil && f.ended {
-			d.scouting, d.scouted.Reply = nil, append([]byte{}, f.scout.Horizon...)
+		if f := d.scanning; f != nil && f.ended {
+			d.scanning, d.scanned.Reply = nil, append([]byte{}, f.lookahead.Horizon...)
 		}
 		stage, _ := d.group.ownership.StageOf(d.mover.Epoch())
 		d.mover.Advance(c.node.Awake(), stage)
@@ -67,16 +67,16 @@ func (d *drivenMove) Send(g cluster.GroupID, req kv.Request) *mover.Call {
 	return call
 }
 
-// Scout takes a lane of the cold reads. Below the fifth level, a step cannot name a horizon.
-func (d *drivenMove) Scout(scout *kv.Scout) *mover.Call {
+// Lookahead takes a lane of the cold reads. Below the fifth level, a step cannot name a horizon.
+func (d *drivenMove) Lookahead(lookahead *kv.Lookahead) *mover.Call {
 	g, cold := d.group, &d.group.core.cold
 	if pack := (kv.Handover{From: g.id}).PackNext(nil, 0); g.level < level.Fifth || !g.core.world.MayBeCold(g.id, &pack) {
 		return nil
 	}
-	d.scouting, d.scouted = &fetch{fetchKey: fetchKey{group: g, term: g.Term()}, scout: scout, since: g.core.node.Awake()}, new(mover.Call)
-	cold.queued = append(cold.queued, d.scouting)
+	d.scanning, d.scanned = &fetch{fetchKey: fetchKey{group: g, term: g.Term()}, lookahead: lookahead, since: g.core.node.Awake()}, new(mover.Call)
+	cold.queued = append(cold.queued, d.scanning)
 	cold.begin()
-	return d.scouted
+	return d.scanned
 }
 
 func (d *drivenMove) Applied() uint64 { return d.group.AppliedIndex() }

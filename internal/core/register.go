@@ -23,13 +23,13 @@ type registrar struct {
 	news      []byte
 	untold    canvass
 
-	// These are for petition.go.
+	// These are for proposal.go.
 	asking        bool // a request to the catalog is under way
 	retryAt       time.Duration
 	hasRead       bool   // the catalog has said, since the node started, that it has no later revision
 	readThrough   uint64 // the catalog's log has no later revision up to this index
 	mayWriteUntil time.Duration
-	inDoubt       []string // the petitions that this node has proposed as the next revision
+	inDoubt       []string // the proposals that this node has proposed as the next revision
 
 	retirements map[cluster.GroupID]*retirement
 }

@@ -35,29 +35,29 @@ func namesKnownTo(n *sim.Node) (names string) {
 	return names
 }
 
-func expectPetition(t *testing.T, n *sim.Node, p cluster.Petition, refusal string) {
+func expectProposal(t *testing.T, n *sim.Node, p cluster.Proposal, refusal string) {
 	t.Helper()
-	if err := n.Petition(p); (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
+	if err := n.ProposeChange(p); (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
 		t.Fatalf("%s of %s at %s got the error %v; want %q", p.Kind, p.Node.Name, n.Name, err, refusal)
 	}
 }
 
-func forget(name string) cluster.Petition {
-	return cluster.Petition{Kind: cluster.Forget, Node: cluster.Node{Name: name}}
+func forget(name string) cluster.Proposal {
+	return cluster.Proposal{Kind: cluster.Forget, Node: cluster.Node{Name: name}}
 }
 
 func TestJoinsAtOnceGetIDsOfTheirOwnAndOneNameIsGivenOnce(t *testing.T) {
 	c := settledCluster(t, sim.Options{})
-	joins := []cluster.Petition{sim.JoinAt("a", "z1", "a"), sim.JoinAt("b", "z1", "b"), sim.JoinAt("c", "z1", "c"), sim.JoinAt("c", "z1", "twin")}
+	joins := []cluster.Proposal{sim.JoinAt("a", "z1", "a"), sim.JoinAt("b", "z1", "b"), sim.JoinAt("c", "z1", "c"), sim.JoinAt("c", "z1", "twin")}
 	for range 2 { // in the first round they all read the catalog, and in the second they all write the same revision
 		for i, p := range joins {
-			c.Nodes()[i].Do(func(h *core.Core) { _, _ = h.Petition(p) }) // it is asked again below
+			c.Nodes()[i].Do(func(h *core.Core) { _, _ = h.ProposeChange(p) }) // it is asked again below
 		}
 		c.Run(50 * time.Millisecond)
 	}
 	var refusals []error
 	for i, p := range joins {
-		if err := c.Nodes()[i].Petition(p); err != nil {
+		if err := c.Nodes()[i].ProposeChange(p); err != nil {
 			refusals = append(refusals, err)
 		}
 	}
@@ -86,8 +86,8 @@ func TestJoinsAtOnceGetIDsOfTheirOwnAndOneNameIsGivenOnce(t *testing.T) {
 func TestASeedThatHasMissedAJoinDoesNotGiveItsIDAgain(t *testing.T) {
 	c := settledCluster(t, sim.Options{NoRelay: true})
 	c.SetLink(2, 3, sim.Cut)
-	expectPetition(t, c.Node(2), sim.JoinAt("a", "z1", "a"), "")
-	expectPetition(t, c.Node(3), sim.JoinAt("b", "z1", "b"), "")
+	expectProposal(t, c.Node(2), sim.JoinAt("a", "z1", "a"), "")
+	expectProposal(t, c.Node(3), sim.JoinAt("b", "z1", "b"), "")
 	if names := namesKnownTo(c.Node(3)); names != "n1 n2 n3 n4 n5 a b" {
 		t.Errorf("n3 knows of %s", names)
 	}
@@ -103,7 +103,7 @@ func TestASeedThatHasMissedAJoinDoesNotGiveItsIDAgain(t *testing.T) {
 func TestANewProcessTellsANodeThatMissedAJoin(t *testing.T) {
 	c := settledCluster(t, sim.Options{})
 	cutOff(c, 5)
-	expectPetition(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
+	expectProposal(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
 	c.Run(5 * time.Second)
 	c.Node(4).Crash()
 	c.Node(4).Start()
@@ -119,7 +119,7 @@ func TestANodeThatMissedAJoinLearnsOfIt(t *testing.T) {
 	c := settledCluster(t, sim.Options{})
 	c.Node(4).Crash()
 	cutOff(c, 5)
-	expectPetition(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
+	expectProposal(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
 	c.Run(5 * time.Second)
 	c.Node(4).Start()
 	if c.Run(100 * time.Millisecond); c.Node(4).Register().Revision != 1 {
@@ -134,13 +134,13 @@ func TestANodeThatMissedAJoinLearnsOfIt(t *testing.T) {
 // The announcement of the second change holds only that change.
 func TestANodeSkipsNoRevision(t *testing.T) {
 	c := settledCluster(t, sim.Options{})
-	expectPetition(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
+	expectProposal(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
 	c.Run(100 * time.Millisecond)
 	cutOff(c, 5)
-	expectPetition(t, c.Node(1), forget("a"), "")
+	expectProposal(t, c.Node(1), forget("a"), "")
 	c.Run(4 * time.Second)
 	c.HealLinks()
-	expectPetition(t, c.Node(1), sim.JoinAt("b", "z1", "b"), "")
+	expectProposal(t, c.Node(1), sim.JoinAt("b", "z1", "b"), "")
 	c.Run(time.Second)
 	if a, _ := c.Node(5).Register().Named("a"); !a.Forgotten || c.Node(5).Register().Revision != 3 {
 		t.Errorf("n5 has %+v", c.Node(5).Register())
@@ -151,7 +151,7 @@ func TestAJoinedNodeServesAndHoldsReplicasThroughAPowerCut(t *testing.T) {
 	c := settledCluster(t, sim.Options{Spares: 1, Joiners: 1})
 	mustReply(t, c, c.Node(6), "+OK\r\n", "SET", "k", "v")
 	replace(t, c, 5, 6)
-	expectPetition(t, c.Node(1), forget("n6"), "still a member of group 0")
+	expectProposal(t, c.Node(1), forget("n6"), "still a member of group 0")
 	for _, n := range c.Nodes() {
 		n.PowerOff()
 	}
@@ -165,11 +165,11 @@ func TestAJoinedNodeServesAndHoldsReplicasThroughAPowerCut(t *testing.T) {
 }
 
 func TestNoJoinIsGrantedWithoutTheCatalog(t *testing.T) {
-	expectPetition(t, settledCluster(t, sim.Options{Level: level.Third}).Node(1), sim.JoinAt("a", "z1", "a"), "run holdfast finalize")
+	expectProposal(t, settledCluster(t, sim.Options{Level: level.Third}).Node(1), sim.JoinAt("a", "z1", "a"), "run holdfast finalize")
 
 	c := settledCluster(t, sim.Options{})
 	cutOff(c, 5)
-	expectPetition(t, c.Node(5), sim.JoinAt("a", "z1", "a"), "has not decided")
+	expectProposal(t, c.Node(5), sim.JoinAt("a", "z1", "a"), "has not decided")
 }
 
 func withNodes(file *cluster.Config, nodes cluster.Nodes) *cluster.Config {
@@ -182,8 +182,8 @@ func TestASeedWithAnOldFileGivesAwayNoIDThatIsInUse(t *testing.T) {
 	c := settledCluster(t, sim.Options{Spares: 1})
 	replace(t, c, 5, 6)
 	c.Node(1).Do(func(h *core.Core) { h.SetCluster(withNodes(c.Config, c.Config.Nodes[:5])) })
-	expectPetition(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "lacks a node that was appended")
-	expectPetition(t, c.Node(2), sim.JoinAt("a", "z1", "a"), "")
+	expectProposal(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "lacks a node that was appended")
+	expectProposal(t, c.Node(2), sim.JoinAt("a", "z1", "a"), "")
 	if c.Run(time.Second); namesKnownTo(c.Node(1)) != "n1 n2 n3 n4 n5 n6 a" {
 		t.Errorf("n1 knows of %s", namesKnownTo(c.Node(1)))
 	}
@@ -192,7 +192,7 @@ func TestASeedWithAnOldFileGivesAwayNoIDThatIsInUse(t *testing.T) {
 func TestANodeWhoseProvisionalIDIsTakenDoesNotPassForTheOther(t *testing.T) {
 	c := settledCluster(t, sim.Options{Spares: 1})
 	c.Node(1).Do(func(h *core.Core) { h.SetCluster(withNodes(c.Config, c.Config.Nodes[:5])) })
-	expectPetition(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
+	expectProposal(t, c.Node(1), sim.JoinAt("a", "z1", "a"), "")
 	c.Run(time.Second)
 	c.Node(6).Do(func(h *core.Core) { h.LearnRegister(c.Node(1).Register()) })
 	if others, own := namesKnownTo(c.Node(2)), namesKnownTo(c.Node(6)); others != "n1 n2 n3 n4 n5 a n6" || own != "n1 n2 n3 n4 n5 n6" {
@@ -202,7 +202,7 @@ func TestANodeWhoseProvisionalIDIsTakenDoesNotPassForTheOther(t *testing.T) {
 
 func TestARegisterOfAnotherClusterIsNotTaken(t *testing.T) {
 	c, other := settledCluster(t, sim.Options{}), settledCluster(t, sim.Options{})
-	expectPetition(t, other.Node(1), sim.JoinAt("a", "z1", "a"), "")
+	expectProposal(t, other.Node(1), sim.JoinAt("a", "z1", "a"), "")
 	foreign := other.Node(1).Register()
 	foreign.Cluster += 2
 	c.Node(1).Do(func(h *core.Core) { h.LearnRegister(foreign) })

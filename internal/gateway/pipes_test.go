@@ -141,6 +141,6 @@ func (*pipes) SinceInput(int) time.Duration { return 0 }
 func (*pipes) Descriptor() int              { return -1 }
 func (*pipes) Close()                       {}
 
-// Pipes come from no listener, and so never wait in a lobby.
+// Pipes come from no listener, and so never wait in an accept queue.
 func (*pipes) AcceptAll(net.Listener, int) ([]int, error) { return nil, errors.ErrUnsupported }
 func (*pipes) Adopt(int) (net.Conn, error)                { return nil, errors.ErrUnsupported }

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"net"
 
-	"github.com/tarrow/holdfast/internal/gateway/turnstile"
+	"github.com/tarrow/holdfast/internal/gateway/limiter"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 var errUnreadRecords = errors.New("the client asks TLS for answers that it does not read")
 
 // secured is TLS over a socket. Package tls cannot resume a handshake that would block, so a goroutine
-// makes that, behind a turnstile. From then on the connection is in the poller like any other.
+// makes that, behind a limiter. From then on the connection is in the poller like any other.
 type secured struct {
 	*tls.Conn
 	records records
@@ -32,7 +32,7 @@ type secured struct {
 
 // records is what package tls takes for the network.
 type records struct {
-	*turnstile.Conn
+	*limiter.Conn
 	socket *socket // nil during the handshake
 	unsent []byte
 }

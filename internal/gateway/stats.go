@@ -12,7 +12,7 @@ type Stats struct {
 	BufferedBytes int64  `json:"buffered_bytes"` // drawn from Options.BufferBytes now
 	Accepted      uint64 `json:"accepted"`
 	Rejected      uint64 `json:"rejected"` // for being over MaxClients, or while lines are full
-	Delayed       uint64 `json:"delayed"`  // in the lobby
+	Delayed       uint64 `json:"delayed"`  // in the accept queue
 	Evicted       uint64 `json:"evicted"`  // for stalling, or to make room
 	// Replies is keyed by an error's first word, or "OK" for any other reply.
 	// The keys are always the same few.

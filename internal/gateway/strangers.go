@@ -35,7 +35,7 @@ func patienceWith(strangers int) time.Duration {
 	return strangerPatience
 }
 
-// keptUsWaiting returns how long a stranger has had to authenticate, apart from its wait at a turnstile. It is zero without TLS.
+// keptUsWaiting returns how long a stranger has had to authenticate, apart from its wait at a limiter. It is zero without TLS.
 func (c *connection) keptUsWaiting(now time.Duration) time.Duration {
 	if c.secured == nil {
 		return 0

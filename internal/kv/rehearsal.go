@@ -36,8 +36,8 @@ type Rehearsal struct {
 	Request   Request
 	UnixMilli int64
 	Permitted bool
-	// Scout, if set, runs in the place of a request.
-	Scout *Scout
+	// Lookahead, if set, runs in the place of a request.
+	Lookahead *Lookahead
 
 	sweep *keyspace.State
 }
@@ -58,8 +58,8 @@ func (m *Machine) NextSweep(unixMilli int64) (_ Rehearsal, place int64, soon boo
 func (r *Rehearsal) Run(source Source) (spent int) {
 	// Reads from different moments can make a collection that no real one could be.
 	defer func() { _ = recover() }()
-	if r.Scout != nil {
-		r.Scout.Run(source.ScanSome)
+	if r.Lookahead != nil {
+		r.Lookahead.Run(source.ScanSome)
 		return 0
 	}
 	m := newUnderstudy(source, r.UnixMilli)

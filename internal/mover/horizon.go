@@ -7,8 +7,8 @@ import (
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 )
 
-// horizon keeps the first pass within what the host has scouted, so that no parcel passes very many deleted keys.
-// It is at most two scouts ahead of the target: the parcels use up one stretch while the next is being scouted.
+// horizon keeps the first pass within what the host has scanned, so that no parcel passes very many deleted keys.
+// It is at most two lookaheads ahead of the target: the parcels use up one stretch while the next is being scanned.
 type horizon struct {
 	reached keyspace.Cursor // by the target
 	// The last stretch is from the first of these up to the second.
@@ -17,8 +17,8 @@ type horizon struct {
 	// wasMet says that the last parcel ended at its horizon. Parcels then go one at a time, or most would be empty.
 	wasMet bool
 
-	scouting    *Call
-	scoutedFrom keyspace.Cursor
+	scanning    *Call
+	scannedFrom keyspace.Cursor
 }
 
 // lookAhead sets the bound of the next parcels, and reports whether there is anything for them to take before it.
@@ -27,15 +27,15 @@ func (m *Mover) lookAhead() (mayPack bool) {
 	if bytes.Compare(reached, h.reached) < 0 { // the target has been flushed
 		*h = horizon{}
 	}
-	if h.reached = reached; h.scouting != nil && h.scouting.Reply != nil {
-		if len(h.scouting.Reply) > 0 {
-			h.from, h.until = h.scoutedFrom, h.scouting.Reply
+	if h.reached = reached; h.scanning != nil && h.scanning.Reply != nil {
+		if len(h.scanning.Reply) > 0 {
+			h.from, h.until = h.scannedFrom, h.scanning.Reply
 		}
-		h.scouting = nil
+		h.scanning = nil
 	}
-	if h.scouting == nil && !h.until.InJournal() && !reached.InJournal() && bytes.Compare(reached, h.from) >= 0 {
-		h.scoutedFrom = slices.MaxFunc([]keyspace.Cursor{reached, h.until}, func(a, b keyspace.Cursor) int { return bytes.Compare(a, b) })
-		if h.scouting = m.host.Scout(m.move.Scout(h.scoutedFrom)); h.scouting == nil {
+	if h.scanning == nil && !h.until.InJournal() && !reached.InJournal() && bytes.Compare(reached, h.from) >= 0 {
+		h.scannedFrom = slices.MaxFunc([]keyspace.Cursor{reached, h.until}, func(a, b keyspace.Cursor) int { return bytes.Compare(a, b) })
+		if h.scanning = m.host.Lookahead(m.move.Lookahead(h.scannedFrom)); h.scanning == nil {
 			h.until = keyspace.JournalStart()
 		}
 	}

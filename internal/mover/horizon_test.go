@@ -11,7 +11,7 @@ import (
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 )
 
-// Scouts find that a long run of deleted keys follows each live one, so a stretch has nine of those at most.
+// Lookaheads find that a long run of deleted keys follows each live one, so a stretch has nine of those at most.
 func TestNoParcelReachesBeyondTwoStretches(t *testing.T) {
 	for _, jitter := range []time.Duration{0, 5 * time.Millisecond} {
 		s := stage{T: t, delay: time.Millisecond, jitter: jitter, smallKeys: 1000}
@@ -54,11 +54,11 @@ func TestNoParcelReachesBeyondTwoStretches(t *testing.T) {
 }
 
 // The disk takes 20 µs for a byte, so the largest stretch would take most of the time after which a move gives up.
-func TestScoutsOnASlowDiskLeaveNoLongWaitForAParcel(t *testing.T) {
+func TestLookaheadsOnASlowDiskLeaveNoLongWaitForAParcel(t *testing.T) {
 	s := stage{T: t, delay: time.Millisecond}
 	s.scan = func(start, end []byte, _ int, visit func(key, value []byte) bool) (resume []byte, err error) {
 		return nil, s.store.Scan(start, end, func(key, value []byte) bool {
-			s.scouting += time.Duration(len(value)) * 20 * time.Microsecond
+			s.scanning += time.Duration(len(value)) * 20 * time.Microsecond
 			return visit(key, value)
 		})
 	}
@@ -71,7 +71,7 @@ func TestScoutsOnASlowDiskLeaveNoLongWaitForAParcel(t *testing.T) {
 	knownbug.Expect(t, "S504", knownbug.UpTo(GiveUpAfter/2, longest, symptom))
 }
 
-// Only the leader's cache is warmed by its scouts, so on slow disks the followers pack the same parcels much later.
+// Only the leader's cache is warmed by its lookaheads, so on slow disks the followers pack the same parcels much later.
 func TestAMoveWaitsForFollowersThatAreStillPacking(t *testing.T) {
 	s := stage{T: t, delay: time.Millisecond, behind: GiveUpAfter * 3 / 2}
 	s.attempt(1, 0, 2*GiveUpAfter, func() {})

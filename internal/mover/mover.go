@@ -32,9 +32,9 @@ type Host interface {
 	Agreed() uint64
 	// Hashed is the index of the replica's latest running hash, which covers every release that it has answered.
 	Hashed() uint64
-	// Scout runs one beside the state machine. The reply is its horizon, or is empty if it could not
+	// Lookahead runs one beside the state machine. The reply is its horizon, or is empty if it could not
 	// be run. The call is nil if the parcels need no horizon, or can have none.
-	Scout(*kv.Scout) *Call
+	Lookahead(*kv.Lookahead) *Call
 	InDispute() bool
 	WasRemoved(g cluster.GroupID) bool
 }

@@ -25,27 +25,27 @@ type stage struct {
 	writes        uint64
 	behind        time.Duration // how long the followers take to apply what the leader has, at a steady pace
 	smallKeys     int           // that the source has beside the megabytes
-	// scan, if set, is what scouts use on the source's store. Each takes as long as a call, and every fifth fails.
-	scan   keyspace.ScanSome
-	store  *kv.MemoryStore
-	scouts int
-	// scouting is added to the time of the scout that is running.
-	scouting time.Duration
+	// scan, if set, is what lookaheads use on the source's store. Each takes as long as a call, and every fifth fails.
+	scan       keyspace.ScanSome
+	store      *kv.MemoryStore
+	lookaheads int
+	// scanning is added to the time of the lookahead that is running.
+	scanning time.Duration
 	// applied, if set, is shown each request and its reply.
 	applied func(req kv.Request, reply []byte)
 }
 
-func (s *stage) Scout(scout *kv.Scout) *Call {
+func (s *stage) Lookahead(lookahead *kv.Lookahead) *Call {
 	if s.scan == nil {
 		return nil
 	}
 	call, at := new(Call), s.now+s.delay
 	s.due[at] = append(s.due[at], func() {
-		if s.scouts++; s.scouts%5 != 0 {
-			scout.Run(s.scan)
+		if s.lookaheads++; s.lookaheads%5 != 0 {
+			lookahead.Run(s.scan)
 		}
-		end := (s.now + s.scouting).Truncate(time.Millisecond) + time.Millisecond
-		s.due[end], s.scouting = append(s.due[end], func() { call.Reply = append([]byte{}, scout.Horizon...) }), 0
+		end := (s.now + s.scanning).Truncate(time.Millisecond) + time.Millisecond
+		s.due[end], s.scanning = append(s.due[end], func() { call.Reply = append([]byte{}, lookahead.Horizon...) }), 0
 	})
 	return call
 }

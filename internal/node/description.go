@@ -116,12 +116,12 @@ func checkPlace(self cluster.Node, before, after cluster.Description) error {
 	return nil
 }
 
-// Petition has the catalog decide a change of the cluster's nodes, and returns once it has. It may safely be repeated.
-func (n *Node) Petition(ctx context.Context, p cluster.Petition) error {
+// Proposal has the catalog decide a change of the cluster's nodes, and returns once it has. It may safely be repeated.
+func (n *Node) ProposeChange(ctx context.Context, p cluster.Proposal) error {
 	var undecided error
 	err := n.until(ctx, func() (bool, error) {
 		defer n.publishTopology() // so that the caller finds the decision in Description
-		done, err := n.core.Petition(p)
+		done, err := n.core.ProposeChange(p)
 		undecided = n.core.Undecided(p)
 		return done, err
 	})

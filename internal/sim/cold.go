@@ -57,7 +57,7 @@ func (s *coldStore) Scan(start, end []byte, visit func(key, value []byte) bool) 
 	return s.Store.Scan(start, end, visit)
 }
 
-// scanOne is a scout's scan. It gives up after each key, as if a long run of deleted ones followed.
+// scanOne is a lookahead's scan. It gives up after each key, as if a long run of deleted ones followed.
 func (s *coldStore) scanOne(start, end []byte, _ int, visit func(key, value []byte) bool) (resume []byte, err error) {
 	err = s.Store.Scan(start, end, func(key, value []byte) bool {
 		if visit(key, value) {
@@ -114,8 +114,8 @@ func (p *process) Fetch(g cluster.GroupID, lane int, read kv.Rehearsal) {
 	}
 	c.After(took, func() {
 		if p.alive() {
-			if cold := p.machine(g).cold; read.Scout != nil {
-				read.Scout.Run(cold.scanOne)
+			if cold := p.machine(g).cold; read.Lookahead != nil {
+				read.Lookahead.Run(cold.scanOne)
 			} else {
 				read.Run(cold)
 			}

@@ -16,7 +16,7 @@ func TestAnEmptyGroupIsRemovedWithoutItsMajority(t *testing.T) {
 		n.Crash()
 	}
 	c.Run(SettleWithin)
-	err := c.Leader(0).Petition(aboutGroup(cluster.RemoveGroups, 1))
+	err := c.Leader(0).ProposeChange(aboutGroup(cluster.RemoveGroups, 1))
 	if err != nil && err.Error() != "the catalog has not decided" {
 		t.Fatal(err)
 	}

@@ -15,16 +15,16 @@ import (
 	"github.com/tarrow/holdfast/internal/mover"
 )
 
-func adding(g cluster.GroupID, founders ...*Node) cluster.Petition {
+func adding(g cluster.GroupID, founders ...*Node) cluster.Proposal {
 	record := cluster.GroupRecord{ID: g}
 	for _, n := range founders {
 		record.Founders = append(record.Founders, cluster.Founder{Node: n.ID, Token: n.process.core.FoundingToken()})
 	}
-	return cluster.Petition{Kind: cluster.AddGroups, Groups: []cluster.GroupRecord{record}}
+	return cluster.Proposal{Kind: cluster.AddGroups, Groups: []cluster.GroupRecord{record}}
 }
 
-func aboutGroup(kind cluster.PetitionKind, g cluster.GroupID) cluster.Petition {
-	return cluster.Petition{Kind: kind, Groups: []cluster.GroupRecord{{ID: g}}}
+func aboutGroup(kind cluster.ProposalKind, g cluster.GroupID) cluster.Proposal {
+	return cluster.Proposal{Kind: kind, Groups: []cluster.GroupRecord{{ID: g}}}
 }
 
 func slotsBetween(first, last int) *cluster.SlotSet {
@@ -34,7 +34,7 @@ func slotsBetween(first, last int) *cluster.SlotSet {
 }
 
 // resharder plays several careless operators at once. They add groups, move the clients' slots about,
-// and ask to remove groups whether or not those are empty. Each petition may be dropped at any moment.
+// and ask to remove groups whether or not those are empty. Each proposal may be dropped at any moment.
 type resharder struct {
 	*Cluster
 	moves    *Moves
@@ -42,11 +42,11 @@ type resharder struct {
 	stopped  bool
 }
 
-func (r *resharder) petition(p cluster.Petition, tries int) {
+func (r *resharder) proposeChange(p cluster.Proposal, tries int) {
 	via := pick(r.random, r.nodes...)
 	for try := range tries {
 		r.After(time.Duration(try)*30*time.Millisecond, func() {
-			via.Do(func(h *core.Core) { _, _ = h.Petition(p) }) // the register shows the outcome
+			via.Do(func(h *core.Core) { _, _ = h.ProposeChange(p) }) // the register shows the outcome
 		})
 	}
 }
@@ -62,10 +62,10 @@ func (r *resharder) act() {
 	case r.stopped:
 	case r.chance(0.1) && config.NextGroupID() < config.Groups+r.options.AddedGroups && len(running) >= config.Replicas:
 		for range 1 + r.random.IntN(2) {
-			r.petition(adding(cluster.GroupID(config.NextGroupID()), shuffled(r.Cluster, running)[:config.Replicas]...), tries)
+			r.proposeChange(adding(cluster.GroupID(config.NextGroupID()), shuffled(r.Cluster, running)[:config.Replicas]...), tries)
 		}
 	case r.chance(0.2) && int(g) >= config.Groups:
-		r.petition(aboutGroup(pick(r.random, cluster.RemoveGroups, cluster.RemoveGroups, cluster.AbandonGroups), g), tries)
+		r.proposeChange(aboutGroup(pick(r.random, cluster.RemoveGroups, cluster.RemoveGroups, cluster.AbandonGroups), g), tries)
 	default:
 		slot := r.slotOfTag(cluster.GroupID(r.random.IntN(config.Groups)))
 		if from, served := r.moves.Owner(slot); served {
@@ -88,10 +88,10 @@ func (r *resharder) settle(id int) {
 	}
 	if r.opening[g] || r.recovered(g, cluster.FoundingIndex+1) {
 		r.opening[g] = true
-		r.petition(aboutGroup(cluster.OpenGroups, g), 2)
+		r.proposeChange(aboutGroup(cluster.OpenGroups, g), 2)
 	}
 	if r.now > r.recorded[id]+5*time.Second {
-		r.petition(aboutGroup(cluster.AbandonGroups, g), 2)
+		r.proposeChange(aboutGroup(cluster.AbandonGroups, g), 2)
 	}
 }
 
@@ -181,9 +181,9 @@ func newGrowing(t *testing.T, o Options) growing {
 	return growing{c, c.WatchMoves(), t}
 }
 
-func (c growing) grant(via *Node, p cluster.Petition) {
+func (c growing) grant(via *Node, p cluster.Proposal) {
 	c.t.Helper()
-	if err := via.Petition(p); err != nil {
+	if err := via.ProposeChange(p); err != nil {
 		c.t.Fatalf("%s: %v", p.Kind, errors.Join(err, c.Err()))
 	}
 }
@@ -248,8 +248,8 @@ func TestReshardingAGroupWhoseFoundersRestartedIsAbandonedAndItsIDIsSpent(t *tes
 	}
 	c.grant(c.Node(1), aboutGroup(cluster.AbandonGroups, 1))
 	expectErased(c.Cluster, 1)
-	for _, p := range []cluster.Petition{adding(1, c.nodes...), stale, aboutGroup(cluster.OpenGroups, 1)} {
-		if _, refused := errors.AsType[cluster.Refused](c.Node(2).Petition(p)); !refused {
+	for _, p := range []cluster.Proposal{adding(1, c.nodes...), stale, aboutGroup(cluster.OpenGroups, 1)} {
+		if _, refused := errors.AsType[cluster.Refused](c.Node(2).ProposeChange(p)); !refused {
 			t.Errorf("%s was not refused for a group that is gone", p.Kind)
 		}
 	}
@@ -296,8 +296,8 @@ func TestReshardingAGroupIsRemovedOnlyOnceNothingNeedsIt(t *testing.T) {
 	c.add(1, apart[:5]...)
 	c.add(2, apart[5:10]...)
 	c.move(0, 1, 0, 9)
-	for _, kind := range []cluster.PetitionKind{cluster.RemoveGroups, cluster.AbandonGroups} {
-		if _, refused := errors.AsType[cluster.Refused](c.Node(1).Petition(aboutGroup(kind, 1))); !refused {
+	for _, kind := range []cluster.ProposalKind{cluster.RemoveGroups, cluster.AbandonGroups} {
+		if _, refused := errors.AsType[cluster.Refused](c.Node(1).ProposeChange(aboutGroup(kind, 1))); !refused {
 			t.Fatalf("%s was not refused for a group with slots", kind)
 		}
 	}
@@ -307,7 +307,7 @@ func TestReshardingAGroupIsRemovedOnlyOnceNothingNeedsIt(t *testing.T) {
 	c.RunUntil(SettleWithin, func() bool { return c.Ownership(2).Serves(0) })
 	c.SetLinks(func(from, to cluster.NodeID) Link { return linkIf(c.Members(2).Has(from) && c.Members(1).Has(to), Cut) })
 	c.move(2, 0, 0, 9)
-	if c.Leader(0).Petition(aboutGroup(cluster.RemoveGroups, 2)) == nil {
+	if c.Leader(0).ProposeChange(aboutGroup(cluster.RemoveGroups, 2)) == nil {
 		t.Fatal("a group was removed that another has yet to hear from")
 	}
 	c.HealLinks()

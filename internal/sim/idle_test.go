@@ -83,7 +83,7 @@ func TestEveryNodeOfALargeClusterSoonHearsOfJoins(t *testing.T) {
 	c.Run(3 * time.Second)
 	seed := c.Node(50)
 	for _, name := range []string{"first", "second"} {
-		if err := seed.Petition(JoinAt(name, "z1", name)); err != nil {
+		if err := seed.ProposeChange(JoinAt(name, "z1", name)); err != nil {
 			t.Fatal(err)
 		}
 	}

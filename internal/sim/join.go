@@ -39,9 +39,9 @@ func (c *Cluster) nodesSoFar() int {
 	return count
 }
 
-// JoinAt returns the petition by which a node joins on a host. The simulated network ignores addresses.
-func JoinAt(name, zone, host string) cluster.Petition {
-	return cluster.Petition{Kind: cluster.Join, Node: cluster.Node{Name: name, Zone: zone, Peer: host + ":1", Client: host + ":2", HTTP: host + ":3"}}
+// JoinAt returns the proposal by which a node joins on a host. The simulated network ignores addresses.
+func JoinAt(name, zone, host string) cluster.Proposal {
+	return cluster.Proposal{Kind: cluster.Join, Node: cluster.Node{Name: name, Zone: zone, Peer: host + ":1", Client: host + ":2", HTTP: host + ":3"}}
 }
 
 // join is what serve does on a joiner whose disk is empty: it asks any node, again and again, and then starts.
@@ -52,7 +52,7 @@ func (n *Node) join() {
 	var granted cluster.Register
 	pick(c.random, c.nodes...).Do(func(seed *core.Core) {
 		if len(seed.Description().Config().Nodes) >= int(n.ID)-1 {
-			done, _ = seed.Petition(JoinAt(n.Name, c.Config.Nodes[n.ID-1].Zone, n.Name)) // another seed may do better
+			done, _ = seed.ProposeChange(JoinAt(n.Name, c.Config.Nodes[n.ID-1].Zone, n.Name)) // another seed may do better
 			granted = seed.Description().Register
 		}
 	})
@@ -76,11 +76,11 @@ func (n *Node) mustJoin() bool {
 	return must
 }
 
-// Petition asks a node to have the catalog decide something, until it has. After ten seconds it gives up.
-func (n *Node) Petition(p cluster.Petition) (err error) {
+// Proposal asks a node to have the catalog decide something, until it has. After ten seconds it gives up.
+func (n *Node) ProposeChange(p cluster.Proposal) (err error) {
 	c, done := n.cluster, false
 	for deadline := c.now + 10*time.Second; c.now < deadline && c.err == nil; c.Run(10 * time.Millisecond) {
-		if n.Do(func(h *core.Core) { done, err = h.Petition(p) }); done || err != nil {
+		if n.Do(func(h *core.Core) { done, err = h.ProposeChange(p) }); done || err != nil {
 			return err
 		}
 	}

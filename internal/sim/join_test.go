@@ -25,7 +25,7 @@ func TestNodesJoinUnderFaults(t *testing.T) {
 			pick(c.random, c.nodes...).Do(func(h *core.Core) {
 				move := JoinAt("n1", "z1", fmt.Sprint("host", c.random.Uint32()))
 				move.Kind = cluster.Publish
-				_, _ = h.Petition(move) // most are lost, as when a seed dies
+				_, _ = h.ProposeChange(move) // most are lost, as when a seed dies
 			})
 			if o.Replicas == 1 && c.Node(1).Register().Cluster == 0 { // its file names no other node, so once emptied it needs a seed
 				c.Node(1).Do(func(h *core.Core) { h.LearnRegister(pick(c.random, c.nodes...).Register()) })

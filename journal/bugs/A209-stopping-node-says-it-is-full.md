@@ -8,4 +8,4 @@
 
 **Fix.** A node that is stopping gives its usual `CLUSTERDOWN`. That costs nothing.
 
-**Test.** `TestANodeThatStopsSendsItsLobbyToAnotherNode`. The tester's script passes.
+**Test.** `TestANodeThatStopsSendsItsAcceptQueueToAnotherNode`. The tester's script passes.

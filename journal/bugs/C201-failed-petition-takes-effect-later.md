@@ -18,4 +18,4 @@ The third alone, which the tester suggested, would still carry out a command tha
 
 **Cost.** One more read for each change of the register, and one for each entry of the catalog.
 
-**Test.** `TestAPetitionThatFailedNeverTakesEffect` and `TestAPetitionInDoubtSaysSoAndIsSettledWithoutItsProposer`. In both of the tester's scripts the command still fails, and now has no effect.
+**Test.** `TestAProposalThatFailedNeverTakesEffect` and `TestAProposalInDoubtSaysSoAndIsSettledWithoutItsProposer`. In both of the tester's scripts the command still fails, and now has no effect.

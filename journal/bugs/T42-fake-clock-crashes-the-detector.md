@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** The gate failed once in `race_sample`. The tests of `internal/gateway` died in `TestOnlyAClientThatGivesUpInACrowdStartsTheLobby`, with "ThreadSanitizer: CHECK failed ... slot_locked". That is no report of a race.
+**How it showed.** The gate failed once in `race_sample`. The tests of `internal/gateway` died in `TestOnlyAClientThatGivesUpInACrowdStartsTheAcceptQueue`, with "ThreadSanitizer: CHECK failed ... slot_locked". That is no report of a race.
 The test then passed 52 times alone.
 
 **Cause.** Go runs all of a bubble's timers in one context of the detector. A timer that is due runs on the goroutine that sets or polls it, while another thread may be running others.

@@ -128,7 +128,7 @@ func TestNodesThatHaveJustJoinedFoundAGroup(t *testing.T) {
 	}
 }
 
-// The petition is all that a command which was killed at once would have left.
+// The proposal is all that a command which was killed at once would have left.
 // beginAdding leaves a group on some nodes, as a command does that is killed after its first step.
 func beginAdding(t *testing.T, c *lab.Cluster, id cluster.GroupID, on ...string) {
 	operator := api.NewClient(c.Password, nil)
@@ -145,11 +145,11 @@ func beginAdding(t *testing.T, c *lab.Cluster, id cluster.GroupID, on ...string)
 			return nil
 		})
 	}
-	p := cluster.Petition{Kind: cluster.AddGroups, Groups: []cluster.GroupRecord{{ID: id, Founders: founders}}}
-	if _, err := api.NewClient("", nil).PetitionGroups(t.Context(), asked, p); !errors.Is(err, api.ErrDenied) {
+	p := cluster.Proposal{Kind: cluster.AddGroups, Groups: []cluster.GroupRecord{{ID: id, Founders: founders}}}
+	if _, err := api.NewClient("", nil).ProposeGroups(t.Context(), asked, p); !errors.Is(err, api.ErrDenied) {
 		t.Errorf("with no password, got %v", err)
 	}
-	_, err := operator.PetitionGroups(t.Context(), asked, p)
+	_, err := operator.ProposeGroups(t.Context(), asked, p)
 	must(t, err)
 	awaitWords(t, c, "doctor", "still being added")
 }

@@ -5,7 +5,7 @@ import (
 	"net/http"
 )
 
-// LeavesInDoubt reports whether a petition that ended with an error may yet be granted: the node has said so, or gave no answer.
+// LeavesInDoubt reports whether a proposal that ended with an error may yet be granted: the node has said so, or gave no answer.
 func LeavesInDoubt(err error) bool {
 	_, answered := errors.AsType[*Refusal](err)
 	return err != nil && !answered && !IsFinal(err) || RefusedWith(err, http.StatusGatewayTimeout)

@@ -9,8 +9,8 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 )
 
-// PetitionGroups has a node put a petition about groups to the catalog. It returns that node's description once it is granted, and may safely be repeated.
-func (c *Client) PetitionGroups(ctx context.Context, asked cluster.Node, p cluster.Petition) (granted cluster.Description, err error) {
+// ProposeGroups has a node put a proposal about groups to the catalog. It returns that node's description once it is granted, and may safely be repeated.
+func (c *Client) ProposeGroups(ctx context.Context, asked cluster.Node, p cluster.Proposal) (granted cluster.Description, err error) {
 	ctx, cancel := context.WithTimeout(ctx, StepLimit+reportLimit)
 	defer cancel()
 	text, err := json.Marshal(p)

@@ -21,8 +21,8 @@ import (
 type JoinRequest struct {
 	// Nonce keeps an earlier reply from passing for the reply to this request.
 	Nonce string `json:"nonce"`
-	// Without a Petition, the request only asks for the description. With one, it must name the cluster.
-	Petition *cluster.Petition `json:"petition,omitempty"`
+	// Without a Proposal, the request only asks for the description. With one, it must name the cluster.
+	Proposal *cluster.Proposal `json:"petition,omitempty"`
 	Cluster  cluster.ID        `json:"cluster,omitempty"`
 	// Offer is for a node that may have missed changes of the register. It too must name the cluster.
 	Offer *Offer `json:"offer,omitempty"`
@@ -61,7 +61,7 @@ func (s Signed) macUnder(key link.Key, inReplyTo []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// Join sends a request to a seed, and returns the seed's description once any petition is granted.
+// Join sends a request to a seed, and returns the seed's description once any proposal is granted.
 func (c *Client) Join(ctx context.Context, seed cluster.Node, key link.Key, request JoinRequest) (d cluster.Description, err error) {
 	err = c.callSigned(ctx, seed, key, request, &d)
 	return d, err
@@ -75,7 +75,7 @@ func (c *Client) Testimony(ctx context.Context, asked cluster.Node, key link.Key
 
 func (c *Client) callSigned(ctx context.Context, seed cluster.Node, key link.Key, request JoinRequest, answer any) error {
 	limit := reportLimit
-	if request.Nonce = rand.Text(); request.Petition != nil {
+	if request.Nonce = rand.Text(); request.Proposal != nil {
 		limit += StepLimit
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("no answer in %s", limit))
@@ -102,7 +102,7 @@ func (c *Client) callSigned(ctx context.Context, seed cluster.Node, key link.Key
 	return json.Unmarshal(reply.Body, answer)
 }
 
-// Forget asks a node to have the cluster forget another, and returns once it has. See cluster.Petition for fileIsCurrent.
+// Forget asks a node to have the cluster forget another, and returns once it has. See cluster.Proposal for fileIsCurrent.
 func (c *Client) Forget(ctx context.Context, asked cluster.Node, name string, fileIsCurrent bool) error {
 	path := "/nodes/" + url.PathEscape(name)
 	if fileIsCurrent {

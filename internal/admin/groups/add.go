@@ -67,7 +67,7 @@ func (o *operator) found(ctx context.Context, w Wanted, count int) (ids []int, e
 	for _, record := range records {
 		ids = append(ids, int(record.ID))
 	}
-	return ids, o.petition(ctx, cluster.Petition{Kind: cluster.AddGroups, Groups: records})
+	return ids, o.proposeChange(ctx, cluster.Proposal{Kind: cluster.AddGroups, Groups: records})
 }
 
 // plan returns the records of the next groups.
@@ -171,10 +171,10 @@ func (o *operator) open(ctx context.Context, ids []int) (opened []int, err error
 	if err := o.raise(ctx, opened); err != nil {
 		return nil, err
 	}
-	if err := o.petition(ctx, about(cluster.OpenGroups, opened...)); err != nil {
+	if err := o.proposeChange(ctx, about(cluster.OpenGroups, opened...)); err != nil {
 		return nil, err
 	}
-	return opened, o.petition(ctx, about(cluster.AbandonGroups, unborn...))
+	return opened, o.proposeChange(ctx, about(cluster.AbandonGroups, unborn...))
 }
 
 // raise brings new groups, which are founded at the fourth level, to that of the cluster.

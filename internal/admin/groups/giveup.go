@@ -11,6 +11,6 @@ import (
 // GiveUp removes groups without asking them, on the caller's word that they are lost. Their slots then have no owner. The IDs must be in order.
 func GiveUp(ctx context.Context, client *api.Client, config *cluster.Config, ids []int) (now *cluster.Config, _ error) {
 	o := &operator{client, config, io.Discard}
-	err := o.petition(ctx, about(cluster.GiveUpGroups, ids...))
+	err := o.proposeChange(ctx, about(cluster.GiveUpGroups, ids...))
 	return o.config, err
 }

@@ -57,8 +57,8 @@ func (o *operator) await(ctx context.Context, limit time.Duration, test func(*ap
 	}
 }
 
-// petition returns once the catalog has granted it, and the nodes that answer have had the time to hear of that.
-func (o *operator) petition(ctx context.Context, p cluster.Petition) error {
+// proposal returns once the catalog has granted it, and the nodes that answer have had the time to hear of that.
+func (o *operator) proposeChange(ctx context.Context, p cluster.Proposal) error {
 	if len(p.Groups) == 0 {
 		return nil
 	}
@@ -67,7 +67,7 @@ func (o *operator) petition(ctx context.Context, p cluster.Petition) error {
 	refusal := errors.New("no node answers; see holdfast doctor")
 	_, err := o.await(ctx, patience, func(s *api.Survey) bool {
 		if asked, found := bestInformed(s); found {
-			granted, refusal = o.client.PetitionGroups(ctx, asked, p)
+			granted, refusal = o.client.ProposeGroups(ctx, asked, p)
 			inDoubt = inDoubt || api.LeavesInDoubt(refusal)
 		}
 		return refusal == nil || api.IsFinal(refusal)
@@ -96,8 +96,8 @@ func bestInformed(s *api.Survey) (n cluster.Node, found bool) {
 	return n, err == nil
 }
 
-func about(kind cluster.PetitionKind, ids ...int) cluster.Petition {
-	p := cluster.Petition{Kind: kind}
+func about(kind cluster.ProposalKind, ids ...int) cluster.Proposal {
+	p := cluster.Proposal{Kind: kind}
 	for _, id := range ids {
 		p.Groups = append(p.Groups, cluster.GroupRecord{ID: cluster.GroupID(id)})
 	}

@@ -36,7 +36,7 @@ func Remove(ctx context.Context, client *api.Client, config *cluster.Config, id 
 		return err
 	}
 	if config.Group(id).State == cluster.GroupFounding {
-		return o.petition(ctx, about(cluster.AbandonGroups, id))
+		return o.proposeChange(ctx, about(cluster.AbandonGroups, id))
 	}
 	owners, err := moves.Owners(ctx, client, config) // a group that does not answer is no heir
 	if owners[id] == nil {
@@ -53,7 +53,7 @@ func Remove(ctx context.Context, client *api.Client, config *cluster.Config, id 
 			return err
 		}
 	}
-	if err = o.petition(ctx, about(cluster.RemoveGroups, id)); err != nil && len(shares) > 0 {
+	if err = o.proposeChange(ctx, about(cluster.RemoveGroups, id)); err != nil && len(shares) > 0 {
 		return fmt.Errorf("the slots of group %d have moved, and stay moved; run the command again to finish. In the last step, which removes the empty group: %w", id, err)
 	}
 	return err

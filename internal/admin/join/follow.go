@@ -45,13 +45,13 @@ func (a Applicant) Follow(ctx context.Context, n *node.Node) {
 	for {
 		known, topology := n.Description(), n.Topology()
 		self, _ := a.find(known)
-		petition, due := published.next(known, self)
+		proposal, due := published.next(known, self)
 		if due || topology.Down[topology.Self] || topology.Incomplete {
 			seeds := a.seeds(known)
 			described, seed, err := a.ask(ctx, known, seeds[:min(len(seeds), len(a.Seeds)+mostFollowed)])
 			if listed, _ := a.find(described); err == nil && due && described.Register.Cluster != 0 && listed.SamePlace(self) {
-				if described, err = a.petitionInOrder(ctx, described, seed, petition); err == nil {
-					published.note(petition)
+				if described, err = a.proposeInOrder(ctx, described, seed, proposal); err == nil {
+					published.note(proposal)
 				}
 			}
 			if listed, _ := a.find(described); known.Register.Cluster != 0 || len(a.Seeds) > 0 || listed != self {
@@ -69,16 +69,16 @@ func (a Applicant) Follow(ctx context.Context, n *node.Node) {
 	}
 }
 
-// petitionInOrder first publishes the unrecorded nodes that the file lists before the petition's. The seed's
+// proposeInOrder first publishes the unrecorded nodes that the file lists before the proposal's. The seed's
 // file may lack them, and the later node would then take another's ID, so that both had to start again.
-func (a Applicant) petitionInOrder(ctx context.Context, known cluster.Description, seed cluster.Node, p cluster.Petition) (cluster.Description, error) {
+func (a Applicant) proposeInOrder(ctx context.Context, known cluster.Description, seed cluster.Node, p cluster.Proposal) (cluster.Description, error) {
 	for _, earlier := range known.Config().Nodes {
 		if earlier.ID < p.Node.ID && provisional(known, earlier) {
 			// If that fails, the order changes, which costs only the restarts.
-			known, _ = a.petition(ctx, known, seed, cluster.Petition{Kind: cluster.Publish, Node: earlier})
+			known, _ = a.proposeChange(ctx, known, seed, cluster.Proposal{Kind: cluster.Publish, Node: earlier})
 		}
 	}
-	return a.petition(ctx, known, seed, p)
+	return a.proposeChange(ctx, known, seed, p)
 }
 
 // published is what of its cluster file a process need not have recorded again. So two nodes
@@ -97,10 +97,10 @@ func publishedOf(file *cluster.Config) published {
 	return p
 }
 
-func (p published) next(known cluster.Description, self cluster.Node) (_ cluster.Petition, due bool) {
+func (p published) next(known cluster.Description, self cluster.Node) (_ cluster.Proposal, due bool) {
 	record, recorded := known.Register.Named(self.Name)
 	if self != p.self && (provisional(known, self) || recorded && record.Like(self) != record.Node) {
-		return cluster.Petition{Kind: cluster.Publish, Node: self}, true
+		return cluster.Proposal{Kind: cluster.Publish, Node: self}, true
 	}
 	var marked map[string]bool
 	if !known.FileIsCopy {
@@ -110,23 +110,23 @@ func (p published) next(known cluster.Description, self cluster.Node) (_ cluster
 	case record.Retired && !record.Forgotten && !marked[self.Name]: // it runs, so it is not gone
 		return retiring(self.Name, false), true
 	case !recorded || known.FileIsCopy:
-		return cluster.Petition{}, false
+		return cluster.Proposal{}, false
 	case settings != p.settings:
-		return cluster.Petition{Kind: cluster.Configure, Settings: settings}, true
+		return cluster.Proposal{Kind: cluster.Configure, Settings: settings}, true
 	}
 	for _, record := range known.Register.Records { // an entry that has left the file takes its mark along
 		if marked[record.Name] != p.retired[record.Name] {
 			return retiring(record.Name, marked[record.Name]), true
 		}
 	}
-	return cluster.Petition{}, false
+	return cluster.Proposal{}, false
 }
 
-func retiring(name string, retired bool) cluster.Petition {
-	return cluster.Petition{Kind: cluster.Retire, Node: cluster.Node{Name: name, Retired: retired}}
+func retiring(name string, retired bool) cluster.Proposal {
+	return cluster.Proposal{Kind: cluster.Retire, Node: cluster.Node{Name: name, Retired: retired}}
 }
 
-func (p *published) note(granted cluster.Petition) {
+func (p *published) note(granted cluster.Proposal) {
 	switch granted.Kind {
 	case cluster.Publish:
 		p.self = granted.Node

@@ -19,13 +19,13 @@ var withdrawal = cluster.Node{Name: "n2", Retired: false}
 func TestAMarkOfARetiredNodeIsWithdrawnWithItsEntry(t *testing.T) {
 	known, founder, joined := withRetiredJoiner()
 	p := publishedOf(&cluster.Config{Nodes: cluster.Nodes{founder, joined}})
-	petition, due := p.next(known, founder)
-	if !due || petition.Kind != cluster.Retire || petition.Node != withdrawal {
-		t.Fatalf("the file no longer lists n2, and the petition is %+v, due: %t", petition, due)
+	proposal, due := p.next(known, founder)
+	if !due || proposal.Kind != cluster.Retire || proposal.Node != withdrawal {
+		t.Fatalf("the file no longer lists n2, and the proposal is %+v, due: %t", proposal, due)
 	}
-	p.note(petition)
-	if petition, due := p.next(known, founder); due {
-		t.Errorf("%+v follows", petition)
+	p.note(proposal)
+	if proposal, due := p.next(known, founder); due {
+		t.Errorf("%+v follows", proposal)
 	}
 }
 
@@ -35,8 +35,8 @@ func TestANodeThatRunsWithdrawsAMarkThatItsOwnFileLacks(t *testing.T) {
 		if known.FileIsCopy = !ownFileMarks; ownFileMarks {
 			known.File.Nodes = append(known.File.Nodes, joined)
 		}
-		if petition, due := publishedOf(known.File).next(known, joined); due == ownFileMarks || due && petition.Node != withdrawal {
-			t.Errorf("with ownFileMarks = %t, the petition is %+v, due: %t", ownFileMarks, petition, due)
+		if proposal, due := publishedOf(known.File).next(known, joined); due == ownFileMarks || due && proposal.Node != withdrawal {
+			t.Errorf("with ownFileMarks = %t, the proposal is %+v, due: %t", ownFileMarks, proposal, due)
 		}
 	}
 }

@@ -141,16 +141,16 @@ func (a Applicant) join(ctx context.Context, known cluster.Description) (cluster
 	if self == listed && described.Register.Cluster != 0 && !provisional(described, self) {
 		return described, nil // it has lost its disk, and the catalog may need it before it can have a leader
 	}
-	if described, err = a.petition(ctx, described, seed, cluster.Petition{Kind: cluster.Join, Node: self}); err == nil {
+	if described, err = a.proposeChange(ctx, described, seed, cluster.Proposal{Kind: cluster.Join, Node: self}); err == nil {
 		a.Logger.Info("joined the cluster", "cluster", described.Register.Cluster, "zone", self.Zone, "peer", self.Peer, "client", self.Client, "http", self.HTTP)
 	}
 	return described, err
 }
 
-func (a Applicant) petition(ctx context.Context, known cluster.Description, seed cluster.Node, p cluster.Petition) (cluster.Description, error) {
+func (a Applicant) proposeChange(ctx context.Context, known cluster.Description, seed cluster.Node, p cluster.Proposal) (cluster.Description, error) {
 	record, _ := known.Register.Named(p.Node.Name)
 	p.After = record.Joined
-	granted, err := a.Client.Join(ctx, seed, a.Key(), api.JoinRequest{Cluster: known.Register.Cluster, Petition: &p})
+	granted, err := a.Client.Join(ctx, seed, a.Key(), api.JoinRequest{Cluster: known.Register.Cluster, Proposal: &p})
 	if err != nil {
 		return known, fmt.Errorf("the seed %s: %w", seed.HTTP, cmp.Or(ctx.Err(), err))
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
-func whyUndecided(n *sim.Node, p cluster.Petition) (reason error) {
+func whyUndecided(n *sim.Node, p cluster.Proposal) (reason error) {
 	n.Do(func(h *core.Core) { reason = h.Undecided(p) })
 	return reason
 }
@@ -31,31 +31,31 @@ func deafen(c *sim.Cluster, deaf *sim.Node) {
 }
 
 // The catalog's leader is heard and hears nothing, so whatever it proposed would be committed without its knowledge.
-func TestAPetitionThatFailedNeverTakesEffect(t *testing.T) {
+func TestAProposalThatFailedNeverTakesEffect(t *testing.T) {
 	c := settledCluster(t, sim.Options{})
 	leader := c.Leader(cluster.CatalogID)
-	expectPetition(t, leader, sim.JoinAt("a", "z1", "a"), "")
+	expectProposal(t, leader, sim.JoinAt("a", "z1", "a"), "")
 	deafen(c, leader)
-	expectPetition(t, leader, forget("a"), "has not decided")
+	expectProposal(t, leader, forget("a"), "has not decided")
 	if reason := whyUndecided(leader, forget("a")); errors.Is(reason, cluster.ErrInDoubt) {
-		t.Error("the petition is in doubt, though the catalog was out of reach before it began")
+		t.Error("the proposal is in doubt, though the catalog was out of reach before it began")
 	}
 	c.HealLinks()
 	c.ExpectRecovery(sim.SettleWithin)
-	if expectPetition(t, leader, sim.JoinAt("b", "z1", "b"), ""); hasForgotten(leader, "a") {
-		t.Error("a join has carried out the petition that failed")
+	if expectProposal(t, leader, sim.JoinAt("b", "z1", "b"), ""); hasForgotten(leader, "a") {
+		t.Error("a join has carried out the proposal that failed")
 	}
 }
 
-func TestAPetitionInDoubtSaysSoAndIsSettledWithoutItsProposer(t *testing.T) {
+func TestAProposalInDoubtSaysSoAndIsSettledWithoutItsProposer(t *testing.T) {
 	c := settledCluster(t, sim.Options{})
 	leader := c.Leader(cluster.CatalogID)
-	expectPetition(t, leader, sim.JoinAt("a", "z1", "a"), "")
+	expectProposal(t, leader, sim.JoinAt("a", "z1", "a"), "")
 	for began := c.Now(); !errors.Is(whyUndecided(leader, forget("a")), cluster.ErrInDoubt); {
 		if c.Run(10 * time.Millisecond); c.Now()-began > time.Second {
-			t.Fatal("the petition was never in doubt")
+			t.Fatal("the proposal was never in doubt")
 		}
-		leader.Do(func(h *core.Core) { _, _ = h.Petition(forget("a")) }) // Undecided says how it stands
+		leader.Do(func(h *core.Core) { _, _ = h.ProposeChange(forget("a")) }) // Undecided says how it stands
 	}
 	deafen(c, leader)
 	c.Run(50 * time.Millisecond)
@@ -73,15 +73,15 @@ func TestAVoterOfAGroupThatIsDownIsNotForgotten(t *testing.T) {
 	asked := idleNodes(c)[0]
 	restartAllBut(c, append(slices.Clone(others), voter, c.Node(5))...)
 	c.Run(3 * time.Second)
-	expectPetition(t, asked, forget(voter.Name), "has not decided")
+	expectProposal(t, asked, forget(voter.Name), "has not decided")
 	if reason := whyUndecided(asked, forget(voter.Name)); !strings.Contains(reason.Error(), "no leader of group 0 has answered") {
 		t.Errorf("the reason is: %v", reason)
 	}
 	for _, n := range others {
 		n.Start()
 	}
-	expectPetition(t, asked, forget(voter.Name), "still a member of group 0")
-	expectPetition(t, asked, forget(idleNodes(c)[1].Name), "")
+	expectProposal(t, asked, forget(voter.Name), "still a member of group 0")
+	expectProposal(t, asked, forget(idleNodes(c)[1].Name), "")
 }
 
 func TestADeadSpareThatACensusWaitsForCanBeForgotten(t *testing.T) {
@@ -92,7 +92,7 @@ func TestADeadSpareThatACensusWaitsForCanBeForgotten(t *testing.T) {
 	if electsWithin(c, 5*time.Second, c.Nodes()[:7]) {
 		t.Fatal("the group did not wait for the spare")
 	}
-	if expectPetition(t, c.Node(1), forget("n8"), ""); !electsWithin(c, 5*time.Second, nil) {
+	if expectProposal(t, c.Node(1), forget("n8"), ""); !electsWithin(c, 5*time.Second, nil) {
 		t.Errorf("the group still waits\n%s", c.Describe(0))
 	}
 }

@@ -6,39 +6,39 @@ import (
 	"slices"
 )
 
-// Petition asks for a change in the Register.
-type Petition struct {
-	Kind PetitionKind `json:"kind"`
+// Proposal asks for a change in the Register.
+type Proposal struct {
+	Kind ProposalKind `json:"kind"`
 	// Node has no ID, since the name says which node is meant.
 	Node Node `json:"node"`
-	// After is the Record.Joined that the petitioner saw. So of two joins under one name only one
-	// succeeds, and a petition that is delayed or replayed undoes no later join.
+	// After is the Record.Joined that the proposer saw. So of two joins under one name only one
+	// succeeds, and a proposal that is delayed or replayed undoes no later join.
 	After uint64 `json:"after,omitempty"`
 	// FileIsCurrent is for Forget. It says that the operator's cluster file lists the nodes that have joined.
 	FileIsCurrent bool `json:"file_is_current,omitempty"`
 	// Settings is for Configure.
 	Settings string `json:"settings,omitempty"`
-	// Groups is for the petitions about groups. Only AddGroups needs more of them than their IDs.
+	// Groups is for the proposals about groups. Only AddGroups needs more of them than their IDs.
 	Groups []GroupRecord `json:"groups,omitempty"`
 }
 
-// PetitionKind is what a Petition asks for.
-type PetitionKind string
+// ProposalKind is what a Proposal asks for.
+type ProposalKind string
 
 const (
 	// Join adds a node, or gives a known one new addresses, whatever the cluster files say.
-	Join PetitionKind = "join"
+	Join ProposalKind = "join"
 	// Publish records what a node's own cluster file says of it, for the nodes whose files lack it or that have none.
-	Publish PetitionKind = "publish"
+	Publish ProposalKind = "publish"
 	// Configure records the settings of an edited cluster file, for the nodes that have none. It names no node.
-	Configure PetitionKind = "configure"
+	Configure ProposalKind = "configure"
 	// Retire records whether an edited cluster file marks a node as retired, for the nodes that have none.
-	Retire PetitionKind = "retire"
+	Retire ProposalKind = "retire"
 	// Forget says that a node is gone for good. Its name and ID are never used again, but its addresses may be.
-	Forget PetitionKind = "forget"
+	Forget ProposalKind = "forget"
 )
 
-// Refused is the error of a petition that would be refused again.
+// Refused is the error of a proposal that would be refused again.
 type Refused struct{ Reason error }
 
 func (r Refused) Error() string { return r.Reason.Error() }
@@ -66,16 +66,16 @@ func (g GroupID) Title() string {
 	return fmt.Sprint("group ", g)
 }
 
-// ErrInDoubt is the error of a petition that was put to the catalog, and got no answer.
+// ErrInDoubt is the error of a proposal that was put to the catalog, and got no answer.
 var ErrInDoubt = errors.New("the change was proposed and not confirmed, so it may yet take effect, as soon as the catalog has a leader; " +
 	"treat it as made, see holdfast doctor, and run the command again to finish it")
 
 // maxLeft bounds Record.Left. The first place is always kept, since the oldest cluster files give it.
 const maxLeft = 16
 
-// Decide returns the records of the next revision, or none if the petition is granted already.
+// Decide returns the records of the next revision, or none if the proposal is granted already.
 // Any provisional ID of a node is made firm too, since a group may be using it.
-func (d Description) Decide(p Petition) (changes Changes, err error) {
+func (d Description) Decide(p Proposal) (changes Changes, err error) {
 	r, config := d.Register, d.Config()
 	next := Register{Records: slices.Clone(r.Records), Revision: r.Revision + 1}
 	for _, n := range config.Nodes[len(r.Records):] {
@@ -89,8 +89,8 @@ func (d Description) Decide(p Petition) (changes Changes, err error) {
 	return changes, err
 }
 
-// decideNode is Decide for a petition about a node. Next is the coming revision so far, and nodes is what Merge gave.
-func (r Register) decideNode(next Register, nodes Nodes, p Petition) ([]Record, error) {
+// decideNode is Decide for a proposal about a node. Next is the coming revision so far, and nodes is what Merge gave.
+func (r Register) decideNode(next Register, nodes Nodes, p Proposal) ([]Record, error) {
 	record, known := next.Named(p.Node.Name)
 	if p.Kind == Configure {
 		record, known = next.Records[0], true
@@ -119,7 +119,7 @@ func (r Register) decideNode(next Register, nodes Nodes, p Petition) ([]Record, 
 }
 
 // grant changes the record of a known node. Listed is that node as Merge gave it.
-func (record *Record) grant(p Petition, listed Node, revision uint64) (changed bool, err error) {
+func (record *Record) grant(p Proposal, listed Node, revision uint64) (changed bool, err error) {
 	switch {
 	case p.Kind == Forget:
 		changed = !record.Forgotten
@@ -134,7 +134,7 @@ func (record *Record) grant(p Petition, listed Node, revision uint64) (changed b
 		changed, record.Retired = record.Retired != retired, retired
 		return changed, nil
 	case p.Kind != Join && p.Kind != Publish:
-		return false, fmt.Errorf("there is no petition %q", p.Kind)
+		return false, fmt.Errorf("there is no proposal %q", p.Kind)
 	case record.Forgotten:
 		return false, ErrForgotten(record.Name)
 	case p.Node.Zone != record.Zone:

@@ -11,7 +11,7 @@ import (
 )
 
 // The simulator checks that the target adopts what the source released. Below the fifth level, a step with a horizon would be refused.
-func TestAScoutedMoveOutlastsItsLeader(t *testing.T) {
+func TestAScannedMoveOutlastsItsLeader(t *testing.T) {
 	const keys = 300
 	for _, l := range []level.Level{level.Fourth, level.Fifth} {
 		c := writtenCluster(sim.Options{Groups: 2, ColdKeys: true, DeletedKeys: true}, l)

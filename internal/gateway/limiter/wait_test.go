@@ -1,4 +1,4 @@
-package turnstile
+package limiter
 
 import (
 	"testing"
@@ -9,7 +9,7 @@ import (
 
 func TestOnlyTheFirstWaitsInLineAreCounted(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		var line Turnstile
+		var line Limiter
 		c := line.Wrap(nil)
 		for pass := range 2 * countedPasses {
 			line.line <- struct{}{} // another is first in line

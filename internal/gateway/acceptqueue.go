@@ -13,13 +13,13 @@ import (
 // requests, and adds one more to those that are late, so a crowd of such clients can keep a node busy for good.
 //
 // So once clients give up in a crowd, newcomers enter only as fast as the node shows that it has time for them. The
-// others wait in the lobby, as bare sockets that nothing watches or reads. The newest enters first, since its client
-// is the likeliest to be there still. Nobody is kept out for longer than lobbyWait. By then the impatient have gone, and
+// others wait in the accept queue, as bare sockets that nothing watches or reads. The newest enters first, since its client
+// is the likeliest to be there still. Nobody is kept out for longer than maxQueueWait. By then the impatient have gone, and
 // cost only a close, while an operator or a patient client enters. See journal/lobby.md.
 const (
-	// lobbyWait leaves time for a TLS handshake, within the second that clients are told to allow for connecting.
-	lobbyWait  = 700 * time.Millisecond
-	usherEvery = 10 * time.Millisecond
+	// maxQueueWait leaves time for a TLS handshake, within the second that clients are told to allow for connecting.
+	maxQueueWait = 700 * time.Millisecond
+	usherEvery   = 10 * time.Millisecond
 	// An answer within promptAnswer earns one newcomer its entry, and a later one less in proportion.
 	// So a group or a line that has failed slows no newcomer, as long as the node's other answers are quick.
 	promptAnswer = 5 * time.Millisecond
@@ -68,8 +68,8 @@ func (p *poller) takeEntries(wanted int, forRoom float64) (taken int) {
 	return taken
 }
 
-// lobby holds the newcomers of one listener. It belongs to the goroutine that accepts them.
-type lobby struct {
+// acceptQueue holds the newcomers of one listener. It belongs to the goroutine that accepts them.
+type acceptQueue struct {
 	*Gateway
 	listener net.Listener
 	tls      *tls.Config // may be nil
@@ -81,10 +81,10 @@ type newcomer struct {
 	since  time.Duration
 }
 
-// receive takes a connection that has been accepted. If that must wait, it returns only once the lobby is empty again.
-func (l *lobby) receive(conn net.Conn) {
+// receive takes a connection that has been accepted. If that must wait, it returns only once the accept queue is empty again.
+func (l *acceptQueue) receive(conn net.Conn) {
 	now := l.now()
-	if l.gaveUpAt.Load() == 0 || l.gaveUpAt.age(now) > lobbyWait || l.poller.takeEntries(1, 0) > 0 || l.freePlaces() < mostEntries {
+	if l.gaveUpAt.Load() == 0 || l.gaveUpAt.age(now) > maxQueueWait || l.poller.takeEntries(1, 0) > 0 || l.freePlaces() < mostEntries {
 		l.enter(conn, now)
 		return
 	}
@@ -99,20 +99,20 @@ func (l *lobby) receive(conn net.Conn) {
 	}
 }
 
-func (l *lobby) push(socket int, now time.Duration) {
+func (l *acceptQueue) push(socket int, now time.Duration) {
 	l.waiting = append(l.waiting, newcomer{socket, now})
 	l.counts.delayed.Add(1)
 }
 
-// usher empties the kernel's queue into the lobby, and lets in those whose turn has come. Sockets in the
-// lobby count towards MaxClients, so a full node holds nobody back, and makes room as it always does.
-func (l *lobby) usher() {
+// usher empties the kernel's queue into the accept queue, and lets in those whose turn has come. Sockets in the
+// accept queue count towards MaxClients, so a full node holds nobody back, and makes room as it always does.
+func (l *acceptQueue) usher() {
 	now, places := l.now(), l.freePlaces()
 	sockets, err := l.poller.kernel.AcceptAll(l.listener, places-len(l.waiting))
 	for _, socket := range sockets {
 		l.push(socket, now)
 	}
-	for all := len(l.waiting) >= places || err != nil; len(l.waiting) > 0 && (all || now-l.waiting[0].since >= lobbyWait); {
+	for all := len(l.waiting) >= places || err != nil; len(l.waiting) > 0 && (all || now-l.waiting[0].since >= maxQueueWait); {
 		l.admitUnlessGone(l.waiting[0], now)
 		l.waiting = l.waiting[1:]
 	}
@@ -132,9 +132,9 @@ func (g *Gateway) freePlaces() int {
 }
 
 // admitUnlessGone refuses a client that has waited long and has closed its side, as a session would. It may still be listening.
-func (l *lobby) admitUnlessGone(n newcomer, now time.Duration) (admitted bool) {
+func (l *acceptQueue) admitUnlessGone(n newcomer, now time.Duration) (admitted bool) {
 	k := l.poller.kernel
-	if state := k.Ending(n.socket); state&poll.Broken != 0 || state&poll.Closing != 0 && now-n.since >= lobbyWait {
+	if state := k.Ending(n.socket); state&poll.Broken != 0 || state&poll.Closing != 0 && now-n.since >= maxQueueWait {
 		if state&poll.Broken == 0 && l.tls == nil {
 			_, _ = k.Write(n.socket, core.ReplyBusy) // it is closed either way
 		}
@@ -150,7 +150,7 @@ func (l *lobby) admitUnlessGone(n newcomer, now time.Duration) (admitted bool) {
 	return true
 }
 
-func (l *lobby) enter(conn net.Conn, since time.Duration) {
+func (l *acceptQueue) enter(conn net.Conn, since time.Duration) {
 	if l.tls != nil {
 		conn = l.secure(conn, l.tls)
 	}

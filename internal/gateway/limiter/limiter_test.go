@@ -1,4 +1,4 @@
-package turnstile
+package limiter
 
 import (
 	"runtime"
@@ -29,7 +29,7 @@ func TestOnlyACrowdWaitsForRoundsOfTheRunQueue(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	bubble.Test(t, func(t *testing.T) {
 		const periods, crowd = 100, 1000
-		c := new(Turnstile).Wrap(nil)
+		c := new(Limiter).Wrap(nil)
 		if rounds := roundsWaited(c, crowd); rounds < crowd/2 {
 			t.Errorf("a crowd of %d passed in %d rounds", crowd, rounds)
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/tarrow/holdfast/internal/node"
 )
 
-func TestOnlyAClientThatGivesUpInACrowdStartsTheLobby(t *testing.T) {
+func TestOnlyAClientThatGivesUpInACrowdStartsTheAcceptQueue(t *testing.T) {
 	for name, c := range map[string]struct {
 		crowd        int
 		others, last string
@@ -38,7 +38,7 @@ func TestOnlyAClientThatGivesUpInACrowdStartsTheLobby(t *testing.T) {
 			}
 			leaver.Close()
 			if synctest.Wait(); g.gaveUpAt.Load() != 0 != c.starts {
-				t.Errorf("%s: the lobby has started: %v", name, !c.starts)
+				t.Errorf("%s: the accept queue has started: %v", name, !c.starts)
 			}
 			time.Sleep(promised)
 			if calls := g.poller.callsInFlight(); calls != 0 {
@@ -88,7 +88,7 @@ func (s server) swamp() (end func()) {
 }
 
 func (s server) awaitDelayed(count int) {
-	eventually(s.t, fmt.Sprint(count, " newcomers are in the lobby"), func() bool { return s.Stats().Delayed == uint64(count) })
+	eventually(s.t, fmt.Sprint(count, " newcomers are in the accept queue"), func() bool { return s.Stats().Delayed == uint64(count) })
 }
 
 func TestAPatientClientEntersAndThoseThatLeftGetNoSession(t *testing.T) {
@@ -104,7 +104,7 @@ func TestAPatientClientEntersAndThoseThatLeftGetNoSession(t *testing.T) {
 	}
 	began, listening := time.Now(), s.dial().send("INCR k")
 	listening.Conn.(*net.TCPConn).CloseWrite()
-	if s.dial().send("INCR k").expect("1"); time.Since(began) < lobbyWait/2 {
+	if s.dial().send("INCR k").expect("1"); time.Since(began) < maxQueueWait/2 {
 		t.Errorf("the patient client entered after only %v", time.Since(began))
 	}
 	listening.expect("TRYAGAIN...")
@@ -113,14 +113,14 @@ func TestAPatientClientEntersAndThoseThatLeftGetNoSession(t *testing.T) {
 	}
 }
 
-// inLobby gives a lobby newcomers whose time never runs out. Each has sent a command that returns its place in the order of service.
-func inLobby(t *testing.T, s server, count int) (*lobby, []*client) {
+// inAcceptQueue gives an accept queue newcomers whose time never runs out. Each has sent a command that returns its place in the order of service.
+func inAcceptQueue(t *testing.T, s server, count int) (*acceptQueue, []*client) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
-	l, clients := &lobby{Gateway: s.Gateway, listener: listener}, []*client(nil)
+	l, clients := &acceptQueue{Gateway: s.Gateway, listener: listener}, []*client(nil)
 	for s.address = listener.Addr().String(); len(clients) < count; {
 		clients = append(clients, s.dial().send("INCR k"))
 		eventually(t, "the newcomer is accepted", func() bool {
@@ -135,7 +135,7 @@ func inLobby(t *testing.T, s server, count int) (*lobby, []*client) {
 func TestTheNewestEntersFirstAndItsAnswerEarnsAnEntry(t *testing.T) {
 	s := serve(t, newBackend(), Options{})
 	s.swamp()
-	l, clients := inLobby(t, s, 3)
+	l, clients := inAcceptQueue(t, s, 3)
 	for i := range clients {
 		s.poller.mu.Lock()
 		s.poller.demand.entries = 1
@@ -151,15 +151,15 @@ func TestTheNewestEntersFirstAndItsAnswerEarnsAnEntry(t *testing.T) {
 	}
 }
 
-func TestTheLobbyEmptiesWithTheCrowdOrWhenItCannotGoOn(t *testing.T) {
-	for name, change := range map[string]func(l *lobby, endCrowd func()){
-		"the crowd is gone":      func(_ *lobby, endCrowd func()) { endCrowd() },
-		"the listener is closed": func(l *lobby, _ func()) { l.listener.Close() },
-		"the node is full":       func(l *lobby, _ func()) { l.options.MaxClients = len(l.waiting) },
+func TestTheAcceptQueueEmptiesWithTheCrowdOrWhenItCannotGoOn(t *testing.T) {
+	for name, change := range map[string]func(l *acceptQueue, endCrowd func()){
+		"the crowd is gone":      func(_ *acceptQueue, endCrowd func()) { endCrowd() },
+		"the listener is closed": func(l *acceptQueue, _ func()) { l.listener.Close() },
+		"the node is full":       func(l *acceptQueue, _ func()) { l.options.MaxClients = len(l.waiting) },
 	} {
 		s := serve(t, newBackend(), Options{})
 		endCrowd := s.swamp()
-		l, clients := inLobby(t, s, 10)
+		l, clients := inAcceptQueue(t, s, 10)
 		for i := range l.waiting {
 			l.waiting[i].since = s.now()
 		}
@@ -196,7 +196,7 @@ func (k filledPipes) Watch(socket int) error {
 	return k.pipes.Watch(socket)
 }
 
-func TestAWaitInTheLobbyCountsTowardsTheFirstCommandsDeadline(t *testing.T) {
+func TestAWaitInTheAcceptQueueCountsTowardsTheFirstCommandsDeadline(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		b := newBackend()
 		b.intercept = func(*node.Call) {}
@@ -205,15 +205,15 @@ func TestAWaitInTheLobbyCountsTowardsTheFirstCommandsDeadline(t *testing.T) {
 		ours, theirs := net.Pipe()
 		c, sent, accepted := newClient(t, ours), time.Now(), g.now()
 		go c.send("GET k")
-		time.Sleep(lobbyWait)
-		(&lobby{Gateway: g}).enter(theirs, accepted)
+		time.Sleep(maxQueueWait)
+		(&acceptQueue{Gateway: g}).enter(theirs, accepted)
 		if c.expect("TRYAGAIN..."); time.Since(sent) >= promised {
 			t.Errorf("the reply came after %v", time.Since(sent))
 		}
 	})
 }
 
-func TestAClientWaitsInTheLobbyBeforeItsTLSHandshake(t *testing.T) {
+func TestAClientWaitsInTheAcceptQueueBeforeItsTLSHandshake(t *testing.T) {
 	s := serve(t, newBackend(), Options{})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -226,10 +226,10 @@ func TestAClientWaitsInTheLobbyBeforeItsTLSHandshake(t *testing.T) {
 	s.awaitDelayed(1)
 }
 
-func TestANodeThatStopsSendsItsLobbyToAnotherNode(t *testing.T) {
+func TestANodeThatStopsSendsItsAcceptQueueToAnotherNode(t *testing.T) {
 	s := serve(t, newBackend(), Options{})
 	s.swamp()
-	l, clients := inLobby(t, s, 1)
+	l, clients := inAcceptQueue(t, s, 1)
 	s.Shutdown(t.Context())
 	l.listener.Close()
 	l.usher()

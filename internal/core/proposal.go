@@ -9,13 +9,13 @@ import (
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// A write to the catalog that gets no answer may still be committed, long after its petitioner has given up. Three rules deal with that.
+// A write to the catalog that gets no answer may still be committed, long after its proposer has given up. Three rules deal with that.
 // A node writes only just after the catalog has answered a read, so a catalog that is out of reach is left with nothing to commit.
-// A petition that was written and not answered is said to be in doubt. And the catalog's leader reads every revision that
+// A proposal that was written and not answered is said to be in doubt. And the catalog's leader reads every revision that
 // is committed, so none lies unseen until the next change, by when the checks that allowed it would be long out of date.
 
-// Petition has the catalog decide a change of the cluster's nodes or groups. Call it again until it reports that this is done.
-func (c *Core) Petition(p cluster.Petition) (done bool, err error) {
+// Proposal has the catalog decide a change of the cluster's nodes or groups. Call it again until it reports that this is done.
+func (c *Core) ProposeChange(p cluster.Proposal) (done bool, err error) {
 	if c.config.Register.Cluster == 0 && c.known.HasCatalog() {
 		return false, nil
 	}
@@ -39,9 +39,9 @@ func (c *Core) Petition(p cluster.Petition) (done bool, err error) {
 	return changes.IsEmpty(), nil
 }
 
-// Undecided says why a petition is neither granted nor refused yet. Unless that is cluster.ErrInDoubt, this node has left nothing that could grant it later.
-func (c *Core) Undecided(p cluster.Petition) error {
-	if slices.Contains(c.registrar.inDoubt, petitionKey(p)) {
+// Undecided says why a proposal is neither granted nor refused yet. Unless that is cluster.ErrInDoubt, this node has left nothing that could grant it later.
+func (c *Core) Undecided(p cluster.Proposal) error {
+	if slices.Contains(c.registrar.inDoubt, proposalKey(p)) {
 		return cluster.ErrInDoubt
 	}
 	if silent := c.registrar.yetToConfirm(p); len(silent) > 0 {
@@ -50,11 +50,11 @@ func (c *Core) Undecided(p cluster.Petition) error {
 	return errors.New("the catalog, which records the cluster's nodes and groups, has no leader within reach")
 }
 
-func petitionKey(p cluster.Petition) string { return fmt.Sprint(p.Kind, " ", p.Subject()) }
+func proposalKey(p cluster.Proposal) string { return fmt.Sprint(p.Kind, " ", p.Subject()) }
 
 // yetToConfirm lists the groups that must say who their members are before a node is forgotten, which cannot be undone.
 // All of a group's voters will do in the place of its leader, since its election may be waiting for the very node that is gone.
-func (r *registrar) yetToConfirm(p cluster.Petition) []cluster.GroupID {
+func (r *registrar) yetToConfirm(p cluster.Proposal) []cluster.GroupID {
 	if p.Kind != cluster.Forget {
 		return nil
 	}
@@ -62,7 +62,7 @@ func (r *registrar) yetToConfirm(p cluster.Petition) []cluster.GroupID {
 	return slices.DeleteFunc(r.confirmation.unconfirmed(since), func(g cluster.GroupID) bool { return r.confirmation.heardAllVoters(g, since) })
 }
 
-func (r *registrar) objection(p cluster.Petition) error {
+func (r *registrar) objection(p cluster.Proposal) error {
 	subject, _ := r.known.Named(p.Node.Name)
 	for g, members := range r.known.AllGroups() {
 		if p.Kind == cluster.Forget && members.Has(subject.ID) {
@@ -80,8 +80,8 @@ func (r *registrar) objection(p cluster.Petition) error {
 	return nil
 }
 
-// write proposes the next revision if the catalog has just answered a read for a petition, and otherwise begins such a read.
-func (r *registrar) write(p cluster.Petition, changes cluster.Changes) {
+// write proposes the next revision if the catalog has just answered a read for a proposal, and otherwise begins such a read.
+func (r *registrar) write(p cluster.Proposal, changes cluster.Changes) {
 	if r.node.Now() >= r.mayWriteUntil {
 		r.read(func() { r.mayWriteUntil = r.node.Now() + r.node.Timing.Timeout })
 		return
@@ -89,8 +89,8 @@ func (r *registrar) write(p cluster.Petition, changes cluster.Changes) {
 	if r.asking {
 		return
 	}
-	if r.mayWriteUntil = 0; !slices.Contains(r.inDoubt, petitionKey(p)) {
-		r.inDoubt = append(r.inDoubt, petitionKey(p))
+	if r.mayWriteUntil = 0; !slices.Contains(r.inDoubt, proposalKey(p)) {
+		r.inDoubt = append(r.inDoubt, proposalKey(p))
 	}
 	base := r.config.Register.Revision
 	r.askCatalog(func() { r.adopt(base, changes) }, "SET", revisionKey(base+1), string(changes.Encode()), "NX", "GET")

@@ -1,9 +1,9 @@
-// Package turnstile keeps the work that strangers can ask for, such as TLS handshakes
+// Package limiter keeps the work that strangers can ask for, such as TLS handshakes
 // and HTTP requests, from crowding out the node's loop.
 //
 // Go shares the processors equally among runnable goroutines. If a thousand connections
 // have input at once, the loop waits behind them all, and misses its heartbeats. At a
-// turnstile they sleep in line instead. The first in line goes to the back of Go's run
+// limiter they sleep in line instead. The first in line goes to the back of Go's run
 // queue, and only then lets the next follow. So one passes for each round of that queue: at
 // once while a processor is idle, and otherwise after everything else has had a turn. Nothing is
 // held afterwards, so a connection that then waits, for whatever reason, keeps no other waiting.
@@ -12,7 +12,7 @@
 // without one, which is too few to crowd anything out, and a lone scrape or handshake loses no time.
 //
 // It imports nothing of Holdfast's.
-package turnstile
+package limiter
 
 import (
 	"net"
@@ -28,8 +28,8 @@ const (
 	period     = 100 * time.Millisecond
 )
 
-// Turnstile is one line of connections. The zero value is ready.
-type Turnstile struct {
+// Limiter is one line of connections. The zero value is ready.
+type Limiter struct {
 	once sync.Once
 	line chan struct{}
 
@@ -39,7 +39,7 @@ type Turnstile struct {
 }
 
 // admit returns once the first in line may pass.
-func (t *Turnstile) admit() {
+func (t *Limiter) admit() {
 	if time.Since(t.periodBegan) >= period {
 		t.periodBegan, t.passed = time.Now(), 0
 	}
@@ -48,17 +48,17 @@ func (t *Turnstile) admit() {
 	}
 }
 
-// Wrap puts a connection behind the turnstile.
-func (t *Turnstile) Wrap(socket net.Conn) *Conn {
+// Wrap puts a connection behind the limiter.
+func (t *Limiter) Wrap(socket net.Conn) *Conn {
 	t.once.Do(func() { t.line = make(chan struct{}, 1) })
 	closed := make(chan struct{})
-	return &Conn{Conn: socket, turnstile: t, closed: closed, noteClosed: sync.OnceFunc(func() { close(closed) })}
+	return &Conn{Conn: socket, limiter: t, closed: closed, noteClosed: sync.OnceFunc(func() { close(closed) })}
 }
 
-// Listener puts every connection that it accepts behind one turnstile.
+// Listener puts every connection that it accepts behind one limiter.
 type Listener struct {
 	net.Listener
-	turnstile Turnstile
+	limiter Limiter
 }
 
 // Accept returns a *Conn.
@@ -67,13 +67,13 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.turnstile.Wrap(socket), nil
+	return l.limiter.Wrap(socket), nil
 }
 
-// Conn is a connection whose reader passes the turnstile whenever it has got input.
+// Conn is a connection whose reader passes the limiter whenever it has got input.
 type Conn struct {
 	net.Conn
-	turnstile  *Turnstile
+	limiter    *Limiter
 	closed     chan struct{}
 	noteClosed func()
 	exempt     atomic.Bool
@@ -109,16 +109,16 @@ func (c *Conn) Pass() bool {
 	c.wait.begin()
 	defer c.wait.end()
 	select {
-	case c.turnstile.line <- struct{}{}:
-		c.turnstile.admit()
-		<-c.turnstile.line
+	case c.limiter.line <- struct{}{}:
+		c.limiter.admit()
+		<-c.limiter.line
 		return true
 	case <-c.closed:
 		return false
 	}
 }
 
-// Exempt lets the connection skip the turnstile from now on.
+// Exempt lets the connection skip the limiter from now on.
 func (c *Conn) Exempt() { c.exempt.Store(true) }
 
 // Close also takes the connection out of the line.
