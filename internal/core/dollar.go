@@ -130,8 +130,8 @@ func (p *parking) askForEnds(q *lookQueue) {
 			}
 		case o.pingIfUnreachable(voter):
 		case !o.mesh.Connected(voter):
-			o.ping(voter) // the link has yet to learn its level
-		case o.mesh.Level(voter) >= level.Fifth:
+			o.ping(voter)
+		default:
 			o.send(voter, link.Data, QuestionAboutLast(q.group, o.nextTicket))
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -48,24 +47,7 @@ func (o *outages) askForReport() {
 	if len(voters) == 0 {
 		return
 	}
-	switch to := voters[r.turn%len(voters)]; {
-	case !o.mesh.HasMet(to):
-		o.mesh.Ping(o.node.Now(), to) // the link has yet to learn its level
-	case o.mesh.Level(to) >= level.Fifth:
-		o.send(to, link.Data, wire.Append(nil, kindAskOutages))
-	default:
-		o.doWithoutReport()
-	}
-}
-
-// doWithoutReport is for the time of an upgrade. Until a voter can report, a node goes only by its own requests.
-func (o *outages) doWithoutReport() {
-	for _, w := range o.watches {
-		if !w.suspected {
-			w.ledAt = o.node.Awake()
-		}
-	}
-	o.noteReport()
+	o.send(voters[r.turn%len(voters)], link.Data, wire.Append(nil, kindAskOutages))
 }
 
 func (o *outages) noteReport() {

@@ -20,7 +20,7 @@ import (
 func TestFieldLivesAndEmptyPopsAreStoredAsTheLastReleaseStoresThem(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	c, newest := buildOlderRelease(t, mutant.LastRelease).found(t, lab.Options{Nodes: 3, Replicas: 3}), program(labtest.Binary(t))
+	c, newest := buildOlderRelease(t, mutant.LastRelease).inherit(t, releaseOfFourthLevel, lab.Options{Nodes: 3, Replicas: 3}), program(labtest.Binary(t))
 	want := map[string]string{"lasting": "here", "timed": "too"}
 	for length := range 300 {
 		want[strings.Repeat("f", length)] = "padding"
@@ -67,7 +67,7 @@ func TestAnAddedGroupHasTheLevelOfItsCluster(t *testing.T) {
 	}
 	newest.restartInTurn(t, c, allNodes[:2])
 	run("add-groups 1", "remove-group 0", "compare")
-	expectLevel(t, c, level.Fourth)
+	expectLevel(t, c, level.Fifth)
 	old.restartInTurn(t, c, allNodes[:2])
 
 	newest.roll(t, c)

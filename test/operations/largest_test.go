@@ -13,6 +13,7 @@ import (
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
+	"github.com/tarrow/holdfast/internal/lab/mutant"
 	"github.com/tarrow/holdfast/internal/script"
 )
 
@@ -140,10 +141,10 @@ func TestTheLargestOfEachKindSurvivesMovesSnapshotsAndRestores(t *testing.T) {
 	expect("restore-groups", c, living[0])
 }
 
-func TestAMoveOfTheLargestReplyIsAbortedBesideNodesThatWouldStopAtIt(t *testing.T) {
+func TestAMoveOfTheLargestReplyIsAbortedAtTheFourthLevel(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	c := buildOlderRelease(t, releaseThatStopsAtLargeSteps).found(t, lab.Options{Nodes: 3, Groups: 2})
+	c := buildOlderRelease(t, mutant.LastRelease).inherit(t, releaseOfFourthLevel, lab.Options{Nodes: 3, Groups: 2})
 	newest := program(labtest.Binary(t))
 	newest.restart(t, c, "n0")
 	must(t, c.WaitReady(t.Context()))
@@ -154,12 +155,10 @@ func TestAMoveOfTheLargestReplyIsAbortedBesideNodesThatWouldStopAtIt(t *testing.
 	must(t, c.Crashes())
 }
 
-const releaseThatStopsAtLargeSteps = "9e828116"
-
 func TestAGroupThatStoppedAtALargeStepStartsWithAllItsData(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	c := buildOlderRelease(t, releaseThatStopsAtLargeSteps).found(t, lab.Options{Nodes: 1, Groups: 2})
+	c := buildOlderRelease(t, releaseOfFourthLevel).found(t, lab.Options{Nodes: 1, Groups: 2})
 	n, writes := c.Node("n0"), largestReply()
 	checks := [][]any{writes[len(writes)-1], {"GET", tagOfLargest}, {"GET", "{a}"}}
 	digestsOf(t, c, n, append(writes, []any{"SET", tagOfLargest, "moves"}, []any{"SET", "{a}", "stays"}))

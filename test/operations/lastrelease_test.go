@@ -57,12 +57,12 @@ func TestAClusterRollsFromTheLastRelease(t *testing.T) {
 	rollFrom(t, old.found(t, lab.Options{Groups: 3}), old)
 }
 
-// The cluster has rolled through two releases, and its groups are at the third level.
+// The cluster has rolled through three releases, and its groups are at the third level.
 func TestAClusterThatWasNeverFinalizedRollsFromTheLastRelease(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
 	c, last := buildOlderRelease(t, releaseOfSecondLevel).found(t, lab.Options{Groups: 3}), buildOlderRelease(t, mutant.LastRelease)
-	for _, release := range []program{buildOlderRelease(t, releaseOfThirdLevel), last} {
+	for _, release := range []program{buildOlderRelease(t, releaseOfThirdLevel), buildOlderRelease(t, releaseOfFourthLevel), last} {
 		release.roll(t, c)
 		must(t, c.WaitReady(t.Context()))
 	}

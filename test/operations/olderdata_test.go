@@ -18,7 +18,7 @@ import (
 )
 
 // These releases cannot run beside this program, but all that they stored must open.
-const releaseOfFirstLevel, releaseOfSecondLevel, releaseOfThirdLevel = "a71f69c", "f3c4fdb", "3f89889"
+const releaseOfFirstLevel, releaseOfSecondLevel, releaseOfThirdLevel, releaseOfFourthLevel = "a71f69c", "f3c4fdb", "3f89889", "9e828116"
 
 const noCommonLevel = "whose program has no level in common"
 
@@ -48,7 +48,12 @@ func (p program) takeOver(t *testing.T, c *lab.Cluster, rebooted ...string) {
 
 // inheritThirdLevel starts the program on a cluster that the release of the third level has founded, and so has no catalog.
 func (p program) inheritThirdLevel(t *testing.T, o lab.Options) *lab.Cluster {
-	c := buildOlderRelease(t, releaseOfThirdLevel).found(t, o)
+	return p.inherit(t, releaseOfThirdLevel, o)
+}
+
+// inherit starts the program on a cluster that an older release has founded.
+func (p program) inherit(t *testing.T, release string, o lab.Options) *lab.Cluster {
+	c := buildOlderRelease(t, release).found(t, o)
 	p.takeOver(t, c)
 	must(t, c.WaitReady(t.Context()))
 	return c
@@ -58,7 +63,8 @@ func TestTheDirectoriesOfAnOlderReleaseOpenWhole(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
 	servesAt := map[string]level.Level{
-		releaseOfFirstLevel: level.Third, releaseOfSecondLevel: level.Third, releaseOfThirdLevel: level.Third, mutant.LastRelease: level.Fourth,
+		releaseOfFirstLevel: level.Third, releaseOfSecondLevel: level.Third, releaseOfThirdLevel: level.Third,
+		releaseOfFourthLevel: level.Fourth, mutant.LastRelease: level.Fifth,
 	}
 	for commit, at := range servesAt {
 		t.Run(commit, func(t *testing.T) {
@@ -106,7 +112,7 @@ func TestTheDirectoriesOfAnOlderReleaseOpenWhole(t *testing.T) {
 func TestANodeAmongThoseOfAnOlderReleaseCanGoBack(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	for _, commit := range []string{releaseOfSecondLevel, releaseOfThirdLevel} {
+	for _, commit := range []string{releaseOfSecondLevel, releaseOfThirdLevel, releaseOfFourthLevel} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			goBackTo(t, buildOlderRelease(t, commit))

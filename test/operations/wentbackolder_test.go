@@ -74,17 +74,16 @@ func TestTheLastReleaseDoesNotGoOnFromALossThatThisOneAccepted(t *testing.T) {
 	})
 }
 
-func TestNoVoterOfTheLastReleaseLeadsAfterAnAcceptedLoss(t *testing.T) {
+func TestNoVoterOfTheLastReleaseAnswersFromAnOldLogAfterAnAcceptedLoss(t *testing.T) {
 	besideEachRelease(t, func(t *testing.T, old program) {
 		s := newSourceThatWentBack(t, old)
 		must(t, s.oldAnswer(t))
-		awaitFindings(t, s.Cluster, "restart "+s.absent+" with this release")
 		program(labtest.Binary(t)).restart(t, s.Cluster, s.absent)
 		awaitFindings(t, s.Cluster, "no leader of group 1 has answered")
 	})
 }
 
-func TestDoctorNamesTheVotersToUpgradeAfterTheLossOfEmptyDisksIsAccepted(t *testing.T) {
+func TestTheLossOfEmptyDisksIsAcceptedBesideVotersOfTheLastRelease(t *testing.T) {
 	besideEachRelease(t, func(t *testing.T, old program) {
 		c, newest := old.found(t, lab.Options{}), program(labtest.Binary(t))
 		setKey(t, c, "key", precious)
@@ -99,8 +98,6 @@ func TestDoctorNamesTheVotersToUpgradeAfterTheLossOfEmptyDisksIsAccepted(t *test
 			newest.succeeds(t, append([]string{"vouch", "--accept-loss"}, n.Flags()...)...)
 			return n.Start()
 		}, emptied...)
-		awaitFindings(t, c, "restart n[34], n[34] with this release")
-		newest.restart(t, c, "n3", "n4")
 		expectTheWriteOnceAllAreBack(t, c)
 	})
 }
