@@ -35,11 +35,17 @@ type comparisonState struct {
 	// copied means that this replica has sent a snapshot since it last proposed one. Its
 	// mistakes must be found before they have been copied to a majority.
 	copied bool
-	// wanted means that the last correction may have left counts for the next audit.
+	// wanted means that there may be counts to correct: the group has been raised, or the last correction was full.
 	wanted bool
 
 	correction *kv.Correction // that has yet to be proposed
 	auditedAt  uint64         // the index of the comparison that found it
+}
+
+// noteStep runs on every replica, so that whichever leads next knows that a raise is still owed its comparison.
+func (s *comparisonState) noteStep(result *Result, wasRaised bool) {
+	s.lastAt = result.ComparedAt
+	s.wanted = (s.wanted || wasRaised) && result.Comparison.Index == 0
 }
 
 // comparer paces the comparisons of all the groups that a node leads.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
@@ -15,7 +16,10 @@ const auditEvery = 40 * time.Second
 
 // withLargeHashes returns a cluster with a string, and so many hashes of 200 fields. The string and one field of each hold the text "doomed".
 func withLargeHashes(t *testing.T, hashes int) *sim.Cluster {
-	c := writtenCluster(sim.Options{CompareEvery: auditEvery}, level.Newest)
+	return addLargeHashes(t, writtenCluster(sim.Options{CompareEvery: auditEvery}, level.Newest), hashes)
+}
+
+func addLargeHashes(t *testing.T, c *sim.Cluster, hashes int) *sim.Cluster {
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "s", "doomed")
 	for h := range hashes {
 		words := []string{"HSET", fmt.Sprint("h", h), "last", "doomed"}
@@ -47,6 +51,28 @@ func TestARunningGroupCorrectsTheCountsOfAnEarlierSalvage(t *testing.T) {
 		mustReply(t, c, c.Leader(0), fmt.Sprintf(":%d\r\n", hashes+1), "DBSIZE")
 		c.Leader(0).Crash()
 		c.Run(5 * time.Second)
+	}
+}
+
+func TestAGroupCorrectsItsCountsOnBeingRaised(t *testing.T) {
+	for _, leaderDies := range []bool{false, true} {
+		c := addLargeHashes(t, writtenCluster(sim.Options{}, level.Fourth), 1)
+		for _, n := range c.Nodes() {
+			n.LosePairs(0, "doomed")
+		}
+		leader := c.Leader(0)
+		leader.Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(0, level.Newest, true) })
+		if leaderDies {
+			leader.Crash() // the entry has left, and the next leader commits it
+		}
+		c.Run(5 * time.Second)
+		mustReply(t, c, c.Leader(0), ":199\r\n", "HLEN", "h0")
+
+		digests := len(c.Digests(0))
+		c.Leader(0).Crash()
+		if c.Run(5 * time.Second); len(c.Digests(0)) != digests {
+			t.Error("the next leader compared the data again")
+		}
 	}
 }
 

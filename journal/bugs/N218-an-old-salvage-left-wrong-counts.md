@@ -21,7 +21,8 @@ A hash that was meanwhile given its first TTL, and kept its members ([X49](X49-c
 On a real store, 300,000 keys of 1 KB took 301 entries and 0.8 s. But by reading it had three holes: a hash that moves before its turn stays wrong, a `salvage` during the recount leaves stale tallies, and a step is not bounded in bytes.
 It also read all the data of every cluster on its state machines, deleted keys included ([S405](S405-a-move-passes-deleted-keys.md)).
 
-**What is left, for which no fix is possible.** The counts are wrong until the group has been compared and is at level 5. That takes a day at most in a group that is not moving slots, or `holdfast compare`.
+**What is left, for which no fix is possible.** The counts are wrong until the group has been compared and is at level 5. A group now starts a comparison on being raised, where it used to wait for up to a day. Every replica notes the need, so it outlasts a change of leader
+(`TestAGroupCorrectsItsCountsOnBeingRaised`, which failed before). The note is in memory: if the next leader has restarted since the raise, the daily comparison or `holdfast compare` does it.
 Nothing marks spoilt data, so only reading all of it tells it from sound data. Until then a node could only refuse `DBSIZE`, and `HLEN` of every large hash, in every cluster that upgrades. Below level 5 a replica of the last release
 may apply any entry, and every replica must record the same reply as that one.
 
