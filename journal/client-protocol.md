@@ -77,7 +77,7 @@ answers. Nothing on a connection reliably tells the two apart. Giving each node 
 would hand plain clients a silently partial answer, and would make a scan miss keys whenever the map
 changed. So both cover the whole cluster. `SCAN` is allowed to repeat keys; `DBSIZE` is right for a
 cluster client only if it sends `READONLY`. With default settings its sum is too large by a factor of the
-zone's node count. That is [an open bug](bugs/K35-dbsize-added-up.md).
+zone's node count. It is [now refused](bugs/K35-dbsize-added-up.md) there.
 
 ## Bugs found
 

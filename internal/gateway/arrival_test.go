@@ -8,7 +8,7 @@ import (
 )
 
 func TestACallIsDatedByWhenItsCommandWasRead(t *testing.T) {
-	for _, command := range []string{"INCR k", "WATCH k", "DBSIZE", "SCAN 0"} {
+	for _, command := range []string{"INCR k", "WATCH k", "DBSIZE ALL", "SCAN 0"} {
 		onFakeClock(t, Options{}, func(t *testing.T, b *backend, _ *Gateway, c *client) {
 			began, dates := time.Now(), make(chan time.Time, 64)
 			b.intercept = func(call *node.Call) {

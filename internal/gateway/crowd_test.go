@@ -29,7 +29,7 @@ func TestACrowdThatIsShortOfMemoryAndHangsUpLeavesNothingBehind(t *testing.T) {
 	}
 	s := serve(t, b, Options{BufferBytes: 2 << 20})
 	large := "SET k " + strings.Repeat("v", 100<<10)
-	parts := [][]string{{"INCR n"}, {"GET k"}, {large}, {"DBSIZE"}, {"MULTI", large, "PING", "EXEC"}, {"WATCH k", "MULTI", "SET k v", "EXEC"}}
+	parts := [][]string{{"INCR n"}, {"GET k"}, {large}, {"DBSIZE ALL"}, {"MULTI", large, "PING", "EXEC"}, {"WATCH k", "MULTI", "SET k v", "EXEC"}}
 	var crowd sync.WaitGroup
 	for range clients {
 		crowd.Go(func() {

@@ -20,6 +20,9 @@ ioredis and redis-py resend each command that got `TRYAGAIN`. ioredis sends each
 - For a library that gives no name, such as redis-py before version 5, a refusal takes along every command of its slot that the node has read and not started. The slot of a command that found no memory
   is not known, so that refusal takes along the input that follows without a pause, up to 256 KiB. Resent in order, the commands land in order.
 
+A bulk load was exempt from that rule, so that each of its commands had 2 s of tries. An audit by a model pointed out that this put availability before order, and the exemption is gone
+(`TestANamelessBulkLoadWhoseCommandWaitsTooLong`). An overloaded loader gets more refusals. What lies beyond the 4,096 commands that a node reads ahead is the first case below.
+
 go-redis's full-duplex pipeliner resends any one command, as a model tester found. So go-redis also gets the bare word for a command that another may overtake (`TestGoRedisIsNotInvitedToResendAWriteThatOthersFollow`).
 Commands that it sends one at a time are the first case below.
 
@@ -32,7 +35,7 @@ Three cases remain. In each, two runs that need different answers look the same 
    and the client must leave the node. We tried the tab for every `CLUSTERDOWN`, at a real node without a majority. redis-py then fetched no new slot map, where it had fetched three, so it would stay with that node for good.
 3. A library that gives no name gets the usual `CLUSTERDOWN`, so redis-py before version 5 still repeats a pipeline. In the other run the client is one that reads the first word up to a space, as the `client` package does.
    We also tried `UNKNOWN` for every connection. It broke the documented `TRYAGAIN` for overload and for late commands, in three tests of the gateway.
-   And a nameless bulk load can still be overtaken, as can a pipeline that goes on for over 256 KiB behind a command that found no memory. The same bytes come from a loader that resends nothing, whose every command is promised 2 s of tries.
+   And a pipeline that goes on for over 256 KiB behind a command that found no memory can still be overtaken.
 
 In each pair, the second run is a program that works with `9e828116` by its manual, and needs the usual refusal. A reply that stops the first run's resend therefore breaks the second.
 To hold a refusal back until the pipeline has surely ended is no way out. The protocol marks no end, a client that waits for the reply sends nothing more, and the reply is due within 3 s.
@@ -44,7 +47,7 @@ All three happen on Redis Cluster too. We ran Redis 7.0.15 on three nodes, with 
 | Its rest is sent after the refusal has been read | the rest runs | the same |
 | It arrives whole, from go-redis: `MSET`, `SET`, `INCR` | the `INCR` ran four times | each runs at most once |
 | `MSET k old`, then `SET k new`, from redis-py 4.3's cluster client | `k` ends as `old`, with no error | both are refused, and resent in order |
-| The same with 300 `SET`s, a nameless bulk load | `k` ends as `old`, with no error | the same can happen, if the first waits 2 s |
+| The same with 300 `SET`s, a nameless bulk load | `k` ends as `old`, with no error | all are refused, and resent in order |
 
 So no form is worse here, and no rule was added. What differs is how often the refusal comes: Redis says `TRYAGAIN` only while a slot moves, and Holdfast also under overload.
 

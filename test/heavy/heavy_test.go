@@ -41,7 +41,7 @@ func TestATransactionOfTooMuchWorkIsRefused(t *testing.T) {
 					t.Errorf("got %.100q", reply.Text)
 				}
 			})
-			k.expect(2, "DBSIZE") // the count is kept apart from the keys, so both are checked
+			k.expect(2, "DBSIZE", "ALL") // the count is kept apart from the keys, so both are checked
 			if found := k.scan(); len(found) != 2 {
 				t.Errorf("SCAN found %d keys, where there were only the hash and the other client's", len(found))
 			}
@@ -209,12 +209,12 @@ func TestTwoMillionKeysExpireTogether(t *testing.T) {
 	c.fill(keys/20, "PX", "3600000") // to learn how long the rest will take
 	k, deadline := c.dial(c.leader), time.Now().Add(40*time.Since(began))
 	c.fill(keys, "PXAT", fmt.Sprint(deadline.UnixMilli()))
-	if got := k.do("DBSIZE").Int; got != keys {
+	if got := k.do("DBSIZE", "ALL").Int; got != keys {
 		t.Fatalf("%d keys were set in time", got)
 	}
 	time.Sleep(time.Until(deadline) - time.Second)
 	c.observe(func() {
-		for reply := k.do("DBSIZE"); reply.Kind != resp.Integer || reply.Int > 1; reply = k.do("DBSIZE") {
+		for reply := k.do("DBSIZE", "ALL"); reply.Kind != resp.Integer || reply.Int > 1; reply = k.do("DBSIZE", "ALL") {
 			if time.Sleep(200 * time.Millisecond); time.Since(deadline) > 3*time.Minute {
 				t.Errorf("DBSIZE still says %v", reply)
 				return

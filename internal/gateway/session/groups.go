@@ -8,8 +8,8 @@ import "github.com/tarrow/holdfast/internal/kv"
 // which may always repeat a key. A node's own share would be worse: a scan would
 // miss keys whenever the slot map changed.
 //
-// Only DBSIZE would come out wrong, since cluster clients add up the answers. So
-// a client that may do that is refused, unless it says ALL.
+// Only DBSIZE would come out wrong, since cluster clients add up the answers. They send the same bytes as
+// plain ones, so wherever the map may name several nodes it is refused, unless it says ALL.
 func (s *Session) dispatchAcrossGroups(spec *kv.Spec, args [][]byte) {
 	cluster := s.host.Cluster()
 	if spec.Name == "scan" {
@@ -22,7 +22,7 @@ func (s *Session) dispatchAcrossGroups(spec *kv.Spec, args [][]byte) {
 		args = args[:1]
 	}
 	data, refusal := kv.Prepare(args)
-	if spec.Name == "dbsize" && refusal == nil && !saysAll && s.mayAddUpCounts() && cluster.SharesZone {
+	if spec.Name == "dbsize" && refusal == nil && !saysAll && cluster.SharesZone {
 		refusal = errorf("ERR every node counts the whole cluster, and a cluster client would add the counts up; send DBSIZE ALL to one node")
 	}
 	if spec.Write && !s.options.AllowFlushAll {
@@ -37,10 +37,4 @@ func (s *Session) submitUnless(refusal []byte, data kv.Request, task task) {
 	} else {
 		s.submit(&request{data: data, task: task})
 	}
-}
-
-// mayAddUpCounts reports whether the client may be a cluster client. On a connection that did not fetch the map,
-// one sends the same bytes as its library's plain client, so any library counts. Only ioredis's plain client can be told apart.
-func (s *Session) mayAddUpCounts() bool {
-	return s.usesSlotMap || s.greetsAsGo && !s.named || s.named && !(s.habit == scattersCommands && s.standalone)
 }

@@ -38,7 +38,7 @@ func runHello(s *Session, args [][]byte) []byte {
 		return errorf("NOAUTH HELLO must be called with the client already authenticated; give HELLO 3 AUTH <user> <password>")
 	}
 	s.setCredential(credential)
-	s.protocol, s.name, s.greetsAsGo = protocol, name, s.greetsAsGo || string(args[0]) == "hello"
+	s.protocol, s.name = protocol, name
 	return resp.AppendValue(nil, resp.Fields{
 		"server", "holdfast", "version", redisVersion, "proto", protocol, "id", int(s.options.ID),
 		"mode", "cluster", "role", "master", "modules", []any{},

@@ -62,7 +62,7 @@ func (g *Generator) DeleteStock(ctx context.Context) error {
 func (g *Generator) CountKeys(ctx context.Context) (int64, error) {
 	client := g.stockClient()
 	defer client.Close()
-	return client.DBSize(ctx).Result()
+	return client.Do(ctx, "DBSIZE", "ALL").Int64()
 }
 
 // stocking returns the command that gives a key its first value.
