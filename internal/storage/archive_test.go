@@ -81,7 +81,7 @@ func TestTheArchiveNeverReadsAcrossAGapOrDamage(t *testing.T) {
 	expectArchived(t, s, 0, 17, 17)
 	expectArchived(t, s, 0, 19, 25)
 
-	editFile(t, s.Archive().path(0, 19), func(content []byte) []byte {
+	editFile(t, s.Archive().Path(0, 19), func(content []byte) []byte {
 		content[len(content)-1] ^= 1
 		return content
 	})
@@ -89,7 +89,7 @@ func TestTheArchiveNeverReadsAcrossAGapOrDamage(t *testing.T) {
 
 	// Another group's file is not this one's, whatever it is called.
 	addToArchive(s, 1, 11, 13)
-	check(t, os.Rename(s.Archive().path(1, 10), s.Archive().path(0, 10)))
+	check(t, os.Rename(s.Archive().Path(1, 10), s.Archive().Path(0, 10)))
 	expectArchived(t, s, 0, 10, 10)
 }
 

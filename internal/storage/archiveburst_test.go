@@ -38,7 +38,7 @@ func TestTheArchiveGoesToTheDiskAsItIsWritten(t *testing.T) {
 	s, _ := open(t, o)
 	for index := uint64(2); index <= 100; index++ {
 		addToArchive(s, 0, index, index)
-		left := s.archive.bytes.Load()
+		left := s.archive.Bytes()
 		for _, length := range disk.upTo {
 			left -= length
 		}

@@ -4,14 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/wal"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
@@ -23,15 +22,14 @@ const sequelFile = "SEQUEL"
 // sequel is the end of a group's log, and the cluster's settings that give it its meaning. Writes are
 // acknowledged long before they reach a table, so the tables alone are not all of the data.
 type sequel struct {
-	tail
+	wal.Tail
 	idRetention   time.Duration
 	foundedGroups int
 	cluster       cluster.ID // zero if the node knew of none
 }
 
 func (q sequel) encode() []byte {
-	entries := record{kind: recordEntries, Write: replica.Write{Prev: q.prev, Entries: q.entries}}
-	return withChecksum(wire.AppendBytes(wire.Append(nil, uint64(q.idRetention), uint64(q.foundedGroups), uint64(q.cluster)), entries.append(nil)))
+	return withChecksum(wire.AppendBytes(wire.Append(nil, uint64(q.idRetention), uint64(q.foundedGroups), uint64(q.cluster)), q.Tail.Encode()))
 }
 
 func decodeSequel(content []byte) (q sequel, sound bool) {
@@ -39,22 +37,12 @@ func decodeSequel(content []byte) (q sequel, sound bool) {
 	r := wire.NewReader(body)
 	q.idRetention, q.foundedGroups = time.Duration(r.Uint()), int(r.UpTo(cluster.GroupIDs))
 	q.cluster = cluster.ID(r.UpTo(math.MaxUint32))
-	records, err := decodeRecords(r.Bytes())
-	if !sound || err != nil || r.Close() != nil || len(records) != 1 {
+	var decoded bool
+	q.Tail, decoded = wal.DecodeTail(r.Bytes())
+	if !sound || !decoded || r.Close() != nil {
 		return sequel{}, false
 	}
-	q.tail = tail{records[0].Prev, records[0].Entries}
 	return q, true
-}
-
-// tailOf returns a group's entries from its last batch on, and perhaps some earlier ones.
-func (l *sharedLog) tailOf(group cluster.GroupID) tail {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if log := l.groups[group]; log != nil {
-		return tail{log.prev, slices.Clone(log.entries)}
-	}
-	return tail{}
 }
 
 // linkAside durably keeps a copy of the group's data in a new directory, whose name begins with a prefix.
@@ -72,9 +60,9 @@ func (g *Group) linkAside(prefix string) (dir string, err error) {
 		return "", fmt.Errorf("could not keep a copy of the data of group %d, which therefore stays in place: %v; check the disk, then restart the node", g.id, err)
 	}
 	described, _ := RecallDescription(s.disk.FS, s.options.Dir)
-	rest := sequel{s.log.tailOf(g.id), s.options.IDRetention, s.options.FoundedGroups, described.Register.Cluster}
+	rest := sequel{s.log.TailOf(g.id), s.options.IDRetention, s.options.FoundedGroups, described.Register.Cluster}
 	if prefix == disputedPrefix { // the next entry deletes what the copy is made for
-		rest.tail = tail{prev: s.log.reachedBy(g.id).applied}
+		rest.Tail = wal.Tail{Prev: s.log.ReachedBy(g.id).Applied}
 	}
 	if err := s.disk.replaceFile(s.disk.PathJoin(draft, sequelFile), rest.encode()); err != nil {
 		return "", err
@@ -110,7 +98,7 @@ func (g *Group) KeepAside(reason string) error {
 func (g *Group) KeepAsideUnless(reason string, isNeedless func(dir string) bool) error {
 	s := g.store
 	g.awaitWrite()
-	if err := g.SetAside(); err != nil || s.log.reachedBy(g.id).applied.Index == 0 {
+	if err := g.SetAside(); err != nil || s.log.ReachedBy(g.id).Applied.Index == 0 {
 		return err
 	}
 	return s.use(func() (err error) {

@@ -29,7 +29,7 @@ func TestPowerLossKeepsTheEntriesOfBufferedChanges(t *testing.T) {
 			must(contents(g)) // copies them to the overlay
 			check(t, s.flush())
 		}
-		return last >= atLeast && must(s.log.segments())[0] > 2
+		return last >= atLeast && must(s.log.Segments())[0] > 2
 	})
 	o.FS = memory.CrashClone(vfs.CrashCloneCfg{})
 	check(t, s.Close())
@@ -74,7 +74,7 @@ func TestABatchIsDueAfterMuchWritingOrWhileASnapshotIsSent(t *testing.T) {
 
 	g.NoteApplied(batchBytes)
 	expectDue(false, "early in a segment")
-	for index := uint64(2); s.log.filledBytes.Load() < o.segmentBytes*7/8; index++ {
+	for index := uint64(2); s.log.Filled() < o.segmentBytes*7/8; index++ {
 		check(t, extend(s, 0, index, index))
 	}
 	expectDue(true, "near the end of a segment")

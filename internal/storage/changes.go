@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tarrow/holdfast/internal/storage/wal"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
@@ -22,7 +23,7 @@ func appendChange(b []byte, kind uint64, key, value []byte) []byte {
 }
 
 // writeChanges writes a group's batch in as many chunks as it needs.
-func writeChanges(stream *chunkWriter, batch *pebble.Batch, checked coverage, at progress) error {
+func writeChanges(stream *chunkWriter, batch *pebble.Batch, checked coverage, at wal.Progress) error {
 	var chunk []byte
 	for changes := batch.Reader(); ; {
 		kind, key, value, more, err := changes.Next()
@@ -30,7 +31,7 @@ func writeChanges(stream *chunkWriter, batch *pebble.Batch, checked coverage, at
 		case err != nil:
 			return err
 		case !more:
-			return stream.write(appendChange(chunk, changeProgress, nil, at.append(nil)))
+			return stream.write(appendChange(chunk, changeProgress, nil, at.Append(nil)))
 		case kind == pebble.InternalKeyKindSet:
 			if value, err = checked.value(key[keyPrefixBytes:], value); err != nil {
 				return err
@@ -91,7 +92,7 @@ func (s *Staged) addChange(batch *pebble.Batch, r *wire.Reader) error {
 		return batch.DeleteRange(key, appendKey(nil, s.Group, s.section, value), nil)
 	}
 	reached := wire.NewReader(value)
-	at := readProgress(reached)
-	s.Applied, s.Members = at.applied, at.members
+	at := wal.ReadProgress(reached)
+	s.Applied, s.Members = at.Applied, at.Members
 	return reached.Close()
 }

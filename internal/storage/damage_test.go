@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/wal"
 )
 
 // Each round spoils one file at random. Whatever comes back must be true, and
@@ -36,7 +37,7 @@ func TestRandomDamageIsHarmlessOrAdmitted(t *testing.T) {
 			if errors.Is(err, ErrDamaged) {
 				data, err = dataAt(saved.Applied.Index), nil // the log must be true all the same
 			}
-			whole := saved.Group == 1 || lastIndex(saved) == last && (&tail{saved.Prev, saved.Entries}).holds(saved.Applied)
+			whole := saved.Group == 1 || lastIndex(saved) == last && (&wal.Tail{Prev: saved.Prev, Entries: saved.Entries}).Holds(saved.Applied)
 			if err != nil || !maps.Equal(data, dataAt(saved.Applied.Index)) || !entriesAreTrue(saved) || !whole && !saved.VoteState.Suspect {
 				t.Fatalf("seed %d, %s: error %v, data at %d, log to %d, %+v", seed, path, err, saved.Applied.Index, lastIndex(saved), saved.VoteState)
 			}

@@ -38,7 +38,7 @@
 // It assumes that a completed sync is durable, and that a power cut leaves each
 // sector that was being written either old or new.
 //
-// It imports rows, cluster, entry, wire, transfer, and guard and replica for their types.
+// It imports wal, rows, cluster, entry, wire, transfer, and guard and replica for their types.
 // Every file of the data directory is reached through a vfs.FS, which is where
 // faults are injected.
 package storage

@@ -40,7 +40,7 @@ func (s *Store) recallExtent() error {
 		return err
 	}
 	s.extent = decodeExtent(content)
-	return s.setExtent(max(s.extent, s.log.seal.extent()))
+	return s.setExtent(max(s.extent, s.seal.extent()))
 }
 
 // RaiseExtent durably records a greater extent. Calls must not overlap.
@@ -54,7 +54,7 @@ func (s *Store) RaiseExtent(nodes int) error {
 }
 
 func (s *Store) setExtent(nodes int) error {
-	if err := s.log.seal.setExtent(nodes); err != nil || nodes == s.extent {
+	if err := s.seal.setExtent(nodes); err != nil || nodes == s.extent {
 		return err
 	}
 	s.extent = nodes
@@ -77,7 +77,7 @@ func VouchForFile(o Options) error {
 }
 
 func (s *seal) extent() int {
-	if s.get().epoch == 0 || s.durable {
+	if s.get().Epoch == 0 || s.durable {
 		return 0
 	}
 	content, _ := os.ReadFile(s.file.Name() + extentSuffix) // without it the node only waits

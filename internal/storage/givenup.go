@@ -16,6 +16,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/wal"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
@@ -77,9 +78,9 @@ func (c *GivenUp) readSequel(path string) error {
 	if !sound {
 		return fmt.Errorf("%s, which holds the latest writes, is damaged; salvage another replica's copy, or move that file away to do without them", path)
 	}
-	c.IDRetention, c.FoundedGroups, c.Cluster, c.HasLog = q.idRetention, q.foundedGroups, q.cluster, q.holds(c.Applied)
+	c.IDRetention, c.FoundedGroups, c.Cluster, c.HasLog = q.idRetention, q.foundedGroups, q.cluster, q.Holds(c.Applied)
 	if c.HasLog {
-		c.Later = q.entries[c.Applied.Index-q.prev.Index:]
+		c.Later = q.Entries[c.Applied.Index-q.Prev.Index:]
 	}
 	return nil
 }
@@ -98,7 +99,7 @@ func (c *GivenUp) readRoot() error {
 		return errors.Join(fmt.Errorf("it holds no data of group %d", c.Group), keys.Close())
 	}
 	c.root, err = readRoot(keys)
-	c.Applied, c.Birth = c.root.applied, c.root.members.Birth
+	c.Applied, c.Birth = c.root.Applied, c.root.Members.Birth
 	return errors.Join(err, keys.Close())
 }
 
@@ -187,7 +188,7 @@ func (c *GivenUp) WriteSnapshot(w io.Writer) error {
 		chunk = chunk[:0]
 		return err
 	}
-	if err := stream.write(appendSnapshotHeader(nil, c.Group, progress{c.Applied, c.root.members})); err != nil {
+	if err := stream.write(appendSnapshotHeader(nil, c.Group, wal.Progress{Applied: c.Applied, Members: c.root.Members})); err != nil {
 		return err
 	}
 	var unwritten error

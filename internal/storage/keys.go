@@ -3,13 +3,12 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage/rows"
+	"github.com/tarrow/holdfast/internal/storage/wal"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
@@ -43,38 +42,9 @@ func placeOf(key []byte) (group cluster.GroupID, section byte, err error) {
 	return cluster.GroupID(binary.BigEndian.Uint16(key)), key[2], nil
 }
 
-// progress says which point in a group's history its data stands at.
-type progress struct {
-	applied replica.Position
-	members cluster.Members
-}
-
-// holdersMark is no term. It begins a progress that has holders, which only a group of the third level has.
-const holdersMark = math.MaxUint64
-
-func (p progress) append(b []byte) []byte {
-	if len(p.members.Holders) > 0 {
-		b = wire.AppendHolders(wire.Append(b, holdersMark), p.members.Holders)
-	}
-	return wire.AppendMembers(wire.Append(b, p.applied.Term, p.applied.Index), p.members)
-}
-
-func readGroup(r *wire.Reader) cluster.GroupID { return cluster.GroupID(r.UpTo(cluster.GroupIDs - 1)) }
-
-func readProgress(r *wire.Reader) progress {
-	var holders cluster.Holders
-	term := r.Uint()
-	if term == holdersMark {
-		holders, term = r.Holders(), r.Uint()
-	}
-	p := progress{applied: replica.Position{Term: term, Index: r.Uint()}, members: r.Members()}
-	p.members.Holders = holders
-	return p
-}
-
 // root is the value of a group's first key.
 type root struct {
-	progress
+	wal.Progress
 	section byte
 	// mask is only read. See mask.go.
 	mask hashMask
@@ -83,7 +53,7 @@ type root struct {
 }
 
 func (r root) encode() []byte {
-	encoded := wire.Append(r.append(nil), uint64(r.section))
+	encoded := wire.Append(r.Append(nil), uint64(r.section))
 	if r.checked != (coverage{}) {
 		// The zeros make this longer than any root with a mask.
 		return appendChecked(nil, nil, r.checked.append(append(encoded, make([]byte, hashBytes)...)))
@@ -98,7 +68,7 @@ func readRoot(at *pebble.Iterator) (root, error) {
 		return root{}, err
 	}
 	r := wire.NewReader(value)
-	found := root{progress: readProgress(r), section: byte(r.UpTo(uint64(sectionEnd - 1)))}
+	found := root{Progress: wal.ReadProgress(r), section: byte(r.UpTo(uint64(sectionEnd - 1)))}
 	switch rest := r.Rest(); {
 	case len(rest) == hashBytes:
 		found.mask = hashMask(binary.BigEndian.Uint64(rest))

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"syscall"
@@ -12,7 +11,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage/faultfs"
 )
@@ -40,7 +38,7 @@ func TestStuckGroupDoesNotPinTheLog(t *testing.T) {
 }
 
 func TestACheckpointMakesNoCopyOfALongBacklog(t *testing.T) {
-	const backlogBytes = 8 * keptBufferBytes
+	const backlogBytes = 16 << 20 // eight times what the log buffers
 	o := initialized(t)
 	s, _ := open(t, o)
 	backlog := writeOf(1, at(1, 1), 1, 500)
@@ -49,9 +47,8 @@ func TestACheckpointMakesNoCopyOfALongBacklog(t *testing.T) {
 	}
 	check(t, s.Append([]replica.Write{backlog}))
 	eventually(t, "the next segment is open", func() bool {
-		s.log.mu.Lock()
-		defer s.log.mu.Unlock()
-		return s.log.next != nil
+		_, open := s.log.NextSegment()
+		return open
 	})
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -69,15 +66,6 @@ func TestACheckpointMakesNoCopyOfALongBacklog(t *testing.T) {
 	}
 }
 
-// logIsBusy tells the log's wait for space from that of a compaction.
-func logIsBusy(s *Store) bool {
-	if !s.log.mu.TryLock() {
-		return true
-	}
-	s.log.mu.Unlock()
-	return false
-}
-
 func TestFullDiskWaitsAndLosesNothing(t *testing.T) {
 	o, disk := initialized(t), faultfs.New()
 	o.FS = disk
@@ -87,7 +75,7 @@ func TestFullDiskWaitsAndLosesNothing(t *testing.T) {
 	done := make(chan error)
 	go func() { done <- extend(s, 0, 6, 9) }()
 	go func() { done <- s.flush() }()
-	eventually(t, "both writers wait", func() bool { return logIsBusy(s) && s.disk.waiters.Load() >= 2 && s.Full() })
+	eventually(t, "both writers wait", func() bool { return s.log.Busy() && s.disk.waiters.Load() >= 2 && s.Full() })
 	disk.SetFull(false)
 	check(t, errors.Join(<-done, <-done))
 	eventually(t, "the disk is not full", func() bool { return !s.Full() })
@@ -95,7 +83,7 @@ func TestFullDiskWaitsAndLosesNothing(t *testing.T) {
 	disk.SetFull(true)
 	eventually(t, "the lack of space is seen before any write", s.Full)
 	go func() { done <- extend(s, 0, 10, 10) }()
-	eventually(t, "the log waits", func() bool { return logIsBusy(s) && s.disk.waiters.Load() >= 1 })
+	eventually(t, "the log waits", func() bool { return s.log.Busy() && s.disk.waiters.Load() >= 1 })
 	check(t, s.Close())
 	if err := <-done; !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("an Append ended by Close gave %v", err)
@@ -128,47 +116,4 @@ func TestFailedSyncIsFinal(t *testing.T) {
 			}
 		})
 	}
-}
-
-func appendFrame(b []byte, segment uint64, f frame) []byte {
-	return slices.Concat(b, frameHeader(segment, f.mark, func(visit func([]byte)) { visit(f.payload) }), f.payload)
-}
-
-func TestEveryDamagedByteIsTornTailOrDamage(t *testing.T) {
-	var segment []byte
-	var ends []int
-	for sequence := range uint64(4) {
-		segment = appendFrame(segment, 7, frame{mark{epoch: 0xfeedfacecafe, sequence: sequence}, []byte("payload")})
-		ends = append(ends, len(segment))
-	}
-	for i := range segment {
-		spoilt := slices.Clone(segment)
-		spoilt[i] ^= 0x10
-		whole, _ := slices.BinarySearch(ends, i+1)
-		if frames, damaged := parseSegment(spoilt, 7, 0xfeedfacecafe); len(frames) != whole || damaged != (whole < 3) {
-			t.Errorf("byte %d: %d frames, damaged %v; want %d", i, len(frames), damaged, whole)
-		}
-	}
-	if frames, damaged := parseSegment(segment, 9, 0xfeedfacecafe); len(frames) > 0 || damaged {
-		t.Errorf("a recycled segment has %d frames, damaged %v", len(frames), damaged)
-	}
-}
-
-// The input is read both as a segment and, to get past the checksum, as a payload.
-func FuzzReplay(f *testing.F) {
-	o := initialized(f)
-	f.Add(must(os.ReadFile(filepath.Join(o.Dir, "log/0000000001.log")))[:128])
-	f.Add((&record{kind: recordEntries, Write: writeOf(0, at(1, 2), 2, 3)}).append((&record{kind: recordEntries, Write: writeOf(0, at(1, 1), 1, 3)}).append(nil)))
-	f.Fuzz(func(t *testing.T, input []byte) {
-		replayed := newReplay(map[cluster.GroupID]progress{0: {applied: at(1, 1)}})
-		replayed.segment(1, input)
-		replayed.segment(2, appendFrame(nil, 2, frame{mark{epoch: 1}, input}))
-		for _, saved := range replayed.replicas(replayed.loss() != "") {
-			for i, entry := range saved.Entries {
-				if entry.GetIndex() != saved.Prev.Index+1+uint64(i) || saved.Prev.Index > saved.Applied.Index {
-					t.Fatalf("there is a gap in %+v", saved)
-				}
-			}
-		}
-	})
 }

@@ -23,7 +23,7 @@ func (d pebbleDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		return file, err
 	}
 	if err != nil {
-		_ = d.breakOn(err) // the store reports it
+		_ = d.BreakOn(err) // the store reports it
 		return vfs.NewMem().Create("discarded", category)
 	}
 	return manifestFile{file, d.disk}, nil

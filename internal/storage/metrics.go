@@ -32,7 +32,7 @@ func (s *Store) recentMetrics() *pebble.Metrics {
 func (s *Store) recentVolume() volumeFigures {
 	return s.metrics.volume.get(func() (volumeFigures, error) {
 		usage, _ := s.disk.GetDiskUsage(s.options.Dir) // a volume that cannot be measured shows no free space
-		return volumeFigures{usage.AvailBytes, s.log.diskBytes()}, nil
+		return volumeFigures{usage.AvailBytes, s.log.DiskBytes()}, nil
 	})
 }
 

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/tarrow/holdfast/internal/storage/wal"
 )
 
 // A seal is named after its node and the path of its data directory. A node that has been
@@ -17,13 +19,13 @@ import (
 
 // foundSeal is a seal's file as it was read.
 type foundSeal struct {
-	mark
+	wal.Mark
 	file, dataDir string
 }
 
 // nodeSeals are the seals of one node.
 type nodeSeals struct {
-	own    mark
+	own    wal.Mark
 	others []foundSeal
 }
 
@@ -32,20 +34,20 @@ func readSeal(file string) foundSeal {
 	if len(content) < sealBytes {
 		return foundSeal{file: file}
 	}
-	at := mark{epoch: binary.NativeEndian.Uint64(content), sequence: binary.NativeEndian.Uint64(content[8:])}
-	return foundSeal{mark: at, file: file, dataDir: string(content[sealBytes:])}
+	at := wal.Mark{Epoch: binary.NativeEndian.Uint64(content), Sequence: binary.NativeEndian.Uint64(content[8:])}
+	return foundSeal{Mark: at, file: file, dataDir: string(content[sealBytes:])}
 }
 
 // findSeals looks in the present seal directory and the former one, for a log that ends at last.
 // It fails if the node is running from another directory, whose seal could not be removed safely.
-func (s *Store) findSeals(last mark, present, former string) (seals nodeSeals, err error) {
+func (s *Store) findSeals(last wal.Mark, present, former string) (seals nodeSeals, err error) {
 	if present != "" {
-		seals.own = readSeal(filepath.Join(present, sealName(s.options))).mark
+		seals.own = readSeal(filepath.Join(present, sealName(s.options))).Mark
 	}
 	for _, other := range s.sealsOfSameName(present, former) {
 		// A seal that may be a namesake's is heeded only by a node that is in doubt anyway.
 		switch running := sealInUse(other.file); {
-		case !s.isThisNode(other.dataDir, !running && seals.own.doubt(last) != ""):
+		case !s.isThisNode(other.dataDir, !running && sealDoubt(seals.own, last) != ""):
 		case running:
 			return seals, fmt.Errorf("node %s is already running from %s; check --data, or stop that process", s.options.Node, other.dataDir)
 		default:
@@ -80,11 +82,11 @@ func (s *Store) sealsOfSameName(present, former string) (others []foundSeal) {
 // checkNoOtherLife is for vouch. A directory that init has made matches its own seal, so no start heeds a seal that
 // may be a namesake's. But it may as well be of this node's earlier life, whose directory was still there when init ran.
 // For a log that has no seal and ends at last, any seal that is further along may be, though its directory has only known other keys.
-func (s *Store) checkNoOtherLife(last mark, unsealed bool, present, former string) error {
+func (s *Store) checkNoOtherLife(last wal.Mark, unsealed bool, present, former string) error {
 	for _, other := range s.sealsOfSameName(present, former) {
 		theirs, _ := s.identityOf(other.dataDir)
-		mayBeLater := other.sequence > last.sequence && theirs.Cluster == s.identity.Cluster && !sealInUse(other.file)
-		if unsealed && mayBeLater || !unsealed && other.sequence > 1 && s.isThisNode(other.dataDir, true) {
+		mayBeLater := other.Sequence > last.Sequence && theirs.Cluster == s.identity.Cluster && !sealInUse(other.file)
+		if unsealed && mayBeLater || !unsealed && other.Sequence > 1 && s.isThisNode(other.dataDir, true) {
 			advice := "delete the seal " + other.file
 			if !unsealed {
 				advice = "start this node once, so that its key shows that, or " + advice
@@ -113,13 +115,13 @@ func (s *Store) isThisNode(dir string, ifUnknown bool) bool {
 
 // sealOfEarlierLife returns the file of a seal that shows, to Init or Restore, that the node may have been served before.
 func (s *Store) sealOfEarlierLife() string {
-	if s.log.seal.get().sequence > 1 {
-		return s.log.seal.file.Name()
+	if s.seal.get().Sequence > 1 {
+		return s.seal.file.Name()
 	}
-	seals, _ := s.findSeals(mark{}, s.log.seal.place(), "") // a new directory has no key, so no running node is taken for this one
+	seals, _ := s.findSeals(wal.Mark{}, s.seal.place(), "") // a new directory has no key, so no running node is taken for this one
 	for _, other := range seals.others {
 		// If that directory is still there, the first start has the key, which says whether it is this node's.
-		if _, sound := s.identityOf(other.dataDir); !sound && other.sequence > 1 {
+		if _, sound := s.identityOf(other.dataDir); !sound && other.Sequence > 1 {
 			return other.file
 		}
 	}
@@ -128,21 +130,21 @@ func (s *Store) sealOfEarlierLife() string {
 
 // furthest is the highest count of syncs that any of the seals has.
 func (seals nodeSeals) furthest() uint64 {
-	furthest := seals.own.sequence
+	furthest := seals.own.Sequence
 	for _, other := range seals.others {
-		furthest = max(furthest, other.sequence)
+		furthest = max(furthest, other.Sequence)
 	}
 	return furthest
 }
 
 // loss says which seal shows that the node has gone on beyond a log that ends at last, if
 // any does. A new epoch counts on from above the old one, so a later history is ahead too.
-func (seals nodeSeals) loss(last mark) string {
-	if seals.own.epoch != 0 && seals.own.sequence > last.sequence {
-		return seals.own.doubt(last)
+func (seals nodeSeals) loss(last wal.Mark) string {
+	if seals.own.Epoch != 0 && seals.own.Sequence > last.Sequence {
+		return sealDoubt(seals.own, last)
 	}
 	for _, other := range seals.others {
-		if other.sequence > last.sequence {
+		if other.Sequence > last.Sequence {
 			return fmt.Sprintf("the node has since run from %s, with the seal %s, so this is an old copy", other.dataDir, other.file)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/wal"
 )
 
 // One replica stays in doubt through many reboots, and then the other does. The skip that began the first doubt must be kept.
@@ -44,7 +45,7 @@ func TestSkipsThatAreDroppedInDoubtCountAsEvidence(t *testing.T) {
 		if record.knowsOld(inDoubt.Group, inDoubt.VoteState) || len(record.Skips) != int(start) {
 			t.Fatalf("after %d starts, the record has %d skips and the loss %q", start, len(record.Skips), record.Loss)
 		}
-		record = record.afterStart([]replica.Saved{inDoubt, trusted}, mark{sequence: start}, mark{sequence: start + 1}, false)
+		record = record.afterStart([]replica.Saved{inDoubt, trusted}, wal.Mark{Sequence: start}, wal.Mark{Sequence: start + 1}, false)
 	}
 	if !record.knowsOld(inDoubt.Group, inDoubt.VoteState) || record.knowsOld(trusted.Group, inDoubt.VoteState) || len(record.Skips) > maxSkipsInDoubt {
 		t.Errorf("only the replica that was in doubt should be old, and the record is %+v", record)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/wal"
 )
 
 // Each seed lives through several power cuts, at random file operations of a
@@ -304,7 +305,7 @@ func explain(s *Store, found Found, possible []model) (model, error) {
 			return nil, fmt.Errorf("the data of group %d is not that of index %d (error: %v)", saved.Group, saved.Applied.Index, err)
 		}
 		r := modelReplica{vote: saved.VoteState, applied: saved.Applied, saved: saved.Applied.Index, base: saved.Applied.Index}
-		if log := (tail{saved.Prev, saved.Entries}); log.holds(saved.Applied) {
+		if log := (wal.Tail{Prev: saved.Prev, Entries: saved.Entries}); log.Holds(saved.Applied) {
 			for _, entry := range saved.Entries[saved.Applied.Index-saved.Prev.Index:] {
 				if !bytes.Equal(entry.Data, entryData(entry.GetTerm(), entry.GetIndex())) {
 					return nil, fmt.Errorf("entry %d of group %d has changed", entry.GetIndex(), saved.Group)

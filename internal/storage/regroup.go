@@ -8,6 +8,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/wal"
 )
 
 // Piece is some slots of one file of a backup.
@@ -36,7 +37,7 @@ func (p Piece) read(use func(*snapshotReader) error) error {
 // Birth returns that of the file's group.
 func (p Piece) Birth() (birth cluster.Birth, err error) {
 	err = p.read(func(stream *snapshotReader) error {
-		birth = stream.members.Birth
+		birth = stream.Members.Birth
 		return nil
 	})
 	return birth, err
@@ -54,13 +55,13 @@ func Regroup(o Options, founding cluster.Founding, groups map[cluster.GroupID]cl
 		if group == cluster.CatalogID {
 			return fillWithNothing(groups)(s, group)
 		}
-		g, at := s.Group(group), progress{replica.Position{Term: cluster.FoundingIndex, Index: cluster.FoundingIndex}, groups[group]}
+		g, at := s.Group(group), wal.Progress{Applied: replica.Position{Term: cluster.FoundingIndex, Index: cluster.FoundingIndex}, Members: groups[group]}
 		g.checked.all = true
 		regrouping := kv.NewRegrouping(g, idRetention)
 		for _, piece := range piecesOf(group) {
 			err := piece.read(func(stream *snapshotReader) error {
-				at.applied.Index = max(at.applied.Index, stream.applied.Index)
-				stream.progress = at
+				at.Applied.Index = max(at.Applied.Index, stream.Applied.Index)
+				stream.Progress = at
 				return regrouping.Take(piece.Slots, stream.old, func(take func(key, value []byte) error) error { return g.fillFrom(stream, take) })
 			})
 			if err != nil {
@@ -68,9 +69,9 @@ func Regroup(o Options, founding cluster.Founding, groups map[cluster.GroupID]cl
 			}
 		}
 		regrouping.Finish()
-		if err := g.WriteBatch(at.applied, at.members); err != nil {
+		if err := g.WriteBatch(at.Applied, at.Members); err != nil {
 			return 0, err
 		}
-		return at.applied.Index, g.mendCounts(at)
+		return at.Applied.Index, g.mendCounts(at)
 	})
 }

@@ -99,7 +99,7 @@ func TestNothingWaitsForABatchThatIsWrittenBehind(t *testing.T) {
 	check(t, g.WriteBehind(at(1, 2), founders))
 	g.Set([]byte("both"), []byte("2"))
 	expectData(t, g, map[string]string{"sealed": "1", "both": "2"})
-	if s.disk.space.unwritten.Load() != 100 || s.log.reachedBy(0).applied.Index == 2 {
+	if s.disk.space.unwritten.Load() != 100 || s.log.ReachedBy(0).Applied.Index == 2 {
 		t.Error("the batch counts as written")
 	}
 	<-s.writers

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/tarrow/holdfast/internal/storage/osfs"
 )
 
 const (
@@ -112,7 +114,7 @@ func (c *scrubber) open(path string) (*scrubbedFile, error) {
 		return nil, err
 	}
 	// The page cache may hold a good copy of a bad sector, and has better uses.
-	bypassPageCache(file)
+	osfs.BypassPageCache(file)
 	return &scrubbedFile{File: file, scrubber: c}, nil
 }
 
@@ -149,14 +151,14 @@ func (f *scrubbedFile) load(offset int64) error {
 	f.start = offset / scrubReadBytes * scrubReadBytes
 	size := int(min(scrubReadBytes, info.Size()-f.start))
 	if cap(f.piece) < size {
-		f.piece = alignedBuffer(roundUp(size, blockBytes))
+		f.piece = osfs.AlignedBuffer(osfs.RoundUp(size, osfs.BlockBytes))
 	}
 	f.piece = f.piece[:0]
 	if c := f.scrubber; !c.store.sleep(c.limiter.ReserveN(time.Now(), size).Delay()) {
 		return ErrClosed
 	}
 	// The read is of whole blocks, so the last one ends with an error.
-	if read, err := f.File.ReadAt(f.piece[:roundUp(size, blockBytes)], f.start); read < size {
+	if read, err := f.File.ReadAt(f.piece[:osfs.RoundUp(size, osfs.BlockBytes)], f.start); read < size {
 		return err
 	}
 	f.piece = f.piece[:size]

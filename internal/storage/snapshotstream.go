@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tarrow/holdfast/internal/storage/wal"
 	"github.com/tarrow/holdfast/internal/transfer"
 )
 
@@ -76,7 +77,7 @@ func (s *Store) receiveSnapshot(r io.Reader, offered transfer.Offer) (*Staged, e
 	if err != nil {
 		return nil, err
 	}
-	room, err := s.Group(stream.group).makeRoom(offered.Bytes, stream.applied.Index)
+	room, err := s.Group(stream.group).makeRoom(offered.Bytes, stream.Applied.Index)
 	if err != nil {
 		return nil, err
 	}
@@ -114,11 +115,11 @@ type spool struct {
 }
 
 // record adds a batch, and reports whether the spool wants the next.
-func (s *spool) record(batch *pebble.Batch, checked coverage, at progress) bool {
+func (s *spool) record(batch *pebble.Batch, checked coverage, at wal.Progress) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended == nil {
-		s.index = at.applied.Index
+		s.index = at.Applied.Index
 		if err := s.write(batch, checked, at); err != nil {
 			s.endLocked(fmt.Errorf("the sender could not keep the writes made meanwhile: %w", err))
 		}
@@ -126,7 +127,7 @@ func (s *spool) record(batch *pebble.Batch, checked coverage, at progress) bool 
 	return s.ended == nil
 }
 
-func (s *spool) write(batch *pebble.Batch, checked coverage, at progress) error {
+func (s *spool) write(batch *pebble.Batch, checked coverage, at wal.Progress) error {
 	// A nearly full disk still allows a small spool, or no replica could be moved off it.
 	space := &s.store.disk.space
 	if s.store.nearlyFull() && (s.writer.written >= space.reserve/8 || space.free.Load() < space.reserve/4) {

@@ -17,6 +17,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/storage/faultfs"
+	"github.com/tarrow/holdfast/internal/storage/wal"
 	"github.com/tarrow/holdfast/internal/transfer"
 )
 
@@ -39,7 +40,7 @@ func openBlankInMemory(t testing.TB) *Store {
 func never(uint64) bool { return false }
 
 // changeRandomly writes changes of every kind, some larger than a chunk.
-func changeRandomly(t testing.TB, g *Group, random *rand.Rand, to progress) {
+func changeRandomly(t testing.TB, g *Group, random *rand.Rand, to wal.Progress) {
 	key := func() []byte { return fmt.Append(nil, random.IntN(300)) }
 	for range random.IntN(60) {
 		switch choice := random.IntN(200); {
@@ -56,23 +57,23 @@ func changeRandomly(t testing.TB, g *Group, random *rand.Rand, to progress) {
 			g.Set(key(), bytes.Repeat(key(), random.IntN(4)))
 		}
 	}
-	check(t, g.WriteBatch(to.applied, to.members))
+	check(t, g.WriteBatch(to.Applied, to.Members))
 }
 
 // busyStream is the stream of a group that changes before each of three rounds.
-func busyStream(t testing.TB, seed uint64) (stream []byte, data map[string]string, reached progress) {
+func busyStream(t testing.TB, seed uint64) (stream []byte, data map[string]string, reached wal.Progress) {
 	g, random := openInMemory(t).Group(1), rand.New(rand.NewPCG(seed, 0))
 	fillRandomly(t, g, 200, 10)
 	source := must(g.SnapshotStream())
 	defer source.Close()
 	var written bytes.Buffer
-	reached = progress{filledAt, cluster.Members{Index: filledAt.Index + 1, Voters: []cluster.NodeID{2, 3, 4}}}
+	reached = wal.Progress{Applied: filledAt, Members: cluster.Members{Index: filledAt.Index + 1, Voters: []cluster.NodeID{2, 3, 4}}}
 	check(t, source.writeTo(&written, func(index uint64) bool {
 		if index >= filledAt.Index+6 {
 			return true
 		}
 		for range 2 {
-			reached.applied.Index++
+			reached.Applied.Index++
 			changeRandomly(t, g, random, reached)
 		}
 		return false
@@ -105,7 +106,7 @@ func TestASnapshotStreamArrivesAsOfItsLastChange(t *testing.T) {
 			t.Fatalf("a stream that was cut short gave %v", err)
 		}
 		staged := must(target.receiveSnapshot(bytes.NewReader(stream), transfer.Offer{}))
-		if staged.Applied != reached.applied || staged.Members.Index != reached.members.Index {
+		if staged.Applied != reached.Applied || staged.Members.Index != reached.Members.Index {
 			t.Fatalf("staged %+v, want %+v", staged, reached)
 		}
 		expectData(t, target.Group(1), before)
@@ -121,7 +122,7 @@ func TestASnapshotStreamArrivesAsOfItsLastChange(t *testing.T) {
 // The power is cut at each file operation in turn, from staging to the end of Install.
 func TestPowerLossDuringInstallLeavesOldOrNew(t *testing.T) {
 	stream, newData, reached := busyStream(t, 1)
-	states := map[uint64]map[string]string{cluster.FoundingIndex + 3: dataAt(cluster.FoundingIndex + 3), reached.applied.Index: newData}
+	states := map[uint64]map[string]string{cluster.FoundingIndex + 3: dataAt(cluster.FoundingIndex + 3), reached.Applied.Index: newData}
 	seen := map[uint64]bool{}
 	for cutAt := 1; ; cutAt++ {
 		o, memory := newOptions(t), vfs.NewCrashableMem()
@@ -144,7 +145,7 @@ func TestPowerLossDuringInstallLeavesOldOrNew(t *testing.T) {
 		o.FS = m.survivor
 		s, found := open(t, o)
 		index := found.Replicas[1].Applied.Index
-		if states[index] == nil || installed && index != reached.applied.Index || found.Doubt != "" {
+		if states[index] == nil || installed && index != reached.Applied.Index || found.Doubt != "" {
 			t.Fatalf("cut at operation %d: found %+v", cutAt, found)
 		}
 		expectData(t, s.Group(1), states[index])

@@ -92,7 +92,7 @@ func (s *Store) stage(stream *snapshotReader, room *allocation) (*Staged, error)
 	if err != nil {
 		return nil, err
 	}
-	staged := &Staged{Group: g.id, Applied: stream.applied, Members: stream.members, owner: g, section: section, losses: g.health.losses.Load()}
+	staged := &Staged{Group: g.id, Applied: stream.Applied, Members: stream.Members, owner: g, section: section, losses: g.health.losses.Load()}
 	staged.checked.all = s.Level() >= level.Third
 	w := tableWriter{store: s, room: room}
 	defer w.removeTables()

@@ -43,7 +43,7 @@ type steadyBoot struct {
 // Lead is how far the last release's monotonic clock is ahead of this one's. If the seal has lasted, the memory
 // beside it has too, and decides alone: the last release removes its record there to accept the clocks.
 func (s *Store) SteadyRecord(lead time.Duration, sealLasted bool) guard.SteadyRecord {
-	inMemory, _ := os.ReadFile(s.log.seal.steadyFile())
+	inMemory, _ := os.ReadFile(s.seal.steadyFile())
 	record := decodeSteady(inMemory)
 	if record.At == 0 {
 		record = decodeReleasedSteady(inMemory, lead)
@@ -94,11 +94,11 @@ func encodeSteady(r guard.SteadyRecord) []byte {
 // A failure costs no more than a reboot or a crash would, so it is not reported.
 func (s *Store) RecordSteady(r guard.SteadyRecord) {
 	if r.At == 0 {
-		_ = os.Remove(s.log.seal.steadyFile())
+		_ = os.Remove(s.seal.steadyFile())
 		return
 	}
 	// It is overwritten in one call, and not truncated first, so no crash leaves it empty.
-	if file, err := os.OpenFile(s.log.seal.steadyFile(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+	if file, err := os.OpenFile(s.seal.steadyFile(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		_ = errors.Join(binary.Write(file, binary.LittleEndian, encodeSteady(r)), file.Close())
 	}
 }

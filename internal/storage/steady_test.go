@@ -13,7 +13,7 @@ import (
 func TestTheLatestSteadyTimeOfThisBootIsRecalled(t *testing.T) {
 	o := initialized(t)
 	s, _ := open(t, o)
-	inMemory := s.log.seal.steadyFile()
+	inMemory := s.seal.steadyFile()
 	if inMemory == "" || bootName() == "" {
 		t.Skip("the system has no memory for a seal, or no name for its boot")
 	}

@@ -3,7 +3,6 @@ package storage
 import (
 	"os"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -23,12 +22,4 @@ func bootName() string {
 	}
 	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // older kernels have none
 	return string(boot) + string(offsets)
-}
-
-// bypassPageCache asks for direct writes. They are only faster, so a filesystem
-// that refuses loses nothing else. Some want them aligned to larger pages.
-func bypassPageCache(file vfs.File) {
-	if fd := file.Fd(); fd != vfs.InvalidFd && unix.Getpagesize() == blockBytes {
-		_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
-	}
 }

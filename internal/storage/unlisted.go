@@ -67,7 +67,7 @@ func (s *Store) withholdUnlisted(listed map[string]bool) error {
 			err = vfs.LinkOrCopy(s.disk, from, to)
 		}
 	}
-	return errors.Join(err, s.disk.syncDir(dir), s.disk.syncDir(s.path(dataDir)))
+	return errors.Join(err, s.disk.SyncDir(dir), s.disk.SyncDir(s.path(dataDir)))
 }
 
 // settleUnlisted deletes the withheld tables if every group is whole without them. Otherwise they are damaged data.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tarrow/holdfast/internal/storage/osfs"
 )
 
 // Damage costs data, so a lost sector must be told from a disk that is failing for a while, as those of several nodes
@@ -137,8 +139,8 @@ func (s *Store) readFirstBlock(path string) error {
 		return err
 	}
 	defer file.Close()
-	bypassPageCache(file)
-	if read, err := file.Read(alignedBuffer(blockBytes)[:blockBytes]); read == 0 {
+	osfs.BypassPageCache(file)
+	if read, err := file.Read(osfs.AlignedBuffer(osfs.BlockBytes)[:osfs.BlockBytes]); read == 0 {
 		return err
 	}
 	return nil
@@ -146,9 +148,9 @@ func (s *Store) readFirstBlock(path string) error {
 
 // otherSegmentsFail reports whether the log has segments beside a file, and none of them can be read.
 func (s *Store) otherSegmentsFail(name string) (failed bool) {
-	numbers, err := s.log.segments()
+	numbers, err := s.log.Segments()
 	for _, number := range slices.Backward(numbers) {
-		if path := s.log.path(number); path == name {
+		if path := s.log.Path(number); path == name {
 			continue
 		} else if err := s.sample(path); unreadable(err) {
 			failed = true

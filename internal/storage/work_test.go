@@ -12,6 +12,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/storage/wal"
 )
 
 // countingGroup returns a group, and a function that measures Pebble's work in comparisons of keys.
@@ -23,7 +24,7 @@ func countingGroup(t *testing.T) (*Group, func(operation func()) int64) {
 		comparisons.Add(1)
 		return pebble.DefaultComparer.Compare(a, b)
 	}
-	s := &Store{rows: newRowPool(1 << 20), groups: map[cluster.GroupID]*Group{}, disk: &disk{}, log: &sharedLog{}}
+	s := &Store{rows: newRowPool(1 << 20), groups: map[cluster.GroupID]*Group{}, disk: &disk{}, log: &wal.Log{}}
 	s.options.Logger = slog.New(slog.DiscardHandler)
 	s.db = must(pebble.Open("", &pebble.Options{
 		FS: vfs.NewMem(), Comparer: &comparer, Logger: pebbleLogger{s}, MemTableSize: 64 << 20, CacheSize: 256 << 20,

@@ -1,9 +1,10 @@
-package storage
+package wal
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,14 +17,9 @@ import (
 )
 
 const (
-	// DefaultArchiveBytes is the archive's budget on a disk of eight times that size or more.
-	DefaultArchiveBytes = 4 << 30
-	// NoArchive is the budget that turns the archive off, since zero asks for the default.
-	NoArchive = -1
 	// archiveFileBytes ends a file of the archive, which is the unit of reading and of deletion.
 	archiveFileBytes = 1 << 20
 
-	archiveDir        = "archive"
 	archiveNameFormat = "%d-%d.entries" // the group, and the index before the file's first entry
 )
 
@@ -34,12 +30,28 @@ const (
 // Nothing depends on the archive. It is never synced, and whatever it loses, cannot write or
 // finds damaged costs a member a snapshot. So its methods return no errors.
 type Archive struct {
-	store  *Store
-	budget int64
-	bytes  atomic.Int64
+	options ArchiveOptions
+	bytes   atomic.Int64
 
 	mu     sync.Mutex
 	groups map[cluster.GroupID]*archivedLog
+}
+
+// ArchiveOptions are all that an Archive knows of its store.
+type ArchiveOptions struct {
+	// FS goes round the store's policy for errors, under which a full disk would make a write wait.
+	FS  vfs.FS
+	Dir string
+	// Budget is the most that it may hold. A negative one turns it off.
+	Budget int64
+	// WriteBackBytes is how much of a file the system may leave unwritten.
+	WriteBackBytes int64
+	Logger         *slog.Logger
+
+	ReadFile   func(name string) ([]byte, error)
+	Founding   func() cluster.Founding
+	NearlyFull func() bool
+	Wrote      func(bytes int)
 }
 
 // archivedLog is one group's files, in order. There may be gaps between them.
@@ -56,21 +68,17 @@ type archiveFile struct {
 	bytes int64
 }
 
-// Archive returns the store's archive.
-func (s *Store) Archive() *Archive { return &s.archive }
-
-// open finds the files that earlier processes left.
-func (a *Archive) open(s *Store) {
-	a.store, a.groups = s, map[cluster.GroupID]*archivedLog{}
-	a.budget = cmp.Or(s.options.ArchiveBytes, s.disk.space.scaled(DefaultArchiveBytes, 8))
-	names, _ := s.options.FS.List(s.path(archiveDir)) // there may be no such directory yet
+// OpenArchive finds the files that earlier processes left.
+func OpenArchive(o ArchiveOptions) *Archive {
+	a := &Archive{options: o, groups: map[cluster.GroupID]*archivedLog{}}
+	names, _ := o.FS.List(o.Dir) // there may be no such directory yet
 	for _, name := range names {
 		var group cluster.GroupID
 		var after uint64
 		if _, err := fmt.Sscanf(name, archiveNameFormat, &group, &after); err != nil {
 			continue
 		}
-		if info, err := s.options.FS.Stat(a.path(group, after)); err == nil {
+		if info, err := o.FS.Stat(a.Path(group, after)); err == nil {
 			log := a.logOf(group)
 			log.files = append(log.files, archiveFile{after: after, bytes: info.Size()})
 			a.count(log, info.Size())
@@ -79,11 +87,13 @@ func (a *Archive) open(s *Store) {
 	for _, log := range a.groups {
 		slices.SortFunc(log.files, func(a, b archiveFile) int { return cmp.Compare(a.after, b.after) })
 	}
-	a.keepWithin(a.budget)
+	a.keepWithin(a.options.Budget)
+	return a
 }
 
-func (a *Archive) path(group cluster.GroupID, after uint64) string {
-	return a.store.disk.PathJoin(a.store.path(archiveDir), fmt.Sprintf(archiveNameFormat, group, after))
+// Path returns the name of the file whose entries follow an index.
+func (a *Archive) Path(group cluster.GroupID, after uint64) string {
+	return a.options.FS.PathJoin(a.options.Dir, fmt.Sprintf(archiveNameFormat, group, after))
 }
 
 func (a *Archive) logOf(group cluster.GroupID) *archivedLog {
@@ -99,18 +109,18 @@ func (a *Archive) count(log *archivedLog, bytes int64) {
 }
 
 // Budget is the most that the archive may hold.
-func (a *Archive) Budget() int64 { return max(0, a.budget) }
+func (a *Archive) Budget() int64 { return max(0, a.options.Budget) }
 
 // markOf ties a frame to its group, and to the founding whose history it is part of.
-func (a *Archive) markOf(group cluster.GroupID) mark {
-	return mark{epoch: 1 + uint64(a.store.Founding()), sequence: uint64(group)}
+func (a *Archive) markOf(group cluster.GroupID) Mark {
+	return Mark{Epoch: 1 + uint64(a.options.Founding()), Sequence: uint64(group)}
 }
 
 // Add keeps committed entries that follow prev.
 func (a *Archive) Add(group cluster.GroupID, prev replica.Position, entries []*raftpb.Entry) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.budget < 0 || a.store.nearlyFull() {
+	if a.options.Budget < 0 || a.options.NearlyFull() {
 		return
 	}
 	log := a.logOf(group)
@@ -125,23 +135,22 @@ func (a *Archive) Add(group cluster.GroupID, prev replica.Position, entries []*r
 			size += int64(len(entries[count].Data))
 		}
 		if err := a.write(group, file, prev, entries[:count]); err != nil {
-			a.store.options.Logger.Warn("could not archive entries, so a member that lacks them will need a snapshot", "group", group, "error", err)
+			a.options.Logger.Warn("could not archive entries, so a member that lacks them will need a snapshot", "group", group, "error", err)
 			a.removeFiles(group, allFiles)
 			return
 		}
 		prev, entries = replica.PositionOf(entries[count-1]), entries[count:]
 		log.last = prev
 	}
-	a.keepWithin(a.budget)
+	a.keepWithin(a.options.Budget)
 }
 
-// write goes round the store's policy for errors, under which a full disk would make it wait.
 func (a *Archive) write(group cluster.GroupID, to *archiveFile, prev replica.Position, entries []*raftpb.Entry) error {
-	fs := a.store.options.FS
-	if err := fs.MkdirAll(a.store.path(archiveDir), 0o700); err != nil {
+	fs := a.options.FS
+	if err := fs.MkdirAll(a.options.Dir, 0o700); err != nil {
 		return err
 	}
-	file, err := fs.OpenReadWrite(a.path(group, to.after), vfs.WriteCategoryUnspecified)
+	file, err := fs.OpenReadWrite(a.Path(group, to.after), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -150,12 +159,12 @@ func (a *Archive) write(group cluster.GroupID, to *archiveFile, prev replica.Pos
 	header := frameHeader(to.after, a.markOf(group), func(visit func([]byte)) { visit(payload) })
 	written, err := file.WriteAt(append(header, payload...), to.bytes)
 	// The system would otherwise write half a minute's files at once, ahead of the log's syncs.
-	if end := to.bytes + int64(written); err == nil && end/writeBackBytes > to.bytes/writeBackBytes {
+	if end := to.bytes + int64(written); err == nil && end/a.options.WriteBackBytes > to.bytes/a.options.WriteBackBytes {
 		_, err = file.SyncTo(end)
 	}
 	to.bytes += int64(written)
 	a.count(a.groups[group], int64(written))
-	a.store.disk.space.wrote(written)
+	a.options.Wrote(written)
 	return errors.Join(err, file.Close())
 }
 
@@ -168,10 +177,10 @@ func (a *Archive) Read(group cluster.GroupID, after uint64) (prev replica.Positi
 		return prev, nil
 	}
 	run := a.readFile(group, file.after)
-	if run.trim(after); run.prev.Index != after {
+	if run.trim(after); run.Prev.Index != after {
 		return prev, nil
 	}
-	return run.prev, run.entries
+	return run.Prev, run.Entries
 }
 
 // fileFor returns the only file that may have the entry after an index.
@@ -187,18 +196,18 @@ func (a *Archive) fileFor(group cluster.GroupID, after uint64) (_ archiveFile, f
 }
 
 // readFile returns the entries of a file, as far as they are sound.
-func (a *Archive) readFile(group cluster.GroupID, after uint64) (run tail) {
-	content, _ := a.store.disk.readFile(a.path(group, after)) // what it could not read fails its checksum
+func (a *Archive) readFile(group cluster.GroupID, after uint64) (run Tail) {
+	content, _ := a.options.ReadFile(a.Path(group, after)) // what it could not read fails its checksum
 	for {
 		f, valid := parseFrame(content, after)
-		if !valid || f.mark != a.markOf(group) {
+		if !valid || f.Mark != a.markOf(group) {
 			return run
 		}
-		records, err := decodeRecords(f.payload)
-		if err != nil || len(records) != 1 {
+		next, ok := DecodeTail(f.payload)
+		if !ok {
 			return run
 		}
-		run.splice(records[0].Prev, records[0].Entries)
+		run.splice(next.Prev, next.Entries)
 		content = content[frameHeaderBytes+len(f.payload):]
 	}
 }
@@ -210,14 +219,14 @@ func (a *Archive) Forget(group cluster.GroupID) {
 	a.removeFiles(group, allFiles)
 }
 
-// giveWay empties the archive, because the disk is short of space for things that matter more.
-func (a *Archive) giveWay() {
-	if a.bytes.Load() > 0 {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.keepWithin(0)
-		a.store.disk.space.measure()
-	}
+// Bytes is how much the archive holds.
+func (a *Archive) Bytes() int64 { return a.bytes.Load() }
+
+// Clear deletes everything.
+func (a *Archive) Clear() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.keepWithin(0)
 }
 
 // keepWithin takes the oldest files of whichever group has the most. So a busy group may use
@@ -244,7 +253,7 @@ func (a *Archive) removeFiles(group cluster.GroupID, chosen func(archiveFile) bo
 		if !chosen(f) {
 			return false
 		}
-		_ = a.store.options.FS.Remove(a.path(group, f.after)) // the next start finds one that stays
+		_ = a.options.FS.Remove(a.Path(group, f.after)) // the next start finds one that stays
 		a.count(log, -f.bytes)
 		return true
 	})

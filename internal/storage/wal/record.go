@@ -1,4 +1,4 @@
-package storage
+package wal
 
 import (
 	"bytes"
@@ -35,7 +35,7 @@ const (
 type record struct {
 	kind recordKind
 	replica.Write
-	reached progress // of a recordReached
+	reached Progress // of a recordReached
 }
 
 // appendRecords appends the records that make up a write.
@@ -65,7 +65,7 @@ func (r *record) appendHead(b []byte) []byte {
 		b = wire.AppendMembers(b, r.Removal)
 	}
 	if r.kind == recordReached {
-		b = r.reached.append(b)
+		b = r.reached.Append(b)
 	}
 	return b
 }
@@ -83,7 +83,7 @@ func decodeRecords(payload []byte) ([]record, error) {
 	r := wire.NewReader(payload)
 	for r.More() {
 		next := record{kind: recordKind(r.UpTo(uint64(recordRemoval)))}
-		next.Group = readGroup(r)
+		next.Group = ReadGroup(r)
 		next.VoteState = replica.VoteState{Term: r.Uint(), Vote: r.Node()}
 		r.Flags(&next.VoteState.Suspect, &next.VoteState.Blank)
 		next.Commit = r.Uint()
@@ -100,7 +100,7 @@ func decodeRecords(payload []byte) ([]record, error) {
 			next.Removal = r.Members()
 		}
 		if next.kind == recordReached {
-			next.reached = readProgress(r)
+			next.reached = ReadProgress(r)
 		}
 		records = append(records, next)
 	}

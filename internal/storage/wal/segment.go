@@ -1,4 +1,4 @@
-package storage
+package wal
 
 import (
 	"bytes"
@@ -6,9 +6,10 @@ import (
 	"errors"
 	"hash/crc32"
 	"math"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tarrow/holdfast/internal/storage/osfs"
 )
 
 // A segment is a file of frames, packed end to end:
@@ -20,8 +21,6 @@ import (
 const frameHeaderBytes = 24
 
 const (
-	// blockBytes is the alignment that direct writes need.
-	blockBytes = 4096
 	// growthBytes is how far ahead a new file is filled with zeros. A sync that
 	// grows a file must also commit its metadata, and one that overwrites need not.
 	growthBytes = 128 << 10
@@ -29,16 +28,16 @@ const (
 	keptBufferBytes = 2 << 20
 )
 
-// mark says how far a log has come.
-type mark struct {
+// Mark says how far a log has come.
+type Mark struct {
 	// epoch is drawn at random whenever the log's past is in doubt, so that the
 	// sequences of two histories are never compared.
-	epoch    uint64
-	sequence uint64
+	Epoch    uint64
+	Sequence uint64
 }
 
 type frame struct {
-	mark
+	Mark
 	payload []byte
 }
 
@@ -57,11 +56,11 @@ func (p pieces) length() (length int) {
 	return length
 }
 
-func frameHeader(segment uint64, at mark, payload pieces) []byte {
+func frameHeader(segment uint64, at Mark, payload pieces) []byte {
 	header := make([]byte, 4, frameHeaderBytes)
 	header = binary.LittleEndian.AppendUint32(header, uint32(payload.length()))
-	header = binary.LittleEndian.AppendUint64(header, at.epoch)
-	header = binary.LittleEndian.AppendUint64(header, at.sequence)
+	header = binary.LittleEndian.AppendUint64(header, at.Epoch)
+	header = binary.LittleEndian.AppendUint64(header, at.Sequence)
 	checksum := frameChecksum(segment, header[4:])
 	payload(func(piece []byte) { checksum = crc32.Update(checksum, castagnoli, piece) })
 	binary.LittleEndian.PutUint32(header, checksum)
@@ -73,8 +72,8 @@ func parseFrame(b []byte, segment uint64) (f frame, valid bool) {
 		return f, false
 	}
 	end := frameHeaderBytes + int64(binary.LittleEndian.Uint32(b[4:]))
-	f.mark = mark{epoch: binary.LittleEndian.Uint64(b[8:]), sequence: binary.LittleEndian.Uint64(b[16:])}
-	if end > int64(len(b)) || f.epoch == 0 || binary.LittleEndian.Uint32(b) != frameChecksum(segment, b[4:end]) {
+	f.Mark = Mark{Epoch: binary.LittleEndian.Uint64(b[8:]), Sequence: binary.LittleEndian.Uint64(b[16:])}
+	if end > int64(len(b)) || f.Epoch == 0 || binary.LittleEndian.Uint32(b) != frameChecksum(segment, b[4:end]) {
 		return f, false
 	}
 	f.payload = b[frameHeaderBytes:end]
@@ -87,15 +86,15 @@ func parseFrame(b []byte, segment uint64) (f frame, valid bool) {
 // segment before helps to find one when the first frame is the damaged one.
 func parseSegment(b []byte, segment, earlierEpoch uint64) (frames []frame, damaged bool) {
 	first, _ := parseFrame(b, segment)
-	for next := first.mark; ; next.sequence++ {
+	for next := first.Mark; ; next.Sequence++ {
 		f, valid := parseFrame(b, segment)
-		if !valid || f.mark != next {
+		if !valid || f.Mark != next {
 			break
 		}
 		frames = append(frames, f)
 		b = b[frameHeaderBytes+len(f.payload):]
 	}
-	return frames, holdsFrame(b, segment, first.epoch) || len(frames) == 0 && holdsFrame(b, segment, earlierEpoch)
+	return frames, holdsFrame(b, segment, first.Epoch) || len(frames) == 0 && holdsFrame(b, segment, earlierEpoch)
 }
 
 // endMarker follows a segment's last frame, and the next frame overwrites it. Without it, damage
@@ -108,8 +107,8 @@ func endMarker(segment uint64) (marker [8]byte) {
 
 // beginsFrame reports whether b begins with the frame at a mark, whole or not. Either its mark or its checksum must
 // say so. A mark that is merely near will not do: a recycled file begins with an earlier frame of the same epoch.
-func beginsFrame(b []byte, segment uint64, at mark) bool {
-	if len(b) < frameHeaderBytes || at.epoch == 0 {
+func beginsFrame(b []byte, segment uint64, at Mark) bool {
+	if len(b) < frameHeaderBytes || at.Epoch == 0 {
 		return false
 	}
 	payload := b[frameHeaderBytes:]
@@ -148,22 +147,22 @@ type segment struct {
 	buffer []byte
 }
 
-func openSegment(disk *disk, path string, number uint64) (*segment, error) {
+func openSegment(disk Disk, path string, number uint64) (*segment, error) {
 	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	info, err := file.Stat()
-	if err := errors.Join(err, disk.syncDir(disk.PathDir(path))); err != nil {
+	if err := errors.Join(err, disk.SyncDir(disk.PathDir(path))); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	bypassPageCache(file)
+	osfs.BypassPageCache(file)
 	return &segment{number: number, file: file, fileBytes: info.Size()}, nil
 }
 
 // write adds a frame and syncs it. A frame that is larger than the buffer takes
 // several writes, and a crash between them tears it as any other crash might.
-func (s *segment) write(at mark, payload pieces) error {
+func (s *segment) write(at Mark, payload pieces) error {
 	err := s.add(frameHeader(s.number, at, payload))
 	payload(func(piece []byte) {
 		if err == nil {
@@ -180,7 +179,7 @@ func (s *segment) write(at mark, payload pieces) error {
 func (s *segment) markEnd() error {
 	marker := endMarker(s.number)
 	if s.buffer == nil {
-		s.buffer = alignedBuffer(growthBytes)
+		s.buffer = osfs.AlignedBuffer(growthBytes)
 	}
 	if len(s.buffer)+len(marker) > cap(s.buffer) {
 		if err := s.writeBuffer(nil); err != nil {
@@ -196,7 +195,7 @@ func (s *segment) markEnd() error {
 // add copies bytes to the buffer, and writes that out whenever it can take no more.
 func (s *segment) add(b []byte) error {
 	if wanted := len(s.buffer) + len(b); wanted > cap(s.buffer) && cap(s.buffer) < keptBufferBytes {
-		s.buffer = append(alignedBuffer(min(roundUp(2*wanted, growthBytes), keptBufferBytes)), s.buffer...)
+		s.buffer = append(osfs.AlignedBuffer(min(osfs.RoundUp(2*wanted, growthBytes), keptBufferBytes)), s.buffer...)
 	}
 	for {
 		fits := min(len(b), cap(s.buffer)-len(s.buffer))
@@ -213,7 +212,7 @@ func (s *segment) add(b []byte) error {
 // writeBuffer writes the buffer, and a trailer that does not count as used.
 func (s *segment) writeBuffer(trailer []byte) error {
 	filled := len(s.buffer)
-	start, size := s.used-int64(filled), roundUp(filled+len(trailer), blockBytes)
+	start, size := s.used-int64(filled), osfs.RoundUp(filled+len(trailer), osfs.BlockBytes)
 	if start+int64(size) > s.fileBytes {
 		size = max(size, growthBytes)
 	}
@@ -223,14 +222,6 @@ func (s *segment) writeBuffer(trailer []byte) error {
 		return err
 	}
 	s.fileBytes = max(s.fileBytes, start+int64(size))
-	s.buffer = append(s.buffer[:0], s.buffer[filled/blockBytes*blockBytes:]...)
+	s.buffer = append(s.buffer[:0], s.buffer[filled/osfs.BlockBytes*osfs.BlockBytes:]...)
 	return nil
-}
-
-func roundUp(n, unit int) int { return (n + unit - 1) / unit * unit }
-
-func alignedBuffer(capacity int) []byte {
-	b := make([]byte, capacity+blockBytes)
-	skip := -uintptr(unsafe.Pointer(unsafe.SliceData(b))) % blockBytes
-	return b[skip : skip : skip+uintptr(capacity)]
 }

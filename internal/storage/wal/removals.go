@@ -1,11 +1,10 @@
-package storage
+package wal
 
 import (
 	"maps"
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -28,13 +27,4 @@ func (all removals) checkpoint(visit func([]byte)) {
 		r := record{kind: recordRemoval, Write: replica.Write{Group: group, Removal: all[group]}}
 		visit(r.append(nil))
 	}
-}
-
-// noteBirth raises a directory that began empty, or missed finalize, before it records a birth. Only a group
-// of the third level has one. Without its birth, a stray's list would pass for true after a restart.
-func (s *Store) noteBirth(members cluster.Members) error {
-	if members.Birth == 0 {
-		return nil
-	}
-	return s.RaiseLevel(level.Third)
 }

@@ -1,0 +1,33 @@
+package storage
+
+import (
+	"cmp"
+
+	"github.com/tarrow/holdfast/internal/storage/wal"
+)
+
+const (
+	// DefaultArchiveBytes is the archive's budget on a disk of eight times that size or more.
+	DefaultArchiveBytes = 4 << 30
+	// NoArchive is the budget that turns the archive off, since zero asks for the default.
+	NoArchive = -1
+)
+
+// Archive returns the store's archive.
+func (s *Store) Archive() *wal.Archive { return s.archive }
+
+func (s *Store) openArchive() {
+	s.archive = wal.OpenArchive(wal.ArchiveOptions{
+		FS: s.options.FS, Dir: s.path(archiveDir), Logger: s.options.Logger, WriteBackBytes: writeBackBytes,
+		Budget:   cmp.Or(s.options.ArchiveBytes, s.disk.space.scaled(DefaultArchiveBytes, 8)),
+		ReadFile: s.disk.readFile, Founding: s.Founding, NearlyFull: s.nearlyFull, Wrote: s.disk.space.wrote,
+	})
+}
+
+// clearArchive is for when the disk is short of space for things that matter more.
+func (s *Store) clearArchive() {
+	if s.archive.Bytes() > 0 {
+		s.archive.Clear()
+		s.disk.space.measure()
+	}
+}
