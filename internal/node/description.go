@@ -12,6 +12,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/storage"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 // ErrRenumbered is the failure of a node whose provisional ID the catalog has given to another. Start it again.
@@ -36,7 +37,7 @@ func (o Options) Describe() (cluster.Description, error) {
 
 // Recall returns what the data directory alone says of the cluster.
 func (o Options) Recall() cluster.Description {
-	recalled, _ := storage.RecallDescription(o.FS, o.DataDir)
+	recalled, _ := datadir.RecallDescription(o.FS, o.DataDir)
 	return recalled
 }
 

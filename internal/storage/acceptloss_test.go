@@ -40,7 +40,7 @@ func TestTheLossOfEmptyReplicasIsAcceptedForOneStart(t *testing.T) {
 			}
 		}
 		s, found := open(t, o)
-		if s.TakeAcceptedLoss(found) != accepts {
+		if s.TakeAcceptedLoss(found.Doubt) != accepts {
 			t.Errorf("the start should find the word: %t", accepts)
 		}
 		check(t, s.Close())
@@ -55,8 +55,8 @@ func TestTheMarkOfAnAcceptedLossLastsUntilItsReplicasAreProved(t *testing.T) {
 			reboot(t, o)
 		}
 		s, found := open(t, o)
-		if s.doubt.Accepted != (start < 3) {
-			t.Errorf("at start %d the record is %+v", start, s.doubt)
+		if s.HasAcceptedLoss() != (start < 3) {
+			t.Errorf("at start %d HasAcceptedLoss is %v", start, s.HasAcceptedLoss())
 		}
 		for _, saved := range found.Replicas {
 			if start == 2 {
@@ -75,7 +75,7 @@ func TestTheLossOfEmptyReplicasCanBeAcceptedAgainBesideOldOnes(t *testing.T) {
 	check(t, AcceptLoss(o))
 	for range 2 {
 		s, found := open(t, o)
-		if !s.TakeAcceptedLoss(found) || s.TakeAcceptedLoss(found) {
+		if !s.TakeAcceptedLoss(found.Doubt) || s.TakeAcceptedLoss(found.Doubt) {
 			t.Error("the start should find the word once")
 		}
 		check(t, s.Close())
@@ -96,7 +96,7 @@ func TestAnImageOfTheDiskCarriesNoAcceptedLoss(t *testing.T) {
 		if check(t, os.CopyFS(o.Dir, os.DirFS(image))); reboots {
 			reboot(t, o)
 		}
-		if s, found = open(t, o); s.TakeAcceptedLoss(found) {
+		if s, found = open(t, o); s.TakeAcceptedLoss(found.Doubt) {
 			t.Errorf("with reboots = %t, the image's word counts", reboots)
 		}
 		check(t, s.Close())

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 const archivedEntryBytes = 100 << 10
@@ -68,7 +69,7 @@ func TestTheArchiveOutlastsARestart(t *testing.T) {
 
 	s.Archive().Forget(0)
 	s.Archive().Forget(1)
-	if left := must(os.ReadDir(filepath.Join(o.Dir, archiveDir))); len(left) > 0 || s.Stats().ArchiveBytes != 0 {
+	if left := must(os.ReadDir(filepath.Join(o.Dir, datadir.ArchiveDir))); len(left) > 0 || s.Stats().ArchiveBytes != 0 {
 		t.Fatalf("%d files and %d bytes are left", len(left), s.Stats().ArchiveBytes)
 	}
 }

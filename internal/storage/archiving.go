@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 	"github.com/tarrow/holdfast/internal/storage/wal"
 )
 
@@ -18,9 +19,9 @@ func (s *Store) Archive() *wal.Archive { return s.archive }
 
 func (s *Store) openArchive() {
 	s.archive = wal.OpenArchive(wal.ArchiveOptions{
-		FS: s.options.FS, Dir: s.path(archiveDir), Logger: s.options.Logger, WriteBackBytes: writeBackBytes,
+		FS: s.options.FS, Dir: s.Path(datadir.ArchiveDir), Logger: s.options.Logger, WriteBackBytes: writeBackBytes,
 		Budget:   cmp.Or(s.options.ArchiveBytes, s.disk.space.scaled(DefaultArchiveBytes, 8)),
-		ReadFile: s.disk.readFile, Founding: s.Founding, NearlyFull: s.nearlyFull, Wrote: s.disk.space.wrote,
+		ReadFile: s.disk.ReadFile, Founding: s.Founding, NearlyFull: s.nearlyFull, Wrote: s.disk.space.wrote,
 	})
 }
 

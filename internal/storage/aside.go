@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 	"github.com/tarrow/holdfast/internal/storage/wal"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -49,7 +51,7 @@ func decodeSequel(content []byte) (q sequel, sound bool) {
 // The copy is made among the staged files, which a start deletes, so that a crash leaves no half of one.
 func (g *Group) linkAside(prefix string) (dir string, err error) {
 	s, name := g.store, fmt.Sprint(prefix, g.id, "-", timestamp())
-	draft := s.disk.PathJoin(s.path(stagingDir), name)
+	draft := s.disk.PathJoin(s.Path(datadir.StagingDir), name)
 	if err := s.flush(); err != nil {
 		return "", err
 	}
@@ -59,15 +61,15 @@ func (g *Group) linkAside(prefix string) (dir string, err error) {
 		// The cause is not wrapped, since a store goes on after an error that is damage.
 		return "", fmt.Errorf("could not keep a copy of the data of group %d, which therefore stays in place: %v; check the disk, then restart the node", g.id, err)
 	}
-	described, _ := RecallDescription(s.disk.FS, s.options.Dir)
+	described, _ := datadir.RecallDescription(s.disk.FS, s.options.Dir)
 	rest := sequel{s.log.TailOf(g.id), s.options.IDRetention, s.options.FoundedGroups, described.Register.Cluster}
-	if prefix == disputedPrefix { // the next entry deletes what the copy is made for
+	if prefix == datadir.DisputedPrefix { // the next entry deletes what the copy is made for
 		rest.Tail = wal.Tail{Prev: s.log.ReachedBy(g.id).Applied}
 	}
-	if err := s.disk.replaceFile(s.disk.PathJoin(draft, sequelFile), rest.encode()); err != nil {
+	if err := s.disk.ReplaceFile(s.disk.PathJoin(draft, sequelFile), rest.encode()); err != nil {
 		return "", err
 	}
-	return s.path(name), s.disk.move(draft, s.path(name))
+	return s.Path(name), s.disk.move(draft, s.Path(name))
 }
 
 // linkTables links the group's tables into a Pebble database of their own. That takes no
@@ -103,10 +105,10 @@ func (g *Group) KeepAsideUnless(reason string, isNeedless func(dir string) bool)
 	}
 	return s.use(func() (err error) {
 		if g.health.lost.Load() {
-			err = errors.Join(s.renameCopies(g.copyPrefix(), fmt.Sprint(givenUpPrefix, g.id, "-")), s.renameCopies(damagedDataPrefix, givenUpDataPrefix))
+			err = errors.Join(s.renameCopies(g.copyPrefix(), fmt.Sprint(datadir.GivenUpPrefix, g.id, "-")), s.renameCopies(datadir.DamagedDataPrefix, datadir.GivenUpDataPrefix))
 		} else {
 			var dir string
-			if dir, err = g.linkAside(givenUpPrefix); err == nil && isNeedless(dir) {
+			if dir, err = g.linkAside(datadir.GivenUpPrefix); err == nil && isNeedless(dir) {
 				return s.disk.RemoveAll(dir)
 			}
 		}
@@ -122,8 +124,26 @@ func (s *Store) renameCopies(prefix, other string) error {
 	names, err := s.disk.List(s.options.Dir)
 	for _, name := range names {
 		if rest, has := strings.CutPrefix(name, prefix); has {
-			err = errors.Join(err, s.disk.move(s.path(name), s.path(other+rest)))
+			err = errors.Join(err, s.disk.move(s.Path(name), s.Path(other+rest)))
 		}
 	}
 	return err
+}
+
+// setAside moves those of the paths that exist into a new directory.
+func (s *Store) setAside(reason string, paths ...string) error {
+	aside := s.Path("damaged-" + timestamp())
+	for _, path := range paths {
+		if _, err := s.disk.Stat(path); errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		if err := s.disk.MakeDir(aside); err != nil {
+			return err
+		}
+		if err := s.disk.move(path, s.disk.PathJoin(aside, s.disk.PathBase(path))); err != nil {
+			return err
+		}
+		s.options.Logger.Error("set damaged files aside; delete them once the node has caught up", "reason", reason, "from", path, "to", aside)
+	}
+	return nil
 }

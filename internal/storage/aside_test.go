@@ -17,6 +17,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 // openWithFailingReads returns a running store, in which reads of the chosen files fail from now on.
@@ -123,7 +124,7 @@ func TestNoBitOfTheManifestCostsATableThatIsNeeded(t *testing.T) {
 
 func TestWhatAnInterruptedCompactionLeftIsDeleted(t *testing.T) {
 	d := newThreeGroups(t)
-	check(t, os.WriteFile(filepath.Join(d.Dir, dataDir, "000999.sst"), []byte("half a table"), 0o600))
+	check(t, os.WriteFile(filepath.Join(d.Dir, datadir.DataDir, "000999.sst"), []byte("half a table"), 0o600))
 	d.expectLost(t, false, false, false)
 	if left := files(d.Options, "*/000999.sst"); len(left) > 0 {
 		t.Errorf("%v is still there", left)
@@ -186,7 +187,7 @@ func TestASnapshotThatTheManifestForgetsIsKept(t *testing.T) {
 	offered, stream := offeredStream(t, 0, 9, megabytes(1))
 	staged := must(s.receiveSnapshot(stream, offered))
 	largest := slices.MaxFunc(must(s.tables()), func(a, b table) int { return cmp.Compare(a.bytes, b.bytes) })
-	putBack := copyDir(t, s.path(dataDir))
+	putBack := copyDir(t, s.Path(datadir.DataDir))
 	check(t, errors.Join(s.Group(0).Install(staged), s.Close()))
 	putBack()
 	inspect(t, o)

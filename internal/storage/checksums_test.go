@@ -209,9 +209,9 @@ func TestNoChecksumIsStoredBelowTheThirdLevel(t *testing.T) {
 
 // leaveHalfAReserve fills the disk until it is that far from being nearly full, and returns the file that does so.
 func leaveHalfAReserve(t *testing.T, s *Store) string {
-	space, ballast := &s.disk.space, s.path("ballast")
+	space, ballast := &s.disk.space, s.Path("ballast")
 	space.measure()
-	check(t, s.disk.replaceFile(ballast, make([]byte, space.above(stopSnapshots)-space.reserve/2)))
+	check(t, s.disk.ReplaceFile(ballast, make([]byte, space.above(stopSnapshots)-space.reserve/2)))
 	space.measure()
 	return ballast
 }

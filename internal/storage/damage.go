@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 // No Pebble table holds the keys of two groups (see pebbleOptions). So a table
@@ -24,17 +25,6 @@ import (
 //  3. Install puts a peer's snapshot in its place.
 //
 // The group's log and vote state play no part, and go on being written throughout.
-
-// The prefixes of names in the data directory.
-const (
-	// A condemned group has such a file, followed by its number, until its data
-	// has been set aside. A crash therefore cannot undo the finding.
-	condemnedPrefix = "CONDEMNED-"
-	// The directories in which the damaged data of one group, or of all, is kept
-	// for as long as it may be the last copy.
-	damagedGroupPrefix = "damaged-group-"
-	damagedDataPrefix  = "damaged-data-"
-)
 
 // health says whether a group's data can be used. Any goroutine may read it.
 type health struct {
@@ -56,7 +46,7 @@ func (s *Store) Damaged() <-chan cluster.GroupID { return s.damaged }
 // Usable reports whether the group's data is neither condemned nor lost.
 func (g *Group) Usable() bool { return !g.health.condemned.Load() && !g.health.lost.Load() }
 
-func (g *Group) condemnedFile() string { return fmt.Sprint(condemnedPrefix, g.id) }
+func (g *Group) condemnedFile() string { return fmt.Sprint(datadir.CondemnedPrefix, g.id) }
 
 // condemn records that the group's data must not be used, and reports whether that
 // is news. Any goroutine may call it, even from inside Pebble.
@@ -68,7 +58,7 @@ func (g *Group) condemn(reason error) bool {
 		return false
 	}
 	s.options.Logger.Error("giving up a replica's data; it keeps its log and its vote, and will copy the data from its leader", "group", g.id, "reason", reason)
-	if err := s.disk.createEmpty(s.path(g.condemnedFile())); err != nil {
+	if err := s.disk.createEmpty(s.Path(g.condemnedFile())); err != nil {
 		s.fail(err)
 	}
 	select {
@@ -137,7 +127,7 @@ func (g *Group) SetAside() error {
 			return err
 		}
 		if !g.health.lost.Load() && !g.displaced.Swap(false) {
-			if _, err := g.linkAside(damagedGroupPrefix); err != nil {
+			if _, err := g.linkAside(datadir.DamagedGroupPrefix); err != nil {
 				return err
 			}
 		}
@@ -149,11 +139,11 @@ func (g *Group) SetAside() error {
 		g.health.mu.Lock()
 		defer g.health.mu.Unlock()
 		g.health.condemned.Store(false)
-		return g.store.removeMarker(g.condemnedFile())
+		return g.store.RemoveMarker(g.condemnedFile())
 	})
 }
 
-func (g *Group) copyPrefix() string { return fmt.Sprint(damagedGroupPrefix, g.id, "-") }
+func (g *Group) copyPrefix() string { return fmt.Sprint(datadir.DamagedGroupPrefix, g.id, "-") }
 
 // recovered records that the group has data again.
 func (g *Group) recovered() {
@@ -171,7 +161,7 @@ func (g *Group) forgetLoss() (wasLost bool) {
 	s.removeCopies(g.copyPrefix())
 	s.removeCopies(g.mismatchFiles())
 	if len(s.lostGroups()) == 0 {
-		s.removeCopies(damagedDataPrefix)
+		s.removeCopies(datadir.DamagedDataPrefix)
 	}
 	return true
 }
@@ -192,7 +182,7 @@ func (s *Store) removeCopies(prefix string) {
 	names, err := s.disk.List(s.options.Dir)
 	for _, name := range names {
 		if strings.HasPrefix(name, prefix) {
-			err = errors.Join(err, s.disk.RemoveAll(s.path(name)))
+			err = errors.Join(err, s.disk.RemoveAll(s.Path(name)))
 		}
 	}
 	if err != nil {
@@ -204,17 +194,17 @@ func (s *Store) removeCopies(prefix string) {
 func (g *Group) removeFromDamagedData() {
 	s := g.store
 	if len(s.lostGroups()) <= 1 {
-		s.removeCopies(damagedDataPrefix)
+		s.removeCopies(datadir.DamagedDataPrefix)
 		return
 	}
 	dirs, _ := s.disk.List(s.options.Dir) // whatever fails here only leaves less room
 	for _, dir := range dirs {
-		if !strings.HasPrefix(dir, damagedDataPrefix) {
+		if !strings.HasPrefix(dir, datadir.DamagedDataPrefix) {
 			continue
 		}
-		names, _ := s.disk.List(s.path(dir))
+		names, _ := s.disk.List(s.Path(dir))
 		for _, name := range names {
-			if path := s.disk.PathJoin(s.path(dir), name); strings.HasSuffix(name, ".sst") && g.ownsTable(path) {
+			if path := s.disk.PathJoin(s.Path(dir), name); strings.HasSuffix(name, ".sst") && g.ownsTable(path) {
 				_ = s.disk.Remove(path)
 			}
 		}
@@ -247,7 +237,7 @@ func (s *Store) recallCondemned() error {
 	names, err := s.disk.List(s.options.Dir)
 	for _, name := range names {
 		var id cluster.GroupID
-		if _, err := fmt.Sscanf(name, condemnedPrefix+"%d", &id); err == nil && id < cluster.GroupIDs {
+		if _, err := fmt.Sscanf(name, datadir.CondemnedPrefix+"%d", &id); err == nil && id < cluster.GroupIDs {
 			s.Group(id).condemn(errors.New("it was condemned before the restart"))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 	"github.com/tarrow/holdfast/internal/storage/wal"
 )
 
@@ -23,7 +24,7 @@ func TestRandomDamageIsHarmlessOrAdmitted(t *testing.T) {
 		check(t, errors.Join(extend(s, 0, index, index), applyUpTo(s.Group(0), at(1, max(1, index-1)))))
 	}
 	check(t, s.Close())
-	paths := slices.Concat(files(o, "*/*"), files(o, identityFile))
+	paths := slices.Concat(files(o, "*/*"), files(o, datadir.IdentityFile))
 	putDataBack, putSealBack := copyDir(t, o.Dir), copyDir(t, o.SealDir)
 	for seed := range scaled(60, 1500) {
 		putDataBack()
@@ -50,7 +51,7 @@ func TestRandomDamageIsHarmlessOrAdmitted(t *testing.T) {
 }
 
 func spoil(t *testing.T, path string, random *rand.Rand) {
-	if random.IntN(8) == 0 && filepath.Base(path) != identityFile {
+	if random.IntN(8) == 0 && filepath.Base(path) != datadir.IdentityFile {
 		check(t, os.Remove(path))
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/dispute"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 // records are a replica's possible parts in a dispute.
@@ -26,7 +27,7 @@ func TestACopyInDisputeDoesNotGiveWayToASnapshot(t *testing.T) {
 			check(t, s.db.Compact(t.Context(), keysOf(0).Start, keysOf(1).End, false))
 			eventually(t, "the old tables are gone", func() bool { return s.disk.space.backlog.Load() < 1<<19 && s.Stats().DataBytes < 7<<20 })
 			s.disk.space.measure()
-			check(t, os.WriteFile(s.path("taken"), make([]byte, s.disk.space.above(stopSnapshots)+2<<20), 0o600))
+			check(t, os.WriteFile(s.Path("taken"), make([]byte, s.disk.space.above(stopSnapshots)+2<<20), 0o600))
 			check(t, g.Remember(record.Append(nil)))
 			if _, err := g.makeRoom(1000, 9); err == nil || g.Usable() != record.Unsettled() {
 				t.Fatalf("making room gave %v, and whether the data is still usable is %v", err, g.Usable())
@@ -53,7 +54,7 @@ func TestACopyThatWasRemovedInADisputeStaysAside(t *testing.T) {
 				check(t, s.Group(0).Drop())
 			}
 			expectData(t, s.Group(0), nil)
-			aside := must(filepath.Glob(s.path(givenUpPrefix + "*")))
+			aside := must(filepath.Glob(s.Path(datadir.GivenUpPrefix + "*")))
 			if len(aside) > 1 || len(aside) == 1 != record.Unsettled() {
 				t.Fatalf("the copies set aside are %q", aside)
 			}

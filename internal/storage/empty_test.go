@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 var waysToClaim = map[string]func(Options) error{
@@ -20,7 +22,7 @@ var waysToClaim = map[string]func(Options) error{
 
 func TestADirectoryOfOtherFilesIsRefusedAndLeftAlone(t *testing.T) {
 	for way, claim := range waysToClaim {
-		for _, folder := range []string{stagingDir, archiveDir, logDir, "photos"} {
+		for _, folder := range []string{datadir.StagingDir, datadir.ArchiveDir, datadir.LogDir, "photos"} {
 			o := newOptions(t)
 			theirs := filepath.Join(o.Dir, folder, "orders.csv")
 			check(t, os.MkdirAll(filepath.Dir(theirs), 0o700))
@@ -38,7 +40,7 @@ func TestADirectoryOfOtherFilesIsRefusedAndLeftAlone(t *testing.T) {
 func TestAFreshVolumeCountsAsEmpty(t *testing.T) {
 	for _, claim := range waysToClaim {
 		o := newOptions(t)
-		for _, folder := range []string{"lost+found", ".snapshot", givenUpPrefix + "0-1"} {
+		for _, folder := range []string{"lost+found", ".snapshot", datadir.GivenUpPrefix + "0-1"} {
 			check(t, os.MkdirAll(filepath.Join(o.Dir, folder), 0o700))
 		}
 		check(t, claim(o))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 // shownOld returns a directory that has rebooted, and that a peer has then shown to be old.
@@ -23,7 +24,7 @@ func shownOld(t *testing.T) Options {
 
 func TestDeletingTheRecordOfDoubtMakesNoOldDiskCount(t *testing.T) {
 	o := shownOld(t)
-	check(t, os.Remove(filepath.Join(o.Dir, doubtFile)))
+	check(t, os.Remove(filepath.Join(o.Dir, datadir.DoubtFile)))
 	if len(inspect(t, o).Old) == 0 {
 		t.Fatal("no replica is known to be old any more")
 	}
@@ -38,7 +39,7 @@ func TestThereIsNoLossToAcceptOnceLeadersHaveMadeItGood(t *testing.T) {
 	for _, saved := range found.Replicas {
 		check(t, s.Append([]replica.Write{trusting(saved)}))
 	}
-	check(t, errors.Join(s.setExtent(1), s.Close()))
+	check(t, errors.Join(s.SetExtent(1), s.Close()))
 	if err := AcceptLoss(o); !errors.Is(err, ErrNoLoss) {
 		t.Errorf("accepting the loss of a sound disk got the error %v", err)
 	}

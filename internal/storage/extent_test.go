@@ -7,15 +7,18 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 func TestTheExtentOutlivesTheLossOfTheDiskOrOfTheSeal(t *testing.T) {
 	wipe := func(t *testing.T, o Options) { check(t, os.RemoveAll(o.Dir)) }
 	start := func(t *testing.T, o Options) { inspect(t, o) }
 	damage := func(t *testing.T, o Options) {
-		check(t, os.WriteFile(filepath.Join(o.Dir, extentFile), []byte("5\n00000000\n"), 0o600))
+		check(t, os.WriteFile(filepath.Join(o.Dir, datadir.ExtentFile), []byte("5\n00000000\n"), 0o600))
 	}
-	loseSealAlone := func(t *testing.T, o Options) { check(t, os.Remove(filepath.Join(o.SealDir, sealName(o)))) }
+	loseSealAlone := func(t *testing.T, o Options) {
+		check(t, os.Remove(filepath.Join(o.SealDir, datadir.SealName(o.directory()))))
+	}
 	type steps = []func(*testing.T, Options)
 	for name, c := range map[string]struct {
 		steps steps

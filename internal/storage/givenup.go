@@ -16,6 +16,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 	"github.com/tarrow/holdfast/internal/storage/wal"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -45,13 +46,13 @@ type GivenUp struct {
 func OpenGivenUp(dir string) (*GivenUp, error) {
 	c := &GivenUp{}
 	var err error
-	for _, prefix := range []string{givenUpPrefix, disputedPrefix, damagedGroupPrefix} {
+	for _, prefix := range []string{datadir.GivenUpPrefix, datadir.DisputedPrefix, datadir.DamagedGroupPrefix} {
 		if _, err = fmt.Sscanf(filepath.Base(dir), prefix+"%d-", &c.Group); err == nil {
 			break
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a copy that was set aside; those have names that begin with %s, %s or %s", dir, givenUpPrefix, disputedPrefix, damagedGroupPrefix)
+		return nil, fmt.Errorf("%s is not a copy that was set aside; those have names that begin with %s, %s or %s", dir, datadir.GivenUpPrefix, datadir.DisputedPrefix, datadir.DamagedGroupPrefix)
 	}
 	events := &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // the read fails, and Pebble would also end the process
 	if c.db, err = pebble.Open(dir, &pebble.Options{EventListener: events, ReadOnly: true, ErrorIfNotExists: true, Logger: quietLogger{pebble.DefaultLogger}}); err != nil {

@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/osfs"
 )
 
 // onAVolume returns a directory that is not in memory, wherever the temporary ones are.
 func onAVolume(t *testing.T) string {
-	if dir := t.TempDir(); !inMemory(dir) {
+	if dir := t.TempDir(); !osfs.InMemory(dir) {
 		return dir
 	}
 	dir := must(filepath.Abs(must(os.MkdirTemp(".", "seals"))))

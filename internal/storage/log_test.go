@@ -21,7 +21,7 @@ func TestStuckGroupDoesNotPinTheLog(t *testing.T) {
 	stuck := writeOf(1, at(1, 1), 7, 3)
 	check(t, s.Append([]replica.Write{stuck}))
 	index := uint64(2)
-	for ; !s.has("log/0000000008.log"); index++ {
+	for ; !s.Has("log/0000000008.log"); index++ {
 		check(t, errors.Join(extend(s, 0, index, index), applyUpTo(s.Group(0), at(1, index))))
 	}
 	check(t, s.Close())

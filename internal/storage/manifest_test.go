@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tarrow/holdfast/internal/bubble"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 // Pebble renumbers its tables before it writes a change to its manifest. If it learns that the write
@@ -85,7 +86,7 @@ func TestAFailedWriteOfTheManifestEndsAStartWithAMessage(t *testing.T) {
 		var calls atomic.Int32
 		o.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			isChange := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSync
-			if isChange && (strings.Contains(op.Path, "MANIFEST") || op.Path == s.path(dataDir)) && calls.Add(1) == failing {
+			if isChange && (strings.Contains(op.Path, "MANIFEST") || op.Path == s.Path(datadir.DataDir)) && calls.Add(1) == failing {
 				return &fs.PathError{Op: "write", Path: op.Path, Err: syscall.EIO}
 			}
 			return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 var levelAndHash = []byte("\x01abcdefgh")
@@ -18,7 +19,7 @@ var levelAndHash = []byte("\x01abcdefgh")
 func withHash(t *testing.T) (*Store, Options) {
 	o := initialized(t)
 	s, _ := open(t, o)
-	check(t, s.recordFormat(level.First))
+	check(t, s.RecordFormat(level.First))
 	check(t, extend(s, 0, 2, 6))
 	withoutChecksums(s).Set(hashKey, levelAndHash)
 	check(t, applyUpTo(s.Group(0), at(1, 5)))
@@ -38,8 +39,8 @@ func disputeAsAnEarlierRelease(t *testing.T, s *Store) (copied string) {
 	check(t, s.db.Set(g.dataKey(hashKey), mask.flip(hashKey, levelAndHash), pebble.NoSync))
 	check(t, s.db.Set(keysOf(0).Start, binary.BigEndian.AppendUint64(stored.encode(), uint64(mask)), pebble.NoSync))
 	remember(t, s, records["open"])
-	copied = s.path(disputedPrefix + "0-1")
-	check(t, errors.Join(s.flush(), g.linkTables(copied), s.disk.createEmpty(s.path(barFile)), s.recordFormat(level.Second)))
+	copied = s.Path(datadir.DisputedPrefix + "0-1")
+	check(t, errors.Join(s.flush(), g.linkTables(copied), s.disk.createEmpty(s.Path(datadir.BarFile)), s.RecordFormat(level.Second)))
 	return copied
 }
 
@@ -55,8 +56,8 @@ func TestADirectoryThatAnEarlierReleaseLeftInDisputeOpensWhole(t *testing.T) {
 			t.Fatalf("the hash is %q, with the error %v, and the record is %+v", hash, err, record)
 		}
 	}
-	if check(t, s.RaiseLevel(level.Third)); s.has(barFile) || s.Level() != level.Third {
-		t.Errorf("the directory is at level %d, and whether it has %s is %v", s.Level(), barFile, s.has(barFile))
+	if check(t, s.RaiseLevel(level.Third)); s.Has(datadir.BarFile) || s.Level() != level.Third {
+		t.Errorf("the directory is at level %d, and whether it has %s is %v", s.Level(), datadir.BarFile, s.Has(datadir.BarFile))
 	}
 
 	kept := must(OpenGivenUp(copied))

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 	"github.com/tarrow/holdfast/internal/storage/rows"
 )
 
@@ -19,9 +20,6 @@ import (
 // a file with its key, which Open reads again. If the value still fails, the group is condemned, however
 // many others the same fault has changed. So it is if a later process makes the very same finding.
 
-// mismatchPrefix begins the name of such a file. It is deleted when the group's data has been replaced.
-const mismatchPrefix = "MISMATCH-"
-
 // mismatch is the error of a value that fails its checksum. The two sums tell one finding from another.
 type mismatch struct {
 	key              string
@@ -30,7 +28,7 @@ type mismatch struct {
 
 func (mismatch) Error() string { return rows.ErrChanged.Error() }
 
-func (g *Group) mismatchFiles() string { return fmt.Sprint(mismatchPrefix, g.id, "-") }
+func (g *Group) mismatchFiles() string { return fmt.Sprint(datadir.MismatchPrefix, g.id, "-") }
 
 // judge turns a mismatch into damage if it is on the disk, and otherwise into an error that fails the store.
 func (g *Group) judge(m mismatch) error {
@@ -38,10 +36,10 @@ func (g *Group) judge(m mismatch) error {
 	if !s.disk.opened.Load() || s.earlierMismatches[name] { // Open has only just read it from the disk
 		return fmt.Errorf("%w: %v", ErrDamaged, m)
 	}
-	if err := s.disk.createEmpty(s.path(name)); err != nil {
+	if err := s.disk.createEmpty(s.Path(name)); err != nil {
 		return fmt.Errorf("%v: %w", m, err)
 	}
-	if file, err := s.disk.FS.OpenReadWrite(s.path(name), vfs.WriteCategoryUnspecified); err == nil {
+	if file, err := s.disk.FS.OpenReadWrite(s.Path(name), vfs.WriteCategoryUnspecified); err == nil {
 		_, _ = file.Write([]byte(m.key)) // the name will do, so this does not wait for space
 		_ = file.Close()
 	}
@@ -55,7 +53,7 @@ func (g *Group) rereadMismatches() error {
 		if !strings.HasPrefix(name, g.mismatchFiles()) {
 			continue
 		}
-		key, _ := s.disk.readFile(s.path(name)) // a wrong key does no harm: only what is stored can fail
+		key, _ := s.disk.ReadFile(s.Path(name)) // a wrong key does no harm: only what is stored can fail
 		stored, closer, err := s.db.Get(g.dataKey(key))
 		if err == nil {
 			_, err = g.checked.value(key, stored)
@@ -77,7 +75,7 @@ func (s *Store) recallMismatches() error {
 	names, err := s.disk.List(s.options.Dir)
 	s.earlierMismatches = map[string]bool{}
 	for _, name := range names {
-		if strings.HasPrefix(name, mismatchPrefix) {
+		if strings.HasPrefix(name, datadir.MismatchPrefix) {
 			s.earlierMismatches[name] = true
 		}
 	}

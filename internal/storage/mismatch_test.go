@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 // storePayee writes the payee at entry 2, in a directory whose values have checksums.
@@ -110,7 +112,7 @@ func TestAFindingWithoutItsKeyIsKnownWhenItIsMadeAgain(t *testing.T) {
 	check(t, s.flush())
 	_, _, _ = s.Group(0).Get(payeeKey)
 	check(t, s.Close())
-	check(t, os.Truncate(must(filepath.Glob(s.path(mismatchPrefix + "*")))[0], 0))
+	check(t, os.Truncate(must(filepath.Glob(s.Path(datadir.MismatchPrefix + "*")))[0], 0))
 	s, _ = open(t, o)
 	if _, _, err := s.Group(0).Get(payeeKey); !errors.Is(err, ErrDamaged) || len(s.Failed()) > 0 {
 		t.Fatalf("the second process got %v, and did not just give up the group's data", err)

@@ -13,7 +13,7 @@ func TestARemovalWithABirthRaisesTheDirectory(t *testing.T) {
 	for birth, want := range map[cluster.Birth]level.Level{0: level.Second, 7: level.Third} {
 		o := initialized(t)
 		s, _ := open(t, o)
-		check(t, s.recordFormat(level.Second))
+		check(t, s.RecordFormat(level.Second))
 		check(t, s.Append([]replica.Write{{Removal: cluster.Members{Index: 5, Term: 2, Birth: birth, Voters: []cluster.NodeID{2}}}}))
 		check(t, s.Close())
 		s, found := open(t, o)

@@ -234,7 +234,7 @@ func TestGroupsThatHaveShrunkGiveWayIfTogetherTheyMakeRoom(t *testing.T) {
 	s.disk.space.measure()
 	// Another program leaves the disk 4 MiB short.
 	taken := make([]byte, s.disk.space.above(stopSnapshots)+4<<20)
-	check(t, os.WriteFile(s.path("taken"), taken, 0o600))
+	check(t, os.WriteFile(s.Path("taken"), taken, 0o600))
 	if _, err := s.Group(0).makeRoom(1000, 9); err == nil || !s.Group(0).Usable() {
 		t.Fatal("data gave way although that would not make room")
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 // A snapshot fails for lack of space. If it waited, it would take each byte that was
@@ -118,7 +119,7 @@ func (s *Store) stage(stream *snapshotReader, room *allocation) (*Staged, error)
 
 // stagingPath returns a new name for a file that the next Open will remove.
 func (s *Store) stagingPath(suffix string) string {
-	return s.disk.PathJoin(s.path(stagingDir), fmt.Sprint(s.stagingFiles.Add(1), suffix))
+	return s.disk.PathJoin(s.Path(datadir.StagingDir), fmt.Sprint(s.stagingFiles.Add(1), suffix))
 }
 
 func (s *Store) unstage(path string) {

@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
+	"github.com/tarrow/holdfast/internal/storage/osfs"
 )
 
 func TestTheLatestSteadyTimeOfThisBootIsRecalled(t *testing.T) {
 	o := initialized(t)
 	s, _ := open(t, o)
-	inMemory := s.seal.steadyFile()
-	if inMemory == "" || bootName() == "" {
+	inMemory := filepath.Join(o.SealDir, datadir.SealName(o.directory())+datadir.SteadySuffix)
+	if !osfs.InMemory(o.SealDir) || osfs.BootName() == "" {
 		t.Skip("the system has no memory for a seal, or no name for its boot")
 	}
 	want := func(at, wallOffset time.Duration) {
@@ -36,6 +38,6 @@ func TestTheLatestSteadyTimeOfThisBootIsRecalled(t *testing.T) {
 	// The machine reboots.
 	check(t, os.Remove(inMemory))
 	want(20, 2)
-	editFile(t, filepath.Join(o.Dir, steadyFile), func(b []byte) []byte { b[0]++; return b })
+	editFile(t, filepath.Join(o.Dir, datadir.SteadyFile), func(b []byte) []byte { b[0]++; return b })
 	want(0, 0)
 }

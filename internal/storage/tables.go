@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 // table describes one of Pebble's tables. All of its keys belong to one group.
@@ -30,7 +31,7 @@ func splitByGroup(first []byte) (_ pebble.SpanPolicy, end []byte, err error) {
 }
 
 func (s *Store) tablePath(file uint64) string {
-	return s.disk.PathJoin(s.path(dataDir), fmt.Sprintf("%06d.sst", file))
+	return s.disk.PathJoin(s.Path(datadir.DataDir), fmt.Sprintf("%06d.sst", file))
 }
 
 // tables lists the tables as they are now, from the top level to the bottom.

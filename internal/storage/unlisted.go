@@ -9,21 +9,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 // As it opens, Pebble deletes the tables that its manifest does not list. Most are what a crash has left of a
 // flush or a compaction. But Pebble takes a damaged record for the manifest's end, and then they are all the
 // newer data. Only the log can tell which, so they wait in a directory of their own until it has been read.
 
-// unlistedPrefix begins the name of such a directory.
-const unlistedPrefix = "unlisted-"
-
 // compareTablesWithManifest condemns the groups that have a table missing or of the wrong size,
 // which Pebble would refuse to open, and withholds the unlisted tables. Pebble must not be open yet.
 func (s *Store) compareTablesWithManifest() error {
 	options := s.pebbleOptions()
 	options.ReadOnly, options.DisableTableStats = true, true
-	db, err := pebble.Open(s.path(dataDir), options)
+	db, err := pebble.Open(s.Path(datadir.DataDir), options)
 	if err != nil {
 		return err
 	}
@@ -51,14 +50,14 @@ func (s *Store) compareTablesWithManifest() error {
 // withholdUnlisted keeps the manifest with the tables, since Pebble is about to replace it.
 func (s *Store) withholdUnlisted(listed map[string]bool) error {
 	isUnlisted := func(name string) bool { return strings.HasSuffix(name, ".sst") && !listed[name] }
-	names, err := s.disk.List(s.path(dataDir))
+	names, err := s.disk.List(s.Path(datadir.DataDir))
 	if err != nil || !slices.ContainsFunc(names, isUnlisted) {
 		return err
 	}
-	dir := s.path(unlistedPrefix + timestamp())
-	err = s.disk.makeDir(dir)
+	dir := s.Path(datadir.UnlistedPrefix + timestamp())
+	err = s.disk.MakeDir(dir)
 	for _, name := range names {
-		switch from, to := s.disk.PathJoin(s.path(dataDir), name), s.disk.PathJoin(dir, name); {
+		switch from, to := s.disk.PathJoin(s.Path(datadir.DataDir), name), s.disk.PathJoin(dir, name); {
 		case err != nil:
 			return err
 		case isUnlisted(name):
@@ -67,14 +66,14 @@ func (s *Store) withholdUnlisted(listed map[string]bool) error {
 			err = vfs.LinkOrCopy(s.disk, from, to)
 		}
 	}
-	return errors.Join(err, s.disk.SyncDir(dir), s.disk.SyncDir(s.path(dataDir)))
+	return errors.Join(err, s.disk.SyncDir(dir), s.disk.SyncDir(s.Path(datadir.DataDir)))
 }
 
 // settleUnlisted deletes the withheld tables if every group is whole without them. Otherwise they are damaged data.
 func (s *Store) settleUnlisted() error {
 	if len(s.lostGroups()) > 0 {
-		return s.renameCopies(unlistedPrefix, damagedDataPrefix)
+		return s.renameCopies(datadir.UnlistedPrefix, datadir.DamagedDataPrefix)
 	}
-	s.removeCopies(unlistedPrefix)
+	s.removeCopies(datadir.UnlistedPrefix)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 	"github.com/tarrow/holdfast/internal/storage/osfs"
 )
 
@@ -99,9 +100,9 @@ func (f patientFile) ReadAt(data []byte, offset int64) (read int, err error) {
 	return read, err
 }
 
-// readWhatIsLeft reads a file at a start, up to its first lost sector, which may be that of its inode.
-func (s *Store) readWhatIsLeft(name string) (content []byte, whole bool, err error) {
-	if content, err = s.disk.readFile(name); isLost(err) {
+// ReadWhatIsLeft reads a file at a start, up to its first lost sector, which may be that of its inode.
+func (d *disk) ReadWhatIsLeft(name string) (content []byte, whole bool, err error) {
+	if content, err = d.ReadFile(name); isLost(err) {
 		return content, false, nil
 	}
 	return content, true, err
@@ -110,10 +111,10 @@ func (s *Store) readWhatIsLeft(name string) (content []byte, whole bool, err err
 // otherTablesFail reports whether at least half of a sample of the tables beside a file cannot be read.
 func (s *Store) otherTablesFail(name string) bool {
 	const most = 8
-	names, err := s.disk.List(s.path(dataDir))
+	names, err := s.disk.List(s.Path(datadir.DataDir))
 	tried, failed := 0, 0
 	for _, other := range names {
-		if path := s.disk.PathJoin(s.path(dataDir), other); path != name && strings.HasSuffix(path, ".sst") && tried < most {
+		if path := s.disk.PathJoin(s.Path(datadir.DataDir), other); path != name && strings.HasSuffix(path, ".sst") && tried < most {
 			if tried++; unreadable(s.sample(path)) {
 				failed++
 			}

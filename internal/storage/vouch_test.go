@@ -13,6 +13,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 func reboot(t *testing.T, o Options) { check(t, os.RemoveAll(o.SealDir)) }
@@ -56,9 +57,12 @@ func expectRefusal(t *testing.T, o Options, reason string) {
 func TestVouchRefusesADiskThatHasLostSomething(t *testing.T) {
 	for reason, spoil := range map[string]func(*testing.T, Options){
 		"of the log is damaged": func(t *testing.T, o Options) { damageEntry(t, o, 10); reboot(t, o) },
-		"log is missing":        func(t *testing.T, o Options) { check(t, os.RemoveAll(filepath.Join(o.Dir, logDir))); reboot(t, o) },
+		"log is missing": func(t *testing.T, o Options) {
+			check(t, os.RemoveAll(filepath.Join(o.Dir, datadir.LogDir)))
+			reboot(t, o)
+		},
 		"identity file is damaged": func(t *testing.T, o Options) {
-			editFile(t, files(o, identityFile)[0], func(b []byte) []byte { clear(b[10:30]); return b })
+			editFile(t, files(o, datadir.IdentityFile)[0], func(b []byte) []byte { clear(b[10:30]); return b })
 		},
 		"behind its seal": func(t *testing.T, o Options) {
 			defer copyDir(t, o.Dir)()
@@ -149,13 +153,13 @@ func TestVouchIgnoresARecordFromBeforeTheLastDoubt(t *testing.T) {
 	o := used(t)
 	reboot(t, o)
 	serveOnce(t, o)
-	record := must(os.ReadFile(filepath.Join(o.Dir, doubtFile)))
-	check(t, os.RemoveAll(filepath.Join(o.Dir, logDir)))
+	record := must(os.ReadFile(filepath.Join(o.Dir, datadir.DoubtFile)))
+	check(t, os.RemoveAll(filepath.Join(o.Dir, datadir.LogDir)))
 	serveOnce(t, o)
 	s, _ := open(t, o)
 	doubt := replica.VoteState{Term: 1, Suspect: true}
 	check(t, errors.Join(s.Append([]replica.Write{{Group: 0, VoteState: doubt}}), s.Close()))
-	check(t, os.WriteFile(filepath.Join(o.Dir, doubtFile), record, 0o600))
+	check(t, os.WriteFile(filepath.Join(o.Dir, datadir.DoubtFile), record, 0o600))
 	expectRefusal(t, o, "has not caught up")
 }
 
@@ -193,11 +197,11 @@ func TestRestartsInDoubtKeepTheSkipThatBeganIt(t *testing.T) {
 	o := used(t)
 	reboot(t, o)
 	first := inspect(t, o).Skips[0]
-	for range 2*maxSkips + 2 {
+	for range 2*datadir.MaxSkips + 2 {
 		reboot(t, o)
 		inspect(t, o)
 	}
-	if skips := inspect(t, o).Skips; !slices.Contains(skips, first) || len(skips) > 2*maxSkips+3 {
+	if skips := inspect(t, o).Skips; !slices.Contains(skips, first) || len(skips) > 2*datadir.MaxSkips+3 {
 		t.Errorf("%v is not among the skips, or they are too many: %v", first, skips)
 	}
 }
@@ -207,7 +211,7 @@ func TestAnotherGroupsProofsKeepTheSkipThatBeganADoubt(t *testing.T) {
 	o := used(t)
 	reboot(t, o)
 	first := inspect(t, o).Skips[0]
-	for range 2*maxSkips + 2 {
+	for range 2*datadir.MaxSkips + 2 {
 		reboot(t, o)
 		s, found := open(t, o)
 		proved := found.Replicas[1]
@@ -218,7 +222,7 @@ func TestAnotherGroupsProofsKeepTheSkipThatBeganADoubt(t *testing.T) {
 	reboot(t, o)
 	latest := slices.MaxFunc(inspect(t, o).Skips, func(a, b guard.Skip) int { return cmp.Compare(a.To, b.To) })
 	reboot(t, o)
-	if skips := inspect(t, o).Skips; !slices.Contains(skips, first) || !slices.Contains(skips, latest) || len(skips) > 2*maxSkips+5 {
+	if skips := inspect(t, o).Skips; !slices.Contains(skips, first) || !slices.Contains(skips, latest) || len(skips) > 2*datadir.MaxSkips+5 {
 		t.Errorf("%v or %v is not among the skips, or they are too many: %v", first, latest, skips)
 	}
 }

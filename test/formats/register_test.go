@@ -10,6 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/storage"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 func TestARegisterIsStillReadAndWritten(t *testing.T) {
@@ -33,11 +34,11 @@ func TestARegisterIsStillReadAndWritten(t *testing.T) {
 			return content
 		})
 		must(t, os.WriteFile(path, recorded, 0o600))
-		if read, _ := storage.RecallDescription(nil, o.Dir); !reflect.DeepEqual(read.Register, register) || read.File.Identity() != file.Identity() {
+		if read, _ := datadir.RecallDescription(nil, o.Dir); !reflect.DeepEqual(read.Register, register) || read.File.Identity() != file.Identity() {
 			r.Errorf("%s: the description reads as %+v", r.advice(), read)
 		}
 		must(t, os.WriteFile(path, bytes.Replace(recorded, []byte("j:1"), []byte("k:1"), 1), 0o600))
-		if _, found := storage.RecallDescription(nil, o.Dir); found {
+		if _, found := datadir.RecallDescription(nil, o.Dir); found {
 			r.Error("a damaged description was read")
 		}
 	})

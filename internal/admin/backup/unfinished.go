@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/storage"
+	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
 // occupants returns the names that keep dir from counting as empty. It cleans the path as filepath.Join does for the files.
@@ -23,7 +23,7 @@ func occupants(dir string) ([]string, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("cannot tell whether %s is empty: %w", dir, err)
 	}
-	return storage.Contents(names), nil
+	return datadir.Contents(names), nil
 }
 
 func checkEmpty(dir string) error {

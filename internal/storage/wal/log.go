@@ -33,11 +33,13 @@ type Seal interface{ Set(Mark) error }
 // entries that it had not yet applied. Once Pebble has flushed after that moment, the
 // older segments hold nothing that is needed, whatever any group is doing.
 type Log struct {
-	disk         Disk
-	dir          string
-	seal         Seal
-	segmentBytes int64
-	halfway      chan struct{}
+	// SegmentBytes is the size at which the log moves to a new segment. It must be set before Start.
+	SegmentBytes int64
+
+	disk    Disk
+	dir     string
+	seal    Seal
+	halfway chan struct{}
 	// reached is the furthest progress that each group has written to Pebble, flushed or not.
 	reached [cluster.GroupIDs]atomic.Pointer[Progress]
 
@@ -63,8 +65,8 @@ type Log struct {
 }
 
 // New returns the log in a directory. It takes no write before Start.
-func New(disk Disk, dir string, segmentBytes int64) *Log {
-	return &Log{disk: disk, dir: dir, segmentBytes: segmentBytes, halfway: make(chan struct{}, 1), groups: GroupLogs{}, removals: removals{}}
+func New(disk Disk, dir string) *Log {
+	return &Log{disk: disk, dir: dir, halfway: make(chan struct{}, 1), groups: GroupLogs{}, removals: removals{}}
 }
 
 // Halfway delivers a signal when the next segment will soon be wanted, for which the caller must Truncate.
@@ -188,7 +190,7 @@ func (l *Log) appendFrame(records []record) error {
 		l.encoded = encoded
 	}
 	payload := pieces(func(visit func([]byte)) { visit(encoded) })
-	if l.next != nil && (l.current == nil || l.filled() >= l.segmentBytes) {
+	if l.next != nil && (l.current == nil || l.filled() >= l.SegmentBytes) {
 		payload = l.roll(payload)
 	}
 	if l.blank != nil && slices.ContainsFunc(records, record.endsBlankRun) {
@@ -208,7 +210,7 @@ func (l *Log) appendFrame(records []record) error {
 		}
 	}
 	l.filledBytes.Store(l.filled())
-	if !l.nextAsked && l.filled() >= l.segmentBytes/2 {
+	if !l.nextAsked && l.filled() >= l.SegmentBytes/2 {
 		l.nextAsked = true
 		l.halfway <- struct{}{} // has room: the last request was served before the last roll
 	}
@@ -217,7 +219,7 @@ func (l *Log) appendFrame(records []record) error {
 
 func (l *Log) filled() int64 {
 	if l.current.ended {
-		return l.segmentBytes
+		return l.SegmentBytes
 	}
 	return l.current.used - l.checkpointEnd
 }
@@ -342,4 +344,4 @@ func (l *Log) TailOf(group cluster.GroupID) Tail {
 }
 
 // NearsRoll is true near the end of a segment. The next one begins with a copy of every entry that is not in a batch.
-func (l *Log) NearsRoll() bool { return l.filledBytes.Load() >= l.segmentBytes*13/16 }
+func (l *Log) NearsRoll() bool { return l.filledBytes.Load() >= l.SegmentBytes*13/16 }

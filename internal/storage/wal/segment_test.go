@@ -51,7 +51,8 @@ func TestEveryDamagedByteIsTornTailOrDamage(t *testing.T) {
 
 // The input is read both as a segment and, to get past the checksum, as a payload.
 func FuzzReplay(f *testing.F) {
-	founded := New(plainDisk{vfs.Default}, f.TempDir(), 1<<20)
+	founded := New(plainDisk{vfs.Default}, f.TempDir())
+	founded.SegmentBytes = 1 << 20
 	founded.Found(0, Progress{Applied: at(1, 1)})
 	check(f, errors.Join(founded.Start(1, Mark{Epoch: 1}, noSeal{}, nil), founded.Close(os.ErrClosed)))
 	f.Add(must(os.ReadFile(founded.Path(1)))[:128])

@@ -8,7 +8,7 @@ import "slices"
 // swollen reports whether a segment has grown to over twice its size, beyond what one frame may add.
 func (l *Log) swollen(number uint64) bool {
 	info, err := l.disk.Stat(l.Path(number))
-	return err == nil && info.Size() > 2*l.segmentBytes+2*growthBytes
+	return err == nil && info.Size() > 2*l.SegmentBytes+2*growthBytes
 }
 
 // recycle gives an old segment a new number, or removes it if it is swollen.
@@ -35,5 +35,5 @@ func (l *Log) unappliedBytes() (bytes int64) {
 // ShouldShrink reports whether a segment is swollen, and this is a time when a new checkpoint would be small.
 func (l *Log) ShouldShrink() bool {
 	numbers, err := l.Segments() // a failure is met again, and reported, by the next truncation
-	return err == nil && slices.ContainsFunc(numbers, l.swollen) && l.unappliedBytes() <= l.segmentBytes/2
+	return err == nil && slices.ContainsFunc(numbers, l.swollen) && l.unappliedBytes() <= l.SegmentBytes/2
 }

@@ -1,11 +1,9 @@
-package storage
+package datadir
 
 import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"hash/crc32"
 	"os"
 
 	"github.com/tarrow/holdfast/internal/guard"
@@ -16,18 +14,18 @@ func encodePeerCounts(counts guard.SyncCounts) []byte {
 	if err != nil {
 		panic(err) // it holds only numbers
 	}
-	return fmt.Appendf(line, "\n%08x\n", crc32.Checksum(line, castagnoli))
+	return WithChecksumLine(line)
 }
 
 // RecordPeerCounts durably replaces the record of how far the peers' logs were seen to get.
 // Calls must not overlap.
-func (s *Store) RecordPeerCounts(counts guard.SyncCounts) error {
-	return s.use(func() error { return s.disk.replaceFile(s.path(witnessFile), encodePeerCounts(counts)) })
+func (d *Directory) RecordPeerCounts(counts guard.SyncCounts) error {
+	return d.use(func() error { return d.disk.ReplaceFile(d.Path(WitnessFile), encodePeerCounts(counts)) })
 }
 
-// readPeerCounts takes a damaged record for none, since a wrong count could accuse a sound peer.
-func (s *Store) readPeerCounts() (guard.SyncCounts, error) {
-	content, _, err := s.readWhatIsLeft(s.path(witnessFile))
+// ReadPeerCounts takes a damaged record for none, since a wrong count could accuse a sound peer.
+func (d *Directory) ReadPeerCounts() (guard.SyncCounts, error) {
+	content, _, err := d.disk.ReadWhatIsLeft(d.Path(WitnessFile))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}

@@ -1,11 +1,9 @@
-package storage
+package datadir
 
 import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"hash/crc32"
 	"os"
 	"slices"
 
@@ -17,8 +15,8 @@ import (
 )
 
 const (
-	// maxSkips bounds the doubtRecord when a doubt begins. A peer is a witness only of the last process that it heard.
-	maxSkips = 16
+	// MaxSkips bounds the doubtRecord when a doubt begins. A peer is a witness only of the last process that it heard.
+	MaxSkips = 16
 	// maxSkipsInDoubt bounds it while a doubt lasts.
 	maxSkipsInDoubt = 1024
 )
@@ -54,7 +52,7 @@ func (r doubtRecord) encode() []byte {
 	if err != nil {
 		panic(err) // it holds only strings and numbers
 	}
-	return fmt.Appendf(line, "\n%08x\n", crc32.Checksum(line, castagnoli))
+	return WithChecksumLine(line)
 }
 
 // mayVouchFor reports whether a replica that was found with this vote state lacks at most a seal.
@@ -111,7 +109,7 @@ func (r doubtRecord) afterStart(replicas []replica.Saved, last, next wal.Mark, u
 // may be what shows a rollback. So if they grow too many, their loss counts as the evidence that they might have given.
 func (r doubtRecord) withRoomForSkip(replicas []replica.Saved) doubtRecord {
 	if !slices.ContainsFunc(replicas, func(saved replica.Saved) bool { return saved.VoteState.Suspect }) {
-		r.Skips = r.Skips[max(0, len(r.Skips)-maxSkips+1):]
+		r.Skips = r.Skips[max(0, len(r.Skips)-MaxSkips+1):]
 	} else if len(r.Skips) >= maxSkipsInDoubt {
 		return r.afterLoss("it has started without a seal too often to tell whether the log is an old copy")
 	}
@@ -119,11 +117,11 @@ func (r doubtRecord) withRoomForSkip(replicas []replica.Saved) doubtRecord {
 }
 
 // readDoubt reads the record, and returns what it says of a log.
-func (s *Store) readDoubt(replayed *wal.Replay) (doubtRecord, error) {
-	content, _, err := s.readWhatIsLeft(s.path(doubtFile))
-	s.doubt = doubtRecord{}
-	if missing := errors.Is(err, os.ErrNotExist); missing && s.Level() >= level.Fourth && replayed.HasRunInDoubt() {
-		return doubtRecord{Loss: "the file " + doubtFile + " is missing, and may have said that the log is an old copy"}, nil
+func (d *Directory) readDoubt(replayed *wal.Replay) (doubtRecord, error) {
+	content, _, err := d.disk.ReadWhatIsLeft(d.Path(DoubtFile))
+	d.doubt = doubtRecord{}
+	if missing := errors.Is(err, os.ErrNotExist); missing && d.Level() >= level.Fourth && replayed.HasRunInDoubt() {
+		return doubtRecord{Loss: "the file " + DoubtFile + " is missing, and may have said that the log is an old copy"}, nil
 	} else if missing {
 		return doubtRecord{}, nil
 	} else if err != nil {
@@ -132,9 +130,9 @@ func (s *Store) readDoubt(replayed *wal.Replay) (doubtRecord, error) {
 	var r doubtRecord
 	if line, _, _ := bytes.Cut(content, []byte("\n")); json.Unmarshal(line, &r) != nil || !bytes.Equal(content, r.encode()) {
 		// It may have held evidence, so it counts as evidence. That touches only replicas that were suspect already.
-		return doubtRecord{Loss: "the file " + doubtFile + " was damaged, and may have said that the log is an old copy"}, nil
+		return doubtRecord{Loss: "the file " + DoubtFile + " was damaged, and may have said that the log is an old copy"}, nil
 	}
-	s.doubt = r
+	d.doubt = r
 	if !slices.Contains(r.Epochs[:], replayed.Last.Epoch) {
 		r = r.afterLoss(r.Loss)
 	}
@@ -142,18 +140,18 @@ func (s *Store) readDoubt(replayed *wal.Replay) (doubtRecord, error) {
 }
 
 // writeDoubt replaces the record, if it has changed.
-func (s *Store) writeDoubt(r doubtRecord) error {
-	if bytes.Equal(r.encode(), s.doubt.encode()) {
+func (d *Directory) writeDoubt(r doubtRecord) error {
+	if bytes.Equal(r.encode(), d.doubt.encode()) {
 		return nil
 	}
-	s.doubt = r
-	return s.disk.replaceFile(s.path(doubtFile), r.encode())
+	d.doubt = r
+	return d.disk.ReplaceFile(d.Path(DoubtFile), r.encode())
 }
 
 // RecordRollback durably records that a peer has seen the log further along than it is.
 // Vouch then refuses the replicas that are suspect. It may be called once.
-func (s *Store) RecordRollback() error {
-	return s.use(func() error {
-		return s.writeDoubt(s.doubt.afterLoss("a peer saw its log further along, so it is an old copy"))
+func (d *Directory) RecordRollback() error {
+	return d.use(func() error {
+		return d.writeDoubt(d.doubt.afterLoss("a peer saw its log further along, so it is an old copy"))
 	})
 }

@@ -1,4 +1,4 @@
-package storage
+package osfs
 
 import (
 	"os"
@@ -6,16 +6,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// memoryDir outlives a process but not a boot.
-const memoryDir = "/dev/shm"
+// MemoryDir outlives a process but not a boot.
+const MemoryDir = "/dev/shm"
 
-func inMemory(dir string) bool {
+// InMemory reports whether a directory is on a tmpfs.
+func InMemory(dir string) bool {
 	var stat unix.Statfs_t
 	return unix.Statfs(dir, &stat) == nil && stat.Type == unix.TMPFS_MAGIC
 }
 
-// bootName is the same for processes that share their monotonic clocks. A container may have its own offsets.
-func bootName() string {
+// BootName is the same for processes that share their monotonic clocks. A container may have its own offsets.
+func BootName() string {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return ""

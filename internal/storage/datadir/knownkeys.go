@@ -1,4 +1,4 @@
-package storage
+package datadir
 
 import (
 	"encoding/hex"
@@ -14,10 +14,10 @@ import (
 const knownKeysFile = "KNOWN-KEYS"
 
 // keysKnownTo lists the digests of the keys that any data directory has known. It changes nothing.
-func (s *Store) keysKnownTo(dir string, id identity) []string {
-	known, _ := s.disk.readFile(s.disk.PathJoin(dir, knownKeysFile)) // earlier programs wrote none
+func (d *Directory) keysKnownTo(dir string, id identity) []string {
+	known, _ := d.disk.ReadFile(d.disk.PathJoin(dir, knownKeysFile)) // earlier programs wrote none
 	digests := append(strings.Fields(string(known)), id.KeyDigest)
-	retired, _ := s.disk.readFile(s.disk.PathJoin(dir, retiredKeysFile))
+	retired, _ := d.disk.ReadFile(d.disk.PathJoin(dir, retiredKeysFile))
 	for digest := range slices.Chunk(retired, digestBytes) {
 		digests = append(digests, hex.EncodeToString(digest))
 	}
@@ -25,25 +25,25 @@ func (s *Store) keysKnownTo(dir string, id identity) []string {
 }
 
 // ownKeys is keysKnownTo for this directory, with the keys of the present key file, in order.
-func (s *Store) ownKeys() []string {
-	digests := s.keysKnownTo(s.options.Dir, s.identity)
-	for _, digest := range s.options.OtherKeyDigests {
+func (d *Directory) ownKeys() []string {
+	digests := d.keysKnownTo(d.options.Dir, d.identity)
+	for _, digest := range d.options.OtherKeyDigests {
 		digests = append(digests, hex.EncodeToString(digest[:]))
 	}
 	slices.Sort(digests)
 	return slices.Compact(digests)
 }
 
-// recordKnownKeys does not fail, since a full disk must not stop a start.
-func (s *Store) recordKnownKeys() {
-	if s.identity.KeyDigest == "" {
+// RecordKnownKeys does not fail, since a full disk must not stop a start.
+func (d *Directory) RecordKnownKeys() {
+	if d.identity.KeyDigest == "" {
 		return
 	}
-	content := strings.Join(s.ownKeys(), "\n") + "\n"
-	if recorded, _ := s.disk.readFile(s.path(knownKeysFile)); string(recorded) == content {
+	content := strings.Join(d.ownKeys(), "\n") + "\n"
+	if recorded, _ := d.disk.ReadFile(d.Path(knownKeysFile)); string(recorded) == content {
 		return
 	}
-	if err := s.disk.replaceFile(s.path(knownKeysFile), []byte(content)); err != nil {
-		s.options.Logger.Warn("cannot note the cluster's keys in the data directory; the next start will", "error", err)
+	if err := d.disk.ReplaceFile(d.Path(knownKeysFile), []byte(content)); err != nil {
+		d.options.Logger.Warn("cannot note the cluster's keys in the data directory; the next start will", "error", err)
 	}
 }

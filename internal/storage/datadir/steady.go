@@ -1,4 +1,4 @@
-package storage
+package datadir
 
 import (
 	"bytes"
@@ -9,21 +9,22 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/storage/osfs"
 )
 
 // A node's steady time is measured by the monotonic clock of one boot. It is kept beside a seal in memory, and less often in
 // the data directory, under the boot's name, for a process that finds no such memory. It needs no level, since a program
 // that does not know it ignores it, and no checksum, since a wrong steady time can only make keys expire late.
 const (
-	steadySuffix = ".steady" // follows the name of a seal's file
-	steadyFile   = "STEADY"
+	SteadySuffix = ".steady" // follows the name of a seal's file
+	SteadyFile   = "STEADY"
 )
 
 func (s *seal) steadyFile() string {
 	if s == nil || s.durable {
 		return ""
 	}
-	return s.file.Name() + steadySuffix
+	return s.file.Name() + SteadySuffix
 }
 
 // steadyHeader begins the file, and a steadyBoot for each peer follows it.
@@ -42,14 +43,14 @@ type steadyBoot struct {
 // SteadyRecord returns the latest that RecordSteady or SaveSteady was given since the machine booted.
 // Lead is how far the last release's monotonic clock is ahead of this one's. If the seal has lasted, the memory
 // beside it has too, and decides alone: the last release removes its record there to accept the clocks.
-func (s *Store) SteadyRecord(lead time.Duration, sealLasted bool) guard.SteadyRecord {
-	inMemory, _ := os.ReadFile(s.seal.steadyFile())
+func (d *Directory) SteadyRecord(lead time.Duration, sealLasted bool) guard.SteadyRecord {
+	inMemory, _ := os.ReadFile(d.seal.steadyFile())
 	record := decodeSteady(inMemory)
 	if record.At == 0 {
 		record = decodeReleasedSteady(inMemory, lead)
 	}
-	onDisk, _ := s.disk.readFile(s.path(steadyFile))
-	if boot := bootName(); !sealLasted && boot != "" && bytes.HasPrefix(onDisk, []byte(boot)) {
+	onDisk, _ := d.disk.ReadFile(d.Path(SteadyFile))
+	if boot := osfs.BootName(); !sealLasted && boot != "" && bytes.HasPrefix(onDisk, []byte(boot)) {
 		if saved := decodeSteady(onDisk[len(boot):]); saved.At > record.At {
 			return saved
 		}
@@ -92,22 +93,24 @@ func encodeSteady(r guard.SteadyRecord) []byte {
 
 // RecordSteady keeps a steady time for the next process, or removes it if it is zero. It touches no disk.
 // A failure costs no more than a reboot or a crash would, so it is not reported.
-func (s *Store) RecordSteady(r guard.SteadyRecord) {
+func (d *Directory) RecordSteady(r guard.SteadyRecord) {
 	if r.At == 0 {
-		_ = os.Remove(s.seal.steadyFile())
+		_ = os.Remove(d.seal.steadyFile())
 		return
 	}
 	// It is overwritten in one call, and not truncated first, so no crash leaves it empty.
-	if file, err := os.OpenFile(s.seal.steadyFile(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+	if file, err := os.OpenFile(d.seal.steadyFile(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		_ = errors.Join(binary.Write(file, binary.LittleEndian, encodeSteady(r)), file.Close())
 	}
 }
 
 // SaveSteady keeps a steady time on the disk, if the system has a name for this boot. Calls must not overlap.
-func (s *Store) SaveSteady(r guard.SteadyRecord) error {
-	boot := bootName()
+func (d *Directory) SaveSteady(r guard.SteadyRecord) error {
+	boot := osfs.BootName()
 	if boot == "" {
 		return nil
 	}
-	return s.use(func() error { return s.disk.replaceFile(s.path(steadyFile), append([]byte(boot), encodeSteady(r)...)) })
+	return d.use(func() error {
+		return d.disk.ReplaceFile(d.Path(SteadyFile), append([]byte(boot), encodeSteady(r)...))
+	})
 }

@@ -1,4 +1,4 @@
-package storage
+package datadir
 
 import (
 	"encoding/binary"
@@ -40,16 +40,16 @@ func readSeal(file string) foundSeal {
 
 // findSeals looks in the present seal directory and the former one, for a log that ends at last.
 // It fails if the node is running from another directory, whose seal could not be removed safely.
-func (s *Store) findSeals(last wal.Mark, present, former string) (seals nodeSeals, err error) {
+func (d *Directory) findSeals(last wal.Mark, present, former string) (seals nodeSeals, err error) {
 	if present != "" {
-		seals.own = readSeal(filepath.Join(present, sealName(s.options))).Mark
+		seals.own = readSeal(filepath.Join(present, SealName(d.options))).Mark
 	}
-	for _, other := range s.sealsOfSameName(present, former) {
+	for _, other := range d.sealsOfSameName(present, former) {
 		// A seal that may be a namesake's is heeded only by a node that is in doubt anyway.
 		switch running := sealInUse(other.file); {
-		case !s.isThisNode(other.dataDir, !running && sealDoubt(seals.own, last) != ""):
+		case !d.isThisNode(other.dataDir, !running && sealDoubt(seals.own, last) != ""):
 		case running:
-			return seals, fmt.Errorf("node %s is already running from %s; check --data, or stop that process", s.options.Node, other.dataDir)
+			return seals, fmt.Errorf("node %s is already running from %s; check --data, or stop that process", d.options.Node, other.dataDir)
 		default:
 			seals.others = append(seals.others, other)
 		}
@@ -58,8 +58,8 @@ func (s *Store) findSeals(last wal.Mark, present, former string) (seals nodeSeal
 }
 
 // sealsOfSameName lists the seals, other than its own, that are this node's or a namesake's.
-func (s *Store) sealsOfSameName(present, former string) (others []foundSeal) {
-	name := sealName(s.options)
+func (d *Directory) sealsOfSameName(present, former string) (others []foundSeal) {
+	name := SealName(d.options)
 	var ownFile os.FileInfo
 	if present != "" {
 		ownFile, _ = os.Stat(filepath.Join(present, name))
@@ -67,7 +67,7 @@ func (s *Store) sealsOfSameName(present, former string) (others []foundSeal) {
 	for _, dir := range slices.Compact([]string{present, former}) {
 		entries, _ := os.ReadDir(dir) // a reboot may have removed it
 		for _, entry := range entries {
-			if n := entry.Name(); len(n) != len(name) || !strings.HasPrefix(n, s.options.Node+"-") || !strings.HasSuffix(n, ".seal") {
+			if n := entry.Name(); len(n) != len(name) || !strings.HasPrefix(n, d.options.Node+"-") || !strings.HasSuffix(n, ".seal") {
 				continue
 			}
 			other := readSeal(filepath.Join(dir, entry.Name()))
@@ -82,11 +82,11 @@ func (s *Store) sealsOfSameName(present, former string) (others []foundSeal) {
 // checkNoOtherLife is for vouch. A directory that init has made matches its own seal, so no start heeds a seal that
 // may be a namesake's. But it may as well be of this node's earlier life, whose directory was still there when init ran.
 // For a log that has no seal and ends at last, any seal that is further along may be, though its directory has only known other keys.
-func (s *Store) checkNoOtherLife(last wal.Mark, unsealed bool, present, former string) error {
-	for _, other := range s.sealsOfSameName(present, former) {
-		theirs, _ := s.identityOf(other.dataDir)
-		mayBeLater := other.Sequence > last.Sequence && theirs.Cluster == s.identity.Cluster && !sealInUse(other.file)
-		if unsealed && mayBeLater || !unsealed && other.Sequence > 1 && s.isThisNode(other.dataDir, true) {
+func (d *Directory) checkNoOtherLife(last wal.Mark, unsealed bool, present, former string) error {
+	for _, other := range d.sealsOfSameName(present, former) {
+		theirs, _ := d.identityOf(other.dataDir)
+		mayBeLater := other.Sequence > last.Sequence && theirs.Cluster == d.identity.Cluster && !sealInUse(other.file)
+		if unsealed && mayBeLater || !unsealed && other.Sequence > 1 && d.isThisNode(other.dataDir, true) {
 			advice := "delete the seal " + other.file
 			if !unsealed {
 				advice = "start this node once, so that its key shows that, or " + advice
@@ -101,27 +101,27 @@ func (s *Store) checkNoOtherLife(last wal.Mark, unsealed bool, present, former s
 // isThisNode reports whether a data directory is this node's, and not that of a namesake in
 // another cluster on the machine. If the directory is gone, or has yet to record its cluster's
 // key, nothing says which, and the answer is the given one. Otherwise the two must have known a key in common.
-func (s *Store) isThisNode(dir string, ifUnknown bool) bool {
-	theirs, sound := s.identityOf(dir)
+func (d *Directory) isThisNode(dir string, ifUnknown bool) bool {
+	theirs, sound := d.identityOf(dir)
 	switch {
-	case sound && (theirs.Cluster != s.identity.Cluster || theirs.Node != s.identity.Node):
+	case sound && (theirs.Cluster != d.identity.Cluster || theirs.Node != d.identity.Node):
 		return false
-	case !sound || theirs.KeyDigest == "" || s.identity.KeyDigest == "":
+	case !sound || theirs.KeyDigest == "" || d.identity.KeyDigest == "":
 		return ifUnknown
 	}
-	ours := s.ownKeys()
-	return slices.ContainsFunc(s.keysKnownTo(dir, theirs), func(digest string) bool { return slices.Contains(ours, digest) })
+	ours := d.ownKeys()
+	return slices.ContainsFunc(d.keysKnownTo(dir, theirs), func(digest string) bool { return slices.Contains(ours, digest) })
 }
 
 // sealOfEarlierLife returns the file of a seal that shows, to Init or Restore, that the node may have been served before.
-func (s *Store) sealOfEarlierLife() string {
-	if s.seal.get().Sequence > 1 {
-		return s.seal.file.Name()
+func (d *Directory) sealOfEarlierLife() string {
+	if d.seal.get().Sequence > 1 {
+		return d.seal.file.Name()
 	}
-	seals, _ := s.findSeals(wal.Mark{}, s.seal.place(), "") // a new directory has no key, so no running node is taken for this one
+	seals, _ := d.findSeals(wal.Mark{}, d.seal.place(), "") // a new directory has no key, so no running node is taken for this one
 	for _, other := range seals.others {
-		// If that directory is still there, the first start has the key, which says whether it is this node's.
-		if _, sound := s.identityOf(other.dataDir); !sound && other.Sequence > 1 {
+		// If that directory is still there, the first start has the key, which says whether it is this node'dir.
+		if _, sound := d.identityOf(other.dataDir); !sound && other.Sequence > 1 {
 			return other.file
 		}
 	}

@@ -1,4 +1,4 @@
-package storage
+package datadir
 
 import (
 	"crypto/sha256"
@@ -13,13 +13,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tarrow/holdfast/internal/storage/osfs"
 	"github.com/tarrow/holdfast/internal/storage/wal"
 )
 
 const (
 	sealBytes = int(unsafe.Sizeof(sealWords{}))
-	// orphanAge spares the seals of directories that are still being created.
-	orphanAge = 10 * time.Minute
+	// OrphanAge spares the seals of directories that are still being created.
+	OrphanAge = 10 * time.Minute
 )
 
 // seal records how far the log was synced, outside the data directory, where a
@@ -63,20 +64,20 @@ func sealDirOf(o Options) (string, error) {
 	return defaultSealDir()
 }
 
-func sealName(o Options) string {
+func SealName(o Options) string {
 	digest := sha256.Sum256([]byte(o.Dir))
 	return fmt.Sprintf("%s-%x.seal", o.Node, digest[:12])
 }
 
 func defaultSealDir() (string, error) {
-	if !inMemory(memoryDir) {
+	if !osfs.InMemory(osfs.MemoryDir) {
 		return "", errors.New("the system has no tmpfs at /dev/shm")
 	}
-	dir := filepath.Join(memoryDir, fmt.Sprintf("holdfast-%d", os.Getuid()))
+	dir := filepath.Join(osfs.MemoryDir, fmt.Sprintf("holdfast-%d", os.Getuid()))
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
-	// Anyone may create names in memoryDir, and whoever can write a seal can
+	// Anyone may create names in osfs.MemoryDir, and whoever can write a seal can
 	// vouch for a disk.
 	info, err := os.Lstat(dir)
 	if err != nil {
@@ -92,7 +93,7 @@ func mapSeal(dir string, o Options) (_ *seal, err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(dir, sealName(o)), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(dir, SealName(o)), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +109,7 @@ func mapSeal(dir string, o Options) (_ *seal, err error) {
 	}
 	if info.Size() < int64(sealBytes) {
 		if o.SealDir == "" {
-			removeOrphanSeals(dir)
+			RemoveOrphanSeals(dir)
 		}
 		// Writing reserves the page. A store to an unreserved one could raise SIGBUS.
 		if _, err := file.Write(append(make([]byte, sealBytes), o.Dir...)); err != nil {
@@ -122,7 +123,7 @@ func mapSeal(dir string, o Options) (_ *seal, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return &seal{file: file, mapped: mapped, words: (*sealWords)(unsafe.Pointer(&mapped[0])), durable: !inMemory(dir)}, nil
+	return &seal{file: file, mapped: mapped, words: (*sealWords)(unsafe.Pointer(&mapped[0])), durable: !osfs.InMemory(dir)}, nil
 }
 
 // sealInUse reports whether a running process keeps a seal.
@@ -143,12 +144,12 @@ func syncSystemDir(name string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// removeOrphanSeals removes the seals of data directories that are gone. A
+// RemoveOrphanSeals removes the seals of data directories that are gone. A
 // mistake here, either way, costs no safety, so errors are ignored.
-func removeOrphanSeals(dir string) {
+func RemoveOrphanSeals(dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "*.seal"))
 	for _, path := range paths {
-		if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()) < orphanAge {
+		if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()) < OrphanAge {
 			continue
 		}
 		if _, err := os.Stat(readSeal(path).dataDir); errors.Is(err, os.ErrNotExist) {
@@ -215,7 +216,7 @@ func willBeInMemory(dir string) bool {
 	if _, err := os.Stat(dir); err != nil && dir != filepath.Dir(dir) {
 		return willBeInMemory(filepath.Dir(dir))
 	}
-	return inMemory(dir)
+	return osfs.InMemory(dir)
 }
 
 func (s *seal) close() error {
@@ -223,4 +224,18 @@ func (s *seal) close() error {
 		return nil
 	}
 	return errors.Join(unix.Munmap(s.mapped), s.file.Close())
+}
+
+// OpenSeal opens or creates the directory's seal.
+func (d *Directory) OpenSeal() (err error) {
+	d.seal, err = openSeal(d.options)
+	return err
+}
+
+// CloseSeal must wait until the log takes no more writes.
+func (d *Directory) CloseSeal() error { return d.seal.close() }
+
+// SealMisplaced reports whether the seal is on a volume, where it cannot vouch, although the system has memory for it.
+func (d *Directory) SealMisplaced() bool {
+	return d.seal.mayBeRestored() != "" && osfs.InMemory(osfs.MemoryDir)
 }

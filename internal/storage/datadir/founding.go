@@ -1,4 +1,4 @@
-package storage
+package datadir
 
 import (
 	"fmt"
@@ -7,17 +7,17 @@ import (
 )
 
 // Founding says what the directory's data began as. It never blocks.
-func (s *Store) Founding() cluster.Founding { return cluster.Founding(s.founding.Load()) }
+func (d *Directory) Founding() cluster.Founding { return cluster.Founding(d.founding.Load()) }
 
 // AdoptFounding checks the founding of a peer's snapshot or entries before they are written. A
 // directory that began empty takes the first founding that it is given. Any other is refused.
-func (s *Store) AdoptFounding(theirs cluster.Founding) error {
-	if theirs == s.Founding() {
+func (d *Directory) AdoptFounding(theirs cluster.Founding) error {
+	if theirs == d.Founding() {
 		return nil
 	}
-	s.identityMu.Lock()
-	defer s.identityMu.Unlock()
-	id := s.identity
+	d.identityMu.Lock()
+	defer d.identityMu.Unlock()
+	id := d.identity
 	switch {
 	case !id.Founding.Admits(theirs):
 		return fmt.Errorf("its data comes from %s, and the receiver's from %s", theirs, id.Founding)
@@ -25,5 +25,5 @@ func (s *Store) AdoptFounding(theirs cluster.Founding) error {
 		return nil
 	}
 	id.Founding = theirs
-	return s.use(func() error { return s.recordIdentity(id) })
+	return d.use(func() error { return d.recordIdentity(id) })
 }

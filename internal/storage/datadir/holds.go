@@ -1,4 +1,4 @@
-package storage
+package datadir
 
 import (
 	"encoding/json"
@@ -12,23 +12,23 @@ const holdsFile = "holds"
 
 // Holds returns what SetHolds was last given. A file that cannot be read counts
 // as empty, since the other nodes keep the same holds and any one of them is enough.
-func (s *Store) Holds() (holds heal.Holds) {
-	text, err := s.disk.readFile(s.disk.PathJoin(s.options.Dir, holdsFile))
+func (d *Directory) Holds() (holds heal.Holds) {
+	text, err := d.disk.ReadFile(d.disk.PathJoin(d.options.Dir, holdsFile))
 	if err == nil {
 		err = json.Unmarshal(text, &holds)
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		s.options.Logger.Warn("ignoring the file of holds, which cannot be read", "error", err)
+		d.options.Logger.Warn("ignoring the file of holds, which cannot be read", "error", err)
 		return nil
 	}
 	return holds
 }
 
 // SetHolds durably replaces the holds on healing. Calls must not overlap.
-func (s *Store) SetHolds(holds heal.Holds) error {
+func (d *Directory) SetHolds(holds heal.Holds) error {
 	text, err := json.Marshal(holds)
 	if err != nil {
 		return err
 	}
-	return s.disk.replaceFile(s.disk.PathJoin(s.options.Dir, holdsFile), text)
+	return d.disk.ReplaceFile(d.disk.PathJoin(d.options.Dir, holdsFile), text)
 }

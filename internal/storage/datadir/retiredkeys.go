@@ -1,4 +1,4 @@
-package storage
+package datadir
 
 import (
 	"errors"
@@ -16,8 +16,8 @@ const retiredKeysFile = "RETIRED-KEYS"
 
 const digestBytes = len([16]byte{})
 
-func (s *Store) recallRetiredKeys() error {
-	content, _, err := s.readWhatIsLeft(s.path(retiredKeysFile))
+func (d *Directory) RecallRetiredKeys() error {
+	content, _, err := d.disk.ReadWhatIsLeft(d.Path(retiredKeysFile))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -25,29 +25,29 @@ func (s *Store) recallRetiredKeys() error {
 	for ; len(content) >= digestBytes; content = content[digestBytes:] {
 		digests = append(digests, [16]byte(content))
 	}
-	s.retiredKeys.Store(&digests)
-	return s.CheckKeys(s.options.AcceptedKeyDigests)
+	d.retiredKeys.Store(&digests)
+	return d.CheckKeys(d.options.AcceptedKeyDigests)
 }
 
 // CheckKeys returns an error if any of the digests is of a key that was removed. It never blocks.
-func (s *Store) CheckKeys(accepted [][16]byte) error {
+func (d *Directory) CheckKeys(accepted [][16]byte) error {
 	for _, digest := range accepted {
-		if slices.Contains(*s.retiredKeys.Load(), digest) {
-			return fmt.Errorf("the key file brings back a key that was removed (%x); copy the newest key file here, or if the removal was a mistake, stop the node and delete %s", digest[:4], s.path(retiredKeysFile))
+		if slices.Contains(*d.retiredKeys.Load(), digest) {
+			return fmt.Errorf("the key file brings back a key that was removed (%x); copy the newest key file here, or if the removal was a mistake, stop the node and delete %s", digest[:4], d.Path(retiredKeysFile))
 		}
 	}
 	return nil
 }
 
 // RecordRetiredKeys durably adds to the keys that CheckKeys and Open refuse. It writes only if one is new.
-func (s *Store) RecordRetiredKeys(digests [][16]byte) error {
-	isNew := func(digest [16]byte) bool { return !slices.Contains(*s.retiredKeys.Load(), digest) }
+func (d *Directory) RecordRetiredKeys(digests [][16]byte) error {
+	isNew := func(digest [16]byte) bool { return !slices.Contains(*d.retiredKeys.Load(), digest) }
 	if !slices.ContainsFunc(digests, isNew) {
 		return nil
 	}
-	s.identityMu.Lock()
-	defer s.identityMu.Unlock()
-	all := slices.Clone(*s.retiredKeys.Load())
+	d.identityMu.Lock()
+	defer d.identityMu.Unlock()
+	all := slices.Clone(*d.retiredKeys.Load())
 	for _, digest := range digests {
 		if !slices.Contains(all, digest) {
 			all = append(all, digest)
@@ -57,9 +57,9 @@ func (s *Store) RecordRetiredKeys(digests [][16]byte) error {
 	for _, digest := range all {
 		content = append(content, digest[:]...)
 	}
-	if err := s.disk.replaceFile(s.path(retiredKeysFile), content); err != nil {
+	if err := d.disk.ReplaceFile(d.Path(retiredKeysFile), content); err != nil {
 		return err
 	}
-	s.retiredKeys.Store(&all)
+	d.retiredKeys.Store(&all)
 	return nil
 }

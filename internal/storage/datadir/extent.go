@@ -1,10 +1,9 @@
-package storage
+package datadir
 
 import (
 	"bytes"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 
 	"github.com/tarrow/holdfast/internal/level"
@@ -22,7 +21,7 @@ const extentSuffix = ".extent"
 
 func encodeExtent(nodes int) []byte {
 	line := fmt.Append(nil, nodes)
-	return fmt.Appendf(line, "\n%08x\n", crc32.Checksum(line, castagnoli))
+	return WithChecksumLine(line)
 }
 
 // decodeExtent takes a damaged record for none.
@@ -33,32 +32,33 @@ func decodeExtent(content []byte) (nodes int) {
 	return nodes
 }
 
-// recallExtent must come before the seal moves, since the copy beside a seal is void without it.
-func (s *Store) recallExtent() error {
-	content, _, err := s.readWhatIsLeft(s.path(extentFile))
+// RecallExtent must come before the seal moves, since the copy beside a seal is void without it.
+func (d *Directory) RecallExtent() (nodes int, err error) {
+	content, _, err := d.disk.ReadWhatIsLeft(d.Path(ExtentFile))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+		return 0, err
 	}
-	s.extent = decodeExtent(content)
-	return s.setExtent(max(s.extent, s.seal.extent()))
+	d.extent = decodeExtent(content)
+	err = d.SetExtent(max(d.extent, d.seal.extent()))
+	return d.extent, err
 }
 
 // RaiseExtent durably records a greater extent. Calls must not overlap.
 //
 // A record begins only at level 3, since earlier programs would let it go out of date.
-func (s *Store) RaiseExtent(nodes int) error {
-	if nodes <= s.extent || s.extent == 0 && s.Level() < level.Third {
+func (d *Directory) RaiseExtent(nodes int) error {
+	if nodes <= d.extent || d.extent == 0 && d.Level() < level.Third {
 		return nil
 	}
-	return s.use(func() error { return s.setExtent(nodes) })
+	return d.use(func() error { return d.SetExtent(nodes) })
 }
 
-func (s *Store) setExtent(nodes int) error {
-	if err := s.seal.setExtent(nodes); err != nil || nodes == s.extent {
+func (d *Directory) SetExtent(nodes int) error {
+	if err := d.seal.setExtent(nodes); err != nil || nodes == d.extent {
 		return err
 	}
-	s.extent = nodes
-	return s.disk.replaceFile(s.path(extentFile), encodeExtent(nodes))
+	d.extent = nodes
+	return d.disk.ReplaceFile(d.Path(ExtentFile), encodeExtent(nodes))
 }
 
 // firstExtent is that of a new directory. A founder with replicas gets its extent once they have had
@@ -68,12 +68,6 @@ func firstExtent(o Options, replicas int) int {
 		return 0
 	}
 	return len(o.Roster)
-}
-
-// VouchForFile gives the operator's word, for a stopped node, that its cluster file lists every node
-// that the cluster has had. It says nothing of the disk, and no replica is trusted for it.
-func VouchForFile(o Options) error {
-	return whileStopped(o, func(s *Store) error { return s.setExtent(len(o.Roster)) })
 }
 
 func (s *seal) extent() int {
@@ -102,6 +96,6 @@ func (s *seal) setExtent(nodes int) error {
 // removeSeal removes a seal's file, and the extent and steady time beside it.
 func removeSeal(file string) error {
 	_ = os.Remove(file + extentSuffix) // if it stays, it is void
-	_ = os.Remove(file + steadySuffix)
+	_ = os.Remove(file + SteadySuffix)
 	return os.Remove(file)
 }

@@ -1,4 +1,4 @@
-package storage
+package datadir
 
 import (
 	"fmt"
@@ -24,27 +24,30 @@ func checkRoster(recorded, next []string) error {
 }
 
 // Roster returns the recorded names of the nodes, in order. The caller must not change them.
-func (s *Store) Roster() []string {
-	s.identityMu.Lock()
-	defer s.identityMu.Unlock()
-	return s.identity.Roster
+func (d *Directory) Roster() []string {
+	d.identityMu.Lock()
+	defer d.identityMu.Unlock()
+	return d.identity.Roster
 }
 
 // ExtendRoster durably records the names of the cluster's nodes, in order. It refuses a roster that
 // contradicts the recorded one, except in its first names, as many as the catalog has decided.
-func (s *Store) ExtendRoster(roster []string, decided int) error {
-	s.identityMu.Lock()
-	defer s.identityMu.Unlock()
-	id := s.identity
+func (d *Directory) ExtendRoster(roster []string, decided int) error {
+	d.identityMu.Lock()
+	defer d.identityMu.Unlock()
+	id := d.identity
 	if err := checkRoster(cluster.AppendNames(roster[:decided], id.Roster), roster); err != nil {
 		return err
 	}
 	id.Roster = cluster.AppendNames(roster, id.Roster)
-	if was, is := slices.Index(s.identity.Roster, id.Node), slices.Index(id.Roster, id.Node); was >= 0 && was != is {
+	if was, is := slices.Index(d.identity.Roster, id.Node), slices.Index(id.Roster, id.Node); was >= 0 && was != is {
 		return fmt.Errorf("its data is that of node number %d, which the cluster has given to %s; empty the directory, and start the node again", was+1, id.Roster[was])
 	}
-	if slices.Equal(id.Roster, s.identity.Roster) {
+	if slices.Equal(id.Roster, d.identity.Roster) {
 		return nil
 	}
-	return s.recordIdentity(id)
+	return d.recordIdentity(id)
 }
+
+// ForgetRoster lets the next ExtendRoster contradict the recorded names. Only a start may call it.
+func (d *Directory) ForgetRoster() { d.identity.Roster = nil }
