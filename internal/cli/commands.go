@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -79,19 +80,8 @@ func Main(name, description string, commands any) {
 		kong.ShortUsageOnError(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
-	parsed.FatalIfErrorf(checkDirectories(parsed))
+	parsed.FatalIfErrorf(cmp.Or(checkDirectories(parsed), refuseURLs(parsed)))
 	finish(parsed, parsed.Run())
-}
-
-// checkDirectories refuses an empty path for a directory that a command needs. It is usually a variable that was not set, and would mean the current one.
-func checkDirectories(parsed *kong.Context) error {
-	for _, flag := range parsed.Flags() {
-		isNeeded := flag.Required || flag.HasDefault || flag.Set && len(flag.And) > 0
-		if flag.PlaceHolder == "DIR" && isNeeded && parsed.FlagValue(flag) == "" {
-			return fmt.Errorf("--%s is empty; give a directory, or . for the current one", flag.Name)
-		}
-	}
-	return nil
 }
 
 type versionCommand struct{}
