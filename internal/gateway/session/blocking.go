@@ -38,6 +38,7 @@ type blocked struct {
 	try     kv.Request
 	began   time.Duration
 	read    time.Duration // when its request first arrived
+	spent   time.Duration // by the steps before its request's clock was last restarted, but for parking
 
 	step     blockedStep
 	flight   Flight        // of that step
@@ -86,6 +87,9 @@ func (s *Session) restartClock(b *blocked) {
 		arrived = min(arrived, b.read+b.Timeout)
 	}
 	if arrived > b.request.arrived || b.step == parked {
+		if b.step != parked {
+			b.spent += arrived - b.request.arrived
+		}
 		b.request.arrived = arrived
 		s.watchDeadline(b.request)
 	}

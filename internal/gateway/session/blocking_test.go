@@ -30,6 +30,30 @@ func TestDollarIsResolvedOnce(t *testing.T) {
 	d.expectNothingHeld()
 }
 
+// A timer is a host that keeps the latency of the last command.
+type timer struct {
+	*driver
+	took time.Duration
+}
+
+func (h *timer) Observe(_ bool, took time.Duration) { h.took = took }
+
+// I607.
+func TestABlockingCommandIsTimedWithoutItsWait(t *testing.T) {
+	d := drive(t)
+	host := &timer{driver: d}
+	d.session.host = host
+	d.send(NeedsInput, "BLPOP q 0")
+	d.wait(time.Millisecond)
+	d.complete(always("+"))
+	d.wait(time.Minute)
+	d.complete(always(":1"))
+	d.wait(2 * time.Millisecond)
+	if d.complete(always("*0")); host.took != 3*time.Millisecond {
+		t.Errorf("a look of 1 ms and a pop of 2 ms were timed as %v", host.took)
+	}
+}
+
 func TestCommandsBehindAWaitGetTheirOwnTime(t *testing.T) {
 	d := parkedDriver(t, Paused, "BLPOP q 10", "INCR n")
 	d.wait(10*time.Second - 1)

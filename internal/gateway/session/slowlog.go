@@ -11,6 +11,9 @@ import (
 // observe takes a data command that is about to be answered.
 func (s *Session) observe(r *request) {
 	took := s.now - r.arrived
+	if b := s.blocked; b != nil && b.request == r {
+		took += b.spent
+	}
 	s.host.Observe(r.data.Write, took)
 	if log := s.options.SlowLog; log.Admits(took, s.now) {
 		address, _ := s.host.Addresses()
