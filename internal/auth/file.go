@@ -65,6 +65,7 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)
 
 // ParseUsers returns the users in the text of a users file, by name. A file with none is
 // an error, or emptying it by mistake would give the password file's password every right.
+// The status page shows its errors to anyone, so they give a user's position and not its name.
 func ParseUsers(text []byte) (map[string]User, error) {
 	var file struct {
 		Users []userEntry `toml:"user"`
@@ -81,11 +82,11 @@ func ParseUsers(text []byte) (map[string]User, error) {
 			return nil, fmt.Errorf("user %d needs a name of 1 to 64 letters, digits and _.@-", i+1)
 		}
 		if _, repeated := users[entry.Name]; repeated {
-			return nil, fmt.Errorf("user %s is listed twice", entry.Name)
+			return nil, fmt.Errorf("the name of user %d is listed twice", i+1)
 		}
 		user, err := entry.parse()
 		if err != nil {
-			return nil, fmt.Errorf("user %s: %w", entry.Name, err)
+			return nil, fmt.Errorf("user %d: %w", i+1, err)
 		}
 		users[entry.Name] = user
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -124,7 +125,8 @@ func Parse(text []byte) (*Config, error) {
 	}
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f); err != nil {
 		if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-			return nil, fmt.Errorf("unknown setting:\n%s", unknown.String())
+			line, _ := unknown.Errors[0].Position()
+			return nil, fmt.Errorf("unknown setting %s in line %d\n%s", strings.Join(unknown.Errors[0].Key(), "."), line, unknown.String())
 		}
 		if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := syntax.Position()

@@ -102,5 +102,5 @@ func (n *Node) followClusterFile(inForce *cluster.Config) {
 	}
 }
 
-// IgnoresClusterFile reports whether what is in the cluster file now was refused.
-func (n *Node) IgnoresClusterFile() bool { return n.clusterFile.Ignored() }
+// ClusterFile is the file that the node follows, if it was given one.
+func (n *Node) ClusterFile() *reload.Source { return n.clusterFile }

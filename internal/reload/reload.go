@@ -37,7 +37,7 @@ type Source struct {
 	apply func(contents ...[]byte) error
 
 	latest, settled reading // the last reading, and the last that was acted on
-	ignored         atomic.Bool
+	refusal         atomic.Value // a string
 	scratch         []byte // belongs to keepReading
 }
 
@@ -98,17 +98,25 @@ func (s *Source) keepReading(ctx context.Context, readings chan<- reading) {
 	}
 }
 
-// Ignored reports whether what is in the files now was refused.
-func (s *Source) Ignored() bool { return s.ignored.Load() }
+// Refusal says why what is in the files now was refused, or is empty if it was not. It is shown without a
+// password, so it is only the first line of the error, which must quote no secret.
+func (s *Source) Refusal() string {
+	why, _ := s.refusal.Load().(string)
+	return why
+}
 
 func (s *Source) check(r reading, logger *slog.Logger) {
-	steady, repeated, wasIgnored := r.equal(s.latest), r.equal(s.settled), s.Ignored()
+	steady, repeated, wasIgnored := r.equal(s.latest), r.equal(s.settled), s.Refusal() != ""
 	if s.latest = r; !steady || repeated && !wasIgnored {
 		return
 	}
 	err := s.settle() // again if it failed, since the cause may lie outside the file, as a full disk does
 	same := errors.Is(err, ErrSame)
-	s.ignored.Store(err != nil && !same)
+	var why string
+	if err != nil && !same {
+		why, _, _ = strings.Cut(err.Error(), "\n")
+	}
+	s.refusal.Store(why)
 	switch {
 	case err == nil || same && wasIgnored:
 		logger.Info("read the changed "+s.Name, "path", s.paths[0])

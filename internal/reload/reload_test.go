@@ -35,8 +35,8 @@ func TestOnlyWholeAndGoodChangesAreApplied(t *testing.T) {
 		for range times {
 			source.check(source.read(), slog.New(slog.NewTextHandler(&log, nil)))
 		}
-		if source.Ignored() != wantIgnored {
-			t.Errorf("Ignored is %v after %s", source.Ignored(), &log)
+		if (source.Refusal() != "") != wantIgnored {
+			t.Errorf("the refusal is %q after %s", source.Refusal(), &log)
 		}
 	}
 	write("sec") // a copy that is under way
@@ -65,8 +65,8 @@ func TestAChangeThatFailedForAnOutsideCauseIsTriedAgain(t *testing.T) {
 		for range 2 {
 			source.check(source.read(), slog.New(slog.DiscardHandler))
 		}
-		if failure = nil; source.Ignored() != wantIgnored {
-			t.Errorf("Ignored is %v", source.Ignored())
+		if failure = nil; (source.Refusal() != "") != wantIgnored {
+			t.Errorf("the refusal is %q", source.Refusal())
 		}
 	}
 }

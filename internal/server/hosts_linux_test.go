@@ -294,7 +294,10 @@ func TestDoctorReportsABadClusterFileUntilItIsMended(t *testing.T) {
 	s := newSite(t)
 	s.runAll()
 	check(t, os.Remove(s.options[0].ClusterFile))
-	s.awaitFinding(&s.config, "n0 is ignoring a bad edit of the cluster file", true)
+	s.awaitFinding(&s.config, "n0 is ignoring a bad edit of the cluster file, and may not start again: it cannot be read", true)
+	check(t, os.WriteFile(s.options[0].ClusterFile, []byte("groups = 1\npassword = 'hunter2'\n"), 0o600))
+	s.awaitFinding(&s.config, "unknown setting password in line 2", true)
+	s.awaitFinding(&s.config, "hunter2", false)
 	s.publish(0)
 	s.awaitFinding(&s.config, "cluster file", false)
 }

@@ -33,6 +33,8 @@ type Secrets struct {
 	CertificateExpires time.Time            `json:"certificate_expires,omitzero"`
 	// Ignored names the files whose last edit was refused, as in "users file".
 	Ignored []string `json:"ignored,omitempty"`
+	// IgnoredBecause says what is wrong with each of those.
+	IgnoredBecause []string `json:"ignored_because,omitempty"`
 }
 
 // Roster is a digest of a cluster file's settings and of all its nodes' names

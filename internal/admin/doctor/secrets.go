@@ -1,7 +1,9 @@
 package doctor
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
@@ -25,8 +27,20 @@ func (r *report) secrets() {
 	})
 	ignored, _ := r.classify(func(s *api.Status) string { return strings.Join(s.Secrets.Ignored, " and ") })
 	r.eachReason(ignored, func(names []string, files string) {
-		r.add("bad-file", "%s a bad edit of the %s, and may not start again; the log there says what is wrong", r.nodesThat(names, "is ignoring", "are ignoring"), files)
+		r.add("bad-file", "%s a bad edit of the %s, and may not start again: %s", r.nodesThat(names, "is ignoring", "are ignoring"), files, r.fileRefusals(names))
 	})
+}
+
+// fileRefusals gives each reason for which some nodes have refused a file, once.
+func (r *report) fileRefusals(names []string) string {
+	var reasons []string
+	for _, status := range r.Answers() {
+		if slices.Contains(names, status.Node) {
+			reasons = append(reasons, status.Secrets.IgnoredBecause...)
+		}
+	}
+	slices.Sort(reasons)
+	return cmp.Or(strings.Join(slices.Compact(reasons), "; "), "the log there says what is wrong")
 }
 
 // classify returns each answering node's class, by name, and the commonest class.
