@@ -125,7 +125,7 @@ func (r *reading) exchangeBounded(ctx context.Context, commands []command, asked
 func bounded(read command, bytes int) []command {
 	key := read[1]
 	switch read[0] {
-	case "TYPE", "MEMORY", "EXISTS", "PEXPIRETIME", "HPEXPIRETIME":
+	case "TYPE", "MEMORY", "EXISTS", "PEXPIRETIME", "HPEXPIRETIME", "SPEXPIRETIME":
 		return []command{read}
 	case "XINFO":
 		key = read[2]

@@ -19,7 +19,9 @@ func (im *importer) openFiles(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		im.files = append(im.files, f)
+		if im.files = append(im.files, f); f.isTooNew() {
+			im.report.doubt(fmt.Sprintf("%s has the format %q, which is newer than the import knows", path, f.header))
+		}
 		var holds [slotCount]bool
 		now := time.Now().UnixMilli()
 		err = f.read(im, true, func(key string, v *value) error {
@@ -31,15 +33,20 @@ func (im *importer) openFiles(ctx context.Context) error {
 			if v.deadline != 0 && v.deadline < now {
 				expired++
 			}
-			im.inFiles = im.report.compared.Add(1)
+			im.total = im.report.compared.Add(1)
 			return ctx.Err()
 		})
 		if err != nil {
 			return err
 		}
 	}
+	for _, f := range im.files {
+		if err := f.checkMigrations(&holders); err != nil {
+			return err
+		}
+	}
 	if expired > 0 {
-		im.report.say("%d of the %d keys have expired since they were saved.", expired, im.inFiles)
+		im.report.say("%d of the %d keys have expired since they were saved.", expired, im.total)
 	}
 	// A key can be in two files only if its slot is. Such slots are checked a few million keys at a time.
 	shared, count := map[int]bool{}, 0
@@ -72,7 +79,7 @@ func (im *importer) refuseRepeats(ctx context.Context, slots map[int]bool) error
 }
 
 func (im *importer) submitFiles(submit submitter) error {
-	im.report.expected.Store(im.inFiles)
+	im.report.expected.Store(im.total)
 	return im.readFiles(false, submit)
 }
 

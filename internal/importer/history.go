@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/redis/go-redis/v9"
@@ -25,18 +24,22 @@ func (h history) continues(earlier history) bool {
 	return h.Name == earlier.Name && h.Commands >= earlier.Commands
 }
 
+// droppedField is added to a server's INFO. It has the counts of the commands that may have dropped keys.
+const droppedField = "commands that drop keys"
+
+// keepsHistory says whether a server shows which commands it has run. Holdfast does not.
+func (i info) keepsHistory() bool {
+	_, counted := i["# Commandstats"]
+	return counted
+}
+
 // losses describes the events by which a server has dropped keys that no client named, or has hidden that it did.
 // It is empty if there were none.
 func (i info) losses() (events string) {
 	if count := i.number("evicted_keys"); count > 0 {
 		events = fmt.Sprint(count)
 	}
-	for _, name := range []string{"flushall", "flushdb", "swapdb", "config|resetstat"} {
-		if calls := i["cmdstat_"+name]; calls != "" && !strings.HasPrefix(calls, "calls=0,") {
-			events += "/" + name + ":" + calls
-		}
-	}
-	return events
+	return events + i[droppedField]
 }
 
 func (i info) wasEverReplica() bool { return i["total_net_repl_input_bytes"] != "0" }
@@ -59,6 +62,9 @@ func (i info) holdsOnlyItsClientsWrites() bool {
 // historyOf includes a replica's primary, whose evictions reach the replica as plain deletions. While that
 // cannot be asked, whatever it sends is a break. It also gives the INFO at which the history ends.
 func (s *source) historyOf(ctx context.Context, about info) (history, info) {
+	if !about.keepsHistory() {
+		return history{}, about // confirmHistory allows no replacement without the user's word
+	}
 	h := history{about.historyName(), about.number("total_commands_processed")}
 	if !about.isReplica() {
 		return h, about
@@ -89,6 +95,10 @@ func (s *source) learnHistories(ctx context.Context, v survey) error {
 func (s *source) confirmHistory(ctx context.Context, writes []*rewrite) error {
 	replacements := slices.DeleteFunc(slices.Clone(writes), func(w *rewrite) bool { return w.have.absent() && !w.dropped })
 	return s.askServersOf(ctx, replacements, func(now info) error {
+		if changed := slices.IndexFunc(replacements, func(w *rewrite) bool { return !w.settled }); changed >= 0 && !now.keepsHistory() && !s.overrules {
+			return fmt.Errorf("key %.200q has changed in the source since it was copied. The source does not show whether it has lost data, "+
+				"so Holdfast's copies were kept. If the source is right, add --new-source to make Holdfast the same", replacements[changed].key)
+		}
 		if h, _ := s.historyOf(ctx, now); !slices.ContainsFunc(s.histories, h.continues) {
 			return setback{errors.New("a server was flushed or replaced, or has evicted keys")}
 		}
@@ -98,10 +108,10 @@ func (s *source) confirmHistory(ctx context.Context, writes []*rewrite) error {
 
 // askServersOf checks the INFO of each server that has one of some keys.
 func (s *source) askServersOf(ctx context.Context, keys []*rewrite, check func(info) error) error {
-	servers := map[redis.Cmdable]bool{}
+	servers := map[*redis.Client]bool{}
 	for _, w := range keys {
-		var server redis.Cmdable = s.UniversalClient
-		if router, clustered := server.(*redis.ClusterClient); clustered {
+		server, _ := s.UniversalClient.(*redis.Client)
+		if router, clustered := s.UniversalClient.(*redis.ClusterClient); clustered {
 			var err error
 			if server, err = router.MasterForKey(ctx, w.key); err != nil {
 				return s.setback(err)
@@ -110,7 +120,7 @@ func (s *source) askServersOf(ctx context.Context, keys []*rewrite, check func(i
 		servers[server] = true
 	}
 	for server := range servers {
-		now, err := askInfo(ctx, server)
+		now, err := s.askInfo(ctx, server)
 		if err != nil {
 			return s.setback(err)
 		}

@@ -34,7 +34,7 @@ type importer struct {
 	audit    *audit        // while it is set, keys are counted there, and none is written
 	report   *report
 	streams  sync.Map // their names, while following, since changes to consumer groups are not announced
-	inFiles  int64    // how many keys the files have
+	total    int64    // how many keys the files have, or the last pass found
 	setbacks int      // in a row
 }
 
@@ -61,10 +61,12 @@ func Run(ctx context.Context, o Options) error {
 		return errors.New("interrupted before the end; run the same command to resume")
 	case err != nil:
 		return err
+	case im.report.hasDoubts():
+		return errors.New("not verified: the source may hold more than was copied, since the import does not understand all of it, as listed")
 	case problems > 0:
 		return fmt.Errorf("%d not copied, as listed; all other keys are verified", problems)
 	}
-	im.report.say("Verified: the target has every key of the source.")
+	im.report.say("Verified: the target has every key of the source (%d).", im.total)
 	return nil
 }
 
@@ -86,6 +88,11 @@ func (im *importer) open(ctx context.Context) (err error) {
 	} else {
 		origin = im.Source.Addresses[0]
 		im.source, err = openSource(ctx, im.Source, &server{role: "source", report: im.report, spillDir: spillDir})
+	}
+	if im.source != nil {
+		if im.source.overrules = im.NewSource; im.source.holdfast && im.Follow {
+			return errors.New("the source is Holdfast, which does not announce its changes; stop its writers, and import without --follow")
+		}
 	}
 	if im.Source.database != 0 {
 		origin = fmt.Sprintf("database %d of %s", im.Source.database, origin)

@@ -28,7 +28,9 @@ func (im *importer) meetSource(ctx context.Context) (survey, error) {
 // livePass reconciles every key of the source, and every key that was copied from it and has left it.
 func (im *importer) livePass(ctx context.Context, phase string, view survey) error {
 	return im.pass(ctx, phase, func(submit submitter) error {
-		im.describe(ctx, view)
+		if err := im.describe(ctx, view); err != nil {
+			return err
+		}
 		if im.ledger != nil {
 			err := im.ledger.scan(keyPrefix, func(keys []string) error {
 				gone, err := im.source.lacks(ctx, keys)
@@ -46,10 +48,14 @@ func (im *importer) livePass(ctx context.Context, phase string, view survey) err
 	})
 }
 
-// verifyLive makes a pass, and says how the source changed during it. A server's count of writes says nothing if
-// it has other databases, so the keys that it has announced meanwhile are then compared again.
+// verifyLive makes a pass, and says why it verifies nothing, as when the source changed during it. A server's count of
+// writes says nothing if it has other databases, so the keys that it has announced meanwhile are then compared again.
 func (im *importer) verifyLive(ctx context.Context, phase string, view survey) (change string, _ error) {
 	origins, err := im.source.origins(ctx, view)
+	if err != nil {
+		return "", err
+	}
+	before, err := im.source.census(ctx, view)
 	if err != nil {
 		return "", err
 	}
@@ -60,10 +66,16 @@ func (im *importer) verifyLive(ctx context.Context, phase string, view survey) (
 		}
 		defer announced.close()
 	}
+	im.source.takeCount()
 	if err := im.livePass(ctx, phase, view); err != nil {
 		return "", err
 	}
-	if change, err = im.source.changeSince(ctx, view, origins); err != nil || announced == nil {
+	found := im.source.takeCount()
+	im.total = found.all
+	if change, err = im.source.changeSince(ctx, view, origins); err == nil && change == "" {
+		change, err = im.source.miscount(ctx, before, found)
+	}
+	if err != nil || announced == nil {
 		return change, err
 	}
 	if !announced.drain(ctx) {
@@ -78,18 +90,19 @@ func (im *importer) reconcileKeys(ctx context.Context, keys []string) error {
 }
 
 // describe reports how many keys there are to copy, and what else the source holds.
-func (im *importer) describe(ctx context.Context, view survey) {
+func (im *importer) describe(ctx context.Context, view survey) error {
 	for _, primary := range view.primaries {
-		for database, keys := range primary.databases() {
-			if im.takes(database) {
-				im.report.expected.Add(keys)
-			}
+		for database := range primary.databases() {
+			im.takes(database)
 		}
 	}
 	// A user who may not ask this can still copy every key.
 	if len(array(im.source.directory.Do(ctx, "FUNCTION", "LIST").Val())) > 0 {
 		im.report.functions()
 	}
+	keys, err := im.source.census(ctx, view)
+	im.report.expected.Add(keys.all)
+	return err
 }
 
 // takes says whether a database is the one to copy, and reports one that the user may have overlooked.

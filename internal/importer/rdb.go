@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/bits"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,26 +19,38 @@ import (
 
 // The first bytes of an RDB file's records. Any other is the type of a key.
 const (
-	opSlotInfo  = 244
-	opFunction  = 245
-	opModuleAux = 247
-	opIdle      = 248
-	opFrequency = 249
-	opAux       = 250
-	opResize    = 251
-	opExpireMs  = 252
-	opExpire    = 253
-	opSelect    = 254
-	opEnd       = 255
+	opKeyMetadata = 243 // in Redis
+	opSlotImport  = 243 // in Valkey
+	opSlotInfo    = 244
+	opFunction    = 245
+	opModuleAux   = 247
+	opIdle        = 248
+	opFrequency   = 249
+	opAux         = 250
+	opResize      = 251
+	opExpireMs    = 252
+	opExpire      = 253
+	opSelect      = 254
+	opEnd         = 255
 )
 
 const headerSize = 9
 
+// The headers of the newest formats that were tried, which are those of Redis 8.8 and Valkey 9.1.
+const newestRedisHeader, newestValkeyHeader = "REDIS0014", "VALKEY080"
+
+// indexTypes are the modules' types that keep search indexes, which can be rebuilt from the keys.
+var indexTypes = []string{"ft_index0", "scdtype00", "Vk-Search"}
+
+var errUnknownRecord = errors.New("the import does not know this type of record")
+
 // An rdbFile is an open file whose header and checksum are right.
 type rdbFile struct {
-	file   *os.File
-	end    int64 // where the checksum begins
-	valkey bool
+	file     *os.File
+	end      int64 // where the checksum begins
+	header   string
+	valkey   bool
+	arriving []migration // as far as the file has been read
 }
 
 func openRDB(path string) (*rdbFile, error) {
@@ -56,8 +69,8 @@ func openRDB(path string) (*rdbFile, error) {
 }
 
 func (f *rdbFile) checkEnds() (err error) {
-	header, _ := readString(bufio.NewReader(f.file), headerSize) // it is empty if the file is shorter
-	if f.valkey = strings.HasPrefix(header, "VALKEY"); !f.valkey && (!strings.HasPrefix(header, "REDIS") || header < "REDIS0005") {
+	f.header, _ = readString(bufio.NewReader(f.file), headerSize) // it is empty if the file is shorter
+	if f.valkey = strings.HasPrefix(f.header, "VALKEY"); !f.valkey && (!strings.HasPrefix(f.header, "REDIS") || f.header < "REDIS0005") {
 		return errors.New("it is not an RDB file of Valkey, or of Redis 2.6 or later")
 	}
 	if f.end, err = f.file.Seek(-8, io.SeekEnd); err != nil {
@@ -80,15 +93,21 @@ func (f *rdbFile) checkEnds() (err error) {
 	return nil
 }
 
+func (f *rdbFile) isTooNew() bool {
+	return f.valkey && f.header > newestValkeyHeader || !f.valkey && f.header > newestRedisHeader
+}
+
 // An rdbReader steps through a file's records and their elements, so that no large value is held in memory.
 type rdbReader struct {
 	*rdbFile
-	buffer   *bufio.Reader
-	offset   int64
-	spillDir string
-	longAgo  int64  // what had expired by then is left out
-	value    *value // the one that is being read
-	err      error  // the first one; after it, reads give zeros
+	buffer       *bufio.Reader
+	offset       int64
+	spillDir     string
+	longAgo      int64  // what had expired by then is left out
+	value        *value // the one that is being read
+	database     int
+	stated, keys uint64 // the database's keys, by its own record, and so far
+	err          error  // the first one; after it, reads give zeros
 }
 
 // read gives take each key of the database that im copies. With checkOnly, their values are left empty.
@@ -97,16 +116,17 @@ func (file *rdbFile) read(im *importer, checkOnly bool, take submitter) error {
 	// The target refuses request IDs from a clock that is over a minute ahead, so this has passed there too.
 	f.longAgo = time.Now().Add(-time.Minute).UnixMilli()
 	f.buffer = bufio.NewReaderSize(io.NewSectionReader(f.file, headerSize, f.end-headerSize), 64<<10)
-	database := 0
+	f.arriving = nil
 	for f.err == nil {
 		switch op := f.fixed(1); op {
 		case opEnd:
-			if f.offset == f.end {
+			if f.endDatabase(); f.offset == f.end && f.err == nil {
 				return nil
 			}
 			f.fail(errors.New("an end mark comes early"))
 		case opSelect:
-			database = int(f.length())
+			f.endDatabase()
+			f.database = int(f.length())
 		case opExpire:
 			f.value.deadline = 1000 * int64(f.fixed(4))
 		case opExpireMs:
@@ -114,34 +134,69 @@ func (file *rdbFile) read(im *importer, checkOnly bool, take submitter) error {
 		case opSlotInfo:
 			_, _, _ = f.length(), f.length(), f.length()
 		case opResize:
-			_, _ = f.length(), f.length()
+			f.stated, _ = f.length(), f.length()
 		case opIdle:
 			f.length()
 		case opFrequency:
 			f.fixed(1)
-		case opAux:
-			name, _ := f.textUpTo(maxKey)
-			if text, _ := f.textUpTo(maxKey); name == "aof-base" && text == "1" {
-				im.report.problem("the writes after "+f.file.Name(), "it is only the base of an append-only log; start a server on the log, and import from that")
-			}
-		case opModuleAux:
-			f.skipModule()
-		case opFunction:
-			f.textUpTo(0)
-			im.report.functions()
+		case opAux, opModuleAux, opFunction:
+			f.readExtra(op, im.report)
 		default:
-			taken := im.takes(database)
-			key, v := f.readKey(byte(op), checkOnly || !taken)
-			if f.err != nil {
-				f.err = fmt.Errorf("key %.100q of type %d: %w", key, op, f.err)
-			} else if taken {
-				if err := take(key, v); err != nil {
-					return err
-				}
+			if op == opSlotImport && f.valkey {
+				f.readMigration()
+			} else if op == opKeyMetadata {
+				f.skipKeyMetadata()
+			} else if err := f.offerKey(byte(op), im.takes(f.database), checkOnly, take); err != nil {
+				return err
 			}
 		}
 	}
+	if errors.Is(f.err, errUnknownRecord) {
+		return fmt.Errorf("%s: near byte %d: %w; if a newer server saved the file, import from that server", f.file.Name(), f.offset, f.err)
+	}
 	return fmt.Errorf("%s: the file is damaged, or its format is too new and it must be imported from a running server: near byte %d: %w", f.file.Name(), f.offset, f.err)
+}
+
+// offerKey reads a key's record, and gives it to take if it is wanted. It returns only the errors of take.
+func (f *rdbReader) offerKey(kind byte, wanted, checkOnly bool, take submitter) error {
+	key, v := f.readKey(kind, checkOnly || !wanted)
+	f.keys++
+	switch {
+	case errors.Is(f.err, errUnknownRecord): // it may be no key at all
+		f.err = fmt.Errorf("%w, %d", f.err, kind)
+	case f.err != nil:
+		f.err = fmt.Errorf("key %.100q of type %d: %w", key, kind, f.err)
+	case wanted && !f.isArriving(key):
+		return take(key, v)
+	}
+	v.discard()
+	return nil
+}
+
+// endDatabase checks a database's keys against its own count of them. Before Redis 5, that took in expired keys that were not saved.
+func (f *rdbReader) endDatabase() {
+	if f.stated != 0 && f.stated != f.keys && f.header >= "REDIS0009" {
+		f.fail(fmt.Errorf("database %d has %d keys, and should have %d", f.database, f.keys, f.stated))
+	}
+	f.stated, f.keys = 0, 0
+}
+
+// readExtra passes over a record that holds no key, and reports what is lost with it.
+func (f *rdbReader) readExtra(op uint64, report *report) {
+	switch op {
+	case opAux:
+		name, _ := f.textUpTo(maxKey)
+		if text, _ := f.textUpTo(maxKey); name == "aof-base" && text == "1" {
+			report.problem("the writes after "+f.file.Name(), "it is only the base of an append-only log; start a server on the log, and import from that")
+		}
+	case opModuleAux:
+		if module := f.skipModule(); !slices.Contains(indexTypes, module) {
+			report.problem("the data of the module "+module, "it is kept outside any key")
+		}
+	case opFunction:
+		f.textUpTo(0)
+		report.functions()
+	}
 }
 
 func (f *rdbReader) fail(err error) { f.err = cmp.Or(f.err, err) }

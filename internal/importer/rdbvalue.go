@@ -41,12 +41,13 @@ func (f *rdbReader) readKey(kind byte, checkOnly bool) (string, *value) {
 	if checkOnly {
 		v.flaw = "it was only checked"
 	}
+	// The two servers number their later types differently.
+	if shared := kind <= typeStream3; kind > typeArray || !shared && f.valkey != (kind == typeValkeyMortalHash) {
+		f.fail(errUnknownRecord)
+	}
 	key, fits := f.textUpTo(maxPacked)
 	if !fits {
 		f.fail(errors.New("its name is over 64 MiB"))
-	}
-	if shared := kind <= typeStream3; !shared && f.valkey != (kind == typeValkeyMortalHash) {
-		kind = opEnd // the two servers number their later types differently
 	}
 	switch kind {
 	case typeString:
@@ -73,7 +74,7 @@ func (f *rdbReader) readKey(kind byte, checkOnly bool) (string, *value) {
 		v.kind = "array"
 		f.skipArray()
 	default:
-		f.fail(errors.New("the type is not known"))
+		f.fail(errUnknownRecord)
 	}
 	if emptied := v.kind == "hash" && v.items.count == 0 && v.flaw == ""; !checkOnly && (emptied || f.expired(v.deadline)) {
 		v.discard()
@@ -214,15 +215,29 @@ func (f *rdbReader) readHash(kind byte) {
 // skipModule passes over a module's data, and gives the name of its type.
 func (f *rdbReader) skipModule() string {
 	const letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
-	const end, signed, unsigned, float, double, text = 0, 1, 2, 3, 4, 5
 	id, name := f.length(), make([]byte, 9)
 	for i := range name {
 		name[i] = letters[id>>(58-6*i)&63]
 	}
+	f.skipModuleValues()
+	return string(name)
+}
+
+// skipKeyMetadata passes over what modules keep with the next key, which therefore cannot be copied whole.
+func (f *rdbReader) skipKeyMetadata() {
+	for range f.counted {
+		f.skip(4) // its class
+		f.skipModuleValues()
+	}
+	f.value.flaw = "a module keeps data of its own with it"
+}
+
+func (f *rdbReader) skipModuleValues() {
+	const end, signed, unsigned, float, double, text = 0, 1, 2, 3, 4, 5
 	for {
 		switch f.length() {
 		case end:
-			return string(name)
+			return
 		case signed, unsigned:
 			f.length()
 		case float:

@@ -145,12 +145,14 @@ func (r keyReader) read() {
 		r.readMembers("ZSCAN", 2, "0", r.firstPage())
 	case "stream":
 		r.readStream()
-	default:
+	case "":
 		return
 	}
 	r.ask(command{"PEXPIRETIME", r.key}, func(r keyReader, reply any) {
 		if r.value.deadline = deadlineOf(reply); r.value.deadline < 0 {
 			r.vanish()
+		} else {
+			r.countKey(r.value.deadline)
 		}
 	})
 }
@@ -241,9 +243,12 @@ func (r keyReader) readMembers(scan string, width int, cursor string, size int) 
 			}
 			members = append(members, member)
 		}
-		if r.value.kind == "hash" && len(members) > 0 && !r.noFieldDeadlines.Load() {
-			r.readFieldDeadlines(members, cursor, next)
-		} else {
+		switch {
+		case len(members) > 0 && r.value.kind == "hash" && !r.noFieldDeadlines.Load():
+			r.readDeadlines("HPEXPIRETIME", "FIELDS", members, cursor, next)
+		case len(members) > 0 && r.value.kind == "set" && r.membersMayExpire:
+			r.readDeadlines("SPEXPIRETIME", "MEMBERS", members, cursor, next)
+		default:
 			r.addMembers(members, cursor, next)
 		}
 		if next != "0" && r.value.flaw == "" {
@@ -256,6 +261,9 @@ func (r keyReader) readMembers(scan string, width int, cursor string, size int) 
 // addMembers takes the page that lies between two cursors.
 func (r keyReader) addMembers(members []item, cursor, next string) {
 	for _, member := range members {
+		if member.deadline > 0 && r.value.kind == "set" {
+			r.value.flaw = "some of its members expire, and those of Holdfast's sets cannot"
+		}
 		if member.deadline >= 0 {
 			r.add(member)
 		}
@@ -268,22 +276,24 @@ func (r keyReader) addMembers(members []item, cursor, next string) {
 	}
 }
 
-func (r keyReader) readFieldDeadlines(fields []item, cursor, next string) {
-	c := append(make(command, 0, 4+len(fields)), "HPEXPIRETIME", r.key, "FIELDS", len(fields))
-	for _, field := range fields {
-		c = append(c, field.name)
+func (r keyReader) readDeadlines(verb, keyword string, members []item, cursor, next string) {
+	c := append(make(command, 0, 4+len(members)), verb, r.key, keyword, len(members))
+	for _, member := range members {
+		c = append(c, member.name)
 	}
 	q := r.ask(c, func(r keyReader, reply any) {
-		for i := range fields {
-			fields[i].deadline = deadlineOf(at(array(reply), i))
+		for i := range members {
+			members[i].deadline = deadlineOf(at(array(reply), i))
 		}
-		r.addMembers(fields, cursor, next)
+		r.addMembers(members, cursor, next)
 	})
 	q.excuse = func(r keyReader, err error) bool {
 		_, single := r.UniversalClient.(*redis.Client) // a cluster may mix versions
 		unknown := hasCode(err, "ERR unknown command")
-		r.noFieldDeadlines.Store(single && unknown)
-		r.addMembers(fields, cursor, next)
+		if single && unknown && r.value.kind == "hash" {
+			r.noFieldDeadlines.Store(true)
+		}
+		r.addMembers(members, cursor, next)
 		return unknown
 	}
 }

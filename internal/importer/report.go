@@ -24,6 +24,7 @@ type report struct {
 	phase    string
 	problems map[string]string // why, by subject
 	told     int               // the problems beyond those
+	doubts   []string          // what the import does not understand, in any pass
 	example  string            // one of the unequal keys
 	delay    error             // what has held the import up since the last line of progress
 }
@@ -78,6 +79,21 @@ func (r *report) problem(subject, why string) {
 
 func (r *report) tell(subject, why string) { fmt.Fprintf(r.out, "Not copied: %s: %s\n", subject, why) }
 
+// doubt takes something that may hold data which the import cannot see, so that no key counts as verified.
+func (r *report) doubt(what string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Contains(r.doubts, what) {
+		r.doubts = append(r.doubts, what)
+	}
+}
+
+func (r *report) hasDoubts() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.doubts) > 0
+}
+
 func (r *report) waitingFor(fault error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -101,12 +117,15 @@ func (r *report) otherDatabase(number string) {
 
 func (r *report) functions() { r.problem("function libraries", "Holdfast has EVAL, but no FCALL") }
 
-// list names each problem, and counts them.
+// list names each problem and doubt, and counts the problems.
 func (r *report) list() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, subject := range slices.Sorted(maps.Keys(r.problems)) {
 		r.tell(subject, r.problems[subject])
+	}
+	for _, what := range r.doubts {
+		fmt.Fprintf(r.out, "Not understood: %s\n", what)
 	}
 	return len(r.problems) + r.told
 }

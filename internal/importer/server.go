@@ -65,6 +65,9 @@ type server struct {
 	spillDir         string // where its large values are kept while they are compared
 	hasMemoryLimit   bool
 	noFieldDeadlines atomic.Bool // as before Redis 7.4 and Valkey 9
+	membersMayExpire bool        // those of sets, as from Redis 8.12 on
+
+	found, lasting atomic.Int64 // keys that were read, and those of them without a TTL; see census.go
 
 	// See bounded.go.
 	largestReply int // zero if replies need no bound

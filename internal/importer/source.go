@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -18,12 +19,15 @@ import (
 
 const slotCount = 16384
 
-// A source is a live Redis or Valkey, single or cluster.
+// A source is a live Redis or Valkey, single or cluster, or another Holdfast.
 type source struct {
 	*server
 	endpoint  Endpoint
 	clustered bool
+	holdfast  bool          // it does not count as clustered, since any node scans and serves every key
 	directory *redis.Client // it reaches whichever node is up
+	effects   sync.Map      // of the commands that its servers have described, by name
+	overrules bool          // the user has said that it is right, which stands in for a history that it does not keep
 
 	histories []history           // of the primaries that are being read
 	evicted   map[string]int64    // how many keys each had evicted, by run ID
@@ -58,19 +62,19 @@ func parseInfo(reply string, err error) (info, error) {
 	fields := info{}
 	for line := range strings.Lines(reply) {
 		name, text, _ := strings.Cut(strings.TrimSpace(line), ":")
+		if name == "module" { // each has a line of this name, and only their names are kept
+			module, _, _ := strings.Cut(strings.TrimPrefix(text, "name="), ",")
+			text = fields[name] + " " + module
+		}
 		fields[name] = text
 	}
 	return fields, err
 }
 
-func askInfo(ctx context.Context, server redis.Cmdable) (info, error) {
-	return parseInfo(server.Info(ctx, "all").Result())
-}
-
 func (s *source) infoAt(ctx context.Context, address string) (info, error) {
 	client := redis.NewClient(s.endpoint.options(address))
 	defer client.Close()
-	return askInfo(ctx, client)
+	return s.askInfo(ctx, client)
 }
 
 // number is 0 for a field that the server does not give.
@@ -83,13 +87,13 @@ func (i info) number(name string) int64 {
 func (i info) writes() string { return i["rdb_saves"] + "/" + i["rdb_changes_since_last_save"] }
 
 // databases gives the number of keys in each database that has any.
-func (i info) databases() map[int]int64 {
-	found := map[int]int64{}
+func (i info) databases() map[int]census {
+	found := map[int]census{}
 	for name, text := range i {
 		var number int
-		var keys int64
-		if _, err := fmt.Sscanf(name+" "+text, "db%d keys=%d", &number, &keys); err == nil && keys > 0 {
-			found[number] = keys
+		var keys, expiring int64
+		if _, err := fmt.Sscanf(name+" "+text, "db%d keys=%d,expires=%d", &number, &keys, &expiring); err == nil && keys > 0 {
+			found[number] = census{all: keys, lasting: keys - expiring}
 		}
 	}
 	return found
@@ -99,13 +103,14 @@ func openSource(ctx context.Context, e Endpoint, reader *server) (*source, error
 	s := &source{server: reader, endpoint: e, directory: e.connect(), evicted: map[string]int64{}}
 	about, err := parseInfo(s.directory.Info(ctx).Result())
 	major, _, _ := strings.Cut(about["redis_version"], ".")
-	s.clustered = about["cluster_enabled"] == "1"
+	s.holdfast = about.isHoldfast()
+	s.clustered = about["cluster_enabled"] == "1" && !s.holdfast
 	switch {
 	case err != nil:
 		err = s.greetingFailed(err, "--from")
 	case len(major) == 1 && major < "7":
 		err = errors.New("the source is older than Redis 7.0; import its RDB file, or from a newer replica of it")
-	case !s.clustered && len(e.Addresses) > 1:
+	case !s.clustered && !s.holdfast && len(e.Addresses) > 1:
 		err = errors.New("the source is no cluster, so it can have only one address")
 	case about["sentinel_masters"] != "":
 		err = errors.New("the source is a Sentinel; give the address of the primary itself")
@@ -261,10 +266,11 @@ func (s *source) pinned(v survey) Endpoint {
 func (s *source) readFrom(v survey, budget int) {
 	s.close()
 	s.budget, s.inFlight = budget, semaphore.NewWeighted(int64(budget))
-	s.hasMemoryLimit = false
+	s.hasMemoryLimit, s.membersMayExpire = false, false
 	for _, primary := range v.primaries {
 		_, limited := primary.room()
 		s.hasMemoryLimit = s.hasMemoryLimit || limited
+		s.membersMayExpire = s.membersMayExpire || !s.holdfast && primary.unknownSoftware() != nil
 	}
 	s.noFieldDeadlines.Store(false)
 	everyNode := s.endpoint
@@ -279,6 +285,10 @@ func (s *source) readFrom(v survey, budget int) {
 		Username: e.User, Password: e.Password, TLSConfig: e.TLS, OnConnect: e.admit,
 		Protocol: o.Protocol, PoolSize: o.PoolSize, ReadTimeout: o.ReadTimeout, DisableIdentity: true,
 		ClusterStateReloadInterval: time.Second,
+		NewClient: func(node *redis.Options) *redis.Client {
+			node.DB = e.database // Valkey's clusters have numbered databases, for which the library has no option
+			return redis.NewClient(node)
+		},
 		ClusterSlots: func(ctx context.Context) ([]redis.ClusterSlot, error) {
 			now, err := s.askSlots(ctx, directory)
 			return now.slots, err

@@ -56,6 +56,14 @@ func TestImport(t *testing.T) {
 		{"verifies a stream of two large entries", testStreamOfLargeEntries},
 		{"copies a stream whose last ID was set back", testStreamSetBack},
 		{"notices a late write beside other databases", testLateWriteBesideOtherDatabases},
+		{"a numbered database of a cluster", testDatabaseOfACluster},
+		{"verifies no pass that overlooks a key", testOverlookedKeys},
+		{"verifies a replica that counts expired keys", testExpiredKeysOfAReplica},
+		{"lists a set whose members expire", testMembersThatExpire},
+		{"verifies no source that it does not understand", testUnknownSources},
+		{"mirrors no command that may drop keys", testCommandsThatDropKeys},
+		{"records of newer files", testRecordsOfNewerFiles},
+		{"from another Holdfast", testFromHoldfast},
 		{"resumes through kills", testResumes},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, startSource(t), emptyTarget(t, c)) })
