@@ -36,9 +36,9 @@ type Source struct {
 	paths []string
 	apply func(contents ...[]byte) error
 
-	latest, settled reading // the last reading, and the last that was acted on
+	latest, settled reading      // the last reading, and the last that was acted on
 	refusal         atomic.Value // a string
-	scratch         []byte // belongs to keepReading
+	scratch         []byte       // belongs to keepReading
 }
 
 // reading is the contents of each file, or else why they could not be read.
