@@ -92,7 +92,7 @@ func (c *Client) block(ctx context.Context, words []any, write bool, parts float
 		r := newRequest(words, write)
 		r.blocks = each
 		if cmd, inDoubt = c.run(ctx, r); write && inDoubt && cmd.Err() == redis.Nil {
-			cmd, inDoubt = c.settle(ctx, r, cmd)
+			cmd, inDoubt = c.settlePop(ctx, r, cmd)
 		}
 		if cmd.Err() != redis.Nil {
 			break
@@ -101,23 +101,20 @@ func (c *Client) block(ctx context.Context, words []any, write bool, parts float
 	return cmd, inDoubt
 }
 
-// settle takes a pop that has given a null, although an earlier attempt may yet take an element. It uses up
-// the pop's ID on a write that changes nothing. Only one of the two can run, so the null then holds, or the ID has an element.
-func (c *Client) settle(ctx context.Context, pop request, null *redis.Cmd) (cmd *redis.Cmd, inDoubt bool) {
-	once, words := pop.args[:2:2], pop.args[2:]
-	cmd, _ = c.run(ctx, request{args: append(once, "LPOP", firstAwaitedKey(words), 0), slot: pop.slot, write: true})
-	switch err := cmd.Err(); {
-	case answered(err), strings.HasPrefix(err.Error(), "WRONGTYPE "):
-		return null, false
-	case strings.HasPrefix(err.Error(), "ERR request ID was already used"):
-		if cmd, _ = c.run(ctx, pop); cmd.Err() == redis.Nil {
-			cmd.SetErr(errMayYetPop)
-		}
-		return cmd, true
-	default:
+// settlePop takes a pop that has given a null, although an earlier attempt may yet take an element.
+// Once its ID is used up the null holds, or the ID has an element.
+func (c *Client) settlePop(ctx context.Context, pop request, null *redis.Cmd) (cmd *redis.Cmd, inDoubt bool) {
+	used, err := c.useUpID(ctx, pop, firstAwaitedKey(pop.args[2:]))
+	if err != nil {
 		null.SetErr(fmt.Errorf("%w: %w", errMayYetPop, err))
-		return null, true
 	}
+	if !used {
+		return null, err != nil
+	}
+	if cmd, _ = c.run(ctx, pop); cmd.Err() == redis.Nil {
+		cmd.SetErr(errMayYetPop)
+	}
+	return cmd, true
 }
 
 // firstAwaitedKey takes a blocking command that a node has accepted.

@@ -12,8 +12,8 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// ErrUnknown marks a failed Write or PUBLISH that may or may not have been applied. Read
-// the keys to find out. After any other failure the write was not applied.
+// ErrUnknown marks a failed Write or PUBLISH that may or may not have been applied. Give
+// a Write to Settle to find out. After any other failure the write was not applied.
 //
 // redis.Nil is no failure. It is how go-redis gives the reply nil, so the command has run.
 var ErrUnknown = errors.New("the write may or may not have been applied")
@@ -79,6 +79,7 @@ func (c *Client) Write(ctx context.Context, command, key string, args ...any) *r
 
 func (c *Client) do(ctx context.Context, words []any, write bool) (cmd *redis.Cmd) {
 	var inDoubt bool
+	began := time.Now()
 	timeout := findTimeout(words)
 	if parts, each := timeout.split(words); parts == 0 {
 		cmd, inDoubt = c.run(ctx, newRequest(words, write))
@@ -87,10 +88,10 @@ func (c *Client) do(ctx context.Context, words []any, write bool) (cmd *redis.Cm
 	} else {
 		cmd, inDoubt = c.block(ctx, words, write, parts, each)
 	}
-	// An error speaks only of its own attempt, so it cannot settle a doubt that
-	// an earlier attempt left.
 	if inDoubt && !answered(cmd.Err()) && (write || publishes(words)) {
-		cmd.SetErr(fmt.Errorf("%w: %w", ErrUnknown, cmd.Err()))
+		ctx, cancel := context.WithDeadline(ctx, began.Add(c.timeout))
+		defer cancel()
+		return c.settleInTime(ctx, cmd)
 	}
 	return cmd
 }

@@ -65,6 +65,9 @@ func (s *script) serve(conn net.Conn) {
 		if command.Elements[0].Text == "ONCE" {
 			step = s.next(conn.LocalAddr().String(), command.Elements[1].Text)
 		}
+		if command.Elements[0].Text == "COMMAND" {
+			step = "*1\r\n$1\r\nk"
+		}
 		if step == hangUp {
 			return
 		}
@@ -88,7 +91,10 @@ func TestWrite(t *testing.T) {
 		{name: "frozen node", steps: []string{freeze, ":7"}, moves: true},
 		{name: "final error", steps: []string{"-WRONGTYPE no"}, failure: "WRONGTYPE"},
 		{name: "a final error cannot settle a doubt", steps: []string{"-UNKNOWN lost", "-EXPIRED old"}, failure: "EXPIRED", unknown: true},
-		{name: "nor can refusals", steps: []string{hangUp, "-TRYAGAIN busy"}, failure: "deadline", unknown: true},
+		{name: "an unused ID settles it", steps: []string{hangUp, "-OOM full", "*-1"}, failure: "OOM"},
+		{name: "so does a used one", steps: []string{hangUp, "-OOM full", "-ERR request ID was already used", ":7"}},
+		{name: "unless its reply is gone", steps: []string{hangUp, "-OOM full", "-ERR request ID was already used", "-EXPIRED old"}, failure: "OOM", unknown: true},
+		{name: "refusals settle nothing", steps: []string{hangUp, "-TRYAGAIN busy"}, failure: "deadline", unknown: true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
