@@ -42,6 +42,10 @@ func (g *group) mayDeleteWithoutRoom(write *kv.Request) bool {
 }
 
 func (g *group) deleteWithoutRoom(route entry.Route, write *kv.Request) {
+	if g.core.router.hasExpired(route) {
+		g.reply(route, expired, nil)
+		return
+	}
 	l := g.markDirty().leading()
 	l.lastDeletionAt, l.draft.lastDeletion = g.core.node.Awake()+lastDeletionEvery, true
 	l.draft.add(route, write)

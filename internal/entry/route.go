@@ -2,6 +2,7 @@ package entry
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/wire"
@@ -17,6 +18,21 @@ type Route struct {
 	// Via holds the nodes that passed the request on, the latest first. Two are
 	// enough for a node outside the group, whose member has no path to the leader.
 	Via [2]cluster.NodeID
+	// Expiry is no part of the wire form, since each node has it by its own clock.
+	Expiry Expiry
+}
+
+// Expiry ends the time in which an attempt at a write may be logged. It is zero for a read, and if a link below the sixth level has carried the write.
+type Expiry struct {
+	// Reading is the time of this node's monotonic clock from which the sender counted.
+	Reading time.Duration
+	Until   time.Duration
+}
+
+// AsLogged returns the route as ReadRoute would give it.
+func (r Route) AsLogged() Route {
+	r.Expiry = Expiry{}
+	return r
 }
 
 // ReplyTo is the node that a reply goes to first.

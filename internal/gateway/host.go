@@ -39,6 +39,7 @@ func (h host) Submit(call *session.Call) session.Flight {
 	}
 	f.owner, f.call, f.WakesNoGoroutine = h.c, call, true
 	f.Group, f.Request, f.Arrived = call.Group, call.Request, h.c.gateway.born.Add(call.Arrived)
+	call.Request.Expiry.GuardWith(&h.c.expiries)
 	h.c.greeting.over = true
 	if f.counted = !call.Request.IsLook(); f.counted {
 		h.c.visitor.demand.calls++

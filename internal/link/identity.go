@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
@@ -59,9 +60,11 @@ func readClaim(r *wire.Reader) (c claim, ok bool) {
 }
 
 // appendEnding ends the payload of a hello or a welcome.
-func (m *Mesh) appendEnding(payload []byte) []byte {
+func (m *Mesh) appendEnding(payload []byte, now time.Duration) []byte {
 	retired, id := m.lastRetired(), m.identity
 	switch {
+	case m.config.Levels.Newest >= level.Sixth:
+		return appendDuration(wire.Append(append(payload, retired[:]...), uint64(id.Cluster), uint64(id.Recorded)), now-m.born)
 	case id.Cluster != 0:
 		return wire.Append(append(payload, retired[:]...), uint64(id.Cluster), uint64(id.Recorded))
 	case retired != KeyDigest{}:
@@ -74,6 +77,7 @@ func (m *Mesh) appendEnding(payload []byte) []byte {
 func (far *remote) readEnding(r *wire.Reader) {
 	copy(far.retired[:], r.Fixed(len(far.retired)))
 	far.claim.cluster, far.claim.recorded = cluster.ID(r.UpTo(math.MaxUint32)), int(r.UpTo(cluster.MaxNodes))
+	far.age = reader{r}.duration()
 }
 
 // identity is an Identity, with a digest of each prefix of its roster.

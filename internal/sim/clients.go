@@ -11,7 +11,7 @@ import (
 )
 
 // Clients send commands to every node. They check that the history is linearizable,
-// that a write is applied at most once, that a refused one never is, that an
+// that a write is applied at most once, that a refused one never is, that one in doubt never is late, that an
 // acknowledged one is never lost, and that no key expires early or comes back.
 type Clients struct {
 	// Served counts the calls that got an answer other than an error.
@@ -158,15 +158,18 @@ func (cs *Clients) append(g cluster.GroupID, l *list, once []string) {
 	c, w, attempts := cs.cluster, l.begin(cs.token()), 0
 	var attempt func()
 	attempt = func() {
-		attempts++
+		if attempts++; attempts > 1 {
+			w.unanswered++
+		}
 		cs.send(cs.anyNode(), func(call *Call) {
-			if w.inDoubt = w.inDoubt || call.InDoubt(); call.Served() {
+			if call.Served() {
 				l.wrote(w, integer(call.Reply))
 				cs.askLeaders(g, func(n *Node) { cs.get(n, l) })
 			}
 			if once != nil && attempts < maxAttempts && !cs.stopped && (!call.Served() || c.chance(0.1)) {
 				attempt()
 			}
+			l.ended(w, call)
 		}, append(once, "APPEND", l.key, w.token)...)
 	}
 	if attempt(); once != nil && c.chance(0.2) {
@@ -186,21 +189,21 @@ func (cs *Clients) askLeaders(g cluster.GroupID, ask func(*Node)) {
 }
 
 func (cs *Clients) get(n *Node, l *list) {
-	floor := l.floor
+	began := l.now()
 	cs.send(n, func(call *Call) {
 		if call.Served() {
-			l.read(call, floor, values(call.Reply)[0])
+			l.read(call, began, values(call.Reply)[0])
 		}
 	}, "GET", l.key)
 }
 
 func (cs *Clients) getBoth(n *Node, p pair, then func(a, b string)) {
-	floorA, floorB := p.a.floor, p.b.floor
+	beganA, beganB := p.a.now(), p.b.now()
 	cs.send(n, func(call *Call) {
 		if call.Served() {
 			both := values(call.Reply)
-			p.a.read(call, floorA, both[0])
-			p.b.read(call, floorB, both[1])
+			p.a.read(call, beganA, both[0])
+			p.b.read(call, beganB, both[1])
 			p.a.checkTwins(both[0], both[1])
 			then(both[0], both[1])
 		}
@@ -216,7 +219,8 @@ func (cs *Clients) swap(p pair, a, b string) {
 	first, second := p.a.begin(token), p.b.begin(token)
 	first.twin = p.b
 	cs.send(cs.anyNode(), func(call *Call) {
-		first.inDoubt, second.inDoubt = call.InDoubt(), call.InDoubt()
+		p.a.ended(first, call)
+		p.b.ended(second, call)
 		if call.Served() && integer(call.Reply) == 1 {
 			p.a.wrote(first, len(a+token))
 			p.b.wrote(second, len(b+token))
@@ -239,7 +243,7 @@ func (cs *Clients) appendIfUnchanged(g cluster.GroupID, l *list) {
 			value := values(call.Reply)[0] + w.token
 			op := operation{commands: [][]string{{"SET", l.key, value}}, transaction: true, watching: watching}
 			cs.await(watching.send(op), func(call *Call) {
-				if w.inDoubt = call.InDoubt(); call.Reply == "*1\r\n+OK\r\n" {
+				if l.ended(w, call); call.Reply == "*1\r\n+OK\r\n" {
 					l.wrote(w, len(value))
 					cs.askLeaders(g, func(n *Node) { cs.get(n, l) })
 				}

@@ -75,7 +75,7 @@ type cluster struct {
 // newCluster writes the files of a cluster, and starts its proxy.
 func newCluster(t *testing.T, l layout) *cluster {
 	c := &cluster{layout: l, t: t, epoch: time.Now(), record: record{Worlds: []world{{}}}}
-	c.record.LeaseReads = slices.Contains(l.flags, "--lease-reads")
+	c.record.LeaseReads, c.record.LastRelease = slices.Contains(l.flags, "--lease-reads"), l.lastRelease
 	var err error
 	c.dir, err = os.MkdirTemp("", "promises-")
 	c.must(err)

@@ -37,7 +37,7 @@ func newPlant() *plant {
 	appending := func(token string) operation { return operation{Kind: ledger, Write: true, Token: token} }
 	p.first = p.add(appending("t0000001"), 0, 1, 2, "8")
 	p.refused = p.add(appending("t0000003"), 1, 2, 3, "-TRYAGAIN later")
-	p.doubted = p.add(appending("t0000004"), 1, 2, 3, "-UNKNOWN perhaps")
+	p.doubted = p.add(appending("t0000004"), 0, 20.1, 22, "-UNKNOWN perhaps")
 	p.second = p.add(appending("t0000002"), 1, 12, 13, "16")
 	p.look = p.add(operation{Kind: ledger}, 2, 14, 15, "t0000002")
 	p.stranded = p.add(appending("t0000005"), 0, 23, 24, "-CLUSTERDOWN alone")
@@ -83,7 +83,9 @@ var spoilers = []spoiler{
 	{"a transaction is torn", "whole-writes", func(p *plant) { p.final.replies("t0000001t0000002t000") }},
 	{"a read is stale", "ledger-order", func(p *plant) { p.look.replies("t0000001") }},
 	{"a read sees the future", "ledger-order", func(p *plant) { p.look.runs(5, 6) }},
-	{"a read goes back on an earlier one", "ledger-order", func(p *plant) { p.add(*p.look, 3, 13, 13.5, "t0000004") }},
+	{"a read goes back on an earlier one", "ledger-order", func(p *plant) { p.add(*p.look, 3, 21.2, 21.4, "t0000004"); p.look.runs(21.5, 21.7) }},
+	{"a write in doubt follows a later write", "unknown-is-not-late", func(p *plant) { p.doubted.runs(2, 3); p.look.runs(12.5, 13) }},
+	{"or a later read", "unknown-is-not-late", func(p *plant) { p.look.runs(22.1, 22.2) }},
 	{"a pipeline is reordered", "pipeline-order", func(p *plant) { p.first.After = p.second.Token }},
 	{"the final read fails", "final-read", func(p *plant) { p.final.replies("-CLUSTERDOWN alone") }},
 	{"a retry gets another reply", "same-reply", func(p *plant) {

@@ -18,6 +18,7 @@ type record struct {
 	Shifts     []shift
 
 	LeaseReads    bool
+	LastRelease   bool // some nodes ran it
 	Subscriptions []subscription
 	Restored      restoration
 }
@@ -132,6 +133,18 @@ func (o *operation) outcome() outcome {
 		}
 	}
 	return result
+}
+
+// givenUpAt is when a write that was never answered got its last UNKNOWN. It is forever if any attempt had no reply.
+func (o *operation) givenUpAt() (at time.Duration) {
+	for _, a := range o.Attempts {
+		if a.answered() || a.word() == "LOST" {
+			return forever
+		} else if a.inDoubt() {
+			at = max(at, a.End)
+		}
+	}
+	return at
 }
 
 func (o *operation) String() string {

@@ -63,6 +63,9 @@ func checkLedgers(r *record, v *verdict) {
 			}
 		}
 		checkOrder(steps, v)
+		if !r.LastRelease { // whose writes have no expiry
+			checkLateWrites(operations, steps, positions, v)
+		}
 		checkPipelines(operations, positions, v)
 	}
 }
@@ -109,6 +112,19 @@ func checkOrder(steps []step, v *verdict) {
 			"%v ended before this began, yet took effect after it: %v", s.operation, latest.operation)
 		if s.outcome.start > latest.outcome.start {
 			latest = s
+		}
+	}
+}
+
+// checkLateWrites wants a write that got UNKNOWN to be absent, or before every operation that began after that reply.
+func checkLateWrites(operations []*operation, steps []step, positions map[string]int, v *verdict) {
+	for _, o := range operations {
+		if at := o.givenUpAt(); o.Write && at < forever && !o.outcome().refused() {
+			var overtaking *operation
+			if i := slices.IndexFunc(steps, func(s step) bool { return s.place < 2*positions[o.Token] && s.outcome.start > at }); i >= 0 {
+				overtaking = steps[i].operation
+			}
+			v.require("unknown-is-not-late", overtaking == nil, "%v took effect after %v", o, overtaking)
 		}
 	}
 }

@@ -77,6 +77,7 @@ var everything = []scenario{
 	{"busy-one-direct", layout{nodes: 5, groups: 1}, busyLinks, []string{"bulk-load-waits"}},
 	{"jumps-many-relay", many, delayJumps, slices.Concat(promise5, []string{"ttl-is-left"})},
 	{"jumps-leases", many.withLeases(), delayJumps, slices.Concat(promise5, []string{"ttl-is-left"})},
+	{"late-single-direct", singleDirect, latePackets, []string{"unknown-is-not-late"}},
 	{"sleepers-many-relay", many, sleepingLeaders, nil},
 	{"sleepers-leases", many.withLeases(), sleepingLeaders, nil},
 	{"moves-single-relay", single, whileSlotsMove(randomFaults), nil},
@@ -198,6 +199,18 @@ func delayJumps(c *cluster, _ *rand.Rand) {
 		hold(1.5)
 		c.heal()
 		hold(1.5)
+	}
+}
+
+// latePackets holds up what three nodes send, for less and for more than a request may take. Two of them share a group.
+func latePackets(c *cluster, _ *rand.Rand) {
+	for _, delay := range []time.Duration{time.Second, 2700 * millisecond, 4 * time.Second} {
+		members := c.members()
+		outsider := slices.IndexFunc(c.everyNode(), func(node int) bool { return !slices.Contains(members, node) })
+		c.setLinks("late packets", around([]int{members[1], members[2], outsider}, link{Delay: delay}, link{}))
+		hold(3) // so that no resend on a healed link comes in time
+		c.heal()
+		hold(delay.Seconds() + 1)
 	}
 }
 

@@ -40,7 +40,7 @@ func (p *pipeline) submitBatch(b *slotBatch, count int) {
 		b.call.Request = kv.Batch(parts)
 	}
 	b.call.Request.Bulk = p.now < p.bulkUntil
-	b.submittedAt, b.flight = p.now, p.host.Submit(&b.call)
+	b.submittedAt, b.flight = p.now, p.host.Submit(p.limitLogging(&b.call, b.requests.head))
 }
 
 // answerBatch gives each request of a batch the reply it would have had alone.

@@ -66,7 +66,7 @@ func (s *Session) block(blocking *kv.Blocking, try kv.Request, needs auth.Rights
 func (s *Session) call(b *blocked, step blockedStep, data kv.Request, arrived time.Duration, then func(*blocked, []byte)) {
 	b.step, b.checkAt, b.steps = step, 0, b.steps+1
 	number := b.steps
-	b.flight = s.host.Submit(&Call{Request: data, Arrived: arrived, done: func(reply []byte) {
+	call := &Call{Request: data, Arrived: arrived, done: func(reply []byte) {
 		switch r := b.request; {
 		case number != b.steps: // it was unparked
 		case r.state == answered:
@@ -76,7 +76,8 @@ func (s *Session) call(b *blocked, step blockedStep, data kv.Request, arrived ti
 			b.step = looking
 			then(b, reply)
 		}
-	}})
+	}}
+	b.flight = s.host.Submit(s.limitLogging(call, b.request))
 }
 
 // restartClock gives the next step three seconds anew. Time that was not spent parked counts as part of the

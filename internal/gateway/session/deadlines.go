@@ -17,11 +17,31 @@ const (
 	LeastAllowed = StartWithin + 300*time.Millisecond
 )
 
+// limitLogging keeps the write of a call from being logged once the session may have answered r by itself.
+// For a batch that is its oldest request, before which failOverdue answers no other.
+func (p *pipeline) limitLogging(call *Call, r *request) *Call {
+	if call.Request.Write {
+		if r.state != answered {
+			r.expiry.Allow(call.Arrived, p.now+p.timeLeft(r))
+		}
+		call.Request.Expiry = &r.expiry
+	}
+	return call
+}
+
+// overdueAt is when the session may answer a request by itself. A write whose time is up must first have expired.
+func (p *pipeline) overdueAt(r *request) time.Duration {
+	if left := p.timeLeft(r); left > 0 {
+		return p.now + left
+	}
+	return max(p.now, r.expiry.Close())
+}
+
 // watchDeadline sets the next check for the oldest unanswered request. It first comes at
 // LeastAllowed, since the process may be starved by then.
 func (p *pipeline) watchDeadline(r *request) {
 	if p.checkDeadlinesAt = r.arrived + LeastAllowed; p.checkDeadlinesAt <= p.now {
-		p.checkDeadlinesAt = p.now + p.timeLeft(r)
+		p.checkDeadlinesAt = p.overdueAt(r)
 	}
 }
 
@@ -32,7 +52,7 @@ func (p *pipeline) enforceDeadlines() {
 		return
 	}
 	p.checkDeadlinesAt = 0
-	if next := p.failOverdue(func(r *request) bool { return p.timeLeft(r) <= 0 }); next != nil {
+	if next := p.failOverdue(func(r *request) bool { return p.overdueAt(r) <= p.now }); next != nil {
 		p.watchDeadline(next)
 	}
 }

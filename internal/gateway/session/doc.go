@@ -11,7 +11,7 @@
 //   - Commands take effect in order within a slot. The cluster does not order concurrent calls,
 //     so each slot has one call in flight at a time, and the commands that wait for it share the
 //     next (pipeline.go, batch.go). A command that needs several calls runs alone (tasks.go).
-//   - A write is refused with TRYAGAIN only if the cluster never saw it, or said so itself.
+//   - A write is refused with TRYAGAIN only if the cluster never saw it, or said so itself. It gets UNKNOWN only once it can no longer be logged.
 //   - Commands that wait behind a refused call of their slot are refused with it. A library that
 //     names itself gets no refusal whose resend could repeat or reorder the writes that have been
 //     read (resends.go). For any other, a refusal takes along the commands that could overtake it (followers.go).

@@ -1,0 +1,25 @@
+package guard
+
+import "time"
+
+// A machine that is frozen as a whole may stop its monotonic clock. Whoever read that clock before the freeze then expects
+// it to be further on than it is. A peer shows the freeze by having counted more time than this node. If it was frozen too,
+// the only sign is that both wall clocks have leapt. A false sign only makes the node distrust some good readings.
+
+// ThawedSince reports whether the monotonic clock may have stood still since it showed the given time.
+func (n *Node) ThawedSince(reading time.Duration) bool { return reading <= n.thawedAt }
+
+// noteThaw takes the peer's next heartbeat. The last one echoed a time of this node's, and the peer
+// has counted how long ago that was. An echo from before the last thaw would only show that one again.
+func (p *Peer) noteThaw(next Heartbeat) {
+	n, last := p.node, &p.heard
+	between, noise := next.Stamp-last.Stamp, n.Timing.Heartbeat
+	ranOn := LessDrift(last.Held+between) > n.now-last.Echo+noise
+	bothLeapt := n.steppedAt > last.Echo && time.Duration(next.Wall-last.Wall)*time.Microsecond > between+noise
+	if !n.ThawedSince(last.Echo) && (ranOn || bothLeapt) {
+		n.thawedAt = n.now
+	}
+}
+
+// LessDrift is the least that one monotonic clock counts while another counts the given time.
+func LessDrift(d time.Duration) time.Duration { return d - d/100*DriftPercent }
