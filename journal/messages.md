@@ -56,3 +56,4 @@ The write's reply does not wait for the post. If it did, a committed write would
 ## From level 5
 
 Posts go through the log after all, since nothing else settles a post whose leader has died. [X12](bugs/X12-messages-lost-in-silence.md) has the design. It closes the first three points that were left.
+From level 6, scripts and transactions publish [through an outbox](ordered-messages.md).

@@ -11,7 +11,7 @@ import (
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// A write that publishes leaves a notice with its group: see kv/outbox.go. A session tells its origin what has become of
+// At the fifth level, a write that publishes leaves a notice with its group: see kv/notices.go. A session tells its origin what has become of
 // the messages. The origin passes that on, for all its sessions together, and has the subscribers of lost messages closed.
 // Until they are, a notice of its own keeps their topics. So every message is posted, or some notice has its topic.
 

@@ -22,6 +22,7 @@ type posting struct {
 	logged map[cluster.GroupID]bool // as each group last said
 	// ledgers are in order of group: see notices.go.
 	ledgers []*ledger
+	senders []*outboxSender // that have anything to do
 }
 
 // post is the Waiter of each try at a post.

@@ -9,11 +9,16 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
 func TestABacklogOfMessagesHoldsUpNoShutdown(t *testing.T) {
 	onFakeClock(t, Options{}, func(t *testing.T, b *backend, g *Gateway, c *client) {
+		for g := range b.machines { // from the sixth level on, no message waits in a session
+			b.machines[g], _ = kv.Open(kv.NewStoreAt(level.Fifth), time.Minute)
+		}
 		b.intercept = func(call *node.Call) {
 			if call.Request.IsPost() {
 				time.AfterFunc(time.Second, func() { call.Done([]byte("+OK\r\n")) })

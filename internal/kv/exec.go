@@ -96,7 +96,7 @@ func (x *execution) runAll(commands [][]byte) error {
 		if string(args[0]) == literalSpec.Name {
 			spec = &literalSpec
 		} else if spec == nil && x.machine.level >= level.Fourth {
-			spec = announcers[string(args[0])]
+			spec = x.announcerInTransaction(args[0])
 		} else if spec != nil && spec.WholeGroup() {
 			return errMalformed
 		}

@@ -18,7 +18,7 @@ func (r *Request) Growth() (most Growth) {
 	if r.IsMoveStep() {
 		return r.growthOfMoveStep()
 	}
-	if r.IsPost() {
+	if r.IsPost() || r.isDelivery() {
 		return Rewrites // it leaves no data, but takes room in the log
 	}
 	var args [][]byte

@@ -128,6 +128,9 @@ func (m *Machine) keepImport(in Import) error {
 	if err != nil {
 		return err
 	}
+	if err := keyspace.DropInboxes(m.store, in.Slots); err != nil { // the copy may have only part of one
+		return err
+	}
 	copied := keyspace.Import{Store: m.store, State: &m.state.keys, Slots: in.Slots}
 	version, err := copied.KeepWhole(progress.clock != 0)
 	m.state.keys.Version = max(m.state.keys.Version, version) + leapOverLost(xxhash.Sum64(m.state.append(nil))) // the clock sets two mends apart

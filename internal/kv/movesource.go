@@ -77,12 +77,14 @@ func (m *Machine) runAtSource(o *Ownership, s moveStep) (answer []byte, err erro
 	return o.append(progress.append(nil)), err
 }
 
-// retire waits for the outbox to empty, since its notices would go with the group.
+// retire waits for the outbox to empty, since its messages and notices would go with the group.
 func (m *Machine) retire(next Ownership) error {
-	if left, err := m.hasNotices(); err != nil {
-		return err
-	} else if left {
-		return errNoticesLeft
+	for _, hasAny := range [...]func() (bool, error){m.hasNotices, m.hasQueued} {
+		if left, err := hasAny(); err != nil {
+			return err
+		} else if left {
+			return errNoticesLeft
+		}
 	}
 	next.Retired = true
 	m.setOwnership(next)
@@ -148,6 +150,11 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 		after: after, To: export.Cursor, Left: export.Left(m.journal), Released: m.ownership.Move.Stage == Released,
 		Clock: progress.clock, version: m.state.keys.Version, idFloor: m.state.clientIDs.floor, shutIDs: m.state.clientIDs.shut,
 		Backlog: int64(export.Backlog), level: m.level, edits: export.Edits,
+	}
+	if parcel.hasNewestQueued() {
+		if parcel.newestQueued, err = m.newestQueued(); err != nil {
+			return nil, err
+		}
 	}
 	encoded, progress.sum = parcel.encode()
 	m.store.Set(packedKey(s.group, progress.sum), nil)

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -142,7 +143,7 @@ func (m *Machine) takeParcel(in Import, encoded []byte) error {
 	m.store.Set(progressKey(in.From), progress.append(nil))
 	if parcel.IsLast() {
 		m.adopt(in, parcel, copied.Keys)
-		return m.dropPieces(in.From)
+		return cmp.Or(m.queueBehind(in.From, parcel.newestQueued), m.dropPieces(in.From))
 	}
 	return nil
 }

@@ -27,6 +27,8 @@ type Parcel struct {
 	Clock            int64
 	version, idFloor int64
 	shutIDs          []dateRun // from the fifth level on
+	// newestQueued is in the last parcel, from the sixth level on: see queueBehind.
+	newestQueued []MessageID
 
 	level          level.Level
 	edits, encoded []byte
@@ -42,6 +44,8 @@ func (p *Parcel) IsLast() bool { return p.Released && p.IsWhole() }
 
 func (p *Parcel) hasShutIDs() bool { return p.level >= level.Fifth && p.IsLast() }
 
+func (p *Parcel) hasNewestQueued() bool { return p.level >= level.Sixth && p.IsLast() }
+
 // Size is in bytes.
 func (p *Parcel) Size() int { return len(p.encoded) }
 
@@ -50,6 +54,9 @@ func (p *Parcel) encode() (encoded []byte, sum uint64) {
 	b = wire.Append(b, uint64(p.level), uint64(p.Left), wire.Flags(p.Released, p.Backlog > 0), uint64(p.Clock), uint64(p.version), uint64(p.idFloor))
 	if b = wire.AppendBytes(wire.Append(b, p.after), p.To); p.hasShutIDs() {
 		b = appendRuns(b, p.shutIDs)
+	}
+	if p.hasNewestQueued() {
+		b = wire.AppendBytes(b, appendMessageIDs(nil, p.newestQueued))
 	}
 	if p.Backlog > 0 {
 		b = wire.Append(b, uint64(p.Backlog))
@@ -70,6 +77,9 @@ func decodeParcel(b []byte) (*Parcel, error) {
 	p.Clock, p.version, p.idFloor, p.after, p.To = int64(r.Uint()), int64(r.Uint()), int64(r.Uint()), r.Uint(), r.Bytes()
 	if p.hasShutIDs() {
 		p.shutIDs = readRuns(r)
+	}
+	if p.hasNewestQueued() {
+		p.newestQueued = readMessageIDs(r.Bytes())
 	}
 	if hasBacklog {
 		p.Backlog = int64(r.Uint())

@@ -24,6 +24,7 @@ type connection struct {
 	timerAt     time.Duration    // on the node's clock
 	unsubmitted []*flight
 	closed      bool // by the session
+	hungUp      bool // by its client, after an OOM
 	// pushed, if set, takes all that is sent, but for the reply to HELLO. The operation then ends with its first output.
 	pushed func(output []byte)
 
@@ -184,6 +185,7 @@ func (f *flight) Answer(reply []byte, ending core.Ending) {
 	// only whole operations, so they hang up first.
 	if bytes.HasPrefix(reply, []byte("-OOM")) && k.op.isPipeline() {
 		k.session.Abort(k.now())
+		k.hungUp = true
 	}
 	k.resume()
 }

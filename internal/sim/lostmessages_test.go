@@ -8,7 +8,10 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
 )
+
+// These tests are of the fifth level, where a script's messages are posted by its client's node. outbox_test.go has those of the sixth.
 
 // toldWithin is how long a group with a leader takes to have the subscribers of a lost message closed.
 const toldWithin = 15 * time.Second
@@ -20,8 +23,12 @@ type announcing struct {
 	writer *Node
 }
 
-func newAnnouncing(t *testing.T, delay time.Duration) announcing {
-	c := New(Options{Seed: 1, Groups: 2, Nodes: 10, Spares: 1, NoRelay: true})
+func newAnnouncing(t *testing.T, at level.Level, delay time.Duration) announcing {
+	return newAnnouncingIn(t, Options{Seed: 1, Groups: 2, Nodes: 10, Spares: 1, NoRelay: true, Level: at}, delay)
+}
+
+func newAnnouncingIn(t *testing.T, o Options, delay time.Duration) announcing {
+	c := New(o)
 	c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: delay} })
 	c.ExpectRecovery(SettleWithin)
 	c.Run(2 * time.Second)
@@ -30,7 +37,7 @@ func newAnnouncing(t *testing.T, delay time.Duration) announcing {
 			t.Error(c.Err())
 		}
 	})
-	return announcing{c, t, c.Node(11)}
+	return announcing{c, t, c.nodes[o.Nodes]}
 }
 
 // listen subscribes at a group's leader.
@@ -80,7 +87,7 @@ func (a announcing) expectHeard(want []int, subscribers ...*subscriber) {
 	a.t.Helper()
 	for i, s := range subscribers {
 		if !slices.Equal(s.got, want) || s.gone() {
-			a.t.Errorf("subscriber %d got %d messages of %d, and closed is %t", i, len(s.got), len(want), s.gone())
+			a.t.Errorf("subscriber %d got %v, and closed is %t; want %v", i, s.got, s.gone(), want)
 		}
 	}
 }
@@ -116,7 +123,7 @@ func TestTheSubscribersOfAScriptsLostMessageAreClosed(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			a := newAnnouncing(t, 5*time.Millisecond)
+			a := newAnnouncing(t, level.Fifth, 5*time.Millisecond)
 			plain, matching, other := a.listen(0, "SUBSCRIBE", "news"), a.listen(0, "PSUBSCRIBE", "n*"), a.listen(0, "SUBSCRIBE", "other")
 			otherPattern := a.listen(0, "PSUBSCRIBE", "o*")
 			a.commitAndCrash(publishing("PUBLISH", "news", 1))
@@ -138,7 +145,7 @@ func TestANodeThatCannotPostLosesNoMessageInSilence(t *testing.T) {
 		"it dies":            func(a announcing) { a.writer.Crash() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			a := newAnnouncing(t, 5*time.Millisecond)
+			a := newAnnouncing(t, level.Fifth, 5*time.Millisecond)
 			near := a.Tag(1) + "news"
 			far, healthy := a.listen(0, "SUBSCRIBE", "news"), a.listen(1, "SSUBSCRIBE", near)
 			a.cutFrom(0, Cut)
@@ -158,7 +165,7 @@ func TestANodeThatCannotPostLosesNoMessageInSilence(t *testing.T) {
 }
 
 func TestALossOfVeryManyChannelsClosesTheSubscribersOfTheirSlot(t *testing.T) {
-	a := newAnnouncing(t, 5*time.Millisecond)
+	a := newAnnouncing(t, level.Fifth, 5*time.Millisecond)
 	last, elsewhere := a.listen(0, "SUBSCRIBE", fmt.Sprintf("%0999d", 200)), a.listen(0, "SSUBSCRIBE", a.Tag(0)+"news")
 	matching := a.listen(0, "PSUBSCRIBE", "*200")
 	a.commitAndCrash("for i = 1, 200 do redis.call('PUBLISH', string.rep('0', 999 - #tostring(i)) .. i, '') end")
@@ -169,7 +176,7 @@ func TestALossOfVeryManyChannelsClosesTheSubscribersOfTheirSlot(t *testing.T) {
 
 // The messages take a round trip each, and so far longer than a notice lasts unless it is renewed.
 func TestALongBacklogOfMessagesClosesNobody(t *testing.T) {
-	a := newAnnouncing(t, 100*time.Millisecond)
+	a := newAnnouncing(t, level.Fifth, 100*time.Millisecond)
 	channel, script := a.Tag(1)+"news", ""
 	plain, sharded := a.listen(0, "SUBSCRIBE", "news"), a.listen(1, "SSUBSCRIBE", channel)
 	for number := range 40 {
@@ -184,8 +191,18 @@ func TestALongBacklogOfMessagesClosesNobody(t *testing.T) {
 	a.expectNotices(0)
 }
 
+func atBothLevels(t *testing.T, test func(*testing.T, level.Level)) {
+	for _, at := range []level.Level{level.Fifth, level.Newest} {
+		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { test(t, at) })
+	}
+}
+
 func TestMessagesThatWerePostedCloseNobody(t *testing.T) {
-	a := newAnnouncing(t, 5*time.Millisecond)
+	atBothLevels(t, postThroughMovesAndAFailover)
+}
+
+func postThroughMovesAndAFailover(t *testing.T, at level.Level) {
+	a := newAnnouncing(t, at, 5*time.Millisecond)
 	moves, slot := a.WatchMoves(), a.slotOfTag(1)
 	s := a.writer.subscribe("SUBSCRIBE", "news")
 	a.Run(time.Second)
@@ -210,8 +227,10 @@ func TestMessagesThatWerePostedCloseNobody(t *testing.T) {
 }
 
 // The node finds that it has no majority while a post is under way, and refuses the next ones at once.
-func TestAShortOutageLosesNoScriptsMessage(t *testing.T) {
-	a := newAnnouncing(t, 5*time.Millisecond)
+func TestAShortOutageLosesNoScriptsMessage(t *testing.T) { atBothLevels(t, postThroughAShortOutage) }
+
+func postThroughAShortOutage(t *testing.T, at level.Level) {
+	a := newAnnouncing(t, at, 5*time.Millisecond)
 	a.writer = a.Leader(0)
 	s, others := a.listen(0, "SUBSCRIBE", "news"), slices.DeleteFunc(voters(a.Cluster, 0), func(n *Node) bool { return n == a.writer })[1:]
 	for _, n := range others {

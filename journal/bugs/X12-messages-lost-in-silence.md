@@ -1,6 +1,6 @@
 # X12. A subscriber loses messages and is not told
 
-**State:** fixed at level 5. A subscriber gets every message, or is closed.
+**State:** fixed at level 5. A subscriber gets every message, or is closed. From level 6, [an outbox](../ordered-messages.md) takes the place of the notices below.
 
 **How it showed.** A model tester listed it from the manual. In the simulator, a subscriber whose node was paused for 12 s missed a message, and got the next.
 

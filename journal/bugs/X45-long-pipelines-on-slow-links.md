@@ -14,4 +14,6 @@ But `PUBLISH` and then `SET done 1` sends the write first, on every link. A prog
 **Why no complete fix is possible.** If the key and the channel are in different groups, each command must have committed before the next may, or a crash leaves a later one without an earlier. So n of them take n rounds, and some n takes over 3 s.
 Within one group they could share an entry. That needs a batch of several slots, which was not built.
 
+From level 6 the same holds for scripts and transactions that publish from different slots: see [their order](../ordered-messages.md).
+
 **Test.** `TestAPipelineOfWritesAndMessagesIsServedOnSlowLinks` in `internal/sim` is expected to fail.

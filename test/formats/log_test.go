@@ -49,6 +49,8 @@ func (r recording) prepare(line string) (request kv.Request) {
 		request = r.moveStep(strings.TrimPrefix(line, "MOVE "))
 	case strings.HasPrefix(line, "ENDWAIT "):
 		request = kv.EndWait(new(r.prepare(strings.TrimPrefix(line, "ENDWAIT "))))
+	case strings.HasPrefix(line, "OUTBOX "):
+		request = r.outboxStep(strings.TrimPrefix(line, "OUTBOX "))
 	case line == "ENDWATCH":
 		request = watcher.End()
 	case strings.Contains(line, ";"):

@@ -101,6 +101,7 @@ func startLoad(ctx context.Context, c *cluster, perSecond int) *load {
 func (l *load) useFeatures() {
 	l.keepDoing(4, l.useDepot)
 	l.keepDoing(3, l.publish)
+	l.keepDoing(4, l.publishFromScripts)
 	for node := range 5 {
 		l.keepDoing(1, func() { l.subscribe(node, "SUBSCRIBE", plainChannel) })
 		l.keepDoing(1, func() { l.subscribe(node, "SSUBSCRIBE", l.shardChannel()) })

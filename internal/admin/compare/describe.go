@@ -55,8 +55,8 @@ var purposes = map[byte]string{
 	keyspace.SpaceOwnership:  "the group's record of its slots",
 	keyspace.SpaceProgress:   "the progress of a move of slots",
 	keyspace.SpaceJournal:    "the journal of a move of slots",
-	keyspace.SpaceOutbox:     "the notices of messages that scripts and transactions have published",
-	keyspace.SpaceWatches:    "the notes of a slot's open watches",
+	keyspace.SpaceOutbox:     "the outbox of messages that scripts and transactions have published",
+	keyspace.SpaceWatches:    "the notes of a slot's open watches, or its inboxes of messages",
 }
 
 func describe(key []byte, records []*digest.Record) Difference {

@@ -10,7 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
-// announcements are the messages of scripts and transactions that have committed. A write's reply does not
+// announcements are the messages of scripts and transactions that have committed below the sixth level. A write's reply does not
 // wait for them, since the channel's group may be down. They keep the order of their requests: each waits, as
 // PUBLISH does, until all earlier requests are answered, and they are sent one call at a time.
 type announcements struct {
@@ -44,6 +44,9 @@ func (a *announcements) areDone() bool { return len(a.sending)+len(a.waiting) ==
 
 // keepPosts takes the cluster's reply to a command or transaction, and returns the client's.
 func (p *pipeline) keepPosts(r *request, reply []byte) []byte {
+	if kv.HasMessageIDs(reply) {
+		return p.keepMessageIDs(r, reply)
+	}
 	reply, posts, notice := kv.DetachPosts(reply)
 	var kept []announcement
 	for i, post := range posts {
@@ -67,10 +70,7 @@ func (p *pipeline) keepPosts(r *request, reply []byte) []byte {
 
 // releasePosts dates the messages that no unanswered request precedes.
 func (p *pipeline) releasePosts() {
-	oldest, waiting := p.first, p.announced.waiting
-	for oldest != nil && oldest.state == answered {
-		oldest = oldest.next
-	}
+	oldest, waiting := p.first.nextUnanswered(), p.announced.waiting
 	for i := 0; i < len(waiting) && (oldest == nil || waiting[i].request < oldest.number); i++ {
 		waiting[i].released = cmp.Or(waiting[i].released, max(p.now, 1))
 	}
@@ -101,6 +101,8 @@ func (p *pipeline) sendPosts() {
 		next := a.waiting[0]
 		if p.isGivenUp(&next, slots.GroupOf(int(next.post.Slot))) {
 			p.dropPost(&next, lost)
+		} else if !p.mayPost(next.post.Slot) { // some groups have been raised, and others have not
+			break
 		} else {
 			joined.JoinPost(&next.post)
 			a.sending = append(a.sending, next)
@@ -148,7 +150,7 @@ func (p *pipeline) dropPost(a *announcement, f fate) {
 }
 
 // PostsWakeAt is WakeAt for a session whose connection has closed, and which may yet have messages to send.
-func (s *Session) PostsWakeAt() time.Duration { return s.announced.dueAt }
+func (s *Session) PostsWakeAt() time.Duration { return cmp.Or(s.order.awaitAt, s.announced.dueAt) }
 
 // DropPosts gives up the messages of committed writes that have yet to be sent. It is for a node that must stop.
 func (s *Session) DropPosts() {

@@ -12,14 +12,18 @@ const maxBatchBytes = 1 << 20
 
 // fillBatch moves requests that wait for the slot into its batch, up to maxBatchBytes, and counts them.
 func (p *pipeline) fillBatch(b *slotBatch) (count int) {
-	for size := 0; b.waiting.head != nil; {
+	for size, inTurn := 0, p.firstInTurn(); b.waiting.head != nil; {
 		r := b.waiting.head
 		if !p.mayStart(r) {
 			b.waiting.pop()
 			continue
 		}
-		if size += len(r.data.Body); (size > maxBatchBytes || r.leadsBatch) && count > 0 {
+		inTurn = inTurn.nextUnanswered()
+		if size += len(r.data.Body); (size > maxBatchBytes || r.leadsBatch) && count > 0 || r != inTurn && r.needsTurn() {
 			break
+		}
+		if r.tentative = r.mayPublish && r != inTurn; r == inTurn {
+			inTurn = r.next
 		}
 		r.state, r.precedesWrite, count = started, false, count+1
 		b.requests.push(b.waiting.pop())
@@ -29,15 +33,20 @@ func (p *pipeline) fillBatch(b *slotBatch) (count int) {
 
 func (p *pipeline) submitBatch(b *slotBatch, count int) {
 	b.call = Call{Request: b.requests.head.data, Arrived: b.requests.tail.arrived, batch: b}
-	if count > 1 {
+	if b.wrapped = count > 1 || b.requests.head.tentative; b.wrapped {
 		parts := make([]kv.Request, 0, count)
 		for r, read := b.requests.head, b.requests.head; r != nil; r = r.behind {
 			for ; r.data.Write && read != r; read = read.behind {
 				read.precedesWrite = !read.data.Write
 			}
-			parts = append(parts, r.data)
+			if parts = append(parts, r.data); r.tentative {
+				parts[len(parts)-1] = kv.Tentative(r.data)
+			}
 		}
 		b.call.Request = kv.Batch(parts)
+	}
+	if b.mayPublishNow() {
+		b.call.Request.After = p.messagesBefore(b.slot)
 	}
 	b.call.Request.Bulk = p.now < p.bulkUntil
 	b.submittedAt, b.flight = p.now, p.host.Submit(p.limitLogging(&b.call, b.requests.head))
@@ -49,7 +58,11 @@ func (p *pipeline) answerBatch(b *slotBatch, reply []byte) {
 	word := string(errorWord(reply))
 	if word == "" {
 		for element := range resp.Elements(reply) {
-			p.answerRun(b.requests.pop(), element)
+			if kv.IsPutOff(element) {
+				b.putOffFirst()
+			} else {
+				p.answerRun(b.requests.pop(), element)
+			}
 		}
 	}
 	refused, skipped, justSkipped := kv.Removes, false, false

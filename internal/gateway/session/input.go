@@ -116,7 +116,7 @@ func (s *Session) Parse(now time.Duration) Progress {
 
 // holdsInput reports whether the last command must end before the next is read.
 func (s *Session) holdsInput() bool {
-	return s.blocked != nil || s.subscribing != nil || s.leaving != nil || s.patience.isHeldUp(s.now)
+	return s.blocked != nil || s.subscribing != nil || s.leaving != nil || s.patience.isHeldUp(s.now) || s.order.holdsInput()
 }
 
 // run dispatches a command. One that pauses the session, or finds that it is slow, has done nothing yet, and is run again afterwards.

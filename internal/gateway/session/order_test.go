@@ -10,9 +10,9 @@ import (
 	"github.com/tarrow/holdfast/internal/level"
 )
 
-// commit answers one of the calls as a group would.
+// commit answers one of the calls as a group of the fifth level would.
 func (d *driver) commit(call *Call) {
-	machine, _ := kv.Open(kv.NewStoreAt(level.Newest), time.Minute)
+	machine, _ := kv.Open(kv.NewStoreAt(level.Fifth), time.Minute)
 	result, err := machine.Apply(&call.Request)
 	if err != nil {
 		d.t.Fatal(err)

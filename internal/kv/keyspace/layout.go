@@ -20,11 +20,11 @@ const (
 	SpaceInternalID = 'i' // ID, slot: a digest of the request, and its reply
 	SpaceRecord     = 'k' // slot, key's hash, key: a record
 	SpaceMember     = 'm' // slot, generation, member's name: its value
-	SpaceOutbox     = 'n' // from the fifth level on: the notices of messages that writes have published; see outbox.go
+	SpaceOutbox     = 'n' // from the fifth level on: the messages that writes have published, or their notices; see queues.go and notices.go
 	SpaceClientID   = 'o' // as SpaceInternalID
 	SpaceProgress   = 'p' // a move's source, from the fourth level on: how far the move has come
 	SpaceOwnership  = 's' // alone, from the fourth level on: the group's slots and open moves
-	SpaceWatches    = 'w' // slot, from the third level on: the notes of its open watches
+	SpaceWatches    = 'w' // slot, from the third level on: the notes of its open watches; with more after the slot, its inboxes
 	SpaceJournal    = 'z' // offset, from the fourth level on: changes to the slots that are leaving; it must sort last
 )
 

@@ -15,6 +15,7 @@ func AppendRestored(edits []byte, slots *cluster.SlotSet, key, value []byte) ([]
 	switch slot, travels := SlotOf(key); {
 	case !travels || !slots.Has(slot):
 	case key[0] == SpaceInternalID: // nobody will send those again
+	case IsInboxKey(key): // see DropQueues
 	case key[0] == SpaceRecord && Inspect(key, value).Kind == None:
 		return nil, ErrCorrupt
 	case key[0] == SpaceRecord:
