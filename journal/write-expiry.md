@@ -55,3 +55,17 @@ A batch has the deadline of its newest command, but must now be logged in the ti
 - The session of a client that has closed is kept until its forwarded writes expire.
 - A write that is in flight when its node becomes starved is answered from 2.5 s on, and not 2.3 s.
 - A forwarded write is about seven bytes longer, and takes one uncontended lock.
+- An outsider's reading ages by 3% of its idle time. After 70 to 200 s of silence on links of 100 to 290 ms, its first simulated write took up to 0.32 s longer, and none failed. On fast links nothing changed.
+
+## What was measured
+
+| Check | Before | After |
+| --- | --- | --- |
+| `TestLatePackets` | 6 failures in 20 cases, with the expiry left off the wire | None in 400 |
+| The schedule `late` on real processes, in its first form | 0.4.0 broke `unknown-is-not-late` 12 times | Its present form judged 25 writes, and none was late |
+| The schedules `random` and `choked` | 0.4.0 broke it 10 and 6 times | 241 and 296 were judged, and none was late |
+| 1,000 cases each of `TestSlowestFailover`, `TestTwoSlowFailovers` and `TestJumpsInDelayCostNoWrite`, and 2,500 gray graphs | No failure | No failure |
+| Writes and reads that got `UNKNOWN` in `busy`, three runs each on three shared cores | 4,816, 4,953 and 6,809 | 5,689, 6,750 and 9,386 |
+
+The last row may be noise, since bulk loads end in doubt by the thousand. We suspected that an origin sends a write again after it has expired, and tried to refuse it instead.
+In the simulator's narrow lines and late packets that would have changed the answer of one write, so the rule was not kept.
