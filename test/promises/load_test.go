@@ -305,7 +305,7 @@ func (l *load) watchAndSet(o *operation, value string) outcome {
 		return o.outcome()
 	}
 	time.Sleep(rand.N(40 * time.Millisecond)) // room for another client's write
-	o.Write, o.Watched = true, attempts[1].Reply
+	o.Write, o.Watched, o.WatchFailed = true, attempts[1].Reply, !attempts[0].answered()
 	o.Commands = []command{{"GETSET", o.Key + "a", value}, {"HINCRBY", o.Key + "h", "n", "1"}}
 	if err == nil {
 		attempts, err = l.attemptOn(link, transaction(o.Commands...))

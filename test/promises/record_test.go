@@ -74,16 +74,18 @@ type operation struct {
 	Key      string
 	Group    int
 	Write    bool
-	Commands []command     // without MULTI and EXEC
-	Watched  string        `json:",omitempty"` // what GET gave for the bundle's first key, after WATCH
-	Token    string        `json:",omitempty"` // what a write adds to a ledger
-	After    string        `json:",omitempty"` // the token before it in the same pipeline
-	Rival    string        `json:",omitempty"` // the token of another append under the same ID
-	Bulk     bool          `json:",omitempty"` // that pipeline is a bulk load
-	Lifetime time.Duration `json:",omitempty"` // of an expiring key
-	Blocks   time.Duration `json:",omitempty"` // the timeout of a blocking command, which adds to every limit on time
-	Final    bool          `json:",omitempty"` // reads the whole of the key, after all faults and load
-	Attempts []attempt
+	Commands []command // without MULTI and EXEC
+	Watched  string    `json:",omitempty"` // what GET gave for the bundle's first key, after WATCH
+	// WatchFailed says that its WATCH got an error, after which EXEC must get one too.
+	WatchFailed bool          `json:",omitempty"`
+	Token       string        `json:",omitempty"` // what a write adds to a ledger
+	After       string        `json:",omitempty"` // the token before it in the same pipeline
+	Rival       string        `json:",omitempty"` // the token of another append under the same ID
+	Bulk        bool          `json:",omitempty"` // that pipeline is a bulk load
+	Lifetime    time.Duration `json:",omitempty"` // of an expiring key
+	Blocks      time.Duration `json:",omitempty"` // the timeout of a blocking command, which adds to every limit on time
+	Final       bool          `json:",omitempty"` // reads the whole of the key, after all faults and load
+	Attempts    []attempt
 }
 
 type attempt struct {

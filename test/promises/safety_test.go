@@ -16,6 +16,10 @@ func checkReplies(r *record, v *verdict) {
 	for _, o := range r.Operations {
 		first := o.outcome()
 		for _, a := range o.Attempts {
+			if o.WatchFailed {
+				v.require("error-words", a.word() == "EXECABORT" || a.inDoubt(), "its WATCH had failed: %v", o)
+				continue
+			}
 			v.require("error-words", slices.Contains(allowed, a.word()) || o.lostToRival(a) || o.declined(a), "%v", o)
 			if a.answered() && a.End != first.end {
 				v.require("same-reply", a.Reply == first.reply, "%v", o)
