@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"cmp"
 	"errors"
 	"testing"
 	"time"
@@ -62,19 +61,12 @@ func TestAGroupRecoversAloneFromAPowerCutThatKillsOneDisk(t *testing.T) {
 	knownbug.Expect(t, "X39", symptom)
 }
 
-// The leader dies near the end of the write's wait for the time. Most moments of death must cost nothing.
+// X44. The leader dies at some moment of the write's wait for the time.
 func TestALifeOutlastsAFailoverOnTheSlowestLinks(t *testing.T) {
-	var symptoms []error
 	const moments, gap = 16, 40 * time.Millisecond
 	for moment := range time.Duration(moments) {
-		c := clusterWithDelay(sim.Options{}, level.Newest, 299*time.Millisecond)
+		c := clusterWithDelay(sim.Options{LeaseReads: moment%2 == 1}, level.Newest, 299*time.Millisecond)
 		c.After((moment+1)*gap, c.Leader(0).Crash)
-		if symptom := symptomOf(t, c, c.Node(c.Leader(0).ID%5+1), "+OK\r\n", "-UNKNOWN", "SET", "k", "v", "EX", "9"); symptom != nil {
-			symptoms = append(symptoms, symptom)
-		}
+		mustReply(t, c, c.Node(c.Leader(0).ID%5+1), "+OK\r\n", "SET", "k", "v", "EX", "9")
 	}
-	if len(symptoms) > moments/4 {
-		t.Errorf("%d of %d writes were left in doubt", len(symptoms), moments)
-	}
-	knownbug.Expect(t, "X44", cmp.Or(symptoms...))
 }

@@ -20,7 +20,8 @@
 // The guarantees:
 //
 //   - Stickiness. A replica that follows a leader grants no vote until that
-//     leader resigns or the support runs out.
+//     leader resigns or the support ends. It ends early only if a majority finds
+//     that leader late, and no lease rests on it (desertion.go).
 //   - Lease. While Leased reports true, no other leader can have been elected,
 //     provided that clock rates differ by less than DriftPercent. Confirmed
 //     gives the same assurance with no assumption about clocks, and so does

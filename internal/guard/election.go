@@ -31,8 +31,7 @@ type campaign struct {
 type vacancy struct {
 	electable bool
 	since     time.Duration // since when a quorum has been free to elect this replica
-	failures  int           // campaigns lost in a row
-	splitIn   uint64        // the term of its first campaign, if that was lost to refusals
+	failures  int           // campaigns lost in a row, other than to a better candidate
 
 	votedFor   cluster.NodeID
 	votedUntil time.Duration
@@ -52,6 +51,8 @@ func (e *Election) tick() {
 		e.considerCampaign()
 	case e.overdue() || !e.canVote():
 		e.Defeated()
+	case e.countVoters(func(m *member) bool { return m.TwoWay() && m.Last.Compare(e.raft.Last()) > 0 }) > 0:
+		e.concedeIfHopeless()
 	}
 }
 
@@ -89,10 +90,10 @@ func (e *Election) couldElect(m *member) bool {
 	return m.TwoWay() && (m.CanVote || m.SupportEnding) && m.Last.Compare(e.raft.Last()) <= 0
 }
 
-// takesPart reports whether an election should allow for m. One that is Late is left out whenever the
+// takesPart reports whether an election should allow for m. One that is Late, or has warned, is left out whenever the
 // others could elect this replica, so that it costs them no more than if it were cut off.
 func (e *Election) takesPart(m *member) bool {
-	punctual := func(m *member) bool { return m.Health() > Late }
+	punctual := func(m *member) bool { return m.Health() > Late && !m.hasWarned() }
 	return punctual(m) || m.TwoWay() && !e.quorum(func(other *member) bool { return punctual(other) && e.couldElect(other) })
 }
 
@@ -114,6 +115,10 @@ func (e *Election) considerCampaign() {
 	if rivals > 0 || awake < max(e.notBefore, v.since+e.delay()) {
 		return
 	}
+	e.stand()
+}
+
+func (e *Election) stand() {
 	// A voter repeats its vote for the same candidate, so a replica that has forgotten
 	// winning a term could win it again. Some voter of the quorum that it hears knows of that term.
 	above := max(e.raft.Term(), e.Above)
@@ -122,7 +127,7 @@ func (e *Election) considerCampaign() {
 			above = max(above, m.Term)
 		}
 	}
-	v.electable, e.campaign.id = false, e.node.unique()
+	e.vacancy.electable, e.campaign.id = false, e.node.unique()
 	e.Extend()
 	e.raft.Campaign(above, e.impliedPreVotes(above))
 }
@@ -130,23 +135,35 @@ func (e *Election) considerCampaign() {
 // impliedPreVotes lists the distant members whose states say all that their
 // pre-votes would: that they have lost the leader, and that this log will do.
 // Asking would cost a round trip, and the answer would be as old when it came.
-//
-// A pre-vote protects no data. It keeps a hopeless candidate from raising its term,
-// and two candidates from splitting the votes. So only the best candidate believes
-// states, and only in a term that had a leader, or once more after a split: if
-// they mislead it, it must win a real pre-vote to go any higher.
 func (e *Election) impliedPreVotes(term uint64) (granted []cluster.NodeID) {
-	if e.outranked() || term != e.following.leaderTerm && term != e.vacancy.splitIn || e.roundTrip() < e.node.Timing.Heartbeat {
+	if !e.believesStates(term) {
 		return nil
 	}
 	for _, m := range e.others {
 		// Over a poor path a state may be stale, and the leader back. One that
 		// has resigned cannot be.
-		if e.couldElect(m) && m.Trust == Proven && (m.Timely() || e.following.resigned.Term == term) {
+		if e.couldElect(m) && m.Trust.Trusted() && (m.Timely() || e.following.resigned.Term == term) {
 			granted = append(granted, m.ID)
 		}
 	}
 	return granted
+}
+
+// hurriedTerms is how many terms after the last leader's may be reached in a hurry.
+const hurriedTerms = 3
+
+// mayHurry reports whether a campaign that starts from a term may do without a pause, and without a pre-vote.
+//
+// Neither protects any data. They keep a hopeless candidate from raising its term, and two candidates from splitting
+// the votes. So only the best candidate hurries, only for a few terms, and not once a campaign has gone unanswered.
+func (e *Election) mayHurry(term uint64) bool {
+	leaderTerm := e.following.leaderTerm
+	return leaderTerm != 0 && term < leaderTerm+hurriedTerms && e.vacancy.failures == 0 && !e.outranked()
+}
+
+// believesStates leaves out quick links, on which a pre-vote costs next to nothing.
+func (e *Election) believesStates(term uint64) bool {
+	return e.mayHurry(term) && e.roundTrip() >= e.node.Timing.Heartbeat
 }
 
 // Extend allows the campaign the time for one more round of messages.
@@ -164,20 +181,35 @@ func (e *Election) overdue() bool {
 	return e.node.awake-e.campaign.askedAt >= max(e.campaign.patience, e.patience())
 }
 
-// Refused records a vote that a member denied, and ends the campaign if those left
-// in contact are too few. Votes split when logs move during an election, so that
-// several candidates each think themselves the best. By now they know each other's
-// logs, so the one that is best may try again at once.
+// Refused records a vote that a member denied.
 func (e *Election) Refused(voter cluster.NodeID) {
-	if m := e.member(voter); m != nil {
+	if m := e.member(voter); m != nil && e.campaign.id != 0 {
 		m.refused = e.campaign.id
+		e.concedeIfHopeless()
 	}
-	if e.campaign.id == 0 || e.majority(func(m *member) bool { return m.TwoWay() && m.refused != e.campaign.id }) {
+}
+
+// Split records that a rival has asked for votes in the term that this replica stands in. That happens when
+// logs move during an election, so that several candidates each think themselves the best. By now they know
+// each other's logs, so the best goes on to the next term at once, and does not wait for the refusals.
+func (e *Election) Split(rival cluster.NodeID) {
+	if e.campaign.id != 0 && e.believesStates(e.raft.Term()) && e.electable() {
+		e.stand()
+	} else {
+		e.Refused(rival)
+	}
+}
+
+// concedeIfHopeless ends the campaign once too few voters are left that could grant it. The best candidate may try again at once.
+func (e *Election) concedeIfHopeless() {
+	mayGrant := func(m *member) bool {
+		return m.TwoWay() && m.refused != e.campaign.id && m.Last.Compare(e.raft.Last()) <= 0
+	}
+	if e.majority(mayGrant) {
 		return
 	}
-	e.Defeated()
-	if e.vacancy.failures == 1 && !e.outranked() {
-		e.vacancy.splitIn, e.notBefore = e.raft.Term(), e.node.awake
+	if e.backOff(); e.mayHurry(e.raft.Term()) {
+		e.notBefore = e.node.awake
 	}
 }
 

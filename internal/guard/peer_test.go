@@ -28,12 +28,24 @@ func (p *Peer) listen(d time.Duration) Heartbeat {
 
 func TestSupportEndsWithinItsMaximum(t *testing.T) {
 	p := newPeer()
-	p.Receive(Heartbeat{Stamp: 1, Ask: time.Minute})
+	p.Receive(Heartbeat{Stamp: 1, Ask: time.Minute, TakesPolls: true})
 	if b := p.listen(timing.MaxSupport - time.Millisecond); b.Epoch == 0 || b.Length != timing.MaxSupport {
 		t.Errorf("the support is %v long in epoch %d, want %v and still in force", b.Length, b.Epoch, timing.MaxSupport)
 	}
 	if b := p.listen(time.Millisecond); b.Epoch != 0 {
 		t.Error("support outlasts its maximum, and so the silence that a restarted node keeps")
+	}
+}
+
+func TestAShorterGrantLeavesAnEarlierLeaseStanding(t *testing.T) {
+	p := newPeer()
+	p.roundTrip = timing.SlowRoundTrip
+	p.Receive(Heartbeat{Stamp: 1, Ask: timing.MaxSupport})
+	lease := p.heartbeat().Length
+	p.Receive(Heartbeat{Stamp: 2, Ask: timing.MinSupport})
+	p.listen(lease - time.Millisecond)
+	if p.withdrawSupport(); lease <= timing.MinSupport || p.heartbeat().Epoch == 0 {
+		t.Errorf("support ended before a lease of %v", lease)
 	}
 }
 

@@ -49,7 +49,7 @@ type MemberState struct {
 	Leads         bool
 	Campaigning   bool
 	CanVote       bool // it would consider a request for its vote
-	SupportEnding bool // it will, once its support for a leader that has fallen silent runs out
+	SupportEnding bool // it will, once its support ends for a leader that has fallen silent, or that it doubts
 	CanCampaign   bool // it would campaign, if it had the votes
 	Preferred     bool // a majority's disks, and its paths to them, have worked for a while
 	DataLost      bool // it needs a snapshot, whatever its log holds
@@ -73,6 +73,8 @@ type StateUpdate struct {
 	Proof   Proof
 	// AsksConsent says that a leader may take the answer for a consent to all of its log. It is false below level 3.
 	AsksConsent bool
+	// AsksEntries says that the receiver is the sender's feeder. It is false below level 6.
+	AsksEntries bool
 }
 
 // Append appends the update's wire form.
@@ -84,7 +86,7 @@ func (u StateUpdate) Append(b []byte) []byte {
 		uint64(u.Trust), u.Serial, u.Resigned.Term, uint64(u.Resigned.Transferee),
 		u.Version, u.Ack, u.Proof.Serial, u.Proof.Index,
 		wire.Flags(u.Leads, u.Campaigning, u.CanVote, u.CanCampaign, u.Preferred, u.Settled, u.SupportEnding, u.DataLost, u.Relief,
-			u.Named, hasProcess, u.AsksConsent, u.WentBack, u.KnowsRelief))
+			u.Named, hasProcess, u.AsksConsent, u.WentBack, u.KnowsRelief, u.AsksEntries))
 	if hasProcess {
 		b = wire.Append(b, u.Process.Epoch, u.Process.Start)
 	}
@@ -101,7 +103,7 @@ func ReadStateUpdate(r *wire.Reader) (u StateUpdate) {
 	u.Version, u.Ack, u.Proof = r.Uint(), r.Uint(), Proof{Serial: r.Uint(), Index: r.Uint()}
 	var hasProcess bool
 	r.Flags(&u.Leads, &u.Campaigning, &u.CanVote, &u.CanCampaign, &u.Preferred, &u.Settled, &u.SupportEnding, &u.DataLost, &u.Relief,
-		&u.Named, &hasProcess, &u.AsksConsent, &u.WentBack, &u.KnowsRelief)
+		&u.Named, &hasProcess, &u.AsksConsent, &u.WentBack, &u.KnowsRelief, &u.AsksEntries)
 	if hasProcess {
 		u.Process = cluster.Process{Epoch: r.Uint(), Start: r.Uint()}
 	}

@@ -41,8 +41,8 @@ func (g *Group) currentState() MemberState {
 // SendUpdates emits an update for each member that may lack this replica's state.
 func (g *Group) SendUpdates(send func(to cluster.NodeID, u StateUpdate)) {
 	state := g.currentState()
-	if g.Leader() != 0 {
-		// A log that grows under a leader is no news.
+	if g.Leader() != 0 && !state.SupportEnding {
+		// A log that grows under a leader is no news, unless an election is near.
 		g.published.Last, g.published.Committed = state.Last, state.Committed
 	}
 	if state != g.published {
@@ -57,7 +57,7 @@ func (g *Group) SendUpdates(send func(to cluster.NodeID, u StateUpdate)) {
 		if m.update.due(g.stateVersion, g.node.awake, resendAfter) {
 			send(m.ID, StateUpdate{
 				MemberState: state, Version: g.stateVersion, Ack: m.version, Settled: m.update.acked == g.stateVersion,
-				Proof: m.proof(), AsksConsent: state.Leads && m.asksConsent(),
+				Proof: m.proof(), AsksConsent: state.Leads && m.asksConsent(), AsksEntries: m.ID == g.feeder,
 			})
 		}
 	}
@@ -72,7 +72,7 @@ func (g *Group) Receive(from cluster.NodeID, u StateUpdate) {
 	if m.version == 0 {
 		m.firstTerm = u.Term
 	}
-	m.MemberState, m.version = u.MemberState, u.Version
+	m.MemberState, m.version, m.asksEntries = u.MemberState, u.Version, u.AsksEntries
 	m.claimed, m.Trust = u.Trust, g.Believe(from, u.Trust)
 	g.usesHolders = g.usesHolders || u.Process.Epoch != 0 // the sender has seen the level raised
 	m.update.acked, m.update.owed = u.Ack, m.update.owed || !u.Settled

@@ -41,6 +41,8 @@ type member struct {
 	claimed   Trust         // what it said of itself, of which Trust is the part that is believed
 	namedAt   time.Duration // the Node.Mark of when the log last named a holder of its place
 
+	asksEntries bool // it has chosen this replica as its feeder
+
 	update  delivery   // of this replica's state to it
 	refused uint64     // the last campaign that it refused a vote in
 	polled  pollAnswer // its answer to this replica's latest poll as a follower

@@ -123,9 +123,13 @@ func (r *Replica) trimLog() {
 }
 
 // wantedInMemory is the index after which a follower will soon need the log. That is one which is
-// taking entries from memory, or which will go on from there after a snapshot.
+// taking entries from memory, or which will go on from there after a snapshot. With no archive it is also
+// a voter without a leader, which this replica may have to feed or to lead.
 func (l *Leader) wantedInMemory() uint64 {
 	wanted := uint64(math.MaxUint64)
+	if l.pool.config.ArchiveBytes == 0 {
+		wanted = l.Guard.LackedByLeaderless(wanted)
+	}
 	for _, f := range l.followers {
 		if f.pin != 0 {
 			wanted = min(wanted, max(f.pin, f.acked))

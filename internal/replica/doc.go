@@ -3,7 +3,7 @@
 // campaign and to step down, and this package filters every message on its
 // word.
 //
-// It adds five things to Raft:
+// It adds six things to Raft:
 //
 //   - Nothing that depends on the disk leaves before the disk has it
 //     (ready.go). Committed entries do not wait for the local disk.
@@ -13,6 +13,7 @@
 //   - A leader gives each entry to a link once (cursor.go). Followers that are behind
 //     take turns at the pace of their line and disk (catchup.go), and are served from
 //     memory (pool.go), from the archive (archive.go), or else by a snapshot.
+//   - A voter that the leader cannot reach is kept up to date by a follower (feed.go).
 //   - A follower that lost entries it had acknowledged is repaired with no
 //     election (leader.go).
 //

@@ -111,7 +111,7 @@ func (l *Leader) needsSmallerCopy(f *follower) bool {
 
 // appendForFullDisk returns the next entries that a follower which is full can take, or nil.
 func (l *Leader) appendForFullDisk(f *follower) *raftpb.Message {
-	if l.takesNoEntries(f) && !f.asking && f.sent.Index >= l.log.base.Index && f.sent.Index < l.log.last().Index {
+	if l.takesNoEntries(f) && !f.asking && f.sent.Index >= l.log.base.Index && f.sent.Index < l.end() {
 		if m := l.nextAppend(f, maxInheritedBytes); !cutAtFirstWrite(m) {
 			return m
 		}

@@ -51,5 +51,5 @@ func (l *Leader) sendable(f *follower) uint64 {
 	if slices.Contains(l.pending, f.id) {
 		return max(l.heldWithDataBy(len(l.members.Voters)-l.members.Quorum()+1), l.log.lastChange)
 	}
-	return l.log.last().Index
+	return l.end()
 }

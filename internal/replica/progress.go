@@ -58,9 +58,12 @@ func (l *Leader) excuseWaiting(f *follower) {
 	inContact := l.node.Peer(f.id).TwoWay()
 	returned := f.wasAway && inContact
 	f.wasAway = !inContact && l.node.Awake()-f.progressAt > l.node.Timing.Patience
+	if returned && f.sent.Index < l.log.base.Index && !f.inSnapshot {
+		f.ask() // another follower may have fed it meanwhile
+	}
 	waitsItsTurn := f.queued() && !f.outstanding() && l.takesAppends(f)
 	switch {
-	case f.acked >= l.log.last().Index, f.inSnapshot, returned, waitsItsTurn && !f.needed:
+	case f.acked >= l.end(), f.inSnapshot, returned, waitsItsTurn && !f.needed:
 		l.progressed(f)
 	case f.queued() && l.takesAppends(f) && !f.peer.lapsed(f), f.linkHolds():
 		f.progressAt, f.advancedAt = max(f.progressAt, f.peer.progressAt), max(f.advancedAt, f.peer.progressAt)
@@ -74,7 +77,7 @@ func (l *Leader) ackTime(f *follower) time.Duration {
 
 // markNeeded picks the voters that would make a quorum soonest. If too few can be relied on, all are needed.
 func (l *Leader) markNeeded() {
-	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.queued() || f.acked < f.catchUpTo }) {
+	if !l.leads() || !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.queued() || f.acked < f.catchUpTo }) {
 		return
 	}
 	wanted := l.members.Quorum()

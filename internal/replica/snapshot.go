@@ -107,7 +107,7 @@ func (l *Leader) SnapshotSent(to cluster.NodeID, term uint64, arrived bool) {
 	f.inSnapshot = false
 	if arrived {
 		f.rewind(max(f.pin, f.acked))
-		f.asking = true // it takes no appends until it has installed the snapshot
+		f.asking = f.acked < f.pin // it takes no appends until it has installed the snapshot
 		f.snapshotAfter, f.snapshotFailures = l.node.Awake()+l.node.Timing.Patience, 0
 	} else {
 		if l.node.Peer(to).Fullness() >= guard.Full {
@@ -155,6 +155,7 @@ func (r *Replica) Offer(leader cluster.NodeID, term uint64, at Position, members
 	replayable := r.log.holds(at) && r.members.Index <= at.Index && at.Index <= r.released.Index
 	r.installing = r.installing || r.Guard.Recovery.DataLost && replayable
 	if r.installing {
+		r.Leader.stopLeading()
 		r.recoverBirth(at, members)
 	}
 	return r.installing

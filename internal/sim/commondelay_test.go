@@ -31,10 +31,10 @@ func allLinksSlowTogether(number int, trace io.Writer) (symptom, err error) {
 	return symptom, healAndAudit(c, clients)
 }
 
-// poorPathsHandover returns the first that there has been, or nil.
+// poorPathsHandover returns the first that there has been, or nil. It counts a leader's desertion too.
 func poorPathsHandover(c *Cluster) *Event {
 	for _, e := range c.Events {
-		if e.Kind == "resigned" && e.Reason == "poor-paths" {
+		if e.Kind == "resigned" && e.Reason == "poor-paths" || e.Kind == "elected" && e.Reason == "late" {
 			return &e
 		}
 	}

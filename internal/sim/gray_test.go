@@ -1,15 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // TestGrayGraphs checks promise 5 where it is hardest. A majority is connected,
@@ -23,30 +20,12 @@ func TestGrayGraphs(t *testing.T) {
 		faults.resetSparedLinks()
 		faults.scramble()
 		c.Run(SettleWithin)
-		probes := watchMajority(c, 0, faults.spared, 8*time.Second)
-		if seed == 2071 { // two leaders outside the majority fall in a row
-			knownbug.Expect(t, "L7", takeInDoubt(c, faults.spared, &probes, 6))
-		}
-		c.ExpectServed(0, probes)
+		c.ExpectServed(0, watchMajority(c, 0, faults.spared, 8*time.Second))
 		c.HealLinks()
 		c.ExpectRecovery(SettleWithin)
 		clients.Audit()
 		return c.Err()
 	})
-}
-
-// takeInDoubt takes out the probes that end as UNKNOWN, and began before any of a majority was elected. It describes them.
-func takeInDoubt(c *Cluster, majority []*Node, probes *[]*Call, ceiling int) (symptom error) {
-	elected := slices.IndexFunc(c.Events, func(e Event) bool { return e.Kind == "elected" && slices.Contains(majority, c.Node(e.Node)) })
-	all := len(*probes)
-	*probes = slices.DeleteFunc(*probes, func(p *Call) bool {
-		c.RunUntil(AnswerWithin, func() bool { return p.Ended })
-		return strings.HasPrefix(p.Reply, "-UNKNOWN") && elected >= 0 && p.BeganAt < c.Events[elected].At
-	})
-	if inDoubt := all - len(*probes); inDoubt > 0 {
-		symptom = knownbug.UpTo(ceiling, inDoubt, fmt.Errorf("%d writes to a connected majority ended as UNKNOWN", inDoubt))
-	}
-	return symptom
 }
 
 // TestLossOnSlowLinksMovesNoLeader is the other side of TestGrayGraphs. These links

@@ -1,6 +1,6 @@
 # L7. A leader that falls late makes a write miss its deadline
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** In one of 10,000 simulated schedules at `f3c4fdb`, a write was lost on a gray link to a leader outside the majority. That leader
 fell a second later, and the write ended as `UNKNOWN`. The [independent check](../../docs/promises.md) showed it on real processes at `d83d34c`, on links of up to 250 ms.
@@ -20,7 +20,6 @@ Until it was drawn anew, which is no cure, case 4825 of `TestSchedules` showed i
 | 22.29 s | The write has had the longest deadline, and ends as `UNKNOWN`. |
 
 That is no regression. With the same change of links staged directly, 19 of 40 seeds leave writes unserved at `3f89889`, and 23 of 40 at level 4.
-The marked test stages only loss, so a fix must also be tried against heartbeats that come late.
 
 In case 242 of `TestSchedulesOfSickHosts`, two such leaders fall in a row. The majority is n1, n4 and n5, with the relay off. Nodes keep no applied log, so a follower that lags at all needs a snapshot.
 
@@ -35,14 +34,15 @@ In case 242 of `TestSchedulesOfSickHosts`, two such leaders fall in a row. The m
 
 With those links and the hosts' pauses staged directly, 2 of 60 seeds leave a write unserved at `3f89889`, and 3 of 60 at level 4. Those seeds were not traced.
 
-Case 2071 of `TestGrayGraphs` has two such falls too, and is marked for its six writes. The leader lasts on gray links until 14.79 s, and names a successor in the majority. But another voter outside it wins, at 16.12 s, and resigns at 17.40 s.
+Case 2071 of `TestGrayGraphs` had two such falls too, until it was drawn anew. The leader lasts on gray links until 14.79 s, and names a successor in the majority. But another voter outside it wins, at 16.12 s, and resigns at 17.40 s.
 In 60 draws of that graph, one fails without the links' fixes for Q306 and L2, and two with them. With them the last leader is more often outside the majority: in 39 draws, against 24. Why was not traced.
 
-**Fix.** None has been tried. [The journal on late falls](../late-falls.md) has the earlier work on the time that a failover takes.
+**Fix.** Distant followers [desert a leader that is late](../deserting.md), and a split vote is settled sooner. That page has the rates and the costs.
 
-**Cost.** None yet.
+**What is left.** Heartbeats do not show a link that drops only large packets, or one loss after another of a single write. And if the votes split
+after a second of heavy loss, the first writes can still be a few milliseconds late.
 
-**Test.** `go test ./internal/sim -v -run FallsLate` is marked as expected to fail, and shows the bug. It stages the fall directly, and 10 of 10 seeds
-show it.
+**Test.** In `internal/sim`, `TestALeaderWhoseHeartbeatsComeLateCostsNoWrite` and `TestALeaderThatFallsLateSeldomCostsAWrite` each failed in 24 of 24 cases before.
+`TestALeaderThatFallsLateCostsNoWrite` is still marked, and now stages the loss of large packets.
 
-**Review.** There is no fix to review.
+**Review.** Nobody else has tried to break the fix.

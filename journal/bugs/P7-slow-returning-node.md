@@ -49,7 +49,9 @@ Case 619 of `TestSchedulesWithFollowerReads` drew it at `eb45b44f`. A new leader
 **Fix.** A follower that commits have waited four seconds for, and would wait as long again, is sent a snapshot, if the data is under a quarter of what it lacks (`replica/shortcut.go`). So the wait no longer grows with the time that
 the node was away, but only with the size of the data. That covers a load that writes the same keys again and again. `00c8fe8` had taken away the race detector's page faults, which cured nothing for a real node.
 
-**What is left** is a backlog of new data, and the late start above. **Promise 1 forbids counting that node any sooner, as long as a leader is elected for its own log.** Say that A and B run, C and D
+The late start is fixed too: [a follower feeds a voter that the leader cannot reach](../feeding.md). `TestAVoterThatTheLeaderCannotReachIsReadyForAFailover` failed in 19 of 24 cases before.
+
+**What is left** is a backlog of new data that the node cannot take in ten seconds. **Promise 1 forbids counting that node any sooner, as long as a leader is elected for its own log.** Say that A and B run, C and D
 are down, and R lacks entries 100 to 900.
 
 1. Write 901 needs three disks, so R's must be one of them.
@@ -71,4 +73,4 @@ does not charge a snapshot to the disk; this one would take 0.3 s. The second sp
 `TestAbsences/absence-rewrites` tests the fix on real processes.
 
 **Review.** A second model read the argument, and found its three steps sound. It proves less than its bold sentence suggests at a glance. Promise 1 forbids counting R only together with Raft's elections, so a design that merges logs is not ruled out.
-Nor does it cover the late start: there a voter with a link to the lagging node could have fed it in time, and no promise forbids that. Nobody has tried to break the fix.
+Nobody has tried to break the fix.

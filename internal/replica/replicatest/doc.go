@@ -3,7 +3,7 @@
 // Unlike the simulator it sees each message, so a script can lose or delay one
 // kind of message on one link. Every message and every sync takes a millisecond.
 //
-// "start" takes voters=5, spares=0, tail=BYTES and one-zone, and package script explains
+// "start" takes voters=5, spares=0, tail=BYTES, one-zone and feeding, and package script explains
 // the language. The verbs are in verbs.go and the facts in facts.go. Whatever a
 // script does, the stage checks that:
 //

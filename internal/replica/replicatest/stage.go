@@ -30,6 +30,7 @@ type stage struct {
 	leaders    map[uint64]cluster.NodeID // by term
 	latestTerm uint64
 	applied    map[uint64]*raftpb.Entry
+	feeds      bool                                  // followers feed each other, which would undo the lag that most scripts stage
 	holders    map[replica.Position][]cluster.NodeID // who has ever synced each entry
 }
 
@@ -44,6 +45,7 @@ func Start(t *testing.T, d *datadriven.TestData, out *strings.Builder) *script.S
 	d.MaybeScanArgs(t, "voters", &voters)
 	d.MaybeScanArgs(t, "spares", &spares)
 	d.MaybeScanArgs(t, "tail", &s.tailBytes)
+	s.feeds = d.HasArg("feeding")
 	for i := range voters {
 		s.founders.Voters = append(s.founders.Voters, cluster.NodeID(i+1))
 	}
@@ -93,7 +95,7 @@ func (s *stage) checkLease(leader *node) {
 	members, bound := leader.replica.Members(), 0
 	for _, id := range members.Voters {
 		voter := s.node(id)
-		if !voter.running() || !voter.replica.Guard.Election.MayVote(0, replica.Position{Term: math.MaxUint64}) {
+		if !voter.running() || !voter.replica.Guard.Election.MayVote(replica.Position{Term: math.MaxUint64}) {
 			bound++
 		}
 	}
