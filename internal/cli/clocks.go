@@ -16,8 +16,8 @@ const clocksAtOnce = 32
 type acceptClocksCommand struct{ privilegedFlags }
 
 func (*acceptClocksCommand) Help() string {
-	return "After most wall clocks have jumped, groups go on by their monotonic clocks, and keys expire late. This has every node " +
-		"take its wall clock for right. Check the clocks first: if most are ahead, keys expire early and do not return."
+	return "After most wall clocks have jumped, groups go on by their monotonic clocks, and absolute deadlines come late. This has every node " +
+		"take its wall clock for right. Check the clocks first: if most are ahead, keys with such deadlines expire early and do not return."
 }
 
 func (c *acceptClocksCommand) Run(ctx context.Context) error {

@@ -10,8 +10,9 @@ import (
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// An origin asks the voters for the time while a write that gives a life travels, and they answer to the
-// leader. Their answers arrive one one-way delay after the write, where the leader's own question would take two.
+// Below the sixth level, an origin asks the voters for the time while a write that gives a life travels,
+// and they answer to the leader. Their answers arrive one one-way delay after the write,
+// where the leader's own question would take two.
 //
 // A question names the origin's newest ticket, so its answers were read from the clocks after every write up
 // to that one had arrived. Nothing is asked twice: if answers are lost, heartbeats serve, as lives.go describes.

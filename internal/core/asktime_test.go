@@ -42,7 +42,7 @@ func TestALifeOutlastsAFailoverOnSlowLinks(t *testing.T) {
 // The leader's own question would cost two. A spare's write spends that delay on its way through a member.
 func TestALifeCostsAForwardedWriteAtMostOneDelay(t *testing.T) {
 	const oneWay = 100 * time.Millisecond
-	c := clusterWithDelay(sim.Options{Spares: 1}, level.Newest, oneWay)
+	c := clusterWithDelay(sim.Options{Spares: 1}, level.Fifth, oneWay)
 	for _, origin := range c.Nodes()[1:] {
 		took := func(command ...string) time.Duration {
 			began := c.Now()
@@ -59,7 +59,7 @@ func TestALifeCostsAForwardedWriteAtMostOneDelay(t *testing.T) {
 // The leader still has the answers to the origin's last question from before the stop, or before a restart of the origin too.
 func TestAnEarlierAnswerDatesNoWrite(t *testing.T) {
 	for restarts := range 5 {
-		c := writtenCluster(sim.Options{NoRelay: true}, level.Newest)
+		c := writtenCluster(sim.Options{NoRelay: true}, level.Fifth)
 		nodes := c.Nodes()
 		mustReply(t, c, nodes[1], "+OK\r\n", "SET", "earlier", "v", "EX", "9")
 		for range restarts {
@@ -79,7 +79,7 @@ func TestAnEarlierAnswerDatesNoWrite(t *testing.T) {
 
 // The origin reaches only the leader, so nobody hears its question.
 func TestALifeIsGivenWhenNoVoterAnswers(t *testing.T) {
-	c := writtenCluster(sim.Options{NoRelay: true}, level.Newest)
+	c := writtenCluster(sim.Options{NoRelay: true}, level.Fifth)
 	nodes := c.Nodes()
 	for _, n := range nodes[2:] {
 		c.SetLink(nodes[1].ID, n.ID, sim.Cut)

@@ -186,7 +186,7 @@ func (g *group) clear(r *readRound) bool {
 	if r.cleared = ahead.extend(g.Replica, r.end); r.cleared {
 		r.date = ahead.date
 		for i := range r.waiting {
-			r.waiting[i].index = ahead.lastWrite(&r.waiting[i].Request)
+			r.waiting[i].index = max(ahead.lastWrite(&r.waiting[i].Request), min(g.count.skipped, r.end.Index))
 		}
 	}
 	return r.cleared

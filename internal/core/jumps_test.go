@@ -17,8 +17,13 @@ import (
 // These tests are of wall clocks that jump together, and of what must not be taken for that.
 
 // steadyCluster returns a cluster in which every replica has learnt the level. Until then a jump is believed.
-func steadyCluster(o sim.Options) *sim.Cluster {
-	c := writtenCluster(o, level.Newest)
+func steadyCluster(o sim.Options) *sim.Cluster { return steadyClusterAt(level.Newest, o) }
+
+// datingCluster turns every TTL into a date, so a key shows what the date does. Absolute deadlines go by that at any level.
+func datingCluster(o sim.Options) *sim.Cluster { return steadyClusterAt(level.Fifth, o) }
+
+func steadyClusterAt(l level.Level, o sim.Options) *sim.Cluster {
+	c := writtenCluster(o, l)
 	c.Run(time.Second)
 	return c
 }
@@ -61,7 +66,7 @@ func expectJump(t *testing.T, c *sim.Cluster, want time.Duration) {
 
 func TestAJumpIsRememberedThroughARollingReboot(t *testing.T) {
 	for _, jump := range []time.Duration{time.Hour, -time.Hour} {
-		c := steadyCluster(sim.Options{})
+		c := datingCluster(sim.Options{})
 		mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
 		setWalls(c.Nodes(), jump)
 		for i := range c.Nodes() {
@@ -77,7 +82,7 @@ func TestAJumpIsRememberedThroughARollingReboot(t *testing.T) {
 }
 
 func TestClocksThatJumpBackShortenNoLife(t *testing.T) {
-	c := steadyCluster(sim.Options{})
+	c := datingCluster(sim.Options{})
 	setWalls(c.Nodes(), -time.Hour)
 	c.Run(30 * time.Second)
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "PX", "1000")
@@ -97,18 +102,25 @@ func TestKeysExpireOnTimeAfterAnOutage(t *testing.T) {
 		"all but one freeze": {(*sim.Node).Freeze, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := steadyCluster(sim.Options{})
-			mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "20")
-			outage(c, c.Nodes()[:stage.count], stage.stop, 20*time.Second)
-			mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "offer")
-			expectOnTime(t, c)
+			for _, l := range []level.Level{level.Fifth, level.Newest} {
+				c := steadyClusterAt(l, sim.Options{})
+				setUntil(t, c, "dated", 20*time.Second)
+				mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "20")
+				outage(c, c.Nodes()[:stage.count], stage.stop, 20*time.Second)
+				mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "dated")
+				if l > level.Fifth && name != "all are paused" { // no leader has counted the outage
+					c.Run(20 * time.Second)
+				}
+				mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "offer")
+				expectOnTime(t, c)
+			}
 		})
 	}
 }
 
 // One slow clock in the first majority must not become the others' steady time.
 func TestOnlyClocksThatAgreeGiveASteadyTime(t *testing.T) {
-	c := steadyCluster(sim.Options{})
+	c := datingCluster(sim.Options{})
 	nodes := c.Nodes()
 	for _, n := range nodes {
 		n.Stop()
@@ -122,7 +134,7 @@ func TestOnlyClocksThatAgreeGiveASteadyTime(t *testing.T) {
 // No node can tell this from a jump of all five wall clocks. Only an operator can.
 func TestAGroupThatFrozeWholeHoldsToItsSteadyTime(t *testing.T) {
 	for _, leases := range []bool{false, true} {
-		c := steadyCluster(sim.Options{LeaseReads: leases})
+		c := datingCluster(sim.Options{LeaseReads: leases})
 		outage(c, c.Nodes(), (*sim.Node).Freeze, 5*time.Minute)
 		expectJump(t, c, 5*time.Minute)
 		mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "meanwhile"), "INCR", "n")
@@ -138,7 +150,7 @@ func TestAGroupThatFrozeWholeHoldsToItsSteadyTime(t *testing.T) {
 }
 
 func TestASmallJumpIsBelievedInTheEnd(t *testing.T) {
-	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+	c := datingCluster(sim.Options{Grain: time.Millisecond})
 	setWalls(c.Nodes(), 100*time.Millisecond)
 	c.Run(time.Second)
 	if status, _ := c.Leader(0).Status(0); status.ClockJump == 0 {
@@ -165,14 +177,14 @@ func TestAJumpWithinAPowerCutExpiresNoKey(t *testing.T) {
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
 	rebootAhead(t, c)
 	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "lasting")
-	knownbug.Expect(t, "K25", symptomOf(t, c, c.Leader(0), ":1\r\n", ":0\r\n", "EXISTS", "offer"))
+	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
 }
 
 // The two that stay up have counted the outage. They are far away, so the three may meet each other first.
 func TestAJumpWithinARebootOfABareMajorityExpiresNoKey(t *testing.T) {
 	for first := range 3 {
 		for _, apart := range []time.Duration{0, 300 * time.Millisecond} {
-			c := steadyCluster(sim.Options{})
+			c := datingCluster(sim.Options{})
 			mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
 			rebooted := c.Nodes()[first : first+3]
 			c.SetLinks(func(from, to cluster.NodeID) sim.Link {
@@ -202,7 +214,7 @@ func TestAJumpWithinARebootOfABareMajorityExpiresNoKey(t *testing.T) {
 // Both clocks of one machine have stood still for a while. Whether the fifth is up or not, the rebooted ones must not follow it.
 func TestOneSlowSurvivorOfARebootMakesNoKeyLate(t *testing.T) {
 	for _, count := range []int{3, 4} {
-		c := steadyCluster(sim.Options{})
+		c := datingCluster(sim.Options{})
 		slow := c.Node(5)
 		slow.Freeze()
 		c.Run(20 * time.Second)
@@ -216,7 +228,7 @@ func TestOneSlowSurvivorOfARebootMakesNoKeyLate(t *testing.T) {
 
 // withTwoClocksLongBehind returns a cluster in which n4 and n5 take their wrong wall clocks for their steady times.
 func withTwoClocksLongBehind(t *testing.T, behind time.Duration) *sim.Cluster {
-	c := steadyCluster(sim.Options{})
+	c := datingCluster(sim.Options{})
 	setWalls(c.Nodes()[3:], -behind)
 	c.Run(time.Second)
 	for _, n := range c.Nodes() {
@@ -277,7 +289,7 @@ func TestThreeVotersThatRebootFollowNoTwoSlowClocks(t *testing.T) {
 	}
 }
 
-// Every node sees just what it would if the three had booted 8 s ahead, after an outage of 2 s. The operator's word must end it.
+// Every node sees just what it would if the three had booted 8 s ahead, after an outage of 2 s.
 func TestThreeVotersThatRebootFollowNoTwoClocksThatStoodStillMeanwhile(t *testing.T) {
 	c := steadyCluster(sim.Options{})
 	for _, n := range c.Nodes()[:3] {
@@ -287,8 +299,6 @@ func TestThreeVotersThatRebootFollowNoTwoClocksThatStoodStillMeanwhile(t *testin
 	outage(c, c.Nodes()[:3], (*sim.Node).PowerOff, 0)
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "lock", "v", "PX", "1000")
 	c.Run(2 * time.Second)
-	knownbug.Expect(t, "K400", symptomOf(t, c, c.Leader(0), ":0\r\n", ":1\r\n", "EXISTS", "lock"))
-	c.Run(9 * time.Second)
 	mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "lock")
 	for _, n := range c.Nodes() {
 		n.Do((*core.Core).AcceptWall)
@@ -403,7 +413,7 @@ func TestLaterStepsDoNotKeepAJumpFromBeingBelieved(t *testing.T) {
 // The clocks jump before all the processes crash, or while they are down. No machine reboots.
 func TestASteadyTimeOutlastsACrash(t *testing.T) {
 	for _, jumpsBefore := range []bool{false, true} {
-		c := steadyCluster(sim.Options{})
+		c := datingCluster(sim.Options{})
 		mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
 		if c.Run(time.Second); jumpsBefore {
 			setWalls(c.Nodes(), time.Hour)

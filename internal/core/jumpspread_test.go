@@ -30,7 +30,7 @@ func TestAGroupThatBelievesAJumpExpiresNoKeyOfAnother(t *testing.T) {
 func TestAGroupThatBelievedAJumpSoonerExpiresNoKeyOfAnother(t *testing.T) {
 	for _, restart := range []string{"never", "before", "during", "after"} {
 		t.Run(restart, func(t *testing.T) {
-			c := steadyCluster(sim.Options{Seed: 1, Groups: 2, Nodes: 8, Grain: time.Millisecond})
+			c := datingCluster(sim.Options{Seed: 1, Groups: 2, Nodes: 8, Grain: time.Millisecond})
 			first := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *sim.Node) bool { return !c.Members(0).Has(n.ID) })
 			others := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *sim.Node) bool { return c.Members(0).Has(n.ID) })
 			mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", c.Tag(0), "v", "EX", "600")
@@ -53,7 +53,7 @@ func TestAGroupThatBelievedAJumpSoonerExpiresNoKeyOfAnother(t *testing.T) {
 // All of one group's machines reboot during a jump, two of the other's voters among them. The rest then reboot one at a time.
 func TestABelievedJumpDoesNotSpreadThroughARollingReboot(t *testing.T) {
 	for believer := range cluster.GroupID(2) {
-		c, other := steadyCluster(sim.Options{Seed: 1, Groups: 2, Nodes: 8, Grain: time.Millisecond}), 1-believer
+		c, other := datingCluster(sim.Options{Seed: 1, Groups: 2, Nodes: 8, Grain: time.Millisecond}), 1-believer
 		mustReply(t, c, c.Leader(other), "+OK\r\n", "SET", c.Tag(other), "v", "EX", "600")
 		setWalls(c.Nodes(), time.Hour)
 		outside := func(n *sim.Node) bool { return !c.Members(believer).Has(n.ID) }
@@ -80,7 +80,7 @@ func TestABelievedJumpDoesNotSpreadThroughARollingReboot(t *testing.T) {
 // group, but must not count an outage of the other from its time.
 func TestABelievedJumpDoesNotSpreadThroughTheSurvivorsOfAReboot(t *testing.T) {
 	for believer := range cluster.GroupID(2) {
-		c, other := steadyCluster(sim.Options{Seed: 1, Groups: 2, Nodes: 8, Grain: time.Millisecond}), 1-believer
+		c, other := datingCluster(sim.Options{Seed: 1, Groups: 2, Nodes: 8, Grain: time.Millisecond}), 1-believer
 		mustReply(t, c, c.Leader(other), "+OK\r\n", "SET", c.Tag(other), "v", "EX", "600")
 		nodesOf := func(inBeliever, inOther bool) []*sim.Node {
 			return slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *sim.Node) bool {
@@ -110,7 +110,7 @@ func TestABelievedJumpDoesNotSpreadThroughTheSurvivorsOfAReboot(t *testing.T) {
 func TestAJumpWithinARebootOfTwoZonesExpiresNoKey(t *testing.T) {
 	const groups = 12
 	for _, apart := range []time.Duration{0, 50 * time.Millisecond, time.Second} {
-		c := steadyCluster(sim.Options{Seed: 1, Groups: groups, Nodes: 9, Zones: 3, Grain: time.Millisecond})
+		c := datingCluster(sim.Options{Seed: 1, Groups: groups, Nodes: 9, Zones: 3, Grain: time.Millisecond})
 		for g := range cluster.GroupID(groups) {
 			mustReply(t, c, c.Leader(g), "+OK\r\n", "SET", c.Tag(g), "v", "EX", "600")
 		}

@@ -61,7 +61,7 @@ func TestAGroupRecoversAloneFromAPowerCutThatKillsOneDisk(t *testing.T) {
 	knownbug.Expect(t, "X39", symptom)
 }
 
-// X44. The leader dies at some moment of the write's wait for the time.
+// No moment of the leader's death may cost the write its answer.
 func TestALifeOutlastsAFailoverOnTheSlowestLinks(t *testing.T) {
 	const moments, gap = 16, 40 * time.Millisecond
 	for moment := range time.Duration(moments) {

@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
 // Every wall clock gains a twelfth, in the smallest steps, and each begins at another moment.
 func TestClocksThatAreAllSlewedAheadExpireNoKey(t *testing.T) {
-	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+	c := datingCluster(sim.Options{Grain: time.Millisecond})
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "PX", "24200")
 	for passed := time.Duration(0); passed < 24*time.Second; passed += 6 * time.Millisecond {
 		for i, n := range c.Nodes() {
@@ -26,7 +26,7 @@ func TestClocksThatAreAllSlewedAheadExpireNoKey(t *testing.T) {
 
 func TestMonotonicClocksThatAreAllALittleSlowMakeNoJump(t *testing.T) {
 	for _, rate := range []float64{0.9992, 1.0008} {
-		c := steadyCluster(sim.Options{Grain: time.Millisecond})
+		c := datingCluster(sim.Options{Grain: time.Millisecond})
 		for _, n := range c.Nodes() {
 			n.SetClockRate(rate)
 		}
@@ -37,7 +37,7 @@ func TestMonotonicClocksThatAreAllALittleSlowMakeNoJump(t *testing.T) {
 
 // Each node sees just what it does in TestClocksThatAreSlewedSlowlyExpireNoKey, so the group must say that it holds against a jump.
 func TestMonotonicClocksThatAreAllFaultyAreReportedAsAJump(t *testing.T) {
-	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+	c := datingCluster(sim.Options{Grain: time.Millisecond})
 	for _, n := range c.Nodes() {
 		n.SetClockRate(0.975)
 	}
@@ -50,7 +50,6 @@ func TestMonotonicClocksThatAreAllFaultyAreReportedAsAJump(t *testing.T) {
 	expectOnTime(t, c)
 }
 
-// A slow one is corrected by any peer. A fast one needs a majority, and meanwhile looks like a wall clock that loses.
 func TestAMinorityOfFaultyMonotonicClocksMakesNoKeyLate(t *testing.T) {
 	for _, rate := range []float64{0.975, 1.025} {
 		c := steadyCluster(sim.Options{Grain: time.Millisecond})
@@ -60,15 +59,8 @@ func TestAMinorityOfFaultyMonotonicClocksMakesNoKeyLate(t *testing.T) {
 		expectOnTime(t, c)
 		for _, n := range c.Nodes()[3:] {
 			n.Crash()
-			if c.Run(30 * time.Second); rate < 1 {
-				expectOnTime(t, c)
-				continue
-			}
-			mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "brief", "v", "PX", "1000")
-			c.Run(1100 * time.Millisecond)
-			knownbug.Expect(t, "N200", symptomOf(t, c, c.Leader(0), ":0\r\n", ":1\r\n", "EXISTS", "brief"))
-			c.Run(3 * time.Second)
-			mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "brief")
+			c.Run(30 * time.Second)
+			expectOnTime(t, c)
 		}
 		outage(c, c.Nodes()[3:], (*sim.Node).Crash, 0)
 		expectOnTime(t, c)
@@ -78,7 +70,7 @@ func TestAMinorityOfFaultyMonotonicClocksMakesNoKeyLate(t *testing.T) {
 // The clocks lose 2 s at a fortieth, and are put right just after the lock is taken.
 func TestClocksThatLoseSlowlyShortenNoLife(t *testing.T) {
 	for _, losing := range []int{3, 5} {
-		c := steadyCluster(sim.Options{Grain: time.Millisecond})
+		c := datingCluster(sim.Options{Grain: time.Millisecond})
 		for behind := time.Duration(0); behind <= 2*time.Second; behind += time.Millisecond {
 			setWalls(c.Nodes()[:losing], -behind)
 			c.Run(40 * time.Millisecond)
@@ -93,7 +85,7 @@ func TestClocksThatLoseSlowlyShortenNoLife(t *testing.T) {
 
 // One machine after another stands still while its process is down, and its wall clock is then put right.
 func TestMachinesThatFreezeInTurnWhileDownMakeNoJump(t *testing.T) {
-	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+	c := datingCluster(sim.Options{Grain: time.Millisecond})
 	c.Run(2 * time.Second)
 	for _, n := range c.Nodes() {
 		n.Crash()
@@ -109,7 +101,7 @@ func TestMachinesThatFreezeInTurnWhileDownMakeNoJump(t *testing.T) {
 
 // Three wall clocks gain a twelfth for a minute, which puts them 5 s ahead.
 func TestClocksThatAreSlewedAheadExpireNoKey(t *testing.T) {
-	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+	c := datingCluster(sim.Options{Grain: time.Millisecond})
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "63")
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "later", "v", "EX", "66")
 	for ahead := time.Duration(0); ahead < 5*time.Second; ahead += 10 * time.Millisecond {
@@ -122,8 +114,8 @@ func TestClocksThatAreSlewedAheadExpireNoKey(t *testing.T) {
 
 // slewAhead has every wall clock gain a millisecond in each period, until it is half a second ahead.
 // By then one key has 200 ms of its life left, and another 600.
-func slewAhead(t *testing.T, period time.Duration) *sim.Cluster {
-	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+func slewAhead(t *testing.T, l level.Level, period time.Duration) *sim.Cluster {
+	c := steadyClusterAt(l, sim.Options{Grain: time.Millisecond})
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "PX", fmt.Sprint(500*period.Milliseconds()+200))
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "later", "v", "PX", fmt.Sprint(500*period.Milliseconds()+600))
 	for ahead := time.Duration(0); ahead < 500*time.Millisecond; ahead += time.Millisecond {
@@ -136,13 +128,13 @@ func slewAhead(t *testing.T, period time.Duration) *sim.Cluster {
 
 func TestClocksThatAreSlewedSlowlyExpireNoKey(t *testing.T) {
 	for _, period := range []time.Duration{40 * time.Millisecond, 400 * time.Millisecond} {
-		c := slewAhead(t, period)
+		c := slewAhead(t, level.Fifth, period)
 		mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
 	}
 }
 
 func TestASlewThatIsUndoneLeavesNoKeyLate(t *testing.T) {
-	c := slewAhead(t, 100*time.Millisecond)
+	c := slewAhead(t, level.Fifth, 100*time.Millisecond)
 	for ahead := 500 * time.Millisecond; ahead >= 0; ahead -= time.Millisecond {
 		setWalls(c.Nodes(), ahead)
 		c.Run(100 * time.Millisecond)
@@ -160,6 +152,6 @@ func TestASmallJumpWithinALongStopExpiresNoKey(t *testing.T) {
 
 // Each node sees just what it does in TestMonotonicClocksThatAreAllALittleSlowMakeNoJump.
 func TestClocksThatGainNoMoreThanOscillatorsMayExpireNoKey(t *testing.T) {
-	c := slewAhead(t, 1250*time.Millisecond)
-	knownbug.Expect(t, "N200", symptomOf(t, c, c.Leader(0), ":1\r\n", ":0\r\n", "EXISTS", "offer"))
+	c := slewAhead(t, level.Newest, 1250*time.Millisecond)
+	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -18,6 +17,6 @@ func TestKeysExpireWhenOnlyTheDataRemembersAJump(t *testing.T) {
 	rebootAhead(t, c)
 	outage(c, c.Nodes(), (*sim.Node).PowerOff, time.Minute)
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "lock", "v", "PX", "1000")
-	c.Run(10 * time.Second)
-	knownbug.Expect(t, "A266", symptomOf(t, c, c.Leader(0), ":0\r\n", ":1", "EXISTS", "lock"))
+	c.Run(1100 * time.Millisecond)
+	mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "lock")
 }

@@ -53,7 +53,8 @@ func (s *sweeper) tick() {
 }
 
 func (g *group) needsSweep() bool {
-	return g.Writable() && g.sweep.due != noSweep && g.AppliedIndex() >= g.leader.sweepIndex && g.Guard.Clock.Time() >= g.sweep.due
+	return g.Writable() && g.sweep.due != noSweep && g.AppliedIndex() >= g.leader.sweepIndex &&
+		(g.Guard.Clock.Time() >= g.sweep.due || g.count.needed && g.count.owed)
 }
 
 func (g *group) proposeSweep() {

@@ -1,7 +1,7 @@
 // Package entry is the format of the log entries that carry clients' writes.
 //
 //	watchers   the members whose clients wait for the entry
-//	header     the entry's type and version, and the leader's bounds on the time
+//	header     the entry's type and version, the leader's bounds on the date, and its count of elapsed time
 //	requests   any number of: a route, and an encoded kv.Request
 //
 // Raft's own entries are empty, or are changes of members, and have none of this. An entry may
@@ -96,11 +96,34 @@ type Header struct {
 	// UnixMilli is the earliest that it could be when the entry was made, and
 	// Uncertainty how many milliseconds later it may have been.
 	UnixMilli, Uncertainty int64
+	// The rest are in dated entries of the sixth level. The leader had counted Elapsed
+	// milliseconds in its term when it made the entry, and Margin more may have passed.
+	Elapsed, Margin int64
+	// HasPosts says that some of the requests are posts. Below the sixth level, the fifth as a Version stands for it.
+	HasPosts bool
+}
+
+// IsDated reports whether entries of the type move the group's clocks.
+func (t Type) IsDated() bool { return t == Writes || t == Sweep || t.IsCostly() }
+
+func (h Header) hasCount() bool { return h.Version >= level.Sixth && h.Type.IsDated() }
+
+// DatedHeader returns an entry's header, if it is of a dated type.
+func DatedHeader(e *raftpb.Entry) (_ Header, isDated bool) {
+	r := wire.NewReader(Payload(e))
+	if !r.More() {
+		return Header{}, false
+	}
+	header, err := ReadHeader(r)
+	return header, err == nil && header.Type.IsDated()
 }
 
 // Append appends the header's wire form.
 func (h Header) Append(b []byte) []byte {
-	return wire.Append(b, uint64(h.Type), uint64(h.Version), uint64(h.UnixMilli), uint64(h.Uncertainty))
+	if b = wire.Append(b, uint64(h.Type), uint64(h.Version), uint64(h.UnixMilli), uint64(h.Uncertainty)); h.hasCount() {
+		b = wire.Append(b, uint64(h.Elapsed), uint64(h.Margin), wire.Flags(h.HasPosts))
+	}
+	return b
 }
 
 // ReadHeader reads what Append wrote. A replica must stop at an error.
@@ -109,7 +132,12 @@ func ReadHeader(r *wire.Reader) (Header, error) {
 	if kind > uint64(lastType(level.Level(version))) || version < uint64(level.First) || version > uint64(level.Newest) {
 		return Header{}, fmt.Errorf("it has type %d and version %d, and %w; run a newer holdfast", kind, version, level.ErrNotUnderstood)
 	}
-	return Header{Type: Type(kind), Version: level.Level(version), UnixMilli: int64(r.Uint()), Uncertainty: int64(r.Uint())}, nil
+	h := Header{Type: Type(kind), Version: level.Level(version), UnixMilli: int64(r.Uint()), Uncertainty: int64(r.Uint())}
+	if h.HasPosts = h.Version == level.Fifth && h.Type.IsDated(); h.hasCount() {
+		h.Elapsed, h.Margin = int64(r.Uint()), int64(r.Uint())
+		r.Flags(&h.HasPosts)
+	}
+	return h, nil
 }
 
 // IsCostly reports whether the requests of such an entry have a permit.
@@ -141,13 +169,13 @@ func AppendRequest(b []byte, route Route, request *kv.Request) []byte {
 func ReadRequest(r *wire.Reader) (route Route, encoded []byte) { return ReadRoute(r), r.Bytes() }
 
 // EraseMessages takes bytes for a disk that end with a copy of an entry's data, and removes the texts of its posts in place.
-// An entry that has posts is of the fifth level. Earlier ones must stay as they are, since their texts enter a hash.
+// An entry that has posts is at least of the fifth level. Earlier ones must stay as they are, since their texts enter a hash.
 func EraseMessages(e *raftpb.Entry, copied []byte) {
 	r := wire.NewReader(copied[len(copied)-len(Payload(e)):])
 	if !r.More() {
 		return
 	}
-	if header, err := ReadHeader(r); err != nil || header.Version < level.Fifth || header.Type != Writes && !header.Type.IsCostly() {
+	if header, err := ReadHeader(r); err != nil || !header.HasPosts {
 		return
 	}
 	for r.More() {

@@ -47,6 +47,8 @@ type member struct {
 	refused uint64     // the last campaign that it refused a vote in
 	polled  pollAnswer // its answer to this replica's latest poll as a follower
 
+	confirmation confirmation
+
 	supportAt time.Duration // on a leader: when its support last arrived
 	disk      diskProgress  // on a leader
 	proving   Proof         // on a leader: the proof being made for it
@@ -101,7 +103,7 @@ func (v *view) StateOf(id cluster.NodeID) *MemberState {
 // Restarted forgets what an earlier process of a member said.
 func (v *view) Restarted(id cluster.NodeID) {
 	if m := v.member(id); m != nil {
-		*m = member{Peer: m.Peer, supportAt: m.supportAt, namedAt: m.namedAt}
+		*m = member{Peer: m.Peer, supportAt: m.supportAt, namedAt: m.namedAt, confirmation: m.confirmation}
 	}
 }
 

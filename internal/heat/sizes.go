@@ -33,6 +33,8 @@ type Sizes struct {
 	// Expiring counts the keys that have a deadline, and MeanDeadline is theirs, in Unix milliseconds.
 	Expiring     int64
 	MeanDeadline float64
+	// Clock gives the dates of counted deadlines. Set it before the first Add.
+	Clock keyspace.TTLClock
 }
 
 // Add takes the next pair of the store. A collection's record has the size of its members, so those need not be read.
@@ -50,7 +52,7 @@ func (s *Sizes) Add(key, value []byte) {
 	}
 	if record.Deadline != 0 {
 		s.Expiring++
-		s.MeanDeadline += (float64(record.Deadline) - s.MeanDeadline) / float64(s.Expiring)
+		s.MeanDeadline += (float64(s.Clock.DateOf(record.Slot, record.Deadline)) - s.MeanDeadline) / float64(s.Expiring)
 	}
 	if len(s.Largest) < Listed || bytes > s.Largest[Listed-1].Bytes {
 		s.Largest = Rank(s.Largest, KeySize{NameOf(shorten(record.Key)), record.Slot, record.Kind.String(), bytes}, KeySize.Weight)

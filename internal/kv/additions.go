@@ -31,6 +31,7 @@ type addedEntry struct {
 
 // BeginEntry tells the machine which entry of the log it is about to apply.
 func (m *Machine) BeginEntry(place Place) {
+	m.beginTerm(place.Term)
 	a := &m.additions
 	if a.inHand.Index == 0 {
 		a.forgotten = Place{place.Term, place.Index - 1} // its true term may be earlier

@@ -3,6 +3,8 @@ package kv
 import (
 	"fmt"
 	"math"
+
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
 )
 
 // timeForm is one of the four ways in which commands give a time.
@@ -18,8 +20,8 @@ var (
 	atMillisecond  = timeForm{1, false}
 )
 
-// origin is the time from which a form counts. A life begins at the latest that it
-// may be now, and ends by the log's clock, so uncertainty never makes it shorter.
+// origin is the date from which a form counts. A TTL begins at the latest that it
+// may be now, and ends by the earliest, so uncertainty never makes it shorter.
 func (f timeForm) origin(x *execution) int64 {
 	if f.relative {
 		return x.latest
@@ -27,7 +29,7 @@ func (f timeForm) origin(x *execution) int64 {
 	return 0
 }
 
-// deadline converts an argument of the named command to Unix milliseconds.
+// deadline converts an argument of the named command.
 func (f timeForm) deadline(command, text []byte, x *execution) (int64, error) {
 	n, ok := parseInteger(text)
 	if !ok {
@@ -36,13 +38,41 @@ func (f timeForm) deadline(command, text []byte, x *execution) (int64, error) {
 	if n > (math.MaxInt64-f.origin(x))/f.unit || n < math.MinInt64/f.unit {
 		return 0, errExpireTime(command)
 	}
-	return f.origin(x) + n*f.unit, nil
+	if f.relative && n > 0 && x.machine.countsTTLs() {
+		start := x.StartIn(int(x.slot))
+		return keyspace.Counted(start + min(n*f.unit, math.MaxInt64-start)), nil
+	}
+	return max(0, f.origin(x)+n*f.unit), nil
 }
+
+// isEmpty reports whether a deadline came from a TTL of no length, or from a date of zero or less.
+func (f timeForm) isEmpty(deadline int64, x *execution) bool {
+	return !keyspace.IsCounted(deadline) && deadline <= f.origin(x)
+}
+
+// deletes reports whether a new deadline has passed already.
+func (f timeForm) deletes(deadline int64, x *execution) bool {
+	return f.isEmpty(deadline, x) || x.HasPassed(int(x.slot), deadline)
+}
+
+// express converts a live deadline back to the form, but in milliseconds.
+func (f timeForm) express(deadline int64, x *execution) int64 {
+	if !keyspace.IsCounted(deadline) {
+		return max(0, deadline-f.origin(x))
+	}
+	left := max(0, keyspace.ReadingOf(deadline)-x.StartIn(int(x.slot)))
+	if f.relative {
+		return left
+	}
+	return max(x.dateOf(deadline), x.latest+min(left, math.MaxInt64-x.latest))
+}
+
+func (x *execution) dateOf(deadline int64) int64 { return x.NowIn(int(x.slot)).DateOf(deadline) }
 
 // positiveDeadline is deadline for the commands that refuse zero and less.
 func (f timeForm) positiveDeadline(command, text []byte, x *execution) (int64, error) {
 	deadline, err := f.deadline(command, text, x)
-	if err == nil && deadline <= f.origin(x) {
+	if err == nil && f.isEmpty(deadline, x) {
 		return 0, errExpireTime(command)
 	}
 	return deadline, err
@@ -75,9 +105,12 @@ func parseExpireConditions(args [][]byte) (c expireConditions, err error) {
 	return c, nil
 }
 
-func (c expireConditions) allow(current, proposed int64) bool {
+func (c expireConditions) allow(current, proposed int64, x *execution) bool {
 	if current == 0 {
 		return !c.set && !c.later
+	}
+	if keyspace.IsCounted(current) != keyspace.IsCounted(proposed) {
+		current, proposed = x.dateOf(current), x.dateOf(proposed)
 	}
 	return !c.unset && (!c.later || proposed > current) && (!c.sooner || proposed < current)
 }
@@ -93,10 +126,10 @@ func expire(form timeForm) handler {
 			return err
 		}
 		old := x.Load(args[1])
-		if !old.Live || !conditions.allow(old.Deadline, deadline) {
+		if !old.Live || !conditions.allow(old.Deadline, deadline, x) {
 			return x.boolean(false)
 		}
-		if deadline <= max(x.Now, form.origin(x)) { // a life of no length, or a time that has passed
+		if form.deletes(deadline, x) {
 			return x.boolean(x.Remove(old))
 		}
 		x.SetDeadline(old, deadline)
@@ -113,7 +146,7 @@ func timeToLive(form timeForm) handler {
 		case r.Deadline == 0:
 			return x.integer(persistent)
 		default:
-			left, unit := uint64(max(0, r.Deadline-form.origin(x))), uint64(form.unit)
+			left, unit := uint64(form.express(r.Deadline, x)), uint64(form.unit)
 			return x.integer(int64((left + unit/2) / unit))
 		}
 	}

@@ -91,6 +91,8 @@ type group struct {
 	machine     *Machine
 	now         int64
 	uncertainty int64 // of reads
+	margin      int64 // the uncertainty of entries
+	counted     Count // zero if the leader counts no time, so that every deadline is a date
 	tickets     uint64
 	logged      bool // the last request went through the log
 }
@@ -125,9 +127,21 @@ func (g *group) snapshot() *MemoryStore {
 // settle proposes empty entries for as long as a sweep is due, and counts them.
 func (g *group) settle() (entries int) {
 	for ; g.machine.SweepDue() <= g.now; entries++ {
-		g.check(g.machine.Advance(g.now, 0))
+		g.advance()
 	}
 	return entries
+}
+
+func (g *group) advance() {
+	g.beginTerm()
+	g.check(g.machine.Advance(g.now, g.margin))
+}
+
+func (g *group) beginTerm() {
+	if g.counted.Margin > 0 {
+		g.machine.beginTerm(g.counted.Term)
+		g.machine.SetCount(g.counted)
+	}
 }
 
 func (g *group) stamp(req *Request) {
@@ -142,6 +156,7 @@ func (g *group) submit(req Request) []byte {
 	req, err := DecodeRequest(req.Append(nil))
 	g.check(err)
 	if g.logged = req.Write; !req.Write {
+		g.beginTerm()
 		result, err := g.machine.Read(g.now, g.uncertainty, &req)
 		g.check(err)
 		if g.logged = result.NeedsLog; !result.NeedsLog {
@@ -152,7 +167,7 @@ func (g *group) submit(req Request) []byte {
 }
 
 func (g *group) apply(req Request) Result {
-	g.check(g.machine.Advance(g.now, 0))
+	g.advance()
 	result, err := g.machine.Apply(&req)
 	g.check(err)
 	return result

@@ -126,14 +126,53 @@ func (h *expiringHash) deadlineAt(rank int64) (deadline int64, fieldKey []byte) 
 }
 
 // expired counts the fields that are stored but gone.
-func (h *expiringHash) expired() int64 {
-	count := h.tree.Rank(deadlineKey(h.x.Now + 1))
-	if count > 0 {
-		latest, _ := h.deadlineAt(count - 1)
-		h.x.HasPassed(latest) // for a read, the log's clock must have passed it too
+func (h *expiringHash) expired() int64 { return h.expiredRows().Len() }
+
+// deadlineSpans is some rows of tagDeadline: those that have dates, and then those that have counted deadlines.
+type deadlineSpans [2]tree.Span
+
+// Len counts the rows.
+func (s deadlineSpans) Len() int64 { return s[0].Len() + s[1].Len() }
+
+// rank returns that of the row at some place among them.
+func (s deadlineSpans) rank(place int64) int64 {
+	if place < s[0].Len() {
+		return s[0].From + place
 	}
-	return count
+	return s[1].From + place - s[0].Len()
 }
+
+// firstCounted is the rank from which the rows of tagDeadline have counted deadlines. Below the sixth level it is beyond all rows.
+func (h *expiringHash) firstCounted() int64 {
+	if h.x.machine.level < level.Sixth {
+		return h.tree.Len()
+	}
+	return h.tree.Rank(deadlineKey(keyspace.Counted(0)))
+}
+
+func (h *expiringHash) expiredRows() deadlineSpans {
+	now, counted := h.x.NowIn(h.slot()), h.firstCounted()
+	spans := deadlineSpans{{To: h.tree.Rank(deadlineKey(now.Date + 1))}, {From: counted, To: counted}}
+	if counted < h.tree.Len() {
+		spans[1].To = h.tree.Rank(deadlineKey(keyspace.Counted(now.Reading + 1)))
+	}
+	for _, span := range spans {
+		h.hasPassed(h.lastDeadlineIn(span)) // for a read, the log must have passed it too
+	}
+	return spans
+}
+
+// lastDeadlineIn returns 0 for an empty span.
+func (h *expiringHash) lastDeadlineIn(span tree.Span) (deadline int64) {
+	if span.Len() > 0 {
+		deadline, _ = h.deadlineAt(span.To - 1)
+	}
+	return deadline
+}
+
+func (h *expiringHash) slot() int { return h.tree.Members().Slot() }
+
+func (h *expiringHash) hasPassed(deadline int64) bool { return h.x.HasPassed(h.slot(), deadline) }
 
 // rowOf takes what fieldKey returns. The row is nil if the tree does not store the field.
 func (h *expiringHash) rowOf(key []byte) (rank int64, row []byte) {
@@ -151,7 +190,7 @@ func (h *expiringHash) find(name []byte) (_ expiringField, found bool) {
 		return expiringField{field: field{name, value}}, true
 	}
 	if _, row := h.rowOf(h.x.fieldKey(name)); row != nil {
-		if f := decodeField(row); !h.x.HasPassed(f.deadline) {
+		if f := decodeField(row); !h.hasPassed(f.deadline) {
 			return f, true
 		}
 	}
@@ -170,7 +209,7 @@ func (h *expiringHash) erase(key []byte) (found bool) {
 		tree.Expect(listed)
 		h.tree.Delete(only(rank))
 	}
-	return !h.x.HasPassed(deadline)
+	return !h.hasPassed(deadline)
 }
 
 func (h *expiringHash) put(name, value []byte, deadline int64) (added bool) {
@@ -212,16 +251,30 @@ func (h *expiringHash) save() {
 		return
 	}
 	h.free()
-	var emptied, due int64
+	var lastDate, lastCounted, due int64
 	fields := h.fields()
+	counted := min(h.firstCounted(), fields.From)
+	deadlines := deadlineSpans{{To: counted}, {From: counted, To: fields.From}}
 	if fields.From == fields.Len() && h.remainder == 0 { // each has a deadline
-		emptied, _ = h.deadlineAt(fields.From - 1)
+		lastDate, lastCounted = h.lastDeadlineIn(deadlines[0]), h.lastDeadlineIn(deadlines[1])
 	}
 	if h.x.machine.level >= level.Fifth && fields.From > 0 && (fields.Len() > maxUnsweptFields || h.tree.Members().Bytes() > maxUnsweptBytes) {
-		due, _ = h.deadlineAt(0)
+		due = h.firstDateIn(deadlines)
 	}
-	h.tree.Header = keyspace.ExpiringHeader(emptied, due, h.layout())
+	h.tree.Header = keyspace.ExpiringHeader(lastDate, lastCounted, due, h.layout())
 	h.tree.Save(keyspace.KindExpiringHash)
+}
+
+// firstDateIn returns the date on which the first of some rows expires.
+func (h *expiringHash) firstDateIn(spans deadlineSpans) int64 {
+	date := int64(keyspace.Never)
+	for _, span := range spans {
+		if span.Len() > 0 {
+			deadline, _ := h.deadlineAt(span.From)
+			date = min(date, h.x.NowIn(h.slot()).DateOf(deadline))
+		}
+	}
+	return date
 }
 
 // free erases some of the expired fields.
@@ -230,9 +283,13 @@ func (h *expiringHash) free() {
 	if h.swept {
 		most, stopAt = keyspace.SweepBatch, h.x.Meter.Spent()+sweptFieldsWork
 	}
-	for left := min(h.expired(), int64(most)); left > 0 && h.x.Meter.Spent() < stopAt; left-- {
-		_, key := h.deadlineAt(0)
-		h.erase(key)
+	// The counted ones go first, since erasing a row lowers the ranks of those after it.
+	expired := h.expiredRows()
+	for _, span := range slices.Backward(expired[:]) {
+		for left := span.Len(); left > 0 && most > 0 && h.x.Meter.Spent() < stopAt; left, most = left-1, most-1 {
+			_, key := h.deadlineAt(span.From)
+			h.erase(key)
+		}
 	}
 }
 

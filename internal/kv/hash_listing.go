@@ -17,16 +17,17 @@ import (
 
 // rowSpans is where a hash's rows are.
 type rowSpans struct {
-	expired, live tree.Span // of tagDeadline
+	expired, live deadlineSpans
 	timed         tree.Span // of tagField
 	lasting       tree.Span
 }
 
 func (h *expiringHash) rowSpans() rowSpans {
-	expired, fields, lasting := h.expired(), h.fields(), h.tree.Rank([]byte{tagLasting})
+	expired, fields, lasting := h.expiredRows(), h.fields(), h.tree.Rank([]byte{tagLasting})
 	return rowSpans{
-		expired: tree.Span{To: expired}, live: tree.Span{From: expired, To: fields.From},
-		timed: tree.Span{From: fields.From, To: lasting}, lasting: tree.Span{From: lasting, To: fields.To},
+		expired: expired,
+		live:    deadlineSpans{{From: expired[0].To, To: min(expired[1].From, fields.From)}, {From: expired[1].To, To: fields.From}},
+		timed:   tree.Span{From: fields.From, To: lasting}, lasting: tree.Span{From: lasting, To: fields.To},
 	}
 }
 
@@ -38,7 +39,7 @@ func (h *expiringHash) liveAt(rows rowSpans, rank int64) field {
 	if rank >= rows.live.Len() {
 		return decodeField(h.tree.At(rows.lasting.From + rank - rows.live.Len())).field
 	}
-	_, key := h.deadlineAt(rows.live.From + rank)
+	_, key := h.deadlineAt(rows.live.rank(rank))
 	return decodeField(h.timedRow(key)).field
 }
 
@@ -90,7 +91,7 @@ func mergeRows(some iter.Seq[[]byte], others [][]byte) iter.Seq[[]byte] {
 
 func (h *expiringHash) eachLive(rows iter.Seq[[]byte], visit func(name, value []byte)) {
 	for row := range rows {
-		if f := decodeField(row); !h.x.HasPassed(f.deadline) {
+		if f := decodeField(row); !h.hasPassed(f.deadline) {
 			visit(f.name, f.value)
 		}
 	}
@@ -104,16 +105,21 @@ func (h *expiringHash) mayBeLive(head []byte) bool {
 		return true
 	}
 	deadline, n := binary.Uvarint(head[fieldPrefixSize+n+int(size):])
-	return n <= 0 || !h.x.HasPassed(int64(deadline))
+	return n <= 0 || !h.hasPassed(int64(deadline))
 }
 
 // lookUpEach yields the rows that some rows of tagDeadline name.
-func (h *expiringHash) lookUpEach(deadlines tree.Span) iter.Seq[[]byte] {
+func (h *expiringHash) lookUpEach(deadlines deadlineSpans) iter.Seq[[]byte] {
 	var keys [][]byte
-	for row := range h.tree.Entries(deadlines, ascending) {
-		tree.Expect(len(row) > deadlineKeySize)
-		h.x.charge(work.PriceEntryGathered)
-		keys = append(keys, row[deadlineKeySize:])
+	for kind, span := range deadlines {
+		if kind > 0 && span.Len() == 0 {
+			break // even an empty span has a price, which levels without counted deadlines never paid
+		}
+		for row := range h.tree.Entries(span, ascending) {
+			tree.Expect(len(row) > deadlineKeySize)
+			h.x.charge(work.PriceEntryGathered)
+			keys = append(keys, row[deadlineKeySize:])
+		}
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	return func(yield func([]byte) bool) {
@@ -141,7 +147,7 @@ func (h *expiringHash) fieldsIn(span tree.Span) sizedFields {
 // page takes a page from each place that has fields, and merges them as far as all of those reach. A field has
 // the same cursor in every place, so it is visited once even if it moves between two pages.
 func (h *expiringHash) page(cursor uint32, count int64, visit func(name, value []byte)) (next uint32) {
-	limits := pageLimits{h.x, count, h.x.Meter.Spent() + work.Max/4}
+	limits := pageLimits{h, count, h.x.Meter.Spent() + work.Max/4}
 	visitField := func(f expiringField) { visit(f.name, f.value) }
 	if !h.split {
 		return limits.take(h.fieldsIn(tree.Span{From: h.tree.Rank(rowsFrom(tagField, cursor)), To: h.tree.Len()}), visitField)
@@ -173,7 +179,7 @@ func (h *expiringHash) page(cursor uint32, count int64, visit func(name, value [
 func earlierCursor(a, b uint32) uint32 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 type pageLimits struct {
-	x          *execution
+	h          *expiringHash
 	count      int64
 	enoughWork int // on the meter
 }
@@ -183,10 +189,10 @@ func (l pageLimits) take(fields sizedFields, visit func(expiringField)) (next ui
 	const enoughBytes = MaxValue
 	size, cursor := 0, uint32(0)
 	for f, fieldSize := range fields {
-		if full := l.count <= 0 || size >= enoughBytes || l.x.Meter.Spent() > l.enoughWork; full && size > 0 && f.cursor != cursor {
+		if full := l.count <= 0 || size >= enoughBytes || l.h.x.Meter.Spent() > l.enoughWork; full && size > 0 && f.cursor != cursor {
 			return f.cursor
 		}
-		if cursor, l.count, size = f.cursor, l.count-1, size+fieldSize; !l.x.HasPassed(f.deadline) {
+		if cursor, l.count, size = f.cursor, l.count-1, size+fieldSize; !l.h.hasPassed(f.deadline) {
 			visit(f)
 		}
 	}

@@ -57,7 +57,7 @@ func (x *execution) parseFieldLives(form timeForm, args [][]byte) (l fieldLives,
 	}
 	if l.deadline, err = form.deadline(args[0], args[2], x); err != nil {
 		return l, err
-	} else if l.deadline > latestFieldDeadline {
+	} else if x.dateOf(l.deadline) > latestFieldDeadline {
 		return l, errExpireTime(args[0])
 	}
 	if l.expireConditions, err = parseExpireConditions(args[3:4]); err == nil {
@@ -83,9 +83,9 @@ func expireFields(form timeForm) handler {
 			switch current, found := lifeOf(h, name); {
 			case !found:
 				x.integer(fieldAbsent)
-			case !l.allow(current, l.deadline):
+			case !l.allow(current, l.deadline, x):
 				x.integer(fieldLeft)
-			case l.deadline <= max(x.Now, form.origin(x)):
+			case form.deletes(l.deadline, x):
 				changed = h.delete(name)
 				x.integer(fieldDeleted)
 			default:
@@ -109,7 +109,7 @@ func expireFields(form timeForm) handler {
 func fieldsTimeToLive(form timeForm) func(*execution, hash, [][]byte) error {
 	return func(x *execution, h hash, args [][]byte) error {
 		return x.forEachLife(h, args, func(_ []byte, deadline int64) int64 {
-			return (max(0, deadline-form.origin(x)) + form.unit - 1) / form.unit
+			return (form.express(deadline, x) + form.unit - 1) / form.unit
 		})
 	}
 }

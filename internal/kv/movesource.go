@@ -156,6 +156,9 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 			return nil, err
 		}
 	}
+	if m.level >= level.Sixth { // in every parcel, since a mend may keep an unfinished copy
+		parcel.slotReadings = m.readSlotClocks(m.ownership.Move.Slots, false)
+	}
 	encoded, progress.sum = parcel.encode()
 	m.store.Set(packedKey(s.group, progress.sum), nil)
 	progress.Cursor, progress.Bytes = export.Cursor, progress.Bytes+int64(len(export.Edits))

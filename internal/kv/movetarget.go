@@ -130,12 +130,16 @@ func (m *Machine) takeParcel(in Import, encoded []byte) error {
 	if parcel.IsLast() && parcel.Clock > m.state.clock && m.level >= level.Fifth && m.ownership.served.Len() > 0 {
 		return ErrClockBehind
 	}
+	if !coversOnly(parcel.slotReadings, in.Slots) {
+		return errForeignParcel
+	}
 	copied := keyspace.Import{Store: &m.hashed, State: &m.state.keys, Slots: in.Slots, Keys: progress.Keys, TakeID: m.takeID}
 	if err := copied.Apply(parcel.edits, !parcel.To.InJournal()); err == keyspace.ErrForeignEdits {
 		return errForeignParcel
 	} else if err != nil {
 		return err
 	}
+	m.takeSlotClocks(parcel.slotReadings)
 	progress.Cursor, progress.sum, progress.Keys = parcel.To, parcel.sum, copied.Keys
 	if progress.clock = 0; parcel.Left == 0 && m.level >= level.Fifth {
 		progress.clock = parcel.Clock

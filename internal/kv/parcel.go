@@ -29,6 +29,7 @@ type Parcel struct {
 	shutIDs          []dateRun // from the fifth level on
 	// newestQueued is in the last parcel, from the sixth level on: see queueBehind.
 	newestQueued []MessageID
+	slotReadings []slotReading // from the sixth
 
 	level          level.Level
 	edits, encoded []byte
@@ -58,6 +59,9 @@ func (p *Parcel) encode() (encoded []byte, sum uint64) {
 	if p.hasNewestQueued() {
 		b = wire.AppendBytes(b, appendMessageIDs(nil, p.newestQueued))
 	}
+	if p.level >= level.Sixth {
+		b = appendSlotReadings(b, p.slotReadings)
+	}
 	if p.Backlog > 0 {
 		b = wire.Append(b, uint64(p.Backlog))
 	}
@@ -80,6 +84,9 @@ func decodeParcel(b []byte) (*Parcel, error) {
 	}
 	if p.hasNewestQueued() {
 		p.newestQueued = readMessageIDs(r.Bytes())
+	}
+	if p.level >= level.Sixth {
+		p.slotReadings = readSlotReadings(r)
 	}
 	if hasBacklog {
 		p.Backlog = int64(r.Uint())

@@ -120,7 +120,7 @@ func (x *execution) drawLive(h *expiringHash, count int64) (drawn []field) {
 	for int64(len(drawn)) < max(count, -count) {
 		rank := fields.From + d.below(fields.Len())
 		x.charge(work.PriceNameIndexed)
-		if f := decodeField(h.tree.At(rank)); !x.HasPassed(f.deadline) && (count < 0 || !seen[rank]) {
+		if f := decodeField(h.tree.At(rank)); !h.hasPassed(f.deadline) && (count < 0 || !seen[rank]) {
 			drawn, seen[rank] = append(drawn, f.field), true
 		}
 	}

@@ -32,6 +32,8 @@ type gathering struct {
 	// earliest is of the sources' clocks, each less its lag. Otherwise one group that has
 	// followed wrong wall clocks would expire the keys of all those that it is merged with.
 	earliest int64
+	// slotReadings are those of the sources that had a TTL clock.
+	slotReadings []slotReading
 }
 
 // Take adds some slots of a backup, which must be none that were taken before. Old says that the backup has format 2.
@@ -59,6 +61,9 @@ func (g *gathering) Take(slots *cluster.SlotSet, old bool, pairs Pairs) error {
 	}
 	if err := source.passOnHeld(m); err != nil {
 		return err
+	}
+	if m.countsTTLs() {
+		g.slotReadings = append(g.slotReadings, m.readSlotClocks(slots, true)...)
 	}
 	g.merge(m)
 	return nil
@@ -150,6 +155,14 @@ func (r *Regrouping) Finish() {
 	s.clock = r.earliest + s.clientIDs.lag
 	s.keys.Version++
 	s.keys.Flushed = s.keys.Version // since the notes of removed keys are not kept
+	var clocks keyspace.SlotClocks
+	for _, c := range r.slotReadings { // the new TTL clock will begin at the first date
+		clocks = withSlotClock(clocks, keyspace.SlotClock{First: c.first, Last: c.last, Lead: c.reading - c.date, Floor: c.reading})
+	}
+	if len(clocks) > 0 {
+		s.ttl = ttlClock{term: restoredTerm, margin: 1}
+		saveSlotClocks(&r.store, clocks)
+	}
 	r.store.Store.Set(stateKey, s.append(nil))
 	saveLevel(r.store.Store, r.level, r.store.sum)
 }

@@ -49,7 +49,7 @@ func (s *gatheredSource) holdBack(key, value []byte) bool {
 		s.Store.Set(key, value)
 	case pair.Space != keyspace.SpaceRecord || !s.slots.Has(pair.Slot):
 		return false
-	case pair.Kind != keyspace.KindExpiringHash && (pair.Deadline == 0 || pair.Deadline > h.sweeper.Clock()):
+	case pair.Kind != keyspace.KindExpiringHash && (pair.Deadline <= 0 || pair.Deadline > h.sweeper.Clock()):
 		return false
 	case pair.Members > 0:
 		s.Store.Set(key, value)

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -59,9 +60,12 @@ func awaitSavedSteady(n *Node) {
 }
 
 // The wall clock jumps while the node is down. Only an operator can say that it is right.
+// setOffer gives a key an absolute deadline, which shows what the group takes the date to be.
+func setOffer() string { return fmt.Sprint("SET offer v EXAT ", time.Now().Unix()+600) }
+
 func TestTheSteadyTimeOutlastsAFailureAndAStop(t *testing.T) {
 	o := initializedWithSeal(t)
-	runOnce(t, o, "SET offer v EX 600", "+OK\r\n", func(n *Node) {
+	runOnce(t, o, setOffer(), "+OK\r\n", func(n *Node) {
 		for n.store.SteadyRecord(0, true).At == 0 {
 			time.Sleep(10 * time.Millisecond)
 		}
@@ -86,7 +90,7 @@ func TestTheSteadyTimeOutlastsTheLossOfTheSeal(t *testing.T) {
 	if err := Init(o); err != nil {
 		t.Fatal(err)
 	}
-	runOnce(t, o, "SET offer v EX 600", "+OK\r\n", awaitSavedSteady)
+	runOnce(t, o, setOffer(), "+OK\r\n", awaitSavedSteady)
 	o.Clock, o.SealDir = clockAhead{}, t.TempDir()
 	runOnce(t, o, "EXISTS offer", ":1\r\n", nil)
 }
@@ -94,7 +98,7 @@ func TestTheSteadyTimeOutlastsTheLossOfTheSeal(t *testing.T) {
 // The last release accepts the clocks at an orderly stop, by removing the record beside the seal.
 func TestClocksThatTheLastReleaseAcceptedStaySo(t *testing.T) {
 	o := initializedWithSeal(t)
-	runOnce(t, o, "SET offer v EX 600", "+OK\r\n", awaitSavedSteady)
+	runOnce(t, o, setOffer(), "+OK\r\n", awaitSavedSteady)
 	records, _ := filepath.Glob(filepath.Join(o.SealDir, "*.steady"))
 	if len(records) != 1 || os.Remove(records[0]) != nil {
 		t.Fatalf("the records beside the seal are %v", records)

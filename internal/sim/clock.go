@@ -47,6 +47,12 @@ func (n *Node) SetClockRate(rate float64) {
 	}
 }
 
+// LeapClocks moves both clocks ahead alike, as a faulty clock source does.
+func (n *Node) LeapClocks(by time.Duration) {
+	n.clock.reading += by
+	n.SetWallError(n.clock.wrongBy + by)
+}
+
 // SetWallError makes the wall clock jump to the true time plus an error.
 func (n *Node) SetWallError(wrongBy time.Duration) {
 	n.clock.wrongBy = wrongBy

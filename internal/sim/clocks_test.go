@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // startUnderExpiringKeys starts a cluster of one group under clients that check that no key expires
@@ -15,6 +16,9 @@ import (
 func startUnderExpiringKeys(seed int, trace io.Writer, m mode) (*Cluster, *Clients) {
 	o, _ := drawSchedule(seed, theme{replicas: []int{3, 5, 5, 7}, spares: []int{0, 1}})
 	o.Groups, o.Nodes, o.LeaseReads, o.Trace = 1, 0, o.LeaseReads && m.leases, trace
+	if seed%3 == 1 {
+		o.Level = level.Fifth // which turns a TTL into a date
+	}
 	c := New(o)
 	c.ExpectRecovery(SettleWithin)
 	c.Run(time.Second)

@@ -1,6 +1,6 @@
 # A266. After fast clocks are corrected across a restart, a group's time stands still
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** A model tester stopped idle nodes whose clocks were ten minutes fast, corrected those, and started the nodes. A lock of one second was still there a minute later.
 Since a move now waits for its target's clock to reach its source's, moves between two such groups also aborted, although their clocks differed by 53 ms.
@@ -15,4 +15,6 @@ Since an orderly stop keeps the steady time ([K25](K25-three-clocks-jump-ahead.m
 
 **Left to try.** A slower time that all replicas derive from one logged pair of the log's clock and the wall clocks.
 
-**Test.** `TestKeysExpireWhenOnlyTheDataRemembersAJump` and `TestGroupsThatRanAheadByDifferentAmountsAgreeOnTheTime` in `internal/core` are expected to fail.
+**Relative TTLs are fixed.** From level 6 they [count elapsed time](../ttl-clock.md), and `TestKeysExpireWhenOnlyTheDataRemembersAJump` has lost its mark. The date still stands still. So expired keys are swept late, and moves may abort.
+
+**Test.** `TestGroupsThatRanAheadByDifferentAmountsAgreeOnTheTime` in `internal/core` is expected to fail.

@@ -1,6 +1,8 @@
 # K25. Three wall clocks that jump ahead expire keys early
 
-**State:** partly fixed.
+**State:** fixed.
+
+From level 6 a relative TTL [counts elapsed time](../ttl-clock.md), and the mark is off `TestAJumpWithinAPowerCutExpiresNoKey`. For absolute deadlines, see [K600](K600-absolute-deadlines-follow-the-date.md). The rest of this file is about the levels before.
 
 **How it showed.** The guarantees admitted it. In the simulator three of five wall clocks are an hour ahead for two seconds. A key that was set with
 `EX 600` three seconds before is then gone for good. One time service that steps its clients is enough.

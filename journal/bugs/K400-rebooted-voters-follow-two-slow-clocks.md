@@ -1,6 +1,8 @@
 # K400. Voters that reboot take the time of two wrong clocks
 
-**State:** partly fixed.
+**State:** fixed.
+
+From level 6 a relative TTL [counts elapsed time](../ttl-clock.md), and the mark is off `TestThreeVotersThatRebootFollowNoTwoClocksThatStoodStillMeanwhile`. For absolute deadlines, see [K600](K600-absolute-deadlines-follow-the-date.md). The rest of this file is about the levels before.
 
 **Found by** a model tester, on real processes. It came with the fix of [K25](K25-three-clocks-jump-ahead.md) for a bare majority, and was never released.
 

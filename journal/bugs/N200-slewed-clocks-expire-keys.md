@@ -1,6 +1,8 @@
 # N200. Clocks that are slewed ahead, or jump by little, expire keys early
 
-**State:** partly fixed.
+**State:** fixed.
+
+From level 6 a relative TTL [counts elapsed time](../ttl-clock.md), and the mark is off `TestClocksThatGainNoMoreThanOscillatorsMayExpireNoKey` and `TestAMinorityOfFaultyMonotonicClocksMakesNoKeyLate`. For absolute deadlines, see [K600](K600-absolute-deadlines-follow-the-date.md). The rest of this file is about the levels before.
 
 **How it showed.** [K25](K25-three-clocks-jump-ahead.md) and its reviews name these forms. In the simulator three wall clocks gain 5 s in a minute, in steps of 10 ms. A key that was set with `EX 63` is then gone after 60 s. The test stages only that form.
 

@@ -1,6 +1,6 @@
 # X44. A write that gives a key a life ends in doubt in a failover on the slowest links
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** It came with the fix of [K26](K26-stopped-leader-shortens-lives.md). At 299 ms, 36 of 68 simulated deaths in the worst stretch cost the write.
 
@@ -8,6 +8,6 @@
 
 **What was tried.** [Asking for the time](../asking-the-time.md) compares the designs that were run. This one cost least.
 
-**Left to try.** That page describes two designs with no extra delay, which were not built. The sound one makes a life provisional until a later entry confirms its date.
+**Fix.** From level 6 a TTL [counts elapsed time](../ttl-clock.md), so the write asks nobody the time.
 
-**Test.** `TestALifeOutlastsAFailoverOnTheSlowestLinks` in `internal/core` is expected to fail.
+**Test.** `TestALifeOutlastsAFailoverOnTheSlowestLinks` in `internal/core` showed it, and has lost its mark.

@@ -79,11 +79,13 @@ func (r recording) makeDirectory() []byte {
 	return packed.Bytes()
 }
 
-// expectData compares a store with one that has applied so many entries in memory.
+// expectData compares a store with one that has applied so many entries in memory, and was restored at the same one.
 func (r recording) expectData(store kv.Store, entries int) {
 	r.Helper()
 	want := kv.NewMemoryStore()
-	r.apply(want, r.log()[:entries]...)
+	r.apply(want, r.log()[:applied]...)
+	must(r.T, kv.ResumeByDate(want))
+	r.apply(want, r.log()[applied:entries]...)
 	if got, want := r.dump(store), r.dump(want); !slices.Equal(got, want) {
 		r.Errorf("the data is\n%q\nwant\n%q", got, want)
 	}

@@ -80,6 +80,9 @@ func (r recording) log() (entries []*raftpb.Entry) {
 	add(entry.Header{Type: entry.Raise, Version: r.level}.Append(entry.AppendWatchers(nil, nil)))
 	for i, line := range r.commands() {
 		header := entry.Header{Version: level.First, UnixMilli: birth + 100*int64(i), Uncertainty: 3}
+		if r.level >= level.Sixth {
+			header.Version, header.Elapsed, header.Margin = level.Sixth, 90*int64(i), 2
+		}
 		if line == "SWEEP" {
 			header.Type = entry.Sweep
 			add(header.Append(entry.AppendWatchers(nil, nil)))

@@ -14,7 +14,7 @@ func TestKeysExpireByClocksThatJumpedOnceAnOperatorAcceptsThem(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, lab.Options{Faulty: true, Direct: true})
 	connection := plainClient(t, c)
-	must(t, connection.Set(t.Context(), "offer", "open", 30*time.Minute).Err())
+	must(t, connection.Do(t.Context(), "SET", "offer", "open", "EXAT", time.Now().Add(30*time.Minute).Unix()).Err())
 	time.Sleep(time.Second) // for every node to take its steady time from the others
 	_, err := c.Inject(t.Context(), lab.Fault{Kind: lab.Clock, Nodes: []string{"all"}, Jump: time.Hour})
 	must(t, err)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -30,7 +31,7 @@ func fill(t *testing.T, c *lab.Cluster) {
 		for i := range 200 {
 			p.Set(t.Context(), fmt.Sprint("trip:", i), strings.Repeat(fmt.Sprint(i, "\x00"), i*i/10), 0)
 			p.HSet(t.Context(), fmt.Sprint("driver:", i), "trip", i, "city", i%7)
-			p.Do(t.Context(), "SET", fmt.Sprint("offer:", i), i, "EX", 1000+i)
+			p.Do(t.Context(), "SET", fmt.Sprint("offer:", i), i, "EXAT", time.Now().Unix()+int64(1000+i))
 		}
 		return nil
 	})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -54,10 +55,10 @@ func largestOfEachKind() (writes, checks [][]any) {
 	large := strings.Repeat("v", kv.MaxValue)
 	key := func(name string) string { return (tagOfLargest + name + large)[:kv.MaxKey] }
 	for _, write := range [][]any{
-		{"SET", key("string"), large, "EX", 10_000},
+		{"SET", key("string"), large, "EXAT", time.Now().Unix() + 10_000},
 		{"HSET", key("hash"), large, large},
 		{"HSET", key("expiring"), large, large},
-		{"HEXPIRE", key("expiring"), 10_000, "FIELDS", 1, large},
+		{"HEXPIREAT", key("expiring"), time.Now().Unix() + 10_000, "FIELDS", 1, large},
 		{"SADD", key("set"), large},
 		{"ZADD", key("sorted"), 1, large},
 		{"GEOADD", key("places"), 1, 2, large},

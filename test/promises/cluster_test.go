@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -32,6 +33,7 @@ type layout struct {
 	joins         bool     // added nodes join by a seed, and no cluster file lists them
 	heals         bool     // added nodes are spares, which replace a node that is silent for 5 s
 	lastRelease   bool     // the last release founds the cluster
+	ownClocks     bool     // each node's wall clock can be set
 	slowDisks     int      // how many nodes, from node 0, take slowSync over every sync
 }
 
@@ -63,6 +65,9 @@ type cluster struct {
 	load       *load               // for a schedule that adds work of its own
 	afterwards func()              // for a schedule that has more to read once the load has ended
 	programs   [maxNodes]string    // for a schedule that changes them
+
+	clockOrders [maxNodes]io.Writer
+	clockErrors [maxNodes]time.Duration
 
 	mutex     sync.Mutex
 	processes [maxNodes]*process
@@ -265,6 +270,9 @@ func (c *cluster) spawn(node int) {
 	arguments := append([]string{"serve", "--key-file", c.keyFile(node), "--password-file", c.path("password"),
 		"--listen-peer", c.address(realPort, node)}, append(c.identity(node), c.flags...)...)
 	program := exec.Command(c.programOf(node), arguments...)
+	if c.ownClocks {
+		program = c.withOwnClock(node, program)
+	}
 	if node < c.slowDisks {
 		program = withSlowSyncs(program)
 	}

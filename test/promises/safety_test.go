@@ -292,7 +292,7 @@ func checkExpiry(r *record, v *verdict) {
 			}
 			late := read.start - set.end - write.Lifetime
 			v.measure("late expiry", late)
-			v.require("expiry-on-time", late <= expirySlack+r.mayRunLate(set.start, read.end), "there %v late: %v after %v", late, o, write)
+			v.require("expiry-on-time", late <= expirySlack+r.mayRunLate(set.start, read.end)+r.mayStandStill(o.Group, set.start, read.end), "there %v late: %v after %v", late, o, write)
 			v.require("expired-stays-gone", read.start <= seenGone, "seen gone at %v, then %v", seenGone, o)
 			if len(replies) > 1 {
 				left, err := time.ParseDuration(replies[1] + "ms")

@@ -90,6 +90,7 @@ var everything = []scenario{
 	{"features-outages", few.withFeatures(), outages, slices.Concat(features, promise4, promise5)},
 	{"features-regroup", layout{nodes: 5, groups: 3, relay: true, joins: true, features: true}, regroup, append([]string{"backup-is-whole"}, features...)},
 	{"features-followers", layout{nodes: 5, groups: 1, relay: true, features: true}, busyFollowers, slices.Concat(features, promise4, []string{"no-read-after-a-cut"})},
+	{"clocks-few-relay", layout{nodes: 5, groups: 3, relay: true, ownClocks: true}, wrongClocks, []string{"expiry-on-time", "ttl-is-left"}},
 	{"contract", many, contract, nil},
 }
 

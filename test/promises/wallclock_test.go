@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The record's times come from the steady clock, but keys expire by the wall clock, which the nodes share
+// The record's times come from the steady clock, but below level 6 keys expire by the wall clock, which the nodes share
 // with the checker. A machine may step that clock or run it fast, above all a virtual one that was paused.
 // So the checker records each change of it, and allows what docs/guarantees.md allows under "Expiry".
 
@@ -65,13 +65,28 @@ func (r *record) mayRunFast(group int, from, to time.Duration) (gain time.Durati
 }
 
 func (r *record) majorityWasAway(group int, from, to time.Duration) bool {
-	return slices.ContainsFunc(r.Worlds[r.worldAt(from):r.worldAt(to)+1], func(w world) bool {
-		if w.Voters == nil {
-			return false
+	return slices.ContainsFunc(r.Worlds[r.worldAt(from):r.worldAt(to)+1], func(w world) bool { return w.lacksMajority(group) })
+}
+
+func (w world) lacksMajority(group int) bool {
+	if w.Voters == nil {
+		return false
+	}
+	away := slices.DeleteFunc(slices.Clone(w.Voters[group]), func(node int) bool { return w.States[node] == up })
+	return len(away) > len(w.Voters[group])/2
+}
+
+// mayStandStill is how much of the time between two moments a group may leave out of a TTL. That is
+// each outage of most of its voters, and the time before it that the leader had yet to log.
+func (r *record) mayStandStill(group int, from, to time.Duration) (lost time.Duration) {
+	const unlogged = 5 * time.Second
+	counted := from
+	for i := r.worldAt(from); i <= r.worldAt(to); i++ {
+		if end := min(r.endOf(i), to); r.Worlds[i].lacksMajority(group) {
+			lost, counted = lost+end-max(counted, r.Worlds[i].At-unlogged), end
 		}
-		away := slices.DeleteFunc(slices.Clone(w.Voters[group]), func(node int) bool { return w.States[node] == up })
-		return len(away) > len(w.Voters[group])/2
-	})
+	}
+	return lost
 }
 
 // mayRunLate is how much longer a key may live between two moments. That is what the clock was slewed

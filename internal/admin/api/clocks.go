@@ -20,6 +20,6 @@ func (g Group) DescribeJump() string {
 	if g.ClockJump < 0 {
 		direction = "back"
 	}
-	return fmt.Sprintf("most of its wall clocks have jumped %s %s, so keys may expire that much late; "+
+	return fmt.Sprintf("most of its wall clocks have jumped %s %s, so absolute deadlines may come that much late; "+
 		"if the clocks are wrong, mend them; if they are right, run holdfast accept-clocks", g.ClockJump.Abs().Round(time.Second), direction)
 }

@@ -35,6 +35,8 @@ type Holding struct {
 	Kind     string    `json:"kind,omitempty"`
 	Version  int64     `json:"version,omitempty"`
 	Deadline time.Time `json:"deadline,omitzero"`
+	// CountedDeadline takes its place for a relative TTL. It is a reading of the slot's TTL clock, in milliseconds.
+	CountedDeadline int64 `json:"counted_deadline,omitempty"`
 	// Value begins at the byte Offset of a value of so many Bytes.
 	Value  string `json:"value"`
 	Offset int    `json:"offset,omitempty"`
@@ -52,6 +54,7 @@ var purposes = map[byte]string{
 	keyspace.SpaceRemoval:    "a note of a deletion, for WATCH",
 	keyspace.SpaceInternalID: "the stored reply to a write",
 	keyspace.SpaceClientID:   "the stored reply to a request ID",
+	keyspace.SpaceSlotClocks: "the TTL clocks of slots that came from other groups",
 	keyspace.SpaceOwnership:  "the group's record of its slots",
 	keyspace.SpaceProgress:   "the progress of a move of slots",
 	keyspace.SpaceJournal:    "the journal of a move of slots",
@@ -92,8 +95,10 @@ func holdingOf(stored keyspace.Stored) *Holding {
 		h.Kind = stored.Kind.String()
 	}
 	// JSON has no form for a year beyond 9999.
-	if latest := time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC).UnixMilli(); stored.Deadline != 0 {
-		h.Deadline = time.UnixMilli(min(max(stored.Deadline, 0), latest)).UTC()
+	if latest := time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC).UnixMilli(); keyspace.IsCounted(stored.Deadline) {
+		h.CountedDeadline = keyspace.ReadingOf(stored.Deadline)
+	} else if stored.Deadline != 0 {
+		h.Deadline = time.UnixMilli(min(stored.Deadline, latest)).UTC()
 	}
 	return h
 }

@@ -162,6 +162,8 @@ func (h *Holding) String() string {
 	switch {
 	case !h.Deadline.IsZero():
 		text += ", expires " + h.Deadline.Format(time.RFC3339Nano)
+	case h.CountedDeadline != 0:
+		text += fmt.Sprintf(", expires when its TTL clock reads %d ms", h.CountedDeadline)
 	case h.Kind != "":
 		text += ", no deadline"
 	}

@@ -33,6 +33,9 @@ type Collection struct {
 	before  []byte // see Before
 }
 
+// Slot is that of the key.
+func (c *Collection) Slot() int { return c.record.Slot() }
+
 // Collection returns the members of a record that has them. For any other it starts an
 // empty collection, which Save puts in the place of the key's value.
 func (v *View) Collection(r Record) *Collection {

@@ -16,6 +16,7 @@ const (
 	SpaceCompared   = 'c' // alone, from the second level on: when the replicas were last compared
 	SpaceCleanup    = 'd' // place in the queue: a collection that no key has any more
 	SpaceExpiry     = 'e' // time, key's hash, key: nothing
+	SpaceSlotClocks = 'f' // alone, from the sixth level on: the TTL clocks of slots that came from other groups
 	SpaceRemoval    = 'g' // 16 bits of a key's hash: a version
 	SpaceInternalID = 'i' // ID, slot: a digest of the request, and its reply
 	SpaceRecord     = 'k' // slot, key's hash, key: a record

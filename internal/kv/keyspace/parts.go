@@ -8,12 +8,16 @@ import (
 // The value of a KindExpiringHash begins with a byte that gives the size of a header, and then that header.
 // It says when the last field expires, or is zero if some field never does. If the sweep is to
 // free single fields, it goes on to say when the first expires. From the fifth level it always has both
-// times, and the hash's layout follows them.
-const emptiedAtSize, fieldsDueSize = 8, 8
+// times, and the hash's layout follows them. The two kinds of deadline have no order between them. So if the
+// last is a counted one, the last that is a date comes before the layout, or a zero does.
+const emptiedAtSize, fieldsDueSize, lastDateSize = 8, 8, 8
 
 // ExpiringHeader returns such a header. With a zero for fieldsDue, the sweep frees no single fields.
-func ExpiringHeader(emptiedAt, fieldsDue int64, layout []byte) []byte {
-	header := binary.BigEndian.AppendUint64(nil, uint64(emptiedAt))
+func ExpiringHeader(lastDate, lastCounted, fieldsDue int64, layout []byte) []byte {
+	header := binary.BigEndian.AppendUint64(nil, uint64(cmp.Or(lastCounted, lastDate)))
+	if lastCounted != 0 {
+		layout = append(binary.BigEndian.AppendUint64(nil, uint64(lastDate)), layout...)
+	}
 	if fieldsDue == 0 && len(layout) == 0 {
 		return header
 	}
@@ -22,10 +26,17 @@ func ExpiringHeader(emptiedAt, fieldsDue int64, layout []byte) []byte {
 
 // ExpiringLayout returns the layout in such a header, which is empty if it has none.
 func ExpiringLayout(header []byte) []byte {
+	if hasLastDate(header) {
+		return header[emptiedAtSize+fieldsDueSize+lastDateSize:]
+	}
 	return header[min(len(header), emptiedAtSize+fieldsDueSize):]
 }
 
-// fieldsDue is the time from which the sweep has fields to free. It is 0 for never.
+func hasLastDate(header []byte) bool {
+	return len(header) >= emptiedAtSize+fieldsDueSize+lastDateSize && IsCounted(int64(binary.BigEndian.Uint64(header)))
+}
+
+// fieldsDue is the date from which the sweep has fields to free. It is 0 for never.
 func (r *Record) fieldsDue() int64 {
 	const size = emptiedAtSize + fieldsDueSize
 	if r.Kind != KindExpiringHash || len(r.Value) <= size || r.Value[0] < size {
@@ -42,7 +53,7 @@ func (v *View) nextVisit(r *Record) int64 {
 	if v.hasGarbage(r) {
 		return v.Now
 	}
-	return earlier(r.end(), r.fieldsDue())
+	return earlier(r.end(v.NowIn(r.Slot())), r.fieldsDue())
 }
 
 // hasGarbage reports whether a collection has discards or expired fields for the sweep to free.
@@ -51,18 +62,14 @@ func (v *View) hasGarbage(r *Record) bool {
 	return r.members.discards || due != 0 && due <= v.Now
 }
 
-// end is when the key goes, by its own deadline or with its last field. It is 0 for never.
-func (r *Record) end() int64 {
+// end is the date on which the key goes, by its own deadline or with its last field. It is 0 for never.
+func (r *Record) end(now Moment) int64 {
 	if r.Kind != KindExpiringHash || len(r.Value) <= emptiedAtSize {
-		return r.Deadline
+		return now.DateOf(r.Deadline)
 	}
-	return earlier(r.Deadline, int64(binary.BigEndian.Uint64(r.Value[1:])))
-}
-
-// HasPassed reports whether something with a deadline has expired. Only the log may declare that. If a
-// read did so by itself, the next leader's clock might be behind this one's, and the thing would return.
-func (v *View) HasPassed(deadline int64) bool {
-	passed := deadline != 0 && deadline <= v.Now
-	v.NeedsLog = v.NeedsLog || passed && deadline > v.clock
-	return passed
+	emptied := now.DateOf(int64(binary.BigEndian.Uint64(r.Value[1:])))
+	if header := r.Value[1:]; hasLastDate(header) {
+		emptied = max(emptied, int64(binary.BigEndian.Uint64(header[emptiedAtSize+fieldsDueSize:])))
+	}
+	return earlier(now.DateOf(r.Deadline), emptied)
 }

@@ -29,10 +29,11 @@ func AppendRestored(edits []byte, slots *cluster.SlotSet, key, value []byte) ([]
 // withTimelyExpiry undoes passOver, which may have put a record's expiry entry after its deadline.
 func withTimelyExpiry(stored []byte) []byte {
 	var r Record
-	if !r.decode(stored) || r.end() == 0 || r.expiryAt <= r.end() {
+	unknown := Moment{toDate: Never} // the date of a counted deadline
+	if !r.decode(stored) || r.end(unknown) == 0 || r.expiryAt <= r.end(unknown) {
 		return stored
 	}
-	r.expiryAt = r.end()
+	r.expiryAt = r.end(unknown)
 	return r.encode(nil)
 }
 

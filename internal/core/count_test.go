@@ -1,0 +1,160 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+// A lock is a key and a hash field with one relative TTL.
+type lock struct {
+	t *testing.T
+	c *sim.Cluster
+	// due counts from when the write was sent, and took is how long that then took.
+	due, took time.Duration
+}
+
+func takeLock(t *testing.T, c *sim.Cluster, origin *sim.Node, ttl time.Duration) lock {
+	t.Helper()
+	l, span := lock{t: t, c: c, due: c.Now() + ttl}, fmt.Sprint(ttl.Milliseconds())
+	const script = "redis.call('SET', KEYS[1], 'v', 'PX', ARGV[1]) redis.call('HSET', KEYS[2], 'f', 'v') return redis.call('HPEXPIRE', KEYS[2], ARGV[1], 'FIELDS', 1, 'f')[1]"
+	mustReply(t, c, origin, ":1\r\n", "EVAL", script, "2", "{l}key", "{l}hash", span)
+	l.took = c.Now() + ttl - l.due
+	return l
+}
+
+// expectEnd checks that the lock is held until it is due, and is gone so much later.
+func (l lock) expectEnd(late time.Duration) {
+	l.t.Helper()
+	l.c.Run(l.due - 3*time.Millisecond - l.c.Now())
+	mustReply(l.t, l.c, l.c.Leader(0), ":2\r\n", "EXISTS", "{l}key", "{l}hash")
+	l.c.Run(l.due + l.took + late - l.c.Now())
+	mustReply(l.t, l.c, l.c.Leader(0), ":0\r\n", "EXISTS", "{l}key", "{l}hash")
+}
+
+func TestNoStepOfTheClocksChangesATTL(t *testing.T) {
+	for _, step := range []time.Duration{5 * time.Minute, -5 * time.Minute} {
+		c := steadyCluster(sim.Options{})
+		l := takeLock(t, c, c.Node(2), 2*time.Second)
+		setWalls(c.Nodes(), step)
+		l.expectEnd(10 * time.Millisecond)
+		takeLock(t, c, c.Node(2), time.Second).expectEnd(10 * time.Millisecond)
+	}
+}
+
+// The followers have counted the stop. The one that takes over must not add it to a TTL that began afterwards.
+func TestALeaderWhoseClocksStoodStillShortensNoTTL(t *testing.T) {
+	for _, stop := range []time.Duration{40 * time.Millisecond, 200 * time.Millisecond, 10 * time.Second} {
+		for _, both := range []bool{false, true} {
+			for _, dies := range []bool{false, true} {
+				c, origin := stopWithANeighbour(level.Newest, stop, both)
+				if !both && stop > time.Second {
+					origin = c.Node(1) // the others have given up on a majority
+				}
+				l := takeLock(t, c, origin, 3*time.Second)
+				if c.HealLinks(); dies {
+					c.Leader(0).Crash()
+				}
+				l.expectEnd(200 * time.Millisecond)
+			}
+		}
+	}
+}
+
+func TestFastMonotonicClocksShortenNoTTL(t *testing.T) {
+	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+	for _, n := range c.Nodes() {
+		n.SetClockRate(1.025)
+	}
+	takeLock(t, c, c.Leader(0), 10*time.Second).expectEnd(20 * time.Millisecond)
+}
+
+// Both clocks of the leader gain alike, as they do where no time service runs.
+func TestAMajorityHoldsBackAFastLeader(t *testing.T) {
+	for rate, early := range map[float64]time.Duration{1.025: 0, 2: 30 * time.Millisecond} {
+		c := steadyCluster(sim.Options{Grain: time.Millisecond})
+		leader, began := c.Leader(0), c.Now()
+		l := takeLock(t, c, leader, 5*time.Second)
+		for leader.SetClockRate(rate); c.Now() < began+4*time.Second; c.Run(time.Millisecond / 4) {
+			leader.SetWallError(time.Duration(float64(c.Now()-began) * (rate - 1)))
+		}
+		leader.SetClockRate(1)
+		l.due -= early
+		l.expectEnd(early + 100*time.Millisecond)
+	}
+}
+
+func TestALeaderWhoseClocksLeapExpiresNoKey(t *testing.T) {
+	c := steadyCluster(sim.Options{})
+	leader := c.Leader(0)
+	l := takeLock(t, c, leader, 3*time.Second)
+	leader.LeapClocks(time.Hour)
+	c.Run(time.Second)
+	l.due -= 30 * time.Millisecond
+	l.expectEnd(100 * time.Millisecond)
+	takeLock(t, c, leader, time.Second).expectEnd(20 * time.Millisecond)
+}
+
+// No entry is logged between the failovers, but for those that carry the count.
+func TestAnIdleGroupCountsThroughFailoversAndRestarts(t *testing.T) {
+	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+	l := takeLock(t, c, c.Leader(0), 20*time.Second)
+	for range 3 {
+		outage(c, []*sim.Node{c.Leader(0)}, (*sim.Node).PowerOff, 2*time.Second)
+	}
+	l.expectEnd(50 * time.Millisecond)
+}
+
+// A TTL stands still while no replica runs, and the count since the last entry is lost.
+func TestAnOutageOfAWholeGroupLengthensATTLByLittleMoreThanItself(t *testing.T) {
+	for _, stop := range []func(*sim.Node){(*sim.Node).PowerOff, (*sim.Node).Crash} {
+		c := steadyCluster(sim.Options{Grain: time.Millisecond})
+		l := takeLock(t, c, c.Leader(0), 30*time.Second)
+		mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "dated", "v", "PXAT", fmt.Sprint(c.Wall().Add(20*time.Second).UnixMilli()))
+		c.Run(19 * time.Second)
+		outage(c, c.Nodes(), stop, 2*time.Second)
+		mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "dated")
+		l.expectEnd(2*time.Second + 5*time.Second)
+	}
+}
+
+func TestTheRaiseKeepsEveryTTL(t *testing.T) {
+	c := writtenCluster(sim.Options{}, level.Fifth)
+	l := takeLock(t, c, c.Node(2), 2*time.Second)
+	c.Run(500 * time.Millisecond)
+	c.Leader(0).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(0, level.Sixth, false) })
+	l.expectEnd(50 * time.Millisecond)
+	setWalls(c.Nodes(), time.Hour)
+	takeLock(t, c, c.Node(2), time.Second).expectEnd(10 * time.Millisecond)
+}
+
+// The first write reaches the leader before that has applied anything, and so before it has read the level.
+func TestTheFirstWriteOfAClusterHasACountedTTL(t *testing.T) {
+	c := sim.New(sim.Options{})
+	l := takeLock(t, c, c.Node(1), 8*time.Second)
+	rebootAhead(t, c)
+	mustReply(t, c, c.Leader(0), ":2\r\n", "EXISTS", "{l}key", "{l}hash")
+	l.expectEnd(3 * time.Second)
+}
+
+func TestATTLCostsAWriteNoTime(t *testing.T) {
+	c := writtenCluster(sim.Options{NoRelay: true, Spares: 1}, level.Newest)
+	c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Link{Delay: 100 * time.Millisecond} })
+	c.Run(5 * time.Second)
+	for _, origin := range c.Nodes() {
+		took := func(command ...string) time.Duration {
+			began := c.Now()
+			mustReply(t, c, origin, "+OK\r\n", command...)
+			return c.Now() - began
+		}
+		took("SET", "k", "v")
+		if without, with := took("SET", "k", "v"), took("SET", "k", "v", "EX", "9"); with > without+5*time.Millisecond {
+			t.Errorf("through n%d a write takes %v with a TTL, and %v without", origin.ID, with, without)
+		}
+	}
+}

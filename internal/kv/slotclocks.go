@@ -1,0 +1,116 @@
+package kv
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// Each group's TTL clock has a reading of its own, so slots take theirs along when they move or are restored.
+
+var slotClocksKey = []byte{keyspace.SpaceSlotClocks}
+
+// slotReading is what the TTL clock of some slots read, in the group that they come from.
+type slotReading struct {
+	first, last int
+	reading     int64
+	// date is when that was, if they come from a backup. In a move it is zero, and the time in transit does not count.
+	date int64
+}
+
+// readSlotClocks returns the readings of some slots, with their dates if they are dated.
+func (m *Machine) readSlotClocks(slots *cluster.SlotSet, dated bool) (readings []slotReading) {
+	ttl := &m.state.ttl
+	for first, last := range slots.Runs() {
+		for first <= last {
+			c := m.slotClocks.Of(first)
+			r := slotReading{first: first, last: min(last, c.Last), reading: c.At(ttl.now)}
+			if dated {
+				r.date = r.reading - c.Lead + m.state.latestToDate()
+			}
+			readings, first = append(readings, r), r.last+1
+		}
+	}
+	return readings
+}
+
+// coversOnly reports whether some readings are all of slots in a set.
+func coversOnly(readings []slotReading, slots *cluster.SlotSet) bool {
+	var read cluster.SlotSet
+	for _, r := range readings {
+		read.Add(r.first, r.last)
+	}
+	return read.Shared(slots) == read.Len()
+}
+
+// takeSlotClocks has some slots' clocks go on from their readings. The group's own may be behind by its
+// margin and then catch up, so they stand still until it has passed that.
+func (m *Machine) takeSlotClocks(readings []slotReading) {
+	ttl, clocks := &m.state.ttl, m.slotClocks
+	for _, r := range readings {
+		lead := r.reading - ttl.now - ttl.margin
+		if r.date != 0 {
+			lead += max(0, m.state.clock-m.state.clientIDs.lag-r.date)
+		}
+		clocks = withSlotClock(clocks, keyspace.SlotClock{First: r.first, Last: r.last, Lead: lead, Floor: lead + ttl.now + ttl.margin})
+	}
+	if m.slotClocks = clocks; len(readings) > 0 {
+		saveSlotClocks(&m.hashed, clocks)
+	}
+}
+
+// withSlotClock returns a new list, in which one clock takes the place of its slots' old ones.
+func withSlotClock(clocks keyspace.SlotClocks, added keyspace.SlotClock) keyspace.SlotClocks {
+	var before, after keyspace.SlotClocks
+	for _, c := range clocks {
+		if part := c; c.First < added.First {
+			part.Last = min(c.Last, added.First-1)
+			before = append(before, part)
+		}
+		if part := c; c.Last > added.Last {
+			part.First = max(c.First, added.Last+1)
+			after = append(after, part)
+		}
+	}
+	return slices.Concat(before, keyspace.SlotClocks{added}, after)
+}
+
+func saveSlotClocks(store Store, clocks keyspace.SlotClocks) {
+	var b []byte
+	for _, c := range clocks {
+		b = wire.Append(b, uint64(c.First), uint64(c.Last), uint64(c.Lead), uint64(c.Floor))
+	}
+	store.Set(slotClocksKey, b)
+}
+
+func loadSlotClocks(get getter) (clocks keyspace.SlotClocks, _ error) {
+	saved, _, err := get(slotClocksKey)
+	r := wire.NewReader(saved)
+	for r.More() {
+		clocks = append(clocks, keyspace.SlotClock{First: readSlot(r), Last: readSlot(r), Lead: int64(r.Uint()), Floor: int64(r.Uint())})
+	}
+	if err == nil && r.Failed() {
+		err = keyspace.ErrCorrupt
+	}
+	return clocks, err
+}
+
+func appendSlotReadings(b []byte, readings []slotReading) []byte {
+	b = wire.Append(b, uint64(len(readings)))
+	for _, r := range readings {
+		b = wire.Append(b, uint64(r.first), uint64(r.last), uint64(r.reading), uint64(r.date))
+	}
+	return b
+}
+
+func readSlotReadings(r *wire.Reader) (readings []slotReading) {
+	for range r.UpTo(cluster.Slots) {
+		readings = append(readings, slotReading{readSlot(r), readSlot(r), int64(r.UpTo(math.MaxInt64)), int64(r.Uint())})
+	}
+	return readings
+}
+
+func readSlot(r *wire.Reader) int { return int(r.UpTo(cluster.Slots - 1)) }
