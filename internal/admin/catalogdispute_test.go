@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/divergence"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
@@ -15,7 +16,7 @@ type nodeWithDisputedCatalog struct{ *fakeNode }
 
 func (n nodeWithDisputedCatalog) Status() node.Status {
 	status := n.fakeNode.Status()
-	status.Catalog = &core.GroupStatus{Dispute: &core.DisputeStatus{}}
+	status.Catalog = &core.GroupStatus{Dispute: &divergence.Status{}}
 	return status
 }
 

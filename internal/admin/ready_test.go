@@ -8,6 +8,7 @@ import (
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/divergence"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
@@ -39,7 +40,7 @@ func TestANodeIsNotReadyWithoutItsReplicaOfTheCatalogOrWhileItMayLackOthers(t *t
 		"": {Catalog: sound},
 		"replicas not ready: 1; the catalog: its replica is not running":                            {},
 		"replicas not ready: 1; the catalog: catching up":                                           {Catalog: behind},
-		"replicas not ready: 1; the catalog: its copy differs from the others; see holdfast doctor": {Catalog: &core.GroupStatus{ID: api.CatalogID, Ready: true, Dispute: &core.DisputeStatus{}}},
+		"replicas not ready: 1; the catalog: its copy differs from the others; see holdfast doctor": {Catalog: &core.GroupStatus{ID: api.CatalogID, Ready: true, Dispute: &divergence.Status{}}},
 		"a group is silent": {Catalog: sound, Unready: "a group is silent"},
 	} {
 		if got := whyUnready(&api.Status{Status: status}, topology); got != want {

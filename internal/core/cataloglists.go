@@ -5,7 +5,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/catalog"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/invariant"
@@ -80,7 +79,7 @@ func (c *Catalog) receiveQuestion(from cluster.NodeID, r *wire.Reader) {
 		return
 	}
 	g := c.core.Replicas.find(cluster.CatalogID)
-	if g == nil || g.Released() == 0 || g.Installing() || g.Guard.Recovery.DataLost || g.conduct.standing != dispute.Upheld {
+	if g == nil || g.Released() == 0 || g.Installing() || g.Guard.Recovery.DataLost || !g.copies.Upheld() {
 		c.answer(q, cluster.Members{})
 		return
 	}

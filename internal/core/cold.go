@@ -187,7 +187,7 @@ func (rs *Replicas) SnapshotStuck(id cluster.GroupID, stuck time.Duration) {
 // of the disk, so only the group that needs it passes on its lead, to a replica that has a copy of its own.
 func (g *group) yieldIfStuck(stuck time.Duration) {
 	if c := g.core; stuck >= c.node.Timing.Patience {
-		if next := g.upheldVoter(); next != 0 {
+		if next := g.copies.UpheldVoter(); next != 0 {
 			evidence := fmt.Sprintf("a read from the disk of %s has taken %s", c.name(c.config.Self), stuck.Round(time.Millisecond))
 			g.Guard.Leadership.HandOver(next, reasonStuckRead, evidence)
 		}

@@ -23,8 +23,8 @@ func (rs *Replicas) Audited(id cluster.GroupID, index uint64, correction *kv.Cor
 // has lost a field would otherwise spoil the counts of those that have it.
 func (g *group) proposeCorrection() {
 	state := &g.comparison
-	if state.correction == nil || g.level < level.Fifth || !g.Writable() || g.record.Unsettled() ||
-		g.Guard.OutOfSpace(guard.Full) || !g.majorityShares(dispute.Digest, state.auditedAt) {
+	if state.correction == nil || g.level < level.Fifth || !g.Writable() || g.copies.Unsettled() ||
+		g.Guard.OutOfSpace(guard.Full) || !g.copies.MajorityShares(dispute.Digest, state.auditedAt) {
 		return
 	}
 	if g.markDirty().proposeDraft(); g.Writable() {

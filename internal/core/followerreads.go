@@ -78,7 +78,7 @@ func (g *group) takeRead(r *request) bool {
 
 // fitToRead reports whether this replica's data may be given to clients. Programs below the fourth level answer no question.
 func (g *group) fitToRead() bool {
-	return g.level >= level.Fourth && g.hasData() && !g.Installing() && !g.record.Unsettled()
+	return g.level >= level.Fourth && g.HasData() && !g.Installing() && !g.copies.Unsettled()
 }
 
 // openRound reports whether there is a round for reads to join.

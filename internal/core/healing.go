@@ -163,7 +163,7 @@ func (h *Healing) viewOf(g *group) heal.View {
 	return heal.View{
 		Self: h.config.Self, Members: g.Members(), FullSize: g.Guard.FullSize,
 		Now: h.node.Awake(), ReplaceAfter: h.config.Cluster.ReplacesAfter(),
-		Disputed: g.record.Unsettled(), Finalized: g.level >= level.Fourth,
+		Disputed: g.copies.Unsettled(), Finalized: g.level >= level.Fourth,
 		Witnesses: slices.DeleteFunc(slices.Clone(g.Members().Voters), outOfContact), Silence: h.silence, Troubled: h.troubledDisks(g.Members().Learners),
 		Unfillable: slices.DeleteFunc(slices.Clone(g.Members().Learners), func(id cluster.NodeID) bool { return !g.Leader.TakesNoSnapshot(id) }),
 	}

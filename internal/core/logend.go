@@ -52,7 +52,7 @@ func (c *Core) receiveAboutLogEnd(from cluster.NodeID, kind uint64, r *wire.Read
 
 // logEnd returns the last index and the commit index, both of entries of this term, or else two zeros.
 func (g *group) logEnd(reign guard.Reign) (last, commit uint64) {
-	if g.Guard.Reigns(reign) && g.Commit() >= g.Leader.FirstIndex() && !g.record.Unsettled() && !g.mayHaveLostSlots() {
+	if g.Guard.Reigns(reign) && g.Commit() >= g.Leader.FirstIndex() && !g.copies.Unsettled() && !g.mayHaveLostSlots() {
 		last, commit = g.Last().Index, g.Commit()
 	}
 	return last, commit

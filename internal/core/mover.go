@@ -81,7 +81,7 @@ func (d *drivenMove) Lookahead(lookahead *kv.Lookahead) *mover.Call {
 
 func (d *drivenMove) Applied() uint64 { return d.group.AppliedIndex() }
 func (d *drivenMove) Agreed() uint64  { return d.agreed }
-func (d *drivenMove) InDispute() bool { return d.group.record.Unsettled() }
+func (d *drivenMove) InDispute() bool { return d.group.copies.Unsettled() }
 
 // Hashed is zero below the fifth level, where no hash follows a release.
 func (d *drivenMove) Hashed() uint64 {

@@ -48,10 +48,10 @@ func (rs *Replicas) Change(id cluster.GroupID, c replica.Change) (done bool, err
 	}
 	g := rs.byID[id].markDirty()
 	// Only a voter's copy can be kept, and a removed one is erased once the group is whole.
-	if c.Kind == replica.Remove && g.record.Unsettled() && g.Members().IsVoter(c.Node) {
+	if c.Kind == replica.Remove && g.copies.Unsettled() && g.Members().IsVoter(c.Node) {
 		return false, fmt.Errorf("the data of group %d is in dispute, and the copy on %s may be the right one; settle that with holdfast keep first", id, subject.Name)
 	}
-	if g.ballotBarsChange(c) {
+	if g.copies.BallotBarsChange(c) {
 		return false, replica.ErrBusy
 	}
 	if err := rs.core.Catalog.awaitRecord(g, c); err != nil {
@@ -96,7 +96,7 @@ func (rs *Replicas) MoveLeader(id cluster.GroupID, to cluster.NodeID) error {
 	switch {
 	case rs.Leads(id) == 0:
 		return replica.ErrNotLeader
-	case to != 0 && rs.byID[id].record.Open() && rs.byID[id].standingOf(to) != dispute.Upheld:
+	case to != 0 && rs.byID[id].copies.Open() && rs.byID[id].copies.StandingOf(to) != dispute.Upheld:
 		return fmt.Errorf("the data of group %d on %s is in dispute, so it may not lead; run holdfast doctor", id, rs.name(to))
 	case !rs.byID[id].markDirty().Guard.Leadership.HandOver(to, guard.ReasonOperator, "an operator asked for it"):
 		return fmt.Errorf("group %d cannot pass to that node: it must be a voter that is in contact and has caught up", id)

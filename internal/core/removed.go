@@ -69,7 +69,7 @@ func (r *removed) askIfWhole() {
 
 // answerIfWhole is the leader's part. During a dispute, the removed copy may be the right one.
 func (g *group) answerIfWhole(to cluster.NodeID) {
-	if g.Leader.Whole() && !g.record.Unsettled() {
+	if g.Leader.Whole() && !g.copies.Unsettled() {
 		g.core.send(to, link.Data, g.core.Directory.appendList(wire.Append(nil, kindWhole, uint64(g.id)), g.id, g.Members()))
 	}
 }

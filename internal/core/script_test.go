@@ -15,6 +15,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
@@ -143,7 +144,7 @@ func (s *stage) machineVerbs() verbs {
 		"diverge-by":   s.eachNode(func(n *sim.Node, l *script.Line) { n.DivergeBy(0, l.Rest()...) }),
 		// "digest NODES INDEX SUM" stands for the end of a comparison of stored data.
 		"digest": s.eachNode(func(n *sim.Node, l *script.Line) {
-			digest := core.StateHash{Index: uint64(l.Number()), Sum: uint64(l.Number())}
+			digest := dispute.StateHash{Index: uint64(l.Number()), Sum: uint64(l.Number())}
 			n.Do(func(c *core.Core) { c.Replicas.Digested(0, digest) })
 		}),
 		"retire":         plain(func(n *sim.Node) { n.Do(func(h *core.Core) { h.Replicas.Retire() }) }),

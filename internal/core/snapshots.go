@@ -9,11 +9,11 @@ import (
 // is wanted, it is passed to World.Install.
 func (rs *Replicas) SnapshotArrived(id cluster.GroupID, from cluster.NodeID, term uint64, at replica.Position, members cluster.Members, snapshot any) (wanted bool) {
 	g := rs.find(id)
-	if g == nil || !g.acceptsSnapshot(from) || !g.markDirty().Offer(from, term, at, members) {
+	if g == nil || !g.copies.AcceptsSnapshot(from) || !g.markDirty().Offer(from, term, at, members) {
 		return false
 	}
 	g.execute()
-	g.noteCopy(from)
+	g.copies.NoteCopy(from)
 	rs.world.Install(id, snapshot)
 	g.Replay(at)
 	g.execute()
@@ -27,7 +27,7 @@ func (rs *Replicas) Installed(id cluster.GroupID) {
 	g := rs.byID[id].markDirty()
 	g.apply.steppedAt = rs.node.Awake()
 	g.Installed()
-	g.noteInstalled()
+	g.copies.NoteInstalled()
 	g.skippedAt = rs.node.Now()
 }
 

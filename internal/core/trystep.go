@@ -3,6 +3,7 @@ package core
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/wire"
@@ -42,5 +43,5 @@ func (e *Executor) mayBegin(next *raftpb.Entry) bool {
 	}
 	header, err := entry.ReadHeader(wire.NewReader(payload))
 	return err == nil && header.Type == entry.Writes && e.spent < quickWork &&
-		header.UnixMilli/hashEveryMilli == e.date/hashEveryMilli && !e.machine.SweepsBriefly(header.UnixMilli)
+		header.UnixMilli/dispute.HashEveryMilli == e.date/dispute.HashEveryMilli && !e.machine.SweepsBriefly(header.UnixMilli)
 }

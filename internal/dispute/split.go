@@ -137,3 +137,14 @@ func (s *Split) Learn(other Split, except cluster.NodeID) {
 	s.Index = other.Index
 	s.Compare(other.Index, round)
 }
+
+// HashEveryMilli is the period of a replica's hashes. One is taken after each entry whose date is in another period than
+// that of the entry before, which depends on the log alone. A group that has been idle for a period takes one more if
+// its last entry had none, and then sends nothing.
+const HashEveryMilli = 1000
+
+// StateHash is a hash of a replica's state after an entry.
+type StateHash struct {
+	Index uint64 `json:"index"`
+	Sum   uint64 `json:"sum"`
+}

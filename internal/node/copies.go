@@ -10,6 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/digest"
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/storage"
 )
@@ -160,7 +161,7 @@ func (m *machine) compare(c core.Comparison) error {
 		n.post(func() {
 			// The digest of data that has been given up says nothing of the data in its place.
 			if c.Index != 0 && replaced == m.replacementsQueued {
-				n.core.Replicas.Digested(m.group, core.StateHash{Index: c.Index, Sum: d.Sum})
+				n.core.Replicas.Digested(m.group, dispute.StateHash{Index: c.Index, Sum: d.Sum})
 				n.core.Replicas.Audited(m.group, c.Index, correction)
 			}
 		})

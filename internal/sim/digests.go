@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/digest"
+	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -16,7 +16,7 @@ const digestTime = 200 * time.Millisecond
 
 // Digest is one replica's digest of its data, as it was given to the core.
 type Digest struct {
-	core.StateHash
+	dispute.StateHash
 	Node cluster.NodeID
 	At   time.Duration
 }
@@ -28,7 +28,7 @@ func (c *Cluster) Digests(g cluster.GroupID) []Digest { return c.records.of(g).d
 // not at all if the data is given up or another comparison begins first.
 func (m *machine) digest(index uint64) {
 	whole, _ := digest.Of(m.data.store) // a store in memory has no errors
-	hash := &core.StateHash{Index: index, Sum: whole.Sum}
+	hash := &dispute.StateHash{Index: index, Sum: whole.Sum}
 	if !m.data.diverged {
 		m.checkDigest(*hash)
 	}
@@ -53,7 +53,7 @@ func (m *machine) digest(index uint64) {
 }
 
 // checkDigest fails the run on a false alarm: two right replicas whose digests differ.
-func (m *machine) checkDigest(hash core.StateHash) {
+func (m *machine) checkDigest(hash dispute.StateHash) {
 	r := m.cluster.records.of(m.group)
 	if earlier, known := r.rightDigests[hash.Index]; known && earlier != hash.Sum {
 		m.cluster.Failf("group %d: at entry %d, the digest of %s differs from that of another right replica", m.group, hash.Index, m.Name)

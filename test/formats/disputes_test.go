@@ -36,7 +36,7 @@ func (r recording) disputed() dispute.Record {
 }
 
 func TestAReportHasTheSameBytes(t *testing.T) {
-	sums := [dispute.Kinds]core.StateHash{dispute.Hash: {Index: 800, Sum: 1<<63 + 9}, dispute.Digest: {Index: 700, Sum: 10}}
+	sums := [dispute.Kinds]dispute.StateHash{dispute.Hash: {Index: 800, Sum: 1<<63 + 9}, dispute.Digest: {Index: 700, Sum: 10}}
 	atEachLinkLevel(t, func(r recording) {
 		r.expect("report.txt", []string{fmt.Sprintf("report %x", core.EncodeReport(11, 12, r.disputed(), sums))})
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/divergence"
 )
 
 // The rival begins while the command surveys the cluster, which is after it has found the directory empty.
@@ -43,7 +44,7 @@ func TestABackupKeepsOutOfADirectoryThatAnotherHasTaken(t *testing.T) {
 }
 
 func TestAnEarlierRunsFileIsNotKeptOnceItsGroupHasHadADispute(t *testing.T) {
-	for _, since := range []core.GroupStatus{{Dispute: &core.DisputeStatus{}}, {Verdict: &core.VerdictStatus{Dispute: 1}}, {}} {
+	for _, since := range []core.GroupStatus{{Dispute: &divergence.Status{}}, {Verdict: &divergence.VerdictStatus{Dispute: 1}}, {}} {
 		g := api.Group{Replicas: map[string]core.GroupStatus{"leader": {}, "follower": since}}
 		if hasHadDispute(g) != (since.Dispute != nil || since.Verdict != nil) {
 			t.Errorf("beside %+v, the file is judged wrongly", since)

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
-	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/divergence"
 )
 
 // disputes describes the groups whose replicas have made different data of the same log. It
@@ -31,7 +31,7 @@ func (r *report) disputes() {
 
 func (r *report) dispute(g api.Group) {
 	var named string
-	var fullest *core.DisputeStatus
+	var fullest *divergence.Status
 	var answering, rejected []string
 	for _, name := range slices.Sorted(maps.Keys(g.Replicas)) {
 		switch d := g.Replicas[name].Dispute; {
@@ -60,7 +60,7 @@ func (r *report) dispute(g api.Group) {
 	}
 }
 
-func describeSides(d *core.DisputeStatus) string {
+func describeSides(d *divergence.Status) string {
 	var sides []string
 	for _, side := range d.Sides {
 		names := slices.Clone(side)

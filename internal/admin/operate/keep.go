@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/divergence"
 )
 
 // Keep is an order to settle one dispute. It is fixed when the command starts, so that the command
@@ -30,7 +31,7 @@ func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error)
 		return k, fmt.Errorf("%s is not known to vote in group %d; choose one of %v", node, group, g.Voters)
 	}
 	var kept []string
-	last := &core.VerdictStatus{}
+	last := &divergence.VerdictStatus{}
 	for _, replica := range g.Replicas {
 		if v := replica.Verdict; v != nil && v.Dispute > last.Dispute {
 			last = v
@@ -58,7 +59,7 @@ func NewKeep(s *api.Survey, group int, node string, number uint64) (Keep, error)
 	return k, nil
 }
 
-func (k Keep) settledOtherwise(v *core.VerdictStatus) error {
+func (k Keep) settledOtherwise(v *divergence.VerdictStatus) error {
 	return fmt.Errorf("dispute %d of group %d has been settled by another order, which kept %v; if that was wrong, see holdfast salvage", v.Dispute, k.Group, v.Chosen)
 }
 

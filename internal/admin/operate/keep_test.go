@@ -7,10 +7,11 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/divergence"
 )
 
 // disputed returns a survey of one group, whose three voters report the given disputes.
-func disputed(disputes ...*core.DisputeStatus) *api.Survey {
+func disputed(disputes ...*divergence.Status) *api.Survey {
 	g := api.Group{GroupStatus: core.GroupStatus{Voters: []string{"a", "b", "c"}, Leader: "b"}, Led: true, Replicas: map[string]core.GroupStatus{}}
 	s := &api.Survey{Groups: []api.Group{g}, Statuses: map[string]*api.Status{}}
 	for i, name := range g.Voters {
@@ -21,14 +22,14 @@ func disputed(disputes ...*core.DisputeStatus) *api.Survey {
 
 // settled gives the group of a survey a verdict on the first dispute.
 func settled(s *api.Survey, chosen string) *api.Survey {
-	s.Groups[0].Verdict = &core.VerdictStatus{Dispute: 1, Chosen: []string{chosen}}
+	s.Groups[0].Verdict = &divergence.VerdictStatus{Dispute: 1, Chosen: []string{chosen}}
 	return s
 }
 
 func TestKeep(t *testing.T) {
-	first, second := &core.DisputeStatus{Number: 1}, &core.DisputeStatus{Number: 2}
-	rejected := &core.DisputeStatus{Number: 2, Kept: []string{"a"}}
-	named := &core.DisputeStatus{Number: 2, Kept: []string{"a", "c"}, Named: "a"}
+	first, second := &divergence.Status{Number: 1}, &divergence.Status{Number: 2}
+	rejected := &divergence.Status{Number: 2, Kept: []string{"a"}}
+	named := &divergence.Status{Number: 2, Kept: []string{"a", "c"}, Named: "a"}
 	open, behind := disputed(first, first, first), disputed(first, first, first)
 	behind.Groups[0].Replicas["a"] = core.GroupStatus{Commit: 5, Applied: 5, Dispute: first}
 	leaderless := disputed(first, first, first)
@@ -70,8 +71,8 @@ func TestKeep(t *testing.T) {
 
 func TestKeepFailsOnceAnotherCopyHasBeenKept(t *testing.T) {
 	s := disputed(nil, nil, nil)
-	s.Groups[0].Replicas["b"] = core.GroupStatus{Verdict: &core.VerdictStatus{Dispute: 1, Chosen: []string{"a"}}}
-	s.Groups[0].Replicas["c"] = core.GroupStatus{Verdict: &core.VerdictStatus{Dispute: 2, Chosen: []string{"c"}}}
+	s.Groups[0].Replicas["b"] = core.GroupStatus{Verdict: &divergence.VerdictStatus{Dispute: 1, Chosen: []string{"a"}}}
+	s.Groups[0].Replicas["c"] = core.GroupStatus{Verdict: &divergence.VerdictStatus{Dispute: 2, Chosen: []string{"c"}}}
 	for _, number := range []uint64{0, 2} {
 		if _, err := NewKeep(s, 0, "a", number); err == nil || !strings.Contains(err.Error(), "kept [c]") {
 			t.Errorf("with the number %d, keeping a copy that was given up ended with %v", number, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/divergence"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -90,7 +91,7 @@ func TestNextWave(t *testing.T) {
 // dispute leaves no replica of the first group ready.
 func dispute(s *api.Survey) {
 	for name := range s.Groups[0].Replicas {
-		s.Groups[0].Replicas[name] = core.GroupStatus{Leader: s.Groups[0].Leader, Dispute: &core.DisputeStatus{}}
+		s.Groups[0].Replicas[name] = core.GroupStatus{Leader: s.Groups[0].Leader, Dispute: &divergence.Status{}}
 	}
 }
 
