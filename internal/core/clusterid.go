@@ -127,7 +127,7 @@ func (r *registrar) sharesBirth(message wire.Reader) bool {
 	if kind != kindReplica && kind != kindUpdate {
 		return false
 	}
-	id, birth := r.readEnvelope(kind, &message)
+	id, birth := r.readEnvelope(&message)
 	return !message.Failed() && birth != 0 && birth == r.Replicas.birth(id)
 }
 

@@ -14,9 +14,6 @@ func TestAGroupBeyondTheClusterFileIsNotReadAsAnother(t *testing.T) {
 	config := &cluster.Config{Groups: 2, Replicas: 2, ElectionTimeout: cluster.DefaultElectionTimeout, Nodes: cluster.Nodes{{ID: 1}, {ID: 2}}}
 	c := New(Config{Cluster: config, Self: 1}, nil, time.Second, time.Unix(1, 0))
 	c.known.Members = append(c.known.Members, cluster.Members{})
-	if id, got := c.readEnvelope(kindPackedReplica, wire.NewReader(wire.Append(nil, 0, birth*2+1))); id != 1 || got != birth {
-		t.Errorf("the last release's envelope was read as group %d of birth %d", id, got)
-	}
 	for id := range 3 {
 		saved := replica.Saved{Members: cluster.Members{Birth: birth}}
 		g := &group{core: c, id: cluster.GroupID(id)}
@@ -24,7 +21,7 @@ func TestAGroupBeyondTheClusterFileIsNotReadAsAnother(t *testing.T) {
 
 		r := wire.NewReader(g.appendEnvelope(nil, false))
 		kind := r.Uint()
-		gotID, gotBirth := c.readEnvelope(kind, r)
+		gotID, gotBirth := c.readEnvelope(r)
 		if err := r.Close(); err != nil || kind != kindReplica || gotID != g.id || gotBirth != birth {
 			t.Errorf("group %d was sent as kind %d, and read as group %d of birth %d; error: %v", id, kind, gotID, gotBirth, err)
 		}

@@ -3,16 +3,12 @@ package core
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
-	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -39,23 +35,6 @@ func (g *group) offerEmpty() {
 	if r := &g.Guard.Recovery; g.core.Replicas.acceptsEmpty && r.Trust() == guard.Unplaced && g.core.known.MembersOf(g.id).IsVoter(g.core.config.Self) {
 		r.WentBack = true
 	}
-}
-
-// shuns reports whether to ignore a member's votes and entries, because its program would lead without reading any claims.
-func (g *group) shuns(id cluster.NodeID) bool {
-	if rs := &g.core.Replicas; !rs.AcceptsOld && !rs.acceptsEmpty || g.id == cluster.CatalogID || !g.core.known.HasCatalog() {
-		return false
-	}
-	return g.core.mesh.HasMet(id) && g.core.mesh.Level(id) < level.Fifth && g.Guard.RestsOnLoss()
-}
-
-// describeShunned says why the group has no leader, if that is the reason.
-func (g *group) describeShunned() string {
-	shunned := slices.DeleteFunc(slices.Clone(g.core.known.MembersOf(g.id).Voters), func(id cluster.NodeID) bool { return !g.shuns(id) })
-	if len(shunned) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("goes on after an accepted loss, which the last release cannot do safely; restart %s with this release", strings.Join(g.core.names(shunned), ", "))
 }
 
 // mayHaveLostSlots reports whether the leader has yet to rule out that other groups serve its slots.
