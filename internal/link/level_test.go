@@ -27,14 +27,14 @@ func TestALinkRunsAtTheHighestLevelOfBothEnds(t *testing.T) {
 
 func TestNoLinkRunsBelowARequiredLevel(t *testing.T) {
 	n := newNetwork(1, 3, true)
-	n.nodes[2].mesh.config.Levels = level.Range{Oldest: level.Third, Newest: level.Fourth}
+	n.nodes[2].mesh.config.Levels = level.Range{Oldest: level.OldestLink - 1, Newest: level.OldestLink}
 	n.run(time.Second)
 	raised := n.nodes[1].mesh
 	if raised.peers[2].keys.current() == nil {
 		t.Fatal("before the raise there is no link to the older program")
 	}
 	kept := raised.peers[3].keys.current()
-	raised.RequireLevel(level.Fifth)
+	raised.RequireLevel(level.Newest)
 	for range 300 {
 		if raised.peers[2].keys.current() != nil || raised.peers[3].keys.current() != kept {
 			t.Fatal("the older program has a link, or the newer one has lost its own")
