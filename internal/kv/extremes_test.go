@@ -18,6 +18,7 @@ var templatesOfGroupsAndFields = []string{
 	"XACK stream field id id?", "XPENDING stream field", "XPENDING stream field IDLE amount idbound idbound amount field?",
 	"XCLAIM stream field field amount id id FORCE? JUSTID?", "XCLAIM stream field field 0 id IDLE number RETRYCOUNT number FORCE",
 	"XAUTOCLAIM stream field field amount idbound atmost? JUSTID?", "XINFO STREAM stream FULL? atmost?", "XINFO GROUPS stream", "XINFO CONSUMERS stream field",
+	"XCONSUMERS stream field amount amount",
 	"HPEXPIRE {t}h milliseconds when? FIELDS 2 member member", "HEXPIREAT {t}h second FIELDS 1 member", "HPERSIST {t}h FIELDS 1 member",
 	"HTTL {t}h FIELDS 1 member", "HDEL {t}h many", "HGETALL {t}h", "HSCAN {t}h amount count?", "HINCRBY {t}h member number",
 	"BLMOVE list list side side 0", "BZMPOP 0 zsets extreme atmost?", "SCAN amount match? count?",

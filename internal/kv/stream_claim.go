@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"math"
 	"strings"
+
+	"github.com/tarrow/holdfast/internal/kv/work"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // claim is an XCLAIM or an XAUTOCLAIM.
@@ -16,6 +19,35 @@ type claim struct {
 
 	owner         uint64 // the consumer's number, once it has claimed something
 	claimed, gone []streamID
+
+	isPage  bool // it may end early
+	spentAt int  // what the meter had spent when it began
+	tried   bool
+	listed  []byte // a page lists each entry as it is claimed, since only that shows what it costs
+}
+
+// A page of claims takes about this much work, which leaves enough to write the tree's changed pages.
+const claimPageWork = work.Max / 4
+
+// tryIfRoom is try, unless the page is full. Its first entry always fits, so a caller that goes on makes progress.
+func (c *claim) tryIfRoom(x *execution, id streamID) bool {
+	s, before := c.group.stream, len(c.claimed)
+	if c.isPage && c.tried {
+		due := len(c.listed) * work.PriceByteWritten
+		if !c.justID {
+			due += int(s.Bytes(s.entry(id))) * (work.PriceByteRead + work.PriceByteReplied + work.PriceByteWritten)
+		}
+		if x.Meter.Spent()-c.spentAt+due > claimPageWork {
+			return false
+		}
+	}
+	c.try(id, x.Now)
+	if c.tried = true; c.isPage && len(c.claimed) > before {
+		start := len(x.reply)
+		_ = c.list(x, id) // a reply that is too long stays so, and is refused at the command's end
+		c.listed, x.reply = append(c.listed, x.reply[start:]...), x.reply[:start]
+	}
+	return true
 }
 
 func parseClaimNumber(text []byte, what, command string) (int64, error) {
@@ -49,17 +81,23 @@ func (c *claim) try(id streamID, now int64) {
 
 // finish lists what was claimed, and saves the stream.
 func (c *claim) finish(x *execution) error {
-	s := c.group.stream
 	x.arrayOf(int64(len(c.claimed)))
-	for _, id := range c.claimed {
-		if c.justID {
-			x.streamID(id)
-		} else if err := x.entries(s, s.entry(id), ascending); err != nil {
+	x.reply = append(x.reply, c.listed...)
+	for i := 0; i < len(c.claimed) && !c.isPage; i++ {
+		if err := c.list(x, c.claimed[i]); err != nil {
 			return err
 		}
 	}
-	s.saveRows()
+	c.group.stream.saveRows()
 	return nil
+}
+
+func (c *claim) list(x *execution, id streamID) error {
+	if c.justID {
+		x.streamID(id)
+		return nil
+	}
+	return x.entries(c.group.stream, c.group.stream.entry(id), ascending)
 }
 
 // takeOptions reads those of XCLAIM, and returns its LASTID.
@@ -118,8 +156,12 @@ func claimNamed(x *execution, args [][]byte) (err error) {
 		c.group.lastDelivered = last
 		c.group.put()
 	}
+	// A caller that asks for idle entries already takes it that some may not be claimed. Those stay pending.
+	c.isPage, c.spentAt = c.minIdle > 0 && !c.force && x.allowPage(level.Sixth), x.Meter.Spent()
 	for _, id := range ids {
-		c.try(id, x.Now)
+		if !c.tryIfRoom(x, id) {
+			break
+		}
 	}
 	return c.finish(x)
 }
@@ -156,9 +198,12 @@ func claimIdle(x *execution, args [][]byte) (err error) {
 	if c.group, err = openGroup(x, args[1], args[2], ""); err != nil {
 		return err
 	}
+	c.isPage, c.spentAt = x.machine.level >= level.Sixth, x.Meter.Spent() // its cursor tells even a script that there is more
 	next := c.group.nextPending(from)
 	for tries := count * triesPerClaim; tries > 0 && next != (streamID{}) && int64(len(c.claimed)+len(c.gone)) < count; tries-- {
-		c.try(next, x.Now)
+		if !c.tryIfRoom(x, next) {
+			break
+		}
 		next = c.group.nextPending(next.keyAfter())
 	}
 	x.arrayOf(3)

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/tarrow/holdfast/internal/kv/tree"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -49,29 +50,67 @@ func listPending(x *execution, args [][]byte) (err error) {
 	} else if len(args) == 3 {
 		return x.summarizePending(g)
 	}
-	prefix := g.key(tagPending)
+	isPage := x.allowPage(level.Sixth)
+	found := q.search(x, g, isPage)
+	list := func(i int64) {
+		x.arrayOf(4)
+		x.streamID(found[i].id)
+		x.bulk(g.nameOf(found[i].owner))
+		x.integer(found[i].idle(x.Now))
+		x.integer(found[i].count)
+	}
+	if isPage {
+		x.listPage(int64(len(found)), list)
+		return nil
+	}
+	x.arrayOf(int64(len(found)))
+	for i := range int64(len(found)) {
+		list(i)
+	}
+	return nil
+}
+
+// search ends a page early only once it has found something, since an empty one would say that there is nothing.
+func (q pendingQuery) search(x *execution, g *consumerGroup, isPage bool) (found []delivery) {
+	const searchCost = 8 // in rows that could be walked instead
+	prefix, walks := g.key(tagPending), q.minIdle > 0 && x.machine.level >= level.Sixth
+	isWanted := func(d delivery) bool { return d.idle(x.Now) >= q.minIdle }
 	if len(q.consumer) > 0 {
 		number, _ := g.consumer(q.consumer[0])
-		prefix = g.key(tagOwned, number)
+		isWanted = func(d delivery) bool { return d.owner == number && d.idle(x.Now) >= q.minIdle }
+		if walks = walks && g.countRows(tagOwned, number)*searchCost > g.countRows(tagPending); !walks {
+			prefix = g.key(tagOwned, number)
+		}
 	}
-	var found []delivery
 	for rows := g.stream.rowsBetween(prefix, q.from, q.to); int64(len(found)) < q.count; rows.From++ {
+		if walks {
+			rows = g.withoutUnwanted(rows, isWanted)
+		}
 		if rows = g.withoutDeparted(rows, ascending); rows.Len() == 0 {
 			break
 		}
-		if d := g.delivery(g.stream.idAt(prefix, rows.From)); d.idle(x.Now) >= q.minIdle {
+		if d := g.delivery(g.stream.idAt(prefix, rows.From)); isWanted(d) {
 			found = append(found, d)
 		}
+		if isPage && len(found) > 0 && x.Meter.Spent()-x.spentBefore > maxStreamPageWork/2 {
+			break
+		}
 	}
-	x.arrayOf(int64(len(found)))
-	for _, d := range found {
-		x.arrayOf(4)
-		x.streamID(d.id)
-		x.bulk(g.nameOf(d.owner))
-		x.integer(d.idle(x.Now))
-		x.integer(d.count)
+	return found
+}
+
+// withoutUnwanted walks past the first of some rows of tagPending, and only so many that its caller can end a page in time.
+func (g *consumerGroup) withoutUnwanted(rows tree.Span, isWanted func(delivery) bool) tree.Span {
+	const longestWalk = 1024
+	prefix := g.key(tagPending)
+	for row := range g.stream.Entries(endOf(rows, longestWalk, ascending), ascending) {
+		_, value := cutStreamID(row[len(prefix):])
+		if isWanted(delivery{owner: cutNumber(&value), at: int64(cutNumber(&value))}) {
+			break
+		}
+		rows.From++
 	}
-	return nil
+	return rows
 }
 
 func (x *execution) summarizePending(g *consumerGroup) error {
@@ -88,10 +127,9 @@ func (x *execution) summarizePending(g *consumerGroup) error {
 	x.streamID(s.idAt(prefix, pending.From))
 	x.streamID(s.idAt(prefix, pending.To-1))
 	var owners [][][]byte
-	for _, name := range s.namesUnder(g.key(tagConsumer)) {
-		number, _ := g.consumer(name)
-		if count := g.countRows(tagOwned, number); count > 0 {
-			owners = append(owners, [][]byte{name, strconv.AppendInt(nil, count, 10)})
+	for c := range g.consumers(x.machine.level) {
+		if c.pending > 0 {
+			owners = append(owners, [][]byte{c.name, strconv.AppendInt(nil, c.pending, 10)})
 		}
 	}
 	x.arrayOf(int64(len(owners)))
@@ -153,6 +191,13 @@ func describeConsumers(x *execution, s *stream, args [][]byte) error {
 	g := s.group(args[3])
 	if g == nil {
 		return errNoGroup(args[2], args[3])
+	}
+	if x.machine.level >= level.Sixth {
+		x.arrayOf(g.countRows(tagConsumer))
+		for c := range g.consumers(x.machine.level) {
+			x.describeConsumer(c)
+		}
+		return nil
 	}
 	return x.listNamed(s.namesUnder(g.key(tagConsumer)), 3, func(name []byte) {
 		number, seen := g.consumer(name)

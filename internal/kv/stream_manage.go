@@ -30,6 +30,7 @@ func init() {
 		writes("xautoclaim", -6, claimIdle),
 		writes("xsetid", -3, setLastID).only(Rewrites),
 	})
+	registerPaged(level.Sixth, []Spec{reads("xconsumers", 5, pageConsumers)})
 }
 
 // withSubcommands is for a command whose key follows the name of a subcommand. Of each, it uses only Arity and run.

@@ -21,8 +21,8 @@ const (
 	firstPage
 )
 
-// retryAsPage follows a request that failed and was undone. A reader that named no count gets as much as fits in
-// place of a refusal, or one that had fallen behind could never catch up. Only a try shows whether all of it fits.
+// retryAsPage follows a request that failed and was undone. It gets as much as fits in place of a refusal,
+// or a reader that had fallen behind could never catch up. Only a try shows whether all of it fits.
 func (x *execution) retryAsPage() {
 	if x.paging != wholeFirst || x.postponed != 0 || x.failure != errReplySize && x.failure != errTooMuchWork {
 		return
@@ -33,6 +33,37 @@ func (x *execution) retryAsPage() {
 	}
 	x.paging, x.reply, x.failure = firstPage, x.reply[:0], nil
 	x.run()
+}
+
+// allowPage lets a command be run again if it is refused, from some level on, and reports whether this is that second run.
+func (x *execution) allowPage(since level.Level) bool {
+	// A script or transaction would go on as if it had read everything, so it gets the error.
+	isAlone := !x.isTransaction() && !isScript(string(x.args[0]))
+	if x.paging == wholeOnly && isAlone && x.machine.level >= since {
+		x.paging = wholeFirst
+	}
+	return x.paging == firstPage
+}
+
+func (x *execution) isOverfull() bool {
+	spent := x.Meter.Spent() - x.spentBefore
+	if x.writable {
+		spent += len(x.reply) * work.PriceByteWritten
+	}
+	return spent > maxStreamPageWork || len(x.reply) > maxStreamPageBytes
+}
+
+// listPage appends an array of as many of count rows as fit, and at least one if there is any.
+func (x *execution) listPage(count int64, list func(i int64)) {
+	start, listed := len(x.reply), int64(0)
+	for ; listed < count; listed++ {
+		before := len(x.reply)
+		if list(listed); listed > 0 && x.isOverfull() {
+			x.reply = x.reply[:before]
+			break
+		}
+	}
+	x.reply = slices.Insert(x.reply, start, resp.AppendArray(nil, int(listed))...)
 }
 
 // streamPage builds the reply of XREAD or XREADGROUP, which has a section for each stream.
@@ -46,20 +77,11 @@ type streamPage struct {
 }
 
 func (x *execution) beginStreamPage(hasCount bool) *streamPage {
-	// A script or transaction would go on as if it had read everything, so it gets the error.
-	isAlone := !x.isTransaction() && !isScript(string(x.args[0]))
-	if x.paging == wholeOnly && isAlone && !hasCount && x.machine.level >= level.Fifth {
-		x.paging = wholeFirst
+	since := level.Fifth
+	if hasCount {
+		since = level.Sixth
 	}
-	return &streamPage{x: x, mayEnd: x.paging == firstPage, start: len(x.reply)}
-}
-
-func (p *streamPage) isOverfull() bool {
-	spent := p.x.Meter.Spent() - p.x.spentBefore
-	if p.x.writable {
-		spent += len(p.x.reply) * work.PriceByteWritten
-	}
-	return spent > maxStreamPageWork || len(p.x.reply) > maxStreamPageBytes
+	return &streamPage{x: x, mayEnd: x.allowPage(since), start: len(x.reply)}
 }
 
 // add appends a section. List appends the entry of a rank, and take is called for each that stays in the page.
@@ -72,7 +94,7 @@ func (p *streamPage) add(key []byte, ranks tree.Span, list func(rank int64) erro
 	for rank := ranks.From; rank < ranks.To; rank++ {
 		before := len(x.reply)
 		err := list(rank)
-		if p.hasEnded = p.entries > 0 && p.isOverfull(); p.hasEnded {
+		if p.hasEnded = p.entries > 0 && x.isOverfull(); p.hasEnded {
 			x.reply = x.reply[:before]
 			break
 		} else if err != nil {

@@ -39,14 +39,19 @@ func withName(b, name []byte) []byte {
 	return slices.Concat(b, bytes.ReplaceAll(name, zeroByte, escapedZero), endOfName)
 }
 
+func cutName(b []byte) (name, rest []byte) {
+	name, rest, found := bytes.Cut(b, endOfName)
+	tree.Expect(found)
+	return bytes.ReplaceAll(name, escapedZero, zeroByte), rest
+}
+
 func withID(b []byte, id streamID) []byte { return id.append(slices.Clip(b)) }
 
 // namesUnder lists the names that follow a prefix in the keys of rows.
 func (s *stream) namesUnder(prefix []byte) (names [][]byte) {
 	for row := range s.Entries(s.rowsUnder(prefix), ascending) {
-		name, _, found := bytes.Cut(row[len(prefix):], endOfName)
-		tree.Expect(found)
-		names = append(names, bytes.ReplaceAll(name, escapedZero, zeroByte))
+		name, _ := cutName(row[len(prefix):])
+		names = append(names, name)
 	}
 	return names
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -72,6 +73,16 @@ var (
 		"RENAME zset zset", "RENAMENX list list", "COPY set set REPLACE", "DEL collection", "EXPIRE collection seconds",
 	}
 )
+
+// sixthReads came with the sixth level. A model cannot know how long a consumer has been idle, so none is listed.
+var sixthReads = []string{"XCONSUMERS stream g 0 0"}
+
+func (s *keyOwner) laterReads() []string {
+	if s.cluster.options.Level < level.Sixth {
+		return collectionReads
+	}
+	return slices.Concat(collectionReads, sixthReads)
+}
 
 var collectionKeys = []string{"zset1", "zset2", "set1", "set2", "list1", "list2", "stream1", "stream2"}
 

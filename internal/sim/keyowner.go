@@ -77,14 +77,14 @@ func (s *keyOwner) drawCommands(templates, ofFourthLevel []string) (commands [][
 }
 
 func (s *keyOwner) drawRead() operation {
-	return operation{commands: s.drawCommands(readTemplates, collectionReads), transaction: s.maybeTransaction()}
+	return operation{commands: s.drawCommands(readTemplates, s.laterReads()), transaction: s.maybeTransaction()}
 }
 
 func (s *keyOwner) drawWrite(transaction bool) operation {
 	op, once := operation{commands: s.drawCommands(writeTemplates, collectionWrites), transaction: transaction}, s.cluster.chance(0.6)
 	// A read in a pipeline has no ID, and would see the later writes if it were sent again.
 	if len(op.commands) > 1 && (transaction || !once) {
-		op.commands = slices.Insert(op.commands, 1, s.drawCommands(readTemplates, collectionReads)...)
+		op.commands = slices.Insert(op.commands, 1, s.drawCommands(readTemplates, s.laterReads())...)
 	}
 	for i := range op.commands {
 		if once && (i == 0 || !transaction) {
