@@ -23,6 +23,10 @@ A server counts an expired key until it removes it. A primary removes those that
 So on a disagreement the import scans that primary, waits a second, and counts once more. With 62,400 keys, of which 200 expired each second, Redis 7.0, Redis 8.8 and Valkey 9.1
 each verified at the first pass, as primaries and as replicas. A first version counted only values that were not empty, and a tester's hashes whose last field had expired failed it. A scan may list a key twice, which can only cost another pass, unless it hides a missing key in that same pass.
 
+The room that this leaves for expiry was too much in one case. A tester gave up a migration in a cache whose keys kept expiring, and the stranded keys, which had TTLs, were lost with `Verified`.
+Counting by deadlines would only narrow that room, since a server removes expired keys when it likes. So that cause is looked for directly: a scanned key of another server's slot must be readable.
+Redis 8.8 hides such keys from a scan, so there `DBSIZE` is held against the sum of `CLUSTER SLOT-STATS`. Any other cause that overlooks only keys with TTLs, and fewer than expire meanwhile, would still pass.
+
 ## Unknown commands
 
 | Option | Verdict |

@@ -56,6 +56,8 @@ func (s *source) miscount(ctx context.Context, before, found census) (disagreeme
 			disagreement = fmt.Sprintf("%d keys were found where the source counts %d", found.all, after.all)
 		case after.lasting >= 0 && (found.lasting < after.lasting || found.lasting > before.lasting):
 			disagreement = fmt.Sprintf("%d keys without a TTL were found where the source counts %d", found.lasting, after.lasting)
+		case after.all != before.all:
+			return s.hiddenKeys(ctx, v)
 		default:
 			return "", nil
 		}

@@ -78,7 +78,7 @@ func (im *importer) open(ctx context.Context) (err error) {
 	if im.Database != nil {
 		im.Source.database = int(*im.Database)
 	}
-	im.target = &server{UniversalClient: im.Target.connect(), role: "target", report: im.report, spillDir: spillDir}
+	im.target = &server{UniversalClient: im.Target.connect(), role: "target", holdfast: true, report: im.report, spillDir: spillDir}
 	im.watchers = im.Target.connect()
 	if err := im.checkTarget(ctx); err != nil {
 		return err

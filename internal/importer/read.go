@@ -191,8 +191,12 @@ func bytesIn(reply any) int {
 // askPage asks for size rows, or for fewer if the reply would be too large. It gives take the size of
 // the next page, or 0 after the last.
 func (r keyReader) askPage(size int, page func(size int) command, take func(rows []any, next int)) {
-	q := r.ask(page(size), func(r keyReader, reply any) {
-		if len(array(reply)) < size || r.value.flaw != "" {
+	c, full := page(size), size
+	if r.holdfast && c[0] == "XPENDING" { // it gives a short page in place of a refusal, so only an empty one is the last
+		full = 1
+	}
+	q := r.ask(c, func(r keyReader, reply any) {
+		if len(array(reply)) < full || r.value.flaw != "" {
 			take(array(reply), 0)
 		} else {
 			take(array(reply), nextPage(size, reply))

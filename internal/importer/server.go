@@ -61,6 +61,7 @@ type command = []any
 type server struct {
 	redis.UniversalClient
 	role             string
+	holdfast         bool
 	report           *report
 	spillDir         string // where its large values are kept while they are compared
 	hasMemoryLimit   bool

@@ -24,15 +24,15 @@ type source struct {
 	*server
 	endpoint  Endpoint
 	clustered bool
-	holdfast  bool          // it does not count as clustered, since any node scans and serves every key
 	directory *redis.Client // it reaches whichever node is up
 	effects   sync.Map      // of the commands that its servers have described, by name
 	overrules bool          // the user has said that it is right, which stands in for a history that it does not keep
 
-	histories []history           // of the primaries that are being read
-	evicted   map[string]int64    // how many keys each had evicted, by run ID
-	budget    int                 // how many bytes may be asked for at a time
-	inFlight  *semaphore.Weighted // holds that many
+	histories   []history           // of the primaries that are being read
+	evicted     map[string]int64    // how many keys each had evicted, by run ID
+	foreignKeys map[string]int64    // how many keys of others' slots each listed in the last scan, by address
+	budget      int                 // how many bytes may be asked for at a time
+	inFlight    *semaphore.Weighted // holds that many
 }
 
 // errUnknownServer refuses a connection. A restarted server may have lost keys, and it does not know a scan's cursor.
@@ -104,7 +104,7 @@ func openSource(ctx context.Context, e Endpoint, reader *server) (*source, error
 	about, err := parseInfo(s.directory.Info(ctx).Result())
 	major, _, _ := strings.Cut(about["redis_version"], ".")
 	s.holdfast = about.isHoldfast()
-	s.clustered = about["cluster_enabled"] == "1" && !s.holdfast
+	s.clustered = about["cluster_enabled"] == "1" && !s.holdfast // any of its nodes scans and serves every key
 	switch {
 	case err != nil:
 		err = s.greetingFailed(err, "--from")
@@ -327,8 +327,15 @@ func (s *source) hasOtherDatabases(v survey) bool {
 
 // scan gives the keys of a survey's servers in batches. A key may come twice.
 func (s *source) scan(ctx context.Context, v survey, take func(keys []string) error) error {
+	s.foreignKeys = map[string]int64{}
 	for address := range v.primaries {
-		if err := s.scanPrimary(ctx, s.pinned(v).options(address), take); err != nil {
+		err := s.scanPrimary(ctx, s.pinned(v).options(address), func(keys []string) error {
+			if err := s.checkForeignKeys(ctx, v, address, keys); err != nil {
+				return err
+			}
+			return take(keys)
+		})
+		if err != nil {
 			return err
 		}
 	}

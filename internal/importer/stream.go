@@ -172,17 +172,32 @@ func (r keyReader) readGroup(s *stream, info map[string]any) {
 	if read, known := info["entries-read"].(int64); known {
 		g.read = read
 	}
-	r.ask(command{"XINFO", "CONSUMERS", r.key, name}, func(_ keyReader, reply any) {
-		for _, row := range array(reply) {
-			g.consumers[text(properties(row)["name"])] = true
+	r.ask(command{"XINFO", "CONSUMERS", r.key, name}, g.takeConsumers).excuse = func(r keyReader, _ error) bool {
+		if r.holdfast { // they may be too many for one reply
+			r.pageConsumers(g, name, 0)
 		}
-	})
+		return r.holdfast
+	}
 	r.askRange(command{"XPENDING", r.key, name}, "-", command{"+"}, pageSize, func(row []any) {
 		d := delivery{id: parseID(at(row, 0)), group: name, consumer: text(at(row, 1)), count: number(at(row, 3))}
 		if idle := number(at(row, 2)); idle >= 0 { // a released entry has been idle for ever
 			d.time = time.Now().UnixMilli() - idle
 		}
 		s.addDelivery(d, r.spillDir)
+	})
+}
+
+func (g *consumerGroup) takeConsumers(_ keyReader, reply any) {
+	for _, row := range array(reply) {
+		g.consumers[text(properties(row)["name"])] = true
+	}
+}
+
+func (r keyReader) pageConsumers(g *consumerGroup, name string, offset int) {
+	r.ask(command{"XCONSUMERS", r.key, name, offset, pageSize}, func(r keyReader, reply any) {
+		if g.takeConsumers(r, reply); len(array(reply)) > 0 {
+			r.pageConsumers(g, name, offset+len(array(reply)))
+		}
 	})
 }
 

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"strings"
 	"testing"
-
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // The source comes back from a file that lacks one key of four. The other three must stay.
@@ -27,19 +25,4 @@ func TestAnImportKeepsWhatASourceLostWithAFewOfItsKeys(t *testing.T) {
 	to.answers(t, "2", "GET", "b")
 	to.answers(t, "3", "GET", "c")
 	must(t, symptom)
-}
-
-// The stream must be copied all the same.
-func TestAnImportVerifiesAStreamOfVeryManyConsumers(t *testing.T) {
-	s, to := startSource(t), emptyTarget(t, startCluster(t))
-	addCrowdedStream(t, s)
-	var symptom error
-	if j := to.start(t, s.flags); j.Wait() != nil {
-		if !strings.Contains(j.output(), `key "jobs": it cannot be compared`) {
-			t.Fatal(j.output())
-		}
-		symptom = errors.New("the import lists the stream as one that it cannot compare")
-	}
-	to.answers(t, "2", "XLEN", "jobs")
-	knownbug.Expect(t, "N215", symptom)
 }

@@ -101,6 +101,16 @@ func testHalfMovedSlot(t *testing.T, _ source, to target) {
 	if got := fmt.Sprint(to.MGet(ctx, "moved", "{moved}not").Val()); got != "[1 2]" {
 		t.Errorf("the target has %s", got)
 	}
+
+	// I600. The migration is given up. Redis 8.8 hides the key that it leaves, so there the counts must show it.
+	for _, node := range []source{a, b} {
+		run(t, node, fmt.Sprint("CLUSTER SETSLOT ", slot, " STABLE"))
+	}
+	phrase := `key "moved": it is on ` + b.Options().Addr
+	if len(b.Keys(ctx, "*").Val()) == 0 {
+		phrase = "1 keys were found where the source counts 2"
+	}
+	emptyTarget(t, to.cluster).start(t, a.flags, "--verify-only").ends(t, false, phrase)
 }
 
 func testAnotherDatabase(t *testing.T, s source, to target) {

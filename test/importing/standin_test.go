@@ -11,21 +11,26 @@ import (
 	"testing"
 )
 
-// A standIn makes Redis 7.0 answer as a server that the tests cannot install. It takes a command in capitals,
+// A standIn makes a server answer as another that the tests cannot install. It takes a command in capitals,
 // and a function that gets the real server's reply to it.
 type standIn func(command string, ask func() string) (reply string)
 
 // behind gives flags that reach the source through a stand-in.
 func (s source) behind(t *testing.T, answer standIn) []string {
+	return append([]string{"--from", answer.listen(t, s.Options().Addr)}, s.flags[2:]...)
+}
+
+// listen takes the real server's address, and gives its own.
+func (answer standIn) listen(t *testing.T, server string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			go answer.serve(t.Context(), client, s.Options().Addr)
+			go answer.serve(t.Context(), client, server)
 		}
 	}()
-	return append([]string{"--from", listener.Addr().String()}, s.flags[2:]...)
+	return listener.Addr().String()
 }
 
 func (answer standIn) serve(ctx context.Context, client net.Conn, address string) {

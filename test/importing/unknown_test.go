@@ -17,6 +17,34 @@ import (
 // I600. The stand-in is a cluster of one node that has numbered databases, as in Valkey 9.
 func testDatabaseOfACluster(t *testing.T, s source, to target) {
 	run(t, s, "MSET a one b one; MOVE a 1; MOVE b 1")
+	flags := s.asCluster(t, func(_ string, ask func() string) string { return ask() })
+	to.start(t, flags, "--database", "1").ends(t, true, "of the source (2)")
+	to.answers(t, "one", "GET", "a")
+	to.answers(t, "one", "GET", "b")
+}
+
+// I600. The stand-in is a Redis 8.8 that counts a key of another's slot, and hides it. Another key expires
+// once it has been read, so the pass finds as many as are left.
+func testHiddenKey(t *testing.T, s source, to target) {
+	run(t, s, "SET a 1 EX 5000")
+	run(t, to, fmt.Sprint("SET a 1 PXAT ", s.Do(t.Context(), "PEXPIRETIME", "a").Val()))
+	var read atomic.Bool
+	flags := s.asCluster(t, func(command string, ask func() string) string {
+		switch {
+		case strings.HasPrefix(command, "CLUSTER SLOT-STATS"):
+			return "*1\r\n*2\r\n:0\r\n*2\r\n" + bulk("key-count") + ":0\r\n"
+		case strings.HasPrefix(command, "PEXPIRETIME"):
+			read.Store(true)
+		case !read.Load():
+			return withInfo("keys=1,expires=1", "keys=2,expires=2")(command, ask)
+		}
+		return ask()
+	})
+	to.start(t, flags, "--verify-only").ends(t, false, "had 1 keys of slots that it does not serve")
+}
+
+// asCluster is behind, for a stand-in that is also a cluster of one node.
+func (s source) asCluster(t *testing.T, answer standIn) []string {
 	var port atomic.Value
 	flags := s.behind(t, func(command string, ask func() string) string {
 		switch command {
@@ -25,13 +53,11 @@ func testDatabaseOfACluster(t *testing.T, s source, to target) {
 		case "CLUSTER SHARDS":
 			return "*0\r\n"
 		}
-		return withInfo("cluster_enabled:0", "cluster_enabled:1")(command, ask)
+		return withInfo("cluster_enabled:0", "cluster_enabled:1")(command, func() string { return answer(command, ask) })
 	})
 	_, listening, _ := net.SplitHostPort(flags[1])
 	port.Store(listening)
-	to.start(t, flags, "--database", "1").ends(t, true, "of the source (2)")
-	to.answers(t, "one", "GET", "a")
-	to.answers(t, "one", "GET", "b")
+	return flags
 }
 
 // I600. Whatever makes a pass overlook a key, the source's count shows it.

@@ -90,7 +90,6 @@ func testRestartBetweenScans(t *testing.T, s source, to target) {
 	j.ends(t, false, "3000 not copied, as listed")
 }
 
-// The target takes these entries, but cannot give both in the one reply that describes the stream.
 // addCrowdedStream makes one whose consumers' names do not fit in a reply of Holdfast.
 func addCrowdedStream(t *testing.T, s source) {
 	run(t, s, "XADD jobs * a 1; XADD jobs * a 2; XGROUP CREATE jobs g 0")
@@ -105,10 +104,27 @@ func testStreamOfLargeEntries(t *testing.T, s source, to target) {
 	to.answers(t, "2", "XLEN", "jobs")
 }
 
+// N215. A thousand pending entries of the consumer with the longest name do not fit in one reply either.
+func testCrowdedStream(t *testing.T, s source, to target) {
+	addCrowdedStream(t, s)
+	run(t, s, strings.Repeat("XADD jobs * a 3;", 1000)+"XREADGROUP GROUP g "+strings.Repeat("x", 10_000)+" STREAMS jobs >")
+	to.start(t, s.flags).ends(t, true, " 1 written")
+	run(t, s, "XGROUP DELCONSUMER jobs g 9"+strings.Repeat("x", 1000))
+	to.start(t, s.flags, "--verify-only").ends(t, false, `key "jobs": the target has another value`)
+}
+
+// The stand-in is a target that has not been finalized, and so cannot list consumers in pages.
 func testUnreadableStream(t *testing.T, s source, to target) {
 	addCrowdedStream(t, s)
 	run(t, s, "MSET a 1 b 2")
-	to.start(t, s.flags).ends(t, false, `key "jobs": it cannot be compared`, "1 not copied, as listed")
+	older := standIn(func(command string, ask func() string) string {
+		if strings.HasPrefix(command, "XCONSUMERS") {
+			return "-ERR unknown command\r\n"
+		}
+		return ask()
+	}).listen(t, to.Options().Addr)
+	flags := []string{"import", "--state", to.state, "--to-password-file", to.cluster.PasswordFile, "--to", older}
+	startJob(t, append(flags, s.flags...)...).ends(t, false, `key "jobs": it cannot be compared`, "1 not copied, as listed")
 	to.answers(t, "3", "DBSIZE", "ALL")
 }
 
