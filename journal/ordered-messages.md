@@ -51,7 +51,7 @@ Three nodes with six groups shared three cores with the clients, on a busy machi
 | 1 | 100 | 1,000 | plain | 10,600 to 12,900 | **447 to 492** | |
 | 1 | 100 | 1,000 | none | 18,400 to 20,800 | 14,900 to 19,900 | |
 
-None was late at level 6. The row in bold is the price of the order. A session reads only 64 such turns ahead, so a long pipeline is slowed and not refused. In the last row, each script travels as a batch of one, to carry its mark.
+None was late at level 6. The row in bold is the price of the order: see [A600](bugs/A600-publishing-pipelines-take-turns.md). In the last row, each script travels as a batch of one, to carry its mark.
 
 ## What is left
 

@@ -33,6 +33,7 @@ type connection struct {
 	call    *Call
 	replies [][]byte
 	owed    int
+	unread  bool // the session has paused in it
 }
 
 // everyGroup is the group of a connection on which those commands do cover the whole cluster.
@@ -82,20 +83,31 @@ func (k *connection) read(op operation, call *Call) {
 	}
 	k.op, k.call, k.replies, k.owed = op, call, nil, len(commands)
 	k.session.Receive(input, k.now())
-	progress := session.HasMore
-	for progress == session.HasMore {
-		progress = k.session.Parse(k.now())
-	}
-	if progress != session.NeedsInput {
-		k.node.cluster.Failf("%s stopped reading %v", k.node.Name, call)
-	}
+	k.parse()
 	k.step()
 	k.submitCalls()
 }
 
+// parse lets the session pause only in an operation that is exempt from AnswerWithin.
+func (k *connection) parse() {
+	progress := session.HasMore
+	for progress == session.HasMore {
+		progress = k.session.Parse(k.now())
+	}
+	if k.unread = progress == session.Paused && k.op.blocks; progress != session.NeedsInput && !k.unread {
+		k.node.cluster.Failf("%s stopped reading %v", k.node.Name, k.call)
+	}
+}
+
+func (k *connection) advance() {
+	for k.session.Advance(k.now()); k.unread && !k.session.Paused(); k.session.Advance(k.now()) {
+		k.parse()
+	}
+}
+
 // step advances the session, and takes its replies.
 func (k *connection) step() {
-	for k.session.Advance(k.now()); k.session.HasReplies(); k.session.Advance(k.now()) {
+	for k.advance(); k.session.HasReplies(); k.advance() {
 		out := k.session.TakeReplies()
 		encoded, _ := out.Encode(nil)
 		header := resp.AppendArray(nil, len(slices.Collect(out.ErrorWords())))
@@ -186,6 +198,10 @@ func (f *flight) Answer(reply []byte, ending core.Ending) {
 	if bytes.HasPrefix(reply, []byte("-OOM")) && k.op.isPipeline() {
 		k.session.Abort(k.now())
 		k.hungUp = true
+		if k.unread { // those commands will get no reply
+			k.unread = false
+			k.call.end(nil)
+		}
 	}
 	k.resume()
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/mover"
@@ -337,6 +338,28 @@ func TestAGroupThatIsDownHoldsUpNoOtherChannelAndNoWrite(t *testing.T) {
 	resume()
 	a.Run(AnswerWithin)
 	a.expectHeard(upTo(100), down)
+}
+
+func TestALongPipelineOfScriptsThatPublishFromManySlots(t *testing.T) {
+	const count = 100
+	for _, delay := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond} {
+		a := newAnnouncing(t, level.Newest, delay)
+		s, op := a.listen(0, "SUBSCRIBE", "news"), operation{blocks: true}
+		for number := range count {
+			op.commands = append(op.commands, []string{"EVAL", publishing("PUBLISH", "news", number), "1", fmt.Sprint("key", number)})
+		}
+		call := a.writer.submit(everyGroup, op)
+		if a.RunUntil(2*time.Minute, func() bool { return call.Ended }); !call.Served() || strings.Contains(call.Reply, "\n-") {
+			t.Fatalf("on links of %v, %d scripts were refused with no fault", delay, strings.Count(call.Reply, "\n-"))
+		}
+		a.Run(AnswerWithin)
+		a.expectHeard(upTo(count), s)
+		var symptom error
+		if took := call.EndedAt - call.BeganAt; took > AnswerWithin {
+			symptom = fmt.Errorf("on links of %v, the last reply came after %v", delay, took)
+		}
+		knownbug.Expect(t, "A600", symptom)
+	}
 }
 
 // One group cannot reach the channel's, so its messages are left behind by those that follow them.

@@ -20,8 +20,9 @@ const (
 	checkFrom, maxChecks = 32, 256
 	// A PUBLISH asks again at once so many times, which is usually enough, and then after patientPause.
 	quickAwaits = 4
-	// maxTurnsAhead is how many turns a session reads ahead. Each takes a round trip, so the commands of a longer pipeline would run out of time.
-	maxTurnsAhead = 64
+	// Each turn takes a round of consensus. A session reads ahead only as many as fit in turnsAheadFor, or the later
+	// ones would run out of time. Until it has timed a round, it reads ahead firstTurnsAhead.
+	turnsAheadFor, firstTurnsAhead = StartWithin / 2, 3
 )
 
 // messageOrder is a session's part of this.
@@ -35,6 +36,7 @@ type messageOrder struct {
 	turns    int
 	turnSlot uint16
 	lastTurn *request
+	round    time.Duration // about the longest that such a request has lately taken, or zero
 
 	awaiting bool
 	awaits   int           // that have failed in a row
@@ -54,9 +56,23 @@ func (p *pipeline) noteTurn(r *request) {
 	case p.unanswered == 1:
 		o.turns, o.turnSlot = 0, r.data.Slot
 	case r.data.Slot != o.turnSlot && r.data.MentionsPublish():
-		if o.turns, o.turnSlot = o.turns+1, r.data.Slot; o.turns%maxTurnsAhead == 0 {
-			o.lastTurn = r
+		if o.turns, o.turnSlot = o.turns+1, r.data.Slot; o.turns >= o.turnsAhead() {
+			o.turns, o.lastTurn = 0, r
 		}
+	}
+}
+
+func (o *messageOrder) turnsAhead() int {
+	if o.round == 0 {
+		return firstTurnsAhead
+	}
+	return int(turnsAheadFor / o.round)
+}
+
+// timeRound is called for each batch as it completes.
+func (p *pipeline) timeRound(b *slotBatch) {
+	if o := &p.order; o.mayPublish && b.mayPublishNow() {
+		o.round = max(p.now-b.submittedAt, o.round-o.round/8, 1)
 	}
 }
 

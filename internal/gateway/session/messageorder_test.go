@@ -1,7 +1,6 @@
 package session
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -103,22 +102,6 @@ func TestAWriteThatWasPutOffIsRefusedInTime(t *testing.T) {
 	p.complete(always("+OK"))
 	p.expect(":0")
 	p.expectNothingHeld()
-}
-
-func TestALongPipelineOfTurnsIsSlowedAndNotRefused(t *testing.T) {
-	const count = 4 * maxTurnsAhead
-	var commands []string
-	for i := range count {
-		commands = append(commands, strings.Split(publishingIn(fmt.Sprint("key", i), "text"), ",")...)
-	}
-	p := newPublisher(t, commands...)
-	for p.advanceInput(); len(p.calls) > 0; p.advanceInput() {
-		p.runNewest()
-		p.wait(StartWithin / count)
-	}
-	if output := p.output(); strings.Count(output, "*2") != count {
-		t.Errorf("%d transactions of %d have run", strings.Count(output, "*2"), count)
-	}
 }
 
 func TestAPublishWaitsForItsConnectionsQueuedMessages(t *testing.T) {
