@@ -84,6 +84,13 @@ func (r *router) hasExpired(route entry.Route) bool {
 	}
 }
 
+// isTooLate is hasExpired for the leader that is about to log an attempt. A lone voter waits
+// for no heartbeat, which would show it a freeze. So it takes any step of its wall clock for one.
+func (g *group) isTooLate(route entry.Route) bool {
+	return g.core.router.hasExpired(route) ||
+		route.Expiry != (entry.Expiry{}) && g.core.node.SteppedSince(route.Expiry.Reading) && g.Members().Quorum() == 1
+}
+
 // sendRequest sends an attempt to another node, with its expiry, and reports false if it certainly does not.
 // AppendRequest adds the encoded request, which is of the given size.
 func (r *router) sendRequest(to cluster.NodeID, g cluster.GroupID, route entry.Route, arrivedBy int64, size int, appendRequest func([]byte) []byte, flow *link.Flow) bool {

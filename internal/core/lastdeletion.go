@@ -42,7 +42,7 @@ func (g *group) mayDeleteWithoutRoom(write *kv.Request) bool {
 }
 
 func (g *group) deleteWithoutRoom(route entry.Route, write *kv.Request) {
-	if g.core.router.hasExpired(route) {
+	if g.isTooLate(route) {
 		g.reply(route, expired, nil)
 		return
 	}

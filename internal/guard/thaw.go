@@ -9,6 +9,9 @@ import "time"
 // ThawedSince reports whether the monotonic clock may have stood still since it showed the given time.
 func (n *Node) ThawedSince(reading time.Duration) bool { return reading <= n.thawedAt }
 
+// SteppedSince reports whether the wall clock has stepped since the monotonic clock showed the given time, as it does in a thaw.
+func (n *Node) SteppedSince(reading time.Duration) bool { return reading < n.steppedAt }
+
 // noteThaw takes the peer's next heartbeat. The last one echoed a time of this node's, and the peer
 // has counted how long ago that was. An echo from before the last thaw would only show that one again.
 func (p *Peer) noteThaw(next Heartbeat) {
