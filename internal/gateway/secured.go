@@ -47,9 +47,12 @@ func (g *Gateway) secure(conn net.Conn, config *tls.Config) *secured {
 func (c *connection) shakeHands(ctx context.Context) net.Conn {
 	s := c.secured
 	defer s.endHandshake()
+	s.records.BeginHandshake()
+	defer s.records.EndHandshake()
 	s.records.After(loginBytes, func() { c.gateway.noteWordy(c) })
 	if s.HandshakeContext(ctx) != nil {
 		c.abort()
+		s.records.Close() // which spares the poller a socket, and is not taken for a client that gave up on a request
 	}
 	s.records.socket = &c.socket
 	return s.records.Conn.Conn

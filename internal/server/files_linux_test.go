@@ -12,7 +12,7 @@ import (
 
 // While the kernel grows the table, the node can open no file.
 func TestTheTableOfOpenFilesIsGrownBeforeClientsCome(t *testing.T) {
-	sendFromACrowd(t, serveWithCertificate(t, nil).client.address.String(), nil)
+	sendFrom(t, crowdSize, serveWithCertificate(t, nil).client.address.String(), nil)
 	var files syscall.Rlimit
 	status, err := os.ReadFile("/proc/self/status")
 	if err != nil || syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {

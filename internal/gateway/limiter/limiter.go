@@ -1,169 +1,113 @@
-// Package limiter keeps the work that strangers can ask for, such as TLS handshakes
-// and HTTP requests, from crowding out the node's loop.
-//
-// Go shares the processors equally among runnable goroutines. If a thousand connections
-// have input at once, the loop waits behind them all, and misses its heartbeats. At a
-// limiter they sleep in line instead. The first in line goes to the back of Go's run
-// queue, and only then lets the next follow. So one passes for each round of that queue: at
-// once while a processor is idle, and otherwise after everything else has had a turn. Nothing is
-// held afterwards, so a connection that then waits, for whatever reason, keeps no other waiting.
-//
-// A round is long while a node is flooded at its other port. So a few in each tenth of a second pass
-// without one, which is too few to crowd anything out, and a lone scrape or handshake loses no time.
-//
-// It imports nothing of Holdfast's.
 package limiter
 
 import (
-	"net"
+	"container/list"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
-// In each period, so many pass without going to the back of the run queue. An HTTP request passes twice.
 const (
+	// A round of the run queue is long while a node is flooded at its other port. So in each period a few turns
+	// begin without one, which is too few to crowd anything out, and a lone scrape or handshake loses no time.
 	freePasses = 8
 	period     = 100 * time.Millisecond
+	// One new handshake in oldestEvery is the oldest. That lets in a client that has outwaited an impatient crowd, and
+	// closes the sockets of those that have left. The share is small, since an old client may leave before it has the answer.
+	oldestEvery = 8
 )
 
-// Limiter is one line of connections. The zero value is ready.
+// Limiter gives turns to the connections of one port. The zero value is ready.
 type Limiter struct {
-	once sync.Once
-	line chan struct{}
+	mu    sync.Mutex
+	turns int // that are being had
 
-	// These belong to the first in line.
+	// Both hold *waiter, oldest first. The hellos are the first inputs of handshakes.
+	hellos, others list.List
+	round          int // how many of the others go before the next hello
+	begun          int // hellos that got a turn, less those whose clients had left
+
 	periodBegan time.Time
-	passed      int
+	passed      int // in that period
 }
 
-// admit returns once the first in line may pass.
-func (t *Limiter) admit() {
-	if time.Since(t.periodBegan) >= period {
-		t.periodBegan, t.passed = time.Now(), 0
+// waiter is one request for a turn.
+type waiter struct {
+	granted chan struct{}
+	mayRun  bool // without going to the back of the run queue
+}
+
+// mostTurns leaves the loop's two threads their processors, and at least one to everything else.
+func mostTurns() int { return max(1, (runtime.GOMAXPROCS(0)-1)/2) }
+
+// await returns true with a turn, which must be ended, or false once closed is.
+func (l *Limiter) await(isHello bool, closed <-chan struct{}) bool {
+	w, queue := &waiter{granted: make(chan struct{})}, &l.others
+	if isHello {
+		queue = &l.hellos
 	}
-	if t.passed++; t.passed > freePasses {
-		runtime.Gosched()
-	}
-}
-
-// Wrap puts a connection behind the limiter.
-func (t *Limiter) Wrap(socket net.Conn) *Conn {
-	t.once.Do(func() { t.line = make(chan struct{}, 1) })
-	closed := make(chan struct{})
-	return &Conn{Conn: socket, limiter: t, closed: closed, noteClosed: sync.OnceFunc(func() { close(closed) })}
-}
-
-// Listener puts every connection that it accepts behind one limiter.
-type Listener struct {
-	net.Listener
-	limiter Limiter
-}
-
-// Accept returns a *Conn.
-func (l *Listener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return l.limiter.Wrap(socket), nil
-}
-
-// Conn is a connection whose reader passes the limiter whenever it has got input.
-type Conn struct {
-	net.Conn
-	limiter    *Limiter
-	closed     chan struct{}
-	noteClosed func()
-	exempt     atomic.Bool
-	wait       waitInLine
-
-	// These belong to the reader.
-	left    int
-	reached func()
-}
-
-// After has the reader call reached, once it has read so many more bytes.
-func (c *Conn) After(bytes int, reached func()) { c.left, c.reached = bytes, reached }
-
-func (c *Conn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if n > 0 && !c.Pass() {
-		return 0, net.ErrClosed
-	}
-	if c.reached != nil {
-		if c.left -= n; c.left <= 0 {
-			c.reached()
-			c.reached = nil
+	l.mu.Lock()
+	place := queue.PushBack(w)
+	l.grant()
+	l.mu.Unlock()
+	select {
+	case <-w.granted:
+	case <-closed:
+		if l.withdraw(queue, place) {
+			return false
 		}
 	}
-	return n, err
-}
-
-// Pass waits for the connection's turn. It returns false if the connection is closed first.
-func (c *Conn) Pass() bool {
-	if c.exempt.Load() {
-		return true
+	if !w.mayRun {
+		runtime.Gosched()
 	}
-	c.wait.begin()
-	defer c.wait.end()
-	select {
-	case c.limiter.line <- struct{}{}:
-		c.limiter.admit()
-		<-c.limiter.line
-		return true
-	case <-c.closed:
-		return false
-	}
+	return true
 }
 
-// Exempt lets the connection skip the limiter from now on.
-func (c *Conn) Exempt() { c.exempt.Store(true) }
-
-// Close also takes the connection out of the line.
-func (c *Conn) Close() error {
-	c.noteClosed()
-	return c.Conn.Close()
+// withdraw returns false if the turn has been granted meanwhile.
+func (l *Limiter) withdraw(queue *list.List, place *list.Element) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before := queue.Len()
+	queue.Remove(place)
+	return queue.Len() < before
 }
 
-// Waited returns how long the connection has spent in line, over its first few passes.
-func (c *Conn) Waited() time.Duration { return c.wait.total() }
-
-// countedPasses is more than a handshake takes. A stranger could stay in line for good, by sending a byte at a time.
-const countedPasses = 16
-
-// waitInLine adds up one connection's waits.
-type waitInLine struct {
-	mu     sync.Mutex
-	passes int
-	past   time.Duration
-	since  time.Time // zero unless a wait is being counted
+func (l *Limiter) endTurn() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.turns--
+	l.grant()
 }
 
-func (w *waitInLine) begin() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.passes++; w.passes <= countedPasses {
-		w.since = time.Now()
+// noteLeft takes back the count of a hello whose client had left, so that the next is taken from the same end.
+func (l *Limiter) noteLeft() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.begun--
+}
+
+// grant is called with the lock held.
+func (l *Limiter) grant() {
+	for l.hellos.Len()+l.others.Len() > 0 && l.turns < mostTurns() {
+		if time.Since(l.periodBegan) >= period {
+			l.periodBegan, l.passed = time.Now(), 0
+		}
+		l.turns++
+		l.passed++
+		w := l.takeNext()
+		w.mayRun = l.passed <= freePasses
+		close(w.granted)
 	}
 }
 
-func (w *waitInLine) end() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.past, w.since = w.past+w.present(), time.Time{}
-}
-
-func (w *waitInLine) total() time.Duration {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.past + w.present()
-}
-
-func (w *waitInLine) present() time.Duration {
-	if w.since.IsZero() {
-		return 0
+func (l *Limiter) takeNext() *waiter {
+	if l.hellos.Len() == 0 || l.round > 0 && l.others.Len() > 0 {
+		l.round = max(l.round-1, 0)
+		return l.others.Remove(l.others.Front()).(*waiter)
 	}
-	return time.Since(w.since)
+	l.round = l.others.Len()
+	if l.begun++; l.begun%oldestEvery == 0 {
+		return l.hellos.Remove(l.hellos.Front()).(*waiter)
+	}
+	return l.hellos.Remove(l.hellos.Back()).(*waiter)
 }

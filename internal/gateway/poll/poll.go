@@ -77,6 +77,12 @@ func (*Queue) AcceptAll(l net.Listener, most int) (sockets []int, err error) {
 	return sockets, errors.Join(failure, err)
 }
 
+// HasHungUp reports whether a connection's peer has closed its side, even if some input is still unread.
+func HasHungUp(conn net.Conn) (has bool) {
+	_ = withSocket(conn, func(fd uintptr) { has = new(Queue).Ending(int(fd))&Closing != 0 }) // a failure finds nothing
+	return has
+}
+
 func withSocket(owner any, use func(fd uintptr)) error {
 	file, is := owner.(syscall.Conn)
 	if !is {
