@@ -10,7 +10,7 @@ import (
 
 // TestReadmeNamesWhatExists keeps the table that maps the model to the code from going stale.
 func TestReadmeNamesWhatExists(t *testing.T) {
-	quoted := regexp.MustCompile("`([\\w.]+)`")
+	quoted := regexp.MustCompile("`([\\w./]+)`")
 	_, table, _ := strings.Cut(readAll(t, "README.md"), "| In the model | In the code |\n")
 	table, _, _ = strings.Cut(table, "\n\n")
 	for row := range strings.SplitSeq(table, "\n") {
