@@ -44,7 +44,7 @@ With the default at the newest level, every eleventh case of every sweep was run
 One staged test of `core` and four of `kv` leant on an old level, and three of `storage` on values without checksums. [test-changes.md](test-changes.md) has each.
 
 One deletion cost a rule its test. A link that has yet to meet its peer now carries a write's time, so nothing in this tree sends a write without one, and that mutant survived.
-`3f89889` still does, so `TestALeaderWhoseClocksStoppedShortensNoLifeThatComesUndated` now sends it by hand.
+`3f89889` still does, so `TestALeaderWhoseClocksStoppedShortensNoTTLThatComesUndated` now sends it by hand.
 
 The 5,100 cases that used to be the only ones at level 3 now begin there and are raised. In half of them about half of the nodes have links of level 3 until a fault restarts them.
 That tests the choices that this program makes by a link's level. It is not the old code, which only the tests of real processes run.

@@ -7,14 +7,14 @@ import (
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
-// Requests follow a released slot faster than its last parcel does. On slow links they have no time to be refused
-// and come again. So the target's leader keeps them until that parcel arrives, and logs them right behind it.
+// Requests follow a released slot faster than its last migration batch does. On slow links they have no time to be refused
+// and come again. So the target's leader keeps them until that migration batch arrives, and logs them right behind it.
 
 // adoption is a leader's part of that. Its times are awake times.
 type adoption struct {
 	early    candidateQueue
 	endsAt   time.Duration // the wait of the oldest of those
-	loggedBy time.Duration // until then, the last parcel is taken to be in the log
+	loggedBy time.Duration // until then, the last migration batch is taken to be in the log
 }
 
 // awaitsAdoption reports whether it has seen to a request, whose slot the group is about to adopt.
@@ -29,7 +29,7 @@ func (l *leaderState) awaitsAdoption(route entry.Route, req *kv.Request, arrived
 	case now < a.loggedBy && l.mustShed(route, true, req.Size()):
 		g.shed(route)
 	case now < a.loggedBy:
-		g.write(route, req) // any other read would run before the parcel is applied
+		g.write(route, req) // any other read would run before the migration batch is applied
 	case !a.early.add(0, route, req.Append(nil), arrivedBy):
 		g.shed(route)
 	case len(a.early.waiting) == 1:
@@ -43,11 +43,11 @@ func (g *group) isAboutToAdopt(req *kv.Request) bool {
 		g.Guard.SlowestRoundTrip() > g.core.node.Timing.Heartbeat
 }
 
-// adoptionTime is ample for the last parcel to arrive, or to be committed.
+// adoptionTime is ample for the last migration batch to arrive, or to be committed.
 func (g *group) adoptionTime() time.Duration { return 2 * g.Guard.SlowestRoundTrip() }
 
-// followLastParcel is called once the parcel is in the draft.
-func (l *leaderState) followLastParcel() {
+// followLastMigrationBatch is called once the migration batch is in the draft.
+func (l *leaderState) followLastMigrationBatch() {
 	g := l.group
 	l.adoption.loggedBy = g.core.node.Awake() + g.adoptionTime()
 	for _, r := range l.adoption.early.takeAll() {
@@ -57,7 +57,7 @@ func (l *leaderState) followLastParcel() {
 	}
 }
 
-// endLateAdoption sends the requests back if the parcel is late, so that they do not end in doubt.
+// endLateAdoption sends the requests back if the migration batch is late, so that they do not end in doubt.
 func (g *group) endLateAdoption() {
 	if a := &g.leader.adoption; g.core.node.Awake() >= a.endsAt {
 		for _, r := range a.early.takeAll() {

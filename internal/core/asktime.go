@@ -10,12 +10,12 @@ import (
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// Below the sixth level, an origin asks the voters for the time while a write that gives a life travels,
+// Below the sixth level, an origin asks the voters for the time while a write that gives a TTL travels,
 // and they answer to the leader. Their answers arrive one one-way delay after the write,
 // where the leader's own question would take two.
 //
 // A question names the origin's newest ticket, so its answers were read from the clocks after every write up
-// to that one had arrived. Nothing is asked twice: if answers are lost, heartbeats serve, as lives.go describes.
+// to that one had arrived. Nothing is asked twice: if answers are lost, heartbeats serve, as ttls.go describes.
 
 // timeQuestions is the groups whose voters this node must ask for the time.
 type timeQuestions struct {

@@ -19,7 +19,7 @@ func clusterWithDelay(o sim.Options, l level.Level, oneWay time.Duration) *sim.C
 }
 
 // The leader dies before the write reaches it, while the write waits for the time, or after it is proposed.
-func TestALifeOutlastsAFailoverOnSlowLinks(t *testing.T) {
+func TestATTLOutlastsAFailoverOnSlowLinks(t *testing.T) {
 	for _, oneWay := range []time.Duration{230 * time.Millisecond, 270 * time.Millisecond, 290 * time.Millisecond} {
 		t.Run(oneWay.String(), func(t *testing.T) {
 			t.Parallel()
@@ -40,7 +40,7 @@ func TestALifeOutlastsAFailoverOnSlowLinks(t *testing.T) {
 }
 
 // The leader's own question would cost two. A spare's write spends that delay on its way through a member.
-func TestALifeCostsAForwardedWriteAtMostOneDelay(t *testing.T) {
+func TestATTLCostsAForwardedWriteAtMostOneDelay(t *testing.T) {
 	const oneWay = 100 * time.Millisecond
 	c := clusterWithDelay(sim.Options{Spares: 1}, level.Fifth, oneWay)
 	for _, origin := range c.Nodes()[1:] {
@@ -51,7 +51,7 @@ func TestALifeCostsAForwardedWriteAtMostOneDelay(t *testing.T) {
 		}
 		took("SET", "k", "v")
 		if without, with := took("SET", "k", "v"), took("SET", "k", "v", "EX", "9"); with > without+oneWay+oneWay/10 {
-			t.Errorf("through n%d a write takes %v with a life, and %v without", origin.ID, with, without)
+			t.Errorf("through n%d a write takes %v with a TTL, and %v without", origin.ID, with, without)
 		}
 	}
 }
@@ -71,26 +71,26 @@ func TestAnEarlierAnswerDatesNoWrite(t *testing.T) {
 		for _, n := range nodes[2:] {
 			c.SetLink(n.ID, nodes[0].ID, sim.Link{Delay: 50 * time.Millisecond})
 		}
-		if err := shortLife(t, c, nodes[1]); err != nil {
+		if err := shortTTL(t, c, nodes[1]); err != nil {
 			t.Errorf("after %d restarts, %v", restarts, err)
 		}
 	}
 }
 
 // The origin reaches only the leader, so nobody hears its question.
-func TestALifeIsGivenWhenNoVoterAnswers(t *testing.T) {
+func TestATTLIsGivenWhenNoVoterAnswers(t *testing.T) {
 	c := writtenCluster(sim.Options{NoRelay: true}, level.Fifth)
 	nodes := c.Nodes()
 	for _, n := range nodes[2:] {
 		c.SetLink(nodes[1].ID, n.ID, sim.Cut)
 	}
-	if err := shortLife(t, c, nodes[1]); err != nil {
+	if err := shortTTL(t, c, nodes[1]); err != nil {
 		t.Error(err)
 	}
 }
 
 // The origin's state machine is stalled, so it has applied nothing since it started, or has yet to apply the raise.
-func TestAnOriginThatDoesNotKnowTheLevelShortensNoLife(t *testing.T) {
+func TestAnOriginThatDoesNotKnowTheLevelShortensNoTTL(t *testing.T) {
 	stalled := sim.HealthyDisk
 	stalled.DataStalled = true
 	for _, restarts := range []bool{false, true} {
@@ -106,20 +106,20 @@ func TestAnOriginThatDoesNotKnowTheLevelShortensNoLife(t *testing.T) {
 		for _, n := range c.Nodes()[2:] {
 			c.SetLink(n.ID, leader.ID, sim.Link{Delay: 50 * time.Millisecond})
 		}
-		if err := shortLife(t, c, origin); err != nil {
+		if err := shortTTL(t, c, origin); err != nil {
 			t.Errorf("with a restart %t, %v", restarts, err)
 		}
 	}
 }
 
-func TestLivesAreDatedByAMajorityBeforeTheRaise(t *testing.T) {
+func TestTTLsAreDatedByAMajorityBeforeTheRaise(t *testing.T) {
 	c := writtenCluster(sim.Options{NoRelay: true}, level.Third)
 	nodes := c.Nodes()
 	stopMachines(c, 200*time.Millisecond, nodes[:2]...)
 	for _, n := range nodes[2:] {
 		c.SetLink(n.ID, nodes[0].ID, sim.Link{Delay: 50 * time.Millisecond})
 	}
-	if err := shortLife(t, c, nodes[1]); err != nil {
+	if err := shortTTL(t, c, nodes[1]); err != nil {
 		t.Error(err)
 	}
 }

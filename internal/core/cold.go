@@ -120,7 +120,7 @@ func (c *coldReads) begin() {
 		default:
 			lane := c.freeLanes[last]
 			c.running[lane], c.freeLanes, f.movedAt = f, c.freeLanes[:last], now
-			c.world.Fetch(f.group.id, lane, kv.Rehearsal{Request: f.request, Lookahead: f.lookahead, UnixMilli: f.group.Guard.Clock.Time(), Permitted: f.permitted})
+			c.world.Fetch(f.group.id, lane, kv.Prefetch{Request: f.request, Lookahead: f.lookahead, UnixMilli: f.group.Guard.Clock.Time(), Permitted: f.permitted})
 		}
 	}
 }

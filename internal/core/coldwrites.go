@@ -3,7 +3,7 @@ package core
 import "github.com/tarrow/holdfast/internal/kv"
 
 // Entries are applied in order, so a write that waits for the disk holds up its whole group. One read is
-// hidden by the commit, since every replica rehearses what it appends, but many are not. So a leader keeps
+// hidden by the commit, since every replica prefetches what it appends, but many are not. So a leader keeps
 // a write that may make many in the slow queue, where it waits alone, until its data has been fetched.
 //
 // The write is not in the log yet, so no read has to wait for it, and nothing that the fetch saw is used.

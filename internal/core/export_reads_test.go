@@ -11,7 +11,7 @@ import (
 // LogEndSince is what the first group's leader would tell a follower that counts the voters which have heard a stamp.
 func (c *Core) LogEndSince(stamp time.Duration) replica.Position {
 	g := c.Replicas.byID[0]
-	last, _ := g.logEnd(guard.Reign{Term: g.Term(), MembersIndex: g.Members().Index, Since: stamp})
+	last, _ := g.logEnd(guard.TermConfig{Term: g.Term(), MembersIndex: g.Members().Index, Since: stamp})
 	return replica.Position{Term: g.Term(), Index: last}
 }
 

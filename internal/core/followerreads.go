@@ -16,7 +16,7 @@ import (
 // A follower whose clients read often serves them from its own data, so that their number costs the leader nothing.
 // The reads that have gathered make a round, for which it asks the leader where its log ends, and polls the voters.
 //
-// If a majority upholds that leader, no later one had been elected when the reads began (see guard/reign.go). Every
+// If a majority upholds that leader, no later one had been elected when the reads began (see guard/termconfig.go). Every
 // write that had been answered or seen by then is in its log, though it may not know of the commit. A follower whose
 // log holds the same last entry has all those writes, and holds each read for them just as the leader would.
 //
@@ -148,7 +148,7 @@ func (g *group) advance(r *readRound, askAgain *bool) (due time.Duration) {
 	case r.cleared:
 	case r.end.Index != 0 && !g.reaches(r.end):
 		return r.toldAt + withSlack(r.RoundTrip/4) // the entries were sent before the answer
-	case !g.Guard.Upheld(r.Reign, r.Leader, r.mark):
+	case !g.Guard.Upheld(r.TermConfig, r.Leader, r.mark):
 		*askAgain = g.widenIfLate(r) || *askAgain
 		return due
 	case r.end.Index == 0:
@@ -259,6 +259,6 @@ func (c *coldReads) warm(g *group, read Read) {
 	if last := len(c.freeLanes) - 1; last >= MaxFetches/2 {
 		lane := c.freeLanes[last]
 		c.running[lane], c.freeLanes = &fetch{fetchKey: fetchKey{group: g}, movedAt: c.node.Awake()}, c.freeLanes[:last]
-		c.world.Fetch(g.id, lane, kv.Rehearsal{Request: read.request, UnixMilli: g.Guard.Clock.Time()})
+		c.world.Fetch(g.id, lane, kv.Prefetch{Request: read.request, UnixMilli: g.Guard.Clock.Time()})
 	}
 }

@@ -11,8 +11,8 @@ import (
 
 const (
 	// Notes are kept in two generations. The older goes when the newer has this many keys, or this age.
-	maxNotedKeys  = 1 << 16
-	noteLifeMilli = 30_000
+	maxNotedKeys = 1 << 16
+	noteTTLMilli = 30_000
 )
 
 // interest is an Executor's notes of which nodes have looked at which keys for a blocked client. They are
@@ -65,7 +65,7 @@ func (n *interest) endStep(out *Result, unixMilli int64) {
 	out.Answers, n.hints = append(out.Answers, n.hints...), nil
 	n.since = cmp.Or(n.since, unixMilli)
 	switch age := unixMilli - n.since; {
-	case max(age, -age) < noteLifeMilli:
+	case max(age, -age) < noteTTLMilli:
 	case len(n.newer) > 0:
 		n.older, n.newer, n.since = n.newer, map[uint32][]entry.Route{}, unixMilli
 	default:

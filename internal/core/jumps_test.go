@@ -47,7 +47,7 @@ func outage(c *sim.Cluster, nodes []*sim.Node, stop func(*sim.Node), span time.D
 	c.Run(2 * time.Second)
 }
 
-// expectOnTime checks that a new key has its whole life, and little more.
+// expectOnTime checks that a new key has its whole TTL, and little more.
 func expectOnTime(t *testing.T, c *sim.Cluster) {
 	t.Helper()
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "brief", "v", "PX", "1000")
@@ -81,7 +81,7 @@ func TestAJumpIsRememberedThroughARollingReboot(t *testing.T) {
 	}
 }
 
-func TestClocksThatJumpBackShortenNoLife(t *testing.T) {
+func TestClocksThatJumpBackShortenNoTTL(t *testing.T) {
 	c := datingCluster(sim.Options{})
 	setWalls(c.Nodes(), -time.Hour)
 	c.Run(30 * time.Second)

@@ -21,7 +21,7 @@ func (g *group) ask() {
 	}
 	r.mark, r.askedAt = c.Origin.nextTicket, c.node.Now()
 	f.gathering, f.rounds, f.askedAt = nil, append(f.rounds, r), r.askedAt
-	c.send(r.Leader, link.Data, wire.Append(g.appendQuestion(kindAskLogEnd, r.Reign, r.mark), uint64(len(r.waiting))))
+	c.send(r.Leader, link.Data, wire.Append(g.appendQuestion(kindAskLogEnd, r.TermConfig, r.mark), uint64(len(r.waiting))))
 	if r.askedAt < f.wideUntil {
 		r.Voters = g.Guard.VotersToPoll()
 	}
@@ -30,45 +30,45 @@ func (g *group) ask() {
 }
 
 // appendQuestion begins a question, or its answer, which repeats it.
-func (g *group) appendQuestion(kind uint64, reign guard.Reign, mark uint64) []byte {
-	return wire.Append(make([]byte, 0, 2*headerBytes), kind, uint64(g.id), reign.Term, reign.MembersIndex, uint64(reign.Since), mark)
+func (g *group) appendQuestion(kind uint64, termConfig guard.TermConfig, mark uint64) []byte {
+	return wire.Append(make([]byte, 0, 2*headerBytes), kind, uint64(g.id), termConfig.Term, termConfig.MembersIndex, uint64(termConfig.Since), mark)
 }
 
 func (c *Core) receiveAboutLogEnd(from cluster.NodeID, kind uint64, r *wire.Reader) {
-	g, reign, mark := c.Replicas.byID[c.readGroup(r)], readReign(r), r.Uint()
+	g, termConfig, mark := c.Replicas.byID[c.readGroup(r)], readTermConfig(r), r.Uint()
 	if g == nil || !c.foundings.heeds(from) {
 		return
 	}
 	if kind == kindAskLogEnd {
 		if reads := r.UpTo(math.MaxInt32); r.Close() == nil {
 			g.leader.requests += int(reads)
-			last, commit := g.logEnd(reign)
-			c.send(from, link.Data, wire.Append(g.appendQuestion(kindLogEnd, reign, mark), last, commit))
+			last, commit := g.logEnd(termConfig)
+			c.send(from, link.Data, wire.Append(g.appendQuestion(kindLogEnd, termConfig, mark), last, commit))
 		}
 	} else if last, commit := r.Uint(), r.Uint(); r.Close() == nil {
-		g.receiveLogEnd(from, reign, mark, last, commit)
+		g.receiveLogEnd(from, termConfig, mark, last, commit)
 	}
 }
 
 // logEnd returns the last index and the commit index, both of entries of this term, or else two zeros.
-func (g *group) logEnd(reign guard.Reign) (last, commit uint64) {
-	if g.Guard.Reigns(reign) && g.Commit() >= g.Leader.FirstIndex() && !g.copies.Unsettled() && !g.mayHaveLostSlots() {
+func (g *group) logEnd(termConfig guard.TermConfig) (last, commit uint64) {
+	if g.Guard.LeadsIn(termConfig) && g.Commit() >= g.Leader.FirstIndex() && !g.copies.Unsettled() && !g.mayHaveLostSlots() {
 		last, commit = g.Last().Index, g.Commit()
 	}
 	return last, commit
 }
 
 // receiveLogEnd takes an answer, which serves every round up to the one that asked. The voters
-// must uphold the reign that the leader has checked, so that takes the place of the round's own.
-func (g *group) receiveLogEnd(from cluster.NodeID, reign guard.Reign, mark, last, commit uint64) {
-	g.markDirty().LearnCommit(replica.Position{Term: reign.Term, Index: commit})
+// must uphold the TermConfig that the leader has checked, so that takes the place of the round's own.
+func (g *group) receiveLogEnd(from cluster.NodeID, termConfig guard.TermConfig, mark, last, commit uint64) {
+	g.markDirty().LearnCommit(replica.Position{Term: termConfig.Term, Index: commit})
 	for _, r := range g.following.rounds {
 		switch {
 		case r.end.Index != 0 || r.Leader != from || r.mark > mark:
 		case last == 0:
 			g.abandon(r)
 		default:
-			r.Reign, r.end, r.toldAt = reign, replica.Position{Term: reign.Term, Index: last}, g.core.node.Now()
+			r.TermConfig, r.end, r.toldAt = termConfig, replica.Position{Term: termConfig.Term, Index: last}, g.core.node.Now()
 		}
 	}
 }

@@ -32,7 +32,7 @@ func TestAScannedMoveOutlastsItsLeader(t *testing.T) {
 		}
 		after, _ := c.Leader(0).Status(0)
 		if entries := after.Applied - before.Applied; l == level.Fifth && entries < keys/9 {
-			t.Errorf("the move took %d entries, so its parcels have passed their horizons", entries)
+			t.Errorf("the move took %d entries, so its migration batches have passed their horizons", entries)
 		}
 		mustReply(t, c, c.Leader(1), fmt.Sprintf(":%d\r\n", keys), exists...)
 	}

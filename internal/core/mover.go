@@ -102,8 +102,8 @@ func (*moveWaiter) Waited() time.Duration           { return 0 }
 // SetShortOfRoom says whether the disk is too full to take in slots, although it may have room for clients' writes.
 func (c *Core) SetShortOfRoom(short bool) { c.shortOfRoom = short }
 
-// lacksRoomForParcel keeps a move from filling the disks of its target, whose own clients would then be refused.
-func (g *group) lacksRoomForParcel(write *kv.Request) bool {
+// lacksRoomForMigrationBatch keeps a move from filling the disks of its target, whose own clients would then be refused.
+func (g *group) lacksRoomForMigrationBatch(write *kv.Request) bool {
 	isFull := func(id cluster.NodeID) bool {
 		peer := g.core.node.Peer(id)
 		return peer != nil && peer.TwoWay() && (peer.Fullness() >= guard.Full || peer.ShortOfRoom())

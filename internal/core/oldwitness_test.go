@@ -9,8 +9,8 @@ import (
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
-// n2 reboots and is given to init again before the group's birth, so no entry names its earlier life. The images
-// of n1, which leads, and n3 remember that life's count of syncs, which is higher than the present one's.
+// n2 reboots and is given to init again before the group's birth, so no entry names its earlier incarnation. The images
+// of n1, which leads, and n3 remember that incarnation's count of syncs, which is higher than the present one's.
 func TestTwoOldDisksDoNotStopAGroupByAccusingAMendedVoter(t *testing.T) {
 	c := sim.New(sim.Options{Unvouched: true})
 	mended, late, restored := c.Node(2), c.Node(5), []*sim.Node{c.Node(1), c.Node(3)}

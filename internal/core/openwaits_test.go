@@ -62,7 +62,7 @@ func TestAGroupRecoversAloneFromAPowerCutThatKillsOneDisk(t *testing.T) {
 }
 
 // No moment of the leader's death may cost the write its answer.
-func TestALifeOutlastsAFailoverOnTheSlowestLinks(t *testing.T) {
+func TestATTLOutlastsAFailoverOnTheSlowestLinks(t *testing.T) {
 	const moments, gap = 16, 40 * time.Millisecond
 	for moment := range time.Duration(moments) {
 		c := clusterWithDelay(sim.Options{LeaseReads: moment%2 == 1}, level.Newest, 299*time.Millisecond)

@@ -33,11 +33,11 @@ func releasedWith(t *testing.T, value string) (source *Executor, forget kv.Reque
 	applyStep(t, source, h.Begin())
 	h.Epoch = source.machine.Ownership().Move.Epoch
 	applyStep(t, target, h.Open())
-	parcel, err := kv.ReadParcel(applyStep(t, source, h.Release(kv.MoveProgress{}, kv.MaxParcel)))
+	batch, err := kv.ReadMigrationBatch(applyStep(t, source, h.Release(kv.MoveProgress{}, kv.MaxMigrationBatch)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	receipt, err := kv.ReadReceipt(applyStep(t, target, h.Deliver(parcel)))
+	receipt, err := kv.ReadReceipt(applyStep(t, target, h.Deliver(batch)))
 	if err != nil {
 		t.Fatal(err)
 	}

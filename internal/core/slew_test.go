@@ -68,7 +68,7 @@ func TestAMinorityOfFaultyMonotonicClocksMakesNoKeyLate(t *testing.T) {
 }
 
 // The clocks lose 2 s at a fortieth, and are put right just after the lock is taken.
-func TestClocksThatLoseSlowlyShortenNoLife(t *testing.T) {
+func TestClocksThatLoseSlowlyShortenNoTTL(t *testing.T) {
 	for _, losing := range []int{3, 5} {
 		c := datingCluster(sim.Options{Grain: time.Millisecond})
 		for behind := time.Duration(0); behind <= 2*time.Second; behind += time.Millisecond {
@@ -113,7 +113,7 @@ func TestClocksThatAreSlewedAheadExpireNoKey(t *testing.T) {
 }
 
 // slewAhead has every wall clock gain a millisecond in each period, until it is half a second ahead.
-// By then one key has 200 ms of its life left, and another 600.
+// By then one key has 200 ms of its TTL left, and another 600.
 func slewAhead(t *testing.T, l level.Level, period time.Duration) *sim.Cluster {
 	c := steadyClusterAt(l, sim.Options{Grain: time.Millisecond})
 	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "PX", fmt.Sprint(500*period.Milliseconds()+200))

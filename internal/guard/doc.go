@@ -25,7 +25,7 @@
 //   - Lease. While Leased reports true, no other leader can have been elected,
 //     provided that clock rates differ by less than DriftPercent. Confirmed
 //     gives the same assurance with no assumption about clocks, and so does
-//     Upheld, on a follower (reign.go).
+//     Upheld, on a follower (termconfig.go).
 //   - Check-quorum. A leader resigns when a majority's support stops arriving,
 //     when its entries or its disk stop moving, or when its paths are
 //     repeatedly too poor and a peer's are not. If it can, it first brings

@@ -11,8 +11,8 @@ import (
 // FollowerPoll says whom a follower asks before it serves reads from its own data. Whom it
 // asks never decides whether a read is right: Upheld counts only the answers.
 type FollowerPoll struct {
-	Leader cluster.NodeID
-	Reign  Reign
+	Leader     cluster.NodeID
+	TermConfig TermConfig
 	// Voters make a majority with the leader and this replica.
 	Voters []cluster.NodeID
 	// RoundTrip is how long that majority should take to answer.
@@ -33,8 +33,8 @@ func (g *Group) PlanFollowerPoll(suits func(*Peer) bool) (poll FollowerPoll, ok 
 		}
 	}
 	slices.SortFunc(voters, func(a, b *member) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
-	poll = FollowerPoll{Leader: leader.ID, Reign: g.reignOf(leader), RoundTrip: leader.roundTrip}
-	for !g.upheldBy(poll.Reign, leader.ID, func(m *member) bool { return slices.Contains(poll.Voters, m.ID) }) {
+	poll = FollowerPoll{Leader: leader.ID, TermConfig: g.termConfigOf(leader), RoundTrip: leader.roundTrip}
+	for !g.upheldBy(poll.TermConfig, leader.ID, func(m *member) bool { return slices.Contains(poll.Voters, m.ID) }) {
 		if len(voters) == 0 {
 			return poll, false
 		}

@@ -52,7 +52,7 @@ type Heartbeat struct {
 	Lossy bool
 	// HeavyLoss says that the sender has no better path than one with heavy loss.
 	HeavyLoss bool
-	// TakesPolls says that the sender reads the messages by which a follower confirms a read (reign.go).
+	// TakesPolls says that the sender reads the messages by which a follower confirms a read (termconfig.go).
 	TakesPolls bool
 	// Rests says that the sender would exchange fewer heartbeats (rest.go). It is false below level 4.
 	Rests bool

@@ -95,8 +95,8 @@ func TestASuspectLeaderDoesNotCountItselfForARead(t *testing.T) {
 	for trust, want := range map[Trust]bool{Suspect: false, Proven: true} {
 		g := namingLeader(trust, present)
 		hear(g, 2, present, Proven, time.Second)
-		if confirmed, reigns := g.Leadership.Confirmed(0), g.Reigns(Reign{Term: 2, MembersIndex: 7}); confirmed != want || reigns != want {
-			t.Errorf("with trust %d, confirmed is %v and reigns is %v", trust, confirmed, reigns)
+		if confirmed, termConfigs := g.Leadership.Confirmed(0), g.LeadsIn(TermConfig{Term: 2, MembersIndex: 7}); confirmed != want || termConfigs != want {
+			t.Errorf("with trust %d, confirmed is %v and TermConfigs is %v", trust, confirmed, termConfigs)
 		}
 	}
 }

@@ -178,7 +178,7 @@ func (c *Clock) steadyTime(walls timeBounds) timeBounds {
 // spanning gives bounds that hold if either the wall clocks or the steady times are right.
 func spanning(walls, steady timeBounds) timeBounds {
 	if walls.latest < steady.earliest {
-		steady.latest += closeAgreement // lives now begin by steady times alone, and one that was copied may lag
+		steady.latest += closeAgreement // TTLs now begin by steady times alone, and one that was copied may lag
 	}
 	return timeBounds{min(walls.earliest, steady.earliest), max(walls.latest, steady.latest)}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// patience is how long a server may be away before the import stops. It is well within a request ID's default life.
+// patience is how long a server may be away before the import stops. It is well within a request ID's default TTL.
 const patience = time.Minute
 
 // An Endpoint says how to reach the source or the target.

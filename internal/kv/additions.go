@@ -8,8 +8,8 @@ import (
 
 const (
 	// A machine remembers an addition until it is this old, which is longer than any request is held, or until it has this many.
-	additionLifeMilli = 5000
-	maxAdditions      = 1 << 16
+	additionTTLMilli = 5000
+	maxAdditions     = 1 << 16
 )
 
 // additions is a machine's short history of the entries that were added to streams, by which it tells what "$" stood
@@ -38,7 +38,7 @@ func (m *Machine) BeginEntry(place Place) {
 		a.unlistedUntil = m.state.clock
 	}
 	a.inHand = place
-	for len(a.list) > maxAdditions || len(a.list) > 0 && m.state.clock-a.list[0].unixMilli > additionLifeMilli {
+	for len(a.list) > maxAdditions || len(a.list) > 0 && m.state.clock-a.list[0].unixMilli > additionTTLMilli {
 		a.unlistedUntil = max(a.unlistedUntil, a.list[0].unixMilli)
 		a.forgotten, a.list = a.list[0].place, a.list[1:]
 	}

@@ -19,7 +19,7 @@ const (
 	presentWord, goneWord, countWord = "present", "gone", "count"
 	hostWord, hostOrCountWord        = "host", "hostorcount" // see CountByHost
 
-	attendanceLifeMilli = 3500
+	attendanceTTLMilli = 3500
 	// gatherMilli is how long a new leader takes to hear from everyone.
 	gatherMilli  = 1300
 	maxAttendees = 1 << 16
@@ -85,10 +85,10 @@ func (a *attendance) serve(req *Request, term uint64, now int64) (reply []byte, 
 	if a.byTopic == nil || a.term != term {
 		*a = attendance{term: term, since: now, byTopic: map[Topic]map[Attendee]int64{}}
 	}
-	if now-a.sweptAt > attendanceLifeMilli/7 {
+	if now-a.sweptAt > attendanceTTLMilli/7 {
 		a.sweptAt = now
 		for topic := range a.byTopic {
-			spent += a.drop(topic, func(_ Attendee, heard int64) bool { return now-heard > attendanceLifeMilli })
+			spent += a.drop(topic, func(_ Attendee, heard int64) bool { return now-heard > attendanceTTLMilli })
 		}
 	}
 	order := binary.BigEndian

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A board keeps a message until it is this old, or until newer ones take this much memory.
-	boardLifeMilli = 10_000
+	boardTTLMilli  = 10_000
 	boardBytes     = 8 << 20
 	postedOverhead = 128
 
@@ -127,7 +127,7 @@ func (b *Board) Trim(unixMilli int64) {
 	}
 	b.lock.Lock()
 	defer b.lock.Unlock()
-	for len(b.all) > 0 && unixMilli-b.all[0].unixMilli > boardLifeMilli {
+	for len(b.all) > 0 && unixMilli-b.all[0].unixMilli > boardTTLMilli {
 		b.shared.dropOldest(b)
 	}
 	b.inUse = len(b.all) > 0

@@ -38,7 +38,7 @@ func TestABoardIsBoundedAndKeepsOrder(t *testing.T) {
 	if kept := len(got) * size; kept > boardBytes || kept < boardBytes-2*size {
 		t.Errorf("the board kept %d bytes", kept)
 	}
-	if b.Trim(boardLifeMilli + 1); b.bytes != 0 || len(b.byTopic) != 0 {
+	if b.Trim(boardTTLMilli + 1); b.bytes != 0 || len(b.byTopic) != 0 {
 		t.Errorf("%d bytes have outlived their time", b.bytes)
 	}
 }

@@ -80,7 +80,7 @@ func TestACorrectionRemovesAHashThatHasNoFieldLeft(t *testing.T) {
 	g.wantRightCounts()
 }
 
-func TestACorrectionFollowsAHashThatIsGivenALife(t *testing.T) {
+func TestACorrectionFollowsAHashThatIsGivenATTL(t *testing.T) {
 	for _, auditedFirst := range []bool{true, false} {
 		g := newGroup(t)
 		g.spoil("h")
@@ -109,7 +109,7 @@ func TestAHashThatMovesAwayAndBackIsCorrectedOnce(t *testing.T) {
 	first.spoil("{t}h")
 	found := first.audit()
 	h.begin()
-	h.toTarget(h.Deliver(h.parcel(h.Pack(h.receipt.MoveProgress, 4000))))
+	h.toTarget(h.Deliver(h.batch(h.Pack(h.receipt.MoveProgress, 4000))))
 	if first.audit() != nil || h.target.audit() != nil {
 		t.Fatal("a group was audited during a move")
 	}

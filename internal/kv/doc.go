@@ -14,7 +14,7 @@
 //   - A reply that is an error means that nothing was applied. (As in Redis, an
 //     error inside EXEC's or a batch's array speaks for that one command.)
 //   - Keys expire by the log's clock, which never goes back, so a key seen
-//     expired never returns. A life counts from the latest that the time may
+//     expired never returns. A TTL counts from the latest that the time may
 //     be, so uncertainty about it expires no key early.
 //   - Requests and replies are bounded. So are the work and memory of each log
 //     entry and each read, by a [Meter] that counts alike on every replica.

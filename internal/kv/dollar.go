@@ -136,8 +136,8 @@ func lookAtStreams(x *execution, args [][]byte, end Place) error {
 		}
 		text = append(id.appendText(text), ' ')
 	}
-	if x.machine.level >= level.Fifth && (end != noBound || x.Now-passedAt < additionLifeMilli) {
-		text = fmt.Appendf(text, "%s%t %d", passedWord, end != noBound, min(x.Now-passedAt, additionLifeMilli))
+	if x.machine.level >= level.Fifth && (end != noBound || x.Now-passedAt < additionTTLMilli) {
+		text = fmt.Appendf(text, "%s%t %d", passedWord, end != noBound, min(x.Now-passedAt, additionTTLMilli))
 	}
 	x.reply = x.reply[:0]
 	return x.status(string(text))

@@ -117,7 +117,7 @@ func TestAScriptsScopeIsItsSlot(t *testing.T) {
 			t.Errorf("%s: scope %d of slot %d", name, req.Scope, req.Slot)
 		}
 	}
-	if !eval.GivesLife() || eval.Growth() != Adds {
+	if !eval.GivesTTL() || eval.Growth() != Adds {
 		t.Error("a script is taken for less than it may be")
 	}
 }

@@ -119,11 +119,11 @@ func (h *handover) takeAnyStep(random *rand.Rand) {
 		h.Abort("a test"), h.Drop(), h.Forget(h.receipt.Keys), HaltMoves(h.From, h.Groups, o.HighestEpoch()+1), AssignSlots(h.From, o.Mended, table))
 	step := steps[random.IntN(len(steps))]
 	if s, _ := step.moveStep(); s.group == h.From {
-		parcel, err := ReadParcel(h.source.submit(step))
+		batch, err := ReadMigrationBatch(h.source.submit(step))
 		if err != nil {
 			return
 		}
-		step = h.Deliver(parcel)
+		step = h.Deliver(batch)
 	}
 	if receipt, err := ReadReceipt(h.target.submit(step)); err == nil {
 		h.receipt = receipt

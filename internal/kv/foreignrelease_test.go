@@ -8,7 +8,7 @@ import (
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 )
 
-// A leader's data goes wrong after a majority has confirmed its parcels, so the release continues a journal that the other replicas do not have.
+// A leader's data goes wrong after a majority has confirmed its migration batches, so the release continues a journal that the other replicas do not have.
 func TestRightReplicasReleaseAlongWithALeaderWhoseJournalDiffers(t *testing.T) {
 	for _, condition := range []string{"NX", "XX"} { // the leader's journal is the longer, or the shorter
 		for _, later := range []int{0, 1, 200} {
@@ -28,7 +28,7 @@ func TestRightReplicasReleaseAlongWithALeaderWhoseJournalDiffers(t *testing.T) {
 				}
 
 				right.target, right.receipt = wrong.target, wrong.receipt
-				if !right.parcel(right.Release(right.receipt.MoveProgress, 4000)).Released {
+				if !right.batch(right.Release(right.receipt.MoveProgress, 4000)).Released {
 					t.Fatal("the right replicas still serve a slot that the target may have adopted")
 				}
 				right.finish()
@@ -46,8 +46,8 @@ func TestAReleaseIsMadeHoweverMuchIsLeft(t *testing.T) {
 	h.begin()
 	h.catchUp()
 	h.source.want("OK", "MSET", "{t}a", value, "{t}b", value)
-	if parcel := h.parcel(h.Release(h.receipt.MoveProgress, 4000)); !parcel.Released || parcel.IsWhole() {
-		t.Fatalf("the parcel has %d bytes after it, and released is %v", parcel.Left, parcel.Released)
+	if batch := h.batch(h.Release(h.receipt.MoveProgress, 4000)); !batch.Released || batch.IsWhole() {
+		t.Fatalf("the migration batch has %d bytes after it, and released is %v", batch.Left, batch.Released)
 	}
 	h.finish()
 	h.target.want("2", "EXISTS", "{t}a", "{t}b")

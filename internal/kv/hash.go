@@ -113,7 +113,7 @@ func hashIncrement(x *execution, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	setKeepingLife(h, args[2], x.formatInteger(sum))
+	setKeepingTTL(h, args[2], x.formatInteger(sum))
 	x.integer(sum)
 	h.save()
 	return nil
@@ -136,7 +136,7 @@ func hashIncrementFloat(x *execution, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	setKeepingLife(h, args[2], sum)
+	setKeepingTTL(h, args[2], sum)
 	x.bulk(sum)
 	h.save()
 	return nil

@@ -14,7 +14,7 @@ import (
 	"github.com/tarrow/holdfast/internal/level"
 )
 
-// expiringHash is a hash in which some field has been given a life. It is a tree with these rows:
+// expiringHash is a hash in which some field has been given a TTL. It is a tree with these rows:
 //
 //	tagDeadline, a deadline in 8 bytes, the key of that field's row
 //	tagField, a hash of the name, the name as an item; then the deadline or 0, and the value
@@ -296,8 +296,8 @@ func (h *expiringHash) free() {
 // Sweep is for a save that is there only to free fields.
 func (h *expiringHash) Sweep() { h.swept = true }
 
-// lifeOf returns 0 for a field that never expires.
-func lifeOf(h hash, name []byte) (deadline int64, found bool) {
+// ttlOf returns 0 for a field that never expires.
+func ttlOf(h hash, name []byte) (deadline int64, found bool) {
 	if expiring, is := h.(*expiringHash); is {
 		f, found := expiring.find(name)
 		return f.deadline, found
@@ -306,10 +306,10 @@ func lifeOf(h hash, name []byte) (deadline int64, found bool) {
 	return 0, found
 }
 
-// setKeepingLife is for increments. Any other new value ends a field's life.
-func setKeepingLife(h hash, name, value []byte) {
+// setKeepingTTL is for increments. Any other new value ends a field's TTL.
+func setKeepingTTL(h hash, name, value []byte) {
 	if expiring, is := h.(*expiringHash); is {
-		deadline, _ := lifeOf(h, name)
+		deadline, _ := ttlOf(h, name)
 		expiring.put(name, value, deadline)
 	} else {
 		h.set(name, value)

@@ -7,9 +7,9 @@ import (
 	"github.com/tarrow/holdfast/internal/kv/work"
 )
 
-// From the fifth level an expiringHash is split, which means two things. A field with no life goes into a row of
+// From the fifth level an expiringHash is split, which means two things. A field with no TTL goes into a row of
 // tagLasting, where no expired field stands in the way of a listing. And a hash that is too large to be rewritten for its
-// first life keeps its members as the remainder. Each of those moves into the tree when it is next written.
+// first TTL keeps its members as the remainder. Each of those moves into the tree when it is next written.
 //
 // So a field is in one of three places: a row of tagField, a row of tagLasting, or the remainder. Rows
 // that an earlier level wrote stay as they are, and one of tagField may then have no deadline.

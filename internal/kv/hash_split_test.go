@@ -29,7 +29,7 @@ func (g *group) addFields(key string, count int, value string) (names []string) 
 	return names
 }
 
-// makeRemainder gives a first life to a hash while it is too large to be rewritten. That leaves its fields as they were.
+// makeRemainder gives a first TTL to a hash while it is too large to be rewritten. That leaves its fields as they were.
 func (g *group) makeRemainder(key string) {
 	g.t.Helper()
 	ballast := strings.Fields("b1 b2 b3 b4 b5")
@@ -49,7 +49,7 @@ func (g *group) list(words ...string) []string {
 	return texts(decodeReply(g.t, g.submit(mustPrepare(g.t, words...))))
 }
 
-func TestAFieldOfAVeryLargeHashCanBeGivenALife(t *testing.T) {
+func TestAFieldOfAVeryLargeHashCanBeGivenATTL(t *testing.T) {
 	g, value := newGroup(t), strings.Repeat("v", 100)
 	g.addFields("h", 50_000, value)
 	g.want("1", "EXPIRE", "h", "1000")
@@ -65,7 +65,7 @@ func TestAFieldOfAVeryLargeHashCanBeGivenALife(t *testing.T) {
 	g.checkInvariants()
 }
 
-func TestAHashOfAnySizeTakesItsFirstLife(t *testing.T) {
+func TestAHashOfAnySizeTakesItsFirstTTL(t *testing.T) {
 	for _, c := range []struct{ name, value int }{{0, 0}, {0, 120}, {0, 240}, {0, 260}, {240, 0}, {300, 0}, {50_000, 0}, {0, 50_000}} {
 		g := newGroup(t)
 		nameOf := func(n int) string { return fmt.Sprint(strings.Repeat("n", c.name), n) }
@@ -84,7 +84,7 @@ func TestAHashOfAnySizeTakesItsFirstLife(t *testing.T) {
 	}
 }
 
-func TestBelowTheFifthLevelAFirstLifeRewritesTheHash(t *testing.T) {
+func TestBelowTheFifthLevelAFirstTTLRewritesTheHash(t *testing.T) {
 	g := newGroupAt(t, level.Fourth)
 	g.addFields("h", 50_000, strings.Repeat("v", 100))
 	g.want("-"+string(errTooMuchWork), "HEXPIRE", "h", "100", "FIELDS", "1", "0")

@@ -18,14 +18,14 @@ func TestALargeValueIsSentOnceForABurstOfSmallChanges(t *testing.T) {
 	for range 20 {
 		h.source.do("APPEND", "{t}", "v")
 	}
-	if parcel := h.parcel(h.Pack(h.receipt.MoveProgress, 8<<10)); !parcel.IsWhole() || parcel.Size() > 210_000 {
-		t.Errorf("a parcel of %d bytes leaves %d bytes of the journal", parcel.Size(), parcel.Left)
+	if batch := h.batch(h.Pack(h.receipt.MoveProgress, 8<<10)); !batch.IsWhole() || batch.Size() > 210_000 {
+		t.Errorf("a migration batch of %d bytes leaves %d bytes of the journal", batch.Size(), batch.Left)
 	}
 	h.finish()
 	h.target.want("200020", "STRLEN", "{t}")
 }
 
-// countPieces returns how many pieces of parcels the target holds.
+// countPieces returns how many pieces of migration batches the target holds.
 func (h *handover) countPieces() (count int) {
 	h.target.check(h.target.machine.store.Scan(pieceKey(h.From, 0, 0), progressKey(h.From+1), func(_, _ []byte) bool {
 		count++
@@ -34,25 +34,25 @@ func (h *handover) countPieces() (count int) {
 	return count
 }
 
-func withLargeParcel(t *testing.T, l level.Level) (*handover, *Parcel) {
+func withLargeMigrationBatch(t *testing.T, l level.Level) (*handover, *MigrationBatch) {
 	h := newHandoverAt(t, l)
 	h.source.want("OK", "SET", "{t}", strings.Repeat("v", MaxValue))
 	h.begin()
-	return h, h.parcel(h.Pack(MoveProgress{}, 8<<10))
+	return h, h.batch(h.Pack(MoveProgress{}, 8<<10))
 }
 
-func TestAParcelIsTakenOnlyOnceAllItsPiecesAreThere(t *testing.T) {
-	h, parcel := withLargeParcel(t, level.Newest)
-	for _, piece := range [][2]int{{600_000, parcel.Size()}, {0, 300_000}, {100, 200}, {250_000, 599_999}, {500_000, 700_000}} {
-		if h.toTarget(h.DeliverStaged(parcel)); h.receipt.EndsWith(parcel) {
-			t.Fatalf("the parcel was taken without the piece %v", piece)
+func TestAMigrationBatchIsTakenOnlyOnceAllItsPiecesAreThere(t *testing.T) {
+	h, batch := withLargeMigrationBatch(t, level.Newest)
+	for _, piece := range [][2]int{{600_000, batch.Size()}, {0, 300_000}, {100, 200}, {250_000, 599_999}, {500_000, 700_000}} {
+		if h.toTarget(h.DeliverStaged(batch)); h.receipt.EndsWith(batch) {
+			t.Fatalf("the migration batch was taken without the piece %v", piece)
 		}
-		h.toTarget(h.StagePiece(parcel, piece[0], piece[1]))
+		h.toTarget(h.StagePiece(batch, piece[0], piece[1]))
 		h.target.open(h.target.snapshot())
 	}
-	h.toTarget(h.DeliverStaged(parcel))
-	if h.toTarget(h.StagePiece(parcel, 0, 100)); !h.receipt.EndsWith(parcel) || h.countPieces() > 0 {
-		t.Fatalf("the parcel was taken: %t; %d pieces are left", h.receipt.EndsWith(parcel), h.countPieces())
+	h.toTarget(h.DeliverStaged(batch))
+	if h.toTarget(h.StagePiece(batch, 0, 100)); !h.receipt.EndsWith(batch) || h.countPieces() > 0 {
+		t.Fatalf("the migration batch was taken: %t; %d pieces are left", h.receipt.EndsWith(batch), h.countPieces())
 	}
 	h.finish()
 	h.target.want(fmt.Sprint(MaxValue), "STRLEN", "{t}")
@@ -67,8 +67,8 @@ func TestNoPieceOutlastsItsMove(t *testing.T) {
 			h.target.submit(AssignSlots(h.To, 9, []cluster.SlotRange{{Last: cluster.Slots - 1, Group: h.From}}))
 		},
 	} {
-		h, parcel := withLargeParcel(t, level.Newest)
-		if h.toTarget(h.StagePiece(parcel, 0, 100)); h.countPieces() != 1 {
+		h, batch := withLargeMigrationBatch(t, level.Newest)
+		if h.toTarget(h.StagePiece(batch, 0, 100)); h.countPieces() != 1 {
 			t.Fatal("the piece was not stored")
 		}
 		if end(h); h.countPieces() > 0 {
@@ -78,13 +78,13 @@ func TestNoPieceOutlastsItsMove(t *testing.T) {
 }
 
 func TestTheFourthLevelTakesNoPieces(t *testing.T) {
-	h, parcel := withLargeParcel(t, level.Fourth)
-	if _, err := ReadReceipt(h.target.submit(h.StagePiece(parcel, 0, 100))); err == nil || parcel.MayGoInPieces() || h.countPieces() > 0 {
+	h, batch := withLargeMigrationBatch(t, level.Fourth)
+	if _, err := ReadReceipt(h.target.submit(h.StagePiece(batch, 0, 100))); err == nil || batch.MayGoInPieces() || h.countPieces() > 0 {
 		t.Errorf("a piece got %v", err)
 	}
 }
 
-func TestAParcelSaysHowMuchItLeavesBehind(t *testing.T) {
+func TestAMigrationBatchSaysHowMuchItLeavesBehind(t *testing.T) {
 	const values, size = 6, 200_000
 	for l, left := range map[level.Level]int64{level.Fourth: 0, level.Newest: 2} {
 		h := newHandoverAt(t, l)
@@ -96,7 +96,7 @@ func TestAParcelSaysHowMuchItLeavesBehind(t *testing.T) {
 		for i := range 3 * values {
 			h.source.do("APPEND", fmt.Sprint("{t}", i%values), "v")
 		}
-		if backlog := h.parcel(h.Pack(h.receipt.MoveProgress, 128<<10)).Backlog; backlog < left*size || backlog > left*(size+1000) {
+		if backlog := h.batch(h.Pack(h.receipt.MoveProgress, 128<<10)).Backlog; backlog < left*size || backlog > left*(size+1000) {
 			t.Errorf("at level %d, the backlog is %d", l, backlog)
 		}
 		h.finish()
@@ -105,7 +105,7 @@ func TestAParcelSaysHowMuchItLeavesBehind(t *testing.T) {
 }
 
 // The released slots wait for whatever is left, and a move aborts if that would take long.
-func TestOneParcelCatchesUpWithSmallChangesToManyLargeValues(t *testing.T) {
+func TestOneMigrationBatchCatchesUpWithSmallChangesToManyLargeValues(t *testing.T) {
 	const values = 6
 	h := newHandover(t)
 	for i := range values {
@@ -117,8 +117,8 @@ func TestOneParcelCatchesUpWithSmallChangesToManyLargeValues(t *testing.T) {
 		h.source.do("APPEND", fmt.Sprint("{t}", i), "v")
 	}
 	var symptom error
-	if parcel := h.parcel(h.Pack(h.receipt.MoveProgress, 128<<10)); !parcel.IsWhole() {
-		symptom = fmt.Errorf("%d bytes have changed, and a parcel of %d lacks some", values, parcel.Size())
+	if batch := h.batch(h.Pack(h.receipt.MoveProgress, 128<<10)); !batch.IsWhole() {
+		symptom = fmt.Errorf("%d bytes have changed, and a migration batch of %d lacks some", values, batch.Size())
 	}
 	h.finish()
 	h.target.want("200001", "STRLEN", "{t}5")

@@ -27,11 +27,11 @@ func (g *group) popLargestReply() []string {
 func TestAStepOverMaxRequestIsAppliedAtAnyLevelAndAdmittedAtTheFifth(t *testing.T) {
 	h := newHandover(t)
 	h.source, h.target = newGroupAt(t, level.Fourth), newGroupAt(t, level.Fourth)
-	h.source.want("OK", "SET", "{t}before", strings.Repeat("x", MaxParcel-4096))
+	h.source.want("OK", "SET", "{t}before", strings.Repeat("x", MaxMigrationBatch-4096))
 	pop := h.source.popLargestReply()
 	h.begin()
-	deliver := h.Deliver(h.parcel(h.Pack(MoveProgress{}, MaxParcel)))
-	if _, err := ReadReceipt(deliver.CheckSize(level.Fourth)); !errors.Is(err, ErrLargeParcel) || deliver.CheckSize(level.Fifth) != nil {
+	deliver := h.Deliver(h.batch(h.Pack(MoveProgress{}, MaxMigrationBatch)))
+	if _, err := ReadReceipt(deliver.CheckSize(level.Fourth)); !errors.Is(err, ErrLargeMigrationBatch) || deliver.CheckSize(level.Fifth) != nil {
 		t.Errorf("a step of %d bytes gets %v at level 4, and %q at level 5", deliver.Size(), err, deliver.CheckSize(level.Fifth))
 	}
 	h.toTarget(deliver)
@@ -55,7 +55,7 @@ func TestTheLargestReplyIsRestoredInStepsThatItsTargetAdmits(t *testing.T) {
 		pop := h.source.popLargestReply()
 		h.source.want("1", "RPUSH", "{t}list", "later")
 		h.toTarget(h.Open())
-		restoring := NewRestoring(at, testRetention, func(p *Parcel) error {
+		restoring := NewRestoring(at, testRetention, func(p *MigrationBatch) error {
 			step := h.Deliver(p)
 			if refusal := step.CheckSize(at); refusal != nil {
 				return errors.New(string(refusal))
@@ -72,18 +72,18 @@ func TestTheLargestReplyIsRestoredInStepsThatItsTargetAdmits(t *testing.T) {
 }
 
 // A source whose disks went back uses an epoch again, perhaps for other slots.
-func TestAParcelOfOtherSlotsIsRefused(t *testing.T) {
+func TestAMigrationBatchOfOtherSlotsIsRefused(t *testing.T) {
 	h, other := newHandover(t), newHandover(t)
 	h.begin()
 	other.Slots = slotsOfTags("t", "a")
 	other.source.want("OK", "SET", "{a}", "1")
 	other.begin()
-	if _, err := ReadReceipt(h.target.submit(other.Deliver(other.parcel(other.Pack(MoveProgress{}, MaxParcel))))); err != errForeignParcel {
+	if _, err := ReadReceipt(h.target.submit(other.Deliver(other.batch(other.Pack(MoveProgress{}, MaxMigrationBatch))))); err != errForeignMigrationBatch {
 		t.Errorf("the target answered %v", err)
 	}
 }
 
-func TestAMalformedParcelChangesNothing(t *testing.T) {
+func TestAMalformedMigrationBatchChangesNothing(t *testing.T) {
 	const set, dropRange, discard = 0, 2, 4
 	edit := func(kind uint64, key, value string) []byte {
 		return wire.AppendBytes(wire.AppendBytes(wire.Append(nil, kind), []byte(key)), []byte(value))
@@ -100,9 +100,9 @@ func TestAMalformedParcelChangesNothing(t *testing.T) {
 			h := newHandover(t)
 			h.begin()
 			before := dump(h.target.store.MemoryStore)
-			parcel := Parcel{To: keyspace.RestoredCursor(false), edits: append(edit(set, "m"+slot+"sound", ""), spoilt...)}
-			parcel.encoded, _ = parcel.encode()
-			if _, err := ReadReceipt(h.target.submit(h.Deliver(&parcel))); err != errForeignParcel {
+			batch := MigrationBatch{To: keyspace.RestoredCursor(false), edits: append(edit(set, "m"+slot+"sound", ""), spoilt...)}
+			batch.encoded, _ = batch.encode()
+			if _, err := ReadReceipt(h.target.submit(h.Deliver(&batch))); err != errForeignMigrationBatch {
 				t.Errorf("the target answered %v", err)
 			}
 			if h.target.settle(); !reflect.DeepEqual(before, dump(h.target.store.MemoryStore)) {

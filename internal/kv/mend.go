@@ -121,7 +121,7 @@ func (m *Machine) assign(o *Ownership, table []cluster.SlotRange) error {
 	})
 }
 
-// keepImport does for an unfinished copy what adopt does for a whole one. The last parcel is missing, so it
+// keepImport does for an unfinished copy what adopt does for a whole one. The last migration batch is missing, so it
 // rules out every version and every request ID that the source may have used.
 func (m *Machine) keepImport(in Import) error {
 	progress, err := m.progressFrom(in.From)

@@ -16,7 +16,7 @@ func TestAMendEndsAMoveAtAnyStage(t *testing.T) {
 		if released {
 			pack = h.Release
 		}
-		last := h.parcel(pack(MoveProgress{}, MaxParcel))
+		last := h.batch(pack(MoveProgress{}, MaxMigrationBatch))
 		h.target.submit(HaltMoves(h.To, h.Groups, 2))
 		h.report(HaltMoves(h.From, h.Groups, 2))
 		if _, err := ReadReceipt(h.target.submit(h.Open())); err != errNoSuchMove {

@@ -125,15 +125,15 @@ func TestARangeIsNeverReadFromMemory(t *testing.T) {
 	}
 }
 
-func TestARehearsalFetchesAllThatARequestReadsAndChangesNothing(t *testing.T) {
+func TestAPrefetchFetchesAllThatARequestReadsAndChangesNothing(t *testing.T) {
 	g, requests := everyKind(t)
 	for name, req := range requests {
 		warm, _ := chill(t, g, 0)
 		want, _ := insist(warm, &Meter{}, req)
 		m, store := chill(t, g, -1)
-		spent := (&Rehearsal{Request: req, UnixMilli: g.now}).Run(store)
+		spent := (&Prefetch{Request: req, UnixMilli: g.now}).Run(store)
 		if got, err := try(m, &Meter{}, req); spent == 0 || err != nil || !bytes.Equal(got.Reply, want.Reply) || m.Hash() != warm.Hash() {
-			t.Errorf("%s, after a rehearsal that spent %d: %+v, %v", name, spent, got, err)
+			t.Errorf("%s, after a prefetch that spent %d: %+v, %v", name, spent, got, err)
 		}
 	}
 }
@@ -152,7 +152,7 @@ func (s *tornSource) Get(key []byte) ([]byte, bool, error) {
 	return s.coldStore.Get(key)
 }
 
-func TestARehearsalOnDataThatChangesUnderItHarmsNoLaterRequest(t *testing.T) {
+func TestAPrefetchOnDataThatChangesUnderItHarmsNoLaterRequest(t *testing.T) {
 	g, requests := everyKind(t)
 	source := &tornSource{other: g.snapshot(), random: rand.New(rand.NewPCG(1, 2))}
 	for i := range 1500 {
@@ -163,7 +163,7 @@ func TestARehearsalOnDataThatChangesUnderItHarmsNoLaterRequest(t *testing.T) {
 	source.coldStore = coldStore{Store: g.snapshot(), cached: map[string]bool{}}
 	for range 50 {
 		for _, req := range requests {
-			(&Rehearsal{Request: req, UnixMilli: g.now}).Run(source)
+			(&Prefetch{Request: req, UnixMilli: g.now}).Run(source)
 			g.want("3000", "ZCARD", "{t}ranks")
 		}
 	}
@@ -175,16 +175,16 @@ func TestASweepOfColdKeysDoesNotWaitForEach(t *testing.T) {
 		g.want("OK", "SET", fmt.Sprint(i), "v", "PX", "5000")
 	}
 	if _, _, soon := g.machine.NextSweep(g.now); soon {
-		t.Error("a sweep is rehearsed long before it is due")
+		t.Error("a sweep is prefetched long before it is due")
 	}
-	for rehearsed, most := range map[bool]int{false: 40, true: 0} {
+	for prefetched, most := range map[bool]int{false: 40, true: 0} {
 		m, store := chill(t, g, -1)
-		if sweep, _, soon := m.NextSweep(g.now + 4500); rehearsed && soon {
+		if sweep, _, soon := m.NextSweep(g.now + 4500); prefetched && soon {
 			sweep.Run(store)
 		}
 		store.waits = 0
 		if g.check(m.Advance(g.now+5000, 0)); store.waits > most || m.state.keys.Keys != 1000-256 {
-			t.Errorf("rehearsed %v: the sweep waited %d times, and left %d keys", rehearsed, store.waits, m.state.keys.Keys)
+			t.Errorf("prefetched %v: the sweep waited %d times, and left %d keys", prefetched, store.waits, m.state.keys.Keys)
 		}
 	}
 }

@@ -78,14 +78,14 @@ func (s *shuttle) carry() {
 	if s.w.IntN(6) == 0 {
 		pack = s.Release
 	}
-	switch parcel, err := ReadParcel(s.send(s.source, pack(receipt.MoveProgress, 1<<(4+s.w.IntN(15))))); {
+	switch batch, err := ReadMigrationBatch(s.send(s.source, pack(receipt.MoveProgress, 1<<(4+s.w.IntN(15))))); {
 	case err != nil:
-	case parcel.MayGoInPieces() && parcel.Size()%4 == 0:
-		s.send(s.target, s.StagePiece(parcel, parcel.Size()/2, parcel.Size()))
-		s.send(s.target, s.StagePiece(parcel, 0, parcel.Size()/2))
-		s.send(s.target, s.DeliverStaged(parcel))
+	case batch.MayGoInPieces() && batch.Size()%4 == 0:
+		s.send(s.target, s.StagePiece(batch, batch.Size()/2, batch.Size()))
+		s.send(s.target, s.StagePiece(batch, 0, batch.Size()/2))
+		s.send(s.target, s.DeliverStaged(batch))
 	default:
-		s.send(s.target, s.Deliver(parcel))
+		s.send(s.target, s.Deliver(batch))
 	}
 }
 

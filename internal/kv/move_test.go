@@ -52,26 +52,26 @@ func (h *handover) toTarget(req Request) {
 	h.target.check(err)
 }
 
-func (h *handover) parcel(req Request) *Parcel {
-	parcel, err := ReadParcel(h.source.submit(req))
+func (h *handover) batch(req Request) *MigrationBatch {
+	batch, err := ReadMigrationBatch(h.source.submit(req))
 	h.source.check(err)
-	return parcel
+	return batch
 }
 
 func (h *handover) catchUp() {
 	for whole := false; !whole; {
-		parcel := h.parcel(h.Pack(h.receipt.MoveProgress, 4000))
-		h.toTarget(h.Deliver(parcel))
-		whole = parcel.IsWhole()
+		batch := h.batch(h.Pack(h.receipt.MoveProgress, 4000))
+		h.toTarget(h.Deliver(batch))
+		whole = batch.IsWhole()
 	}
 }
 
 func (h *handover) finish() {
 	for !h.receipt.Adopted {
-		parcel := h.parcel(h.Release(h.receipt.MoveProgress, 4000))
-		receipt, err := ReadReceipt(h.target.submit(h.Deliver(parcel)))
+		batch := h.batch(h.Release(h.receipt.MoveProgress, 4000))
+		receipt, err := ReadReceipt(h.target.submit(h.Deliver(batch)))
 		if err == ErrClockBehind {
-			h.target.now = parcel.Clock
+			h.target.now = batch.Clock
 			continue
 		}
 		h.target.check(err)
@@ -110,13 +110,13 @@ func TestOneGroupAtMostServesASlot(t *testing.T) {
 	h.catchUp()
 	want("during the copy", true, false)
 	h.target.want("0", "DBSIZE")
-	last := h.parcel(h.Release(h.receipt.MoveProgress, 4000))
+	last := h.batch(h.Release(h.receipt.MoveProgress, 4000))
 	want("after the release", false, false)
 	if h.report(h.Abort("late")).Move.Stage != Released || !h.source.refuses("DBSIZE") || !h.source.refuses("FLUSHALL") {
 		t.Fatal("the source could still take the slot back, count it or flush it")
 	}
 	h.toTarget(h.Deliver(last))
-	want("after the last parcel", false, true)
+	want("after the last migration batch", false, true)
 	h.finish()
 	h.target.want(`"2"`, "GET", "{t}a")
 	h.source.want("1", "DBSIZE")
@@ -131,11 +131,11 @@ func TestOneGroupAtMostServesASlot(t *testing.T) {
 	}
 }
 
-func TestAReleaseHoldsEveryReadAndAParcelNone(t *testing.T) {
+func TestAReleaseHoldsEveryReadAndAMigrationBatchNone(t *testing.T) {
 	h := newHandover(t)
 	h.begin()
 	pack := h.Pack(MoveProgress{}, 100)
-	if h.Release(MoveProgress{}, 100).Scope != WholeGroup || h.Open().Scope != WholeGroup || pack.Scope != NamedKeys || h.Deliver(h.parcel(pack)).Scope != NamedKeys {
+	if h.Release(MoveProgress{}, 100).Scope != WholeGroup || h.Open().Scope != WholeGroup || pack.Scope != NamedKeys || h.Deliver(h.batch(pack)).Scope != NamedKeys {
 		t.Error("a step has the wrong scope")
 	}
 }
@@ -230,7 +230,7 @@ func TestOnlyASlotsOwnerSweepsIt(t *testing.T) {
 	h.target.now += 600
 	h.target.settle()
 	h.target.want("0", "DBSIZE")
-	last := h.parcel(h.Release(h.receipt.MoveProgress, 4000))
+	last := h.batch(h.Release(h.receipt.MoveProgress, 4000))
 	h.source.now += 600
 	h.source.settle()
 	h.toTarget(h.Deliver(last))
@@ -260,7 +260,7 @@ func flushDuringAMove(h *handover) {
 	h.turnRound()
 	h.begin()
 	h.catchUp()
-	h.parcel(h.Release(h.receipt.MoveProgress, 4000))
+	h.batch(h.Release(h.receipt.MoveProgress, 4000))
 	h.target.want("OK", "FLUSHALL")
 	h.finish()
 	h.target.want(`"2"`, "GET", "{t}new")
@@ -293,7 +293,7 @@ func TestLateStepsOfAnAbortedMoveDoNothing(t *testing.T) {
 	h.source.want("OK", "SET", "{t}a", "1")
 	begin := h.Begin()
 	h.begin()
-	atSource, atTarget := []Request{begin, h.Release(MoveProgress{}, MaxParcel), h.Forget(1), h.Abort("late")}, []Request{h.Open(), h.Deliver(h.parcel(h.Pack(MoveProgress{}, MaxParcel))), h.Drop()}
+	atSource, atTarget := []Request{begin, h.Release(MoveProgress{}, MaxMigrationBatch), h.Forget(1), h.Abort("late")}, []Request{h.Open(), h.Deliver(h.batch(h.Pack(MoveProgress{}, MaxMigrationBatch))), h.Drop()}
 	late := func() {
 		t.Helper()
 		before := [2]*Ownership{h.source.machine.Ownership(), h.target.machine.Ownership()}
@@ -309,7 +309,7 @@ func TestLateStepsOfAnAbortedMoveDoNothing(t *testing.T) {
 	}
 	h.catchUp()
 	h.report(h.Abort("a test"))
-	if _, err := ReadParcel(h.source.submit(atSource[1])); err == nil {
+	if _, err := ReadMigrationBatch(h.source.submit(atSource[1])); err == nil {
 		t.Fatal("an aborted move was released")
 	}
 	h.toTarget(h.Drop())
@@ -349,7 +349,7 @@ func TestNoSlotMovesBelowTheFourthLevel(t *testing.T) {
 func TestSlotsComeBackOnlyOnceTheirOldPairsAreGone(t *testing.T) {
 	h := newHandover(t)
 	h.begin()
-	h.toTarget(h.Deliver(h.parcel(h.Release(MoveProgress{}, MaxParcel))))
+	h.toTarget(h.Deliver(h.batch(h.Release(MoveProgress{}, MaxMigrationBatch))))
 	h.turnRound()
 	h.Epoch = 0
 	h.Epoch = h.report(h.Begin()).Move.Epoch
@@ -358,11 +358,11 @@ func TestSlotsComeBackOnlyOnceTheirOldPairsAreGone(t *testing.T) {
 	}
 }
 
-func TestAParcelThatHasChangedIsRefused(t *testing.T) {
+func TestAMigrationBatchThatHasChangedIsRefused(t *testing.T) {
 	h := newHandover(t)
 	h.source.want("OK", "SET", "{t}a", "right")
 	h.begin()
-	deliver := h.Deliver(h.parcel(h.Pack(MoveProgress{}, MaxParcel)))
+	deliver := h.Deliver(h.batch(h.Pack(MoveProgress{}, MaxMigrationBatch)))
 	deliver.Body = bytes.Replace(deliver.Body, []byte("right"), []byte("wrong"), 1)
 	if _, err := ReadReceipt(h.target.submit(deliver)); err == nil || h.target.count(keyspace.SpaceRecord) > 0 {
 		t.Error("the target took it")

@@ -15,7 +15,7 @@ func TestAnAdoptionThatExpiresTheTargetsOwnKeyHoldsEveryRead(t *testing.T) {
 	h.source.now += 900
 	h.begin()
 	h.catchUp()
-	adoption := h.Deliver(h.parcel(h.Release(h.receipt.MoveProgress, MaxParcel)))
+	adoption := h.Deliver(h.batch(h.Release(h.receipt.MoveProgress, MaxMigrationBatch)))
 	h.target.want("1", "EXISTS", "{b}")
 	h.toTarget(adoption)
 	if h.target.want("0", "EXISTS", "{b}"); adoption.Scope != WholeGroup {
@@ -28,7 +28,7 @@ func TestKeysThatExpiredWhileReleasedAreSweptAfterAMend(t *testing.T) {
 	h.source.want("OK", "SET", "{t}brief", "1", "PX", "500")
 	h.source.want("OK", "SET", "{t}lasting", "1")
 	h.begin()
-	h.parcel(h.Release(MoveProgress{}, MaxParcel))
+	h.batch(h.Release(MoveProgress{}, MaxMigrationBatch))
 	h.source.now += 1000
 	h.source.settle()
 	h.report(HaltMoves(h.From, h.Groups, 2))

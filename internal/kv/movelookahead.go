@@ -2,7 +2,7 @@ package kv
 
 import "github.com/tarrow/holdfast/internal/kv/keyspace"
 
-// Lookahead looks ahead of a move's parcels, away from the state machine. Its source may be stale: any horizon is safe.
+// Lookahead looks ahead of a move's migration batches, away from the state machine. Its source may be stale: any horizon is safe.
 type Lookahead struct {
 	move Move
 	from keyspace.Cursor

@@ -7,34 +7,34 @@ import (
 	"github.com/tarrow/holdfast/internal/level"
 )
 
-// A parcel takes whole values, so it may be too large for a narrow line to carry within a request's deadline. From the
+// A migration batch takes whole values, so it may be too large for a narrow line to carry within a request's deadline. From the
 // fifth level on it can travel in pieces, which the target only stores. A last step joins them, and delivers the result
-// as any parcel. The parcel's checksum covers the whole, so a piece that is missing, late or repeated does no harm.
+// as any migration batch. The migration batch's checksum covers the whole, so a piece that is missing, late or repeated does no harm.
 
-// MayGoInPieces reports whether StagePiece can take the parcel. Released slots wait for theirs, so those go whole.
-func (p *Parcel) MayGoInPieces() bool { return p.level >= level.Fifth && !p.Released }
+// MayGoInPieces reports whether StagePiece can take the migration batch. Released slots wait for theirs, so those go whole.
+func (p *MigrationBatch) MayGoInPieces() bool { return p.level >= level.Fifth && !p.Released }
 
-// StagePiece gives the target some bytes of the parcel that is to come next. The reply is a Receipt.
-func (h Handover) StagePiece(p *Parcel, from, to int) Request {
+// StagePiece gives the target some bytes of the migration batch that is to come next. The reply is a Receipt.
+func (h Handover) StagePiece(p *MigrationBatch, from, to int) Request {
 	data := append(binary.BigEndian.AppendUint64(nil, p.sum), p.encoded[from:to]...)
 	req := h.step(moveStep{verb: stepStage, after: p.after, number: int64(from), data: data})
 	req.Bulk = !p.To.InJournal()
 	return req
 }
 
-// DeliverStaged is Deliver for a parcel whose pieces have all been staged. It does nothing if they have not.
-func (h Handover) DeliverStaged(p *Parcel) Request {
+// DeliverStaged is Deliver for a migration batch whose pieces have all been staged. It does nothing if they have not.
+func (h Handover) DeliverStaged(p *MigrationBatch) Request {
 	return h.step(moveStep{verb: stepDeliver, after: p.sum})
 }
 
-// pieceKey is in the range that a source uses for its packed parcels. A group never imports from itself.
+// pieceKey is in the range that a source uses for its packed migration batches. A group never imports from itself.
 func pieceKey(source cluster.GroupID, sum, offset uint64) []byte {
 	return binary.BigEndian.AppendUint64(packedKey(source, sum), offset)
 }
 
 func (m *Machine) stagePiece(s moveStep) error {
 	if len(s.data) < 8 || s.number+int64(len(s.data)) > MaxMoveStep {
-		return errSpoiltParcel
+		return errSpoiltMigrationBatch
 	}
 	progress, err := m.progressFrom(s.peer)
 	if err == nil && s.after == progress.sum {
@@ -43,7 +43,7 @@ func (m *Machine) stagePiece(s moveStep) error {
 	return err
 }
 
-// takeStaged allows for pieces that overlap, since two movers may have cut one parcel differently.
+// takeStaged allows for pieces that overlap, since two movers may have cut one migration batch differently.
 func (m *Machine) takeStaged(in Import, sum uint64) error {
 	var joined []byte
 	err := m.store.Scan(pieceKey(in.From, sum, 0), pieceKey(in.From, sum, MaxMoveStep), func(key, piece []byte) bool {
@@ -53,13 +53,13 @@ func (m *Machine) takeStaged(in Import, sum uint64) error {
 		}
 		return known >= 0
 	})
-	if _, errMissing := decodeParcel(joined); err != nil || errMissing != nil {
+	if _, errMissing := decodeMigrationBatch(joined); err != nil || errMissing != nil {
 		return err
 	}
 	if err := m.dropPieces(in.From); err != nil {
 		return err
 	}
-	return m.takeParcel(in, joined)
+	return m.takeMigrationBatch(in, joined)
 }
 
 // dropPieces writes nothing if there are none, as is always so below the fifth level.

@@ -12,7 +12,7 @@ import (
 
 const errNoSuchMove replyError = "ERR that move of slots is not open"
 
-// ErrForeignCopy means that a move must be aborted: a replica with other data has sent some of its parcels.
+// ErrForeignCopy means that a move must be aborted: a replica with other data has sent some of its migration batches.
 const ErrForeignCopy replyError = "ERR the group's copies differed during the move; run holdfast compare"
 
 // ErrClaimedElsewhere is a leader's refusal of a step that would give away slots which its group had lost already.
@@ -113,14 +113,14 @@ func (m *Machine) beginMove(next Ownership, s moveStep) error {
 	return m.openOwnership()
 }
 
-// pack runs on every replica, although only one sends the parcel on. Otherwise that one's data,
+// pack runs on every replica, although only one sends the migration batch on. Otherwise that one's data,
 // right or wrong, would become the target's, in copies that all agree.
 func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	progress, err := m.progressFrom(s.group)
 	if err != nil {
 		return nil, err
 	}
-	from, after, size := keyspace.Cursor(s.data), s.after, int(min(s.number, MaxParcel))
+	from, after, size := keyspace.Cursor(s.data), s.after, int(min(s.number, MaxMigrationBatch))
 	if s.verb == stepPackNext {
 		from, after = progress.Cursor, progress.sum
 	}
@@ -146,42 +146,42 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 	if err = cmp.Or(err, export.Read(m.journal)); err != nil {
 		return nil, err
 	}
-	parcel := Parcel{
+	batch := MigrationBatch{
 		after: after, To: export.Cursor, Left: export.Left(m.journal), Released: m.ownership.Move.Stage == Released,
 		Clock: progress.clock, version: m.state.keys.Version, idFloor: m.state.clientIDs.floor, shutIDs: m.state.clientIDs.shut,
 		Backlog: int64(export.Backlog), level: m.level, edits: export.Edits,
 	}
-	if parcel.hasNewestQueued() {
-		if parcel.newestQueued, err = m.newestQueued(); err != nil {
+	if batch.hasNewestQueued() {
+		if batch.newestQueued, err = m.newestQueued(); err != nil {
 			return nil, err
 		}
 	}
-	if m.level >= level.Sixth { // in every parcel, since a mend may keep an unfinished copy
-		parcel.slotReadings = m.readSlotClocks(m.ownership.Move.Slots, false)
+	if m.level >= level.Sixth { // in every migration batch, since a mend may keep an unfinished copy
+		batch.slotReadings = m.readSlotClocks(m.ownership.Move.Slots, false)
 	}
-	encoded, progress.sum = parcel.encode()
+	encoded, progress.sum = batch.encode()
 	m.store.Set(packedKey(s.group, progress.sum), nil)
 	progress.Cursor, progress.Bytes = export.Cursor, progress.Bytes+int64(len(export.Edits))
 	m.store.Set(progressKey(s.group), progress.append(nil))
 	return encoded, nil
 }
 
-// packedKey notes that the group has packed a parcel. Its replicas' running hashes thus differ if their parcels do.
+// packedKey notes that the group has packed a migration batch. Its replicas' running hashes thus differ if their migration batches do.
 func packedKey(source cluster.GroupID, sum uint64) []byte {
 	return binary.BigEndian.AppendUint64(progressKey(source), sum)
 }
 
-// rehearsePack reads what the next few parcels will, so that the state machine need not wait for the disk.
-// Rehearsals share nothing, so each must begin at the cursor. Only some do, or all would be read many times.
-func rehearsePack(req *Request, store Store) {
-	const parcelsAhead, oneIn = 16, 4
+// prefetchPack reads what the next few migration batches will, so that the state machine need not wait for the disk.
+// Prefetches share nothing, so each must begin at the cursor. Only some do, or all would be read many times.
+func prefetchPack(req *Request, store Store) {
+	const batchesAhead, oneIn = 16, 4
 	s, _ := req.moveStep()
 	if s.verb != stepPack && s.verb != stepPackNext || keyspace.Cursor(s.data).InJournal() || keyspace.Hash(req.ID[:])%oneIn != 0 {
 		return
 	}
 	if o, _ := OwnershipOf(store); o != nil && o.Move != nil { // the step itself will meet any error
 		journal, _ := keyspace.OpenJournal(store, o.Move.Slots)
-		export := keyspace.Export{Cursor: s.data, Until: s.until, IDsBefore: o.Move.idsBefore, OnlyReads: true, Budget: parcelsAhead * int(min(s.number, MaxParcel))}
+		export := keyspace.Export{Cursor: s.data, Until: s.until, IDsBefore: o.Move.idsBefore, OnlyReads: true, Budget: batchesAhead * int(min(s.number, MaxMigrationBatch))}
 		_ = export.Read(journal)
 	}
 }
@@ -206,7 +206,7 @@ func (m *Machine) eraseJournal() {
 }
 
 // ErasesOtherCopy reports whether a request would delete this replica's copy of released slots, although the
-// target has adopted other parcels than it packed. That copy may be the only right one.
+// target has adopted other migration batches than it packed. That copy may be the only right one.
 func (m *Machine) ErasesOtherCopy(req *Request) (bool, error) {
 	if !req.IsMoveStep() || !m.ownership.HasReleased() {
 		return false, nil

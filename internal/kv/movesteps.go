@@ -18,7 +18,7 @@ import (
 //	target          Open        Deliver ...      Deliver, adopt
 //
 // Until it releases the slots the source may Abort instead, and the target then Drops its copy.
-// Each step names its move's epoch, and each parcel the cursor that it continues. So a step that
+// Each step names its move's epoch, and each migration batch the cursor that it continues. So a step that
 // is late or repeated does no harm, and none is recorded under an ID.
 
 type moveVerb uint8
@@ -45,11 +45,11 @@ const (
 	moveStepPrefix = "\x08slotmove"
 	// MaxMoveRuns bounds the runs of slots in one move, since each takes range deletes.
 	MaxMoveRuns = 128
-	// MaxParcel bounds the size that a parcel may be asked to have.
-	MaxParcel = 1 << 20
-	// MaxMoveStep bounds an encoded step. A full parcel may end with the largest pair, which is the stored reply
-	// of a batch, and that is well within MaxParcel of MaxReply.
-	MaxMoveStep = MaxReply + 2*MaxParcel
+	// MaxMigrationBatch bounds the size that a migration batch may be asked to have.
+	MaxMigrationBatch = 1 << 20
+	// MaxMoveStep bounds an encoded step. A full migration batch may end with the largest pair, which is the stored reply
+	// of a batch, and that is well within MaxMigrationBatch of MaxReply.
+	MaxMoveStep = MaxReply + 2*MaxMigrationBatch
 	// moveStepWork is what the meter is charged for a step, so that a replay does not do many in one go.
 	moveStepWork = 1 << 20
 )
@@ -63,10 +63,10 @@ type moveStep struct {
 	peer   cluster.GroupID
 	epoch  uint64
 	slots  *cluster.SlotSet
-	number int64  // Begin's rate, a parcel's size, a piece's offset, or Forget's count of keys; for Deliver, 1 after the release
-	after  uint64 // the checksum of the parcel to continue; for Deliver, that of a staged one
-	data   []byte // a cursor, a parcel, a piece, or Abort's reason
-	until  []byte // from the fifth level on, where a parcel of the first pass must end at the latest
+	number int64  // Begin's rate, a migration batch's size, a piece's offset, or Forget's count of keys; for Deliver, 1 after the release
+	after  uint64 // the checksum of the migration batch to continue; for Deliver, that of a staged one
+	data   []byte // a cursor, a migration batch, a piece, or Abort's reason
+	until  []byte // from the fifth level on, where a migration batch of the first pass must end at the latest
 }
 
 func (s moveStep) request() Request {
@@ -120,7 +120,7 @@ func (r *Request) EndsPause() bool {
 	return s.verb == stepDeliver && s.number == 1
 }
 
-// IsRelease reports whether the request is a step that may pack the last parcel of a move.
+// IsRelease reports whether the request is a step that may pack the last migration batch of a move.
 func (r *Request) IsRelease() bool {
 	if !r.IsMoveStep() {
 		return false
@@ -184,8 +184,8 @@ func (m *Machine) runMoveStep(meter *Meter, req *Request, writable bool) (Result
 // ErrNoMoves is what the reply to a step reads as, if its group is below the fourth level.
 var ErrNoMoves = errors.New("slots cannot move below level 4; finish the upgrade, and run holdfast finalize")
 
-// ErrLargeParcel refuses a step that only a group of the fifth level can take.
-const ErrLargeParcel replyError = "ERR a write in these slots lately had a reply of nearly 8 MiB, which cannot move below level 5; " +
+// ErrLargeMigrationBatch refuses a step that only a group of the fifth level can take.
+const ErrLargeMigrationBatch replyError = "ERR a write in these slots lately had a reply of nearly 8 MiB, which cannot move below level 5; " +
 	"run holdfast finalize, or wait until its request ID has expired"
 
 // readAnswer returns what a step answered. It aliases the reply.
@@ -243,19 +243,19 @@ func (h Handover) Abort(reason string) Request {
 // Forget closes the move, once the target has adopted the slots with so many keys, or has dropped them.
 func (h Handover) Forget(keys int64) Request { return h.step(moveStep{verb: stepForget, number: keys}) }
 
-// ForgetAdopted is Forget, and also names the parcels that the target adopted. That changes nothing
+// ForgetAdopted is Forget, and also names the migration batches that the target adopted. That changes nothing
 // in what the step does, at any level: see Machine.ErasesOtherCopy.
 func (h Handover) ForgetAdopted(r Receipt) Request {
 	return h.step(moveStep{verb: stepForget, number: r.Keys, after: r.sum})
 }
 
-// Pack asks the source for a Parcel of about some size, which continues the target's copy. The source
-// refuses with ErrForeignCopy unless its own data made every parcel of that.
+// Pack asks the source for a Migration batch of about some size, which continues the target's copy. The source
+// refuses with ErrForeignCopy unless its own data made every migration batch of that.
 func (h Handover) Pack(from MoveProgress, size int) Request {
 	return h.step(moveStep{verb: stepPack, after: from.sum, data: from.Cursor, until: h.Until, number: int64(size)})
 }
 
-// PackNext is Pack from wherever the source's last parcel ended. That is a few parcels after a cursor, which only guides reading ahead.
+// PackNext is Pack from wherever the source's last migration batch ended. That is a few migration batches after a cursor, which only guides reading ahead.
 func (h Handover) PackNext(after keyspace.Cursor, size int) Request {
 	return h.step(moveStep{verb: stepPackNext, data: after, until: h.Until, number: int64(size)})
 }
@@ -269,8 +269,8 @@ func (h Handover) Release(from MoveProgress, size int) Request {
 // Open readies the target, or asks how far it has come. The reply is a Receipt, as for Deliver and Drop.
 func (h Handover) Open() Request { return h.step(moveStep{verb: stepOpen, slots: h.Slots}) }
 
-// Deliver gives the target a parcel. With the last, it adopts the slots.
-func (h Handover) Deliver(p *Parcel) Request {
+// Deliver gives the target a migration batch. With the last, it adopts the slots.
+func (h Handover) Deliver(p *MigrationBatch) Request {
 	req := h.step(moveStep{verb: stepDeliver, data: p.encoded, number: int64(wire.Flags(p.Released))})
 	req.Bulk = !p.To.InJournal() && !p.Released
 	return req

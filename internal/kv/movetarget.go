@@ -15,10 +15,10 @@ const (
 	errSlotsInUse replyError = "ERR the group has yet to finish an earlier move of those slots"
 	errLowerLevel replyError = "ERR the group is at a lower level than the one that the slots come from; run holdfast finalize"
 
-	errForeignParcel replyError = "ERR a parcel holds something other than the data of its move's slots; see holdfast doctor"
+	errForeignMigrationBatch replyError = "ERR a parcel holds something other than the data of its move's slots; see holdfast doctor"
 )
 
-// ErrClockBehind refuses the last parcel until the target's clock has reached the source's. To adopt the slots by an
+// ErrClockBehind refuses the last migration batch until the target's clock has reached the source's. To adopt the slots by an
 // earlier clock would bring their expired keys back, and to move the clock on would expire the target's own keys early.
 const ErrClockBehind replyError = "TRYAGAIN the group's clock has yet to reach that of the group which the slots come from"
 
@@ -40,7 +40,7 @@ func (m *Machine) runAtTarget(o *Ownership, s moveStep) (answer []byte, err erro
 	case s.verb == stepDeliver && s.after != 0 && m.level >= level.Fifth:
 		err = m.takeStaged(in, s.after)
 	case s.verb == stepDeliver:
-		err = m.takeParcel(in, s.data)
+		err = m.takeMigrationBatch(in, s.data)
 	}
 	if err != nil {
 		return nil, err
@@ -115,39 +115,39 @@ func (m *Machine) restartImports() {
 	}
 }
 
-func (m *Machine) takeParcel(in Import, encoded []byte) error {
-	parcel, err := decodeParcel(encoded)
+func (m *Machine) takeMigrationBatch(in Import, encoded []byte) error {
+	batch, err := decodeMigrationBatch(encoded)
 	if err != nil {
 		return err
 	}
-	if parcel.level > m.level {
+	if batch.level > m.level {
 		return errLowerLevel
 	}
 	progress, err := m.progressFrom(in.From)
-	if err != nil || parcel.after != progress.sum {
+	if err != nil || batch.after != progress.sum {
 		return err
 	}
-	if parcel.IsLast() && parcel.Clock > m.state.clock && m.level >= level.Fifth && m.ownership.served.Len() > 0 {
+	if batch.IsLast() && batch.Clock > m.state.clock && m.level >= level.Fifth && m.ownership.served.Len() > 0 {
 		return ErrClockBehind
 	}
-	if !coversOnly(parcel.slotReadings, in.Slots) {
-		return errForeignParcel
+	if !coversOnly(batch.slotReadings, in.Slots) {
+		return errForeignMigrationBatch
 	}
 	copied := keyspace.Import{Store: &m.hashed, State: &m.state.keys, Slots: in.Slots, Keys: progress.Keys, TakeID: m.takeID}
-	if err := copied.Apply(parcel.edits, !parcel.To.InJournal()); err == keyspace.ErrForeignEdits {
-		return errForeignParcel
+	if err := copied.Apply(batch.edits, !batch.To.InJournal()); err == keyspace.ErrForeignEdits {
+		return errForeignMigrationBatch
 	} else if err != nil {
 		return err
 	}
-	m.takeSlotClocks(parcel.slotReadings)
-	progress.Cursor, progress.sum, progress.Keys = parcel.To, parcel.sum, copied.Keys
-	if progress.clock = 0; parcel.Left == 0 && m.level >= level.Fifth {
-		progress.clock = parcel.Clock
+	m.takeSlotClocks(batch.slotReadings)
+	progress.Cursor, progress.sum, progress.Keys = batch.To, batch.sum, copied.Keys
+	if progress.clock = 0; batch.Left == 0 && m.level >= level.Fifth {
+		progress.clock = batch.Clock
 	}
 	m.store.Set(progressKey(in.From), progress.append(nil))
-	if parcel.IsLast() {
-		m.adopt(in, parcel, copied.Keys)
-		return cmp.Or(m.queueBehind(in.From, parcel.newestQueued), m.dropPieces(in.From))
+	if batch.IsLast() {
+		m.adopt(in, batch, copied.Keys)
+		return cmp.Or(m.queueBehind(in.From, batch.newestQueued), m.dropPieces(in.From))
 	}
 	return nil
 }
@@ -169,7 +169,7 @@ func (m *Machine) takeID(key, value []byte) {
 
 // adopt begins to serve slots. Whatever the source had declared to be past must stay so here: keys
 // that have expired, IDs that it forgot or refused, and the versions that watches and generations hold.
-func (m *Machine) adopt(in Import, last *Parcel, keys int64) {
+func (m *Machine) adopt(in Import, last *MigrationBatch, keys int64) {
 	m.additions.unlistedUntil = m.state.clock
 	s := &m.state
 	latest := s.clock + s.uncertainty

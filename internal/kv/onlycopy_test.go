@@ -23,7 +23,7 @@ func TestAMendKeepsWhatIsWholeOfAnUnfinishedCopy(t *testing.T) {
 			h.source.want("0", "HSET", "{t}whole", "1", "later")
 		}
 		for h.target.count(keyspace.SpaceMember) < 400 {
-			h.toTarget(h.Deliver(h.parcel(h.Pack(h.receipt.MoveProgress, 4000))))
+			h.toTarget(h.Deliver(h.batch(h.Pack(h.receipt.MoveProgress, 4000))))
 		}
 		h.target.now++
 		h.target.submit(HaltMoves(h.To, h.Groups, 2))

@@ -54,7 +54,7 @@ type MoveStage uint8
 const (
 	// Copying means that the source serves the slots, and lists their changes.
 	Copying MoveStage = iota
-	// Released means that the slots are the target's, which serves them once it has the last parcel.
+	// Released means that the slots are the target's, which serves them once it has the last migration batch.
 	Released
 	// Aborted means that the source keeps the slots, and has yet to hear that the target has dropped its copy.
 	Aborted

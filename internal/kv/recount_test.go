@@ -33,7 +33,7 @@ func TestRestoringOneGroupMendsTheCountsOfAnEarlierSalvage(t *testing.T) {
 
 	h.Epoch = 7
 	h.toTarget(h.Open())
-	r := NewRestoring(level.Newest, testRetention, func(p *Parcel) error { h.toTarget(h.Deliver(p)); return nil })
+	r := NewRestoring(level.Newest, testRetention, func(p *MigrationBatch) error { h.toTarget(h.Deliver(p)); return nil })
 	h.target.check(errors.Join(r.Take(h.Slots, false, h.source.backUp), r.Finish(0)))
 	h.target.want("989", "HLEN", "{t}spoilt")
 	h.target.want("189", "HLEN", "{t}mortal")

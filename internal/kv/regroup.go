@@ -11,7 +11,7 @@ import (
 )
 
 // restoredEditBytes is about how much of a backup is passed on at once.
-const restoredEditBytes = MaxParcel / 2
+const restoredEditBytes = MaxMigrationBatch / 2
 
 var errNotServed = errors.New("it does not hold the slots that the manifest gives it")
 

@@ -25,7 +25,7 @@ type heldBack struct {
 }
 
 // holdBack reports whether it has taken a pair. It relies on the order of a backup: the group's state, then all records, and then all members.
-// In format 2 a hash's members come before its record, and are passed on at once. None of them has a life of its own.
+// In format 2 a hash's members come before its record, and are passed on at once. None of them has a TTL of its own.
 func (s *gatheredSource) holdBack(key, value []byte) bool {
 	h := &s.held
 	if !h.isRead && key[0] == keyspace.SpaceRecord {

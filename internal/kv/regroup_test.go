@@ -146,10 +146,10 @@ func TestABackupStandsInForALostGroupAndNoLostVersionReturns(t *testing.T) {
 	}
 	h.Epoch = 7
 	h.toTarget(h.Open())
-	restoring := NewRestoring(level.Newest, testRetention, func(p *Parcel) error {
+	restoring := NewRestoring(level.Newest, testRetention, func(p *MigrationBatch) error {
 		for range 2 { // as after a lost reply
 			if h.toTarget(h.Deliver(p)); !h.receipt.EndsWith(p) || h.receipt.Adopted == h.target.refuses("GET", "{t}n") {
-				return errors.New("the target did not take a parcel, or served too soon")
+				return errors.New("the target did not take a migration batch, or served too soon")
 			}
 		}
 		return nil

@@ -78,7 +78,7 @@ func TestIDsAreHonouredByAGroupThatTakesThemAfterAJump(t *testing.T) {
 		"restore of one group": func(h *handover) *group {
 			h.Epoch = 7
 			h.toTarget(h.Open())
-			r := NewRestoring(level.Newest, testRetention, func(p *Parcel) error { h.toTarget(h.Deliver(p)); return nil })
+			r := NewRestoring(level.Newest, testRetention, func(p *MigrationBatch) error { h.toTarget(h.Deliver(p)); return nil })
 			h.target.check(errors.Join(r.Take(h.Slots, false, h.source.backUp), r.Finish(0)))
 			return h.target
 		},

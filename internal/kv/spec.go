@@ -36,8 +36,8 @@ type Spec struct {
 
 	// growth says how much disk space the command may need, given arguments that may not suit Arity.
 	growth func(args [][]byte) Growth
-	// givesLife, if set, says whether the command may give a key a deadline that counts from now.
-	givesLife func(args [][]byte) bool
+	// givesTTL, if set, says whether the command may give a key a deadline that counts from now.
+	givesTTL func(args [][]byte) bool
 	// members, if set, lists what the command reads of its first key's members, given the range
 	// of them all. It takes arguments that suit Arity.
 	members func(all Read, args [][]byte) iter.Seq[Read]
@@ -84,8 +84,8 @@ func (s Spec) growing(growth func(args [][]byte) Growth) Spec {
 	return s
 }
 
-func (s Spec) givingLife(when func(args [][]byte) bool) Spec {
-	s.givesLife = when
+func (s Spec) givingTTL(when func(args [][]byte) bool) Spec {
+	s.givesTTL = when
 	return s
 }
 

@@ -11,13 +11,13 @@ func init() { register(level.First, slices.Concat(stringSpecs, keySpecs, hashSpe
 
 var stringSpecs = []Spec{
 	reads("get", 2, get),
-	writes("set", -3, set).givingLife(withRelativeExpiry),
+	writes("set", -3, set).givingTTL(withRelativeExpiry),
 	writes("setnx", 3, setAllIfAbsent),
-	writes("setex", 4, setExpiring(inSeconds)).givingLife(always),
-	writes("psetex", 4, setExpiring(inMilliseconds)).givingLife(always),
+	writes("setex", 4, setExpiring(inSeconds)).givingTTL(always),
+	writes("psetex", 4, setExpiring(inMilliseconds)).givingTTL(always),
 	writes("getset", 3, getSet),
 	writes("getdel", 2, getDelete).only(Rewrites), // its reply is stored for a while
-	writes("getex", -2, getExpire).givingLife(withRelativeExpiry),
+	writes("getex", -2, getExpire).givingTTL(withRelativeExpiry),
 	reads("mget", -2, getAll).keyEvery(1),
 	writes("mset", -3, setAll).keyEvery(2),
 	writes("msetnx", -3, setAllIfAbsent).keyEvery(2),
@@ -42,8 +42,8 @@ var keySpecs = []Spec{
 	reads("exists", -2, exists).keyEvery(1),
 	reads("type", 2, typeOf),
 
-	writes("expire", -3, expire(inSeconds)).only(Rewrites).givingLife(always),
-	writes("pexpire", -3, expire(inMilliseconds)).only(Rewrites).givingLife(always),
+	writes("expire", -3, expire(inSeconds)).only(Rewrites).givingTTL(always),
+	writes("pexpire", -3, expire(inMilliseconds)).only(Rewrites).givingTTL(always),
 	writes("expireat", -3, expire(atSecond)).only(Rewrites),
 	writes("pexpireat", -3, expire(atMillisecond)).only(Rewrites),
 	reads("ttl", 2, timeToLive(inSeconds)),

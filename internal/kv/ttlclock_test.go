@@ -170,7 +170,7 @@ func TestRestoredKeysKeepTheirExpiryTimes(t *testing.T) {
 			h.Epoch = 7
 			h.target.counting(1 << 30).now = saved.now
 			h.toTarget(h.Open())
-			restoring := NewRestoring(level.Newest, testRetention, func(p *Parcel) error { h.toTarget(h.Deliver(p)); return nil })
+			restoring := NewRestoring(level.Newest, testRetention, func(p *MigrationBatch) error { h.toTarget(h.Deliver(p)); return nil })
 			h.target.check(errors.Join(restoring.Take(h.Slots, false, saved.backUp), restoring.Finish(0)))
 			return h.target
 		},

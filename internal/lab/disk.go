@@ -30,7 +30,7 @@ type Hooks struct {
 	PowerCut bool
 }
 
-// SetHooks changes the node's disk and clock, for this life and later ones.
+// SetHooks changes the node's disk and clock, for this incarnation and later ones.
 func (n *Node) SetHooks(change func(*Hooks)) error {
 	if !n.cluster.options.Faulty {
 		return errors.New("this cluster's nodes have real disks and clocks; start it with --faulty")

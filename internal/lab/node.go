@@ -42,7 +42,7 @@ type Node struct {
 	unlimited bool // see Options.LimitLater
 }
 
-// process is one life of a node.
+// process is one incarnation of a node.
 type process struct {
 	cmd    *exec.Cmd
 	input  io.Writer

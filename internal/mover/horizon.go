@@ -7,21 +7,21 @@ import (
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 )
 
-// horizon keeps the first pass within what the host has scanned, so that no parcel passes very many deleted keys.
-// It is at most two lookaheads ahead of the target: the parcels use up one stretch while the next is being scanned.
+// horizon keeps the first pass within what the host has scanned, so that no migration batch passes very many deleted keys.
+// It is at most two lookaheads ahead of the target: the migration batches use up one stretch while the next is being scanned.
 type horizon struct {
 	reached keyspace.Cursor // by the target
 	// The last stretch is from the first of these up to the second.
 	from, until keyspace.Cursor
 
-	// wasMet says that the last parcel ended at its horizon. Parcels then go one at a time, or most would be empty.
+	// wasMet says that the last migration batch ended at its horizon. Migration batches then go one at a time, or most would be empty.
 	wasMet bool
 
 	scanning    *Call
 	scannedFrom keyspace.Cursor
 }
 
-// lookAhead sets the bound of the next parcels, and reports whether there is anything for them to take before it.
+// lookAhead sets the bound of the next migration batches, and reports whether there is anything for them to take before it.
 func (m *Mover) lookAhead() (mayPack bool) {
 	h, reached := &m.horizon, m.receipt.Cursor
 	if bytes.Compare(reached, h.reached) < 0 { // the target has been flushed

@@ -12,7 +12,7 @@ import (
 )
 
 // Lookaheads find that a long run of deleted keys follows each live one, so a stretch has nine of those at most.
-func TestNoParcelReachesBeyondTwoStretches(t *testing.T) {
+func TestNoMigrationBatchReachesBeyondTwoStretches(t *testing.T) {
 	for _, jitter := range []time.Duration{0, 5 * time.Millisecond} {
 		s := stage{T: t, delay: time.Millisecond, jitter: jitter, smallKeys: 1000}
 		s.scan = func(start, end []byte, _ int, visit func(key, value []byte) bool) (resume []byte, err error) {
@@ -26,19 +26,19 @@ func TestNoParcelReachesBeyondTwoStretches(t *testing.T) {
 		var last keyspace.Cursor
 		flushed, restarted, most := false, false, 0
 		s.applied = func(req kv.Request, reply []byte) {
-			parcel, err := kv.ReadParcel(reply)
-			if err != nil || !req.IsMoveStep() || parcel.Released {
+			batch, err := kv.ReadMigrationBatch(reply)
+			if err != nil || !req.IsMoveStep() || batch.Released {
 				return
 			}
 			keys := 0
-			_ = s.store.Scan(last, parcel.To, func(key, _ []byte) bool {
+			_ = s.store.Scan(last, batch.To, func(key, _ []byte) bool {
 				if key[0] == keyspace.SpaceRecord {
 					keys++
 				}
 				return true
 			})
-			restarted = restarted || bytes.Compare(parcel.To, last) < 0
-			last, most = parcel.To, max(most, keys)
+			restarted = restarted || bytes.Compare(batch.To, last) < 0
+			last, most = batch.To, max(most, keys)
 		}
 		s.move(0, 0, func() {
 			if !flushed && len(last) > 1 && last[0] == keyspace.SpaceRecord && last[1] > 0x20 {
@@ -48,13 +48,13 @@ func TestNoParcelReachesBeyondTwoStretches(t *testing.T) {
 			}
 		})
 		if keys := s.machines[1].KeyCount(); most > 2*9 || keys != 1000 || !restarted {
-			t.Errorf("a parcel passed %d keys; the target has %d, and whether the copy began again is %t", most, keys, restarted)
+			t.Errorf("a migration batch passed %d keys; the target has %d, and whether the copy began again is %t", most, keys, restarted)
 		}
 	}
 }
 
 // The disk takes 20 µs for a byte, so the largest stretch would take most of the time after which a move gives up.
-func TestLookaheadsOnASlowDiskLeaveNoLongWaitForAParcel(t *testing.T) {
+func TestLookaheadsOnASlowDiskLeaveNoLongWaitForAMigrationBatch(t *testing.T) {
 	s := stage{T: t, delay: time.Millisecond}
 	s.scan = func(start, end []byte, _ int, visit func(key, value []byte) bool) (resume []byte, err error) {
 		return nil, s.store.Scan(start, end, func(key, value []byte) bool {
@@ -71,7 +71,7 @@ func TestLookaheadsOnASlowDiskLeaveNoLongWaitForAParcel(t *testing.T) {
 	knownbug.Expect(t, "S504", knownbug.UpTo(GiveUpAfter/2, longest, symptom))
 }
 
-// Only the leader's cache is warmed by its lookaheads, so on slow disks the followers pack the same parcels much later.
+// Only the leader's cache is warmed by its lookaheads, so on slow disks the followers pack the same migration batches much later.
 func TestAMoveWaitsForFollowersThatAreStillPacking(t *testing.T) {
 	s := stage{T: t, delay: time.Millisecond, behind: GiveUpAfter * 3 / 2}
 	s.attempt(1, 0, 2*GiveUpAfter, func() {})

@@ -16,8 +16,8 @@ const (
 	GiveUpAfter = time.Minute
 	// restAfterFailure keeps a refusal from being asked for again at once.
 	restAfterFailure = 20 * time.Millisecond
-	// restAfterLargeParcel is longer, since released slots must send those megabytes until the target takes them.
-	restAfterLargeParcel = time.Second
+	// restAfterLargeMigrationBatch is longer, since released slots must send those megabytes until the target takes them.
+	restAfterLargeMigrationBatch = time.Second
 
 	answered = "group %d answered %v"
 )
@@ -33,7 +33,7 @@ type Host interface {
 	// Hashed is the index of the replica's latest running hash, which covers every release that it has answered.
 	Hashed() uint64
 	// Lookahead runs one beside the state machine. The reply is its horizon, or is empty if it could not
-	// be run. The call is nil if the parcels need no horizon, or can have none.
+	// be run. The call is nil if the migration batches need no horizon, or can have none.
 	Lookahead(*kv.Lookahead) *Call
 	InDispute() bool
 	WasRemoved(g cluster.GroupID) bool
@@ -51,7 +51,7 @@ type Mover struct {
 	move kv.Handover
 	now  time.Duration
 
-	// asked is the one call under way that is not about a parcel, and then takes its reply.
+	// asked is the one call under way that is not about a migration batch, and then takes its reply.
 	asked     *Call
 	then      func(reply []byte)
 	restUntil time.Duration
@@ -64,7 +64,7 @@ type Mover struct {
 	pipeline []*transfer
 	horizon  horizon
 	pace     pace
-	// piecePace is apart, since a piece passes through one log, and a parcel through two. StagedAt is when any was last under way.
+	// piecePace is apart, since a piece passes through one log, and a migration batch through two. StagedAt is when any was last under way.
 	piecePace pace
 	stagedAt  time.Duration
 	ending    ending
@@ -126,11 +126,11 @@ func (m *Mover) ask(g cluster.GroupID, req kv.Request, then func(reply []byte)) 
 // rest follows a step whose success shows in the move's stage.
 func (m *Mover) rest([]byte) { m.restUntil = m.now + restAfterFailure }
 
-// fail gives up the parcels under way. The target will be asked which it has.
+// fail gives up the migration batches under way. The target will be asked which it has.
 func (m *Mover) fail(format string, values ...any) {
 	m.obstacle, m.pipeline, m.isOpen = fmt.Sprintf(format, values...), nil, false
 	m.ending.isReady = false  // the journal may be long again by the next try
-	m.ending.wasLarge = false // or a parcel that has failed whole would go whole again
+	m.ending.wasLarge = false // or a migration batch that has failed whole would go whole again
 	m.pace.slowDown()
 	m.piecePace.slowDown()
 	m.rest(nil)
@@ -141,8 +141,8 @@ func (m *Mover) takeReceipt(reply []byte) (ok bool) {
 	if err != nil {
 		m.fail(answered, m.move.To, err)
 		m.isHopeless = bytes.HasPrefix(reply, []byte("-OOM")) // and its copy takes room that the target needs
-		if errors.Is(err, kv.ErrLargeParcel) {
-			m.isHopeless, m.restUntil = true, m.now+restAfterLargeParcel
+		if errors.Is(err, kv.ErrLargeMigrationBatch) {
+			m.isHopeless, m.restUntil = true, m.now+restAfterLargeMigrationBatch
 		}
 		return false
 	}

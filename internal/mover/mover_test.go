@@ -126,14 +126,14 @@ func TestAMoveKeepsToItsRate(t *testing.T) {
 	}
 }
 
-func TestParcelsDoNotWaitForEachOther(t *testing.T) {
+func TestMigrationBatchesDoNotWaitForEachOther(t *testing.T) {
 	s := stage{T: t, delay: 4 * time.Millisecond}
 	if took := s.move(50, 0, func() {}); took > time.Second {
 		t.Errorf("50 MB took %v", took)
 	}
 }
 
-func TestParcelsMayOvertakeEachOther(t *testing.T) {
+func TestMigrationBatchesMayOvertakeEachOther(t *testing.T) {
 	s := stage{T: t, delay: time.Millisecond, jitter: 10 * time.Millisecond}
 	if took := s.move(10, 0, func() {}); took > 2*time.Second {
 		t.Errorf("10 MB took %v", took)
@@ -152,10 +152,10 @@ func TestASlowMoveDoesNotChaseNewRequestIDs(t *testing.T) {
 func TestAFirstPassThatTheJournalOutrunsIsNoProgress(t *testing.T) {
 	p := newProgress(0)
 	for i := range 4 {
-		p.note(&kv.Parcel{To: []byte{'k', byte(i)}, Left: int64(i) * maxJournalLead / 2}, time.Duration(i))
+		p.note(&kv.MigrationBatch{To: []byte{'k', byte(i)}, Left: int64(i) * maxJournalLead / 2}, time.Duration(i))
 	}
 	if p.at != 2 {
-		t.Errorf("the last progress was with parcel %d", p.at)
+		t.Errorf("the last progress was with migration batch %d", p.at)
 	}
 }
 
@@ -195,23 +195,23 @@ func TestAMoveToARemovedGroupEndsAtOnce(t *testing.T) {
 func TestSlotsAreNotReleasedWithABacklogThatWouldTakeLong(t *testing.T) {
 	m := &Mover{now: 300 * time.Millisecond, ending: ending{isNear: true}}
 	for backlog, want := range map[int64]bool{0: false, 1: true, 1 << 20: false} {
-		parcel := packedParcel(t)
-		if parcel.Left, parcel.Backlog = 1, backlog; m.leavesLittle(&transfer{parcel: parcel}) != want {
+		batch := packedMigrationBatch(t)
+		if batch.Left, batch.Backlog = 1, backlog; m.leavesLittle(&transfer{batch: batch}) != want {
 			t.Errorf("with a backlog of %d, the answer should be %t", backlog, want)
 		}
 	}
 }
 
-func packedParcel(t *testing.T) *kv.Parcel {
+func packedMigrationBatch(t *testing.T) *kv.MigrationBatch {
 	s := stage{T: t}
 	s.machines[0], _ = kv.Open(kv.NewStoreAt(level.Newest), time.Minute)
 	slots, _ := cluster.ParseSlots("5")
 	h := kv.Handover{Groups: 1, Move: kv.Move{To: 1, Slots: slots}}
 	s.apply(0, h.Begin())
 	h.Move = *s.machines[0].Ownership().Move
-	parcel, err := kv.ReadParcel(s.apply(0, h.Pack(kv.MoveProgress{}, kv.MaxParcel)))
+	batch, err := kv.ReadMigrationBatch(s.apply(0, h.Pack(kv.MoveProgress{}, kv.MaxMigrationBatch)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return parcel
+	return batch
 }

@@ -3,18 +3,18 @@ package mover
 import "time"
 
 const (
-	// Clients' writes wait behind a parcel in two logs, and one of this size takes about a millisecond to apply.
-	largestParcel = 128 << 10
+	// Clients' writes wait behind a migration batch in two logs, and one of this size takes about a millisecond to apply.
+	largestMigrationBatch = 128 << 10
 	// These bound the bytes under way.
-	leastWindow, mostWindow = 8 << 10, 8 * largestParcel
-	// Clients' requests share each queue with the parcels. These say how long a parcel may wait in them,
+	leastWindow, mostWindow = 8 << 10, 8 * largestMigrationBatch
+	// Clients' requests share each queue with the migration batches. These say how long a migration batch may wait in them,
 	// beyond a few times the quickest. The journal is allowed more, since it must be caught up with.
 	queueInFirstPass, queueInJournal = 25 * time.Millisecond, 250 * time.Millisecond
 	// A rate may be made up for after a gap this long, which is longer than that between two turns.
 	burst = 50 * time.Millisecond
 )
 
-// pace decides how much may be under way. In each round trip its window grows by a quarter if parcels
+// pace decides how much may be under way. In each round trip its window grows by a quarter if migration batches
 // arrive in good time, and otherwise shrinks by as much. It is halved if one is lost.
 type pace struct {
 	window   int
@@ -27,11 +27,11 @@ func newPace(rate int64) pace {
 	return pace{window: leastWindow, quickest: time.Hour, rate: rate}
 }
 
-func (p *pace) parcelSize() int { return min(max(p.window/2, leastWindow), largestParcel) }
+func (p *pace) batchSize() int { return min(max(p.window/2, leastWindow), largestMigrationBatch) }
 
-// admit reports whether another parcel may begin. The rate does not hold back the journal, which must be caught up with.
+// admit reports whether another migration batch may begin. The rate does not hold back the journal, which must be caught up with.
 func (p *pace) admit(now time.Duration, underWay int, inJournal bool) bool {
-	if (underWay+1)*p.parcelSize() > p.window {
+	if (underWay+1)*p.batchSize() > p.window {
 		return false
 	}
 	if p.rate == 0 || inJournal {
@@ -41,11 +41,11 @@ func (p *pace) admit(now time.Duration, underWay int, inJournal bool) bool {
 		return false
 	}
 	p.nextAt = max(p.nextAt, now-burst)
-	p.charge(p.parcelSize())
+	p.charge(p.batchSize())
 	return true
 }
 
-// charge puts off the next parcel of the first pass by the time that some bytes take.
+// charge puts off the next migration batch of the first pass by the time that some bytes take.
 func (p *pace) charge(bytes int) {
 	if p.rate != 0 {
 		p.nextAt += time.Duration(int64(bytes) * int64(time.Second) / p.rate)
@@ -61,9 +61,9 @@ func (p *pace) noteArrival(took time.Duration, inJournal bool) {
 		allowed = 4*p.quickest + queueInJournal
 	}
 	if took > allowed {
-		p.window = max(p.window-p.parcelSize()/4, leastWindow)
+		p.window = max(p.window-p.batchSize()/4, leastWindow)
 	} else {
-		p.window = min(p.window+p.parcelSize()/4, mostWindow)
+		p.window = min(p.window+p.batchSize()/4, mostWindow)
 	}
 }
 

@@ -9,12 +9,12 @@ import (
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
-// smallestInPieces keeps the parcels of small values whole, whatever the window.
+// smallestInPieces keeps the migration batches of small values whole, whatever the window.
 const smallestInPieces = 32 << 10
 
-// staging is the state of a parcel that goes in pieces. Only the oldest transfer has any under way.
+// staging is the state of a migration batch that goes in pieces. Only the oldest transfer has any under way.
 type staging struct {
-	sent     int // how many of the parcel's bytes are in pieces that have begun
+	sent     int // how many of the migration batch's bytes are in pieces that have begun
 	underWay []*piece
 }
 
@@ -29,12 +29,12 @@ func (p *piece) isRefused() bool {
 	return p.call != nil && (bytes.HasPrefix(p.call.Reply, []byte("-ERR")) || bytes.HasPrefix(p.call.Reply, []byte("-OOM")))
 }
 
-// isTooLarge reports whether a parcel is far larger than anything that the way has been seen to carry in good time.
-func (m *Mover) isTooLarge(p *kv.Parcel) bool {
+// isTooLarge reports whether a migration batch is far larger than anything that the way has been seen to carry in good time.
+func (m *Mover) isTooLarge(p *kv.MigrationBatch) bool {
 	return p.MayGoInPieces() && p.Size() > max(2*m.pace.window, 2*m.piecePace.window, smallestInPieces)
 }
 
-// stage sends the pieces of a transfer's parcel, and reports whether the target has them all.
+// stage sends the pieces of a transfer's migration batch, and reports whether the target has them all.
 func (m *Mover) stage(t *transfer) bool {
 	s, pace := t.staging, &m.piecePace
 	m.stagedAt = m.now
@@ -42,13 +42,13 @@ func (m *Mover) stage(t *transfer) bool {
 		return m.takeReceipt(s.underWay[i].call.Reply)
 	}
 	s.underWay = slices.DeleteFunc(s.underWay, m.hasArrived)
-	for s.sent < t.parcel.Size() && pace.admit(m.now, len(s.underWay), false) {
-		next := &piece{from: s.sent, to: min(s.sent+pace.parcelSize(), t.parcel.Size())}
+	for s.sent < t.batch.Size() && pace.admit(m.now, len(s.underWay), false) {
+		next := &piece{from: s.sent, to: min(s.sent+pace.batchSize(), t.batch.Size())}
 		s.sent, s.underWay = next.to, append(s.underWay, next)
 	}
 	for _, p := range s.underWay {
 		if p.call == nil && m.now >= p.sentAt {
-			p.sentAt, p.call = m.now, m.host.Send(m.move.To, m.move.StagePiece(t.parcel, p.from, p.to))
+			p.sentAt, p.call = m.now, m.host.Send(m.move.To, m.move.StagePiece(t.batch, p.from, p.to))
 		}
 	}
 	return len(s.underWay) == 0

@@ -9,21 +9,21 @@ import (
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
-// transfer is a parcel from the moment that it is asked for until the target has it. It passes
+// transfer is a migration batch from the moment that it is asked for until the target has it. It passes
 // through two logs, so several must be under way to keep either busy.
 type transfer struct {
 	began    time.Duration
 	charged  int    // the bytes that the pace was told of when it began, if any
 	until    []byte // its horizon, if it has one
 	pack     *Call
-	parcel   *kv.Parcel // nil until it is packed
-	hashed   uint64     // after the release, the index of the hash that must confirm it
-	staging  *staging   // nil unless it goes in pieces
-	deliver  *Call      // nil until it is sent on
+	batch    *kv.MigrationBatch // nil until it is packed
+	hashed   uint64             // after the release, the index of the hash that must confirm it
+	staging  *staging           // nil unless it goes in pieces
+	deliver  *Call              // nil until it is sent on
 	repeated bool
 }
 
-// fill asks for more parcels.
+// fill asks for more migration batches.
 func (m *Mover) fill() {
 	if m.move.Stage != kv.Released && !m.lookAhead() {
 		if len(m.pipeline) == 0 {
@@ -38,7 +38,7 @@ func (m *Mover) fill() {
 		return
 	}
 	hasTurn := func() bool { return len(m.pipeline) == 0 || !m.horizon.wasMet }
-	for size := m.pace.parcelSize(); hasTurn() && m.pace.admit(m.now, len(m.pipeline), m.receipt.Cursor.InJournal()); {
+	for size := m.pace.batchSize(); hasTurn() && m.pace.admit(m.now, len(m.pipeline), m.receipt.Cursor.InJournal()); {
 		if len(m.pipeline) == 0 {
 			m.begin(m.move.Pack(m.receipt.MoveProgress, size), size)
 		} else {
@@ -66,10 +66,10 @@ func (m *Mover) collect() {
 	}
 }
 
-// sendOn holds a parcel of released slots back until a majority have packed the same, since such a move can no longer be aborted.
+// sendOn holds a migration batch of released slots back until a majority have packed the same, since such a move can no longer be aborted.
 func (m *Mover) sendOn(t *transfer) (sent bool) {
 	switch {
-	case t.parcel == nil && !m.takeParcel(t):
+	case t.batch == nil && !m.takeMigrationBatch(t):
 	case t.staging != nil:
 		if t == m.pipeline[0] && m.stage(t) {
 			m.deliver(t)
@@ -84,44 +84,44 @@ func (m *Mover) sendOn(t *transfer) (sent bool) {
 
 func (m *Mover) deliver(t *transfer) {
 	if t.staging != nil {
-		t.deliver = m.host.Send(m.move.To, m.move.DeliverStaged(t.parcel))
+		t.deliver = m.host.Send(m.move.To, m.move.DeliverStaged(t.batch))
 	} else {
-		t.deliver = m.host.Send(m.move.To, m.move.Deliver(t.parcel))
+		t.deliver = m.host.Send(m.move.To, m.move.Deliver(t.batch))
 	}
 }
 
-func (m *Mover) takeParcel(t *transfer) (packed bool) {
+func (m *Mover) takeMigrationBatch(t *transfer) (packed bool) {
 	if t.pack.Reply == nil {
 		return false
 	}
-	parcel, err := kv.ReadParcel(t.pack.Reply)
+	batch, err := kv.ReadMigrationBatch(t.pack.Reply)
 	if err != nil {
 		m.fail(answered, m.move.From, err)
 		m.isHopeless = errors.Is(err, kv.ErrForeignCopy) || errors.Is(err, kv.ErrClaimedElsewhere)
 		return false
 	}
-	m.horizon.wasMet = t.until != nil && bytes.Equal(parcel.To, t.until)
-	if t.charged > 0 && !m.receipt.Cursor.InJournal() { // a parcel takes whole values, however large
-		m.pace.charge(max(0, parcel.Size()-t.charged))
+	m.horizon.wasMet = t.until != nil && bytes.Equal(batch.To, t.until)
+	if t.charged > 0 && !m.receipt.Cursor.InJournal() { // a migration batch takes whole values, however large
+		m.pace.charge(max(0, batch.Size()-t.charged))
 	}
-	if t.parcel = parcel; parcel.Released {
+	if t.batch = batch; batch.Released {
 		t.hashed = m.host.Hashed()
 	}
-	isLarge := m.isTooLarge(parcel)
-	if m.ending.notePacked(parcel, isLarge, m.now); isLarge && m.ending.churn < mostChurn {
+	isLarge := m.isTooLarge(batch)
+	if m.ending.notePacked(batch, isLarge, m.now); isLarge && m.ending.churn < mostChurn {
 		t.staging = new(staging)
 	}
 	return true
 }
 
-// settle reports whether the target has taken the oldest transfer's parcel.
+// settle reports whether the target has taken the oldest transfer's migration batch.
 func (m *Mover) settle(t *transfer) bool {
 	switch {
-	case m.receipt.Adopted || m.receipt.EndsWith(t.parcel) || bytes.Compare(m.receipt.Cursor, t.parcel.To) > 0:
+	case m.receipt.Adopted || m.receipt.EndsWith(t.batch) || bytes.Compare(m.receipt.Cursor, t.batch.To) > 0:
 		if t.began >= m.stagedAt { // or else it has waited for pieces, which says nothing of the way
-			m.pace.noteArrival(m.now-t.began, t.parcel.To.InJournal())
+			m.pace.noteArrival(m.now-t.began, t.batch.To.InJournal())
 		}
-		m.progress.note(t.parcel, max(m.now, m.pace.nextAt)) // to wait for the rate is not to be stuck
+		m.progress.note(t.batch, max(m.now, m.pace.nextAt)) // to wait for the rate is not to be stuck
 		m.obstacle = "the slots change faster than they are sent"
 		m.judgeEnding(t)
 		return true
@@ -129,7 +129,7 @@ func (m *Mover) settle(t *transfer) bool {
 		t.repeated = true
 		m.deliver(t)
 	default:
-		m.fail("group %d takes no parcel", m.move.To)
+		m.fail("group %d takes no batch of the move", m.move.To)
 	}
 	return false
 }

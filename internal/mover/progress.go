@@ -18,22 +18,22 @@ type progress struct {
 	furthest   []byte
 	mostListed int64 // that the journal may have by now
 	leastLeft  int64
-	mostStaged int // of any parcel since the last that got further
+	mostStaged int // of any migration batch since the last that got further
 }
 
 func newProgress(now time.Duration) progress { return progress{at: now, leastLeft: math.MaxInt64} }
 
-// note takes a parcel that the target has. The journal has no end, so there only gaining on it counts.
-func (p *progress) note(parcel *kv.Parcel, now time.Duration) {
+// note takes a migration batch that the target has. The journal has no end, so there only gaining on it counts.
+func (p *progress) note(batch *kv.MigrationBatch, now time.Duration) {
 	switch {
-	case parcel.To.InJournal() && parcel.Left < p.leastLeft:
-		p.leastLeft, p.mostStaged, p.at = parcel.Left, 0, now
-	case !parcel.To.InJournal() && bytes.Compare(parcel.To, p.furthest) > 0:
+	case batch.To.InJournal() && batch.Left < p.leastLeft:
+		p.leastLeft, p.mostStaged, p.at = batch.Left, 0, now
+	case !batch.To.InJournal() && bytes.Compare(batch.To, p.furthest) > 0:
 		if p.furthest == nil {
-			p.mostListed = parcel.Left + maxJournalLead
+			p.mostListed = batch.Left + maxJournalLead
 		}
-		p.furthest, p.mostListed = bytes.Clone(parcel.To), p.mostListed+int64(parcel.Size())
-		if parcel.Left <= p.mostListed {
+		p.furthest, p.mostListed = bytes.Clone(batch.To), p.mostListed+int64(batch.Size())
+		if batch.Left <= p.mostListed {
 			p.mostStaged, p.at = 0, now
 		}
 	}

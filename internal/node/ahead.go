@@ -15,8 +15,8 @@ import (
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
-// Rehearsing a write doubles its work, which is a waste if its data is in memory. So each read that waits
-// for the disk earns its group some credit, in the meter's units, and rehearsals spend that. They go on
+// Prefetching a write doubles its work, which is a waste if its data is in memory. So each read that waits
+// for the disk earns its group some credit, in the meter's units, and prefetches spend that. They go on
 // while about one write in 300 is cold, and end within 80,000 writes once none is.
 const (
 	creditPerNanosecond = 4
@@ -24,7 +24,7 @@ const (
 	maxCredit           = 1 << 30
 )
 
-// maxKeysAhead is how far rehearsals may lead the machine. What is fetched much earlier may be evicted
+// maxKeysAhead is how far prefetches may lead the machine. What is fetched much earlier may be evicted
 // before it is applied. The machine would then read one key at a time, and fall ever further behind them.
 const maxKeysAhead = 16 * maxFetchesAhead
 
@@ -32,14 +32,14 @@ const maxKeysAhead = 16 * maxFetchesAhead
 type ahead struct {
 	credit    atomic.Int64
 	applied   atomic.Uint64
-	sweeping  atomic.Bool   // a sweep is being rehearsed
+	sweeping  atomic.Bool   // a sweep is being prefetched
 	sweptAt   int64         // in Unix milliseconds; only the machine's steps use it
 	nextProbe time.Duration // only the loop uses it
 
 	mu      sync.Mutex
-	entries []*raftpb.Entry // not yet rehearsed, in order
-	// rehearsed holds the entry's index for each key of a write that has been rehearsed and not applied, in order.
-	rehearsed []uint64
+	entries []*raftpb.Entry // not yet prefetched, in order
+	// prefetched holds the entry's index for each key of a write that has been prefetched and not applied, in order.
+	prefetched []uint64
 	// appendedFrom is the first index that was appended since the data was opened or replaced, or zero.
 	appendedFrom uint64
 	feeding      bool
@@ -62,7 +62,7 @@ func countBefore(entries []*raftpb.Entry, index uint64) int {
 func (a *ahead) append(entries []*raftpb.Entry) {
 	first := entries[0].GetIndex()
 	a.entries = append(slices.Delete(a.entries, countBefore(a.entries, first), len(a.entries)), entries...)
-	a.rehearsed = a.rehearsed[:a.rehearsedBefore(first)]
+	a.prefetched = a.prefetched[:a.prefetchedBefore(first)]
 	if a.appendedFrom == 0 || first < a.appendedFrom {
 		a.appendedFrom = first
 	}
@@ -87,38 +87,38 @@ func (a *ahead) forgetUpTo(index uint64) {
 	} else {
 		a.entries = a.entries[count:]
 	}
-	a.rehearsed = a.rehearsed[a.rehearsedBefore(index+1):]
+	a.prefetched = a.prefetched[a.prefetchedBefore(index+1):]
 	a.applied.Store(index)
 }
 
 // forgetAll follows a change of the whole of the data.
 func (a *ahead) forgetAll() {
-	a.entries, a.rehearsed, a.appendedFrom = nil, nil, 0
+	a.entries, a.prefetched, a.appendedFrom = nil, nil, 0
 	a.applied.Store(0)
 }
 
-func (a *ahead) rehearsedBefore(index uint64) int {
-	count, _ := slices.BinarySearch(a.rehearsed, index)
+func (a *ahead) prefetchedBefore(index uint64) int {
+	count, _ := slices.BinarySearch(a.prefetched, index)
 	return count
 }
 
-func (a *ahead) noteRehearsed(index uint64, write *kv.Request) {
+func (a *ahead) notePrefetched(index uint64, write *kv.Request) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if index > a.applied.Load() {
 		keys := slices.Repeat([]uint64{index}, min(max(1, len(write.Keys)), maxKeysAhead))
-		a.rehearsed = slices.Insert(a.rehearsed, a.rehearsedBefore(index+1), keys...)
+		a.prefetched = slices.Insert(a.prefetched, a.prefetchedBefore(index+1), keys...)
 	}
 }
 
-// hasNext reports whether an entry should be rehearsed now.
+// hasNext reports whether an entry should be prefetched now.
 func (a *ahead) hasNext() bool {
-	return len(a.entries) > 0 && a.hasCredit() && a.rehearsedBefore(a.entries[0].GetIndex()) < maxKeysAhead
+	return len(a.entries) > 0 && a.hasCredit() && a.prefetchedBefore(a.entries[0].GetIndex()) < maxKeysAhead
 }
 
 func (a *ahead) hasCredit() bool { return a.credit.Load() > 0 }
 
-// spend leaves no debt, so the next slow read always starts the rehearsals again.
+// spend leaves no debt, so the next slow read always starts the prefetches again.
 func (a *ahead) spend(work int) {
 	if left := a.credit.Add(-int64(work)); left < 0 {
 		a.credit.CompareAndSwap(left, 0)
@@ -133,7 +133,7 @@ func (m *machine) earn(waited time.Duration) {
 	}
 }
 
-// changeAhead makes a change, and then sees to it that any entries are being rehearsed if there is credit.
+// changeAhead makes a change, and then sees to it that any entries are being prefetched if there is credit.
 func (m *machine) changeAhead(change func(*ahead)) {
 	a := &m.ahead
 	a.mu.Lock()
@@ -144,7 +144,7 @@ func (m *machine) changeAhead(change func(*ahead)) {
 	}
 }
 
-// next returns the next entry to rehearse, or nil, which ends the feeding.
+// next returns the next entry to prefetch, or nil, which ends the feeding.
 func (a *ahead) next() (e *raftpb.Entry) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -159,11 +159,11 @@ func (m *machine) feed() {
 	n, a := m.node, &m.ahead
 	for e := a.next(); e != nil; e = a.next() {
 		index := e.GetIndex()
-		for write := range core.Rehearsals(e) {
-			a.noteRehearsed(index, &write.Request)
+		for write := range core.Prefetches(e) {
+			a.notePrefetched(index, &write.Request)
 			running := n.fetchers.ahead.run(n, maxFetchesAhead, func() {
 				if index > a.applied.Load() {
-					m.rehearse(&write, new(diskCalls))
+					m.prefetch(&write, new(diskCalls))
 				}
 			})
 			if !running {
@@ -173,11 +173,11 @@ func (m *machine) feed() {
 	}
 }
 
-// A sweep is put off for its rehearsal by so much at a time, and until so long after the last sweep.
+// A sweep is put off for its prefetch by so much at a time, and until so long after the last sweep.
 const sweepDelayMilli, maxSweepGapMilli = 100, 1000
 
 // paceSweeps keeps a leader from proposing sweeps faster than a slow disk can fetch
-// their keys. The sweeps would catch up with their rehearsal, and hold up the group.
+// their keys. The sweeps would catch up with their prefetch, and hold up the group.
 func (a *ahead) paceSweeps(result *core.Result, unixMilli int64) {
 	if result.Swept {
 		a.sweptAt = unixMilli
@@ -187,8 +187,8 @@ func (a *ahead) paceSweeps(result *core.Result, unixMilli int64) {
 	}
 }
 
-// rehearseSweep needs no credit: keys that expire are the likeliest of all to be cold, and a sweep reads hundreds.
-func (m *machine) rehearseSweep(unixMilli int64) {
+// prefetchSweep needs no credit: keys that expire are the likeliest of all to be cold, and a sweep reads hundreds.
+func (m *machine) prefetchSweep(unixMilli int64) {
 	if m.ahead.sweeping.Load() {
 		return
 	}
@@ -197,7 +197,7 @@ func (m *machine) rehearseSweep(unixMilli int64) {
 		n, sweep := m.node, sweep // only now does it move to the heap
 		n.goroutines.Go(func() {
 			n.fetchers.ahead.run(n, maxFetchesAhead, func() {
-				m.rehearse(&sweep, new(diskCalls))
+				m.prefetch(&sweep, new(diskCalls))
 				m.ahead.sweeping.Store(false)
 			})
 		})

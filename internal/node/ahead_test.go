@@ -11,7 +11,7 @@ import (
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
-// awaitFeeding returns how many entries are not rehearsed once the feeding has ended.
+// awaitFeeding returns how many entries are not prefetched once the feeding has ended.
 func (r *coldRig) awaitFeeding() int {
 	for a := &r.ahead; ; time.Sleep(time.Millisecond) {
 		a.mu.Lock()
@@ -23,7 +23,7 @@ func (r *coldRig) awaitFeeding() int {
 }
 
 // What is fetched too early is evicted before it is applied, and the machine must then read it again, one key at a time.
-func TestRehearsalsStayCloseAheadOfTheMachine(t *testing.T) {
+func TestPrefetchesStayCloseAheadOfTheMachine(t *testing.T) {
 	const count = 6000
 	r := startColdRig(t)
 	var backlog []*raftpb.Entry
@@ -34,19 +34,19 @@ func TestRehearsalsStayCloseAheadOfTheMachine(t *testing.T) {
 	r.node.fetchAhead([]replica.Write{{Entries: backlog}})
 	left := r.awaitFeeding()
 	if left == count {
-		t.Fatal("nothing was rehearsed")
+		t.Fatal("nothing was prefetched")
 	}
 	if left < count/2 {
-		t.Errorf("%d writes were rehearsed before the first was applied", count-left)
+		t.Errorf("%d writes were prefetched before the first was applied", count-left)
 	}
 
 	r.jobs.put(job{work: core.Work{Entries: backlog[:100], Members: founders}})
 	if r.settle(); r.awaitFeeding() > max(0, left-100) {
-		t.Error("the rehearsals did not move on with the machine")
+		t.Error("the prefetches did not move on with the machine")
 	}
 }
 
-func TestAWriteOfManyKeysCountsForAsManyInTheLeadOfRehearsals(t *testing.T) {
+func TestAWriteOfManyKeysCountsForAsManyInTheLeadOfPrefetches(t *testing.T) {
 	const count, keys = 200, 100
 	r := startColdRig(t)
 	var backlog []*raftpb.Entry
@@ -55,8 +55,8 @@ func TestAWriteOfManyKeysCountsForAsManyInTheLeadOfRehearsals(t *testing.T) {
 	}
 	r.ahead.credit.Store(maxCredit)
 	r.node.fetchAhead([]replica.Write{{Entries: backlog}})
-	if rehearsed := count - r.awaitFeeding(); rehearsed == 0 || rehearsed*keys > 2*maxKeysAhead {
-		t.Errorf("%d writes were rehearsed before the first was applied", rehearsed)
+	if prefetched := count - r.awaitFeeding(); prefetched == 0 || prefetched*keys > 2*maxKeysAhead {
+		t.Errorf("%d writes were prefetched before the first was applied", prefetched)
 	}
 }
 

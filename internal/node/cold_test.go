@@ -188,12 +188,12 @@ func TestWorkInPlaceStopsAtAMissAndIsFinishedBeforeAnyTask(t *testing.T) {
 	}
 }
 
-func TestASweepWaitsForItsRehearsalButNotForEver(t *testing.T) {
+func TestASweepWaitsForItsPrefetchButNotForEver(t *testing.T) {
 	var a ahead
 	a.credit.Store(1)
-	due := func(swept, rehearsing bool, now int64) int64 {
+	due := func(swept, prefetching bool, now int64) int64 {
 		result := core.Result{Swept: swept, SweepDue: testDate}
-		a.sweeping.Store(rehearsing)
+		a.sweeping.Store(prefetching)
 		a.paceSweeps(&result, testDate+now)
 		return result.SweepDue - testDate
 	}

@@ -57,11 +57,11 @@ func (p *pool) work(stop <-chan struct{}) {
 }
 
 // Fetch never waits, since the pool has room for a task of each lane.
-func (w *world) Fetch(g cluster.GroupID, lane int, read kv.Rehearsal) {
+func (w *world) Fetch(g cluster.GroupID, lane int, read kv.Prefetch) {
 	n := (*Node)(w)
 	m := n.machine(g)
 	n.fetchers.forReads.run(n, core.MaxFetches, func() {
-		m.rehearse(&read, &n.fetchers.lanes[lane])
+		m.prefetch(&read, &n.fetchers.lanes[lane])
 		n.post(func() { n.core.Replicas.Fetched(lane) })
 	})
 }
@@ -85,7 +85,7 @@ func (w *world) MayBeCold(g cluster.GroupID, write *kv.Request) bool {
 	return true
 }
 
-// rehearse may run on any goroutine.
-func (m *machine) rehearse(r *kv.Rehearsal, calls *diskCalls) {
+// prefetch may run on any goroutine.
+func (m *machine) prefetch(r *kv.Prefetch, calls *diskCalls) {
 	m.ahead.spend(r.Run(&source{reader: reader{machine: m, calls: calls}}))
 }

@@ -168,7 +168,7 @@ func (n *Node) publishLoad(now time.Time) {
 			load.Size = &GroupSize{Slots: owned[r.group], Size: heat.Size{Keys: r.keyCount.Load()}}
 			if sizes := n.load.sizesOf(r.group); sizes != nil {
 				load.Size.Bytes, load.Size.Measured = sizes.Bytes, true
-				totals.addLives(min(sizes.Expiring, load.Size.Keys), time.UnixMilli(int64(sizes.MeanDeadline)).Sub(now))
+				totals.addTTLs(min(sizes.Expiring, load.Size.Keys), time.UnixMilli(int64(sizes.MeanDeadline)).Sub(now))
 			}
 			totals.Keys, totals.Bytes = totals.Keys+load.Size.Keys, totals.Bytes+load.Size.Bytes
 		} else {
@@ -187,7 +187,7 @@ func (n *Node) publishLoad(now time.Time) {
 	n.load.totals.Store(totals)
 }
 
-func (t *Totals) addLives(keys int64, mean time.Duration) {
+func (t *Totals) addTTLs(keys int64, mean time.Duration) {
 	if t.Expiring += keys; keys > 0 {
 		t.MeanLife += time.Duration(float64(max(mean, 0)-t.MeanLife) * float64(keys) / float64(t.Expiring))
 	}

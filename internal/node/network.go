@@ -17,8 +17,8 @@ const (
 	resolveSoon  = 500 * time.Millisecond
 	// maxLookups bounds the open files that a silent name server can tie up.
 	maxLookups = 64
-	// refusalLife is how long the system's refusal of a packet is held against an address.
-	refusalLife = 5 * time.Second
+	// refusalTTL is how long the system's refusal of a packet is held against an address.
+	refusalTTL = 5 * time.Second
 	// forgetAfter is longer than a link goes on resending a message.
 	forgetAfter = 3 * time.Second
 )
@@ -181,7 +181,7 @@ func (n *Node) reviewRefusal(now time.Duration, node cluster.Node, reach link.Re
 	h, trouble := &w.hosts[node.ID], ""
 	if refusal != nil {
 		h.refusal, h.refusedAt = refusal, now
-	} else if now-h.refusedAt > refusalLife {
+	} else if now-h.refusedAt > refusalTTL {
 		h.refusal = nil
 	}
 	if reach.Lost && !node.Retired {

@@ -18,7 +18,7 @@ const (
 	scansGiveUp                            = 0.25
 )
 
-// coldStore has only a few keys in memory. It is both the machine's store and the source of its rehearsals.
+// coldStore has only a few keys in memory. It is both the machine's store and the source of its prefetches.
 type coldStore struct {
 	kv.Store
 	machine *machine
@@ -105,7 +105,7 @@ func (n *Node) Evict() {
 }
 
 // Fetch implements core.World.
-func (p *process) Fetch(g cluster.GroupID, lane int, read kv.Rehearsal) {
+func (p *process) Fetch(g cluster.GroupID, lane int, read kv.Prefetch) {
 	c, took := p.cluster, p.disk.Fetch
 	if took == 0 {
 		if took = c.about(usualFetch); c.chance(longFetchChance) {

@@ -99,11 +99,11 @@ func readCollection(key string) [][]string {
 // ownedKeys are named for what they mostly hold. Any of them may get the wrong type.
 var ownedKeys = []string{"string", "text", "counter", "hash"}
 
-// An owner's keys never expire, since a model cannot know when they would. Their lives
+// An owner's keys never expire, since a model cannot know when they would. Their TTLs
 // differ by far more than any clock errs, so the replies show which command set them.
 const (
-	lifeStepSeconds = 1_000_000_000
-	timeTolerance   = 100_000_000 // in seconds or milliseconds
+	ttlStepSeconds = 1_000_000_000
+	timeTolerance  = 100_000_000 // in seconds or milliseconds
 )
 
 func (s *keyOwner) expand(template string) []string {
@@ -129,19 +129,19 @@ func (s *keyOwner) expand(template string) []string {
 		case "number":
 			args[i] = strconv.Itoa(1 + random.IntN(100))
 		case "seconds":
-			args[i] = strconv.Itoa(s.newLife())
+			args[i] = strconv.Itoa(s.newTTL())
 		case "milliseconds":
-			args[i] = strconv.Itoa(s.newLife() * 1000)
+			args[i] = strconv.Itoa(s.newTTL() * 1000)
 		}
 	}
 	return args
 }
 
-// newLife returns a number of seconds that the owner has not used before.
-func (s *keyOwner) newLife() int {
-	const maxLives = 100_000
-	s.lives++
-	return ((1+s.cluster.random.IntN(8))*maxLives + s.lives) * lifeStepSeconds
+// newTTL returns a number of seconds that the owner has not used before.
+func (s *keyOwner) newTTL() int {
+	const maxTTLs = 100_000
+	s.ttls++
+	return ((1+s.cluster.random.IntN(8))*maxTTLs + s.ttls) * ttlStepSeconds
 }
 
 // model is an owner's keys as one server would hold them that ran each command once and

@@ -10,7 +10,7 @@ import (
 )
 
 // sample is a replica's data at one moment. One is taken whenever that data is about
-// to be lost or replaced, so no life of any replica escapes comparison.
+// to be lost or replaced, so no incarnation of any replica escapes comparison.
 type sample struct {
 	node *Node
 	data

@@ -29,7 +29,7 @@ func TestOneReplicasFalseReleaseFailsNoRequest(t *testing.T) {
 			return err
 		}
 		move.Epoch = m.Ownership().Epoch
-		if err := apply(move.Release(kv.MoveProgress{}, kv.MaxParcel)); err != nil || m.Ownership().Serves(0) {
+		if err := apply(move.Release(kv.MoveProgress{}, kv.MaxMigrationBatch)); err != nil || m.Ownership().Serves(0) {
 			return fmt.Errorf("the replica released nothing; error: %v", err)
 		}
 		return nil

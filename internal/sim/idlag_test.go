@@ -14,7 +14,7 @@ type onceClient struct {
 	ids     []string
 	latest  time.Time       // of their dates
 	expired map[string]bool // the IDs that have got EXPIRED
-	lives   []string        // the keys that were given one
+	ttls    []string        // the keys that were given one
 	gone    map[string]bool
 }
 
@@ -37,18 +37,18 @@ func (o *onceClient) send(id string) {
 	}
 }
 
-func (o *onceClient) watchALife() {
+func (o *onceClient) watchATTL() {
 	key := fmt.Sprint("life", len(o.ids))
 	set := pick(o.c.random, o.c.nodes...).Submit("SET", key, "v", "EX", pick(o.c.random, "1", "20", "600"))
 	set.Done = func() {
 		if set.Reply == "+OK\r\n" {
-			o.lives = append(o.lives, key)
+			o.ttls = append(o.ttls, key)
 		}
 	}
-	if len(o.lives) == 0 {
+	if len(o.ttls) == 0 {
 		return
 	}
-	old := pick(o.c.random, o.lives...)
+	old := pick(o.c.random, o.ttls...)
 	wasGone, read := o.gone[old], pick(o.c.random, o.c.nodes...).Submit("EXISTS", old)
 	read.Done = func() {
 		if o.gone[old] = o.gone[old] || read.Reply == ":0\r\n"; wasGone && read.Reply == ":1\r\n" {
@@ -64,7 +64,7 @@ func (o *onceClient) run(span, ahead time.Duration) {
 		o.send(o.newID(o.c.Wall().Add(pick(o.c.random, 0, 0, o.c.upTo(ahead+1), ahead))))
 		o.send(pick(o.c.random, o.ids...))
 		o.send(pick(o.c.random, o.ids[max(0, len(o.ids)-50):]...))
-		o.watchALife()
+		o.watchATTL()
 		o.c.Run(pause)
 	}
 }

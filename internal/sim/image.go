@@ -279,7 +279,7 @@ func (n *Node) InitAgain() {
 	n.sealedExtent = 0
 	n.image.foundAt(n.cluster.options.Level)
 	if n.seal.sequence > 1 {
-		n.image.sequence++ // init finds the seal of the earlier life
+		n.image.sequence++ // init finds the seal of the earlier incarnation
 	}
 	n.seal = n.image.mark
 }

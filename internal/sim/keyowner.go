@@ -25,7 +25,7 @@ type keyOwner struct {
 	floor int
 
 	writing, inDoubt bool
-	lives            int
+	ttls             int
 	repeatable       []*ownerWrite // under ONCE, and answered
 }
 

@@ -22,7 +22,7 @@ func TestAMoveFromFastClocksExpiresNoKeyOfTheTargetEarly(t *testing.T) {
 		m.Leader(1).Ask("SET", m.Tag(1), "v", "PX", "400")
 		m.Run(100 * time.Millisecond)
 		if reply := m.Leader(1).Ask("EXISTS", m.Tag(1)).Reply; reply != ":1\r\n" {
-			t.Fatalf("a quarter into its life, the key gets %q", reply)
+			t.Fatalf("a quarter into its TTL, the key gets %q", reply)
 		}
 	}
 	if m.Adopted != 1 {
@@ -31,14 +31,14 @@ func TestAMoveFromFastClocksExpiresNoKeyOfTheTargetEarly(t *testing.T) {
 }
 
 // The leader goes wrong shortly before the release, and so after the hash that allows it.
-func TestAWrongValueInTheLastParcelsIsNotAdopted(t *testing.T) {
-	rehearsal := newCalmMove(t, Link{Delay: time.Millisecond})
-	rehearsal.begin()
-	rehearsal.RunUntil(SettleWithin, func() bool { return rehearsal.Ownership(0).Move.Stage == kv.Released })
+func TestAWrongValueInTheLastMigrationBatchesIsNotAdopted(t *testing.T) {
+	prefetch := newCalmMove(t, Link{Delay: time.Millisecond})
+	prefetch.begin()
+	prefetch.RunUntil(SettleWithin, func() bool { return prefetch.Ownership(0).Move.Stage == kv.Released })
 	for _, before := range []time.Duration{time.Millisecond, 3 * time.Millisecond, 8 * time.Millisecond, 15 * time.Millisecond} {
 		m := newCalmMove(t, Link{Delay: time.Millisecond})
 		m.begin()
-		m.Run(rehearsal.Now() - before - m.Now())
+		m.Run(prefetch.Now() - before - m.Now())
 		m.Leader(0).DivergeBy(0, "SET", m.key+"1", "wrong")
 		m.Run(SettleWithin)
 		if reply := m.Leader(1).Ask("STRLEN", m.key+"1").Reply; reply != ":10000\r\n" {

@@ -103,6 +103,6 @@ func (op operation) sameReply(got, want string) bool {
 	})
 	return got == want || readsTime && slices.EqualFunc(strings.Split(got, "\r\n"), strings.Split(want, "\r\n"), func(a, b string) bool {
 		x, y := integer(a), integer(b)
-		return a == b || y > lifeStepSeconds && max(x-y, y-x) < timeTolerance
+		return a == b || y > ttlStepSeconds && max(x-y, y-x) < timeTolerance
 	})
 }

@@ -30,30 +30,30 @@ func withDeletedSlot(t *testing.T) (g *Group, slots *cluster.SlotSet, measure fu
 	return g, slots, measure
 }
 
-// Every replica packs a parcel on its state machine, so its horizon must bound the work.
-func TestASmallParcelPassesFewDeletedKeys(t *testing.T) {
+// Every replica packs a migration batch on its state machine, so its horizon must bound the work.
+func TestASmallMigrationBatchPassesFewDeletedKeys(t *testing.T) {
 	g, slots, measure := withDeletedSlot(t)
 	journal, export := must(keyspace.OpenJournal(g, slots)), keyspace.Export{}
-	for parcels := 0; !export.Cursor.InJournal(); parcels++ {
+	for batches := 0; !export.Cursor.InJournal(); batches++ {
 		export.Budget, export.Until = 4<<10, must(keyspace.Horizon(g.Fetcher().ScanSome, slots, 0, export.Cursor))
-		if comparisons := measure(func() { check(t, export.Read(journal)) }); comparisons > deletedKeys/4 || parcels > deletedKeys/500 {
-			t.Fatalf("parcel %d, of 4 KiB, took %d comparisons", parcels, comparisons)
+		if comparisons := measure(func() { check(t, export.Read(journal)) }); comparisons > deletedKeys/4 || batches > deletedKeys/500 {
+			t.Fatalf("migration batch %d, of 4 KiB, took %d comparisons", batches, comparisons)
 		}
 	}
 	if !bytes.Contains(export.Edits, []byte("survivor")) {
-		t.Errorf("the parcels hold %q", export.Edits)
+		t.Errorf("the migration batches hold %q", export.Edits)
 	}
 }
 
-// That is every parcel below the fifth level.
-func TestAParcelWithNoHorizonPassesFewDeletedKeys(t *testing.T) {
+// That is every migration batch below the fifth level.
+func TestAMigrationBatchWithNoHorizonPassesFewDeletedKeys(t *testing.T) {
 	g, slots, measure := withDeletedSlot(t)
 	journal, export := must(keyspace.OpenJournal(g, slots)), keyspace.Export{Budget: 4 << 10}
 	var symptom error
 	if comparisons := measure(func() { check(t, export.Read(journal)) }); comparisons > 20*deletedKeys {
-		t.Errorf("the parcel took %d comparisons", comparisons)
+		t.Errorf("the migration batch took %d comparisons", comparisons)
 	} else if comparisons > deletedKeys {
-		symptom = fmt.Errorf("a parcel of 4 KiB took %d comparisons, and no budget counts them", comparisons)
+		symptom = fmt.Errorf("a migration batch of 4 KiB took %d comparisons, and no budget counts them", comparisons)
 	}
 	knownbug.Expect(t, "S405", symptom)
 }

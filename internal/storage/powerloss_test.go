@@ -97,11 +97,11 @@ func survivePowerCuts(t *testing.T, seed uint64, unsynced string) error {
 	check(t, initEmpty(o, twoGroups))
 	born := modelReplica{vote: replica.VoteState{Term: 1}, applied: at(1, 1), saved: 1, base: 1}
 	possible := []model{{0: born, 1: born}}
-	for life := range 6 {
-		m := newMachine(&o, memory, 1+random.IntN([]int{100, 1000}[life%2]), rand.New(rand.NewPCG(seed, uint64(life))))
+	for incarnation := range 6 {
+		m := newMachine(&o, memory, 1+random.IntN([]int{100, 1000}[incarnation%2]), rand.New(rand.NewPCG(seed, uint64(incarnation))))
 		m.unsynced, m.possible = unsynced, possible
 		if err := m.live(o, random); err != nil {
-			return fmt.Errorf("life %d: %w", life, err)
+			return fmt.Errorf("incarnation %d: %w", incarnation, err)
 		}
 		check(t, os.WriteFile(m.sealPath(), m.seal, 0o600))
 		memory, possible = m.survivor, m.possibleAtCut

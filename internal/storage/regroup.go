@@ -43,7 +43,7 @@ func (p Piece) Birth() (birth cluster.Birth, err error) {
 	return birth, err
 }
 
-// GiveTo has the piece packed into parcels.
+// GiveTo has the piece packed into migration batches.
 func (p Piece) GiveTo(restoring *kv.Restoring) error {
 	return p.read(func(stream *snapshotReader) error { return restoring.Take(p.Slots, stream.old, stream.each) })
 }

@@ -39,7 +39,7 @@ var lifeline = sync.OnceValue(func() []*os.File {
 	}
 	page := os.NewFile(uintptr(fd), name)
 	if page.Truncate(int64(unsafe.Sizeof(robustList{}))) == nil {
-		if list := mapList(fd); list != nil && holdForLife(list) {
+		if list := mapList(fd); list != nil && holdForTTL(list) {
 			return []*os.File{page}
 		}
 	}
@@ -61,8 +61,8 @@ func mapList(fd int) *robustList {
 	return (*robustList)(page)
 }
 
-// holdForLife reports whether a thread of its own now holds the list's futex.
-func holdForLife(list *robustList) bool {
+// holdForTTL reports whether a thread of its own now holds the list's futex.
+func holdForTTL(list *robustList) bool {
 	held := make(chan bool)
 	go func() {
 		runtime.LockOSThread()

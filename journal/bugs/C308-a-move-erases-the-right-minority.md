@@ -16,5 +16,5 @@ Waiting for every voter's hash would stop all moves while one node is down. Sett
 
 **What the script still reports** has no fix. While the two right replicas are paused, the others cannot tell them from dead ones, and agree among themselves. A move that ends without them must give the target the majority's value, and one that waits breaks the promise that a majority is enough.
 
-**Test.** `TestAReplicaThatPackedOtherParcelsKeepsItsCopy`, and `TestAnExecutorStopsOnceBeforeAMoveErasesAnotherCopy` in `internal/core`. The second failed with the stop taken out (`the move is <nil>`), with the step taken at once, and with a stop that repeats. It uses no goroutine or clock.
+**Test.** `TestAReplicaThatPackedOtherMigrationBatchesKeepsItsCopy`, and `TestAnExecutorStopsOnceBeforeAMoveErasesAnotherCopy` in `internal/core`. The second failed with the stop taken out (`the move is <nil>`), with the step taken at once, and with a stop that repeats. It uses no goroutine or clock.
 With a `salvage` added, the tester's script gets the right value back and exits with 0. No test covers the line of `internal/node` that makes the copy.

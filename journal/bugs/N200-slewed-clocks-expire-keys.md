@@ -15,7 +15,7 @@ No real slew was staged, since that would change the clock of a shared host.
 **The allowance is now a thousandth,** and was 3%. That figure is for leases, and a sound raw clock needs far less: `ntpd` cannot follow one that is out by over 0.05%. So a slew of 0.25% is held against, and so is a jump of 1.1 s within a stop of 40 s.
 
 For a while a *loss* kept its 3%, so that fast oscillators would make no key late. That rested on a wrong guess, that to follow a slow loss makes no key early. A model tester had three clocks lose 2 s at 2.5% and then put them right,
-and a lock of 2.5 s ended after 0.54 s. The allowance is now the same both ways. `TestClocksThatLoseSlowlyShortenNoLife` failed before that, with `n1 answered ["EXISTS" "lock"] with ":0\r\n"`, and the tester's script passes, in one run.
+and a lock of 2.5 s ended after 0.54 s. The allowance is now the same both ways. `TestClocksThatLoseSlowlyShortenNoTTL` failed before that, with `n1 answered ["EXISTS" "lock"] with ":0\r\n"`, and the tester's script passes, in one run.
 
 **What is left has no fix.** Take a run in which the oscillators are 0.08% slow and the wall clocks are right, and one in which the oscillators are right and the wall clocks gain 0.08%. Every node makes the same readings in both.
 Every real oscillator is a little out, so with no allowance the first run is that of about half of all sound clusters, and their keys would be later by the day, for ever. Any allowance leaves the slews under it. A smaller one than this

@@ -11,4 +11,4 @@ A leader with leases also drops the bound that it has carried, if a majority's s
 
 **Cost.** With `--lease-reads`, such a write takes one more one-way delay, or a round trip at the leader.
 
-**Test.** `TestALeaderWithLeasesWhoseClocksStoppedShortensNoLife` and `TestALeaderWhoseClocksStoppedShortensNoLife` in `internal/core`.
+**Test.** `TestALeaderWithLeasesWhoseClocksStoppedShortensNoTTL` and `TestALeaderWhoseClocksStoppedShortensNoTTL` in `internal/core`.

@@ -22,5 +22,5 @@ A reboot before `init` takes the seal away. Only a peer can then show the earlie
 
 **Review.** A model that had not written the fix **broke it once**. If `init` made the new directory at another path while the earlier one was still there, it left the question to the first start, which has the key. If the earlier
 directory was gone by then, nothing asked it, and `vouch` made a trusted voter of the empty one. `vouch` now refuses a directory that matches its own seal, if there is another of the node's name that no key shows to be a namesake's.
-A second cluster that shares a seal directory and a cluster file must therefore start a node once before vouching for it. `TestVouchRefusesWhatInitMadeBesideAnEarlierLife` failed before that.
+A second cluster that shares a seal directory and a cluster file must therefore start a node once before vouching for it. `TestVouchRefusesWhatInitMadeBesideAnEarlierIncarnation` failed before that.
 The reviewer also ran `init` after an empty start, at the same path and at another, and `init`, a start, `--accept-loss` and `init` again. `vouch` refused each.

@@ -14,4 +14,4 @@
 
 **Cost.** A cold read behind such a run fetches its later ranges itself.
 
-**Test.** `TestPagesDoNotPassDeletedKeysAgainAndAgain` in `internal/storage` and `TestARehearsalEndsAtALongRunOfDeletedKeys` in `internal/kv` failed before the fix. In the tester's script the transaction is now answered, and no other command took over 30 ms.
+**Test.** `TestPagesDoNotPassDeletedKeysAgainAndAgain` in `internal/storage` and `TestAPrefetchEndsAtALongRunOfDeletedKeys` in `internal/kv` failed before the fix. In the tester's script the transaction is now answered, and no other command took over 30 ms.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestARehearsalThatPanicsLeavesNothingToALaterRequest` in `internal/kv` has a source that panics, and failed before the fix.
+**Test.** `TestAPrefetchThatPanicsLeavesNothingToALaterRequest` in `internal/kv` has a source that panics, and failed before the fix.

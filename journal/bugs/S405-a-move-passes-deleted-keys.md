@@ -24,6 +24,6 @@ A follower that has kept more deleted keys than its leader passes them all, whic
 
 **Cost.** The leader reads the slots once more, which also warms its cache. A move takes one round of both logs for each thousand deleted keys.
 
-**Test.** The tester's script, run twice on real processes, lost no request. The slowest took 0.38 s, beside other tests on two cores, and the move 16 s. With no horizon, `TestASmallParcelPassesFewDeletedKeys` in `internal/storage` fails with
-`parcel 0, of 4 KiB, took 303273 comparisons`. `TestAParcelWithNoHorizonPassesFewDeletedKeys` marks that for level 4. `TestNoParcelReachesBeyondTwoStretches` in `internal/mover` and `TestAScannedMoveOutlastsItsLeader` in `internal/core` failed without it too.
+**Test.** The tester's script, run twice on real processes, lost no request. The slowest took 0.38 s, beside other tests on two cores, and the move 16 s. With no horizon, `TestASmallMigrationBatchPassesFewDeletedKeys` in `internal/storage` fails with
+`parcel 0, of 4 KiB, took 303273 comparisons`. `TestAMigrationBatchWithNoHorizonPassesFewDeletedKeys` marks that for level 4. `TestNoMigrationBatchReachesBeyondTwoStretches` in `internal/mover` and `TestAScannedMoveOutlastsItsLeader` in `internal/core` failed without it too.
 They are deterministic, and ran three times, once under the race detector. Twelve schedules of `TestSlotsMoveAmongFaults` also passed with scouts turned on, which they are not in the sweeps.

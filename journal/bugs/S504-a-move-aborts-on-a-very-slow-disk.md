@@ -13,6 +13,6 @@ So it also counts the followers' advance as progress. Both tests below then pass
 
 **Left to try.** Find what those three waited for. Have the followers scout too.
 
-**Test.** `TestLookaheadsOnASlowDiskLeaveNoLongWaitForAParcel` and `TestAMoveWaitsForFollowersThatAreStillPacking` in `internal/mover` are expected to fail. They have no goroutine or clock.
+**Test.** `TestLookaheadsOnASlowDiskLeaveNoLongWaitForAMigrationBatch` and `TestAMoveWaitsForFollowersThatAreStillPacking` in `internal/mover` are expected to fail. They have no goroutine or clock.
 
 The same tester found that scouts halve the pace of a move of many scattered slots on slow links: 14 s against 6.3 s, and 75 s against 38.5 s, once each. Each empty range counts as 128 deleted keys.

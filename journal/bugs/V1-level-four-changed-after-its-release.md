@@ -19,5 +19,5 @@ Choosing the mark by level is not enough either: a count of expired fields from 
 
 **Cost.** Until `finalize`, U9 and P30 are as in the release. After it, a part of U9 stays open.
 
-**Test.** `TestFieldLivesAndEmptyPopsAreStoredAsTheLastReleaseStoresThem` in `test/operations` runs beside the real release. `test/formats`, `TestWatchSeesAFieldExpireWhileTheGroupIsRaised` and
+**Test.** `TestFieldTTLsAndEmptyPopsAreStoredAsTheLastReleaseStoresThem` in `test/operations` runs beside the real release. `test/formats`, `TestWatchSeesAFieldExpireWhileTheGroupIsRaised` and
 `TestAPopOfTheFourthLevelGivesNoNullWhileACopyIsLate` hold the parts.

@@ -17,7 +17,7 @@ Four earlier forms went wrong.
   That ceiling lies within the test's usual range. It is unchanged, and no idle hash falls in its run now.
 
 `TestAFollowerWithManyReadsKeepsThemFromAStrainedLeader` failed under those, by the change of draws alone: without any of them it fails 9 of 20 other seeds, as its overloaded leader sheds a read. It is unchanged.
-`TestALifeCostsNoTimeInAFailover` [was changed](../test-changes.md#clocks-and-an-evicting-source).
+`TestATTLCostsNoTimeInAFailover` [was changed](../test-changes.md#clocks-and-an-evicting-source).
 
 **The attempt at the rest failed.** What is left is the second before a hash, a value that goes wrong later, and a fault that spoils only reads. Only running each request on several replicas closes those, and
 [S21](S21-spoilt-clock-refuses-applied-writes.md) has that patch and why it was not kept. More frequent comparisons, or an alarm for an overdue one, would prevent no first wrong answer. So no fix is left to try.

@@ -10,4 +10,4 @@
 
 **Fix.** From level 6 a TTL [counts elapsed time](../ttl-clock.md), so the write asks nobody the time.
 
-**Test.** `TestALifeOutlastsAFailoverOnTheSlowestLinks` in `internal/core` showed it, and has lost its mark.
+**Test.** `TestATTLOutlastsAFailoverOnTheSlowestLinks` in `internal/core` showed it, and has lost its mark.

@@ -21,7 +21,7 @@ Meanwhile counts subtract that consumer's rows, ranges pass over them, and an en
 The first form passed a deleted consumer's rows one by one, and a tester showed `XPENDING` and `XAUTOCLAIM` refused for 44 s behind 300,000 of them. A long run is now searched by halving, at a cost for each deleted consumer that awaits the sweep.
 By the prices, hundreds of those at once could still be too much work for that while. The tester's script passes, and without the search the test below failed with `XPENDING took 5534914 units beside 3 departed consumers`.
 
-**Test.** `go test ./internal/kv -run AFailedBlockingMove`, which failed without the fix. Without the second, `TestAFieldOfAVeryLargeHashCanBeGivenALife` failed with `got -ERR command or transaction is too much work`.
+**Test.** `go test ./internal/kv -run AFailedBlockingMove`, which failed without the fix. Without the second, `TestAFieldOfAVeryLargeHashCanBeGivenATTL` failed with `got -ERR command or transaction is too much work`.
 The rest of `hash_split_test.go`, and `TestFieldsExpireAsInAModel`, cover the remainder. They use no goroutine or clock, and were not repeated. Three real nodes gave a life to one of 50,000 fields, were killed, and then agreed.
 `TestAConsumerWithVeryScatteredEntriesCanBeDeleted` holds 900 random commands against a stream whose entries were acknowledged first. It marks level 4, where it gets `-ERR command or transaction is too much work to do at once`, as every level did.
 It uses no goroutine or clock, and ran three times, once under the race detector. With every deletion left to the sweep, `TestSameConsumerGroupsAsRedis` still passed. Three real nodes deleted a consumer of 20,000 scattered entries, moved the stream twice through deaths of the leader, and agreed.

@@ -19,15 +19,15 @@ func (r recording) moveStep(name string) kv.Request {
 	must(r.T, err)
 	must(r.T, other.Advance(birth, 0))
 	var last kv.Result
-	for _, request := range []kv.Request{r.prepare("SET {m}back 1 EX 1000"), beginBack, back.Release(kv.MoveProgress{}, kv.MaxParcel)} {
+	for _, request := range []kv.Request{r.prepare("SET {m}back 1 EX 1000"), beginBack, back.Release(kv.MoveProgress{}, kv.MaxMigrationBatch)} {
 		request.ID = kv.InternalID(birth, 3, 1)
 		last, err = other.Apply(&request)
 		must(r.T, err)
 	}
-	parcel, err := kv.ReadParcel(last.Reply)
+	batch, err := kv.ReadMigrationBatch(last.Reply)
 	must(r.T, err)
 	return map[string]kv.Request{
-		"BEGIN": begin, "PACK": out.Pack(kv.MoveProgress{}, 1000), "NEXT": out.PackNext(nil, kv.MaxParcel), "RELEASE": out.Release(kv.MoveProgress{}, kv.MaxParcel), "FORGET": out.Forget(1),
-		"OPEN": back.Open(), "DELIVER": back.Deliver(parcel),
+		"BEGIN": begin, "PACK": out.Pack(kv.MoveProgress{}, 1000), "NEXT": out.PackNext(nil, kv.MaxMigrationBatch), "RELEASE": out.Release(kv.MoveProgress{}, kv.MaxMigrationBatch), "FORGET": out.Forget(1),
+		"OPEN": back.Open(), "DELIVER": back.Deliver(batch),
 	}[name]
 }

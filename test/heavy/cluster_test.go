@@ -33,7 +33,7 @@ type trial struct {
 	other  *lab.Node
 
 	mu   sync.Mutex
-	peak int // bytes resident, of any node in any life
+	peak int // bytes resident, of any node in any incarnation
 }
 
 func start(t *testing.T, groups int) *trial {

@@ -20,7 +20,7 @@ import (
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
 
-// patience ends a wait that would otherwise hang, and is the life of a lock that must not expire. It is no measure of speed.
+// patience ends a wait that would otherwise hang, and is the TTL of a lock that must not expire. It is no measure of speed.
 const patience = 2 * time.Minute
 
 // TestMain moves to Holdfast's own module, from which the nodes are built.
@@ -117,8 +117,8 @@ func testRedislock(t *testing.T, client redis.UniversalClient) {
 		t.Fatalf("a rival got %v", err)
 	}
 	must(t, lock.Refresh(ctx, time.Hour, nil))
-	if life, err := lock.TTL(ctx); life <= patience || life > time.Hour+time.Minute {
-		t.Fatalf("its life is %v: %v", life, err)
+	if ttl, err := lock.TTL(ctx); ttl <= patience || ttl > time.Hour+time.Minute {
+		t.Fatalf("its TTL is %v: %v", ttl, err)
 	}
 	must(t, lock.Release(ctx))
 	if err := lock.Release(ctx); !errors.Is(err, redislock.ErrLockNotHeld) {

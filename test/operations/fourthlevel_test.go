@@ -17,7 +17,7 @@ import (
 )
 
 // The fifth level changes what these commands store. Until finalize, both programs must store and read the same.
-func TestFieldLivesAndEmptyPopsAreStoredAsTheLastReleaseStoresThem(t *testing.T) {
+func TestFieldTTLsAndEmptyPopsAreStoredAsTheLastReleaseStoresThem(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
 	c, newest := buildOlderRelease(t, mutant.LastRelease).inherit(t, releaseOfFourthLevel, lab.Options{Nodes: 3, Replicas: 3}), program(labtest.Binary(t))

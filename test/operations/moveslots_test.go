@@ -83,8 +83,8 @@ func TestSlotsMoveUnderLoadWithoutTheirCommandOrLeaders(t *testing.T) {
 	if keys, err := connection.Do(t.Context(), "DBSIZE", "ALL").Int64(); keys != int64(len(before)+len(load.acknowledged)) {
 		t.Errorf("the cluster counts %d keys, %v", keys, err)
 	}
-	if life := connection.TTL(t.Context(), "{c}jobs").Val(); !slices.Equal(collectionContents(t, c), before) || life < 50*time.Minute {
-		t.Errorf("the collections have changed, or their life, which is %v", life)
+	if ttl := connection.TTL(t.Context(), "{c}jobs").Val(); !slices.Equal(collectionContents(t, c), before) || ttl < 50*time.Minute {
+		t.Errorf("the collections have changed, or their TTL, which is %v", ttl)
 	}
 }
 

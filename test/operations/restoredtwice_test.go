@@ -105,7 +105,7 @@ func restoreOnce(t *testing.T) restored {
 func (r restored) restore(t *testing.T, vouched bool) {
 	for _, n := range r.founders {
 		if must(t, n.Wipe()); vouched {
-			must(t, n.PowerCut()) // vouch refuses a directory that was made over the seal of an earlier life
+			must(t, n.PowerCut()) // vouch refuses a directory that was made over the seal of an earlier incarnation
 		}
 		_, err := r.Run(t.Context(), append([]string{"restore", "--from", r.backup}, n.Flags()...)...)
 		if must(t, err); vouched {

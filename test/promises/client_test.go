@@ -26,9 +26,9 @@ type command = []string
 // reads "[a b]". That is unambiguous because no value that the checks store looks like either.
 type connection struct {
 	net.Conn
-	replies       *bufio.Reader
-	node, life    int
-	authenticated bool
+	replies           *bufio.Reader
+	node, incarnation int
+	authenticated     bool
 }
 
 // ask sends the commands in one write, and returns the replies that came. AUTH travels with the

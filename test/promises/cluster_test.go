@@ -69,12 +69,12 @@ type cluster struct {
 	clockOrders [maxNodes]io.Writer
 	clockErrors [maxNodes]time.Duration
 
-	mutex     sync.Mutex
-	processes [maxNodes]*process
-	lives     [maxNodes]int
-	idle      [maxNodes][]*connection
-	record    record
-	missed    []string // limits on time, by nodes that are too slow
+	mutex        sync.Mutex
+	processes    [maxNodes]*process
+	incarnations [maxNodes]int
+	idle         [maxNodes][]*connection
+	record       record
+	missed       []string // limits on time, by nodes that are too slow
 }
 
 // newCluster writes the files of a cluster, and starts its proxy.
@@ -281,7 +281,7 @@ func (c *cluster) spawn(node int) {
 	c.must(p.Start())
 	c.mutex.Lock()
 	c.processes[node] = p
-	c.lives[node]++
+	c.incarnations[node]++
 	c.mutex.Unlock()
 	go func() {
 		defer close(p.exited)
@@ -359,12 +359,12 @@ func (c *cluster) rollBack(node int) {
 // connect returns an idle connection to the node's present process, or a new one, or nil.
 func (c *cluster) connect(node int) *connection {
 	c.mutex.Lock()
-	life := c.lives[node]
+	incarnation := c.incarnations[node]
 	for len(c.idle[node]) > 0 {
 		last := len(c.idle[node]) - 1
 		idle := c.idle[node][last]
 		c.idle[node] = c.idle[node][:last]
-		if idle.life == life {
+		if idle.incarnation == incarnation {
 			c.mutex.Unlock()
 			return idle
 		}
@@ -375,7 +375,7 @@ func (c *cluster) connect(node int) *connection {
 	if err != nil {
 		return nil
 	}
-	return &connection{Conn: socket, replies: bufio.NewReader(socket), node: node, life: life}
+	return &connection{Conn: socket, replies: bufio.NewReader(socket), node: node, incarnation: incarnation}
 }
 
 func (c *cluster) release(used *connection, err error) {

@@ -19,7 +19,7 @@ func padHash(key, value string) command {
 }
 
 // actOnLargeHash makes the bundle's hash large, deletes it and makes it again, so that a field of
-// an earlier life would show. It also lists the hash, in transactions that have just changed it too.
+// an earlier incarnation would show. It also lists the hash, in transactions that have just changed it too.
 func (l *load) actOnLargeHash(o *operation) outcome {
 	h, value := o.Key+"h", l.token()
 	length, values, ends := command{"HLEN", h}, command{"HVALS", h}, command{"HMGET", h, "0p", "x", fmt.Sprint(paddingFields-1, "p")}

@@ -108,7 +108,7 @@ var spoilers = []spoiler{
 	{"a key expires late", "expiry-on-time", func(p *plant) { p.alive.runs(6, 6.1); p.gone.runs(7, 7.1) }},
 	{"a clock that is slewed ahead takes a key early", "", func(p *plant) { p.shiftWall(2, 0.01); p.expireEarly(0.009) }},
 	{"but by no more than it gained", "never-expires-early", func(p *plant) { p.shiftWall(2, 0.01); p.expireEarly(0.011) }},
-	{"and only within the key's life", "never-expires-early", func(p *plant) { p.shiftWall(0.5, 0.01); p.shiftWall(4.5, 0.01); p.expireEarly(0.001) }},
+	{"and only within the key's TTL", "never-expires-early", func(p *plant) { p.shiftWall(0.5, 0.01); p.shiftWall(4.5, 0.01); p.expireEarly(0.001) }},
 	{"a jump takes no key early", "never-expires-early", func(p *plant) { p.shiftWall(2, 3); p.expireEarly(0.001) }},
 	{"unless a majority then restarts", "", func(p *plant) {
 		away, back := p.Worlds[0], p.Worlds[0]

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// surveyLife is how long one survey serves to start work on further groups.
-	surveyLife = 2 * time.Second
+	// surveyTTL is how long one survey serves to start work on further groups.
+	surveyTTL = 2 * time.Second
 	// retryPause is how often the groups that have asked for it are tried again.
 	retryPause = 500 * time.Millisecond
 )
@@ -38,7 +38,7 @@ func (c *Client) EachGroup(ctx context.Context, survey *Survey, work GroupWork) 
 	var paused []int
 	var pauseEnds <-chan time.Time
 	for ctx.Err() == nil && d.running+len(d.ready)+len(paused) > 0 {
-		if len(d.ready) > 0 && time.Since(surveyed) > surveyLife {
+		if len(d.ready) > 0 && time.Since(surveyed) > surveyTTL {
 			survey = c.Survey(ctx, survey.Cluster)
 			surveyed = time.Now()
 		}

@@ -203,12 +203,12 @@ func (l *LostGroups) deliver(ctx context.Context, survey *api.Survey, m *manifes
 	}
 	fmt.Fprintf(l.Out, "group %d: sending its slots to group %d\n", h.From, h.To)
 	sent, shown := 0, time.Now()
-	return l.pack(ctx, survey, m, h.Slots, func(parcel *kv.Parcel) error {
-		receipt, err := l.step(ctx, survey, h.Deliver(parcel))
-		switch sent += parcel.Size(); {
+	return l.pack(ctx, survey, m, h.Slots, func(batch *kv.MigrationBatch) error {
+		receipt, err := l.step(ctx, survey, h.Deliver(batch))
+		switch sent += batch.Size(); {
 		case err != nil:
 			return err
-		case !receipt.EndsWith(parcel):
+		case !receipt.EndsWith(batch):
 			return fmt.Errorf("group %d was flushed, or %w", h.To, errRival)
 		case receipt.Adopted:
 			fmt.Fprintf(l.Out, "group %d: group %d now serves its slots, with %d keys\n", h.From, h.To, receipt.Keys)
@@ -241,13 +241,13 @@ func (l *LostGroups) isAlone(owners records, h kv.Handover) bool {
 	return opened && orphaned == h.Slots.Len()
 }
 
-// pack turns some slots of a backup into parcels. It checks each file's checksum first.
-func (l *LostGroups) pack(ctx context.Context, survey *api.Survey, m *manifest, slots *cluster.SlotSet, send func(*kv.Parcel) error) error {
+// pack turns some slots of a backup into migration batches. It checks each file's checksum first.
+func (l *LostGroups) pack(ctx context.Context, survey *api.Survey, m *manifest, slots *cluster.SlotSet, send func(*kv.MigrationBatch) error) error {
 	target := level.Fourth
 	if survey.Catalog != nil { // added groups follow the catalog's level
 		target = survey.Catalog.Level
 	}
-	restoring := kv.NewRestoring(target, l.Cluster.IDRetention, func(p *kv.Parcel) error { return cmp.Or(send(p), ctx.Err()) })
+	restoring := kv.NewRestoring(target, l.Cluster.IDRetention, func(p *kv.MigrationBatch) error { return cmp.Or(send(p), ctx.Err()) })
 	for _, p := range m.parts {
 		if p.slots.Shared(slots) == 0 {
 			continue

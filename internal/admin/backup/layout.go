@@ -11,8 +11,8 @@ import (
 	"github.com/tarrow/holdfast/internal/level"
 )
 
-// layoutLife is how long one answer serves the groups that fail together.
-const layoutLife = 50 * time.Millisecond
+// layoutTTL is how long one answer serves the groups that fail together.
+const layoutTTL = 50 * time.Millisecond
 
 // layout follows the groups and nodes that are added or removed while a backup runs.
 type layout struct {
@@ -29,7 +29,7 @@ type layout struct {
 func (l *layout) current(ctx context.Context) *cluster.Config {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if time.Since(l.asked) > layoutLife {
+	if time.Since(l.asked) > layoutTTL {
 		l.ask(ctx)
 	}
 	return l.config

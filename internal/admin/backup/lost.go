@@ -97,7 +97,7 @@ func (l *LostGroups) check(ctx context.Context) (*manifest, records, error) {
 	orphans := l.orphans(owners)
 	for _, group := range slices.Sorted(maps.Keys(orphans)) {
 		bytes := 0
-		if err := l.pack(ctx, survey, m, orphans[group], func(p *kv.Parcel) error { bytes += p.Size(); return nil }); err != nil {
+		if err := l.pack(ctx, survey, m, orphans[group], func(p *kv.MigrationBatch) error { bytes += p.Size(); return nil }); err != nil {
 			return nil, nil, err
 		}
 		fmt.Fprintf(l.Out, "group %d: the backup has %s for its slots %s\n", group, api.FormatBytes(bytes), orphans[group])

@@ -28,7 +28,7 @@ func TestAnAbortIsNoticedAfterTheNextMoveHasBegun(t *testing.T) {
 		if aborted {
 			s.apply(0, h.Abort("an operator aborted it"))
 		} else {
-			s.apply(0, h.Release(kv.MoveProgress{}, kv.MaxParcel))
+			s.apply(0, h.Release(kv.MoveProgress{}, kv.MaxMigrationBatch))
 		}
 		s.apply(0, h.Forget(0))
 		s.begin(1)
@@ -38,13 +38,13 @@ func TestAnAbortIsNoticedAfterTheNextMoveHasBegun(t *testing.T) {
 	}
 }
 
-// The source has finished the move, and the target has gone back to before the last parcel.
+// The source has finished the move, and the target has gone back to before the last migration batch.
 func TestAMendNamesAnUnfinishedCopyAndNeverDeletesIt(t *testing.T) {
 	s := &staged{T: t}
 	s.reset(0, 1, 2)
 	h := s.begin(0)
 	s.apply(1, h.Open())
-	s.apply(0, h.Release(kv.MoveProgress{}, kv.MaxParcel))
+	s.apply(0, h.Release(kv.MoveProgress{}, kv.MaxMigrationBatch))
 	s.apply(0, h.Forget(0))
 	all, said := records{0: s.record(0), 1: s.record(1), 2: s.record(2)}, new(strings.Builder)
 	if all.showChanges(all.mended(&cluster.Config{Groups: stagedGroups}), said); !strings.Contains(said.String(), "group 1 takes 0 from an unfinished copy") {
@@ -94,6 +94,6 @@ func TestACommandTakesBackASlotThatWasLeavingItsTargetBeforeItBegan(t *testing.T
 		report := kv.MoveReport{Ownership: s.record(0)}
 		s.check(r.follow(0, report))
 		s.check(r.checkRivals(map[int]kv.MoveReport{0: report}))
-		s.apply(0, h.Release(kv.MoveProgress{}, kv.MaxParcel))
+		s.apply(0, h.Release(kv.MoveProgress{}, kv.MaxMigrationBatch))
 	}
 }

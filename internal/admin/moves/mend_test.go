@@ -53,9 +53,9 @@ func (s *staged) release(from, to cluster.GroupID) kv.Request {
 	s.apply(from, h.Begin())
 	h.Epoch = s.record(from).Epoch
 	s.apply(to, h.Open())
-	parcel, err := kv.ReadParcel(s.apply(from, h.Release(kv.MoveProgress{}, kv.MaxParcel)))
+	batch, err := kv.ReadMigrationBatch(s.apply(from, h.Release(kv.MoveProgress{}, kv.MaxMigrationBatch)))
 	s.check(err)
-	return h.Deliver(parcel)
+	return h.Deliver(batch)
 }
 
 // The slot has gone from group 0 to group 1, which has taken writes for it, and has just released it to group 2.
@@ -103,7 +103,7 @@ func TestAMendThatStoppedInItsFirstRoundIsNoticed(t *testing.T) {
 }
 
 // The second cluster's source stands for a replica of the first one's that has other data.
-func TestAReplicaThatPackedOtherParcelsKeepsItsCopy(t *testing.T) {
+func TestAReplicaThatPackedOtherMigrationBatchesKeepsItsCopy(t *testing.T) {
 	majority, other := &staged{T: t}, &staged{T: t}
 	majority.reset(0, 1)
 	other.reset(0, 1)

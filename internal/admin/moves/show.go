@@ -47,7 +47,7 @@ func describe(report kv.MoveReport) string {
 	move, doing := report.Ownership.Move, "copying request IDs and watches"
 	switch slot, _ := keyspace.SlotOf(report.Cursor); {
 	case move.Stage == kv.Released:
-		doing = fmt.Sprintf("released; nobody serves the slots until group %d has the last parcel", move.To)
+		doing = fmt.Sprintf("released; nobody serves the slots until group %d has the last batch", move.To)
 	case move.Stage == kv.Aborted:
 		doing = fmt.Sprintf("aborted (%s); waiting for group %d to drop its copy", report.Ownership.Failure, move.To)
 	case len(report.Cursor) == 0:

@@ -8,10 +8,10 @@ import (
 )
 
 // An edit is one change to the slots of a move: its kind, a key and a value. The journal and
-// parcels are both lists of edits.
+// migration batches are both lists of edits.
 const (
 	editSet       = iota // in the journal it has no value, and stands for any change to the key
-	editDelete           // only in a parcel
+	editDelete           // only in a migration batch
 	editDropRange        // the members from the key up to the value
 	editFlush            // all records and members
 	editDiscard          // the value is an item for the cleanup queue

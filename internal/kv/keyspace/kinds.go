@@ -12,7 +12,7 @@ const (
 	KindSet
 	KindList
 	KindStream
-	KindExpiringHash // a hash in which some field has been given a life
+	KindExpiringHash // a hash in which some field has been given a TTL
 )
 
 // KindNames is the table of kinds, with the names that TYPE gives them. A record of

@@ -49,7 +49,7 @@ func Run(ctx context.Context, o server.Options, orders io.Reader) error {
 		clock.offset.Store(int64(hooks.ClockOffset))
 		return nil
 	}
-	if err := obey(); err != nil { // faults that began in an earlier life hold from the start
+	if err := obey(); err != nil { // faults that began in an earlier incarnation hold from the start
 		return err
 	}
 	ended := make(chan error, 2)

@@ -22,7 +22,7 @@ const (
 	// cityName has slot 0, and so is in group 0, whose leader a fault picks by default.
 	cityName = "city-8179"
 
-	offerLife, tripTime = 500 * time.Millisecond, 100 * time.Millisecond
+	offerTTL, tripTime = 500 * time.Millisecond, 100 * time.Millisecond
 	// One offer in lateOneIn is answered after its time has run out.
 	lateOneIn = 20
 	// patience ends the wait for offers that never arrive. It is no measure of speed.
@@ -85,7 +85,7 @@ func Found(ctx context.Context, c *lab.Cluster, o Options) (*Town, error) {
 		nodes = append(nodes, n.Client)
 	}
 	connect := func(connections int) dispatch.City {
-		return dispatch.City{Redis: dispatch.Connect(nodes, c.Password, connections), Name: cityName, Patience: offerLife}
+		return dispatch.City{Redis: dispatch.Connect(nodes, c.Password, connections), Name: cityName, Patience: offerTTL}
 	}
 	t := &Town{Options: o, office: connect(256), phones: connect(o.Drivers), ledger: newLedger()}
 	t.claim = t.office.Claim
@@ -130,7 +130,7 @@ func (t *Town) Run(ctx context.Context, duration time.Duration, phaseAt func(tim
 	ctx, stop := context.WithTimeout(ctx, duration+patience)
 	defer stop()
 	t.background.Go(func() {
-		for lab.Sleep(ctx, offerLife/10) {
+		for lab.Sleep(ctx, offerTTL/10) {
 			offers, err := t.office.Reoffer(ctx)
 			t.noteOffers(ctx, offers, err)
 		}
@@ -216,7 +216,7 @@ func (t *Town) drive(ctx context.Context, driver string) (err error) {
 			return err
 		}
 		if rand.N(lateOneIn) == 0 {
-			lab.Sleep(ctx, offerLife+rand.N(offerLife/2))
+			lab.Sleep(ctx, offerTTL+rand.N(offerTTL/2))
 		}
 		accepted, err := t.phones.Accept(ctx, offer)
 		if err != nil {

@@ -51,13 +51,13 @@ type link struct {
 	sent    map[string]int // by kind
 }
 
-// packet names the lives that it is from and for, as a real link's sessions do.
+// packet names the incarnations that it is from and for, as a real link's sessions do.
 type packet struct {
-	due              time.Duration
-	fromLife, toLife int
-	deliver          func(to *process)
-	flow             *meshlink.Flow // nil unless it is an append
-	bytes            int            // that it holds in the flow
+	due                            time.Duration
+	fromIncarnation, toIncarnation int
+	deliver                        func(to *process)
+	flow                           *meshlink.Flow // nil unless it is an append
+	bytes                          int            // that it holds in the flow
 }
 
 // leave takes a packet out of its flow.
@@ -86,7 +86,7 @@ func (p *process) send(to cluster.NodeID, kind string, deliver func(to *process)
 
 func (p *process) sendPacket(to cluster.NodeID, kind string, packet packet) bool {
 	s, l := p.node.stage, &p.node.links[to-1]
-	packet.due, packet.fromLife, packet.toLife = s.now+l.delay, p.life, p.met[to]
+	packet.due, packet.fromIncarnation, packet.toIncarnation = s.now+l.delay, p.incarnation, p.met[to]
 	l.sent[kind]++
 	switch l.fates[kind] {
 	case passed:
@@ -97,7 +97,7 @@ func (p *process) sendPacket(to cluster.NodeID, kind string, packet packet) bool
 	return l.fates[kind] != dropped
 }
 
-// receive keeps package link's word: a new life is announced before its first
+// receive keeps package link's word: a new incarnation is announced before its first
 // message, and nothing from or for an earlier one is delivered.
 func (p *process) receive(from *node) {
 	l := &from.links[p.node.id-1]
@@ -107,14 +107,14 @@ func (p *process) receive(from *node) {
 			return false
 		}
 		packet.leave(false)
-		if packet.fromLife > p.met[from.id] {
-			p.met[from.id], p.guard.CensusComplete = packet.fromLife, false
+		if packet.fromIncarnation > p.met[from.id] {
+			p.met[from.id], p.guard.CensusComplete = packet.fromIncarnation, false
 			if peer := p.guard.Peer(from.id); peer != nil {
 				peer.Restarted()
 				p.replica.Restarted(from.id)
 			}
 		}
-		if packet.fromLife == p.met[from.id] && packet.toLife == p.life {
+		if packet.fromIncarnation == p.met[from.id] && packet.toIncarnation == p.incarnation {
 			packet.deliver(p)
 		}
 		return true

@@ -79,10 +79,10 @@ func (d *Directory) sealsOfSameName(present, former string) (others []foundSeal)
 	return others
 }
 
-// checkNoOtherLife is for vouch. A directory that init has made matches its own seal, so no start heeds a seal that
-// may be a namesake's. But it may as well be of this node's earlier life, whose directory was still there when init ran.
+// checkNoOtherIncarnation is for vouch. A directory that init has made matches its own seal, so no start heeds a seal that
+// may be a namesake's. But it may as well be of this node's earlier incarnation, whose directory was still there when init ran.
 // For a log that has no seal and ends at last, any seal that is further along may be, though its directory has only known other keys.
-func (d *Directory) checkNoOtherLife(last wal.Mark, unsealed bool, present, former string) error {
+func (d *Directory) checkNoOtherIncarnation(last wal.Mark, unsealed bool, present, former string) error {
 	for _, other := range d.sealsOfSameName(present, former) {
 		theirs, _ := d.identityOf(other.dataDir)
 		mayBeLater := other.Sequence > last.Sequence && theirs.Cluster == d.identity.Cluster && !sealInUse(other.file)
@@ -113,8 +113,8 @@ func (d *Directory) isThisNode(dir string, ifUnknown bool) bool {
 	return slices.ContainsFunc(d.keysKnownTo(dir, theirs), func(digest string) bool { return slices.Contains(ours, digest) })
 }
 
-// sealOfEarlierLife returns the file of a seal that shows, to Init or Restore, that the node may have been served before.
-func (d *Directory) sealOfEarlierLife() string {
+// sealOfEarlierIncarnation returns the file of a seal that shows, to Init or Restore, that the node may have been served before.
+func (d *Directory) sealOfEarlierIncarnation() string {
 	if d.seal.get().Sequence > 1 {
 		return d.seal.file.Name()
 	}

@@ -54,12 +54,12 @@ func (d *Directory) Judge(replayed *wal.Replay, lost string) (Verdict, error) {
 // after a reboot, like any other old disk. That costs a cluster that is really new only a wait for all voters.
 //
 // The count of syncs starts from nothing, so that peers who have seen the node further along
-// will say so. Creation itself takes one sync, and a higher count is what shows an earlier life.
+// will say so. Creation itself takes one sync, and a higher count is what shows an earlier incarnation.
 // Vouch must refuse a directory that follows one. It does not count as old, since the whole cluster may be new.
 func (d *Directory) FirstStart(groups []cluster.GroupID) Verdict {
 	v := Verdict{next: wal.Mark{Epoch: newEpoch()}}
 	v.record = doubtRecord{Epochs: [2]uint64{v.next.Epoch, v.next.Epoch}, Unsealed: groups}
-	if seal := d.sealOfEarlierLife(); seal != "" {
+	if seal := d.sealOfEarlierIncarnation(); seal != "" {
 		v.record.Unsealed = nil
 		d.options.Logger.Warn("a seal shows that the node has run on this machine before, so vouch will refuse this directory; "+
 			"if the whole cluster is new and some of its nodes cannot start, delete that seal, empty the directory and run this again", "seal", seal)

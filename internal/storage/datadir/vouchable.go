@@ -63,7 +63,7 @@ func (d *Directory) CheckVouchable(readLog func() (*wal.Replay, error)) error {
 	} else if refused && !helped {
 		return RefuseToVouch("it has not caught up since it was last in doubt (" + cmp.Or(record.Loss, unrecorded) + ")")
 	}
-	return d.checkNoOtherLife(replayed.Last, unsealed, dir, record.SealDir)
+	return d.checkNoOtherIncarnation(replayed.Last, unsealed, dir, record.SealDir)
 }
 
 // SealDirThatVouches returns the place of the seal, or says why a seal there would not outlast the next start.

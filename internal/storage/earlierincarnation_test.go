@@ -10,10 +10,10 @@ import (
 	"github.com/tarrow/holdfast/internal/guard"
 )
 
-const afterEarlierLife = "on a machine where the node had run before"
+const afterEarlierIncarnation = "on a machine where the node had run before"
 
 // Whatever the node acknowledged from its earlier directory is not in the new one.
-func TestVouchRefusesWhatInitMadeOverAnEarlierLife(t *testing.T) {
+func TestVouchRefusesWhatInitMadeOverAnEarlierIncarnation(t *testing.T) {
 	for name, elsewhere := range map[string]bool{"at the same path": false, "at another path": true} {
 		t.Run(name, func(t *testing.T) {
 			o := served(t)
@@ -22,16 +22,16 @@ func TestVouchRefusesWhatInitMadeOverAnEarlierLife(t *testing.T) {
 			}
 			for range 2 {
 				check(t, errors.Join(os.RemoveAll(o.Dir), Init(o, twoGroups)))
-				expectRefusal(t, o, afterEarlierLife)
+				expectRefusal(t, o, afterEarlierIncarnation)
 			}
 			// The whole cluster may be new, and then needs no operator once all its voters are up.
 			found := inspect(t, o)
 			if expectSuspect(t, found, true); len(found.Old) > 0 {
 				t.Errorf("groups %v count as old", found.Old)
 			}
-			expectRefusal(t, o, afterEarlierLife)
+			expectRefusal(t, o, afterEarlierIncarnation)
 			reboot(t, o)
-			expectRefusal(t, o, afterEarlierLife)
+			expectRefusal(t, o, afterEarlierIncarnation)
 			check(t, errors.Join(os.RemoveAll(o.Dir), Init(o, twoGroups), Vouch(o)))
 		})
 	}
@@ -48,14 +48,14 @@ func TestInitLeavesTheSealAbleToShowAnOldDisk(t *testing.T) {
 }
 
 // A peer accuses a log that has skipped a count which it saw.
-func TestInitSkipsEveryCountOfAnEarlierLife(t *testing.T) {
+func TestInitSkipsEveryCountOfAnEarlierIncarnation(t *testing.T) {
 	o := served(t)
 	s, _ := open(t, o)
 	witnessed := s.Sequence()
 	check(t, errors.Join(s.Close(), os.RemoveAll(o.Dir), Init(o, twoGroups)))
 	found := inspect(t, o)
 	if found.Fresh || !slices.Equal(found.Skips, []guard.Skip{{From: 1, To: witnessed}}) {
-		t.Errorf("after a life of %d syncs, it has skipped %v, and fresh is %v", witnessed, found.Skips, found.Fresh)
+		t.Errorf("after an incarnation of %d syncs, it has skipped %v, and fresh is %v", witnessed, found.Skips, found.Fresh)
 	}
 }
 
@@ -100,7 +100,7 @@ func TestAcceptLossSaysThatThereIsNone(t *testing.T) {
 }
 
 // Init cannot tell the earlier directory from a namesake's while it is there, and no start can once it is gone.
-func TestVouchRefusesWhatInitMadeBesideAnEarlierLife(t *testing.T) {
+func TestVouchRefusesWhatInitMadeBesideAnEarlierIncarnation(t *testing.T) {
 	o := served(t)
 	earlier, key := o.Dir, o.KeyDigest
 	running, _ := open(t, o)

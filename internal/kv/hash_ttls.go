@@ -6,8 +6,8 @@ import (
 
 func init() {
 	registerPaged(level.Fourth, []Spec{
-		writes("hexpire", -6, expireFields(inSeconds)).givingLife(always),
-		writes("hpexpire", -6, expireFields(inMilliseconds)).givingLife(always),
+		writes("hexpire", -6, expireFields(inSeconds)).givingTTL(always),
+		writes("hpexpire", -6, expireFields(inMilliseconds)).givingTTL(always),
 		writes("hexpireat", -6, expireFields(atSecond)),
 		writes("hpexpireat", -6, expireFields(atMillisecond)),
 		reads("httl", -5, readHash(fieldsTimeToLive(inSeconds))),
@@ -44,14 +44,14 @@ func parseFields(args [][]byte, errCount error) (names [][]byte, err error) {
 	return args[2:], err
 }
 
-// fieldLives is the arguments of HEXPIRE and its like.
-type fieldLives struct {
+// fieldTTLs is the arguments of HEXPIRE and its like.
+type fieldTTLs struct {
 	expireConditions
 	deadline int64
 	names    [][]byte
 }
 
-func (x *execution) parseFieldLives(form timeForm, args [][]byte) (l fieldLives, err error) {
+func (x *execution) parseFieldTTLs(form timeForm, args [][]byte) (l fieldTTLs, err error) {
 	if n, _ := parseInteger(args[2]); n < 0 {
 		return l, replyError("ERR invalid expire time, must be >= 0")
 	}
@@ -73,14 +73,14 @@ func expireFields(form timeForm) handler {
 		if err != nil {
 			return err
 		}
-		l, err := x.parseFieldLives(form, args)
+		l, err := x.parseFieldTTLs(form, args)
 		if err != nil {
 			return err
 		}
 		changed := false
 		x.arrayOf(int64(len(l.names)))
 		for _, name := range l.names {
-			switch current, found := lifeOf(h, name); {
+			switch current, found := ttlOf(h, name); {
 			case !found:
 				x.integer(fieldAbsent)
 			case !l.allow(current, l.deadline, x):
@@ -108,7 +108,7 @@ func expireFields(form timeForm) handler {
 
 func fieldsTimeToLive(form timeForm) func(*execution, hash, [][]byte) error {
 	return func(x *execution, h hash, args [][]byte) error {
-		return x.forEachLife(h, args, func(_ []byte, deadline int64) int64 {
+		return x.forEachTTL(h, args, func(_ []byte, deadline int64) int64 {
 			return (form.express(deadline, x) + form.unit - 1) / form.unit
 		})
 	}
@@ -116,7 +116,7 @@ func fieldsTimeToLive(form timeForm) func(*execution, hash, [][]byte) error {
 
 func persistFields(x *execution, h hash, args [][]byte) error {
 	changed := false
-	err := x.forEachLife(h, args, func(name []byte, _ int64) int64 {
+	err := x.forEachTTL(h, args, func(name []byte, _ int64) int64 {
 		value, _ := h.get(name)
 		h.set(name, value)
 		changed = true
@@ -128,15 +128,15 @@ func persistFields(x *execution, h hash, args [][]byte) error {
 	return err
 }
 
-// forEachLife replies for each field that the arguments name, and calls answer for those that have a life.
-func (x *execution) forEachLife(h hash, args [][]byte, answer func(name []byte, deadline int64) int64) error {
+// forEachTTL replies for each field that the arguments name, and calls answer for those that have a TTL.
+func (x *execution) forEachTTL(h hash, args [][]byte, answer func(name []byte, deadline int64) int64) error {
 	names, err := parseFields(args, errFieldCount)
 	if err != nil {
 		return err
 	}
 	x.arrayOf(int64(len(names)))
 	for _, name := range names {
-		switch deadline, found := lifeOf(h, name); {
+		switch deadline, found := ttlOf(h, name); {
 		case !found:
 			x.integer(fieldAbsent)
 		case deadline == 0:

@@ -29,8 +29,8 @@ func stopMachines(c *sim.Cluster, span time.Duration, nodes ...*sim.Node) {
 	c.HealLinks()
 }
 
-// shortLife sets a key through a node, and returns an error if its deadline is too early.
-func shortLife(t *testing.T, c *sim.Cluster, origin *sim.Node) error {
+// shortTTL sets a key through a node, and returns an error if its deadline is too early.
+func shortTTL(t *testing.T, c *sim.Cluster, origin *sim.Node) error {
 	t.Helper()
 	due := c.Wall().Add(time.Minute)
 	mustReply(t, c, origin, "+OK\r\n", "SET", "offer", "v", "EX", "60")
@@ -39,13 +39,13 @@ func shortLife(t *testing.T, c *sim.Cluster, origin *sim.Node) error {
 		t.Fatal(err)
 	}
 	if short := due.Sub(time.UnixMilli(deadline)); short > 0 {
-		return fmt.Errorf("the key's life is %v short", short)
+		return fmt.Errorf("the key's TTL is %v short", short)
 	}
 	return nil
 }
 
-func TestALeaderWhoseClocksStoppedShortensNoLife(t *testing.T) {
-	const stop, life = 10 * time.Second, 8 * time.Second
+func TestALeaderWhoseClocksStoppedShortensNoTTL(t *testing.T) {
+	const stop, ttl = 10 * time.Second, 8 * time.Second
 	for i, dead := range []int{0, 2, 0, 2} {
 		c := writtenCluster(sim.Options{LeaseReads: i >= 2}, level.Fifth)
 		leader := c.Leader(0)
@@ -53,7 +53,7 @@ func TestALeaderWhoseClocksStoppedShortensNoLife(t *testing.T) {
 			n.Crash()
 		}
 		stopMachines(c, stop, leader)
-		mustReply(t, c, leader, "+OK\r\n", "SET", "offer", "v", "PX", fmt.Sprint(life.Milliseconds()))
+		mustReply(t, c, leader, "+OK\r\n", "SET", "offer", "v", "PX", fmt.Sprint(ttl.Milliseconds()))
 		c.Run(time.Second)
 		mustReply(t, c, leader, ":1\r\n", "EXISTS", "offer")
 	}
@@ -74,17 +74,17 @@ func stopWithANeighbour(l level.Level, span time.Duration, both bool) (*sim.Clus
 	return c, nodes[1]
 }
 
-func TestALeaderWhoseClocksStoppedShortensNoForwardedLife(t *testing.T) {
+func TestALeaderWhoseClocksStoppedShortensNoForwardedTTL(t *testing.T) {
 	for span := 20 * time.Millisecond; span < 300*time.Millisecond; span += 20 * time.Millisecond {
 		c, origin := stopWithANeighbour(level.Fifth, span, false)
-		if err := shortLife(t, c, origin); err != nil {
+		if err := shortTTL(t, c, origin); err != nil {
 			t.Errorf("after a stop of %v, %v", span, err)
 		}
 	}
 }
 
 // A node without a replica goes by its wall clock, and its first request may leave before its link has met the leader.
-func TestALeaderWhoseClocksStoppedShortensNoLifeFromASpare(t *testing.T) {
+func TestALeaderWhoseClocksStoppedShortensNoTTLFromASpare(t *testing.T) {
 	for span := 20 * time.Millisecond; span < 100*time.Millisecond; span += 10 * time.Millisecond {
 		for _, met := range []bool{false, true} {
 			c := writtenCluster(sim.Options{Spares: 1, NoRelay: true}, level.Fifth)
@@ -97,7 +97,7 @@ func TestALeaderWhoseClocksStoppedShortensNoLifeFromASpare(t *testing.T) {
 				c.SetLink(n.ID, leader.ID, sim.Link{Delay: 50 * time.Millisecond})
 			}
 			spare.Start()
-			if err := shortLife(t, c, spare); err != nil {
+			if err := shortTTL(t, c, spare); err != nil {
 				t.Errorf("after a stop of %v, %v", span, err)
 			}
 		}
@@ -105,7 +105,7 @@ func TestALeaderWhoseClocksStoppedShortensNoLifeFromASpare(t *testing.T) {
 }
 
 // The last release sends such a write on a link that has yet to meet its peer.
-func TestALeaderWhoseClocksStoppedShortensNoLifeThatComesUndated(t *testing.T) {
+func TestALeaderWhoseClocksStoppedShortensNoTTLThatComesUndated(t *testing.T) {
 	write, _ := kv.Prepare(bytes.Fields([]byte("SET offer v EX 60")))
 	for span := 20 * time.Millisecond; span < 100*time.Millisecond; span += 10 * time.Millisecond {
 		c, origin := stopWithANeighbour(level.Fifth, span, false)
@@ -123,15 +123,15 @@ func TestALeaderWhoseClocksStoppedShortensNoLifeThatComesUndated(t *testing.T) {
 func TestALeaderThatSeesItsClockStepAsksTheTimeAnew(t *testing.T) {
 	c, origin := stopWithANeighbour(level.Fifth, 10*time.Second, true)
 	c.Nodes()[0].SetWallError(0)
-	if err := shortLife(t, c, origin); err != nil {
+	if err := shortTTL(t, c, origin); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestALeaderAndAnOriginThatStoppedTogetherShortenNoLife(t *testing.T) {
+func TestALeaderAndAnOriginThatStoppedTogetherShortenNoTTL(t *testing.T) {
 	for _, span := range []time.Duration{20 * time.Millisecond, 50 * time.Millisecond, 200 * time.Millisecond, 10 * time.Second} {
 		c, origin := stopWithANeighbour(level.Fifth, span, true)
-		if err := shortLife(t, c, origin); err != nil {
+		if err := shortTTL(t, c, origin); err != nil {
 			t.Errorf("after a stop of %v, %v", span, err)
 		}
 	}
@@ -139,7 +139,7 @@ func TestALeaderAndAnOriginThatStoppedTogetherShortenNoLife(t *testing.T) {
 
 // Two followers answer. The leader's own clock and the old heartbeats of the other two are a majority too, for an earlier time.
 // A link that was slow until the stop makes the difference look like a heartbeat's flight.
-func TestALifeBeginsNoEarlierThanTheLeaderWasTold(t *testing.T) {
+func TestATTLBeginsNoEarlierThanTheLeaderWasTold(t *testing.T) {
 	for span := 40 * time.Millisecond; span < 300*time.Millisecond; span += 10 * time.Millisecond {
 		c := writtenCluster(sim.Options{NoRelay: true}, level.Fifth)
 		nodes := c.Nodes()
@@ -149,7 +149,7 @@ func TestALifeBeginsNoEarlierThanTheLeaderWasTold(t *testing.T) {
 		for _, n := range nodes[3:] {
 			c.SetLink(n.ID, nodes[0].ID, sim.Cut)
 		}
-		if err := shortLife(t, c, nodes[1]); err != nil {
+		if err := shortTTL(t, c, nodes[1]); err != nil {
 			t.Errorf("after a stop of %v, %v", span, err)
 		}
 	}
@@ -169,7 +169,7 @@ func TestAskingTheTimeLetsARightMajorityPrevail(t *testing.T) {
 	mustReply(t, c, leader, ":0\r\n", "EXISTS", "offer")
 }
 
-func TestLivesAreShortAgainOnceAClockIsMended(t *testing.T) {
+func TestTTLsAreShortAgainOnceAClockIsMended(t *testing.T) {
 	c := datingCluster(sim.Options{})
 	nodes := c.Nodes()
 	nodes[2].SetWallError(3 * time.Hour)
@@ -182,7 +182,7 @@ func TestLivesAreShortAgainOnceAClockIsMended(t *testing.T) {
 	expectOnTime(t, c)
 }
 
-func TestAnOriginWhoseClockIsAheadLengthensNoLife(t *testing.T) {
+func TestAnOriginWhoseClockIsAheadLengthensNoTTL(t *testing.T) {
 	c := writtenCluster(sim.Options{Spares: 1}, level.Fifth)
 	spare := c.Nodes()[5]
 	spare.SetWallError(30 * time.Second)
@@ -192,7 +192,7 @@ func TestAnOriginWhoseClockIsAheadLengthensNoLife(t *testing.T) {
 }
 
 // A failover on slow links has no round trip to spare, whichever node holds the write.
-func TestALifeCostsNoTimeInAFailover(t *testing.T) {
+func TestATTLCostsNoTimeInAFailover(t *testing.T) {
 	took := func(origin int, command ...string) time.Duration {
 		c := writtenCluster(sim.Options{NoRelay: true}, level.Newest)
 		c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Link{Delay: 270 * time.Millisecond} })
@@ -207,7 +207,7 @@ func TestALifeCostsNoTimeInAFailover(t *testing.T) {
 	}
 	for origin := 1; origin < 5; origin++ {
 		if with, without := took(origin, "SET", "k", "v", "EX", "9"), took(origin, "SET", "k", "v"); with > without {
-			t.Errorf("through n%d a write takes %v with a life, and %v without", origin+1, with, without)
+			t.Errorf("through n%d a write takes %v with a TTL, and %v without", origin+1, with, without)
 		}
 	}
 }
@@ -233,7 +233,7 @@ func TestACopyOfAWriteThatWaitedForTheTimeIsRefusedWithIt(t *testing.T) {
 	}
 }
 
-func TestALeaderWithLeasesWhoseClocksStoppedShortensNoLife(t *testing.T) {
+func TestALeaderWithLeasesWhoseClocksStoppedShortensNoTTL(t *testing.T) {
 	c := writtenCluster(sim.Options{LeaseReads: true}, level.Fifth)
 	leader := c.Leader(0)
 	stopMachines(c, 10*time.Second, leader)

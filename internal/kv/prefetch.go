@@ -7,12 +7,12 @@ import (
 	"github.com/tarrow/holdfast/internal/level"
 )
 
-// A rehearsal runs a request, or a sweep, only so that the store fetches what it reads. That finds
+// A prefetch runs a request, or a sweep, only so that the store fetches what it reads. That finds
 // whatever a command needs, however many rounds it takes: a tree's pages, or the keys that a script
 // computes. It shares nothing with the group's Machine, so any goroutine may run it, and all that it
 // yields is thrown away, so its store may be stale.
 
-// Source is what a rehearsal reads. It need not show any one state of the data.
+// Source is what a prefetch reads. It need not show any one state of the data.
 type Source interface {
 	Prefetcher
 	// These are as in Store.
@@ -24,15 +24,15 @@ const (
 	// freshIDMilli is the age up to which an ID is not worth fetching. IDs are stored in order of
 	// date, so its place is among what has just been written.
 	freshIDMilli = 1000
-	// maxRehearsedSteps bounds the deleted keys that one scan passes, which the meter does not.
-	maxRehearsedSteps = 1 << 16
-	// A sweep is rehearsed so long before it is due, and with the keys of the next few.
+	// maxPrefetchedSteps bounds the deleted keys that one scan passes, which the meter does not.
+	maxPrefetchedSteps = 1 << 16
+	// A sweep is prefetched so long before it is due, and with the keys of the next few.
 	sweepAheadMilli, sweepsAhead = 1000, 3
 )
 
-// Rehearsal is work whose reads are worth fetching before it runs.
-type Rehearsal struct {
-	// Request must not change until the rehearsal has run.
+// Prefetch is work whose reads are worth fetching before it runs.
+type Prefetch struct {
+	// Request must not change until the prefetch has run.
 	Request   Request
 	UnixMilli int64
 	Permitted bool
@@ -42,20 +42,20 @@ type Rehearsal struct {
 	sweep *keyspace.State
 }
 
-// NextSweep returns a rehearsal of the sweeps that are about to be due, if there are any. Its
+// NextSweep returns a prefetch of the sweeps that are about to be due, if there are any. Its
 // place changes whenever they have moved on.
-func (m *Machine) NextSweep(unixMilli int64) (_ Rehearsal, place int64, soon bool) {
+func (m *Machine) NextSweep(unixMilli int64) (_ Prefetch, place int64, soon bool) {
 	by := max(unixMilli, m.state.clock) + sweepAheadMilli
 	if m.state.keys.SweepDue(m.state.clock) > by {
-		return Rehearsal{}, 0, false
+		return Prefetch{}, 0, false
 	}
 	keys := m.state.keys
 	place = keys.Expiry.Next + keys.Expiry.NextHash + keys.Cleanup.First + by/keyspace.SweepRest
-	return Rehearsal{UnixMilli: by, Permitted: true, sweep: &keys}, place, true
+	return Prefetch{UnixMilli: by, Permitted: true, sweep: &keys}, place, true
 }
 
 // Run returns the work that it has done.
-func (r *Rehearsal) Run(source Source) (spent int) {
+func (r *Prefetch) Run(source Source) (spent int) {
 	// Reads from different moments can make a collection that no real one could be.
 	defer func() { _ = recover() }()
 	if r.Lookahead != nil {
@@ -72,15 +72,15 @@ func (r *Rehearsal) Run(source Source) (spent int) {
 	if r.sweep != nil {
 		x.sweep(sweepsAhead * keyspace.SweepBatch)
 	} else {
-		x.rehearse(&r.Request, source)
+		x.prefetch(&r.Request, source)
 	}
 	x.end() // not after a panic, which may leave anything in it for the request that would use it next
 	return m.alone.Spent()
 }
 
-func (x *execution) rehearse(req *Request, source Source) {
+func (x *execution) prefetch(req *Request, source Source) {
 	if req.IsMoveStep() {
-		rehearsePack(req, x.machine.store)
+		prefetchPack(req, x.machine.store)
 		return
 	}
 	x.writable = req.Write
@@ -124,6 +124,6 @@ func (s *readOnly) ScanSome(start, end []byte, steps int, visit func(key, value 
 }
 
 func (s *readOnly) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	_, err := s.ScanSome(start, end, maxRehearsedSteps, visit)
+	_, err := s.ScanSome(start, end, maxPrefetchedSteps, visit)
 	return err
 }

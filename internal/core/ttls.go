@@ -12,7 +12,7 @@ import (
 
 // All of this but awaitDate is for groups below the sixth level, which turn a TTL into a date. See count.go for the rest.
 //
-// A key's life must begin no earlier than its write arrived. A leader whose clocks have both stopped for
+// A key's TTL must begin no earlier than its write arrived. A leader whose clocks have both stopped for
 // a while cannot tell, and would take an old time for the present. Nor can any one other node. So the write
 // waits until a majority's clocks have been read since it arrived, in the first of three ways:
 //
@@ -39,7 +39,7 @@ type undatedOrigin struct {
 type undatedWrite struct {
 	route   entry.Route
 	encoded []byte
-	mark    time.Duration // zero for a write that gives no life, and so waits only until the leader can date an entry
+	mark    time.Duration // zero for a write that gives no TTL, and so waits only until the leader can date an entry
 }
 
 func (u *undatedWrites) from(origin cluster.NodeID) *undatedOrigin {
@@ -50,11 +50,11 @@ func (u *undatedWrites) from(origin cluster.NodeID) *undatedOrigin {
 	return u.origins[len(u.origins)-1]
 }
 
-// vouchOrAsk returns a time, in Unix milliseconds, by which a write that gives a life has arrived, for an attempt that leaves
+// vouchOrAsk returns a time, in Unix milliseconds, by which a write that gives a TTL has arrived, for an attempt that leaves
 // now. If no majority has told one, it asks them and returns guard.Unvouched. It returns zero for any other request.
 func (o *Origin) vouchOrAsk(r *request) int64 {
 	// If this is another group, and has been raised sooner, the leader asks for itself.
-	if g := o.clockFor(r.group); g != nil && g.countsTTLs() || !r.GivesLife() {
+	if g := o.clockFor(r.group); g != nil && g.countsTTLs() || !r.GivesTTL() {
 		return 0
 	}
 	arrivedBy := guard.Unvouched
@@ -77,7 +77,7 @@ func (l *leaderState) awaitTime(route entry.Route, req *kv.Request, arrivedBy in
 		return l.awaitDate(route, req)
 	case arrivedBy == 0:
 		// The last release sends no time on a link that has yet to meet its peer.
-		if !req.GivesLife() {
+		if !req.GivesTTL() {
 			return l.awaitDate(route, req)
 		}
 	case g.Guard.Clock.Reach(arrivedBy):
@@ -112,7 +112,7 @@ func (u *undatedWrites) keep(from *undatedOrigin, w undatedWrite, req *kv.Reques
 	from.writes, u.count, u.bytes = append(from.writes, w), u.count+1, u.bytes+len(w.encoded)
 }
 
-// dated reports whether a majority has told the time since a write arrived. No later entry then begins a life before that.
+// dated reports whether a majority has told the time since a write arrived. No later entry then begins a TTL before that.
 func (l *leaderState) dated(from *undatedOrigin, w undatedWrite) bool {
 	clock := &l.group.Guard.Clock
 	if w.mark == 0 {

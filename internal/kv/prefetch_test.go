@@ -21,17 +21,17 @@ func (s troubledSource) ScanSome(start, _ []byte, _ int, _ func(key, value []byt
 	return s.scan(start), nil
 }
 
-func TestARehearsalThatPanicsLeavesNothingToALaterRequest(t *testing.T) {
+func TestAPrefetchThatPanicsLeavesNothingToALaterRequest(t *testing.T) {
 	g, _ := everyKind(t)
 	_, store := chill(t, g, 0)
 	request, _ := Prepare([][]byte{[]byte("LLEN"), []byte("list")})
-	(&Rehearsal{Request: request, UnixMilli: g.now}).Run(troubledSource{Source: store, beforeGet: func() { panic("torn data") }})
+	(&Prefetch{Request: request, UnixMilli: g.now}).Run(troubledSource{Source: store, beforeGet: func() { panic("torn data") }})
 	if executions.Get().(*execution).isGuarded {
 		t.Error("the next request would take itself for guarded")
 	}
 }
 
-func TestARehearsalEndsAtALongRunOfDeletedKeys(t *testing.T) {
+func TestAPrefetchEndsAtALongRunOfDeletedKeys(t *testing.T) {
 	g, _ := everyKind(t)
 	fields := []string{"HSET", "wide"}
 	for i := range 1000 {
@@ -45,7 +45,7 @@ func TestARehearsalEndsAtALongRunOfDeletedKeys(t *testing.T) {
 	}
 	request, _ := scans.Exec()
 	passes := 0
-	(&Rehearsal{Request: request, UnixMilli: g.now, Permitted: true}).Run(troubledSource{store, func() {}, func(start []byte) []byte { passes++; return start }})
+	(&Prefetch{Request: request, UnixMilli: g.now, Permitted: true}).Run(troubledSource{store, func() {}, func(start []byte) []byte { passes++; return start }})
 	if passes != 1 {
 		t.Errorf("the run was passed %d times", passes)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
 
-// No machine reboots, so each seal shows an earlier life. Vouch must refuse, and yet a cluster that is all new needs no operator.
+// No machine reboots, so each seal shows an earlier incarnation. Vouch must refuse, and yet a cluster that is all new needs no operator.
 func TestAClusterThatIsMadeAgainStartsButIsNotVouchedFor(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, lab.Options{Direct: true, Nodes: 3, Replicas: 3})

@@ -14,7 +14,7 @@ import (
 	"github.com/tarrow/holdfast/internal/level"
 )
 
-// Redis 7.0 has no lives for fields, so these tests hold them to a model.
+// Redis 7.0 has no TTLs for fields, so these tests hold them to a model.
 func TestFieldsExpireAsInAModel(t *testing.T) {
 	type modelField struct{ value, deadline int64 }
 	const steps = 6000
@@ -44,15 +44,15 @@ func TestFieldsExpireAsInAModel(t *testing.T) {
 			maps.DeleteFunc(model, func(_ string, f modelField) bool { return f.deadline != 0 && f.deadline <= g.now })
 			name := nameOf(random.IntN(names))
 			f, there := model[name]
-			life := f.deadline
+			ttl := f.deadline
 			if !there {
-				life = fieldAbsent
-			} else if life == 0 {
-				life = fieldPersistent
+				ttl = fieldAbsent
+			} else if ttl == 0 {
+				ttl = fieldPersistent
 			}
 			expect(len(model), "HLEN h")
 			expect(min(1, len(model)), "EXISTS h")
-			expect([]int64{life}, "HPEXPIRETIME h FIELDS 1", name)
+			expect([]int64{ttl}, "HPEXPIRETIME h FIELDS 1", name)
 			switch milli := 1 + random.Int64N(int64(20*names)); random.IntN(8) {
 			case 0:
 				model[name] = modelField{value: 7}
@@ -64,7 +64,7 @@ func TestFieldsExpireAsInAModel(t *testing.T) {
 				delete(model, name)
 				expect(map[bool]int{true: 1}[there], "HDEL h", name)
 			case 4:
-				if expect([]int64{min(life, fieldChanged)}, "HPERSIST h FIELDS 1", name); there {
+				if expect([]int64{min(ttl, fieldChanged)}, "HPERSIST h FIELDS 1", name); there {
 					model[name] = modelField{value: f.value}
 				}
 			default:
@@ -184,7 +184,7 @@ func TestTheSweepFreesTheExpiredFieldsOfALargeHash(t *testing.T) {
 	}
 }
 
-// listAmongExpired gives a hash live fields, of which half have lives, and then lets 150,000 others expire.
+// listAmongExpired gives a hash live fields, of which half have TTLs, and then lets 150,000 others expire.
 // It returns the most work that a listing took, or else its refusal.
 func (g *group) listAmongExpired(live int) (most int, refusal error) {
 	g.t.Helper()
@@ -216,7 +216,7 @@ func TestOneLiveFieldIsListedAmongVeryManyExpiredOnes(t *testing.T) {
 	}
 }
 
-// Each live field that has a life is on a page of its own, among expired ones. Some thousands of pages are too much work.
+// Each live field that has a TTL is on a page of its own, among expired ones. Some thousands of pages are too much work.
 func TestListingAHashCostsNothingForItsExpiredFields(t *testing.T) {
 	most, refusal := newGroup(t).listAmongExpired(3000)
 	if refusal != nil || most > MaxWork/3 {

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestGivesLife(t *testing.T) {
+func TestGivesTTL(t *testing.T) {
 	for command, want := range map[string]bool{
 		"SET a 1 EX 5": true, "set a 1 nx Px 5": true, "SETEX a 5 1": true, "PSETEX a 5 1": true,
 		"GETEX a EX 5": true, "GETEX a PX 5": true, "EXPIRE a 5": true, "PEXPIRE a 5 GT": true,
@@ -19,8 +19,8 @@ func TestGivesLife(t *testing.T) {
 		exec, _ := transaction.Exec()
 		batch := Batch([]Request{mustPrepare(t, "DEL", "a"), alone})
 		for form, request := range map[string]Request{"alone": alone, "under an ID": once, "in a transaction": exec, "in a batch": batch} {
-			if request.GivesLife() != want {
-				t.Errorf("%s, %s: GivesLife is %v", command, form, !want)
+			if request.GivesTTL() != want {
+				t.Errorf("%s, %s: GivesTTL is %v", command, form, !want)
 			}
 		}
 	}

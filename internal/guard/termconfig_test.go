@@ -15,8 +15,8 @@ type raftAtTerm struct {
 
 func (r *raftAtTerm) Term() uint64 { return r.term }
 
-// polledReign is that of n1, over five voters and the learner n6.
-var polledReign = Reign{Term: 2, MembersIndex: 7}
+// polledTermConfig is that of n1, over five voters and the learner n6.
+var polledTermConfig = TermConfig{Term: 2, MembersIndex: 7}
 
 // pollingFollower is n2, whose poll with mark 10 has been answered by n3: a bare majority.
 func pollingFollower() *Group {
@@ -32,8 +32,8 @@ func pollingFollower() *Group {
 	return g
 }
 
-func TestOnlyATrustedMajorityUpholdsAReign(t *testing.T) {
-	if !pollingFollower().Upheld(polledReign, 1, 10) {
+func TestOnlyATrustedMajorityUpholdsATermConfig(t *testing.T) {
+	if !pollingFollower().Upheld(polledTermConfig, 1, 10) {
 		t.Fatal("three voters of five do not uphold it")
 	}
 	for what, change := range map[string]func(*Group){
@@ -48,18 +48,18 @@ func TestOnlyATrustedMajorityUpholdsAReign(t *testing.T) {
 		"the members have changed":         func(g *Group) { g.members.Index++ },
 	} {
 		g := pollingFollower()
-		if change(g); g.Upheld(polledReign, 1, 10) {
+		if change(g); g.Upheld(polledTermConfig, 1, 10) {
 			t.Errorf("it is upheld although %s", what)
 		}
 	}
 }
 
-func TestALeaderKnowsOnlyItsOwnReign(t *testing.T) {
+func TestALeaderKnowsOnlyItsOwnTermConfig(t *testing.T) {
 	g := pollingFollower()
 	g.following.Support, g.Leadership.term = Support{}, 2
-	for r, want := range map[Reign]bool{polledReign: true, {Term: 1, MembersIndex: 7}: false, {Term: 2, MembersIndex: 6}: false} {
-		if g.Reigns(r) != want {
-			t.Errorf("Reigns(%+v) is %v", r, !want)
+	for r, want := range map[TermConfig]bool{polledTermConfig: true, {Term: 1, MembersIndex: 7}: false, {Term: 2, MembersIndex: 6}: false} {
+		if g.LeadsIn(r) != want {
+			t.Errorf("TermConfigs(%+v) is %v", r, !want)
 		}
 	}
 }
@@ -76,7 +76,7 @@ func TestOnlyPeersThatTakePollsAreSentThem(t *testing.T) {
 		for _, id := range ids {
 			g.member(id).heard.TakesPolls = true
 		}
-		_, worthIt = g.ReignToPoll(Hop{Node: 1, Term: 2})
+		_, worthIt = g.TermConfigToPoll(Hop{Node: 1, Term: 2})
 		return worthIt
 	}
 	if offer(3, 4, 5) || offer(1, 6) {
@@ -87,8 +87,8 @@ func TestOnlyPeersThatTakePollsAreSentThem(t *testing.T) {
 	}
 }
 
-func TestAReignIsOfTheProcessesThatItsLeaderHasMet(t *testing.T) {
-	g, r := pollingFollower(), polledReign
+func TestATermConfigIsOfTheProcessesThatItsLeaderHasMet(t *testing.T) {
+	g, r := pollingFollower(), polledTermConfig
 	r.Since = time.Second
 	if g.Polled(3, 2, 11, r.Since-1); g.Upheld(r, 1, 11) {
 		t.Error("a voter counts that has not heard the leader since")
@@ -97,7 +97,7 @@ func TestAReignIsOfTheProcessesThatItsLeaderHasMet(t *testing.T) {
 		t.Error("a voter that has heard the leader since does not count")
 	}
 	g.following.Support, g.Leadership.term = Support{}, 2
-	if g.member(3).metAt = r.Since + 1; g.Reigns(r) {
+	if g.member(3).metAt = r.Since + 1; g.LeadsIn(r) {
 		t.Error("the leader leaves a read to its origin, although it has met a new process of a voter since")
 	}
 }

@@ -15,7 +15,7 @@ import (
 // leader answers. So Upheld counts the same majority:
 //
 //   - The list is the leader's own as it took the read, or else the leader confirms the read itself
-//     (see Reigns). The first later leader was elected by a list at most one change from that one,
+//     (see LeadsIn). The first later leader was elected by a list at most one change from that one,
 //     so the two majorities share a voter.
 //   - The leader counts, since it still led when the read reached it.
 //   - Any other voter counts only by what it said after the read began (see Upholds). A trusted
@@ -24,7 +24,7 @@ import (
 //     vote, and never counts, not even when all the voters agree.
 //   - It must be the process that the leader would count. An earlier one may still run under the same
 //     name, and be all that the follower knows, while the later one votes. Such a process has heard no
-//     heartbeat that the leader sent after it met the later one (see Reign.Since).
+//     heartbeat that the leader sent after it met the later one (see TermConfig.Since).
 //   - What a voter does afterwards, such as restart or follow a transferee, cannot put an election
 //     before the read's beginning.
 //
@@ -32,8 +32,8 @@ import (
 // the leader's own term: it must still hold the read for its first entry, and for writes that a
 // follower may have committed early.
 
-// Reign names a leader's term, and the list of members that it counts by.
-type Reign struct {
+// TermConfig names a leader's term, and the list of members that it counts by.
+type TermConfig struct {
 	Term, MembersIndex uint64
 	// Since is one of the leader's stamps. It has met no new process of a voter after
 	// that, and a voter counts only if it has heard that stamp or a later one.
@@ -46,13 +46,13 @@ type pollAnswer struct {
 	stamp      time.Duration // the newest that it had from that leader
 }
 
-// Reigns reports whether this replica leads that term, with that list and those processes.
-func (g *Group) Reigns(r Reign) bool {
+// LeadsIn reports whether this replica leads that term, with that list and those processes.
+func (g *Group) LeadsIn(r TermConfig) bool {
 	sameProcesses := g.countVoters(func(m *member) bool { return m.metAt > r.Since }) == 0
 	if !g.countsItself() {
 		return false
 	}
-	return g.Leads() && sameProcesses && r == Reign{Since: r.Since, Term: g.Leadership.term, MembersIndex: g.members.Index}
+	return g.Leads() && sameProcesses && r == TermConfig{Since: r.Since, Term: g.Leadership.term, MembersIndex: g.members.Index}
 }
 
 // Upholds is this replica's answer to a follower's poll: the term of the leader that it follows, or zero.
@@ -78,15 +78,15 @@ func (g *Group) Polled(from cluster.NodeID, term, mark uint64, stamp time.Durati
 	}
 }
 
-// Upheld reports whether a majority upheld a reign after the poll with the given mark was sent.
-// The caller must have had an answer from that reign's leader, which is counted unasked.
-func (g *Group) Upheld(r Reign, leader cluster.NodeID, mark uint64) bool {
+// Upheld reports whether a majority upheld a TermConfig after the poll with the given mark was sent.
+// The caller must have had an answer from that TermConfig's leader, which is counted unasked.
+func (g *Group) Upheld(r TermConfig, leader cluster.NodeID, mark uint64) bool {
 	return g.upheldBy(r, leader, func(m *member) bool {
 		return m.polled.term == r.Term && m.polled.stamp >= r.Since && m.polled.mark >= mark
 	})
 }
 
-func (g *Group) upheldBy(r Reign, leader cluster.NodeID, test func(*member) bool) bool {
+func (g *Group) upheldBy(r TermConfig, leader cluster.NodeID, test func(*member) bool) bool {
 	count := g.countVoters(func(m *member) bool { return m.ID == leader || m.Trust.Trusted() && test(m) })
 	if g.members.IsVoter(g.node.Self) && g.Upholds() == r.Term {
 		count++
@@ -94,22 +94,22 @@ func (g *Group) upheldBy(r Reign, leader cluster.NodeID, test func(*member) bool
 	return g.members.Index == r.MembersIndex && count >= g.members.Quorum()
 }
 
-// ReignToPoll returns the reign that a hop leads straight to, if this replica would
+// TermConfigToPoll returns the TermConfig that a hop leads straight to, if this replica would
 // confirm a read sooner than its leader. On quick links that is not worth the messages.
-func (g *Group) ReignToPoll(hop Hop) (r Reign, worthIt bool) {
+func (g *Group) TermConfigToPoll(hop Hop) (r TermConfig, worthIt bool) {
 	leader := g.member(g.following.Leader)
 	if leader == nil || hop != (Hop{Node: leader.ID, Term: g.following.Term}) || !leader.takesPolls() || leader.roundTrip < g.node.Timing.Heartbeat {
 		return r, false
 	}
-	r = g.reignOf(leader)
+	r = g.termConfigOf(leader)
 	return r, g.upheldBy(r, leader.ID, func(m *member) bool {
 		return m.takesPolls() && m.Follows.Term == r.Term && m.roundTrip < 2*leader.roundTrip
 	})
 }
 
-// reignOf describes the leader that this replica follows. The other voters may have missed its last few heartbeats.
-func (g *Group) reignOf(leader *member) Reign {
-	return Reign{Term: g.following.Term, MembersIndex: g.members.Index, Since: max(0, leader.heard.Stamp-g.node.Timing.Timeout)}
+// termConfigOf describes the leader that this replica follows. The other voters may have missed its last few heartbeats.
+func (g *Group) termConfigOf(leader *member) TermConfig {
+	return TermConfig{Term: g.following.Term, MembersIndex: g.members.Index, Since: max(0, leader.heard.Stamp-g.node.Timing.Timeout)}
 }
 
 // VotersToPoll lists those whose answers may be needed beside this replica's and its leader's.

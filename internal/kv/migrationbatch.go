@@ -12,9 +12,9 @@ import (
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// Parcel is a piece of the slots that are moving. It continues the parcel with a given checksum, so its
+// MigrationBatch is a piece of the slots that are moving. It continues the migration batch with a given checksum, so its
 // own checksum stands for the whole copy so far.
-type Parcel struct {
+type MigrationBatch struct {
 	after, sum uint64
 	To         keyspace.Cursor
 	// Left is how many bytes of the journal lay after it.
@@ -27,7 +27,7 @@ type Parcel struct {
 	Clock            int64
 	version, idFloor int64
 	shutIDs          []dateRun // from the fifth level on
-	// newestQueued is in the last parcel, from the sixth level on: see queueBehind.
+	// newestQueued is in the last migration batch, from the sixth level on: see queueBehind.
 	newestQueued []MessageID
 	slotReadings []slotReading // from the sixth
 
@@ -35,22 +35,22 @@ type Parcel struct {
 	edits, encoded []byte
 }
 
-const errSpoiltParcel replyError = "ERR a parcel of slots does not match its checksum"
+const errSpoiltMigrationBatch replyError = "ERR a parcel of slots does not match its checksum"
 
-// IsWhole reports whether the parcel completes a copy of the slots as they were when it was packed.
-func (p *Parcel) IsWhole() bool { return p.To.InJournal() && p.Left == 0 }
+// IsWhole reports whether the migration batch completes a copy of the slots as they were when it was packed.
+func (p *MigrationBatch) IsWhole() bool { return p.To.InJournal() && p.Left == 0 }
 
-// IsLast reports whether the target adopts the slots with this parcel.
-func (p *Parcel) IsLast() bool { return p.Released && p.IsWhole() }
+// IsLast reports whether the target adopts the slots with this migration batch.
+func (p *MigrationBatch) IsLast() bool { return p.Released && p.IsWhole() }
 
-func (p *Parcel) hasShutIDs() bool { return p.level >= level.Fifth && p.IsLast() }
+func (p *MigrationBatch) hasShutIDs() bool { return p.level >= level.Fifth && p.IsLast() }
 
-func (p *Parcel) hasNewestQueued() bool { return p.level >= level.Sixth && p.IsLast() }
+func (p *MigrationBatch) hasNewestQueued() bool { return p.level >= level.Sixth && p.IsLast() }
 
 // Size is in bytes.
-func (p *Parcel) Size() int { return len(p.encoded) }
+func (p *MigrationBatch) Size() int { return len(p.encoded) }
 
-func (p *Parcel) encode() (encoded []byte, sum uint64) {
+func (p *MigrationBatch) encode() (encoded []byte, sum uint64) {
 	b := make([]byte, 0, len(p.edits)+len(p.To)+9*binary.MaxVarintLen64)
 	b = wire.Append(b, uint64(p.level), uint64(p.Left), wire.Flags(p.Released, p.Backlog > 0), uint64(p.Clock), uint64(p.version), uint64(p.idFloor))
 	if b = wire.AppendBytes(wire.Append(b, p.after), p.To); p.hasShutIDs() {
@@ -70,13 +70,13 @@ func (p *Parcel) encode() (encoded []byte, sum uint64) {
 	return binary.BigEndian.AppendUint64(b, sum), sum
 }
 
-func decodeParcel(b []byte) (*Parcel, error) {
+func decodeMigrationBatch(b []byte) (*MigrationBatch, error) {
 	end := len(b) - 8
 	if end < 0 || xxhash.Sum64(b[:end]) != binary.BigEndian.Uint64(b[end:]) {
-		return nil, errSpoiltParcel
+		return nil, errSpoiltMigrationBatch
 	}
 	r := wire.NewReader(b[:end])
-	p, hasBacklog := &Parcel{level: level.Level(r.Uint()), Left: int64(r.Uint()), sum: binary.BigEndian.Uint64(b[end:]), encoded: b}, false
+	p, hasBacklog := &MigrationBatch{level: level.Level(r.Uint()), Left: int64(r.Uint()), sum: binary.BigEndian.Uint64(b[end:]), encoded: b}, false
 	r.Flags(&p.Released, &hasBacklog)
 	p.Clock, p.version, p.idFloor, p.after, p.To = int64(r.Uint()), int64(r.Uint()), int64(r.Uint()), r.Uint(), r.Bytes()
 	if p.hasShutIDs() {
@@ -92,33 +92,33 @@ func decodeParcel(b []byte) (*Parcel, error) {
 		p.Backlog = int64(r.Uint())
 	}
 	if p.edits = r.Rest(); r.Failed() {
-		return nil, errSpoiltParcel
+		return nil, errSpoiltMigrationBatch
 	}
 	return p, nil
 }
 
-// ReadParcel reads the reply to Pack or Release, and keeps it.
-func ReadParcel(reply []byte) (*Parcel, error) {
+// ReadMigrationBatch reads the reply to Pack or Release, and keeps it.
+func ReadMigrationBatch(reply []byte) (*MigrationBatch, error) {
 	answer, err := readAnswer(reply)
 	if err != nil {
 		return nil, err
 	}
-	return decodeParcel(answer)
+	return decodeMigrationBatch(answer)
 }
 
 // MoveProgress is how far one end of a move has come.
 type MoveProgress struct {
-	// Cursor is where the last parcel ended.
+	// Cursor is where the last migration batch ended.
 	Cursor keyspace.Cursor
 	// Bytes is how much the source has packed, and Keys how many the target holds.
 	Bytes, Keys int64
 
-	sum   uint64 // of the last parcel; zero before the first
-	clock int64  // the source's, at the release; at a target, that of the last parcel if it left no change behind
+	sum   uint64 // of the last migration batch; zero before the first
+	clock int64  // the source's, at the release; at a target, that of the last migration batch if it left no change behind
 }
 
-// EndsWith reports whether a parcel was the last.
-func (p *MoveProgress) EndsWith(parcel *Parcel) bool { return p.sum == parcel.sum }
+// EndsWith reports whether a migration batch was the last.
+func (p *MoveProgress) EndsWith(batch *MigrationBatch) bool { return p.sum == batch.sum }
 
 func progressKey(source cluster.GroupID) []byte {
 	return binary.BigEndian.AppendUint16([]byte{keyspace.SpaceProgress}, uint16(source))
@@ -132,7 +132,7 @@ func readProgress(r *wire.Reader) MoveProgress {
 	return MoveProgress{Bytes: int64(r.Uint()), Keys: int64(r.Uint()), sum: r.Uint(), clock: int64(r.Uint()), Cursor: bytes.Clone(r.Bytes())}
 }
 
-// progressFrom returns the progress of the last move from a group, which may be this one. It is zero before the first parcel.
+// progressFrom returns the progress of the last move from a group, which may be this one. It is zero before the first migration batch.
 func (m *Machine) progressFrom(source cluster.GroupID) (MoveProgress, error) {
 	saved, _, err := m.store.Get(progressKey(source))
 	return readProgress(wire.NewReader(saved)), err

@@ -2,14 +2,14 @@ package kv
 
 import "slices"
 
-// GivesLife reports whether the request may give a key a deadline that counts from now. It may
+// GivesTTL reports whether the request may give a key a deadline that counts from now. It may
 // say so of one that does not.
-func (r *Request) GivesLife() bool {
+func (r *Request) GivesTTL() bool {
 	if !r.Write {
 		return false
 	}
 	for c := range commandsIn(r.Body) {
-		if spec := c.spec(); spec != nil && spec.givesLife != nil && spec.givesLife(c.args(nil)) {
+		if spec := c.spec(); spec != nil && spec.givesTTL != nil && spec.givesTTL(c.args(nil)) {
 			return true
 		}
 	}
