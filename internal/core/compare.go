@@ -38,14 +38,23 @@ type comparisonState struct {
 	// wanted means that there may be counts to correct: the group has been raised, or the last correction was full.
 	wanted bool
 
+	// raised and moved say what has happened since the comparer last looked.
+	raised, moved bool
+	ownership     *kv.Ownership // as of the last step
+
 	correction *kv.Correction // that has yet to be proposed
 	auditedAt  uint64         // the index of the comparison that found it
 }
 
 // noteStep runs on every replica, so that whichever leads next knows that a raise is still owed its comparison.
 func (s *comparisonState) noteStep(result *Result, wasRaised bool) {
-	s.lastAt = result.ComparedAt
-	s.wanted = (s.wanted || wasRaised) && result.Comparison.Index == 0
+	if o := result.Ownership; o != nil && o != s.ownership {
+		s.ownership, s.moved = o, o.Move == nil
+	}
+	s.lastAt, s.raised, s.wanted = result.ComparedAt, s.raised || wasRaised, s.wanted || wasRaised
+	if result.Comparison.Index != 0 {
+		s.wanted, s.moved = false, false
+	}
 }
 
 // comparer paces the comparisons of all the groups that a node leads.
@@ -53,11 +62,23 @@ type comparer struct {
 	*shared
 	replicas  *Replicas
 	restUntil time.Duration
+	// A move makes an audit out of date, and may bring counts that its source has yet to correct. So after any
+	// raise each move asks for another comparison, until every group has had its daily one.
+	auditsMovesUntil time.Duration
+}
+
+func (c *comparer) noteChanges(s *comparisonState) {
+	if s.raised {
+		c.auditsMovesUntil = c.node.Awake() + DefaultCompareEvery
+	}
+	s.wanted = s.wanted || s.moved && c.node.Awake() < c.auditsMovesUntil
+	s.raised, s.moved = false, false
 }
 
 // tick proposes one comparison at most, and none while the node is still at work on another.
 func (c *comparer) tick() {
 	for _, g := range c.replicas.held {
+		c.noteChanges(&g.comparison)
 		g.proposeCorrection()
 	}
 	if c.node.Awake() < c.restUntil {

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -74,6 +76,33 @@ func TestAGroupCorrectsItsCountsOnBeingRaised(t *testing.T) {
 			t.Error("the next leader compared the data again")
 		}
 	}
+}
+
+// unanswered is a core.Waiter that drops its reply.
+type unanswered struct{}
+
+func (unanswered) Answer([]byte, core.Ending) {}
+func (unanswered) Abandoned() bool            { return false }
+func (unanswered) Waited() time.Duration      { return 0 }
+
+// A move makes the audits of both groups out of date, and brings the target a hash that it has not audited.
+func TestAMoveSoonAfterARaiseLeavesNoWrongCount(t *testing.T) {
+	c := addLargeHashes(t, writtenCluster(sim.Options{Groups: 2}, level.Fifth), 2)
+	slot := cluster.Slot([]byte("h0"))
+	from := cluster.FirstGroupOf(slot, 2)
+	for _, g := range []cluster.GroupID{1 - from, from} {
+		c.Run(3 * time.Second)
+		for _, n := range c.Nodes() {
+			n.LosePairs(g, "doomed")
+		}
+		c.Leader(g).Do(func(h *core.Core) { _, _ = h.Replicas.RaiseLevel(g, level.Newest, true) })
+	}
+	move := kv.Handover{From: from, Groups: 2, Move: kv.Move{To: 1 - from, Slots: new(cluster.SlotSet)}}
+	move.Slots.Add(slot, slot)
+	c.Node(1).Do(func(h *core.Core) { h.Origin.SubmitTo(from, move.Begin(), unanswered{}) })
+	c.Run(10 * time.Second)
+	mustReply(t, c, c.Node(1), ":199\r\n", "HLEN", "h0")
+	mustReply(t, c, c.Node(1), ":199\r\n", "HLEN", "h1")
 }
 
 func TestALeaderThatAloneLacksAFieldCorrectsNoCount(t *testing.T) {

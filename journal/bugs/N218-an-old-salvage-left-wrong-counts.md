@@ -22,7 +22,8 @@ On a real store, 300,000 keys of 1 KB took 301 entries and 0.8 s. But by reading
 It also read all the data of every cluster on its state machines, deleted keys included ([S405](S405-a-move-passes-deleted-keys.md)).
 
 **What is left, for which no fix is possible.** The counts are wrong until the group has been compared and is at level 5. A group now starts a comparison on being raised, where it used to wait for up to a day. Every replica notes the need, so it outlasts a change of leader
-(`TestAGroupCorrectsItsCountsOnBeingRaised`, which failed before). The note is in memory: if the next leader has restarted since the raise, the daily comparison or `holdfast compare` does it.
+(`TestAGroupCorrectsItsCountsOnBeingRaised`, which failed before). A model tester found that a move in that time left both groups wrong, so for a day each move asks for another comparison (`TestAMoveSoonAfterARaiseLeavesNoWrongCount`).
+The note is in memory: if the next leader has restarted since the raise, the daily comparison or `holdfast compare` does it.
 Nothing marks spoilt data, so only reading all of it tells it from sound data. Until then a node could only refuse `DBSIZE`, and `HLEN` of every large hash, in every cluster that upgrades. Below level 5 a replica of the last release
 may apply any entry, and every replica must record the same reply as that one.
 
