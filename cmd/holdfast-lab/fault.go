@@ -19,7 +19,8 @@ type labFaultCommand struct {
 	Kill     nodeFault   `cmd:"" help:"End nodes with SIGKILL. Healing starts them again."`
 	Stop     nodeFault   `cmd:"" help:"End nodes with SIGTERM."`
 	Restart  nodeFault   `cmd:"" help:"Stop and start nodes in turn, waiting until each is ready."`
-	Pause    nodeFault   `cmd:"" help:"Freeze nodes."`
+	Pause    nodeFault   `cmd:"" help:"Pause nodes with SIGSTOP."`
+	Freeze   nodeFault   `cmd:"" help:"Pause nodes and stop their monotonic clocks, as a hypervisor may (lab up --faulty)."`
 	Wipe     nodeFault   `cmd:"" help:"Kill nodes and empty their disks."`
 	Rollback nodeFault   `cmd:"" help:"Copy the nodes' disks now. Healing restarts them on the copies."`
 	Corrupt  nodeFault   `cmd:"" help:"Kill nodes and flip a bit in each of their files."`

@@ -18,6 +18,9 @@ import (
 type Hooks struct {
 	Stalled, Full bool
 	ClockOffset   time.Duration
+	// Frozen stops the monotonic clock, and FrozenFor is how long it has stood still before.
+	Frozen    bool
+	FrozenFor time.Duration
 	// DiskBytes, unless it is zero, is the size of the disk. A node reads that as it starts.
 	DiskBytes int64
 	// DiskMBPerSecond, unless it is zero, limits the disk's writes.
@@ -63,6 +66,19 @@ func (n *Node) PowerCut() error {
 		}
 	}
 	return cmp.Or(n.Kill(), os.RemoveAll(n.SealDir), os.Mkdir(n.SealDir, 0o700))
+}
+
+// Freeze is Pause, and also stops the monotonic clock, as the pause or the snapshot of a virtual machine may.
+func (n *Node) Freeze() (thaw func() error, err error) {
+	const timeToObey = 50 * time.Millisecond
+	began := time.Now()
+	if err := n.SetHooks(func(h *Hooks) { h.Frozen = true }); err != nil {
+		return nil, err
+	}
+	time.Sleep(timeToObey)
+	return func() error {
+		return cmp.Or(n.SetHooks(func(h *Hooks) { h.Frozen, h.FrozenFor = false, h.FrozenFor+time.Since(began) }), n.Resume())
+	}, n.Pause()
 }
 
 // Wipe kills the node and empties its disk.

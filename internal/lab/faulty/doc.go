@@ -1,4 +1,4 @@
-// Package faulty runs the real server on a disk and a wall clock that the lab
+// Package faulty runs the real server on a disk and clocks that the lab
 // can break. They enter through the server's ordinary seams, so `serve` itself
 // has no fault hooks, and nothing in a production configuration reaches them.
 //

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,10 +17,29 @@ import (
 	"github.com/tarrow/holdfast/internal/storage/faultfs"
 )
 
-// skewedClock moves only the wall clock, as a bad time server or operator would.
+// skewedClock moves the wall clock, as a bad time server or operator would, and stops the monotonic one, as a hypervisor may.
 type skewedClock struct {
 	node.Clock
 	offset atomic.Int64
+
+	mu            sync.Mutex
+	frozen        bool
+	lost, reading time.Duration
+}
+
+func (c *skewedClock) Monotonic() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.frozen || c.reading == 0 {
+		c.reading = max(c.reading, c.Clock.Monotonic()-c.lost)
+	}
+	return c.reading
+}
+
+func (c *skewedClock) setFrozen(frozen bool, lost time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.frozen, c.lost = frozen, lost
 }
 
 func (c *skewedClock) Wall() time.Time {
@@ -47,6 +67,7 @@ func Run(ctx context.Context, o server.Options, orders io.Reader) error {
 		disk.SetThroughput(hooks.DiskMBPerSecond * 1e6)
 		reads.set(hooks.ReadDelay, hooks.PageCacheBytes)
 		clock.offset.Store(int64(hooks.ClockOffset))
+		clock.setFrozen(hooks.Frozen, hooks.FrozenFor)
 		return nil
 	}
 	if err := obey(); err != nil { // faults that began in an earlier incarnation hold from the start
