@@ -37,6 +37,8 @@
 //     when every voter agrees, until a leader has proven it.
 //   - Succession. Once a process has been proven, no earlier one of its node
 //     counts for more than a suspect (holders.go).
+//   - Freezes. A FreezeDetector tells the caller when the whole machine has stood
+//     still, and so must count as rebooted (freeze.go).
 //   - Time. The true time lies between the bounds that Clock.Date gives, whatever
 //     a minority of the wall clocks show, and however they all jump once they have agreed.
 //

@@ -32,4 +32,6 @@ type systemClock struct{}
 // suspend, and a lease would then outlive the support behind it.
 func (systemClock) Monotonic() time.Duration { return readMonotonic() }
 
+func (systemClock) Suspended() time.Duration { return timeSuspended() }
+
 func (systemClock) Wall() time.Time { return time.Now() }

@@ -16,4 +16,6 @@ func readMonotonic() time.Duration {
 	return time.Duration(now.Nano())
 }
 
+func timeSuspended() time.Duration { return 0 }
+
 func releasedClockLead() time.Duration { return 0 }

@@ -123,7 +123,7 @@ func (s *stored) write(w replica.Write) {
 		s.removal = w.Removal
 		s.removal.Holders = nil // they are kept only with the data
 	}
-	if len(w.Entries) == 0 {
+	if len(w.Entries) == 0 && !w.Truncates {
 		return
 	}
 	if w.Prev.Index < s.prev.Index || w.Prev.Index > s.last().Index || s.at(w.Prev.Index) != w.Prev {

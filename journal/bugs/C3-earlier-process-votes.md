@@ -20,13 +20,17 @@ later holder, and a replica that takes its successor's entry becomes one. Holder
 restart with a seal keeps its epoch and counts before it is named. A disk that was vouched for has an epoch that no log names, so until it
 is named only the counts are compared, and those rest on the wall clocks.
 
-What is left has no fix: a machine that is restored with its memory, if no node in reach saw it later and no later process of it was named.
-In one run n4 and n5 are cut off, n3 is paused, n1 and n2 crash, and n3 resumes, and promise 5 requires a leader. In the other, n3 is copied
-at that pause, acknowledges a write with n1 and n2, and is restored. The three have the same states and get the same messages. A cluster that
-has not been finalized at level 3 also keeps the two cases above.
+A machine that is restored with its memory needs no witness either, if its clocks or its peers' show that it stood still for ten seconds. It then [counts as rebooted](../frozen-machines.md).
+We had argued that no clock could help, since a restore looks like a freeze. It does, but a freeze need not be served.
 
-The clocks do not tell the two runs apart either. A machine that resumes from a pause and one that resumes from a copy of that pause see the same leap, or the same lack of one. To withdraw trust at every leap would stop a group whenever three clocks are stepped,
-and would miss a guest whose clock is corrected late. Only the hypervisor knows. Some tell the guest's kernel by a generation ID, which would narrow the bug on those alone. That was not tried, since no virtual machine was at hand.
+What is left is a restore that no witness saw, and that looks like a pause of the process or a step of the wall clocks:
+
+- The hypervisor advances the monotonic clock, or the gap is under ten seconds and 3% of the time since the node last talked with the peer.
+- The peers in reach were frozen alike, or have rebooted and the wall clock has not leapt.
+- The process was not running in the snapshot, or ends before it has heard a peer.
+
+In one run n4 and n5 are cut off, n3 is paused, n1 and n2 crash, and n3 resumes, and promise 5 requires a leader. In the other, n3 is copied at that pause, acknowledges a write with n1 and n2, and is restored.
+In the first of those cases the three have the same states and get the same messages. A cluster that has not been finalized at level 3 also keeps the two cases above.
 
 **Cost.** Each accusation costs one more proof. With the relay off, a rebooted node needs links to three of the other four before it counts,
 and its status names those that it lacks. While two machines run under one name, each keeps losing its proof, so a group that needs that
@@ -39,7 +43,7 @@ Snapshots and backups of such a group have format 5, which earlier programs refu
 `internal/core`, and the script `disk_too_few_witnesses` of `internal/core`. The tests of the two cases fail at level 2 and pass at level 3.
 `TestMachinesThatShareAName` passes a name among machines at random: it failed in 25 of its first 130 cases at level 2, and in none of 1,000 at
 level 3. Twelve mutants of the new rules are caught. `TestAMachineThatIsRestoredWithItsMemoryUnseenIsNotTrusted` shows what is left, and is
-expected to fail. On real processes the hung machine holds, and so does the witness without a link, which lost the write before. With the
+expected to fail. `TestAMachineThatIsRestoredAfterSomeSecondsCountsAsRebooted` is the same with a clock that went back, and fails without the signs. On real processes the hung machine holds, and so does the witness without a link, which lost the write before. With the
 relay on, the first reproduction's write is refused. The Spin model cannot express two lives of one node at once, so it does not check this rule.
 
 **Review, by a model.** One reviewer found the machine that gets its name back (X7, partly mended by `857687a`), and the cost with the relay off. A

@@ -1,13 +1,13 @@
 # N222. A machine that is restored with its memory accepts packets again
 
-**State:** open.
+**State:** partly fixed.
 
 **How it showed.** [C10](C10-restored-machine-reuses-nonces.md) notes it, by reading. It was not staged. That file also says that the links' cipher is this project's own construction, and has had no audit.
 
 **Cause.** A session's keys, and its record of the packets that it has received, are both in the memory that is restored.
 
-**What was tried.** Nothing was tried.
+**Fix.** A node that [finds that its machine was frozen](../frozen-machines.md) starts again, with new keys and a new process ID.
 
-**Left to try.** End every session when the clock leaps, or when the machine's generation ID changes.
+**What is left.** The old keys last until then. Someone who withholds the new heartbeats and replays the recorded ones at their old pace shows no gap, and a node with no replica gets no heartbeats. The cases of [C3](C3-earlier-process-votes.md) remain too.
 
-**Test.** None.
+**Test.** None stages a replay. C3's tests show the restart.

@@ -113,7 +113,7 @@ func TestEveryRuleIsMissed(t *testing.T) {
 }
 
 // stagedInTheSimulator are the simulator's staged cases that need many nodes.
-const stagedInTheSimulator = "Catalog|ManyDeadMachines|LargeCluster|FormerMembersWhose|OfASlot|AMoveBetween|TestRouting|TestResharding|Resting"
+const stagedInTheSimulator = "Catalog|ManyDeadMachines|LargeCluster|FormerMembersWhose|OfASlot|AMoveBetween|TestRouting|TestResharding|Resting|RestoredAfter|RestoredLeader|AFrozenLeader"
 
 // search finds a test that fails without the rule. It tries the one that did so
 // last, if there is one, then the rule's home, and then the other packages.

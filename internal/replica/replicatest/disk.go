@@ -34,7 +34,7 @@ func foundingDisk(members cluster.Members) disk {
 func (d *disk) write(w replica.Write) {
 	log := &d.log
 	log.VoteState, log.Commit = w.VoteState, w.Commit
-	if len(w.Entries) == 0 {
+	if len(w.Entries) == 0 && !w.Truncates {
 		return
 	}
 	keep := 0

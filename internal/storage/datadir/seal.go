@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -35,6 +36,9 @@ type seal struct {
 	// durable is set if the file is on a real volume. It then never vouches, but is
 	// synced all the same, so that after a power cut it still shows an old log to be old.
 	durable bool
+
+	mu      sync.Mutex // orders the changes of the words
+	dropped bool
 }
 
 type sealWords struct {
@@ -177,15 +181,30 @@ func (s *seal) Set(m wal.Mark) error {
 	if s == nil {
 		return nil
 	}
+	s.mu.Lock()
+	if s.dropped {
+		m.Epoch = 0
+	}
 	if s.words.epoch.Load() != m.Epoch {
 		s.words.epoch.Store(0) // a crash must not pair the old epoch with the new sequence
 	}
 	s.words.sequence.Store(m.Sequence)
 	s.words.epoch.Store(m.Epoch)
+	s.mu.Unlock()
 	if s.durable {
 		return os.NewSyscallError("sync the seal", unix.Msync(s.mapped, unix.MS_SYNC))
 	}
 	return nil
+}
+
+// DropSeal ends the seal's word for the log, as a reboot does, whatever is synced afterwards. It waits for no disk.
+func (d *Directory) DropSeal() {
+	if s := d.seal; s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.dropped = true
+		s.words.epoch.Store(0)
+	}
 }
 
 // sealDoubt says why a seal at one mark does not vouch for a log that ends at last. The log

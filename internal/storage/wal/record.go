@@ -43,7 +43,7 @@ func appendRecords(records []record, write replica.Write) []record {
 	if write.Removal.Index != 0 {
 		records = append(records, record{kind: recordRemoval, Write: replica.Write{Group: write.Group, Removal: write.Removal}})
 	}
-	if len(write.Entries) == 0 {
+	if len(write.Entries) == 0 && !write.Truncates {
 		return append(records, record{kind: recordVote, Write: write})
 	}
 	return append(records, record{kind: recordEntries, Write: write})

@@ -1,0 +1,254 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/guard"
+)
+
+// A machineImage is a machine with its memory and its monotonic clock. It is taken in a second cluster with the same history.
+type machineImage struct {
+	hibernation
+	clock clock
+}
+
+func (n *Node) snapshot() machineImage {
+	n.Freeze()
+	return machineImage{n.hibernate(), n.clock}
+}
+
+// restore sets the monotonic clock back, as a hypervisor does. The wall clock is right.
+func (n *Node) restore(s machineImage) {
+	n.Crash()
+	n.clock = s.clock
+	s.process.log.busy = false // what its disk had begun is on the other cluster's agenda
+	for _, m := range s.process.machines {
+		m.worker = worker{}
+	}
+	n.awaken(s.hibernation)
+}
+
+func cutOff(c *Cluster, ids ...cluster.NodeID) {
+	c.SetLinks(func(from, to cluster.NodeID) Link {
+		return linkIf(slices.Contains(ids, from) || slices.Contains(ids, to), Cut)
+	})
+}
+
+// No witness can help here, since n4 and n5 were cut off before the snapshot. Only their clocks show what n3 has missed.
+func TestAMachineThatIsRestoredAfterSomeSecondsCountsAsRebooted(t *testing.T) {
+	const gap = 12 * time.Second
+	for name, staging := range map[string]struct{ beforeSnapshot, beforeRestore func(*Cluster) }{
+		"its wall clock is right":   {},
+		"its wall clock stands too": {beforeRestore: func(c *Cluster) { c.Node(3).SetWallError(-gap) }},
+		"the others restart": {beforeRestore: func(c *Cluster) {
+			c.Node(3).SetWallError(-gap)
+			for _, n := range c.nodes[3:] {
+				n.Crash()
+				n.Start()
+			}
+		}},
+		"the others have rebooted, and been proven unseen": {beforeSnapshot: func(c *Cluster) {
+			cutOff(c, 3)
+			for _, n := range c.nodes[3:] {
+				n.PowerOff()
+				n.Start()
+				c.Run(2 * time.Second)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, copied := idleCluster(), idleCluster()
+			if staging.beforeSnapshot != nil {
+				staging.beforeSnapshot(c)
+				staging.beforeSnapshot(copied)
+			}
+			cutOff(c, 4, 5)
+			c.Run(gap / 2)
+			mustWrite(t, c)
+			c.Run(gap / 2)
+			c.Node(1).Crash()
+			c.Node(2).Crash()
+			if staging.beforeRestore != nil {
+				staging.beforeRestore(c)
+			}
+			c.Node(3).restore(copied.Node(3).snapshot())
+			c.HealLinks()
+			if err := electsNobody(t, c); err != nil {
+				t.Fatal(err)
+			}
+			c.Node(1).Start()
+			c.Node(2).Start()
+			c.ExpectRecovery(SettleWithin)
+			if read := c.Node(3).Ask("GET", "key"); c.Err() != nil || read.Reply != "$1\r\n1\r\n" {
+				t.Errorf("the key holds %q; error: %v", read.Reply, c.Err())
+			}
+		})
+	}
+}
+
+// The leader would give one index a second entry in the same term, before any heartbeat could reach it.
+func TestARestoredLeaderIsNotHeardUntilItHasHeardItsPeers(t *testing.T) {
+	c, copied := idleCluster(), idleCluster()
+	cutOff(c, 4, 5)
+	mustWrite(t, c)
+	c.Run(12 * time.Second)
+	c.Node(2).Crash()
+	c.Node(3).Crash()
+	c.Node(1).restore(copied.Node(1).snapshot())
+	c.SetLinks(func(_, to cluster.NodeID) Link { return linkIf(to == 1, Cut) })
+	c.Node(1).Submit("SET", "key", "2")
+	c.Run(time.Second)
+	c.HealLinks()
+	c.Node(2).Start()
+	c.Node(3).Start()
+	c.ExpectRecovery(SettleWithin)
+	for _, n := range c.nodes {
+		n.Do(func(h *core.Core) { _, _ = h.Replicas.Compare(0) })
+	}
+	c.Run(time.Second)
+	if read := c.Node(4).Ask("GET", "key"); c.Err() != nil || read.Reply != "$1\r\n1\r\n" {
+		t.Errorf("the key holds %q; error: %v", read.Reply, c.Err())
+	}
+}
+
+// TestRestoredMachinesUnderFaults restores any voter, the leader included, beside peers that were cut off, paused or
+// restarted since the snapshot. The links then return in any order, so its messages may well come before its heartbeats.
+func TestRestoredMachinesUnderFaults(t *testing.T) {
+	sweep(t, 150, 6, func(seed int, trace io.Writer) error {
+		untilSnapshot := func(trace io.Writer) (*Cluster, *Clients, []*Node) {
+			c, clients := startUnderExpiringKeys(seed, trace, mode{})
+			c.Run(c.upTo(time.Second))
+			all := voters(c, 0)
+			c.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+			return c, clients, all
+		}
+		_, _, copies := untilSnapshot(nil)
+		c, clients, all := untilSnapshot(trace)
+		restored, laggards, holders := all[0], all[1:1+len(all)/2], all[1+len(all)/2:]
+
+		var ids []cluster.NodeID
+		for _, n := range laggards {
+			ids = append(ids, n.ID)
+			pick(c.random, (*Node).Pause, (*Node).Crash, (*Node).Start)(n)
+		}
+		cutOff(c, ids...)
+		gap := 12*time.Second + c.upTo(3*time.Second)
+		c.Run(gap)
+		for _, n := range holders {
+			pick(c.random, (*Node).Pause, (*Node).Crash, (*Node).Crash, (*Node).Start)(n)
+		}
+		restored.SetWallError(pick(c.random, 0, -gap))
+		restored.restore(copies[0].snapshot())
+		for _, n := range laggards {
+			n.Start()
+			n.Resume()
+		}
+		for range 4 {
+			c.SetLinks(func(_, _ cluster.NodeID) Link {
+				return pick(c.random, Cut, Link{Delay: time.Millisecond, Loss: 0.5}, Link{Delay: c.upTo(200 * time.Millisecond)})
+			})
+			c.Run(c.upTo(time.Second))
+		}
+		c.HealLinks()
+		c.Run(3 * time.Second)
+		for _, n := range holders {
+			n.Start()
+			n.Resume()
+		}
+		return mendClocks(c, clients)
+	})
+}
+
+// TestPausesAndStepsAreNoFreeze leaves only a bare majority, which one needless restart would stop.
+func TestPausesAndStepsAreNoFreeze(t *testing.T) {
+	sweep(t, 150, 6, func(seed int, trace io.Writer) error {
+		c := New(Options{Seed: uint64(seed), Replicas: 3 + seed%2*2})
+		c.ExpectRecovery(SettleWithin)
+		majority := c.nodes[:len(c.nodes)/2+1]
+		for _, n := range c.nodes[len(majority):] {
+			n.PowerOff()
+		}
+		for range 6 {
+			for _, n := range majority {
+				n.SetClockRate(1 + pick(c.random, -1.0, 0, 1.0)*guard.DriftPercent/200)
+				pick(c.random, (*Node).Pause, (*Node).Crash, (*Node).Start)(n)
+				c.After(c.upTo(time.Second), func() { n.SetWallError(pick(c.random, -time.Hour, 0, 15*time.Second, time.Hour)) })
+			}
+			c.SetLinks(func(_, _ cluster.NodeID) Link { return pick(c.random, Cut, Link{}, Link{Delay: 12 * time.Second}) })
+			c.Run(c.upTo(25 * time.Second))
+			for _, n := range majority {
+				n.Start()
+				n.Resume()
+			}
+			c.Run(c.upTo(time.Second))
+		}
+		c.HealLinks()
+		if c.Run(20 * time.Second); c.Err() == nil && !majority[0].Ask("SET", "key", "1").Served() {
+			return fmt.Errorf("the majority takes no write\n%s", c.Describe(0))
+		}
+		return c.Err()
+	})
+}
+
+// TestFrozenMachinesLoseNothing freezes any voters but one under load, and restores none.
+func TestFrozenMachinesLoseNothing(t *testing.T) {
+	sweep(t, 100, 4, func(seed int, trace io.Writer) error {
+		c, clients := startUnderExpiringKeys(seed, trace, mode{})
+		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: c.upTo(40 * time.Millisecond)} })
+		c.Run(c.about(time.Second))
+		all := voters(c, 0)
+		c.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		for _, n := range all[1+c.random.IntN(len(all)-1):] {
+			n.Freeze()
+			c.After(12*time.Second+pick(c.random, 0, c.upTo(time.Second)), n.Resume)
+		}
+		c.Run(14 * time.Second)
+		return mendClocks(c, clients)
+	})
+}
+
+// The leader has cut a write from its log that n2 has acknowledged to a client. Once n2 is wiped, no copy is left.
+func TestAFrozenLeaderAndAnEmptyDiskElectNobodyUntilTheLossIsAccepted(t *testing.T) {
+	c := New(Options{Seed: 1, Replicas: 3, NoRelay: true})
+	c.ExpectRecovery(SettleWithin)
+	leader := c.Node(1)
+	c.SetLinks(func(from, to cluster.NodeID) Link {
+		if from == 3 || to == 3 {
+			return Cut
+		} else if to == 1 {
+			return Link{Delay: 100 * time.Millisecond}
+		}
+		return Link{}
+	})
+	c.Run(time.Second)
+	write := c.Node(2).Submit("SET", "key", "1")
+	c.Run(50 * time.Millisecond)
+	c.SetLink(2, 1, Cut) // the write is on its way, and its acknowledgement will be lost
+	if c.Run(100 * time.Millisecond); !write.Served() {
+		t.Fatalf("the write got %q", write.Reply)
+	}
+	leader.Freeze()
+	cutOff(c, 1, 2)
+	c.Node(2).Wipe()
+	c.Run(12 * time.Second)
+	c.HealLinks()
+	leader.Resume()
+	c.Node(2).Start()
+	if c.Run(5 * time.Second); c.Leader(0) != nil || c.Err() != nil {
+		t.Fatalf("the group goes on without an acknowledged write; error: %v\n%s", c.Err(), c.Describe(0))
+	}
+	for _, n := range c.nodes[:2] {
+		n.Crash()
+		n.Start()
+		n.Do(func(h *core.Core) { h.Replicas.AcceptEmpty() })
+	}
+	if c.RunUntil(SettleWithin, func() bool { return c.Leader(0) != nil }); c.Leader(0) == nil {
+		t.Errorf("the group has no leader\n%s", c.Describe(0))
+	}
+}
