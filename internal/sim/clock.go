@@ -11,6 +11,7 @@ type clock struct {
 	since   time.Duration // the true time of that reading
 	rate    float64
 	frozen  bool
+	stood   time.Duration // how long it had been frozen since the node last started, as of since
 	wrongBy time.Duration // the wall clock's error
 }
 
@@ -21,12 +22,20 @@ func (k *clock) monotonic(now time.Duration) time.Duration {
 	return k.reading + time.Duration(float64(now-k.since)*k.rate)
 }
 
+func (k *clock) stoodStill(now time.Duration) time.Duration {
+	if k.frozen {
+		return k.stood + now - k.since
+	}
+	return k.stood
+}
+
 // when returns the true time by which the monotonic clock reaches a reading.
 func (k *clock) when(reading time.Duration) time.Duration {
 	return k.since + time.Duration(float64(reading-k.reading)/k.rate) + time.Microsecond
 }
 
 func (k *clock) set(now time.Duration, rate float64, frozen bool) {
+	k.stood = k.stoodStill(now)
 	k.reading, k.since, k.rate, k.frozen = k.monotonic(now), now, rate, frozen
 }
 
