@@ -12,16 +12,27 @@ func (c *Core) Suspended(span time.Duration) { c.freeze.Suspended(span) }
 // After a freeze no turn may be flushed. Call Halt, and start the node again without its seal once Disk.Idle is true.
 func (c *Core) Frozen() (evidence string) { return c.freeze.Evidence() }
 
-func (c *Core) tickFreeze() {
-	if !slices.ContainsFunc(c.Replicas.held, func(g *group) bool { return g.Guard.Leader() == 0 }) {
-		c.freeze.AllLed()
+// noteWallGain takes what the wall clock has gained on the monotonic clock since the last turn.
+func (c *Core) noteWallGain(gain time.Duration) {
+	if c.freeze.WallGained(gain) {
+		for _, g := range c.Replicas.held {
+			g.WallLeapt()
+		}
+	}
+}
+
+func (c *Core) settleLeap() {
+	if !slices.ContainsFunc(c.Replicas.held, func(g *group) bool { return g.Guard.Leader() == 0 }) && c.freeze.AllLed() {
+		for _, g := range c.Replicas.held {
+			g.LeapSettled()
+		}
 	}
 }
 
 // Halt makes the last writes of a core that was frozen. Call it once.
 func (c *Core) Halt() {
 	for _, g := range c.Replicas.held {
-		g.AbandonOwnEntries()
+		g.AbandonOwnEntries(c.freeze.Restored())
 	}
 	c.Disk.save()
 }

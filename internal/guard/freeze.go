@@ -37,6 +37,7 @@ type FreezeDetector struct {
 	leaptAt  time.Duration // awake time of a leap of the wall clock that is not yet settled, or zero
 	leap     time.Duration
 	evidence string
+	restored bool
 }
 
 // peerClocks is what a peer's newest heartbeat said. It outlasts the peer's processes.
@@ -64,23 +65,28 @@ func (d *FreezeDetector) Suspended(span time.Duration) {
 	}
 }
 
-// WallGained takes what the wall clock has gained on the monotonic clock since the last turn.
-func (d *FreezeDetector) WallGained(gain time.Duration) {
-	if gain >= d.node.Timing.ShortestFreeze() {
+// Restored reports whether a peer has answered a heartbeat that this process has yet to send.
+func (d *FreezeDetector) Restored() bool { return d.restored }
+
+// WallGained takes what the wall clock has gained on the monotonic clock since the last turn, and reports whether that is a leap.
+func (d *FreezeDetector) WallGained(gain time.Duration) (leapt bool) {
+	if leapt = gain >= d.node.Timing.ShortestFreeze(); leapt {
 		d.leaptAt, d.leap = d.node.awake, gain
 	}
+	return leapt
 }
 
-// AllLed reports that every one of the node's groups has a leader. If that is so well after a leap of the wall clock, the leap
+// AllLed records that every one of the node's groups has a leader. If that is so well after a leap of the wall clock, the leap
 // was a step, or majorities were frozen alike and have gone on. To stop them when an absent peer returns would undo nothing.
-func (d *FreezeDetector) AllLed() {
+func (d *FreezeDetector) AllLed() (settlesLeap bool) {
 	if n := d.node; d.leaptAt == 0 || n.awake < d.leaptAt+n.Timing.MaxSupport+n.Timing.Patience {
-		return
+		return false
 	}
 	for _, c := range d.peers {
 		c.least = max(never, c.least-d.leap)
 	}
 	d.leaptAt = 0
+	return true
 }
 
 // Restarted records that a new process of a peer has been met.
@@ -107,6 +113,7 @@ func (d *FreezeDetector) Heartbeat(from cluster.NodeID, b Heartbeat) {
 	if lost := c.least - n.now; lost >= n.Timing.ShortestFreeze() {
 		d.evidence = fmt.Sprintf("the clocks of %s ran for %v while its own stood still", n.Name(from), lost.Round(time.Second))
 	}
+	d.restored = d.restored || b.Echo > n.stamp
 	// Only a new echo clears what has added up. Heartbeats that queued during a freeze each show a small part of it.
 	if b.Echo > c.echo && b.Echo <= n.stamp {
 		c.least, c.echo = max(b.Echo, min(c.least, n.now)), b.Echo
