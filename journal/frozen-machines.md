@@ -33,12 +33,16 @@ Two things were missing from that, and the audit's design had neither.
 - **It may speak before it hears.** A restored leader can send appends before any heartbeat reaches it. So a node ignores Raft's messages and the answers to polls from a peer that has echoed none of its heartbeats for ten seconds.
   Ignoring every message was rejected on paper, since a removed node gets no echo, and must still hear of its removal.
 - **It may write before it hears.** The test of that first rule failed with `n1 applies entry {2 8} where another replica applied {2 8}`. The leader had filled an index a second time in its own log, and Raft takes such entries for equal.
-  An old disk is a prefix of the truth, but this one is a fork. So it cuts its own uncommitted entries from the log. Some may have been committed early, so that replica then counts as an empty one.
+  An old disk is a prefix of the truth, but this one is a fork. So it cuts such entries from its log ([C601](bugs/C601-a-restored-leader-forks-its-log.md)).
+
+**Our first cut was wrong.** It took all the leader's uncommitted entries, and marked the replica as empty since some might have been committed early. Case 880 of `TestSlotsMoveAmongFaults` then froze a leader beside two
+lost disks, and the group waited for `--accept-loss`. A mere freeze had become a third loss. Now it cuts only what it made after its wall clock leapt, and its own copy of those counts for no early commit.
+It cuts them all only if a peer shows that it was really restored.
 
 ## Cost
 
 - A freeze of ten seconds closes the node's connections, and can lead to [the wait after reboots](bugs/X38-waits-after-reboots.md). So can one peer both of whose clocks leap ahead by that much, which restarts all that hear it.
-- `vouch` refuses a replica that was cut short. If most of a group's voters are like that or empty, it waits for `--accept-loss`. Two leaders in a row that freeze with writes under way do that to a group of three.
+- After a step of ten seconds ahead, a leader's copy counts for no early commit until its node's groups have settled, which takes two seconds.
 - After ten seconds without contact, and after a restart, the first appends or acknowledgements may be dropped and sent again.
 
 ## What was shown
@@ -46,7 +50,7 @@ Two things were missing from that, and the audit's design had neither.
 | Where | Result |
 | --- | --- |
 | `TestRestoredMachinesUnderFaults`, a copy of a process put back among paused, restarted and badly linked peers | 150 cases, no failure |
-| `TestFrozenMachinesLoseNothing`, any voters but one frozen under load | 100 cases, no failure |
+| `TestFrozenMachinesLoseNothing`, any voters but one frozen under load | 150 cases, no failure |
 | `TestPausesAndStepsAreNoFreeze`, a bare majority under pauses, steps, drift and delays of 12 s | 150 cases, no failure |
 | Real processes whose monotonic clock the lab stops: `test/operations`, and the promise check's `frozen` schedule | The node starts again with no seal, and makes no majority. After `SIGSTOP` and a step it does. |
 
