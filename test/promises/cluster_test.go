@@ -34,7 +34,6 @@ type layout struct {
 	heals         bool     // added nodes are spares, which replace a node that is silent for 5 s
 	lastRelease   bool     // the last release founds the cluster
 	ownClocks     bool     // each node's wall clock can be set
-	freezes       bool     // the nodes' monotonic clocks can be stopped
 	slowDisks     int      // how many nodes, from node 0, take slowSync over every sync
 }
 
@@ -51,9 +50,6 @@ type process struct {
 	*exec.Cmd
 	doomed atomic.Bool
 	exited chan struct{}
-
-	orders    io.Writer // nil unless its clock can be stopped
-	frozenFor time.Duration
 }
 
 // A cluster is a set of real processes, and the record of all that happens to them.
@@ -281,9 +277,6 @@ func (c *cluster) spawn(node int) {
 		program = withSlowSyncs(program)
 	}
 	p := &process{Cmd: program, exited: make(chan struct{})}
-	if c.freezes {
-		p.Cmd, p.orders = c.withStoppableClock(program)
-	}
 	p.Stderr, p.Env = log, append(os.Environ(), "GOMAXPROCS=2")
 	c.must(p.Start())
 	c.mutex.Lock()

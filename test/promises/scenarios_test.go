@@ -53,7 +53,7 @@ var everything = []scenario{
 	{"narrow-many-direct", manyDirect, narrowLines, promise5},
 	{"choked-many-relay", many, chokedLines, nil},
 	{"upgrade-many-relay", many.fromLastRelease(), rollUpgrade, nil},
-	{"frozen-few-relay", layout{nodes: 5, groups: 3, relay: true, freezes: true}, frozenMachines, nil},
+	{"frozen-few-relay", layout{nodes: 5, groups: 3, relay: true, ownClocks: true}, frozenMachines, nil},
 	{"outages-many-relay", many, outages, slices.Concat(promise4, promise5)},
 	{"disks-single-direct", singleDirect, forgetfulDisks, promise4},
 	{"disks-many-relay", many, forgetfulDisks, promise4},
