@@ -118,6 +118,11 @@ func (im *importer) compare(ctx context.Context, rewrites []*rewrite) (writes []
 		return nil, err
 	}
 	for _, w := range rewrites {
+		if im.source != nil && im.source.holdfast {
+			if err := w.alignDeadlines(im.source.spillDir); err != nil {
+				return nil, err
+			}
+		}
 		write, err := im.plan(w)
 		if err = cmp.Or(err, w.want.failure(), w.have.failure()); err != nil {
 			return nil, err

@@ -10,6 +10,8 @@
 
 **Fix.** Such a source is read as one server, and counted by `DBSIZE ALL`. A copy is replaced only with `--new-source`, and `--follow` is refused with the reason.
 
-**Cost.** None.
+From level 6 its deadlines of relative TTLs are estimates, and moves of 4 to 15 ms stopped the import in most runs. Deadlines of such a source therefore count as the same within 250 ms.
+
+**Cost.** A copy's TTL may end up to 250 ms apart from the source's.
 
 **Test.** `TestImport/from_another_Holdfast` in `test/importing`.

@@ -3,7 +3,9 @@ package importing
 import (
 	"fmt"
 	"net"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -169,6 +171,19 @@ func testFromHoldfast(t *testing.T, _ source, to target) {
 	flags := []string{"--from", from.Nodes()[0].Client, "--from", from.Nodes()[1].Client, "--from-password-file", from.PasswordFile}
 	to.start(t, flags).ends(t, true, "copying: 3 of 3 keys", "verifying: 3 of 3 keys", "of the source (3)")
 	to.start(t, flags, "--follow").ends(t, false, "import without --follow")
+
+	// The source's estimates of relative deadlines move a little. A larger move is a change.
+	run(t, client, "HSET h f 1 g 2; HEXPIRE h 5000 FIELDS 1 f")
+	to.start(t, flags).ends(t, true)
+	for shift, same := range map[int64]bool{20: true, 1000: false} {
+		shifted := standIn(func(_ string, ask func() string) string {
+			return regexp.MustCompile(`:\d{13}\r`).ReplaceAllStringFunc(ask(), func(deadline string) string {
+				at, _ := strconv.ParseInt(deadline[1:14], 10, 64) // it has matched
+				return fmt.Sprintf(":%d\r", at+shift)
+			})
+		}).listen(t, from.Nodes()[0].Client)
+		to.start(t, flags[4:], "--from", shifted, "--verify-only").ends(t, same, map[bool]string{true: " 0 not copied", false: " 2 not copied"}[same])
+	}
 
 	run(t, client, "DEL a") // a flush, or a restored backup, would look the same
 	to.start(t, flags).ends(t, false, "copies were kept")
