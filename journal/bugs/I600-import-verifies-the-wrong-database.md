@@ -13,3 +13,5 @@
 **Cost.** Two more `INFO`s for each primary. If the counts differ at first, a second's wait, and a scan of a replica's primary.
 
 **Test.** `TestImport/a_numbered_database_of_a_cluster`, `verifies_no_pass_that_overlooks_a_key`, `verifies_no_cluster_that_hides_a_key` and `finds_keys_on_a_node_that_has_no_slot_yet` in `test/importing`.
+
+**Limit.** Keys that expire during a pass explain a difference in the counts. So a source whose scan hides keys that have TTLs is caught only if it hides more than expire meanwhile.
