@@ -50,6 +50,10 @@ On fresh cases:
 Gray, on its first cases, was no better: 2 of 300 before, and 3 of 200 after. A leader whose own links began to lose 30%, at 280 ms, stayed in all of 100 cases.
 On five real processes, in one run each, Delayed at 270 ms failed 16 of 45 writes before and none after. Late at 250 ms failed 2 and none.
 
+Stalls split votes too, which failed one run of the promise check's `failover-single-relay` before this change. A pause of 200 ms makes a voter `Late`, and it is then not `Preferred` for two seconds. Each
+candidate sees its own return a one-way delay before the others do. With such pauses staged around a failover at 250 ms, 16 of 300 cases failed before, 14 of them with a split, and 2 fail now.
+In one of those the same two candidates split twice. Ranking two rivals without `Preferred` would cure that, but could elect one with gray links. It was not tried.
+
 ## What was not kept
 
 | Option | Result | Why not |

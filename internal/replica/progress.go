@@ -112,6 +112,15 @@ func (l *Leader) HeldBackBytes() (most int) {
 	return most
 }
 
+// NeedsLongerThan reports whether a follower that the group cannot commit without would still be behind
+// after some time, even if its node spent all of that on this group.
+func (l *Leader) NeedsLongerThan(wait time.Duration) bool {
+	return slices.ContainsFunc(l.followers, func(f *follower) bool {
+		rate := f.peer.gain.perSecond
+		return f.queued() && f.needed && rate > 0 && float64(l.lacks(f)) > rate*wait.Seconds()
+	})
+}
+
 // Lacks is about how many bytes of the log a follower has yet to take. It is zero for one that needs a snapshot.
 func (l *Leader) Lacks(id cluster.NodeID) int {
 	if f := l.follower(id); f != nil {

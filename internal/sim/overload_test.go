@@ -121,6 +121,17 @@ func TestAGroupThatNeedsASlowReturningNodeWithMuchNewDataCommits(t *testing.T) {
 	knownbug.Expect(t, "P7", searchSymptom(t, slowReturn(64)))
 }
 
+// While that node has several seconds to go, a write is certain to miss its deadline, so it must not be left in doubt.
+func TestAWriteThatWouldWaitForASlowReturningNodeIsRefused(t *testing.T) {
+	sweep(t, 24, 2, func(number int, trace io.Writer) error {
+		symptom, err := slowReturn(64)(number, trace)
+		if err == nil && symptom != nil && !strings.Contains(symptom.Error(), "-TRYAGAIN") {
+			return symptom
+		}
+		return err
+	})
+}
+
 // slowReturn has a node return with a backlog of writes to so many keys, which its disk needs
 // twenty seconds for. Two others die.
 func slowReturn(keys int) staging {

@@ -51,6 +51,11 @@ the node was away, but only with the size of the data. That covers a load that w
 
 The late start is fixed too: [a follower feeds a voter that the leader cannot reach](../feeding.md). `TestAVoterThatTheLeaderCannotReachIsReadyForAFailover` failed in 19 of 24 cases before.
 
+While a needed voter has longer to go than a write's deadline, the leader now refuses writes (`awaitsCatchUp` in `core/admission.go`). That serves none of them, but leaves few in doubt. On real processes, with the race
+detector in a node that lacked 320 MiB, 122 writes after the tenth second got `UNKNOWN` before, and 12 after. `TestAWriteThatWouldWaitForASlowReturningNodeIsRefused` failed in 12 of 12 cases before, and in none of 100 now.
+
+We looked for idle time in that transfer, and found none. The node used 55 s of processor time in 31 s, on three shared cores. Without the detector it was level after 2.6 s.
+
 **What is left** is a backlog of new data that the node cannot take in ten seconds. **Promise 1 forbids counting that node any sooner, as long as a leader is elected for its own log.** Say that A and B run, C and D
 are down, and R lacks entries 100 to 900.
 
