@@ -57,6 +57,7 @@ None was late at level 6. The row in bold is the price of the order: see [A600](
 
 - The circle of A504 is real: a connection's publishing writes in different slots must commit one after another. Those of one group could share an entry, which needs a batch of several slots ([X45](bugs/X45-long-pipelines-on-slow-links.md)).
 - A session has no ID for a write that got `UNKNOWN`, so its later messages from other slots may overtake that one's.
+- A slot that is restored has no marks. An older connection may then name a message that was posted long ago, which holds up its group's messages for 10 s, and closes the subscribers once.
 - A loss closes all the subscribers of a slot, where a notice closed those of one channel.
 - Some dozens of backlogs that are stuck, each with a message of 1 MiB, can still fill an outbox for the others.
 - Level 5's notices, and the session's posting, remain whole. A cluster needs both until `finalize`.

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 func TestAnUnsubscriptionOnTheSlowestLinksClosesNothing(t *testing.T) {
@@ -26,4 +29,37 @@ func TestAnUnsubscriptionOnTheSlowestLinksClosesNothing(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The script's group is slow to reach the channel's, so its message is still in the outbox when it is answered.
+func TestAnUnsubscriptionFollowsAScriptsMessage(t *testing.T) {
+	leaveAfterScript := func(ownConnection bool) (heard []int) {
+		a := newAnnouncing(t, level.Newest, time.Millisecond)
+		s := a.writer.subscribe("SUBSCRIBE", "news", "other")
+		a.SetLinks(func(from, to cluster.NodeID) Link {
+			if a.Members(1).IsVoter(from) && a.Members(0).IsVoter(to) {
+				return Link{Delay: 100 * time.Millisecond}
+			}
+			return Link{Delay: time.Millisecond}
+		})
+		a.Run(time.Second)
+		commands := [][]string{a.scriptIn(1, publishing("PUBLISH", "news", 1)), {"UNSUBSCRIBE", "news"}}
+		if !ownConnection {
+			a.await(a.writer.connect(everyGroup), commands[0])
+			commands = commands[1:]
+		}
+		s.send(operation{commands: commands, blocks: true})
+		a.Run(time.Millisecond)
+		s.replies = append(s.replies, nil) // as after HELLO, so that all further output counts as pushed
+		a.Run(AnswerWithin)
+		return s.got
+	}
+	if len(leaveAfterScript(true)) != 1 {
+		t.Error("the subscriber has missed its own script's message")
+	}
+	var symptom error
+	if len(leaveAfterScript(false)) != 1 {
+		symptom = errors.New("the subscriber has missed the message of another connection's script")
+	}
+	knownbug.Expect(t, "A503", symptom)
 }

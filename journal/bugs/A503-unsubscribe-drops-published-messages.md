@@ -20,6 +20,10 @@ We first closed it, which [a patch](../spikes/late-unsubscriptions-close.patch) 
 Any other close, as in a rolling restart, could still find unsubscriptions waiting, and so end that server. Channels of socket.io's shape therefore do not wait at all: its adapter leaves a room only once that is empty.
 `TestSocketIOsUnsubscriptionsAreAnsweredAtOnce` tests that. Only the tester's scripts were seen to fail without it, or without the end of the look ahead.
 
+**Scripts' messages.** A script is answered before its messages are posted. A model tester lost 22 of 60 that the subscriber's own connection had published, and 23 of 60 from another; 0.4.0 lost 12 and 3.
+The command now also waits for its own connection's queued messages, as a `PUBLISH` does. Those of other connections are still dropped: to wait for them, it would have to ask every group, or the script's reply would have to wait.
+`TestAnUnsubscriptionFollowsAScriptsMessage` in `internal/sim` failed for the first, and is expected to fail for the second.
+
 **Cost.** An unsubscription takes one or two reads in turn, and later commands wait unread.
 
 **Test.** `TestEarlierMessagesPrecedeTheEndOfASubscription` in `internal/gateway/session` said `0 messages of 1 came first` without the fix, and the three other tests of `leaving_test.go` failed too. None has a goroutine or clock. The tester's script passes. `TestAnUnsubscriptionInAFaultDropsNoEarlierMessage` is expected to fail.

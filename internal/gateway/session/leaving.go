@@ -69,8 +69,9 @@ func (s *Session) advanceLeaving() {
 	if l == nil {
 		return
 	}
-	ended := len(s.since) == 0                   // as they do when the connection is closing
-	if !l.begun && !ended && s.unanswered == 0 { // an earlier command may have published
+	ended := len(s.since) == 0 // as they do when the connection is closing
+	isQueued := func(slot uint16) bool { return !s.mayPost(slot) }
+	if !l.begun && !ended && s.unanswered == 0 && !slices.ContainsFunc(l.slots, isQueued) { // an earlier command may have published
 		l.begun, l.begunAt = true, s.now
 		for _, slot := range l.slots {
 			s.askForMark(l, slot)
