@@ -65,8 +65,10 @@ func TestAGroupRecoversAloneFromAPowerCutThatKillsOneDisk(t *testing.T) {
 func TestATTLOutlastsAFailoverOnTheSlowestLinks(t *testing.T) {
 	const moments, gap = 16, 40 * time.Millisecond
 	for moment := range time.Duration(moments) {
-		c := clusterWithDelay(sim.Options{LeaseReads: moment%2 == 1}, level.Newest, 299*time.Millisecond)
-		c.After((moment+1)*gap, c.Leader(0).Crash)
-		mustReply(t, c, c.Node(c.Leader(0).ID%5+1), "+OK\r\n", "SET", "k", "v", "EX", "9")
+		for _, leases := range []bool{false, true} {
+			c := clusterWithDelay(sim.Options{LeaseReads: leases}, level.Newest, 299*time.Millisecond)
+			c.After((moment+1)*gap, c.Leader(0).Crash)
+			mustReply(t, c, c.Node(c.Leader(0).ID%5+1), "+OK\r\n", "SET", "k", "v", "EX", "9")
+		}
 	}
 }

@@ -128,8 +128,10 @@ func slewAhead(t *testing.T, l level.Level, period time.Duration) *sim.Cluster {
 
 func TestClocksThatAreSlewedSlowlyExpireNoKey(t *testing.T) {
 	for _, period := range []time.Duration{40 * time.Millisecond, 400 * time.Millisecond} {
-		c := slewAhead(t, level.Fifth, period)
-		mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
+		for _, l := range []level.Level{level.Fifth, level.Newest} {
+			c := slewAhead(t, l, period)
+			mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
+		}
 	}
 }
 
