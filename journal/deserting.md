@@ -47,7 +47,7 @@ On fresh cases:
 | Degrees | 168 of 200 | 94 | 922 of 10,660 | 179 |
 | Any | 180 of 500 | 77 | 1,992 of 26,660 | 558 |
 
-Gray, on its first cases, was no better: 2 of 300 before, and 3 of 200 after. A leader whose own links began to lose 30%, at 280 ms, stayed in all of 100 cases.
+Gray, on its first cases, was no better: 2 of 300 before, and 3 of 200 after. None of 1,500 fresh cases of `TestGrayGraphs` fails. A leader whose own links began to lose 30%, at 280 ms, stayed in all of 100 cases.
 On five real processes, in one run each, Delayed at 270 ms failed 16 of 45 writes before and none after. Late at 250 ms failed 2 and none.
 
 Stalls split votes too, which failed one run of the promise check's `failover-single-relay` before this change. A pause of 200 ms makes a voter `Late`, and it is then not `Preferred` for two seconds. Each

@@ -117,7 +117,7 @@ func TestShortGapsDoNotCountOnALinkThatLosesNothing(t *testing.T) {
 	for stamp := range time.Duration(4) {
 		p.SetLoss(0, 0, false)
 		p.listen(timing.Patience)
-		p.Receive(Heartbeat{Stamp: stamp + 1, Ask: timing.MinSupport})
+		p.Receive(Heartbeat{Stamp: (stamp + 1) * timing.Patience, Ask: timing.MinSupport}) // those between are missing
 	}
 	if p.gaps.latest != 0 {
 		t.Error("a gap was counted")
