@@ -9,12 +9,11 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // The links jitter for a second, and then settle at the longest delay, while large values are written.
 func TestARiseInDelayLeavesRoomForLargeWrites(t *testing.T) {
-	const count, ceiling = 30, 9
+	const count = 30
 	failures := measureCases(t, count, func(number int, trace io.Writer) (failed float64, err error) {
 		const ms = time.Millisecond
 		c := New(Options{Seed: uint64(number), Replicas: 3, NoRelay: true, Grain: ms, Trace: trace})
@@ -44,11 +43,41 @@ func TestARiseInDelayLeavesRoomForLargeWrites(t *testing.T) {
 		}
 		return failed, c.Err()
 	})
-	var symptom error
 	if failed := len(slices.DeleteFunc(failures, func(failed float64) bool { return failed == 0 })); failed > 0 {
-		symptom = knownbug.UpTo(ceiling, failed, fmt.Errorf("a write failed in %d of %d cases", failed, count))
+		t.Errorf("a write failed in %d of %d cases", failed, count)
 	}
-	knownbug.Expect(t, "L401", symptom)
+}
+
+// L401. Six clients write large values while all links slow down, too gently to be suspected of filling.
+func TestASlowClimbInDelayLeavesRoomForLargeWrites(t *testing.T) {
+	sweep(t, 12, 2, func(number int, trace io.Writer) error {
+		const ms, steps = time.Millisecond, 600
+		c := New(Options{Seed: uint64(number), Replicas: 3, Zones: 3, Grain: ms, Trace: trace})
+		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+			return c.Err()
+		}
+		value := strings.Repeat("x", 100_000)
+		var write func(client int)
+		write = func(client int) {
+			call := c.nodes[client%3].Submit("SET", fmt.Sprint("large", client), value)
+			call.Done = func() {
+				if !call.Served() {
+					c.Missf("a write at %.3f s got %q", call.BeganAt.Seconds(), call.Reply)
+				}
+				c.After(c.about(100*ms), func() { write(client) })
+			}
+		}
+		for client := range 6 {
+			write(client)
+		}
+		c.Run(2 * time.Second)
+		for step := range time.Duration(steps) {
+			c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 200 * ms * (step + 1) / steps, InOrder: true} })
+			c.Run(10 * ms)
+		}
+		c.Run(SettleWithin)
+		return c.Err()
+	})
 }
 
 // onSteadySlowLinks returns an idle cluster whose links have had one delay from the start, and a follower.
@@ -94,20 +123,7 @@ func TestALargeWriteOnSlowLinksThatOnceQueuedCommits(t *testing.T) {
 	c.Run(SettleWithin)
 	c.SetLines(func(_, _ string) Line { return Line{} })
 	c.Run(SettleWithin)
-	var symptom error
-	failed := 0
-	for ; failed < 10; failed++ {
-		call := writeLargest(follower)
-		if c.RunUntil(AnswerWithin, func() bool { return call.Ended }); call.Served() {
-			break
-		} else if !strings.HasPrefix(call.Reply, "-UNKNOWN") {
-			t.Fatalf("a large write got %q", call.Reply)
-		}
-		symptom = fmt.Errorf("large write %d got %q", failed+1, call.Reply)
-		c.Run(SettleWithin)
+	if c.ExpectServed(0, []*Call{writeLargest(follower)}); c.Err() != nil {
+		t.Error(c.Err())
 	}
-	if c.Err() != nil {
-		t.Fatal(c.Err())
-	}
-	knownbug.Expect(t, "K500", knownbug.UpTo(2, failed, symptom))
 }

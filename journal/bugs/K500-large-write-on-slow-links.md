@@ -1,6 +1,6 @@
 # K500. A large write ends in doubt on steady, slow links
 
-**State:** partly fixed.
+**State:** fixed.
 
 **Found by** a model tester, on real processes. `9e828116` has it too.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A link's window begins at 128 KiB whatever the round trip, and grows by half in each. So 1 MB took four round trips to the leader, and four more to its followers.
 
-**Fix.** Until a path has shown a queue, a message that is larger than the first window may have 2 MiB in flight for each second of the round trip (`lends` in `link/window.go`). That changes nothing below 62 ms of round trip, or for smaller messages and snapshots.
+**Fix.** Unless a path has shown a queue in the last 6 s, a message that is larger than the first window may have 2 MiB in flight for each second of the round trip (`lends` in `link/window.go`). That changes nothing below 62 ms of round trip, or for smaller messages and snapshots.
 No case in the simulator's usual sample of its older tests gets such a loan.
 
 These are the seconds that one write of 1,000 KiB took in the simulator, with buffers of 500 ms. Each is one case.
@@ -24,10 +24,10 @@ To double the window in each round was not built, since 1 MB would still take fo
 **Cost.** A line that is narrower than presumed gets one burst of up to 1.2 MiB from each link. At 5 Mbit/s and 100 ms, a first write of 512 KiB took 2.6 s, and now fails.
 On lines of 2 and 5 Mbit/s, 30 of 2,400 small writes beside such a burst failed, against 39 before. No leader changed, against two.
 
-**What is left.** A path that has once shown a queue gets no loan, and its window grows only while it is used. So the first large write after that can fail as before. So can several at once, since the loan is of a rate.
+At first a path that had ever shown a queue got no loan, so the first large write after any overload failed as before. On a line that really is narrow, each occasional large write now makes that burst.
 
-**Left to try.** Lend again after a long time with no queue. On a line that really is narrow, each occasional large write would then overflow the buffer.
+**The limit.** The loan is of a rate. Several such writes at once, or one that the line cannot carry in time, still fail. The fifth promise says so.
 
 **Test.** Without the fix, `TestTheFirstLargeWriteOnSlowLinksCommits` in `internal/sim` failed at three of its four delays, with `a write at n2 at 13.1000 s got "-UNKNOWN ..."`. `TestTheFirstLargeWriteOnANarrowLineCostsNoLeader` watches the cost, and passes without the fix too.
-`TestALargeWriteOnSlowLinksThatOnceQueuedCommits` is expected to fail. All repeat exactly.
+`TestALargeWriteOnSlowLinksThatOnceQueuedCommits` failed while the loan never came back. All repeat exactly.
 On real processes, once each, the tester's script then passed for one write at 200 and 250 ms, and for three at once at 150 ms. Of three at once at 200 ms one failed, where all had.

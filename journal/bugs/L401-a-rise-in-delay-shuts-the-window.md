@@ -1,6 +1,6 @@
 # L401. A rise in delay shuts the window for large messages, and it stays shut
 
-**State:** partly fixed.
+**State:** fixed.
 
 **Found by** the simulator, in case 262 of `TestSchedulesFromTheLastRelease`. A model traced it. It was not staged on real processes.
 
@@ -19,9 +19,11 @@
 
 **Cost.** A full buffer that is wrongly excused now gets the window back as well, which is cause W of [L80](L80-narrowed-line-is-offered-too-much.md). That bug's test floods in 10 of 60 cases, against 8. The whole simulator had not run on this fix when it landed.
 
-**What is left.** The window stays small until the delay is excused, which takes seconds. A delay that stays exactly level after one cut of the window could be accepted at once.
+**What that left.** The window stayed small until the delay was excused, which took seconds, because the experiment began only once it had halved down to 16 KiB.
 
 A model tester later showed it on real processes, with no jitter. Six clients wrote values of 100 kB while all links climbed from 0 to 200 ms in 3 s. With three nodes up, four runs failed 4 to 55 requests, small ones too, for up to 11 s after the delay had settled.
-`9e828116` failed 20 in one run. A step, a slower climb and later climbs failed nothing. [K500](K500-large-write-on-slow-links.md)'s loan does not apply, since such a path has shown a queue. No further fix was tried, as any would change the timing of most simulated runs.
+`9e828116` failed 20 in one run. A step, a slower climb and later climbs failed nothing. [K500](K500-large-write-on-slow-links.md)'s loan does not apply, since such a path has shown a queue.
 
-**Test.** `TestARiseInDelayLeavesRoomForLargeWrites` in `internal/sim` is marked for what is left, which is 4 of 30 cases. Without the fix it failed: `a write failed in 27 of 30 cases; that is worse than the known bug, whose ceiling is 9`.
+**The second fix.** One cut that holds packets back and leaves the queue no shorter now counts as having given way. The first staging failed 7 of 60 cases before, and none of 200 after. Demanding two such cuts left 7 of 200.
+
+**Test.** `TestARiseInDelayLeavesRoomForLargeWrites` in `internal/sim` failed 27 of 30 cases without the first fix, and 4 without the second. `TestASlowClimbInDelayLeavesRoomForLargeWrites` is the tester's staging, with a climb of 6 s.
