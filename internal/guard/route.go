@@ -17,17 +17,17 @@ func (g *Group) NextHop(choice int) Hop {
 	if g.Leads() {
 		return Hop{Node: g.node.Self, Term: g.Leadership.term}
 	}
-	if m := g.member(g.following.Leader); choice == 0 && m != nil && m.Timely() && g.leadsTo(m) != 0 {
+	if m := g.member(g.following.Leader); choice == 0 && m != nil && m.quick() && g.leadsTo(m) != 0 {
 		return Hop{Node: m.ID, Term: g.following.Term}
 	}
 	if m := g.member(g.Election.vacancy.votedFor); m != nil && m.TwoWay() && g.Election.campaigns(m) && m.Term == g.raft.Term() {
 		return Hop{Node: m.ID, Term: m.Term}
 	}
 	hops := make([]Hop, 0, 2*cluster.MaxReplicas)
-	for _, timely := range []bool{true, false} {
+	for _, quick := range []bool{true, false} {
 		for _, leads := range []bool{true, false} {
 			for _, m := range g.others {
-				if term := g.leadsTo(m); term != 0 && m.Leads == leads && m.Timely() == timely {
+				if term := g.leadsTo(m); term != 0 && m.Leads == leads && m.quick() == quick {
 					hops = append(hops, Hop{Node: m.ID, Term: term})
 				}
 			}
@@ -38,6 +38,9 @@ func (g *Group) NextHop(choice int) Hop {
 	}
 	return hops[choice%len(hops)]
 }
+
+// quick reports that a request sent to the peer is likely to be answered soon.
+func (p *Peer) quick() bool { return p.Timely() && !p.Throttled }
 
 // OnwardHop is the best way to the leader for a request that a member has passed to this one. It never leads back to that
 // member: where both have poor paths to the leader, each takes the other for the better way.

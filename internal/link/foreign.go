@@ -24,7 +24,7 @@ func (p *peer) excuseForeignDelay(now time.Duration, way *path) {
 	if p.roundTrip.smoothed >= slowTrip {
 		f.slowAt = now
 	}
-	proven := now-max(p.provenAt, p.mesh.provenNearbyAt()) < memory || q.standing > p.mesh.timeout()
+	proven := now-p.signAt() < memory || q.standing > p.mesh.timeout()
 	outgrown := f.allowed > 0 && q.standing > f.allowed
 	switch {
 	case proven, now-f.slowAt > 2*memory, outgrown && p.brim.creep.height >= fullClimb:
@@ -32,18 +32,20 @@ func (p *peer) excuseForeignDelay(now time.Duration, way *path) {
 	case outgrown: // by a leap, whereas a queue of copies would have crept there
 		f.allowed = q.standing + p.roundTrip.smoothed/2
 	case f.allowed == 0 && p.gaveWayInVain(now, way):
-		f.allowed, f.before = max(q.standing, f.before)+p.roundTrip.smoothed/2, 0
-		way.copyShare, way.fullAt = fullShare/4, longAgo
-		if way == p.routes.best {
-			p.window.restore(p.roundTrip.base(), q.standing)
-		}
-	}
-	if f.allowed > 0 && way == p.routes.direct {
-		p.mesh.wanderedAt = now
+		p.excuse(way, max(q.standing, f.before))
 	}
 	if f.allowed > 0 {
 		q.standing, q.lastRound, q.lastPacket = 0, max(0, q.lastRound-f.allowed), max(0, q.lastPacket-f.allowed)
 		q.explained, q.peakAt = q.explained+f.allowed, longAgo
+	}
+}
+
+// excuse concludes that a delay is foreign, and takes back what was given up for it.
+func (p *peer) excuse(way *path, delay time.Duration) {
+	way.queue.foreign.allowed, way.queue.foreign.before = delay+p.roundTrip.smoothed/2, 0
+	way.copyShare, way.fullAt = fullShare/4, longAgo
+	if way == p.routes.best {
+		p.window.restore(p.roundTrip.base(), way.queue.standing)
 	}
 }
 

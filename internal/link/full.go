@@ -14,7 +14,7 @@ const spareTarget = 2 * dataTarget / 3
 // full. It is false where they have left that line for a relay with room, and at a node that sends too little to make a difference.
 func (m *Mesh) Full(now time.Duration, to cluster.NodeID) bool {
 	p := m.peers[to]
-	return p != nil && now-max(p.provenAt, m.provenNearbyAt()) < proofLife && p.routes.best.queue.pressure() > spareTarget &&
+	return p != nil && now-max(p.signAt(), m.suspectedAt) < proofLife && p.routes.best.queue.pressure() > spareTarget &&
 		(m.trickle.level <= 0 || p.pacer.cutLately(now))
 }
 

@@ -36,7 +36,7 @@ func TestAProofIsSharedButNotPassedOn(t *testing.T) {
 	if mayCut() {
 		t.Fatal("loss alone was taken for a proof")
 	}
-	n.nodes[1].mesh.overflowedAt = n.nodes[1].clock()
+	n.nodes[1].mesh.provenAt = n.nodes[1].clock()
 	if n.run(time.Second); !mayCut() {
 		t.Error("a link that loses packets did not heed a peer's proof")
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 func TestOneSteepClimbInADriftingDelayCostsNoRequest(t *testing.T) {
@@ -21,7 +20,7 @@ func TestAVerySteepClimbInADriftingDelayCostsNoRequest(t *testing.T) {
 
 // The links have yet to learn that their delays wander.
 func TestASteepClimbAsADriftBeginsCostsNoRequest(t *testing.T) {
-	knownbug.Expect(t, "L1", searchSymptom(t, climbInADrift(300*time.Millisecond, 50*time.Millisecond, 2)))
+	expectNoSymptom(t, firstSymptom(t, climbInADrift(300*time.Millisecond, 50*time.Millisecond, 2), 2, 5))
 }
 
 // climbInADrift has each line's delay drift up to 120 ms, never quite steeply enough to prove it full. Once, the

@@ -17,7 +17,7 @@ import (
 // bad in every way. The lines have four times the room that the load needs, so only what the nodes spend
 // on the bad links could break the majority. Its requests are judged if the group had its leader on the
 // given side of that majority when promise 5 began to bind.
-func grayGraphOnNarrowLines(leaderInside bool) func(int, io.Writer) (failed float64, err error) {
+func grayGraphOnNarrowLines(leaderInside bool, graph int) func(int, io.Writer) (failed float64, err error) {
 	return func(number int, trace io.Writer) (failed float64, err error) {
 		c := New(Options{Seed: uint64(number), Zones: 3, NoRelay: number%2 == 1, Grain: 500 * time.Microsecond, Trace: trace})
 		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
@@ -25,7 +25,7 @@ func grayGraphOnNarrowLines(leaderInside bool) func(int, io.Writer) (failed floa
 		}
 		load, clients := c.StartLoad(1000), c.StartClients(200*time.Millisecond)
 		busiest, _, _ := c.runCountingBytes(time.Second)
-		*c.random = *rand.New(rand.NewPCG(uint64(number%1000), 2)) // a case keeps its graph through changes of timing, and every thousandth shares it
+		*c.random = *rand.New(rand.NewPCG(uint64(graph), 2)) // so a case keeps its graph through changes of timing
 		faults := &faults{Cluster: c, spared: chooseMajority(c, 0)}
 		line := Line{Mbits: 4 * mbits(busiest, time.Second), Buffer: faults.anyBuffer()}
 		c.SetLines(func(_, _ string) Line { return line })
@@ -54,9 +54,10 @@ func majorityRefused(failed float64) error {
 	return knownbug.UpTo(600, failed, fmt.Errorf("%.0f requests to a connected majority failed in 3 s", failed))
 }
 
+// L2. The leader's links have outages, and its copies overflow a shallow buffer.
 func TestALeaderOnGrayLinksShedsNoRequestOfTheMajority(t *testing.T) {
-	knownbug.Expect(t, "L2", majorityRefused(meanOf(measureCases(t, 10, func(draw int, trace io.Writer) (float64, error) {
-		return grayGraphOnNarrowLines(false)(1000*draw+42, trace)
+	expectNoSymptom(t, majorityRefused(slices.Max(measureCases(t, 10, func(draw int, trace io.Writer) (float64, error) {
+		return grayGraphOnNarrowLines(false, 42)(1000*draw+42, trace)
 	}))))
 }
 
@@ -82,13 +83,19 @@ func TestAVeryLossyLinkIsNotTakenForAFullLine(t *testing.T) {
 	})
 }
 
+// The link to one follower is slow, and passes only small packets, which is not enough to count as gray.
+func TestAFollowerBehindASlowLinkIsRefusedNoRequest(t *testing.T) {
+	knownbug.Expect(t, "L2", searchGraph(t, false, 1187))
+}
+
+// About one draw in three shows it.
 func TestGrayLinksLeaveRoomForTheMajoritysOwn(t *testing.T) {
-	failed := measureCases(t, 24, func(draw int, trace io.Writer) (float64, error) {
-		return grayGraphOnNarrowLines(true)(1000*(draw/2)+[]int{155, 150}[draw%2], trace)
+	knownbug.Expect(t, "L6", searchGraph(t, true, 155))
+}
+
+func searchGraph(t *testing.T, leaderInside bool, graph int) error {
+	return searchSymptom(t, func(draw int, trace io.Writer) (symptom, err error) {
+		failed, err := grayGraphOnNarrowLines(leaderInside, graph)(1000*draw+graph, trace)
+		return majorityRefused(failed), err
 	})
-	symptom := majorityRefused(slices.Max(failed))
-	if showed := len(slices.DeleteFunc(failed, func(f float64) bool { return f == 0 })); showed > 0 { // about one in three does
-		symptom = knownbug.UpTo(14, showed, fmt.Errorf("it showed in %d draws, and in the worst %w", showed, symptom))
-	}
-	knownbug.Expect(t, "L6", symptom)
 }

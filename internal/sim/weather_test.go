@@ -115,6 +115,12 @@ func TestADelayThatClimbsOnALossyLineCostsNoRequest(t *testing.T) {
 }
 
 func TestADelayThatClimbsForLongCostsNoRequest(t *testing.T) {
+	expectNoSymptom(t, firstSymptom(t, climbingDelay(1000, 0), 0, 1))
+	expectNoSymptom(t, firstSymptom(t, climbingDelay(1700, 0), 0, 1))
+}
+
+// About half of the cases show it.
+func TestADelayThatClimbsForLongOnAVeryLossyLineCostsNoRequest(t *testing.T) {
 	knownbug.Expect(t, "L1", searchSymptom(t, climbingDelay(1000, 0.2)))
 }
 
@@ -142,7 +148,7 @@ func climbingDelay(steps int, loss float64) staging {
 }
 
 func needlessRefusals(felt Felt) error {
-	return knownbug.UpTo(felt.Requests/8, felt.Refused, fmt.Errorf("%d of %d requests were refused, on lines that carry any load", felt.Refused, felt.Requests))
+	return knownbug.UpTo(felt.Requests/50, felt.Refused, fmt.Errorf("%d of %d requests were refused, on lines that carry any load", felt.Refused, felt.Requests))
 }
 
 // A write crosses between zones twice, and copies hide a loss of 5%: with a steady delay of 120 ms the

@@ -13,11 +13,11 @@ made.
 ms, or over 42% loss. A load that does not fit must cause one of these, since its excess either waits or is dropped. One of 240 fresh cases then
 failed. With no proof by climb, 4 of 30 cases of lines that are really too narrow failed.
 
-A delay that does climb smoothly, by over 150 ms a second, is what a filling queue looks like, so the rate is still cut for it. But the requests that are shed
-now [wait at their origin](../full-lines.md#a-delay-that-climbs) until the links have found out, which they do sooner.
+A delay that does climb smoothly, by over 150 ms a second, is what a filling queue looks like, so the rate is still cut for it. But a climb is now only [a suspicion, which the cut tests](../suspicion.md).
+That ended the bug in a drifting delay, which the later sections of this page describe, and in lossless climbs.
 
-**What is left.** A climb that goes on for about a second, to nearly the timeout, outlasts that wait: 6 of 10,000 requests were refused, or up to 4% with 20% loss, when a few writes are left in doubt too. So may a second climb that
-begins within six seconds of the first. On a lossy line whose delay keeps drifting, [one false proof renews itself](#a-drifting-delay-keeps-a-false-proof-alive). That no longer spreads to other nodes.
+**What is left.** A climb to nearly the timeout on a line that also loses 20% costs up to 12 of 6,000 requests, in half of the cases. They miss their deadline while the copies are off.
+And a delay that rises and falls steeply and at random sometimes falls just as a queue would. The journal has the rates.
 
 **Cost.** Where the load does not fit, more requests fail than at `f3c4fdb`. In three runs of the referee's `hard/too-narrow` 1.7 to 2.5% failed,
 against at most 0.1%. On another line that is too narrow 9 to 40% failed, against 5 to 9%. Those runs also had quorum reads, which send more, and the
@@ -25,7 +25,7 @@ two causes were not measured apart.
 
 **Test.** `go test ./internal/sim -v -run OnlyLookFull` has five cases, each of which was seen to fail with the need for proof taken out, and passes
 with it. Case 27 is the first reproduction. `go test ./internal/sim -run ClimbsSteeply` climbs to 290 ms in half a second. That got nearly half of the next 2.5 s of requests refused,
-and now gets none. What is left is shown by `-run ClimbsForLong`, which is marked as expected to fail.
+and now gets none. What is left is shown by `-run ClimbsForLongOnAVeryLossy`, which is marked as expected to fail.
 
 **Review.** Nobody else has tried to break it yet.
 
@@ -106,5 +106,5 @@ A climb of 100 ms has since become a proof again, for [what this did to a lossy 
 | For 70%, with 10% loss | 0 | 12 | 12 |
 | For all, with 30% loss | 0 | 0 | 113 |
 
-**Tests.** `TestOneSteepClimbInADriftingDelayCostsNoRequest` and `TestAVerySteepClimbInADriftingDelayCostsNoRequest` are the first two rows. `TestASteepClimbAsADriftBeginsCostsNoRequest` is the third, and is expected to fail.
-This fix was not shown on real processes.
+**Tests.** `TestOneSteepClimbInADriftingDelayCostsNoRequest` and `TestAVerySteepClimbInADriftingDelayCostsNoRequest` are the first two rows. `TestASteepClimbAsADriftBeginsCostsNoRequest` is the third.
+The test of a suspicion has since replaced this rule, and all three pass.

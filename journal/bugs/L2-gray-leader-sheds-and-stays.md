@@ -8,9 +8,15 @@ takes a leader with lossy or relayed links to them, narrow lines, and 1,000 requ
 **Cause.** The rate of the gray link is cut for its loss, and the leader or the origin sheds for that link. Shedding keeps the entries moving, so
 `guard/fitness.go` finds the leader fit, and no other way is tried.
 
-**Fix.** Since `8b6bcb3` a follower does not keep pace if its direct link is down and its relay is congested, so such a leader hands over. What is
-left is a direct link that is gray but not down: 5 of 240 simulated gray graphs on narrow lines. Not shedding for a link that shows no queue was
-tried, and cured one case of six. The next thing to try is to send a request through another voter when one link is congested and its line is not.
+**Fix.** Since `8b6bcb3` a follower does not keep pace if its direct link is down and its relay is congested, so such a leader hands over. What was
+left was a direct link that is gray but not down: 5 of 240 simulated gray graphs on narrow lines. Not shedding for a link that shows no queue was
+tried, and cured one case of six. Now [any gray link](../suspicion.md#gray-links) fails to keep pace while links nearby are congested, and a voter that needs gray links is not preferred.
+A follower whose leader holds back messages on a gray link sends its requests through another voter.
+
+**What is left.** A link can be bad without counting as gray: in graph 1187 it takes 237 ms and passes only 600 bytes. The leader has a majority without it, and that follower's reads are refused.
+This showed in 3 of 600 graphs, where the bug had shown in 10. `TestAFollowerBehindASlowLinkIsRefusedNoRequest` is marked for it.
+
+The cases below are from before that. Those that shed a write within a second or two of a new fault, before any handover could end it, were not staged again.
 
 Case 6226 of `TestGrayGraphs` showed the same without narrow lines, from `9a5352e` until the cases were drawn anew again. The leader is outside the majority, and its appends crawl. It sheds two writes for 1.5 s
 each, although only 2 to 9 KB wait for its links, because `appendsCongested` also counts all that is uncommitted. Counting only the waiting bytes and other groups' uncommitted ones was tried.
@@ -53,9 +59,8 @@ The fixes of L1, L203, L207 and L208 did not cause it. With other random draws f
 
 **Cost.** An overload that meets a cut link may cost a handover.
 
-**Test.** `go test ./internal/sim -v -run RelayIsChoked` was seen to fail without `8b6bcb3`, and passes with it, on 40 other seeds too. What is left
-is shown by `go test ./internal/sim -v -run OnGrayLinksSheds`, which is marked as expected to fail. It tells this bug from
-[L6](L6-gray-links-fill-the-line.md) only by where the leader is. A case keeps its graph through changes of timing, and graphs 42 and 16 each showed the bug with each of six random draws.
+**Test.** `go test ./internal/sim -v -run RelayIsChoked` was seen to fail without `8b6bcb3`, and passes with it, on 40 other seeds too. The rest
+is tested by `-run OnGrayLinksSheds`, in which most of ten draws failed without the fix.
 
 **Review, by a model.** A reviewer traced case 6226 again, and ran its graph with other random draws. Writes were shed in 8 of 150 draws, and in 4 of 50 at `ebed17e`, so later fixes did not cause it. More often that graph gives the majority
 `UNKNOWN`: in 43 of those 150, and in 21 of those 50. That was not traced, and no test shows it. Nobody else has tried to break `8b6bcb3`.
@@ -73,4 +78,4 @@ The four that were read each had a link that loses 80%, to or from a leader outs
 
 **Test.** `TestAVeryLossyLinkIsNotTakenForAFullLine` failed 24 of 24 cases without the fix (`1313 of 5057 requests failed, on lines that carry any load`), and none of 24 with it. On real processes, 431 of 1,375 requests were refused before, and none of 3,428 now, in one run each.
 
-On narrow lines the bug remains. In graph 42, the copies for the gray links overflow a shallow buffer, as in L6.
+That did not cure graph 42, where the copies for the gray links overflow a shallow buffer. The handover does.
