@@ -57,6 +57,7 @@ An entry is 3 to 8 bytes longer, and a counted deadline 4. The write path gains 
 - **That an entry every 5 s bounds the loss well enough.** A node that had restarted since the last entry was elected, and three failovers of an idle group cost 3 s. A member's restart now makes the leader log its count, and they cost 17 ms.
 - **That `PEXPIRETIME` could go by the earliest date.** It was then up to minutes before the true end. It goes by the latest, and is revised only when it is out by 50 ms. It can still be early just after both of a leader's clocks have stopped, though the key is not.
 - **That each kind of restore could be tested alone.** A restore into another number of groups also passes through the plain one, which then took the time since the backup out again. `TestARestoreCountsTheTimeSinceItsBackup` found that on real processes.
+- **That a follower could read by its own count.** It is behind by however late the last entry came. The promise check caught a `PTTL` that gave more than was left. The leader's answer to a follower's round of reads now carries its count.
 - **That no slew can matter.** The new random test had most oscillators run 2% fast while the wall clocks were slewed ahead, and a key went 13 ms early. No clock in such a group is right, and the manual says so.
 
 ## How it was checked

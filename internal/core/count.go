@@ -25,8 +25,8 @@ type logCount struct {
 	term    uint64
 	elapsed int64
 	at      time.Duration
-	// seen is the last index of the log that has been looked at. Entries up to skipped may not have been, as after a restart or a snapshot.
-	seen, skipped uint64
+	// seen is the last index of the log that has been looked at, or skipped.
+	seen uint64
 	// needed says that the group may hold a counted deadline. Owed says that some member has restarted
 	// since that entry, and would lose the time before its start if it were elected.
 	needed, owed bool
@@ -35,11 +35,11 @@ type logCount struct {
 // countsTTLs reports whether the group is known to be at the level that has a TTL clock.
 func (g *group) countsTTLs() bool { return g.level >= level.Sixth }
 
-// skipCountTo begins the count anew if the log has reached an index by entries that were not seen.
+// skipCountTo begins the count anew if the log has reached an index by entries that were not seen, as in a restart or a snapshot.
 func (g *group) skipCountTo(index uint64) {
 	if c := &g.count; index > c.seen {
 		_, latest := g.Guard.Stopwatch.Read()
-		c.term, c.elapsed, c.at, c.seen, c.skipped = 0, 0, latest, index, index
+		c.term, c.elapsed, c.at, c.seen = 0, 0, latest, index
 	}
 }
 
@@ -80,11 +80,17 @@ func (g *group) countSinceEntry() (elapsed, margin int64) {
 	return elapsed, (latest - c.at + guard.CountError).Milliseconds() + 1 - elapsed
 }
 
-// presentCount is the count for reads.
-func (g *group) presentCount() kv.Count {
-	g.skipCountTo(g.AppliedIndex())
-	elapsed, margin := g.countSinceEntry()
-	return kv.Count{Term: g.count.term, Elapsed: elapsed, Margin: margin, Logged: g.count.elapsed}
+// presentCount is the count for reads, or zero unless the replica leads. A follower's own is behind
+// by however late the last entry reached it, and would give a key more time than it has.
+func (g *group) presentCount() (count kv.Count) {
+	if !g.Guard.Leads() || !g.countsTTLs() {
+		return count
+	}
+	count.Term = g.Term()
+	if count.Elapsed, count.Margin = g.countSinceEntry(); g.count.term == count.Term {
+		count.Elapsed += g.count.elapsed
+	}
+	return count
 }
 
 // countFor puts the count in the header of an entry that is about to be proposed.

@@ -158,3 +158,22 @@ func TestATTLCostsAWriteNoTime(t *testing.T) {
 		}
 	}
 }
+
+// The entry that sets the TTL reaches the follower late, so the follower's own count is behind the leader's.
+func TestAFollowerReadsATTLByItsLeadersCount(t *testing.T) {
+	c := readingCluster(t, sim.Options{})
+	follower := c.Node(2)
+	follower.Pause()
+	l := takeLock(t, c, c.Node(1), 3*time.Second)
+	c.Run(300 * time.Millisecond)
+	follower.Resume()
+	c.Run(time.Second)
+	most, served := l.due+l.took-c.Now(), readCounters(follower).FollowerReads
+	var left int64
+	if _, err := fmt.Sscanf(follower.Ask("PTTL", "{l}key").Reply, ":%d", &left); err != nil || left > most.Milliseconds() || left < most.Milliseconds()-20 {
+		t.Errorf("the follower gives %d ms where %v is left; error: %v", left, most, err)
+	}
+	if counters := readCounters(follower); counters.FollowerReads != served+1 || counters.ReadsPassedOn > 0 {
+		t.Errorf("the follower did not serve the read: %+v", counters)
+	}
+}

@@ -39,6 +39,7 @@ type readRound struct {
 	askedAt time.Duration
 
 	end    replica.Position // of the leader's log; zero until it has answered
+	count  kv.Count         // the leader's then
 	toldAt time.Duration
 
 	cleared bool  // each read knows the entry that it waits for
@@ -186,7 +187,7 @@ func (g *group) clear(r *readRound) bool {
 	if r.cleared = ahead.extend(g.Replica, r.end); r.cleared {
 		r.date = ahead.date
 		for i := range r.waiting {
-			r.waiting[i].index = max(ahead.lastWrite(&r.waiting[i].Request), min(g.count.skipped, r.end.Index))
+			r.waiting[i].index = ahead.lastWrite(&r.waiting[i].Request)
 		}
 	}
 	return r.cleared
@@ -205,7 +206,7 @@ func (g *group) runReleased(r *readRound) {
 		}
 		c.counters.FollowerReads++
 		route := entry.Route{Origin: c.config.Self, Ticket: read.ticket} // no attempt has the number zero
-		g.apply.addRead(Read{route: route, request: read.Request, byFollower: true, notBefore: r.date})
+		g.apply.addRead(Read{route: route, request: read.Request, byFollower: true, notBefore: r.date, count: &r.count})
 		r.running = append(r.running, read.request)
 		return true
 	})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/wire"
@@ -43,10 +44,20 @@ func (c *Core) receiveAboutLogEnd(from cluster.NodeID, kind uint64, r *wire.Read
 		if reads := r.UpTo(math.MaxInt32); r.Close() == nil {
 			g.leader.requests += int(reads)
 			last, commit := g.logEnd(termConfig)
-			c.send(from, link.Data, wire.Append(g.appendQuestion(kindLogEnd, termConfig, mark), last, commit))
+			answer := wire.Append(g.appendQuestion(kindLogEnd, termConfig, mark), last, commit)
+			if count := g.presentCount(); count.Term != 0 {
+				answer = wire.Append(answer, uint64(count.Elapsed), uint64(count.Margin))
+			}
+			c.send(from, link.Data, answer)
 		}
-	} else if last, commit := r.Uint(), r.Uint(); r.Close() == nil {
-		g.receiveLogEnd(from, termConfig, mark, last, commit)
+		return
+	}
+	last, commit, count := r.Uint(), r.Uint(), kv.Count{}
+	if r.More() {
+		count = kv.Count{Term: termConfig.Term, Elapsed: int64(r.Uint()), Margin: int64(r.Uint())}
+	}
+	if r.Close() == nil {
+		g.receiveLogEnd(from, termConfig, mark, last, commit, count)
 	}
 }
 
@@ -60,7 +71,7 @@ func (g *group) logEnd(termConfig guard.TermConfig) (last, commit uint64) {
 
 // receiveLogEnd takes an answer, which serves every round up to the one that asked. The voters
 // must uphold the TermConfig that the leader has checked, so that takes the place of the round's own.
-func (g *group) receiveLogEnd(from cluster.NodeID, termConfig guard.TermConfig, mark, last, commit uint64) {
+func (g *group) receiveLogEnd(from cluster.NodeID, termConfig guard.TermConfig, mark, last, commit uint64, count kv.Count) {
 	g.markDirty().LearnCommit(replica.Position{Term: termConfig.Term, Index: commit})
 	for _, r := range g.following.rounds {
 		switch {
@@ -69,6 +80,7 @@ func (g *group) receiveLogEnd(from cluster.NodeID, termConfig guard.TermConfig, 
 			g.abandon(r)
 		default:
 			r.TermConfig, r.end, r.toldAt = termConfig, replica.Position{Term: termConfig.Term, Index: last}, g.core.node.Now()
+			r.count = count
 		}
 	}
 }

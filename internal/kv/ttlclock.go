@@ -11,10 +11,10 @@ import (
 // counted: an entry says how much its own leader has, since the last entry of the one before. No date moves it,
 // but for the time that a backup has lain. journal/ttl-clock.md has the reasons.
 
-// Count is a moment, in milliseconds. It is at least Elapsed after a term's leader had counted Logged, and at most Margin more.
+// Count is the time that a term's leader has counted, in milliseconds. At least Elapsed has passed, and at most Margin more.
 type Count struct {
-	Term                    uint64
-	Logged, Elapsed, Margin int64
+	Term            uint64
+	Elapsed, Margin int64
 }
 
 // ttlClock is a part of the machine's state. It is zero below the sixth level.
@@ -51,10 +51,8 @@ func (c *ttlClock) at(count Count, unixMilli int64) (now, start int64) {
 	case c.term == restoredTerm:
 		now = max(c.now, unixMilli-c.toDate)
 	case int64(count.Term) == c.term:
-		now = c.base + count.Logged + count.Elapsed
-	case int64(count.Term) < c.term: // this term's leader has yet to log a count
-		now = c.now + count.Elapsed
-	default: // entries that are yet to be applied may have taken the clock anywhere
+		now = c.base + count.Elapsed
+	default: // another leader's count says nothing of this one's, so only the log can judge a deadline
 		now = math.MaxInt64 / 2
 	}
 	return max(c.now, now), max(c.now+c.margin, now+count.Margin)
@@ -64,12 +62,12 @@ func (c *ttlClock) at(count Count, unixMilli int64) (now, start int64) {
 func (c *ttlClock) advance(count Count, unixMilli, earliest, latest int64) {
 	if c.term == restoredTerm {
 		c.now, _ = c.at(count, unixMilli)
-		c.term, c.base = int64(count.Term), c.now-count.Logged
+		c.term, c.base = int64(count.Term), c.now-count.Elapsed
 	}
 	if count.Margin == 0 {
 		return
 	}
-	isFirst, start := c.margin == 0, max(c.now, c.base+count.Logged)+count.Margin
+	isFirst, start := c.margin == 0, max(c.now, c.base+count.Elapsed)+count.Margin
 	c.now, c.margin = start-count.Margin, count.Margin
 	if wanted := min(latest, earliest+widestBounds) - start; isFirst || c.toDate < wanted || c.toDate > latest-start+toDateSlack {
 		c.toDate = wanted + toDateHeadroom

@@ -14,13 +14,13 @@ import (
 
 // counting has a group's leader count elapsed time, from a reading of its own.
 func (g *group) counting(from int64) *group {
-	g.counted = Count{Term: 2, Logged: from, Margin: 1}
+	g.counted = Count{Term: 2, Elapsed: from, Margin: 1}
 	return g
 }
 
 // pass lets some milliseconds go by on both of a group's clocks.
 func (g *group) pass(milliseconds int64) {
-	g.now, g.counted.Logged = g.now+milliseconds, g.counted.Logged+milliseconds
+	g.now, g.counted.Elapsed = g.now+milliseconds, g.counted.Elapsed+milliseconds
 }
 
 // anyTTLCommand mixes the two kinds of deadline, in keys and in the fields of a hash that the sweep visits.
@@ -123,10 +123,10 @@ func TestNoDateMovesACountedDeadline(t *testing.T) {
 	g.wantEndAfter(1000)
 }
 
-// An earlier leader's count must not be added again, and a read cannot know what the entries of a later one will add.
+// An earlier leader's count must not be added again, and a read cannot go by the count of another term.
 func TestEachLeaderGoesOnFromTheLastEntry(t *testing.T) {
 	g := newGroup(t).counting(5000).withTTLs()
-	g.counted = Count{Term: 3, Logged: 300, Margin: 1}
+	g.counted = Count{Term: 3, Elapsed: 300, Margin: 1}
 	g.wantLeft(700)
 	g.machine.SetCount(Count{Term: 4, Margin: 1})
 	read := mustPrepare(t, "GET", "{t}left")
@@ -145,7 +145,7 @@ func TestSlotsTakeTheirTTLsAlong(t *testing.T) {
 		h.target.counted.Margin = 500
 		h.run()
 		h.target.want("0", "EXISTS", "{t}gone")
-		h.target.counted.Logged, h.target.counted.Margin = h.target.counted.Logged+499, 1
+		h.target.counted.Elapsed, h.target.counted.Margin = h.target.counted.Elapsed+499, 1
 		h.target.open(h.target.snapshot())
 		h.target.wantLeft(1001)
 		h.target.want("4501", "PTTL", "{b}own")
