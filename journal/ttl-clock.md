@@ -50,7 +50,17 @@ These are simulated.
 | What a move adds | Nothing | Its pause |
 | An idle group that holds deadlines | Logs nothing | Logs an entry every 5 s |
 
-An entry is 3 to 8 bytes longer, and a counted deadline 4. The write path gains no allocation, and sorts the voters' counts once for each heartbeat. A hash with TTLs does up to two more searches of its tree for each count of its fields. The processor's time was not measured.
+An entry is 3 to 8 bytes longer, and a counted deadline 4. The write path gains no allocation, and sorts the voters' counts once for each heartbeat. A hash with TTLs does up to two more searches of its tree for each count of its fields.
+
+Processor time for each request, summed over three nodes, in microseconds. One group on three shared cores of a busy machine, with its data in memory, and `redis-benchmark -c 50 -n 100000 -r 20000` at a follower. The builds took turns, four times each.
+
+| Build | `SET` | `SET ... PX 600000` |
+| --- | --- | --- |
+| 0.4.0 | 66 (62 to 90) | 81 (67 to 93) |
+| Just before the change | 67 (58 to 80) | 77 (75 to 78) |
+| With it (`735c3fde`) | 72 (70 to 77) | 75 (72 to 83) |
+
+Those are medians and ranges. The ranges overlap, so this shows neither a gain nor a loss, and cannot rule out a cost of a tenth for a plain `SET`.
 
 ## Wrong guesses
 

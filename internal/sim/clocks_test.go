@@ -16,7 +16,7 @@ import (
 func startUnderExpiringKeys(seed int, trace io.Writer, m mode) (*Cluster, *Clients) {
 	o, _ := drawSchedule(seed, theme{replicas: []int{3, 5, 5, 7}, spares: []int{0, 1}})
 	o.Groups, o.Nodes, o.LeaseReads, o.Trace = 1, 0, o.LeaseReads && m.leases, trace
-	if seed%3 == 1 {
+	if o.Level == 0 && seed%3 == 1 {
 		o.Level = level.Fifth // which turns a TTL into a date
 	}
 	c := New(o)
