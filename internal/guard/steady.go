@@ -204,12 +204,10 @@ func (c *Clock) settle(agreed timeBounds) {
 	case s.jump > 0:
 		// A monotonic clock can stop, but not run ahead. So the furthest time that a voter proves is the best,
 		// and none is earlier than a time that a group had reached before.
-		s.jump = max(0, min(s.jump, wall-s.reached))
-		for _, m := range c.others {
-			if m.Heard() && c.newest.IsVoter(m.ID) {
-				s.jump = max(0, min(s.jump, wall-max(steady, s.provedBy(m.Peer))))
-			}
-		}
+		s.jump = max(0, wall-max(steady, s.reached, c.furthestProved()))
+	case s.jump < 0 && c.furthestProved() > steady+closeAgreement:
+		// That holds too while the wall clock is behind. TTLs then begin by steady times alone, which may lag by no more than this.
+		s.jump = wall - c.furthestProved()
 	case s.set && s.jump == 0, !isClose:
 	case s.outrun && steady+closeAgreement < agreed.earliest: // this group has believed a jump
 	case steady < agreed.earliest || steady > agreed.latest:
@@ -220,6 +218,17 @@ func (c *Clock) settle(agreed timeBounds) {
 	default:
 		s.set = true
 	}
+}
+
+// furthestProved is the latest steady time that any other voter proves.
+func (c *Clock) furthestProved() time.Duration {
+	furthest := never
+	for _, m := range c.others {
+		if m.Heard() && c.newest.IsVoter(m.ID) {
+			furthest = max(furthest, c.node.steady.provedBy(m.Peer))
+		}
+	}
+	return furthest
 }
 
 // Jump is the least by which a majority of the voters' wall clocks are ahead of the steady

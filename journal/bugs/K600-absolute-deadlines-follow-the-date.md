@@ -5,9 +5,6 @@
 **How it showed.** It is what remains of [K25](K25-three-clocks-jump-ahead.md), [N200](N200-slewed-clocks-expire-keys.md) and [K400](K400-rebooted-voters-follow-two-slow-clocks.md), now that relative TTLs [count elapsed time](../ttl-clock.md).
 A key with `PXAT` goes early if most clocks are ahead as a majority reboots, or gain slowly. It goes late, until `accept-clocks`, if they are all rightly stepped ahead. A TTL that was set before `finalize` is such a deadline too.
 
-Below level 6 a relative TTL can also be short while all the wall clocks are far behind and machines freeze in turn. Case 166 of `TestWallClocksThatJumpTogether`, when it was once run at level 5 with seven voters, gave one 191 ms too little.
-By reading, the steady time then lags by more than the second that is allowed for. That was not traced further, and has no test of its own. `finalize` ends it.
-
 **Cause.** Only a wall clock can say whether a date has come. Those three files give the pairs of runs that look alike to every node, and one of each pair must go wrong.
 
 **What was tried.** [The TTL clock](../ttl-clock.md#options) says why such a deadline is not converted as it is written, and what happens without the steady time.
