@@ -157,7 +157,7 @@ func (r *Regrouping) Finish() {
 	s.keys.Flushed = s.keys.Version // since the notes of removed keys are not kept
 	var clocks keyspace.SlotClocks
 	for _, c := range r.slotReadings { // the new TTL clock will begin at the first date
-		clocks = withSlotClock(clocks, keyspace.SlotClock{First: c.first, Last: c.last, Lead: c.reading - c.date, Floor: c.reading})
+		clocks = withSlotClock(clocks, keyspace.SlotClock{First: c.first, Last: c.last, Lead: c.reading - c.latest, Floor: c.reading})
 	}
 	if len(clocks) > 0 {
 		s.ttl = ttlClock{term: restoredTerm, margin: 1}

@@ -17,8 +17,19 @@ var slotClocksKey = []byte{keyspace.SpaceSlotClocks}
 type slotReading struct {
 	first, last int
 	reading     int64
-	// date is when that was, if they come from a backup. In a move it is zero, and the time in transit does not count.
-	date int64
+	// If they come from a backup, these say when that was. They differ only if its group was holding against a step of the
+	// clocks: one is then by the wall clocks, and the other by the steady time. In a move both are zero, and the time in transit does not count.
+	date, latest int64
+}
+
+// ageAt returns the time since a backup, given the present bounds on the date. A step of the clocks is in one of the two
+// bounds, or passes from one to the other as it is accepted. So each is compared with its like, and the lesser gain counts.
+func (r slotReading) ageAt(earliest, latest int64) int64 {
+	byEarliest, byLatest := earliest-r.date, latest-r.latest
+	if min(byEarliest, byLatest) < -2*widestBounds { // that bound has gone back, and says nothing
+		return max(0, byEarliest, byLatest)
+	}
+	return max(0, min(byEarliest, byLatest))
 }
 
 // readSlotClocks returns the readings of some slots, with their dates if they are dated.
@@ -29,7 +40,7 @@ func (m *Machine) readSlotClocks(slots *cluster.SlotSet, dated bool) (readings [
 			c := m.slotClocks.Of(first)
 			r := slotReading{first: first, last: min(last, c.Last), reading: c.At(ttl.now)}
 			if dated {
-				r.date = r.reading - c.Lead + m.state.latestToDate()
+				r.date, r.latest = r.reading-c.Lead+ttl.toDate-m.state.clientIDs.lag, r.reading-c.Lead+m.state.latestToDate()
 			}
 			readings, first = append(readings, r), r.last+1
 		}
@@ -53,7 +64,7 @@ func (m *Machine) takeSlotClocks(readings []slotReading) {
 	for _, r := range readings {
 		lead := r.reading - ttl.now - ttl.margin
 		if r.date != 0 {
-			lead += max(0, m.state.clock-m.state.clientIDs.lag-r.date)
+			lead += r.ageAt(m.state.clock, m.state.clock+m.state.uncertainty)
 		}
 		clocks = withSlotClock(clocks, keyspace.SlotClock{First: r.first, Last: r.last, Lead: lead, Floor: lead + ttl.now + ttl.margin})
 	}
@@ -101,14 +112,14 @@ func loadSlotClocks(get getter) (clocks keyspace.SlotClocks, _ error) {
 func appendSlotReadings(b []byte, readings []slotReading) []byte {
 	b = wire.Append(b, uint64(len(readings)))
 	for _, r := range readings {
-		b = wire.Append(b, uint64(r.first), uint64(r.last), uint64(r.reading), uint64(r.date))
+		b = wire.Append(b, uint64(r.first), uint64(r.last), uint64(r.reading), uint64(r.date), uint64(r.latest))
 	}
 	return b
 }
 
 func readSlotReadings(r *wire.Reader) (readings []slotReading) {
 	for range r.UpTo(cluster.Slots) {
-		readings = append(readings, slotReading{readSlot(r), readSlot(r), int64(r.UpTo(math.MaxInt64)), int64(r.Uint())})
+		readings = append(readings, slotReading{readSlot(r), readSlot(r), int64(r.UpTo(math.MaxInt64)), int64(r.Uint()), int64(r.Uint())})
 	}
 	return readings
 }

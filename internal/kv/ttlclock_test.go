@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -195,6 +196,36 @@ func TestRestoredKeysKeepTheirExpiryTimes(t *testing.T) {
 				g.wantEndAfter(1000 - later + toDateHeadroom)
 			})
 		}
+	}
+}
+
+// K603. The bounds on the date are wide while a group holds against a step of the clocks. The backup is 5 s old.
+func TestRestoringIntoALiveGroupCountsNoStepOfTheClocks(t *testing.T) {
+	const step, age = 300_000, 5000
+	for name, stage := range map[string]struct{ widthThen, widthNow, lag, leap int64 }{
+		"ahead before the backup":     {widthThen: step, widthNow: step},
+		"back before the backup":      {widthThen: widestBounds, widthNow: widestBounds, lag: step},
+		"back, into a new group":      {widthThen: widestBounds, widthNow: step + widestBounds, lag: step, leap: -step},
+		"ahead after the backup":      {widthNow: step},
+		"ahead, and since accepted":   {widthThen: step, leap: step},
+		"ahead, and since taken back": {widthThen: step},
+	} {
+		t.Run(name, func(t *testing.T) {
+			saved, h := newGroup(t).counting(0), newHandover(t)
+			saved.margin = stage.widthThen
+			saved.withTTLs().want("OK", "SET", "{t}long", "v", "PX", fmt.Sprint(age+10_000))
+			h.Epoch, h.target.margin = 7, stage.widthNow
+			h.target.open(NewStoreAt(level.Newest)) // which knows no earlier date
+			h.target.counting(1 << 30).now = saved.now + age + stage.leap
+			saved.machine.SetIDLag(stage.lag)
+			h.toTarget(h.Open())
+			restoring := NewRestoring(level.Newest, testRetention, func(p *MigrationBatch) error { h.toTarget(h.Deliver(p)); return nil })
+			h.target.check(errors.Join(restoring.Take(h.Slots, false, saved.backUp), restoring.Finish(0)))
+			h.target.want("0", "EXISTS", "{t}left")
+			if left, _ := strconv.Atoi(h.target.do("PTTL", "{t}long")); left < 10_000 || left > 10_000+widestBounds+toDateSlack {
+				t.Errorf("a key has %d ms left, want 10000 or a little more", left)
+			}
+		})
 	}
 }
 
