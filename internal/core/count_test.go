@@ -177,3 +177,15 @@ func TestAFollowerReadsATTLByItsLeadersCount(t *testing.T) {
 		t.Errorf("the follower did not serve the read: %+v", counters)
 	}
 }
+
+// K604. The leader's wall clock cannot hold its oscillator back, so the other voters' monotonic clocks must.
+func TestASlewOfAllClocksLetsNoFastLeaderShortenATTL(t *testing.T) {
+	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+	c.Leader(0).SetClockRate(1.02)
+	l := takeLock(t, c, c.Leader(0), 5*time.Second)
+	for ahead := time.Duration(0); ahead < 320*time.Millisecond; ahead += 80 * time.Microsecond {
+		setWalls(c.Nodes(), ahead)
+		c.Run(time.Millisecond)
+	}
+	l.expectEnd(20 * time.Millisecond)
+}

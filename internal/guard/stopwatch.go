@@ -38,11 +38,14 @@ type peerCount struct {
 	heardAt     time.Duration // by this node's count
 }
 
-// hear goes by whichever of the peer's clocks has gained more, since its monotonic clock may have stopped or begun
-// anew. That is safe: a peer only limits this node's own count.
-func (c *peerCount) hear(n *Node, b Heartbeat) {
-	wall := time.Duration(b.Wall) * time.Microsecond
-	*c = peerCount{total: c.total + max(0, b.Stamp-c.stamp, wall-c.wall), stamp: b.Stamp, wall: wall, heardAt: n.count.total}
+// hear goes by the peer's monotonic clock, since one time service may speed up all the wall clocks. A new
+// process may have a new monotonic clock, so its wall clock bridges the gap. That only limits this node's own count.
+func (c *peerCount) hear(n *Node, b Heartbeat, isNewProcess bool) {
+	gain, wall := b.Stamp-c.stamp, time.Duration(b.Wall)*time.Microsecond
+	if isNewProcess {
+		gain = max(0, gain, wall-c.wall)
+	}
+	*c = peerCount{total: c.total + gain, stamp: b.Stamp, wall: wall, heardAt: n.count.total}
 	n.heartbeatsHeard++
 }
 
