@@ -20,19 +20,19 @@ type claim struct {
 	owner         uint64 // the consumer's number, once it has claimed something
 	claimed, gone []streamID
 
-	isPage  bool // it may end early
-	spentAt int  // what the meter had spent when it began
-	tried   bool
+	isPage  bool   // it may end early
+	spentAt int    // what the meter had spent when it began
+	mayEnd  bool   // a caller can tell from the reply so far that there may be more
 	listed  []byte // a page lists each entry as it is claimed, since only that shows what it costs
 }
 
 // A page of claims takes about this much work, which leaves enough to write the tree's changed pages.
 const claimPageWork = work.Max / 4
 
-// tryIfRoom is try, unless the page is full. Its first entry always fits, so a caller that goes on makes progress.
+// tryIfRoom is try, unless the page is full. It never is before the caller has made progress that it can see.
 func (c *claim) tryIfRoom(x *execution, id streamID) bool {
 	s, before := c.group.stream, len(c.claimed)
-	if c.isPage && c.tried {
+	if c.isPage && c.mayEnd {
 		due := len(c.listed) * work.PriceByteWritten
 		if !c.justID {
 			due += int(s.Bytes(s.entry(id))) * (work.PriceByteRead + work.PriceByteReplied + work.PriceByteWritten)
@@ -42,7 +42,7 @@ func (c *claim) tryIfRoom(x *execution, id streamID) bool {
 		}
 	}
 	c.try(id, x.Now)
-	if c.tried = true; c.isPage && len(c.claimed) > before {
+	if c.mayEnd = c.mayEnd || len(c.claimed) > 0; c.isPage && len(c.claimed) > before {
 		start := len(x.reply)
 		_ = c.list(x, id) // a reply that is too long stays so, and is refused at the command's end
 		c.listed, x.reply = append(c.listed, x.reply[start:]...), x.reply[:start]
@@ -204,7 +204,7 @@ func claimIdle(x *execution, args [][]byte) (err error) {
 		if !c.tryIfRoom(x, next) {
 			break
 		}
-		next = c.group.nextPending(next.keyAfter())
+		next, c.mayEnd = c.group.nextPending(next.keyAfter()), true // the cursor has moved
 	}
 	x.arrayOf(3)
 	x.streamID(next)

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -70,6 +71,23 @@ func TestLargePendingEntriesComeInPages(t *testing.T) {
 		if claimed += len(page); len(page) == 0 || len(g.rows("XPENDING s g - + 100 ann")) != claimed {
 			t.Fatalf("a page of %d took the claims to %d", len(page), claimed)
 		}
+	}
+}
+
+// I609: an empty page tells the caller to stop, so entries that are not idle must not use one up.
+func TestAPageOfClaimsIsEmptyOnlyIfNoEntryIsIdle(t *testing.T) {
+	const count, busy, idle = 25_000, 4000, 4000
+	g := newGroupWithPending(t, count, 1, 1, 1)
+	var ids []string
+	for i := range busy + idle {
+		ids = append(ids, fmt.Sprint(1+i*7919%count))
+	}
+	g.now += 1000
+	for some := range slices.Chunk(ids[:busy], 100) { // scattered claims are the dearest to pass over
+		g.rows("XCLAIM s g bob 0 %s JUSTID", strings.Join(some, " "))
+	}
+	if page := g.rows("XCLAIM s g ann 500 %s JUSTID", strings.Join(ids, " ")); len(page) == 0 || len(page) == idle {
+		t.Errorf("%d of the %d idle entries were claimed; want a page of them", len(page), idle)
 	}
 }
 
