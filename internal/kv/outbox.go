@@ -90,20 +90,20 @@ func (m *Machine) TakeGrownBacklogs() (slots []uint16) {
 }
 
 // enqueue puts messages in a backlog, and returns their number. It needs no client, and refuses nothing: if there is no room,
-// it returns zero, and the slot's subscribers are closed in the place of those messages. The caller saves the outbox.
+// the slot's subscribers are closed in the place of those messages. The number is then one that the report of that loss
+// will be the first to reach, so that no later message of the same connection overtakes it. The caller saves the outbox.
 //
 // A backlog may grow only while it is smaller than the room that is left, so those that are stuck leave some for the others.
-func (x *execution) enqueue(outbox *keyspace.Outbox, backlog *keyspace.Backlog, item queueItem) (number int64) {
+func (x *execution) enqueue(outbox *keyspace.Outbox, backlog *keyspace.Backlog, item queueItem) (number int64, kept bool) {
 	defer backlog.Save()
 	switch {
 	case len(item.messages) == 0, backlog.Dropped == 0 && backlog.Bytes < outboxBytes-outbox.Bytes:
-		return x.push(outbox, backlog, item)
+		return x.push(outbox, backlog, item), true
 	case backlog.IsEmpty():
-		x.push(outbox, backlog, queueItem{messages: lossOf(backlog.Slot)})
-	default:
-		backlog.Dropped++ // trimOutbox will report the loss, once for all of them
+		return x.push(outbox, backlog, queueItem{messages: lossOf(backlog.Slot)}), false
 	}
-	return 0
+	backlog.Dropped++ // trimOutbox will report the loss, once for all of them
+	return backlog.LastNumber + 1, false
 }
 
 // push numbers an item by the time, so a group that has lost the end of its log does not give out the same numbers again.
@@ -139,8 +139,9 @@ func (x *execution) queueAnnounced() error {
 			x.post(slot, messages[slot])
 			continue
 		}
-		if number := x.enqueue(&outbox, &backlog, queueItem{after: after[slot], messages: messages[slot]}); number != 0 {
-			queued, followed = append(queued, MessageID{Slot: slot, Number: number}), append(followed, after[slot]...)
+		number, kept := x.enqueue(&outbox, &backlog, queueItem{after: after[slot], messages: messages[slot]})
+		if queued = append(queued, MessageID{Slot: slot, Number: number}); kept {
+			followed = append(followed, after[slot]...)
 		}
 		usesOutbox = true
 		x.Meter.Extend(x.Meter.Spent() - spent) // as for a script's commands, so it may publish on thousands of slots

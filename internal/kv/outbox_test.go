@@ -1,11 +1,14 @@
 package kv
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/level"
 )
@@ -149,20 +152,49 @@ func TestAWritePostsInItsOwnSlotUnlessThatWouldOvertake(t *testing.T) {
 
 func TestAFullBacklogClosesItsSubscribersAndLeavesRoomForOthers(t *testing.T) {
 	source, target, large := newGroup(t), newGroup(t), strings.Repeat("x", MaxValue)
-	kept := 0
 	for range 2 * outboxBytes / MaxValue {
-		if source.publish(1, "news", large).Number != 0 {
-			kept++
-		}
+		source.publish(1, "news", large)
 	}
-	if other := source.publish(1, "{b}", large); kept != outboxBytes/2/MaxValue || other.Number == 0 {
-		t.Fatalf("%d messages were kept, and another slot's got %+v", kept, other)
-	}
-	for range kept {
+	target.wantDelivery(source.excerpt(source.publish(1, "{b}", large).Slot), 1, "xxxxxxxx")
+	for range outboxBytes / 2 / MaxValue {
 		source.trim(target.wantDelivery(source.excerpt(0), 1, "xxxxxxxx"))
 	}
 	source.publish(1, "news", "later")
 	target.wantDelivery(source.excerpt(0), 1, "lost later")
+}
+
+// A611: the source cannot trim, as when its disks are full, and the same connection publishes through another group.
+func TestNoMessageOvertakesTheReportOfOneThatWasDropped(t *testing.T) {
+	source, other, target, large := newGroup(t), newGroup(t), newGroup(t), strings.Repeat("x", MaxValue)
+	const kept = outboxBytes / 2 / MaxValue
+	var last MessageID
+	for range kept + 1 {
+		last = cmp.Or(source.publish(1, "news", large), last)
+	}
+	other.publish(2, "news", "later", last)
+	var marks InboxMarks
+	for i := range int64(kept) {
+		excerpt, _ := ReadExcerpt(source.submit(ReadBacklog(0, source.excerpt(0).first+i)))
+		marks = target.wantDelivery(&excerpt, 1, "xxxxxxxx")
+	}
+	target.wantDelivery(other.excerpt(0), 2, "")
+	for range kept {
+		source.trim(marks)
+	}
+	target.wantDelivery(source.excerpt(0), 1, "lost later")
+}
+
+// The second target stands for the first after restore-groups, which keeps no inbox.
+func TestAMessageDoesNotWaitForOneThatALostInboxHadPosted(t *testing.T) {
+	source, other, target, restored := newGroup(t), newGroup(t), newGroup(t), newGroup(t)
+	first := source.publish(1, "news", "old")
+	source.trim(target.wantDelivery(source.excerpt(0), 1, "old"))
+	other.publish(2, "news", "new", first)
+	var symptom error
+	if _, texts := restored.posts(other.excerpt(0).Delivery(2)); len(texts) == 0 {
+		symptom = errors.New("the message waits for one that its source has trimmed")
+	}
+	knownbug.Expect(t, "A610", symptom)
 }
 
 func TestAGroupThatHasLostItsLogsEndLosesNoLaterMessageInSilence(t *testing.T) {
