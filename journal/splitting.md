@@ -32,6 +32,7 @@ Those are the tests that touch each change, and not all of them. The simulator r
 | `storage/wal` | `Store` | A disk of two methods beyond the file system's, and a seal of one. Its records are now private. |
 | `storage/datadir` | `Store` | A disk, and a function that guards a write. It takes a replay of the log, and returns a verdict. |
 | `divergence` | `core.group` | A host of eleven methods. It holds the replica, and not the core. |
+| `apply` | `core` | It takes `Work` and returns a `Result`. The outcomes of an attempt went to `entry`. |
 
 The review would have put the tracker in `dispute`. But `storage` imports that for its records, and the tracker needs the whole replica, so the rules and their use are two packages.
 

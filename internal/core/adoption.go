@@ -61,7 +61,7 @@ func (l *leaderState) followLastMigrationBatch() {
 func (g *group) endLateAdoption() {
 	if a := &g.leader.adoption; g.core.node.Awake() >= a.endsAt {
 		for _, r := range a.early.takeAll() {
-			g.reply(r.route, wrongGroup, nil)
+			g.reply(r.route, entry.WrongGroup, nil)
 		}
 	}
 }

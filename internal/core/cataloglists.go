@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/catalog"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
@@ -87,12 +88,12 @@ func (c *Catalog) receiveQuestion(from cluster.NodeID, r *wire.Reader) {
 	read, err := catalog.Prepare(catalog.ReadList(q.group)...)
 	invariant.Check(err == nil, "the catalog's own read was refused")
 	// Only a leader can park a read, so this one waits for the disk.
-	g.markDirty().apply.addRead(Read{route: q.route(), request: read, permitted: true, fetched: true})
+	g.markDirty().apply.addRead(apply.Read{Route: q.route(), Request: read, Permitted: true, Fetched: true})
 }
 
 // listRead takes the result of that read.
-func (c *Catalog) listRead(route entry.Route, outcome outcome, reply []byte) {
-	if outcome != answered {
+func (c *Catalog) listRead(route entry.Route, outcome entry.Outcome, reply []byte) {
+	if outcome != entry.Answered {
 		return
 	}
 	if list, err := catalog.ParseList(reply); err == nil {

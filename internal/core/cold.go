@@ -6,7 +6,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -46,7 +48,7 @@ type fetch struct {
 	request   kv.Request
 	lookahead *kv.Lookahead // or else this: see drivenMove.Lookahead
 	ended     bool
-	reads     []Read
+	reads     []apply.Read
 	since     time.Duration // when the first of those came
 	movedAt   time.Duration // when it was last seen to make progress
 }
@@ -58,21 +60,21 @@ func (c *coldReads) init(s *shared) {
 	}
 }
 
-func (c *coldReads) park(g *group, reads []Read) {
+func (c *coldReads) park(g *group, reads []apply.Read) {
 	for _, read := range reads {
-		if read.reruns > 0 {
+		if read.Reruns > 0 {
 			g.rerun(read)
 			continue
 		}
-		if c.counters.ColdReads++; c.reads == maxHeld || c.bytes+len(read.request.Body) > maxHeldBytes {
-			g.turnAway(read, busy)
+		if c.counters.ColdReads++; c.reads == maxHeld || c.bytes+len(read.Request.Body) > maxHeldBytes {
+			g.turnAway(read, entry.Busy)
 			continue
 		}
-		f := c.fetchOf(g, read.term, &read.request, read.permitted)
+		f := c.fetchOf(g, read.Term, &read.Request, read.Permitted)
 		if len(f.reads) == 0 {
 			f.since = c.node.Awake()
 		}
-		f.reads, c.reads, c.bytes = append(f.reads, read), c.reads+1, c.bytes+len(read.request.Body)
+		f.reads, c.reads, c.bytes = append(f.reads, read), c.reads+1, c.bytes+len(read.Request.Body)
 		c.begin()
 	}
 }
@@ -81,12 +83,12 @@ func (c *coldReads) park(g *group, reads []Read) {
 const maxReruns = 500
 
 // rerun puts a read behind the group's other work. It has given up among deleted keys, and will not pass those again.
-func (g *group) rerun(read Read) {
+func (g *group) rerun(read apply.Read) {
 	switch {
-	case !g.leadsIn(read.term):
-		g.turnAway(read, noLeader)
-	case read.reruns > maxReruns:
-		g.turnAway(read, busy)
+	case !g.leadsIn(read.Term):
+		g.turnAway(read, entry.NoLeader)
+	case read.Reruns > maxReruns:
+		g.turnAway(read, entry.Busy)
 	default:
 		g.markDirty().apply.addRead(read)
 	}
@@ -140,24 +142,24 @@ func (rs *Replicas) Fetched(lane int) {
 		c.giveUp(f)
 	}
 	for _, read := range c.take(f) {
-		read.fetched = true
+		read.Fetched = true
 		f.group.markDirty().apply.addRead(read)
 	}
 	c.begin()
 }
 
-func (c *coldReads) take(f *fetch) (reads []Read) {
+func (c *coldReads) take(f *fetch) (reads []apply.Read) {
 	for _, read := range f.reads {
-		c.reads, c.bytes = c.reads-1, c.bytes-len(read.request.Body)
+		c.reads, c.bytes = c.reads-1, c.bytes-len(read.Request.Body)
 	}
 	reads, f.reads = f.reads, nil
 	return reads
 }
 
 func (c *coldReads) giveUp(f *fetch) {
-	why := noLeader
+	why := entry.NoLeader
 	if f.stillLed() {
-		why = busy
+		why = entry.Busy
 	}
 	for _, read := range c.take(f) {
 		f.group.turnAway(read, why)
@@ -165,11 +167,11 @@ func (c *coldReads) giveUp(f *fetch) {
 }
 
 // turnAway refuses a read that the state machine has given back, and ends its permit if it has one.
-func (g *group) turnAway(read Read, why outcome) {
-	if g.apply.readingCostly = g.apply.readingCostly && !read.permitted; why == busy {
-		g.shed(read.route)
+func (g *group) turnAway(read apply.Read, why entry.Outcome) {
+	if g.apply.readingCostly = g.apply.readingCostly && !read.Permitted; why == entry.Busy {
+		g.shed(read.Route)
 	} else {
-		g.reply(read.route, why, nil)
+		g.reply(read.Route, why, nil)
 	}
 }
 

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/replica"
-	"github.com/tarrow/holdfast/internal/wire"
 )
 
 // The running hash covers what a replica writes, and not what it holds afterwards. So a
@@ -21,13 +21,6 @@ const (
 	// It lets the first begin, so that World.Digesting can hold up the second.
 	comparisonRest = time.Second
 )
-
-// Comparison is an entry at which a replica must digest its data.
-type Comparison struct {
-	Index uint64
-	// Requested means that an operator waits for it, and may want to see the data itself.
-	Requested bool
-}
 
 // comparisonState is one group's need of a comparison.
 type comparisonState struct {
@@ -47,7 +40,7 @@ type comparisonState struct {
 }
 
 // noteStep runs on every replica, so that whichever leads next knows that a raise is still owed its comparison.
-func (s *comparisonState) noteStep(result *Result, wasRaised bool) {
+func (s *comparisonState) noteStep(result *apply.Result, wasRaised bool) {
 	if o := result.Ownership; o != nil && o != s.ownership {
 		s.ownership, s.moved = o, o.Move == nil
 	}
@@ -132,11 +125,4 @@ func (rs *Replicas) Compare(id cluster.GroupID) (index uint64, err error) {
 		return g.proposeComparison(true), nil
 	}
 	return 0, nil
-}
-
-// applyComparison ends the step, so that the world finds the data as of this very entry.
-func (e *Executor) applyComparison(index uint64, header entry.Header, body *wire.Reader, out *Result) error {
-	e.machine.NoteComparison(header.UnixMilli)
-	out.Comparison = Comparison{Index: index, Requested: entry.ReadComparison(body)}
-	return body.Close()
 }

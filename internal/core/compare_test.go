@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
@@ -83,13 +83,13 @@ func TestASnapshotIsFollowedByAComparison(t *testing.T) {
 }
 
 func TestAStepEndsAtAComparison(t *testing.T) {
-	var work core.Work
+	var work apply.Work
 	for i, data := range [][]byte{nil, entry.NewComparison(1000, true), nil} {
 		work.Entries = append(work.Entries, &raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(2 + i)), Data: data})
 	}
-	executor, _ := core.NewExecutor(1, kv.NewStoreAt(level.Newest), time.Minute)
+	executor, _ := apply.NewExecutor(1, kv.NewStoreAt(level.Newest), time.Minute)
 	out, err := executor.Step(&work)
-	if at, _ := out.Applied(); err != nil || at.Index != 3 || !out.More || out.Comparison != (core.Comparison{Index: 3, Requested: true}) {
+	if at, _ := out.Applied(); err != nil || at.Index != 3 || !out.More || out.Comparison != (apply.Comparison{Index: 3, Requested: true}) {
 		t.Fatalf("the step reached %v, with %+v (error: %v)", at, out.Comparison, err)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
-	"github.com/tarrow/holdfast/internal/wire"
 )
 
 // While a replica digests its data, it also holds the stored counts against that data. Sound data needs no entry.
@@ -31,13 +30,4 @@ func (g *group) proposeCorrection() {
 		g.leader.comparisonIndex = g.Propose(entry.NewCorrection(state.correction))
 		state.correction, state.wanted = nil, state.wanted || state.correction.IsFull()
 	}
-}
-
-func (e *Executor) applyCorrection(body *wire.Reader) error {
-	correction := kv.ReadCorrection(body)
-	if err := body.Close(); err != nil {
-		return err
-	}
-	e.unhashed = true
-	return e.machine.Correct(correction)
 }

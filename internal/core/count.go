@@ -15,10 +15,6 @@ import (
 // TTL clock (kv/ttlclock.go). An entry arrives after it was proposed, so from each entry to the next the clock gains no more
 // than has passed. That holds whichever replica leads, and also if its clocks have stood still, so a write need not ask anyone the time.
 
-// countEveryMilli is how often an idle group that holds deadlines logs its count.
-// The time since the last entry is lost if all its replicas stop.
-const countEveryMilli = 5000
-
 // logCount ties the last dated entry of a replica's log to its stopwatch.
 type logCount struct {
 	// The entry's leader had counted elapsed milliseconds in its term, no later than the stopwatch read at.

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"github.com/tarrow/holdfast/internal/apply"
+	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -14,12 +16,12 @@ func (o *Origin) seesEveryAttempt(r *request) bool {
 }
 
 // closeIfExpired takes an answer of this node's replica.
-func (g *group) closeIfExpired(a Answer) {
+func (g *group) closeIfExpired(a apply.Answer) {
 	o := &g.core.Origin
-	if a.outcome != refused || a.route.Origin != o.config.Self || !kv.IsExpiredID(a.reply) {
+	if a.Outcome != entry.Refused || a.Route.Origin != o.config.Self || !kv.IsExpiredID(a.Reply) {
 		return
 	}
-	if r := o.byTicket[a.route.Ticket]; r != nil && r.group == g.id && o.seesEveryAttempt(r) {
-		o.finish(r, a.reply, Refused)
+	if r := o.byTicket[a.Route.Ticket]; r != nil && r.group == g.id && o.seesEveryAttempt(r) {
+		o.finish(r, a.Reply, Refused)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
@@ -206,7 +207,7 @@ func (g *group) runReleased(r *readRound) {
 		}
 		c.counters.FollowerReads++
 		route := entry.Route{Origin: c.config.Self, Ticket: read.ticket} // no attempt has the number zero
-		g.apply.addRead(Read{route: route, request: read.Request, byFollower: true, notBefore: r.date, count: &r.count})
+		g.apply.addRead(apply.Read{Route: route, Request: read.Request, ByFollower: true, NotBefore: r.date, Count: &r.count})
 		r.running = append(r.running, read.request)
 		return true
 	})
@@ -239,27 +240,27 @@ func (g *group) passOn(r *request) {
 
 // passOnUnserved takes out of a result the reads that a follower's state machine has given back.
 // Only a leader can put one in the log or give it a permit, and the leader's memory is likelier to hold a cold key.
-func (g *group) passOnUnserved(result *Result) {
+func (g *group) passOnUnserved(result *apply.Result) {
 	for _, read := range result.ColdReads {
-		if read.byFollower {
+		if read.ByFollower {
 			g.core.cold.warm(g, read)
 		}
 	}
-	for _, reads := range []*[]Read{&result.NeedLog, &result.CostlyReads, &result.ColdReads} {
-		*reads = slices.DeleteFunc(*reads, func(read Read) bool {
-			if read.byFollower {
-				g.passOn(g.core.Origin.byTicket[read.route.Ticket])
+	for _, reads := range []*[]apply.Read{&result.NeedLog, &result.CostlyReads, &result.ColdReads} {
+		*reads = slices.DeleteFunc(*reads, func(read apply.Read) bool {
+			if read.ByFollower {
+				g.passOn(g.core.Origin.byTicket[read.Route.Ticket])
 			}
-			return read.byFollower
+			return read.ByFollower
 		})
 	}
 }
 
 // warm fetches a read's data for the sake of later ones, if that leaves lanes for the reads that wait.
-func (c *coldReads) warm(g *group, read Read) {
+func (c *coldReads) warm(g *group, read apply.Read) {
 	if last := len(c.freeLanes) - 1; last >= MaxFetches/2 {
 		lane := c.freeLanes[last]
 		c.running[lane], c.freeLanes = &fetch{fetchKey: fetchKey{group: g}, movedAt: c.node.Awake()}, c.freeLanes[:last]
-		c.world.Fetch(g.id, lane, kv.Prefetch{Request: read.request, UnixMilli: g.Guard.Clock.Time()})
+		c.world.Fetch(g.id, lane, kv.Prefetch{Request: read.Request, UnixMilli: g.Guard.Clock.Time()})
 	}
 }

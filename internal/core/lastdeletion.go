@@ -43,7 +43,7 @@ func (g *group) mayDeleteWithoutRoom(write *kv.Request) bool {
 
 func (g *group) deleteWithoutRoom(route entry.Route, write *kv.Request) {
 	if g.isTooLate(route) {
-		g.reply(route, expired, nil)
+		g.reply(route, entry.Expired, nil)
 		return
 	}
 	l := g.markDirty().leading()

@@ -36,12 +36,12 @@ func (g *group) refusesStep(route entry.Route, req *kv.Request) bool {
 		return false
 	}
 	if g.AppliedIndex() < g.Leader.FirstIndex() {
-		g.reply(route, noLeader, nil)
+		g.reply(route, entry.NoLeader, nil)
 		return true
 	}
 	refusal := g.ownership.CheckStep(req)
 	if refusal != nil {
-		g.reply(route, refused, refusal)
+		g.reply(route, entry.Refused, refusal)
 	}
 	return refusal != nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
 )
@@ -56,7 +57,7 @@ type backlog struct {
 }
 
 // noteOutbox takes a result of the state machine. A new leader gets one for the first entry of its term.
-func (g *group) noteOutbox(result *Result) {
+func (g *group) noteOutbox(result *apply.Result) {
 	if !result.HasOutbox || !g.Guard.Leads() {
 		return
 	}

@@ -78,9 +78,9 @@ func (g *group) refusesPost(route entry.Route, req *kv.Request) bool {
 	case !req.Write || g.level >= level.Fifth || !req.IsPost():
 		return false
 	case g.level == 0:
-		g.reply(route, noLeader, nil)
+		g.reply(route, entry.NoLeader, nil)
 	default:
-		g.reply(route, refused, kv.RefuseAsWrite())
+		g.reply(route, entry.Refused, kv.RefuseAsWrite())
 	}
 	return true
 }

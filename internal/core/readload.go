@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/apply"
+)
 
 // This decides whether a follower should serve its clients' reads, or whether the leader would be quicker. No answer depends on it.
 
@@ -64,7 +68,7 @@ func (l *readLoad) countRead(now time.Duration, busyRate int) bool {
 
 // time offers a request that goes to the leader.
 func (l *readLoad) time(r *request) {
-	if l.timed == nil && r.arrived < l.heavyUntil && len(r.Body) < largeBytes {
+	if l.timed == nil && r.arrived < l.heavyUntil && len(r.Body) < apply.LargeBytes {
 		l.timed = r
 	}
 }

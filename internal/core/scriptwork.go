@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -12,12 +13,6 @@ import (
 
 // maxScriptsKnown bounds a group's memory of them.
 const maxScriptsKnown = 1024
-
-// scriptRun is the work that a request's scripts did without a permit.
-type scriptRun struct {
-	scripts uint64 // as kv.Request.ScriptsHash
-	work    int
-}
 
 // scriptWork is what a group's recent scripts did.
 type scriptWork struct {
@@ -46,18 +41,18 @@ func (w *scriptWork) logged(write *kv.Request) {
 
 // ran takes those of one step. A unit of work is about a nanosecond, but on a starved node
 // it is many. So the step's time counts instead, if they did enough for that to be theirs.
-func (w *scriptWork) ran(runs []scriptRun, took time.Duration) {
+func (w *scriptWork) ran(runs []apply.ScriptRun, took time.Duration) {
 	sum, slowness := 0, int64(100) // per cent
 	for _, run := range runs {
-		sum += run.work
+		sum += run.Work
 	}
-	if sum >= stepWork/8 {
+	if sum >= apply.StepWork/8 {
 		slowness = max(100, 100*int64(took)/int64(sum))
 	}
 	for _, run := range runs {
-		work := max(1, min(int(int64(run.work)*slowness/100), 2*stepWork))
+		work := max(1, min(int(int64(run.Work)*slowness/100), 2*apply.StepWork))
 		w.usual = smoothedWork(w.usual, work)
-		w.set(run.scripts, smoothedWork(w.known[run.scripts], work))
+		w.set(run.Scripts, smoothedWork(w.known[run.Scripts], work))
 	}
 }
 

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
 )
@@ -45,7 +46,7 @@ type heldWrites struct{ small, large int }
 func (h *heldWrites) add(r *request, sign int) {
 	switch size := len(r.Body); {
 	case !r.Write:
-	case size >= largeBytes:
+	case size >= apply.LargeBytes:
 		h.large += sign * size
 	default:
 		h.small += sign * max(size, leastWriteBytes)
@@ -54,7 +55,7 @@ func (h *heldWrites) add(r *request, sign int) {
 
 // beside returns the bytes that count against a write. As at the leader, large ones do not count against a small one.
 func (h *heldWrites) beside(r *request) int {
-	if len(r.Body) >= largeBytes {
+	if len(r.Body) >= apply.LargeBytes {
 		return h.small + h.large
 	}
 	return h.small
@@ -103,11 +104,11 @@ func (o *Origin) waitsForLink(r *request, to cluster.NodeID) bool {
 // cannot be the cause: it is one of a few writes, or a small request in a flood of large writes.
 // The wait must leave time for a write to commit, unless it is in doubt already.
 func (o *Origin) mayOutwait(r *request) bool {
-	if o.mesh.InDoubt(o.node.Now()) && len(r.Body) < largeBytes && o.age(r) < o.deadline()*2/3 {
+	if o.mesh.InDoubt(o.node.Now()) && len(r.Body) < apply.LargeBytes && o.age(r) < o.deadline()*2/3 {
 		return true // the links have yet to find out whether there is any overload
 	}
 	oneOfFew := r.Write && o.writes.beside(r) <= fewBytes
-	behindLarge := len(r.Body) < largeBytes && o.writes.large > maxGroupWindow
+	behindLarge := len(r.Body) < apply.LargeBytes && o.writes.large > maxGroupWindow
 	longestWait := Deadline / 2
 	if o.node.Now() < o.linesFullUntil && !behindLarge {
 		longestWait /= 2 // over a full line, a commit can take more than the rest

@@ -89,7 +89,7 @@ func (q *slowQueue) insert(r slowRequest) {
 		if w := &q.waiting[same]; w.route.Attempt < r.route.Attempt {
 			w.route, r.route = r.route, w.route
 		}
-		r.group.reply(r.route, noLeader, nil)
+		r.group.reply(r.route, entry.NoLeader, nil)
 	case q.count[r.kind] == maxSlowRequests || q.bytes[r.kind]+len(r.encoded) > maxHeldBytes:
 		r.group.shed(r.route)
 	default:
@@ -117,7 +117,7 @@ func (q *slowQueue) release() {
 	q.remove(func(r *slowRequest) bool {
 		switch g, waited := r.group, q.node.Awake()-r.since; {
 		case !g.Guard.Leads() || g.Term() != r.term:
-			g.reply(r.route, noLeader, nil)
+			g.reply(r.route, entry.NoLeader, nil)
 		case waited > StartWithin, waited > maxSlowWait && r.kind == costlyRead:
 			g.shed(r.route)
 		case r.awaitsFetch():

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/level"
@@ -17,12 +18,12 @@ func (g *group) hashIfIdle() {
 	// One that merely lags would hash an entry that no other does. Behind a full line it cannot tell.
 	atRest := g.Released() >= max(g.Last().Index, g.GroupCommit()) && len(g.apply.gathered.Entries) == 0 && !g.following.load.lineIsFull
 	if atRest && g.HasData() && !g.Installing() {
-		g.unhashedAt, g.apply.gathered.hashAt, g.apply.evenIfEmpty = 0, g.Released(), true
+		g.unhashedAt, g.apply.gathered.HashAt, g.apply.evenIfEmpty = 0, g.Released(), true
 		g.execute()
 	}
 }
 
-func (g *group) noteUnhashed(result *Result) {
+func (g *group) noteUnhashed(result *apply.Result) {
 	if len(result.Entries) == 0 {
 		return
 	}

@@ -1,8 +1,9 @@
 package core
 
 import (
-	"math"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/apply"
 )
 
 // Sweeping only frees space: a key counts as gone from its deadline on. So when
@@ -16,9 +17,6 @@ const (
 	shortestSweep = time.Millisecond
 	longestSweep  = 100 * time.Millisecond
 )
-
-// noSweep is when a sweep is due if there is nothing to sweep.
-const noSweep = math.MaxInt64
 
 // sweeper paces the sweeps of all the groups that a node leads.
 type sweeper struct {
@@ -53,7 +51,7 @@ func (s *sweeper) tick() {
 }
 
 func (g *group) needsSweep() bool {
-	return g.Writable() && g.sweep.due != noSweep && g.AppliedIndex() >= g.leader.sweepIndex &&
+	return g.Writable() && g.sweep.due != apply.NoSweep && g.AppliedIndex() >= g.leader.sweepIndex &&
 		(g.Guard.Clock.Time() >= g.sweep.due || g.count.needed && g.count.owed)
 }
 
@@ -62,5 +60,5 @@ func (g *group) proposeSweep() {
 	if g.Writable() {
 		g.leading().propose()
 	}
-	g.leader.sweepIndex, g.sweep = g.Last().Index, sweepState{due: noSweep, proposedAt: g.core.node.Awake()}
+	g.leader.sweepIndex, g.sweep = g.Last().Index, sweepState{due: apply.NoSweep, proposedAt: g.core.node.Awake()}
 }

@@ -50,9 +50,9 @@ func (g *group) holdsBack(route entry.Route, req *kv.Request) bool {
 	case g.Guard.Leadership.AwaitsClaims() && req.IsMoveStep() && !req.Write:
 		g.write(route, req)
 	case g.mayHaveLostSlots() && (!req.IsMoveStep() || req.IsRelease() || req.SlotsToGive(g.ownership) != nil):
-		g.reply(route, noLeader, nil)
+		g.reply(route, entry.NoLeader, nil)
 	case g.lacksLatestClaim(req.SlotsToGive(g.ownership)):
-		g.reply(route, refused, resp.AppendError(nil, kv.ErrClaimedElsewhere.Error()))
+		g.reply(route, entry.Refused, resp.AppendError(nil, kv.ErrClaimedElsewhere.Error()))
 	default:
 		return false
 	}

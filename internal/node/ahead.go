@@ -10,7 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/replica"
 )
@@ -159,7 +159,7 @@ func (m *machine) feed() {
 	n, a := m.node, &m.ahead
 	for e := a.next(); e != nil; e = a.next() {
 		index := e.GetIndex()
-		for write := range core.Prefetches(e) {
+		for write := range apply.Prefetches(e) {
 			a.notePrefetched(index, &write.Request)
 			running := n.fetchers.ahead.run(n, maxFetchesAhead, func() {
 				if index > a.applied.Load() {
@@ -178,7 +178,7 @@ const sweepDelayMilli, maxSweepGapMilli = 100, 1000
 
 // paceSweeps keeps a leader from proposing sweeps faster than a slow disk can fetch
 // their keys. The sweeps would catch up with their prefetch, and hold up the group.
-func (a *ahead) paceSweeps(result *core.Result, unixMilli int64) {
+func (a *ahead) paceSweeps(result *apply.Result, unixMilli int64) {
 	if result.Swept {
 		a.sweptAt = unixMilli
 	}

@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -40,7 +40,7 @@ func TestPrefetchesStayCloseAheadOfTheMachine(t *testing.T) {
 		t.Errorf("%d writes were prefetched before the first was applied", count-left)
 	}
 
-	r.jobs.put(job{work: core.Work{Entries: backlog[:100], Members: founders}})
+	r.jobs.put(job{work: apply.Work{Entries: backlog[:100], Members: founders}})
 	if r.settle(); r.awaitFeeding() > max(0, left-100) {
 		t.Error("the prefetches did not move on with the machine")
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
@@ -99,7 +99,7 @@ func prepare(words []string) kv.Request {
 }
 
 // work returns the next entry.
-func (r *coldRig) work(commands ...[]string) core.Work {
+func (r *coldRig) work(commands ...[]string) apply.Work {
 	data := entry.Header{Type: entry.Writes, Version: level.First, UnixMilli: testDate}.Append(entry.AppendWatchers(nil, nil))
 	for _, words := range commands {
 		request := prepare(words)
@@ -108,7 +108,7 @@ func (r *coldRig) work(commands ...[]string) core.Work {
 		data = entry.AppendRequest(data, entry.Route{Origin: 1, Ticket: r.tickets}, &request)
 	}
 	r.index++
-	return core.Work{Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(r.index), Data: data}}, Members: founders, Leading: true}
+	return apply.Work{Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(r.index), Data: data}}, Members: founders, Leading: true}
 }
 
 // settle waits until the machine is idle, and returns the size of the replies that it has reported since the last call.
@@ -125,7 +125,7 @@ func (r *coldRig) settle() (replyBytes int) {
 	return replyBytes
 }
 
-func (r *coldRig) deleteAll() core.Work {
+func (r *coldRig) deleteAll() apply.Work {
 	var commands [][]string
 	for i := range coldKeys {
 		commands = append(commands, []string{"DEL", fmt.Sprint(i)})
@@ -192,7 +192,7 @@ func TestASweepWaitsForItsPrefetchButNotForEver(t *testing.T) {
 	var a ahead
 	a.credit.Store(1)
 	due := func(swept, prefetching bool, now int64) int64 {
-		result := core.Result{Swept: swept, SweepDue: testDate}
+		result := apply.Result{Swept: swept, SweepDue: testDate}
 		a.sweeping.Store(prefetching)
 		a.paceSweeps(&result, testDate+now)
 		return result.SweepDue - testDate

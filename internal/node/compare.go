@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/digest"
 	"github.com/tarrow/holdfast/internal/storage"
 )
@@ -31,7 +31,7 @@ func (n *Node) CompareAsItStands(ctx context.Context, g cluster.GroupID) (index 
 	n.post(func() {
 		m := n.machine(g)
 		m.jobs.put(job{task: func() error {
-			begun <- m.compare(core.Comparison{Requested: true})
+			begun <- m.compare(apply.Comparison{Requested: true})
 			return nil
 		}})
 	})

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/digest"
 	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/kv"
@@ -136,7 +136,7 @@ func (w *world) Digesting() bool {
 
 // compare takes a view of the data, which must all have been written, and digests it in the
 // background. With an index of zero it takes the data as it stands, and does not tell the core.
-func (m *machine) compare(c core.Comparison) error {
+func (m *machine) compare(c apply.Comparison) error {
 	n, replaced := m.node, m.replacementsDone
 	ctx, held, err := n.copies.begin(m.group, m.data, c.Index)
 	if err != nil {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/digest"
 	"github.com/tarrow/holdfast/internal/storage"
 )
@@ -42,7 +42,7 @@ func TestAViewIsHeldOnlyWhileItIsOfUse(t *testing.T) {
 	m := startComparingMachine(t)
 	n, w := m.node, (*world)(m.node)
 	compare := func(requested bool) error {
-		if err := inTurn(m, func() error { return m.compare(core.Comparison{Index: 2, Requested: requested}) }); err != nil {
+		if err := inTurn(m, func() error { return m.compare(apply.Comparison{Index: 2, Requested: requested}) }); err != nil {
 			t.Fatal(err)
 		}
 		await(t, "there is a digest", func() bool { return n.Copy(0).Digest != nil })

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 )
 
 // Handing work to a machine's goroutine costs two wake-ups and another turn, far more than a small read or
@@ -18,7 +18,7 @@ const (
 	bytesPerRead = 512
 )
 
-func isSmall(work *core.Work) bool {
+func isSmall(work *apply.Work) bool {
 	size := len(work.Reads) * bytesPerRead
 	for _, e := range work.Entries {
 		size += len(e.Data)
@@ -31,10 +31,10 @@ type execution struct {
 	unfinished map[cluster.GroupID]int // pieces of work whose last result the core has yet to see
 	outcomes   []outcome               // of work done in place, until the core can take them
 	spent      time.Duration           // on such work, in this turn
-	boardsLock sync.Mutex              // see core.Work
+	boardsLock sync.Mutex              // see apply.Work
 }
 
-func (w *world) Execute(g cluster.GroupID, work core.Work) {
+func (w *world) Execute(g cluster.GroupID, work apply.Work) {
 	e, m, clock := &w.loop.execution, (*Node)(w).machine(g), w.options.Clock
 	e.unfinished[g]++
 	work.BoardsLock = &e.boardsLock

@@ -3,7 +3,7 @@ package node
 import (
 	"sync/atomic"
 
-	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/apply"
 )
 
 // jobQueue also counts the jobs that are not yet done.
@@ -19,7 +19,7 @@ func (q *jobQueue) put(j job) {
 
 // executeInPlace takes work on the loop, which must have seen all the group's earlier results. If the machine is
 // idle, it does at once as much as is small and in memory. It queues the rest, whose results then follow this one.
-func (m *machine) executeInPlace(work core.Work) (result core.Result, ran bool) {
+func (m *machine) executeInPlace(work apply.Work) (result apply.Result, ran bool) {
 	if m.jobs.undone.Load() == 0 && m.inUse.TryLock() {
 		defer m.inUse.Unlock()
 		if m.executor != nil && m.data.Usable() {
@@ -30,11 +30,11 @@ func (m *machine) executeInPlace(work core.Work) (result core.Result, ran bool) 
 	return result, false
 }
 
-func (m *machine) tryStep(work core.Work) (_ core.Result, ran bool) {
+func (m *machine) tryStep(work apply.Work) (_ apply.Result, ran bool) {
 	result, err := m.executor.TryStep(&work)
 	if err != nil {
 		m.resumeWith(func() error { return err })
-		return core.Result{}, false
+		return apply.Result{}, false
 	}
 	m.noteStep(&result, &work)
 	if result.More {

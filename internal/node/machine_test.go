@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage"
 )
@@ -36,7 +36,7 @@ func startMachine(t *testing.T) *machine {
 
 func applyEntry(m *machine, index uint64) replica.Position {
 	entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(index)}
-	m.jobs.put(job{work: core.Work{Entries: []*raftpb.Entry{entry}, Members: founders}})
+	m.jobs.put(job{work: apply.Work{Entries: []*raftpb.Entry{entry}, Members: founders}})
 	return replica.PositionOf(entry)
 }
 

@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/storage"
 	"github.com/tarrow/holdfast/internal/storage/faultfs"
 )
@@ -42,7 +42,7 @@ func TestAppliedEntriesCountAgainstTheDiskUntilTheyAreWritten(t *testing.T) {
 	_, spareAtFirst := m.node.store.Fullness()
 	countedAfter := func(index uint64) int64 {
 		entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(index), Data: make([]byte, entryBytes)}
-		if err := m.execute(&core.Work{Entries: []*raftpb.Entry{entry}, Members: founders}); err != nil {
+		if err := m.execute(&apply.Work{Entries: []*raftpb.Entry{entry}, Members: founders}); err != nil {
 			t.Fatal(err)
 		}
 		_, spare := m.node.store.Fullness()

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -37,7 +37,7 @@ func (m *machine) openStore() kv.Store {
 
 // step does some steps of a cluster with ColdKeys as a node's loop would, so
 // that they stop at different requests on different replicas.
-func (m *machine) step(work *core.Work) (core.Result, error) {
+func (m *machine) step(work *apply.Work) (apply.Result, error) {
 	if m.tried = m.cluster.options.ColdKeys && !m.tried && m.cluster.chance(0.5); m.tried {
 		return m.executor.TryStep(work)
 	}

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -46,11 +46,11 @@ func (c *Cluster) CompareReplicas() {
 
 func (c *Cluster) compareSamples(g cluster.GroupID) {
 	r, reference, next := c.records.of(g), c.firstStore(g), 0
-	executor, err := core.NewExecutor(0, reference, c.Config.IDRetention)
+	executor, err := apply.NewExecutor(0, reference, c.Config.IDRetention)
 	slices.SortStableFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.applied.Index, b.applied.Index) })
 	for _, s := range r.samples {
 		for ; err == nil && next < int(s.applied.Index-cluster.FoundingIndex); next++ {
-			_, err = executor.Step(&core.Work{Entries: r.applied[next : next+1]})
+			_, err = executor.Step(&apply.Work{Entries: r.applied[next : next+1]})
 		}
 		if err != nil {
 			c.Failf("group %d: the log cannot be applied from birth: %v", g, err)

@@ -1,8 +1,8 @@
 package sim
 
 import (
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -32,12 +32,12 @@ func (n *Node) DamageData(g cluster.GroupID) {
 	})
 }
 
-func (m *machine) stepOrSkip(work *core.Work) (outcome core.Result, err error) {
+func (m *machine) stepOrSkip(work *apply.Work) (outcome apply.Result, err error) {
 	if m.data.lost {
 		return work.Skip(), nil
 	}
 	if m.executor == nil {
-		if m.executor, err = core.NewExecutor(m.ID, m.openStore(), m.cluster.Config.IDRetention); err != nil {
+		if m.executor, err = apply.NewExecutor(m.ID, m.openStore(), m.cluster.Config.IDRetention); err != nil {
 			return outcome, err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/entry"
@@ -30,7 +31,7 @@ type Moves struct {
 // truth is a group's data as of its last committed entry.
 type truth struct {
 	store     *kv.MemoryStore
-	executor  *core.Executor
+	executor  *apply.Executor
 	applied   int
 	ownership *kv.Ownership
 	released  map[string]string // the contents of the slots that it last released
@@ -41,7 +42,7 @@ func (c *Cluster) WatchMoves() *Moves {
 	ms := &Moves{cluster: c}
 	for g := range cluster.GroupID(c.Config.Groups + c.options.AddedGroups) {
 		t := &truth{store: c.firstStore(g), ownership: kv.FirstOwnership(g, c.Config.Groups)}
-		t.executor, _ = core.NewExecutor(0, t.store, c.Config.IDRetention) // a store in memory has no errors
+		t.executor, _ = apply.NewExecutor(0, t.store, c.Config.IDRetention) // a store in memory has no errors
 		ms.truths = append(ms.truths, t)
 	}
 	c.observers = append(c.observers, func(m moment, _ *Node) {
@@ -103,7 +104,7 @@ func (unheard) Waited() time.Duration      { return 0 }
 func (ms *Moves) catchUp(g cluster.GroupID) {
 	c, t := ms.cluster, ms.truths[g]
 	for log := c.records.of(g).applied; t.applied < len(log); t.applied++ {
-		result, err := t.executor.Step(&core.Work{Entries: log[t.applied : t.applied+1]})
+		result, err := t.executor.Step(&apply.Work{Entries: log[t.applied : t.applied+1]})
 		if err != nil {
 			c.Failf("group %d: the log cannot be applied: %v", g, err)
 		} else if result.Ownership != nil && result.Ownership != t.ownership {

@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/replica"
 )
@@ -64,7 +64,7 @@ func (r *record) synced(id cluster.NodeID, entries []*raftpb.Entry) {
 }
 
 // checkEntries runs as a replica declares entries committed.
-func (p *process) checkEntries(g cluster.GroupID, work *core.Work) {
+func (p *process) checkEntries(g cluster.GroupID, work *apply.Work) {
 	r := p.cluster.records.of(g)
 	for _, e := range work.Entries {
 		at := positionOf(e)
@@ -122,7 +122,7 @@ func (p *process) checkDurable(g cluster.GroupID, at replica.Position, after clu
 	delete(r.holders, at)
 }
 
-func (m *machine) checkOrder(work *core.Work) {
+func (m *machine) checkOrder(work *apply.Work) {
 	for i, e := range work.Entries {
 		if want := m.data.applied.Index + uint64(i) + 1; e.GetIndex() != want {
 			m.cluster.Failf("group %d: %s applies entry %d in place of %d", m.group, m.Name, e.GetIndex(), want)

@@ -12,8 +12,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/digest"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
@@ -109,8 +109,8 @@ func (r recording) log() (entries []*raftpb.Entry) {
 // apply returns the state hash after the entries.
 func (r recording) apply(store kv.Store, entries ...*raftpb.Entry) uint64 {
 	r.Helper()
-	executor, err := core.NewExecutor(1, store, idRetention)
-	for work := (core.Work{Entries: entries}); err == nil && len(work.Entries) > 0; {
+	executor, err := apply.NewExecutor(1, store, idRetention)
+	for work := (apply.Work{Entries: entries}); err == nil && len(work.Entries) > 0; {
 		_, err = executor.Step(&work)
 	}
 	must(r.T, err)

@@ -11,8 +11,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage"
@@ -111,9 +111,9 @@ func (r storedReplica) between(after, upTo uint64) []*raftpb.Entry {
 
 // apply does not commit what it changes, so the node can start again from its disk.
 func (r storedReplica) apply(t *testing.T, entries []*raftpb.Entry, idRetention time.Duration) {
-	executor, err := core.NewExecutor(0, r.data, idRetention)
+	executor, err := apply.NewExecutor(0, r.data, idRetention)
 	must(t, err)
-	for work := (core.Work{Entries: entries}); len(work.Entries) > 0; {
+	for work := (apply.Work{Entries: entries}); len(work.Entries) > 0; {
 		_, err := executor.Step(&work)
 		must(t, err)
 	}

@@ -14,8 +14,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
-	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
@@ -60,8 +60,8 @@ func (h history) setAside(t *testing.T) (dir string) {
 		write.Entries = append(write.Entries, &raftpb.Entry{Term: new(uint64(2)), Index: &index, Data: entry.AppendRequest(data, entry.Route{Origin: 1}, request)})
 	}
 	check(t, s.Append([]replica.Write{write}))
-	executor, err := core.NewExecutor(1, s.Group(0), o.IDRetention)
-	for work := (core.Work{Entries: write.Entries[:len(h.inTables)]}); err == nil && len(work.Entries) > 0; {
+	executor, err := apply.NewExecutor(1, s.Group(0), o.IDRetention)
+	for work := (apply.Work{Entries: write.Entries[:len(h.inTables)]}); err == nil && len(work.Entries) > 0; {
 		_, err = executor.Step(&work)
 	}
 	check(t, errors.Join(err, s.Group(0).WriteBatch(replica.PositionOf(write.Entries[len(h.inTables)-1]), members), s.Group(0).GiveUp(), s.Close()))

@@ -1,4 +1,4 @@
-package core
+package apply
 
 import (
 	"slices"
@@ -20,7 +20,7 @@ func TestALongRunOfReadsIsAnsweredInOrderAndInParts(t *testing.T) {
 	}{"Step": {executor.Step, []int{4, 4, 2}}, "TryStep": {executor.TryStep, []int{10}}} {
 		var work Work
 		for ticket := range uint64(10) {
-			work.Reads = append(work.Reads, Read{route: entry.Route{Origin: 1, Ticket: ticket}, request: request})
+			work.Reads = append(work.Reads, Read{Route: entry.Route{Origin: 1, Ticket: ticket}, Request: request})
 		}
 		var parts []int
 		for more, next := true, uint64(0); more; {
@@ -29,8 +29,8 @@ func TestALongRunOfReadsIsAnsweredInOrderAndInParts(t *testing.T) {
 				t.Fatal(err)
 			}
 			for _, answer := range out.Answers {
-				if answer.route.Ticket != next {
-					t.Errorf("%s answered read %d in place of %d", name, answer.route.Ticket, next)
+				if answer.Route.Ticket != next {
+					t.Errorf("%s answered read %d in place of %d", name, answer.Route.Ticket, next)
 				}
 				next++
 			}

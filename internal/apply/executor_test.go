@@ -1,4 +1,4 @@
-package core
+package apply
 
 import (
 	"bytes"
@@ -67,7 +67,7 @@ func TestACostlyReadOfAHashDoesNotMakeItsOtherReadsWait(t *testing.T) {
 	var work Work
 	for _, command := range []string{"HGETALL h", "HGET h small", "HGETALL h"} {
 		request, _ := kv.Prepare(bytes.Fields([]byte(command)))
-		work.Reads = append(work.Reads, Read{request: request})
+		work.Reads = append(work.Reads, Read{Request: request})
 	}
 	if out, err := executor.Step(&work); err != nil || len(out.Answers) != 1 || len(out.CostlyReads) != 2 {
 		t.Errorf("%d reads were answered and %d must wait; error: %v", len(out.Answers), len(out.CostlyReads), err)

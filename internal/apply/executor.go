@@ -1,4 +1,4 @@
-package core
+package apply
 
 import (
 	"cmp"
@@ -13,13 +13,12 @@ import (
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
-	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/wire"
 )
 
-// stepWork is how much an Executor does before it reports back, as soon as an entry
+// StepWork is how much an Executor does before it reports back, as soon as an entry
 // or a read is finished. Only then can answers leave and changes be committed.
-const stepWork = kv.MaxWork / 8
+const StepWork = kv.MaxWork / 8
 
 // maxWideRead makes a read of over a thousand arguments costly.
 const maxWideRead = kv.MaxWork / 4
@@ -29,129 +28,6 @@ const missWork = 4000
 
 // maxCostlyReads bounds the reads that an Executor remembers as costly.
 const maxCostlyReads = 1024
-
-// Work is committed entries to apply, and then reads to run.
-type Work struct {
-	Entries []*raftpb.Entry
-	Members cluster.Members // as of each entry: only the first may change them
-	Reads   []Read
-	// Leading says to answer every origin, and not only this node's clients.
-	Leading     bool
-	Time        int64    // the group's, in Unix milliseconds
-	Uncertainty int64    // how much later it may be
-	Count       kv.Count // the same moment, for the TTL clock
-	// Boards is the node's memory for published messages. If it is nil, the group has its own.
-	Boards *kv.Boards
-	// BoardsLock must be set by a world that runs executors side by side.
-	BoardsLock kv.Lock
-
-	hashAt uint64 // if set, the index of the last entry of all earlier work, for which a hash is wanted
-}
-
-// Costly reports whether the next step of the work runs costly writes.
-func (w *Work) Costly() bool { return len(w.Entries) > 0 && entry.IsCostly(w.Entries[0]) }
-
-// Skip is the result of work for a replica that has no data. Other replicas answer
-// the writes, and the reads go to the next leader.
-func (w *Work) Skip() Result {
-	out := Result{Entries: w.Entries, SweepDue: noSweep}
-	for _, read := range w.Reads {
-		out.Answers = append(out.Answers, Answer{route: read.route, outcome: noLeader})
-		out.RanCostlyRead = out.RanCostlyRead || read.permitted
-	}
-	return out
-}
-
-// Read is a read that has been cleared to run, or a write that the disks have no room for: see refuseForSpace.
-type Read struct {
-	route     entry.Route
-	request   kv.Request
-	permitted bool   // it may run even if it is costly
-	fetched   bool   // it has been parked once, so it may now wait for the disk
-	reruns    uint16 // how often it has given up among deleted keys
-	term      uint64 // in which it was cleared
-
-	byFollower bool
-	notBefore  int64     // the earliest time at which it may see the data, in Unix milliseconds
-	count      *kv.Count // for a follower's read, in the place of the work's
-}
-
-// Result is the result of one step of Work.
-type Result struct {
-	Entries         []*raftpb.Entry // that were applied
-	More            bool            // the work needs another step
-	Answers         []Answer
-	Recorded        []Recorded // writes that clients may have sent again: all at a follower, and large ones at the leader
-	NeedLog         []Read
-	CostlyReads     []Read // not run, because they must wait for a permit
-	ColdReads       []Read // not run, because their data must be fetched
-	RanCostlyRead   bool   // one that had waited was run
-	Postponed       []Postponed
-	Swept           bool // one of the entries was there to sweep
-	Clock, SweepDue int64
-	DataClock       int64       // the log's clock by this replica's data, which unlike Clock outlasts a restart, and may be wrong
-	Level           level.Level // zero if the work was skipped
-	Hashes          []dispute.StateHash
-	HashedClock     int64 // DataClock as of the last of those
-	Unhashed        bool  // an entry has run requests or swept since the last hash
-	IDLag           int64 // as kv.Machine.IDLag
-	Ownership       *kv.Ownership
-	ComparedAt      int64 // as kv.Machine.ComparedAt; zero if the work was skipped
-	// Comparison is set if the last of the entries is one. Before the next step the world must take
-	// a view of the data, and should then give its digest to Replicas.Digested.
-	Comparison Comparison
-	// KeptOtherCopy says that the next entry ends a move, and that this replica's copy of its slots differs.
-	// Before the next step the world should set the data aside.
-	KeptOtherCopy bool
-	// MayHaveNotices and NeedsCount are as in kv.Machine.
-	MayHaveNotices, NeedsCount bool
-	// HasOutbox and GrownBacklogs are too.
-	HasOutbox     bool
-	GrownBacklogs []uint16
-
-	scripts []scriptRun // that the entries ran without a permit
-}
-
-// Applied is the position of the last entry, if there are any.
-func (out *Result) Applied() (at replica.Position, ok bool) {
-	if len(out.Entries) == 0 {
-		return at, false
-	}
-	return replica.PositionOf(out.Entries[len(out.Entries)-1]), true
-}
-
-// ReplyBytes is the size of all its answers.
-func (out *Result) ReplyBytes() (bytes int) {
-	for _, answer := range out.Answers {
-		bytes += len(answer.reply)
-	}
-	for _, write := range out.Recorded {
-		bytes += len(write.reply)
-	}
-	return bytes
-}
-
-// Recorded is a write with a client's request ID, and the reply that every copy of it gets until the ID expires.
-type Recorded struct {
-	key         onceKey
-	body, reply []byte
-}
-
-// Postponed is a request that was in an entry, and that no replica ran.
-type Postponed struct {
-	route   entry.Route
-	encoded []byte
-	term    uint64 // of the entry
-	why     kv.Postponement
-}
-
-// Answer is a reply on its way to a request's origin.
-type Answer struct {
-	route   entry.Route
-	outcome outcome
-	reply   []byte
-	read    bool // it changed nothing, so it may yet be shed
-}
 
 // Executor runs one group's work against its data. It shares nothing with the
 // Core, so it may have a goroutine of its own.
@@ -203,12 +79,12 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 		reads = min(reads, e.ReadsPerStep)
 	}
 	out.Answers, e.spent = make([]Answer, 0, reads), 0
-	if w.hashAt != 0 {
-		e.takeHash(w.hashAt, &out)
-		w.hashAt = 0
+	if w.HashAt != 0 {
+		e.takeHash(w.HashAt, &out)
+		w.HashAt = 0
 	}
 	count := 0
-	for ; count < len(w.Entries) && e.spent < stepWork && out.Comparison.Index == 0 && (count == 0 || !entry.IsCostly(w.Entries[count])); count++ {
+	for ; count < len(w.Entries) && e.spent < StepWork && out.Comparison.Index == 0 && (count == 0 || !entry.IsCostly(w.Entries[count])); count++ {
 		if !e.mayBegin(w.Entries[count]) {
 			break
 		}
@@ -233,8 +109,8 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 		e.machine.Save()
 	}
 	e.board.Trim(w.Time) // before the reads, which take their time from it
-	for ; len(w.Entries) == 0 && reads > 0 && e.spent < stepWork; w.Reads, reads = w.Reads[1:], reads-1 {
-		e.machine.SetCount(*cmp.Or(w.Reads[0].count, &w.Count))
+	for ; len(w.Entries) == 0 && reads > 0 && e.spent < StepWork; w.Reads, reads = w.Reads[1:], reads-1 {
+		e.machine.SetCount(*cmp.Or(w.Reads[0].Count, &w.Count))
 		if done, err := e.read(&w.Reads[0], w.Time, w.Uncertainty, &out); err != nil {
 			return out, fmt.Errorf("read: %w", err)
 		} else if !done {
@@ -261,36 +137,36 @@ func (e *Executor) takeHash(index uint64, out *Result) {
 
 // read reports false if the read must be left for a step that may wait.
 func (e *Executor) read(read *Read, unixMilli, uncertainty int64, out *Result) (done bool, err error) {
-	if !e.mayRun(&read.request, e.spent) || e.hurried && (read.permitted || read.request.Write) {
+	if !e.mayRun(&read.Request, e.spent) || e.hurried && (read.Permitted || read.Request.Write) {
 		return false, nil
 	}
-	if read.request.Write {
+	if read.Request.Write {
 		e.meter = kv.Meter{Permitted: true}
-		result, err := e.machine.RefuseForSpace(&e.meter, unixMilli+uncertainty, &read.request, replyFull)
+		result, err := e.machine.RefuseForSpace(&e.meter, unixMilli+uncertainty, &read.Request, ReplyFull)
 		e.spent += missWork + e.meter.Spent()
-		out.answer(read.route, result, false)
+		out.answer(read.Route, result, false)
 		return true, err
 	}
-	if request := &read.request; request.IsForBoard() && e.machine.Level() >= level.Fourth {
-		if !read.permitted && e.board.IsCostly(request) {
+	if request := &read.Request; request.IsForBoard() && e.machine.Level() >= level.Fourth {
+		if !read.Permitted && e.board.IsCostly(request) {
 			out.CostlyReads = append(out.CostlyReads, *read)
 			return true, nil
 		}
 		result, spent := e.serveByBoard(read, unixMilli)
-		e.spent, out.RanCostlyRead = e.spent+spent, out.RanCostlyRead || read.permitted
+		e.spent, out.RanCostlyRead = e.spent+spent, out.RanCostlyRead || read.Permitted
 		e.Served(*request)
-		e.interest.note(read.route, request)
-		out.answer(read.route, result, !request.IsPost())
+		e.interest.note(read.Route, request)
+		out.answer(read.Route, result, !request.IsPost())
 		return true, nil
 	}
-	oneKey, freeScript := len(read.request.Keys) == 1, read.request.Scope == kv.WholeSlot && !read.permitted
-	if oneKey && len(e.costly) > 0 && !read.permitted && e.costly[xxhash.Sum64(read.request.Body)] ||
-		!read.permitted && read.request.WideWork() > maxWideRead || freeScript && !e.scriptReads.haveRoom(unixMilli) {
+	oneKey, freeScript := len(read.Request.Keys) == 1, read.Request.Scope == kv.WholeSlot && !read.Permitted
+	if oneKey && len(e.costly) > 0 && !read.Permitted && e.costly[xxhash.Sum64(read.Request.Body)] ||
+		!read.Permitted && read.Request.WideWork() > maxWideRead || freeScript && !e.scriptReads.haveRoom(unixMilli) {
 		out.CostlyReads = append(out.CostlyReads, *read)
 		return true, nil
 	}
-	e.meter = kv.Meter{Permitted: read.permitted}
-	result, err := e.readUnlessCold(read, max(unixMilli, read.notBefore), uncertainty)
+	e.meter = kv.Meter{Permitted: read.Permitted}
+	result, err := e.readUnlessCold(read, max(unixMilli, read.NotBefore), uncertainty)
 	if freeScript {
 		e.scriptReads.add(e.meter.Spent())
 	}
@@ -298,18 +174,18 @@ func (e *Executor) read(read *Read, unixMilli, uncertainty int64, out *Result) (
 	case err != nil:
 		return false, err
 	case result.Missed == kv.MissedEnd:
-		read.fetched, read.reruns = true, read.reruns+1 // a prefetch would only pass the same keys
-		out.ColdReads, e.spent = append(out.ColdReads, *read), stepWork
+		read.Fetched, read.Reruns = true, read.Reruns+1 // a prefetch would only pass the same keys
+		out.ColdReads, e.spent = append(out.ColdReads, *read), StepWork
 		return true, nil
 	case result.Missed != 0 && e.hurried && !e.worthParking(read, result.Missed):
 		return false, nil
 	case result.Missed != 0:
-		out.ColdReads, e.spent = append(out.ColdReads, *read), e.spent+missWork+read.request.WideWork()
+		out.ColdReads, e.spent = append(out.ColdReads, *read), e.spent+missWork+read.Request.WideWork()
 		return true, nil
 	}
-	e.spent, out.RanCostlyRead = e.spent+e.meter.Spent(), out.RanCostlyRead || read.permitted
-	if oneKey && (read.permitted || result.Postponed != 0) {
-		e.noteCost(xxhash.Sum64(read.request.Body))
+	e.spent, out.RanCostlyRead = e.spent+e.meter.Spent(), out.RanCostlyRead || read.Permitted
+	if oneKey && (read.Permitted || result.Postponed != 0) {
+		e.noteCost(xxhash.Sum64(read.Request.Body))
 	}
 	switch {
 	case result.NeedsLog:
@@ -317,35 +193,35 @@ func (e *Executor) read(read *Read, unixMilli, uncertainty int64, out *Result) (
 	case result.Postponed != 0:
 		out.CostlyReads = append(out.CostlyReads, *read)
 	default:
-		e.interest.note(read.route, &read.request)
-		e.noteServed(&read.request, result)
-		out.answer(read.route, result, true)
+		e.interest.note(read.Route, &read.Request)
+		e.noteServed(&read.Request, result)
+		out.answer(read.Route, result, true)
 	}
 	return true, nil
 }
 
 func (e *Executor) serveByBoard(read *Read, unixMilli int64) (result kv.Result, spent int) {
 	if e.machine.Level() >= level.Fifth {
-		return e.board.ServeLogged(e.machine.Ownership(), &read.request)
+		return e.board.ServeLogged(e.machine.Ownership(), &read.Request)
 	}
-	return e.board.Serve(e.machine.Ownership(), &read.request, read.term, unixMilli, e.interest.changed)
+	return e.board.Serve(e.machine.Ownership(), &read.Request, read.Term, unixMilli, e.interest.changed)
 }
 
 // readUnlessCold reports a miss only if the read is worth parking, or the step may not wait.
 func (e *Executor) readUnlessCold(read *Read, unixMilli, uncertainty int64) (kv.Result, error) {
 	if e.hurried || e.worthParking(read, kv.MissedKey) {
-		result, err := e.machine.TryRead(&e.meter, unixMilli, uncertainty, &read.request)
+		result, err := e.machine.TryRead(&e.meter, unixMilli, uncertainty, &read.Request)
 		if result.Missed == 0 || e.hurried || e.worthParking(read, result.Missed) {
 			return result, err
 		}
 	}
-	return e.machine.ReadBriefly(&e.meter, unixMilli, uncertainty, &read.request)
+	return e.machine.ReadBriefly(&e.meter, unixMilli, uncertainty, &read.Request)
 }
 
 // worthParking parks a read once at most, so it ends even if memory cannot hold its data. Parking
 // doubles a read's work, so one that may be long is parked only while the disk is slow.
 func (e *Executor) worthParking(read *Read, missed kv.Miss) bool {
-	return !read.fetched && (missed == kv.MissedKey && !read.permitted || e.machine.IsSlow())
+	return !read.Fetched && (missed == kv.MissedKey && !read.Permitted || e.machine.IsSlow())
 }
 
 func (e *Executor) noteCost(read uint64) {
@@ -422,7 +298,7 @@ func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, lead
 			return nil
 		}
 		if request.Scope == kv.WholeSlot && !e.meter.Permitted && result.Postponed != kv.NoRoom {
-			out.scripts = append(out.scripts, scriptRun{request.ScriptsHash(), e.meter.Spent() - before})
+			out.Scripts = append(out.Scripts, ScriptRun{request.ScriptsHash(), e.meter.Spent() - before})
 		}
 		if result.Posted {
 			e.board.Add(e.machine.Ownership(), &request, e.date, e.interest.changed)
@@ -432,7 +308,7 @@ func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, lead
 		}
 		released = released || request.IsRelease()
 		if result.Refused && !request.Once {
-			result.Reply = replyMisdated
+			result.Reply = ReplyMisdated
 		}
 		switch {
 		case err != nil:
@@ -441,7 +317,7 @@ func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, lead
 			out.Postponed = append(out.Postponed, Postponed{route, encoded, committed.GetTerm(), result.Postponed})
 		case result.Postponed != 0 || !leading && route.Origin != e.self:
 		case result.Refused && kv.IsNull(result.Reply) && e.machine.RecordsTries():
-			out.Answers = append(out.Answers, Answer{route: route, outcome: foundNothing, reply: result.Reply})
+			out.Answers = append(out.Answers, Answer{Route: route, Outcome: entry.FoundNothing, Reply: result.Reply})
 		default:
 			out.answer(route, result, false)
 		}
@@ -451,8 +327,8 @@ func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, lead
 		if leading && !request.Write {
 			e.interest.note(route, &request)
 		}
-		if request.Once && (!leading || len(request.Body) >= largeBytes) && result.Postponed == 0 && !result.WrongGroup && !result.Refused {
-			out.Recorded = append(out.Recorded, Recorded{onceKey{request.ID, request.Slot}, request.Body, result.Reply})
+		if request.Once && (!leading || len(request.Body) >= LargeBytes) && result.Postponed == 0 && !result.WrongGroup && !result.Refused {
+			out.Recorded = append(out.Recorded, Recorded{OnceKey{request.ID, request.Slot}, request.Body, result.Reply})
 		}
 	}
 	e.spent += e.meter.Spent() - spent
@@ -478,11 +354,27 @@ func (e *Executor) applyRequest(request *kv.Request) (result kv.Result, ran bool
 }
 
 func (out *Result) answer(r entry.Route, result kv.Result, read bool) {
-	v := answered
+	v := entry.Answered
 	if result.Refused {
-		v = refused
+		v = entry.Refused
 	} else if result.WrongGroup {
-		v = wrongGroup
+		v = entry.WrongGroup
 	}
-	out.Answers = append(out.Answers, Answer{route: r, outcome: v, reply: result.Reply, read: read})
+	out.Answers = append(out.Answers, Answer{Route: r, Outcome: v, Reply: result.Reply, Read: read})
+}
+
+// applyComparison ends the step, so that the world finds the data as of this very entry.
+func (e *Executor) applyComparison(index uint64, header entry.Header, body *wire.Reader, out *Result) error {
+	e.machine.NoteComparison(header.UnixMilli)
+	out.Comparison = Comparison{Index: index, Requested: entry.ReadComparison(body)}
+	return body.Close()
+}
+
+func (e *Executor) applyCorrection(body *wire.Reader) error {
+	correction := kv.ReadCorrection(body)
+	if err := body.Close(); err != nil {
+		return err
+	}
+	e.unhashed = true
+	return e.machine.Correct(correction)
 }

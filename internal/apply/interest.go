@@ -1,4 +1,4 @@
-package core
+package apply
 
 import (
 	"cmp"
@@ -51,7 +51,7 @@ func (n *interest) changed(key uint32) {
 		}
 	}
 	for _, route := range routes {
-		n.hints = append(n.hints, Answer{route: route, outcome: keyChanged, reply: binary.BigEndian.AppendUint32(nil, key)})
+		n.hints = append(n.hints, Answer{Route: route, Outcome: entry.KeyChanged, Reply: binary.BigEndian.AppendUint32(nil, key)})
 	}
 	delete(n.newer, key)
 	delete(n.older, key)

@@ -1,4 +1,4 @@
-package core
+package apply
 
 import (
 	"go.etcd.io/raft/v3/raftpb"

@@ -1,4 +1,4 @@
-package core
+package apply
 
 import "github.com/tarrow/holdfast/internal/kv"
 
