@@ -22,6 +22,7 @@ A line names only its seed. The name of a test would not survive a rename, which
 | The first renames | 158 | 0 |
 | `divergence`, and the deletion of what links of level 4 needed | 313, and 567 on an earlier base | 0 |
 | The second renames | 389 | 0 |
+| `apply` | 253 | 0 |
 
 Those are the tests that touch each change, and not all of them. The simulator runs neither `storage` nor `node`, so their own tests and `test/formats` had to serve there.
 
