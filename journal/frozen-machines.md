@@ -55,3 +55,8 @@ It cuts them all only if a peer shows that it was really restored.
 | Real processes whose monotonic clock the lab stops: `test/operations`, and the promise check's `frozen` schedule | The node starts again with no seal, and makes no majority. After `SIGSTOP` and a step it does. |
 
 No virtual machine was restored or suspended, since none was at hand. The memory of a process goes back only in the simulator.
+
+## What a tester found
+
+A model tester froze real nodes 22 times through the lab's clocks, and lost none of 24,422 acknowledged writes. 106 SIGSTOPs under load, steps of the wall clocks and stalled disks raised no false alarm.
+Two freezes went unnoticed, and belong to [C3](bugs/C3-earlier-process-votes.md): a node that was killed before it had heard a peer, and a machine that was frozen while its process was down. No real virtual machine was restored.

@@ -74,3 +74,6 @@ Those are medians and ranges. The ranges overlap, so this shows neither a gain n
 
 `TestRelativeTTLsKeepTrueTime` steps and slews any share of the clocks, cuts the power and moves slots. It allows no early end, and no lateness for a step. Its first 100 cases saw 5,222 TTLs end through 2,895 moves.
 `TestCountedDeadlinesAnswerAsDatesDo` compares random commands on keys and fields with level 5. The promise check has a schedule of wrong clocks on real processes.
+
+A model tester ran about 27,000 commands of both kinds of TTL on real processes, through moves, restores, steps and `finalize`, and found [K603](bugs/K603-restore-groups-after-a-step.md). Three things that it saw remain.
+A backup that is taken under clocks five minutes ahead, and restored under right ones, counts no time since. A move out of a restored group aborts after the clocks have stepped back, as in 0.4.0. `import --verify-only` from another Holdfast reports other deadlines once that has moved the slot.

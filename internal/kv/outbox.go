@@ -98,12 +98,21 @@ func (x *execution) enqueue(outbox *keyspace.Outbox, backlog *keyspace.Backlog, 
 	defer backlog.Save()
 	switch {
 	case len(item.messages) == 0, backlog.Dropped == 0 && backlog.Bytes < outboxBytes-outbox.Bytes:
+		x.reportLoss(outbox, backlog)
 		return x.push(outbox, backlog, item), true
 	case backlog.IsEmpty():
 		return x.push(outbox, backlog, queueItem{messages: lossOf(backlog.Slot)}), false
 	}
 	backlog.Dropped++ // trimOutbox will report the loss, once for all of them
 	return backlog.LastNumber + 1, false
+}
+
+// reportLoss queues one item for all the messages that have been dropped since the last.
+func (x *execution) reportLoss(outbox *keyspace.Outbox, backlog *keyspace.Backlog) {
+	if backlog.Dropped > 0 {
+		backlog.Dropped = 0
+		x.push(outbox, backlog, queueItem{messages: lossOf(backlog.Slot)})
+	}
 }
 
 // push numbers an item by the time, so a group that has lost the end of its log does not give out the same numbers again.
@@ -175,14 +184,14 @@ func (x *execution) post(slot uint16, messages []byte) {
 	}
 }
 
-// newestQueued returns the newest item of each backlog, with no source.
+// newestQueued returns the newest item of each backlog, with no source. That may be a loss which has yet to be reported.
 func (m *Machine) newestQueued() (newest []MessageID, err error) {
 	if m.level < level.Sixth {
 		return nil, nil
 	}
 	backlogs, err := keyspace.ListBacklogs(m.store)
 	for _, b := range backlogs {
-		newest = append(newest, MessageID{Slot: b.Slot, Number: b.LastNumber})
+		newest = append(newest, MessageID{Slot: b.Slot, Number: b.LastNumber + int64(min(b.Dropped, 1))})
 	}
 	return newest, err
 }
@@ -324,10 +333,7 @@ func trimOutbox(x *execution, args [][]byte) error {
 		if trimBacklog(&outbox, &backlog, marks.Posted, &budget) {
 			done++
 		}
-		if backlog.Dropped > 0 {
-			backlog.Dropped = 0
-			x.push(&outbox, &backlog, queueItem{messages: lossOf(backlog.Slot)})
-		}
+		x.reportLoss(&outbox, &backlog)
 		backlog.Save()
 	}
 	outbox.Save()

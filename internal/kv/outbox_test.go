@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -182,6 +183,25 @@ func TestNoMessageOvertakesTheReportOfOneThatWasDropped(t *testing.T) {
 		source.trim(marks)
 	}
 	target.wantDelivery(source.excerpt(0), 1, "lost later")
+}
+
+// A611: a slot that moves makes its new group wait for the newest item of each backlog, and an adoption queues such a wait.
+func TestAMoveFollowsTheReportOfADroppedMessage(t *testing.T) {
+	source, large := newGroup(t), strings.Repeat("x", MaxValue)
+	var dropped MessageID
+	for range outboxBytes/2/MaxValue + 1 {
+		dropped = source.publish(1, "news", large)
+	}
+	if newest, err := source.machine.newestQueued(); err != nil || newest[0].Number < dropped.Number {
+		t.Errorf("a move would wait for %v, and the loss is reported at %d; %v", newest, dropped.Number, err)
+	}
+	if err := source.machine.queueBehind(2, []MessageID{{Number: 1}}); err != nil {
+		t.Fatal(err)
+	}
+	excerpt, _ := ReadExcerpt(source.submit(ReadBacklog(0, source.excerpt(0).first+outboxBytes/2/MaxValue)))
+	if next, _ := cutItem(excerpt.items); !bytes.Equal(decodeQueueItem(next).messages, lossOf(0)) {
+		t.Error("another item has taken the number of the loss")
+	}
 }
 
 // The second target stands for the first after restore-groups, which keeps no inbox.

@@ -7,6 +7,7 @@
 **Cause.** A dropped message gave its connection no number to follow. The loss is reported only by the next trim, which a full disk refuses, so the connection's next message went past it through another group.
 
 **Fix.** A dropped message takes a number that the report of its loss is the first to reach. Later messages wait for that, or close the subscribers when the source stays silent.
+The tester then found the same gap through a move of the writing slot, so a move now follows that number too.
 A report for each dropped write would have been simpler, but the outbox would then have no bound.
 
-**Test.** `TestNoMessageOvertakesTheReportOfOneThatWasDropped` in `internal/kv` delivered the later message first without the fix.
+**Test.** `TestNoMessageOvertakesTheReportOfOneThatWasDropped` in `internal/kv` delivered the later message first without the fix. `TestAMoveFollowsTheReportOfADroppedMessage` failed likewise.
