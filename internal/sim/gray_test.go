@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // TestGrayGraphs checks promise 5 where it is hardest. A majority is connected,
@@ -14,18 +17,53 @@ import (
 // Unlike a cut, that can leave a leader outside the majority that half works.
 func TestGrayGraphs(t *testing.T) {
 	sweepModes(t, 6000, 40, 1500, func(seed int, trace io.Writer, m mode) error {
-		c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Replicas: []int{5, 5, 3}[seed%3], Grain: time.Millisecond, LeaseReads: m.leases, Trace: trace})
-		c.ExpectRecovery(SettleWithin)
-		clients, faults := c.StartClients(200*time.Millisecond), &faults{Cluster: c, spared: chooseMajority(c, 0)}
-		faults.resetSparedLinks()
-		faults.scramble()
-		c.Run(SettleWithin)
-		c.ExpectServed(0, watchMajority(c, 0, faults.spared, 8*time.Second))
-		c.HealLinks()
-		c.ExpectRecovery(SettleWithin)
-		clients.Audit()
-		return c.Err()
+		if seed != graphWithNoPathForData {
+			return playGrayGraph(seed, 0, trace, m, nil)
+		}
+		var symptom error
+		err := playGrayGraph(seed, 0, trace, m, &symptom)
+		knownbug.Allow(t, "P610", symptom) // the next test demands that it shows
+		return err
 	})
+}
+
+// In this graph a leader outside the majority reaches it only over slow links, and one member's data would need two relays.
+const graphWithNoPathForData = 6528
+
+func TestALeaderWithOnlySlowPathsForDataCostsNoWrite(t *testing.T) {
+	knownbug.Expect(t, "P610", searchSymptom(t, func(number int, trace io.Writer) (symptom, err error) {
+		err = playGrayGraph(graphWithNoPathForData, number, trace, mode{}, &symptom)
+		return symptom, err
+	}))
+}
+
+// playGrayGraph varies the timing within one graph by skipping random numbers. Unless inDoubt
+// is nil, a few writes that end as UNKNOWN are described there, and do not fail the run.
+func playGrayGraph(seed, skipped int, trace io.Writer, m mode, inDoubt *error) error {
+	c := New(Options{Seed: uint64(seed), NoRelay: seed%2 == 1, Replicas: []int{5, 5, 3}[seed%3], Grain: time.Millisecond, LeaseReads: m.leases, Trace: trace})
+	c.ExpectRecovery(SettleWithin)
+	clients, faults := c.StartClients(200*time.Millisecond), &faults{Cluster: c, spared: chooseMajority(c, 0)}
+	faults.resetSparedLinks()
+	faults.scramble()
+	for range skipped {
+		c.random.Uint64()
+	}
+	c.Run(SettleWithin)
+	probes := watchMajority(c, 0, faults.spared, 8*time.Second)
+	if all := len(probes); inDoubt != nil {
+		probes = slices.DeleteFunc(probes, func(p *Call) bool {
+			c.RunUntil(AnswerWithin, func() bool { return p.Ended })
+			return strings.HasPrefix(p.Reply, "-UNKNOWN")
+		})
+		if count := all - len(probes); count > 0 {
+			*inDoubt = knownbug.UpTo(all/4, count, fmt.Errorf("%d of %d writes to a connected majority ended as UNKNOWN", count, all))
+		}
+	}
+	c.ExpectServed(0, probes)
+	c.HealLinks()
+	c.ExpectRecovery(SettleWithin)
+	clients.Audit()
+	return c.Err()
 }
 
 // TestLossOnSlowLinksMovesNoLeader is the other side of TestGrayGraphs. These links
