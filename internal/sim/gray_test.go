@@ -56,7 +56,7 @@ func playGrayGraph(seed, skipped int, trace io.Writer, m mode, inDoubt *error) e
 			return strings.HasPrefix(p.Reply, "-UNKNOWN")
 		})
 		if count := all - len(probes); count > 0 {
-			*inDoubt = knownbug.UpTo(all/4, count, fmt.Errorf("%d of %d writes to a connected majority ended as UNKNOWN", count, all))
+			*inDoubt = knownbug.UpTo(6, count, fmt.Errorf("%d of %d writes to a connected majority ended as UNKNOWN", count, all))
 		}
 	}
 	c.ExpectServed(0, probes)
