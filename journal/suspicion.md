@@ -71,6 +71,12 @@ These were tried and dropped. "Deep" is 30 or 60 cases of lines that are too nar
 The ramps were the cases that the rule was tuned on, and half of the later 64 move each line by itself. The real processes ran once each, on three crowded cores.
 The rule did not come out simpler than the four that it replaces: it is about 100 lines longer.
 
+## Rests on a suspicion
+
+A suspicion also lets spare followers [rest](too-narrow.md). Their catching up raised the next one, so rests followed each other on a relay that had room, and 2 of 16 cases of `TestRequestsGoRoundATransfer` missed their p99.
+To demand a cut or a confirmation cured all of 40. But rests then came too late for a burst of load: 8.2% of its writes failed, against 4.5%. Now only a first suspicion counts by itself.
+That leaves 1 of 24, which is case 15, with 44 ms against 40. The burst fails 2.9%, in 27 of 48 cases, where its test allows 28.
+
 ## Gray links
 
 Of 400 random gray graphs on lines with four times the room that the load needs, 8 refused a connected majority's requests. In five the leader was outside that majority (L2), and in three inside (L6).

@@ -14,8 +14,12 @@ const spareTarget = 2 * dataTarget / 3
 // full. It is false where they have left that line for a relay with room, and at a node that sends too little to make a difference.
 func (m *Mesh) Full(now time.Duration, to cluster.NodeID) bool {
 	p := m.peers[to]
-	return p != nil && now-max(p.signAt(), m.suspectedAt) < proofLife && p.routes.best.queue.pressure() > spareTarget &&
-		(m.trickle.level <= 0 || p.pacer.cutLately(now))
+	if p == nil || now-max(p.signAt(), m.suspectedAt) >= proofLife || p.routes.best.queue.pressure() <= spareTarget {
+		return false
+	}
+	// Followers that catch up after a rest raise a suspicion too, so only a first one counts before it is confirmed.
+	believed := p.proven(now) || m.sure(now) || now-m.firstSuspectedAt < testTime
+	return p.pacer.cutLately(now) || m.trickle.level <= 0 && believed
 }
 
 // FullFrom reports whether a peer has lately said that its direct link to this node is full. What this

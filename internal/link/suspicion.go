@@ -44,7 +44,9 @@ func (p *peer) suspect(now time.Duration) bool {
 		m.wanderedAt = now
 		return false
 	}
-	s.at = now
+	if s.at = now; now-m.suspectedAt >= proofLife {
+		m.firstSuspectedAt = now
+	}
 	return true
 }
 
