@@ -62,7 +62,7 @@ Runs of 15 to 18 s; the share is of that run's capacity.
 | `poll`; shed at 75 and 250 ms; hold refusals | 87% | 30,000 | 0 |
 | That, with readers in a line, let through 200, 512 or 1,500 at a time | 91%, 101%, 96% | 38,000, 38,000, 25,000 | 0 |
 
-The last ships ([backlog.go](../internal/gateway/backlog.go), [admission.go](../internal/core/admission.go)),
+The last ships ([backlog.go](../internal/gateway/backlog.go), [admission.go](../internal/admission/backlog.go)),
 with a batch that is sized to take 40 ms, since a reader's cost varies many times over. We did not build a limit
 on requests in flight that adapts to latency: it would take slow links and elections for overload, and it
 could not see a request that has not been read. A probe costs about 190 µs, so it runs at most every

@@ -3,6 +3,7 @@ package core
 import (
 	"bytes"
 
+	"github.com/tarrow/holdfast/internal/admission"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
@@ -30,7 +31,7 @@ type queuedRequest struct {
 }
 
 func (q *candidateQueue) add(from cluster.NodeID, route entry.Route, encoded []byte, arrivedBy int64) bool {
-	if len(q.waiting) == maxHeld || q.bytes+len(encoded) > maxHeldBytes {
+	if len(q.waiting) == admission.MaxHeld || q.bytes+len(encoded) > admission.MaxHeldBytes {
 		return false
 	}
 	key := originTicket{route.Origin, route.Ticket}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tarrow/holdfast/internal/admission"
 	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
@@ -66,7 +67,7 @@ func (c *coldReads) park(g *group, reads []apply.Read) {
 			g.rerun(read)
 			continue
 		}
-		if c.counters.ColdReads++; c.reads == maxHeld || c.bytes+len(read.Request.Body) > maxHeldBytes {
+		if c.counters.ColdReads++; c.reads == admission.MaxHeld || c.bytes+len(read.Request.Body) > admission.MaxHeldBytes {
 			g.turnAway(read, entry.Busy)
 			continue
 		}
@@ -114,7 +115,7 @@ func (c *coldReads) end(f *fetch) {
 func (c *coldReads) begin() {
 	for now := c.node.Awake(); len(c.queued) > 0; c.queued[0], c.queued = nil, c.queued[1:] {
 		switch f, last := c.queued[0], len(c.freeLanes)-1; {
-		case !f.stillLed() || now-f.since > maxSlowWait:
+		case !f.stillLed() || now-f.since > admission.MaxSlowWait:
 			c.end(f)
 			c.giveUp(f)
 		case last < 0:

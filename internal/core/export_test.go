@@ -7,7 +7,7 @@ import (
 )
 
 // LargeBytesUnderWay is how much of the window is in use.
-func (o *Origin) LargeBytesUnderWay() int { return o.window.bytes }
+func (o *Origin) LargeBytesUnderWay() int { return o.limits.LargeBytesUnderWay() }
 
 // ForwardUndated sends a write of group 0 without its origin's time. Nobody awaits the reply.
 func (c *Core) ForwardUndated(to cluster.NodeID, write kv.Request) {

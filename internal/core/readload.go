@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/tarrow/holdfast/internal/admission"
 	"github.com/tarrow/holdfast/internal/apply"
 )
 
@@ -93,7 +94,7 @@ func (l *readLoad) sparesLeader(now time.Duration) bool { return now < l.straine
 // grace is how much longer they may then wait.
 func (l *readLoad) grace(now time.Duration) time.Duration {
 	if l.lineIsFull {
-		return refuseAfter / 2 // the leader's answer and its entries wait in the same queue
+		return admission.RefuseAfter / 2 // the leader's answer and its entries wait in the same queue
 	}
 	if !l.sparesLeader(now) {
 		return 0

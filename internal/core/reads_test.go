@@ -17,7 +17,7 @@ func TestAReadWaitsForTheWritesThatOverlapItsScope(t *testing.T) {
 		p.add(write)
 		u.add(p)
 	}
-	u.removeOldest(0)
+	u.forgetUpTo(1)
 	for want, reads := range [][]*kv.Request{0: {key(2, 21), whole(4)}, 2: {key(2, 20), whole(2)}, 3: {key(1, 11)}, 4: {key(1, 10), whole(1)}} {
 		for _, read := range reads {
 			if got := u.lastWrite(read); got != uint64(want) {
@@ -34,7 +34,7 @@ func TestAReadWaitsForTheLastWriteAfterAnEarlierOneHasCommitted(t *testing.T) {
 		u.add(proposal{index: index, reach: reach{keys: key.Keys}})
 		u.lastWrite(key) // entries are indexed only for a read
 	}
-	if u.removeOldest(0); u.lastWrite(key) != 2 {
+	if u.forgetUpTo(1); u.lastWrite(key) != 2 {
 		t.Errorf("it waits for entry %d", u.lastWrite(key))
 	}
 }

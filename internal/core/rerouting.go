@@ -49,8 +49,8 @@ type detour struct {
 // followSlot points a request at the group that has its slot.
 func (o *Origin) followSlot(r *request) {
 	g := o.groupFor(r)
-	if g != r.group && o.window.release(r, Refused) { // its bytes were counted in the old group's share
-		r.inWindow, o.needsReview = false, true
+	if g != r.group && o.limits.Reroute(&r.load, r.group) { // its bytes were counted in the old group's share
+		o.needsReview = true
 	}
 	if g != r.group && r.attempts > 0 {
 		for _, a := range r.open {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/admission"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
@@ -13,9 +14,6 @@ import (
 const (
 	// maxSlowRequests bounds each kind in the slow queue, since every turn looks at them all.
 	maxSlowRequests = 4096
-	// maxSlowWait is how long slow work may wait before that shows an overload. A read is then shed.
-	// A write may stay until StartWithin, since each turn of writes takes a round of consensus.
-	maxSlowWait = 2 * maxWait
 )
 
 // slowKind says what a request in the slow queue waits for.
@@ -43,7 +41,7 @@ type slowQueue struct {
 
 	readPermits, writePermits permits
 	costlyFetch               *fetch // the last for a costly write
-	allowance                 bulkAllowance
+	allowance                 admission.Allowance
 }
 
 type slowRequest struct {
@@ -90,7 +88,7 @@ func (q *slowQueue) insert(r slowRequest) {
 			w.route, r.route = r.route, w.route
 		}
 		r.group.reply(r.route, entry.NoLeader, nil)
-	case q.count[r.kind] == maxSlowRequests || q.bytes[r.kind]+len(r.encoded) > maxHeldBytes:
+	case q.count[r.kind] == maxSlowRequests || q.bytes[r.kind]+len(r.encoded) > admission.MaxHeldBytes:
 		r.group.shed(r.route)
 	default:
 		q.beginFetch(&r)
@@ -118,8 +116,8 @@ func (q *slowQueue) release() {
 		switch g, waited := r.group, q.node.Awake()-r.since; {
 		case !g.Guard.Leads() || g.Term() != r.term:
 			g.reply(r.route, entry.NoLeader, nil)
-		case waited > StartWithin, waited > maxSlowWait && r.kind == costlyRead:
-			g.shed(r.route)
+		case waited > StartWithin, waited > admission.MaxSlowWait && r.kind == costlyRead:
+			g.shed(r.route) // a write may stay longer than a read, since each turn of writes takes a round of consensus
 		case r.awaitsFetch():
 			return false
 		case r.kind == costlyRead:

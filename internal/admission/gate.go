@@ -1,4 +1,4 @@
-package core
+package admission
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
 )
 
 // When processors are short, requests wait a little in many places: in links, in sockets, for turns and
@@ -24,18 +25,18 @@ type gateKey struct {
 }
 
 type gates struct {
-	*shared
+	node  *guard.Node
 	byKey map[gateKey]*gate
 	// usual is how long the last request of each kind took that came before any crowd.
 	usualRead, usualWrite time.Duration
-	passed                []*request // that have waited, and are yet to be dispatched
+	passed                []uint64 // the tickets of those that have waited, and are yet to be dispatched
 }
 
 type gate struct {
 	underWay, limit int
-	waiting         []*request    // oldest first, with some that wait no longer
+	waiting         []*Request    // oldest first, with some that wait no longer
 	quickest        time.Duration // of its answers, which is what slow links and disks take with no queue
-	// The present run of endings. A pause of maxWait begins another.
+	// The present run of endings. A pause of MaxWait begins another.
 	movingSince, movedAt time.Duration
 	lateAt               time.Duration // when a request was last late, or shed
 }
@@ -48,9 +49,9 @@ type passage struct {
 }
 
 // admit reports whether a request may be sent.
-func (s *gates) admit(r *request, crowded bool) bool {
-	if r.gate == nil && crowded && r.attempts == 0 {
-		if r.gate = s.gateOf(r); r.gate.underWay < r.gate.limit {
+func (s *gates) admit(r *Request, g cluster.GroupID, crowded bool) bool {
+	if r.gate == nil && crowded {
+		if r.gate = s.gateOf(r, g); r.gate.underWay < r.gate.limit {
 			s.pass(r)
 		} else {
 			r.gate.waiting = append(r.gate.waiting, r)
@@ -59,19 +60,19 @@ func (s *gates) admit(r *request, crowded bool) bool {
 	return r.gate == nil || r.passedAt != 0
 }
 
-func (s *gates) gateOf(r *request) *gate {
-	key := gateKey{r.group, r.Write}
+func (s *gates) gateOf(r *Request, group cluster.GroupID) *gate {
+	key := gateKey{group, r.Write}
 	g := s.byKey[key]
 	if g == nil {
 		// On slow links there is no time to learn that more would pass.
-		slowness := int(s.node.WidestRoundTrip() / (maxWait / 4))
-		g = &gate{limit: backlogRequests * (1 + slowness), quickest: cmp.Or(*s.usual(r), Deadline)}
+		slowness := int(s.node.WidestRoundTrip() / (MaxWait / 4))
+		g = &gate{limit: Crowd * (1 + slowness), quickest: cmp.Or(*s.usual(r), Deadline)}
 		s.byKey[key] = g
 	}
 	return g
 }
 
-func (s *gates) usual(r *request) *time.Duration {
+func (s *gates) usual(r *Request) *time.Duration {
 	if r.Write {
 		return &s.usualWrite
 	}
@@ -79,27 +80,27 @@ func (s *gates) usual(r *request) *time.Duration {
 }
 
 // leastLimit shares a quarter of a backlog among the gates. That is too little to make a long queue.
-func (s *gates) leastLimit() int { return max(leastGate, backlogRequests/4/len(s.byKey)) }
+func (s *gates) leastLimit() int { return max(leastGate, Crowd/4/len(s.byKey)) }
 
-func (s *gates) pass(r *request) {
+func (s *gates) pass(r *Request) {
 	r.passedAt = s.node.Now()
 	r.gate.underWay++
 	r.amongFew = r.gate.limit <= s.leastLimit()
 }
 
 // waited is for how long a request has stood at a gate whose limit has stopped growing. An election adds nothing to that.
-func (g *gate) waited(r *request) time.Duration { return g.lateAt - max(r.arrived, g.movingSince) }
+func (g *gate) waited(r *Request) time.Duration { return g.lateAt - max(r.Arrived, g.movingSince) }
 
 // leave takes a request that has ended or been shed.
-func (s *gates) leave(r *request, ending Ending) {
+func (s *gates) leave(r *Request, ending Ending) {
 	g, now, passedAt, amongFew := r.gate, s.node.Now(), r.passedAt, r.amongFew
 	if ending == Answered && len(s.byKey) == 0 {
-		*s.usual(r) = now - r.arrived
+		*s.usual(r) = now - r.Arrived
 	}
 	if r.passage = (passage{}); passedAt == 0 {
 		return
 	}
-	if now-g.movedAt > maxWait {
+	if now-g.movedAt > MaxWait {
 		g.movingSince = now
 	}
 	g.underWay, g.movedAt = g.underWay-1, now
@@ -107,11 +108,11 @@ func (s *gates) leave(r *request, ending Ending) {
 		g.quickest = min(g.quickest, now-passedAt)
 	}
 	// The quickest waited for no sync to end before its own began. Others must.
-	late := now-passedAt > max(g.quickest*3/2, 2*s.node.WidestRoundTrip())+maxWait/2
+	late := now-passedAt > max(g.quickest*3/2, 2*s.node.WidestRoundTrip())+MaxWait/2
 	if late && amongFew && ending == Answered {
 		g.quickest = now - passedAt // a link or a disk has become slower
 	}
-	if late || ending.IsShed() {
+	if late || ending == WasShed {
 		g.limit, g.lateAt = max(g.limit-1, s.leastLimit()), now
 	} else if len(g.waiting) > 0 {
 		g.limit++
@@ -127,23 +128,12 @@ func (s *gates) refill(g *gate) {
 			return
 		default:
 			s.pass(r)
-			s.passed = append(s.passed, r)
+			s.passed = append(s.passed, r.Ticket)
 		}
 	}
 }
 
 // tick forgets the gates that are not in use, and so what they have learned.
 func (s *gates) tick() {
-	maps.DeleteFunc(s.byKey, func(_ gateKey, g *gate) bool { return g.underWay == 0 && s.node.Now()-g.movedAt > maxWait })
-}
-
-// dispatchPassed sends on the requests that have been let through a gate.
-func (o *Origin) dispatchPassed() {
-	for i := 0; i < len(o.gates.passed); i++ { // one that ends at once lets another through
-		if r := o.gates.passed[i]; r.waiter != nil {
-			o.dispatch(r)
-		}
-	}
-	clear(o.gates.passed)
-	o.gates.passed = o.gates.passed[:0]
+	maps.DeleteFunc(s.byKey, func(_ gateKey, g *gate) bool { return g.underWay == 0 && s.node.Now()-g.movedAt > MaxWait })
 }

@@ -1,9 +1,10 @@
-package core
+package admission
 
 import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
 )
 
 // A request that has left its origin is copied into a link's queue, an entry, and a
@@ -26,7 +27,9 @@ const (
 
 // window counts the bytes of the large requests that are under way.
 type window struct {
-	*shared
+	node      *guard.Node
+	roundTrip func() time.Duration
+
 	share   int // of one group
 	bytes   int
 	byGroup map[cluster.GroupID]int
@@ -36,8 +39,8 @@ type window struct {
 	wantsTurn bool // a request waits for nothing but the next turn
 }
 
-func newWindow(s *shared) window {
-	return window{shared: s, share: minGroupWindow, byGroup: map[cluster.GroupID]int{}, movedAt: map[cluster.GroupID]time.Duration{}}
+func newWindow(node *guard.Node, roundTrip func() time.Duration) window {
+	return window{node: node, roundTrip: roundTrip, share: minGroupWindow, byGroup: map[cluster.GroupID]int{}, movedAt: map[cluster.GroupID]time.Duration{}}
 }
 
 // full leaves out the groups that are stuck, since one request of theirs may be larger than the whole window.
@@ -55,11 +58,11 @@ func (w *window) full(g cluster.GroupID) bool {
 }
 
 // admit reports whether a request may be sent. The last may overfill the window.
-func (w *window) admit(r *request) bool {
-	if len(r.Body) <= maxUnwindowed || r.inWindow {
+func (w *window) admit(r *Request, g cluster.GroupID) bool {
+	if r.Size <= maxUnwindowed || r.inWindow {
 		return true
 	}
-	if w.full(r.group) {
+	if w.full(g) {
 		r.heldBack = true
 		return false
 	}
@@ -67,10 +70,10 @@ func (w *window) admit(r *request) bool {
 		w.wantsTurn = true
 		return false
 	}
-	w.turnBytes += len(r.Body)
-	w.byGroup[r.group] += len(r.Body)
-	w.movedAt[r.group] = w.node.Now()
-	w.bytes, r.inWindow, r.admitted = w.bytes+len(r.Body), true, w.node.Now()
+	w.turnBytes += r.Size
+	w.byGroup[g] += r.Size
+	w.movedAt[g] = w.node.Now()
+	w.bytes, r.inWindow, r.admitted = w.bytes+r.Size, true, w.node.Now()
 	return true
 }
 
@@ -81,19 +84,19 @@ func (w *window) endTurn() (again bool) {
 }
 
 // release takes a request that has ended, and reports whether that has made room.
-func (w *window) release(r *request, ending Ending) bool {
+func (w *window) release(r *Request, g cluster.GroupID, ending Ending) bool {
 	if !r.inWindow {
 		return false
 	}
-	w.byGroup[r.group] -= len(r.Body)
-	w.movedAt[r.group] = w.node.Now()
-	w.bytes -= len(r.Body)
+	w.byGroup[g] -= r.Size
+	w.movedAt[g] = w.node.Now()
+	w.bytes, r.inWindow = w.bytes-r.Size, false
 	w.resize(r, ending)
 	return true
 }
 
 // lateAfter allows a round trip to the leader, and one to its followers.
-func lateAfter(roundTrip time.Duration) time.Duration { return maxSlowWait + 2*roundTrip }
+func lateAfter(roundTrip time.Duration) time.Duration { return MaxSlowWait + 2*roundTrip }
 
 // isStuck reports whether a group has let nothing more into its full share for twice as long as
 // makes a request late. Those that wait for it hold memory that other groups' requests need.
@@ -103,10 +106,10 @@ func (w *window) isStuck(g cluster.GroupID) bool {
 
 // resize takes a late request's size off the window. It adds that of one which was answered
 // promptly, but only if the window had held it back, since otherwise nothing shows that more would pass.
-func (w *window) resize(r *request, ending Ending) {
-	step := len(r.Body) / sharesPerWindow
+func (w *window) resize(r *Request, ending Ending) {
+	step := r.Size / sharesPerWindow
 	switch {
-	case w.node.Now()-r.admitted > lateAfter(w.RoundTrip()):
+	case w.node.Now()-r.admitted > lateAfter(w.roundTrip()):
 		w.share = max(w.share-step, minGroupWindow)
 	case r.heldBack && ending == Answered:
 		w.share = min(w.share+step, maxGroupWindow)

@@ -1,0 +1,172 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/apply"
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/invariant"
+)
+
+const (
+	// In a large crowd RefuseAfter is not enough. So a node also makes only one refusal for so many
+	// answers, beyond a few in each tick, and keeps the other requests longer.
+	answersPerRefusal, refusalsPerTick = 2, 32
+
+	// leastWriteBytes is about what the smallest write costs a link.
+	leastWriteBytes = 128
+)
+
+// Limits is how much of its own clients' work a node lets into the cluster.
+type Limits struct {
+	node   *guard.Node
+	window window
+	gates  gates
+	held   int
+	writes heldWrites
+	// refusals is the budget for them, counted in answers.
+	refusals int
+}
+
+// Request is what Limits knows of one. It must stay at one address from Hold until End.
+type Request struct {
+	Ticket  uint64 // the origin's name for it
+	Write   bool
+	Size    int // of its body
+	Arrived time.Duration
+
+	passage
+	heldBack bool // by the window, at some time
+	inWindow bool
+	admitted time.Duration // to the window
+}
+
+// IsLarge reports whether the request is under way, and large enough to count against the window.
+func (r *Request) IsLarge() bool { return r.inWindow }
+
+// CameInCrowd reports whether the request has been to a gate.
+func (r *Request) CameInCrowd() bool { return r.gate != nil }
+
+// Verdict is what is to be done with a request for now.
+type Verdict uint8
+
+const (
+	Admit Verdict = iota
+	Defer
+	Shed
+)
+
+// Ending is how a request ended, as far as that tells of the load.
+type Ending uint8
+
+const (
+	Answered Ending = iota
+	WasShed
+	Failed
+)
+
+// NewLimits takes the node's clocks and peers, and the usual round trip to one of those.
+func NewLimits(node *guard.Node, roundTrip func() time.Duration) Limits {
+	return Limits{node: node, window: newWindow(node, roundTrip), gates: gates{node: node, byKey: map[gateKey]*gate{}}}
+}
+
+// Hold takes a request that has arrived.
+func (l *Limits) Hold(r *Request) {
+	l.held++
+	l.writes.add(r, 1)
+}
+
+// Decide is asked before every attempt at a request. Its age counts from when it was read.
+func (l *Limits) Decide(r *Request, g cluster.GroupID, age time.Duration, firstAttempt bool) Verdict {
+	var hopeless bool
+	switch {
+	case !l.window.admit(r, g):
+		hopeless = l.window.isStuck(g)
+	case !l.gates.admit(r, g, firstAttempt && l.held > Crowd):
+		hopeless = r.gate.waited(r) >= RefuseAfter
+	default:
+		return Admit
+	}
+	if hopeless || age >= StartWithin {
+		return Shed
+	}
+	return Defer
+}
+
+// SetAside takes a request that has been shed, here or elsewhere, and is still held.
+func (l *Limits) SetAside(r *Request) { l.gates.leave(r, WasShed) }
+
+// Reroute takes a request that is leaving a group for another, and reports whether that has made room.
+func (l *Limits) Reroute(r *Request, from cluster.GroupID) bool {
+	return l.window.release(r, from, Failed)
+}
+
+// End takes a request that is held no longer, and reports whether that has made room for deferred ones.
+func (l *Limits) End(r *Request, g cluster.GroupID, ending Ending) bool {
+	l.held--
+	l.writes.add(r, -1)
+	invariant.Check(l.held > 0 || l.writes == heldWrites{}, "the origin counts bytes for requests that it no longer holds")
+	l.gates.leave(r, ending)
+	if ending == Answered {
+		l.refusals++
+	}
+	return l.window.release(r, g, ending)
+}
+
+// TakePassed gives the ticket of each request that has waited at a gate and been let through. Some may have ended since.
+func (l *Limits) TakePassed(dispatch func(ticket uint64)) {
+	for i := 0; i < len(l.gates.passed); i++ { // one that ends at once lets another through
+		dispatch(l.gates.passed[i])
+	}
+	l.gates.passed = l.gates.passed[:0]
+}
+
+// TakeRefusal reports whether a shed request may be refused before it must be.
+func (l *Limits) TakeRefusal() bool {
+	if l.refusals < answersPerRefusal {
+		return false
+	}
+	l.refusals -= answersPerRefusal
+	return true
+}
+
+// Innocence reports why a request cannot be the cause of an overload: it is one of a few
+// writes, or a small request in a flood of large writes.
+func (l *Limits) Innocence(r *Request) (oneOfFew, behindLarge bool) {
+	return r.Write && l.writes.beside(r) <= fewBytes, r.Size < apply.LargeBytes && l.writes.large > maxGroupWindow
+}
+
+// LargeBytesUnderWay is how much of the window is in use.
+func (l *Limits) LargeBytesUnderWay() int { return l.window.bytes }
+
+// EndTurn reports whether another turn should follow at once, to admit more.
+func (l *Limits) EndTurn() (again bool) { return l.window.endTurn() }
+
+// Tick runs at each of the node's.
+func (l *Limits) Tick() {
+	l.gates.tick()
+	l.refusals = min(l.refusals+refusalsPerTick*answersPerRefusal, Crowd*answersPerRefusal)
+}
+
+// heldWrites is the bytes of the writes that an origin holds.
+type heldWrites struct{ small, large int }
+
+// add takes 1 for a request that has arrived, and -1 for one that has ended.
+func (h *heldWrites) add(r *Request, sign int) {
+	switch {
+	case !r.Write:
+	case r.Size >= apply.LargeBytes:
+		h.large += sign * r.Size
+	default:
+		h.small += sign * max(r.Size, leastWriteBytes)
+	}
+}
+
+// beside returns the bytes that count against a write. As at the leader, large ones do not count against a small one.
+func (h *heldWrites) beside(r *Request) int {
+	if r.Size >= apply.LargeBytes {
+		return h.small + h.large
+	}
+	return h.small
+}
