@@ -172,6 +172,7 @@ func (s scrape) disk(status *api.Status) {
 	s.gauge("disk_cache_bytes", "Memory that holds blocks and write buffers of the data.", float64(disk.CacheBytes))
 	s.gauge("row_bytes", "Memory that holds keys and values, ready for use.", float64(disk.RowBytes))
 	s.counter("disk_damage_found_total", "Times that a replica's data has failed a check.", disk.DamageFound)
+	s.counter("chores_rested_seconds_total", "Time that background work has given way to requests.", uint64(disk.ChoresRested.Seconds()))
 	s.counter("disk_scrubbed_bytes_total", "Bytes read in search of damage.", disk.ScrubbedBytes)
 	s.gauge("disk_scrub_finished_timestamp_seconds", "When the scrub last finished with all the data; 0 until it has.", float64(disk.ScrubbedAt))
 	s.counter("disk_synced_bytes_total", "Bytes synced to the log.", disk.SyncedBytes)

@@ -23,8 +23,6 @@ import (
 
 const (
 	checksumBytes = rows.ChecksumBytes
-	// rewriteBytesPerSecond limits the adding of checksums to old values, over all groups.
-	rewriteBytesPerSecond = 4 << 20
 	// rewriteSteps bounds the keys, deleted ones included, that one call of AddChecksums passes.
 	rewriteSteps = 4096
 	// rewriteRetry is how long AddChecksums rests while it may not write.
@@ -108,7 +106,7 @@ func (g *Group) AddChecksums() (rest time.Duration, err error) {
 			return err
 		}
 		g.check(batch.Set(keysOf(g.id).Start, stored.encode(), nil))
-		rest = g.store.rewrites.ReserveN(time.Now(), min(batch.Len(), g.store.rewrites.Burst())).Delay()
+		rest = g.store.scrub.reserve(2 * batch.Len()) // it is read and written
 		if err := g.commit(batch); err != nil {
 			return err
 		}

@@ -61,7 +61,7 @@ func OpenGivenUp(dir string) (*GivenUp, error) {
 	if err := c.readRoot(); err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), c.Close())
 	}
-	c.changes = &batchWriter{c.db.NewIndexedBatch(), keysIn(c.Group, c.root.section), c.root.checked, func(err error) { c.failure = cmp.Or(c.failure, err) }}
+	c.changes = &batchWriter{batch: c.db.NewIndexedBatch(), section: keysIn(c.Group, c.root.section), checked: c.root.checked, check: func(err error) { c.failure = cmp.Or(c.failure, err) }}
 	if err := c.readSequel(filepath.Join(dir, sequelFile)); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"context"
+	"github.com/tarrow/holdfast/internal/storage/chores"
 	"github.com/tarrow/holdfast/internal/storage/osfs"
 )
 
@@ -78,6 +80,28 @@ func (c *scrubber) pass() error {
 	return nil
 }
 
+// reserve takes bytes from the rate that all reading in the background shares, and returns how long they must wait.
+func (c *scrubber) reserve(bytes int) (wait time.Duration) {
+	for now := time.Now(); bytes > 0; bytes -= scrubReadBytes {
+		wait = c.limiter.ReserveN(now, min(bytes, scrubReadBytes)).DelayFrom(now)
+	}
+	return wait
+}
+
+// wait ends a step of a chore that reads so many bytes in each.
+func (c *scrubber) wait(ctx context.Context, chore *chores.Chore, bytes int) error {
+	chore.Yield()
+	defer chore.Resume()
+	select {
+	case <-time.After(max(1, c.reserve(bytes))): // never at once: see Store.sleep
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-c.store.closing:
+		return ErrClosed
+	}
+}
+
 // condemnOwner condemns the group of a table that failed its check, unless a compaction
 // has replaced the table since the pass began.
 func (c *scrubber) condemnOwner(t table, failure error) error {
@@ -115,13 +139,14 @@ func (c *scrubber) open(path string) (*scrubbedFile, error) {
 	}
 	// The page cache may hold a good copy of a bad sector, and has better uses.
 	osfs.BypassPageCache(file)
-	return &scrubbedFile{File: file, scrubber: c}, nil
+	return &scrubbedFile{File: file, scrubber: c, chore: c.store.Chores().Begin(chores.Patient)}, nil
 }
 
 // scrubbedFile reads a file in large, aligned pieces, at the scrub's rate.
 type scrubbedFile struct {
 	vfs.File
 	scrubber *scrubber
+	chore    *chores.Chore
 	start    int64 // of piece
 	piece    []byte
 }
@@ -154,9 +179,10 @@ func (f *scrubbedFile) load(offset int64) error {
 		f.piece = osfs.AlignedBuffer(osfs.RoundUp(size, osfs.BlockBytes))
 	}
 	f.piece = f.piece[:0]
-	if c := f.scrubber; !c.store.sleep(c.limiter.ReserveN(time.Now(), size).Delay()) {
-		return ErrClosed
+	if err := f.scrubber.wait(context.Background(), f.chore, size); err != nil {
+		return err
 	}
+	defer f.chore.Resume()
 	// The read is of whole blocks, so the last one ends with an error.
 	if read, err := f.File.ReadAt(f.piece[:osfs.RoundUp(size, osfs.BlockBytes)], f.start); read < size {
 		return err

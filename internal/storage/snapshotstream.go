@@ -49,7 +49,7 @@ func (s *SnapshotStream) Close() {
 // index that suffices. Each round holds what was written during the last, so
 // they shrink if w takes bytes faster than the group makes them.
 func (s *SnapshotStream) writeTo(w io.Writer, suffices func(index uint64) bool) error {
-	stream := &chunkWriter{w: w}
+	stream := &chunkWriter{w: s.spool.store.Chores().Begin(replicaLag).Writer(w)}
 	if err := s.snapshot.write(stream); err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (s *Store) receiveSnapshot(r io.Reader, offered transfer.Offer) (*Staged, e
 	if err := s.AdoptFounding(offered.Founding); err != nil {
 		return nil, err
 	}
-	stream, err := newSnapshotReader(r)
+	stream, err := newSnapshotReader(s.Chores().Begin(replicaLag).Reader(r))
 	if err != nil {
 		return nil, err
 	}

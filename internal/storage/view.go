@@ -6,9 +6,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tarrow/holdfast/internal/digest"
+	"github.com/tarrow/holdfast/internal/storage/chores"
 	"github.com/tarrow/holdfast/internal/storage/rows"
 )
 
@@ -29,6 +29,7 @@ type View struct {
 	// Index is that of the last entry in the data.
 	Index uint64
 
+	store    *Store
 	mu       sync.Mutex
 	snapshot *Snapshot // nil once closed
 	// table has the group's rows, and written says which of them are no newer than Index.
@@ -48,7 +49,7 @@ func (g *Group) View() (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &View{Index: snapshot.Applied.Index, snapshot: snapshot, table: g.rows, written: g.rows.Ticket()}, nil
+	return &View{Index: snapshot.Applied.Index, store: g.store, snapshot: snapshot, table: g.rows, written: g.rows.Ticket()}, nil
 }
 
 // read runs an operation on the view's iterator, unless the view must end.
@@ -73,7 +74,8 @@ func (v *View) Check() error { return v.read(func(*Snapshot) error { return nil 
 // CheckCache holds each row in memory against Pebble, and lays those that differ over the view.
 // One that is changed or evicted first can do no more harm.
 func (v *View) CheckCache(ctx context.Context) error {
-	err := v.table.Unchanged(v.written, func(some []rows.Row) error { return v.checkRows(ctx, some) })
+	chore := v.store.Chores().Begin(chores.Patient)
+	err := v.table.Unchanged(v.written, func(some []rows.Row) error { return v.checkRows(ctx, chore, some) })
 	slices.SortFunc(v.overrides, byKey)
 	v.overrides = slices.CompactFunc(v.overrides, func(a, b rows.Row) bool { return byKey(a, b) == 0 })
 	return err
@@ -81,12 +83,10 @@ func (v *View) CheckCache(ctx context.Context) error {
 
 func byKey(a, b rows.Row) int { return bytes.Compare(a.Key, b.Key) }
 
-func (v *View) checkRows(ctx context.Context, some []rows.Row) error {
-	var store *Store
+func (v *View) checkRows(ctx context.Context, chore *chores.Chore, some []rows.Row) error {
 	weight := 0
 	slices.SortFunc(some, byKey)
 	err := v.read(func(s *Snapshot) error {
-		store = s.store
 		for _, row := range some {
 			value, found, err := s.get(row.Key)
 			if err != nil {
@@ -102,7 +102,7 @@ func (v *View) checkRows(ctx context.Context, some []rows.Row) error {
 	if err != nil {
 		return err
 	}
-	return store.scrub.wait(ctx, weight)
+	return v.store.scrub.wait(ctx, chore, weight)
 }
 
 // get returns a value that is valid until the iterator next moves.
@@ -118,12 +118,11 @@ func (s *Snapshot) get(key []byte) (value []byte, found bool, err error) {
 // Scan visits the records in a range, in order, until visit returns false. It shares the scrub's
 // rate. Visit must not keep its arguments.
 func (v *View) Scan(ctx context.Context, keys digest.Range, visit func(key, value []byte) bool) error {
+	chore := v.store.Chores().Begin(chores.Patient)
 	for more := true; more; {
-		var store *Store
 		weight := 0
 		more = false
 		err := v.read(func(s *Snapshot) error {
-			store = s.store
 			return v.merge(s, keys.Start, func(key, value []byte) bool {
 				if len(keys.End) > 0 && bytes.Compare(key, keys.End) >= 0 {
 					return false
@@ -137,7 +136,7 @@ func (v *View) Scan(ctx context.Context, keys digest.Range, visit func(key, valu
 			})
 		})
 		if err == nil {
-			err = store.scrub.wait(ctx, weight)
+			err = v.store.scrub.wait(ctx, chore, weight)
 		}
 		if err != nil {
 			return err
@@ -178,19 +177,4 @@ func (v *View) Close() {
 		v.snapshot.Close()
 		v.snapshot = nil
 	}
-}
-
-// wait takes so many bytes from the scrub's rate.
-func (c *scrubber) wait(ctx context.Context, bytes int) error {
-	for ; bytes > 0; bytes -= scrubReadBytes {
-		reserved := c.limiter.ReserveN(time.Now(), min(bytes, scrubReadBytes))
-		select {
-		case <-time.After(reserved.Delay()):
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-c.store.closing:
-			return ErrClosed
-		}
-	}
-	return nil
 }

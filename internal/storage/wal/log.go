@@ -343,5 +343,7 @@ func (l *Log) TailOf(group cluster.GroupID) Tail {
 	return Tail{}
 }
 
-// NearsRoll is true near the end of a segment. The next one begins with a copy of every entry that is not in a batch.
-func (l *Log) NearsRoll() bool { return l.filledBytes.Load() >= l.SegmentBytes*13/16 }
+// RollNearness rises from 0 to 1 near the end of a segment. The next one begins with a copy of every entry that is not in a batch.
+func (l *Log) RollNearness() float64 {
+	return float64(16*l.filledBytes.Load()-13*l.SegmentBytes) / float64(3*l.SegmentBytes)
+}
