@@ -5,6 +5,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/reads"
 )
 
 // Requests follow a released slot faster than its last migration batch does. On slow links they have no time to be refused
@@ -52,7 +53,7 @@ func (l *leaderState) followLastMigrationBatch() {
 	l.adoption.loggedBy = g.core.node.Awake() + g.adoptionTime()
 	for _, r := range l.adoption.early.takeAll() {
 		if request, err := kv.DecodeRequest(r.encoded); err == nil {
-			g.serve(r.route, &request, byLeader, r.arrivedBy)
+			g.serve(r.route, &request, reads.ByLeader, r.arrivedBy)
 		}
 	}
 }

@@ -88,7 +88,7 @@ func (c *Catalog) receiveQuestion(from cluster.NodeID, r *wire.Reader) {
 	read, err := catalog.Prepare(catalog.ReadList(q.group)...)
 	invariant.Check(err == nil, "the catalog's own read was refused")
 	// Only a leader can park a read, so this one waits for the disk.
-	g.markDirty().apply.addRead(apply.Read{Route: q.route(), Request: read, Permitted: true, Fetched: true})
+	g.markDirty().apply.Run(apply.Read{Route: q.route(), Request: read, Permitted: true, Fetched: true})
 }
 
 // listRead takes the result of that read.

@@ -91,7 +91,7 @@ func (g *group) rerun(read apply.Read) {
 	case read.Reruns > maxReruns:
 		g.turnAway(read, entry.Busy)
 	default:
-		g.markDirty().apply.addRead(read)
+		g.markDirty().apply.Run(read)
 	}
 }
 
@@ -144,7 +144,7 @@ func (rs *Replicas) Fetched(lane int) {
 	}
 	for _, read := range c.take(f) {
 		read.Fetched = true
-		f.group.markDirty().apply.addRead(read)
+		f.group.markDirty().apply.Run(read)
 	}
 	c.begin()
 }

@@ -208,7 +208,8 @@ func (d *dollarState) bound(members cluster.Members) (last guard.Position, known
 
 // checkBound is for the leader. It returns an index beyond which no entry of this term had been committed when a read began.
 // It drops a bound that says nothing, since the slot has moved or former members gave it.
-func (g *group) checkBound(read *kv.Request) (index uint64) {
+func (l *leaderState) checkBound(read *kv.Request) (index uint64) {
+	g := l.group
 	bound, body, found := read.CutBound()
 	if found && bound.Group == uint64(g.id) && bound.MembersIndex == g.Members().Index {
 		return bound.End.Index

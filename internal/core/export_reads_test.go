@@ -21,4 +21,4 @@ func (c *Core) LearnClaim(claim cluster.SlotRange) {
 	c.Directory.learnSlots([]cluster.SlotRange{claim})
 }
 
-func (c *Core) Reaches(end replica.Position) bool { return c.Replicas.byID[0].reaches(end) }
+func (c *Core) Reaches(end replica.Position) bool { return c.Replicas.byID[0].following.Reaches(end) }

@@ -27,9 +27,10 @@ func (o *Origin) reviewShed(r *request, g *group) {
 	onItsWay, inDoubt := len(r.open) > 0 && g != nil && r.underWay(g.Guard.NextHop(0)), r.Write && len(r.open) > 0
 	switch {
 	case o.node.Now()-r.arrived < admission.RefuseAfter:
-	case g != nil && g.following.load.lineIsFull && !r.Write && r.attempts == 1 && len(r.open) == 0:
+	case g != nil && g.following.LineIsFull() && !r.Write && r.attempts == 1 && len(r.open) == 0:
 		// By now followers rest, and this one may serve the read itself. A refusal would send its client over the same line.
-		r.shed, r.best, r.offeredHere = false, guard.Hop{}, false
+		r.shed, r.best = false, guard.Hop{}
+		r.call.OfferAgain()
 	case o.mayOutwait(r), inDoubt && g != nil && !onItsWay: // that one cannot be refused, and may never be answered
 		if o.node.Now() >= r.retryAt {
 			r.shed, r.best = false, guard.Hop{} // it starts again by the best way

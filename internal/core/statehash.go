@@ -16,7 +16,7 @@ func (g *group) hashIfIdle() {
 		return
 	}
 	// One that merely lags would hash an entry that no other does. Behind a full line it cannot tell.
-	atRest := g.Released() >= max(g.Last().Index, g.GroupCommit()) && len(g.apply.gathered.Entries) == 0 && !g.following.load.lineIsFull
+	atRest := g.Released() >= max(g.Last().Index, g.GroupCommit()) && len(g.apply.gathered.Entries) == 0 && !g.following.LineIsFull()
 	if atRest && g.HasData() && !g.Installing() {
 		g.unhashedAt, g.apply.gathered.HashAt, g.apply.evenIfEmpty = 0, g.Released(), true
 		g.execute()

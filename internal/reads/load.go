@@ -1,4 +1,4 @@
-package core
+package reads
 
 import (
 	"time"
@@ -30,13 +30,14 @@ const (
 	strainedAnswer = 10 * time.Millisecond
 )
 
-// readLoad is what a follower has measured of its clients' requests to one group.
-type readLoad struct {
+// load is what a follower has measured of its clients' requests to one group.
+type load struct {
 	counted               int // reads since countedFrom
 	countedFrom           time.Duration
 	busyUntil, heavyUntil time.Duration
 
-	timed         *request      // one that the leader is to answer
+	timed         *Call // one that the leader is to answer
+	timedFrom     time.Duration
 	leaderTakes   time.Duration // smoothed
 	strainedUntil time.Duration
 	// lineIsFull says that the leader's link to this node is. A read that stays here then saves it a reply.
@@ -49,7 +50,7 @@ type readLoad struct {
 }
 
 // countRead reports whether reads are worth serving here.
-func (l *readLoad) countRead(now time.Duration, busyRate int) bool {
+func (l *load) countRead(now time.Duration, busyRate int) bool {
 	if now-l.countedFrom > rateWindow {
 		l.counted, l.countedFrom = 0, now
 	}
@@ -68,31 +69,31 @@ func (l *readLoad) countRead(now time.Duration, busyRate int) bool {
 }
 
 // time offers a request that goes to the leader.
-func (l *readLoad) time(r *request) {
-	if l.timed == nil && r.arrived < l.heavyUntil && len(r.Body) < apply.LargeBytes {
-		l.timed = r
+func (l *load) time(call *Call, size int, arrived time.Duration) {
+	if l.timed == nil && arrived < l.heavyUntil && size < apply.LargeBytes {
+		l.timed, l.timedFrom = call, arrived
 	}
 }
 
 // checkTimed is called for every new request. Under a heavy load that is often enough to see when the timed one ends.
-func (l *readLoad) checkTimed(now, roundTrip time.Duration) {
+func (l *load) checkTimed(now, roundTrip time.Duration) {
 	if now >= l.heavyUntil {
 		l.timed, l.leaderTakes = nil, 0
 	}
-	if l.timed == nil || l.timed.waiter != nil && now-l.timed.arrived < rateWindow {
+	if l.timed == nil || !l.timed.ended && now-l.timedFrom < rateWindow {
 		return
 	}
-	l.leaderTakes += (now - l.timed.arrived - l.leaderTakes) / 8
+	l.leaderTakes += (now - l.timedFrom - l.leaderTakes) / 8
 	if l.timed = nil; l.leaderTakes > 2*roundTrip+strainedAnswer {
 		l.strainedUntil = now + time.Second
 	}
 }
 
 // sparesLeader reports whether reads stay here although they may be a little late, because they are many and the leader is strained.
-func (l *readLoad) sparesLeader(now time.Duration) bool { return now < l.strainedUntil }
+func (l *load) sparesLeader(now time.Duration) bool { return now < l.strainedUntil }
 
 // grace is how much longer they may then wait.
-func (l *readLoad) grace(now time.Duration) time.Duration {
+func (l *load) grace(now time.Duration) time.Duration {
 	if l.lineIsFull {
 		return admission.RefuseAfter / 2 // the leader's answer and its entries wait in the same queue
 	}
@@ -103,14 +104,14 @@ func (l *readLoad) grace(now time.Duration) time.Duration {
 }
 
 // missed takes a read that had to be passed on.
-func (l *readLoad) missed(now time.Duration) {
+func (l *load) missed(now time.Duration) {
 	if now >= l.restUntil {
 		l.restFor = 0
 	}
 	l.restFor, l.restUntil = l.restFor+restPerMiss, now+time.Second
 }
 
-func (l *readLoad) rests(now time.Duration, lastIndex uint64) bool {
+func (l *load) rests(now time.Duration, lastIndex uint64) bool {
 	if l.lineIsFull {
 		return lastIndex < l.lacked
 	}

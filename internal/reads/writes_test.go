@@ -1,4 +1,4 @@
-package core
+package reads
 
 import (
 	"testing"
@@ -14,7 +14,7 @@ func TestAReadWaitsForTheWritesThatOverlapItsScope(t *testing.T) {
 	var u uncommitted
 	for i, write := range []*kv.Request{whole(1), key(2, 20), whole(1), key(1, 10), key(3, 30)} {
 		p := proposal{index: uint64(i + 1)}
-		p.add(write)
+		p.Add(write)
 		u.add(p)
 	}
 	u.forgetUpTo(1)
@@ -31,7 +31,7 @@ func TestAReadWaitsForTheLastWriteAfterAnEarlierOneHasCommitted(t *testing.T) {
 	var u uncommitted
 	key := &kv.Request{Scope: kv.NamedKeys, Keys: []uint32{10}}
 	for index := uint64(1); index <= 2; index++ {
-		u.add(proposal{index: index, reach: reach{keys: key.Keys}})
+		u.add(proposal{index: index, Reach: Reach{keys: key.Keys}})
 		u.lastWrite(key) // entries are indexed only for a read
 	}
 	if u.forgetUpTo(1); u.lastWrite(key) != 2 {

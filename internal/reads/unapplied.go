@@ -1,4 +1,4 @@
-package core
+package reads
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
@@ -36,7 +36,7 @@ func (u *unapplied) extend(r *replica.Replica, end replica.Position) bool {
 	}
 	for _, e := range entries {
 		changes, date := reachOf(e)
-		u.add(proposal{index: e.GetIndex(), reach: changes})
+		u.add(proposal{index: e.GetIndex(), Reach: changes})
 		u.date = max(u.date, date)
 	}
 	u.upTo = end
@@ -45,19 +45,19 @@ func (u *unapplied) extend(r *replica.Replica, end replica.Position) bool {
 
 // reachOf returns what an entry may change, and its date. One that does not hold requests, such as
 // one that gives a slot away, is taken to change everything.
-func reachOf(e *raftpb.Entry) (changes reach, unixMilli int64) {
+func reachOf(e *raftpb.Entry) (changes Reach, unixMilli int64) {
 	r := wire.NewReader(entry.Payload(e))
 	if !r.More() {
 		return changes, 0
 	}
 	header, err := entry.ReadHeader(r)
 	if err != nil || !entry.HasWrites(e) && header.Type != entry.Sweep {
-		return reach{wholeGroup: true}, 0
+		return Reach{wholeGroup: true}, 0
 	}
 	for r.More() {
 		_, encoded := entry.ReadRequest(r)
 		request, _ := kv.DecodeRequest(encoded) // the zero value has the widest scope
-		changes.add(&request)
+		changes.Add(&request)
 	}
 	return changes, header.UnixMilli
 }
