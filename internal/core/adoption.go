@@ -21,7 +21,7 @@ type adoption struct {
 // awaitsAdoption reports whether it has seen to a request, whose slot the group is about to adopt.
 func (l *leaderState) awaitsAdoption(route entry.Route, req *kv.Request, arrivedBy int64) bool {
 	g, a := l.group, &l.adoption
-	if !g.isAboutToAdopt(req) {
+	if !l.isAboutToAdopt(req) {
 		return false
 	}
 	switch now := g.core.node.Awake(); {
@@ -34,23 +34,24 @@ func (l *leaderState) awaitsAdoption(route entry.Route, req *kv.Request, arrived
 	case !a.early.add(0, route, req.Append(nil), arrivedBy):
 		g.shed(route)
 	case len(a.early.waiting) == 1:
-		a.endsAt = now + g.adoptionTime()
+		a.endsAt = now + l.adoptionTime()
 	}
 	return true
 }
 
-func (g *group) isAboutToAdopt(req *kv.Request) bool {
+func (l *leaderState) isAboutToAdopt(req *kv.Request) bool {
+	g := l.group
 	return g.ownership != nil && req.GoesBySlot() && g.ownership.Awaits(int(req.Slot)) && !req.IsMoveStep() && !req.IsForBoard() && !req.IsLook() &&
 		g.Guard.SlowestRoundTrip() > g.core.node.Timing.Heartbeat
 }
 
 // adoptionTime is ample for the last migration batch to arrive, or to be committed.
-func (g *group) adoptionTime() time.Duration { return 2 * g.Guard.SlowestRoundTrip() }
+func (l *leaderState) adoptionTime() time.Duration { return 2 * l.group.Guard.SlowestRoundTrip() }
 
 // followLastMigrationBatch is called once the migration batch is in the draft.
 func (l *leaderState) followLastMigrationBatch() {
 	g := l.group
-	l.adoption.loggedBy = g.core.node.Awake() + g.adoptionTime()
+	l.adoption.loggedBy = g.core.node.Awake() + l.adoptionTime()
 	for _, r := range l.adoption.early.takeAll() {
 		if request, err := kv.DecodeRequest(r.encoded); err == nil {
 			g.serve(r.route, &request, reads.ByLeader, r.arrivedBy)
@@ -59,10 +60,10 @@ func (l *leaderState) followLastMigrationBatch() {
 }
 
 // endLateAdoption sends the requests back if the migration batch is late, so that they do not end in doubt.
-func (g *group) endLateAdoption() {
-	if a := &g.leader.adoption; g.core.node.Awake() >= a.endsAt {
+func (l *leaderState) endLateAdoption() {
+	if a := &l.adoption; l.group.core.node.Awake() >= a.endsAt {
 		for _, r := range a.early.takeAll() {
-			g.reply(r.route, entry.WrongGroup, nil)
+			l.group.reply(r.route, entry.WrongGroup, nil)
 		}
 	}
 }

@@ -13,8 +13,8 @@ import "github.com/tarrow/holdfast/internal/kv"
 const maxFetchWait = StartWithin / 2
 
 // worthFetching is false for a write of few arguments, unless it is a script, which may compute its keys.
-func (g *group) worthFetching(write *kv.Request) bool {
-	return (write.Scope == kv.WholeSlot || write.NamesMany()) && !write.IsMoveStep() && g.core.world.MayBeCold(g.id, write)
+func (l *leaderState) worthFetching(write *kv.Request) bool {
+	return (write.Scope == kv.WholeSlot || write.NamesMany()) && !write.IsMoveStep() && l.group.core.world.MayBeCold(l.group.id, write)
 }
 
 // beginFetch takes a request that joins the slow queue. A write that waits there for another reason may be cold too.
@@ -24,7 +24,7 @@ func (q *slowQueue) beginFetch(r *slowRequest) {
 	switch {
 	case len(c.freeLanes) == 0: // the write may well be of hot keys, and must not wait behind cold reads
 		return
-	case r.kind == coldWrite, r.kind == pacedWrite && g.worthFetching(&request):
+	case r.kind == coldWrite, r.kind == pacedWrite && g.leader.worthFetching(&request):
 		r.fetch = c.fetchOf(g, r.term, &request, false)
 	case r.kind == costlyWrite && r.fetch == nil && q.mayFetchCostly() && !request.IsMoveStep() && q.world.MayBeCold(g.id, &request):
 		r.fetch = c.fetchOf(g, r.term, &request, true) // any earlier fetch stopped where the write proved costly

@@ -16,8 +16,9 @@ const (
 	lastDeletionEvery = time.Second
 )
 
-func (g *group) watchRoom() {
-	if l := &g.leader; !g.Writable() || !g.Guard.OutOfSpace(guard.NoDeletions) {
+func (l *leaderState) watchRoom() {
+	g := l.group
+	if !g.Writable() || !g.Guard.OutOfSpace(guard.NoDeletions) {
 		l.lastDeletionAt = 0
 	} else if l.lastDeletionAt == 0 {
 		l.lastDeletionAt = g.core.node.Awake() + lastDeletionAfter
@@ -26,8 +27,9 @@ func (g *group) watchRoom() {
 
 // mayDeleteWithoutRoom wants a majority that lacks little. Otherwise the deletion would lie behind writes that a full
 // follower refuses, and would leave its client in doubt and hold up the reads of its keys.
-func (g *group) mayDeleteWithoutRoom(write *kv.Request) bool {
-	l, members := g.leading(), g.Members()
+func (l *leaderState) mayDeleteWithoutRoom(write *kv.Request) bool {
+	g := l.group
+	members := g.Members()
 	if g.level < level.Fifth || l.lastDeletionAt == 0 || g.core.node.Awake() < l.lastDeletionAt || !g.Writable() ||
 		len(l.draft.routes) > 0 || write.Size() >= maxEntryBytes || !write.OnlyDeletesKeys() {
 		return false
@@ -41,12 +43,13 @@ func (g *group) mayDeleteWithoutRoom(write *kv.Request) bool {
 	return caughtUp >= members.Quorum()
 }
 
-func (g *group) deleteWithoutRoom(route entry.Route, write *kv.Request) {
+func (l *leaderState) deleteWithoutRoom(route entry.Route, write *kv.Request) {
+	g := l.group
 	if g.isTooLate(route) {
 		g.reply(route, entry.Expired, nil)
 		return
 	}
-	l := g.markDirty().leading()
+	g.markDirty()
 	l.lastDeletionAt, l.draft.lastDeletion = g.core.node.Awake()+lastDeletionEvery, true
 	l.draft.add(route, write)
 	l.propose()

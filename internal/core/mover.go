@@ -103,7 +103,8 @@ func (*moveWaiter) Waited() time.Duration           { return 0 }
 func (c *Core) SetShortOfRoom(short bool) { c.shortOfRoom = short }
 
 // lacksRoomForMigrationBatch keeps a move from filling the disks of its target, whose own clients would then be refused.
-func (g *group) lacksRoomForMigrationBatch(write *kv.Request) bool {
+func (l *leaderState) lacksRoomForMigrationBatch(write *kv.Request) bool {
+	g := l.group
 	isFull := func(id cluster.NodeID) bool {
 		peer := g.core.node.Peer(id)
 		return peer != nil && peer.TwoWay() && (peer.Fullness() >= guard.Full || peer.ShortOfRoom())

@@ -31,7 +31,8 @@ func (g *group) missedMove(req *kv.Request) (claim []cluster.SlotRange) {
 
 // refusesStep keeps out of the log a step that would harm a group below the fifth level. That takes a record
 // which has all of the earlier leaders' entries.
-func (g *group) refusesStep(route entry.Route, req *kv.Request) bool {
+func (l *leaderState) refusesStep(route entry.Route, req *kv.Request) bool {
+	g := l.group
 	if g.level >= level.Fifth || !req.Write || !req.IsMoveStep() {
 		return false
 	}

@@ -73,7 +73,8 @@ func (p *post) Answer(reply []byte, ending Ending) {
 }
 
 // refusesPost keeps a post out of the log unless that is known to be of the fifth level, where no disk gets its text.
-func (g *group) refusesPost(route entry.Route, req *kv.Request) bool {
+func (l *leaderState) refusesPost(route entry.Route, req *kv.Request) bool {
+	g := l.group
 	switch {
 	case !req.Write || g.level >= level.Fifth || !req.IsPost():
 		return false

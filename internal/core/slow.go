@@ -76,7 +76,7 @@ func (q *slowQueue) add(kind slowKind, g *group, route entry.Route, encoded []by
 	request, _ := kv.DecodeRequest(encoded) // it was decoded when it came
 	q.insert(slowRequest{
 		kind: kind, group: g, term: g.leading().term, route: route, encoded: encoded,
-		since: q.node.Awake(), wide: g.expectedWork(&request) > 0, bulk: request.Bulk,
+		since: q.node.Awake(), wide: g.leader.expectedWork(&request) > 0, bulk: request.Bulk,
 	})
 }
 
@@ -130,7 +130,7 @@ func (q *slowQueue) release() {
 		return true
 	})
 	for _, p := range q.writePermits.held[earlier:] {
-		p.group.proposeCostly()
+		p.group.leader.proposeCostly()
 	}
 }
 

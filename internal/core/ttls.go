@@ -126,14 +126,14 @@ func (l *leaderState) dated(from *undatedOrigin, w undatedWrite) bool {
 
 // releaseUndated passes on the writes whose time has been told.
 func (l *leaderState) releaseUndated() {
-	g, u := l.group, &l.undated
+	u := &l.undated
 	for _, from := range u.origins {
 		for len(from.writes) > 0 && l.dated(from, from.writes[0]) {
 			w := from.writes[0]
 			from.writes[0], from.writes = undatedWrite{}, from.writes[1:]
 			u.count, u.bytes = u.count-1, u.bytes-len(w.encoded)
 			if request, err := kv.DecodeRequest(w.encoded); err == nil {
-				g.paceOrWrite(w.route, &request)
+				l.paceOrWrite(w.route, &request)
 			}
 		}
 	}

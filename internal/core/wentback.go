@@ -45,13 +45,14 @@ func (g *group) mayHaveLostSlots() bool {
 // holdsBack sees to a request that arrives meanwhile, or that would give away slots which are known to be lost.
 // The group's own record is still read, or two groups that went back would wait for each other. That takes an entry, since
 // too few voters are trusted to confirm a read. A release is held even if it only packs again, since the target adopts by it.
-func (g *group) holdsBack(route entry.Route, req *kv.Request) bool {
+func (l *leaderState) holdsBack(route entry.Route, req *kv.Request) bool {
+	g := l.group
 	switch {
 	case g.Guard.Leadership.AwaitsClaims() && req.IsMoveStep() && !req.Write:
 		g.write(route, req)
 	case g.mayHaveLostSlots() && (!req.IsMoveStep() || req.IsRelease() || req.SlotsToGive(g.ownership) != nil):
 		g.reply(route, entry.NoLeader, nil)
-	case g.lacksLatestClaim(req.SlotsToGive(g.ownership)):
+	case l.lacksLatestClaim(req.SlotsToGive(g.ownership)):
 		g.reply(route, entry.Refused, resp.AppendError(nil, kv.ErrClaimedElsewhere.Error()))
 	default:
 		return false
@@ -61,7 +62,8 @@ func (g *group) holdsBack(route entry.Route, req *kv.Request) bool {
 
 // lacksLatestClaim reports whether the node knows of a later move of any of some slots than the replica's data does.
 // To give those away would hand on an old copy, under an epoch that a mend might prefer to their true owner's.
-func (g *group) lacksLatestClaim(slots *cluster.SlotSet) bool {
+func (l *leaderState) lacksLatestClaim(slots *cluster.SlotSet) bool {
+	g := l.group
 	if slots == nil {
 		return false
 	}
@@ -76,12 +78,13 @@ func (g *group) lacksLatestClaim(slots *cluster.SlotSet) bool {
 }
 
 // gatherClaims runs at every tick.
-func (g *group) gatherClaims() {
+func (l *leaderState) gatherClaims() {
+	g := l.group
 	if !g.Guard.Leadership.AwaitsClaims() {
 		return
 	}
 	c, claims := g.core, &g.leading().claims
-	silent := g.yetToShowClaims()
+	silent := l.yetToShowClaims()
 	if g.id == cluster.CatalogID || len(silent) == 0 && !c.absence.awaitsNews() { // the register may list further groups
 		g.Guard.Leadership.TookClaims()
 		return
@@ -118,9 +121,10 @@ func (c *Core) readClaims(g cluster.GroupID, answered map[cluster.GroupID]bool) 
 }
 
 // yetToShowClaims lists the groups that the leader waits for. No slot can move in a cluster that has no catalog.
-func (g *group) yetToShowClaims() (groups []cluster.GroupID) {
+func (l *leaderState) yetToShowClaims() (groups []cluster.GroupID) {
+	g := l.group
 	for _, id := range g.core.known.Open {
-		if other := cluster.GroupID(id); other != g.id && !g.leader.claims.answered[other] && g.core.known.HasCatalog() {
+		if other := cluster.GroupID(id); other != g.id && !l.claims.answered[other] && g.core.known.HasCatalog() {
 			groups = append(groups, other)
 		}
 	}
@@ -128,12 +132,12 @@ func (g *group) yetToShowClaims() (groups []cluster.GroupID) {
 }
 
 // describeClaims says why the leader serves no key, if that is the reason.
-func (g *group) describeClaims() string {
-	if !g.Guard.Leadership.AwaitsClaims() || len(g.yetToShowClaims()) == 0 {
+func (l *leaderState) describeClaims() string {
+	if !l.group.Guard.Leadership.AwaitsClaims() || len(l.yetToShowClaims()) == 0 {
 		return ""
 	}
 	return "it has gone back to an old log, and must first hear which slots every other group has; " +
-		describeSilent(g.yetToShowClaims()) + ", so mend that, or run `holdfast restore-groups` if it is lost, " +
+		describeSilent(l.yetToShowClaims()) + ", so mend that, or run `holdfast restore-groups` if it is lost, " +
 		"or `holdfast vouch --accept-loss` if the catalog is lost too"
 }
 
