@@ -23,6 +23,8 @@ A line names only its seed. The name of a test would not survive a rename, which
 | `divergence`, and the deletion of what links of level 4 needed | 313, and 567 on an earlier base | 0 |
 | The second renames | 389 | 0 |
 | `apply` | 253 | 0 |
+| `admission` | 157 | 0 |
+| `reads`, and the move to `leaderState` | 736 | 0 |
 
 Those are the tests that touch each change, and not all of them. The simulator runs neither `storage` nor `node`, so their own tests and `test/formats` had to serve there.
 
@@ -34,10 +36,14 @@ Those are the tests that touch each change, and not all of them. The simulator r
 | `storage/datadir` | `Store` | A disk, and a function that guards a write. It takes a replay of the log, and returns a verdict. |
 | `divergence` | `core.group` | A host of eleven methods. It holds the replica, and not the core. |
 | `apply` | `core` | It takes `Work` and returns a `Result`. The outcomes of an attempt went to `entry`. |
+| `admission` | `core` | At the origin it takes a request's size and age, and says admit, defer or shed. At the leader it sees the load through six methods. |
+| `reads` | `core.group` | It holds the replica. The leader's part has a host of one method, and the follower's one of eight. |
 
 The review would have put the tracker in `dispute`. But `storage` imports that for its records, and the tracker needs the whole replica, so the rules and their use are two packages.
 
-A small program did the moving. It type-checks a package, lists what some files use of the rest, and once that list is empty exports and qualifies what the rest uses of them. So the work by hand was only to cut those uses.
+`core.group` went from 115 methods to 67. The two packages took 21. The other 27 went to `leaderState`, since only a leader calls them. That sorts them, but closes no border: `leaderState` still reaches its group.
+
+A small program did the earlier moving. It type-checks a package, lists what some files use of the rest, and once that list is empty exports and qualifies what the rest uses of them. So the work by hand was only to cut those uses.
 
 ## What went wrong
 
@@ -48,7 +54,7 @@ A small program did the moving. It type-checks a package, lists what some files 
 
 ## What is left
 
-- `core` still holds reads, admission, topology and the origin. The files of topology use about 110 names from the rest, and the rest as many of theirs.
+- `core` still holds topology and the origin. The review gave the origin three methods of a group. By now it also uses the group's guard, clock, level, follower and polls, and the directory's health, slots and outages. A host for all that would be no narrower than the package, so it was not tried. The files of topology use about 110 names from the rest, and the rest as many of theirs.
 - `session` still holds subscriptions and the libraries' special cases.
 - `Store` embeds its `datadir.Directory`, so its callers can reach all of that.
 - The words board, post, look, draft, holder, birth, gate and sick are as they were, and so are the names in the Spin models and in `link`.
