@@ -38,7 +38,7 @@ Only the chosen ones were built, apart from the audit's guess from the script's 
 ## Measurements
 
 Three nodes with six groups shared three cores with the clients, on a busy machine. Each script raises a counter and publishes it to one subscriber. 0.4.0 and level 6 took turns, in three runs of 3 s.
-`bench_run` was not used. Every message arrived.
+No quiet machine was used. Every message arrived.
 
 | Clients | Pipeline | Slots | Channel | 0.4.0, scripts a second | Level 6 | Late in 0.4.0 |
 | --- | --- | --- | --- | --- | --- | --- |

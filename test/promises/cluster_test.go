@@ -273,12 +273,13 @@ func (c *cluster) spawn(node int) {
 	if c.ownClocks {
 		program = c.withOwnClock(node, program)
 	}
-	if node < c.slowDisks {
-		program = withSlowSyncs(program)
-	}
 	p := &process{Cmd: program, exited: make(chan struct{})}
 	p.Stderr, p.Env = log, append(os.Environ(), "GOMAXPROCS=2")
-	c.must(p.Start())
+	if node < c.slowDisks {
+		c.must(startWithSlowSyncs(program))
+	} else {
+		c.must(p.Start())
+	}
 	c.mutex.Lock()
 	c.processes[node] = p
 	c.incarnations[node]++

@@ -2,24 +2,17 @@ package promises
 
 import (
 	"context"
-	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
 
 const slowSync = 100 * time.Millisecond
-
-// withSlowSyncs runs a program under strace, which delays each sync. The program keeps its process ID.
-func withSlowSyncs(program *exec.Cmd) *exec.Cmd {
-	inject := fmt.Sprint("inject=fsync,fdatasync:delay_enter=", slowSync.Microseconds())
-	return exec.Command("strace", append([]string{"-D", "-f", "--seccomp-bpf", "-o", os.DevNull,
-		"-e", "trace=fsync,fdatasync", "-e", inject}, program.Args...)...)
-}
 
 // Killing a process loses nothing that the kernel holds, so no crash can show whether a write was
 // synced. Time can: with three disks of five slow, no write may be acknowledged faster than they
@@ -27,7 +20,7 @@ func withSlowSyncs(program *exec.Cmd) *exec.Cmd {
 // measured to stall for an election timeout. Such a write does not count among a writer's ten.
 func TestAcknowledgementWaitsForAMajorityOfDisks(t *testing.T) {
 	if !full || runtime.GOOS != "linux" {
-		t.Skip("needs HOLDFAST_FULL=1, Linux and strace")
+		t.Skip("needs HOLDFAST_FULL=1 and Linux")
 	}
 	c := newCluster(t, layout{nodes: 5, groups: 5, slowDisks: 3})
 	c.found("init")
@@ -42,6 +35,28 @@ func TestAcknowledgementWaitsForAMajorityOfDisks(t *testing.T) {
 	writers.Wait()
 	stopWatching()
 	watchers.Wait()
+	if t.Failed() {
+		c.logLoops()
+	}
+}
+
+// logLoops ends the nodes, and shows what each has logged and where its loop was. See journal/bugs/T700-a-loop-stood-still-under-strace.md.
+func (c *cluster) logLoops() {
+	for _, node := range c.everyNode() {
+		p := c.process(node)
+		p.doomed.Store(true)
+		p.Process.Signal(syscall.SIGQUIT)
+		select {
+		case <-p.exited:
+		case <-time.After(patience):
+		}
+		log, _ := os.ReadFile(c.path(name(node) + ".log"))
+		for i, part := range strings.Split(string(log), "\n\n") {
+			if i == 0 || strings.Contains(part, "runThread") {
+				c.t.Logf("%s: %s", name(node), part)
+			}
+		}
+	}
 }
 
 func (c *cluster) timeWrites(node, group int) {
