@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"cmp"
+
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 )
@@ -19,17 +21,39 @@ func prepare(args [][]byte) (Request, error) {
 	if len(args) == 0 {
 		return Request{}, errUnknownCommand(nil)
 	}
-	switch spec := Lookup(args[0]); {
-	case spec == nil:
+	spec := Lookup(args[0])
+	if spec == nil {
 		return Request{}, errUnknownCommand(args[0])
-	case spec.Name == "once":
-		return prepareOnce(args)
-	case spec.Name == "scan":
-		return prepareScan(args, nil)
-	default:
-		return spec.request(args)
 	}
+	return spec.prepare(args)
 }
+
+// Prepare is the function of that name, for a caller who has looked the command up.
+func (s *Spec) Prepare(args [][]byte) (req Request, errReply []byte) {
+	req, err := s.prepare(args)
+	return req, errorReply(err)
+}
+
+func (s *Spec) prepare(args [][]byte) (Request, error) {
+	switch s.Name {
+	case "once":
+		return prepareOnce(args)
+	case "scan":
+		return prepareScan(args, nil)
+	}
+	return s.request(args)
+}
+
+// Inner returns the command that a ONCE wraps, if there is one, and otherwise s.
+func (s *Spec) Inner(args [][]byte) *Spec {
+	if s.Name != "once" || len(args) < 3 {
+		return s
+	}
+	return cmp.Or(Lookup(args[2]), s)
+}
+
+// IsScript reports whether the command is EVAL or one of its kin.
+func (s *Spec) IsScript() bool { return isScript(s.Name) }
 
 func prepareOnce(args [][]byte) (Request, error) {
 	if len(args) < 3 {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/kv"
@@ -36,40 +37,66 @@ const (
 	Ended
 )
 
-// input is the bytes that have been received and are not yet requests.
+// input is what a session keeps of its client's input.
 type input struct {
-	parser     resp.Parser
-	unparsed   []byte
-	size       int           // of the last input
-	received   time.Duration // when that was read
+	*reading               // nil while every byte has been parsed, and no command has begun
+	received time.Duration // when the last input was read
+	arrived  time.Duration // when the command that is being read or run was, less its wait
+	pace
 	stopped    bool
 	inputEnded bool
+}
+
+// reading is the bytes that have been received and are not yet requests. Sessions borrow it, so an idle one
+// is small, and most inputs are parsed in memory that the last connection's has left in the processor's cache.
+type reading struct {
+	borrower *Session
+	parser   resp.Parser
+	unparsed []byte
+	size     int // of the last input
+	wait     wait
 
 	// These are about the command that is being read or run.
-	arrived              time.Duration // when it was read, less its wait
 	waited               time.Duration // for memory
 	forCommand, forReply reservation
 	repeat               [][]byte // its arguments, if it has paused and must be run again
 	slow                 bool     // see NextIsSlow
 	passwordWasWrong     bool     // and the pause for that has begun
+}
 
-	wait wait
-	pace
+var spareReadings sync.Pool
+
+func (s *Session) borrowReading() {
+	if s.reading != nil {
+		return
+	}
+	r, _ := spareReadings.Get().(*reading)
+	if r == nil {
+		r = new(reading)
+		r.parser.Reserve = func(total int) error { return r.borrower.reserve(&r.forCommand, total) }
+	}
+	s.reading, r.borrower, r.forCommand.account, r.forReply.account = r, s, s.commands, s.replies
 }
 
 // Receive takes bytes that were read at the given time. The session borrows them until Parse returns
 // NeedsInput or Ended, and must be given no more before that.
 func (s *Session) Receive(input []byte, at time.Duration) {
+	s.borrowReading()
 	s.unparsed, s.size, s.received, s.arrived = input, len(input), at, at-s.waited
 	s.midInput, s.unread, s.caughtUp = true, nil, nil
 	s.notePace(len(input))
 }
 
 // Expected returns how many bytes of the present argument have yet to arrive.
-func (s *Session) Expected() int { return s.parser.Expected() }
+func (s *Session) Expected() int {
+	if s.reading == nil {
+		return 0
+	}
+	return s.parser.Expected()
+}
 
 // NextIsSlow reports whether the next Parse may take tens of milliseconds, as it does to compile a script.
-func (s *Session) NextIsSlow() bool { return s.slow }
+func (s *Session) NextIsSlow() bool { return s.reading != nil && s.slow }
 
 // putOffAsSlow reports true the first time that a command asks. That must then do nothing, and is run again by the next Parse.
 func (s *Session) putOffAsSlow() (first bool) {
@@ -80,6 +107,7 @@ func (s *Session) putOffAsSlow() (first bool) {
 // Parse runs the commands in the input. Those that need the cluster wait for Advance.
 func (s *Session) Parse(now time.Duration) Progress {
 	s.setTime(now)
+	s.borrowReading()
 	for count := 0; !s.Paused(); count++ {
 		if count == commandsPerParse {
 			return HasMore
@@ -94,6 +122,9 @@ func (s *Session) Parse(now time.Duration) Progress {
 			if s.holdsInput() && len(s.unparsed) > 0 {
 				s.pause(wait{reason: forBlocked})
 				break
+			}
+			if s.parser.Limits = clientLimits; !s.authenticated() {
+				s.parser.Limits = unauthenticatedLimits
 			}
 			args, s.unparsed, err = s.parser.Next(s.unparsed)
 		}
@@ -142,11 +173,18 @@ func (s *Session) finishCommand() {
 func (s *Session) finishInput() {
 	s.unparsed, s.midInput = nil, s.parser.Partial()
 	s.passRefusedInput(s.size, s.midInput)
+	if r := s.reading; !s.midInput && r.forCommand.bytes == 0 {
+		s.reading, r.borrower, r.forCommand.account, r.forReply.account, r.size, r.waited = nil, nil, nil, nil, 0, 0
+		spareReadings.Put(r)
+	}
 }
 
 func (s *Session) dropInput() {
-	s.parser, s.pace = resp.Parser{}, pace{}
-	s.release()
+	if s.reading != nil {
+		s.release()
+	}
+	s.reading, s.pace = nil, pace{}
+	s.commands.EndOverdraft()
 }
 
 func (s *Session) refuseUnparsed(err error) {
@@ -166,7 +204,7 @@ func (s *Session) refuseUnparsed(err error) {
 
 // reply answers the present command without the cluster.
 func (s *Session) reply(reply []byte) {
-	r := s.stamp(&request{})
+	r := s.stamp(newRequest())
 	s.enqueue(r)
 	s.answer(r, reply)
 	s.noteUnplacedRefusal(r)

@@ -19,14 +19,6 @@ var (
 
 func (s *Session) authenticated() bool { return s.credential != nil }
 
-// setCredential logs the client in, or out if credential is nil.
-func (s *Session) setCredential(credential *auth.Credential) {
-	s.credential, s.parser.Limits = credential, clientLimits
-	if credential == nil {
-		s.parser.Limits = unauthenticatedLimits
-	}
-}
-
 // checkPassword returns no credential for a wrong password. It first pauses the session, and gives the refusal
 // only when the command is run again. So a pipeline of guesses is no faster than one guess at a time.
 func (s *Session) checkPassword(user, password []byte) (_ *auth.Credential, refusal []byte) {
@@ -86,7 +78,7 @@ func runAuth(s *Session, args [][]byte) []byte {
 	if credential == nil {
 		return refusal
 	}
-	s.setCredential(credential)
+	s.credential = credential
 	return replyOK
 }
 

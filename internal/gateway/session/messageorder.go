@@ -57,7 +57,7 @@ func (p *pipeline) noteTurn(r *request) {
 		o.turns, o.turnSlot = 0, r.data.Slot
 	case r.data.Slot != o.turnSlot && r.data.MentionsPublish():
 		if o.turns, o.turnSlot = o.turns+1, r.data.Slot; o.turns >= o.turnsAhead() {
-			o.turns, o.lastTurn = 0, r
+			o.turns, o.lastTurn, r.reusable = 0, r, false
 		}
 	}
 }

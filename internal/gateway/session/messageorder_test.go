@@ -32,7 +32,7 @@ func newPublisher(t *testing.T, commands ...string) *publisher {
 
 // advanceInput parses as much as the session takes, and grants it all the memory that it wants.
 func (p *publisher) advanceInput() {
-	for progress := HasMore; progress == HasMore || p.session.wait.reason == forMemory; {
+	for progress := HasMore; progress == HasMore || p.session.Paused() && p.session.wait.reason == forMemory; {
 		if p.session.Paused() {
 			p.account.granted = true
 			p.wait(0)

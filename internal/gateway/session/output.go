@@ -80,7 +80,7 @@ func (o *outbox) delayFor(oldest *request, allRefused bool) time.Duration {
 	return max(0, min(delay, o.timeLeft(oldest)))
 }
 
-// Sent says that the driver is done with an Output, and whether all of it was written.
+// Sent says that the driver is done with an Output, and whether all of it was written. The Output must not be used again.
 func (s *Session) Sent(out Output, delivered bool, now time.Duration) {
 	s.setTime(now)
 	s.sending = false
@@ -88,10 +88,12 @@ func (s *Session) Sent(out Output, delivered bool, now time.Duration) {
 	if len(out.first.reply) > WriteBytes {
 		s.largeReplies--
 	}
-	for r := out.first; r != nil; r, r.next = r.next, nil { // a transaction keeps its WATCH, but not what follows
-		if r.ends != nil && delivered {
+	for next := out.first; next != nil; {
+		r := next
+		if next = r.next; r.ends != nil && delivered {
 			s.endNotes(r)
 		}
+		r.discard()
 	}
 }
 

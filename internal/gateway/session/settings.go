@@ -37,7 +37,7 @@ func runHello(s *Session, args [][]byte) []byte {
 	if credential == nil {
 		return errorf("NOAUTH HELLO must be called with the client already authenticated; give HELLO 3 AUTH <user> <password>")
 	}
-	s.setCredential(credential)
+	s.credential = credential
 	s.protocol, s.name = protocol, name
 	return resp.AppendValue(nil, resp.Fields{
 		"server", "holdfast", "version", redisVersion, "proto", protocol, "id", int(s.options.ID),

@@ -54,7 +54,7 @@ type reservation struct {
 }
 
 // Paused reports whether Parse must wait. Only Advance ends a pause.
-func (s *Session) Paused() bool { return s.wait.reason != notWaiting }
+func (s *Session) Paused() bool { return s.reading != nil && s.wait.reason != notWaiting }
 
 func (s *Session) pause(w wait) {
 	w.began = s.now
@@ -62,11 +62,10 @@ func (s *Session) pause(w wait) {
 	s.wait = w
 }
 
+// resumeIfReady is for a session that is paused.
 func (s *Session) resumeIfReady() {
 	w := &s.wait
 	switch w.reason {
-	case notWaiting:
-		return
 	case forRoom:
 		if !s.stopped && s.isFull() {
 			return
