@@ -22,6 +22,7 @@ type host struct{ c *connection }
 // flight is a session's call while the Backend has it.
 type flight struct {
 	node.Call
+	gateway *Gateway
 	owner   *connection
 	call    *session.Call
 	reply   []byte
@@ -37,7 +38,7 @@ func (h host) Submit(call *session.Call) session.Flight {
 		f = new(flight)
 		f.Done = f.land
 	}
-	f.owner, f.call, f.WakesNoGoroutine = h.c, call, true
+	f.gateway, f.owner, f.call, f.WakesNoGoroutine = h.c.gateway, h.c, call, true
 	f.Group, f.Request, f.Arrived = call.Group, call.Request, h.c.gateway.born.Add(call.Arrived)
 	call.Request.Expiry.GuardWith(&h.c.expiries)
 	h.c.greeting.over = true
@@ -51,10 +52,10 @@ func (h host) Submit(call *session.Call) session.Flight {
 // land runs on the node's loop, or within Submit, so it leaves the session to the next visit.
 func (f *flight) land(reply []byte) {
 	if f.Ending == core.ShedByLine {
-		f.owner.gateway.acceptPace.refused.Add(1)
+		f.gateway.acceptPace.refused.Add(1)
 	}
 	f.reply = reply
-	f.owner.gateway.poller.schedule(f.owner, f)
+	f.gateway.poller.land(f)
 }
 
 // complete gives the session the result. The flight is used again if nothing can still refer to it.

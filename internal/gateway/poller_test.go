@@ -110,19 +110,29 @@ func TestAShortInputOfManyCommandsTakesTurnsWithOthers(t *testing.T) {
 }
 
 func TestTheFirstTimerIsAlwaysTheSoonest(t *testing.T) {
-	var heap timers
+	var queue timers
 	connections, want := make([]connection, 20), map[*connection]time.Duration{}
 	for range 5000 {
 		c, at := &connections[rand.N(len(connections))], rand.N[time.Duration](3)*rand.N[time.Duration](100)
-		heap.set(c, at)
+		queue.set(c, at)
 		if want[c] = at; at == 0 {
 			delete(want, c)
 		}
+		now, first := rand.N[time.Duration](10), queue.first()
+		if due := queue.takeDue(now); (due != nil) != (first != 0 && first <= now) || due != nil && want[due] != first {
+			t.Fatalf("at %d the timer of %d rang, and the first was %d", now, want[due], first)
+		} else {
+			delete(want, due)
+		}
 		for c, at := range want {
-			if len(heap) != len(want) || heap[c.timer-1] != (timer{at, c}) || at < heap[0].at {
-				t.Fatalf("the timers are %v, want %v", heap, want)
+			found := queue.heap[queue.places[c.timer-1]]
+			if len(queue.heap) != len(want) || found != (timer{at, c.timer}) || queue.owners[c.timer-1] != c || at < queue.first() {
+				t.Fatalf("the timers are %v, want %v", queue.heap, want)
 			}
 		}
+	}
+	if len(queue.owners) > len(connections) {
+		t.Errorf("%d connections have used %d numbers", len(connections), len(queue.owners))
 	}
 }
 
