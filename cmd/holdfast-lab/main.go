@@ -10,6 +10,7 @@ type commands struct {
 	Fault labFaultCommand `cmd:"" group:"Try it out" help:"Harm the cluster that up runs, or heal it."`
 	Load  labLoadCommand  `cmd:"" group:"Try it out" help:"Send the dispatch load to a running cluster, and check every answer."`
 	Check labCheckCommand `cmd:"" group:"Try it out" help:"Judge a load that ran as one process for each zone."`
+	Sum   labSumCommand   `cmd:"" group:"Try it out" help:"Add up the figures of several senders' loads, each of which has checked its own answers."`
 	List  labListCommand  `cmd:"" group:"Try it out" help:"List the named scenarios."`
 	Run   labRunCommand   `cmd:"" group:"Try it out" help:"Run a scenario on a fresh cluster, and judge it by its pass marks."`
 	Soak  labSoakCommand  `cmd:"" group:"Try it out" help:"Mix every fault at random under load, for 30 minutes unless told otherwise."`

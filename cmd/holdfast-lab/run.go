@@ -132,6 +132,7 @@ type labLoadCommand struct {
 	Name         string    `group:"Another cluster" help:"A new word, the same for all zones, that goes into every key."`
 	Start        time.Time `group:"Another cluster" placeholder:"TIME" help:"Begin at this RFC 3339 time, so that the zones begin together."`
 	Stocked      bool      `group:"Another cluster" help:"Skip the storing of the stock. The cluster must hold it under the same --name, with no write since."`
+	Unwatched    bool      `group:"Another cluster" help:"Do not poll the nodes for changes of leader, as when another sender does."`
 
 	Workload load.Workload `embed:"" group:"Workload"`
 	evidenceFlags
@@ -159,7 +160,7 @@ func (c *labLoadCommand) Run(ctx context.Context) error {
 	if half := c.Pace.Duration / 2; c.HotRate > 0 {
 		c.Pace.Surges = []load.Surge{{At: half, For: half, Rate: c.HotRate, Hot: true}}
 	}
-	drive := scenario.Drive{Target: target, Workload: c.Workload, Pace: c.Pace, Start: c.Start, Stocked: c.Stocked}
+	drive := scenario.Drive{Target: target, Workload: c.Workload, Pace: c.Pace, Start: c.Start, Stocked: c.Stocked, Unwatched: c.Unwatched}
 	return c.conduct(ctx, func(dir string) (*scenario.Report, error) { return drive.Run(ctx, dir, labOutput) })
 }
 
@@ -190,4 +191,22 @@ func (c *labCheckCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.deliver(report)
+}
+
+type labSumCommand struct {
+	Dirs []string      `arg:"" help:"The --out directory of every sender's lab load. Only its tally.json is read."`
+	From time.Duration `help:"Leave out the requests that fell due earlier in the load, which needs a --window."`
+	To   time.Duration `help:"Leave out those that fell due from then on."`
+	reportFlags
+}
+
+func (c *labSumCommand) Run() error {
+	total, err := scenario.Sum(c.Dirs)
+	if err == nil && (c.From != 0 || c.To != 0) {
+		total, err = total.Between(c.From, cmp.Or(c.To, total.Duration))
+	}
+	if err != nil {
+		return err
+	}
+	return c.deliver(&scenario.Report{Scenario: "load", Load: total.Summarize()})
 }

@@ -31,6 +31,8 @@ func (w *Workload) indexes() int {
 
 func (w *Workload) warmthOf(k check.Key) warmth {
 	switch {
+	case int(k.City) >= w.Cities:
+		return coldKey
 	case int(k.Index) < w.Drivers:
 		return hotKey
 	case int(k.Index) < w.Drivers+w.Stock:
@@ -52,6 +54,9 @@ func stockID(k check.Key) int64 { return firstStockID | int64(k.City)<<32 | int6
 
 func (t *thread) draw(hotCity bool) check.Op {
 	w, op := &t.workload, t.deck.draw(t.random, hotCity)
+	if w.Trips > 0 && !op.Write && !hotCity && t.random.Float64()*t.deck.readShare < w.TripShare {
+		return check.Op{Key: w.tripKey(t.random.Int64N(w.Trips))}
+	}
 	if w.ColdShare+w.NewShare == 0 {
 		return op
 	}
@@ -86,6 +91,9 @@ func (g *Generator) Warm(ctx context.Context) {
 // result is the codec's, except for a read of the stock. The checker takes every key to
 // start absent, so the stocked value stands for that, and a key that really is absent is wrong.
 func (t *thread) result(op *check.Op, r reply) int64 {
+	if trip, is := t.codec.tripOf(op.Key); is {
+		return t.codec.tripResult(trip, r)
+	}
 	result := t.codec.result(op, r)
 	if op.Write || t.workload.warmthOf(op.Key) != coldKey {
 		return result
@@ -100,7 +108,7 @@ func (t *thread) result(op *check.Op, r reply) int64 {
 }
 
 func (t *thread) noteWarmth(r *request, bucket int) {
-	if w := &t.workload; w.Stock+w.Expiring > 0 || w.NewShare > 0 {
+	if w := &t.workload; w.Stock+w.Expiring > 0 || w.NewShare > 0 || w.Trips > 0 {
 		at(&t.tally.ByWarmth, int(w.warmthOf(r.Key))).histogram(r.Write, r.faulted).add(bucket)
 	}
 }

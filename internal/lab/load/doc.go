@@ -10,5 +10,5 @@
 // that owns its connections and figures, so a request costs one write, one read
 // and next to no memory. Every op goes into a history for package check.
 //
-// It imports cluster, resp, lab/check and lab/poll.
+// It imports cluster, resp, lab/check, lab/poll and lab/trips.
 package load

@@ -70,7 +70,14 @@ func (t *thread) dialFor(r *request, p *pool) {
 	}
 }
 
-func (t *thread) hasRoom(needy *pool) bool { return len(t.conns) < t.maxOpen || t.makeRoom(needy) }
+// hasRoom reports whether another connection may be opened. With hundreds of nodes a share is one or two connections,
+// so borrowing would close and open them all the time, and a few slow nodes would hold them all. Spare ones avoid both.
+func (t *thread) hasRoom(needy *pool) bool {
+	if t.workload.Spare > 0 {
+		return needy.open < needy.share+t.workload.Spare
+	}
+	return len(t.conns) < t.maxOpen || t.makeRoom(needy)
+}
 
 // makeRoom closes an idle connection for the sake of a busier node. It leaves each working node
 // half its share, so that one hung node cannot take every connection. Other nodes

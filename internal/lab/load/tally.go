@@ -22,6 +22,9 @@ type Tally struct {
 	Lateness Histogram `json:"lateness"`
 	// ByWarmth holds a cell for hot keys, one for cold and one for new, if there are any but the first.
 	ByWarmth []Cell `json:"by_warmth,omitempty"`
+	// Windows holds the Zones and ByWarmth of the requests that fell due in each span of Window, if that is set.
+	Window  time.Duration `json:"window_ns,omitempty"`
+	Windows []Tally       `json:"windows,omitempty"`
 }
 
 // Cell holds the latencies of one group as seen from one zone, outside fault
@@ -77,7 +80,13 @@ func (t *Tally) Merge(other *Tally) {
 		for group, cell := range cells {
 			at(&own, group).merge(cell)
 		}
+		if t.Zones == nil {
+			t.Zones = map[string][]Cell{}
+		}
 		t.Zones[zone] = own
+	}
+	for i := range other.Windows {
+		at(&t.Windows, i).Merge(&other.Windows[i])
 	}
 	for warmth, cell := range other.ByWarmth {
 		at(&t.ByWarmth, warmth).merge(cell)

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/tarrow/holdfast/internal/lab/check"
+	"github.com/tarrow/holdfast/internal/lab/trips"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -23,12 +24,13 @@ var filler = func() []byte {
 // the ID of its op, so the history holds only IDs and yet every byte is verified.
 type codec struct {
 	run                string // in every key, so that runs on one cluster stay apart
+	cities             int
 	minValue, maxValue int
 	out, scratch       []byte
 }
 
 func (g *Generator) newCodec() codec {
-	return codec{run: g.Name, minValue: g.workload.MinValue, maxValue: g.workload.MaxValue}
+	return codec{run: g.Name, cities: g.workload.Cities, minValue: g.workload.MinValue, maxValue: g.workload.MaxValue}
 }
 
 func appendCity(b []byte, city uint16) []byte {
@@ -50,6 +52,10 @@ func (c *codec) key(k check.Key, second bool) { c.out = resp.AppendBulk(c.out, c
 
 // nameOf returns bytes that are valid until the codec's next call.
 func (c *codec) nameOf(k check.Key, second bool) []byte {
+	if trip, is := c.tripOf(k); is {
+		c.scratch = trips.AppendKey(c.scratch[:0], trip)
+		return c.scratch
+	}
 	b := append(append(appendCity(c.scratch[:0], k.City), ':'), c.run...)
 	b = append(append(append(b, ':'), k.Space.Family(second)...), ':')
 	c.scratch = strconv.AppendUint(b, uint64(k.Index), 10)

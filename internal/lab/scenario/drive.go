@@ -25,6 +25,8 @@ type Drive struct {
 	Start time.Time
 	// Stocked says that the cluster already holds the workload's stock under the target's name, and no other key of that name.
 	Stocked bool
+	// Unwatched spares the nodes the polling for changes of leader, which one of many senders is enough to do.
+	Unwatched bool
 }
 
 // Run leaves the history and the raw figures in dir. One zone's history makes
@@ -60,7 +62,13 @@ func (d Drive) play(ctx context.Context, recorder *check.Recorder, report *Repor
 		return err
 	}
 	lab.Sleep(ctx, time.Until(d.Start))
-	tally := report.measure(ctx, clients, d.Pace, out, func(context.Context) {})
+	var tally *load.Tally
+	if d.Unwatched {
+		tally = clients.Run(ctx, d.Pace)
+		report.Load = tally.Summarize()
+	} else {
+		tally = report.measure(ctx, clients, d.Pace, out, func(context.Context) {})
+	}
 	out.Say("reading every key back")
 	clients.ReadBack(ctx)
 	return writeJSON(filepath.Join(dir, tallyFile), tally)
@@ -68,7 +76,16 @@ func (d Drive) play(ctx context.Context, recorder *check.Recorder, report *Repor
 
 // Merge judges, as one run, the directories that the zones' drives left.
 func Merge(ctx context.Context, clocks check.Clocks, dirs []string, out *Printer) (*Report, error) {
-	var total *load.Tally
+	total, err := Sum(dirs)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{Scenario: "load", Load: total.Summarize()}
+	return report, report.check(ctx, out, clocks, dirs...)
+}
+
+// Sum adds up the figures that drives left, which must have begun together.
+func Sum(dirs []string) (total *load.Tally, _ error) {
 	for _, dir := range dirs {
 		tally := new(load.Tally)
 		text, err := os.ReadFile(filepath.Join(dir, tallyFile))
@@ -80,12 +97,13 @@ func Merge(ctx context.Context, clocks check.Clocks, dirs []string, out *Printer
 			total = tally
 		case tally.Duration != total.Duration:
 			return nil, fmt.Errorf("the load in %s ran for %s and the first for %s; name the parts of one run", dir, tally.Duration, total.Duration)
+		case tally.Window != total.Window:
+			return nil, fmt.Errorf("the load in %s has windows of %s and the first of %s; name the parts of one run", dir, tally.Window, total.Window)
 		default:
 			total.Merge(tally)
 		}
 	}
-	report := &Report{Scenario: "load", Load: total.Summarize()}
-	return report, report.check(ctx, out, clocks, dirs...)
+	return total, nil
 }
 
 func writeJSON(path string, value any) error {
