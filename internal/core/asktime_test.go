@@ -41,52 +41,58 @@ func TestATTLOutlastsAFailoverOnSlowLinks(t *testing.T) {
 
 // The leader's own question would cost two. A spare's write spends that delay on its way through a member.
 func TestATTLCostsAForwardedWriteAtMostOneDelay(t *testing.T) {
-	const oneWay = 100 * time.Millisecond
-	c := clusterWithDelay(sim.Options{Spares: 1}, level.Fifth, oneWay)
-	for _, origin := range c.Nodes()[1:] {
-		took := func(command ...string) time.Duration {
-			began := c.Now()
-			mustReply(t, c, origin, "+OK\r\n", command...)
-			return c.Now() - began
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		const oneWay = 100 * time.Millisecond
+		c := clusterWithDelay(sim.Options{Spares: 1}, l, oneWay)
+		for _, origin := range c.Nodes()[1:] {
+			took := func(command ...string) time.Duration {
+				began := c.Now()
+				mustReply(t, c, origin, "+OK\r\n", command...)
+				return c.Now() - began
+			}
+			took("SET", "k", "v")
+			if without, with := took("SET", "k", "v"), took("SET", "k", "v", "EX", "9"); with > without+oneWay+oneWay/10 {
+				t.Errorf("through n%d a write takes %v with a TTL, and %v without", origin.ID, with, without)
+			}
 		}
-		took("SET", "k", "v")
-		if without, with := took("SET", "k", "v"), took("SET", "k", "v", "EX", "9"); with > without+oneWay+oneWay/10 {
-			t.Errorf("through n%d a write takes %v with a TTL, and %v without", origin.ID, with, without)
-		}
-	}
+	})
 }
 
 // The leader still has the answers to the origin's last question from before the stop, or before a restart of the origin too.
 func TestAnEarlierAnswerDatesNoWrite(t *testing.T) {
-	for restarts := range 5 {
-		c := writtenCluster(sim.Options{NoRelay: true}, level.Fifth)
-		nodes := c.Nodes()
-		mustReply(t, c, nodes[1], "+OK\r\n", "SET", "earlier", "v", "EX", "9")
-		for range restarts {
-			nodes[1].Crash()
-			nodes[1].Start()
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		for restarts := range 5 {
+			c := writtenCluster(sim.Options{NoRelay: true}, l)
+			nodes := c.Nodes()
+			mustReply(t, c, nodes[1], "+OK\r\n", "SET", "earlier", "v", "EX", "9")
+			for range restarts {
+				nodes[1].Crash()
+				nodes[1].Start()
+			}
+			c.Run(2 * time.Second)
+			stopMachines(c, 200*time.Millisecond, nodes[:2]...)
+			for _, n := range nodes[2:] {
+				c.SetLink(n.ID, nodes[0].ID, sim.Link{Delay: 50 * time.Millisecond})
+			}
+			if err := shortTTL(t, c, nodes[1]); err != nil {
+				t.Errorf("after %d restarts, %v", restarts, err)
+			}
 		}
-		c.Run(2 * time.Second)
-		stopMachines(c, 200*time.Millisecond, nodes[:2]...)
-		for _, n := range nodes[2:] {
-			c.SetLink(n.ID, nodes[0].ID, sim.Link{Delay: 50 * time.Millisecond})
-		}
-		if err := shortTTL(t, c, nodes[1]); err != nil {
-			t.Errorf("after %d restarts, %v", restarts, err)
-		}
-	}
+	})
 }
 
 // The origin reaches only the leader, so nobody hears its question.
 func TestATTLIsGivenWhenNoVoterAnswers(t *testing.T) {
-	c := writtenCluster(sim.Options{NoRelay: true}, level.Fifth)
-	nodes := c.Nodes()
-	for _, n := range nodes[2:] {
-		c.SetLink(nodes[1].ID, n.ID, sim.Cut)
-	}
-	if err := shortTTL(t, c, nodes[1]); err != nil {
-		t.Error(err)
-	}
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		c := writtenCluster(sim.Options{NoRelay: true}, l)
+		nodes := c.Nodes()
+		for _, n := range nodes[2:] {
+			c.SetLink(nodes[1].ID, n.ID, sim.Cut)
+		}
+		if err := shortTTL(t, c, nodes[1]); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // The origin's state machine is stalled, so it has applied nothing since it started, or has yet to apply the raise.

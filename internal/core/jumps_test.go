@@ -19,8 +19,11 @@ import (
 // steadyCluster returns a cluster in which every replica has learnt the level. Until then a jump is believed.
 func steadyCluster(o sim.Options) *sim.Cluster { return steadyClusterAt(level.Newest, o) }
 
-// datingCluster turns every TTL into a date, so a key shows what the date does. Absolute deadlines go by that at any level.
-func datingCluster(o sim.Options) *sim.Cluster { return steadyClusterAt(level.Fifth, o) }
+// atBothLevels runs a test where every TTL becomes a date, so that a key shows what the date does, and where TTLs count elapsed time.
+func atBothLevels(t *testing.T, test func(*testing.T, level.Level)) {
+	t.Run("dated", func(t *testing.T) { t.Parallel(); test(t, level.Fifth) })
+	t.Run("counted", func(t *testing.T) { t.Parallel(); test(t, level.Newest) })
+}
 
 func steadyClusterAt(l level.Level, o sim.Options) *sim.Cluster {
 	c := writtenCluster(o, l)
@@ -65,30 +68,34 @@ func expectJump(t *testing.T, c *sim.Cluster, want time.Duration) {
 }
 
 func TestAJumpIsRememberedThroughARollingReboot(t *testing.T) {
-	for _, jump := range []time.Duration{time.Hour, -time.Hour} {
-		c := datingCluster(sim.Options{})
-		mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
-		setWalls(c.Nodes(), jump)
-		for i := range c.Nodes() {
-			outage(c, c.Nodes()[i:i+1], (*sim.Node).PowerOff, time.Second)
-			expectJump(t, c, jump)
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		for _, jump := range []time.Duration{time.Hour, -time.Hour} {
+			c := steadyClusterAt(l, sim.Options{})
+			mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
+			setWalls(c.Nodes(), jump)
+			for i := range c.Nodes() {
+				outage(c, c.Nodes()[i:i+1], (*sim.Node).PowerOff, time.Second)
+				expectJump(t, c, jump)
+			}
+			mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "meanwhile"), "INCR", "n")
+			setWalls(c.Nodes(), 0)
+			c.Run(2 * time.Second)
+			expectJump(t, c, 0)
+			mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
 		}
-		mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "meanwhile"), "INCR", "n")
-		setWalls(c.Nodes(), 0)
-		c.Run(2 * time.Second)
-		expectJump(t, c, 0)
-		mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
-	}
+	})
 }
 
 func TestClocksThatJumpBackShortenNoTTL(t *testing.T) {
-	c := datingCluster(sim.Options{})
-	setWalls(c.Nodes(), -time.Hour)
-	c.Run(30 * time.Second)
-	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "PX", "1000")
-	setWalls(c.Nodes(), 0)
-	c.Run(900 * time.Millisecond)
-	mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		c := steadyClusterAt(l, sim.Options{})
+		setWalls(c.Nodes(), -time.Hour)
+		c.Run(30 * time.Second)
+		mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "PX", "1000")
+		setWalls(c.Nodes(), 0)
+		c.Run(900 * time.Millisecond)
+		mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
+	})
 }
 
 func TestKeysExpireOnTimeAfterAnOutage(t *testing.T) {
@@ -120,47 +127,53 @@ func TestKeysExpireOnTimeAfterAnOutage(t *testing.T) {
 
 // One slow clock in the first majority must not become the others' steady time.
 func TestOnlyClocksThatAgreeGiveASteadyTime(t *testing.T) {
-	c := datingCluster(sim.Options{})
-	nodes := c.Nodes()
-	for _, n := range nodes {
-		n.Stop()
-	}
-	nodes[0].SetWallError(-time.Hour)
-	outage(c, nodes[:3], (*sim.Node).Crash, 10*time.Second)
-	outage(c, nodes[3:], (*sim.Node).Crash, 0)
-	expectOnTime(t, c)
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		c := steadyClusterAt(l, sim.Options{})
+		nodes := c.Nodes()
+		for _, n := range nodes {
+			n.Stop()
+		}
+		nodes[0].SetWallError(-time.Hour)
+		outage(c, nodes[:3], (*sim.Node).Crash, 10*time.Second)
+		outage(c, nodes[3:], (*sim.Node).Crash, 0)
+		expectOnTime(t, c)
+	})
 }
 
 // No node can tell this from a jump of all five wall clocks. Only an operator can.
 func TestAGroupThatFrozeWholeHoldsToItsSteadyTime(t *testing.T) {
-	for _, leases := range []bool{false, true} {
-		c := datingCluster(sim.Options{LeaseReads: leases})
-		outage(c, c.Nodes(), (*sim.Node).Freeze, 5*time.Minute)
-		expectJump(t, c, 5*time.Minute)
-		mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "meanwhile"), "INCR", "n")
-		mustReply(t, c, c.Nodes()[3], "+OK\r\n", "SET", "offer", "v", "EX", "60")
-		for _, n := range c.Nodes() {
-			n.Do((*core.Core).AcceptWall)
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		for _, leases := range []bool{false, true} {
+			c := steadyClusterAt(l, sim.Options{LeaseReads: leases})
+			outage(c, c.Nodes(), (*sim.Node).Freeze, 5*time.Minute)
+			expectJump(t, c, 5*time.Minute)
+			mustReply(t, c, c.Leader(0), ":1\r\n", "ONCE", requestID(c.Wall(), "meanwhile"), "INCR", "n")
+			mustReply(t, c, c.Nodes()[3], "+OK\r\n", "SET", "offer", "v", "EX", "60")
+			for _, n := range c.Nodes() {
+				n.Do((*core.Core).AcceptWall)
+			}
+			c.Run(5 * time.Second)
+			expectJump(t, c, 0)
+			mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
+			expectOnTime(t, c)
 		}
-		c.Run(5 * time.Second)
-		expectJump(t, c, 0)
-		mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
-		expectOnTime(t, c)
-	}
+	})
 }
 
 func TestASmallJumpIsBelievedInTheEnd(t *testing.T) {
-	c := datingCluster(sim.Options{Grain: time.Millisecond})
-	setWalls(c.Nodes(), 100*time.Millisecond)
-	c.Run(time.Second)
-	if status, _ := c.Leader(0).Status(0); status.ClockJump == 0 {
-		t.Fatal("the jump was believed at once")
-	}
-	c.Run(100 * time.Second)
-	if status, _ := c.Leader(0).Status(0); status.ClockJump != 0 {
-		t.Fatalf("the group still holds against a jump of %v", status.ClockJump)
-	}
-	expectOnTime(t, c)
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		c := steadyClusterAt(l, sim.Options{Grain: time.Millisecond})
+		setWalls(c.Nodes(), 100*time.Millisecond)
+		c.Run(time.Second)
+		if status, _ := c.Leader(0).Status(0); status.ClockJump == 0 {
+			t.Fatal("the jump was believed at once")
+		}
+		c.Run(100 * time.Second)
+		if status, _ := c.Leader(0).Status(0); status.ClockJump != 0 {
+			t.Fatalf("the group still holds against a jump of %v", status.ClockJump)
+		}
+		expectOnTime(t, c)
+	})
 }
 
 // rebootAhead has all the clocks come back from a short power cut an hour ahead, and then mends them.
@@ -182,53 +195,57 @@ func TestAJumpWithinAPowerCutExpiresNoKey(t *testing.T) {
 
 // The two that stay up have counted the outage. They are far away, so the three may meet each other first.
 func TestAJumpWithinARebootOfABareMajorityExpiresNoKey(t *testing.T) {
-	for first := range 3 {
-		for _, apart := range []time.Duration{0, 300 * time.Millisecond} {
-			c := datingCluster(sim.Options{})
-			mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
-			rebooted := c.Nodes()[first : first+3]
-			c.SetLinks(func(from, to cluster.NodeID) sim.Link {
-				if slices.Contains(rebooted, c.Node(from)) && slices.Contains(rebooted, c.Node(to)) {
-					return sim.Link{Delay: time.Millisecond}
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		for first := range 3 {
+			for _, apart := range []time.Duration{0, 300 * time.Millisecond} {
+				c := steadyClusterAt(l, sim.Options{})
+				mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
+				rebooted := c.Nodes()[first : first+3]
+				c.SetLinks(func(from, to cluster.NodeID) sim.Link {
+					if slices.Contains(rebooted, c.Node(from)) && slices.Contains(rebooted, c.Node(to)) {
+						return sim.Link{Delay: time.Millisecond}
+					}
+					return sim.Link{Delay: 100 * time.Millisecond}
+				})
+				for i, n := range rebooted {
+					n.PowerOff()
+					n.SetWallError(time.Hour)
+					c.After(time.Second+time.Duration(i)*apart, n.Start)
 				}
-				return sim.Link{Delay: 100 * time.Millisecond}
-			})
-			for i, n := range rebooted {
-				n.PowerOff()
-				n.SetWallError(time.Hour)
-				c.After(time.Second+time.Duration(i)*apart, n.Start)
+				c.Run(5 * time.Second)
+				for _, n := range c.Nodes() {
+					mustReply(t, c, n, "+OK\r\n", "SET", "lasting", "v")
+					mustReply(t, c, n, ":1\r\n", "EXISTS", "offer")
+				}
+				setWalls(c.Nodes(), 0)
+				c.HealLinks()
+				c.Run(2 * time.Second)
+				expectOnTime(t, c)
 			}
-			c.Run(5 * time.Second)
-			for _, n := range c.Nodes() {
-				mustReply(t, c, n, "+OK\r\n", "SET", "lasting", "v")
-				mustReply(t, c, n, ":1\r\n", "EXISTS", "offer")
-			}
-			setWalls(c.Nodes(), 0)
-			c.HealLinks()
-			c.Run(2 * time.Second)
-			expectOnTime(t, c)
 		}
-	}
+	})
 }
 
 // Both clocks of one machine have stood still for a while. Whether the fifth is up or not, the rebooted ones must not follow it.
 func TestOneSlowSurvivorOfARebootMakesNoKeyLate(t *testing.T) {
-	for _, count := range []int{3, 4} {
-		c := datingCluster(sim.Options{})
-		slow := c.Node(5)
-		slow.Freeze()
-		c.Run(20 * time.Second)
-		slow.SetWallError(-20 * time.Second)
-		slow.Resume()
-		outage(c, c.Nodes()[:count], (*sim.Node).PowerOff, time.Second)
-		c.Run(2 * time.Second)
-		expectOnTime(t, c)
-	}
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		for _, count := range []int{3, 4} {
+			c := steadyClusterAt(l, sim.Options{})
+			slow := c.Node(5)
+			slow.Freeze()
+			c.Run(20 * time.Second)
+			slow.SetWallError(-20 * time.Second)
+			slow.Resume()
+			outage(c, c.Nodes()[:count], (*sim.Node).PowerOff, time.Second)
+			c.Run(2 * time.Second)
+			expectOnTime(t, c)
+		}
+	})
 }
 
 // withTwoClocksLongBehind returns a cluster in which n4 and n5 take their wrong wall clocks for their steady times.
-func withTwoClocksLongBehind(t *testing.T, behind time.Duration) *sim.Cluster {
-	c := datingCluster(sim.Options{})
+func withTwoClocksLongBehind(t *testing.T, l level.Level, behind time.Duration) *sim.Cluster {
+	c := steadyClusterAt(l, sim.Options{})
 	setWalls(c.Nodes()[3:], -behind)
 	c.Run(time.Second)
 	for _, n := range c.Nodes() {
@@ -241,65 +258,78 @@ func withTwoClocksLongBehind(t *testing.T, behind time.Duration) *sim.Cluster {
 
 // It hears the two wrong ones first. If it took their time, the three would be a majority.
 func TestOneVoterThatRebootsFollowsNoTwoSlowClocks(t *testing.T) {
-	c := withTwoClocksLongBehind(t, 8*time.Second)
-	c.Node(2).Pause()
-	c.Node(3).Pause()
-	outage(c, c.Nodes()[:1], (*sim.Node).PowerOff, 10*time.Second)
-	c.Node(2).Resume()
-	c.Node(3).Resume()
-	c.Run(10 * time.Second)
-	expectJump(t, c, 0)
-	expectOnTime(t, c)
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		c := withTwoClocksLongBehind(t, l, 8*time.Second)
+		c.Node(2).Pause()
+		c.Node(3).Pause()
+		outage(c, c.Nodes()[:1], (*sim.Node).PowerOff, 10*time.Second)
+		c.Node(2).Resume()
+		c.Node(3).Resume()
+		c.Run(10 * time.Second)
+		expectJump(t, c, 0)
+		expectOnTime(t, c)
+	})
 }
 
 // The two know that they were behind their group. So they can count the outage, whether the three boot with right clocks or not.
 func TestThreeVotersThatRebootFollowNoTwoSlowClocks(t *testing.T) {
-	for name, stop := range map[string]func(*sim.Cluster){
-		"together": func(*sim.Cluster) {},
-		"one by one": func(c *sim.Cluster) {
-			for _, n := range c.Nodes()[:3] {
-				n.PowerOff()
-				c.Run(3 * time.Second)
-			}
-		},
-		"and the two restart meanwhile": func(c *sim.Cluster) {
-			for _, n := range c.Nodes()[:3] {
-				n.PowerOff()
-			}
-			for range 2 {
-				outage(c, c.Nodes()[3:], (*sim.Node).Crash, time.Second)
-			}
-		},
-	} {
-		for _, ahead := range []time.Duration{0, time.Hour} {
-			t.Run(fmt.Sprintf("%s, %v ahead", name, ahead), func(t *testing.T) {
-				c := withTwoClocksLongBehind(t, 8*time.Second)
-				mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
-				stop(c)
-				outage(c, c.Nodes()[:3], func(n *sim.Node) { n.PowerOff(); n.SetWallError(ahead) }, 10*time.Second)
-				for _, n := range c.Nodes() {
-					mustReply(t, c, n, ":1\r\n", "EXISTS", "offer")
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		for name, stop := range map[string]func(*sim.Cluster){
+			"together": func(*sim.Cluster) {},
+			"one by one": func(c *sim.Cluster) {
+				for _, n := range c.Nodes()[:3] {
+					n.PowerOff()
+					c.Run(3 * time.Second)
 				}
-				expectJump(t, c, ahead)
-				setWalls(c.Nodes()[:3], 0)
-				c.Run(2 * time.Second)
-				expectOnTime(t, c)
-			})
+			},
+			"and the two restart meanwhile": func(c *sim.Cluster) {
+				for _, n := range c.Nodes()[:3] {
+					n.PowerOff()
+				}
+				for range 2 {
+					outage(c, c.Nodes()[3:], (*sim.Node).Crash, time.Second)
+				}
+			},
+		} {
+			for _, ahead := range []time.Duration{0, time.Hour} {
+				t.Run(fmt.Sprintf("%s, %v ahead", name, ahead), func(t *testing.T) {
+					c := withTwoClocksLongBehind(t, l, 8*time.Second)
+					mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
+					stop(c)
+					outage(c, c.Nodes()[:3], func(n *sim.Node) { n.PowerOff(); n.SetWallError(ahead) }, 10*time.Second)
+					for _, n := range c.Nodes() {
+						mustReply(t, c, n, ":1\r\n", "EXISTS", "offer")
+					}
+					expectJump(t, c, ahead)
+					setWalls(c.Nodes()[:3], 0)
+					c.Run(2 * time.Second)
+					expectOnTime(t, c)
+				})
+			}
 		}
-	}
+	})
 }
 
 // Every node sees just what it would if the three had booted 8 s ahead, after an outage of 2 s.
 func TestThreeVotersThatRebootFollowNoTwoClocksThatStoodStillMeanwhile(t *testing.T) {
 	c := steadyCluster(sim.Options{})
+	rebootBesideStoppedClocks(c)
+	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "lock", "v", "PX", "1000")
+	c.Run(2 * time.Second)
+	mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "lock")
+	expectOnTimeOnceAccepted(t, c)
+}
+
+func rebootBesideStoppedClocks(c *sim.Cluster) {
 	for _, n := range c.Nodes()[:3] {
 		n.PowerOff()
 	}
 	outage(c, c.Nodes()[3:], func(n *sim.Node) { n.Freeze(); n.SetWallError(-8 * time.Second) }, 8*time.Second)
 	outage(c, c.Nodes()[:3], (*sim.Node).PowerOff, 0)
-	mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "lock", "v", "PX", "1000")
-	c.Run(2 * time.Second)
-	mustReply(t, c, c.Leader(0), ":0\r\n", "EXISTS", "lock")
+}
+
+func expectOnTimeOnceAccepted(t *testing.T, c *sim.Cluster) {
+	t.Helper()
 	for _, n := range c.Nodes() {
 		n.Do((*core.Core).AcceptWall)
 	}
@@ -412,20 +442,22 @@ func TestLaterStepsDoNotKeepAJumpFromBeingBelieved(t *testing.T) {
 
 // The clocks jump before all the processes crash, or while they are down. No machine reboots.
 func TestASteadyTimeOutlastsACrash(t *testing.T) {
-	for _, jumpsBefore := range []bool{false, true} {
-		c := datingCluster(sim.Options{})
-		mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
-		if c.Run(time.Second); jumpsBefore {
-			setWalls(c.Nodes(), time.Hour)
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		for _, jumpsBefore := range []bool{false, true} {
+			c := steadyClusterAt(l, sim.Options{})
+			mustReply(t, c, c.Leader(0), "+OK\r\n", "SET", "offer", "v", "EX", "600")
+			if c.Run(time.Second); jumpsBefore {
+				setWalls(c.Nodes(), time.Hour)
+				c.Run(2 * time.Second)
+			}
+			for range 2 {
+				outage(c, c.Nodes(), func(n *sim.Node) { n.Crash(); n.SetWallError(time.Hour) }, time.Second)
+				mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
+				expectJump(t, c, time.Hour)
+			}
+			setWalls(c.Nodes(), 0)
 			c.Run(2 * time.Second)
+			expectOnTime(t, c)
 		}
-		for range 2 {
-			outage(c, c.Nodes(), func(n *sim.Node) { n.Crash(); n.SetWallError(time.Hour) }, time.Second)
-			mustReply(t, c, c.Leader(0), ":1\r\n", "EXISTS", "offer")
-			expectJump(t, c, time.Hour)
-		}
-		setWalls(c.Nodes(), 0)
-		c.Run(2 * time.Second)
-		expectOnTime(t, c)
-	}
+	})
 }

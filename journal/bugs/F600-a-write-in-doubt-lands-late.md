@@ -1,6 +1,6 @@
 # F600. A write that got `UNKNOWN` overwrites a later, acknowledged one
 
-**State:** fixed.
+**State:** partly fixed.
 
 **Found by** a model, in an audit of `616b89ec`.
 
@@ -13,7 +13,8 @@ The history was linearizable, but the manual said that a read settles the doubt.
 
 **Cost.** A node that is cut off answers the writes that it had forwarded after 2.5 s, and not 0.4 s. A forwarded write is about seven bytes longer.
 
-**What remains.** A write with no reply at all is not bounded ([N203](N203-write-runs-before-a-late-close.md)). Nor is one that passes a node of 0.4.0, or a machine whose freeze no peer shows.
+**What remains.** A write with no reply at all is not bounded ([N203](N203-write-runs-before-a-late-close.md)). Nor is one that passes a node of 0.4.0, a machine whose freeze no peer shows,
+or one whose monotonic clock is more than 3% slow. An origin that hears nobody can bound a write only by time, so no fix is possible while it must answer. `TestAWriteThatNoClockShowsToBeLateOverwritesNoLaterOne` marks all three.
 
 **Test.** `go test ./internal/sim -run OverwritesNoLater` stages each place where a write can wait, and `TestTheSessionSaysUnknownOnlyOnceAWriteHasExpired` the session's own timer. Each rule in `test/mutation/testdata/expiry.rules` was seen to fail one of them.
 The simulator's clients judge the property in every sweep, and `unknown-is-not-late` in every schedule of the promise check.

@@ -10,3 +10,4 @@ A key with `PXAT` goes early if most clocks are ahead as a majority reboots, or 
 **What was tried.** [The TTL clock](../ttl-clock.md#options) says why such a deadline is not converted as it is written, and what happens without the steady time.
 
 **Test.** `TestAJumpWithinAPowerCutEndsNoAbsoluteDeadline` and `TestARightStepOfAllClocksDelaysNoAbsoluteDeadline` in `internal/core` are expected to fail.
+So are the two tests of `latedates_test.go`, which keep N200's and K400's ceilings on lateness, of 3 s and 9 s.

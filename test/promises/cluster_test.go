@@ -80,7 +80,7 @@ type cluster struct {
 // newCluster writes the files of a cluster, and starts its proxy.
 func newCluster(t *testing.T, l layout) *cluster {
 	c := &cluster{layout: l, t: t, epoch: time.Now(), record: record{Worlds: []world{{}}}}
-	c.record.LeaseReads, c.record.LastRelease = slices.Contains(l.flags, "--lease-reads"), l.lastRelease
+	c.record.LeaseReads = slices.Contains(l.flags, "--lease-reads")
 	var err error
 	c.dir, err = os.MkdirTemp("", "promises-")
 	c.must(err)

@@ -67,6 +67,12 @@ func (p *plant) shiftWall(at, by float64) {
 func (p *plant) expireEarly(by float64) { p.alive.runs(3, 3.1); p.gone.runs(3.5, 4-by) }
 func (p *plant) expireLate(by float64)  { p.alive.runs(4.1+by, 4.2+by); p.gone.runs(5+by, 5.1+by) }
 
+func (p *plant) loseMajority() {
+	away, back := p.Worlds[0], p.Worlds[0]
+	away.At, back.At, away.States = seconds(3.6), seconds(4.6), [maxNodes]state{up, up}
+	p.Worlds = slices.Insert(p.Worlds, 1, away, back)
+}
+
 type spoiler struct {
 	name, check string
 	spoil       func(*plant)
@@ -85,6 +91,8 @@ var spoilers = []spoiler{
 	{"a read sees the future", "ledger-order", func(p *plant) { p.look.runs(5, 6) }},
 	{"a read goes back on an earlier one", "ledger-order", func(p *plant) { p.add(*p.look, 3, 21.2, 21.4, "t0000004"); p.look.runs(21.5, 21.7) }},
 	{"a write in doubt follows a later write", "unknown-is-not-late", func(p *plant) { p.doubted.runs(2, 3); p.look.runs(12.5, 13) }},
+	{"also just after an upgrade", "unknown-is-not-late", func(p *plant) { p.UpgradedAt = seconds(1.9); p.doubted.runs(2, 3); p.look.runs(12.5, 13) }},
+	{"but not before its end", "", func(p *plant) { p.UpgradedAt = seconds(2.1); p.doubted.runs(2, 3); p.look.runs(12.5, 13) }},
 	{"or a later read", "unknown-is-not-late", func(p *plant) { p.look.runs(22.1, 22.2) }},
 	{"a pipeline is reordered", "pipeline-order", func(p *plant) { p.first.After = p.second.Token }},
 	{"the final read fails", "final-read", func(p *plant) { p.final.replies("-CLUSTERDOWN alone") }},
@@ -106,6 +114,8 @@ var spoilers = []spoiler{
 	{"a key expires early", "never-expires-early", func(p *plant) { p.alive.runs(3.8, 3.9); p.gone.runs(3.9, 3.999) }},
 	{"PTTL gives more than is left", "ttl-is-left", func(p *plant) { p.alive.replies("[alive 301]") }},
 	{"a key expires late", "expiry-on-time", func(p *plant) { p.alive.runs(6, 6.1); p.gone.runs(7, 7.1) }},
+	{"an outage makes it late", "", func(p *plant) { p.loseMajority(); p.expireLate(2) }},
+	{"but not if it was set at the last release's level", "expiry-on-time", func(p *plant) { p.UpgradedAt = seconds(3.5); p.loseMajority(); p.expireLate(2) }},
 	{"a clock that is slewed ahead takes a key early", "", func(p *plant) { p.shiftWall(2, 0.01); p.expireEarly(0.009) }},
 	{"but by no more than it gained", "never-expires-early", func(p *plant) { p.shiftWall(2, 0.01); p.expireEarly(0.011) }},
 	{"and only within the key's TTL", "never-expires-early", func(p *plant) { p.shiftWall(0.5, 0.01); p.shiftWall(4.5, 0.01); p.expireEarly(0.001) }},

@@ -18,9 +18,11 @@ type record struct {
 	Shifts     []shift
 
 	LeaseReads    bool
-	LastRelease   bool // some nodes ran it
 	Subscriptions []subscription
 	Restored      restoration
+
+	// UpgradedAt is zero unless the last release founded the cluster. No node ran that afterwards, and no group was raised before.
+	UpgradedAt time.Duration
 }
 
 // A world is the state that the faults left things in, from At until the next world.

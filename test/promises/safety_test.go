@@ -67,9 +67,7 @@ func checkLedgers(r *record, v *verdict) {
 			}
 		}
 		checkOrder(steps, v)
-		if !r.LastRelease { // whose writes have no expiry
-			checkLateWrites(operations, steps, positions, v)
-		}
+		checkLateWrites(r, operations, steps, positions, v)
 		checkPipelines(operations, positions, v)
 	}
 }
@@ -121,9 +119,10 @@ func checkOrder(steps []step, v *verdict) {
 }
 
 // checkLateWrites wants a write that got UNKNOWN to be absent, or before every operation that began after that reply.
-func checkLateWrites(operations []*operation, steps []step, positions map[string]int, v *verdict) {
+// The last release gives a write no expiry.
+func checkLateWrites(r *record, operations []*operation, steps []step, positions map[string]int, v *verdict) {
 	for _, o := range operations {
-		if at := o.givenUpAt(); o.Write && at < forever && !o.outcome().refused() {
+		if at := o.givenUpAt(); o.Write && at < forever && !o.outcome().refused() && o.outcome().start >= r.UpgradedAt {
 			var overtaking *operation
 			if i := slices.IndexFunc(steps, func(s step) bool { return s.place < 2*positions[o.Token] && s.outcome.start > at }); i >= 0 {
 				overtaking = steps[i].operation
@@ -292,7 +291,11 @@ func checkExpiry(r *record, v *verdict) {
 			}
 			late := read.start - set.end - write.Lifetime
 			v.measure("late expiry", late)
-			v.require("expiry-on-time", late <= expirySlack+r.mayRunLate(set.start, read.end)+r.mayStandStill(o.Group, set.start, read.end), "there %v late: %v after %v", late, o, write)
+			allowed := expirySlack + r.mayRunLate(set.start, read.end)
+			if set.end >= r.UpgradedAt { // any earlier TTL became a date, which no outage stops
+				allowed += r.mayStandStill(o.Group, set.start, read.end)
+			}
+			v.require("expiry-on-time", late <= allowed, "there %v late: %v after %v", late, o, write)
 			v.require("expired-stays-gone", read.start <= seenGone, "seen gone at %v, then %v", seenGone, o)
 			if len(replies) > 1 {
 				left, err := time.ParseDuration(replies[1] + "ms")

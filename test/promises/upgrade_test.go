@@ -17,6 +17,7 @@ func (c *cluster) installLastRelease() {
 	if output, err := exec.Command("go", "run", "../lastrelease", c.path("last")).CombinedOutput(); err != nil {
 		c.t.Fatalf("building the last release: %v: %s", err, output)
 	}
+	c.record.UpgradedAt = forever
 	for node := range c.programs {
 		c.programs[node] = c.path("last")
 	}
@@ -44,6 +45,9 @@ func rollUpgrade(c *cluster, random *rand.Rand) {
 	roll(next, order[:4])
 	roll(last, order[:3])
 	roll(next, append(order[:3:3], order[4:]...))
+	c.mutex.Lock()
+	c.record.UpgradedAt = c.now()
+	c.mutex.Unlock()
 
 	c.setLinks("slow, so that the steps meet the faults", slow)
 	finalize := func() *exec.Cmd {
