@@ -122,7 +122,7 @@ func (g *Group) AddChecksums() (rest time.Duration, err error) {
 // reclaimRewritten has the old copies of rewritten values compacted away. Pebble would leave some
 // until later writes came, and those could keep the rewrite from going on.
 func (g *Group) reclaimRewritten() {
-	if g.rewritten {
+	if g.rewritten && g.sending.Load() == 0 {
 		g.rewritten = false
 		g.tooLarge.Store(true)
 	}

@@ -14,6 +14,8 @@ const (
 	// A stream travels in numbered pieces, of which a window may be unread.
 	maxPieceBytes = 60 << 10
 	windowPieces  = 64
+	// WindowBytes is about the most that a sender takes which its receiver has not read.
+	WindowBytes = windowPieces * maxPieceBytes
 	// DefaultPatience is long enough for a network to be repaired by hand.
 	DefaultPatience = 2 * time.Minute
 	// Never is what Flush returns when time alone will call for nothing.
