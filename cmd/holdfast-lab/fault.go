@@ -20,6 +20,7 @@ type labFaultCommand struct {
 	Stop     nodeFault   `cmd:"" help:"End nodes with SIGTERM."`
 	Restart  nodeFault   `cmd:"" help:"Stop and start nodes in turn, waiting until each is ready."`
 	Pause    nodeFault   `cmd:"" help:"Pause nodes with SIGSTOP."`
+	Stutter  nodeFault   `cmd:"" help:"Pause nodes for 5 to 50 ms at a time, a tenth of the time, as a crowded hypervisor may."`
 	Freeze   nodeFault   `cmd:"" help:"Pause nodes and stop their monotonic clocks, as a hypervisor may (lab up --faulty)."`
 	Wipe     nodeFault   `cmd:"" help:"Kill nodes and empty their disks."`
 	Rollback nodeFault   `cmd:"" help:"Copy the nodes' disks now. Healing restarts them on the copies."`

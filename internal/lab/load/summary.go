@@ -47,6 +47,8 @@ type GroupSummary struct {
 	Calm    Spread  `json:"calm"`
 	Faulted Spread  `json:"faulted"`
 	Freeze  Latency `json:"longest_freeze_ms"`
+	// FaultedWrites is the p99 of the worst zone that sent enough writes inside them, or that of all zones if it is worse.
+	FaultedWrites Latency `json:"worst_faulted_write_p99_ms"`
 }
 
 // Moment describes one slice of a run.
@@ -85,7 +87,7 @@ func (t *Tally) Summarize() Summary {
 			inFault.merge(cell.FaultedReads, cell.FaultedWrites)
 		}
 		faulted = faulted || inFault.count() > 0
-		s.Groups = append(s.Groups, GroupSummary{spread(calm), spread(inFault), Latency(freeze)})
+		s.Groups = append(s.Groups, GroupSummary{spread(calm), spread(inFault), Latency(freeze), t.worstFaultedWrites(group)})
 		s.Freeze = max(s.Freeze, Latency(freeze))
 	}
 	s.All, s.Reads, s.Writes = spread(reads, writes), spread(reads), spread(writes)
@@ -113,6 +115,17 @@ func (t *Tally) headline(faulted bool) (worst Latency, where string) {
 		consider(&pooled, "the quiet groups", zone)
 	}
 	return worst, where
+}
+
+func (t *Tally) worstFaultedWrites(group int) (worst Latency) {
+	var all Histogram
+	for _, cells := range t.Zones {
+		writes := at(&cells, group).FaultedWrites
+		if all.merge(writes); writes.count() >= fewWrites {
+			worst = max(worst, writes.quantile(0.99))
+		}
+	}
+	return max(worst, all.quantile(0.99))
 }
 
 func (t *Tally) timeline() (moments []Moment) {

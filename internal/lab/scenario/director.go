@@ -37,6 +37,7 @@ type director struct {
 	clients *load.Generator
 	out     *Printer
 	start   time.Time
+	window  Span
 
 	nodeTurns []sync.Mutex
 	diskTurn  sync.Mutex
@@ -51,6 +52,12 @@ func (d *director) play(ctx, loading context.Context, faults []Timed) error {
 	d.nodeTurns = make([]sync.Mutex, len(d.cluster.Nodes()))
 	errs := make([]error, len(faults))
 	var playing sync.WaitGroup
+	playing.Go(func() {
+		if d.window.For > 0 && lab.Sleep(loading, time.Until(d.start.Add(d.window.At))) {
+			defer d.clients.MarkFault()()
+			lab.Sleep(loading, d.window.For)
+		}
+	})
 	for i, f := range faults {
 		playing.Go(func() {
 			if lab.Sleep(loading, time.Until(d.start.Add(f.At))) {
@@ -113,7 +120,7 @@ func (d *director) vouchIfItWaits(ctx context.Context, n *lab.Node) error {
 
 func (d *director) inflict(ctx, loading context.Context, f Timed) error {
 	if f.Kind != lab.Rollback {
-		defer d.clients.MarkFault()()
+		defer d.markFault()()
 	}
 	began := time.Now()
 	injury, err := d.cluster.Inject(ctx, f.Fault)
@@ -127,10 +134,17 @@ func (d *director) inflict(ctx, loading context.Context, f Timed) error {
 	}
 	lab.Sleep(loading, cmp.Or(f.For, math.MaxInt64))
 	if f.Kind == lab.Rollback {
-		time.AfterFunc(rollbackWindow, d.clients.MarkFault())
+		time.AfterFunc(rollbackWindow, d.markFault())
 	}
 	d.note(time.Now(), "end of "+injury.String())
 	return injury.Heal()
+}
+
+func (d *director) markFault() (end func()) {
+	if d.window.For > 0 {
+		return func() {}
+	}
+	return d.clients.MarkFault()
 }
 
 func (d *director) note(when time.Time, what string) {

@@ -21,7 +21,10 @@ type Marks struct {
 	OnlyLedBy []string `yaml:"only-led-by"`
 
 	Headline time.Duration // write p99 of the worst group and zone
-	Freeze   time.Duration
+	// OthersP99 bounds the writes, inside fault windows, of each group that the nodes of OnlyLedBy did not lead.
+	OthersP99 time.Duration `yaml:"others-p99"`
+	Median    time.Duration // of all writes
+	Freeze    time.Duration
 	// Recovery is how soon after the first fault goodput must be back at 95% of
 	// the offered load for good, and the p99 of each moment under RecoveredP99.
 	Recovery     time.Duration
@@ -69,6 +72,8 @@ func (s Scenario) missed(r *Report) []string {
 	pass := s.Pass
 	m.when(!pass.MayFail && r.Load.All.Failed > 0, "%d requests failed", r.Load.All.Failed)
 	m.limit("the worst write p99", r.Load.Headline, pass.Headline)
+	m.limit("the median write", r.Load.Writes.P50, pass.Median)
+	m.limit("the worst write p99 of the other groups", r.othersP99(), pass.OthersP99)
 	m.limit("the longest freeze", r.Load.Freeze, pass.Freeze)
 	m.limit("the start", load.Latency(r.StartSeconds*float64(time.Second)), pass.Start)
 	m.limit("catching up", r.CatchUp, pass.CatchUp)
@@ -106,6 +111,16 @@ func (m *misses) leaders(pass Marks, r *Report) {
 		}
 	}
 	m.when(len(restless) > 0, "these groups changed leader or term more than they may: %v", restless)
+}
+
+// othersP99 is the figure that Marks.OthersP99 bounds.
+func (r *Report) othersP99() (worst load.Latency) {
+	for group, l := range r.Leaders {
+		if !slices.Contains(r.victims, l.First) {
+			worst = max(worst, r.Load.Groups[group].FaultedWrites)
+		}
+	}
+	return worst
 }
 
 func between(timeline []load.Moment, from, to time.Duration) []load.Moment {

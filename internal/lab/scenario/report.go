@@ -92,6 +92,9 @@ func (r *Report) Print(p *Printer) {
 	p.Say("")
 	p.row("goodput", "%.0f requests/s on %d connections", l.Goodput, l.Connections)
 	p.row("worst write p99", "%s, for %s", l.Headline, l.HeadlineWhere)
+	if others := r.othersP99(); len(r.victims) > 0 && others > 0 {
+		p.row("other groups", "%s at worst, of those that %s did not lead", others, strings.Join(r.victims, ", "))
+	}
 	p.row("longest freeze", "%s", l.Freeze)
 	for _, cause := range slices.Sorted(maps.Keys(l.Errors)) {
 		p.row("failed attempts", "%d: %s", l.Errors[cause], cause)

@@ -131,7 +131,7 @@ func (t *trial) loadAndHarm(ctx context.Context) (errFaults error) {
 	var errCommands, errRemoval error
 	var running sync.WaitGroup
 	t.report.measure(ctx, t.clients, t.Pace, t.out, func(loading context.Context) {
-		d := &director{cluster: t.cluster, clients: t.clients, out: t.out, start: time.Now()}
+		d := &director{cluster: t.cluster, clients: t.clients, out: t.out, start: time.Now(), window: t.Judged}
 		running.Go(func() {
 			errFaults = d.play(ctx, loading, t.Faults)
 			t.report.Events = d.events

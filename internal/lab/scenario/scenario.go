@@ -42,6 +42,8 @@ type Scenario struct {
 	// closed loop measures first.
 	Relative bool
 	Faults   []Timed
+	// Judged, if it has a length, is the only fault window, whenever the faults are in force.
+	Judged Span
 	// Chaos adds faults of every kind, drawn at random from the workload's seed.
 	Chaos bool
 	// Reshuffle keeps draining nodes and adding them back.
@@ -51,6 +53,9 @@ type Scenario struct {
 	// Control names the files of controls/ whose edits must make the scenario fail.
 	Control []string
 }
+
+// Span is a part of a run.
+type Span struct{ At, For time.Duration }
 
 // Timed is a fault and when it happens. A zero For lasts until the load ends.
 type Timed struct {
@@ -114,6 +119,7 @@ func (s *Scenario) Stretch(duration time.Duration) {
 	for i := range s.Faults {
 		scale(&s.Faults[i].At, &s.Faults[i].For)
 	}
+	scale(&s.Judged.At, &s.Judged.For)
 	for i := range s.Pace.Surges {
 		scale(&s.Pace.Surges[i].At, &s.Pace.Surges[i].For)
 	}

@@ -65,11 +65,11 @@ func TestEachMarkCanBeMissed(t *testing.T) {
 	const ms = load.Latency(time.Millisecond)
 	bad := &Report{
 		Load: load.Summary{
-			All: load.Spread{Failed: 1}, Headline: 30 * ms, Freeze: 200 * ms,
+			All: load.Spread{Failed: 1}, Writes: load.Spread{P50: 9 * ms}, Headline: 30 * ms, Freeze: 200 * ms,
 			Timeline: []load.Moment{{Second: 4, Offered: 100, Goodput: 100, P99: 60 * ms}, {Second: 5, Offered: 100, Goodput: 90}},
 			Groups: []load.GroupSummary{
-				{Faulted: load.Spread{Count: 9, P99: 30 * ms}},
-				{Calm: load.Spread{P99: ms}, Faulted: load.Spread{Count: 1, P99: 3 * ms}},
+				{Faulted: load.Spread{Count: 9, P99: 30 * ms}, FaultedWrites: 400 * ms},
+				{Calm: load.Spread{P99: ms}, Faulted: load.Spread{Count: 1, P99: 3 * ms}, FaultedWrites: 60 * ms},
 			},
 		},
 		Leaders:  []Leadership{{First: "n0", Changes: 1, TermGrowth: 1}, {First: "n1", TermGrowth: 1}},
@@ -84,6 +84,8 @@ func TestEachMarkCanBeMissed(t *testing.T) {
 		"may-fail: false":                   "1 requests failed",
 		"headline: 25ms":                    "worst write p99",
 		"freeze: 150ms":                     "longest freeze",
+		"median: 8ms":                       "median write",
+		"others-p99: 50ms":                  "other groups was 60",
 		"start: 1m":                         "the start",
 		"leader-changes: 0":                 "may: [0 1]",
 		"only-led-by: [n0]":                 "may: [1]",
