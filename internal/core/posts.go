@@ -23,6 +23,7 @@ type posting struct {
 	// ledgers are in order of group: see notices.go.
 	ledgers []*ledger
 	senders []*outboxSender // that have anything to do
+	surveys surveys
 }
 
 // post is the Waiter of each try at a post.

@@ -229,7 +229,7 @@ func (r *Request) isForOutbox() bool {
 // ReadsOutbox reports whether the request may run on any replica's data as it is. All that an outbox has ever held was committed.
 func (r *Request) ReadsOutbox() bool {
 	name, _ := cutItem(r.Body)
-	return string(name) == listOutboxName || string(name) == readOutboxName
+	return string(name) == listOutboxName && !r.SurveysOutbox() || string(name) == readOutboxName
 }
 
 // hasQueued reports whether the outbox has any item.
@@ -245,19 +245,44 @@ func ListOutbox() Request {
 	return list
 }
 
+// SurveyOutbox is ListOutbox as an ordinary read, which follows all its group's answered writes. The reply is for SurveyedOutbox.
+func SurveyOutbox() Request {
+	return Request{Scope: WholeGroup, Body: appendItem(nil, listOutboxName)}
+}
+
+// SurveysOutbox reports whether the request is from SurveyOutbox.
+func (r *Request) SurveysOutbox() bool {
+	name, _ := cutItem(r.Body)
+	return r.Scope == WholeGroup && string(name) == listOutboxName
+}
+
 func listOutbox(x *execution, _ [][]byte) error {
 	newest, err := x.machine.newestQueued()
 	x.Fail(err)
+	x.beginCovered()
 	return x.bulk(appendMessageIDs(nil, newest))
 }
 
 // ListedBacklogs returns the slots that have one. It is not ok if the reply is an error.
 func ListedBacklogs(reply []byte) (slots []uint16, ok bool) {
+	reply, _, _ = ReadCovered(reply)
 	list, ok := bulkContents(reply)
 	for _, id := range readMessageIDs(list) {
 		slots = append(slots, id.Slot)
 	}
 	return slots, ok
+}
+
+// SurveyedOutbox returns the newest item of each of a group's backlogs, and what the group knows of the slots' owners.
+// An error has neither, and a group below the sixth level gives one.
+func SurveyedOutbox(reply []byte, source cluster.GroupID) (newest []MessageID, claims []cluster.SlotRange) {
+	reply, claims, _ = ReadCovered(reply)
+	list, _ := bulkContents(reply)
+	newest = readMessageIDs(list)
+	for i := range newest {
+		newest[i].Source = source
+	}
+	return newest, claims
 }
 
 // Excerpt is some consecutive items of a backlog.

@@ -23,8 +23,10 @@ type subscriber struct {
 
 var messageText = regexp.MustCompile(`<m(\d+)>`)
 
-func (n *Node) subscribe(args ...string) *subscriber {
-	s := &subscriber{connection: n.connect(0)}
+func (n *Node) subscribe(args ...string) *subscriber { return n.connect(0).subscribe(args...) }
+
+func (k *connection) subscribe(args ...string) *subscriber {
+	s := &subscriber{connection: k}
 	s.pushed = func(output []byte) {
 		for _, match := range messageText.FindAllSubmatch(output, -1) {
 			number, _ := strconv.Atoi(string(match[1]))

@@ -9,7 +9,8 @@ import (
 )
 
 // A subscriber fetches its messages, so some that were published before an UNSUBSCRIBE have yet to reach it. The command
-// therefore takes each slot's present mark, and runs only once the listener has come that far. Later commands wait unread.
+// therefore waits for those that are still in an outbox (outboxwait.go), then takes each slot's present mark,
+// and runs only once the listener has come that far. Later commands wait unread.
 // If a look fails, or its time is up, it runs all the same. To close the connection would cost its other channels more messages.
 
 // leaving is a command that waits to end some subscriptions.
@@ -18,6 +19,8 @@ type leaving struct {
 	held     int // of commands
 	slots    []uint16
 	deadline time.Duration
+
+	outboxes *outboxWait // set until it has begun to ask for marks
 
 	begun   bool
 	begunAt time.Duration
@@ -71,8 +74,11 @@ func (s *Session) advanceLeaving() {
 	}
 	ended := len(s.since) == 0 // as they do when the connection is closing
 	isQueued := func(slot uint16) bool { return !s.mayPost(slot) }
-	if !l.begun && !ended && s.unanswered == 0 && !slices.ContainsFunc(l.slots, isQueued) { // an earlier command may have published
-		l.begun, l.begunAt = true, s.now
+	if l.outboxes == nil && !l.begun && !ended && s.unanswered == 0 && !slices.ContainsFunc(l.slots, isQueued) { // an earlier command may have published
+		l.outboxes = beginOutboxWait(s, l.slots)
+	}
+	if l.outboxes != nil && !ended && l.outboxes.advance() {
+		l.outboxes, l.begun, l.begunAt = nil, true, s.now
 		for _, slot := range l.slots {
 			s.askForMark(l, slot)
 			s.lookAtOnce(s.listeners[slot])
@@ -126,8 +132,11 @@ func (s *Session) noteFetched(l *listener, look *Call, reply []byte) {
 }
 
 func (l *leaving) wakeAt() time.Duration {
-	if l == nil {
+	switch {
+	case l == nil:
 		return 0
+	case l.outboxes != nil:
+		return min(l.deadline, l.outboxes.wakeAt())
 	}
 	return l.deadline
 }

@@ -35,6 +35,7 @@ type driver struct {
 
 	settling []*Call // are kept apart from calls, and answered by wait
 	settled  kv.Settlement
+	surveys  []*Call // are kept apart too, and find the outboxes empty
 }
 
 // scarceAccount leaves every claim to the test.
@@ -68,6 +69,8 @@ func (d *driver) Submit(call *Call) Flight {
 	if s, is := call.Request.Settlement(); is {
 		d.settling, d.settled.Done = append(d.settling, call), append(d.settled.Done, s.Done...)
 		d.settled.Lost.Add(s.Lost.All()...)
+	} else if call.Request.SurveysOutbox() {
+		d.surveys = append(d.surveys, call)
 	} else {
 		d.calls = append(d.calls, call)
 	}
@@ -120,12 +123,19 @@ func (d *driver) parse(want Progress) {
 	if got != want {
 		d.t.Fatalf("Parse gave %d; want %d", got, want)
 	}
-	d.session.Advance(d.now)
+	d.advance()
+}
+
+func (d *driver) advance() {
+	for d.session.Advance(d.now); len(d.surveys) > 0; d.session.Advance(d.now) {
+		d.session.Complete(d.surveys[0], []byte("$0\r\n\r\n"), core.Answered, d.now)
+		d.surveys = d.surveys[1:]
+	}
 }
 
 func (d *driver) wait(time time.Duration) {
 	d.now += time
-	for d.session.Advance(d.now); len(d.settling) > 0; d.settling = d.settling[1:] {
+	for d.advance(); len(d.settling) > 0; d.settling = d.settling[1:] {
 		d.session.Complete(d.settling[0], []byte("+OK\r\n"), core.Answered, d.now)
 	}
 }
