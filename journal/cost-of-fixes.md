@@ -73,4 +73,15 @@ In every run the referee found every answer right, the counter reached 20,500, a
 | The same, 64 clients | Requests a second | 9,000 to 9,500 | **7,200 to 8,000** |
 | | p99 | 9.5 to 10.9 ms | **11.9 to 15.8 ms** |
 
-Such a script now pays for a logged message and for a notice of it (X12). The extra memory was not traced. Scouts halve the pace of some moves ([S504](bugs/S504-a-move-aborts-on-a-very-slow-disk.md)).
+Such a script then paid for a logged message and for a notice of it (X12). The extra memory was not traced. Scouts halve the pace of some moves ([S504](bugs/S504-a-move-aborts-on-a-very-slow-disk.md)).
+
+### Scripts that publish, at level 6
+
+The outbox has replaced the notices. The same script ran on five nodes with three groups, which shared three cores of a very busy machine with 64 clients and a subscriber. The builds took turns, three runs each, and the subscriber heard every message.
+
+| Keys | 0.4.0, scripts a second | `548d6499` | With unsubscriptions that ask the outboxes |
+| --- | --- | --- | --- |
+| One | 5,863, 6,022 and 6,519 | 6,527, 7,466 and 7,222 | 6,318, 9,146 and 7,371 |
+| 1,000 | 6,447, 5,368 and 6,022 | 6,110, 6,787 and 7,671 | 6,011, 7,138 and 7,417 |
+
+To win back the fifth takes a gain of about 22%. The last two columns run the same code for this load. Their medians are 21% above 0.4.0's with one key, and 16% with many, but single rounds range from 7% below to 52% above.

@@ -21,9 +21,16 @@ Any other close, as in a rolling restart, could still find unsubscriptions waiti
 `TestSocketIOsUnsubscriptionsAreAnsweredAtOnce` tests that. Only the tester's scripts were seen to fail without it, or without the end of the look ahead.
 
 **Scripts' messages.** A script is answered before its messages are posted. A model tester lost 22 of 60 that the subscriber's own connection had published, and 23 of 60 from another; 0.4.0 lost 12 and 3.
-The command now also waits for its own connection's queued messages, as a `PUBLISH` does. Those of other connections are still dropped: to wait for them, it would have to ask every group, or the script's reply would have to wait.
-`TestAnUnsubscriptionFollowsAScriptsMessage` in `internal/sim` failed for the first, and is expected to fail for the second.
+The command first came to wait for its own connection's queued messages, as a `PUBLISH` does. It now also asks every group for the newest messages in its outbox, and waits until those are posted (`session/outboxwait.go`).
+On five real nodes, a script and then another connection's `UNSUBSCRIBE` lost 62 to 113 messages of 300 in 0.4.0, 50 to 176 before this, and none of 900 since. Below level 6 nothing has changed.
 
-**Cost.** An unsubscription takes one or two reads in turn, and later commands wait unread.
+- We first asked the outboxes beside the marks, to save a round. But a message can be posted and trimmed between the two reads, so the marks now come second.
+- To delay the script's reply until its messages are posted would need no reads. It would add a commit to every script that publishes, and was not built.
+- To ask only the groups that have published on the slot before would miss each group's first message.
+- The wait ends after 1 s, or one dead group would hold up every unsubscription for 3 s.
+
+**Cost.** An unsubscription takes two to four reads in turn, and later commands wait unread. Just after a script it took 4.0 to 4.8 ms, where it had taken 1.7. The first read goes to every group.
+A node has one such read under way for each group, which all its clients share (`core/surveys.go`). That was not measured with hundreds of groups.
 
 **Test.** `TestEarlierMessagesPrecedeTheEndOfASubscription` in `internal/gateway/session` said `0 messages of 1 came first` without the fix, and the three other tests of `leaving_test.go` failed too. None has a goroutine or clock. The tester's script passes. `TestAnUnsubscriptionInAFaultDropsNoEarlierMessage` is expected to fail.
+`TestAnUnsubscriptionFollowsAScriptsMessage` in `internal/sim` has lost its mark, and two mutants in `outbox.rules` cover the wait.
