@@ -85,3 +85,5 @@ The outbox has replaced the notices. The same script ran on five nodes with thre
 | 1,000 | 6,447, 5,368 and 6,022 | 6,110, 6,787 and 7,671 | 6,011, 7,138 and 7,417 |
 
 To win back the fifth takes a gain of about 22%. The last two columns run the same code for this load. Their medians are 21% above 0.4.0's with one key, and 16% with many, but single rounds range from 7% below to 52% above.
+Five more rounds gave medians of 5,963 against 6,709 with one key, and 6,062 against 6,349 with many, and the nodes' processor time for a script fell from 405 to 332 µs, and from 408 to 395.
+So **about half of the fifth is back, and no more is shown.** A script that publishes nothing took 196 µs. The rest was not profiled, and nothing was measured on quiet cores.

@@ -33,11 +33,11 @@ These were each seen, and not traced:
 
 ## What is left
 
-1. [C601](bugs/C601-a-restored-leader-forks-its-log.md) has a fix left to try. A503's wider window could close if a script's reply waited briefly for its messages.
-2. The simulator excuses a node whose short freezes add up to ten seconds, though the product counts only one long freeze. [The second reading](test-changes.md#a-second-reading) lists this and three more checks that are laxer than they need be.
+1. [C601](bugs/C601-a-restored-leader-forks-its-log.md) and A503 have since been narrowed, and their files say what remains. A503 no longer shows without a fault.
+2. The checks that [the second reading](test-changes.md#a-second-reading) found lax have since been [made strict](test-changes.md#checks-that-were-laxer-than-the-product).
 3. L1, L2, L6, L7, P7 and K85 keep their marks, and [P610](bugs/P610-a-leader-with-only-slow-paths-stays.md) is newly listed. The sweeps' rate of failure on fresh cases was not measured again.
 4. `.ci/run full` was not run. Case 15 of `TestRequestsGoRoundATransfer`, which only it plays, took 44 ms against a limit of 40 shortly before the last change to links, and has no mark. `TestABurstThatAMajorityCanCarryCostsNoWrite` is one case from its ceiling, and L6's mark showed in only 2 draws of 12.
-5. Every new or reworded mutant compiles, but about ten were never run.
+5. Every new or reworded mutant has since been run, and [four had survived](test-changes.md#the-mutants-that-had-not-been-run).
 6. Full clusters, interrupted commands, planned reboots, L4 and X42 were not begun. [Splitting](splitting.md) says what is left of that.
 
 ## A lesson on time

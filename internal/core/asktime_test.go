@@ -20,23 +20,25 @@ func clusterWithDelay(o sim.Options, l level.Level, oneWay time.Duration) *sim.C
 
 // The leader dies before the write reaches it, while the write waits for the time, or after it is proposed.
 func TestATTLOutlastsAFailoverOnSlowLinks(t *testing.T) {
-	for _, oneWay := range []time.Duration{230 * time.Millisecond, 270 * time.Millisecond, 290 * time.Millisecond} {
-		t.Run(oneWay.String(), func(t *testing.T) {
-			t.Parallel()
-			for origin := 1; origin < 5; origin++ {
-				for diesAfter := 100 * time.Millisecond; diesAfter < time.Second; diesAfter += 100 * time.Millisecond {
-					c := clusterWithDelay(sim.Options{}, level.Newest, oneWay)
-					call := c.Nodes()[origin].Submit("SET", "k", "v", "EX", "9")
-					c.Run(diesAfter)
-					c.Leader(0).Crash()
-					c.Run(3*time.Second - diesAfter)
-					if call.Reply != "+OK\r\n" {
-						t.Errorf("through n%d, with a leader that dies after %v, the write gets %q", origin+1, diesAfter, call.Reply)
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		for _, oneWay := range []time.Duration{230 * time.Millisecond, 270 * time.Millisecond, 290 * time.Millisecond} {
+			t.Run(oneWay.String(), func(t *testing.T) {
+				t.Parallel()
+				for origin := 1; origin < 5; origin++ {
+					for diesAfter := 100 * time.Millisecond; diesAfter < time.Second; diesAfter += 100 * time.Millisecond {
+						c := clusterWithDelay(sim.Options{}, l, oneWay)
+						call := c.Nodes()[origin].Submit("SET", "k", "v", "EX", "9")
+						c.Run(diesAfter)
+						c.Leader(0).Crash()
+						c.Run(3*time.Second - diesAfter)
+						if call.Reply != "+OK\r\n" {
+							t.Errorf("through n%d, with a leader that dies after %v, the write gets %q", origin+1, diesAfter, call.Reply)
+						}
 					}
 				}
-			}
-		})
-	}
+			})
+		}
+	})
 }
 
 // The leader's own question would cost two. A spare's write spends that delay on its way through a member.

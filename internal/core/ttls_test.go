@@ -226,23 +226,25 @@ func TestAnOriginWhoseClockIsAheadLengthensNoTTL(t *testing.T) {
 
 // A failover on slow links has no round trip to spare, whichever node holds the write.
 func TestATTLCostsNoTimeInAFailover(t *testing.T) {
-	took := func(origin int, command ...string) time.Duration {
-		c := writtenCluster(sim.Options{NoRelay: true}, level.Newest)
-		c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Link{Delay: 270 * time.Millisecond} })
-		for _, n := range c.Nodes() {
-			n.SetDisk(sim.Disk{Sync: time.Microsecond, Apply: time.Microsecond}) // or the two runs would differ by the random times of their syncs
+	atBothLevels(t, func(t *testing.T, l level.Level) {
+		took := func(origin int, command ...string) time.Duration {
+			c := writtenCluster(sim.Options{NoRelay: true}, l)
+			c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Link{Delay: 270 * time.Millisecond} })
+			for _, n := range c.Nodes() {
+				n.SetDisk(sim.Disk{Sync: time.Microsecond, Apply: time.Microsecond}) // or the two runs would differ by the random times of their syncs
+			}
+			c.Run(10 * time.Second)
+			c.Leader(0).Crash()
+			began := c.Now()
+			mustReply(t, c, c.Nodes()[origin], "+OK\r\n", command...)
+			return c.Now() - began
 		}
-		c.Run(10 * time.Second)
-		c.Leader(0).Crash()
-		began := c.Now()
-		mustReply(t, c, c.Nodes()[origin], "+OK\r\n", command...)
-		return c.Now() - began
-	}
-	for origin := 1; origin < 5; origin++ {
-		if with, without := took(origin, "SET", "k", "v", "EX", "9"), took(origin, "SET", "k", "v"); with > without {
-			t.Errorf("through n%d a write takes %v with a TTL, and %v without", origin+1, with, without)
+		for origin := 1; origin < 5; origin++ {
+			if with, without := took(origin, "SET", "k", "v", "EX", "9"), took(origin, "SET", "k", "v"); with > without {
+				t.Errorf("through n%d a write takes %v with a TTL, and %v without", origin+1, with, without)
+			}
 		}
-	}
+	})
 }
 
 // Three voters die, so a write waits for the time until its leader resigns. It was never logged, and the clients
