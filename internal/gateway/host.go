@@ -10,7 +10,9 @@ import (
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/gateway/poll"
+	"github.com/tarrow/holdfast/internal/gateway/pubsub"
 	"github.com/tarrow/holdfast/internal/gateway/session"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/node"
@@ -96,14 +98,14 @@ func (host) Wall() time.Time { return time.Now() }
 
 func (h host) Scripts() *kv.Scripts { return &h.c.gateway.scripts }
 
-func (h host) UseAudience(use func(*session.Audience)) {
+func (h host) UseAudience(use func(*pubsub.Audience)) {
 	g := h.c.gateway
 	g.audienceMu.Lock()
 	defer g.audienceMu.Unlock()
 	use(&g.audience)
 }
 
-func (h host) UseOrphans(use func(*session.Orphans)) {
+func (h host) UseOrphans(use func(*compat.Orphans)) {
 	g := h.c.gateway
 	g.orphansMu.Lock()
 	defer g.orphansMu.Unlock()

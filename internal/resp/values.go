@@ -1,5 +1,7 @@
 package resp
 
+import "bytes"
+
 // Fields is a map for AppendValue: a key, its value, the next key, and so on.
 type Fields []any
 
@@ -28,4 +30,12 @@ func AppendValue(b []byte, value any) []byte {
 		b = AppendValue(b, element)
 	}
 	return b
+}
+
+// ErrorWord returns the first word of an error reply, and nil for other replies.
+func ErrorWord(reply []byte) []byte {
+	if reply[0] != '-' {
+		return nil
+	}
+	return reply[1:bytes.IndexAny(reply, " \t\r")]
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/gateway/compat"
+	"github.com/tarrow/holdfast/internal/gateway/pubsub"
 	"github.com/tarrow/holdfast/internal/gateway/session"
 	"github.com/tarrow/holdfast/internal/kv"
 )
@@ -37,7 +39,7 @@ func (host) Backlogged() bool { return false }
 
 func (h host) Close(bool) { h.k.closed = true }
 
-func (h host) UseAudience(use func(*session.Audience)) { use(&h.k.process.audience) }
+func (h host) UseAudience(use func(*pubsub.Audience)) { use(&h.k.process.audience) }
 
 func (h host) Wall() time.Time {
 	_, wall := h.k.process.readClocks()
@@ -69,7 +71,7 @@ func (h host) Addresses() (remote, local string) { return "client", h.k.node.Nam
 func (h host) Origin() kv.Watcher { return kv.Watcher{Process: uint64(h.k.node.ID)} }
 
 // UseOrphans and NextWatchNumber matter only to the watches of a client that names its library, which none here has.
-func (host) UseOrphans(use func(*session.Orphans)) { use(new(session.Orphans)) }
+func (host) UseOrphans(use func(*compat.Orphans)) { use(new(compat.Orphans)) }
 
 func (host) NextWatchNumber() uint64 { return 0 }
 

@@ -29,7 +29,7 @@ var layers = []string{
 }
 
 var (
-	purePackages = []string{"internal/gateway/session", "internal/core", "internal/reads", "internal/admission", "internal/apply", "internal/heal", "internal/mover", "internal/divergence", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer", "internal/kv", "internal/kv/tree", "internal/kv/geo", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link", "internal/netmodel", "internal/digest", "internal/invariant", "internal/prefetch", "internal/wire", "internal/level"}
+	purePackages = []string{"internal/gateway/session", "internal/gateway/pubsub", "internal/gateway/compat", "internal/core", "internal/reads", "internal/admission", "internal/apply", "internal/heal", "internal/mover", "internal/divergence", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer", "internal/kv", "internal/kv/tree", "internal/kv/geo", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link", "internal/netmodel", "internal/digest", "internal/invariant", "internal/prefetch", "internal/wire", "internal/level"}
 	// shell is the part of package link that touches sockets and key files, and the locked cache of scripts.
 	shell = []string{"internal/link/socket", "internal/link/bell", "internal/link/key.go", "internal/script/cache.go"}
 )

@@ -101,7 +101,7 @@ func (s *Session) walkOn(r *request, w *walk) {
 // take is given a round's replies. It returns the walk's, or nil if that needs another round.
 func (w *walk) take(round []kv.ScanRange, pages [][]byte) []byte {
 	for i, page := range pages {
-		if errorWord(page) != nil {
+		if resp.ErrorWord(page) != nil {
 			return page
 		}
 		keys, rest, more := round[i].After(page)

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
 )
 
 // announcements are the messages of scripts and transactions that have committed below the sixth level. A write's reply does not
@@ -40,7 +42,7 @@ type announcement struct {
 
 func (a announcement) size() int { return requestOverhead + len(a.post.Body) + len(a.topic) }
 
-func (a *announcements) areDone() bool { return len(a.sending)+len(a.waiting) == 0 }
+func (a *announcements) areDone() bool { return a == nil || len(a.sending)+len(a.waiting) == 0 }
 
 // keepPosts takes the cluster's reply to a command or transaction, and returns the client's.
 func (p *pipeline) keepPosts(r *request, reply []byte) []byte {
@@ -48,6 +50,9 @@ func (p *pipeline) keepPosts(r *request, reply []byte) []byte {
 		return p.keepMessageIDs(r, reply)
 	}
 	reply, posts, notice := kv.DetachPosts(reply)
+	if len(posts) > 0 && p.announced == nil {
+		p.announced = new(announcements)
+	}
 	var kept []announcement
 	for i, post := range posts {
 		a := announcement{post: post, topic: post.FirstTopic(), notice: notice, request: r.number}
@@ -83,7 +88,7 @@ func (p *pipeline) isGivenUp(next *announcement, g cluster.GroupID) bool {
 }
 
 func (p *pipeline) sendPosts() {
-	a := &p.announced
+	a := p.announced
 	if a.areDone() {
 		a.failingSince, a.dueAt = nil, 0
 		return
@@ -125,8 +130,8 @@ func (p *pipeline) sendPosts() {
 
 // finishPosts takes a post that is in doubt for lost, since to send it again could repeat it.
 func (p *pipeline) finishPosts(g cluster.GroupID, sent time.Duration, reply []byte) {
-	a, outcome := &p.announced, posted
-	if a.flight, a.dueAt = nil, 0; errorWord(reply) == nil {
+	a, outcome := p.announced, posted
+	if a.flight, a.dueAt = nil, 0; resp.ErrorWord(reply) == nil {
 		delete(a.failingSince, g)
 	} else {
 		if a.failingSince == nil {
@@ -134,7 +139,7 @@ func (p *pipeline) finishPosts(g cluster.GroupID, sent time.Duration, reply []by
 		}
 		a.failingSince[g], outcome = cmp.Or(a.failingSince[g], sent), lost
 	}
-	if invitesResend(errorWord(reply)) {
+	if compat.InvitesResend(resp.ErrorWord(reply)) {
 		a.waiting, a.dueAt = slices.Insert(a.waiting, 0, a.sending...), p.now+patientPause
 	} else {
 		for i := range a.sending {
@@ -150,10 +155,21 @@ func (p *pipeline) dropPost(a *announcement, f fate) {
 }
 
 // PostsWakeAt is WakeAt for a session whose connection has closed, and which may yet have messages to send.
-func (s *Session) PostsWakeAt() time.Duration { return cmp.Or(s.order.awaitAt, s.announced.dueAt) }
+func (s *Session) PostsWakeAt() time.Duration {
+	switch {
+	case s.order != nil && s.order.awaitAt != 0:
+		return s.order.awaitAt
+	case s.announced != nil:
+		return s.announced.dueAt
+	}
+	return 0
+}
 
 // DropPosts gives up the messages of committed writes that have yet to be sent. It is for a node that must stop.
 func (s *Session) DropPosts() {
+	if s.announced == nil {
+		return
+	}
 	for i := range s.announced.waiting {
 		s.dropPost(&s.announced.waiting[i], lost)
 	}

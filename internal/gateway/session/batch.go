@@ -55,7 +55,7 @@ func (p *pipeline) submitBatch(b *slotBatch, count int) {
 // answerBatch gives each request of a batch the reply it would have had alone.
 // Those left without one were certainly not run, and are queued again, ahead of the rest.
 func (p *pipeline) answerBatch(b *slotBatch, reply []byte) {
-	word := string(errorWord(reply))
+	word := string(resp.ErrorWord(reply))
 	if word == "" {
 		for element := range resp.Elements(reply) {
 			if kv.IsPutOff(element) {

@@ -58,7 +58,7 @@ func (s *Session) block(blocking *kv.Blocking, try kv.Request, needs auth.Rights
 			s.call(b, looking, b.Look, b.request.arrived, s.looked)
 		}
 	}}
-	s.blocked, b.request.fromDollar = b, s.named && b.Look.HasDollar()
+	s.blocked, b.request.FromDollar = b, s.client.IsNamed() && b.Look.HasDollar()
 	s.submit(b.request)
 }
 
@@ -182,11 +182,7 @@ func (s *Session) reasonToUnpark(b *blocked) []byte {
 
 // advanceBlocked ends a wait that is over, and forgets a command that has its reply.
 func (s *Session) advanceBlocked() {
-	b := s.blocked
-	if b == nil {
-		return
-	}
-	r := b.request
+	b, r := s.blocked, s.blocked.request
 	if b.step == parked {
 		reply := s.reasonToUnpark(b)
 		if reply == nil {
@@ -237,15 +233,15 @@ func (s *Session) planCheck(b *blocked) {
 	}
 }
 
-// wakeTimes returns when a parked command times out, and when it is next checked. Zero is never.
-func (b *blocked) wakeTimes() (timeout, check time.Duration) {
-	if b == nil || b.step != parked {
-		return 0, 0
+// wakeAt returns when a parked command times out or is next checked. Zero is never.
+func (b *blocked) wakeAt() time.Duration {
+	switch {
+	case b.step != parked:
+		return 0
+	case b.Timeout > 0:
+		return sooner(b.began+b.Timeout, b.checkAt)
 	}
-	if b.Timeout > 0 {
-		timeout = b.began + b.Timeout
-	}
-	return timeout, b.checkAt
+	return b.checkAt
 }
 
 // isAt reports whether r is the blocking command, and at a step.

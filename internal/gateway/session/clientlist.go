@@ -8,15 +8,16 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/auth"
-	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
 // Profile is what a session tells others of itself.
 type Profile struct {
-	Name, Library, LibraryVersion, LastCommand string
-	Protocol, Channels, Patterns, Shards       int16
-	InMulti, Blocked                           bool
+	Name, LastCommand                    string
+	Library                              *compat.Library
+	Protocol, Channels, Patterns, Shards int16
+	InMulti, Blocked                     bool
 }
 
 // Client is one connection of the node.
@@ -30,27 +31,14 @@ type Client struct {
 // Profile is cheap enough to call after every use of the session.
 func (s *Session) Profile() Profile {
 	p := Profile{
-		Name: s.name, Library: s.library, LibraryVersion: s.libraryVersion, LastCommand: s.lastCommand,
-		Protocol: int16(s.protocol), Shards: int16(s.shards), InMulti: s.inMulti(), Blocked: s.blocked != nil,
+		Name: s.name, Library: s.client.Library(), LastCommand: s.lastCommand,
+		Protocol: int16(s.protocol), InMulti: s.inMulti(), Blocked: s.blocked != nil,
 	}
-	if len(s.since) > s.shards {
-		if l := s.listeners[kv.AnyPattern.Slot()]; l != nil {
-			p.Patterns = int16(len(l.patterns))
-		}
-		p.Channels = int16(len(s.since)) - p.Shards - p.Patterns
+	if s.subscriber != nil {
+		channels, patterns, shards := s.subscriber.Counts()
+		p.Channels, p.Patterns, p.Shards = int16(channels), int16(patterns), int16(shards)
 	}
 	return p
-}
-
-// noteLibrary takes the arguments of CLIENT SETINFO. It keeps no value that could break a line of the list.
-func (s *Session) noteLibrary(attribute, value []byte) {
-	switch {
-	case !validName(value):
-	case is(attribute, "lib-name"):
-		s.library = string(value)
-	case is(attribute, "lib-ver"):
-		s.libraryVersion = string(value)
-	}
 }
 
 func (c Client) subscribes() bool { return c.Channels+c.Patterns+c.Shards > 0 }
@@ -69,7 +57,7 @@ func describeClients(clients []Client) []byte {
 	for _, c := range clients {
 		lines = fmt.Appendf(lines, "id=%d addr=%s laddr=%s name=%s age=%d idle=%d flags=%s db=0 sub=%d psub=%d ssub=%d cmd=%s user=%s resp=%d lib-name=%s lib-ver=%s\n",
 			c.ID, c.Remote, c.Local, c.Name, c.Age/time.Second, c.Idle/time.Second, c.flags(), c.Channels, c.Patterns, c.Shards,
-			cmp.Or(c.LastCommand, "NULL"), c.User, c.Protocol, c.Library, c.LibraryVersion)
+			cmp.Or(c.LastCommand, "NULL"), c.User, c.Protocol, c.Library.Name, c.Library.Version)
 	}
 	return resp.AppendBulk(nil, lines)
 }

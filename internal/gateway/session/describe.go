@@ -124,7 +124,7 @@ func runConfig(s *Session, args [][]byte) []byte {
 
 func runCluster(s *Session, args [][]byte) []byte {
 	word := subcommand(args)
-	s.usesSlotMap = s.usesSlotMap || word == "slots" || word == "shards" || word == "nodes"
+	s.client.UsesSlotMap = s.client.UsesSlotMap || word == "slots" || word == "shards" || word == "nodes"
 	if word == "keyslot" && len(args) == 3 {
 		return resp.AppendInt(nil, int64(cluster.Slot(args[2])))
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/gateway/compat"
+	"github.com/tarrow/holdfast/internal/gateway/pubsub"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -27,9 +29,9 @@ type Host interface {
 	// Close ends the connection once its replies have been sent, or else at once.
 	Close(atOnce bool)
 	// UseAudience lends the one that all the node's sessions share, to one at a time.
-	UseAudience(func(*Audience))
+	UseAudience(func(*pubsub.Audience))
 	// UseOrphans does the same for those.
-	UseOrphans(func(*Orphans))
+	UseOrphans(func(*compat.Orphans))
 
 	// Wall reads the node's own clock, and Scripts returns its cache of them.
 	Wall() time.Time
@@ -86,7 +88,7 @@ type Cluster struct {
 	SharesZone bool
 	// Owns says, for each group, whether the slot map gives its slots to this node.
 	Owns []bool
-	// Self is this node, and Listed those that a client's slot map may name. Of those, one CountsUnlisted: see attendance.go.
+	// Self is this node, and Listed those that a client's slot map may name. Of those, one CountsUnlisted: see pubsub/attendance.go.
 	Self           cluster.NodeID
 	Listed         []cluster.NodeID
 	CountsUnlisted bool

@@ -83,7 +83,9 @@ func (s *Session) borrowReading() {
 func (s *Session) Receive(input []byte, at time.Duration) {
 	s.borrowReading()
 	s.unparsed, s.size, s.received, s.arrived = input, len(input), at, at-s.waited
-	s.midInput, s.unread, s.caughtUp = true, nil, nil
+	s.midInput = true
+	s.subscriber.ExpectMessages()
+	s.watches.NoteInput()
 	s.notePace(len(input))
 }
 
@@ -147,7 +149,7 @@ func (s *Session) Parse(now time.Duration) Progress {
 
 // holdsInput reports whether the last command must end before the next is read.
 func (s *Session) holdsInput() bool {
-	return s.blocked != nil || s.subscribing != nil || s.leaving != nil || s.patience.isHeldUp(s.now) || s.order.holdsInput()
+	return s.blocked != nil || s.subscribing != nil || s.subscriber.IsLeaving() || s.patience.isHeldUp(s.now) || s.order.holdsInput()
 }
 
 // run dispatches a command. One that pauses the session, or finds that it is slow, has done nothing yet, and is run again afterwards.
@@ -217,14 +219,16 @@ func (s *Session) submit(r *request) {
 	s.commands.Add(size - s.forCommand.bytes)
 	r.held, s.forCommand.bytes = r.held+size, 0
 	if r != s.subscribing { // it may publish
-		s.caughtUp = nil
+		s.subscriber.ExpectMessages()
 	}
 	s.add(s.stamp(r))
 }
 
 // stamp gives a request what the lower layers must know of the moment at which its command was run.
 func (s *Session) stamp(r *request) *request {
-	r.arrived, r.protocol, r.queuing = s.arrived, s.protocol, s.inMulti()
-	s.attachEndedNotes(r)
+	r.arrived, r.protocol, r.Queuing = s.arrived, s.protocol, s.inMulti()
+	if s.transaction == nil && s.watches.HasNotes() {
+		r.ends = s.watches.Detach()
+	}
 	return r
 }

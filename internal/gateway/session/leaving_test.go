@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -124,8 +125,8 @@ func TestAnUnsubscriptionLooksNoFurtherAheadThanTheNextWrite(t *testing.T) {
 	d.send(NeedsInput, "SSUBSCRIBE b")
 	d.settleDown()
 	d.send(Paused, "SUNSUBSCRIBE a", "SET k v", "SUNSUBSCRIBE b")
-	if slots := d.session.leaving.slots; len(slots) != 1 {
-		t.Errorf("it catches up with the slots %v", slots)
+	if later := slices.Collect(d.session.shardsLeftLater); len(later) != 0 || !d.session.subscriber.IsLeaving() {
+		t.Errorf("it also catches up with %v, or with nothing", later)
 	}
 }
 

@@ -27,10 +27,9 @@ const (
 
 // messageOrder is a session's part of this.
 type messageOrder struct {
-	mayPublish bool         // some request has been a script, or a transaction with a PUBLISH
-	putOff     []*slotBatch // that are empty, and whose first waiting request needs its turn
-	unposted   []queuedMessage
-	checks     int // under way
+	putOff   []*slotBatch // that are empty, and whose first waiting request needs its turn
+	unposted []queuedMessage
+	checks   int // under way
 
 	// These count the changes of slot among the unanswered requests that seem to publish. Input is held behind lastTurn.
 	turns    int
@@ -49,10 +48,16 @@ type queuedMessage struct {
 	writtenIn uint16 // the slot
 }
 
+func (p *pipeline) needOrder() *messageOrder {
+	if p.order == nil {
+		p.order = new(messageOrder)
+	}
+	return p.order
+}
+
 // noteTurn is called for each request that may publish, once it is in the outbox. A wrong guess costs only time.
 func (p *pipeline) noteTurn(r *request) {
-	o := &p.order
-	switch o.mayPublish = true; {
+	switch o := p.needOrder(); {
 	case p.unanswered == 1:
 		o.turns, o.turnSlot = 0, r.data.Slot
 	case r.data.Slot != o.turnSlot && r.data.MentionsPublish():
@@ -71,12 +76,15 @@ func (o *messageOrder) turnsAhead() int {
 
 // timeRound is called for each batch as it completes.
 func (p *pipeline) timeRound(b *slotBatch) {
-	if o := &p.order; o.mayPublish && b.mayPublishNow() {
+	if o := p.order; o != nil && b.mayPublishNow() {
 		o.round = max(p.now-b.submittedAt, o.round-o.round/8, 1)
 	}
 }
 
 func (o *messageOrder) holdsInput() bool {
+	if o == nil {
+		return false
+	}
 	if o.lastTurn != nil && o.lastTurn.state == answered {
 		o.lastTurn = nil
 	}
@@ -85,7 +93,7 @@ func (o *messageOrder) holdsInput() bool {
 
 // firstInTurn returns the request that may publish now, if there is any need to know it.
 func (p *pipeline) firstInTurn() *request {
-	if !p.order.mayPublish || !p.announced.areDone() {
+	if p.order == nil || !p.announced.areDone() {
 		return nil
 	}
 	return p.first.nextUnanswered()
@@ -123,7 +131,7 @@ func (b *slotBatch) putOffFirst() {
 
 // resumePutOff reports whether any batch is to be submitted, once those that need wait no longer have joined them.
 func (p *pipeline) resumePutOff() bool {
-	if len(p.unsubmitted) == 0 && len(p.order.putOff) > 0 {
+	if len(p.unsubmitted) == 0 && p.order != nil && len(p.order.putOff) > 0 {
 		inTurn := p.firstInTurn()
 		p.order.putOff = slices.DeleteFunc(p.order.putOff, func(b *slotBatch) bool {
 			first := b.waiting.head
@@ -150,7 +158,7 @@ func (p *pipeline) messagesBefore(slot uint16) (after []byte) {
 // keepMessageIDs takes a reply that has some, and returns the client's. An ID that the new messages will follow need not be named again.
 func (p *pipeline) keepMessageIDs(r *request, reply []byte) []byte {
 	reply, queued, followed := kv.DetachMessageIDs(reply, p.host.Cluster().Groups)
-	p.order.forget(append(followed, queued...)...)
+	p.needOrder().forget(append(followed, queued...)...)
 	for _, id := range queued {
 		p.order.unposted = append(p.order.unposted, queuedMessage{id, r.data.Slot})
 	}
@@ -174,7 +182,7 @@ func (o *messageOrder) forget(ids ...kv.MessageID) {
 
 // checkUnposted moves those that it asks about to the end, so the IDs for a group that is down keep no others from being checked.
 func (p *pipeline) checkUnposted() {
-	o := &p.order
+	o := p.order
 	o.checks = min(len(o.unposted), maxChecks)
 	asked := o.unposted[:o.checks]
 	o.unposted = slices.Concat(o.unposted[o.checks:], asked)
@@ -193,7 +201,10 @@ func (p *pipeline) checkUnposted() {
 
 // mayPost reports whether the connection's earlier messages for a slot have all been posted. If not, it finds out, and is to be called again.
 func (p *pipeline) mayPost(slot uint16) bool {
-	o := &p.order
+	o := p.order
+	if o == nil {
+		return true
+	}
 	i := slices.IndexFunc(o.unposted, func(m queuedMessage) bool { return m.Slot == slot })
 	if i < 0 || o.awaiting || p.now < o.awaitAt {
 		return i < 0

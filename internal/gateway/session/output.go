@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/gateway/compat"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -36,10 +38,10 @@ func (s *Session) HasReplies() bool { return !s.sending && s.firstIsAnswered() }
 // once, and is now running. Its client needs none of them sooner, so the driver may send them all together.
 func (s *Session) AwaitsExec() bool {
 	r := s.first
-	for r != nil && r.state == answered && r.queuing && r.arrived == s.last.arrived {
+	for r != nil && r.state == answered && r.Queuing && r.arrived == s.last.arrived {
 		r = r.next
 	}
-	return r != nil && r.isTransaction && r.state == started
+	return r != nil && r.IsTransaction && r.state == started
 }
 
 // TakeReplies cuts about one buffer's worth of replies off the outbox. No more can be taken before Sent.
@@ -47,13 +49,14 @@ func (s *Session) TakeReplies() Output {
 	out, size, allRefused := Output{first: s.first}, 0, true
 	for more := true; more; {
 		r := s.first
-		switch r.final = s.finalReply(r); {
+		refusal := r.refusal()
+		switch r.final = s.client.Reword(&r.Place, compat.Reply{Text: r.reply, Refusal: refusal, Followed: r.next != nil, MidInput: s.midInput}, s.now); {
 		case s.withholds(r):
 			r.final = nil
-		case r.completesJob && r.failedThroughNoFaultOfTheJob():
-			r.final = asBrokenConnection(r.final)
+		case r.completesJob:
+			r.final = compat.ExcuseJob(r.final, !r.scripted && isTransient(r.final))
 		}
-		allRefused = allRefused && r.refusal() != nil // however it is worded
+		allRefused = allRefused && refusal != nil // however it is worded
 		size, out.Held, s.first = size+len(r.reply), out.Held+requestOverhead+len(r.reply), r.next
 		if more = s.firstIsAnswered() && size+len(s.first.reply) <= WriteBytes; !more {
 			r.next = nil
@@ -91,7 +94,7 @@ func (s *Session) Sent(out Output, delivered bool, now time.Duration) {
 	for next := out.first; next != nil; {
 		r := next
 		if next = r.next; r.ends != nil && delivered {
-			s.endNotes(r)
+			s.watches.End(r.ends, kv.IsNull(r.reply) || resp.ErrorWord(r.reply) != nil, s.now)
 		}
 		r.discard()
 	}
@@ -112,7 +115,7 @@ func (o Output) Encode(buffer []byte) (encoded []byte, copied int) {
 // ErrorWords yields the first word of each reply that is an error, and nil for each other reply.
 func (o Output) ErrorWords() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for r := o.first; r != nil && r.final != nil && yield(errorWord(r.final)); r = r.next {
+		for r := o.first; r != nil && r.final != nil && yield(resp.ErrorWord(r.final)); r = r.next {
 		}
 	}
 }

@@ -2,10 +2,11 @@ package session
 
 import (
 	"cmp"
-	"strings"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
 )
 
 // socket.io's adapter does not catch the errors of its PUBLISH and SUBSCRIBE, so one refusal ends its process. Those
@@ -32,29 +33,23 @@ type patience struct {
 
 // isHeldUp reports whether later commands should stay unread, so that they pin no memory.
 func (p *patience) isHeldUp(now time.Duration) bool {
-	return p.refused || p.began != 0 && now-p.began > time.Second
-}
-
-// isSocketIOs reports whether a topic has the adapter's shape: a prefix, "#", a namespace such as "/", perhaps a room, and "#".
-func isSocketIOs(topic kv.Topic) bool {
-	name := strings.TrimSuffix(topic.Name(), "*")
-	return strings.HasSuffix(name, "#") && strings.Contains(name, "#/")
+	return p != nil && (p.refused || p.began != 0 && now-p.began > time.Second)
 }
 
 // readsPatientMessage reports whether the command that is being read is a patient PUBLISH, which also waits out a shortage of memory.
 func (s *Session) readsPatientMessage() bool {
 	name := s.parser.Name()
 	return s.parser.Partial() && (is(name, "publish") || is(name, "spublish")) && s.transaction == nil &&
-		isSocketIOs(kv.PlainChannel+kv.Topic(s.parser.FirstArgument())) && s.parser.Held() <= s.memory.Allowance() && !s.isClosing()
+		compat.IsSocketIOs(kv.PlainChannel+kv.Topic(s.parser.FirstArgument())) && s.parser.Held() <= s.memory.Allowance() && !s.isClosing()
 }
 
 // isWorthRetrying reports whether a reply says that the request did nothing, and may yet succeed.
 func isWorthRetrying(reply []byte) bool {
-	return invitesResend(errorWord(reply)) || string(errorWord(reply)) == "OOM"
+	return compat.InvitesResend(resp.ErrorWord(reply)) || string(resp.ErrorWord(reply)) == "OOM"
 }
 
 func isTransient(reply []byte) bool {
-	return isWorthRetrying(reply) || string(errorWord(reply)) == "UNKNOWN"
+	return isWorthRetrying(reply) || string(resp.ErrorWord(reply)) == "UNKNOWN"
 }
 
 // askAboutTopics is ask for a request that may be patient.
@@ -63,7 +58,10 @@ func (s *Session) askAboutTopics(r *request, data kv.Request, done func(reply []
 		s.ask(r, nil, data, done)
 		return
 	}
-	p := &s.patience
+	if s.patience == nil {
+		s.patience = new(patience)
+	}
+	p := s.patience
 	data.Persists, p.began = true, cmp.Or(p.began, max(s.now, 1))
 	p.flight = s.host.Submit(&Call{Request: data, Arrived: s.now, done: func(reply []byte) {
 		if p.flight = nil; isWorthRetrying(reply) && !s.hasLostPatience() {
@@ -84,11 +82,11 @@ func (s *Session) askAboutTopics(r *request, data kv.Request, done func(reply []
 // hasLostPatience is also true if others need the session's memory, or if its client may do better at another node.
 func (s *Session) hasLostPatience() bool {
 	return s.abandoned || s.isClosing() || s.memory.Short() && s.commands.Held() > s.memory.Allowance() ||
-		s.mayChangeNodes() && s.patience.began != 0 && s.now-s.patience.began >= leaveAfter
+		s.client.MayChangeNodes() && s.patience.began != 0 && s.now-s.patience.began >= leaveAfter
 }
 
 func (s *Session) advancePatience() {
-	p := &s.patience
+	p := s.patience
 	if retry := p.retry; retry != nil && (s.now >= p.retryAt || s.abandoned) { // a connection that has closed gets no timer
 		p.retry, p.retryAt = nil, 0
 		retry()

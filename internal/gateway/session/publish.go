@@ -1,9 +1,9 @@
 package session
 
 import (
-	"slices"
-
 	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/gateway/compat"
+	"github.com/tarrow/holdfast/internal/gateway/pubsub"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -11,14 +11,9 @@ import (
 const (
 	// maxPostBytes ends the messages of a pipeline that travel together.
 	maxPostBytes = 64 << 10
-	// matchBudget bounds the matching of patterns for one command, or one look's messages, to some milliseconds.
-	matchBudget = 1 << 22
-	// maxChannelsListed bounds the reply of PUBSUB CHANNELS.
-	maxChannelsListed = 1 << 13
 )
 
 var (
-	replyLongChannel = errorf("ERR a channel's name may be up to %d bytes, and a pattern up to %d", kv.MaxChannel, kv.MaxPattern)
 	replyLongMessage = errorf("ERR a message may be up to 1 MiB")
 	replyPostInDoubt = errorf("UNKNOWN the message may or may not have been published; if you send it again, it may arrive twice")
 )
@@ -28,14 +23,14 @@ func publishing(kind kv.Topic) func(*Session, [][]byte) []byte {
 		switch {
 		case !s.permits(args[0], auth.Write):
 		case len(args[1]) > kv.MaxChannel:
-			s.refuse(args[0], replyLongChannel)
+			s.refuse(args[0], pubsub.ReplyLongChannel)
 		case len(args[2]) > kv.MaxValue:
 			s.refuse(args[0], replyLongMessage)
 		case !s.inMulti():
 			topic := kind + kv.Topic(args[1])
 			data := kv.Post(topic, args[2])
 			data.Write = true // to the outbox, for which a late one is in doubt
-			s.submit(&request{data: data, task: s.publish, patient: isSocketIOs(topic)})
+			s.submit(&request{data: data, task: s.publish, patient: compat.IsSocketIOs(topic)})
 		case s.makeRoomInMulti(sizeOf(args)):
 			s.transaction.needs |= auth.Write
 			s.queued(s.transaction.QueuePost(args))
@@ -56,49 +51,18 @@ func (s *Session) publish(first *request) {
 		r.state, requests, topics = started, append(requests, s.unsorted.pop()), append(topics, joined.JoinPost(&r.data))
 	}
 	s.askAboutTopics(first, joined, func(reply []byte) {
-		if string(errorWord(reply)) == "UNKNOWN" {
+		if string(resp.ErrorWord(reply)) == "UNKNOWN" {
 			reply = replyPostInDoubt
 		}
-		budget := matchBudget
+		budget := pubsub.MatchBudget
 		for i, r := range requests {
 			own := reply
-			if errorWord(reply) == nil {
-				s.host.UseAudience(func(a *Audience) { own = resp.AppendInt(nil, a.receivers(topics[i], &budget)) })
+			if resp.ErrorWord(reply) == nil {
+				s.host.UseAudience(func(a *pubsub.Audience) { own = resp.AppendInt(nil, a.Receivers(topics[i], &budget)) })
 			}
 			s.finishTask(r, own)
 		}
 	})
-}
-
-// Audience counts the subscriptions of one node's clients. As in Redis Cluster, those are all that PUBLISH
-// and PUBSUB report. Delivery does not depend on it. The zero value is ready.
-type Audience struct {
-	byKind   map[kv.Topic]map[kv.Topic]int64
-	attended map[uint64]int // the topics that each host's plain ioredis clients attend: see attendance.go
-}
-
-func (a *Audience) add(topic kv.Topic, change int64) {
-	if a.byKind == nil {
-		a.byKind = map[kv.Topic]map[kv.Topic]int64{kv.PlainChannel: {}, kv.ShardChannel: {}, kv.AnyPattern: {}}
-	}
-	counts := a.byKind[topic.Kind()]
-	if counts[topic] += change; counts[topic] == 0 {
-		delete(counts, topic)
-	}
-}
-
-// receivers leaves out the patterns that the budget does not cover.
-func (a *Audience) receivers(topic kv.Topic, budget *int) int64 {
-	count := a.byKind[topic.Kind()][topic]
-	for pattern, subscribers := range a.byKind[kv.AnyPattern] {
-		if topic.Kind() != kv.PlainChannel || *budget < 0 {
-			break
-		}
-		if pattern.Matches(topic.Name(), budget) {
-			count += subscribers
-		}
-	}
-	return count
 }
 
 func runPubSub(s *Session, args [][]byte) (reply []byte) {
@@ -115,46 +79,9 @@ func runPubSub(s *Session, args [][]byte) (reply []byte) {
 	if word == "numsub" && len(args) == 3 && len(args[2]) <= kv.MaxChannel && s.countsServers(kind+kv.Topic(args[2])) {
 		return nil
 	}
-	s.host.UseAudience(func(a *Audience) { reply = a.report(word, kind, args) })
-	return reply
-}
-
-func (a *Audience) report(word string, kind kv.Topic, args [][]byte) []byte {
-	switch {
-	case word == "numpat" && len(args) == 2:
-		return resp.AppendInt(nil, int64(len(a.byKind[kv.AnyPattern])))
-	case word == "numsub":
-		reply := resp.AppendArray(nil, 2*len(args[2:]))
-		for _, name := range args[2:] {
-			reply = resp.AppendInt(resp.AppendBulk(reply, name), a.byKind[kind][kind+kv.Topic(name)])
-		}
-		return reply
-	case word == "channels" && len(args) == 2:
-		return listChannels(a.byKind[kind], "*")
-	case word == "channels" && len(args) == 3:
-		return listChannels(a.byKind[kind], string(args[2]))
-	}
-	return unknownSubcommand(args, "CHANNELS, NUMPAT, NUMSUB, SHARDCHANNELS and SHARDNUMSUB")
-}
-
-func listChannels(channels map[kv.Topic]int64, pattern string) []byte {
-	if len(pattern) > kv.MaxPattern {
-		return replyLongChannel
-	}
-	var names []string
-	matcher, budget := kv.AnyPattern+kv.Topic(pattern), matchBudget
-	for topic := range channels {
-		if matcher.Matches(topic.Name(), &budget) {
-			names = append(names, topic.Name())
-		}
-		if budget < 0 || len(names) > maxChannelsListed {
-			return errorf("ERR there are too many channels to list; give a narrower pattern, or ask with NUMSUB")
-		}
-	}
-	slices.Sort(names)
-	reply := resp.AppendArray(nil, len(names))
-	for _, name := range names {
-		reply = resp.AppendBulkString(reply, name)
+	s.host.UseAudience(func(a *pubsub.Audience) { reply = a.Report(word, kind, args) })
+	if reply == nil {
+		return unknownSubcommand(args, "CHANNELS, NUMPAT, NUMSUB, SHARDCHANNELS and SHARDNUMSUB")
 	}
 	return reply
 }

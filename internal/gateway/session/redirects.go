@@ -29,8 +29,7 @@ type redirected struct {
 // redirect returns the MOVED for a command that is in no transaction, or nil if it is to run here.
 func (s *Session) redirect(slot uint16) []byte {
 	alone := s.first == nil && len(s.unparsed) == 0 && s.transaction == nil
-	surelyPlain := s.habit == scattersCommands && s.standalone
-	if s.host.Redirecting() && alone && !surelyPlain && s.host.Cluster().refuge(slot) != "" {
+	if s.host.Redirecting() && alone && !s.client.IgnoresRedirects() && s.host.Cluster().refuge(slot) != "" {
 		if s.redirected == nil {
 			s.redirected = &redirected{}
 		}

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/tarrow/holdfast/internal/resp"
@@ -26,14 +25,6 @@ var (
 	replyReadOvertaken = errorf("UNKNOWN the read has no answer, and a later write of this pipeline may have been applied, so a retry may see that write")
 	replyWriteLost     = errorf("UNKNOWN this node had no memory to spare for the write's reply; retry only under the same ONCE id")
 )
-
-// errorWord returns the first word of an error reply, and nil for other replies.
-func errorWord(reply []byte) []byte {
-	if reply[0] != '-' {
-		return nil
-	}
-	return reply[1:bytes.IndexAny(reply, " \t\r")]
-}
 
 func isRefusal(word []byte) bool {
 	switch string(word) {

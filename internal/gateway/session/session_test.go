@@ -11,6 +11,8 @@ import (
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/gateway/compat"
+	"github.com/tarrow/holdfast/internal/gateway/pubsub"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -31,7 +33,7 @@ type driver struct {
 	scripts  kv.Scripts
 	hungUp   bool
 	closed   bool
-	audience Audience
+	audience pubsub.Audience
 
 	settling []*Call // are kept apart from calls, and answered by wait
 	settled  kv.Settlement
@@ -84,15 +86,15 @@ func (d *driver) Cluster() *Cluster {
 	}
 	return &d.cluster
 }
-func (d *driver) HungUp() bool                     { return d.hungUp }
-func (d *driver) Backlogged() bool                 { return false }
-func (d *driver) Close(bool)                       { d.closed = true }
-func (d *driver) UseAudience(use func(*Audience))  { use(&d.audience) }
-func (d *driver) Scripts() *kv.Scripts             { return &d.scripts }
-func (d *driver) Anyone() *auth.Credential         { return d.users.Anyone() }
-func (*driver) TimeAllowed() time.Duration         { return AnswerWithin }
-func (*driver) Observe(bool, time.Duration)        {}
-func (*driver) Jitter(time.Duration) time.Duration { return 0 }
+func (d *driver) HungUp() bool                           { return d.hungUp }
+func (d *driver) Backlogged() bool                       { return false }
+func (d *driver) Close(bool)                             { d.closed = true }
+func (d *driver) UseAudience(use func(*pubsub.Audience)) { use(&d.audience) }
+func (d *driver) Scripts() *kv.Scripts                   { return &d.scripts }
+func (d *driver) Anyone() *auth.Credential               { return d.users.Anyone() }
+func (*driver) TimeAllowed() time.Duration               { return AnswerWithin }
+func (*driver) Observe(bool, time.Duration)              {}
+func (*driver) Jitter(time.Duration) time.Duration       { return 0 }
 
 func (d *driver) CheckPassword(user, password string) *auth.Credential {
 	return d.users.Check(user, password, auth.ClientPort, "client")
@@ -280,4 +282,4 @@ func TestStopEndsTheWaitAfterAWrongPassword(t *testing.T) {
 	d.expect("-WRONGPASS")
 }
 
-func (*driver) UseOrphans(use func(*Orphans)) { use(new(Orphans)) }
+func (*driver) UseOrphans(use func(*compat.Orphans)) { use(new(compat.Orphans)) }

@@ -67,8 +67,10 @@ func runClient(s *Session, args [][]byte) []byte {
 		s.name = string(args[2])
 		return replyOK
 	case word == "setinfo" && len(args) == 4:
-		if s.noteLibrary(args[2], args[3]); is(args[2], "lib-name") {
-			s.named, s.habit = len(args[3]) > 0, habitOf(args[3])
+		if fitToShow := validName(args[3]); is(args[2], "lib-name") { // or it could break a line of CLIENT LIST
+			s.client.NoteName(args[3], fitToShow)
+		} else if is(args[2], "lib-ver") && fitToShow {
+			s.client.NoteVersion(args[3])
 		}
 		return replyOK
 	case word == "info" && len(args) == 2:
@@ -76,7 +78,7 @@ func runClient(s *Session, args [][]byte) []byte {
 	case word == "list":
 		return s.listClients(args)
 	case word == "maint_notifications":
-		s.standalone = true // of ioredis's clients, only the plain one asks for these, and it can do without
+		s.client.Standalone = true // of ioredis's clients, only the plain one asks for these, and it can do without
 	case word == "tracking":
 		// Saying OK and sending no invalidations would let the client serve stale values.
 		return errorf("ERR Holdfast does not support CLIENT TRACKING; turn off the client's cache (DisableCache in valkey-go and rueidis)")
@@ -96,7 +98,7 @@ func runReset(s *Session, _ [][]byte) []byte {
 
 // runReadMode is READONLY and READWRITE. Neither weakens reads: they stay linearizable.
 func runReadMode(s *Session, _ [][]byte) []byte {
-	s.usesSlotMap = true
+	s.client.UsesSlotMap = true
 	return replyOK
 }
 

@@ -54,7 +54,7 @@ func (p *pipeline) settle(a *announcement, f fate) {
 }
 
 func (p *pipeline) sendSettlements() {
-	a := &p.announced
+	a := p.announced
 	switch {
 	case a.areDone():
 		a.renewAt = 0

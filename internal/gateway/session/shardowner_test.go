@@ -71,7 +71,7 @@ func TestAnOlderIORedisGetsNoMessageFromAFormerOwner(t *testing.T) {
 	d.elsewhere = true
 	serve(&Call{Request: kv.Post(kv.ShardChannel+"city", []byte("text"))})
 	var symptom error
-	if d.complete(serve); !d.closed && d.session.shards > 0 {
+	if d.complete(serve); !d.closed && d.session.Profile().Shards > 0 {
 		symptom = errors.New("the former owner goes on delivering, beside the new one")
 	}
 	knownbug.Expect(t, "A222", symptom)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/gateway/pubsub"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -72,7 +73,7 @@ func TestANewChannelGetsNoEarlierMessage(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 	d.session.EndInput(true, d.now)
-	if d.expectNothingHeld(); len(d.audience.byKind[kv.PlainChannel]) != 0 {
+	if d.expectNothingHeld(); string(d.audience.Report("channels", kv.PlainChannel, make([][]byte, 2))) != "*0\r\n" {
 		t.Error("the node still counts the subscriptions")
 	}
 }
@@ -82,7 +83,7 @@ func TestASlowSubscriberIsCutOffAtTheLimit(t *testing.T) {
 	const size = 100 << 10
 	for sent := 0; !d.closed; sent += size {
 		d.post("a", strings.Repeat("x", size))
-		if d.answer(); d.closed && sent < MaxUnsentMessages-2*size || sent > MaxUnsentMessages {
+		if d.answer(); d.closed && sent < pubsub.MaxUnsentMessages-2*size || sent > pubsub.MaxUnsentMessages {
 			t.Fatalf("after %d bytes, closed is %v", sent, d.closed)
 		}
 	}
@@ -237,7 +238,7 @@ func (a *fullAccount) MayKeep(int) bool { return !a.full }
 
 func TestASubscriberWaitsOutAShortageOfMemory(t *testing.T) {
 	for _, command := range []string{"SUBSCRIBE a", "PSUBSCRIBE a*"} {
-		for shortage, closed := range map[time.Duration]bool{time.Second: false, 2 * waitForMemory: true} {
+		for shortage, closed := range map[time.Duration]bool{time.Second: false, 2 * pubsub.WaitForMemory: true} {
 			d, memory := subscribed(t, command), &fullAccount{full: true}
 			d.session.replies = memory
 			d.post("a", "first")
@@ -249,7 +250,7 @@ func TestASubscriberWaitsOutAShortageOfMemory(t *testing.T) {
 				}
 			}
 			memory.full = false
-			d.wait(checkMemoryEvery)
+			d.wait(pubsub.CheckMemoryEvery)
 			d.answer()
 			if got := d.output(); d.closed != closed || !closed && (strings.Count(got, "first") != 1 || !strings.HasSuffix(got, "second\r\n")) {
 				t.Errorf("%s: after a shortage of %v the subscriber got %q; closed is %t", command, shortage, got, d.closed)
@@ -265,7 +266,7 @@ func TestASubscriberMayLeaveWhileItWaitsForMemory(t *testing.T) {
 	d.answer()
 	memory.full = false
 	d.send(NeedsInput, "RESET")
-	d.wait(checkMemoryEvery)
+	d.wait(pubsub.CheckMemoryEvery)
 	if got := d.output(); len(d.calls) > 0 || strings.Contains(got, "text") || d.session.WakeAt() != 0 {
 		t.Errorf("it got %q, makes %d calls, and wakes at %v", got, len(d.calls), d.session.WakeAt())
 	}

@@ -62,7 +62,7 @@ func (t *tally) take(g cluster.GroupID, covered []byte) {
 	reply, claims, hasRecord := kv.ReadCovered(covered)
 	switch {
 	case bytes.Equal(reply, core.ReplyGroupGone): // the node knows by now where its slots went
-	case errorWord(reply) != nil:
+	case resp.ErrorWord(reply) != nil:
 		t.errors = append(t.errors, reply)
 	case hasRecord:
 		t.replies, t.slots = append(t.replies, reply), t.slots.With(claims)
@@ -115,7 +115,7 @@ func sumCounts(replies [][]byte) []byte {
 // outcomeOfFlush passes a refusal on only if it holds for every group. It never flushes a
 // group again, since that would delete what was written after its slots were seen to be empty.
 func (t *tally) outcomeOfFlush() []byte {
-	inDoubt := slices.ContainsFunc(t.errors, func(reply []byte) bool { return string(errorWord(reply)) == "UNKNOWN" })
+	inDoubt := slices.ContainsFunc(t.errors, func(reply []byte) bool { return string(resp.ErrorWord(reply)) == "UNKNOWN" })
 	switch {
 	case !inDoubt && t.coversEachSlotOnce():
 		return t.replies[0]

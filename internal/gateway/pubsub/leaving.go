@@ -1,9 +1,11 @@
-package session
+package pubsub
 
 import (
+	"iter"
 	"slices"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -28,64 +30,48 @@ type leaving struct {
 }
 
 // afterCatchingUp is for a command that ends the subscriptions to some topics. It returns nil if the reply comes later.
-func (s *Session) afterCatchingUp(topics []kv.Topic, run func() []byte) (reply []byte) {
-	l := &leaving{run: run, deadline: s.now + s.host.TimeAllowed()}
+func (s *Subscriber) afterCatchingUp(topics []kv.Topic, later iter.Seq[kv.Topic], l *leaving) (reply []byte) {
 	if l.slots = s.slotsToCatchUp(topics); len(l.slots) == 0 {
-		return run()
+		return l.run()
 	}
 	for _, topic := range topics {
 		l.held += sizeOfTopic(topic)
 	}
-	l.slots = append(l.slots, s.slotsToCatchUp(s.shardsLeftLater())...)
+	l.slots = append(l.slots, s.slotsToCatchUp(slices.Collect(later))...) // so that a burst of SUNSUBSCRIBE waits once, and not once for each slot
 	slices.Sort(l.slots)
 	l.slots, s.leaving = slices.Compact(l.slots), l
-	s.commands.Add(l.held)
+	s.host.Hold(l.held)
 	return nil
 }
 
 // slotsToCatchUp leaves out socket.io's channels. Its adapter leaves only empty rooms, and exits if a connection closes with a command unanswered.
-func (s *Session) slotsToCatchUp(topics []kv.Topic) (slots []uint16) {
+func (s *Subscriber) slotsToCatchUp(topics []kv.Topic) (slots []uint16) {
 	for _, topic := range topics {
-		if s.since[topic] != "" && !s.caughtUp[topic.Slot()] && !isSocketIOs(topic) {
+		if s.since[topic] != "" && !s.caughtUp[topic.Slot()] && !compat.IsSocketIOs(topic) {
 			slots = append(slots, topic.Slot())
 		}
 	}
 	return slots
 }
 
-// shardsLeftLater looks ahead in the input, so that a burst of SUNSUBSCRIBE waits once, and not once for each slot.
-func (s *Session) shardsLeftLater() (topics []kv.Topic) {
-	ahead := resp.Parser{Limits: resp.Limits{Arguments: len(s.unparsed), Bytes: len(s.unparsed)}}
-	for args, rest, _ := ahead.Next(s.unparsed); args != nil; args, rest, _ = ahead.Next(rest) {
-		if own := findCommand(args[0]); own == nil || !own.whileListening {
-			break // it may publish, and the slots would then have to catch up again
-		}
-		for i := 1; i < len(args) && is(args[0], "sunsubscribe"); i++ {
-			topics = append(topics, kv.ShardChannel+kv.Topic(args[i]))
-		}
-	}
-	return topics
-}
-
-func (s *Session) advanceLeaving() {
+func (s *Subscriber) advanceLeaving() {
 	l := s.leaving
 	if l == nil {
 		return
 	}
-	ended := len(s.since) == 0 // as they do when the connection is closing
-	isQueued := func(slot uint16) bool { return !s.mayPost(slot) }
-	if l.outboxes == nil && !l.begun && !ended && s.unanswered == 0 && !slices.ContainsFunc(l.slots, isQueued) { // an earlier command may have published
+	ended := len(s.since) == 0                                                // as they do when the connection is closing
+	if l.outboxes == nil && !l.begun && !ended && s.host.HasPosted(l.slots) { // an earlier command may have published
 		l.outboxes = beginOutboxWait(s, l.slots)
 	}
 	if l.outboxes != nil && !ended && l.outboxes.advance() {
-		l.outboxes, l.begun, l.begunAt = nil, true, s.now
+		l.outboxes, l.begun, l.begunAt = nil, true, s.host.Now()
 		for _, slot := range l.slots {
 			s.askForMark(l, slot)
 			s.lookAtOnce(s.listeners[slot])
 		}
 	}
 	isBehind := func(slot uint16) bool { return s.listeners[slot].isBehind() }
-	if !ended && s.now < l.deadline && (!l.begun || l.asking > 0 || slices.ContainsFunc(l.slots, isBehind)) {
+	if !ended && s.host.Now() < l.deadline && (!l.begun || l.asking > 0 || slices.ContainsFunc(l.slots, isBehind)) {
 		return
 	}
 	if s.leaving = nil; s.caughtUp == nil {
@@ -96,27 +82,27 @@ func (s *Session) advanceLeaving() {
 			s.listeners[slot].until = ""
 		}
 	}
-	s.commands.Add(-l.held)
-	s.reply(l.run())
+	s.host.Hold(-l.held)
+	s.host.Reply(l.run())
 }
 
-func (s *Session) askForMark(l *leaving, slot uint16) {
+func (s *Subscriber) askForMark(l *leaving, slot uint16) {
 	l.asking++
 	listener := s.listeners[slot]
 	listener.until, listener.hasAll = "", false
-	s.host.Submit(&Call{Request: kv.LookForMessages("", listener.topics[:1]), Arrived: s.now, done: func(reply []byte) {
-		if l.asking--; errorWord(reply) == nil && s.leaving == l && s.listeners[slot] == listener {
+	s.host.Ask(nil, kv.LookForMessages("", listener.topics[:1]), func(reply []byte) {
+		if l.asking--; resp.ErrorWord(reply) == nil && s.leaving == l && s.listeners[slot] == listener {
 			if listener.until = kv.MarkOf(reply); listener.isBehind() {
 				s.relisten(slot)
 			}
 		}
-	}})
+	})
 }
 
 // lookAtOnce usually finds all while the mark is on its way. It names a topic twice, since the node
 // would have it wait for an equal look that is under way, and on slow links there is no time for two.
-func (s *Session) lookAtOnce(l *listener) {
-	if l.call != nil && l.call.Request.Parks {
+func (s *Subscriber) lookAtOnce(l *listener) {
+	if l.look != nil && l.look.Parks {
 		l.flight.Abandon()
 		topics := l.sought()
 		s.fetch(l, kv.LookForMessages(l.after, append(topics, topics[0])), false)
@@ -124,8 +110,8 @@ func (s *Session) lookAtOnce(l *listener) {
 }
 
 // noteFetched follows a look whose messages were delivered. It spares the further look that would only move the listener's mark on.
-func (s *Session) noteFetched(l *listener, look *Call, reply []byte) {
-	if s.leaving != nil && s.leaving.begun && look.Arrived >= s.leaving.begunAt && l.upTo == "" {
+func (s *Subscriber) noteFetched(l *listener, sentAt time.Duration, reply []byte) {
+	if s.leaving != nil && s.leaving.begun && sentAt >= s.leaving.begunAt && l.upTo == "" {
 		last, cut := kv.LastMessage(reply)
 		l.hasAll = l.hasAll || !cut && l.after == last
 	}

@@ -1,4 +1,4 @@
-package session
+package pubsub
 
 import (
 	"cmp"
@@ -11,8 +11,12 @@ import (
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// A listener that waits for memory looks for some this often, and for as long as a board keeps messages.
-const checkMemoryEvery, waitForMemory = 20 * time.Millisecond, 10 * time.Second
+const (
+	// CheckMemoryEvery is how often a listener that waits for memory looks for some.
+	CheckMemoryEvery = 20 * time.Millisecond
+	// WaitForMemory is how long it does so, which is as long as a board keeps messages.
+	WaitForMemory = 10 * time.Second
+)
 
 // listener fetches the messages of one slot.
 type listener struct {
@@ -22,7 +26,7 @@ type listener struct {
 	// misplaced says that the slot was another node's when the client last subscribed: see slotHasLeft.
 	misplaced bool
 
-	call   *Call // the look that is under way; the reply to any other is void
+	look   *kv.Request // that is under way; the reply to any other is void
 	flight Flight
 	// upTo is the mark of the first topic that was added since that look was made, or empty. Beyond it, the reply may have gaps.
 	upTo kv.Mark
@@ -41,20 +45,20 @@ func (l *listener) isBehind() bool {
 
 // relisten follows a change of a slot's topics. A parked look is exchanged for one that is answered whatever it finds, and
 // no further change gives that up. So the listener advances however often the topics change, and fetches no new topic's past.
-func (s *Session) relisten(slot uint16) {
+func (s *Subscriber) relisten(slot uint16) {
 	l := s.listeners[slot]
 	l.topics = slices.DeleteFunc(l.topics, func(topic kv.Topic) bool { return s.since[topic] == "" })
 	l.patterns = slices.DeleteFunc(slices.Clone(l.topics), func(topic kv.Topic) bool { return topic.Kind() != kv.AnyPattern })
 	switch {
 	case len(l.topics) == 0:
 		l.flight.Abandon()
-		l.call = nil
+		l.look = nil
 		delete(s.listeners, slot)
-	case l.call == nil:
+	case l.look == nil:
 		s.listen(l)
-	case l.call.Request.Parks:
+	case l.look.Parks:
 		l.flight.Abandon()
-		s.fetch(l, l.call.Request, false)
+		s.fetch(l, *l.look, false)
 	}
 }
 
@@ -69,19 +73,19 @@ func (l *listener) sought() []kv.Topic {
 	return slices.Compact(topics)
 }
 
-func (s *Session) listen(l *listener) {
+func (s *Subscriber) listen(l *listener) {
 	l.upTo, l.needs = "", 0
 	s.fetch(l, kv.LookForMessages(l.after, l.sought()), !l.isBehind())
 }
 
-func (s *Session) fetch(l *listener, look kv.Request, parks bool) {
+func (s *Subscriber) fetch(l *listener, look kv.Request, parks bool) {
 	look.Parks = parks
-	call := &Call{Request: look, Arrived: s.now}
-	call.done = func(reply []byte) {
-		switch failed := errorWord(reply) != nil; {
-		case call != l.call:
+	sentAt := s.host.Now()
+	l.look, l.flight = &look, s.host.Ask(nil, look, func(reply []byte) {
+		switch failed := resp.ErrorWord(reply) != nil; {
+		case &look != l.look:
 		case failed && parks || !s.mayHear(l) || s.slotHasLeft(l):
-			s.dismiss(false)
+			s.host.Dismiss(false)
 		case failed: // a parked look outlasts a failover
 			l.until = ""
 			s.listen(l)
@@ -90,48 +94,47 @@ func (s *Session) fetch(l *listener, look kv.Request, parks bool) {
 			l.after = max(l.after, min(mark, cmp.Or(l.upTo, mark)))
 			s.listen(l)
 		case !s.deliver(l, reply):
-			s.dismiss(true)
+			s.host.Dismiss(true)
 		case l.needs > 0:
-			l.call, l.waitsSince, s.resumeAt = nil, s.now, cmp.Or(s.resumeAt, s.now+checkMemoryEvery)
+			l.look, l.waitsSince, s.resumeAt = nil, s.host.Now(), cmp.Or(s.resumeAt, s.host.Now()+CheckMemoryEvery)
 		default:
-			s.noteFetched(l, call, reply)
+			s.noteFetched(l, sentAt, reply)
 			s.listen(l)
 		}
-	}
-	l.call, l.flight = call, s.host.Submit(call)
+	})
 }
 
 // resumeListeners has those that waited for memory fetch their messages again, if there is some now.
-func (s *Session) resumeListeners() {
-	if s.resumeAt == 0 || s.now < s.resumeAt {
+func (s *Subscriber) resumeListeners() {
+	if s.resumeAt == 0 || s.host.Now() < s.resumeAt {
 		return
 	}
 	s.resumeAt = 0
 	for _, slot := range slices.Sorted(maps.Keys(s.listeners)) {
 		switch l := s.listeners[slot]; {
 		case l.needs == 0:
-		case s.replies.MayKeep(l.needs):
+		case s.host.MayPush(l.needs):
 			s.listen(l)
-		case s.now-l.waitsSince >= waitForMemory:
-			s.dismiss(true)
+		case s.host.Now()-l.waitsSince >= WaitForMemory:
+			s.host.Dismiss(true)
 			return
 		default:
-			s.resumeAt = s.now + checkMemoryEvery
+			s.resumeAt = s.host.Now() + CheckMemoryEvery
 		}
 	}
 }
 
-func (s *Session) mayHear(l *listener) bool {
-	rights := s.credential.Rights()
-	return rights.Has(auth.Read) && (len(l.patterns) == 0 || rights.Has(rightsToHear(kv.AnyPattern)))
+func (s *Subscriber) mayHear(l *listener) bool {
+	rights := s.host.Client().Rights
+	return rights.Has(auth.Read) && (len(l.patterns) == 0 || rights.Has(RightsToHear(kv.AnyPattern)))
 }
 
 // deliver reports whether the subscriber has kept up. If the node has no memory for the messages, it only sets l.needs.
-func (s *Session) deliver(l *listener, reply []byte) (keptUp bool) {
+func (s *Subscriber) deliver(l *listener, reply []byte) (keptUp bool) {
 	var pushes []byte
-	room, budget, before := MaxUnsentMessages-s.replies.Held(), matchBudget, l.after
-	if len(l.patterns) == 0 && len(reply) <= room && !s.replies.MayKeep(len(reply)) { // which spares a copy
-		l.needs = requestOverhead + len(reply)
+	room, budget, before := MaxUnsentMessages-s.host.Unsent(), MatchBudget, l.after
+	if len(l.patterns) == 0 && len(reply) <= room && !s.host.MayPush(len(reply)) { // which spares a copy
+		l.needs = len(reply)
 		return true
 	}
 	for m := range kv.MessagesIn(reply) {
@@ -154,20 +157,17 @@ func (s *Session) deliver(l *listener, reply []byte) (keptUp bool) {
 		if l.after = m.Mark; len(pushes) > room || budget < 0 {
 			return false
 		}
-		if budget < matchBudget/2 { // the rest are fetched again, so that other clients get their turns
+		if budget < MatchBudget/2 { // the rest are fetched again, so that other clients get their turns
 			break
 		}
 	}
 	if len(pushes) == 0 {
 		return true
 	}
-	if !s.replies.MayKeep(requestOverhead + len(pushes)) {
-		l.after, l.needs = before, requestOverhead+len(pushes)
+	if !s.host.MayPush(len(pushes)) {
+		l.after, l.needs = before, len(pushes)
 		return true
 	}
-	r := &request{arrived: s.now, protocol: s.protocol, replyReserved: len(pushes)}
-	s.replies.Add(len(pushes))
-	s.enqueue(r)
-	s.answer(r, pushes)
+	s.host.Push(pushes)
 	return true
 }

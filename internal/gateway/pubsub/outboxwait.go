@@ -1,11 +1,13 @@
-package session
+package pubsub
 
 import (
 	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
 )
 
 // A script or transaction is answered while its messages are still in its group's outbox, and any group may have some for
@@ -15,9 +17,9 @@ import (
 // outboxWait is that wait. It passes over a group that fails, and ends after half of StartWithin
 // in any case, so that a group which is down holds up no subscriber of another's channels for long.
 type outboxWait struct {
-	session *Session
-	slots   []uint16 // sorted
-	began   time.Duration
+	owner *Subscriber
+	slots []uint16 // sorted
+	began time.Duration
 
 	asked    map[cluster.GroupID]bool
 	calls    int            // under way
@@ -25,13 +27,14 @@ type outboxWait struct {
 	checkAt  time.Duration
 }
 
-func beginOutboxWait(s *Session, slots []uint16) *outboxWait {
-	w := &outboxWait{session: s, slots: slots, began: s.now, asked: map[cluster.GroupID]bool{}}
-	w.survey(s.host.Cluster().Slots.Ranges())
+func beginOutboxWait(s *Subscriber, slots []uint16) *outboxWait {
+	w := &outboxWait{owner: s, slots: slots, began: s.host.Now(), asked: map[cluster.GroupID]bool{}}
+	table, _ := s.host.Slots()
+	w.survey(table.Ranges())
 	return w
 }
 
-func (w *outboxWait) endsAt() time.Duration { return w.began + StartWithin/2 }
+func (w *outboxWait) endsAt() time.Duration { return w.began + core.StartWithin/2 }
 
 // survey also asks the groups that the replies point to, since the node's table of slots may be old.
 func (w *outboxWait) survey(owners []cluster.SlotRange) {
@@ -55,25 +58,25 @@ func (w *outboxWait) survey(owners []cluster.SlotRange) {
 // check makes longer pauses as the wait goes on.
 func (w *outboxWait) check(id kv.MessageID) {
 	w.submit(nil, kv.CheckPosted(id), func(reply []byte) {
-		if now := w.session.now; errorWord(reply) == nil && !kv.WasPosted(reply) {
+		if now := w.owner.host.Now(); resp.ErrorWord(reply) == nil && !kv.WasPosted(reply) {
 			w.unposted, w.checkAt = append(w.unposted, id), now+time.Millisecond+(now-w.began)/8
 		}
 	})
 }
 
 func (w *outboxWait) submit(g *cluster.GroupID, req kv.Request, then func(reply []byte)) {
-	s := w.session
+	s := w.owner
 	w.calls++
-	s.host.Submit(&Call{Group: g, Request: req, Arrived: s.now, done: func(reply []byte) {
+	s.host.Ask(g, req, func(reply []byte) {
 		if w.calls--; s.leaving != nil && s.leaving.outboxes == w {
 			then(reply)
 		}
-	}})
+	})
 }
 
 // advance reports whether the wait is over.
 func (w *outboxWait) advance() (over bool) {
-	now := w.session.now
+	now := w.owner.host.Now()
 	if now >= w.endsAt() {
 		return true
 	}

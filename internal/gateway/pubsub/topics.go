@@ -1,0 +1,165 @@
+package pubsub
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// A subscriber is a reader that blocks again by itself. For each slot that it has topics in, it keeps a look
+// parked for the messages after the last that it got. Marks only rise, so none comes twice or out of order.
+
+const (
+	// maxSubscribedBytes bounds a connection's topics, each of which counts as topicOverhead more than its name.
+	maxSubscribedBytes = 56 << 10
+	topicOverhead      = 32
+	// MaxUnsentMessages is how many bytes a subscriber may leave untaken before it is cut off.
+	MaxUnsentMessages = 8 << 20
+)
+
+var (
+	// ReplyLongChannel refuses a name or a pattern.
+	ReplyLongChannel   = resp.AppendError(nil, fmt.Sprintf("ERR a channel's name may be up to %d bytes, and a pattern up to %d", kv.MaxChannel, kv.MaxPattern))
+	replyTooManyTopics = resp.AppendError(nil, "ERR a connection's channels and patterns may come to 56 KiB, with 32 bytes more for each; use another connection")
+	replyShardsDiffer  = resp.AppendError(nil, "CROSSSLOT Keys in request don't hash to the same slot")
+)
+
+func sizeOfTopic(topic kv.Topic) int { return topicOverhead + len(topic.Name()) }
+
+// RightsToHear a pattern include that to scan, since it finds channels whose names the user does not know.
+func RightsToHear(kind kv.Topic) auth.Rights {
+	if kind == kv.AnyPattern {
+		return auth.Read | auth.Scan
+	}
+	return auth.Read
+}
+
+// wordFor returns a word of the protocol, such as "message", with its prefix for a kind of topic.
+func wordFor(kind kv.Topic, word string) string {
+	if kind == kv.PlainChannel {
+		return word
+	}
+	return string(kind) + word
+}
+
+// appendPush begins a push with some strings, which so many more elements must follow.
+func (s *Subscriber) appendPush(b []byte, more int, words ...string) []byte {
+	kind := byte(resp.Array)
+	if s.host.Client().Protocol == 3 {
+		kind = '>'
+	}
+	b = append(strconv.AppendInt(append(b, kind), int64(len(words)+more), 10), "\r\n"...)
+	for _, word := range words {
+		b = resp.AppendBulkString(b, word)
+	}
+	return b
+}
+
+func (s *Subscriber) appendCount(b []byte, kind kv.Topic) []byte {
+	if kind == kv.ShardChannel {
+		return resp.AppendInt(b, int64(s.shards))
+	}
+	return resp.AppendInt(b, int64(len(s.since)-s.shards))
+}
+
+// Topics returns those that a command to subscribe names, and the memory that they take, or else the command's refusal.
+func (s *Subscriber) Topics(kind kv.Topic, names [][]byte) (topics []kv.Topic, size int, refusal []byte) {
+	added := 0
+	for _, name := range names {
+		if len(name) > kv.MaxChannel || kind == kv.AnyPattern && len(name) > kv.MaxPattern {
+			return nil, 0, ReplyLongChannel
+		}
+		topic := kind + kv.Topic(name)
+		if size += sizeOfTopic(topic); s.since[topic] == "" {
+			added += sizeOfTopic(topic)
+		}
+		if topics = append(topics, topic); max(size, s.bytes+added) > maxSubscribedBytes {
+			return nil, 0, replyTooManyTopics
+		} else if topic.Slot() != topics[0].Slot() {
+			return nil, 0, replyShardsDiffer
+		}
+	}
+	return topics, size, nil
+}
+
+// Subscribe takes the reply to a look for the leader's present mark. Whatever is published once the client has its own reply will follow that.
+func (s *Subscriber) Subscribe(topics []kv.Topic, looked []byte) (reply []byte) {
+	mark, slot := kv.MarkOf(looked), topics[0].Slot()
+	if s.listeners[slot] == nil {
+		s.listeners[slot] = &listener{after: mark}
+	}
+	l := s.listeners[slot]
+	for _, topic := range topics {
+		if s.since[topic] == "" {
+			s.since[topic], l.topics = mark, append(l.topics, topic)
+			l.upTo = min(cmp.Or(l.upTo, mark), mark)
+			s.count(topic, 1)
+		}
+		reply = s.appendCount(s.appendPush(reply, 1, wordFor(topic.Kind(), "subscribe"), topic.Name()), topic.Kind())
+	}
+	slices.Sort(l.topics)
+	l.misplaced = s.listensElsewhere(slot)
+	s.relisten(slot)
+	return reply
+}
+
+func (s *Subscriber) count(topic kv.Topic, change int) {
+	if topic.Kind() == kv.ShardChannel {
+		s.shards += change
+	}
+	s.bytes += change * sizeOfTopic(topic)
+	s.host.Hold(change * sizeOfTopic(topic))
+	s.host.UseAudience(func(a *Audience) { a.add(topic, int64(change)) })
+	s.attend(topic, change > 0)
+}
+
+// Unsubscribe ends the subscriptions to some topics, or else to all of their kind. It returns nil if the
+// reply comes later, which must be by the deadline. The commands that follow are about to end those that are later.
+func (s *Subscriber) Unsubscribe(kind kv.Topic, names [][]byte, deadline time.Duration, later iter.Seq[kv.Topic]) (reply []byte) {
+	var topics []kv.Topic
+	for _, name := range names {
+		topics = append(topics, kind+kv.Topic(name))
+	}
+	if len(names) == 0 {
+		topics = slices.DeleteFunc(slices.Sorted(maps.Keys(s.since)), func(topic kv.Topic) bool { return topic.Kind() != kind })
+	}
+	word := wordFor(kind, "unsubscribe")
+	if len(topics) == 0 {
+		return s.appendCount(resp.AppendNull(s.appendPush(nil, 2, word)), kind)
+	}
+	return s.afterCatchingUp(topics, later, &leaving{deadline: deadline, run: func() (reply []byte) {
+		s.unsubscribe(topics, func(topic kv.Topic) { reply = s.appendCount(s.appendPush(reply, 1, word, topic.Name()), kind) })
+		return reply
+	}})
+}
+
+func (s *Subscriber) unsubscribe(topics []kv.Topic, after func(kv.Topic)) {
+	var slots []uint16
+	for _, topic := range topics {
+		if s.since[topic] != "" {
+			delete(s.since, topic)
+			s.count(topic, -1)
+			slots = append(slots, topic.Slot())
+		}
+		after(topic)
+	}
+	slices.Sort(slots)
+	for _, slot := range slices.Compact(slots) {
+		s.relisten(slot)
+	}
+}
+
+// UnsubscribeAll does so at once, and sends no reply. It takes nil.
+func (s *Subscriber) UnsubscribeAll() {
+	if s.HasTopics() {
+		s.unsubscribe(slices.Collect(maps.Keys(s.since)), func(kv.Topic) {})
+	}
+}
