@@ -3,10 +3,11 @@
 # this machine. Every run has fresh data, syncs its writes, and has its answers checked.
 # etcd is spared request IDs, which Holdfast's writes all carry.
 #
-#   [RUNS=3] [IN_FLIGHT="512 1536"] [BASELINE=BINARY] bench/against-etcd.sh [WORKLOAD.json...]
+#   [RUNS=3] [IN_FLIGHT="512 1536"] [BASELINE=BINARY] [VALKEY=BINARY] bench/against-etcd.sh [WORKLOAD.json...]
 #
 # Each number of requests in flight gets its own rows. On 32 cores, 512 saturates neither system.
 # BASELINE names an earlier build of Holdfast, which then takes a turn too.
+# So does VALKEY, a valkey-server, with five synced copies and WAITAOF. It promises less: see docs/results.md.
 # It needs Linux and Go, and no root. Leave the machine otherwise idle, and point TMPDIR
 # at a real disk if /tmp is in memory. Reports are kept in results/against-etcd.
 set -euo pipefail
@@ -23,9 +24,10 @@ mkdir -p "$out"
 take_turns() {
   local workload=$1 in_flight=$2
   for run in $(seq "${RUNS:-3}"); do
-    for system in holdfast ${BASELINE:+baseline} etcd; do
+    for system in holdfast ${BASELINE:+baseline} ${VALKEY:+valkey} etcd; do
       server=(--system "$system")
       [[ $system != baseline ]] || server=(--bin "$BASELINE")
+      [[ $system != valkey ]] || server+=(--bin "$VALKEY")
       "$bin/referee" "${server[@]}" --direct --closed "$in_flight" --etcd-once=false --seed "$run" \
         --out "$out/$(basename "$workload" .json).$in_flight.$system.$run.json" "$workload" |
         sed "s/ system=holdfast/ system=$system/; s/ workload=[^ ]*/&@$in_flight/" | tee -a "$out/summary" >&2
@@ -78,6 +80,7 @@ awk '
     for (w = 1; w <= workloads; w++) {
       show(order[w], "holdfast")
       if ((order[w], "baseline") in runs) show(order[w], "baseline")
+      if ((order[w], "valkey") in runs) show(order[w], "valkey")
       show(order[w], "etcd")
       printf "| %s | holdfast / etcd | %.2f | %.2f | | |\n", order[w], rate["holdfast"] / rate["etcd"], cost["holdfast"] / cost["etcd"]
     }

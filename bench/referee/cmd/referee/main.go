@@ -44,8 +44,8 @@ type config struct {
 
 func parseFlags() *config {
 	c := new(config)
-	flag.StringVar(&c.system, "system", "holdfast", "holdfast, etcd or redis")
-	flag.StringVar(&c.bin, "bin", "", "server binary (default: holdfast, etcdnode or redis-server, beside the referee or on PATH)")
+	flag.StringVar(&c.system, "system", "holdfast", "holdfast, etcd, valkey or redis")
+	flag.StringVar(&c.bin, "bin", "", "server binary (default: holdfast, etcdnode, valkey-server or redis-server, beside the referee or on PATH)")
 	flag.StringVar(&c.out, "out", "", "write the JSON report to this file, not to standard output")
 	flag.Int64Var(&c.seed, "seed", 0, "replace the workload's seed")
 	flag.Float64Var(&c.rate, "rate", 0, "replace the workload's rate")
@@ -148,6 +148,10 @@ func (c *config) chooseSystem() (sys system.System, err error) {
 	case "etcd":
 		c.etcd.Bin, err = c.findBinary("etcdnode")
 		return &c.etcd, err
+	case "valkey":
+		valkey := new(system.Valkey)
+		valkey.Bin, err = c.findBinary("valkey-server")
+		return valkey, err
 	case "redis":
 		c.redis.Bin, err = c.findBinary("redis-server")
 		return &c.redis, err

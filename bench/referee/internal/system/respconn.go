@@ -15,11 +15,13 @@ import (
 	"github.com/tarrow/holdfast/bench/referee/internal/resp"
 )
 
-// respDriver is what the Holdfast and Redis drivers share.
+// respDriver is what the Holdfast, Redis and Valkey drivers share.
 type respDriver struct {
 	nodes    []*Node
 	password string
 	command  func(*Request) []string
+	// syncedReplicas, if set, is how many must have synced a write, by WAITAOF, before it counts as done.
+	syncedReplicas int
 }
 
 func (d *respDriver) Multiplexed() bool { return false }
@@ -80,9 +82,34 @@ type respConn struct {
 func (c *respConn) Close() { c.tcp.Close() }
 
 func (c *respConn) call(ctx context.Context, args ...string) (any, error) {
+	c.out = resp.AppendCommand(c.out[:0], args...)
+	return c.exchange(ctx)
+}
+
+// callAndSync sends WAITAOF behind a write, in the same packet. After an error the connection cannot recover.
+func (c *respConn) callAndSync(ctx context.Context, args ...string) (any, error) {
+	replicas := c.driver.syncedReplicas
+	c.out = resp.AppendCommand(resp.AppendCommand(c.out[:0], args...), "WAITAOF", "1", strconv.Itoa(replicas), "0")
+	v, err := c.exchange(ctx)
+	if c.owed = false; err != nil {
+		return nil, err
+	}
+	synced, err := resp.Read(c.in)
+	if _, refused := v.(resp.Error); err != nil || refused {
+		return v, err
+	}
+	if counts, _ := synced.([]any); len(counts) == 2 && counts[0] == int64(1) {
+		if count, _ := counts[1].(int64); count >= int64(replicas) {
+			return v, nil
+		}
+	}
+	return nil, fmt.Errorf("WAITAOF answered %v", synced)
+}
+
+// exchange sends c.out, and reads one reply.
+func (c *respConn) exchange(ctx context.Context) (any, error) {
 	deadline, _ := ctx.Deadline()
 	c.tcp.SetDeadline(deadline)
-	c.out = resp.AppendCommand(c.out[:0], args...)
 	if _, err := c.tcp.Write(c.out); err != nil {
 		return nil, err
 	}
@@ -106,7 +133,11 @@ func (c *respConn) Recover(ctx context.Context) bool {
 }
 
 func (c *respConn) Do(ctx context.Context, r *Request) Reply {
-	v, err := c.call(ctx, c.driver.command(r)...)
+	call := c.call
+	if c.driver.syncedReplicas > 0 && r.Kind != history.Get {
+		call = c.callAndSync
+	}
+	v, err := call(ctx, c.driver.command(r)...)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return Reply{Outcome: history.Unknown, Err: Timeout, Broken: true}
 	} else if err != nil {
