@@ -3,7 +3,6 @@ package gateway
 import (
 	"math/rand/v2"
 	"net"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,12 +31,11 @@ type flight struct {
 	next    *flight // in owner.results
 }
 
-var spareFlights sync.Pool
+func (h host) Spares() *session.Spares { return &h.c.visitor.spares }
 
 func (h host) Submit(call *session.Call) session.Flight {
-	f, _ := spareFlights.Get().(*flight)
-	if f == nil {
-		f = new(flight)
+	f := h.c.visitor.flights.Get()
+	if f.Done == nil {
 		f.Done = f.land
 	}
 	f.gateway, f.owner, f.call, f.WakesNoGoroutine = h.c.gateway, h.c, call, true
@@ -62,13 +60,14 @@ func (f *flight) land(reply []byte) {
 
 // complete gives the session the result. The flight is used again if nothing can still refer to it.
 func (f *flight) complete(now time.Duration) {
+	w := f.owner.visitor
 	if f.counted {
-		f.owner.visitor.demand.noteAnswer(now - f.call.Arrived)
+		w.demand.noteAnswer(now - f.call.Arrived)
 	}
 	forgotten := f.call.ForgetsFlight()
 	if f.owner.session.Complete(f.call, f.reply, f.Ending, now); forgotten {
 		*f = flight{Call: node.Call{Done: f.Done}}
-		spareFlights.Put(f)
+		w.flights.Put(f)
 	}
 }
 

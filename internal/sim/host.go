@@ -39,6 +39,8 @@ func (host) Backlogged() bool { return false }
 
 func (h host) Close(bool) { h.k.closed = true }
 
+func (h host) Spares() *session.Spares { return &h.k.process.spares }
+
 func (h host) UseAudience(use func(*pubsub.Audience)) { use(&h.k.process.audience) }
 
 func (h host) Wall() time.Time {

@@ -26,7 +26,7 @@
 // The outbox keeps the requests in order until their replies have left.
 //
 // A connection that sends only plain commands pays for little else. What subscriptions, watches, blocking and the messages
-// of scripts need is made when a command first asks for it. The parser, requests and batches are borrowed from pools.
+// of scripts need is made when a command first asks for it. The parser, requests and batches are borrowed from Spares.
 //
 // It imports pubsub, compat, core, kv, resp, auth and cluster.
 package session

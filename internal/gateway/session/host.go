@@ -8,12 +8,15 @@ import (
 	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/gateway/pubsub"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/spare"
 )
 
 // Host is the node as one session sees it. No method may block, or call the session.
 type Host interface {
 	// Submit starts a call. Its result must later be given to Session.Complete, exactly once.
 	Submit(*Call) Flight
+	// Spares may be shared by sessions, but only by those that cannot run at the same moment.
+	Spares() *Spares
 	// TimeAllowed is how long a request may now take from being read: from LeastAllowed to AnswerWithin.
 	TimeAllowed() time.Duration
 	// Observe takes the time from the arrival of a data command to its answer.
@@ -53,6 +56,13 @@ type Host interface {
 	Anyone() *auth.Credential
 	// CheckPassword returns nil for a wrong password.
 	CheckPassword(user, password string) *auth.Credential
+}
+
+// Spares is memory that sessions borrow, so that an idle one is small, and a request allocates little. The zero value is ready.
+type Spares struct {
+	readings spare.List[reading]
+	requests spare.List[request]
+	batches  spare.List[slotBatch]
 }
 
 // Call is one request to the cluster. Its bytes belong to the Host from Submit on. The Call itself may be reused after Complete.

@@ -2,7 +2,6 @@ package session
 
 import (
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/kv"
@@ -39,7 +38,9 @@ const (
 
 // input is what a session keeps of its client's input.
 type input struct {
-	*reading               // nil while every byte has been parsed, and no command has begun
+	*reading // nil outside Parse, unless a command has begun or the input has not all been parsed
+	unparsed []byte
+	size     int           // of the last input
 	received time.Duration // when the last input was read
 	arrived  time.Duration // when the command that is being read or run was, less its wait
 	pace
@@ -47,13 +48,11 @@ type input struct {
 	inputEnded bool
 }
 
-// reading is the bytes that have been received and are not yet requests. Sessions borrow it, so an idle one
+// reading is the work of turning bytes into requests. Sessions borrow it, so an idle one
 // is small, and most inputs are parsed in memory that the last connection's has left in the processor's cache.
 type reading struct {
 	borrower *Session
 	parser   resp.Parser
-	unparsed []byte
-	size     int // of the last input
 	wait     wait
 
 	// These are about the command that is being read or run.
@@ -64,15 +63,12 @@ type reading struct {
 	passwordWasWrong     bool     // and the pause for that has begun
 }
 
-var spareReadings sync.Pool
-
 func (s *Session) borrowReading() {
 	if s.reading != nil {
 		return
 	}
-	r, _ := spareReadings.Get().(*reading)
-	if r == nil {
-		r = new(reading)
+	r := s.host.Spares().readings.Get()
+	if r.parser.Reserve == nil {
 		r.parser.Reserve = func(total int) error { return r.borrower.reserve(&r.forCommand, total) }
 	}
 	s.reading, r.borrower, r.forCommand.account, r.forReply.account = r, s, s.commands, s.replies
@@ -81,8 +77,9 @@ func (s *Session) borrowReading() {
 // Receive takes bytes that were read at the given time. The session borrows them until Parse returns
 // NeedsInput or Ended, and must be given no more before that.
 func (s *Session) Receive(input []byte, at time.Duration) {
-	s.borrowReading()
-	s.unparsed, s.size, s.received, s.arrived = input, len(input), at, at-s.waited
+	if s.unparsed, s.size, s.received, s.arrived = input, len(input), at, at; s.reading != nil {
+		s.arrived -= s.waited
+	}
 	s.midInput = true
 	s.subscriber.ExpectMessages()
 	s.watches.NoteInput()
@@ -176,8 +173,8 @@ func (s *Session) finishInput() {
 	s.unparsed, s.midInput = nil, s.parser.Partial()
 	s.passRefusedInput(s.size, s.midInput)
 	if r := s.reading; !s.midInput && r.forCommand.bytes == 0 {
-		s.reading, r.borrower, r.forCommand.account, r.forReply.account, r.size, r.waited = nil, nil, nil, nil, 0, 0
-		spareReadings.Put(r)
+		s.reading, r.borrower, r.forCommand.account, r.forReply.account, r.waited = nil, nil, nil, nil, 0
+		s.host.Spares().readings.Put(r)
 	}
 }
 
@@ -206,7 +203,7 @@ func (s *Session) refuseUnparsed(err error) {
 
 // reply answers the present command without the cluster.
 func (s *Session) reply(reply []byte) {
-	r := s.stamp(newRequest())
+	r := s.stamp(s.newRequest())
 	s.enqueue(r)
 	s.answer(r, reply)
 	s.noteUnplacedRefusal(r)

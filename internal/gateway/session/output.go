@@ -96,7 +96,7 @@ func (s *Session) Sent(out Output, delivered bool, now time.Duration) {
 		if next = r.next; r.ends != nil && delivered {
 			s.watches.End(r.ends, kv.IsNull(r.reply) || resp.ErrorWord(r.reply) != nil, s.now)
 		}
-		r.discard()
+		s.discard(r)
 	}
 }
 

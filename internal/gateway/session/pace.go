@@ -59,7 +59,7 @@ func (s *Session) notePace(received int) {
 // progressNeeded is how much input restarts the timer. In a shortage it grows with the command,
 // for which memory is set aside, or two slow senders could keep all that large commands have for half a minute.
 func (s *Session) progressNeeded() int {
-	if !s.memory.Short() {
+	if s.reading == nil || !s.memory.Short() {
 		return ProgressBytes
 	}
 	return max(ProgressBytes, s.parser.Declared()/4)
@@ -71,9 +71,12 @@ func (s *Session) progressIn(received int) int {
 	if !s.hasLargeTransaction() {
 		return received
 	}
-	t := s.transaction
+	t, reserved := s.transaction, 0
+	if s.reading != nil {
+		reserved = s.forCommand.bytes
+	}
 	t.paced = max(t.paced, t.held) // short arguments hold more than they brought, which is no credit for padding
-	counted := max(0, min(received, t.held+s.forCommand.bytes+ProgressBytes-t.paced))
+	counted := max(0, min(received, t.held+reserved+ProgressBytes-t.paced))
 	t.paced += counted // also before a shortage, so that it saves up no credit for one
 	if !s.isTimedByGrowth() {
 		return received

@@ -9,9 +9,10 @@ import (
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// churn has another session use whatever the pools hold.
-func churn(t *testing.T) {
-	d := drive(t)
+// churn has another session use all the spares.
+func churn(beside *driver) {
+	d := drive(beside.t)
+	d.spares = beside.spares
 	d.wait(time.Hour)
 	for range 10 {
 		d.send(NeedsInput, "SET other 1", "SET another 2", "PING")
@@ -23,24 +24,22 @@ func churn(t *testing.T) {
 
 // The node's loop still has the write's expiry, and the batch still lists the request.
 func TestARequestThatWasAnsweredForBeingLateIsNotUsedAgain(t *testing.T) {
-	for range 20 { // under the race detector, a pool drops some of what it is given
-		d := drive(t)
-		d.send(NeedsInput, "SET k 1")
-		expiry := d.calls[0].Request.Expiry
-		last := expiry.Grant(core.Deadline)
-		d.send(NeedsInput, "SET k 2")
-		d.wait(AnswerWithin)
-		d.expect("-UNKNOWN -TRYAGAIN")
-		churn(t)
-		if again := expiry.Grant(core.Deadline); again != last {
-			t.Fatalf("the write expired at the age of %v, and now does at %v", last, again)
-		}
-		d.send(NeedsInput, "INCR k")
-		d.complete(always("+OK"))
-		d.complete(always(":2"))
-		d.expect(":2")
-		d.expectNothingHeld()
+	d := drive(t)
+	d.send(NeedsInput, "SET k 1")
+	expiry := d.calls[0].Request.Expiry
+	last := expiry.Grant(core.Deadline)
+	d.send(NeedsInput, "SET k 2")
+	d.wait(AnswerWithin)
+	d.expect("-UNKNOWN -TRYAGAIN")
+	churn(d)
+	if again := expiry.Grant(core.Deadline); again != last {
+		t.Fatalf("the write expired at the age of %v, and now does at %v", last, again)
 	}
+	d.send(NeedsInput, "INCR k")
+	d.complete(always("+OK"))
+	d.complete(always(":2"))
+	d.expect(":2")
+	d.expectNothingHeld()
 }
 
 func TestOthersLeaveTheBeginningOfACommandAlone(t *testing.T) {
@@ -50,7 +49,7 @@ func TestOthersLeaveTheBeginningOfACommandAlone(t *testing.T) {
 		d.session.Receive(buffer[:cut], d.now)
 		d.parse(NeedsInput)
 		clear(buffer[:cut]) // as the driver's next read does
-		churn(t)
+		churn(d)
 		d.session.Receive(buffer[cut:], d.now)
 		d.parse(NeedsInput)
 		if clear(buffer); len(d.calls) != 1 || !bytes.HasSuffix(d.calls[0].Request.Body, []byte("mine\x05value")) {
@@ -73,12 +72,8 @@ func TestAPlainRequestAllocatesOnlyItsBodyAndItsKeys(t *testing.T) {
 			s.Sent(out, true, d.now)
 			d.calls = d.calls[:0]
 		}
-		least := testing.AllocsPerRun(1, once)
-		for range 100 { // a pool may be empty
-			least = min(least, testing.AllocsPerRun(1, once))
-		}
-		if least > 2 {
-			t.Errorf("%s took %v allocations", command, least)
+		if count := testing.AllocsPerRun(100, once); count > 2 {
+			t.Errorf("%s took %v allocations", command, count)
 		}
 	}
 }

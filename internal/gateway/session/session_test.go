@@ -33,6 +33,7 @@ type driver struct {
 	scripts  kv.Scripts
 	hungUp   bool
 	closed   bool
+	spares   *Spares
 	audience pubsub.Audience
 
 	settling []*Call // are kept apart from calls, and answered by wait
@@ -86,6 +87,7 @@ func (d *driver) Cluster() *Cluster {
 	}
 	return &d.cluster
 }
+func (d *driver) Spares() *Spares                        { return d.spares }
 func (d *driver) HungUp() bool                           { return d.hungUp }
 func (d *driver) Backlogged() bool                       { return false }
 func (d *driver) Close(bool)                             { d.closed = true }
@@ -101,7 +103,7 @@ func (d *driver) CheckPassword(user, password string) *auth.Credential {
 }
 
 func drive(t *testing.T) *driver {
-	d := &driver{t: t, now: time.Second, users: auth.NewUsers(slog.New(slog.DiscardHandler))}
+	d := &driver{t: t, spares: new(Spares), now: time.Second, users: auth.NewUsers(slog.New(slog.DiscardHandler))}
 	d.session = New(d, d, Options{AllowFlushAll: true}, d.now)
 	return d
 }

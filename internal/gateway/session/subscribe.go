@@ -49,7 +49,7 @@ func (h subscriberHost) HasPosted(slots []uint16) bool {
 }
 
 func (h subscriberHost) Push(messages []byte) {
-	s, r := h.s, newRequest()
+	s, r := h.s, h.s.newRequest()
 	r.arrived, r.protocol, r.replyReserved = s.now, s.protocol, len(messages)
 	s.replies.Add(len(messages))
 	s.enqueue(r)
