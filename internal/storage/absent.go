@@ -21,8 +21,6 @@ import (
 const (
 	// missesForFilters is how many absent keys Pebble must have been asked for, before a group's filters are copied.
 	missesForFilters = 256
-	// The copies may take one part in filterShare of Options.CacheBytes, beside it.
-	filterShare = 4
 	// maxListings bounds the attempts to read the filters of all tables before a compaction removes one.
 	maxListings = 3
 )
@@ -127,7 +125,7 @@ func (s *Store) renewFilters() error {
 
 // copyFilters reports false if a table has gone since it was listed.
 func (s *Store) copyFilters(wanting []wantedFilters, tables []table) (whole bool) {
-	budget, whole := s.options.CacheBytes/filterShare, true
+	budget, whole := filterBytes(s.options.CacheBytes), true
 	left := budget
 	for _, w := range wanting {
 		known := w.tables.Load().byFile()

@@ -117,7 +117,7 @@ func TestFiltersKeepWithinTheirMemory(t *testing.T) {
 		storeKeys(t, s.Group(id), 0, keys) // either group's filters fit, but not both
 		awaitFilters(t, s.Group(id))
 	}
-	if held := s.absent.bytes.Load(); held == 0 || held > cacheBytes/filterShare {
+	if held := s.absent.bytes.Load(); held == 0 || held > cacheBytes/4 {
 		t.Errorf("the filters take %d bytes", held)
 	}
 	if hidden := knownAbsent(s.Group(0), 0, keys) + knownAbsent(s.Group(1), 0, keys); hidden > 0 {

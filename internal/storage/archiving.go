@@ -7,12 +7,8 @@ import (
 	"github.com/tarrow/holdfast/internal/storage/wal"
 )
 
-const (
-	// DefaultArchiveBytes is the archive's budget on a disk of eight times that size or more.
-	DefaultArchiveBytes = 4 << 30
-	// NoArchive is the budget that turns the archive off, since zero asks for the default.
-	NoArchive = -1
-)
+// NoArchive is the budget that turns the archive off, since zero asks for the default.
+const NoArchive = -1
 
 // Archive returns the store's archive.
 func (s *Store) Archive() *wal.Archive { return s.archive }
@@ -20,7 +16,7 @@ func (s *Store) Archive() *wal.Archive { return s.archive }
 func (s *Store) openArchive() {
 	s.archive = wal.OpenArchive(wal.ArchiveOptions{
 		FS: s.options.FS, Dir: s.Path(datadir.ArchiveDir), Logger: s.options.Logger, WriteBackBytes: writeBackBytes,
-		Budget:   cmp.Or(s.options.ArchiveBytes, s.disk.space.scaled(DefaultArchiveBytes, 8)),
+		Budget: cmp.Or(s.options.ArchiveBytes, s.disk.space.archiveBytes(0)), FirstBudget: cmp.Or(s.options.ArchiveBytes, s.disk.space.archiveBytes(unlimited)),
 		ReadFile: s.disk.ReadFile, Founding: s.Founding, NearlyFull: s.nearlyFull, Wrote: s.disk.space.wrote,
 	})
 }

@@ -53,7 +53,7 @@ func (g *waitingGroup) Get(key []byte) ([]byte, bool, error) {
 func TestAWideReadDoesNotWaitForEachColdKeyInTurn(t *testing.T) {
 	const keys = 3000
 	o, disk := newOptions(t), &slowDisk{}
-	o.FS = errorfs.Wrap(vfs.NewMem(), disk)
+	o.FS, o.blockBytes = errorfs.Wrap(vfs.NewMem(), disk), 4<<10
 	s, _ := open(t, o)
 	g := &waitingGroup{Group: s.Group(0), disk: disk}
 	machine, command := must(kv.Open(g, cluster.DefaultIDRetention)), []string{"EXISTS"}

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// DefaultScrubBytesPerSecond is the default of Options.ScrubBytesPerSecond.
-	DefaultScrubBytesPerSecond = 8 << 20
 	// Before each pass the scrub rests scrubRestFactor times as long as the last one
 	// took, so that on average it reads at an eighth of its rate.
 	scrubRestFactor = 7

@@ -32,6 +32,7 @@ const (
 type Archive struct {
 	options ArchiveOptions
 	bytes   atomic.Int64
+	budget  atomic.Int64 // at least that of the options
 
 	mu     sync.Mutex
 	groups map[cluster.GroupID]*archivedLog
@@ -42,8 +43,10 @@ type ArchiveOptions struct {
 	// FS goes round the store's policy for errors, under which a full disk would make a write wait.
 	FS  vfs.FS
 	Dir string
-	// Budget is the most that it may hold. A negative one turns it off.
+	// Budget is what it may always hold. A negative one turns it off.
 	Budget int64
+	// FirstBudget holds until SetBudget, if it is more. A restart must not drop what a large budget has kept.
+	FirstBudget int64
 	// WriteBackBytes is how much of a file the system may leave unwritten.
 	WriteBackBytes int64
 	Logger         *slog.Logger
@@ -87,7 +90,8 @@ func OpenArchive(o ArchiveOptions) *Archive {
 	for _, log := range a.groups {
 		slices.SortFunc(log.files, func(a, b archiveFile) int { return cmp.Compare(a.after, b.after) })
 	}
-	a.keepWithin(a.options.Budget)
+	a.budget.Store(max(o.Budget, o.FirstBudget))
+	a.keepWithin(a.budget.Load())
 	return a
 }
 
@@ -108,8 +112,11 @@ func (a *Archive) count(log *archivedLog, bytes int64) {
 	a.bytes.Add(bytes)
 }
 
-// Budget is the most that the archive may hold.
+// Budget is what the archive may always hold.
 func (a *Archive) Budget() int64 { return max(0, a.options.Budget) }
+
+// SetBudget says what it may hold for now, which is no less. Any excess goes at the next Add.
+func (a *Archive) SetBudget(bytes int64) { a.budget.Store(bytes) }
 
 // markOf ties a frame to its group, and to the founding whose history it is part of.
 func (a *Archive) markOf(group cluster.GroupID) Mark {
@@ -142,7 +149,7 @@ func (a *Archive) Add(group cluster.GroupID, prev replica.Position, entries []*r
 		prev, entries = replica.PositionOf(entries[count-1]), entries[count:]
 		log.last = prev
 	}
-	a.keepWithin(a.options.Budget)
+	a.keepWithin(a.budget.Load())
 }
 
 func (a *Archive) write(group cluster.GroupID, to *archiveFile, prev replica.Position, entries []*raftpb.Entry) error {
@@ -226,7 +233,9 @@ func (a *Archive) Bytes() int64 { return a.bytes.Load() }
 func (a *Archive) Clear() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.keepWithin(0)
+	for group := range a.groups {
+		a.removeFiles(group, allFiles)
+	}
 }
 
 // keepWithin takes the oldest files of whichever group has the most. So a busy group may use
