@@ -10,9 +10,11 @@ import (
 
 // cacheIsOffHeap reports whether Pebble takes its cache and write buffers from C's
 // allocator. It does if a C compiler was at hand when the program was built.
-func cacheIsOffHeap() bool {
+func cacheIsOffHeap() bool { return builtWith("CGO_ENABLED", "1") }
+
+func builtWith(setting, value string) bool {
 	build, known := debug.ReadBuildInfo()
-	return known && slices.Contains(build.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"})
+	return known && slices.Contains(build.Settings, debug.BuildSetting{Key: setting, Value: value})
 }
 
 // UseOneArena starts the program again in the same process, if that is what it takes
