@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/apply"
+	"github.com/tarrow/holdfast/internal/fifo"
 	"github.com/tarrow/holdfast/internal/guard"
 )
 
@@ -65,7 +66,7 @@ func (b *Backlog) Proposed(index uint64, bytes, large int) {
 
 // Committed takes out the entries up to an index.
 func (b *Backlog) Committed(index uint64) {
-	for ; len(b.entries) > 0 && b.entries[0].index <= index; b.entries = b.entries[1:] {
+	for ; len(b.entries) > 0 && b.entries[0].index <= index; b.entries = fifo.Pop(b.entries) {
 		p := &b.entries[0]
 		b.notePace(p)
 		b.bytes, b.largeBytes, b.committedAt = b.bytes-p.bytes, b.largeBytes-p.large, b.node.Awake()

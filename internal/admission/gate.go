@@ -54,7 +54,7 @@ func (s *gates) admit(r *Request, g cluster.GroupID, crowded bool) bool {
 		if r.gate = s.gateOf(r, g); r.gate.underWay < r.gate.limit {
 			s.pass(r)
 		} else {
-			r.gate.waiting = append(r.gate.waiting, r)
+			r.gate.waiting, r.queued = append(r.gate.waiting, r), true
 		}
 	}
 	return r.gate == nil || r.passedAt != 0

@@ -29,7 +29,7 @@ type Limits struct {
 	refusals int
 }
 
-// Request is what Limits knows of one. It must stay at one address from Hold until End.
+// Request is what Limits knows of one. It must stay at one address from Hold until it has ended and IsForgotten.
 type Request struct {
 	Ticket  uint64 // the origin's name for it
 	Write   bool
@@ -37,6 +37,7 @@ type Request struct {
 	Arrived time.Duration
 
 	passage
+	queued   bool // at a gate, at some time
 	heldBack bool // by the window, at some time
 	inWindow bool
 	admitted time.Duration // to the window
@@ -44,6 +45,9 @@ type Request struct {
 
 // IsLarge reports whether the request is under way, and large enough to count against the window.
 func (r *Request) IsLarge() bool { return r.inWindow }
+
+// IsForgotten reports whether Limits has no pointer to a request that has ended.
+func (r *Request) IsForgotten() bool { return !r.queued }
 
 // CameInCrowd reports whether the request has been to a gate.
 func (r *Request) CameInCrowd() bool { return r.gate != nil }

@@ -3,6 +3,7 @@ package apply
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -50,10 +51,11 @@ type Executor struct {
 	scriptReads scriptReads
 	// date is that of the last entry. Unlike the machine's clock, it cannot carry a fault forward.
 	date     int64
-	setLag   bool     // the last entry set the lag of IDs, and so is followed by a hash: see confirmedClock
-	unhashed bool     // as in Result
-	meter    kv.Meter // of the entry or the read in hand
-	spent    int      // in this step
+	setLag   bool       // the last entry set the lag of IDs, and so is followed by a hash: see confirmedClock
+	unhashed bool       // as in Result
+	meter    kv.Meter   // of the entry or the read in hand
+	spent    int        // in this step
+	request  kv.Request // in hand; it would otherwise be allocated
 
 	hurried    bool        // this step is a TryStep
 	unfinished wire.Reader // the requests that one has left of the next entry
@@ -78,7 +80,8 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 	if e.ReadsPerStep > 0 && !e.hurried {
 		reads = min(reads, e.ReadsPerStep)
 	}
-	out.Answers, e.spent = make([]Answer, 0, reads), 0
+	out.Answers, out.Recorded = slices.Grow(w.Spare.Answers, reads), w.Spare.Recorded
+	w.Spare, e.spent = Lists{}, 0
 	if w.HashAt != 0 {
 		e.takeHash(w.HashAt, &out)
 		w.HashAt = 0
@@ -286,13 +289,14 @@ func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, lead
 	for r.More() {
 		from := *r
 		route, encoded := entry.ReadRequest(r)
-		request, err := kv.DecodeRequest(encoded)
-		if err != nil {
+		var err error
+		if e.request, err = kv.DecodeRequest(encoded); err != nil {
 			return err
 		}
+		request := &e.request
 		request.Origin, request.Ticket = uint16(route.Origin), route.Ticket
 		before := e.meter.Spent()
-		result, ran, err := e.applyRequest(&request)
+		result, ran, err := e.applyRequest(request)
 		if !ran {
 			e.unfinished = from
 			return nil
@@ -301,7 +305,7 @@ func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, lead
 			out.Scripts = append(out.Scripts, ScriptRun{request.ScriptsHash(), e.meter.Spent() - before})
 		}
 		if result.Posted {
-			e.board.Add(e.machine.Ownership(), &request, e.date, e.interest.changed)
+			e.board.Add(e.machine.Ownership(), request, e.date, e.interest.changed)
 		}
 		for i := range result.Posts {
 			e.board.Add(e.machine.Ownership(), &result.Posts[i], e.date, e.interest.changed)
@@ -322,16 +326,16 @@ func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, lead
 			out.answer(route, result, false)
 		}
 		if leading {
-			e.noteServed(&request, result)
+			e.noteServed(request, result)
 		}
 		if leading && !request.Write {
-			e.interest.note(route, &request)
+			e.interest.note(route, request)
 		}
 		if request.Once && (!leading || len(request.Body) >= LargeBytes) && result.Postponed == 0 && !result.WrongGroup && !result.Refused {
 			out.Recorded = append(out.Recorded, Recorded{OnceKey{request.ID, request.Slot}, request.Body, result.Reply})
 		}
 	}
-	e.spent += e.meter.Spent() - spent
+	e.spent, e.request = e.spent+e.meter.Spent()-spent, kv.Request{}
 	if released && e.machine.Level() >= level.Fifth { // the last migration batch of a move waits for a majority to share this hash
 		e.takeHash(committed.GetIndex(), out)
 	}

@@ -29,7 +29,16 @@ type Work struct {
 	// BoardsLock must be set by a world that runs executors side by side.
 	BoardsLock kv.Lock
 
+	// Spare is empty lists for the first step's Result to use.
+	Spare Lists
+
 	HashAt uint64 // if set, the index of the last entry of all earlier work, for which a hash is wanted
+}
+
+// Lists is those of a Result that nearly every step fills.
+type Lists struct {
+	Answers  []Answer
+	Recorded []Recorded
 }
 
 // Costly reports whether the next step of the work runs costly writes.

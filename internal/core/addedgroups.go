@@ -53,7 +53,7 @@ func (rs *Replicas) Founded(id cluster.GroupID, founders cluster.Members) {
 	saved.Old = rs.founding[id] != rs.core.FoundingToken()
 	delete(rs.founding, id)
 	rs.start(saved)
-	rs.byID[id].Guard.Recovery.MadeByThisProcess()
+	rs.find(id).Guard.Recovery.MadeByThisProcess()
 }
 
 // foundingReplica describes a trusted founder's replica that has only its first data.

@@ -42,7 +42,7 @@ func (r *router) askForTime() (next time.Duration) {
 	q.sentAt, q.spacing = r.node.Now(), r.node.Timing.Heartbeat/3
 	for _, id := range q.owed {
 		leader := cluster.NodeID(0)
-		if g := r.replicas.byID[id]; g != nil {
+		if g := r.replicas.find(id); g != nil {
 			leader = g.Guard.Leader()
 			g.tellTime(r.config.Self, r.origin.nextTicket)
 			q.spacing = min(q.spacing, g.Guard.SlowestRoundTrip()/4)

@@ -21,7 +21,7 @@ const strayListedFor = 10 * time.Second
 
 // birth returns the birth in this node's own data of a group, or zero.
 func (rs *Replicas) birth(id cluster.GroupID) cluster.Birth {
-	if g := rs.byID[id]; g != nil {
+	if g := rs.find(id); g != nil {
 		return g.Members().Birth
 	}
 	for _, saved := range rs.removed.kept {

@@ -121,7 +121,7 @@ func (rs *Replicas) Compare(id cluster.GroupID) (index uint64, err error) {
 	if rs.Leads(id) == 0 {
 		return 0, replica.ErrNotLeader
 	}
-	if g := rs.byID[id]; g.levelServes() {
+	if g := rs.find(id); g.levelServes() {
 		return g.proposeComparison(true), nil
 	}
 	return 0, nil

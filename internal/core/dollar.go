@@ -88,7 +88,7 @@ func (p *parking) tickEnds(q *lookQueue) {
 // noteOwnEnd dates entries without the group's clock: all up to the end of this node's log have been made by now.
 func (f *feed) noteOwnEnd(id cluster.GroupID) {
 	o := f.parking.origin
-	last, sure := o.replicas.byID[id].sureEnd()
+	last, sure := o.replicas.find(id).sureEnd()
 	since := o.node.Now() - o.dollarMargin(id)
 	for i := range f.clients {
 		if c := &f.clients[i]; sure && c.joined >= since {
@@ -125,7 +125,7 @@ func (p *parking) askForEnds(q *lookQueue) {
 	for _, voter := range o.known.MembersOf(q.group).Voters {
 		switch {
 		case voter == o.config.Self:
-			if last, sure := o.replicas.byID[q.group].sureEnd(); sure {
+			if last, sure := o.replicas.find(q.group).sureEnd(); sure {
 				p.receiveEnd(q.group, logEnd{voter, o.nextTicket, last})
 			}
 		case o.pingIfUnreachable(voter):
@@ -154,7 +154,7 @@ func (c *Core) receiveAboutLast(from cluster.NodeID, kind uint64, r *wire.Reader
 		if last := (guard.Position{Term: r.Uint(), Index: r.Uint()}); r.Close() == nil {
 			c.Origin.parking.receiveEnd(id, logEnd{from, ticket, last})
 		}
-	} else if last, sure := c.Replicas.byID[id].sureEnd(); sure && r.Close() == nil {
+	} else if last, sure := c.Replicas.find(id).sureEnd(); sure && r.Close() == nil {
 		c.send(from, link.Data, AnswerAboutLast(id, ticket, last))
 	}
 }

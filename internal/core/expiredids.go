@@ -11,7 +11,7 @@ import (
 
 // seesEveryAttempt reports whether this node's replica will have applied every attempt at a request that was logged.
 func (o *Origin) seesEveryAttempt(r *request) bool {
-	g := o.replicas.byID[r.group]
+	g := o.replicas.find(r.group)
 	return g != nil && r.earlierAttempts == 0 && r.arrived > g.skippedAt && !r.Persists
 }
 

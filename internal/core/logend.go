@@ -19,7 +19,7 @@ func appendQuestion(kind uint64, g cluster.GroupID, termConfig guard.TermConfig,
 }
 
 func (c *Core) receiveAboutLogEnd(from cluster.NodeID, kind uint64, r *wire.Reader) {
-	g, termConfig, mark := c.Replicas.byID[c.readGroup(r)], readTermConfig(r), r.Uint()
+	g, termConfig, mark := c.Replicas.find(c.readGroup(r)), readTermConfig(r), r.Uint()
 	if g == nil || !c.foundings.heeds(from) {
 		return
 	}

@@ -46,7 +46,7 @@ func (rs *Replicas) Change(id cluster.GroupID, c replica.Change) (done bool, err
 	if !known {
 		return false, fmt.Errorf("the cluster file of %s has no node number %d; update it first", rs.name(rs.config.Self), c.Node)
 	}
-	g := rs.byID[id].markDirty()
+	g := rs.find(id).markDirty()
 	// Only a voter's copy can be kept, and a removed one is erased once the group is whole.
 	if c.Kind == replica.Remove && g.copies.Unsettled() && g.Members().IsVoter(c.Node) {
 		return false, fmt.Errorf("the data of group %d is in dispute, and the copy on %s may be the right one; settle that with holdfast keep first", id, subject.Name)
@@ -72,7 +72,7 @@ func (rs *Replicas) RaiseLevel(id cluster.GroupID, to level.Level, force bool) (
 	if err := to.Check(); err != nil {
 		return false, err
 	}
-	g := rs.byID[id].markDirty()
+	g := rs.find(id).markDirty()
 	if g.level >= to || g.AppliedIndex() < g.leading().raiseIndex {
 		return g.level >= to, nil
 	}
@@ -96,9 +96,9 @@ func (rs *Replicas) MoveLeader(id cluster.GroupID, to cluster.NodeID) error {
 	switch {
 	case rs.Leads(id) == 0:
 		return replica.ErrNotLeader
-	case to != 0 && rs.byID[id].copies.Open() && rs.byID[id].copies.StandingOf(to) != dispute.Upheld:
+	case to != 0 && rs.find(id).copies.Open() && rs.find(id).copies.StandingOf(to) != dispute.Upheld:
 		return fmt.Errorf("the data of group %d on %s is in dispute, so it may not lead; run holdfast doctor", id, rs.name(to))
-	case !rs.byID[id].markDirty().Guard.Leadership.HandOver(to, guard.ReasonOperator, "an operator asked for it"):
+	case !rs.find(id).markDirty().Guard.Leadership.HandOver(to, guard.ReasonOperator, "an operator asked for it"):
 		return fmt.Errorf("group %d cannot pass to that node: it must be a voter that is in contact and has caught up", id)
 	}
 	return nil

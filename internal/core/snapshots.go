@@ -24,7 +24,7 @@ func (rs *Replicas) SnapshotArrived(id cluster.GroupID, from cluster.NodeID, ter
 
 // Installed records that World.Install is done.
 func (rs *Replicas) Installed(id cluster.GroupID) {
-	g := rs.byID[id].markDirty()
+	g := rs.find(id).markDirty()
 	g.apply.steppedAt = rs.node.Awake()
 	g.Installed()
 	g.copies.NoteInstalled()

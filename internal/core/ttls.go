@@ -58,7 +58,7 @@ func (o *Origin) vouchOrAsk(r *request) int64 {
 		return 0
 	}
 	arrivedBy := guard.Unvouched
-	if g := o.replicas.byID[r.group]; g != nil {
+	if g := o.replicas.find(r.group); g != nil {
 		arrivedBy = g.Guard.Clock.Vouch(r.mark)
 	}
 	if arrivedBy == guard.Unvouched {

@@ -65,10 +65,14 @@ type Call struct {
 	offered bool
 	ended   bool
 	holder  *Follower // that sees to it
+	uses    int       // at least as many as the pointers to it
 }
 
 // End says that the client has had its answer.
 func (c *Call) End() { c.ended = true }
+
+// IsForgotten reports whether no Follower has a pointer to the call or its request.
+func (c *Call) IsForgotten() bool { return c.uses == 0 }
 
 // OfferAgain lets a follower take a request that it has declined.
 func (c *Call) OfferAgain() { c.offered = false }
@@ -118,6 +122,7 @@ func (f *Follower) Offer(call *Call, request *kv.Request, ticket uint64, arrived
 		return false
 	}
 	call.holder, f.gathering.waiting = f, append(f.gathering.waiting, followerRead{Call: call, request: request, ticket: ticket})
+	call.uses++
 	f.host.Changed()
 	return true
 }
@@ -235,7 +240,13 @@ func (f *Follower) clear(r *readRound) bool {
 
 // runReleased gives the state machine the reads that need wait no longer, and forgets those that are done.
 func (f *Follower) runReleased(r *readRound) {
-	r.running = slices.DeleteFunc(r.running, func(read followerRead) bool { return !f.holds(read.Call) })
+	r.running = slices.DeleteFunc(r.running, func(read followerRead) bool {
+		done := !f.holds(read.Call)
+		if done {
+			read.uses--
+		}
+		return done
+	})
 	if len(r.running) == 0 {
 		r.running, r.ranAt = slices.Grow(r.running, len(r.waiting)), f.node.Now()
 	}

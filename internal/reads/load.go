@@ -71,7 +71,7 @@ func (l *load) countRead(now time.Duration, busyRate int) bool {
 // time offers a request that goes to the leader.
 func (l *load) time(call *Call, size int, arrived time.Duration) {
 	if l.timed == nil && arrived < l.heavyUntil && size < apply.LargeBytes {
-		l.timed, l.timedFrom = call, arrived
+		l.timed, l.timedFrom, call.uses = call, arrived, call.uses+1
 	}
 }
 

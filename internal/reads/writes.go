@@ -3,6 +3,7 @@ package reads
 import (
 	"slices"
 
+	"github.com/tarrow/holdfast/internal/fifo"
 	"github.com/tarrow/holdfast/internal/kv"
 )
 
@@ -72,6 +73,9 @@ func (u *uncommitted) lastWrite(read *kv.Request) uint64 {
 		u.index(&u.entries[u.indexed])
 	}
 	index := u.anyKey
+	if len(u.entries) == 0 {
+		return index
+	}
 	index = max(index, u.bySlot[read.Slot])
 	for _, key := range read.Keys {
 		index = max(index, u.byKey[key])
@@ -96,7 +100,7 @@ func (u *uncommitted) forgetUpTo(index uint64) {
 
 func (u *uncommitted) forgetOldest() {
 	oldest := u.entries[0]
-	if u.entries = u.entries[1:]; u.indexed == 0 {
+	if u.entries = fifo.Pop(u.entries); u.indexed == 0 {
 		return
 	}
 	u.indexed--

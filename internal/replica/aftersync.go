@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/fifo"
 )
 
 // afterSync holds back messages until the writes that they rest on are durable.
@@ -30,7 +31,7 @@ func (q *afterSync) ready() bool { return len(q.waiting) > 0 && q.waiting[0].tic
 func (q *afterSync) next() (m Message, found bool) {
 	for q.ready() {
 		m = q.waiting[0].Message
-		q.waiting[0], q.waiting = heldMessage{}, q.waiting[1:]
+		q.waiting = fifo.Pop(q.waiting)
 		if !q.ready() || !supersedes(q.waiting[0].Raft, m.Raft) {
 			return m, true
 		}

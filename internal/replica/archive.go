@@ -120,6 +120,7 @@ func (r *Replica) trimLog() {
 	upTo := max(r.log.excess(unwanted, r.pool.usualBytes), r.log.excess(r.applied, r.pool.mostBytes))
 	r.archiveUpTo(upTo)
 	r.log.trim(upTo)
+	r.countUnapplied()
 }
 
 // wantedInMemory is the index after which a follower will soon need the log. That is one which is

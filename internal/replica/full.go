@@ -94,6 +94,15 @@ func (a *appendStream) refuses(m *raftpb.Message) bool {
 // UnappliedBytes is the size of the entries that have yet to reach the data.
 func (s *state) UnappliedBytes() int { return s.log.bytesAfter(s.applied) }
 
+// countUnapplied must follow whatever changes that.
+func (s *state) countUnapplied() {
+	bytes := s.UnappliedBytes()
+	s.pool.unapplied, s.unapplied = s.pool.unapplied+bytes-s.unapplied, bytes
+}
+
+// UnappliedBytes adds up those of the replicas.
+func (p *Pool) UnappliedBytes() int { return p.unapplied }
+
 func (l *Leader) takesNoEntries(f *follower) bool {
 	return l.node.Peer(f.id).Fullness() == guard.NoEntries
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/invariant"
 )
 
 // LogMemoryBytes bounds the log that a node holds in memory, over all its groups. The other
@@ -46,6 +47,7 @@ type Pool struct {
 
 	// Each log is trimmed to usualBytes as far as no follower needs it, and to mostBytes in any case.
 	usualBytes, mostBytes int
+	unapplied             int
 	// Totals over all replicas, as of the last tick.
 	backlog, early int
 	// archiveAllowance is how many more bytes may be archived in this tick. It follows appliedBytes,
@@ -65,6 +67,7 @@ func NewPool(node *guard.Node, config PoolConfig) *Pool {
 func (p *Pool) Remove(r *Replica) {
 	r.Leader.stopLeading()
 	r.forgetArchive()
+	p.unapplied -= r.unapplied
 	p.replicas = slices.DeleteFunc(p.replicas, func(other *Replica) bool { return other == r })
 }
 
@@ -88,6 +91,7 @@ func (p *Pool) Tick() {
 	}
 	for _, r := range p.replicas {
 		p.backlog, p.early, p.sizes = p.backlog+r.backlog, p.early+r.appends.stream.earlyBytes, append(p.sizes, r.log.bytes)
+		invariant.Check(r.unapplied == r.UnappliedBytes(), "a change in the unapplied log was not counted")
 		for _, f := range r.Leader.followers {
 			f.peer.lacks += r.Leader.lacks(f)
 			f.peer.outstanding += r.Leader.outstandingBytes(f)

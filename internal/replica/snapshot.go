@@ -146,6 +146,7 @@ func (r *Replica) Offer(leader cluster.NodeID, term uint64, at Position, members
 	if r.installing {
 		r.forgetArchive() // it no longer leads up to the log
 		r.log, r.released, r.members = tail{base: at}, at, members
+		r.countUnapplied()
 		r.appends.stream = stream{leader: leader, term: term}
 		r.LearnMembers(members)
 		r.installHolders()
@@ -180,5 +181,6 @@ func (r *Replica) Installing() bool { return r.installing }
 // Installed records that the snapshot last accepted is durable.
 func (r *Replica) Installed() {
 	r.installing, r.applied, r.Guard.Recovery.DataLost = false, r.released.Index, false
+	r.countUnapplied()
 	r.sendSynced()
 }

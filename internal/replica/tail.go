@@ -20,12 +20,17 @@ type tail struct {
 	base    Position // of the entry before the first
 	entries []*raftpb.Entry
 	bytes   int
-	// ends holds, for each entry, the total size of those appended up to and including it.
-	ends []int
+	// marks has one for each entry, so that the usual questions touch none of those.
+	marks []mark
 	// meanBytes is about the size of an entry, of those lately appended.
 	meanBytes int
 	// lastChange is the index of the last change of members, or above it.
 	lastChange uint64
+}
+
+type mark struct {
+	term uint64
+	end  int // the total size of the entries appended up to and including this one
 }
 
 func sizeOf(e *raftpb.Entry) int { return len(e.Data) + entryOverhead }
@@ -37,7 +42,7 @@ func (t *tail) last() Position {
 	if len(t.entries) == 0 {
 		return t.base
 	}
-	return PositionOf(t.entries[len(t.entries)-1])
+	return Position{Term: t.marks[len(t.marks)-1].term, Index: t.base.Index + uint64(len(t.marks))}
 }
 
 // holds reports whether the log passes through p.
@@ -58,17 +63,17 @@ func (t *tail) append(entries []*raftpb.Entry) (prev Position) {
 		for _, e := range t.entries[keep:] {
 			t.bytes -= sizeOf(e)
 		}
-		t.entries, t.ends = t.entries[:keep], t.ends[:keep]
+		t.entries, t.marks = t.entries[:keep], t.marks[:keep]
 		t.lastChange = min(t.lastChange, t.last().Index)
 	}
 	prev = t.last()
 	for _, e := range entries {
 		end := sizeOf(e)
-		if len(t.ends) > 0 {
-			end += t.ends[len(t.ends)-1]
+		if len(t.marks) > 0 {
+			end += t.marks[len(t.marks)-1].end
 		}
-		t.bytes, t.ends = t.bytes+sizeOf(e), append(t.ends, end)
-		t.meanBytes += (sizeOf(e) - t.meanBytes) / min(len(t.ends), meanOfEntries)
+		t.bytes, t.marks = t.bytes+sizeOf(e), append(t.marks, mark{e.GetTerm(), end})
+		t.meanBytes += (sizeOf(e) - t.meanBytes) / min(len(t.marks), meanOfEntries)
 		if e.GetType() != raftpb.EntryNormal {
 			t.lastChange = e.GetIndex()
 		}
@@ -82,10 +87,10 @@ func (t *tail) bytesAfter(index uint64) int {
 	switch {
 	case index <= t.base.Index:
 		return t.bytes
-	case index >= t.last().Index:
+	case index-t.base.Index >= uint64(len(t.marks)):
 		return 0
 	}
-	return t.ends[len(t.ends)-1] - t.ends[index-t.base.Index-1]
+	return t.marks[len(t.marks)-1].end - t.marks[index-t.base.Index-1].end
 }
 
 // estimateBytesAfter is bytesAfter, and guesses the size of the entries that it no longer holds.
@@ -105,10 +110,13 @@ func (t *tail) excess(upTo uint64, budget int) uint64 {
 
 // trim drops the entries up to an index.
 func (t *tail) trim(upTo uint64) {
-	for t.base.Index < upTo {
-		t.base, t.bytes = PositionOf(t.entries[0]), t.bytes-sizeOf(t.entries[0])
-		t.entries[0], t.entries, t.ends = nil, t.entries[1:], t.ends[1:]
+	if upTo <= t.base.Index {
+		return
 	}
+	count := upTo - t.base.Index
+	t.base, t.bytes = Position{Term: t.marks[count-1].term, Index: upTo}, t.bytesAfter(upTo)
+	clear(t.entries[:count])
+	t.entries, t.marks = t.entries[count:], t.marks[count:]
 }
 
 // limitSize returns the first of some entries, up to a size but at least one.
@@ -137,10 +145,10 @@ func (t *tail) Term(index uint64) (uint64, error) {
 		return 0, raft.ErrCompacted
 	case index == t.base.Index:
 		return t.base.Term, nil
-	case index > t.last().Index:
+	case index-t.base.Index > uint64(len(t.marks)):
 		return 0, raft.ErrUnavailable
 	}
-	return t.entries[index-t.base.Index-1].GetTerm(), nil
+	return t.marks[index-t.base.Index-1].term, nil
 }
 
 // FirstIndex implements raft.Storage.
