@@ -27,7 +27,7 @@ func lookAtALongBacklog(t *testing.T, at level.Level) {
 			post.Write, post.ID, work.Reads = true, kv.InternalID(1, 1, index), nil
 			next.add(read.Route, &post)
 		}
-		work.Entries = []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index), Data: next.encode(next.header(1, 0))}}
+		work.Entries = []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index), Data: next.encode(nil, next.header(1, 0))}}
 		out, err := executor.Step(&work)
 		if err != nil {
 			t.Fatal(err)

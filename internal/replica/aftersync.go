@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/fifo"
+	"github.com/tarrow/holdfast/internal/guard"
 )
 
 // afterSync holds back messages until the writes that they rest on are durable.
@@ -16,35 +17,34 @@ type afterSync struct {
 }
 
 type heldMessage struct {
-	ticket uint64
-	Message
-}
-
-func (q *afterSync) add(ticket uint64, m Message) {
-	q.waiting = append(q.waiting, heldMessage{ticket, m})
+	fields
+	ticket, campaign uint64
+	trust            guard.Trust
 }
 
 func (q *afterSync) ready() bool { return len(q.waiting) > 0 && q.waiting[0].ticket <= q.durable }
 
 // next returns the first message that may leave. It skips an acknowledgement that the one
 // after it makes needless.
-func (q *afterSync) next() (m Message, found bool) {
+func (q *afterSync) next() (m heldMessage, found bool) {
 	for q.ready() {
-		m = q.waiting[0].Message
+		m = q.waiting[0]
 		q.waiting = fifo.Pop(q.waiting)
-		if !q.ready() || !supersedes(q.waiting[0].Raft, m.Raft) {
+		if !q.ready() || !q.waiting[0].supersedes(&m.fields) {
 			return m, true
 		}
 	}
-	return Message{}, false
+	return m, false
 }
 
-func supersedes(next, m *raftpb.Message) bool {
-	return isAck(m) && isAck(next) && next.GetTerm() == m.GetTerm() && next.GetIndex() >= m.GetIndex()
+func (f *fields) isAck() bool { return f.kind == raftpb.MsgAppResp && !f.reject }
+
+func (f *fields) supersedes(m *fields) bool {
+	return m.isAck() && f.isAck() && f.term == m.term && f.index >= m.index
 }
 
 // forget drops what was meant for an earlier process of a node. The next one
 // numbers its campaigns afresh, and could take an old vote for a new one.
 func (q *afterSync) forget(id cluster.NodeID) {
-	q.waiting = slices.DeleteFunc(q.waiting, func(m heldMessage) bool { return m.Raft.GetTo() == uint64(id) })
+	q.waiting = slices.DeleteFunc(q.waiting, func(m heldMessage) bool { return m.to == uint64(id) })
 }

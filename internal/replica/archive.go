@@ -35,7 +35,7 @@ type archiveState struct {
 // describeIn tells a follower how far behind the commit index the slowest member is. It uses a field
 // that Raft ignores in an append.
 func (a *archiveState) describeIn(m *raftpb.Message) {
-	m.RejectHint = new(m.GetCommit() - min(m.GetCommit(), a.heldByAll))
+	put(&m.RejectHint, m.GetCommit()-min(m.GetCommit(), a.heldByAll))
 }
 
 func (a *archiveState) learnFrom(m *raftpb.Message) {

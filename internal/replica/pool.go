@@ -54,7 +54,9 @@ type Pool struct {
 	// which counts since the last, and the mean of that.
 	archiveAllowance, appliedBytes, meanAppliedBytes int
 
-	sizes []int // scratch space
+	// Scratch space, for the messages that are dealt with at once.
+	received, live, ack, credit raftMessage
+	sizes                       []int
 }
 
 // NewPool returns a pool with no replicas.
