@@ -44,6 +44,7 @@ type Pool struct {
 	peers    []*peerQueue
 	// fullLines has the zones whose lines have been full since the last tick, each with the longest queue at a link to it.
 	fullLines map[string]time.Duration
+	fullLinks []cluster.NodeID // the nodes whose own links showed that
 
 	// Each log is trimmed to usualBytes as far as no follower needs it, and to mostBytes in any case.
 	usualBytes, mostBytes int

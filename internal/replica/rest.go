@@ -11,7 +11,8 @@ import (
 // their link has a queue. But then they keep the line on the brink of overflowing, and all of a node's
 // groups come to need the same other line. So once a line is full, each group goes on sending over it only
 // to the followers of one majority, and those majorities are spread evenly over the zones. The others rest,
-// unless their group needs them. See journal/crossing-clients.md and journal/too-narrow.md.
+// unless their group needs them or their own links have room: what is full may be only one node's link.
+// See journal/crossing-clients.md and journal/too-narrow.md.
 //
 // Followers that catch up fill a line too, and must not put each other off by that. So only those rest that
 // kept up until the line filled, and they rest again only while requests wait for it.
@@ -22,7 +23,7 @@ const restFor = time.Second
 // LineIsFull says that the line to a node is full, and for how long its link holds back requests. Call it before Tick.
 func (p *Pool) LineIsFull(to cluster.NodeID, queue time.Duration) {
 	if zone := p.config.Zone(to); zone != p.config.Zone(p.node.Self) {
-		p.fullLines[zone] = max(p.fullLines[zone], queue)
+		p.fullLines[zone], p.fullLinks = max(p.fullLines[zone], queue), append(p.fullLinks, to)
 	}
 }
 
@@ -36,10 +37,10 @@ func (p *Pool) chooseResting() {
 		if l := &r.Leader; len(l.followers) > 0 {
 			majority := l.spreadMajority(turn)
 			for _, f := range l.followers {
-				switch queue, full := p.fullLines[p.config.Zone(f.id)]; {
+				switch {
 				case slices.Contains(majority, f):
 					f.restsUntil = 0
-				case full && f.mayRest(queue):
+				case slices.Contains(p.fullLinks, f.id) && f.mayRest(p.fullLines[p.config.Zone(f.id)]):
 					f.restsUntil, f.restedUntil = p.node.Awake()+restFor, p.node.Awake()+restFor
 				}
 			}
@@ -47,6 +48,7 @@ func (p *Pool) chooseResting() {
 		}
 	}
 	clear(p.fullLines)
+	p.fullLinks = p.fullLinks[:0]
 }
 
 // mayRest takes the queue at the links to its zone. A line takes a moment to prove full, in which its followers fall behind.

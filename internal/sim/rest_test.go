@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
@@ -57,5 +58,37 @@ func TestALineThatIsFullCarriesOnlyWhatItMust(t *testing.T) {
 			reads, writes := r.Goodput(r.Ended-2*time.Second, r.Ended) // the first seconds go on finding the rate
 			require(reads+writes >= 0.85*e.Rate, "%.0f reads and %.0f writes a second were served, of %.0f requests", reads, writes, e.Rate)
 		})
+	})
+}
+
+// L700. One voter is dead, and only the leader's link to another is narrow. The sound voter in that one's zone must not rest.
+func TestOneNarrowLinkDoesNotSlowASoundMajority(t *testing.T) {
+	sweep(t, 48, 4, func(number int, trace io.Writer) error {
+		c := New(Options{Seed: uint64(number), Zones: 3, NoRelay: true, Grain: time.Millisecond, Trace: trace})
+		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 20 * time.Millisecond} })
+		if c.ExpectRecovery(SettleWithin); c.Err() != nil {
+			return c.Err()
+		}
+		leader, lone, pair := c.Leader(0), c.Node(3), []cluster.NodeID{2, 5}
+		if leader.ID == 2 || leader.ID == 5 {
+			pair = []cluster.NodeID{1, 4}
+		} else if leader == lone {
+			lone = c.Node(1)
+		}
+		lone.Kill()
+		c.NarrowLink(leader.ID, pair[number%2], Line{Mbits: 0.1 * float64(1+number/2%3), Buffer: time.Second})
+		var slowest time.Duration
+		for began := c.now; c.now < began+SettleWithin+10*time.Second; c.Run(20 * time.Millisecond) {
+			sent, call := c.now, leader.Submit("SET", "trip", strings.Repeat("x", 1000))
+			call.Done = func() {
+				if took := c.now - sent; sent >= began+SettleWithin {
+					slowest = max(slowest, took)
+				}
+			}
+		}
+		if c.Run(AnswerWithin); slowest > 200*time.Millisecond {
+			c.Missf("a write took %v, where the majority's round trip is 40 ms", slowest)
+		}
+		return c.Err()
 	})
 }
