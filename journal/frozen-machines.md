@@ -38,6 +38,7 @@ Two things were missing from that, and the audit's design had neither.
 **Our first cut was wrong.** It took all the leader's uncommitted entries, and marked the replica as empty since some might have been committed early. Case 880 of `TestSlotsMoveAmongFaults` then froze a leader beside two
 lost disks, and the group waited for `--accept-loss`. A mere freeze had become a third loss. Now it cuts only what it made after its wall clock leapt, and its own copy of those counts for no early commit.
 It cuts them all only if a peer shows that it was really restored.
+That left a fork whenever the wall clock stood still too, so it has since come to [hide the entries that it must keep](bugs/C601-a-restored-leader-forks-its-log.md), and to cut all others.
 
 ## Cost
 

@@ -30,6 +30,14 @@ func (n *Node) RuledOutFreeze(id cluster.NodeID) bool {
 	return n.Peer(id) == nil || n.RanSince(id, max(n.born, n.now-n.Timing.ShortestFreeze()))
 }
 
+// HasOnlyCopy reports whether this replica is needed for a quorum in which no other log has some entries of its own.
+// Lacks says whether a log that ends at a position is without them.
+func (g *Group) HasOnlyCopy(lacks func(last Position) bool) bool {
+	trusted := g.countVoters(func(m *member) bool { return m.TwoWay() && m.Trust.Trusted() })
+	holders := g.countVoters(func(m *member) bool { return m.TwoWay() && !lacks(m.Last) })
+	return holders == 0 && trusted < g.members.Quorum() && g.quorum((*member).TwoWay)
+}
+
 // FreezeDetector looks for signs that a node's whole machine has stood still.
 type FreezeDetector struct {
 	node     *Node

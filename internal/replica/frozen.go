@@ -1,38 +1,78 @@
 package replica
 
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
 // A leader that is restored with its memory goes on in its term until it finds that out (guard/freeze.go), and so may
 // fill an index for the second time. Raft takes two entries of one index and term to be the same, so no later leader
-// would replace such an entry. The replica must cut it from its log.
+// would replace such an entry. The replica therefore cuts its own uncommitted entries from its log.
 //
-// But a machine that was only frozen must keep every entry for which a client may have been answered. So it cuts only
-// those that it made after its wall clock leapt, and meanwhile its copy counts for no early commit.
+// But a machine that was only frozen must keep those whose copy it has offered for an early commit, since their clients may
+// have been answered. It cannot tell which kind of machine it is. So it leaves those on its disk, marked as doubtful, and its next
+// process hides them from Raft. It then matches no other log by them, and a leader's first entries overwrite them.
+//
+// Until that, it helps to elect nobody who lacks them, not even itself. If no other voter in reach has as much, and there is no quorum
+// without this one, theirs may be the only copy. Only then do they return to the log.
 
-// wallLeap is a leap of the wall clock that may have been the end of a freeze.
-type wallLeap struct {
-	unsettled bool
-	index     uint64 // where the log ended then
+// doubt is what a replica knows of entries that it may have made twice.
+type doubt struct {
+	offered uint64          // the last index that it has offered for an early commit
+	leapt   bool            // the wall clock has leapt, and that is not yet known to have been no freeze
+	hidden  []*raftpb.Entry // follow the log on disk, and are not part of it in memory
 }
 
-// WallLeapt records such a leap.
-func (r *Replica) WallLeapt() {
-	if !r.leap.unsettled {
-		r.leap = wallLeap{unsettled: true, index: r.log.last().Index}
-	}
-}
+// WallLeapt records a leap of the wall clock that may have been the end of a freeze. The replica offers no more entries as leader.
+func (r *Replica) WallLeapt() { r.doubt.leapt = true }
 
 // LeapSettled records that the leap has shown no freeze.
-func (r *Replica) LeapSettled() { r.leap = wallLeap{} }
+func (r *Replica) LeapSettled() { r.doubt.leapt = false }
 
 // AbandonOwnEntries is the last act of a replica whose machine was frozen. One that is known to have been restored has lost
 // writes in any case, and so cuts all of its own that it has not seen committed.
 func (r *Replica) AbandonOwnEntries(restored bool) {
 	last, kept := r.log.last(), max(r.commit, r.Leader.firstOwn-1)
-	if !restored {
-		kept = max(kept, r.leap.index)
-	}
-	if !restored && !r.leap.unsettled || last.Term != r.Leader.ledTerm || last.Index <= kept || r.installing {
+	if last.Term != r.Leader.ledTerm || last.Index <= kept || r.installing {
 		return
+	}
+	if offered := min(r.doubt.offered, last.Index); offered > kept && !restored {
+		kept, r.vote.Doubtful = offered, true
 	}
 	term, _ := r.log.Term(kept) // the log is never trimmed beyond its commit index
 	r.save(Write{Prev: Position{Term: term, Index: kept}, Truncates: true})
+}
+
+// hide takes the uncommitted entries out of the log that a replica starts with, if they are marked.
+func (d *doubt) hide(s *state) {
+	if s.vote.Doubtful = s.vote.Doubtful && s.commit < s.log.last().Index; !s.vote.Doubtful {
+		return
+	}
+	count, whole := s.commit-s.log.base.Index, s.log
+	d.hidden, s.log = slices.Clone(whole.entries[count:]), tail{base: whole.base}
+	if count > 0 {
+		s.log.append(whole.entries[:count])
+	}
+}
+
+// forget must be followed by the write that replaces the hidden entries on disk, and which so also clears their mark.
+func (d *doubt) forget(s *state) { d.hidden, s.vote.Doubtful = nil, false }
+
+// outranks reports whether the hidden entries go beyond a candidate's log.
+func (d *doubt) outranks(last Position) bool {
+	return len(d.hidden) > 0 && PositionOf(d.hidden[len(d.hidden)-1]).Compare(last) > 0
+}
+
+// revealIfNeeded leaves the mark to be cleared by the next entries, since hiding them again after a restart is as safe.
+func (d *doubt) revealIfNeeded(r *Replica) {
+	if len(d.hidden) == 0 || r.installing || !r.Guard.HasOnlyCopy(d.outranks) {
+		return
+	}
+	r.log.append(d.hidden)
+	r.countUnapplied()
+	d.hidden, r.naming = nil, nil
+	r.restoreHolders()
+	r.showPendingVoters()
+	r.startRaft()
 }

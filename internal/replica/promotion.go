@@ -32,7 +32,7 @@ func (s *state) trustFor(m *raftpb.Message) guard.Trust {
 // commit. The news of a promotion can arrive from a leader that is long gone, and after this
 // node has answered a census without it. A leader that has run since was not yet replaced.
 func (s *state) mayAckEarly(leader cluster.NodeID) bool {
-	if leader == s.node.Self && s.leap.unsettled { // see frozen.go
+	if leader == s.node.Self && s.doubt.leapt { // see frozen.go
 		return false
 	}
 	return s.promotedAt == 0 || s.node.RanSince(leader, s.promotedAt)

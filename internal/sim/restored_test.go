@@ -93,23 +93,64 @@ func TestAMachineThatIsRestoredAfterSomeSecondsCountsAsRebooted(t *testing.T) {
 	}
 }
 
-// forkByARestoredLeader has the leader give one index a second entry in the same term, before any heartbeat can reach it.
-func forkByARestoredLeader(t *testing.T, wallError time.Duration, heardByHolders bool) error {
-	c, copied := idleCluster(), idleCluster()
+// fork is a leader that is restored, and gives one index a second entry in the same term, before any heartbeat can reach it.
+type fork struct {
+	wallLeaps      bool
+	heardByHolders bool // the first peers that it hears have heard its forgotten life
+	ownWrites      int
+	forwarded      bool // a follower's write then arrives from before the snapshot, and so it offers its log for an early commit
+	holdersReboot  bool // so there is no quorum without it
+	restartsTwice  bool
+	needsSnapshot  bool
+}
+
+func (f fork) cluster() *Cluster {
+	if !f.needsSnapshot {
+		return idleCluster()
+	}
+	c := New(Options{Seed: 1, LeaseReads: true, TailBytes: 1})
+	c.ExpectRecovery(SettleWithin)
+	c.Run(time.Second)
+	return c
+}
+
+func (f fork) play(t *testing.T) error {
+	c, copied := f.cluster(), f.cluster()
+	copied.Node(1).Freeze()
+	copied.Node(4).Submit("SET", "other", "1")
+	copied.Run(5 * time.Millisecond)
+	leader, image := c.Node(1), copied.Node(1).snapshot()
+	delayed := image.process.packets
+	image.process.packets = nil
+
 	cutOff(c, 4, 5)
 	mustWrite(t, c)
 	c.Run(12 * time.Second)
-	if !heardByHolders {
-		c.Node(2).Crash()
-		c.Node(3).Crash()
+	for _, n := range c.nodes[1:3] {
+		if f.holdersReboot {
+			n.PowerOff()
+		} else if !f.heardByHolders {
+			n.Crash()
+		}
 	}
-	c.Node(1).SetWallError(wallError)
-	c.Node(1).restore(copied.Node(1).snapshot())
+	if !f.wallLeaps {
+		leader.SetWallError(-12 * time.Second)
+	}
+	leader.restore(image)
 	c.SetLinks(func(_, to cluster.NodeID) Link { return linkIf(to == 1, Cut) })
-	c.Node(1).Submit("SET", "key", "2")
+	for range f.ownWrites {
+		leader.Submit("SET", "key", "2")
+		c.Run(5 * time.Millisecond)
+	}
+	for i := 0; f.forwarded && i < len(delayed); i++ {
+		leader.receive(delayed[i])
+	}
 	c.Run(time.Second)
-	c.SetLinks(func(from, _ cluster.NodeID) Link { return linkIf(heardByHolders && from > 3, Cut) })
-	c.Run(time.Second)
+	c.SetLinks(func(from, _ cluster.NodeID) Link { return linkIf(f.heardByHolders && from > 3, Cut) })
+	if c.Run(time.Second); f.restartsTwice {
+		leader.PowerOff()
+		leader.Start()
+	}
 	c.HealLinks()
 	c.Node(2).Start()
 	c.Node(3).Start()
@@ -117,17 +158,31 @@ func forkByARestoredLeader(t *testing.T, wallError time.Duration, heardByHolders
 	if read := c.Node(4).Ask("GET", "key"); c.Err() == nil && read.Reply != "$1\r\n1\r\n" {
 		t.Errorf("the key holds %q", read.Reply)
 	}
+	if c.Err() != nil && !rewritesHistory.MatchString(c.Err().Error()) {
+		t.Errorf("the checks found something other than a rewritten history: %v", c.Err())
+	}
 	return c.Err()
 }
 
 func TestARestoredLeaderKeepsNoEntryThatItMadeTwice(t *testing.T) {
-	if err := forkByARestoredLeader(t, 0, false); err != nil {
-		t.Errorf("its wall clock leaps: %v", err)
+	for _, f := range []fork{
+		{ownWrites: 1, wallLeaps: true},
+		{ownWrites: 1, heardByHolders: true},
+		{ownWrites: 1},
+		{ownWrites: 3, holdersReboot: true},
+		{ownWrites: 3, forwarded: true},
+		{ownWrites: 3, forwarded: true, restartsTwice: true},
+		{ownWrites: 3, forwarded: true, needsSnapshot: true},
+		{ownWrites: 0, forwarded: true, holdersReboot: true},
+		{ownWrites: 3, forwarded: true, holdersReboot: true, wallLeaps: true},
+	} {
+		if err := f.play(t); err != nil {
+			t.Errorf("%+v: %v", f, err)
+		}
 	}
-	if err := forkByARestoredLeader(t, -12*time.Second, true); err != nil {
-		t.Errorf("a peer has heard its forgotten life: %v", err)
-	}
-	knownbug.Expect(t, "C601", forkByARestoredLeader(t, -12*time.Second, false))
+	// Its log is the longest, and two voters may have lost the rest of it. So it looks like the leader
+	// of TestAFrozenLeaderKeepsEveryAcknowledgedWrite.
+	knownbug.Expect(t, "C601", fork{ownWrites: 3, forwarded: true, holdersReboot: true}.play(t))
 }
 
 // TestRestoredMachinesUnderFaults restores any voter, the leader included, beside peers that were cut off, paused or
@@ -156,9 +211,7 @@ func TestRestoredMachinesUnderFaults(t *testing.T) {
 		for _, n := range holders {
 			pick(c.random, (*Node).Pause, (*Node).Crash, (*Node).Crash, (*Node).Start)(n)
 		}
-		if copies[0].Leads(0) == 0 { // a leader whose wall clock stands too is bug C601
-			restored.SetWallError(pick(c.random, 0, -gap))
-		}
+		restored.SetWallError(pick(c.random, 0, -gap))
 		restored.restore(copies[0].snapshot())
 		for _, n := range laggards {
 			n.Start()
@@ -230,7 +283,11 @@ func TestFrozenMachinesLoseNothing(t *testing.T) {
 
 // The write is made just before the freeze, or else just after it. Once n2 is wiped, the leader has its only copy.
 func TestAFrozenLeaderKeepsEveryAcknowledgedWrite(t *testing.T) {
-	for _, afterFreeze := range []bool{false, true} {
+	for _, test := range []struct {
+		afterFreeze bool
+		hubs        []cluster.NodeID // each in turn is the only one to hear all the voters, and lacks the write
+	}{{false, nil}, {true, nil}, {false, []cluster.NodeID{3}}, {false, []cluster.NodeID{2, 0, 3}}} {
+		afterFreeze := test.afterFreeze
 		c := New(Options{Seed: 1, Replicas: 3, NoRelay: true})
 		c.ExpectRecovery(SettleWithin)
 		leader, origin := c.Node(1), c.Node(2)
@@ -262,6 +319,11 @@ func TestAFrozenLeaderKeepsEveryAcknowledgedWrite(t *testing.T) {
 		c.HealLinks()
 		c.Run(time.Second)
 		origin.Start()
+		for _, hub := range test.hubs {
+			c.SetLinks(func(from, to cluster.NodeID) Link { return linkIf(from != hub && to != hub, Cut) })
+			c.Run(3 * time.Second)
+		}
+		c.HealLinks()
 		c.ExpectRecovery(SettleWithin)
 		if read := leader.Ask("GET", "key"); c.Err() != nil || (write.Served() || !afterFreeze) && read.Reply != "$1\r\n1\r\n" {
 			t.Errorf("the write got %q, and the key holds %q; error: %v", write.Reply, read.Reply, c.Err())

@@ -59,7 +59,7 @@ func (r *record) append(b []byte) []byte {
 
 // appendHead appends all of a record that comes before its entries.
 func (r *record) appendHead(b []byte) []byte {
-	b = wire.Append(b, uint64(r.kind), uint64(r.Group), r.VoteState.Term, uint64(r.VoteState.Vote), wire.Flags(r.VoteState.Suspect, r.VoteState.Blank),
+	b = wire.Append(b, uint64(r.kind), uint64(r.Group), r.VoteState.Term, uint64(r.VoteState.Vote), wire.Flags(r.VoteState.Suspect, r.VoteState.Blank, r.VoteState.Doubtful),
 		r.Commit, r.Prev.Term, r.Prev.Index, uint64(len(r.Entries)))
 	if r.kind == recordRemoval {
 		b = wire.AppendMembers(b, r.Removal)
@@ -85,7 +85,7 @@ func decodeRecords(payload []byte) ([]record, error) {
 		next := record{kind: recordKind(r.UpTo(uint64(recordRemoval)))}
 		next.Group = ReadGroup(r)
 		next.VoteState = replica.VoteState{Term: r.Uint(), Vote: r.Node()}
-		r.Flags(&next.VoteState.Suspect, &next.VoteState.Blank)
+		r.Flags(&next.VoteState.Suspect, &next.VoteState.Blank, &next.VoteState.Doubtful)
 		next.Commit = r.Uint()
 		next.Prev = replica.Position{Term: r.Uint(), Index: r.UpTo(math.MaxInt64)}
 		for i := range r.Count() {
