@@ -13,6 +13,9 @@ type clock struct {
 	frozen  bool
 	stood   time.Duration // how long it had been frozen since the node last started, as of since
 	wrongBy time.Duration // the wall clock's error
+
+	// compared has, for each peer by name, how much of stood that peer has since seen to be no long freeze.
+	compared map[string]time.Duration
 }
 
 func (k *clock) monotonic(now time.Duration) time.Duration {
@@ -27,6 +30,22 @@ func (k *clock) stoodStill(now time.Duration) time.Duration {
 		return k.stood + now - k.since
 	}
 	return k.stood
+}
+
+// noteComparedClocks waits for a second after a freeze, since until then a link may be two-way only by what came before.
+func (p *process) noteComparedClocks() {
+	k := &p.clock
+	if k.stood == 0 || p.cluster.now < k.since+time.Second {
+		return
+	}
+	if k.compared == nil {
+		k.compared = map[string]time.Duration{}
+	}
+	for _, peer := range p.core.Peers() {
+		if peer.TwoWay {
+			k.compared[peer.Node] = k.stood
+		}
+	}
 }
 
 // when returns the true time by which the monotonic clock reaches a reading.
