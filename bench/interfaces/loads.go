@@ -22,9 +22,9 @@ var loads = []load{
 	{name: "pipelines", clients: 64, operations: 16, begin: getsAndSets(16, 256)},
 	{name: "4KB", clients: 256, operations: 1, begin: getsAndSets(1, 4<<10)},
 	{name: "100KB", clients: 32, operations: 1, begin: getsAndSets(1, 100<<10)},
-	{name: "multi", clients: 256, operations: 1, begin: transactions},
-	{name: "streams", clients: 128, operations: 1, begin: streams},
-	{name: "messages", clients: 128, operations: 1, begin: messages},
+	{name: "multi", clients: 512, operations: 1, begin: transactions},
+	{name: "streams", clients: 512, operations: 1, begin: streams},
+	{name: "messages", clients: 512, operations: 1, begin: messages},
 }
 
 const (
