@@ -15,6 +15,7 @@ import (
 	"github.com/tarrow/holdfast/internal/gateway/session"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/node"
+	"github.com/tarrow/holdfast/internal/spare"
 )
 
 // host is a connection as its session sees it: a session.Host. Its methods run during a visit.
@@ -31,10 +32,12 @@ type flight struct {
 	next    *flight // in owner.results
 }
 
+var flightDepot spare.Depot[flight]
+
 func (h host) Spares() *session.Spares { return &h.c.visitor.spares }
 
 func (h host) Submit(call *session.Call) session.Flight {
-	f := h.c.visitor.flights.Get()
+	f := h.c.visitor.flights.Get(&flightDepot)
 	if f.Done == nil {
 		f.Done = f.land
 	}
@@ -67,7 +70,7 @@ func (f *flight) complete(now time.Duration) {
 	forgotten := f.call.ForgetsFlight()
 	if f.owner.session.Complete(f.call, f.reply, f.Ending, now); forgotten {
 		*f = flight{Call: node.Call{Done: f.Done}}
-		w.flights.Put(f)
+		w.flights.Put(&flightDepot, f)
 	}
 }
 

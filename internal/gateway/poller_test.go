@@ -3,8 +3,10 @@ package gateway
 import (
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -133,6 +135,32 @@ func TestTheFirstTimerIsAlwaysTheSoonest(t *testing.T) {
 	}
 	if len(queue.owners) > len(connections) {
 		t.Errorf("%d connections have used %d numbers", len(connections), len(queue.owners))
+	}
+}
+
+func TestALineKeepsItsOrderAsItGrowsAndWraps(t *testing.T) {
+	l, want := line{first: math.MaxUint32 - 100, end: math.MaxUint32 - 100}, []*connection(nil)
+	for range 5000 {
+		switch c, step := new(connection), rand.N(7); {
+		case step < 3:
+			l.push(c)
+			want = append(want, c)
+		case step == 3:
+			l.pushFront(c)
+			want = slices.Insert(want, 0, c)
+		case len(want) == 0:
+		case step == 4:
+			i := rand.N(len(want))
+			l.remove(want[i])
+			want = slices.Delete(want, i, i+1)
+		case l.pop() != want[0]:
+			t.Fatal("another than the oldest left the line")
+		default:
+			want = want[1:]
+		}
+		if l.length != len(want) {
+			t.Fatalf("the line counts %d of %d", l.length, len(want))
+		}
 	}
 }
 

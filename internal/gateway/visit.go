@@ -40,7 +40,8 @@ func (w *worker) runRound() {
 	}
 	for i := range round {
 		if f := round[i].latest.results; f != nil {
-			round[i].session.Prefetch(f.call)
+			prefetch.Start(f.reply)
+			round[i].session.Prefetch()
 		}
 	}
 	for i := range round {

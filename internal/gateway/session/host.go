@@ -60,10 +60,16 @@ type Host interface {
 
 // Spares is memory that sessions borrow, so that an idle one is small, and a request allocates little. The zero value is ready.
 type Spares struct {
-	readings spare.List[reading]
-	requests spare.List[request]
-	batches  spare.List[slotBatch]
+	readings spare.Shared[reading]
+	requests spare.Shared[request]
+	batches  spare.Shared[slotBatch]
 }
+
+var (
+	readingDepot spare.Depot[reading]
+	requestDepot spare.Depot[request]
+	batchDepot   spare.Depot[slotBatch]
+)
 
 // Call is one request to the cluster. Its bytes belong to the Host from Submit on. The Call itself may be reused after Complete.
 type Call struct {

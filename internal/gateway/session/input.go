@@ -67,7 +67,7 @@ func (s *Session) borrowReading() {
 	if s.reading != nil {
 		return
 	}
-	r := s.host.Spares().readings.Get()
+	r := s.host.Spares().readings.Get(&readingDepot)
 	if r.parser.Reserve == nil {
 		r.parser.Reserve = func(total int) error { return r.borrower.reserve(&r.forCommand, total) }
 	}
@@ -174,7 +174,7 @@ func (s *Session) finishInput() {
 	s.passRefusedInput(s.size, s.midInput)
 	if r := s.reading; !s.midInput && r.forCommand.bytes == 0 {
 		s.reading, r.borrower, r.forCommand.account, r.forReply.account, r.waited = nil, nil, nil, nil, 0
-		s.host.Spares().readings.Put(r)
+		s.host.Spares().readings.Put(&readingDepot, r)
 	}
 }
 
