@@ -53,6 +53,7 @@ type Executor struct {
 	date     int64
 	setLag   bool       // the last entry set the lag of IDs, and so is followed by a hash: see confirmedClock
 	unhashed bool       // as in Result
+	unsaved  bool       // an entry has been applied since the last Save
 	meter    kv.Meter   // of the entry or the read in hand
 	spent    int        // in this step
 	request  kv.Request // in hand; it would otherwise be allocated
@@ -70,7 +71,7 @@ func NewExecutor(self cluster.NodeID, store kv.Store, idRetention time.Duration)
 }
 
 // Step does a bounded part of the work, and takes that part out of w. The caller may
-// commit the store after any Step, together with the position of the last entry so
+// call Save after any Step and then commit the store, together with the position of the last entry so
 // far. The result need not wait for that: the log has already made it durable.
 func (e *Executor) Step(w *Work) (out Result, err error) {
 	if e.board == nil {
@@ -108,9 +109,7 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 			e.takeHash(index, &out)
 		}
 	}
-	if out.Entries, w.Entries = w.Entries[:count], w.Entries[count:]; count > 0 {
-		e.machine.Save()
-	}
+	out.Entries, w.Entries, e.unsaved = w.Entries[:count], w.Entries[count:], e.unsaved || count > 0
 	e.board.Trim(w.Time) // before the reads, which take their time from it
 	for ; len(w.Entries) == 0 && reads > 0 && e.spent < StepWork; w.Reads, reads = w.Reads[1:], reads-1 {
 		e.machine.SetCount(*cmp.Or(w.Reads[0].Count, &w.Count))
@@ -131,6 +130,15 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 	out.HasOutbox, out.GrownBacklogs = e.machine.HasOutbox(), e.machine.TakeGrownBacklogs()
 	out.Unhashed = e.unhashed
 	return out, e.machine.CheckClock()
+}
+
+// Save completes the store, which must otherwise be neither committed nor read by others.
+func (e *Executor) Save() error {
+	if e.unsaved {
+		e.machine.Save()
+		e.unsaved = false
+	}
+	return e.machine.CheckClock()
 }
 
 func (e *Executor) takeHash(index uint64, out *Result) {

@@ -15,5 +15,8 @@ func ApplyAll(data kv.Store, entries []*raftpb.Entry, idRetention time.Duration)
 	for work := (apply.Work{Entries: entries}); err == nil && len(work.Entries) > 0; {
 		_, err = executor.Step(&work)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return executor.Save()
 }

@@ -45,19 +45,18 @@ func (t *idTable) ruleOutStored(store Store, until int64, at level.Level) error 
 		return nil
 	}
 	const seeksPerRetention = 64
-	for from := t.span.start; from < until; {
-		first := until
-		err := store.Scan(keyspace.IDsFrom(t.space, from), keyspace.IDsFrom(t.space, until), func(key, _ []byte) bool {
-			var id ID
-			copy(id[:], key[1:])
-			first = id.date()
+	for from, end := t.span.start, t.keysEnd(until); from < end; {
+		first := end
+		err := store.Scan(keyspace.IDsFrom(t.stored.space, from), keyspace.IDsFrom(t.stored.space, end), func(key, _ []byte) bool {
+			first = keyspace.IDDate(key)
 			return false
 		})
-		if err != nil || first == until {
+		if err != nil || first == end {
 			return err
 		}
-		from = min(first+1+t.retention/seeksPerRetention, until)
-		t.ruleOut(first, from, at)
+		from = min(first+1+t.retention/seeksPerRetention, end)
+		first, _ = t.datesWith(first)
+		t.ruleOut(first, min(from, until), at)
 	}
 	return nil
 }

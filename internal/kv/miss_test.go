@@ -54,7 +54,7 @@ func everyKind(t *testing.T) (*group, map[string]Request) {
 	g.want("OK", "MSET", "{t}a", "1", "{t}b", "2", "{t}pointer", "{t}b")
 	used := []string{"ONCE", clientID(g.now, 1), "INCR", "{t}a"}
 	g.want("2", used...)
-	g.now += 2 * freshIDMilli
+	g.now += 2 * openMilli // so that the ID is only in the store
 	const follow = "redis.call('SET', KEYS[2], 'x'); return redis.pcall('INCR', redis.pcall('GET', KEYS[1]) or '{t}none')"
 	requests := map[string]Request{
 		"a transaction": transactionOf([]string{"INCR", "{t}a"}, []string{"DEL", "{t}set"}, []string{"LPOP", "{t}list"}),

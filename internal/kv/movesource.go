@@ -107,7 +107,7 @@ func (m *Machine) beginMove(next Ownership, s moveStep) error {
 	}
 	next.Epoch = max(next.Epoch, next.Mended) + 1
 	next.Move, next.Failure = &Move{To: s.peer, Epoch: next.Epoch, Slots: s.slots, Rate: s.number}, ""
-	next.Move.idsBefore = max(m.state.clientIDs.end, m.state.internalIDs.end)
+	next.Move.idsBefore = max(m.clientIDs.keysEnd(m.state.clientIDs.end), m.internalIDs.keysEnd(m.state.internalIDs.end))
 	m.setOwnership(next)
 	m.store.Delete(progressKey(next.Group))
 	return m.openOwnership()

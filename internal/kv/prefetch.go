@@ -95,18 +95,29 @@ func (x *execution) prefetch(req *Request, source Source) {
 // newUnderstudy returns a machine that knows every command, honours every old ID, and starts no collection where one exists.
 func newUnderstudy(source Source, unixMilli int64) *Machine {
 	m := &Machine{level: level.Newest, state: state{clock: unixMilli, keys: keyspace.NewState()}}
-	m.hashed.Store, m.state.keys.Version = &readOnly{Source: source}, math.MaxInt64/2
-	m.store = m.hashed.Store
-	latest := newLatestDates(unixMilli - freshIDMilli)
-	m.clientIDs = idTable{space: keyspace.SpaceClientID, retention: unixMilli, span: &m.state.clientIDs, latest: latest}
-	m.internalIDs = idTable{space: keyspace.SpaceInternalID, retention: unixMilli, span: &m.state.internalIDs, latest: latest}
+	store := &readOnly{Source: source, ids: &m.hashed.idStore}
+	m.hashed.idStore, m.state.keys.Version = newIDStore(store, unixMilli-freshIDMilli, unixMilli-freshIDMilli), math.MaxInt64/2
+	m.store = store
+	m.clientIDs = idTable{unixMilli, &m.state.clientIDs, &m.hashed.client}
+	m.internalIDs = idTable{unixMilli, &m.state.internalIDs, &m.hashed.internal}
+	for _, ids := range m.idTables() {
+		ids.stored.follow(store, unixMilli)
+	}
 	return m
 }
 
 // readOnly is a Store that drops all changes.
 type readOnly struct {
 	Source
+	ids     *idStore
 	failure error // of a scan
+}
+
+func (s *readOnly) Get(key []byte) (value []byte, found bool, err error) {
+	if isIDKey(key) {
+		return s.ids.idsAt(key).get(s.Source, key)
+	}
+	return s.Source.Get(key)
 }
 
 func (*readOnly) Set(_, _ []byte)         {}

@@ -130,7 +130,7 @@ type Regrouping struct {
 
 // NewRegrouping begins to fill an empty store. idRetention is as in Open.
 func NewRegrouping(store Store, idRetention time.Duration) *Regrouping {
-	r := &Regrouping{store: hashedStore{Store: store}}
+	r := &Regrouping{store: hashedStore{idStore: newIDStore(store, 0, 0)}}
 	r.gathering = gathering{passOn: r.write, retention: idRetention, state: state{keys: keyspace.NewState()}}
 	return r
 }

@@ -10,7 +10,7 @@ import (
 // changes in the same order, so one that has ever done otherwise differs from then on.
 // A write's reply is stored under its ID, so the hash covers that too.
 type hashedStore struct {
-	Store
+	idStore
 	sum    uint64
 	digest xxhash.Digest
 }
@@ -35,7 +35,7 @@ func (s *hashedStore) fold(change uint32, first, second []byte) {
 
 func (s *hashedStore) Set(key, value []byte) {
 	s.fold(changeSet, key, value)
-	s.Store.Set(key, value)
+	s.idStore.Set(key, value)
 }
 
 func (s *hashedStore) Delete(key []byte) {
@@ -45,7 +45,7 @@ func (s *hashedStore) Delete(key []byte) {
 
 func (s *hashedStore) DeleteRange(start, end []byte) {
 	s.fold(changeDeleteRange, start, end)
-	s.Store.DeleteRange(start, end)
+	s.idStore.DeleteRange(start, end)
 }
 
 // Hash returns a hash of the machine's state and of every change that it has made. It is the

@@ -40,6 +40,9 @@ func roundsID(id ID) ID {
 	return id
 }
 
+// isOfRounds is true of the only IDs whose stored values change.
+func (id ID) isOfRounds() bool { return id == roundsID(id) }
+
 // loadRound returns the round of a client's ID, and the digest of the command that ended the last one.
 func (x *execution) loadRound(id ID) (round, command uint64) {
 	x.Meter.Charge(work.PriceGet)

@@ -18,7 +18,7 @@ type sample struct {
 
 func (m *machine) sample() {
 	if r := m.cluster.records.of(m.group); m.data.applied.Index > cluster.FoundingIndex && !m.data.lost && !m.data.diverged {
-		r.samples = append(r.samples, sample{m.Node, m.data.clone()})
+		r.samples = append(r.samples, sample{m.Node, m.saved().clone()})
 	}
 }
 
@@ -51,6 +51,9 @@ func (c *Cluster) compareSamples(g cluster.GroupID) {
 	for _, s := range r.samples {
 		for ; err == nil && next < int(s.applied.Index-cluster.FoundingIndex); next++ {
 			_, err = executor.Step(&apply.Work{Entries: r.applied[next : next+1]})
+		}
+		if err == nil {
+			err = executor.Save()
 		}
 		if err != nil {
 			c.Failf("group %d: the log cannot be applied from birth: %v", g, err)

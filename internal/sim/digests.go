@@ -27,7 +27,7 @@ func (c *Cluster) Digests(g cluster.GroupID) []Digest { return c.records.of(g).d
 // digest follows an entry that is a comparison. As on a real node, the result comes later, and
 // not at all if the data is given up or another comparison begins first.
 func (m *machine) digest(index uint64) {
-	whole, _ := digest.Of(m.data.store) // a store in memory has no errors
+	whole, _ := digest.Of(m.saved().store) // a store in memory has no errors
 	hash := &dispute.StateHash{Index: index, Sum: whole.Sum}
 	if !m.data.diverged {
 		m.checkDigest(*hash)

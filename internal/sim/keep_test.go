@@ -14,7 +14,7 @@ func flipUnseen(n *Node, right, wrong string) {
 	m.queue(func() {
 		m.sample()
 		var key, value []byte
-		_ = m.data.store.Scan(nil, nil, func(k, v []byte) bool { // a store in memory has no errors
+		_ = m.saved().store.Scan(nil, nil, func(k, v []byte) bool { // a store in memory has no errors
 			key, value = bytes.Clone(k), bytes.Clone(v)
 			return !bytes.Contains(v, []byte(right))
 		})

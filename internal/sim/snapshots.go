@@ -88,7 +88,7 @@ func (p *process) SendSnapshot(g cluster.GroupID, to cluster.NodeID, term uint64
 			return
 		}
 		p.tracef("g%d sends a snapshot at %v to n%d", g, m.data.applied, to)
-		w := &snapshotWriter{snapshot: p.cluster.newSnapshot(g, to, term, m.data)}
+		w := &snapshotWriter{snapshot: p.cluster.newSnapshot(g, to, term, m.saved())}
 		p.post(func() {
 			offer := transfer.Offer{Term: term, Bytes: int64(len(w.stream))}
 			w.outgoing = p.transfers.endpoint.Send(g, to, offer, func() { w.woken = true })
@@ -165,7 +165,7 @@ func (p *process) writeSnapshot(w *snapshotWriter) {
 // followChanges decides what comes after all that has been written: the group's changes
 // since then, if the log does not reach back to them, or else the end.
 func (p *process) followChanges(w *snapshotWriter) {
-	switch latest := p.machine(w.group).data; {
+	switch latest := p.machine(w.group).saved(); {
 	case w.whole:
 		w.outgoing.Close(nil)
 	case p.core.Replicas.SnapshotReached(w.group, w.to, w.term, w.data.applied.Index) || latest.applied == w.data.applied:

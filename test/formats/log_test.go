@@ -114,6 +114,7 @@ func (r recording) apply(store kv.Store, entries ...*raftpb.Entry) uint64 {
 		_, err = executor.Step(&work)
 	}
 	must(r.T, err)
+	must(r.T, executor.Save())
 	machine, err := kv.Open(store, idRetention)
 	must(r.T, err)
 	return machine.Hash()

@@ -117,6 +117,7 @@ func (r storedReplica) apply(t *testing.T, entries []*raftpb.Entry, idRetention 
 		_, err := executor.Step(&work)
 		must(t, err)
 	}
+	must(t, executor.Save())
 }
 
 // digest covers every key and value in the group's store, internal ones too.

@@ -117,6 +117,9 @@ func reportSkipped(key []byte, recount *kv.Recount, progress io.Writer) error {
 		}
 	case s.Space == keyspace.SpaceExpiry:
 		what = fmt.Sprintf("the reminder to sweep the key %q", s.Key)
+	case s.IDPageKey != nil:
+		first, last := keyspace.IDPageDates(keyspace.IDDate(key), keyspace.IDPageDepth(key)%keyspace.IDPageDepths)
+		what = fmt.Sprintf("a page of request IDs with dates from %d to %d", first, last)
 	default:
 		what = fmt.Sprintf("the internal record %q", key)
 	}

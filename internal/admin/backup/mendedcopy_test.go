@@ -64,7 +64,7 @@ func (h history) setAside(t *testing.T) (dir string) {
 	for work := (apply.Work{Entries: write.Entries[:len(h.inTables)]}); err == nil && len(work.Entries) > 0; {
 		_, err = executor.Step(&work)
 	}
-	check(t, errors.Join(err, s.Group(0).WriteBatch(replica.PositionOf(write.Entries[len(h.inTables)-1]), members), s.Group(0).GiveUp(), s.Close()))
+	check(t, errors.Join(err, executor.Save(), s.Group(0).WriteBatch(replica.PositionOf(write.Entries[len(h.inTables)-1]), members), s.Group(0).GiveUp(), s.Close()))
 	dirs, err := filepath.Glob(filepath.Join(o.Dir, "given-up-group-0-*"))
 	check(t, err)
 	return dirs[0]

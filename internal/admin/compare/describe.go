@@ -71,6 +71,9 @@ func describe(key []byte, records []*digest.Record) Difference {
 	if part, ok := kv.ReadablePart(named); ok {
 		d.What, d.Field = "large collection", excerpt([]byte(part), 0)
 	}
+	if named.IDPageKey != nil {
+		d.What = "a page of stored replies"
+	}
 	if named.Key == nil && named.Member == nil && len(key) > 1 {
 		d.What += fmt.Sprintf(" (%.24x)", key[1:])
 	}

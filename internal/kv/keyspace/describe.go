@@ -14,6 +14,8 @@ type Stored struct {
 	Kind              Kind
 	Version, Deadline int64
 	Value             []byte
+	// IDPageKey is the store key of a page of request IDs, and otherwise nil.
+	IDPageKey []byte
 }
 
 // Inspect takes a pair apart as far as it can, since it may be corrupt. The result aliases it.
@@ -23,6 +25,8 @@ func Inspect(key, value []byte) Stored {
 	}
 	s := Stored{Space: key[0], Value: value}
 	switch {
+	case IsIDPage(key):
+		s.IDPageKey = key
 	case s.Space == SpaceRecord && len(key) >= 1+positionSize:
 		s.Key, s.Slot = key[1+positionSize:], int(binary.BigEndian.Uint16(key[1:]))
 		if r := (Record{}); r.decode(value) {

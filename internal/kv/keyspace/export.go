@@ -111,17 +111,32 @@ func (e *Export) readRange(j *Journal, r Read) error {
 	if r.Key, e.Cursor = laterKey(r.Key, e.Cursor), r.End; bytes.Compare(r.Key, r.End) > 0 {
 		return nil
 	}
+	sound := true
 	err := j.Scan(r.Key, r.End, func(key, value []byte) bool {
-		if e.Budget -= skipCost; j.covers(key) {
-			e.add(editSet, key, value)
+		if !IsIDPage(key) {
+			e.addIfCovered(j, key, value)
+		} else if sound = IDPage(value).IsSound(); !sound {
+			return false
+		} else {
+			for key, value := range IDPage(value).Pairs(key) {
+				e.addIfCovered(j, key, value)
+			}
 		}
 		if e.Budget <= 0 {
 			e.Cursor = append(bytes.Clone(key), 0)
 		}
 		return e.Budget > 0
 	})
-	e.Budget -= rangeCost
+	if e.Budget -= rangeCost; !sound {
+		return ErrCorrupt
+	}
 	return err
+}
+
+func (e *Export) addIfCovered(j *Journal, key, value []byte) {
+	if e.Budget -= skipCost; j.covers(key) {
+		e.add(editSet, key, value)
+	}
 }
 
 func (e *Export) add(kind uint64, key, value []byte) {

@@ -27,7 +27,7 @@ func readEdit(r *wire.Reader) (kind uint64, key, value []byte) {
 
 // SlotOf returns the slot of a store key that travels with one: a record, a member, the notes of watches, or a request ID.
 func SlotOf(key []byte) (slot int, ok bool) {
-	if len(key) < 1+2 {
+	if len(key) < 1+2 || IsIDPage(key) {
 		return 0, false
 	}
 	switch key[0] {

@@ -18,7 +18,7 @@ const (
 	SpaceExpiry     = 'e' // time, key's hash, key: nothing
 	SpaceSlotClocks = 'f' // alone, from the sixth level on: the TTL clocks of slots that came from other groups
 	SpaceRemoval    = 'g' // 16 bits of a key's hash: a version
-	SpaceInternalID = 'i' // ID, slot: a digest of the request, and its reply
+	SpaceInternalID = 'i' // ID, slot: a digest of the request, and its reply; or a page of those, as in idpage.go
 	SpaceRecord     = 'k' // slot, key's hash, key: a record
 	SpaceMember     = 'm' // slot, generation, member's name: its value
 	SpaceOutbox     = 'n' // from the fifth level on: the messages that writes have published, or their notices; see queues.go and notices.go

@@ -13,6 +13,12 @@ func AppendRestored(edits []byte, slots *cluster.SlotSet, key, value []byte) ([]
 		}
 	}
 	switch slot, travels := SlotOf(key); {
+	case IsIDPage(key) && !IDPage(value).IsSound():
+		return nil, ErrCorrupt
+	case IsIDPage(key):
+		for key, value := range IDPage(value).Pairs(key) {
+			edits, _ = AppendRestored(edits, slots, key, value) // an ID has no error
+		}
 	case !travels || !slots.Has(slot):
 	case key[0] == SpaceInternalID: // nobody will send those again
 	case IsInboxKey(key): // see DropQueues
