@@ -88,9 +88,9 @@ func (m *Machine) correctHash(wrong miscountedHash) error {
 	m.alone = Meter{Permitted: true}
 	x := m.begin(m.state.clock, &m.alone)
 	defer x.end()
-	undo := x.savepoint()
+	before := x.savepoint()
 	if tree.Guard(func() error { x.subtractFields(wrong); return nil }) != nil || m.alone.Stopped() {
-		undo()
+		before.undo()
 	}
 	return x.storeError()
 }

@@ -279,9 +279,10 @@ func (s *storedIDs) save(store Store) {
 
 // follow opens the pages of the dates that are near the log's clock, and closes those that it has left behind.
 func (s *storedIDs) follow(store Store, clock int64) {
+	before := s.from
 	s.from, _ = keyspace.IDPageDates(max(0, clock-openMilli), 0)
 	s.until, s.paged = clock+openMilli, true
-	for len(s.open) > 0 && s.open[0].last < s.from {
+	for s.from > before && len(s.open) > 0 && s.open[0].last < s.from {
 		s.open[0].each(func(closing *openPage) {
 			s.savePage(store, closing)
 			closing.deeper = nil

@@ -34,13 +34,16 @@ func registerPaged(since level.Level, family []Spec) {
 func guarded(run handler) handler {
 	return func(x *execution, args [][]byte) error {
 		x.readRangesAheadIfSlow()
-		undo := x.savepoint()
+		before := x.savepoint()
 		x.Meter.Ration(len(args))
+		scratch := tree.ScratchOf(x.View)
+		inUse := scratch.Mark()
 		x.isGuarded = true
 		err := tree.Guard(func() error { return run(x, args) })
 		x.isGuarded = false
+		scratch.Release(inUse)
 		if x.Meter.EndRation(); err != nil {
-			undo()
+			before.undo()
 		}
 		switch {
 		case err != tree.ErrHalted:

@@ -1,13 +1,13 @@
 package kv
 
 import (
-	"iter"
 	"math"
 	"strings"
 
 	"github.com/tarrow/holdfast/internal/kv/geo"
 	"github.com/tarrow/holdfast/internal/kv/tree"
 	"github.com/tarrow/holdfast/internal/kv/work"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // searchForm tells GEOSEARCH and its older names apart.
@@ -195,7 +195,7 @@ func (s *placeSearch) run() error {
 	if s.count == 0 {
 		s.count = math.MaxInt64
 	}
-	found := geo.Search(placeIndex{s.z}, s.area, s.farthest, s.count)
+	found := geo.Search(placeIndex{s.z}, s.area, s.farthest, s.count, s.x.machine.level < level.Sixth)
 	if !s.hasTarget {
 		return s.list(found)
 	}
@@ -245,12 +245,10 @@ func (i placeIndex) Count(from, to float64) (count int64, many bool) {
 	return i.span(from, to).Len(), false
 }
 
-func (i placeIndex) Members(from, to float64) iter.Seq2[[]byte, float64] {
-	return func(yield func([]byte, float64) bool) {
-		for s := range i.z.within(i.span(from, to), ascending) {
-			if !yield(s.member, s.score) {
-				return
-			}
+func (i placeIndex) Members(from, to float64, visit func([]byte, float64) bool) {
+	for s := range i.z.within(i.span(from, to), ascending) {
+		if !visit(s.member, s.score) {
+			return
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 // reclaim frees some of what a removal by range or the expiry of fields has left in a tree, for the sweep.
 // It leaves a damaged tree as it is.
 func (x *execution) reclaim(key []byte, kind keyspace.Kind) {
-	undo := x.savepoint()
+	before := x.savepoint()
 	err := tree.Guard(func() error {
 		switch kind {
 		case keyspace.KindList:
@@ -27,7 +27,7 @@ func (x *execution) reclaim(key []byte, kind keyspace.Kind) {
 		return nil
 	})
 	if err != nil {
-		undo()
+		before.undo()
 	}
 }
 

@@ -108,7 +108,7 @@ func (m *Machine) sweepKey(key []byte) (more bool, err error) {
 	case !r.Live:
 		x.EraseExpired(r)
 	case r.Kind == keyspace.KindExpiringHash:
-		undo := x.savepoint()
+		before := x.savepoint()
 		if tree.Guard(func() error {
 			h := x.openExpiringHash(r)
 			if more = h.expired() > 0; more {
@@ -116,7 +116,7 @@ func (m *Machine) sweepKey(key []byte) (more bool, err error) {
 			}
 			return nil
 		}) != nil {
-			undo() // a damaged hash is restored as it is
+			before.undo() // a damaged hash is restored as it is
 			more = false
 		}
 	}

@@ -1,6 +1,9 @@
 package geo
 
-import "math"
+import (
+	"math"
+	"math/bits"
+)
 
 // earthRadius is Redis's, in metres.
 const earthRadius = 6372797.560856
@@ -64,6 +67,35 @@ func (c cell) scores() (from, to float64) {
 }
 
 func (c cell) quarter(i uint64) cell { return cell{c.first + i<<(2*(c.bits-1)), c.bits - 1} }
+
+// appendCellsAround appends up to four cells that hold all of the area. If that is large, or near an edge of the map, they are the whole map.
+func (a *Area) appendCellsAround(cells []cell) []cell {
+	reach := a.Radius
+	if a.IsBox {
+		reach = max(a.Width, a.Height) / 2
+	}
+	// Up to the widest angle, a parallel is less than a hundredth longer than the shortest way between its ends.
+	const widest, longer = 10, 1.01
+	north := float64(reach * (longer * 180 / math.Pi / earthRadius))
+	east := north / cosine(radians(min(math.Abs(a.Centre.Latitude)+north, maxLatitude)))
+	low, high := Point{a.Centre.Longitude - east, a.Centre.Latitude - north}, Point{a.Centre.Longitude + east, a.Centre.Latitude + north}
+	if east > widest || !low.OnMap() || !high.OnMap() {
+		return append(cells, wholeMap)
+	}
+	// One more step on each side allows for rounding.
+	west, eastmost := max(stepsTo(low.Longitude, maxLongitude), 1)-1, stepsTo(high.Longitude, maxLongitude)+1
+	south, northmost := max(stepsTo(low.Latitude, maxLatitude), 1)-1, stepsTo(high.Latitude, maxLatitude)+1
+	if west == 0 || eastmost >= 1<<stepBits { // both edges are one meridian
+		return append(cells, wholeMap)
+	}
+	size := uint(bits.Len64(max(eastmost-west, northmost-south)))
+	for x := west >> size; x <= eastmost>>size; x++ {
+		for y := south >> size; y <= northmost>>size; y++ {
+			cells = append(cells, cell{spread(x<<size)<<1 | spread(y<<size), size})
+		}
+	}
+	return cells
+}
 
 // span is a range of angles, in degrees.
 type span struct{ low, high float64 }

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"iter"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -63,12 +62,10 @@ func (s *sliceIndex) Count(from, to float64) (int64, bool) {
 }
 func (s *sliceIndex) Step() { s.steps++ }
 
-func (s *sliceIndex) Members(from, to float64) iter.Seq2[[]byte, float64] {
-	return func(yield func([]byte, float64) bool) {
-		for _, p := range s.between(from, to) {
-			if !yield(p.Name, p.Score) {
-				return
-			}
+func (s *sliceIndex) Members(from, to float64, visit func([]byte, float64) bool) {
+	for _, p := range s.between(from, to) {
+		if !visit(p.Name, p.Score) {
+			return
 		}
 	}
 }
@@ -112,7 +109,7 @@ func TestSearchFindsWhatMeasuringEveryPlaceFinds(t *testing.T) {
 			}
 			return cmp.Compare(a.Distance, b.Distance)
 		})
-		if got := Search(index, area, farthest, int64(limit)); !reflect.DeepEqual(got, want[:min(limit, len(want))]) {
+		if got := Search(index, area, farthest, int64(limit), random.IntN(4) == 0); !reflect.DeepEqual(got, want[:min(limit, len(want))]) {
 			t.Fatalf("in %+v, farthest %v, limit %d: found %d of %d, or others", area, farthest, limit, len(got), len(want))
 		}
 	}
@@ -128,10 +125,47 @@ func TestTheNearestIsFoundInFewSteps(t *testing.T) {
 		for _, centre := range []Point{inCity(), inCity(), {2.35, 48.86}} {
 			for _, farthest := range []bool{false, true} {
 				index.steps = 0
-				if found := Search(index, Area{Centre: centre, Radius: 5e6}, farthest, 1); len(found) != 1 || index.steps > 400 {
+				if found := Search(index, Area{Centre: centre, Radius: 5e6}, farthest, 1, true); len(found) != 1 || index.steps > 400 {
 					t.Errorf("%s, from %v, farthest %v: %d found in %d steps", name, centre, farthest, len(found), index.steps)
 				}
 			}
 		}
+	}
+}
+
+// The places crowd the area's border, where cells that are too few would lose them.
+func TestTheCellsAroundAnAreaHoldAllOfIt(t *testing.T) {
+	random, narrowed := rand.New(rand.NewPCG(4, 0)), 0
+	for range 4000 {
+		centre := PointOf(float64(Point{360*random.Float64() - 180, maxLatitude * (2*random.Float64() - 1)}.Hash()))
+		size := math.Pow(10, 7*random.Float64()-1)
+		area := Area{Centre: centre, IsBox: random.IntN(2) == 0, Radius: size, Width: 2 * size, Height: 2 * size * random.Float64()}
+		cells := area.appendCellsAround(nil)
+		if cells[0] != wholeMap {
+			narrowed++
+		}
+		for range 20 {
+			north, east := math.Sincos(random.Float64() * 2 * math.Pi)
+			farthest, within, beyond := centre, 0.0, 40.0
+			for range 40 {
+				degrees := (within + beyond) / 2
+				p := Point{math.Remainder(centre.Longitude+east*degrees, 360), centre.Latitude + north*degrees}
+				if _, ok := area.measure(PointOf(float64(p.Hash()))); p.OnMap() && ok {
+					farthest, within = p, degrees
+				} else {
+					beyond = degrees
+				}
+			}
+			holds := func(c cell) bool {
+				from, to := c.scores()
+				return from <= float64(farthest.Hash()) && float64(farthest.Hash()) < to
+			}
+			if len(cells) > 4 || !slices.ContainsFunc(cells, holds) {
+				t.Fatalf("%+v has %v, which is in none of %v", area, farthest, cells)
+			}
+		}
+	}
+	if narrowed < 3000 {
+		t.Errorf("only %d searches would begin near their areas", narrowed)
 	}
 }

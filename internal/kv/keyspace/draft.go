@@ -7,10 +7,10 @@ import (
 
 const (
 	// A draft builds an index only once it has more changes than this.
-	changesBeforeIndex = 8
-	// draftBlock is how much a draft allocates at a time for small keys and values.
+	changesBeforeIndex = 32
+	// draftBlock is how much a draft allocates at first for small keys and values.
 	draftBlock = 16 << 10
-	// maxReused is the size of the largest value whose buffer a draft keeps for the next request.
+	// maxReused is the size of the largest buffer that a draft keeps for the next request.
 	maxReused = 128 << 10
 )
 
@@ -70,7 +70,7 @@ func (d *Draft) add(c change) {
 	if d.latest != nil {
 		d.latest[string(c.key)] = len(d.changes) - 1
 	} else if len(d.changes) > changesBeforeIndex {
-		d.latest = map[string]int{}
+		d.latest = make(map[string]int, 4*changesBeforeIndex)
 		for i := range d.changes {
 			d.latest[string(d.changes[i].key)] = i
 		}
@@ -87,7 +87,7 @@ func (d *Draft) keep(data []byte) []byte {
 		return slices.Clip(d.large)
 	}
 	if len(data) > cap(d.block)-len(d.block) {
-		d.block = make([]byte, 0, draftBlock)
+		d.block = make([]byte, 0, min(max(draftBlock, 2*cap(d.block)), maxReused))
 	}
 	d.block = append(d.block, data...)
 	return slices.Clip(d.block[len(d.block)-len(data):])

@@ -46,6 +46,9 @@ func (b *Batch) list(r row) {
 		b.spaces = slices.Insert(b.spaces, i, spaceChanges{space: space})
 	}
 	changes := &b.spaces[i]
+	if len(changes.rows) == cap(changes.rows) { // append grows a long list by only a quarter, and so copies it four times over
+		changes.rows = slices.Grow(changes.rows, len(changes.rows))
+	}
 	changes.rows, changes.bytes, b.bytes = append(changes.rows, r), changes.bytes+len(r), b.bytes+len(r)
 	b.table.pool.dirty.Add(int64(len(r)))
 }

@@ -44,12 +44,19 @@ func sizeFor(key, value []byte) int {
 	return (headerBytes + len(key) + len(value) + ChecksumBytes + rowAlignment - 1) &^ (rowAlignment - 1)
 }
 
-// regrown returns the size for a row that replaces another. A value that grows, such as a page, is likely to again.
-func regrown(old row, size int) int {
-	if size > len(old) {
+// spareBytes is the room that a row may keep however small its value has become. A key whose values
+// vary in size would otherwise move at most of its writes, and leave its old row to be tidied away.
+const spareBytes = 1 << 10
+
+// resized returns the size that a key's row should have for a change. A value that grows, such as a page, is likely to again.
+func resized(old row, size int, found bool) int {
+	switch spare := len(old) - size; {
+	case spare < 0:
 		return (size + size/8) &^ (rowAlignment - 1)
+	case spare > size && (spare > spareBytes || !found):
+		return size
 	}
-	return size
+	return len(old)
 }
 
 // firstRow returns the row that some memory begins with.

@@ -111,9 +111,9 @@ func (t *Table) Put(key, value []byte, found bool) {
 		return
 	case r == nil:
 		r = t.insert(hash, key, size)
-	case size > len(r) || size < len(r)/2 || t.dirty(r) && r.count(batchAt) != t.open.number:
+	case resized(r, size, found) != len(r) || t.dirty(r) && r.count(batchAt) != t.open.number:
 		t.remove(hash, r, c)
-		r = t.insert(hash, key, regrown(r, size))
+		r = t.insert(hash, key, resized(r, size, found))
 		r[wantedAt] = 1
 	}
 	r.set(value, found)
