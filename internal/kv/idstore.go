@@ -106,7 +106,7 @@ type openPage struct {
 	sum     uint32 // of records
 	saved   bool
 	deeper  *[keyspace.IDPageFanout]*openPage
-	// filter has two bits set for each ID, so that a new one seldom needs a search.
+	// filter has four bits set for each ID, so that a new one seldom needs a search.
 	filter [64]uint64
 }
 
@@ -126,7 +126,7 @@ func newOpenPage(date int64, depth int) *openPage {
 func filterBits(key []byte) (word, mask uint64) {
 	high, low := bits.Mul64(binary.LittleEndian.Uint64(key[1:])^0x9e3779b97f4a7c15, binary.LittleEndian.Uint64(key[9:])^0xbf58476d1ce4e5b9)
 	hash := (high ^ low) * 0x94d049bb133111eb
-	return hash >> 58, 1<<(hash>>52&63) | 1<<(hash>>46&63)
+	return hash >> 58, 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63) | 1<<(hash>>34&63)
 }
 
 // placeBelow returns where a page keeps the next deeper one of a date.
