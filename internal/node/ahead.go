@@ -36,6 +36,8 @@ type ahead struct {
 	sweptAt   int64         // in Unix milliseconds; only the machine's steps use it
 	nextProbe time.Duration // only the loop uses it
 
+	sweepFetchedAt int64 // as sweptAt
+
 	mu      sync.Mutex
 	entries []*raftpb.Entry // not yet prefetched, in order
 	// prefetched holds the entry's index for each key of a write that has been prefetched and not applied, in order.
@@ -187,12 +189,19 @@ func (a *ahead) paceSweeps(result *apply.Result, unixMilli int64) {
 	}
 }
 
-// prefetchSweep needs no credit: keys that expire are the likeliest of all to be cold, and a sweep reads hundreds.
+// maySweep reports whether a sweep may be prefetched. Keys that expire are the likeliest of all to be cold, and a sweep
+// reads hundreds, so one needs no credit. But it does three sweeps' work, so without any they come only now and then.
+func (a *ahead) maySweep(unixMilli int64) bool {
+	since := unixMilli - a.sweepFetchedAt
+	return !a.sweeping.Load() && (a.hasCredit() || since < 0 || since >= maxSweepGapMilli)
+}
+
 func (m *machine) prefetchSweep(unixMilli int64) {
-	if m.ahead.sweeping.Load() {
+	if !m.ahead.maySweep(unixMilli) {
 		return
 	}
 	if sweep, due := m.executor.NextSweep(unixMilli); due {
+		m.ahead.sweepFetchedAt = unixMilli
 		m.ahead.sweeping.Store(true)
 		n, sweep := m.node, sweep // only now does it move to the heap
 		n.goroutines.Go(func() {

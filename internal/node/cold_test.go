@@ -202,3 +202,14 @@ func TestASweepWaitsForItsPrefetchButNotForEver(t *testing.T) {
 		t.Errorf("the sweep is due at %v, want %v", got, want)
 	}
 }
+
+func TestSweepsOfWarmKeysAreSeldomPrefetched(t *testing.T) {
+	const now = 1e12
+	a := ahead{sweepFetchedAt: now}
+	if a.maySweep(now+maxSweepGapMilli-1) || !a.maySweep(now+maxSweepGapMilli) || !a.maySweep(now-1) {
+		t.Error("with no credit there should be one prefetch in each gap, and one after the time has gone back")
+	}
+	if a.credit.Store(1); !a.maySweep(now) {
+		t.Error("a disk that has been slow should have every sweep prefetched")
+	}
+}
