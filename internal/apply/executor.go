@@ -57,6 +57,7 @@ type Executor struct {
 	meter    kv.Meter   // of the entry or the read in hand
 	spent    int        // in this step
 	request  kv.Request // in hand; it would otherwise be allocated
+	keys     [4]uint32  // for its Keys
 
 	hurried    bool        // this step is a TryStep
 	unfinished wire.Reader // the requests that one has left of the next entry
@@ -298,7 +299,7 @@ func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, lead
 		from := *r
 		route, encoded := entry.ReadRequest(r)
 		var err error
-		if e.request, err = kv.DecodeRequest(encoded); err != nil {
+		if e.request, err = kv.DecodeRequestUsing(e.keys[:], encoded); err != nil {
 			return err
 		}
 		request := &e.request
