@@ -109,7 +109,7 @@ func (s *Store) renewFilters() error {
 	}
 	newest := newKeySet(s.options.recentKeys)
 	s.absent.recent.Store(new(append(slices.Clip(sets), newest)))
-	if err := s.use(s.flush); err != nil {
+	if err := s.use(s.flushAtLeisure); err != nil {
 		return err
 	}
 	for listings, whole := 0, false; !whole && listings < maxListings; listings++ {

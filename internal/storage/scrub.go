@@ -32,6 +32,7 @@ type scrubber struct {
 	store   *Store
 	limiter *rate.Limiter
 	passing sync.Mutex
+	buffer  []byte // for one file after another
 	// segment was being written at the last pass, and flushedIn at the last flush.
 	segment, flushedIn uint64
 
@@ -173,10 +174,10 @@ func (f *scrubbedFile) load(offset int64) error {
 	}
 	f.start = offset / scrubReadBytes * scrubReadBytes
 	size := int(min(scrubReadBytes, info.Size()-f.start))
-	if cap(f.piece) < size {
-		f.piece = osfs.AlignedBuffer(osfs.RoundUp(size, osfs.BlockBytes))
+	if c := f.scrubber; cap(c.buffer) < size {
+		c.buffer = osfs.AlignedBuffer(osfs.RoundUp(size, osfs.BlockBytes))
 	}
-	f.piece = f.piece[:0]
+	f.piece = f.scrubber.buffer
 	if err := f.scrubber.wait(context.Background(), f.chore, size); err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ func (c *scrubber) checkLog() error {
 		return nil
 	}
 	if c.flushedIn != number { // from now on the segment before it is needless
-		if err := s.use(s.flush); err != nil {
+		if err := s.use(s.flushAtLeisure); err != nil {
 			return err
 		}
 		c.flushedIn = number

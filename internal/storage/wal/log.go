@@ -143,13 +143,19 @@ func (l *Log) Start(number uint64, from Mark, seal Seal, blank *BlankRun) (err e
 	return l.append()
 }
 
+var spareRecords = sync.Pool{New: func() any { return new([]record) }}
+
 // Append makes writes durable, all at once. With none it only syncs an empty frame. Any error is final.
 func (l *Log) Append(writes []replica.Write) error {
-	records := make([]record, 0, len(writes))
+	records := spareRecords.Get().(*[]record)
 	for _, write := range writes {
-		records = appendRecords(records, write)
+		*records = appendRecords(*records, write)
 	}
-	return l.append(records...)
+	err := l.append(*records...)
+	clear(*records)
+	*records = (*records)[:0]
+	spareRecords.Put(records)
+	return err
 }
 
 // NoteInstalled records that a group's data has durably reached a point, by a snapshot.
@@ -243,6 +249,7 @@ func (l *Log) EndSegment(number uint64) {
 func (l *Log) roll(records pieces) pieces {
 	if l.current != nil {
 		_ = l.current.file.Close() // everything in it is synced
+		l.next.buffer = l.current.buffer[:0]
 	}
 	l.current, l.next, l.nextAsked = l.next, nil, false
 	for group, log := range l.groups {
