@@ -7,3 +7,97 @@ from 20,000 clients, a tenth of them on cold keys? Is the worst group's and zone
 
 One machine cannot say: the replicas take 10 TB, and 600 processes fill 32 cores at a fifth of the rate. No smaller cluster can either, since a borrowed disk holds one replica.
 A rehearsal comes first, with one group on machines of one core and one on machines of four, to learn what each size carries and how long a replica takes to build and to copy.
+
+## What ran
+
+2027-01-10, for 451 core-hours. **We were refused more than 500 machines, so 490 nodes in 98 groups held the 2 TB:** two billion values of 1,000 random bytes, 21.7 GB on each node and 10.6 TB in all.
+Each node had a virtual AMD EPYC machine with 4 GiB a core: 320 of one core, 145 of two, 20 of four and 5 of eight, by the load of its group. Three zones were 2 ms apart, with an MTU of 1,500.
+The network is a tunnel that runs on each machine's own cores, in one thread. Ten machines of eight cores sent the lab's load from 20,040 connections, a tenth of it checked reads of cold keys.
+
+The nodes ran 0.4.0 (`616b89ec`), and were upgraded in place to `5eefecbe`, called *new* below. Each row is one run. [The scripts](spikes/full-size/) sampled `/proc` every 2 s and the nodes' metrics every 10 s.
+
+**The hosts withheld 12 to 17% of the nodes' time, and up to 59% of a sender's. So the 50 ms could not be judged, and was missed as measured.** No answer was wrong.
+One sender was too starved to send its share or, in four runs, to finish its check, and its requests are left out. That is why rates are below those offered.
+
+## Where the time goes
+
+Shares are of all the cores of the machines concerned, up to the 90%. *Node* is Holdfast's process with its system calls, and *network* is the tunnel and the rest of the kernel.
+
+| Phase | Limit, and how it was counted | Half | 90% | Last | Node | Network | Disk wait | Withheld | Idle, and waiting for what | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Build the data | 44 s: 21.7 GB at the best disk's 497 MB/s | 102 s | 134 s | 210 s | 60% | 2% | 8% | 7% | 24%: a restore uses little over one core | Slower machines: the last two waited for their disks 63% of the time |
+| First start, until each group has a leader (0.4.0) | 1.4 s: the quickest restart | 69 s | 114 s | 277 s | 10% | 18% | 0% | 11% | 60%: for the catalog's election | Waiting for others: [all nodes' questions starved the catalog](#the-first-start). The last elected only after a restart |
+| Restart all nodes at once, until ready | 1.4 s | 11 s | 13 s | 19 s | 13% | 20% | 0% | 15% | 51%: for the command, which takes up to 10 s to reach all | Slower machines, with 27 to 54% withheld |
+| Upgrade under load, a node of each group at a time | 7 s: five restarts in turn | 18 s | 27 s | 41 s | 19% | 23% | 2% | 13% | 44%: for the group's previous node, and our 2 s between | Waiting for others: one starved node of that group took 20 s to restart, against the usual 2.6 |
+| Rebuild seven wiped nodes under load | 323 s: 21.7 GB at the default 64 MiB/s | about 510 s | about 860 s | the same | 23% | 20% | 0% | 10% | 47%: for the leader, whose one sending thread shares its cores with requests | Smaller machines: 376 s on four cores. Three of the seven had ended, and the rest are extrapolated from 58 to 97% |
+| A zone of 163 nodes returns after 54 s, until ready | 1.4 s | 3.9 s | 5.0 s | 12 s | 26% | 28% | 1% | 12% | 33%: for the leaders' answers | Waiting for others: the last two had a leader that lost 62% of its time |
+| Serve 166,000 a second (new) | 5 ms a write: two round trips and a sync. 7 ms if it is forwarded, as 70% were | typical: 21 ms | | slowest 1%: 94 ms | 19% | 19% | 2% | 13% | 48%: for requests. Leaders of one core were 69% busy | Slower machines: nine of the ten slowest groups had a leader of one core, most with under 20% of it left |
+
+The last row's times are those of the four senders that lost under a tenth of their own time. `finalize` took 1.2 s.
+
+A profile of 19 machines under that load divides their busy time:
+
+| Sending | Computing | Waking and sleeping | Disk | Other |
+| --- | --- | --- | --- | --- |
+| 47%: the tunnel 26, the virtual devices and interrupts 15, the node's socket calls 6 | 37%: requests 29, garbage 5, the digest 3 | 7% | 7% | 2% |
+
+The nodes themselves timed the mean write at 12.6 ms and the mean sync at 0.95 ms, so about 9 ms of a typical write passed outside them. A leader's threads waited for a core 1.07 s in every second.
+
+## Requests
+
+Times are in ms. A *pair* is a group and a zone of clients. *Calm* senders lost under a tenth of their time in that span, and there were two to seven of them.
+
+| Condition | Build | A second | All senders: write p50; p99 | Failed | Calm senders: write p50; p99 | Median pair's p99 | Worst pair's p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Healthy | 0.4.0 | 166,000 | 29; 785 | 0.06% | 30; 592 | 77 | 3,897 |
+| | new | 166,000 | 26; 2,079 | 0.5% | 21; 94 | 52 | 735 |
+| 30% loss between a and b, and a cut from c | 0.4.0 | 166,000 | 27; 1,159 | 0.2% | 25; 1,109 | 71 | failed |
+| | new | 166,000 | 30; 1,109 | 0.06% | 27; 1,086 | 92 | 4,945 |
+| The rolling upgrade | both | 166,000 | 38; failed | 9% | 27; 567 | 238 | failed |
+| Healthy, groups that were not rebuilding | new | 87,000 | 10; 71 | 0 | 9; 61 | 30 | 437 |
+| Loss and the cut, the same groups | new | 87,000 | 12; 94 | 0 | 11; 92 | 42 | 498 |
+| The seven groups that were rebuilding | new | 87,000 | 14; 112 | 0 | 12; 109 | 51 | 323 |
+| Four leaders' machines fall silent, the hottest's among them; their groups, over 15 s | new | 87,000 | 9; 316 | 0 | 8; 316 | 296 | 579 |
+| A zone is lost, and its clients with it | new | 135,000 | 16; 330 | 0 | 13; 254 | 124 | 2,079 |
+| It stays dark; all groups but one | new | 134,000 | 19; 271 | 64 in all | 16; 223 | 122 | 2,473 |
+| It returns; over 15 s | new | 135,000 | 23; 3,897 | **0.7%** | 16; 2,877 | 254 | failed |
+| Healthy | new | 36,000 | 11; 96 | 0 | 10; 96 | 30 | 303 |
+
+Cold reads took 24 ms, and 161 at p99, in the second row. The first run under loss at 87,000 and all later ones had the seven rebuilds beside them.
+
+- **The hosts set the tail, more than the load does.** At a fifth of the rate the p99 was the same. There, groups whose leader lost under 5% of its time had a median p99 of 34 ms, and those that lost over 30% had 98.
+- **The rate stopped at the senders.** Their tunnels were 70 to 85% busy at 19,000 requests a second each, and a starved one fell behind for good. We therefore went no higher than 190,000. The hottest group, on machines that lost 8 to 35%, was the first to suffer.
+- **With a zone dark, a group has no replica to spare.** The one left out above failed about 4,300 requests, because one of its three survivors lost 62% of its time and kept being elected.
+- **The zone's return stalled groups that had been serving,** for 2 to 5 s. The survivors were only 53% busy. The tunnels of 55,000 pairs of machines came back at that moment, and the returning nodes were probed, so each asked every group. We could not tell the two apart.
+- **Leaders changed 11 times in under four minutes of load with no fault but loss and the cut,** six of them for a silence of 400 ms.
+
+## The cost of a request
+
+| Requests a second | 0 | 36,000 | 87,000 | 166,000 | 166,000, with loss and the cut |
+| --- | --- | --- | --- | --- | --- |
+| Cores in the nodes; 0.4.0's in brackets | 37 (30) | 96 | 121 | 136 (131) | 145 (138) |
+| Cores in all | 73 (86) | 182 | 234 | 271 (278) | 296 (294) |
+| Packets between nodes, thousands a second | | 443 | | 705 (727) | 1,661 (1,888) |
+| Syncs, thousands a second | | 29 | | 85 (87) | 77 (84) |
+
+The second and third columns include about 7 cores for the rebuilds. A request costs the nodes 820 µs on average, but each further one under 400. It takes 4.2 packets between nodes and half a sync.
+The median group gets 1,400 requests a second, so **nearly every turn, packet and sync carries one request.** Fifteen nodes need about 100 µs for the same request. Spreading this load over hundreds of nodes wastes most of their work, and the cure is fewer nodes.
+
+Every node also read 8 MiB/s throughout, for the digest that follows a start. The largest node of one core held 1.2 GB.
+
+## The first start
+
+One look at `/readyz`, `/status` or `/metrics` makes a node find out whether it is ready. It then asked 16 groups' voters every 150 ms until every group had a leader, and our script probed every node, as an orchestrator would.
+Idle machines sent 1,800 packets a second, ten times the usual, and were 46% busy. The catalog's voters, most of them on one core, sent 3,600 and had no time left. The catalog went through over ten terms, and every other group waited for it.
+
+**The question for a second, short use of 490 machines,** with no data: do the same nodes form a cluster within seconds once they ask less often, where the build before that change still takes minutes?
+The simulator shows the sessions, but gives no node a limit on its processor.
+
+## What went wrong
+
+- **The first load failed 96% of its requests.** It began while 19 groups had no leader, and we had let each sender's thread open 48 spare connections to every node. Clients that timed out moved on from node to node, and the connecting filled the senders' tunnels for good.
+  Later runs had 12 spare connections and half the threads. That history was undecided, since its keys could not be read back.
+- The upgrade had been scheduled to follow it, so we rolled all nodes back to measure 0.4.0, and upgraded a second time. The table has the second.
+- The data was built by 0.4.0 with a spike of the restore in one pass, since this release's directories cannot be opened by that one. On machines of one core it took 76 s of processor time, or 3.5 s for each GB, with the making of the values.
+- The cold keys were never written, and a restored tree has one level. So compactions had far less to do than in a cluster that has aged.
+- The rehearsal found [S964](bugs/S964-one-refusal-fills-the-leaders-disk.md). In the full run a wiped node refused its first snapshot in the same way, and its leader's free space stayed above 3.1 GB of 3.7.
