@@ -63,3 +63,37 @@ func TestPacketsThatCopiesSaveStillCountAsLost(t *testing.T) {
 		t.Errorf("the link is thought to lose %.2f, and has had %d resends beside %d copies", share, s.Resends, s.Copies)
 	}
 }
+
+// With the copies of a lone large message, one full packet in forty was resent.
+func TestFullPacketsOfSmallMessagesAreSeldomLost(t *testing.T) {
+	n := settled(1, 2)
+	n.gap = 2 * ms
+	n.harm(harm{loss: 0.3}, only(1, 2))
+	send := func() { n.nodes[1].send(2, Data, make([]byte, 150)) }
+	n.arrivals(10000, 1500*ms, send)
+	n.run(500 * ms)
+	before := n.nodes[1].status(2)
+	n.run(time.Second)
+	s := n.nodes[1].status(2)
+	if packets, resends := s.PacketsSent-s.Copies-before.PacketsSent+before.Copies, s.Resends-before.Resends; resends > packets/100 {
+		t.Errorf("%d of %d packets were resent", resends, packets)
+	}
+}
+
+func TestHostsThatPauseAreNotTakenForACongestedLine(t *testing.T) {
+	t.Parallel()
+	n := settled(1, 5)
+	n.gap = 2 * ms
+	for _, node := range n.nodes[1:] { // each loses a tenth of its time
+		n.arrivals(4, 3*time.Second, func() { node.stalledUntil = max(node.stalledUntil, n.now+5*ms+n.upTo(45*ms)) })
+	}
+	n.beforeFlush = func(node *testNode) {
+		for _, p := range node.mesh.neighbours {
+			if now := node.clock(); p.pacer.cutLately(now) || p.strained(now) || node.mesh.Congested(now, p.id) {
+				t.Fatalf("at %v, node %d holds back: %+v", n.now, node.id, node.status(p.id))
+			}
+		}
+	}
+	n.arrivals(2500, 3*time.Second, newWriteLoad(n).begin)
+	n.run(3 * time.Second)
+}
