@@ -319,7 +319,7 @@ func TestTroubleDoesNotMultiplyIdleTraffic(t *testing.T) {
 	}
 }
 
-func TestAStrainedHostSendsNoCopiesButStillFindsARelay(t *testing.T) {
+func TestALateHostKeepsItsCopiesAndFindsARelay(t *testing.T) {
 	n := settled(1, 3)
 	sender, got, sent := n.nodes[1], n.nodes[2].collect(), 0
 	n.arrivals(60, 3*time.Second, func() { sender.stalledUntil = max(sender.stalledUntil, n.now+15*ms) })
@@ -328,8 +328,8 @@ func TestAStrainedHostSendsNoCopiesButStillFindsARelay(t *testing.T) {
 	n.harm(harm{loss: 0.3}, everyLink)
 	n.harm(cut, only(1, 2))
 	n.run(2 * time.Second)
-	if s := sender.status(2); s.Copies > s.PacketsSent/4 || s.Relay != 3 {
-		t.Errorf("under strain: %+v", s)
+	if s := sender.status(2); s.Resends > s.PacketsSent/20 || s.Relay != 3 {
+		t.Errorf("while late: %+v", s)
 	}
 	if n.run(time.Second); len(*got) != sent {
 		t.Errorf("%d of %d messages arrived", len(*got), sent)
