@@ -35,7 +35,7 @@ type execution struct {
 }
 
 func (w *world) Execute(g cluster.GroupID, work apply.Work) {
-	e, m, clock := &w.loop.execution, (*Node)(w).machine(g), w.options.Clock
+	e, m := &w.loop.execution, (*Node)(w).machine(g)
 	e.unfinished[g]++
 	work.BoardsLock = &e.boardsLock
 	// A result that is still in the inbox must not be overtaken.
@@ -44,12 +44,12 @@ func (w *world) Execute(g cluster.GroupID, work apply.Work) {
 		m.jobs.put(job{work: work})
 		return
 	}
-	began := clock.Monotonic()
+	began := time.Now() // the node's own clock takes two system calls
 	result, ran := m.executeInPlace(work)
 	if ran {
 		e.outcomes = append(e.outcomes, outcome{g, result})
 	}
-	e.spent += clock.Monotonic() - began
+	e.spent += time.Since(began)
 	w.loop.wokeOthers = w.loop.wokeOthers || !ran || result.More
 }
 
