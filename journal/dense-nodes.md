@@ -29,3 +29,20 @@ The processor times include making the values. *Written* is by flushes and compa
 Larger blocks cost a cold read of random values 7 µs here, where every index fits in the cache. At 17 GB, where they did not, the study of sizes had it fall from 84 µs to 38.
 Pebble hands each block to a second goroutine to be written, so they also make a quarter as many wake-ups. 0.4.0 reads all these tables, so they need no level.
 Without cgo, Pebble makes a new zstd decoder for every block that it reads.
+
+## Writing less
+
+The aim was a third less, with cold reads at most a quarter slower. **It was met for neither kind of value.** JSON is written 17% less, by the better compression above, and random values no less.
+These runs [divide the tree's sizes by 32](spikes/tree-shapes.patch), and stand for 17 GB of random values. Each ran once, on busy cores.
+
+| Sublevels before a compaction | Base level, MiB | Multiplier | Written | CPU µs of a cold read |
+| --- | --- | --- | --- | --- |
+| 4, as shipped | 256 | 10 | 8.7 | 37 |
+| 4 | 64 | 10 | 9.0 | 36 |
+| 4 | 128 | 6 | 8.2 | 43 |
+| 8 | 256; 128; 64 | 10 | 7.8; 7.8; 8.3 | 42; 45; 39 |
+| 8 | 256 | 6; 4 | 7.1; 7.1 | 44; 50 |
+| 12 | 256 | 10 | 7.0 | 51 |
+
+The best saves 19% and costs reads as much, on top of what larger blocks cost them. The study found that a deeper top level gains nothing at 670 GB. So the shape was left.
+Blob files would gain the third. But 2.1.7 is still Pebble's newest release of its second version, and it panics at a blob file's damaged footer.

@@ -18,10 +18,12 @@ import (
 // leastGate is what a gate lets through, however many there are.
 const leastGate = 32
 
-// gateKey keeps reads apart from writes, since one may be quick while the other is late.
+// gateKey keeps reads apart from writes, since one may be quick while the other is late. It keeps the ranks
+// of writes apart too. The heavier are late on purpose while a store catches up, and the others must not queue behind them.
 type gateKey struct {
 	group cluster.GroupID
 	write bool
+	rank  Rank
 }
 
 type gates struct {
@@ -61,7 +63,7 @@ func (s *gates) admit(r *Request, g cluster.GroupID, crowded bool) bool {
 }
 
 func (s *gates) gateOf(r *Request, group cluster.GroupID) *gate {
-	key := gateKey{group, r.Write}
+	key := gateKey{group, r.Write, r.Rank}
 	g := s.byKey[key]
 	if g == nil {
 		// On slow links there is no time to learn that more would pass.

@@ -33,6 +33,7 @@ type Limits struct {
 type Request struct {
 	Ticket  uint64 // the origin's name for it
 	Write   bool
+	Rank    Rank
 	Size    int // of its body
 	Arrived time.Duration
 

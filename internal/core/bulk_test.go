@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/core"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -75,9 +74,7 @@ func TestAFloodOfSmallWritesKeepsToTheStoresRate(t *testing.T) {
 	if err := c.Err(); err != nil || written < rate*seconds/2 {
 		t.Fatalf("%d bytes were written; %v", written, err)
 	}
-	var symptom error
 	if written > 2*rate*seconds {
-		symptom = fmt.Errorf("%d bytes were written a second, though the store asked for %d", written/seconds, rate)
+		t.Errorf("%d bytes were written a second, though the store asked for %d", written/seconds, rate)
 	}
-	knownbug.Expect(t, "S101", symptom)
 }

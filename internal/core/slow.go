@@ -45,15 +45,16 @@ type slowQueue struct {
 }
 
 type slowRequest struct {
-	kind    slowKind
-	group   *group
-	term    uint64 // in which this node led the group
-	route   entry.Route
-	encoded []byte
-	since   time.Duration
-	wide    bool // see maxWideWork
-	bulk    bool
-	fetch   *fetch // that it waits for, if any
+	kind               slowKind
+	group              *group
+	term               uint64 // in which this node led the group
+	route              entry.Route
+	encoded            []byte
+	since              time.Duration
+	wide               bool // see maxWideWork
+	bulk, forFollowers bool
+	rank               admission.Rank
+	fetch              *fetch // that it waits for, if any
 }
 
 // slowKey is the same for all attempts at one request that reach one group's leader in one term.
@@ -77,6 +78,7 @@ func (q *slowQueue) add(kind slowKind, g *group, route entry.Route, encoded []by
 	q.insert(slowRequest{
 		kind: kind, group: g, term: g.leading().term, route: route, encoded: encoded,
 		since: q.node.Awake(), wide: g.leader.expectedWork(&request) > 0, bulk: request.Bulk,
+		rank: admission.RankOf(&request), forFollowers: waitsForFollowers(&request),
 	})
 }
 

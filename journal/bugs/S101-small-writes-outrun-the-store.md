@@ -1,6 +1,6 @@
-# S101. A flood of small writes can still outrun the store
+# S101. A flood of small writes outran the store
 
-**State:** open.
+**State:** fixed at the leader. A follower whose disk is slower than its leader's can still stop for a while.
 
 **How it showed.** By reading, as the part of [S100](S100-bulk-load-stops-pebble.md) that its fix leaves. It has since been staged on real processes, as below.
 
@@ -8,7 +8,7 @@
 If those alone add data faster than the disk can flush or compact it, Pebble stops all writes. The group then pauses, and after a second its leader hands over.
 A follower's rate does not reach its leader either, so a follower with a slower disk can still stop for seconds.
 
-**The attempt was not kept.** In [a patch](../spikes/small-writes-keep-to-the-rate.patch), small writes that add data wait once they alone are 256 KiB beyond the rate. Three real nodes had caches of 32 MiB, and each write to a table took 100 ms.
+**The first attempt was not kept.** In [a patch](../spikes/small-writes-keep-to-the-rate.patch), small writes that add data wait once they alone are 256 KiB beyond the rate. Three real nodes had caches of 32 MiB, and each write to a table took 100 ms.
 For 25 s, six clients sent rounds of 50 new keys of 1,500 bytes, and four others an `INCR` or a `GET` every 100 ms. Each form ran twice, on two cores.
 
 | Small writes | Flood: `OK` | `UNKNOWN` | `TRYAGAIN` | Others: served | Failed |
@@ -21,6 +21,8 @@ So the patch helps much, and the marked test no longer shows the bug. But the gr
 And by reading, the rate falls as soon as a quarter of a write buffer is written during one flush, long before Pebble stops. The patch would thus delay or refuse ordinary small writes during any slow flush, rewrites of hot keys included, where today they pass.
 How often was not measured. It was held back for that risk, and not because it was seen to do harm.
 
-**Left to try.** Let small writes wait only once Pebble has a single write buffer left, and have followers report that too.
+**Fix.** Writes give way to an overloaded store by the rate of their connections, the heaviest first, and light ones as a last resort. [The journal](../floods.md) has the design and the figures.
 
-**Test.** `go test ./internal/core -v -run AFloodOfSmallWritesKeeps` is marked as expected to fail. It shows that the writes pass the rate, and not the stall, since the simulator has no Pebble.
+**Cost.** A pipelined load that outruns its disks is 6 to 16% slower.
+
+**Test.** `go test ./internal/core -run AFloodOfSmallWritesKeeps` was marked as expected to fail, and now passes. It shows that the writes keep to the rate. `bench/flood` shows the stall, since the simulator has no Pebble.

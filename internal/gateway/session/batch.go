@@ -49,6 +49,7 @@ func (p *pipeline) submitBatch(b *slotBatch, count int) {
 		b.call.Request.After = p.messagesBefore(b.slot)
 	}
 	b.call.Request.Bulk = p.now < p.bulkUntil
+	p.written.weigh(&b.call.Request, p.now)
 	b.submittedAt, b.flight = p.now, p.host.Submit(p.limitLogging(&b.call, b.requests.head))
 }
 
