@@ -27,3 +27,13 @@ costs several times as much for each byte that it writes as one of new keys.
 
 **What remains of the other pacers.** The adding of checksums lost its own rate, and shares the scrub's. The scrub's rate, the snapshots' and the backup's pacer stay, since they
 guard the disk and the lines, which this budget does not see. Sizing keeps its cap, which is what an idle node pays. A move's work goes through the log, and is applied as requests are.
+
+## What it gains
+
+In [one series](heap.md#the-experiments) of `full-rate` on 32 EPYC cores, with uneven segments in all, the worst write p99 was 219 ms in the one run without pacing. With pacing it was 94, and 447 in the first run on a fresh machine.
+That is too few to put a figure on. Uneven segments were not timed by themselves here, and nor was a node with one core. The study's figures for the two spikes were 145 to 238 ms with neither, 48 to 86 with either, and 38 to 51 with both.
+
+At first every flush but the log's own lifted the limit, though nobody waits for those that renew the filters or reclaim space. They are now paced too.
+Flushes and compactions also [take turns at the disk](floods.md).
+
+Flushes that a count of keys sets off, for the filters or to bound a restart's reads, can still coincide on replicas that hold the same groups.
