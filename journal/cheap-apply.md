@@ -30,6 +30,20 @@ These are µs a request, and then bytes allocated. The three builds ran at the s
 
 Entries of a tree now die with their command. The whole of `kv`'s tests also passed with that memory overwritten at each release.
 
+## Against the aims
+
+This is processor time for each request over five nodes, as a share of 0.4.0's. The two builds ran at the same moment on the same three cores, of a machine that was overloaded, and the host stole no time.
+The build is `9e9a800d`, so it also has the changes to the gateway, the core and storage. The generator counted errors, and checked no value.
+
+| Load | Aim | Three runs | 0.4.0's µs |
+| --- | --- | --- | --- |
+| `GEOADD` and `GEOSEARCH` | 0.65 | 0.61, 0.60, 0.57 | 228, 203, 233 |
+| `HSET` | 0.65 | **0.75, 0.78, 0.87** | 136, 217, 173 |
+| `SET` with `PX` | 0.65 | **0.94, 0.89, 0.88** | 240, 210, 242 |
+| [A claim](script-effects.md) | 0.4 | **0.70, 0.65, 0.66**, with five `TRYAGAIN`s in the last | 802, 1,054, 934 |
+
+Only the first is met. A key that expires costs an entry in the index of deadlines, its deletion, the record's, and a note for `WATCH`, each in rows and then in Pebble. That is where to look next.
+
 ## The floor
 
 A write must miss the processor's cache for its entry, its row's slot in the index, its row and its page of IDs. At about 0.2 µs each here, with two checksums, a hash and three copies of 540 bytes, that is about 1.3 µs. A read needs about 0.6.

@@ -32,6 +32,6 @@ Applying is 48% of such a request's cost over five real nodes. So commands would
 
 **Every replica still runs each script.** A fifth less is not worth the one check that finds a leader with wrong data, or a second way to apply an entry.
 
-Cheaper [trees and searches](cheap-apply.md) brought a claim to 0.77 of 0.4.0's cost, in one run beside it. With effects it would be about 0.6. **So 0.4 is out of reach either way:** what is not applying is 0.4 of the old cost by itself.
+Cheaper [trees and searches](cheap-apply.md) brought a claim to 0.77 of 0.4.0's cost, in one run beside it, and other changes then to 0.65 to 0.70. With effects it would be about 0.55. **So they do not reach 0.4 either.**
 
 The source could leave the log if groups stored their scripts. That would save about 600 bytes a request here, and was not built. Lua itself is a quarter of the cost, and its profile is flat.
