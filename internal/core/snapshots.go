@@ -12,6 +12,9 @@ func (rs *Replicas) SnapshotArrived(id cluster.GroupID, from cluster.NodeID, ter
 	if g == nil || !g.copies.AcceptsSnapshot(from) || !g.markDirty().Offer(from, term, at, members) {
 		return false
 	}
+	if g.Last() == at { // it may have replaced a longer log, whose entries the count must not follow
+		g.count.seen = min(g.count.seen, at.Index-1)
+	}
 	g.execute()
 	g.copies.NoteCopy(from)
 	rs.world.Install(id, snapshot)
