@@ -89,7 +89,7 @@ func (r *readiness) tookList(from cluster.NodeID, group cluster.GroupID) {
 }
 
 func (r *readiness) askForLists() {
-	if !r.hasWaitedForLeaders() || r.node.Awake() < r.askListsAt {
+	if !r.hasWaitedForLeaders() || r.node.Awake() < r.askListsAt || r.isResting(r.askListsAt) {
 		return
 	}
 	r.askListsAt = r.node.Awake() + r.node.Timing.Timeout
@@ -129,11 +129,41 @@ func (r *readiness) tick() {
 	}
 }
 
+// rest is added to the pauses between a node's questions. In a large cluster every node may be waiting for the same few
+// leaders, and the questions of all would keep those from being elected. So the rest grows with the wait. A node whose
+// own replica has no leader is not ready whatever the answers, and hardly asks.
+func (r *readiness) rest() time.Duration {
+	timing := r.node.Timing
+	switch {
+	case len(r.known.Nodes) <= fewNodes:
+		return 0
+	case slices.ContainsFunc(r.Replicas.held, func(g *group) bool { return g.id != cluster.CatalogID && g.Guard.Leader() == 0 }):
+		return birthPatience * timing.MaxSupport
+	case r.askedSince == 0:
+		return 0
+	}
+	overdue := r.node.Awake() - r.askedSince - r.confirmation.lasts()
+	return min(max(0, overdue/4), confirmationPatience*timing.Patience)
+}
+
+// isResting reports whether a question that was due at some time must still wait.
+func (r *readiness) isResting(due time.Duration) bool {
+	rest := r.rest()
+	return rest > 0 && min(r.node.Awake()-due, r.node.Age()) < rest
+}
+
 func (r *readiness) seekConfirmation() {
 	silent := r.silentGroups()
 	r.confirmed = len(silent) == 0 && !r.lacksDirectory() && !r.lacksRegister()
 	// The node's own replicas find their leaders unasked.
 	silent = slices.DeleteFunc(silent, func(g cluster.GroupID) bool { return r.Replicas.find(g) != nil })
+	overdue := r.askedSince > 0 && r.node.Awake()-r.askedSince >= r.confirmation.lasts()
+	if r.isResting(r.confirmation.askAt) {
+		if overdue {
+			r.heedVoters(silent)
+		}
+		return
+	}
 	if len(silent) > 0 && !r.known.HasCatalog() {
 		r.Directory.askForCopy()
 	}
@@ -141,7 +171,7 @@ func (r *readiness) seekConfirmation() {
 		r.registrar.read(nil)
 	}
 	r.askedSince = cmp.Or(r.askedSince, r.node.Awake())
-	r.ask(silent, r.node.Awake()-r.askedSince >= r.confirmation.lasts())
+	r.ask(silent, overdue)
 }
 
 // ask turns to the groups' voters too once their leaders are overdue, if anybody wants to know.
@@ -151,12 +181,17 @@ func (r *readiness) ask(groups []cluster.GroupID, overdue bool) {
 		c.ask(groups, c.askForLeader)
 		return
 	}
+	r.heedVoters(groups)
+	c.ask(groups, c.askVoters)
+}
+
+// heedVoters notes the groups for which most voters have just answered.
+func (r *readiness) heedVoters(groups []cluster.GroupID) {
 	for _, g := range groups {
-		if c.heardLedMajority(g, r.node.Now()-r.node.Timing.Patience) {
-			r.byVoters[g], c.leaderSeen = true, r.node.Now()
+		if r.confirmation.heardLedMajority(g, r.node.Now()-r.node.Timing.Patience) {
+			r.byVoters[g], r.confirmation.leaderSeen = true, r.node.Now()
 		}
 	}
-	c.ask(groups, c.askVoters)
 }
 
 // seekLeader keeps to one group for as long as that answers.
