@@ -81,7 +81,7 @@ Cold reads took 24 ms, and 161 at p99, in the second row. The first run under lo
 | Syncs, thousands a second | | 29 | | 85 (87) | 77 (84) |
 
 The second and third columns include about 7 cores for the rebuilds. A request costs the nodes 820 µs on average, but each further one under 400. It takes 4.2 packets between nodes and half a sync.
-The median group gets 1,400 requests a second, so **nearly every turn, packet and sync carries one request.** Fifteen nodes need about 100 µs for the same request. Spreading this load over hundreds of nodes wastes most of their work, and the cure is fewer nodes.
+The median group gets 1,400 requests a second, so **nearly every turn, packet and sync carries one request.** [Fifteen nodes](#fifteen-machines) need 120 µs for the same request. Spreading this load over hundreds of nodes wastes most of their work, and the cure is fewer nodes, or turns that carry more.
 
 Every node also read 8 MiB/s throughout, for the digest that follows a start. The largest node of one core held 1.2 GB.
 
@@ -93,6 +93,17 @@ Idle machines sent 1,800 packets a second, ten times the usual, and were 46% bus
 **The question for a second, short use of 490 machines,** with no data: do the same nodes form a cluster within seconds once they ask less often, where the build before that change still takes minutes?
 The simulator shows the sessions, but gives no node a limit on its processor.
 
+Now a node whose own replica has no leader asks once a minute, and any other rests longer the longer it waits. All 490 machines had one core, and the runs came in this order, for 80 core-hours:
+
+| Build | Groups with a leader: half; 90%; last | Nodes ready: half; last | An idle node's packets a second, before the catalog's birth |
+| --- | --- | --- | --- |
+| With the change | 23; 24; 27 s | 31; 39 s | 370 to 580 |
+| Without, `c5983b96` | 29; 38 s; four had none at 80 s | none at 80 s | 1,800 to 2,200 |
+| With the change | 31; 31; 38 s | none at 40 s, when the run ended | 250 to 410 |
+
+**The long tail is gone, but the start still takes twenty times the limit.** The catalog's seven voters were as full as before, at about 2,000 packets a second with 30% of their time withheld.
+Each shakes hands with every node, and then gets a question of the census from each of them every second. Spacing those by the cluster's size is the next step. It was not taken, since we could not have measured it again.
+
 ## What went wrong
 
 - **The first load failed 96% of its requests.** It began while 19 groups had no leader, and we had let each sender's thread open 48 spare connections to every node. Clients that timed out moved on from node to node, and the connecting filled the senders' tunnels for good.
@@ -101,3 +112,26 @@ The simulator shows the sessions, but gives no node a limit on its processor.
 - The data was built by 0.4.0 with a spike of the restore in one pass, since this release's directories cannot be opened by that one. On machines of one core it took 76 s of processor time, or 3.5 s for each GB, with the making of the values.
 - The cold keys were never written, and a restored tree has one level. So compactions had far less to do than in a cluster that has aged.
 - The rehearsal found [S964](bugs/S964-one-refusal-fills-the-leaders-disk.md). In the full run a wiped node refused its first snapshot in the same way, and its leader's free space stayed above 3.1 GB of 3.7.
+
+## Fifteen machines
+
+**The question,** written first: do fifteen machines of eight cores carry the same load at 50 ms, through loss, a cut and a dark zone? Only separate machines give each node its own disk, processors and line.
+
+`9e9a800d` ran on fifteen such machines, with 120 groups and 17.7 GB each, which is 50 GB of data and a fortieth of the aim. Twenty machines of three cores sent the load, with 48 spare connections. It took 23 core-hours.
+`bench/size` built a node in 67 to 153 s. Each row is one run of 15 to 20 s, and every verdict was `ok`.
+
+| Condition | A second | Write p50; p99, ms | Worst pair's p99 | Failed | Cores: nodes; all | Withheld: of all; of the worst machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| Healthy | 50,000 | 27; 180 | 419 | 0 | 12; 26 | 24%; 50% |
+| Healthy | 100,000 | 20; 196, and 22; 165 | 555 and 646 | 0 | 17; 35 | 17 to 22%; 50% |
+| Healthy | 190,000 | 39; 3,573 | failed | 0.6% | 23; 41 | 19%; 64% |
+| 30% loss between a and b, and a cut from c | 100,000 | 21; 105 | 223 | 0 | 18; 36 | 14%; 35% |
+| A zone is dark | 100,000 | failed | failed | **77%** | 11; 23 | 29%; 73% |
+
+- **These machines could not answer the question either.** Four of the fifteen lost about half their time or more. Loss and the cut cost less than the neighbours did.
+- **Fifteen nodes did the whole load's work on a sixth of the processor time of 490,** at 120 µs a request.
+- **With a zone dark the cluster collapsed,** and recovered only when the zone returned. That is [H964](bugs/H964-a-starved-survivor-and-a-dark-zone.md).
+
+## What stands in the way
+
+Machines whose cores are their own, and a network that does not run in one thread. On these, the withheld time decides the tail at any load, as the runs at 36,000 and 50,000 a second show.

@@ -2,9 +2,9 @@
 
 **State:** open.
 
-**How it showed.** [The runs on 600 nodes](../six-hundred-nodes.md) missed the aim for p99, and no run has held 2 TB. [One replica of the real size](../real-size.md) was run.
+**How it showed.** [The runs on 600 nodes](../six-hundred-nodes.md) missed the aim for p99. So did [490 nodes that held 2 TB](../full-size.md), on hosts that withheld 12 to 17% of their time.
 
-**Cause.** For the tail, see [H70](H70-tails-on-crowded-hosts.md). The size was never tried.
+**Cause.** For the tail, see [H70](H70-tails-on-crowded-hosts.md).
 
 **What was tried.** Those two pages have the runs.
 
