@@ -18,6 +18,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/digest"
+	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/gateway"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/link"
@@ -39,6 +40,10 @@ type Node interface {
 	ServeWithoutClaims(cluster.GroupID) error
 	FoundCatalog(ctx context.Context, founders []string) error
 	Backup(context.Context, cluster.GroupID, io.Writer) error
+	BackupAt(context.Context, cluster.GroupID, entry.Cut, io.Writer) error
+	PauseWrites(groups []cluster.GroupID, limit time.Duration) (map[cluster.GroupID]core.Pause, error)
+	MarkCut(context.Context, map[cluster.GroupID]core.Pause, entry.Cut) (map[cluster.GroupID][]cluster.SlotRange, error)
+	EndCuts(backup uint64) error
 	Compare(context.Context, cluster.GroupID) (index uint64, err error)
 	CompareAsItStands(context.Context, cluster.GroupID) (index uint64, err error)
 	Copy(cluster.GroupID) node.Copy
@@ -103,6 +108,8 @@ func NewHandler(o Options) http.Handler {
 	mux.HandleFunc("POST /moves", auth.Require(auth.Operate, h.orderMove))
 	mux.HandleFunc("POST /vouch", auth.Require(auth.Operate, h.vouch))
 	mux.HandleFunc("GET /backup/{group}", auth.Require(auth.Backup, h.backup))
+	mux.HandleFunc("GET /backup/{group}/{backup}/{try}", auth.Require(auth.Backup, h.backupAt))
+	mux.HandleFunc("POST /cut", auth.Require(auth.Backup, h.cut))
 	mux.HandleFunc("POST /restore", auth.Require(auth.Operate|auth.Backup, h.restoreStep))
 	mux.HandleFunc("POST /compare", auth.Require(auth.Backup, h.compare))
 	mux.HandleFunc("GET /keys", auth.Require(auth.Scan, h.notableKeys))

@@ -3,7 +3,9 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/node"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -92,11 +95,17 @@ func (h *handler) backup(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "there is no such group", http.StatusNotFound)
 		return
 	}
+	h.sendBackup(w, r, group, func(out io.Writer) error { return h.Node.Backup(r.Context(), cluster.GroupID(group), out) })
+}
+
+func (h *handler) sendBackup(w http.ResponseWriter, r *http.Request, group int, write func(io.Writer) error) {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	out := &stream{ctx: r.Context(), response: w}
-	switch err := h.Node.Backup(r.Context(), cluster.GroupID(group), out); {
+	switch err := write(out); {
 	case err == nil:
 		h.Logger.Info("sent a backup", "group", group, "user", auth.CredentialOf(r).User(), "to", r.RemoteAddr)
+	case errors.Is(err, node.ErrNoCut):
+		http.Error(w, err.Error(), http.StatusGone)
 	case !out.begun:
 		http.Error(w, err.Error(), http.StatusConflict)
 	default:

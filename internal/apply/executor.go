@@ -89,7 +89,7 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 		w.HashAt = 0
 	}
 	count := 0
-	for ; count < len(w.Entries) && e.spent < StepWork && out.Comparison.Index == 0 && (count == 0 || !entry.IsCostly(w.Entries[count])); count++ {
+	for ; count < len(w.Entries) && e.spent < StepWork && out.Comparison.Index == 0 && out.Cut == nil && (count == 0 || !entry.IsCostly(w.Entries[count])); count++ {
 		if !e.mayBegin(w.Entries[count]) {
 			break
 		}
@@ -269,6 +269,9 @@ func (e *Executor) apply(committed *raftpb.Entry, leading bool, out *Result) err
 		return e.applyComparison(committed.GetIndex(), header, r, out)
 	case entry.Correct:
 		return e.applyCorrection(r)
+	case entry.MarkCut:
+		out.Cut = entry.ReadCut(r)
+		return r.Close()
 	case entry.NameHolders:
 		return nil // the replica has put them in Work.Members
 	case entry.SetIDLag:

@@ -93,6 +93,8 @@ type Result struct {
 	// Comparison is set if the last of the entries is one. Before the next step the world must take
 	// a view of the data, and should then give its digest to Replicas.Digested.
 	Comparison Comparison
+	// Cut is set if the last of the entries marks or ends one. Before the next step the world should take or release a view of the data.
+	Cut *entry.Cut
 	// KeptOtherCopy says that the next entry ends a move, and that this replica's copy of its slots differs.
 	// Before the next step the world should set the data aside.
 	KeptOtherCopy bool

@@ -25,7 +25,10 @@ type backupCommand struct {
 	Out string `required:"" placeholder:"DIR" help:"An empty or missing directory for the backup."`
 	// Resume saves copying the groups that an interrupted run has saved. It is off because the result is
 	// only as new as that run; turn it on when that is new enough. See journal/parallel-backups.md.
-	Resume   bool        `help:"Go on with the unfinished backup in the directory, if there is one."`
+	Resume bool `help:"Go on with the unfinished backup in the directory, if there is one."`
+	// NoCut gets a backup from a cluster that cannot be cut, as when disks are nearly full. It is off because
+	// the result may hold a write without an earlier one to another group. See journal/one-cut.md.
+	NoCut    bool        `help:"Copy each group at a moment of its own, if the cluster cannot be cut at one."`
 	Parallel parallelism `default:"32" help:"The most groups to copy at once. No node sends more than two."`
 	// Rate spares a line or a disk that the nodes cannot see, such as this machine's; set it if others share
 	// those. It is off because each node already paces what it sends. See journal/parallel-backups.md.
@@ -34,8 +37,8 @@ type backupCommand struct {
 }
 
 func (*backupCommand) Help() string {
-	return "The backup holds every write acknowledged before it began. Each group is consistent in itself; " +
-		"different groups are copied at different moments. A resumed backup began when its first run did. The files are not encrypted."
+	return "The backup holds every write acknowledged before it began. It is one cut of the whole cluster, " +
+		"or else says that it is not, as before finalize. A resumed backup began when its first run did. The files are not encrypted."
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
@@ -44,14 +47,10 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := backup.Options{
-		Dir: c.Out, Resume: c.Resume, Parallel: int(c.Parallel), MiBPerSecond: int(c.Rate), Patience: c.Patience,
+		Dir: c.Out, Resume: c.Resume, NoCut: c.NoCut, Parallel: int(c.Parallel), MiBPerSecond: int(c.Rate), Patience: c.Patience,
 		Progress: os.Stdout, Warnings: os.Stderr,
 	}
-	if err := backup.Take(ctx, client, config, options); err != nil {
-		return err
-	}
-	_, err = fmt.Printf("done: %d groups are in %s\n", len(config.GroupIDs()), c.Out)
-	return err
+	return backup.Take(ctx, client, config, options)
 }
 
 type verifyCommand struct {

@@ -72,6 +72,8 @@ const (
 	LastDeletion
 	// Correct subtracts what a comparison found to be too much in the counts of keys and fields. It is of the fifth level.
 	Correct
+	// MarkCut makes every replica hold its data as of this entry, for a backup. It is of the sixth level, and leaves the keys alone.
+	MarkCut
 )
 
 // lastType returns the highest type that entries of a level can have.
@@ -85,7 +87,10 @@ func lastType(l level.Level) Type {
 	if l < level.Fifth {
 		return SetIDLag
 	}
-	return Correct
+	if l < level.Sixth {
+		return Correct
+	}
+	return MarkCut
 }
 
 // Header begins a payload. Its first two numbers, and the watchers before them, can never move.

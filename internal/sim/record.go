@@ -9,6 +9,7 @@ import (
 	"github.com/tarrow/holdfast/internal/apply"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
+	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/replica"
 )
 
@@ -38,14 +39,15 @@ type record struct {
 	ledBy      map[uint64]*process // by term
 
 	digests      []Digest
-	rightDigests map[uint64]uint64 // by index
+	rightDigests map[uint64]uint64  // by index
+	cuts         map[entry.Cut]data // as the first replica to reach each mark held it
 }
 
 func newRecord(members cluster.Members) record {
 	return record{
 		leaders: map[uint64]*Node{}, lists: []cluster.Members{members}, members: members, previous: members,
 		holders: map[replica.Position][]cluster.NodeID{}, switchedAt: map[*process]uint64{}, ledBy: map[uint64]*process{},
-		rightDigests: map[uint64]uint64{},
+		rightDigests: map[uint64]uint64{}, cuts: map[entry.Cut]data{},
 	}
 }
 

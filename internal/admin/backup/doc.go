@@ -2,8 +2,8 @@
 // nodes of a new cluster from one, or gives a running cluster the slots of its lost groups.
 //
 // Each group's file is that group at one point of its log, and holds every
-// write acknowledged before the backup began. Different groups are copied at
-// different moments. The manifest is written last, after every file is synced,
+// write acknowledged before the backup began. From the sixth level those points
+// are one cut of the whole cluster: see cut.go. The manifest is written last, after every file is synced,
 // so a directory that has one is complete. A restore checks every checksum
 // before it creates anything.
 //
@@ -14,5 +14,5 @@
 // Until it is finished, IN-PROGRESS holds a plan and a receipt for each saved group, from
 // which a later run can resume. Such a backup began when its first run did.
 //
-// It imports api, groups, node, storage, kv and cluster.
+// It imports api, groups, node, core, storage, entry, kv, level and cluster.
 package backup

@@ -39,6 +39,12 @@ func (p *progress) groupDone(group int, verb string, bytes int64) {
 	fmt.Fprintf(p.out, "[%d/%d] group %d: %s %d bytes\n", p.done, p.groups, group, verb, bytes)
 }
 
+func (p *progress) expect(groups int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.groups = groups
+}
+
 func (p *progress) anotherRound(slots, groups int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

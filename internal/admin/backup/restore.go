@@ -39,6 +39,7 @@ func Restore(o node.Options, dir string, progress io.Writer) error {
 		fmt.Fprintf(progress, "[%d/%d] group %d: checksum matches\n", i+1, len(needed), p.group)
 	}
 	fmt.Fprintf(progress, "this is %s, begun at %s; every node must be given the same\n", m.founding(), m.begun.Format(time.RFC3339))
+	fmt.Fprintln(progress, m.moments())
 	begun := 0
 	if m.isAsFounded() && m.foundedGroups == config.Groups {
 		return node.Restore(o, m.founding(), func(group cluster.GroupID) (io.ReadCloser, error) {

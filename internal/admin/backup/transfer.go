@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
@@ -19,20 +21,48 @@ const (
 	burstBytes = 256 << 10
 )
 
-// transfer makes one attempt to save a group's file, and reports whether its leader began to send.
-func (t *taking) transfer(ctx context.Context, survey *api.Survey, p *part) (began bool, err error) {
-	g := survey.Group(p.group)
-	leader, err := survey.Cluster.Named(g.Leader)
-	if !g.Led || err != nil {
-		return false, errors.New("no leader answers (see `holdfast doctor`)")
+var errNoLeader = errors.New("no leader answers (see `holdfast doctor`)")
+
+// transfer makes one attempt to save a group's file, and returns the node that began to send it, if any did.
+func (t *taking) transfer(ctx context.Context, survey *api.Survey, c *groupCopy) (sender string, err error) {
+	g := survey.Group(c.group)
+	if t.cut == nil {
+		leader, err := survey.Cluster.Named(g.Leader)
+		if !g.Led || err != nil {
+			return "", errNoLeader
+		}
+		return t.transferFrom(ctx, leader, &c.part)
 	}
+	// The leader is asked first, which spreads the work. After a broken transfer the next node is.
+	holders := t.cut.Holders[c.group]
+	first, failure := max(0, slices.Index(holders, g.Leader))+c.brokenTransfers, errCutLost
+	for i := range holders {
+		holder, err := survey.Cluster.Named(holders[(first+i)%len(holders)])
+		if err != nil || survey.Statuses[holder.Name] == nil {
+			continue
+		}
+		if sender, err = t.transferFrom(ctx, holder, &c.part); sender != "" || errors.Is(err, api.ErrDenied) {
+			return sender, err
+		} else if !api.RefusedWith(err, http.StatusGone) {
+			failure = fmt.Errorf("%s: %w", holder.Name, err)
+		}
+	}
+	return "", failure
+}
+
+func (t *taking) transferFrom(ctx context.Context, from cluster.Node, p *part) (sender string, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	watchdog := time.AfterFunc(stallLimit, func() { cancel(fmt.Errorf("%s sent nothing for %s", leader.Name, stallLimit)) })
+	watchdog := time.AfterFunc(stallLimit, func() { cancel(fmt.Errorf("%s sent nothing for %s", from.Name, stallLimit)) })
 	defer watchdog.Stop()
-	stream, err := t.client.Backup(ctx, leader, p.group)
+	var stream io.ReadCloser
+	if t.cut == nil {
+		stream, err = t.client.Backup(ctx, from, p.group)
+	} else {
+		stream, err = t.client.BackupAt(ctx, from, p.group, t.cut.Cut)
+	}
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	defer stream.Close()
 	arriving := observed{stream, func(bytes int) error {
@@ -42,7 +72,7 @@ func (t *taking) transfer(ctx context.Context, survey *api.Survey, p *part) (beg
 	}}
 	// The manifest's checksum is made here, so only the leader's can show what happened on the way.
 	p.contents, err = saveInspected(p.path(t.dir), arriving, func(stream io.Reader) error { return p.inspect(stream, t.Groups) })
-	return true, err
+	return from.Name, err
 }
 
 // inspect holds a stream against the checksums that its leader made, and describes it.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
@@ -60,6 +61,7 @@ type plan struct {
 type receipt struct {
 	contents
 	Birth cluster.Birth `json:"birth"`
+	Cut   entry.Cut     `json:"cut,omitzero"`
 }
 
 func planPath(dir string) string { return filepath.Join(claimPath(dir), "plan.json") }
@@ -141,9 +143,14 @@ func (u *unfinished) close() {
 	u.lock.Close()
 }
 
+func isResumable(dir string) bool {
+	_, missing := os.Stat(planPath(dir))
+	return missing == nil && checkUnfinished(dir) == nil
+}
+
 // withResumeAdvice adds the next step to an error, if dir holds a backup that can be resumed.
 func withResumeAdvice(err error, dir string) error {
-	if _, missing := os.Stat(planPath(dir)); missing != nil || checkUnfinished(dir) != nil {
+	if !isResumable(dir) {
 		return err
 	}
 	return fmt.Errorf("%w; `holdfast backup --resume` goes on with what is there", err)

@@ -42,6 +42,7 @@ func Verify(ctx context.Context, dir string, out io.Writer) error {
 	if err := errors.Join(failures...); err != nil {
 		return fmt.Errorf("only %d of the %d groups in %s are whole:\n%w", p.done, p.groups, dir, err)
 	}
+	p.say("%s", m.moments())
 	_, err = fmt.Fprintf(out, "done: %s, begun at %s, is whole\n", m.founding(), m.begun.Format(time.RFC3339))
 	return err
 }
