@@ -268,6 +268,17 @@ func TestOnlyABusyFollowerServesReads(t *testing.T) {
 	}
 }
 
+func TestAFewLargeReadsMakeAFollowerBusy(t *testing.T) {
+	c := clusterWithDelay(sim.Options{}, level.Newest, time.Millisecond)
+	mustReply(t, c, c.Node(1), "+OK\r\n", "SET", "k", strings.Repeat("v", 50<<10))
+	if readOften(t, c, c.Node(2), 20, time.Second); readCounters(c.Node(2)).FollowerReads > 0 {
+		t.Error("a follower served 1 MB a second itself")
+	}
+	if readOften(t, c, c.Node(2), 100, time.Second); readCounters(c.Node(2)).FollowerReads < 80 {
+		t.Errorf("of 100 reads that came to 5 MB in a second, a follower served only %d", readCounters(c.Node(2)).FollowerReads)
+	}
+}
+
 // An overloaded leader answers late, and its sockets drop packets. More reads would keep it so.
 func TestAFollowerWithManyReadsKeepsThemFromAStrainedLeader(t *testing.T) {
 	for _, strained := range []bool{false, true} {

@@ -66,10 +66,15 @@ type Call struct {
 	ended   bool
 	holder  *Follower // that sees to it
 	uses    int       // at least as many as the pointers to it
+	counter *load     // that has counted it as a read
 }
 
-// End says that the client has had its answer.
-func (c *Call) End() { c.ended = true }
+// End says that the client has had its answer, of so many bytes.
+func (c *Call) End(bytes int) {
+	if c.ended = true; c.counter != nil {
+		c.counter.counted += bytes / bytesPerRead
+	}
+}
 
 // IsForgotten reports whether no Follower has a pointer to the call or its request.
 func (c *Call) IsForgotten() bool { return c.uses == 0 }
@@ -116,7 +121,10 @@ func (f *Follower) Offer(call *Call, request *kv.Request, ticket uint64, arrived
 	call.offered = true
 	now := f.node.Now()
 	f.load.checkTimed(now, f.node.WidestRoundTrip())
-	busy := !request.Write && request.SuitsFollower() && f.load.countRead(now, f.busyRate)
+	busy := false
+	if !request.Write && request.SuitsFollower() {
+		busy, call.counter = f.load.countRead(now, f.busyRate), &f.load
+	}
 	if !busy || !f.host.Serves(request) || f.load.rests(now, f.replica.Last().Index) || !f.openRound() {
 		f.load.time(call, len(request.Body), arrived)
 		return false

@@ -13,6 +13,8 @@ const (
 	// defaultBusyReads is the rate of reads, a second, from which a follower serves them.
 	// Below it too few share a round to pay for looking at every write's keys.
 	defaultBusyReads = 2000
+	// bytesPerRead is how much of a reply costs the links about as much as a read. Each such part counts as one, in all these rates.
+	bytesPerRead = 2 << 10
 	// heavyReads is the rate from which one follower's reads could overload a leader.
 	heavyReads = 5000
 	// From overwhelmingReads the leader counts as strained without being timed. Timing shows the strain
