@@ -45,6 +45,17 @@ The review would have put the tracker in `dispute`. But `storage` imports that f
 
 A small program did the earlier moving. It type-checks a package, lists what some files use of the rest, and once that list is empty exports and qualifies what the rest uses of them. So the work by hand was only to cut those uses.
 
+## The session
+
+`Session` had 140 methods and 1,320 bytes. It has 108 and 568, and all 100 runs of the simulator's tests of messages, watches and blocking kept their hashes.
+
+| Package | Takes | Its border |
+| --- | --- | --- |
+| `gateway/pubsub` | Topics, listeners, unsubscriptions, attendance and the node's audience | A host of ten methods, and four for memory. A session makes its subscriber at the first command that needs one. |
+| `gateway/compat` | The wording of refusals, notes of watches, orphans, BullMQ's jobs, and the shapes of socket.io and of ioredis's shard connections | Values in, decisions out. Only the watches have a host, of five methods. |
+
+The review also listed `followers` and `patience`. Both stay, since they are rules about the pipeline's queues and tasks, and the first is for clients that name no library. Publishing stays too, since it is a write.
+
 ## What went wrong
 
 - **The log was first made after the directory had been locked,** since its size depends on the disk's. But a read that fails while locking samples the log's files, to tell a bad sector from a bad disk. `TestPassingErrorsInSeveralFilesCostNothing` crashed on that.
@@ -55,7 +66,6 @@ A small program did the earlier moving. It type-checks a package, lists what som
 ## What is left
 
 - `core` still holds topology and the origin. The review gave the origin three methods of a group. By now it also uses the group's guard, clock, level, follower and polls, and the directory's health, slots and outages. A host for all that would be no narrower than the package, so it was not tried. The files of topology use about 110 names from the rest, and the rest as many of theirs.
-- `session` still holds subscriptions and the libraries' special cases.
 - `Store` embeds its `datadir.Directory`, so its callers can reach all of that.
 - The words board, post, look, draft, holder, birth, gate and sick are as they were, and so are the names in the Spin models and in `link`.
 - Groups below level 5 still serve, so their live behaviour stays. The review would raise them at once, but a cluster of 0.4.0 that was never finalized must be able to go back.
