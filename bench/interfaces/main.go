@@ -24,7 +24,7 @@ import (
 var (
 	runs     = flag.Int("runs", 3, "runs of each program under each load")
 	pattern  = flag.String("loads", "", "run only the loads whose names match this")
-	warming  = flag.Duration("warm", 6*time.Second, "how long a load runs before it is timed")
+	warming  = flag.Duration("warm", 10*time.Second, "how long a load runs before it is timed")
 	duration = flag.Duration("time", 4*time.Second, "how long it is timed")
 	port     = flag.Int("port", 17400, "the first of 15 ports that the servers use")
 )
