@@ -111,6 +111,10 @@ The 60 ms leave a fault's first moments as they were. Without them, one seed of 
 
 The price is bytes. Copies rose from 70,000 to 95,000 packets a second, beside 125,000 others.
 
+**A longer target on busy hosts: not shipped.** Half of the gray tail is still loss, and we suspect the 3% of links whose copies are cut for a queue that is really a long turn.
+[This patch](spikes/whole-load/longer-target.patch) adds the hosts' delay to the queue at which copies give way. In four alternating pairs of 20 s, the worst was 477, 92, 180 and 151 at `bebc811b`, and 90, 176, 142 and 112 with it.
+That is within the noise. The simulator's screen also failed two cases on full lines with it, in a run that held another change too.
+
 ## The cliff
 
 In the model, hosts that lose a tenth of their time in pauses never have their rate cut, which a test now demands. One run of `full-rate-stutter` had a worst of 161, against a mark of 150, with no rate cut and 1% of the links' copies.
