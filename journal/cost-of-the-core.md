@@ -22,7 +22,7 @@ A loop with spare time makes more turns, so every build used the same 2.5 cores.
 
 The two that were kept left the run hashes as they were, in 400 and 392 runs.
 
-This is `full-rate` for 20 s on 32 cores, in turn, from `406be544`. The second and third builds also had the guard's change.
+This is `full-rate` for 20 s on 32 cores, in turn, from `406be544`. The second and third builds also had the guard's change, and two others that were not kept and that this load hardly uses.
 
 | Build | Write p99, ms | Worst p99 | µs a request | Cores stolen by the host |
 | --- | --- | --- | --- | --- |
@@ -37,9 +37,9 @@ The tail follows the stolen time more than the build, so these runs show no gain
 These packages took 42 of 155 µs in the first profile. A write passes five replicas, each about three times, and a read two. At 30 cold lines for each pass and 80 ns for a line, that is 11 µs for the mix.
 Those counts are estimates. The kept changes go a sixth of the way there, and our own Raft would go half. The rest needs fewer passes: fewer groups on a node, or longer turns.
 
-## A forwarded read in four packets
+## A forwarded read in four packets (built, and not taken)
 
-A follower that forwarded a read left the leader to ask a majority: six packets and two round trips. It now polls the nearest voter itself while the read travels, by the rule that [slow links](follower-reads.md#why-polled-reads-stay) already used.
+A follower that forwards a read leaves the leader to ask a majority: six packets and two round trips. With [the patch](spikes/cost-of-the-core/four-packet-read.patch) it polls the nearest voter itself while the read travels, by the rule that [slow links](follower-reads.md#why-polled-reads-stay) already use.
 
 - If that voter is later than a round trip and a quarter and 1 ms, the follower asks them all. A silent voter so costs about what the leader's way did, and no state is needed to rest from it.
 - A link that loses over 0.2% is not used, and the leader then confirms the read as before.
@@ -51,6 +51,16 @@ One group at 1,600 requests a second over loopback, with both builds side by sid
 | --- | --- | --- | --- | --- |
 | The leader asks | 664, 684, 677 | 229, 230, 233 | 6.1, 6.1, 6.2 | 1.46, 1.72, 1.37 |
 | The follower polls | 629, 651, 641 | 195, 198, 199 | 5.5, 5.3, 5.5 | 1.16, 1.32, 1.05 |
+
+**Why it is not in the product.** It changes the timing of nearly every simulated run, and no screen with it passed. These failures may be its own:
+
+| Failure | What is known |
+| --- | --- |
+| The ceiling of L1, with 247 refusals against 116 | Over 32 cases the bug showed in 12 with the patch and 17 without. The worst had 147 and 112. |
+| The ceiling of L46, which is 0.3 for case 0 | Six cases gave 0.22 to 0.35 with the patch, and 0.20 to 0.36 without. |
+| Case 11 of `TestLinesTooNarrowForTheLoad`: one request failed with something other than `TRYAGAIN` | It was not traced. A change in the links was in the same screen. |
+
+The first two look like marks that rest on luck. Give them ranges of cases, trace the third, and the patch should be taken: it is the only change here that a fleet of 600 would notice.
 
 ## What was not kept
 
