@@ -29,8 +29,11 @@ The first run of 2 was the first on its machine, whose memory the host had yet t
 
 ## What was built
 
-**Huge pages.** Go has no setting for them, so the node advises one slice of 2 GiB, never touches it, and frees it. Mapping the heap anew as it grows would lose the advice, which is why
+**Huge pages.** Go has no setting for them, so the node advises 2 GiB of slices, never touches them, and frees them. Mapping the heap anew as it grows would lose the advice, which is why
 it cannot be given later. An idle node takes about 15 MB more. It is not done on a machine under 2 GiB, under strict overcommit, or with `GODEBUG=disablethp=1`.
+
+The first form took one slice. Once in 320 starts that began on a page which the heap had used, so Go cleared all of it: the node peaked at 2 GB, and served 2 s late.
+Both it and the ballast are now taken in pieces of 4 MiB.
 
 **Ballast from the start,** a 32nd of the machine's memory up to 320 MiB, in place of 32 MiB that came after a busy second or two and left as the heap grew. It counts for nothing against the heap's budget of 700 MiB,
 which still holds. [An earlier attempt](less-garbage.md) rejected this because 600 idle nodes would each gather that much garbage. So a node now collects by itself once its garbage is ten seconds old and exceeds its live heap.

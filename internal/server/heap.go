@@ -24,6 +24,7 @@ const (
 	ballastShare, maxBallastBytes = 32, 320 << 20
 	// maxHugeBytes bounds the heap that gets huge pages. Go keeps a megabyte of tables for each gigabyte.
 	maxHugeBytes = 2 << 30
+	pieceBytes   = 4 << 20 // see untouched
 	// garbageSeconds is how long the ballast may put a collection off.
 	garbageSeconds = 10
 )
@@ -31,7 +32,7 @@ const (
 // ballast is memory that is never touched, and so costs none. It makes the heap look larger, so that a busy node's is collected
 // every few seconds, and not dozens of times a second. A higher share of garbage would do that too, but would multiply a heap that suddenly grew.
 var (
-	ballast     []byte
+	ballast     [][]byte
 	prepareOnce sync.Once
 )
 
@@ -42,12 +43,22 @@ func prepareHeap(memory int64) {
 			return // the detector touches its own copy of every slice
 		}
 		if !operatorRunsCollector() {
-			ballast = make([]byte, min(memory/ballastShare, maxBallastBytes))
+			ballast = untouched(min(memory/ballastShare, maxBallastBytes))
 		}
 		if memory >= 2*usualMemory { // a huge page may be mostly unused
-			useHugePages(int(min(memory/2, maxHugeBytes)))
+			useHugePages(min(memory/2, maxHugeBytes))
 		}
 	})
+}
+
+// untouched takes memory from the heap in pieces. Go clears the whole of a slice that begins on a page which it has used before.
+func untouched(size int64) [][]byte {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	pieces := make([][]byte, size/pieceBytes)
+	for i := range pieces {
+		pieces[i] = make([]byte, pieceBytes)
+	}
+	return pieces
 }
 
 func operatorRunsCollector() bool { return os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" }
@@ -65,7 +76,7 @@ func fitHeap(ctx context.Context, memory, cacheBytes int64) {
 		return
 	}
 	defer debug.SetGCPercent(usualGarbage)
-	budget, offHeap, weight := int64(heapBudget), int64(0), int64(len(ballast))
+	budget, offHeap, weight := int64(heapBudget), int64(0), int64(len(ballast))*pieceBytes
 	if cacheIsOffHeap() {
 		offHeap = cacheBytes
 		budget -= storage.DefaultCacheBytes // a larger cache comes with more memory

@@ -13,13 +13,15 @@ import (
 // A growing heap otherwise costs the loop thousands of page faults a second. See journal/heap.md.
 //
 // Go has no setting for it. But the heap never unmaps memory, and uses the lowest addresses that are free. So the
-// advice that is given for one large slice, which is never touched, stays for whatever takes its place.
-func useHugePages(size int) {
+// advice that is given for slices that are never touched stays for whatever takes their place.
+func useHugePages(size int64) {
 	mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled") // a system without them has no such file
-	if !bytes.Contains(mode, []byte("[madvise]")) || strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") || !canMap(2*size) {
+	if !bytes.Contains(mode, []byte("[madvise]")) || strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") || !canMap(2*int(size)) {
 		return
 	}
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // a failure costs only time
+	for _, piece := range untouched(size) {
+		_ = unix.Madvise(piece, unix.MADV_HUGEPAGE) // a failure costs only time
+	}
 	debug.FreeOSMemory()
 }
 

@@ -2,4 +2,4 @@
 
 package server
 
-func useHugePages(int) {}
+func useHugePages(int64) {}
