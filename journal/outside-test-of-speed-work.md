@@ -17,7 +17,7 @@ A build that did not read its pages of IDs back was caught in seconds, but only 
 | --- | --- | --- |
 | One narrow link to a minority held a sound majority's writes for up to 2.8 s, and some got `UNKNOWN`. | In 0.4.0 | [L700](bugs/L700-one-narrow-link-slows-a-sound-majority.md), fixed. Nine further tries had a p99 of under 135 ms. |
 | One start in 320 touched all the memory that was advised for huge pages. It took 2 GB and 1.9 s. | New | [Fixed](heap.md). The highest peak in 1,373 further starts was 43 MB. |
-| A leader resigns from a majority whose links lose 30%, if the other links are gray. | In 0.4.0 | [L710](bugs/L710-gray-links-depose-a-lossy-majoritys-leader.md), open |
+| A leader resigns from a majority whose links lose 30%, if the other links are gray. | In 0.4.0 | [L720](bugs/L720-gray-links-depose-a-lossy-majoritys-leader.md), open |
 | A leader with gray links was killed outside a majority whose links took 150 ms and lost 30%. Of 153 writes, 18 got `UNKNOWN`. | Unknown | Seen once, and not in five more tries. It resembles [L7](bugs/L7-late-fall-misses-the-deadline.md). |
 | `doctor` is silent about an abandoned backup's cut, and no command releases it. A resumed backup miscounted its groups. | New | The count is fixed. |
 

@@ -1,4 +1,4 @@
-# L710. Gray links depose the leader of a lossy majority
+# L720. Gray links depose the leader of a lossy majority
 
 **State:** open, and not traced. No test shows it.
 
