@@ -13,14 +13,18 @@ func (n *Node) ThawedSince(reading time.Duration) bool { return reading <= n.tha
 func (n *Node) SteppedSince(reading time.Duration) bool { return reading < n.steppedAt }
 
 // noteThaw takes the peer's next heartbeat. The last one echoed a time of this node's, and the peer
-// has counted how long ago that was. An echo from before the last thaw would only show that one again.
+// has counted how long ago that was. Until it echoes another, only what it counts beyond the last freeze shows a new one.
 func (p *Peer) noteThaw(next Heartbeat) {
 	n, last := p.node, &p.heard
 	between, noise := next.Stamp-last.Stamp, n.Timing.Heartbeat
-	ranOn := LessDrift(last.Held+between) > n.now-last.Echo+noise
-	bothLeapt := n.steppedAt > last.Echo && time.Duration(next.Wall-last.Wall)*time.Microsecond > between+noise
-	if !n.ThawedSince(last.Echo) && (ranOn || bothLeapt) {
-		n.thawedAt = n.now
+	missed := LessDrift(last.Held+between) - (n.now - last.Echo)
+	ranOn := missed > p.shownMissing+noise
+	bothLeapt := n.steppedAt > max(last.Echo, n.thawedAt) && time.Duration(next.Wall-last.Wall)*time.Microsecond > between+noise
+	if last.Echo != 0 && (ranOn || bothLeapt) {
+		n.thawedAt, p.shownMissing = n.now, max(p.shownMissing, missed)
+	}
+	if next.Echo != last.Echo {
+		p.shownMissing = 0
 	}
 }
 
