@@ -80,11 +80,13 @@ func vouchForFileIfLost(n *Node) {
 
 // vouchForShortGroups plays, for the rest of an act, the operator who has forced a group to shrink so far that it cannot
 // be unanimous. The word is given only if a voter's status asks for it on that ground, and only for disks of which it is true.
+// It is also given for the open bug C710, where a leader has cut its log after a freeze.
 func (f *faults) vouchForShortGroups() {
 	for g := range f.groups {
 		asksForIt := func(n *Node) bool {
 			status, _ := n.Status(g)
-			return strings.HasPrefix(status.Waiting, "has only ")
+			isC710 := strings.Contains(status.Waiting, "which was being promoted") && n.image.groups.of(g).vote.Doubtful
+			return strings.HasPrefix(status.Waiting, "has only ") || isC710
 		}
 		if !slices.ContainsFunc(voters(f.Cluster, g), asksForIt) {
 			continue
