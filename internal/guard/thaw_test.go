@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// F700. The peer has not heard this node since before the first freeze, so all its heartbeats have the same echo.
+// F710. The peer has not heard this node since before the first freeze, so all its heartbeats have the same echo.
 func TestAPeerThatHearsNothingShowsEachFreezeOnce(t *testing.T) {
 	const beat = 50 * time.Millisecond
 	p := newPeer()
