@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -188,4 +189,37 @@ func TestASlewOfAllClocksLetsNoFastLeaderShortenATTL(t *testing.T) {
 		c.Run(time.Millisecond)
 	}
 	l.expectEnd(20 * time.Millisecond)
+}
+
+// K710. Links that were always slow cost a round trip, and one and a half more in a failover. A rise in delay is counted on top of each.
+func TestARiseInDelayMakesNoTTLLaterThanOnLinksThatWereAlwaysSlow(t *testing.T) {
+	const trip, ttl = 500 * time.Millisecond, 6 * time.Second
+	for fails, allowed := range map[bool]time.Duration{false: trip, true: 5 * trip / 2} {
+		c := steadyCluster(sim.Options{Grain: time.Millisecond})
+		c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Link{Delay: trip / 2} })
+		c.Run(sim.SettleWithin)
+		l := takeLock(t, c, c.Leader(0), ttl)
+		if fails {
+			c.Leader(0).PowerOff()
+		}
+		c.Run(l.due - trip - c.Now())
+		var reads []*sim.Call
+		for ; c.Now() < l.due+4*trip; c.Run(10 * time.Millisecond) {
+			reads = append(reads, c.Leader(0).Submit("EXISTS", "{l}key"))
+		}
+		c.Run(sim.AnswerWithin)
+		var late time.Duration
+		for _, read := range reads {
+			if read.Reply == ":1\r\n" {
+				late = max(late, read.EndedAt-l.due)
+			} else if read.EndedAt < l.due {
+				t.Fatalf("a read got %q before the key was due", read.Reply)
+			}
+		}
+		var symptom error
+		if late > allowed+50*time.Millisecond {
+			symptom = knownbug.UpTo(allowed+trip, late, fmt.Errorf("the key was there %v late, where %v is allowed", late, allowed))
+		}
+		knownbug.Expect(t, "K710", symptom)
+	}
 }
