@@ -19,8 +19,10 @@ func TestATripThatIsLostOrSwappedMakesTheHistoryWrong(t *testing.T) {
 		s := newStore(t, (*store).apply)
 		for trip, value := range c.values {
 			set, _ := kv.Prepare([][]byte{[]byte("SET"), trips.AppendKey(nil, int64(trip)), trips.AppendValue(nil, value)})
+			s.mu.Lock()
 			s.calls++
 			s.apply(&set)
+			s.mu.Unlock()
 		}
 		if _, dir := play(t, s, "", w, brisk); judge(t, dir).Verdict != c.want {
 			t.Errorf("%s: %+v", name, judge(t, dir))
