@@ -22,9 +22,9 @@ import (
 var smallTail = []mutant.Edit{{File: "internal/node/node.go", Old: "TailBytes: logBytes / tailShare", New: "TailBytes: 1 << 20"}}
 
 const (
-	// The load writes 3 MiB a second, and the line to the returning node carries 7. So it takes
-	// about seven seconds to catch up, which is long enough to be seen.
-	missedBytes       = 32 << 20
+	// The load writes 3 MiB a second, and the line to the returning node carries 7. So it takes about 16 s to catch up,
+	// which outlasts even a doctor that watches a suspect link for six.
+	missedBytes       = 64 << 20
 	returningLineMbit = 60
 )
 
@@ -80,7 +80,7 @@ func catchUpFromTheArchive(t *testing.T, binary string, restartLeader bool) {
 		operate(t, c, "move-leader", "0", leader.Name)
 	}
 	awaitArchive(t, leader, missedBytes)
-	if held := nodeStatus(t, leader).LogMemory.Bytes; held == 0 || held > missedBytes/2 {
+	if held := nodeStatus(t, leader).LogMemory.Bytes; held == 0 || held > missedBytes/4 {
 		t.Fatalf("the leader holds %d bytes of log in memory", held)
 	}
 	_, err = c.Inject(t.Context(), linkFault("all", away.Name, proxy.Condition{Mbits: returningLineMbit}))
