@@ -152,3 +152,25 @@ The quiet group sent 4.4 to 7.1 packets a request, against 5.1 to 8.7, with a wr
 ## Not repeated
 
 The sweep of narrow lines, the soak, the cost of idle nodes, `full-rate-kill`, and the referee's other scenarios. [The earlier pages](results-before-0.4.0/README.md) have their last figures and charts.
+
+## Large loads on one machine, as the manual gave them
+
+`holdfast-lab run SCENARIO --duration 8s` runs these in [the lab](../docs/lab.md), and checks every answer. `full-rate` sends
+190,000 requests a second to 120 groups on 15 nodes, and `full-rate-gray` adds 30% loss and a cut. `hot-city` sends its
+load to one of eight groups on five nodes. This release took turns with `3f89889`. In these runs it
+failed no request, and no leader changed.
+
+| Load | Worst p99, ms | `3f89889` | Floor | Aim | CPU | `3f89889` | Floor | Aim |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `full-rate` | **296, 161, 124** | 2,317, 751, 1,711 | 4 | 25 | **91, 94, 93** | 96, 99, 99 | 45 | 50 |
+| `full-rate-gray` | **1,134, 1,711, 1,109** | failed, failed, failed | 6 | 40 | **93, 94, 97** | 95, 99, 99 | 45 | 50 |
+| `hot-city` at 200,000 | **145, 188, 228** | failed, 3,897, failed | 4 | 25 | 68, 71, 69 | 72, 74, 75 | | |
+| `hot-city` at 100,000 | **35**, 24, **57** | 29, 33, 36 | 4 | 25 | 92, 98, 100 | 134, 132, 132 | | |
+
+The nodes and the lab keep 25 of the 32 cores busy in `full-rate`, so its tail also depends on the machine's other
+tenants. They took up to 3% of the time, and 8% in the first runs of `3f89889`. In runs this short, the worst waits
+come as a load or a fault begins. `hot-city` at 200,000 waits longest in its first 1.5 s, while a zone's clients move from
+the leader to a follower. After that, the p99 of each quarter second is 17 to 50 ms. At 100,000 the hot group's own p99 is
+16 to 24 ms, against 31 to 40 for `3f89889`.
+The journal has [the commands and the causes](surges.md), and
+[what the floor of CPU consists of](starved-turns.md).
