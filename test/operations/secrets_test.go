@@ -26,6 +26,7 @@ import (
 	"github.com/tarrow/holdfast/client"
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 	"github.com/tarrow/holdfast/internal/lab/proxy"
@@ -78,10 +79,14 @@ func startStrictLoad(t *testing.T, nodes []*lab.Node, options redis.Options) (st
 	var stopping atomic.Bool
 	var working, begun sync.WaitGroup
 	var writes atomic.Int64
-	for _, n := range slices.Repeat(nodes, 3) {
+	targets := slices.Repeat(nodes, 3)
+	for i, n := range targets {
 		own := options
 		own.Addr, own.MaxRetries, own.PoolSize = n.Client, -1, 1
 		connection, key := redis.NewClient(&own), rand.Text()
+		for cluster.Slot([]byte(key))*len(targets)/cluster.Slots != i { // keys that fell in one group would rightly be called hot
+			key = rand.Text()
+		}
 		begun.Add(1)
 		working.Go(func() {
 			defer connection.Close()
