@@ -35,4 +35,4 @@ A sweep took five to ten minutes, so the changes that waited were swept together
 A model tested on real processes throughout ([its page](outside-test-of-speed-work.md)), and read most changed tests. It judged four to be weaker ([test-changes](test-changes.md)). The gateway's three rewritten tests, those of the ballast, and the longer absence of T710 have had no second reader.
 The tests of the ballast were rewritten for its new design. `.ci/run full` was not run.
 
-On a loaded machine, `TestDoctorNamesEachFault/loss` once named one link in place of a zone. That is not traced. The keys of [T711](bugs/T711-random-keys-make-a-hot-group.md) have had no second reader either.
+On a loaded machine, `TestDoctorNamesEachFault/loss` once named one link in place of a zone. That is [O870](bugs/O870-a-stutter-hides-lossy-links.md). These tests, and the keys of T711, were [read later](test-changes.md#a-second-reading-of-the-speed-works-last-changes).

@@ -1,11 +1,13 @@
 package doctor
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/bubble"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/link"
 )
 
@@ -36,4 +38,21 @@ func TestALinkIsFullOnlyIfItOutlastsAStutter(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStutterAtTheLastLookHidesNoLoss(t *testing.T) {
+	look := func(stutters bool) *api.Survey {
+		w := newWorld(5, 1)
+		w.harm("a", "b", link.Direction{Loss: 0.3}, 0)
+		if stutters {
+			w.harm("n3", "b", link.Direction{Loss: 0.3, Full: true, Queue: 23 * time.Millisecond}, 0)
+			w.harm("n0", "n4", link.Direction{Loss: 0.3, Full: true, Queue: 23 * time.Millisecond}, 0)
+		}
+		return w.survey()
+	}
+	var symptom error
+	if got := texts(lasting([]*api.Survey{look(false), look(false), look(true)})); got != "zone a to zone b loses 30%" {
+		symptom = fmt.Errorf("doctor said %q", got)
+	}
+	knownbug.Expect(t, "O870", symptom)
 }
