@@ -59,6 +59,7 @@ type Options struct {
 	Moves       Moves
 	Measures    Measures
 	ClientStats func() gateway.Stats
+	Clients     Clients
 	// TakeRestoreStep is that of a *node.Node.
 	TakeRestoreStep func(encoded []byte) ([]byte, error)
 	// Keys returns the cluster keys, one of which a node that joins must have.
@@ -114,6 +115,8 @@ func NewHandler(o Options) http.Handler {
 	mux.HandleFunc("POST /compare", auth.Require(auth.Backup, h.compare))
 	mux.HandleFunc("GET /keys", auth.Require(auth.Scan, h.notableKeys))
 	mux.HandleFunc("GET /load", auth.Require(auth.Operate, h.slotFigures))
+	mux.HandleFunc("GET /clients", auth.Require(auth.Operate, h.usage))
+	mux.HandleFunc("GET /slowlog", auth.Require(auth.Read|auth.Scan, h.slowCommands))
 	mux.HandleFunc("GET /users", auth.Require(auth.Operate, h.users))
 	mux.HandleFunc("GET /debug/pprof/", auth.Require(auth.Operate, pprof.Index))
 	mux.HandleFunc("GET /debug/pprof/profile", auth.Require(auth.Operate, pprof.Profile))

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/tarrow/holdfast/internal/gateway"
+	"github.com/tarrow/holdfast/internal/gateway/slowlog"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
@@ -20,6 +22,18 @@ func (h *handler) notableKeys(w http.ResponseWriter, _ *http.Request) {
 
 func (h *handler) slotFigures(w http.ResponseWriter, r *http.Request) {
 	writePrivately(w, h.Measures.SlotFigures(r.URL.Query().Get("recent") == "true"))
+}
+
+// Clients is the same for a *gateway.Gateway.
+type Clients interface {
+	Usage() gateway.Usage
+	SlowCommands() []slowlog.Entry
+}
+
+func (h *handler) usage(w http.ResponseWriter, _ *http.Request) { writePrivately(w, h.Clients.Usage()) }
+
+func (h *handler) slowCommands(w http.ResponseWriter, _ *http.Request) {
+	writePrivately(w, h.Clients.SlowCommands())
 }
 
 func writePrivately(w http.ResponseWriter, report any) {

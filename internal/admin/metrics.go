@@ -130,6 +130,7 @@ func (s scrape) clients(status *api.Status) {
 	s.counter("client_connections_rejected_total", "Connections refused for being too many.", clients.Rejected)
 	s.counter("client_connections_delayed_total", "Connections kept waiting, for up to 0.7 s, while other clients gave up on late requests.", clients.Delayed)
 	s.counter("client_connections_evicted_total", "Connections closed for stalling, or to make room.", clients.Evicted)
+	s.gauge("held_back_commands_per_second", "Commands that have lately waited for their user's fair share.", clients.Recent.HeldBack)
 	for word, count := range clients.Replies {
 		s.with("result", word).counter("replies_total", "Replies to clients, by an error's first word, or OK.", count)
 	}

@@ -24,6 +24,7 @@ type gateKey struct {
 	group cluster.GroupID
 	write bool
 	rank  Rank
+	user  uint16 // see share.go
 }
 
 type gates struct {
@@ -35,12 +36,13 @@ type gates struct {
 }
 
 type gate struct {
-	underWay, limit int
+	underWay, limit int           // of weights
 	waiting         []*Request    // oldest first, with some that wait no longer
 	quickest        time.Duration // of its answers, which is what slow links and disks take with no queue
 	// The present run of endings. A pause of MaxWait begins another.
 	movingSince, movedAt time.Duration
 	lateAt               time.Duration // when a request was last late, or shed
+	share                *share        // nil unless it is a user's
 }
 
 // passage is a request's part of this.
@@ -53,7 +55,7 @@ type passage struct {
 // admit reports whether a request may be sent.
 func (s *gates) admit(r *Request, g cluster.GroupID, crowded bool) bool {
 	if r.gate == nil && crowded {
-		if r.gate = s.gateOf(r, g); r.gate.underWay < r.gate.limit {
+		if r.gate = s.gateOf(r, g); r.gate.underWay < s.room(r.gate) {
 			s.pass(r)
 		} else {
 			r.gate.waiting, r.queued = append(r.gate.waiting, r), true
@@ -63,16 +65,20 @@ func (s *gates) admit(r *Request, g cluster.GroupID, crowded bool) bool {
 }
 
 func (s *gates) gateOf(r *Request, group cluster.GroupID) *gate {
-	key := gateKey{group, r.Write, r.Rank}
+	key := gateKey{group, r.Write, r.Rank, r.User}
 	g := s.byKey[key]
 	if g == nil {
-		// On slow links there is no time to learn that more would pass.
-		slowness := int(s.node.WidestRoundTrip() / (MaxWait / 4))
-		g = &gate{limit: Crowd * (1 + slowness), quickest: cmp.Or(*s.usual(r), Deadline)}
+		g = &gate{limit: firstLimit(s.node.WidestRoundTrip()), quickest: cmp.Or(*s.usual(r), Deadline)}
+		if r.User != 0 {
+			g.share, g.quickest = new(share), 0
+		}
 		s.byKey[key] = g
 	}
 	return g
 }
+
+// firstLimit allows for slow links, on which there is no time to learn that more would pass.
+func firstLimit(roundTrip time.Duration) int { return Crowd * (1 + int(roundTrip/(MaxWait/4))) }
 
 func (s *gates) usual(r *Request) *time.Duration {
 	if r.Write {
@@ -86,7 +92,9 @@ func (s *gates) leastLimit() int { return max(leastGate, Crowd/4/len(s.byKey)) }
 
 func (s *gates) pass(r *Request) {
 	r.passedAt = s.node.Now()
-	r.gate.underWay++
+	if r.gate.underWay += r.Weight; r.gate.share != nil && r.gate.underWay > r.gate.limit/2 {
+		r.gate.share.filled = true
+	}
 	r.amongFew = r.gate.limit <= s.leastLimit()
 }
 
@@ -105,28 +113,38 @@ func (s *gates) leave(r *Request, ending Ending) {
 	if now-g.movedAt > MaxWait {
 		g.movingSince = now
 	}
-	g.underWay, g.movedAt = g.underWay-1, now
+	g.underWay, g.movedAt = g.underWay-r.Weight, now
+	if g.share == nil {
+		s.moveLimit(g, now-passedAt, amongFew, ending)
+	} else if ending == WasShed {
+		g.limit, g.lateAt = max(g.limit-r.Weight, leastGate), now
+	} else if ending == Answered && passedAt >= g.share.roundFrom {
+		s.endRound(g, max(now-passedAt, time.Microsecond), r.Weight)
+	}
+	s.refill(g)
+}
+
+func (s *gates) moveLimit(g *gate, took time.Duration, amongFew bool, ending Ending) {
 	if ending == Answered {
-		g.quickest = min(g.quickest, now-passedAt)
+		g.quickest = min(g.quickest, took)
 	}
 	// The quickest waited for no sync to end before its own began. Others must.
-	late := now-passedAt > max(g.quickest*3/2, 2*s.node.WidestRoundTrip())+MaxWait/2
+	late := took > max(g.quickest*3/2, 2*s.node.WidestRoundTrip())+MaxWait/2
 	if late && amongFew && ending == Answered {
-		g.quickest = now - passedAt // a link or a disk has become slower
+		g.quickest = took // a link or a disk has become slower
 	}
 	if late || ending == WasShed {
-		g.limit, g.lateAt = max(g.limit-1, s.leastLimit()), now
+		g.limit, g.lateAt = max(g.limit-1, s.leastLimit()), s.node.Now()
 	} else if len(g.waiting) > 0 {
 		g.limit++
 	}
-	s.refill(g)
 }
 
 func (s *gates) refill(g *gate) {
 	for ; len(g.waiting) > 0; g.waiting[0], g.waiting = nil, g.waiting[1:] {
 		switch r := g.waiting[0]; {
 		case r.gate != g || r.passedAt != 0:
-		case g.underWay >= g.limit:
+		case g.underWay >= s.room(g):
 			return
 		default:
 			s.pass(r)
@@ -137,5 +155,8 @@ func (s *gates) refill(g *gate) {
 
 // tick forgets the gates that are not in use, and so what they have learned.
 func (s *gates) tick() {
-	maps.DeleteFunc(s.byKey, func(_ gateKey, g *gate) bool { return g.underWay == 0 && s.node.Now()-g.movedAt > MaxWait })
+	maps.DeleteFunc(s.byKey, func(_ gateKey, g *gate) bool {
+		idle := s.node.Now() - g.movedAt
+		return g.underWay == 0 && idle > MaxWait && (g.share == nil || idle > shareKeptFor)
+	})
 }

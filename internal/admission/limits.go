@@ -24,6 +24,7 @@ type Limits struct {
 	window window
 	gates  gates
 	held   int
+	heldOf []int // by user
 	writes heldWrites
 	// refusals is the budget for them, counted in answers.
 	refusals int
@@ -34,7 +35,9 @@ type Request struct {
 	Ticket  uint64 // the origin's name for it
 	Write   bool
 	Rank    Rank
-	Size    int // of its body
+	User    uint16 // as in kv.Request
+	Weight  int    // at a gate. It is 1 unless there is a User
+	Size    int    // of its body
 	Arrived time.Duration
 
 	passage
@@ -50,8 +53,8 @@ func (r *Request) IsLarge() bool { return r.inWindow }
 // IsForgotten reports whether Limits has no pointer to a request that has ended.
 func (r *Request) IsForgotten() bool { return !r.queued }
 
-// CameInCrowd reports whether the request has been to a gate.
-func (r *Request) CameInCrowd() bool { return r.gate != nil }
+// CameInCrowd reports whether the request has been to a gate, other than straight through its user's.
+func (r *Request) CameInCrowd() bool { return r.gate != nil && (r.User == 0 || r.queued) }
 
 // Verdict is what is to be done with a request for now.
 type Verdict uint8
@@ -76,9 +79,18 @@ func NewLimits(node *guard.Node, roundTrip func() time.Duration) Limits {
 	return Limits{node: node, window: newWindow(node, roundTrip), gates: gates{node: node, byKey: map[gateKey]*gate{}}}
 }
 
+// IsFull reports whether a user's new request must be refused at once. One user's flood leaves room for the others.
+func (l *Limits) IsFull(user uint16) bool {
+	return l.held >= MaxHeld && (user == 0 || l.held >= 2*MaxHeld || int(user) < len(l.heldOf) && l.heldOf[user] > Crowd)
+}
+
 // Hold takes a request that has arrived.
 func (l *Limits) Hold(r *Request) {
+	for int(r.User) >= len(l.heldOf) {
+		l.heldOf = append(l.heldOf, 0)
+	}
 	l.held++
+	l.heldOf[r.User]++
 	l.writes.add(r, 1)
 }
 
@@ -88,8 +100,8 @@ func (l *Limits) Decide(r *Request, g cluster.GroupID, age time.Duration, firstA
 	switch {
 	case !l.window.admit(r, g):
 		hopeless = l.window.isStuck(g)
-	case !l.gates.admit(r, g, firstAttempt && l.held > Crowd):
-		hopeless = r.gate.waited(r) >= RefuseAfter
+	case !l.gates.admit(r, g, firstAttempt && (l.held > Crowd || r.User != 0)):
+		hopeless = r.gate.waited(r) >= RefuseAfter && (r.User == 0 || l.heldOf[r.User] > Crowd && r.gate.share.veryLateBy == 0)
 	default:
 		return Admit
 	}
@@ -110,6 +122,7 @@ func (l *Limits) Reroute(r *Request, from cluster.GroupID) bool {
 // End takes a request that is held no longer, and reports whether that has made room for deferred ones.
 func (l *Limits) End(r *Request, g cluster.GroupID, ending Ending) bool {
 	l.held--
+	l.heldOf[r.User]--
 	l.writes.add(r, -1)
 	invariant.Check(l.held > 0 || l.writes == heldWrites{}, "the origin counts bytes for requests that it no longer holds")
 	l.gates.leave(r, ending)

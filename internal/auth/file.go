@@ -52,12 +52,14 @@ func ParsePassword(text []byte) (string, error) {
 type User struct {
 	Rights    Rights
 	Passwords []Hash
+	Rate      int // as in Grant
 }
 
 type userEntry struct {
 	Name      string   `toml:"name"`
 	Rights    []string `toml:"rights"`
 	Passwords []string `toml:"passwords"`
+	Rate      *int     `toml:"rate"`
 }
 
 // validName leaves out the colon, which ends a name in HTTP's basic authentication.
@@ -105,6 +107,11 @@ func (e userEntry) parse() (user User, err error) {
 		}
 		user.Passwords = append(user.Passwords, hash)
 	}
+	if e.Rate != nil {
+		if user.Rate = *e.Rate; user.Rate < 1 {
+			return User{}, errors.New("give rate as at least 1 command a second, or leave it out")
+		}
+	}
 	user.Rights, err = parseRights(e.Rights)
 	return user, err
 }
@@ -119,5 +126,5 @@ func describeSyntax(err error) error {
 	} else {
 		return err
 	}
-	return fmt.Errorf(`line %d is not one of [[user]], name = "...", rights = [...] and passwords = [...]`, line)
+	return fmt.Errorf(`line %d is not one of [[user]], name = "...", rights = [...], passwords = [...] and rate = N`, line)
 }

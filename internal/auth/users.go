@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,7 +23,7 @@ const DefaultUser = "default"
 // password is listed, so a connection can keep it and see every later change.
 type Credential struct {
 	login
-	rights  atomic.Uint32
+	grant   atomic.Pointer[Grant]
 	revoked context.Context
 	revoke  context.CancelFunc
 
@@ -35,9 +36,9 @@ type login struct {
 	hash Hash
 }
 
-func newCredential(l login, rights Rights) *Credential {
+func newCredential(l login, grant *Grant) *Credential {
 	c := &Credential{login: l}
-	c.rights.Store(uint32(rights))
+	c.grant.Store(grant)
 	c.revoked, c.revoke = context.WithCancel(context.Background())
 	return c
 }
@@ -46,7 +47,10 @@ func newCredential(l login, rights Rights) *Credential {
 func (c *Credential) User() string { return c.user }
 
 // Rights returns what the user may do now. A revoked credential has no rights.
-func (c *Credential) Rights() Rights { return Rights(c.rights.Load()) }
+func (c *Credential) Rights() Rights { return c.grant.Load().Rights }
+
+// Grant is Rights, with all else that the users file now says of the user.
+func (c *Credential) Grant() *Grant { return c.grant.Load() }
 
 // Revoked reports whether the password has been removed.
 func (c *Credential) Revoked() bool { return c.revoked.Err() != nil }
@@ -63,6 +67,7 @@ type Users struct {
 	mu       sync.Mutex // orders changes
 	password *Hash      // from the password file
 	listed   map[string]User
+	accounts map[string]*Account // of every user that the node has ever had
 }
 
 // table is what logins are checked against. It is replaced, and never changed.
@@ -74,7 +79,24 @@ type table struct {
 
 // NewUsers returns a Users that lets anyone in, until it is given a password or users.
 func NewUsers(logger *slog.Logger) *Users {
-	return &Users{wrong: wrongPasswords{logger: logger}, anyone: newCredential(login{user: DefaultUser}, AllRights)}
+	u := &Users{wrong: wrongPasswords{logger: logger}, accounts: map[string]*Account{}}
+	u.anyone = newCredential(login{user: DefaultUser}, &Grant{Rights: AllRights, Account: u.account(DefaultUser)})
+	return u
+}
+
+// account gives the same number to several users only after 65,535 of them, which then share one share.
+func (u *Users) account(name string) *Account {
+	if u.accounts[name] == nil {
+		u.accounts[name] = &Account{number: uint16(len(u.accounts)%math.MaxUint16 + 1)}
+	}
+	return u.accounts[name]
+}
+
+// Accounts returns those of all the users that the node has had, by name.
+func (u *Users) Accounts() map[string]*Account {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return maps.Clone(u.accounts)
 }
 
 // WithPassword returns a Users that has one password, or none if that is empty, and logs nothing.
@@ -104,13 +126,9 @@ func (u *Users) SetUsers(users map[string]User) {
 	u.rebuild()
 }
 
-func (u *Users) rightsByLogin() map[login]Rights {
-	rights := map[login]Rights{}
-	for name, user := range u.listed {
-		for _, hash := range user.Passwords {
-			rights[login{name, hash}] = user.Rights
-		}
-	}
+func (u *Users) grantsByLogin() map[login]*Grant {
+	users := map[string]User{}
+	maps.Copy(users, u.listed)
 	if u.password != nil {
 		user, isListed := u.listed[DefaultUser]
 		if u.listed == nil {
@@ -118,32 +136,50 @@ func (u *Users) rightsByLogin() map[login]Rights {
 		} else if !isListed {
 			user.Rights = Read | Write
 		}
-		rights[login{DefaultUser, *u.password}] = user.Rights
+		user.Passwords = append(slices.Clip(user.Passwords), *u.password)
+		users[DefaultUser] = user
 	}
-	return rights
+	readers := 0
+	for _, user := range users {
+		if user.Rights.Has(Read) && len(user.Passwords) > 0 {
+			readers++
+		}
+	}
+	grants := map[login]*Grant{}
+	for _, name := range slices.Sorted(maps.Keys(users)) {
+		user := users[name]
+		grant := &Grant{Rights: user.Rights, Rate: user.Rate, Account: u.account(name)}
+		if readers > 1 {
+			grant.Number = grant.number
+		}
+		for _, hash := range user.Passwords {
+			grants[login{name, hash}] = grant
+		}
+	}
+	return grants
 }
 
 func (u *Users) rebuild() {
 	old := cmp.Or(u.table.Load(), &table{})
 	next := &table{credentials: map[login]*Credential{}, listed: u.listed}
-	for l, rights := range u.rightsByLogin() {
+	for l, grant := range u.grantsByLogin() {
 		if kept := old.credentials[l]; kept != nil {
-			kept.rights.Store(uint32(rights))
+			kept.grant.Store(grant)
 			next.credentials[l] = kept
 		} else {
-			next.credentials[l] = newCredential(l, rights)
+			next.credentials[l] = newCredential(l, grant)
 		}
 	}
 	digest := sha256.New()
 	for _, c := range next.sorted() {
-		fmt.Fprintln(digest, c.user, c.hash, c.Rights())
+		fmt.Fprintln(digest, c.user, c.hash, c.Grant())
 	}
 	next.digest = digest.Sum(nil)
 	u.table.Store(next)
 	for l, c := range old.credentials {
 		if next.credentials[l] == nil {
 			c.revoke()
-			c.rights.Store(0)
+			c.grant.Store(&Grant{Account: c.Grant().Account})
 		}
 	}
 }
@@ -208,7 +244,7 @@ func (u *Users) Usage() []Usage {
 	const shown = len(hashPrefix) + 8
 	usage := []Usage{}
 	for _, c := range cmp.Or(u.table.Load(), &table{}).sorted() {
-		usage = append(usage, Usage{c.user, c.hash.String()[:shown], c.Rights().String(), c.logins.Load(), c.connections.Load()})
+		usage = append(usage, Usage{c.user, c.hash.String()[:shown], c.Grant().String(), c.logins.Load(), c.connections.Load()})
 	}
 	return usage
 }

@@ -26,6 +26,7 @@ type Commands struct {
 	Status  statusCommand  `cmd:"" group:"Look at a cluster" help:"Show nodes, groups, leaders and lag."`
 	Doctor  doctorCommand  `cmd:"" group:"Look at a cluster" help:"Say in plain words what is wrong, if anything is."`
 	History historyCommand `cmd:"" group:"Look at a cluster" help:"List changes of leader, each with its reason and evidence."`
+	Slowlog slowlogCommand `cmd:"" group:"Look at a cluster" help:"List all nodes' latest slow commands, and where each spent its time."`
 	Nodes   nodesCommand   `cmd:"" group:"Look at a cluster" help:"Print a cluster file that lists every node at its present addresses."`
 	Slots   slotsCommand   `cmd:"" group:"Look at a cluster" help:"Show each group's slots, and the moves that are open."`
 	Compare compareCommand `cmd:"" group:"Look at a cluster" help:"Compare the data of each group's replicas, and show any differences."`

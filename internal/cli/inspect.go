@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -20,18 +21,24 @@ type statusCommand struct {
 	Groups bool `help:"List every group, and not only the busiest and those that need attention."`
 	// Keys shows what is behind a hot or a large group. It is off because the names of keys may be private;
 	// give it with the password of a user who may scan. See journal/seeing-load.md.
-	Keys         bool   `help:"Also list the hottest and the largest keys. It needs --password-file, and the right to scan."`
-	PasswordFile string `env:"HOLDFAST_PASSWORD_FILE" placeholder:"FILE" help:"For --keys: holds the nodes' password, or the password of --user."`
-	User         string `default:"default" env:"HOLDFAST_USER" placeholder:"NAME" help:"For --keys: a user of the nodes' users file."`
-	JSON         bool   `name:"json" help:"Print JSON, with every node and group."`
+	Keys    bool `help:"Also list the hottest and the largest keys. It needs --password-file, and the right to scan."`
+	Clients bool `help:"Also list the busiest users and clients. It needs --password-file, and the right to operate."`
+	optionalLogin
+	JSON bool `name:"json" help:"Print JSON, with every node and group."`
+}
+
+// optionalLogin is for the commands that show private names only to those who have the right.
+type optionalLogin struct {
+	PasswordFile string `env:"HOLDFAST_PASSWORD_FILE" placeholder:"FILE" help:"To see private names: holds the nodes' password, or the password of --user."`
+	User         string `default:"default" env:"HOLDFAST_USER" placeholder:"NAME" help:"To see private names: a user of the nodes' users file."`
 }
 
 func (c *statusCommand) connect() (*cluster.Config, *api.Client, error) {
 	switch {
-	case !c.Keys:
+	case !c.Keys && !c.Clients:
 		return c.inspect()
 	case c.PasswordFile == "":
-		return nil, nil, errors.New("give --password-file with --keys, since the names of keys may be private")
+		return nil, nil, errors.New("give --password-file with --keys or --clients, since the names of keys and users may be private")
 	}
 	return privilegedFlags{c.clusterFlags, c.PasswordFile, c.User}.connect()
 }
@@ -49,6 +56,12 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	if c.Clients {
+		usage, err := client.Usage(ctx, config.Nodes)
+		if summary.Usage = &usage; err != nil {
+			return err
+		}
+	}
 	if c.JSON {
 		err = printJSON(summary)
 	} else {
@@ -62,6 +75,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 
 type doctorCommand struct {
 	clusterFlags
+	optionalLogin
 	JSON  bool `name:"json" help:"Print the findings as JSON."`
 	Lines bool `help:"Also print the state and the traffic of each line between zones. With --json, print only those."`
 }
@@ -79,6 +93,9 @@ func (c *doctorCommand) Run(ctx context.Context) error {
 	findings, lines := doctor.Examine(ctx, client, config)
 	if ctx.Err() != nil {
 		return errors.New("interrupted")
+	}
+	if password, err := api.ReadPassword(c.PasswordFile); err == nil {
+		doctor.NameFloods(ctx, client.As(c.User, password), config, findings)
 	}
 	if err = c.print(findings, lines); err == nil && len(findings) > 0 {
 		os.Exit(1)
@@ -134,6 +151,30 @@ func (c *historyCommand) Run(ctx context.Context) error {
 		return printJSON(events)
 	}
 	return overview.PrintHistory(os.Stdout, events)
+}
+
+type slowlogCommand struct {
+	privilegedFlags
+	Count uint `default:"40" placeholder:"N" help:"How many to show (default ${default})."`
+	JSON  bool `name:"json" help:"Print JSON, with times in nanoseconds."`
+}
+
+func (c *slowlogCommand) Run(ctx context.Context) error {
+	config, client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	entries, unreachable, err := client.SlowCommands(ctx, config.Nodes)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(unreachable)) {
+		fmt.Fprintf(os.Stderr, "%s does not answer (%s), so its commands are missing\n", name, unreachable[name])
+	}
+	if entries = entries[:min(uint(len(entries)), c.Count)]; c.JSON {
+		return printJSON(entries)
+	}
+	return overview.PrintSlowCommands(os.Stdout, entries)
 }
 
 func printJSON(value any) error {

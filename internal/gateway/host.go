@@ -68,6 +68,7 @@ func (f *flight) complete(now time.Duration) {
 		w.demand.noteAnswer(now - f.call.Arrived)
 	}
 	forgotten := f.call.ForgetsFlight()
+	f.call.Journey = f.Journey
 	if f.owner.session.Complete(f.call, f.reply, f.Ending, now); forgotten {
 		*f = flight{Call: node.Call{Done: f.Done}}
 		w.flights.Put(&flightDepot, f)

@@ -18,7 +18,7 @@ func (h host) Info() session.Info {
 	self, _ := topology.Node(topology.Self)
 	info := session.Info{
 		Version: g.options.Version, Node: self.Name, Zone: self.Zone, Uptime: g.now(), Process: describeProcess(),
-		Connections: stats.Connections, MaxClients: g.options.MaxClients,
+		Connections: stats.Connections, Blocked: int(stats.Blocked), MaxClients: g.options.MaxClients,
 		Accepted: stats.Accepted, Rejected: stats.Rejected, Evicted: stats.Evicted, Replies: stats.Replies,
 	}
 	if g.options.Totals != nil {

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestTheSlowLogShowsEachKindOfCommand(t *testing.T) {
@@ -37,5 +38,14 @@ func TestTheSlowLogFollowsTheRights(t *testing.T) {
 		"ops": {"OK", "0", "NOPERM...", "OK", "OK"}, "root": {"OK", "0", "[]", "OK", "OK"},
 	} {
 		s.dial().send("AUTH "+user+" "+user+"!", "SLOWLOG LEN", "SLOWLOG GET", "SLOWLOG RESET", "CONFIG SET slowlog-max-len 5").expect(replies...)
+	}
+}
+
+func TestTheSlowLogExplainsACommand(t *testing.T) {
+	c, command := serve(t, newBackend(), Options{Users: someUsers()}).dial(), once(time.Now(), 1, "INCR k")
+	c.send("AUTH root root!", "CONFIG SET slowlog-log-slower-than 0", command).expect("OK", "OK", "1")
+	want := `command \[incr k\] addr \S+ name  user root request-id ` + strings.Fields(command)[1] + ` group \d attempts 0 total-us \d+ queued-us \d+ forwarding-us 0 committing-us 0\]\]$`
+	if got := c.send("SLOWLOG EXPLAIN 1").next(); !regexp.MustCompile(want).MatchString(got) {
+		t.Errorf("got %s", got)
 	}
 }

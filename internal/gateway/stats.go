@@ -14,6 +14,9 @@ type Stats struct {
 	Rejected      uint64 `json:"rejected"` // for being over MaxClients, or while lines are full
 	Delayed       uint64 `json:"delayed"`  // in the accept queue
 	Evicted       uint64 `json:"evicted"`  // for stalling, or to make room
+	Blocked       int64  `json:"blocked"`  // in a blocking command, now
+	// Recent is of all users together.
+	Recent Rates `json:"recent"`
 	// Replies is keyed by an error's first word, or "OK" for any other reply.
 	// The keys are always the same few.
 	Replies map[string]uint64 `json:"replies"`
@@ -47,9 +50,18 @@ var replyWords = [...]string{
 
 type counters struct {
 	accepted, rejected, delayed, evicted atomic.Uint64
+	blocked                              atomic.Int64
 
 	replies       [len(replyWords)]atomic.Uint64
 	reads, writes latencies
+}
+
+func (c *counters) noteBlocked(was, is bool) {
+	if is && !was {
+		c.blocked.Add(1)
+	} else if was && !is {
+		c.blocked.Add(-1)
+	}
 }
 
 func (c *counters) countReply(word []byte) {
@@ -88,6 +100,10 @@ func (g *Gateway) Stats() Stats {
 		Connections: open, BufferedBytes: g.commands.usedWith(draw{}) + g.replies.usedWith(draw{}),
 		Accepted: g.counts.accepted.Load(), Rejected: g.counts.rejected.Load(), Evicted: g.counts.evicted.Load(),
 		Delayed: g.counts.delayed.Load(), Replies: map[string]uint64{}, Reads: g.counts.reads.histogram(), Writes: g.counts.writes.histogram(),
+	}
+	s.Blocked = g.counts.blocked.Load()
+	for _, rates := range g.userRates() {
+		s.Recent = s.Recent.Plus(rates)
 	}
 	for i, word := range replyWords {
 		s.Replies[word] = g.counts.replies[i].Load()

@@ -23,8 +23,9 @@ type Call struct {
 	Done func(reply []byte)
 	// WakesNoGoroutine is a promise about Done, which spares the loop from yielding its processor afterwards.
 	WakesNoGoroutine bool
-	// Ending is set before Done is called.
-	Ending core.Ending
+	// Ending and Journey are set before Done is called.
+	Ending  core.Ending
+	Journey core.Journey
 
 	loop      *loop         // that took it
 	waited    time.Duration // from Arrived until the loop took it

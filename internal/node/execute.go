@@ -49,7 +49,9 @@ func (w *world) Execute(g cluster.GroupID, work apply.Work) {
 	if ran {
 		e.outcomes = append(e.outcomes, outcome{g, result})
 	}
-	e.spent += time.Since(began)
+	took := time.Since(began)
+	e.spent += took
+	m.busy.Add(int64(took))
 	w.loop.wokeOthers = w.loop.wokeOthers || !ran || result.More
 }
 

@@ -22,6 +22,8 @@ type LoadStatus struct {
 type GroupLoad struct {
 	ID int `json:"id"`
 	heat.Served
+	// Busy is the share of the last second for which its state machine was at work. At 1, the group can take no more.
+	Busy float64 `json:"busy,omitempty"`
 	// Size is set on the leader.
 	Size *GroupSize `json:"size,omitempty"`
 }
@@ -126,6 +128,9 @@ func (n *Node) meterLoad() error {
 		case <-due:
 			now := time.Now()
 			n.load.tracker.Tick(now.Sub(last))
+			for _, r := range *n.load.replicas.Load() {
+				r.busyShare = min(1, float64(r.busy.Swap(0))/float64(now.Sub(last)))
+			}
 			last, due = now, time.After(watchEvery)
 		}
 		_ = n.ask(n.listReplicas) // it fails only once the node has stopped
@@ -163,7 +168,7 @@ func (n *Node) publishLoad(now time.Time) {
 	}
 	status, totals := &LoadStatus{}, &Totals{}
 	for _, r := range *n.load.replicas.Load() {
-		load := GroupLoad{ID: int(r.group), Served: n.load.tracker.Served(r.group)}
+		load := GroupLoad{ID: int(r.group), Served: n.load.tracker.Served(r.group), Busy: r.busyShare}
 		if r.leads {
 			load.Size = &GroupSize{Slots: owned[r.group], Size: heat.Size{Keys: r.keyCount.Load()}}
 			if sizes := n.load.sizesOf(r.group); sizes != nil {

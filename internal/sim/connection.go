@@ -19,6 +19,7 @@ type connection struct {
 	process *process // nil if the node was down
 	// group stands for the whole cluster in SCAN, DBSIZE and FLUSHALL, so that the groups can be checked apart.
 	group cluster.GroupID
+	user  string // or empty for the default
 
 	session     *session.Session // nil until the process has read something
 	timerAt     time.Duration    // on the node's clock
@@ -207,6 +208,8 @@ func (f *flight) Answer(reply []byte, ending core.Ending) {
 }
 
 func (f *flight) Waited() time.Duration { return f.connection.now() - f.request.Arrived }
+
+func (f *flight) Journeyed(j core.Journey) { f.request.Journey = j }
 
 func (f *flight) Abandon() { f.abandoned = true }
 

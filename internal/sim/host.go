@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -66,6 +67,8 @@ func (h host) Cluster() *session.Cluster {
 
 func (host) Clients(bool) []session.Client { return nil }
 
+func (host) Kill(func(session.Client) bool) int { return 0 }
+
 func (h host) Info() session.Info { return session.Info{Node: h.k.node.Name} }
 
 func (h host) Addresses() (remote, local string) { return "client", h.k.node.Name }
@@ -77,6 +80,22 @@ func (host) UseOrphans(use func(*compat.Orphans)) { use(new(compat.Orphans)) }
 
 func (host) NextWatchNumber() uint64 { return 0 }
 
-func (host) Anyone() *auth.Credential { return noPasswords.Anyone() }
+// Anyone logs the connection in.
+func (h host) Anyone() *auth.Credential {
+	if users, name := h.k.node.cluster.options.Users, cmp.Or(h.k.user, auth.DefaultUser); users != nil {
+		return users.Check(name, name, auth.ClientPort, "client")
+	}
+	return noPasswords.Anyone()
+}
+
+// NewUsers returns some for Options.Users: those that are named, and the default user, each with every right.
+func NewUsers(names ...string) *auth.Users {
+	users, listed := auth.NewUsers(slog.New(slog.DiscardHandler)), map[string]auth.User{}
+	for _, name := range append(names, auth.DefaultUser) {
+		listed[name] = auth.User{Rights: auth.AllRights, Passwords: []auth.Hash{auth.HashOf(name)}}
+	}
+	users.SetUsers(listed)
+	return users
+}
 
 func (host) CheckPassword(_, _ string) *auth.Credential { return nil }

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/gateway"
+	"github.com/tarrow/holdfast/internal/gateway/slowlog"
 	"github.com/tarrow/holdfast/internal/heat"
 	"github.com/tarrow/holdfast/internal/node"
 )
@@ -15,6 +17,8 @@ import (
 // GroupLoad is what all of a group's replicas serve, and what its leader says that it holds.
 type GroupLoad struct {
 	heat.Load
+	// Busy is that of its leader's state machine, as in node.GroupLoad.
+	Busy float64 `json:"busy,omitempty"`
 	// Size is nil unless the leader answered, and runs a program that measures it.
 	Size *node.GroupSize `json:"size,omitempty"`
 }
@@ -29,7 +33,7 @@ func (s *Survey) GroupLoads() map[int]GroupLoad {
 		for _, report := range status.Load.Groups {
 			if sum, exists := loads[report.ID]; exists {
 				if sum.Load = sum.Plus(report.Load); status.Node == leaders[report.ID] {
-					sum.Size = report.Size
+					sum.Size, sum.Busy = report.Size, report.Busy
 				}
 				loads[report.ID] = sum
 			}
@@ -82,6 +86,28 @@ func (c *Client) NotableKeys(ctx context.Context, nodes []cluster.Node) (all nod
 // It fails if a node denies access.
 func (c *Client) SlotFigures(ctx context.Context, nodes []cluster.Node, recent bool) (map[string]node.SlotFigures, map[string]string, error) {
 	return gather[node.SlotFigures](ctx, c, nodes, fmt.Sprint("/load?recent=", recent))
+}
+
+// Usage returns the cluster's busiest users and clients. It fails if a node denies access.
+func (c *Client) Usage(ctx context.Context, nodes []cluster.Node) (all gateway.Usage, _ error) {
+	answers, _, err := gather[gateway.Usage](ctx, c, nodes, "/clients")
+	for _, n := range nodes {
+		all.Add(n.Name, answers[n.Name])
+	}
+	return all, err
+}
+
+// SlowCommands returns all nodes' slow logs, newest first, and by name why any node did not answer. It fails if a node denies access.
+func (c *Client) SlowCommands(ctx context.Context, nodes []cluster.Node) (all []slowlog.Entry, unreachable map[string]string, _ error) {
+	answers, unreachable, err := gather[[]slowlog.Entry](ctx, c, nodes, "/slowlog")
+	for _, n := range nodes {
+		for _, e := range answers[n.Name] {
+			e.Node = n.Name
+			all = append(all, e)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b slowlog.Entry) int { return b.At.Compare(a.At) })
+	return all, unreachable, err
 }
 
 // gather asks every node for a report that needs the password.

@@ -122,6 +122,8 @@ func Diagnose(s *api.Survey) []Finding {
 		r.piledLeads()
 	}
 	r.hotGroups()
+	r.fullSlots()
+	r.floods()
 	return r.findings
 }
 

@@ -40,3 +40,23 @@ func TestAHotGroupIsNamedWhileSomethingCanBeDone(t *testing.T) {
 		}
 	}
 }
+
+func TestASlotIsNamedWhenItAloneKeepsItsGroupBusy(t *testing.T) {
+	for _, c := range []struct {
+		busy, share float64
+		want        string
+	}{
+		{0.9, 0.9, "[{slot-ceiling slot 9000 is near the most that a group can do: its 4500 commands a second keep group 0 busy 81% of the time;"},
+		{0.9, 0.5, "[]"},
+		{0.5, 1, "[]"},
+	} {
+		w := newWorld(5, 1)
+		for _, status := range w.statuses {
+			status.Load.Groups = []node.GroupLoad{{Served: heat.Served{Load: heat.Load{Writes: 1000}}, Busy: c.busy}}
+			status.Load.HotSlots = []node.HotSlot{{SlotLoad: heat.SlotLoad{Slot: 9000, Load: heat.Load{Writes: 1000 * c.share}}}}
+		}
+		if got := fmt.Sprint(Diagnose(api.NewSurvey(w.config, w.statuses, w.unreachable))); !strings.HasPrefix(got, c.want) {
+			t.Errorf("%+v gave %s", c, got)
+		}
+	}
+}

@@ -5,8 +5,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/gateway/slowlog"
 	"github.com/tarrow/holdfast/internal/node"
 )
 
@@ -68,6 +72,36 @@ func (o *Overview) printKeys(w io.Writer) error {
 	fmt.Fprintln(table, "\nSIZE\tTYPE\tSLOT\tLARGEST KEYS")
 	for _, key := range o.Keys.Largest {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", api.FormatBytes(int(key.Bytes)), key.Type, key.Slot, key.Key)
+	}
+	return table.Flush()
+}
+
+func (o *Overview) printUsage(w io.Writer) error {
+	if o.Usage == nil {
+		return nil
+	}
+	fmt.Fprintln(w)
+	table := newTable(w, "USER", "CONNECTIONS", "COMMANDS/S", "HELD BACK/S", "CAPPED/S")
+	for _, user := range o.Usage.Users {
+		fmt.Fprintf(table, "%s\t%d\t%.0f\t%.0f\t%.0f\n", cell(user.Name), user.Connections, user.Commands, user.HeldBack, user.Capped)
+	}
+	fmt.Fprintln(table, "\nBUSIEST CLIENTS\tNODE\tID\tUSER\tNAME\tCOMMANDS/S\tLAST COMMAND")
+	for _, c := range o.Usage.Clients {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%.0f\t%s\n", cell(c.Address), c.Node, c.ID, cell(c.User), cell(cmp.Or(c.Name, "-")), c.Commands, cell(c.LastCommand))
+	}
+	return table.Flush()
+}
+
+// PrintSlowCommands writes a line for each.
+func PrintSlowCommands(w io.Writer, entries []slowlog.Entry) error {
+	const wordsShown = 3
+	table := newTable(w, "TIME", "NODE", "USER", "GROUP", "MS", "QUEUED", "FORWARDING", "COMMITTING", "REQUEST ID", "COMMAND")
+	for _, e := range entries {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d", e.At.UTC().Format("15:04:05.000"), e.Node, cell(e.User), e.Group)
+		for _, part := range []time.Duration{e.Took, e.Queued, e.Forwarding, e.Committing} {
+			fmt.Fprintf(table, "\t%.1f", part.Seconds()*1000)
+		}
+		fmt.Fprintf(table, "\t%s\t%s\n", cell(cmp.Or(e.RequestID, "-")), strconv.Quote(strings.Join(e.Words[:min(len(e.Words), wordsShown)], " ")))
 	}
 	return table.Flush()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/gateway"
 	"github.com/tarrow/holdfast/internal/heal"
 	"github.com/tarrow/holdfast/internal/node"
 )
@@ -18,6 +19,8 @@ type Overview struct {
 	HotSlots []node.HotSlot `json:"hot_slots,omitempty"`
 	// Keys is for the caller to set, if it has the right to know them.
 	Keys *node.NotableKeys `json:"keys,omitempty"`
+	// Usage likewise.
+	Usage *gateway.Usage `json:"usage,omitempty"`
 }
 
 // The states of a Node.

@@ -23,7 +23,7 @@ func newTable(w io.Writer, columns ...string) *tabwriter.Writer {
 // Print writes tables of nodes, groups and load. Of many groups it lists only
 // those that need attention and the busiest, unless everyGroup is set.
 func (o *Overview) Print(w io.Writer, everyGroup bool) error {
-	return cmp.Or(o.printState(w, everyGroup), o.printLoad(w, everyGroup), o.printKeys(w))
+	return cmp.Or(o.printState(w, everyGroup), o.printLoad(w, everyGroup), o.printKeys(w), o.printUsage(w))
 }
 
 func (o *Overview) printState(w io.Writer, everyGroup bool) error {

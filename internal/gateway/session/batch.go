@@ -12,14 +12,15 @@ const maxBatchBytes = 1 << 20
 
 // fillBatch moves requests that wait for the slot into its batch, up to maxBatchBytes, and counts them.
 func (p *pipeline) fillBatch(b *slotBatch) (count int) {
-	for size, inTurn := 0, p.firstInTurn(); b.waiting.head != nil; {
+	for size, weight, inTurn := 0, 0, p.firstInTurn(); b.waiting.head != nil; {
 		r := b.waiting.head
 		if !p.mayStart(r) {
 			b.waiting.pop()
 			continue
 		}
 		inTurn = inTurn.nextUnanswered()
-		if size += len(r.data.Body); (size > maxBatchBytes || r.leadsBatch) && count > 0 || r != inTurn && r.needsTurn() {
+		tooHeavy := p.user.number != 0 && (count > 0 || r.behind != nil) && p.user.exceeds(&weight, r)
+		if size += len(r.data.Body); (size > maxBatchBytes || tooHeavy || r.leadsBatch) && count > 0 || r != inTurn && r.needsTurn() {
 			break
 		}
 		if r.tentative = r.mayPublish && r != inTurn; r == inTurn {
@@ -48,7 +49,7 @@ func (p *pipeline) submitBatch(b *slotBatch, count int) {
 	if b.mayPublishNow() {
 		b.call.Request.After = p.messagesBefore(b.slot)
 	}
-	b.call.Request.Bulk = p.now < p.bulkUntil
+	b.call.Request.Bulk, b.call.Request.User = p.now < p.bulkUntil, p.user.number
 	p.written.weigh(&b.call.Request, p.now)
 	b.submittedAt, b.flight = p.now, p.host.Submit(p.limitLogging(&b.call, b.requests.head))
 }

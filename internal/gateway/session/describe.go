@@ -18,11 +18,11 @@ const redisVersion = "7.0.15"
 
 // Info is what INFO and CONFIG report.
 type Info struct {
-	Version, Node, Zone         string
-	Uptime                      time.Duration
-	Process                     Process
-	Connections, MaxClients     int
-	Accepted, Rejected, Evicted uint64
+	Version, Node, Zone              string
+	Uptime                           time.Duration
+	Process                          Process
+	Connections, Blocked, MaxClients int
+	Accepted, Rejected, Evicted      uint64
 	// Replies counts those to this node's clients, by an error's first word, or "OK".
 	Replies map[string]uint64
 	// ServedPerSecond is the recent load on this node's replicas, whichever node its clients spoke to.
@@ -49,7 +49,7 @@ func runInfo(s *Session, args [][]byte) []byte {
 	sections := []struct{ name, lines string }{
 		{"Server", fmt.Sprintf("redis_version:%s\nredis_mode:cluster\nholdfast_version:%s\nnode:%s\nzone:%s\nprocess_id:%d\nuptime_in_seconds:%d\nuptime_in_days:%d\n",
 			redisVersion, info.Version, info.Node, info.Zone, info.Process.ID, info.Uptime/time.Second, info.Uptime/(24*time.Hour))},
-		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", info.Connections, info.MaxClients)},
+		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\nblocked_clients:%d\n", info.Connections, info.MaxClients, info.Blocked)},
 		{"Memory", fmt.Sprintf("used_memory:%d\nused_memory_human:%.2fM\nused_memory_rss:%[1]d\nmaxmemory:0\nmaxmemory_policy:noeviction\nholdfast_data_bytes:%[3]d\n",
 			info.Process.MemoryBytes, float64(info.Process.MemoryBytes)/(1<<20), info.Led.Bytes)},
 		{"Persistence", "loading:0\n"},

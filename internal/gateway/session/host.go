@@ -5,6 +5,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/gateway/pubsub"
 	"github.com/tarrow/holdfast/internal/kv"
@@ -46,6 +47,8 @@ type Host interface {
 	Info() Info
 	// Clients describes this connection, or all of the node's.
 	Clients(all bool) []Client
+	// Kill closes at once those of the node's other connections that are wanted, and counts them.
+	Kill(wanted func(Client) bool) int
 	Addresses() (remote, local string)
 	// Origin returns the Host and Process by which groups know where a watch comes from.
 	Origin() kv.Watcher
@@ -78,6 +81,8 @@ type Call struct {
 	Request kv.Request
 	// Arrived is when the command was read. For a batch that is its newest, so that none is cut short.
 	Arrived time.Duration
+	// Journey may be set by the Host before Complete.
+	Journey core.Journey
 
 	// At most one of these is set, and takes the result.
 	batch *slotBatch

@@ -61,6 +61,7 @@ type reading struct {
 	repeat               [][]byte // its arguments, if it has paused and must be run again
 	slow                 bool     // see NextIsSlow
 	passwordWasWrong     bool     // and the pause for that has begun
+	hasTurn              bool     // under its user's rate
 }
 
 func (s *Session) borrowReading() {
@@ -160,12 +161,13 @@ func (s *Session) run(args [][]byte) {
 }
 
 func (s *Session) finishCommand() {
+	s.commandsRead++
 	s.parser.Release()
 	s.release()
 	if !s.isTimedByGrowth() {
 		s.stopStallTimer()
 	}
-	s.arrived, s.waited, s.repeat, s.passwordWasWrong, s.slow = s.received, 0, nil, false, false
+	s.arrived, s.waited, s.repeat, s.passwordWasWrong, s.slow, s.hasTurn = s.received, 0, nil, false, false, false
 	s.pauseIfFull()
 }
 

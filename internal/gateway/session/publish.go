@@ -21,7 +21,7 @@ var (
 func publishing(kind kv.Topic) func(*Session, [][]byte) []byte {
 	return func(s *Session, args [][]byte) []byte {
 		switch {
-		case !s.permits(args[0], auth.Write):
+		case !s.permits(args[0], auth.Write), !s.takesTurn(args[0], s.credential.Grant()):
 		case len(args[1]) > kv.MaxChannel:
 			s.refuse(args[0], pubsub.ReplyLongChannel)
 		case len(args[2]) > kv.MaxValue:
@@ -50,6 +50,7 @@ func (s *Session) publish(first *request) {
 		}
 		r.state, requests, topics = started, append(requests, s.unsorted.pop()), append(topics, joined.JoinPost(&r.data))
 	}
+	joined.User = s.user.number
 	s.askAboutTopics(first, joined, func(reply []byte) {
 		if string(resp.ErrorWord(reply)) == "UNKNOWN" {
 			reply = replyPostInDoubt

@@ -77,13 +77,15 @@ func runClient(s *Session, args [][]byte) []byte {
 		return describeClients(s.host.Clients(false))
 	case word == "list":
 		return s.listClients(args)
+	case word == "kill" && len(args) > 2:
+		return s.killClients(args)
 	case word == "maint_notifications":
 		s.client.Standalone = true // of ioredis's clients, only the plain one asks for these, and it can do without
 	case word == "tracking":
 		// Saying OK and sending no invalidations would let the client serve stale values.
 		return errorf("ERR Holdfast does not support CLIENT TRACKING; turn off the client's cache (DisableCache in valkey-go and rueidis)")
 	}
-	return unknownSubcommand(args, "ID, GETNAME, SETNAME, SETINFO, INFO and LIST")
+	return unknownSubcommand(args, "ID, GETNAME, SETNAME, SETINFO, INFO, LIST and KILL")
 }
 
 func runQuit(s *Session, _ [][]byte) []byte {

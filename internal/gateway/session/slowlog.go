@@ -1,10 +1,13 @@
 package session
 
 import (
+	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/gateway/slowlog"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -16,9 +19,30 @@ func (s *Session) observe(r *request) {
 	}
 	s.host.Observe(r.data.Write, took)
 	if log := s.options.SlowLog; log.Admits(took, s.now) {
-		address, _ := s.host.Addresses()
-		log.Add(slowlog.Entry{At: s.host.Wall(), Took: took, Words: slowlog.Abridge(r.data.Words()), Address: address, Name: s.name})
+		log.Add(s.explain(r, took))
 	}
+}
+
+func (s *Session) explain(r *request, took time.Duration) slowlog.Entry {
+	e := slowlog.Entry{At: s.host.Wall(), Took: took, Words: slowlog.Abridge(r.data.Words()), Name: s.name, Group: -1}
+	if e.Address, _ = s.host.Addresses(); s.authenticated() {
+		e.User = s.credential.User()
+	}
+	if id := r.data.ID; r.data.Once {
+		e.RequestID = fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
+	}
+	if r.data.Scope != kv.WholeGroup || r.data.GoesBySlot() {
+		e.Group = int(s.host.Cluster().Slots.GroupOf(int(r.data.Slot)))
+	}
+	if call := s.completing; call != nil && r.arrived <= call.Arrived {
+		j := &call.Journey
+		e.Committing, e.Attempts = min(j.Served, took), int(j.Attempts)
+		e.Forwarding = min(j.Routing, took-e.Committing)
+	} else if b := s.batchOf(r.data.Slot); b != nil && r.state == started { // the session gives up by itself
+		e.Committing = min(s.now-b.submittedAt, took)
+	}
+	e.Queued = took - e.Forwarding - e.Committing
+	return e
 }
 
 func runSlowLog(s *Session, args [][]byte) []byte {
@@ -33,16 +57,17 @@ func runSlowLog(s *Session, args [][]byte) []byte {
 		}
 		log.Reset()
 		return replyOK
-	case word == "get" && len(args) <= 3:
+	case (word == "get" || word == "explain") && len(args) <= 3:
 		if !s.permits(args[0], auth.Read|auth.Scan) { // it shows others' keys and values
 			return nil
 		}
-		return getSlowLog(log, args[2:])
+		return getSlowLog(log, args[2:], word == "explain")
 	}
-	return unknownSubcommand(args, "GET, LEN and RESET")
+	return unknownSubcommand(args, "GET, EXPLAIN, LEN and RESET")
 }
 
-func getSlowLog(log *slowlog.Log, args [][]byte) []byte {
+// getSlowLog keeps to Redis's six fields unless it is to explain, since libraries lose their place at a seventh.
+func getSlowLog(log *slowlog.Log, args [][]byte, explains bool) []byte {
 	count := 10
 	if len(args) > 0 {
 		var err error
@@ -58,7 +83,15 @@ func getSlowLog(log *slowlog.Log, args [][]byte) []byte {
 		for i, word := range e.Words {
 			words[i] = word
 		}
-		entries = append(entries, []any{e.ID, int(e.At.Unix()), int(e.Took.Microseconds()), words, e.Address, e.Name})
+		if !explains {
+			entries = append(entries, []any{e.ID, int(e.At.Unix()), int(e.Took.Microseconds()), words, e.Address, e.Name})
+			continue
+		}
+		entries = append(entries, resp.Fields{
+			"id", e.ID, "time", int(e.At.Unix()), "command", words, "addr", e.Address, "name", e.Name, "user", e.User,
+			"request-id", e.RequestID, "group", e.Group, "attempts", e.Attempts, "total-us", int(e.Took.Microseconds()),
+			"queued-us", int(e.Queued.Microseconds()), "forwarding-us", int(e.Forwarding.Microseconds()), "committing-us", int(e.Committing.Microseconds()),
+		})
 	}
 	return resp.AppendValue(nil, entries)
 }

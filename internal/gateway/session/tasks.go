@@ -23,6 +23,7 @@ func (p *pipeline) finishTask(r *request, reply []byte) {
 
 // ask makes a call for a task, to a group or else by its slot, and passes its reply to done.
 func (p *pipeline) ask(r *request, group *cluster.GroupID, data kv.Request, done func(reply []byte)) {
+	data.User = p.user.number
 	p.host.Submit(p.limitLogging(&Call{Group: group, Request: data, Arrived: r.arrived, done: done}, r))
 }
 

@@ -26,11 +26,24 @@ const gap = 10 * time.Millisecond
 
 // Entry is one slow command.
 type Entry struct {
-	ID            int
-	At            time.Time
-	Took          time.Duration
-	Words         []string
-	Address, Name string // of the client
+	Node  string        `json:"node,omitempty"` // for whoever merges several nodes' to set
+	ID    int           `json:"id"`
+	At    time.Time     `json:"at"`
+	Took  time.Duration `json:"took"`
+	Words []string      `json:"words"`
+	// These are of the client.
+	Address string `json:"address"`
+	Name    string `json:"name"`
+	User    string `json:"user"`
+
+	RequestID string `json:"request_id,omitempty"` // if the client gave one
+	Group     int    `json:"group"`                // or -1 if the command had no single one
+	// These three add up to Took. Queued is at the client's own node, Forwarding is until the last attempt
+	// to reach a leader began, and Committing is from then on.
+	Queued     time.Duration `json:"queued"`
+	Forwarding time.Duration `json:"forwarding"`
+	Committing time.Duration `json:"committing"`
+	Attempts   int           `json:"attempts"`
 }
 
 // Log is safe for concurrent use.

@@ -1,0 +1,53 @@
+package auth
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// Grant is what a user may do at one time. It is replaced, and never changed.
+type Grant struct {
+	Rights Rights
+	// Number tells the user from the node's others. It is zero unless several of them may read data.
+	Number uint16
+	// Rate is the most commands a second that the user may send to this node, or zero for any number.
+	Rate int
+	*Account
+}
+
+func (g *Grant) String() string {
+	text := g.Rights.String()
+	if g.Rate > 0 {
+		text += fmt.Sprintf("; rate %d", g.Rate)
+	}
+	return text
+}
+
+// Account is what a node keeps of a user, whatever becomes of its passwords.
+type Account struct {
+	number    uint16
+	paidUntil atomic.Int64 // each command moves this time on by its part of a second
+
+	// HeldBack counts the commands that have waited for the user's fair share. Capped counts those that its rate has delayed or refused.
+	HeldBack, Capped atomic.Uint64
+}
+
+// rateBurst is how much of its rate a user may save up.
+const rateBurst = 100 * time.Millisecond
+
+// TakeTurn returns when a command may run under the user's rate, by any one steady clock. It takes no turn that is later than latest.
+func (g *Grant) TakeTurn(now, latest time.Duration) (at time.Duration, inTime bool) {
+	for {
+		paid := time.Duration(g.paidUntil.Load())
+		if at = paid - rateBurst; at > now {
+			at += rateBurst / 10 // so that the commands behind it need no pause each
+		}
+		if inTime = at <= max(now, latest); !inTime || g.paidUntil.CompareAndSwap(int64(paid), int64(max(paid, now)+time.Second/time.Duration(g.Rate))) {
+			if paid > now+rateBurst*8/10 {
+				g.Capped.Add(1)
+			}
+			return at, inTime
+		}
+	}
+}

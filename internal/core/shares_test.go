@@ -1,0 +1,135 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/sim"
+)
+
+// startShared has disks that take about 12,000 increments a second.
+func startShared(t *testing.T, users ...string) *sim.Cluster {
+	c := sim.New(sim.Options{Seed: 1, Users: sim.NewUsers(users...)})
+	c.Run(2 * time.Second)
+	changeDisks(c, func(d *sim.Disk) { d.BytesPerSecond = 700 << 10 })
+	t.Cleanup(func() {
+		if c.Err() != nil {
+			t.Error(c.Err())
+		}
+	})
+	return c
+}
+
+func changeDisks(c *sim.Cluster, change func(*sim.Disk)) {
+	for _, n := range c.Nodes() {
+		disk := n.Disk()
+		change(&disk)
+		n.SetDisk(disk)
+	}
+}
+
+// tenant is a user's load at one node: so many clients that never pause, and so many new ones in each millisecond.
+type tenant struct {
+	user           string
+	node           *sim.Node
+	busy, arriving int
+
+	last, calls []*sim.Call
+}
+
+func runTenants(c *sim.Cluster, length time.Duration, tenants ...*tenant) {
+	for end := c.Now() + length; c.Now() < end; c.Run(time.Millisecond) {
+		for _, t := range tenants {
+			t.last = slices.DeleteFunc(t.last, func(call *sim.Call) bool { return call.Ended })
+			for range max(t.busy-len(t.last), t.arriving) {
+				call := t.node.SubmitAs(t.user, "INCR", "x")
+				t.last, t.calls = append(t.last, call), append(t.calls, call)
+			}
+		}
+	}
+}
+
+// waits returns the median and the 99th percentile of the calls that have ended.
+func (t *tenant) waits() (median, p99 time.Duration) {
+	var all []time.Duration
+	for _, call := range t.calls {
+		if call.Ended {
+			all = append(all, call.EndedAt-call.BeganAt)
+		}
+	}
+	slices.Sort(all)
+	return all[len(all)/2], all[len(all)*99/100]
+}
+
+func TestALightUserPassesAFlood(t *testing.T) {
+	measure := func(c *sim.Cluster, flooder string, lightAt int) (median, p99 time.Duration, flooded int) {
+		light := &tenant{user: "default", node: c.Nodes()[lightAt], arriving: 1}
+		tenants := []*tenant{light, {user: flooder, node: c.Node(2), busy: 900}, {user: flooder, node: c.Node(3), busy: 900}}
+		runTenants(c, 500*time.Millisecond, tenants...)
+		light.calls, tenants[1].calls, tenants[2].calls = nil, nil, nil
+		runTenants(c, 2*time.Second, tenants...)
+		c.Run(time.Second)
+		if e := endingsOf(light.calls); e.served != len(light.calls) {
+			t.Errorf("the light user's writes ended as %+v", e)
+		}
+		median, p99 = light.waits()
+		return median, p99, endingsOf(tenants[1].calls).served + endingsOf(tenants[2].calls).served
+	}
+	unshared, _, most := measure(startShared(t), "default", 3)
+	for _, lightAt := range []int{1, 3} { // one of the flood's nodes, and another
+		median, p99, flooded := measure(startShared(t, "flood"), "flood", lightAt)
+		t.Logf("the median is %v and the p99 %v, beside %d writes; as one user, the median is %v beside %d", median, p99, flooded, unshared, most)
+		if median > 20*time.Millisecond || p99 > 50*time.Millisecond || unshared < 80*time.Millisecond || flooded < most*3/4 {
+			t.Error("the light user waited, the flood was starved, or it was no flood")
+		}
+	}
+}
+
+func TestAUserGainsNothingByMoreClients(t *testing.T) {
+	c := startShared(t, "few", "many")
+	few, many := &tenant{user: "few", node: c.Node(2), busy: 150}, &tenant{user: "many", node: c.Node(3), busy: 1000}
+	runTenants(c, time.Second, many)
+	runTenants(c, time.Second, few, many)
+	few.calls, many.calls = nil, nil
+	runTenants(c, 2*time.Second, few, many)
+	if a, b := endingsOf(few.calls).served, endingsOf(many.calls).served; a < b/2 || b < a/2 {
+		t.Errorf("150 clients made %d writes, and 1,000 made %d", a, b)
+	}
+}
+
+// A user that wants a third of what the group can do must not be taken for a flood.
+func TestAFaultIsNoReasonToRefuseAUser(t *testing.T) {
+	for name, fault := range map[string]func(*sim.Cluster){
+		"slow syncs":      func(c *sim.Cluster) { changeDisks(c, func(d *sim.Disk) { d.Sync = 15 * time.Millisecond }) },
+		"very slow syncs": func(c *sim.Cluster) { changeDisks(c, func(d *sim.Disk) { d.Sync = 100 * time.Millisecond }) },
+		"slow links":      func(c *sim.Cluster) { setAllLinks(c, sim.Link{Delay: 100 * time.Millisecond}) },
+		"lossy links":     func(c *sim.Cluster) { setAllLinks(c, sim.Link{Delay: time.Millisecond, Loss: 0.3}) },
+		"an election":     func(c *sim.Cluster) { c.Leader(0).PowerOff() },
+	} {
+		c := startShared(t, "app")
+		app := &tenant{user: "app", node: c.Node(2), arriving: 4}
+		runTenants(c, 500*time.Millisecond, app)
+		fault(c)
+		runTenants(c, 3*time.Second, app)
+		c.Run(3 * time.Second)
+		median, p99 := app.waits()
+		if t.Logf("%s: the median is %v, and the p99 %v", name, median, p99); endingsOf(app.calls).served != len(app.calls) {
+			t.Errorf("%s: the writes ended as %+v", name, endingsOf(app.calls))
+		}
+	}
+}
+
+func setAllLinks(c *sim.Cluster, link sim.Link) {
+	c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return link })
+}
+
+func TestAFloodThatFillsANodeLeavesRoomForOthers(t *testing.T) {
+	c := startShared(t, "flood")
+	flood := &tenant{user: "flood", node: c.Node(2), busy: 40_000}
+	runTenants(c, 3*time.Millisecond, flood)
+	if call := c.Node(2).Ask("INCR", "x"); !call.Served() || endingsOf(flood.calls).refused == 0 {
+		t.Errorf("the other user got %q, while the flood stood at %+v", call.Reply, endingsOf(flood.calls))
+	}
+}

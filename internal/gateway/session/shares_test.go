@@ -1,0 +1,77 @@
+package session
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/resp"
+)
+
+// driveAs logs in as a user whose entry in the users file has the given lines. There is one other.
+func driveAs(t *testing.T, lines string) *driver {
+	d := drive(t)
+	d.setUser(lines)
+	d.send(NeedsInput, "AUTH app pw")
+	d.expect("+OK")
+	return d
+}
+
+func (d *driver) setUser(lines string) {
+	users, err := auth.ParseUsers([]byte("[[user]]\nname = 'app'\npasswords = ['" + auth.HashOf("pw").String() + "']\n" + lines))
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	d.users.SetPassword("other")
+	d.users.SetUsers(users)
+}
+
+func TestAUserIsSlowedToItsRate(t *testing.T) {
+	d := driveAs(t, "rights = ['read', 'write']\nrate = 50")
+	began, answered := d.now, 0
+	for range 250 {
+		d.session.Receive([]byte("INCR n\r\n"), d.now)
+		for d.session.Parse(d.now) == Paused {
+			d.wait(d.session.WakeAt() - d.now)
+		}
+		d.wait(0)
+		answered += d.complete(always(":1"))
+		d.expect(":1")
+	}
+	if took := d.now - began; answered != 250 || took < 4800*time.Millisecond || took > 5*time.Second {
+		t.Errorf("%d commands took %v at 50 a second", answered, took)
+	}
+}
+
+func TestACommandWhoseTurnIsTooFarOffIsRefusedWithThoseBehindIt(t *testing.T) {
+	d := driveAs(t, "rights = ['read', 'write']\nrate = 1")
+	d.send(Paused, "INCR n", "INCR n", "INCR n", "INCR n", "PING")
+	d.complete(always(":1"))
+	d.wait(d.session.WakeAt() - d.now)
+	d.parse(NeedsInput)
+	d.complete(always(":2"))
+	d.expect(":1 :2 -TRYAGAIN -TRYAGAIN +PONG")
+	d.expectNothingHeld()
+}
+
+func TestBatchesAreNoHeavierThanTheGateAllows(t *testing.T) {
+	d := driveAs(t, "rights = ['read', 'write']")
+	d.session.Receive([]byte(strings.Repeat("INCR n\r\n", 300)), d.now)
+	for d.session.Parse(d.now) == HasMore {
+	}
+	var sizes []int
+	for d.wait(0); len(d.calls) > 0; {
+		d.complete(func(call *Call) string {
+			count := len(slices.Collect(call.Request.Parts()))
+			if sizes, call.Journey.BatchWeight = append(sizes, count), 100; call.Request.User == 0 {
+				t.Error("the call does not name its user")
+			}
+			return strings.TrimSpace(string(resp.AppendArray(nil, count)) + strings.Repeat(":1\r\n", count))
+		})
+	}
+	if !slices.Equal(sizes, []int{firstBatchWeight, 100, 72}) {
+		t.Errorf("the batches had %v commands", sizes)
+	}
+}

@@ -1,0 +1,94 @@
+package operations
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/gateway/slowlog"
+	"github.com/tarrow/holdfast/internal/lab"
+	"github.com/tarrow/holdfast/internal/lab/labtest"
+	"github.com/tarrow/holdfast/internal/requestid"
+)
+
+// startWithUsers takes each user's lines of the users file. All have the password "secret", and the default user has every right.
+func startWithUsers(t *testing.T, o lab.Options, users map[string]string) *lab.Cluster {
+	path, text := filepath.Join(t.TempDir(), "users"), "[[user]]\nname = 'default'\npasswords = []\nrights = ['read', 'write', 'scan', 'backup', 'operate']\n"
+	for name, lines := range users {
+		text += fmt.Sprintf("[[user]]\nname = %q\npasswords = [%q]\n%s\n", name, auth.HashOf("secret"), lines)
+	}
+	must(t, os.WriteFile(path, []byte(text), 0o600))
+	o.Flags = append(o.Flags, "--users-file", path)
+	return labtest.Start(t, o)
+}
+
+func clientOf(t *testing.T, user string, n *lab.Node) *redis.Client {
+	connection := redis.NewClient(&redis.Options{Addr: n.Client, Username: user, Password: "secret", ClientName: user + "-1"})
+	t.Cleanup(func() { connection.Close() })
+	return connection
+}
+
+func TestAFloodIsNamed(t *testing.T) {
+	c := startWithUsers(t, lab.Options{Nodes: 3, Replicas: 3, Direct: true}, map[string]string{"location": "rights = ['read', 'write']"})
+	var flooding sync.WaitGroup
+	t.Cleanup(flooding.Wait)
+	location, ctx := clientOf(t, "location", c.Node("n1")), t.Context()
+	for range 16 {
+		flooding.Go(func() {
+			for ctx.Err() == nil {
+				batch := location.Pipeline()
+				for i := range 500 {
+					batch.Do(ctx, "GEOADD", "{oslo}places", 10+float64(time.Now().Nanosecond())/1e9, 59, i)
+				}
+				_, _ = batch.Exec(ctx) // only the load matters
+			}
+		})
+	}
+	run := func(args ...string) func() string {
+		return func() string { output, _ := c.Run(ctx, privileged(c, args...)...); return output }
+	}
+	awaitOutput(t, `user location sends more than a group can take`, run("doctor"))
+	awaitOutput(t, `(?s)CAPPED/S\nlocation +\d+ +\d{3,} +\d{3,} +0\n.*LAST COMMAND\n\S+ +n1 +\d+ +location +location-1 +\d+ +geoadd`, run("status", "--clients"))
+	for _, path := range []string{"/status", "/metrics", "/clients", "/slowlog"} {
+		if body, _ := c.Node("n1").Get(ctx, path); strings.Contains(string(body), `"location"`) {
+			t.Errorf("%s names a user without a password: %s", path, body)
+		}
+	}
+}
+
+func TestTheSlowLogShowsThatAWriteWaitedForALeader(t *testing.T) {
+	t.Parallel()
+	c := startWithUsers(t, lab.Options{Nodes: 3, Replicas: 3}, map[string]string{"dispatch": "rights = ['read', 'write']"})
+	eventually(t, func() error {
+		leader, _, err := c.Leader(t.Context(), 0)
+		if err != nil {
+			return err
+		}
+		origin, id := c.Nodes()[0], requestid.New()
+		if origin == leader {
+			origin = c.Nodes()[1]
+		}
+		dispatch := clientOf(t, "dispatch", origin)
+		must(t, leader.Pause())
+		err = dispatch.Do(t.Context(), "ONCE", id, "INCR", "n").Err()
+		must(t, leader.Resume())
+		output, _ := c.Run(t.Context(), privileged(c, "slowlog", "--json")...)
+		var entries []slowlog.Entry
+		if err != nil || json.Unmarshal([]byte(output), &entries) != nil || len(entries) == 0 {
+			return fmt.Errorf("the write gave %v, and the log is %s", err, output)
+		}
+		if e := entries[0]; e.Node != origin.Name || e.User != "dispatch" || e.RequestID != id || e.Forwarding < e.Took/2 || e.Queued+e.Forwarding+e.Committing != e.Took {
+			return fmt.Errorf("the entry is %+v", e)
+		}
+		return nil
+	})
+	awaitOutput(t, `REQUEST ID +COMMAND\n\S+ +n\d +dispatch +0 .* "incr n"`, func() string { output, _ := c.Run(t.Context(), privileged(c, "slowlog")...); return output })
+}
