@@ -117,20 +117,19 @@ func failedShareOnNarrowLines(number int, trace io.Writer, mayCross bool) (float
 }
 
 // Clients that stay in their zones show what the lines have no room for. The slack is the referee's mark.
+// Single cases fail 14 to 45% of their requests, and 28.5% on average.
 func TestClientsThatTurnToOtherZonesLoseOnlyTheExcess(t *testing.T) {
 	const slack = 0.03
-	shares := measureCases(t, 8, func(number int, trace io.Writer) (float64, error) {
+	failed := meanOf(measureCases(t, 16, func(number int, trace io.Writer) (float64, error) {
 		return failedShareOnNarrowLines(number, trace, true)
-	})
-	failed := meanOf(shares)
+	}))
 	excess, err := failedShareOnNarrowLines(0, nil, false)
 	if err != nil {
 		t.Fatal(err)
 	}
 	var symptom error
 	if failed > excess+slack {
-		symptom = knownbug.UpTo(0.35, failed, fmt.Errorf("%.1f%% of requests failed, against %.1f%% if clients stay in their zones", 100*failed, 100*excess))
-		symptom = knownbug.UpTo(0.3, shares[0], symptom)
+		symptom = knownbug.UpTo(0.33, failed, fmt.Errorf("%.1f%% of requests failed, against %.1f%% if clients stay in their zones", 100*failed, 100*excess))
 	}
 	knownbug.Expect(t, "L46", symptom)
 }
