@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +25,7 @@ import (
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/node"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/wal"
 )
 
 // Node is what the interface needs of a *node.Node.
@@ -44,6 +46,7 @@ type Node interface {
 	PauseWrites(groups []cluster.GroupID, limit time.Duration) (map[cluster.GroupID]core.Pause, error)
 	MarkCut(context.Context, map[cluster.GroupID]core.Pause, entry.Cut) (map[cluster.GroupID][]cluster.SlotRange, error)
 	EndCuts(backup uint64) error
+	ReadLog(ctx context.Context, g cluster.GroupID, after replica.Position, budget *atomic.Int64) (core.LogMark, wal.Tail, error)
 	Compare(context.Context, cluster.GroupID) (index uint64, err error)
 	CompareAsItStands(context.Context, cluster.GroupID) (index uint64, err error)
 	Copy(cluster.GroupID) node.Copy
@@ -81,6 +84,8 @@ type handler struct {
 	sampling  sync.Mutex
 	latest    *sample
 	firstLook time.Time // when the first sample was begun
+
+	historyReport atomic.Pointer[historyReport]
 }
 
 // NewHandler returns the HTTP interface of a node.
@@ -110,6 +115,7 @@ func NewHandler(o Options) http.Handler {
 	mux.HandleFunc("POST /vouch", auth.Require(auth.Operate, h.vouch))
 	mux.HandleFunc("GET /backup/{group}", auth.Require(auth.Backup, h.backup))
 	mux.HandleFunc("GET /backup/{group}/{backup}/{try}", auth.Require(auth.Backup, h.backupAt))
+	mux.HandleFunc("POST /log", auth.Require(auth.Backup, h.log))
 	mux.HandleFunc("POST /cut", auth.Require(auth.Backup, h.cut))
 	mux.HandleFunc("POST /restore", auth.Require(auth.Operate|auth.Backup, h.restoreStep))
 	mux.HandleFunc("POST /compare", auth.Require(auth.Backup, h.compare))

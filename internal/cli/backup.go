@@ -22,7 +22,7 @@ func (p parallelism) Validate() error {
 
 type backupCommand struct {
 	privilegedFlags
-	Out string `required:"" placeholder:"DIR" help:"An empty or missing directory for the backup."`
+	Out string `required:"" placeholder:"DIR" url:"" help:"An empty or missing directory for the backup, or an s3:// URL."`
 	// Resume saves copying the groups that an interrupted run has saved. It is off because the result is
 	// only as new as that run; turn it on when that is new enough. See journal/parallel-backups.md.
 	Resume bool `help:"Go on with the unfinished backup in the directory, if there is one."`
@@ -34,6 +34,18 @@ type backupCommand struct {
 	// those. It is off because each node already paces what it sends. See journal/parallel-backups.md.
 	Rate     uint32        `placeholder:"MIB" help:"The most MiB a second, over all groups. With or without it, each node gives way to its requests."`
 	Patience time.Duration `default:"1m" help:"How long to wait for a group that has no leader."`
+
+	Follow    bool          `help:"Keep a history in the directory until stopped, from which rewind makes a backup of any moment. It goes on with one that is there."`
+	Retention time.Duration `default:"168h" help:"With --follow, how far back the history reaches. Older files are deleted."`
+}
+
+func (c *backupCommand) Validate() error {
+	if c.Follow && (c.Resume || c.NoCut) {
+		return errors.New("--follow always resumes, and makes no cut; leave out --resume and --no-cut")
+	} else if c.Retention < time.Second {
+		return errors.New("--retention must be 1s or more")
+	}
+	return nil
 }
 
 func (*backupCommand) Help() string {
@@ -50,22 +62,25 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		Dir: c.Out, Resume: c.Resume, NoCut: c.NoCut, Parallel: int(c.Parallel), MiBPerSecond: int(c.Rate), Patience: c.Patience,
 		Progress: os.Stdout, Warnings: os.Stderr,
 	}
+	if c.Follow {
+		return backup.Follow(ctx, client, config, options, c.Retention)
+	}
 	return backup.Take(ctx, client, config, options)
 }
 
 type verifyCommand struct {
-	From string `required:"" placeholder:"DIR" help:"The backup's directory."`
+	From string `required:"" placeholder:"DIR" url:"" help:"The directory or s3:// URL of a backup, or of a history."`
 }
 
 func (*verifyCommand) Help() string {
-	return "It reads every file, and exits 0 only if the backup is finished and all its checksums match. It needs no cluster, and changes nothing."
+	return "It reads every file, and exits 0 only if the backup is finished and all its checksums match. Of a history it says which times can be had. It needs no cluster, and changes nothing."
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error { return backup.Verify(ctx, c.From, os.Stdout) }
 
 type restoreCommand struct {
 	directoryFlags
-	From string `required:"" placeholder:"DIR" help:"The backup's directory."`
+	From string `required:"" placeholder:"DIR" url:"" help:"The backup's directory, or its s3:// URL."`
 }
 
 func (*restoreCommand) Help() string {

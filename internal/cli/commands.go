@@ -55,8 +55,9 @@ type Commands struct {
 	Passgen passgenCommand `cmd:"" group:"Change secrets" help:"Write a new password, and print its hash for the users file."`
 	Users   usersCommand   `cmd:"" group:"Change secrets" help:"Show each user's passwords, and how much each is used."`
 
-	Backup        backupCommand        `cmd:"" group:"Keep a copy" help:"Copy a live cluster's data into a directory."`
-	Verify        verifyCommand        `cmd:"" group:"Keep a copy" help:"Check that a backup is whole, without restoring it."`
+	Backup        backupCommand        `cmd:"" group:"Keep a copy" help:"Copy a live cluster's data, once or continuously."`
+	Rewind        rewindCommand        `cmd:"" group:"Keep a copy" help:"Make a backup of any moment from a continuous backup's history."`
+	Verify        verifyCommand        `cmd:"" group:"Keep a copy" help:"Check that a backup or a history is whole, without restoring it."`
 	Restore       restoreCommand       `cmd:"" group:"Keep a copy" help:"Prepare a node of a new cluster from a backup."`
 	RestoreGroups restoreGroupsCommand `cmd:"" group:"Keep a copy" help:"Restore lost groups from a backup, while the others serve."`
 	Salvage       salvageCommand       `cmd:"" group:"Keep a copy" help:"Make a backup from a replica's data that was set aside, by keep or as damaged."`

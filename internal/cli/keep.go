@@ -45,8 +45,8 @@ func (c *keepCommand) Run(ctx context.Context) error {
 
 type salvageCommand struct {
 	From   string `required:"" placeholder:"DIR" help:"A given-up-group-*, disputed-group-* or damaged-group-* directory."`
-	Backup string `required:"" placeholder:"DIR" help:"A backup of the same cluster, which gives the other groups. It is not changed."`
-	Out    string `required:"" placeholder:"DIR" help:"An empty or missing directory for the new backup."`
+	Backup string `required:"" placeholder:"DIR" url:"" help:"A backup of the same cluster, which gives the other groups. It is not changed."`
+	Out    string `required:"" placeholder:"DIR" url:"" help:"An empty or missing directory for the new backup."`
 
 	OtherCluster bool `help:"Use a backup that nothing shows to be of the copy's cluster, such as the one that it was restored from."`
 }

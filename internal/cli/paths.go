@@ -5,6 +5,8 @@ import (
 	"regexp"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/tarrow/holdfast/internal/admin/files"
 )
 
 // checkDirectories refuses an empty path for a directory that a command needs. It is usually a variable that was not set, and would mean the current one.
@@ -22,6 +24,7 @@ func checkDirectories(parsed *kong.Context) error {
 var remotePrefix = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.@_-]*:/+`)
 
 // refuseURLs checks every flag that takes a path. The system would take s3://bucket for a local directory named "s3:".
+// Those with the tag "url" go through package files.
 func refuseURLs(parsed *kong.Context) error {
 	for _, flag := range parsed.Flags() {
 		if flag.PlaceHolder != "DIR" && flag.PlaceHolder != "FILE" {
@@ -32,7 +35,9 @@ func refuseURLs(parsed *kong.Context) error {
 			paths = []string{path}
 		}
 		for _, path := range paths {
-			if prefix := remotePrefix.FindString(path); prefix != "" { // the rest is not shown, as it may hold a password
+			if prefix := remotePrefix.FindString(path); prefix != "" && flag.Tag.Has("url") && !files.IsRemote(path) {
+				return fmt.Errorf("--%s takes a path on this machine or an s3:// URL, and not %s...; if a local name really begins so, put ./ before it", flag.Name, prefix)
+			} else if prefix != "" && !flag.Tag.Has("url") { // the rest is not shown, as it may hold a password
 				return fmt.Errorf("--%s takes a path on this machine, and no URL such as %s...; if a local name really begins so, put ./ before it", flag.Name, prefix)
 			}
 		}

@@ -35,14 +35,18 @@ func TestAnEmptyPathIsNotTakenForTheCurrentDirectory(t *testing.T) {
 func TestAURLIsNotTakenForALocalPath(t *testing.T) {
 	t.Setenv("HOLDFAST_PASSWORD_FILE", "password")
 	for command, allowed := range map[string]bool{
-		"backup --out=s3://bucket/hourly":                  false,
-		"backup --out=vault@archive:/srv/hourly":           false,
-		"backup --out=./s3://bucket/hourly":                true,
-		"backup --out=2027-01-10T03:00:00/all":             true,
-		"verify --from=gs://bucket/hourly":                 false,
-		"keygen --out=file:///etc/key":                     false,
-		"init --name=n0 --data=nfs://host/data":            false,
-		"import --rdb=a --rdb=s3://bucket/b --to=host:123": false,
+		"backup --out=s3://bucket/hourly":                             true,
+		"backup --out=s3:/bucket/hourly":                              false,
+		"rewind --from=s3://bucket/a --to=latest --out=s3://bucket/b": true,
+		"rewind --from=a --to=latest --out=b --scratch=s3://bucket/c": false,
+		"salvage --from=s3://bucket/a --backup=b --out=c":             false,
+		"backup --out=vault@archive:/srv/hourly":                      false,
+		"backup --out=./s3://bucket/hourly":                           true,
+		"backup --out=2027-01-10T03:00:00/all":                        true,
+		"verify --from=gs://bucket/hourly":                            false,
+		"keygen --out=file:///etc/key":                                false,
+		"init --name=n0 --data=nfs://host/data":                       false,
+		"import --rdb=a --rdb=s3://bucket/b --to=host:123":            false,
 	} {
 		parser, err := kong.New(&Commands{})
 		if err != nil {

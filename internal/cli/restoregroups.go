@@ -10,7 +10,7 @@ import (
 
 type restoreGroupsCommand struct {
 	Groups []int    `arg:"" help:"Every group that is lost."`
-	From   string   `required:"" placeholder:"DIR" help:"The backup's directory."`
+	From   string   `required:"" placeholder:"DIR" url:"" help:"The backup's directory, or its s3:// URL."`
 	Gone   []string `placeholder:"NODE" help:"Every node that does not answer. You declare that none will ever run again on its present disk."`
 	// OtherCluster is off so that a mistaken directory is refused. Give it if this cluster was restored
 	// from that backup, and has none of its own yet. See journal/restoring-one-group.md.

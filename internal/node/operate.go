@@ -138,10 +138,8 @@ func (n *Node) snapshotAfterRead(g cluster.GroupID) (<-chan takenSnapshot, error
 		return nil, err
 	}
 	read, _ := kv.Prepare([][]byte{[]byte("DBSIZE")})
-	replies := make(chan []byte, 1)
-	n.Submit(&Call{Group: &g, Request: read, Done: func(reply []byte) { replies <- reply }})
-	if reply := <-replies; reply[0] == '-' {
-		return nil, fmt.Errorf("group %d cannot confirm that it is current: %s", g, reply[1:len(reply)-2])
+	if err := n.confirmCurrent(context.Background(), g, read); err != nil {
+		return nil, err
 	}
 	taken := make(chan takenSnapshot, 1)
 	return taken, n.ask(func() error {

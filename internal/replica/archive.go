@@ -30,6 +30,7 @@ type archiveState struct {
 	applied, older uint64
 	deferred       bool // some are waiting for the node's allowance
 	dueAt          time.Duration
+	reader         logReader
 }
 
 // describeIn tells a follower how far behind the commit index the slowest member is. It uses a field
@@ -47,7 +48,7 @@ func (a *archiveState) learnFrom(m *raftpb.Message) {
 func (r *Replica) tickArchive() {
 	a := &r.archive
 	if r.Guard.Leads() {
-		a.heldByAll = r.commit
+		a.heldByAll = r.heldByReader(r.commit)
 		for _, f := range r.Leader.followers {
 			a.heldByAll = min(a.heldByAll, max(f.holds, f.pin))
 		}

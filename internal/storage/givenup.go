@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage/datadir"
 	"github.com/tarrow/holdfast/internal/storage/wal"
@@ -183,17 +184,22 @@ func (c *GivenUp) scan(start, end []byte, sound func(key, value []byte) bool, lo
 
 // WriteSnapshot writes what Snapshot.WriteTo would have written. Any pairs that fail their checksums must have been deleted.
 func (c *GivenUp) WriteSnapshot(w io.Writer) error {
+	return WriteSnapshot(w, c.Group, wal.Progress{Applied: c.Applied, Members: c.root.Members}, c)
+}
+
+// WriteSnapshot writes any store as a snapshot of a group.
+func WriteSnapshot(w io.Writer, group cluster.GroupID, at wal.Progress, data kv.Store) error {
 	stream, chunk := &chunkWriter{w: w}, []byte(nil)
 	flush := func() error {
 		err := stream.write(chunk)
 		chunk = chunk[:0]
 		return err
 	}
-	if err := stream.write(appendSnapshotHeader(nil, c.Group, wal.Progress{Applied: c.Applied, Members: c.root.Members})); err != nil {
+	if err := stream.write(appendSnapshotHeader(nil, group, at)); err != nil {
 		return err
 	}
 	var unwritten error
-	err := c.Scan(nil, nil, func(key, value []byte) bool {
+	err := data.Scan(nil, nil, func(key, value []byte) bool {
 		if chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), value); len(chunk) >= chunkBytes {
 			unwritten = flush()
 		}

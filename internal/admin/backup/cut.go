@@ -9,12 +9,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/admin/files"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/entry"
@@ -43,11 +43,11 @@ type cut struct {
 	Holders map[int][]string `json:"holders"`
 }
 
-func cutPath(dir string) string { return filepath.Join(claimPath(dir), "cut.json") }
+func cutPath(dir string) string { return files.Join(claimPath(dir), "cut.json") }
 
 // readCut returns the cut that an earlier run made, or nil.
 func readCut(dir string) (*cut, error) {
-	text, err := os.ReadFile(cutPath(dir))
+	text, err := files.Read(cutPath(dir))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	}
@@ -262,7 +262,7 @@ func (t *taking) chooseCut(ctx context.Context, survey *api.Survey) (err error) 
 	switch {
 	case t.options.NoCut:
 		if reason = "--no-cut was given"; t.cut != nil {
-			t.cut, err = nil, errors.Join(os.Remove(cutPath(t.dir)), syncDir(claimPath(t.dir))) // before any file of a later moment is there
+			t.cut, err = nil, errors.Join(files.Remove(cutPath(t.dir)), files.SyncDir(claimPath(t.dir))) // before any file of a later moment is there
 			t.cutter.end(ctx)
 		}
 	case t.cut != nil:

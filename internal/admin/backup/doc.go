@@ -14,5 +14,8 @@
 // Until it is finished, IN-PROGRESS holds a plan and a receipt for each saved group, from
 // which a later run can resume. Such a backup began when its first run did.
 //
-// It imports api, groups, node, core, storage, entry, kv, level and cluster.
+// Follow keeps a history instead, from which Rewind makes a backup of any moment: see package history.
+// Any directory may be an s3:// URL.
+//
+// It imports api, groups, history, files, node, core, storage, entry, kv, level and cluster.
 package backup

@@ -32,15 +32,15 @@ func requestOf(command string) *kv.Request {
 	return &request
 }
 
-// history is that of a group whose tables reflect some commands, and whose log goes on with others.
-type history struct {
+// ancestry describes a group whose tables reflect some commands, and whose log goes on with others.
+type ancestry struct {
 	inTables, inLog []string
 	birth           cluster.Birth
 	foundedGroups   int
 	cluster         cluster.ID
 }
 
-func (h history) setAside(t *testing.T) (dir string) {
+func (h ancestry) setAside(t *testing.T) (dir string) {
 	o := storage.Options{
 		Dir: filepath.Join(t.TempDir(), "node"), SealDir: t.TempDir(), Node: "a1", Logger: slog.New(slog.DiscardHandler),
 		IDRetention: time.Minute, FoundedGroups: h.foundedGroups,
@@ -103,7 +103,7 @@ func mended(t *testing.T, dir string) (run func(command string) string, said str
 }
 
 func TestSalvageHasTheWritesThatWereOnlyInTheLog(t *testing.T) {
-	dir := history{
+	dir := ancestry{
 		inTables: []string{"SET counter 1", "SET deleted 1", "SET {v}victim 7", "SET {v}bystander 1"},
 		inLog:    []string{"INCR counter", "DEL deleted", "SET new 3", "INCR {v}victim"},
 	}.setAside(t)
@@ -120,7 +120,7 @@ func TestSalvageHasTheWritesThatWereOnlyInTheLog(t *testing.T) {
 }
 
 func TestSalvageIsNotSilentAboutALogThatIsDamagedOrMissing(t *testing.T) {
-	dir := history{inTables: []string{"SET a 1"}, inLog: []string{"SET b 2"}}.setAside(t)
+	dir := ancestry{inTables: []string{"SET a 1"}, inLog: []string{"SET b 2"}}.setAside(t)
 	check(t, os.Truncate(filepath.Join(dir, "SEQUEL"), 30))
 	if _, said, err := salvage(t, dir); err == nil {
 		t.Errorf("with a damaged log it said:\n%s", said)
@@ -133,7 +133,7 @@ func TestSalvageIsNotSilentAboutALogThatIsDamagedOrMissing(t *testing.T) {
 
 func TestSalvageRefusesTheBackupOfAnotherCluster(t *testing.T) {
 	writes := []string{"SET a 1"}
-	own := history{inTables: writes, birth: 7, foundedGroups: 1}.setAside(t)
+	own := ancestry{inTables: writes, birth: 7, foundedGroups: 1}.setAside(t)
 	base := t.TempDir()
 	source, err := storage.OpenGivenUp(own)
 	check(t, err)
@@ -144,11 +144,11 @@ func TestSalvageRefusesTheBackupOfAnotherCluster(t *testing.T) {
 			t.Errorf("%s, salvage ended with %v", what, err)
 		}
 	}
-	other := history{inTables: writes, birth: 8, foundedGroups: 1}.setAside(t)
+	other := ancestry{inTables: writes, birth: 8, foundedGroups: 1}.setAside(t)
 	expect("with the same birth", own, false, true)
 	expect("with another birth", other, false, false)
 	expect("with another birth and the operator's word", other, true, true)
-	expect("with other slots and the operator's word", history{inTables: writes, birth: 8, foundedGroups: 2}.setAside(t), true, false)
+	expect("with other slots and the operator's word", ancestry{inTables: writes, birth: 8, foundedGroups: 2}.setAside(t), true, false)
 	check(t, os.Remove(groupPath(base, 0)))
 	expect("with no birth to compare", own, false, false)
 }
@@ -161,7 +161,7 @@ func TestASalvagedCollectionAnswersRightlyOrSaysWhatItLacks(t *testing.T) {
 		"ZADD {k} %d member-%[1]d":         {"ZCARD %s", "ZRANGE %s 0 -1"},
 		"XADD {k} 1-%d field value-%[1]d":  {"XLEN %s", "XRANGE %s - +"},
 	} {
-		h := history{inLog: []string{"COPY {k} {k}copy"}}
+		h := ancestry{inLog: []string{"COPY {k} {k}copy"}}
 		for i := range elements {
 			h.inTables = append(h.inTables, fmt.Sprintf(add, i))
 		}

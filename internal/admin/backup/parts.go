@@ -2,11 +2,11 @@ package backup
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/tarrow/holdfast/internal/admin/files"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
 )
@@ -31,9 +31,9 @@ func groupPath(dir string, group int) string { return (&part{group: group}).path
 
 func (p *part) path(dir string) string {
 	if p.round == 0 {
-		return filepath.Join(dir, fmt.Sprintf("group-%05d.snapshot", p.group))
+		return files.Join(dir, fmt.Sprintf("group-%05d.snapshot", p.group))
 	}
-	return filepath.Join(dir, fmt.Sprintf("group-%05d-%d.snapshot", p.group, p.round))
+	return files.Join(dir, fmt.Sprintf("group-%05d-%d.snapshot", p.group, p.round))
 }
 
 // describe takes the file's record of ownership, which may be nil, and gives the part all the slots that the group served.
@@ -104,8 +104,8 @@ func removeUnlisted(dir string, parts []*part) error {
 	}
 	names, err := occupants(dir)
 	for _, name := range names {
-		if ours, _ := filepath.Match("group-*.snapshot", strings.TrimSuffix(name, partialSuffix)); ours && !listed[name] {
-			if err := os.Remove(filepath.Join(dir, name)); err != nil {
+		if ours, _ := filepath.Match("group-*.snapshot", strings.TrimSuffix(name, files.PartialSuffix)); ours && !listed[name] {
+			if err := files.Remove(files.Join(dir, name)); err != nil {
 				return err
 			}
 		}

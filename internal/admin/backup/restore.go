@@ -3,10 +3,10 @@ package backup
 import (
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/admin/files"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/node"
 	"github.com/tarrow/holdfast/internal/storage"
@@ -45,7 +45,7 @@ func Restore(o node.Options, dir string, progress io.Writer) error {
 		return node.Restore(o, m.founding(), func(group cluster.GroupID) (io.ReadCloser, error) {
 			begun++
 			fmt.Fprintf(progress, "[%d/%d] group %d: loading %d bytes\n", begun, len(groups), group, m.parts[group].Bytes)
-			return os.Open(m.parts[group].path(dir))
+			return files.Open(m.parts[group].path(dir))
 		})
 	}
 	fmt.Fprintf(progress, "its slots are spread evenly over the %d groups of the cluster file\n", config.Groups)
@@ -86,5 +86,5 @@ func (p *part) piece(dir string, wanted *cluster.SlotSet) storage.Piece {
 	for i := range shared {
 		shared[i] &= wanted[i]
 	}
-	return storage.Piece{Name: p.path(dir), Slots: &shared, Open: func() (io.ReadCloser, error) { return os.Open(p.path(dir)) }}
+	return storage.Piece{Name: p.path(dir), Slots: &shared, Open: func() (io.ReadCloser, error) { return files.Open(p.path(dir)) }}
 }

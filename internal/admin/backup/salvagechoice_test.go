@@ -28,14 +28,14 @@ func backupOf(t *testing.T, id cluster.ID, dir string) (base string) {
 }
 
 func TestSalvageReportsTheTermOfTheLastEntry(t *testing.T) {
-	_, said, err := salvage(t, history{inTables: []string{"SET a 1"}, inLog: []string{"SET b 2"}}.setAside(t))
+	_, said, err := salvage(t, ancestry{inTables: []string{"SET a 1"}, inLog: []string{"SET b 2"}}.setAside(t))
 	if err != nil || !strings.Contains(said, "term 2, entry 3") {
 		t.Errorf("it ended with %v, and said:\n%s", err, said)
 	}
 }
 
 func TestSalvageKnowsItsClustersBackupWithoutTheCopysGroup(t *testing.T) {
-	dir := history{inTables: []string{"SET a 1"}, birth: 7, cluster: 5}.setAside(t)
+	dir := ancestry{inTables: []string{"SET a 1"}, birth: 7, cluster: 5}.setAside(t)
 	for id, taken := range map[cluster.ID]bool{0: false, 5: true, 6: false} {
 		base := backupOf(t, id, dir)
 		check(t, os.Remove(groupPath(base, 0)))

@@ -7,7 +7,10 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -51,27 +54,38 @@ func (t *taking) transfer(ctx context.Context, survey *api.Survey, c *groupCopy)
 }
 
 func (t *taking) transferFrom(ctx context.Context, from cluster.Node, p *part) (sender string, err error) {
+	return receiver{t.limiter, &t.progress.received}.receive(ctx, from, p.path(t.dir), p, t.Groups, func(ctx context.Context) (io.ReadCloser, error) {
+		if t.cut == nil {
+			return t.client.Backup(ctx, from, p.group)
+		}
+		return t.client.BackupAt(ctx, from, p.group, t.cut.Cut)
+	})
+}
+
+// receiver saves groups' files at a limited rate, and counts their bytes.
+type receiver struct {
+	limiter  *rate.Limiter
+	received *atomic.Int64
+}
+
+// receive saves the stream that ask opens, and describes it in p. The sender is empty unless the stream began.
+func (r receiver) receive(ctx context.Context, from cluster.Node, path string, p *part, foundedGroups int, ask func(context.Context) (io.ReadCloser, error)) (sender string, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(stallLimit, func() { cancel(fmt.Errorf("%s sent nothing for %s", from.Name, stallLimit)) })
 	defer watchdog.Stop()
-	var stream io.ReadCloser
-	if t.cut == nil {
-		stream, err = t.client.Backup(ctx, from, p.group)
-	} else {
-		stream, err = t.client.BackupAt(ctx, from, p.group, t.cut.Cut)
-	}
+	stream, err := ask(ctx)
 	if err != nil {
 		return "", err
 	}
 	defer stream.Close()
 	arriving := observed{stream, func(bytes int) error {
 		watchdog.Reset(stallLimit)
-		t.progress.received.Add(int64(bytes))
-		return t.limiter.WaitN(ctx, bytes)
+		r.received.Add(int64(bytes))
+		return r.limiter.WaitN(ctx, bytes)
 	}}
 	// The manifest's checksum is made here, so only the leader's can show what happened on the way.
-	p.contents, err = saveInspected(p.path(t.dir), arriving, func(stream io.Reader) error { return p.inspect(stream, t.Groups) })
+	p.contents, err = saveInspected(path, arriving, func(stream io.Reader) error { return p.inspect(stream, foundedGroups) })
 	return from.Name, err
 }
 

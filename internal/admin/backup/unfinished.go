@@ -2,26 +2,27 @@ package backup
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/tarrow/holdfast/internal/admin/files"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/storage/datadir"
 )
 
-// occupants returns the names that keep dir from counting as empty. It cleans the path as filepath.Join does for the files.
+// occupants returns the names that keep dir from counting as empty.
 func occupants(dir string) ([]string, error) {
-	names, err := vfs.Default.List(filepath.Clean(dir))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	names, err := files.List(dir)
+	if err != nil {
 		return nil, fmt.Errorf("cannot tell whether %s is empty: %w", dir, err)
 	}
 	return datadir.Contents(names), nil
@@ -30,26 +31,35 @@ func occupants(dir string) ([]string, error) {
 func checkEmpty(dir string) error {
 	names, err := occupants(dir)
 	if len(names) > 0 {
-		return fmt.Errorf("%s is not empty; give each backup a directory of its own", filepath.Clean(dir))
+		return fmt.Errorf("%s is not empty; give each backup a directory of its own", files.Join(dir))
 	}
 	return err
 }
 
-func claimPath(dir string) string { return filepath.Join(dir, "IN-PROGRESS") }
+func claimPath(dir string) string { return files.Join(dir, "IN-PROGRESS") }
 
-// claim makes dir, and keeps out another command that found it empty at the same time. The caller removes claimPath.
+// claim makes dir, and keeps out another command that found it empty at the same time. The caller must unclaim it.
 func claim(dir string) error {
-	if err := makeDir(dir); err != nil {
+	if err := files.MakeDir(dir); err != nil {
 		return err
 	}
-	if err := os.Mkdir(claimPath(dir), 0o700); err != nil {
+	if err := makeClaim(dir); err != nil {
 		return cmp.Or(checkEmpty(dir), err)
 	}
 	if names, err := occupants(dir); err != nil || len(names) > 1 {
-		return errors.Join(cmp.Or(err, checkEmpty(dir)), os.Remove(claimPath(dir)))
+		return errors.Join(cmp.Or(err, checkEmpty(dir)), unclaim(dir))
 	}
 	return nil
 }
+
+func makeClaim(dir string) error {
+	if files.IsRemote(dir) { // it has no directories
+		return files.Create(files.Join(claimPath(dir), "claim"), []byte(rand.Text()))
+	}
+	return os.Mkdir(claimPath(dir), 0o700)
+}
+
+func unclaim(dir string) error { return files.RemoveAll(claimPath(dir)) }
 
 // plan is what the first run of a backup leaves for those that resume it. It is never rewritten.
 type plan struct {
@@ -64,17 +74,17 @@ type receipt struct {
 	Cut   entry.Cut     `json:"cut,omitzero"`
 }
 
-func planPath(dir string) string { return filepath.Join(claimPath(dir), "plan.json") }
+func planPath(dir string) string { return files.Join(claimPath(dir), "plan.json") }
 
 func receiptPath(dir string, group int) string {
-	return filepath.Join(claimPath(dir), fmt.Sprintf("group-%05d.json", group))
+	return files.Join(claimPath(dir), fmt.Sprintf("group-%05d.json", group))
 }
 
 // unfinished is a backup without a manifest, which only this process may write to.
 type unfinished struct {
 	plan
 	dir  string
-	lock *os.File
+	lock *os.File // nil in object storage, which has no locks
 }
 
 // begin starts a backup in a directory that is empty or missing.
@@ -83,36 +93,44 @@ func begin(dir string, p plan) (*unfinished, error) {
 		return nil, err
 	}
 	if err := saveJSON(planPath(dir), p); err != nil {
-		return nil, errors.Join(err, os.Remove(claimPath(dir)))
+		return nil, errors.Join(err, unclaim(dir))
 	}
 	return openUnfinished(dir, false)
 }
 
 // openUnfinished locks the plan. The system drops that lock however the process ends.
 func openUnfinished(dir string, resuming bool) (*unfinished, error) {
-	file, err := os.OpenFile(planPath(dir), os.O_RDWR, 0)
+	u := &unfinished{dir: dir}
+	text, err := files.Read(planPath(dir))
+	if err == nil && !files.IsRemote(dir) {
+		u.lock, err = os.OpenFile(planPath(dir), os.O_RDWR, 0)
+	}
 	if err != nil {
 		return nil, cmp.Or(checkUnfinished(dir), fmt.Errorf("%s is not empty, and holds no backup that can be resumed: %w", dir, err))
 	}
-	u := &unfinished{dir: dir, lock: file}
-	switch err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
+	if u.lock != nil {
+		err = unix.Flock(int(u.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		text, _ = io.ReadAll(u.lock) // its last holder may just have emptied it
+	}
+	switch {
 	case errors.Is(err, unix.EWOULDBLOCK):
 		err = fmt.Errorf("another backup is still writing to %s", dir)
 	case err != nil && resuming: // a first run needs no lock where nothing can resume it
-		err = fmt.Errorf("cannot lock %s, so the backup cannot be resumed on this filesystem: %w", file.Name(), err)
-	case json.NewDecoder(file).Decode(&u.plan) != nil:
-		err = fmt.Errorf("%s is damaged; begin again in an empty directory", file.Name())
+		err = fmt.Errorf("cannot lock %s, so the backup cannot be resumed on this filesystem: %w", planPath(dir), err)
+	case json.Unmarshal(text, &u.plan) != nil:
+		err = fmt.Errorf("%s is damaged; begin again in an empty directory", planPath(dir))
 	default:
 		err = checkUnfinished(dir) // under the lock, since its last holder may just have finished
 	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		u.lock.Close()
+		return nil, err
 	}
 	return u, nil
 }
 
 func checkUnfinished(dir string) error {
-	if _, err := os.Lstat(filepath.Join(dir, manifestName)); !errors.Is(err, os.ErrNotExist) {
+	if err := files.Check(files.Join(dir, manifestName)); !errors.Is(err, os.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("the backup in %s is finished; give each backup a directory of its own", dir))
 	}
 	return nil
@@ -123,7 +141,7 @@ func (u *unfinished) receipts(groups []int) map[int]receipt {
 	found := map[int]receipt{}
 	for _, group := range groups {
 		var r receipt
-		if text, err := os.ReadFile(receiptPath(u.dir, group)); err == nil && json.Unmarshal(text, &r) == nil && r.Birth != 0 {
+		if text, err := files.Read(receiptPath(u.dir, group)); err == nil && json.Unmarshal(text, &r) == nil && r.Birth != 0 {
 			found[group] = r
 		}
 	}
@@ -136,16 +154,15 @@ func (u *unfinished) close() {
 	names, _ := occupants(u.dir) // if that fails, the claim stays
 	if len(names) == 1 || slices.Contains(names, manifestName) {
 		// Without a plan nobody can resume. The rest waits for the lock to close, since NFS keeps an open file's directory.
-		_ = os.Remove(planPath(u.dir))
-		defer os.RemoveAll(claimPath(u.dir))
+		_ = files.Remove(planPath(u.dir))
+		defer unclaim(u.dir)
 		_ = u.lock.Truncate(0) // for a rival that has opened the plan already
 	}
 	u.lock.Close()
 }
 
 func isResumable(dir string) bool {
-	_, missing := os.Stat(planPath(dir))
-	return missing == nil && checkUnfinished(dir) == nil
+	return files.Check(planPath(dir)) == nil && checkUnfinished(dir) == nil
 }
 
 // withResumeAdvice adds the next step to an error, if dir holds a backup that can be resumed.

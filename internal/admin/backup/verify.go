@@ -5,16 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tarrow/holdfast/internal/admin/files"
+	"github.com/tarrow/holdfast/internal/admin/history"
 )
 
-// Verify reads the whole backup in dir, and names every file that is missing or damaged. It writes
+// Verify reads the whole backup or history in dir, and names every file that is missing or damaged. It writes
 // nothing there, and needs no cluster.
 func Verify(ctx context.Context, dir string, out io.Writer) error {
+	if history.Dir(dir).Exists() {
+		return verifyHistory(ctx, history.Dir(dir), out)
+	}
 	m, err := readManifest(dir)
 	if err != nil {
 		return err
@@ -59,7 +64,7 @@ func (p *part) verify(ctx context.Context, dir string, foundedGroups int) error 
 
 // verify holds a file against its SHA-256. On the way, inspect may read as much of it as it likes.
 func verify(path string, want contents, inspect func(io.Reader) error) error {
-	file, err := os.Open(path)
+	file, err := files.Open(path)
 	if err != nil {
 		return err
 	}

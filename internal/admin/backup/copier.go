@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/admin/history"
+)
+
+const (
+	// minLogPerCopy spares a small group from being copied again every few seconds.
+	minLogPerCopy = 64 << 20
+	// maxCopyAge bounds the log that a rewind reads, which is every group's since the oldest copy.
+	maxCopyAge = 24 * time.Hour
+)
+
+// copier is the part of a follower that copies groups, and prunes what the copies have made needless. The log is followed meanwhile.
+type copier struct {
+	*follower
+	receiver
+	streams int
+
+	senders  map[int]string // of the groups that are being copied
+	finished chan copied
+	pruning  chan error // nil unless that is under way
+	prunedAt time.Time
+}
+
+type copied struct {
+	history.Copy
+	group int
+	err   error
+}
+
+func newCopier(f *follower, o Options) *copier {
+	return &copier{follower: f, receiver: receiver{o.limiter(), &f.progress.received}, streams: o.streams(), senders: map[int]string{}, finished: make(chan copied, o.streams())}
+}
+
+// tend runs between rounds, when the last segment has been saved.
+func (c *copier) tend(ctx context.Context) error {
+	for len(c.finished) > 0 {
+		done := <-c.finished
+		switch delete(c.senders, done.group); {
+		case errors.Is(done.err, api.ErrDenied):
+			return done.err
+		case done.err != nil:
+			c.warnOnce("copy", "group %d could not be copied, and will be tried again: %v", done.group, done.err)
+		default:
+			c.recorder.Copied(done.group, done.Copy)
+			c.progress.say("group %d: copied %d bytes", done.group, done.Bytes)
+		}
+	}
+	busy := map[string]int{}
+	for _, name := range c.senders {
+		busy[name]++
+	}
+	tracks := c.recorder.Tracks
+	for _, group := range slices.SortedFunc(maps.Keys(tracks), func(a, b int) int { return int(tracks[a].Copy.Saved - tracks[b].Copy.Saved) }) {
+		leader, known := c.leaders[group]
+		if known && c.senders[group] == "" && c.isDue(tracks[group]) && len(c.senders) < c.streams && busy[leader.Name] < streamsPerNode {
+			c.senders[group] = leader.Name
+			busy[leader.Name]++
+			made, p, founded := history.Copy{After: c.recorder.Sequence}, &part{group: group}, c.recorder.FoundedGroups
+			c.helpers.Go(func() {
+				_, err := c.receive(ctx, leader, c.dir.CopyPath(group, made), p, founded, func(ctx context.Context) (io.ReadCloser, error) { return c.client.Backup(ctx, leader, group) })
+				made.Bytes, made.Saved = p.Bytes, time.Now().UnixMilli()
+				c.finished <- copied{made, group, err}
+			})
+		}
+	}
+	c.prune(ctx)
+	return nil
+}
+
+// isDue is true of a group that has no copy, too. One that the retention has passed would keep all the log since.
+func (c *copier) isDue(t *history.Track) bool {
+	return t.Logged > max(t.Copy.Bytes, minLogPerCopy) || time.Since(time.UnixMilli(t.Copy.Saved)) > min(c.retention, maxCopyAge)
+}
+
+// prune counts the retention back from the last point, so a history that stands still loses nothing.
+func (c *copier) prune(ctx context.Context) {
+	select {
+	case err := <-c.pruning:
+		if c.pruning = nil; err != nil {
+			c.warnOnce("prune", "the history could not be pruned: %v", err)
+		}
+	default:
+	}
+	if c.pruning == nil && c.reaches != 0 && time.Since(c.prunedAt) > min(c.retention/4, reportEvery) {
+		result, since := make(chan error, 1), c.reaches-c.retention.Milliseconds()
+		c.pruning, c.prunedAt = result, time.Now()
+		c.helpers.Go(func() { result <- c.dir.Prune(ctx, since) })
+	}
+}

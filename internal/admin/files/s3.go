@@ -1,0 +1,268 @@
+package files
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/logging"
+)
+
+const (
+	// maxTries is how often one request is made. The pauses between grow to a second.
+	maxTries = 8
+	// partBytes is the size of the first thousand parts of an upload. Each later thousand is that much larger, since a file may have only ten thousand.
+	partBytes = 16 << 20
+	// maxIdleConnections covers the files that a command reads or writes at once.
+	maxIdleConnections = 64
+)
+
+// stallLimit ends a request that moves no byte for so long. It is then made again.
+var stallLimit = 10 * time.Second
+
+// connect finds the endpoint and the credentials as AWS's own tools do, and only once a URL has been given.
+var connect = sync.OnceValues(newClient)
+
+func newClient() (*s3.Client, error) {
+	web := awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+		t.MaxIdleConnsPerHost, t.DisableCompression = maxIdleConnections, true
+		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := (&net.Dialer{Timeout: stallLimit}).DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return impatient{conn}, nil
+		}
+	})
+	settings, err := config.LoadDefaultConfig(context.Background(), config.WithHTTPClient(web), config.WithLogger(logging.Nop{}))
+	if err != nil {
+		return nil, err
+	}
+	return s3.NewFromConfig(settings, func(o *s3.Options) {
+		o.Region, o.UsePathStyle = cmp.Or(o.Region, "us-east-1"), o.BaseEndpoint != nil
+		// Every server checks an MD5, and not all know the newer checksums.
+		o.RequestChecksumCalculation, o.ResponseChecksumValidation = aws.RequestChecksumCalculationWhenRequired, aws.ResponseChecksumValidationWhenRequired
+		o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
+			r.MaxAttempts, r.MaxBackoff, r.RateLimiter = maxTries, time.Second, ratelimit.None
+		})
+	}), nil
+}
+
+// impatient is a connection that fails once it has stood still. A write also extends the wait for its answer.
+type impatient struct{ net.Conn }
+
+func (c impatient) Read(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(stallLimit)) // a closed connection fails the read too
+	return c.Conn.Read(p)
+}
+
+func (c impatient) Write(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(stallLimit))
+	return c.Conn.Write(p)
+}
+
+// object is the place that a URL names.
+type object struct {
+	*s3.Client
+	url         string
+	bucket, key *string
+}
+
+func locate(url string) (object, error) {
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(Join(url), scheme), "/")
+	if bucket == "" || strings.ContainsAny(bucket, ":@") { // it is not shown, as it may hold a password
+		return object{}, errors.New("write a URL as s3://BUCKET/PREFIX, and give the endpoint and the credentials in the environment")
+	}
+	client, err := connect()
+	return object{client, url, &bucket, &key}, err
+}
+
+// failure gives an error the form that a local file's would have.
+func (o object) failure(action string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
+		err = fs.ErrNotExist
+	} else if answer, is := errors.AsType[*awshttp.ResponseError](err); is && action == "create" && answer.HTTPStatusCode() == http.StatusPreconditionFailed {
+		err = fs.ErrExist
+	}
+	return &fs.PathError{Op: action, Path: o.url, Err: err}
+}
+
+// download goes on from where a connection broke, provided that the object is still the same.
+type download struct {
+	object
+	body         io.ReadCloser
+	version      *string
+	offset, size int64
+}
+
+func openObject(url string) (io.ReadCloser, error) {
+	o, err := locate(url)
+	if err != nil {
+		return nil, err
+	}
+	got, err := o.GetObject(context.Background(), &s3.GetObjectInput{Bucket: o.bucket, Key: o.key})
+	if err != nil {
+		return nil, o.failure("open", err)
+	}
+	return &download{object: o, body: got.Body, version: got.ETag, size: aws.ToInt64(got.ContentLength)}, nil
+}
+
+func (d *download) Read(p []byte) (int, error) {
+	for try := 1; ; try++ {
+		n, err := d.body.Read(p)
+		switch d.offset += int64(n); {
+		case n > 0 || err == nil:
+			return n, nil // an error comes again
+		case d.offset >= d.size:
+			return 0, io.EOF
+		case try == maxTries:
+			return 0, d.failure("read", err)
+		}
+		d.body.Close()
+		rest, err := d.GetObject(context.Background(), &s3.GetObjectInput{Bucket: d.bucket, Key: d.key, IfMatch: d.version, Range: new(fmt.Sprintf("bytes=%d-", d.offset))})
+		if err != nil {
+			return 0, d.failure("read", err)
+		}
+		d.body = rest.Body
+	}
+}
+
+func (d *download) Close() error { return d.body.Close() }
+
+func listObjects(url string) (names []string, _ error) {
+	o, err := locate(url)
+	if err != nil {
+		return nil, err
+	}
+	prefix := strings.TrimPrefix(*o.key+"/", "/")
+	for pages := s3.NewListObjectsV2Paginator(o, &s3.ListObjectsV2Input{Bucket: o.bucket, Prefix: &prefix, Delimiter: new("/")}); pages.HasMorePages(); {
+		page, err := pages.NextPage(context.Background())
+		if err != nil {
+			return nil, o.failure("list", err)
+		}
+		for _, file := range page.Contents {
+			names = append(names, strings.TrimPrefix(aws.ToString(file.Key), prefix))
+		}
+		for _, dir := range page.CommonPrefixes {
+			names = append(names, strings.TrimSuffix(strings.TrimPrefix(aws.ToString(dir.Prefix), prefix), "/"))
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" }), nil // consoles mark a folder so
+}
+
+func removeObject(url string) error {
+	o, err := locate(url)
+	if err == nil {
+		_, err = o.DeleteObject(context.Background(), &s3.DeleteObjectInput{Bucket: o.bucket, Key: o.key})
+		err = o.failure("remove", err)
+	}
+	return err
+}
+
+func createObject(url string, contents []byte) error {
+	o, err := locate(url)
+	if err != nil {
+		return err
+	}
+	return o.failure("create", o.put(contents, new("*")))
+}
+
+func (o object) put(contents []byte, unless *string) error {
+	_, err := o.PutObject(context.Background(), &s3.PutObjectInput{Bucket: o.bucket, Key: o.key, Body: bytes.NewReader(contents), ContentMD5: sumOf(contents), IfNoneMatch: unless})
+	return err
+}
+
+func sumOf(contents []byte) *string {
+	sum := md5.Sum(contents)
+	return new(base64.StdEncoding.EncodeToString(sum[:]))
+}
+
+// upload sends a large file in parts. The store shows nothing of it until they are put together.
+type upload struct {
+	object
+	id      *string
+	parts   []types.CompletedPart
+	pending []byte
+	failed  error
+}
+
+func saveObject(url string, write func(io.Writer) error) error {
+	o, err := locate(url)
+	if err != nil {
+		return err
+	}
+	u := &upload{object: o}
+	err = write(u)
+	if err = cmp.Or(u.failed, err); err == nil {
+		err = o.failure("save", u.finish())
+	}
+	if err != nil && u.id != nil { // if this fails too, the parts are left to the bucket's rules
+		_, _ = o.AbortMultipartUpload(context.Background(), &s3.AbortMultipartUploadInput{Bucket: o.bucket, Key: o.key, UploadId: u.id})
+	}
+	return err
+}
+
+func (u *upload) Write(p []byte) (int, error) {
+	if u.failed == nil && len(u.pending) >= partBytes*(1+len(u.parts)/1000) {
+		u.failed = u.failure("save", u.sendPart())
+	}
+	if u.failed != nil {
+		return 0, u.failed
+	}
+	u.pending = append(u.pending, p...)
+	return len(p), nil
+}
+
+func (u *upload) sendPart() error {
+	if u.id == nil {
+		begun, err := u.CreateMultipartUpload(context.Background(), &s3.CreateMultipartUploadInput{Bucket: u.bucket, Key: u.key})
+		if err != nil {
+			return err
+		}
+		u.id = begun.UploadId
+	}
+	number := int32(len(u.parts) + 1)
+	sent, err := u.UploadPart(context.Background(), &s3.UploadPartInput{
+		Bucket: u.bucket, Key: u.key, UploadId: u.id, PartNumber: &number, Body: bytes.NewReader(u.pending), ContentMD5: sumOf(u.pending),
+	})
+	if err == nil {
+		u.parts, u.pending = append(u.parts, types.CompletedPart{PartNumber: &number, ETag: sent.ETag}), u.pending[:0]
+	}
+	return err
+}
+
+func (u *upload) finish() error {
+	if u.id == nil {
+		return u.put(u.pending, nil)
+	}
+	if err := u.sendPart(); err != nil {
+		return err
+	}
+	_, err := u.CompleteMultipartUpload(context.Background(), &s3.CompleteMultipartUploadInput{
+		Bucket: u.bucket, Key: u.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts},
+	})
+	return err
+}

@@ -1,0 +1,157 @@
+package history
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/storage/wal"
+)
+
+// Recorder makes segments of the leaders' answers. It has no I/O and no clock.
+type Recorder struct {
+	// Header is that of the last segment, and changes on the way to the next.
+	Header
+	// PointAsked is when the first mark of the last point was asked for.
+	PointAsked time.Duration
+	// marks has an element for each track that has a mark.
+	marks map[int]mark
+}
+
+type mark struct {
+	served *cluster.SlotSet
+	asked  time.Duration
+	when   Point // only its times
+}
+
+// NewRecorder goes on from a history's last header, which is zero if there is none.
+func NewRecorder(last Header, config *cluster.Config) *Recorder {
+	r := &Recorder{Header: last, marks: map[int]mark{}}
+	if last.Tracks == nil || last.IDRetention != config.IDRetention { // a replay knows only one
+		r.Tracks = map[int]*Track{}
+	}
+	r.Format, r.FoundedGroups, r.IDRetention = format, config.Groups, config.IDRetention
+	return r
+}
+
+// Copied notes a copy that has been saved, unless the group's log has broken off since that was asked for.
+func (r *Recorder) Copied(group int, c Copy) {
+	if t := r.Tracks[group]; t != nil && c.After >= t.Run {
+		t.Copy, t.Logged = c, 0
+		delete(r.marks, group) // the copy may be of a later entry
+	}
+}
+
+// LastOf returns how far the history has a group's log, or zero.
+func (r *Recorder) LastOf(group int) replica.Position {
+	if t := r.Tracks[group]; t != nil {
+		return t.Last
+	}
+	return replica.Position{}
+}
+
+// Forget drops a group that has been removed.
+func (r *Recorder) Forget(group int) {
+	delete(r.Tracks, group)
+	delete(r.marks, group)
+}
+
+// Record returns the next segment, which must be saved before the next round. No answer was asked
+// for before asked. Broken lists the groups whose logs could not be continued. An error ends the recorder.
+func (r *Recorder) Record(asked time.Duration, answers []Answer) (segment []byte, broken []int, _ error) {
+	r.Sequence, r.Tails = r.Sequence+1, nil
+	var tails []wal.Tail
+	when := timeOf(asked, answers)
+	for _, a := range answers {
+		t := r.Tracks[a.Group]
+		if t != nil && !t.Birth.Admits(a.Mark.Birth) {
+			return nil, nil, fmt.Errorf("the history is of another cluster, since group %d has another birth; check the cluster file, or use an empty directory", a.Group)
+		}
+		if t == nil || t.Last != a.Log.Prev || t.Verdict != a.Mark.Verdict {
+			if t != nil {
+				broken = append(broken, a.Group)
+			}
+			r.Forget(a.Group)
+			t = &Track{Run: r.Sequence, Verdict: a.Mark.Verdict}
+			r.Tracks[a.Group] = t
+		}
+		if t.Last, t.Birth, t.Hash = lastOf(a.Log), a.Mark.Birth, a.Mark.Hash; len(a.Log.Entries) > 0 {
+			r.Tails, tails = append(r.Tails, a.Group), append(tails, a.Log)
+		}
+		served, _ := cluster.ParseSlots(a.Mark.Served) // nil for none
+		if t.Empty = served == nil; !a.IsBehind() && t.Copy.After != 0 && when.Began != 0 {
+			t.Mark, r.marks[a.Group] = t.Last.Index, mark{served, asked, when}
+		}
+	}
+	r.endPointIfWhole()
+	var encoded bytes.Buffer
+	err := encode(&encoded, &r.Header, tails)
+	r.countLogged(encoded.Len(), tails)
+	return encoded.Bytes(), broken, err
+}
+
+// endPointIfWhole makes the segment a point if every slot was served by some group at its mark. Each
+// slot's writes from before the point began are then in that group's log, wherever the slot has moved since.
+func (r *Recorder) endPointIfWhole() {
+	for group, t := range r.Tracks {
+		if _, marked := r.marks[group]; !marked {
+			t.Mark = 0
+		}
+	}
+	var served cluster.SlotSet
+	asked := time.Duration(math.MaxInt64)
+	next := Point{Sequence: r.Sequence, Previous: r.Point.Sequence, Began: math.MaxInt64}
+	for m := range maps.Values(r.marks) {
+		next.Began, next.Ended, next.ClocksDiffer = min(next.Began, m.when.Began), max(next.Ended, m.when.Ended), next.ClocksDiffer || m.when.ClocksDiffer
+		asked = min(asked, m.asked)
+		for i := 0; m.served != nil && i < len(served); i++ {
+			served[i] |= m.served[i]
+		}
+	}
+	if served.Len() == cluster.Slots {
+		r.Point, r.PointAsked = next, asked
+		clear(r.marks)
+	}
+}
+
+// countLogged shares a segment's size among its groups.
+func (r *Recorder) countLogged(stored int, tails []wal.Tail) {
+	sizes, total := make([]int64, len(tails)), int64(1)
+	for i, tail := range tails {
+		for _, e := range tail.Entries {
+			sizes[i] += int64(len(e.Data))
+		}
+		total += sizes[i]
+	}
+	for i, group := range r.Tails {
+		r.Tracks[group].Logged += sizes[i] * int64(stored) / total
+	}
+}
+
+// timeOf bounds a round by the groups' clocks, so that the follower's own wall clock does not matter. Each answer limits how far
+// those are ahead of the follower's steady clock. If the limits contradict each other, most groups decide. The result is zero if none knows.
+func timeOf(asked time.Duration, answers []Answer) (when Point) {
+	var least, most []int64
+	ended := asked
+	for _, a := range answers {
+		if ended = max(ended, a.Arrived); a.Mark.Earliest != 0 {
+			least, most = append(least, a.Mark.Earliest-a.Arrived.Milliseconds()-1), append(most, a.Mark.Latest-asked.Milliseconds())
+		}
+	}
+	if len(least) == 0 {
+		return when
+	}
+	slices.Sort(least)
+	slices.Sort(most)
+	low, high := least[len(least)-1], most[0]
+	if when.ClocksDiffer = low > high; when.ClocksDiffer {
+		low, high = least[len(least)/2], most[len(most)/2]
+	}
+	when.Began, when.Ended = asked.Milliseconds()+low, ended.Milliseconds()+1+high
+	return when
+}
