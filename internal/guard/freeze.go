@@ -2,6 +2,7 @@ package guard
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -30,12 +31,17 @@ func (n *Node) RuledOutFreeze(id cluster.NodeID) bool {
 	return n.Peer(id) == nil || n.RanSince(id, max(n.born, n.now-n.Timing.ShortestFreeze()))
 }
 
-// HasOnlyCopy reports whether this replica is needed for a quorum in which no other log has some entries of its own.
-// Lacks says whether a log that ends at a position is without them.
-func (g *Group) HasOnlyCopy(lacks func(last Position) bool) bool {
+// HasOnlyCopy reports whether this replica is needed for a quorum in which no other log has some entries of its own, and every log
+// is known to lead up to them. Lacks says whether a log that ends at a position is without them.
+func (g *Group) HasOnlyCopy(lacks func(last Position) bool, leadsTo func(id cluster.NodeID, last Position) bool) bool {
 	trusted := g.countVoters(func(m *member) bool { return m.TwoWay() && m.Trust.Trusted() })
 	holders := g.countVoters(func(m *member) bool { return m.TwoWay() && !lacks(m.Last) })
-	return holders == 0 && trusted < g.members.Quorum() && g.quorum((*member).TwoWay)
+	needed := holders == 0 && trusted < g.members.Quorum() && g.quorum((*member).TwoWay)
+	// An election needs no learner, but one may hold another entry in the same place.
+	agrees := func(m *member) bool { return m.TwoWay() && leadsTo(m.ID, m.Last) }
+	unknownLearner := slices.ContainsFunc(g.others, func(m *member) bool { return !g.members.IsVoter(m.ID) && !agrees(m) })
+	g.Uncompared = needed && (!g.quorum(agrees) || unknownLearner && !g.self.trust.Trusted())
+	return needed && !g.Uncompared
 }
 
 // FreezeDetector looks for signs that a node's whole machine has stood still.

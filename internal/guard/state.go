@@ -75,20 +75,32 @@ type StateUpdate struct {
 	AsksConsent bool
 	// AsksEntries says that the receiver is the sender's feeder. It is false below level 6.
 	AsksEntries bool
+	// AsksDigest says that the sender has entries beyond Last which it may have made twice. A program of level 5 ignores this.
+	AsksDigest bool
+	// Digest is only for a member that asks for it.
+	Digest LogDigest
+}
+
+// LogDigest is a hash of the entries from an index to the end of a log. The zero LogDigest says nothing.
+type LogDigest struct {
+	From, Sum uint64
 }
 
 // Append appends the update's wire form.
 func (u StateUpdate) Append(b []byte) []byte {
-	hasProcess := u.Process != cluster.Process{}
+	hasProcess, hasDigest := u.Process != cluster.Process{}, u.Digest != LogDigest{}
 	b = wire.Append(b,
 		u.Term, u.Last.Term, u.Last.Index, u.Committed.Term, u.Committed.Index,
 		uint64(u.Follows.Leader), u.Follows.Term, u.Follows.Epoch,
 		uint64(u.Trust), u.Serial, u.Resigned.Term, uint64(u.Resigned.Transferee),
 		u.Version, u.Ack, u.Proof.Serial, u.Proof.Index,
 		wire.Flags(u.Leads, u.Campaigning, u.CanVote, u.CanCampaign, u.Preferred, u.Settled, u.SupportEnding, u.DataLost, u.Relief,
-			u.Named, hasProcess, u.AsksConsent, u.WentBack, u.KnowsRelief, u.AsksEntries))
+			u.Named, hasProcess, u.AsksConsent, u.WentBack, u.KnowsRelief, u.AsksEntries, u.AsksDigest, hasDigest))
 	if hasProcess {
 		b = wire.Append(b, u.Process.Epoch, u.Process.Start)
+	}
+	if hasDigest {
+		b = wire.Append(b, u.Digest.From, u.Digest.Sum)
 	}
 	return b
 }
@@ -101,11 +113,14 @@ func ReadStateUpdate(r *wire.Reader) (u StateUpdate) {
 	u.Trust, u.Serial = Trust(r.UpTo(uint64(Proven))), r.Uint()
 	u.Resigned = Resignation{Term: r.Uint(), Transferee: r.Node()}
 	u.Version, u.Ack, u.Proof = r.Uint(), r.Uint(), Proof{Serial: r.Uint(), Index: r.Uint()}
-	var hasProcess bool
+	var hasProcess, hasDigest bool
 	r.Flags(&u.Leads, &u.Campaigning, &u.CanVote, &u.CanCampaign, &u.Preferred, &u.Settled, &u.SupportEnding, &u.DataLost, &u.Relief,
-		&u.Named, &hasProcess, &u.AsksConsent, &u.WentBack, &u.KnowsRelief, &u.AsksEntries)
+		&u.Named, &hasProcess, &u.AsksConsent, &u.WentBack, &u.KnowsRelief, &u.AsksEntries, &u.AsksDigest, &hasDigest)
 	if hasProcess {
 		u.Process = cluster.Process{Epoch: r.Uint(), Start: r.Uint()}
+	}
+	if hasDigest {
+		u.Digest = LogDigest{From: r.Uint(), Sum: r.Uint()}
 	}
 	return u
 }

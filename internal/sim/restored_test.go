@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
-	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // A machineImage is a machine with its memory and its monotonic clock. It is taken in a second cluster with the same history.
@@ -102,6 +102,7 @@ type fork struct {
 	holdersReboot  bool // so there is no quorum without it
 	restartsTwice  bool
 	needsSnapshot  bool
+	loneHolder     time.Duration // only n2 has the first entry of that index, and it returns so long after the others
 }
 
 func (f fork) cluster() *Cluster {
@@ -123,8 +124,15 @@ func (f fork) play(t *testing.T) error {
 	delayed := image.process.packets
 	image.process.packets = nil
 
-	cutOff(c, 4, 5)
-	mustWrite(t, c)
+	value := "$1\r\n1\r\n"
+	if f.loneHolder > 0 {
+		cutOff(c, 3, 4, 5)
+		leader.Submit("SET", "key", "1")
+		value = "_\r\n"
+	} else {
+		cutOff(c, 4, 5)
+		mustWrite(t, c)
+	}
 	c.Run(12 * time.Second)
 	for _, n := range c.nodes[1:3] {
 		if f.holdersReboot {
@@ -152,10 +160,21 @@ func (f fork) play(t *testing.T) error {
 		leader.Start()
 	}
 	c.HealLinks()
-	c.Node(2).Start()
-	c.Node(3).Start()
+	if c.Node(3).Start(); f.loneHolder > 0 {
+		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 50 * time.Millisecond} })
+		c.Run(f.loneHolder)
+	}
+	if c.Node(2).Start(); f.holdersReboot && f.needsSnapshot { // the holders have trimmed what it must compare, so the group waits
+		c.Run(3 * time.Second)
+		if status, _ := leader.Status(0); !strings.Contains(status.Waiting, "holdfast vouch") {
+			t.Errorf("the group waits, and the restored node says %q", status.Waiting)
+		}
+		c.Node(2).Crash()
+		c.Node(2).Vouch(0)
+		c.Node(2).Start()
+	}
 	c.ExpectRecovery(SettleWithin)
-	if read := c.Node(4).Ask("GET", "key"); c.Err() == nil && read.Reply != "$1\r\n1\r\n" {
+	if read := c.Node(4).Ask("GET", "key"); c.Err() == nil && read.Reply != value {
 		t.Errorf("the key holds %q", read.Reply)
 	}
 	if c.Err() != nil && !rewritesHistory.MatchString(c.Err().Error()) {
@@ -173,16 +192,16 @@ func TestARestoredLeaderKeepsNoEntryThatItMadeTwice(t *testing.T) {
 		{ownWrites: 3, forwarded: true},
 		{ownWrites: 3, forwarded: true, restartsTwice: true},
 		{ownWrites: 3, forwarded: true, needsSnapshot: true},
+		{ownWrites: 3, forwarded: true, loneHolder: 300 * time.Millisecond},
+		{ownWrites: 3, forwarded: true, holdersReboot: true, needsSnapshot: true},
 		{ownWrites: 0, forwarded: true, holdersReboot: true},
 		{ownWrites: 3, forwarded: true, holdersReboot: true, wallLeaps: true},
+		{ownWrites: 3, forwarded: true, holdersReboot: true}, // only the entries' contents tell it from a leader that was frozen
 	} {
 		if err := f.play(t); err != nil {
 			t.Errorf("%+v: %v", f, err)
 		}
 	}
-	// Its log is the longest, and two voters may have lost the rest of it. So it looks like the leader
-	// of TestAFrozenLeaderKeepsEveryAcknowledgedWrite.
-	knownbug.Expect(t, "C601", fork{ownWrites: 3, forwarded: true, holdersReboot: true}.play(t))
 }
 
 // TestRestoredMachinesUnderFaults restores any voter, the leader included, beside peers that were cut off, paused or
@@ -328,5 +347,38 @@ func TestAFrozenLeaderKeepsEveryAcknowledgedWrite(t *testing.T) {
 		if read := leader.Ask("GET", "key"); c.Err() != nil || (write.Served() || !afterFreeze) && read.Reply != "$1\r\n1\r\n" {
 			t.Errorf("the write got %q, and the key holds %q; error: %v", write.Reply, read.Reply, c.Err())
 		}
+	}
+}
+
+// n3 has the first of the leader's doubtful entries, with the text of a message that the leader's disk has not kept.
+func TestAFrozenLeaderKeepsAWriteThatFollowsAnotherVotersLog(t *testing.T) {
+	c := New(Options{Seed: 1, Replicas: 3, NoRelay: true})
+	c.ExpectRecovery(SettleWithin)
+	leader, origin := c.Node(1), c.Node(2)
+	c.SetLinks(func(_, to cluster.NodeID) Link { return linkIf(to == 1, Link{Delay: 100 * time.Millisecond}) })
+	c.Node(3).subscribe("SUBSCRIBE", "offers")
+	c.Run(time.Second)
+	write := origin.Submit("SET", "key", "1")
+	c.Run(30 * time.Millisecond)
+	c.SetLink(2, 1, Cut)
+	c.Run(40 * time.Millisecond)
+	c.SetLink(3, 1, Cut)
+	leader.Submit("PUBLISH", "offers", "<m1>")
+	c.Run(20 * time.Millisecond)
+	c.SetLink(1, 3, Cut)
+	c.SetLink(2, 3, Cut)
+	if c.Run(50 * time.Millisecond); !write.Served() {
+		t.Fatalf("the write got %q", write.Reply)
+	}
+	leader.Freeze()
+	origin.Wipe()
+	c.Run(12 * time.Second)
+	c.HealLinks()
+	leader.Resume()
+	c.Run(time.Second)
+	origin.Start()
+	c.ExpectRecovery(SettleWithin)
+	if read := leader.Ask("GET", "key"); c.Err() != nil || read.Reply != "$1\r\n1\r\n" {
+		t.Errorf("the key holds %q; error: %v", read.Reply, c.Err())
 	}
 }

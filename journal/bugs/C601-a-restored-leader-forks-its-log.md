@@ -1,6 +1,6 @@
 # C601. A leader that is restored with its memory fills an index of its log twice
 
-**State:** partly fixed.
+**State:** fixed.
 
 **How it showed.** A new test restored a leader that could send but not yet hear. It noticed the freeze, started again as a suspect and was proven, and then applied another entry than its peers at one index.
 
@@ -16,9 +16,15 @@ At first it cut only what it had made since its wall clock leapt, or all if a pe
 
 We rejected cutting them as soon as a leader is heard, since an acknowledged write would have one copy fewer until it was sent again. That is still so for a moment if they fill more than one append, and during a snapshot.
 
-**What is left.** There is no trusted majority without it, and its fork is longer than every true log. A leader that was only frozen looks the same if the rebooted voters have lost the ends of their logs, and it must then keep its entries:
-`TestAFrozenLeaderKeepsEveryAcknowledgedWrite` fails if they stay hidden. The replicas diverge, as in [X16](X16-a-wrong-replica-answers-until-compared.md). So they do in the cases of [C3](C3-earlier-process-votes.md), where no freeze shows.
+That left one case: there is no trusted majority without it, and its fork is longer than every true log. A leader that was only frozen looks the same if the rebooted voters have lost the ends of their logs, and it must then keep its entries.
+No term or index tells those two runs apart, but the entries' contents do. So a replica with hidden entries asks each member for a digest of its log from the first hidden index on, without the texts of messages, which no disk holds.
+It brings them back only once every member whose log reaches into them has agreed, and cuts them if one differs. A fork that begins beyond every true log contradicts nothing, and is only a late write.
+The digest goes only to a member that asks, so no other packet changed, and 0.4.0 never sees one.
 
-**Left to try.** No term or index tells those two runs apart, but the entries' contents do. Voters could report a digest of their uncommitted entries. It would have to leave out the texts of messages, which no disk holds, and needs a new field between members.
+We also considered two rules without a digest. Keeping the entries hidden whenever a log reaches into them is safe, but would stop a group after a mere freeze under load. Offering an entry only once a follower has taken it would cost early commit its whole gain.
 
-**Test.** `TestARestoredLeaderKeepsNoEntryThatItMadeTwice` in `internal/sim` has nine stagings, and marks what is left. `TestRestoredMachinesUnderFaults` now also restores leaders with their wall clocks. Each rule has a mutant in `sim-freeze.rules`.
+**What it costs.** If a member cannot answer, the group waits for `holdfast vouch`, and the status says so. That takes a member of 0.4.0, an absent learner, or one that has trimmed those entries. It is one of [the waits after reboots](X38-waits-after-reboots.md).
+A restore that no clock shows is [C3](C3-earlier-process-votes.md), and an operator who vouches for the restored node itself meets [C8](C8-vouch-for-an-old-disk.md).
+
+**Test.** `TestARestoredLeaderKeepsNoEntryThatItMadeTwice` in `internal/sim` has twelve stagings, three of them for the digest, which fail without its rules. `TestAFrozenLeaderKeepsAWriteThatFollowsAnotherVotersLog` shows that digests agree after a mere freeze.
+`TestRestoredMachinesUnderFaults` also restores leaders with their wall clocks. The rules have mutants in `sim-freeze.rules`, except the one for learners, which no test stages. No real machine was restored.
