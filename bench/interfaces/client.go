@@ -41,7 +41,12 @@ func (u *user) dial() *connection {
 	if u.tls != nil {
 		socket = tls.Client(socket, u.tls)
 	}
-	return &connection{user: u, socket: socket, in: bufio.NewReader(socket)}
+	c := &connection{user: u, socket: socket, in: bufio.NewReader(socket)}
+	if u.password != "" {
+		c.queue("AUTH", u.password)
+		c.exchange(false, "OK")
+	}
+	return c
 }
 
 func (u *user) close() {

@@ -9,13 +9,17 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const nodes = 5
@@ -25,6 +29,7 @@ type cluster struct {
 	program, dir, seals string
 	isValkey            bool
 	tls                 *tls.Config // of its clients; nil without TLS
+	password            string      // only profiles need one
 	servers             []*exec.Cmd
 }
 
@@ -78,6 +83,10 @@ func (c *cluster) startHoldfast() (err error) {
 	}
 	c.seals, err = os.MkdirTemp("/dev/shm", "interfaces-")
 	err = errors.Join(err, os.WriteFile(filepath.Join(c.dir, "cluster.toml"), config, 0o600), c.command("keygen", "--out", "cluster.key").Run())
+	if *profiles != "" {
+		c.password = rand.Text()
+		err = errors.Join(err, os.WriteFile(filepath.Join(c.dir, "password"), []byte(c.password), 0o600))
+	}
 	for i := 0; i < nodes && err == nil; i++ {
 		name := fmt.Sprint("n", i)
 		flags := []string{"--cluster", "cluster.toml", "--name", name, "--data", name, "--seal-dir", c.seals}
@@ -86,6 +95,9 @@ func (c *cluster) startHoldfast() (err error) {
 		}
 		if c.tls != nil {
 			flags = append(flags, "--tls-cert", "cert.pem", "--tls-key", "key.pem")
+		}
+		if c.password != "" {
+			flags = append(flags, "--password-file", "password")
 		}
 		err = c.serve(append([]string{"serve", "--key-file", "cluster.key"}, flags...)...)
 	}
@@ -161,6 +173,39 @@ func (c *cluster) cpuTime() (total time.Duration) {
 		}
 	}
 	return total
+}
+
+// profileOrWait returns when a load has been timed for long enough.
+func (c *cluster) profileOrWait(load string) error {
+	if *profiles == "" || c.isValkey {
+		time.Sleep(*duration)
+		return nil
+	}
+	client, scheme := &http.Client{Transport: &http.Transport{TLSClientConfig: c.tls}}, "http"
+	if c.tls != nil {
+		scheme = "https"
+	}
+	var fetches errgroup.Group
+	for i := range nodes {
+		url := fmt.Sprintf("%s://default:%s@%s/debug/pprof/profile?seconds=%.0f", scheme, c.password, address(2*nodes+i), duration.Seconds())
+		fetches.Go(func() error {
+			return download(client, url, filepath.Join(*profiles, fmt.Sprint(load, "-", i, ".pprof")))
+		})
+	}
+	return fetches.Wait()
+}
+
+func download(client *http.Client, url, path string) error {
+	response, err := client.Get(url)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		return errors.Join(err, fmt.Errorf("take a profile: %s", response.Status))
+	}
+	return os.WriteFile(path, body, 0o600)
 }
 
 func (c *cluster) stop() {

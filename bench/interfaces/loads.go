@@ -22,6 +22,10 @@ var loads = []load{
 	{name: "pipelines", clients: 64, operations: 16, begin: getsAndSets(16, 256)},
 	{name: "4KB", clients: 256, operations: 1, begin: getsAndSets(1, 4<<10)},
 	{name: "100KB", clients: 32, operations: 1, begin: getsAndSets(1, 100<<10)},
+	{name: "writes", clients: 512, operations: 1, begin: sets()},
+	{name: "ttls", clients: 512, operations: 1, begin: sets("PX", "600000")},
+	{name: "hashes", clients: 512, operations: 1, begin: hashes},
+	{name: "claims", clients: 64, operations: 1, begin: claims},
 	{name: "multi", clients: 512, operations: 1, begin: transactions},
 	{name: "streams", clients: 512, operations: 1, begin: streams},
 	{name: "messages", clients: 512, operations: 1, begin: messages},
@@ -66,6 +70,57 @@ func getsAndSets(depth, valueBytes int) func(*user) func() {
 			}
 			c.exchange(wrote, wants...)
 		}
+	}
+}
+
+// sets only write, with some options.
+func sets(options ...string) func(*user) func() {
+	return func(u *user) func() {
+		c, nextValue := u.dial(), values(256)
+		return func() {
+			c.queue(append([]string{"SET", fmt.Sprint("key:", u.number, ":", rand.N(keysEach)), nextValue()}, options...)...)
+			c.exchange(true, "OK")
+		}
+	}
+}
+
+// hashes each have one field set at a time.
+func hashes(u *user) func() {
+	c, nextValue, key := u.dial(), values(32), fmt.Sprint("hash:", u.number)
+	var stored [keysEach]bool
+	return func() {
+		field, added := rand.N(keysEach), "1"
+		if stored[field] {
+			added = "0"
+		}
+		stored[field] = true
+		c.queue("HSET", key, fmt.Sprint("field:", field), nextValue())
+		c.exchange(true, added)
+	}
+}
+
+// claimScript takes the driver who is nearest to a place, records that, and frees her again there.
+const claimScript = `local driver = redis.call('GEOSEARCH', KEYS[1], 'FROMLONLAT', ARGV[1], 38, 'BYRADIUS', 10, 'km', 'ASC', 'COUNT', 1)[1]
+redis.call('ZREM', KEYS[1], driver)
+redis.call('HSET', KEYS[2], driver, cjson.encode({Driver = driver, Lon = ARGV[1]}))
+redis.call('GEOADD', KEYS[1], ARGV[1], 38, driver)
+return driver`
+
+// claims each ask for a driver at the place of one, in a city of their own.
+func claims(u *user) func() {
+	const drivers = 100
+	c, free, held := u.dial(), fmt.Sprintf("{%d}free", u.number), fmt.Sprintf("{%d}held", u.number)
+	longitude := func(driver int) string { return fmt.Sprint(float64(driver) / 100) }
+	add := []string{"GEOADD", free}
+	for driver := range drivers {
+		add = append(add, longitude(driver), "38", strconv.Itoa(driver))
+	}
+	c.queue(add...)
+	c.exchange(true, strconv.Itoa(drivers))
+	return func() {
+		driver := rand.N(drivers)
+		c.queue("EVAL", claimScript, "2", free, held, longitude(driver))
+		c.exchange(true, strconv.Itoa(driver))
 	}
 }
 

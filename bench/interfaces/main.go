@@ -1,5 +1,5 @@
 // Command interfaces times the ways of using Holdfast that the referee does not: pipelines, TLS,
-// transactions, streams, messages and large values. It checks every answer.
+// transactions, hashes, scripts, streams, messages and large values. It checks every answer.
 //
 //	go run ./bench/interfaces [-runs 3] [-loads PATTERN] PROGRAM...
 //
@@ -27,6 +27,7 @@ var (
 	warming  = flag.Duration("warm", 10*time.Second, "how long a load runs before it is timed")
 	duration = flag.Duration("time", 4*time.Second, "how long it is timed")
 	port     = flag.Int("port", 17400, "the first of 15 ports that the servers use")
+	profiles = flag.String("profiles", "", "keep in this directory a processor profile of each Holdfast node under each load")
 )
 
 // figures are those of one run.
@@ -114,7 +115,7 @@ func measure(program string, l load) (figures, error) {
 	time.Sleep(*warming)
 	began, cpu := time.Now(), c.cpuTime()
 	timing.Store(true)
-	time.Sleep(*duration)
+	errProfile := c.profileOrWait(l.name)
 	timing.Store(false)
 	took, cpu := time.Since(began), c.cpuTime()-cpu
 	ended.Store(true)
@@ -127,5 +128,5 @@ func measure(program string, l load) (figures, error) {
 		return figures{}, errors.New("no step ended in time")
 	}
 	operations := float64(len(all) * l.operations)
-	return figures{operations / took.Seconds(), float64(cpu.Microseconds()) / operations, all[len(all)*99/100].Seconds() * 1000}, nil
+	return figures{operations / took.Seconds(), float64(cpu.Microseconds()) / operations, all[len(all)*99/100].Seconds() * 1000}, errProfile
 }
