@@ -10,7 +10,7 @@
 //     wait for WrongPasswordDelay before they answer one or take another.
 //
 // Each node decides by itself, so logging in needs no majority, and nothing that
-// is replicated depends on a user.
+// is replicated depends on a users file.
 //
-// It imports nothing of Holdfast's.
+// It imports kv, whose Rules know the commands.
 package auth

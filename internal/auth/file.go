@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tarrow/holdfast/internal/kv"
 )
 
 // Hash is the SHA-256 of a password, as Redis keeps it. A slow hash would let a guesser use
@@ -52,6 +54,7 @@ func ParsePassword(text []byte) (string, error) {
 type User struct {
 	Rights    Rights
 	Passwords []Hash
+	Rules     *kv.Rules
 	Rate      int // as in Grant
 }
 
@@ -60,6 +63,7 @@ type userEntry struct {
 	Rights    []string `toml:"rights"`
 	Passwords []string `toml:"passwords"`
 	Rate      *int     `toml:"rate"`
+	ACL       *string  `toml:"acl"`
 }
 
 // validName leaves out the colon, which ends a name in HTTP's basic authentication.
@@ -97,8 +101,8 @@ func ParseUsers(text []byte) (map[string]User, error) {
 
 func (e userEntry) parse() (user User, err error) {
 	// Both may be empty lists. Their absence more likely means that the file was cut short.
-	if e.Rights == nil || e.Passwords == nil {
-		return User{}, errors.New("give both rights and passwords")
+	if e.Rights == nil && e.ACL == nil || e.Passwords == nil {
+		return User{}, errors.New("give both rights and passwords, or both acl and passwords")
 	}
 	for i, text := range e.Passwords {
 		hash, err := parseHash(text)
@@ -112,8 +116,27 @@ func (e userEntry) parse() (user User, err error) {
 			return User{}, errors.New("give rate as at least 1 command a second, or leave it out")
 		}
 	}
-	user.Rights, err = parseRights(e.Rights)
-	return user, err
+	if user.Rights, err = parseRights(e.Rights); err != nil || e.ACL == nil {
+		return user, err
+	}
+	return user, user.addRules(*e.ACL)
+}
+
+// addRules takes the place of the rights to data. If it narrowed them, a file that was cut short before it would allow more.
+func (u *User) addRules(text string) (err error) {
+	if u.Rights&(Read|Write|Scan) != 0 {
+		return errors.New("an acl takes the place of the rights read, write and scan; leave those out")
+	}
+	if u.Rules, err = kv.ParseRules(text); err != nil {
+		return err
+	}
+	if u.Rights |= Read; u.Rules.MayWrite() {
+		u.Rights |= Write
+	}
+	if u.Rules.ShowsEverything() {
+		u.Rights |= Scan
+	}
+	return nil
 }
 
 // describeSyntax gives the line and not its text, which may hold a password.
@@ -126,5 +149,5 @@ func describeSyntax(err error) error {
 	} else {
 		return err
 	}
-	return fmt.Errorf(`line %d is not one of [[user]], name = "...", rights = [...], passwords = [...] and rate = N`, line)
+	return fmt.Errorf(`line %d is not one of [[user]], name = "...", rights = [...], passwords = [...], acl = "..." and rate = N`, line)
 }

@@ -4,11 +4,15 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/tarrow/holdfast/internal/kv"
 )
 
 // Grant is what a user may do at one time. It is replaced, and never changed.
 type Grant struct {
 	Rights Rights
+	// Rules, unless they are nil, narrow what Rights allow on the client port.
+	Rules *kv.Rules
 	// Number tells the user from the node's others. It is zero unless several of them may read data.
 	Number uint16
 	// Rate is the most commands a second that the user may send to this node, or zero for any number.
@@ -18,6 +22,9 @@ type Grant struct {
 
 func (g *Grant) String() string {
 	text := g.Rights.String()
+	if g.Rules != nil {
+		text += "; acl " + g.Rules.String()
+	}
 	if g.Rate > 0 {
 		text += fmt.Sprintf("; rate %d", g.Rate)
 	}

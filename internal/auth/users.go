@@ -122,6 +122,13 @@ func (u *Users) SetPassword(password string) {
 func (u *Users) SetUsers(users map[string]User) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	users = maps.Clone(users)
+	for name, user := range users {
+		if old := u.listed[name].Rules; old != nil && user.Rules != nil && old.String() == user.Rules.String() {
+			user.Rules = old // so that connections can tell by the pointer whether they have changed
+			users[name] = user
+		}
+	}
 	u.listed = users
 	u.rebuild()
 }
@@ -148,7 +155,7 @@ func (u *Users) grantsByLogin() map[login]*Grant {
 	grants := map[login]*Grant{}
 	for _, name := range slices.Sorted(maps.Keys(users)) {
 		user := users[name]
-		grant := &Grant{Rights: user.Rights, Rate: user.Rate, Account: u.account(name)}
+		grant := &Grant{Rights: user.Rights, Rules: user.Rules, Rate: user.Rate, Account: u.account(name)}
 		if readers > 1 {
 			grant.Number = grant.number
 		}

@@ -51,9 +51,10 @@ type Commands struct {
 	Upgrade  upgradeCommand  `cmd:"" group:"Change the program" help:"Say which nodes may now be restarted with this program."`
 	Finalize finalizeCommand `cmd:"" group:"Change the program" help:"End an upgrade: turn on the new features. There is no rollback afterwards."`
 
-	Key     keyCommand     `cmd:"" group:"Change secrets" help:"Change the cluster key, one round at a time."`
-	Passgen passgenCommand `cmd:"" group:"Change secrets" help:"Write a new password, and print its hash for the users file."`
-	Users   usersCommand   `cmd:"" group:"Change secrets" help:"Show each user's passwords, and how much each is used."`
+	Key        keyCommand        `cmd:"" group:"Change secrets" help:"Change the cluster key, one round at a time."`
+	Passgen    passgenCommand    `cmd:"" group:"Change secrets" help:"Write a new password, and print its hash for the users file."`
+	CheckUsers checkUsersCommand `cmd:"" group:"Change secrets" help:"Check a users file before it is copied to the nodes, or try a command against it."`
+	Users      usersCommand      `cmd:"" group:"Change secrets" help:"Show each user's passwords, and how much each is used."`
 
 	Backup        backupCommand        `cmd:"" group:"Keep a copy" help:"Copy a live cluster's data, once or continuously."`
 	Rewind        rewindCommand        `cmd:"" group:"Keep a copy" help:"Make a backup of any moment from a continuous backup's history."`

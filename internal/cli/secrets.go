@@ -14,8 +14,10 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/rekey"
 	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/node"
+	"github.com/tarrow/holdfast/internal/textfile"
 )
 
 type keyCommand struct {
@@ -119,4 +121,39 @@ func (c *usersCommand) Run(ctx context.Context) error {
 	}
 	first := slices.Min(slices.Collect(maps.Keys(failures)))
 	return fmt.Errorf("%d of %d nodes are not counted; %s: %s", len(failures), len(config.Nodes), first, failures[first])
+}
+
+type checkUsersCommand struct {
+	File    string   `arg:"" help:"The users file."`
+	User    string   `arg:"" optional:"" help:"A user with an acl."`
+	Command []string `arg:"" optional:"" passthrough:"" help:"A command that the user's acl must allow."`
+}
+
+func (c *checkUsersCommand) Run() error {
+	text, err := textfile.Read(c.File)
+	if err != nil {
+		return err
+	}
+	users, err := auth.ParseUsers(text)
+	if err != nil {
+		return fmt.Errorf("nodes would refuse %s: %w", c.File, err)
+	}
+	if c.User == "" {
+		for _, name := range slices.Sorted(maps.Keys(users)) {
+			fmt.Printf("%s: %v\n", name, &auth.Grant{Rights: users[name].Rights, Rules: users[name].Rules, Rate: users[name].Rate})
+		}
+		return nil
+	}
+	var args [][]byte
+	for _, word := range c.Command {
+		args = append(args, []byte(word))
+	}
+	if users[c.User].Rules == nil || len(args) == 0 {
+		return errors.New("give a user of the file that has an acl, and then a command")
+	}
+	if denial, _ := users[c.User].Rules.Check(args); denial != kv.Allowed {
+		return fmt.Errorf("the acl of %s does not allow %s", c.User, [...]string{"", "the command", "one of its keys", "one of its channels"}[denial])
+	}
+	fmt.Println("allowed")
+	return nil
 }

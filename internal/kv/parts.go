@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // Part is one of a client's commands or transactions, for those who count or show it and do not run it.
@@ -81,7 +83,7 @@ func (c command) yieldWords(yield func([]byte) bool) (more bool) {
 	for i, rest := 1, c.rest; more && len(rest) > 0 && string(c.name) != execName; i++ {
 		var word []byte
 		if word, rest = cutItem(rest); i == 1 && (string(c.name) == evalName || string(c.name) == evalReadName) {
-			_, word = cutPrice(word)
+			_, word = cutRules(word, level.Newest)
 		}
 		more = yield(word)
 	}

@@ -47,7 +47,7 @@ func cutPrice(priced []byte) (price int, source []byte) {
 	if len(priced) < priceSize {
 		return 0, nil
 	}
-	return int(binary.BigEndian.Uint32(priced)), priced[priceSize:]
+	return int(binary.BigEndian.Uint32(priced) &^ hasRules), priced[priceSize:]
 }
 
 // workOfScripts is the most that a body's scripts can do without a permit, besides sharedAllowance.

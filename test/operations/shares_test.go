@@ -19,15 +19,20 @@ import (
 	"github.com/tarrow/holdfast/internal/requestid"
 )
 
+type sharedCluster struct {
+	*lab.Cluster
+	usersFile string
+}
+
 // startWithUsers takes each user's lines of the users file. All have the password "secret", and the default user has every right.
-func startWithUsers(t *testing.T, o lab.Options, users map[string]string) *lab.Cluster {
+func startWithUsers(t *testing.T, o lab.Options, users map[string]string) sharedCluster {
 	path, text := filepath.Join(t.TempDir(), "users"), "[[user]]\nname = 'default'\npasswords = []\nrights = ['read', 'write', 'scan', 'backup', 'operate']\n"
 	for name, lines := range users {
 		text += fmt.Sprintf("[[user]]\nname = %q\npasswords = [%q]\n%s\n", name, auth.HashOf("secret"), lines)
 	}
 	must(t, os.WriteFile(path, []byte(text), 0o600))
 	o.Flags = append(o.Flags, "--users-file", path)
-	return labtest.Start(t, o)
+	return sharedCluster{labtest.Start(t, o), path}
 }
 
 func clientOf(t *testing.T, user string, n *lab.Node) *redis.Client {
@@ -53,7 +58,7 @@ func TestAFloodIsNamed(t *testing.T) {
 		})
 	}
 	run := func(args ...string) func() string {
-		return func() string { output, _ := c.Run(ctx, privileged(c, args...)...); return output }
+		return func() string { output, _ := c.Run(ctx, privileged(c.Cluster, args...)...); return output }
 	}
 	awaitOutput(t, `user location sends more than a group can take`, run("doctor"))
 	awaitOutput(t, `(?s)CAPPED/S\nlocation +\d+ +\d{3,} +\d{3,} +0\n.*LAST COMMAND\n\S+ +n1 +\d+ +location +location-1 +\d+ +geoadd`, run("status", "--clients"))
@@ -80,7 +85,7 @@ func TestTheSlowLogShowsThatAWriteWaitedForALeader(t *testing.T) {
 		must(t, leader.Pause())
 		err = dispatch.Do(t.Context(), "ONCE", id, "INCR", "n").Err()
 		must(t, leader.Resume())
-		output, _ := c.Run(t.Context(), privileged(c, "slowlog", "--json")...)
+		output, _ := c.Run(t.Context(), privileged(c.Cluster, "slowlog", "--json")...)
 		var entries []slowlog.Entry
 		if err != nil || json.Unmarshal([]byte(output), &entries) != nil || len(entries) == 0 {
 			return fmt.Errorf("the write gave %v, and the log is %s", err, output)
@@ -90,5 +95,36 @@ func TestTheSlowLogShowsThatAWriteWaitedForALeader(t *testing.T) {
 		}
 		return nil
 	})
-	awaitOutput(t, `REQUEST ID +COMMAND\n\S+ +n\d +dispatch +0 .* "incr n"`, func() string { output, _ := c.Run(t.Context(), privileged(c, "slowlog")...); return output })
+	awaitOutput(t, `REQUEST ID +COMMAND\n\S+ +n\d +dispatch +0 .* "incr n"`, func() string { output, _ := c.Run(t.Context(), privileged(c.Cluster, "slowlog")...); return output })
+}
+
+func TestASubscriberHearsOnlyWhileItsACLAllows(t *testing.T) {
+	t.Parallel()
+	c, ctx := startWithUsers(t, lab.Options{Nodes: 3, Replicas: 3}, map[string]string{"app": "acl = '&news +@all'"}), t.Context()
+	app, root := clientOf(t, "app", c.Node("n1")), redisClient(t, c.Cluster, c.Node("n1"))
+	own, other := app.Subscribe(ctx, "news"), root.Subscribe(ctx, "private")
+	for _, subscription := range []*redis.PubSub{own, other} {
+		defer subscription.Close()
+		_, err := subscription.Receive(ctx)
+		must(t, err)
+	}
+	if channels, err := app.PubSubChannels(ctx, "*").Result(); fmt.Sprint(channels) != "[news]" {
+		t.Errorf("the user finds the channels %v, %v", channels, err)
+	}
+	text, err := os.ReadFile(c.usersFile)
+	must(t, err)
+	must(t, os.WriteFile(c.usersFile, []byte(strings.Replace(string(text), "&news", "&olds", 1)), 0o600))
+	awaitOutput(t, "NOPERM", func() string { return fmt.Sprint(app.Publish(ctx, "news", "before").Err()) })
+	must(t, root.Publish(ctx, "news", "after").Err())
+	for message, err := own.ReceiveMessage(ctx); err == nil; message, err = own.ReceiveMessage(ctx) {
+		if message.Payload == "after" {
+			t.Fatal("the subscriber still hears")
+		}
+	}
+	for args, want := range map[string]string{"": "app: read, write; acl &olds \\+@all", "app PUBLISH olds x": "allowed", "app GET -k": "does not allow one of its keys"} {
+		awaitOutput(t, want, func() string {
+			output, _ := c.Run(ctx, append([]string{"check-users", c.usersFile}, strings.Fields(args)...)...)
+			return output
+		})
+	}
 }

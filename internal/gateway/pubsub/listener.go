@@ -125,8 +125,16 @@ func (s *Subscriber) resumeListeners() {
 }
 
 func (s *Subscriber) mayHear(l *listener) bool {
-	rights := s.host.Client().Rights
-	return rights.Has(auth.Read) && (len(l.patterns) == 0 || rights.Has(RightsToHear(kv.AnyPattern)))
+	grant := s.host.Client().Grant
+	if grant.Rules != nil && grant.Rules != s.checkedBy {
+		for topic := range s.since {
+			if !grant.Rules.ShowsTopic(topic) {
+				return false
+			}
+		}
+		s.checkedBy = grant.Rules
+	}
+	return grant.Rights.Has(auth.Read) && (len(l.patterns) == 0 || grant.Rights.Has(RightsToHear(kv.AnyPattern, &grant)))
 }
 
 // deliver reports whether the subscriber has kept up. If the node has no memory for the messages, it only sets l.needs.

@@ -57,7 +57,7 @@ type Client struct {
 	*compat.Client
 	Name     string
 	Protocol int
-	Rights   auth.Rights
+	auth.Grant
 }
 
 // Subscriber is a connection's topics. Nil has none, and serves for the methods that say so.
@@ -72,6 +72,9 @@ type Subscriber struct {
 
 	checkAt  time.Duration // set while the topics draw on shared memory, or follow the slot map
 	resumeAt time.Duration // set while a listener waits for memory
+
+	// checkedBy are the rules that all the topics were last found to keep to, unless one has been added since.
+	checkedBy *kv.Rules
 
 	leaving *leaving
 	// caughtUp has the slots whose listeners have caught up since the last ExpectMessages.

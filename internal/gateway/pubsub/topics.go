@@ -34,9 +34,9 @@ var (
 
 func sizeOfTopic(topic kv.Topic) int { return topicOverhead + len(topic.Name()) }
 
-// RightsToHear a pattern include that to scan, since it finds channels whose names the user does not know.
-func RightsToHear(kind kv.Topic) auth.Rights {
-	if kind == kv.AnyPattern {
+// RightsToHear a pattern include that to scan, since it finds channels whose names the user does not know, unless rules name it.
+func RightsToHear(kind kv.Topic, grant *auth.Grant) auth.Rights {
+	if kind == kv.AnyPattern && grant.Rules == nil {
 		return auth.Read | auth.Scan
 	}
 	return auth.Read
@@ -97,6 +97,7 @@ func (s *Subscriber) Subscribe(topics []kv.Topic, looked []byte) (reply []byte) 
 		s.listeners[slot] = &listener{after: mark}
 	}
 	l := s.listeners[slot]
+	s.checkedBy = nil
 	for _, topic := range topics {
 		if s.since[topic] == "" {
 			s.since[topic], l.topics = mark, append(l.topics, topic)

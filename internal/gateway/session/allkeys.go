@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -68,11 +67,12 @@ type walk struct {
 	visit func(keys [][]byte) []byte
 	atEnd func() []byte
 
+	rules      *kv.Rules
 	extraPages int
 }
 
 func (s *Session) submitWalk(name []byte, w *walk) {
-	if s.permits(name, auth.Scan) {
+	if w.rules = s.grant.Rules; s.permits(name, s.rightToList()) {
 		s.submit(&request{task: func(r *request) { s.walkOn(r, w) }})
 	}
 }
@@ -105,6 +105,9 @@ func (w *walk) take(round []kv.ScanRange, pages [][]byte) []byte {
 			return page
 		}
 		keys, rest, more := round[i].After(page)
+		if w.rules != nil {
+			keys = shown(keys, w.rules.ShowsKey)
+		}
 		if reply := w.visit(keys); reply != nil {
 			return reply
 		} else if more {

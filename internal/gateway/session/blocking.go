@@ -98,7 +98,7 @@ func (s *Session) restartClock(b *blocked) {
 
 func (s *Session) looked(b *blocked, reply []byte) {
 	switch {
-	case !s.credential.Rights().Has(b.needs):
+	case !s.mayGoOn(b):
 		s.finishTask(b.request, replyNoRights)
 	case kv.Takers(reply) == 0 && b.Resolve(reply):
 		s.call(b, looking, b.Look, b.request.arrived, s.looked)

@@ -14,7 +14,7 @@ func (s *Session) dispatchAcrossGroups(spec *kv.Spec, args [][]byte) {
 	cluster := s.host.Cluster()
 	if spec.Name == "scan" {
 		data, refusal := kv.PrepareScan(args, cluster.Slots.GroupOf)
-		s.submitUnless(refusal, data, func(r *request) { s.finishWith(r, nil, data) })
+		s.submitUnless(refusal, data, s.scanWithin(s.grant.Rules, data))
 		return
 	}
 	saysAll := spec.Name == "dbsize" && len(args) == 2 && is(args[1], "all")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -58,10 +59,11 @@ type reading struct {
 	// These are about the command that is being read or run.
 	waited               time.Duration // for memory
 	forCommand, forReply reservation
-	repeat               [][]byte // its arguments, if it has paused and must be run again
-	slow                 bool     // see NextIsSlow
-	passwordWasWrong     bool     // and the pause for that has begun
-	hasTurn              bool     // under its user's rate
+	repeat               [][]byte    // its arguments, if it has paused and must be run again
+	slow                 bool        // see NextIsSlow
+	passwordWasWrong     bool        // and the pause for that has begun
+	grant                *auth.Grant // of its user
+	hasTurn              bool        // under its user's rate
 }
 
 func (s *Session) borrowReading() {

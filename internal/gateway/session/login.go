@@ -36,14 +36,14 @@ func (s *Session) checkPassword(user, password []byte) (_ *auth.Credential, refu
 }
 
 // rightsFor returns the rights that a data command needs.
-func rightsFor(spec *kv.Spec) auth.Rights {
+func (s *Session) rightsFor(spec *kv.Spec) auth.Rights {
 	switch {
 	case spec.Write && spec.WholeGroup():
 		return auth.Write | auth.Operate
 	case spec.Write:
 		return auth.Write
 	case spec.Name == "scan":
-		return auth.Scan
+		return s.rightToList()
 	}
 	return auth.Read
 }
@@ -52,7 +52,7 @@ func rightsFor(spec *kv.Spec) auth.Rights {
 // permits has refused the command, and any transaction that the command is part of.
 func (s *Session) permits(name []byte, needed auth.Rights) bool {
 	credential := s.credential
-	switch rights := credential.Rights(); {
+	switch rights := s.grant.Rights; {
 	case rights.Has(needed):
 		return true
 	case credential.Revoked():

@@ -21,7 +21,7 @@ var (
 func publishing(kind kv.Topic) func(*Session, [][]byte) []byte {
 	return func(s *Session, args [][]byte) []byte {
 		switch {
-		case !s.permits(args[0], auth.Write), !s.takesTurn(args[0], s.credential.Grant()):
+		case !s.permits(args[0], auth.Write), !s.takesTurn(args[0], s.grant):
 		case len(args[1]) > kv.MaxChannel:
 			s.refuse(args[0], pubsub.ReplyLongChannel)
 		case len(args[2]) > kv.MaxValue:
@@ -72,7 +72,7 @@ func runPubSub(s *Session, args [][]byte) (reply []byte) {
 		word, kind = word[len("shard"):], kv.ShardChannel
 	}
 	if word == "channels" {
-		needs |= auth.Scan
+		needs |= s.rightToList()
 	}
 	if !s.permits(args[0], needs) || word == "channels" && s.putOffAsSlow() {
 		return nil
@@ -83,6 +83,9 @@ func runPubSub(s *Session, args [][]byte) (reply []byte) {
 	s.host.UseAudience(func(a *pubsub.Audience) { reply = a.Report(word, kind, args) })
 	if reply == nil {
 		return unknownSubcommand(args, "CHANNELS, NUMPAT, NUMSUB, SHARDCHANNELS and SHARDNUMSUB")
+	}
+	if rules := s.grant.Rules; rules != nil && word == "channels" && resp.ErrorWord(reply) == nil {
+		return shownOf(reply, func(name []byte) bool { return rules.ShowsTopic(kind + kv.Topic(name)) })
 	}
 	return reply
 }

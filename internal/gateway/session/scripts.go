@@ -9,7 +9,7 @@ import (
 // resolveScript returns a data command as it is to run, which differs only for a script: see kv.Scripts.
 // If it returns nil, the command has been refused, or the session has paused.
 func (s *Session) resolveScript(spec *kv.Spec, args [][]byte) (*kv.Spec, [][]byte) {
-	rights := s.credential.Rights()
+	rights := s.grant.Rights
 	if !rights.Has(auth.Read) { // any script will be refused
 		return spec, args
 	}

@@ -75,3 +75,13 @@ func TestBatchesAreNoHeavierThanTheGateAllows(t *testing.T) {
 		t.Errorf("the batches had %v commands", sizes)
 	}
 }
+
+func TestABlockedCommandTakesNothingOnceItsKeyIsDenied(t *testing.T) {
+	d := driveAs(t, "acl = '~jobs +@all'")
+	d.send(NeedsInput, "BLPOP jobs 0")
+	d.setUser("acl = '~other +@all'")
+	d.complete(always(":1"))
+	if d.expect("-NOPERM"); len(d.calls) > 0 {
+		t.Error("it went on to pop")
+	}
+}

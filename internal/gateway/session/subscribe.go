@@ -25,7 +25,7 @@ func (h subscriberHost) MayPush(bytes int) bool                 { return h.s.rep
 func (h subscriberHost) Client() pubsub.Client {
 	client := pubsub.Client{Client: &h.s.client, Name: h.s.name, Protocol: h.s.protocol}
 	if h.s.authenticated() {
-		client.Rights = h.s.credential.Rights()
+		client.Grant = *h.s.credential.Grant()
 	}
 	return client
 }
@@ -74,7 +74,7 @@ func (s *Session) onlyListens() bool { return s.subscriber.HasTopics() && s.prot
 
 func subscribing(kind kv.Topic) func(*Session, [][]byte) []byte {
 	return func(s *Session, args [][]byte) []byte {
-		if !s.permits(args[0], pubsub.RightsToHear(kind)) {
+		if !s.permits(args[0], pubsub.RightsToHear(kind, s.grant)) {
 			return nil
 		}
 		topics, size, refusal := s.needSubscriber().Topics(kind, args[1:])
