@@ -1,6 +1,10 @@
 package core
 
-import "github.com/tarrow/holdfast/internal/cluster"
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+)
 
 // canvassedAtOnce bounds the handshakes that one tick begins. Those with a zone of 200 nodes would hold up the loop for tens of milliseconds.
 const canvassedAtOnce = 16
@@ -13,6 +17,11 @@ func (c *canvass) next() (ids []cluster.NodeID) {
 	count := min(len(*c), canvassedAtOnce)
 	ids, *c = (*c)[:count], (*c)[count:]
 	return ids
+}
+
+// crowdPause spaces the questions that one node puts to so many others, or they to it. It holds that node to half the pace of a canvass.
+func (s *shared) crowdPause(nodes int) time.Duration {
+	return s.node.Timing.Heartbeat * time.Duration(2*nodes/canvassedAtOnce)
 }
 
 // restOfZone lists the other nodes of a node's zone, from the next after it.

@@ -90,7 +90,7 @@ func (r *registrar) seekID() {
 	}
 	mustAsk := s.claimants != nil || r.known.HasCatalog() && r.Replicas.find(cluster.CatalogID) == nil
 	if mustAsk && len(s.unasked) == 0 && r.node.Awake() >= s.askAt {
-		s.askAt = r.node.Awake() + r.node.Timing.MaxSupport
+		s.askAt = r.node.Awake() + max(r.node.Timing.MaxSupport, r.crowdPause(len(r.known.Nodes)))
 		if r.hasMetStranger() {
 			s.askAt = r.node.Awake() + r.node.Timing.MaxSupport/4
 		}

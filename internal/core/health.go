@@ -96,19 +96,28 @@ func (h *health) tick() {
 // announcement is the news that a member is down, or back.
 type announcement struct {
 	down     bool
+	since    time.Duration // when the telling last began
 	repeatAt time.Duration
 	untold   canvass
 }
 
-// announce tells a member's zone that it is down, or back.
+// announce tells a member's zone that it is down, or back. The whole zone may be down, and calling
+// hundreds of silent nodes would take much of a leader's time. So it tells only a few each time, until one answers.
 func (h *health) announce(id cluster.NodeID, down bool) {
 	a, awake := h.announced[id], h.node.Awake()
 	leads := func(g *group) bool { return g.Guard.Leadership.Leased() && g.Members().Has(id) }
 	switch {
 	case !down && a.down:
 		a = announcement{untold: h.restOfZone(id)}
+		if len(a.untold) > canvassedAtOnce { // the others cannot have heard that it was down
+			a.untold = slices.DeleteFunc(a.untold, func(id cluster.NodeID) bool { return !h.mesh.Connected(id) || h.mesh.Unreachable(h.node.Now(), id) })
+		}
 	case down && awake >= a.repeatAt && slices.ContainsFunc(h.replicas.held, leads):
-		a = announcement{down: true, repeatAt: awake + announceDownEvery, untold: h.restOfZone(id)}
+		if a.since, a.repeatAt = h.node.Now(), awake+announceDownEvery; !a.down || len(a.untold) == 0 {
+			a.down, a.untold = true, h.restOfZone(id)
+		}
+	case a.down && len(a.untold) > 0 && h.zoneIsSilent(id, a.since):
+		return
 	}
 	for _, to := range a.untold.next() {
 		h.send(to, link.Data, wire.Append(nil, kindDown, uint64(id), wire.Flags(a.down)))
@@ -118,6 +127,10 @@ func (h *health) announce(id cluster.NodeID, down bool) {
 	} else {
 		delete(h.announced, id)
 	}
+}
+
+func (h *health) zoneIsSilent(of cluster.NodeID, since time.Duration) bool {
+	return h.zone(of) != h.zone(h.config.Self) && h.mesh.LastHeard(func(id cluster.NodeID) bool { return h.zone(id) == h.zone(of) }) <= since
 }
 
 func (h *health) receiveDown(id cluster.NodeID, down bool) {

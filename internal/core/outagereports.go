@@ -22,6 +22,11 @@ type outageReports struct {
 
 func (o *outages) isLarge() bool { return len(o.known.Nodes) > fewNodes && o.known.HasCatalog() }
 
+// awaitsBirth reports whether the node is a new founder that has yet to hear of the catalog's birth. No group has a leader before that.
+func (o *outages) awaitsBirth() bool {
+	return o.isLarge() && o.config.Fresh && o.config.Register.Cluster == 0
+}
+
 func (o *outages) givesReports() bool {
 	return o.isLarge() && o.known.MembersOf(cluster.CatalogID).IsVoter(o.config.Self)
 }
@@ -34,7 +39,7 @@ func (o *outages) hasReports() bool {
 // askForReport keeps to one voter for as long as that answers, and speaks for every group.
 func (o *outages) askForReport() {
 	r, awake := &o.reports, o.node.Awake()
-	if !o.isLarge() || o.givesReports() || awake < r.askAt {
+	if !o.isLarge() || o.givesReports() || awake < r.askAt || o.awaitsBirth() {
 		return
 	}
 	if r.askAt == 0 {

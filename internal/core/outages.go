@@ -102,6 +102,7 @@ func (o *outages) judge(id cluster.GroupID, w *watch) (stopped bool) {
 		}
 	case !o.known.HasCatalog(): // groups then name no leader
 		o.sawLeader(id)
+	case o.awaitsBirth():
 	case w.suspected:
 		if o.node.Awake()-w.ledAt >= o.node.Timing.Timeout || w.failedAt > w.ledAt {
 			o.ask(id, w)

@@ -17,6 +17,7 @@ import (
 // But that disk may be old or half rebuilt, so most of the catalog's voters must then say which members they have recorded for such a group.
 //
 // A leader may be out of this node's reach, or say nothing because its group is not whole. Most of its voters then answer in its place.
+// A large cluster asks the catalog first: see recordedlists.go.
 type readiness struct {
 	*Core
 	keptReplicas bool // the node started with replicas that had run or were vouched for, and none was known to be old
@@ -25,7 +26,8 @@ type readiness struct {
 	turn         int // of the groups that a node without replicas asks
 
 	askedSince time.Duration            // when it began to seek confirmation, by the node's time awake
-	byVoters   map[cluster.GroupID]bool // the groups whose voters have answered in the place of their leaders
+	byOthers   map[cluster.GroupID]bool // the groups whose voters, or the catalog's leader, have answered in the place of their leaders
+	records    recordedLists
 
 	listed     map[cluster.GroupID][]cluster.NodeID // the catalog's voters that have given their lists of each group
 	askListsAt time.Duration
@@ -39,7 +41,7 @@ func newReadiness(c *Core, found []replica.Saved) readiness {
 		return saved.VoteState.Term > cluster.FoundingIndex || !saved.VoteState.Suspect
 	}
 	kept := slices.ContainsFunc(found, isKept) && !c.config.Fresh && len(c.config.Old) == 0
-	return readiness{Core: c, keptReplicas: kept, byVoters: map[cluster.GroupID]bool{}, listed: map[cluster.GroupID][]cluster.NodeID{}}
+	return readiness{Core: c, keptReplicas: kept, byOthers: map[cluster.GroupID]bool{}, listed: map[cluster.GroupID][]cluster.NodeID{}}
 }
 
 // Unready says why the node is not ready, whatever the state of the replicas that it runs. It is empty if there is no such reason.
@@ -107,7 +109,7 @@ func (r *readiness) lacksDirectory() bool {
 func (r *readiness) lacksRegister() bool { return r.known.HasCatalog() && !r.registrar.hasRead }
 
 func (r *readiness) silentGroups() []cluster.GroupID {
-	return slices.DeleteFunc(r.confirmation.unconfirmed(0), func(g cluster.GroupID) bool { return r.byVoters[g] })
+	return slices.DeleteFunc(r.confirmation.unconfirmed(0), func(g cluster.GroupID) bool { return r.byOthers[g] })
 }
 
 // hasSeenNoLeaderFor reports whether a node without replicas has found no leader for so many times Timing.Patience.
@@ -170,6 +172,9 @@ func (r *readiness) seekConfirmation() {
 	if r.lacksRegister() {
 		r.registrar.read(nil)
 	}
+	if r.awaitsRecords(silent) {
+		return
+	}
 	r.askedSince = cmp.Or(r.askedSince, r.node.Awake())
 	r.ask(silent, overdue)
 }
@@ -189,7 +194,7 @@ func (r *readiness) ask(groups []cluster.GroupID, overdue bool) {
 func (r *readiness) heedVoters(groups []cluster.GroupID) {
 	for _, g := range groups {
 		if r.confirmation.heardLedMajority(g, r.node.Now()-r.node.Timing.Patience) {
-			r.byVoters[g], r.confirmation.leaderSeen = true, r.node.Now()
+			r.byOthers[g], r.confirmation.leaderSeen = true, r.node.Now()
 		}
 	}
 }
