@@ -8,6 +8,10 @@ from 20,000 clients, a tenth of them on cold keys? Is the worst group's and zone
 One machine cannot say: the replicas take 10 TB, and 600 processes fill 32 cores at a fifth of the rate. No smaller cluster can either, since a borrowed disk holds one replica.
 A rehearsal comes first, with one group on machines of one core and one on machines of four, to learn what each size carries and how long a replica takes to build and to copy.
 
+**The question for the second run,** also written first. The first ran an early build, and its senders and its leaders of one core set the limits. With today's build, more senders, and two cores or more for each leader:
+do a zone's return and a rolling restart still fail requests, now that [restarted nodes leave the leaders alone](crowds.md)? How long is the first start? What do a backup's cut and its views cost at 2 TB? And where does the rate stop?
+The simulator counts packets, but gives no node a limit on its processor. A rehearsal on thirteen small machines tries the scripts first.
+
 ## What ran
 
 2027-01-10, for 451 core-hours. **We were refused more than 500 machines, so 490 nodes in 98 groups held the 2 TB:** two billion values of 1,000 random bytes, 21.7 GB on each node and 10.6 TB in all.
