@@ -10,7 +10,7 @@ def load(name):
     W=None; err=collections.Counter(); late=0; verdicts=[]; own=[]
     for f in files.values():
         t=tarfile.open(f); j=json.load(t.extractfile(name+'/tally.json'))
-        verdicts+=[l.split()[1] for l in t.extractfile(name+'/out').read().decode().split('\n') if l.startswith('verdict')]
+        verdicts+=[l.split()[1] for l in t.extractfile(name+'/out').read().decode().split('\n') if l.startswith('verdict')][-1:]
         if W is None: W=np.zeros((j['duration_ns']//5_000_000_000+1,3,120,2,601),np.int32); C=np.zeros((len(W),601),np.int64)
         err.update(j['errors']); late=late+hist(j['lateness']); own.append(q(hist(j['lateness']),.99))
         for i,w in enumerate(j['windows']):

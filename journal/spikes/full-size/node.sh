@@ -11,11 +11,11 @@ for step; do
   case $step in
     tag=*) tag=${step#*=}-; continue ;;
     at=*) until_time ${step#*=}; continue ;;
-    watch) echo "$(nproc) $(grep -m1 'model name' /proc/cpuinfo)" >$home/cpu; python3 $here/watch.py $home $home/samples >/dev/null 2>&1 & ;;
+    watch) echo "$(nproc) $(grep -m1 'model name' /proc/cpuinfo)" >$home/cpu; /usr/bin/python3 $here/watch.py $home $home/samples >/dev/null 2>&1 & ;;
     init) $here/holdfast init $where ;;
     build=*) note begun; $here/size $(sed 's/--/-/g' <<<$where) -trips ${step#*=} ;;
-    start) (ulimit -n 65536; exec $here/holdfast serve $where --key-file $here/key --password-file $here/password --log-format json \
-             --listen-peer 0.0.0.0:7100 --listen-client 0.0.0.0:6400 --listen-http 0.0.0.0:7200) >>$home/log 2>&1 & echo $! >$home/pid ;;
+    start) $here/holdfast serve $where --key-file $here/key --password-file $here/password --log-format json \
+             --listen-peer 0.0.0.0:7100 --listen-client 0.0.0.0:6400 --listen-http 0.0.0.0:7200 >>$home/log 2>&1 & echo $! >$home/pid ;;
     ready) await 127.0.0.1 || continue ;;
     stop) end TERM ;;
     kill) end KILL ;;
