@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,14 +14,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"context"
 	"github.com/tarrow/holdfast/internal/storage/chores"
 	"github.com/tarrow/holdfast/internal/storage/osfs"
 )
 
 const (
-	// Before each pass the scrub rests scrubRestFactor times as long as the last one
-	// took, so that on average it reads at an eighth of its rate.
+	// The scrub rests scrubRestFactor times as long as it has worked, so that on average it reads at an eighth of its rate.
+	// It rests after each pass, and within a long one, or nodes that start together would all read flat out for up to an hour.
 	scrubRestFactor = 7
 	minScrubRest    = 5 * time.Second
 	scrubReadBytes  = 256 << 10
@@ -41,17 +41,19 @@ type scrubber struct {
 }
 
 func (c *scrubber) run() {
-	for rest := minScrubRest; c.store.sleep(rest); {
-		began := time.Now()
-		if err := c.pass(); err != nil {
-			return // the store has failed, or is closed
-		}
-		rest = max(minScrubRest, scrubRestFactor*time.Since(began))
+	restedAt := time.Now()
+	rest := func() (open bool) {
+		open = c.store.sleep(max(minScrubRest, scrubRestFactor*time.Since(restedAt)))
+		restedAt = time.Now()
+		return open
+	}
+	goOn := func() bool { return time.Since(restedAt) < 2*minScrubRest || rest() }
+	for rest() && c.passWhile(goOn) == nil { // or else the store has failed, or is closed
 	}
 }
 
-// pass checks the log, and the tables that exist as it begins.
-func (c *scrubber) pass() error {
+// passWhile checks the log, and the tables that exist as it begins. It calls goOn before each table.
+func (c *scrubber) passWhile(goOn func() bool) error {
 	c.passing.Lock()
 	defer c.passing.Unlock()
 	if err := c.checkLog(); err != nil {
@@ -61,7 +63,13 @@ func (c *scrubber) pass() error {
 	if err != nil {
 		return err
 	}
-	for _, t := range tables {
+	// A pass takes hours. The first table goes by the time, so that a node which restarts more often still reads them all.
+	cycle := (scrubRestFactor + 1) * readWithin
+	first := int(time.Duration(time.Now().UnixNano()) % cycle / (cycle/time.Duration(len(tables)+1) + 1))
+	for _, t := range slices.Concat(tables[first:], tables[:first]) {
+		if !goOn() {
+			return ErrClosed
+		}
 		failure := c.check(t)
 		if failure == nil {
 			continue
