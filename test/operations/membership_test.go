@@ -2,7 +2,6 @@ package operations
 
 import (
 	"bufio"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -95,7 +94,7 @@ func TestReplaceSurvivesFaultsInMidCopy(t *testing.T) {
 	c := labtest.Start(t, lab.Options{Groups: 4, Flags: []string{"--snapshot-rate", "1"}})
 	writer := connect(t, c, "c")
 	for i := range 256 {
-		must(t, writer.Write(t.Context(), "SET", fmt.Sprint("ballast:", i), rand.Text()+strings.Repeat("x", 64<<10)).Err())
+		must(t, writer.Write(t.Context(), "SET", fmt.Sprint("ballast:", i), noise(i, 64<<10)).Err())
 	}
 	load := startCounters(t, c, "c")
 	_, err := c.Inject(t.Context(), lossyZones)

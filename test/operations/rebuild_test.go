@@ -30,8 +30,17 @@ const (
 	rebuiltWriteEvery = 10 * time.Millisecond
 )
 
-func rebuiltValue(version int) string {
-	return fmt.Sprint(version, strings.Repeat(" ", rebuiltValueBytes))
+func rebuiltValue(key, version int) string {
+	return fmt.Sprint(version, " ", noise(key<<20+version, rebuiltValueBytes))
+}
+
+// noise returns bytes that a snapshot cannot compress.
+func noise(seed, size int) string {
+	var key [32]byte
+	copy(key[:], fmt.Sprint(seed))
+	bytes := make([]byte, size)
+	_, _ = rand.NewChaCha8(key).Read(bytes)
+	return string(bytes)
 }
 
 // overwrite sets random keys at a steady rate, and keeps versions up to date.
@@ -47,7 +56,7 @@ func overwrite(t *testing.T, connection *redis.Client, versions []int) (stop fun
 			}
 			i := random.IntN(len(versions))
 			versions[i]++
-			if err := connection.Set(t.Context(), fmt.Sprint("blob:", i), rebuiltValue(versions[i]), 0).Err(); err != nil {
+			if err := connection.Set(t.Context(), fmt.Sprint("blob:", i), rebuiltValue(i, versions[i]), 0).Err(); err != nil {
 				t.Error(err)
 				return
 			}
@@ -79,7 +88,7 @@ func TestRebuildOvertakesWritesThatTheLogCannotHold(t *testing.T) {
 	defer c.Close()
 	connection, versions := plainClient(t, c), make([]int, rebuiltKeys)
 	for i := range versions {
-		must(t, connection.Set(t.Context(), fmt.Sprint("blob:", i), rebuiltValue(0), 0).Err())
+		must(t, connection.Set(t.Context(), fmt.Sprint("blob:", i), rebuiltValue(i, 0), 0).Err())
 	}
 	leader, _, err := c.Leader(t.Context(), 0)
 	must(t, err)
@@ -106,7 +115,7 @@ func TestRebuildOvertakesWritesThatTheLogCannotHold(t *testing.T) {
 	operate(t, c, "move-leader", "0", lost.Name)
 	load.stop()
 	for i, version := range versions {
-		if got, err := connection.Get(t.Context(), fmt.Sprint("blob:", i)).Result(); err != nil || got != rebuiltValue(version) {
+		if got, err := connection.Get(t.Context(), fmt.Sprint("blob:", i)).Result(); err != nil || got != rebuiltValue(i, version) {
 			t.Fatalf("blob:%d is %.10q, %v; want version %d", i, got, err, version)
 		}
 	}
