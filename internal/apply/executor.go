@@ -284,6 +284,7 @@ func (e *Executor) apply(committed *raftpb.Entry, leading bool, out *Result) err
 	}
 	e.date, e.unhashed = header.UnixMilli, true
 	e.machine.SetCount(kv.Count{Term: committed.GetTerm(), Elapsed: header.Elapsed, Margin: header.Margin})
+	e.machine.SetNotify(header.Notify)
 	if err := advance(header.UnixMilli, header.Uncertainty); err != nil {
 		return err
 	}

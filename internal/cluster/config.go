@@ -74,6 +74,9 @@ type Config struct {
 	// It is off because promise 5 says that a leader with a majority stays. Turn it on
 	// if latency matters more than that promise. See journal/sick-nodes.md.
 	YieldWhenSlow bool
+	// Notify has the groups that this node leads publish keyspace notifications. It is off because each then costs
+	// a write to the outbox, and all pass through one group. Turn it on for the classes that clients need. See journal/notifications.md.
+	Notify Events
 	// ReplaceAfter is zero unless the file gives it. See ReplacesAfter.
 	ReplaceAfter time.Duration
 	// AddressesAsOf is the operator's word that the file's addresses are newer than the joins up to that revision of the register.
@@ -98,6 +101,7 @@ type file struct {
 	Relay           bool    `toml:"relay"`
 	Redirect        bool    `toml:"redirect,omitempty"`
 	YieldWhenSlow   bool    `toml:"yield_when_slow,omitempty"`
+	Notify          string  `toml:"notify_keyspace_events,omitempty"`
 	AddressesAsOf   uint64  `toml:"addresses_as_of,omitempty"`
 	Nodes           []Node  `toml:"node"`
 }
@@ -140,14 +144,15 @@ func Parse(text []byte) (*Config, error) {
 		Groups: f.Groups, Replicas: f.Replicas, Relay: f.Relay, Redirect: f.Redirect, YieldWhenSlow: f.YieldWhenSlow, Nodes: f.Nodes,
 		ElectionTimeout: timeout, IDRetention: retention, AddressesAsOf: f.AddressesAsOf,
 	}
-	var errReplace error
+	var errReplace, errNotify error
+	c.Notify, errNotify = ParseEvents(f.Notify)
 	if f.ReplaceAfter != nil {
 		c.ReplaceAfter, errReplace = parseDuration("replace_after", *f.ReplaceAfter, max(3*time.Second, 10*timeout), 30*24*time.Hour)
 	}
 	for i, n := range c.Nodes {
 		c.Nodes[i].Added = n.Added || n.Spare
 	}
-	if err := errors.Join(errTimeout, errRetention, errReplace, c.checkSizes(), c.checkNodes()); err != nil {
+	if err := errors.Join(errTimeout, errRetention, errReplace, errNotify, c.checkSizes(), c.checkNodes()); err != nil {
 		return nil, err
 	}
 	for i := range c.Nodes {
@@ -223,7 +228,7 @@ func (c *Config) Marshal() []byte {
 	}
 	text, err := toml.Marshal(file{
 		Groups: c.Groups, Replicas: c.Replicas, Relay: c.Relay, Redirect: c.Redirect, YieldWhenSlow: c.YieldWhenSlow, Nodes: c.Nodes,
-		ElectionTimeout: c.ElectionTimeout.String(), IDRetention: c.IDRetention.String(), ReplaceAfter: replaceAfter,
+		ElectionTimeout: c.ElectionTimeout.String(), IDRetention: c.IDRetention.String(), ReplaceAfter: replaceAfter, Notify: c.Notify.String(),
 	})
 	if err != nil {
 		panic(err) // file holds only strings, numbers and booleans

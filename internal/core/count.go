@@ -103,4 +103,5 @@ func (l *leaderState) countFor(header *entry.Header) {
 	elapsed, margin := g.countSinceEntry()
 	c.elapsed, c.at = c.elapsed+elapsed, c.at+time.Duration(elapsed)*time.Millisecond
 	header.Version, header.Elapsed, header.Margin = level.Sixth, c.elapsed, margin
+	header.Notify = g.core.config.Cluster.Notify
 }

@@ -106,6 +106,8 @@ type Header struct {
 	Elapsed, Margin int64
 	// HasPosts says that some of the requests are posts. Below the sixth level, the fifth as a Version stands for it.
 	HasPosts bool
+	// Notify is the leader's setting, in a dated entry of the sixth level. So no replica goes by its own.
+	Notify cluster.Events
 }
 
 // IsDated reports whether entries of the type move the group's clocks.
@@ -126,7 +128,7 @@ func DatedHeader(e *raftpb.Entry) (_ Header, isDated bool) {
 // Append appends the header's wire form.
 func (h Header) Append(b []byte) []byte {
 	if b = wire.Append(b, uint64(h.Type), uint64(h.Version), uint64(h.UnixMilli), uint64(h.Uncertainty)); h.hasCount() {
-		b = wire.Append(b, uint64(h.Elapsed), uint64(h.Margin), wire.Flags(h.HasPosts))
+		b = wire.Append(b, uint64(h.Elapsed), uint64(h.Margin), wire.Flags(h.HasPosts)|uint64(h.Notify)<<1)
 	}
 	return b
 }
@@ -140,7 +142,8 @@ func ReadHeader(r *wire.Reader) (Header, error) {
 	h := Header{Type: Type(kind), Version: level.Level(version), UnixMilli: int64(r.Uint()), Uncertainty: int64(r.Uint())}
 	if h.HasPosts = h.Version == level.Fifth && h.Type.IsDated(); h.hasCount() {
 		h.Elapsed, h.Margin = int64(r.Uint()), int64(r.Uint())
-		r.Flags(&h.HasPosts)
+		flags := r.Uint()
+		h.HasPosts, h.Notify = flags&1 != 0, cluster.Events(flags>>1)
 	}
 	return h, nil
 }

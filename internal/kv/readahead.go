@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/kv/work"
 )
@@ -71,7 +72,11 @@ func (x *execution) sweep(batch int) {
 	if o := x.machine.ownership; o != nil {
 		x.Owner = o
 	}
-	x.Sweep(batch, x.reclaim)
+	x.Promptly = x.machine.notify&cluster.ExpiredEvents != 0
+	if x.Sweep(batch, x.reclaim); len(x.Changes) > 0 {
+		x.noteEvents("", nil)
+		x.queueEvents()
+	}
 }
 
 // readAhead fetches no more than the meter could let the request read.

@@ -280,7 +280,7 @@ func (s *selector) encode() []byte {
 		}
 		for others := range lists {
 			if isSub || allowed != (others == 1) {
-				lists[others] = appendItem(lists[others], map[bool]string{true: "+", false: "-"}[allowed]+name)
+				lists[others] = appendItem(lists[others], either(allowed, "+", "-")+name)
 			}
 		}
 	}

@@ -163,3 +163,15 @@ func TestNoScriptWithRulesRunsBelowTheSixthLevel(t *testing.T) {
 		t.Errorf("got %q, %v", result.Reply, err)
 	}
 }
+
+func TestANotificationShowsOnlyTheUsersOwnKeys(t *testing.T) {
+	rules := rulesOf(t, "%R~offer:* allchannels")
+	for message, want := range map[[2]string]bool{
+		{keyeventChannel + "expired", "offer:1"}: true, {keyeventChannel + "expired", "fare:1"}: false,
+		{keyspaceChannel + "offer:1", "del"}: true, {keyspaceChannel + "fare:1", "offer:1"}: false, {"news", "fare:1"}: true,
+	} {
+		if rules.ShowsMessage(message[0], []byte(message[1])) != want {
+			t.Errorf("%q is shown: %t", message, !want)
+		}
+	}
+}

@@ -2,9 +2,11 @@ package operations
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -127,4 +129,45 @@ func TestASubscriberHearsOnlyWhileItsACLAllows(t *testing.T) {
 			return output
 		})
 	}
+}
+
+func TestExpiriesAreHeardOnceTheClusterFileAsks(t *testing.T) {
+	t.Parallel()
+	const timers, life = 200, 300 * time.Millisecond
+	c := startWithUsers(t, lab.Options{Groups: 4}, map[string]string{"app": "acl = '~offer:* &__keyevent@0__:expired +@all'"})
+	ctx, root := t.Context(), plainClient(t, c.Cluster)
+	text, err := os.ReadFile(c.ClusterFile)
+	must(t, err)
+	must(t, os.WriteFile(c.ClusterFile, append([]byte("notify_keyspace_events = 'Ex'\n"), text...), 0o600))
+	for _, n := range c.Nodes() {
+		awaitOutput(t, ":Ex]", func() string { return fmt.Sprint(redisClient(t, c.Cluster, n).ConfigGet(ctx, "notify*").Val()) })
+	}
+	subscription := clientOf(t, "app", c.Node("n3")).Subscribe(ctx, "__keyevent@0__:expired")
+	defer subscription.Close()
+	_, err = subscription.Receive(ctx)
+	must(t, err)
+	var setting sync.WaitGroup
+	defer setting.Wait()
+	var due sync.Map
+	setting.Go(func() {
+		for i := range timers {
+			due.Store(fmt.Sprint("offer:", i), time.Now().Add(life))
+			if err := errors.Join(root.Set(ctx, fmt.Sprint("offer:", i), "x", life).Err(), root.Set(ctx, fmt.Sprint("fare:", i), "x", life).Err()); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	})
+	var lateness []time.Duration
+	for range timers {
+		message, err := subscription.ReceiveTimeout(ctx, patience)
+		must(t, err)
+		at, isDue := due.LoadAndDelete(message.(*redis.Message).Payload)
+		if !isDue {
+			t.Fatalf("%v came twice, or is another user's", message)
+		}
+		lateness = append(lateness, time.Since(at.(time.Time)))
+	}
+	slices.Sort(lateness)
+	t.Logf("the first was %v late, the median %v, and the p99 %v", lateness[0], lateness[timers/2], lateness[timers*99/100])
 }

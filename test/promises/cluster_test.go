@@ -140,6 +140,9 @@ func (c *cluster) listen() {
 
 func (c *cluster) writeFile() {
 	text := fmt.Sprintf("groups = %d\nrelay = %t\n", c.groups, c.relay)
+	if c.features {
+		text += "notify_keyspace_events = \"Ex\"\n"
+	}
 	if c.heals {
 		text += "replace_after = \"5s\"\n"
 	}

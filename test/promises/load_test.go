@@ -102,7 +102,9 @@ func (l *load) useFeatures() {
 	l.keepDoing(4, l.useDepot)
 	l.keepDoing(3, l.publish)
 	l.keepDoing(4, l.publishFromScripts)
+	l.keepDoing(2, l.armTimer)
 	for node := range 5 {
+		l.keepDoing(1, func() { l.subscribe(node, "SUBSCRIBE", expiredChannel) })
 		l.keepDoing(1, func() { l.subscribe(node, "SUBSCRIBE", plainChannel) })
 		l.keepDoing(1, func() { l.subscribe(node, "SSUBSCRIBE", l.shardChannel()) })
 	}

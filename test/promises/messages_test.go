@@ -114,6 +114,10 @@ func checkMessages(r *record, v *verdict) {
 		}
 	}
 	for i, s := range r.Subscriptions {
+		if s.Channel == expiredChannel {
+			checkExpiries(s, v)
+			continue
+		}
 		places := map[string]int{}
 		checkCounts(s, v)
 		for place, token := range s.Tokens {

@@ -33,6 +33,10 @@ func (p *plant) hear(texts ...string) {
 	}
 }
 
+func (p *plant) hearOfTimers(text string) {
+	p.Subscriptions = append(p.Subscriptions, subscription{0, expiredChannel, elementsOf(text)})
+}
+
 // moveSlots adds a second group, with the same voters, that may have any slot.
 func (p *plant) moveSlots() {
 	for i, w := range p.Worlds {
@@ -64,6 +68,8 @@ var featureSpoilers = []spoiler{
 	{"scripts' messages keep their order", "", func(p *plant) { p.hear("a@n@7 c@m@2 b@n@8") }},
 	{"or leave it", "message-commit-order", func(p *plant) { p.hear("a@n@8 c@n@7") }},
 	{"or one is passed over", "message-not-lost", func(p *plant) { p.hear("a@n@7 c@n@9") }},
+	{"an expiry is heard twice", "expiry-heard-once", func(p *plant) { p.hearOfTimers("armed:timer timer timer") }},
+	{"or not at all", "expiry-heard-once", func(p *plant) { p.hearOfTimers("timer armed:timer armed:timer") }},
 	{"subscribers disagree", "message-order", func(p *plant) { p.hear("a c", "c a") }},
 	{"a wait adds to the time for a reply", "", func(p *plant) { p.refused.Blocks = seconds(1); p.refused.runs(2, 6) }},
 	{"but only its timeout", "answer-in-3s", func(p *plant) { p.refused.Blocks = seconds(1); p.refused.runs(2, 6.01) }},

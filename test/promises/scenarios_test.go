@@ -20,7 +20,7 @@ var (
 
 	promise4 = []string{"stranded-serves-nothing", "stranded-refuses", "refused-never-applied"}
 	promise5 = []string{"majority-commits", "leader-stays"}
-	features = []string{"depots-linearizable", "message-at-most-once", "message-was-published", "message-order", "message-commit-order", "message-not-lost"}
+	features = []string{"depots-linearizable", "message-at-most-once", "message-was-published", "message-order", "message-commit-order", "message-not-lost", "expiry-heard-once"}
 )
 
 // withLeases has leaders answer reads under their leases. Otherwise every read asks a majority.

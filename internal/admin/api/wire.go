@@ -20,7 +20,9 @@ type Status struct {
 	// Roster is the Roster of the cluster file that the node now uses.
 	Roster  string        `json:"roster"`
 	Clients gateway.Stats `json:"clients"`
-	Secrets Secrets       `json:"secrets"`
+	// Notify is that file's notify_keyspace_events.
+	Notify  string  `json:"notify_keyspace_events,omitempty"`
+	Secrets Secrets `json:"secrets"`
 	// DroppedLogLines counts the lines that standard error was too slow for.
 	DroppedLogLines uint64 `json:"dropped_log_lines,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
@@ -24,6 +25,10 @@ func (r *report) secrets() {
 	})
 	r.eachReason(except(users, usual), func(names []string, _ string) {
 		r.add("users", "%s other users or passwords than the rest; copy the newest users file and password file to every node", r.nodesThat(names, "has", "have"))
+	})
+	notify, usual := r.classify(func(s *api.Status) string { return strconv.Quote(s.Notify) })
+	r.eachReason(except(notify, usual), func(names []string, own string) {
+		r.add("notifications", "%s notify_keyspace_events = %s, and the rest %s, so events depend on who leads; copy the newest cluster file to every node", r.nodesThat(names, "has", "have"), own, usual)
 	})
 	ignored, _ := r.classify(func(s *api.Status) string { return strings.Join(s.Secrets.Ignored, " and ") })
 	r.eachReason(ignored, func(names []string, files string) {

@@ -145,12 +145,17 @@ func (s *Subscriber) deliver(l *listener, reply []byte) (keptUp bool) {
 		l.needs = len(reply)
 		return true
 	}
+	rules := s.host.Client().Rules
 	for m := range kv.MessagesIn(reply) {
 		if l.upTo != "" && m.Mark > l.upTo {
 			l.after = max(l.after, l.upTo)
 			break
 		}
 		kind, channel := m.Topic.Kind(), m.Topic.Name()
+		if rules != nil && !m.IsErased() && !rules.ShowsMessage(channel, m.Text) {
+			l.after = m.Mark
+			continue
+		}
 		if since := s.since[m.Topic]; since != "" && m.Mark > since {
 			pushes = resp.AppendBulk(s.appendPush(pushes, 1, wordFor(kind, "message"), channel), m.Text)
 		}

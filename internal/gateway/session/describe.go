@@ -27,6 +27,7 @@ type Info struct {
 	Replies map[string]uint64
 	// ServedPerSecond is the recent load on this node's replicas, whichever node its clients spoke to.
 	ServedPerSecond float64
+	Notify          cluster.Events
 	// Led is of the groups that this node leads.
 	Led Keyspace
 }
@@ -99,6 +100,9 @@ func runConfig(s *Session, args [][]byte) []byte {
 	if s.setsSlowLog(args) {
 		return s.setSlowLog(args)
 	}
+	if subcommand(args) == "set" && len(args) > 2 && is(args[2], "notify-keyspace-events") {
+		return errorf("ERR CONFIG SET failed: every node must have that setting, so give notify_keyspace_events in the cluster file")
+	}
 	if subcommand(args) != "get" || len(args) < 3 {
 		return unknownSubcommand(args, "GET, and SET of "+slowThresholdSetting+" or "+slowLengthSetting)
 	}
@@ -110,6 +114,7 @@ func runConfig(s *Session, args [][]byte) []byte {
 		{"appendfsync", "always"}, {"appendonly", "yes"}, {"save", ""}, {"databases", "1"},
 		{"cluster-enabled", "yes"}, {"cluster-require-full-coverage", "no"},
 		{"maxclients", fmt.Sprint(s.host.Info().MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
+		{"notify-keyspace-events", s.host.Info().Notify.String()},
 	}, slowLogSettings(s.options.SlowLog)...) {
 		matches := func(pattern []byte) bool {
 			matched, _ := path.Match(strings.ToLower(string(pattern)), setting[0]) // a bad pattern matches nothing
