@@ -110,14 +110,6 @@ func expectCountersAt(t *testing.T, c *lab.Cluster, readings []reading, moment t
 	}
 }
 
-func restoredFrom(t *testing.T, groups int, dir string) *lab.Cluster {
-	c := labtest.Start(t, lab.Options{Nodes: 1, Groups: groups, Direct: true})
-	must(t, restore(t, c, c.Node("n0"), dir))
-	must(t, c.Node("n0").Start())
-	must(t, c.WaitReady(t.Context()))
-	return c
-}
-
 func historyAge(t *testing.T, n *lab.Node) (seconds float64, reported bool) {
 	response, err := http.Get("http://" + n.HTTP + "/metrics")
 	must(t, err)
@@ -167,7 +159,7 @@ func TestAHistoryGoesBackToJustBeforeABadDeploy(t *testing.T) {
 		out := t.TempDir()
 		moment, uncertainty := holdfast.rewind(t, dir, to, out)
 		t.Logf("rewound to %s within %s", to, uncertainty)
-		restored := restoredFrom(t, 2, out)
+		restored := holdfast.restoreInto(t, 2, out)
 		expectCountersAt(t, restored, readings, moment, uncertainty)
 		got := contents(t, restored)
 		for key, value := range got {

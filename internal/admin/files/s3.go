@@ -24,6 +24,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
 )
 
@@ -34,10 +35,9 @@ const (
 	partBytes = 16 << 20
 	// maxIdleConnections covers the files that a command reads or writes at once.
 	maxIdleConnections = 64
+	// stallLimit ends a request that moves no byte for so long. It is then made again.
+	stallLimit = 10 * time.Second
 )
-
-// stallLimit ends a request that moves no byte for so long. It is then made again.
-var stallLimit = 10 * time.Second
 
 // connect finds the endpoint and the credentials as AWS's own tools do, and only once a URL has been given.
 var connect = sync.OnceValues(newClient)
@@ -63,8 +63,17 @@ func newClient() (*s3.Client, error) {
 		o.RequestChecksumCalculation, o.ResponseChecksumValidation = aws.RequestChecksumCalculationWhenRequired, aws.ResponseChecksumValidationWhenRequired
 		o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
 			r.MaxAttempts, r.MaxBackoff, r.RateLimiter = maxTries, time.Second, ratelimit.None
+			r.Retryables = append(r.Retryables, retry.IsErrorRetryableFunc(isCutShort))
 		})
 	}), nil
+}
+
+// isCutShort finds a reply that broke off, which the library would not ask for again.
+func isCutShort(err error) aws.Ternary {
+	if _, is := errors.AsType[*smithy.DeserializationError](err); is {
+		return aws.TrueTernary
+	}
+	return aws.UnknownTernary
 }
 
 // impatient is a connection that fails once it has stood still. A write also extends the wait for its answer.

@@ -1,0 +1,118 @@
+package files
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/lab/objectstore"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func writing(contents []byte, failure error) func(io.Writer) error {
+	return func(w io.Writer) error {
+		for piece := range slices.Chunk(contents, 1<<20) {
+			if _, err := w.Write(piece); err != nil {
+				return err
+			}
+		}
+		return failure
+	}
+}
+
+// behaves makes the calls that backups rely on, in a directory that is empty.
+func behaves(t *testing.T, dir string) {
+	large := make([]byte, 2*partBytes+12345)
+	rand.NewChaCha8([32]byte{}).Read(large)
+	must(t, MakeDir(dir))
+	if _, err := Read(Join(dir, "small")); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("reading a missing file gave %v", err)
+	}
+	for name, contents := range map[string][]byte{"empty": nil, "small": []byte("lisbon"), "large": large} {
+		must(t, Save(Join(dir, name), writing(contents, nil)))
+		if err := Save(Join(dir, name), writing(append([]byte("x"), contents...), io.ErrUnexpectedEOF)); !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("a stream that broke off gave %v", err)
+		}
+		if got, err := Read(Join(dir, name)); err != nil || !bytes.Equal(got, contents) {
+			t.Errorf("%s has %d bytes, %v; want %d", name, len(got), err, len(contents))
+		}
+	}
+	once := Join(dir, "inner", "once")
+	must(t, errors.Join(Create(once, []byte("mine")), Create(once, []byte("mine"))))
+	if err := Create(once, []byte("theirs")); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("a rival's Create gave %v", err)
+	}
+	must(t, errors.Join(Remove(Join(dir, "small")), Remove(Join(dir, "small"))))
+	if names, err := List(dir + "/"); !slices.Equal(names, []string{"empty", "inner", "large"}) {
+		t.Errorf("the directory has %q, %v", names, err)
+	}
+	must(t, RemoveAll(Join(dir, "inner")))
+	if names, err := List(Join(dir, "inner")); len(names) > 0 || err != nil {
+		t.Errorf("a directory that was removed has %q, %v", names, err)
+	}
+}
+
+func TestLocalFiles(t *testing.T) { behaves(t, Join(t.TempDir(), "new")) }
+
+func TestObjectStorage(t *testing.T) {
+	store := objectstore.Start(t)
+	for _, setting := range store.Env {
+		name, value, _ := strings.Cut(setting, "=")
+		t.Setenv(name, value)
+	}
+	connect = sync.OnceValues(newClient)
+	t.Run("sound", func(t *testing.T) { behaves(t, objectstore.Bucket+"/sound") })
+
+	t.Run("every second request fails", func(t *testing.T) {
+		faults := []objectstore.Fault{objectstore.Refuse, objectstore.LoseReply, objectstore.CutShort, objectstore.LoseReply, objectstore.CutShort}
+		var count atomic.Int64
+		store.Spoil(func(*http.Request) objectstore.Fault {
+			switch n := int(count.Add(1)); {
+			case n == 5:
+				return objectstore.Hang
+			case n%2 == 1:
+				return faults[n/2%len(faults)]
+			}
+			return objectstore.None
+		})
+		behaves(t, objectstore.Bucket+"/faulty")
+	})
+
+	t.Run("nothing is saved or missing unless the store says so", func(t *testing.T) {
+		store.Spoil(func(*http.Request) objectstore.Fault { return objectstore.Refuse })
+		path := objectstore.Bucket + "/sound/large"
+		var calls sync.WaitGroup
+		for _, call := range []func() error{
+			func() error { return Save(path, writing(nil, nil)) }, func() error { return Create(path, nil) },
+			func() error { return Check(path) }, func() error { _, err := List(path); return err },
+		} {
+			calls.Go(func() {
+				if err := call(); err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
+					t.Errorf("a store that refuses everything gave %v", err)
+				}
+			})
+		}
+		calls.Wait()
+	})
+
+	store.Spoil(func(*http.Request) objectstore.Fault { return objectstore.None })
+	for _, url := range []string{"s3://", "s3://key:secret@backups/x"} {
+		if _, err := List(url); err == nil || strings.Contains(err.Error(), "secret") {
+			t.Errorf("listing %s gave %v", url, err)
+		}
+	}
+}
