@@ -61,6 +61,7 @@ type Commands struct {
 	Verify        verifyCommand        `cmd:"" group:"Keep a copy" help:"Check that a backup or a history is whole, without restoring it."`
 	Restore       restoreCommand       `cmd:"" group:"Keep a copy" help:"Prepare a node of a new cluster from a backup."`
 	RestoreGroups restoreGroupsCommand `cmd:"" group:"Keep a copy" help:"Restore lost groups from a backup, while the others serve."`
+	RestoreTags   restoreTagsCommand   `cmd:"" group:"Keep a copy" help:"Put the keys of some hash tags back from a backup, while the others serve."`
 	Salvage       salvageCommand       `cmd:"" group:"Keep a copy" help:"Make a backup from a replica's data that was set aside, by keep or as damaged."`
 
 	Import importCommand `cmd:"" group:"Move in" help:"Copy the data of a live Redis or Valkey, or of RDB files, into a cluster."`

@@ -26,16 +26,17 @@ type Options struct {
 
 type importer struct {
 	Options
-	source   *source    // nil for files
-	files    []*rdbFile // nil for a live source
-	target   *server
-	watchers *redis.Client // more connections to the target, which are kept apart since they may hold old watches
-	ledger   *ledger       // nil with VerifyOnly
-	audit    *audit        // while it is set, keys are counted there, and none is written
-	report   *report
-	streams  sync.Map // their names, while following, since changes to consumer groups are not announced
-	total    int64    // how many keys the files have, or the last pass found
-	setbacks int      // in a row
+	source      *source    // nil for files
+	files       []*rdbFile // nil for a live source
+	target      *server
+	watchers    *redis.Client // more connections to the target, which are kept apart since they may hold old watches
+	ledger      *ledger       // nil with VerifyOnly
+	audit       *audit        // while it is set, keys are counted there, and none is written
+	differences *differences  // set for an Overwriting
+	report      *report
+	streams     sync.Map // their names, while following, since changes to consumer groups are not announced
+	total       int64    // how many keys the files have, or the last pass found
+	setbacks    int      // in a row
 }
 
 // Run carries out an import. It succeeds only if a whole pass found all of the source's data in the target.

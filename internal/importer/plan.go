@@ -31,6 +31,9 @@ func (im *importer) plan(w *rewrite) (write bool, _ error) {
 	}
 	if obstacle := want.obstacle(key); obstacle != "" {
 		defer im.report.keyProblem(key, obstacle)
+		if im.differences != nil {
+			return false, nil
+		}
 		want.discard() // an earlier copy of it would be stale
 	}
 	want.mendStream()
@@ -38,6 +41,8 @@ func (im *importer) plan(w *rewrite) (write bool, _ error) {
 	equal := have.digest() == want.digest()
 	w.settled = equal || have.digestAt(soon) == want.digestAt(soon)
 	switch {
+	case im.differences != nil:
+		return im.differences.plan(w, im.report), nil
 	case !im.VerifyOnly:
 		return im.planByRecord(w, equal)
 	case w.settled:

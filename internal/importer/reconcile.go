@@ -118,8 +118,8 @@ func (im *importer) compare(ctx context.Context, rewrites []*rewrite) (writes []
 		return nil, err
 	}
 	for _, w := range rewrites {
-		if im.source != nil && im.source.holdfast {
-			if err := w.alignDeadlines(im.source.spillDir); err != nil {
+		if im.source != nil && im.source.holdfast || im.differences != nil {
+			if err := w.alignDeadlines(im.target.spillDir); err != nil {
 				return nil, err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/storage/wal"
 )
 
@@ -28,15 +29,39 @@ type Scratch struct {
 	failure error // the first, of a change
 }
 
+func openScratch(dir string) (*pebble.DB, error) {
+	return pebble.Open(dir, &pebble.Options{
+		DisableWAL: true, ErrorIfExists: true, MemTableSize: scratchBufferBytes, CacheSize: 3 * scratchBufferBytes, Logger: quietLogger{pebble.DefaultLogger},
+	})
+}
+
+// GatherScratch fills a new directory as Regroup fills a group.
+func GatherScratch(dir string, pieces []Piece) (*Scratch, error) {
+	db, err := openScratch(dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Scratch{db: db}
+	regrouping := kv.NewRegrouping(s, cluster.DefaultIDRetention)
+	for _, piece := range pieces {
+		if err := piece.read(func(stream *snapshotReader) error { return regrouping.Take(piece.Slots, stream.old, stream.each) }); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
+	regrouping.Finish()
+	if err := cmp.Or(kv.MendCounts(s), kv.ResumeByDate(s), s.failure); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
 // LoadScratch fills a new directory from a snapshot.
 func LoadScratch(dir string, snapshot io.Reader) (*Scratch, error) {
 	stream, err := newSnapshotReader(snapshot)
 	if err != nil {
 		return nil, err
 	}
-	db, err := pebble.Open(dir, &pebble.Options{
-		DisableWAL: true, ErrorIfExists: true, MemTableSize: scratchBufferBytes, CacheSize: 3 * scratchBufferBytes, Logger: quietLogger{pebble.DefaultLogger},
-	})
+	db, err := openScratch(dir)
 	if err != nil {
 		return nil, err
 	}
