@@ -94,9 +94,11 @@ func (s *Stopwatch) check() {
 		c, since, flight := &m.confirmation, n.count.total-m.count.heardAt, max(0, m.flight)
 		if gain := m.count.total - c.total; gain != 0 {
 			// A member saves up no lead for a fast stopwatch to spend, and one whose clocks have stopped owes nothing later.
-			c.reading, c.total = min(max(c.reading+gain, s.proven), latest-since), m.count.total
+			c.reading, c.total = min(max(c.reading+gain, s.proven-flight), latest-since), m.count.total
 		}
-		proven, least, most = append(proven, c.reading-flight), append(least, c.reading-flight+since), append(most, c.reading+flight+since)
+		// The reading stays a flight behind the latest. What a rise in delay has already put it behind is part of that.
+		shown := min(c.reading, latest-since-flight)
+		proven, least, most = append(proven, shown), append(least, shown+since), append(most, c.reading+flight+since)
 	}
 	if beyondQuorum := len(least) - s.newest.Quorum(); beyondQuorum >= 0 {
 		slices.Sort(proven)
