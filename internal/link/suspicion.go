@@ -133,11 +133,15 @@ func (m *Mesh) sure(now time.Duration) bool {
 	return now-m.confirmedAt < memory || now-m.provenNearbyAt() < proofLife
 }
 
-// testing reports that this node is putting a suspicion to the test. Its reports tell its neighbours so.
-func (m *Mesh) testing(now time.Duration) bool { return now-m.testedAt < memory/4 && !m.sure(now) }
+// testing reports that this node is putting a suspicion to the test, or has held back messages on no more than
+// a suspicion. Its reports tell its neighbours so, and one that says it is congested and not testing is sure.
+func (m *Mesh) testing(now time.Duration) bool {
+	return (now-m.testedAt < memory/4 || m.congested(now)) && !m.sure(now)
+}
 
 // InDoubt reports that this node or a neighbour is finding out whether a line is full, or has just found
-// that it is not. A request that is shed meanwhile should wait.
+// that it is not. A request that is shed meanwhile should wait. That ends once any of them is sure: a write
+// that went on waiting would be sent into a long queue with little time left, and might end in doubt.
 func (m *Mesh) InDoubt(now time.Duration) bool {
-	return now-max(m.testedAt, m.peerTestedAt) < memory/2 && !m.sure(now)
+	return now-max(m.testedAt, m.peerTestedAt) < memory/2 && !m.sure(now) && now-m.soundFullAt >= memory
 }
