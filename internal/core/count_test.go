@@ -191,7 +191,7 @@ func TestASlewOfAllClocksLetsNoFastLeaderShortenATTL(t *testing.T) {
 	l.expectEnd(20 * time.Millisecond)
 }
 
-// K710. Links that were always slow cost a round trip, and one and a half more in a failover. A rise in delay is counted on top of each.
+// K710. Links that were always slow cost a round trip, and one and a half more in a failover. A rise in delay must add nothing to that.
 func TestARiseInDelayMakesNoTTLLaterThanOnLinksThatWereAlwaysSlow(t *testing.T) {
 	const trip, ttl = 500 * time.Millisecond, 6 * time.Second
 	for fails, allowed := range map[bool]time.Duration{false: trip, true: 5 * trip / 2} {
@@ -216,10 +216,8 @@ func TestARiseInDelayMakesNoTTLLaterThanOnLinksThatWereAlwaysSlow(t *testing.T) 
 				t.Fatalf("a read got %q before the key was due", read.Reply)
 			}
 		}
-		var symptom error
 		if late > allowed+50*time.Millisecond {
-			symptom = knownbug.UpTo(allowed+trip, late, fmt.Errorf("the key was there %v late, where %v is allowed", late, allowed))
+			t.Errorf("the key was there %v late, where %v is allowed", late, allowed)
 		}
-		knownbug.Expect(t, "K710", symptom)
 	}
 }
