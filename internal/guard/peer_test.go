@@ -49,6 +49,33 @@ func TestAShorterGrantLeavesAnEarlierLeaseStanding(t *testing.T) {
 	}
 }
 
+// L800. A peer that resumes answers the heartbeat that it finds last in its socket, which is as old as its pause.
+func TestAPauseIsNoRoundTrip(t *testing.T) {
+	const trip = 4 * time.Millisecond
+	p := newPeer()
+	hear := func(after, echo time.Duration) {
+		p.listen(after)
+		p.Receive(Heartbeat{Stamp: p.heard.Stamp + 1, Echo: echo})
+	}
+	stamp := func() time.Duration {
+		p.node.stamp = p.node.nextStamp()
+		return p.node.stamp
+	}
+	for range 20 {
+		hear(trip, stamp())
+	}
+	if hear(10*time.Second, stamp()); p.RoundTrip() > trip {
+		t.Errorf("after a pause the round trip is %v, and was at most %v", p.RoundTrip(), trip)
+	}
+	slow := stamp()
+	for range 50 {
+		hear(timing.Heartbeat, p.heard.Echo)
+	}
+	if hear(trip, slow); p.RoundTrip() < timing.Timeout {
+		t.Errorf("a path that really takes over a second has a round trip of %v", p.RoundTrip())
+	}
+}
+
 func TestAWitnessOfASkippedCountShowsARollback(t *testing.T) {
 	for witnessed, want := range map[uint64]bool{0: false, 10: false, 11: true, 500: true, 501: false, 600: false, 601: true} {
 		p := newPeer()

@@ -76,3 +76,17 @@ func TestOutagesMakeALinkGrayAndOverflowDoesNot(t *testing.T) {
 		}
 	}
 }
+
+// L801. Node 1 knows that its line is full, while node 3 has only just begun to suspect another.
+func TestNoRequestWaitsForATestOnceANeighbourIsSure(t *testing.T) {
+	n, _ := busyTriangle()
+	n.narrow(netmodel.Line{Mbits: 2, Buffer: 500 * ms}, everyLink)
+	n.run(4 * time.Second)
+	n.nodes[3].mesh.testedAt = n.nodes[3].clock()
+	n.run(300 * ms)
+	if bystander := n.nodes[2]; bystander.clock()-bystander.mesh.peerTestedAt > 300*ms {
+		t.Fatal("the neighbour did not hear of the test")
+	} else if bystander.mesh.InDoubt(bystander.clock()) {
+		t.Error("the neighbour waits for the test, though it has been told of a full line")
+	}
+}
