@@ -17,3 +17,6 @@ The target of a move looks again at an expired key after 10 s, since only the so
 Exactly once is checked with no clock. A script arms a timer only if it is not running, and publishes that on the channel of expiries. A subscriber must then hear the two in turn.
 
 The class `n` was built and dropped: Redis calls a key new when `RENAME` or `COPY` replaces it, and nobody had asked for it.
+
+**A wrong guess:** that every dated entry of a sixth-level group has a sixth-level header. A leader that has just restarted proposes before it has read its level, and such an entry told of nothing.
+One simulated case in 40 found it. While notifications are on, such a leader now refuses until it knows.

@@ -120,3 +120,29 @@ func TestAnExpiryIsHeardPromptlyAndNeverEarly(t *testing.T) {
 	}
 	t.Logf("the median is %v late, and the last %v", lateness[len(lateness)/2], lateness[len(lateness)-1])
 }
+
+// A node's data is slow to open after its restart, so it comes to lead before it has read its group's level.
+func TestALeaderThatHasJustRestartedLosesNoEvent(t *testing.T) {
+	a := newAnnouncingIn(t, Options{Seed: 1, Groups: 2, Nodes: 10, Spares: 1}, time.Millisecond)
+	a.Config.Notify = cluster.KeyeventEvents | cluster.StringEvents
+	s, old := a.listen(0, "SUBSCRIBE", "__keyevent@0__:set"), a.Leader(1)
+	next, disk := slices.DeleteFunc(voters(a.Cluster, 1), func(n *Node) bool { return n == old })[0], HealthyDisk
+	disk.DataStalled = true
+	next.Crash()
+	next.SetDisk(disk)
+	next.Start()
+	a.RunUntil(time.Second, func() bool {
+		old.Do(func(h *core.Core) { _ = h.Replicas.MoveLeader(1, next.ID) })
+		a.Run(5 * time.Millisecond)
+		return a.Leader(1) == next
+	})
+	call := next.submit(everyGroup, single("SET", a.Tag(1)+"<m1>", "x"))
+	if a.Run(30 * time.Millisecond); a.Leader(1) != next {
+		t.Fatal("the node does not lead")
+	}
+	next.SetDisk(HealthyDisk)
+	if a.Run(AnswerWithin); !call.Served() {
+		t.Fatalf("the write got %q", call.Reply)
+	}
+	a.expectHeard([]int{1}, s)
+}
