@@ -12,3 +12,6 @@ func (c *Core) Reach(to cluster.NodeID) link.Reach { return c.mesh.Reach(c.node.
 func (c *Core) Challenge(to cluster.NodeID) (packet []byte, number uint64) {
 	return c.mesh.Challenge(c.node.Now(), to)
 }
+
+// Relay emits the packets that have been received for other nodes, so that they need not wait for Flush.
+func (c *Core) Relay(emit func(to cluster.NodeID, packet []byte)) { c.mesh.Relay(emit) }

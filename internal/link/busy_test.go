@@ -97,3 +97,50 @@ func TestHostsThatPauseAreNotTakenForACongestedLine(t *testing.T) {
 	n.arrivals(2500, 3*time.Second, newWriteLoad(n).begin)
 	n.run(3 * time.Second)
 }
+
+// Copies that have been cut take seconds to return, and a spell of long turns is when resends are slowest.
+func TestSpellsOfLongTurnsCostNoCopies(t *testing.T) {
+	t.Parallel()
+	n := settled(1, 2)
+	n.gap = 2 * ms
+	n.harm(harm{loss: 0.3}, only(1, 2))
+	n.arrivals(5000, 3*time.Second, func() { n.nodes[1].send(2, Data, make([]byte, 150)) })
+	n.run(time.Second)
+	n.beforeFlush = func(*testNode) {
+		if share := n.nodes[1].mesh.peers[2].routes.direct.copyShare; share < fullShare {
+			t.Fatalf("at %v the share of copies is %.2f", n.now, share)
+		}
+	}
+	for range 4 {
+		n.gap, n.starved = 30*ms, 10*ms
+		n.run(200 * ms)
+		n.gap, n.starved = 2*ms, 0
+		n.run(300 * ms)
+	}
+}
+
+func TestARelayMayPassPacketsOnBeforeItsTurnEnds(t *testing.T) {
+	n := settled(1, 3)
+	n.harm(cut, only(1, 2))
+	n.run(time.Second)
+	var envelope []byte
+	n.tap = func(from, to cluster.NodeID, packet []byte) {
+		if from == 1 && to == 3 && envelope == nil && IsForRelay(packet) {
+			envelope = slices.Clone(packet)
+		}
+	}
+	n.harm(cut, only(1, 3))
+	n.run(2 * testBeat)
+	relay, passed := n.nodes[3], 0
+	count := func(to cluster.NodeID, packet []byte) {
+		if to == 2 && nodeAt(packet[1:]) == 1 {
+			passed++
+		}
+	}
+	relay.mesh.Receive(relay.clock(), envelope)
+	relay.mesh.Relay(count)
+	early := passed
+	if relay.mesh.Flush(relay.clock(), count); early != 1 || passed != 1 {
+		t.Errorf("the packet was passed on %d times at once, and %d in all", early, passed)
+	}
+}

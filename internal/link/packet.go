@@ -50,17 +50,21 @@ const (
 
 // A frame starts with its type. The two that carry messages add the class.
 const (
-	framePadding    byte = iota // fills the rest of the packet
-	frameAck                    // see arrivals.appendAck
-	frameBeat                   // sequence full-links length bytes
-	frameReport                 // see report.append
-	frameCoded                  // block offset; the rest of the packet is part of that block. This and the next need level 4
-	frameRepair                 // block size index checksum:4 bytes
-	frameLossyLinks             // lossy-links; it needs level 4
-	frameWhole      byte = 0x10 // start length bytes
-	frameFragment   byte = 0x20 // start total offset length bytes
-	classMask       byte = 0x03
+	framePadding     byte = iota // fills the rest of the packet
+	frameAck                     // see arrivals.appendAck
+	frameBeat                    // sequence full-links length bytes
+	frameReport                  // see report.append
+	frameCoded                   // block offset; the rest of the packet is part of that block. This and the next need level 4
+	frameRepair                  // block size index checksum:4 bytes
+	frameLossyLinks              // lossy-links; it needs level 4
+	frameLongestWait             // duration; see strain.go. It needs level 6
+	frameWhole       byte = 0x10 // start length bytes
+	frameFragment    byte = 0x20 // start total offset length bytes
+	classMask        byte = 0x03
 )
+
+// IsForRelay reports whether a packet, if it is genuine, only asks to be passed on.
+func IsForRelay(packet []byte) bool { return len(packet) > 0 && packet[0] == kindEnvelope }
 
 func carriesPiece(frame byte) bool {
 	return frame&^classMask == frameWhole || frame&^classMask == frameFragment
