@@ -20,12 +20,8 @@ for step; do
     stop) end TERM ;;
     kill) end KILL ;;
     wipe) rm -rf $home/data $seal/* ;;
-    # A group's nodes take turns, from the last. Each waits for the one before to stop and be ready again.
-    turn) if ((number % 5 < 4)); then
-            before=$(awk -v n=n$((number + 1)) '$2 == n {print $1}' $here/names)
-            for _ in $(seq 1200); do curl -sfm2 -o /dev/null http://$before:7200/healthz || break; sleep 0.1; done
-            await $before; sleep 2
-          fi ;;
+    # A group's nodes take turns, from the last, 8 s apart. Each first waits for the one before to be ready.
+    turn=*) until_time $((${step#*=} + 8 * (4 - number % 5))); ((number % 5 == 4)) || await $(awk -v n=n$((number + 1)) '$2 == n {print $1}' $here/names) ;;
     pack=*) tail -c 60000 $home/log >$home/log.tail; tar -C $home -cJf ${step#*=}/n.txz --ignore-failed-read samples cpu events log.tail; continue ;;
   esac >>$home/steps 2>&1
   note ${step%=*}

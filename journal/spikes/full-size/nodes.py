@@ -1,4 +1,5 @@
 import tarfile,glob,json,pickle,os,numpy as np
+np.set_printoptions(legacy='1.25')
 def load():
     if os.path.exists('nodes.pk'): return pickle.load(open('nodes.pk','rb'))
     name={l.split()[0]:int(l.split()[1][1:]) for l in open('names')}; N={}
