@@ -11,12 +11,13 @@ That run could not tell the product's part from the tunnels'. So we [counted pac
 
 ## What changed
 
-Only clusters of over 32 nodes, or with over 16 in a zone, behave differently. No message is new.
+Only clusters of over 16 nodes can behave differently, and mostly those of over 32. No message is new.
 
 - A founder, or a node that kept its replicas, has the catalog's leader list the groups whose members have ever changed, and reads those lists. It turns to the leaders only if that takes over 3 s.
   Such a node already took the word of the catalog's voters for a silent group. A node that lost its disk still asks every leader.
 - A leader tells 16 nodes of a death, and goes on only once somebody in that zone has been heard. At each repeat it tries the next 16. The news of a return goes only to nodes that answer.
 - Before the catalog's birth, founders ask its voters only for the cluster's ID. Those questions, and the census's, are spaced so that one node handles about 270 a second.
+- A node that waits for 16 others beyond its neighbours doubles the pauses between its hellos to them, and so sends ten in place of thirty.
 
 | In the simulator, one run each | Before | After | Which change |
 | --- | --- | --- | --- |
@@ -29,19 +30,21 @@ Only clusters of over 32 nodes, or with over 16 in a zone, behave differently. N
 | Its handshakes | 149,000 | 15,000 | The first |
 | A catalog's voter's packets a second, once all have started and before the birth | 11,700 | 1,400 to 3,200 | The third |
 | A node of every group restarts: handshakes of the second such round | 38,700 | 28,100 | The first |
+| A leader's packets in that round's worst second | 4,427 | 4,169; 2,918 | The first three; with the fourth |
 
-The changes were measured together. The last column comes from the kinds of message that were counted.
+The first three changes were measured together, and the other rows are without the fourth. The last column comes from the kinds of message that were counted.
 
 ## What is left
 
-**A rolling restart still makes each leader greet a whole zone, twice.** With a fifth of the nodes down at once, that is 200 handshakes and 4,000 packets in a second for a leader, most of them calls to the nodes that are down.
+**A rolling restart still makes each leader greet a whole zone, twice.** With a fifth of the nodes down at once, that is 200 handshakes and 3,000 packets in a second for a leader.
 And at the catalog's birth its voters renew all their sessions, which is 15,000 packets in a second.
 
 | Option | Why not |
 | --- | --- |
 | Carry the news of deaths in the catalog's reports, which every node fetches each second | It needs no handshake. But every single death would reach slot maps up to a second later, and both ways would be needed until `finalize`. |
 | Pass the news along the contacts, or down a tree of them | Flooding sends seven times the messages, and a tree loses a branch for each node that is down. |
-| Call a silent node less often | It would change the timing of every small cluster too, where a handshake through loss is on a request's path. |
+| Call every silent node less often | It would change the timing of every small cluster too, where a handshake through loss is on a request's path. |
+| Pause for as long as the silence has lasted | Our first try. The silence always outgrows the pause, so the second hello came after 480 ms. The pause is now the silence at the last hello. |
 | Ask the catalog's voters for each group's list, as is done for silent groups | By arithmetic each voter would send more packets than the busiest leader did before. |
 
 ## Idle nodes
@@ -62,7 +65,14 @@ From level 6 each chunk of a snapshot or backup is a block of MinLZ, unless that
 | JSON of trips | 0.31 | 0.16 s for each GB | 2.35 s |
 | Random | 1.00 | 0.14 s | 0.16 s |
 
-MinLZ was already linked, for the tables. [Zstd](dense-nodes.md) stores three tenths less there, for three times the processor, which the sender shares with requests. The checksum is of the plain bytes, so it checks the codec too.
+A wiped node among three processes, on three busy cores, got 569 MB of such JSON back at the default rate. The runs were not in turn.
+
+| | MB sent | Seconds until ready | The leader's processor seconds |
+| --- | --- | --- | --- |
+| Plain | 607 | 12.1, 10.1, 11.1 | 8.4, 4.6, 6.2 |
+| Compressed | 192 | 7.1, 6.1, 4.5 | 5.5, 3.7, 2.6 |
+
+The packets that are saved cost more than the compression. MinLZ was already linked, for the tables. [Zstd](dense-nodes.md) stores three tenths less there, for three times the processor, which the sender shares with requests. The checksum is of the plain bytes, so it checks the codec too.
 
 **Snapshots from followers were not built.** The leader decides when a stream has caught up with its log, a receiver takes the sender for the term's leader, and disputes count whose copy went where. All three would need messages of their own.
 A dense node already rebuilds from as many senders as its groups have leaders. For a node with one replica, a second core at the leader buys the same.
