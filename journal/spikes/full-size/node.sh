@@ -22,7 +22,7 @@ for step; do
     wipe) rm -rf $home/data $seal/* ;;
     # A group's nodes take turns, from the last, 8 s apart. Each first waits for the one before to be ready.
     turn=*) until_time $((${step#*=} + 8 * (4 - number % 5))); ((number % 5 == 4)) || await $(awk -v n=n$((number + 1)) '$2 == n {print $1}' $here/names) ;;
-    pack=*) tail -c 60000 $home/log >$home/log.tail; tar -C $home -cJf ${step#*=}/n.txz --ignore-failed-read samples cpu events log.tail; continue ;;
+    pack=*) tail -c 400000 $home/log >$home/log.tail; tar -C $home -cJf ${step#*=}/n.txz --ignore-failed-read samples cpu events log.tail; continue ;;
   esac >>$home/steps 2>&1
   note ${step%=*}
 done
