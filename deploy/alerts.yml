@@ -159,3 +159,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "the TLS certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+
+      - alert: HoldfastHistoryStale
+        expr: min(holdfast_history_age_seconds) > 30
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "the continuous backup is {{ $value | humanizeDuration }} old; see the output of holdfast backup --follow"

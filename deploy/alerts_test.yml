@@ -136,3 +136,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, peer: n1}
             exp_annotations: {summary: n1 lacks 15MiB of log and is not gaining; run holdfast doctor --lines}
+
+  - name: a history is as old as the node that heard of it last says
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_history_age_seconds{instance="n0"}', values: '0+60x20'}
+      - {series: 'holdfast_history_age_seconds{instance="n1"}', values: '2x9 60+60x10'}
+    alert_rule_test:
+      - alertname: HoldfastHistoryStale
+        eval_time: 9m
+      - alertname: HoldfastHistoryStale
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: the continuous backup is 3m 0s old; see the output of holdfast backup --follow}

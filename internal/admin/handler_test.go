@@ -90,7 +90,7 @@ const removeStep = `{"group": 0, "action": "remove", "node": "n1", "members_inde
 func TestChangesAndDataNeedThePassword(t *testing.T) {
 	for _, test := range []struct{ set, given string }{{"secret", ""}, {"secret", "secreT"}, {"", ""}} {
 		n := &fakeNode{}
-		for _, route := range []string{"POST /steps", "GET /backup/0", "POST /compare", "GET /users", "GET /debug/pprof/", "GET /debug/pprof/heap", "GET /debug/pprof/profile", "GET /debug/pprof/trace"} {
+		for _, route := range []string{"POST /steps", "GET /backup/0", "POST /compare", "POST /log", "GET /users", "GET /debug/pprof/", "GET /debug/pprof/heap", "GET /debug/pprof/profile", "GET /debug/pprof/trace"} {
 			method, path, _ := strings.Cut(route, " ")
 			if code := ask(handlerFor(n, test.set), method, path, test.given, removeStep).Code; code != http.StatusUnauthorized || n.changes != nil {
 				t.Errorf("%+v: %s gave %d and made changes %v", test, route, code, n.changes)
@@ -168,7 +168,9 @@ func TestMetricsAreConventionalBoundedAndDocumented(t *testing.T) {
 		for id := range groups {
 			n.groups = append(n.groups, core.GroupStatus{ID: id, Role: "leader"})
 		}
-		return ask(handlerFor(n, ""), "GET", "/metrics", "", "").Body.String()
+		h := handlerFor(n, "secret")
+		ask(h, "POST", "/log", "secret", "{}") // as a continuous backup does
+		return ask(h, "GET", "/metrics", "", "").Body.String()
 	}
 	const seriesPerGroup = 5
 	text := scrape(1000)

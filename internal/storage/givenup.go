@@ -16,6 +16,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage/datadir"
 	"github.com/tarrow/holdfast/internal/storage/wal"
@@ -195,11 +196,17 @@ func WriteSnapshot(w io.Writer, group cluster.GroupID, at wal.Progress, data kv.
 		chunk = chunk[:0]
 		return err
 	}
-	if err := stream.write(appendSnapshotHeader(nil, group, at)); err != nil {
+	var err error
+	if found, _ := kv.LevelOf(data); found >= level.Sixth { // the scan meets any error again
+		err = stream.beginPacked(group, at)
+	} else {
+		err = stream.write(appendSnapshotHeader(nil, group, at))
+	}
+	if err != nil {
 		return err
 	}
 	var unwritten error
-	err := data.Scan(nil, nil, func(key, value []byte) bool {
+	err = data.Scan(nil, nil, func(key, value []byte) bool {
 		if chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), value); len(chunk) >= chunkBytes {
 			unwritten = flush()
 		}

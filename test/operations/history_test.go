@@ -202,6 +202,7 @@ func TestAHistoryIsPrunedAndRefusesItsHoles(t *testing.T) {
 	c, holdfast := labtest.Start(t, lab.Options{Nodes: 1, Groups: 2, Direct: true, Flags: []string{"--archive-size=0"}}), program(labtest.Binary(t))
 	dir, connection := t.TempDir(), plainClient(t, c)
 	follower := holdfast.follow(t, c, dir)
+	holdfast.awaitHistory(t, dir, time.Time{})
 	must(t, follower.Process.Kill())
 	must(t, connection.Set(t.Context(), "trip", "unseen", 0).Err())
 	inHole := time.Now()

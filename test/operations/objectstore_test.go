@@ -60,7 +60,7 @@ func TestALostRegionComesBackFromObjectStorage(t *testing.T) {
 		return objectstore.None
 	})
 	outage := time.Now().Truncate(time.Millisecond)
-	holdfast.fails(t, "--resume", privileged(c, "backup", "--out", plain)...)
+	holdfast.fails(t, "--resume", privileged(c, "backup", "--out", plain, "--parallel", "1")...)
 	holdfast.fails(t, "not a finished backup", "verify", "--from", plain)
 	leader, _, err := c.Leader(t.Context(), 0)
 	must(t, err)
@@ -80,6 +80,7 @@ func TestALostRegionComesBackFromObjectStorage(t *testing.T) {
 		must(t, n.Kill())
 	}
 	readings := stopReading()
+	holdfast.fails(t, "outside the history", "rewind", "--from", dir, "--to", "2001-01-01T00:00:00Z", "--out", rewound) // which must leave that empty
 	moment, uncertainty := holdfast.rewind(t, dir, "latest", rewound)
 	if moment.Before(caughtUp) {
 		t.Errorf("the latest time is %s, and verify had promised %s", moment, caughtUp)

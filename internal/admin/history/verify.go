@@ -78,6 +78,7 @@ func (d Dir) survey(ctx context.Context, whole bool, known damage) (*Survey, err
 	if now, _, err := d.extent(); err == nil && now > first && len(s.Damage) > 0 { // the follower has pruned it meanwhile
 		return d.survey(ctx, whole, known)
 	}
+	s.Spans = slices.DeleteFunc(s.Spans, func(span Span) bool { return span.From > span.To }) // the bounds of two points may overlap
 	return s, ctx.Err()
 }
 
@@ -95,14 +96,12 @@ func (s *Survey) addPoint(d Dir, point *Header) {
 		}
 	}
 	span := Span{w.floor.Point.Ended, w.ceiling.Point.Began}
-	switch sound = sound && w.firstSegment(groups) > s.lastBad; {
-	case sound && s.extends && span.To >= s.Spans[len(s.Spans)-1].To:
+	if sound = sound && w.firstSegment(groups) > s.lastBad; sound && s.extends && span.To >= s.Spans[len(s.Spans)-1].To {
 		s.Spans[len(s.Spans)-1].To = span.To
-	case sound && span.From <= span.To:
-		s.Spans, s.extends = append(s.Spans, span), true
-	case !sound:
-		s.extends = false
+	} else if sound {
+		s.Spans = append(s.Spans, span)
 	}
+	s.extends = sound
 }
 
 func (s *Survey) hasCopy(path string, group int) bool {
