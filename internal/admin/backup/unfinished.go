@@ -22,6 +22,11 @@ import (
 // occupants returns the names that keep dir from counting as empty.
 func occupants(dir string) ([]string, error) {
 	names, err := files.List(dir)
+	if i := slices.Index(names, claimName); i >= 0 && files.IsRemote(dir) { // some stores go on listing a prefix that has been emptied
+		if inside, unlisted := files.List(claimPath(dir)); unlisted == nil && len(inside) == 0 {
+			names = slices.Delete(names, i, i+1)
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot tell whether %s is empty: %w", dir, err)
 	}
@@ -36,7 +41,9 @@ func checkEmpty(dir string) error {
 	return err
 }
 
-func claimPath(dir string) string { return files.Join(dir, "IN-PROGRESS") }
+const claimName = "IN-PROGRESS"
+
+func claimPath(dir string) string { return files.Join(dir, claimName) }
 
 // claim makes dir, and keeps out another command that found it empty at the same time. The caller must unclaim it.
 func claim(dir string) error {
