@@ -119,32 +119,46 @@ func TestADelayThatClimbsForLongCostsNoRequest(t *testing.T) {
 	expectNoSymptom(t, firstSymptom(t, climbingDelay(1700, 0), 0, 1))
 }
 
-// About half of the cases show it.
+// About half of the cases show it. They refuse 1 to 184 of 6,000 requests, and all cases 12 on average.
 func TestADelayThatClimbsForLongOnAVeryLossyLineCostsNoRequest(t *testing.T) {
-	knownbug.Expect(t, "L1", searchSymptom(t, climbingDelay(1000, 0.2)))
+	refused := meanOf(measureCases(t, 24, func(number int, trace io.Writer) (float64, error) {
+		felt, err := feltInAClimb(1000, 0.2, number, trace)
+		return float64(felt.Refused), err
+	}))
+	var symptom error
+	if refused > 0 {
+		symptom = knownbug.UpTo(36, refused, fmt.Errorf("%.1f requests were refused in each case, on lines that carry any load", refused))
+	}
+	knownbug.Expect(t, "L1", symptom)
 }
 
-// climbingDelay raises the delay smoothly to the longest that counts as connected, as a queue would, in steps of a millisecond.
 func climbingDelay(steps int, loss float64) staging {
 	return func(number int, trace io.Writer) (symptom, err error) {
-		c := newInZones(Options{Seed: uint64(number), Nodes: 5, Grain: 500 * time.Microsecond, Trace: trace})
-		if c.Err() != nil {
-			return nil, c.Err()
-		}
-		load, clients := c.StartLoad(2000), c.StartClients(200*time.Millisecond)
-		c.Run(500 * time.Millisecond)
-		began := c.Now()
-		for step := range time.Duration(steps) {
-			c.setLinksBetweenZones(Link{Delay: maxGoodDelay * (step + 1) / time.Duration(steps), Loss: loss})
-			c.Run(time.Millisecond)
-		}
-		c.Run(2 * time.Second)
-		load.Stop()
-		if felt := load.Between(began, c.Now()); felt.Refused > 0 {
+		felt, err := feltInAClimb(steps, loss, number, trace)
+		if felt.Refused > 0 {
 			symptom = needlessRefusals(felt)
 		}
-		return symptom, healAndAudit(c, clients)
+		return symptom, err
 	}
+}
+
+// feltInAClimb raises the delay smoothly to the longest that counts as connected, as a queue would, in steps of a millisecond.
+func feltInAClimb(steps int, loss float64, number int, trace io.Writer) (Felt, error) {
+	c := newInZones(Options{Seed: uint64(number), Nodes: 5, Grain: 500 * time.Microsecond, Trace: trace})
+	if c.Err() != nil {
+		return Felt{}, c.Err()
+	}
+	load, clients := c.StartLoad(2000), c.StartClients(200*time.Millisecond)
+	c.Run(500 * time.Millisecond)
+	began := c.Now()
+	for step := range time.Duration(steps) {
+		c.setLinksBetweenZones(Link{Delay: maxGoodDelay * (step + 1) / time.Duration(steps), Loss: loss})
+		c.Run(time.Millisecond)
+	}
+	c.Run(2 * time.Second)
+	load.Stop()
+	felt := load.Between(began, c.Now())
+	return felt, healAndAudit(c, clients)
 }
 
 func needlessRefusals(felt Felt) error {
