@@ -78,6 +78,7 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 	if e.board == nil {
 		e.board = kv.NewBoard(w.Boards, w.BoardsLock)
 	}
+	w.prefetch()
 	reads := len(w.Reads)
 	if e.ReadsPerStep > 0 && !e.hurried {
 		reads = min(reads, e.ReadsPerStep)

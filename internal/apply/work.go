@@ -10,6 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/prefetch"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -183,3 +184,18 @@ var ReplyFull = resp.AppendError(nil, "OOM the group's disks are full; delete ke
 // countEveryMilli is how often an idle group that holds deadlines logs its count.
 // The time since the last entry is lost if all its replicas stop.
 const countEveryMilli = 5000
+
+// prefetch overlaps the waits for the first entries and reads, which have left the processor's cache since they came.
+func (w *Work) prefetch() {
+	const few = 16
+	entries := w.Entries[:min(len(w.Entries), few)]
+	for _, e := range entries {
+		prefetch.Value(e)
+	}
+	for i := range min(len(w.Reads), few) {
+		prefetch.Start(w.Reads[i].Request.Body)
+	}
+	for _, e := range entries {
+		prefetch.Start(e.Data)
+	}
+}
