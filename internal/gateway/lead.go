@@ -91,6 +91,7 @@ func (l *lead) serve(w *worker) (load float64) {
 	// Input may have come at any time since the loop got stuck.
 	unwatched := min(l.turnBegan.age(began), 2*stallCheckEvery)
 	hasProcessor := l.loop != nil && runtime.GOMAXPROCS(0) > node.Threads+2
+	caughtUp, runBegan := true, began
 	for visits := 0; w.now-began < quietTime && !l.stopped.Load(); unwatched = 0 {
 		rest, brief := l.rest(w.now), hasProcessor && visits > 0
 		if brief || unwatched > 0 {
@@ -100,19 +101,24 @@ func (l *lead) serve(w *worker) (load float64) {
 		w.now = l.gateway.now()
 		woke := w.now
 		l.collect(w, woke-unwatched)
+		if caughtUp && l.loop != nil {
+			// What has gathered may take several passes. While processors are short, a helper would only queue for one.
+			runBegan, w.aloneUntil = woke, woke+l.loop.StarvedGap()
+		}
 		visits = l.pass(w)
+		caughtUp = w.now < w.until
 		if worked += w.now - woke; w.startedHelp {
 			w.startedHelp = false
 			runtime.Gosched() // the helper is queued on the processor that this goroutine is about to keep
 		}
-		if visits > 0 && w.now < w.until && l.loop != nil {
-			l.gather(w, woke, hasProcessor)
+		if visits > 0 && caughtUp && l.loop != nil {
+			l.gather(w, runBegan, hasProcessor)
 		}
 	}
 	return float64(worked) / float64(w.now-began+1)
 }
 
-// gather follows a pass that began at a time, and left no connection waiting. While processors are short, it lets
+// gather follows a run of passes that began at a time, and left no connection waiting. While processors are short, it lets
 // requests and results gather for the next, so that no client's write and no result has to wake a thread.
 func (l *lead) gather(w *worker, began time.Duration, keepProcessor bool) {
 	if pause := began + l.loop.StarvedGap()*2/3 - w.now; pause > 0 {

@@ -126,6 +126,36 @@ func TestRequestsGatherOnlyWhileTheLoopIsStarved(t *testing.T) {
 	})
 }
 
+func TestWhileTheLoopIsStarvedOnlyALongRunOfPassesGetsAHelper(t *testing.T) {
+	const costOfEach, gap = 100 * time.Microsecond, 4 * time.Millisecond
+	for size, wantsHelp := range map[int]bool{30: false, 200: true} {
+		onALoop(t, func(t *testing.T, b *backend, g *Gateway, loop *handLoop, clients node.Clients) {
+			var working atomic.Int64
+			var helped atomic.Bool
+			g.backend = costlyBackend{b, func() {
+				if working.Add(1) > 1 {
+					helped.Store(true)
+				}
+				time.Sleep(costOfEach)
+				working.Add(-1)
+			}}
+			var crowd []*client
+			for range size {
+				crowd = append(crowd, connect(t, g).sendAndStart("INFO"))
+			}
+			loop.gap.Store(int64(gap))
+			loop.busy.Store(true)
+			clients.EndTurn(loop.Load())
+			for _, c := range crowd {
+				c.expect("# Server...")
+			}
+			if helped.Load() != wantsHelp {
+				t.Errorf("a helper served some of %d clients: %v", size, helped.Load())
+			}
+		})
+	}
+}
+
 func TestClientsOfAStuckLoopAreAnsweredInTime(t *testing.T) {
 	onALoop(t, func(t *testing.T, b *backend, g *Gateway, _ *handLoop, clients node.Clients) {
 		b.intercept = func(*node.Call) {}

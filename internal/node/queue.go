@@ -1,6 +1,9 @@
 package node
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // queue hands items to one goroutine in batches. Putting never blocks, so its
 // users must bound what they put.
@@ -13,9 +16,29 @@ type queue[T any] struct {
 func newQueue[T any]() *queue[T] { return &queue[T]{ready: make(chan struct{}, 1)} }
 
 func (q *queue[T]) put(item T) {
+	q.putQuietly(item)
+	q.wake()
+}
+
+// putQuietly must be followed by wake, or by a takeOnly that succeeds.
+func (q *queue[T]) putQuietly(item T) {
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	q.items = append(q.items, item)
-	q.mu.Unlock()
+}
+
+// takeOnly takes the queue's item, if it has just one and that passes a test.
+func (q *queue[T]) takeOnly(test func(*T) bool) (item T, taken bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if taken = len(q.items) == 1 && test(&q.items[0]); taken {
+		item = q.items[0]
+		q.items = slices.Delete(q.items, 0, 1)
+	}
+	return item, taken
+}
+
+func (q *queue[T]) wake() {
 	select {
 	case q.ready <- struct{}{}:
 	default:

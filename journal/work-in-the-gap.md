@@ -1,0 +1,3 @@
+# Work in the gap
+
+The figures follow.
