@@ -26,7 +26,7 @@ Five servers and their load shared three cores of an AMD EPYC whose other cores 
 
 **A new node is slower than one of 0.4.0 for its first seconds.** Its heap now grows further before the first collections, and this virtual machine is slow to give a page for the first time.
 With 100 KB values, page faults took 39% of the time after 3 s of warming, and 1.5% after 10. In earlier profiles of pipelines they took 26% and 5%. So the default warming is now 10 s.
-We suppose that this also explains `MULTI`, but did not time it again.
+We suppose that this also explains `MULTI`, and [longer runs](work-in-the-gap.md#the-other-interfaces) later found none of the three slower than 0.4.0.
 
 ## The worst gaps
 
