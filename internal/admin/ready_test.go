@@ -71,3 +71,19 @@ func TestTheFirstReadyzWaitsBrieflyForTheAnswersThatItSetsOff(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupThatIsStillBeingAddedKeepsNoNodeUnready(t *testing.T) {
+	topology := (&fakeNode{}).Topology()
+	id := len(topology.Members)
+	topology.Members = append(topology.Members, cluster.Members{Index: 1, Voters: []cluster.NodeID{topology.Self}})
+	status := &api.Status{Status: node.Status{Groups: []core.GroupStatus{{ID: id, Waiting: "has no data"}}}}
+	for g := range id {
+		status.Groups = append(status.Groups, core.GroupStatus{ID: g, Ready: true})
+	}
+	if reason := whyUnready(status, topology); reason != "" {
+		t.Error(reason)
+	}
+	if topology.Open = append(topology.Open, id); whyUnready(status, topology) == "" {
+		t.Error("the node is ready without its replica of an open group")
+	}
+}

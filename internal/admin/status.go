@@ -111,6 +111,10 @@ func whyUnready(status *api.Status, topology *node.Topology) string {
 			delete(waiting, id)
 		}
 	}
+	// A group that is still being added serves nothing, and may never get a leader.
+	maps.DeleteFunc(waiting, func(id cluster.GroupID, _ string) bool {
+		return id != cluster.CatalogID && int(id) >= topology.Cluster.Groups && topology.HasGroup(int(id)) && !topology.TakesSlots(id)
+	})
 	switch {
 	case len(waiting) > 0:
 		first := slices.Min(slices.Collect(maps.Keys(waiting)))

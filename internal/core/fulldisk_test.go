@@ -107,3 +107,42 @@ func TestTheRepeatOfAWriteGetsItsFirstReplyOnFullDisks(t *testing.T) {
 		mustReply(t, c, c.Node(2), "$1\r\n1\r\n", "GET", "n")
 	}
 }
+
+// One voter needs a snapshot that it has no room for, and then the power fails.
+func TestAVoterThatTakesNoSnapshotDoesNotStopAGroupAfterAPowerCut(t *testing.T) {
+	c := writtenCluster(sim.Options{TailBytes: 1}, level.Newest)
+	first, behind := c.Nodes()[0], c.Nodes()[4]
+	behind.Crash()
+	mustReply(t, c, first, ":1\r\n", "INCR", "n")
+	c.Run(5 * time.Second)
+	disk := sim.HealthyDisk
+	disk.StagingStalled = true
+	behind.SetDisk(disk)
+	for _, n := range c.Nodes() {
+		n.PowerOff()
+		n.Start()
+	}
+	c.Run(sim.SettleWithin)
+	mustReply(t, c, first, ":2\r\n", "INCR", "n")
+
+	behind.SetDisk(sim.HealthyDisk)
+	c.ExpectRecovery(sim.SettleWithin)
+	mustReply(t, c, behind, "$1\r\n2\r\n", "GET", "n")
+}
+
+func TestAClusterWithFullDisksTakesANewNode(t *testing.T) {
+	c := writtenCluster(sim.Options{Catalog: true}, level.Newest)
+	disk := sim.HealthyDisk
+	disk.Full = true
+	for _, n := range c.Nodes() {
+		n.SetDisk(disk)
+	}
+	c.Run(time.Second)
+	first := c.Nodes()[0]
+	if write := first.Ask("SET", "key", "1"); !strings.HasPrefix(write.Reply, "-OOM") {
+		t.Fatalf("a write got %q", write.Reply)
+	}
+	if err := first.ProposeChange(sim.JoinAt("large", "a", "large")); err != nil {
+		t.Error(err)
+	}
+}

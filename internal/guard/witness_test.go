@@ -2,6 +2,8 @@ package guard
 
 import (
 	"testing"
+
+	"github.com/tarrow/holdfast/internal/cluster"
 	"time"
 )
 
@@ -133,5 +135,18 @@ func TestAWitnessKeepsItsEvidenceUntilTheOldDiskHasStoredTheVerdict(t *testing.T
 	n.RollbackStored = true
 	if exchange(); witness.recorded != 600 || !old.isWitness() {
 		t.Errorf("once the verdict is stored, the witness has recorded %d", witness.recorded)
+	}
+}
+
+// A drained node forgets its peers, and one that was away still remembers its count when it is added again.
+func TestAPeerThatWasForgottenIsNotToldOfAFall(t *testing.T) {
+	p := newPeer()
+	n := p.node
+	n.Skips, n.synced, n.startedSuspect, n.peers, p.gaveRecord = []Skip{{From: 50, To: 500}}, 600, true, []*Peer{p}, true
+	n.tellCount()
+	before := p.heartbeat().Synced
+	n.KeepPeers(func(cluster.NodeID) bool { return false })
+	if after := n.ensurePeer(p.ID).heartbeat().Synced; before != 600 || after != before {
+		t.Errorf("the peer was told %d, and then %d", before, after)
 	}
 }

@@ -1,6 +1,9 @@
 package doctor
 
-import "github.com/tarrow/holdfast/internal/admin/api"
+import (
+	"github.com/tarrow/holdfast/internal/admin/api"
+	"github.com/tarrow/holdfast/internal/cluster"
+)
 
 // groupsWhere returns the groups for which test is true.
 func (r *report) groupsWhere(test func(api.Group) bool) []int {
@@ -14,7 +17,7 @@ func (r *report) groupsWhere(test func(api.Group) bool) []int {
 }
 
 func (r *report) leaderless() {
-	ids := r.groupsWhere(func(g api.Group) bool { return g.Leader == "" })
+	ids := r.groupsWhere(func(g api.Group) bool { return g.Leader == "" && !r.isBeingAdded(g.ID) })
 	if len(ids) == 0 {
 		return
 	}
@@ -41,7 +44,7 @@ func (r *report) recovering() {
 	waiting := ""
 	names := r.where(func(s *api.Status) bool {
 		for _, g := range s.Groups {
-			if g.Role == "recovering" {
+			if g.Role == "recovering" && !r.isBeingAdded(g.ID) {
 				waiting = g.Waiting
 				return true
 			}
@@ -69,4 +72,9 @@ func (r *report) membership() {
 	if len(ids) > 0 {
 		r.add("moving", "%s moving a replica; if no add, drain, replace or rebalance is running, run it again to finish", groupsThat(ids, "is", "are"))
 	}
+}
+
+// isBeingAdded is true of a group that holds nothing yet. Its replicas' advice about lost disks does not apply.
+func (r *report) isBeingAdded(id int) bool {
+	return r.Cluster.Group(id).State == cluster.GroupFounding
 }

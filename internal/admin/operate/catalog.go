@@ -24,6 +24,10 @@ func vacateCatalog(s *api.Survey, name, successor string) []Task {
 	if !g.Led || slices.Contains(g.Learners, name) || len(g.Voters) > s.FullSize(g) {
 		return []Task{remove(g, name)}
 	}
+	// An heir that has fallen silent is passed over, and no later round would know of it.
+	if i := slices.IndexFunc(g.Learners, func(learner string) bool { return learner != successor && s.Statuses[learner] == nil }); i >= 0 {
+		return []Task{remove(g, g.Learners[i])}
+	}
 	if heir := catalogHeir(s, g, name, successor); heir != "" {
 		leavesFirst := mustLeaveFirst(s, g, heir)
 		if wait, must := awaitVoters(s, g, name, heir, len(g.Voters)); must && leavesFirst {
@@ -71,8 +75,7 @@ func catalogHeir(s *api.Survey, catalog api.Group, name, successor string) strin
 		crowded[heir] = crowding(s, catalog, name, heir)
 	}
 	slices.SortStableFunc(serving, func(a, b string) int { return cmp.Or(crowded[a]-crowded[b], shared[a]-shared[b]) })
-	learners := slices.DeleteFunc(slices.Clone(catalog.Learners), func(learner string) bool { return s.Statuses[learner] == nil })
-	for _, heir := range slices.Concat([]string{successor}, learners, serving) {
+	for _, heir := range slices.Concat([]string{successor}, catalog.Learners, serving) {
 		if heir == "" || slices.Contains(catalog.Voters, heir) || !keepsZoneRule(s, catalog, name, heir) {
 			continue
 		}

@@ -57,3 +57,15 @@ func TestNoLiveVoterLeavesAShortCatalogThatHasABareMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestAnHeirThatFallsSilentIsNotLeftInTheCatalog(t *testing.T) {
+	f := newFakeCluster(t, 9, 1, "a")
+	s := f.Survey(t.Context(), f.config)
+	delete(s.Statuses, "n9")
+	voters := []string{"n0", "n1", "n2", "n3", "n4", "n5", "n7"}
+	s.Groups = nil
+	s.Catalog = &api.Group{GroupStatus: core.GroupStatus{ID: api.CatalogID, Leader: "n1", Voters: voters, Learners: []string{"n9"}}, Led: true}
+	if tasks := vacateCatalog(s, "n0", ""); len(tasks) != 1 || tasks[0].Step.Action != api.Remove || tasks[0].Step.Node != "n9" {
+		t.Errorf("the tasks are %+v", tasks)
+	}
+}
