@@ -76,6 +76,14 @@ func lasting(surveys []*api.Survey) []Finding {
 			}
 		}
 	}
+	// A stutter makes lossy links seem full for a moment, and a full link is not called lossy. So other looks word what they saw too.
+	for i, findings := range diagnoses {
+		for _, finding := range findings {
+			if sightings[linkFull] == 1 && newest[linkFull] != i {
+				newest[finding.Kind] = i
+			}
+		}
+	}
 	kept := []Finding{}
 	for i, findings := range slices.Backward(diagnoses) {
 		for _, finding := range findings {

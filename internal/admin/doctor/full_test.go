@@ -1,13 +1,11 @@
 package doctor
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/bubble"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/link"
 )
 
@@ -50,9 +48,7 @@ func TestAStutterAtTheLastLookHidesNoLoss(t *testing.T) {
 		}
 		return w.survey()
 	}
-	var symptom error
 	if got := texts(lasting([]*api.Survey{look(false), look(false), look(true)})); got != "zone a to zone b loses 30%" {
-		symptom = fmt.Errorf("doctor said %q", got)
+		t.Errorf("doctor said %q", got)
 	}
-	knownbug.Expect(t, "O870", symptom)
 }
