@@ -81,6 +81,7 @@ type Options struct {
 type handler struct {
 	Options
 	goMetrics prometheus.Collector
+	started   time.Time
 	sampling  sync.Mutex
 	latest    *sample
 	firstLook time.Time // when the first sample was begun
@@ -90,7 +91,7 @@ type handler struct {
 
 // NewHandler returns the HTTP interface of a node.
 func NewHandler(o Options) http.Handler {
-	h := &handler{Options: o, goMetrics: collectors.NewGoCollector(), latest: &sample{}}
+	h := &handler{Options: o, goMetrics: collectors.NewGoCollector(), started: time.Now(), latest: &sample{}}
 	board := dashboard.NewHandler(dashboard.Options{
 		Client:  o.Peers,
 		Users:   o.Users,

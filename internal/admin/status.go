@@ -49,7 +49,7 @@ func (h *handler) sample() *sample {
 	s.isEarly = s.begun.Sub(h.firstLook) < confirmationTime
 	s.status = &api.Status{
 		Status: h.Node.Status(), Clients: h.ClientStats(), Secrets: h.Secrets(),
-		Version: h.Version, Roster: api.Roster(h.Node.Topology().Cluster), Notify: h.Node.Topology().Cluster.Notify.String(),
+		Version: h.Version, Uptime: time.Since(h.started), Roster: api.Roster(h.Node.Topology().Cluster), Notify: h.Node.Topology().Cluster.Notify.String(),
 	}
 	if h.DroppedLogLines != nil {
 		s.status.DroppedLogLines = h.DroppedLogLines()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/admin/upgrade"
@@ -13,7 +14,9 @@ import (
 
 type upgradeCommand struct {
 	clusterFlags
-	Back bool `help:"Name the nodes that run this program, to be restarted with the previous one."`
+	// StartedBefore guides restarts that change no program, such as reboots for a new kernel.
+	StartedBefore time.Time `xor:"direction" placeholder:"TIME" help:"Name the nodes that started before this time, such as 2027-01-10T14:00:00Z, whatever they run."`
+	Back          bool      `xor:"direction" help:"Name the nodes that run this program, to be restarted with the previous one."`
 	// SameLevel allows a way back after finalize. It is off because a program of a lower level could not start there.
 	// Give it when the earlier program has the same newest level. See journal/bugs/U2-advice-after-finalize.md.
 	SameLevel bool `help:"With --back: the previous program knows this one's newest level too, so it can start after finalize."`
@@ -31,7 +34,8 @@ func (c *upgradeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	wave, err := c.plan(client.Survey(ctx, config), upgrade.Program{Version: server.Version(), Levels: level.Own()})
+	asked := time.Now() // before the survey, so that its delay can make no node seem to have restarted
+	wave, err := c.plan(client.Survey(ctx, config), asked, upgrade.Program{Version: server.Version(), Levels: level.Own()})
 	switch {
 	case err != nil:
 		return err
@@ -44,7 +48,10 @@ func (c *upgradeCommand) Run(ctx context.Context) error {
 	return wave.Print(os.Stdout)
 }
 
-func (c *upgradeCommand) plan(s *api.Survey, own upgrade.Program) (upgrade.Wave, error) {
+func (c *upgradeCommand) plan(s *api.Survey, asked time.Time, own upgrade.Program) (upgrade.Wave, error) {
+	if !c.StartedBefore.IsZero() {
+		return upgrade.RestartWave(s, asked.Sub(c.StartedBefore))
+	}
 	if c.Back {
 		return upgrade.WaveBack(s, own, c.SameLevel)
 	}

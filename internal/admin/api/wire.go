@@ -17,6 +17,8 @@ import (
 type Status struct {
 	node.Status
 	Version string `json:"version"`
+	// Uptime is how long the node has run, by its monotonic clock.
+	Uptime time.Duration `json:"uptime_ns"`
 	// Roster is the Roster of the cluster file that the node now uses.
 	Roster  string        `json:"roster"`
 	Clients gateway.Stats `json:"clients"`
