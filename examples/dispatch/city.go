@@ -17,6 +17,9 @@ var claimScript string
 const (
 	freeScript   = `redis.call('HDEL', KEYS[1], ARGV[1]); return redis.call('GEOADD', KEYS[2], ARGV[2], ARGV[3], ARGV[1])`
 	acceptScript = `return redis.call('HGET', KEYS[1], ARGV[1]) == ARGV[2] and redis.call('ZREM', KEYS[2], ARGV[2]) or 0`
+	// A trip that is offered in several cities goes to the first who accepts. KEYS[3] is in the trip's own city, and so in another slot.
+	acceptAcrossScript = `return redis.call('HGET', KEYS[1], ARGV[1]) == ARGV[2] and redis.call('ZREM', KEYS[2], ARGV[2]) == 1 and
+		redis.call('SET', KEYS[3], ARGV[1], 'NX', 'EX', 86400) and 1 or 0`
 )
 
 // Place is a point on the map, in degrees.
@@ -26,6 +29,8 @@ type Place struct{ Lon, Lat float64 }
 type Trip struct {
 	ID string
 	Place
+	// City is set for a trip near a border, which its neighbours may offer too.
+	City string `json:",omitempty"`
 }
 
 // Offer asks a driver to take a trip.
@@ -104,6 +109,10 @@ func (c City) Await(ctx context.Context, driver, cursor string) (offer Offer, ne
 
 // Accept stops the offer's timer. It reports false if the trip has gone to another driver, or this one has been free since.
 func (c City) Accept(ctx context.Context, offer Offer) (bool, error) {
+	if trip := offer.Trip; trip.City != "" {
+		taken := City{Name: trip.City}.Key("taken:" + trip.ID)
+		return Once(ctx, c.Redis, "EVAL", acceptAcrossScript, 3, c.Key("held"), c.Key("timers"), taken, offer.Driver, offer.text).Bool()
+	}
 	return Once(ctx, c.Redis, "EVAL", acceptScript, 2, c.Key("held"), c.Key("timers"), offer.Driver, offer.text).Bool()
 }
 

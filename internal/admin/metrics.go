@@ -82,13 +82,14 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 
 func (s scrape) replicas(status *api.Status, fullSize int) {
 	roles := map[string]float64{"leader": 0, "follower": 0, "candidate": 0, "learner": 0, "recovering": 0}
-	var leaderless, bare, short, lost, disputed, unchecked, unapplied float64
+	var leaderless, bare, short, lost, disputed, unchecked, unapplied, loans, oldestLoan float64
 	var lag uint64
 	for _, g := range status.Groups {
 		roles[g.Role]++
 		leaderless += oneIf(g.Leader == "")
 		lost += oneIf(g.DataLost)
 		disputed += oneIf(g.Dispute != nil)
+		loans, oldestLoan = loans+float64(g.Loans.Loans+g.Loans.Outcomes), max(oldestLoan, g.Loans.Oldest.Seconds())
 		unchecked += float64(len(g.Unchecked))
 		bare += oneIf(api.HasBareMajority(g))
 		short += oneIf(g.Role == "leader" && len(g.Voters) < fullSize)
@@ -110,6 +111,8 @@ func (s scrape) replicas(status *api.Status, fullSize int) {
 	s.gauge("members_unchecked", "Members of this node's groups that take entries and send no state hash.", unchecked)
 	s.gauge("groups_at_bare_majority", "Groups led by this node that cannot lose another voter.", bare)
 	s.gauge("groups_short_of_voters", "Groups led by this node that have fewer voters than the cluster file's replicas.", short)
+	s.gauge("loans", "Parts of unfinished commands across slots that this node's replicas hold.", loans)
+	s.gauge("oldest_loan_seconds", "How long any of this node's replicas has had a key lent to such a command.", oldestLoan)
 	s.gauge("replicas_kept", "Replicas that their groups have removed, and whose data is kept until those are whole.", float64(len(status.Kept)))
 	s.gauge("follower_lag_entries", "The most committed entries that any follower of this node lacks.", float64(lag))
 	s.gauge("unapplied_entries", "Committed entries that this node has yet to apply.", unapplied)

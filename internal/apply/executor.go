@@ -130,7 +130,7 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 	out.IDLag = e.machine.IDLag()
 	out.Ownership, out.MayHaveNotices = e.machine.Ownership(), e.machine.MayHaveNotices()
 	out.HasOutbox, out.GrownBacklogs = e.machine.HasOutbox(), e.machine.TakeGrownBacklogs()
-	out.Unhashed = e.unhashed
+	out.Unhashed, out.Loans = e.unhashed, e.machine.TakeLoanChanges()
 	return out, e.machine.CheckClock()
 }
 
@@ -172,6 +172,11 @@ func (e *Executor) read(read *Read, unixMilli, uncertainty int64, out *Result) (
 		out.answer(read.Route, result, !request.IsPost())
 		return true, nil
 	}
+	if e.machine.HasLentKeys() && !read.HasWaited && read.Request.MissesLentKeys() {
+		read.LentTo, out.RanCostlyRead = new(kv.ID), out.RanCostlyRead || read.Permitted
+		out.LentReads = append(out.LentReads, *read)
+		return true, nil
+	}
 	oneKey, freeScript := len(read.Request.Keys) == 1, read.Request.Scope == kv.WholeSlot && !read.Permitted
 	if oneKey && len(e.costly) > 0 && !read.Permitted && e.costly[xxhash.Sum64(read.Request.Body)] ||
 		!read.Permitted && read.Request.WideWork() > maxWideRead || freeScript && !e.scriptReads.haveRoom(unixMilli) {
@@ -203,6 +208,9 @@ func (e *Executor) read(read *Read, unixMilli, uncertainty int64, out *Result) (
 	switch {
 	case result.NeedsLog:
 		out.NeedLog = append(out.NeedLog, *read)
+	case result.Postponed == kv.Lent:
+		read.LentTo = result.LentTo
+		out.LentReads = append(out.LentReads, *read)
 	case result.Postponed != 0:
 		out.CostlyReads = append(out.CostlyReads, *read)
 	default:
@@ -332,7 +340,7 @@ func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, lead
 		case err != nil:
 			return err
 		case result.Postponed != 0 && leading:
-			out.Postponed = append(out.Postponed, Postponed{route, encoded, committed.GetTerm(), result.Postponed})
+			out.Postponed = append(out.Postponed, Postponed{route, encoded, committed.GetTerm(), result.Postponed, result.LentTo})
 		case result.Postponed != 0 || !leading && route.Origin != e.self:
 		case result.Refused && kv.IsNull(result.Reply) && e.machine.RecordsTries():
 			out.Answers = append(out.Answers, Answer{Route: route, Outcome: entry.FoundNothing, Reply: result.Reply})

@@ -64,6 +64,9 @@ type Read struct {
 	Fetched   bool   // it has been parked once, so it may now wait for the disk
 	Reruns    uint16 // how often it has given up among deleted keys
 	Term      uint64 // in which it was cleared
+	// LentTo is as in kv.Result, for one of LentReads. HasWaited says that the loans which it met have ended.
+	LentTo    *kv.ID
+	HasWaited bool
 
 	ByFollower bool
 	NotBefore  int64     // the earliest time at which it may see the data, in Unix milliseconds
@@ -79,6 +82,7 @@ type Result struct {
 	NeedLog         []Read
 	CostlyReads     []Read // not run, because they must wait for a permit
 	ColdReads       []Read // not run, because their data must be fetched
+	LentReads       []Read // not run, because they need keys that are lent
 	RanCostlyRead   bool   // one that had waited was run
 	Postponed       []Postponed
 	Swept           bool // one of the entries was there to sweep
@@ -104,6 +108,7 @@ type Result struct {
 	// HasOutbox and GrownBacklogs are too.
 	HasOutbox     bool
 	GrownBacklogs []uint16
+	Loans         kv.LoanChanges
 
 	Scripts []ScriptRun // that the entries ran without a permit
 }
@@ -139,6 +144,7 @@ type Postponed struct {
 	Encoded []byte
 	Term    uint64 // of the entry
 	Why     kv.Postponement
+	LentTo  *kv.ID // as in kv.Result
 }
 
 // Answer is a reply on its way to a request's origin.

@@ -1,7 +1,49 @@
 package kv
 
-import "github.com/tarrow/holdfast/internal/cluster"
+import (
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/wire"
+)
 
-// Follows visits the log entries, of any group, whose effects a request takes for granted. Each was committed before the
-// request was sent. A backup that is rewound to hold the request must hold those too: see package history.
-func (r *Request) Follows(firstGroups int, visit func(group cluster.GroupID, index uint64)) {}
+// A step of a deal names the entries of other logs that it follows from. So logs that are replayed
+// to some time can be cut where no command is torn. Nothing in a running cluster reads them.
+
+// Causes is a list of such entries.
+type Causes []byte
+
+// answerStep replies with the entry in hand, and then some contents. A group knows its own number only from its first move on.
+func (x *execution) answerStep(contents []byte) error {
+	group := uint64(0)
+	if o := x.machine.ownership; o != nil {
+		group = 1 + uint64(o.Group)
+	}
+	var room [32]byte
+	cause := wire.Append(room[:0], uint64(x.slot), group, x.machine.additions.inHand.Index)
+	x.value = append(appendItem(x.value[:0], cause), contents...)
+	x.reply = x.reply[:0]
+	return x.bulk(x.value)
+}
+
+// readStep takes such a reply apart. It is not ok for any other.
+func readStep(reply []byte) (cause Causes, contents []byte, ok bool) {
+	contents, ok = bulkContents(reply)
+	cause, contents = cutItem(contents)
+	return cause, contents, ok
+}
+
+// Follows visits the entries that the request follows from, in a cluster that was born with so many groups.
+func (r *Request) Follows(firstGroups int, visit func(g cluster.GroupID, index uint64)) {
+	switch name, _ := cutItem(r.Body); string(name) {
+	case runName, returnName, forgetName:
+	default:
+		return
+	}
+	args, _ := splitItems(nil, r.Body)
+	for causes := wire.NewReader(args[len(args)-1]); causes.More(); {
+		if slot, group, index := readSlot(causes), causes.Uint(), causes.Uint(); group == 0 {
+			visit(cluster.FirstGroupOf(slot, firstGroups), index)
+		} else {
+			visit(cluster.GroupID(group-1), index)
+		}
+	}
+}

@@ -27,6 +27,7 @@ func (r *Request) Growth() (most Growth) {
 		case len(c.name) == 0:
 			return Adds
 		case spec == nil:
+			most = max(most, r.growthOfStep())
 		case spec.Write:
 			args = c.args(args[:0])
 			most = max(most, spec.growth(args))

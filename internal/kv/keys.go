@@ -59,6 +59,7 @@ func flush(x *execution, args [][]byte) error {
 	if len(args) > 2 || len(args) == 2 && !is(args[1], "sync") && !is(args[1], "async") {
 		return errSyntax
 	}
+	x.awaitAllLoans()
 	x.Flush()
 	x.beginCovered()
 	return x.status("OK")

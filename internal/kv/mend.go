@@ -67,7 +67,7 @@ func (m *Machine) halt(next Ownership, epoch uint64) {
 	next.Imports, next.Undropped, next.Mended = next.OpenImports(), nil, epoch
 	if m.level < level.Fifth {
 		for _, in := range next.Imports {
-			keyspace.DropSlots(m.store, in.Slots)
+			keyspace.DropSlots(m.store, in.Slots, m.level >= level.Sixth)
 		}
 		next.Imports = nil
 	}
@@ -108,7 +108,7 @@ func (m *Machine) assign(o *Ownership, table []cluster.SlotRange) error {
 	if m.journal != nil {
 		m.eraseJournal()
 	}
-	keyspace.DropSlots(m.store, others)
+	keyspace.DropSlots(m.store, others, m.level >= level.Sixth)
 	if m.setOwnership(next); o.Move != nil {
 		if err := keyspace.TakeBack(m.store, &m.state.keys, o.Move.Slots, m.state.clock); err != nil {
 			return err

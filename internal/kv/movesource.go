@@ -132,6 +132,7 @@ func (m *Machine) pack(s moveStep) (encoded []byte, err error) {
 		from = keyspace.JournalStart()
 	}
 	export := keyspace.Export{Cursor: from, Until: s.until, IDsBefore: m.ownership.Move.idsBefore, Budget: size, SendsOnce: m.level >= level.Fifth}
+	export.BeforeLoans = m.level < level.Sixth
 	if !from.InJournal() {
 		export.Edits = make([]byte, 0, size+size/8)
 	}
@@ -225,7 +226,7 @@ func (o *Ownership) HasReleased() bool { return o != nil && o.Move != nil && o.M
 func (m *Machine) forgetMove(next Ownership, keys int64) {
 	if next.Move.Stage == Released {
 		m.eraseJournal()
-		keyspace.DropSlots(m.store, next.Move.Slots)
+		keyspace.DropSlots(m.store, next.Move.Slots, m.level >= level.Sixth)
 		m.state.keys.Keys -= keys
 	}
 	next.Move = nil

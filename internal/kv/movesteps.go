@@ -174,7 +174,13 @@ func (m *Machine) runMoveStep(meter *Meter, req *Request, writable bool) (Result
 	} else if s.verb >= stepOpen {
 		run = m.runAtTarget
 	}
+	before := m.ownership
 	answer, err := run(o, s)
+	if m.ownership != before {
+		if err := m.indexLoans(); err != nil {
+			return Result{}, err
+		}
+	}
 	if refusal, refused := err.(replyError); refused {
 		return Result{Reply: errorReply(refusal)}, nil
 	}

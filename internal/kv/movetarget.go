@@ -96,7 +96,7 @@ func (m *Machine) openImport(o Ownership, s moveStep) error {
 // dropImport also records a move that never opened here, so that a late Open does nothing.
 func (m *Machine) dropImport(o Ownership, in Import, epoch uint64) error {
 	if in.Slots != nil {
-		keyspace.DropSlots(&m.hashed, in.Slots) // past the journal, which would take it for a flush
+		keyspace.DropSlots(&m.hashed, in.Slots, m.level >= level.Sixth) // past the journal, which would take it for a flush
 	}
 	if in.Slots != nil || in.Epoch < epoch {
 		m.store.Delete(progressKey(in.From))

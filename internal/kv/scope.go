@@ -12,6 +12,8 @@ const (
 	WholeSlot
 	// NamedKeys is the request's Keys.
 	NamedKeys
+	// SeveralSlots is those, and keys of other slots. Such a request goes to no group as it is: see Deal.
+	SeveralSlots
 )
 
 // cover widens the request's scope to take in that of another request for the same slot.

@@ -120,6 +120,7 @@ type backups struct {
 	*Cluster
 	coins         []*coin
 	onPause       func(cluster.GroupID)
+	onCut         func(owners map[int]*kv.MemoryStore) // if set, it judges each cut too
 	stopped       bool
 	tries, judged int
 }
@@ -247,7 +248,9 @@ func (b *backups) judge(cut entry.Cut, floors []int) {
 	if owners == nil {
 		return
 	}
-	b.judged++
+	if b.judged++; b.onCut != nil {
+		b.onCut(owners)
+	}
 	for i, k := range b.coins {
 		var last []int // the last step in each ledger
 		total := 0

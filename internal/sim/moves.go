@@ -157,7 +157,7 @@ func endsWithItsStep(e *raftpb.Entry) bool {
 	return !r.More()
 }
 
-// contents returns the records of some slots, their members, and the notes of their watches.
+// contents returns the records of some slots, their members, their loans, and the notes of their watches.
 func contents(store *kv.MemoryStore, slots *cluster.SlotSet) map[string]string {
 	pairs, inUse := map[string]string{}, map[[2]int64]bool{}
 	_ = store.Scan([]byte{keyspace.SpaceRecord}, nil, func(key, value []byte) bool { // a store in memory has no errors
@@ -167,7 +167,7 @@ func contents(store *kv.MemoryStore, slots *cluster.SlotSet) map[string]string {
 		case !travels || !slots.Has(slot):
 		case s.Space == keyspace.SpaceRecord:
 			pairs[string(key)], inUse[generation] = fmt.Sprint(s.Kind, s.Version, s.Deadline, s.Generation, s.Members)+string(s.Value), true
-		case s.Space == keyspace.SpaceWatches, s.Space == keyspace.SpaceMember && inUse[generation]:
+		case s.Space == keyspace.SpaceWatches, s.Space == keyspace.SpaceLoans, s.Space == keyspace.SpaceMember && inUse[generation]:
 			pairs[string(key)] = string(value)
 		}
 		return true

@@ -103,6 +103,8 @@ func TestDispatchExample(t *testing.T) {
 her time runs out, and rui hears of trip:1
 ana accepts, and gets the trip: false
 rui accepts, and gets the trip: true
+eva accepts trip:2 on the border, and gets it: true
+ana accepts trip:2 on the border, and gets it: false
 `
 	if got := output(t, program(t, c, c.Nodes(), "go", "run", "../../examples/dispatch/lisbon")); got != want {
 		t.Errorf("the example printed\n%s", got)

@@ -51,6 +51,8 @@ func (r recording) prepare(line string) (request kv.Request) {
 		request = kv.EndWait(new(r.prepare(strings.TrimPrefix(line, "ENDWAIT "))))
 	case strings.HasPrefix(line, "OUTBOX "):
 		request = r.outboxStep(strings.TrimPrefix(line, "OUTBOX "))
+	case strings.HasPrefix(line, "LOAN "):
+		request = r.loanStep(strings.TrimPrefix(line, "LOAN "))
 	case line == "ENDWATCH":
 		request = watcher.End()
 	case strings.Contains(line, ";"):

@@ -23,13 +23,13 @@ var layers = []string{
 	"internal/lab", "examples/dispatch",
 	"internal/replica/replicatest", "internal/sim",
 	"cmd/holdfast", "internal/cli", "internal/importer", "internal/server", "internal/admin", "internal/gateway", "internal/node", "internal/storage", "internal/heat", "internal/auth",
-	"internal/core", "internal/reads", "internal/admission", "internal/apply", "internal/catalog", "internal/heal", "internal/mover", "internal/divergence", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer",
+	"internal/core", "internal/reads", "internal/admission", "internal/apply", "internal/catalog", "internal/heal", "internal/mover", "internal/loan", "internal/divergence", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer",
 	"internal/kv", "internal/kv/tree", "internal/kv/geo", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link",
 	"internal/netmodel", "internal/knownbug", "internal/bubble", "internal/digest", "internal/reload", "internal/rhythm", "internal/logqueue", "internal/watcher", "internal/evict", "internal/invariant", "internal/fifo", "internal/spare", "internal/prefetch", "internal/resp", "internal/wire", "client", "internal/cluster", "internal/requestid", "internal/textfile", "internal/level",
 }
 
 var (
-	purePackages = []string{"internal/gateway/session", "internal/gateway/pubsub", "internal/gateway/compat", "internal/core", "internal/reads", "internal/admission", "internal/apply", "internal/heal", "internal/mover", "internal/divergence", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer", "internal/kv", "internal/kv/tree", "internal/kv/geo", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link", "internal/netmodel", "internal/digest", "internal/invariant", "internal/fifo", "internal/spare", "internal/prefetch", "internal/wire", "internal/level"}
+	purePackages = []string{"internal/gateway/session", "internal/gateway/pubsub", "internal/gateway/compat", "internal/core", "internal/reads", "internal/admission", "internal/apply", "internal/heal", "internal/mover", "internal/loan", "internal/divergence", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer", "internal/kv", "internal/kv/tree", "internal/kv/geo", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link", "internal/netmodel", "internal/digest", "internal/invariant", "internal/fifo", "internal/spare", "internal/prefetch", "internal/wire", "internal/level"}
 	// shell is the part of package link that touches sockets and key files, and the locked cache of scripts.
 	shell = []string{"internal/link/socket", "internal/link/bell", "internal/link/key.go", "internal/script/cache.go"}
 )

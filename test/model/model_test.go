@@ -171,7 +171,7 @@ func TestEveryBugAndGoalIsInSomeSearch(t *testing.T) {
 	}
 	declaration := regexp.MustCompile(`(?m)^\t([A-Z][a-z]\w+)`)
 	var declared []string
-	for _, file := range []string{"bugs.pml", "properties.pml", "lists/bugs.pml", "handover/bugs.pml"} {
+	for _, file := range []string{"bugs.pml", "properties.pml", "lists/bugs.pml", "handover/bugs.pml", "loans/bugs.pml"} {
 		source, err := os.ReadFile(file)
 		if err != nil {
 			t.Fatal(err)

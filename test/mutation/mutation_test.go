@@ -18,7 +18,7 @@ import (
 )
 
 // packages are those whose tests may catch a mutant.
-var packages = []string{"internal/guard", "internal/replica", "internal/core", "internal/reads", "internal/apply", "internal/resp", "internal/gateway", "internal/gateway/session", "internal/gateway/limiter", "internal/kv", "internal/transfer", "internal/dispute", "internal/link", "internal/storage/rows", "internal/heal", "internal/cluster", "internal/sim", "internal/storage", "internal/server", "internal/admin/backup", "internal/admin/history", "internal/admin/files"}
+var packages = []string{"internal/guard", "internal/replica", "internal/core", "internal/reads", "internal/apply", "internal/resp", "internal/gateway", "internal/gateway/session", "internal/gateway/limiter", "internal/kv", "internal/transfer", "internal/dispute", "internal/link", "internal/storage/rows", "internal/heal", "internal/loan", "internal/cluster", "internal/sim", "internal/storage", "internal/server", "internal/admin/backup", "internal/admin/history", "internal/admin/files"}
 
 type rule struct {
 	statement string

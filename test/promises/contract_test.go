@@ -31,7 +31,7 @@ func contract(c *cluster, _ *rand.Rand) {
 			{{"FLUSHALL"}},
 		},
 		"-EXPIRED":   {{once(time.Now().Add(-11*time.Minute), "INCR", "{c}count")}},
-		"-CROSSSLOT": {{{"MSET", "{c}count", "7", "{d}other", "7"}}},
+		"-CROSSSLOT": {{{"RENAME", "{c}count", "{d}other"}}, {{"MSET", "{c}count", "7", "{d}other", strings.Repeat("x", 64<<10)}}},
 		"-EXECABORT": {transaction(command{"INCR", "{c}count"}, command{"NOSUCHCOMMAND"})},
 	} {
 		for _, request := range commands {

@@ -1,4 +1,4 @@
-// Command lisbon follows one trip through package dispatch. See ../../README.md.
+// Command lisbon follows two trips through package dispatch. See ../../README.md.
 package main
 
 import (
@@ -15,6 +15,7 @@ import (
 
 var (
 	airport = dispatch.Place{Lon: -9.134, Lat: 38.774}
+	almada  = dispatch.Place{Lon: -9.157, Lat: 38.680}
 	belem   = dispatch.Place{Lon: -9.216, Lat: 38.692}
 	chiado  = dispatch.Place{Lon: -9.142, Lat: 38.711}
 	rossio  = dispatch.Place{Lon: -9.139, Lat: 38.714}
@@ -52,6 +53,22 @@ func main() {
 		won, err := city.Accept(ctx, offer)
 		check(err)
 		fmt.Println(offer.Driver, "accepts, and gets the trip:", won)
+	}
+	crossTheRiver(ctx, city)
+}
+
+// crossTheRiver offers one trip in two cities, which have slots of their own.
+func crossTheRiver(ctx context.Context, lisbon dispatch.City) {
+	south, trip := lisbon, dispatch.Trip{ID: "trip:2", Place: chiado, City: lisbon.Name}
+	south.Name = "almada-" + rand.Text()[:8]
+	check(south.Free(ctx, "eva", almada))
+	check(lisbon.Free(ctx, "ana", belem))
+	for _, city := range []dispatch.City{south, lisbon} {
+		offers, err := city.Claim(ctx, trip)
+		check(err)
+		won, err := city.Accept(ctx, offers[0])
+		check(err)
+		fmt.Println(offers[0].Driver, "accepts", trip.ID, "on the border, and gets it:", won)
 	}
 }
 

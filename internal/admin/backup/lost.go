@@ -106,6 +106,7 @@ func (l *LostGroups) check(ctx context.Context) (*manifest, records, error) {
 		fmt.Fprintln(l.Out, "every slot has another group, so nothing needs to be restored")
 	} else {
 		fmt.Fprintf(l.Out, "writes to those slots since %s may be lost\n", m.begun.Format(time.RFC3339))
+		fmt.Fprintln(l.Out, api.TornByLoss)
 	}
 	if left := l.checkReleased(owners); left != nil {
 		fmt.Fprintln(l.Out, left)

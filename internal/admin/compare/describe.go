@@ -58,6 +58,7 @@ var purposes = map[byte]string{
 	keyspace.SpaceOwnership:  "the group's record of its slots",
 	keyspace.SpaceProgress:   "the progress of a move of slots",
 	keyspace.SpaceJournal:    "the journal of a move of slots",
+	keyspace.SpaceLoans:      "a slot's part in a command that spans slots",
 	keyspace.SpaceOutbox:     "the outbox of messages that scripts and transactions have published",
 	keyspace.SpaceWatches:    "the notes of a slot's open watches, or its inboxes of messages",
 }

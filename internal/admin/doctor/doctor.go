@@ -109,6 +109,7 @@ func Diagnose(s *api.Survey) []Finding {
 	r.leaderless()
 	r.unfinishedGroups()
 	r.blocked()
+	r.oldLoans()
 	r.secrets() // before the links, which differing keys cut
 	r.addresses()
 	r.unreachable()

@@ -95,7 +95,7 @@ func (p *pipeline) answerRun(r *request, reply []byte) {
 	p.answer(r, p.keepPosts(r, reply))
 }
 
-func (r *request) hasScript() bool { return r.data.Scope == kv.WholeSlot }
+func (r *request) hasScript() bool { return r.data.HasScript() }
 
 // refuseSlot refuses a batch, and with it the requests that wait for its slot. If those
 // ran, a client that resends what was refused would have its commands land out of order.

@@ -41,6 +41,8 @@ type Export struct {
 	Edits []byte
 	// SendsOnce passes over a listed change if the same key is soon listed again. It is set from the fifth level on.
 	SendsOnce bool
+	// BeforeLoans is set below the sixth level, where no budget is spent on looking for any.
+	BeforeLoans bool
 	// OnlyReads leaves Edits empty.
 	OnlyReads bool
 	// Backlog is about how many more bytes would make the copy whole. It is zero unless SendsOnce has had the journal's end in sight.
@@ -78,10 +80,10 @@ func (e *Export) Read(j *Journal) error {
 
 // travellingRanges lists, in order, the ranges of the store that may have pairs of some slots.
 func (e *Export) travellingRanges(slots *cluster.SlotSet) (ranges []Read) {
-	for _, space := range [...]byte{SpaceInternalID, SpaceRecord, SpaceMember, SpaceClientID, SpaceWatches} {
+	for _, space := range [...]byte{SpaceInternalID, SpaceRecord, SpaceMember, SpaceClientID, SpaceLoans, SpaceWatches} {
 		if space == SpaceInternalID || space == SpaceClientID { // which are in order of date
 			ranges = append(ranges, Read{[]byte{space}, IDsFrom(space, e.IDsBefore)})
-		} else {
+		} else if space != SpaceLoans || !e.BeforeLoans {
 			ranges = append(ranges, rangesOf(space, slots)...)
 		}
 	}

@@ -110,8 +110,12 @@ func (in *Import) count(key, stored []byte, change int64) error {
 
 // DropSlots deletes what some slots have in the store, and leaves the count of keys to its caller.
 // Their request IDs and expiry entries are in order of time, and go when that comes.
-func DropSlots(store Store, slots *cluster.SlotSet) {
+// WithLoans is set from the sixth level on.
+func DropSlots(store Store, slots *cluster.SlotSet, withLoans bool) {
 	dropSpaces(store, slots, SpaceRecord, SpaceMember, SpaceWatches)
+	if withLoans {
+		dropSpaces(store, slots, SpaceLoans)
+	}
 }
 
 func dropSpaces(store Store, slots *cluster.SlotSet, spaces ...byte) {

@@ -25,13 +25,13 @@ func readEdit(r *wire.Reader) (kind uint64, key, value []byte) {
 	return r.UpTo(editDiscard), r.Bytes(), r.Bytes()
 }
 
-// SlotOf returns the slot of a store key that travels with one: a record, a member, the notes of watches, or a request ID.
+// SlotOf returns the slot of a store key that travels with one: a record, a loan, a member, the notes of watches, or a request ID.
 func SlotOf(key []byte) (slot int, ok bool) {
 	if len(key) < 1+2 || IsIDPage(key) {
 		return 0, false
 	}
 	switch key[0] {
-	case SpaceRecord, SpaceMember, SpaceWatches:
+	case SpaceRecord, SpaceLoans, SpaceMember, SpaceWatches:
 		return int(binary.BigEndian.Uint16(key[1:])), true
 	case SpaceClientID, SpaceInternalID:
 		return int(binary.BigEndian.Uint16(key[len(key)-2:])), true

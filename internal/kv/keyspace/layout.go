@@ -25,6 +25,7 @@ const (
 	SpaceClientID   = 'o' // as SpaceInternalID
 	SpaceProgress   = 'p' // a move's source, from the fourth level on: how far the move has come
 	SpaceOwnership  = 's' // alone, from the fourth level on: the group's slots and open moves
+	SpaceLoans      = 'u' // slot, deal, from the sixth level on: the slot's loan of keys to the deal, or its outcome
 	SpaceWatches    = 'w' // slot, from the third level on: the notes of its open watches; with more after the slot, its inboxes
 	SpaceJournal    = 'z' // offset, from the fourth level on: changes to the slots that are leaving; it must sort last
 )

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/lab/check"
 	"github.com/tarrow/holdfast/internal/lab/trips"
 	"github.com/tarrow/holdfast/internal/resp"
@@ -26,11 +27,27 @@ type codec struct {
 	run                string // in every key, so that runs on one cluster stay apart
 	cities             int
 	minValue, maxValue int
+	crossing           float64
+	groups             []cluster.GroupID // by city
 	out, scratch       []byte
 }
 
 func (g *Generator) newCodec() codec {
-	return codec{run: g.Name, cities: g.workload.Cities, minValue: g.workload.MinValue, maxValue: g.workload.MaxValue}
+	return codec{run: g.Name, cities: g.workload.Cities, minValue: g.workload.MinValue, maxValue: g.workload.MaxValue, crossing: g.workload.Crossing, groups: g.groups}
+}
+
+// cityOf returns the city of one of a key's names. A trip across a border is in the next city that has another group, if any has.
+func (c *codec) cityOf(k check.Key, second bool) uint16 {
+	hash := (uint64(k.City)<<32 | uint64(k.Index) + 1) * 0x9e3779b97f4a7c15
+	if !second || k.Space != check.Pair || float64(hash>>40) >= c.crossing*(1<<24) {
+		return k.City
+	}
+	for step := 1; step < c.cities; step++ {
+		if other := (int(k.City) + step) % c.cities; c.groups[other] != c.groups[k.City] {
+			return uint16(other)
+		}
+	}
+	return k.City
 }
 
 func appendCity(b []byte, city uint16) []byte {
@@ -56,7 +73,11 @@ func (c *codec) nameOf(k check.Key, second bool) []byte {
 		c.scratch = trips.AppendKey(c.scratch[:0], trip)
 		return c.scratch
 	}
-	b := append(append(appendCity(c.scratch[:0], k.City), ':'), c.run...)
+	b := appendCity(c.scratch[:0], k.City)
+	if city := c.cityOf(k, second); city != k.City { // the driver's city follows, and is no tag
+		b = append(appendCity(c.scratch[:0], city), strconv.Itoa(int(k.City))...)
+	}
+	b = append(append(b, ':'), c.run...)
 	b = append(append(append(b, ':'), k.Space.Family(second)...), ':')
 	c.scratch = strconv.AppendUint(b, uint64(k.Index), 10)
 	return c.scratch

@@ -8,6 +8,8 @@ const { Cluster } = require("../../../examples/node/node_modules/ioredis");
   await Promise.all(keys.map((key) => cluster.hset(key, "name", key)));
   for (const key of keys) assert.deepEqual(await cluster.hgetall(key), { name: key });
   assert.deepEqual(await cluster.multi().incr("{node}a").incr("{node}a").exec(), [[null, 1], [null, 2]]);
+  await cluster.mset("node:trip", "7", "node:driver", "42");
+  assert.deepEqual(await cluster.mget("node:driver", "node:trip"), ["42", "7"]);
   assert.equal(cluster.nodes("master").length, 2);
   cluster.disconnect();
 })();

@@ -1,0 +1,311 @@
+package kv
+
+import (
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
+	"github.com/tarrow/holdfast/internal/wire"
+)
+
+// From the sixth level on, a slot lends keys to the deals of deal.go. It stores a loan for each deal that has its keys,
+// and an outcome for each deal that has run in it and changed other slots' keys. Both move with the slot.
+// A request that needs a lent key is postponed, whatever it is.
+
+// A group takes part in no new deal while it has so many loans and outcomes, or bytes of them.
+const maxOpenLoans, maxOpenLoanBytes = 8192, 32 << 20
+
+const (
+	errManyLoans replyError = "TRYAGAIN the group has too many unfinished commands that span slots; back off and retry"
+	errLent      replyError = "ERR the key is lent" // which only undoes the request
+)
+
+const lendArity, runArity = 4, 7
+
+// loanSteps is set by init, because a table that a handler can reach may not be a variable's first value.
+var loanSteps []Spec
+
+func init() {
+	loanSteps = []Spec{
+		reads(probeName, 2, probeHome), reads(peekName, -3, peek),
+		writes(lendName, lendArity, withDeal(lend)), writes(runName, runArity, withDeal(runDeal)),
+		writes(returnName, 4, withDeal(takeBack)), writes(cancelName, 2, withDeal(cancelDeal)), writes(forgetName, 3, forgetOutcomes),
+	}
+}
+
+// loanCommand returns nil if there is none of that name at some level.
+func loanCommand(name []byte, at level.Level) *Spec {
+	for i := range loanSteps {
+		if string(name) == loanSteps[i].Name && at >= level.Sixth {
+			return &loanSteps[i]
+		}
+	}
+	return nil
+}
+
+func withDeal(run func(x *execution, id LoanID, args [][]byte) error) handler {
+	return func(x *execution, args [][]byte) error {
+		if len(args[1]) != len(ID{}) {
+			return errMalformed
+		}
+		return run(x, LoanID{x.slot, ID(args[1])}, args)
+	}
+}
+
+// LoanID names one slot's part in a deal.
+type LoanID struct {
+	Slot uint16
+	Deal ID
+}
+
+// Loan describes a loan or, if its slot is the deal's home, an outcome.
+type Loan struct {
+	LoanID
+	Home uint16
+	Age  ID
+}
+
+// IsOutcome reports whether it is one.
+func (l *Loan) IsOutcome() bool { return l.Slot == l.Home }
+
+// storedLoan has a loan's keys, or an outcome's copies.
+type storedLoan struct {
+	Loan
+	copies []keyspace.Copy
+	size   int
+}
+
+func appendLoanHeader(b []byte, age ID, home uint16) []byte {
+	return wire.Append(append(b, age[:]...), uint64(home))
+}
+
+// readLoan returns a loan that aliases b.
+func readLoan(id LoanID, b []byte) (l storedLoan, ok bool) {
+	r := wire.NewReader(b)
+	copy(l.Age[:], r.Fixed(len(ID{})))
+	l.LoanID, l.Home, l.copies, l.size = id, uint16(readSlot(r)), readCopies(r), len(b)
+	return l, r.Close() == nil
+}
+
+// LoanChange says that a loan or an outcome has been stored, or has Ended.
+type LoanChange struct {
+	Loan
+	Ended bool
+}
+
+// LoanChanges is what has become of a group's loans and outcomes.
+type LoanChanges struct {
+	// Afresh says that the list has all of them, in the place of any that were known.
+	Afresh bool
+	List   []LoanChange
+}
+
+// loanIndex has what the store holds for the slots that the group serves. It changes only once a step can no longer be undone.
+type loanIndex struct {
+	sizes   map[LoanID]int
+	bytes   int
+	lentTo  map[string]keyspace.DealID // by key; nil while there is none
+	changes LoanChanges
+}
+
+// TakeLoanChanges returns those since its last call, or since Open.
+func (m *Machine) TakeLoanChanges() (changes LoanChanges) {
+	changes, m.loans.changes = m.loans.changes, changes
+	return changes
+}
+
+// HasLentKeys reports whether any key is lent.
+func (m *Machine) HasLentKeys() bool { return m.loans.lentTo != nil }
+
+// indexLoans must follow Open, and any change of the slots that the group serves.
+func (m *Machine) indexLoans() error {
+	if m.loans = (loanIndex{changes: LoanChanges{Afresh: true}}); m.level < level.Sixth {
+		return nil
+	}
+	return keyspace.ScanLoans(&m.hashed, func(slot uint16, deal keyspace.DealID, contents []byte) bool {
+		l, ok := readLoan(LoanID{slot, deal}, contents)
+		if ok && m.ownership.Serves(int(slot)) {
+			m.loans.add(&l)
+		}
+		return ok
+	})
+}
+
+func (index *loanIndex) add(l *storedLoan) {
+	if index.sizes == nil {
+		index.sizes = map[LoanID]int{}
+	}
+	index.sizes[l.LoanID], index.bytes = l.size, index.bytes+l.size
+	index.changes.List = append(index.changes.List, LoanChange{Loan: l.Loan})
+	if l.IsOutcome() {
+		return
+	}
+	if index.lentTo == nil {
+		index.lentTo = map[string]keyspace.DealID{}
+	}
+	for _, c := range l.copies {
+		index.lentTo[string(c.Key)] = l.Deal
+	}
+}
+
+func (index *loanIndex) remove(id LoanID, lent []keyspace.Copy) {
+	index.bytes -= index.sizes[id]
+	delete(index.sizes, id)
+	index.changes.List = append(index.changes.List, LoanChange{Loan{LoanID: id}, true})
+	for _, c := range lent {
+		delete(index.lentTo, string(c.Key))
+	}
+	if len(index.lentTo) == 0 {
+		index.lentTo = nil
+	}
+}
+
+func (index *loanIndex) isFull() bool {
+	return len(index.sizes) >= maxOpenLoans || index.bytes >= maxOpenLoanBytes
+}
+
+func (x *execution) storeLoan(l *storedLoan, contents []byte) {
+	index := &x.machine.loans
+	x.SetLoan(l.Slot, l.Deal, contents)
+	x.onSuccess = func() { index.add(l) }
+}
+
+// loadLoan reports whether there is one.
+func (x *execution) loadLoan(id LoanID) (l storedLoan, found bool) {
+	stored := x.Loan(id.Slot, id.Deal)
+	if l, found = readLoan(id, stored); !found && len(stored) > 0 {
+		x.Fail(keyspace.ErrCorrupt)
+	}
+	return l, found
+}
+
+// probeHome answers with the reply that a client's request has had, if any.
+func probeHome(x *execution, args [][]byte) error {
+	command, err := DecodeRequest(args[1])
+	if err != nil {
+		return errMalformed
+	}
+	reply, err := x.machine.recordedReply(x.Meter, x.latest, &command)
+	x.Fail(err)
+	return x.bulk(reply)
+}
+
+// lend answers with a copy of each key. The values that the command needs come too, up to maxDealBytes of them.
+func lend(x *execution, id LoanID, args [][]byte) error {
+	l, ok := readLoan(id, args[2])
+	terms := wire.NewReader(args[3])
+	_, needs := terms.Uint(), need(terms.UpTo(uint64(anyValue)))
+	if !ok || l.IsOutcome() || terms.Close() != nil {
+		return errMalformed
+	} else if x.machine.loans.isFull() {
+		return errManyLoans
+	}
+	copies, budget := []byte(nil), maxDealBytes
+	for _, lent := range l.copies {
+		c := x.Lend(lent.Key, func(kind keyspace.Kind, value []byte) bool { return needs.asksFor(kind) && len(value) <= budget })
+		copies, budget = appendCopies(copies, c), budget-len(c.Value)
+	}
+	x.storeLoan(&l, args[2])
+	return x.answerStep(copies)
+}
+
+// runDeal is the commit. It answers with the client's reply and the outcome, or with a null if the deal has been cancelled.
+// Whatever error it returns, the deal is void.
+func runDeal(x *execution, id LoanID, args [][]byte) error {
+	r := wire.NewReader(args[3])
+	copies := readCopies(r)
+	command, err := DecodeRequest(args[2])
+	switch {
+	case err != nil || r.Close() != nil:
+		return errMalformed
+	case x.isCancelled(id):
+		return x.null()
+	case x.machine.loans.isFull():
+		return errManyLoans
+	}
+	x.Borrow(int(x.slot), copies, needOf(command.Body).failsWithout)
+	x.postponed = x.addPart(args[2])
+	outcome := storedLoan{Loan: Loan{LoanID: id, Home: id.Slot}, copies: x.GiveBack(copies)}
+	if x.postponed != 0 {
+		return errLent
+	}
+	changed := appendCopies(nil, outcome.copies...)
+	if len(changed) > 0 {
+		contents := append(appendLoanHeader(nil, ID{}, id.Slot), changed...)
+		outcome.size = len(contents)
+		x.storeLoan(&outcome, contents)
+	}
+	x.edit = append(appendItem(x.edit[:0], x.reply), changed...)
+	return x.answerStep(x.edit)
+}
+
+// isCancelled reports whether cancelDeal has recorded a deal's ID, or may have done so and had it forgotten.
+func (x *execution) isCancelled(id LoanID) bool {
+	ids := &x.machine.internalIDs
+	if id.Deal.date() < ids.oldest(x.Now) {
+		return true
+	}
+	_, found, err := x.Draft.Get(ids.key(x, &Request{ID: id.Deal, Slot: id.Slot}))
+	x.Fail(err)
+	return found
+}
+
+// cancelDeal answers with the outcome. If there is none, there never will be. That is so even if the deal's ID is dated far ahead.
+func cancelDeal(x *execution, id LoanID, _ [][]byte) error {
+	outcome, found := x.loadLoan(id)
+	if !found && !x.isCancelled(id) {
+		x.machine.internalIDs.record(x, &Request{ID: id.Deal, Slot: id.Slot})
+	}
+	return x.answerStep(appendCopies(nil, outcome.copies...))
+}
+
+// takeBack does nothing unless the slot still has the loan, since the keys may have been changed again after it ended.
+func takeBack(x *execution, id LoanID, args [][]byte) error {
+	r := wire.NewReader(args[2])
+	changed := readCopies(r)
+	if r.Close() != nil {
+		return errMalformed
+	}
+	l, found := x.loadLoan(id)
+	if !found {
+		return x.answerStep(nil)
+	}
+	x.LentTo = nil
+	for _, c := range changed {
+		if x.TakeBack(c); x.machine.changed != nil {
+			x.machine.changed(keyspace.Hash(c.Key))
+		}
+	}
+	index := &x.machine.loans
+	x.SetLoan(id.Slot, id.Deal, nil)
+	x.onSuccess = func() { index.remove(id, l.copies) }
+	return x.answerStep(nil)
+}
+
+func forgetOutcomes(x *execution, args [][]byte) error {
+	index, forgotten := &x.machine.loans, []LoanID(nil)
+	for r := wire.NewReader(args[1]); r.More(); {
+		id := LoanID{Slot: uint16(readSlot(r))}
+		if copy(id.Deal[:], r.Fixed(len(ID{}))); index.sizes[id] > 0 {
+			x.SetLoan(id.Slot, id.Deal, nil)
+			forgotten = append(forgotten, id)
+		}
+	}
+	x.onSuccess = func() {
+		for _, id := range forgotten {
+			index.remove(id, nil)
+		}
+	}
+	return x.status("OK")
+}
+
+// awaitAllLoans postpones a write of the whole group while any key is lent.
+func (x *execution) awaitAllLoans() {
+	if x.machine.HasLentKeys() {
+		x.AwaitedDeal = new(keyspace.DealID)
+	}
+}
+
+// MissesLentKeys reports whether the request is a read that looks at no key by name, and so would not notice a loan.
+func (r *Request) MissesLentKeys() bool {
+	name, _ := cutItem(r.Body)
+	return string(name) == "scan" || string(name) == "dbsize"
+}

@@ -1,0 +1,158 @@
+package loan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/entry"
+	"github.com/tarrow/holdfast/internal/kv"
+)
+
+// Group is the replica that a Keeper serves.
+type Group interface {
+	Node
+	// Patience is how long a healthy deal may keep a loan.
+	Patience() time.Duration
+	// Resume runs a read that has waited, or proposes a write. It must lead to a call of Answered or of Wait.
+	Resume(Request)
+	// Refuse ends an attempt that has waited. A nil reply says that there was no room for it.
+	Refuse(route entry.Route, reply []byte)
+}
+
+// Keeper follows one group's loans and outcomes. At the leader it also sees that they end, and holds the requests that wait for them.
+type Keeper struct {
+	group Group
+
+	byID map[kv.LoanID]*record
+	open []*record // oldest first, with some that have ended
+	// silent has the groups that have left a Cancel unanswered, and so would hold any further keys too.
+	silent []cluster.GroupID
+
+	queue
+}
+
+// record is a loan or an outcome.
+type record struct {
+	kv.Loan
+	since   time.Duration
+	ended   bool
+	waiters int
+
+	settling    bool
+	askAt       time.Duration // when it is next overdue
+	silentSince time.Duration // when the home was first asked, if it has not answered since
+}
+
+// NewKeeper returns one that knows of no loan.
+func NewKeeper(group Group) Keeper { return Keeper{group: group} }
+
+// Note takes the changes that the replica's state machine has made, and reports whether Release may have work.
+func (k *Keeper) Note(changes kv.LoanChanges) bool {
+	known := k.byID
+	if changes.Afresh {
+		for _, r := range k.open {
+			r.ended = true
+		}
+		k.byID, k.open = nil, nil
+	}
+	for _, change := range changes.List {
+		if r := k.byID[change.LoanID]; r != nil {
+			r.ended = true
+			delete(k.byID, r.LoanID)
+		}
+		if !change.Ended {
+			k.add(change.Loan, known[change.LoanID])
+		}
+	}
+	k.mayHaveTurn = k.mayHaveTurn || len(k.waiting) > 0 && (changes.Afresh || len(changes.List) > 0)
+	return len(k.waiting) > 0
+}
+
+// add takes what was known of the loan before the list began afresh, if anything.
+func (k *Keeper) add(loan kv.Loan, earlier *record) {
+	r := &record{Loan: loan, since: k.group.Now()}
+	if earlier != nil {
+		r.since = earlier.since
+	}
+	if r.askAt = r.since + k.group.Patience(); r.IsOutcome() {
+		r.askAt += k.group.Patience() + forgetEvery
+	}
+	if k.byID == nil {
+		k.byID = map[kv.LoanID]*record{}
+	}
+	k.byID[r.LoanID], k.open = r, append(k.open, r)
+}
+
+// Tick must be called every few tens of milliseconds.
+func (k *Keeper) Tick(leads bool) {
+	if k.silent = k.silent[:0]; len(k.open)+len(k.waiting) == 0 {
+		return
+	}
+	if k.open = slices.DeleteFunc(k.open, func(r *record) bool { return r.ended }); !leads {
+		return
+	}
+	now, patience := k.group.Now(), k.group.Patience()
+	for _, r := range k.open {
+		if now >= r.askAt {
+			k.settle(r)
+		}
+		if r.silentSince != 0 && now-r.silentSince > patience && !slices.Contains(k.silent, k.group.GroupOf(r.Home)) {
+			k.silent = append(k.silent, k.group.GroupOf(r.Home))
+		}
+	}
+	k.refuseLate()
+}
+
+// settle asks the home about a deal, and passes its word on to the lenders.
+func (k *Keeper) settle(r *record) {
+	if r.settling {
+		return
+	}
+	var lenders []uint16
+	if !r.IsOutcome() {
+		lenders = []uint16{r.Slot}
+	}
+	if r.settling = true; r.silentSince == 0 && !r.IsOutcome() {
+		r.silentSince = max(1, k.group.Now())
+	}
+	end := func(mayForget bool, returns kv.Causes) {
+		if r.settling, r.askAt = false, k.group.Now()+k.group.Patience(); mayForget {
+			k.group.Send(kv.ForgetOutcomes([]kv.LoanID{{Slot: r.Home, Deal: r.Deal}}, returns), ignore)
+		}
+	}
+	k.group.Send(kv.CancelDeal(r.Home, r.Deal), func(reply []byte, _ Fate) {
+		outcome, ok := kv.ReadCancel(reply)
+		if !ok {
+			end(false, nil)
+			return
+		}
+		r.silentSince = 0
+		giveBack(k.group, r.Deal, lenders, outcome, end)
+	})
+}
+
+// Report is what an operator is told of a group.
+type Report struct {
+	Loans    int `json:"loans"`
+	Outcomes int `json:"outcomes"`
+	// Oldest is how long this replica has known the oldest loan, and Borrower is the group of that deal's home.
+	Oldest   time.Duration   `json:"oldest_ns"`
+	Borrower cluster.GroupID `json:"borrower"`
+}
+
+// Report counts what is open.
+func (k *Keeper) Report() (report Report) {
+	for _, r := range k.open {
+		switch {
+		case r.ended:
+		case r.IsOutcome():
+			report.Outcomes++
+		default:
+			if report.Loans++; k.group.Now()-r.since >= report.Oldest {
+				report.Oldest, report.Borrower = k.group.Now()-r.since, k.group.GroupOf(r.Home)
+			}
+		}
+	}
+	return report
+}
