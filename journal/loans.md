@@ -46,7 +46,7 @@ Otherwise a counter that was lent without a break would never expire.
 
 - `TestLoansAmongFaults` runs all the simulator's faults, with moves, an upgrade and a cut twice a second, and strikes origins and leaders among the steps. Porcupine judges sets of three keys in different
   groups, and a bank's total must hold in every `MGET` and every cut. In 330 cases it judged 78,129 answers and 2,076 cuts, of which 313 held half a transfer until they were settled.
-  It injects no dispute: answers are held back by the same code as any write's.
+  `TestLoansAmongDisputes` runs the same clients while leaders' data differs.
 - `TestDealsAgreeWithOneSlot` compares about 8,000 deals, with transactions, scripts and TTLs, with the same requests in one slot.
 - The study's Spin model is in `test/model/loans`, without its stamps. All 32 planted bugs are caught.
 

@@ -341,3 +341,17 @@ func TestStepsNameTheEntriesThatTheyFollow(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+// A leader holds a read back only for the uncommitted entries whose scopes overlap its own.
+func TestStepsOfADealHoldBackReadsOfTheirKeys(t *testing.T) {
+	c := newCities(t)
+	d, run := c.lend("MSET", "{a}trip", "7", "{b}driver", "42")
+	if !slices.Contains(d.Lend(0).Keys, keyspace.Hash([]byte("{b}driver"))) || !slices.Contains(run.Keys, keyspace.Hash([]byte("{a}trip"))) {
+		t.Errorf("the Lend names %v, and the Run %v", d.Lend(0).Keys, run.Keys)
+	}
+	for _, words := range [][]string{{"EVAL", "return 1", "2", "{a}", "{b}1"}, {"SET", "{a}", "1", ";", "EVAL", "return 1", "2", "{a}", "{b}2"}} {
+		if _, run := c.lend(words...); run.Scope != WholeSlot {
+			t.Errorf("the Run of %q has the scope %d", words, run.Scope)
+		}
+	}
+}

@@ -17,7 +17,7 @@ import (
 )
 
 // TestLoansAmongFaults runs commands that span groups while anything fails, and cuts backups meanwhile. In
-// some cases slots move, a replica's data differs, or the cluster begins below the sixth level.
+// some cases slots move, or the cluster begins below the sixth level.
 func TestLoansAmongFaults(t *testing.T) {
 	var judged, transfers, cuts, mended atomic.Int64
 	sweep(t, 330, 6, func(seed int, trace io.Writer) error {
@@ -58,6 +58,37 @@ func TestLoansAmongFaults(t *testing.T) {
 		return c.Err()
 	})
 	summarize(t, "%d answers about sets of keys, %d transfers, and %d cuts, of which %d held half a transfer", judged.Load(), transfers.Load(), cuts.Load(), mended.Load())
+}
+
+// TestLoansAmongDisputes makes the leaders' data differ. In every second case each group then has no side with a majority, until an operator keeps one.
+func TestLoansAmongDisputes(t *testing.T) {
+	sweep(t, 44, 2, func(seed int, trace io.Writer) error {
+		c := New(Options{Seed: uint64(seed), Groups: 2, Replicas: 3, Nodes: 4, Trace: trace})
+		c.ExpectRecovery(SettleWithin)
+		clients := c.StartClients(100 * time.Millisecond)
+		s := &spanners{Clients: clients, faults: newFaults(c, anything)}
+		sets, bank := s.startSets(), s.startBank()
+		for g := range cluster.GroupID(2) {
+			c.Run(c.about(time.Second))
+			leader := c.Leader(g)
+			others := slices.DeleteFunc(voters(c, g), func(n *Node) bool { return n == leader })
+			if leader.Diverge(g); seed%2 == 0 {
+				others[0].Diverge(g)
+			}
+			c.Run(c.about(6 * time.Second))
+			if err := others[1].Keep(g, others[1].ID, 1); err != nil {
+				return err
+			}
+			c.ExpectRecovery(SettleWithin)
+		}
+		s.stopped = true
+		c.Run(2 * AnswerWithin)
+		expectNoLoans(c, 20*time.Second)
+		bank.audit()
+		sets.audit()
+		clients.Audit()
+		return c.Err()
+	})
 }
 
 func openLoans(c *Cluster) (all loan.Report) {
