@@ -35,3 +35,12 @@ func TestNothingOvertakesARefusedCommandAcrossSlots(t *testing.T) {
 	d.expect("-TRYAGAIN -TRYAGAIN -TRYAGAIN -TRYAGAIN +OK")
 	d.expectNothingHeld()
 }
+
+// For a library whose resends are known, only the requests that wait behind the refused one are taken along.
+func TestARefusalAcrossSlotsTakesAlongTheRequestsOfEachSlot(t *testing.T) {
+	d := drive(t)
+	d.run("CLIENT SETINFO LIB-NAME ioredis")
+	d.pipeline("MSET a 1 b 1", "SET b 2")
+	d.expectCalls("-TRYAGAIN lent", 1)
+	d.expectCalls("+OK", 0)
+}
