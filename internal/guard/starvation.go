@@ -10,6 +10,7 @@ import "time"
 
 // starvation is the record of how a shortage of processors has changed the path to one peer.
 type starvation struct {
+	now       bool
 	until     time.Duration // awake time
 	usualTrip time.Duration // from before it began
 }
@@ -17,7 +18,7 @@ type starvation struct {
 // SetStarved reports whether the hosts on the path to the peer are short of processor time.
 func (p *Peer) SetStarved(starved bool) {
 	n, s := p.node, &p.starvation
-	if starved {
+	if s.now = starved; starved {
 		s.until = n.awake + 2*n.Timing.Patience
 	}
 	if n.awake >= s.until || s.usualTrip == 0 || p.roundTrip < s.usualTrip {
@@ -26,3 +27,6 @@ func (p *Peer) SetStarved(starved bool) {
 		p.timelySince = n.awake
 	}
 }
+
+// Starved returns what SetStarved was last given.
+func (p *Peer) Starved() bool { return p.starvation.now }
