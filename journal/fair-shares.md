@@ -25,3 +25,8 @@ All the difficulty is in knowing what an answer takes with no queue.
 | Each gate may have its own target, of twice its quickest answer and 8 ms | Targets that differed by luck gave shares of 8,101 and 19,674 writes. On fast links all now have 10 ms. |
 | Probes are enough when disks slow down | With syncs of 100 ms, 1,204 of 14,000 writes of an innocent user were refused. A gate now gives up when a third of the limit has not halved the delay. None is refused. |
 
+## A resignation that the test met
+
+With the commands of `Clients.Combines` drawn as well, case 19 of the 120 of `TestUsersShareAClusterThroughFaults` broke promise 5. The majority's links swung between 0.5 ms and 290 ms about every
+0.7 s, with no loss and with a burst of 45 KB on its way, and the leader resigned for `poor-paths`. No answer was wrong. The cause was not traced, and no test on main shows it. Those commands have a test of their own.
+

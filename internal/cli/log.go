@@ -19,6 +19,9 @@ const flushLimit = 2 * time.Second
 // nodeLog stands before standard error once the process is a node. Until then it is nil.
 var nodeLog *logqueue.Queue
 
+// logLevel is that of the node's log.
+var logLevel slog.LevelVar
+
 // startLog returns a node's logger, for which nothing waits. It also takes what libraries log.
 func (c *ServeCommand) startLog() *slog.Logger {
 	signal.Ignore(syscall.SIGPIPE) // or the node would die with the reader of its log
@@ -32,7 +35,8 @@ func (c *ServeCommand) startLog() *slog.Logger {
 }
 
 func (c *ServeCommand) logHandler(out io.Writer) slog.Handler {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
+	logLevel.Set(c.LogLevel)
+	options := &slog.HandlerOptions{Level: &logLevel}
 	if c.LogFormat == "json" {
 		return slog.NewJSONHandler(out, options)
 	}

@@ -17,7 +17,7 @@ func (h host) Info() session.Info {
 	topology, stats := g.backend.Topology(), g.Stats()
 	self, _ := topology.Node(topology.Self)
 	info := session.Info{
-		Version: g.options.Version, Node: self.Name, Zone: self.Zone, Uptime: g.now(), Process: describeProcess(), Notify: topology.Cluster.Notify,
+		Version: g.options.Version, Node: self.Name, Zone: self.Zone, Uptime: g.now(), Process: describeProcess(), Notify: topology.Cluster.Notify, Settings: g.options.Settings,
 		Connections: stats.Connections, Blocked: int(stats.Blocked), MaxClients: g.options.MaxClients,
 		Accepted: stats.Accepted, Rejected: stats.Rejected, Evicted: stats.Evicted, Replies: stats.Replies,
 	}

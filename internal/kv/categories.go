@@ -19,7 +19,7 @@ var categories = map[string]string{
 		hpexpire hpexpireat hpexpiretime hpttl hset hsetex hsetnx hstrlen httl incr incrby incrbyfloat llen lpop lpush lpushx mget multi
 		persist pexpire pexpireat pexpiretime ping pttl publish quit readonly readwrite renamenx reset rpop rpush rpushx sadd scard select
 		setnx sismember smismember smove spop spublish srem strlen time touch ttl type unlink unwatch watch xack xackdel xadd xautoclaim
-		xclaim xdel xdelex xlen xsetid zadd zcard zcount zincrby zlexcount zmscore zpopmax zpopmin zrank zrem zrevrank zscore`,
+		xclaim xdel xlen xsetid zadd zcard zcount zincrby zlexcount zmscore zpopmax zpopmin zrank zrem zrevrank zscore`,
 	"geo": `geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore`,
 	"hash": `hdel hexists hexpire hexpireat hexpiretime hget hgetall hgetdel hgetex hincrby hincrbyfloat hkeys hlen hmget hmset hpersist
 		hpexpire hpexpireat hpexpiretime hpttl hrandfield hscan hset hsetex hsetnx hstrlen httl hvals`,
@@ -42,7 +42,7 @@ var categories = map[string]string{
 	"sortedset": `bzmpop bzpopmax bzpopmin zadd zcard zcount zdiff zdiffstore zincrby zinter zintercard zinterstore zlexcount zmpop zmscore zpopmax
 		zpopmin zrandmember zrange zrangebylex zrangebyscore zrangestore zrank zrem zremrangebylex zremrangebyrank zremrangebyscore
 		zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion zunionstore`,
-	"stream": `xack xackdel xadd xautoclaim xclaim xconsumers xdel xdelex xgroup|create xgroup|createconsumer xgroup|delconsumer xgroup|destroy
+	"stream": `xack xackdel xadd xautoclaim xclaim xconsumers xdel xgroup|create xgroup|createconsumer xgroup|delconsumer xgroup|destroy
 		xgroup|help xgroup|setid xinfo|consumers xinfo|groups xinfo|help xinfo|stream xlen xpending xrange xread xreadgroup xrevrange
 		xsetid xtrim`,
 	"string": `append decr decrby delex delifeq get getdel getex getrange getset incr incrby incrbyfloat mcas mget mset msetex msetnx psetex set
@@ -52,7 +52,7 @@ var categories = map[string]string{
 		flushdb geoadd georadius georadiusbymember geosearchstore getdel getex getset hdel hexpire hexpireat hgetdel hgetex hincrby
 		hincrbyfloat hmset hpersist hpexpire hpexpireat hset hsetex hsetnx incr incrby incrbyfloat linsert lmove lmpop lpop lpush lpushx
 		lrem lset ltrim mcas mset msetex msetnx persist pexpire pexpireat psetex rename renamenx restore rpop rpoplpush rpush rpushx sadd
-		sdiffstore set setex setnx setrange sinterstore smove spop srem sunionstore unlink xack xackdel xadd xautoclaim xclaim xdel xdelex
+		sdiffstore set setex setnx setrange sinterstore smove spop srem sunionstore unlink xack xackdel xadd xautoclaim xclaim xdel
 		xgroup|create xgroup|createconsumer xgroup|delconsumer xgroup|destroy xgroup|setid xreadgroup xsetid xtrim zadd zdiffstore zincrby
 		zinterstore zmpop zpopmax zpopmin zrangestore zrem zremrangebylex zremrangebyrank zremrangebyscore zunionstore`,
 	"slow": `acl acl|whoami client cluster cluster|info cluster|keyslot cluster|myid cluster|nodes cluster|shards cluster|slots config memory
@@ -102,7 +102,7 @@ var keyAccess = func() map[string][2]access {
 		{}: `exists hexists hlen hstrlen llen memory object scard sismember strlen touch type watch xlen zcard`,
 		{toWrite, toWrite}: `append del delex delifeq expire expireat geoadd hdel hexpire hexpireat hmset hpersist hpexpire hpexpireat hset
 			hsetex hsetnx linsert lpush lpushx lrem lset ltrim mset msetex msetnx persist pexpire pexpireat psetex restore rpush rpushx
-			sadd set setex setnx setrange srem unlink xack xackdel xadd xdel xdelex xgroup xsetid xtrim zadd zrem zremrangebylex
+			sadd set setex setnx setrange srem unlink xack xackdel xadd xdel xgroup xsetid xtrim zadd zrem zremrangebylex
 			zremrangebyrank zremrangebyscore`,
 		{toRead | toWrite, toWrite}: `blmove brpoplpush lmove rename renamenx rpoplpush smove`,
 		{toRead, toWrite}:           `copy georadius georadiusbymember`,

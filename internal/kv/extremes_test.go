@@ -19,6 +19,8 @@ var templatesOfGroupsAndFields = []string{
 	"XCLAIM stream field field amount id id FORCE? JUSTID?", "XCLAIM stream field field 0 id IDLE number RETRYCOUNT number FORCE",
 	"XAUTOCLAIM stream field field amount idbound atmost? JUSTID?", "XINFO STREAM stream FULL? atmost?", "XINFO GROUPS stream", "XINFO CONSUMERS stream field",
 	"XCONSUMERS stream field amount amount",
+	"HSETEX {t}h expiry? FIELDS 2 member value member value", "HGETEX {t}h expiry? FIELDS 1 member", "HGETDEL {t}h FIELDS 2 member member",
+	"MSETEX 2 pair pair expiry?", "XACKDEL stream field DELREF? IDS 2 id id", "GEOSEARCH map BYPOLYGON 3 point point point direction?",
 	"HPEXPIRE {t}h milliseconds when? FIELDS 2 member member", "HEXPIREAT {t}h second FIELDS 1 member", "HPERSIST {t}h FIELDS 1 member",
 	"HTTL {t}h FIELDS 1 member", "HDEL {t}h many", "HGETALL {t}h", "HSCAN {t}h amount count?", "HINCRBY {t}h member number",
 	"BLMOVE list list side side 0", "BZMPOP 0 zsets extreme atmost?", "SCAN amount match? count?",
@@ -48,8 +50,9 @@ func (w *workload) extremeCommand() []string {
 func FuzzEntries(f *testing.F) {
 	f.Add(uint64(0))
 	f.Add(uint64(1))
+	f.Add(uint64(2))
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		g := newGroupAt(t, level.Fourth+level.Level(seed%2))
+		g := newGroupAt(t, level.Fourth+level.Level(seed%3))
 		g.seedCollections()
 		w, words := newWorkload(seed, g), []string(nil)
 		w.largeHashes, w.collections, w.largeCollections = true, true, true

@@ -48,6 +48,7 @@ type placeSearch struct {
 	farthest, any, hasTarget, asDistances bool
 	count                                 int64
 	target                                []byte
+	corners                               int // of its polygon, if it has one
 }
 
 func searchPlaces(form searchForm) handler {
@@ -108,6 +109,10 @@ func (s *placeSearch) parseOption(word []byte, args [][]byte) (taken int, err er
 	case (is(word, "store") || is(word, "storedist")) && s.stores && !modern && len(args) >= 1:
 		s.target, s.hasTarget, s.asDistances = args[0], true, is(word, "storedist")
 		return 1, nil
+	case s.corners > 0: // which gives both the centre and the shape
+		err = errSyntax
+	case is(word, "bypolygon") && modern && len(args) >= 1 && s.x.machine.level >= level.Sixth && !s.fromMember && !s.fromPoint && !s.hasRadius && !s.area.IsBox:
+		return s.parsePolygon(args)
 	case is(word, "frommember") && modern && len(args) >= 1 && !s.fromPoint:
 		return 1, s.parseCentre(args[:1])
 	case is(word, "fromlonlat") && modern && len(args) >= 2 && !s.fromMember:
@@ -164,6 +169,24 @@ func (s *placeSearch) parseBox(args [][]byte) error {
 	return err
 }
 
+func (s *placeSearch) parsePolygon(args [][]byte) (taken int, err error) {
+	count, err := parseAtLeast(math.MinInt64, args[0], replyError("ERR invalid number of vertices"))
+	if err != nil {
+		return 0, err
+	} else if count < 3 || count > int64(len(args[1:])/2) {
+		return 0, replyError("ERR GEOSEARCH BYPOLYGON must have at least 3 vertices")
+	}
+	s.x.charge(int(count) * work.PricePlace)
+	corners := make([]geo.Point, count)
+	for i := range corners {
+		if corners[i], err = s.x.parsePoint(args[1+2*i:]); err != nil {
+			return 0, err
+		}
+	}
+	s.area, s.corners, s.unit, s.fromPoint, s.hasRadius = geo.AreaWithin(corners), len(corners), 1, true, true
+	return 1 + 2*len(corners), nil
+}
+
 func (s *placeSearch) extras() (count int64) {
 	for _, wanted := range [...]bool{s.withDistance, s.withHash, s.withPoint} {
 		if wanted {
@@ -195,7 +218,7 @@ func (s *placeSearch) run() error {
 	if s.count == 0 {
 		s.count = math.MaxInt64
 	}
-	found := geo.Search(placeIndex{s.z}, s.area, s.farthest, s.count, s.x.machine.level < level.Sixth)
+	found := geo.Search(placeIndex{s.z, s.corners}, s.area, s.farthest, s.count, s.x.machine.level < level.Sixth)
 	if !s.hasTarget {
 		return s.list(found)
 	}
@@ -232,7 +255,10 @@ func (s *placeSearch) list(found []geo.Place) error {
 }
 
 // placeIndex implements geo.Index.
-type placeIndex struct{ z *sortedSet }
+type placeIndex struct {
+	z       *sortedSet
+	corners int
+}
 
 func (i placeIndex) span(from, to float64) tree.Span {
 	return tree.Span{From: i.z.Rank(appendScore(nil, from)), To: i.z.Rank(appendScore(nil, to))}
@@ -253,4 +279,4 @@ func (i placeIndex) Members(from, to float64, visit func([]byte, float64) bool) 
 	}
 }
 
-func (i placeIndex) Step() { i.z.Charge(work.PricePlace) }
+func (i placeIndex) Step() { i.z.Charge(work.PricePlace + i.corners*work.PriceFieldCompared) }

@@ -249,7 +249,7 @@ func TestSameSpecsAsRedis(t *testing.T) {
 			return c and {c[2], c[4], c[5], c[6], c[3][1].ok == 'write' and 1 or 0}`
 		theirs := redis([]string{"EVAL", script, "0", spec.Name}).Elements
 		if len(theirs) == 0 {
-			if !slices.Contains([]string{"once", "mcas", "delex", "delifeq", "xconsumers",
+			if !slices.Contains([]string{"once", "mcas", "delex", "delifeq", "xconsumers", "hsetex", "hgetex", "hgetdel", "msetex", "xackdel",
 				"hexpire", "hpexpire", "hexpireat", "hpexpireat", "httl", "hpttl", "hexpiretime", "hpexpiretime", "hpersist"}, spec.Name) {
 				t.Errorf("Redis has no %s", spec.Name)
 			}

@@ -306,6 +306,13 @@ func streamTrim(x *execution, args [][]byte) error {
 	return x.integer(count)
 }
 
+func (s *stream) deleteEntry(id streamID) {
+	span := s.entry(id)
+	if s.Delete(span); span.Len() > 0 && id.isAfter(s.lastDeleted) {
+		s.lastDeleted = id
+	}
+}
+
 func streamDelete(x *execution, s *stream, ids [][]byte) error {
 	if !s.exists() {
 		return x.integer(0)
@@ -316,10 +323,7 @@ func streamDelete(x *execution, s *stream, ids [][]byte) error {
 		if err != nil {
 			return err
 		}
-		span := s.entry(id)
-		if s.Delete(span); span.Len() > 0 && id.isAfter(s.lastDeleted) {
-			s.lastDeleted = id
-		}
+		s.deleteEntry(id)
 	}
 	deleted := before - s.Len()
 	if deleted > 0 {

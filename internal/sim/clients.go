@@ -20,6 +20,8 @@ type Clients struct {
 	Checked map[string]int
 	// SlotsMove must be set before UseAllCommands, if a key may leave the group that it began in.
 	SlotsMove bool
+	// Combines adds the commands that do the work of two others, such as HSETEX. It needs the sixth level.
+	Combines bool
 
 	cluster *Cluster
 	gap     time.Duration

@@ -12,6 +12,7 @@ import (
 func TestClientsUseEveryCommand(t *testing.T) {
 	c := New(Options{Seed: 1, Replicas: 3, Groups: 2, Grain: time.Millisecond})
 	clients := c.StartClients(5 * time.Millisecond)
+	clients.Combines = true
 	clients.UseAllCommands()
 	clients.censuses = []*census{nil, {Clients: clients, group: 1}}
 	c.Run(12 * time.Second)

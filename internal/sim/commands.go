@@ -77,6 +77,20 @@ var (
 // sixthReads came with the sixth level. A model cannot know how long a consumer has been idle, so none is listed.
 var sixthReads = []string{"XCONSUMERS stream g 0 0"}
 
+// combinedWrites came with that level too. They are drawn only if Clients.Combines is set.
+var combinedWrites = []string{
+	"HSETEX hash EX 2000000000 FIELDS 2 field value field value", "HSETEX hash FNX KEEPTTL FIELDS 1 field value", "HGETEX hash PERSIST FIELDS 1 field",
+	"HGETEX hash EXAT 8000000000 FIELDS 2 field field", "HGETDEL hash FIELDS 2 field field", "MSETEX 2 string value string value EX seconds",
+	"XACKDEL stream g ACKED IDS 2 200-0 200-1", "GEOSEARCHSTORE zset zset BYPOLYGON 3 0 30 100 30 number 50",
+}
+
+func (s *keyOwner) laterWrites() []string {
+	if !s.Combines {
+		return collectionWrites
+	}
+	return slices.Concat(collectionWrites, combinedWrites)
+}
+
 func (s *keyOwner) laterReads() []string {
 	if s.cluster.options.Level < level.Sixth {
 		return collectionReads

@@ -81,7 +81,7 @@ func (s *keyOwner) drawRead() operation {
 }
 
 func (s *keyOwner) drawWrite(transaction bool) operation {
-	op, once := operation{commands: s.drawCommands(writeTemplates, collectionWrites), transaction: transaction}, s.cluster.chance(0.6)
+	op, once := operation{commands: s.drawCommands(writeTemplates, s.laterWrites()), transaction: transaction}, s.cluster.chance(0.6)
 	// A read in a pipeline has no ID, and would see the later writes if it were sent again.
 	if len(op.commands) > 1 && (transaction || !once) {
 		op.commands = slices.Insert(op.commands, 1, s.drawCommands(readTemplates, s.laterReads())...)

@@ -29,10 +29,11 @@ const (
 // scrubber reads every table again and again, to find damage while the group's
 // other replicas are still sound, and before a client or a backup meets it.
 type scrubber struct {
-	store   *Store
-	limiter *rate.Limiter
-	passing sync.Mutex
-	buffer  []byte // for one file after another
+	store     *Store
+	limiter   *rate.Limiter
+	rateIsSet atomic.Bool // by SetScrubRate
+	passing   sync.Mutex
+	buffer    []byte // for one file after another
 	// segment was being written at the last pass, and flushedIn at the last flush.
 	segment, flushedIn uint64
 
@@ -197,4 +198,10 @@ func (f *scrubbedFile) load(offset int64) error {
 	f.piece = f.piece[:size]
 	f.scrubber.bytes.Add(uint64(size))
 	return nil
+}
+
+// SetScrubRate takes the place of Options.ScrubBytesPerSecond. The rate must be above zero.
+func (s *Store) SetScrubRate(bytesPerSecond int64) {
+	s.scrub.rateIsSet.Store(true)
+	s.scrub.limiter.SetLimit(rate.Limit(bytesPerSecond))
 }

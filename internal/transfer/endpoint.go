@@ -118,3 +118,6 @@ func (e *Endpoint) Flush(now time.Duration, emit func(to cluster.NodeID, message
 	}
 	return next
 }
+
+// SetRate changes Config.BytesPerSecond.
+func (e *Endpoint) SetRate(bytesPerSecond int64) { e.sender.config.BytesPerSecond = bytesPerSecond }

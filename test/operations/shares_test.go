@@ -171,3 +171,17 @@ func TestExpiriesAreHeardOnceTheClusterFileAsks(t *testing.T) {
 	slices.Sort(lateness)
 	t.Logf("the first was %v late, the median %v, and the p99 %v", lateness[0], lateness[timers/2], lateness[timers*99/100])
 }
+
+func TestConfigSetChangesARunningNode(t *testing.T) {
+	t.Parallel()
+	c, ctx := labtest.Start(t, lab.Options{Nodes: 1, Replicas: 1, Flags: []string{"--log-level", "error"}}), t.Context()
+	plain := plainClient(t, c)
+	for name, value := range map[string]string{"snapshot-rate": "200", "scrub-rate": "3", "loglevel": "warn"} {
+		must(t, plain.ConfigSet(ctx, name, value).Err())
+		if err := plain.ConfigSet(ctx, name, "-1").Err(); err == nil || plain.ConfigGet(ctx, name).Val()[name] != value {
+			t.Errorf("%s is %v, and a bad value gave %v", name, plain.ConfigGet(ctx, name).Val(), err)
+		}
+	}
+	_ = plain.Do(ctx, "AUTH", "wrong").Err() // only its warning matters
+	awaitOutput(t, "wrong password", c.Node("n0").LogTail)
+}

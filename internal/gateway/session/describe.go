@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -27,9 +28,18 @@ type Info struct {
 	Replies map[string]uint64
 	// ServedPerSecond is the recent load on this node's replicas, whichever node its clients spoke to.
 	ServedPerSecond float64
+	Settings        []Setting
 	Notify          cluster.Events
 	// Led is of the groups that this node leads.
 	Led Keyspace
+}
+
+// Setting is something of the node's that CONFIG shows and changes. Neither function may block for long.
+type Setting struct {
+	Name string
+	Get  func() string
+	// Set's error says what to give instead.
+	Set func(string) error
 }
 
 // Process describes the node's process.
@@ -97,25 +107,31 @@ const maxPatternBytes = 1 << 10
 
 // runConfig reports the settings that tools ask for, in Redis's terms.
 func runConfig(s *Session, args [][]byte) []byte {
-	if s.setsSlowLog(args) {
-		return s.setSlowLog(args)
+	info := s.host.Info()
+	settings := append(slowLogSettings(s.options.SlowLog), info.Settings...)
+	if i := slices.IndexFunc(settings, func(one Setting) bool { return len(args) == 4 && is(args[1], "set") && is(args[2], one.Name) }); i >= 0 {
+		return s.change(settings[i], args)
 	}
 	if subcommand(args) == "set" && len(args) > 2 && is(args[2], "notify-keyspace-events") {
 		return errorf("ERR CONFIG SET failed: every node must have that setting, so give notify_keyspace_events in the cluster file")
 	}
 	if subcommand(args) != "get" || len(args) < 3 {
-		return unknownSubcommand(args, "GET, and SET of "+slowThresholdSetting+" or "+slowLengthSetting)
+		return unknownSubcommand(args, "GET, and SET of the slow log's settings, snapshot-rate, scrub-rate or loglevel")
 	}
 	if sizeOf(args[2:]) > maxPatternBytes {
 		return errorf("ERR CONFIG GET's patterns are too many or too long")
 	}
 	found := resp.Fields{}
-	for _, setting := range append([][2]string{
+	values := [][2]string{
 		{"appendfsync", "always"}, {"appendonly", "yes"}, {"save", ""}, {"databases", "1"},
 		{"cluster-enabled", "yes"}, {"cluster-require-full-coverage", "no"},
-		{"maxclients", fmt.Sprint(s.host.Info().MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
-		{"notify-keyspace-events", s.host.Info().Notify.String()},
-	}, slowLogSettings(s.options.SlowLog)...) {
+		{"maxclients", fmt.Sprint(info.MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
+		{"notify-keyspace-events", info.Notify.String()},
+	}
+	for _, setting := range settings {
+		values = append(values, [2]string{setting.Name, setting.Get()})
+	}
+	for _, setting := range values {
 		matches := func(pattern []byte) bool {
 			matched, _ := path.Match(strings.ToLower(string(pattern)), setting[0]) // a bad pattern matches nothing
 			return matched
@@ -125,6 +141,18 @@ func runConfig(s *Session, args [][]byte) []byte {
 		}
 	}
 	return resp.AppendValue(nil, found)
+}
+
+func (s *Session) change(setting Setting, args [][]byte) []byte {
+	if s.inMulti() { // it would take effect even if the transaction were discarded
+		s.refuse(args[0], errorf("ERR Command not allowed inside a transaction"))
+		return nil
+	} else if !s.permits(args[0], auth.Operate) {
+		return nil
+	} else if err := setting.Set(string(args[3])); err != nil {
+		return errorf("ERR CONFIG SET failed: give %s as %v", setting.Name, err)
+	}
+	return replyOK
 }
 
 func runCluster(s *Session, args [][]byte) []byte {

@@ -1,7 +1,9 @@
 package session
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"time"
 
@@ -96,41 +98,22 @@ func getSlowLog(log *slowlog.Log, args [][]byte, explains bool) []byte {
 	return resp.AppendValue(nil, entries)
 }
 
-const (
-	slowThresholdSetting = "slowlog-log-slower-than"
-	slowLengthSetting    = "slowlog-max-len"
-)
-
-func slowLogSettings(log *slowlog.Log) [][2]string {
+func slowLogSettings(log *slowlog.Log) []Setting {
 	if log == nil {
 		return nil
 	}
-	return [][2]string{
-		{slowThresholdSetting, strconv.FormatInt(log.Threshold.Load(), 10)},
-		{slowLengthSetting, strconv.FormatInt(log.Length.Load(), 10)},
+	number := func(name string, load func() int64, store func(int64), least, most int64, wanted string) Setting {
+		return Setting{name, func() string { return fmt.Sprint(load()) }, func(text string) error {
+			n, err := strconv.ParseInt(text, 10, 64)
+			if err != nil || n < least || n > most {
+				return errors.New(wanted)
+			}
+			store(n)
+			return nil
+		}}
 	}
-}
-
-// setsSlowLog reports whether a CONFIG command is for setSlowLog.
-func (s *Session) setsSlowLog(args [][]byte) bool {
-	return s.options.SlowLog != nil && len(args) == 4 && is(args[1], "set") && (is(args[2], slowThresholdSetting) || is(args[2], slowLengthSetting))
-}
-
-func (s *Session) setSlowLog(args [][]byte) []byte {
-	switch value, err := strconv.ParseInt(string(args[3]), 10, 64); {
-	case s.inMulti(): // it would take effect even if the transaction were discarded
-		s.refuse(args[0], errorf("ERR Command not allowed inside a transaction"))
-		return nil
-	case !s.permits(args[0], auth.Operate):
-		return nil
-	case err != nil:
-		return errorf("ERR CONFIG SET failed: give %s as a whole number", args[2])
-	case is(args[2], slowThresholdSetting):
-		s.options.SlowLog.Threshold.Store(value)
-	case value < 0 || value > slowlog.MaxLength:
-		return errorf("ERR CONFIG SET failed: give %s as 0 to %d", slowLengthSetting, slowlog.MaxLength)
-	default:
-		s.options.SlowLog.Length.Store(value)
+	return []Setting{
+		number("slowlog-log-slower-than", log.Threshold.Load, log.Threshold.Store, math.MinInt64, math.MaxInt64, "a whole number"),
+		number("slowlog-max-len", log.Length.Load, log.Length.Store, 0, slowlog.MaxLength, fmt.Sprint("0 to ", slowlog.MaxLength)),
 	}
-	return replyOK
 }

@@ -33,18 +33,23 @@ func Distance(a, b Point) float64 {
 	return arcOf(haversine(sine((to-from)/2), east, float64(cosine(from)*cosine(to))))
 }
 
-// Area is a circle or a box. Its sizes are in metres.
+// Area is a circle, a box or a polygon. Its sizes are in metres.
 type Area struct {
 	Centre        Point
 	IsBox         bool
 	Radius        float64
 	Width, Height float64
+	// Polygon, if it is set, lies within the circle.
+	Polygon *Polygon
 }
 
 // measure returns a point's distance from the centre, if it is within the area. As in Redis,
 // a box's width is measured at the point's own latitude.
 func (a *Area) measure(p Point) (distance float64, within bool) {
 	if a.IsBox && (alongMeridian(p.Latitude, a.Centre.Latitude) > a.Height/2 || Distance(p, Point{a.Centre.Longitude, p.Latitude}) > a.Width/2) {
+		return 0, false
+	}
+	if a.Polygon != nil && !a.Polygon.has(p) {
 		return 0, false
 	}
 	distance = Distance(a.Centre, p)
@@ -120,6 +125,9 @@ const slack = 1e-9
 // reach bounds the distance of a cell's points from the centre: from below, or from above if farthest
 // is set. It reports false only if none of the points is within the area.
 func (a *Area) reach(c cell, farthest bool) (bound float64, mayBeWithin bool) {
+	if a.Polygon != nil && !a.Polygon.mayMeet(c) {
+		return 0, false
+	}
 	latitudes := c.side(gather(c.first), maxLatitude)
 	north, east := latitudes.from(a.Centre.Latitude), c.side(gather(c.first>>1), maxLongitude).from(a.Centre.Longitude).shortWay()
 	halfSine := func(degrees float64) float64 { return sine(radians(degrees) / 2) }
