@@ -69,6 +69,15 @@ That is too much for so little, so the server has no `default.pgo`. We did not t
 
 **Pipelines, `MULTI` and large values are no slower than in 0.4.0,** by their medians. The low ends of 0.4.0's first four rows seem to be one spell in which the host was quiet. Every mark is missed.
 
+The load of claims got `TRYAGAIN` in some runs on three crowded cores, and so needs more.
+Fresh profiles of pipelines, streams and claims were flat too, and nothing was changed for them. A stream's cost is that of rewriting, checking and hashing its last page on five replicas.
+
+## A quiet group
+
+With 1,600 requests a second, a turn serves one or two packets. The log's write and sync take 17% of the time, sending packets 11%, and the clients' sockets 7%. The node's clock takes 3%, in eight system calls a turn.
+[Timing the turn by Go's clock](spikes/work-in-the-gap/fewer-clocks.patch) halves those. Side by side on three busy cores, at 1,200 requests a second, that cost 682, 697 and 697 µs against 664, 688 and 697. So it was not kept.
+Against 0.4.0 it cost 1.00, 1.00 and 0.97, **where the mark is 0.65.** Only fewer packets and syncs for each request would get there, as with [a read in four packets](cost-of-the-core.md#a-forwarded-read-in-four-packets-built-and-not-taken).
+
 ## Wrong guesses
 
 - That a turn's fixed cost was visits to all groups, or empty system calls. Ticks are 1%, and the loop's own waits and clocks under 1%. What looks fixed is the cost of an entry, and of a packet to each of 14 peers, whose numbers follow the turns.
