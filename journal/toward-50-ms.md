@@ -7,7 +7,7 @@ On one machine the worst write p99 fell to about a third of 0.4.0's, and a reque
 | --- | --- | --- |
 | A trace of the whole load, and copies on busy hosts | [whole-load](whole-load.md) | The median is 20 ms, against a mark of 8. Cost still follows turns, and a quiet group costs what it did. |
 | Paced background work, huge pages and ballast | [heap](heap.md) | Scrubs, snapshots, backups and moves keep their own pacers. The ballast that ships was not timed alone. |
-| The gateway's common path | [short-path](short-path.md), [other-interfaces](other-interfaces.md) | It gained a third of what the spike had. Pipelines, `MULTI` and large values were slower than 0.4.0 in short, noisy runs. |
+| The gateway's common path | [short-path](short-path.md), [other-interfaces](other-interfaces.md) | It gained a third of what the spike had. Pipelines, `MULTI` and large values are [no slower than 0.4.0](work-in-the-gap.md#the-other-interfaces). |
 | Request IDs in pages, trees and scripts | [id-pages](id-pages.md), [script-effects](script-effects.md) | Only the mark of GEO is met. |
 | The core's garbage, and two more packages | [cost-of-the-core](cost-of-the-core.md), [splitting](splitting.md) | The origin and the topology are still in `core`. |
 | A backup is one cut | [one-cut](one-cut.md) | It has not run at size. `doctor` does not show an abandoned cut. |
