@@ -19,7 +19,7 @@ type restoreTagsCommand struct {
 	From   string     `required:"" placeholder:"DIR" url:"" help:"The backup's directory, or its s3:// URL."`
 	To     []string   `required:"" placeholder:"HOST:PORT" help:"The client address of any node, or of several."`
 	Target loginFlags `embed:"" prefix:"to-" set:"side=cluster"`
-	// Apply is off because the step cannot be undone. Give it once the list of changes is right.
+	// Apply is off because the step cannot be undone. Give it once the list of changes is right. See journal/history.md.
 	Apply bool `help:"Make the changes. Without this, the command only says what it would overwrite, delete and bring back."`
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -41,6 +42,8 @@ func TestHistoriesRewindAmongFaults(t *testing.T) {
 		clients.SlotsMove = true
 		f := startFollowing(c, t.TempDir())
 		defer os.RemoveAll(string(f.dir))
+		s := &spanners{Clients: clients, faults: faults}
+		f.bank = s.startPairs(2)
 		if moves := c.WatchMoves(); seed%2 == 0 {
 			keepMoving(moves, &f.stopped)
 		}
@@ -53,11 +56,12 @@ func TestHistoriesRewindAmongFaults(t *testing.T) {
 			c.Run(c.upTo(2 * time.Second))
 		}
 		c.ExpectRecovery(SettleWithin)
-		if healed := c.Wall().UnixMilli(); !c.RunUntil(time.Minute, func() bool { return f.recorder.Point.Began > healed+3000 }) {
+		if before := f.points; !c.RunUntil(time.Minute, func() bool { return f.points > before+4 }) {
 			c.Missf("the history stands still, long after the last fault")
 		}
-		f.stopped = true
-		c.Run(AnswerWithin)
+		f.stopped, s.stopped = true, true
+		c.Run(2 * AnswerWithin)
+		expectNoLoans(c, 20*time.Second)
 		clients.Audit()
 		f.rewindAtRandom(4)
 		tried.Add(4)
@@ -66,6 +70,39 @@ func TestHistoriesRewindAmongFaults(t *testing.T) {
 		return c.Err()
 	})
 	summarize(t, "%d of %d rewinds gave a backup, and %d of those were uncertain by over a second", judged.Load(), tried.Load(), late.Load())
+}
+
+// Each group has nodes of its own, whose clocks are all wrong alike, and jump. So dates order nothing, and only the
+// causes that steps name keep a transfer whole. Errors within a date's own uncertainty cannot be seen, and the larger ones can.
+func TestARewindHoldsNoHalfOfACommandWhateverTheClocks(t *testing.T) {
+	var judged, halves atomic.Int64
+	sweep(t, 32, 3, func(seed int, trace io.Writer) error {
+		c := New(Options{Seed: uint64(seed), Nodes: 9, Groups: 3, Replicas: 3, Grain: time.Millisecond, Trace: trace})
+		skew := func() {
+			for g := range cluster.GroupID(c.Config.Groups) {
+				wrongBy := c.upTo([]time.Duration{0, 30 * time.Millisecond, time.Second, 30 * time.Millisecond}[seed%4])
+				for _, n := range voters(c, g) {
+					n.SetWallError(wrongBy)
+				}
+			}
+		}
+		skew()
+		c.ExpectRecovery(SettleWithin)
+		f, s := startFollowing(c, t.TempDir()), &spanners{Clients: c.StartClients(time.Second), faults: newFaults(c, anything)}
+		defer os.RemoveAll(string(f.dir))
+		f.bank = s.startPairs(6)
+		c.Run(6 * time.Second)
+		skew() // a jump only widens the bounds
+		c.Run(3 * time.Second)
+		if f.stopped, s.stopped = true, true; seed%4 != 0 {
+			f.steppers = nil // the time is promised only while most clocks are right
+		}
+		f.rewindAtRandom(20)
+		judged.Add(int64(f.judged))
+		halves.Add(int64(f.bank.mended))
+		return c.Err()
+	})
+	summarize(t, "%d rewinds, of which %d had a transfer to finish", judged.Load(), halves.Load())
 }
 
 // A follower that is away for longer than memory holds the log finds it in the archive. One that keeps up causes no archiving.
@@ -94,6 +131,23 @@ func TestTheLogIsHeldForAFollowerThatIsAway(t *testing.T) {
 	}
 }
 
+// startPairs has clients that each set two accounts of their own to opposite sums, without a break. So some are always half done.
+func (s *spanners) startPairs(count int) *bank {
+	b, c := &bank{spanners: s}, s.cluster
+	for i := range count {
+		from, to := fmt.Sprint(c.Tag(cluster.GroupID(i%c.Config.Groups)), "pair", i), fmt.Sprint(c.Tag(cluster.GroupID((i+1)%c.Config.Groups)), "pair", i)
+		b.accounts = append(b.accounts, from, to)
+		var next func()
+		next = func() {
+			if b.transfers++; !s.stopped {
+				s.run([]string{"MSET", from, strconv.Itoa(-b.transfers), to, strconv.Itoa(b.transfers)}, false, func(*exchange) { c.After(c.upTo(30*time.Millisecond), next) })
+			}
+		}
+		next()
+	}
+	return b
+}
+
 // following is an operator who keeps a history as package backup does, over slow and uneven connections.
 type following struct {
 	*backups
@@ -101,10 +155,11 @@ type following struct {
 	recorder *history.Recorder
 	copied   []func() // to be noted between rounds
 	steppers []*stepper
+	bank     *bank // may be nil
 	// steady is a follower that never restarts of its own accord.
-	steady    bool
-	awayUntil time.Duration
-	late      int
+	steady       bool
+	awayUntil    time.Duration
+	points, late int
 }
 
 // stepper is a client that counts up in one city. It notes when each step was first sent, and when it was acknowledged.
@@ -245,6 +300,9 @@ func (f *following) record(asked time.Duration, answers []history.Answer) {
 		return
 	}
 	f.save(f.dir.SegmentPath(f.recorder.Sequence), segment)
+	if f.recorder.Point.Sequence == f.recorder.Sequence {
+		f.points++
+	}
 	for _, note := range f.copied {
 		note()
 	}
@@ -302,16 +360,19 @@ func (f *following) rewindTo(unixMilli int64) {
 	if f.judged++; made.Uncertainty > time.Second {
 		f.late++
 	}
-	ownerOf := func(key string) *kv.MemoryStore {
+	owners := map[int]*kv.MemoryStore{}
+	for city := range cluster.GroupID(f.Config.Groups) {
 		for group, slots := range made.Slots {
-			if slots.Has(cluster.Slot([]byte(key))) {
-				return stores[group]
+			if slots.Has(f.slotOfTag(city)) {
+				owners[f.slotOfTag(city)] = stores[group]
 			}
 		}
-		return kv.NewMemoryStore()
+	}
+	if f.bank != nil {
+		f.bank.judgeCut(owners)
 	}
 	for _, k := range f.steppers {
-		steps := f.score(ownerOf(k.key), k.key, "steps")
+		steps := f.score(owners[cluster.Slot([]byte(k.key))], k.key, "steps")
 		least, _ := slices.BinarySearchFunc(k.acknowledged, made.To, time.Time.Compare)
 		most, _ := slices.BinarySearchFunc(k.sent, made.To.Add(made.Uncertainty+time.Nanosecond), time.Time.Compare)
 		if steps < least || steps > most {

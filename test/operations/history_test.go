@@ -222,7 +222,7 @@ func TestAHistoryIsPrunedAndRefusesItsHoles(t *testing.T) {
 	holdfast.fails(t, "is not a history", privileged(c, "backup", "--follow", "--out", filepath.Dir(dir))...)
 
 	restarted := time.Now()
-	holdfast.follow(t, c, dir, "--retention", "1s")
+	follower = holdfast.follow(t, c, dir, "--retention", "1s")
 	eventually(t, func() error {
 		copies, _ := os.ReadDir(history.Dir(dir).CopiesPath())
 		if said := holdfast.awaitHistory(t, dir, restarted); spansIn(said)[0][0].Before(restarted) || strings.HasSuffix(copies[0].Name(), "-000000001.snapshot") {
@@ -230,4 +230,14 @@ func TestAHistoryIsPrunedAndRefusesItsHoles(t *testing.T) {
 		}
 		return nil
 	})
+
+	// A follower that wakes after another has pruned its next segment must end, as one does that finds that segment.
+	must(t, follower.Process.Signal(syscall.SIGSTOP))
+	holdfast.follow(t, c, dir, "--retention", "1s")
+	holdfast.awaitHistory(t, dir, time.Now().Add(5*time.Second))
+	defer time.AfterFunc(patience, func() { follower.Process.Kill() }).Stop()
+	must(t, follower.Process.Signal(syscall.SIGCONT))
+	if follower.Wait(); follower.ProcessState.ExitCode() != 1 {
+		t.Errorf("the second of two followers ended with %v", follower.ProcessState)
+	}
 }

@@ -27,7 +27,7 @@ type copier struct {
 
 	senders  map[int]string // of the groups that are being copied
 	finished chan copied
-	pruning  chan error // nil unless that is under way
+	pruning  chan pruned // nil unless that is under way
 	prunedAt time.Time
 }
 
@@ -35,6 +35,11 @@ type copied struct {
 	history.Copy
 	group int
 	err   error
+}
+
+type pruned struct {
+	last uint64
+	err  error
 }
 
 func newCopier(f *follower, o Options) *copier {
@@ -73,8 +78,7 @@ func (c *copier) tend(ctx context.Context) error {
 			})
 		}
 	}
-	c.prune(ctx)
-	return nil
+	return c.prune(ctx)
 }
 
 // isDue is true of a group that has no copy, too. One that the retention has passed would keep all the log since.
@@ -83,17 +87,23 @@ func (c *copier) isDue(t *history.Track) bool {
 }
 
 // prune counts the retention back from the last point, so a history that stands still loses nothing.
-func (c *copier) prune(ctx context.Context) {
+func (c *copier) prune(ctx context.Context) error {
 	select {
-	case err := <-c.pruning:
-		if c.pruning = nil; err != nil {
-			c.warnOnce("prune", "the history could not be pruned: %v", err)
+	case done := <-c.pruning:
+		if c.pruning = nil; done.last > c.recorder.Sequence { // this one stood still for so long that the other has pruned its next segment
+			return errRivalFollower(c.dir.SegmentPath(done.last))
+		} else if done.err != nil {
+			c.warnOnce("prune", "the history could not be pruned: %v", done.err)
 		}
 	default:
 	}
 	if c.pruning == nil && c.reaches != 0 && time.Since(c.prunedAt) > min(c.retention/4, reportEvery) {
-		result, since := make(chan error, 1), c.reaches-c.retention.Milliseconds()
+		result, since := make(chan pruned, 1), c.reaches-c.retention.Milliseconds()
 		c.pruning, c.prunedAt = result, time.Now()
-		c.helpers.Go(func() { result <- c.dir.Prune(ctx, since) })
+		c.helpers.Go(func() {
+			last, err := c.dir.Prune(ctx, since)
+			result <- pruned{last, err}
+		})
 	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -22,9 +23,10 @@ type Excerpt struct {
 	mu      sync.Mutex
 	data    *storage.Scratch
 	machine *kv.Machine
+	tickets uint64
 }
 
-// OpenExcerpt checks and reads the files that hold the slots, and no others.
+// OpenExcerpt checks and reads the files that hold the slots. It needs others only for commands that span slots and were under way.
 func OpenExcerpt(from string, slots *cluster.SlotSet, progress io.Writer) (*Excerpt, error) {
 	m, err := readManifest(from)
 	if err != nil {
@@ -35,10 +37,43 @@ func OpenExcerpt(from string, slots *cluster.SlotSet, progress io.Writer) (*Exce
 	if e.dir, err = os.MkdirTemp("", "holdfast-excerpt-"); err != nil {
 		return nil, err
 	}
-	if err := e.load(m, from, slots); err != nil {
+	if err = e.load(m, from, slots); err == nil {
+		err = e.settleLoans(m, from, slots)
+	}
+	if err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
 	return e, nil
+}
+
+// settleLoans does what the leaders of a restored cluster would. A command that spans slots may have committed
+// at its home, which can be any slot, while the keys that it borrowed still have their old values.
+func (e *Excerpt) settleLoans(m *manifest, from string, slots *cluster.SlotSet) error {
+	loans, withHomes := slices.DeleteFunc(e.machine.TakeLoanChanges().List, func(l kv.LoanChange) bool { return l.IsOutcome() }), *slots
+	for _, l := range loans {
+		withHomes.Add(int(l.Home), int(l.Home))
+	}
+	if withHomes != *slots {
+		err := errors.Join(e.Close(), os.Mkdir(e.dir, 0o700))
+		if e.data = nil; err == nil {
+			err = e.load(m, from, &withHomes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, l := range loans {
+		reply, err := e.apply(kv.CancelDeal(l.Home, l.Deal))
+		outcome, settled := kv.ReadCancel(reply)
+		if err == nil && settled {
+			reply, err = e.apply(kv.ReturnLoan(l.Slot, l.Deal, outcome))
+			_, settled = kv.ReadReturn(reply)
+		}
+		if err != nil || !settled {
+			return cmp.Or(err, fmt.Errorf("a command that spans slots %d and %d cannot be finished: %q", l.Home, l.Slot, reply))
+		}
+	}
+	return nil
 }
 
 func (e *Excerpt) load(m *manifest, from string, slots *cluster.SlotSet) (err error) {
@@ -68,13 +103,21 @@ func (e *Excerpt) Ask(args [][]byte) (reply []byte, _ error) {
 	if refusal != nil {
 		return refusal, nil
 	}
+	return e.apply(request)
+}
+
+// apply runs a request as from the log, where even a read may remove what has expired.
+func (e *Excerpt) apply(request kv.Request) (reply []byte, _ error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	result, err := e.machine.Apply(&request) // as from the log, where it may remove what has expired
-	if len(result.Reply) == 0 {
-		return nil, cmp.Or(err, fmt.Errorf("%s could not be run", args[0]))
+	if e.tickets++; request.Write {
+		request.ID = kv.InternalID(e.machine.Clock(), 0, e.tickets)
 	}
-	return append([]byte(nil), result.Reply...), err
+	result, err := e.machine.Apply(&request)
+	if len(result.Reply) == 0 {
+		return nil, cmp.Or(err, errors.New("a request could not be run on the backup"))
+	}
+	return slices.Clone(result.Reply), err
 }
 
 // Close deletes what was loaded.

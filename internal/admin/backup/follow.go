@@ -195,7 +195,7 @@ func (f *follower) record(ctx context.Context, began time.Time, answers []histor
 		if err = files.Create(path, segment); err == nil {
 			break
 		} else if errors.Is(err, fs.ErrExist) {
-			return fmt.Errorf("another command has written %s; only one may follow into a directory", path)
+			return errRivalFollower(path)
 		}
 		f.warnOnce("save", "the history stands still, since it cannot be saved: %v", err)
 		if err := sleep(ctx, roundEvery/4); err != nil {
@@ -206,6 +206,10 @@ func (f *follower) record(ctx context.Context, began time.Time, answers []histor
 		f.restorable, f.reaches, f.points = f.started.Add(f.recorder.PointAsked), point.Began, f.points+1
 	}
 	return nil
+}
+
+func errRivalFollower(segment string) error {
+	return fmt.Errorf("another command has written %s; only one may follow into a directory", segment)
 }
 
 func (f *follower) report() {

@@ -145,12 +145,16 @@ func (d Dir) segments(ctx context.Context, first, last uint64, whole bool) iter.
 	}
 }
 
-// Prune deletes what no time from since on needs.
-func (d Dir) Prune(ctx context.Context, since int64) error {
+// Prune deletes what no time from since on needs, and returns the last segment that it found.
+func (d Dir) Prune(ctx context.Context, since int64) (last uint64, _ error) {
 	first, last, err := d.extent()
 	if err != nil {
-		return err
+		return 0, err
 	}
+	return last, d.prune(ctx, first, last, since)
+}
+
+func (d Dir) prune(ctx context.Context, first, last uint64, since int64) error {
 	w, err := d.windowAt(first, last, since)
 	if errors.Is(err, errOutOfRange) {
 		return nil

@@ -234,9 +234,14 @@ func TestPruningKeepsAllThatLaterTimesNeed(t *testing.T) {
 	s.run(5, nil)
 	first, second := s.dir.CopyPath(0, Copy{After: 1}), s.copy()
 	s.run(6, nil)
-	must(t, s.dir.Prune(t.Context(), epoch+8000))
+	prune := func(since int64) {
+		if last, err := s.dir.Prune(t.Context(), epoch+since); err != nil || last != s.Sequence {
+			t.Fatalf("pruning found segment %d, %v", last, err)
+		}
+	}
+	prune(8000)
 	s.expectTimes(0, 3033, 12000)
-	must(t, s.dir.Prune(t.Context(), epoch+11000))
+	prune(11000)
 	s.expectTimes(0, 8033, 12000)
 	s.expect(11000, "11000 within 30ms")
 	s.expect(5000, "outside the history")

@@ -1,0 +1,99 @@
+# Going back to any second
+
+## The problem
+
+After a bad deploy, or the loss of a region, a cluster could return only to its last full backup. Hourly ones would copy 48 TB a
+day. We wanted to lose five seconds at most, with no write waiting for the backup, and no restore that holds half of a command.
+
+Keeping each group's log beside a copy of its data is the easy part, and is as the study proposed. The hard part is where each
+log must end.
+
+## Where to end the logs
+
+Only the last was built. The others were rejected by argument.
+
+| Option | Verdict |
+| --- | --- |
+| [A cut](one-cut.md) each second | Every write would wait for the follower once a second. Behind a lossy link that is hundreds of milliseconds, and one slow leader spoils the cut for all. |
+| Pause only the steps of commands that span groups | Those are writes too, and every leader must still answer at once. |
+| Dates alone, as the study had it | It was written before commands spanned groups. With its second step removed, our rewind tears in 6 of 9 simulated cases with skewed clocks. |
+| Stamps: each entry takes the greatest of its date and the stamps that its steps carry | It is right, but it is state in every machine, and moves must carry it too. One group whose clocks ran an hour ahead would drag all the others along, and the uncertainty with them. |
+| An epoch in every packet, as in Lai and Yang's snapshots | It needs no knowledge of the steps, but changes the link's format and the hot path, and must outlast restarts. |
+| Match the steps of one deal by its ID | A step may be logged twice, or be postponed, and only a replay shows which copy counted. |
+| **Cut by dates, and have each step name the entries that it follows from** | It costs a few bytes in three kinds of step. A running cluster never reads them. Shortening the logs takes twenty lines, and trusts no clock. |
+
+What the last gives up is the order of an application's own writes to two groups, inside an uncertainty of about 35 ms. A plain
+backup still keeps that.
+
+The steps of a move name nothing, since that would have changed their format. A rewind checks the groups' records of their slots
+afterwards, and begins again 250 ms later if they do not fit. One owner for each slot is not enough of a check, because a
+slot can go and come back. A retry replays everything again, which is slow but rare.
+
+## Marks and points
+
+Dates cannot say that a log is complete, and an idle group has none. So each answer comes after a linearizable read, which logs
+nothing. We first used `DBSIZE`, as a backup does. That is refused while slots are released, and waits for loans, so the mark now
+asks for the group's record of its slots.
+
+The first design timed the marks by the follower's clock, and used no dates. It could give no moment at which the follower had
+been down, though the log was all there. Now the marks only bound the dates, and their times come from the groups' own bounds.
+
+## Files
+
+- **One file a second for all groups.** A file for each group would be 120 requests a second, and nothing would say atomically that a second
+  is whole. The price is that a rewind reads every group's log since the oldest copy, so each group is copied at least daily.
+- **Every header describes the whole history,** so there is no index to rewrite and nothing to repair after a crash. A rewind finds
+  its time by bisection.
+- **A segment is created only if it is absent.** That is the lock, in a directory and in a bucket alike. See [H851](bugs/H851-two-followers-after-a-long-pause.md).
+- **MinLZ,** as in snapshots. We did not compare it with zstd here.
+
+## The hold
+
+The study had the follower's index always count in `heldByAll`. It is one to two seconds behind, so every replica would have archived
+nearly all of its log. It now counts only once the follower lacks half of what memory keeps. The study also had a new leader inherit the hold,
+and the follower try other replicas. Neither is built, so a failover during a long absence makes a hole.
+
+## Object storage
+
+We chose AWS's library for its chain of credentials. With it the program has grown from 68 to 81 MB, not all of which is the library's.
+Tests against SeaweedFS found two faults of ours. The library does not ask again for a reply that broke off. And that server goes on
+listing a prefix that has been emptied, so a refused rewind could not be run again.
+
+## One city
+
+A move of slots from the backup, as in [restoring a group](restoring-one-group.md), would be atomic. But other tags share the slots. So
+`restore-tags` is the importer's one step, with an excerpt of the backup as its source. It first forgot loans: [H850](bugs/H850-restore-tags-drops-the-lent-half.md).
+
+## Measured
+
+`bench/history.sh` ran `full-rate` on one 32-core machine: 15 nodes, 120 groups and 190,000 requests a second, for 30 s. The follower shared those cores,
+and made its first copies meanwhile. The two kinds of run took turns.
+
+| | Alone | With the follower |
+| --- | --- | --- |
+| Worst write p99, ms | 144.8, 29.8, 28.5 | 42.1, 40.4, 42.1 |
+| The nodes' CPU for a request, µs | 82, 81, 82 | 81, 82, 81 |
+| The history's age, median and worst, s | | 1.5 and 2.0 in each |
+| The follower's CPU, s | | 9.0, 8.3, 8.1 |
+| Rewinding about 590,000 entries, s | | 3.2, 3.5, 3.6, which is 17 s of a core |
+| The uncertainty, ms | | 38, 39, 39 |
+
+The headline holds, but is probably about 12 ms worse. We do not know how much of that comes from the follower taking the nodes'
+processors, and how much from the nodes' own burst of work each second. The history took 305 MiB in each run, or about 0.9 TB a day.
+
+## Tests
+
+- `TestHistoriesRewindAmongFaults` follows a simulated cluster through all the faults, with moves and crashes of the follower. It uses the
+  product's recorder and rewind, and real files. It checks both sides of the promise against the clients' times, and that transfers are whole.
+- `TestARewindHoldsNoHalfOfACommandWhateverTheClocks` gives each group wrong clocks of its own. At first the clocks only jumped, and the
+  test missed the removal of the rule in eight cases of nine: a jump only widens a group's bounds.
+- Four drills run on real processes. Twenty mutants are caught.
+- A second model, as tester, made 100 rewinds among kills, moves, wipes and an upgrade, and damaged 75 files. It found the two bugs above.
+
+## Open
+
+- It has not run at 2 TB, on 600 nodes, against Amazon's own service, or with a lossy link to the follower.
+- While one group is down no later moment can be had, even for the others. A rewind across hours of that keeps all their causes in memory.
+- The follower does not notice a file that is damaged after it was saved.
+- A leader holds the log for one follower. With two histories, the one that is away loses its hold.
+- There is no warm standby, and no feed of changes.
