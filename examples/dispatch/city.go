@@ -5,6 +5,8 @@ import (
 	_ "embed"
 	"encoding/json"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -21,6 +23,8 @@ const (
 	acceptAcrossScript = `return redis.call('HGET', KEYS[1], ARGV[1]) == ARGV[2] and redis.call('ZREM', KEYS[2], ARGV[2]) == 1 and
 		redis.call('SET', KEYS[3], ARGV[1], 'NX', 'EX', 86400) and 1 or 0`
 )
+
+const reofferedAtOnce = 20 // as in claim.lua
 
 // Place is a point on the map, in degrees.
 type Place struct{ Lon, Lat float64 }
@@ -46,6 +50,8 @@ type City struct {
 	Name  string
 	// Patience is how long a driver has to accept an offer.
 	Patience time.Duration
+	// Alarms gives each offer a key that expires with it, for KeepReoffering.
+	Alarms bool
 }
 
 // Key names one of the city's keys. The {hash tag} puts them in one slot, so one script may change them all.
@@ -74,9 +80,40 @@ func (c City) Claim(ctx context.Context, trip Trip) ([]Offer, error) {
 // Reoffer passes overdue offers on to other drivers, and returns the new offers. Call it often.
 func (c City) Reoffer(ctx context.Context) ([]Offer, error) { return c.runScript(ctx) }
 
+// KeepReoffering calls Reoffer whenever an alarm expires, until ctx ends. It needs notify_keyspace_events = "Ex".
+// What expires while it is not connected is not told again, so it also looks after each subscription.
+func (c City) KeepReoffering(ctx context.Context) error {
+	expiries := c.Redis.Subscribe(ctx, "__keyevent@0__:expired")
+	defer expiries.Close()
+	for heard := expiries.ChannelWithSubscriptions(); ; {
+		var timers int64
+		var err error
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case event := <-heard:
+			if message, is := event.(*redis.Message); !is {
+				timers, err = Retry(ctx, func() *redis.IntCmd { return c.Redis.ZCard(ctx, c.Key("timers")) }).Result()
+			} else if strings.HasPrefix(message.Payload, c.Key("alarm:")) {
+				timers = 1
+			}
+		}
+		for ; timers > 0 && err == nil; timers -= reofferedAtOnce {
+			_, err = c.Reoffer(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
 func (c City) runScript(ctx context.Context, trip ...any) ([]Offer, error) {
-	call := []any{"EVAL", claimScript, 4, c.Key("free"), c.Key("timers"), c.Key("held"), c.Key("inbox:"), c.Patience.Milliseconds()}
-	texts, err := Once(ctx, c.Redis, append(call, trip...)...).StringSlice()
+	keys := []any{c.Key("free"), c.Key("timers"), c.Key("held"), c.Key("inbox:")}
+	if c.Alarms {
+		keys = append(keys, c.Key("alarm:"))
+	}
+	call := slices.Concat([]any{"EVAL", claimScript, len(keys)}, keys, []any{c.Patience.Milliseconds()}, trip)
+	texts, err := Once(ctx, c.Redis, call...).StringSlice()
 	offers := make([]Offer, len(texts))
 	for i, text := range texts {
 		err = errors.Join(err, offers[i].parse(text))

@@ -19,10 +19,15 @@ import (
 // Connect returns a client that spreads its connections over the nodes that are up.
 // Each driver who waits for an offer uses one.
 func Connect(nodes []string, password string, connections int) *redis.Client {
+	return ConnectAs("", nodes, password, connections)
+}
+
+// ConnectAs is Connect for a user of the users file.
+func ConnectAs(user string, nodes []string, password string, connections int) *redis.Client {
 	dialer := net.Dialer{Timeout: time.Second}
 	var cutOff atomic.Value // the node that last said so
 	return redis.NewClient(&redis.Options{
-		Password: password, PoolSize: connections, MaxRetries: -1, // Retry does the retrying
+		Username: user, Password: password, PoolSize: connections, MaxRetries: -1, // Retry does the retrying
 		DialTimeout: time.Second, ReadTimeout: 3500 * time.Millisecond, ContextTimeoutEnabled: true,
 		Dialer: func(ctx context.Context, network, _ string) (conn net.Conn, err error) {
 			order := rand.Perm(len(nodes))

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -32,6 +33,8 @@ var eventNames = map[string]string{
 	"zincrby": "zincr", "geoadd": "zadd", "georadius": "georadiusstore", "georadiusbymember": "georadiusstore", "xackdel": "xdel",
 	"xack": "-", "xclaim": "-", "xautoclaim": "-", "xreadgroup": "-",
 }
+
+var toldInReverse = map[string]bool{"rename": true, "renamenx": true, "lmove": true, "blmove": true, "rpoplpush": true, "brpoplpush": true}
 
 // nameEvent returns the event of a command's change to a key, and whether that is of the generic class. It is "-" if there is none.
 func nameEvent(command string, args [][]byte, c *keyspace.Change) (name string, isGeneric bool) {
@@ -84,6 +87,10 @@ func either(first bool, a, b string) string {
 
 // noteEvents takes the View's changes, which a command or the sweep has made.
 func (x *execution) noteEvents(command string, args [][]byte) {
+	// Redis tells of these two keys in the other order than we change them.
+	if last := len(x.Changes) - 1; last > 0 && x.Changes[last-1].Kind != keyspace.None && toldInReverse[command] {
+		slices.Reverse(x.Changes[last-1:])
+	}
 	for i := range x.Changes {
 		c := &x.Changes[i]
 		if c.Kind == keyspace.None {

@@ -83,6 +83,18 @@ func TestWhatIsUndoneIsNotTold(t *testing.T) {
 	g.wantEvents("k append", "append k")
 }
 
+func TestAChangeAcrossSlotsIsToldByTheKeysOwnGroup(t *testing.T) {
+	c := newCities(t)
+	for _, g := range []*group{c.a, c.b} {
+		g.machine.SetNotify(cluster.KeyeventEvents | cluster.StringEvents | cluster.GenericEvents)
+	}
+	c.want("OK", "MSET", "{a}1", "x", "{b}1", "x")
+	c.want("-ERR", "EVAL", "redis.call('DEL', KEYS[1], KEYS[2]) error('no')", "2", "{a}1", "{b}1")
+	c.want("2", "DEL", "{a}1", "{b}1")
+	c.a.wantEvents("set {a}1", "del {a}1")
+	c.b.wantEvents("set {b}1", "del {b}1")
+}
+
 func TestASweepOfManyLongKeysLosesNoEvent(t *testing.T) {
 	const keys = 3000
 	g := notifying(t, "KEx")
@@ -136,8 +148,7 @@ func TestSameEventsAsRedis(t *testing.T) {
 		}
 		redis(words)
 		ours, theirs := g.takeEvents(), hearUntilPong("PING")
-		slices.Sort(ours)
-		if slices.Sort(theirs); !slices.Equal(ours, theirs) && !eventsDiffer(words, ours, theirs) {
+		if !slices.Equal(ours, theirs) && !eventsDiffer(words, ours, theirs) {
 			t.Fatalf("%.80q gave %q, and in Redis %q", words, ours, theirs)
 		}
 		compared += len(ours)

@@ -175,3 +175,18 @@ func TestANotificationShowsOnlyTheUsersOwnKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestRulesHoldInAScriptAcrossSlots(t *testing.T) {
+	c := newCities(t)
+	c.want("OK", "MSET", "{a}pos", "1", "{a}fare", "1", "{b}pos", "1", "{b}fare", "1")
+	for _, test := range [][2]string{{"{a}fare", "-NOPERM"}, {"{b}fare", "-NOPERM"}, {"{b}pos", "2"}} {
+		req, _ := prepareAnywhere([]string{"EVAL", "return redis.call('INCR', KEYS[3])", "3", "{a}pos", "{b}pos", test[0]})
+		req.Restrict(rulesOf(t, "~{*}pos +@all"))
+		d, run := c.lendFor(req)
+		reply, outcome := ReadRun(c.send(run))
+		c.giveBack(d, outcome)
+		if got := format(decodeReply(t, reply)); !strings.HasPrefix(got, test[1]) {
+			t.Errorf("a change of %s gave %s", test[0], got)
+		}
+	}
+}

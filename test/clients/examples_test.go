@@ -3,6 +3,7 @@ package clients
 import (
 	"bufio"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tarrow/holdfast/client"
+	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
@@ -96,17 +98,45 @@ func runThroughLeaderCrash(t *testing.T, args ...string) {
 	}
 }
 
-func TestDispatchExample(t *testing.T) {
-	t.Parallel()
-	c := labtest.Start(t, lab.Options{Nodes: 3, Direct: true})
-	const want = `ana is nearest and hears of trip:1 but does not answer
+const lisbonPrints = `ana is nearest and hears of trip:1 but does not answer
 her time runs out, and rui hears of trip:1
 ana accepts, and gets the trip: false
 rui accepts, and gets the trip: true
 eva accepts trip:2 on the border, and gets it: true
 ana accepts trip:2 on the border, and gets it: false
 `
-	if got := output(t, program(t, c, c.Nodes(), "go", "run", "../../examples/dispatch/lisbon")); got != want {
+
+func TestDispatchExample(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Options{Nodes: 3, Direct: true})
+	if got := output(t, program(t, c, c.Nodes(), "go", "run", "../../examples/dispatch/lisbon")); got != lisbonPrints {
+		t.Errorf("the example printed\n%s", got)
+	}
+}
+
+func TestDispatchExampleWithUsersAndAlarms(t *testing.T) {
+	t.Parallel()
+	users, err := os.ReadFile("../../examples/dispatch/users.toml")
+	must(t, err)
+	path, hashes := filepath.Join(t.TempDir(), "users"), strings.NewReplacer("HASH OF THE OFFICE'S PASSWORD", fmt.Sprint(auth.HashOf("o")), "HASH OF THE PHONES' PASSWORD", fmt.Sprint(auth.HashOf("p")))
+	const operator = "[[user]]\nname = 'default'\npasswords = []\nrights = ['read', 'write', 'operate']\n"
+	must(t, os.WriteFile(path, []byte(operator+hashes.Replace(string(users))), 0o600))
+	c := labtest.Start(t, lab.Options{Nodes: 3, Direct: true, Flags: []string{"--users-file", path}})
+	settings, err := os.ReadFile(c.ClusterFile)
+	must(t, err)
+	must(t, os.WriteFile(c.ClusterFile, append([]byte("notify_keyspace_events = 'Ex'\n"), settings...), 0o600))
+	for _, n := range c.Nodes() {
+		node := redis.NewClient(&redis.Options{Addr: n.Client, Password: c.Password})
+		defer node.Close()
+		for began := time.Now(); node.ConfigGet(t.Context(), "notify*").Val()["notify-keyspace-events"] == ""; time.Sleep(50 * time.Millisecond) {
+			if time.Since(began) > patience {
+				t.Fatal(n.Name, "has not reread the cluster file")
+			}
+		}
+	}
+	example := program(t, c, c.Nodes(), "go", "run", "../../examples/dispatch/lisbon")
+	example.Env = append(example.Env, "OFFICE_PASSWORD=o", "PHONES_PASSWORD=p")
+	if got := output(t, example); got != lisbonPrints {
 		t.Errorf("the example printed\n%s", got)
 	}
 }
