@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/admin/files"
 	"github.com/tarrow/holdfast/internal/admin/history"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
@@ -217,11 +218,13 @@ func TestAHistoryIsPrunedAndRefusesItsHoles(t *testing.T) {
 	holdfast.fails(t, "has a hole there", "rewind", "--from", dir, "--to", inHole.Format(time.RFC3339Nano), "--out", t.TempDir())
 	must(t, follower.Process.Kill())
 
-	other := labtest.Start(t, lab.Options{Nodes: 1, Groups: 2, Direct: true})
+	other := labtest.Start(t, lab.Options{Nodes: 1, Groups: 2, Direct: true, IDRetention: time.Hour})
 	holdfast.fails(t, "is of another cluster", privileged(other, "backup", "--follow", "--out", dir)...)
 	holdfast.fails(t, "is not a history", privileged(c, "backup", "--follow", "--out", filepath.Dir(dir))...)
 
 	restarted := time.Now()
+	abandoned := history.Dir(dir).CopyPath(1, history.Copy{After: 1 << 20}) + files.PartialSuffix
+	must(t, os.WriteFile(abandoned, nil, 0o600))
 	follower = holdfast.follow(t, c, dir, "--retention", "1s")
 	eventually(t, func() error {
 		copies, _ := os.ReadDir(history.Dir(dir).CopiesPath())
@@ -230,6 +233,10 @@ func TestAHistoryIsPrunedAndRefusesItsHoles(t *testing.T) {
 		}
 		return nil
 	})
+
+	if files.Check(abandoned) == nil {
+		t.Error("the part of a copy that a crash had left is still there")
+	}
 
 	// A follower that wakes after another has pruned its next segment must end, as one does that finds that segment.
 	must(t, follower.Process.Signal(syscall.SIGSTOP))

@@ -29,6 +29,7 @@ type copier struct {
 	finished chan copied
 	pruning  chan pruned // nil unless that is under way
 	prunedAt time.Time
+	tidied   bool
 }
 
 type copied struct {
@@ -48,6 +49,11 @@ func newCopier(f *follower, o Options) *copier {
 
 // tend runs between rounds, when the last segment has been saved.
 func (c *copier) tend(ctx context.Context) error {
+	if !c.tidied { // only now is it clear that no other follower is at work
+		if c.tidied = true; c.dir.RemovePartialCopies(ctx) != nil {
+			c.progress.warn("the unfinished copies in %s could not be deleted", c.dir.CopiesPath())
+		}
+	}
 	for len(c.finished) > 0 {
 		done := <-c.finished
 		switch delete(c.senders, done.group); {

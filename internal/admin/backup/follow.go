@@ -36,6 +36,8 @@ func Follow(ctx context.Context, client *api.Client, config *cluster.Config, o O
 	last, err := lastHeader(dir)
 	if err != nil {
 		return err
+	} else if last.Sequence != 0 && (last.FoundedGroups != config.Groups || last.IDRetention != config.IDRetention) {
+		return history.ErrOtherCluster
 	}
 	f := &follower{
 		client: client, dir: dir, retention: retention, layout: &layout{client: client, config: config}, recorder: history.NewRecorder(last, config),
@@ -47,7 +49,7 @@ func Follow(ctx context.Context, client *api.Client, config *cluster.Config, o O
 		f.restorable = time.UnixMilli(min(last.Point.Began, f.started.UnixMilli()))
 		f.progress.say("going on with the history in %s, which reaches %s", dir, history.FormatTime(last.Point.Began))
 	}
-	if err := f.adopt(ctx, client.Survey(ctx, config)); err != nil {
+	if err := f.adopt(client.Survey(ctx, config)); err != nil {
 		return err
 	}
 	running, stop := context.WithCancel(ctx)
@@ -133,12 +135,16 @@ func offer[T any](to chan T, value T) {
 	}
 }
 
-func (f *follower) adopt(ctx context.Context, survey *api.Survey) error {
+func (f *follower) adopt(survey *api.Survey) error {
 	if err := survey.CheckLevel(level.Newest); err != nil {
 		return err
 	}
-	if survey.Catalog != nil && survey.Catalog.Led && f.recorder.Cluster == 0 {
-		f.recorder.Cluster = cluster.ID(survey.Catalog.Birth)
+	if survey.Catalog != nil && survey.Catalog.Led {
+		id := cluster.ID(survey.Catalog.Birth)
+		if !f.recorder.Cluster.Admits(id) {
+			return history.ErrOtherCluster
+		}
+		f.recorder.Cluster = cmp.Or(f.recorder.Cluster, id)
 	}
 	f.survey, f.leaders = survey, map[int]cluster.Node{}
 	for _, g := range survey.Groups {
@@ -151,14 +157,14 @@ func (f *follower) adopt(ctx context.Context, survey *api.Survey) error {
 			f.recorder.Forget(group)
 		}
 	}
-	return ctx.Err()
+	return nil
 }
 
 // round saves one segment, and waits for the time of the next.
 func (f *follower) round(ctx context.Context) error {
 	select {
 	case survey := <-f.surveys:
-		if err := f.adopt(ctx, survey); err != nil {
+		if err := f.adopt(survey); err != nil {
 			return err
 		}
 	default:
@@ -166,10 +172,9 @@ func (f *follower) round(ctx context.Context) error {
 	began := time.Now()
 	answers, err := f.askLeaders(ctx)
 	if err == nil && len(answers) > 0 {
-		err = f.record(ctx, began, answers)
-	}
-	if err == nil {
-		err = f.copier.tend(ctx)
+		if err = f.record(ctx, began, answers); err == nil {
+			err = f.copier.tend(ctx)
+		}
 	}
 	if time.Since(f.reportedAt) > reportEvery && f.points >= pointsOfAWindow {
 		f.report()

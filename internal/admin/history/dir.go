@@ -182,6 +182,11 @@ func (d Dir) prune(ctx context.Context, first, last uint64, since int64) error {
 	})
 }
 
+// RemovePartialCopies deletes those that a crash has left.
+func (d Dir) RemovePartialCopies(ctx context.Context) error {
+	return removeSome(ctx, d.CopiesPath(), func(name string) bool { return strings.HasSuffix(name, files.PartialSuffix) })
+}
+
 func removeSome(ctx context.Context, dir string, chosen func(name string) bool) error {
 	names, err := files.List(dir)
 	for _, name := range names {

@@ -2,7 +2,7 @@ package history
 
 import (
 	"bytes"
-	"fmt"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -12,6 +12,9 @@ import (
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage/wal"
 )
+
+// ErrOtherCluster keeps the logs of two clusters out of one history.
+var ErrOtherCluster = errors.New("the history is of another cluster; check the cluster file, or use an empty directory")
 
 // Recorder makes segments of the leaders' answers. It has no I/O and no clock.
 type Recorder struct {
@@ -32,7 +35,7 @@ type mark struct {
 // NewRecorder goes on from a history's last header, which is zero if there is none.
 func NewRecorder(last Header, config *cluster.Config) *Recorder {
 	r := &Recorder{Header: last, marks: map[int]mark{}}
-	if last.Tracks == nil || last.IDRetention != config.IDRetention { // a replay knows only one
+	if last.Tracks == nil {
 		r.Tracks = map[int]*Track{}
 	}
 	r.Format, r.FoundedGroups, r.IDRetention = format, config.Groups, config.IDRetention
@@ -70,7 +73,7 @@ func (r *Recorder) Record(asked time.Duration, answers []Answer) (segment []byte
 	for _, a := range answers {
 		t := r.Tracks[a.Group]
 		if t != nil && !t.Birth.Admits(a.Mark.Birth) {
-			return nil, nil, fmt.Errorf("the history is of another cluster, since group %d has another birth; check the cluster file, or use an empty directory", a.Group)
+			return nil, nil, ErrOtherCluster
 		}
 		if t == nil || t.Last != a.Log.Prev || t.Verdict != a.Mark.Verdict {
 			if t != nil {
