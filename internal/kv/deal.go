@@ -426,7 +426,7 @@ func (r *Request) growthOfStep() Growth {
 
 func appendCopies(b []byte, copies ...keyspace.Copy) []byte {
 	for _, c := range copies {
-		b = wire.Append(wire.AppendBytes(wire.AppendBytes(b, c.Key), c.Value), uint64(c.Kind), uint64(c.Deadline), wire.Flags(c.Withheld, c.KeepsDeadline))
+		b = wire.Append(wire.AppendBytes(wire.AppendBytes(b, c.Key), c.Value), uint64(c.Kind), uint64(c.Deadline), wire.Flags(c.Withheld, c.KeepsDeadline, c.WasLive))
 	}
 	return b
 }
@@ -435,7 +435,7 @@ func appendCopies(b []byte, copies ...keyspace.Copy) []byte {
 func readCopies(r *wire.Reader) (copies []keyspace.Copy) {
 	for r.More() {
 		c := keyspace.Copy{Key: r.Bytes(), Value: r.Bytes(), Kind: keyspace.Kind(r.UpTo(uint64(keyspace.KindExpiringHash))), Deadline: int64(r.Uint())}
-		r.Flags(&c.Withheld, &c.KeepsDeadline)
+		r.Flags(&c.Withheld, &c.KeepsDeadline, &c.WasLive)
 		copies = append(copies, c)
 	}
 	return copies

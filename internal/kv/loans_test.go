@@ -355,3 +355,24 @@ func TestStepsOfADealHoldBackReadsOfTheirKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyIsNotToldToHaveExpiredWhileADealMaySeeIt(t *testing.T) {
+	for command, want := range map[string]string{"PERSIST": "set {b}offer", "DEL": "del {b}offer", "INCR": "expired {b}offer", "GET": "expired {b}offer"} {
+		c := newCities(t)
+		c.want("OK", "SET", "{b}offer", "1", "PX", "100")
+		events, _ := cluster.ParseEvents("EA")
+		c.b.machine.SetNotify(events)
+		d, run := c.lend("INCR", "{a}n", ";", command, "{b}offer")
+		c.pass(1000)
+		if c.b.settle(); len(c.b.takeEvents()) > 0 {
+			t.Errorf("%s: there was an event while the key was lent", command)
+		}
+		_, outcome := ReadRun(c.send(run))
+		c.giveBack(d, outcome)
+		c.pass(1000)
+		c.b.settle()
+		if got := c.b.takeEvents(); !slices.Equal(got, []string{want}) {
+			t.Errorf("%s: the events are %q, want %q", command, got, want)
+		}
+	}
+}

@@ -72,7 +72,7 @@ func (x *execution) sweep(batch int) {
 	if o := x.machine.ownership; o != nil {
 		x.Owner = o
 	}
-	x.Promptly = x.machine.notify&cluster.ExpiredEvents != 0
+	x.Promptly, x.LentTo = x.machine.notify&cluster.ExpiredEvents != 0, x.machine.loans.lentTo
 	if x.Sweep(batch, x.reclaim); len(x.Changes) > 0 {
 		x.noteEvents("", nil)
 		x.queueEvents()

@@ -20,6 +20,8 @@ type Copy struct {
 	Deadline int64
 	// Withheld marks a lender's copy that has only the kind. KeepsDeadline marks one that comes back with the deadline that it left with.
 	Withheld, KeepsDeadline bool
+	// WasLive marks one that comes back, and was there when it left.
+	WasLive bool
 }
 
 // isWhole reports whether the record is all that there is of its key, and small. Streams and fields' TTLs depend on their group's clocks.
@@ -38,7 +40,11 @@ func (v *View) Lend(key []byte, wanted func(Kind, []byte) bool) Copy {
 
 // TakeBack writes a copy that has changed. The key may have expired while it was lent.
 func (v *View) TakeBack(c Copy) {
-	switch old := v.Load(c.Key); {
+	old := v.Load(c.Key)
+	if c.WasLive && !old.Live && old.Stored() && !c.KeepsDeadline { // the deal came first, so that is no expiry
+		old.Live, old.Kind = true, KindString
+	}
+	switch {
 	case c.Kind == None, c.KeepsDeadline && !old.Live:
 		v.Remove(old)
 	case c.KeepsDeadline:
@@ -125,7 +131,9 @@ func (v *View) GiveBack(copies []Copy) (changed []Copy) {
 		if last.replaced = true; place >= v.borrowing.planted {
 			r.decode(last.value) // a deletion has none, which leaves the kind None
 			keeps := r.Deadline != 0 && r.Deadline == shifted(c.Deadline, start)
-			changed = append(changed, Copy{Key: c.Key, Value: bytes.Clone(r.Value), Kind: r.Kind, Deadline: shifted(r.Deadline, -start), KeepsDeadline: keeps})
+			changed = append(changed, Copy{
+				Key: c.Key, Value: bytes.Clone(r.Value), Kind: r.Kind, Deadline: shifted(r.Deadline, -start), KeepsDeadline: keeps, WasLive: c.Kind != None,
+			})
 		}
 	}
 	v.borrowing = nil
