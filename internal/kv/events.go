@@ -43,6 +43,8 @@ func nameEvent(command string, args [][]byte, c *keyspace.Change) (name string, 
 		return either(c.Removed, "-", either(c.Deadline != 0, "expire", "persist")), true
 	case "rename", "renamenx":
 		return either(isFirst, "rename_from", "rename_to"), true
+	case "restore":
+		return either(c.Removed, "-", "restore"), true
 	case "copy":
 		return "copy_to", true
 	case "smove":

@@ -20,6 +20,7 @@ var templatesOfGroupsAndFields = []string{
 	"XAUTOCLAIM stream field field amount idbound atmost? JUSTID?", "XINFO STREAM stream FULL? atmost?", "XINFO GROUPS stream", "XINFO CONSUMERS stream field",
 	"XCONSUMERS stream field amount amount",
 	"HSETEX {t}h expiry? FIELDS 2 member value member value", "HGETEX {t}h expiry? FIELDS 1 member", "HGETDEL {t}h FIELDS 2 member member",
+	"DUMP {t}h", "EVAL return(redis.call('restore',KEYS[2],ARGV[1],redis.call('dump',KEYS[1]),'replace')) 2 list map amount", "EVAL return(redis.call('restore',KEYS[2],0,redis.call('dump',KEYS[1]),'replace')) 2 map {t}h", "EVAL return(redis.call('restore',KEYS[2],0,redis.call('dump',KEYS[1]),'replace')) 2 {t}h list",
 	"MSETEX 2 pair pair expiry?", "XACKDEL stream field DELREF? IDS 2 id id", "GEOSEARCH map BYPOLYGON 3 point point point direction?",
 	"HPEXPIRE {t}h milliseconds when? FIELDS 2 member member", "HEXPIREAT {t}h second FIELDS 1 member", "HPERSIST {t}h FIELDS 1 member",
 	"HTTL {t}h FIELDS 1 member", "HDEL {t}h many", "HGETALL {t}h", "HSCAN {t}h amount count?", "HINCRBY {t}h member number",

@@ -82,6 +82,7 @@ var combinedWrites = []string{
 	"HSETEX hash EX 2000000000 FIELDS 2 field value field value", "HSETEX hash FNX KEEPTTL FIELDS 1 field value", "HGETEX hash PERSIST FIELDS 1 field",
 	"HGETEX hash EXAT 8000000000 FIELDS 2 field field", "HGETDEL hash FIELDS 2 field field", "MSETEX 2 string value string value EX seconds",
 	"XACKDEL stream g ACKED IDS 2 200-0 200-1", "GEOSEARCHSTORE zset zset BYPOLYGON 3 0 30 100 30 number 50",
+	"EVAL return(redis.call('restore',KEYS[2],0,redis.call('dump',KEYS[1]),'replace')) 2 zset zset", "EVAL return(redis.call('restore',KEYS[2],0,redis.call('dump',KEYS[1]),'replace')) 2 list list", "EVAL return(redis.call('restore',KEYS[2],0,redis.call('dump',KEYS[1]),'replace')) 2 hash hash",
 }
 
 func (s *keyOwner) laterWrites() []string {

@@ -24,7 +24,7 @@ var layers = []string{
 	"internal/replica/replicatest", "internal/sim",
 	"cmd/holdfast", "internal/cli", "internal/importer", "internal/server", "internal/admin", "internal/gateway", "internal/node", "internal/storage", "internal/heat", "internal/auth",
 	"internal/core", "internal/reads", "internal/admission", "internal/apply", "internal/catalog", "internal/heal", "internal/mover", "internal/loan", "internal/divergence", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer",
-	"internal/kv", "internal/kv/tree", "internal/kv/geo", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link",
+	"internal/kv", "internal/kv/tree", "internal/kv/geo", "internal/kv/rdb", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link",
 	"internal/netmodel", "internal/knownbug", "internal/bubble", "internal/digest", "internal/reload", "internal/rhythm", "internal/logqueue", "internal/watcher", "internal/evict", "internal/invariant", "internal/fifo", "internal/spare", "internal/prefetch", "internal/resp", "internal/wire", "client", "internal/cluster", "internal/requestid", "internal/textfile", "internal/level",
 }
 
