@@ -32,7 +32,8 @@ func init() {
 		SCRIPT LOAD $SOURCE -> QUEUED
 		EVALSHA $NAME 1 n -> QUEUED
 		EXEC -> [$NAME 3]
-		EVAL $SOURCE 2 a b -> CROSSSLOT...
+		EVAL $SOURCE 17 a b c d e f g h i j k l m n o p q -> CROSSSLOT...
+		EVAL return(redis.call('GET','b')) 1 a -> ERR...
 		COMMAND GETKEYS ONCE id EVAL $SOURCE 2 a b c -> [a b]
 		EVAL redis.setresp(3)return{true,false,{double=1.5},{map={a=1}},{set={b=true}}} 0 -> [1 0 1.5 [a 1] [b]]`)
 }
