@@ -30,6 +30,7 @@ type layout struct {
 	flags         []string // more flags for serve
 	largeHashes   bool     // the load also makes hashes that are stored by member
 	features      bool     // the load also uses collections, scripts, blocking commands and messages
+	spans         bool     // the load also has commands that span groups
 	joins         bool     // added nodes join by a seed, and no cluster file lists them
 	heals         bool     // added nodes are spares, which replace a node that is silent for 5 s
 	lastRelease   bool     // the last release founds the cluster

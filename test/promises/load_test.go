@@ -61,6 +61,9 @@ func (c *cluster) keep(o *operation) {
 
 // try makes one attempt at an operation. Several commands go as a transaction.
 func (c *cluster) try(node int, o *operation) attempt {
+	if *splitSpans && o.spans() && len(o.Commands) == 1 && !slices.Contains(o.Commands[0], "EVAL") {
+		return c.trySplit(node, o.Commands[0])
+	}
 	commands := o.Commands
 	if len(commands) > 1 {
 		commands = transaction(commands...)
@@ -94,6 +97,9 @@ func startLoad(ctx context.Context, c *cluster, perSecond int) *load {
 	})
 	if c.features {
 		l.useFeatures()
+	}
+	if c.spans {
+		l.useSpans()
 	}
 	return l
 }
@@ -335,6 +341,10 @@ func (l *load) audit(nodes []int) {
 				final.Commands = []command{{"GETRANGE", o.Key, "0", "-1"}}
 			case depot:
 				final.Commands = readDepot(o.Key)
+			case trio:
+				final.Commands = []command{append(command{"MGET"}, l.spread(o.Key, 3)...)}
+			case bank:
+				final.Commands = []command{append(command{"MGET"}, l.accounts()...)}
 			}
 			finals = append(finals, final)
 		}

@@ -154,7 +154,7 @@ var spoilers = []spoiler{
 }
 
 func TestEachCheckCanFail(t *testing.T) {
-	for _, s := range slices.Concat(spoilers, featureSpoilers) {
+	for _, s := range slices.Concat(spoilers, featureSpoilers, spanSpoilers) {
 		p := newPlant()
 		s.spoil(p)
 		if broken := slices.Sorted(maps.Keys(judge(&p.record).broken)); !slices.Equal(broken, elementsOf(s.check)) {

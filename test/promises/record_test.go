@@ -20,9 +20,12 @@ type record struct {
 	LeaseReads    bool
 	Subscriptions []subscription
 	Restored      restoration
+	RestoredBanks [][]string // the accounts, in each backup that was restored
 
 	// UpgradedAt is zero unless the last release founded the cluster. No node ran that afterwards, and no group was raised before.
 	UpgradedAt time.Duration
+	// FinalizedAt is when such a cluster was seen to be at the new level.
+	FinalizedAt time.Duration
 }
 
 // A world is the state that the faults left things in, from At until the next world.
@@ -68,6 +71,8 @@ const (
 	expiring kind = "expiring" // a key with a deadline
 	depot    kind = "depot"    // collections and a stream in one slot
 	message  kind = "message"  // a channel
+	trio     kind = "trio"     // three strings in different slots
+	bank     kind = "bank"     // accounts in different slots, which all clients contend for
 )
 
 // An operation is one thing that a client wanted done. It has several attempts only under ONCE.
@@ -153,7 +158,7 @@ func (o *operation) givenUpAt() (at time.Duration) {
 
 func (o *operation) String() string {
 	text := fmt.Sprintf("group %d %v", o.Group, o.Commands)
-	for _, a := range o.Attempts {
+	for _, a := range o.Attempts[:min(len(o.Attempts), 20)] { // the audit may make thousands
 		text += fmt.Sprintf(" (%s %.3f-%.3f %.80s)", name(a.Node), a.Start.Seconds(), a.End.Seconds(), a.Reply)
 	}
 	return text
@@ -194,6 +199,8 @@ func judge(r *record) *verdict {
 	checkLedgers(r, v)
 	checkBundles(r, v, 30*time.Second)
 	checkHistories(r.byKey(depot), v, "depots-linearizable", depotModel, 30*time.Second)
+	checkTrios(r, v, 30*time.Second)
+	checkBank(r, v)
 	checkMessages(r, v)
 	checkRestored(r, v)
 	checkExpiry(r, v)

@@ -20,7 +20,7 @@ func checkReplies(r *record, v *verdict) {
 				v.require("error-words", a.word() == "EXECABORT" || a.inDoubt(), "its WATCH had failed: %v", o)
 				continue
 			}
-			v.require("error-words", slices.Contains(allowed, a.word()) || o.lostToRival(a) || o.declined(a), "%v", o)
+			v.require("error-words", slices.Contains(allowed, a.word()) || o.lostToRival(a) || o.declined(a) || r.tooEarlyToSpan(o, a), "%v", o)
 			if a.answered() && a.End != first.end {
 				v.require("same-reply", a.Reply == first.reply, "%v", o)
 			}

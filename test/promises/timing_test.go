@@ -66,6 +66,9 @@ func checkAnswerTime(r *record, v *verdict) {
 			}
 			replied := a.word() != "LOST" && a.word() != "UNSENT"
 			v.measure("answer", a.End-a.Start-o.Blocks)
+			if o.spans() {
+				v.measure("answer across slots", a.End-a.Start)
+			}
 			v.requireUnlessStarved(r, "answer-in-3s", replied && a.End <= due, a.Start, a.End, max(a.End-due, 50*time.Millisecond), o)
 		}
 	}
@@ -261,7 +264,7 @@ func checkMajorities(r *record, v *verdict) {
 // checkCommits is given the reigns of each group.
 func checkCommits(r *record, v *verdict, reigns [][]reign) {
 	for _, o := range r.Operations {
-		if !o.Write {
+		if !o.Write || o.spans() { // promise 5 excepts keys that are lent
 			continue
 		}
 		for _, a := range o.Attempts {
