@@ -20,7 +20,7 @@ sleep 2
 "$lab" backup --follow --out "$scratch/history" --cluster "$file" --password-file "$(dirname "$file")/password" >"$scratch/said" 2>&1 &
 follower=$!
 until grep -qs 'history reaches' "$scratch/said"; do kill -0 $run && sleep 0.1; done
-node=$(sed -nE "s/^ *http = ['\"](.*)['\"]/\1/p" "$file" | head -n 1)
+node=$(sed -nE "s/^ *http = ['\"](.*)['\"]/\1/p" "$file" | tail -n 1) # scenarios most often strike the first
 while age=$(curl -sf -m 2 "http://$node/metrics" | sed -n 's/^holdfast_history_age_seconds //p'); do
   echo "$age" >>"$scratch/ages"
   sleep 0.3

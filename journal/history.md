@@ -81,6 +81,12 @@ and made its first copies meanwhile. The two kinds of run took turns.
 The headline holds, but is probably about 12 ms worse. We do not know how much of that comes from the follower taking the nodes'
 processors, and how much from the nodes' own burst of work each second. The history took 305 MiB in each run, or about 0.9 TB a day.
 
+Smaller runs, of six nodes at 3,000 requests a second, gave the same age through gray links. Through a silent leader or a dark zone it first reached 5.8 s: the follower waited
+2 s for the leader, and only then 1.5 s for a survey. The survey now begins after 450 ms, and the worst ages were 3.9, 3.7 and 3.7 s.
+
+Loading a copy and writing it out again runs at about 150 MB/s, most of it in the kernel. Blocks of 32 KiB in the scratch store gave 220 to 240 MB/s, but took no less processor
+time, and would slow the replay's reads. We left it.
+
 ## Tests
 
 - `TestHistoriesRewindAmongFaults` follows a simulated cluster through all the faults, with moves and crashes of the follower. It uses the
@@ -88,12 +94,13 @@ processors, and how much from the nodes' own burst of work each second. The hist
 - `TestARewindHoldsNoHalfOfACommandWhateverTheClocks` gives each group wrong clocks of its own. At first the clocks only jumped, and the
   test missed the removal of the rule in eight cases of nine: a jump only widens a group's bounds.
 - Four drills run on real processes. Twenty mutants are caught.
-- A second model, as tester, made 100 rewinds among kills, moves, wipes and an upgrade, and damaged 75 files. It found the two bugs above.
+- A second model, as tester, made 100 rewinds among kills, moves, wipes and an upgrade, and damaged 75 files. It found the two bugs above. Reading the code found [H852](bugs/H852-another-clusters-log-joins-a-history.md).
 
 ## Open
 
 - It has not run at 2 TB, on 600 nodes, against Amazon's own service, or with a lossy link to the follower.
 - While one group is down no later moment can be had, even for the others. A rewind across hours of that keeps all their causes in memory.
+- `restore-tags` is not atomic for a city, and keeps the names of its keys in memory.
 - The follower does not notice a file that is damaged after it was saved.
 - A leader holds the log for one follower. With two histories, the one that is away loses its hold.
 - There is no warm standby, and no feed of changes.

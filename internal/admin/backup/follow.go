@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admin/api"
@@ -25,6 +26,8 @@ const (
 	roundEvery = time.Second
 	// roundBytes bounds the entries of one round, which matters only to a follower that is catching up.
 	roundBytes = 256 << 20
+	// lateAnswer is when the search for a silent leader's heir begins. One has been elected by then, and the search ends as the wait does.
+	lateAnswer = 450 * time.Millisecond
 	// reportEvery is how often the follower says how it is doing, or repeats a warning.
 	reportEvery = time.Minute
 )
@@ -40,7 +43,7 @@ func Follow(ctx context.Context, client *api.Client, config *cluster.Config, o O
 		return history.ErrOtherCluster
 	}
 	f := &follower{
-		client: client, dir: dir, retention: retention, layout: &layout{client: client, config: config}, recorder: history.NewRecorder(last, config),
+		client: client, dir: dir, retention: retention, recorder: history.NewRecorder(last, config),
 		progress: &progress{out: o.Progress, warnings: o.Warnings}, started: time.Now(), warned: map[string]time.Time{},
 		surveys: make(chan *api.Survey, 1), surveyWanted: make(chan struct{}, 1),
 	}
@@ -55,7 +58,9 @@ func Follow(ctx context.Context, client *api.Client, config *cluster.Config, o O
 	running, stop := context.WithCancel(ctx)
 	defer f.helpers.Wait()
 	defer stop()
-	f.helpers.Go(func() { f.keepSurveying(running, config) })
+	f.known.Store(config)
+	f.helpers.Go(func() { f.keepSurveying(running) })
+	f.helpers.Go(func() { f.keepDiscovering(running) })
 	for err == nil {
 		err = f.round(running)
 	}
@@ -82,12 +87,12 @@ func lastHeader(dir history.Dir) (history.Header, error) {
 	return last, files.MakeDir(dir.CopiesPath())
 }
 
-// follower is one run of a continuous backup. Its helpers only survey, copy and prune, and share nothing with it but channels.
+// follower is one run of a continuous backup. Its helpers only survey, copy and prune, and share nothing with it but channels and known.
 type follower struct {
 	client    *api.Client
 	dir       history.Dir
 	retention time.Duration
-	layout    *layout
+	known     atomic.Pointer[cluster.Config]
 	recorder  *history.Recorder
 	progress  *progress
 	copier    *copier
@@ -107,17 +112,23 @@ type follower struct {
 	warned     map[string]time.Time
 }
 
-// keepSurveying looks for the leaders whenever one is missed, and for new groups in any case.
-func (f *follower) keepSurveying(ctx context.Context, known *cluster.Config) {
-	for ctx.Err() == nil {
+// keepSurveying looks for the leaders whenever one is late or missed.
+func (f *follower) keepSurveying(ctx context.Context) {
+	for {
 		select {
 		case <-ctx.Done():
+			return
 		case <-f.surveyWanted:
-			offer(f.surveys, f.client.Survey(ctx, known))
-		case <-time.After(roundEvery):
+			offer(f.surveys, f.client.Survey(ctx, f.known.Load()))
 		}
-		groups := known.GroupsThatAre(cluster.GroupOpen)
-		if known = f.layout.current(ctx); !slices.Equal(groups, known.GroupsThatAre(cluster.GroupOpen)) {
+	}
+}
+
+// keepDiscovering looks for new nodes and groups. A silent node can hold that up, so no survey waits for it.
+func (f *follower) keepDiscovering(ctx context.Context) {
+	for l := (&layout{client: f.client, config: f.known.Load()}); sleep(ctx, roundEvery) == nil; {
+		config := l.current(ctx)
+		if !slices.Equal(config.GroupsThatAre(cluster.GroupOpen), f.known.Swap(config).GroupsThatAre(cluster.GroupOpen)) {
 			offer(f.surveyWanted, struct{}{})
 		}
 	}
@@ -285,7 +296,9 @@ func (f *follower) ask(ctx context.Context, leader cluster.Node, request history
 	defer cancel(nil)
 	watchdog := time.AfterFunc(patience, func() { cancel(fmt.Errorf("it sent nothing for %s", patience)) })
 	defer watchdog.Stop()
+	late := time.AfterFunc(lateAnswer, func() { offer(f.surveyWanted, struct{}{}) })
 	stream, err := f.client.ReadLogs(ctx, leader, request)
+	late.Stop()
 	if api.RefusedWith(err, http.StatusNotFound) || api.RefusedWith(err, http.StatusMethodNotAllowed) {
 		return nil, errors.New("its release cannot be followed; upgrade it")
 	} else if err != nil {
