@@ -6,6 +6,7 @@ On one machine the worst write p99 fell to about a third of 0.4.0's, and a reque
 | Work | Page | What is left |
 | --- | --- | --- |
 | A trace of the whole load, and copies on busy hosts | [whole-load](whole-load.md) | The median is 20 ms, against a mark of 8. Cost still follows turns, and a quiet group costs what it did. |
+| Copies, gaps and catching up on busy hosts | [busy-hosts](busy-hosts.md) | It traced the returning zone, below. Collections now set the tail, and the gray row and the return still miss 50 ms. |
 | Paced background work, huge pages and ballast | [heap](heap.md) | Scrubs, snapshots, backups and moves keep their own pacers. The ballast that ships was not timed alone. |
 | The gateway's common path | [short-path](short-path.md), [other-interfaces](other-interfaces.md) | It gained a third of what the spike had. Pipelines, `MULTI` and large values are [no slower than 0.4.0](work-in-the-gap.md#the-other-interfaces). |
 | Request IDs in pages, trees and scripts | [id-pages](id-pages.md), [script-effects](script-effects.md) | Only the mark of GEO is met. |

@@ -64,10 +64,11 @@ func TestOnlyALoopThatWorksAndWakesLateLeavesLongGaps(t *testing.T) {
 		gap                  time.Duration
 	}{
 		{0.6, 20 * ms, 90 * us, false, ms},
-		{0.6, 20 * ms, 175 * us, false, 2400 * us},
-		{0.6, 20 * ms, 500 * us, false, 4 * ms},
+		{0.6, 20 * ms, 150 * us, false, 3200 * us},
+		{0.8, 40 * ms, 500 * us, false, 8 * ms},
 		{0.6, 8 * ms, 500 * us, false, 2 * ms},
-		{0.25, 20 * ms, 500 * us, false, 2 * ms},
+		{0.6, 9 * ms, 500 * us, false, 3 * ms},
+		{0.25, 20 * ms, 500 * us, false, 3 * ms},
 		{0.6, 20 * ms, 200 * us, true, ms + 200*us},
 	} {
 		if got := gapAfterASecond(test.load, test.roundTrip, test.oversleep, test.unfinished); (got - test.gap).Abs() > test.gap/10 {

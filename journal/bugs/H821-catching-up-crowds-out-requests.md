@@ -1,0 +1,13 @@
+# H821. A returning zone makes requests wait for seconds
+
+**State:** partly fixed.
+
+**How it showed.** In `full-rate-return`, the worst write p99 was 509 to 1,638 ms, and the p99 of all writes was over 100 ms for three seconds.
+
+**Cause.** The window of a follower that catches up grows until its appends wait 60 ms. It sees the line and the disk, but not the processors that the entries take once they are acknowledged. Requests queued for those, and their clients ran out of connections.
+
+**Fix.** While the hosts are short of processors, followers that no commit waits for get [half as much again as clients write](../busy-hosts.md#a-returning-zone). Catching up then takes up to twice as long as the absence.
+
+**Left.** The first second, in which the nodes replay their own logs, and their clients all connect at once.
+
+**Test.** `TestCatchingUpOnBusyHostsIsPacedByTheWrites` in `internal/sim`. No test shows what is left.
