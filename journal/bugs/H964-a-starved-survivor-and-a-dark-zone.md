@@ -24,4 +24,4 @@ also moved on to another node, which is why spare connections did not help. Pati
 
 **Left to try.** Once a group has answered nothing for a whole deadline, refuse its new requests at once, but for a few that probe it. That must not feed a storm of retries, which is why refusals are now slow and rationed. It was not built.
 
-**Test.** None.
+**Test.** `TestStoppedGroupsLeaveConnectionsForTheOthers` in `internal/lab/scenario` is marked. It only pauses a majority of half the groups, so no starvation is needed.

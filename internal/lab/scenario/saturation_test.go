@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
@@ -64,4 +65,23 @@ pass: {surge-goodput: 0, leader-changes: -1}
 		symptom = fmt.Errorf("the goodput in a surge was %.0f%% of the capacity", 100*surge.Goodput)
 	}
 	knownbug.Allow(t, "X42", knownbug.UpTo(0.95, 1-surge.Goodput, symptom))
+}
+
+// The even groups lose their majority, and the odd ones have no node in common with them.
+func TestStoppedGroupsLeaveConnectionsForTheOthers(t *testing.T) {
+	labtest.FullOnly(t)
+	load := passes(t, find(t, "fleet", `
+cluster: {nodes: 10, groups: 10}
+workload: {clients: 150}
+pace: {rate: 600, duration: 6s}
+faults: [{at: 1s, for: 4s, kind: pause, nodes: [n1, n2, n3]}]
+pass: {may-fail: true, leader-changes: -1, headline: 0s, freeze: 0s}
+`), Run).Load
+	var symptom error
+	for id, group := range load.Groups {
+		if wait := time.Duration(group.Faulted.P50); id%2 == 1 && wait > 200*time.Millisecond {
+			symptom = fmt.Errorf("group %d had all its voters, and its median request took %v", id, wait)
+		}
+	}
+	knownbug.Allow(t, "H964", symptom)
 }
