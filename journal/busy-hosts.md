@@ -33,7 +33,7 @@ On 32 cores, links with their copies cut fell from 21% of a healthy run's, on a 
 
 - **The kernel's time of arrival was not used.** It would change what every timer of resends means, also for the last release's nodes, and it sees neither the sender's turn nor a relay's. The length of a turn bounds the same wait, on any system.
 - **The price is on narrow lines.** In the links' model, at 30 Mbit/s with 30% loss and hosts that wait 2 ms for a core, the write p99 rose from 145 to 191 ms. At 50 Mbit/s it fell from 115 to 94. Hosts whose turns are short lose nothing.
-- **More copies for slower hosts were a wrong guess.** They added a third to the packets in the model, gained nothing on wide lines, and cost 30% on narrow ones. Doubling each packet's worth gave 84 ms on 32 cores, against 130, which is within the noise.
+- **More copies for slower hosts were a wrong guess.** They added a third to the packets in the model, gained nothing on wide lines, and cost 10 to 30% on narrow ones. Doubling each packet's worth gave 84 ms on 32 cores, against 130, which is within the noise.
 
 **Relays go first.** A turn now passes on what it relays before it does anything else. That saves a relayed packet one turn, or about 1.5 ms at the whole load. On the small rig, with copies that are never cut, the slowest writes' time
 between hosts fell from 84 to 30 ms, in one pair of runs. It was not timed alone on 32 cores.
@@ -80,17 +80,17 @@ So the peak of a starved machine may be about 5% lower. It was not measured on 3
 
 ## A returning zone
 
-Nine tenths of the slowest writes' time was spent in their clients, for want of a connection. The cause was processors: five nodes took ten seconds' entries as fast as their windows could grow. That is [H821](bugs/H821-catching-up-crowds-out-requests.md).
+Nine tenths of the slowest writes' time was spent in their clients, mostly for want of a connection. The cause was processors: five nodes took ten seconds' entries as fast as their windows could grow. That is [H821](bugs/H821-catching-up-crowds-out-requests.md).
 
 | Variant | Worst write p99 | The p99 of all writes was over 100 ms for |
 | --- | --- | --- |
 | None | 1,638 | 3 s |
 | **On starved hosts, spare followers get 1.5 times what clients write** | 302, 209 | 1.5 s |
 | And the longer gaps | 145 | 1 s |
-| And a machine applies old entries as a chore | 953 | 2.5 s |
+| And a machine applies old entries as a chore | 953 | 3 s |
 | And only the replay of its own log is a chore; with the longer gaps | 466; 592 | 2.5 s; 3 s |
 
-The rate follows the writes to *all* of that node's groups. By those of the groups that are still behind, it would fall as each one finished, and the last would take many times the absence.
+The run with 302 lacked a floor of 64 KiB on the window, which was added for light loads. The rate follows the writes to *all* of that node's groups. By those of the groups that are still behind, it would fall as each one finished, and the last would take many times the absence.
 
 **Pacing the replay was a wrong guess.** It was worse in three runs of three. We suppose that a node which is still applying must pass all its clients' reads to the leaders, which costs more than the replay does.
 
@@ -119,7 +119,7 @@ At 300 ms, 307 of the slowest writes' 363 ms were spent waiting for a leader, so
 
 ## What is left
 
-- **Collections.** A node marks for 1% of the time, and for 29 to 41% of the slowest writes' time in three of the last quiet runs. Its loop is then mostly off its thread. Flushes come next.
+- **Collections.** A node marks for 1% of the time, and for 7 to 41% of the slowest writes' time in seven traced runs, over 27% in four. Flushes take 6 to 35%, against a usual 7%.
 - **A machine's first run is its worst,** here 260 and 704 ms, and the host withholds most then. We take it that the host has yet to supply the guest's memory. In the traced one, the slowest writes fell in the first three seconds.
 - **The median is still turns:** 11 to 14 ms of work and 4 to 7 of gaps, where a write crosses a relay. The floor is 3.5 ms.
 - **A cut's first 100 to 300 ms** add up to 10 ms to a run's worst p99.
