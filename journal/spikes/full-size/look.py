@@ -1,12 +1,12 @@
-"""look.py NAME [FROM-TO[:only|but=G,G] ...]: the senders' figures, added up. Without spans, one line for each window."""
+"""look.py NAME [FROM-TO[:only|but=G,G] ...]: the senders' figures, added up. Without spans, one line for each window. $WITHOUT names senders to leave out."""
 import sys, json, tarfile, glob, pickle, os, collections
 import numpy as np
 def hist(h):
     a=np.zeros(601,np.int64); b=h['buckets'] or []; a[:len(b)]=b; a[600]=h['failed']; return a
 def load(name):
-    p=f'{name}.pk'
+    without=os.environ.get('WITHOUT',''); p=f'{name}{without}.pk'
     if os.path.exists(p): return pickle.load(open(p,'rb'))
-    files={f.split('/')[-2]:f for f in sorted(glob.glob(f'results/*/*/{name}.txz'))}
+    files={f.split('/')[-2]:f for f in sorted(glob.glob(f'results/*/*/{name}.txz')) if f.split('/')[-2] not in without.split(',')}
     W=None; err=collections.Counter(); late=0; verdicts=[]; own=[]
     for f in files.values():
         t=tarfile.open(f); j=json.load(t.extractfile(name+'/tally.json'))
