@@ -33,7 +33,7 @@ if __name__ == '__main__':
         for n in N.values():
             led = [t for t, e in logged(n) if e['msg'] == 'leader elected' and e['leader'] == e['node'] and t < n['ev'].get('first-kill', 0)]
             if led: n['ev']['first-led'] = led[0]
-        phase('first start, led', 'first-start', 'first-led', True); phase('first start, ready', 'first-start', 'first-ready', True)
+        phase('first start, led', 'first-start', 'first-led', True, {k: n for k, n in N.items() if k % 5 == 0}); phase('first start, ready', 'first-start', 'first-ready', True)
         phase('build', 'data-begun', 'data-build'); phase('rebuild', 'wiped-start', 'wiped-ready'); phase('zone', 'zone-start', 'zone-ready')
         phase('roll, one node', 'roll-turn', 'roll-ready')
         for k, n in N.items(): n['ev']['roll-began'] = N[k // 5 * 5 + 4]['ev'].get('roll-turn', 0)
