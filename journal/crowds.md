@@ -17,6 +17,7 @@ Only clusters of over 16 nodes can behave differently, and mostly those of over 
   Such a node already took the word of the catalog's voters for a silent group. A node that lost its disk still asks every leader.
 - A leader tells 16 nodes of a death, and goes on only once somebody in that zone has been heard. At each repeat it tries the next 16. The news of a return goes only to nodes that answer.
 - Before the catalog's birth, founders ask its voters only for the cluster's ID. Those questions, and the census's, are spaced so that one node handles about 270 a second.
+  The pauses grow to that with a node's age. With the full pause from the start, a thousand simulated nodes that started at once took 7.6 s to form, against 1.5 before and 2.6 now. The table below is from before that correction.
 - A node that waits for 16 others beyond its neighbours doubles the pauses between its hellos to them, and so sends ten in place of thirty.
 
 | In the simulator, one run each | Before | After | Which change |
@@ -33,6 +34,8 @@ Only clusters of over 16 nodes can behave differently, and mostly those of over 
 | A leader's packets in that round's worst second | 4,427 | 4,169; 2,918 | The first three; with the fourth |
 
 The first three changes were measured together, and the other rows are without the fourth. The last column comes from the kinds of message that were counted.
+
+[On 480 machines](full-size.md) the first start then took 3.5 s, and a zone's return failed no request. Their leaders also had a second core, so that is not these changes' gain alone.
 
 ## What is left
 

@@ -14,6 +14,83 @@ The simulator counts packets, but gives no node a limit on its processor. A rehe
 
 ## What ran
 
+The second run is first on this page, and [the first run](#the-first-run) follows it.
+
+2027-01-10, for 342 core-hours. **We asked for 619 machines and were again refused more than 500, so 480 nodes in 96 groups held the 2 TB,** 21.8 GB each. The build was `77fa1748`, with the change that lets a crowd's pauses grow with its age.
+Each group's first leader had two to eight cores, and 304 followers had one: 714 in all. Eighteen senders of six cores each played only its own zone, with 20,040 connections in all and 24 spare. The rest was as in the first run.
+0.4.0 was not run again, so its figures from the first run are the comparison. **The layout changed along with the build, so a gain between the runs is not the code's alone.** Each row is one run.
+
+**The hosts withheld 7 to 10% of the nodes' time, and up to 64% of one node's and 62% of a sender's. The 50 ms was missed, and at that share could hardly be judged.** Every sender's every verdict was `ok`.
+
+**A flaw: every load had the same seeds, so later ones read the first one's cold keys again.** In the first 70 s, and in the silent leaders' row, 19,000 reads a second were cold. Under loss and from 285,000 to 570,000 a second only 600 to 1,500 were, and with a zone dark about 4,500.
+
+## Where the time goes
+
+Shares are of all the cores of the machines concerned, up to the 90%. *Node* is Holdfast's process with its system calls, and *network* is the tunnel, the rest of the kernel, and our probes.
+
+| Phase | Limit, and how it was counted | Half | 90% | Last | Node | Network | Disk wait | Withheld | Idle, and waiting for what | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Build the data | 44 s: 21.8 GB at the first run's best disk's 497 MB/s | 71 s | 90 s | 152 s | 62% | 0% | 4% | 4% | 30%: a restore uses little over one core | Slower machines: the last lost 36% of its time |
+| First start, with no data, until each group has a leader | 1.4 s: a node first listens for a second | 3.3 s | 3.5 s | 3.5 s | 3% | 4% | 0% | 4% | 89%: for the catalog's birth, and the next question to it | No tail. All nodes were ready at 4.1 s |
+| Rebuild three wiped nodes under load | 325 s: 21.8 GB at the default 64 MiB/s | 382 s | 432 s | 432 s | 32% | 40% | 0% | 10% | 18%: for the leader's rate | Smaller machines: a receiver of one core was 80% busy. The one of two took 348 s |
+| A zone of 160 nodes returns after a minute, until ready | 1.2 s: the quickest of them | 2.4 s | 4.3 s | 6.8 s | 51% | 17% | 1% | 7% | 24%: for the catalog and the next probe | Smaller machines: the last four had one core, and no idle time |
+| Restart a node of each group under load, until ready | 1.2 s | 3.4 s | 4.0 s | 5.0 s | 23% | 15% | 1% | 8% | 53%: not traced; it includes the stop | Slower machines, with 11 to 24% withheld. Five such rounds, 8 s apart, took 37 s |
+| Serve 190,000 a second | 5 ms a write: two round trips and a sync. 7 ms if it is forwarded, as 68% were | typical: 11 ms | | slowest 1%: 76 ms | 18% | 20% | 2% | 10% | 50%: for requests. Leaders of two cores were 42% busy | Slower machines: eight of the ten slowest groups had a member that lost over a quarter of its time |
+
+The last row leaves out one sender, which lost 62% of its time. The nodes timed the mean write at 8.1 ms and the mean sync at 0.67 ms.
+Groups whose leader lost under 5% had a median p99 of 50 ms, and those whose leader lost over 20% had 79.
+
+### Requests
+
+Times are in ms, over all senders unless the row says otherwise. A *pair* is a group and a zone of clients. Three groups were rebuilding until the row of 570,000, and the first five rows leave them out.
+
+| Condition | A second | Write p50; p99 | Median pair's p99 | Worst pair's p99 | Failed | The first run: write p99; failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| Healthy, 30 s | 190,000 | 11; 1,017 | 76 | failed | 0.13% | 2,079; 0.5%. 0.4.0: 785; 0.06% |
+| The same, without the starved sender | 179,000 | 11; 76 | 45 | 352 | 0 | |
+| A backup's cut and the 25 s after it, without that sender, which failed 18% of its own | 179,000 | 9; 46 | 39 | 309 | 0 | |
+| 30% loss between a and b, and a cut from c, 40 s | 190,000 | 11; 88 | 51 | 689 | 0 | 1,109; 0.06%. 0.4.0: 1,159; 0.2% |
+| Healthy again, 20 s | 190,000 | 9; 43 | 39 | 531 | 0 | |
+| The three rebuilding groups, without that sender | 179,000 | 13; 71 | 76 | 219 | 0 | 112; 0 |
+| Four busy leaders' machines fall silent; their groups, over 15 s | 190,000 | 11; 344 | 323 | 555 | 0 | 316; 0 |
+| Healthy | 285,000 | 12; 172 | 130 | 1,086 | 0 | |
+| | 380,000 | 13; 105 | 77 | 531 | 0 | |
+| | 570,000 | 19; 303 | 81 | 2,696 | 0.006% | |
+| | 760,000 | 31; failed | 352 | failed | **2.9%** | |
+| The 10 s before a zone is lost | 127,000 | 10; 296 | 172 | 646 | 0 | |
+| It is lost, and its clients with it, 15 s | 127,000 | 11; 233 | 172 | 592 | 0 | 330; 0 |
+| It stays dark, 35 s | 127,000 | 10; 114 | 54 | **4,343** | 161 in all | 271; 64, without its worst group |
+| It returns, 15 s | 127,000 | 9; 69 | 48 | 893 | 0 | 3,897; 0.7% |
+| A rolling restart: the four rounds of followers | 190,000 | 10; 109 | 92 | 498 | 0 | failed; 9%, for an upgrade |
+| The round of leaders | 190,000 | 13; 689 | 352 | **3,573** | 53 in all | |
+| Healthy, with leaders of one core | 100,000 | 9; 76 | 50 | 437 | 0 | |
+| | 50,000 | 7; 54 | 25 | 837 | 0 | |
+
+- **A zone's return no longer stalls anyone.** Its p99 was lower than while the zone was dark. The links were healed about ten seconds before the nodes started, and neither moment shows.
+- **The rate stops between 570,000 and 760,000,** three to four times the brief's. Nearly every failed attempt found no free connection at its sender, since the lab's clients do not pipeline. The nodes were half idle, and no leader changed.
+- **A dark zone still leaves no replica to spare.** The two bad groups each had a survivor that lost over 60% of its time, and had four elections between them. The other 94 failed nothing, with a p99 of 77 ms. So [H964's](bugs/H964-a-starved-survivor-and-a-dark-zone.md) spread did not recur here.
+- **The round of leaders was our mistake as much as the product's.** All seven voters of the catalog were first leaders, so our script stopped them together, and handed nearly every group to a node of one core. Group 0, whose leader was one of them, was the worst. We did not separate the two.
+- **The cut paused 96 leaders within 18 ms, at its first try,** and is not visible in the requests. We copied at 4 MiB/s for 20 s, and left the views in place for ten minutes.
+  A node that held one had at most 77 MB of disk unaccounted for, which is less than those that had restarted and held none. But the writes never touched the restored tables, so an aged tree would pin more.
+- **Nodes called themselves sick 448 times** in 14 minutes. Each then tells its whole zone.
+
+### The cost of a request
+
+| Requests a second | 0 | 50,000 | 100,000 | 190,000 | 190,000, with loss and the cut | 380,000 | 570,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Cores in the nodes | 11 | 71 | 94 | 124 | 132 | 150 | 165 |
+| Cores in all | 29 | 159 | 220 | 269 | 293 | 326 | 352 |
+| Packets between nodes, thousands a second | 50 | 454 | 652 | 1,032 | 2,449 | 1,422 | 1,484 |
+| Syncs, thousands a second | | 46 | 71 | 109 | 109 | 174 | 184 |
+
+The idle cores are of empty nodes. With data, and just after their start, while the scrub was at work, they took 20, against the first run's 37. The scrub then averaged 1 MiB/s, against 8.
+From 190,000 on the figures include the rebuilds, with about 130,000 packets a second. A request costs the nodes 650 µs at 190,000, and each further one about 110.
+**It takes no fewer packets than before:** about 4.7, which falls to 2.6 only at three times the load.
+
+# The first run
+
+## What ran first
+
 2027-01-10, for 451 core-hours. **We were refused more than 500 machines, so 490 nodes in 98 groups held the 2 TB:** two billion values of 1,000 random bytes, 21.7 GB on each node and 10.6 TB in all.
 Each node had a virtual AMD EPYC machine with 4 GiB a core: 320 of one core, 145 of two, 20 of four and 5 of eight, by the load of its group. Three zones were 2 ms apart, with an MTU of 1,500.
 The network is a tunnel that runs on each machine's own cores, in one thread. Ten machines of eight cores sent the lab's load from 20,040 connections, a tenth of it checked reads of cold keys.
@@ -23,7 +100,7 @@ The nodes ran 0.4.0 (`616b89ec`), and were upgraded in place to `5eefecbe`, call
 **The hosts withheld 12 to 17% of the nodes' time, and up to 59% of a sender's. So the 50 ms could not be judged, and was missed as measured.** No answer was wrong.
 One sender was too starved to send its share or, in four runs, to finish its check, and its requests are left out. That is why rates are below those offered.
 
-## Where the time goes
+## Where its time went
 
 Shares are of all the cores of the machines concerned, up to the 90%. *Node* is Holdfast's process with its system calls, and *network* is the tunnel and the rest of the kernel.
 
@@ -47,7 +124,7 @@ A profile of 19 machines under that load divides their busy time:
 
 The nodes themselves timed the mean write at 12.6 ms and the mean sync at 0.95 ms, so about 9 ms of a typical write passed outside them. A leader's threads waited for a core 1.07 s in every second.
 
-## Requests
+## Its requests
 
 Times are in ms. A *pair* is a group and a zone of clients. *Calm* senders lost under a tenth of their time in that span, and there were two to seven of them.
 
@@ -75,7 +152,7 @@ Cold reads took 24 ms, and 161 at p99, in the second row. The first run under lo
 - **The zone's return stalled groups that had been serving,** for 2 to 5 s. The survivors were only 53% busy. The tunnels of 55,000 pairs of machines came back at that moment, and the returning nodes were probed, so each asked every group. We could not tell the two apart.
 - **Leaders changed 11 times in under four minutes of load with no fault but loss and the cut,** six of them for a silence of 400 ms.
 
-## The cost of a request
+## Its cost of a request
 
 | Requests a second | 0 | 36,000 | 87,000 | 166,000 | 166,000, with loss and the cut |
 | --- | --- | --- | --- | --- | --- |
@@ -87,7 +164,7 @@ Cold reads took 24 ms, and 161 at p99, in the second row. The first run under lo
 The second and third columns include about 7 cores for the rebuilds. A request costs the nodes 820 µs on average, but each further one under 400. It takes 4.2 packets between nodes and half a sync.
 The median group gets 1,400 requests a second, so **nearly every turn, packet and sync carries one request.** [Fifteen nodes](#fifteen-machines) need 120 µs for the same request. Spreading this load over hundreds of nodes wastes most of their work, and the cure is fewer nodes, or turns that carry more.
 
-Every node also read 8 MiB/s throughout, for the digest that follows a start. The largest node of one core held 1.2 GB.
+Every node also read 8 MiB/s throughout, which we took for a digest. It was [mostly the scrub](crowds.md#idle-nodes). The largest node of one core held 1.2 GB.
 
 ## The first start
 
@@ -106,7 +183,7 @@ Now a node whose own replica has no leader asks once a minute, and any other res
 | With the change | 31; 31; 38 s | none at 40 s, when the run ended | 250 to 410 |
 
 **The long tail is gone, but the start still takes twenty times the limit.** The catalog's seven voters were as full as before, at about 2,000 packets a second with 30% of their time withheld.
-Each shakes hands with every node, and then gets a question of the census from each of them every second. Spacing those by the cluster's size is the next step. It was not taken, since we could not have measured it again.
+Each shakes hands with every node, and then gets a question of the census from each of them every second. Spacing those by the cluster's size is the next step. It was [taken later](crowds.md).
 
 ## What went wrong
 
@@ -139,3 +216,4 @@ Each shakes hands with every node, and then gets a question of the census from e
 ## What stands in the way
 
 Machines whose cores are their own, and a network that does not run in one thread. On these, the withheld time decides the tail at any load, as the runs at 36,000 and 50,000 a second show.
+In the second run, too, a quarter of the load had no better a worst pair than the whole.
