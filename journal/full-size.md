@@ -42,17 +42,17 @@ Groups whose leader lost under 5% had a median p99 of 50 ms, and those whose lea
 
 ### Requests
 
-Times are in ms, over all senders unless the row says otherwise. A *pair* is a group and a zone of clients. Three groups were rebuilding until the row of 570,000, and the first five rows leave them out.
+Times are in ms, over all senders unless the row says otherwise. A *pair* is a group and a zone of clients. Three groups were rebuilding until the row of 760,000, and the first five rows leave them out.
 
 | Condition | A second | Write p50; p99 | Median pair's p99 | Worst pair's p99 | Failed | The first run: write p99; failed |
 | --- | --- | --- | --- | --- | --- | --- |
 | Healthy, 30 s | 190,000 | 11; 1,017 | 76 | failed | 0.13% | 2,079; 0.5%. 0.4.0: 785; 0.06% |
 | The same, without the starved sender | 179,000 | 11; 76 | 45 | 352 | 0 | |
-| A backup's cut and the 25 s after it, without that sender, which failed 18% of its own | 179,000 | 9; 46 | 39 | 309 | 0 | |
+| A backup's cut and the 25 s after it, without that sender, which failed 19% of its own | 179,000 | 9; 46 | 39 | 309 | 0 | |
 | 30% loss between a and b, and a cut from c, 40 s | 190,000 | 11; 88 | 51 | 689 | 0 | 1,109; 0.06%. 0.4.0: 1,159; 0.2% |
 | Healthy again, 20 s | 190,000 | 9; 43 | 39 | 531 | 0 | |
 | The three rebuilding groups, without that sender | 179,000 | 13; 71 | 76 | 219 | 0 | 112; 0 |
-| Four busy leaders' machines fall silent; their groups, over 15 s | 190,000 | 11; 344 | 323 | 555 | 0 | 316; 0 |
+| Four busy groups each lose a machine to silence, three of them their leader's; their groups, over 15 s | 190,000 | 11; 344 | 323 | 555 | 0 | 316; 0 |
 | Healthy | 285,000 | 12; 172 | 130 | 1,086 | 0 | |
 | | 380,000 | 13; 105 | 77 | 531 | 0 | |
 | | 570,000 | 19; 303 | 81 | 2,696 | 0.006% | |
@@ -66,7 +66,7 @@ Times are in ms, over all senders unless the row says otherwise. A *pair* is a g
 | Healthy, with leaders of one core | 100,000 | 9; 76 | 50 | 437 | 0 | |
 | | 50,000 | 7; 54 | 25 | 837 | 0 | |
 
-- **A zone's return no longer stalls anyone.** Its p99 was lower than while the zone was dark. The links were healed about ten seconds before the nodes started, and neither moment shows.
+- **A zone's return no longer stalls the groups that were serving.** Its p99 was lower than while the zone was dark. This time the links' healing was ordered 11 s before the nodes started, and neither moment shows.
 - **The rate stops between 570,000 and 760,000,** three to four times the brief's. Nearly every failed attempt found no free connection at its sender, since the lab's clients do not pipeline. The nodes were half idle, and no leader changed.
 - **A dark zone still leaves no replica to spare.** The two bad groups each had a survivor that lost over 60% of its time, and had four elections between them. The other 94 failed nothing, with a p99 of 77 ms. So [H964's](bugs/H964-a-starved-survivor-and-a-dark-zone.md) spread did not recur here.
 - **The round of leaders was our mistake as much as the product's.** All seven voters of the catalog were first leaders, so our script stopped them together, and handed nearly every group to a node of one core. Group 0, whose leader was one of them, was the worst. We did not separate the two.
@@ -84,7 +84,7 @@ Times are in ms, over all senders unless the row says otherwise. A *pair* is a g
 | Syncs, thousands a second | | 46 | 71 | 109 | 109 | 174 | 184 |
 
 The idle cores are of empty nodes. With data, and just after their start, while the scrub was at work, they took 20, against the first run's 37. The scrub then averaged 1 MiB/s, against 8.
-From 190,000 on the figures include the rebuilds, with about 130,000 packets a second. A request costs the nodes 650 µs at 190,000, and each further one about 110.
+From 190,000 on the figures include the rebuilds, which by arithmetic take about 130,000 packets a second. A request costs the nodes 650 µs at 190,000, and each further one about 110.
 **It takes no fewer packets than before:** about 4.7, which falls to 2.6 only at three times the load.
 
 # The first run

@@ -2,7 +2,7 @@
 
 **State:** open.
 
-**How it showed.** [The runs on 600 nodes](../six-hundred-nodes.md) missed the aim for p99. So did [490 nodes that held 2 TB](../full-size.md), on hosts that withheld 12 to 17% of their time.
+**How it showed.** [The runs on 600 nodes](../six-hundred-nodes.md) missed the aim for p99. So did [490 nodes that held 2 TB](../full-size.md), on hosts that withheld 12 to 17% of their time, and then 480, on hosts that withheld 7 to 10%.
 
 **Cause.** For the tail, see [H70](H70-tails-on-crowded-hosts.md).
 
