@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/kv/rdb"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -82,7 +83,7 @@ var combinedWrites = []string{
 	"HSETEX hash EX 2000000000 FIELDS 2 field value field value", "HSETEX hash FNX KEEPTTL FIELDS 1 field value", "HGETEX hash PERSIST FIELDS 1 field",
 	"HGETEX hash EXAT 8000000000 FIELDS 2 field field", "HGETDEL hash FIELDS 2 field field", "MSETEX 2 string value string value EX seconds",
 	"XACKDEL stream g ACKED IDS 2 200-0 200-1", "GEOSEARCHSTORE zset zset BYPOLYGON 3 0 30 100 30 number 50",
-	"EVAL return(redis.call('restore',KEYS[2],0,redis.call('dump',KEYS[1]),'replace')) 2 zset zset", "EVAL return(redis.call('restore',KEYS[2],0,redis.call('dump',KEYS[1]),'replace')) 2 list list", "EVAL return(redis.call('restore',KEYS[2],0,redis.call('dump',KEYS[1]),'replace')) 2 hash hash",
+	"EVAL return(redis.call('restore',KEYS[2],0,redis.call('dump',KEYS[1]),'replace')) 2 zset zset", "RESTORE list 0 payload REPLACE",
 }
 
 func (s *keyOwner) laterWrites() []string {
@@ -95,6 +96,9 @@ func (s *keyOwner) laterWrites() []string {
 func (s *keyOwner) laterReads() []string {
 	if s.cluster.options.Level < level.Sixth {
 		return collectionReads
+	}
+	if s.Combines {
+		return slices.Concat(slices.Concat(collectionReads, sixthReads), []string{"DUMP list", "DUMP zset"})
 	}
 	return slices.Concat(collectionReads, sixthReads)
 }
@@ -143,6 +147,11 @@ func (s *keyOwner) expand(template string) []string {
 			args[i] = pick(random, "", "x", "x", "7", s.token())
 		case "number":
 			args[i] = strconv.Itoa(1 + random.IntN(100))
+		case "payload":
+			var list rdb.Writer
+			list.Begin(rdb.List, 1)
+			list.Add([]byte(s.token()))
+			args[i] = string(list.End())
 		case "seconds":
 			args[i] = strconv.Itoa(s.newTTL())
 		case "milliseconds":
