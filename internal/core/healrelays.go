@@ -75,9 +75,9 @@ func (h *Healing) parties() (parties [][]cluster.NodeID) {
 func (h *Healing) silenceAllowingForBridges() func(cluster.NodeID) time.Duration {
 	relayed, direct := map[string]bool{}, map[string]bool{h.zone(h.config.Self): true}
 	for _, id := range slices.Concat(h.parties()...) {
-		switch {
+		switch trip, sound := h.mesh.DirectRoundTrip(h.node.Now(), id); {
 		case h.silence(id) >= relaysLast:
-		case h.mesh.DirectRoundTrip(h.node.Now(), id) > 0:
+		case sound && trip > 0:
 			direct[h.zone(id)] = true
 		case h.config.Cluster.Relay:
 			relayed[h.zone(id)] = true

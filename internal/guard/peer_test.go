@@ -76,6 +76,27 @@ func TestAPauseIsNoRoundTrip(t *testing.T) {
 	}
 }
 
+// L720. A quick relay fails, and the direct link takes 150 ms and loses the next two heartbeats.
+func TestAFailedRelayMakesNoGapOnASlowLossyLink(t *testing.T) {
+	const ms = time.Millisecond
+	for directTrip, want := range map[time.Duration]bool{300 * ms: false, 0: true} {
+		p := newPeer()
+		hear := func(after time.Duration) {
+			p.listen(after)
+			p.node.widestRoundTrip = 300 * ms
+			p.SetLoss(0.3, 0.3, true)
+			p.SetDirectRoundTrip(directTrip, false)
+			p.Receive(Heartbeat{Stamp: p.heard.Stamp + after, Ask: timing.MinSupport})
+		}
+		for range 100 {
+			hear(timing.Heartbeat)
+		}
+		if hear(240 * ms); (p.gaps.latest != 0) != want {
+			t.Errorf("with a direct round trip of %v, the silence is a gap: %v, want %v", directTrip, !want, want)
+		}
+	}
+}
+
 func TestAWitnessOfASkippedCountShowsARollback(t *testing.T) {
 	for witnessed, want := range map[uint64]bool{0: false, 10: false, 11: true, 500: true, 501: false, 600: false, 601: true} {
 		p := newPeer()

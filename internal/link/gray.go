@@ -17,28 +17,34 @@ const grayTarget = dataTarget / 4
 func (p *peer) gray(now time.Duration) bool {
 	direct := p.routes.direct
 	return !direct.measured(now) ||
-		now-p.outages.before < proofLife && now-p.outages.last < 2*memory && direct.loss.lasting() || // packets that were only late seem an outage at first
+		now-p.outages.before < proofLife && now-p.outages.last < 2*memory && direct.loss.lasting() ||
 		direct.queue.overflow.heavyFor > memory ||
 		direct.queue.bothWays.value() > 2*p.mesh.timeout()
 }
 
 // outages finds the spells in which a link loses everything for a beat, between others in which it loses
 // nothing. A line that overflows has long runs of losses too, but no clean ones after its first.
+//
+// A jump in delay begins like an outage, if a quicker relay brings the news of later packets.
+// So an outage counts only when it ends, and only if its last packets have still not arrived.
 type outages struct {
 	arrived      int // in a row, up to the run of losses that is under way
-	losing       bool
+	losing, long bool
 	last, before time.Duration
 }
 
 func (p *peer) noteOutage(now time.Duration, r *record) {
-	o, run := &p.outages, &p.routes.direct.queue.overflow
-	switch {
-	case !r.lost && o.losing:
-		o.arrived = 1
-	case !r.lost:
+	const lastRun = (1<<longestRun - 1) << 1 // the verdicts before this one
+	o, direct := &p.outages, p.routes.direct
+	switch run := &direct.queue.overflow; {
+	case r.lost:
+		o.long = o.arrived > longestRun && run.inOutage(r.sentAt) && r.sentAt-run.runBegan > p.mesh.config.Beat
+	case !o.losing:
 		o.arrived++
-	case o.arrived > longestRun && run.inOutage(r.sentAt) && r.sentAt-run.runBegan > p.mesh.config.Beat:
-		o.arrived, o.last, o.before = 0, now, o.last
+	case o.long && direct.loss.recent&lastRun == lastRun:
+		o.arrived, o.last, o.before = 1, now, o.last
+	default:
+		o.arrived = 1
 	}
 	o.losing = r.lost
 }

@@ -19,9 +19,13 @@ func (p *peer) notePinch(now time.Duration) {
 	}
 }
 
-// Pinched reports that the direct link to a peer is not sound, and that messages to it have lately
-// taken a path that passes no packets but the smallest, and loses many of those.
+// Pinched reports that messages to a peer have lately taken a path that passes no packets but the smallest, and
+// loses many of those. It does not if the direct link would have carried them, even at some loss.
 func (m *Mesh) Pinched(now time.Duration, to cluster.NodeID) bool {
 	p := m.peers[to]
-	return p != nil && now-p.pinchedAt < pinchMemory && !p.routes.direct.sound(now)
+	if p == nil || now-p.pinchedAt >= pinchMemory {
+		return false
+	}
+	direct := p.routes.direct
+	return !direct.sound(now) && (now-direct.arrivedAt >= memory || direct.loss.share() > heavyLoss || direct.size.rung == 0)
 }

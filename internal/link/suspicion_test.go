@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -88,5 +89,31 @@ func TestNoRequestWaitsForATestOnceANeighbourIsSure(t *testing.T) {
 		t.Fatal("the neighbour did not hear of the test")
 	} else if bystander.mesh.InDoubt(bystander.clock()) {
 		t.Error("the neighbour waits for the test, though it has been told of a full line")
+	}
+}
+
+// L802. A relay tells of later packets while those on the direct link are still on their way.
+func TestAJumpInDelayIsNoOutage(t *testing.T) {
+	n := settled(1, 3)
+	n.steadily(500, func() { n.nodes[1].send(2, Data, make([]byte, 100)) })
+	n.link(1, 2).harm = harm{loss: 0.01} // so that the relay carries copies
+	for _, delay := range slices.Repeat([]time.Duration{ms, ms, 290 * ms}, 5) {
+		n.link(1, 2).delay = delay
+		if n.run(time.Second); n.nodes[1].mesh.peers[2].outages.last != longAgo {
+			t.Fatalf("by %v the link has had an outage", n.now)
+		}
+	}
+}
+
+// L720.
+func TestAPinchedRelayIsNotHeldAgainstALossyLink(t *testing.T) {
+	for loss, want := range map[float64]bool{0.3: false, 0.7: true, 1: true} {
+		n, sender := busyTriangle()
+		n.link(1, 2).harm = harm{loss: loss}
+		n.run(3 * time.Second)
+		now := n.nodes[1].clock()
+		if sender.pinchedAt = now; sender.mesh.Pinched(now, 2) != want {
+			t.Errorf("beside a direct link that loses %v, the way is pinched: %v, want %v", loss, !want, want)
+		}
 	}
 }
