@@ -6,9 +6,10 @@ We measured each suspect over fresh cases, and traced the failures with a line f
 | Cause | Fresh cases that failed | Chance that it fails a screen | What was done |
 | --- | --- | --- | --- |
 | The mark of L46 held one case to 30% | 20 of 48 | 40% | It [judges a mean](test-changes.md#the-mark-of-l46-names-no-case) |
+| The mark of L1 held each case to 120 refusals | 5 of 167 | 8% | It [judges a mean](test-changes.md#the-mark-of-l1-judges-a-mean) |
 | A zone pauses, in `TestOutages` | 2 of 1,500 | 13% | [L800](bugs/L800-a-pause-passes-for-a-round-trip.md) is fixed |
 | Writes in doubt behind deep buffers | 1 of 54 | About 7% | [L801](bugs/L801-shed-writes-are-sent-too-late.md) is fixed |
-| `TestComparisonsRaiseNoFalseAlarm` | 2 of 2,000 | 9%, and likely more for the other schedules | One was [L7](bugs/L7-late-fall-misses-the-deadline.md). In the other, a jump in delay passed for an outage |
+| `TestComparisonsRaiseNoFalseAlarm` | 2 of 2,000 | 9%, and likely more for the other schedules | One was [L7](bugs/L7-late-fall-misses-the-deadline.md). The other was [L802](bugs/L802-a-jump-in-delay-passes-for-an-outage.md), which then failed two more screens, and is fixed |
 | `TestSchedulesWithACatalog` | 0 of 1,000 | | |
 | `TestLeaderKeepsItsMajority` | 0 of 10,000 | | |
 

@@ -8,4 +8,4 @@
 
 **Cause.** It is not traced. Each of the two groups skipped a term, which suggests that n4 stood for election itself after voting for n2, before it had heard of the victory. `Election.awaitingWinner` should prevent that. We do not know whether 0.4.0 does the same.
 
-**Test.** `TestPromises/failover-many-direct`, which is not marked, since it showed only once.
+**Test.** `TestPromises/failover-many-direct`, which is not marked, since it showed only once. `TestABareMajorityOnSlowLinksElectsOnce` stages it in the simulator, with stalls of up to 80 ms. It showed in none of 300 cases, nor in 1,800 with one group and shorter stalls, so that test cannot be marked either.
