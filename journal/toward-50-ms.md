@@ -25,7 +25,7 @@ Our first clients that hedge had no bound. On a host that withheld half of the t
 ## What stands in the way
 
 1. **The simulator's screen fails most changes of timing, whatever they are.** Of ten sweeps of combined changes that ran to their end, three passed. One failed by a fault of its own change, and others found [K620](bugs/K620-a-snapshot-over-a-longer-log-shortens-ttls.md), [F710](bugs/F710-a-second-freeze-is-hidden.md) and [C710](bugs/C710-a-freeze-during-a-promotion.md).
-   Most were needless resignations, writes in doubt on full lines, and the ceilings of L1 and L46, which unchanged code also passes only by its seeds. Four finished changes are therefore patches in `spikes/`: [the fix of K710](bugs/K710-a-rise-in-delay-is-counted-twice.md), a read in four packets, early commit for a node outside a group, and a longer target for copies. **Fix those faults first.**
+   Most were needless resignations, writes in doubt on full lines, and the ceilings of L1 and L46, which unchanged code also passes only by its seeds. Four finished changes are therefore patches in `spikes/`: [the fix of K710](bugs/K710-a-rise-in-delay-is-counted-twice.md), a read in four packets, early commit for a node outside a group, and a longer target for copies. Those faults [have since been traced](luck.md).
 2. **A request's cost is spread thinly,** over turns with cold caches. The profile is flat, and the machine is full at 25 cores. One thread for all of a node's work is the design to try again once a request is a third cheaper.
 3. **A Raft of our own** would save 60% of the allocations, and 2 to 3% of the time. It is a patch, since that did not seem worth giving up a library with a long record in the field.
 
