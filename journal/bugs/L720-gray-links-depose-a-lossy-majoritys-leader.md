@@ -20,6 +20,7 @@ Between the tenth and the twenty-third second, a leader among the three resigned
 
 With the first and third fixes, 8 of 700 graphs showed it, against 11. With all three, 1 of 300 graphs of a slightly different staging did.
 
-**Left to try.** [A patch](../spikes/copies-on-a-slow-best-path.patch) for the last cause lowers the marked test's rate from 10 of 24 cases to 7 of 48. It changes the copies on every lossy link, and was neither screened nor timed.
+**Left to try.** [A patch](../spikes/copies-on-a-slow-best-path.patch) for the last cause lowers the marked test's rate from 10 of 24 cases to 7 of 48. It was neither screened nor timed, and would probably also stop the copies on a quick, lossy link while a slower relay is in use.
+Leaving out only the relays with smaller packets ended the waits of entries, but 21 of 48 leaders still resigned, for a reason that we did not trace.
 
 **Test.** `TestGrayLinksDeposeNoLeaderOfALossyMajority` in `internal/sim` is marked. `TestAFailedRelayMakesNoGapOnASlowLossyLink` and `TestAPinchedRelayIsNotHeldAgainstALossyLink` test the first two fixes.
