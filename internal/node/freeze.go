@@ -36,6 +36,9 @@ func (n *Node) noteSuspension() {
 	f.began, f.suspended = true, total
 }
 
+// haltedEvery is short, since a reply may be waiting for its write to expire.
+const haltedEvery = 10 * time.Millisecond
+
 // haltedTurn takes the place of every turn once a freeze has shown. It sends no packet, and only lets those who wait for the loop go on.
 func (n *Node) haltedTurn(in *inputs) {
 	if f := &n.loop.freeze; !f.halted {
@@ -44,7 +47,7 @@ func (n *Node) haltedTurn(in *inputs) {
 		n.core.Halt()
 		n.options.Logger.Warn("this machine was frozen, so the node will start again as after a reboot", "evidence", n.core.Frozen())
 	}
-	n.core.Origin.Stop()
+	n.core.Origin.WindDown() // the server drains its connections while these turns go on
 	for _, c := range in.calls {
 		c.End(core.ReplyStopping, core.Refused)
 	}
