@@ -19,10 +19,14 @@ import (
 type warnings struct {
 	lateAt, longLateAt, heavyLossAt time.Duration
 	punctualAt                      time.Duration // the last heartbeat at which it was not Late
+	unchokedAt                      time.Duration // and not Choked
 }
 
 func (p *Peer) noteLateness() {
 	n, w := p.node, &p.warnings
+	if !p.Choked {
+		w.unchokedAt = n.awake
+	}
 	if p.Health() > Late {
 		w.punctualAt = n.awake
 	} else if w.lateAt = n.awake; n.awake-w.punctualAt > n.Timing.Timeout {
