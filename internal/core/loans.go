@@ -18,7 +18,6 @@ type dealing struct {
 	origin   *Origin
 	borrower loan.Borrower
 	ended    []*dealStep // whose senders have yet to be told
-	stopping bool
 }
 
 // dealStep is the Waiter of one step.
@@ -34,15 +33,7 @@ type dealStep struct {
 func (d *dealing) init(o *Origin) { *d = dealing{origin: o, borrower: loan.NewBorrower(d)} }
 
 func (d *dealing) Send(step kv.Request, done loan.Done) {
-	d.send(step, &dealStep{dealing: d, done: done, read: d.Now()})
-}
-
-func (d *dealing) send(step kv.Request, w *dealStep) {
-	if d.stopping {
-		w.Answer(ReplyStopping, Refused)
-	} else {
-		d.origin.hold(step, bySlot, w)
-	}
+	d.origin.hold(step, bySlot, &dealStep{dealing: d, done: done, read: d.Now()})
 }
 
 func (d *dealing) NewID(slot uint16) kv.ID {
@@ -63,12 +54,6 @@ func (d *dealing) advance() {
 	}
 	clear(d.ended)
 	d.ended = d.ended[:0]
-}
-
-// stop answers the commands whose steps Origin.Stop has ended.
-func (d *dealing) stop() {
-	d.stopping = true
-	d.advance()
 }
 
 // isAwaitedByLoans reports whether the request is a step that follows a Lend. It passes any gate, which may be full of those who wait for it.
@@ -118,7 +103,7 @@ func (c *dealClient) Send(step kv.Request, isRun bool, done loan.Done) {
 	if step.User = c.user; isRun {
 		w.client = c.waiter
 	}
-	c.dealing.send(step, w)
+	c.dealing.origin.hold(step, bySlot, w)
 }
 
 func (c *dealClient) Answer(reply []byte, fate loan.Fate) {
