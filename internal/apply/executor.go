@@ -100,7 +100,7 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 			break
 		}
 		index, period := w.Entries[count].GetIndex(), e.date/dispute.HashEveryMilli
-		if err := e.apply(w.Entries[count], w.Leading, &out); err != nil {
+		if err := e.apply(w.Entries[count], w, &out); err != nil {
 			return out, fmt.Errorf("apply entry %d: %w", index, err)
 		}
 		e.board.Follow(e.machine)
@@ -254,9 +254,9 @@ func (e *Executor) noteCost(read uint64) {
 	}
 }
 
-func (e *Executor) apply(committed *raftpb.Entry, leading bool, out *Result) error {
+func (e *Executor) apply(committed *raftpb.Entry, w *Work, out *Result) error {
 	if e.unfinished.More() {
-		return e.applyRequests(committed, e.unfinished, leading, out)
+		return e.applyRequests(committed, e.unfinished, w, out)
 	}
 	e.setLag = false
 	e.machine.BeginEntry(kv.Place{Term: committed.GetTerm(), Index: committed.GetIndex()})
@@ -299,12 +299,12 @@ func (e *Executor) apply(committed *raftpb.Entry, leading bool, out *Result) err
 	}
 	e.meter = kv.Meter{Permitted: header.Type.IsCostly()}
 	e.spent += e.machine.Swept() - swept
-	return e.applyRequests(committed, *r, leading, out)
+	return e.applyRequests(committed, *r, w, out)
 }
 
 // applyRequests runs the rest of an entry's requests, or leaves some of them in unfinished.
-func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, leading bool, out *Result) error {
-	r, spent, released := &rest, e.meter.Spent(), false
+func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, w *Work, out *Result) error {
+	r, spent, released, leading := &rest, e.meter.Spent(), false, w.Leading
 	if e.unfinished, e.meter.Pacer = (wire.Reader{}), e.Pacer; e.hurried {
 		e.meter.Pacer = nil // it may wait
 	}
@@ -341,7 +341,11 @@ func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, lead
 			return err
 		case result.Postponed != 0 && leading:
 			out.Postponed = append(out.Postponed, Postponed{route, encoded, committed.GetTerm(), result.Postponed, result.LentTo})
-		case result.Postponed != 0 || !leading && route.Origin != e.self:
+		case result.Postponed != 0:
+		case !leading && route.Origin != e.self:
+			if !result.Refused && !result.WrongGroup && request.Write && !w.Members.Has(route.Origin) && entry.Awaited(committed, e.self) {
+				out.Answers = append(out.Answers, Answer{Route: route, Outcome: entry.Answered, Reply: result.Reply, ByWatcher: true})
+			}
 		case result.Refused && kv.IsNull(result.Reply) && e.machine.RecordsTries():
 			out.Answers = append(out.Answers, Answer{Route: route, Outcome: entry.FoundNothing, Reply: result.Reply})
 		default:

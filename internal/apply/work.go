@@ -153,6 +153,8 @@ type Answer struct {
 	Outcome entry.Outcome
 	Reply   []byte
 	Read    bool // it changed nothing, so it may yet be shed
+	// ByWatcher marks a follower's answer to a node outside the group. The leader sends the same.
+	ByWatcher bool
 }
 
 // Comparison is an entry at which a replica must digest its data.
