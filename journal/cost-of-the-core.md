@@ -60,6 +60,8 @@ One group at 1,600 requests a second over loopback, with both builds side by sid
 | The ceiling of L46, which is 0.3 for case 0 | Six cases gave 0.22 to 0.35 with the patch, and 0.20 to 0.36 without. |
 | Case 11 of `TestLinesTooNarrowForTheLoad`: one request failed with something other than `TRYAGAIN` | It was not traced. A change in the links was in the same screen. |
 
+All three proved to be [faults of the screen or of other code](luck.md). The patch still stays out: it does nothing for a node with more than one group, which is every node under the loads that we aim at, and it adds about 70 lines.
+
 The first two look like marks that rest on luck. Give them ranges of cases, trace the third, and the patch should be taken: it is the only change here that a fleet of 600 would notice.
 
 ## What was not kept
