@@ -9,11 +9,17 @@ We measured each suspect over fresh cases, and traced the failures with a line f
 | The mark of L1 held each case to 120 refusals | 5 of 167 | 8% | It [judges a mean](test-changes.md#the-mark-of-l1-judges-a-mean) |
 | A zone pauses, in `TestOutages` | 2 of 1,500 | 13% | [L800](bugs/L800-a-pause-passes-for-a-round-trip.md) is fixed |
 | Writes in doubt behind deep buffers | 1 of 54 | About 7% | [L801](bugs/L801-shed-writes-are-sent-too-late.md) is fixed |
-| `TestComparisonsRaiseNoFalseAlarm` | 2 of 2,000 | 9%, and likely more for the other schedules | One was [L7](bugs/L7-late-fall-misses-the-deadline.md). The other was [L802](bugs/L802-a-jump-in-delay-passes-for-an-outage.md), which then failed two more screens, and is fixed |
+| `TestComparisonsRaiseNoFalseAlarm` | 2 of 2,000 | 9%, and likely more for the other schedules | One was [L7](bugs/L7-late-fall-misses-the-deadline.md). The other was [L802](bugs/L802-a-jump-in-delay-passes-for-an-outage.md), which then failed three more screens, and is fixed |
 | `TestSchedulesWithACatalog` | 0 of 1,000 | | |
 | `TestLeaderKeepsItsMajority` | 0 of 10,000 | | |
 
 We had also blamed the marks of P610, L6 and L2. Those bugs show in 26 of 96, 18 of 48 and 9 of 24 cases, so a search of 31 all but always finds them, and no case came within a third of its ceiling.
+
+**These still depend on luck:**
+
+- `TestALeaderOnGrayLinksShedsNoRequestOfTheMajority` allows no refusal in ten draws, and one or two draws of 40 have some. In those, the links first become congested after promise 5's ten seconds.
+- `TestABurstThatAMajorityCanCarryCostsNoWrite` allows 28 harmed cases of 48, and about 21 are. That should fail one screen in forty.
+- In `internal/link`, seed 82 of `TestEveryMessageArrivesIntactAndOnce` fails, as it did before this work. Only a full run has that seed. A link that loses 46% in bursts is taken for full, and its last message arrives in the ninth second, where eight are allowed.
 
 ## Writes in doubt on full lines
 

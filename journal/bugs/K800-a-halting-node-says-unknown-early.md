@@ -8,7 +8,7 @@
 
 **Cause.** [The expiry of writes](../write-expiry.md) made an exception for a node that stops, whose connections are closed by then. [Halting after a freeze](../frozen-machines.md) stopped the origin in the same way, with its connections open.
 
-**Fix.** A halted node holds each such reply until the write has expired, as a running one does.
+**Fix.** A halted node holds each such reply until the write has expired, as a running one does. Its origin also takes no more requests. In the first form of the fix, simulated clients kept such a node busy for ever.
 
 **Cost.** If it had forwarded writes, the node starts again up to three seconds later.
 
