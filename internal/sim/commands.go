@@ -98,7 +98,7 @@ func (s *keyOwner) laterReads() []string {
 		return collectionReads
 	}
 	if s.Combines {
-		return slices.Concat(slices.Concat(collectionReads, sixthReads), []string{"DUMP list", "DUMP zset"})
+		return slices.Concat(collectionReads, sixthReads, []string{"DUMP list", "DUMP zset"})
 	}
 	return slices.Concat(collectionReads, sixthReads)
 }
