@@ -426,6 +426,7 @@ func (r *Request) growthOfStep() Growth {
 
 func appendCopies(b []byte, copies ...keyspace.Copy) []byte {
 	for _, c := range copies {
+		b = slices.Grow(b, len(c.Key)+len(c.Value)+4*itemOverhead)
 		b = wire.Append(wire.AppendBytes(wire.AppendBytes(b, c.Key), c.Value), uint64(c.Kind), uint64(c.Deadline), wire.Flags(c.Withheld, c.KeepsDeadline, c.WasLive))
 	}
 	return b

@@ -41,6 +41,11 @@ func loanCommand(name []byte, at level.Level) *Spec {
 	return nil
 }
 
+// needsNoID reports whether a write is a step that does nothing the second time.
+func needsNoID(args [][]byte, at level.Level) bool {
+	return len(args) > 0 && (string(args[0]) == returnName || string(args[0]) == forgetName) && at >= level.Sixth
+}
+
 func withDeal(run func(x *execution, id LoanID, args [][]byte) error) handler {
 	return func(x *execution, args [][]byte) error {
 		if len(args[1]) != len(ID{}) {
@@ -198,13 +203,14 @@ func lend(x *execution, id LoanID, args [][]byte) error {
 	} else if x.machine.loans.isFull() {
 		return errManyLoans
 	}
-	copies, budget := []byte(nil), maxDealBytes
+	budget := maxDealBytes
+	x.edit = x.edit[:0]
 	for _, lent := range l.copies {
 		c := x.Lend(lent.Key, func(kind keyspace.Kind, value []byte) bool { return needs.asksFor(kind) && len(value) <= budget })
-		copies, budget = appendCopies(copies, c), budget-len(c.Value)
+		x.edit, budget = appendCopies(x.edit, c), budget-len(c.Value)
 	}
 	x.storeLoan(&l, args[2])
-	return x.answerStep(copies)
+	return x.answerStep(x.edit)
 }
 
 // runDeal is the commit. It answers with the client's reply and the outcome, or with a null if the deal has been cancelled.
@@ -227,13 +233,12 @@ func runDeal(x *execution, id LoanID, args [][]byte) error {
 	if x.postponed != 0 {
 		return errLent
 	}
-	changed := appendCopies(nil, outcome.copies...)
-	if len(changed) > 0 {
-		contents := append(appendLoanHeader(nil, ID{}, id.Slot), changed...)
-		outcome.size = len(contents)
-		x.storeLoan(&outcome, contents)
+	if len(outcome.copies) > 0 {
+		x.edit = appendCopies(appendLoanHeader(x.edit[:0], ID{}, id.Slot), outcome.copies...)
+		outcome.size = len(x.edit)
+		x.storeLoan(&outcome, x.edit)
 	}
-	x.edit = append(appendItem(x.edit[:0], x.reply), changed...)
+	x.edit = appendCopies(appendItem(x.edit[:0], x.reply), outcome.copies...)
 	return x.answerStep(x.edit)
 }
 

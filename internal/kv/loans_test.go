@@ -323,6 +323,9 @@ func TestAGroupBelowTheSixthLevelKnowsNoStep(t *testing.T) {
 			t.Errorf("%q got %q", step.Body, reply)
 		}
 	}
+	if ids := g.count(keyspace.SpaceInternalID); ids != 4 {
+		t.Errorf("%d of the four writes were recorded", ids)
+	}
 }
 
 func TestStepsNameTheEntriesThatTheyFollow(t *testing.T) {

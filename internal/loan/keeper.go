@@ -40,7 +40,7 @@ type record struct {
 	waiters int
 
 	settling    bool
-	askAt       time.Duration // when it is next overdue
+	idleSince   time.Duration // when it began, or was last settled in vain
 	silentSince time.Duration // when the home was first asked, if it has not answered since
 }
 
@@ -75,9 +75,7 @@ func (k *Keeper) add(loan kv.Loan, earlier *record) {
 	if earlier != nil {
 		r.since = earlier.since
 	}
-	if r.askAt = r.since + k.group.Patience(); r.IsOutcome() {
-		r.askAt += k.group.Patience() + forgetEvery
-	}
+	r.idleSince = r.since
 	if k.byID == nil {
 		k.byID = map[kv.LoanID]*record{}
 	}
@@ -94,7 +92,7 @@ func (k *Keeper) Tick(leads bool) {
 	}
 	now, patience := k.group.Now(), k.group.Patience()
 	for _, r := range k.open {
-		if now >= r.askAt {
+		if r.isOverdue(now, patience) {
 			k.settle(r)
 		}
 		if r.silentSince != 0 && now-r.silentSince > patience && !slices.Contains(k.silent, k.group.GroupOf(r.Home)) {
@@ -102,6 +100,14 @@ func (k *Keeper) Tick(leads bool) {
 		}
 	}
 	k.refuseLate()
+}
+
+// isOverdue leaves an outcome the time for its Returns, and for its Borrower to gather more.
+func (r *record) isOverdue(now, patience time.Duration) bool {
+	if r.IsOutcome() {
+		patience += patience + forgetEvery
+	}
+	return now-r.idleSince >= patience
 }
 
 // settle asks the home about a deal, and passes its word on to the lenders.
@@ -117,7 +123,7 @@ func (k *Keeper) settle(r *record) {
 		r.silentSince = max(1, k.group.Now())
 	}
 	end := func(mayForget bool, returns kv.Causes) {
-		if r.settling, r.askAt = false, k.group.Now()+k.group.Patience(); mayForget {
+		if r.settling, r.idleSince = false, k.group.Now(); mayForget {
 			k.group.Send(kv.ForgetOutcomes([]kv.LoanID{{Slot: r.Home, Deal: r.Deal}}, returns), ignore)
 		}
 	}
