@@ -56,6 +56,12 @@ func (d *dealing) advance() {
 	d.ended = d.ended[:0]
 }
 
+// isStepOfDeal marks a request that waits for no probe of a slot that moves, since the probe may be waiting for its deal.
+func (r *request) isStepOfDeal() bool {
+	_, is := r.waiter.(*dealStep)
+	return is
+}
+
 // isAwaitedByLoans reports whether the request is a step that follows a Lend. It passes any gate, which may be full of those who wait for it.
 func (r *request) isAwaitedByLoans() bool {
 	w, isStep := r.waiter.(*dealStep)

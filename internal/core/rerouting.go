@@ -89,7 +89,7 @@ func (o *Origin) awaitsOwner(r *request) bool {
 	switch {
 	case o.known.HasGroup(int(r.group)):
 		probe := o.rerouting.probes[r.Slot]
-		return o.node.Now() < r.askAgainAt || probe != nil && probe != r && r.bySlot
+		return o.node.Now() < r.askAgainAt || probe != nil && probe != r && r.bySlot && !r.isStepOfDeal()
 	case !r.bySlot && o.known.WasRemoved(r.group) && len(o.known.Slots.RangesOf(r.group)) == 0:
 		o.fail(r, ReplyGroupGone, Refused)
 	default:

@@ -319,3 +319,33 @@ func TestLoansWaitForTheSixthLevel(t *testing.T) {
 		}
 	}
 }
+
+// TestLoansEndWhileTheirSlotMoves has commands contend for three keys, beside reads of a key that is never lent.
+func TestLoansEndWhileTheirSlotMoves(t *testing.T) {
+	c := New(Options{Groups: 3, Replicas: 3, Nodes: 3})
+	c.ExpectRecovery(SettleWithin)
+	moves, slowest := c.WatchMoves(), time.Duration(0)
+	var contend func(via *Node)
+	contend = func(via *Node) {
+		args := []string{"MSET"}
+		for _, g := range c.random.Perm(3) {
+			args = append(args, c.Tag(cluster.GroupID(g))+"hot", "1")
+		}
+		via.Submit(args...).Done = func() { c.After(0, func() { contend(via) }) }
+	}
+	for i := range 6 {
+		contend(c.nodes[i%3])
+	}
+	slots := new(cluster.SlotSet)
+	slots.Add(c.slotOfTag(0), c.slotOfTag(0))
+	for i := range cluster.GroupID(4) {
+		moves.Begin(c.nodes[0], i%3, (i+1)%3, slots)
+		for end := c.now + 2*time.Second; c.now < end; c.Run(time.Millisecond) {
+			call := pick(c.random, c.nodes...).Ask("GET", c.Tag(0)+"other")
+			slowest = max(slowest, call.EndedAt-call.BeganAt)
+		}
+	}
+	if t.Logf("the slowest read took %v, among %d moves", slowest, moves.Adopted); slowest > 400*time.Millisecond || moves.Adopted < 4 || c.Err() != nil {
+		t.Errorf("a read waited for a timer, or a move did not end: %v", c.Err())
+	}
+}
