@@ -41,6 +41,8 @@ Otherwise a counter that was lent without a break would never expire.
   the simulator's checks passed. Only a test that names the steps showed it.
 - The steps that end a loan first passed the origin's gate like any write. A crowd that waits for the loan can fill that gate. They now skip it, and so does Run.
 - Every request for a stuck key waited its two seconds. On a hot key those would fill the gate for the group's other keys. Once a loan is older than any wait, its requests are refused at once.
+- A second model, as tester, found that the sweep [told of a lent key's expiry](bugs/N810-a-lent-key-is-told-to-have-expired.md), and that [a move's probe could wait for a Return that it held back](bugs/M811-a-probe-waits-for-the-return-that-it-holds.md).
+  The simulator's checks had passed both: they have no subscriber, and bound no wait below three seconds.
 
 ## Tests
 
@@ -61,6 +63,30 @@ In the simulator, through a member that leads neither group, these are the media
 | 290 | 871 | 1,742 |
 
 With 24 clients on two hot keys, crossing each other without a break, each of the 15 that ran deals finished 27 or 28 times in five seconds. The slowest took 280 ms.
+
+On real processes, `bench/crossing.sh` sends only assignments to five nodes, with 1 ms between zones. These ran on 32 cores whose host withheld 78 to 866
+core-seconds a run, so **only the first of the three runs means much.** The aims were 2.2 times the wait, and 3.2 times the CPU.
+
+| Assignments a second | | One slot | Two groups |
+| --- | --- | --- | --- |
+| 1,000 | Median, ms | 4.5, 14.3, 14.3 | 9.4, 19.3, 16.2 |
+| 20,000, on 600 connections | Median, ms | 7.1, 31, 10.8 | **28.5**, and two runs that failed requests |
+| | CPU, µs | 292, 172, 218 | 449, 352, 253 |
+
+At 20,000 a second the wait is four times as long. We did not find out how much of that is the load's 600 connections, which carry one request each.
+
+Those figures of CPU include the nodes' idle cost, which flatters the ratio. So the nodes also ran flat out, on three cores of a busy machine, with 1,500 requests in flight. The builds took turns.
+
+| CPU, µs | One slot | Two groups | Ratio |
+| --- | --- | --- | --- |
+| Before loans | 100, 100, 91 | | |
+| As first built | 106, 88, 77 | 395, 311, 342 | **3.7, 3.5, 4.4** |
+| With no ID for Return and Forget, and fewer allocations | 103, 94, 70 | 279, 287, 284 | 2.7, 3.1, **4.1** |
+
+An earlier series, on a still busier machine, showed no gain from that change, and ratios of 4.3, 3.9 and 3.3. **The aim for CPU is not shown to be met.** The profile is flat. A deal is three entries
+and three ID records, and it sets and deletes two rows, against one entry and one record. A Run under `ONCE` might do without its own ID.
+
+**`full-rate-gray-crossing` has no valid run.** In those same three runs it failed requests, and so did `full-rate-gray` on the build before loans: 65,751 against 15,735 in the least starved pair. No answer was wrong.
 
 ## Open
 
