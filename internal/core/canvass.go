@@ -20,8 +20,9 @@ func (c *canvass) next() (ids []cluster.NodeID) {
 }
 
 // crowdPause spaces the questions that one node puts to so many others, or they to it. It holds that node to half the pace of a canvass.
+// It grows to that with the node's age, so a cluster whose machines keep up still forms at once.
 func (s *shared) crowdPause(nodes int) time.Duration {
-	return s.node.Timing.Heartbeat * time.Duration(2*nodes/canvassedAtOnce)
+	return min(s.node.Age()/2, s.node.Timing.Heartbeat*time.Duration(2*nodes/canvassedAtOnce))
 }
 
 // restOfZone lists the other nodes of a node's zone, from the next after it.
