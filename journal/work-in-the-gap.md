@@ -1,6 +1,6 @@
 # Work in the gap, and other ways to cheapen the whole load
 
-2027-01-10. In `full-rate` the machine is full, and a request cost the nodes 0.91 of what it did in 0.4.0, against a mark of 0.6. **The mark is still missed.** Three changes take 2 to 3% off, or about 5% at an equal rate of turns.
+2027-01-10. In `full-rate` the machine is full, and a request cost the nodes 0.91 of what it did in 0.4.0, against a mark of 0.6. **The mark is still missed.** The two changes that were kept take about 1% off. Three others would take more, and lengthen the tail.
 
 ## The profile, and the floor
 
@@ -33,11 +33,11 @@ Runs took 14 s, with the variants in turn, three times. A cell is the cost in µ
 | Before | 80 (24) | 77 (28) | 87 (50) | 18.9 / 33 / 62 | 13.2 | |
 | Prefetches | 76 (26) | 81 (40) | 86 (48) | 19.7 / 34 / 41 | 13.8 | yes |
 | Profile-guided compiling | 80 (46) | 81 (43) | 85 (48) | 19.7 / 36 / 51 | 13.5 | no |
-| Work in the gap | 82 (50) | 81 (46) | 84 (53) | 18.5 / 35 / 58 | 11.7 | yes |
+| Work in the gap | 82 (50) | 81 (46) | 84 (53) | 18.5 / 35 / 58 | 11.7 | no |
 | No helper for what has gathered | 82 (68) | 82 (61) | 84 (57) | 17.0 / 30 / 41 | 10.8 | yes |
 | One thread for the turns, one for the log | 79 (57) | 79 (58) | 81 (52) | 18.1 / 37 / 54 | 10.7 | no |
 
-- **Work in the gap.** A busy loop handed work to the groups' goroutines, which on a full machine only queue for a core. While its gaps are over 1 ms, it now keeps that work, and does after the turn what nobody waits for.
+- **Work in the gap.** A busy loop handed work to the groups' goroutines, which on a full machine only queue for a core. While its gaps are over 1 ms, [this patch](spikes/work-in-the-gap/postponed-work.patch) has it keep that work, and do after the turn what nobody waits for.
   The work is put in the group's queue without a wake-up, so any later job keeps its place behind it. What the gap has no room for is handed over as before.
 - **No helper for what has gathered.** The gateway lets requests gather for two thirds of a gap, which is more than one pass can serve. So nearly every pass started a helper. It now works alone for up to a gap.
 - **Prefetches** of a step's entries, a turn's calls, the origin's queue and the body of a row are within the noise by themselves. They cost few lines.
@@ -45,6 +45,22 @@ Runs took 14 s, with the variants in turn, three times. A cell is the cost in µ
 - **One thread for everything** again cost 77 to 81 against 82 to 86, with a median of 13 to 15 against 17, and a worst of 72 to 86 against 35 to 43.
 - **Prefetching all the core's objects** at the start of each turn, some 6,000 lines found [by reflection](spikes/work-in-the-gap/warm.patch), cost 85 and 85 against 84 and 84. We suppose that it costs what it saves.
 - **Huge pages for the program's text** worked on one kernel, by `MADV_COLLAPSE`. On the benchmark's we saw none mapped, so it is untimed.
+
+### Why work in the gap was taken out again
+
+It was merged on the figures above. We then timed that commit against its parent, in turn, on a quiet host. These are six runs each, in two series, of 14 and 12 s. The first runs of each series were the worst.
+
+| Build | Nodes' cores, median | Median write, ms | Worst write p99, ms |
+| --- | --- | --- | --- |
+| Before | 16.4 | 17.6 | 57, 40, 39, 39, 48, 40 |
+| All three changes | 16.2 | 16.2 | 84, 44, 54, 42, 47, 43 |
+| Also clients on the loop up to a load of 0.85, in four runs | 16.0 | 15.4 | 47, 46, 44, 52 |
+| Before, in the second series | 16.2 | 17.0 | 130, 40, 37, 40, 35, 42 |
+| Work in the gap only at a load under a half | 16.1 | 16.4 | 57, 39, 39, 43, 46, 35 |
+| **No work in the gap, as shipped** | 16.1 | 16.8 | 52, 40, 40, 45, 34, 71 |
+
+The worst p99 rose in five pairs of six. We suppose that the busiest loops need their hand-overs, and those are the only loops on which it saves anything.
+What ships is cheaper in all six pairs, by 0.1 to 1.6%. Its tail is no better, and these runs cannot rule out that it is a little worse.
 
 ### Profile-guided compiling
 

@@ -13,16 +13,9 @@ type jobQueue struct {
 }
 
 func (q *jobQueue) put(j job) {
-	q.putQuietly(j)
-	q.wake()
-}
-
-func (q *jobQueue) putQuietly(j job) {
 	q.undone.Add(1)
-	q.queue.putQuietly(j)
+	q.queue.put(j)
 }
-
-func (j *job) isWork() bool { return j.task == nil && !j.wakes && !j.writesBehind }
 
 // executeInPlace takes work on the loop, which must have seen all the group's earlier results. If the machine is
 // idle, it does at once as much as is small and in memory. It queues the rest, whose results then follow this one.
@@ -34,22 +27,6 @@ func (m *machine) executeInPlace(work apply.Work) (result apply.Result, ran bool
 		}
 	}
 	m.jobs.put(job{work: work})
-	return result, false
-}
-
-// executeQueued is executeInPlace for work that was queued quietly, and that no other work has followed.
-// If any other job has, or the goroutine has one in hand, it leaves them all to the goroutine, and so in order.
-func (m *machine) executeQueued() (result apply.Result, ran bool) {
-	if m.jobs.undone.Load() == 1 && m.inUse.TryLock() {
-		defer m.inUse.Unlock()
-		if m.executor != nil && m.data.Usable() {
-			if j, taken := m.jobs.takeOnly((*job).isWork); taken {
-				defer m.jobs.undone.Add(-1)
-				return m.tryStep(j.work)
-			}
-		}
-	}
-	m.jobs.wake()
 	return result, false
 }
 

@@ -1,9 +1,6 @@
 package node
 
-import (
-	"slices"
-	"sync"
-)
+import "sync"
 
 // queue hands items to one goroutine in batches. Putting never blocks, so its
 // users must bound what they put.
@@ -16,29 +13,9 @@ type queue[T any] struct {
 func newQueue[T any]() *queue[T] { return &queue[T]{ready: make(chan struct{}, 1)} }
 
 func (q *queue[T]) put(item T) {
-	q.putQuietly(item)
-	q.wake()
-}
-
-// putQuietly must be followed by wake, or by a takeOnly that succeeds.
-func (q *queue[T]) putQuietly(item T) {
 	q.mu.Lock()
-	defer q.mu.Unlock()
 	q.items = append(q.items, item)
-}
-
-// takeOnly takes the queue's item, if it has just one and that passes a test.
-func (q *queue[T]) takeOnly(test func(*T) bool) (item T, taken bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if taken = len(q.items) == 1 && test(&q.items[0]); taken {
-		item = q.items[0]
-		q.items = slices.Delete(q.items, 0, 1)
-	}
-	return item, taken
-}
-
-func (q *queue[T]) wake() {
+	q.mu.Unlock()
 	select {
 	case q.ready <- struct{}{}:
 	default:
