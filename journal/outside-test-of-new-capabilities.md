@@ -21,6 +21,7 @@ Two controls show that the new checks can fail. A client that split its commands
 | A follower that was paused for longer than the retention went on beside its successor. No damage was seen. | [H851](bugs/H851-two-followers-after-a-long-pause.md), fixed and tried again. |
 | `RENAME` and `LMOVE` told their events in another order than Redis. | Fixed and tried again. |
 | On a busy host `doctor` named one lossy link in place of a zone. | [O870](bugs/O870-a-stutter-hides-lossy-links.md), fixed, and not tried again. |
+| The check itself failed one upgrade, for a reply that 0.4.0 is meant to give. | [T870](bugs/T870-the-last-release-answers-a-failed-watch-with-nil.md), fixed. |
 
 The first three are each where two features meet. The first two were guessed from the design and then staged, since no random schedule had both features. The third broke no check, and showed only in the longest answer of a run with no faults.
 

@@ -67,6 +67,12 @@ func (p *plant) shiftWall(at, by float64) {
 func (p *plant) expireEarly(by float64) { p.alive.runs(3, 3.1); p.gone.runs(3.5, 4-by) }
 func (p *plant) expireLate(by float64)  { p.alive.runs(4.1+by, 4.2+by); p.gone.runs(5+by, 5.1+by) }
 
+func (p *plant) failWatch() {
+	p.watch.WatchFailed = true
+	p.watch.replies(null)
+	p.read.replies("[[1 (nil)] [(nil) (nil) 1]]")
+}
+
 func (p *plant) loseMajority() {
 	away, back := p.Worlds[0], p.Worlds[0]
 	away.At, back.At, away.States = seconds(3.6), seconds(4.6), [maxNodes]state{up, up}
@@ -100,6 +106,8 @@ var spoilers = []spoiler{
 		p.first.Attempts = append(p.first.Attempts, attempt{1, seconds(3), seconds(4), "16"})
 	}},
 	{"a sound request is an error", "error-words", func(p *plant) { p.refused.replies("-ERR what") }},
+	{"a failed WATCH gets nil", "error-words", func(p *plant) { p.UpgradedAt = seconds(4.9); p.failWatch() }},
+	{"as it may while the last release runs", "", func(p *plant) { p.UpgradedAt = seconds(5.1); p.failWatch() }},
 	{"half a transaction shows", "linearizable", func(p *plant) { p.read.replies("[[1 3] [(nil) (nil) (nil)]]") }},
 	{"a counter counts twice", "linearizable", func(p *plant) { p.read.replies("[[1 3] [(nil) (nil) 2]]") }},
 	{"a refused field shows", "linearizable", func(p *plant) { p.read.replies("[[1 3] [2 (nil) 1]]") }},

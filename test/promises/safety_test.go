@@ -17,7 +17,8 @@ func checkReplies(r *record, v *verdict) {
 		first := o.outcome()
 		for _, a := range o.Attempts {
 			if o.WatchFailed {
-				v.require("error-words", a.word() == "EXECABORT" || a.inDoubt(), "its WATCH had failed: %v", o)
+				ofLastRelease := a.Reply == null && a.Start < r.UpgradedAt // as its manual says
+				v.require("error-words", a.word() == "EXECABORT" || a.inDoubt() || ofLastRelease, "its WATCH had failed: %v", o)
 				continue
 			}
 			v.require("error-words", slices.Contains(allowed, a.word()) || o.lostToRival(a) || o.declined(a) || r.tooEarlyToSpan(o, a), "%v", o)

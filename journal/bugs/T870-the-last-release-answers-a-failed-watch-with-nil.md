@@ -1,0 +1,11 @@
+# T870. The check of an upgrade asks 0.4.0 for a later reply
+
+**State:** fixed. The test was wrong, and the product is unchanged.
+
+**How it showed.** `spans-upgrade` failed `error-words` once. A `WATCH` got an error at a node that still ran 0.4.0, and its `EXEC` got nil. `upgrade-many-relay` has the same load and faults.
+
+**Cause.** The check demands `EXECABORT` there, which came after 0.4.0. That release's manual promises nil.
+
+**Fix.** Nil is allowed until the last node has left 0.4.0.
+
+**Test.** Two planted records in `TestEachCheckCanFail`, one on each side of that moment.
