@@ -108,6 +108,28 @@ func TestTheRepeatOfAWriteGetsItsFirstReplyOnFullDisks(t *testing.T) {
 	}
 }
 
+// One voter needs a snapshot that it has no room for, and then the power fails.
+func TestAVoterThatTakesNoSnapshotDoesNotStopAGroupAfterAPowerCut(t *testing.T) {
+	c := writtenCluster(sim.Options{TailBytes: 1}, level.Newest)
+	first, behind := c.Nodes()[0], c.Nodes()[4]
+	behind.Crash()
+	mustReply(t, c, first, ":1\r\n", "INCR", "n")
+	c.Run(5 * time.Second)
+	disk := sim.HealthyDisk
+	disk.StagingStalled = true
+	behind.SetDisk(disk)
+	for _, n := range c.Nodes() {
+		n.PowerOff()
+		n.Start()
+	}
+	c.Run(sim.SettleWithin)
+	mustReply(t, c, first, ":2\r\n", "INCR", "n")
+
+	behind.SetDisk(sim.HealthyDisk)
+	c.ExpectRecovery(sim.SettleWithin)
+	mustReply(t, c, behind, "$1\r\n2\r\n", "GET", "n")
+}
+
 func TestAClusterWithFullDisksTakesANewNode(t *testing.T) {
 	c := writtenCluster(sim.Options{Catalog: true}, level.Newest)
 	disk := sim.HealthyDisk

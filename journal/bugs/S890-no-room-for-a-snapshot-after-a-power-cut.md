@@ -1,0 +1,13 @@
+# S890. After a power cut, a voter with no room for its snapshot stops its group
+
+**State:** fixed.
+
+**Found by** a model tester, on real processes of 0.4.0.
+
+**How it showed.** All five voters ran, yet reads got `TRYAGAIN` and `DEL` got `UNKNOWN`, so no client could free space. The leader changed every four seconds.
+
+**Cause.** After a power cut a commit needs every voter's word. A voter could give it without the entry only if it was too full for entries, or awaited a dispute's verdict. One that refused its snapshot as too large was neither.
+
+**Fix.** Any voter that is behind the log may [consent](S9-full-follower-and-power-cut.md). That removes a condition, and the argument for consents never used it. A group now also serves during a long snapshot that follows a power cut.
+
+**Test.** `TestAVoterThatTakesNoSnapshotDoesNotStopAGroupAfterAPowerCut` in `internal/core` failed before the fix. The tester's script passed once after it.
