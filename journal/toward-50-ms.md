@@ -1,39 +1,51 @@
 # Toward 50 ms: where the work stands
 
-2027-01-10. **The target is not met.** [The manual](../docs/results.md#large-loads-on-one-machine) has the runs on one machine, and [full-size](full-size.md) those with 2 TB.
-On one machine the worst write p99 fell to about a third of 0.4.0's, and a request costs 0.91 of what it did, against a mark of 0.6. The run with 2 TB came before most of these changes, on hosts too crowded to judge 50 ms.
+2027-01-10. **The target is not met.** [The manual](../docs/results.md#large-loads-on-one-machine) has the runs on one machine, and [full-size](full-size.md) the two with 2 TB.
+The second of those had a write p99 of 76 ms without one starved sender, and 352 ms in its worst group and zone, on hosts that withheld 7 to 10% of the time.
 
 | Work | Page | What is left |
 | --- | --- | --- |
-| A trace of the whole load, and copies on busy hosts | [whole-load](whole-load.md) | The median is 20 ms, against a mark of 8. Cost still follows turns, and a quiet group costs what it did. |
-| Copies, gaps and catching up on busy hosts | [busy-hosts](busy-hosts.md) | It traced the returning zone, below. Collections now set the tail, and the gray row and the return still miss 50 ms. |
+| A trace of the whole load | [whole-load](whole-load.md) | The median is about 20 ms, against a mark of 8. Cost still follows turns. |
+| Copies, gaps and catching up on busy hosts | [busy-hosts](busy-hosts.md) | Collections and flushes now set the tail. A returning zone's first second is slow, and [H964](bugs/H964-a-starved-survivor-and-a-dark-zone.md) is traced and not fixed. |
 | Paced background work, huge pages and ballast | [heap](heap.md) | Scrubs, snapshots, backups and moves keep their own pacers. The ballast that ships was not timed alone. |
-| The gateway's common path | [short-path](short-path.md), [other-interfaces](other-interfaces.md) | It gained a third of what the spike had. Pipelines, `MULTI` and large values are [no slower than 0.4.0](work-in-the-gap.md#the-other-interfaces). |
-| Request IDs in pages, trees and scripts | [id-pages](id-pages.md), [script-effects](script-effects.md) | Only the mark of GEO is met. |
-| The core's garbage, and two more packages | [cost-of-the-core](cost-of-the-core.md), [splitting](splitting.md) | The origin and the topology are still in `core`. |
-| A backup is one cut | [one-cut](one-cut.md) | It has not run at size. `doctor` does not show an abandoned cut. |
+| The cost of a request | [short-path](short-path.md), [id-pages](id-pages.md), [script-effects](script-effects.md), [work-in-the-gap](work-in-the-gap.md) | Only the mark of GEO is met. A quiet group costs what it did. |
+| Large clusters, and compressed copies | [crowds](crowds.md), [full-size](full-size.md) | Rebuilding from several senders, writing a third less, and the packets of a request. |
+| Early commit for a node outside a group | [early-commit](early-commit.md) | Its processor time was not measured. |
+| Commands across slots | [loans](loans.md) | The mark for processor time is not shown, and the wait is four times a plain one's at 20,000 a second. `WATCH` takes one slot. |
+| A backup is one cut; a history; object storage | [one-cut](one-cut.md), [history](history.md) | The history has not run at size, or against Amazon's S3. `doctor` does not show an abandoned cut. |
+| Shared clusters | [fair-shares](fair-shares.md), [notifications](notifications.md) | A light user's p99 misses 50 ms beside most floods, and some floods fail its requests. `DUMP` refuses streams. |
+| Full disks, interrupted commands and planned reboots | [planned-reboots](planned-reboots.md) | See below. |
+| Splitting `core` | [cost-of-the-core](cost-of-the-core.md), [splitting](splitting.md) | The origin and the topology are still in it, and the manual has not been shortened. |
+
+The product has 126,101 lines and 1,513 constants. That is 17% and 170 more than 0.4.0, where the aim was under 15% and none. The history alone took 3,270 lines, against a budget of 1,900.
 
 ## The rows of failures
 
-The lab has a scenario for each row of the target. They ran only on this build, and none was tuned to. Two things show in their timelines:
+The lab has a scenario for each row of the target. 0.4.0 has run only the first two.
 
-- **A returning zone is the worst case.** For three seconds after five nodes restart, the p99 is 150 to 890 ms, and worst for that zone's own clients. The lab also ran 20 ms late then, so the shared cores are part of it. We did not trace it. A wiped node's return shows no such wait, so the 340 ms that 0.4.0's clients waited there did not recur.
-- **A silent zone costs four seconds of 100 to 2,700 ms,** mostly while its clients time out and make new connections. The row is judged from the fourth second, in which the p99 was still 100 to 300 ms.
+A silent zone costs four seconds of 100 to 2,700 ms, mostly while its clients time out and make new connections. The row is judged from the fourth second.
 
-Our first clients that hedge had no bound. On a host that withheld half of the time, they sent 64 million hedges for 5.7 million requests. Each request is now hedged once at most. That whole series failed on that host, and says nothing of the product but that it gave no wrong answer.
+Our first clients that hedge had no bound. On a host that withheld half of the time, they sent 64 million hedges for 5.7 million requests. Each request is now hedged once at most.
 
 ## What stands in the way
 
-1. **The simulator's screen fails most changes of timing, whatever they are.** Of ten sweeps of combined changes that ran to their end, three passed. One failed by a fault of its own change, and others found [K620](bugs/K620-a-snapshot-over-a-longer-log-shortens-ttls.md), [F710](bugs/F710-a-second-freeze-is-hidden.md) and [C710](bugs/C710-a-freeze-during-a-promotion.md).
-   Most were needless resignations, writes in doubt on full lines, and the ceilings of L1 and L46, which unchanged code also passes only by its seeds. Four finished changes are therefore patches in `spikes/`: [the fix of K710](bugs/K710-a-rise-in-delay-is-counted-twice.md), a read in four packets, early commit for a node outside a group, and a longer target for copies. Those faults [have since been traced](luck.md).
-2. **A request's cost is spread thinly,** over turns with cold caches. The profile is flat, and the machine is full at 25 cores. One thread for all of a node's work is the design to try again once a request is a third cheaper.
-3. **A Raft of our own** would save 60% of the allocations, and 2 to 3% of the time. It is a patch, since that did not seem worth giving up a library with a long record in the field.
+1. **The machine is full at 25 cores, and the tail follows the time that its host withholds.** The healthy row usually meets 50 ms on a quiet host, and mostly misses once two cores are stolen.
+2. **A request's cost is spread thinly,** over turns with cold caches. No function of ours takes 2.5%, and savings turn into more turns. One thread for all of a node's work saves 6%, and lengthens the tail.
+3. **A Raft of our own** would save 60% of the allocations, and 2 to 3% of the time. It is a patch. We kept the library for its record in the field, but that choice was made before collections were found to set the tail.
+4. **The simulator's screen still fails many changes.** Of fifteen sweeps, five passed. Three failed on [L802](bugs/L802-a-jump-in-delay-passes-for-an-outage.md), which is fixed, and three on one test that a new command had broken. [Luck](luck.md) lists the marks that can still fail by chance.
+
+## Hangs that testers found in 0.4.0, and that remain
+
+These have no marked test. The first is [in the known issues](bugs/M895-a-file-cannot-give-back-an-address.md).
+
+- A cluster file cannot give nodes back the addresses that they left by a seed.
+- After a power cut, a group waits for a node that was appended to the cluster file and has never run. Starting that node ends the wait.
+- `vouch --accept-loss` succeeds on a sound disk of a node that joined, and says that it accepts only the loss of the replicas that the disk lacks.
 
 ## How the changes were checked
 
-A sweep took five to ten minutes, so the changes that waited were swept together, and not one at a time. Several were merged after such a sweep had failed, once its failing cases passed on their own branch. The whole screen has since passed on the merged code.
+In the first part of this work, the changes that waited were swept together, and not one at a time. In the second, a sweep took one change of timing, and any features beside it. Two changes of timing for large clusters rode with others.
+In both, several changes were merged after a failed sweep, once the failing case had been traced to another change. The whole screen has since passed on the merged code. `.ci/run full` was not run.
 
-A model tested on real processes throughout ([its page](outside-test-of-speed-work.md)), and read most changed tests. It judged four to be weaker ([test-changes](test-changes.md)). The gateway's three rewritten tests, those of the ballast, and the longer absence of T710 have had no second reader.
-The tests of the ballast were rewritten for its new design. `.ci/run full` was not run.
-
-On a loaded machine, `TestDoctorNamesEachFault/loss` once named one link in place of a zone. That is [O870](bugs/O870-a-stutter-hides-lossy-links.md). These tests, and the keys of T711, were [read later](test-changes.md#a-second-reading-of-the-speed-works-last-changes).
+A model tested on real processes throughout: [the speed work](outside-test-of-speed-work.md), and [the new capabilities](outside-test-of-new-capabilities.md). Only commands across slots had the 30 minutes that we ask for. The history had 20, and shared clusters 10.
+It read the changed tests, and its verdicts are in [test-changes](test-changes.md). The fixes of C601, S890, S891, M892, C893 and M894 had no new tester, though each of the last five passed the script that had found it.
