@@ -1,7 +1,7 @@
 # Commands across slots, histories and shared clusters, tested from outside
 
-2027-01-10. A language model that wrote none of the product ran real processes for 95 minutes, on three cores of a busy machine. No person reviewed it.
-It began on `f3960ea8`, and followed main to `ce5b5484`. Commands across slots and their last fix were first tried before they landed. Commands across slots had about 30 minutes of runs, histories 20, and shared clusters 10, side by side.
+2027-01-10. A language model that wrote none of the product ran real processes for 100 minutes, on three cores of a busy machine. No person reviewed it.
+It began on `f3960ea8`, and followed main to `1869e55c`. Commands across slots and their last fix were first tried before they landed. Commands across slots had about 30 minutes of runs, histories 20, and shared clusters 10, side by side.
 
 ## The method
 
@@ -41,7 +41,7 @@ The first three are each where two features meet. The first two were guessed fro
 | Notifications | Through kills, pauses and moves, none of 45,791 expiries was missed, doubled or early, and a limited user heard only of its own keys. 1,809 cases of commands were compared with Valkey. |
 | Fair shares | Beside floods of pipelines, connections and scripts, a light user's median was 5 to 15 ms and its p99 23 to 33 ms. That is one run each, on shared cores. |
 | New commands | 5,400 random commands on hashes and strings, 6,000 polygons, 1,048 values dumped both ways, and 13,772 damaged payloads with right checksums. |
-| The changes of timing | The schedules `random`, `majority`, `narrow`, `disks`, `features` and `spans` on `e8bb8b96`. `upgrade`, `frozen`, and zones that were paused for 10 s, on an earlier build. Seven schedules with nodes outside their groups, on `ce5b5484`, which commits their writes early. |
+| The changes of timing | The schedules `random`, `majority`, `narrow`, `disks`, `features` and `spans` on `e8bb8b96`. `upgrade`, `frozen`, and zones that were paused for 10 s, on an earlier build. Seven schedules with nodes outside their groups, on `ce5b5484`, which commits their writes early, and twelve rewinds there. Two upgrades, moves, the contract and `spans-backups` on `1869e55c`. |
 | K620's fix | On a build that keeps no log, a lock of 30 s ended after 30.07 s. With the fix removed it ended after 2.3 s. |
 | F710's fix | In 14 double freezes of a leader, none of 484 writes in doubt took effect late. There was no control, so this may not have staged the bug. Three reads found a key up to 1.4 s late, as the manual allows after a freeze. |
 
@@ -59,4 +59,4 @@ The first three are each where two features meet. The first two were guessed fro
 ## Not tested
 
 Speed, more than ten nodes, runs of over two minutes, large histories and their holes, `keep` and `vouch --accept-loss` beside loans or a follower, full disks, the race detector, client libraries, TLS, any S3 server but SeaweedFS,
-fair shares beside a flood through gray links or of commands across slots, `XACKDEL` against Redis, and what landed after `ce5b5484`.
+fair shares beside a flood through gray links or of commands across slots, `XACKDEL` against Redis, and what landed after `1869e55c`, which is the wider consent of S890.
