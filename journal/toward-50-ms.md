@@ -23,20 +23,22 @@ The product has 126,101 lines and 1,513 constants. That is 17% and 170 more than
 
 The lab has a scenario for each row of the target. 0.4.0 has run only the first two.
 
+The last series of the other rows met a host that withheld 96 to 777 core-seconds in each run, and most runs failed requests. So the gain for a returning zone rests on single runs of earlier builds.
+
 A silent zone costs four seconds of 100 to 2,700 ms, mostly while its clients time out and make new connections. The row is judged from the fourth second.
 
 Our first clients that hedge had no bound. On a host that withheld half of the time, they sent 64 million hedges for 5.7 million requests. Each request is now hedged once at most.
 
 ## What stands in the way
 
-1. **The machine is full at 25 cores, and the tail follows the time that its host withholds.** The healthy row usually meets 50 ms on a quiet host, and mostly misses once two cores are stolen.
+1. **The machine is full at 25 cores, and the tail follows the time that its host withholds.** The healthy row is near 50 ms on a quiet host, and mostly misses once two cores are stolen.
 2. **A request's cost is spread thinly,** over turns with cold caches. No function of ours takes 2.5%, and savings turn into more turns. One thread for all of a node's work saves 6%, and lengthens the tail.
 3. **A Raft of our own** would save 60% of the allocations, and 2 to 3% of the time. It is a patch. We kept the library for its record in the field, but that choice was made before collections were found to set the tail.
 4. **The simulator's screen still fails many changes.** Of fifteen sweeps, five passed. Three failed on [L802](bugs/L802-a-jump-in-delay-passes-for-an-outage.md), which is fixed, and three on one test that a new command had broken. [Luck](luck.md) lists the marks that can still fail by chance.
 
 ## Hangs that testers found in 0.4.0, and that remain
 
-These have no marked test. The first is [in the known issues](bugs/M895-a-file-cannot-give-back-an-address.md).
+[S890](bugs/S890-no-room-for-a-snapshot-after-a-power-cut.md) has a fix that waits as a patch. These have no marked test, and the first is [in the known issues](bugs/M895-a-file-cannot-give-back-an-address.md).
 
 - A cluster file cannot give nodes back the addresses that they left by a seed.
 - After a power cut, a group waits for a node that was appended to the cluster file and has never run. Starting that node ends the wait.
@@ -48,4 +50,4 @@ In the first part of this work, the changes that waited were swept together, and
 In both, several changes were merged after a failed sweep, once the failing case had been traced to another change. The whole screen has since passed on the merged code. `.ci/run full` was not run.
 
 A model tested on real processes throughout: [the speed work](outside-test-of-speed-work.md), and [the new capabilities](outside-test-of-new-capabilities.md). Only commands across slots had the 30 minutes that we ask for. The history had 20, and shared clusters 10.
-It read the changed tests, and its verdicts are in [test-changes](test-changes.md). The fixes of C601, S890, S891, M892, C893 and M894 had no new tester, though each of the last five passed the script that had found it.
+It read the changed tests, and its verdicts are in [test-changes](test-changes.md). The fixes of C601, S891, M892, C893 and M894 had no new tester, though each of the last four passed the script that had found it.
