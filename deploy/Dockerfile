@@ -1,7 +1,7 @@
 # The image holds the programs of the release's archive:
 #
 #   deploy/release/build
-#   docker build -f deploy/Dockerfile -t holdfast:0.4.0 dist
+#   docker build -f deploy/Dockerfile -t holdfast:0.5.0 dist
 #
 # The programs are static. The base gives the manifests a shell, and TLS its list of authorities.
 ARG BASE=docker.io/library/alpine:3
@@ -9,10 +9,10 @@ ARG BASE=docker.io/library/alpine:3
 FROM scratch AS archive
 ARG TARGETARCH
 WORKDIR /empty
-ADD holdfast_0.4.0_linux_${TARGETARCH}.tar.gz /archive/
+ADD holdfast_0.5.0_linux_${TARGETARCH}.tar.gz /archive/
 
 FROM ${BASE}
-LABEL org.opencontainers.image.title=Holdfast org.opencontainers.image.version=0.4.0 org.opencontainers.image.licenses=Apache-2.0
+LABEL org.opencontainers.image.title=Holdfast org.opencontainers.image.version=0.5.0 org.opencontainers.image.licenses=Apache-2.0
 COPY --from=archive /archive/*/holdfast /archive/*/holdfast-lab /usr/local/bin/
 COPY --from=archive /archive/*/LICENSE /archive/*/THIRD-PARTY-LICENSES /usr/share/doc/holdfast/
 # A new volume takes its owner from the directory that it is mounted on.

@@ -4,7 +4,7 @@
 #   docker compose up --wait
 name: holdfast
 
-x-image: &image holdfast:0.4.0
+x-image: &image holdfast:0.5.0
 
 x-node: &node
   image: *image

@@ -88,7 +88,7 @@ spec:
       initContainers:
         # A new cluster's pods wait here, while ./found prepares their volumes and then makes the secret.
         - name: wait
-          image: &image holdfast:0.4.0
+          image: &image holdfast:0.5.0
           command: [sh, -c, "trap 'exit 1' TERM; until [ -s /etc/holdfast/key ] && [ -s /etc/holdfast/cluster.toml ]; do sleep 1; done"]
           securityContext: &confined
             allowPrivilegeEscalation: false

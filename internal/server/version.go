@@ -8,10 +8,10 @@ import (
 )
 
 // release is the version of this source. It is written here because a copy of the repository may have no tags.
-const release = "v0.4.0"
+const release = "v0.5.0"
 
 // Version returns the release and, if the Go toolchain recorded them, the time and the hash of the commit, as in
-// v0.4.0+20270108220507.0123456789ab. By those, holdfast upgrade tells apart and orders two builds of one release.
+// v0.5.0+20270108220507.0123456789ab. By those, holdfast upgrade tells apart and orders two builds of one release.
 func Version() string {
 	if build, ok := debug.ReadBuildInfo(); ok {
 		return versionOf(build)
