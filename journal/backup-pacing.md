@@ -4,7 +4,7 @@
 
 ## The problem
 
-[congestion.md](../docs/congestion.md) said that backups give way at a queue of 3 ms. A model that read `a71f69c` found that they are plain HTTP, which the links'
+[congestion.md](../docs/design.md#congestion-control) said that backups give way at a queue of 3 ms. A model that read `a71f69c` found that they are plain HTTP, which the links'
 controller never sees. No test had taken a backup beside a full line. TCP fills the line's buffer, and every request then waits behind it.
 
 ## Options

@@ -1,6 +1,6 @@
 # How much to send
 
-2027-01-04. Current. [docs/congestion.md](../docs/congestion.md) explains the design, and [lines.md](lines.md) the model and the sweep.
+2027-01-04. Current. [docs/congestion.md](../docs/design.md#congestion-control) explains the design, and [lines.md](lines.md) the model and the sweep.
 
 ## The problem
 

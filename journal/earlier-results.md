@@ -185,7 +185,7 @@ with only writes, which missed the aim of 2.5.
 **[Narrow lines on 60 machines](results-before-0.4.0/real-machines.md#narrow-lines-on-60-machines),** with builds between `fe333b2` and `ea20cd5`. Figures are the worst group and
 zone's write p99 in ms, as the range over the twelve load machines.
 
-| Condition | `94cc91b` | With the [congestion controller](../docs/congestion.md) | The same without copies |
+| Condition | `94cc91b` | With the [congestion controller](../docs/design.md#congestion-control) | The same without copies |
 | --- | --- | --- | --- |
 | healthy | 98 to 169 | 50 to 172, over four runs | |
 | 30% loss, and 600 Mbit/s on every line | **6% of requests failed**, 1 leader change | no failure or leader change; 105 to 360, over five runs | 127 to 165 |

@@ -47,7 +47,7 @@ Two more fixes change what the independent check can stage, and `test/promises` 
 
 ## The list
 
-Figures are for five voters and the default `election_timeout` of 300 ms. Sources are as they read at `f3c4fdb`; "contract" is [contract.md](../docs/contract.md).
+Figures are for five voters and the default `election_timeout` of 300 ms. Sources are as they read at `f3c4fdb`; "contract" is [contract.md](../docs/guarantees.md#stable-interfaces).
 A check is written `checks @ schedules`. A schedule's name stands for all that begin with it, and no `@` means every schedule. Those named `ref-` are scenarios of the [referee](../bench/referee).
 
 "Connected" means that each of the three reaches the others directly, in under 300 ms each way. A link that loses up to 30% and has room for resends is connected. "Commits" means that one attempt is answered, with no error, in 3 s.

@@ -1,6 +1,6 @@
 # Replacing a dead machine with no operator
 
-Replacing a machine took seven manual steps, and until somebody took them its groups had one voter fewer to lose. [docs/healing.md](../docs/healing.md) says what the product does now. This page says why.
+Replacing a machine took seven manual steps, and until somebody took them its groups had one voter fewer to lose. [docs/healing.md](../docs/operations.md#spares-and-healing) says what the product does now. This page says why.
 
 ## The spare grants itself
 

@@ -91,6 +91,6 @@ and three ID records, and it sets and deletes two rows, against one entry and on
 ## Open
 
 - A collection in another slot that outgrows one record makes its transaction fail. Lending members would need a limit that clients can foresee.
-- A key outside the home is [notified](../docs/messages.md) as `set` or `del`, whatever the command was.
+- A key outside the home is [notified](../docs/commands.md#publish-and-subscribe) as `set` or `del`, whatever the command was.
 - The slow log has no breakdown for these commands, and `holdfast status` does not name their keys among the hot ones.
 - Voting would halve the wait, if that ever matters more than one commit point.

@@ -38,7 +38,7 @@ history checks out, and a checker that times out is no pass.
 ## The judge and the baseline
 
 [The referee](../bench/referee) was written before Holdfast, against the
-[contract](../docs/contract.md), and gives every store the same faults and the same clients. The
+[contract](../docs/guarantees.md#stable-interfaces), and gives every store the same faults and the same clients. The
 [marks](../bench/referee/marks.txt) were set then too, from [etcd's results](../bench/referee/BASELINE.md)
 with the same 300 ms election timeout:
 

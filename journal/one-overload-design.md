@@ -3,7 +3,7 @@
 ## The problem
 
 Over 36 mechanisms limited, shed or retried a request. Three places retried, three queues held slow work, and the rule for shedding had three exceptions. Some defeated each other.
-And a cluster that was short of processors still collapsed. [docs/overload.md](../docs/overload.md) has the design that came of it. [The earlier journal](overload.md) has how the first one grew.
+And a cluster that was short of processors still collapsed. [docs/overload.md](../docs/design.md#overload) has the design that came of it. [The earlier journal](overload.md) has how the first one grew.
 
 ## What replaced what
 

@@ -89,10 +89,10 @@ None can show on `3f89889`, which lacks these commands.
 | 2 | With no fault, on links of 100 ms, 38 of 225 `ONCE BLPOP`s got `UNKNOWN`. So did 61 of 245 `ONCE EVALSHA`s that were due `NOSCRIPT`. At 10 ms none did. | Fixed, as [A22](bugs/A22-unknown-for-an-unrecorded-reply.md). Checked at `d4ae75d`: none of 323. |
 | 3 | A retry of `ONCE BLPOP`, at the node where its first copy still waited, went on waiting after that copy had taken the element. | Fixed, as [A21](bugs/A21-retry-waits-beside-its-element.md). Checked. |
 | 4 | A client that closes with 200 KB pipelined behind its `BLPOP` still pops, and the element is lost. With 100 KB it does not. | Fixed later, as [A30](bugs/A30-pop-for-a-client-behind-a-full-socket.md). |
-| 5 | A waiter behind a `BLMOVE` that fails is not woken, and waits up to 1.4 s for the poll. | Not fixed. [blocking.md](../docs/blocking.md) states it. |
+| 5 | A waiter behind a `BLMOVE` that fails is not woken, and waits up to 1.4 s for the poll. | Not fixed. [blocking.md](../docs/commands.md#blocking-commands) states it. |
 | 6 | `LTRIM` of a list of 109 MB to 1,000 elements freed 0.3 MB, and 33 MB was left after 5,000 more writes. On a full disk, `XTRIM` to five entries freed 24 of 348 MB. | Not fixed. The guarantees and the runbook now state it. |
 | 7 | `math.random` gave the same numbers to read-only scripts within one millisecond. | Fixed. Checked. |
-| 8 | On links of 200 ms, a pipeline of `SET`, `PUBLISH`, `SET`, `PUBLISH` can get `TRYAGAIN`, since each message waits for the writes before it. | Not fixed. [messages.md](../docs/messages.md) now states it. |
+| 8 | On links of 200 ms, a pipeline of `SET`, `PUBLISH`, `SET`, `PUBLISH` can get `TRYAGAIN`, since each message waits for the writes before it. | Not fixed. [messages.md](../docs/commands.md#publish-and-subscribe) now states it. |
 
 Trifles, left as they are: `salvage` gives the slot of a lost page and not its key. `keep` exits with 0 and "nothing to do" after the other side was kept, unless it is given `--dispute`.
 A blocking command at a node that has lost its majority may time out with a null, which is true only of the moment when it began. A new command that is refused before `finalize` uses up its `ONCE` ID.

@@ -5,7 +5,7 @@
 ## The problem
 
 On 600 nodes the hottest group took 18 times the median's load. Slots can now move and groups can be added, but somebody must choose which. PD's hot-spot balancer is known to have oscillated, and
-promise 5 forbids moving a sound leader unasked. So the planner is a pure function that runs only in a command. [rebalancing.md](../docs/rebalancing.md) has its rules.
+promise 5 forbids moving a sound leader unasked. So the planner is a pure function that runs only in a command. [rebalancing.md](../docs/operations.md#rebalancing) has its rules.
 
 ## Choices
 

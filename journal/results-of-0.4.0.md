@@ -155,7 +155,7 @@ The sweep of narrow lines, the soak, the cost of idle nodes, `full-rate-kill`, a
 
 ## Large loads on one machine, as the manual gave them
 
-`holdfast-lab run SCENARIO --duration 8s` runs these in [the lab](../docs/lab.md), and checks every answer. `full-rate` sends
+`holdfast-lab run SCENARIO --duration 8s` runs these in [the lab](../cmd/holdfast-lab/README.md), and checks every answer. `full-rate` sends
 190,000 requests a second to 120 groups on 15 nodes, and `full-rate-gray` adds 30% loss and a cut. `hot-city` sends its
 load to one of eight groups on five nodes. This release took turns with `3f89889`. In these runs it
 failed no request, and no leader changed.

@@ -1,6 +1,6 @@
 # Scripts
 
-Every lock and rate-limit library that we tried needs Lua. [docs/scripts.md](../docs/scripts.md) says what users get. All timings here are rough: they come from two cores of a machine whose load was 40 to 70.
+Every lock and rate-limit library that we tried needs Lua. [docs/scripts.md](../docs/commands.md#scripts) says what users get. All timings here are rough: they come from two cores of a machine whose load was 40 to 70.
 
 ## Every replica runs the script
 

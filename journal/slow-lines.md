@@ -1,6 +1,6 @@
 # Slow lines that lose packets
 
-2027-01-08. Current. [docs/congestion.md](../docs/congestion.md) describes the design. [full-lines.md](full-lines.md) is about lines that are too narrow.
+2027-01-08. Current. [docs/congestion.md](../docs/design.md#congestion-control) describes the design. [full-lines.md](full-lines.md) is about lines that are too narrow.
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# Five nodes on one machine, for development. See docs/install.md.
+# Five nodes on one machine, for development. See docs/deploy.md.
 #
 #   docker compose run --rm found     # once
 #   docker compose up --wait

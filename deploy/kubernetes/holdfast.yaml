@@ -1,4 +1,4 @@
-# Five nodes on three zones. See docs/install.md.
+# Five nodes on three zones. See docs/deploy.md.
 #
 #   kubectl apply -f holdfast.yaml
 #   ./found                            # once

@@ -1,5 +1,5 @@
 // Package admission decides which requests go ahead under load, which wait, and which are shed.
-// It keeps no request and sends nothing. See docs/overload.md.
+// It keeps no request and sends nothing. See journal/one-overload-design.md.
 //
 // A request meets it twice:
 //

@@ -1,6 +1,6 @@
 // Package divergence is one replica's part in finding out that the copies of its group differ, and in what follows. It exchanges
 // hashes with the other members, says whether this copy may answer, has the members agree on an operator's verdict, and
-// has rejected copies rebuilt. Package dispute has the rules, and docs/divergence.md describes the whole.
+// has rejected copies rebuilt. Package dispute has the rules, and docs/runbook.md describes the whole.
 //
 // The package has no I/O, clock or goroutine. It imports dispute, replica, guard and cluster.
 package divergence

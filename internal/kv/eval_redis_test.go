@@ -70,7 +70,7 @@ func (s *scripted) send(words ...string) []byte {
 
 func (s *scripted) say(words ...string) string { return format(decodeReply(s.t, s.send(words...))) }
 
-// The differences in wording that docs/scripts.md lists.
+// The differences in wording that docs/commands.md lists.
 var (
 	variableInError = regexp.MustCompile(`(?:local|global|field|upvalue|method) '[^']*' \((a \w+ value)\)`)
 	compileError    = regexp.MustCompile(`(Error compiling script \(new function\): user_script:\d+:).*`)

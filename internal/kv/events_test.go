@@ -110,7 +110,7 @@ func TestASweepOfManyLongKeysLosesNoEvent(t *testing.T) {
 	g.checkInvariants()
 }
 
-// eventsDiffer lists what docs/messages.md says to differ: a command that changes one key in two ways tells only of one.
+// eventsDiffer lists what docs/commands.md says to differ: a command that changes one key in two ways tells only of one.
 func eventsDiffer(words, ours, theirs []string) bool {
 	twoWays := words[0] == "XADD" || (words[0] == "LMOVE" || words[0] == "RPOPLPUSH") && words[1] == words[2]
 	return twoWays && len(ours) == 1 && slices.Contains(theirs, ours[0])

@@ -52,7 +52,7 @@ var otherCommands = []string{
 	"SCAN 0", "CLIENT KILL ID 9", "CLIENT ID", "CONFIG GET x", "CLUSTER SLOTS", "SCRIPT LOAD x", "EVAL x 2 key key", "EVAL_RO x 1 key", "SLOWLOG GET",
 }
 
-// judgedOtherwise lists the commands that need more here: see docs/security.md.
+// judgedOtherwise lists the commands that need more here: see docs/configuration.md.
 var judgedOtherwise = strings.Fields("xclaim xautoclaim hgetex")
 
 func TestRulesJudgeAsRedisDoes(t *testing.T) {

@@ -4,7 +4,7 @@ import "time"
 
 // A backup leaves over TCP, which fills whatever queue it finds, and it reads from the
 // disk that the log is synced to. So the node paces it, by what its requests meet: the
-// queue on its links, and the wait for its disk. docs/congestion.md has the reasoning.
+// queue on its links, and the wait for its disk. journal/backup-pacing.md has the reasoning.
 const (
 	// backupLinkQueue is the queue at which a backup gives way, as snapshots do.
 	backupLinkQueue = 3 * time.Millisecond

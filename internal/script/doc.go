@@ -1,5 +1,5 @@
 // Package script runs Redis's Lua scripts: it compiles and caches them, gives them the redis table,
-// and converts between Lua's values and replies. docs/scripts.md is the manual.
+// and converts between Lua's values and replies. docs/commands.md is the manual.
 //
 // Every replica runs a script for itself, so its reply, its commands and its price depend only on
 // its source, its arguments and what its [Host] answers. Package sandbox sees to that. What is

@@ -18,7 +18,7 @@ func TestAGroupThatIsBeingAddedOutlivesAPowerCutBesideASpare(t *testing.T) {
 
 func newGroupOutlivesPowerCut(t *testing.T, spares int) bool {
 	c := newGrowing(t, Options{Nodes: 5, Spares: spares, NoRelay: true})
-	for _, spare := range c.nodes[5:] { // it begins on an empty directory, as docs/healing.md says
+	for _, spare := range c.nodes[5:] { // it begins on an empty directory, as docs/operations.md says
 		spare.PowerOff()
 		spare.Wipe()
 		spare.Start()

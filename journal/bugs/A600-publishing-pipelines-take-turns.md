@@ -8,7 +8,7 @@ Libraries that share one connection meet this without any pipeline of their own.
 **Cause.** Let one connection send A to one slot and B to another, and a second connection send C to B's slot and D to A's. If B and D may commit first, the order of the commits and the order of the
 connections form a circle, and no later sorting of the messages can keep both. So B may commit only after A.
 
-**Which promises forbid it.** Two in [the manual](../../docs/messages.md), and only together: "the messages of one slot's writes arrive in the order of their commits", and "one connection's messages keep their order".
+**Which promises forbid it.** Two in [the manual](../../docs/commands.md#publish-and-subscribe), and only together: "the messages of one slot's writes arrive in the order of their commits", and "one connection's messages keep their order".
 `TestScriptsThatRunSideBySideCommitInACircle` in `internal/sim` sends just those four scripts, with no fault. When they publish nothing they run side by side, and do commit as D before A, and B before C. When they publish, they take turns, and both orders hold.
 0.4.0 had its rate by breaking the first promise. So no design can let a later write commit in the first round without some reservation. The promises do not forbid the reservations below.
 

@@ -37,7 +37,7 @@ Nor can a node mark the file or the key as used, since the script brings its own
 | They start under a key that is an hour old | They still found a second cluster: "n1 is elected in term 2, which n1 has already led". |
 | A true first start, under a key that is two days old | It waits for an operator. On real processes a write got `TRYAGAIN` after 15 s, and `OK` with a new key. |
 
-The third row breaks [the contract](../../docs/contract.md), under which `keygen`, `init` and `serve` make a cluster that serves, however long ago the key was made. The patch was therefore not merged. Keeping the founders in their groups for the key's first day would cover the second row and not mend the third, so it was not added.
+The third row breaks [the contract](../../docs/guarantees.md#stable-interfaces), under which `keygen`, `init` and `serve` make a cluster that serves, however long ago the key was made. The patch was therefore not merged. Keeping the founders in their groups for the key's first day would cover the second row and not mend the third, so it was not added.
 
 **No fix is left to try.** No other limit or date does better. Whatever the key's age in the second run, the operator of the first may have made the key just as long before using it. The two then agree in every file, date and clock as well, and the contract has the first one serve.
 So the commands say it instead. `replace`, `drain` and `forget` warn when they take out a founder and were not given a current file, and `init` says that it prepares a new, empty cluster. [which-cluster.md](../which-cluster.md) lists the other options.

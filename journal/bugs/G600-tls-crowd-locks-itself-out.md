@@ -8,6 +8,6 @@
 
 **Fix.** The newest handshake begins first, and none is computed for a client that has hung up. Sessions of TLS 1.3 resume at any node. See [the design](../tls-crowds.md).
 
-**Cost.** Handshakes use at most about half of a large node's processors. The cluster key now [guards resumed sessions too](../../docs/security.md#resumed-sessions).
+**Cost.** Handshakes use at most about half of a large node's processors. The cluster key now [guards resumed sessions too](../../docs/configuration.md#resumed-sessions).
 
 **Test.** `go test ./internal/server -run 'HasLeft|TLS12'`, which was seen to fail without the fix: the node signed for all of 200 clients that had left. `go test ./internal/gateway/limiter` checks the order.

@@ -16,7 +16,7 @@ A node compares its cluster file with the one that it last ran with, which its d
 
 A model tester found that a mark then outlived the entry which gave it. Now it is withdrawn when the entry leaves the file, and a node that runs withdraws its own unless its file has it. Both tests in `follow_test.go` failed before that.
 
-**What is left.** A slip that could be the name of a new zone, such as `v` for `c`, is accepted. Asking for the flag with every new zone would catch it, but [the contract](../../docs/contract.md) promises that the same command adds a node in a new zone, and the two runs differ only in what the operator meant.
+**What is left.** A slip that could be the name of a new zone, such as `v` for `c`, is accepted. Asking for the flag with every new zone would catch it, but [the contract](../../docs/guarantees.md#stable-interfaces) promises that the same command adds a node in a new zone, and the two runs differ only in what the operator meant.
 An edit is not passed on if every node that has the file restarts once more before the catalog has had a leader, or while all the seeds run `9e828116`, for `retired`.
 
 **Cost.** A drain tells every node of its mark first, and so waits a moment for those that are down. A few true names of zones, such as `node` beside `mode`, need the flag.

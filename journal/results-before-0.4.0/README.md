@@ -72,12 +72,12 @@ the longest that a group had a write waiting and completed none.
 
 ![p99 over time through a bridge cut and a leader's crash](results/one-group.svg)
 
-The charts over time show the p99 of all requests in each quarter second, from [the lab](../../docs/lab.md). This one is of `5917104` on the
+The charts over time show the p99 of all requests in each quarter second, from [the lab](../../cmd/holdfast-lab/README.md). This one is of `5917104` on the
 EPYC: `bench/step-down.sh bridge 1600` and `kill-leader 1600`. `bench/plots.sh` redraws them.
 
 ## Narrow lines
 
-The table above is from before the [congestion controller](../../docs/congestion.md), which sends fewer copies. These are the headlines with it, at three
+The table above is from before the [congestion controller](../../docs/design.md#congestion-control), which sends fewer copies. These are the headlines with it, at three
 seeds, on 32 cores. No request failed and no leader changed. [narrow-lines.md](narrow-lines.md) has the sweep.
 
 | Scenario | Mark | `94cc91b` | `fe333b2` | `ea20cd5`, on a contended host |

@@ -3,7 +3,7 @@
 *This was a page of the manual until 0.4.0, and is kept as it stood. [Results](../../docs/results.md) has the current figures.*
 
 Holdfast on separate virtual machines: power cuts, a replica of real size, and three zones. Syncs,
-encryption and request IDs were on, and every load's history was [checked](../../docs/lab.md#the-verdict). Each
+encryption and request IDs were on, and every load's history was [checked](../../cmd/holdfast-lab/README.md#the-verdict). Each
 figure is from one run unless two are shown. [The journal](../real-machines.md) has what went wrong.
 But for the run on 600 nodes, these commits read under leases, which are no longer the default ([Q1](../bugs/Q1-paused-leader-stale-read.md)), and let a seal on a volume vouch, which it no longer does
 ([P1](../bugs/P1-lasting-seal-vouches.md)).
@@ -24,7 +24,7 @@ their tails by more: one load on `e95832b` gave a p99 of 12 ms on one set of mac
 - **A sync takes 0.3 to 1 ms.**
 - **A power cut** kills the programs and drops unsynced file data, but tears no block and does not reboot
   the kernel. We removed the seal by hand, as a reboot would. Torn writes are tested only on the
-  [lab's filesystem](../../docs/lab.md#faults).
+  [lab's filesystem](../../cmd/holdfast-lab/README.md#faults).
 
 ## Power cuts and bad disks
 
@@ -130,7 +130,7 @@ Every verdict was `ok`. **These machines were noisy**: one had 27% of its time w
 on them when healthy, where it had been 13 to 15 on another set. So no run could meet the aim of 50 ms, and none did.
 
 With 30% loss and 600 Mbit/s on every line, `94cc91b` **failed 6% of requests**, and one leader changed. With one line at 100 Mbit/s its p99 was 254 to 352 ms.
-Trial builds of the [congestion controller](../../docs/congestion.md) failed none and changed no leader, but under loss they were slower than plain resends.
+Trial builds of the [congestion controller](../../docs/design.md#congestion-control) failed none and changed no leader, but under loss they were slower than plain resends.
 They were never committed as they ran, so their figures are only in [the journal](../earlier-results.md#builds-that-were-never-committed).
 
 ## Two zones down in turn
@@ -166,7 +166,7 @@ After a power cut in which one machine stayed dead, 116 groups had a leader with
 
 ## Doing it yourself
 
-Deploy as in the [runbook](../../docs/runbook.md), and send the load [from several machines](../../docs/lab.md#from-several-machines).
+Deploy as in the [runbook](../../docs/runbook.md), and send the load [from several machines](../../cmd/holdfast-lab/README.md#from-several-machines).
 Measure the load machines' clocks, for `--clock-ahead`: ours were up to 48 ms apart, and we allowed 3 ms of error.
 The loss and the cut dropped only packets between nodes. On each machine of zone b:
 

@@ -5,5 +5,5 @@
 //
 // They run in namespaces of their own, with no outside network, and leave the machine as they found it.
 // They use no container engine. The manifests' own commands run as processes, each with a network, a root
-// directory and a user like those of its container. See docs/install.md for what that does not show.
+// directory and a user like those of its container. See docs/deploy.md for what that does not show.
 package release

@@ -20,7 +20,7 @@ func version() string {
 
 func TestEveryFileNamesTheVersionOfTheSource(t *testing.T) {
 	named := regexp.MustCompile(`(?:holdfast[:_]|image\.version=|\A# Changelog\n\n(?s:## Unreleased.*?\n)?## )(\d+\.\d+\.\d+)`)
-	for _, file := range []string{"CHANGELOG.md", "docs/install.md", "deploy/Dockerfile", "deploy/compose/compose.yaml", "deploy/kubernetes/holdfast.yaml"} {
+	for _, file := range []string{"CHANGELOG.md", "docs/deploy.md", "deploy/Dockerfile", "deploy/compose/compose.yaml", "deploy/kubernetes/holdfast.yaml"} {
 		matches := named.FindAllSubmatch(read(t, source(t, file)), -1)
 		if matches == nil {
 			t.Errorf("%s names no version", file)

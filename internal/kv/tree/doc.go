@@ -4,7 +4,7 @@
 // It is a B+ tree that counts the entries under each child, so an entry can be found by its rank
 // and, if the entries are in order, by its bytes. The root is in the key's record, so a small
 // tree has nothing else. Every other page is a member of the key's [keyspace.Collection], and is
-// overwritten in place. docs/adding-commands.md gives the format.
+// overwritten in place. ../README.md gives the format.
 //
 // It guarantees that:
 //   - An operation reads and writes only the pages on the way to the entries that it touches.
