@@ -23,12 +23,25 @@ inside() { chroot "$root" env -i PATH=/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/b
 
 demo() { inside runuser -u nobody -- holdfast-lab demo; }
 
+# links_work DIR fails if a Markdown page under DIR links to a file that is not there.
+links_work() {
+  local page target links=0
+  for page in $(find "$1" -name '*.md'); do
+    for target in $(sed -nE 's/\]\(([^():# ]+)[#)]/\n\t\1\n/gp' "$page" | sed -n 's/^\t//p'); do
+      [[ -e $(dirname "$page")/$target ]] || { echo "$page links to $target, which is not shipped" && false; }
+      links=$((links + 1))
+    done
+  done
+  ((links > 0))
+}
+
 from_archives() {
   (cd "$dist" && sha256sum --check SHA256SUMS)
   [[ $(wc -l <"$dist/SHA256SUMS") == 6 ]]
   for target in {linux,darwin}_{amd64,arm64}; do
     tar -xzf "$dist/holdfast_${version}_$target.tar.gz" -C "$scratch"
     cd "$scratch/holdfast_${version}_$target"
+    links_work .
     for program in holdfast holdfast-lab; do
       built=$(go version -m $program)
       [[ $built == *"GOARCH=${target#*_}"*"GOOS=${target%_*}"* ]]
@@ -43,6 +56,8 @@ from_package() {
   cp "$dist/holdfast_${version}_$arch.deb" "$root/tmp/holdfast.deb"
   cp "$repository/test/release/testdata/package.sh" "$root/tmp/"
   inside dpkg --install /tmp/holdfast.deb
+  dpkg-deb --extract "$root/tmp/holdfast.deb" "$scratch/package" # dpkg may be set to leave documents out
+  links_work "$scratch/package"
   demo
   inside /tmp/package.sh "$version"
 }
