@@ -10,7 +10,7 @@ reach the same bytes and the same count of work, on any processor. And whatever 
 
 ## One tree for all four kinds
 
-[Adding a command](../docs/tour.md#trees) has the format. It is a B+ tree whose branches count their entries. Its root is in the key's record,
+[Adding a command](../internal/kv/README.md#trees) has the format. It is a B+ tree whose branches count their entries. Its root is in the key's record,
 and its other pages are members that are overwritten in place.
 
 | Option | For | Against |

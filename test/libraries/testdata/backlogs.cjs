@@ -1,5 +1,5 @@
 // Gives BullMQ two backlogs that its own scripts would take at once: old jobs to remove, and the jobs of a dead worker.
-// It prints each that is refused, and then takes the way out that docs/commands.md gives.
+// It prints each that is refused, and then takes the way out that docs/clients.md gives.
 const assert = require("node:assert");
 const { setTimeout: sleep } = require("node:timers/promises");
 const Redis = require("ioredis");
