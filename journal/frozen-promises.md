@@ -216,7 +216,7 @@ These rows are older than the list above, and have numbers of their own. The res
 | 15 | Two `replace` commands may run at once, and leave no group short | Either fails, or a group ends without its five voters | the `removed` schedule |
 | 16 | [Damage](../docs/guarantees.md#disks) to a table costs one replica its data, and not its vote | With two other nodes dead, a backup fails, the node is not mended, a group takes no write, or a value read from that node is wrong | the `damage` schedule |
 | 17 | A narrow, lossy line with room for plain resends costs no write and no leader | 5a to 5c fail on such lines. On lines without that room, any of 1b to 3 and 7 to 10 fails | the `narrow` and `choked` schedules |
-| 18 | A [large hash](../docs/commands.md#hashes) behaves as a small one does | A history that grows a hash past 128 fields, lists it, deletes it and makes it again has no linearization | `linearizable`, in the `large-hashes` schedules |
+| 18 | A [large hash](../docs/commands.md#supported-commands) behaves as a small one does | A history that grows a hash past 128 fields, lists it, deletes it and makes it again has no linearization | `linearizable`, in the `large-hashes` schedules |
 | 19 | An [upgrade](../docs/upgrades.md) rolls both ways, and survives kills | Any of 1b to 3 and 7 to 10 fails in a mixed cluster; `finalize` cannot finish; a group stays at the old level; a replica reports a wrong state hash | the `upgrade` schedule |
 | 20a | The cluster key changes under load, with no election and no failed write | 5a to 5c fail during a change that meets no fault; or a change that meets crashes cannot finish | the `keys` schedule |
 | 20b | A removed key is accepted nowhere | A running node that has only the old key serves a request, or does not rejoin when given the newest file | `old-key-serves-nothing` |

@@ -87,6 +87,26 @@ Smaller runs, of six nodes at 3,000 requests a second, gave the same age through
 Loading a copy and writing it out again runs at about 150 MB/s, most of it in the kernel. Blocks of 32 KiB in the scratch store gave 220 to 240 MB/s, but took no less processor
 time, and would slow the replay's reads. We left it.
 
+## How long it takes
+
+| What | Size | Time |
+| --- | --- | --- |
+| The first copies † | 2 GB | 34 s |
+| `verify` † | 2 GB, and 70 s of log | 8 s |
+| `rewind` † | 2 GB, and 20 s of 25,000 writes a second | 43 s, or 39 s of a core |
+| `rewind` ‡ | 120 groups, and 30 s of 40,000 writes a second | 3.2 to 3.6 s, or 17 s of a core |
+| `restore` of one node † | 2 GB | 30 s |
+| `restore-tags` † | a city of 100,000 keys of 1 KB, half of them lost | 12 s to list, 21 s with `--apply` |
+
+**†** One run, with values that do not compress. The node, SeaweedFS and the command shared three cores of a busy AMD EPYC (Zen 3).
+**‡** Three runs of `bench/history.sh` on 32 such cores, with the files in memory.
+
+**Nothing larger has been measured.** By these figures a rewind needs about 15 s of a core for each GB, and 15 µs for each write since the
+copies. For 2 TB and half a day of 40,000 writes a second, that would be about half an hour on 32 cores, if the storage keeps up.
+
+In the runs marked ‡, under 190,000 requests a second, the history was at most 2.0 s old, and grew by 10 MiB a second. The follower took 0.3 of a core.
+It shared the nodes' machine, and the worst write p99 was 40 to 42 ms. Without it that was 29, 30 and 145 ms.
+
 ## Tests
 
 - `TestHistoriesRewindAmongFaults` follows a simulated cluster through all the faults, with moves and crashes of the follower. It uses the

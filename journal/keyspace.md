@@ -11,7 +11,7 @@ last and step, which cannot describe `EVAL`. Since upgrades must roll from now o
 
 ## The design
 
-[Adding a command](../docs/tour.md#adding-a-command-or-a-data-type) has the layout. Package `kv/keyspace` owns it, and knows no command.
+[Adding a command](../internal/kv/README.md) has the layout. Package `kv/keyspace` owns it, and knows no command.
 
 - **A small hash stays in its record,** up to 128 fields and 4 KiB, in the same bytes as before.
 - **A large collection has a store key for each member,** under its slot and a *generation*, which is one of the group's versions.

@@ -10,7 +10,7 @@ so one move takes many. How nodes find a slot afterwards is in [routing](routing
 
 ## The design
 
-[The design](../docs/design.md#one-entry-hands-slots-to-another-group) has the outline, and `kv/movesteps.go` the steps. One argument carries most of it: **a parcel is right whenever it was read.** A key
+[The design](../docs/design.md#changing-the-cluster) has the outline, and `kv/movesteps.go` the steps. One argument carries most of it: **a parcel is right whenever it was read.** A key
 that has not changed since Begin is right in the first pass. Any other is sent again for its last entry in the journal, with the value that it has then. So a move needs no snapshot, and two leaders
 may drive it at once. Each parcel names the checksum of the one before, and the target takes only the one that continues its copy.
 

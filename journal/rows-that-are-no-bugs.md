@@ -13,7 +13,7 @@ A model read the manual, the journal and the marked tests of `9e828116`, and lis
 | X37 | By default the ports are not encrypted, one password has every right, and status needs none. Disks are not encrypted. | Nothing else was ever promised, and TLS and users can be turned on. That a weak password can be found is [K99](bugs/K99-guesses-by-hanging-up.md). |
 | X48 | That `MOVED` never loops between hot groups rests on timing. | No loop has been seen since [U20](bugs/U20-moved-loops-after-a-move.md) was fixed. The missing sweep is in [X57](bugs/X57-rules-with-no-test.md). |
 | X56 | Some checks had not been run on that commit. | That is the state of the evidence, and no fault of the product. [The page on promises](../docs/promises.md) says what has run on which commit. |
-| A tester's find | BullMQ's workers on ioredis's cluster client can stop for good after all their nodes restart. | The fault is the library's, and Redis Cluster shows it too. [The manual](../docs/commands.md#libraries-that-work) gives the setting that avoids it. |
+| A tester's find | BullMQ's workers on ioredis's cluster client can stop for good after all their nodes restart. | The fault is the library's, and Redis Cluster shows it too. [The manual](../docs/clients.md#libraries-that-work) gives the setting that avoids it. |
 | A tester's lead | A node whose volume has run out of inodes refuses even deletions. | It was staged again: another program took every inode, and the nodes answered `OOM` and served reads. The manual says that a node waits if another program takes its whole reserve, and now names inodes too. Deleting keys would free none at once. |
 
 ## They no longer hold, or cannot be shown

@@ -25,7 +25,7 @@ Applying is 48% of such a request's cost over five real nodes. So commands would
 | How often that check fails | With 100 requests in flight, 24 of 3,000 saw other data. **But every claim saw another `TIME`, and another ID from `XADD`.** So the leader would need a second copy of the state, with all writes applied ahead of the commit. | Never |
 | [Early commit](early-commit.md) | Kept | The client's node cannot wait for the leader's effects, so it runs the script too. That makes 1.8 runs. |
 | The meter | Travels with the effects | The same |
-| [Disputes](../docs/runbook.md#when-replicas-diverge) | A leader with wrong data writes it into every replica, and their hashes agree. | Followers that take the leader's effects stop being witnesses against it. |
+| [Disputes](../docs/runbook.md#replicas-hold-different-data) | A leader with wrong data writes it into every replica, and their hashes agree. | Followers that take the leader's effects stop being witnesses against it. |
 | What else it costs | A second copy of the state | A message for each entry and follower; a timeout and a run when it is lost; followers' reads wait for it |
 
 ## The decision

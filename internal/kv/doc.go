@@ -3,7 +3,7 @@
 // The node that a client talks to turns a command into a [Request], with
 // [Prepare], [PrepareScan] or a [Transaction], and may join several in a [Batch].
 // Every replica then gives the log's requests to its [Machine], which keeps its
-// data in a [Store], as package keyspace lays it out. docs/tour.md says how
+// data in a [Store], as package keyspace lays it out. README.md says how
 // to add a command or a data type.
 //
 // It guarantees that:

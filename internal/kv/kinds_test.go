@@ -10,7 +10,7 @@ import (
 
 const kindTrial keyspace.Kind = 50
 
-// addTrialKind adds a data type as docs/tour.md says to. It is a set that keeps
+// addTrialKind adds a data type as README.md says to. It is a set that keeps
 // the last member added as its header, and whose command counts its keys as EVAL does.
 func addTrialKind(t *testing.T) {
 	add := writes("tadd", -4, func(x *execution, args [][]byte) error {

@@ -6,7 +6,7 @@
 their entries did not arrive. `TestLinesTooNarrowForTheLoad` passed by luck until other fixes drew its cases anew. Then cases 9, 27 and 57 failed, and so did 15 of
 150 fresh cases with that size and buffer.
 
-**Cause.** A node cuts its rates only on [proof](../../docs/design.md#requests-give-way-only-on-evidence) that the line is full. A mild overload
+**Cause.** A node cuts its rates only on [proof](../congestion-rules.md#requests-give-way-only-on-evidence) that the line is full. A mild overload
 fills the buffer too slowly to be one, and loses about the 42% that is one, so some nodes get proof and others do not. In case 27, three of a line's five nodes had none, and kept the buffer
 full. Node 11 saw no effect of its cuts, and went on to the least rate, 8 KB/s, with 37 KB waiting: over four seconds. The rule that a backlog sets a least rate held only
 for buffers under 15 ms.

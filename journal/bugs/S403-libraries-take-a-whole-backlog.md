@@ -14,7 +14,7 @@ It was undone. Running another source than the client sent commits other data th
 
 **Fix,** in part. A completion that is too much work is worded so that BullMQ tries it again, and so a job that succeeded no longer ends as failed. It stays active until the old jobs have been removed.
 
-**What is left** is the refusal of all three. [The manual](../../docs/commands.md#libraries-that-work) has a way out of each, which the tests take.
+**What is left** is the refusal of all three. [The manual](../../docs/clients.md#libraries-that-work) has a way out of each, which the tests take.
 
 **Cost.** Each such job holds one of its worker's places, and runs the refused script again every 15 s, which takes its group about 200 ms.
 
