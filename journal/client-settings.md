@@ -44,3 +44,40 @@ was not traced.
 
 The examples use the page's settings. The older tests of `test/clients` and `test/libraries` keep each library's
 defaults, because they are about what an unconfigured client does, such as resending a pipeline or following `MOVED`.
+
+## How long each cluster client took to leave a node
+
+| Library | Version tried | The cluster client left a killed node in | It left a frozen node in |
+| --- | --- | --- | --- |
+| go-redis | 9.24 | 1.0 s | 12.3 s |
+| rueidis, valkey-go | 1.0.80, 1.0.81 | 1.1 s | 7.2 s |
+| redis-py | 7.4 | 0.7 s | 3.7 s |
+| ioredis | 6.2 | 0.8 s | 3.7 s |
+| node-redis | 6.4 | 0.9 s | 7.7 s |
+
+These times are the worst of three runs against six nodes on one core, with one request in flight and retries under
+`ONCE`. In both modes every client also survived an idle period and its node's restart, and applied each write once. To
+repeat the trial:
+
+```sh
+HOLDFAST_FULL=1 go -C test/libraries test -v -run TestAdvisedSettings -python "$(which python3)"
+```
+
+## The rules of the Go package in 0.5.0
+
+- **Routing.** The package follows the slot map. It avoids a node that is dead or silent, or that cannot reach a group
+  which another node can, until it answers a `PING`. It refuses an address from the map that has come to serve
+  another cluster. It trusts those in `Addrs`, so take a node out of those before you reuse its address.
+- **Retries.** It retries for up to 10 s, with jittered backoff from 10 ms to 500 ms. All callers share a retry budget:
+  a burst of 100, and then one retry for every five answered requests, plus ten a second.
+- **Doubt.** Give a write that failed with `ErrUnknown` to `Settle`, which settles its ID. That returns
+  the write's own reply if it ran, `ErrNotApplied` if it never will, or `ErrUnknown` again. `Write` tries this itself while it has time.
+- **Hedging.** A request that has taken twice the 95th percentile, and at least 5 ms, is also sent to a second node
+  under the same ID. A frozen node therefore costs only milliseconds. Hedges have a budget of the same size. The package
+  does not hedge blocking commands, requests over 64 KiB, or arguments other than strings, bytes, numbers and times.
+- **Blocking commands.** Their timeout is added to the package's own limits. They wait in parts of up to 3 s, each
+  on a connection that `PoolSize` does not count. Later
+  parts and retries of `XREAD` read after the ID that `$` had, but a `TRYAGAIN` for the first is passed on.
+  The call also fails if its node does, and no other has given that ID promptly. If a pop finds nothing after an attempt in doubt, the package
+  uses up its ID with a write that changes nothing, so that attempt can take no element. It gives `ErrUnknown` if that fails.
+- **Messages.** Send `PUBLISH` with `Read`. If it may have been published, it gets `ErrUnknown` and is not sent again.

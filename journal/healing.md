@@ -67,3 +67,40 @@ by their copying instead. Under the load of the promise check, two machines were
 - Two machines of five that die together look exactly like a partition, and wait for an operator. So do two that died apart, if every leader and spare that saw that has restarted.
 - A node that is paused, or heard by nobody, for `replace_after` is replaced.
 - Holds end by each node's wall clock. A node that missed a release keeps the hold, and `status` shows it.
+
+## The steps in 0.5.0
+
+1. The leader of each affected group asks the other voters, and the zone's spares, whether they hear the silent node. If
+   any does, the node is not replaced.
+2. A spare joins the node's groups as a learner, four at a time, starting with the catalog. The spare must itself have
+   heard nothing from the node for all of `replace_after`, so one that starts later waits that long too.
+3. Once the spare has caught up in a group it is promoted. Only then is the dead node removed.
+
+A catalog that has shrunk by one voter removes the dead node just before the promotion. One that has shrunk further
+needs an operator. Any other group that is short of voters may wait for `holdfast add`, and `doctor`
+then says so.
+
+If the node returns before the promotion, the learner is dropped. It keeps the groups that had not got that far, and
+erases its copy of the others. Give it replicas again with `holdfast add`, or its old place with
+`holdfast replace n5 n2`. If it is gone for good, retire it. If the spare dies, the
+next one takes over after `replace_after`. So it does if the spare's disk stays full or stalled for that long,
+or if its snapshots keep failing, as they do on a disk that is too small.
+
+## The states in 0.5.0
+
+`status` says what healing is doing, or why it waits. So does `doctor` once `replace_after` has passed, and `history`
+lists each step. The metric `holdfast_silent_voters` has the same states.
+
+| State | Meaning | What to do |
+| --- | --- | --- |
+| `queued`, `adding`, `copying`, `removing` | The replacement is under way. | Nothing. |
+| `returned`, `spare-died`, `spare-stuck` | It is being called off. | Nothing. |
+| `too-soon` | `replace_after` has yet to pass. | Start the node, if you can. |
+| `still-heard` | Some node hears it, so its links are at fault. | Repair them. |
+| `outage` | Several machines went silent together, and they make up over a fifth of the zone or the cluster. They will most likely return. | If they will not, use `holdfast replace`. In a cluster of five, this applies to any two that die together. |
+| `no-spare` | The zone has no free spare. | Add one. |
+| `unanswered`, `spare-unfit` | The spare is out of reach, or its disk is full or stalled. | Repair it, or add another. |
+| `held` | There is a hold. | Release it. |
+| `dispute` | The group's replicas differ, and the silent one may be right. | Run `holdfast keep`. |
+| `other-change` | An `add`, `replace` or `drain` is part of the way through. | Run it again, if it has stopped. |
+| `not-finalized` | The cluster is below level 4. | Run `holdfast finalize`. |

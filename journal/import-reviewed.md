@@ -102,3 +102,33 @@ Mending the parser's one comparison was not an option, since files of both spell
 The library now gives only the checksum and the decompression. Redis 8.8 closed the connection when it was asked for such a stream from a file of Redis 6.2, so Redis 7.0 was the reference for that file.
 
 Read, and not staged: a list or stream that grows by more than a page in each round trip to the source is never read to its end. That takes 20,000 elements a second at 50 ms.
+
+## The costs in 0.5.0
+
+With three nodes, Redis and the import all on two cores, 300,000 small keys take about 13 s from a server and 10 s from
+a file, of which the last comparison takes 3 to 5 s. [The journal](import-reviewed.md) has more timings.
+
+The import used at most about 200 MB on any one file or server that was tried, with up to two million keys, two million
+fields in a hash, or 500 MB in a key. Following also holds the names of all streams, and of keys that have changed and
+are yet to be copied. Both sides' copies of a large collection are kept in temporary files, so leave room in the state
+directory, or in `TMPDIR` with `--verify-only`. The state also keeps the name of each key that has left the source during
+the import, so it grows while you follow a source with many short-lived keys.
+
+A changed key is read whole from the source, and twice from Holdfast. A difference of up to a few thousand elements is
+written in place. Beyond that the key is built anew, and Holdfast holds it twice meanwhile. So a busy key with millions of
+elements can make the import lag by many seconds. Expiry times are copied as absolute times, so the machines' clocks
+must agree.
+
+## What was tried for 0.5.0
+
+Source and target were compared by a checker that shares no code with the import.
+
+| Source | Tried |
+| --- | --- |
+| Redis 7.0, 7.4, 8.6 and 8.8, and Valkey 9.1 | Every type and encoding, live and from a file |
+| Older files | Every type from Redis 6.2, and samples of RDB versions 5 to 9 |
+| Redis 8.8 and Valkey 9.1 | Large values that change all through the copy, and files saved with packing raised or turned off |
+| Redis 7.0 and 8.8, and Valkey 9.1, single and as clusters of six | Following random writes through flushes, restarts, failovers and resharding, while the import and Holdfast's leaders were killed and its slots moved |
+| Redis 7.0 and 8.8, and Valkey 9.1 | Passwords, the user above, and TLS with a client certificate |
+
+Managed services, proxies, and a source on another machine were not tried.

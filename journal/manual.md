@@ -65,3 +65,59 @@ founders, holds, moves of slots, a backup and a restore. It also covered the upg
 second upgrade and `finalize`. The README's demo and example ran as written, and so did the installs from the amd64
 archive and Debian package. The release build was stopped after that target. Docker, Compose, Kubernetes and `salvage`
 were not run.
+
+## Sixteen pages, for 0.5.0
+
+The manual had grown back to 36 pages and 403 KB, because each feature had brought a page. The aim was about fifteen pages and under 200 KB, with no promise weakened
+and no limit lost. `ed4e8054` has the old pages.
+
+| Question | Choice | Why not the other way |
+| --- | --- | --- |
+| A page for each feature, or for each task? | For each task: deploy, configure, build an application, operate, repair, and so on. | The last rewrite split the runbook into eight so that steps could be found. A reader then had to guess which of eight held one. Headings do the same work. |
+| Shorten the guarantees too? | No. They are nearly word for word as before, and gained the limits of overload and the stable interfaces. | Nearly every sentence there is a promise or a limit. They are now a sixth of the manual. |
+| Give each command's syntax? | No. The page lists the commands, and what differs from Redis. | The syntax was Redis's. The list was checked against `COMMAND LIST` of both. |
+| Explain each flag, metric and finding? | No. `--help`, a metric's help text and `doctor` do. The metrics and the kinds are still all named. | It was the same text twice. |
+| Ship the journal, so that links work in the package? | No. `deploy/release/unlink` turns such a link into its path in the source, and `test/release` checks every link that is left. | The journal links on into the code, and is many times the manual's size. |
+
+**Not all of the saving is a cut.** About 60 KB moved, nearly as it was:
+
+| What | To |
+| --- | --- |
+| The lab's reference | [Beside the lab](../cmd/holdfast-lab/README.md) |
+| Adding a command, and the stored formats | [Beside the state machine](../internal/kv/README.md) |
+| The rules for a new level, and the code's own names | [Contributing](../CONTRIBUTING.md) |
+| Thresholds | [congestion-rules](congestion-rules.md), [overload-rules](overload-rules.md), and the ends of [healing](healing.md), [rebalancing](rebalancing.md), [operations](operations.md) and [client-settings](client-settings.md) |
+| What each level changed | [levels](levels.md) |
+| Timings, and what was tried | [history](history.md#how-long-it-takes), [import-reviewed](import-reviewed.md) and [release](release.md) |
+
+A script looked up every flag in the program's `--help`, and every function, file and kind of finding in the source. Two statements were found to be out of date: that
+rights cover all keys alike, and that this release has level 5. The shell blocks were shortened but not run again, except for the README's.
+
+### More details that left the manual
+
+These hold in 0.5.0.
+
+- **The slot map** prefers a group's preferred leader, and then one of its replicas. A node names itself if none qualifies. A group stays hot until it has had under 10,000 requests a second for
+  about a minute. Its clients are spread by IP address, over up to four other nodes if the leader is the zone's only voter, and `CLUSTER SLOTS` lists those under `shared-by`.
+  `MOVED` begins only on a command that arrives alone.
+- **Connections.** An idle one is closed only once the new one has logged in, which may meanwhile take one of 1,024 further places. Of the 32 MiB for commands, 12 MiB is for use beyond 64 KiB a connection.
+  In a shortage of memory, a command over 1 MiB must deliver a quarter of its size a second. Consecutive refusals are each delayed twice as long, up to 128 ms. For `XREAD BLOCK` from `$`,
+  every second `CLUSTERDOWN` in a row has its usual form, so that a cluster client moves on.
+- **Commands.** `HSCAN` gives a small hash whole, and 1,000 fields of a large one at most. The first TTL rewrites a hash of up to about 18,000 short fields. A collection that is stored as one value is a
+  `listpack`. A removal by range frees at once about 2,000 sorted members, 4,000 long elements or 100,000 short ones, or all if at most 2,000 elements and 2 MiB remain. Until the rest is freed, a removal that finds
+  nothing counts as a change for `WATCH`. `XREADGROUP` delivers about 5,000 entries at most, and idle times go by the group's date. `MGET` and `EXISTS` across slots read each slot twice, and borrow only if a key changed.
+- **Waiting** writes nothing to the log, but for two writes under `ONCE`. A node rereads the awaited keys once a second. An unsubscription reads every group's outbox, and a group that is down adds up to 1 s.
+  `remove-group` waits for the group's outbox.
+- **Introspection.** `CONFIG GET` takes about 1 KiB of patterns, and the slow log may be 1,024 long. `CLUSTER INFO` has `holdfast_cluster_id`. `used_memory` is resident memory, `total_commands_processed` counts a
+  node's replies, and `instantaneous_ops_per_sec` what its replicas serve. A node samples 1,000 commands a second, which measures a key with 1% of its load to within 10%.
+- **Libraries.** BullMQ gets an error with the word `ECONNREFUSED` if a job could not be completed. ioredis's cluster client under socket.io is closed after 3 s of refusals, so that it tries another node.
+- **Members.** A join waits 30 s for its seed or the catalog. Two replacements may run at once. `drain --force` keeps two voters in each group, unless the file has no more nodes than `replicas`. `balance` stops if a lead
+  returns three times. A new group that elects no leader in half a minute is abandoned, and a removed group's number is never reused. After an aborted move, the source cannot be removed, or move slots to the same target, until that has dropped its copy.
+- **Backups.** A try at a cut is given up after 40 ms or four round trips, and each failure doubles that. A transfer is tried ten times, and a request to object storage eight. `manifest.json` is written last. A history copies a group again
+  when its log outgrows both its copy and 64 MiB, and daily. `restore-groups` and `salvage` need `--other-cluster` for the backup that the cluster was restored from.
+- **Disputes.** A replica holds back its answers while hashes are arriving, and keeps answering while digests are computed, unless it was rebuilt from another. A rebuilt replica counts as independent again once its digest agrees with a majority of
+  independent ones, or with every voter. A member that sends no hash for six seconds raises `HoldfastReplicaUnchecked`.
+- **The census** can ask the catalog because a voter is removed only once five of the catalog's seven voters, or a majority of a smaller one, hold the group's membership.
+- **Reads.** A follower serves its clients' reads from 2,000 a second, where each 2 KiB of reply counts as one more, if its links are fast and lossless or the leader's is full. From 15,000 it does so on lossy links too. It passes on
+  those that are cold, costly or find an expired key, and serves none in a dispute or with `--lease-reads`.
+- **TLS.** The newest handshake begins first, and one turn in eight goes to the oldest. A TLS 1.2 ticket would reveal its session, so it works only at the process that gave it.

@@ -80,3 +80,55 @@ be, since the large zone's even share is 2.14 voters a group and the rule allows
 `holdfast lab load --rate 5000`. A leader's node was killed and restarted, and then zone a to zone b lost
 30%. The layout at 600 nodes was checked by eye on that view copied forty times, and the test opens a
 real cluster of 30; it has not been opened on 600 real processes.
+
+## When `doctor` reports each kind, in 0.5.0
+
+| Kind | Reported when |
+| --- | --- |
+| `mixed-restore` | nodes were restored from different backups, or only some were restored |
+| `refused` | a node refuses a peer that has the cluster key, because its data, its cluster file or its release does not match |
+| `leaderless` | no replica of a group knows a leader; the text says what the group waits for |
+| `blocked` | a group has a leader that can commit nothing: too few voters have data, or a side of a dispute is absent |
+| `old-loan` | a group has lent keys for over three seconds, and waits for the group that the text names |
+| `unreachable` | a node does not answer over HTTP; the text says whether its peers still hear it. A node that is in no group is left out |
+| `unforgotten` | a node that is in no group does not answer. After a power cut, groups may wait for such nodes, so start it, or run `holdfast forget` |
+| `client-port` | a node answers over HTTP, but not on its client port |
+| `address` | a node cannot resolve a peer's name, listen where the cluster file now says, or send to a peer |
+| `slow-host`, `starved-host`, `slow-disk` | a node is sick: its round trips take 20 ms more than its zone's, it is stalled for 50 ms in each second, or its writes wait 30 ms for the disk, and other nodes do far better. See `sickness` in `/status` |
+| `link-cut` | nothing has crossed one direction of a link for a second |
+| `link-full` | one direction is saturated, so that senders have had to slow down |
+| `link-loss` | one direction loses 5% or more, and is not full |
+| `link-large-loss` | one direction passes small packets and loses large ones |
+| `link-delay` | one direction takes a sixth of the election timeout or more (50 ms by default), and is not full |
+| `disk-full`, `disk-stall` | free space is under the reserve, or so low that the node takes no entries; a sync has taken over 500 ms |
+| `dispute` | a group's replicas hold different data |
+| `unchecked` | a member takes entries and sends no state hash |
+| `programs` | two nodes run releases that have no level in common, or the cluster is at a level that this `doctor` does not know |
+| `damage` | a replica has lost its data, and has yet to be given a copy |
+| `failing-disk` | one process has found the same replica's data damaged twice |
+| `clock-jump` | most of a group's wall clocks have jumped over 2 s, and it follows its monotonic clocks instead |
+| `clock` | a wall clock is over 2 s from the median of its own and its peers' |
+| `recovering` | a node has replicas that may not vote yet |
+| `seal` | a node's `--seal-dir` is on a volume, where a seal cannot vouch |
+| `catalog` | the catalog has no leader, is in dispute, has no margin, is short or is moving, and no other group is |
+| `no-margin` | a group cannot lose another voter. One that is behind counts as lost already |
+| `replaying` | a node has yet to apply what it knew to be committed two seconds ago, as in a slow start. The text says how many entries are left, how fast they go, and when it should be done |
+| `catching-up` | a voter is in contact and behind. The text says what it lacks, and when it should be done |
+| `lag` | a voter is over 5,000 entries behind, or is being sent a snapshot |
+| `short` | a group has fewer voters than `replicas`, after a forced removal |
+| `slots-astray` | a slot has no owner or two; see mend the slots |
+| `unfinished-group` | `add-groups` has yet to finish a group |
+| `moving` | a group is part of the way through moving a replica |
+| `cluster-file` | a node's cluster file has other nodes or settings than yours |
+| `keys`, `users` | a node has other cluster keys than most; or other users, rights or passwords |
+| `bad-file` | a node is ignoring a bad edit of its cluster, key, password, users or TLS files |
+| `piled-leads` | nothing else is wrong, and `holdfast balance` would take at least ten leaderships, and a quarter of those it has, from one zone or node |
+| `notifications` | nodes differ in `notify_keyspace_events`, so what is published depends on who leads |
+| `flood` | 500 commands a second wait for their user's fair share. With an operator's `--user` and `--password-file`, it names the user |
+| `slot-ceiling` | one slot keeps its group's state machine busy for 70% of the time. No move can help, so spread its keys over several hash tags |
+| `hot-group` | a group takes three times the mean load of the others and at least 500 commands a second, and has more than one slot; see Rebalancing |
+| `healing` | a voter has been silent for `replace_after`: what is being done, or why nothing is |
+| `overload` | a node refused requests with `TRYAGAIN` for overload while the doctor watched |
+
+Only nodes that share a group measure their link. Duplicated or reordered packets do no harm and are not reported, and a
+narrow line shows only once traffic fills it.

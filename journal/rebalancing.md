@@ -45,3 +45,19 @@ handed over two groups for `poor-paths`. That the cores alone caused this is an 
 Most of each move's time is its wait of up to 3 s for a quick parcel, which never comes on such a machine.
 
 The runbook's procedure was also run word for word, on nine nodes with 116 MB and no loss. `--apply` was interrupted after 4 s, and finished in 6.7 s when run again. The 23 shared groups ended with 652 to 749 slots each.
+
+## The thresholds of a plan in 0.5.0
+
+| Step | When |
+| --- | --- |
+| Add groups on the least loaded nodes | `--groups` asks for more than there are. |
+| Give a slot its own group | The slot alone takes one group's even share of the load, and at least 400 commands a second. Without `--isolate`, at most half the groups are used this way. |
+| Even out the other groups | A group's weight is over 1.25 or under 0.6 times the mean. A group with a full disk is given nothing. |
+| Move a leader | Its machine leads two hot groups. Here a group is hot if it has twice the mean load and at least 400 commands a second. |
+| Move a follower within its zone | Its machine has voters of two hot groups. Nodes share a machine if they have the same `host`. |
+
+A slot's weight is its share of the load, plus its share of the data, plus half its share of the slots. Load counts for
+less below 500 commands a second for each group, and data counts for less below 256 MiB.
+
+A group that has a single slot keeps it to itself even after the slot cools, because load often follows the time of day.
+`holdfast remove-group` ends that.

@@ -55,3 +55,17 @@ The machine had no Docker engine. Podman built the image once it had no `RUN` st
 [A real control plane](spikes/kubernetes-control-plane/run.sh) did run, with no kubelet. It left the fifth pod unplaced while there were two zones, refused a second eviction, and rolled one pod at a time. It also showed that **a rollout deletes its first pod even while another is not ready**, since the budget governs only evictions. `OrderedReady` would wait, but could then never start a cluster. `OnDelete` would give up `kubectl rollout`. The manual says to run `doctor` first.
 
 One run of the demo from the package failed 6,085 requests, with no wrong answer. It had been started at idle priority on busy cores. On one core of its own it failed none. So the job `release` needs cores of its own, as the other jobs with real clusters do.
+
+## What was tested for 0.5.0
+
+`.ci/run release` repeats the middle column, apart from what was done by hand. All of it ran on Debian 12 on amd64.
+
+| Part | Was run | Was not run |
+| --- | --- | --- |
+| Source | The demo, after an install from a `file://` clone that was then deleted. | |
+| Archives | All four are built, and their checksums, targets and licences checked. | The programs for macOS and arm64. |
+| Package | `dpkg` installs it, and the demo runs with no source and no Go. A node started by the unit's command outlasts an upgrade, and its data outlasts a purge. By hand, `systemd-analyze verify`. | systemd itself: a script stood in for `systemctl`. |
+| Image | By hand, Podman built it, with BusyBox in the place of Alpine. | The image itself, the Alpine base, and Docker. |
+| Compose | Its commands and health check, as processes in network namespaces, under load, through a lost volume and a full restart. By hand, `docker compose config`. | `docker compose up`. |
+| Kubernetes | `found` and the pods' commands and probe, in the same way, through rolling restarts with new and reused addresses, stale DNS, crashes and lost volumes. No write was lost or doubled. By hand, a real 1.34 control plane accepted the manifest as `restricted`, spread the pods, kept the budget and rolled one pod at a time. | A kubelet, CoreDNS, the Services' routing, real volumes, and more than five pods. |
+| Grafana | Every query, in a real Prometheus that scrapes a real cluster. | Grafana itself, so nobody has seen the panels drawn. |
