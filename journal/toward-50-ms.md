@@ -38,7 +38,7 @@ Our first clients that hedge had no bound. On a host that withheld half of the t
 
 ## Hangs that testers found in 0.4.0, and that remain
 
-[S890](bugs/S890-no-room-for-a-snapshot-after-a-power-cut.md) has a fix that waits as a patch. These have no marked test, and the first is [in the known issues](bugs/M895-a-file-cannot-give-back-an-address.md).
+These have no marked test, and the first is [in the known issues](bugs/M895-a-file-cannot-give-back-an-address.md).
 
 - A cluster file cannot give nodes back the addresses that they left by a seed.
 - After a power cut, a group waits for a node that was appended to the cluster file and has never run. Starting that node ends the wait.

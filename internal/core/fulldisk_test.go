@@ -8,7 +8,6 @@ import (
 
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/guard"
-	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -124,15 +123,11 @@ func TestAVoterThatTakesNoSnapshotDoesNotStopAGroupAfterAPowerCut(t *testing.T) 
 		n.Start()
 	}
 	c.Run(sim.SettleWithin)
-	var symptom error
-	if read := first.Ask("GET", "n"); read.Reply != "$1\r\n1\r\n" {
-		symptom = fmt.Errorf("with all five voters up, a read got %q", read.Reply)
-	}
+	mustReply(t, c, first, ":2\r\n", "INCR", "n")
 
 	behind.SetDisk(sim.HealthyDisk)
 	c.ExpectRecovery(sim.SettleWithin)
-	mustReply(t, c, behind, "$1\r\n1\r\n", "GET", "n")
-	knownbug.Expect(t, "S890", symptom)
+	mustReply(t, c, behind, "$1\r\n2\r\n", "GET", "n")
 }
 
 func TestAClusterWithFullDisksTakesANewNode(t *testing.T) {

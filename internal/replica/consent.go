@@ -7,7 +7,7 @@ import "github.com/tarrow/holdfast/internal/guard"
 // of them may be the only one that remembers a later election. It needs the first only from a majority,
 // as any commit does. So a voter that is too full to take an entry may consent to it, which says the
 // second alone. Otherwise one full disk would stop a group that has had a power cut. So may a voter
-// that is behind the log in a dispute, whose snapshot waits for a verdict, and then for the named copy to lead.
+// that is behind the log, since its snapshot may take minutes, or not fit, or wait for a dispute's verdict.
 //
 // A consent counts for no majority and proves nobody: the voter stays in doubt until it holds its proof.
 //
@@ -43,8 +43,7 @@ func (l *Leader) seekConsent(f *follower) {
 // needsConsentOf leaves out a new process until it has answered an append, which shows whether its
 // log is as init left it (receiveAck).
 func (l *Leader) needsConsentOf(f *follower) bool {
-	awaitsKeptCopy := f.beyondLog && (l.withholding || l.Guard.Recovery.Supersedes)
-	return (l.takesNoEntries(f) || awaitsKeptCopy) && !f.restarted && l.Guard.Leadership.ShortOfTrust()
+	return (l.takesNoEntries(f) || f.beyondLog) && !f.restarted && l.Guard.Leadership.ShortOfTrust()
 }
 
 // leavesMajorityWithout reports whether the trusted voters that lack an entry, and one more, are a majority.

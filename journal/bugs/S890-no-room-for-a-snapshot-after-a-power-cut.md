@@ -1,6 +1,6 @@
 # S890. After a power cut, a voter with no room for its snapshot stops its group
 
-**State:** open.
+**State:** fixed.
 
 **Found by** a model tester, on real processes of 0.4.0.
 
@@ -8,11 +8,10 @@
 
 **Cause.** After a power cut a commit needs every voter's word. A voter could give it without the entry only if it was too full for entries, or awaited a dispute's verdict. One that refused its snapshot as too large was neither.
 
-**The fix** is [a patch](../spikes/consent-behind-the-log.patch). Any voter that is behind the log may [consent](S9-full-follower-and-power-cut.md). That removes a condition, and the argument for consents never used it. A group now also serves during a long snapshot that follows a power cut.
+**Fix.** Any voter that is behind the log may [consent](S9-full-follower-and-power-cut.md). That removes a condition, and the argument for consents never used it: in the Spin model any voter, with an empty disk too, may consent at any time.
+An empty voter's consent carries its own trust, so it counts for no more than its vote did, and a majority with data must still hold the entry. A group now also serves during a long snapshot that follows a power cut.
 
-**Why it is not merged.** It passed the simulator's screen and the tester's script, and was taken out again when the gate failed. In the first case of the guard's script `trust_doubted_leader`, the leader now gets the consent and stays, where the script expects it to resign.
-That seems right, but the case then no longer tests its rule. It needs another staging, which someone else reads.
+**It was merged twice.** The first time it was taken out again, since the first case of the guard's script `trust_doubted_leader` failed. The leader got the consent and stayed, which is right, but the case then no longer tested its rule.
+It [has been staged anew](../test-changes.md#guard-trust_doubted_leader-s890).
 
-**Way out.** Give that voter room, or run `holdfast vouch`.
-
-**Test.** `TestAVoterThatTakesNoSnapshotDoesNotStopAGroupAfterAPowerCut` in `internal/core` is marked.
+**Tests.** `TestAVoterThatTakesNoSnapshotDoesNotStopAGroupAfterAPowerCut` in `internal/core`, and the third case of that script. The tester's script passed on real processes before the first merge.
