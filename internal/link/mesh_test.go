@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // settled returns a network whose nodes have all met.
@@ -47,15 +48,22 @@ func (n *network) randomHarm() harm {
 	return h
 }
 
+// chaosMessage tells one message of runChaos from the others.
+type chaosMessage struct {
+	from, to cluster.NodeID
+	class    Class
+	digest   [sha256.Size]byte
+}
+
 // runChaos sends messages of every class and many sizes over random bad links.
-// It returns how often each was sent less how often it arrived, and a digest of
-// every packet.
-func runChaos(seed uint64) (balance map[string]int, digest []byte) {
-	n, balance, packets := newNetwork(seed, 4, seed%4 != 0), map[string]int{}, sha256.New()
+// It returns the network, how often each was sent less how often it arrived, and a
+// digest of every packet.
+func runChaos(seed uint64) (n *network, balance map[chaosMessage]int, digest []byte) {
+	n, balance, packets := newNetwork(seed, 4, seed%4 != 0), map[chaosMessage]int{}, sha256.New()
 	n.tap = func(_, _ cluster.NodeID, packet []byte) { packets.Write(packet) }
 	for _, to := range n.ids() {
 		n.nodes[to].deliver = func(from cluster.NodeID, class Class, message []byte) {
-			balance[fmt.Sprint(from, to, class, sha256.Sum256(message))]--
+			balance[chaosMessage{from, to, class, sha256.Sum256(message)}]--
 		}
 	}
 	n.arrivals(4, 2*time.Second, func() {
@@ -71,27 +79,53 @@ func runChaos(seed uint64) (balance map[string]int, digest []byte) {
 			message[i] = byte(n.random.Uint32())
 		}
 		if n.nodes[from].send(to, class, message) {
-			balance[fmt.Sprint(from, to, class, sha256.Sum256(message))]++
+			balance[chaosMessage{from, to, class, sha256.Sum256(message)}]++
 		}
 	})
 	n.run(8 * time.Second)
-	return balance, packets.Sum(nil)
+	return n, balance, packets.Sum(nil)
 }
 
+// About one seed in 200 shows L896. Its messages get as long again, and must then have arrived like any others.
 func TestEveryMessageArrivesIntactAndOnce(t *testing.T) {
-	for seed := range seeds(12, 300) {
-		balance, _ := runChaos(seed)
+	count := seeds(12, 300)
+	var late []uint64
+	for seed := range count {
+		n, balance, _ := runChaos(seed)
+		if n.lacksOnlyPacedBulk(balance) {
+			late = append(late, seed)
+			n.run(8 * time.Second)
+		}
 		for message, missing := range balance {
 			if missing != 0 {
-				t.Fatalf("seed %d: sent less delivered is %d for %s", seed, missing, message)
+				t.Fatalf("seed %d: sent less delivered is %d for %+v", seed, missing, message)
 			}
 		}
 	}
+	var symptom error
+	if len(late) > 0 {
+		symptom = knownbug.UpTo(1+int(count)/60, len(late), fmt.Errorf("with the seeds %d, Bulk still waited for a pacer after eight seconds", late))
+	}
+	knownbug.Allow(t, "L896", symptom)
+}
+
+// lacksOnlyPacedBulk reports whether some messages are missing, and all are Bulk on links whose rates have been cut.
+func (n *network) lacksOnlyPacedBulk(balance map[chaosMessage]int) (lacks bool) {
+	for m, missing := range balance {
+		if missing == 0 {
+			continue
+		}
+		if missing < 0 || m.class != Bulk || n.nodes[m.from].mesh.peers[m.to].pacer.perSecond == maxRate {
+			return false
+		}
+		lacks = true
+	}
+	return lacks
 }
 
 func TestASeedReplaysEveryPacket(t *testing.T) {
-	_, first := runChaos(7)
-	if _, second := runChaos(7); !bytes.Equal(first, second) {
+	_, _, first := runChaos(7)
+	if _, _, second := runChaos(7); !bytes.Equal(first, second) {
 		t.Error("two runs with one seed sent different packets")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,4 +81,27 @@ func TestSearchesDoNotLengthenASharedQueue(t *testing.T) {
 		symptom = fmt.Errorf("three seconds after a stall of %v, the queue is %v long", stall, wait)
 	}
 	knownbug.Expect(t, "N231", symptom)
+}
+
+// The link could carry any load. About one seed in three shows the bug.
+func TestALinkThatLosesInBurstsIsNotTakenForFull(t *testing.T) {
+	var symptom error
+	for seed := uint64(0); seed < 60 && symptom == nil; seed++ {
+		n := settled(seed, 2)
+		n.harm(harm{loss: 0.46, burst: 6, duplicate: 0.3, jitter: 6 * ms, inOrder: true, maxSize: 300}, only(1, 2))
+		got := n.nodes[2].collect()
+		n.arrivals(25, 2*time.Second, func() { n.nodes[1].send(2, Data, make([]byte, 4<<10)) })
+		n.run(2 * time.Second)
+		n.nodes[1].send(2, Bulk, make([]byte, 64<<10))
+		arrived := func() bool { return slices.ContainsFunc(*got, func(m string) bool { return len(m) == 64<<10 }) }
+		n.run(4 * time.Second)
+		rate := n.nodes[1].mesh.peers[2].pacer.perSecond
+		if !arrived() && rate < maxRate {
+			symptom = fmt.Errorf("with seed %d, 64 KiB took over four seconds, since the rate was cut to %.0f bytes a second", seed, rate)
+		}
+		if n.run(20 * time.Second); !arrived() {
+			t.Fatalf("seed %d: the message never arrived", seed)
+		}
+	}
+	knownbug.Expect(t, "L896", symptom)
 }
