@@ -117,10 +117,10 @@ func failedShareOnNarrowLines(number int, trace io.Writer, mayCross bool) (float
 }
 
 // Clients that stay in their zones show what the lines have no room for. The slack is the referee's mark.
-// Single cases fail 14 to 45% of their requests, and 28.5% on average.
+// Single cases fail 13 to 48% of their requests, and 28% on average.
 func TestClientsThatTurnToOtherZonesLoseOnlyTheExcess(t *testing.T) {
 	const slack = 0.03
-	failed := meanOf(measureCases(t, 16, func(number int, trace io.Writer) (float64, error) {
+	failed := meanOf(measureCases(t, 96, func(number int, trace io.Writer) (float64, error) {
 		return failedShareOnNarrowLines(number, trace, true)
 	}))
 	excess, err := failedShareOnNarrowLines(0, nil, false)
@@ -129,7 +129,7 @@ func TestClientsThatTurnToOtherZonesLoseOnlyTheExcess(t *testing.T) {
 	}
 	var symptom error
 	if failed > excess+slack {
-		symptom = knownbug.UpTo(0.33, failed, fmt.Errorf("%.1f%% of requests failed, against %.1f%% if clients stay in their zones", 100*failed, 100*excess))
+		symptom = knownbug.UpTo(0.3, failed, fmt.Errorf("%.1f%% of requests failed, against %.1f%% if clients stay in their zones", 100*failed, 100*excess))
 	}
 	knownbug.Expect(t, "L46", symptom)
 }

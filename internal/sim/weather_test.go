@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,15 +120,18 @@ func TestADelayThatClimbsForLongCostsNoRequest(t *testing.T) {
 	expectNoSymptom(t, firstSymptom(t, climbingDelay(1700, 0), 0, 1))
 }
 
-// About half of the cases show it. They refuse 1 to 184 of 6,000 requests, and all cases 12 on average.
+// Two cases in five show it. The mean is 13 refusals in 6,000 requests, one case in forty has over 120, and the worst of 300 had 359.
 func TestADelayThatClimbsForLongOnAVeryLossyLineCostsNoRequest(t *testing.T) {
-	refused := meanOf(measureCases(t, 24, func(number int, trace io.Writer) (float64, error) {
+	refused := measureCases(t, 96, func(number int, trace io.Writer) (float64, error) {
 		felt, err := feltInAClimb(1000, 0.2, number, trace)
 		return float64(felt.Refused), err
-	}))
+	})
+	mean, worst := meanOf(refused), slices.Max(refused)
+	heavy := len(slices.DeleteFunc(refused, func(count float64) bool { return count <= 120 }))
 	var symptom error
-	if refused > 0 {
-		symptom = knownbug.UpTo(36, refused, fmt.Errorf("%.1f requests were refused in each case, on lines that carry any load", refused))
+	if worst > 0 {
+		symptom = fmt.Errorf("on lines that carry any load, a case refused %.1f requests on average, %d refused over 120, and the worst %.0f", mean, heavy, worst)
+		symptom = knownbug.UpTo(26, mean, knownbug.UpTo(8, heavy, knownbug.UpTo(864, worst, symptom)))
 	}
 	knownbug.Expect(t, "L1", symptom)
 }
