@@ -47,5 +47,8 @@ still make some of the light user's requests fail. Both cost the nodes much befo
 ## A resignation that the test met
 
 With the commands of `Clients.Combines` drawn as well, case 19 of the 120 of `TestUsersShareAClusterThroughFaults` broke promise 5. The majority's links swung between 0.5 ms and 290 ms about every
-0.7 s, with no loss and with a burst of 45 KB on its way, and the leader resigned for `poor-paths`. No answer was wrong. The cause was not traced, and no test on main shows it. Those commands have a test of their own.
+0.7 s, with no loss and with a burst of 45 KB on its way, and the leader resigned for `poor-paths`. No answer was wrong. Those commands have a test of their own.
+
+It was [L802](bugs/L802-a-jump-in-delay-passes-for-an-outage.md). On `cc71122b` with those commands drawn, the case fails at 130.2 s. Either part of that bug's fix, applied alone, makes it pass.
+The run is then not drawn anew: its trace is the same up to 126.4 s with one part, and 126.9 s with the other.
 

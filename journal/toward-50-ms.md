@@ -36,13 +36,14 @@ Our first clients that hedge had no bound. On a host that withheld half of the t
 3. **A Raft of our own** would save 60% of the allocations, and 2 to 3% of the time. It is a patch. We kept the library for its record in the field, but that choice was made before collections were found to set the tail.
 4. **The simulator's screen still fails many changes.** Of fifteen sweeps, five passed. Three failed on [L802](bugs/L802-a-jump-in-delay-passes-for-an-outage.md), which is fixed, and three on one test that a new command had broken. [Luck](luck.md) lists the marks that can still fail by chance.
 
-## Hangs that testers found in 0.4.0, and that remain
+## The last hangs that testers found in 0.4.0
 
-These have no marked test, and the first is [in the known issues](bugs/M895-a-file-cannot-give-back-an-address.md).
+Each script was run again on real processes. None is an open bug of its own.
 
-- A cluster file cannot give nodes back the addresses that they left by a seed.
-- After a power cut, a group waits for a node that was appended to the cluster file and has never run. Starting that node ends the wait.
-- `vouch --accept-loss` succeeds on a sound disk of a node that joined, and says that it accepts only the loss of the replicas that the disk lacks.
+- A cluster file does give nodes back the addresses that they left by a seed, with a line that their logs name ([M895](bugs/M895-a-file-cannot-give-back-an-address.md)).
+- After a power cut, a group waits for a node that was appended to the cluster file and has never run. That is the deliberate wait of M1, and `doctor` names the commands that end it ([M945](bugs/M945-doctor-advises-forget-with-no-leader.md)).
+- `vouch --accept-loss` succeeds on a sound disk of a node that joined. Such a node began empty, as a wiped one does, and a replica that it lacks leaves no trace. So a refusal could leave a group with no way out.
+  The command says that nothing is known to be old, and that it accepts only the loss of the replicas that the disk lacks, for one start. That is what `offerEmpty` does, so we changed nothing.
 
 ## How the changes were checked
 

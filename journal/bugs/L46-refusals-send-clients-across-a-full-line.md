@@ -19,4 +19,4 @@ against 0.1 to 5.7% if the clients stay in their zones. Real processes failed 29
 
 **Review.** There has been none.
 
-That test now judges the mean of sixteen cases. Single cases fail 20 to 43%, and the mean of 16 was 29% both before and after the fixes of Q306.
+That test now judges the mean of 96 cases. Single cases fail 13 to 48%, and the mean of 16 was 29% both before and after the fixes of Q306.

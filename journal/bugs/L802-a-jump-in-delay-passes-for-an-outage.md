@@ -2,7 +2,7 @@
 
 **State:** never released.
 
-**Found by** five simulated schedules, in which a leader with a connected majority resigned for `poor-paths`: case 2384 of `TestComparisonsRaiseNoFalseAlarm`, and on other builds 781 of `TestSchedules`, 2398 of `TestSchedulesWithAnArchive`, 133 of `TestSchedulesOfSickHosts`, and one of a test of users.
+**Found by** five simulated schedules, in which a leader with a connected majority resigned for `poor-paths`: case 2384 of `TestComparisonsRaiseNoFalseAlarm`, and on other builds 781 of `TestSchedules`, 2398 of `TestSchedulesWithAnArchive`, 133 of `TestSchedulesOfSickHosts`, and [19 of a test of users](../fair-shares.md#a-resignation-that-the-test-met).
 
 **Cause.** When a direct link's delay jumps, a quicker relay brings the news of later packets first, so the late ones count as lost until they arrive. Such a run counted as an outage, and two outages make a link [gray](../suspicion.md#gray-links).
 While any neighbour is congested, a leader that needs a gray link counts as troubled. Two spells of 100 ms were enough for a handover.

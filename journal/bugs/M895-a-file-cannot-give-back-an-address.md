@@ -1,15 +1,12 @@
 # M895. A cluster file cannot give a node back an address that it left by a seed
 
-**State:** open.
+**State:** fixed. It is [C213](C213-file-cannot-give-back-an-address.md), which 0.4.0 had already fixed.
 
-**Found by** a model tester, on real processes of 0.4.0. It still shows.
+**Found by** a model tester's script, on real processes.
 
-**How it shows.** Three of five nodes once moved with `--seed --peer`, and now go back to their first addresses together. They ignore the file, try to bind the address that has gone, and exit. With `--peer` they need the catalog's leader, which needs them.
+**How it showed.** Three of five nodes once moved with `--seed --peer`, and went back to their first addresses together. They passed over the file, tried to bind the addresses that had gone, and exited.
 
-**Cause.** `Register.Merge` passes over a file's address that the node is recorded to have left, so that a stale file cannot undo a move. It says nothing of that.
+**Cause.** The script prints only the last line of a node's log, and we took it that the node says nothing more. An earlier line says to begin the file with `addresses_as_of = 3`, as the manual does.
+With that line added to the script's file, all five nodes started and served the key that had been saved.
 
-**Way out.** Give the nodes addresses that they never had, or move them back one at a time with `--seed --peer`.
-
-**Left to try.** `holdfast nodes` could print the register's revision, and a file that is no older than the move could be believed.
-
-**Test.** None yet.
+**Test.** `TestAFileGivesANodeBackAnAddressThatItLeft`.
