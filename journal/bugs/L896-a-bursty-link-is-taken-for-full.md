@@ -11,4 +11,19 @@ Nine of 2,000 seeds take over eight seconds, and the slowest 11.8. In each the l
 2. Once the pacer has been cut, `excusedByJitter` no longer excuses slight jitter. Few packets then seem to meet no queue, so the estimate of random loss stays low: 10% in seed 82. The rest counts as overflow.
 3. Between bursts the pressure dips below its target, which resets the count of vain cuts. So the cuts are not taken back, and the rate stays near its floor of 8 kB a second until the proof lapses.
 
+**Tried.** The first two columns are from 150 seeds of the marked test's staging, and the third from the first 800 of the other test.
+
+| Rule | Median wait for 64 KiB | Waits over 4 s | Seeds over 8 s | Other tests of `internal/link` |
+| --- | --- | --- | --- | --- |
+| As it is | 984 ms | 39 | 7 | |
+| No cuts at all, as a bound | 96 ms | 0 | | |
+| Only the first three losses of a run count for a proof | 100 ms | 1 | 0 | Two fail: a sender on a full line no longer gives way, and a buffer of 5 ms delays heartbeats |
+| Slight jitter is excused when a loss is called random | 671 ms | 4 | 1 | Pass |
+| Both | 100 ms | 0 | 0 | The first of those fails |
+| At the least rate, a dip keeps the count of vain cuts | 769 ms | 30 | | Not run |
+| At the least rate, all loss up to 55% is called random | 740 ms | 11 | | Not run |
+
+[The patch](../spikes/bursts-prove-less.patch) has both of the better rules. The first cures the bug, but a full buffer drops in runs too. The second is the one to try next.
+It undoes part of a rule for buffers of one or two packets, and has not been through the simulator's full lines or its screen, so it is not merged.
+
 **Test.** `TestALinkThatLosesInBurstsIsNotTakenForFull` in `internal/link` is marked. `TestEveryMessageArrivesIntactAndOnce` [allows just that lateness](../test-changes.md#link-late-bulk-is-marked-l896).
