@@ -6,6 +6,6 @@
 
 **Cause.** The check demands `EXECABORT` there, which came after 0.4.0. That release's manual promises nil.
 
-**Fix.** Nil is allowed until the last node has left 0.4.0.
+**Fix.** Nil is allowed only from a process of 0.4.0. At first it was allowed from any node until the upgrade had ended.
 
-**Test.** Two planted records in `TestEachCheckCanFail`, one on each side of that moment.
+**Test.** Five planted records in `TestEachCheckCanFail`.

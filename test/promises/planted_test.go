@@ -67,7 +67,9 @@ func (p *plant) shiftWall(at, by float64) {
 func (p *plant) expireEarly(by float64) { p.alive.runs(3, 3.1); p.gone.runs(3.5, 4-by) }
 func (p *plant) expireLate(by float64)  { p.alive.runs(4.1+by, 4.2+by); p.gone.runs(5+by, 5.1+by) }
 
-func (p *plant) failWatch() {
+// failWatch gives nil to n0's EXEC at 5 s, in an upgrade that is still under way.
+func (p *plant) failWatch(launches ...launch) {
+	p.UpgradedAt, p.Launches = seconds(7), launches
 	p.watch.WatchFailed = true
 	p.watch.replies(null)
 	p.read.replies("[[1 (nil)] [(nil) (nil) 1]]")
@@ -106,8 +108,11 @@ var spoilers = []spoiler{
 		p.first.Attempts = append(p.first.Attempts, attempt{1, seconds(3), seconds(4), "16"})
 	}},
 	{"a sound request is an error", "error-words", func(p *plant) { p.refused.replies("-ERR what") }},
-	{"a failed WATCH gets nil", "error-words", func(p *plant) { p.UpgradedAt = seconds(4.9); p.failWatch() }},
-	{"as it may while the last release runs", "", func(p *plant) { p.UpgradedAt = seconds(5.1); p.failWatch() }},
+	{"a failed WATCH gets nil", "error-words", func(p *plant) { p.failWatch() }},
+	{"as it may from the last release", "", func(p *plant) { p.failWatch(launch{0, 0, true}, launch{seconds(6.1), 0, false}) }},
+	{"but not from a node that has left that", "error-words", func(p *plant) { p.failWatch(launch{0, 0, true}, launch{seconds(4.9), 0, false}) }},
+	{"or has yet to go back to it", "error-words", func(p *plant) { p.failWatch(launch{0, 0, false}, launch{seconds(6.1), 0, true}) }},
+	{"or from its neighbour", "error-words", func(p *plant) { p.failWatch(launch{0, 0, false}, launch{0, 1, true}) }},
 	{"half a transaction shows", "linearizable", func(p *plant) { p.read.replies("[[1 3] [(nil) (nil) (nil)]]") }},
 	{"a counter counts twice", "linearizable", func(p *plant) { p.read.replies("[[1 3] [(nil) (nil) 2]]") }},
 	{"a refused field shows", "linearizable", func(p *plant) { p.read.replies("[[1 3] [2 (nil) 1]]") }},

@@ -17,7 +17,7 @@ func checkReplies(r *record, v *verdict) {
 		first := o.outcome()
 		for _, a := range o.Attempts {
 			if o.WatchFailed {
-				ofLastRelease := a.Reply == null && a.Start < r.UpgradedAt // as its manual says
+				ofLastRelease := a.Reply == null && r.servedByLastRelease(a) // as its manual says
 				v.require("error-words", a.word() == "EXECABORT" || a.inDoubt() || ofLastRelease, "its WATCH had failed: %v", o)
 				continue
 			}
