@@ -20,6 +20,7 @@ contents:
   - {dst: /etc/holdfast, type: dir}
   - {src: debian/copyright, dst: /usr/share/doc/holdfast/copyright}
   - {src: "*.md", dst: /usr/share/doc/holdfast/}
+  - {src: LICENSE, dst: /usr/share/doc/holdfast/LICENSE}
   - {src: docs, dst: /usr/share/doc/holdfast/docs, type: tree}
   - {src: deploy, dst: /usr/share/doc/holdfast/deploy, type: tree}
 scripts:
