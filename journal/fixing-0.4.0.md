@@ -40,6 +40,25 @@ These were each seen, and not traced:
 5. Every new or reworded mutant has since been run, and [four had survived](test-changes.md#the-mutants-that-had-not-been-run).
 6. Full clusters, interrupted commands, planned reboots, L4 and X42 were not begun. [Splitting](splitting.md) says what is left of that.
 
+## Checked again before the release
+
+At `ed4e8054`, with the fix of K900, a model ran the testers' scripts again. All passed: the audit's two, the one for the order of messages, four on other systems' sources for `import`, four from a trial as a user, and eleven older ones on `import`.
+The sources were Redis 7.0 and 8.8, Valkey 9.1, and a proxy that stood in for Redis 8.12. No test is marked for A504, K25, K35, K400 or N200, nor is that of the refused bulk load.
+A266, C3, F600 and N218 keep marks for what their files say is left, and N222 has no test.
+
+Five later fixes had had no tester on real processes. A model that wrote none of them staged each in the lab, and also on a build with that fix's mutant, to see whether the staging could fail. Its script was not kept.
+
+| Fix | Staging | With the fix | With the mutant |
+| --- | --- | --- | --- |
+| [F710](bugs/F710-a-second-freeze-is-hidden.md) | A leader that one peer does not hear is frozen two to four times, and a write reaches it after its `UNKNOWN`. | None of 6 ran. | 2 of 6 ran. |
+| [K800](bugs/K800-a-halting-node-says-unknown-early.md) | Two of three nodes are frozen alike. One forwards a write over a slow link, and then hears the third. | It halted, and said `UNKNOWN` after 2.5 s, 3 times of 3. | It said so within 0.1 s, though no such write then ran. |
+| [K620](bugs/K620-a-snapshot-over-a-longer-log-shortens-ttls.md) | A deposed leader with a long lost tail misses 90 MB with an archive of 1 MiB, and is made leader as it returns. | A lock of 25 s was kept, twice. | It ended 23 s early, twice. |
+| [A503](bugs/A503-unsubscribe-drops-published-messages.md) | Commands, scripts and transactions publish, and another node's connection then unsubscribes. Links are slow, lossy or uneven, or leaders move. | None of 43,260 messages was lost. | With uneven links, 6 rounds of 375 lost some. 0.4.0 lost some in 337 of 915, and in every setting. |
+| [C601](bugs/C601-a-restored-leader-forks-its-log.md) | A deaf leader is frozen for 12 s under load, seven times. Up to four others lose power, its wall clock may stop, and it may be killed as it halts. | None of 26,553 writes was lost or doubled, and the replicas agreed. | Not run. |
+
+So C601 was tried only from the side of a mere freeze. Nothing here can restore a real process's memory, which the fork needs.
+The lock of K620's staging ended 280 and 375 ms late, which led to K902.
+
 ## A lesson on time
 
 Processors ran out before anything else did. Six changes of timing each needed a sweep of about 2,000 core-seconds, on one machine, so most were swept on a base that was out of date by the time they landed.

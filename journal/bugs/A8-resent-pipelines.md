@@ -59,7 +59,7 @@ redis-py does not retry a pipeline after `CLUSTERDOWN`, and raises `ResponseErro
 and five of the others. redis-py was version 4.3, which the test makes give its name; no newer one was run. `go test ./internal/gateway -run 'Worded|WaitBehind|BegunToArrive|FindsNoMemoryIs'` tests the rules, and `test/mutation` has a mutant for each.
 The first reproduction needs another bug, since fixed, for its refusal. So it was run on `f3c4fdb`, where it failed, and with these two commits added, where it passed 3 times of 3.
 Two tests that showed the bug now guard `dc1d232`: the named cluster client in the first test above, and `go test ./internal/gateway -run NamelessClient`. Each of its three rules has a mutant.
-The remaining cases are expected to fail, in `go test ./internal/gateway -run 'WhoseRestArrives|NamelessBulkLoad'` and in the first test above.
+The remaining cases are expected to fail, in `go test ./internal/gateway -run WhoseRestArrives` and in the first test above.
 
 **Review, by models.** The advice of `302880d` was reviewed and replaced. Its test could no longer fail, and had a data race. A second reviewer found three faults in the new fix. Each has a test that failed before its repair.
 
