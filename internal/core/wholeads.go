@@ -52,11 +52,43 @@ func (o *Origin) askWhoLeads(g cluster.GroupID, to cluster.NodeID, every time.Du
 	}
 }
 
+// outsiders are the nodes outside a group that have lately given this follower requests. It keeps none of those, and
+// a leader that has fallen silent answers none. So it tells their origins of the next leader, and they send them again.
+type outsiders struct {
+	nodes []cluster.NodeID
+	term  uint64 // in which the first was noted
+}
+
+func (g *group) noteOutsider(origin cluster.NodeID) {
+	o := &g.outsiders
+	if g.Members().Has(origin) || slices.Contains(o.nodes, origin) {
+		return
+	}
+	if o.nodes = append(o.nodes, origin); len(o.nodes) == 1 {
+		o.term = g.hop.Term
+	}
+}
+
+// tellOutsiders tells them of a new leader, or forgets them while the old one is punctual.
+func (g *group) tellOutsiders() {
+	o, c := &g.outsiders, g.core
+	if len(o.nodes) == 0 || g.Guard.Leader() == 0 {
+		return
+	}
+	if g.Term() > o.term {
+		for _, id := range o.nodes {
+			c.tellWhoLeads(id, g)
+		}
+	} else if leader := c.node.Peer(g.Guard.Leader()); leader != nil && leader.Silence() > c.node.Timing.Heartbeat/2 {
+		return
+	}
+	o.nodes = o.nodes[:0]
+}
+
 // tellWhoLeads names no leader below the fourth level, where that one might not understand the question. Every
 // program in a cluster that has a catalog does, and a restore may leave such a cluster's groups at the third level.
-func (c *Core) tellWhoLeads(to cluster.NodeID, r *wire.Reader) {
-	g := c.Replicas.find(c.readGroup(r))
-	if r.Close() != nil || g == nil || g.level < level.Fourth && !c.known.HasCatalog() || !c.foundings.heeds(to) {
+func (c *Core) tellWhoLeads(to cluster.NodeID, g *group) {
+	if g.level < level.Fourth && !c.known.HasCatalog() || !c.foundings.heeds(to) {
 		return
 	}
 	leader := g.Guard.Leader()
@@ -85,8 +117,7 @@ func (o *Origin) receiveLeader(from cluster.NodeID, r *wire.Reader) {
 		return
 	}
 	if named != 0 && term > leader.term {
-		replaced, overdue := leader.term != 0, o.node.Now()-o.node.Timing.Timeout
-		o.retryFromOutside(func(r *request) bool { return replaced && r.group == g && r.arrived <= overdue })
+		o.retryFromOutside(func(r *request) bool { return leader.term != 0 && r.group == g })
 		leader.term = term
 	}
 	if named == from {

@@ -108,3 +108,20 @@ func TestANodeOutsideAGroupLeavesALossyLineToTheMembers(t *testing.T) {
 		}
 	}
 }
+
+// F940. A member keeps no request that it passes on, so those that it gave to a silent leader are lost.
+func TestANodeOutsideAGroupIsServedAsSoonAsASilentLeaderIsReplaced(t *testing.T) {
+	for silence := time.Duration(0); silence < 400*time.Millisecond; silence += 70 * time.Millisecond {
+		c := newOutsideGroup(t)
+		silent := c.Leader(0)
+		silent.Pause()
+		c.Run(silence)
+		write := c.outsider.Submit("SET", "k", "new")
+		c.RunUntil(time.Second, func() bool { return c.Leader(0) != nil && c.Leader(0) != silent })
+		elected := c.Now()
+		c.RunUntil(time.Second, func() bool { return write.Ended })
+		if wait := c.Now() - elected; !write.Served() || wait > 2*throughMember {
+			t.Errorf("a write that came after %v of silence got %q, %v after the election", silence, write.Reply, wait)
+		}
+	}
+}
