@@ -19,7 +19,7 @@ We had also blamed the marks of P610, L6 and L2. Those bugs show in 26 of 96, 18
 
 - `TestALeaderOnGrayLinksShedsNoRequestOfTheMajority` allows no refusal in ten draws, and one or two draws of 40 have some. In those, the links first become congested after promise 5's ten seconds.
 - `TestABurstThatAMajorityCanCarryCostsNoWrite` allows 28 harmed cases of 48, and about 21 are. That should fail one screen in forty.
-- In `internal/link`, `TestEveryMessageArrivesIntactAndOnce` [allows L896](test-changes.md#link-late-bulk-is-marked-l896) in 6 seeds of 300, and about one in 200 shows it. That should fail one change to the links in a thousand.
+- In `internal/link`, `TestEveryMessageArrivesIntactAndOnce` [allows L896](test-changes.md#link-late-bulk-is-marked-l896) in 6 seeds of 300, and about one in 200 shows it. That count should fail one change to the links in a thousand. No other message was late in 2,000 seeds.
 
 ## Writes in doubt on full lines
 

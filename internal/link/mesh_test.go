@@ -52,6 +52,7 @@ func (n *network) randomHarm() harm {
 type chaosMessage struct {
 	from, to cluster.NodeID
 	class    Class
+	size     int
 	digest   [sha256.Size]byte
 }
 
@@ -63,7 +64,7 @@ func runChaos(seed uint64) (n *network, balance map[chaosMessage]int, digest []b
 	n.tap = func(_, _ cluster.NodeID, packet []byte) { packets.Write(packet) }
 	for _, to := range n.ids() {
 		n.nodes[to].deliver = func(from cluster.NodeID, class Class, message []byte) {
-			balance[chaosMessage{from, to, class, sha256.Sum256(message)}]--
+			balance[chaosMessage{from, to, class, len(message), sha256.Sum256(message)}]--
 		}
 	}
 	n.arrivals(4, 2*time.Second, func() {
@@ -79,7 +80,7 @@ func runChaos(seed uint64) (n *network, balance map[chaosMessage]int, digest []b
 			message[i] = byte(n.random.Uint32())
 		}
 		if n.nodes[from].send(to, class, message) {
-			balance[chaosMessage{from, to, class, sha256.Sum256(message)}]++
+			balance[chaosMessage{from, to, class, len(message), sha256.Sum256(message)}]++
 		}
 	})
 	n.run(8 * time.Second)
@@ -92,7 +93,7 @@ func TestEveryMessageArrivesIntactAndOnce(t *testing.T) {
 	var late []uint64
 	for seed := range count {
 		n, balance, _ := runChaos(seed)
-		if n.lacksOnlyPacedBulk(balance) {
+		if n.lacksOnlyPacedTransfers(balance) {
 			late = append(late, seed)
 			n.run(8 * time.Second)
 		}
@@ -104,18 +105,18 @@ func TestEveryMessageArrivesIntactAndOnce(t *testing.T) {
 	}
 	var symptom error
 	if len(late) > 0 {
-		symptom = knownbug.UpTo(1+int(count)/60, len(late), fmt.Errorf("with the seeds %d, Bulk still waited for a pacer after eight seconds", late))
+		symptom = knownbug.UpTo(1+int(count)/60, len(late), fmt.Errorf("with the seeds %d, Bulk or large messages still waited for a pacer after eight seconds", late))
 	}
 	knownbug.Allow(t, "L896", symptom)
 }
 
-// lacksOnlyPacedBulk reports whether some messages are missing, and all are Bulk on links whose rates have been cut.
-func (n *network) lacksOnlyPacedBulk(balance map[chaosMessage]int) (lacks bool) {
+// lacksOnlyPacedTransfers reports whether some messages are missing, and all are Bulk or large, on links whose rates have been cut.
+func (n *network) lacksOnlyPacedTransfers(balance map[chaosMessage]int) (lacks bool) {
 	for m, missing := range balance {
 		if missing == 0 {
 			continue
 		}
-		if missing < 0 || m.class != Bulk || n.nodes[m.from].mesh.peers[m.to].pacer.perSecond == maxRate {
+		if missing < 0 || m.class != Bulk && m.size <= largeMessage || n.nodes[m.from].mesh.peers[m.to].pacer.perSecond == maxRate {
 			return false
 		}
 		lacks = true

@@ -23,7 +23,8 @@ Nine of 2,000 seeds take over eight seconds, and the slowest 11.8. In each the l
 | At the least rate, a dip keeps the count of vain cuts | 769 ms | 30 | | Not run |
 | At the least rate, all loss up to 55% is called random | 740 ms | 11 | | Not run |
 
-[The patch](../spikes/bursts-prove-less.patch) has both of the better rules. The first cures the bug, but a full buffer drops in runs too. The second is the one to try next.
-It undoes part of a rule for buffers of one or two packets, and has not been through the simulator's full lines or its screen, so it is not merged.
+[The patch](../spikes/bursts-prove-less.patch) has both of the better rules. The first cures the bug, but a full buffer drops in runs too. The second only makes it rarer, and undoes part of a rule for shallow buffers.
+We ran it on eight kinds of overloaded line in the simulator, with six cases each. With buffers of 2 ms and room for 30% of the load it served 12% fewer requests, and the other kinds were within about 3%. So neither is merged.
+What is left to try is a proof that weighs runs, and still accepts those of a buffer that has just shown a queue.
 
 **Test.** `TestALinkThatLosesInBurstsIsNotTakenForFull` in `internal/link` is marked. `TestEveryMessageArrivesIntactAndOnce` [allows just that lateness](../test-changes.md#link-late-bulk-is-marked-l896).
