@@ -7,8 +7,10 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
+	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/replica"
+	"github.com/tarrow/holdfast/internal/wire"
 )
 
 // LogMark is what a leader tells a continuous backup about its group. It is taken after a linearizable read of the
@@ -25,6 +27,26 @@ type LogMark struct {
 	// These bound the group's time, in Unix milliseconds. Both are zero if it is not known.
 	Earliest int64 `json:"earliest"`
 	Latest   int64 `json:"latest"`
+	// These bound how far Earliest is ahead of a majority's wall clocks. The group's time never goes back, and those may.
+	LeastAhead int64 `json:"least_ahead,omitempty"`
+	MostAhead  int64 `json:"most_ahead,omitempty"`
+	// PrevStamp is the stamp of the entry at which the backup's log ends, or zero if the leader no longer has that.
+	PrevStamp int64 `json:"prev_stamp,omitempty"`
+}
+
+// StampOf tells apart two entries of one term and index, which a group makes if it has gone back to an old log. It is never zero.
+func StampOf(e *raftpb.Entry) int64 {
+	header, _ := entry.ReadHeader(wire.NewReader(entry.Payload(e))) // one that has no header has no date
+	return max(1, header.UnixMilli)
+}
+
+// Stamp sets PrevStamp. Read returns some entries that follow an index, or none.
+func (m *LogMark) Stamp(after replica.Position, read func(index uint64) []*raftpb.Entry) {
+	if after.Index > 1 && after.Index <= m.End.Index {
+		if entries := read(after.Index - 1); len(entries) > 0 {
+			m.PrevStamp = StampOf(entries[0])
+		}
+	}
 }
 
 // Gather collects the entries from a position up to the mark, or as far as read has time and room for. Read returns some
@@ -92,6 +114,7 @@ func (s LogSource) Mark(foundedGroups int) (LogMark, error) {
 	}
 	if earliest, uncertainty, known := g.Guard.Clock.Date(); known {
 		mark.Earliest, mark.Latest = earliest, earliest+uncertainty
+		mark.LeastAhead, mark.MostAhead, _ = g.Guard.Clock.AheadOfWalls(earliest)
 	}
 	return mark, nil
 }

@@ -27,6 +27,10 @@ func (n *Node) ReadLog(ctx context.Context, g cluster.GroupID, after replica.Pos
 	if err != nil {
 		return core.LogMark{}, wal.Tail{}, err
 	}
+	mark.Stamp(after, func(index uint64) []*raftpb.Entry {
+		some, _ := n.entriesAfter(ctx, source, g, index, 1) // a failure leaves the stamp unknown
+		return some.Entries
+	})
 	log.Prev, log.Entries = mark.Gather(after, func(index uint64) (replica.Position, []*raftpb.Entry, bool) {
 		if budget.Load() <= 0 {
 			return replica.Position{}, nil, false

@@ -257,6 +257,10 @@ func (f *following) round() {
 		g, after, reads := cluster.GroupID(group), f.recorder.LastOf(group), pick(f.random, 1, 100, 100, 100)
 		f.After(f.delay(), func() {
 			f.afterRead(g, after.Index, func(p *process, source core.LogSource, mark core.LogMark) {
+				mark.Stamp(after, func(index uint64) []*raftpb.Entry {
+					_, entries, _ := source.After(index, 1)
+					return entries
+				})
 				a := history.Answer{Group: group, Mark: mark}
 				a.Log.Prev, a.Log.Entries = mark.Gather(after, func(index uint64) (replica.Position, []*raftpb.Entry, bool) {
 					prev, entries, err := source.After(index, 32<<10)
@@ -267,7 +271,7 @@ func (f *following) round() {
 					return prev, entries, err == nil && reads >= 0
 				})
 				f.After(f.delay(), func() {
-					a.Arrived = f.Now()
+					a.Arrived, a.Wall = f.Now(), f.Wall().UnixMilli()
 					if answers = append(answers, a); len(answers) == f.Config.Groups {
 						end()
 					}

@@ -107,7 +107,7 @@ func (c *copier) prune(ctx context.Context) error {
 		result, since := make(chan pruned, 1), c.reaches-c.retention.Milliseconds()
 		c.pruning, c.prunedAt = result, time.Now()
 		c.helpers.Go(func() {
-			last, err := c.dir.Prune(ctx, since)
+			last, err := c.dir.Prune(ctx, since, uint64(c.retention/roundEvery))
 			result <- pruned{last, err}
 		})
 	}

@@ -272,6 +272,7 @@ func (f *follower) askLeaders(ctx context.Context) (answers []history.Answer, fa
 				} else if got[i].Refusal != "" {
 					f.miss(group, fmt.Errorf("%s: %s", name, got[i].Refusal))
 				} else {
+					got[i].Wall = time.Now().Add(got[i].Arrived - time.Since(f.started)).UnixMilli()
 					answers = append(answers, got[i])
 				}
 			}

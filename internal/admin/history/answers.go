@@ -31,6 +31,18 @@ type Answer struct {
 	Log wal.Tail `json:"-"`
 	// Arrived is the follower's to set, by its own steady clock.
 	Arrived time.Duration `json:"-"`
+	// Wall is the follower's wall clock at about that moment, in Unix milliseconds.
+	Wall int64 `json:"-"`
+}
+
+// bounds gives the time of the mark. If most of the group's wall clocks have been set back, either they are
+// wrong or the group once believed a jump. Only then does the follower's wall clock count, and it chooses between the two.
+func (a Answer) bounds() (earliest, latest int64, byWalls bool) {
+	m := a.Mark
+	if m.LeastAhead > 0 && a.Wall < m.Earliest-m.LeastAhead/2 {
+		return m.Earliest - m.MostAhead, m.Earliest - m.LeastAhead, true
+	}
+	return m.Earliest, m.Latest, false
 }
 
 // IsBehind reports whether the entries stop short of the mark.

@@ -146,12 +146,17 @@ func (d Dir) segments(ctx context.Context, first, last uint64, whole bool) iter.
 }
 
 // Prune deletes what no time from since on needs, and returns the last segment that it found.
-func (d Dir) Prune(ctx context.Context, since int64) (last uint64, _ error) {
+// It also keeps the times of so many of the last segments, since clocks that jump ahead make all times seem old.
+func (d Dir) Prune(ctx context.Context, since int64, segments uint64) (last uint64, _ error) {
 	first, last, err := d.extent()
-	if err != nil {
-		return 0, err
+	if err != nil || last <= first+segments {
+		return last, err
 	}
-	return last, d.prune(ctx, first, last, since)
+	kept := d.read(last-segments, false)
+	if kept.err != nil {
+		return last, kept.err
+	}
+	return last, d.prune(ctx, first, kept.Sequence, min(since, kept.Point.Began))
 }
 
 func (d Dir) prune(ctx context.Context, first, last uint64, since int64) error {

@@ -79,6 +79,7 @@ func (s *stage) run(seconds int, change func(*Answer)) {
 		a := Answer{Arrived: time.Duration(s.now+2) * time.Millisecond, Mark: core.LogMark{
 			End: lastOf(s.log), Served: "0-16383", Birth: 5, Hash: result.Hashes[len(result.Hashes)-1], Earliest: epoch + s.now + 3, Latest: epoch + s.now + 30,
 		}}
+		a.Mark.Stamp(s.LastOf(0), func(index uint64) []*raftpb.Entry { return s.log.Entries[index-1:] })
 		a.Log.Prev, a.Log.Entries = a.Mark.Gather(s.LastOf(0), func(index uint64) (replica.Position, []*raftpb.Entry, bool) {
 			return replica.Position{Term: 1, Index: index}, s.log.Entries[index-1:], true
 		})
@@ -139,6 +140,7 @@ func TestARewindGivesAnyMomentOfTheHistoryAndNoOther(t *testing.T) {
 func TestALogThatBreaksOffLeavesAHole(t *testing.T) {
 	for name, change := range map[string]func(*Answer){
 		"entries are missing":   func(a *Answer) { a.Log = wal.Tail{Prev: a.Mark.End} },
+		"a term was used again": func(a *Answer) { a.Mark.PrevStamp++ },
 		"a dispute was settled": func(a *Answer) { a.Mark.Verdict = 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -235,7 +237,7 @@ func TestPruningKeepsAllThatLaterTimesNeed(t *testing.T) {
 	first, second := s.dir.CopyPath(0, Copy{After: 1}), s.copy()
 	s.run(6, nil)
 	prune := func(since int64) {
-		if last, err := s.dir.Prune(t.Context(), epoch+since); err != nil || last != s.Sequence {
+		if last, err := s.dir.Prune(t.Context(), epoch+since, 0); err != nil || last != s.Sequence {
 			t.Fatalf("pruning found segment %d, %v", last, err)
 		}
 	}
@@ -250,6 +252,57 @@ func TestPruningKeepsAllThatLaterTimesNeed(t *testing.T) {
 	if _, err := os.Stat(second); err != nil || errFirst == nil || errSegment == nil {
 		t.Errorf("the copies give %v and %v, and an old segment %v", errFirst, err, errSegment)
 	}
+}
+
+func ahead(milli int64) func(*Answer) {
+	return func(a *Answer) {
+		a.Mark.Earliest, a.Mark.Latest, a.Wall = a.Mark.Earliest+milli, a.Mark.Latest+milli, a.Mark.Earliest
+	}
+}
+
+func TestAJumpOfTheClocksPrunesNothing(t *testing.T) {
+	const retention, jump = 60, 700_000_000
+	s := newStage(t)
+	s.run(5, nil)
+	s.copy()
+	s.run(5, nil)
+	s.run(4, ahead(jump))
+	_, err := s.dir.Prune(t.Context(), s.Point.Began-1000*retention, retention)
+	must(t, err)
+	s.expect(4500, "4500 within 30ms")
+
+	s.run(retention-4, ahead(jump))
+	_, err = s.dir.Prune(t.Context(), s.Point.Began-1000*retention, retention)
+	must(t, err)
+	s.expect(4500, "outside the history")
+	s.expect(11000, "11000 within 30ms")
+}
+
+func TestARewindGivesTheRightTimeOnceClocksThatWereAheadAreCorrected(t *testing.T) {
+	const jump = 60_000
+	s := newStage(t)
+	corrected := func(a *Answer) { ahead(jump)(a); a.Mark.LeastAhead, a.Mark.MostAhead = jump-27, jump }
+	s.run(5, nil)
+	s.run(3, ahead(jump))
+	s.run(4, corrected)
+	s.expect(4500, "4500 within 30ms")
+	s.expect(11500, "12000 within 533ms")
+	s.expect(13500, "outside the history")
+	s.expectTimes(0, 3033, 13000)
+
+	s.run(2, ahead(3*jump))
+	s.run(4, corrected)
+	s.expect(4500, "4500 within 30ms")
+	s.expect(11500, "12000 within 533ms")
+	s.expect(17500, "18000 within 533ms")
+}
+
+func TestWallClocksThatAreWronglySetBackChangeNoRewind(t *testing.T) {
+	s := newStage(t)
+	s.run(5, nil)
+	s.run(4, func(a *Answer) { a.Mark.LeastAhead, a.Mark.MostAhead, a.Wall = 4000, 4000, a.Mark.Earliest })
+	s.expect(4500, "4500 within 30ms")
+	s.expect(8500, "8500 within 30ms")
 }
 
 func TestARoundIsTimedByMostGroupsClocks(t *testing.T) {

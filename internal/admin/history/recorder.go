@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage/wal"
 )
@@ -75,7 +76,7 @@ func (r *Recorder) Record(asked time.Duration, answers []Answer) (segment []byte
 		if t != nil && !t.Birth.Admits(a.Mark.Birth) {
 			return nil, nil, ErrOtherCluster
 		}
-		if t == nil || t.Last != a.Log.Prev || t.Verdict != a.Mark.Verdict {
+		if t == nil || !t.goesOnWith(a) {
 			if t != nil {
 				broken = append(broken, a.Group)
 			}
@@ -85,6 +86,7 @@ func (r *Recorder) Record(asked time.Duration, answers []Answer) (segment []byte
 		}
 		if t.Last, t.Birth, t.Hash = lastOf(a.Log), a.Mark.Birth, a.Mark.Hash; len(a.Log.Entries) > 0 {
 			r.Tails, tails = append(r.Tails, a.Group), append(tails, a.Log)
+			t.Stamp = core.StampOf(a.Log.Entries[len(a.Log.Entries)-1])
 		}
 		served, _ := cluster.ParseSlots(a.Mark.Served) // nil for none
 		if t.Empty = served == nil; !a.IsBehind() && t.Copy.After != 0 && when.Began != 0 {
@@ -98,6 +100,11 @@ func (r *Recorder) Record(asked time.Duration, answers []Answer) (segment []byte
 	return encoded.Bytes(), broken, err
 }
 
+func (t *Track) goesOnWith(a Answer) bool {
+	isOtherEntry := t.Stamp != 0 && a.Mark.PrevStamp != 0 && t.Stamp != a.Mark.PrevStamp
+	return t.Last == a.Log.Prev && t.Verdict == a.Mark.Verdict && !isOtherEntry
+}
+
 // endPointIfWhole makes the segment a point if every slot was served by some group at its mark. Each
 // slot's writes from before the point began are then in that group's log, wherever the slot has moved since.
 func (r *Recorder) endPointIfWhole() {
@@ -108,13 +115,16 @@ func (r *Recorder) endPointIfWhole() {
 	}
 	var served cluster.SlotSet
 	asked := time.Duration(math.MaxInt64)
-	next := Point{Sequence: r.Sequence, Previous: r.Point.Sequence, Began: math.MaxInt64}
+	next := Point{Sequence: r.Sequence, Previous: r.Point.Sequence, Began: math.MaxInt64, Setback: r.Point.Setback}
 	for m := range maps.Values(r.marks) {
 		next.Began, next.Ended, next.ClocksDiffer = min(next.Began, m.when.Began), max(next.Ended, m.when.Ended), next.ClocksDiffer || m.when.ClocksDiffer
 		asked = min(asked, m.asked)
 		for i := 0; m.served != nil && i < len(served); i++ {
 			served[i] |= m.served[i]
 		}
+	}
+	if next.Began < r.Point.Began {
+		next.Setback = Setback{r.Sequence, next.Began}
 	}
 	if served.Len() == cluster.Slots {
 		r.Point, r.PointAsked = next, asked
@@ -136,14 +146,16 @@ func (r *Recorder) countLogged(stored int, tails []wal.Tail) {
 	}
 }
 
-// timeOf bounds a round by the groups' clocks, so that the follower's own wall clock does not matter. Each answer limits how far
+// timeOf bounds a round by the groups' clocks, so that a wrong wall clock at the follower alone does no harm. Each answer limits how far
 // those are ahead of the follower's steady clock. If the limits contradict each other, most groups decide. The result is zero if none knows.
 func timeOf(asked time.Duration, answers []Answer) (when Point) {
 	var least, most []int64
 	ended := asked
 	for _, a := range answers {
 		if ended = max(ended, a.Arrived); a.Mark.Earliest != 0 {
-			least, most = append(least, a.Mark.Earliest-a.Arrived.Milliseconds()-1), append(most, a.Mark.Latest-asked.Milliseconds())
+			earliest, latest, byWalls := a.bounds()
+			least, most = append(least, earliest-a.Arrived.Milliseconds()-1), append(most, latest-asked.Milliseconds())
+			when.ClocksDiffer = when.ClocksDiffer || byWalls
 		}
 	}
 	if len(least) == 0 {
@@ -152,8 +164,8 @@ func timeOf(asked time.Duration, answers []Answer) (when Point) {
 	slices.Sort(least)
 	slices.Sort(most)
 	low, high := least[len(least)-1], most[0]
-	if when.ClocksDiffer = low > high; when.ClocksDiffer {
-		low, high = least[len(least)/2], most[len(most)/2]
+	if low > high {
+		low, high, when.ClocksDiffer = least[len(least)/2], most[len(most)/2], true
 	}
 	when.Began, when.Ended = asked.Milliseconds()+low, ended.Milliseconds()+1+high
 	return when

@@ -48,8 +48,16 @@ type Point struct {
 	// No mark was asked for before Began, and none was taken after Ended. These are the cluster's time, in Unix milliseconds.
 	Began int64 `json:"began"`
 	Ended int64 `json:"ended"`
-	// ClocksDiffer says that the groups did not agree on the time, so that the dates of their entries mean little.
+	// ClocksDiffer says that the groups disagreed on the time, with each other or with their wall clocks. The dates of their entries then mean little.
 	ClocksDiffer bool `json:"clocks_differ,omitempty"`
+	// Setback is the latest, up to this point.
+	Setback Setback `json:"setback,omitzero"`
+}
+
+// Setback is a point that began earlier than the one before it, as when clocks that were ahead have been corrected.
+type Setback struct {
+	Sequence uint64 `json:"sequence"`
+	Began    int64  `json:"began"`
 }
 
 func (h *Header) isPoint() bool { return h.Point.Sequence == h.Sequence }
@@ -59,6 +67,7 @@ type Track struct {
 	// Run is the segment from which the log is unbroken, and Last where it ends.
 	Run     uint64            `json:"run"`
 	Last    replica.Position  `json:"last"`
+	Stamp   int64             `json:"stamp,omitempty"` // of that entry, if it is known: see core.StampOf
 	Birth   cluster.Birth     `json:"birth"`
 	Verdict uint64            `json:"verdict,omitempty"`
 	Hash    dispute.StateHash `json:"hash"`

@@ -83,6 +83,11 @@ func (d Dir) survey(ctx context.Context, whole bool, known damage) (*Survey, err
 }
 
 func (s *Survey) addPoint(d Dir, point *Header) {
+	if setback := point.Point.Setback; setback.Sequence == point.Sequence {
+		for i := range s.Spans {
+			s.Spans[i].To = min(s.Spans[i].To, setback.Began)
+		}
+	}
 	if s.points = append(s.points, point); len(s.points) < 3 {
 		return
 	}
@@ -95,7 +100,7 @@ func (s *Survey) addPoint(d Dir, point *Header) {
 			sound = false
 		}
 	}
-	span := Span{w.floor.Point.Ended, w.ceiling.Point.Began}
+	span := Span{min(w.floor.Point.Ended, w.ceiling.Point.Ended), w.ceiling.Point.Began}
 	if sound = sound && w.firstSegment(groups) > s.lastBad; sound && s.extends && span.To >= s.Spans[len(s.Spans)-1].To {
 		s.Spans[len(s.Spans)-1].To = span.To
 	} else if sound {

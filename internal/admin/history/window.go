@@ -57,7 +57,7 @@ func (d Dir) windowAt(first, last uint64, unixMilli int64) (w window, _ error) {
 		return &s.Header, s.err
 	}
 	// This searches for the first header whose point is late enough, and passes over those that cannot be read.
-	for low, high := max(first, 1), last+1; low < high; {
+	for low, high := d.stretchOf(max(first, 1), last, unixMilli); low < high; {
 		middle := (low + high) / 2
 		probed, err := header(middle)
 		for next := middle + 1; err != nil && next < high; next++ {
@@ -86,4 +86,22 @@ func (d Dir) windowAt(first, last uint64, unixMilli int64) (w window, _ error) {
 	}
 	w.before, err = header(w.floor.Point.Previous)
 	return w, err
+}
+
+// stretchOf gives a range of segments, without its end, in which the points' times only rise.
+// A time that the history has passed twice is taken in its later passage, since the earlier was by clocks that were ahead.
+func (d Dir) stretchOf(first, last uint64, unixMilli int64) (low, high uint64) {
+	high = last + 1
+	for sequence := last; sequence >= first; sequence-- {
+		s := d.read(sequence, false)
+		if s.err != nil {
+			continue
+		}
+		setback := s.Point.Setback
+		if setback.Sequence <= first || setback.Began < unixMilli {
+			return max(first, setback.Sequence), high
+		}
+		high, sequence = setback.Sequence, setback.Sequence
+	}
+	return first, high
 }
