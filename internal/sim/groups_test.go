@@ -378,6 +378,26 @@ func TestReshardingAnAddedGroupHealsAndOutlivesAPowerCutWithADeadMachine(t *test
 	c.want(voters(c.Cluster, 1)[0], "kept", "GET", "key")
 }
 
+// The node is cut off, so that no peer can tell it. Its register is current, so none would send that again anyway.
+func TestReshardingANodeThatStartsKnowsWhichGroupsHaveComeAndGone(t *testing.T) {
+	c := newGrowing(t, Options{Nodes: 14})
+	others := outsideOf(c.Cluster, 0, c.nodes)
+	c.add(1, others[:5]...)
+	c.move(0, 1, 0, cluster.Slots-1)
+	c.grant(others[0], aboutGroup(cluster.RemoveGroups, 0))
+	expectErased(c.Cluster, 0)
+	bystander := others[5]
+	bystander.Crash()
+	c.isolate(bystander)
+	bystander.Start()
+	c.Run(time.Second)
+	var known cluster.Directory
+	bystander.Do(func(h *core.Core) { known, _ = h.Directory.Snapshot() })
+	if !slices.Equal(known.Open, []int{1}) || known.MembersOf(0).Index != cluster.RemovedIndex || !slices.Equal(known.MembersOf(1).Voters, c.Members(1).Voters) {
+		t.Errorf("it takes %v for the open groups, %+v for group 0, and %+v for group 1", known.Open, known.MembersOf(0), known.MembersOf(1))
+	}
+}
+
 // The file that holds the register is written after the replica's data, and may be damaged by itself.
 func TestReshardingReplicasOutliveTheRegisterOnTheirDisks(t *testing.T) {
 	c := newGrowing(t, Options{Nodes: 12})

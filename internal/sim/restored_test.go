@@ -164,7 +164,7 @@ func (f fork) play(t *testing.T) error {
 		c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 50 * time.Millisecond} })
 		c.Run(f.loneHolder)
 	}
-	if c.Node(2).Start(); f.holdersReboot && f.needsSnapshot { // the holders have trimmed what it must compare, so the group waits
+	if c.Node(2).Start(); f.holdersReboot && f.needsSnapshot && !f.wallLeaps { // the holders have trimmed what it must compare, so the group waits
 		c.Run(3 * time.Second)
 		if status, _ := leader.Status(0); !strings.Contains(status.Waiting, "holdfast vouch") {
 			t.Errorf("the group waits, and the restored node says %q", status.Waiting)
@@ -196,7 +196,8 @@ func TestARestoredLeaderKeepsNoEntryThatItMadeTwice(t *testing.T) {
 		{ownWrites: 3, forwarded: true, holdersReboot: true, needsSnapshot: true},
 		{ownWrites: 0, forwarded: true, holdersReboot: true},
 		{ownWrites: 3, forwarded: true, holdersReboot: true, wallLeaps: true},
-		{ownWrites: 3, forwarded: true, holdersReboot: true}, // only the entries' contents tell it from a leader that was frozen
+		{ownWrites: 3, forwarded: true, holdersReboot: true, wallLeaps: true, needsSnapshot: true}, // it has offered none, so nothing needs comparing
+		{ownWrites: 3, forwarded: true, holdersReboot: true},                                       // only the entries' contents tell it from a leader that was frozen
 	} {
 		if err := f.play(t); err != nil {
 			t.Errorf("%+v: %v", f, err)
