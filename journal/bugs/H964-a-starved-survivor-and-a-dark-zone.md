@@ -1,6 +1,6 @@
 # H964. With a zone dark and a survivor starved, most requests fail
 
-**State:** open. It has been staged on one machine, and traced to the clients' connections.
+**State:** partly fixed. It has been staged on one machine, and traced to the clients' connections.
 
 **Found by** a model, on [fifteen machines](../full-size.md#fifteen-machines) at 100,000 requests a second.
 
@@ -22,6 +22,10 @@ These are the writes to the *other* groups, from one run each.
 **Cause.** The healthy groups' nodes answered in about 50 ms. A node holds a request for a stopped group for up to 3 s, so that a client sees an election as a pause. Those requests took every connection that the clients had. A client whose request timed out
 also moved on to another node, which is why spare connections did not help. Patient clients fare worst, since each of their requests holds its connection longest.
 
-**Left to try.** Once a group has answered nothing for a whole deadline, refuse its new requests at once, but for a few that probe it. That must not feed a storm of retries, which is why refusals are now slow and rationed. It was not built.
+**Fix.** A member without a majority refuses at once, but its clients then tried nodes outside the group, which held each request for 300 ms. Once such a node has done that in vain, it holds one of that group's requests at a time.
+The rest are refused as soon as every member within hearing has refused them. In the lab's staging, the healthy groups' median fell from 390 to 550 ms to 100 to 350, in three runs of each.
 
-**Test.** `TestStoppedGroupsLeaveConnectionsForTheOthers` in `internal/lab/scenario` is marked. It only pauses a majority of half the groups, so no starvation is needed.
+**Left.** Requests still wait for their deadline if no member is there to refuse them, or if the members are in contact and cannot commit, as with a starved survivor. They also wait in the first 1.2 s, until the links give the silent members up.
+The lab's clients leave a node for a second after `CLUSTERDOWN`, and so spend connections on the silent ones. The Go client does not.
+
+**Tests.** `TestANodeOutsideAGroupWithoutAMajorityHoldsFewOfItsRequests` in `internal/core`. `TestANodeOutsideAGroupThatIsAllSilentHoldsFewOfItsRequests` there is marked, and so is `TestStoppedGroupsLeaveConnectionsForTheOthers` in `internal/lab/scenario`.
