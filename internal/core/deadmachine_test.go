@@ -1,12 +1,14 @@
 package core_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/sim"
@@ -50,6 +52,19 @@ func TestACensusOfNodesWaitsForADeadMachine(t *testing.T) {
 	c := afterPowerCut(t, sim.Options{Spares: 1, Catalog: true})
 	expectWaitFor(t, c, c.Node(6), c.Nodes()[:5])
 	mustReply(t, c, c.Node(1), "$1\r\nv\r\n", "GET", "k")
+}
+
+// This is the price of that wait. A fix must first show the wait to be needless.
+func TestADeadSpareStopsNoGroupOfASmallCluster(t *testing.T) {
+	c := afterPowerCut(t, sim.Options{Spares: 1, Catalog: true})
+	var symptom error
+	if !electsWithin(c, 8*time.Second, c.Nodes()[:5]) {
+		symptom = errors.New("the group has no leader after 8 s, although all its voters run")
+	}
+	if c.Err() != nil {
+		t.Fatal(c.Err())
+	}
+	knownbug.Expect(t, "M1", symptom)
 }
 
 func TestTwoDeadMachinesStopNoGroupInWhichTheyHaveNoPart(t *testing.T) {

@@ -16,6 +16,7 @@ while three of the catalog's seven are down. One is then still enough for a grou
 **Cost.** A group no longer shrinks to one voter in a cluster that has more nodes than `replicas`. What is left of [K9](K9-former-member-rolled-back.md) grows by one case.
 
 **Test.** `go test ./internal/core -run 'DeadMachine|Census|Shrinks'`, and the simulator's `TestFormerMembersAreRolledBackWhileAMachineIsDead`. `TestManyDeadMachinesStopOnlyTheirOwnGroups` has five of 40 dead.
+`TestADeadSpareStopsNoGroupOfASmallCluster` shows what still waits, and is expected to fail.
 
 **Review.** A model that had not written the fix read it for groups of two to five replicas, for shrinking, and for a holder that has yet to hear of a commit. With current cluster files it found no fault. It did not run the model.
 

@@ -2,7 +2,7 @@
 
 **State:** partly fixed.
 
-**How it showed.** [C10](C10-restored-machine-reuses-nonces.md) notes it, by reading. It was not staged. That file also says that the links' cipher is this project's own construction, and has had no audit.
+**How it showed.** [C10](C10-restored-machine-reuses-nonces.md) notes it, by reading. It was staged later. That file also says that the links' cipher is this project's own construction, and has had no audit.
 
 **Cause.** A session's keys, and its record of the packets that it has received, are both in the memory that is restored.
 
@@ -10,4 +10,4 @@
 
 **What is left.** The old keys last until then. Someone who withholds the new heartbeats and replays the recorded ones at their old pace shows no gap, and a node with no replica gets no heartbeats. The cases of [C3](C3-earlier-process-votes.md) remain too.
 
-**Test.** None stages a replay. C3's tests show the restart.
+**Test.** `TestARestoredMachineAcceptsNoPacketTwice` in `internal/sim` is expected to fail. A leader that is restored, and has heard no heartbeat since, logs a write from packets that it had received before. C3's tests show the restart.
