@@ -2,6 +2,10 @@
 //
 //	go build -o bin/ ./cmd/... ./bench/shares
 //	bin/shares -binary bin/holdfast -flood places -connections 16 -depth 500
+//
+// The nodes run on this program's cores. So do both users, in this one process, unless they are given others:
+//
+//	taskset -c 0-23 bin/shares -binary bin/holdfast -flood-cores 24-29 -light-cores 30-31
 package main
 
 import (
@@ -11,6 +15,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -32,10 +37,14 @@ var (
 	floodNodes  = flag.Int("flood-nodes", 0, "how many nodes the flood connects to, if not all")
 	zoneDelay   = flag.Duration("zone-delay", 0, "one way, between zones")
 	duration    = flag.Duration("duration", 10*time.Second, "of the flood")
+	floodCores  = flag.String("flood-cores", "", "run the flood in a process of its own, on these cores, as taskset lists them")
+	lightCores  = flag.String("light-cores", "", "the same for the light user")
 )
 
+var parts = map[string]func(ctx context.Context, access []string) (report string){"light": runLight, "flood": runFlood}
+
 // The light user has so many connections, which each assign a driver at this interval.
-const light, interval = 60, 200 * time.Millisecond
+const lightConnections, interval = 60, 200 * time.Millisecond
 
 var (
 	noise  = fmt.Sprint(rand.Perm(20000))
@@ -59,7 +68,9 @@ func main() {
 	if flag.Parse(); floods[*kind] == nil || *connections < 1 || *depth < 1 {
 		log.Fatal("give a -flood that -help lists, and -connections and -depth above zero")
 	}
-	if err := run(context.Background()); err != nil {
+	if part := parts[flag.Arg(0)]; part != nil { // see runOn
+		fmt.Print(part(context.Background(), flag.Args()[1:]))
+	} else if err := run(context.Background()); err != nil {
 		log.Fatal(err)
 	}
 }
@@ -80,39 +91,78 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	client := func(user string, node int) *redis.Client {
-		return redis.NewClient(&redis.Options{Addr: c.Nodes()[node%*nodes].Client, Username: user, Password: password, PoolSize: 1, MaxRetries: -1, ReadTimeout: time.Minute})
+	access := []string{password}
+	for _, node := range c.Nodes() {
+		access = append(access, node.Client)
 	}
+	if *kind == "searches" {
+		send(ctx, connect(access, "location", 0), floods["places"], 20000, new(atomic.Int64), new(atomic.Int64))
+	}
+	var (
+		both         sync.WaitGroup
+		light, flood string
+	)
+	both.Go(func() { light = runOn(ctx, *lightCores, "light", access) })
+	both.Go(func() { flood = runOn(ctx, *floodCores, "flood", access) })
+	both.Wait()
+	fmt.Printf("light: %s; flood: %s\n", light, flood)
+	return nil
+}
+
+// runOn runs a user's part in this process, or in one of its own if it is given cores.
+func runOn(ctx context.Context, cores, part string, access []string) string {
+	if cores == "" {
+		return parts[part](ctx, access)
+	}
+	child := exec.CommandContext(ctx, "taskset", slices.Concat([]string{"-c", cores}, os.Args, []string{part}, access)...)
+	child.Stderr = os.Stderr
+	report, err := child.Output()
+	if err != nil {
+		return err.Error()
+	}
+	return string(report)
+}
+
+// connect takes the password, followed by the nodes' addresses.
+func connect(access []string, user string, node int) *redis.Client {
+	return redis.NewClient(&redis.Options{Addr: access[1+node%*nodes], Username: user, Password: access[0], PoolSize: 1, MaxRetries: -1, ReadTimeout: time.Minute})
+}
+
+func runFlood(ctx context.Context, access []string) string {
 	var (
 		all             sync.WaitGroup
 		served, refused atomic.Int64
-		beside          timings
 	)
-	if *kind == "searches" {
-		send(ctx, client("location", 0), floods["places"], 20000, new(atomic.Int64), &refused)
-	}
 	end := time.Now().Add(*duration)
 	for i := range *connections {
 		if *floodNodes > 0 {
 			i %= *floodNodes
 		}
 		all.Go(func() {
-			for own := client("location", i); time.Now().Before(end); {
+			for own := connect(access, "location", i); time.Now().Before(end); {
 				send(ctx, own, floods[*kind], *depth, &served, &refused)
 			}
 		})
 	}
-	for i := range light {
-		all.Go(func() { beside.assign(ctx, client("dispatch", i), end) })
+	all.Wait()
+	return fmt.Sprintf("%.0f commands/s, %d refused", float64(served.Load())/(*duration+time.Since(end)).Seconds(), refused.Load())
+}
+
+func runLight(ctx context.Context, access []string) string {
+	var all sync.WaitGroup
+	beside, end := timings{errors: map[string]int{}}, time.Now().Add(*duration)
+	for i := range lightConnections {
+		all.Go(func() { beside.assign(ctx, connect(access, "dispatch", i), end) })
 	}
 	all.Wait()
+	for text, count := range beside.errors {
+		log.Printf("%d times: %s", count, text)
+	}
 	slices.Sort(beside.waits)
 	at := func(share float64) float64 {
 		return beside.waits[int(share*float64(len(beside.waits)-1))].Seconds() * 1000
 	}
-	fmt.Printf("light: p50 %.1f ms, p99 %.1f, longest %.0f, %d of %d failed; flood: %.0f commands/s, %d refused\n",
-		at(0.5), at(0.99), at(1), beside.failed, len(beside.waits), float64(served.Load())/(*duration+time.Since(end)).Seconds(), refused.Load())
-	return nil
+	return fmt.Sprintf("p50 %.1f ms, p99 %.1f, longest %.0f, %d of %d failed", at(0.5), at(0.99), at(1), beside.failed, len(beside.waits))
 }
 
 func send(ctx context.Context, client *redis.Client, command func() []any, count int, served, refused *atomic.Int64) {
@@ -134,6 +184,7 @@ type timings struct {
 	mu     sync.Mutex
 	waits  []time.Duration
 	failed int
+	errors map[string]int
 }
 
 // assign times each write from when it was due, so that a long wait counts for all that it holds up.
@@ -146,6 +197,7 @@ func (t *timings) assign(ctx context.Context, client *redis.Client, end time.Tim
 		t.mu.Lock()
 		if t.waits = append(t.waits, time.Since(due)); err != nil {
 			t.failed++
+			t.errors[err.Error()]++
 		}
 		t.mu.Unlock()
 	}
