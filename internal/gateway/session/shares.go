@@ -24,6 +24,14 @@ func (u *userShare) exceeds(weight *int, r *request) bool {
 	return *weight > int(cmp.Or(u.batchWeight, firstBatchWeight))
 }
 
+// mostBatches keeps a pipeline that is scattered over many slots to the same share. The rest of it waits in the session, and costs the node's loop nothing.
+func (u *userShare) mostBatches() int {
+	if u.number == 0 {
+		return MaxBatches
+	}
+	return min(int(cmp.Or(u.batchWeight, firstBatchWeight/4)), MaxBatches) // a call costs several times as much as a command in a batch
+}
+
 func (u *userShare) noteAnswer(b *slotBatch) {
 	journey := &b.call.Journey
 	if u.batchWeight = cmp.Or(journey.BatchWeight, u.batchWeight); journey.WaitedForShare {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -73,6 +74,27 @@ func TestBatchesAreNoHeavierThanTheGateAllows(t *testing.T) {
 	}
 	if !slices.Equal(sizes, []int{firstBatchWeight, 100, 72}) {
 		t.Errorf("the batches had %v commands", sizes)
+	}
+}
+
+func TestAScatteredPipelineHasNoMoreCallsThanTheGateAllows(t *testing.T) {
+	d := driveAs(t, "rights = ['read', 'write']")
+	var pipeline []byte
+	for i := range 300 {
+		pipeline = fmt.Appendf(pipeline, "INCR key%d\r\n", i)
+	}
+	for d.session.Receive(pipeline, d.now); d.session.Parse(d.now) == HasMore; {
+	}
+	var counts []int
+	for d.wait(0); len(d.calls) > 0; {
+		counts = append(counts, len(d.calls))
+		d.complete(func(call *Call) string {
+			call.Journey.BatchWeight = 100
+			return ":1"
+		})
+	}
+	if !slices.Equal(counts, []int{firstBatchWeight / 4, 100, 100, 68}) {
+		t.Errorf("the rounds had %v calls", counts)
 	}
 }
 
