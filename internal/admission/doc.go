@@ -6,7 +6,7 @@
 //	Limits    at its origin: the window for large requests, the gates for a crowd, the pace of refusals    limits.go, window.go, gate.go
 //	Backlog   at the leader: how long the state machine, the log and the links would keep it waiting       backlog.go
 //
-// Where several users share the cluster, each has its own gates, which keep a flood at its origin (share.go).
+// Where several users share the cluster, each has its own gates, which keep a flood at its origin (share.go, early.go).
 // Allowance and WideWork (bulk.go) make a leader's bulk writes wait for room.
 //
 // No answer depends on it: a request that is shed has done nothing. The package has no I/O, clock or goroutine.

@@ -33,10 +33,20 @@ type gates struct {
 	// usual is how long the last request of each kind took that came before any crowd.
 	usualRead, usualWrite time.Duration
 	passed                []uint64 // the tickets of those that have waited, and are yet to be dispatched
+
+	// These are for users' gates.
+	early     earlyAnswers
+	roundTrip func() time.Duration
+	usualTrip time.Duration // as that gave it at the last tick
+}
+
+func newGates(node *guard.Node, roundTrip func() time.Duration) gates {
+	return gates{node: node, byKey: map[gateKey]*gate{}, early: earlyAnswers{byTicket: map[uint64]keptPlace{}}, roundTrip: roundTrip}
 }
 
 type gate struct {
 	underWay, limit int           // of weights
+	batches         int           // how many of the requests under way weigh leastGate or more
 	waiting         []*Request    // oldest first, with some that wait no longer
 	quickest        time.Duration // of its answers, which is what slow links and disks take with no queue
 	// The present run of endings. A pause of MaxWait begins another.
@@ -91,7 +101,7 @@ func (s *gates) usual(r *Request) *time.Duration {
 func (s *gates) leastLimit() int { return max(leastGate, Crowd/4/len(s.byKey)) }
 
 func (s *gates) pass(r *Request) {
-	r.passedAt = s.node.Now()
+	r.passedAt, r.gate.batches = s.node.Now(), r.gate.batches+min(1, r.Weight/leastGate)
 	if r.gate.underWay += r.Weight; r.gate.share != nil && r.gate.underWay > r.gate.limit/2 {
 		r.gate.share.filled = true
 	}
@@ -103,23 +113,31 @@ func (g *gate) waited(r *Request) time.Duration { return g.lateAt - max(r.Arrive
 
 // leave takes a request that has ended or been shed.
 func (s *gates) leave(r *Request, ending Ending) {
-	g, now, passedAt, amongFew := r.gate, s.node.Now(), r.passedAt, r.amongFew
 	if ending == Answered && len(s.byKey) == 0 {
-		*s.usual(r) = now - r.Arrived
+		*s.usual(r) = s.node.Now() - r.Arrived
 	}
-	if r.passage = (passage{}); passedAt == 0 {
-		return
+	if ending == Answered && r.AwaitsLeader && r.User != 0 && r.passedAt != 0 {
+		s.keepPlace(r)
 	}
+	p := r.passage
+	if r.passage = (passage{}); p.passedAt != 0 {
+		s.release(p, r.Weight, s.node.Now()-p.passedAt, ending)
+	}
+}
+
+// release frees the place of a request that had passed.
+func (s *gates) release(p passage, weight int, took time.Duration, ending Ending) {
+	g, now := p.gate, s.node.Now()
 	if now-g.movedAt > MaxWait {
 		g.movingSince = now
 	}
-	g.underWay, g.movedAt = g.underWay-r.Weight, now
+	g.underWay, g.batches, g.movedAt = g.underWay-weight, g.batches-min(1, weight/leastGate), now
 	if g.share == nil {
-		s.moveLimit(g, now-passedAt, amongFew, ending)
+		s.moveLimit(g, took, p.amongFew, ending)
 	} else if ending == WasShed {
-		g.limit, g.lateAt = max(g.limit-r.Weight, leastGate), now
-	} else if ending == Answered && passedAt >= g.share.roundFrom {
-		s.endRound(g, max(now-passedAt, time.Microsecond), r.Weight)
+		g.limit, g.lateAt = max(g.limit-weight, leastGate), now
+	} else if ending == Answered && p.passedAt >= g.share.roundFrom {
+		s.endRound(g, max(took, time.Microsecond), weight)
 	}
 	s.refill(g)
 }

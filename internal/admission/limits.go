@@ -24,8 +24,8 @@ type Limits struct {
 	window window
 	gates  gates
 	held   int
-	heldOf []int // by user
-	writes heldWrites
+	large  int       // the bytes of all users' large writes
+	users  []holding // by number
 	// refusals is the budget for them, counted in answers.
 	refusals int
 }
@@ -39,6 +39,8 @@ type Request struct {
 	Weight  int    // at a gate. It is 1 unless there is a User
 	Size    int    // of its body
 	Arrived time.Duration
+	// AwaitsLeader says that it is a write that has gone to another node, from which no reply has come. See early.go.
+	AwaitsLeader bool
 
 	passage
 	queued   bool // at a gate, at some time
@@ -76,22 +78,23 @@ const (
 
 // NewLimits takes the node's clocks and peers, and the usual round trip to one of those.
 func NewLimits(node *guard.Node, roundTrip func() time.Duration) Limits {
-	return Limits{node: node, window: newWindow(node, roundTrip), gates: gates{node: node, byKey: map[gateKey]*gate{}}}
+	return Limits{node: node, window: newWindow(node, roundTrip), gates: newGates(node, roundTrip)}
 }
 
 // IsFull reports whether a user's new request must be refused at once. One user's flood leaves room for the others.
 func (l *Limits) IsFull(user uint16) bool {
-	return l.held >= MaxHeld && (user == 0 || l.held >= 2*MaxHeld || int(user) < len(l.heldOf) && l.heldOf[user] > Crowd)
+	return l.held >= MaxHeld && (user == 0 || l.held >= 2*MaxHeld || int(user) < len(l.users) && l.users[user].held > Crowd)
 }
+
+// IsShared reports whether any request has named its user.
+func (l *Limits) IsShared() bool { return len(l.users) > 1 }
 
 // Hold takes a request that has arrived.
 func (l *Limits) Hold(r *Request) {
-	for int(r.User) >= len(l.heldOf) {
-		l.heldOf = append(l.heldOf, 0)
+	for int(r.User) >= len(l.users) {
+		l.users = append(l.users, holding{})
 	}
-	l.held++
-	l.heldOf[r.User]++
-	l.writes.add(r, 1)
+	l.count(r, 1)
 }
 
 // Decide is asked before every attempt at a request. Its age counts from when it was read.
@@ -101,7 +104,7 @@ func (l *Limits) Decide(r *Request, g cluster.GroupID, age time.Duration, firstA
 	case !l.window.admit(r, g):
 		hopeless = l.window.isStuck(g)
 	case !l.gates.admit(r, g, firstAttempt && (l.held > Crowd || r.User != 0)):
-		hopeless = r.gate.waited(r) >= RefuseAfter && (r.User == 0 || l.heldOf[r.User] > Crowd && r.gate.share.veryLateBy == 0)
+		hopeless = l.isHopeless(r)
 	default:
 		return Admit
 	}
@@ -121,10 +124,8 @@ func (l *Limits) Reroute(r *Request, from cluster.GroupID) bool {
 
 // End takes a request that is held no longer, and reports whether that has made room for deferred ones.
 func (l *Limits) End(r *Request, g cluster.GroupID, ending Ending) bool {
-	l.held--
-	l.heldOf[r.User]--
-	l.writes.add(r, -1)
-	invariant.Check(l.held > 0 || l.writes == heldWrites{}, "the origin counts bytes for requests that it no longer holds")
+	l.count(r, -1)
+	invariant.Check(l.users[r.User].held > 0 || l.users[r.User] == holding{}, "the origin counts bytes for requests that it no longer holds")
 	l.gates.leave(r, ending)
 	if ending == Answered {
 		l.refusals++
@@ -150,9 +151,9 @@ func (l *Limits) TakeRefusal() bool {
 }
 
 // Innocence reports why a request cannot be the cause of an overload: it is one of a few
-// writes, or a small request in a flood of large writes.
+// writes of its user, or a small request in a flood of large writes.
 func (l *Limits) Innocence(r *Request) (oneOfFew, behindLarge bool) {
-	return r.Write && l.writes.beside(r) <= fewBytes, r.Size < apply.LargeBytes && l.writes.large > maxGroupWindow
+	return r.Write && l.users[r.User].beside(r) <= fewBytes, r.Size < apply.LargeBytes && l.large > maxGroupWindow
 }
 
 // LargeBytesUnderWay is how much of the window is in use.
@@ -163,26 +164,29 @@ func (l *Limits) EndTurn() (again bool) { return l.window.endTurn() }
 
 // Tick runs at each of the node's.
 func (l *Limits) Tick() {
-	l.gates.tick()
+	if l.gates.tick(); l.IsShared() {
+		l.gates.tickShares()
+	}
 	l.refusals = min(l.refusals+refusalsPerTick*answersPerRefusal, Crowd*answersPerRefusal)
 }
 
-// heldWrites is the bytes of the writes that an origin holds.
-type heldWrites struct{ small, large int }
+// holding is how many requests an origin holds for one user, and the bytes of the writes among them.
+type holding struct{ held, small, large int }
 
-// add takes 1 for a request that has arrived, and -1 for one that has ended.
-func (h *heldWrites) add(r *Request, sign int) {
-	switch {
+// count takes 1 for a request that has arrived, and -1 for one that has ended.
+func (l *Limits) count(r *Request, sign int) {
+	h := &l.users[r.User]
+	switch l.held, h.held = l.held+sign, h.held+sign; {
 	case !r.Write:
 	case r.Size >= apply.LargeBytes:
-		h.large += sign * r.Size
+		l.large, h.large = l.large+sign*r.Size, h.large+sign*r.Size
 	default:
 		h.small += sign * max(r.Size, leastWriteBytes)
 	}
 }
 
 // beside returns the bytes that count against a write. As at the leader, large ones do not count against a small one.
-func (h *heldWrites) beside(r *Request) int {
+func (h *holding) beside(r *Request) int {
 	if r.Size >= apply.LargeBytes {
 		return h.small + h.large
 	}

@@ -5,15 +5,15 @@ import "time"
 // Where several users share a cluster, each has gates of its own, and passes them even when there is no crowd. Such a
 // gate counts weights, and allows so little lateness that a flood waits here, at its origins, and not in the links, the
 // log and the state machine, which everybody needs. Nobody need know who the flood is. Every gate of a group sees the
-// same queue and follows the same rule, so their limits become equal, and only a user that wants more than that waits.
+// leader's queue (early.go) and follows the same rule, so their limits become equal, and only a user that wants more than that waits.
 // See journal/fair-shares.md.
 const (
 	// promptWithin is how long the users together may make an answer take, unless links and disks need half of that.
-	promptWithin = 10 * time.Millisecond
+	promptWithin = 6 * time.Millisecond
 	// A flood hides what those take, so only a probe may find that they have become slower. At each multiple of probeEvery
 	// on the wall clock, the gates that hold a user back all close to leastGate, for probeLasts.
 	// While answers stay slower than they were, that goes on for probeRounds.
-	probeEvery, probeLasts = 2 * MaxWait, 2 * promptWithin
+	probeEvery, probeLasts = 2 * MaxWait, 3 * promptWithin
 	probeRounds            = 4
 	// ownTime is the most that a request's own work is taken to add to its answer's time, for each unit of weight.
 	ownTime = 32 * time.Microsecond
@@ -36,6 +36,12 @@ type share struct {
 	quickestInProbe time.Duration
 }
 
+func (s *gates) tickShares() {
+	if s.expirePlaces(); len(s.byKey) > 0 {
+		s.usualTrip = s.roundTrip()
+	}
+}
+
 // room is the limit that is now in force. It begins a probe if one is due.
 func (s *gates) room(g *gate) int {
 	own, now := g.share, s.node.Now()
@@ -55,9 +61,9 @@ func (s *gates) room(g *gate) int {
 }
 
 // prompt is the longest that an answer may take. Even with no queue, it may wait for one sync to end before its
-// own begins. Round trips show a slow link at once, but a flood lengthens them a little too.
+// own begins. The usual round trip shows slow links at once, but on busy hosts a flood lengthens that by tens of milliseconds too.
 func (s *gates) prompt(g *gate) time.Duration {
-	return max(promptWithin, 2*g.quickest, 2*(s.node.WidestRoundTrip()-promptWithin))
+	return max(promptWithin, 2*g.quickest, 4*(s.usualTrip-MaxWait/8))
 }
 
 // endRound takes the first answer to a request that has met the present limit. Being the first,
@@ -109,15 +115,25 @@ func (s *gates) noteProbe(g *gate, took time.Duration) {
 		return
 	}
 	g.quickest, own.roundsToProbe = own.quickestInProbe, 0
+	g.limit = max(g.limit, int(Crowd*g.quickest/(MaxWait/4))) // if it was held back in vain
+}
+
+// isHopeless reports whether a request that waits at a gate is to be shed. A user's gate may have closed only
+// because disks or links have become slower, so its requests wait until a probe can have found that.
+func (l *Limits) isHopeless(r *Request) bool {
+	if r.User == 0 {
+		return r.gate.waited(r) >= RefuseAfter
+	}
+	return r.gate.waited(r) >= RefuseAfter+probeEvery && l.users[r.User].held > Crowd && r.gate.share.veryLateBy == 0
 }
 
 // BatchWeight is how heavy a batch of the request's connection should next be, if it is to share
-// the gate with those that wait there. It is zero if there is no bound. Ask before End.
+// the gate with those that wait there, and with the batches that have passed. It is zero if there is no bound. Ask before End.
 func (r *Request) BatchWeight() int {
 	if r.gate == nil || r.gate.share == nil {
 		return 0
 	}
-	return max(leastGate, r.gate.limit/(1+len(r.gate.waiting)))
+	return max(leastGate, r.gate.limit/(max(1, r.gate.batches)+len(r.gate.waiting)))
 }
 
 // WaitedForShare reports whether the request has had to wait at its user's gate.

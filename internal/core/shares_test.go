@@ -1,11 +1,13 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/sim"
 )
 
@@ -99,6 +101,73 @@ func TestAUserGainsNothingByMoreClients(t *testing.T) {
 	}
 }
 
+func TestAUserGainsNothingAtTheLeadersNode(t *testing.T) {
+	c := startShared(t, "near", "far")
+	near, far := &tenant{user: "near", node: c.Leader(0), busy: 900}, &tenant{user: "far", node: c.Node(3), busy: 900}
+	runTenants(c, time.Second, near, far)
+	near.calls, far.calls = nil, nil
+	runTenants(c, 2*time.Second, near, far)
+	a, b := endingsOf(near.calls).served, endingsOf(far.calls).served
+	if t.Logf("%d writes were made at the leader, and %d at a follower", a, b); a < b/2 || b < a/2 {
+		t.Error("the shares were unequal")
+	}
+}
+
+// expectPrompt runs a light user beside a flood.
+func expectPrompt(t *testing.T, c *sim.Cluster, light, flood *tenant) {
+	t.Helper()
+	runTenants(c, 500*time.Millisecond, light, flood)
+	light.calls = nil
+	runTenants(c, 2*time.Second, light, flood)
+	c.Run(3 * time.Second)
+	median, p99 := light.waits()
+	e := endingsOf(light.calls)
+	if t.Logf("the median is %v and the p99 %v; the writes ended as %+v", median, p99, e); median > 20*time.Millisecond || p99 > 50*time.Millisecond || e.served != len(light.calls) {
+		t.Error("the light user waited, or was refused")
+	}
+}
+
+// startSharedWithSlowLeader has a leader that applies about half of what the disks take.
+func startSharedWithSlowLeader(t *testing.T) *sim.Cluster {
+	c := startShared(t, "flood")
+	disk := c.Leader(0).Disk()
+	disk.JobBytes = 20
+	c.Leader(0).SetDisk(disk)
+	return c
+}
+
+// The flood's first writes, which no gate holds back yet, make the leader shed.
+func TestASuddenFloodGetsNoLightUserRefused(t *testing.T) {
+	c := startSharedWithSlowLeader(t)
+	light := &tenant{user: "default", node: c.Node(2), arriving: 1}
+	runTenants(c, 600*time.Millisecond, light, &tenant{user: "flood", node: c.Node(2), busy: 3000}, &tenant{user: "flood", node: c.Node(3), busy: 3000})
+	c.Run(3 * time.Second)
+	if e := endingsOf(light.calls); e.served != len(light.calls) || readCounters(c.Leader(0)).Shed == 0 {
+		t.Errorf("the leader shed %d requests, and the light user's writes ended as %+v", readCounters(c.Leader(0)).Shed, e)
+	}
+	var symptom error
+	if _, p99 := light.waits(); p99 > 50*time.Millisecond {
+		symptom = knownbug.UpTo(time.Second, p99, fmt.Errorf("the light user's p99 was %v", p99))
+	}
+	knownbug.Expect(t, "S959", symptom)
+}
+
+func TestALightUserAtASlowLeaderPassesAFloodAtAFollower(t *testing.T) {
+	c := startSharedWithSlowLeader(t)
+	expectPrompt(t, c, &tenant{user: "default", node: c.Leader(0), arriving: 1}, &tenant{user: "flood", node: c.Node(2), busy: 900})
+}
+
+func TestALightUserPassesAFloodWhileOneNodeIsFar(t *testing.T) {
+	c := startShared(t, "flood")
+	c.SetLinks(func(from, to cluster.NodeID) sim.Link {
+		if from == 5 || to == 5 {
+			return sim.Link{Delay: 50 * time.Millisecond}
+		}
+		return sim.Link{Delay: time.Millisecond}
+	})
+	expectPrompt(t, c, &tenant{user: "default", node: c.Node(3), arriving: 1}, &tenant{user: "flood", node: c.Node(2), busy: 900})
+}
+
 // A user that wants a third of what the group can do must not be taken for a flood.
 func TestAFaultIsNoReasonToRefuseAUser(t *testing.T) {
 	for name, fault := range map[string]func(*sim.Cluster){
@@ -118,6 +187,19 @@ func TestAFaultIsNoReasonToRefuseAUser(t *testing.T) {
 		if t.Logf("%s: the median is %v, and the p99 %v", name, median, p99); endingsOf(app.calls).served != len(app.calls) {
 			t.Errorf("%s: the writes ended as %+v", name, endingsOf(app.calls))
 		}
+	}
+}
+
+// The disks slow down too late for one probe to find it, and long before the next.
+func TestAUserIsNotRefusedWhileItsGateAwaitsAProbe(t *testing.T) {
+	c := startShared(t, "app")
+	app := &tenant{user: "app", node: c.Node(2), arriving: 4}
+	runTenants(c, 300*time.Millisecond, app)
+	changeDisks(c, func(d *sim.Disk) { d.Sync = 15 * time.Millisecond })
+	runTenants(c, 1500*time.Millisecond, app)
+	c.Run(2 * time.Second)
+	if e := endingsOf(app.calls); e.served != len(app.calls) {
+		t.Errorf("the writes ended as %+v", e)
 	}
 }
 
