@@ -119,18 +119,18 @@ func (e userEntry) parse() (user User, err error) {
 	if user.Rights, err = parseRights(e.Rights); err != nil || e.ACL == nil {
 		return user, err
 	}
-	return user, user.addRules(*e.ACL)
+	return user, user.addRules(e.Name, *e.ACL)
 }
 
 // addRules takes the place of the rights to data. If it narrowed them, a file that was cut short before it would allow more.
-func (u *User) addRules(text string) (err error) {
+func (u *User) addRules(name, text string) (err error) {
 	if u.Rights&(Read|Write|Scan) != 0 {
 		return errors.New("an acl takes the place of the rights read, write and scan; leave those out")
 	}
 	if u.Rules, err = kv.ParseRules(text); err != nil {
 		return err
 	}
-	if u.Rights |= Read; u.Rules.MayWrite() {
+	if u.Rules, u.Rights = u.Rules.For(name), u.Rights|Read; u.Rules.MayWrite() {
 		u.Rights |= Write
 	}
 	if u.Rules.ShowsEverything() {

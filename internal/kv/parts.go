@@ -82,8 +82,10 @@ func (c command) yieldWords(yield func([]byte) bool) (more bool) {
 	more = yield(c.name)
 	for i, rest := 1, c.rest; more && len(rest) > 0 && string(c.name) != execName; i++ {
 		var word []byte
-		if word, rest = cutItem(rest); i == 1 && (string(c.name) == evalName || string(c.name) == evalReadName) {
-			_, word = cutRules(word, level.Newest)
+		if word, rest = cutItem(rest); i == 1 && isScript(c.name) {
+			if rules, text := cutRules(word, level.Newest); rules != nil || string(c.name) == evalName || string(c.name) == evalReadName {
+				word = text
+			}
 		}
 		more = yield(word)
 	}

@@ -67,6 +67,12 @@ func ParseRules(text string) (*Rules, error) {
 	return r, nil
 }
 
+// For returns the same rules as those of a user, whose name its scripts then carry after them. See scriptsUser.
+func (r Rules) For(user string) *Rules {
+	r.forScript = appendItem(appendItem(slices.Clip(r.forScript), ""), user)
+	return &r
+}
+
 func (s *selector) add(rule string) (ok bool) {
 	switch word := strings.ToLower(rule); word {
 	case "allkeys":
@@ -328,11 +334,14 @@ const (
 // Restrict makes a command's script keep to some rules, unless those are nil. It leaves any other command alone.
 func (r *Request) Restrict(rules *Rules) {
 	name, rest := cutItem(r.Body)
-	if rules == nil || string(name) != evalName && string(name) != evalReadName {
+	if rules == nil || !isScript(name) {
 		return
 	}
 	priced, rest := cutItem(rest)
 	price, source := cutPrice(priced)
+	if string(name) == evalShaName || string(name) == evalShaReadName { // it will not run, but may find a recorded reply
+		price, source = 0, priced
+	}
 	priced = append(binary.BigEndian.AppendUint32(nil, uint32(price)|hasRules), rulesBegin...)
 	priced = append(appendItem(priced, rules.forScript), source...)
 	r.Body = append(appendItem(appendItem(nil, name), priced), rest...)
@@ -347,7 +356,30 @@ func cutRules(priced []byte, at level.Level) (rules, source []byte) {
 	return cutItem(source[len(rulesBegin):])
 }
 
-const errDeniedInScript replyError = "NOPERM the script's user may not run this command, or not on these keys or channels"
+// scriptsUser returns the name that a request's scripts carry with their rules, or nothing. A script's reply
+// may hold any key of its slot, so no such user is given one that was recorded for another.
+func scriptsUser(x *execution, req *Request) (name []byte) {
+	if !req.Once || len(x.args) == 0 || !x.isTransaction() && !isScript(x.args[0]) {
+		return nil
+	}
+	for c := range commandsIn(req.Body) {
+		if isScript(c.name) {
+			first, _ := cutItem(c.rest)
+			rules, _ := cutRules(first, x.machine.level)
+			for name, rules = cutItem(rules); len(name) > 0; { // the selectors, up to an empty item
+				name, rules = cutItem(rules)
+			}
+			name, _ = cutItem(rules)
+			return name
+		}
+	}
+	return nil
+}
+
+const (
+	errDeniedInScript replyError = "NOPERM the script's user may not run this command, or not on these keys or channels"
+	errOthersID       replyError = "NOPERM this request ID has had its reply, which was for another user; make a new ID for each write"
+)
 
 // checkRules takes a command of a script.
 func (h *scriptHost) checkRules(spec *Spec, args [][]byte) error {

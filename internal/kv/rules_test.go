@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
+	"github.com/tarrow/holdfast/internal/script"
 )
 
 func rulesOf(t *testing.T, text string) *Rules {
@@ -151,6 +152,34 @@ func TestARetryIsTheSameWriteWhateverTheRules(t *testing.T) {
 	for _, rules := range []*Rules{rulesOf(t, "~* +@all"), rulesOf(t, "~k +@write"), nil} {
 		if reply := g.submit(restricted(t, rules, "ONCE", id, "EVAL", "return redis.call('INCR', KEYS[1])", "1", "k")); string(reply) != ":1\r\n" {
 			t.Errorf("under %v, the write gave %q", rules, reply)
+		}
+	}
+}
+
+func TestAUserWithRulesGetsNoReplyOfAnothersScript(t *testing.T) {
+	const source = "redis.call('INCR', KEYS[1]) return redis.call('GET', '{t}hidden')"
+	all, narrow := rulesOf(t, "~* +@all"), rulesOf(t, "~{t}mine +@all")
+	for _, first := range []*Rules{nil, all.For("billing")} {
+		g := newGroup(t)
+		g.submit(restricted(t, nil, "SET", "{t}hidden", "secret"))
+		id := fmt.Sprintf("%08x-%04x-7000-8000-000000000001", g.now>>16, g.now&0xffff)
+		try := func(rules *Rules) string {
+			return string(g.submit(restricted(t, rules, "ONCE", id, "EVAL", source, "1", "{t}mine")))
+		}
+		reply := try(first)
+		if other := try(narrow.For("location")); !strings.Contains(reply, "secret") || !strings.HasPrefix(other, "-NOPERM") {
+			t.Errorf("the first user got %q, and the other %q", reply, other)
+		}
+		for rules, want := range map[*Rules]string{first: reply, narrow.For("location"): "-NOPERM"} { // through a node that lacks the script
+			if got := string(g.submit(restricted(t, rules, "ONCE", id, "EVALSHA", string(script.Name([]byte(source))), "1", "{t}mine"))); !strings.HasPrefix(got, want) {
+				t.Errorf("under %v, EVALSHA got %q", rules, got)
+			}
+		}
+		if try(first) != reply || try(nil) != reply || first != nil && try(narrow.For("billing")) != reply {
+			t.Error("the first user, or one with no rules, lost the reply")
+		}
+		if count := g.submit(restricted(t, nil, "GET", "{t}mine")); string(count) != "$1\r\n1\r\n" {
+			t.Errorf("the script ran %q times", count)
 		}
 	}
 }

@@ -57,6 +57,24 @@ func TestACommandWhoseTurnIsTooFarOffIsRefusedWithThoseBehindIt(t *testing.T) {
 	d.expectNothingHeld()
 }
 
+func TestEveryCommandThatAsksAGroupCountsAgainstTheRate(t *testing.T) {
+	for _, command := range []string{"KEYS *", "RANDOMKEY", "WATCH n"} {
+		d := driveAs(t, "rights = ['read', 'write', 'scan']\nrate = 1")
+		if d.send(Paused, "INCR n", command); d.session.wait.reason != forTime {
+			t.Errorf("%s did not wait for its turn", command)
+		}
+	}
+}
+
+func TestAScriptWithRulesNamesItsUser(t *testing.T) {
+	d := driveAs(t, "acl = '~k +@all'")
+	d.send(Paused, "EVALSHA 0 1 k")
+	d.grantUntilParsed()
+	if d.parse(NeedsInput); !strings.Contains(string(d.calls[0].Request.Body), "app") {
+		t.Errorf("the request was %q", d.calls[0].Request.Body)
+	}
+}
+
 func TestBatchesAreNoHeavierThanTheGateAllows(t *testing.T) {
 	d := driveAs(t, "rights = ['read', 'write']")
 	d.session.Receive([]byte(strings.Repeat("INCR n\r\n", 300)), d.now)
