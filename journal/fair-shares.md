@@ -22,10 +22,10 @@ All the difficulty is in knowing what an answer takes with no queue.
 | The quickest answer of each half second, with a pause of 24 ms to drain the queue | The pause was shorter than the queue, so the flood's own delay became the measure: 42, 63, 77, 174 ms. The light median was 97 ms. |
 | A probe needs one answer | One stall of 25 ms opened the gate wide, and the median was 59 ms. A probe now takes up to four rounds, and a request's own work is taken off. |
 | Heartbeats' round trips are a safe floor | On busy processors the flood raised them from 2 ms to 19. Only what exceeds 10 ms counts. |
-| Each gate may have its own target, of twice its quickest answer and 8 ms | Targets that differed by luck gave shares of 8,101 and 19,674 writes. On fast links all now have 10 ms. |
+| Each gate may have its own target, of twice its quickest answer and 8 ms | Targets that differed by luck gave shares of 8,101 and 19,674 writes. On fast links all got 10 ms, and [later](#the-tail) 6. |
 | Probes are enough when disks slow down | With syncs of 100 ms, 1,204 of 14,000 writes of an innocent user were refused. A gate now gives up when a third of the limit has not halved the delay. None is refused. |
 
-## Figures
+## First figures
 
 `bench/shares`, with three nodes and both clients on three cores of a busy machine. Each range is of three runs of 5 s, which alternated with those of the
 release before. The light user sends about 300 requests a second. Times are in milliseconds.
@@ -41,8 +41,47 @@ release before. The light user sends about 300 requests a second. Times are in m
 | `scattered`, 100 × 500 | 194 to 380 | 69 to 128 | 1,415 to 1,754 | 449 to 1,257 | 130 to 139 | 28 to 37 | 64,197 to 84,382 | 55,541 to 74,020 |
 | `places`, 3000 × 1 | 102 to 146 | 21 to 38 | 305 to 447 | 48 to 216 | 131 to 179 | 0 to 9 | 15,858 to 19,852 | 15,239 to 22,128 |
 
-**The aim is met only in part.** The p99 was over 50 ms in at least one run of every flood but `searches`. Pipelines that are scattered over all slots, and thousands of connections,
-still make some of the light user's requests fail. Both cost the nodes much before any gate is reached; that is the likely cause, and was not traced.
+**The aim was met only in part.** The p99 was over 50 ms in at least one run of every flood but `searches`. Pipelines that are scattered over all slots, and thousands of connections,
+still make some of the light user's requests fail. Both cost the nodes much before any gate is reached; that was our guess at the cause, and it was mostly wrong.
+
+## The tail
+
+With both clients on a core of their own, `scattered` still failed 14 of 1,488 light writes, so the fault was the product's. A throwaway build logged each light write's time in the gateway, at the gate and
+beyond it, and each gate's limit in each round. The gateway took a median of 2 ms of 28. So we left the order of connections in the poller alone.
+
+These figures are single runs of 4 s, with three nodes on two cores of a busy machine, their data in memory and their priority raised. The changes are cumulative, and noise was often a factor of two.
+
+| Cause | Change | Light median and p99 before, ms | After |
+| --- | --- | --- | --- |
+| A shed write was judged by all users' writes ([S955](bugs/S955-a-light-user-is-refused-for-a-flood.md)) | Each user's are counted apart. | It was what failed. | None failed in any later run. |
+| The flood lengthened the round trips that set its own target ([S957](bugs/S957-one-slow-peer-opens-every-gate.md)) | Only long, usual ones count. | `scattered`: 88, 248 | 20, 54, with gates that also began at 128 |
+| A follower's gate never saw the leader's queue ([S956](bugs/S956-a-flood-at-a-follower-sees-no-queue.md)) | A write keeps its place until the leader's reply. | `places`, 200 × 16: 19, 137. `scripts`: 49, 477 | 13, 34. 12, 36 |
+| Each connection had 256 calls at the node, and 8,000 waited at a gate | It has as many as its share, and at least 32. | `scattered`: 32, 163 and 19, 79 | 13, 41 and 15, 49 |
+| Every connection was offered the whole limit for one batch | Batches under way divide it. | `values`: 22, 161 and 21, 155 | 14, 50 and 16, 50 |
+| The target of 10 ms is for a round's first answer, and the p99 is three or four times that | 6 ms | `places`, 16 × 500: 16, 48 and 13, 28 | 11, 31 and 10, 29 |
+
+| Rejected | Why |
+| --- | --- |
+| Timing a write by the leader's reply alone | That has further to go than a reply at the leader. A follower's gate stood at 35 while the leader's had 1,300. Half of the target is now allowed for the way. |
+| Gates that begin at 128 or 256 | No clear gain, and a user whose links slowed waited 1.6 s. [S959](bugs/S959-a-sudden-flood-delays-others.md) stays open. |
+| Slow growth for half a second after any late answer | No clear gain. On links that slowed, the median became 1.9 s. |
+| Believing only the lower of two probes, or only a probe of a gate that is nearly shut | No clear gain, and a user was refused when disks or links slowed. |
+
+`taskset -c 0-23 bench/shares.sh -duration 4s -flood-cores 24-29 -light-cores 30-31` then ran on 32 quiet EPYC cores, with the data on ext4. **Each user had a process and cores of its own,** unlike in the first figures.
+The builds took turns, three times. Under 0.2 s was stolen in any run.
+
+| Flood, connections × depth | Light median, before | now | Light p99, before | now | Light failures, before | now | Flood's thousands a second, before | now |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `places`, 16 × 500 | 11 to 16 | 7.6 | 25 to 78 | 14 to 17 | 0 | 0 | 52 to 67 | 56 to 66 |
+| `places`, 200 × 16 | 12 to 105 | 7.0 to 7.2 | 88 to 397 | 17 to 22 | 0 to 16 | 0 | 60 to 62 | 60 to 65 |
+| `values`, 48 × 500 | 12 | 7.5 to 7.7 | 22 to 47 | 14 to 17 | 0 | 0 | 118 to 128 | 124 to 137 |
+| `large`, 24 × 4 | 12 | 7.4 to 7.5 | 21 to 22 | 14 to 16 | 0 | 0 | 1.4 to 1.6 | 1.5 to 1.6 |
+| `scripts`, 200 × 1 | 11 to 24 | 6.7 | 39 to 117 | 15 to 17 | 0 | 0 | 3.5 to 3.7 | 3.3 to 3.6 |
+| `searches`, 200 × 8 | 2.2 | 2.0 to 2.3 | 16 to 36 | 15 to 27 | 0 | 0 | 3.4 to 3.6 | 3.3 to 3.9 |
+| `scattered`, 100 × 500 | 13 | 7.0 to 7.2 | 24 to 26 | 13 to 18 | 0 | 0 | 179 to 194 | **137 to 149** |
+| `places`, 3000 × 1 | 12 to 13 | 8.0 to 8.4 | 32 to 69 | 18 to 26 | 0 | 0 | 47 to 51 | **44 to 45** |
+
+There the aim is met in every run. It costs the scattered flood a quarter of its rate, and the crowd a tenth. All of this is one group. A node has no limit across its groups, and each gate lets 32 through.
 
 ## A resignation that the test met
 
