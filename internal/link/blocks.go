@@ -33,7 +33,7 @@ func (p *peer) heldBlock(number uint64) *heldBlock {
 	if i := slices.IndexFunc(p.blocks, func(b *heldBlock) bool { return b.number == number }); i >= 0 {
 		return p.blocks[i]
 	}
-	p.blocks = prepend(p.blocks, &heldBlock{number: number}, maxHeldBlocks)
+	p.blocks, p.spareBlock = prepend(p.blocks, &heldBlock{number: number, bytes: p.spareBlock}, maxHeldBlocks), nil
 	return p.blocks[0]
 }
 
@@ -82,6 +82,7 @@ func (p *peer) receiveRepair(now time.Duration, r reader) {
 		p.arrivals.mark(number)
 		p.arrivals.ackBy(now)
 	}
+	p.spareBlock = b.bytes[:0]
 	*b = heldBlock{number: number, done: true}
 }
 

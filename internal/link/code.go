@@ -30,12 +30,10 @@ func (c erasureCode) encoder(rows, repairs int) reedsolomon.Encoder {
 	return c[shape]
 }
 
-// repairs returns the first count repairs of a block.
+// repairs returns the first count repairs of a block. They are made in its spare capacity, if that is enough.
 func (c erasureCode) repairs(block []byte, width, count int) [][]byte {
 	rows := rowsOf(len(block), width)
-	table := make([]byte, (rows+count)*width)
-	copy(table, block)
-	shards := slices.Collect(slices.Chunk(table, width))
+	shards := slices.Collect(slices.Chunk(pad(block, (rows+count)*width), width))
 	return must(shards[rows:], c.encoder(rows, count).Encode(shards))
 }
 

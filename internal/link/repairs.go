@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/wire"
@@ -13,6 +14,8 @@ import (
 // order. Copies would make that rare only at seven times the bytes. So there an erasure code takes their
 // place. The small messages of a short while form a block, and the block is followed by repairs, any of
 // which stands in for any packet that was lost. This file is the sender, and blocks.go is the receiver.
+//
+// On a short line a block cannot wait for more messages. But a busy node sends several packets in one turn, and those make one.
 
 const (
 	// longTrip is the round trip from which it is worth waiting for a block to end.
@@ -42,16 +45,25 @@ type openBlock struct {
 // remain better where a block would hold few packets, where they win races against jitter, and
 // where losses come in runs, which call for another path.
 func (p *peer) codes(now time.Duration) bool {
-	if p.routes.calm || p.keys.level == 0 || p.pathTrip() < longTrip {
+	if p.routes.calm || p.keys.level == 0 {
 		return false
 	}
-	best := p.routes.best
-	busy := time.Duration(p.outbox.flying.size)*p.blockTime() >= fewestBlockPackets*p.pathTrip()
+	best, lasts := p.routes.best, p.blockTime()
+	busy := time.Duration(p.outbox.flying.size)*lasts >= fewestBlockPackets*p.pathTrip()
+	if lasts == 0 {
+		busy = p.lossyWithRoom(now) && (len(p.block.bytes) > 0 || p.outbox.smallBytes() > fewestBlockPackets/2*maxPacket)
+	}
 	losesAtRandom := best.loss.share() > urgentRisk && best.loss.relapse() < mostRandomLoss
-	return busy && losesAtRandom && best.spread(now) < p.blockTime() && p.blockWorth(now) > 0
+	return busy && losesAtRandom && best.spread(now) < max(lasts, tolerance) && p.blockWorth(now) > 0
 }
 
-func (p *peer) blockTime() time.Duration { return min(p.pathTrip()/blocksPerTrip, longestBlock) }
+// blockTime is zero if a block holds only what is already queued.
+func (p *peer) blockTime() time.Duration {
+	if p.pathTrip() < longTrip {
+		return 0
+	}
+	return min(p.pathTrip()/blocksPerTrip, longestBlock)
+}
 
 // blockWorth is the bytes that it is worth to save a block from being resent.
 func (p *peer) blockWorth(now time.Duration) float64 {
@@ -63,7 +75,7 @@ func (p *peer) fillCoded(now time.Duration, packet []byte, room int, lanes []int
 	block := &p.block
 	room -= repairHeader // a repair is as long as the longest part, and must fit too
 	if len(block.bytes) == 0 {
-		block.number, block.endsAt = p.ledger.next(), now+p.blockTime()
+		block.number, block.endsAt = p.ledger.next(), now+max(p.blockTime(), 1)
 	}
 	header := wire.Append(append(packet, frameCoded), block.number, uint64(len(block.bytes)))
 	filled, b := p.outbox.fill(now, header, room, lanes)
@@ -76,7 +88,7 @@ func (p *peer) fillCoded(now time.Duration, packet []byte, room int, lanes []int
 	part := filled[len(header):]
 	block.bytes, block.width, block.bundles = append(block.bytes, part...), max(block.width, len(part)), append(block.bundles, b)
 	b.sentAt = block.endsAt // it is not overdue before its repairs are
-	if len(block.bytes) > (maxRows-1)*room {
+	if len(block.bytes) > (maxRows-1)*room || p.blockTime() == 0 && p.outbox.smallBytes() == 0 {
 		block.endsAt = now
 	}
 	return filled, b
@@ -106,6 +118,8 @@ func (p *peer) sendRepairs(now time.Duration) {
 	if count == 0 {
 		return
 	}
+	block.bytes = slices.Grow(block.bytes, (count+1)*width)
+	p.block.bytes = block.bytes[:0]
 	checksum := crc32.ChecksumIEEE(block.bytes)
 	for i, repair := range p.mesh.code.repairs(block.bytes, width, count) {
 		plain := wire.Append(append(p.mesh.plain[:0], 0, frameRepair), block.number, uint64(size), uint64(i))

@@ -88,6 +88,32 @@ func TestRepairsHideLossOnALongLineForFewBytes(t *testing.T) {
 	}
 }
 
+// With copies alone there were 28 and 48 resends, and each byte cost 4.5.
+func TestRepairsGuardTheTurnsOfABusyNodeOnAShortLine(t *testing.T) {
+	for _, relayed := range []bool{false, true} {
+		n, from := settled(1, 3), cluster.NodeID(1)
+		n.gap = 3 * ms
+		if n.harm(harm{loss: 0.3}, func(sender, _ cluster.NodeID) bool { return sender == from }); relayed {
+			n.harm(cut, zonesAAndB)
+		}
+		var sent, arrived int
+		n.nodes[2].deliver = func(_ cluster.NodeID, _ Class, message []byte) { arrived += len(message) }
+		n.arrivals(10_000, 3*time.Second, func() {
+			size := 1 + n.random.IntN(500)
+			sent += size
+			n.nodes[from].send(2, Data, make([]byte, size))
+		})
+		spent := func() int { return n.link(from, 2).bytes + n.link(from, 3).bytes }
+		n.run(time.Second)
+		before, sentBefore, spentBefore := n.nodes[from].status(2), sent, spent()
+		n.run(3 * time.Second)
+		resends, cost := n.nodes[from].status(2).Resends-before.Resends, float64(spent()-spentBefore)/float64(sent-sentBefore)
+		if resends > 12 || cost > 3.6 || arrived != sent {
+			t.Errorf("relayed %v: %d resends, each byte cost %.1f, and %d of %d arrived", relayed, resends, cost, arrived, sent)
+		}
+	}
+}
+
 // The test network refuses a packet over maxPacket.
 func TestRepairsOfFullBlocksFitInAnEnvelope(t *testing.T) {
 	n := settled(1, 3)
