@@ -12,7 +12,7 @@ The first column is from another day and machine, and the second has one to thre
 
 ## Method
 
-Three series ran on fresh virtual machines with 32 AMD EPYC cores, with one run of each variant, most of them traced. [The patch](spikes/busy-hosts/tracer.patch), which applies to `c46294e1` with the repairs below, has the tracer, the switches and the last series' plan.
+Three series ran on fresh virtual machines with 32 AMD EPYC cores, with one run of each variant, most of them traced. [The patch](spikes/busy-hosts/tracer.patch), which applies to `c46294e1` with [the repairs](spikes/busy-hosts/repairs-on-short-lines.patch), has the tracer, the switches and the last series' plan.
 In the first series the host withheld 9 to 13 cores, and five runs of six failed 16 to 60% of their requests. It says only that 20 cores do not carry this load. Every verdict was `ok`.
 
 A *small rig* had five nodes, 40 groups and the lab on three cores, at 10,000 to 15,000 requests a second. Its tails vary threefold with the neighbours, so we went by its counts.
@@ -38,9 +38,9 @@ On 32 cores, links with their copies cut fell from 21% of a healthy run's, on a 
 **Relays go first.** A turn now passes on what it relays before it does anything else. That saves a relayed packet one turn, or about 1.5 ms at the whole load. On the small rig, with copies that are never cut, the slowest writes' time
 between hosts fell from 84 to 30 ms, in one pair of runs. It was not timed alone on 32 cores.
 
-### Repairs for a busy turn: not shipped
+### Repairs for a busy turn
 
-At the whole load a turn sends about six packets to a peer, each with four copies, and one in a hundred is still lost. [This patch](spikes/busy-hosts/repairs-on-short-lines.patch) makes them one block of the long lines' erasure code, which then waits for nothing.
+At the whole load a turn sends about six packets to a peer, each with four copies, and one in a hundred is still lost. Repairs make them one block of the long lines' erasure code, which then waits for nothing.
 
 | | Copies | Repairs |
 | --- | --- | --- |
@@ -51,8 +51,8 @@ At the whole load a turn sends about six packets to a peer, each with four copie
 | Worst write p99 | 130, 79 | 148, 77 |
 | Processor µs a request | 86, 80 | 88, 82 |
 
-The second figure of each pair has the longer gaps. The columns are from different series. It removes most of what loss still costs, but the worst p99 did not move, since collections then set it.
-It also failed case 133 of `TestSchedulesOfSickHosts`, where a leader resigned ten seconds after the runs had parted. We did not find out whether that was chance. **Try it again once the rest of the tail is shorter.**
+The second figure of each pair has the longer gaps. The columns are from different series. It removes most of what loss still costs, but the worst p99 did not move.
+It also failed case 133 of `TestSchedulesOfSickHosts`, where a leader resigned ten seconds after the runs had parted. We did not find out whether that was chance. So it was left out of these runs, and [shipped later](gray-tail.md#repairs-shipped).
 
 ## Longer gaps
 
@@ -119,7 +119,7 @@ At 300 ms, 307 of the slowest writes' 363 ms were spent waiting for a leader, so
 
 ## What is left
 
-- **Collections.** A node marks for 1% of the time, and for 7 to 41% of the slowest writes' time in seven traced runs, over 27% in four. Flushes take 6 to 35%, against a usual 7%.
+- **Collections.** A node marks for 1% of the time, and for 7 to 41% of the slowest writes' time in seven traced runs, over 27% in four. Flushes take 6 to 35%, against a usual 7%. But [switching collections off](gray-tail.md) gained nothing.
 - **A machine's first run is its worst,** here 260 and 704 ms, and the host withholds most then. We take it that the host has yet to supply the guest's memory. In the traced one, the slowest writes fell in the first three seconds.
 - **The median is still turns:** 11 to 14 ms of work and 4 to 7 of gaps, where a write crosses a relay. The floor is 3.5 ms.
 - **A cut's first 100 to 300 ms** add up to 10 ms to a run's worst p99.

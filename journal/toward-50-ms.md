@@ -6,7 +6,7 @@ The second of those had a write p99 of 76 ms without one starved sender, and 352
 | Work | Page | What is left |
 | --- | --- | --- |
 | A trace of the whole load | [whole-load](whole-load.md) | The median is about 20 ms, against a mark of 8. Cost still follows turns. |
-| Copies, gaps and catching up on busy hosts | [busy-hosts](busy-hosts.md) | Collections and flushes now set the tail. A returning zone's first second is slow, and [H964](bugs/H964-a-starved-survivor-and-a-dark-zone.md) is traced and not fixed. |
+| Copies, gaps and catching up on busy hosts | [busy-hosts](busy-hosts.md) | The gray tail is turns and relays, and [not collections](gray-tail.md). A returning zone's first second is slow, and [H964](bugs/H964-a-starved-survivor-and-a-dark-zone.md) is traced and not fixed. |
 | Paced background work, huge pages and ballast | [heap](heap.md) | Scrubs, snapshots, backups and moves keep their own pacers. The ballast that ships was not timed alone. |
 | The cost of a request | [short-path](short-path.md), [id-pages](id-pages.md), [script-effects](script-effects.md), [work-in-the-gap](work-in-the-gap.md) | Only the mark of GEO is met. A quiet group costs what it did. |
 | Large clusters, and compressed copies | [crowds](crowds.md), [full-size](full-size.md) | Rebuilding from several senders, writing a third less, and the packets of a request. |
@@ -33,7 +33,7 @@ Our first clients that hedge had no bound. On a host that withheld half of the t
 
 1. **The machine is full at 25 cores, and the tail follows the time that its host withholds.** The healthy row is near 50 ms on a quiet host, and mostly misses once two cores are stolen.
 2. **A request's cost is spread thinly,** over turns with cold caches. No function of ours takes 2.5%, and savings turn into more turns. One thread for all of a node's work saves 6%, and lengthens the tail.
-3. **A Raft of our own** would save 60% of the allocations, and 2 to 3% of the time. It is a patch. We kept the library for its record in the field, but that choice was made before collections were found to set the tail.
+3. **A Raft of our own** would save 60% of the allocations, and 2 to 3% of the time. It is a patch. We kept the library for its record in the field.
 4. **The simulator's screen still fails many changes.** Of fifteen sweeps, five passed. Three failed on [L802](bugs/L802-a-jump-in-delay-passes-for-an-outage.md), which is fixed, and three on one test that a new command had broken. [Luck](luck.md) lists the marks that can still fail by chance.
 
 ## The last hangs that testers found in 0.4.0
