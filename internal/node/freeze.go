@@ -52,6 +52,7 @@ func (n *Node) haltedTurn(in *inputs) {
 		c.End(core.ReplyStopping, core.Refused)
 	}
 	n.reportOutcomes(in.outcomes)
+	n.reportSync(in.saved)
 	for _, task := range in.tasks {
 		task()
 	}
