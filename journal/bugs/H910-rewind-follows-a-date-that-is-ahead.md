@@ -7,10 +7,10 @@
 **Cause.** A history was timed by its groups' dates, which never go back. After [K600](K600-absolute-deadlines-follow-the-date.md) they stay ahead for 33 times as long as the jump.
 
 **Fix.** A mark says how far its date is ahead of a majority's wall clocks. Either those or the date may be wrong, so the follower's wall clock chooses between the two. A point that is timed by the wall clocks is cut at its marks, and not by dates.
-A point that begins before its predecessor is recorded as a setback, and a rewind searches the last stretch that began before its time.
+A point that begins before its predecessor opens a new stretch, and a rewind searches the last stretch that covers its time ([H917](H917-a-step-back-hides-a-history.md)).
 
 **Rejected.** Following the wall clocks alone would move a right history back whenever they were wrongly set back, and one step to 1970 would hide all of it. Widening the bounds has the same fault.
 
-**What is left.** A time at which most clocks were ahead, or the follower's still was, gives too early a state. The manual says so.
+**What is left.** A time at which most clocks were ahead, or the follower's still was, gives too early a state. So can one in the second of the correction, before the heartbeats and the next round have shown it. The manual says so.
 
 **Test.** `TestARewindGivesTheRightTimeOnceClocksThatWereAheadAreCorrected` and `TestWallClocksThatAreWronglySetBackChangeNoRewind` in `internal/admin/history`. Each fails with its rule removed. The tester's script now gets 371 of 371.

@@ -305,6 +305,18 @@ func TestWallClocksThatAreWronglySetBackChangeNoRewind(t *testing.T) {
 	s.expect(8500, "8500 within 30ms")
 }
 
+func TestAStepBackOfEveryClockHidesNoEarlierTime(t *testing.T) {
+	const day = 86_400_000
+	s := newStage(t)
+	s.run(5, nil)
+	s.run(3, func(a *Answer) { a.Mark.LeastAhead, a.Mark.MostAhead, a.Wall = day, day, a.Mark.Earliest-day })
+	s.run(4, nil)
+	s.expect(4500, "4500 within 30ms")
+	s.expect(7500, "10000 within 2.533s")
+	s.expect(11500, "11500 within 30ms")
+	s.expectTimes(0, 3033, 13000)
+}
+
 func TestARoundIsTimedByMostGroupsClocks(t *testing.T) {
 	answer := func(earliest int64) Answer {
 		return Answer{Arrived: 5010 * time.Millisecond, Mark: core.LogMark{Earliest: earliest, Latest: earliest + 30}}

@@ -115,16 +115,16 @@ func (r *Recorder) endPointIfWhole() {
 	}
 	var served cluster.SlotSet
 	asked := time.Duration(math.MaxInt64)
-	next := Point{Sequence: r.Sequence, Previous: r.Point.Sequence, Began: math.MaxInt64, Setback: r.Point.Setback}
+	next := Point{Sequence: r.Sequence, Previous: r.Point.Sequence, Began: math.MaxInt64, Stretch: r.Point.Stretch}
 	for m := range maps.Values(r.marks) {
 		next.Began, next.Ended, next.ClocksDiffer = min(next.Began, m.when.Began), max(next.Ended, m.when.Ended), next.ClocksDiffer || m.when.ClocksDiffer
-		asked = min(asked, m.asked)
+		asked, next.ByWalls = min(asked, m.asked), next.ByWalls || m.when.ByWalls
 		for i := 0; m.served != nil && i < len(served); i++ {
 			served[i] |= m.served[i]
 		}
 	}
-	if next.Began < r.Point.Began {
-		next.Setback = Setback{r.Sequence, next.Began}
+	if next.Began < r.Point.Began || r.Point.ByWalls && !next.ByWalls {
+		next.Stretch = Stretch{r.Sequence, next.Began}
 	}
 	if served.Len() == cluster.Slots {
 		r.Point, r.PointAsked = next, asked
@@ -150,17 +150,20 @@ func (r *Recorder) countLogged(stored int, tails []wal.Tail) {
 // those are ahead of the follower's steady clock. If the limits contradict each other, most groups decide. The result is zero if none knows.
 func timeOf(asked time.Duration, answers []Answer) (when Point) {
 	var least, most []int64
-	ended := asked
+	ended, timedByWalls := asked, 0
 	for _, a := range answers {
 		if ended = max(ended, a.Arrived); a.Mark.Earliest != 0 {
 			earliest, latest, byWalls := a.bounds()
 			least, most = append(least, earliest-a.Arrived.Milliseconds()-1), append(most, latest-asked.Milliseconds())
-			when.ClocksDiffer = when.ClocksDiffer || byWalls
+			if byWalls {
+				timedByWalls++
+			}
 		}
 	}
 	if len(least) == 0 {
 		return when
 	}
+	when.ClocksDiffer, when.ByWalls = timedByWalls > 0, timedByWalls > len(least)/2
 	slices.Sort(least)
 	slices.Sort(most)
 	low, high := least[len(least)-1], most[0]

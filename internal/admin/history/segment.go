@@ -50,12 +50,15 @@ type Point struct {
 	Ended int64 `json:"ended"`
 	// ClocksDiffer says that the groups disagreed on the time, with each other or with their wall clocks. The dates of their entries then mean little.
 	ClocksDiffer bool `json:"clocks_differ,omitempty"`
-	// Setback is the latest, up to this point.
-	Setback Setback `json:"setback,omitzero"`
+	// ByWalls says that the times are those of wall clocks that are behind the groups' dates.
+	ByWalls bool `json:"by_walls,omitempty"`
+	// Stretch is the one that this point is in. It is zero for the first.
+	Stretch Stretch `json:"stretch,omitzero"`
 }
 
-// Setback is a point that began earlier than the one before it, as when clocks that were ahead have been corrected.
-type Setback struct {
+// Stretch gives the first of a run of points whose times rise steadily. One begins where the
+// time goes back, as when clocks that were ahead are corrected, and where it returns to the groups' dates.
+type Stretch struct {
 	Sequence uint64 `json:"sequence"`
 	Began    int64  `json:"began"`
 }

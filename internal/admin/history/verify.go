@@ -24,6 +24,7 @@ type Survey struct {
 
 	first    uint64
 	copies   map[string]error
+	reaches  int64     // when the last point began
 	lastBad  uint64    // the latest segment that is damaged
 	points   []*Header // the last three, if they follow each other
 	extends  bool      // the last window was sound
@@ -72,22 +73,21 @@ func (d Dir) survey(ctx context.Context, whole bool, known damage) (*Survey, err
 		if segment.err != nil {
 			s.Damage, s.lastBad, s.points, s.extends = append(s.Damage, segment.err), segment.Sequence, nil, false
 		} else if segment.isPoint() {
+			s.reaches = segment.Point.Began
 			s.addPoint(d, &segment.Header)
 		}
 	}
 	if now, _, err := d.extent(); err == nil && now > first && len(s.Damage) > 0 { // the follower has pruned it meanwhile
 		return d.survey(ctx, whole, known)
 	}
+	for i := range s.Spans { // later times were those of clocks that were ahead
+		s.Spans[i].To = min(s.Spans[i].To, s.reaches)
+	}
 	s.Spans = slices.DeleteFunc(s.Spans, func(span Span) bool { return span.From > span.To }) // the bounds of two points may overlap
 	return s, ctx.Err()
 }
 
 func (s *Survey) addPoint(d Dir, point *Header) {
-	if setback := point.Point.Setback; setback.Sequence == point.Sequence {
-		for i := range s.Spans {
-			s.Spans[i].To = min(s.Spans[i].To, setback.Began)
-		}
-	}
 	if s.points = append(s.points, point); len(s.points) < 3 {
 		return
 	}
@@ -101,7 +101,7 @@ func (s *Survey) addPoint(d Dir, point *Header) {
 		}
 	}
 	span := Span{min(w.floor.Point.Ended, w.ceiling.Point.Ended), w.ceiling.Point.Began}
-	if sound = sound && w.firstSegment(groups) > s.lastBad; sound && s.extends && span.To >= s.Spans[len(s.Spans)-1].To {
+	if sound = sound && w.firstSegment(groups) > s.lastBad; sound && s.extends {
 		s.Spans[len(s.Spans)-1].To = span.To
 	} else if sound {
 		s.Spans = append(s.Spans, span)

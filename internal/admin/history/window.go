@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -88,20 +89,29 @@ func (d Dir) windowAt(first, last uint64, unixMilli int64) (w window, _ error) {
 	return w, err
 }
 
-// stretchOf gives a range of segments, without its end, in which the points' times only rise.
-// A time that the history has passed twice is taken in its later passage, since the earlier was by clocks that were ahead.
+// stretchOf gives the range of segments, without its end, in which to search for a time. One that the history has passed twice
+// is taken in its later passage, since the earlier was by clocks that were ahead. One that it only leapt over is taken at the last such leap.
 func (d Dir) stretchOf(first, last uint64, unixMilli int64) (low, high uint64) {
+	var leap uint64
 	high = last + 1
 	for sequence := last; sequence >= first; sequence-- {
 		s := d.read(sequence, false)
 		if s.err != nil {
 			continue
 		}
-		setback := s.Point.Setback
-		if setback.Sequence <= first || setback.Began < unixMilli {
-			return max(first, setback.Sequence), high
+		stretch := s.Point.Stretch
+		if high <= last && s.Point.Began < unixMilli {
+			leap = cmp.Or(leap, high)
+		} else if stretch.Began < unixMilli {
+			return max(first, stretch.Sequence), high
 		}
-		high, sequence = setback.Sequence, setback.Sequence
+		if stretch.Sequence <= first {
+			break
+		}
+		high, sequence = stretch.Sequence, stretch.Sequence
 	}
-	return first, high
+	if leap == 0 {
+		return first, high
+	}
+	return leap, leap + 1
 }
