@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
 )
 
 // Simulated work takes no time, so this shows the pace of catching up, and not what it spares the clients.
@@ -52,4 +55,41 @@ func TestCatchingUpOnBusyHostsIsPacedByTheWrites(t *testing.T) {
 			t.Log(c.now - began)
 		})
 	}
+}
+
+// Clients that come back to a node then add their connections and reads to the work of catching up. The time that this
+// costs them shows only on real processors, in the lab's full-rate-return.
+func TestAReturningNodeLeavesItsClientsToOthersUntilItHasCaughtUp(t *testing.T) {
+	const perSecond = 400
+	c := New(Options{Seed: 1, Nodes: 6, Zones: 3, Groups: 2, ArchiveBytes: 1 << 30, Grain: time.Millisecond})
+	c.ExpectRecovery(SettleWithin)
+	c.SetLinks(func(_, _ cluster.NodeID) Link { return Link{Delay: 10 * time.Millisecond} })
+	late := c.Node(5)
+	late.Crash()
+	c.startWriters(perSecond, 10000)
+	for _, n := range c.nodes {
+		if n != late {
+			reportLongTurns(n)
+		}
+	}
+	c.Run(4 * time.Second)
+	late.Start()
+	if c.Run(1500 * time.Millisecond); c.Err() != nil {
+		t.Fatal(c.Err())
+	}
+	lacks := 0
+	for g := range c.groups {
+		lacks += int(c.records.of(g).lastApplied()) - int(late.image.groups.of(g).last().Index)
+	}
+	if lacks < perSecond/4 {
+		t.Fatalf("it lacks only %d entries, so nothing is staged", lacks)
+	}
+	var symptom error
+	late.Do(func(h *core.Core) {
+		_, down := h.Directory.Snapshot()
+		if sick, _ := h.SickNodes(); !down[late.ID] && !sick[late.ID] {
+			symptom = fmt.Errorf("%s lacks %d entries, and its slot map invites clients", late.Name, lacks)
+		}
+	})
+	knownbug.Expect(t, "H821", symptom)
 }

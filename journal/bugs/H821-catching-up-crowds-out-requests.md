@@ -8,6 +8,6 @@
 
 **Fix.** While the hosts are short of processors, followers that no commit waits for get [half as much again as clients write](../busy-hosts.md#a-returning-zone). Catching up then takes up to twice as long as the absence.
 
-**Left.** The first second, in which the nodes replay their own logs, and their clients all connect at once.
+**Left.** The first second, in which the nodes replay their own logs, and their clients all connect at once. [Two delays were tried](../failover-at-peak.md#a-returning-zone), and did not ship.
 
-**Test.** `TestCatchingUpOnBusyHostsIsPacedByTheWrites` in `internal/sim`. No test shows what is left.
+**Test.** `TestCatchingUpOnBusyHostsIsPacedByTheWrites` in `internal/sim`. `TestAReturningNodeLeavesItsClientsToOthersUntilItHasCaughtUp` there is marked. It shows only that clients are invited back during the work of catching up, since simulated work takes no time.

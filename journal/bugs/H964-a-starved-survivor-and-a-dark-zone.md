@@ -23,7 +23,7 @@ These are the writes to the *other* groups, from one run each.
 also moved on to another node, which is why spare connections did not help. Patient clients fare worst, since each of their requests holds its connection longest.
 
 **Fix.** A member without a majority refuses at once, but its clients then tried nodes outside the group, which held each request for 300 ms. Once such a node has done that in vain, it holds one of that group's requests at a time.
-The rest are refused as soon as every member within hearing has refused them. In the lab's staging, the healthy groups' median fell from 390 to 550 ms to 100 to 350, in three runs of each.
+The rest are refused as soon as every member within hearing has refused them. In the lab's staging, the healthy groups' median fell from 350–550 ms to 100–350, in [three runs of each](../failover-at-peak.md#stopped-groups).
 
 **Left.** Requests still wait for their deadline if no member is there to refuse them, or if the members are in contact and cannot commit, as with a starved survivor. They also wait in the first 1.2 s, until the links give the silent members up.
 The lab's clients leave a node for a second after `CLUSTERDOWN`, and so spend connections on the silent ones. The Go client does not.
