@@ -86,6 +86,8 @@ func (g *group) presentCount() (count kv.Count) {
 	if count.Elapsed, count.Margin = g.countSinceEntry(); g.count.term == count.Term {
 		count.Elapsed += g.count.elapsed
 	}
+	// A read begins no TTL, and no key ends before the leader's own count has reached its deadline.
+	count.Margin = max(1, count.Margin-g.Guard.Stopwatch.Lead().Milliseconds())
 	return count
 }
 

@@ -220,3 +220,120 @@ func TestARiseInDelayMakesNoTTLLaterThanOnLinksThatWereAlwaysSlow(t *testing.T) 
 		}
 	}
 }
+
+// lateness reads a lock at its leader from well before its end. The key must be there until so long before it is due.
+func (l lock) lateness(early time.Duration) (late time.Duration) {
+	l.t.Helper()
+	c := l.c
+	c.Run(l.due - time.Second - c.Now())
+	var reads []*sim.Call
+	for ; c.Now() < l.due+2*time.Second; c.Run(10 * time.Millisecond) {
+		reads = append(reads, c.Leader(0).Submit("EXISTS", "{l}key"))
+	}
+	c.Run(sim.AnswerWithin)
+	for _, read := range reads {
+		if read.Reply == ":1\r\n" {
+			late = max(late, read.EndedAt-l.due)
+		} else if read.EndedAt < l.due-early {
+			l.t.Fatalf("a read got %q %v before the key was due", read.Reply, l.due-read.EndedAt)
+		}
+	}
+	return late
+}
+
+// K900. To the leader, heartbeats that come sooner look like the proof that its own clocks are right.
+func TestAFallInDelayLetsNoFastLeaderShortenATTL(t *testing.T) {
+	const delay, rate, span = 250 * time.Millisecond, 1.025, 10 * time.Second
+	for _, slow := range []struct {
+		name      string
+		followers int // any others die once the lock is taken
+		bothWays  bool
+		// drifted has the followers' clocks gain as much as the delay rose, as days of drift do.
+		drifted bool
+		silent  bool // while the lock is taken
+	}{
+		{name: "all links", followers: 4, bothWays: true, drifted: true},
+		{name: "one way", followers: 4, drifted: true},
+		{name: "a minority", followers: 2, drifted: true},
+		{name: "a silent minority", followers: 2, drifted: true, silent: true},
+		{name: "no drift", followers: 4, bothWays: true},
+	} {
+		t.Run(slow.name, func(t *testing.T) {
+			t.Parallel()
+			c := steadyCluster(sim.Options{Grain: time.Millisecond, NoRelay: true})
+			leader, followers := c.Node(1), c.Nodes()[1:]
+			setDelay := func(delay time.Duration) {
+				for _, n := range followers[:slow.followers] {
+					if c.SetLink(n.ID, leader.ID, sim.Link{Delay: delay}); slow.bothWays {
+						c.SetLink(leader.ID, n.ID, sim.Link{Delay: delay})
+					}
+				}
+			}
+			setDelay(delay)
+			for _, n := range followers[:slow.followers] {
+				if slow.drifted {
+					n.SetClockRate(rate)
+				}
+			}
+			c.Run(span)
+			for _, n := range followers {
+				n.SetClockRate(1)
+			}
+			c.Run(span)
+			if slow.silent {
+				c.SetLink(followers[0].ID, leader.ID, sim.Cut)
+				c.SetLink(followers[1].ID, leader.ID, sim.Cut)
+				c.Run(time.Second)
+			}
+			l := takeLock(t, c, leader, span+4*time.Second)
+			setDelay(delay)
+			c.Run(2 * time.Second)
+			for _, n := range followers[slow.followers:] {
+				n.PowerOff()
+			}
+			leader.SetClockRate(rate)
+			for gained := time.Duration(0); gained <= delay; gained += delay / (span / time.Millisecond) {
+				leader.SetWallError(gained)
+				setDelay(delay - gained)
+				c.Run(time.Millisecond)
+			}
+			if leader.SetClockRate(1); c.Leader(0) != leader {
+				t.Fatal("the leader changed")
+			}
+			if late := l.lateness(30 * time.Millisecond); late > 2*delay {
+				t.Errorf("the key was there %v late", late)
+			}
+		})
+	}
+}
+
+// A rule that kept the longest flight of a heartbeat would take something off a long TTL at each of these.
+func TestSpellsOfDelayDoNotAddUpInATTL(t *testing.T) {
+	for name, spell := range map[string]sim.Link{"delay": {Delay: 280 * time.Millisecond}, "jitter": {Jitter: 280 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := steadyCluster(sim.Options{Grain: time.Millisecond})
+			l := takeLock(t, c, c.Leader(0), 80*time.Second)
+			for range 5 {
+				c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return spell })
+				c.Run(12 * time.Second)
+				c.HealLinks()
+				c.Run(3 * time.Second)
+			}
+			if late := l.lateness(0); late > 50*time.Millisecond {
+				t.Errorf("the key was there %v late", late)
+			}
+		})
+	}
+}
+
+// However late the leader's heartbeats reach one follower, that adds no more than the election timeout.
+func TestOneVerySlowFollowerMakesATTLLittleLater(t *testing.T) {
+	c := steadyCluster(sim.Options{Grain: time.Millisecond, NoRelay: true})
+	leader := c.Leader(0)
+	c.SetLink(leader.ID, leader.ID%5+1, sim.Link{Delay: 2 * time.Second})
+	c.Run(40 * time.Second)
+	if late := takeLock(t, c, leader, 3*time.Second).lateness(0); late > 350*time.Millisecond {
+		t.Errorf("the key was there %v late", late)
+	}
+}

@@ -36,16 +36,24 @@ type peerCount struct {
 	total       time.Duration
 	stamp, wall time.Duration // of the newest heartbeat
 	heardAt     time.Duration // by this node's count
+	// delay is the longest that the heartbeat can have been on its way. Earlier heartbeats
+	// narrow that down, so it does not follow each spike of the round trip.
+	delay time.Duration
 }
 
 // hear goes by the peer's monotonic clock, since one time service may speed up all the wall clocks. A new
 // process may have a new monotonic clock, so its wall clock bridges the gap. That only limits this node's own count.
-func (c *peerCount) hear(n *Node, b Heartbeat, isNewProcess bool) {
+func (c *peerCount) hear(p *Peer, b Heartbeat) {
+	n, isNewProcess := p.node, p.heard.Stamp == 0
 	gain, wall := b.Stamp-c.stamp, time.Duration(b.Wall)*time.Microsecond
 	if isNewProcess {
 		gain = max(0, gain, wall-c.wall)
 	}
-	*c = peerCount{total: c.total + gain, stamp: b.Stamp, wall: wall, heardAt: n.count.total}
+	c.total, c.delay = c.total+gain, c.delay+n.count.total-c.heardAt-gain+gain/driftDivisor
+	c.stamp, c.wall, c.heardAt = b.Stamp, wall, n.count.total
+	if c.delay > p.flight || c.delay < 0 || p.heard.Echo == 0 { // below zero, this node's count has stood still
+		c.delay = max(0, p.flight)
+	}
 	n.heartbeatsHeard++
 }
 
@@ -62,13 +70,15 @@ type Stopwatch struct {
 	// proven is the reading that a majority's newest heartbeats have shown. Until the next ones come, the
 	// confirmed reading goes on from it by this node's count, less lag, and for one heartbeat at most.
 	proven, lag time.Duration
+	// lead is how far ahead of this node's count any voter's reading may be by now.
+	lead time.Duration
 	// dropped is the part of the node's count that a majority has shown not to have passed.
 	dropped         time.Duration
 	heartbeatsHeard uint64 // the node's, as of the last check
 }
 
-// Read returns the reading that a majority has confirmed, which never falls, and the reading by this node's
-// own count. At least as much time passes between two moments as from the first's latest to the second's confirmed.
+// Read returns the reading that a majority has confirmed, which never falls, and the latest that it may be by this
+// node's count or a voter's. At least as much time passes between two moments as from the first's latest to the second's confirmed.
 func (s *Stopwatch) Read() (confirmed, latest time.Duration) {
 	if s.heartbeatsHeard != s.node.heartbeatsHeard || s.newest.Quorum() == 1 {
 		s.heartbeatsHeard = s.node.heartbeatsHeard
@@ -76,8 +86,11 @@ func (s *Stopwatch) Read() (confirmed, latest time.Duration) {
 	}
 	latest = s.node.count.total - s.dropped
 	s.confirmed = max(s.confirmed, min(latest-s.lag, s.proven+s.node.Timing.Heartbeat))
-	return s.confirmed, latest
+	return s.confirmed, latest + s.lead
 }
+
+// Lead is the part of the latest reading that goes beyond this node's own count.
+func (s *Stopwatch) Lead() time.Duration { return s.lead }
 
 func (s *Stopwatch) check() {
 	n := s.node
@@ -88,17 +101,19 @@ func (s *Stopwatch) check() {
 		proven, least, most = append(proven, latest), append(least, latest), append(most, latest)
 	}
 	for _, m := range s.others {
-		if !m.Heard() || m.heard.Echo == 0 || !s.newest.IsVoter(m.ID) {
+		if !s.confirms(m) {
 			continue
 		}
 		c, since, flight := &m.confirmation, n.count.total-m.count.heardAt, max(0, m.flight)
 		if gain := m.count.total - c.total; gain != 0 {
 			// A member saves up no lead for a fast stopwatch to spend, and one whose clocks have stopped owes nothing later.
-			c.reading, c.total = min(max(c.reading+gain, s.proven-flight), latest-since), m.count.total
+			limit := latest - since
+			if c.total == 0 { // a first reading has no lead, and confirms no more than the others have
+				limit -= max(m.count.delay, s.lag)
+			}
+			c.reading, c.total = min(max(c.reading+gain, s.proven-flight), limit), m.count.total
 		}
-		// The reading stays a flight behind the latest. What a rise in delay has already put it behind is part of that.
-		shown := min(c.reading, latest-since-flight)
-		proven, least, most = append(proven, shown), append(least, shown+since), append(most, c.reading+flight+since)
+		proven, least, most = append(proven, c.reading), append(least, c.reading+since), append(most, c.reading+flight+since)
 	}
 	if beyondQuorum := len(least) - s.newest.Quorum(); beyondQuorum >= 0 {
 		slices.Sort(proven)
@@ -106,5 +121,27 @@ func (s *Stopwatch) check() {
 		slices.Sort(most)
 		dropped := max(0, latest-max(s.confirmed, most[beyondQuorum]))
 		s.proven, s.lag, s.dropped = proven[beyondQuorum], max(0, latest-dropped-least[beyondQuorum]), s.dropped+dropped
+	}
+	s.findLead()
+}
+
+func (s *Stopwatch) confirms(m *member) bool {
+	return m.Heard() && m.heard.Echo != 0 && s.newest.IsVoter(m.ID)
+}
+
+// findLead allows for the time that has passed at each member since its newest heartbeat left. If the delay falls, its
+// reading gains that much at once, and would confirm a gain of this node's clocks. A TTL that begins now must not count it.
+//
+// The lead makes only such TTLs late, and goes with the delay. Setting a reading back is as safe, but may cost
+// every TTL that time for good. So that is kept for members that are silent, or slower than must be tolerated.
+func (s *Stopwatch) findLead() {
+	s.lead = 0
+	for _, m := range s.others {
+		lead, allowed := m.confirmation.reading+m.count.delay-(m.count.heardAt-s.dropped), time.Duration(0)
+		if s.confirms(m) {
+			allowed = s.node.Timing.Timeout
+		}
+		m.confirmation.reading -= max(0, lead-allowed)
+		s.lead = max(s.lead, min(lead, allowed))
 	}
 }
