@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/core"
+	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/sim"
 )
@@ -336,4 +337,28 @@ func TestOneVerySlowFollowerMakesATTLLittleLater(t *testing.T) {
 	if late := takeLock(t, c, leader, 3*time.Second).lateness(0); late > 350*time.Millisecond {
 		t.Errorf("the key was there %v late", late)
 	}
+}
+
+// K901. The leader sees just what it would if its process had been paused right after it took the write.
+func TestALeaderWhoseClocksMakeUpForAStopShortensNoTTL(t *testing.T) {
+	const stop = 200 * time.Millisecond
+	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+	leader := c.Leader(0)
+	stopMachines(c, stop, leader)
+	due := c.Now() + 3*time.Second
+	leader.Submit("SET", "lock", "v", "PX", "3000")
+	c.Run(time.Millisecond / 10)
+	leader.LeapClocks(stop)
+	c.Run(time.Second)
+	mustReply(t, c, leader, ":1\r\n", "EXISTS", "lock")
+	for leader.Ask("EXISTS", "lock").Reply == ":1\r\n" {
+		c.Run(time.Millisecond)
+	}
+	var symptom error
+	if early := due - c.Now(); early > stop {
+		t.Fatalf("the key went %v early, which is more than the stop", early)
+	} else if early > 30*time.Millisecond {
+		symptom = fmt.Errorf("the key went %v early", early)
+	}
+	knownbug.Expect(t, "K901", symptom)
 }

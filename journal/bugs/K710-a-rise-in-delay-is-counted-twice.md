@@ -13,7 +13,7 @@
 | Lateness | 726 ms | 486 ms | 500 ms |
 | With a failover | 1,723 ms | 1,243 ms | 1,250 ms |
 
-**What it gives up.** If both of the leader's clocks gain, and the delay towards it falls during the TTL, the key can go early by the lesser of the two. That was already so when the round trip fell, and is now so too if the way back slows by as much.
+**What it gave up,** until [K900](K900-a-fall-in-delay-confirms-a-fast-leader.md) took it back. If both of the leader's clocks gain, and the delay towards it falls during the TTL, the key can go early by the lesser of the two. That was already so when the round trip fell, and is now so too if the way back slows by as much.
 
 In three real runs of each failover schedule with the fix, no key was over 460 ms late by the promise check's measure.
 
