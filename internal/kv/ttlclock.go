@@ -52,6 +52,8 @@ func (c *ttlClock) at(count Count, unixMilli int64) (now, start int64) {
 		now = max(c.now, unixMilli-c.toDate)
 	case int64(count.Term) == c.term:
 		now = c.base + count.Elapsed
+		// An entry's margin may include a lead of the voters, which would take time off the keys that were set before it.
+		return max(c.now, now), max(c.now+min(c.margin, count.Margin), now+count.Margin)
 	default: // another leader's count says nothing of this one's, so only the log can judge a deadline
 		now = math.MaxInt64 / 2
 	}
