@@ -68,11 +68,15 @@ func (l *leaderState) countedTerm() uint64 {
 }
 
 // countSinceEntry returns the whole milliseconds that have surely passed since the last dated entry, and how many more may have.
-func (g *group) countSinceEntry() (elapsed, margin int64) {
+// A read begins no TTL, and no key ends before the leader's own count has reached its deadline. So its margin has no lead.
+func (g *group) countSinceEntry(forRead bool) (elapsed, margin int64) {
 	confirmed, latest := g.Guard.Stopwatch.Read()
 	c := &g.count
 	c.at = min(c.at, latest) // the stopwatch may have dropped some time that never passed
 	elapsed = max(0, confirmed-c.at).Milliseconds()
+	if forRead {
+		latest = max(c.at-guard.CountError, latest-g.Guard.Stopwatch.Lead()) // a margin is at least 1
+	}
 	return elapsed, (latest - c.at + guard.CountError).Milliseconds() + 1 - elapsed
 }
 
@@ -83,11 +87,9 @@ func (g *group) presentCount() (count kv.Count) {
 		return count
 	}
 	count.Term = g.Term()
-	if count.Elapsed, count.Margin = g.countSinceEntry(); g.count.term == count.Term {
+	if count.Elapsed, count.Margin = g.countSinceEntry(true); g.count.term == count.Term {
 		count.Elapsed += g.count.elapsed
 	}
-	// A read begins no TTL, and no key ends before the leader's own count has reached its deadline.
-	count.Margin = max(1, count.Margin-g.Guard.Stopwatch.Lead().Milliseconds())
 	return count
 }
 
@@ -102,7 +104,7 @@ func (l *leaderState) countFor(header *entry.Header) {
 		_, c.at = g.Guard.Stopwatch.Read()
 		return
 	}
-	elapsed, margin := g.countSinceEntry()
+	elapsed, margin := g.countSinceEntry(false)
 	c.elapsed, c.at = c.elapsed+elapsed, c.at+time.Duration(elapsed)*time.Millisecond
 	header.Version, header.Elapsed, header.Margin = level.Sixth, c.elapsed, margin
 	header.Notify = g.core.config.Cluster.Notify
