@@ -24,6 +24,8 @@ So the uncertainty is paid once, by the TTLs that begin while it lasts, and no c
 
 **Wrong guesses.** The first test healed the links at once and let the leader gain afterwards, and passed without the fix: a voter saves up no lead. The gain must come with the fall.
 And `PTTL` first took the lead off too, which made it up to 48 ms short in four tests of stopped clocks. It goes by the leader's own count, as before. So beside such a leader it can overstate what is left by the lead, though the TTL itself is kept.
+The lead still reached it through the last entry's margin, and then through rounding. The simulator's schedules showed both, the first in some 300 cases. No key went early in them.
+A read's `PTTL` may now exceed a new key's TTL by the lead, since the key will last that long. One that is part of a write still has the lead taken off.
 
 **Test.** `TestAFallInDelayLetsNoFastLeaderShortenATTL` in `internal/core` failed before the fix, and catches three mutants in `core_ttl.rules`. `TestSpellsOfDelayDoNotAddUpInATTL` and `TestOneVerySlowFollowerMakesATTLLittleLater` bound the lateness.
 The lab cannot speed up a monotonic clock, so no real process has shown the bug. [K901](K901-clocks-that-make-up-for-a-stop.md) remains.
