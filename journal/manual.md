@@ -121,3 +121,33 @@ These hold in 0.5.0.
 - **Reads.** A follower serves its clients' reads from 2,000 a second, where each 2 KiB of reply counts as one more, if its links are fast and lossless or the leader's is full. From 15,000 it does so on lossy links too. It passes on
   those that are cold, costly or find an expired key, and serves none in a dispute or with `--lease-reads`.
 - **TLS.** The newest handshake begins first, and one turn in eight goes to the oldest. A TLS 1.2 ticket would reveal its session, so it works only at the process that gave it.
+
+## A newcomer's review of the sixteen pages
+
+A model that had not seen the project did three things.
+
+**It followed the README's first screen.** The build took 13 s on a warm cache, and the demo 43 s, with the verdict "ok". The five nodes started, the trip gave 1, 1 and 0, and Ctrl-C removed the files.
+Nothing failed. The quarter of an hour of tests was not run; `gotestsum` only printed its version. One thing confuses: the demo's table says that no request failed, above a line of seven "failed attempts".
+
+**It read the tour, and then guessed which files three changes would touch.** The guesses were written down before any code was opened. **One of three was right.** None of the changes was made,
+so the last column comes from the code and from similar commits.
+
+| Change | The guess | The code |
+| --- | --- | --- |
+| A command, `HINCRBYMAX` | `kv/specs.go`, a file of hashes, and something for the level. **Incomplete.** | A new command is registered in its family's file, with its level, as in `cc71122b`. It also needs `kv/categories.go`, a workload's template, `sim/commands.go` and the level's `commands.txt`, and perhaps `kv/events.go`. The tour's last line links to steps that had all but the last. |
+| A field in the heartbeat, by which a leader chooses its successor | `guard/election.go`, `guard/following.go` and `core/receive.go`. **Wrong in all three.** | `guard/heartbeat.go`, `guard/peer.go` and `guard/handover.go`, with `core/core.go` if the value comes from outside the guard, and the recorded formats. The tour did not mention handovers. |
+| A limit on the keys of a command across slots | `kv/deal.go`, and perhaps `loan/borrower.go`. **Right,** but for the second. | `kv/deal.go`, beside `maxBorrowedKeys` |
+
+The tour now has the handover, and says where commands are registered and where those limits are. Sixteen functions on the path of a write were looked up, and each was in the file that the tour names.
+
+**It compared the pages with those of `ed4e8054`.** None of the six promises had become weaker. The harm was in the procedures:
+
+| Kind | What the cut had done |
+| --- | --- |
+| Advice that had become unsafe | After `UNKNOWN`, the table of errors said to retry, without "after a `WATCH`, settle the ID first". "Use `replace` then" had come to cover a dispute, in which the silent node may be right. The only example of `restore-tags` had `--apply`. A page that says to repeat any interrupted command showed `add-groups 2`, and not `--total`. |
+| Promises that had become stronger than the product | "Any node serves any key within 3 s" had been "answers". "Half of a command can be left only by" had gained its "only", and omitted `restore-tags`. |
+| Warnings about data that were lost | `mend-slots` may delete large collections. Stop the clients before the backup that a salvage replaces the cluster with. Keep a blocking pop's ID even after a null. A second `$` misses entries. Keep applications from keys that are being imported. `restore-groups` removes groups for good. `--current-file` must list the nodes that joined by a seed. |
+| Steps and limits that were lost | Repeating `--accept-loss`, vouching after a restore, the order of a change of password, the password under Kubernetes, the room that `rewind` needs, and collections that outgrow a loan |
+| Cryptic sentences | About fifteen. "Follower" had come to mean the process of a continuous backup, with no definition. |
+
+The corrections added 3 KB. They were checked against the old pages and `--help`, and not by running the procedures. The pages on the lab, on adding commands and on congestion, which had moved, were not compared line by line.
