@@ -150,4 +150,4 @@ The tour now has the handover, and says where commands are registered and where 
 | Steps and limits that were lost | Repeating `--accept-loss`, vouching after a restore, the order of a change of password, the password under Kubernetes, the room that `rewind` needs, and collections that outgrow a loan |
 | Cryptic sentences | About fifteen. "Follower" had come to mean the process of a continuous backup, with no definition. |
 
-The corrections added 3 KB. They were checked against the old pages and `--help`, and not by running the procedures. The pages on the lab, on adding commands and on congestion, which had moved, were not compared line by line.
+The corrections added 3 KB. They were checked against the old pages and `--help`, and not by running the procedures. The old tour, and the pages on the lab, on adding commands and on congestion, which had moved, were not compared line by line.
