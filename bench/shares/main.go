@@ -30,7 +30,8 @@ import (
 
 var (
 	binary      = flag.String("binary", "holdfast", "the nodes' program")
-	nodes       = flag.Int("nodes", 3, "nodes, each with a replica of the one group")
+	nodes       = flag.Int("nodes", 3, "nodes, each with a replica of every group")
+	groups      = flag.Int("groups", 1, "groups; only the scattered flood reaches more than one")
 	kind        = flag.String("flood", "places", "places, values, large, scripts, searches or scattered")
 	connections = flag.Int("connections", 16, "of the flood")
 	depth       = flag.Int("depth", 500, "of each of their pipelines")
@@ -86,7 +87,7 @@ func run(ctx context.Context) error {
 	if err := os.WriteFile(users, fmt.Appendf(nil, user+user, "dispatch", auth.HashOf(password), "location", auth.HashOf(password)), 0o600); err != nil {
 		return err
 	}
-	c, err := lab.Start(ctx, lab.Options{Binary: *binary, Nodes: *nodes, Replicas: *nodes, Direct: *zoneDelay == 0, ZoneDelay: *zoneDelay, Flags: []string{"--users-file", users}})
+	c, err := lab.Start(ctx, lab.Options{Binary: *binary, Nodes: *nodes, Groups: *groups, Replicas: *nodes, Direct: *zoneDelay == 0, ZoneDelay: *zoneDelay, Flags: []string{"--users-file", users}})
 	if err != nil {
 		return err
 	}
