@@ -81,7 +81,26 @@ The builds took turns, three times. Under 0.2 s was stolen in any run.
 | `scattered`, 100 × 500 | 13 | 7.0 to 7.2 | 24 to 26 | 13 to 18 | 0 | 0 | 179 to 194 | **137 to 149** |
 | `places`, 3000 × 1 | 12 to 13 | 8.0 to 8.4 | 32 to 69 | 18 to 26 | 0 | 0 | 47 to 51 | **44 to 45** |
 
-There the aim is met in every run. It costs the scattered flood a quarter of its rate, and the crowd a tenth. All of this is one group. A node has no limit across its groups, and each gate lets 32 through.
+There the aim is met in every run. It costs the scattered flood a quarter of its rate, and the crowd a tenth. All of this is one group.
+
+With three nodes and both clients on three busy cores, as in the first figures, two runs of each build gave these p99s: `scattered` 145 and 77 before, and 19 and 26 now; `places`, 16 × 500, 51 and 49, and 27 and 22.
+**`places`, 3000 × 1, still misses there:** 279 and 191 before, and 587 and 188 now. With the clients on a core of their own, builds on the way gave 33 to 49, so we take most of that for the clients' own wait.
+
+## A flood over many groups
+
+With `-groups 30` on two cores, `scattered` gave medians of 74 to 390 ms, no better than before. Each gate let 32 through even in a probe, which made a queue of thousands.
+Gates also gave up after lowering a limit that nothing had reached. In [a spike](spikes/shares-across-groups.patch), a user's gates that hold it back divide their floor, and a gate gives up only once less is really under way.
+
+| | Light median, ms | p99 |
+| --- | --- | --- |
+| As shipped, five runs | 74 to 390 | 238 to 1,674 |
+| With the floor divided | 27, 37, 35 | 197, 269, 234 |
+| With both | **250,** 21, 15 | **1,013,** 180, 244 |
+| The simulator, 16 groups, after the first second: as shipped, and with both | 41, 12 | 68, 17 |
+
+**The aim is not met here, and the spike was not kept.** With it, cases 80 and 116 of the 120 of `TestUsersShareAClusterThroughFaults` refused a write that promise 5 covers.
+Every gate still begins at 1,024 ([S959](bugs/S959-a-sudden-flood-delays-others.md)). The worst run was not traced: a gate that has given up is never late, and so never probes.
+The second change costs an innocent user once, when syncs go to 100 ms: its p99 is 712 ms, and was 528. Many groups were not measured on quiet cores.
 
 ## A resignation that the test met
 

@@ -13,7 +13,11 @@ import (
 
 // startShared has disks that take about 12,000 increments a second.
 func startShared(t *testing.T, users ...string) *sim.Cluster {
-	c := sim.New(sim.Options{Seed: 1, Users: sim.NewUsers(users...)})
+	return startSharedGroups(t, 1, users...)
+}
+
+func startSharedGroups(t *testing.T, groups int, users ...string) *sim.Cluster {
+	c := sim.New(sim.Options{Seed: 1, Groups: groups, Users: sim.NewUsers(users...)})
 	c.Run(2 * time.Second)
 	changeDisks(c, func(d *sim.Disk) { d.BytesPerSecond = 700 << 10 })
 	t.Cleanup(func() {
@@ -37,6 +41,7 @@ type tenant struct {
 	user           string
 	node           *sim.Node
 	busy, arriving int
+	scattered      bool // over all slots
 
 	last, calls []*sim.Call
 }
@@ -46,7 +51,11 @@ func runTenants(c *sim.Cluster, length time.Duration, tenants ...*tenant) {
 		for _, t := range tenants {
 			t.last = slices.DeleteFunc(t.last, func(call *sim.Call) bool { return call.Ended })
 			for range max(t.busy-len(t.last), t.arriving) {
-				call := t.node.SubmitAs(t.user, "INCR", "x")
+				key := "x"
+				if t.scattered {
+					key = fmt.Sprint(len(t.calls) % 1000)
+				}
+				call := t.node.SubmitAs(t.user, "INCR", key)
 				t.last, t.calls = append(t.last, call), append(t.calls, call)
 			}
 		}
@@ -166,6 +175,34 @@ func TestALightUserPassesAFloodWhileOneNodeIsFar(t *testing.T) {
 		return sim.Link{Delay: time.Millisecond}
 	})
 	expectPrompt(t, c, &tenant{user: "default", node: c.Node(3), arriving: 1}, &tenant{user: "flood", node: c.Node(2), busy: 900})
+}
+
+func TestAFloodGainsNoLongerQueueByManyGroups(t *testing.T) {
+	c := startSharedGroups(t, 16, "flood")
+	light, flood := &tenant{user: "default", node: c.Node(3), arriving: 1}, &tenant{user: "flood", node: c.Node(2), busy: 900, scattered: true}
+	runTenants(c, time.Second, light, flood)
+	light.calls = nil
+	runTenants(c, 2*time.Second, light, flood)
+	var symptom error
+	if median, _ := light.waits(); median > 20*time.Millisecond {
+		symptom = knownbug.UpTo(100*time.Millisecond, median, fmt.Errorf("the light user's median was %v", median))
+	}
+	knownbug.Expect(t, "S959", symptom)
+}
+
+func TestSlowSyncsGetNoUserOfManyGroupsRefused(t *testing.T) {
+	for _, sync := range []time.Duration{15 * time.Millisecond, 100 * time.Millisecond} {
+		c := startSharedGroups(t, 16, "app")
+		app := &tenant{user: "app", node: c.Node(2), arriving: 3, scattered: true}
+		runTenants(c, 300*time.Millisecond, app)
+		changeDisks(c, func(d *sim.Disk) { d.Sync = sync })
+		runTenants(c, 2*time.Second, app)
+		c.Run(3 * time.Second)
+		median, p99 := app.waits()
+		if t.Logf("with syncs of %v, the median is %v and the p99 %v", sync, median, p99); endingsOf(app.calls).served != len(app.calls) {
+			t.Errorf("with syncs of %v, the writes ended as %+v", sync, endingsOf(app.calls))
+		}
+	}
 }
 
 // A user that wants a third of what the group can do must not be taken for a flood.
