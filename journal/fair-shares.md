@@ -110,3 +110,6 @@ With the commands of `Clients.Combines` drawn as well, case 19 of the 120 of `Te
 It was [L802](bugs/L802-a-jump-in-delay-passes-for-an-outage.md). On `cc71122b` with those commands drawn, the case fails at 130.2 s. Either part of that bug's fix, applied alone, makes it pass.
 The run is then not drawn anew: its trace is the same up to 126.4 s with one part, and 126.9 s with the other.
 
+
+At `8228e848`, case 118 of that test left a group of two voters waiting for `holdfast vouch`. Its leader had been frozen for twenty minutes and then lost power, and could not compare its last entries.
+That wait is in `guard/freeze.go`, and resembles [C710](bugs/C710-a-freeze-during-a-promotion.md), but it was not traced. All 120 cases pass at `79fd0fda`, where other changes have altered their timing.
