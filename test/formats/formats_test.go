@@ -21,6 +21,7 @@ var released = map[level.Level]string{
 	level.Third:  "09f66a148a9e2d99",
 	level.Fourth: "4f43d32a1ee2d1d1",
 	level.Fifth:  "bbe3eb8752b97b6b",
+	level.Sixth:  "633f2508a5a69e89",
 }
 
 func TestNoReleasedLevelIsRecordedAgain(t *testing.T) {
