@@ -86,6 +86,24 @@ func TestALongPauseDoesNotLengthenTheNextExcuse(t *testing.T) {
 	}
 }
 
+// Nor may a round trip that is really that long.
+func TestSlowLinksDoNotLengthenAnExcuseBeyondASecond(t *testing.T) {
+	const limit = 1100 * time.Millisecond
+	c := slowCluster(1, 290*time.Millisecond)
+	c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Link{Delay: 400 * time.Millisecond} })
+	c.Run(5 * time.Second)
+	n := c.Node(3)
+	for _, other := range c.Nodes() {
+		c.SetLink(n.ID, other.ID, sim.Cut)
+	}
+	n.Pause()
+	c.Run(250 * time.Millisecond)
+	n.Resume()
+	if call := n.Ask("GET", "x"); gist(call.Reply) != "CLUSTERDOWN" || call.EndedAt-call.BeganAt > limit {
+		t.Errorf("got %q in %v, want CLUSTERDOWN within %v", call.Reply, call.EndedAt-call.BeganAt, limit)
+	}
+}
+
 // The suspension of a virtual machine stops the monotonic clock too, so only the wall clock shows the pause.
 func TestANodeThatWasSuspendedDoesNotTakeItselfForCutOff(t *testing.T) {
 	for _, delay := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
