@@ -26,6 +26,14 @@ type logCount struct {
 	// needed says that the group may hold a counted deadline. Owed says that some member has restarted
 	// since that entry, and would lose the time before its start if it were elected.
 	needed, owed bool
+	// loggedAt is the awake time at which this replica last counted for an entry.
+	loggedAt time.Duration
+}
+
+// owesCount reports whether some member needs a new entry to count from. One that was out of contact got the last one late,
+// but a busy group will log the next soon enough.
+func (g *group) owesCount() bool {
+	return g.count.owed || g.Guard.MemberReturnedSince(g.count.loggedAt+g.core.node.Timing.Timeout)
 }
 
 // countsTTLs reports whether the group is known to be at the level that has a TTL clock.
@@ -96,7 +104,7 @@ func (g *group) presentCount() (count kv.Count) {
 // countFor puts the count in the header of an entry that is about to be proposed.
 func (l *leaderState) countFor(header *entry.Header) {
 	g, c := l.group, &l.group.count
-	if c.owed = false; c.term != l.term {
+	if c.owed, c.loggedAt = false, g.core.node.Awake(); c.term != l.term {
 		g.skipCountTo(g.Leader.FirstIndex() - 1)
 		c.term, c.elapsed = l.term, 0
 	}

@@ -362,3 +362,23 @@ func TestALeaderWhoseClocksMakeUpForAStopShortensNoTTL(t *testing.T) {
 	}
 	knownbug.Expect(t, "K901", symptom)
 }
+
+// K902. The entry reaches the follower late, and an idle group logs the next only after five seconds.
+func TestAFollowerThatWasCutOffIsGivenAnEntryToCountFrom(t *testing.T) {
+	for _, deafOnly := range []bool{false, true} {
+		c := steadyCluster(sim.Options{Grain: time.Millisecond})
+		leader, away := c.Node(1), c.Node(2)
+		cutWhere(c, func(from, to cluster.NodeID) bool { return to == away.ID || from == away.ID && !deafOnly })
+		l := takeLock(t, c, leader, 10*time.Second)
+		c.Run(3 * time.Second)
+		cutWhere(c, nowhere)
+		c.Run(time.Second)
+		leader.Do(func(n *core.Core) { _ = n.Replicas.MoveLeader(0, away.ID) })
+		if c.Run(time.Second); c.Leader(0) != away {
+			t.Fatal("the follower was not elected")
+		}
+		if late := l.lateness(0); late > 50*time.Millisecond {
+			t.Errorf("the key was there %v late", late)
+		}
+	}
+}

@@ -52,7 +52,7 @@ func (s *sweeper) tick() {
 
 func (g *group) needsSweep() bool {
 	return g.Writable() && g.sweep.due != apply.NoSweep && g.AppliedIndex() >= g.leader.sweepIndex &&
-		(g.Guard.Clock.Time() >= g.sweep.due || g.count.needed && g.count.owed)
+		(g.Guard.Clock.Time() >= g.sweep.due || g.count.needed && g.owesCount())
 }
 
 func (g *group) proposeSweep() {

@@ -89,6 +89,11 @@ func (s *Stopwatch) Read() (confirmed, latest time.Duration) {
 	return s.confirmed, latest + s.lead
 }
 
+// MemberReturnedSince reports whether a member is in good contact again, and has not been so ever since an awake time.
+func (g *Group) MemberReturnedSince(awake time.Duration) bool {
+	return slices.ContainsFunc(g.others, func(m *member) bool { return m.timelySince > awake && m.Timely() })
+}
+
 // Lead is the part of the latest reading that goes beyond this node's own count.
 func (s *Stopwatch) Lead() time.Duration { return s.lead }
 
