@@ -44,7 +44,7 @@ These were each seen, and not traced:
 
 At `ed4e8054`, with the fix of K900, a model ran the testers' scripts again. All passed: the audit's two, the one for the order of messages, four on other systems' sources for `import`, four from a trial as a user, and eleven older ones on `import`.
 The sources were Redis 7.0 and 8.8, Valkey 9.1, and a proxy that stood in for Redis 8.12. No test is marked for A504, K25, K35, K400 or N200, nor is that of the refused bulk load.
-A266, C3, F600 and N218 keep marks for what their files say is left, and N222 has no test.
+A266, C3, F600, N218 and N222 have marks for what their files say is left.
 
 Five later fixes had had no tester on real processes. A model that wrote none of them staged each in the lab, and also on a build with that fix's mutant, to see whether the staging could fail. Its script was not kept.
 
@@ -57,7 +57,7 @@ Five later fixes had had no tester on real processes. A model that wrote none of
 | [C601](bugs/C601-a-restored-leader-forks-its-log.md) | A deaf leader is frozen for 12 s under load, seven times. Up to four others lose power, its wall clock may stop, and it may be killed as it halts. | None of 26,553 writes was lost or doubled, and the replicas agreed. | Not run. |
 
 So C601 was tried only from the side of a mere freeze. Nothing here can restore a real process's memory, which the fork needs.
-The lock of K620's staging ended 280 and 375 ms late, which led to K902.
+The lock of K620's staging ended 280 and 375 ms late, which led to [K902](bugs/K902-a-follower-that-was-away-counts-late.md).
 
 ## A lesson on time
 
