@@ -184,6 +184,22 @@ func TestAWriteThatAMemberPassedOnToADeadLeaderIsRepeatedAtOnce(t *testing.T) {
 	}
 }
 
+// On slow links it takes the member's news of the death to repeat the write before a timeout.
+func TestAWriteThatAFarMemberPassedOnToADeadLeaderIsRepeatedAtOnce(t *testing.T) {
+	const delay = 20 * time.Millisecond
+	for seed := range uint64(5) {
+		for after := 2 * delay; after <= 4*delay; after += delay / 2 {
+			c := ledCluster(t, sim.Options{Seed: seed})
+			c.SetLinks(func(_, _ cluster.NodeID) sim.Link { return sim.Link{Delay: delay} })
+			c.Run(2 * time.Second)
+			c.After(after, c.Node(1).Kill)
+			if took := timeWrite(t, c.Node(6)); took > 17*delay {
+				t.Errorf("seed %d, killed after %v: a write took %v", seed, after, took)
+			}
+		}
+	}
+}
+
 func TestTheFirstWriteFromOutsideAGroupWithNoMajorityIsRefused(t *testing.T) {
 	for name, die := range map[string]func(*sim.Node){"killed": (*sim.Node).Kill, "silent": (*sim.Node).Crash} {
 		for _, dead := range [][]cluster.NodeID{{1, 2, 3}, {1, 2, 4}, {3, 4, 5}} {
