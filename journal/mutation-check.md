@@ -48,6 +48,32 @@ One invariant did much of the work. "No lease after a later election" needs an e
 a window of a few milliseconds. "While there is a lease, a majority would refuse every candidate" fails
 as soon as the window opens, and the stage checks it at every step.
 
+## The whole run on 978 mutants
+
+Five failed at `ed4e8054`. None showed a fault in the product, and no rule had become needless.
+
+| Rule | What went wrong | What catches it now |
+| --- | --- | --- |
+| In a dispute a follower learns of a commit from any member | It survived. Since S890 a voter that is behind the log may consent, so the script's leader commits by itself. With that taken out too, the leader steps down to learn of the commit | A second case in `dispute_last_commit`. The wrong copy reaches only a follower that is too full to lead. Without the rule no other copy has learned of the commit after 30 s, and `keep` accepts none that lacks it. It passes on 40 seeds, and the mutant fails on all 40 |
+| Nothing is written to a client after a reply that was cut short | The check had come to stand in two places. With one removed, the gateway spun until the time limit | The mutant removes both. In `TestNothingFollowsAReplyThatWasCutShort` it then sends an error in the middle of a value |
+| A `WATCH` whose note the group may lack has failed | The edit left an import unused. The default check compiles nothing, and so cannot see that | The same test as before |
+| A node that starts takes the groups from the register on its disk | It survived. Its catcher was a sample of random schedules | `TestReshardingANodeThatStartsKnowsWhichGroupsHaveComeAndGone` |
+| A leader offers no entry for an early commit after its wall clock has leapt | It survived, since the comparison of digests also removes such entries | A case of `TestARestoredLeaderKeepsNoEntryThatItMadeTwice` in which the holders have trimmed what it would compare. Without the rule the group waits for `vouch` |
+
+Our first two stagings of the dispute failed. If the leader merely cannot hear the wrong copy, the lead passes to a follower that can, and that one commits.
+
+**Catchers go stale.** Six rules had no line in `catchers.txt`, one line named a test that had moved, and two named no rule. We then ran only the recorded catcher for 295 mutants,
+beginning with those of `internal/sim` and `internal/core`. Eight no longer failed. Six had another test that did, and two needed a new one:
+
+- *A pause is excused for a second at most.* Its test gave the same times with and without the rule. The new one uses a real round trip of 800 ms, and the refusal comes after 1.01 s against 1.22 s.
+  The whole run had passed this mutant after a long search. We do not know which test failed there, and it may have been by chance.
+- *A node outside a group repeats what a member had passed on to a dead leader.* All of `internal/core` passed without it. On near links it now gains nothing. With delays of 20 ms, a write takes about 280 ms at worst, against 440.
+
+The other lines were not tried in this way. A stale line is silent, so run the whole check with `-record` now and then, and read the difference: a catcher in a distant package may be a flaky test.
+
+**Open bugs.** The states in `bugs/`, the rows of the known issues and the marks in the tests were compared. Merges had left second rows for H964 and L896, and a row for M895, which is fixed; `test/layout` notices neither.
+M1 and N222 now have marked tests. T3, T13, T41, T700, T916, X51, X54 and X57 have none, and their rows say so.
+
 ## Rules that are not in the table
 
 No test of ours fails without these, because something else already gives the same safety. The code
