@@ -93,6 +93,8 @@ and no limit lost. `ed4e8054` has the old pages.
 A script looked up every flag in the program's `--help`, and every function, file and kind of finding in the source. Two statements were found to be out of date: that
 rights cover all keys alike, and that this release has level 5. The shell blocks were shortened but not run again, except for the README's.
 
+The known issues went from 42 KB to 24 KB. Each row kept its ID, link and tests, and got one sentence. Its former two cells are now at the end of the bug's own file.
+
 ### More details that left the manual
 
 These hold in 0.5.0.

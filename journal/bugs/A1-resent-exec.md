@@ -44,3 +44,7 @@ did not run, and no log entry produces or stores it. That reviewer did not run t
 
 A fourth reviewer found that with `a104abd` a user who may only read made two writes with each `WATCH`, and its notes could abort other users' transactions. Such a user now leaves no note
 (`9fba54e`; `go test ./internal/gateway -run StoresNothing` failed before it). The bounds on notes, and their fate on a full disk, were checked only by reading.
+
+**What a user would see.** A transaction runs although its watched key has changed.
+
+**What it takes, and how often.** [ioredis, or redis-py's cluster client](../../docs/clients.md#watch), sends it on a different connection from its `WATCH`, as they do against Redis. For ioredis's cluster client, Holdfast catches this at another node, unless the client gives no name, changes address, sends a further `WATCH` or waits ten minutes. `MCAS` is safe.

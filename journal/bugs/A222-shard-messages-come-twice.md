@@ -18,3 +18,7 @@ The nodes see the same bytes in both runs, and in the second each of them must d
 **Cost.** Messages that are published while the client subscribes again are lost. A client that subscribes by a stale map is served for up to a second, and could get messages twice if it refreshes the map within that time.
 
 **Test.** `TestASubscriberThatFollowsTheSlotMapIsClosedWhenItsSlotLeaves` in `internal/gateway/session` failed before the fix. The tester's script passes.
+
+**What a user would see.** A subscriber gets shard messages twice.
+
+**What it takes, and how often.** It is ioredis's cluster client, before 5.11 or giving no version, and the slot map has changed.

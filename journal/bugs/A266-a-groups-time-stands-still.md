@@ -18,3 +18,7 @@ Since an orderly stop keeps the steady time ([K25](K25-three-clocks-jump-ahead.m
 **Relative TTLs are fixed.** From level 6 they [count elapsed time](../ttl-clock.md), and `TestKeysExpireWhenOnlyTheDataRemembersAJump` has lost its mark. The date still stands still. So expired keys are swept late, and moves may abort.
 
 **Test.** `TestGroupsThatRanAheadByDifferentAmountsAgreeOnTheTime` in `internal/core` is expected to fail.
+
+**What a user would see.** `DBSIZE` counts expired keys, and moves may abort, for as long as the clocks were fast by.
+
+**What it takes, and how often.** Fast clocks are corrected while all of an idle group's machines reboot.

@@ -34,3 +34,7 @@ A node has one such read under way for each group, which all its clients share (
 
 **Test.** `TestEarlierMessagesPrecedeTheEndOfASubscription` in `internal/gateway/session` said `0 messages of 1 came first` without the fix, and the three other tests of `leaving_test.go` failed too. None has a goroutine or clock. The tester's script passes. `TestAnUnsubscriptionInAFaultDropsNoEarlierMessage` is expected to fail.
 `TestAnUnsubscriptionFollowsAScriptsMessage` in `internal/sim` has lost its mark, and two mutants in `outbox.rules` cover the wait.
+
+**What a user would see.** A subscriber misses messages that were published just before its `UNSUBSCRIBE`, and is not told.
+
+**What it takes, and how often.** Its node cannot fetch them within 3 s, as in an outage, or a move of their slot on slow links. Or the channel has socket.io's shape, which is left at once. Or another connection's script or transaction published them, and its group cannot deliver them within 1 s, or has yet to be finalized.

@@ -10,3 +10,7 @@ It exited in 1 of 10 runs with a browser leaving every 10 ms. With one every mil
 **Left to try.** Go on reading while a connection drains, and close it at a quiet moment. That only narrows it, since a command can always cross the close.
 
 **Test.** `TestAStoppingNodeAnswersAnUnsubscriptionThatIsOnItsWay` in `internal/gateway` is expected to fail. It ran 300 times on the fake clock, and 300 under the race detector.
+
+**What a user would see.** A socket.io server with no handler for `unhandledRejection` exits.
+
+**What it takes, and how often.** It uses the sharded adapter on node-redis, and its node stops just as a browser leaves. Add that handler.

@@ -26,3 +26,7 @@ It finds such commands by the word `publish` in them. A script that hides the wo
 - To let one connection at a time run ahead, under a lease, with its messages held until its earlier writes are answered. Whoever queues behind a held message must then wait with its next write. That is the same lock, for the whole cluster.
 
 **Test.** `TestALongPipelineOfScriptsThatPublishFromManySlots` in `internal/sim` is expected to fail for its time alone. It demands that nothing is refused, on links of 10 and 100 ms, and that the order holds. It is deterministic.
+
+**What a user would see.** A long pipeline's last replies come after more than 3 s, and a shared connection's other replies wait behind them.
+
+**What it takes, and how often.** One connection has many scripts or transactions under way that publish, with keys in different slots. Each takes a round of consensus: 2 ms on one machine, and 50 ms on links of 10 ms. Use one hash tag, or more connections.

@@ -10,3 +10,7 @@ and the slot's subscribers were closed. The cluster was healthy, and no message 
 **Left to try.** The source could answer that it has trimmed the message, which would end the wait at once.
 
 **Test.** `TestAMessageDoesNotWaitForOneThatALostInboxHadPosted` in `internal/kv` is marked. It stages the wait, and not the restore.
+
+**What a user would see.** A slot's messages stall for 10 s, and its subscribers are then closed.
+
+**What it takes, and how often.** Its group was put back by `restore-groups`, and a connection that published before that publishes again. It happens once.

@@ -19,3 +19,7 @@ would miss a field when an earlier one is deleted. More bits of the name would o
 **Test.** `go test ./internal/kv -run 'HSCANGetsPast|BothMatchers'`. The first scans names of up to 1 MiB, and shows that the same scan still fails at level 2. The first reproduction was run again on a real node, and the scan ends.
 
 **Review, by a model.** A reviewer read the new matcher for its bounds, its price and its level, ran its tests under the race detector, and found no fault. No new case was staged.
+
+**What a user would see.** `HSCAN` cannot get past some fields.
+
+**What it takes, and how often.** Fields of 8 MiB in all, whose names were made to have the same 32-bit hash.

@@ -78,3 +78,7 @@ No reply invited the resend of a command whose order with a later one mattered, 
 
 A fourth reviewer ran redis-py 4.3's cluster client against six real nodes with `dc1d232`, both under its name and under an unknown one, and cut its node off from the others. Single commands moved to another node and all succeeded.
 A client that sent only pipelines stayed with the node and failed 8 times of 8, with the tab and without it. When the node was killed, all four clients failed alike, so that run says nothing of the tab. No newer redis-py was run.
+
+**What a user would see.** A client library resends a partly refused pipeline: plain writes run twice, or writes land out of order.
+
+**What it takes, and how often.** redis-py's cluster client gets `CLUSTERDOWN`, either before version 5 or for a command that reached its node alone. It can also follow a refusal that leaves before the node has read the rest of the pipeline, as in one of over 4,096 commands.

@@ -14,3 +14,7 @@ After you move a node, empty its old directory, or reboot its old machine. The d
 
 **Test.** `TestALeftoverSealDoesNotCountOnceTheMovedNodeIsVouchedFor` in `internal/sim` is expected to fail. It also checks that the copy does not count before the vouch.
 `TestALeftoverSealDoesNotCountOnceTheMovedNodeIsProved` is the move without a vouch, and holds.
+
+**What a user would see.** An acknowledged write is lost.
+
+**What it takes, and how often.** While two voters are down, a third is copied to another machine and vouched for. It is then started on its old machine, which has not rebooted, beside only those two voters. No fix is possible, so empty a node's old directory when you move it.

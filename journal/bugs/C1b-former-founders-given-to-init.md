@@ -70,3 +70,7 @@ That happened before the first election, within 3 ms of it, five times in a row,
 more disks than the group can: its only voter is given to `init`, or one of its two is emptied. One of each kind was run without the fix, and ended in the same way. The cost above is real: with a spare down, a voter that is killed just after the first
 election leaves a group of three without a leader until the spare returns, and `status` names it. Without the fix the leader stayed. The other 32 scripts varied `members_paused_founder` in the order and the delay of the meetings, and in half of them one
 founder was emptied instead. All held, and 12 diverged without the fix. A real `restore`, several groups and real processes were not tried.
+
+**What a user would see.** Former founders serve a second, empty cluster.
+
+**What it takes, and how often.** All of a group's founders were replaced, and have `init` run again with a cluster file that lacks the members. The members are down, or the operator has a newer file and did not use it. No fix is possible, so keep the file that `holdfast nodes` prints.

@@ -14,3 +14,7 @@ So the comment in `guard/witness.go`, that a stale record can only accuse less, 
 Simply jumping at the next start does not do: with a skip the old record accuses again, and without one a disk that is restored with its seal escapes its witnesses.
 
 **Test.** `TestTwoOldDisksDoNotStopAGroupByAccusingAMendedVoter` in `internal/core` stages it with five voters and no catalog, and is expected to fail. It fails in the same way at `7f1ec8e1`. Case 785 is marked too.
+
+**What a user would see.** A group waits for `vouch --accept-loss`, though only two of its disks are old.
+
+**What it takes, and how often.** A third voter rebooted and had `init` run again before the group first served, and the two are restored from images of that time. It showed in 1 of 1,000 simulated first starts under faults.

@@ -17,3 +17,7 @@ Having witnesses forget a run that only the catalog has proved would need no for
 **Way out.** Run `vouch --accept-loss` on those volumes, and start all five voters.
 
 **Test.** `TestVolumesThatWereOnlyUnmountedAreNotMadeOldByTheCatalog` is expected to fail. Its first form passed without the fix, since the simulator's disks record no skips, so it also checks that the runs are not proved.
+
+**What a user would see.** A group calls its right disks old, and waits for `vouch --accept-loss`.
+
+**What it takes, and how often.** Three of its voters ran before their volumes were mounted, while the catalog kept its leader.

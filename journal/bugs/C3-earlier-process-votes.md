@@ -55,3 +55,7 @@ machine then made a majority with n4 and n5, and the write was lost. Consents no
 are at least two short of a majority (`0e82371`). `TestConsentsLeaveNoMajorityToAnEarlierMachine` failed before that and passes with it.
 The cost is that a group waits for room, as it did before S9's fix, if its only trusted voters are full and one short of a majority.
 A full voter that is in doubt when it consents could still be proved by an earlier entry. `cd66eb2` closes that, and `TestAVoterIsNotProvenWithoutWhatItConsentedTo` fails without it.
+
+**What a user would see.** An acknowledged write is lost.
+
+**What it takes, and how often.** A virtual machine is restored *with its memory*, no node in reach saw it later, and the write's other holders are down. [No clock shows the gap](../../docs/guarantees.md#frozen-machines), as when the hypervisor advances the monotonic clock. No fix is possible for that.

@@ -56,3 +56,7 @@ program. With the new one it took a later entry for the birth, and was refused u
 starts from such a disk, and fails without that. The simulator's founders share one epoch, which hides differing births, so the reviewer also ran about 200 cases with distinct epochs, and no member was refused.
 
 A third reviewer read `ab4cd73`, and ran 60 simulated cases from such a disk with power cuts during the repair. It found no fault.
+
+**What a user would see.** A node of a new cluster joins an earlier one, and serves its data.
+
+**What it takes, and how often.** Two clusters are created with one key, from the same backup or cluster file, while a majority of one of the earlier cluster's groups still runs. The node is empty or has just had `init` run, and does not hear its own cluster. One leftover node can be enough before `finalize`, or before the new cluster has an ID. No complete fix is possible, so give each cluster a new key.

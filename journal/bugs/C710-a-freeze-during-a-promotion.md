@@ -11,3 +11,7 @@
 **Left to try.** A learner's entries beyond its own promotion count for no commit until that promotion is committed, so it may be safe for it to vote without them. That needs the Spin model first.
 
 **Test.** `TestAFreezeDuringAPromotionNeedsNoOperator`, which is marked.
+
+**What a user would see.** A group has no leader, and asks for `holdfast vouch`.
+
+**What it takes, and how often.** A leader's machine is frozen while it promotes a learner, and too few other voters have seals.

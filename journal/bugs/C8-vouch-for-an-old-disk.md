@@ -16,3 +16,7 @@ back to a backup, which loses more. Where a peer's disk does hold evidence, it i
 **Test.** `TestAVouchForAnOldDiskElectsNobody` stages it in the simulator, and is marked as expected to fail.
 
 **Review, by a model.** A second reader checked the argument.
+
+**What a user would see.** An acknowledged write is lost.
+
+**What it takes, and how often.** An operator vouches for an old disk, and nothing shows that it is old.

@@ -18,3 +18,7 @@ or one whose monotonic clock is more than 3% slow. An origin that hears nobody c
 
 **Test.** `go test ./internal/sim -run OverwritesNoLater` stages each place where a write can wait, and `TestTheSessionSaysUnknownOnlyOnceAWriteHasExpired` the session's own timer. Each rule in `test/mutation/testdata/expiry.rules` was seen to fail one of them.
 The simulator's clients judge the property in every sweep, and `unknown-is-not-late` in every schedule of the promise check.
+
+**What a user would see.** A write that got `UNKNOWN` overwrites a later one. The history is still linearizable.
+
+**What it takes, and how often.** The write is delayed by seconds, and also passes a node of 0.4.0, or one whose monotonic clock is over 3% slower than another's, or one whose [freeze no heartbeat shows](../../docs/guarantees.md). No fix is possible for those.

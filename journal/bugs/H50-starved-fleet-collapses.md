@@ -42,3 +42,7 @@ Gathering begins a tenth of a second or more into a queue, and what was sent by 
 A starved node with no neighbour in its own zone also gathers when all its lines are merely slow, unless it is alone in that zone ([L47](L47-one-slow-run-on-a-wandering-line.md)).
 
 **Test.** `TestStarvedHostsSendNoMorePacketsThanASharedDeviceTakes`, and the others in `link/gather_test.go`, one of which is expected to fail. To see it on real processes, run `taskset -c 0-1 holdfast-lab run fleet --rate 2000 --duration 15s --set 'workload: {clients: 1250}'`.
+
+**What a user would see.** Many requests fail, and leaders resign.
+
+**What it takes, and how often.** Processors are very short, as with 15 nodes, 120 groups and the lab's proxy on two cores. The previous release fails more requests there.

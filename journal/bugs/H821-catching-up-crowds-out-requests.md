@@ -11,3 +11,7 @@
 **Left.** The first second, in which the nodes replay their own logs, and their clients all connect at once. [Two delays were tried](../failover-at-peak.md#a-returning-zone), and did not ship.
 
 **Test.** `TestCatchingUpOnBusyHostsIsPacedByTheWrites` in `internal/sim`. `TestAReturningNodeLeavesItsClientsToOthersUntilItHasCaughtUp` there is marked. It shows only that clients are invited back during the work of catching up, since simulated work takes no time.
+
+**What a user would see.** Writes take 100 to 300 ms for about a second.
+
+**What it takes, and how often.** A zone's nodes start all at once, at the peak of the load, on processors that are nearly full.

@@ -10,3 +10,7 @@ the place "is not empty, and is not a history", and exits. Nothing that was save
 **Cause.** The follower refuses any name beside `log` and `copies`, even where those two hold a sound history. Its message does not name the stray.
 
 **Test.** `TestARewindIntoItsHistoryDoesNotStopTheFollower` in `test/operations` is marked.
+
+**What a user would see.** `backup --follow` refuses to start again, and says that its directory is not a history.
+
+**What it takes, and how often.** A rewind, a backup or any other file was put inside the history. Move it away.

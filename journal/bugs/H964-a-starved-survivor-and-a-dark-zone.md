@@ -29,3 +29,7 @@ The rest are refused as soon as every member within hearing has refused them. In
 The lab's clients leave a node for a second after `CLUSTERDOWN`, and so spend connections on the silent ones. The Go client does not.
 
 **Tests.** `TestANodeOutsideAGroupWithoutAMajorityHoldsFewOfItsRequests` in `internal/core`. `TestANodeOutsideAGroupThatIsAllSilentHoldsFewOfItsRequests` there is marked, and so is `TestStoppedGroupsLeaveConnectionsForTheOthers` in `internal/lab/scenario`.
+
+**What a user would see.** Requests to healthy groups wait in their clients, or fail.
+
+**What it takes, and how often.** Other groups have stopped, and no member refuses their requests: all are silent, or a dark zone leaves them waiting for a starved survivor. Those requests wait for up to 3 s, and take all of a client's connections. Limit what a client has under way for any one slot.

@@ -11,3 +11,7 @@ A key with `PXAT` goes early if most clocks are ahead as a majority reboots, or 
 
 **Test.** `TestAJumpWithinAPowerCutEndsNoAbsoluteDeadline` and `TestARightStepOfAllClocksDelaysNoAbsoluteDeadline` in `internal/core` are expected to fail.
 So are the two tests of `latedates_test.go`, which keep N200's and K400's ceilings on lateness, of 3 s and 9 s.
+
+**What a user would see.** Keys with absolute deadlines expire early for good, or late until `accept-clocks`. So do TTLs that were set before `finalize`.
+
+**What it takes, and how often.** Early: most of a group's wall clocks are ahead when a majority reboots and hears no two nodes that stayed up, or they gain under 0.1%. Late: they are all rightly stepped ahead, or a majority reboots beside clocks that stood still. No fix is possible.

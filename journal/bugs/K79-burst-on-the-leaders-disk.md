@@ -19,3 +19,7 @@ Case 993 of `TestOutages` showed it too, from `25719f9` until that case was draw
 against 5 of 128 at `ebed17e`. Of 204 fresh bursts on limited disks and lines with a buffer of 50 ms, none fails at either commit.
 
 **Review.** There is no fix to review.
+
+**What a user would see.** A leader hands over during a burst of writes.
+
+**What it takes, and how often.** The burst is more than its disk can take, and other voters' disks keep up. It showed in 3 of 100,000 simulated outages.

@@ -15,3 +15,7 @@ as long as some heartbeats pass, which is longer than it can commit in time.
 250 ms, and about half of the seeds show it.
 
 **Review.** Nobody else has tried to break the fix.
+
+**What a user would see.** A write to a connected majority ends as `UNKNOWN`.
+
+**What it takes, and how often.** Links are near 300 ms, and the leader's own links degrade over seconds. Half of such falls cost a write or two.

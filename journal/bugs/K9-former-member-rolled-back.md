@@ -60,3 +60,7 @@ The case in which the files lack *one* later member is not part of the old bug. 
 
 An earlier reader read the rule of the census, and ran the sweeps of schedules at level 3, which include power cuts with spares and changes of members.
 It staged no case of its own. It notes that the cost also falls on a cluster whose dead node was replaced, and never marked as retired.
+
+**What a user would see.** An acknowledged write is lost.
+
+**What it takes, and how often.** Two members and a former member are restored from images taken before two replacements that the other two members missed. All five have a cluster file that lacks the new members, and both new members are down.

@@ -13,3 +13,7 @@ It takes a *monotonic* clock that makes up what it lost. A wall clock that is st
 and so be late without bound on a starved host. We did not build that.
 
 **Test.** `TestALeaderWhoseClocksMakeUpForAStopShortensNoTTL` in `internal/core` is expected to fail. It also demands that the key is early by no more than the stop.
+
+**What a user would see.** A relative TTL ends early, by up to the length of a stop of its leader's clocks.
+
+**What it takes, and how often.** Both clocks of the leader stand still, it takes the write, and both then make up the loss before a heartbeat has shown it. No fix is possible.

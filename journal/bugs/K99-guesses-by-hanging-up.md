@@ -26,3 +26,7 @@ as if there had been no guesser. The guesser waits that long and hangs up. So it
 
 A second reader tried to break the argument with bounds on the checks of passwords, and could not. A bound for the node makes a right password wait behind the guesses. A bound for each address does so for whoever shares one with the guesser, as all do behind a load balancer.
 To exempt an address that has logged in before gives a guesser there the full rate. And a node that restarts has no such record, so a stranger behind the same balancer could then keep every client out, which is worse than the bug. Nothing was built.
+
+**What a user would see.** A weak password is found; one from `holdfast passgen` is not.
+
+**What it takes, and how often.** An attacker opens a new connection for each guess, and gets about 10,000 guesses a second on each node.

@@ -108,3 +108,9 @@ A climb of 100 ms has since become a proof again, for [what this did to a lossy 
 
 **Tests.** `TestOneSteepClimbInADriftingDelayCostsNoRequest` and `TestAVerySteepClimbInADriftingDelayCostsNoRequest` are the first two rows. `TestASteepClimbAsADriftBeginsCostsNoRequest` is the third.
 The test of a suspicion has since replaced this rule, and all three pass.
+
+## In short
+
+**What a user would see.** Requests get `TRYAGAIN` for a second or two, on a line that has room.
+
+**What it takes, and how often.** Under load, the delay climbs steeply and then happens to fall as a queue would. Or it climbs to nearly 300 ms on a line that also loses 20%, which costs 0.2% of requests.

@@ -79,3 +79,9 @@ The four that were read each had a link that loses 80%, to or from a leader outs
 **Test.** `TestAVeryLossyLinkIsNotTakenForAFullLine` failed 24 of 24 cases without the fix (`1313 of 5057 requests failed, on lines that carry any load`), and none of 24 with it. On real processes, 431 of 1,375 requests were refused before, and none of 3,428 now, in one run each.
 
 That did not cure graph 42, where the copies for the gray links overflow a shallow buffer. The handover does.
+
+## In short
+
+**What a user would see.** One voter's reads get `TRYAGAIN` for as long as the fault lasts.
+
+**What it takes, and how often.** Its link from the leader is bad in a way that does not count as gray, with narrow lines and a heavy load. It showed in 3 of 600 such simulated cases.

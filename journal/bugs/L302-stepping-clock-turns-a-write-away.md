@@ -25,3 +25,7 @@ That was traced for the first attempt, and the other two also came within a roun
 
 **Test.** Without the fix, `TestALeaderWhoseClockStepsForAWhileCostsNoWrite` in `internal/core` failed with `n2 answered ["SET" "k" "v"] with "-UNKNOWN ..."`. Case 28 has lost its mark.
 `TestALeaderWhoseClockKeepsSteppingCostsNoWrite` is expected to fail. Both are simulated.
+
+**What a user would see.** A write to a connected majority ends as `UNKNOWN`.
+
+**What it takes, and how often.** The leader's wall clock steps more often than once a round trip, for two seconds or more.

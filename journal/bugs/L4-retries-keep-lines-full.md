@@ -39,3 +39,9 @@ It has since been [traced](../too-narrow.md#l4-retries-behind-deep-buffers): the
 With buffers of 50 ms, about half of the cases lose writes: 11 of 24, both before and after the fixes of Q306. The first refusals send clients across the lines, and the nodes then give way to them.
 Three attempts changed nothing: [rests that end at different times](../spikes/staggered-rests.patch), rests of 4 s, and the smallest window for catching up on a full line. In each, at least 6 of 12 cases lost writes.
 Both tests now [judge many cases](../test-changes.md#bursts-and-narrow-lines).
+
+## In short
+
+**What a user would see.** Requests go on failing long after a burst of load has ended.
+
+**What it takes, and how often.** Lines are 60% full, and clients give up after 500 ms and retry through other zones on open connections. It shows in most simulated cases with buffers of 200 ms. With 50 ms, half of them fail writes during the burst.

@@ -13,3 +13,7 @@
 **Left to try.** A link that has long been held under half its demand, with little loss, could try its old rate. That would flood a line that is really too narrow, every few seconds.
 
 **Test.** `TestRequestsKeepTheirShareBesideATransfer` in `internal/sim` is marked.
+
+**What a user would see.** Up to 7% of requests get `TRYAGAIN`, though the line has room for them.
+
+**What it takes, and how often.** A TCP transfer keeps a line between zones full, and no relay leads round it. It showed in the simulator, with lease reads.

@@ -20,3 +20,7 @@ against 0.1 to 5.7% if the clients stay in their zones. Real processes failed 29
 **Review.** There has been none.
 
 That test now judges the mean of 96 cases. Single cases fail 13 to 48%, and the mean of 16 was 29% both before and after the fixes of Q306.
+
+**What a user would see.** When a line between zones is saturated, more requests fail than its lack of capacity explains.
+
+**What it takes, and how often.** Refused clients retry in other zones, over the same line. With room for two thirds of the load, one run of twelve failed 4.9%.

@@ -19,3 +19,7 @@ With ten simulated nodes in five zones, writes then take about 650 ms where a ro
 **Test.** `TestLateHostsKeepTheCopiesOnSlowLines` in `internal/sim` failed in 24 of 24 cases without the fix, and fails in none with it. `TestLateHostsWithNoLinkInTheirZonesKeepTheCopies` shows what is left, in 24 of 24, and is marked.
 
 **Review.** There has been none.
+
+**What a user would see.** Writes take three or four round trips, and not one, for a few seconds.
+
+**What it takes, and how often.** The lines between zones are slow and lossy, a host is short of processors, and a node shares no group with the other nodes of its zone.

@@ -25,3 +25,7 @@ It was hidden again, so the test now tries up to twelve draws each of graphs 155
 A fixed staging was tried, in which all links to the two other voters are bad in one way. None of 54 showed it: nine kinds of fault, with three sizes of buffer, with and without relays.
 
 **Review.** Nobody else has tried to break it yet.
+
+**What a user would see.** A connected majority's requests get `TRYAGAIN`, though its lines have room for the load.
+
+**What it takes, and how often.** Bad links to the other voters share narrow lines with it. It costs a few requests, in under 1% of such simulated cases.

@@ -46,3 +46,7 @@ after a second of heavy loss, the first writes can still be a few milliseconds l
 `TestALeaderThatFallsLateCostsNoWrite` is still marked, and now stages the loss of large packets.
 
 **Review.** Nobody else has tried to break the fix.
+
+**What a user would see.** A write to a connected majority ends as `UNKNOWN`.
+
+**What it takes, and how often.** Links are near 300 ms, and the leader's links drop large packets, or lose many, for a second before it fails.

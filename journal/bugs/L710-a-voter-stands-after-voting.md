@@ -15,3 +15,7 @@ In a script that delays the update by 40 ms, the winner resigns after 0.9 s. **T
 
 **Test.** `TestAVoterWaitsForAWinnerWhoseEntryOvertakesItsNews` in `internal/guard` is marked. `TestPromises/failover-many-direct` is not, since the bug showed there only once.
 `TestABareMajorityOnSlowLinksElectsOnce` stages that run in the simulator, with stalls of up to 80 ms. It showed in none of 300 cases, nor in 1,800 with one group and shorter stalls, nor in 500 with a loss of 10 or 20%.
+
+**What a user would see.** A failover takes 1.7 s longer, and the leader changes twice.
+
+**What it takes, and how often.** Links take 250 ms, only a bare majority is left, and its hosts stall for tens of milliseconds. It was seen once.

@@ -24,3 +24,7 @@ With the first and third fixes, 8 of 700 graphs showed it, against 11. With all 
 Leaving out only the relays with smaller packets ended the waits of entries, but 21 of 48 leaders still resigned, for a reason that we did not trace.
 
 **Test.** `TestGrayLinksDeposeNoLeaderOfALossyMajority` in `internal/sim` is marked. `TestAFailedRelayMakesNoGapOnASlowLossyLink` and `TestAPinchedRelayIsNotHeldAgainstALossyLink` test the first two fixes.
+
+**What a user would see.** A leader inside a connected majority hands over. No write was seen to fail.
+
+**What it takes, and how often.** That majority's links take 80 ms or more and lose 30%, and the other voters' links are gray. A quick relay must pass only small packets. It showed in 1 of 300 such simulated cases.

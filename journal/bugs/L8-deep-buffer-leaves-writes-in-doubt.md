@@ -27,3 +27,7 @@ and a write that crosses it three times misses its deadline. `go test ./internal
 reproduction, case 38 of `TestLinesTooNarrowForTheLoad`. A change of timing draws these cases anew, and no test pins each of the four rules by itself.
 
 **Review.** Nobody else has tried to break it yet.
+
+**What a user would see.** A few writes end as `UNKNOWN` during an overload.
+
+**What it takes, and how often.** The lines can carry at most 30% of the load, or are too narrow, lossy and deeply buffered. At 20%, it showed in about half of the simulated cases on 15 nodes.

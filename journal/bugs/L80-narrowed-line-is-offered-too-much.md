@@ -44,3 +44,7 @@ Failed requests are worse than dropped packets, so the patch has not landed. It 
 The middle row also shows that the burst's test passes by the luck of its seed.
 
 **Test.** `TestLateHostsDoNotFloodANarrowedLine` in `internal/sim` is marked as expected to fail. It allows 18 of 60 cases, which may offer a mean of three times the line's rate. Eight do so now. The doctor's test is not marked, and is part of the gate.
+
+**What a user would see.** A line that is too narrow loses over half of its packets for seconds.
+
+**What it takes, and how often.** It was seen with large writes on hosts that were short of CPU. A link then takes the full buffer for a longer route. One simulated case in eight shows it.

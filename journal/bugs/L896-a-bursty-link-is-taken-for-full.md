@@ -28,3 +28,7 @@ We ran it on eight kinds of overloaded line in the simulator, with six cases eac
 What is left to try is a proof that weighs runs, and still accepts those of a buffer that has just shown a queue.
 
 **Test.** `TestALinkThatLosesInBurstsIsNotTakenForFull` in `internal/link` is marked. `TestEveryMessageArrivesIntactAndOnce` [allows just that lateness](../test-changes.md#link-late-bulk-is-marked-l896).
+
+**What a user would see.** Messages between two nodes take seconds, and bulk transfers slow to 8 kB a second.
+
+**What it takes, and how often.** Their link loses a quarter to a half of its packets, in bursts. Small packets make it likelier.

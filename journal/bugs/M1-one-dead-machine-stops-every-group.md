@@ -34,3 +34,7 @@ cluster file apart from the data, for whom it is as safe as before, and the cata
 **Second decision.** With the catalog built, the switch is gone and its behaviour is the default, because a dead machine is common and this loss needs two replacements, three restored images and five old files. It was narrowed first.
 A node that the asker's disk had never known of is not left out, which is why the test above passes. And whatever the catalog holds stops an old list, even where its answers do not count.
 `TestFormerMembersWhoKnewOneLaterMemberAsASpareElectNobodyWhileBothAreDown` shows the case that remains, and is marked as K9. No second reader has seen the catalog.
+
+**What a user would see.** After a power cut, groups wait for a dead machine that holds none of their replicas.
+
+**What it takes, and how often.** The catalog cannot answer their [census](../../docs/guarantees.md#the-census), as in most clusters of under 20 nodes. The wait is deliberate, since that machine might know of newer members. So is that for a node that the cluster file lists, and that has never run. Start it, or vouch. `forget` works only while some group has a leader.

@@ -15,3 +15,7 @@ The source has the same disk and the same messages in both. To serve `{b}` in th
 No move could then end without the catalog's leader. It was not built, and would not help where the catalog has gone back too, as in the test.
 
 **Test.** `TestASourceThatHasForgottenAMoveServesItsOtherSlotsBesideAnEmptyTarget` in `test/operations` has the first test's staging. It demands the refusal of the moved slot, and the write after the operator's word. Only the write before that word is expected to fail.
+
+**What a user would see.** After `vouch --accept-loss`, a group serves none of its slots until an operator gives up another group, as `doctor` advises.
+
+**What it takes, and how often.** That other group has no leader, and may have been given some of the slots. The wait is deliberate.

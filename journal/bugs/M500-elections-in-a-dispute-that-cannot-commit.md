@@ -16,3 +16,7 @@ A minority that is behind the log stops no commit since [N214](N214-named-copy-w
 They cost no write, since none can commit under any leader, and `keep` of a current copy ends them.
 
 **Test.** A case of `TestKeep` demands that no copy is accused while there is no leader. `TestADisputedGroupKeepsItsLeaderWhileMostVotersAreBehindTheLog` in `internal/core` is expected to fail, with 8 elections in 20 s.
+
+**What a user would see.** A group holds an election every few seconds until an operator runs `keep`.
+
+**What it takes, and how often.** Replicas have diverged, and most voters are behind the log, as after an accepted loss. No leader could commit then.

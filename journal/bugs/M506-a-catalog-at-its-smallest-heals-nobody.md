@@ -14,3 +14,7 @@ With five replicas the groups healed, and the dead voter stayed in the catalog u
 **Way out.** `doctor` names it: run `holdfast drain --force` on the dead node. Healing then promotes its spare.
 
 **Test.** `TestHealingReplacesAVoterOfACatalogThatHasShrunkToThree` in `internal/core` is expected to fail, and demands that healing ends after the forced removal.
+
+**What a user would see.** A spare does not finish replacing a dead node until an operator runs `drain --force`, as `doctor` advises, or with five replicas `replace`.
+
+**What it takes, and how often.** Drains have shrunk the catalog from `replicas` + 2 voters to `replicas`, and one of those dies.

@@ -20,3 +20,7 @@ Also served is a command with others behind it that came within those 100 ms, an
 **Test.** `TestANodeThatWasPausedRunsNothingForAClientWhoseCloseIsDelayed` in `test/clients` failed before the fix. `TestInputThatGatheredInALongPauseIsAsOldAsThePause` in `internal/gateway` tests the second fix's rule on the fake clock, and passed 30 times. Only the script above was seen to fail without it. `TestAWriteThatWasHeldOnItsWayOverwritesNothing` in `internal/gateway` is expected to fail.
 
 **Review, by a model.** It finds that the argument for what remains stands.
+
+**What a user would see.** A late write overwrites or pops newer data, long after its client has timed out and closed. The history is still linearizable, since that write was in doubt.
+
+**What it takes, and how often.** The network or a paused machine holds the command, and the close comes later still. On macOS a pause of the node is enough. `MCAS` is safe.

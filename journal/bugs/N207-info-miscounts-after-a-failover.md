@@ -15,3 +15,7 @@ One that asks the second before the takeover, and cannot reach the first, misses
 **Test.** `TestInfoCountsAGroupAsSoonAsItHasALeader` tests the fix. Without it, a new leader's node counted the key after up to 787 ms, and 453 ms at the median. With it the test passed three times of three. `TestInfoCountsAKeyOnceThroughAFailover` in `test/clients` is expected to fail.
 
 **Review, by a model.** It finds that the argument for what remains stands.
+
+**What a user would see.** The sum of the nodes' key counts in `INFO` misses a group, or counts it twice.
+
+**What it takes, and how often.** A leader changes while the tool is asking the nodes. No fix is possible. `DBSIZE ALL` is right.

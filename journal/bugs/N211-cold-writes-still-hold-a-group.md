@@ -22,3 +22,7 @@ So one slow disk would refuse a write that a sound majority commits, which is an
 **Left to try.** Keep that wait only while a majority's disks are slow. Followers would have to tell the leader so.
 
 **Test.** `TestAWriteIsNotLoggedWhileItsDataIsStillCold` in `internal/core` is expected to fail. It shows only the first form.
+
+**What a user would see.** A write to many cold keys holds up the rest of its group.
+
+**What it takes, and how often.** Fetching the keys takes over a second, as for a script that visits a thousand in turn. Or the write is the first in a while to find the disk slow, or it intersects or draws from cold collections. Split the write, or read its keys first.

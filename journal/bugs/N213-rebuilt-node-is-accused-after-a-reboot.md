@@ -12,3 +12,7 @@ The two tests give the node the same disk and the same heartbeat. In one the cou
 **Left to try.** No rule on counts can tell the two apart. A witness would have to record and send the log's epoch with each count, which changes the heartbeat and the witness's file. That would also end [C20](C20-old-witness-accuses-a-mended-voter.md) only if the node knew which epochs came before its own, and a second `init` erases that.
 
 **Test.** `TestAClockThatWasOnceAheadAccusesNobodyAfterAReboot` in `internal/guard`, since the simulator has no skips, is expected to fail.
+
+**What a user would see.** Three sound nodes have no leader, and `vouch` refuses, until a fourth returns.
+
+**What it takes, and how often.** A node ran with its clock ahead and was rebuilt. It reboots once real time has caught up, and a peer that was down all that while returns.

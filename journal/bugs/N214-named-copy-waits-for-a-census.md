@@ -17,3 +17,7 @@ The wait for the census is deliberate (M1). Sending the snapshot as a follower w
 
 **Test.** Without the fix, `TestANamedCopyRebuildsARejectedOneBesideASilentSpare` failed with `n2 answered ["SET" "x" "1"] with "-CLUSTERDOWN`, and `TestADisputedGroupServesBesideAnEmptiedVoterAfterAPowerCut` with `n1 answered ["GET" "k"] with "-TRYAGAIN`.
 Both are deterministic, and passed 30 times, and twice under the race detector. All 2,600 cases of the four sweeps with disputes pass. `TestANamedCopyRebuildsMostOfTheVotersBesideASilentSpare` is expected to fail.
+
+**What a user would see.** A group commits nothing until a silent node returns or is forgotten.
+
+**What it takes, and how often.** Most voters reboot before rejected copies have been rebuilt, and the named copy's census cannot end, as in M1. Most voters need a snapshot, or one that kept its seal does.

@@ -33,3 +33,7 @@ may apply any entry, and every replica must record the same reply as that one.
 Without the second, `TestARunningGroupCorrectsTheCountsOfAnEarlierSalvage` in `internal/core` failed with `n1 answered ["HLEN" "h0"] with ":200\r\n", want ":199\r\n"`. It also marks what is left.
 `TestALeaderThatAloneLacksAFieldCorrectsNoCount` failed without the wait for a majority, and three tests of `kv/correction_test.go` without the check that a correction is current. All are deterministic, and ran three times, once under the race detector.
 Five real nodes ran a build whose `HDEL` and `DEL` left the counts alone. `holdfast compare` put both right, and the replicas agreed after all were killed. No real `salvage` of an older release was run.
+
+**What a user would see.** `HLEN` and `DBSIZE` count fields and keys that are gone.
+
+**What it takes, and how often.** The data was once salvaged from a damaged copy, by a release before `9e828116`. It lasts until `finalize`, and the comparison that each group then starts. No fix is possible for that.

@@ -13,3 +13,7 @@ If the reply has left, a client that read it and then died looks the same as one
 **Test.** `TestAPopThatIsUnderWayTakesNothingForAClientThatHangsUp` in `internal/sim` is expected to fail.
 
 **Review, by a model.** It finds that the argument for what remains stands.
+
+**What a user would see.** An element is popped, and no client gets it.
+
+**What it takes, and how often.** The client hangs up while its pop or the reply is under way, or its connection is dead and its node cannot tell. Under `ONCE`, a retry with the same ID gets the element. `BLMOVE` and consumer groups keep it.

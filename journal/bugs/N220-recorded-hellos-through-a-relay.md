@@ -13,3 +13,7 @@
 **Cost.** A node under such an attack sends two packets for each recording, and one of them uses that allowance of a relay.
 
 **Test.** `TestRecordedHellosCannotKeepApartNodesThatNeedARelay` in `internal/link` was marked, and now passes. `TestAFloodOfRecordedHellosCannotUseUpARelay` is expected to fail. Neither was staged on real processes.
+
+**What a user would see.** Two nodes do not hear each other after one restarts, for as long as the attack lasts.
+
+**What it takes, and how often.** Someone without the key replays a recorded handshake to each of their relays, well over 5,000 times a second, while their direct link is cut.

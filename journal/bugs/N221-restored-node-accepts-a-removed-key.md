@@ -11,3 +11,7 @@
 **Left to try.** A node that starts with two keys could accept the older only once it has met a peer under the newer. That does not help an image from before the change began.
 
 **Test.** `TestARestoredNodeRefusesARemovedKeyBeforeItMeetsAPeer` in `internal/link` is expected to fail.
+
+**What a user would see.** Whoever has a removed key is trusted by one node, until that node meets a current peer.
+
+**What it takes, and how often.** The machine is restored from an image that is older than `holdfast key remove`. Give it the newest key file before you start it.

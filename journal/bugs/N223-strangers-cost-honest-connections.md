@@ -19,3 +19,7 @@ So a node with bounded memory must close such a client or keep newcomers out, an
 **Cost.** A node may have 1,024 connections more than its limit. If open files set the limit, it borrows a tenth of their reserve, which is at most 512, and a full port then accepts 5,000 strangers a second and not 10,000.
 
 **Test.** `TestAStrangerAtAFullPortClosesNoIdleClient` in `internal/gateway` failed without the fix, with `of 1 clients, a stranger left 0`. It passed 30 times, and 10 under the race detector. No real node was staged. `TestACrowdOfStrangersClosesNoSlowTLSClient` is expected to fail.
+
+**What a user would see.** A node closes TLS clients that take over a second to log in, or a quarter of one in a flood.
+
+**What it takes, and how often.** Someone without a password holds over 10,000 connections open, from the client's address or from a thousand others. Nothing tells a slow client from those, so no fix is possible.

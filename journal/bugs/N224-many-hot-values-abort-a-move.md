@@ -19,3 +19,7 @@ It was not built. The journal would have to read each old value, which in a rehe
 **Cost.** A parcel near the journal's end reads the values that it leaves behind, up to 32 MiB of them. One marginal case got worse with M211's pieces: four values of 300 KB that all change every 2 s, on lines of 5 Mbit/s, now abort the move. Before, it ended after 20 s with a pause of 2.2 s. At 3 s between changes it ends in 9 s.
 
 **Test.** `TestManyLargeValuesMoveWhileTheyAllKeepChanging` in `internal/sim` failed without the fix with "the move has not ended". It is deterministic. `TestOneMigrationBatchCatchesUpWithSmallChangesToManyLargeValues` in `internal/kv` shows what is left, and is expected to fail.
+
+**What a user would see.** `move-slots` aborts, since the slots change faster than they are sent. Or requests fail near the end of a move.
+
+**What it takes, and how often.** Large values of those slots keep being touched, and take over a second to send, as one of 1 MB does on lines of 5 Mbit/s. Before `finalize`, less is enough.

@@ -19,3 +19,7 @@ Stopping the copies on such a path made no difference by itself, and was not kep
 **What is left.** With a tenth of the room and 30% loss, 7 to 13 leaders still change in two seconds, as before.
 
 **Test.** Case 5 of `TestALineThatIsFarTooNarrowCostsNoLeader` had drawn the bug again, and failed without the fix (`1 leaders changed, with 15 nodes, room 0.2`). That depends on the draw. The fix was not shown on real processes. `TestTheNarrowestLinesCostNoLeader` is marked.
+
+**What a user would see.** Leaders change during an overload.
+
+**What it takes, and how often.** The lines have room for a fifth of the load or less, or are too narrow and also lose 30% or more.

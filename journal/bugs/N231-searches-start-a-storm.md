@@ -15,3 +15,7 @@ Smaller storms of up to 400 ms come back every six seconds or so, long after the
 **Left to try.** A lower threshold, which must be checked on slow and narrow lines.
 
 **Test.** `TestSearchesDoNotLengthenASharedQueue` in `internal/link` is expected to fail.
+
+**What a user would see.** After a short stall of a shared device, all links are seconds slow for 10 to 30 s.
+
+**What it takes, and how often.** A proxy or a virtual switch carries every link, and has room for only two or three times the usual packets.

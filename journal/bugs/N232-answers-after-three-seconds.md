@@ -13,3 +13,7 @@ A connection in the kernel's queue is unknown to the node. A client cannot send 
 
 **Test.** In `internal/gateway`, `TestARequestIsAnsweredInTimeThoughItsClientSendsOn` said `with rotations of 300ms, the reply came 3.066s after the request was sent` before the fix. `TestAStallAtTheDeadlineDelaysNoAnswer` is expected to fail.
 Both ran 30 times under the race detector, on the fake clock.
+
+**What a user would see.** An answer is late: after 3.2 s from a node with a fifth of a processor. Let clients wait 3.5 s, and treat a timeout as `UNKNOWN`.
+
+**What it takes, and how often.** The node stalls just as a request's time runs out, for over 500 ms on fast links or about 120 ms on the slowest. Or its connection waits in the kernel's queue. No fix is possible.

@@ -19,3 +19,7 @@ That is every sparse writer's price, to turn a true `UNKNOWN` into a refusal whi
 **Cost.** If all links turn slow during a quiet spell, the next write waits for a ping.
 
 **Test.** `TestAnOutsiderSendsNoWriteToANearMemberThatAnswersNoPing` in `internal/core` fails without the fix. `TestAnOutsiderRefusesItsFirstWriteOnSlowLinks` is expected to fail. Neither was staged on real processes.
+
+**What a user would see.** The first few writes get `UNKNOWN` after nearly 3 s, where a voter refuses them at once.
+
+**What it takes, and how often.** The node has no replica of the group, and no heartbeats from the members that are gone. They are over 15 ms away, or went in the last 400 ms.

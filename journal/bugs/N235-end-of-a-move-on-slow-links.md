@@ -19,3 +19,7 @@ With that wait half as long again, as the patch has it, the runs from 250 to 280
 **Left to try.** The pause itself is five or six one-way delays, of which two confirm the last parcel. The followers could send their hashes to the target directly, which would save one.
 
 **Test.** `TestTheEndOfAMoveOnSlowLinksFailsNoWrite` in `internal/sim` fails without the fix. `TestTheEndOfAMoveOnTheSlowestLinksFailsNoWrite` is expected to fail.
+
+**What a user would see.** A few requests for the moving slots get `TRYAGAIN` or `UNKNOWN`.
+
+**What it takes, and how often.** The two groups are on different nodes, and links take over 250 ms.

@@ -11,3 +11,7 @@ The new leader does not hand over again within seven seconds. Why its paths do n
 **Left to try.** Judge a successor, and a leader, by the paths that carry full packets.
 
 **Test.** `TestALeaderWithOnlySlowPathsForDataCostsNoWrite` in `internal/sim` is marked.
+
+**What a user would see.** A few writes to a connected majority end as `UNKNOWN`.
+
+**What it takes, and how often.** The leader is outside that majority. Its links to it pass only tiny packets, and its relay is slower than the timeout.

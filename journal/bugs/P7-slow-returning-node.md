@@ -79,3 +79,7 @@ does not charge a snapshot to the disk; this one would take 0.3 s. The second sp
 
 **Review.** A second model read the argument, and found its three steps sound. It proves less than its bold sentence suggests at a glance. Promise 1 forbids counting R only together with Raft's elections, so a design that merges logs is not ruled out.
 Nobody has tried to break the fix.
+
+**What a user would see.** A group commits nothing for over 10 s, though a majority is connected.
+
+**What it takes, and how often.** The majority includes a returning node that lacks more data than it can fetch in 10 s.

@@ -45,3 +45,7 @@ A node outside the group refused 15 of 20 at 200 ms. Reading after an explicit I
 | `TestDollarIsFixedForEachReaderOfAFailover` | `reader 1 got "-TRYAGAIN entries may have been added` |
 
 `TestDollarMissesNoEntryThatOvertakesItsQuestion` is expected to fail. The tester's checker ran on real processes with the same two seeds and faults, and only the load of streams. It found no skip in 11,400 reads, nor in 5,463 of a later build. Without the fix, one of those seeds showed 12 in 6,479.
+
+**What a user would see.** `XREAD` with `$` passes over an entry that was added just after the command arrived. The history is still linearizable.
+
+**What it takes, and how often.** The entry reaches a majority before the questions of the reader's node do, and within 150 ms and a round trip of the command, or 300 ms at most. No fix is possible but to refuse every reader of a busy stream. Reading after an explicit ID is safe.

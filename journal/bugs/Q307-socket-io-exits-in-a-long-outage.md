@@ -15,3 +15,7 @@ A node that is cut off cannot know whether another serves. If one does, it must 
 
 **Test.** In `internal/gateway`, `TestSocketIOsLargeMessageWaitsOutAShortageOfMemory` got `TRYAGAIN this node has no memory` before the fix. `TestSocketIOsClusterClientOutlastsALongOutage` is expected to fail.
 Both ran 30 times under the race detector, on the fake clock. The adapter itself was not run.
+
+**What a user would see.** A socket.io server with no handler for `unhandledRejection` exits.
+
+**What it takes, and how often.** It uses ioredis's cluster client, and no node serves for about 48 s. Raise `maxRedirections`.

@@ -35,3 +35,7 @@ The first reproduction was run again before `5bd1c04`, and the group answered at
 **Review, by models.** One reviewer held scans against a model (`42028b0`), and found no difference. A second found that a set made the store forget the whole run around it, so that writes between the scans
 brought the cost back, and wrote `5bd1c04`. The model agrees with that too.
 A third ran 6,000 rounds against another model, with the empty key, keys that differ by a final zero byte, range deletes, flushes and scans without an end. No live key was ever inside a run, and no scan differed.
+
+**What a user would see.** A script or transaction that may write, and is the first to list a hash after a mass deletion of its fields, holds its group for longer than the bound on work. Reads do not.
+
+**What it takes, and how often.** It takes about 40 ms for each 200,000 deleted fields, once on each replica, until they are compacted away.

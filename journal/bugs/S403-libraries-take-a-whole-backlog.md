@@ -20,3 +20,7 @@ It was undone. Running another source than the client sent commits other data th
 
 **Test.** `TestBullMQIsToldToRetryACompletionThatWasTooMuchWork` in `internal/gateway` failed while the wording did not apply, with `got "ERR command or transaction is too much work`, and so did the BullMQ test below, since its job failed.
 `TestBullMQWorksOffBacklogsThatItWouldTakeAtOnce` and `TestAsynqRecoversLargeTasksOfADeadWorker` in `test/libraries` are expected to fail. Each ran twice as it now is.
+
+**What a user would see.** BullMQ completes no job, or BullMQ or asynq never recovers a dead worker's jobs, until an operator [shortens the backlog](../../docs/clients.md#libraries-that-work).
+
+**What it takes, and how often.** One of their scripts meets about 5,000 old jobs to remove, 3,000 stalled ones, or 8 MiB of asynq's tasks.

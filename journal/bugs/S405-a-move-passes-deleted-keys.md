@@ -27,3 +27,7 @@ A follower that has kept more deleted keys than its leader passes them all, whic
 **Test.** The tester's script, run twice on real processes, lost no request. The slowest took 0.38 s, beside other tests on two cores, and the move 16 s. With no horizon, `TestASmallMigrationBatchPassesFewDeletedKeys` in `internal/storage` fails with
 `parcel 0, of 4 KiB, took 303273 comparisons`. `TestAMigrationBatchWithNoHorizonPassesFewDeletedKeys` marks that for level 4. `TestNoMigrationBatchReachesBeyondTwoStretches` in `internal/mover` and `TestAScannedMoveOutlastsItsLeader` in `internal/core` failed without it too.
 They are deterministic, and ran three times, once under the race detector. Twelve schedules of `TestSlotsMoveAmongFaults` also passed with scouts turned on, which they are not in the sweeps.
+
+**What a user would see.** A group serves nothing for seconds during a move of slots.
+
+**What it takes, and how often.** Only before `finalize`. Very many keys of those slots were deleted just before, and have yet to be compacted away. With 120,000 cold keys and disk reads of 2 ms, it lasted for over 15 s. Let some time pass between a mass deletion and a move.

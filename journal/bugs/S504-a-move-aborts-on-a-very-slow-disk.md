@@ -16,3 +16,7 @@ So it also counts the followers' advance as progress. Both tests below then pass
 **Test.** `TestLookaheadsOnASlowDiskLeaveNoLongWaitForAMigrationBatch` and `TestAMoveWaitsForFollowersThatAreStillPacking` in `internal/mover` are expected to fail. They have no goroutine or clock.
 
 The same tester found that scouts halve the pace of a move of many scattered slots on slow links: 14 s against 6.3 s, and 75 s against 38.5 s, once each. Each empty range counts as 128 deleted keys.
+
+**What a user would see.** `move-slots` aborts for want of progress, and the slots stay where they were.
+
+**What it takes, and how often.** The data is cold, and the disks take about 200 ms for each read.

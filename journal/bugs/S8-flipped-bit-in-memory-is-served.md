@@ -71,3 +71,7 @@ With no room even for the empty file, the read waited and returned nothing, the 
 The reviewer added the hand-over's test (`4e7fbb0`), in which the leader of three nodes meets a write error. A node that has no request in hand may end before it has handed over, and its groups then hold an election, as after a crash.
 What a failed node can still answer or acknowledge, faults on all replicas at once, and `salvage` were only read, and no fault was found. No salvaged backup was restored.
 Another reader only read `5d46273`, and found no fault in what is stored. They note that a disk which hovers at the limit has a whole group compacted after each short spell of rewriting. That was not measured.
+
+**What a user would see.** A read misses a key, or finds an older value of it, until the next comparison of stored data.
+
+**What it takes, and how often.** Faulty memory on the answering node changes a key or an index; only values have checksums in memory. This is rare, and ECC memory prevents most of it.

@@ -38,3 +38,7 @@ In a second case a voter was proven by an earlier entry than the one it had cons
 The two alarms of the model were produced again and read. In each a node acknowledges an entry and then acts without it in the same life, so both are false. With a real second rollback the growing search found no fault in 13 million states, and then ran out of memory.
 Another reviewer read `cd66eb2` together with `0e82371`, which was made apart from it for the first case, and found no lost write. Either one alone passes both simulated tests of that case, and without both they fail.
 So no test of consents needed the rule of `0e82371`, and `15ddb45` adds one that does. Each of the eight mutants of consents was then applied by hand, and caught. Nothing was run on real processes.
+
+**What a user would see.** A group takes no writes after some reboots, until one disk is given room.
+
+**What it takes, and how often.** One voter's disk is too full to take entries, and two of the other four reboot.

@@ -13,3 +13,7 @@ A flood over 30 groups has that room 30 times. Its gates then take their own que
 **Left to try.** Tell the leader which writes come from a user with little under way, and let those pass its queue.
 
 **Test.** `TestASuddenFloodGetsNoLightUserRefused` and `TestAFloodGainsNoLongerQueueByManyGroups` in `internal/core` are marked.
+
+**What a user would see.** One user's writes wait for hundreds of milliseconds as another's flood begins. Beside a flood over many groups that can last.
+
+**What it takes, and how often.** The flood starts at full strength, and the leader needs over 50 ms for a thousand of its commands from each node to each group.

@@ -16,3 +16,7 @@ A busy disk, which that run also had, was not staged. A leader whose disk is wor
 The bug could be neither staged nor ruled out, and it has no test that is expected to fail.
 
 **Since then.** The test has passed in one more `race_operations`, and once on two cores that other work shared. Nothing more was learnt.
+
+**What a user would see.** A leader loses its leadership while a follower catches up.
+
+**What it takes, and how often.** The cause is unknown. It was seen once, under the race detector, in `TestANodeThatWasAwayIsSeenToCatchUpFromTheArchive`.

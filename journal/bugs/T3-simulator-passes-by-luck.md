@@ -23,3 +23,7 @@ followers then took almost no entries for seconds. That looks like what is left 
 draw. `go test ./internal/sim -timeout 0 -run '^TestSchedules$' -first 3000 -cases 7000` measures the rate, and was not run again after the fixes.
 
 **Review.** Nobody else has tried to break it yet.
+
+**What a user would see.** Nothing. A developer may see a sweep of the simulator fail after a change of timing.
+
+**What it takes, and how often.** The new timing happens to produce a case of an open availability bug.

@@ -16,3 +16,7 @@ It waited for exactly one connection from the client, so a client that opened tw
 
 **Since then.** Both passed in `race_clients` on `12b2e9cf`. A third test failed there: in `TestStockClients`, `redis-cli --pipe` got `TRYAGAIN` for 211 of 2,000 writes, which had waited over 2 s behind the earlier ones.
 No leader changed, and the machine's load average was over 60 shortly before. That was not traced. It then passed five times of five under the detector on two cores. Without the detector, as the gate runs it, all of that subtest takes under a second.
+
+**What a user would see.** Leaders change under many large values, an example client does not move to another node, and `redis-cli --pipe` gets `TRYAGAIN`.
+
+**What it takes, and how often.** Each was seen once, under the race detector on a busy machine. The causes are unknown.

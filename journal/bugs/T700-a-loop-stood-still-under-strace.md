@@ -22,3 +22,7 @@ Nor had it missed a wake-up: the gateway serves clients by itself for so long on
 A host that withholds one virtual processor for 3 s would look the same, and so would a turn that never ends. Neither is ruled out.
 
 **Change.** A seccomp filter now holds each sync for 100 ms, and touches nothing else. No limit or excuse changed. A build that does not sync still fails the test, for all 25 writers.
+
+**What a user would see.** One node answers every write with `UNKNOWN` after 2.9 s.
+
+**What it takes, and how often.** It was seen once, on a node that ran under `strace`. The cause is unknown.

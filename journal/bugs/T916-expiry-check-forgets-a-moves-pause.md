@@ -11,3 +11,7 @@
 The check was left as it is. An equally strict one would measure each pause from the slot's own writes, and allow just that.
 
 **Test.** None. Any schedule of `test/promises` that moves slots among faults can show it.
+
+**What a user would see.** Nothing. A developer may see `expiry-on-time` fail in `test/promises`.
+
+**What it takes, and how often.** A fault holds up the end of a move for over a second. It was seen once.

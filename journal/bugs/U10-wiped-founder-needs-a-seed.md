@@ -24,3 +24,7 @@ At first it asked only while it heard nobody, so three emptied founders that hea
 **Test.** `TestAWipedFounderRebuildsFromANodeThatWasAppendedAfterAJoin` in `test/operations` has the second run. Without the fix it failed with "n0 has not rebuilt". It passed 10 times of 10.
 `TestAnEmptyNodeWeighsTestimonyAsItDoesTheAnswersOfItsLinks` in `internal/core` has the refusals, and ran 30 times, and 3 under the race detector.
 `TestAWipedFounderRebuildsWithoutASeed` has the first run. It requires the advice, and that the seed which `doctor` names rebuilds the node. Only the rebuild without one is expected to fail.
+
+**What a user would see.** A founder that has lost its disk refuses its peers, and does not rebuild until it is given `--seed`, which `status` and `doctor` ask for.
+
+**What it takes, and how often.** No node of its cluster file runs, as when its peers all joined by a seed. No fix is possible for that.

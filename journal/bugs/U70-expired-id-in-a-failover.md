@@ -25,3 +25,7 @@ A spare cannot take the third option either: it has no majority's time, and a wr
 **Cost.** If the own replica lags, the `UNKNOWN` comes at the deadline, and not at once.
 
 **Test.** `internal/core/expiredfailover_test.go`, of which the test at a spare is expected to fail. None stages a snapshot between two attempts.
+
+**What a user would see.** A write under an expired ID gets `UNKNOWN`, and `EXPIRED` only when it is retried.
+
+**What it takes, and how often.** The leader, or the way to it, changes while the write is under way, and the client's node has no replica of the group.

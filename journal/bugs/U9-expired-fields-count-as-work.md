@@ -50,3 +50,7 @@ A hash that keeps a lasting field from level 4 gains only the cheaper passing.
 
 **Test.** `go test ./internal/kv -run 'OneLiveField|TestListingAHashCosts|SameOrder|AsInAModel|TestTheSweepFreesTheExpired|TestWatchSeesFields'`. Without the third fix the first two failed with `HGETALL h was refused before the sweep had freed the expired fields`.
 The second is still marked, for the work of its look-ups. They use no goroutine or clock, and were not repeated. On three real nodes, `HGETALL` of one field just after 60,000 had expired was refused before the fix, and answered with it.
+
+**What a user would see.** `HGETALL`, `HKEYS` or a large `HRANDFIELD` is refused as too much work, though the live fields would fit.
+
+**What it takes, and how often.** Over 100,000 fields have expired and have yet to be removed in the background, and over about 6,000 live ones have TTLs. Fewer are enough before `finalize`, or in a hash that had TTLs by then. Such a hash is cleaned only once it has been written again. `HSCAN` works.

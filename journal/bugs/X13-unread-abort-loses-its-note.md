@@ -20,3 +20,7 @@ exactly a new program's transaction. TCP acknowledges the abort in both runs, si
 **Test.** In `internal/gateway`, `TestABrokenConnectionsWatchGuardsAllThatMayReplaceIt` tests the fix, which was not run on real processes. `TestTheNoteOfAnAbortStaysUntilTheClientHasReadIt` is expected to fail.
 
 **Review, by a model.** It finds that the argument for what remains stands.
+
+**What a user would see.** As in A1.
+
+**What it takes, and how often.** A proxy drops an abort that is on its way to ioredis and closes in good order, or the node never hears of the break. ioredis then sends the transaction again.

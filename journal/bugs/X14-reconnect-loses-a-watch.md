@@ -49,3 +49,7 @@ On real nodes, ioredis's plain client overwrote the key after a close, a reset, 
 **Review, by a model.** It finds the argument weak where the node has not seen the break, since the node could probe the old connection. [That attempt](../spikes/old-connections-are-probed.patch) failed. It sends a TCP keepalive on the watching connection, and holds the new one's first `EXEC` for 300 ms.
 On a real node we dropped the old connection's packets while its client left, twice by a reset and twice by a close. The probe caught one of the four, a reset, and we did not trace why it missed the other. A closed socket can still answer a keepalive.
 It also delayed the transaction of a correct neighbour by those 300 ms, as it would for every new connection beside one idle watch.
+
+**What a user would see.** As in A1.
+
+**What it takes, and how often.** ioredis's plain client, or redis-py's cluster client, loses its connection after `WATCH`, and comes back [late, at another node, or unnoticed](../../docs/clients.md#watch).

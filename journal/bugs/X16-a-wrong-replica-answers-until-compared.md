@@ -26,3 +26,7 @@ Four earlier forms went wrong.
 
 **Test.** Without the fix, `TestAWrongReplicaOfAnIdleGroupStopsAnswering` in `internal/core` failed with `n1 answered ["GET" "fare"] with "$5\r\nwrong\r\n"`. It is simulated, and was not staged on real processes.
 `TestAWrongReplicaGivesNoAnswerBeforeItIsCompared` shows what is left, and is expected to fail.
+
+**What a user would see.** A read gives a wrong value.
+
+**What it takes, and how often.** A faulty release or processor spoils one replica. A wrong write is noticed after about a second, or before `finalize` at the next write after that. A value that goes wrong later lasts until the daily comparison, and may be copied to a replica that is being rebuilt. A fault that spoils only reads is never noticed.

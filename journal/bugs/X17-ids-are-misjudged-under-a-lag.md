@@ -18,3 +18,7 @@ To run it harms nobody, so that stays. **What is left has no fix.** A later rebo
 
 **A second reader,** a model, tried to break the argument. Nodes outside the group can tell the two runs apart if they stayed up, and they now keep the group from [believing the jump](K25-three-clocks-jump-ahead.md#a-second-reading-of-what-has-no-fix) at all.
 Once it is believed, the argument stands. Clients' dates are no witness, since the ID to be judged is one of them.
+
+**What a user would see.** An ID that is dated far ahead runs where `ERR` is promised. Nothing runs twice.
+
+**What it takes, and how often.** The group has believed a jump of the clocks (K600), and real time has yet to catch up.

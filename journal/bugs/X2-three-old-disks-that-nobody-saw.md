@@ -13,3 +13,7 @@ Promise 1 says that the first run recovers with no operator, so the second does.
 One that loses power sooner holds what it would if it had lost power five seconds earlier, which is the first run above. That lag is a trade against syncs, and not a limit. Only a sync for every heartbeat would end that lag, and a witness that is down would still see nothing.
 
 **Test.** `TestThreeOldDisksThatNobodySawFurtherAlongElectNobody` in `internal/sim` is expected to fail.
+
+**What a user would see.** An acknowledged write is lost.
+
+**What it takes, and how often.** Three of a group's five machines come back from a reboot with old disks, and no node in reach remembers having seen their logs further along. That is more than the minority which Holdfast promises to survive.

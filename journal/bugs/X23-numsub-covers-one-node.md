@@ -33,3 +33,7 @@ The changed test also showed that a new leader which had been idle dated its lea
 `TestAClusterClientCountsSocketIOsServersInEveryZone` in `test/clients` runs on six real nodes. Before the second fix it said `by NUMSUB, zone a counts 2 servers of 6`. Before the third, `TestOneNodeOfEachVariantCountsAllThatItDoesNotName` failed, and `TestNodeRedisCountsEveryServerIfEachHasItsOwnHost` got 5 for 6.
 The tester's scripts pass, with the real adapter on ioredis across zones. node-redis itself was not run.
 `TestNumSubCountsTheSubscribersOfOtherNodes` is expected to fail.
+
+**What a user would see.** socket.io's `fetchSockets` and its like miss some servers.
+
+**What it takes, and how often.** In a zone of several nodes, they use node-redis's plain client, and share a host or have their connections at different nodes. Or a cluster client's slot map is out of date. No fix is possible.

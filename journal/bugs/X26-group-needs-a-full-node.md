@@ -27,3 +27,7 @@ In one run of real nodes in that state, `DBSIZE` got `TRYAGAIN`. That was not tr
 Both are simulated, and were not repeated. The whole sweep of `TestDisksTooFullForEntries` passes. Five real nodes, of which the full one had missed 30 writes, refused 20 deletions of 20 before the second fix, and took all with it.
 Without the third fix, `TestAnOfferOfASnapshotHoldsUpNoDeletion` failed with `after 1 writes and 13s, the deletion got "-UNKNOWN`, and with `OOM` for the next three seconds. It is deterministic, and that fix was not tried on real nodes.
 No test retries a deletion now. `TestAGroupThatNeedsAFullNodeWhichLacksWritesTakesADeletion` is expected to fail.
+
+**What a user would see.** A group takes no writes, not even deletions, until a voter returns or a disk is given room.
+
+**What it takes, and how often.** Every majority in contact includes a node that has under half of its reserve left, and has missed over 32 KiB of writes.

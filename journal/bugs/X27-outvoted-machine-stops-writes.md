@@ -14,3 +14,7 @@ Nothing bounds that time, and disks are finite. So the group must at some point 
 **Left to try.** Go on committing while the log itself, untrimmed, still reaches the absent side. That would put the wait off, and not end it. The log on the disk ends at the last batch of data, so it would first have to keep those entries through a restart.
 
 **Test.** `TestFourCopiesThatAgreeTakeWritesWhileTheOutvotedOneIsDown` in `internal/core` is expected to fail.
+
+**What a user would see.** A group refuses writes until that machine returns or an operator runs `keep`. If its leader changes meanwhile, it refuses reads too.
+
+**What it takes, and how often.** Replicas have diverged, and every member of one side is down.

@@ -13,3 +13,7 @@
 **Left to try.** A command that founds a later catalog from the groups' own lists of members, once every node has answered or been given up.
 
 **Test.** `TestACatalogGoesOnOnceTheLossOfMostOfItsDisksIsAccepted` failed without the fix with "the catalog has not decided". `TestACatalogThatHasLostMostOfItsDisksIsFoundedAgain` in `internal/core` is expected to fail.
+
+**What a user would see.** Requests are served, but no node can join or be replaced, and `restore-groups` cannot run.
+
+**What it takes, and how often.** Most of the catalog's disks are lost. If one is left and all its voters can run, `vouch --accept-loss` ends that. Otherwise it takes a backup, and a restore of the whole cluster.

@@ -15,3 +15,7 @@ The patch also leaves two ways open: the claims that a replica finds on its disk
 **Left to try.** A hash after each adoption would shorten the delay. It would still add a round trip to the end of every move ([N235](N235-end-of-a-move-on-slow-links.md)).
 
 **Test.** `TestOneReplicasFalseReleaseFailsNoRequest` in `internal/sim` is expected to fail.
+
+**What a user would see.** Requests for one slot fail until it next moves. No answer is wrong.
+
+**What it takes, and how often.** A faulty release or processor makes one replica release a slot that its group keeps. It has been seen only in the simulator.

@@ -23,3 +23,7 @@ Such a spare takes itself for fit, so the leader puts it last in its order. If n
 `TestSlotsMoveElsewhereWhileTheTargetOfAnAbortedMoveIsDown` does the same on real processes. `TestHealingGivesUpASpareWhoseDiskTakesNothing` in `internal/core` failed without the fix with "the voters should be [1 2 4 5 9]". The simulated tests are deterministic.
 `TestHealingGivesUpASpareThatIsTooSmall` failed without the last fix with "group 0 has the voters [1 2 3 4 5] and the learners [6]", and `TestHealingGivesUpASpareThatGetsNoSnapshot` was expected to fail. Both passed 30 times, and twice under the race detector.
 All 400 cases of `TestHealingUnderEveryFault` pass. `TestAnEmptyGroupIsRemovedWithoutItsMajority` in `internal/sim` is expected to fail.
+
+**What a user would see.** An empty group cannot be removed, but by `restore-groups`.
+
+**What it takes, and how often.** The group has no majority. No fix is possible, since only it can say that it has adopted no slot.

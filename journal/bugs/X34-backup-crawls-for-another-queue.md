@@ -18,3 +18,7 @@ That is worse than the bug, so it was left out.
 **Cost.** Beside such a queue, requests may wait up to its recent peak before the backup gives way.
 
 **Test.** `TestABackupDoesNotCrawlForAQueueThatItHasNoPartIn` in `internal/node` was marked, and now demands 5 MB a second. It uses a model, and the fix was not shown on real processes. `TestABackupDoesNotCrawlForAFullLineThatItDoesNotTake` is expected to fail.
+
+**What a user would see.** A backup runs at 128 KiB/s, which is a day and a half for 17 GB.
+
+**What it takes, and how often.** One of its node's links is full, or has a standing queue of over 100 ms, though the backup takes another line. Or the node's disk keeps requests waiting for that long.

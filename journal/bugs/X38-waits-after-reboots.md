@@ -11,3 +11,7 @@
 **Left to try.** Only something that outlasts a reboot and is never restored could end it, such as a counter in the hardware.
 
 **Test.** `TestAMajorityWithSoundDisksServesAfterOneOfThemReboots` in `internal/core` is expected to fail.
+
+**What a user would see.** A group serves nothing until all five voters are up, or an operator vouches.
+
+**What it takes, and how often.** Reboots leave fewer than three trusted voters: three at once, two while a machine is down, or one while a zone of two is down. A container that restarts without its seal counts as a reboot, and so does a frozen machine. The wait is deliberate.

@@ -11,3 +11,7 @@
 **Left to try.** Nobody has shown that every one of these waits is needed. The model check could be run with each taken out in turn.
 
 **Test.** `TestAGroupRecoversAloneFromAPowerCutThatKillsOneDisk` in `internal/core` is expected to fail.
+
+**What a user would see.** A group has no leader until an operator runs `vouch`, which `doctor` asks for.
+
+**What it takes, and how often.** A power cut also destroys one disk, or the group was drained to three voters before its reboots. A new cluster also waits for every node. The waits are deliberate.

@@ -17,3 +17,7 @@ We take that for the lab's proxy, which carries every link, standing still for o
 **Left to try.** Give the proxy a core of its own, and see whether any change is left.
 
 **Test.** `TestSaturatedCoresMoveNoLeader` in `internal/lab/scenario` is marked. Three runs on two cores did not show the bug.
+
+**What a user would see.** Leaders change under load, with no fault or beyond those that a fault explains. Starved nodes can also fail to elect anyone.
+
+**What it takes, and how often.** The nodes' processors are saturated. One run with no fault changed 8 leaders. Runs with lossy links changed up to 136 if clients gave up after 500 ms, and none with the recommended timeout.

@@ -12,3 +12,7 @@
 By reading, a newcomer that leaves the accept queue is also made into one of Go's connections, and at once back into a bare socket. In a profile of [a crowd of TLS clients](../tls-crowds.md), those two steps took 12% of the node's time. Without TLS both could go.
 
 **Test.** `TestImpatientClientsLeaveMostOfTheGoodput` in `internal/lab/scenario` is marked. On two cores its goodput was 56%, and on three 73%, in a run whose lab was itself short of processors.
+
+**What a user would see.** In a surge, the cluster serves only about two thirds of its capacity.
+
+**What it takes, and how often.** The load is three times the capacity, processors are few, and clients give up after 500 ms and connect again.

@@ -47,3 +47,9 @@ No fix was tried.
 **Left to try.** That of X42.
 
 **Test.** `TestLossyLinksOnSaturatedCoresFailNoWrite` in `internal/lab/scenario` is marked. It failed 15 of 13,416 writes on two cores.
+
+## In short
+
+**What a user would see.** Requests fail: on two cores, about half of them, as with `3f89889`.
+
+**What it takes, and how often.** Lossy links meet saturated processors, and clients give up after 500 ms. With the recommended timeout, three runs of four failed at most 0.3%, and one 19%.

@@ -17,3 +17,7 @@ Within one group they could share an entry. That needs a batch of several slots,
 From level 6 the same holds for scripts and transactions that publish from different slots: see [their order](../ordered-messages.md).
 
 **Test.** `TestAPipelineOfWritesAndMessagesIsServedOnSlowLinks` in `internal/sim` is expected to fail.
+
+**What a user would see.** A pipeline's later commands get `TRYAGAIN` or `UNKNOWN`.
+
+**What it takes, and how often.** Links take 200 ms or more, and commands must wait for earlier ones: `SET` and `PUBLISH` in turn, scripts that publish from different slots, `WATCH`, or writes that set a TTL in a failover.

@@ -11,3 +11,7 @@
 **Left to try.** Judge promises 4 and 5 during moves on real processes with cores to spare.
 
 **Test.** `TestMovesOnLossyLinksFailNoRequest` in `internal/lab/scenario` runs `grow`, and is marked. It shows the bug only by chance, and one run on two cores did not.
+
+**What a user would see.** Requests get `TRYAGAIN` while slots move, and leaders may change.
+
+**What it takes, and how often.** Links lose 30%. One run failed 3 requests, and one on saturated processors 658 of 179,722.

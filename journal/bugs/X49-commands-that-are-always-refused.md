@@ -25,3 +25,7 @@ By the prices, hundreds of those at once could still be too much work for that w
 The rest of `hash_split_test.go`, and `TestFieldsExpireAsInAModel`, cover the remainder. They use no goroutine or clock, and were not repeated. Three real nodes gave a life to one of 50,000 fields, were killed, and then agreed.
 `TestAConsumerWithVeryScatteredEntriesCanBeDeleted` holds 900 random commands against a stream whose entries were acknowledged first. It marks level 4, where it gets `-ERR command or transaction is too much work to do at once`, as every level did.
 It uses no goroutine or clock, and ran three times, once under the race detector. With every deletion left to the sweep, `TestSameConsumerGroupsAsRedis` still passed. Three real nodes deleted a consumer of 20,000 scattered entries, moved the stream twice through deaths of the leader, and agreed.
+
+**What a user would see.** `XGROUP DELCONSUMER`, or the first `HEXPIRE` on a hash, is refused as too much work.
+
+**What it takes, and how often.** Only before `finalize`. The consumer's pending entries form over about 5,000 separate ranges, or the hash has over about 20,000 fields. No fix is possible for that.

@@ -22,3 +22,7 @@ None was built. A fault that most replicas share is beyond what replication can 
 **Test.** `TestARightCopyThatFellBehindBeforeAnyDisputeIsNotOverwritten` in `internal/core` is expected to fail.
 
 **Review.** A model tester read the argument, and found that it holds.
+
+**What a user would see.** A faulty release's wrong data replaces the last right copy.
+
+**What it takes, and how often.** All the replicas that are up share one fault, and the right one is away for longer than the log and the archive reach. No fix is possible, so keep backups.

@@ -23,3 +23,7 @@ An edit is not passed on if every node that has the file restarts once more befo
 
 **Test.** `TestAJoinWithTheOtherFamilyOfAddressesIsRefused`, and `TestAJoinWithAMistypedZoneIsRefused`, which was expected to fail. In `test/operations`, `TestADrainedNodeIsGivenNoNewGroup` failed without the fix with "group 2: founded on n3, n2, n1",
 and `TestAnEditThatIsMadeWhileANodeIsOffReachesANodeThatHasNoFile` with "the joined node has the file:". Each passed 10 times of 10. `TestAJoinWithASlipThatCouldNameANewZoneIsRefused` is expected to fail.
+
+**What a user would see.** A join with a mistyped zone is accepted. An edit of the cluster file does not reach the nodes that have none.
+
+**What it takes, and how often.** The slip could be the name of a new zone, as `v` for `c` could. Or every node that has the file restarts again before the catalog has had a leader.

@@ -11,3 +11,7 @@
 **Left to try.** Run the whole size and load on machines whose cores are their own.
 
 **Test.** None.
+
+**What a user would see.** With 2 TB on 480 nodes, the slowest writes miss the aim for p99.
+
+**What it takes, and how often.** A cluster of that size.

@@ -19,3 +19,7 @@
 The last also demands `doctor`'s advice, which was not taken out. The two on real processes passed eight times, and four more with the race detector.
 
 **What is left.** L8's four rules and the loop between hot groups have no test. U21 needs none, since the late answer's goroutine now belongs to a function that takes the description by value, and never writes to it.
+
+**What a user would see.** Nothing is known to go wrong. A change could break one of these rules unnoticed.
+
+**What it takes, and how often.** The bug's file lists them.

@@ -32,3 +32,7 @@ Each was run with its fix taken out, and failed:
 | No skip is dropped in doubt; 32 are kept, the oldest or the middle giving way | The second | `... is not among the skips`, and `the skip that might show it to be old ... is forgotten` |
 | The dropping counts as evidence | The third | `only the replica that was in doubt should be old` |
 | `vouch` heeds a seal with another key | The fourth | `vouching gave <nil>, want a refusal` |
+
+**What a user would see.** An acknowledged write is lost.
+
+**What it takes, and how often.** As in X2 or C8, where the only evidence was the seal of another directory that has no cluster key in common with this one, or a last write that was wiped below level 4. No fix is possible for those.

@@ -32,3 +32,7 @@ Only a lease from the catalog could stop the group, and then a catalog without a
 **Test.** `TestTheDataOfAGroupThatWasGivenUpCanBeSalvaged` in `test/operations` fails with the fix taken out, and marks the old answer as expected. `TestDamagedDataThatIsKeptAsideOutlastsItsReplica` in `internal/storage` covers damaged data.
 `TestAGroupThatWasGivenUpElectsNobodyAfterARestart` in `internal/sim` fails without the greeting.
 `TestAGroupThatWasGivenUpServesNothingWhileTheNewsIsOnItsWay` fails without the wait, for a restart and for a pause.
+
+**What a user would see.** Old answers, and acknowledged writes that only `salvage` brings back.
+
+**What it takes, and how often.** An operator tells `restore-groups` that a group's nodes are gone for good, and most of them run on, cut off from the rest of the cluster for over three seconds. No fix is possible for that.
