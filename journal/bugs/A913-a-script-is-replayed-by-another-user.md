@@ -10,6 +10,6 @@
 
 **Cost.** A user that is given its first `acl` between two tries of a script gets that `NOPERM` too. The write is not repeated.
 
-**Left.** The digest is xxHash, which detects mistakes and resists no attacker. By reading, a user who knows another's ID and its whole command could make a command of its own with the same digest, and get the reply. That was not tried. Treat IDs as private.
+**Left.** The digest is xxHash, which resists no attacker. That is [A919](A919-a-made-up-command-gets-anothers-reply.md).
 
 **Test.** `go test ./internal/kv -run TestAUserWithRulesGetsNoReplyOfAnothersScript`.
