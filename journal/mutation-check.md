@@ -48,7 +48,7 @@ One invariant did much of the work. "No lease after a later election" needs an e
 a window of a few milliseconds. "While there is a lease, a majority would refuse every candidate" fails
 as soon as the window opens, and the stage checks it at every step.
 
-## The whole run on 978 mutants
+## A whole run, with nearly a thousand mutants
 
 Five failed at `ed4e8054`. None showed a fault in the product, and no rule had become needless.
 
