@@ -35,7 +35,7 @@ All were found before the release, and each fix was tried again.
 | A rewind into its own history keeps the follower from starting again. | [H915](bugs/H915-a-rewind-into-its-history.md), open |
 | Twice a TTL ended over 2 s late, which the manual allows and the check does not. | [T916](bugs/T916-expiry-check-forgets-a-moves-pause.md), open |
 
-The random schedules found only the last. The rest were guessed from the manual or the code, and staged. Three schedules with wrong clocks first held only because the product knew
+Of these the random schedules found only the last. The rest were guessed from the manual or the code, and staged. Three schedules with wrong clocks first held only because the product knew
 that the machine had not really rebooted. The script that found H910 removes that evidence.
 
 ## Before the freeze
@@ -64,8 +64,20 @@ These scripts held too:
 
 - Follower restarts together with node restarts left holes of up to 45 s, as the manual warns. Each was refused, and none gave wrong data.
 - Through a faulty program's writes, `verify` says that times can be had which a sound program's `rewind` refuses.
-- Once, among faults, `restore-tags` said that four keys had changed again, though no client wrote to them. A second run finished. It was not traced.
+- Twice, among faults, `restore-tags` said that keys had changed again, though no client wrote to them. A second run finished. The two keys that were then read had TTLs and the right values, so their deadlines probably differed.
 - `restore-tags` leaves a small hash alone if only the order of its fields differs.
 - A transaction of 100 commands could not run at a `rate` of 20. A capped user's new connection was closed after 2 s, nine times, on a node with lossy links.
 
-FINAL
+## After the freeze
+
+The repeat ran on `b1067ec2` for 18 minutes, in three lanes on eight cores. The whole gate had the same machine, whose load average was 50 to 90 at first. No limit on time was missed.
+
+| Seed | Schedules | Result |
+| --- | --- | --- |
+| 70101 | `power-history`, `-moves` and `-backups`, `s3-random`, `history-choked` and `-regroup`, both `dispute-`, both `city-`, `waves-faults` and `-spread` | All held. |
+| 70102 | All eight `shared-` | Seven held. In `shared-random`, `latest` was twice refused in a hole: [H920](bugs/H920-latest-is-refused-in-a-hole.md), open. Its answers, rewinds and rights held. |
+| 70103 | `graphs-many-relay`, `spans-outsiders`, `-moves`, `-upgrade` and `-stranded`, `majority-many-direct`, `random-many-relay`, `narrow-one-relay`, `choked-many-relay`, `disks-many-relay`, `healing-many-relay`, `repeats-few-relay`, `leases-many-direct`, `failover-many-direct`, `late-single-direct`, `features-random` and `-outages`, `contract` | All held. |
+| 70104 | The independent `stampede-many`, `crowded-one`, `random-power`, `flaky-fleet`, `collision-many`, `users`, `keys-few-relay`, `sick-disks` and `forgery-few` | All held. They judge 34 of its 80 promises. |
+
+`acl.py`, `once.py`, `tls.py`, `clocks.py`, `setback.py` and `rollback.py` ran again, and showed none of the fixed bugs. A time in the last second before all clocks were set back gives a later state, with an uncertainty that says so.
+`shared-capped` judges no refusal and no limit on time, since its load is far over its user's rate. Killed runs of `restore-tags` left two keys that begin with `holdfast-import:`, as the manual warns.
