@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """run.py SERVER SEED LOAD...: runs each load on fresh data, and prints a short line of figures for it.
 
-SERVER is a Holdfast binary, or etcd. A load is one of these:
+SERVER is a Holdfast binary, a valkey-server, or etcd. A load is one of these:
   fault:SCENARIO          a scenario of the referee, through its switch
   peak:WORKLOAD:IN_FLIGHT a peak of the referee, on loopback
   lab:SCENARIO:SECONDS    a scenario of the lab. A fourth field replaces its rate, or for hot-city that of the surge.
@@ -27,6 +27,7 @@ def figures(**named):
 
 def referee(work, scenario, *flags):
     server = ['--system', 'etcd'] if SERVER == 'etcd' else ['--bin', os.path.realpath(SERVER)]
+    server += ['--system', 'valkey'] if SERVER.endswith('-server') else []
     return [ROOT / 'bin/referee', *server, '--seed', SEED, '--out', work / 'report', *flags,
             ROOT / f'bench/referee/scenarios/{scenario}.json']
 
