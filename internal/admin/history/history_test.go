@@ -162,6 +162,16 @@ func TestALogThatBreaksOffLeavesAHole(t *testing.T) {
 	}
 }
 
+func TestTheLatestTimeIsTheLastThatCanBeHad(t *testing.T) {
+	s := newStage(t)
+	s.run(4, nil)
+	s.run(1, func(a *Answer) { a.Log = wal.Tail{Prev: a.Mark.End} })
+	s.copy()
+	s.run(1, nil)
+	s.expectTimes(0, 3033, 5000)
+	s.expect(Latest-epoch, "5000 within 30ms")
+}
+
 func TestNoPointIsMadeUntilEverySlotIsCovered(t *testing.T) {
 	for name, change := range map[string]func(*Answer){
 		"a slot has gone to an unknown group": func(a *Answer) { a.Mark.Served = "1-16383" },

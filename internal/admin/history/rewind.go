@@ -63,7 +63,8 @@ func (r Rewinding) Run(ctx context.Context) (*Rewound, error) {
 	}
 	var made *Rewound
 	var w window
-	if r.To == Latest {
+	wantsLatest := r.To == Latest
+	if wantsLatest {
 		s := r.From.read(last, false)
 		r.To, err = cmp.Or(s.Point.Began, Latest), s.err
 	}
@@ -86,6 +87,11 @@ func (r Rewinding) Run(ctx context.Context) (*Rewound, error) {
 	found, failure := r.From.survey(ctx, false, bad)
 	if failure != nil {
 		return nil, errors.Join(err, failure)
+	}
+	if wantsLatest && !isDamage && len(found.Damage) == 0 && len(found.Spans) > 0 { // damage may be mended, which is the operator's choice
+		r.To = found.Spans[len(found.Spans)-1].To
+		r.Say("the history's last moments cannot be had, so going back to %s", FormatTime(r.To))
+		return r.Run(ctx)
 	}
 	return nil, fmt.Errorf("cannot rewind to %s: %w; %s", FormatTime(r.To), err, found.Times())
 }

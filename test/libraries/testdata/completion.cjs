@@ -19,7 +19,9 @@ async function main() {
   const worker = new Worker("{completion}", run, { connection, settings: { backoffStrategy }, lockDuration: 600_000 });
   for (const part of [queue, worker]) part.on("error", (error) => console.error(error.message));
   for (const state of ["completed", "failed"]) worker.on(state, () => console.log(state));
-  await queue.add("job", {}, { attempts: 2, backoff: { type: "custom" } });
+  // If the first try was in doubt and took effect, the second finds no lock, and the worker has no event for the job's end.
+  worker.on("error", async (error) => error.message.startsWith("Missing lock") && console.log(await job.getState()));
+  const job = await queue.add("job", {}, { attempts: 2, backoff: { type: "custom" } });
 }
 
 main();
