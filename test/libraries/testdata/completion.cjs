@@ -9,6 +9,7 @@ async function main() {
   // BullMQ asks for a backoff once it has taken the job for failed. This one waits for the fault's end, and allows no retry.
   const backoffStrategy = async () => {
     await once(process.stdin, "data");
+    console.log("taken for failed");
     return -1;
   };
   const run = async () => {
