@@ -116,7 +116,7 @@ func (m *misses) leaders(pass Marks, r *Report) {
 // othersP99 is the figure that Marks.OthersP99 bounds.
 func (r *Report) othersP99() (worst load.Latency) {
 	for group, l := range r.Leaders {
-		if !slices.Contains(r.victims, l.First) {
+		if group < len(r.Load.Groups) && !slices.Contains(r.victims, l.First) { // the load does not tally groups that were added during it
 			worst = max(worst, r.Load.Groups[group].FaultedWrites)
 		}
 	}
