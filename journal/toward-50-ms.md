@@ -6,24 +6,25 @@ The second of those had a write p99 of 76 ms without one starved sender, and 352
 | Work | Page | What is left |
 | --- | --- | --- |
 | A trace of the whole load | [whole-load](whole-load.md) | The median is about 20 ms, against a mark of 8. Cost still follows turns. |
-| Copies, gaps and catching up on busy hosts | [busy-hosts](busy-hosts.md) | The gray tail is turns and relays, and [not collections](gray-tail.md). A returning zone's first second is slow, and [H964](bugs/H964-a-starved-survivor-and-a-dark-zone.md) is traced and not fixed. |
+| Copies, gaps and catching up on busy hosts | [busy-hosts](busy-hosts.md), [gray-tail](gray-tail.md), [early-acks](early-acks.md) | The tail is turns, gaps and relays. Collections and flushes were wrong guesses. |
+| Failures at the peak | [failover-at-peak](failover-at-peak.md) | A returning zone's first second is slow, and [H964](bugs/H964-a-starved-survivor-and-a-dark-zone.md) is only partly fixed. |
 | Paced background work, huge pages and ballast | [heap](heap.md) | Scrubs, snapshots, backups and moves keep their own pacers. The ballast that ships was not timed alone. |
 | The cost of a request | [short-path](short-path.md), [id-pages](id-pages.md), [script-effects](script-effects.md), [work-in-the-gap](work-in-the-gap.md) | Only the mark of GEO is met. A quiet group costs what it did. |
 | Large clusters, and compressed copies | [crowds](crowds.md), [full-size](full-size.md) | Rebuilding from several senders, writing a third less, and the packets of a request. |
 | Early commit for a node outside a group | [early-commit](early-commit.md) | Its processor time was not measured. |
-| Commands across slots | [loans](loans.md) | The mark for processor time is not shown, and the wait is four times a plain one's at 20,000 a second. `WATCH` takes one slot. |
+| Commands across slots | [loans](loans.md) | The wait is 3.6 times a plain one's at 20,000 a second, and [some requests fail](bugs/H973-crossing-assignments-fail-at-the-peak.md) at the gray peak. `WATCH` takes one slot. |
 | A backup is one cut; a history; object storage | [one-cut](one-cut.md), [history](history.md) | The history has not run at size, or against Amazon's S3. `doctor` does not show an abandoned cut. |
-| Shared clusters | [fair-shares](fair-shares.md), [notifications](notifications.md) | A light user's p99 misses 50 ms beside most floods, and some floods fail its requests. `DUMP` refuses streams. |
-| Full disks, interrupted commands and planned reboots | [planned-reboots](planned-reboots.md) | See below. |
-| Splitting `core` | [cost-of-the-core](cost-of-the-core.md), [splitting](splitting.md) | The origin and the topology are still in it, and the manual has not been shortened. |
+| Shared clusters | [fair-shares](fair-shares.md), [notifications](notifications.md) | A light user's p99 misses 50 ms beside a flood over many groups. [A919](bugs/A919-a-made-up-command-gets-anothers-reply.md) can show one user another's reply. `DUMP` refuses streams. |
+| Full disks, interrupted commands and planned reboots | [planned-reboots](planned-reboots.md) | A seal that is left with peers was argued, and not modelled. |
+| Splitting `core` | [cost-of-the-core](cost-of-the-core.md), [splitting](splitting.md) | The origin and the topology are still in it. |
 
-The product has 126,101 lines and 1,513 constants. That is 17% and 170 more than 0.4.0, where the aim was under 15% and none. The history alone took 3,270 lines, against a budget of 1,900.
+The product has 126,582 lines and 1,513 constants. That is 17% and 170 more than 0.4.0, where the aim was under 15% and none. The history alone took 3,270 lines, against a budget of 1,900.
 
 ## The rows of failures
 
-The lab has a scenario for each row of the target. 0.4.0 has run only the first two.
+The lab has a scenario for each row of the target, and [the results](results-of-0.5.0.md) have the last runs of all of them.
 
-The last series of the other rows met a host that withheld 96 to 777 core-seconds in each run, and most runs failed requests. So the gain for a returning zone rests on single runs of earlier builds.
+Two gray loads that nobody had tuned to were slower there than in 0.4.0's one run, on a host that withheld more from ours. `MULTI` costs a sixth more than it did, and a profile showed no one cause. **Settle those first.**
 
 A silent zone costs four seconds of 100 to 2,700 ms, mostly while its clients time out and make new connections. The row is judged from the fourth second.
 
