@@ -39,7 +39,7 @@ Our first clients that hedge had no bound. On a host that withheld half of the t
 
 ## The last hangs that testers found in 0.4.0
 
-Each script was run again on real processes. None is an open bug of its own.
+None is an open bug of its own.
 
 - A cluster file does give nodes back the addresses that they left by a seed, with a line that their logs name ([M895](bugs/M895-a-file-cannot-give-back-an-address.md)).
 - After a power cut, a group waits for a node that was appended to the cluster file and has never run. That is the deliberate wait of M1, and `doctor` names the commands that end it ([M945](bugs/M945-doctor-advises-forget-with-no-leader.md)).
@@ -48,8 +48,9 @@ Each script was run again on real processes. None is an open bug of its own.
 
 ## How the changes were checked
 
-In the first part of this work, the changes that waited were swept together, and not one at a time. In the second, a sweep took one change of timing, and any features beside it. Two changes of timing for large clusters rode with others.
-In both, several changes were merged after a failed sweep, once the failing case had been traced to another change. The whole screen has since passed on the merged code. `.ci/run full` was not run.
+In the first part of this work, the changes that waited were swept together, and not one at a time. Later, each change of timing had its own sweep, but for two for large clusters. Several were merged after a failed sweep, once the failing case had been traced to another change.
+The last few were swept side by side, on different bases. The whole simulator then ran on the merged code: [the full run](full-run-of-0.5.0.md) says what it found.
 
-A model tested on real processes throughout: [the speed work](outside-test-of-speed-work.md), and [the new capabilities](outside-test-of-new-capabilities.md). Only commands across slots had the 30 minutes that we ask for. The history had 20, and shared clusters 10.
-It read the changed tests, and its verdicts are in [test-changes](test-changes.md). The fixes of C601, S891, M892, C893 and M894 had no new tester, though each of the last four passed the script that had found it.
+A model tested on real processes throughout: [the speed work](outside-test-of-speed-work.md), [the new capabilities](outside-test-of-new-capabilities.md), and [the release](promises-of-0.5.0.md).
+Commands across slots, the history and shared clusters each had the 30 minutes that we ask for. `restore-tags` had 11 in the last check, and waves of reboots 7. C601 was tried through freezes, but no machine's memory was restored.
+The verdicts on changed tests are in [test-changes](test-changes.md).
