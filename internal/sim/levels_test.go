@@ -45,11 +45,20 @@ func TestSchedulesFromOlderLevels(t *testing.T) {
 
 // TestSchedulesFromTheLastRelease does the same for its level, while some nodes still have its links.
 func TestSchedulesFromTheLastRelease(t *testing.T) {
-	sweep(t, 300, 4, func(seed int, trace io.Writer) error {
+	sweep(t, 300, 4, rollingFrom(level.Newest-1))
+}
+
+// TestSchedulesFromTheOldestLinks does the same for the oldest release that can run beside this one.
+func TestSchedulesFromTheOldestLinks(t *testing.T) {
+	sweep(t, 300, 4, rollingFrom(level.OldestLink))
+}
+
+func rollingFrom(old level.Level) func(seed int, trace io.Writer) error {
+	return func(seed int, trace io.Writer) error {
 		o, theme := drawSchedule(firstUpgraded+seed, anything, changingMembers, lostState)
-		o.Level = level.Newest - 1
+		o.Level = old
 		c, faults, clients := startSchedule(o, theme, trace)
 		playSchedule(c, faults, clients)
 		return c.Err()
-	})
+	}
 }
