@@ -53,10 +53,6 @@ func (x *execution) noteAddition(key []byte, follows streamID) {
 	}
 }
 
-// count and undo serve a request that is undone. It may have deleted a stream, and then have followed an ID that was never its last.
-func (a *additions) count() int     { return len(a.list) }
-func (a *additions) undo(count int) { a.list = a.list[:count] }
-
 // rewind takes the last IDs of some streams, by the hashes of their keys, back to what they were at a place in the log.
 // It returns the latest time at which any of them may have been added to up to there, or zero.
 func (a *additions) rewind(lastIDs map[uint64]streamID, to Place) (unixMilli int64, known bool) {

@@ -85,13 +85,7 @@ func (m *Machine) ReadBriefly(meter *Meter, unixMilli, uncertainty int64, req *R
 // TryApply is TryRead for ApplyWithin. Replicas differ in what they miss, so after a miss the
 // request must be applied next, with the same meter. It then does just what it would have done.
 func (m *Machine) TryApply(meter *Meter, req *Request) (Result, error) {
-	before, additions := m.state, m.additions.count()
-	result, err := m.fromMemory(meter, func() (Result, error) { return m.ApplyWithin(meter, req) })
-	if result.Missed != 0 {
-		m.state = before
-		m.additions.undo(additions)
-	}
-	return result, err
+	return m.fromMemory(meter, func() (Result, error) { return m.ApplyWithin(meter, req) })
 }
 
 func (m *Machine) fromMemory(meter *Meter, run func() (Result, error)) (Result, error) {

@@ -187,7 +187,8 @@ func settle(x *execution, args [][]byte) error {
 func ageNotices(x *execution, _ [][]byte) error {
 	var overdue Settlement
 	outbox, bytes := x.Notices(), 0
-	if x.machine.mayHaveNotices = !outbox.IsEmpty(); outbox.IsEmpty() {
+	if m := x.machine; outbox.IsEmpty() {
+		x.onSuccess = func() { m.mayHaveNotices = false } // a read that has failed also finds nothing
 		return x.null()
 	}
 	outbox.Age(func(number uint64, age uint8) uint8 {

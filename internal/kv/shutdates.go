@@ -48,6 +48,7 @@ func (s *span) shutOutExpired(retention int64, run dateRun) {
 
 // shutOut rules out some runs for good.
 func (s *span) shutOut(runs ...dateRun) {
+	s.shut = slices.Clone(s.shut) // savepoints and moves hold the old list
 	for _, run := range runs {
 		s.shut = slices.Insert(s.shut, s.placeOf(run.from), run)
 	}
