@@ -20,6 +20,6 @@ Only replicas that had tried the entry from memory, and whose slice had spare ro
 
 **Cost.** A copy of at most 16 runs for each ID that is refused. The fix needs no level, since replicas of 0.5.0 already differ among themselves in this case.
 
-**Recovery.** The sides differ only in those runs, and hold the same keys. We split clusters of five real nodes of 0.5.0, ran its `keep` with a node drawn at random, and then rolled to this fix. All copies agreed, with every write, and further such pipelines opened no dispute.
+**Recovery.** The sides differ only in those runs, and hold the same keys. We split three clusters of five real nodes of 0.5.0, two of them until a group answered nobody. We ran its `keep` with a node drawn at random, and then rolled to this fix. All copies agreed, with every write, and further such pipelines opened no dispute.
 
 **Tests.** Those of `internal/kv/savepoint_test.go`. All failed without the fix, but for the one that lists the shared fields.
