@@ -15,7 +15,7 @@ func TestTheSlowLogShowsEachKindOfCommand(t *testing.T) {
 		"SET k " + strings.Repeat("v", 130): "set k " + strings.Repeat("v", 128) + "... (2 more bytes)",
 		"MGET" + strings.Repeat(" k", 40):   "mget" + strings.Repeat(" k", 30) + " ... (10 more arguments)",
 		"MULTI;INCR n;GET n;EXEC":           "exec incr n get n",
-		"WATCH n;MULTI;INCR n;EXEC":         "exec",
+		"WATCH n;MULTI;INCR n;EXEC":         "exec incr n",
 		"EVAL return(1) 1 k":                "eval return(1) 1 k",
 	} {
 		for command := range strings.SplitSeq(sent, ";") {

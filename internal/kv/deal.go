@@ -102,22 +102,8 @@ func (s *Spec) prepareAcross(args [][]byte) (req Request, err error) {
 	for _, arg := range args[1:] {
 		req.Body = appendItem(req.Body, arg)
 	}
-	keys, _, _ := inner.Keys(args)
-	req.Slot, req.Write, req.Scope = uint16(cluster.Slot(keys[0])), inner.Write, SeveralSlots
-	shares, err := req.shares()
-	if err == nil {
-		req.Keys = shares[0].hashes()
-	}
-	return req, err
-}
-
-// checkSpanning judges a transaction's request.
-func (r *Request) checkSpanning() error {
-	_, err := r.shares()
-	if len(r.Body) > maxDealBytes {
-		return errDealSize
-	}
-	return err
+	req.Write = inner.Write
+	return req, req.place(firstSlot(req.Body), nil)
 }
 
 // HasScript reports whether the request has one, alone or in a transaction.
@@ -194,12 +180,14 @@ func (r *Request) shares() (shares []share, _ error) {
 
 func keysIn(body []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
+		var args [][]byte
 		for c := range commandsIn(body) {
 			spec := c.spec()
 			if spec == nil { // a transaction's head, or one of its replies or messages
 				continue
 			}
-			keys, step, _ := spec.Keys(c.args(nil))
+			args = c.args(args[:0])
+			keys, step, _ := spec.Keys(args)
 			for i := 0; i < len(keys); i += step {
 				if !yield(keys[i]) {
 					return

@@ -109,7 +109,7 @@ func (s *Spec) request(args [][]byte) (Request, error) {
 	case s.WholeGroup():
 		return Request{Write: s.Write, Body: body}, nil
 	case isScript(s.Name): // it may use keys that it does not name
-		return Request{Slot: slot, Write: s.Write, Scope: WholeSlot, Body: body, anySlot: len(keys) == 0}, nil
+		return Request{Slot: slot, Write: s.Write, Scope: WholeSlot, Body: body}, nil
 	}
 	return Request{Slot: slot, Write: s.Write, Scope: NamedKeys, Keys: keys, Body: body}, nil
 }

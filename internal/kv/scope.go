@@ -1,5 +1,7 @@
 package kv
 
+import "github.com/tarrow/holdfast/internal/cluster"
+
 // Scope says what a request may read or change. A leader holds a read back until every earlier
 // write whose scope overlaps the read's has committed, so a scope that is too wide only costs
 // time, and one that is too narrow allows a stale read. That is why the zero value is the widest.
@@ -15,6 +17,33 @@ const (
 	// SeveralSlots is those, and keys of other slots. Such a request goes to no group as it is: see Deal.
 	SeveralSlots
 )
+
+// firstSlot returns that of the first key in a request's body, or 0 if there is none.
+func firstSlot(body []byte) uint16 {
+	for key := range keysIn(body) {
+		return uint16(cluster.Slot(key))
+	}
+	return 0
+}
+
+// place gives a transaction, or a command that may span slots, its Slot, Scope and Keys. It reads them from the body,
+// as the steps of a deal do, so that the two cannot differ. It also takes the hashes of the home's watched keys.
+func (r *Request) place(home uint16, watched []uint32) error {
+	r.Slot, r.Scope = home, SeveralSlots
+	shares, err := r.shares()
+	if err != nil {
+		return err
+	}
+	r.Keys = append(watched, shares[0].hashes()...)
+	switch {
+	case len(shares) > 1:
+	case r.HasScript(): // it may use keys that it does not name
+		r.Scope, r.Keys = WholeSlot, nil
+	default:
+		r.Scope = NamedKeys
+	}
+	return nil
+}
 
 // cover widens the request's scope to take in that of another request for the same slot.
 func (r *Request) cover(other *Request) {

@@ -11,10 +11,8 @@ func TestAScopeSurvivesEncodingAndMerging(t *testing.T) {
 	named, slot := mustPrepare(t, "INCR", "a"), mustPrepare(t, "INCR", "a")
 	slot.Scope, slot.Keys = WholeSlot, nil
 	var transaction Transaction
-	for _, part := range []Request{named, slot, named} {
-		if err := transaction.add(&part); err != nil {
-			t.Fatal(err)
-		}
+	for _, command := range [][]string{{"INCR", "a"}, {"EVAL", "return 1", "1", "a"}, {"INCR", "a"}} {
+		transaction.Queue(toArgs(command...))
 	}
 	exec, _ := transaction.Exec()
 	for name, c := range map[string]struct {

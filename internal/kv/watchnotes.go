@@ -102,13 +102,10 @@ func (w Watcher) request(spec *Spec, keys [][]byte) Request {
 	return Request{Slot: w.Slot, Write: true, Scope: NamedKeys, Keys: []uint32{keyspace.Hash(encoded)}, Body: body}
 }
 
-// Target returns the transaction's slot, and whether it writes.
-func (t *Transaction) Target() (slot uint16, writes bool) { return t.request.Slot, t.request.Write }
-
 // Guard has the group check a transaction against its notes, if it writes. It must precede Watched.
 // Below the fifth level, one that has watches of its own is not checked.
 func (t *Transaction) Guard(w Watcher) {
-	if w.Slot = t.request.Slot; t.request.Write {
+	if w.Slot = t.Outline().Slot; t.request.Write {
 		t.watches = appendItem(appendItem(t.watches, w.encode()), guardMark.encode())
 	}
 }

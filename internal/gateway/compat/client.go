@@ -45,6 +45,9 @@ func (c *Client) HasKnownResends() bool { return c.habit != resendsNothing }
 // MayLoseWatches reports whether the client is ioredis or redis-py.
 func (c *Client) MayLoseWatches() bool { return c.habit.resendsSingly() }
 
+// MayLoseWatchesAcrossSlots is true only of ioredis. redis-py's plain client loses none, and its cluster client keeps a transaction to one slot.
+func (c *Client) MayLoseWatchesAcrossSlots() bool { return c.habit == scattersCommands }
+
 // MayChangeNodes reports whether the client may be ioredis's cluster client.
 func (c *Client) MayChangeNodes() bool { return c.habit == scattersCommands && !c.Standalone }
 

@@ -21,7 +21,7 @@ func InvitesResend(word []byte) bool {
 
 var replyOutOfOrder = resp.AppendError(nil, "UNKNOWN later commands for this slot were sent already, and a resend would follow them; retry only under the same ONCE id")
 
-// AnySlot stands for the slot of a command that was not read whole, or is run by a task other than a watched EXEC.
+// AnySlot stands for the slot of a command that was not read whole, spans slots, or is run by a task other than a watched EXEC.
 const AnySlot = cluster.Slots
 
 // resends counts the unsent replies' commands that could overtake an earlier one. It does so only for a habit that resends.
@@ -30,6 +30,7 @@ type resends struct {
 	slot   uint16
 	inSlot commandCount
 	others map[uint16]commandCount
+	all    commandCount
 
 	gapKnownUntil time.Duration // see hidesFromLibrary
 }
@@ -41,6 +42,7 @@ type Place struct {
 	Slot    uint16
 	Opens   bool // no earlier reply was outstanding, so it may be a pipeline's first command
 	Queuing bool // it came inside MULTI, so it is resent only with its whole transaction
+	Spans   bool // it has keys of several slots
 	// IsTransaction marks an EXEC that had no WATCH.
 	IsTransaction bool
 	// FromDollar marks a named library's XREAD from "$", whose resend would begin after the entries that came meanwhile.
@@ -69,9 +71,9 @@ func (r *resends) add(p *Place, change int32) {
 	}
 	count := r.countOf(p.Slot)
 	if p.writes {
-		count.writes += change
+		count.writes, r.all.writes = count.writes+change, r.all.writes+change
 	} else {
-		count.reads += change
+		count.reads, r.all.reads = count.reads+change, r.all.reads+change
 	}
 	switch {
 	case p.Slot == r.slot:
@@ -140,8 +142,11 @@ func (r *resends) hidesFromLibrary(p *Place, word []byte, now time.Duration) boo
 
 // mayBeOvertaken reports whether the order of a command and some later one may matter.
 func (r *resends) mayBeOvertaken(p *Place, reply Reply) bool {
-	if p.Slot == AnySlot || reply.MidInput {
+	switch {
+	case p.Slot == AnySlot && !p.Spans || reply.MidInput:
 		return true
+	case p.Spans:
+		return r.all.writes > 0 || p.writes && r.all.reads > 0
 	}
 	same, unplaced := r.countOf(p.Slot), r.countOf(AnySlot)
 	return same.writes+unplaced.writes > 0 || p.writes && same.reads+unplaced.reads > 0

@@ -56,12 +56,11 @@ func (w *Watches) watcher(slot uint16, number uint64) kv.Watcher {
 
 // Guard has the group check a transaction, if it may have lost a WATCH. Only the connection's first can continue a watch of an earlier one.
 func (w *Watches) Guard(t *kv.Transaction, first, watched bool) {
-	slot, writes := t.Target()
-	client := w.host.Client()
-	if !writes || !client.MayLoseWatches() {
+	req, client := t.Outline(), w.host.Client()
+	if !req.Write || !client.MayLoseWatches() {
 		return
 	}
-	watcher, orphaned := w.watcher(slot, w.id), false
+	watcher, orphaned := w.watcher(req.Slot, w.id), false
 	if first {
 		w.host.UseOrphans(func(o *Orphans) { orphaned = o.claim(watcher, w.opened, watched) })
 	}

@@ -62,10 +62,14 @@ func (s *Session) followRedirectInMulti(args [][]byte) []byte {
 	if s.redirected == nil || s.transaction.watched {
 		return nil
 	}
-	if data, refusal := kv.Prepare(args); refusal == nil {
-		return s.followRedirect(data.Slot)
+	data, refusal := kv.Prepare(args)
+	if refusal != nil {
+		data, refusal = kv.Lookup(args[0]).PrepareAcross(args, refusal)
 	}
-	return nil
+	if refusal != nil {
+		return nil
+	}
+	return s.followRedirect(data.Slot)
 }
 
 func (c *Cluster) refuge(slot uint16) string {
