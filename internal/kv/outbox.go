@@ -245,15 +245,19 @@ func ListOutbox() Request {
 	return list
 }
 
-// SurveyOutbox is ListOutbox as an ordinary read, which follows all its group's answered writes. The reply is for SurveyedOutbox.
+// SurveyOutbox is ListOutbox as an ordinary read, which follows all its group's answered writes.
+// A group's reply is for AppendSurveyed. A node that is given no group asks all of them, and its reply is for Surveyed.
 func SurveyOutbox() Request {
 	return Request{Scope: WholeGroup, Body: appendItem(nil, listOutboxName)}
 }
 
 // SurveysOutbox reports whether the request is from SurveyOutbox.
 func (r *Request) SurveysOutbox() bool {
+	if r.Scope != WholeGroup {
+		return false
+	}
 	name, _ := cutItem(r.Body)
-	return r.Scope == WholeGroup && string(name) == listOutboxName
+	return string(name) == listOutboxName
 }
 
 func listOutbox(x *execution, _ [][]byte) error {
@@ -273,16 +277,21 @@ func ListedBacklogs(reply []byte) (slots []uint16, ok bool) {
 	return slots, ok
 }
 
-// SurveyedOutbox returns the newest item of each of a group's backlogs, and what the group knows of the slots' owners.
-// An error has neither, and a group below the sixth level gives one.
-func SurveyedOutbox(reply []byte, source cluster.GroupID) (newest []MessageID, claims []cluster.SlotRange) {
+// AppendSurveyed adds the newest item of each of a group's backlogs to a list. It also returns what the group knows of the slots'
+// owners. An error has neither, and a group below the sixth level gives one.
+func AppendSurveyed(list, reply []byte, source cluster.GroupID) (_ []byte, claims []cluster.SlotRange) {
 	reply, claims, _ = ReadCovered(reply)
-	list, _ := bulkContents(reply)
-	newest = readMessageIDs(list)
-	for i := range newest {
-		newest[i].Source = source
+	for _, id := range Surveyed(reply) {
+		id.Source = source
+		list = AppendMessageID(list, id)
 	}
-	return newest, claims
+	return list, claims
+}
+
+// Surveyed reads such a list from a reply.
+func Surveyed(reply []byte) []MessageID {
+	list, _ := bulkContents(reply)
+	return readMessageIDs(list)
 }
 
 // Excerpt is some consecutive items of a backlog.

@@ -36,3 +36,26 @@ func TestATurnTakesBoundedCallsAndLeavesTheRestInOrder(t *testing.T) {
 		}
 	}
 }
+
+// A1250. A subscriber whose look is refused is closed, and the core has limits of its own for looks.
+func TestAFullInboxRefusesNoLook(t *testing.T) {
+	var n Node
+	var refused []*Call
+	submit := func(requests ...kv.Request) (calls []*Call) {
+		for _, request := range requests {
+			call := &Call{Request: request}
+			call.Done = func([]byte) { refused = append(refused, call) }
+			calls = append(calls, call)
+		}
+		n.Submit(slices.Clone(calls)...)
+		return calls
+	}
+	submit(make([]kv.Request, maxQueuedCalls)...)
+	late := submit(kv.Request{}, kv.LookForMessages("", []kv.Topic{kv.PlainChannel + "news"}), kv.Request{})
+	if queued := n.inbox.next.calls; len(queued) != maxQueuedCalls+1 || queued[maxQueuedCalls] != late[1] {
+		t.Errorf("the inbox has %d calls; want %d, and the look last", len(queued), maxQueuedCalls+1)
+	}
+	if !slices.Equal(refused, []*Call{late[0], late[2]}) {
+		t.Errorf("%d calls were refused; want the two beside the look", len(refused))
+	}
+}

@@ -39,3 +39,6 @@ func ErrorWord(reply []byte) []byte {
 	}
 	return reply[1:bytes.IndexAny(reply, " \t\r")]
 }
+
+// IsTryAgain reports whether a reply refuses a request only for now.
+func IsTryAgain(reply []byte) bool { return string(ErrorWord(reply)) == "TRYAGAIN" }

@@ -163,7 +163,7 @@ func (k *connection) submitCalls() {
 	k.unsubmitted = nil
 	for _, f := range flights {
 		switch {
-		case k.group != everyGroup && f.request.Request.Scope == kv.WholeGroup:
+		case k.group != everyGroup && f.request.Request.Scope == kv.WholeGroup && !f.request.Request.SurveysOutbox():
 			request := f.request.Request
 			if request.GoesBySlot() && k.group != 0 { // the session takes its group for the only one, and so scans from another's slot
 				request.Slot = uint16(cluster.Slot([]byte(k.node.cluster.Tag(k.group))))

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // list is a key that is only ever appended to, each time with a new token. Its
@@ -46,8 +48,8 @@ type write struct {
 
 func (l *list) begin(token string) *write {
 	w := &write{token: token, start: l.now(), unanswered: 1, ceiling: math.MaxInt}
-	if slices.ContainsFunc(l.cluster.nodes, func(n *Node) bool { return n.unupgraded }) {
-		w.unanswered++ // the last release gives a write no expiry
+	if l.cluster.options.Level < level.Sixth && slices.ContainsFunc(l.cluster.nodes, func(n *Node) bool { return n.unupgraded }) {
+		w.unanswered++ // 0.4.0 gives a write no expiry
 	}
 	l.writes = append(l.writes, w)
 	return w

@@ -38,7 +38,7 @@ func (s *Subscriber) attend(topic kv.Topic, present bool) {
 	if s.attendsAsPlain {
 		s.host.UseAudience(func(a *Audience) { a.noteAttendee(s.host.Attendee().Host, present) })
 	}
-	s.host.Ask(nil, s.host.Attendee().Attend(topic, present), nil)
+	s.host.Ask(s.host.Attendee().Attend(topic, present), nil)
 }
 
 func (a *Audience) noteAttendee(host uint64, present bool) {
@@ -64,7 +64,7 @@ func (s *Subscriber) advanceAttendance() {
 	case s.host.Now() >= s.attendAt:
 		s.attendAt = s.host.Now() + attendEvery
 		for _, topic := range s.attended {
-			s.host.Ask(nil, s.host.Attendee().Attend(topic, true), nil)
+			s.host.Ask(s.host.Attendee().Attend(topic, true), nil)
 		}
 	}
 }

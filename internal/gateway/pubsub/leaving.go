@@ -5,15 +5,24 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
-// A subscriber fetches its messages, so some that were published before an UNSUBSCRIBE have yet to reach it. The command
-// therefore waits for those that are still in an outbox (outboxwait.go), then takes each slot's present mark,
-// and runs only once the listener has come that far. Later commands wait unread.
-// If a look fails, or its time is up, it runs all the same. To close the connection would cost its other channels more messages.
+// A subscriber fetches its messages, so some that were published before an UNSUBSCRIBE have yet to reach it. And a script or
+// transaction is answered while its messages are still in its group's outbox. So the command has two stages:
+//
+//  1. It asks all groups for the newest messages in their outboxes, and waits until the channels' slots have posted those. This
+//     ends after outboxesFor in any case, so that a group which is down holds up no subscriber of another's channels for long.
+//  2. It takes each slot's present mark, and waits until the listener has come that far. This must come second, since a message
+//     can be posted and trimmed while its outbox is being asked.
+//
+// Later commands wait unread. If the node has no majority, or the time is up, the command runs all the same. To close
+// the connection would cost its other channels more messages.
+
+const outboxesFor = core.StartWithin / 2
 
 // leaving is a command that waits to end some subscriptions.
 type leaving struct {
@@ -22,11 +31,9 @@ type leaving struct {
 	slots    []uint16
 	deadline time.Duration
 
-	outboxes *outboxWait // set until it has begun to ask for marks
-
-	begun   bool
-	begunAt time.Duration
-	asking  int // for marks
+	stage *stage // nil until the connection's own messages are posted
+	// hasAskedForMarks says that the stage is the second.
+	hasAskedForMarks bool
 }
 
 // afterCatchingUp is for a command that ends the subscriptions to some topics. It returns nil if the reply comes later.
@@ -59,19 +66,8 @@ func (s *Subscriber) advanceLeaving() {
 	if l == nil {
 		return
 	}
-	ended := len(s.since) == 0                                                // as they do when the connection is closing
-	if l.outboxes == nil && !l.begun && !ended && s.host.HasPosted(l.slots) { // an earlier command may have published
-		l.outboxes = beginOutboxWait(s, l.slots)
-	}
-	if l.outboxes != nil && !ended && l.outboxes.advance() {
-		l.outboxes, l.begun, l.begunAt = nil, true, s.host.Now()
-		for _, slot := range l.slots {
-			s.askForMark(l, slot)
-			s.lookAtOnce(s.listeners[slot])
-		}
-	}
-	isBehind := func(slot uint16) bool { return s.listeners[slot].isBehind() }
-	if !ended && s.host.Now() < l.deadline && (!l.begun || l.asking > 0 || slices.ContainsFunc(l.slots, isBehind)) {
+	ended := len(s.since) == 0 // as they do when the connection is closing
+	if !ended && !s.catchUp(l) && s.host.Now() < l.deadline {
 		return
 	}
 	if s.leaving = nil; s.caughtUp == nil {
@@ -86,17 +82,59 @@ func (s *Subscriber) advanceLeaving() {
 	s.host.Reply(l.run())
 }
 
-func (s *Subscriber) askForMark(l *leaving, slot uint16) {
-	l.asking++
-	listener := s.listeners[slot]
-	listener.until, listener.hasAll = "", false
-	s.host.Ask(nil, kv.LookForMessages("", listener.topics[:1]), func(reply []byte) {
-		if l.asking--; resp.ErrorWord(reply) == nil && s.leaving == l && s.listeners[slot] == listener {
-			if listener.until = kv.MarkOf(reply); listener.isBehind() {
-				s.relisten(slot)
+// catchUp takes the stages as far as it can, and reports whether both are over.
+func (s *Subscriber) catchUp(l *leaving) (done bool) {
+	now := s.host.Now()
+	if l.stage == nil {
+		if !s.host.HasPosted(l.slots) { // an earlier command may have published
+			return false
+		}
+		l.stage = &stage{owner: s, began: now}
+		l.stage.ask(kv.SurveyOutbox(), func(reply []byte) {
+			for _, id := range kv.Surveyed(reply) {
+				if _, wanted := slices.BinarySearch(l.slots, id.Slot); wanted {
+					l.awaitPost(id)
+				}
 			}
+		})
+	}
+	if !l.hasAskedForMarks {
+		if now < l.stage.began+outboxesFor && !l.stage.advance() {
+			return false
+		}
+		l.stage, l.hasAskedForMarks = &stage{owner: s, began: now}, true
+		for _, slot := range l.slots {
+			s.askForMark(s.listeners[slot])
+			s.lookAtOnce(s.listeners[slot])
+		}
+	}
+	return l.stage.advance() && !slices.ContainsFunc(l.slots, func(slot uint16) bool { return s.listeners[slot].isBehind() })
+}
+
+func (l *leaving) awaitPost(id kv.MessageID) {
+	l.stage.ask(kv.CheckPosted(id), func(reply []byte) {
+		if !kv.WasPosted(reply) {
+			l.stage.afterPause(func() { l.awaitPost(id) })
 		}
 	})
+}
+
+func (s *Subscriber) askForMark(l *listener) {
+	slot := l.topics[0].Slot()
+	l.until, l.hasAll = "", false
+	s.leaving.stage.ask(kv.LookForMessages("", l.topics[:1]), func(reply []byte) {
+		if l.until = kv.MarkOf(reply); s.listeners[slot] == l && l.isBehind() {
+			s.relisten(slot)
+		}
+	})
+}
+
+// noteFailed follows a look that failed. The next one parks, which outlasts a failover, and so the listener gives up its mark for now.
+func (s *Subscriber) noteFailed(l *listener, reply []byte) {
+	if l.until != "" && resp.IsTryAgain(reply) {
+		s.leaving.stage.afterPause(func() { s.askForMark(l) })
+	}
+	l.until = ""
 }
 
 // lookAtOnce usually finds all while the mark is on its way. It names a topic twice, since the node
@@ -111,18 +149,22 @@ func (s *Subscriber) lookAtOnce(l *listener) {
 
 // noteFetched follows a look whose messages were delivered. It spares the further look that would only move the listener's mark on.
 func (s *Subscriber) noteFetched(l *listener, sentAt time.Duration, reply []byte) {
-	if s.leaving != nil && s.leaving.begun && sentAt >= s.leaving.begunAt && l.upTo == "" {
+	if s.leaving != nil && s.leaving.hasAskedForMarks && sentAt >= s.leaving.stage.began && l.upTo == "" {
 		last, cut := kv.LastMessage(reply)
 		l.hasAll = l.hasAll || !cut && l.after == last
 	}
 }
 
 func (l *leaving) wakeAt() time.Duration {
-	switch {
-	case l == nil:
+	if l == nil {
 		return 0
-	case l.outboxes != nil:
-		return min(l.deadline, l.outboxes.wakeAt())
 	}
-	return l.deadline
+	at := l.deadline
+	if l.stage != nil && !l.hasAskedForMarks {
+		at = min(at, l.stage.began+outboxesFor)
+	}
+	if l.stage != nil && len(l.stage.later) > 0 {
+		at = min(at, l.stage.laterAt)
+	}
+	return at
 }

@@ -81,13 +81,13 @@ func (s *Subscriber) listen(l *listener) {
 func (s *Subscriber) fetch(l *listener, look kv.Request, parks bool) {
 	look.Parks = parks
 	sentAt := s.host.Now()
-	l.look, l.flight = &look, s.host.Ask(nil, look, func(reply []byte) {
+	l.look, l.flight = &look, s.host.Ask(look, func(reply []byte) {
 		switch failed := resp.ErrorWord(reply) != nil; {
 		case &look != l.look:
 		case failed && parks || !s.mayHear(l) || s.slotHasLeft(l):
 			s.host.Dismiss(false)
-		case failed: // a parked look outlasts a failover
-			l.until = ""
+		case failed:
+			s.noteFailed(l, reply)
 			s.listen(l)
 		case kv.Takers(reply) == 0:
 			mark := kv.MarkOf(reply)

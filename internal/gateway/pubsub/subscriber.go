@@ -20,8 +20,8 @@ type Host interface {
 	// UseAudience lends the one that all the node's sessions share, to one at a time.
 	UseAudience(func(*Audience))
 
-	// Ask starts a call, to a group or else by its slot. Its reply later goes to done, unless that is nil.
-	Ask(_ *cluster.GroupID, _ kv.Request, done func(reply []byte)) Flight
+	// Ask starts a call. Its reply later goes to done, unless that is nil.
+	Ask(_ kv.Request, done func(reply []byte)) Flight
 	// HasPosted reports whether all the connection's commands are answered, and their messages for some slots posted. If not, Advance will be called again.
 	HasPosted(slots []uint16) bool
 

@@ -1,14 +1,17 @@
 package session
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/core"
 	"github.com/tarrow/holdfast/internal/knownbug"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/resp"
 )
 
 // settleDown answers looks until only parked ones are left.
@@ -136,4 +139,60 @@ func TestSocketIOsUnsubscriptionsAreAnsweredAtOnce(t *testing.T) {
 	if got := d.output(); !strings.Contains(got, "sunsubscribe") {
 		t.Errorf("got %q", got)
 	}
+}
+
+// A1250. With a call for each group, some hundreds of unsubscriptions filled their node's inbox.
+func TestAnUnsubscriptionAsksAllOutboxesWithOneCall(t *testing.T) {
+	d := subscribed(t, "SUBSCRIBE a")
+	d.groups = 120
+	d.session.Receive(resp.AppendCommand(nil, "UNSUBSCRIBE"), d.now)
+	d.session.Parse(d.now)
+	if d.session.Advance(d.now); len(d.surveys) != 1 {
+		t.Errorf("it made %d calls", len(d.surveys))
+	}
+}
+
+// A1250. An overload refuses each of the command's calls in turn, and passes at once.
+func TestAnUnsubscriptionTakesNoRefusalForAnAnswer(t *testing.T) {
+	queued := kv.MessageID{Slot: (kv.PlainChannel + "a").Slot(), Source: 1, Number: 1}
+	for name, isRefused := range map[string]func(*kv.Request) bool{
+		"the survey":   (*kv.Request).SurveysOutbox,
+		"the check":    func(r *kv.Request) bool { return bytes.Equal(r.Body, kv.CheckPosted(queued).Body) },
+		"every look":   func(r *kv.Request) bool { return r.IsLook() && !r.Parks },
+		"the messages": func(r *kv.Request) bool { return r.IsLook() && !r.Parks && !isForMark(r) },
+	} {
+		d := subscribed(t, "SUBSCRIBE a b")
+		d.session.Receive(resp.AppendCommand(nil, "UNSUBSCRIBE", "a"), d.now)
+		d.session.Parse(d.now)
+		overloadedUntil, posted := d.now+100*time.Millisecond, false
+		for end := d.now + time.Second; d.now < end && d.session.subscriber.IsLeaving(); d.now += time.Millisecond {
+			d.session.Advance(d.now)
+			calls := slices.Concat(d.surveys, d.calls)
+			d.surveys, d.calls = nil, nil
+			for _, call := range calls {
+				switch r := &call.Request; {
+				case isRefused(r) && d.now < overloadedUntil:
+					d.session.Complete(call, core.ReplyBusy, core.Refused, d.now)
+				case r.SurveysOutbox():
+					d.session.Complete(call, resp.AppendBulk(nil, kv.AppendMessageID(nil, queued)), core.Answered, d.now)
+				case !r.IsLook():
+					if !posted {
+						d.post("a", "early")
+					}
+					posted = true
+					d.session.Complete(call, []byte(":1\r\n"), core.Answered, d.now)
+				case r.Parks: // its hint is lost
+				default:
+					d.session.Complete(call, d.serve(*r), core.Answered, d.now)
+				}
+			}
+		}
+		if before, _, confirmed := strings.Cut(d.output(), "unsubscribe"); !confirmed || !strings.Contains(before, "early") || d.closed {
+			t.Errorf("after a refusal of %s, %q came first; confirmed is %t, and closed %t", name, before, confirmed, d.closed)
+		}
+	}
+}
+
+func isForMark(look *kv.Request) bool {
+	return bytes.Equal(look.Body, kv.LookForMessages("", []kv.Topic{kv.PlainChannel + "a"}).Body)
 }

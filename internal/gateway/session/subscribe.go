@@ -40,8 +40,8 @@ func (h subscriberHost) Attendee() kv.Attendee {
 	return kv.Attendee{Node: h.s.host.Cluster().Self, Process: origin.Process, Host: origin.Host, Number: h.s.options.ID}
 }
 
-func (h subscriberHost) Ask(group *cluster.GroupID, data kv.Request, done func(reply []byte)) pubsub.Flight {
-	return h.s.host.Submit(&Call{Group: group, Request: data, Arrived: h.s.now, done: done})
+func (h subscriberHost) Ask(data kv.Request, done func(reply []byte)) pubsub.Flight {
+	return h.s.host.Submit(&Call{Request: data, Arrived: h.s.now, done: done})
 }
 
 func (h subscriberHost) HasPosted(slots []uint16) bool {
