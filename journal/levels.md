@@ -26,6 +26,10 @@ the newest level, so all founders must run the same release. `restore` makes dat
 an older release cannot open. It keeps the backup's level in the groups, so run `finalize` after it. `add-groups` gives new groups
 the cluster's level, so it is safe during an upgrade.
 
+## Level 7
+
+It has only fixes of bugs that change what an entry does. [The changelog](../CHANGELOG.md) marks each as needing `finalize`.
+
 ## Level 6
 
 Once every node runs this release, a write that got `UNKNOWN` [cannot take effect late](../docs/guarantees.md#2-reads-and-writes-are-linearizable).

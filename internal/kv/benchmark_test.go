@@ -1,7 +1,9 @@
 package kv
 
 import (
+	"encoding/binary"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -42,6 +44,24 @@ func BenchmarkApply(b *testing.B) {
 				g.stamp(&req)
 				if _, err := g.machine.Apply(&req); err != nil {
 					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkApplyOnce writes values of several sizes, each under a new ID of a client's.
+func BenchmarkApplyOnce(b *testing.B) {
+	for _, size := range []int{16, 1 << 10, 1 << 20} {
+		b.Run(strconv.Itoa(size), func(b *testing.B) {
+			g := newGroup(b)
+			g.machine.store = overwritingStore{g.store, map[string]*[]byte{}}
+			g.do("SET", "k", "v")
+			req := mustPrepare(b, "ONCE", clientID(g.now, 0), "SET", "k", strings.Repeat("v", size))
+			for serial := uint32(0); b.Loop(); serial++ {
+				binary.BigEndian.PutUint32(req.ID[len(req.ID)-4:], serial)
+				if result, err := g.machine.Apply(&req); err != nil || result.Refused {
+					b.Fatalf("%s, %v", result.Reply, err)
 				}
 			}
 		})

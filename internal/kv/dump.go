@@ -125,8 +125,10 @@ func restoreKey(x *execution, args [][]byte) error {
 	if x.reply = x.reply[:replied]; ttl > 0 {
 		x.SetDeadline(x.Load(key), deadline)
 	}
-	if x.Notes { // all these changes are one event, after that of an expiry which they have found
-		x.Changes = slices.DeleteFunc(x.Changes, func(c keyspace.Change) bool { return c.Kind != keyspace.None })
+	// All these changes are one event, after that of an expiry which they have found. A borrowed key has none, since its lender tells of it.
+	isOwn := func(c keyspace.Change) bool { return c.Kind != keyspace.None }
+	if slices.ContainsFunc(x.Changes, isOwn) || x.Notes && x.machine.level < level.Seventh {
+		x.Changes = slices.DeleteFunc(x.Changes, isOwn)
 		x.Changes = append(x.Changes, keyspace.Change{Key: key, Kind: keyspace.KindString})
 	}
 	return x.status("OK")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // Keyspace notifications are named after what a command has changed, and go into the outbox with the write or the sweep that
@@ -36,8 +37,18 @@ var eventNames = map[string]string{
 
 var toldInReverse = map[string]bool{"rename": true, "renamenx": true, "lmove": true, "blmove": true, "rpoplpush": true, "brpoplpush": true}
 
+// tellAs is for a command whose event depends on what it has done. It names the change that was just saved.
+func (x *execution) tellAs(name string) {
+	if last := len(x.Changes) - 1; last >= 0 && x.machine.level >= level.Seventh {
+		x.Changes[last].Event = name
+	}
+}
+
 // nameEvent returns the event of a command's change to a key, and whether that is of the generic class. It is "-" if there is none.
 func nameEvent(command string, args [][]byte, c *keyspace.Change) (name string, isGeneric bool) {
+	if c.Event != "" {
+		return c.Event, false
+	}
 	switch isFirst := len(args) > 1 && bytes.Equal(c.Key, args[1]); command {
 	case "del", "unlink", "getdel", "delex", "delifeq", "expire", "pexpire", "expireat", "pexpireat", "persist", "getex":
 		return either(c.Removed, "-", either(c.Deadline != 0, "expire", "persist")), true

@@ -155,3 +155,44 @@ func TestSameEventsAsRedis(t *testing.T) {
 	}
 	t.Log(compared, "events")
 }
+
+// S1251. The Redis that the tests run lacks these commands. The events are those of Redis 8.6.
+func TestAnEventNamesWhatItsCommandDid(t *testing.T) {
+	g := notifying(t, "EA")
+	for _, command := range []string{
+		"XADD s 1-1 f v", "XGROUP CREATE s first 0", "XGROUP CREATE s second 0", "XREADGROUP GROUP first c STREAMS s >", "XREADGROUP GROUP second c STREAMS s >",
+		"HSETEX h EX 900 FIELDS 6 a 1 b 1 c 1 d 1 e 1 f 1",
+	} {
+		g.do(strings.Fields(command)...)
+	}
+	g.takeEvents()
+	for _, step := range [][2]string{
+		{"XACKDEL s first ACKED IDS 1 1-1", ""},
+		{"XACKDEL s second ACKED IDS 1 1-1", "xdel s"},
+		{"HGETEX h PERSIST FIELDS 1 a", "hpersist h"},
+		{"HGETEX h EX 800 FIELDS 1 a", "hexpire h"},
+		{"HEXPIRE h 700 FIELDS 1 a", "hexpire h"},
+		{"HGETEX h PXAT 1 FIELDS 1 b", "hdel h"},
+		{"HEXPIRE h 0 FIELDS 1 c", "hdel h"},
+		{"HSETEX h PXAT 1 FIELDS 1 d 2", "hdel h"},
+		{"HGETDEL h FIELDS 1 e", "hdel h"},
+		{"HPEXPIREAT h 1 FIELDS 2 a f", "hdel h, del h"},
+	} {
+		g.do(strings.Fields(step[0])...)
+		if got := strings.Join(g.takeEvents(), ", "); got != step[1] {
+			t.Errorf("%s told of %q; want %q", step[0], got, step[1])
+		}
+	}
+}
+
+// S1251.
+func TestARestoreAcrossSlotsIsToldOnce(t *testing.T) {
+	c := newCities(t)
+	c.want("OK", "SET", "{a}1", "x")
+	for _, g := range []*group{c.a, c.b} {
+		g.machine.SetNotify(cluster.KeyeventEvents | cluster.StringEvents | cluster.GenericEvents)
+	}
+	c.want("OK", "EVAL", "return redis.call('RESTORE', KEYS[2], 0, redis.call('DUMP', KEYS[1]))", "2", "{a}1", "{b}1")
+	c.a.wantEvents()
+	c.b.wantEvents("set {b}1")
+}

@@ -100,6 +100,7 @@ func hashSetExpiring(x *execution, args [][]byte) error {
 	}
 	if changed {
 		h.save()
+		x.tellAs(either(c.deletes, "hdel", "hset"))
 	}
 	return x.boolean(true)
 }
@@ -155,6 +156,7 @@ func (x *execution) getFieldsThenChange(key []byte, c fieldChange) error {
 	}
 	if changed {
 		h.save()
+		x.tellAs(either(c.deletes, "hdel", either(c.deadline != 0, "hexpire", "hpersist")))
 	}
 	return nil
 }

@@ -101,6 +101,7 @@ func expireFields(form timeForm) handler {
 		}
 		if changed {
 			h.save()
+			x.tellAs(either(form.deletes(l.deadline, x), "hdel", "hexpire"))
 		}
 		return nil
 	}

@@ -302,6 +302,7 @@ func streamTrim(x *execution, args [][]byte) error {
 	count := s.trim(t)
 	if s.Hurry() || count > 0 {
 		s.save()
+		x.tellAs(either(count > 0, "xtrim", "-"))
 	}
 	return x.integer(count)
 }

@@ -45,6 +45,7 @@ func acknowledgeAndDelete(x *execution, s *stream, args [][]byte) error {
 			groups = append(groups, s.group(name))
 		}
 	}
+	before := s.Len()
 	x.arrayOf(int64(len(ids)))
 	for _, text := range ids {
 		id, err := parseStreamID(text, 0)
@@ -68,5 +69,6 @@ func acknowledgeAndDelete(x *execution, s *stream, args [][]byte) error {
 		x.integer(entryDeleted)
 	}
 	s.saveRows()
+	x.tellAs(either(s.Len() < before, "xdel", "-"))
 	return nil
 }

@@ -15,14 +15,12 @@ import (
 // transaction is answered while its messages are still in its group's outbox. So the command has two stages:
 //
 //  1. It asks all groups for the newest messages in their outboxes, and waits until the channels' slots have posted those. This
-//     ends after outboxesFor in any case, so that a group which is down holds up no subscriber of another's channels for long.
+//     ends at outboxesEndAt in any case, so that a group which is down holds up no subscriber of another's channels for long.
 //  2. It takes each slot's present mark, and waits until the listener has come that far. This must come second, since a message
 //     can be posted and trimmed while its outbox is being asked.
 //
 // Later commands wait unread. If the node has no majority, or the time is up, the command runs all the same. To close
 // the connection would cost its other channels more messages.
-
-const outboxesFor = core.StartWithin / 2
 
 // leaving is a command that waits to end some subscriptions.
 type leaving struct {
@@ -99,7 +97,7 @@ func (s *Subscriber) catchUp(l *leaving) (done bool) {
 		})
 	}
 	if !l.hasAskedForMarks {
-		if now < l.stage.began+outboxesFor && !l.stage.advance() {
+		if now < l.outboxesEndAt() && !l.stage.advance() {
 			return false
 		}
 		l.stage, l.hasAskedForMarks = &stage{owner: s, began: now}, true
@@ -110,6 +108,8 @@ func (s *Subscriber) catchUp(l *leaving) (done bool) {
 	}
 	return l.stage.advance() && !slices.ContainsFunc(l.slots, func(slot uint16) bool { return s.listeners[slot].isBehind() })
 }
+
+func (l *leaving) outboxesEndAt() time.Duration { return l.stage.began + core.StartWithin/2 }
 
 func (l *leaving) awaitPost(id kv.MessageID) {
 	l.stage.ask(kv.CheckPosted(id), func(reply []byte) {
@@ -161,7 +161,7 @@ func (l *leaving) wakeAt() time.Duration {
 	}
 	at := l.deadline
 	if l.stage != nil && !l.hasAskedForMarks {
-		at = min(at, l.stage.began+outboxesFor)
+		at = min(at, l.outboxesEndAt())
 	}
 	if l.stage != nil && len(l.stage.later) > 0 {
 		at = min(at, l.stage.laterAt)
