@@ -27,11 +27,16 @@ func buildLastRelease(t *testing.T) program {
 	return built
 }
 
-// besideEachRelease runs a test with each release that can run beside this program, which is only the last.
+// besideEachRelease runs a test with each release that can run beside this program.
 func besideEachRelease(t *testing.T, test func(*testing.T, program)) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	test(t, buildOlderRelease(t, mutant.LastRelease))
+	for _, commit := range []string{releaseOfFifthLevel, mutant.LastRelease} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, buildOlderRelease(t, commit))
+		})
+	}
 }
 
 func buildRelease(t *testing.T, commit string, edits ...mutant.Edit) (program, error) {
@@ -51,18 +56,15 @@ func (p program) found(t *testing.T, o lab.Options) *lab.Cluster {
 }
 
 func TestAClusterRollsFromTheLastRelease(t *testing.T) {
-	labtest.FullOnly(t)
-	t.Parallel()
-	old := buildLastRelease(t)
-	rollFrom(t, old.found(t, lab.Options{Groups: 3}), old)
+	besideEachRelease(t, func(t *testing.T, old program) { rollFrom(t, old.found(t, lab.Options{Groups: 3}), old) })
 }
 
-// The cluster has rolled through three releases, and its groups are at the third level.
+// The cluster has rolled through four releases, and its groups are at the third level.
 func TestAClusterThatWasNeverFinalizedRollsFromTheLastRelease(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
 	c, last := buildOlderRelease(t, releaseOfSecondLevel).found(t, lab.Options{Groups: 3}), buildOlderRelease(t, mutant.LastRelease)
-	for _, release := range []program{buildOlderRelease(t, releaseOfThirdLevel), buildOlderRelease(t, releaseOfFourthLevel), last} {
+	for _, release := range []program{buildOlderRelease(t, releaseOfThirdLevel), buildOlderRelease(t, releaseOfFourthLevel), buildOlderRelease(t, releaseOfFifthLevel), last} {
 		release.roll(t, c)
 		must(t, c.WaitReady(t.Context()))
 	}

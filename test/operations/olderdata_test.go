@@ -20,6 +20,9 @@ import (
 // These releases cannot run beside this program, but all that they stored must open.
 const releaseOfFirstLevel, releaseOfSecondLevel, releaseOfThirdLevel, releaseOfFourthLevel = "a71f69c", "f3c4fdb", "3f89889", "9e828116"
 
+// releaseOfFifthLevel is 0.4.0, the oldest that can.
+const releaseOfFifthLevel = "616b89ec"
+
 const noCommonLevel = "whose program has no level in common"
 
 // buildOlderRelease is for a test that would show nothing with the working tree in the release's place.
@@ -64,7 +67,7 @@ func TestTheDirectoriesOfAnOlderReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
 	servesAt := map[string]level.Level{
 		releaseOfFirstLevel: level.Third, releaseOfSecondLevel: level.Third, releaseOfThirdLevel: level.Third,
-		releaseOfFourthLevel: level.Fourth, mutant.LastRelease: level.Fifth,
+		releaseOfFourthLevel: level.Fourth, releaseOfFifthLevel: level.Fifth, mutant.LastRelease: level.Sixth,
 	}
 	for commit, at := range servesAt {
 		t.Run(commit, func(t *testing.T) {

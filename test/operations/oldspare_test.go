@@ -16,7 +16,7 @@ import (
 func TestAnOlderNodeGivesNoAnswerAfterFinalize(t *testing.T) {
 	labtest.FullOnly(t)
 	t.Parallel()
-	for _, commit := range []string{releaseOfThirdLevel, releaseOfFourthLevel, mutant.LastRelease} {
+	for _, commit := range []string{releaseOfThirdLevel, releaseOfFourthLevel, releaseOfFifthLevel, mutant.LastRelease} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			returnAfterFinalize(t, buildOlderRelease(t, commit))

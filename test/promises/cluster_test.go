@@ -279,9 +279,6 @@ func (c *cluster) spawn(node int) {
 	}
 	p := &process{Cmd: program, exited: make(chan struct{})}
 	p.Stderr, p.Env = log, append(os.Environ(), "GOMAXPROCS=2")
-	c.mutex.Lock()
-	c.record.Launches = append(c.record.Launches, launch{c.now(), node, c.programOf(node) == c.path("last")})
-	c.mutex.Unlock()
 	if node < c.slowDisks {
 		c.must(startWithSlowSyncs(program))
 	} else {

@@ -67,9 +67,8 @@ func (p *plant) shiftWall(at, by float64) {
 func (p *plant) expireEarly(by float64) { p.alive.runs(3, 3.1); p.gone.runs(3.5, 4-by) }
 func (p *plant) expireLate(by float64)  { p.alive.runs(4.1+by, 4.2+by); p.gone.runs(5+by, 5.1+by) }
 
-// failWatch gives nil to n0's EXEC at 5 s, in an upgrade that is still under way.
-func (p *plant) failWatch(launches ...launch) {
-	p.UpgradedAt, p.Launches = seconds(7), launches
+// failWatch gives nil to n0's EXEC at 5 s.
+func (p *plant) failWatch() {
 	p.watch.WatchFailed = true
 	p.watch.replies(null)
 	p.read.replies("[[1 (nil)] [(nil) (nil) 1]]")
@@ -99,8 +98,6 @@ var spoilers = []spoiler{
 	{"a read sees the future", "ledger-order", func(p *plant) { p.look.runs(5, 6) }},
 	{"a read goes back on an earlier one", "ledger-order", func(p *plant) { p.add(*p.look, 3, 21.2, 21.4, "t0000004"); p.look.runs(21.5, 21.7) }},
 	{"a write in doubt follows a later write", "unknown-is-not-late", func(p *plant) { p.doubted.runs(2, 3); p.look.runs(12.5, 13) }},
-	{"also just after an upgrade", "unknown-is-not-late", func(p *plant) { p.UpgradedAt = seconds(1.9); p.doubted.runs(2, 3); p.look.runs(12.5, 13) }},
-	{"but not before its end", "", func(p *plant) { p.UpgradedAt = seconds(2.1); p.doubted.runs(2, 3); p.look.runs(12.5, 13) }},
 	{"or a later read", "unknown-is-not-late", func(p *plant) { p.look.runs(22.1, 22.2) }},
 	{"a pipeline is reordered", "pipeline-order", func(p *plant) { p.first.After = p.second.Token }},
 	{"the final read fails", "final-read", func(p *plant) { p.final.replies("-CLUSTERDOWN alone") }},
@@ -109,10 +106,6 @@ var spoilers = []spoiler{
 	}},
 	{"a sound request is an error", "error-words", func(p *plant) { p.refused.replies("-ERR what") }},
 	{"a failed WATCH gets nil", "error-words", func(p *plant) { p.failWatch() }},
-	{"as it may from the last release", "", func(p *plant) { p.failWatch(launch{0, 0, true}, launch{seconds(6.1), 0, false}) }},
-	{"but not from a node that has left that", "error-words", func(p *plant) { p.failWatch(launch{0, 0, true}, launch{seconds(4.9), 0, false}) }},
-	{"or has yet to go back to it", "error-words", func(p *plant) { p.failWatch(launch{0, 0, false}, launch{seconds(6.1), 0, true}) }},
-	{"or from its neighbour", "error-words", func(p *plant) { p.failWatch(launch{0, 0, false}, launch{0, 1, true}) }},
 	{"half a transaction shows", "linearizable", func(p *plant) { p.read.replies("[[1 3] [(nil) (nil) (nil)]]") }},
 	{"a counter counts twice", "linearizable", func(p *plant) { p.read.replies("[[1 3] [(nil) (nil) 2]]") }},
 	{"a refused field shows", "linearizable", func(p *plant) { p.read.replies("[[1 3] [2 (nil) 1]]") }},
@@ -128,7 +121,6 @@ var spoilers = []spoiler{
 	{"PTTL gives more than is left", "ttl-is-left", func(p *plant) { p.alive.replies("[alive 301]") }},
 	{"a key expires late", "expiry-on-time", func(p *plant) { p.alive.runs(6, 6.1); p.gone.runs(7, 7.1) }},
 	{"an outage makes it late", "", func(p *plant) { p.loseMajority(); p.expireLate(2) }},
-	{"but not if it was set at the last release's level", "expiry-on-time", func(p *plant) { p.UpgradedAt = seconds(3.5); p.loseMajority(); p.expireLate(2) }},
 	{"a clock that is slewed ahead takes a key early", "", func(p *plant) { p.shiftWall(2, 0.01); p.expireEarly(0.009) }},
 	{"but by no more than it gained", "never-expires-early", func(p *plant) { p.shiftWall(2, 0.01); p.expireEarly(0.011) }},
 	{"and only within the key's TTL", "never-expires-early", func(p *plant) { p.shiftWall(0.5, 0.01); p.shiftWall(4.5, 0.01); p.expireEarly(0.001) }},

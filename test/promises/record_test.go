@@ -21,29 +21,6 @@ type record struct {
 	Subscriptions []subscription
 	Restored      restoration
 	RestoredBanks [][]string // the accounts, in each backup that was restored
-
-	// UpgradedAt is zero unless the last release founded the cluster. No node ran that afterwards, and no group was raised before.
-	UpgradedAt time.Duration
-	// FinalizedAt is when such a cluster was seen to be at the new level.
-	FinalizedAt time.Duration
-	Launches    []launch
-}
-
-// A launch is the start of a node's process. The one before it has exited by then.
-type launch struct {
-	At          time.Duration
-	Node        int
-	LastRelease bool
-}
-
-// servedByLastRelease takes an attempt on a connection that had already been answered, and so was to the newest process.
-func (r *record) servedByLastRelease(a attempt) (served bool) {
-	for _, l := range r.Launches {
-		if l.Node == a.Node && l.At < a.Start {
-			served = l.LastRelease
-		}
-	}
-	return served
 }
 
 // A world is the state that the faults left things in, from At until the next world.

@@ -17,11 +17,10 @@ func checkReplies(r *record, v *verdict) {
 		first := o.outcome()
 		for _, a := range o.Attempts {
 			if o.WatchFailed {
-				ofLastRelease := a.Reply == null && r.servedByLastRelease(a) // as its manual says
-				v.require("error-words", a.word() == "EXECABORT" || a.inDoubt() || ofLastRelease, "its WATCH had failed: %v", o)
+				v.require("error-words", a.word() == "EXECABORT" || a.inDoubt(), "its WATCH had failed: %v", o)
 				continue
 			}
-			v.require("error-words", slices.Contains(allowed, a.word()) || o.lostToRival(a) || o.declined(a) || r.tooEarlyToSpan(o, a), "%v", o)
+			v.require("error-words", slices.Contains(allowed, a.word()) || o.lostToRival(a) || o.declined(a), "%v", o)
 			if a.answered() && a.End != first.end {
 				v.require("same-reply", a.Reply == first.reply, "%v", o)
 			}
@@ -120,10 +119,9 @@ func checkOrder(steps []step, v *verdict) {
 }
 
 // checkLateWrites wants a write that got UNKNOWN to be absent, or before every operation that began after that reply.
-// The last release gives a write no expiry.
 func checkLateWrites(r *record, operations []*operation, steps []step, positions map[string]int, v *verdict) {
 	for _, o := range operations {
-		if at := o.givenUpAt(); o.Write && at < forever && !o.outcome().refused() && o.outcome().start >= r.UpgradedAt {
+		if at := o.givenUpAt(); o.Write && at < forever && !o.outcome().refused() {
 			var overtaking *operation
 			if i := slices.IndexFunc(steps, func(s step) bool { return s.place < 2*positions[o.Token] && s.outcome.start > at }); i >= 0 {
 				overtaking = steps[i].operation
@@ -292,10 +290,7 @@ func checkExpiry(r *record, v *verdict) {
 			}
 			late := read.start - set.end - write.Lifetime
 			v.measure("late expiry", late)
-			allowed := expirySlack + r.mayRunLate(set.start, read.end)
-			if set.end >= r.UpgradedAt { // any earlier TTL became a date, which no outage stops
-				allowed += r.mayStandStill(o.Group, set.start, read.end)
-			}
+			allowed := expirySlack + r.mayRunLate(set.start, read.end) + r.mayStandStill(o.Group, set.start, read.end)
 			v.require("expiry-on-time", late <= allowed, "there %v late: %v after %v", late, o, write)
 			v.require("expired-stays-gone", read.start <= seenGone, "seen gone at %v, then %v", seenGone, o)
 			if len(replies) > 1 {

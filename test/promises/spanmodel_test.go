@@ -86,10 +86,7 @@ func checkTrios(r *record, v *verdict, limit time.Duration) {
 		var history []porcupine.Operation
 		for _, o := range operations {
 			if result := o.outcome(); result.answered() || o.Write && !result.refused() {
-				end := result.end
-				if result.start >= r.UpgradedAt {
-					end = min(end, o.givenUpAt())
-				}
+				end := min(result.end, o.givenUpAt())
 				history = append(history, porcupine.Operation{Input: o, Output: result, Call: int64(result.start), Return: int64(end)})
 			}
 		}
@@ -129,11 +126,6 @@ func checkBank(r *record, v *verdict) {
 // spans is true if an operation may need groups other than its own, or wait for a key that is lent to one.
 func (o *operation) spans() bool { return o.Kind == trio || o.Kind == bank }
 
-// tooEarlyToSpan is true for the refusal that a cluster gives until it is finalized.
-func (r *record) tooEarlyToSpan(o *operation, a attempt) bool {
-	return o.spans() && (a.word() == "CROSSSLOT" || a.word() == "EXECABORT") && a.Start < r.FinalizedAt
-}
-
 // ask runs a command after all earlier ones.
 func (p *plant) ask(k kind, reply string, c ...string) *plant {
 	start := float64(len(p.Operations)) / 10
@@ -162,8 +154,7 @@ var spanSpoilers = []spoiler{
 		p.ask(trio, "0", "MCAS", "a", "", "1", "b", "9", "1").ask(trio, "1", "GET", "a")
 	}},
 	{"a lent key is read before its return", "trios-serializable", func(p *plant) { p.setBoth("OK").ask(trio, null, "GET", "b") }},
-	{"a finalized cluster refuses", "error-words", func(p *plant) { p.setBoth("-CROSSSLOT no") }},
-	{"one that is not may", "", func(p *plant) { p.FinalizedAt = seconds(5); p.setBoth("-CROSSSLOT no") }},
+	{"a cluster refuses to span slots", "error-words", func(p *plant) { p.setBoth("-CROSSSLOT no") }},
 	{"nothing, in the bank", "", func(p *plant) {
 		p.pay("1").pay("0").ask(bank, "[t0000001-5 t0000001+5 (nil) (nil) (nil) (nil)]", "MGET")
 	}},

@@ -17,7 +17,6 @@ func (c *cluster) installLastRelease() {
 	if output, err := exec.Command("go", "run", "../lastrelease", c.path("last")).CombinedOutput(); err != nil {
 		c.t.Fatalf("building the last release: %v: %s", err, output)
 	}
-	c.record.UpgradedAt, c.record.FinalizedAt = forever, forever
 	for node := range c.programs {
 		c.programs[node] = c.path("last")
 	}
@@ -45,9 +44,6 @@ func rollUpgrade(c *cluster, random *rand.Rand) {
 	roll(next, order[:4])
 	roll(last, order[:3])
 	roll(next, append(order[:3:3], order[4:]...))
-	c.mutex.Lock()
-	c.record.UpgradedAt = c.now()
-	c.mutex.Unlock()
 
 	c.setLinks("slow, so that the steps meet the faults", slow)
 	finalize := func() *exec.Cmd {
@@ -70,9 +66,6 @@ func rollUpgrade(c *cluster, random *rand.Rand) {
 		output, _ := exec.Command(next, "upgrade", "--cluster", c.path("cluster.toml")).Output()
 		return strings.Contains(string(output), "the cluster is at level")
 	})
-	c.mutex.Lock()
-	c.record.FinalizedAt = c.now()
-	c.mutex.Unlock()
 	hold(2)
 	for _, node := range c.everyNode() {
 		log, err := os.ReadFile(c.path(name(node) + ".log"))

@@ -11,7 +11,7 @@ import (
 )
 
 // LastRelease is the commit whose running clusters this tree must be able to replace.
-const LastRelease = "616b89ec"
+const LastRelease = "b000eee8"
 
 // ErrNoHistory means that a checkout lacks the commit of a release, as a shallow clone does.
 var ErrNoHistory = errors.New("the commit is not in this checkout")
