@@ -69,6 +69,26 @@ func TestDamageToACompressedStreamIsRejected(t *testing.T) {
 	}
 }
 
+// O1200. The bytes come back wrong only from the portable encoder, as on arm64 or with -tags noasm.
+func TestAChunkThatRepeatsAtTheCodecsFarthestReachComesBack(t *testing.T) {
+	const reach = 2<<20 + 64<<10
+	chunk, random := make([]byte, reach+20_000), mathrand.NewChaCha8([32]byte{})
+	for i := range 16 {
+		at := 1000 + 1000*i
+		_, _ = random.Read(chunk[at-i%4 : at+24])
+		_, _ = random.Read(chunk[reach+at-i%4 : reach+at])
+		copy(chunk[reach+at:], chunk[at:at+24])
+	}
+	var stream bytes.Buffer
+	w, r := chunkWriter{w: &stream, packs: true}, chunkReader{r: &stream}
+	if check(t, w.write(chunk)); stream.Len() < len(chunk) {
+		t.Error("the chunk was compressed, which the portable encoder does wrongly")
+	}
+	if _, err := r.nextChunk(); err != nil || !bytes.Equal(r.chunk, chunk) {
+		t.Errorf("the chunk came back with other bytes: %v", err)
+	}
+}
+
 func BenchmarkAChunkOfASnapshot(b *testing.B) {
 	var json []byte
 	for random := mathrand.New(mathrand.NewPCG(1, 1)); len(json) < chunkBytes; {
