@@ -141,8 +141,11 @@ func (im *importer) checkTarget(ctx context.Context) (err error) {
 	return nil
 }
 
+// mostPasses is how often a command goes over the keys again in the hope that they have stopped changing.
+const mostPasses = 3
+
 func (im *importer) run(ctx context.Context) (err error) {
-	passes := 3
+	passes := mostPasses
 	switch {
 	case im.VerifyOnly:
 		passes = 1

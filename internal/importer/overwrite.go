@@ -39,6 +39,7 @@ type Overwriting struct {
 type differences struct {
 	mu      sync.Mutex
 	keys    map[string][]string
+	expired []string // the backup's keys that the cluster cannot be given whole, since they or their fields have expired
 	applies bool
 }
 
@@ -61,14 +62,18 @@ func (o Overwriting) Run(ctx context.Context) (err error) {
 	if err := im.checkTarget(ctx); err != nil {
 		return err
 	}
-	differing, err := o.pass(ctx, im, backup, false)
-	if err == nil && o.Apply && differing > 0 {
-		if im.ledger, err = openLedger(dir+"/ledger", "a backup", false); err == nil {
-			_, err = o.pass(ctx, im, backup, true)
-		}
-		if err == nil {
+	if err := im.target.checkShowsAllKeys(ctx); err != nil {
+		return err
+	}
+	if im.ledger, err = openLedger(dir+"/ledger", "a backup", false); err != nil {
+		return err
+	}
+	differing, expired, err := o.pass(ctx, im, backup, false)
+	// A key can come to differ with no write: an outage puts off the end of a relative TTL. A deadline that has been written stays.
+	for try := 0; err == nil && o.Apply && differing > 0 && try < mostPasses; try++ {
+		if _, _, err = o.pass(ctx, im, backup, true); err == nil {
 			im.report.say("wrote %d keys and deleted %d; comparing again", im.report.written.Load(), im.report.deleted.Load())
-			differing, err = o.pass(ctx, im, backup, false)
+			differing, expired, err = o.pass(ctx, im, backup, false)
 		}
 	}
 	switch problems := im.report.list(); {
@@ -76,6 +81,9 @@ func (o Overwriting) Run(ctx context.Context) (err error) {
 		return err
 	case problems > 0:
 		return fmt.Errorf("%d keys cannot be restored, as listed", problems)
+	case differing == 0 && expired > 0:
+		im.report.say("done, but for %d keys that have expired since the backup, wholly or in some fields; no subscriber is told of those, "+
+			"so look for work that waited for them; the other keys of those tags are as in the backup", expired)
 	case differing == 0:
 		im.report.say("done: every key of those tags is as in the backup")
 	case o.Apply:
@@ -87,27 +95,42 @@ func (o Overwriting) Run(ctx context.Context) (err error) {
 }
 
 // pass goes over each tag's keys of both sides. Unless it applies the differences, it describes and counts them.
-func (o Overwriting) pass(ctx context.Context, im *importer, backup *server, applies bool) (differing int, _ error) {
+func (o Overwriting) pass(ctx context.Context, im *importer, backup *server, applies bool) (differing, expired int, _ error) {
 	im.report.forgetProblems()
 	for _, tag := range o.Tags {
 		saved, err := backup.keysOf(ctx, tag)
 		live, unlisted := im.target.keysOf(ctx, tag)
 		if err = cmp.Or(err, unlisted); err != nil {
-			return 0, err
+			return 0, 0, err
 		} else if len(saved) == 0 { // which is more often a slip than a wish to delete everything
-			return 0, fmt.Errorf("the backup has no key with the tag {%s}; check its spelling, and the backup", tag)
+			return 0, 0, fmt.Errorf("the backup has no key with the tag {%s}; check its spelling, and the backup", tag)
 		}
 		im.differences = &differences{keys: map[string][]string{}, applies: applies}
 		keys := slices.Compact(slices.Sorted(slices.Values(slices.Concat(saved, live))))
 		if err := im.reconcileAll(ctx, func(submit submitter) error { return backup.submitValues(ctx, keys, submit) }); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		if !applies {
 			im.report.say("{%s}: the backup has %d keys, and the cluster %d", tag, len(saved), len(live))
-			differing += im.differences.describe(im.report)
+			for _, remedy := range remedies {
+				differing += im.report.sayKeys("to "+remedy, im.differences.keys[remedy])
+			}
+			expired += im.report.sayKeys("left out, wholly or in some fields, as expired", im.differences.expired)
 		}
 	}
-	return differing, nil
+	return differing, expired, nil
+}
+
+// checkShowsAllKeys is needed since SCAN leaves out, with no error, the keys that a user's acl does not cover.
+// It asks for the empty key, since a pattern of stars is the only kind that matches it, and that matches all.
+func (s *server) checkShowsAllKeys(ctx context.Context) error {
+	err := s.LLen(ctx, "").Err()
+	if hasCode(err, "NOPERM") {
+		return fmt.Errorf("%w; name a user that may read every key in --to-user, since keys that it cannot see would be left as they are", s.blame(err))
+	} else if _, replied := errors.AsType[redis.Error](err); replied { // the acl comes first, and that key's group need not serve
+		return nil
+	}
+	return s.blame(err)
 }
 
 // keysOf scans only the tag's slot, which other tags may share.
@@ -155,6 +178,9 @@ func (s *server) submitValues(ctx context.Context, keys []string, submit submitt
 func (d *differences) plan(w *rewrite, report *report) (write bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if soon := time.Now().Add(clockSlack).UnixMilli(); w.have.digest() != w.want.digest() && w.want.digestAt(soon) != w.want.digest() {
+		d.expired = append(d.expired, w.key)
+	}
 	remedy := remedies[0]
 	switch {
 	case w.settled:
@@ -171,15 +197,13 @@ func (d *differences) plan(w *rewrite, report *report) (write bool) {
 	return d.applies
 }
 
-func (d *differences) describe(report *report) (count int) {
+// sayKeys gives the number of some keys, and prints it with a few of them unless there are none.
+func (r *report) sayKeys(label string, keys []string) int {
 	const examples = 5
-	for _, remedy := range remedies {
-		if keys := slices.Sorted(slices.Values(d.keys[remedy])); len(keys) > 0 {
-			report.say("  to %s: %d, such as %.100q", remedy, len(keys), keys[:min(examples, len(keys))])
-			count += len(keys)
-		}
+	if slices.Sort(keys); len(keys) > 0 {
+		r.say("  %s: %d, such as %.100q", label, len(keys), keys[:min(examples, len(keys))])
 	}
-	return count
+	return len(keys)
 }
 
 // offline is a hook that answers all of a client's pipelines, so that it never connects.

@@ -1,15 +1,21 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tarrow/holdfast/internal/admin/backup"
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/importer"
 	"github.com/tarrow/holdfast/internal/lab"
 	"github.com/tarrow/holdfast/internal/lab/labtest"
 )
@@ -119,4 +125,74 @@ func TestOneCityIsPutBackWhileTheOthersServe(t *testing.T) {
 	if others := fmt.Sprint(connection.MGet(t.Context(), neighbour, "lisbon").Val()); others != "[new new]" {
 		t.Errorf("the other keys of the slot are %s", others)
 	}
+}
+
+// O1202.
+func TestNoKeyThatAUserCannotSeeIsCalledRestoredOrImported(t *testing.T) {
+	t.Parallel()
+	c := startWithUsers(t, lab.Options{Nodes: 1, Direct: true}, map[string]string{"city": "acl = '~{lisbon}* ~holdfast-import:* +@all'", "all": "acl = '~* +@all'"})
+	connection, holdfast, dir, secret := plainClient(t, c.Cluster), program(labtest.Binary(t)), t.TempDir(), filepath.Join(t.TempDir(), "secret")
+	must(t, os.WriteFile(secret, []byte("secret"), 0o600))
+	must(t, connection.Set(t.Context(), "{lisbon}driver", "free", 0).Err())
+	operate(t, c.Cluster, "backup", "--out", dir)
+	must(t, connection.Set(t.Context(), "trip:{lisbon}", "spoilt", 0).Err())
+
+	other := labtest.Start(t, lab.Options{Nodes: 1, Direct: true})
+	holdfast.fails(t, "not verified", "import", "--from", c.Node("n0").Client, "--from-user", "city", "--from-password-file", secret,
+		"--to", other.Node("n0").Client, "--to-password-file", other.PasswordFile, "--state", t.TempDir())
+
+	restoreAs := []string{"restore-tags", "lisbon", "--apply", "--from", dir, "--to", c.Node("n0").Client, "--to-password-file", secret, "--to-user"}
+	holdfast.fails(t, "a user that may read every key", append(restoreAs, "city")...)
+	holdfast.succeeds(t, append(restoreAs, "all")...)
+	if left := connection.Exists(t.Context(), "trip:{lisbon}").Val(); left != 0 {
+		t.Error("the key that the backup lacks is still there")
+	}
+}
+
+// restoreLisbon applies a backup in this process, so that a test can act between its passes.
+func restoreLisbon(t *testing.T, c *lab.Cluster, dir string, out io.Writer) error {
+	var slots cluster.SlotSet
+	slot := int(cluster.Slot([]byte("lisbon")))
+	slots.Add(slot, slot)
+	excerpt, err := backup.OpenExcerpt(dir, &slots, io.Discard)
+	must(t, err)
+	defer excerpt.Close()
+	target := importer.Endpoint{Addresses: []string{c.Node("n0").Client}, Password: c.Password}
+	return importer.Overwriting{Backup: excerpt.Ask, Tags: []string{"lisbon"}, Target: target, Apply: true, Out: out}.Run(t.Context())
+}
+
+// O1203.
+func TestRestoringATagNamesTheKeysThatHaveExpired(t *testing.T) {
+	t.Parallel()
+	c, dir := labtest.Start(t, lab.Options{Nodes: 1, Direct: true}), t.TempDir()
+	connection := plainClient(t, c)
+	must(t, connection.Set(t.Context(), "{lisbon}held", "trip", 0).Err())
+	eventually(t, func() error { // until a backup is quick enough to hold the offer
+		dir = t.TempDir()
+		must(t, connection.Set(t.Context(), "{lisbon}offer", "trip", 2*time.Second).Err())
+		operate(t, c, "backup", "--out", dir)
+		return connection.Get(t.Context(), "{lisbon}offer").Err()
+	})
+	must(t, connection.Del(t.Context(), "{lisbon}held", "{lisbon}offer").Err())
+	time.Sleep(2 * time.Second)
+	var said strings.Builder
+	must(t, restoreLisbon(t, c, dir, &said))
+	if text := said.String(); !strings.Contains(text, `as expired: 1, such as ["{lisbon}offer"]`) || strings.Contains(text, "every key") {
+		t.Errorf("it said:\n%s", text)
+	}
+}
+
+// O1204. A relative TTL stands still while its group is down, so the key's deadline moves with no write.
+func TestAnOutageDuringTheRestoreOfATagIsNotBlamedOnClients(t *testing.T) {
+	t.Parallel()
+	c, dir := labtest.Start(t, lab.Options{Nodes: 1, Direct: true}), t.TempDir()
+	connection, n0 := plainClient(t, c), c.Node("n0")
+	must(t, connection.Set(t.Context(), "{lisbon}lease", "held", time.Hour).Err())
+	operate(t, c, "backup", "--out", dir)
+	must(t, connection.Set(t.Context(), "{lisbon}stray", 1, 0).Err())
+	must(t, restoreLisbon(t, c, dir, &afterLine{text: "comparing again", step: func() {
+		must(t, n0.Stop())
+		time.Sleep(time.Second)
+		must(t, errors.Join(n0.Start(), n0.WaitReady(t.Context())))
+	}}))
 }
