@@ -35,6 +35,9 @@ func refuseURLs(parsed *kong.Context) error {
 			paths = []string{path}
 		}
 		for _, path := range paths {
+			if err := files.CheckURL(path); err != nil && flag.Tag.Has("url") {
+				return fmt.Errorf("--%s: %w", flag.Name, err)
+			}
 			if prefix := remotePrefix.FindString(path); prefix != "" && flag.Tag.Has("url") && !files.IsRemote(path) {
 				return fmt.Errorf("--%s takes a path on this machine or an s3:// URL, and not %s...; if a local name really begins so, put ./ before it", flag.Name, prefix)
 			} else if prefix != "" && !flag.Tag.Has("url") { // the rest is not shown, as it may hold a password

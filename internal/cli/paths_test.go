@@ -36,6 +36,8 @@ func TestAURLIsNotTakenForALocalPath(t *testing.T) {
 	t.Setenv("HOLDFAST_PASSWORD_FILE", "password")
 	for command, allowed := range map[string]bool{
 		"backup --out=s3://bucket/hourly":                             true,
+		"backup --out=s3://key:secret@bucket/hourly":                  false,
+		"verify --from=s3://bucket/hourly?key=secret":                 false,
 		"backup --out=s3:/bucket/hourly":                              false,
 		"rewind --from=s3://bucket/a --to=latest --out=s3://bucket/b": true,
 		"rewind --from=a --to=latest --out=b --scratch=s3://bucket/c": false,
@@ -56,7 +58,7 @@ func TestAURLIsNotTakenForALocalPath(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := refuseURLs(parsed); (err == nil) != allowed {
+		if err := refuseURLs(parsed); (err == nil) != allowed || err != nil && strings.Contains(err.Error(), "secret") {
 			t.Errorf("%s: %v", command, err)
 		}
 	}

@@ -24,6 +24,15 @@ const scheme = "s3://"
 // IsRemote reports whether a path is in object storage.
 func IsRemote(path string) bool { return strings.HasPrefix(path, scheme) }
 
+// CheckURL refuses an s3:// URL that has credentials or options, as other tools take them. It does not quote the URL, which may hold a secret.
+func CheckURL(path string) error {
+	rest, remote := strings.CutPrefix(path, scheme)
+	if bucket, _, _ := strings.Cut(rest, "/"); remote && (bucket == "" || strings.ContainsAny(bucket, ":@") || strings.Contains(rest, "?")) {
+		return errors.New("write a URL as s3://BUCKET/PREFIX, with no ?, and give the endpoint, the region and the credentials in the environment")
+	}
+	return nil
+}
+
 // Join is filepath.Join for both kinds of path.
 func Join(dir string, names ...string) string {
 	if rest, remote := strings.CutPrefix(dir, scheme); remote {

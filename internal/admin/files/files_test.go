@@ -3,11 +3,14 @@ package files
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -68,13 +71,66 @@ func behaves(t *testing.T, dir string) {
 
 func TestLocalFiles(t *testing.T) { behaves(t, Join(t.TempDir(), "new")) }
 
-func TestObjectStorage(t *testing.T) {
-	store := objectstore.Start(t)
-	for _, setting := range store.Env {
+// use has later calls go to the store that some settings name.
+func use(t *testing.T, settings []string) {
+	for _, setting := range settings {
 		name, value, _ := strings.Cut(setting, "=")
 		t.Setenv(name, value)
 	}
 	connect = sync.OnceValues(newClient)
+}
+
+// useMock has later calls go to a handler.
+func useMock(t *testing.T, handler http.HandlerFunc) {
+	mock := httptest.NewServer(handler)
+	t.Cleanup(mock.Close)
+	use(t, objectstore.Env(mock.URL))
+}
+
+// O1206.
+func TestAListingThatIsCutShortIsAskedForAgain(t *testing.T) {
+	const listing = `<?xml version="1.0" encoding="UTF-8"?><ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>file</Key></Contents></ListBucketResult>`
+	var asked sync.Map
+	useMock(t, func(w http.ResponseWriter, r *http.Request) { // the bucket's name says how and where to cut the first reply
+		framing, kept, _ := strings.Cut(strings.Trim(r.URL.Path, "/"), "-")
+		if _, again := asked.LoadOrStore(r.URL.Path, true); again {
+			_, _ = io.WriteString(w, listing)
+			return
+		}
+		length, _ := strconv.Atoi(kept)
+		w.Header().Set("Transfer-Encoding", framing)
+		_, _ = io.WriteString(w, listing[:length])
+		w.(http.Flusher).Flush()
+		panic(http.ErrAbortHandler)
+	})
+	var calls sync.WaitGroup
+	for length := range len(listing) {
+		for _, framing := range []string{"chunked", "identity"} {
+			calls.Go(func() {
+				names, err := List(fmt.Sprintf("s3://%s-%d", framing, length))
+				if isRefused := err != nil && framing == "identity"; !isRefused && !slices.Equal(names, []string{"file"}) {
+					t.Errorf("with a %s reply that ends after %d bytes, the directory has %q, %v", framing, length, names, err)
+				}
+			})
+		}
+	}
+	calls.Wait()
+}
+
+// first spoils the next request that has a method, and no other.
+func first(fault objectstore.Fault, method string) func(*http.Request) objectstore.Fault {
+	var done atomic.Bool
+	return func(r *http.Request) objectstore.Fault {
+		if r.Method == method && !done.Swap(true) {
+			return fault
+		}
+		return objectstore.None
+	}
+}
+
+func TestObjectStorage(t *testing.T) {
+	store := objectstore.Start(t)
+	use(t, store.Env)
 	t.Run("sound", func(t *testing.T) { behaves(t, objectstore.Bucket+"/sound") })
 
 	t.Run("every second request fails", func(t *testing.T) {
@@ -90,6 +146,18 @@ func TestObjectStorage(t *testing.T) {
 			return objectstore.None
 		})
 		behaves(t, objectstore.Bucket+"/faulty")
+	})
+
+	// O1206.
+	t.Run("a reply that is cut short is never taken for the whole", func(t *testing.T) {
+		dir, contents := objectstore.Bucket+"/cut", bytes.Repeat([]byte("lisbon"), 1000)
+		must(t, Save(Join(dir, "file"), writing(contents, nil)))
+		for _, fault := range []objectstore.Fault{objectstore.CutShort, objectstore.CutChunks, objectstore.CutUnseen} {
+			store.Spoil(first(fault, http.MethodGet))
+			if got, err := Read(Join(dir, "file")); err != nil || !bytes.Equal(got, contents) {
+				t.Errorf("after fault %d, the file has %d bytes, %v", fault, len(got), err)
+			}
+		}
 	})
 
 	t.Run("nothing is saved or missing unless the store says so", func(t *testing.T) {
@@ -110,7 +178,7 @@ func TestObjectStorage(t *testing.T) {
 	})
 
 	store.Spoil(func(*http.Request) objectstore.Fault { return objectstore.None })
-	for _, url := range []string{"s3://", "s3://key:secret@backups/x"} {
+	for _, url := range []string{"s3://", "s3://key:secret@backups/x", "s3://backups/x?key=secret"} {
 		if _, err := List(url); err == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("listing %s gave %v", url, err)
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -70,7 +71,8 @@ func newClient() (*s3.Client, error) {
 
 // isCutShort finds a reply that broke off, which the library would not ask for again.
 func isCutShort(err error) aws.Ternary {
-	if _, is := errors.AsType[*smithy.DeserializationError](err); is {
+	_, unparsed := errors.AsType[*xml.SyntaxError](err)
+	if _, unread := errors.AsType[*smithy.DeserializationError](err); unread || unparsed || errors.Is(err, io.ErrUnexpectedEOF) {
 		return aws.TrueTernary
 	}
 	return aws.UnknownTernary
@@ -97,10 +99,10 @@ type object struct {
 }
 
 func locate(url string) (object, error) {
-	bucket, key, _ := strings.Cut(strings.TrimPrefix(Join(url), scheme), "/")
-	if bucket == "" || strings.ContainsAny(bucket, ":@") { // it is not shown, as it may hold a password
-		return object{}, errors.New("write a URL as s3://BUCKET/PREFIX, and give the endpoint and the credentials in the environment")
+	if err := CheckURL(url); err != nil {
+		return object{}, err
 	}
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(Join(url), scheme), "/")
 	client, err := connect()
 	return object{client, url, &bucket, &key}, err
 }
@@ -121,9 +123,10 @@ func (o object) failure(action string, err error) error {
 // download goes on from where a connection broke, provided that the object is still the same.
 type download struct {
 	object
-	body         io.ReadCloser
-	version      *string
-	offset, size int64
+	body    io.ReadCloser
+	version *string
+	offset  int64
+	size    int64 // zero if the store does not say
 }
 
 func openObject(url string) (io.ReadCloser, error) {
@@ -135,6 +138,13 @@ func openObject(url string) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, o.failure("open", err)
 	}
+	if got.ContentLength == nil { // some such replies end only with their connection, whole or not
+		about, err := o.HeadObject(context.Background(), &s3.HeadObjectInput{Bucket: o.bucket, Key: o.key, IfMatch: got.ETag})
+		if err != nil {
+			return nil, errors.Join(o.failure("open", err), got.Body.Close())
+		}
+		got.ContentLength = about.ContentLength
+	}
 	return &download{object: o, body: got.Body, version: got.ETag, size: aws.ToInt64(got.ContentLength)}, nil
 }
 
@@ -144,7 +154,7 @@ func (d *download) Read(p []byte) (int, error) {
 		switch d.offset += int64(n); {
 		case n > 0 || err == nil:
 			return n, nil // an error comes again
-		case d.offset >= d.size:
+		case d.offset >= d.size && (d.size > 0 || err == io.EOF):
 			return 0, io.EOF
 		case try == maxTries:
 			return 0, d.failure("read", err)
@@ -168,6 +178,9 @@ func listObjects(url string) (names []string, _ error) {
 	prefix := strings.TrimPrefix(*o.key+"/", "/")
 	for pages := s3.NewListObjectsV2Paginator(o, &s3.ListObjectsV2Input{Bucket: o.bucket, Prefix: &prefix, Delimiter: new("/")}); pages.HasMorePages(); {
 		page, err := pages.NextPage(context.Background())
+		if err == nil && page.IsTruncated == nil { // the library takes a reply that lost its whole body for an empty listing
+			err = io.ErrUnexpectedEOF
+		}
 		if err != nil {
 			return nil, o.failure("list", err)
 		}

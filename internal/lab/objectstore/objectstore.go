@@ -35,6 +35,8 @@ const (
 	Refuse          // it answers 503, and the server sees nothing
 	LoseReply       // the server acts, and the connection then breaks
 	CutShort        // the connection breaks in the middle of the reply
+	CutChunks       // the same, with a reply that gives no length
+	CutUnseen       // the same, with a reply that ends only with its connection
 	Hang            // nothing comes until the client gives up
 	Delay           // the request is passed on late
 )
@@ -64,12 +66,17 @@ func Start(t *testing.T) *Server {
 	}}
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(w, r, (*s.choose.Load())(r), proxy) }))
 	t.Cleanup(func() { front.CloseClientConnections(); front.Close(); direct.CloseIdleConnections() })
-	s.Env = []string{
-		"AWS_ENDPOINT_URL=" + front.URL, "AWS_ENDPOINT_URL_S3=" + front.URL, "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS=false", "AWS_EC2_METADATA_DISABLED=true",
+	s.Env = Env(front.URL)
+	return s
+}
+
+// Env is the environment of a client that asks one endpoint, and no other host.
+func Env(endpoint string) []string {
+	return []string{
+		"AWS_ENDPOINT_URL=" + endpoint, "AWS_ENDPOINT_URL_S3=" + endpoint, "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS=false", "AWS_EC2_METADATA_DISABLED=true",
 		"AWS_ACCESS_KEY_ID=test-key", "AWS_SECRET_ACCESS_KEY=test-secret", "AWS_SESSION_TOKEN=", "AWS_REGION=us-east-1", "AWS_PROFILE=",
 		"AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
 	}
-	return s
 }
 
 func serve(w http.ResponseWriter, r *http.Request, fault Fault, proxy http.Handler) {
@@ -77,11 +84,17 @@ func serve(w http.ResponseWriter, r *http.Request, fault Fault, proxy http.Handl
 	case Refuse:
 		_, _ = io.Copy(io.Discard, r.Body)
 		http.Error(w, "slow down", http.StatusServiceUnavailable)
-	case LoseReply, CutShort:
+	case LoseReply, CutShort, CutChunks, CutUnseen:
 		reply := httptest.NewRecorder()
-		if proxy.ServeHTTP(reply, r); fault == CutShort && reply.Body.Len() > 1 {
+		if proxy.ServeHTTP(reply, r); fault != LoseReply && reply.Body.Len() > 1 {
 			for name, values := range reply.Header() {
 				w.Header()[name] = values
+			}
+			if fault != CutShort {
+				w.Header().Del("Content-Length")
+			}
+			if fault == CutUnseen {
+				w.Header().Set("Transfer-Encoding", "identity")
 			}
 			w.WriteHeader(reply.Code)
 			_, _ = w.Write(reply.Body.Bytes()[:reply.Body.Len()/2])
