@@ -133,6 +133,9 @@ func (l *LostGroups) checkLost(ctx context.Context) (*api.Survey, error) {
 			if own := s.Group(id).Replicas[status.Node]; own.Applied > cluster.FoundingIndex && !own.DataLost {
 				return nil, fmt.Errorf("%s has a copy of group %d, which may be newer than the backup, so the group is not lost; see `holdfast doctor`. "+
 					"To give that copy up, stop the node for good, and name it in --gone", status.Node, id)
+			} else if slices.Contains(status.Kept, id) {
+				return nil, fmt.Errorf("%s was removed from group %d, but has kept a copy, which may be newer than the backup. Stop the node, and name it in --gone; "+
+					"when it starts again after the restore, it sets that copy aside for `holdfast salvage`", status.Node, id)
 			}
 		}
 	}

@@ -137,7 +137,7 @@ func TestSalvageRefusesTheBackupOfAnotherCluster(t *testing.T) {
 	base := t.TempDir()
 	source, err := storage.OpenGivenUp(own)
 	check(t, err)
-	saved, err := saveGivenUp(groupPath(base, 0), source)
+	saved, err := saveWritten(groupPath(base, 0), source.WriteSnapshot)
 	check(t, errors.Join(err, source.Close(), (&manifest{foundedGroups: 1, parts: []*part{{contents: saved, slots: slotsAtBirth(1)[0]}}}).write(base)))
 	expect := func(what, from string, ofOtherCluster, taken bool) {
 		if err := Salvage(from, base, t.TempDir(), ofOtherCluster, io.Discard); (err == nil) != taken {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/tarrow/holdfast/internal/admin/files"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/storage"
 )
 
 // part is one file of a backup: a group at one moment.
@@ -34,6 +36,22 @@ func (p *part) path(dir string) string {
 		return files.Join(dir, fmt.Sprintf("group-%05d.snapshot", p.group))
 	}
 	return files.Join(dir, fmt.Sprintf("group-%05d-%d.snapshot", p.group, p.round))
+}
+
+// saveSnapshot makes the part's file, and then reads it back, since no sender has vouched for it.
+// It returns the file's record of ownership, which may be nil.
+func (p *part) saveSnapshot(dir string, write func(io.Writer) error) (record *kv.Ownership, err error) {
+	if p.contents, err = saveWritten(p.path(dir), write); err != nil {
+		return nil, err
+	}
+	err = verify(p.path(dir), p.contents, func(file io.Reader) (err error) {
+		record, err = storage.CheckSnapshot(file, cluster.GroupID(p.group))
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s was written, but cannot be read back: %w", p.path(dir), err)
+	}
+	return record, nil
 }
 
 // describe takes the file's record of ownership, which may be nil, and gives the part all the slots that the group served.

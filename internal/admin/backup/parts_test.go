@@ -1,13 +1,16 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/storage"
 )
 
 // Slot 0 moved from group 0 to 1 between their copies, and slot 16383 the other way.
@@ -59,5 +62,16 @@ func TestAManifestMustListEachSlotOnce(t *testing.T) {
 		if _, err := readManifest(dir); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q gave %v", slots, err)
 		}
+	}
+}
+
+// O1201.
+func TestASnapshotThatCannotBeReadBackIsNotSaved(t *testing.T) {
+	_, err := new(part).saveSnapshot(t.TempDir(), func(w io.Writer) error {
+		_, err := io.WriteString(w, "what a faulty codec might write")
+		return err
+	})
+	if !errors.Is(err, storage.ErrBadSnapshot) {
+		t.Errorf("saving it gave %v", err)
 	}
 }

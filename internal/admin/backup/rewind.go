@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/tarrow/holdfast/internal/admin/history"
-	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/storage"
 )
 
@@ -27,10 +26,8 @@ func Rewind(ctx context.Context, r history.Rewinding, out string, progressOut io
 	parts, p := map[int]*part{}, &progress{out: progressOut}
 	r.Say, r.Save = p.say, func(data *storage.Scratch) error {
 		made := &part{group: int(data.Group)}
-		record, err := kv.OwnershipOf(data)
-		if made.moved = record != nil; err == nil {
-			made.contents, err = saveWritten(made.path(out), data.WriteSnapshot)
-		}
+		record, err := made.saveSnapshot(out, data.WriteSnapshot)
+		made.moved = record != nil
 		mu.Lock()
 		defer mu.Unlock()
 		parts[made.group] = made

@@ -1,6 +1,8 @@
 package doctor
 
 import (
+	"slices"
+
 	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
 )
@@ -24,6 +26,9 @@ func (r *report) leaderless() {
 	first, cause := r.Group(ids[0]), "none of its replicas answers"
 	if len(first.Replicas) > 0 {
 		cause = first.Waiting
+	}
+	if keepers := r.where(func(s *api.Status) bool { return slices.Contains(s.Kept, first.ID) }); len(keepers) > 0 {
+		cause += "; " + r.nodesThat(keepers, "has", "have") + " left the group, but kept a copy of its data"
 	}
 	r.add("leaderless", "%s no leader and cannot serve; group %d: %s", groupsThat(ids, "has", "have"), first.ID, cause)
 }
