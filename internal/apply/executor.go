@@ -335,6 +335,8 @@ func (e *Executor) applyRequests(committed *raftpb.Entry, rest wire.Reader, w *W
 		released = released || request.IsRelease()
 		if result.Refused && !request.Once {
 			result.Reply = ReplyMisdated
+		} else if refusal := e.machine.RefusalOfHeavyLend(request, e.meter.Spent()-before); refusal != nil {
+			result.Reply = refusal
 		}
 		switch {
 		case err != nil:

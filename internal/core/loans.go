@@ -62,10 +62,10 @@ func (r *request) isStepOfDeal() bool {
 	return is
 }
 
-// isAwaitedByLoans reports whether the request is a step that follows a Lend. It passes any gate, which may be full of those who wait for it.
-func (r *request) isAwaitedByLoans() bool {
+// passesGates is true of a Run too, since a gate may be full of the requests that wait for its deal's keys.
+func (r *request) passesGates() bool {
 	w, isStep := r.waiter.(*dealStep)
-	return isStep && (w.client != nil || r.EndsLoan())
+	return isStep && w.client != nil || r.FinishesAdmittedWork()
 }
 
 func (w *dealStep) Answer(reply []byte, ending Ending) {

@@ -53,7 +53,11 @@ func (o *Origin) waitsForLink(r *request, to cluster.NodeID) bool {
 // mayOutwait reports whether a request may wait out an overload, and not be refused. It may if it
 // cannot be the cause: it is one of a few writes, or a small request in a flood of large writes.
 // The wait must leave time for a write to commit, unless it is in doubt already.
+// One that finishes admitted work waits until its deadline, whichever limit has shed it.
 func (o *Origin) mayOutwait(r *request) bool {
+	if r.FinishesAdmittedWork() {
+		return true
+	}
 	if o.mesh.InDoubt(o.node.Now()) && len(r.Body) < apply.LargeBytes && o.age(r) < o.deadline()*2/3 {
 		return true // the links have yet to find out whether there is any overload
 	}

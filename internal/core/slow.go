@@ -34,7 +34,7 @@ type slowQueue struct {
 	*shared
 	replicas *Replicas
 
-	waiting []slowRequest // oldest first
+	waiting []slowRequest // in order of place
 	// queued holds the same requests. Searching for each of thousands that arrive together would hold up the node's loop.
 	queued       map[slowKey]bool
 	count, bytes [slowKinds]int // so that a flood of one kind leaves room for the others
@@ -53,6 +53,7 @@ type slowRequest struct {
 	since              time.Duration
 	wide               bool // see maxWideWork
 	bulk, forFollowers bool
+	finishes           bool // see kv.Request.FinishesAdmittedWork
 	rank               admission.Rank
 	fetch              *fetch // that it waits for, if any
 }
@@ -70,6 +71,14 @@ func (r *slowRequest) key() slowKey {
 	return slowKey{r.group.id, r.kind, r.route.Origin, r.route.Ticket, r.term}
 }
 
+// place puts the requests that finish admitted work first, and then the oldest.
+func (r *slowRequest) place() time.Duration {
+	if r.finishes {
+		return -1
+	}
+	return r.since
+}
+
 func (q *slowQueue) add(kind slowKind, g *group, route entry.Route, encoded []byte) {
 	if kind != coldWrite {
 		q.counters.Costly++
@@ -78,7 +87,7 @@ func (q *slowQueue) add(kind slowKind, g *group, route entry.Route, encoded []by
 	q.insert(slowRequest{
 		kind: kind, group: g, term: g.leading().term, route: route, encoded: encoded,
 		since: q.node.Awake(), wide: g.leader.expectedWork(&request) > 0, bulk: request.Bulk,
-		rank: admission.RankOf(&request), forFollowers: waitsForFollowers(&request),
+		rank: admission.RankOf(&request), forFollowers: waitsForFollowers(&request), finishes: request.FinishesAdmittedWork(),
 	})
 }
 
@@ -90,12 +99,12 @@ func (q *slowQueue) insert(r slowRequest) {
 			w.route, r.route = r.route, w.route
 		}
 		r.group.reply(r.route, entry.NoLeader, nil)
-	case q.count[r.kind] == maxSlowRequests || q.bytes[r.kind]+len(r.encoded) > admission.MaxHeldBytes:
+	case !r.finishes && (q.count[r.kind] >= maxSlowRequests || q.bytes[r.kind]+len(r.encoded) > admission.MaxHeldBytes):
 		r.group.shed(r.route)
 	default:
 		q.beginFetch(&r)
-		at, _ := slices.BinarySearchFunc(q.waiting, r.since+1, func(w slowRequest, since time.Duration) int {
-			return cmp.Compare(w.since, since)
+		at, _ := slices.BinarySearchFunc(q.waiting, r.place()+1, func(w slowRequest, place time.Duration) int {
+			return cmp.Compare(w.place(), place)
 		})
 		q.waiting = slices.Insert(q.waiting, at, r)
 		q.count[r.kind]++

@@ -395,12 +395,6 @@ func (r *Request) AgeOfDeal() (_ ID, ok bool) {
 	return loan.Age, ok
 }
 
-// EndsLoan reports whether the request is a step that others wait for, and so must not be shed.
-func (r *Request) EndsLoan() bool {
-	name, _ := cutItem(r.Body)
-	return string(name) == returnName || string(name) == cancelName || string(name) == forgetName
-}
-
 // growthOfStep is that of the client's command for a Lend or a Run, since it is too late to refuse the Return.
 func (r *Request) growthOfStep() Growth {
 	var terms []byte

@@ -275,7 +275,11 @@ func takeBack(x *execution, id LoanID, args [][]byte) error {
 	}
 	x.LentTo = nil
 	for _, c := range changed {
-		if x.TakeBack(c); x.machine.changed != nil {
+		spent := x.Meter.Spent()
+		if x.TakeBack(c); x.machine.level >= level.Seventh {
+			x.Meter.Extend(x.Meter.Spent() - spent) // the deal has committed, so no limit may stop this
+		}
+		if x.machine.changed != nil {
 			x.machine.changed(keyspace.Hash(c.Key))
 		}
 	}

@@ -21,8 +21,10 @@ type cities struct {
 	deals uint64
 }
 
-func newCities(t *testing.T) *cities {
-	c := &cities{t: t, a: newGroup(t), b: newGroup(t)}
+func newCities(t *testing.T) *cities { return newCitiesAt(t, level.Newest) }
+
+func newCitiesAt(t *testing.T, l level.Level) *cities {
+	c := &cities{t: t, a: newGroupAt(t, l), b: newGroupAt(t, l)}
 	c.a.counted, c.b.counted = Count{Term: 1, Margin: 1}, Count{Term: 1, Elapsed: 1_000_000, Margin: 1}
 	c.a.advance()
 	c.b.advance()

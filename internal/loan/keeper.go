@@ -40,6 +40,7 @@ type record struct {
 	waiters int
 
 	settling    bool
+	hasWord     bool          // the home has answered the last Cancel that has ended
 	idleSince   time.Duration // when it began, or was last settled in vain
 	silentSince time.Duration // when the home was first asked, if it has not answered since
 }
@@ -129,7 +130,7 @@ func (k *Keeper) settle(r *record) {
 	}
 	k.group.Send(kv.CancelDeal(r.Home, r.Deal), func(reply []byte, _ Fate) {
 		outcome, ok := kv.ReadCancel(reply)
-		if !ok {
+		if r.hasWord = ok; !ok {
 			end(false, nil)
 			return
 		}
@@ -145,6 +146,8 @@ type Report struct {
 	// Oldest is how long this replica has known the oldest loan, and Borrower is the group of that deal's home.
 	Oldest   time.Duration   `json:"oldest_ns"`
 	Borrower cluster.GroupID `json:"borrower"`
+	// HasWord says that the home has answered, so that it is this group which has failed to take the keys back.
+	HasWord bool `json:"has_word,omitempty"`
 }
 
 // Report counts what is open.
@@ -156,7 +159,7 @@ func (k *Keeper) Report() (report Report) {
 			report.Outcomes++
 		default:
 			if report.Loans++; k.group.Now()-r.since >= report.Oldest {
-				report.Oldest, report.Borrower = k.group.Now()-r.since, k.group.GroupOf(r.Home)
+				report.Oldest, report.Borrower, report.HasWord = k.group.Now()-r.since, k.group.GroupOf(r.Home), r.hasWord
 			}
 		}
 	}

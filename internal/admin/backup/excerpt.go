@@ -14,6 +14,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/storage"
 )
 
@@ -63,6 +64,10 @@ func (e *Excerpt) settleLoans(m *manifest, from string, slots *cluster.SlotSet) 
 		}
 	}
 	for _, l := range loans {
+		// A Return always fits from the seventh level on. Only reads follow, and this copy of the data is then deleted.
+		if err := e.machine.Raise(level.Seventh); err != nil {
+			return err
+		}
 		reply, err := e.apply(kv.CancelDeal(l.Home, l.Deal))
 		outcome, settled := kv.ReadCancel(reply)
 		if err == nil && settled {

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarrow/holdfast/internal/admission"
+	"github.com/tarrow/holdfast/internal/guard"
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+// H1100. Fifty such values are just too much work for a Return of the sixth level, and not for its Lend.
+func TestLoansOfTheHeaviestKeysEnd(t *testing.T) {
+	for at, want := range map[level.Level]string{level.Sixth: "-ERR command or transaction is too much work", level.Newest: ":50"} {
+		b := newBorder(t, Options{Level: at})
+		del := []string{"DEL", b.trip}
+		for i := range 50 {
+			del = append(del, fmt.Sprint(b.driver, i))
+			b.Leader(1).Ask("SETRANGE", del[2+i], "999999", "x")
+		}
+		if reply := b.outsider.Ask(del...).Reply; !strings.HasPrefix(reply, want) {
+			t.Errorf("at level %d, the DEL got %q", at, reply)
+		}
+		expectNoLoans(b.Cluster, 5*time.Second)
+		if reply := b.outsider.Ask(del[:len(del)-1]...).Reply; reply != map[level.Level]string{level.Sixth: ":49\r\n", level.Newest: ":0\r\n"}[at] {
+			t.Errorf("at level %d, a DEL of one key less then got %q", at, reply)
+		}
+		expectNoLoans(b.Cluster, 5*time.Second)
+	}
+}
+
+// H1101. The client's node dies, so that the loan needs a Cancel at the home as well as a Return.
+func TestLoansEndOnDisksThatRefuseDeletions(t *testing.T) {
+	b := newBorder(t, Options{})
+	b.assign()
+	b.awaitLoan()
+	b.RunUntil(time.Second, func() bool { return openLoans(b.Cluster).Outcomes > 0 })
+	b.outsider.PowerOff()
+	for _, n := range b.nodes {
+		d := n.Disk()
+		d.Full, d.Fuller = true, guard.NoDeletions-guard.Full
+		n.SetDisk(d)
+	}
+	expectNoLoans(b.Cluster, 5*time.Second)
+	if reply := b.Leader(1).Ask("GET", b.driver).Reply; !strings.Contains(reply, "42") {
+		t.Errorf("the key that was lent gives %q", reply)
+	}
+}
+
+// The Return of a large key needs a permit, as each write of the flood does.
+func TestLoansEndThroughAFloodOfCostlyWrites(t *testing.T) {
+	b := newBorder(t, Options{})
+	leader, large := b.Leader(1), b.Tag(1)+"large"
+	leader.Ask("SETRANGE", b.driver, "999999", "x")
+	leader.Ask("SETRANGE", large, "999999", "x")
+	b.outsider.Submit("DEL", b.trip, b.driver)
+	b.awaitLoan()
+	for _, n := range b.nodes { // at the home, that lets the flood arrive before the Return
+		d := n.Disk()
+		d.Apply = 20 * time.Millisecond
+		n.SetDisk(d)
+	}
+	var flood []*Call
+	for range 100 {
+		flood = append(flood, leader.Submit("APPEND", large, "x"))
+	}
+	b.RunUntil(AnswerWithin, func() bool { return openLoans(b.Cluster).Loans == 0 })
+	if left := len(slices.DeleteFunc(flood, (*Call).Served)); left < 50 || openLoans(b.Cluster).Loans > 0 {
+		t.Errorf("the Return has not come, or has passed only %d writes", left)
+	}
+}
+
+// The lender's Keeper would ask the home only after 600 ms.
+func TestLoansEndThroughANodeThatHoldsAllItMay(t *testing.T) {
+	b := newBorder(t, Options{})
+	b.outsider.Submit("MSET", b.trip, "1", b.driver, "1", "elsewhere", "1") // the Run leaves room for one Return
+	b.RunUntil(time.Second, func() bool { return openLoans(b.Cluster).Outcomes > 0 })
+	for range admission.MaxHeld + 1 {
+		b.outsider.Submit("GET", b.driver)
+	}
+	if !b.RunUntil(300*time.Millisecond, func() bool { return openLoans(b.Cluster).Loans == 0 }) {
+		t.Error("the node has refused its own Return")
+	}
+}
