@@ -48,6 +48,17 @@ func (p Piece) GiveTo(restoring *kv.Restoring) error {
 	return p.read(func(stream *snapshotReader) error { return restoring.Take(p.Slots, stream.old, stream.each) })
 }
 
+// PairsOf visits those of a snapshot, once, as they are stored there.
+func PairsOf(snapshot io.Reader) kv.Pairs {
+	return func(visit func(key, value []byte) error) error {
+		stream, err := newSnapshotReader(snapshot)
+		if err != nil {
+			return err
+		}
+		return stream.each(visit)
+	}
+}
+
 // Regroup is Restore for a cluster whose groups have other slots than the backup's had. Every
 // replica of a group must be given the same pieces, in the same order.
 func Regroup(o Options, founding cluster.Founding, groups map[cluster.GroupID]cluster.Members, idRetention time.Duration, piecesOf func(cluster.GroupID) []Piece) error {

@@ -241,23 +241,15 @@ func (l *LostGroups) isAlone(owners records, h kv.Handover) bool {
 	return opened && orphaned == h.Slots.Len()
 }
 
-// pack turns some slots of a backup into migration batches. It checks each file's checksum first.
+// pack turns some slots of a backup into migration batches.
 func (l *LostGroups) pack(ctx context.Context, survey *api.Survey, m *manifest, slots *cluster.SlotSet, send func(*kv.MigrationBatch) error) error {
 	target := level.Fourth
 	if survey.Catalog != nil { // added groups follow the catalog's level
 		target = survey.Catalog.Level
 	}
 	restoring := kv.NewRestoring(target, l.Cluster.IDRetention, func(p *kv.MigrationBatch) error { return cmp.Or(send(p), ctx.Err()) })
-	for _, p := range m.parts {
-		if p.slots.Shared(slots) == 0 {
-			continue
-		}
-		if err := verify(p.path(l.Dir), p.contents, unread); err != nil {
-			return err
-		}
-		if err := p.piece(l.Dir, slots).GiveTo(restoring); err != nil {
-			return err
-		}
+	if err := giveSettled(restoring, l.Dir, m.parts, slots); err != nil {
+		return err
 	}
 	return restoring.Finish(rand.Uint64())
 }
