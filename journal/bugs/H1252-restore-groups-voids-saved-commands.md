@@ -7,7 +7,7 @@
 **How it showed.** A backup began while acknowledged `MSET`s had yet to be returned to their lender. That group was later lost, and restored from the backup. The command said "done", and 20 to 48 of 48 keys lacked their last write. A whole `restore` of the same backup had them all.
 
 **Cause.** Such a write is in the backup as a loan in the lender's file and an outcome in the home's. The command delivered the loan as it was. The restored group then asked the living home, which had long forgotten the outcome, and so called the command void.
-It is the twin of [H850](H850-restore-tags-drops-a-lent-half.md), whose fix reached only `restore-tags`.
+It is the twin of [H850](H850-restore-tags-drops-the-lent-half.md), whose fix reached only `restore-tags`.
 
 **Fix.** Before it delivers a file's slots, the command reads the outcomes of their open loans from the homes' files, and applies the Returns to a copy of the file (`backup/settled.go`). A loan with no outcome in the backup is still left to its home, which may have committed it since.
 
