@@ -80,3 +80,17 @@ func TestRulesCanNameEveryCommand(t *testing.T) {
 		}
 	}
 }
+
+func TestASubcommandIsNotSpeltRoundTheRules(t *testing.T) {
+	_, app, _ := serveWithACL(t, "~* &* +@all -slowlog|explain -client|id -cluster|keyslot")
+	for _, command := range []string{"SLOWLOG EXPLA\u0130N", "CLIENT \u0130D", "CLUSTER \u212AEYSLOT k"} {
+		app.send(command).expect("ERR unknown subcommand...")
+	}
+}
+
+func TestNoRulesKeepALibraryFromDescribingItself(t *testing.T) {
+	_, app, root := serveWithACL(t, "~* +@read +@write")
+	app.send("CLIENT SETINFO LIB-NAME ioredis", "CLIENT SETNAME dispatch", "CLIENT MAINT_NOTIFICATIONS ON", "READONLY", "CLIENT ID").
+		expect("OK", "OK", "ERR unknown subcommand...", "OK", "NOPERM...")
+	eventually(t, "the node knows the library", func() bool { return strings.Contains(root.send("CLIENT LIST").next(), "lib-name=ioredis") })
+}

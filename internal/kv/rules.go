@@ -237,10 +237,21 @@ func (r *Rules) Check(args [][]byte) (_ Denial, name string) {
 	if spec != nil {
 		name = spec.Name
 	} else {
-		var buffer [longestWord]byte
-		name = string(lowerCase(&buffer, args[0]))
+		name = Fold(args[0])
+	}
+	if describesClient(name, args) {
+		return Allowed, name
 	}
 	return r.check(name, spec, args, &steps), name
+}
+
+// describesClient reports whether a command only says what its client is. No rule refuses such a command, as none refuses HELLO.
+// Libraries ignore that refusal, and the node needs what they say to keep their resends and their watches safe.
+func describesClient(name string, args [][]byte) bool {
+	if name == "client" && len(args) > 1 {
+		return is(args[1], "setinfo") || is(args[1], "setname") || is(args[1], "maint_notifications")
+	}
+	return name == "readonly" || name == "readwrite"
 }
 
 // ShowsKey reports whether the user may learn a key's name, as it may if it has any right to the key. Nil shows all.

@@ -155,6 +155,12 @@ func lowerCase(buffer *[longestWord]byte, word []byte) []byte {
 	return buffer[:len(word)]
 }
 
+// Fold returns a command's, a subcommand's or an option's name as Rules read it. Whatever runs a command must read it so too.
+func Fold(word []byte) string {
+	var buffer [longestWord]byte
+	return string(lowerCase(&buffer, word))
+}
+
 // is reports whether arg is the given lower-case word, in any case.
 func is(arg []byte, word string) bool {
 	var buffer [longestWord]byte

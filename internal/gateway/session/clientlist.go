@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/gateway/compat"
+	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
@@ -138,7 +138,7 @@ func killFilters(options [][]byte) (filters []func(Client) bool, skipsSelf bool,
 	}
 	for skipsSelf = true; len(options) > 0 && refusal == nil; options = options[2:] {
 		var filter func(Client) bool
-		switch value := string(options[1]); strings.ToLower(string(options[0])) {
+		switch value := string(options[1]); kv.Fold(options[0]) {
 		case "id", "type":
 			filter, refusal = clientFilter(options[:2])
 		case "addr":
