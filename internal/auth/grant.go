@@ -43,14 +43,16 @@ type Account struct {
 // rateBurst is how much of its rate a user may save up.
 const rateBurst = 100 * time.Millisecond
 
-// TakeTurn returns when a command may run under the user's rate, by any one steady clock. It takes no turn that is later than latest.
-func (g *Grant) TakeTurn(now, latest time.Duration) (at time.Duration, inTime bool) {
+// TakeTurn returns when a request of some commands may run under the user's rate, by any one steady clock. It takes no turn that
+// is later than latest. A transaction waits only for the turn of its first command, and later requests wait for the others.
+func (g *Grant) TakeTurn(commands int, now, latest time.Duration) (at time.Duration, inTime bool) {
+	price := time.Duration(commands) * time.Second / time.Duration(g.Rate)
 	for {
 		paid := time.Duration(g.paidUntil.Load())
 		if at = paid - rateBurst; at > now {
 			at += rateBurst / 10 // so that the commands behind it need no pause each
 		}
-		if inTime = at <= max(now, latest); !inTime || g.paidUntil.CompareAndSwap(int64(paid), int64(max(paid, now)+time.Second/time.Duration(g.Rate))) {
+		if inTime = at <= max(now, latest); !inTime || g.paidUntil.CompareAndSwap(int64(paid), int64(max(paid, now)+price)) {
 			if paid > now+rateBurst*8/10 {
 				g.Capped.Add(1)
 			}

@@ -105,7 +105,7 @@ func (p *pipeline) refuseSlot(b *slotBatch, refusal []byte) {
 		p.answer(b.waiting.pop(), refusal)
 	}
 	if p.unsorted.head != nil { // more of them may wait behind a task, or be one
-		p.refuseFollowersOf(b.slot)
+		p.refuseFollowersOf(b.slot, 0)
 	}
 }
 

@@ -17,6 +17,7 @@
 //     read (package compat). For any other, a refusal takes along the commands that could overtake it (followers.go).
 //   - A transaction of ioredis's cluster client is checked against a WATCH that went to another
 //     node (watches.go).
+//   - A user's rate only delays a request, or refuses it with all that waits behind it (shares.go).
 //   - A data command runs only if the connection's user has the right to it (login.go).
 //   - All that it keeps is charged to its Host's accounts. No method blocks: when a command must wait
 //     for memory, the session pauses, and the rest of the input waits unread (waits.go).

@@ -63,7 +63,6 @@ type reading struct {
 	slow                 bool        // see NextIsSlow
 	passwordWasWrong     bool        // and the pause for that has begun
 	grant                *auth.Grant // of its user
-	hasTurn              bool        // under its user's rate
 }
 
 func (s *Session) borrowReading() {
@@ -169,7 +168,7 @@ func (s *Session) finishCommand() {
 	if !s.isTimedByGrowth() {
 		s.stopStallTimer()
 	}
-	s.arrived, s.waited, s.repeat, s.passwordWasWrong, s.slow, s.hasTurn = s.received, 0, nil, false, false, false
+	s.arrived, s.waited, s.repeat, s.passwordWasWrong, s.slow = s.received, 0, nil, false, false
 	s.pauseIfFull()
 }
 
@@ -221,6 +220,9 @@ func (s *Session) submit(r *request) {
 	r.held, s.forCommand.bytes = r.held+size, 0
 	if r != s.subscribing { // it may publish
 		s.subscriber.ExpectMessages()
+	}
+	if s.user.account, s.user.number = s.grant.Account, s.grant.Number; s.grant.Rate != 0 {
+		r.payer = s.grant
 	}
 	s.add(s.stamp(r))
 }

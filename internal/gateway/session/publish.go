@@ -21,7 +21,7 @@ var (
 func publishing(kind kv.Topic) func(*Session, [][]byte) []byte {
 	return func(s *Session, args [][]byte) []byte {
 		switch {
-		case !s.permits(args[0], auth.Write), !s.takesTurn(args[0], s.grant):
+		case !s.permits(args[0], auth.Write):
 		case len(args[1]) > kv.MaxChannel:
 			s.refuse(args[0], pubsub.ReplyLongChannel)
 		case len(args[2]) > kv.MaxValue:
@@ -45,7 +45,7 @@ func (s *Session) publish(first *request) {
 	requests, topics := []*request{first}, []kv.Topic{joined.JoinPost(&first.data)}
 	for len(joined.Body) < maxPostBytes {
 		r := s.unsorted.head
-		if r == nil || !r.data.IsPost() || r.data.Slot != joined.Slot || r.patient != first.patient || !s.mayStart(r) {
+		if r == nil || !r.data.IsPost() || r.data.Slot != joined.Slot || r.patient != first.patient || !s.mayStart(r) || !s.hasTurn(r) {
 			break
 		}
 		r.state, requests, topics = started, append(requests, s.unsorted.pop()), append(topics, joined.JoinPost(&r.data))

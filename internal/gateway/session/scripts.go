@@ -2,6 +2,7 @@ package session
 
 import (
 	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -21,7 +22,7 @@ func (s *Session) resolveScript(spec *kv.Spec, args [][]byte) (*kv.Spec, [][]byt
 	if !s.inMulti() {
 		if err := s.reserve(&s.forCommand, requestOverhead+sizeOf(args)); err != nil {
 			if err == resp.ErrNoMemory {
-				s.reply(replyNoMemory)
+				s.refuseScript(args, replyNoMemory)
 			}
 			return nil, nil
 		}
@@ -41,9 +42,15 @@ func (s *Session) admitScript(args [][]byte) bool {
 	}
 	admitted := s.host.Scripts().Admit(s.credential.User(), args, s.now)
 	if !admitted {
-		s.refuse(args[0], replyCompiling)
+		s.refuseScript(args, replyCompiling)
 	}
 	return admitted
+}
+
+// refuseScript is for one that cannot be prepared, since that takes the memory or the compilation which it has been refused.
+func (s *Session) refuseScript(args [][]byte, reply []byte) {
+	s.refuse(args[0], reply)
+	s.last.completesJob = compat.CompletesJob(args)
 }
 
 // runScript changes only a cache, so in a transaction it need not wait for EXEC.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/tarrow/holdfast/internal/auth"
 )
@@ -43,18 +44,34 @@ func (u *userShare) noteAnswer(b *slotBatch) {
 	}
 }
 
-// takesTurn counts a command against its user's rate, and reports whether it may run now.
-// If not, it has been refused, or the session has paused.
-func (s *Session) takesTurn(name []byte, grant *auth.Grant) bool {
-	s.user.account, s.user.number = grant.Account, grant.Number
-	if grant.Rate == 0 || s.hasTurn {
-		return true
+// hasTurn reports whether the user's rate lets the oldest unsorted request start. A connection waits for one turn at a time,
+// so that those of one user share its rate. The wait is here, and not before the command is run, because only a request has
+// the slots and marks that word a refusal, and because a session that goes on reading sees its client close.
+func (p *pipeline) hasTurn(r *request) bool {
+	if r.payer == nil || p.now < p.turnAt {
+		return p.now >= p.turnAt
 	}
-	at, inTime := grant.TakeTurn(s.now, s.arrived+StartWithin/2)
-	if s.hasTurn = inTime; !inTime {
-		s.refuse(name, replyOverRate)
-	} else if at > s.now {
-		s.pause(wait{reason: forTime, until: at})
+	latest := r.arrived + StartWithin/2
+	if r.patient {
+		latest = math.MaxInt64
 	}
-	return inTime && at <= s.now
+	at, inTime := r.payer.TakeTurn(max(1, r.queuedCommands), p.now, latest)
+	if r.payer = nil; inTime {
+		p.turnAt = at
+	} else {
+		p.refuseOverRate()
+	}
+	return inTime && p.now >= at
+}
+
+// refuseOverRate takes along all that waits for a turn, so that nothing overtakes a refused command.
+func (p *pipeline) refuseOverRate() {
+	for r := p.unsorted.head; r != nil; r = r.behind {
+		if !r.patient {
+			p.answer(r, replyOverRate)
+		}
+	}
+	if p.midInput && p.now < p.bulkUntil { // the rest of a long pipeline has yet to be read
+		p.staleUntil = p.now + catchUpWithin
+	}
 }

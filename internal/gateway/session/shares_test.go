@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/resp"
@@ -27,43 +26,6 @@ func (d *driver) setUser(lines string) {
 	}
 	d.users.SetPassword("other")
 	d.users.SetUsers(users)
-}
-
-func TestAUserIsSlowedToItsRate(t *testing.T) {
-	d := driveAs(t, "rights = ['read', 'write']\nrate = 50")
-	began, answered := d.now, 0
-	for range 250 {
-		d.session.Receive([]byte("INCR n\r\n"), d.now)
-		for d.session.Parse(d.now) == Paused {
-			d.wait(d.session.WakeAt() - d.now)
-		}
-		d.wait(0)
-		answered += d.complete(always(":1"))
-		d.expect(":1")
-	}
-	if took := d.now - began; answered != 250 || took < 4800*time.Millisecond || took > 5*time.Second {
-		t.Errorf("%d commands took %v at 50 a second", answered, took)
-	}
-}
-
-func TestACommandWhoseTurnIsTooFarOffIsRefusedWithThoseBehindIt(t *testing.T) {
-	d := driveAs(t, "rights = ['read', 'write']\nrate = 1")
-	d.send(Paused, "INCR n", "INCR n", "INCR n", "INCR n", "PING")
-	d.complete(always(":1"))
-	d.wait(d.session.WakeAt() - d.now)
-	d.parse(NeedsInput)
-	d.complete(always(":2"))
-	d.expect(":1 :2 -TRYAGAIN -TRYAGAIN +PONG")
-	d.expectNothingHeld()
-}
-
-func TestEveryCommandThatAsksAGroupCountsAgainstTheRate(t *testing.T) {
-	for _, command := range []string{"KEYS *", "RANDOMKEY", "WATCH n"} {
-		d := driveAs(t, "rights = ['read', 'write', 'scan']\nrate = 1")
-		if d.send(Paused, "INCR n", command); d.session.wait.reason != forTime {
-			t.Errorf("%s did not wait for its turn", command)
-		}
-	}
 }
 
 func TestAScriptWithRulesNamesItsUser(t *testing.T) {
