@@ -37,8 +37,7 @@ type logEnd struct {
 
 // dollarState is a parked client's part of this.
 type dollarState struct {
-	ticket  uint64 // the origin's newest, when the client joined
-	joined  time.Duration
+	ticket  uint64          // the origin's newest, when the client joined
 	group   cluster.GroupID // whose voters gave the ends
 	ends    []logEnd        // each voter's first answer to a later question, lowest first
 	boundAt time.Duration   // when those first came to a majority
@@ -78,7 +77,7 @@ func (p *parking) tickEnds(q *lookQueue) {
 	for _, f := range q.ends.feeds {
 		f.noteOwnEnd(q.group)
 		f.applyBounds(q.group, due) // until then, further answers may lower them
-		anyLate = anyLate || slices.ContainsFunc(f.clients, func(c parkedClient) bool { return c.joined <= due })
+		anyLate = anyLate || slices.ContainsFunc(f.clients, func(c parkedClient) bool { return c.since <= due })
 	}
 	if anyLate && q.ends.askedAt <= due {
 		p.askForEnds(q)
@@ -91,7 +90,7 @@ func (f *feed) noteOwnEnd(id cluster.GroupID) {
 	last, sure := o.replicas.find(id).sureEnd()
 	since := o.node.Now() - o.dollarMargin(id)
 	for i := range f.clients {
-		if c := &f.clients[i]; sure && c.joined >= since {
+		if c := &f.clients[i]; sure && c.since >= since {
 			c.turnTo(id)
 			c.timely = last
 		}
@@ -230,7 +229,7 @@ func (f *feed) missesEntry(c parkedClient, reply []byte) bool {
 	if passed.Bounded {
 		addedBy = min(addedBy, c.boundAt)
 	}
-	return addedBy-c.joined > o.dollarMargin(f.of.group)
+	return addedBy-c.since > o.dollarMargin(f.of.group)
 }
 
 // dollarMargin is how long after a command an entry may yet fall on either side of its "$". No link stretches it past the timeout.

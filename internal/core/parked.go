@@ -83,7 +83,7 @@ type feed struct {
 
 type parkedClient struct {
 	Waiter
-	since time.Duration
+	since time.Duration // when its command arrived, which may be long before it joined
 	// looks is the feed's count when the client joined. It may get only the reply to a later one, since
 	// an earlier one might show what was deleted before its command began.
 	looks uint64
@@ -107,7 +107,7 @@ func (p *parking) park(look kv.Request, w Waiter) {
 		return
 	}
 	now := p.origin.node.Now()
-	client := parkedClient{Waiter: w, since: now - w.Waited(), parks: look.Parks, dollarState: dollarState{ticket: p.origin.nextTicket, joined: now}}
+	client := parkedClient{Waiter: w, since: now - w.Waited(), parks: look.Parks, dollarState: dollarState{ticket: p.origin.nextTicket}}
 	if f := p.join(look, client); f.hasDollar {
 		p.awaitEnds(f)
 	}
