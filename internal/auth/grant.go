@@ -31,6 +31,15 @@ func (g *Grant) String() string {
 	return text
 }
 
+// RightToList is the one that the user needs to learn the names of keys or channels, by whatever command.
+// A user with rules needs only to read, since it is shown only the names that are its own.
+func (g *Grant) RightToList() Rights {
+	if g.Rules != nil {
+		return Read
+	}
+	return Scan
+}
+
 // Account is what a node keeps of a user, whatever becomes of its passwords.
 type Account struct {
 	number    uint16

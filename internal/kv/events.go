@@ -157,6 +157,11 @@ func (x *execution) queueEvents() {
 	x.Meter, x.events = own, nil
 }
 
+// TellsNames reports whether a subscriber learns names that it has not given: of channels by a pattern, or of keys by their events.
+func (t Topic) TellsNames() bool {
+	return t.Kind() == AnyPattern || t.Kind() == PlainChannel && strings.HasPrefix(t.Name(), keyeventChannel)
+}
+
 // ShowsMessage is false for a notification about a key that the user has no right to. Nil shows all.
 func (r *Rules) ShowsMessage(channel string, text []byte) bool {
 	if key, is := strings.CutPrefix(channel, keyspaceChannel); is {

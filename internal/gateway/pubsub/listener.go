@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -134,7 +133,7 @@ func (s *Subscriber) mayHear(l *listener) bool {
 		}
 		s.checkedBy = grant.Rules
 	}
-	return grant.Rights.Has(auth.Read) && (len(l.patterns) == 0 || grant.Rights.Has(RightsToHear(kv.AnyPattern, &grant)))
+	return grant.Rights.Has(RightsToHear(l.topics, &grant))
 }
 
 // deliver reports whether the subscriber has kept up. If the node has no memory for the messages, it only sets l.needs.

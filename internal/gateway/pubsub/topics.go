@@ -34,10 +34,10 @@ var (
 
 func sizeOfTopic(topic kv.Topic) int { return topicOverhead + len(topic.Name()) }
 
-// RightsToHear a pattern include that to scan, since it finds channels whose names the user does not know, unless rules name it.
-func RightsToHear(kind kv.Topic, grant *auth.Grant) auth.Rights {
-	if kind == kv.AnyPattern && grant.Rules == nil {
-		return auth.Read | auth.Scan
+// RightsToHear returns those that a user needs for some topics.
+func RightsToHear(topics []kv.Topic, grant *auth.Grant) auth.Rights {
+	if slices.ContainsFunc(topics, kv.Topic.TellsNames) {
+		return auth.Read | grant.RightToList()
 	}
 	return auth.Read
 }

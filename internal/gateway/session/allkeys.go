@@ -72,7 +72,7 @@ type walk struct {
 }
 
 func (s *Session) submitWalk(name []byte, w *walk) {
-	if w.rules = s.grant.Rules; s.permits(name, s.rightToList()) {
+	if w.rules = s.grant.Rules; s.permits(name, s.grant.RightToList()) {
 		s.submit(&request{task: func(r *request) { s.walkOn(r, w) }})
 	}
 }

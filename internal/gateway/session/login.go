@@ -43,7 +43,7 @@ func (s *Session) rightsFor(spec *kv.Spec) auth.Rights {
 	case spec.Write:
 		return auth.Write
 	case spec.Name == "scan":
-		return s.rightToList()
+		return s.grant.RightToList()
 	}
 	return auth.Read
 }

@@ -72,7 +72,7 @@ func runPubSub(s *Session, args [][]byte) (reply []byte) {
 		word, kind = word[len("shard"):], kv.ShardChannel
 	}
 	if word == "channels" {
-		needs |= s.rightToList()
+		needs |= s.grant.RightToList()
 	}
 	if !s.permits(args[0], needs) || word == "channels" && s.putOffAsSlow() {
 		return nil

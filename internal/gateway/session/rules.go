@@ -3,7 +3,6 @@ package session
 import (
 	"slices"
 
-	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -31,14 +30,6 @@ func (s *Session) keepsTo(rules *kv.Rules, args [][]byte) bool {
 		s.refuse(args[0], errorf("NOPERM No permissions to access a channel"))
 	}
 	return false
-}
-
-// rightToList is the right to learn names. A user with rules needs none, since it is shown only those that are its own.
-func (s *Session) rightToList() auth.Rights {
-	if s.grant.Rules != nil {
-		return auth.Read
-	}
-	return auth.Scan
 }
 
 // shown leaves out the bulk strings that a user may not see.

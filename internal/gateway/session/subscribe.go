@@ -74,10 +74,10 @@ func (s *Session) onlyListens() bool { return s.subscriber.HasTopics() && s.prot
 
 func subscribing(kind kv.Topic) func(*Session, [][]byte) []byte {
 	return func(s *Session, args [][]byte) []byte {
-		if !s.permits(args[0], pubsub.RightsToHear(kind, s.grant)) {
+		topics, size, refusal := s.needSubscriber().Topics(kind, args[1:])
+		if !s.permits(args[0], pubsub.RightsToHear(topics, s.grant)) {
 			return nil
 		}
-		topics, size, refusal := s.needSubscriber().Topics(kind, args[1:])
 		if refusal != nil {
 			return refusal
 		}

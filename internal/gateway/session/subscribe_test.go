@@ -120,6 +120,7 @@ func TestRightsBindPublishersAndSubscribers(t *testing.T) {
 	for command, needs := range map[string]auth.Rights{
 		"PUBLISH a b": auth.Write, "SPUBLISH a b": auth.Write, "SUBSCRIBE a": auth.Read, "SSUBSCRIBE a": auth.Read,
 		"PSUBSCRIBE a": auth.Read | auth.Scan, "PUBSUB CHANNELS": auth.Read | auth.Scan, "PUBSUB NUMSUB a": auth.Read,
+		"SUBSCRIBE a __keyevent@0__:set": auth.Read | auth.Scan, "SUBSCRIBE __keyspace@0__:k": auth.Read,
 	} {
 		for _, lacks := range []auth.Rights{auth.Read, auth.Write, auth.Scan} {
 			d := drive(t)
@@ -269,5 +270,17 @@ func TestASubscriberMayLeaveWhileItWaitsForMemory(t *testing.T) {
 	d.wait(pubsub.CheckMemoryEvery)
 	if got := d.output(); len(d.calls) > 0 || strings.Contains(got, "text") || d.session.WakeAt() != 0 {
 		t.Errorf("it got %q, makes %d calls, and wakes at %v", got, len(d.calls), d.session.WakeAt())
+	}
+}
+
+func TestAUserWhoMayNoLongerScanHearsOfNoMoreKeys(t *testing.T) {
+	d := &boardDriver{driver: drive(t), board: kv.NewBoard(nil, nil)}
+	d.setUser("rights = ['read', 'scan']")
+	d.send(NeedsInput, "AUTH app pw", "SUBSCRIBE __keyevent@0__:set")
+	d.answer()
+	d.setUser("rights = ['read']")
+	d.post("__keyevent@0__:set", "secret")
+	if d.answer(); strings.Contains(d.output(), "secret") || !d.closed {
+		t.Error("it still listens")
 	}
 }
