@@ -246,6 +246,9 @@ func (h *expiringHash) length() int64 {
 }
 
 func (h *expiringHash) save() {
+	if h.x.machine.level >= level.Seventh { // before the length, which for a copy would go by the wrong clock
+		h.x.RefuseCopyIn(h.slot())
+	}
 	if h.length() == 0 {
 		h.tree.Members().Remove()
 		return

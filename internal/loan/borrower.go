@@ -57,6 +57,10 @@ type command struct {
 // Submit takes a request for kv.SeveralSlots.
 func (b *Borrower) Submit(req kv.Request, client Client) {
 	c := &command{Borrower: b, client: client, deal: kv.NewDeal(req), home: req.Slot, write: req.Write, once: req.Once}
+	if refusal := c.deal.Refusal(); refusal != nil {
+		client.Answer(refusal, Answered)
+		return
+	}
 	c.lenders, c.deal.Age = c.deal.Lenders(), b.node.NewID(c.home)
 	begin := c.borrow
 	if p := kv.NewPeek(&req); p != nil {

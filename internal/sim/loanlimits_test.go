@@ -32,6 +32,15 @@ func TestLoansOfTheHeaviestKeysEnd(t *testing.T) {
 	}
 }
 
+// H1102. A home of the sixth level may delete such a hash.
+func TestLoansAreNotMadeForAFieldsTTL(t *testing.T) {
+	b := newBorder(t, Options{Level: level.Sixth})
+	call := b.outsider.submit(0, operation{commands: [][]string{{"MULTI"}, {"INCR", b.trip}, {"HEXPIRE", b.driver, "8", "FIELDS", "1", "f"}, {"EXEC"}}})
+	if b.RunUntil(AnswerWithin, func() bool { return call.Ended }); !strings.Contains(call.Reply, "-CROSSSLOT") {
+		t.Errorf("got %q", call.Reply)
+	}
+}
+
 // H1101. The client's node dies, so that the loan needs a Cancel at the home as well as a Return.
 func TestLoansEndOnDisksThatRefuseDeletions(t *testing.T) {
 	b := newBorder(t, Options{})

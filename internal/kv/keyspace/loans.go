@@ -100,6 +100,13 @@ func (v *View) HasCopy(key []byte) bool {
 	return v.isCopy(&r) && v.Draft.find(v.recordKey(&r)) >= 0
 }
 
+// RefuseCopyIn says that the request has made a key of some slot that could not be given back, if it is a copy.
+func (v *View) RefuseCopyIn(slot int) {
+	if b := v.borrowing; b != nil && slot != b.home {
+		b.unfit = true
+	}
+}
+
 // HasUnfitCopy reports whether the request has needed, or has made, a key of another slot that is not whole. It must then be undone.
 func (v *View) HasUnfitCopy() bool { return v.borrowing != nil && v.isUnfit(v.borrowing) }
 
