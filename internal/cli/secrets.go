@@ -14,6 +14,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/admin/rekey"
 	"github.com/tarrow/holdfast/internal/auth"
+	"github.com/tarrow/holdfast/internal/gateway/session"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/link"
 	"github.com/tarrow/holdfast/internal/node"
@@ -153,6 +154,9 @@ func (c *checkUsersCommand) Run() error {
 	}
 	if denial, _ := users[c.User].Rules.Check(args); denial != kv.Allowed {
 		return fmt.Errorf("the acl of %s does not allow %s", c.User, [...]string{"", "the command", "one of its keys", "one of its channels"}[denial])
+	}
+	if lacking := session.Privileges(args) &^ users[c.User].Rights; lacking != 0 {
+		return fmt.Errorf("the acl of %s allows the command, but that also needs the right %q", c.User, lacking)
 	}
 	fmt.Println("allowed")
 	return nil

@@ -94,3 +94,19 @@ func TestNoRulesKeepALibraryFromDescribingItself(t *testing.T) {
 		expect("OK", "OK", "ERR unknown subcommand...", "OK", "NOPERM...")
 	eventually(t, "the node knows the library", func() bool { return strings.Contains(root.send("CLIENT LIST").next(), "lib-name=ioredis") })
 }
+
+// A1255.
+func TestRandomKeyFindsAUsersOneKeyAmongThousands(t *testing.T) {
+	_, app, root := serveWithACL(t, "~{a}pos:* +@all")
+	for batch := range 20 {
+		command := "MSET"
+		for i := range 500 {
+			command += fmt.Sprint(" {a}fare:", batch, ":", i, " x")
+		}
+		root.send(command).expect("OK")
+	}
+	app.send("SET {a}pos:1 x").expect("OK")
+	for range 5 {
+		app.send("RANDOMKEY").expect("{a}pos:1")
+	}
+}

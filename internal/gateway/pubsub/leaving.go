@@ -139,11 +139,11 @@ func (s *Subscriber) noteFailed(l *listener, reply []byte) {
 
 // lookAtOnce usually finds all while the mark is on its way. It names a topic twice, since the node
 // would have it wait for an equal look that is under way, and on slow links there is no time for two.
+// That also leaves it with the listener's own mark, so it fails if the subscriber has long been quiet.
 func (s *Subscriber) lookAtOnce(l *listener) {
 	if l.look != nil && l.look.Parks {
-		l.flight.Abandon()
 		topics := l.sought()
-		s.fetch(l, kv.LookForMessages(l.after, append(topics, topics[0])), false)
+		s.fetch(l, kv.LookForMessages(l.after, append(topics, topics[0])))
 	}
 }
 

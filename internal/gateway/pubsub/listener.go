@@ -1,11 +1,13 @@
 package pubsub
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -25,8 +27,9 @@ type listener struct {
 	// misplaced says that the slot was another node's when the client last subscribed: see slotHasLeft.
 	misplaced bool
 
-	look   *kv.Request // that is under way; the reply to any other is void
-	flight Flight
+	// look is under way, perhaps several times. The first answer counts, and the reply to any other look is void.
+	look    *kv.Request
+	flights []Flight
 	// upTo is the mark of the first topic that was added since that look was made, or empty. Beyond it, the reply may have gaps.
 	upTo kv.Mark
 	// until is a mark that it must reach before a subscription ends: see leaving.go. No look parks meanwhile.
@@ -42,22 +45,30 @@ func (l *listener) isBehind() bool {
 	return l.after < l.until && (!l.hasAll || l.after.Epoch() != l.until.Epoch())
 }
 
-// relisten follows a change of a slot's topics. A parked look is exchanged for one that is answered whatever it finds, and
+func (l *listener) abandonLook() {
+	for _, flight := range l.flights {
+		flight.Abandon()
+	}
+	clear(l.flights)
+	l.look, l.flights = nil, l.flights[:0]
+}
+
+// relisten follows a change of a slot's topics. A parked look is made again so that it is answered whatever it finds, and
 // no further change gives that up. So the listener advances however often the topics change, and fetches no new topic's past.
+// The parked one stays meanwhile, since the node has been moving its mark on, and the listener's own may be too old for the board.
 func (s *Subscriber) relisten(slot uint16) {
 	l := s.listeners[slot]
 	l.topics = slices.DeleteFunc(l.topics, func(topic kv.Topic) bool { return s.since[topic] == "" })
 	l.patterns = slices.DeleteFunc(slices.Clone(l.topics), func(topic kv.Topic) bool { return topic.Kind() != kv.AnyPattern })
 	switch {
 	case len(l.topics) == 0:
-		l.flight.Abandon()
-		l.look = nil
+		l.abandonLook()
 		delete(s.listeners, slot)
 	case l.look == nil:
 		s.listen(l)
 	case l.look.Parks:
-		l.flight.Abandon()
-		s.fetch(l, *l.look, false)
+		l.look.Parks = false
+		s.fetch(l, *l.look)
 	}
 }
 
@@ -73,17 +84,20 @@ func (l *listener) sought() []kv.Topic {
 }
 
 func (s *Subscriber) listen(l *listener) {
-	l.upTo, l.needs = "", 0
-	s.fetch(l, kv.LookForMessages(l.after, l.sought()), !l.isBehind())
+	l.abandonLook()
+	l.look, l.upTo, l.needs = new(kv.LookForMessages(l.after, l.sought())), "", 0
+	l.look.Parks = !l.isBehind()
+	s.fetch(l, *l.look)
 }
 
-func (s *Subscriber) fetch(l *listener, look kv.Request, parks bool) {
-	look.Parks = parks
-	sentAt := s.host.Now()
-	l.look, l.flight = &look, s.host.Ask(look, func(reply []byte) {
+// fetch sends the listener's look, or one that finds the same. The failure of the latter does not count.
+// The connection is closed if a parked look fails alone, which takes seconds, or if no further try would do better.
+func (s *Subscriber) fetch(l *listener, sent kv.Request) {
+	look, sentAt := l.look, s.host.Now()
+	l.flights = append(l.flights, s.host.Ask(sent, func(reply []byte) {
 		switch failed := resp.ErrorWord(reply) != nil; {
-		case &look != l.look:
-		case failed && parks || !s.mayHear(l) || s.slotHasLeft(l):
+		case look != l.look, failed && !bytes.Equal(sent.Body, look.Body):
+		case failed && (sent.Parks && len(l.flights) == 1 || !compat.InvitesResend(resp.ErrorWord(reply))) || !s.mayHear(l) || s.slotHasLeft(l):
 			s.host.Dismiss(false)
 		case failed:
 			s.noteFailed(l, reply)
@@ -95,12 +109,13 @@ func (s *Subscriber) fetch(l *listener, look kv.Request, parks bool) {
 		case !s.deliver(l, reply):
 			s.host.Dismiss(true)
 		case l.needs > 0:
-			l.look, l.waitsSince, s.resumeAt = nil, s.host.Now(), cmp.Or(s.resumeAt, s.host.Now()+CheckMemoryEvery)
+			l.abandonLook()
+			l.waitsSince, s.resumeAt = s.host.Now(), cmp.Or(s.resumeAt, s.host.Now()+CheckMemoryEvery)
 		default:
 			s.noteFetched(l, sentAt, reply)
 			s.listen(l)
 		}
-	})
+	}))
 }
 
 // resumeListeners has those that waited for memory fetch their messages again, if there is some now.

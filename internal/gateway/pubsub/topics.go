@@ -29,7 +29,6 @@ var (
 	// ReplyLongChannel refuses a name or a pattern.
 	ReplyLongChannel   = resp.AppendError(nil, fmt.Sprintf("ERR a channel's name may be up to %d bytes, and a pattern up to %d", kv.MaxChannel, kv.MaxPattern))
 	replyTooManyTopics = resp.AppendError(nil, "ERR a connection's channels and patterns may come to 56 KiB, with 32 bytes more for each; use another connection")
-	replyShardsDiffer  = resp.AppendError(nil, "CROSSSLOT Keys in request don't hash to the same slot")
 )
 
 func sizeOfTopic(topic kv.Topic) int { return topicOverhead + len(topic.Name()) }
@@ -83,32 +82,31 @@ func (s *Subscriber) Topics(kind kv.Topic, names [][]byte) (topics []kv.Topic, s
 		}
 		if topics = append(topics, topic); max(size, s.bytes+added) > maxSubscribedBytes {
 			return nil, 0, replyTooManyTopics
-		} else if topic.Slot() != topics[0].Slot() {
-			return nil, 0, replyShardsDiffer
 		}
 	}
 	return topics, size, nil
 }
 
-// Subscribe takes the reply to a look for the leader's present mark. Whatever is published once the client has its own reply will follow that.
-func (s *Subscriber) Subscribe(topics []kv.Topic, looked []byte) (reply []byte) {
-	mark, slot := kv.MarkOf(looked), topics[0].Slot()
-	if s.listeners[slot] == nil {
-		s.listeners[slot] = &listener{after: mark}
-	}
-	l := s.listeners[slot]
+// Subscribe takes the present mark of each topic's slot. Whatever is published once the client has its own reply will follow that.
+func (s *Subscriber) Subscribe(topics []kv.Topic, marks map[uint16]kv.Mark) (reply []byte) {
 	s.checkedBy = nil
 	for _, topic := range topics {
-		if s.since[topic] == "" {
+		slot := topic.Slot()
+		if s.listeners[slot] == nil {
+			s.listeners[slot] = &listener{after: marks[slot]}
+		}
+		if l, mark := s.listeners[slot], marks[slot]; s.since[topic] == "" {
 			s.since[topic], l.topics = mark, append(l.topics, topic)
 			l.upTo = min(cmp.Or(l.upTo, mark), mark)
 			s.count(topic, 1)
 		}
 		reply = s.appendCount(s.appendPush(reply, 1, wordFor(topic.Kind(), "subscribe"), topic.Name()), topic.Kind())
 	}
-	slices.Sort(l.topics)
-	l.misplaced = s.listensElsewhere(slot)
-	s.relisten(slot)
+	for _, slot := range slices.Sorted(maps.Keys(marks)) {
+		slices.Sort(s.listeners[slot].topics)
+		s.listeners[slot].misplaced = s.listensElsewhere(slot)
+		s.relisten(slot)
+	}
 	return reply
 }
 

@@ -26,12 +26,14 @@ func runFlushDB(s *Session, args [][]byte) []byte {
 	return nil
 }
 
+func fullPages() []string { return []string{"count", "1000"} }
+
 func runKeys(s *Session, args [][]byte) []byte {
 	var found []byte
 	count := 0
 	s.submitWalk(args[0], &walk{
 		ranges:  kv.ScanRanges(0, s.host.Cluster().Slots.GroupOf),
-		options: []string{"count", "1000", "match", string(args[1][:min(len(args[1]), kv.MaxPattern+1)])}, // SCAN refuses one that long
+		options: append(fullPages(), "match", string(args[1][:min(len(args[1]), kv.MaxPattern+1)])), // SCAN refuses one that long
 		visit: func(keys [][]byte) []byte {
 			if found, count = append(found, slices.Concat(keys...)...), count+len(keys); len(found) > maxKeysBytes {
 				return replyTooManyKeys
@@ -46,8 +48,13 @@ func runKeys(s *Session, args [][]byte) []byte {
 // runRandomKey draws one of the first keys that it finds after a random place.
 func runRandomKey(s *Session, args [][]byte) []byte {
 	draw := func() uint64 { return xxhash.Sum64(strconv.AppendInt(nil, int64(s.now)+int64(s.unanswered), 10)) }
+	var options []string
+	if s.grant.Rules != nil { // its own keys may be few among many
+		options = fullPages()
+	}
 	s.submitWalk(args[0], &walk{
-		ranges: kv.ScanRanges(draw(), s.host.Cluster().Slots.GroupOf),
+		ranges:  kv.ScanRanges(draw(), s.host.Cluster().Slots.GroupOf),
+		options: options,
 		visit: func(keys [][]byte) []byte {
 			if len(keys) == 0 {
 				return nil

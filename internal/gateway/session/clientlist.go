@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/gateway/compat"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
@@ -72,7 +71,7 @@ func (s *Session) listClients(args [][]byte) []byte {
 	if refusal != nil {
 		return refusal
 	}
-	if !s.permits(args[0], auth.Operate) || s.putOffAsSlow() { // there may be tens of thousands
+	if !s.permits(args[0], Privileges(args)) || s.putOffAsSlow() { // there may be tens of thousands
 		return nil
 	}
 	clients := slices.DeleteFunc(s.host.Clients(true), func(c Client) bool { return !wanted(c) })
@@ -113,7 +112,7 @@ func (s *Session) killClients(args [][]byte) []byte {
 	if refusal != nil {
 		return refusal
 	}
-	if !s.permits(args[0], auth.Operate) || s.putOffAsSlow() {
+	if !s.permits(args[0], Privileges(args)) || s.putOffAsSlow() {
 		return nil
 	}
 	wanted := func(c Client) bool {

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -147,7 +146,7 @@ func (s *Session) change(setting Setting, args [][]byte) []byte {
 	if s.inMulti() { // it would take effect even if the transaction were discarded
 		s.refuse(args[0], errorf("ERR Command not allowed inside a transaction"))
 		return nil
-	} else if !s.permits(args[0], auth.Operate) {
+	} else if !s.permits(args[0], Privileges(args)) {
 		return nil
 	} else if err := setting.Set(string(args[3])); err != nil {
 		return errorf("ERR CONFIG SET failed: give %s as %v", setting.Name, err)

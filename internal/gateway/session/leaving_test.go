@@ -196,3 +196,27 @@ func TestAnUnsubscriptionTakesNoRefusalForAnAnswer(t *testing.T) {
 func isForMark(look *kv.Request) bool {
 	return bytes.Equal(look.Body, kv.LookForMessages("", []kv.Topic{kv.PlainChannel + "a"}).Body)
 }
+
+// A1253. The node keeps moving the mark of a parked look on, while its listener's own grows too old for the board.
+func TestAQuietSubscribersUnsubscriptionBringsItsLastMessage(t *testing.T) {
+	for name, keepsUp := range map[string]bool{"the node has kept up": true, "the node has fallen behind too": false} {
+		d := subscribed(t, "SUBSCRIBE a")
+		parked := d.calls[0]
+		d.calls = nil
+		d.post("a", "last")
+		d.send(NeedsInput, "UNSUBSCRIBE a")
+		for len(d.calls) > 0 && !d.calls[0].Request.Parks {
+			call, reply := d.calls[0], []byte("-ERR the subscriber has fallen behind\r\n")
+			if isForMark(&call.Request) || keepsUp && bytes.Equal(call.Request.Body, parked.Request.Body) {
+				reply = d.serve(call.Request)
+			}
+			d.calls = d.calls[1:]
+			d.session.Complete(call, reply, core.Answered, d.now)
+			d.wait(0)
+		}
+		before, _, confirmed := strings.Cut(d.output(), "unsubscribe")
+		if heard := confirmed && strings.Contains(before, "last"); heard != keepsUp || d.closed == keepsUp {
+			t.Errorf("when %s, %q came first, and closed is %t", name, before, d.closed)
+		}
+	}
+}

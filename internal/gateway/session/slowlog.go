@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tarrow/holdfast/internal/auth"
 	"github.com/tarrow/holdfast/internal/gateway/slowlog"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/resp"
@@ -54,13 +53,13 @@ func runSlowLog(s *Session, args [][]byte) []byte {
 	case word == "len" && len(args) == 2:
 		return resp.AppendValue(nil, len(log.Latest(slowlog.MaxLength)))
 	case word == "reset" && len(args) == 2:
-		if !s.permits(args[0], auth.Operate) {
+		if !s.permits(args[0], Privileges(args)) {
 			return nil
 		}
 		log.Reset()
 		return replyOK
 	case (word == "get" || word == "explain") && len(args) <= 3:
-		if !s.permits(args[0], auth.Read|auth.Scan) { // it shows others' keys and values
+		if !s.permits(args[0], Privileges(args)) {
 			return nil
 		}
 		return getSlowLog(log, args[2:], word == "explain")

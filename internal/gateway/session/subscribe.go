@@ -81,18 +81,44 @@ func subscribing(kind kv.Topic) func(*Session, [][]byte) []byte {
 		if refusal != nil {
 			return refusal
 		}
-		look := kv.LookForMessages("", topics[:1])
-		s.subscribing = &request{data: look, held: size, patient: compat.IsSocketIOs(topics[0]), task: func(r *request) {
-			s.askAboutTopics(r, look, func(reply []byte) {
-				if r.state != answered && resp.ErrorWord(reply) == nil {
-					reply = s.subscriber.Subscribe(topics, reply)
-				}
-				s.finishTask(r, reply)
-			})
-		}}
+		looks := looksForMarks(topics)
+		patient := len(looks) == 1 && compat.IsSocketIOs(topics[0])
+		s.subscribing = &request{data: looks[0], held: size, patient: patient, task: func(r *request) { s.subscribe(r, topics, looks) }}
 		s.commands.Add(size)
 		s.submit(s.subscribing)
 		return nil
+	}
+}
+
+// looksForMarks returns one for each slot of some topics.
+func looksForMarks(topics []kv.Topic) (looks []kv.Request) {
+	var slots cluster.SlotSet
+	for i, topic := range topics {
+		if slot := int(topic.Slot()); !slots.Has(slot) {
+			slots.Add(slot, slot)
+			looks = append(looks, kv.LookForMessages("", topics[i:i+1]))
+		}
+	}
+	return looks
+}
+
+// subscribe is the task of a subscription. It takes all the topics or none.
+func (s *Session) subscribe(r *request, topics []kv.Topic, looks []kv.Request) {
+	marks, pending, failure := map[uint16]kv.Mark{}, len(looks), []byte(nil)
+	for _, look := range looks {
+		s.askAboutTopics(r, look, func(reply []byte) {
+			if resp.ErrorWord(reply) != nil {
+				failure = reply
+			} else {
+				marks[look.Slot] = kv.MarkOf(reply)
+			}
+			if pending--; pending > 0 {
+				return
+			} else if reply = failure; r.state != answered && failure == nil {
+				reply = s.subscriber.Subscribe(topics, marks)
+			}
+			s.finishTask(r, reply)
+		})
 	}
 }
 

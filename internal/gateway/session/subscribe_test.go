@@ -284,3 +284,33 @@ func TestAUserWhoMayNoLongerScanHearsOfNoMoreKeys(t *testing.T) {
 		t.Error("it still listens")
 	}
 }
+
+// A1254. After a close, go-redis and redis-py name all of a connection's shard channels in one command.
+func TestOneCommandSubscribesToShardChannelsOfSeveralSlots(t *testing.T) {
+	d := subscribed(t)
+	d.serve(kv.Post(kv.ShardChannel+"b", []byte("early")))
+	d.send(NeedsInput, "SSUBSCRIBE a b {a}c")
+	d.settleDown()
+	if got := strings.Join(strings.Fields(d.output()), " "); got != "*3 $10 ssubscribe $1 a :1 *3 $10 ssubscribe $1 b :2 *3 $10 ssubscribe $4 {a}c :3" {
+		t.Fatalf("got %q", got)
+	}
+	for _, channel := range []kv.Topic{"a", "b", "{a}c"} {
+		d.serve(kv.Post(kv.ShardChannel+channel, []byte("late")))
+	}
+	if d.settleDown(); strings.Count(d.output(), "smessage") != 3 {
+		t.Error("the three later messages did not come, or an earlier one did")
+	}
+	d.session.EndInput(true, d.now)
+	d.expectNothingHeld()
+}
+
+func TestASubscriptionThatFailsInOneSlotClosesItsConnection(t *testing.T) {
+	d := subscribed(t)
+	d.send(NeedsInput, "SSUBSCRIBE a b")
+	refused := d.calls[0]
+	d.calls = d.calls[1:]
+	d.session.Complete(refused, core.ReplyBusy, core.Refused, d.now)
+	if d.settleDown(); !d.closed || d.session.subscriber.HasTopics() {
+		t.Errorf("closed is %t, after %q", d.closed, d.output())
+	}
+}
