@@ -37,6 +37,7 @@ func (host) Jitter(time.Duration) time.Duration { return 0 }
 func (h host) HungUp() bool { return h.k.call.HungUp }
 
 func (host) Backlogged() bool { return false }
+func (host) HasUnread() bool  { return false }
 
 func (h host) Close(bool) { h.k.closed = true }
 

@@ -104,9 +104,6 @@ func (p *pipeline) refuseSlot(b *slotBatch, refusal []byte) {
 	for b.waiting.head != nil {
 		p.answer(b.waiting.pop(), refusal)
 	}
-	if p.unsorted.head != nil { // more of them may wait behind a task, or be one
-		p.refuseFollowersOf(b.slot, 0)
-	}
 }
 
 // requeue puts a batch's unanswered requests back at the head of their slot's

@@ -51,7 +51,7 @@ type blocked struct {
 // block takes a command whose single try is given.
 func (s *Session) block(blocking *kv.Blocking, try kv.Request, needs auth.Rights) {
 	b := &blocked{Blocking: blocking, needs: needs, try: try, began: s.now, read: s.arrived} // arrived may be too early
-	b.request = &request{data: try, task: func(*request) {
+	b.request = &request{data: try, isTaskOfSlot: true, task: func(*request) {
 		if try.Once { // only the log knows whether the ID has popped already
 			s.pop(b)
 		} else {

@@ -12,12 +12,11 @@
 //     so each slot has one call in flight at a time, and the commands that wait for it share the
 //     next (pipeline.go, batch.go). A command that needs several calls runs alone (tasks.go).
 //   - A write is refused with TRYAGAIN only if the cluster never saw it, or said so itself. It gets UNKNOWN only once it can no longer be logged.
-//   - Commands that wait behind a refused call of their slot are refused with it. A library that
-//     names itself gets no refusal whose resend could repeat or reorder the writes that have been
-//     read (package compat). For any other, a refusal takes along the commands that could overtake it (followers.go).
+//   - Commands that wait behind a refused one, for any of its slots, are refused with it (followers.go). A library that
+//     names itself gets no refusal whose resend could repeat or reorder the writes that have been read (package compat).
 //   - A transaction of ioredis's cluster client is checked against a WATCH that went to another
 //     node (watches.go).
-//   - A user's rate only delays a request, or refuses it with all that waits behind it (shares.go).
+//   - A user's rate only delays a request, or refuses it as any other is refused (shares.go).
 //   - A data command runs only if the connection's user has the right to it (login.go).
 //   - All that it keeps is charged to its Host's accounts. No method blocks: when a command must wait
 //     for memory, the session pauses, and the rest of the input waits unread (waits.go).

@@ -174,7 +174,8 @@ func (s *Session) finishCommand() {
 
 func (s *Session) finishInput() {
 	s.unparsed, s.midInput = nil, s.parser.Partial()
-	s.passRefusedInput(s.size, s.midInput)
+	s.parsedBytes += s.size
+	s.refuseFollowers()
 	if r := s.reading; !s.midInput && r.forCommand.bytes == 0 {
 		s.reading, r.borrower, r.forCommand.account, r.forReply.account, r.waited = nil, nil, nil, nil, 0
 		s.host.Spares().readings.Put(&readingDepot, r)

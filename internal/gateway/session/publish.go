@@ -30,7 +30,7 @@ func publishing(kind kv.Topic) func(*Session, [][]byte) []byte {
 			topic := kind + kv.Topic(args[1])
 			data := kv.Post(topic, args[2])
 			data.Write = true // to the outbox, for which a late one is in doubt
-			s.submit(&request{data: data, task: s.publish, patient: compat.IsSocketIOs(topic)})
+			s.submit(&request{data: data, task: s.publish, isTaskOfSlot: true, patient: compat.IsSocketIOs(topic)})
 		case s.makeRoomInMulti(sizeOf(args)):
 			s.transaction.needs |= auth.Write
 			s.queued(s.transaction.QueuePost(args))

@@ -10,10 +10,12 @@ import (
 	"github.com/tarrow/holdfast/internal/resp"
 )
 
+const readBytes = 2000
+
 // driveAtRate has memory to spare.
 func driveAtRate(t *testing.T, rate int, library string) *driver {
 	d := drive(t)
-	d.session = New(d, &d.Unlimited, Options{}, d.now)
+	d.session, d.groupsAnswer = New(d, &d.Unlimited, Options{}, d.now), oneForEach
 	d.setUser(fmt.Sprint("rights = ['read', 'write', 'scan']\nrate = ", rate))
 	d.send(NeedsInput, "AUTH app pw", "CLIENT SETINFO LIB-NAME "+library)
 	d.expect("+OK +OK")
@@ -30,14 +32,14 @@ func (d *driver) spendRate(span time.Duration) {
 	}
 }
 
-// serve gives a session its input in small reads, and answers each call with 1, until it is idle. It returns the replies' lines.
+// serve gives a session its input in small reads, and answers its calls, until it is idle. It returns the replies' lines.
 func (d *driver) serve(commands ...string) (replies []string) {
-	reads := slices.Collect(slices.Chunk([]byte(strings.Join(commands, "\r\n")+"\r\n"), 2000))
+	reads := slices.Collect(slices.Chunk([]byte(strings.Join(commands, "\r\n")+"\r\n"), readBytes))
 	for progress := NeedsInput; ; {
 		switch {
 		case progress == NeedsInput && len(reads) > 0:
 			d.session.Receive(reads[0], d.now)
-			reads, progress = reads[1:], HasMore
+			reads, progress, d.unread = reads[1:], HasMore, len(reads) > 1
 		case progress != NeedsInput && !d.session.Paused():
 			progress = d.session.Parse(d.now)
 		case d.session.HasReplies():
@@ -49,7 +51,7 @@ func (d *driver) serve(commands ...string) (replies []string) {
 		case d.session.Idle() && progress == NeedsInput:
 			return replies
 		default:
-			if d.advance(); d.complete(oneForEach) == 0 && !d.session.HasReplies() {
+			if d.advance(); d.complete(d.groupsAnswer) == 0 && !d.session.HasReplies() {
 				d.wait(d.session.WakeAt() - d.now)
 			}
 		}

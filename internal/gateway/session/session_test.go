@@ -33,8 +33,11 @@ type driver struct {
 	scripts  kv.Scripts
 	hungUp   bool
 	closed   bool
+	unread   bool
 	spares   *Spares
 	audience pubsub.Audience
+	// groupsAnswer is for serve.
+	groupsAnswer func(*Call) string
 
 	settling []*Call // are kept apart from calls, and answered by wait
 	settled  kv.Settlement
@@ -90,6 +93,7 @@ func (d *driver) Cluster() *Cluster {
 func (d *driver) Spares() *Spares                        { return d.spares }
 func (d *driver) HungUp() bool                           { return d.hungUp }
 func (d *driver) Backlogged() bool                       { return false }
+func (d *driver) HasUnread() bool                        { return d.unread }
 func (d *driver) Close(bool)                             { d.closed = true }
 func (d *driver) UseAudience(use func(*pubsub.Audience)) { use(&d.audience) }
 func (d *driver) Scripts() *kv.Scripts                   { return &d.scripts }

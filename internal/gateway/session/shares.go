@@ -59,19 +59,7 @@ func (p *pipeline) hasTurn(r *request) bool {
 	if r.payer = nil; inTime {
 		p.turnAt = at
 	} else {
-		p.refuseOverRate()
+		p.answer(r, replyOverRate)
 	}
 	return inTime && p.now >= at
-}
-
-// refuseOverRate takes along all that waits for a turn, so that nothing overtakes a refused command.
-func (p *pipeline) refuseOverRate() {
-	for r := p.unsorted.head; r != nil; r = r.behind {
-		if !r.patient {
-			p.answer(r, replyOverRate)
-		}
-	}
-	if p.midInput && p.now < p.bulkUntil { // the rest of a long pipeline has yet to be read
-		p.staleUntil = p.now + catchUpWithin
-	}
 }
