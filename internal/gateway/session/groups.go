@@ -1,6 +1,10 @@
 package session
 
-import "github.com/tarrow/holdfast/internal/kv"
+import (
+	"time"
+
+	"github.com/tarrow/holdfast/internal/kv"
+)
 
 // dispatchAcrossGroups starts SCAN, DBSIZE or FLUSHALL. They cover the whole
 // cluster from any node, as a plain client expects. A cluster client sends them
@@ -13,6 +17,9 @@ import "github.com/tarrow/holdfast/internal/kv"
 func (s *Session) dispatchAcrossGroups(spec *kv.Spec, args [][]byte) {
 	cluster := s.host.Cluster()
 	if spec.Name == "scan" {
+		if s.grant.Rules.HidesKeys() {
+			args = kv.WithDrawnCount(args, uint64(s.host.Jitter(time.Hour)))
+		}
 		data, refusal := kv.PrepareScan(args, cluster.Slots.GroupOf)
 		s.submitUnless(refusal, data, s.scanWithin(s.grant.Rules, data))
 		return

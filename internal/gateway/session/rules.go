@@ -49,9 +49,8 @@ func shownOf(array []byte, shows func([]byte) bool) []byte {
 func (s *Session) scanWithin(rules *kv.Rules, data kv.Request) task {
 	return func(r *request) {
 		s.ask(r, nil, data, func(page []byte) {
-			if rules != nil && resp.ErrorWord(page) == nil {
-				parts := slices.Collect(resp.Elements(page))
-				page = slices.Concat(resp.AppendArray(nil, 2), parts[0], shownOf(parts[1], rules.ShowsKey))
+			if rules.HidesKeys() && resp.ErrorWord(page) == nil {
+				page = rules.ShownPage(&data, page)
 			}
 			s.finishTask(r, page)
 		})
