@@ -102,6 +102,20 @@ Gates also gave up after lowering a limit that nothing had reached. In [a spike]
 Every gate still begins at 1,024 ([S959](bugs/S959-a-sudden-flood-delays-others.md)). The worst run was not traced: a gate that has given up is never late, and so never probes.
 The second change costs an innocent user once, when syncs go to 100 ms: its p99 is 712 ms, and was 528. Many groups were not measured on quiet cores.
 
+## When a rate refuses
+
+The rate first paused the session before a command was run, and refused it there ([A1006](bugs/A1006-a-rate-refuses-before-it-knows-the-command.md)). These options were compared by reading.
+
+| Option | Outcome |
+| --- | --- |
+| Keep the pause, and give the refusal its slot and marks | The pause hides a close, and input that is still unread passes the refusal. |
+| Each request takes its turn as it is read | One pipeline takes the user's whole second, ahead of its other connections. A later command may get a turn just after an earlier one was refused. |
+| Stop reading, and start each command's clock when it is read | A lone connection is never refused. But 300 commands at a rate of 20 take 15 s, and a closed client's backlog runs for as long. |
+| The oldest waiting request takes the turn, and a refusal takes the whole queue along | Built first. It needed a rule of its own for unread input, which [A1008](bugs/A1008-writes-pass-refusals.md) then gave to every refusal. |
+| The same, with the usual rule for a refusal's followers | This ships. |
+
+Other refusals took along every waiting request of their slot. Here that would include earlier ones, which have had their turns. A refused slot now has the number of its first refused request.
+
 ## A resignation that the test met
 
 With the commands of `Clients.Combines` drawn as well, case 19 of the 120 of `TestUsersShareAClusterThroughFaults` broke promise 5. The majority's links swung between 0.5 ms and 290 ms about every
