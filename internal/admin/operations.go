@@ -20,8 +20,8 @@ import (
 const (
 	maxStepBytes = 1 << 10
 	// backupStall is how long a backup waits for its reader. The snapshot pins
-	// disk space, so a reader that has gone must not hold it for ever.
-	backupStall = 30 * time.Second
+	// disk space, so a reader that has gone must not hold it for ever. It outlasts the reader's own wait for a silent store.
+	backupStall = 5 * time.Minute
 )
 
 var changeKinds = map[api.Action]replica.ChangeKind{

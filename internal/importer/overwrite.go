@@ -62,8 +62,8 @@ func (o Overwriting) Run(ctx context.Context) (err error) {
 	if err := im.checkTarget(ctx); err != nil {
 		return err
 	}
-	if err := im.target.checkShowsAllKeys(ctx); err != nil {
-		return err
+	if err := checkShowsAllKeys(ctx, im.target, "--to"); err != nil {
+		return im.target.blame(err)
 	}
 	if im.ledger, err = openLedger(dir+"/ledger", "a backup", false); err != nil {
 		return err
@@ -119,18 +119,6 @@ func (o Overwriting) pass(ctx context.Context, im *importer, backup *server, app
 		}
 	}
 	return differing, expired, nil
-}
-
-// checkShowsAllKeys is needed since SCAN leaves out, with no error, the keys that a user's acl does not cover.
-// It asks for the empty key, since a pattern of stars is the only kind that matches it, and that matches all.
-func (s *server) checkShowsAllKeys(ctx context.Context) error {
-	err := s.LLen(ctx, "").Err()
-	if hasCode(err, "NOPERM") {
-		return fmt.Errorf("%w; name a user that may read every key in --to-user, since keys that it cannot see would be left as they are", s.blame(err))
-	} else if _, replied := errors.AsType[redis.Error](err); replied { // the acl comes first, and that key's group need not serve
-		return nil
-	}
-	return s.blame(err)
 }
 
 // keysOf scans only the tag's slot, which other tags may share.

@@ -187,6 +187,18 @@ func (s *server) greetingFailed(err error, flagPrefix string) error {
 	return s.blame(err)
 }
 
+// checkShowsAllKeys is for a Holdfast, whose SCAN leaves out, with no error, the keys that a user's acl does not cover.
+// It asks for the empty key, since a pattern of stars is the only kind that matches it, and that matches all.
+func checkShowsAllKeys(ctx context.Context, node redis.Cmdable, flagPrefix string) error {
+	err := node.Type(ctx, "").Err()
+	if hasCode(err, "NOPERM") {
+		return fmt.Errorf("%w; name a user that may read every key in %s-user, since this one's acl would hide some", err, flagPrefix)
+	} else if _, replied := errors.AsType[redis.Error](err); replied { // the acl comes first, and that key's group need not serve
+		return nil
+	}
+	return err
+}
+
 // failure is a call's error, where a nil reply is none.
 func failure(call *redis.Cmd) error {
 	if errors.Is(call.Err(), redis.Nil) {

@@ -114,7 +114,10 @@ func openSource(ctx context.Context, e Endpoint, reader *server) (*source, error
 		err = errors.New("the source is no cluster, so it can have only one address")
 	case about["sentinel_masters"] != "":
 		err = errors.New("the source is a Sentinel; give the address of the primary itself")
-	default:
+	case s.holdfast:
+		err = s.blame(checkShowsAllKeys(ctx, s.directory, "--from"))
+	}
+	if err == nil {
 		return s, nil
 	}
 	s.close()

@@ -54,7 +54,7 @@ func TestALostRegionComesBackFromObjectStorage(t *testing.T) {
 
 	// While the store takes no file of a group, a backup fails. It can then be resumed.
 	store.Spoil(func(r *http.Request) objectstore.Fault {
-		if r.Method == http.MethodPut && (strings.HasSuffix(r.URL.Path, "/group-00002.snapshot") || strings.Contains(r.URL.Path, "/history/")) {
+		if r.Method == http.MethodPut && (strings.Contains(r.URL.Path, "/group-00002-") || strings.Contains(r.URL.Path, "/history/")) {
 			return objectstore.Refuse
 		}
 		return objectstore.None

@@ -138,7 +138,7 @@ func TestNoKeyThatAUserCannotSeeIsCalledRestoredOrImported(t *testing.T) {
 	must(t, connection.Set(t.Context(), "trip:{lisbon}", "spoilt", 0).Err())
 
 	other := labtest.Start(t, lab.Options{Nodes: 1, Direct: true})
-	holdfast.fails(t, "not verified", "import", "--from", c.Node("n0").Client, "--from-user", "city", "--from-password-file", secret,
+	holdfast.fails(t, "may read every key in --from-user", "import", "--from", c.Node("n0").Client, "--from-user", "city", "--from-password-file", secret,
 		"--to", other.Node("n0").Client, "--to-password-file", other.PasswordFile, "--state", t.TempDir())
 
 	restoreAs := []string{"restore-tags", "lisbon", "--apply", "--from", dir, "--to", c.Node("n0").Client, "--to-password-file", secret, "--to-user"}

@@ -3,6 +3,8 @@ package backup
 import (
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,8 +19,8 @@ import (
 type part struct {
 	contents
 	group int
-	// round is zero, unless the group was copied once more for slots that had moved to it meanwhile.
-	round int
+	// edition tells a group's files apart. See editionIn.
+	edition int
 	// slots are those that a restore takes from this file. It may hold others, whole or half copied.
 	slots cluster.SlotSet
 	// moved says that the file has a record of moves, which a restored group must not have.
@@ -32,10 +34,19 @@ type part struct {
 func groupPath(dir string, group int) string { return (&part{group: group}).path(dir) }
 
 func (p *part) path(dir string) string {
-	if p.round == 0 {
+	if p.edition == 0 {
 		return files.Join(dir, fmt.Sprintf("group-%05d.snapshot", p.group))
 	}
-	return files.Join(dir, fmt.Sprintf("group-%05d-%d.snapshot", p.group, p.round))
+	return files.Join(dir, fmt.Sprintf("group-%05d-%d.snapshot", p.group, p.edition))
+}
+
+// editionIn numbers a file that is about to be written, after some earlier ones of its group. In object storage no name
+// is used twice, since a request of a command that has given up, or was killed, may still arrive at any time.
+func editionIn(dir string, earlier int) int {
+	if files.IsRemote(dir) {
+		return 1 + rand.N(math.MaxInt32)
+	}
+	return earlier
 }
 
 // saveSnapshot makes the part's file, and then reads it back, since no sender has vouched for it.

@@ -65,6 +65,20 @@ func TestAManifestMustListEachSlotOnce(t *testing.T) {
 	}
 }
 
+// O1211. The previous release reads the names, and ignores the rest.
+func TestFilesWithNamesOfTheirOwnStillRestoreAsTheyAre(t *testing.T) {
+	dir, m := t.TempDir(), &manifest{foundedGroups: 2}
+	for group, slots := range slotsAtBirth(2) {
+		m.parts = append(m.parts, &part{group: group, slots: slots, edition: editionIn("s3://backups/today", 0)})
+	}
+	check(t, m.write(dir))
+	read, err := readManifest(dir)
+	check(t, err)
+	if !read.isAsFounded() || read.parts[1].path(dir) != m.parts[1].path(dir) || read.parts[1].path(dir) == groupPath(dir, 1) {
+		t.Errorf("the manifest gives %s, and its being as founded is %t", read.parts[1].path(dir), read.isAsFounded())
+	}
+}
+
 // O1201.
 func TestASnapshotThatCannotBeReadBackIsNotSaved(t *testing.T) {
 	_, err := new(part).saveSnapshot(t.TempDir(), func(w io.Writer) error {

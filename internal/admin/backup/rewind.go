@@ -25,7 +25,7 @@ func Rewind(ctx context.Context, r history.Rewinding, out string, progressOut io
 	var mu sync.Mutex
 	parts, p := map[int]*part{}, &progress{out: progressOut}
 	r.Say, r.Save = p.say, func(data *storage.Scratch) error {
-		made := &part{group: int(data.Group)}
+		made := &part{group: int(data.Group), edition: editionIn(out, 0)}
 		record, err := made.saveSnapshot(out, data.WriteSnapshot)
 		made.moved = record != nil
 		mu.Lock()

@@ -79,8 +79,7 @@ func (r receiver) receive(ctx context.Context, from cluster.Node, path string, p
 		return "", err
 	}
 	defer stream.Close()
-	arriving := observed{stream, func(bytes int) error {
-		watchdog.Reset(stallLimit)
+	arriving := observed{awaited{stream, watchdog}, func(bytes int) error {
 		r.received.Add(int64(bytes))
 		return r.limiter.WaitN(ctx, bytes)
 	}}
@@ -96,6 +95,18 @@ func (p *part) inspect(stream io.Reader, foundedGroups int) error {
 		p.describe(record, foundedGroups)
 	}
 	return err
+}
+
+// awaited runs a watchdog only while a stream is being read, so that its sender is not blamed for the time of storing it.
+type awaited struct {
+	stream   io.Reader
+	watchdog *time.Timer
+}
+
+func (a awaited) Read(p []byte) (int, error) {
+	a.watchdog.Reset(stallLimit)
+	defer a.watchdog.Stop()
+	return a.stream.Read(p)
 }
 
 // observed calls a function after each read of a stream, which may delay the stream or end it.

@@ -77,8 +77,9 @@ type plan struct {
 // receipt says that a group's file was saved whole and checked, and which cluster it came from.
 type receipt struct {
 	contents
-	Birth cluster.Birth `json:"birth"`
-	Cut   entry.Cut     `json:"cut,omitzero"`
+	Birth   cluster.Birth `json:"birth"`
+	Cut     entry.Cut     `json:"cut,omitzero"`
+	Edition int           `json:"edition,omitempty"`
 }
 
 func planPath(dir string) string { return files.Join(claimPath(dir), "plan.json") }

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tarrow/holdfast/internal/lab/objectstore"
 )
@@ -130,6 +131,7 @@ func first(fault objectstore.Fault, method string) func(*http.Request) objectsto
 
 func TestObjectStorage(t *testing.T) {
 	store := objectstore.Start(t)
+	shortenStallLimit(t, 2*time.Second) // a part that hangs is given nine times that
 	use(t, store.Env)
 	t.Run("sound", func(t *testing.T) { behaves(t, objectstore.Bucket+"/sound") })
 

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -32,27 +31,18 @@ import (
 const (
 	// maxTries is how often one request is made. The pauses between grow to a second.
 	maxTries = 8
-	// partBytes is the size of the first thousand parts of an upload. Each later thousand is that much larger, since a file may have only ten thousand.
-	partBytes = 16 << 20
 	// maxIdleConnections covers the files that a command reads or writes at once.
 	maxIdleConnections = 64
-	// stallLimit ends a request that moves no byte for so long. It is then made again.
-	stallLimit = 10 * time.Second
 )
 
 // connect finds the endpoint and the credentials as AWS's own tools do, and only once a URL has been given.
 var connect = sync.OnceValues(newClient)
 
 func newClient() (*s3.Client, error) {
-	web := awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+	// The timeout is for the services that give credentials.
+	web := awshttp.NewBuildableClient().WithTimeout(stallLimit).WithTransportOptions(func(t *http.Transport) {
 		t.MaxIdleConnsPerHost, t.DisableCompression = maxIdleConnections, true
-		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := (&net.Dialer{Timeout: stallLimit}).DialContext(ctx, network, address)
-			if err != nil {
-				return nil, err
-			}
-			return impatient{conn}, nil
-		}
+		t.HTTP2 = &http.HTTP2Config{SendPingTimeout: stallLimit} // a dead connection would otherwise get every try
 	})
 	settings, err := config.LoadDefaultConfig(context.Background(), config.WithHTTPClient(web), config.WithLogger(logging.Nop{}))
 	if err != nil {
@@ -60,6 +50,7 @@ func newClient() (*s3.Client, error) {
 	}
 	return s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.Region, o.UsePathStyle = cmp.Or(o.Region, "us-east-1"), o.BaseEndpoint != nil
+		o.HTTPClient = impatient{HTTPClient: settings.HTTPClient.(*awshttp.BuildableClient).WithTimeout(0), limit: stallLimit}
 		// Every server checks an MD5, and not all know the newer checksums.
 		o.RequestChecksumCalculation, o.ResponseChecksumValidation = aws.RequestChecksumCalculationWhenRequired, aws.ResponseChecksumValidationWhenRequired
 		o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
@@ -76,19 +67,6 @@ func isCutShort(err error) aws.Ternary {
 		return aws.TrueTernary
 	}
 	return aws.UnknownTernary
-}
-
-// impatient is a connection that fails once it has stood still. A write also extends the wait for its answer.
-type impatient struct{ net.Conn }
-
-func (c impatient) Read(p []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(stallLimit)) // a closed connection fails the read too
-	return c.Conn.Read(p)
-}
-
-func (c impatient) Write(p []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(stallLimit))
-	return c.Conn.Write(p)
 }
 
 // object is the place that a URL names.
@@ -220,71 +198,4 @@ func (o object) put(contents []byte, unless *string) error {
 func sumOf(contents []byte) *string {
 	sum := md5.Sum(contents)
 	return new(base64.StdEncoding.EncodeToString(sum[:]))
-}
-
-// upload sends a large file in parts. The store shows nothing of it until they are put together.
-type upload struct {
-	object
-	id      *string
-	parts   []types.CompletedPart
-	pending []byte
-	failed  error
-}
-
-func saveObject(url string, write func(io.Writer) error) error {
-	o, err := locate(url)
-	if err != nil {
-		return err
-	}
-	u := &upload{object: o}
-	err = write(u)
-	if err = cmp.Or(u.failed, err); err == nil {
-		err = o.failure("save", u.finish())
-	}
-	if err != nil && u.id != nil { // if this fails too, the parts are left to the bucket's rules
-		_, _ = o.AbortMultipartUpload(context.Background(), &s3.AbortMultipartUploadInput{Bucket: o.bucket, Key: o.key, UploadId: u.id})
-	}
-	return err
-}
-
-func (u *upload) Write(p []byte) (int, error) {
-	if u.failed == nil && len(u.pending) >= partBytes*(1+len(u.parts)/1000) {
-		u.failed = u.failure("save", u.sendPart())
-	}
-	if u.failed != nil {
-		return 0, u.failed
-	}
-	u.pending = append(u.pending, p...)
-	return len(p), nil
-}
-
-func (u *upload) sendPart() error {
-	if u.id == nil {
-		begun, err := u.CreateMultipartUpload(context.Background(), &s3.CreateMultipartUploadInput{Bucket: u.bucket, Key: u.key})
-		if err != nil {
-			return err
-		}
-		u.id = begun.UploadId
-	}
-	number := int32(len(u.parts) + 1)
-	sent, err := u.UploadPart(context.Background(), &s3.UploadPartInput{
-		Bucket: u.bucket, Key: u.key, UploadId: u.id, PartNumber: &number, Body: bytes.NewReader(u.pending), ContentMD5: sumOf(u.pending),
-	})
-	if err == nil {
-		u.parts, u.pending = append(u.parts, types.CompletedPart{PartNumber: &number, ETag: sent.ETag}), u.pending[:0]
-	}
-	return err
-}
-
-func (u *upload) finish() error {
-	if u.id == nil {
-		return u.put(u.pending, nil)
-	}
-	if err := u.sendPart(); err != nil {
-		return err
-	}
-	_, err := u.CompleteMultipartUpload(context.Background(), &s3.CompleteMultipartUploadInput{
-		Bucket: u.bucket, Key: u.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts},
-	})
-	return err
 }

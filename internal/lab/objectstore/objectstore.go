@@ -33,6 +33,7 @@ type Fault int
 const (
 	None      Fault = iota
 	Refuse          // it answers 503, and the server sees nothing
+	Deny            // it answers 403, which no client tries again
 	LoseReply       // the server acts, and the connection then breaks
 	CutShort        // the connection breaks in the middle of the reply
 	CutChunks       // the same, with a reply that gives no length
@@ -84,6 +85,8 @@ func serve(w http.ResponseWriter, r *http.Request, fault Fault, proxy http.Handl
 	case Refuse:
 		_, _ = io.Copy(io.Discard, r.Body)
 		http.Error(w, "slow down", http.StatusServiceUnavailable)
+	case Deny:
+		http.Error(w, "denied", http.StatusForbidden)
 	case LoseReply, CutShort, CutChunks, CutUnseen:
 		reply := httptest.NewRecorder()
 		if proxy.ServeHTTP(reply, r); fault != LoseReply && reply.Body.Len() > 1 {
