@@ -124,10 +124,15 @@ type lender struct {
 	g *group
 }
 
-// Patience allows for the way back to the origin and on to the home, and for one hedge.
-func (l lender) Patience() time.Duration {
+// Patience allows for the way back to the origin and on to the home, and for one hedge. Those may take the slowest link.
+// An origin that has fallen silent has probably died, so only its own link and the usual one count.
+func (l lender) Patience(borrower cluster.NodeID) time.Duration {
 	node := l.g.core.node
-	return 2*node.Timing.Timeout + 3*node.WidestRoundTrip()
+	trip := node.WidestRoundTrip()
+	if peer := node.Peer(borrower); peer != nil && !peer.Heard() {
+		trip = min(trip, max(peer.RoundTrip(), l.g.core.RoundTrip()))
+	}
+	return 2*node.Timing.Timeout + 3*trip
 }
 
 func (l lender) Resume(r loan.Request) {

@@ -1,6 +1,9 @@
 package kv
 
 import (
+	"encoding/binary"
+
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/wire"
@@ -60,6 +63,9 @@ type LoanID struct {
 	Slot uint16
 	Deal ID
 }
+
+// Node returns the one that has made an InternalID.
+func (id ID) Node() cluster.NodeID { return cluster.NodeID(uint16(binary.BigEndian.Uint64(id[:]))) }
 
 // Loan describes a loan or, if its slot is the deal's home, an outcome.
 type Loan struct {

@@ -12,15 +12,15 @@ import (
 // Group is the replica that a Keeper serves.
 type Group interface {
 	Node
-	// Patience is how long a healthy deal may keep a loan.
-	Patience() time.Duration
+	// Patience is how long a healthy deal may keep a loan, given the node of its Borrower.
+	Patience(borrower cluster.NodeID) time.Duration
 	// Resume runs a read that has waited, or proposes a write. It must lead to a call of Answered or of Wait.
 	Resume(Request)
 	// Refuse ends an attempt that has waited. A nil reply says that there was no room for it.
 	Refuse(route entry.Route, reply []byte)
 }
 
-// Keeper follows one group's loans and outcomes. At the leader it also sees that they end, and holds the requests that wait for them.
+// Keeper follows one group's loans and outcomes, and sees that they end. At the leader it also holds the requests that wait for them.
 type Keeper struct {
 	group Group
 
@@ -88,12 +88,15 @@ func (k *Keeper) Tick(leads bool) {
 	if k.silent = k.silent[:0]; len(k.open)+len(k.waiting) == 0 {
 		return
 	}
-	if k.open = slices.DeleteFunc(k.open, func(r *record) bool { return r.ended }); !leads {
-		return
-	}
-	now, patience := k.group.Now(), k.group.Patience()
+	k.open = slices.DeleteFunc(k.open, func(r *record) bool { return r.ended })
+	now, patiences := k.group.Now(), map[cluster.NodeID]time.Duration{}
 	for _, r := range k.open {
-		if r.isOverdue(now, patience) {
+		patience, known := patiences[r.Deal.Node()]
+		if !known {
+			patience = k.group.Patience(r.Deal.Node())
+			patiences[r.Deal.Node()] = patience
+		}
+		if r.isOverdue(now, patience, leads) {
 			k.settle(r)
 		}
 		if r.silentSince != 0 && now-r.silentSince > patience && !slices.Contains(k.silent, k.group.GroupOf(r.Home)) {
@@ -103,10 +106,14 @@ func (k *Keeper) Tick(leads bool) {
 	k.refuseLate()
 }
 
-// isOverdue leaves an outcome the time for its Returns, and for its Borrower to gather more.
-func (r *record) isOverdue(now, patience time.Duration) bool {
+// isOverdue leaves an outcome the time for its Returns, and for its Borrower to gather more. A follower waits twice as long as
+// the leader, which may have no way to the other group. Its view may be out of date, but the steps are safe from any node, at any time.
+func (r *record) isOverdue(now, patience time.Duration, leads bool) bool {
 	if r.IsOutcome() {
 		patience += patience + forgetEvery
+	}
+	if !leads {
+		patience += patience
 	}
 	return now-r.idleSince >= patience
 }

@@ -48,12 +48,12 @@ func newWorld(t *testing.T) *world {
 	return w
 }
 
-func (w *world) Send(step kv.Request, done Done)     { w.sent = append(w.sent, sent{step, done}) }
-func (w *world) GroupOf(slot uint16) cluster.GroupID { return cluster.GroupID(slot) }
-func (w *world) Now() time.Duration                  { return w.now }
-func (w *world) Patience() time.Duration             { return patience }
-func (w *world) Resume(r Request)                    { w.resumed = append(w.resumed, r.Route.Ticket) }
-func (w *world) Refuse(route entry.Route, _ []byte)  { w.refused = append(w.refused, route.Ticket) }
+func (w *world) Send(step kv.Request, done Done)       { w.sent = append(w.sent, sent{step, done}) }
+func (w *world) GroupOf(slot uint16) cluster.GroupID   { return cluster.GroupID(slot) }
+func (w *world) Now() time.Duration                    { return w.now }
+func (w *world) Patience(cluster.NodeID) time.Duration { return patience }
+func (w *world) Resume(r Request)                      { w.resumed = append(w.resumed, r.Route.Ticket) }
+func (w *world) Refuse(route entry.Route, _ []byte)    { w.refused = append(w.refused, route.Ticket) }
 
 func (w *world) NewID(uint16) kv.ID {
 	w.tickets++

@@ -74,7 +74,10 @@ func (k *Keeper) Wait(req Request, deal kv.ID) {
 }
 
 // isStuck reports whether a loan is not worth waiting for. Its requests would gather at their origins, and hold up those for other keys.
-func (k *Keeper) isStuck(r *record) bool { return k.group.Now()-r.since > k.group.Patience()+maxWait }
+func (k *Keeper) isStuck(r *record) bool {
+	beyondWait := k.group.Now() - r.since - maxWait
+	return beyondWait > 0 && beyondWait > k.group.Patience(r.Deal.Node())
+}
 
 func (k *Keeper) loansOf(id kv.LoanID) (loans []*record) {
 	if id.Deal == (kv.ID{}) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tarrow/holdfast/internal/admission"
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/level"
 )
@@ -92,5 +93,45 @@ func TestLoansEndThroughANodeThatHoldsAllItMay(t *testing.T) {
 	}
 	if !b.RunUntil(300*time.Millisecond, func() bool { return openLoans(b.Cluster).Loans == 0 }) {
 		t.Error("the node has refused its own Return")
+	}
+}
+
+// H1103.
+func TestLoansOfADeadNodeDoNotWaitForASlowBystander(t *testing.T) {
+	c := New(Options{Groups: 2, Replicas: 5, Nodes: 5})
+	c.ExpectRecovery(SettleWithin)
+	others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *Node) bool { return n == c.Leader(0) || n == c.Leader(1) })
+	origin, slow, driver := others[0], others[1], c.Tag(1)+"driver"
+	c.SetLinks(func(from, to cluster.NodeID) Link {
+		if from == slow.ID || to == slow.ID {
+			return Link{Delay: 280 * time.Millisecond}
+		}
+		return Link{Delay: time.Millisecond}
+	})
+	c.Run(5 * time.Second)
+	origin.Submit("MSET", c.Tag(0)+"trip", "7", driver, "42")
+	border{Cluster: c}.awaitLoan()
+	origin.PowerOff()
+	if read := c.Leader(1).Submit("GET", driver); !c.RunUntil(1200*time.Millisecond, read.Served) {
+		t.Errorf("a read of the lent key got %q", read.Reply)
+	}
+}
+
+// H1104.
+func TestLoansEndThoughTheLendersLeaderCannotReachTheHome(t *testing.T) {
+	b := newBorder(t, Options{NoRelay: true})
+	leader, home := b.Leader(1), voters(b.Cluster, 0)
+	b.SetLinks(func(from, to cluster.NodeID) Link {
+		if from == leader.ID && slices.Contains(home, b.Node(to)) || to == leader.ID && slices.Contains(home, b.Node(from)) {
+			return Link{Loss: 1}
+		}
+		return Link{Delay: time.Millisecond}
+	})
+	b.Run(3 * time.Second)
+	b.assign()
+	b.awaitLoan()
+	b.outsider.PowerOff()
+	if read := leader.Ask("GET", b.driver); !read.Served() || b.Leader(1) != leader {
+		t.Errorf("a read of the lent key got %q, or the leader has changed", read.Reply)
 	}
 }
