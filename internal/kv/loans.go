@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/tarrow/holdfast/internal/cluster"
@@ -82,6 +83,15 @@ type storedLoan struct {
 	Loan
 	copies []keyspace.Copy
 	size   int
+}
+
+// lentAt returns the reading of the slot's TTL clock at the Lend, from which all of the deal's TTLs for that slot count. They
+// so run on however late the Return comes. The first key has it in the place of a deadline. It is zero below the seventh level.
+func (l *storedLoan) lentAt() int64 {
+	if len(l.copies) == 0 {
+		return 0
+	}
+	return l.copies[0].Deadline
 }
 
 func appendLoanHeader(b []byte, age ID, home uint16) []byte {
@@ -176,6 +186,7 @@ func (index *loanIndex) isFull() bool {
 func (x *execution) storeLoan(l *storedLoan, contents []byte) {
 	index := &x.machine.loans
 	x.SetLoan(l.Slot, l.Deal, contents)
+	l.size = len(contents)
 	x.onSuccess = func() { index.add(l) }
 }
 
@@ -211,11 +222,20 @@ func lend(x *execution, id LoanID, args [][]byte) error {
 	}
 	budget := maxDealBytes
 	x.edit = x.edit[:0]
+	isSeventh, contents := x.machine.level >= level.Seventh, args[2]
 	for _, lent := range l.copies {
-		c := x.Lend(lent.Key, func(kind keyspace.Kind, value []byte) bool { return needs.asksFor(kind) && len(value) <= budget })
+		r := x.Load(lent.Key)
+		c := x.Lend(r, needs.asksFor(r.Kind) && len(r.Value) <= budget)
 		x.edit, budget = appendCopies(x.edit, c), budget-len(c.Value)
+		if isSeventh && r.Stored() && !r.Live {
+			x.Expire(r)
+		}
 	}
-	x.storeLoan(&l, args[2])
+	if isSeventh && len(l.copies) > 0 {
+		l.copies[0].Deadline = x.StartIn(int(x.slot))
+		contents = appendCopies(appendLoanHeader(nil, l.Age, l.Home), l.copies...)
+	}
+	x.storeLoan(&l, contents)
 	return x.answerStep(x.edit)
 }
 
@@ -241,7 +261,6 @@ func runDeal(x *execution, id LoanID, args [][]byte) error {
 	}
 	if len(outcome.copies) > 0 {
 		x.edit = appendCopies(appendLoanHeader(x.edit[:0], ID{}, id.Slot), outcome.copies...)
-		outcome.size = len(x.edit)
 		x.storeLoan(&outcome, x.edit)
 	}
 	x.edit = appendCopies(appendItem(x.edit[:0], x.reply), outcome.copies...)
@@ -280,13 +299,24 @@ func takeBack(x *execution, id LoanID, args [][]byte) error {
 		return x.answerStep(nil)
 	}
 	x.LentTo = nil
-	for _, c := range changed {
-		spent := x.Meter.Spent()
-		if x.TakeBack(c); x.machine.level >= level.Seventh {
-			x.Meter.Extend(x.Meter.Spent() - spent) // the deal has committed, so no limit may stop this
+	isSeventh, spent := x.machine.level >= level.Seventh, x.Meter.Spent()
+	extend := func() { // the deal has committed, so no limit may stop this
+		if isSeventh {
+			x.Meter.Extend(x.Meter.Spent() - spent)
+			spent = x.Meter.Spent()
 		}
-		if x.machine.changed != nil {
+	}
+	start := cmp.Or(l.lentAt(), x.StartIn(int(x.slot)))
+	for _, c := range changed {
+		x.TakeBack(c, start, isSeventh)
+		if extend(); x.machine.changed != nil {
 			x.machine.changed(keyspace.Hash(c.Key))
+		}
+	}
+	if isSeventh && x.machine.notify&cluster.ExpiredEvents != 0 {
+		for _, c := range l.copies {
+			x.ExpireIfDue(c.Key)
+			extend()
 		}
 	}
 	index := &x.machine.loans

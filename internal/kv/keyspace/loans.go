@@ -16,7 +16,7 @@ const MaxCopy = 64 << 10
 type Copy struct {
 	Key, Value []byte
 	Kind       Kind
-	// Deadline is a date, or else Counted from the present, since each group has a TTL clock of its own.
+	// Deadline is a date, or else Counted from the Lend, since each group has a TTL clock of its own.
 	Deadline int64
 	// Withheld marks a lender's copy that has only the kind. KeepsDeadline marks one that comes back with the deadline that it left with.
 	Withheld, KeepsDeadline bool
@@ -29,28 +29,52 @@ func (r *Record) isWhole() bool {
 	return r.members.generation == 0 && r.Kind != KindStream && r.Kind != KindExpiringHash && len(r.Value) <= MaxCopy
 }
 
-// Lend returns the copy of a key, which is valid as long as a Record is. It is withheld unless the key is whole, and its value is wanted.
-func (v *View) Lend(key []byte, wanted func(Kind, []byte) bool) Copy {
-	r := v.Load(key)
-	if r.Live && (!r.isWhole() || !wanted(r.Kind, r.Value)) {
-		return Copy{Key: key, Kind: r.Kind, Withheld: true}
+// Lend returns the copy of a key, which is valid as long as its Record is. It is withheld unless the key is whole, and its value is wanted.
+func (v *View) Lend(r Record, wanted bool) Copy {
+	if r.Live && (!r.isWhole() || !wanted) {
+		return Copy{Key: r.Key, Kind: r.Kind, Withheld: true}
 	}
-	return Copy{Key: key, Kind: r.Kind, Value: r.Value, Deadline: shifted(r.Deadline, -v.StartIn(r.Slot()))}
+	return Copy{Key: r.Key, Kind: r.Kind, Value: r.Value, Deadline: shifted(r.Deadline, -v.StartIn(r.Slot()))}
 }
 
-// TakeBack writes a copy that has changed. The key may have expired while it was lent.
-func (v *View) TakeBack(c Copy) {
+// TakeBack writes a copy that has changed, whose TTL counts from a reading of its slot's clock. The key may have expired while it was lent.
+//
+// It may also have come and gone meanwhile, by deletion or by expiry. With showsBrief it is then stored first, so that watchers and subscribers notice.
+func (v *View) TakeBack(c Copy, start int64, showsBrief bool) {
 	old := v.Load(c.Key)
 	if c.WasLive && !old.Live && old.Stored() && !c.KeepsDeadline { // the deal came first, so that is no expiry
 		old.Live, old.Kind = true, KindString
 	}
-	switch {
+	switch deadline := shifted(c.Deadline, start); {
+	case showsBrief && c.Kind == None && !old.Live:
+		v.Put(old, KindString, nil, 0)
+		v.Remove(v.Load(c.Key))
 	case c.Kind == None, c.KeepsDeadline && !old.Live:
 		v.Remove(old)
 	case c.KeepsDeadline:
 		v.Put(old, c.Kind, c.Value, old.Deadline)
+	case showsBrief && v.HasPassed(old.Slot(), deadline):
+		v.Put(old, c.Kind, c.Value, Never)
+		v.Expire(v.Load(c.Key))
 	default:
-		v.Put(old, c.Kind, c.Value, shifted(c.Deadline, v.StartIn(old.Slot())))
+		v.Put(old, c.Kind, c.Value, deadline)
+	}
+}
+
+// Expire erases a key, and tells that it has expired. The sweep leaves a lent key alone, and one that is lent without a break would stay for ever.
+func (v *View) Expire(r Record) {
+	if v.EraseExpired(r); v.Notes {
+		v.Changes = append(v.Changes, Change{Key: r.Key, Removed: true})
+	}
+}
+
+// ExpireIfDue is for a key whose loan is ending. Like the sweep, it changes nothing that a read could see, so the key need not be in the request's scope.
+func (v *View) ExpireIfDue(key []byte) {
+	r := Record{Key: key, position: positionOf(key)}
+	if stored, found := v.get(v.recordKey(&r)); found {
+		if v.read(&r, stored); r.Stored() && !r.Live {
+			v.Expire(r)
+		}
 	}
 }
 

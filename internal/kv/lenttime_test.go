@@ -1,0 +1,85 @@
+package kv
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/level"
+)
+
+// slowly runs a transaction whose Run and Return each come some milliseconds late. The lender restarts before the Return.
+func (c *cities) slowly(beforeRun, beforeReturn int64, commands string) {
+	d, run := c.lend(strings.Fields("INCR {a} ; " + commands)...)
+	c.pass(beforeRun)
+	_, outcome := ReadRun(c.send(run))
+	c.pass(beforeReturn)
+	c.b.settle()
+	notify := c.b.machine.notify
+	c.b.open(c.b.snapshot())
+	c.b.machine.SetNotify(notify)
+	c.giveBack(d, outcome)
+}
+
+func (g *group) notifyAll() {
+	events, _ := cluster.ParseEvents("EA")
+	g.machine.SetNotify(events)
+}
+
+// H1105. The last case gives a TTL that equals the time left.
+func TestALentKeysTTLCountsFromTheLend(t *testing.T) {
+	for commands, left := range map[string]string{"SET {b} v PX 5000": "2000", "PEXPIRE {b} 3500": "500", "SET {b} v PX 2999": "-2", "PEXPIRE {b} 4000": "1000"} {
+		c := newCities(t)
+		c.want("OK", "SET", "{b}", "1", "PX", "4000")
+		c.slowly(1000, 2000, commands)
+		c.b.want(left, "PTTL", "{b}")
+	}
+}
+
+func TestALoanOfTheSixthLevelEndsAtTheSeventh(t *testing.T) {
+	c := newCitiesAt(t, level.Sixth)
+	d, run := c.lend("INCR", "{a}", ";", "SET", "{b}", "v", "PX", "5000")
+	_, outcome := ReadRun(c.send(run))
+	c.pass(1000)
+	c.b.check(c.b.machine.Raise(level.Seventh))
+	c.giveBack(d, outcome)
+	c.b.want("5000", "PTTL", "{b}")
+
+	c.slowly(1000, 1000, "PEXPIRE {b} 9000") // its home is still at the sixth
+	c.b.want("7000", "PTTL", "{b}")
+}
+
+// H1106. No sweep runs after the loan begins, or after it ends.
+func TestALentKeysExpiryIsToldAtOnce(t *testing.T) {
+	c := newCities(t)
+	c.want("OK", "MSET", "{b}1", "v", "{b}2", "v")
+	c.want("[1, 1]", "PEXPIRE", "{b}1", "100", ";", "PEXPIRE", "{b}2", "300")
+	c.b.notifyAll()
+	c.pass(200)
+	d, _ := c.lend("MGET", "{a}", "{b}1", "{b}2")
+	c.b.wantEvents("expired {b}1")
+	c.pass(200)
+	c.giveBack(d, Outcome{})
+	c.b.wantEvents("expired {b}2")
+	c.b.want("0", "DBSIZE")
+}
+
+// H1107.
+func TestALentKeyThatCameAndWentIsNoticed(t *testing.T) {
+	for commands, events := range map[string][]string{
+		"SET {b} v ; DEL {b}": {"set {b}", "del {b}"}, "SET {b} v PX 50": {"set {b}", "expire {b}", "expired {b}"}, "DEL {b}": nil,
+	} {
+		c := newCities(t)
+		watcher := &connection{submit: c.b.submit}
+		watcher.do([]string{"WATCH", "{b}"})
+		c.b.notifyAll()
+		c.slowly(0, 100, commands)
+		c.b.wantEvents(events...)
+		watcher.do([]string{"MULTI"})
+		watcher.do([]string{"GET", "{b}"})
+		if reply := watcher.do([]string{"EXEC"}); strings.HasPrefix(string(reply), "*1") != (events == nil) {
+			t.Errorf("after %s, a watcher's EXEC got %q", commands, reply)
+		}
+		c.b.want("0", "DBSIZE")
+	}
+}
