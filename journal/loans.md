@@ -32,7 +32,7 @@ The protocol and its argument are in `internal/loan/doc.go`.
 | A lender checks `WATCH` | Not built. The session ties a watch, its notes and its redirects to one slot. That slot becomes the home. |
 | Every lent value counts against the limit | `DEL`, `MSET` and the like borrow no value, so they work on keys of any size and kind. |
 
-A copy's TTL travels as the time left, since each group has its own TTL clock. If the command leaves it alone, the lender keeps its own deadline.
+A copy's TTL travels as the time left [at the Lend](bugs/H1105-a-lent-keys-ttl-stands-still.md), since each group has its own TTL clock. If the command leaves it alone, the lender keeps its own deadline.
 Otherwise a counter that was lent without a break would never expire.
 
 ## Wrong guesses
