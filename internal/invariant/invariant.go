@@ -1,7 +1,7 @@
 // Package invariant stops a node whose own state contradicts itself. The other replicas
 // carry on without it, whereas a node that went on might give a wrong answer.
 //
-// It imports nothing.
+// It imports no other package of the module.
 package invariant
 
 // Check panics with the description of the violation, unless the invariant holds.

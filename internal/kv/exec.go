@@ -36,6 +36,9 @@ func (x *execution) marks(keys [][]byte) (watches []byte) {
 
 // unchanged reports whether key is certainly as it was when WATCH marked it.
 func (x *execution) unchanged(key []byte, seen mark) bool {
+	if seen == guardMark { // at a level that takes it for a key
+		defer x.leaveScope()()
+	}
 	r := x.Load(key)
 	if seen > 0 {
 		return r.Live && x.markOf(r) == seen

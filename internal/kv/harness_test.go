@@ -11,8 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
 
+	"github.com/tarrow/holdfast/internal/invariant"
 	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -168,7 +170,43 @@ func (g *group) submit(req Request) []byte {
 
 func (g *group) apply(req Request) Result {
 	g.advance()
+	if result := g.tryFromMemory(&req); result.Missed == 0 {
+		return result
+	}
 	result, err := g.machine.Apply(&req)
+	g.check(err)
+	return result
+}
+
+// forgetfulStore misses after so many reads.
+type forgetfulStore struct {
+	*strictStore
+	readsLeft int
+}
+
+func (forgetfulStore) IsSlow() bool { return false }
+func (forgetfulStore) Hurry(bool)   {}
+
+func (s *forgetfulStore) Peek(key []byte) (value []byte, found, known bool) {
+	if s.readsLeft--; s.readsLeft < 0 || s.err != nil {
+		return nil, false, false
+	}
+	value, found, _ = s.Get(key)
+	return value, found, true
+}
+
+// tryFromMemory has one write in four miss at one of its first reads, so that every test feeds the check of undoing.
+func (g *group) tryFromMemory(req *Request) Result {
+	const reads = 8
+	m, calls, draw := g.machine, g.store.calls, xxhash.Sum64(req.ID[:])%(4*reads)
+	if draw >= reads || m.hashed.Store != Store(g.store) || m.changed != nil || !invariant.Costly {
+		return Result{Missed: MissedKey}
+	}
+	m.hashed.Store, m.alone = &forgetfulStore{g.store, int(draw)}, Meter{Permitted: true}
+	result, err := m.TryApply(&m.alone, req)
+	if m.hashed.Store = g.store; result.Missed != 0 {
+		g.store.calls = calls
+	}
 	g.check(err)
 	return result
 }

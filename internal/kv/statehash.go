@@ -53,6 +53,8 @@ func (s *hashedStore) DeleteRange(start, end []byte) {
 
 // Hash returns a hash of the machine's state and of every change that it has made. It is the
 // same on all replicas after the same entry.
-func (m *Machine) Hash() uint64 {
-	return xxhash.Sum64(m.state.append(binary.BigEndian.AppendUint64([]byte{byte(m.level)}, m.hashed.sum)))
+func (m *Machine) Hash() uint64 { return m.hashIn(m.state) }
+
+func (m *Machine) hashIn(s state) uint64 {
+	return xxhash.Sum64(s.append(binary.BigEndian.AppendUint64([]byte{byte(m.level)}, m.hashed.sum)))
 }

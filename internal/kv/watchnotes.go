@@ -184,6 +184,7 @@ func noteWatch(x *execution, args [][]byte) error {
 	if !ok {
 		return errMalformed
 	}
+	defer x.leaveScope()()
 	x.storeNotes(w.Slot, append(x.loadNotes(w.Slot), note{Watcher: w, made: x.latest, watches: x.marks(args[2:])}))
 	return x.status("OK")
 }
@@ -221,6 +222,7 @@ func (x *execution) execGuarded(w Watcher, own, commands [][]byte) error {
 }
 
 func (x *execution) mayHaveLostWatch(w Watcher, own [][]byte, notes []note) bool {
+	defer x.leaveScope()()
 	for _, n := range slices.Backward(notes) {
 		switch {
 		case n.isRefusal && n.Watcher == w:

@@ -30,8 +30,8 @@ var layers = []string{
 
 var (
 	purePackages = []string{"internal/gateway/session", "internal/gateway/pubsub", "internal/gateway/compat", "internal/core", "internal/reads", "internal/admission", "internal/apply", "internal/heal", "internal/mover", "internal/loan", "internal/divergence", "internal/dispute", "internal/replica", "internal/guard", "internal/entry", "internal/transfer", "internal/kv", "internal/kv/tree", "internal/kv/geo", "internal/kv/keyspace", "internal/kv/work", "internal/script", "internal/script/library", "internal/script/sandbox", "internal/portable", "internal/link", "internal/netmodel", "internal/digest", "internal/invariant", "internal/fifo", "internal/spare", "internal/prefetch", "internal/wire", "internal/level"}
-	// shell is the part of package link that touches sockets and key files, and the locked cache of scripts.
-	shell = []string{"internal/link/socket", "internal/link/bell", "internal/link/key.go", "internal/script/cache.go"}
+	// shell is the part of package link that touches sockets and key files, the locked cache of scripts, and the switch for costly checks.
+	shell = []string{"internal/link/socket", "internal/link/bell", "internal/link/key.go", "internal/script/cache.go", "internal/invariant/costly.go"}
 )
 
 // pureImports is everything outside the module that pure code may import. Where

@@ -1,0 +1,5 @@
+//go:build !race && !checks
+
+package invariant
+
+const isCheckedBuild = false
