@@ -101,3 +101,14 @@ func TestAnExecutionKeepsNothingOfARequestThatPanicked(t *testing.T) {
 		t.Error("the next request would skip its guard")
 	}
 }
+
+// The addition follows 0-0, and "$" would be taken back to that.
+func TestAQueuedScriptThatFailsLeavesNoAddition(t *testing.T) {
+	g := newGroup(t)
+	g.machine.BeginEntry(Place{Term: 2, Index: 2})
+	const script = "redis.call('DEL', KEYS[1]) redis.call('XADD', KEYS[1], '*', 'f', 'v') error('undone')"
+	g.submit(transactionOf([]string{"XADD", "s", "*", "f", "v"}, []string{"EVAL", script, "1", "s"}))
+	if list := g.machine.additions.list; len(list) != 1 {
+		t.Errorf("the additions are %+v; want only the first", list)
+	}
+}
