@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -381,4 +382,19 @@ func TestAFollowerThatWasCutOffIsGivenAnEntryToCountFrom(t *testing.T) {
 			t.Errorf("the key was there %v late", late)
 		}
 	}
+}
+
+// K1052. The group holds no other TTL, and its followers have restarted since its last write.
+func TestAFieldsTTLOutlastsARollingRestartOfAnIdleGroup(t *testing.T) {
+	c := steadyCluster(sim.Options{Grain: time.Millisecond})
+	leader := c.Leader(0)
+	mustReply(t, c, leader, ":2\r\n", "HSET", "driver", "name", "ana", "offer", "trip")
+	due := c.Now() + 25*time.Second
+	mustReply(t, c, leader, "*1\r\n:1\r\n", "HEXPIRE", "driver", "25", "FIELDS", "1", "offer")
+	c.Run(10 * time.Second)
+	for _, node := range append(slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *sim.Node) bool { return n == leader }), leader) {
+		outage(c, []*sim.Node{node}, (*sim.Node).Crash, time.Second)
+	}
+	c.Run(due - c.Now() + 100*time.Millisecond)
+	mustReply(t, c, c.Leader(0), ":0\r\n", "HEXISTS", "driver", "offer")
 }

@@ -61,6 +61,9 @@ func (m *Machine) Level() level.Level { return m.level }
 
 // Raise applies an entry that raises the group's level. A level never falls.
 func (m *Machine) Raise(to level.Level) error {
+	if m.level < level.Seventh && to >= level.Seventh {
+		m.restartSlotClocks()
+	}
 	m.level = max(m.level, to)
 	return m.level.Check()
 }

@@ -132,6 +132,7 @@ type Regrouping struct {
 func NewRegrouping(store Store, idRetention time.Duration) *Regrouping {
 	r := &Regrouping{store: hashedStore{idStore: newIDStore(store, 0, 0)}}
 	r.gathering = gathering{passOn: r.write, retention: idRetention, state: state{keys: keyspace.NewState()}}
+	r.state.keys.NoFieldTTLs = 1
 	return r
 }
 
@@ -155,6 +156,9 @@ func (r *Regrouping) Finish() {
 	s.clock = r.earliest + s.clientIDs.lag
 	s.keys.Version++
 	s.keys.Flushed = s.keys.Version // since the notes of removed keys are not kept
+	if r.level < level.Seventh {
+		s.keys.NoFieldTTLs = 0
+	}
 	var clocks keyspace.SlotClocks
 	for _, c := range r.slotReadings { // the new TTL clock will begin at the first date
 		clocks = withSlotClock(clocks, keyspace.SlotClock{First: c.first, Last: c.last, Lead: c.reading - c.latest, Floor: c.reading})

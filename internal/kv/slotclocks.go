@@ -73,6 +73,24 @@ func (m *Machine) takeSlotClocks(readings []slotReading) {
 	}
 }
 
+// restartSlotClocks sets going the clocks that wait for a date far ahead, as after the restore of a backup that was taken while
+// some wall clock was ahead. They go on from the latest that it may be, so no TTL is shortened. Their keys have expiry
+// entries at that far date, which the sweep must recheck.
+func (m *Machine) restartSlotClocks() {
+	s, clocks := &m.state, slices.Clone(m.slotClocks)
+	latest, shortest := s.ttl.now+s.ttl.margin, int64(keyspace.Never)
+	for i, c := range clocks {
+		if wait := c.Floor - c.Lead - latest; wait > widestBounds && s.ttl.term != restoredTerm && !m.inPast {
+			clocks[i].Lead, shortest = c.Lead+wait, min(shortest, wait)
+		}
+	}
+	if shortest != keyspace.Never {
+		// Halfway leaves room for any error in the old estimates, and is beyond the entries that clients are adding.
+		m.slotClocks, s.keys.Recheck = clocks, keyspace.RecheckState{At: s.clock + shortest/2}
+		saveSlotClocks(&m.hashed, clocks)
+	}
+}
+
 // withSlotClock returns a new list, in which one clock takes the place of its slots' old ones.
 func withSlotClock(clocks keyspace.SlotClocks, added keyspace.SlotClock) keyspace.SlotClocks {
 	var before, after keyspace.SlotClocks

@@ -3,6 +3,7 @@ package kv
 import (
 	"math"
 
+	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/level"
 )
@@ -89,8 +90,11 @@ func (m *Machine) beginTerm(term uint64) {
 // advanceTTLClock follows the advance of the date, and takes the entry's own.
 func (m *Machine) advanceTTLClock(unixMilli int64) {
 	if s := &m.state; m.level >= level.Sixth {
+		isRestored := s.ttl.term == restoredTerm
 		s.ttl.advance(m.count, unixMilli, s.clock, s.clock+s.uncertainty)
-		m.ttlCopy = s.ttl
+		if m.ttlCopy = s.ttl; isRestored && m.level >= level.Seventh {
+			m.restartSlotClocks()
+		}
 	}
 }
 
@@ -105,7 +109,14 @@ func (m *Machine) countsTTLs() bool { return m.state.ttl.margin > 0 }
 
 // NeedsCount reports whether the group may hold a counted deadline. Its leader should then log its count now and then.
 func (m *Machine) NeedsCount() bool {
-	return m.level >= level.Sixth && m.state.keys.Expiry.Next != keyspace.Never
+	return m.level >= level.Sixth && m.state.keys.MayHaveDeadlines()
+}
+
+// watchForFieldTTLs begins to keep track of them in a group that has yet to store its first key.
+func (m *Machine) watchForFieldTTLs() {
+	if keys, o := &m.state.keys, m.ownership; keys.Version == 0 && m.level >= level.Seventh && (o == nil || len(o.Imports) == 0) {
+		keys.NoFieldTTLs = 1
+	}
 }
 
 // getter is the Get of a store.
@@ -132,6 +143,9 @@ func SavedTTLClock(get getter) (keyspace.TTLClock, error) {
 
 // latestToDate is toDate for a backup. It goes by the latest date however wide the bounds were, so that a restore shortens no TTL.
 func (s *state) latestToDate() int64 {
+	if s.ttl.term == restoredTerm { // the data is that of an earlier backup, and a regrouped clock has no reading yet
+		return s.ttl.toDate
+	}
 	return max(s.ttl.toDate, s.clock+s.uncertainty-s.ttl.now-s.ttl.margin)
 }
 
@@ -143,4 +157,11 @@ func ResumeByDate(store Store) error {
 		store.Set(stateKey, s.append(nil))
 	}
 	return err
+}
+
+// StayAtBackup starts a regrouped machine that is no group's replica, at the earliest date of its backup.
+// That is not the present, so the clocks of slots that were backed up later must wait, or their TTLs would be shortened.
+func (m *Machine) StayAtBackup() error {
+	m.inPast, m.count = true, Count{Term: cluster.FoundingIndex + 1, Margin: 1} // as the first leader of a restored group would count
+	return m.Advance(m.state.clock, 0)
 }

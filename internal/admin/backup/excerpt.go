@@ -95,8 +95,7 @@ func (e *Excerpt) load(m *manifest, from string, slots *cluster.SlotSet) (err er
 	if e.machine, err = kv.Open(e.data, cluster.DefaultIDRetention); err != nil {
 		return err
 	}
-	e.machine.SetCount(kv.Count{Term: cluster.FoundingIndex + 1, Margin: 1}) // as the first leader of a restored group would
-	return e.machine.Advance(e.machine.Clock(), 0)
+	return e.machine.StayAtBackup()
 }
 
 // Ask answers a command that reads, in RESP3. It is safe for concurrent use.

@@ -95,6 +95,7 @@ func (in *Import) count(key, stored []byte, change int64) error {
 	if len(key) < 1+positionSize || !r.decode(stored) {
 		return ErrCorrupt
 	}
+	in.State.noteStored(&r)
 	if in.Keys += change; r.expiryAt == 0 {
 		return nil
 	}
