@@ -124,7 +124,7 @@ func (e *Executor) Step(w *Work) (out Result, err error) {
 	e.interest.endStep(&out, w.Time)
 	out.More, out.Clock, out.SweepDue = len(w.Entries)+len(w.Reads) > 0, e.date, e.machine.SweepDue()
 	if out.NeedsCount = e.machine.NeedsCount(); out.NeedsCount {
-		out.SweepDue = min(out.SweepDue, e.date+countEveryMilli)
+		out.SweepDue = min(out.SweepDue, min(e.date, e.machine.Clock())+countEveryMilli) // an entry that sets the lag has a date, but no count
 	}
 	out.Level, out.ComparedAt, out.DataClock = e.machine.Level(), e.machine.ComparedAt(), e.machine.Clock()
 	out.IDLag = e.machine.IDLag()
@@ -280,6 +280,9 @@ func (e *Executor) apply(committed *raftpb.Entry, w *Work, out *Result) error {
 		return e.applyCorrection(r)
 	case entry.MarkCut:
 		out.Cut = entry.ReadCut(r)
+		return r.Close()
+	case entry.Leap:
+		e.machine.Leap(r.Uint())
 		return r.Close()
 	case entry.NameHolders:
 		return nil // the replica has put them in Work.Members

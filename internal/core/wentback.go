@@ -9,6 +9,7 @@ import (
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/guard"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/resp"
 )
@@ -20,6 +21,8 @@ import (
 type gatheredClaims struct {
 	answered map[cluster.GroupID]bool // false while the read is under way
 	askAt    time.Duration
+	// waived is an operator's word that the silent groups are lost.
+	waived bool
 }
 
 // AcceptEmpty gives an operator's word that the groups in which this process finds itself an empty voter may go on without what it held.
@@ -85,8 +88,8 @@ func (l *leaderState) gatherClaims() {
 	}
 	c, claims := g.core, &g.leading().claims
 	silent := l.yetToShowClaims()
-	if g.id == cluster.CatalogID || len(silent) == 0 && !c.absence.awaitsNews() { // the register may list further groups
-		g.Guard.Leadership.TookClaims()
+	if g.id == cluster.CatalogID || claims.waived || len(silent) == 0 && !c.absence.awaitsNews() { // the register may list further groups
+		l.leapAndServe()
 		return
 	}
 	if c.node.Awake() < claims.askAt {
@@ -101,6 +104,20 @@ func (l *leaderState) gatherClaims() {
 			c.readClaims(other, claims.answered)
 		}
 	}
+}
+
+// leapAndServe ends the wait. The leap precedes every write and the naming of any holder, so a later leader either has it or logs its own.
+func (l *leaderState) leapAndServe() {
+	g := l.group
+	if g.id != cluster.CatalogID {
+		if !g.Writable() || g.AppliedIndex() < g.Leader.FirstIndex() { // until then it may not know the level
+			return
+		}
+		if g.level >= level.Seventh {
+			g.Propose(entry.NewLeap(g.core.random.Uint64()))
+		}
+	}
+	g.Guard.Leadership.TookClaims()
 }
 
 func (c *Core) readClaims(g cluster.GroupID, answered map[cluster.GroupID]bool) {
@@ -147,6 +164,7 @@ func (rs *Replicas) ServeWithoutClaims(id cluster.GroupID) error {
 	if g == nil || !g.Guard.Leads() {
 		return replica.ErrNotLeader
 	}
-	g.markDirty().Guard.Leadership.TookClaims()
+	g.markDirty().leading().claims.waived = true
+	g.leader.gatherClaims()
 	return nil
 }

@@ -74,6 +74,8 @@ const (
 	Correct
 	// MarkCut makes every replica hold its data as of this entry, for a backup. It is of the sixth level, and leaves the keys alone.
 	MarkCut
+	// Leap passes over the versions that a group may have given out before it went back to an old log. It is of the seventh level.
+	Leap
 )
 
 // lastType returns the highest type that entries of a level can have.
@@ -90,7 +92,10 @@ func lastType(l level.Level) Type {
 	if l < level.Sixth {
 		return Correct
 	}
-	return MarkCut
+	if l < level.Seventh {
+		return MarkCut
+	}
+	return Leap
 }
 
 // Header begins a payload. Its first two numbers, and the watchers before them, can never move.
@@ -219,6 +224,11 @@ func NewIDLag(unixMilli, lag int64) []byte {
 
 // ReadIDLag reads what NewIDLag wrote after the header.
 func ReadIDLag(r *wire.Reader) (milliseconds int64) { return int64(r.Uint()) }
+
+// NewLeap returns the data of an entry of the type Leap, in which a random number follows the header.
+func NewLeap(random uint64) []byte {
+	return wire.Append(Header{Type: Leap, Version: level.Seventh}.Append(AppendWatchers(nil, nil)), random)
+}
 
 // NewHolders returns the data of an entry of the type NameHolders.
 func NewHolders(named cluster.Holders) []byte {

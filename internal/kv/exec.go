@@ -43,6 +43,10 @@ func (x *execution) unchanged(key []byte, seen mark) bool {
 	if seen > 0 {
 		return r.Live && x.markOf(r) == seen
 	}
+	// These happen only if the group has gone back to older data since. Outside the log, a replica may merely be behind.
+	if x.machine.level >= level.Seventh && (r.Live || x.Logged && int64(-seen) > x.State.Version) {
+		return false
+	}
 	// It was absent, but it may have come, and perhaps gone again. Notes of removals stay behind when a slot moves.
 	if !r.Stored() && x.machine.ownership.adoptedAt(int(x.slot)) > int64(-seen) {
 		return false

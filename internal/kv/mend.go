@@ -100,6 +100,9 @@ func (m *Machine) assign(o *Ownership, table []cluster.SlotRange) error {
 			}
 		}
 	}
+	if m.level >= level.Seventh { // a slot may come back from a group that has given out later versions
+		m.Leap(m.Hash())
+	}
 	next := Ownership{Group: o.Group, Epoch: o.Epoch, Failure: o.Failure, Mended: o.Mended, Retired: o.Retired}
 	for _, claim := range table {
 		claim.Epoch = o.Mended

@@ -90,6 +90,10 @@ func (r recording) log() (entries []*raftpb.Entry) {
 			add(header.Append(entry.AppendWatchers(nil, nil)))
 			continue
 		}
+		if line == "LEAP" {
+			add(entry.NewLeap(12345))
+			continue
+		}
 		if line == "IDLAG" {
 			add(entry.NewIDLag(header.UnixMilli, time.Hour.Milliseconds()))
 			continue
