@@ -8,7 +8,7 @@
 
 **Cause.** `SCAN` leaves out the keys that an `acl` does not cover, with no error.
 
-**Fix.** The command first asks for the empty key, and refuses if the `acl` denies that. Only a pattern of stars matches the empty key. That needs no new command, so it works against 0.5.0 too. An `import` from a Holdfast through such a user was suspected as well, but it compares its count with `DBSIZE ALL`, and ends with "not verified".
+**Fix.** The command first asks for the empty key, and refuses if the `acl` denies that. Only a pattern of stars matches the empty key. That needs no new command, so it works against 0.5.0 too. `import` had [the same fault](O1212-import-verifies-without-hidden-keys.md).
 
 **Rejected.** Probing with made-up names of the tag would allow `~*{lisbon}*`, but no set of names proves what a pattern covers.
 
