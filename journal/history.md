@@ -26,8 +26,35 @@ What the last gives up is the order of an application's own writes to two groups
 backup still keeps that.
 
 The steps of a move name nothing, since that would have changed their format. A rewind checks the groups' records of their slots
-afterwards, and begins again 250 ms later if they do not fit. One owner for each slot is not enough of a check, because a
-slot can go and come back. A retry replays everything again, which is slow but rare.
+afterwards. If one has a step that another lacks the cause of, it ends that log before the step, and rebuilds that group again.
+One owner for each slot is not enough of a check, because a slot can go and come back.
+
+## One judge
+
+Testers got five wrong rewinds out of 0.5.0, each with "done": [H1150](bugs/H1150-a-rewind-takes-an-absent-group-for-empty.md) to
+[H1154](bugs/H1154-a-rewind-believes-dates-that-were-ahead.md). The cut was sound in each. But it was given a group that was not
+there, an entry that had been lost, or dates that were ahead, and nothing looked at its result. `verify` and the follower each had a looser rule still.
+
+Now one judge reads the segments in order, and says which times can be had. `verify` runs it over all of them, a rewind over a few
+points about its time, and the follower over those that it writes. It makes no cut, and goes by this evidence:
+
+| Question | Evidence |
+| --- | --- |
+| Is every log there? | Each group with slots at the floor is unbroken, and none has released slots to a group that is missing. |
+| Was an entry lost? | The leader's mark, and any step whose cause is missing or is dated after it. |
+| Can the dates be believed? | They keep pace with the time that the leaders counted for TTLs, and their bounds are close. |
+| Which passage of a time is right? | A stretch whose time comes back to where it would have been was wrong. |
+
+The cut is then checked too: no log may end below an entry that was surely made by the time. That is stronger than "surely committed", and
+needs only the entry's own bounds. It holds because all that such an entry follows from was made earlier still.
+
+| Option | Verdict |
+| --- | --- |
+| The testers' five fixes, one for each find | Two put new facts into the marks, which the histories that exist lack. None made `verify` agree. We kept one, the leader's word of a loss, since no log shows a loss that no other group acted on. |
+| Only the check of the cut | It finds the first two bugs. It goes by the dates, so it cannot find wrong ones. And `verify` would have to cut at every time. |
+| A judge of headers alone | A refusal would stay cheap. But a group that came and went, and a jump that came and went, leave no trace in any header. So a refusal now reads whole segments, though only as many as it takes to find the nearest times. |
+| Keep stepping on by 250 ms when a cut fails | No list of times could then be exact, and each step replayed every group again. |
+| Keep every entry's date in the judge | An hour's absence at 20,000 entries a second would take over 3 GB. It keeps one sample for each 100 ms. |
 
 ## Marks and points
 
@@ -112,6 +139,8 @@ It shared the nodes' machine, and the worst write p99 was 40 to 42 ms. Without i
 - `TestHistoriesRewindAmongFaults` follows a simulated cluster through all the faults, with moves and crashes of the follower. It uses the
   product's recorder and rewind, and real files. It checks both sides of the promise against the clients' times, and that transfers are whole.
   In 200 cases, 796 of 800 rewinds gave a backup, and none was wrong. Five of them were uncertain by over a second.
+- `TestEveryListedTimeRewindsToTheRecordAndNoOtherDoes` adds groups that come and go, accepted losses, believed jumps and steps back, with the follower there or away.
+  Each end of what `verify` lists must rewind to the clients' record, and the millisecond beyond it must be refused. An ordinary event must cost no time.
 - `TestARewindHoldsNoHalfOfACommandWhateverTheClocks` gives each group wrong clocks of its own. At first the clocks only jumped, and the
   test missed the removal of the rule in eight cases of nine: a jump only widens a group's bounds.
 - Four drills run on real processes. Twenty mutants are caught.

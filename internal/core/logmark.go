@@ -9,6 +9,7 @@ import (
 	"github.com/tarrow/holdfast/internal/dispute"
 	"github.com/tarrow/holdfast/internal/entry"
 	"github.com/tarrow/holdfast/internal/kv"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/wire"
 )
@@ -22,6 +23,11 @@ type LogMark struct {
 	// A copy of the data is of no use with the log of another Birth, or after another Verdict.
 	Birth   cluster.Birth `json:"birth"`
 	Verdict uint64        `json:"verdict"`
+	// Loss is not zero if the leader was elected after an accepted loss. Its log may then lack writes that were acknowledged.
+	Loss int64 `json:"loss,omitempty"`
+	// Disputed says that some replica's data differs from the leader's.
+	Disputed bool        `json:"disputed,omitempty"`
+	Level    level.Level `json:"level,omitempty"`
 	// Hash is the latest state hash, against which a replay is checked.
 	Hash dispute.StateHash `json:"hash"`
 	// These bound the group's time, in Unix milliseconds. Both are zero if it is not known.
@@ -102,6 +108,7 @@ func (s LogSource) Mark(foundedGroups int) (LogMark, error) {
 		return LogMark{}, err
 	}
 	mark, ownership, served := LogMark{Birth: g.Members().Birth, Hash: g.copies.Latest(dispute.Hash)}, g.ownership, new(cluster.SlotSet)
+	mark.Loss, mark.Disputed, mark.Level = g.Guard.Recovery.LastLoss(), g.copies.Open(), g.level
 	mark.End, _ = g.ReleasedAfter(g.Released(), 0)
 	if ownership == nil {
 		ownership = kv.FirstOwnership(s.id, foundedGroups)

@@ -43,5 +43,8 @@ func (v *view) RestsOnLoss() bool {
 // AwaitsClaims reports whether this replica was elected in that state, and TookClaims is still due.
 func (l *Leadership) AwaitsClaims() bool { return l.self.electedOnLoss && l.active() }
 
+// LastLoss is the wall clock's reading when this process was last elected in that state, or zero. It only tells one loss from another.
+func (r *Recovery) LastLoss() int64 { return r.lastLoss }
+
 // TookClaims ends that wait.
 func (l *Leadership) TookClaims() { l.self.electedOnLoss = false }

@@ -47,3 +47,20 @@ func (r *Request) Follows(firstGroups int, visit func(g cluster.GroupID, index u
 		}
 	}
 }
+
+// MoveStep describes a step of a move of slots. Such a step names no entries, but the groups' records show which steps they have taken.
+type MoveStep struct {
+	Epoch uint64
+	// Peer is the other group. IsRelease says that the step may let that one serve the slots.
+	Peer      cluster.GroupID
+	IsRelease bool
+}
+
+// AsMoveStep is not ok for any other request, nor for a step of a mend.
+func (r *Request) AsMoveStep() (_ MoveStep, ok bool) {
+	if !r.IsMoveStep() {
+		return MoveStep{}, false
+	}
+	s, ok := r.moveStep()
+	return MoveStep{s.epoch, s.peer, s.verb == stepRelease}, ok && s.verb != stepHalt && s.verb != stepAssign
+}

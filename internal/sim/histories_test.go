@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -160,6 +161,10 @@ type following struct {
 	steady       bool
 	awayUntil    time.Duration
 	points, late int
+	// wallError is that of the follower's own wall clock.
+	wallError time.Duration
+	// untimed lists times at which the clocks were wrong, so that a rewind promises only to be whole.
+	untimed []history.Span
 }
 
 // stepper is a client that counts up in one city. It notes when each step was first sent, and when it was acknowledged.
@@ -241,7 +246,7 @@ func (f *following) round() {
 	if f.stopped {
 		return
 	} else if f.Now() < f.awayUntil {
-		f.After(f.awayUntil-f.Now(), f.round)
+		f.After(min(f.awayUntil-f.Now(), time.Second), f.round)
 		return
 	}
 	var answers []history.Answer
@@ -253,7 +258,11 @@ func (f *following) round() {
 			f.After(f.upTo(time.Second), f.round)
 		}
 	}
-	for group := range f.Config.Groups {
+	open := f.Described().GroupsThatAre(cluster.GroupOpen)
+	for _, group := range f.Described().GroupsThatAre(cluster.GroupRemoved) {
+		f.recorder.Forget(group)
+	}
+	for _, group := range open {
 		g, after, reads := cluster.GroupID(group), f.recorder.LastOf(group), pick(f.random, 1, 100, 100, 100)
 		f.After(f.delay(), func() {
 			f.afterRead(g, after.Index, func(p *process, source core.LogSource, mark core.LogMark) {
@@ -271,8 +280,8 @@ func (f *following) round() {
 					return prev, entries, err == nil && reads >= 0
 				})
 				f.After(f.delay(), func() {
-					a.Arrived, a.Wall = f.Now(), f.Wall().UnixMilli()
-					if answers = append(answers, a); len(answers) == f.Config.Groups {
+					a.Arrived, a.Wall = f.Now(), f.Wall().Add(f.wallError).UnixMilli()
+					if answers = append(answers, a); len(answers) == len(open) {
 						end()
 					}
 				})
@@ -296,11 +305,8 @@ func (f *following) record(asked time.Duration, answers []history.Answer) {
 	}
 	f.Tracef("the history has segment %d, point %+v, and holes in %v", f.recorder.Sequence, f.recorder.Point, broken)
 	if !f.steady && f.chance(0.05) {
-		last, err := f.dir.Last()
-		if err != nil {
-			f.Failf("%v", err)
-		}
-		f.recorder, f.copied, f.awayUntil = history.NewRecorder(last, f.Config), nil, f.Now()+f.upTo(3*time.Second)
+		f.restart()
+		f.awayUntil = f.Now() + f.upTo(3*time.Second)
 		return
 	}
 	f.save(f.dir.SegmentPath(f.recorder.Sequence), segment)
@@ -311,11 +317,20 @@ func (f *following) record(asked time.Duration, answers []history.Answer) {
 		note()
 	}
 	f.copied = nil
-	for group := range f.Config.Groups {
-		if t := f.recorder.Tracks[group]; t != nil && (t.Copy.After == 0 || f.chance(0.1)) {
+	for _, group := range slices.Sorted(maps.Keys(f.recorder.Tracks)) {
+		if f.recorder.Tracks[group].Copy.After == 0 || f.chance(0.1) {
 			f.copy(group)
 		}
 	}
+}
+
+func (f *following) restart() {
+	last, err := f.dir.Last()
+	if err != nil {
+		f.Failf("%v", err)
+	}
+	f.recorder, f.copied = history.NewRecorder(last, f.Config), nil
+	f.recorder.Recall(f.dir)
 }
 
 func (f *following) copy(group int) {
@@ -348,19 +363,25 @@ func (f *following) rewindAtRandom(times int) {
 	}
 }
 
-func (f *following) rewindTo(unixMilli int64) {
+func (f *following) tryRewind(unixMilli int64) (*history.Rewound, map[int]*kv.MemoryStore, error) {
 	stores := map[int]*kv.MemoryStore{}
 	made, err := history.Rewinding{From: f.dir, To: unixMilli, Scratch: string(f.dir), Parallel: 1, Say: func(string, ...any) {}, Save: func(data *storage.Scratch) error {
 		store := kv.NewMemoryStore()
 		stores[int(data.Group)] = store
 		return data.Scan(nil, nil, func(key, value []byte) bool { store.Set(key, value); return true })
 	}}.Run(context.Background())
-	if f.Tracef("rewinding to %s gave %v", history.FormatTime(unixMilli), err); errors.Is(err, history.ErrNoCut) {
-		return // slots were moving just where the history ends
-	} else if err != nil {
+	f.Tracef("rewinding to %s gave %+v, %v", history.FormatTime(unixMilli), made, err)
+	return made, stores, err
+}
+
+// rewindTo is for a time that is listed, and so must be had.
+func (f *following) rewindTo(unixMilli int64) {
+	made, stores, err := f.tryRewind(unixMilli)
+	if err != nil {
 		f.Failf("%v", err)
 		return
 	}
+	unixMilli = made.To.UnixMilli()
 	if f.judged++; made.Uncertainty > time.Second {
 		f.late++
 	}
@@ -375,6 +396,9 @@ func (f *following) rewindTo(unixMilli int64) {
 	if f.bank != nil {
 		f.bank.judgeCut(owners)
 	}
+	if holdsTime(f.untimed, unixMilli) {
+		return
+	}
 	for _, k := range f.steppers {
 		steps := f.score(owners[cluster.Slot([]byte(k.key))], k.key, "steps")
 		least, _ := slices.BinarySearchFunc(k.acknowledged, made.To, time.Time.Compare)
@@ -383,4 +407,8 @@ func (f *following) rewindTo(unixMilli int64) {
 			f.Failf("rewound to %s within %s, %s has %d steps; want from %d to %d", history.FormatTime(unixMilli), made.Uncertainty, k.key, steps, least, most)
 		}
 	}
+}
+
+func holdsTime(spans []history.Span, unixMilli int64) bool {
+	return slices.ContainsFunc(spans, func(s history.Span) bool { return s.From <= unixMilli && unixMilli <= s.To })
 }

@@ -29,7 +29,8 @@ type Node struct {
 	logged       int  // bytes of entries, by all its processes
 	unupgraded   bool // see Options.Unupgraded
 	joining      bool
-	hadRefuge    bool // it has been told to redirect, so it may answer MOVED
+	wentBack     []cluster.GroupID // whose loss an operator has accepted, for the next start
+	hadRefuge    bool              // it has been told to redirect, so it may answer MOVED
 }
 
 func newNode(c *Cluster, config cluster.Node, placement []cluster.Members) *Node {

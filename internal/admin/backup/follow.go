@@ -48,9 +48,10 @@ func Follow(ctx context.Context, client *api.Client, config *cluster.Config, o O
 		surveys: make(chan *api.Survey, 1), surveyWanted: make(chan struct{}, 1),
 	}
 	f.copier = newCopier(f, o)
-	if f.restorable = f.started; last.Point.Began != 0 {
-		f.restorable = time.UnixMilli(min(last.Point.Began, f.started.UnixMilli()))
-		f.progress.say("going on with the history in %s, which reaches %s", dir, history.FormatTime(last.Point.Began))
+	f.recorder.Recall(dir)
+	if f.restorable, f.reaches = f.started, f.recorder.Reaches; f.reaches != 0 {
+		f.restorable = time.UnixMilli(min(f.reaches, f.started.UnixMilli()))
+		f.progress.say("going on with the history in %s, which reaches %s", dir, history.FormatTime(f.reaches))
 	}
 	if err := f.adopt(client.Survey(ctx, config)); err != nil {
 		return err
@@ -104,10 +105,10 @@ type follower struct {
 	surveys      chan *api.Survey
 	surveyWanted chan struct{}
 
-	// restorable is about when the last point that has been saved began, by this machine's clock, and reaches is that by the cluster's.
+	// restorable is about the last time that the saved history can be rewound to, by this machine's clock, and reaches is that by the cluster's.
 	restorable time.Time
 	reaches    int64
-	points     int // since the follower started
+	hasGrown   bool // since the follower started
 	reportedAt time.Time
 	warned     map[string]time.Time
 }
@@ -187,7 +188,7 @@ func (f *follower) round(ctx context.Context) error {
 			err = f.copier.tend(ctx)
 		}
 	}
-	if time.Since(f.reportedAt) > reportEvery && f.points >= pointsOfAWindow {
+	if time.Since(f.reportedAt) > reportEvery && f.hasGrown {
 		f.report()
 	}
 	if err != nil || slices.ContainsFunc(answers, history.Answer.IsBehind) {
@@ -195,9 +196,6 @@ func (f *follower) round(ctx context.Context) error {
 	}
 	return sleep(ctx, time.Until(began.Add(roundEvery)))
 }
-
-// pointsOfAWindow is how many points a history needs before it can be rewound.
-const pointsOfAWindow = 3
 
 func (f *follower) record(ctx context.Context, began time.Time, answers []history.Answer) error {
 	segment, broken, err := f.recorder.Record(began.Sub(f.started), answers)
@@ -218,8 +216,11 @@ func (f *follower) record(ctx context.Context, began time.Time, answers []histor
 			return err
 		}
 	}
-	if point := f.recorder.Point; point.Sequence == f.recorder.Sequence {
-		f.restorable, f.reaches, f.points = f.started.Add(f.recorder.PointAsked), point.Began, f.points+1
+	if hole := f.recorder.Hole; hole != nil {
+		f.progress.warn("the history has a hole from %s to %s, and cannot be rewound to those times", history.FormatTime(hole.From), history.FormatTime(hole.To))
+	}
+	if f.recorder.Reaches != f.reaches {
+		f.restorable, f.reaches, f.hasGrown = f.started.Add(f.recorder.ReachesAsked), f.recorder.Reaches, true
 	}
 	return nil
 }
@@ -229,7 +230,7 @@ func errRivalFollower(segment string) error {
 }
 
 func (f *follower) report() {
-	if f.reportedAt = time.Now(); f.points >= pointsOfAWindow {
+	if f.reportedAt = time.Now(); f.hasGrown {
 		f.progress.say("the history reaches %s, which is %s ago", history.FormatTime(f.reaches), time.Since(f.restorable).Round(100*time.Millisecond))
 	}
 }

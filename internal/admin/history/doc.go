@@ -8,7 +8,10 @@
 // The follower asks all the leaders once a second for their entries and a mark: see core.LogMark. Once each slot's
 // owner has given one, the segment is a point. Every mark of a point was asked for after all those of the point
 // before had arrived. So, whatever the clocks say, whatever was committed before an entry of one point was sent is
-// in the next point. window.go and cut.go build on that. Writes never wait for any of this. See journal/history.md.
+// in the next point. Writes never wait for any of this.
 //
-// It imports files, storage, core, apply, dispute, replica, entry, kv, wire and cluster.
+// judge.go says which times can be had, and passages.go which of two counts where clocks were wrong. A rewind, verify and the
+// follower all go by them. cut.go and slots.go then say where each log ends. See journal/history.md.
+//
+// It imports files, storage, core, apply, dispute, replica, guard, entry, kv, level, wire and cluster.
 package history

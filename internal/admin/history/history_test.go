@@ -44,6 +44,9 @@ type stage struct {
 	executor *apply.Executor
 	log      wal.Tail
 	now      int64 // milliseconds since the epoch
+	// redate may alter each entry's header, and said is what the rewinds have reported.
+	redate func(*entry.Header)
+	said   string
 }
 
 func newStage(t *testing.T) *stage {
@@ -71,6 +74,9 @@ func (s *stage) run(seconds int, change func(*Answer)) {
 			request, _ := kv.Prepare([][]byte{[]byte("SET"), []byte("now"), fmt.Append(nil, s.now)})
 			request.ID = kv.InternalID(epoch+s.now, 1, uint64(s.now))
 			header := entry.Header{Type: entry.Writes, Version: level.Sixth, UnixMilli: epoch + s.now, Uncertainty: 30, Elapsed: s.now, Margin: 1}
+			if s.redate != nil {
+				s.redate(&header)
+			}
 			e := &raftpb.Entry{Term: new(uint64(1)), Index: new(lastOf(s.log).Index + 1), Data: entry.AppendRequest(header.Append(entry.AppendWatchers(nil, nil)), entry.Route{}, &request)}
 			s.log.Entries, work.Entries = append(s.log.Entries, e), append(work.Entries, e)
 		}
@@ -85,6 +91,9 @@ func (s *stage) run(seconds int, change func(*Answer)) {
 		})
 		if change != nil {
 			change(&a)
+		}
+		if a.Refusal != "" {
+			continue
 		}
 		segment, _, err := s.Record(time.Duration(s.now)*time.Millisecond, []Answer{a})
 		must(s.T, err)
@@ -105,7 +114,8 @@ func (s *stage) copy() (path string) {
 func (s *stage) expect(to int64, want string) {
 	s.Helper()
 	var got string
-	made, err := Rewinding{From: s.dir, To: epoch + to, Scratch: s.TempDir(), Parallel: 1, Say: func(string, ...any) {}, Save: func(data *storage.Scratch) error {
+	say := func(format string, args ...any) { s.said += fmt.Sprintf(format, args...) }
+	made, err := Rewinding{From: s.dir, To: epoch + to, Scratch: s.TempDir(), Parallel: 1, Say: say, Save: func(data *storage.Scratch) error {
 		start, end := keyspace.RecordsOf(cluster.Slot([]byte("now")))
 		return data.Scan(start, end, func(key, value []byte) bool { got = string(keyspace.Inspect(key, value).Value); return true })
 	}}.Run(s.Context())
@@ -142,6 +152,7 @@ func TestALogThatBreaksOffLeavesAHole(t *testing.T) {
 		"entries are missing":   func(a *Answer) { a.Log = wal.Tail{Prev: a.Mark.End} },
 		"a term was used again": func(a *Answer) { a.Mark.PrevStamp++ },
 		"a dispute was settled": func(a *Answer) { a.Mark.Verdict = 1 },
+		"a loss was accepted":   func(a *Answer) { a.Mark.Loss = 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
@@ -156,7 +167,7 @@ func TestALogThatBreaksOffLeavesAHole(t *testing.T) {
 			s.run(4, same)
 			s.expectTimes(0, 3033, 5000, 14033, 16000)
 			s.expect(5500, "has a hole there")
-			s.expect(13000, "14200 within 1.25s")
+			s.expect(14032, "has a hole there") // however near its end
 			s.expect(15000, "15000 within 30ms")
 		})
 	}

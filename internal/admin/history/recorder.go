@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -21,8 +22,14 @@ var ErrOtherCluster = errors.New("the history is of another cluster; check the c
 type Recorder struct {
 	// Header is that of the last segment, and changes on the way to the next.
 	Header
-	// PointAsked is when the first mark of the last point was asked for.
-	PointAsked time.Duration
+	// ReachesAsked is about when the time was Reaches, by the follower's steady clock.
+	ReachesAsked time.Duration
+	// Hole holds the times that the last segment has shown to be lost, if there are any.
+	Hole *Span
+	// judge is that of a rewind, so that the follower claims no other times than a rewind gives.
+	judge judge
+	// pointAsked is when the first mark of the last point was asked for, if this recorder made that point.
+	pointAsked *time.Duration
 	// marks has an element for each track that has a mark.
 	marks map[int]mark
 }
@@ -35,12 +42,35 @@ type mark struct {
 
 // NewRecorder goes on from a history's last header, which is zero if there is none.
 func NewRecorder(last Header, config *cluster.Config) *Recorder {
-	r := &Recorder{Header: last, marks: map[int]mark{}}
+	r := &Recorder{Header: last, marks: map[int]mark{}, judge: judge{skipsCauses: true}}
 	if last.Tracks == nil {
 		r.Tracks = map[int]*Track{}
 	}
 	r.Format, r.FoundedGroups, r.IDRetention = format, config.Groups, config.IDRetention
 	return r
+}
+
+// Recall shows a new recorder the history's last points, so that it need not make three before it can judge a time.
+func (r *Recorder) Recall(d Dir) {
+	saved := r.Reaches // older followers saved none
+	for _, point := range d.pointsUpTo(r.Point.Sequence, 1, pointsJudged) {
+		r.reach(r.judge.see(point, nil), point)
+	}
+	r.Reaches = cmp.Or(saved, r.Reaches)
+}
+
+// reach takes the judge's findings at a segment.
+func (r *Recorder) reach(findings []finding, h *Header) {
+	for _, f := range findings {
+		if f.refusal != nil {
+			continue
+		} else if r.Reaches != 0 && f.From > r.Reaches+1 && h.Point.Stretch.Began <= r.Reaches {
+			r.Hole = &Span{r.Reaches + 1, f.From - 1}
+		}
+		if r.Reaches = f.To; r.pointAsked != nil {
+			r.ReachesAsked = *r.pointAsked - time.Duration(h.Point.Began-f.To)*time.Millisecond
+		}
+	}
 }
 
 // Copied notes a copy that has been saved, unless the group's log has broken off since that was asked for.
@@ -68,7 +98,7 @@ func (r *Recorder) Forget(group int) {
 // Record returns the next segment, which must be saved before the next round. No answer was asked
 // for before asked. Broken lists the groups whose logs could not be continued. An error ends the recorder.
 func (r *Recorder) Record(asked time.Duration, answers []Answer) (segment []byte, broken []int, _ error) {
-	r.Sequence, r.Tails = r.Sequence+1, nil
+	r.Sequence, r.Tails, r.Hole = r.Sequence+1, nil, nil
 	var tails []wal.Tail
 	when := timeOf(asked, answers)
 	for _, a := range answers {
@@ -84,6 +114,7 @@ func (r *Recorder) Record(asked time.Duration, answers []Answer) (segment []byte
 			t = &Track{Run: r.Sequence, Verdict: a.Mark.Verdict}
 			r.Tracks[a.Group] = t
 		}
+		t.Loss, t.Disputed, t.Level = cmp.Or(a.Mark.Loss, t.Loss), a.Mark.Disputed, a.Mark.Level
 		if t.Last, t.Birth, t.Hash = lastOf(a.Log), a.Mark.Birth, a.Mark.Hash; len(a.Log.Entries) > 0 {
 			r.Tails, tails = append(r.Tails, a.Group), append(tails, a.Log)
 			t.Stamp = core.StampOf(a.Log.Entries[len(a.Log.Entries)-1])
@@ -94,6 +125,7 @@ func (r *Recorder) Record(asked time.Duration, answers []Answer) (segment []byte
 		}
 	}
 	r.endPointIfWhole()
+	r.reach(r.judge.see(r.clone(), tails), &r.Header)
 	var encoded bytes.Buffer
 	err := encode(&encoded, &r.Header, tails)
 	r.countLogged(encoded.Len(), tails)
@@ -102,7 +134,16 @@ func (r *Recorder) Record(asked time.Duration, answers []Answer) (segment []byte
 
 func (t *Track) goesOnWith(a Answer) bool {
 	isOtherEntry := t.Stamp != 0 && a.Mark.PrevStamp != 0 && t.Stamp != a.Mark.PrevStamp
-	return t.Last == a.Log.Prev && t.Verdict == a.Mark.Verdict && !isOtherEntry
+	hasLost := a.Mark.Loss != 0 && a.Mark.Loss != t.Loss // it may have lost entries that the history never got
+	return t.Last == a.Log.Prev && t.Verdict == a.Mark.Verdict && !isOtherEntry && !hasLost
+}
+
+func (h Header) clone() *Header {
+	h.Tracks = maps.Clone(h.Tracks)
+	for group, t := range h.Tracks {
+		h.Tracks[group] = new(*t)
+	}
+	return &h
 }
 
 // endPointIfWhole makes the segment a point if every slot was served by some group at its mark. Each
@@ -118,16 +159,17 @@ func (r *Recorder) endPointIfWhole() {
 	next := Point{Sequence: r.Sequence, Previous: r.Point.Sequence, Began: math.MaxInt64, Stretch: r.Point.Stretch}
 	for m := range maps.Values(r.marks) {
 		next.Began, next.Ended, next.ClocksDiffer = min(next.Began, m.when.Began), max(next.Ended, m.when.Ended), next.ClocksDiffer || m.when.ClocksDiffer
-		asked, next.ByWalls = min(asked, m.asked), next.ByWalls || m.when.ByWalls
+		asked, next.ByWalls, next.Ahead = min(asked, m.asked), next.ByWalls || m.when.ByWalls, max(next.Ahead, m.when.Ahead)
 		for i := 0; m.served != nil && i < len(served); i++ {
 			served[i] |= m.served[i]
 		}
 	}
-	if next.Began < r.Point.Began || r.Point.ByWalls && !next.ByWalls {
-		next.Stretch = Stretch{r.Sequence, next.Began}
+	leapt := r.pointAsked != nil && isLeap(next.Began-r.Point.Began, (asked-*r.pointAsked).Milliseconds())
+	if leapt || next.Began < r.Point.Began || r.Point.ByWalls != next.ByWalls {
+		next.Stretch = Stretch{r.Sequence, next.Began, leapt}
 	}
 	if served.Len() == cluster.Slots {
-		r.Point, r.PointAsked = next, asked
+		r.Point, r.pointAsked = next, &asked
 		clear(r.marks)
 	}
 }
@@ -156,7 +198,7 @@ func timeOf(asked time.Duration, answers []Answer) (when Point) {
 			earliest, latest, byWalls := a.bounds()
 			least, most = append(least, earliest-a.Arrived.Milliseconds()-1), append(most, latest-asked.Milliseconds())
 			if byWalls {
-				timedByWalls++
+				timedByWalls, when.Ahead = timedByWalls+1, max(when.Ahead, a.Mark.MostAhead)
 			}
 		}
 	}

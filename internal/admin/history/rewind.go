@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,12 +24,6 @@ import (
 
 // Latest stands for the last time that a history has.
 const Latest = math.MaxInt64
-
-// A rewind that finds no cut at its time goes on in steps, as it must just after a group was added. These are milliseconds.
-const (
-	stepMilli    = 250
-	maxLateMilli = 5000
-)
 
 // Rewinding says what to make of a history.
 type Rewinding struct {
@@ -61,39 +56,42 @@ func (r Rewinding) Run(ctx context.Context) (*Rewound, error) {
 	if err != nil || last == 0 {
 		return nil, cmp.Or(err, fmt.Errorf("%s holds no history; `holdfast backup --follow` makes one", r.From))
 	}
+	s := &Survey{dir: r.From, first: first, last: last, passages: r.From.passages(first, last)}
 	var made *Rewound
-	var w window
-	wantsLatest := r.To == Latest
-	if wantsLatest {
-		s := r.From.read(last, false)
-		r.To, err = cmp.Or(s.Point.Began, Latest), s.err
+	near := last
+	if r.To == Latest {
+		r.To, err = r.latest(ctx, s)
 	}
 	if err == nil {
-		w, err = r.From.windowAt(first, last, r.To)
-	}
-	for late := int64(0); err == nil; late += stepMilli {
-		if made, err = r.try(ctx, w, first, r.To+late); late == maxLateMilli || !errors.Is(err, errHole) && !errors.Is(err, ErrNoCut) {
-			break
-		}
-		if next, unusable := r.From.windowAt(first, last, r.To+late+stepMilli); unusable == nil {
-			w, err = next, nil
+		var f finding
+		if f, near, err = s.find(ctx, r.To); err == nil {
+			made, err = r.rewind(ctx, f)
 		}
 	}
 	bad, isDamage := errors.AsType[damage](err)
 	if err == nil || ctx.Err() != nil || !isDamage && !errors.Is(err, errHole) && !errors.Is(err, ErrNoCut) && !errors.Is(err, errOutOfRange) {
 		return made, err
 	}
-	r.Say("looking for the times that can be had")
-	found, failure := r.From.survey(ctx, false, bad)
-	if failure != nil {
+	r.Say("looking for the nearest times that can be had")
+	s.known = bad
+	if failure := s.near(ctx, near, r.To); failure != nil {
 		return nil, errors.Join(err, failure)
 	}
-	if wantsLatest && !isDamage && len(found.Damage) == 0 && len(found.Spans) > 0 { // damage may be mended, which is the operator's choice
-		r.To = found.Spans[len(found.Spans)-1].To
-		r.Say("the history's last moments cannot be had, so going back to %s", FormatTime(r.To))
-		return r.Run(ctx)
+	return nil, fmt.Errorf("cannot rewind to %s: %w; %s", FormatTime(r.To), err, s.Times())
+}
+
+// latest returns the last time that can be had. It passes over no damage, which may be mended: that is the operator's choice.
+func (r Rewinding) latest(ctx context.Context, s *Survey) (int64, error) {
+	end := r.From.read(s.last, true)
+	if err := cmp.Or(end.err, s.near(ctx, s.last, Latest)); err != nil {
+		return Latest, err
+	} else if len(s.Spans) > 0 && s.Spans[0].To == end.Point.Began {
+		return end.Point.Began, nil
+	} else if len(s.Damage) > 0 || len(s.Spans) == 0 {
+		return Latest, append(s.Damage, errOutOfRange)[0]
 	}
-	return nil, fmt.Errorf("cannot rewind to %s: %w; %s", FormatTime(r.To), err, found.Times())
+	r.Say("the history's last moments cannot be had, so going back to %s", FormatTime(s.Spans[0].To))
+	return s.Spans[0].To, nil
 }
 
 // FormatTime writes a time as `rewind --to` takes it.
@@ -104,41 +102,48 @@ func FormatTime(unixMilli int64) string {
 	return time.UnixMilli(unixMilli).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
-// attempt is the work on one cut.
+// attempt is the work on one window.
 type attempt struct {
 	Rewinding
 	window
-	hashes map[int][]dispute.StateHash
-	ends   map[int]uint64
+	hashes  map[int][]dispute.StateHash
+	ends    map[int]uint64
+	records map[int]*kv.Ownership
 }
 
-func (r Rewinding) try(ctx context.Context, w window, oldest uint64, unixMilli int64) (_ *Rewound, err error) {
-	groups, err := w.groups()
-	if err != nil {
-		return nil, err
-	} else if w.firstSegment(groups) < oldest {
-		return nil, errOutOfRange
-	}
+func (r Rewinding) rewind(ctx context.Context, f finding) (_ *Rewound, err error) {
 	if r.Scratch, err = os.MkdirTemp(r.Scratch, "holdfast-rewind-"); err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(r.Scratch)
-	a, c := &attempt{Rewinding: r, window: w, hashes: map[int][]dispute.StateHash{}}, newCutter(w, groups, unixMilli)
-	if err := a.sortLogs(ctx, groups, c); err != nil {
+	a := &attempt{Rewinding: r, window: f.window, hashes: map[int][]dispute.StateHash{}, records: map[int]*kv.Ownership{}}
+	c := newCutter(f, r.To)
+	if err := a.sortLogs(ctx, f.groups, c); err != nil {
 		return nil, err
 	}
-	made, reach := &Rewound{To: time.UnixMilli(r.To).UTC(), Cluster: w.ceiling.Cluster, FoundedGroups: w.ceiling.FoundedGroups}, int64(0)
-	if a.ends, reach, err = c.cut(); err != nil {
-		return nil, err
+	made := &Rewound{To: time.UnixMilli(r.To).UTC(), Cluster: f.ceiling.Cluster, FoundedGroups: f.ceiling.FoundedGroups}
+	for again := true; again; {
+		ends, reach, err := c.cut()
+		if err != nil {
+			return nil, err
+		}
+		changed := slices.DeleteFunc(slices.Clone(f.groups), func(group int) bool { return a.ends[group] == ends[group] })
+		a.ends, made.Uncertainty = ends, time.Duration(max(0, reach-r.To))*time.Millisecond
+		if err := a.rebuildAll(ctx, changed); err != nil {
+			return nil, err
+		}
+		var misfits []misfit
+		made.Slots, misfits = assignSlots(a.records)
+		if again, err = c.learn(misfits, ends); err != nil || !again && made.Slots == nil {
+			return nil, ErrNoCut
+		} else if again {
+			r.Say("some slots were just passing between groups, so those are rebuilt again")
+		}
 	}
-	made.Uncertainty = time.Duration(max(0, reach-r.To)) * time.Millisecond
-	records, err := a.rebuildAll(ctx, groups)
-	if err != nil {
-		return nil, err
-	}
-	if made.Slots, err = assignSlots(records); err != nil {
-		r.Say("some slots were just passing between groups, so the rewind begins again, a little later")
-		return nil, err
+	for _, group := range f.groups {
+		if f.floor.Tracks[group].Disputed || f.ceiling.Tracks[group].Disputed {
+			r.Say("warning: the data of group %d was in dispute then, and the backup holds only one side's, which may be wrong", group)
+		}
 	}
 	return made, nil
 }
@@ -185,9 +190,9 @@ func (a *attempt) sortLogs(ctx context.Context, groups []int, c *cutter) (err er
 	return ctx.Err()
 }
 
-func (a *attempt) rebuildAll(ctx context.Context, groups []int) (map[int]*kv.Ownership, error) {
+func (a *attempt) rebuildAll(ctx context.Context, groups []int) error {
 	var mu sync.Mutex
-	records := map[int]*kv.Ownership{}
+	done := 0
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(a.Parallel)
 	for _, group := range groups {
@@ -198,12 +203,12 @@ func (a *attempt) rebuildAll(ctx context.Context, groups []int) (map[int]*kv.Own
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			records[group] = record
-			a.Say("[%d/%d] group %d: replayed %d entries", len(records), len(groups), group, entries)
+			a.records[group], done = record, done+1
+			a.Say("[%d/%d] group %d: replayed %d entries", done, len(groups), group, entries)
 			return nil
 		})
 	}
-	return records, workers.Wait()
+	return workers.Wait()
 }
 
 // rebuild saves one group, and returns the record of its slots at the cut.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/dispute"
+	"github.com/tarrow/holdfast/internal/level"
 	"github.com/tarrow/holdfast/internal/replica"
 	"github.com/tarrow/holdfast/internal/storage/wal"
 )
@@ -37,6 +38,8 @@ type Header struct {
 	Tracks        map[int]*Track `json:"tracks"`
 	// Point is the latest, which may be this segment.
 	Point Point `json:"point"`
+	// Reaches is the latest time that can be rewound to, or zero. Only the follower goes by it.
+	Reaches int64 `json:"reaches,omitempty"`
 	// Tails lists the groups whose entries follow.
 	Tails []int `json:"tails"`
 }
@@ -52,15 +55,19 @@ type Point struct {
 	ClocksDiffer bool `json:"clocks_differ,omitempty"`
 	// ByWalls says that the times are those of wall clocks that are behind the groups' dates.
 	ByWalls bool `json:"by_walls,omitempty"`
+	// Ahead is then the most by which the dates are ahead of them.
+	Ahead int64 `json:"ahead,omitempty"`
 	// Stretch is the one that this point is in. It is zero for the first.
 	Stretch Stretch `json:"stretch,omitzero"`
 }
 
-// Stretch gives the first of a run of points whose times rise steadily. One begins where the
-// time goes back, as when clocks that were ahead are corrected, and where it returns to the groups' dates.
+// Stretch gives the first of a run of points whose times rise steadily. One begins where the time
+// goes back or leaps ahead, and where it changes between the groups' dates and their wall clocks.
 type Stretch struct {
 	Sequence uint64 `json:"sequence"`
 	Began    int64  `json:"began"`
+	// Leapt says that the time gained more since the point before than the follower's steady clock did.
+	Leapt bool `json:"leapt,omitempty"`
 }
 
 func (h *Header) isPoint() bool { return h.Point.Sequence == h.Sequence }
@@ -74,6 +81,10 @@ type Track struct {
 	Birth   cluster.Birth     `json:"birth"`
 	Verdict uint64            `json:"verdict,omitempty"`
 	Hash    dispute.StateHash `json:"hash"`
+	// These three are as in core.LogMark. Loss is the last that any mark has shown.
+	Loss     int64       `json:"loss,omitempty"`
+	Disputed bool        `json:"disputed,omitempty"`
+	Level    level.Level `json:"level,omitempty"`
 	// Copy is the latest of this run, and Logged about how many bytes the entries since have taken in the segments.
 	Copy   Copy  `json:"copy,omitzero"`
 	Logged int64 `json:"logged,omitempty"`

@@ -1,0 +1,24 @@
+# H1154. A rewind lacks writes after a believed jump of the clocks
+
+**State:** fixed.
+
+**Found by** a tester, which was a model. [H910](H910-rewind-follows-a-date-that-is-ahead.md) had left the second form open.
+
+**How it showed.** The cluster believed a jump of 2 s, and its date caught up, all while the follower was stopped. A rewind to 5 s after the correction said "done", and held 110 of 180 writes.
+With the follower running, a time in the second of the correction lacked writes too.
+
+**Cause.** Dates were believed unless the points on both sides showed a difference of clocks. And the times just before a correction were taken from the stretch that was ahead.
+
+**Fix.** The entries' dates are held against the time that their leaders counted, which histories of 0.5.0 have too. If they leap, run slow or have wide bounds, only the window's ceiling can be had, for times up to 5 s before it.
+The 5 s before a correction are given the first state after it. A stretch that the follower saw leap ahead and come back gives no times.
+
+**Rejected.** The tester proposed that each mark say when the date was last ahead. That lives in a leader's memory, and would not help the histories that exist.
+
+**Wrong guess.** We first looked only for slow dates. The simulator showed that nodes which remember the jump widen their bounds by a second, and so hide the pace.
+
+**Cost.** If clocks were wrong in an absence of the follower, the whole absence is refused but for its last 5 s.
+
+**What is left.** A time at which most clocks were ahead can still give too early a state, if the follower did not see the jump or it was under a second. The manual asks for right clocks at the time.
+And a term of a few entries within one second shows no pace, if its nodes have rebooted and so forgotten the jump.
+
+**Test.** `TestDatesThatWereAheadWhileTheFollowerWasAwayAreNotBelieved`, `TestTheTimesOfAJumpAheadAreRefused` and `TestTheSecondOfACorrectionLacksNoWrite` in `internal/admin/history`, and the simulator's check.
