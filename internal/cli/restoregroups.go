@@ -15,6 +15,9 @@ type restoreGroupsCommand struct {
 	// OtherCluster is off so that a mistaken directory is refused. Give it if this cluster was restored
 	// from that backup, and has none of its own yet. See journal/restoring-one-group.md.
 	OtherCluster bool `help:"Allow a backup that was taken of another cluster, or that does not show which."`
+	// DropUnfinished is off because such a copy may have the only record of recent writes. Give it if
+	// the move had copied too little to be of use. See journal/bugs/H1258-restore-groups-erases-a-targets-copy.md.
+	DropUnfinished bool `help:"Delete what a lost group had yet moved to another, and take those slots from the backup too."`
 	// AcceptLoss is off because the step cannot be undone. Give it once no copy can be found. See journal/restoring-one-group.md.
 	AcceptLoss bool `help:"Give the groups up, with their writes since the backup. Without this, nothing changes."`
 	privilegedFlags
@@ -30,7 +33,10 @@ func (c *restoreGroupsCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	lost := &backup.LostGroups{Client: client, Cluster: config, Groups: c.Groups, Dir: c.From, OfOtherCluster: c.OtherCluster, Gone: c.Gone, Out: os.Stdout}
+	lost := &backup.LostGroups{
+		Client: client, Cluster: config, Groups: c.Groups, Dir: c.From,
+		OfOtherCluster: c.OtherCluster, Gone: c.Gone, DropUnfinished: c.DropUnfinished, Out: os.Stdout,
+	}
 	run, done := lost.Restore, "done: every slot has a group; take a new backup, and replace and forget the nodes that are gone"
 	if !c.AcceptLoss {
 		run, done = lost.Check, "nothing has changed; give --accept-loss to go on"

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"reflect"
@@ -91,13 +92,15 @@ func (im *importer) reconcileKeys(ctx context.Context, keys []string) error {
 
 // describe reports how many keys there are to copy, and what else the source holds.
 func (im *importer) describe(ctx context.Context, view survey) error {
+	// A user who may not list functions can still copy every key, and INFO counts them too.
+	hasFunctions := len(array(im.source.directory.Do(ctx, "FUNCTION", "LIST").Val())) > 0
 	for _, primary := range view.primaries {
+		hasFunctions = hasFunctions || cmp.Or(primary["number_of_libraries"], "0") != "0"
 		for database := range primary.databases() {
 			im.takes(database)
 		}
 	}
-	// A user who may not ask this can still copy every key.
-	if len(array(im.source.directory.Do(ctx, "FUNCTION", "LIST").Val())) > 0 {
+	if hasFunctions {
 		im.report.functions()
 	}
 	keys, err := im.source.census(ctx, view)

@@ -159,6 +159,8 @@ func testNamesWhatIsLeft(t *testing.T, s source, to target) {
 			t.Errorf("the target has %.20q", keys)
 		}
 	}
+	must(t, s.Do(t.Context(), "ACL", "SETUSER", "reader", "-function").Err()) // I1260
+	emptyTarget(t, to.cluster).start(t, s.flags).ends(t, false, "function libraries")
 	const moduleKey = "\x07\x03doc\x81\x45\xe2\x52\x38\xdf\x91\x2c\x03\x05\x02{}\x00"
 	file := writeFile(t, append([]byte("REDIS0010"+moduleKey+"\xff"), make([]byte, 8)...))
 	to.start(t, nil, "--rdb", file).ends(t, false, `key "doc": Holdfast does not have its type, "ReJSON-RL"`)

@@ -81,12 +81,20 @@ func persist[T any](ctx context.Context, s *api.Survey, group int, call func(via
 	return answer, fmt.Errorf("group %d: %w", group, err)
 }
 
-// orphans returns the slots that no living group has or is about to be handed, by the lost group that stands for them.
+// orphans returns the slots that no living group has, is about to be handed or keeps an unfinished copy of, by the lost group that stands for them.
 func (l *LostGroups) orphans(owners records) map[int]*cluster.SlotSet {
 	known, hinted, forgotten, orphans := l.tableOf(owners), l.Cluster.Slots(), l.forgotten(owners), map[int]*cluster.SlotSet{}
+	var unfinished cluster.SlotSet
+	for _, o := range owners {
+		for _, in := range o.Imports {
+			for i := 0; i < len(unfinished) && l.keeps(in); i++ {
+				unfinished[i] |= in.Slots[i]
+			}
+		}
+	}
 	for slot := range cluster.Slots {
 		hasOlderCopy := forgotten.Has(slot) || owners.keepReleased(slot)
-		if l.isLiving(known.GroupOf(slot)) && !forgotten.Has(slot) || hasOlderCopy && !l.savedSinceRelease.Has(slot) {
+		if l.isLiving(known.GroupOf(slot)) && !forgotten.Has(slot) || hasOlderCopy && !l.savedSinceRelease.Has(slot) || unfinished.Has(slot) {
 			continue
 		}
 		group := l.Groups[max(0, slices.Index(l.Groups, int(hinted.GroupOf(slot))))]
@@ -124,10 +132,10 @@ func (owners records) keepReleased(slot int) bool {
 	})
 }
 
-// emptyGroups lists those that have no slots, and are being sent none by a living group.
+// emptyGroups lists those that have no slots, and have no copy of any that must stay.
 func (l *LostGroups) emptyGroups(owners records) (empty []cluster.GroupID) {
 	for _, o := range owners {
-		awaits := slices.ContainsFunc(o.Imports, func(in kv.Import) bool { return in.Slots != nil && l.isLiving(in.From) })
+		awaits := slices.ContainsFunc(o.Imports, func(in kv.Import) bool { return in.Slots != nil && l.isLiving(in.From) || l.keeps(in) })
 		if len(o.Served()) == 0 && o.Move == nil && !o.Retired && !awaits {
 			empty = append(empty, o.Group)
 		}
@@ -135,13 +143,13 @@ func (l *LostGroups) emptyGroups(owners records) (empty []cluster.GroupID) {
 	return empty
 }
 
-// deliverAll first ends the moves from lost groups, among which are those of an interrupted run.
+// deliverAll first ends the moves from lost groups that need not be kept, among which are those of an interrupted run.
 func (l *LostGroups) deliverAll(ctx context.Context, m *manifest) error {
 	survey := l.Client.Survey(ctx, l.Cluster)
 	owners, err := l.askLiving(ctx)
 	for _, o := range owners {
 		for _, in := range o.Imports {
-			if in.Slots != nil && !l.isLiving(in.From) && err == nil {
+			if in.Slots != nil && !l.isLiving(in.From) && !l.keeps(in) && err == nil {
 				_, err = l.step(ctx, survey, l.handover(in.From, kv.Move{To: o.Group, Epoch: in.Epoch}).Drop())
 			}
 		}

@@ -32,7 +32,9 @@ type LostGroups struct {
 	OfOtherCluster bool
 	// Gone names the silent nodes, of which the operator says that they will never run again on their present disks.
 	Gone []string
-	Out  io.Writer // which must be safe for concurrent use
+	// DropUnfinished allows it to delete what a lost group had yet moved to a living one. Otherwise those slots are not restored.
+	DropUnfinished bool
+	Out            io.Writer // which must be safe for concurrent use
 
 	savedSinceRelease cluster.SlotSet // the slots of which the backup has a later copy than the group that released them
 }
@@ -70,7 +72,7 @@ func (l *LostGroups) Restore(ctx context.Context) (err error) {
 	if err := l.deliverAll(ctx, m); err != nil {
 		return fmt.Errorf("%w; run the command again, since some slots may have no group until it has finished", err)
 	}
-	if err := l.checkReleased(owners); err != nil {
+	if err := errors.Join(l.checkReleased(owners), l.checkUnfinished(owners)); err != nil {
 		return fmt.Errorf("the restore is done, but %w", err)
 	}
 	return nil
@@ -103,12 +105,12 @@ func (l *LostGroups) check(ctx context.Context) (*manifest, records, error) {
 		fmt.Fprintf(l.Out, "group %d: the backup has %s for its slots %s\n", group, api.FormatBytes(bytes), orphans[group])
 	}
 	if len(orphans) == 0 {
-		fmt.Fprintln(l.Out, "every slot has another group, so nothing needs to be restored")
+		fmt.Fprintln(l.Out, "every slot has a copy in another group, so nothing is taken from the backup")
 	} else {
 		fmt.Fprintf(l.Out, "writes to those slots since %s may be lost\n", m.begun.Format(time.RFC3339))
 		fmt.Fprintln(l.Out, api.TornByLoss)
 	}
-	if left := l.checkReleased(owners); left != nil {
+	if left := errors.Join(l.checkReleased(owners), l.checkUnfinished(owners)); left != nil {
 		fmt.Fprintln(l.Out, left)
 	}
 	return m, owners, nil
@@ -174,6 +176,26 @@ func (l *LostGroups) checkReleased(owners records) error {
 		if o.Move != nil && o.Move.Stage == kv.Released && !l.isLiving(o.Move.To) {
 			return fmt.Errorf("group %d had released the slots %s to group %d, and still has their keys; "+
 				"once that is given up, settle that with `holdfast mend-slots --accept-loss`", o.Group, o.Move.Slots, o.Move.To)
+		}
+	}
+	return nil
+}
+
+// keeps reports whether a living group's import must stay, since a lost group was moving slots to it, with writes that the backup lacks.
+// The imports of a restore do not count. They begin once their source has been removed, and their epochs show that: see lastEpoch.
+func (l *LostGroups) keeps(in kv.Import) bool {
+	source := l.Cluster.Group(int(in.From))
+	isOfRestore := source.State == cluster.GroupRemoved && in.Epoch >= source.Revision*epochsPerRevision
+	return in.Slots != nil && !l.isLiving(in.From) && !isOfRestore && !l.DropUnfinished
+}
+
+// checkUnfinished says what is left to decide if there is such an import. Only the operator can tell which copy is the better.
+func (l *LostGroups) checkUnfinished(owners records) error {
+	for _, o := range owners {
+		if i := slices.IndexFunc(o.Imports, l.keeps); i >= 0 {
+			return fmt.Errorf("the slots %s are left without a group, since group %d has an unfinished copy of them, which may be newer than the backup. "+
+				"To delete that copy and take the backup's, give --drop-unfinished. To keep it instead, follow the restore with "+
+				"`holdfast mend-slots --accept-loss --no-restore`", o.Imports[i].Slots, o.Group)
 		}
 	}
 	return nil

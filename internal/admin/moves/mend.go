@@ -213,7 +213,7 @@ func (all records) mended(config *cluster.Config) *cluster.SlotTable {
 func (all records) showChanges(table *cluster.SlotTable, out io.Writer) {
 	onlyCopies := all.onlyCopies()
 	for _, id := range slices.Sorted(maps.Keys(all)) {
-		var unfinished, gained, lost cluster.SlotSet
+		var unfinished, gained, lost, released cluster.SlotSet
 		for slot := range cluster.Slots {
 			switch serves, will := all[id].Serves(slot), int(table.GroupOf(slot)) == id; {
 			case will && onlyCopies[slot].Epoch != 0:
@@ -222,6 +222,8 @@ func (all records) showChanges(table *cluster.SlotTable, out io.Writer) {
 				gained.Add(slot, slot)
 			case serves && !will:
 				lost.Add(slot, slot)
+			case !will && all[id].Move != nil && all[id].Move.Slots.Has(slot):
+				released.Add(slot, slot)
 			}
 		}
 		if unfinished.Len() > 0 {
@@ -233,6 +235,9 @@ func (all records) showChanges(table *cluster.SlotTable, out io.Writer) {
 		}
 		if lost.Len() > 0 {
 			fmt.Fprintf(out, "group %d deletes its older copy of %s\n", id, &lost)
+		}
+		if released.Len() > 0 {
+			fmt.Fprintf(out, "group %d erases its keys of %s, which it had released, since another group has a later copy\n", id, &released)
 		}
 	}
 }

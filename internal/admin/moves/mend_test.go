@@ -84,6 +84,10 @@ func TestAMendPrefersAnAdoptedCopyToTheReleasedOne(t *testing.T) {
 	if keeper := all.mended(&cluster.Config{Groups: stagedGroups}).GroupOf(0); keeper != 1 {
 		t.Errorf("group %d keeps the slot", keeper)
 	}
+	said := new(strings.Builder)
+	if all.showChanges(all.mended(&cluster.Config{Groups: stagedGroups}), said); !strings.Contains(said.String(), "group 2 erases its keys of 0") {
+		t.Errorf("the operator is told %q", said)
+	}
 }
 
 func TestAMendThatStoppedInItsFirstRoundIsNoticed(t *testing.T) {
