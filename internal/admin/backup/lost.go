@@ -93,7 +93,7 @@ func (l *LostGroups) check(ctx context.Context) (*manifest, records, error) {
 		return nil, nil, err
 	}
 	owners, err := l.askLiving(ctx)
-	if err = cmp.Or(err, l.checkMoves(owners), l.checkOrigin(m, survey), l.findSavedSinceRelease(m, owners), l.findSavedSinceForgottenMove(m, owners)); err != nil {
+	if err = cmp.Or(err, l.checkMoves(owners), m.admit(l.checkOrigin(m, survey), l.OfOtherCluster), l.findSavedSinceRelease(m, owners), l.findSavedSinceForgottenMove(m, owners)); err != nil {
 		return nil, nil, err
 	}
 	orphans := l.orphans(owners)
@@ -242,9 +242,6 @@ func (l *LostGroups) findSavedSinceForgottenMove(m *manifest, owners records) er
 // It passes over files that are missing, since only those of the lost slots need be there.
 func (l *LostGroups) checkOrigin(m *manifest, s *api.Survey) error {
 	const advice = "give --other-cluster if this one was restored from it"
-	if l.OfOtherCluster {
-		return nil
-	}
 	own := cluster.ID(s.Catalog.Birth)
 	if !own.Admits(m.cluster) {
 		return errors.New("the backup is of another cluster, since it has another ID; " + advice)

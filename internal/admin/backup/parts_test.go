@@ -89,3 +89,19 @@ func TestASnapshotThatCannotBeReadBackIsNotSaved(t *testing.T) {
 		t.Errorf("saving it gave %v", err)
 	}
 }
+
+// H1259. Group 0 was saved, and slot 0 then went to group 2 by a move or by a restore from an older backup.
+func TestASlotIsNotTakenFromARestoreIfItsLostOwnerWasSaved(t *testing.T) {
+	for _, test := range []struct {
+		epoch            uint64
+		removed, isFirst bool
+	}{{2, true, false}, {epochsPerRevision, true, true}, {epochsPerRevision, false, false}} {
+		first := &part{group: 0, isRemoved: test.removed, claims: []cluster.SlotRange{{Group: 0, Epoch: 1}}}
+		heir := &part{group: 2, claims: []cluster.SlotRange{{Group: 2, Epoch: test.epoch}}}
+		for _, parts := range [][]*part{{first, heir}, {heir, first}} {
+			if assignSlots(parts); first.slots.Has(0) != test.isFirst || heir.slots.Has(0) == test.isFirst {
+				t.Errorf("with %+v, the first file has the slots %q", test, &first.slots)
+			}
+		}
+	}
+}

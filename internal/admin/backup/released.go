@@ -11,6 +11,14 @@ import (
 	"github.com/tarrow/holdfast/internal/storage"
 )
 
+// admit takes the result of a check that the backup is of some cluster, and whether the operator has waived that.
+func (m *manifest) admit(doubt error, waived bool) error {
+	if m.isForeign = doubt != nil; waived {
+		return nil
+	}
+	return doubt
+}
+
 // takeBackReleased gives a copy the slots that it was handing to another group, unless the backup has them from after that move.
 func (m *manifest) takeBackReleased(source *storage.GivenUp, base string, progress io.Writer) error {
 	ownership, err := kv.OwnershipOf(source)
@@ -64,9 +72,10 @@ func (m *manifest) descendants(move *kv.Move, later []cluster.SlotRange, base st
 }
 
 // claimsSince returns the backup's claim to each slot of a move that it has from that move's epoch or a later one.
+// Another cluster's backup has none, since a restore begins the epochs again.
 func (m *manifest) claimsSince(move *kv.Move, base string) (claims []cluster.SlotRange, _ error) {
 	for _, listed := range m.parts {
-		if listed.slots.Shared(move.Slots) == 0 {
+		if m.isForeign || listed.slots.Shared(move.Slots) == 0 {
 			continue
 		}
 		found := *listed

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tarrow/holdfast/internal/admin/api"
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
@@ -111,6 +112,24 @@ func TestASlotWhoseEarlierOwnerWentBackIsRestoredIfTheBackupIsLater(t *testing.T
 		heir := &kv.Ownership{Group: 0, Claims: []cluster.SlotRange{{Group: 0, Epoch: 3 + lostEpochs}}}
 		if lost.orphans(records{heir})[1].Has(0) {
 			t.Error("the slot would be restored a second time")
+		}
+	}
+}
+
+// H1257. A restore begins the epochs again, so those in the backup that a cluster was restored from say nothing of its own moves.
+func TestAnotherClustersEpochsMakeNoBackupLaterThanAReleasedCopy(t *testing.T) {
+	base := backupOf(t, 5, withFirstSlotAt(t, 0, 4, "from the backup"))
+	released := &kv.Ownership{Move: &kv.Move{Stage: kv.Released, To: 1, Epoch: 3, Slots: &cluster.SlotSet{1}}}
+	for own, isLater := range map[cluster.Birth]bool{5: true, 6: false} {
+		m, err := readManifest(base)
+		check(t, err)
+		lost := &LostGroups{Groups: []int{1}, Cluster: &cluster.Config{Groups: 2}, Dir: base, OfOtherCluster: true}
+		survey := api.NewSurvey(lost.Cluster, nil, nil)
+		survey.Catalog = new(api.Group)
+		survey.Catalog.Birth = own
+		check(t, errors.Join(m.admit(lost.checkOrigin(m, survey), true), lost.findSavedSinceRelease(m, records{released})))
+		if lost.savedSinceRelease.Has(0) != isLater {
+			t.Errorf("in cluster %d, the backup would give the slots %q", own, &lost.savedSinceRelease)
 		}
 	}
 }
