@@ -27,7 +27,7 @@ A group's ID is never used again, and a removal is a last, empty list of members
 1. **Check.** No node that answers has data of the group. The operator has named every silent node, and no peer hears one. Every other group answers. The backup is this cluster's, and is read through once.
 2. **Add** an empty group for each lost one. This comes before anything that cannot be undone.
 3. **Give up** the lost groups in the register.
-4. **Drop** every open import from them. That also clears away an interrupted run.
+4. **Drop** the open imports that an interrupted run has left. Those of a real move [stay, unless the operator gives them up](bugs/H1258-restore-groups-erases-a-targets-copy.md).
 5. **Find the orphans:** the slots whose latest claim, among the living groups' own records, is of no living group. The backup's layout plays no part, so slots may have moved since it was taken.
 6. **Open** an import at the empty group, under an epoch a million above any that is known. Then read every group's record again, and stop if anyone else has or awaits one of the slots. Of two commands at once, at least one sees the other.
 7. **Deliver** the backup as parcels. Each continues the checksum of the one before, so a lost reply only repeats one. With the last, the group adopts the slots, 2^45 versions on, so that no old `WATCH` matches.
