@@ -200,7 +200,12 @@ func (m *misfortunes) acceptLoss() {
 	*m.records.of(g), *m.moves.truths[g] = record, truth
 	m.Run(m.about(4 * time.Second))
 	startAllBut(m.Cluster)
-	m.ExpectRecovery(SettleWithin)
+	if m.ExpectRecovery(SettleWithin); m.awayUntil != 0 && m.chance(0.5) { // only the log then shows the loss
+		leader := m.Leader(g)
+		leader.Crash()
+		leader.Start()
+		m.ExpectRecovery(SettleWithin)
+	}
 }
 
 func (m *misfortunes) setWalls(wrongBy time.Duration) {

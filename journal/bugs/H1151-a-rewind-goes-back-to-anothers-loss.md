@@ -9,9 +9,10 @@
 **Cause.** The stricken group's log went on from where the history had it, so nothing marked the loss. The cut then ended the healthy log before the step whose cause was lost.
 
 **Fix.** A leader that was elected on a loss says so in its marks, and the follower makes a hole. The judge also refuses any window in which a step's cause is missing from the ceiling, or is dated after the step. That covers histories of 0.5.0.
+From level 7 on the group also logs a leap of its versions, and the judge refuses a window that has one.
 
 **Rejected.** A hole at every restart of a majority would need no word from the leader, but would take each power cut out of the history, and copy every group again.
 
-**What is left.** Only that leader's process knows of the loss. If the follower never hears from it, and the lost entries had no step that another group acted on, a rewind into the outage lacks just the writes whose loss was accepted.
+**What is left.** Below level 7, only that leader's process knows of the loss. If the follower never hears from it, and the lost entries had no step that another group acted on, a rewind into the outage lacks just the writes whose loss was accepted.
 
 **Test.** `TestALogThatBreaksOffLeavesAHole` and `TestTheJudgeListsOnlyWhatTheLogsProve` in `internal/admin/history`, and `TestEveryListedTimeRewindsToTheRecordAndNoOtherDoes` in `internal/sim`.

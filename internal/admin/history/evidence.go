@@ -55,11 +55,16 @@ type evidence struct {
 	samples []sample
 	needs   []need
 	steps   []step
+	// leaps are the entries that a group logs after an accepted loss, from the seventh level on.
+	leaps []place
 }
 
 func (v *evidence) see(e *raftpb.Entry, foundedGroups int, skipsCauses bool) {
 	r := wire.NewReader(entry.Payload(e))
 	header, err := entry.ReadHeader(r)
+	if err == nil && header.Type == entry.Leap {
+		v.leaps = append(v.leaps, place{index: e.GetIndex()})
+	}
 	if err != nil || !header.Type.IsDated() { // the replay stops at an entry that it cannot read
 		return
 	}
@@ -83,13 +88,16 @@ func (v *evidence) see(e *raftpb.Entry, foundedGroups int, skipsCauses bool) {
 // between returns the evidence of the entries after one index and up to another. A sample counts if it may stand for any of them.
 func (v *evidence) between(after, upTo uint64) evidence {
 	first, last := countUpTo(v.samples, after), min(countUpTo(v.samples, upTo-1)+1, len(v.samples))
-	return evidence{
-		v.run, v.samples[min(first, last):last],
-		v.needs[countUpTo(v.needs, after):countUpTo(v.needs, upTo)], v.steps[countUpTo(v.steps, after):countUpTo(v.steps, upTo)],
-	}
+	return evidence{v.run, v.samples[min(first, last):last], within(v.needs, after, upTo), within(v.steps, after, upTo), within(v.leaps, after, upTo)}
 }
 
-func countUpTo[T interface{ at() uint64 }](list []T, index uint64) int {
+type placed interface{ at() uint64 }
+
+func within[T placed](list []T, after, upTo uint64) []T {
+	return list[countUpTo(list, after):countUpTo(list, upTo)]
+}
+
+func countUpTo[T placed](list []T, index uint64) int {
 	count, _ := slices.BinarySearchFunc(list, index, func(item T, index uint64) int { return cmp.Or(cmp.Compare(item.at(), index), -1) })
 	return count
 }

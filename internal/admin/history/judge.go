@@ -144,10 +144,14 @@ func (j *judge) find(w window, times Span) finding {
 	return f
 }
 
-// findLoss looks for an entry whose cause was lost. The cause's index is then missing from the ceiling, or has been given to a later entry.
+// findLoss looks for the leap of a group that went back, and for an entry whose cause was lost.
+// The cause's index is then missing from the ceiling, or has been given to a later entry.
 func (f *finding) findLoss(logs map[int]evidence) error {
 	for _, group := range f.groups {
 		own := logs[group]
+		if countUpTo(own.leaps, f.floor.Tracks[group].Mark) < len(own.leaps) {
+			return fmt.Errorf("%w, since group %d went back to an old log", errHole, group)
+		}
 		for _, n := range own.needs {
 			other, isReplayed := logs[n.group]
 			var caused int64 // the earliest that the cause can have been made

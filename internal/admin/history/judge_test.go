@@ -35,9 +35,12 @@ func newSketch(groups int) *sketch {
 }
 
 func (s *sketch) log(group int, date int64, request kv.Request) {
-	s.Tracks[group].Mark++
 	header := entry.Header{Type: entry.Writes, Version: level.Sixth, UnixMilli: epoch + date, Uncertainty: 5, Elapsed: date, Margin: 1}
-	data := entry.AppendRequest(header.Append(entry.AppendWatchers(nil, nil)), entry.Route{}, &request)
+	s.logData(group, entry.AppendRequest(header.Append(entry.AppendWatchers(nil, nil)), entry.Route{}, &request))
+}
+
+func (s *sketch) logData(group int, data []byte) {
+	s.Tracks[group].Mark++
 	s.Tails = append(s.Tails, group)
 	s.tails = append(s.tails, wal.Tail{Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(s.Tracks[group].Mark), Data: data}}})
 }
@@ -87,6 +90,10 @@ func TestTheJudgeListsOnlyWhatTheLogsProve(t *testing.T) {
 			s.log(1, 4500, write)
 			s.pointsAt(5000, 6000, 7000)
 		}, []Span{{2010, 3000}, {6010, 7000}}},
+		"a loss that only its leap shows": {func(s *sketch) {
+			s.logData(1, entry.NewLeap(1))
+			s.pointsAt(5000, 6000)
+		}, []Span{{2010, 3000}, {5010, 6000}}},
 		"a group that came and went": {func(s *sketch) {
 			s.log(0, 8000, releaseTo(2))
 			s.log(1, 9000, stepAfter(2, 7))
