@@ -41,7 +41,7 @@ points about its time, and the follower over those that it writes. It makes no c
 | Question | Evidence |
 | --- | --- |
 | Is every log there? | Each group with slots at the floor is unbroken, and none has released slots to a group that is missing. |
-| Was an entry lost? | The leader's mark, and any step whose cause is missing or is dated after it. |
+| Was an entry lost? | The leader's mark, a leap in the log, and any step whose cause is missing or is dated after it. |
 | Can the dates be believed? | They keep pace with the time that the leaders counted for TTLs, and their bounds are close. |
 | Which passage of a time is right? | A stretch whose time comes back to where it would have been was wrong. |
 
@@ -50,7 +50,7 @@ needs only the entry's own bounds. It holds because all that such an entry follo
 
 | Option | Verdict |
 | --- | --- |
-| The testers' five fixes, one for each find | Two put new facts into the marks, which the histories that exist lack. None made `verify` agree. We kept one, the leader's word of a loss, since no log shows a loss that no other group acted on. |
+| The testers' five fixes, one for each find | Two put new facts into the marks, which the histories that exist lack. None made `verify` agree. We kept one, the leader's word of a loss, since no log below level 7 shows a loss that no other group acted on. |
 | Only the check of the cut | It finds the first two bugs. It goes by the dates, so it cannot find wrong ones. And `verify` would have to cut at every time. |
 | A judge of headers alone | A refusal would stay cheap. But a group that came and went, and a jump that came and went, leave no trace in any header. So a refusal now reads whole segments, though only as many as it takes to find the nearest times. |
 | Keep stepping on by 250 ms when a cut fails | No list of times could then be exact, and each step replayed every group again. |
@@ -78,7 +78,7 @@ been down, though the log was all there. Now the marks only bound the dates, and
 
 The study had the follower's index always count in `heldByAll`. It is one to two seconds behind, so every replica would have archived
 nearly all of its log. It now counts only once the follower lacks half of what memory keeps. The study also had a new leader inherit the hold,
-and the follower try other replicas. Neither is built, so a failover during a long absence makes a hole.
+and the follower try other replicas. Neither is built. The follower tells every voter its place each 15 s instead, so whichever leads next has the hold: [H1157](bugs/H1157-a-new-leader-drops-the-followers-log.md).
 
 ## Object storage
 

@@ -84,11 +84,11 @@ type LogSource struct {
 // OpenLog begins an answer to a continuous backup, which has saved the log up to an index. The caller must then have
 // kv.AskOwnership answered before it asks for the mark. That waits for all the writes in the log, and for nothing else.
 func (rs *Replicas) OpenLog(id cluster.GroupID, saved uint64) (LogSource, error) {
-	s := LogSource{rs, id, rs.Leads(id)}
-	g, err := s.group()
-	if err == nil && saved != 0 {
-		g.HoldLog(saved)
+	if g := rs.find(id); g != nil && saved != 0 {
+		g.HoldLog(saved) // one that does not lead may do so while the backup is away
 	}
+	s := LogSource{rs, id, rs.Leads(id)}
+	_, err := s.group()
 	return s, err
 }
 

@@ -15,7 +15,7 @@ type logReader struct {
 	until time.Duration
 }
 
-// HoldLog has the entries after an index archived before memory drops them, for as long as this replica leads.
+// HoldLog has the entries after an index archived before memory drops them, whenever this replica leads.
 // The followers archive them too.
 func (s *state) HoldLog(saved uint64) {
 	s.archive.reader = logReader{saved, s.node.Awake() + maxReaderAbsence}

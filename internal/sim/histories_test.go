@@ -132,6 +132,32 @@ func TestTheLogIsHeldForAFollowerThatIsAway(t *testing.T) {
 	}
 }
 
+// The follower tells the other replicas how far it has come, so whichever leads next goes on holding the log.
+func TestTheLogIsHeldThroughAFailoverWhileTheFollowerIsAway(t *testing.T) {
+	c := New(Options{Seed: 1, TailBytes: 1 << 20, ArchiveBytes: 64 << 20})
+	c.ExpectRecovery(SettleWithin)
+	f := startFollowing(c, t.TempDir())
+	f.steady = true
+	c.Run(5 * time.Second)
+	run, saved := f.recorder.Tracks[0].Run, f.recorder.LastOf(0).Index
+	for _, n := range voters(c, 0) {
+		n.Do(func(h *core.Core) { _, _ = h.Replicas.OpenLog(0, saved) }) // all but the leader refuse to answer
+	}
+	c.Run(5 * time.Second)
+	f.awayUntil = c.Now() + 30*time.Second
+	for i := range 200 {
+		if leader := c.Leader(0); leader != nil && i == 100 {
+			leader.Do(func(h *core.Core) { _ = h.Replicas.MoveLeader(0, 0) })
+		}
+		c.Node(1).Submit("SET", "large", string(make([]byte, 16<<10)))
+		c.Run(100 * time.Millisecond)
+	}
+	c.Run(20 * time.Second)
+	if f.stopped = true; f.recorder.Tracks[0].Run != run || c.Leader(0).archivedBytes() > 0 || c.Err() != nil {
+		t.Errorf("the log broke off, or the leader has kept %d bytes in its archive: %v", c.Leader(0).archivedBytes(), c.Err())
+	}
+}
+
 // startPairs has clients that each set two accounts of their own to opposite sums, without a break. So some are always half done.
 func (s *spanners) startPairs(count int) *bank {
 	b, c := &bank{spanners: s}, s.cluster

@@ -110,6 +110,7 @@ type follower struct {
 	reaches    int64
 	hasGrown   bool // since the follower started
 	reportedAt time.Time
+	spreadAt   time.Time
 	warned     map[string]time.Time
 }
 
@@ -185,6 +186,7 @@ func (f *follower) round(ctx context.Context) error {
 	answers, err := f.askLeaders(ctx)
 	if err == nil && len(answers) > 0 {
 		if err = f.record(ctx, began, answers); err == nil {
+			f.spreadHolds(ctx)
 			err = f.copier.tend(ctx)
 		}
 	}
@@ -309,4 +311,30 @@ func (f *follower) ask(ctx context.Context, leader cluster.Node, request history
 	defer stream.Close()
 	arriving := observed{stream, func(int) error { watchdog.Reset(patience); return nil }}
 	return history.ReadAnswers(arriving, func() time.Duration { return time.Since(f.started) })
+}
+
+// spreadHolds now and then tells the replicas that do not lead how far their logs are saved. One that is elected while
+// the follower is away then goes on holding its log. They refuse to answer, and nothing waits for that.
+func (f *follower) spreadHolds(ctx context.Context) {
+	if time.Since(f.spreadAt) < reportEvery/4 {
+		return
+	}
+	f.spreadAt = time.Now()
+	saved := map[string]map[int]replica.Position{}
+	for _, g := range f.survey.Groups {
+		for _, name := range g.Voters {
+			if saved[name] == nil {
+				saved[name] = map[int]replica.Position{}
+			}
+			if name != g.Leader {
+				saved[name][g.ID] = f.recorder.LastOf(g.ID)
+			}
+		}
+	}
+	for name, after := range saved {
+		if node, err := f.survey.Cluster.Named(name); err == nil && len(after) > 0 {
+			request := history.Request{After: after, Age: time.Since(f.restorable)}
+			f.helpers.Go(func() { _, _ = f.ask(ctx, node, request) })
+		}
+	}
 }
