@@ -74,3 +74,18 @@ func TestACostlyReadOfAHashDoesNotMakeItsOtherReadsWait(t *testing.T) {
 		t.Errorf("%d reads were answered and %d must wait; error: %v", len(out.Answers), len(out.CostlyReads), err)
 	}
 }
+
+func TestSettingTheLagPutsOffNoCount(t *testing.T) {
+	const now = 1e12
+	request, _ := kv.Prepare(bytes.Fields([]byte("SET k v EX 1000")))
+	request.ID = kv.InternalID(now, 1, 1)
+	header := entry.Header{Version: level.Sixth, UnixMilli: now, Margin: 1}.Append(entry.AppendWatchers(nil, nil))
+	var work Work
+	for i, data := range [][]byte{entry.AppendRequest(header, entry.Route{Origin: 1}, &request), entry.NewIDLag(now+4000, 1)} {
+		work.Entries = append(work.Entries, &raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(i + 1)), Data: data})
+	}
+	executor, _ := NewExecutor(1, kv.NewStoreAt(level.Newest), time.Minute)
+	if out, err := executor.Step(&work); err != nil || out.More || out.SweepDue != now+countEveryMilli {
+		t.Errorf("the next count is due after %d ms; error: %v", out.SweepDue-now, err)
+	}
+}

@@ -1,9 +1,11 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tarrow/holdfast/internal/cluster"
+	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/level"
 )
 
@@ -37,4 +39,36 @@ func TestKeysThatExpiredWhileReleasedAreSweptAfterAMend(t *testing.T) {
 	h.source.settle()
 	h.source.want("1", "DBSIZE")
 	h.source.checkInvariants()
+}
+
+// K1055. Each key is passed over once, and is freed at once when the move ends, whichever way.
+func TestTheTargetOfAMoveDoesNotKeepVisitingKeysThatHaveExpired(t *testing.T) {
+	for _, adopts := range []bool{true, false} {
+		h := newHandover(t)
+		h.target.machine.SetNotify(cluster.ExpiredEvents)
+		for i := range 3 * keyspace.SweepBatch {
+			h.source.want("OK", "SET", fmt.Sprint("{t}", i), "v", "PX", "500")
+		}
+		h.begin()
+		h.catchUp()
+		h.target.now += 1000
+		h.target.settle()
+		if h.target.now += 60_000; h.target.settle() > 1 { // that one may be for request IDs
+			t.Error("the sweep has come back to keys that it cannot remove")
+		}
+		h.target.machine.state.keys.RecheckParked() // as when another move ends
+		if h.target.settle(); h.target.count(keyspace.SpaceExpiry) != 3*keyspace.SweepBatch {
+			t.Error("keys that are still awaited have lost their expiry entries")
+		}
+		if adopts {
+			h.finish()
+		} else {
+			h.target.submit(HaltMoves(h.To, h.Groups, 2))
+			h.target.submit(AssignSlots(h.To, 2, (&cluster.Config{Groups: h.Groups}).FirstSlots().Ranges()))
+		}
+		h.target.settle()
+		if left := h.target.count(keyspace.SpaceRecord) + h.target.count(keyspace.SpaceExpiry); left > 0 {
+			t.Errorf("adopts %v: %d records and expiry entries are left", adopts, left)
+		}
+	}
 }

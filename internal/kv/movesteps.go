@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"strings"
 
@@ -177,7 +178,7 @@ func (m *Machine) runMoveStep(meter *Meter, req *Request, writable bool) (Result
 	before := m.ownership
 	answer, err := run(o, s)
 	if m.ownership != before {
-		if err := m.indexLoans(); err != nil {
+		if err := cmp.Or(m.indexLoans(), m.recheckParked()); err != nil {
 			return Result{}, err
 		}
 	}
@@ -185,6 +186,18 @@ func (m *Machine) runMoveStep(meter *Meter, req *Request, writable bool) (Result
 		return Result{Reply: errorReply(refusal)}, nil
 	}
 	return Result{Reply: resp.AppendBulk(nil, answer)}, err
+}
+
+// recheckParked must follow any change of the slots that the group serves or awaits.
+func (m *Machine) recheckParked() error {
+	if m.level < level.Seventh {
+		return nil
+	}
+	found, err := keyspace.HasParked(m.store)
+	if found {
+		m.state.keys.RecheckParked()
+	}
+	return err
 }
 
 // ErrNoMoves is what the reply to a step reads as, if its group is below the fourth level.

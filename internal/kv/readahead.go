@@ -7,6 +7,7 @@ import (
 	"github.com/tarrow/holdfast/internal/cluster"
 	"github.com/tarrow/holdfast/internal/kv/keyspace"
 	"github.com/tarrow/holdfast/internal/kv/work"
+	"github.com/tarrow/holdfast/internal/level"
 )
 
 // The meter prices a read as if its data were in memory. From a slow disk, the thousands that one
@@ -70,7 +71,7 @@ func (x *execution) sweep(batch int) {
 		x.readRangesAheadIfSlow()
 	}
 	if o := x.machine.ownership; o != nil {
-		x.Owner = o
+		x.Owner, x.Parks = o, x.machine.level >= level.Seventh
 	}
 	x.Promptly, x.LentTo = x.machine.notify&cluster.ExpiredEvents != 0, x.machine.loans.lentTo
 	if x.Sweep(batch, x.reclaim); len(x.Changes) > 0 {

@@ -158,6 +158,8 @@ func (r *Regrouping) Finish() {
 	s.keys.Flushed = s.keys.Version // since the notes of removed keys are not kept
 	if r.level < level.Seventh {
 		s.keys.NoFieldTTLs = 0
+	} else if s.keys.Expiry.Next != keyspace.Never { // a source may have just adopted some slots
+		s.keys.RecheckParked()
 	}
 	var clocks keyspace.SlotClocks
 	for _, c := range r.slotReadings { // the new TTL clock will begin at the first date
