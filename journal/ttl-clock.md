@@ -13,7 +13,7 @@ We wrote that no fix was possible. That is true of the date, and false of a TTL,
 - **A count is the slowest of three things** (`guard/stopwatch.go`): the monotonic clock, the *rate* of the wall clock within 3%, and a majority's heartbeats.
 - **A deadline is a date or a reading of that clock,** told apart by its sign bit. Data of level 5 is all dates, so the raise converts nothing.
 - **A slot takes its clock along.** Each parcel gives the source's readings, and the target stores a lead and a floor for those slots. No record or field is rewritten.
-- **A restore adds the time since the backup,** by the date, once.
+- **A restore adds the time since the backup,** by the date, once. From level 7 no clock waits for a date that is still ahead ([K1051](bugs/K1051-ttls-stand-still-after-a-restore.md)).
 - **The sweep stays in order of date.** A counted deadline is filed under an estimate. It only frees space, so an error costs a second visit, or a late one.
 
 ## Options

@@ -9,11 +9,11 @@
 **Cause.** A request was undone by copying the machine's state back, and that state holds a slice: the runs of dates that are ruled out. `shutOut` changed the slice in place, so the undo kept the shifted array and lost its last run.
 Only replicas that had tried the entry from memory, and whose slice had spare room, lost it. A batch that was postponed as costly did the same, in 0.4.0 too.
 
-**Fix.** `shutOut` works on a copy of the list. Five places had each their own list of what to put back, and all now use one `savepoint`, which covers the whole state. Reading them side by side gave four more faults, none of which was seen on real processes:
+**Fix.** `shutOut` works on a copy of the list. Five places had each their own list of what to put back, and all now use one `savepoint`, which covers the whole state. Reading them side by side gave four more faults:
 
 - A round of notices that was postponed cleared `MayHaveNotices`, from a read that had found nothing because the meter had stopped. The leader then aged no notice until the next was written. The flag now changes only on success.
 - A part of a batch that panicked in a prefetch left `isGuarded` set for the next request. An execution is now cleared whole, and not field by field.
-- A script that added to a stream and then failed inside a transaction left the addition in the list that `XREAD $` goes by.
+- A script that added to a stream and then failed inside a transaction left the addition in the list that `XREAD $` goes by ([K1054](K1054-dollar-after-a-failed-script.md)).
 - A step of a loan that failed kept the dates of the IDs that it had used. That is harmless and the same on every replica, so it stays so below level 7.
 
 **Options.** An array in the place of the slice would share nothing by its type, but would triple the state, which is copied several times for each write. A test lists the fields that a copy shares instead.
